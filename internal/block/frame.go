@@ -1,0 +1,140 @@
+package block
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
+)
+
+// A frame is laid out as
+//
+//	checksum (8) | ID (40) | encoding (1) | payload length (3) | payload
+//
+// and the checksum covers all that follows it.
+const (
+	idAt       = 8
+	encodingAt = idAt + IDSize
+
+	// HeaderSize is the length of a frame without its payload.
+	HeaderSize = encodingAt + 4
+	// MaxFrameSize is the length of the longest frame.
+	MaxFrameSize = HeaderSize + Size
+)
+
+const (
+	encodingRaw = iota
+	encodingZstd
+	encodingHole
+)
+
+// Effort is how hard Seal tries to compress.
+type Effort int
+
+// Efforts, from the cheapest.
+const (
+	Plain Effort = iota
+	Fast
+	Thorough
+)
+
+// Frame is a block as the source sealed it. The same bytes cross the link, lie
+// on a store's disk and reach the reader, so one checksum binds the stub, the
+// offset and the contents all the way. Only Seal and Parse make one.
+type Frame []byte
+
+var zeros [Size]byte
+
+// Seal appends to dst the frame of block id, whose contents are data. A block
+// of zeros has no payload, and one that doesn't shrink is left as it is.
+func Seal(dst []byte, id ID, data []byte, effort Effort) Frame {
+	start := len(dst)
+	dst = append(id.Append(append(dst, zeros[:idAt]...)), zeros[:4]...)
+	encoding, payloadAt := encodingRaw, len(dst)
+	if bytes.Equal(data, zeros[:len(data)]) {
+		encoding = encodingHole
+	} else if effort != Plain {
+		if dst = encoders[effort]().EncodeAll(data, dst); len(dst)-payloadAt < len(data)-len(data)/32 {
+			encoding = encodingZstd
+		}
+	}
+	if encoding == encodingRaw {
+		dst = append(dst[:payloadAt], data...)
+	}
+	f := Frame(dst[start:])
+	binary.BigEndian.PutUint32(f[encodingAt:], uint32(encoding<<24|(len(f)-HeaderSize)))
+	binary.BigEndian.PutUint64(f, xxh3.Hash(f[idAt:]))
+	return f
+}
+
+// Parse checks the frame at the start of src, and returns it and the bytes
+// after it. The frame shares src's memory. The caller still has to see that
+// its ID is the one asked for.
+func Parse(src []byte) (f Frame, rest []byte, err error) {
+	if len(src) < HeaderSize {
+		return nil, nil, ErrDamaged
+	}
+	n := HeaderSize + int(binary.BigEndian.Uint32(src[encodingAt:])&(1<<24-1))
+	if n > min(len(src), MaxFrameSize) || binary.BigEndian.Uint64(src) != xxh3.Hash(src[idAt:n]) {
+		return nil, nil, ErrDamaged
+	}
+	if _, err := ParseID(src[idAt:]); err != nil {
+		return nil, nil, err
+	}
+	return Frame(src[:n:n]), src[n:], nil
+}
+
+// ID returns the block that f holds.
+func (f Frame) ID() ID { return decodeID(f[idAt:]) }
+
+// Compressed reports whether Contents has to decompress.
+func (f Frame) Compressed() bool { return f[encodingAt] == encodingZstd }
+
+// Contents returns the block's bytes, which the caller must not change. A
+// compressed block is unpacked into scratch, which must have room for
+// f.ID().Len() bytes; any other is returned without copying.
+func (f Frame) Contents(scratch []byte) ([]byte, error) {
+	id := f.ID()
+	var data []byte
+	switch f[encodingAt] {
+	case encodingRaw:
+		data = f[HeaderSize:]
+	case encodingHole:
+		data = zeros[:id.Len()]
+	case encodingZstd:
+		var err error
+		if data, err = decoder().DecodeAll(f[HeaderSize:], scratch[:0]); err != nil {
+			return nil, fmt.Errorf("%w: %v: %w", ErrDamaged, id, err)
+		}
+	}
+	if len(data) != id.Len() {
+		return nil, fmt.Errorf("%w: %v has %d bytes, not %d", ErrDamaged, id, len(data), id.Len())
+	}
+	return data, nil
+}
+
+var encoders = [...]func() *zstd.Encoder{
+	Fast:     lazyEncoder(zstd.SpeedFastest),
+	Thorough: lazyEncoder(zstd.SpeedBetterCompression),
+}
+
+func lazyEncoder(level zstd.EncoderLevel) func() *zstd.Encoder {
+	return sync.OnceValue(func() *zstd.Encoder {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderCRC(false), zstd.WithWindowSize(Size)))
+	})
+}
+
+var decoder = sync.OnceValue(func() *zstd.Decoder {
+	return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(Size)))
+})
+
+// must is for constructors that fail only on options, which are constants here.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

@@ -1,0 +1,127 @@
+// Package config reads and writes the TOML file that each machine has.
+package config
+
+// Config is one machine's file. A daemon needs its own section; the others may
+// be absent. Load makes every path absolute, relative to the file's directory.
+type Config struct {
+	TLS         TLS          `toml:"tls"`
+	Source      *Source      `toml:"source,omitempty"`
+	Destination *Destination `toml:"destination,omitempty"`
+	Node        *Node        `toml:"node,omitempty"`
+	Agent       *Agent       `toml:"agent,omitempty"`
+	Status      *Status      `toml:"status,omitempty"`
+
+	// Path is where the file was read from.
+	Path string `toml:"-"`
+}
+
+// TLS names this machine's PEM files. They are read again when they change.
+type TLS struct {
+	CA      string `toml:"ca"`
+	Cert    string `toml:"cert"`
+	Key     string `toml:"key"`
+	Revoked string `toml:"revoked,omitempty"` // a certificate revocation list
+}
+
+// Source configures the source daemon. Exactly one driver's section is set.
+type Source struct {
+	Listen     string   `toml:"listen"`
+	Dir        string   `toml:"dir"`
+	Interval   Duration `toml:"interval,omitempty"`
+	LinkRate   Rate     `toml:"link_rate,omitempty"`   // zero: no cap
+	ReadRate   Rate     `toml:"read_rate,omitempty"`   // zero: no cap
+	HoldBudget Size     `toml:"hold_budget,omitempty"` // zero: none
+	FreeFloor  Size     `toml:"free_floor,omitempty"`  // zero: none
+
+	Btrfs     *Btrfs     `toml:"btrfs,omitempty"`
+	Directory *Directory `toml:"directory,omitempty"`
+	Synthetic *Synthetic `toml:"synthetic,omitempty"`
+}
+
+// Btrfs configures the btrfs driver.
+type Btrfs struct {
+	Subvolume string `toml:"subvolume"`
+	// Snapshots is farsnap's own directory, on the same file system and outside
+	// the subvolume.
+	Snapshots string `toml:"snapshots"`
+	// Follow is a glob of the site's own snapshots, to adopt instead of taking any.
+	Follow string `toml:"follow,omitempty"`
+}
+
+// Directory configures the driver for snapshots that show as directories.
+type Directory struct {
+	// Follow is a glob of the snapshots' top directories.
+	Follow string `toml:"follow"`
+	// Hold and Release are commands, which get the snapshot's path as their last
+	// argument.
+	Hold    []string `toml:"hold,omitempty"`
+	Release []string `toml:"release,omitempty"`
+}
+
+// Synthetic configures the driver that computes a namespace from a seed.
+type Synthetic struct {
+	Files int64  `toml:"files"`
+	Seed  uint64 `toml:"seed"`
+	// Changes is how many entries each snapshot after the first changes. The last
+	// figure repeats.
+	Changes []int64 `toml:"changes,omitempty"`
+}
+
+// Destination is what the machines of the remote site share.
+type Destination struct {
+	// Catalogs are the addresses of catalog nodes. One that answers is enough to
+	// learn of all other nodes.
+	Catalogs []string `toml:"catalogs"`
+
+	// Nodes read the rest; workers don't need it.
+	Name        string   `toml:"name,omitempty"`
+	Source      string   `toml:"source,omitempty"` // the source's address
+	Copies      int      `toml:"copies,omitempty"` // of hydrated contents
+	LookAhead   bool     `toml:"look_ahead,omitempty"`
+	PinLifetime Duration `toml:"pin_lifetime,omitempty"`
+	IdleLimit   Duration `toml:"idle_limit,omitempty"` // of an unused shell view; zero: none
+}
+
+// Node configures a node daemon, which has one role or both.
+type Node struct {
+	Name      string `toml:"name"`
+	Listen    string `toml:"listen"`
+	Advertise string `toml:"advertise,omitempty"` // default: Listen
+	Dir       string `toml:"dir"`
+
+	Catalog *Catalog `toml:"catalog,omitempty"`
+	Store   *Store   `toml:"store,omitempty"`
+}
+
+// Catalog configures the catalog role.
+type Catalog struct {
+	PeerListen    string `toml:"peer_listen"`              // for etcd's own traffic
+	PeerAdvertise string `toml:"peer_advertise,omitempty"` // default: PeerListen
+	CacheSize     Size   `toml:"cache_size,omitempty"`
+}
+
+// Store configures the store role.
+type Store struct {
+	Capacity  Size `toml:"capacity"`
+	CacheSize Size `toml:"cache_size,omitempty"` // in memory
+}
+
+// Agent configures a worker's agent.
+type Agent struct {
+	Socket    string `toml:"socket,omitempty"`
+	Dir       string `toml:"dir"`
+	CacheSize Size   `toml:"cache_size,omitempty"` // in memory, for all views
+	// Scratch makes directories of every view writable.
+	Scratch []Scratch `toml:"scratch,omitempty"`
+}
+
+// Scratch binds a local directory over a directory of a view.
+type Scratch struct {
+	Path string `toml:"path"` // within the tree
+	From string `toml:"from"`
+}
+
+// Status configures the HTTP server for the status page and metrics.
+type Status struct {
+	Listen string `toml:"listen"`
+}

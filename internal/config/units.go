@@ -1,0 +1,84 @@
+package config
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Size is a number of bytes, written as "500 GB" or "2 TiB". Like the other
+// units here, it also serves as a command-line flag.
+type Size int64
+
+// Rate is in bytes a second, written as "10Gbit" or "200 MB/s".
+type Rate int64
+
+// Duration is written as "90s" or "5m".
+type Duration time.Duration
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Size) UnmarshalText(text []byte) error {
+	n, err := humanize.ParseBytes(strings.TrimSpace(string(text)))
+	if err != nil || n > math.MaxInt64 {
+		return fmt.Errorf("%q is not a size; write it like \"500 GB\" or \"2 TiB\"", text)
+	}
+	*s = Size(n)
+	return nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *Rate) UnmarshalText(text []byte) error {
+	number, bits := strings.CutSuffix(strings.TrimSuffix(strings.TrimSpace(string(text)), "/s"), "bit")
+	var size Size
+	if size.UnmarshalText([]byte(number)) != nil {
+		return fmt.Errorf("%q is not a rate; write it like \"10Gbit\" or \"200 MB/s\"", text)
+	}
+	if *r = Rate(size); bits {
+		*r /= 8
+	}
+	return nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	v, err := time.ParseDuration(strings.TrimSpace(string(text)))
+	if err != nil || v < 0 {
+		return fmt.Errorf("%q is not a duration; write it like \"90s\", \"5m\" or \"24h\"", text)
+	}
+	*d = Duration(v)
+	return nil
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Size) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%d B", int64(s)), nil }
+
+// MarshalText implements encoding.TextMarshaler.
+func (r Rate) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%d B/s", int64(r)), nil }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+func (s Size) String() string     { return humanize.IBytes(uint64(s)) }
+func (r Rate) String() string     { return humanize.SIWithDigits(float64(r)*8, 2, "bit/s") }
+func (d Duration) String() string { return time.Duration(d).String() }
+
+// Set implements pflag.Value.
+func (s *Size) Set(text string) error { return s.UnmarshalText([]byte(text)) }
+
+// Set implements pflag.Value.
+func (r *Rate) Set(text string) error { return r.UnmarshalText([]byte(text)) }
+
+// Set implements pflag.Value.
+func (d *Duration) Set(text string) error { return d.UnmarshalText([]byte(text)) }
+
+// Type implements pflag.Value.
+func (*Size) Type() string { return "size" }
+
+// Type implements pflag.Value.
+func (*Rate) Type() string { return "rate" }
+
+// Type implements pflag.Value.
+func (*Duration) Type() string { return "duration" }

@@ -1,0 +1,41 @@
+package wire
+
+import (
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+
+	"farsnap/internal/pki"
+)
+
+// MaxMessageSize bounds every message. A longer one is refused from its header.
+const MaxMessageSize = 16 << 20
+
+const (
+	// windowSize leaves flow control to TCP, whose window is smaller.
+	windowSize   = 8 << 20
+	bufferSize   = 256 << 10
+	pingInterval = 10 * time.Second // the least that gRPC allows
+	pingTimeout  = 10 * time.Second
+)
+
+// Dial returns a connection of its own to the server with that role. It
+// connects on first use, and again whenever it has to.
+func (id *Identity) Dial(address string, server pki.Role, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
+	retry := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second}
+	return grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
+		grpc.WithTransportCredentials(credentials.NewTLS(id.ClientTLS(server))),
+		grpc.WithNoProxy(),
+		grpc.WithDisableRetry(),
+		grpc.WithIdleTimeout(0),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: pingTimeout}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingTimeout}),
+		grpc.WithStaticStreamWindowSize(windowSize),
+		grpc.WithStaticConnWindowSize(windowSize),
+		grpc.WithWriteBufferSize(bufferSize),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize)),
+	}, extra...)...)
+}
