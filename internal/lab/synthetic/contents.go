@@ -1,0 +1,120 @@
+package synthetic
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"math/bits"
+	"math/rand/v2"
+	"sync"
+)
+
+const (
+	pageSize = 4096
+	// A sparse file has data in the first sparseRun of every sparsePeriod pages.
+	sparseRun, sparsePeriod = 16, 128
+	// corpusSize is several blocks, so that no block of text repeats itself.
+	corpusSize = 1 << 20
+	// markSize is the length of the mark that makes each page of text unique.
+	markSize = 8
+)
+
+// contents determines the bytes of one version of one file.
+type contents struct {
+	key          uint64
+	text, sparse bool
+}
+
+// IsHole reports whether an offset lies in a hole. Holes are whole 4 KiB pages.
+func (c contents) IsHole(offset int64) bool {
+	return c.sparse && offset/pageSize%sparsePeriod >= sparseRun
+}
+
+func (c contents) storedPages(size int64) int64 {
+	pages := (size + pageSize - 1) / pageSize
+	if !c.sparse {
+		return pages
+	}
+	return pages/sparsePeriod*sparseRun + min(pages%sparsePeriod, sparseRun)
+}
+
+var zeros [pageSize]byte
+
+// run returns the bytes from offset on, at least one and at most limit, either
+// in scratch or in memory that must not be changed.
+func (c contents) run(scratch *[pageSize]byte, offset int64, limit int) []byte {
+	page, from := offset/pageSize, int(offset%pageSize)
+	to := min(from+limit, pageSize)
+	switch {
+	case c.IsHole(offset):
+		return zeros[from:to]
+	case !c.text:
+		x := hash(c.key, page) + uint64(from/8)*golden
+		for rest := scratch[from&^7 : (to+7)&^7]; len(rest) >= 8; rest = rest[8:] {
+			x += golden
+			high, low := bits.Mul64(x, x^0xe7037ed1a0b428db)
+			binary.LittleEndian.PutUint64(rest, high^low)
+		}
+		return scratch[from:to]
+	case from < markSize:
+		binary.LittleEndian.PutUint64(scratch[:], hash(c.key, page)&0x3f3f3f3f3f3f3f3f+0x3030303030303030)
+		return scratch[from:min(to, markSize)]
+	default:
+		return corpus()[(c.key>>1+uint64(page)*pageSize)%corpusSize:][from:to]
+	}
+}
+
+// ReadAt implements io.ReaderAt for a regular file.
+func (e *Entry) ReadAt(p []byte, offset int64) (n int, err error) {
+	if left := max(e.Size-offset, 0); int64(len(p)) > left {
+		p, err = p[:left], io.EOF
+	}
+	var scratch [pageSize]byte
+	for n < len(p) {
+		n += copy(p[n:], e.run(&scratch, offset+int64(n), len(p)-n))
+	}
+	return n, err
+}
+
+// Has reports whether a regular file has exactly the bytes p at offset.
+func (e *Entry) Has(p []byte, offset int64) bool {
+	if offset+int64(len(p)) > e.Size {
+		return false
+	}
+	var scratch [pageSize]byte
+	for len(p) > 0 {
+		want := e.run(&scratch, offset, len(p))
+		if !bytes.Equal(p[:len(want)], want) {
+			return false
+		}
+		p, offset = p[len(want):], offset+int64(len(want))
+	}
+	return true
+}
+
+// corpus is the text that text files are windows on. Like source code, it mixes
+// words, numbers and repeats of what came shortly before, in proportions at
+// which zstd finds about as much, and works about as hard, as in a Python
+// environment.
+var corpus = sync.OnceValue(func() []byte {
+	random := rand.NewPCG(1, 2)
+	text := make([]byte, 0, corpusSize+2*pageSize)
+	for len(text) < corpusSize+pageSize {
+		h := random.Uint64()
+		switch kind := h >> 48 % 100; {
+		case kind < 45 && len(text) > 1<<14:
+			from := len(text) - 64 - int(h>>16%(1<<14-64))>>(h>>40%6)
+			text = append(text, text[from:from+6+int(h%32)]...)
+		case kind < 60:
+			text = append(text, pick(h, words)...)
+		case kind < 85:
+			text = appendSyllables(text, h, int64(h>>16%8192))
+		default:
+			text = appendDigits(text, h>>8, 16, 1+int(h%6))
+		}
+		text = append(text, pick(random.Uint64(), separators)...)
+	}
+	return text
+})
+
+var separators = []string{" ", " ", "_", ".", ", ", "(", ")\n", " = ", ":\n    ", "[", "]", "\n"}
