@@ -1,11 +1,14 @@
 package wire
 
 import (
+	"context"
+	"net/url"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 
 	"farsnap/internal/pki"
@@ -26,7 +29,7 @@ const (
 // connects on first use, and again whenever it has to.
 func (id *Identity) Dial(address string, server pki.Role, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
 	retry := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second}
-	return grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
+	return grpc.NewClient("passthrough:///"+url.PathEscape(address), append([]grpc.DialOption{
 		grpc.WithTransportCredentials(credentials.NewTLS(id.ClientTLS(server))),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
@@ -38,4 +41,10 @@ func (id *Identity) Dial(address string, server pki.Role, extra ...grpc.DialOpti
 		grpc.WithWriteBufferSize(bufferSize),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize)),
 	}, extra...)...)
+}
+
+// Ping makes one round trip to a daemon.
+func Ping(ctx context.Context, conn grpc.ClientConnInterface) error {
+	_, err := grpc_health_v1.NewHealthClient(conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return err
 }

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
@@ -32,7 +34,7 @@ type Server struct {
 	access Access // by full method name
 }
 
-// NewServer returns a server without services.
+// NewServer returns a server that so far answers only Ping.
 func (id *Identity) NewServer() *Server {
 	s := &Server{access: Access{}}
 	s.grpc = grpc.NewServer(
@@ -60,6 +62,7 @@ func (id *Identity) NewServer() *Server {
 		// With this, an unknown method reaches authorize, which explains it.
 		grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { return status.Error(codes.Unimplemented, "") }),
 	)
+	s.Register(&grpc_health_v1.Health_ServiceDesc, health.NewServer(), Access{"Check": {pki.Source, pki.Catalog, pki.Store, pki.Worker}})
 	return s
 }
 

@@ -1,0 +1,70 @@
+// Package durable keeps small versioned state files that survive power loss.
+package durable
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"github.com/zeebo/xxh3"
+)
+
+// ErrDamaged reports a file that isn't as Save wrote it.
+var ErrDamaged = errors.New("damaged")
+
+type envelope struct {
+	Format   int             `json:"format"`
+	State    json.RawMessage `json:"state"`
+	Checksum string          `json:"checksum"`
+}
+
+func (e *envelope) sum() string {
+	return fmt.Sprintf("%016x", xxh3.HashSeed(e.State, uint64(e.Format)))
+}
+
+// Save replaces the file with state, as JSON. After an error the file holds the
+// old state or the new.
+func Save(path string, format int, state any) error {
+	text, err := json.Marshal(state)
+	if err != nil {
+		return err
+	}
+	e := envelope{Format: format, State: text}
+	e.Checksum = e.sum()
+	if text, err = json.Marshal(e); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(path, append(text, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(path))
+}
+
+// Load reads what Save wrote. A missing file is fs.ErrNotExist, and a format
+// other than the one given is refused.
+func Load(path string, format int, state any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var e envelope
+	if json.Unmarshal(text, &e) != nil || e.Checksum != e.sum() {
+		return fmt.Errorf("%s is %w; restore it or remove it", path, ErrDamaged)
+	}
+	if e.Format != format {
+		return fmt.Errorf("%s has format %d, and this release reads format %d; run the release that wrote it", path, e.Format, format)
+	}
+	return json.Unmarshal(e.State, state)
+}
+
+// SyncDir makes a directory's names durable.
+func SyncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

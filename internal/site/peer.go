@@ -1,0 +1,67 @@
+package site
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"farsnap/internal/pki"
+	"farsnap/internal/wire"
+)
+
+// patience is how long a node may be silent before the next is asked. A busy
+// node that is passed over costs only some repeated work.
+const patience = 2 * time.Second
+
+// probeInterval is the wait between pings of a suspect node.
+const probeInterval = 250 * time.Millisecond
+
+type peerKey struct {
+	address string
+	role    pki.Role
+}
+
+// peer is the connection to one role of one node.
+type peer struct {
+	address string
+	conn    *grpc.ClientConn
+	// suspect keeps calls away from the node until it answers a ping, so that a
+	// dead node delays a process once and not on every call.
+	suspect atomic.Bool
+}
+
+func (s *Site) peer(address string, role pki.Role) *peer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	key := peerKey{address, role}
+	p := s.peers[key]
+	if p == nil {
+		conn, err := s.id.Dial(address, role)
+		if err != nil {
+			panic(err) // Dial fails only on its options, which are constants here.
+		}
+		p = &peer{address: address, conn: conn}
+		s.peers[key] = p
+	}
+	return p
+}
+
+func (s *Site) distrust(p *peer) {
+	if !p.suspect.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer p.suspect.Store(false)
+		for s.ctx.Err() == nil && s.layout.Load().has(p) {
+			pause(s.ctx, probeInterval)
+			ctx, cancel := context.WithTimeout(s.ctx, patience)
+			err := wire.Ping(ctx, p.conn)
+			cancel()
+			if err == nil {
+				return
+			}
+		}
+	}()
+}
