@@ -84,6 +84,9 @@ func (s *Site) Close() {
 	}
 }
 
+// Latest returns the site as last heard, or nil.
+func (s *Site) Latest() *pb.Site { return s.layout.Load().site }
+
 // Current returns the site as last heard, and waits if nothing has been.
 func (s *Site) Current(ctx context.Context) (*pb.Site, error) { return s.Next(ctx, -1) }
 

@@ -1,0 +1,128 @@
+// Package client reads a snapshot of the source's tree from a Go program, without
+// a mount or an agent. An FS has its own connections and its own cache.
+//
+//	fsys, err := client.Open(ctx, "/etc/farsnap/farsnap.toml", client.Options{Pin: "job-17"})
+//	if err != nil { ... }
+//	defer fsys.Close()
+//	data, err := fs.ReadFile(fsys, "projects/atlas/index.json")
+//
+// The program needs a worker's key, and so can read every file: owners and modes
+// are reported but not enforced.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/config"
+	"farsnap/internal/lease"
+	"farsnap/internal/site"
+	"farsnap/internal/view"
+)
+
+// Errors that a call can wrap, besides those of io/fs.
+var (
+	// ErrStale means that the pin has ended, and the call can't be answered.
+	ErrStale = view.ErrStale
+	// ErrTimeout means that a wait passed Options.ReadTimeout.
+	ErrTimeout = view.ErrTimeout
+	// ErrGone means that the operator has given up the contents at the source.
+	ErrGone = view.ErrGone
+)
+
+const defaultCacheSize = 256 << 20
+
+// Options are the settings of an FS. The zero value shows the newest snapshot.
+type Options struct {
+	// Pin names a pin to make or join, so that several programs see one snapshot. A
+	// named pin outlives the FS, until `farsnap unpin`.
+	Pin string
+	// Subtree shows only that directory.
+	Subtree string
+	// LookAhead also fetches the neighbours of files that the program waits for.
+	LookAhead bool
+	// ReadTimeout, unless zero, bounds each wait for a listing or for contents.
+	ReadTimeout time.Duration
+	// CacheSize is in bytes of memory. The default is 256 MiB.
+	CacheSize int64
+}
+
+// Snapshot identifies the tree that an FS shows.
+type Snapshot struct {
+	Number uint64
+	UUID   uuid.UUID
+	Taken  time.Time
+}
+
+// Stats is what an FS has read, waited for and guessed.
+type Stats = view.Stats
+
+// FS shows one snapshot, which never changes. It is safe for concurrent use.
+type FS struct {
+	site   *site.Site
+	keeper *lease.Keeper
+	lease  *lease.Lease
+	view   *view.View
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	closed sync.Once
+}
+
+// Open pins a snapshot at the site that a worker's config file names. It waits,
+// for as long as ctx lasts, while the site can't grant a pin.
+func Open(ctx context.Context, configPath string, options Options) (*FS, error) {
+	cfg, err := config.Load(configPath)
+	if err != nil {
+		return nil, err
+	}
+	f := &FS{}
+	if f.site, err = site.FromConfig(cfg); err != nil {
+		return nil, err
+	}
+	if f.keeper, err = lease.NewKeeper(f.site, ""); err != nil {
+		f.site.Close()
+		return nil, err
+	}
+	f.lease, err = f.keeper.Acquire(ctx, lease.Request{Name: options.Pin, Subtree: options.Subtree, Owner: lease.OwnerOf(uint32(os.Getuid()))})
+	if err == nil {
+		host := view.NewHost(f.site, cmp.Or(options.CacheSize, defaultCacheSize))
+		if f.view, err = host.Open(ctx, f.lease, view.Options{LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout}); err != nil {
+			err = errors.Join(err, f.lease.Undo(context.WithoutCancel(ctx)))
+		}
+	}
+	if err != nil {
+		f.keeper.Close()
+		f.site.Close()
+		return nil, err
+	}
+	f.ctx, f.cancel = context.WithCancelCause(context.Background())
+	return f, nil
+}
+
+// Close ends every waiting call, and ends the pin unless it has a name.
+func (f *FS) Close() (err error) {
+	f.closed.Do(func() {
+		f.cancel(fs.ErrClosed)
+		f.view.Close()
+		err = f.lease.Release(context.Background())
+		f.keeper.Close()
+		f.site.Close()
+	})
+	return err
+}
+
+// Snapshot returns which tree f shows.
+func (f *FS) Snapshot() Snapshot {
+	s := f.lease.Pin().Snapshot.Tree()
+	return Snapshot{Number: s.Number, UUID: s.UUID, Taken: s.Taken}
+}
+
+// Stats returns f's counters.
+func (f *FS) Stats() Stats { return f.view.Stats() }

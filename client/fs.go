@@ -1,0 +1,127 @@
+package client
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+	"strings"
+	"syscall"
+
+	"farsnap/internal/tree"
+)
+
+// maxSymlinks is how many links one path may pass through, as in Linux.
+const maxSymlinks = 40
+
+var errOutside = errors.New("a symbolic link leads out of the tree")
+
+var (
+	_ fs.ReadDirFS  = (*FS)(nil)
+	_ fs.ReadFileFS = (*FS)(nil)
+	_ fs.ReadLinkFS = (*FS)(nil)
+	_ fs.StatFS     = (*FS)(nil)
+)
+
+// Open implements fs.FS. A regular file is also an io.ReaderAt and an io.Seeker.
+// Unlike fs.ValidPath, every method accepts names that aren't UTF-8, since the
+// tree can have them.
+func (f *FS) Open(name string) (fs.File, error) {
+	e, err := f.resolve("open", name, true)
+	if err != nil {
+		return nil, err
+	}
+	return &file{fs: f, path: name, entry: e}, nil
+}
+
+// Stat implements fs.StatFS.
+func (f *FS) Stat(name string) (fs.FileInfo, error) { return f.stat("stat", name, true) }
+
+// Lstat implements fs.ReadLinkFS.
+func (f *FS) Lstat(name string) (fs.FileInfo, error) { return f.stat("lstat", name, false) }
+
+func (f *FS) stat(op, name string, follow bool) (fs.FileInfo, error) {
+	e, err := f.resolve(op, name, follow)
+	if err != nil {
+		return nil, err
+	}
+	return &info{name: path.Base(name), attr: e.Attr}, nil
+}
+
+// ReadLink implements fs.ReadLinkFS.
+func (f *FS) ReadLink(name string) (string, error) {
+	e, err := f.resolve("readlink", name, false)
+	if err == nil && !e.IsSymlink() {
+		err = &fs.PathError{Op: "readlink", Path: name, Err: fs.ErrInvalid}
+	}
+	return e.Target, err
+}
+
+// ReadDir implements fs.ReadDirFS.
+func (f *FS) ReadDir(name string) ([]fs.DirEntry, error) {
+	e, err := f.resolve("readdir", name, true)
+	if err != nil {
+		return nil, err
+	}
+	return (&file{fs: f, path: name, entry: e}).ReadDir(-1)
+}
+
+// ReadFile implements fs.ReadFileFS.
+func (f *FS) ReadFile(name string) ([]byte, error) {
+	e, err := f.resolve("open", name, true)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, e.Size)
+	if _, err := (&file{fs: f, path: name, entry: e}).ReadAt(data, 0); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+func (f *FS) resolve(op, name string, follow bool) (tree.Entry, error) {
+	e, err := tree.Entry{}, fs.ErrInvalid
+	if f.ctx.Err() != nil {
+		err = fs.ErrClosed
+	} else if fs.ValidPath(strings.ToValidUTF8(name, "?")) {
+		e, err = f.descend(name, follow)
+	}
+	if err != nil {
+		return tree.Entry{}, &fs.PathError{Op: op, Path: name, Err: err}
+	}
+	return e, nil
+}
+
+// descend follows a path from the root. follow says whether a symbolic link at
+// its end is followed too.
+func (f *FS) descend(rest string, follow bool) (tree.Entry, error) {
+	var shallow [12]tree.Entry
+	trail, links := append(shallow[:0], f.view.Root()), 0
+	for rest != "" {
+		var name string
+		name, rest, _ = strings.Cut(rest, "/")
+		switch at := &trail[len(trail)-1]; {
+		case !at.IsDir():
+			return tree.Entry{}, syscall.ENOTDIR
+		case name == "" || name == ".":
+		case name == ".." && len(trail) == 1:
+			return tree.Entry{}, errOutside
+		case name == "..":
+			trail = trail[:len(trail)-1]
+		default:
+			e, err := f.view.Lookup(f.ctx, at.Ino, name)
+			switch {
+			case err != nil:
+				return tree.Entry{}, err
+			case !e.IsSymlink() || rest == "" && !follow:
+				trail = append(trail, e)
+			case path.IsAbs(e.Target):
+				return tree.Entry{}, errOutside
+			case links == maxSymlinks:
+				return tree.Entry{}, syscall.ELOOP
+			default:
+				rest, links = e.Target+"/"+rest, links+1
+			}
+		}
+	}
+	return trail[len(trail)-1], nil
+}

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"io/fs"
+	"syscall"
+	"time"
+
+	"farsnap/internal/tree"
+)
+
+// Attr is all that a snapshot records about a file: its inode number, owner,
+// times, xattrs and so on. The Sys method of an fs.FileInfo returns an *Attr.
+type Attr = tree.Attr
+
+// info is both an fs.FileInfo and an fs.DirEntry.
+type info struct {
+	name string
+	attr Attr
+}
+
+func (i *info) Name() string               { return i.name }
+func (i *info) Size() int64                { return i.attr.Size }
+func (i *info) ModTime() time.Time         { return i.attr.Mtime.Time() }
+func (i *info) IsDir() bool                { return i.attr.IsDir() }
+func (i *info) Sys() any                   { return &i.attr }
+func (i *info) Info() (fs.FileInfo, error) { return i, nil }
+func (i *info) String() string             { return fs.FormatDirEntry(i) }
+
+func (i *info) Type() fs.FileMode {
+	switch i.attr.Mode & syscall.S_IFMT {
+	case syscall.S_IFDIR:
+		return fs.ModeDir
+	case syscall.S_IFLNK:
+		return fs.ModeSymlink
+	case syscall.S_IFIFO:
+		return fs.ModeNamedPipe
+	case syscall.S_IFSOCK:
+		return fs.ModeSocket
+	case syscall.S_IFBLK:
+		return fs.ModeDevice
+	case syscall.S_IFCHR:
+		return fs.ModeDevice | fs.ModeCharDevice
+	}
+	return 0
+}
+
+func (i *info) Mode() fs.FileMode {
+	mode := i.Type() | fs.FileMode(i.attr.Mode)&fs.ModePerm
+	if i.attr.Mode&syscall.S_ISUID != 0 {
+		mode |= fs.ModeSetuid
+	}
+	if i.attr.Mode&syscall.S_ISGID != 0 {
+		mode |= fs.ModeSetgid
+	}
+	if i.attr.Mode&syscall.S_ISVTX != 0 {
+		mode |= fs.ModeSticky
+	}
+	return mode
+}

@@ -1,0 +1,62 @@
+package view
+
+import (
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"farsnap/internal/block"
+	"farsnap/internal/site"
+	"farsnap/internal/tree"
+)
+
+// gathersOut is how many batches of a gather are under way at once.
+const gathersOut = 2
+
+// gatherRoom is the part of the cache that a gather may fill.
+func (v *View) gatherRoom() int64 { return v.host.blocks.capacity / 8 * 7 }
+
+func (v *View) considerGathering(around []*region) {
+	warm := func(r *region) *tally { return &r.warm }
+	price := func(r *region) int64 { return min(r.cost(block.Size, block.Size), 4*v.gatherRoom()) }
+	if r := v.choose(around, warm, storeWaitWorth, price); r != nil {
+		for _, inner := range around {
+			if inner.warm.earned = 0; inner == r {
+				break
+			}
+		}
+		v.start(&r.warm, func() bool { return v.gather(r.dir) })
+	}
+}
+
+// gather copies into memory the one-block files of a subtree that the stores have,
+// until the cache is full of them. Nothing crosses the link.
+func (v *View) gather(dir tree.Ino) (worthwhile bool) {
+	files := v.filesUnder(dir, func(file tree.Stub, k known) bool { return file.Size <= block.Size && !k.read && !k.gathered })
+	cache, asked := v.host.blocks, 0
+	var got atomic.Int64
+	var calls errgroup.Group
+	calls.SetLimit(gathersOut)
+	for len(files) > 0 && v.ctx.Err() == nil {
+		var ids []block.ID
+		room := min(v.gatherRoom()-cache.unreadBytes(), v.gatherRoom()/gathersOut/2, batchBytes)
+		for ; len(files) > 0 && len(ids) < batchBlocks && files[0].Size <= room; files = files[1:] {
+			if id := (block.ID{Stub: files[0]}); !cache.has(id) {
+				ids, room = append(ids, id), room-id.Stub.Size
+			}
+		}
+		if len(ids) == 0 {
+			break
+		}
+		asked += len(ids)
+		calls.Go(func() error {
+			_, err := v.host.site.Read(v.ctx, site.Ask{Job: v.job, HydratedOnly: true}, ids, func(frame block.Frame) {
+				cache.keep(frame)
+				got.Add(1)
+				v.regions.update(frame.ID().Stub.Ino, func(k *known) { k.gathered = true })
+			})
+			return err
+		})
+	}
+	return calls.Wait() == nil && 8*got.Load() > int64(asked)
+}

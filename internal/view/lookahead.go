@@ -1,0 +1,147 @@
+package view
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+
+	"farsnap/internal/block"
+	"farsnap/internal/tree"
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	// Look-ahead first takes the start of every file. If waits go on, it takes the
+	// rest of those that aren't huge.
+	fileStart   = 1 << 20
+	wholeBelow  = 128 << 20
+	batchBytes  = 32 << 20
+	batchBlocks = 4096
+	batchesOut  = 8 // at once
+	maxRounds   = 20
+)
+
+func (v *View) considerLookAhead(around []*region, gain int64) {
+	cold := func(r *region) *tally { return &r.cold }
+	r := v.choose(around, cold, gain, func(r *region) int64 { return r.cost(fileStart, math.MaxInt64) })
+	if r == nil {
+		return
+	}
+	whole := r.cold.affords(r.cost(wholeBelow, wholeBelow))
+	v.start(&r.cold, func() bool { return v.lookAhead(r.dir, whole) })
+}
+
+// start runs a region's fetch, which returns whether it brought anything.
+func (v *View) start(t *tally, fetch func() bool) {
+	t.busy.Store(true)
+	v.guessing.Go(func() {
+		defer t.busy.Store(false)
+		if fetch() {
+			t.rounds = 0
+		} else {
+			t.rounds = min(t.rounds+1, maxRounds)
+		}
+	})
+}
+
+// filesUnder returns the wanted files of a subtree, smallest first: each saves a
+// round trip, so those give the most for their bytes.
+func (v *View) filesUnder(dir tree.Ino, wanted func(tree.Stub, known) bool) []tree.Stub {
+	var files []tree.Stub
+	// After an error, part of the list is still a fair guess.
+	_ = v.Walk(v.ctx, dir, func(_ []byte, e *tree.Entry) (bool, error) {
+		if e.IsRegular() && e.Size > 0 && wanted(e.Stub(), v.regions.get(e.Ino)) {
+			files = append(files, e.Stub())
+		}
+		return true, nil
+	})
+	slices.SortFunc(files, func(a, b tree.Stub) int { return cmp.Or(cmp.Compare(a.Size, b.Size), cmp.Compare(a.Ino, b.Ino)) })
+	return slices.Compact(files)
+}
+
+// lookAhead has the stores hydrate a subtree, as far as the budget goes. They merge
+// it with the same guess from other workers.
+func (v *View) lookAhead(dir tree.Ino, whole bool) (asked bool) {
+	files := v.filesUnder(dir, func(file tree.Stub, k known) bool { return !k.read && int64(k.lookedAhead) < file.Size })
+	b := batcher{view: v, slots: make(chan struct{}, batchesOut)}
+	affordable := b.addAll(files, func(tree.Stub) int64 { return fileStart })
+	if affordable && whole {
+		b.addAll(files, func(file tree.Stub) int64 {
+			if file.Size < wholeBelow {
+				return file.Size
+			}
+			return 0
+		})
+	}
+	b.flush()
+	b.running.Wait()
+	return b.sent
+}
+
+// batcher sends look-ahead in batches, each paid for in advance.
+type batcher struct {
+	view    *View
+	slots   chan struct{}
+	running sync.WaitGroup
+	ids     []block.ID
+	taken   int64
+	sent    bool
+}
+
+// addAll asks for the start of each file, and returns false when the budget ends.
+func (b *batcher) addAll(files []tree.Stub, length func(tree.Stub) int64) bool {
+	r := &b.view.regions
+	for _, file := range files {
+		from, to := int64(r.get(file.Ino).lookedAhead), min(length(file), file.Size)
+		if from >= to {
+			continue
+		}
+		if b.view.ctx.Err() != nil || !b.pay(to-from) {
+			return false
+		}
+		for i := from / block.Size; i < block.Count(to); i++ {
+			b.ids = append(b.ids, block.ID{Stub: file, Index: i})
+		}
+		r.update(file.Ino, func(k *known) {
+			k.lookedAhead = uint32(to)
+			if r.asked += to - from; !k.read {
+				r.unread += to - from
+			}
+		})
+		if b.taken >= batchBytes || len(b.ids) >= batchBlocks {
+			b.flush()
+		}
+	}
+	return true
+}
+
+// pay takes n from the budget. If that is short it waits for the refunds of the
+// batches under way.
+func (b *batcher) pay(n int64) bool {
+	for patient := true; ; patient = false {
+		got := b.view.budget.take(n, readAheadReserve)
+		if got == n {
+			b.taken += n
+			return true
+		}
+		if b.view.budget.refund(got); !patient {
+			return false
+		}
+		b.flush()
+		b.running.Wait()
+	}
+}
+
+func (b *batcher) flush() {
+	if len(b.ids) == 0 {
+		return
+	}
+	finish, taken := b.view.hydrate(pb.Class_CLASS_BACKGROUND)(b.ids), b.taken
+	b.ids, b.taken, b.sent = nil, 0, true
+	b.slots <- struct{}{}
+	b.running.Go(func() {
+		b.view.settle(taken, finish())
+		<-b.slots
+	})
+}

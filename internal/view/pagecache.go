@@ -1,0 +1,101 @@
+package view
+
+import (
+	"sort"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"farsnap/internal/tree"
+)
+
+// maxLongDirs bounds the directories of several pages whose marks are kept.
+const maxLongDirs = 4096
+
+type dirKey struct {
+	version tree.Version
+	dir     tree.Ino
+}
+
+type pageKey struct {
+	dirKey
+	after string
+}
+
+type page struct {
+	*tree.Page
+	more bool // entries follow it
+}
+
+func (p page) size() int64 { return int64(p.Size()) + 160 }
+
+func (p page) last() string { return string(p.Name(p.Len() - 1)) }
+
+// mark is where a page of a directory starts.
+type mark struct {
+	after  string
+	offset int64
+}
+
+// pageCache holds listings. Pages always break at the same names, so the marks
+// of a long directory lead from a name or an offset straight to its page.
+type pageCache struct {
+	flights flights[pageKey]
+
+	mu       sync.Mutex
+	capacity int64
+	pages    *shelf[pageKey, page]
+	marks    *simplelru.LRU[dirKey, []mark] // of the second and later pages, without gaps
+}
+
+func newPageCache(capacity int64) *pageCache {
+	return &pageCache{capacity: capacity, pages: newShelf[pageKey, page](), marks: newLRU[dirKey, []mark](maxLongDirs, nil)}
+}
+
+func (c *pageCache) get(key pageKey) (page, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pages.Get(key)
+}
+
+func (c *pageCache) put(key pageKey, p page) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pages.put(key, p)
+	for c.pages.bytes > c.capacity {
+		c.pages.RemoveOldest()
+	}
+	c.extend(key, p)
+}
+
+// passed notes where the page after p starts.
+func (c *pageCache) passed(key pageKey, p page) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.extend(key, p)
+}
+
+func (c *pageCache) extend(key pageKey, p page) {
+	if !p.more {
+		return
+	}
+	known, _ := c.marks.Get(key.dirKey)
+	var end mark
+	if len(known) > 0 {
+		end = known[len(known)-1]
+	}
+	if end.after == key.after {
+		c.marks.Add(key.dirKey, append(known, mark{after: p.last(), offset: end.offset + int64(p.Len())}))
+	}
+}
+
+// seek returns the last known mark of a directory that isn't past the target.
+func (c *pageCache) seek(key dirKey, past func(mark) bool) mark {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	known, _ := c.marks.Get(key)
+	if i := sort.Search(len(known), func(i int) bool { return past(known[i]) }); i > 0 {
+		return known[i-1]
+	}
+	return mark{}
+}

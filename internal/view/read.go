@@ -1,0 +1,185 @@
+package view
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io/fs"
+	"sync"
+	"time"
+
+	"farsnap/internal/block"
+	"farsnap/internal/site"
+	"farsnap/internal/tree"
+	"farsnap/internal/wire/pb"
+)
+
+// maxDemand bounds the bytes that one reader waits for at once.
+const maxDemand = 4 << 20
+
+// ReadAt fills p from a regular file. It returns fewer bytes only at the end of
+// the file, and none with an error.
+func (v *View) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
+	if offset < 0 || !file.IsRegular() {
+		return 0, fs.ErrInvalid
+	}
+	p = p[:max(min(int64(len(p)), file.Size-offset), 0)]
+	for done := 0; done < len(p); done += maxDemand {
+		r := demand{view: v, file: file, offset: offset + int64(done), into: p[done:min(done+maxDemand, len(p))]}
+		if err := r.run(ctx); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+// demand is a read that someone waits for.
+type demand struct {
+	view   *View
+	file   *tree.Entry
+	offset int64
+	into   []byte
+}
+
+func (r *demand) run(ctx context.Context) error {
+	v := r.view
+	v.stats.read.Add(int64(len(r.into)))
+	v.budget.earn(len(r.into))
+	v.regions.noteRead(r.file.Ino)
+	class := v.readAhead(r.file.Stub(), r.offset, r.offset+int64(len(r.into)))
+	var lacking []block.ID
+	for id := (block.ID{Stub: r.file.Stub(), Index: r.offset / block.Size}); id.Offset() < r.offset+int64(len(r.into)); id.Index++ {
+		if found, err := r.fromCache(id); err != nil {
+			return err
+		} else if !found {
+			lacking = append(lacking, id)
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	return v.wait(ctx, func(ctx context.Context) (err error) {
+		for len(lacking) > 0 && err == nil {
+			lacking, err = r.obtain(ctx, lacking, class)
+		}
+		return err
+	})
+}
+
+// obtain fetches the blocks that nobody else is fetching, and waits for the
+// others. It returns those of the others that didn't reach the cache.
+func (r *demand) obtain(ctx context.Context, ids []block.ID, class pb.Class) (lacking []block.ID, err error) {
+	var mine, theirs []block.ID
+	var landings []<-chan struct{}
+	for _, id := range ids {
+		if done := r.view.host.blocks.flights.begin(id); done != nil {
+			theirs, landings = append(theirs, id), append(landings, done)
+		} else if found, err := r.fromCache(id); found && err == nil {
+			r.view.host.blocks.flights.end(id) // It landed just before the flight began.
+		} else {
+			mine = append(mine, id)
+		}
+	}
+	if err := r.fetch(ctx, mine, class); err != nil {
+		return nil, err
+	}
+	for i, id := range theirs {
+		if err := await(ctx, landings[i]); err != nil {
+			return nil, err
+		}
+		if found, err := r.fromCache(id); err != nil {
+			return nil, err
+		} else if !found {
+			lacking = append(lacking, id)
+		}
+	}
+	return lacking, nil
+}
+
+func (r *demand) fetch(ctx context.Context, ids []block.ID, class pb.Class) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	v, started := r.view, time.Now()
+	var once sync.Once
+	var damage error
+	outcome, err := v.fly(ctx, class, ids, func(frame block.Frame) {
+		if err := r.fill(frame.ID(), cached{frame: bytes.Clone(frame)}, true); err != nil {
+			once.Do(func() { damage = err })
+		}
+	})
+	switch {
+	case err != nil:
+		return err
+	case len(outcome.Gone) > 0:
+		return fmt.Errorf("%v: %w", outcome.Gone[0], ErrGone)
+	case len(outcome.Failed) > 0:
+		return fmt.Errorf("%v: %w", outcome.Failed[0], ErrSourceRead)
+	case len(outcome.Missing) > 0 || damage != nil:
+		return fmt.Errorf("%v: %w", ids[0], block.ErrDamaged)
+	}
+	v.budget.charge(outcome.PulledWireBytes - int64(len(r.into)))
+	m := miss{dir: r.file.Parent, file: r.file.Stub(), waited: time.Since(started), cold: outcome.ColdBytes > 0}
+	if m.cold {
+		v.stats.coldWaits.Add(1)
+		v.stats.coldNanos.Add(int64(m.waited))
+		v.waitedOnFile(m)
+	}
+	v.regions.noteMiss(m)
+	return nil
+}
+
+// fly reads blocks of one file, in rising order, whose flights the caller has
+// begun. It ends each flight as the block lands.
+func (v *View) fly(ctx context.Context, class pb.Class, ids []block.ID, deliver func(block.Frame)) (site.Outcome, error) {
+	flights, landed := &v.host.blocks.flights, make([]bool, ids[len(ids)-1].Index-ids[0].Index+1)
+	outcome, err := v.host.site.Read(ctx, site.Ask{Class: class, Job: v.job}, ids, func(frame block.Frame) {
+		deliver(frame)
+		landed[frame.ID().Index-ids[0].Index] = true
+		flights.end(frame.ID())
+	})
+	for _, id := range ids {
+		if !landed[id.Index-ids[0].Index] {
+			flights.end(id)
+		}
+	}
+	return outcome, err
+}
+
+func (r *demand) fromCache(id block.ID) (found bool, err error) {
+	b, found := r.view.host.blocks.get(id, r.finishes(id))
+	if !found {
+		return false, nil
+	}
+	return true, r.fill(id, b, false)
+}
+
+func (r *demand) finishes(id block.ID) bool {
+	return r.offset+int64(len(r.into)) >= id.Offset()+int64(id.Len())
+}
+
+// fill copies the block's part of the read. It caches a block that is new, or
+// that it had to unpack aside, since the next read will want the rest.
+func (r *demand) fill(id block.ID, b cached, isNew bool) (err error) {
+	skip := max(r.offset-id.Offset(), 0)
+	into := r.into[max(id.Offset()-r.offset, 0):]
+	contents := b.contents
+	switch {
+	case contents != nil:
+	case !b.frame.Compressed() || skip == 0 && len(into) >= id.Len():
+		contents, err = b.frame.Contents(into[:0:min(len(into), id.Len())])
+	default:
+		contents, err = b.frame.Contents(make([]byte, 0, id.Len()))
+		b, isNew = cached{contents: contents}, true
+	}
+	if err != nil {
+		return err
+	}
+	if &into[0] != &contents[skip] {
+		copy(into, contents[skip:])
+	}
+	if isNew {
+		r.view.host.blocks.put(id, b, r.finishes(id))
+	}
+	return nil
+}

@@ -1,0 +1,204 @@
+package view
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"farsnap/internal/block"
+	"farsnap/internal/site"
+	"farsnap/internal/tree"
+	"farsnap/internal/wire/pb"
+)
+
+// Read-ahead has two windows. The near one brings blocks from the stores into
+// memory. The far one only has the stores hydrate them, so that covering the
+// link's round trip costs the worker no memory.
+const (
+	// opening is the start of a sequential run. It is asked for at once and as
+	// urgent; the rest of the run is a stream, which wants rate more than latency.
+	opening    = 4 << 20
+	maxNear    = 16 << 20
+	nearStep   = 1 << 20
+	maxFar     = 256 << 20
+	runSlack   = 1 << 20 // the kernel's own read-ahead comes out of order
+	maxRuns    = 16      // of one file
+	maxTracked = 4096    // files
+)
+
+// A wait for the source is worth the bytes that a guess could have brought in
+// that time. Long waits mean a busy link, which would have brought no more.
+const (
+	guessRate      = 512 << 20 // bytes a second
+	maxWorthwhile  = 100 * time.Millisecond
+	wholeFileStep  = 256 << 20
+	wholeFileWaits = 2 // one wait may be a look at the header
+)
+
+func worth(waited time.Duration) int64 {
+	return int64(min(waited, maxWorthwhile).Seconds() * guessRate)
+}
+
+// run is a sequence of reads that follow one another. near and far are where the
+// windows end.
+type run struct {
+	start, end, near, far int64
+}
+
+type fileState struct {
+	runs    []run // the latest last
+	cold    bool  // some of it wasn't hydrated
+	waits   int
+	earned  int64
+	fetched int64 // how far a fetch of the whole file has come
+}
+
+// fileStates tracks the files of several blocks that are being read.
+type fileStates struct {
+	mu     sync.Mutex
+	states *simplelru.LRU[tree.Ino, *fileState]
+}
+
+func (f *fileStates) init() { f.states = newLRU[tree.Ino, *fileState](maxTracked, nil) }
+
+func (f *fileStates) getLocked(ino tree.Ino) *fileState {
+	state, found := f.states.Get(ino)
+	if !found {
+		state = &fileState{}
+		f.states.Add(ino, state)
+	}
+	return state
+}
+
+// extend returns the run that the read continues or starts.
+func (s *fileState) extend(start, end int64) *run {
+	r := run{start: start}
+	if i := slices.IndexFunc(s.runs, func(r run) bool {
+		return start >= max(r.start, r.end-maxNear) && start <= r.end+min(r.end-r.start, runSlack)
+	}); i >= 0 {
+		r = s.runs[i]
+		s.runs = slices.Delete(s.runs, i, i+1)
+	} else if len(s.runs) == maxRuns {
+		s.runs = slices.Delete(s.runs, 0, 1)
+	}
+	r.end = max(r.end, end)
+	s.runs = append(s.runs, r)
+	return &s.runs[len(s.runs)-1]
+}
+
+// readAhead notes a read and moves its run's windows. It returns the read's class.
+func (v *View) readAhead(file tree.Stub, start, end int64) pb.Class {
+	if file.Size <= block.Size {
+		return pb.Class_CLASS_WAITED
+	}
+	v.files.mu.Lock()
+	defer v.files.mu.Unlock()
+	state := v.files.getLocked(file.Ino)
+	first := end - start
+	r := state.extend(start, end)
+	length, next := r.end-r.start, block.Count(r.end)*block.Size
+	if r.start > 0 && length == first {
+		return pb.Class_CLASS_WAITED // One read in the middle of a file is no pattern.
+	}
+	limit := min(maxNear, v.host.blocks.capacity/8)
+	urgent := r.start + min(opening, limit)
+	if r.start > 0 {
+		urgent = min(urgent, r.end+2*length)
+	}
+	r.near = v.advance(file, max(r.near, next), urgent, 1, v.bring(pb.Class_CLASS_WAITED))
+	if length >= opening/2 {
+		r.near = v.advance(file, max(r.near, next), r.end+min(2*length, limit), nearStep, v.bring(pb.Class_CLASS_AHEAD))
+	}
+	if window := min(4*length, maxFar); state.cold && length >= opening {
+		r.far = v.advance(file, max(r.far, r.near, next), r.end+window, window/8, v.hydrate(pb.Class_CLASS_AHEAD))
+	}
+	if start < r.start+opening {
+		return pb.Class_CLASS_WAITED
+	}
+	return pb.Class_CLASS_AHEAD
+}
+
+// waitedOnFile fetches all of a file once its readers have waited as long as that
+// would take, as far as the budget goes.
+func (v *View) waitedOnFile(m miss) {
+	if m.file.Size <= block.Size {
+		return
+	}
+	v.files.mu.Lock()
+	defer v.files.mu.Unlock()
+	state := v.files.getLocked(m.file.Ino)
+	state.cold = true
+	state.waits++
+	if state.earned += worth(m.waited); state.waits >= wholeFileWaits && state.earned >= m.file.Size {
+		if n := v.budget.take(wholeFileStep, readAheadReserve); n > 0 {
+			v.budget.refund(n)
+			state.fetched = v.advance(m.file, state.fetched, state.fetched+n, 1, v.hydrate(pb.Class_CLASS_BACKGROUND))
+		}
+	}
+}
+
+// fetcher starts on blocks, and returns the work that is left to do.
+type fetcher func(ids []block.ID) func() site.Outcome
+
+// advance guesses the blocks from a block boundary up to `to`, if that is a step
+// worth a call and the budget allows. It returns where the next guess starts.
+func (v *View) advance(file tree.Stub, from, to, step int64, fetch fetcher) int64 {
+	to = block.Count(min(to, file.Size)) * block.Size
+	if to-from < step && (to < file.Size || to <= from) {
+		return from
+	}
+	taken := v.budget.take(to-from, 0)
+	var ids []block.ID
+	for i := range taken / block.Size {
+		ids = append(ids, block.ID{Stub: file, Index: from/block.Size + i})
+	}
+	if len(ids) == 0 || !v.host.guesses.TryAcquire(1) {
+		v.budget.refund(taken)
+		return from
+	}
+	finish := fetch(ids)
+	go func() {
+		defer v.host.guesses.Release(1)
+		outcome := finish()
+		v.settle(taken, outcome)
+		if outcome.ColdBytes > 0 {
+			v.files.mu.Lock()
+			defer v.files.mu.Unlock()
+			v.files.getLocked(file.Ino).cold = true
+		}
+	}()
+	return from + int64(len(ids))*block.Size
+}
+
+// settle squares the budget for a guess that took so many bytes in advance.
+func (v *View) settle(taken int64, outcome site.Outcome) {
+	v.budget.refund(taken - outcome.PulledWireBytes)
+	v.stats.guessedWire.Add(outcome.PulledWireBytes)
+}
+
+// bring fetches into memory. The flights begin at once, so that the next read
+// waits for them. A guess that fails is dropped: its reader will meet the error.
+func (v *View) bring(class pb.Class) fetcher {
+	cache := v.host.blocks
+	return func(ids []block.ID) func() site.Outcome {
+		ids = slices.DeleteFunc(ids, func(id block.ID) bool { return cache.has(id) || cache.flights.begin(id) != nil })
+		return func() (outcome site.Outcome) {
+			if len(ids) > 0 {
+				outcome, _ = v.fly(v.ctx, class, ids, cache.keep)
+			}
+			return outcome
+		}
+	}
+}
+
+// hydrate fetches into the stores.
+func (v *View) hydrate(class pb.Class) fetcher {
+	return func(ids []block.ID) func() site.Outcome {
+		return func() site.Outcome {
+			outcome, _ := v.host.site.Hydrate(v.ctx, site.Ask{Class: class, Job: v.job}, ids)
+			return outcome
+		}
+	}
+}

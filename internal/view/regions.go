@@ -1,0 +1,216 @@
+package view
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"farsnap/internal/block"
+	"farsnap/internal/tree"
+	"farsnap/internal/wire/pb"
+)
+
+// One rule decides when to fetch across files: once readers have waited on a
+// subtree for about as long as fetching all of it would take, fetch all of it. It
+// applies twice. Waits for the source lead to look-ahead, if that is on. Waits for
+// a store lead to gathering the subtree's small files that are already hydrated.
+const (
+	// minMisses is how many files of a region must have been waited for.
+	minMisses = 3
+	// storeWaitWorth is the bytes that a store could send in the time of one call.
+	storeWaitWorth = 1 << 20
+	// fileCost is what handling one more file is worth, in bytes.
+	fileCost = 2 << 10
+
+	maxRegions      = 16384
+	maxKnownFiles   = 1 << 19
+	maxQueuedMisses = 1024
+	maxDepth        = 256
+)
+
+// miss is a read that had to ask a store.
+type miss struct {
+	dir    tree.Ino
+	file   tree.Stub
+	waited time.Duration
+	cold   bool // the store had to ask the source
+}
+
+// tally is what one kind of wait has cost in a region, and what came of it.
+type tally struct {
+	misses int
+	earned int64
+	// rounds counts the fetches in a row that brought next to nothing. Each doubles
+	// the price of the next.
+	rounds int
+	busy   atomic.Bool
+}
+
+func (t *tally) affords(cost int64) bool {
+	return t.misses >= minMisses && t.earned>>t.rounds >= cost
+}
+
+// region is the subtree under one directory. Only plan's goroutine uses it, and
+// the fetch that has set a tally busy.
+type region struct {
+	dir        tree.Ino
+	size       *pb.MeasureReply // nil until measured
+	cold, warm tally
+}
+
+// cost is the price of fetching up to `each` bytes of every file under `below`.
+func (r *region) cost(each, below int64) (total int64) {
+	for bits, files := range r.size.Files[:min(len(r.size.Files), len(r.size.Bytes), 62)] {
+		if 1<<bits <= below {
+			total += min(r.size.Bytes[bits], files*each) + files*fileCost
+		}
+	}
+	return total
+}
+
+// known is what a view remembers of a file.
+type known struct {
+	lookedAhead uint32 // bytes from its start
+	read        bool
+	missed      bool
+	gathered    bool
+}
+
+// regions is a view's memory of where its job has waited.
+type regions struct {
+	misses chan miss
+
+	mu            sync.Mutex
+	files         map[tree.Ino]known // forgotten all at once when full
+	asked, unread int64              // bytes of look-ahead
+}
+
+func (r *regions) init() {
+	r.misses, r.files = make(chan miss, maxQueuedMisses), map[tree.Ino]known{}
+}
+
+func (r *regions) update(ino tree.Ino, change func(*known)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.files) >= maxKnownFiles {
+		clear(r.files)
+	}
+	k := r.files[ino]
+	change(&k)
+	r.files[ino] = k
+}
+
+func (r *regions) get(ino tree.Ino) known {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.files[ino]
+}
+
+func (r *regions) noteRead(ino tree.Ino) {
+	r.update(ino, func(k *known) {
+		if !k.read {
+			k.read = true
+			r.unread -= int64(k.lookedAhead)
+		}
+	})
+}
+
+// noteMiss counts a file once, so that scattered reads of one large file say
+// nothing about its neighbours.
+func (r *regions) noteMiss(m miss) {
+	var repeat bool
+	r.update(m.file.Ino, func(k *known) { repeat, k.missed = k.missed, true })
+	if repeat || !m.cold && m.file.Size > block.Size {
+		return
+	}
+	select {
+	case r.misses <- m:
+	default:
+	}
+}
+
+func (r *regions) lookedAhead() (asked, unread int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.asked, r.unread
+}
+
+func (v *View) looksAhead() bool {
+	return v.options.LookAhead || v.host.site.Latest().GetLookAhead()
+}
+
+// plan turns misses into fetches of whole regions, until the view closes.
+func (v *View) plan() {
+	all := newLRU[tree.Ino, *region](maxRegions, nil)
+	for {
+		var m miss
+		select {
+		case m = <-v.regions.misses:
+		case <-v.ctx.Done():
+			return
+		}
+		if m.cold && !v.looksAhead() {
+			continue
+		}
+		var around []*region
+		for _, dir := range v.ancestors(m.dir) {
+			r, found := all.Get(dir)
+			if !found {
+				r = &region{dir: dir}
+				all.Add(dir, r)
+			}
+			around = append(around, r)
+		}
+		if m.cold {
+			v.considerLookAhead(around, worth(m.waited))
+		} else {
+			v.considerGathering(around)
+		}
+	}
+}
+
+// ancestors returns dir and the directories above it, up to the view's root.
+func (v *View) ancestors(dir tree.Ino) []tree.Ino {
+	dirs := []tree.Ino{dir}
+	for dir != v.root.Ino && dir != tree.Root && len(dirs) < maxDepth {
+		link, found := v.walk.linkOf(dir)
+		if !found {
+			e, err := v.Stat(v.ctx, dir)
+			if err != nil {
+				break
+			}
+			v.walk.saw(&e)
+			link = e.Link
+		}
+		dir = link.Parent
+		dirs = append(dirs, dir)
+	}
+	return dirs
+}
+
+// choose credits a wait to the regions around it, innermost first, and returns
+// the widest that has now earned its price. A wait within a fetch that is under
+// way counts for nothing: that fetch is its answer.
+func (v *View) choose(around []*region, of func(*region) *tally, gain int64, price func(*region) int64) (chosen *region) {
+	for _, r := range around {
+		if of(r).busy.Load() {
+			return nil
+		}
+	}
+	for _, r := range around {
+		of(r).misses++
+		of(r).earned += gain
+	}
+	for _, r := range around {
+		if r.size == nil && of(r).misses >= minMisses && len(v.regions.misses) == 0 {
+			r.size, _ = v.host.site.Catalog().Measure(v.ctx, &pb.MeasureRequest{Snapshot: pb.FromVersion(v.version), Dir: uint64(r.dir)})
+		}
+		if r.size.GetTooLarge() {
+			break
+		}
+		if r.size != nil && of(r).affords(price(r)) {
+			chosen = r
+		}
+	}
+	return chosen
+}

@@ -1,0 +1,37 @@
+package view
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Stats is what a view has done so far.
+type Stats struct {
+	ReadBytes int64 `json:"read_bytes"`
+	// ColdWaits counts the reads that waited for the source. ColdWait is their time
+	// added up, so parallel readers can make it longer than the job.
+	ColdWaits int64         `json:"cold_waits"`
+	ColdWait  time.Duration `json:"cold_wait_nanos"`
+	// GuessedWireBytes crossed the link because of this view's guesses of any kind.
+	GuessedWireBytes int64 `json:"guessed_wire_bytes"`
+	// LookAhead is whether look-ahead is on, by the view's option or the site's.
+	LookAhead bool `json:"look_ahead"`
+	// LookAheadBytes is what look-ahead has asked for, before compression, and
+	// LookAheadUnreadBytes the part in files that the job hasn't opened.
+	LookAheadBytes       int64 `json:"look_ahead_bytes"`
+	LookAheadUnreadBytes int64 `json:"look_ahead_unread_bytes"`
+}
+
+type counters struct {
+	read, coldWaits, coldNanos, guessedWire atomic.Int64
+}
+
+// Stats returns the view's counters.
+func (v *View) Stats() Stats {
+	asked, unread := v.regions.lookedAhead()
+	return Stats{
+		ReadBytes: v.stats.read.Load(), ColdWaits: v.stats.coldWaits.Load(), ColdWait: time.Duration(v.stats.coldNanos.Load()),
+		GuessedWireBytes: v.stats.guessedWire.Load(),
+		LookAhead:        v.looksAhead(), LookAheadBytes: asked, LookAheadUnreadBytes: unread,
+	}
+}
