@@ -1,0 +1,121 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"farsnap/internal/block"
+	"farsnap/internal/driver"
+	"farsnap/internal/tree"
+)
+
+const (
+	maxCachedFiles = 2048
+	fileIdleTime   = 2 * time.Second
+)
+
+// files keeps large files open between their blocks.
+type files struct {
+	open func(context.Context, tree.Stub) (driver.Reader, error)
+
+	mu     sync.Mutex
+	cached map[tree.Stub]*file
+}
+
+// file is closed when its last user has gone. The cache counts as one.
+type file struct {
+	once   sync.Once
+	reader driver.Reader
+	err    error
+
+	users int
+	used  time.Time
+}
+
+func newFiles(open func(context.Context, tree.Stub) (driver.Reader, error)) *files {
+	return &files{open: open, cached: map[tree.Stub]*file{}}
+}
+
+// read fills p with a block. It tries twice, since the snapshot in which the file
+// was opened may have been released while another still has the same bytes.
+func (fs *files) read(ctx context.Context, id block.ID, p []byte) (err error) {
+	for range 2 {
+		f := fs.acquire(id.Stub)
+		f.once.Do(func() { f.reader, f.err = fs.open(ctx, id.Stub) })
+		if err = f.err; err == nil {
+			if n, readErr := f.reader.ReadAt(p, id.Offset()); n < len(p) {
+				err = cmp.Or(readErr, io.ErrUnexpectedEOF)
+			} else if readErr != io.EOF { //nolint:errorlint // io.ReaderAt gives it bare
+				err = readErr
+			}
+		}
+		if err != nil {
+			fs.forget(id.Stub, f)
+		}
+		fs.release(f)
+		if err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (fs *files) acquire(stub tree.Stub) *file {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	f := fs.cached[stub]
+	if f == nil {
+		f = &file{}
+		if stub.Size > block.Size && len(fs.cached) < maxCachedFiles {
+			fs.cached[stub] = f
+			f.users++
+		}
+	}
+	f.users++
+	f.used = time.Now()
+	return f
+}
+
+func (fs *files) release(f *file) {
+	fs.mu.Lock()
+	f.users--
+	last := f.users == 0
+	fs.mu.Unlock()
+	if last && f.err == nil {
+		_ = f.reader.Close() // nothing was written
+	}
+}
+
+// forget takes a file that the caller is using out of the cache.
+func (fs *files) forget(stub tree.Stub, f *file) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if fs.cached[stub] == f {
+		delete(fs.cached, stub)
+		f.users--
+	}
+}
+
+func (fs *files) closeIdle(since time.Time) {
+	fs.drop(func(f *file) bool { return f.used.Before(since) })
+}
+
+func (fs *files) closeAll() { fs.drop(func(*file) bool { return true }) }
+
+func (fs *files) drop(match func(*file) bool) {
+	var dropped []*file
+	fs.mu.Lock()
+	for stub, f := range fs.cached {
+		if match(f) {
+			delete(fs.cached, stub)
+			dropped = append(dropped, f)
+		}
+	}
+	fs.mu.Unlock()
+	for _, f := range dropped {
+		fs.release(f)
+	}
+}

@@ -1,0 +1,191 @@
+package link
+
+import (
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/block"
+	"farsnap/internal/wire/pb"
+)
+
+// parcelSize is the size at which a parcel takes no more replies.
+const parcelSize = 128 << 10
+
+// lane is one connection of a session. Server.mu guards it.
+type lane struct {
+	express bool
+	wake    chan struct{}
+	outbox  []*parcel // not yet sent
+	unacked []*parcel
+	load    int64 // the bytes of both
+}
+
+// parcel is the replies that share one message and one receipt.
+type parcel struct {
+	replies []reply
+	bytes   int64
+
+	sent                        time.Time
+	linkInFlight, storeInFlight int64 // when it was sent
+}
+
+// Carry implements pb.LinkServer.
+func (s service) Carry(stream pb.Link_CarryServer) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	se, err := s.join(first.Session)
+	if err != nil {
+		return err
+	}
+	l := &lane{express: first.Express, wake: make(chan struct{}, 1)}
+	return s.serve(se, func() error { return s.send(se, l, stream) }, func() error {
+		err := s.addLane(se, l)
+		for err == nil {
+			if _, err = stream.Recv(); err == nil {
+				err = s.acknowledge(se, l)
+			}
+		}
+		return err
+	})
+}
+
+func (s *Server) addLane(se *session, l *lane) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(se.lanes) == maxLanes {
+		return status.Errorf(codes.ResourceExhausted, "a store may have at most %d connections; run the same release at both sites", maxLanes)
+	}
+	se.lanes = append(se.lanes, l)
+	se.unpark()
+	s.dispatchLocked()
+	return nil
+}
+
+// chooseLane returns the lane on which a reply will arrive soonest, unless it can
+// join a parcel that has yet to leave. Among idle lanes it is always the first,
+// whose TCP window is then the likeliest to be open.
+func (se *session) chooseLane(express bool) *lane {
+	if l := se.filling; l != nil && l.express == express && l.open() != nil {
+		return l
+	}
+	var best *lane
+	for _, l := range se.lanes {
+		if (express || !l.express) && (best == nil || l.load < best.load) {
+			best = l
+		}
+	}
+	if best == nil {
+		best = se.lanes[0]
+	}
+	se.filling = best
+	return best
+}
+
+// open returns the unsent parcel that has room, if there is one.
+func (l *lane) open() *parcel {
+	if n := len(l.outbox); n > 0 && l.outbox[n-1].bytes < parcelSize {
+		return l.outbox[n-1]
+	}
+	return nil
+}
+
+func (l *lane) post(answer reply) {
+	p := l.open()
+	if p == nil {
+		p = &parcel{}
+		l.outbox = append(l.outbox, p)
+		signal(l.wake)
+	}
+	p.replies = append(p.replies, answer)
+	p.bytes += answer.size()
+	l.load += answer.size()
+}
+
+func (s *Server) send(se *session, l *lane, stream pb.Link_CarryServer) error {
+	for {
+		replies := s.takeParcel(se, l)
+		if replies == nil {
+			select {
+			case <-l.wake:
+				continue
+			case <-se.ctx.Done():
+				return errSessionEnded
+			}
+		}
+		message := &pb.LinkParcel{}
+		for _, r := range replies {
+			switch {
+			case r.err == nil:
+				message.Tickets, message.Frames = append(message.Tickets, r.ticket), append(message.Frames, r.frame)
+			case errors.Is(r.err, ErrGone):
+				message.Gone = append(message.Gone, r.ticket)
+			default:
+				message.Failed = append(message.Failed, r.ticket)
+			}
+		}
+		if err := stream.Send(message); err != nil {
+			return err
+		}
+		for _, r := range replies {
+			recycle(r.frame) // Send has marshalled it into a buffer of its own
+		}
+	}
+}
+
+func (s *Server) takeParcel(se *session, l *lane) []reply {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(l.outbox) == 0 {
+		return nil
+	}
+	p := l.outbox[0]
+	l.outbox, l.unacked = l.outbox[1:], append(l.unacked, p)
+	p.sent, p.linkInFlight, p.storeInFlight = time.Now(), s.inFlight, se.inFlight
+	if se.unacked++; se.unacked == 1 {
+		se.heard = p.sent
+	}
+	replies := p.replies
+	p.replies = nil
+	return replies
+}
+
+func (s *Server) acknowledge(se *session, l *lane) error {
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if se.ctx.Err() != nil {
+		return errSessionEnded
+	}
+	if len(l.unacked) == 0 {
+		return status.Error(codes.InvalidArgument, "a receipt for no parcel; run the same release at both sites")
+	}
+	p := l.unacked[0]
+	l.unacked, l.load = l.unacked[1:], l.load-p.bytes
+	se.unacked--
+	se.heard = now
+	s.addInFlightLocked(se, -p.bytes)
+	s.setStalledLocked(se, false)
+	if trip := now.Sub(p.sent); !l.express || s.inFlight < minWindow {
+		// Beside other traffic, the express lane would hide a queue in their sockets.
+		s.window.observe(now, trip, p.linkInFlight)
+		se.window.observe(now, trip, p.storeInFlight)
+	}
+	se.unpark()
+	s.dispatchLocked()
+	return nil
+}
+
+// reply is the answer to one ticket.
+type reply struct {
+	ticket uint64
+	frame  block.Frame
+	err    error
+}
+
+// size counts an error as a header, so that a flood of them also fills the window.
+func (r reply) size() int64 { return int64(max(len(r.frame), block.HeaderSize)) }

@@ -1,0 +1,94 @@
+package link
+
+import "time"
+
+const (
+	// firstWindow is generous: TCP protects the network, and too large a window
+	// costs only some queueing in the sockets until the first correction.
+	firstWindow = 64 << 20
+	minWindow   = 1 << 20
+	maxWindow   = 2 << 30
+	// minQueueing is the least queueing that a window aims for, on a short link.
+	minQueueing   = 10 * time.Millisecond
+	probeInterval = 10 * time.Second
+	// maxShrinks is how often in a row a window shrinks before it doubts its base.
+	maxShrinks = 3
+)
+
+// window works out how many bytes must be in flight to keep a path full with a
+// short queue before it.
+//
+// A parcel that had B bytes in flight with it, and took t, shows that B*goal/t
+// would take the goal. The window is the most that any parcel of a period
+// shows. A standing queue delays every parcel, while a busy CPU or one slow store
+// delays only some, so only a queue makes the window shrink.
+type window struct {
+	slack float64 // the queueing to aim for, as a part of the base round trip
+	size  int64
+
+	base     time.Duration // the round trip without queueing
+	smoothed time.Duration
+	// A probe halves the window for a moment, to drain the queue and measure the
+	// base afresh. Otherwise a longer route would look like a queue for ever.
+	probing bool
+	probed  time.Time
+	shrinks int
+
+	// The present period.
+	began    time.Time
+	quickest time.Duration
+	best     int64
+}
+
+func newWindow(slack float64) window { return window{slack: slack, size: firstWindow} }
+
+// limit returns how many bytes may be in flight.
+func (w *window) limit() int64 {
+	if w.probing {
+		return w.size / 2
+	}
+	return w.size
+}
+
+// observe takes the round trip of a parcel, and the bytes in flight when it was sent.
+func (w *window) observe(now time.Time, trip time.Duration, inFlight int64) {
+	trip = max(trip, time.Microsecond)
+	if w.base == 0 {
+		w.base, w.smoothed, w.probed = trip, trip, now
+	}
+	if w.quickest == 0 {
+		w.began, w.quickest = now, trip
+	}
+	w.base, w.quickest = min(w.base, trip), min(w.quickest, trip)
+	w.smoothed += (trip - w.smoothed) / 16
+
+	aim := max(time.Duration(w.slack*float64(w.base)), minQueueing)
+	gain := min(2, float64(w.base+aim)/float64(trip))
+	if trip < w.base+aim/4 && inFlight > w.size/2 && !w.probing {
+		gain = max(gain, 1.5) // no queue at all, so the path may take much more
+	}
+	w.best = min(maxWindow, max(w.best, int64(gain*float64(inFlight))))
+	w.size = max(w.size, w.best)
+
+	length := 4 * max(w.quickest, minQueueing)
+	if w.probing {
+		length /= 2
+	}
+	if now.Sub(w.began) >= length {
+		w.endPeriod(now, w.quickest > w.base+aim*3/2)
+	}
+}
+
+func (w *window) endPeriod(now time.Time, queued bool) {
+	switch {
+	case w.probing:
+		w.base, w.probed, w.shrinks = w.quickest, now, 0
+	case queued && w.best > minWindow/8: // a trickle's delay is no queue of its own
+		w.size = max(w.best, minWindow)
+		w.shrinks++
+	default:
+		w.shrinks = 0
+	}
+	w.probing = w.shrinks == maxShrinks || now.Sub(w.probed) > probeInterval
+	w.quickest, w.best = 0, 0
+}
