@@ -1,0 +1,153 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+
+	"farsnap/internal/tree"
+)
+
+// Mode says how a new snapshot's records relate to the newest complete one.
+type Mode int
+
+const (
+	// Changes gives what differs from the newest snapshot.
+	Changes Mode = iota
+	// Full gives the whole tree: what it leaves out is gone.
+	Full
+)
+
+// Batch builds the next snapshot. Nothing shows before Commit. A catalog has one
+// open batch at a time.
+type Batch struct {
+	catalog *Catalog
+	db      *database
+	base    tree.Snapshot
+	number  uint64
+	mode    Mode
+
+	mu     sync.Mutex
+	tables []string
+	sum    tally // of the base and all that has been written
+}
+
+// tally is what a snapshot says of its records.
+type tally struct {
+	digest  tree.Digest
+	entries int64
+}
+
+func (t *tally) add(key, value []byte) {
+	t.digest = t.digest.Add(tree.DigestOf(key, value))
+	if key[0] == NamesSpace {
+		t.entries++
+	}
+}
+
+func (t tally) plus(o tally) tally  { return tally{t.digest.Add(o.digest), t.entries + o.entries} }
+func (t tally) minus(o tally) tally { return tally{t.digest.Sub(o.digest), t.entries - o.entries} }
+
+func (t tally) matches(s tree.Snapshot) error {
+	if t != (tally{s.Digest, s.Entries}) {
+		return fmt.Errorf("%w: snapshot %d should have %d entries with digest %s, and has %d with %s",
+			ErrDigest, s.Number, s.Entries, s.Digest, t.entries, t.digest)
+	}
+	return nil
+}
+
+func lock(ctx context.Context, token chan struct{}) error {
+	select {
+	case token <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Begin starts a snapshot with that number on top of the newest, once no other
+// batch is open. The caller must Close it.
+func (c *Catalog) Begin(ctx context.Context, number uint64, mode Mode) (*Batch, error) {
+	if err := lock(ctx, c.writing); err != nil {
+		return nil, err
+	}
+	db, err := c.acquire()
+	if err != nil {
+		<-c.writing
+		return nil, err
+	}
+	base := c.Newest()
+	b := &Batch{catalog: c, db: db, base: base, number: number, mode: mode, sum: tally{base.Digest, base.Entries}}
+	if number <= base.Number {
+		err = fmt.Errorf("snapshot %d can't follow snapshot %d", number, base.Number)
+	} else {
+		err = c.purge(ctx, db)
+	}
+	if err != nil {
+		b.Close()
+		return nil, err
+	}
+	return b, nil
+}
+
+// Base returns the snapshot that b builds on.
+func (b *Batch) Base() tree.Snapshot { return b.base }
+
+// Write adds the records of one range, which fill puts in rising key order. Calls
+// may run at once, and their ranges must not overlap. In mode Full the ranges
+// must cover the whole tree. After an error, the batch can only be closed.
+func (b *Batch) Write(r Range, fill func(put func(key, value []byte) error) error) error {
+	w, err := b.newWriter(r)
+	if err != nil {
+		return err
+	}
+	defer w.close()
+	if err := fill(w.put); err != nil {
+		return err
+	}
+	if err := w.finish(); err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.sum = b.sum.plus(w.added).minus(w.removed)
+	return nil
+}
+
+// Commit makes s complete and durable, if the stored records and those written
+// add up to its digest. Otherwise it returns ErrDigest.
+func (b *Batch) Commit(ctx context.Context, s tree.Snapshot) error {
+	if s.Number != b.number {
+		return fmt.Errorf("snapshot %d was begun as %d", s.Number, b.number)
+	}
+	if err := b.sum.matches(s); err != nil {
+		return err
+	}
+	value := encodeSnapshot(s)
+	list := b.newTable()
+	// The bare keyspace letter makes each of these tiny tables overlap the last.
+	// Pebble would otherwise never merge them.
+	if err := cmp.Or(list.set([]byte{snapshotsSpace}, nil), list.set(numbered(nil, snapshotsSpace, s.Number), value)); err != nil {
+		return err
+	}
+	if err := list.finish(); err != nil {
+		return err
+	}
+	if err := b.db.Ingest(ctx, b.tables); err != nil {
+		return b.catalog.check(err)
+	}
+	b.tables = nil
+	stored, err := decodeSnapshot(value)
+	b.catalog.editSnapshots(func(list []tree.Snapshot) []tree.Snapshot { return append(list, stored) })
+	return err
+}
+
+// Close drops whatever has not been committed.
+func (b *Batch) Close() {
+	for _, path := range b.tables {
+		_ = b.catalog.fs.Remove(path) // Open clears away any that stay.
+	}
+	b.catalog.release()
+	<-b.catalog.writing
+}

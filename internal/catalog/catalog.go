@@ -1,0 +1,228 @@
+// Package catalog keeps the entries of many snapshots, versioned, in Pebble. The
+// source and the catalog nodes use the same one.
+//
+// A snapshot arrives in one atomic ingest, together with its place in the list
+// of complete snapshots. Every read checks that list in the view that it reads.
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"farsnap/internal/tree"
+)
+
+var (
+	// ErrNoSnapshot reports a snapshot that the catalog doesn't list as complete.
+	ErrNoSnapshot = errors.New("the catalog doesn't have that snapshot")
+	// ErrCorrupt reports damage on disk. Wipe the catalog and fetch it again.
+	ErrCorrupt = errors.New("the catalog is damaged")
+	// ErrDigest reports records that don't add up to their snapshot's digest.
+	ErrDigest = errors.New("the tree doesn't match its digest")
+	// ErrClosed reports a catalog that is closed, or in the middle of Wipe.
+	ErrClosed = errors.New("the catalog is closed")
+)
+
+// Options configures a catalog. The zero value will do.
+type Options struct {
+	CacheSize int64  // of Pebble's blocks; 256 MiB if zero
+	FS        vfs.FS // the real disk if nil
+}
+
+// Workers is how many goroutines a bulk job uses. It leaves half of the cores to
+// listings, and bounds the memory that the job's buffers take.
+func Workers() int { return min(max(runtime.GOMAXPROCS(0)/2, 2), 16) }
+
+// Catalog is safe for concurrent use.
+type Catalog struct {
+	dir     string
+	fs      vfs.FS
+	options Options
+
+	writing  chan struct{} // held while the newest snapshot may change
+	sweeping chan struct{} // held while versions are deleted; taken after writing
+	// Whether versions newer than the newest snapshot may be stored.
+	leftovers atomic.Bool
+	scratches atomic.Int64
+	damage    atomic.Pointer[error]
+
+	lifecycle sync.Mutex // orders Close and Wipe
+	closed    bool
+	users     sync.WaitGroup // those between acquire and release
+
+	mu        sync.Mutex
+	db        *database
+	snapshots []tree.Snapshot // a copy of the stored list; replaced, never altered
+}
+
+// Open opens the catalog in dir, or makes an empty one. If the error is
+// ErrCorrupt, remove dir and open it again.
+func Open(dir string, options Options) (*Catalog, error) {
+	options.CacheSize = cmp.Or(options.CacheSize, 256<<20)
+	c := &Catalog{
+		dir: dir, fs: cmp.Or(options.FS, vfs.Default), options: options,
+		writing: make(chan struct{}, 1), sweeping: make(chan struct{}, 1),
+	}
+	if err := c.open(); err != nil {
+		return nil, fmt.Errorf("open the catalog in %s: %w", dir, err)
+	}
+	return c, nil
+}
+
+func (c *Catalog) open() error {
+	db, err := c.openDatabase()
+	if err != nil {
+		return err
+	}
+	snapshots, err := c.readSnapshots(db)
+	if err != nil {
+		_ = db.Close()
+		return err
+	}
+	c.leftovers.Store(true)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.db, c.snapshots = db, snapshots
+	return nil
+}
+
+func (c *Catalog) readSnapshots(db *database) ([]tree.Snapshot, error) {
+	it, err := db.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	cur := &cursor{catalog: c, it: it}
+	defer cur.close()
+	return cur.snapshots()
+}
+
+// Close waits for open readers and running calls. Later calls get ErrClosed.
+func (c *Catalog) Close() error {
+	c.lifecycle.Lock()
+	defer c.lifecycle.Unlock()
+	c.closed = true
+	return c.shut()
+}
+
+// Wipe empties the catalog, however damaged it is. Like Close, it first waits
+// for open readers and running calls.
+func (c *Catalog) Wipe() error {
+	c.lifecycle.Lock()
+	defer c.lifecycle.Unlock()
+	if c.closed {
+		return ErrClosed
+	}
+	_ = c.shut() // A damaged database may also fail to close.
+	if err := c.removeDatabase(); err != nil {
+		return fmt.Errorf("wipe the catalog in %s: %w", c.dir, err)
+	}
+	c.damage.Store(nil)
+	return c.open()
+}
+
+func (c *Catalog) shut() error {
+	c.mu.Lock()
+	db := c.db
+	c.db = nil
+	c.mu.Unlock()
+	if db == nil {
+		return nil
+	}
+	c.users.Wait()
+	c.editSnapshots(func([]tree.Snapshot) []tree.Snapshot { return nil })
+	return db.Close()
+}
+
+// acquire keeps the database open until release.
+func (c *Catalog) acquire() (*database, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.db == nil {
+		return nil, ErrClosed
+	}
+	c.users.Add(1)
+	return c.db, nil
+}
+
+func (c *Catalog) release() { c.users.Done() }
+
+// FS returns the file system that the catalog is on.
+func (c *Catalog) FS() vfs.FS { return c.fs }
+
+// Damage returns the first corruption that any read or background work has met
+// since Open or Wipe, or nil. It is an ErrCorrupt.
+func (c *Catalog) Damage() error {
+	if err := c.damage.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// check gives corruption its class, and remembers it.
+func (c *Catalog) check(err error) error {
+	if err == nil {
+		return nil
+	}
+	if !errors.Is(err, ErrCorrupt) {
+		if !pebble.IsCorruptionError(err) {
+			return err
+		}
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	damage := err
+	c.damage.CompareAndSwap(nil, &damage)
+	return err
+}
+
+func (c *Catalog) listed() []tree.Snapshot {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.snapshots
+}
+
+func (c *Catalog) editSnapshots(edit func([]tree.Snapshot) []tree.Snapshot) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.snapshots = edit(slices.Clone(c.snapshots))
+}
+
+// Snapshots returns the complete snapshots, oldest first.
+func (c *Catalog) Snapshots() []tree.Snapshot { return slices.Clone(c.listed()) }
+
+// Newest returns the newest complete snapshot, or the zero one.
+func (c *Catalog) Newest() tree.Snapshot { return newestOf(c.listed()) }
+
+// Has reports whether a snapshot is complete here.
+func (c *Catalog) Has(v tree.Version) bool {
+	list := c.listed()
+	i := firstFrom(list, v.Number)
+	return i < len(list) && list[i].Version() == v
+}
+
+func newestOf(list []tree.Snapshot) tree.Snapshot {
+	if len(list) == 0 {
+		return tree.Snapshot{}
+	}
+	return list[len(list)-1]
+}
+
+// firstFrom returns the index of the first snapshot with at least that number.
+func firstFrom(list []tree.Snapshot, number uint64) int {
+	i, _ := slices.BinarySearchFunc(list, number, func(s tree.Snapshot, n uint64) int { return cmp.Compare(s.Number, n) })
+	return i
+}
+
+// anyShows reports whether a listed snapshot shows a version that snapshot
+// `written` wrote and snapshot `replaced` replaced.
+func anyShows(list []tree.Snapshot, written, replaced uint64) bool {
+	i := firstFrom(list, written)
+	return i < len(list) && list[i].Number < replaced
+}

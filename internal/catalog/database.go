@@ -1,0 +1,120 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"regexp"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	// formatDir holds the database. Its name is the version of the format.
+	formatDir = "v1"
+	// scratchDir holds sort spills and tables not yet ingested. Open empties it.
+	scratchDir = "scratch"
+)
+
+var anyFormatDir = regexp.MustCompile(`^v[0-9]+$`)
+
+// database is an open Pebble, with the options of the tables that it ingests.
+type database struct {
+	*pebble.DB
+	tableOptions sstable.WriterOptions
+}
+
+func (c *Catalog) openDatabase() (*database, error) {
+	names, err := c.fs.List(c.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, name := range names {
+		if anyFormatDir.MatchString(name) && name != formatDir {
+			return nil, fmt.Errorf("it has format %s, and this release reads only %s; run the release that wrote it", name, formatDir)
+		}
+	}
+	options := c.pebbleOptions()
+	db, err := pebble.Open(c.fs.PathJoin(c.dir, formatDir), options)
+	if err != nil {
+		return nil, c.check(err)
+	}
+	// Pebble's lock is held by now, so no other process is using the scratch files.
+	scratch := c.fs.PathJoin(c.dir, scratchDir)
+	if err := errors.Join(c.fs.RemoveAll(scratch), c.fs.MkdirAll(scratch, 0o700)); err != nil {
+		_ = db.Close()
+		return nil, err
+	}
+	return &database{db, options.MakeWriterOptions(0, db.TableFormat())}, nil
+}
+
+// removeDatabase moves the database into the scratch directory before deleting
+// it, so that a crash leaves all of it or none.
+func (c *Catalog) removeDatabase() error {
+	doomed := c.scratchPath()
+	if err := c.fs.Rename(c.fs.PathJoin(c.dir, formatDir), doomed); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	dir, err := c.fs.OpenDir(c.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (c *Catalog) scratchPath() string {
+	return c.fs.PathJoin(c.dir, scratchDir, strconv.FormatInt(c.scratches.Add(1), 10))
+}
+
+func (c *Catalog) pebbleOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                         c.fs,
+		CacheSize:                  c.options.CacheSize,
+		FormatMajorVersion:         pebble.FormatTableFormatV6,
+		Logger:                     logger{},
+		MaxOpenFiles:               8192,
+		MemTableSize:               16 << 20,
+		L0StopWritesThreshold:      64,
+		CompactionConcurrencyRange: func() (int, int) { return 1, max(Workers()/4, 1) },
+		EventListener: &pebble.EventListener{
+			// Pebble's default ends the process.
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				if c.Damage() == nil {
+					slog.Error("the catalog is damaged", "file", info.Path, "error", info.Details.Error())
+				}
+				_ = c.check(info.Details)
+			},
+		},
+	}
+	// An ingest then always goes straight into the manifest.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	for level := range options.Levels {
+		options.Levels[level].BlockSize = 8 << 10
+		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
+		// Transfers are divided where tables begin, so tables stay small.
+		options.TargetFileSizes[level] = 3 << 20
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+type logger struct{}
+
+func (logger) Infof(format string, args ...any) {
+	slog.Debug("catalog storage", "detail", fmt.Sprintf(format, args...))
+}
+
+func (logger) Errorf(format string, args ...any) {
+	slog.Error("catalog storage", "error", fmt.Sprintf(format, args...))
+}
+
+// Fatalf is called when Pebble can't tell what is on disk, as after a failed
+// write to its manifest. Only a restart finds out.
+func (logger) Fatalf(format string, args ...any) {
+	slog.Error("the catalog can't be written; check its disk for space and errors, then start again", "error", fmt.Sprintf(format, args...))
+	os.Exit(1)
+}

@@ -1,0 +1,140 @@
+package extsort
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
+)
+
+// leastPartBlocks keeps a part large enough to be worth a merge of its own.
+const leastPartBlocks = 128
+
+// Splits returns rising keys that divide the records into at most `parts` parts
+// of about equal size.
+func (s *Sorter) Splits(parts int) [][]byte {
+	var firsts []string
+	for _, run := range s.runs {
+		for _, b := range run {
+			firsts = append(firsts, b.first)
+		}
+	}
+	slices.Sort(firsts)
+	parts = min(parts, len(firsts)/leastPartBlocks)
+	var splits [][]byte
+	for i := 1; i < parts; i++ {
+		splits = append(splits, []byte(firsts[i*len(firsts)/parts]))
+	}
+	return slices.CompactFunc(splits, bytes.Equal)
+}
+
+// Merge calls fn for each record from key lo up to but excluding hi, in key
+// order. An empty hi means no end. Equal keys come in any order. The slices are
+// good until fn returns. Merges may run at once.
+func (s *Sorter) Merge(lo, hi []byte, fn func(key, value []byte) error) error {
+	var heap []*runReader
+	var packed []byte
+	for _, run := range s.runs {
+		start := sort.Search(len(run), func(i int) bool { return run[i].first >= string(lo) })
+		r := &runReader{sorter: s, blocks: run[max(start-1, 0):], packed: &packed}
+		more := r.next()
+		for more && bytes.Compare(r.key, lo) < 0 {
+			more = r.next()
+		}
+		if r.err != nil {
+			return r.err
+		}
+		if more {
+			heap = append(heap, r)
+		}
+	}
+	for i := len(heap)/2 - 1; i >= 0; i-- {
+		siftDown(heap, i)
+	}
+	for len(heap) > 0 {
+		r := heap[0]
+		if len(hi) > 0 && bytes.Compare(r.key, hi) >= 0 {
+			break
+		}
+		if err := fn(r.key, r.value); err != nil {
+			return err
+		}
+		if !r.next() {
+			if r.err != nil {
+				return r.err
+			}
+			heap[0] = heap[len(heap)-1]
+			heap = heap[:len(heap)-1]
+		}
+		siftDown(heap, 0)
+	}
+	return nil
+}
+
+// siftDown is container/heap's Fix without its interface calls, which would be
+// made some twenty times for every record.
+func siftDown(heap []*runReader, i int) {
+	for {
+		child := 2*i + 1
+		if child+1 < len(heap) && heap[child+1].before(heap[child]) {
+			child++
+		}
+		if child >= len(heap) || !heap[child].before(heap[i]) {
+			return
+		}
+		heap[i], heap[child] = heap[child], heap[i]
+		i = child
+	}
+}
+
+// runReader steps through one run.
+type runReader struct {
+	head
+	key, value  []byte
+	plain, rest []byte
+	packed      *[]byte // scratch space, shared within a merge
+	blocks      []block
+	sorter      *Sorter
+	err         error
+}
+
+func (r *runReader) before(o *runReader) bool {
+	if r.hi != o.hi {
+		return r.hi < o.hi
+	}
+	if r.lo != o.lo {
+		return r.lo < o.lo
+	}
+	return bytes.Compare(r.key, o.key) < 0
+}
+
+func (r *runReader) next() bool {
+	if len(r.rest) == 0 {
+		if len(r.blocks) == 0 {
+			return false
+		}
+		if r.err = r.load(r.blocks[0]); r.err != nil {
+			return false
+		}
+		r.blocks, r.rest = r.blocks[1:], r.plain
+	}
+	r.key, r.value, r.rest = cut(r.rest)
+	r.head = headOf(r.key)
+	return true
+}
+
+func (r *runReader) load(b block) (err error) {
+	packed := slices.Grow((*r.packed)[:0], int(b.length))[:b.length]
+	*r.packed = packed
+	if _, err := r.sorter.file.ReadAt(packed, b.offset); err != nil {
+		return fmt.Errorf("read %s: %w", r.sorter.path, err)
+	}
+	if uint32(xxh3.Hash(packed)) != b.checksum {
+		return fmt.Errorf("%s reads back other bytes than were written; check its disk", r.sorter.path)
+	}
+	r.plain, err = s2.Decode(r.plain[:cap(r.plain)], packed)
+	return err
+}

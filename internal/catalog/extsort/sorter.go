@@ -1,0 +1,182 @@
+// Package extsort sorts more key-value records than fit in memory. Buffers are
+// sorted and spilled in parallel, and the result is read as key ranges that can
+// be merged in parallel.
+package extsort
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
+)
+
+// blockBytes is the size of a spilled block before compression. A merge keeps
+// one block of every run in memory.
+const blockBytes = 16 << 10
+
+// Sorter takes records with Add, then gives them back after Finish.
+type Sorter struct {
+	fs          vfs.FS
+	path        string
+	file        vfs.File
+	size        atomic.Int64
+	bufferBytes int
+	idle        chan *Buffer // holds every buffer that isn't being filled or spilled
+
+	mu   sync.Mutex
+	runs [][]block
+	err  error
+}
+
+// block locates a compressed stretch of a sorted run.
+type block struct {
+	first    string // its first key
+	offset   int64
+	length   uint32
+	checksum uint32
+}
+
+// New returns a sorter that spills to a file at path, and fills at most
+// `buffers` buffers of about bufferBytes each.
+func New(fs vfs.FS, path string, buffers, bufferBytes int) (*Sorter, error) {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	s := &Sorter{fs: fs, path: path, file: file, bufferBytes: bufferBytes, idle: make(chan *Buffer, buffers)}
+	for range buffers {
+		s.idle <- &Buffer{}
+	}
+	return s, nil
+}
+
+// Buffer collects records.
+type Buffer struct {
+	data  []byte
+	index []slot
+}
+
+// slot has the start of a record's key, so that most comparisons needn't touch
+// the record.
+type slot struct {
+	head
+	offset uint32
+}
+
+type head struct{ hi, lo uint64 }
+
+func headOf(key []byte) head {
+	var padded [16]byte
+	copy(padded[:], key)
+	return head{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
+}
+
+// Put adds a copy of a record.
+func (b *Buffer) Put(key, value []byte) {
+	b.index = append(b.index, slot{headOf(key), uint32(len(b.data))})
+	b.data = binary.AppendUvarint(binary.AppendUvarint(b.data, uint64(len(key))), uint64(len(value)))
+	b.data = append(append(b.data, key...), value...)
+}
+
+// cut parses the record at the start of data.
+func cut(data []byte) (key, value, rest []byte) {
+	keyLen, n := binary.Uvarint(data)
+	valueLen, m := binary.Uvarint(data[n:])
+	data = data[n+m:]
+	return data[:keyLen], data[keyLen : keyLen+valueLen], data[keyLen+valueLen:]
+}
+
+// Add lends fill a buffer, for a modest number of records. It may be called
+// from many goroutines, and waits while every buffer is busy.
+func (s *Sorter) Add(fill func(*Buffer) error) error {
+	b := <-s.idle
+	err := fill(b)
+	if len(b.data) < s.bufferBytes {
+		s.idle <- b
+	} else {
+		go func() { s.spill(b); s.idle <- b }()
+	}
+	return cmp.Or(err, s.failure())
+}
+
+// Finish spills what is left. No Add may run during or after it.
+func (s *Sorter) Finish() error {
+	var spills sync.WaitGroup
+	for _, b := range s.drain() {
+		spills.Go(func() { s.spill(b) })
+	}
+	spills.Wait()
+	return s.failure()
+}
+
+// Close removes the spill file.
+func (s *Sorter) Close() {
+	s.drain()
+	_ = s.file.Close()
+	_ = s.fs.Remove(s.path)
+}
+
+// drain waits for running spills and takes the buffers out of use.
+func (s *Sorter) drain() []*Buffer {
+	buffers := make([]*Buffer, cap(s.idle))
+	for i := range buffers {
+		buffers[i] = <-s.idle
+	}
+	s.idle = nil
+	return buffers
+}
+
+func (s *Sorter) failure() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err
+}
+
+// spill writes b as one sorted run, and empties it.
+func (s *Sorter) spill(b *Buffer) {
+	if len(b.index) == 0 {
+		return
+	}
+	slices.SortFunc(b.index, func(x, y slot) int {
+		if x.hi != y.hi {
+			return cmp.Compare(x.hi, y.hi)
+		}
+		if x.lo != y.lo {
+			return cmp.Compare(x.lo, y.lo)
+		}
+		xKey, _, _ := cut(b.data[x.offset:])
+		yKey, _, _ := cut(b.data[y.offset:])
+		return bytes.Compare(xKey, yKey)
+	})
+	var run []block
+	var plain, packed []byte
+	var err error
+	for i, at := range b.index {
+		record := b.data[at.offset:]
+		_, _, rest := cut(record)
+		plain = append(plain, record[:len(record)-len(rest)]...)
+		if len(plain) < blockBytes && i < len(b.index)-1 {
+			continue
+		}
+		first, _, _ := cut(plain)
+		packed = s2.Encode(packed[:cap(packed)], plain)
+		offset := s.size.Add(int64(len(packed))) - int64(len(packed))
+		run = append(run, block{string(first), offset, uint32(len(packed)), uint32(xxh3.Hash(packed))})
+		if _, err = s.file.WriteAt(packed, offset); err != nil {
+			err = fmt.Errorf("write %s: %w", s.path, err)
+			break
+		}
+		plain = plain[:0]
+	}
+	b.data, b.index = b.data[:0], b.index[:0]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.runs, s.err = append(s.runs, run), cmp.Or(s.err, err)
+}

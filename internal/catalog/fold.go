@@ -1,0 +1,190 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"farsnap/internal/catalog/extsort"
+	"farsnap/internal/driver"
+	"farsnap/internal/tree"
+)
+
+// sortBufferBytes is the size of each of a sort's buffers, of which every worker
+// has one.
+const sortBufferBytes = 32 << 20
+
+// Fold makes `next` the newest snapshot, from the files that produce emits: those
+// of a driver's Changes since the newest, or of its Scan. Numbers may skip. Fold
+// assigns content versions, and returns next with its digest and count. In mode
+// Full all contents are new. After an error, nothing has changed.
+func (c *Catalog) Fold(ctx context.Context, next tree.Snapshot, mode Mode, produce func(driver.Emit) error) (tree.Snapshot, error) {
+	b, err := c.Begin(ctx, next.Number, mode)
+	if err != nil {
+		return tree.Snapshot{}, err
+	}
+	defer b.Close()
+	if err := b.fold(ctx, next.Version(), produce); err != nil {
+		return tree.Snapshot{}, fmt.Errorf("add snapshot %d to the catalog: %w", next.Number, err)
+	}
+	next.Digest, next.Entries = b.sum.digest, b.sum.entries
+	if err := b.Commit(ctx, next); err != nil {
+		return tree.Snapshot{}, fmt.Errorf("add snapshot %d to the catalog: %w", next.Number, err)
+	}
+	return c.Newest(), nil
+}
+
+func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(driver.Emit) error) error {
+	records, err := b.catalog.newSorter()
+	if err != nil {
+		return err
+	}
+	defer records.Close()
+	if b.mode == Changes {
+		err = b.sortChanges(ctx, records, fresh, produce)
+	} else {
+		err = sortFiles(ctx, records, produce, func(into *recorder, f *driver.File) { into.file(f, fresh, nil) })
+	}
+	if err != nil {
+		return err
+	}
+	err = inParallel(ctx, Range{}.Cut(records.Splits(8*Workers())), func(r Range) error {
+		return b.Write(r, func(put func(key, value []byte) error) error { return mergeRecords(records, r, put) })
+	})
+	if err == nil && b.sum.entries == 0 {
+		return errors.New("the driver reported no top directory")
+	}
+	return err
+}
+
+func (c *Catalog) newSorter() (*extsort.Sorter, error) {
+	return extsort.New(c.fs, c.scratchPath(), Workers(), sortBufferBytes)
+}
+
+func inParallel(ctx context.Context, parts []Range, fn func(Range) error) error {
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(Workers())
+	for _, part := range parts {
+		group.Go(func() error {
+			if err := running.Err(); err != nil {
+				return err
+			}
+			return fn(part)
+		})
+	}
+	return group.Wait()
+}
+
+// sortFiles checks the files that produce emits, and sorts the records that
+// `record` makes of each.
+func sortFiles(ctx context.Context, sorter *extsort.Sorter, produce func(driver.Emit) error, record func(*recorder, *driver.File)) error {
+	err := produce(func(files []driver.File) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return sorter.Add(func(buffer *extsort.Buffer) error {
+			into := recorder{buffer: buffer}
+			for i := range files {
+				if err := checkFile(&files[i]); err != nil {
+					return err
+				}
+				record(&into, &files[i])
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return sorter.Finish()
+}
+
+func checkFile(f *driver.File) error {
+	a := &f.Attr
+	if a.Ino == 0 || a.Ino >= 1<<63 || a.Size < 0 {
+		return fmt.Errorf("the driver reported inode %d with size %d", a.Ino, a.Size)
+	}
+	for _, l := range f.Links {
+		legal := l.Parent != 0 && l.Name != "" && len(l.Name) <= maxName && strings.IndexByte(l.Name, 0) < 0 && strings.IndexByte(l.Name, '/') < 0
+		if a.Ino == tree.Root {
+			legal = l == tree.Link{}
+		}
+		if !legal {
+			return fmt.Errorf("the driver reported the name %q in directory %d for inode %d", l.Name, l.Parent, a.Ino)
+		}
+	}
+	size := len(a.Target)
+	for _, x := range a.Xattrs {
+		if size += len(x.Name) + len(x.Value) + 8; x.Name == "" {
+			return fmt.Errorf("the driver reported an extended attribute without a name for inode %d", a.Ino)
+		}
+	}
+	if size > maxValue {
+		return fmt.Errorf("inode %d has over %d MiB of extended attributes; remove some (`find -inum` finds it)", a.Ino, maxValue>>20)
+	}
+	return nil
+}
+
+// recorder puts records into a sort.
+type recorder struct {
+	buffer     *extsort.Buffer
+	key, value []byte
+}
+
+// file records f, with that version if it has contents, in place of an inode
+// that had the old names.
+func (r *recorder) file(f *driver.File, contents tree.Version, old map[tree.Link]bool) {
+	a := f.Attr
+	if a.Version = (tree.Version{}); a.IsRegular() {
+		a.Version = contents
+	}
+	r.value = tree.AppendAttr(r.value[:0], &a, &tree.Usual)
+	for _, l := range f.Links {
+		r.key = nameKey(r.key[:0], l)
+		r.buffer.Put(r.key, r.value)
+		if old[l] {
+			delete(old, l)
+			continue
+		}
+		r.key = fileKey(r.key[:0], a.Ino, l)
+		r.buffer.Put(r.key, Present)
+	}
+	for l := range old {
+		r.key = nameKey(r.key[:0], l)
+		r.buffer.Put(r.key, nil)
+		r.key = fileKey(r.key[:0], a.Ino, l)
+		r.buffer.Put(r.key, nil)
+	}
+}
+
+// mergeRecords gives put one record for each key in r. Where one file has left a
+// name and another has taken it, the deletion is dropped.
+func mergeRecords(records *extsort.Sorter, r Range, put func(key, value []byte) error) error {
+	var key, value []byte
+	err := records.Merge(r.Lo, r.Hi, func(nextKey, nextValue []byte) error {
+		switch {
+		case !bytes.Equal(key, nextKey):
+			if key != nil {
+				if err := put(key, value); err != nil {
+					return err
+				}
+			}
+			key = append(key[:0], nextKey...)
+		case len(nextValue) == 0:
+			return nil
+		case len(value) > 0:
+			k, _ := ParseKey(key)
+			return fmt.Errorf("the driver reported the name %q in directory %d twice", k.Name, k.Parent)
+		}
+		value = append(value[:0], nextValue...)
+		return nil
+	})
+	if err != nil || key == nil {
+		return err
+	}
+	return put(key, value)
+}

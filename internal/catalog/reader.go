@@ -1,0 +1,174 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"farsnap/internal/tree"
+)
+
+// maxDepth ends a walk towards the root that a faulty driver made circular.
+const maxDepth = 1 << 16
+
+// Reader reads one snapshot, for one goroutine. It stays right even if the
+// snapshot is reclaimed meanwhile. Close it soon: it keeps disk space, and holds
+// up Wipe and Close.
+//
+// A name or inode that the snapshot lacks is fs.ErrNotExist, and nothing else is.
+type Reader struct {
+	snapshot tree.Snapshot
+	points   *cursor
+	lists    *cursor // nil until the first List, and during one
+}
+
+// At returns a reader of a snapshot, or ErrNoSnapshot.
+func (c *Catalog) At(v tree.Version) (*Reader, error) {
+	cur, err := c.newCursor()
+	if err != nil {
+		return nil, err
+	}
+	s, err := cur.snapshot(v)
+	if err != nil {
+		cur.close()
+		return nil, err
+	}
+	return &Reader{snapshot: s, points: cur}, nil
+}
+
+// Close ends the reader's use.
+func (r *Reader) Close() {
+	if r.lists != nil {
+		r.lists.close()
+	}
+	r.points.close()
+}
+
+// Snapshot returns what r reads.
+func (r *Reader) Snapshot() tree.Snapshot { return r.snapshot }
+
+// Lookup returns the entry of a name. The root is the empty name in directory 0.
+func (r *Reader) Lookup(dir tree.Ino, name string) (tree.Entry, error) {
+	e := tree.Entry{Link: tree.Link{Parent: dir, Name: name}}
+	found, err := r.points.attr(e.Link, r.snapshot.Number, &e.Attr)
+	if !found || err != nil {
+		return tree.Entry{}, cmp.Or(err, fs.ErrNotExist)
+	}
+	return e, nil
+}
+
+// List calls fn, in name order and while it returns true, for the entries of dir
+// that follow the name `after`. Its arguments are good until it returns.
+func (r *Reader) List(dir tree.Ino, after string, fn func(name []byte, a *tree.Attr) bool) (err error) {
+	cur := r.lists
+	if r.lists = nil; cur == nil {
+		if cur, err = r.points.clone(); err != nil {
+			return err
+		}
+	}
+	defer func() {
+		if r.lists != nil {
+			r.lists.close()
+		}
+		r.lists = cur
+	}()
+	after, _, _ = strings.Cut(after, "\x00")
+	names := Range{pastVersions(nil, nameKey(nil, tree.Link{Parent: dir, Name: after})), numbered(nil, NamesSpace, dir+1)}
+	var a tree.Attr
+	scanErr := cur.scan(names, r.snapshot.Number, func(key, value []byte) bool {
+		err = decodeAttr(value, &a)
+		return err == nil && fn(key[9:], &a)
+	})
+	return cmp.Or(scanErr, cur.catalog.check(err))
+}
+
+// Links returns all the names of an inode: none if it isn't in use.
+func (r *Reader) Links(ino tree.Ino) (links []tree.Link, err error) {
+	err = r.points.links(ino, r.snapshot.Number, func(l tree.Link) bool {
+		links = append(links, l)
+		return true
+	})
+	return links, err
+}
+
+func (r *Reader) firstLink(ino tree.Ino) (link tree.Link, err error) {
+	missing := fs.ErrNotExist
+	err = r.points.links(ino, r.snapshot.Number, func(l tree.Link) bool {
+		link, missing = l, nil
+		return false
+	})
+	return link, cmp.Or(err, missing)
+}
+
+// Stat returns one of the entries of an inode.
+func (r *Reader) Stat(ino tree.Ino) (tree.Entry, error) {
+	link, err := r.firstLink(ino)
+	if err != nil {
+		return tree.Entry{}, err
+	}
+	return r.Lookup(link.Parent, link.Name)
+}
+
+// climb calls fn with the link of ino and of each directory above it, but for
+// the root's.
+func (r *Reader) climb(ino tree.Ino, fn func(tree.Link)) error {
+	for range maxDepth {
+		if ino == tree.Root {
+			return nil
+		}
+		link, err := r.firstLink(ino)
+		if err != nil {
+			return err
+		}
+		fn(link)
+		ino = link.Parent
+	}
+	return fmt.Errorf("directory %d of snapshot %d is its own ancestor; run `farsnap verify` at the source", ino, r.snapshot.Number)
+}
+
+// Path returns one of the paths of an inode, relative to the root, which is ".".
+func (r *Reader) Path(ino tree.Ino) (string, error) {
+	var names []string
+	if err := r.climb(ino, func(l tree.Link) { names = append(names, l.Name) }); err != nil {
+		return "", err
+	}
+	slices.Reverse(names)
+	return cmp.Or(strings.Join(names, "/"), "."), nil
+}
+
+// Resolve returns the entry at a clean relative path. It follows no symlinks.
+func (r *Reader) Resolve(path string) (tree.Entry, error) {
+	e, err := r.Lookup(0, "")
+	for name := range strings.SplitSeq(path, "/") {
+		if err == nil && name != "" && name != "." {
+			e, err = r.Lookup(e.Ino, name)
+		}
+	}
+	return e, err
+}
+
+// Reaches reports whether the snapshot has those bytes, under a name at or below
+// directory top.
+func (r *Reader) Reaches(stub tree.Stub, top tree.Ino) (bool, error) {
+	links, err := r.Links(stub.Ino)
+	if len(links) == 0 || err != nil {
+		return false, err
+	}
+	if e, err := r.Lookup(links[0].Parent, links[0].Name); err != nil || !holds(&e.Attr, stub) {
+		return false, err
+	}
+	under := top == tree.Root
+	for _, link := range links {
+		if under = under || link.Parent == top; under {
+			break
+		}
+		if err := r.climb(link.Parent, func(l tree.Link) { under = under || l.Parent == top }); err != nil {
+			return false, err
+		}
+	}
+	return under, nil
+}
+
+func holds(a *tree.Attr, stub tree.Stub) bool { return a.IsRegular() && a.Stub() == stub }

@@ -1,0 +1,91 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+
+	"farsnap/internal/tree"
+)
+
+// Live reports for each stub whether any complete snapshot has it, and returns
+// the newest snapshot that the answers take in. Stubs in inode order are the
+// cheapest.
+func (c *Catalog) Live(stubs []tree.Stub) (live []bool, newest tree.Snapshot, err error) {
+	files, err := c.newCursor()
+	if err != nil {
+		return nil, newest, err
+	}
+	defer files.close()
+	names, err := files.clone()
+	if err != nil {
+		return nil, newest, err
+	}
+	defer names.close()
+	list, err := files.snapshots()
+	live = make([]bool, len(stubs))
+	for i := 0; i < len(stubs) && err == nil; i++ {
+		live[i], err = isLive(files, names, list, stubs[i])
+	}
+	return live, newestOf(list), err
+}
+
+// isLive looks at every version of every name that the stub's inode has had.
+func isLive(files, names *cursor, list []tree.Snapshot, stub tree.Stub) (live bool, err error) {
+	var last []byte
+	var malformed error
+	filesErr := files.each(numbered(nil, FilesSpace, stub.Ino), numbered(nil, FilesSpace, stub.Ino+1), func(stored, _ []byte) bool {
+		key, _ := splitVersion(stored)
+		if bytes.Equal(key, last) {
+			return true
+		}
+		last = append(last[:0], key...)
+		k, _ := ParseKey(key)
+		k.Space = NamesSpace
+		err = names.versions(k.Append(nil), func(written, replaced uint64, value []byte) {
+			if !live && len(value) > 0 && anyShows(list, written, replaced) {
+				var a tree.Attr
+				malformed = cmp.Or(malformed, decodeAttr(value, &a))
+				live = holds(&a, stub)
+			}
+		})
+		return !live && err == nil
+	})
+	return live, cmp.Or(filesErr, err, files.catalog.check(malformed))
+}
+
+// ChangedFiles calls fn for each regular file of older whose stub newer lacks,
+// once for each of its names. Its cost follows the changes between the two.
+// Reader.Reaches tells whether such a file lies under a subtree.
+func (c *Catalog) ChangedFiles(ctx context.Context, older, newer tree.Snapshot, fn func(tree.Entry) error) error {
+	r, err := c.At(newer.Version())
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	var e tree.Entry
+	var now tree.Attr
+	return c.differences(ctx, older, newer, Range{}.within(NamesSpace), func(key, before, after []byte) error {
+		if len(before) == 0 {
+			return nil
+		}
+		if err := decodeAttr(before, &e.Attr); err != nil || !e.IsRegular() {
+			return c.check(err)
+		}
+		if len(after) == 0 || decodeAttr(after, &now) != nil || now.Ino != e.Ino {
+			moved, err := r.Stat(e.Ino)
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			now = moved.Attr
+		}
+		if holds(&now, e.Stub()) {
+			return nil
+		}
+		k, _ := ParseKey(key)
+		e.Link = tree.Link{Parent: k.Parent, Name: string(k.Name)}
+		return fn(e)
+	})
+}

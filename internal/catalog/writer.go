@@ -1,0 +1,150 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// TableBytes is the length of the keys and values after which a table ends.
+const TableBytes = 6 << 20
+
+// writer turns one range's records into tables. It looks up what each record
+// replaces, which gives the digest and drops records that change nothing.
+type writer struct {
+	batch *Batch
+	keys  Range
+	old   *cursor // nil in a seed
+
+	versions, changes *table
+	size              int // of the records in those tables
+	added, removed    tally
+	last, scratch     []byte
+}
+
+func (b *Batch) newWriter(r Range) (w *writer, err error) {
+	w = &writer{batch: b, keys: r, versions: b.newTable(), changes: b.newTable()}
+	if b.base.Number != 0 {
+		w.old, err = b.catalog.newCursor()
+	}
+	return w, err
+}
+
+func (w *writer) close() {
+	if w.old != nil {
+		w.old.close()
+	}
+}
+
+func (w *writer) put(key, value []byte) (err error) {
+	if _, ok := ParseKey(key); !ok || !w.keys.Contains(key) || bytes.Compare(w.last, key) >= 0 {
+		return fmt.Errorf("record %q is malformed or out of order", key)
+	}
+	var old []byte
+	if w.old != nil {
+		if err := w.deleteUpTo(key); err != nil {
+			return err
+		}
+		if old, err = w.old.get(key, w.batch.base.Number); err != nil {
+			return err
+		}
+	}
+	w.last = append(w.last[:0], key...)
+	return w.replace(key, old, value)
+}
+
+// deleteUpTo deletes, in mode Full, the base's records between the last key put
+// and end.
+func (w *writer) deleteUpTo(end []byte) (err error) {
+	if w.old == nil || w.batch.mode != Full {
+		return nil
+	}
+	gap := Range{w.keys.Lo, end}
+	if len(w.last) > 0 {
+		gap.Lo = pastVersions(nil, w.last)
+	}
+	scanErr := w.old.scanTree(gap, w.batch.base.Number, func(key, old []byte) bool {
+		err = w.replace(key, old, nil)
+		return err == nil
+	})
+	return cmp.Or(scanErr, err)
+}
+
+func (w *writer) replace(key, old, value []byte) error {
+	if bytes.Equal(old, value) {
+		return nil
+	}
+	if len(old) > 0 {
+		w.removed.add(key, old)
+	}
+	if len(value) > 0 {
+		w.added.add(key, value)
+	}
+	if w.size >= TableBytes {
+		if err := w.endTables(); err != nil {
+			return err
+		}
+	}
+	w.size += len(key) + len(value)
+	w.scratch = versioned(w.scratch[:0], key, w.batch.number)
+	if err := w.versions.set(w.scratch, value); err != nil || w.old == nil {
+		return err
+	}
+	w.scratch = changeKey(w.scratch[:0], w.batch.number, key)
+	return w.changes.set(w.scratch, nil)
+}
+
+func (w *writer) endTables() error {
+	w.size = 0
+	return cmp.Or(w.versions.finish(), w.changes.finish())
+}
+
+func (w *writer) finish() error {
+	if err := w.deleteUpTo(w.keys.Hi); err != nil {
+		return err
+	}
+	return w.endTables()
+}
+
+// table builds a batch's sstables, one after another, each in memory first.
+type table struct {
+	batch  *Batch
+	writer *sstable.Writer // nil until the first record
+	memory objstorage.MemObj
+}
+
+func (b *Batch) newTable() *table { return &table{batch: b} }
+
+func (t *table) set(key, value []byte) error {
+	if t.writer == nil {
+		t.memory.Abort() // This empties it.
+		t.writer = sstable.NewWriter(&t.memory, t.batch.db.tableOptions)
+	}
+	return t.writer.Set(key, value)
+}
+
+// finish syncs the table to disk, unless it is empty.
+func (t *table) finish() error {
+	if t.writer == nil {
+		return nil
+	}
+	err := t.writer.Close()
+	if t.writer = nil; err != nil {
+		return err
+	}
+	b := t.batch
+	path := b.catalog.scratchPath()
+	file, err := b.catalog.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	b.mu.Lock()
+	b.tables = append(b.tables, path)
+	b.mu.Unlock()
+	_, err = file.Write(t.memory.Data())
+	return cmp.Or(err, file.Sync(), file.Close())
+}
