@@ -1,0 +1,77 @@
+// Package btrfstest makes btrfs file systems on loop images for tests.
+package btrfstest
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/config"
+	"farsnap/internal/testenv"
+)
+
+// FS is a mounted btrfs with one empty subvolume.
+type FS struct {
+	Mount     string // the top level
+	Subvolume string // Mount/data
+
+	t       testing.TB
+	image   string
+	options string
+}
+
+// New makes a file system of that many bytes, at least 256 MiB, on a sparse
+// image, and removes it when the test ends. The options are mount's.
+func New(t testing.TB, size int64, options ...string) *FS {
+	t.Helper()
+	testenv.NeedRoot(t)
+	testenv.NeedPrograms(t, "mkfs.btrfs", "btrfs", "mount")
+	dir := t.TempDir()
+	f := &FS{
+		Mount: filepath.Join(dir, "btrfs"), Subvolume: filepath.Join(dir, "btrfs", "data"),
+		t: t, image: filepath.Join(dir, "btrfs.img"), options: strings.Join(append([]string{"loop"}, options...), ","),
+	}
+	require.NoError(t, os.Mkdir(f.Mount, 0o755))
+	require.NoError(t, os.WriteFile(f.image, nil, 0o600))
+	require.NoError(t, os.Truncate(f.image, size))
+	require.NoError(t, run("mkfs.btrfs", "--quiet", "--metadata", "single", f.image))
+	testenv.Need(t, "btrfs on a loop device", f.mount())
+	// The loop device goes with the file system's last user.
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(f.Mount, unix.MNT_DETACH)) })
+	f.Btrfs("subvolume", "create", f.Subvolume)
+	return f
+}
+
+// Config returns a driver's settings for the subvolume.
+func (f *FS) Config() config.Btrfs {
+	return config.Btrfs{Subvolume: f.Subvolume, Snapshots: filepath.Join(f.Mount, "snapshots")}
+}
+
+// Btrfs runs the btrfs command, which must succeed.
+func (f *FS) Btrfs(args ...string) {
+	f.t.Helper()
+	require.NoError(f.t, run("btrfs", args...))
+}
+
+// Remount unmounts and mounts again, after which btrfs has nothing cached and
+// reuses inode numbers and subvolume ids. No file may be open, nor a driver.
+func (f *FS) Remount() {
+	f.t.Helper()
+	require.NoError(f.t, unix.Unmount(f.Mount, 0))
+	require.NoError(f.t, f.mount())
+}
+
+func (f *FS) mount() error { return run("mount", "-t", "btrfs", "-o", f.options, f.image, f.Mount) }
+
+func run(name string, args ...string) error {
+	if out, err := exec.Command(name, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %s: %w: %s", name, strings.Join(args, " "), err, out)
+	}
+	return nil
+}

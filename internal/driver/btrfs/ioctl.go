@@ -1,0 +1,125 @@
+package btrfs
+
+import (
+	"os"
+	"runtime"
+	"time"
+	"unsafe"
+
+	"github.com/google/uuid"
+	"golang.org/x/sys/unix"
+)
+
+// The requests and layouts of linux/btrfs.h.
+const (
+	iocWrite = 1<<30 | 0x94<<8
+	iocRead  = 2<<30 | 0x94<<8
+
+	iocSubvolCreate   = iocWrite | 4096<<16 | 14
+	iocSnapDestroy    = iocWrite | 4096<<16 | 15
+	iocTreeSearch     = iocRead | iocWrite | 112<<16 | 17
+	iocInoLookup      = iocRead | iocWrite | 4096<<16 | 18
+	iocSnapCreate     = iocWrite | 4096<<16 | 23
+	iocSubvolGetFlags = iocRead | 8<<16 | 25
+	iocFSInfo         = iocRead | 1024<<16 | 31
+	iocSubvolInfo     = iocRead | 504<<16 | 60
+
+	subvolReadOnly = 1 << 1
+)
+
+// ioctl makes a request of f, which may be closed meanwhile.
+func ioctl[T any](f *os.File, request uintptr, arg *T) error {
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	errno := unix.EINTR
+	err = conn.Control(func(fd uintptr) {
+		for errno == unix.EINTR {
+			_, _, errno = unix.Syscall(unix.SYS_IOCTL, fd, request, uintptr(unsafe.Pointer(arg)))
+		}
+	})
+	if err == nil && errno != 0 {
+		return errno
+	}
+	return err
+}
+
+// subvolumeInfo is struct btrfs_ioctl_get_subvol_info_args. It shows the last
+// committed transaction.
+type subvolumeInfo struct {
+	id           uint64
+	_            [256 + 4*8]byte
+	uuid, parent uuid.UUID
+	_            uuid.UUID
+	changed      uint64 // ctransid: the last transaction that changed an inode
+	created      uint64 // otransid
+	_            [4]uint64
+	createdSec   int64
+	createdNsec  uint32
+	_            [100]byte
+}
+
+func (i *subvolumeInfo) createdAt() time.Time { return time.Unix(i.createdSec, int64(i.createdNsec)) }
+
+// infoOf describes the subvolume that f is in.
+func infoOf(f *os.File) (info subvolumeInfo, err error) {
+	err = ioctl(f, iocSubvolInfo, &info)
+	return info, err
+}
+
+// isReadOnly reports whether top is the top directory of a read-only subvolume.
+func isReadOnly(top *os.File) bool {
+	var flags uint64
+	return ioctl(top, iocSubvolGetFlags, &flags) == nil && flags&subvolReadOnly != 0
+}
+
+// filesystemInfo is struct btrfs_ioctl_fs_info_args.
+type filesystemInfo struct {
+	_          [2]uint64
+	uuid       uuid.UUID
+	_          uint32
+	sectorSize uint32
+	_          [984]byte
+}
+
+func filesystemOf(f *os.File) (info filesystemInfo, err error) {
+	err = ioctl(f, iocFSInfo, &info)
+	return info, err
+}
+
+// byName makes or destroys the subvolume of that name in dir.
+func byName(dir *os.File, request uintptr, name string) error {
+	var args struct {
+		_    int64
+		name [4088]byte
+	}
+	copy(args.name[:len(args.name)-1], name)
+	return ioctl(dir, request, &args)
+}
+
+// createSnapshot makes a read-only snapshot of the subvolume of. It returns
+// after the transaction is on disk.
+func createSnapshot(dir *os.File, name string, of *os.File) error {
+	args := struct {
+		fd    int64
+		_     uint64
+		flags uint64
+		_     [4]uint64
+		name  [4040]byte
+	}{fd: int64(of.Fd()), flags: subvolReadOnly}
+	copy(args.name[:len(args.name)-1], name)
+	defer runtime.KeepAlive(of)
+	return ioctl(dir, iocSnapCreate, &args)
+}
+
+// pathOf returns the path of a directory within top's subvolume, ending in a
+// slash unless it is empty.
+func pathOf(top *os.File, dir uint64) (string, error) {
+	args := struct {
+		_, dir uint64
+		path   [4080]byte
+	}{dir: dir}
+	err := ioctl(top, iocInoLookup, &args)
+	return unix.ByteSliceToString(args.path[:]), err
+}
