@@ -25,8 +25,8 @@ type contents struct {
 	text, sparse bool
 }
 
-// IsHole reports whether an offset lies in a hole. Holes are whole 4 KiB pages.
-func (c contents) IsHole(offset int64) bool {
+// isHole reports whether an offset lies in a hole. Holes are whole 4 KiB pages.
+func (c contents) isHole(offset int64) bool {
 	return c.sparse && offset/pageSize%sparsePeriod >= sparseRun
 }
 
@@ -46,7 +46,7 @@ func (c contents) run(scratch *[pageSize]byte, offset int64, limit int) []byte {
 	page, from := offset/pageSize, int(offset%pageSize)
 	to := min(from+limit, pageSize)
 	switch {
-	case c.IsHole(offset):
+	case c.isHole(offset):
 		return zeros[from:to]
 	case !c.text:
 		x := hash(c.key, page) + uint64(from/8)*golden
@@ -102,12 +102,12 @@ var corpus = sync.OnceValue(func() []byte {
 	for len(text) < corpusSize+pageSize {
 		h := random.Uint64()
 		switch kind := h >> 48 % 100; {
-		case kind < 45 && len(text) > 1<<14:
+		case kind < 36 && len(text) > 1<<14:
 			from := len(text) - 64 - int(h>>16%(1<<14-64))>>(h>>40%6)
 			text = append(text, text[from:from+6+int(h%32)]...)
-		case kind < 60:
+		case kind < 50:
 			text = append(text, pick(h, words)...)
-		case kind < 85:
+		case kind < 78:
 			text = appendSyllables(text, h, int64(h>>16%8192))
 		default:
 			text = appendDigits(text, h>>8, 16, 1+int(h%6))

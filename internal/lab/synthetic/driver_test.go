@@ -12,6 +12,7 @@ import (
 
 	"farsnap/internal/config"
 	"farsnap/internal/driver"
+	"farsnap/internal/durable"
 	"farsnap/internal/tree"
 )
 
@@ -59,7 +60,7 @@ func TestOracleAgreesWithScan(t *testing.T) {
 		for _, f := range scan(t, tr) {
 			require.Len(t, f.Links, int(f.Attr.Nlink))
 			for _, link := range f.Links {
-				require.NotContains(t, scanned, link)
+				require.Zero(t, scanned[link].Ino, "a name is used twice")
 				scanned[link] = f.Attr
 			}
 		}
@@ -144,9 +145,9 @@ func TestStateDirectory(t *testing.T) {
 	require.ErrorContains(t, err, "seed 3")
 	_, err = newModel(t, Spec{Files: 1000, Seed: 4}).Snapshot(taken[0].UUID)
 	require.ErrorContains(t, err, "seed 4")
-	require.NoError(t, os.WriteFile(filepath.Join(dir, stateFile), []byte(`{"version":2}`), 0o600))
+	require.NoError(t, durable.Save(filepath.Join(dir, stateFile), stateFormat+1, state{}))
 	_, err = Open(cfg, dir)
-	require.ErrorContains(t, err, "format version")
+	require.ErrorContains(t, err, "format 2")
 	require.NoError(t, os.RemoveAll(dir))
 	require.NotContains(t, []any{taken[0].UUID, taken[1].UUID}, take().UUID)
 }

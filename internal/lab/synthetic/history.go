@@ -133,6 +133,8 @@ func (n inode) sameContents(o inode) bool {
 
 func (n inode) nlink() uint32 { return uint32(bits.OnesCount8(n.slots)) }
 
+func (n inode) firstSlot() int { return bits.TrailingZeros8(n.slots) }
+
 // After returns the clock at which about so many more files have changed.
 func (c Clock) After(changes int64) Clock {
 	return c + Clock(math.Ceil(float64(changes)/inodesPerEvent))
