@@ -32,7 +32,10 @@ type Pin struct {
 	IdleSeconds int64                  `protobuf:"varint,7,opt,name=idle_seconds,json=idleSeconds,proto3" json:"idle_seconds,omitempty"` // since the last renewal, less the site's downtime
 	// The snapshot that the source must keep for this pin. It is the pin's own
 	// until evacuation moves it on.
-	Hold          uint64 `protobuf:"varint,8,opt,name=hold,proto3" json:"hold,omitempty"`
+	Hold uint64 `protobuf:"varint,8,opt,name=hold,proto3" json:"hold,omitempty"`
+	// When it was made, on the scale of PinsReply.revision. It tells a pin that
+	// ended long ago from one that a restored destination has lost.
+	Revision      int64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +122,13 @@ func (x *Pin) GetIdleSeconds() int64 {
 func (x *Pin) GetHold() uint64 {
 	if x != nil {
 		return x.Hold
+	}
+	return 0
+}
+
+func (x *Pin) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -795,8 +805,11 @@ func (x *Member) GetRetiring() bool {
 }
 
 type RetireRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Nothing more will come from the node: a store has handed its data over, or
+	// the operator says that the node's disk is lost for good.
+	Gone          bool `protobuf:"varint,2,opt,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -838,12 +851,302 @@ func (x *RetireRequest) GetName() string {
 	return ""
 }
 
+func (x *RetireRequest) GetGone() bool {
+	if x != nil {
+		return x.Gone
+	}
+	return false
+}
+
+// ControlReport is one catalog node's view of the agreed state.
+type ControlReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"` // a node's name; empty if none answers as leader
+	Catalogs      []*CatalogHealth       `protobuf:"bytes,2,rep,name=catalogs,proto3" json:"catalogs,omitempty"`
+	Available     bool                   `protobuf:"varint,3,opt,name=available,proto3" json:"available,omitempty"` // whether a majority answered; if not, the next two are unknown
+	Head          *Snapshot              `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
+	Pins          int64                  `protobuf:"varint,5,opt,name=pins,proto3" json:"pins,omitempty"`
+	Problems      []*Problem             `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControlReport) Reset() {
+	*x = ControlReport{}
+	mi := &file_control_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControlReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControlReport) ProtoMessage() {}
+
+func (x *ControlReport) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControlReport.ProtoReflect.Descriptor instead.
+func (*ControlReport) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ControlReport) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+func (x *ControlReport) GetCatalogs() []*CatalogHealth {
+	if x != nil {
+		return x.Catalogs
+	}
+	return nil
+}
+
+func (x *ControlReport) GetAvailable() bool {
+	if x != nil {
+		return x.Available
+	}
+	return false
+}
+
+func (x *ControlReport) GetHead() *Snapshot {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *ControlReport) GetPins() int64 {
+	if x != nil {
+		return x.Pins
+	}
+	return 0
+}
+
+func (x *ControlReport) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+type CatalogHealth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // empty for an address that has never answered
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	State         string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"` // "leader", "follower", "joining", "waiting" or "unreachable"
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogHealth) Reset() {
+	*x = CatalogHealth{}
+	mi := &file_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogHealth) ProtoMessage() {}
+
+func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
+func (*CatalogHealth) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CatalogHealth) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CatalogHealth) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *CatalogHealth) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+// EndedPin is what is remembered of a pin for a while after its end.
+type EndedPin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`                          // the pin's
+	UptimeNanos   int64                  `protobuf:"varint,3,opt,name=uptime_nanos,json=uptimeNanos,proto3" json:"uptime_nanos,omitempty"` // the destination's, when the pin ended
+	Lapsed        bool                   `protobuf:"varint,4,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedPin) Reset() {
+	*x = EndedPin{}
+	mi := &file_control_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedPin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedPin) ProtoMessage() {}
+
+func (x *EndedPin) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedPin.ProtoReflect.Descriptor instead.
+func (*EndedPin) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *EndedPin) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *EndedPin) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *EndedPin) GetUptimeNanos() int64 {
+	if x != nil {
+		return x.UptimeNanos
+	}
+	return 0
+}
+
+func (x *EndedPin) GetLapsed() bool {
+	if x != nil {
+		return x.Lapsed
+	}
+	return false
+}
+
+// Restore is the evidence that the destination has lost confirmed state.
+type Restore struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Seen             uint64                 `protobuf:"varint,1,opt,name=seen,proto3" json:"seen,omitempty"`                                                   // the newest snapshot that anyone has shown to be applied
+	Witness          string                 `protobuf:"bytes,2,opt,name=witness,proto3" json:"witness,omitempty"`                                              // who showed it
+	UntilUptimeNanos int64                  `protobuf:"varint,3,opt,name=until_uptime_nanos,json=untilUptimeNanos,proto3" json:"until_uptime_nanos,omitempty"` // nothing is released before this
+	Shorthanded      int64                  `protobuf:"varint,4,opt,name=shorthanded,proto3" json:"shorthanded,omitempty"`                                     // the last Roster.shorthanded that was allowed for
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Restore) GetSeen() uint64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
+func (x *Restore) GetWitness() string {
+	if x != nil {
+		return x.Witness
+	}
+	return ""
+}
+
+func (x *Restore) GetUntilUptimeNanos() int64 {
+	if x != nil {
+		return x.UntilUptimeNanos
+	}
+	return 0
+}
+
+func (x *Restore) GetShorthanded() int64 {
+	if x != nil {
+		return x.Shorthanded
+	}
+	return 0
+}
+
 var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\xf8\x01\n" +
+	"farsnap.v1\x1a\fcommon.proto\"\x94\x02\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
@@ -852,7 +1155,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05owner\x18\x05 \x01(\v2\x11.farsnap.v1.OwnerR\x05owner\x12!\n" +
 	"\fcreated_unix\x18\x06 \x01(\x03R\vcreatedUnix\x12!\n" +
 	"\fidle_seconds\x18\a \x01(\x03R\vidleSeconds\x12\x12\n" +
-	"\x04hold\x18\b \x01(\x04R\x04hold\"A\n" +
+	"\x04hold\x18\b \x01(\x04R\x04hold\x12\x1a\n" +
+	"\brevision\x18\t \x01(\x03R\brevision\"A\n" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
@@ -900,9 +1204,31 @@ const file_control_proto_rawDesc = "" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
-	"\bretiring\x18\x03 \x01(\bR\bretiring\"#\n" +
+	"\bretiring\x18\x03 \x01(\bR\bretiring\"7\n" +
 	"\rRetireRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xb4\x03\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04gone\x18\x02 \x01(\bR\x04gone\"\xeb\x01\n" +
+	"\rControlReport\x12\x16\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\x125\n" +
+	"\bcatalogs\x18\x02 \x03(\v2\x19.farsnap.v1.CatalogHealthR\bcatalogs\x12\x1c\n" +
+	"\tavailable\x18\x03 \x01(\bR\tavailable\x12(\n" +
+	"\x04head\x18\x04 \x01(\v2\x14.farsnap.v1.SnapshotR\x04head\x12\x12\n" +
+	"\x04pins\x18\x05 \x01(\x03R\x04pins\x12/\n" +
+	"\bproblems\x18\x06 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems\"S\n" +
+	"\rCatalogHealth\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\"u\n" +
+	"\bEndedPin\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\x12!\n" +
+	"\fuptime_nanos\x18\x03 \x01(\x03R\vuptimeNanos\x12\x16\n" +
+	"\x06lapsed\x18\x04 \x01(\bR\x06lapsed\"\x87\x01\n" +
+	"\aRestore\x12\x12\n" +
+	"\x04seen\x18\x01 \x01(\x04R\x04seen\x12\x18\n" +
+	"\awitness\x18\x02 \x01(\tR\awitness\x12,\n" +
+	"\x12until_uptime_nanos\x18\x03 \x01(\x03R\x10untilUptimeNanos\x12 \n" +
+	"\vshorthanded\x18\x04 \x01(\x03R\vshorthanded2\xb4\x03\n" +
 	"\aControl\x123\n" +
 	"\x03Pin\x12\x16.farsnap.v1.PinRequest\x1a\x14.farsnap.v1.PinReply\x129\n" +
 	"\x05Renew\x12\x18.farsnap.v1.RenewRequest\x1a\x16.farsnap.v1.RenewReply\x124\n" +
@@ -925,7 +1251,7 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_control_proto_goTypes = []any{
 	(*Pin)(nil),           // 0: farsnap.v1.Pin
 	(*Owner)(nil),         // 1: farsnap.v1.Owner
@@ -940,42 +1266,50 @@ var file_control_proto_goTypes = []any{
 	(*Site)(nil),          // 10: farsnap.v1.Site
 	(*Member)(nil),        // 11: farsnap.v1.Member
 	(*RetireRequest)(nil), // 12: farsnap.v1.RetireRequest
-	(*Snapshot)(nil),      // 13: farsnap.v1.Snapshot
-	(*Empty)(nil),         // 14: farsnap.v1.Empty
+	(*ControlReport)(nil), // 13: farsnap.v1.ControlReport
+	(*CatalogHealth)(nil), // 14: farsnap.v1.CatalogHealth
+	(*EndedPin)(nil),      // 15: farsnap.v1.EndedPin
+	(*Restore)(nil),       // 16: farsnap.v1.Restore
+	(*Snapshot)(nil),      // 17: farsnap.v1.Snapshot
+	(*Problem)(nil),       // 18: farsnap.v1.Problem
+	(*Empty)(nil),         // 19: farsnap.v1.Empty
 }
 var file_control_proto_depIdxs = []int32{
-	13, // 0: farsnap.v1.Pin.snapshot:type_name -> farsnap.v1.Snapshot
+	17, // 0: farsnap.v1.Pin.snapshot:type_name -> farsnap.v1.Snapshot
 	1,  // 1: farsnap.v1.Pin.owner:type_name -> farsnap.v1.Owner
 	1,  // 2: farsnap.v1.PinRequest.owner:type_name -> farsnap.v1.Owner
 	0,  // 3: farsnap.v1.PinReply.pin:type_name -> farsnap.v1.Pin
 	0,  // 4: farsnap.v1.RenewRequest.pins:type_name -> farsnap.v1.Pin
 	1,  // 5: farsnap.v1.UnpinRequest.caller:type_name -> farsnap.v1.Owner
 	0,  // 6: farsnap.v1.PinsReply.pins:type_name -> farsnap.v1.Pin
-	13, // 7: farsnap.v1.PinsReply.head:type_name -> farsnap.v1.Snapshot
-	13, // 8: farsnap.v1.HeadReply.head:type_name -> farsnap.v1.Snapshot
+	17, // 7: farsnap.v1.PinsReply.head:type_name -> farsnap.v1.Snapshot
+	17, // 8: farsnap.v1.HeadReply.head:type_name -> farsnap.v1.Snapshot
 	11, // 9: farsnap.v1.Site.catalogs:type_name -> farsnap.v1.Member
 	11, // 10: farsnap.v1.Site.stores:type_name -> farsnap.v1.Member
-	2,  // 11: farsnap.v1.Control.Pin:input_type -> farsnap.v1.PinRequest
-	4,  // 12: farsnap.v1.Control.Renew:input_type -> farsnap.v1.RenewRequest
-	6,  // 13: farsnap.v1.Control.Unpin:input_type -> farsnap.v1.UnpinRequest
-	14, // 14: farsnap.v1.Control.Pins:input_type -> farsnap.v1.Empty
-	8,  // 15: farsnap.v1.Control.Head:input_type -> farsnap.v1.HeadRequest
-	14, // 16: farsnap.v1.Control.WatchSite:input_type -> farsnap.v1.Empty
-	11, // 17: farsnap.v1.Control.Enrol:input_type -> farsnap.v1.Member
-	12, // 18: farsnap.v1.Control.Retire:input_type -> farsnap.v1.RetireRequest
-	3,  // 19: farsnap.v1.Control.Pin:output_type -> farsnap.v1.PinReply
-	5,  // 20: farsnap.v1.Control.Renew:output_type -> farsnap.v1.RenewReply
-	14, // 21: farsnap.v1.Control.Unpin:output_type -> farsnap.v1.Empty
-	7,  // 22: farsnap.v1.Control.Pins:output_type -> farsnap.v1.PinsReply
-	9,  // 23: farsnap.v1.Control.Head:output_type -> farsnap.v1.HeadReply
-	10, // 24: farsnap.v1.Control.WatchSite:output_type -> farsnap.v1.Site
-	10, // 25: farsnap.v1.Control.Enrol:output_type -> farsnap.v1.Site
-	14, // 26: farsnap.v1.Control.Retire:output_type -> farsnap.v1.Empty
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 11: farsnap.v1.ControlReport.catalogs:type_name -> farsnap.v1.CatalogHealth
+	17, // 12: farsnap.v1.ControlReport.head:type_name -> farsnap.v1.Snapshot
+	18, // 13: farsnap.v1.ControlReport.problems:type_name -> farsnap.v1.Problem
+	2,  // 14: farsnap.v1.Control.Pin:input_type -> farsnap.v1.PinRequest
+	4,  // 15: farsnap.v1.Control.Renew:input_type -> farsnap.v1.RenewRequest
+	6,  // 16: farsnap.v1.Control.Unpin:input_type -> farsnap.v1.UnpinRequest
+	19, // 17: farsnap.v1.Control.Pins:input_type -> farsnap.v1.Empty
+	8,  // 18: farsnap.v1.Control.Head:input_type -> farsnap.v1.HeadRequest
+	19, // 19: farsnap.v1.Control.WatchSite:input_type -> farsnap.v1.Empty
+	11, // 20: farsnap.v1.Control.Enrol:input_type -> farsnap.v1.Member
+	12, // 21: farsnap.v1.Control.Retire:input_type -> farsnap.v1.RetireRequest
+	3,  // 22: farsnap.v1.Control.Pin:output_type -> farsnap.v1.PinReply
+	5,  // 23: farsnap.v1.Control.Renew:output_type -> farsnap.v1.RenewReply
+	19, // 24: farsnap.v1.Control.Unpin:output_type -> farsnap.v1.Empty
+	7,  // 25: farsnap.v1.Control.Pins:output_type -> farsnap.v1.PinsReply
+	9,  // 26: farsnap.v1.Control.Head:output_type -> farsnap.v1.HeadReply
+	10, // 27: farsnap.v1.Control.WatchSite:output_type -> farsnap.v1.Site
+	10, // 28: farsnap.v1.Control.Enrol:output_type -> farsnap.v1.Site
+	19, // 29: farsnap.v1.Control.Retire:output_type -> farsnap.v1.Empty
+	22, // [22:30] is the sub-list for method output_type
+	14, // [14:22] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -990,7 +1324,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,180 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	// startAttempts allows for etcd's refusing to start a learner when another has
+	// been admitted since.
+	startAttempts  = 5
+	catchUpTimeout = 2 * time.Minute
+	leaderTimeout  = 3 * time.Second
+)
+
+// join starts a new learner, and has it promoted once it has caught up.
+func (m *Member) join(ctx context.Context, leaderAddress string, held *saved) (e *etcd, err error) {
+	leader, err := m.client(leaderAddress)
+	if err != nil {
+		return nil, err
+	}
+	request := &pb.AdmitRequest{Seat: m.seat, MemberId: rand.Uint64() | 1, PeerUrl: m.peerURL.String(), Empty: held.epoch == 0}
+	for attempt := 0; e == nil; attempt++ {
+		if attempt == startAttempts {
+			return nil, err
+		}
+		limited, cancel := context.WithTimeout(ctx, stepTimeout)
+		reply, refusal := leader.Admit(limited, request)
+		cancel()
+		if refusal != nil {
+			return nil, refusal
+		}
+		if e, err = m.startEtcd(ctx, reply.Epoch, reply.PeerUrls); err != nil {
+			sleep(ctx, time.Duration(attempt)*pollInterval)
+		}
+	}
+	m.enter(pb.Standing_PHASE_RUNNING, e)
+	if err := e.catchUp(); err != nil {
+		return e, err
+	}
+	if err := m.disk.adopt(e); err != nil {
+		return e, err
+	}
+	limited, cancel := context.WithTimeout(e.ctx, stepTimeout)
+	defer cancel()
+	if _, err := leader.Promote(limited, request); err != nil {
+		return e, err
+	}
+	return e, e.catchUp() // so that it knows of its own vote
+}
+
+// catchUp returns when the member has logged and applied all that was committed
+// before the call.
+func (e *etcd) catchUp() error {
+	start := time.Now()
+	for led := start; time.Since(start) < catchUpTimeout && sleep(e.ctx, retryDelay); {
+		if e.Lead() != 0 {
+			led = time.Now()
+		} else if time.Since(led) > leaderTimeout {
+			return fmt.Errorf("no leader has reached %s; check node.catalog.peer_advertise and the firewall", e.Cfg.PeerURLs[0].Host)
+		}
+		select {
+		case <-e.ReadyNotify():
+		default:
+			continue
+		}
+		// The answer to a read comes after the entries before it have been logged.
+		ctx, cancel := context.WithTimeout(e.ctx, Patience)
+		err := e.LinearizableReadNotify(ctx)
+		cancel()
+		if err == nil {
+			return nil
+		}
+	}
+	return errors.Join(errors.New("the new etcd member did not catch up"), context.Cause(e.ctx))
+}
+
+// service is the leader's side of joining.
+type service struct {
+	pb.UnimplementedQuorumServer
+	m *Member
+}
+
+func (s service) Survey(context.Context, *pb.Empty) (*pb.Standing, error) { return s.m.standing(), nil }
+
+func (s service) Admit(ctx context.Context, request *pb.AdmitRequest) (*pb.AdmitReply, error) {
+	name, id := request.Seat.GetName(), types.ID(request.MemberId)
+	if _, err := types.NewURLs([]string{request.PeerUrl}); err != nil || name == "" || id == 0 {
+		return nil, status.Error(codes.InvalidArgument, "a learner needs a name, an id and a peer address")
+	}
+	reply := &pb.AdmitReply{PeerUrls: map[string]string{}}
+	return reply, s.m.reconfigure(ctx, func(ctx context.Context, e *etcd) error {
+		if seated(e.roster().Retired, name) != nil && !request.Empty {
+			return status.Errorf(codes.FailedPrecondition,
+				"catalog node %q has been retired; stop it, or empty its node.dir and restart it to add it again", name)
+		}
+		for _, old := range e.Cluster().Members() {
+			if old.ID == id || old.Name != name && !slices.Contains(old.PeerURLs, request.PeerUrl) {
+				continue
+			}
+			if old.ID == e.MemberID() {
+				return status.Errorf(codes.InvalidArgument,
+					"catalog node %q has the same name or peer address; give each node its own node.name and node.catalog.peer_advertise", old.Name)
+			}
+			if _, err := e.RemoveMember(ctx, uint64(old.ID)); err != nil {
+				return err
+			}
+		}
+		if !e.IsMemberExist(id) {
+			if _, err := e.AddMember(ctx, membership.Member{
+				ID: id, Attributes: membership.Attributes{Name: name},
+				RaftAttributes: membership.RaftAttributes{PeerURLs: []string{request.PeerUrl}, IsLearner: true},
+			}); err != nil {
+				return err
+			}
+		}
+		reply.Epoch = e.epoch
+		for _, member := range e.Cluster().Members() {
+			reply.PeerUrls[member.Name] = member.PeerURLs[0]
+		}
+		return nil
+	})
+}
+
+func (s service) Promote(ctx context.Context, request *pb.AdmitRequest) (*pb.Empty, error) {
+	return &pb.Empty{}, s.m.reconfigure(ctx, func(ctx context.Context, e *etcd) error {
+		if member := e.Cluster().Member(types.ID(request.MemberId)); member == nil || member.Name != request.Seat.GetName() {
+			return status.Error(codes.NotFound, "the leader has no such learner")
+		}
+		// The seat comes first, so that a founding waits for every node that has voted.
+		err := e.do(ctx, func(tx *Tx) error {
+			if roster := tx.Roster(); seat(roster, request.Seat) {
+				putRoster(tx, roster)
+			}
+			return nil
+		})
+		for err == nil {
+			if _, err = e.PromoteMember(ctx, request.MemberId); !errors.Is(err, etcderrors.ErrLearnerNotReady) {
+				break
+			}
+			sleep(ctx, retryDelay)
+			err = ctx.Err()
+		}
+		return err
+	})
+}
+
+// reconfigure runs one change of members at a time, on a leader that a majority
+// has just confirmed.
+func (m *Member) reconfigure(ctx context.Context, change func(context.Context, *etcd) error) error {
+	e, phase := m.current()
+	if phase < pb.Standing_PHASE_RUNNING || !e.leading() {
+		return ErrUnavailable
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	defer context.AfterFunc(e.ctx, cancel)()
+	select {
+	case m.reconfiguring <- struct{}{}:
+		defer func() { <-m.reconfiguring }()
+	case <-ctx.Done():
+		return ErrUnavailable
+	}
+	if e.LinearizableReadNotify(ctx) != nil {
+		return ErrUnavailable
+	}
+	return change(ctx, e)
+}

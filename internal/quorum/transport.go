@@ -1,0 +1,56 @@
+package quorum
+
+import (
+	"crypto/tls"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"farsnap/internal/pki"
+)
+
+// servePeers hands etcd's own traffic to whichever member is running. The port
+// stays open between members, so that nothing else can take it.
+func (m *Member) servePeers(listener net.Listener) {
+	m.peers = &http.Server{
+		ReadHeaderTimeout: rafthttp.DefaultConnReadTimeout,
+		IdleTimeout:       time.Minute,
+		ErrorLog:          log.New(io.Discard, "", 0),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch e, _ := m.current(); {
+			case !pki.HasRole(r.TLS.PeerCertificates[0], pki.Catalog):
+				http.Error(w, "this port is for catalog nodes", http.StatusUnauthorized)
+			case e == nil:
+				http.Error(w, "etcd is not running", http.StatusServiceUnavailable)
+			default:
+				e.handler.ServeHTTP(w, r)
+			}
+		}),
+	}
+	go func() { _ = m.peers.Serve(tls.NewListener(impatientListener{listener}, m.id.ServerTLS())) }()
+}
+
+// impatientListener's connections give up on a write that a paused peer doesn't
+// take, as raft's long-lived streams expect.
+type impatientListener struct{ net.Listener }
+
+type impatientConn struct{ net.Conn }
+
+func (l impatientListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return impatientConn{conn}, nil
+}
+
+func (c impatientConn) Write(p []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(rafthttp.DefaultConnWriteTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(p)
+}
