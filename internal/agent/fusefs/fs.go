@@ -1,0 +1,177 @@
+// Package fusefs shows a view to the kernel as a FUSE file system.
+//
+// A view never changes, so the kernel may cache everything for ever, and nothing
+// here has state that a restart would lose: node ids are inode numbers, files and
+// directories are never opened, and a directory offset counts entries.
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/tree"
+	"farsnap/internal/view"
+)
+
+const (
+	// forever is in seconds: 68 years.
+	forever = math.MaxInt32
+	// rootAlias is the root's node id in the requests that FS gets. No inode has it.
+	rootAlias = 1 << 63
+)
+
+var (
+	operations = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "farsnap_fuse_requests_total", Help: "Requests that the kernel has sent to the agent.",
+	}, []string{"operation"})
+	lookups   = operations.WithLabelValues("lookup")
+	getattrs  = operations.WithLabelValues("getattr")
+	getxattrs = operations.WithLabelValues("getxattr")
+	readdirs  = operations.WithLabelValues("readdir")
+	reads     = operations.WithLabelValues("read")
+)
+
+// FS serves one mount.
+type FS struct {
+	fuse.RawFileSystem // answers ENOSYS, after which the kernel stops asking
+
+	view     *view.View
+	root     tree.Entry
+	snapshot tree.Snapshot
+	entries  entryCache
+	failures failures
+	requests atomic.Int64
+
+	live context.Context // ends with the mount
+	end  context.CancelFunc
+}
+
+// New returns the file system of a view of snapshot.
+func New(v *view.View, snapshot tree.Snapshot, entries *Entries) *FS {
+	f := &FS{RawFileSystem: fuse.NewDefaultRawFileSystem(), view: v, root: v.Root(), snapshot: snapshot, entries: entries.forMount()}
+	f.live, f.end = context.WithCancel(context.Background())
+	return f
+}
+
+// Requests counts what the kernel has asked so far.
+func (f *FS) Requests() int64 { return f.requests.Load() }
+
+func (f *FS) ino(node uint64) tree.Ino {
+	if node == rootAlias {
+		return f.root.Ino
+	}
+	return tree.Ino(node)
+}
+
+// entry finds a node that the kernel knows.
+func (f *FS) entry(ctx context.Context, node uint64) (e tree.Entry, err error) {
+	if node == rootAlias {
+		return f.root, nil
+	}
+	if f.entries.get(tree.Ino(node), &e) {
+		return e, nil
+	}
+	if e, err = f.view.Stat(ctx, tree.Ino(node)); err == nil {
+		f.entries.put(&e)
+	}
+	return e, err
+}
+
+// introduce tells the kernel of an entry.
+func (f *FS) introduce(e *tree.Entry, out *fuse.EntryOut) {
+	f.entries.put(e)
+	*out = fuse.EntryOut{NodeId: uint64(e.Ino), Generation: e.Gen, EntryValid: forever, AttrValid: forever, Attr: attrOf(&e.Attr)}
+}
+
+func attrOf(a *tree.Attr) fuse.Attr {
+	major, minor := unix.Major(a.Rdev), unix.Minor(a.Rdev)
+	return fuse.Attr{
+		Ino: uint64(a.Ino), Size: uint64(a.Size), Blocks: uint64(a.Blocks), Mode: a.Mode, Nlink: a.Nlink,
+		Owner: fuse.Owner{Uid: a.UID, Gid: a.GID},
+		Rdev:  minor&0xff | major<<8 | minor&^0xff<<12, // the kernel's 32-bit form
+		// The kernel takes these seconds as signed.
+		Atime: uint64(a.Mtime.Sec), Atimensec: a.Mtime.Nsec,
+		Mtime: uint64(a.Mtime.Sec), Mtimensec: a.Mtime.Nsec,
+		Ctime: uint64(a.Ctime.Sec), Ctimensec: a.Ctime.Nsec,
+	}
+}
+
+// Lookup implements fuse.RawFileSystem.
+func (f *FS) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	lookups.Inc()
+	if len(name) > unix.NAME_MAX {
+		return fuse.Status(unix.ENAMETOOLONG)
+	}
+	call := f.begin(cancel, in)
+	e, err := f.view.Lookup(call, f.ino(in.NodeId), name)
+	if errors.Is(err, fs.ErrNotExist) {
+		// Unlike ENOENT, node 0 lets the kernel remember the absence.
+		*out, err = fuse.EntryOut{EntryValid: forever}, nil
+	} else if err == nil {
+		f.introduce(&e, out)
+	}
+	return call.finish(err)
+}
+
+// GetAttr implements fuse.RawFileSystem.
+func (f *FS) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	getattrs.Inc()
+	call := f.begin(cancel, &in.InHeader)
+	e, err := f.entry(call, in.NodeId)
+	*out = fuse.AttrOut{AttrValid: forever, Attr: attrOf(&e.Attr)}
+	return call.finish(err)
+}
+
+// Readlink implements fuse.RawFileSystem.
+func (f *FS) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	call := f.begin(cancel, in)
+	e, err := f.entry(call, in.NodeId)
+	return []byte(e.Target), call.finish(err)
+}
+
+// ReadDirPlus implements fuse.RawFileSystem. Offsets 0 and 1 are "." and "..".
+func (f *FS) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	readdirs.Inc()
+	call := f.begin(cancel, &in.InHeader)
+	dots := [...]fuse.DirEntry{{Name: ".", Mode: unix.S_IFDIR}, {Name: "..", Mode: unix.S_IFDIR}}
+	if in.Offset < uint64(len(dots)) {
+		dir, err := f.entry(call, in.NodeId)
+		if err != nil {
+			return call.finish(err)
+		}
+		dots[0].Ino, dots[1].Ino = uint64(dir.Ino), uint64(dir.Parent)
+		if in.NodeId == rootAlias {
+			dots[1].Ino = uint64(dir.Ino)
+		}
+		for _, dot := range dots[in.Offset:] {
+			out.AddDirLookupEntry(dot)
+		}
+	}
+	return call.finish(f.view.ReadDir(call, f.ino(in.NodeId), int64(out.Offset)-int64(len(dots)), func(e *tree.Entry) bool {
+		slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: uint64(e.Ino)})
+		if slot != nil {
+			f.introduce(e, slot)
+		}
+		return slot != nil
+	}))
+}
+
+// StatFs implements fuse.RawFileSystem. The tree's size in bytes isn't known.
+func (f *FS) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	*out = fuse.StatfsOut{Files: uint64(f.snapshot.Entries), Bsize: 4096, Frsize: 4096, NameLen: unix.NAME_MAX}
+	return fuse.OK
+}
+
+// Open tells the kernel to open files without asking.
+func (*FS) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.ENOSYS }
+
+// Flush tells the kernel to close files without asking.
+func (*FS) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
