@@ -1,0 +1,32 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"farsnap/internal/agent"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "agent",
+		Short: "Serve a worker's views (a daemon)",
+		Long: `Serve a worker's views to its users. It runs as root.
+
+Mounts outlive the agent: after a crash or SIGTERM their readers wait, and the
+next agent carries on with them. --stop is the way to end them all.`,
+		Example: "  farsnap agent --config /etc/farsnap/farsnap.toml\n  farsnap agent --stop",
+		Args:    cobra.NoArgs,
+	}
+	stop := cmd.Flags().Bool("stop", false, "end the running or dead agent's processes and all its mounts")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cfg, err := loadConfig()
+		if err != nil {
+			return err
+		}
+		if *stop {
+			return agent.Stop(cmd.Context(), cfg)
+		}
+		return agent.Run(cmd.Context(), cfg)
+	}
+	root.AddCommand(cmd)
+}

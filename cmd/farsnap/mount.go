@@ -1,0 +1,70 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"farsnap/internal/agent"
+	"farsnap/internal/config"
+	"farsnap/internal/wire/pb"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:     "mount PATH",
+		Short:   "Show a snapshot at a directory of yours, until it is unmounted",
+		Example: "  farsnap mount ~/ashford --pin job-42 --look-ahead",
+		Args:    cobra.ExactArgs(1),
+	}
+	request, report := viewFlags(cmd), reports(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		client, err := dialAgent()
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		done := sayIfWaiting(cmd)
+		pin, err := client.Mount(cmd.Context(), request(args[0]))
+		if done(); err != nil {
+			return err
+		}
+		return report(agent.ReportPin(pin), func(w io.Writer) {
+			fmt.Fprintf(w, "snapshot %d is at %q\n", pin.Snapshot.GetNumber(), args[0])
+		})
+	}
+	root.AddCommand(cmd)
+}
+
+// viewFlags gives cmd the flags that choose a view, and returns what turns them
+// into a request for one at a path.
+func viewFlags(cmd *cobra.Command) func(path string) *pb.ViewRequest {
+	flags := cmd.Flags()
+	pin := flags.String("pin", "", "join the pin of this `name`, or make it, so that all workers of a job see one tree")
+	subtree := flags.String("subtree", "", "show only this `directory` of the tree; fixed when the pin is made")
+	lookAhead := flags.Bool("look-ahead", false, "fetch files near those that the job opens, before it asks")
+	var readTimeout config.Duration
+	flags.Var(&readTimeout, "read-timeout", "fail a read with EIO after waiting this long; 0s waits for ever")
+	return func(path string) *pb.ViewRequest {
+		return &pb.ViewRequest{
+			Pin: *pin, Subtree: []byte(*subtree), LookAhead: *lookAhead, ReadTimeoutNanos: int64(readTimeout), Path: []byte(path),
+		}
+	}
+}
+
+func dialAgent() (*agent.Client, error) {
+	cfg, err := loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	return agent.Dial(cfg)
+}
+
+// sayIfWaiting explains a long silence, unless done is called first.
+func sayIfWaiting(cmd *cobra.Command) (done func() bool) {
+	return time.AfterFunc(5*time.Second, func() {
+		cmd.PrintErrln("farsnap: still waiting for the destination; `farsnap status` may say why")
+	}).Stop
+}

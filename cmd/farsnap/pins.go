@@ -1,0 +1,63 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"farsnap/internal/agent"
+	"farsnap/internal/wire/pb"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:     "pins",
+		Short:   "List who pins which snapshot, oldest first",
+		Example: "  farsnap pins --json",
+		Args:    cobra.NoArgs,
+	}
+	report := reports(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		conn, err := dialDestination()
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		defer sayIfWaiting(cmd)()
+		reply, err := pb.NewControlClient(conn).Pins(cmd.Context(), &pb.Empty{})
+		if err != nil {
+			return agent.Plain(err)
+		}
+		slices.SortStableFunc(reply.Pins, func(a, b *pb.Pin) int { return cmp.Compare(a.CreatedUnix, b.CreatedUnix) })
+		pins := []agent.PinReport{}
+		for _, pin := range reply.Pins {
+			pins = append(pins, agent.ReportPin(pin))
+		}
+		return report(pins, func(w io.Writer) { printPins(w, pins) })
+	}
+	root.AddCommand(cmd)
+}
+
+func printPins(w io.Writer, pins []agent.PinReport) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "NAME\tSNAPSHOT\tOWNER\tAGE\tUNRENEWED\tSUBTREE\tID")
+	for _, p := range pins {
+		fmt.Fprintf(table, "%q\t%d\t%q\t%v\t%v\t%q\t%s\n", p.Name, p.Snapshot.Number, p.User+"@"+p.Host,
+			time.Duration(p.AgeSeconds)*time.Second, time.Duration(p.IdleSeconds)*time.Second, "/"+p.Subtree, p.ID)
+	}
+}
+
+// dialDestination reaches the catalog nodes with whatever config this machine has.
+func dialDestination() (*agent.Conn, error) {
+	cfg, err := loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	return agent.Destination(cfg)
+}

@@ -1,0 +1,202 @@
+// Package mounts makes, copies, finds and removes the kernel's mounts of views.
+//
+// Each view has one master mount, in a directory that only root can enter. Users
+// get copies of it. Nothing here makes this process send a request to a mount:
+// a process that waits on a mount which it serves can't be killed.
+package mounts
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/agent/local"
+)
+
+const (
+	fsType       = "fuse.farsnap"
+	sourcePrefix = "farsnap:" // then the view's id
+	devicePath   = "/dev/fuse"
+)
+
+// Check says what this process lacks to make mounts.
+func Check() error {
+	// fsopen needs the same privilege as mounting, and changes nothing.
+	fd, err := unix.Fsopen("fuse", unix.FSOPEN_CLOEXEC)
+	switch {
+	case errors.Is(err, unix.EPERM):
+		return errors.New("the agent isn't allowed to mount; run it as root, and give a container CAP_SYS_ADMIN")
+	case errors.Is(err, unix.ENOSYS):
+		return errors.New("this kernel is too old for the agent, which needs Linux 5.8 or later")
+	case err != nil:
+		return fmt.Errorf("this kernel offers no FUSE (%w); run `modprobe fuse`", err)
+	}
+	unix.Close(fd)
+	device, err := openDevice()
+	device.Close()
+	return err
+}
+
+// openDevice avoids os.Open, which would make the descriptor non-blocking.
+func openDevice() (*os.File, error) {
+	fd, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w; run `modprobe fuse`, and give a container that device", devicePath, err)
+	}
+	return os.NewFile(uintptr(fd), devicePath), nil
+}
+
+// Create makes the directory path and a view's master mount on it. It returns
+// the device, from which the mount's requests are to be read.
+func Create(path, view string) (*os.File, error) {
+	if err := os.Mkdir(path, 0o700); err != nil {
+		return nil, err
+	}
+	device, err := openDevice()
+	if err != nil {
+		return nil, err
+	}
+	options := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,allow_other,default_permissions",
+		device.Fd(), unix.S_IFDIR, os.Geteuid(), os.Getegid())
+	err = unix.Mount(sourcePrefix+view, path, fsType, unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options)
+	if err == nil {
+		// Otherwise what is mounted within one copy would show in all the others.
+		err = unix.Mount("", path, "", unix.MS_PRIVATE, "")
+	}
+	if err != nil {
+		device.Close()
+		return nil, fmt.Errorf("mount %s: %w", path, err)
+	}
+	return device, nil
+}
+
+// Destroy ends the view whose master is at path, however busy it is. Calls on it
+// fail from now on, in every namespace, and those that were waiting too.
+func Destroy(path, view string) error {
+	table, err := Read()
+	if err != nil {
+		return err
+	}
+	for id, mount := range table {
+		if table.View(id) == view {
+			err = errors.Join(err, detachAt(mount.Mountpoint, id))
+		}
+	}
+	// This also takes the master out of the namespaces that were copied from ours.
+	if removeErr := os.Remove(path); !errors.Is(removeErr, fs.ErrNotExist) {
+		err = errors.Join(err, removeErr)
+	}
+	return err
+}
+
+// detachAt makes sure of the mount first, since its user can change where the
+// path leads.
+func detachAt(path string, id uint64) error {
+	dir, err := OpenDir(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if spot, err := Inspect(dir); err != nil || spot.Mount != id {
+		return err
+	}
+	return os.NewSyscallError("umount", unix.Unmount(local.PathOf(dir), unix.MNT_FORCE|unix.MNT_DETACH))
+}
+
+// Detach removes the mount whose top is dir. Files that are open in it stay open.
+func Detach(dir *os.File) error {
+	return os.NewSyscallError("umount", unix.Unmount(local.PathOf(dir), unix.MNT_DETACH))
+}
+
+// Attach puts a copy on a directory of this process's namespace.
+func Attach(tree, dir *os.File) error {
+	return os.NewSyscallError("move_mount",
+		unix.MoveMount(int(tree.Fd()), "", int(dir.Fd()), "", unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH))
+}
+
+// OpenDir gets a handle on a directory without asking its file system anything.
+func OpenDir(path string) (*os.File, error) {
+	fd, err := unix.Open(path, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(fd), path), nil
+}
+
+// Spot describes a file as a place to mount on.
+type Spot struct {
+	Mount      uint64 // the id of the mount that it lies in
+	IsDir      bool
+	IsMountTop bool
+	Owner      uint32
+}
+
+// Inspect describes f from what the kernel has cached.
+func Inspect(f *os.File) (Spot, error) {
+	var stat unix.Statx_t
+	err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE|unix.STATX_UID|unix.STATX_MNT_ID, &stat)
+	if err != nil {
+		return Spot{}, os.NewSyscallError("statx", err)
+	}
+	if stat.Mask&unix.STATX_MNT_ID == 0 {
+		return Spot{}, errors.New("this kernel doesn't identify mounts; the agent needs Linux 5.8 or later")
+	}
+	return Spot{
+		Mount: stat.Mnt_id, Owner: stat.Uid,
+		IsDir: stat.Mode&unix.S_IFMT == unix.S_IFDIR, IsMountTop: stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
+	}, nil
+}
+
+// Table lists the mounts of this process's namespace by id.
+type Table map[uint64]*mountinfo.Info
+
+// Read returns the table as it is now.
+func Read() (Table, error) {
+	list, err := mountinfo.GetMounts(nil)
+	table := Table{}
+	for _, mount := range list {
+		table[uint64(mount.ID)] = mount
+	}
+	return table, err
+}
+
+// View returns the id of the view that a mount shows, or "".
+func (t Table) View(id uint64) string {
+	if mount := t[id]; mount != nil && mount.FSType == fsType {
+		return strings.TrimPrefix(mount.Source, sourcePrefix)
+	}
+	return ""
+}
+
+// Shows reports whether the view is mounted at path, which has no symbolic links.
+func (t Table) Shows(view, path string) bool {
+	for id, mount := range t {
+		if mount.Mountpoint == path && t.View(id) == view {
+			return true
+		}
+	}
+	return false
+}
+
+// Watch calls changed now and after each change of the table, for as long as the
+// process lives.
+func Watch(changed func()) error {
+	fd, err := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("open /proc/self/mountinfo", err)
+	}
+	go func() {
+		for {
+			changed()
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLPRI}}, -1)
+		}
+	}()
+	return nil
+}
