@@ -3,30 +3,95 @@ package config
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
-// Load reads a file and fills in the defaults.
+// maxFileSize is far more than any config needs.
+const maxFileSize = 1 << 20
+
+// Load reads and checks a file, and fills in the defaults.
 func Load(path string) (*Config, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read config: %w", err)
-	}
 	c := &Config{}
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err := Decode(path, c); err != nil {
+		return nil, err
 	}
+	var err error
 	if c.Path, err = filepath.Abs(path); err != nil {
 		return nil, err
 	}
+	for _, p := range c.paths() {
+		if *p != "" && !filepath.IsAbs(*p) {
+			*p = filepath.Join(filepath.Dir(c.Path), *p)
+		}
+	}
 	c.SetDefaults()
+	if err := c.Check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	return c, nil
+}
+
+// Decode reads a TOML file into a struct. It refuses unknown keys, and its errors
+// name the line.
+func Decode(path string, into any) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("%w; name the config file with --config or FARSNAP_CONFIG", err)
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
+	if err != nil {
+		return err
+	} else if len(text) > maxFileSize {
+		return fmt.Errorf("%s is over the limit of 1 MiB for a config file; is it the right file?", path)
+	}
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("%s:%d: unknown key %q; check its spelling and its section, or remove it", path, line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("%s:%d: %s; correct that line (in TOML, text goes in straight double quotes)", path, line, strings.TrimPrefix(bad.Error(), "toml: "))
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func (c *Config) paths() []*string {
+	paths := []*string{&c.TLS.CA, &c.TLS.Cert, &c.TLS.Key, &c.TLS.Revoked}
+	if s := c.Source; s != nil {
+		paths = append(paths, &s.Dir)
+		if s.Btrfs != nil {
+			paths = append(paths, &s.Btrfs.Subvolume, &s.Btrfs.Snapshots, &s.Btrfs.Follow)
+		}
+		if s.Directory != nil {
+			paths = append(paths, &s.Directory.Follow)
+		}
+	}
+	if c.Node != nil {
+		paths = append(paths, &c.Node.Dir)
+	}
+	if a := c.Agent; a != nil {
+		paths = append(paths, &a.Dir, &a.Socket)
+		for i := range a.Scratch {
+			paths = append(paths, &a.Scratch[i].From)
+		}
+	}
+	return paths
 }
 
 // Save writes c to path.

@@ -1,8 +1,10 @@
 package config
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 	"time"
 
@@ -22,21 +24,25 @@ type Duration time.Duration
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *Size) UnmarshalText(text []byte) error {
 	n, err := humanize.ParseBytes(strings.TrimSpace(string(text)))
-	if err != nil || n > math.MaxInt64 {
+	// ParseBytes drops commas, which would read "1,5 GB" as 15.
+	if err != nil || n > math.MaxInt64 || bytes.ContainsRune(text, ',') {
 		return fmt.Errorf("%q is not a size; write it like \"500 GB\" or \"2 TiB\"", text)
 	}
 	*s = Size(n)
 	return nil
 }
 
+// ratePattern wants a unit, since "10G" could be bits or bytes. Zero needs none.
+var ratePattern = regexp.MustCompile(`^(?:([0-9.]+ *(?i:[kmgt]i?)?)((?i:bits?)|b|B)(?:/s|ps)?|0)$`)
+
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (r *Rate) UnmarshalText(text []byte) error {
-	number, bits := strings.CutSuffix(strings.TrimSuffix(strings.TrimSpace(string(text)), "/s"), "bit")
+	parts := ratePattern.FindSubmatch(bytes.TrimSpace(text))
 	var size Size
-	if size.UnmarshalText([]byte(number)) != nil {
+	if parts == nil || parts[1] != nil && size.UnmarshalText(parts[1]) != nil {
 		return fmt.Errorf("%q is not a rate; write it like \"10Gbit\" or \"200 MB/s\"", text)
 	}
-	if *r = Rate(size); bits {
+	if *r = Rate(size); string(parts[2]) != "B" {
 		*r /= 8
 	}
 	return nil
@@ -44,7 +50,7 @@ func (r *Rate) UnmarshalText(text []byte) error {
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
-	v, err := time.ParseDuration(strings.TrimSpace(string(text)))
+	v, err := time.ParseDuration(strings.ReplaceAll(string(text), " ", ""))
 	if err != nil || v < 0 {
 		return fmt.Errorf("%q is not a duration; write it like \"90s\", \"5m\" or \"24h\"", text)
 	}

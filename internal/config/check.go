@@ -1,0 +1,128 @@
+package config
+
+import (
+	"fmt"
+	"net"
+	"strconv"
+	"time"
+)
+
+// checker keeps the first fault that it is shown.
+type checker struct{ err error }
+
+func (k *checker) that(ok bool, format string, args ...any) {
+	if !ok && k.err == nil {
+		k.err = fmt.Errorf(format, args...)
+	}
+}
+
+func (k *checker) set(key, value, what string) {
+	k.that(value != "", "%s is missing; set it to %s", key, what)
+}
+
+func (k *checker) address(key, value string) (host string) {
+	k.set(key, value, `an address such as "host:7400"`)
+	host, port, _ := net.SplitHostPort(value)
+	_, err := strconv.ParseUint(port, 10, 16)
+	k.that(err == nil, `%s: %q is not an address; write it like "host:7400"`, key, value)
+	return host
+}
+
+// reachable wants an address that another machine can dial.
+func (k *checker) reachable(key, value string) {
+	host := k.address(key, value)
+	k.that(host != "" && !net.ParseIP(host).IsUnspecified(), "%s: others can't dial %q; set it to a host name or address that they can reach", key, value)
+}
+
+// unit catches a bare number, which TOML hands over as bytes or nanoseconds.
+func (k *checker) unit(key string, value any) {
+	var n, least int64
+	var example string
+	switch v := value.(type) {
+	case Size:
+		n, least, example = int64(v), 1000, "500 GB"
+	case Rate:
+		n, least, example = int64(v), 10_000, "10Gbit"
+	case Duration:
+		n, least, example = int64(v), int64(10*time.Millisecond), "5m"
+	}
+	k.that(n == 0 || n >= least, "%s is only %v; give it a unit, as in %q", key, value, example)
+}
+
+// Check returns the first fault of a config whose defaults are filled in.
+func (c *Config) Check() error {
+	var k checker
+	k.set("tls.ca", c.TLS.CA, "the CA certificate that `farsnap init` wrote")
+	k.set("tls.cert", c.TLS.Cert, "this machine's certificate")
+	k.set("tls.key", c.TLS.Key, "this machine's key")
+	if c.Source != nil {
+		c.Source.check(&k)
+	}
+	k.that(c.Destination != nil || c.Node == nil && c.Agent == nil, "[destination] is missing; add it, with the addresses of the catalog nodes as `catalogs`")
+	if d := c.Destination; d != nil {
+		k.that(len(d.Catalogs) > 0, "destination.catalogs is missing; list the addresses of the catalog nodes")
+		for _, address := range d.Catalogs {
+			k.reachable("destination.catalogs", address)
+		}
+		k.that(d.Copies == 1 || d.Copies == 2, "destination.copies is %d; set it to 1 or 2", d.Copies)
+		k.unit("destination.pin_lifetime", d.PinLifetime)
+		k.unit("destination.idle_limit", d.IdleLimit)
+		if c.Node != nil {
+			k.reachable("destination.source", d.Source)
+			c.Node.check(&k)
+		}
+	}
+	if a := c.Agent; a != nil {
+		k.set("agent.dir", a.Dir, "a directory for the agent's state")
+		k.unit("agent.cache_size", a.CacheSize)
+		for _, s := range a.Scratch {
+			k.set("agent.scratch.path", s.Path, "a directory within the tree")
+			k.set("agent.scratch.from", s.From, "a writable directory of this machine")
+		}
+	}
+	if c.Status != nil {
+		k.address("status.listen", c.Status.Listen)
+	}
+	return k.err
+}
+
+func (s *Source) check(k *checker) {
+	k.address("source.listen", s.Listen)
+	k.set("source.dir", s.Dir, "a directory for the source's state")
+	k.unit("source.interval", s.Interval)
+	k.unit("source.link_rate", s.LinkRate)
+	k.unit("source.read_rate", s.ReadRate)
+	k.unit("source.hold_budget", s.HoldBudget)
+	k.unit("source.free_floor", s.FreeFloor)
+	drivers := 0
+	if s.Btrfs != nil {
+		drivers++
+		k.set("source.btrfs.subvolume", s.Btrfs.Subvolume, "the subvolume to replicate")
+	}
+	if s.Directory != nil {
+		drivers++
+		k.set("source.directory.follow", s.Directory.Follow, "a glob of the snapshots' directories")
+	}
+	if s.Synthetic != nil {
+		drivers++
+	}
+	k.that(drivers == 1, "[source] has %d drivers; give it one of [source.btrfs], [source.directory] and [source.synthetic]", drivers)
+}
+
+func (n *Node) check(k *checker) {
+	k.set("node.name", n.Name, "a name that no other node has")
+	k.set("node.dir", n.Dir, "a directory for the node's data")
+	k.address("node.listen", n.Listen)
+	k.reachable("node.advertise", n.Advertise)
+	k.that(n.Catalog != nil || n.Store != nil, "[node] has no role; add [node.catalog], [node.store] or both")
+	if n.Catalog != nil {
+		k.unit("node.catalog.cache_size", n.Catalog.CacheSize)
+		k.address("node.catalog.peer_listen", n.Catalog.PeerListen)
+		k.reachable("node.catalog.peer_advertise", n.Catalog.PeerAdvertise)
+	}
+	if n.Store != nil {
+		k.unit("node.store.capacity", n.Store.Capacity)
+		k.unit("node.store.cache_size", n.Store.CacheSize)
+		k.that(n.Store.Capacity > 0, `node.store.capacity is missing; set it to the disk space that the store may use, such as "2 TiB"`)
+	}
+}
