@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"farsnap/internal/config"
+	"farsnap/internal/lab"
+)
+
+var labCommand = &cobra.Command{Use: "lab", Short: "Run both sites on this machine, behind an emulated link"}
+
+func init() {
+	labCommand.AddCommand(
+		newLabUp(),
+		newLabLink(),
+		labVerb("down DIR", "End a lab's processes and mounts, and delete its data", 1,
+			func(_ context.Context, c *lab.Cluster, _ []string) error { return c.Down() }),
+		labFault("kill", "Send SIGKILL to a process", (*lab.Cluster).Kill),
+		labFault("pause", "Freeze a process", (*lab.Cluster).Pause),
+		labFault("resume", "Wake a frozen process", (*lab.Cluster).Resume),
+		labFault("wipe", "Kill a process and empty its disk", (*lab.Cluster).Wipe),
+		labVerb("start DIR WHO", "Start a process again, and return when it serves", 2,
+			func(ctx context.Context, c *lab.Cluster, args []string) error { return c.Start(ctx, args[0]) }),
+	)
+	root.AddCommand(labCommand)
+}
+
+// labVerb makes a verb whose first argument is a lab's directory.
+func labVerb(use, short string, arguments int, run func(ctx context.Context, c *lab.Cluster, rest []string) error) *cobra.Command {
+	return &cobra.Command{
+		Use: use, Short: short, Args: cobra.ExactArgs(arguments),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c, err := lab.Open(args[0])
+			if err != nil {
+				return err
+			}
+			return run(cmd.Context(), c, args[1:])
+		},
+	}
+}
+
+func labFault(verb, short string, do func(*lab.Cluster, string) error) *cobra.Command {
+	cmd := labVerb(verb+" DIR WHO", short, 2, func(_ context.Context, c *lab.Cluster, args []string) error { return do(c, args[0]) })
+	cmd.Long = short + ". WHO is source, catalog-N, store-N, worker-N, destination (all catalog and store nodes) or all."
+	cmd.Example = "  farsnap lab " + verb + " /tmp/lab store-0"
+	return cmd
+}
+
+func newLabLink() *cobra.Command {
+	var report reporter
+	cmd := labVerb("link DIR cut|heal|stats", "Cut or heal the emulated link, or print its byte counts as JSON", 2,
+		func(ctx context.Context, c *lab.Cluster, args []string) error {
+			switch action := lab.LinkAction(args[0]); action {
+			case "serve": // The lab starts its link's process with this.
+				return c.ServeLink(ctx)
+			case lab.LinkCut, lab.LinkHeal, lab.LinkStats:
+				stats, err := c.Link(ctx, action)
+				if err != nil {
+					return err
+				}
+				return report(stats, func(w io.Writer) {
+					if action == lab.LinkStats {
+						_ = printJSON(w, stats)
+					}
+				})
+			}
+			return fmt.Errorf("the link can't %q; say cut, heal or stats", args[0])
+		})
+	report = reports(cmd)
+	return cmd
+}
+
+func newLabUp() *cobra.Command {
+	options := lab.Options{RTT: config.Duration(60 * time.Millisecond), Rate: 10e9 / 8}
+	cmd := &cobra.Command{
+		Use:     "up DIR --source btrfs:SUBVOLUME|directory:GLOB|synthetic:FILES",
+		Short:   "Start both sites, and return when the first snapshot is applied",
+		Example: "  farsnap lab up /tmp/lab --source synthetic:1M\n  farsnap run --config /tmp/lab/worker-0.toml --at /mnt -- ls /mnt",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := cmd.Flags()
+	source := flags.String("source", "", "the file system to replicate")
+	seed := flags.Uint64("seed", 0, "of a synthetic source (default: a new one)")
+	changes := flags.Int64Slice("changes", nil, "entries that each snapshot of a synthetic source changes; the last figure repeats")
+	flags.Var(&options.RTT, "rtt", "the link's round trip")
+	flags.Var(&options.Rate, "rate", "the link's rate each way")
+	flags.IntVar(&options.Catalogs, "catalogs", 3, "catalog nodes: 1, 3 or 5")
+	flags.IntVar(&options.Stores, "stores", 3, "store nodes")
+	flags.IntVar(&options.Workers, "workers", 2, "workers, each with an agent")
+	flags.IntVar(&options.Copies, "copies", 2, "copies of hydrated contents: 1 or 2")
+	flags.Var(&options.StoreCapacity, "store-capacity", "of each store (default: 30 GB in all, or half of the free disk)")
+	flags.Var(&options.Interval, "interval", "between snapshots (default 5m)")
+	flags.Var(&options.HoldBudget, "hold-budget", "space that held snapshots may take at the source (default: no limit)")
+	flags.Var(&options.PinLifetime, "pin-lifetime", "of a pin that nobody renews (default 24h)")
+	flags.BoolVar(&options.LookAhead, "look-ahead", false, "turn look-ahead on for the site")
+	report := reports(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := options.SetSource(*source, *seed); err != nil {
+			return err
+		} else if options.Synthetic != nil {
+			options.Synthetic.Changes = *changes
+		}
+		started := time.Now()
+		c, err := lab.Up(cmd.Context(), args[0], options)
+		if err != nil {
+			return err
+		}
+		seconds := time.Since(started).Seconds()
+		return report(map[string]any{"dir": c.Dir, "seconds": seconds, "source_config": c.SourceConfig(), "worker_config": c.WorkerConfig(0)}, func(w io.Writer) {
+			fmt.Fprintf(w, "Both sites are up after %.1f s. The source's config is %s, and a worker's is %s.\n", seconds, c.SourceConfig(), c.WorkerConfig(0))
+		})
+	}
+	return cmd
+}

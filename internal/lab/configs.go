@@ -1,0 +1,75 @@
+package lab
+
+import (
+	"net"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/config"
+	"farsnap/internal/pki"
+)
+
+// Ports, counted from Cluster.FirstPort.
+const (
+	sourcePort      = 0
+	linkPort        = 1
+	linkControlPort = 2
+	catalogPorts    = 10
+	peerPorts       = 20
+	storePorts      = 30
+)
+
+// maxStoreBytes is the default capacity of all stores together.
+const maxStoreBytes = 30e9
+
+func (c *Cluster) address(port int) string {
+	return net.JoinHostPort(c.Host, strconv.Itoa(c.FirstPort+port))
+}
+
+func (c *Cluster) writeConfigs() error {
+	o := &c.Options
+	if o.StoreCapacity == 0 {
+		var disk unix.Statfs_t
+		if err := unix.Statfs(c.Dir, &disk); err != nil {
+			return err
+		}
+		o.StoreCapacity = config.Size(min(maxStoreBytes, int64(disk.Bavail)*disk.Bsize/2) / int64(o.Stores))
+	}
+	site := &config.Destination{Source: c.address(linkPort), Copies: o.Copies, LookAhead: o.LookAhead, PinLifetime: o.PinLifetime}
+	configs := map[string]*config.Config{Source: {Source: &config.Source{
+		Listen: c.address(sourcePort), Dir: c.Data(Source), Interval: o.Interval, HoldBudget: o.HoldBudget,
+		Btrfs: o.Btrfs, Directory: o.Directory, Synthetic: o.Synthetic,
+	}}}
+	for i, name := range numbered("catalog", o.Catalogs) {
+		node := &config.Node{Name: name, Listen: c.address(catalogPorts + i), Dir: c.Data(name), Catalog: &config.Catalog{PeerListen: c.address(peerPorts + i)}}
+		site.Catalogs = append(site.Catalogs, node.Listen)
+		configs[name] = &config.Config{Destination: site, Node: node}
+	}
+	for i, name := range numbered("store", o.Stores) {
+		node := &config.Node{Name: name, Listen: c.address(storePorts + i), Dir: c.Data(name), Store: &config.Store{Capacity: o.StoreCapacity, CacheSize: o.StoreCache}}
+		configs[name] = &config.Config{Destination: site, Node: node}
+	}
+	for _, name := range numbered("worker", max(o.Workers, 1)) {
+		configs[name] = &config.Config{
+			Destination: &config.Destination{Catalogs: site.Catalogs},
+			Agent:       &config.Agent{Dir: c.Data(name), Socket: filepath.Join(c.Dir, "run", name+".sock"), CacheSize: o.AgentCache},
+		}
+	}
+	certs := filepath.Join(c.Dir, "certs")
+	ca, err := pki.NewAuthority(certs)
+	if err != nil {
+		return err
+	}
+	for name, cfg := range configs {
+		// A process's kind is also its role.
+		if cfg.TLS, err = ca.Issue(certs, name, pki.Role(kindOf(name))); err != nil {
+			return err
+		}
+		if err := cfg.Save(c.Config(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

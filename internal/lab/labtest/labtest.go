@@ -1,0 +1,102 @@
+// Package labtest gives tests a lab of real processes.
+package labtest
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/config"
+	"farsnap/internal/lab"
+)
+
+// commandTime bounds one command, so that a hang fails its test by name.
+const commandTime = 3 * time.Minute
+
+// The go command keeps a tool's binary in its build cache, so all test processes
+// share one build and leave nothing behind.
+var program = sync.OnceValues(func() ([]byte, error) {
+	return exec.Command("go", "tool", "-n", "farsnap").Output()
+})
+
+// Dir returns a temporary directory that every user can enter.
+func Dir(t testing.TB) string {
+	dir := t.TempDir()
+	require.NoError(t, os.Chmod(filepath.Dir(dir), 0o755))
+	require.NoError(t, os.Chmod(dir, 0o755))
+	return dir
+}
+
+// Lab is a lab that lasts for one test.
+type Lab struct {
+	*lab.Cluster
+	t testing.TB
+}
+
+// Up starts a lab. Without a source in the options it has a small synthetic one.
+// If the test fails, the processes' logs are printed.
+func Up(t testing.TB, options lab.Options) *Lab {
+	t.Helper()
+	if options.Btrfs == nil && options.Directory == nil && options.Synthetic == nil {
+		options.Synthetic = &config.Synthetic{Files: 2000, Seed: 1}
+	}
+	dir := Dir(t)
+	options.Program = Program(t)
+	ctx, cancel := context.WithTimeout(t.Context(), commandTime)
+	defer cancel()
+	t.Cleanup(func() {
+		if logs, _ := filepath.Glob(filepath.Join(dir, "logs", "*")); t.Failed() {
+			for _, path := range logs {
+				text, _ := os.ReadFile(path)
+				t.Logf("%s:\n%s", filepath.Base(path), text[max(len(text)-4000, 0):])
+			}
+		}
+	})
+	c, err := lab.Up(ctx, dir, options)
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, c.Down()) })
+	return &Lab{Cluster: c, t: t}
+}
+
+// Program returns the path of a farsnap binary that every user can run.
+func Program(t testing.TB) string {
+	built, err := program()
+	require.NoError(t, err, "build farsnap")
+	binary, err := os.ReadFile(string(bytes.TrimSpace(built)))
+	require.NoError(t, err)
+	path := filepath.Join(Dir(t), "farsnap")
+	// Another test's fork would keep the file open for writing, and exec would fail.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	require.NoError(t, os.WriteFile(path, binary, 0o755))
+	return path
+}
+
+// Command returns a farsnap command that uses the named process's config.
+func (l *Lab) Command(as string, args ...string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(context.Background(), commandTime)
+	l.t.Cleanup(cancel)
+	cmd := exec.CommandContext(ctx, l.Options.Program, args...)
+	cmd.Env, cmd.Dir = append(os.Environ(), "FARSNAP_CONFIG="+l.Config(as)), "/"
+	return cmd
+}
+
+// Run runs such a command, which must succeed, and returns its output.
+func (l *Lab) Run(as string, args ...string) string {
+	l.t.Helper()
+	cmd := l.Command(as, args...)
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	output, err := cmd.Output()
+	require.NoError(l.t, err, "farsnap %q: %s", args, &stderr)
+	return string(output)
+}

@@ -1,0 +1,193 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"farsnap/internal/agent"
+	"farsnap/internal/config"
+	"farsnap/internal/driver/btrfs"
+	"farsnap/internal/monitor"
+	"farsnap/internal/pki"
+	"farsnap/internal/site"
+	"farsnap/internal/wire"
+	"farsnap/internal/wire/pb"
+)
+
+// attemptTime bounds one look at whether a process serves.
+const attemptTime = time.Second
+
+// Start starts those of who that aren't running, and returns when all serve.
+func (c *Cluster) Start(ctx context.Context, who string) error {
+	names, err := c.Names(who)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, name := range names {
+		if c.PID(name) == 0 {
+			if err := c.spawn(name); err != nil {
+				return err
+			}
+		}
+		group.Go(func() error {
+			return c.poll(ctx, []string{name}, func(ctx context.Context) error { return c.ping(ctx, name) })
+		})
+	}
+	return group.Wait()
+}
+
+// poll repeats try until it succeeds, or one of the named processes stops.
+func (c *Cluster) poll(ctx context.Context, names []string, try func(context.Context) error) error {
+	for ctx.Err() == nil {
+		attempt, cancel := context.WithTimeout(ctx, attemptTime)
+		err := try(attempt)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		for _, name := range names {
+			if err := c.exited(name); err != nil {
+				return err
+			}
+		}
+		monitor.Sleep(ctx, pollInterval)
+	}
+	return context.Cause(ctx)
+}
+
+func (c *Cluster) ping(ctx context.Context, name string) error {
+	if name == link {
+		_, err := c.Link(ctx, LinkStats)
+		return err
+	}
+	cfg, err := config.Load(c.Config(name))
+	if err != nil {
+		return err
+	} else if cfg.Agent != nil {
+		return agent.Ping(ctx, cfg)
+	}
+	id, err := wire.LoadIdentity(cfg.TLS)
+	if err != nil {
+		return err
+	}
+	address := c.address(sourcePort)
+	if cfg.Node != nil {
+		address = cfg.Node.Listen
+	}
+	conn, err := id.Dial(address, pki.Role(kindOf(name)))
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	return wire.Ping(ctx, conn)
+}
+
+// AwaitSnapshot returns once that snapshot or a later one is applied, and every
+// store has joined the site. It fails if a process of the lab has stopped.
+func (c *Cluster) AwaitSnapshot(ctx context.Context, number uint64) error {
+	cfg, err := config.Load(c.WorkerConfig(0))
+	if err != nil {
+		return err
+	}
+	s, err := site.FromConfig(cfg)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	names, _ := c.Names(All)
+	return c.poll(ctx, names, func(ctx context.Context) error {
+		if _, err := s.Control().Head(ctx, &pb.HeadRequest{AtLeast: number}); err != nil {
+			return err
+		} else if len(s.Latest().GetStores()) < c.Options.Stores {
+			return errors.New("a store hasn't joined yet")
+		}
+		return nil
+	})
+}
+
+// Wipe kills who and empties their disks. A worker loses its mounts too. The
+// source keeps its driver's directory, which stands for the file system.
+func (c *Cluster) Wipe(who string) error {
+	names, err := c.Names(who)
+	if err != nil {
+		return err
+	}
+	if err := c.end(names); err != nil {
+		return err
+	}
+	for _, name := range names {
+		entries, _ := os.ReadDir(c.Data(name))
+		for _, entry := range entries {
+			if name != Source || entry.Name() != "driver" {
+				err = errors.Join(err, os.RemoveAll(filepath.Join(c.Data(name), entry.Name())))
+			}
+		}
+	}
+	return err
+}
+
+// Down ends every process and mount of the lab, releases the snapshots that it
+// holds, and deletes its data. The logs and configs stay.
+func (c *Cluster) Down() error {
+	names, _ := c.Names(All)
+	if err := c.end(names); err != nil {
+		return err
+	}
+	if err := c.releaseHolds(); err != nil {
+		return fmt.Errorf("release the lab's snapshots: %w", err)
+	}
+	return os.RemoveAll(filepath.Join(c.Dir, "data"))
+}
+
+func (c *Cluster) releaseHolds() error {
+	// The catalog is made after the driver has opened.
+	if _, err := os.Stat(filepath.Join(c.Data(Source), "catalog")); err != nil || c.Options.Btrfs == nil {
+		return nil
+	}
+	d, err := btrfs.Open(*c.Options.Btrfs)
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	held, err := d.Held(context.Background())
+	for _, snapshot := range held {
+		err = errors.Join(err, d.Release(context.Background(), snapshot.UUID))
+	}
+	return err
+}
+
+func (c *Cluster) end(names []string) error {
+	var group errgroup.Group
+	for _, name := range slices.Backward(names) {
+		group.Go(func() error {
+			err := c.Kill(name)
+			if kindOf(name) == "worker" {
+				err = cmp.Or(err, c.stopAgent(name))
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (c *Cluster) stopAgent(name string) error {
+	cfg, err := config.Load(c.Config(name))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), deathWait)
+	defer cancel()
+	if err := agent.Stop(ctx, cfg); err != nil {
+		return fmt.Errorf("end the mounts of %s: %w", name, err)
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package lab
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"farsnap/internal/config"
+)
+
+// ParseCount reads a number of files, such as "50000000" or "50M".
+func ParseCount(text string) (int64, error) {
+	n, unit, err := humanize.ParseSI(strings.Replace(text, "K", "k", 1))
+	if err != nil || unit != "" || n < 0 || n > 1e15 || n != float64(int64(n)) {
+		return 0, fmt.Errorf("%q is not a count; write it like 20000 or 50M", text)
+	}
+	return int64(n), nil
+}
+
+// SetSource reads btrfs:SUBVOLUME, directory:GLOB or synthetic:FILES. The seed is
+// for the last, and zero picks one.
+func (o *Options) SetSource(text string, seed uint64) (err error) {
+	kind, argument, _ := strings.Cut(text, ":")
+	switch {
+	case kind == "btrfs" && argument != "":
+		o.Btrfs = &config.Btrfs{}
+		o.Btrfs.Subvolume, err = filepath.Abs(argument)
+	case kind == "directory" && argument != "":
+		o.Directory = &config.Directory{}
+		o.Directory.Follow, err = filepath.Abs(argument)
+	case kind == "synthetic":
+		if seed == 0 {
+			seed = uint64(rand.Uint32())
+		}
+		o.Synthetic = &config.Synthetic{Seed: seed}
+		o.Synthetic.Files, err = ParseCount(argument)
+	default:
+		err = fmt.Errorf("--source %q names no source; give btrfs:SUBVOLUME, directory:GLOB or synthetic:FILES", text)
+	}
+	return err
+}
