@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"runtime"
 	"slices"
 	"sync"
@@ -27,6 +28,8 @@ var (
 	ErrCorrupt = errors.New("the catalog is damaged")
 	// ErrDigest reports records that don't add up to their snapshot's digest.
 	ErrDigest = errors.New("the tree doesn't match its digest")
+	// ErrRecord reports a record that is malformed or out of place.
+	ErrRecord = errors.New("a record is malformed or out of order")
 	// ErrClosed reports a catalog that is closed, or in the middle of Wipe.
 	ErrClosed = errors.New("the catalog is closed")
 )
@@ -172,10 +175,11 @@ func (c *Catalog) check(err error) error {
 		return nil
 	}
 	if !errors.Is(err, ErrCorrupt) {
-		if !pebble.IsCorruptionError(err) {
+		if !pebble.IsCorruptionError(err) && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		// The cause isn't wrapped: a missing table must never pass for a missing name.
+		err = fmt.Errorf("%w: %s", ErrCorrupt, err.Error())
 	}
 	damage := err
 	c.damage.CompareAndSwap(nil, &damage)

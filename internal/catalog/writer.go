@@ -42,7 +42,7 @@ func (w *writer) close() {
 
 func (w *writer) put(key, value []byte) (err error) {
 	if _, ok := ParseKey(key); !ok || !w.keys.Contains(key) || bytes.Compare(w.last, key) >= 0 {
-		return fmt.Errorf("record %q is malformed or out of order", key)
+		return fmt.Errorf("%w: %q", ErrRecord, key)
 	}
 	var old []byte
 	if w.old != nil {
