@@ -520,6 +520,106 @@ func (x *MeasureReply) GetBytes() []int64 {
 	return nil
 }
 
+// DeadRequest asks which contents no snapshot of this node has any more. It is
+// for stores.
+type DeadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stubs         []byte                 `protobuf:"bytes,1,opt,name=stubs,proto3" json:"stubs,omitempty"` // block.PackIDs, any one block of each; at most 8,192
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeadRequest) Reset() {
+	*x = DeadRequest{}
+	mi := &file_catalog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeadRequest) ProtoMessage() {}
+
+func (x *DeadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeadRequest.ProtoReflect.Descriptor instead.
+func (*DeadRequest) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DeadRequest) GetStubs() []byte {
+	if x != nil {
+		return x.Stubs
+	}
+	return nil
+}
+
+// DeadReply never has a stub that is newer than the node's newest snapshot, so a
+// node that lags only answers with fewer.
+type DeadReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stubs         []byte                 `protobuf:"bytes,1,opt,name=stubs,proto3" json:"stubs,omitempty"` // those of the request's ids that are dead
+	Newest        *Snapshot              `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeadReply) Reset() {
+	*x = DeadReply{}
+	mi := &file_catalog_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeadReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeadReply) ProtoMessage() {}
+
+func (x *DeadReply) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeadReply.ProtoReflect.Descriptor instead.
+func (*DeadReply) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DeadReply) GetStubs() []byte {
+	if x != nil {
+		return x.Stubs
+	}
+	return nil
+}
+
+func (x *DeadReply) GetNewest() *Snapshot {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
 var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
@@ -559,12 +659,18 @@ const file_catalog_proto_rawDesc = "" +
 	"\ttoo_large\x18\x01 \x01(\bR\btooLarge\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x03R\aentries\x12\x14\n" +
 	"\x05files\x18\x03 \x03(\x03R\x05files\x12\x14\n" +
-	"\x05bytes\x18\x04 \x03(\x03R\x05bytes2\xf8\x01\n" +
+	"\x05bytes\x18\x04 \x03(\x03R\x05bytes\"#\n" +
+	"\vDeadRequest\x12\x14\n" +
+	"\x05stubs\x18\x01 \x01(\fR\x05stubs\"O\n" +
+	"\tDeadReply\x12\x14\n" +
+	"\x05stubs\x18\x01 \x01(\fR\x05stubs\x12,\n" +
+	"\x06newest\x18\x02 \x01(\v2\x14.farsnap.v1.SnapshotR\x06newest2\xb0\x02\n" +
 	"\aCatalog\x126\n" +
 	"\x04List\x12\x17.farsnap.v1.ListRequest\x1a\x15.farsnap.v1.ListReply\x12;\n" +
 	"\x06Lookup\x12\x19.farsnap.v1.LookupRequest\x1a\x16.farsnap.v1.EntryReply\x127\n" +
 	"\x04Stat\x12\x17.farsnap.v1.StatRequest\x1a\x16.farsnap.v1.EntryReply\x12?\n" +
-	"\aMeasure\x12\x1a.farsnap.v1.MeasureRequest\x1a\x18.farsnap.v1.MeasureReplyB\x1aZ\x18farsnap/internal/wire/pbb\x06proto3"
+	"\aMeasure\x12\x1a.farsnap.v1.MeasureRequest\x1a\x18.farsnap.v1.MeasureReply\x126\n" +
+	"\x04Dead\x12\x17.farsnap.v1.DeadRequest\x1a\x15.farsnap.v1.DeadReplyB\x1aZ\x18farsnap/internal/wire/pbb\x06proto3"
 
 var (
 	file_catalog_proto_rawDescOnce sync.Once
@@ -578,7 +684,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_catalog_proto_goTypes = []any{
 	(*ListRequest)(nil),    // 0: farsnap.v1.ListRequest
 	(*ListReply)(nil),      // 1: farsnap.v1.ListReply
@@ -588,27 +694,33 @@ var file_catalog_proto_goTypes = []any{
 	(*EntryReply)(nil),     // 5: farsnap.v1.EntryReply
 	(*MeasureRequest)(nil), // 6: farsnap.v1.MeasureRequest
 	(*MeasureReply)(nil),   // 7: farsnap.v1.MeasureReply
-	(*Version)(nil),        // 8: farsnap.v1.Version
+	(*DeadRequest)(nil),    // 8: farsnap.v1.DeadRequest
+	(*DeadReply)(nil),      // 9: farsnap.v1.DeadReply
+	(*Version)(nil),        // 10: farsnap.v1.Version
+	(*Snapshot)(nil),       // 11: farsnap.v1.Snapshot
 }
 var file_catalog_proto_depIdxs = []int32{
-	8, // 0: farsnap.v1.ListRequest.snapshot:type_name -> farsnap.v1.Version
-	2, // 1: farsnap.v1.ListReply.pages:type_name -> farsnap.v1.Page
-	8, // 2: farsnap.v1.LookupRequest.snapshot:type_name -> farsnap.v1.Version
-	8, // 3: farsnap.v1.StatRequest.snapshot:type_name -> farsnap.v1.Version
-	8, // 4: farsnap.v1.MeasureRequest.snapshot:type_name -> farsnap.v1.Version
-	0, // 5: farsnap.v1.Catalog.List:input_type -> farsnap.v1.ListRequest
-	3, // 6: farsnap.v1.Catalog.Lookup:input_type -> farsnap.v1.LookupRequest
-	4, // 7: farsnap.v1.Catalog.Stat:input_type -> farsnap.v1.StatRequest
-	6, // 8: farsnap.v1.Catalog.Measure:input_type -> farsnap.v1.MeasureRequest
-	1, // 9: farsnap.v1.Catalog.List:output_type -> farsnap.v1.ListReply
-	5, // 10: farsnap.v1.Catalog.Lookup:output_type -> farsnap.v1.EntryReply
-	5, // 11: farsnap.v1.Catalog.Stat:output_type -> farsnap.v1.EntryReply
-	7, // 12: farsnap.v1.Catalog.Measure:output_type -> farsnap.v1.MeasureReply
-	9, // [9:13] is the sub-list for method output_type
-	5, // [5:9] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	10, // 0: farsnap.v1.ListRequest.snapshot:type_name -> farsnap.v1.Version
+	2,  // 1: farsnap.v1.ListReply.pages:type_name -> farsnap.v1.Page
+	10, // 2: farsnap.v1.LookupRequest.snapshot:type_name -> farsnap.v1.Version
+	10, // 3: farsnap.v1.StatRequest.snapshot:type_name -> farsnap.v1.Version
+	10, // 4: farsnap.v1.MeasureRequest.snapshot:type_name -> farsnap.v1.Version
+	11, // 5: farsnap.v1.DeadReply.newest:type_name -> farsnap.v1.Snapshot
+	0,  // 6: farsnap.v1.Catalog.List:input_type -> farsnap.v1.ListRequest
+	3,  // 7: farsnap.v1.Catalog.Lookup:input_type -> farsnap.v1.LookupRequest
+	4,  // 8: farsnap.v1.Catalog.Stat:input_type -> farsnap.v1.StatRequest
+	6,  // 9: farsnap.v1.Catalog.Measure:input_type -> farsnap.v1.MeasureRequest
+	8,  // 10: farsnap.v1.Catalog.Dead:input_type -> farsnap.v1.DeadRequest
+	1,  // 11: farsnap.v1.Catalog.List:output_type -> farsnap.v1.ListReply
+	5,  // 12: farsnap.v1.Catalog.Lookup:output_type -> farsnap.v1.EntryReply
+	5,  // 13: farsnap.v1.Catalog.Stat:output_type -> farsnap.v1.EntryReply
+	7,  // 14: farsnap.v1.Catalog.Measure:output_type -> farsnap.v1.MeasureReply
+	9,  // 15: farsnap.v1.Catalog.Dead:output_type -> farsnap.v1.DeadReply
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -623,7 +735,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

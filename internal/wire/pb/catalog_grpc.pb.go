@@ -23,6 +23,7 @@ const (
 	Catalog_Lookup_FullMethodName  = "/farsnap.v1.Catalog/Lookup"
 	Catalog_Stat_FullMethodName    = "/farsnap.v1.Catalog/Stat"
 	Catalog_Measure_FullMethodName = "/farsnap.v1.Catalog/Measure"
+	Catalog_Dead_FullMethodName    = "/farsnap.v1.Catalog/Dead"
 )
 
 // CatalogClient is the client API for Catalog service.
@@ -39,6 +40,7 @@ type CatalogClient interface {
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*EntryReply, error)
 	Stat(ctx context.Context, in *StatRequest, opts ...grpc.CallOption) (*EntryReply, error)
 	Measure(ctx context.Context, in *MeasureRequest, opts ...grpc.CallOption) (*MeasureReply, error)
+	Dead(ctx context.Context, in *DeadRequest, opts ...grpc.CallOption) (*DeadReply, error)
 }
 
 type catalogClient struct {
@@ -89,6 +91,16 @@ func (c *catalogClient) Measure(ctx context.Context, in *MeasureRequest, opts ..
 	return out, nil
 }
 
+func (c *catalogClient) Dead(ctx context.Context, in *DeadRequest, opts ...grpc.CallOption) (*DeadReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeadReply)
+	err := c.cc.Invoke(ctx, Catalog_Dead_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CatalogServer is the server API for Catalog service.
 // All implementations must embed UnimplementedCatalogServer
 // for forward compatibility.
@@ -103,6 +115,7 @@ type CatalogServer interface {
 	Lookup(context.Context, *LookupRequest) (*EntryReply, error)
 	Stat(context.Context, *StatRequest) (*EntryReply, error)
 	Measure(context.Context, *MeasureRequest) (*MeasureReply, error)
+	Dead(context.Context, *DeadRequest) (*DeadReply, error)
 	mustEmbedUnimplementedCatalogServer()
 }
 
@@ -124,6 +137,9 @@ func (UnimplementedCatalogServer) Stat(context.Context, *StatRequest) (*EntryRep
 }
 func (UnimplementedCatalogServer) Measure(context.Context, *MeasureRequest) (*MeasureReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Measure not implemented")
+}
+func (UnimplementedCatalogServer) Dead(context.Context, *DeadRequest) (*DeadReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Dead not implemented")
 }
 func (UnimplementedCatalogServer) mustEmbedUnimplementedCatalogServer() {}
 func (UnimplementedCatalogServer) testEmbeddedByValue()                 {}
@@ -218,6 +234,24 @@ func _Catalog_Measure_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_Dead_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeadRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).Dead(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_Dead_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).Dead(ctx, req.(*DeadRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Catalog_ServiceDesc is the grpc.ServiceDesc for Catalog service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -240,6 +274,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Measure",
 			Handler:    _Catalog_Measure_Handler,
+		},
+		{
+			MethodName: "Dead",
+			Handler:    _Catalog_Dead_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,0 +1,84 @@
+package listing
+
+import (
+	"math"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"farsnap/internal/tree"
+)
+
+var loads = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "farsnap_listing_loads_total", Help: "Pages and subtree sizes that were not cached, and were read from the catalog.",
+})
+
+// itemOverhead is about what the cache spends on an item, beside its contents.
+const itemOverhead = 400
+
+// place names a page, or with an empty `after` a directory. What a snapshot has
+// there never changes, so nothing is ever invalidated.
+type place struct {
+	snapshot tree.Version
+	dir      tree.Ino
+	after    string
+}
+
+// cache keeps up to a number of bytes, and loads each item once however many ask.
+type cache[V any] struct {
+	mu          sync.Mutex
+	items       *simplelru.LRU[place, *item[V]]
+	loading     map[place]*item[V]
+	size, limit int64
+}
+
+type item[V any] struct {
+	ready sync.WaitGroup
+	value V
+	size  int64
+	err   error
+}
+
+func newCache[V any](limit int64) *cache[V] {
+	items, _ := simplelru.NewLRU[place, *item[V]](math.MaxInt, nil) // It fails only for a size below 1.
+	return &cache[V]{items: items, loading: map[place]*item[V]{}, limit: limit}
+}
+
+// get returns an item. A load reads only the local disk and takes no context, so
+// one caller's leaving can't fail the others. Errors aren't kept.
+func (c *cache[V]) get(key place, load func(place) (value V, size int, err error)) (V, error) {
+	c.mu.Lock()
+	it, ok := c.items.Get(key)
+	if !ok {
+		it, ok = c.loading[key]
+	}
+	if ok {
+		c.mu.Unlock()
+		it.ready.Wait()
+		return it.value, it.err
+	}
+	it = &item[V]{}
+	it.ready.Add(1)
+	defer it.ready.Done()
+	c.loading[key] = it
+	c.mu.Unlock()
+
+	loads.Inc()
+	var size int
+	it.value, size, it.err = load(key)
+	it.size = int64(size + len(key.after) + itemOverhead)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.loading, key)
+	if it.err == nil {
+		c.items.Add(key, it)
+		for c.size += it.size; c.size > c.limit && c.items.Len() > 0; {
+			_, oldest, _ := c.items.RemoveOldest()
+			c.size -= oldest.size
+		}
+	}
+	return it.value, it.err
+}
