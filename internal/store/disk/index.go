@@ -1,0 +1,208 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"farsnap/internal/block"
+)
+
+// Without a log, Pebble comes back from a crash as it was at some earlier
+// moment. So a segment's or a label's key, written last, vouches for the keys
+// that came from it.
+const (
+	blockPrefix   = 'b' // ID -> location
+	claimPrefix   = 'c' // ID, claim -> nothing
+	keptBytesKey  = 'k' // -> the size of all labelled frames
+	labelPrefix   = 'l' // name -> a copy of the label file
+	segmentPrefix = 's' // salt -> dead bytes; present once all rows are indexed
+
+	indexDir       = "index"
+	indexCacheSize = 128 << 20
+	memTableSize   = 16 << 20
+)
+
+// location is where a frame lies.
+type location struct {
+	salt           uint64
+	offset, length uint32
+	use            Use
+}
+
+const locationSize = 21
+
+func (l location) samePlace(o location) bool { return l.salt == o.salt && l.offset == o.offset }
+
+func (l location) encode() []byte {
+	buf := binary.BigEndian.AppendUint64(make([]byte, 0, locationSize), l.salt)
+	for _, v := range [...]uint32{l.offset, l.length, l.use.Job} {
+		buf = binary.BigEndian.AppendUint32(buf, v)
+	}
+	if l.use.Shared {
+		return append(buf, 1)
+	}
+	return append(buf, 0)
+}
+
+func blockKey(id block.ID) []byte {
+	return id.Append(append(make([]byte, 0, 2+block.IDSize), blockPrefix))
+}
+
+func segmentKey(salt uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{segmentPrefix}, salt)
+}
+
+// index is a Pebble database whose first error sticks. Its methods then give
+// empty answers, so whoever acts on an absence must look at err.
+type index struct {
+	db     *pebble.DB
+	broken atomic.Pointer[error]
+}
+
+func openIndex(fs vfs.FS, dir string) (*index, error) {
+	x := &index{}
+	opts := &pebble.Options{
+		FS: fs, Logger: x, DisableWAL: true, CacheSize: indexCacheSize, FormatMajorVersion: pebble.FormatValueSeparation,
+		MemTableSize: memTableSize, MemTableStopWritesThreshold: 16, L0StopWritesThreshold: 1000,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+		EventListener: &pebble.EventListener{
+			BackgroundError: x.fail,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { x.fail(info.Details) },
+		},
+	}
+	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	var err error
+	if x.db, err = pebble.Open(dir, opts); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// close saves what it can. The next Open makes up for the rest.
+func (x *index) close() error {
+	if flushed, err := x.db.AsyncFlush(); err == nil {
+		for waiting := true; waiting && x.err() == nil; {
+			select {
+			case <-flushed:
+				waiting = false
+			case <-time.After(pollInterval):
+			}
+		}
+	}
+	if err := x.db.Close(); x.err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (x *index) fail(err error) {
+	if err != nil {
+		x.broken.CompareAndSwap(nil, &err)
+	}
+}
+
+func (x *index) err() error {
+	if err := x.broken.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (x *index) Infof(string, ...any)  {}
+func (x *index) Errorf(string, ...any) {}
+
+// Fatalf returns, and Pebble then fails the operation. A failed write of its
+// manifest costs a rebuild, not the process.
+func (x *index) Fatalf(format string, args ...any) { x.fail(fmt.Errorf(format, args...)) }
+
+// get calls fn with the key's value, if it has one.
+func (x *index) get(key []byte, fn func([]byte)) {
+	value, closer, err := x.db.Get(key)
+	if err == nil {
+		fn(value)
+		err = closer.Close()
+	}
+	if !errors.Is(err, pebble.ErrNotFound) {
+		x.fail(err)
+	}
+}
+
+func (x *index) location(id block.ID) (l location, ok bool) {
+	x.get(blockKey(id), func(v []byte) {
+		if ok = len(v) == locationSize; ok {
+			l = location{
+				salt: binary.BigEndian.Uint64(v), offset: binary.BigEndian.Uint32(v[8:]), length: binary.BigEndian.Uint32(v[12:]),
+				use: Use{Job: binary.BigEndian.Uint32(v[16:]), Shared: v[20] != 0},
+			}
+		}
+	})
+	return l, ok
+}
+
+func (x *index) number(key []byte) (n int64, ok bool) {
+	x.get(key, func(v []byte) {
+		var size int
+		n, size = binary.Varint(v)
+		ok = size > 0
+	})
+	return n, ok
+}
+
+func (x *index) set(key, value []byte) { x.write(func(b *pebble.Batch) { _ = b.Set(key, value, nil) }) }
+func (x *index) delete(key []byte)     { x.write(func(b *pebble.Batch) { _ = b.Delete(key, nil) }) }
+
+// write applies one atomic batch. A broken index takes none, since its
+// memtables may never be flushed.
+func (x *index) write(fill func(*pebble.Batch)) {
+	b := x.db.NewBatch()
+	defer b.Close()
+	if fill(b); x.err() == nil {
+		x.fail(b.Commit(pebble.NoSync))
+	}
+}
+
+// scan visits the keys in [from, to) while fn returns true.
+func (x *index) scan(from, to []byte, fn func(key, value []byte) bool) error {
+	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	if err == nil {
+		for ok := it.First(); ok && fn(it.Key(), it.Value()); {
+			ok = it.Next()
+		}
+		err = it.Close()
+	}
+	x.fail(err)
+	return x.err()
+}
+
+// view runs fn on the index. If the index turns out to be broken, it is rebuilt
+// and fn runs once more.
+func (d *Disk) view(fn func(*index) error) error {
+	for try := 0; ; try++ {
+		d.indexMu.RLock()
+		x := d.index
+		err := fn(x)
+		d.indexMu.RUnlock()
+		if x.err() == nil || try > 0 {
+			return errors.Join(err, x.err())
+		}
+		d.replaceIndex(x)
+	}
+}
+
+// edit is view for changes. A change that is lost is one that a rebuild makes
+// too, or one that is only a hint.
+func (d *Disk) edit(fn func(*index)) {
+	_ = d.view(func(x *index) error {
+		d.editMu.Lock()
+		defer d.editMu.Unlock()
+		fn(x)
+		return nil
+	})
+}

@@ -1,0 +1,247 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"farsnap/internal/block"
+)
+
+// keptPercent is the share of the capacity that labelled frames may fill.
+const keptPercent = 40
+
+// ErrKeptShare reports that more kept frames would pass their share.
+var ErrKeptShare = errors.New("kept data would pass its share of the capacity")
+
+// claims lists the label files.
+type claims struct {
+	bytes     atomic.Int64 // of labelled frames
+	fileBytes atomic.Int64
+
+	mu    sync.Mutex
+	files map[Claim][]string
+}
+
+func (c *claims) add(claim Claim, name string, size int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !slices.Contains(c.files[claim], name) {
+		c.files[claim] = append(c.files[claim], name)
+		c.fileBytes.Add(int64(size))
+	}
+}
+
+func (c *claims) names(claim Claim) []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.files[claim])
+}
+
+func (d *Disk) keptLimit() int64 { return d.opts.Capacity / 100 * keptPercent }
+
+// kept reports whether the block has a label. In doubt it has.
+func (d *Disk) kept(id block.ID) (kept bool) {
+	err := d.view(func(x *index) error {
+		if d.claims.bytes.Load() > 0 {
+			_, kept = x.claimsOn(id, nil)
+		}
+		return nil
+	})
+	return kept || err != nil
+}
+
+// Label durably marks blocks as kept for a claim, after checking their frames.
+// It returns those that it doesn't have.
+func (d *Disk) Label(claim Claim, ids []block.ID) (missing []block.ID, err error) {
+	d.keepMu.Lock()
+	defer d.keepMu.Unlock()
+	l, hash, added, seen := &label{claim: claim}, claim.hash(), int64(0), map[block.ID]bool{}
+	for _, id := range ids {
+		if seen[id] {
+			continue
+		}
+		seen[id] = true
+		var this, others bool
+		if err := d.view(func(x *index) error { this, others = x.claimsOn(id, hash); return nil }); err != nil {
+			return nil, err
+		}
+		if _, ok := d.Has(id); ok && this {
+			continue
+		}
+		frame, _, ok := d.Get(id)
+		if !ok {
+			missing = append(missing, id)
+			continue
+		}
+		l.ids, l.lengths = append(l.ids, id), append(l.lengths, uint32(len(frame)))
+		if !this && !others {
+			added += keptCost(uint32(len(frame)))
+		}
+	}
+	if len(l.ids) == 0 {
+		return missing, nil
+	}
+	if added > 0 && d.claims.bytes.Load()+added > d.keptLimit() {
+		return nil, ErrKeptShare
+	}
+	name, data := l.encode()
+	if len(data) > maxLabelSize {
+		return nil, errors.New("too many pins and blocks for one label")
+	}
+	if err := d.writeFile(name, data); err != nil {
+		return nil, err
+	}
+	d.edit(func(x *index) { d.indexLabel(x, l) })
+	return missing, nil
+}
+
+// keptCost is the room that a kept frame takes, with its rows in the table, the
+// label and the index.
+func keptCost(frameLength uint32) int64 { return int64(frameLength) + 256 }
+
+// Claims returns the claims that have labels.
+func (d *Disk) Claims() []Claim {
+	d.claims.mu.Lock()
+	defer d.claims.mu.Unlock()
+	return slices.Collect(maps.Keys(d.claims.files))
+}
+
+// Labelled gives fn the blocks of a claim, present or not, until it fails.
+func (d *Disk) Labelled(claim Claim, fn func([]block.ID) error) error {
+	for _, name := range d.claims.names(claim) {
+		var l *label
+		err := d.view(func(x *index) error { l = x.label(name); return nil })
+		if err == nil && l != nil {
+			err = fn(l.ids)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Release ends a claim, and drops the blocks that no other claim has.
+func (d *Disk) Release(claim Claim) error {
+	for _, name := range d.claims.names(claim) {
+		ids, err := d.unlabel(name)
+		if err != nil {
+			return err
+		}
+		d.Remove(ids)
+	}
+	d.claims.mu.Lock()
+	defer d.claims.mu.Unlock()
+	delete(d.claims.files, claim)
+	return nil
+}
+
+func (d *Disk) unlabel(name string) (ids []block.ID, err error) {
+	d.keepMu.Lock()
+	defer d.keepMu.Unlock()
+	if err := d.opts.FS.Remove(d.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	d.edit(func(x *index) {
+		l := x.label(name)
+		if l == nil {
+			return
+		}
+		_, data := l.encode()
+		d.claims.fileBytes.Add(-int64(len(data)))
+		d.relabel(x, l, false, func(b *pebble.Batch) { _ = b.Delete(labelKey(name), nil) })
+		ids = l.ids
+	})
+	return ids, nil
+}
+
+func (d *Disk) indexLabel(x *index, l *label) {
+	name, data := l.encode()
+	d.relabel(x, l, true, func(b *pebble.Batch) { _ = b.Set(labelKey(name), data, nil) })
+	d.claims.add(l.claim, name, len(data))
+}
+
+// relabel adds or removes a label's keys, in one batch with the new total.
+func (d *Disk) relabel(x *index, l *label, add bool, also func(*pebble.Batch)) {
+	total, _ := x.number([]byte{keptBytesKey})
+	hash := l.claim.hash()
+	x.write(func(b *pebble.Batch) {
+		for i, id := range l.ids {
+			this, others := x.claimsOn(id, hash)
+			cost := keptCost(l.lengths[i])
+			if others {
+				cost = 0
+			}
+			if add && !this {
+				total += cost
+				_ = b.Set(claimKey(id, hash), nil, nil)
+			} else if !add && this {
+				total -= cost
+				_ = b.Delete(claimKey(id, hash), nil)
+			}
+		}
+		_ = b.Set([]byte{keptBytesKey}, binary.AppendVarint(nil, total), nil)
+		also(b)
+	})
+	if x.err() == nil {
+		d.claims.bytes.Store(total)
+	}
+}
+
+// loadLabels makes the label files and their copies in the index agree. Either
+// restores the other.
+func (d *Disk) loadLabels(x *index) {
+	d.claims.mu.Lock()
+	d.claims.files = map[Claim][]string{}
+	d.claims.fileBytes.Store(0)
+	d.claims.mu.Unlock()
+	total, _ := x.number([]byte{keptBytesKey})
+	d.claims.bytes.Store(total)
+
+	indexed := map[string]bool{}
+	_ = x.scan([]byte{labelPrefix}, []byte{labelPrefix + 1}, func(key, data []byte) bool {
+		name := string(key[1:])
+		l, err := decodeLabel(name, data)
+		if err != nil {
+			x.fail(err)
+			return false
+		}
+		indexed[name] = true
+		d.claims.add(l.claim, name, len(data))
+		if _, err := d.readLabel(name); err != nil {
+			if !errors.Is(err, fs.ErrNotExist) {
+				d.noteDamage(name, err)
+			}
+			_ = d.writeFile(name, slices.Clone(data))
+		}
+		return true
+	})
+	names, _ := d.opts.FS.List(d.dir)
+	for _, name := range names {
+		if !strings.HasSuffix(name, labelSuffix) || indexed[name] || x.err() != nil {
+			continue
+		}
+		if l, err := d.readLabel(name); err == nil {
+			d.indexLabel(x, l)
+		} else {
+			// The store with the other copy labels these blocks again.
+			d.noteDamage(name, err)
+		}
+	}
+}
+
+func (d *Disk) readLabel(name string) (*label, error) {
+	data, err := d.readFile(name, maxLabelSize)
+	if err != nil {
+		return nil, err
+	}
+	return decodeLabel(name, data)
+}

@@ -1,0 +1,108 @@
+package disk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"farsnap/internal/block"
+)
+
+// A label file says that some blocks are kept for some pins:
+//
+//	length of the pins (4) | pin ids, sorted, a line each | rows
+//	row: ID (40) | length of the frame (4)
+//
+// Its name is the hash of its contents.
+const (
+	labelSuffix  = ".keep"
+	labelRowSize = block.IDSize + 4
+	maxLabelSize = 16 << 20
+)
+
+type label struct {
+	claim   Claim
+	ids     []block.ID
+	lengths []uint32
+}
+
+// Claim is a set of pins. Blocks labelled with it are kept while any of them lives.
+type Claim string
+
+// NewClaim returns the set of the pin ids.
+func NewClaim(pins []string) (Claim, error) {
+	pins = slices.Compact(slices.Sorted(slices.Values(pins)))
+	if len(pins) == 0 || slices.ContainsFunc(pins, func(p string) bool { return p == "" || strings.Contains(p, "\n") }) {
+		return "", fmt.Errorf("blocks are kept for one or more pin ids, each a line of text, not for %q", pins)
+	}
+	return Claim(strings.Join(pins, "\n")), nil
+}
+
+// Pins returns the pin ids.
+func (c Claim) Pins() []string { return strings.Split(string(c), "\n") }
+
+func (c Claim) hash() []byte {
+	sum := xxh3.HashString128(string(c)).Bytes()
+	return sum[:]
+}
+
+func (l *label) encode() (name string, data []byte) {
+	data = append(binary.BigEndian.AppendUint32(nil, uint32(len(l.claim))), l.claim...)
+	for i, id := range l.ids {
+		data = binary.BigEndian.AppendUint32(id.Append(data), l.lengths[i])
+	}
+	return labelName(data), data
+}
+
+func labelName(data []byte) string {
+	return fmt.Sprintf("%x%s", xxh3.Hash128(data).Bytes(), labelSuffix)
+}
+
+func decodeLabel(name string, data []byte) (*label, error) {
+	if len(data) < 4 || labelName(data) != name {
+		return nil, block.ErrDamaged
+	}
+	n := int64(binary.BigEndian.Uint32(data))
+	if data = data[4:]; n > int64(len(data)) || (int64(len(data))-n)%labelRowSize != 0 {
+		return nil, block.ErrDamaged
+	}
+	l := &label{claim: Claim(data[:n])}
+	for row := range slices.Chunk(data[n:], labelRowSize) {
+		id, err := block.ParseID(row)
+		if err != nil {
+			return nil, err
+		}
+		l.ids, l.lengths = append(l.ids, id), append(l.lengths, binary.BigEndian.Uint32(row[block.IDSize:]))
+	}
+	return l, nil
+}
+
+func labelKey(name string) []byte { return append([]byte{labelPrefix}, name...) }
+
+func claimKey(id block.ID, claimHash []byte) []byte {
+	return append(id.Append([]byte{claimPrefix}), claimHash...)
+}
+
+// claimsOn tells whether a block is labelled with that claim, and with others.
+func (x *index) claimsOn(id block.ID, claimHash []byte) (this, others bool) {
+	from := claimKey(id, nil)
+	_ = x.scan(from, claimKey(id, bytes.Repeat([]byte{0xff}, 17)), func(key, _ []byte) bool {
+		same := bytes.Equal(key[len(from):], claimHash)
+		this, others = this || same, others || !same
+		return true
+	})
+	return this, others
+}
+
+func (x *index) label(name string) (l *label) {
+	x.get(labelKey(name), func(data []byte) {
+		var err error
+		l, err = decodeLabel(name, data)
+		x.fail(err)
+	})
+	return l
+}

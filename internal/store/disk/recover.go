@@ -1,0 +1,115 @@
+package disk
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// recover finds the segments, and brings the index up to date with the files.
+func (d *Disk) recover() error {
+	fs := d.opts.FS
+	names, err := fs.List(d.dir)
+	if err != nil {
+		return err
+	}
+	var segments []*segment
+	for _, name := range names {
+		if strings.HasSuffix(name, tempSuffix) {
+			_ = fs.Remove(d.path(name))
+		} else if seg, ok := parseSegmentName(name); ok {
+			info, err := fs.Stat(d.path(name))
+			if err != nil {
+				return err
+			}
+			seg.size = info.Size()
+			segments = append(segments, seg)
+		}
+	}
+	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
+	d.space.adopt(segments)
+	if d.index, err = d.loadIndex(fs); err != nil {
+		d.index = d.rebuildIndex(err)
+	}
+	return nil
+}
+
+// replaceIndex rebuilds a broken index, unless another caller already has. All
+// use of the Disk waits meanwhile.
+func (d *Disk) replaceIndex(broken *index) {
+	d.indexMu.Lock()
+	defer d.indexMu.Unlock()
+	if d.index == broken {
+		_ = broken.close()
+		d.index = d.rebuildIndex(broken.err())
+	}
+}
+
+// rebuildIndex starts from nothing. If the disk won't take an index, the new
+// one is in memory, so that what the disk holds can still be read.
+func (d *Disk) rebuildIndex(cause error) *index {
+	d.noteDamage(indexDir, cause)
+	err := d.opts.FS.RemoveAll(d.path(indexDir))
+	var x *index
+	if err == nil {
+		x, err = d.loadIndex(d.opts.FS)
+	}
+	if err != nil {
+		err = fmt.Errorf("the index is in memory until a restart: %w", err)
+		d.failure.Store(&err)
+		if x, err = d.loadIndex(vfs.NewMem()); err != nil {
+			panic(err) // Nothing that could fail is left.
+		}
+	}
+	return x
+}
+
+// loadIndex opens the index, and adds the segments and labels that it lacks.
+func (d *Disk) loadIndex(fs vfs.FS) (*index, error) {
+	x, err := openIndex(fs, d.path(indexDir))
+	if err != nil {
+		return nil, err
+	}
+	for _, seg := range d.space.all() {
+		if dead, ok := x.number(segmentKey(seg.salt)); ok {
+			d.space.setDead(seg, dead)
+		} else if x.err() == nil {
+			d.indexSegment(x, seg)
+		}
+	}
+	d.loadLabels(x)
+	if err := x.err(); err != nil {
+		return nil, errors.Join(err, x.close())
+	}
+	return x, nil
+}
+
+func (d *Disk) indexSegment(x *index, seg *segment) {
+	sealed := d.space.writerOf(seg) == nil
+	// After kill -9 the file may hold a batch that only the page cache has.
+	if f, err := d.opts.FS.Open(d.path(seg.name())); err == nil {
+		_, _ = f.SyncData(), f.Close()
+	}
+	rows, err := d.rows(seg)
+	if err != nil {
+		d.noteDamage(seg.name(), err)
+		return
+	}
+	x.write(func(b *pebble.Batch) {
+		for _, r := range rows {
+			// An entry that is good stays, with its Use.
+			if at, ok := x.location(r.id); !ok || d.space.segment(at.salt) == nil {
+				_ = b.Set(blockKey(r.id), seg.locationOf(r, Use{}).encode(), nil)
+			}
+		}
+		if sealed {
+			_ = b.Set(segmentKey(seg.salt), binary.AppendVarint(nil, 0), nil)
+		}
+	})
+}

@@ -1,0 +1,175 @@
+package disk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/zeebo/xxh3"
+
+	"farsnap/internal/block"
+)
+
+// A segment file is records, with zeros between batches, and then a table:
+//
+//	record:  salt (8) | frame
+//	table:   rows | zeros | number of rows (8) | checksum (8)
+//	row:     ID (40) | offset of the frame (4) | its length (4)
+//
+// The salt is random, and is also in the file's name. It lets a scan find the
+// next record after damage, without ever taking a frame that lies inside some
+// user's file for a real one.
+const (
+	saltSize    = 8
+	rowSize     = block.IDSize + 8
+	trailerSize = 16
+
+	// maxRows bounds a table, which is in memory while its segment is open.
+	maxRows = 1 << 16
+
+	segmentName = "%016x-%d-%016x.seg"
+)
+
+// pool says when a segment is evicted.
+type pool int
+
+const (
+	probation pool = iota // all that is new
+	protected             // read by several jobs
+	kept                  // labelled
+	pools
+)
+
+type segment struct {
+	number uint64 // rises with age
+	pool   pool
+	salt   uint64
+
+	// Guarded by space.mu.
+	size, dead int64
+	writer     *writer // nil once sealed
+}
+
+type row struct {
+	id             block.ID
+	offset, length uint32
+}
+
+func (s *segment) name() string { return fmt.Sprintf(segmentName, s.number, s.pool, s.salt) }
+
+func parseSegmentName(name string) (*segment, bool) {
+	s := &segment{}
+	_, err := fmt.Sscanf(name, segmentName, &s.number, &s.pool, &s.salt)
+	return s, err == nil && s.pool >= 0 && s.pool < pools && s.name() == name
+}
+
+func (s *segment) locationOf(r row, use Use) location {
+	return location{salt: s.salt, offset: r.offset, length: r.length, use: use}
+}
+
+func (d *Disk) read(seg *segment, id block.ID, at location) (block.Frame, error) {
+	d.reads <- struct{}{}
+	defer func() { <-d.reads }()
+	f, err := d.opts.FS.Open(d.path(seg.name()))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	buf := make([]byte, min(at.length, block.MaxFrameSize))
+	if n, err := f.ReadAt(buf, int64(at.offset)); n < len(buf) {
+		return nil, err
+	}
+	frame, _, err := block.Parse(buf)
+	if err == nil && frame.ID() != id {
+		return nil, block.ErrDamaged
+	}
+	return frame, err
+}
+
+// rows lists a segment's frames: from its table, or failing that by a scan.
+func (d *Disk) rows(seg *segment) ([]row, error) {
+	f, err := d.opts.FS.Open(d.path(seg.name()))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if rows, err := readTable(f, info.Size(), seg.salt); err == nil {
+		return rows, nil
+	}
+	return scanRecords(f, info.Size(), seg.salt), nil
+}
+
+func tableSize(rows int) int { return alignUp(rows*rowSize + trailerSize) }
+
+func encodeTable(rows []row, salt uint64) []byte {
+	size := tableSize(len(rows))
+	buf := alignedBuffer(size)
+	for _, r := range rows {
+		buf = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(r.id.Append(buf), r.offset), r.length)
+	}
+	buf = binary.BigEndian.AppendUint64(buf[:size-trailerSize], uint64(len(rows)))
+	return binary.BigEndian.AppendUint64(buf, xxh3.HashSeed(buf, salt))
+}
+
+func readTable(f io.ReaderAt, size int64, salt uint64) ([]row, error) {
+	var trailer [trailerSize]byte
+	if size < alignment {
+		return nil, block.ErrDamaged
+	}
+	if n, err := f.ReadAt(trailer[:], size-trailerSize); n < trailerSize {
+		return nil, err
+	}
+	count := binary.BigEndian.Uint64(trailer[:])
+	if count > maxRows || int64(tableSize(int(count))) > size {
+		return nil, block.ErrDamaged
+	}
+	buf := make([]byte, tableSize(int(count)))
+	if n, err := f.ReadAt(buf, size-int64(len(buf))); n < len(buf) {
+		return nil, err
+	}
+	if xxh3.HashSeed(buf[:len(buf)-8], salt) != binary.BigEndian.Uint64(trailer[8:]) {
+		return nil, block.ErrDamaged
+	}
+	rows := make([]row, count)
+	for i := range rows {
+		id, err := block.ParseID(buf)
+		if err != nil {
+			return nil, err
+		}
+		rows[i] = row{id, binary.BigEndian.Uint32(buf[block.IDSize:]), binary.BigEndian.Uint32(buf[block.IDSize+4:])}
+		buf = buf[rowSize:]
+	}
+	return rows, nil
+}
+
+// scanRecords finds every whole record. What can't be read counts as damage.
+func scanRecords(f io.ReaderAt, size int64, salt uint64) (rows []row) {
+	const step = 1 << 20
+	mark := binary.BigEndian.AppendUint64(nil, salt)
+	// Windows overlap, so each holds all of any record that starts in its step.
+	buf := make([]byte, min(size, step+saltSize+block.MaxFrameSize))
+	for start := int64(0); start < size; start += step {
+		n, err := f.ReadAt(buf, start)
+		if err != nil && !errors.Is(err, io.EOF) && n == 0 {
+			continue
+		}
+		for at := 0; ; {
+			skip := bytes.Index(buf[at:n], mark)
+			if skip < 0 || at+skip >= step {
+				break
+			}
+			at += skip + saltSize
+			if frame, _, err := block.Parse(buf[at:n]); err == nil {
+				rows = append(rows, row{frame.ID(), uint32(start) + uint32(at), uint32(len(frame))})
+				at += len(frame)
+			}
+		}
+	}
+	return rows
+}

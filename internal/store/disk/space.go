@@ -1,0 +1,243 @@
+package disk
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+)
+
+// space accounts for the segments, and holds writers back at the capacity.
+type space struct {
+	capacity    int64
+	segmentSize int64
+	wake        chan struct{} // tells the evictor to look
+
+	mu       sync.Mutex
+	freed    sync.Cond
+	segments []*segment        // oldest first
+	bySalt   sync.Map          // changed under mu
+	dirty    map[*segment]bool // their dead bytes are newer than the index's figure
+	next     uint64
+	pooled   [pools]int64
+	other    int64 // the index and the labels
+	ceiling  int64 // the capacity, or less while the file system is short of room
+	evicted  int64
+	stuck    error // why the evictor can't make room
+	closed   bool
+}
+
+func (s *space) init(capacity int64) {
+	s.capacity, s.ceiling = capacity, capacity
+	s.segmentSize = min(max(capacity/128, 512<<10), 1<<30)
+	s.wake = make(chan struct{}, 1)
+	s.dirty = map[*segment]bool{}
+	s.freed.L = &s.mu
+}
+
+func (s *space) adopt(segments []*segment) {
+	s.segments = segments
+	for _, seg := range segments {
+		s.bySalt.Store(seg.salt, seg)
+		s.pooled[seg.pool] += seg.size
+		s.next = seg.number + 1
+	}
+}
+
+func (s *space) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	s.freed.Broadcast()
+}
+
+func (s *space) poke() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *space) usedLocked() int64 {
+	return s.pooled[probation] + s.pooled[protected] + s.pooled[kept] + s.other
+}
+
+// limitLocked is how far new frames may fill the disk. The rest is for moving
+// frames out of a segment before it goes, and for tables.
+func (s *space) limitLocked() int64 { return s.ceiling - 2*s.segmentSize }
+
+// pressedLocked reports whether eviction is due. It starts early, so that
+// writers seldom wait.
+func (s *space) pressedLocked() bool {
+	return s.usedLocked() > s.limitLocked()-max(s.segmentSize+alignment, s.ceiling/32)
+}
+
+// reserve waits until n more bytes fit, and counts them as on probation.
+func (s *space) reserve(n int64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.usedLocked()+n > s.limitLocked() {
+		switch s.poke(); {
+		case s.closed:
+			return ErrClosed
+		case s.stuck != nil:
+			return s.stuck
+		}
+		s.freed.Wait()
+	}
+	s.pooled[probation] += n
+	return nil
+}
+
+// unreserve undoes reserve, once the bytes are counted in a segment or lost.
+func (s *space) unreserve(n int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pooled[probation] -= n
+	s.freed.Broadcast()
+}
+
+func (s *space) create(w *writer) *segment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seg := &segment{number: s.next, pool: w.pool, salt: rand.Uint64(), writer: w}
+	s.next++
+	s.segments = append(s.segments, seg)
+	s.bySalt.Store(seg.salt, seg)
+	return seg
+}
+
+func (s *space) grow(seg *segment, n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seg.size += int64(n)
+	s.pooled[seg.pool] += int64(n)
+	if s.pressedLocked() {
+		s.poke()
+	}
+}
+
+func (s *space) sealed(seg *segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seg.writer = nil
+	s.dirty[seg] = true
+}
+
+func (s *space) remove(seg *segment, evicted int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.segments = slices.DeleteFunc(s.segments, func(o *segment) bool { return o == seg })
+	s.bySalt.Delete(seg.salt)
+	delete(s.dirty, seg)
+	s.pooled[seg.pool] -= seg.size
+	s.evicted += evicted
+	s.stuck = nil
+	s.freed.Broadcast()
+}
+
+// postpone makes a segment that can't be emptied the last to be tried again.
+func (s *space) postpone(seg *segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.segments = append(slices.DeleteFunc(s.segments, func(o *segment) bool { return o == seg }), seg)
+}
+
+func (s *space) segment(salt uint64) *segment {
+	found, _ := s.bySalt.Load(salt)
+	seg, _ := found.(*segment)
+	return seg
+}
+
+func (s *space) all() []*segment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.segments)
+}
+
+func (s *space) writerOf(seg *segment) *writer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return seg.writer
+}
+
+func (s *space) addDead(at location) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seg := s.segment(at.salt); seg != nil {
+		seg.dead += saltSize + int64(at.length)
+		s.dirty[seg] = true
+	}
+}
+
+func (s *space) setDead(seg *segment, dead int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seg.dead = dead
+}
+
+// takeDirty returns the dead bytes of the sealed segments that have changed.
+func (s *space) takeDirty() map[uint64]int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	dead := map[uint64]int64{}
+	for seg := range s.dirty {
+		if seg.writer == nil {
+			dead[seg.salt] = seg.dead
+		}
+	}
+	clear(s.dirty)
+	return dead
+}
+
+// survey takes in the size of the other files, and the file system's free
+// bytes. Some of those stay free, so that the index never meets a full disk.
+func (s *space) survey(other, free int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.other = other
+	s.ceiling = min(s.capacity, s.usedLocked()+min(free, s.capacity*2)-min(s.capacity/16, 1<<30))
+	s.freed.Broadcast()
+}
+
+func (s *space) setStuck(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stuck = err
+	s.freed.Broadcast()
+}
+
+func (s *space) figures() (used, evicted int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.usedLocked(), s.evicted
+}
+
+// victim chooses the next segment to empty, or none. Pressed says that the disk
+// is full; otherwise the segment is mostly dead, and all that lives is to stay.
+func (s *space) victim(keptBytes int64) (seg *segment, pressed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if pressed = s.pressedLocked(); !pressed {
+		return s.firstLocked(func(seg *segment) bool { return seg.dead > 0 && seg.dead >= seg.size/2 }), false
+	}
+	order := []pool{probation, protected}
+	if s.pooled[protected] > (s.ceiling-s.pooled[kept])/2 {
+		order = []pool{protected, probation}
+	}
+	if s.pooled[kept] > keptBytes+keptBytes/4+2*s.segmentSize {
+		order = append([]pool{kept}, order...)
+	}
+	for _, p := range order {
+		if seg := s.firstLocked(func(seg *segment) bool { return seg.pool == p && seg.size > 0 }); seg != nil {
+			return seg, true
+		}
+	}
+	return nil, true
+}
+
+func (s *space) firstLocked(match func(*segment) bool) *segment {
+	if i := slices.IndexFunc(s.segments, match); i >= 0 {
+		return s.segments[i]
+	}
+	return nil
+}

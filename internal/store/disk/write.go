@@ -1,0 +1,275 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"farsnap/internal/block"
+)
+
+// Priority orders writes.
+type Priority int
+
+// Priorities, from the highest.
+const (
+	Urgent Priority = iota // small and waited for; has writers and segments of its own
+	Bulk
+	Spare // written when no bulk is queued
+)
+
+const (
+	urgentWriters = 2
+	bulkWriters   = 4
+
+	// A batch is one write and one sync. Larger ones are no faster, and hold up
+	// urgent writes in the device's queue.
+	maxBatchBytes = 2 << 20
+	maxBatchRows  = 4096
+
+	// fullRetries is how often a batch waits for eviction on a full file system.
+	fullRetries = 3
+)
+
+type write struct {
+	frame block.Frame
+	use   Use
+	done  func(error)
+}
+
+// Put stores a frame, and calls done once it is synced and can be found, or has
+// failed. It doesn't block: callers bound what they have outstanding. Done runs
+// on a writer's goroutine, so it must be brief.
+func (d *Disk) Put(frame block.Frame, job uint32, p Priority, done func(error)) {
+	if !d.lanes[min(p, Bulk)].push(write{frame, Use{Job: job}, done}, p == Spare) {
+		done(ErrClosed)
+	}
+}
+
+// lane is the queue of a group of writers.
+type lane struct {
+	mu     sync.Mutex
+	filled sync.Cond
+	queues [2][]write // the second is for spare writes
+	closed bool
+}
+
+func (l *lane) push(w write, spare bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	q := &l.queues[0]
+	if spare {
+		q = &l.queues[1]
+	}
+	if !l.closed {
+		*q = append(*q, w)
+		l.filled.Signal()
+	}
+	return !l.closed
+}
+
+// take waits for writes, and returns at most limit bytes of records. It returns
+// none once the lane is closed and empty.
+func (l *lane) take(limit int) (batch []write) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.queues[0])+len(l.queues[1]) == 0 && !l.closed {
+		l.filled.Wait()
+	}
+	for i, q := range l.queues {
+		for len(q) > 0 && len(batch) < maxBatchRows && saltSize+len(q[0].frame) <= limit {
+			limit -= saltSize + len(q[0].frame)
+			batch = append(batch, q[0])
+			q[0], q = write{}, q[1:]
+		}
+		l.queues[i] = q
+	}
+	return batch
+}
+
+func (l *lane) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.closed = true
+	l.filled.Broadcast()
+}
+
+func (d *Disk) startWriters() {
+	add := func(p pool) *writer {
+		w := &writer{d: d, pool: p}
+		d.writers = append(d.writers, w)
+		return w
+	}
+	for p := range pools {
+		d.carry[p] = add(p)
+	}
+	for i, count := range []int{urgentWriters, bulkWriters} {
+		l := &lane{}
+		l.filled.L, d.lanes[i] = &l.mu, l
+		for range count {
+			w := add(probation)
+			d.running.Go(func() { w.serve(l) })
+		}
+	}
+}
+
+func (d *Disk) batchLimit() int { return int(min(maxBatchBytes, d.space.segmentSize)) }
+
+// writer appends to a segment of its own, since appends to one file take turns.
+type writer struct {
+	d    *Disk
+	pool pool
+
+	mu     sync.Mutex
+	seg    *segment // nil between segments
+	file   vfs.File
+	offset int64
+	rows   []row
+	buf    []byte
+}
+
+func (w *writer) serve(l *lane) {
+	for {
+		batch := l.take(w.d.batchLimit())
+		if len(batch) == 0 {
+			return
+		}
+		err := w.admit(batch)
+		for try := 0; full(err) && try < fullRetries; try++ {
+			w.d.survey(true)
+			w.d.space.poke()
+			time.Sleep(pollInterval)
+			err = w.admit(batch)
+		}
+		for _, wr := range batch {
+			wr.done(err)
+		}
+	}
+}
+
+// admit appends a batch of new frames once there is room for it.
+func (w *writer) admit(batch []write) error {
+	if w.d.ctx.Err() != nil {
+		return ErrClosed
+	}
+	size := int64(batchSize(batch))
+	err := w.d.space.reserve(size)
+	if err == nil {
+		err = w.append(batch)
+		w.d.space.unreserve(size)
+	}
+	if err != nil {
+		err = fmt.Errorf("write to %s: %w", w.d.dir, err)
+		w.d.failure.Store(&err)
+	} else if w.d.failure.Load() != nil {
+		w.d.failure.Store(nil)
+	}
+	return err
+}
+
+func batchSize(batch []write) (n int) {
+	for _, wr := range batch {
+		n += saltSize + len(wr.frame)
+	}
+	return alignUp(n)
+}
+
+// append writes, syncs and indexes a batch. After an error the segment is never
+// written again, since a second sync could report success for lost pages.
+func (w *writer) append(batch []write) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	size := batchSize(batch)
+	if w.seg != nil && (w.offset+int64(size) > w.d.space.segmentSize || len(w.rows)+len(batch) > maxRows) {
+		w.sealLocked(true)
+	}
+	if w.seg == nil {
+		if err := w.createLocked(); err != nil {
+			return err
+		}
+	}
+	if w.buf == nil {
+		w.buf = alignedBuffer(w.d.batchLimit())
+	}
+	buf, rows := w.buf, w.rows
+	for _, wr := range batch {
+		buf = binary.BigEndian.AppendUint64(buf, w.seg.salt)
+		rows = append(rows, row{wr.frame.ID(), uint32(w.offset) + uint32(len(buf)), uint32(len(wr.frame))})
+		buf = append(buf, wr.frame...)
+	}
+	clear(buf[len(buf):size])
+	if err := w.writeLocked(buf[:size]); err != nil {
+		w.sealLocked(false)
+		return err
+	}
+	w.d.edit(func(x *index) {
+		x.write(func(b *pebble.Batch) {
+			for i, r := range rows[len(w.rows):] {
+				at := w.seg.locationOf(r, batch[i].use)
+				if old, ok := x.location(r.id); ok && !old.samePlace(at) {
+					w.d.space.addDead(old)
+				}
+				_ = b.Set(blockKey(r.id), at.encode(), nil)
+			}
+		})
+	})
+	w.rows = rows
+	return nil
+}
+
+func (w *writer) writeLocked(buf []byte) error {
+	n, err := w.file.Write(buf)
+	w.offset += int64(n)
+	w.d.space.grow(w.seg, n)
+	if err != nil {
+		return err
+	}
+	return w.file.SyncData()
+}
+
+func (w *writer) createLocked() error {
+	d := w.d
+	seg := d.space.create(w)
+	file, err := d.opts.FS.Create(d.path(seg.name()), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		d.space.remove(seg, 0)
+		return err
+	}
+	if err := d.syncDir(d.dir); err != nil {
+		d.space.remove(seg, 0)
+		return errors.Join(err, file.Close(), d.opts.FS.Remove(d.path(seg.name())))
+	}
+	bypassCache(file)
+	w.seg, w.file, w.offset, w.rows = seg, file, 0, w.rows[:0]
+	return nil
+}
+
+// seal ends seg if the writer still has it open. Nil means whichever it has.
+func (w *writer) seal(seg *segment) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.seg != nil && (seg == nil || seg == w.seg) {
+		w.sealLocked(true)
+	}
+}
+
+// sealLocked can't fail: a segment without a table is scanned instead.
+func (w *writer) sealLocked(withTable bool) {
+	d, seg := w.d, w.seg
+	if withTable {
+		_ = w.writeLocked(encodeTable(w.rows, seg.salt))
+	}
+	_ = w.file.Close()
+	w.seg, w.file = nil, nil
+	if w.offset == 0 {
+		d.space.remove(seg, 0)
+		_ = d.opts.FS.Remove(d.path(seg.name()))
+		return
+	}
+	d.space.sealed(seg)
+}
