@@ -193,6 +193,414 @@ func (x *BlockReply) GetColdBytes() int64 {
 	return 0
 }
 
+type KeepRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`   // block.PackIDs; at most 8,192
+	Pins          []string               `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"` // ids
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepRequest) Reset() {
+	*x = KeepRequest{}
+	mi := &file_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepRequest) ProtoMessage() {}
+
+func (x *KeepRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
+func (*KeepRequest) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KeepRequest) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *KeepRequest) GetPins() []string {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
+type StoreFrames struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Frames        []byte                 `protobuf:"bytes,1,opt,name=frames,proto3" json:"frames,omitempty"` // end to end
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreFrames) Reset() {
+	*x = StoreFrames{}
+	mi := &file_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreFrames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreFrames) ProtoMessage() {}
+
+func (x *StoreFrames) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreFrames.ProtoReflect.Descriptor instead.
+func (*StoreFrames) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StoreFrames) GetFrames() []byte {
+	if x != nil {
+		return x.Frames
+	}
+	return nil
+}
+
+type StoreGreeting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// New at each start, since the disk may then be empty or old.
+	Run uint64 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	// The runs of the stores that have been offered all that they should have.
+	Settled       []uint64 `protobuf:"fixed64,2,rep,packed,name=settled,proto3" json:"settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreGreeting) Reset() {
+	*x = StoreGreeting{}
+	mi := &file_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreGreeting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreGreeting) ProtoMessage() {}
+
+func (x *StoreGreeting) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreGreeting.ProtoReflect.Descriptor instead.
+func (*StoreGreeting) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoreGreeting) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *StoreGreeting) GetSettled() []uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
+type StoreAudit struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Blocks         int64                  `protobuf:"varint,1,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	Bytes          int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"` // of good frames
+	DamagedBlocks  int64                  `protobuf:"varint,3,opt,name=damaged_blocks,json=damagedBlocks,proto3" json:"damaged_blocks,omitempty"`
+	RepairedBlocks int64                  `protobuf:"varint,4,opt,name=repaired_blocks,json=repairedBlocks,proto3" json:"repaired_blocks,omitempty"` // of the damaged; the rest are fetched when read
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StoreAudit) Reset() {
+	*x = StoreAudit{}
+	mi := &file_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreAudit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreAudit) ProtoMessage() {}
+
+func (x *StoreAudit) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreAudit.ProtoReflect.Descriptor instead.
+func (*StoreAudit) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StoreAudit) GetBlocks() int64 {
+	if x != nil {
+		return x.Blocks
+	}
+	return 0
+}
+
+func (x *StoreAudit) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *StoreAudit) GetDamagedBlocks() int64 {
+	if x != nil {
+		return x.DamagedBlocks
+	}
+	return 0
+}
+
+func (x *StoreAudit) GetRepairedBlocks() int64 {
+	if x != nil {
+		return x.RepairedBlocks
+	}
+	return 0
+}
+
+// StoreReport is one store's state. Its counts start with the process.
+type StoreReport struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	CapacityBytes    int64                  `protobuf:"varint,2,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	UsedBytes        int64                  `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	KeptBytes        int64                  `protobuf:"varint,4,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	KeptLimitBytes   int64                  `protobuf:"varint,5,opt,name=kept_limit_bytes,json=keptLimitBytes,proto3" json:"kept_limit_bytes,omitempty"`
+	Hits             int64                  `protobuf:"varint,6,opt,name=hits,proto3" json:"hits,omitempty"` // blocks that were hydrated when asked for
+	Misses           int64                  `protobuf:"varint,7,opt,name=misses,proto3" json:"misses,omitempty"`
+	Merged           int64                  `protobuf:"varint,8,opt,name=merged,proto3" json:"merged,omitempty"`                                 // misses that joined a fetch under way
+	FetchedBytes     int64                  `protobuf:"varint,9,opt,name=fetched_bytes,json=fetchedBytes,proto3" json:"fetched_bytes,omitempty"` // from the source, before compression
+	FetchedWireBytes int64                  `protobuf:"varint,10,opt,name=fetched_wire_bytes,json=fetchedWireBytes,proto3" json:"fetched_wire_bytes,omitempty"`
+	PeerBytes        int64                  `protobuf:"varint,11,opt,name=peer_bytes,json=peerBytes,proto3" json:"peer_bytes,omitempty"`       // of frames from other stores, second copies included
+	ServedBytes      int64                  `protobuf:"varint,12,opt,name=served_bytes,json=servedBytes,proto3" json:"served_bytes,omitempty"` // of frames
+	EvictedBytes     int64                  `protobuf:"varint,13,opt,name=evicted_bytes,json=evictedBytes,proto3" json:"evicted_bytes,omitempty"`
+	Damaged          int64                  `protobuf:"varint,14,opt,name=damaged,proto3" json:"damaged,omitempty"`                                             // frames, labels and indexes
+	Fetches          int64                  `protobuf:"varint,15,opt,name=fetches,proto3" json:"fetches,omitempty"`                                             // under way
+	OldestWaitMillis int64                  `protobuf:"varint,16,opt,name=oldest_wait_millis,json=oldestWaitMillis,proto3" json:"oldest_wait_millis,omitempty"` // of the fetches that a reader is blocked on
+	Retiring         bool                   `protobuf:"varint,17,opt,name=retiring,proto3" json:"retiring,omitempty"`
+	// Whether second copies or kept blocks have yet to reach where they belong.
+	Repairing     bool       `protobuf:"varint,18,opt,name=repairing,proto3" json:"repairing,omitempty"`
+	Problems      []*Problem `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreReport) Reset() {
+	*x = StoreReport{}
+	mi := &file_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreReport) ProtoMessage() {}
+
+func (x *StoreReport) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
+func (*StoreReport) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StoreReport) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StoreReport) GetCapacityBytes() int64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *StoreReport) GetUsedBytes() int64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *StoreReport) GetKeptBytes() int64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
+}
+
+func (x *StoreReport) GetKeptLimitBytes() int64 {
+	if x != nil {
+		return x.KeptLimitBytes
+	}
+	return 0
+}
+
+func (x *StoreReport) GetHits() int64 {
+	if x != nil {
+		return x.Hits
+	}
+	return 0
+}
+
+func (x *StoreReport) GetMisses() int64 {
+	if x != nil {
+		return x.Misses
+	}
+	return 0
+}
+
+func (x *StoreReport) GetMerged() int64 {
+	if x != nil {
+		return x.Merged
+	}
+	return 0
+}
+
+func (x *StoreReport) GetFetchedBytes() int64 {
+	if x != nil {
+		return x.FetchedBytes
+	}
+	return 0
+}
+
+func (x *StoreReport) GetFetchedWireBytes() int64 {
+	if x != nil {
+		return x.FetchedWireBytes
+	}
+	return 0
+}
+
+func (x *StoreReport) GetPeerBytes() int64 {
+	if x != nil {
+		return x.PeerBytes
+	}
+	return 0
+}
+
+func (x *StoreReport) GetServedBytes() int64 {
+	if x != nil {
+		return x.ServedBytes
+	}
+	return 0
+}
+
+func (x *StoreReport) GetEvictedBytes() int64 {
+	if x != nil {
+		return x.EvictedBytes
+	}
+	return 0
+}
+
+func (x *StoreReport) GetDamaged() int64 {
+	if x != nil {
+		return x.Damaged
+	}
+	return 0
+}
+
+func (x *StoreReport) GetFetches() int64 {
+	if x != nil {
+		return x.Fetches
+	}
+	return 0
+}
+
+func (x *StoreReport) GetOldestWaitMillis() int64 {
+	if x != nil {
+		return x.OldestWaitMillis
+	}
+	return 0
+}
+
+func (x *StoreReport) GetRetiring() bool {
+	if x != nil {
+		return x.Retiring
+	}
+	return false
+}
+
+func (x *StoreReport) GetRepairing() bool {
+	if x != nil {
+		return x.Repairing
+	}
+	return false
+}
+
+func (x *StoreReport) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
 var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
@@ -215,11 +623,55 @@ const file_store_proto_rawDesc = "" +
 	"\fpulled_bytes\x18\x06 \x01(\x03R\vpulledBytes\x12*\n" +
 	"\x11pulled_wire_bytes\x18\a \x01(\x03R\x0fpulledWireBytes\x12\x1d\n" +
 	"\n" +
-	"cold_bytes\x18\b \x01(\x03R\tcoldBytes2\xbd\x01\n" +
+	"cold_bytes\x18\b \x01(\x03R\tcoldBytes\"3\n" +
+	"\vKeepRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
+	"\x04pins\x18\x02 \x03(\tR\x04pins\"%\n" +
+	"\vStoreFrames\x12\x16\n" +
+	"\x06frames\x18\x01 \x01(\fR\x06frames\";\n" +
+	"\rStoreGreeting\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
+	"\asettled\x18\x02 \x03(\x06R\asettled\"\x8a\x01\n" +
+	"\n" +
+	"StoreAudit\x12\x16\n" +
+	"\x06blocks\x18\x01 \x01(\x03R\x06blocks\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12%\n" +
+	"\x0edamaged_blocks\x18\x03 \x01(\x03R\rdamagedBlocks\x12'\n" +
+	"\x0frepaired_blocks\x18\x04 \x01(\x03R\x0erepairedBlocks\"\xfb\x04\n" +
+	"\vStoreReport\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0ecapacity_bytes\x18\x02 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18\x04 \x01(\x03R\tkeptBytes\x12(\n" +
+	"\x10kept_limit_bytes\x18\x05 \x01(\x03R\x0ekeptLimitBytes\x12\x12\n" +
+	"\x04hits\x18\x06 \x01(\x03R\x04hits\x12\x16\n" +
+	"\x06misses\x18\a \x01(\x03R\x06misses\x12\x16\n" +
+	"\x06merged\x18\b \x01(\x03R\x06merged\x12#\n" +
+	"\rfetched_bytes\x18\t \x01(\x03R\ffetchedBytes\x12,\n" +
+	"\x12fetched_wire_bytes\x18\n" +
+	" \x01(\x03R\x10fetchedWireBytes\x12\x1d\n" +
+	"\n" +
+	"peer_bytes\x18\v \x01(\x03R\tpeerBytes\x12!\n" +
+	"\fserved_bytes\x18\f \x01(\x03R\vservedBytes\x12#\n" +
+	"\revicted_bytes\x18\r \x01(\x03R\fevictedBytes\x12\x18\n" +
+	"\adamaged\x18\x0e \x01(\x03R\adamaged\x12\x18\n" +
+	"\afetches\x18\x0f \x01(\x03R\afetches\x12,\n" +
+	"\x12oldest_wait_millis\x18\x10 \x01(\x03R\x10oldestWaitMillis\x12\x1a\n" +
+	"\bretiring\x18\x11 \x01(\bR\bretiring\x12\x1c\n" +
+	"\trepairing\x18\x12 \x01(\bR\trepairing\x12/\n" +
+	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems2\x89\x04\n" +
 	"\x05Store\x12:\n" +
 	"\x04Read\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x12=\n" +
 	"\aHydrate\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x129\n" +
-	"\x05Evict\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReplyB\x1aZ\x18farsnap/internal/wire/pbb\x06proto3"
+	"\x05Evict\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply\x129\n" +
+	"\x04Keep\x12\x17.farsnap.v1.KeepRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x125\n" +
+	"\x06Verify\x12\x11.farsnap.v1.Empty\x1a\x16.farsnap.v1.StoreAudit0\x01\x124\n" +
+	"\x06Status\x12\x11.farsnap.v1.Empty\x1a\x17.farsnap.v1.StoreReport\x125\n" +
+	"\x05Greet\x12\x11.farsnap.v1.Empty\x1a\x19.farsnap.v1.StoreGreeting\x121\n" +
+	"\x03Put\x12\x17.farsnap.v1.StoreFrames\x1a\x11.farsnap.v1.Empty\x128\n" +
+	"\x04Drop\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReplyB\x1aZ\x18farsnap/internal/wire/pbb\x06proto3"
 
 var (
 	file_store_proto_rawDescOnce sync.Once
@@ -233,25 +685,45 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_store_proto_goTypes = []any{
-	(*BlockRequest)(nil), // 0: farsnap.v1.BlockRequest
-	(*BlockReply)(nil),   // 1: farsnap.v1.BlockReply
-	(Class)(0),           // 2: farsnap.v1.Class
+	(*BlockRequest)(nil),  // 0: farsnap.v1.BlockRequest
+	(*BlockReply)(nil),    // 1: farsnap.v1.BlockReply
+	(*KeepRequest)(nil),   // 2: farsnap.v1.KeepRequest
+	(*StoreFrames)(nil),   // 3: farsnap.v1.StoreFrames
+	(*StoreGreeting)(nil), // 4: farsnap.v1.StoreGreeting
+	(*StoreAudit)(nil),    // 5: farsnap.v1.StoreAudit
+	(*StoreReport)(nil),   // 6: farsnap.v1.StoreReport
+	(Class)(0),            // 7: farsnap.v1.Class
+	(*Problem)(nil),       // 8: farsnap.v1.Problem
+	(*Empty)(nil),         // 9: farsnap.v1.Empty
 }
 var file_store_proto_depIdxs = []int32{
-	2, // 0: farsnap.v1.BlockRequest.class:type_name -> farsnap.v1.Class
-	0, // 1: farsnap.v1.Store.Read:input_type -> farsnap.v1.BlockRequest
-	0, // 2: farsnap.v1.Store.Hydrate:input_type -> farsnap.v1.BlockRequest
-	0, // 3: farsnap.v1.Store.Evict:input_type -> farsnap.v1.BlockRequest
-	1, // 4: farsnap.v1.Store.Read:output_type -> farsnap.v1.BlockReply
-	1, // 5: farsnap.v1.Store.Hydrate:output_type -> farsnap.v1.BlockReply
-	1, // 6: farsnap.v1.Store.Evict:output_type -> farsnap.v1.BlockReply
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	7,  // 0: farsnap.v1.BlockRequest.class:type_name -> farsnap.v1.Class
+	8,  // 1: farsnap.v1.StoreReport.problems:type_name -> farsnap.v1.Problem
+	0,  // 2: farsnap.v1.Store.Read:input_type -> farsnap.v1.BlockRequest
+	0,  // 3: farsnap.v1.Store.Hydrate:input_type -> farsnap.v1.BlockRequest
+	0,  // 4: farsnap.v1.Store.Evict:input_type -> farsnap.v1.BlockRequest
+	2,  // 5: farsnap.v1.Store.Keep:input_type -> farsnap.v1.KeepRequest
+	9,  // 6: farsnap.v1.Store.Verify:input_type -> farsnap.v1.Empty
+	9,  // 7: farsnap.v1.Store.Status:input_type -> farsnap.v1.Empty
+	9,  // 8: farsnap.v1.Store.Greet:input_type -> farsnap.v1.Empty
+	3,  // 9: farsnap.v1.Store.Put:input_type -> farsnap.v1.StoreFrames
+	0,  // 10: farsnap.v1.Store.Drop:input_type -> farsnap.v1.BlockRequest
+	1,  // 11: farsnap.v1.Store.Read:output_type -> farsnap.v1.BlockReply
+	1,  // 12: farsnap.v1.Store.Hydrate:output_type -> farsnap.v1.BlockReply
+	1,  // 13: farsnap.v1.Store.Evict:output_type -> farsnap.v1.BlockReply
+	1,  // 14: farsnap.v1.Store.Keep:output_type -> farsnap.v1.BlockReply
+	5,  // 15: farsnap.v1.Store.Verify:output_type -> farsnap.v1.StoreAudit
+	6,  // 16: farsnap.v1.Store.Status:output_type -> farsnap.v1.StoreReport
+	4,  // 17: farsnap.v1.Store.Greet:output_type -> farsnap.v1.StoreGreeting
+	9,  // 18: farsnap.v1.Store.Put:output_type -> farsnap.v1.Empty
+	1,  // 19: farsnap.v1.Store.Drop:output_type -> farsnap.v1.BlockReply
+	11, // [11:20] is the sub-list for method output_type
+	2,  // [2:11] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -266,7 +738,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

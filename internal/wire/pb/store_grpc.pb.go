@@ -22,6 +22,12 @@ const (
 	Store_Read_FullMethodName    = "/farsnap.v1.Store/Read"
 	Store_Hydrate_FullMethodName = "/farsnap.v1.Store/Hydrate"
 	Store_Evict_FullMethodName   = "/farsnap.v1.Store/Evict"
+	Store_Keep_FullMethodName    = "/farsnap.v1.Store/Keep"
+	Store_Verify_FullMethodName  = "/farsnap.v1.Store/Verify"
+	Store_Status_FullMethodName  = "/farsnap.v1.Store/Status"
+	Store_Greet_FullMethodName   = "/farsnap.v1.Store/Greet"
+	Store_Put_FullMethodName     = "/farsnap.v1.Store/Put"
+	Store_Drop_FullMethodName    = "/farsnap.v1.Store/Drop"
 )
 
 // StoreClient is the client API for Store service.
@@ -41,8 +47,23 @@ type StoreClient interface {
 	// Hydrate is Read without the frames: it ends when the blocks are hydrated.
 	// Asking again in a more urgent class promotes a fetch that is under way.
 	Hydrate(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BlockReply], error)
-	// Evict drops the blocks, except those kept for an evacuated pin.
+	// Evict drops the blocks from every store that can be reached, except those
+	// kept for an evacuated pin.
 	Evict(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (*BlockReply, error)
+	// Keep is Hydrate, and then a durable promise by this store to have the blocks
+	// while any of the pins lives. It doesn't cover those listed as gone or failed.
+	// RESOURCE_EXHAUSTED means that kept data would pass its share of the store.
+	Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BlockReply], error)
+	// Verify checks every frame on this store's disk, and replaces the damaged. It
+	// sends running totals.
+	Verify(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoreAudit], error)
+	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreReport, error)
+	// Greet shows that the store is alive.
+	Greet(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreGreeting, error)
+	// Put takes second copies, and returns when they are synced.
+	Put(ctx context.Context, in *StoreFrames, opts ...grpc.CallOption) (*Empty, error)
+	// Drop is Evict on this store alone.
+	Drop(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (*BlockReply, error)
 }
 
 type storeClient struct {
@@ -101,6 +122,84 @@ func (c *storeClient) Evict(ctx context.Context, in *BlockRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *storeClient) Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BlockReply], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_Keep_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[KeepRequest, BlockReply]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_KeepClient = grpc.ServerStreamingClient[BlockReply]
+
+func (c *storeClient) Verify(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoreAudit], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_Verify_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Empty, StoreAudit]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_VerifyClient = grpc.ServerStreamingClient[StoreAudit]
+
+func (c *storeClient) Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StoreReport)
+	err := c.cc.Invoke(ctx, Store_Status_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) Greet(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreGreeting, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StoreGreeting)
+	err := c.cc.Invoke(ctx, Store_Greet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) Put(ctx context.Context, in *StoreFrames, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Store_Put_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) Drop(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (*BlockReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BlockReply)
+	err := c.cc.Invoke(ctx, Store_Drop_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreServer is the server API for Store service.
 // All implementations must embed UnimplementedStoreServer
 // for forward compatibility.
@@ -118,8 +217,23 @@ type StoreServer interface {
 	// Hydrate is Read without the frames: it ends when the blocks are hydrated.
 	// Asking again in a more urgent class promotes a fetch that is under way.
 	Hydrate(*BlockRequest, grpc.ServerStreamingServer[BlockReply]) error
-	// Evict drops the blocks, except those kept for an evacuated pin.
+	// Evict drops the blocks from every store that can be reached, except those
+	// kept for an evacuated pin.
 	Evict(context.Context, *BlockRequest) (*BlockReply, error)
+	// Keep is Hydrate, and then a durable promise by this store to have the blocks
+	// while any of the pins lives. It doesn't cover those listed as gone or failed.
+	// RESOURCE_EXHAUSTED means that kept data would pass its share of the store.
+	Keep(*KeepRequest, grpc.ServerStreamingServer[BlockReply]) error
+	// Verify checks every frame on this store's disk, and replaces the damaged. It
+	// sends running totals.
+	Verify(*Empty, grpc.ServerStreamingServer[StoreAudit]) error
+	Status(context.Context, *Empty) (*StoreReport, error)
+	// Greet shows that the store is alive.
+	Greet(context.Context, *Empty) (*StoreGreeting, error)
+	// Put takes second copies, and returns when they are synced.
+	Put(context.Context, *StoreFrames) (*Empty, error)
+	// Drop is Evict on this store alone.
+	Drop(context.Context, *BlockRequest) (*BlockReply, error)
 	mustEmbedUnimplementedStoreServer()
 }
 
@@ -138,6 +252,24 @@ func (UnimplementedStoreServer) Hydrate(*BlockRequest, grpc.ServerStreamingServe
 }
 func (UnimplementedStoreServer) Evict(context.Context, *BlockRequest) (*BlockReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Evict not implemented")
+}
+func (UnimplementedStoreServer) Keep(*KeepRequest, grpc.ServerStreamingServer[BlockReply]) error {
+	return status.Error(codes.Unimplemented, "method Keep not implemented")
+}
+func (UnimplementedStoreServer) Verify(*Empty, grpc.ServerStreamingServer[StoreAudit]) error {
+	return status.Error(codes.Unimplemented, "method Verify not implemented")
+}
+func (UnimplementedStoreServer) Status(context.Context, *Empty) (*StoreReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedStoreServer) Greet(context.Context, *Empty) (*StoreGreeting, error) {
+	return nil, status.Error(codes.Unimplemented, "method Greet not implemented")
+}
+func (UnimplementedStoreServer) Put(context.Context, *StoreFrames) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Put not implemented")
+}
+func (UnimplementedStoreServer) Drop(context.Context, *BlockRequest) (*BlockReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Drop not implemented")
 }
 func (UnimplementedStoreServer) mustEmbedUnimplementedStoreServer() {}
 func (UnimplementedStoreServer) testEmbeddedByValue()               {}
@@ -200,6 +332,100 @@ func _Store_Evict_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Store_Keep_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(KeepRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(StoreServer).Keep(m, &grpc.GenericServerStream[KeepRequest, BlockReply]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_KeepServer = grpc.ServerStreamingServer[BlockReply]
+
+func _Store_Verify_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(Empty)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(StoreServer).Verify(m, &grpc.GenericServerStream[Empty, StoreAudit]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_VerifyServer = grpc.ServerStreamingServer[StoreAudit]
+
+func _Store_Status_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).Status(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_Status_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).Status(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_Greet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).Greet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_Greet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).Greet(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_Put_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StoreFrames)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).Put(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_Put_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).Put(ctx, req.(*StoreFrames))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_Drop_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BlockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).Drop(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_Drop_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).Drop(ctx, req.(*BlockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Store_ServiceDesc is the grpc.ServiceDesc for Store service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -211,6 +437,22 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Evict",
 			Handler:    _Store_Evict_Handler,
 		},
+		{
+			MethodName: "Status",
+			Handler:    _Store_Status_Handler,
+		},
+		{
+			MethodName: "Greet",
+			Handler:    _Store_Greet_Handler,
+		},
+		{
+			MethodName: "Put",
+			Handler:    _Store_Put_Handler,
+		},
+		{
+			MethodName: "Drop",
+			Handler:    _Store_Drop_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -221,6 +463,16 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Hydrate",
 			Handler:       _Store_Hydrate_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Keep",
+			Handler:       _Store_Keep_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Verify",
+			Handler:       _Store_Verify_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -1,0 +1,213 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"farsnap/internal/block"
+	"farsnap/internal/monitor"
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	// maxQueuedCopies bounds the second copies that wait. Past it, a repair pass
+	// finds them.
+	maxQueuedCopies = 1 << 18
+	copiers         = 4
+	copyBatch       = 1024
+	copyLinger      = 20 * time.Millisecond
+	putBytes        = 2 << 20
+	// While there are reads, copying rests this many times as long as it works.
+	restFactor = 3
+)
+
+func (s *Store) queueCopy(id block.ID) {
+	r := s.roster.Load()
+	if r.site.GetCopies() <= 1 && len(r.holders(id, s.timing.copiesLost)) == 0 {
+		return
+	}
+	select {
+	case s.copies <- id:
+	default:
+		for _, p := range r.holders(id, s.timing.copiesLost) {
+			p.owed.Store(true)
+		}
+	}
+}
+
+// copyFresh gives blocks that have just crossed the link to their other holders.
+func (s *Store) copyFresh(ctx context.Context) {
+	for {
+		var ids []block.ID
+		select {
+		case <-ctx.Done():
+			return
+		case id := <-s.copies:
+			ids = append(ids, id)
+		}
+		monitor.Sleep(ctx, copyLinger)
+		for more := true; more && len(ids) < copyBatch; {
+			select {
+			case id := <-s.copies:
+				ids = append(ids, id)
+			default:
+				more = false
+			}
+		}
+		for p, share := range s.byHolder(s.roster.Load(), ids) {
+			if s.offer(ctx, p, share) != nil {
+				p.owed.Store(true)
+			}
+		}
+	}
+}
+
+func (s *Store) byHolder(r *roster, ids []block.ID) map[*peer][]block.ID {
+	shares := map[*peer][]block.ID{}
+	for _, id := range ids {
+		for _, p := range r.holders(id, s.timing.copiesLost) {
+			shares[p] = append(shares[p], id)
+		}
+	}
+	return shares
+}
+
+// offer sends a store those of the blocks that it lacks.
+func (s *Store) offer(ctx context.Context, p *peer, ids []block.ID) error {
+	ctx, cancel := p.whileUp(ctx)
+	defer cancel()
+	stream, err := p.client.Hydrate(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), HydratedOnly: true})
+	if err != nil {
+		return err
+	}
+	var packed []byte
+	if err := receive(stream, func(r *pb.BlockReply) error { packed = append(packed, r.Missing...); return nil }); err != nil {
+		return err
+	}
+	lacking, err := block.UnpackIDs(packed)
+	for len(lacking) > 0 && err == nil {
+		started := time.Now()
+		var frames [][]byte
+		for size := 0; len(lacking) > 0 && size < putBytes; lacking = lacking[1:] {
+			frame := s.peek(lacking[0])
+			frames, size = append(frames, frame), size+len(frame)
+		}
+		_, err = p.client.Put(ctx, &pb.StoreFrames{Frames: slices.Concat(frames...)})
+		if s.reading.Load() > 0 {
+			monitor.Sleep(ctx, restFactor*time.Since(started))
+		}
+	}
+	return err
+}
+
+// peek returns a frame, or nil, without making it any more likely to stay.
+func (s *Store) peek(id block.ID) block.Frame {
+	if e := s.hot.peek(id); e != nil {
+		return e.frame
+	}
+	frame, _, _ := s.disk.Get(id)
+	return frame
+}
+
+// repairCopies offers every block to the stores that should have it, once for
+// each change: a store that comes, goes, restarts or has missed a copy. Absence
+// alone starts nothing, so repair can't go on undoing eviction.
+func (s *Store) repairCopies(ctx context.Context) {
+	var placement string
+	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
+		r := s.roster.Load()
+		if now := r.placement(s.timing.copiesLost); now != placement {
+			placement = now
+			for _, p := range r.others() {
+				p.offered.Store(0)
+			}
+		}
+		started := time.Now()
+		err := s.offerAll(ctx, r)
+		s.setTrouble(ctx, "restore second copies", "check the other stores' disks and logs", err)
+		if err == nil && r.retiring {
+			s.finishRetiring(ctx, r)
+		}
+		rest = max(s.timing.tick, min(time.Since(started), time.Minute))
+	}
+}
+
+// placement changes whenever some block's holders do.
+func (r *roster) placement(lostAfter time.Duration) string {
+	description := fmt.Append(nil, r.site.GetCopies(), r.retiring)
+	for _, m := range r.members {
+		if m.peer != nil && !m.retiring && !m.lost(lostAfter) {
+			description = fmt.Appendf(description, " %q %q", m.name, m.address)
+		}
+	}
+	return string(description)
+}
+
+// behind returns the stores that may lack blocks which this one should give them.
+func (r *roster) behind(lostAfter time.Duration) (peers []*peer) {
+	for _, m := range r.members {
+		if m.peer == nil || m.retiring || m.lost(lostAfter) {
+			continue
+		}
+		if run := m.run.Load(); run == 0 || run != m.offered.Load() || m.owed.Load() {
+			peers = append(peers, m.peer)
+		}
+	}
+	return peers
+}
+
+// offerAll makes one pass over the disk, for the stores that are behind and up.
+func (s *Store) offerAll(ctx context.Context, r *roster) (failures error) {
+	runs := map[*peer]uint64{}
+	for _, p := range r.behind(s.timing.copiesLost) {
+		if run := p.run.Load(); run != 0 && !p.lost(0) {
+			runs[p] = run
+			p.offered.Store(0)
+			p.owed.Store(false)
+		}
+	}
+	if len(runs) == 0 {
+		return nil
+	}
+	err := s.disk.Walk(func(ids []block.ID) error {
+		for p, share := range s.byHolder(r, ids) {
+			if runs[p] == 0 {
+				continue
+			}
+			if err := s.offer(ctx, p, share); err != nil {
+				delete(runs, p)
+				failures = fmt.Errorf("store %q: %w", p.name, err)
+			}
+		}
+		if len(runs) == 0 {
+			return failures
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return err
+	}
+	for p, run := range runs {
+		p.offered.Store(run)
+	}
+	return failures
+}
+
+// finishRetiring tells the site that this store can go, if all has been handed over.
+func (s *Store) finishRetiring(ctx context.Context, r *roster) {
+	listed := slices.ContainsFunc(r.members, func(m member) bool { return m.peer == nil })
+	if !listed || len(r.behind(s.timing.copiesLost)) > 0 || len(s.copies) > 0 {
+		return
+	}
+	err := errors.New("no other store is up")
+	if slices.ContainsFunc(r.members, func(m member) bool { return m.peer != nil && !m.retiring && !m.lost(0) }) {
+		// Keep has been refused here since before this pass, so it sees every label.
+		if err = s.keepAll(ctx, r); err == nil {
+			_, err = s.site.Control().Retire(ctx, &pb.RetireRequest{Name: s.name, Gone: true})
+		}
+	}
+	s.setTrouble(ctx, "retire", "start or add a store that can take this one's data", err)
+}

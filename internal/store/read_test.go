@@ -1,0 +1,222 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/block"
+	"farsnap/internal/driver"
+	"farsnap/internal/site"
+	"farsnap/internal/wire/pb"
+)
+
+func TestManyReadersCauseOneFetch(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 2)
+	ids := slices.Concat(files(1000, 3000), files(2, 5<<20+17))
+	var readers sync.WaitGroup
+	outcomes := make([]site.Outcome, 12)
+	for i := range outcomes {
+		readers.Go(func() { outcomes[i] = r.read("job", ids) })
+	}
+	readers.Wait()
+	assert.EqualValues(t, len(ids), r.reads.Load())
+	var pulled int64
+	for _, o := range outcomes {
+		pulled += o.PulledBytes
+	}
+	assert.EqualValues(t, 1000*3000+2*(5<<20+17), pulled)
+	assert.Equal(t, pulled, r.total((*pb.StoreReport).GetFetchedBytes))
+	assert.Zero(t, r.read("job", ids).ColdBytes)
+	r.awaitCopies(ids, 2)
+}
+
+func TestHydrateAndHydratedOnly(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1)
+	warm, cold := files(20, 300<<10), files(5, 10)
+	_, err := r.worker.Hydrate(r.ctx, site.Ask{Job: "warm"}, warm)
+	require.NoError(t, err)
+	assert.Equal(t, 1, r.copiesOf(warm))
+	outcome, err := r.tryRead(r.ctx, site.Ask{HydratedOnly: true}, slices.Concat(warm, cold))
+	require.NoError(t, err)
+	assert.ElementsMatch(t, cold, outcome.Missing)
+	assert.EqualValues(t, len(warm), r.reads.Load())
+}
+
+func TestSourceErrorsReachOnlyTheirBlocks(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 2)
+	gone, failed := files(3, 100), files(3, 100)
+	r.doom(gone, driver.ErrGone)
+	r.doom(failed, errors.New("input/output error"))
+	outcome, err := r.tryRead(r.ctx, site.Ask{Class: waited}, slices.Concat(gone, files(9, 100), failed))
+	require.NoError(t, err)
+	assert.ElementsMatch(t, gone, outcome.Gone)
+	assert.ElementsMatch(t, failed, outcome.Failed)
+}
+
+func TestFirstWaiterLeavingFailsNobody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	n, ids := r.nodes[0], files(1, 5000)
+	resume := r.stall(ids)
+	first, leave := context.WithCancel(r.ctx)
+	go func() { _, _ = n.readFrom(first, background, "first", ids) }()
+	r.eventually("the fetch", func() bool { return n.Report().Fetches == 1 })
+	var readers sync.WaitGroup
+	for range 99 {
+		readers.Go(func() { r.read("rest", ids) })
+	}
+	r.eventually("the waiters", func() bool { return n.Report().Merged == 99 })
+	n.flights.mu.Lock()
+	assert.Equal(t, waited, n.flights.byID[ids[0]].class)
+	n.flights.mu.Unlock()
+	leave()
+	r.eventually("the first to go", func() bool { return n.reading.Load() == 99 })
+	resume()
+	readers.Wait()
+	assert.EqualValues(t, 1, r.reads.Load())
+}
+
+func TestLastWaiterLeavingEndsTheFetch(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1)
+	r.wan.Cut()
+	ids := files(50, 5000)
+	ctx, leave := context.WithCancel(r.ctx)
+	go func() { _, _ = r.nodes[0].readFrom(ctx, waited, "job", ids) }()
+	r.eventually("fetches and relays", func() bool { return r.total((*pb.StoreReport).GetFetches) > 50 })
+	leave()
+	r.eventually("no fetches", func() bool { return r.total((*pb.StoreReport).GetFetches) == 0 })
+	r.wan.Heal()
+	r.read("job", files(1, 1))
+	assert.EqualValues(t, 1, r.total((*pb.StoreReport).GetFetchedBytes))
+}
+
+// The call misses, the block lands for someone else, and only then does the call join.
+func TestLateJoinerDoesNotFetchAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	ids, sent := files(1, 5000), 0
+	late := r.nodes[0].newCall(waited, "late", func(r *reply) error { sent += r.bytes; return nil })
+	late.withFrames, late.cold = true, slices.Clone(ids)
+	r.read("early", ids)
+	require.NoError(t, late.run(r.ctx, nil))
+	assert.Equal(t, block.HeaderSize+5000, sent)
+	assert.EqualValues(t, 1, r.reads.Load())
+}
+
+func TestStandInsShareTheOwnersFetch(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 1)
+	ids := files(200, 5000)
+	var readers sync.WaitGroup
+	for _, n := range r.nodes {
+		readers.Go(func() {
+			got, err := n.readFrom(r.ctx, waited, "job", ids)
+			assert.NoError(t, err)
+			assert.Equal(t, len(ids), got)
+		})
+	}
+	readers.Wait()
+	assert.EqualValues(t, len(ids), r.reads.Load())
+}
+
+func TestHugeQueuesAreBoundedAndBlockNobody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	n := r.nodes[0]
+	r.wan.Cut()
+	ctx, cancel := context.WithCancel(r.ctx)
+	var huge sync.WaitGroup
+	for _, class := range []pb.Class{background, waited} {
+		for range 5 {
+			// The start of 1,000 large files.
+			ids := slices.DeleteFunc(files(1000, 4<<20), func(id block.ID) bool { return id.Index >= 4 })
+			huge.Go(func() { _, _ = n.readFrom(ctx, class, "huge", ids) })
+		}
+	}
+	const perWindow = windowBytes * 2 / 3 / block.Size
+	r.eventually("full windows", func() bool { return n.Report().Fetches == 2*perWindow })
+
+	// The same job's small read and another job's large one get to the source.
+	var others sync.WaitGroup
+	others.Go(func() { r.read("huge", files(1, 100)) })
+	others.Go(func() { r.read("other", files(1, 1<<20)) })
+	r.eventually("the others' fetches", func() bool { return n.Report().Fetches == 2*perWindow+5 })
+	cancel()
+	huge.Wait()
+	r.eventually("the huge queue to go", func() bool { return n.Report().Fetches == 5 })
+	r.wan.Heal()
+	others.Wait()
+	assert.EqualValues(t, 100+1<<20, n.Report().FetchedBytes)
+	n.flights.mu.Lock()
+	defer n.flights.mu.Unlock()
+	for _, windows := range n.flights.windows {
+		for _, w := range windows {
+			assert.Zero(t, w.bytes)
+			assert.Empty(t, w.jobs)
+		}
+	}
+}
+
+func TestStalledReaderHoldsUpNobodyAndLittleMemory(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	n, ids := r.nodes[0], files(1, 200<<20)
+	stalled, err := n.rpc.Read(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), Class: waited, Job: "stalled"})
+	require.NoError(t, err)
+	r.eventually("its fetches", func() bool { return r.reads.Load() > 0 })
+	r.read("other", ids)
+	assert.LessOrEqual(t, n.flights.held.Load(), int64(maxHeldByCall+block.MaxFrameSize))
+	got, err := drain(stalled)
+	require.NoError(t, err)
+	assert.Equal(t, len(ids), got)
+	assert.EqualValues(t, len(ids), r.reads.Load())
+	r.eventually("nothing held", func() bool { return n.flights.held.Load() == 0 })
+}
+
+func TestWaitingCallHasAHeartbeat(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	r.wan.Cut()
+	stream, err := r.nodes[0].rpc.Read(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(files(1, 1)), Class: waited})
+	require.NoError(t, err)
+	for range 2 {
+		_, err := stream.Recv()
+		require.NoError(t, err)
+	}
+	assert.Positive(t, r.nodes[0].Report().OldestWaitMillis)
+}
+
+func TestBadRequestsAreRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	rpc, one := r.nodes[0].rpc, block.PackIDs(files(1, 1))
+	for name, request := range map[string]*pb.BlockRequest{
+		"cut id":         {Ids: one[:39]},
+		"past the end":   {Ids: block.PackIDs([]block.ID{{Index: 1}})},
+		"too many":       {Ids: block.PackIDs(files(maxCallBlocks+1, 1))},
+		"tree class":     {Ids: one, Class: pb.Class_CLASS_TREE},
+		"negative class": {Ids: one, Class: -1},
+	} {
+		stream, err := rpc.Read(r.ctx, request)
+		require.NoError(t, err)
+		_, err = stream.Recv()
+		assert.Equal(t, codes.InvalidArgument, status.Code(err), name)
+	}
+	_, err := rpc.Put(r.ctx, &pb.StoreFrames{})
+	assert.Equal(t, codes.PermissionDenied, status.Code(err), "a worker can't supply contents")
+	frame := block.Seal(nil, files(1, 3)[0], []byte("abc"), block.Plain)
+	_, err = service{s: r.nodes[0].Store}.Put(r.ctx, &pb.StoreFrames{Frames: frame[:len(frame)-1]})
+	assert.Equal(t, codes.InvalidArgument, status.Code(err))
+}

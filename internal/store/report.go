@@ -1,0 +1,138 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"farsnap/internal/monitor"
+	"farsnap/internal/wire/pb"
+)
+
+// longWait is when a waiting read becomes a problem.
+const longWait = 30 * time.Second
+
+type count int
+
+const (
+	hits count = iota
+	misses
+	merged
+	fetchedBytes
+	fetchedWireBytes
+	peerBytes
+	servedBytes
+	evictedBytes
+	damaged
+	countKinds
+)
+
+var counters = [countKinds]prometheus.Counter{
+	hits:             counter("hits_total", "Blocks that were hydrated when a job asked."),
+	misses:           counter("misses_total", "Blocks that were not hydrated when a job asked."),
+	merged:           counter("merged_total", "Misses that joined a fetch under way."),
+	fetchedBytes:     counter("fetched_bytes_total", "Contents fetched from the source, before compression."),
+	fetchedWireBytes: counter("fetched_wire_bytes_total", "Frames fetched from the source."),
+	peerBytes:        counter("peer_bytes_total", "Frames received from other stores."),
+	servedBytes:      counter("served_bytes_total", "Frames sent to readers."),
+	evictedBytes:     counter("evicted_bytes_total", "Frames evicted to make room."),
+	damaged:          counter("damaged_total", "Frames, labels and indexes found damaged on the disk."),
+}
+
+var (
+	capacityGauge   = gauge("capacity_bytes", "The configured capacity.")
+	usedGauge       = gauge("used_bytes", "Disk space in use.")
+	keptGauge       = gauge("kept_bytes", "Frames kept for evacuated pins.")
+	keptLimitGauge  = gauge("kept_limit_bytes", "The most that may be kept for evacuated pins.")
+	fetchesGauge    = gauge("fetches", "Blocks on their way to this store.")
+	oldestWaitGauge = gauge("oldest_wait_seconds", "The age of the oldest fetch that a reader is blocked on.")
+	problemsGauge   = gauge("problems", "Things that an operator should mend.")
+)
+
+func counter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Name: "farsnap_store_" + name, Help: help})
+}
+
+func gauge(name, help string) prometheus.Gauge {
+	return promauto.NewGauge(prometheus.GaugeOpts{Name: "farsnap_store_" + name, Help: help})
+}
+
+type counts [countKinds]atomic.Int64
+
+func (c *counts) add(kind count, n int) {
+	if n != 0 {
+		c[kind].Add(int64(n))
+	}
+}
+
+// Report returns the store's state.
+func (s *Store) Report() *pb.StoreReport {
+	stats, r := s.disk.Stats(), s.roster.Load()
+	fetches, oldest := s.flights.waits()
+	report := &pb.StoreReport{
+		Name: s.name, CapacityBytes: s.capacity, UsedBytes: stats.Used, KeptBytes: stats.Kept, KeptLimitBytes: stats.KeptLimit,
+		Hits: s.counts[hits].Load(), Misses: s.counts[misses].Load(), Merged: s.counts[merged].Load(),
+		FetchedBytes: s.counts[fetchedBytes].Load(), FetchedWireBytes: s.counts[fetchedWireBytes].Load(),
+		PeerBytes: s.counts[peerBytes].Load(), ServedBytes: s.counts[servedBytes].Load(),
+		EvictedBytes: stats.Evicted, Damaged: stats.Damaged, Fetches: int64(fetches), OldestWaitMillis: oldest.Milliseconds(),
+		Retiring: r.retiring, Repairing: len(r.behind(s.timing.copiesLost)) > 0 || len(s.copies) > 0 || s.keptDue.Load(),
+	}
+	problem := func(remedy, format string, args ...any) {
+		report.Problems = append(report.Problems, &pb.Problem{What: fmt.Sprintf("store %q ", s.name) + fmt.Sprintf(format, args...), Remedy: remedy})
+	}
+	if stats.Failure != nil {
+		problem("free space on its file system, or replace the disk", "can't use its disk: %v", stats.Failure)
+	}
+	if stats.Damaged > 0 {
+		problem("run `farsnap verify`, and replace the disk if this recurs", "has found damage on its disk %d times since it started", stats.Damaged)
+	}
+	if oldest > longWait {
+		problem("check the link and the source", "has a read that has waited for %v", oldest.Round(time.Second))
+	}
+	for _, trouble := range s.troubles.Range {
+		report.Problems = append(report.Problems, trouble.(*pb.Problem))
+	}
+	slices.SortFunc(report.Problems, func(a, b *pb.Problem) int { return cmp.Compare(a.What, b.What) })
+	return report
+}
+
+// setTrouble records how a background task last went.
+func (s *Store) setTrouble(ctx context.Context, task, remedy string, err error) {
+	if err == nil || ctx.Err() != nil {
+		s.troubles.Delete(task)
+		return
+	}
+	problem := &pb.Problem{What: fmt.Sprintf("store %q can't %s: %v", s.name, task, err), Remedy: remedy}
+	if _, known := s.troubles.Swap(task, problem); !known {
+		slog.Warn("the store can't "+task, "err", err)
+	}
+}
+
+// publishMetrics keeps Prometheus off the path of reads.
+func (s *Store) publishMetrics(ctx context.Context) {
+	var published [countKinds]int64
+	for monitor.Sleep(ctx, 2*s.timing.tick) {
+		r := s.Report()
+		s.counts[evictedBytes].Store(r.EvictedBytes)
+		s.counts[damaged].Store(r.Damaged)
+		for kind := range countKinds {
+			now := s.counts[kind].Load()
+			counters[kind].Add(float64(now - published[kind]))
+			published[kind] = now
+		}
+		capacityGauge.Set(float64(r.CapacityBytes))
+		usedGauge.Set(float64(r.UsedBytes))
+		keptGauge.Set(float64(r.KeptBytes))
+		keptLimitGauge.Set(float64(r.KeptLimitBytes))
+		fetchesGauge.Set(float64(r.Fetches))
+		oldestWaitGauge.Set(float64(r.OldestWaitMillis) / 1000)
+		problemsGauge.Set(float64(len(r.Problems)))
+	}
+}

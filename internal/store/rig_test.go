@@ -1,0 +1,381 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/block"
+	"farsnap/internal/config"
+	"farsnap/internal/control"
+	"farsnap/internal/driver"
+	"farsnap/internal/lab/wan"
+	"farsnap/internal/link"
+	"farsnap/internal/pki"
+	"farsnap/internal/site"
+	"farsnap/internal/tree"
+	"farsnap/internal/wire"
+	"farsnap/internal/wire/pb"
+	"farsnap/internal/wire/wiretest"
+)
+
+const (
+	// hang is no speed limit: it only ends a test that is stuck.
+	hang = 45 * time.Second
+
+	background = pb.Class_CLASS_BACKGROUND
+	waited     = pb.Class_CLASS_WAITED
+)
+
+var testTiming = timing{
+	tick: 25 * time.Millisecond, keptLost: 200 * time.Millisecond, copiesLost: 200 * time.Millisecond,
+	release: 25 * time.Millisecond, reclaim: 50 * time.Millisecond, scrub: time.Hour,
+}
+
+var noise = sync.OnceValue(func() []byte {
+	data := make([]byte, 4<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	return data
+})
+
+func contents(id block.ID) []byte {
+	return noise()[(int64(id.Stub.Ino)*7919+id.Index*104729)%(3<<20):][:id.Len()]
+}
+
+var lastIno atomic.Uint64
+
+// files returns the blocks of n files that no other call returns.
+func files(n int, size int64) (ids []block.ID) {
+	for range n {
+		stub := tree.Stub{Ino: tree.Ino(lastIno.Add(1)), Version: tree.Version{Number: 1, Tag: 7}, Size: size}
+		for i := range block.Count(size) {
+			ids = append(ids, block.ID{Stub: stub, Index: i})
+		}
+	}
+	return ids
+}
+
+// origin is the source's file system.
+type origin struct {
+	reads atomic.Int64
+	fates sync.Map // tree.Ino -> an error, or a channel that opening waits on
+}
+
+type originFile struct {
+	*origin
+	stub tree.Stub
+}
+
+func (o *origin) open(ctx context.Context, stub tree.Stub) (driver.Reader, error) {
+	switch fate, _ := o.fates.Load(stub.Ino); fate := fate.(type) {
+	case error:
+		return nil, fate
+	case chan struct{}:
+		select {
+		case <-fate:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return originFile{o, stub}, nil
+}
+
+func (f originFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.reads.Add(1)
+	return copy(p, contents(block.ID{Stub: f.stub, Index: offset / block.Size})), nil
+}
+
+func (originFile) Close() error { return nil }
+
+func (o *origin) doom(ids []block.ID, fate any) {
+	for _, id := range ids {
+		o.fates.Store(id.Stub.Ino, fate)
+	}
+}
+
+// stall holds up the blocks' files until the function that it returns is called.
+func (o *origin) stall(ids []block.ID) (resume func()) {
+	gate := make(chan struct{})
+	o.doom(ids, gate)
+	return func() { close(gate) }
+}
+
+// rig is a source behind an emulated link, a catalog node's control service, and stores.
+type rig struct {
+	testing.TB
+	origin
+	ctx         context.Context
+	ca          *wiretest.Site
+	wan         *wan.Link
+	control     *control.Node
+	stopControl func()
+	catalog     deadList
+	settings    config.Destination
+	capacity    config.Size
+	cache       config.Size
+	timing      timing
+	nodes       []*node
+	worker      *site.Site
+}
+
+type node struct {
+	*Store // as last started
+	r      *rig
+	cfg    *config.Config
+	fs     vfs.FS
+	rpc    pb.StoreClient // a worker's
+	stop   func()
+}
+
+func newRig(t testing.TB, stores, copies int, adjust ...func(*rig)) *rig {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*hang)
+	t.Cleanup(cancel)
+	r := &rig{TB: t, ctx: ctx, ca: wiretest.NewSite(t), capacity: 2 << 30, cache: 64 << 20, timing: testTiming}
+	for _, fn := range adjust {
+		fn(r)
+	}
+
+	source, server := link.NewServer(r.open, 0, 0), r.ca.Identity(pki.Source).NewServer()
+	source.Register(server)
+	address, _ := r.ca.Serve(server)
+	t.Cleanup(r.background(source.Run))
+	var err error
+	r.wan, err = wan.Listen("127.0.0.1:0", address, wan.Options{})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = r.wan.Close() })
+
+	cfg := r.config("catalog", pki.Catalog)
+	cfg.Node.Catalog = &config.Catalog{PeerListen: r.freeAddress()}
+	r.settings = config.Destination{Catalogs: []string{cfg.Node.Listen}, Source: r.wan.Addr(), Copies: copies}
+	cfg.SetDefaults()
+	r.control, err = control.Start(ctx, cfg, r.identity(cfg))
+	require.NoError(t, err)
+	stop := r.serve(cfg, func(server *wire.Server) {
+		r.control.Register(server)
+		server.Register(&pb.Catalog_ServiceDesc, &r.catalog, wire.Access{"Dead": {pki.Store}})
+	})
+	r.stopControl = sync.OnceFunc(func() { stop(); r.control.Close() })
+	t.Cleanup(r.stopControl)
+	r.eventually("a head", func() bool {
+		return r.control.Publish(ctx, tree.Snapshot{}, tree.Snapshot{Number: 1, UUID: uuid.UUID{1}}) == nil
+	})
+
+	r.worker, err = site.Connect(r.ca.Identity(pki.Catalog), r.settings.Catalogs)
+	require.NoError(t, err)
+	t.Cleanup(r.worker.Close)
+	for range stores {
+		r.plan().start()
+	}
+	r.settle()
+	return r
+}
+
+// freeAddress has a loopback host of its own, so that nothing takes the port
+// while its node is stopped.
+func (r *rig) freeAddress() string {
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(250), rand.N(256), 1+rand.N(250)))
+	require.NoError(r, err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+func (r *rig) config(name string, role pki.Role) *config.Config {
+	return &config.Config{
+		TLS: r.ca.Files(name, role), Destination: &r.settings,
+		Node: &config.Node{Name: name, Listen: r.freeAddress(), Dir: r.TempDir()},
+	}
+}
+
+func (r *rig) identity(cfg *config.Config) *wire.Identity {
+	id, err := wire.LoadIdentity(cfg.TLS)
+	require.NoError(r, err)
+	return id
+}
+
+func (r *rig) background(fn func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { fn(ctx) })
+	return func() { cancel(); running.Wait() }
+}
+
+func (r *rig) serve(cfg *config.Config, register func(*wire.Server)) (stop func()) {
+	listener, err := wire.Listen("listen", cfg.Node.Listen)
+	require.NoError(r, err)
+	server := r.identity(cfg).NewServer()
+	register(server)
+	return r.background(func(ctx context.Context) { assert.NoError(r, server.Serve(ctx, listener)) })
+}
+
+// plan configures one more store.
+func (r *rig) plan() *node {
+	n := &node{r: r, cfg: r.config(fmt.Sprint("store-", len(r.nodes)), pki.Store), fs: vfs.Default}
+	n.cfg.Node.Store = &config.Store{Capacity: r.capacity, CacheSize: r.cache}
+	n.cfg.Node.Advertise = n.cfg.Node.Listen
+	n.rpc = pb.NewStoreClient(r.ca.Dial(n.cfg.Node.Listen, pki.Worker, pki.Store))
+	r.nodes = append(r.nodes, n)
+	r.Cleanup(n.kill)
+	return n
+}
+
+func (n *node) start() {
+	s, err := open(n.cfg, n.r.identity(n.cfg), n.fs, n.r.timing)
+	require.NoError(n.r, err)
+	stopServing := n.r.serve(n.cfg, s.Register)
+	stopRunning := n.r.background(func(ctx context.Context) { assert.NoError(n.r, s.Run(ctx)) })
+	n.Store, n.stop = s, func() {
+		stopServing()
+		stopRunning()
+		assert.NoError(n.r, s.Close())
+	}
+	n.r.eventually("the store to serve", func() bool {
+		_, err := n.rpc.Status(n.r.ctx, &pb.Empty{})
+		return err == nil
+	})
+}
+
+func (n *node) kill() {
+	if n.stop != nil {
+		n.stop()
+		n.stop = nil
+	}
+}
+
+func (n *node) wipe() {
+	n.kill()
+	require.NoError(n.r, os.RemoveAll(n.cfg.Node.Dir))
+}
+
+// spoil flips a bit in every 1,000 bytes of the store's files that match.
+func (n *node) spoil(pattern string) {
+	paths, _ := filepath.Glob(filepath.Join(n.cfg.Node.Dir, "store", pattern))
+	require.NotEmpty(n.r, paths)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(n.r, err)
+		for i := 20; i < len(data); i += 1000 {
+			data[i] ^= 4
+		}
+		require.NoError(n.r, os.WriteFile(path, data, 0o600))
+	}
+}
+
+func (r *rig) live() []*node {
+	return slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return n.stop == nil })
+}
+
+func (r *rig) eventually(what string, condition func() bool) {
+	r.Helper()
+	require.Eventually(r, condition, hang, 2*time.Millisecond, "waiting for %s", what)
+}
+
+// settle waits until everyone knows the live stores, and their repairs are done.
+func (r *rig) settle() {
+	r.Helper()
+	r.eventually("the stores to settle", func() bool {
+		want := r.control.Site()
+		seen, err := r.worker.Current(r.ctx)
+		return err == nil && seen.Revision == want.GetRevision() && !slices.ContainsFunc(r.live(), func(n *node) bool {
+			roster := n.roster.Load()
+			return roster.site.GetRevision() != want.GetRevision() || !n.listed() || n.Report().Repairing ||
+				slices.ContainsFunc(r.nodes, func(o *node) bool {
+					return slices.ContainsFunc(roster.others(), func(p *peer) bool {
+						return p.name == o.name && (p.slow.Load() != (o.stop == nil) || o.stop != nil && p.run.Load() != o.run)
+					})
+				})
+		})
+	})
+}
+
+// copiesOf returns the fewest live stores that any of the blocks is on.
+func (r *rig) copiesOf(ids []block.ID) int {
+	fewest, live := len(r.nodes), r.live()
+	for _, id := range ids {
+		copies := 0
+		for _, n := range live {
+			if _, ok := n.disk.Has(id); ok {
+				copies++
+			}
+		}
+		fewest = min(fewest, copies)
+	}
+	return fewest
+}
+
+func (r *rig) awaitCopies(ids []block.ID, want int) {
+	r.Helper()
+	r.eventually(fmt.Sprint(want, " copies"), func() bool { return r.copiesOf(ids) >= want })
+}
+
+func (r *rig) total(field func(*pb.StoreReport) int64) (sum int64) {
+	for _, n := range r.live() {
+		sum += field(n.Report())
+	}
+	return sum
+}
+
+var errWrong = errors.New("wrong bytes")
+
+func checkFrame(frame block.Frame) error {
+	data, err := frame.Contents(make([]byte, 0, frame.ID().Len()))
+	if err == nil && !bytes.Equal(data, contents(frame.ID())) {
+		return errWrong
+	}
+	return err
+}
+
+// tryRead reads as a worker does, and checks every byte.
+func (r *rig) tryRead(ctx context.Context, ask site.Ask, ids []block.ID) (site.Outcome, error) {
+	return r.worker.Read(ctx, ask, ids, func(frame block.Frame) { assert.NoError(r, checkFrame(frame)) })
+}
+
+// read needs every block.
+func (r *rig) read(job string, ids []block.ID) site.Outcome {
+	r.Helper()
+	outcome, err := r.tryRead(r.ctx, site.Ask{Class: waited, Job: job}, ids)
+	assert.NoError(r, err)
+	assert.Zero(r, len(outcome.Gone)+len(outcome.Failed)+len(outcome.Missing))
+	return outcome
+}
+
+// readFrom asks one store, owner or not, and returns how many frames it sent.
+func (n *node) readFrom(ctx context.Context, class pb.Class, job string, ids []block.ID) (got int, err error) {
+	stream, err := n.rpc.Read(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), Class: class, Job: job})
+	if err != nil {
+		return 0, err
+	}
+	return drain(stream)
+}
+
+func drain(stream pb.Store_ReadClient) (got int, err error) {
+	err = receive(stream, func(reply *pb.BlockReply) error {
+		frames, err := parseFrames(reply.Frames)
+		for _, frame := range frames {
+			got++
+			err = errors.Join(err, checkFrame(frame))
+		}
+		return err
+	})
+	return got, err
+}
+
+// deadList stands in for a catalog node's word on which files are dead.
+type deadList struct {
+	pb.UnimplementedCatalogServer
+	dead sync.Map // tree.Stub
+}

@@ -1,0 +1,253 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"farsnap/internal/block"
+	"farsnap/internal/link"
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	// askPatience is how long a silent store can delay a fetch from the source. It
+	// is then left out until it answers a greeting.
+	askPatience = 250 * time.Millisecond
+	// relayPatience is for calls that are worth waiting for. They have heartbeats.
+	relayPatience = 4 * heartbeat
+	// A flight that has waited this many ticks is put to all stores.
+	stalledTicks = 4
+)
+
+// relay is a call to the owner of some flights' blocks, which ends with the last
+// of them.
+type relay struct {
+	flights int // guarded by flights.mu
+	cancel  context.CancelFunc
+}
+
+// seek sets flights going. A block whose owner is another store, and alive, is
+// asked of that store, so that there is one fetch. Relays go only up a block's
+// order, which is the same everywhere, so they can't form a cycle.
+func (s *Store) seek(all []*flight, class pb.Class, job string) {
+	if len(all) == 0 {
+		return
+	}
+	r := s.roster.Load()
+	byOwner := map[*peer][]*flight{}
+	for _, f := range all {
+		owner := r.above(f.id)
+		byOwner[owner] = append(byOwner[owner], f)
+	}
+	for owner, flights := range byOwner {
+		s.spawn(func() {
+			if owner != nil {
+				s.relay(owner, flights, class, job)
+			}
+			s.seekHere(undecided(flights))
+		})
+	}
+}
+
+func (s *Store) relay(owner *peer, flights []*flight, class pb.Class, job string) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	r := &relay{cancel: cancel}
+	s.flights.mu.Lock()
+	flights = undecided(flights)
+	for _, f := range flights {
+		f.relays = append(f.relays, r)
+		if f.class > class {
+			class, job = f.class, f.job
+		}
+	}
+	r.flights = len(flights)
+	s.flights.mu.Unlock()
+	_ = s.readPeer(ctx, owner, flights, &pb.BlockRequest{Class: class, Job: job}, relayPatience)
+}
+
+// seekHere asks the likely holders, and then the source.
+func (s *Store) seekHere(flights []*flight) {
+	silent := s.ask(flights, s.roster.Load().likely, askPatience)
+	s.flights.mu.Lock()
+	defer s.flights.mu.Unlock()
+	for _, f := range undecided(flights) {
+		if f.fetch == nil {
+			f.unsure = len(silent[f]) > 0
+			f.fetch = s.link.Fetch(f.id, f.class, f.job, func(frame block.Frame, err error) { s.fetched(f, frame, err) })
+		}
+	}
+}
+
+func (s *Store) fetched(f *flight, frame block.Frame, err error) {
+	if err == nil {
+		s.counts.add(fetchedBytes, f.id.Len())
+		s.counts.add(fetchedWireBytes, len(frame))
+		s.land(f, frame, true)
+		return
+	}
+	s.flights.mu.Lock()
+	defer s.flights.mu.Unlock()
+	f.refusal = err
+	s.flights.refused = append(s.flights.refused, f)
+	select {
+	case s.flights.wake <- struct{}{}:
+	default:
+	}
+}
+
+// watchFlights puts to all stores the flights that the source has refused, and
+// those that have stalled. A kept block, or one that a stand-in fetched before
+// the link was cut, may be on any of them.
+func (s *Store) watchFlights(ctx context.Context) {
+	ticker := time.NewTicker(s.timing.tick)
+	defer ticker.Stop()
+	for {
+		var due []*flight
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.flights.wake:
+			due = s.flights.take(0)
+		case <-ticker.C:
+			due = s.flights.take(stalledTicks * s.timing.tick)
+		}
+		if len(due) > 0 {
+			s.spawn(func() { s.askAll(due) })
+		}
+	}
+}
+
+// take returns the flights that have just been refused. Given a stall, it adds
+// those that are due to be asked about again, which is ever more seldom.
+func (fs *flights) take(stall time.Duration) (due []*flight) {
+	now := time.Now()
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	add := func(f *flight) {
+		if !f.asking && !f.decided.Load() {
+			f.asking, f.askedAt = true, now
+			due = append(due, f)
+		}
+	}
+	for _, f := range fs.refused {
+		add(f)
+	}
+	fs.refused = nil
+	if stall == 0 {
+		return due
+	}
+	for _, f := range fs.byID {
+		wait := stall
+		if f.class != pb.Class_CLASS_WAITED && !f.unsure && f.refusal == nil {
+			wait = 15 * stall
+		}
+		if now.Sub(f.askedAt) >= min(max(wait, now.Sub(f.since)/4), 4*wait) {
+			add(f)
+		}
+	}
+	return due
+}
+
+func (s *Store) askAll(flights []*flight) {
+	r := s.roster.Load()
+	others := r.others()
+	silent := s.ask(flights, func(block.ID) []*peer { return others }, relayPatience)
+	for _, f := range flights {
+		s.flights.mu.Lock()
+		f.asking, f.unsure = false, f.unsure && len(silent[f]) > 0
+		refusal := f.refusal
+		s.flights.mu.Unlock()
+		// One lost store can't have the only copy of a kept block.
+		conclusive := r.known() && (len(silent[f]) == 0 || len(silent[f]) == 1 && silent[f][0].lost(s.timing.keptLost))
+		if refusal != nil && (conclusive || !errors.Is(refusal, link.ErrGone)) && f.decided.CompareAndSwap(false, true) {
+			s.end(f, nil, false, refusal)
+		}
+	}
+}
+
+// ask takes what the chosen stores have of the flights' blocks, and returns, for
+// each flight, those that didn't answer.
+func (s *Store) ask(flights []*flight, choose func(block.ID) []*peer, patience time.Duration) map[*flight][]*peer {
+	byPeer := map[*peer][]*flight{}
+	for _, f := range flights {
+		for _, p := range choose(f.id) {
+			byPeer[p] = append(byPeer[p], f)
+		}
+	}
+	silent := map[*flight][]*peer{}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for p, flights := range byPeer {
+		calls.Go(func() {
+			if p.slow.Load() || s.readPeer(s.ctx, p, flights, &pb.BlockRequest{HydratedOnly: true}, patience) != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				for _, f := range flights {
+					silent[f] = append(silent[f], p)
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return silent
+}
+
+// readPeer lands the frames that one store sends. The request is a template.
+func (s *Store) readPeer(ctx context.Context, p *peer, flights []*flight, request *pb.BlockRequest, patience time.Duration) error {
+	ctx, cancel := p.whileUp(ctx)
+	defer cancel()
+	silence := time.AfterFunc(patience, func() {
+		p.slow.Store(true)
+		cancel()
+	})
+	defer silence.Stop()
+	for chunk := range slices.Chunk(flights, maxCallBlocks) {
+		byID, ids := make(map[block.ID]*flight, len(chunk)), make([]byte, 0, len(chunk)*block.IDSize)
+		for _, f := range chunk {
+			byID[f.id], ids = f, f.id.Append(ids)
+		}
+		stream, err := p.client.Read(ctx, &pb.BlockRequest{Ids: ids, Class: request.Class, Job: request.Job, HydratedOnly: request.HydratedOnly})
+		if err != nil {
+			return err
+		}
+		err = receive(stream, func(reply *pb.BlockReply) error {
+			silence.Reset(relayPatience)
+			s.counts.add(peerBytes, len(reply.Frames))
+			frames, err := parseFrames(reply.Frames)
+			for _, frame := range frames {
+				if f := byID[frame.ID()]; f != nil {
+					s.land(f, slices.Clone(frame), false)
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// receive gives fn each reply of a stream, to its end.
+func receive(stream pb.Store_ReadClient, fn func(*pb.BlockReply) error) error {
+	for {
+		reply, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := fn(reply); err != nil {
+			return err
+		}
+	}
+}
+
+func undecided(flights []*flight) []*flight {
+	return slices.DeleteFunc(slices.Clone(flights), func(f *flight) bool { return f.decided.Load() })
+}

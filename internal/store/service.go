@@ -1,0 +1,170 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/block"
+	"farsnap/internal/pki"
+	"farsnap/internal/store/disk"
+	"farsnap/internal/wire"
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	maxCallBlocks = 8192
+	maxJobLength  = 1024
+)
+
+type service struct {
+	pb.UnimplementedStoreServer
+	s *Store
+}
+
+// Register adds the Store service to a server.
+func (s *Store) Register(server *wire.Server) {
+	stores := []pki.Role{pki.Store}
+	nodes := []pki.Role{pki.Store, pki.Catalog}
+	all := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
+	server.Register(&pb.Store_ServiceDesc, service{s: s}, wire.Access{
+		"Read": all, "Hydrate": all, "Evict": all, "Verify": all, "Status": all,
+		"Keep": nodes, "Greet": stores, "Put": stores, "Drop": stores,
+	})
+}
+
+func (v service) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error {
+	v.s.reading.Add(1)
+	defer v.s.reading.Add(-1)
+	return v.serve(request, stream, true)
+}
+
+func (v service) Hydrate(request *pb.BlockRequest, stream pb.Store_HydrateServer) error {
+	return v.serve(request, stream, false)
+}
+
+func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, withFrames bool) error {
+	ids, err := requestedIDs(request.Ids)
+	if err != nil {
+		return err
+	}
+	if request.Class < pb.Class_CLASS_BACKGROUND || request.Class > pb.Class_CLASS_WAITED || len(request.Job) > maxJobLength {
+		return status.Errorf(codes.InvalidArgument, "a request for blocks needs a class of reads, and a job name of at most %d bytes", maxJobLength)
+	}
+	c := v.s.newCall(request.Class, request.Job, func(r *reply) error { return stream.SendMsg(r) })
+	c.withFrames, c.hydratedOnly = withFrames, request.HydratedOnly
+	return c.run(stream.Context(), ids)
+}
+
+func requestedIDs(packed []byte) ([]block.ID, error) {
+	if len(packed) > maxCallBlocks*block.IDSize {
+		return nil, status.Errorf(codes.InvalidArgument, "a call may name at most %d blocks", maxCallBlocks)
+	}
+	ids, err := block.UnpackIDs(packed)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, "the request names a block that no file can have")
+	}
+	return ids, nil
+}
+
+// Evict counts each block once, at the store that dropped the most.
+func (v service) Evict(ctx context.Context, request *pb.BlockRequest) (*pb.BlockReply, error) {
+	most, err := v.Drop(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, p := range v.s.roster.Load().others() {
+		calls.Go(func() {
+			ctx, cancel := p.whileUp(ctx)
+			defer cancel()
+			if dropped, err := p.client.Drop(ctx, request); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				most.DoneBytes = max(most.DoneBytes, dropped.DoneBytes)
+			}
+		})
+	}
+	calls.Wait()
+	return most, nil
+}
+
+func (v service) Drop(_ context.Context, request *pb.BlockRequest) (*pb.BlockReply, error) {
+	ids, err := requestedIDs(request.Ids)
+	dropped := &pb.BlockReply{}
+	for _, id := range v.s.disk.Remove(ids) {
+		dropped.DoneBytes += int64(id.Len())
+	}
+	for _, id := range ids {
+		v.s.hot.forget(id)
+	}
+	return dropped, err
+}
+
+func (v service) Put(_ context.Context, request *pb.StoreFrames) (*pb.Empty, error) {
+	frames, err := parseFrames(request.Frames)
+	if err != nil || len(frames) > maxCallBlocks {
+		return nil, status.Error(codes.InvalidArgument, "the copies are damaged or too many")
+	}
+	results := make(chan error, len(frames))
+	for _, frame := range frames {
+		v.s.disk.Put(frame, 0, disk.Spare, func(err error) { results <- err })
+	}
+	for range frames {
+		if failed := <-results; failed != nil {
+			err = status.Error(codes.Unavailable, failed.Error())
+		}
+	}
+	v.s.counts.add(peerBytes, len(request.Frames))
+	return &pb.Empty{}, err
+}
+
+// parseFrames returns the frames up to the first that is damaged.
+func parseFrames(rest []byte) (frames []block.Frame, err error) {
+	for len(rest) > 0 {
+		var frame block.Frame
+		if frame, rest, err = block.Parse(rest); err != nil {
+			break
+		}
+		frames = append(frames, frame)
+	}
+	return frames, err
+}
+
+func (v service) Keep(request *pb.KeepRequest, stream pb.Store_KeepServer) error {
+	ids, err := requestedIDs(request.Ids)
+	if err != nil {
+		return err
+	}
+	claim, err := disk.NewClaim(request.Pins)
+	if err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	err = v.s.keep(stream.Context(), claim, ids, func(r *reply) error { return stream.SendMsg(r) })
+	if errors.Is(err, disk.ErrKeptShare) {
+		return status.Errorf(codes.ResourceExhausted, "store %q: %v", v.s.name, err)
+	}
+	return err
+}
+
+func (v service) Verify(_ *pb.Empty, stream pb.Store_VerifyServer) error {
+	return v.s.verify(stream.Context(), v.s.disk.Walk, stream.Send)
+}
+
+func (v service) Status(context.Context, *pb.Empty) (*pb.StoreReport, error) {
+	return v.s.Report(), nil
+}
+
+func (v service) Greet(context.Context, *pb.Empty) (*pb.StoreGreeting, error) {
+	greeting := &pb.StoreGreeting{Run: v.s.run}
+	for _, p := range v.s.roster.Load().others() {
+		if run := p.offered.Load(); run != 0 && !p.owed.Load() {
+			greeting.Settled = append(greeting.Settled, run)
+		}
+	}
+	return greeting, nil
+}

@@ -1,0 +1,136 @@
+// Package store is the role that hydrates file contents and serves them.
+//
+// A block is looked for in memory, on the disk (package disk), on the other
+// stores that are likely to have it, and last at the source. All calls that want
+// a missing block share one flight, and none is answered before the frame is
+// synced.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"farsnap/internal/block"
+	"farsnap/internal/config"
+	"farsnap/internal/link"
+	"farsnap/internal/site"
+	"farsnap/internal/store/disk"
+	"farsnap/internal/wire"
+)
+
+// timing holds the intervals of background work, which tests shorten.
+type timing struct {
+	tick time.Duration // of greetings, and of looking for work
+	// A store that is silent for this long is lost, and its kept blocks or its
+	// second copies are made again. Copies wait out a reboot.
+	keptLost, copiesLost time.Duration
+	release              time.Duration // between looks at the pins
+	reclaim              time.Duration // between searches for dead contents
+	scrub                time.Duration // between checks of all kept frames
+}
+
+var usualTiming = timing{
+	tick: 500 * time.Millisecond, keptLost: 10 * time.Second, copiesLost: 5 * time.Minute,
+	release: 5 * time.Second, reclaim: time.Minute, scrub: 24 * time.Hour,
+}
+
+// Store is one store node.
+type Store struct {
+	name, address string
+	capacity      int64
+	run           uint64 // see pb.StoreGreeting
+	timing        timing
+
+	site *site.Site
+	link *link.Client
+	disk *disk.Disk
+	hot  *hotCache
+
+	roster  atomic.Pointer[roster]
+	flights flights
+	copies  chan block.ID // fetched from the source, and not yet offered to others
+	reading atomic.Int64  // Read calls under way
+
+	counts   counts
+	troubles sync.Map // background task -> its *pb.Problem, while it has one
+	keptDue  atomic.Bool
+
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Open opens the store in node.dir/store. It can serve at once, whether or not
+// the catalog nodes or the source answer.
+func Open(cfg *config.Config, id *wire.Identity) (*Store, error) {
+	return open(cfg, id, vfs.Default, usualTiming)
+}
+
+func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store, err error) {
+	if cfg.Node == nil || cfg.Node.Store == nil || cfg.Destination == nil {
+		return nil, fmt.Errorf("%s lacks [node.store] or [destination]; use the config of a store node", cfg.Path)
+	}
+	node := cfg.Node
+	s := &Store{
+		name: node.Name, address: node.Advertise, capacity: int64(node.Store.Capacity), run: rand.Uint64() | 1, timing: t,
+		hot: newHotCache(int64(node.Store.CacheSize)), copies: make(chan block.ID, maxQueuedCopies),
+	}
+	s.flights.byID, s.flights.wake = map[block.ID]*flight{}, make(chan struct{}, 1)
+	s.roster.Store(&roster{})
+	s.disk, err = disk.Open(filepath.Join(node.Dir, "store"), disk.Options{Capacity: s.capacity, FS: fs, Displaced: s.hot.forget})
+	if err != nil {
+		return nil, err
+	}
+	if s.site, err = site.Connect(id, cfg.Destination.Catalogs); err != nil {
+		return nil, errors.Join(err, s.disk.Close())
+	}
+	if s.link, err = link.Dial(id, cfg.Destination.Source, 1); err != nil {
+		s.site.Close()
+		return nil, errors.Join(err, s.disk.Close())
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s, nil
+}
+
+// Run takes part in the site until ctx ends: it enrols, copies, repairs and frees.
+func (s *Store) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	for _, task := range []func(context.Context){
+		s.followSite, s.watchFlights, s.repairCopies, s.repairKept, s.releaseKept, s.scrubKept, s.publishMetrics,
+	} {
+		tasks.Go(func() { task(ctx) })
+	}
+	for range copiers {
+		tasks.Go(func() { s.copyFresh(ctx) })
+	}
+	tasks.Wait()
+	return nil
+}
+
+// Close comes after Run has returned and the server has stopped.
+func (s *Store) Close() error {
+	s.flights.mu.Lock()
+	s.cancel() // Under the lock, so that spawn starts nothing after it.
+	s.flights.mu.Unlock()
+	_ = s.link.Close()
+	s.site.Close()
+	s.running.Wait()
+	return s.disk.Close()
+}
+
+// spawn runs fn on a goroutine that Close waits for.
+func (s *Store) spawn(fn func()) {
+	s.flights.mu.Lock()
+	defer s.flights.mu.Unlock()
+	if s.ctx.Err() == nil {
+		s.running.Go(fn)
+	}
+}

@@ -1,0 +1,101 @@
+package store
+
+import (
+	"slices"
+
+	"farsnap/internal/block"
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	// windowBytes bounds one window. A lone job gets two thirds of it, which is
+	// twice what 10 Gb/s carries in 60 ms, or 40,000 small files.
+	windowBytes = 240 << 20
+	// smallBlock is the most that counts as a small read.
+	smallBlock = 64 << 10
+	leastCost  = 4 << 10
+)
+
+// window bounds the flights of one class and size, and so the memory that they
+// can fill if the disk is slower than the link. Nothing else waits behind it. A
+// job may have twice what is still free, so there is always room for another job,
+// and the real queue forms at the source.
+type window struct {
+	bytes int64
+	jobs  map[string]*share
+}
+
+// share is one job's part of a window.
+type share struct {
+	bytes   int64
+	waiting []*call
+}
+
+type windows [pb.Class_CLASS_WAITED + 1][2]window
+
+func (ws *windows) of(class pb.Class, id block.ID) *window {
+	if id.Len() <= smallBlock {
+		return &ws[class][0]
+	}
+	return &ws[class][1]
+}
+
+func cost(id block.ID) int64 { return max(int64(id.Len()), leastCost) }
+
+func (w *window) admits(sh *share) bool { return sh.bytes < 2*(windowBytes-w.bytes) }
+
+// take charges a block to the call's job, or has the call wait its turn.
+func (w *window) take(c *call, id block.ID) bool {
+	sh := w.jobs[c.job]
+	if sh == nil {
+		if w.jobs == nil {
+			w.jobs = map[string]*share{}
+		}
+		sh = &share{}
+		w.jobs[c.job] = sh
+	}
+	if !w.admits(sh) {
+		if !slices.Contains(sh.waiting, c) {
+			sh.waiting = append(sh.waiting, c)
+		}
+		return false
+	}
+	sh.bytes += cost(id)
+	w.bytes += cost(id)
+	return true
+}
+
+func (w *window) give(job string, id block.ID) {
+	sh := w.jobs[job]
+	sh.bytes -= cost(id)
+	w.bytes -= cost(id)
+	w.tidy(job, sh)
+}
+
+func (w *window) forget(c *call) {
+	if sh := w.jobs[c.job]; sh != nil {
+		sh.waiting = slices.DeleteFunc(sh.waiting, func(o *call) bool { return o == c })
+		w.tidy(c.job, sh)
+	}
+}
+
+func (w *window) tidy(job string, sh *share) {
+	if sh.bytes == 0 && len(sh.waiting) == 0 {
+		delete(w.jobs, job)
+	}
+}
+
+// wakeNext wakes the first call of the waiting job that has least, if it fits.
+func (w *window) wakeNext() {
+	var least *share
+	for _, sh := range w.jobs {
+		if len(sh.waiting) > 0 && (least == nil || sh.bytes < least.bytes) {
+			least = sh
+		}
+	}
+	if least != nil && w.admits(least) {
+		c := least.waiting[0]
+		w.forget(c)
+		c.poke()
+	}
+}
