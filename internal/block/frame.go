@@ -57,7 +57,10 @@ func Seal(dst []byte, id ID, data []byte, effort Effort) Frame {
 	if bytes.Equal(data, zeros[:len(data)]) {
 		encoding = encodingHole
 	} else if effort != Plain {
-		if dst = encoders[effort]().EncodeAll(data, dst); len(dst)-payloadAt < len(data)-len(data)/32 {
+		encoder := encoders[effort].Get().(*zstd.Encoder)
+		dst = encoder.EncodeAll(data, dst)
+		encoders[effort].Put(encoder)
+		if len(dst)-payloadAt < len(data)-len(data)/32 {
 			encoding = encodingZstd
 		}
 	}
@@ -116,15 +119,15 @@ func (f Frame) Contents(scratch []byte) ([]byte, error) {
 	return data, nil
 }
 
-var encoders = [...]func() *zstd.Encoder{
-	Fast:     lazyEncoder(zstd.SpeedFastest),
-	Thorough: lazyEncoder(zstd.SpeedBetterCompression),
-}
+// encoders are pooled singly, so that a core finds its last one's tables in its
+// cache. One shared Encoder rotates its states, which halves the speed of small blocks.
+var encoders = [...]*sync.Pool{Fast: encoderPool(zstd.SpeedFastest), Thorough: encoderPool(zstd.SpeedDefault)}
 
-func lazyEncoder(level zstd.EncoderLevel) func() *zstd.Encoder {
-	return sync.OnceValue(func() *zstd.Encoder {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderCRC(false), zstd.WithWindowSize(Size)))
-	})
+func encoderPool(level zstd.EncoderLevel) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderCRC(false),
+			zstd.WithWindowSize(Size), zstd.WithEncoderConcurrency(1)))
+	}}
 }
 
 var decoder = sync.OnceValue(func() *zstd.Decoder {

@@ -11,7 +11,8 @@ const (
 	// sharedFile is the size up to which a file may well be code or a library,
 	// which is sealed once and then sent to every worker.
 	sharedFile = 64 << 20
-	// quickSeal is the length below which a block isn't worth a place in line.
+	// quickSeal is the length below which a block isn't worth a place in line, nor
+	// the cache misses of a thorough search.
 	quickSeal = 32 << 10
 	// A block that waits this long for a core shows that there is none to spare,
 	// and then that compression is holding the link back.
@@ -33,14 +34,13 @@ func (s *sealer) seal(dst []byte, id block.ID, data []byte) block.Frame {
 	if looksRandom(data) {
 		return block.Seal(dst, id, data, block.Plain)
 	}
-	var waited time.Duration
-	if len(data) >= quickSeal {
-		start := time.Now()
-		s.cores <- struct{}{}
-		defer func() { <-s.cores }()
-		waited = time.Since(start)
+	if len(data) < quickSeal {
+		return block.Seal(dst, id, data, block.Fast)
 	}
-	return block.Seal(dst, id, data, effort(id.Stub.Size, waited))
+	start := time.Now()
+	s.cores <- struct{}{}
+	defer func() { <-s.cores }()
+	return block.Seal(dst, id, data, effort(id.Stub.Size, time.Since(start)))
 }
 
 // effort says how hard to compress a block that waited that long for a core.
