@@ -20,7 +20,7 @@ type lane struct {
 	wake    chan struct{}
 	outbox  []*parcel // not yet sent
 	unacked []*parcel
-	load    int64 // the bytes of both
+	bytes   int64 // of both
 }
 
 // parcel is the replies that share one message and one receipt.
@@ -28,8 +28,8 @@ type parcel struct {
 	replies []reply
 	bytes   int64
 
-	sent                        time.Time
-	linkInFlight, storeInFlight int64 // when it was sent
+	sent        time.Time
+	link, store load // when it was sent
 }
 
 // Carry implements pb.LinkServer.
@@ -75,7 +75,7 @@ func (se *session) chooseLane(express bool) *lane {
 	}
 	var best *lane
 	for _, l := range se.lanes {
-		if (express || !l.express) && (best == nil || l.load < best.load) {
+		if (express || !l.express) && (best == nil || l.bytes < best.bytes) {
 			best = l
 		}
 	}
@@ -103,7 +103,7 @@ func (l *lane) post(answer reply) {
 	}
 	p.replies = append(p.replies, answer)
 	p.bytes += answer.size()
-	l.load += answer.size()
+	l.bytes += answer.size()
 }
 
 func (s *Server) send(se *session, l *lane, stream pb.Link_CarryServer) error {
@@ -145,7 +145,7 @@ func (s *Server) takeParcel(se *session, l *lane) []reply {
 	}
 	p := l.outbox[0]
 	l.outbox, l.unacked = l.outbox[1:], append(l.unacked, p)
-	p.sent, p.linkInFlight, p.storeInFlight = time.Now(), s.inFlight, se.inFlight
+	p.sent, p.link, p.store = time.Now(), s.load, se.load
 	if se.unacked++; se.unacked == 1 {
 		se.heard = p.sent
 	}
@@ -165,15 +165,15 @@ func (s *Server) acknowledge(se *session, l *lane) error {
 		return status.Error(codes.InvalidArgument, "a receipt for no parcel; run the same release at both sites")
 	}
 	p := l.unacked[0]
-	l.unacked, l.load = l.unacked[1:], l.load-p.bytes
+	l.unacked, l.bytes = l.unacked[1:], l.bytes-p.bytes
 	se.unacked--
 	se.heard = now
-	s.addInFlightLocked(se, -p.bytes)
+	s.addLoadLocked(se, load{inFlight: -p.bytes})
 	s.setStalledLocked(se, false)
 	if trip := now.Sub(p.sent); !l.express || s.inFlight < minWindow {
 		// Beside other traffic, the express lane would hide a queue in their sockets.
-		s.window.observe(now, trip, p.linkInFlight)
-		se.window.observe(now, trip, p.storeInFlight)
+		s.window.observe(now, trip, p.link, s.load)
+		se.window.observe(now, trip, p.store, se.load)
 	}
 	se.unpark()
 	s.dispatchLocked()

@@ -151,7 +151,7 @@ func (s *Server) startLocked(r *request, now time.Time) {
 	s.dequeueLocked(r)
 	s.linkCap.spend(now, r.cost)
 	s.readCap.spend(now, int64(r.id.Len()))
-	s.addInFlightLocked(r.session, r.cost)
+	s.addLoadLocked(r.session, load{inFlight: r.cost, reading: r.cost})
 	s.reads++
 	s.readBytes += r.cost
 	s.readers.Go(func() { s.finish(r, s.read(r)) })
@@ -166,7 +166,7 @@ func (s *Server) finish(r *request, answer reply) {
 	refund := answer.size() - r.cost
 	r.item.Flow().Charge(refund)
 	s.linkCap.spend(time.Now(), refund)
-	s.addInFlightLocked(r.session, refund)
+	s.addLoadLocked(r.session, load{inFlight: refund, reading: -r.cost})
 	// An error that the server's own end caused is no answer.
 	if r.session.ctx.Err() == nil && s.ctx.Err() == nil {
 		if answer.err == nil {

@@ -35,9 +35,8 @@ type Server struct {
 	queued   int                  // blocks in it
 	weights  map[string]float64
 	window   window
-	// inFlight is the bytes being read or not yet acknowledged, less those of
-	// stalled stores. A block counts in full until it is sealed.
-	inFlight         int64
+	load     // without that of stalled stores
+
 	reads            int
 	readBytes        int64
 	linkCap, readCap rateCap

@@ -35,10 +35,10 @@ type session struct {
 	filling  *lane                  // the lane last posted to
 	parked   []*fair.Flow[*request] // paused for want of room
 
-	window   window
-	inFlight int64
-	unacked  int       // parcels
-	heard    time.Time // the last receipt, or the first parcel after a quiet time
+	window window
+	load
+	unacked int       // parcels
+	heard   time.Time // the last receipt, or the first parcel after a quiet time
 	// A stalled store gets nothing more, and its bytes leave the link's window.
 	stalled bool
 }
@@ -168,10 +168,10 @@ func (se *session) unpark() {
 	}
 }
 
-func (s *Server) addInFlightLocked(se *session, bytes int64) {
-	se.inFlight += bytes
+func (s *Server) addLoadLocked(se *session, change load) {
+	se.load.add(change)
 	if !se.stalled {
-		s.inFlight += bytes
+		s.load.add(change)
 	}
 }
 
@@ -184,8 +184,8 @@ func (s *Server) checkStallLocked(se *session, now time.Time) {
 }
 
 func (s *Server) setStalledLocked(se *session, stalled bool) {
-	bytes := se.inFlight
-	s.addInFlightLocked(se, -bytes)
+	own := se.load
+	s.addLoadLocked(se, load{-own.inFlight, -own.reading})
 	se.stalled = stalled
-	s.addInFlightLocked(se, bytes)
+	s.addLoadLocked(se, own)
 }

@@ -15,10 +15,21 @@ const (
 	maxShrinks = 3
 )
 
+// load is the bytes that count against a window.
+type load struct {
+	inFlight int64 // being read, or not yet acknowledged
+	reading  int64 // those being read; a block counts in full until it is sealed
+}
+
+func (l *load) add(change load) {
+	l.inFlight += change.inFlight
+	l.reading += change.reading
+}
+
 // window works out how many bytes must be in flight to keep a path full with a
 // short queue before it.
 //
-// A parcel that had B bytes in flight with it, and took t, shows that B*goal/t
+// A parcel that had B bytes on the wire with it, and took t, shows that B*goal/t
 // would take the goal. The window is the most that any parcel of a period
 // shows. A standing queue delays every parcel, while a busy CPU or one slow store
 // delays only some, so only a queue makes the window shrink.
@@ -50,8 +61,8 @@ func (w *window) limit() int64 {
 	return w.size
 }
 
-// observe takes the round trip of a parcel, and the bytes in flight when it was sent.
-func (w *window) observe(now time.Time, trip time.Duration, inFlight int64) {
+// observe takes the round trip of a parcel, and the load when it was sent and now.
+func (w *window) observe(now time.Time, trip time.Duration, then, present load) {
 	trip = max(trip, time.Microsecond)
 	if w.base == 0 {
 		w.base, w.smoothed, w.probed = trip, trip, now
@@ -64,10 +75,12 @@ func (w *window) observe(now time.Time, trip time.Duration, inFlight int64) {
 
 	aim := max(time.Duration(w.slack*float64(w.base)), minQueueing)
 	gain := min(2, float64(w.base+aim)/float64(trip))
-	if trip < w.base+aim/4 && inFlight > w.size/2 && !w.probing {
+	if trip < w.base+aim/4 {
 		gain = max(gain, 1.5) // no queue at all, so the path may take much more
 	}
-	w.best = min(maxWindow, max(w.best, int64(gain*float64(inFlight))))
+	// Reads need room too, but only as much as they take all the time.
+	shown := int64(gain*float64(then.inFlight-then.reading)) + min(then.reading, present.reading)
+	w.best = min(maxWindow, max(w.best, shown))
 	w.size = max(w.size, w.best)
 
 	length := 4 * max(w.quickest, minQueueing)
