@@ -54,8 +54,8 @@ func TestRestartingAllKeepsEverything(t *testing.T) {
 				require.Equal(t, round+2, after.Head.Number)
 				require.ElementsMatch(t, ids(pins...), ids(after.Pins...))
 				require.Greater(t, after.Revision, before.Revision)
-				require.True(t, after.Complete)
 			}
+			c.eventually(func(t *assert.CollectT) { assert.True(t, c.nodes[0].pins().Complete) })
 		})
 	}
 }
@@ -189,6 +189,9 @@ func TestTwoOfThreeDisksLost(t *testing.T) {
 				require.Equal(t, ids(pin), ids(state.Pins...))
 				require.False(t, state.Complete, "the lost disks may have had more pins")
 			}
+			c.eventually(func(t *assert.CollectT) {
+				assert.Contains(t, survivor.Report(c.ctx).String(), "may have lost pins")
+			})
 			survivor.pin("next")
 		})
 	}

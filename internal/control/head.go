@@ -28,7 +28,7 @@ func (n *Node) State(ctx context.Context) (State, error) {
 		roster, restore, now := tx.Roster(), getRestore(tx), uptime(tx)
 		state = State{
 			Head: getHead(tx), Catalogs: catalogs(roster), Revision: tx.Revision(),
-			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded,
+			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh(),
 		}
 		for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
 			pin.IdleSeconds = int64((now - renewed(tx, id)) / time.Second)

@@ -63,13 +63,12 @@ func (n *Node) keepTime(ctx context.Context) {
 				now = next
 				putInt(tx, uptimeKey, int64(now))
 			}
-			n.editSite(tx, func(site *pb.Site) { n.applySettings(site) })
+			n.editSite(tx, n.applySettings)
 			n.tendRestore(tx)
 			return nil
 		})
 		if err != nil {
-			next = 0
-			continue
+			return // Lead calls again
 		}
 		next = now + tick(lifetime)
 		if err := cmp.Or(n.lapse(ctx, lifetime), n.forget(ctx, lifetime)); err != nil {

@@ -11,9 +11,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"farsnap/internal/durable"
 	"farsnap/internal/quorum"
 	"farsnap/internal/wire/pb"
 )
+
+const siteFormat = 1
 
 // siteCopy is this node's own copy of the site, with which readers find the
 // stores while there is no majority.
@@ -27,8 +30,8 @@ type siteCopy struct {
 
 func openSiteCopy(path string) (*siteCopy, error) {
 	c := &siteCopy{path: path, site: &pb.Site{}, changed: make(chan struct{})}
-	err := quorum.LoadFile(path, c.site)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, quorum.ErrDamaged) {
+	err := durable.Load(path, siteFormat, c.site)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
 		c.site, err = nil, nil
 	}
 	return c, err
@@ -45,7 +48,7 @@ func (c *siteCopy) set(site *pb.Site) {
 	if old, _ := c.get(); proto.Equal(old, site) {
 		return
 	}
-	if err := quorum.SaveFile(c.path, site); err != nil {
+	if err := durable.Save(c.path, siteFormat, site); err != nil {
 		slog.Warn("could not save the list of nodes; after a restart this node will need a majority to learn it", "error", err)
 	}
 	c.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -50,6 +51,8 @@ type etcd struct {
 	// ctx ends when the member should stop, with the reason as its cause.
 	ctx     context.Context
 	abandon context.CancelCauseFunc
+
+	settled atomic.Bool // it has served for settleTime
 
 	reading sync.RWMutex // keeps the database open under its readers
 	closed  bool

@@ -1,9 +1,9 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/monitor"
 	"farsnap/internal/wire/pb"
 )
 
@@ -21,8 +22,7 @@ const (
 	// startAttempts allows for etcd's refusing to start a learner when another has
 	// been admitted since.
 	startAttempts  = 5
-	catchUpTimeout = 2 * time.Minute
-	leaderTimeout  = 3 * time.Second
+	catchUpTimeout = time.Minute
 )
 
 // join starts a new learner, and has it promoted once it has caught up.
@@ -43,12 +43,14 @@ func (m *Member) join(ctx context.Context, leaderAddress string, held *saved) (e
 			return nil, refusal
 		}
 		if e, err = m.startEtcd(ctx, reply.Epoch, reply.PeerUrls); err != nil {
-			sleep(ctx, time.Duration(attempt)*pollInterval)
+			monitor.Sleep(ctx, time.Duration(attempt)*pollInterval)
 		}
 	}
 	m.enter(pb.Standing_PHASE_RUNNING, e)
-	if err := e.catchUp(); err != nil {
-		return e, err
+	for range 2 { // once to apply, and once to log
+		if err := e.catchUp(leader); err != nil {
+			return e, err
+		}
 	}
 	if err := m.disk.adopt(e); err != nil {
 		return e, err
@@ -58,33 +60,31 @@ func (m *Member) join(ctx context.Context, leaderAddress string, held *saved) (e
 	if _, err := leader.Promote(limited, request); err != nil {
 		return e, err
 	}
-	return e, e.catchUp() // so that it knows of its own vote
+	return e, e.catchUp(leader) // so that it knows of its own vote
 }
 
-// catchUp returns when the member has logged and applied all that was committed
-// before the call.
-func (e *etcd) catchUp() error {
-	start := time.Now()
-	for led := start; time.Since(start) < catchUpTimeout && sleep(e.ctx, retryDelay); {
-		if e.Lead() != 0 {
-			led = time.Now()
-		} else if time.Since(led) > leaderTimeout {
-			return fmt.Errorf("no leader has reached %s; check node.catalog.peer_advertise and the firewall", e.Cfg.PeerURLs[0].Host)
+// catchUp returns when the member has applied all that was committed before the
+// call, and logged all that it had applied before the call. A learner never
+// notices that its leader is gone, so it asks.
+func (e *etcd) catchUp(leader pb.QuorumClient) error {
+	for start := time.Now(); time.Since(start) < catchUpTimeout && monitor.Sleep(e.ctx, retryDelay); {
+		if e.Lead() == 0 && time.Since(start) < Patience {
+			continue // a read now would be dropped, and retried only much later
 		}
-		select {
-		case <-e.ReadyNotify():
-		default:
-			continue
-		}
-		// The answer to a read comes after the entries before it have been logged.
-		ctx, cancel := context.WithTimeout(e.ctx, Patience)
+		ctx, cancel := context.WithTimeout(e.ctx, surveyTimeout)
 		err := e.LinearizableReadNotify(ctx)
 		cancel()
 		if err == nil {
 			return nil
 		}
+		ctx, cancel = context.WithTimeout(e.ctx, stepTimeout)
+		standing, _ := leader.Survey(ctx, &pb.Empty{})
+		cancel()
+		if !standing.GetLeading() || standing.Epoch != e.epoch {
+			return errors.New("the leader stopped leading")
+		}
 	}
-	return errors.Join(errors.New("the new etcd member did not catch up"), context.Cause(e.ctx))
+	return cmp.Or(context.Cause(e.ctx), errors.New("etcd did not catch up; check that the catalog nodes reach each other's node.catalog.peer_advertise"))
 }
 
 // service is the leader's side of joining.
@@ -150,7 +150,7 @@ func (s service) Promote(ctx context.Context, request *pb.AdmitRequest) (*pb.Emp
 			if _, err = e.PromoteMember(ctx, request.MemberId); !errors.Is(err, etcderrors.ErrLearnerNotReady) {
 				break
 			}
-			sleep(ctx, retryDelay)
+			monitor.Sleep(ctx, retryDelay)
 			err = ctx.Err()
 		}
 		return err

@@ -19,7 +19,6 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
-	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"google.golang.org/grpc"
@@ -132,14 +131,4 @@ func (m *Member) notify() {
 	defer m.mu.Unlock()
 	close(m.changed)
 	m.changed = make(chan struct{})
-}
-
-// sleep reports whether ctx outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"farsnap/internal/monitor"
 	"farsnap/internal/wire/pb"
 )
 
@@ -103,7 +104,7 @@ func (m *Member) Retire(ctx context.Context, name string, lost bool, also func(t
 			return s.checkRemaining(roster, name)
 		})
 		if voting && err == nil {
-			sleep(ctx, pollInterval)
+			monitor.Sleep(ctx, pollInterval)
 		}
 	}
 	return err

@@ -6,11 +6,13 @@ import (
 	"log/slog"
 	"time"
 
+	"farsnap/internal/monitor"
 	"farsnap/internal/wire/pb"
 )
 
 const (
 	pollInterval  = 100 * time.Millisecond
+	settleTime    = 5 * time.Second // see Tx.Fresh
 	failurePause  = time.Second
 	quietFailures = 3 // in a row; races between nodes cause a few
 )
@@ -28,7 +30,7 @@ func (m *Member) run(ctx context.Context) {
 			slog.Warn("this catalog node can't join the others, and keeps trying", "error", err)
 		}
 		slog.Debug("catalog node did not join", "node", m.seat.Name, "error", err)
-		sleep(ctx, min(time.Duration(failures)*pollInterval, failurePause))
+		monitor.Sleep(ctx, min(time.Duration(failures)*pollInterval, failurePause))
 	}
 }
 
@@ -69,7 +71,7 @@ func (m *Member) setFailure(err error) {
 // await joins or founds a cluster as soon as either is allowed. It returns the
 // member that it started, if any, even with an error.
 func (m *Member) await(ctx context.Context, held *saved) (*etcd, error) {
-	for ; ctx.Err() == nil; sleep(ctx, pollInterval) {
+	for ; ctx.Err() == nil; monitor.Sleep(ctx, pollInterval) {
 		s := m.survey(ctx, true)
 		if err := s.checkNames(); err != nil {
 			return nil, err
@@ -95,7 +97,7 @@ func (m *Member) await(ctx context.Context, held *saved) (*etcd, error) {
 // serve keeps a voting member at work until it has to stop.
 func (m *Member) serve(e *etcd) {
 	e.GoAttach(func() { m.watch(e) })
-	for serving, lead := false, e.Lead(); e.ctx.Err() == nil; sleep(e.ctx, pollInterval) {
+	for serving, lead := false, e.Lead(); e.ctx.Err() == nil; monitor.Sleep(e.ctx, pollInterval) {
 		if now := e.Lead(); now != lead {
 			lead = now
 			m.notify()
@@ -105,6 +107,7 @@ func (m *Member) serve(e *etcd) {
 		if !serving && len(voters) >= majority(len(roster.Seats)) && voters[m.seat.Name] != 0 {
 			serving = true
 			m.enter(pb.Standing_PHASE_SERVING, e)
+			time.AfterFunc(settleTime, func() { e.settled.Store(true); m.notify() })
 		}
 		if e.leading() {
 			m.dropRetired(e, voters, roster)

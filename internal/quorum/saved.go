@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"farsnap/internal/durable"
 	"farsnap/internal/wire/pb"
 )
 
@@ -37,7 +38,7 @@ func readSaved(dir string) (s *saved, err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if failure := recover(); failure != nil { // how bbolt and the log's reader meet bad bytes
-			err = fmt.Errorf("%w: %v", ErrDamaged, failure)
+			err = fmt.Errorf("%w: %v", durable.ErrDamaged, failure)
 		}
 	}()
 	marks, err := wal.ValidSnapshotEntries(etcdLogger, datadir.ToWALDir(dir))

@@ -193,7 +193,7 @@ func (s *survey) founding() *pb.Roster {
 		return nil
 	}
 	old := s.self.Roster
-	roster := &pb.Roster{Retired: slices.Clone(old.GetRetired()), Shorthanded: old.GetShorthanded()}
+	roster := &pb.Roster{Retired: slices.Clone(old.GetRetired()), Shorthanded: old.GetShorthanded(), Refounded: old != nil}
 	seat(roster, s.self.Seat)
 	intact := 0
 	for _, expected := range s.expected(old) {

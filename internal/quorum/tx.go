@@ -15,14 +15,16 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"farsnap/internal/durable"
 	"farsnap/internal/wire/pb"
 )
 
 // Quiet begins the keys whose changes don't close Changed.
 const Quiet = "~"
 
-// Patience is how long a call waits for a majority.
-const Patience = 2 * time.Second
+// Patience is how long a call waits for a majority. It is a little shorter than a
+// caller's, so that the caller hears the reason.
+const Patience = 1800 * time.Millisecond
 
 const (
 	retryDelay = 10 * time.Millisecond
@@ -114,6 +116,11 @@ func (e *etcd) view(fn func(*Tx) error) (*Tx, error) {
 
 // Revision rises with every change, across epochs too.
 func (tx *Tx) Revision() int64 { return tx.e.epoch + tx.revision }
+
+// Fresh reports that all nodes had stopped, and this one has served only for a
+// moment since. Their disks may all have been old, and nobody who knows better has
+// had time to say so.
+func (tx *Tx) Fresh() bool { return !tx.e.settled.Load() && tx.Roster().Refounded }
 
 // Get decodes key's value into message and reports whether it exists. The commit
 // is conditional on the answer.
@@ -213,7 +220,7 @@ func checksum(key string, value []byte) uint64 { return xxh3.HashSeed(value, xxh
 
 func unseal(key string, sealed []byte) ([]byte, error) {
 	if len(sealed) < sealSize || binary.LittleEndian.Uint64(sealed) != checksum(key, sealed[sealSize:]) {
-		return nil, fmt.Errorf("the value of %q is %w", key, ErrDamaged)
+		return nil, fmt.Errorf("the value of %q is %w", key, durable.ErrDamaged)
 	}
 	return sealed[sealSize:], nil
 }

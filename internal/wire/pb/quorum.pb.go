@@ -135,6 +135,7 @@ type Roster struct {
 	// The epoch of the last founding that did without a majority of the disks, and
 	// so may have lost confirmed writes.
 	Shorthanded   int64 `protobuf:"varint,4,opt,name=shorthanded,proto3" json:"shorthanded,omitempty"`
+	Refounded     bool  `protobuf:"varint,5,opt,name=refounded,proto3" json:"refounded,omitempty"` // this epoch is not the first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +196,13 @@ func (x *Roster) GetShorthanded() int64 {
 		return x.Shorthanded
 	}
 	return 0
+}
+
+func (x *Roster) GetRefounded() bool {
+	if x != nil {
+		return x.Refounded
+	}
+	return false
 }
 
 // Standing is what a catalog node says of itself.
@@ -430,59 +438,6 @@ func (x *AdmitReply) GetPeerUrls() map[string]string {
 	return nil
 }
 
-// QuorumDisk is the file that says which etcd directory counts.
-type QuorumDisk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Dir           string                 `protobuf:"bytes,2,opt,name=dir,proto3" json:"dir,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *QuorumDisk) Reset() {
-	*x = QuorumDisk{}
-	mi := &file_quorum_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *QuorumDisk) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*QuorumDisk) ProtoMessage() {}
-
-func (x *QuorumDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_quorum_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use QuorumDisk.ProtoReflect.Descriptor instead.
-func (*QuorumDisk) Descriptor() ([]byte, []int) {
-	return file_quorum_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *QuorumDisk) GetEpoch() int64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *QuorumDisk) GetDir() string {
-	if x != nil {
-		return x.Dir
-	}
-	return ""
-}
-
 var File_quorum_proto protoreflect.FileDescriptor
 
 const file_quorum_proto_rawDesc = "" +
@@ -491,12 +446,13 @@ const file_quorum_proto_rawDesc = "" +
 	"farsnap.v1\x1a\fcommon.proto\"4\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x9a\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb8\x01\n" +
 	"\x06Roster\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12&\n" +
 	"\x05seats\x18\x02 \x03(\v2\x10.farsnap.v1.SeatR\x05seats\x12*\n" +
 	"\aretired\x18\x03 \x03(\v2\x10.farsnap.v1.SeatR\aretired\x12 \n" +
-	"\vshorthanded\x18\x04 \x01(\x03R\vshorthanded\"\xf6\x02\n" +
+	"\vshorthanded\x18\x04 \x01(\x03R\vshorthanded\x12\x1c\n" +
+	"\trefounded\x18\x05 \x01(\bR\trefounded\"\xf6\x02\n" +
 	"\bStanding\x12$\n" +
 	"\x04seat\x18\x01 \x01(\v2\x10.farsnap.v1.SeatR\x04seat\x120\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1a.farsnap.v1.Standing.PhaseR\x05phase\x12\x14\n" +
@@ -523,11 +479,7 @@ const file_quorum_proto_rawDesc = "" +
 	"\tpeer_urls\x18\x02 \x03(\v2$.farsnap.v1.AdmitReply.PeerUrlsEntryR\bpeerUrls\x1a;\n" +
 	"\rPeerUrlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
-	"\n" +
-	"QuorumDisk\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\tR\x03dir2\xae\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xae\x01\n" +
 	"\x06Quorum\x121\n" +
 	"\x06Survey\x12\x11.farsnap.v1.Empty\x1a\x14.farsnap.v1.Standing\x129\n" +
 	"\x05Admit\x12\x18.farsnap.v1.AdmitRequest\x1a\x16.farsnap.v1.AdmitReply\x126\n" +
@@ -546,7 +498,7 @@ func file_quorum_proto_rawDescGZIP() []byte {
 }
 
 var file_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_quorum_proto_goTypes = []any{
 	(Standing_Phase)(0),  // 0: farsnap.v1.Standing.Phase
 	(*Seat)(nil),         // 1: farsnap.v1.Seat
@@ -554,9 +506,8 @@ var file_quorum_proto_goTypes = []any{
 	(*Standing)(nil),     // 3: farsnap.v1.Standing
 	(*AdmitRequest)(nil), // 4: farsnap.v1.AdmitRequest
 	(*AdmitReply)(nil),   // 5: farsnap.v1.AdmitReply
-	(*QuorumDisk)(nil),   // 6: farsnap.v1.QuorumDisk
-	nil,                  // 7: farsnap.v1.AdmitReply.PeerUrlsEntry
-	(*Empty)(nil),        // 8: farsnap.v1.Empty
+	nil,                  // 6: farsnap.v1.AdmitReply.PeerUrlsEntry
+	(*Empty)(nil),        // 7: farsnap.v1.Empty
 }
 var file_quorum_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v1.Roster.seats:type_name -> farsnap.v1.Seat
@@ -565,13 +516,13 @@ var file_quorum_proto_depIdxs = []int32{
 	0,  // 3: farsnap.v1.Standing.phase:type_name -> farsnap.v1.Standing.Phase
 	2,  // 4: farsnap.v1.Standing.roster:type_name -> farsnap.v1.Roster
 	1,  // 5: farsnap.v1.AdmitRequest.seat:type_name -> farsnap.v1.Seat
-	7,  // 6: farsnap.v1.AdmitReply.peer_urls:type_name -> farsnap.v1.AdmitReply.PeerUrlsEntry
-	8,  // 7: farsnap.v1.Quorum.Survey:input_type -> farsnap.v1.Empty
+	6,  // 6: farsnap.v1.AdmitReply.peer_urls:type_name -> farsnap.v1.AdmitReply.PeerUrlsEntry
+	7,  // 7: farsnap.v1.Quorum.Survey:input_type -> farsnap.v1.Empty
 	4,  // 8: farsnap.v1.Quorum.Admit:input_type -> farsnap.v1.AdmitRequest
 	4,  // 9: farsnap.v1.Quorum.Promote:input_type -> farsnap.v1.AdmitRequest
 	3,  // 10: farsnap.v1.Quorum.Survey:output_type -> farsnap.v1.Standing
 	5,  // 11: farsnap.v1.Quorum.Admit:output_type -> farsnap.v1.AdmitReply
-	8,  // 12: farsnap.v1.Quorum.Promote:output_type -> farsnap.v1.Empty
+	7,  // 12: farsnap.v1.Quorum.Promote:output_type -> farsnap.v1.Empty
 	10, // [10:13] is the sub-list for method output_type
 	7,  // [7:10] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -591,7 +542,7 @@ func file_quorum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorum_proto_rawDesc), len(file_quorum_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

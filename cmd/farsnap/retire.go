@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"farsnap/internal/control"
+	"farsnap/internal/site"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "retire NODE...",
+		Short: "Take catalog or store nodes out of the destination",
+		Long: `Take nodes out of the destination while jobs run. Run it on a catalog node.
+
+It returns when the nodes can be switched off: a store first hands its data to
+the others, and goes on doing so if you stop waiting.
+
+With --dead you vouch that their disks are lost for good. Nothing is handed over,
+and catalog nodes that have no majority without them go on from what they have.`,
+		Example: "  farsnap retire store-7\n  farsnap retire --dead catalog-0 catalog-1",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	dead := cmd.Flags().Bool("dead", false, "the nodes' disks are lost for good")
+	timeout := cmd.Flags().Duration("timeout", time.Minute, "how long to wait for the catalog nodes to agree")
+	cmd.RunE = func(cmd *cobra.Command, names []string) error {
+		cfg, err := loadConfig()
+		if err != nil {
+			return err
+		}
+		s, err := site.FromConfig(cfg)
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		ctx, cancel := context.WithTimeoutCause(cmd.Context(), *timeout, errors.New("the catalog nodes did not agree in time; see `farsnap status`"))
+		defer cancel()
+		if err := control.Retire(ctx, s, names, *dead); err != nil {
+			return err
+		}
+		return control.AwaitRetired(cmd.Context(), s, names, func(progress string) { fmt.Fprintln(cmd.OutOrStdout(), progress) })
+	}
+	root.AddCommand(cmd)
+}
