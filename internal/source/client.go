@@ -1,0 +1,67 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/config"
+	"farsnap/internal/pki"
+	"farsnap/internal/tree"
+	"farsnap/internal/wire"
+	"farsnap/internal/wire/pb"
+)
+
+// Client is the operator's connection to the source daemon. Its errors are for
+// the user.
+type Client struct {
+	pb.SourceClient
+	conn *grpc.ClientConn
+}
+
+// Dial connects to the daemon that runs with the same config.
+func Dial(cfg *config.Config) (*Client, error) {
+	if cfg.Source == nil {
+		return nil, errNoSection(cfg)
+	}
+	id, err := wire.LoadIdentity(cfg.TLS)
+	if err != nil {
+		return nil, err
+	}
+	explain := func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		switch err := call(ctx, method, req, reply, conn, options...); {
+		case err == nil:
+			return nil
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case status.Code(err) == codes.Unavailable:
+			return fmt.Errorf("the source daemon doesn't answer at %s (%s); start it with `farsnap source`", cfg.Source.Listen, status.Convert(err).Message())
+		default:
+			return errors.New(status.Convert(err).Message())
+		}
+	}
+	conn, err := id.Dial(cfg.Source.Listen, pki.Source, grpc.WithUnaryInterceptor(explain))
+	if err != nil {
+		return nil, err
+	}
+	return &Client{SourceClient: pb.NewSourceClient(conn), conn: conn}, nil
+}
+
+// Close ends the connection.
+func (c *Client) Close() error { return c.conn.Close() }
+
+// Snapshot takes a snapshot now. With wait, it returns once that one or a later
+// one is applied.
+func (c *Client) Snapshot(ctx context.Context, wait bool) (tree.Snapshot, error) {
+	reply, err := c.Take(ctx, &pb.TakeRequest{Wait: wait})
+	return reply.GetSnapshot().Tree(), err
+}
+
+// Report fetches the source's state.
+func (c *Client) Report(ctx context.Context) (*pb.SourceReport, error) {
+	return c.SourceClient.Report(ctx, &pb.Empty{})
+}

@@ -1,0 +1,189 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/driver"
+	"farsnap/internal/wire/pb"
+)
+
+// Why a snapshot is held.
+const (
+	reasonNewest      = "newest"
+	reasonOffer       = "offer"
+	reasonHead        = "head"
+	reasonPinned      = "pinned"
+	reasonUnconfirmed = "unconfirmed"
+)
+
+// holdsLocked describes each held snapshot, in the order of s.held. One without
+// a reason is due for release.
+func (s *daemon) holdsLocked() []*pb.Hold {
+	holds := make([]*pb.Hold, len(s.held))
+	byID := map[uuid.UUID]*pb.Hold{}
+	known := s.readable.Load()
+	for i, h := range s.held {
+		holds[i] = &pb.Hold{Uuid: h.UUID.String(), TakenUnix: h.Taken.Unix(), Bytes: -1, ExclusiveBytes: -1}
+		if space, measured := s.space.last.Snapshots[h.UUID]; measured {
+			holds[i].Bytes, holds[i].ExclusiveBytes = space.Referenced, space.Exclusive
+		}
+		byID[h.UUID] = holds[i]
+	}
+	for _, snapshot := range known.snapshots {
+		byID[snapshot.UUID].Number = snapshot.Number
+	}
+	claim := func(id uuid.UUID, reason, destination string, pins ...*pb.Claim) {
+		h := byID[id]
+		if h == nil {
+			return
+		}
+		h.Pins = append(h.Pins, pins...)
+		if !slices.Contains(h.Reasons, reason) {
+			h.Reasons = append(h.Reasons, reason)
+		}
+		if destination != "" && !slices.Contains(h.Destinations, destination) {
+			h.Destinations = append(h.Destinations, destination)
+		}
+	}
+	claim(s.history.Newest().UUID, reasonNewest, "")
+	claim(s.loop.folding, reasonNewest, "")
+	for _, name := range s.destinationsLocked() {
+		d := s.ledger.Destinations[name]
+		claim(d.Offer.Tree().UUID, reasonOffer, name)
+		claim(d.Acknowledged.Tree().UUID, reasonHead, name)
+		for _, need := range d.Needs {
+			snapshot, _ := s.history.Numbered(need.Hold)
+			claim(snapshot.UUID, reasonPinned, name, need.Pins...)
+		}
+	}
+	for id := range s.doubted {
+		claim(id, reasonUnconfirmed, "")
+	}
+	return holds
+}
+
+func unwanted(h *pb.Hold) bool { return len(h.Reasons) == 0 }
+
+func (s *daemon) heldSetLocked() map[uuid.UUID]bool {
+	set := make(map[uuid.UUID]bool, len(s.held))
+	for _, h := range s.held {
+		set[h.UUID] = true
+	}
+	return set
+}
+
+// doubtLocked keeps snapshots until every destination has given a new word.
+func (s *daemon) doubtLocked(snapshots []driver.Snapshot) {
+	if len(snapshots) == 0 {
+		return
+	}
+	for _, h := range snapshots {
+		s.doubted[h.UUID] = true
+	}
+	for _, c := range s.contacts {
+		c.confirmed = false
+	}
+	s.refreshLocked()
+}
+
+func (s *daemon) settleDoubtsLocked() {
+	silent := func(name string) bool { return s.contacts[name] == nil || !s.contacts[name].confirmed }
+	if len(s.doubted) > 0 && !slices.ContainsFunc(s.destinationsLocked(), silent) {
+		clear(s.doubted)
+		s.refreshLocked()
+	}
+}
+
+// hasStrangersLocked reports whether a snapshot in doubt is unknown to the
+// catalog, as when the catalog is older than the holds.
+func (s *daemon) hasStrangersLocked() bool { return s.readable.Load().strangers }
+
+// refreshLocked follows every change to held, doubted or history.
+func (s *daemon) refreshLocked() {
+	r, unknown := &readable{}, s.heldSetLocked()
+	for _, snapshot := range s.history {
+		if unknown[snapshot.UUID] {
+			r.snapshots = append(r.snapshots, snapshot)
+			delete(unknown, snapshot.UUID)
+		}
+	}
+	for id := range unknown {
+		r.strangers = r.strangers || s.doubted[id]
+	}
+	s.readable.Store(r)
+	s.mu.NotifyLocked()
+}
+
+// listHeld asks the driver what is held. That finds the snapshots of an earlier
+// run, and notices those deleted by hand.
+func (s *daemon) listHeld(ctx context.Context) error {
+	s.holding.Lock()
+	defer s.holding.Unlock()
+	held, err := s.driver.Held(ctx)
+	if err != nil {
+		return err
+	}
+	s.mu.Update(func() {
+		before := s.heldSetLocked()
+		s.held = held
+		s.doubtLocked(slices.DeleteFunc(slices.Clone(held), func(h driver.Snapshot) bool { return before[h.UUID] }))
+		s.refreshLocked()
+	})
+	return nil
+}
+
+// release gives up the holds that choose picks from the current ones, and
+// returns them.
+func (s *daemon) release(ctx context.Context, choose func([]*pb.Hold) ([]*pb.Hold, error)) ([]*pb.Hold, error) {
+	s.holding.Lock()
+	defer s.holding.Unlock()
+	s.mu.Lock()
+	chosen, err := choose(s.holdsLocked())
+	if err != nil || len(chosen) == 0 {
+		s.mu.Unlock()
+		return nil, err
+	}
+	going := map[uuid.UUID]bool{}
+	for _, h := range chosen {
+		going[uuid.MustParse(h.Uuid)] = true
+	}
+	s.held = slices.DeleteFunc(slices.Clone(s.held), func(h driver.Snapshot) bool { return going[h.UUID] })
+	s.space.stale = true
+	s.space.releases++
+	s.refreshLocked()
+	s.mu.Unlock()
+
+	// An open file would keep all of its snapshot's space. A snapshot that fails
+	// to go comes back with the next listHeld.
+	s.link.CloseFiles()
+	for id := range going {
+		if err := s.driver.Release(ctx, id); err != nil {
+			return nil, fmt.Errorf("release snapshot %s: %w", id, err)
+		}
+		slog.Debug("released", "uuid", id)
+	}
+	return chosen, nil
+}
+
+func (s *daemon) releaseUnwanted(ctx context.Context) error {
+	_, err := s.release(ctx, func(holds []*pb.Hold) ([]*pb.Hold, error) {
+		return slices.DeleteFunc(holds, func(h *pb.Hold) bool { return !unwanted(h) }), nil
+	})
+	return err
+}
+
+// lostLocked returns a destination's needs whose snapshots are no longer held.
+func (s *daemon) lostLocked(d *pb.DestinationLedger) (lost []*pb.Need) {
+	held := s.readable.Load().snapshots
+	for _, need := range d.GetNeeds() {
+		if _, found := held.Numbered(need.Hold); !found && !s.hasStrangersLocked() {
+			lost = append(lost, need)
+		}
+	}
+	return lost
+}

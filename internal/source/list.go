@@ -1,0 +1,113 @@
+package source
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"farsnap/internal/config"
+	"farsnap/internal/wire/pb"
+)
+
+// Hold is one held snapshot, as `farsnap holds` reports it.
+type Hold struct {
+	Number         uint64    `json:"number"` // 0 if the source's catalog lacks it
+	UUID           string    `json:"uuid"`
+	Taken          time.Time `json:"taken"`
+	AgeSeconds     int64     `json:"age_seconds"`
+	Destinations   []string  `json:"destinations"`
+	Reasons        []string  `json:"reasons"`
+	Pins           []Pin     `json:"pins"`
+	Bytes          int64     `json:"bytes"`           // -1 if unknown
+	ExclusiveBytes int64     `json:"exclusive_bytes"` // what releasing it alone would free, or -1
+}
+
+// Pin is a job that needs a hold.
+type Pin struct {
+	Job      string `json:"job"`
+	User     string `json:"user"`
+	Snapshot uint64 `json:"snapshot"` // older than the hold once it is evacuated
+}
+
+// HoldList is oldest first.
+type HoldList []Hold
+
+// ListHolds converts a reply. No list in the result is nil.
+func ListHolds(reply *pb.HoldsReply) HoldList {
+	list := HoldList{}
+	for _, h := range reply.Holds {
+		taken := time.Unix(h.TakenUnix, 0).UTC()
+		hold := Hold{
+			Number: h.Number, UUID: h.Uuid, Taken: taken, AgeSeconds: max(int64(time.Since(taken).Seconds()), 0),
+			Destinations: append([]string{}, h.Destinations...), Reasons: append([]string{}, h.Reasons...), Pins: []Pin{},
+			Bytes: h.Bytes, ExclusiveBytes: h.ExclusiveBytes,
+		}
+		for _, pin := range h.Pins {
+			hold.Pins = append(hold.Pins, Pin{Job: pin.Job, User: pin.User, Snapshot: pin.Snapshot})
+		}
+		list = append(list, hold)
+	}
+	return list
+}
+
+// Print writes a table.
+func (list HoldList) Print(w io.Writer) {
+	size := func(n int64) string {
+		if n < 0 {
+			return "?"
+		}
+		return config.Size(n).String()
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "SNAPSHOT\tAGE\tSIZE\tFREES\tWHY\tDESTINATION\tPINS")
+	for _, h := range list {
+		jobs := make([]string, len(h.Pins))
+		for i, pin := range h.Pins {
+			jobs[i] = pin.Job
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", h.name(), time.Duration(h.AgeSeconds)*time.Second,
+			size(h.Bytes), size(h.ExclusiveBytes), strings.Join(h.Reasons, ","), quoteFew(h.Destinations), quoteFew(jobs))
+	}
+	_ = table.Flush()
+}
+
+// PrintHurt names everyone whom losing these holds may cost files.
+func (list HoldList) PrintHurt(w io.Writer) {
+	var hurt []string
+	for _, h := range list {
+		for _, pin := range h.Pins {
+			hurt = append(hurt, fmt.Sprintf("job %q of user %q, on snapshot %d", pin.Job, pin.User, pin.Snapshot))
+		}
+		if slices.Contains(h.Reasons, reasonHead) || slices.Contains(h.Reasons, reasonOffer) || slices.Contains(h.Reasons, reasonUnconfirmed) {
+			hurt = append(hurt, "any job on snapshot "+h.name()+" that the source hasn't heard of, or that starts on it")
+		}
+	}
+	if len(hurt) > 0 {
+		fmt.Fprintf(w, "\nFiles that have changed since, and aren't hydrated, read as errors for:\n  %s\n", strings.Join(hurt, "\n  "))
+	}
+}
+
+func (h Hold) name() string {
+	if h.Number == 0 {
+		return h.UUID
+	}
+	return strconv.FormatUint(h.Number, 10)
+}
+
+// quoteFew quotes the first few names, and counts the rest.
+func quoteFew(names []string) string {
+	const few = 5
+	var words []string
+	for _, name := range names[:min(len(names), few)] {
+		words = append(words, strconv.Quote(name))
+	}
+	if len(names) > few {
+		words = append(words, fmt.Sprintf("and %d more", len(names)-few))
+	}
+	return cmp.Or(strings.Join(words, " "), "-")
+}

@@ -1,0 +1,173 @@
+package source
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strconv"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/tree"
+	"farsnap/internal/wire/pb"
+)
+
+// Take implements pb.SourceServer.
+func (s *daemon) Take(ctx context.Context, req *pb.TakeRequest) (*pb.TakeReply, error) {
+	for {
+		snapshot, err := s.requestRound(ctx)
+		if err == nil && req.Wait {
+			err = s.awaitApplied(ctx, snapshot)
+		}
+		if err != nil {
+			return nil, err
+		}
+		s.mu.Lock()
+		stands := s.history.Has(snapshot) && s.loop.recovery == nil
+		s.mu.Unlock()
+		if stands { // unless a recovery has replaced the history that it was in
+			return &pb.TakeReply{Snapshot: pb.FromSnapshot(snapshot)}, nil
+		}
+	}
+}
+
+// requestRound returns the newest snapshot after a round that began after the call.
+func (s *daemon) requestRound(ctx context.Context) (newest tree.Snapshot, err error) {
+	var round uint64
+	s.mu.Update(func() { round, s.loop.requested = s.loop.begun+1, true })
+	if !s.mu.Await(ctx, func() bool {
+		newest, err = s.history.Newest(), s.loop.err
+		return s.loop.ended >= round
+	}) {
+		return newest, ctx.Err()
+	}
+	if err != nil {
+		return newest, status.Errorf(codes.FailedPrecondition, "take a snapshot: %v", err)
+	}
+	if newest.Number == 0 {
+		return newest, status.Error(codes.FailedPrecondition, "the site has no snapshot to follow yet; take one, or check the follow pattern")
+	}
+	return newest, nil
+}
+
+// awaitApplied also returns when the snapshot has left the history.
+func (s *daemon) awaitApplied(ctx context.Context, snapshot tree.Snapshot) (err error) {
+	if !s.mu.Await(ctx, func() bool {
+		for name, c := range s.contacts {
+			if c.conflict != nil && !c.takeOver && !s.ledger.Destinations[name].GetRetired() {
+				err = status.Errorf(codes.FailedPrecondition, "%s; %s", c.conflict.What, c.conflict.Remedy)
+				return true
+			}
+		}
+		names := s.destinationsLocked()
+		lags := func(name string) bool { return s.ledger.Destinations[name].Acknowledged.GetNumber() < snapshot.Number }
+		return !s.history.Has(snapshot) || len(names) > 0 && !slices.ContainsFunc(names, lags)
+	}) {
+		return ctx.Err()
+	}
+	return err
+}
+
+// Holds implements pb.SourceServer. It first brings the figures up to date.
+func (s *daemon) Holds(ctx context.Context, _ *pb.Empty) (*pb.HoldsReply, error) {
+	if err := s.tidy(ctx); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &pb.HoldsReply{Holds: s.holdsLocked()}, nil
+}
+
+// Break implements pb.SourceServer.
+func (s *daemon) Break(ctx context.Context, req *pb.BreakRequest) (*pb.HoldsReply, error) {
+	if err := s.tidy(ctx); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	reply := &pb.HoldsReply{}
+	broken, err := s.release(ctx, func(holds []*pb.Hold) (_ []*pb.Hold, err error) {
+		if reply.Holds, err = chooseBreak(holds, req); req.DryRun {
+			return nil, err
+		}
+		return reply.Holds, err
+	})
+	for _, h := range broken {
+		slog.Warn("the operator broke a hold", "snapshot", h.Number, "uuid", h.Uuid, "jobs", jobsOf(h.Pins))
+	}
+	return reply, err
+}
+
+// chooseBreak spares the newest snapshot, without which the next would take a
+// full scan and make every file look changed.
+func chooseBreak(holds []*pb.Hold, req *pb.BreakRequest) ([]*pb.Hold, error) {
+	isNewest := func(h *pb.Hold) bool { return slices.Contains(h.Reasons, reasonNewest) }
+	names := func(h *pb.Hold, name string) bool {
+		return name == h.Uuid || h.Number > 0 && name == strconv.FormatUint(h.Number, 10)
+	}
+	for _, name := range req.Snapshots {
+		switch i := slices.IndexFunc(holds, func(h *pb.Hold) bool { return names(h, name) }); {
+		case i < 0:
+			return nil, status.Errorf(codes.NotFound, "snapshot %q isn't held; `farsnap holds` lists those that are", name)
+		case isNewest(holds[i]):
+			return nil, status.Errorf(codes.FailedPrecondition, "snapshot %s is the newest, which the next is compared with; run `farsnap snapshot` first", name)
+		}
+	}
+	chosen := slices.DeleteFunc(holds, func(h *pb.Hold) bool {
+		return isNewest(h) || len(req.Snapshots) > 0 && !slices.ContainsFunc(req.Snapshots, func(name string) bool { return names(h, name) })
+	})
+	if len(req.Snapshots) == 0 && !req.All {
+		chosen = chosen[:min(1, len(chosen))]
+	}
+	return chosen, nil
+}
+
+// Forget implements pb.SourceServer.
+func (s *daemon) Forget(ctx context.Context, req *pb.DestinationRequest) (*pb.HoldsReply, error) {
+	freed, err := s.release(ctx, func(before []*pb.Hold) ([]*pb.Hold, error) {
+		if s.ledger.Destinations[req.Name] == nil && s.contacts[req.Name] == nil {
+			return nil, s.unknownDestinationLocked(req.Name)
+		}
+		err := s.recordLocked(req.Name, func(d *pb.DestinationLedger) {
+			d.Retired, d.Offer, d.Needs = true, nil, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		if r := s.loop.recovery; r != nil && r.destination == req.Name {
+			s.loop.recovery = nil
+		}
+		s.settleDoubtsLocked()
+		var freed []*pb.Hold
+		for i, h := range s.holdsLocked() {
+			if unwanted(h) {
+				freed = append(freed, before[i])
+			}
+		}
+		return freed, nil
+	})
+	return &pb.HoldsReply{Holds: freed}, err
+}
+
+// TakeOver implements pb.SourceServer.
+func (s *daemon) TakeOver(ctx context.Context, req *pb.DestinationRequest) (_ *pb.Empty, err error) {
+	var c *contact
+	s.mu.Update(func() {
+		if c = s.contacts[req.Name]; c == nil {
+			err = s.unknownDestinationLocked(req.Name)
+		} else if s.ledger.Destinations[req.Name].GetRetired() {
+			err = s.recordLocked(req.Name, func(d *pb.DestinationLedger) { d.Retired = false })
+			c.inStep = false
+		}
+		if err == nil {
+			c.takeOver = !c.inStep
+		}
+	})
+	if err == nil && !s.mu.Await(ctx, func() bool { return c.inStep }) {
+		err = ctx.Err()
+	}
+	return &pb.Empty{}, err
+}
+
+func (s *daemon) unknownDestinationLocked(name string) error {
+	return status.Errorf(codes.NotFound, "no destination named %q has called this source; it knows of %q", name, s.knownNamesLocked())
+}

@@ -1,0 +1,73 @@
+package source
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/tree"
+)
+
+// standing is how the source's history relates to a destination's.
+type standing int
+
+const (
+	// inStep: the destination's head is in the source's history.
+	inStep standing = iota
+	// behind: the destination has snapshots of this source that the source's
+	// catalog has lost, and the source can take the destination's catalog.
+	behind
+	// diverged: only the operator can say whether the two belong together.
+	diverged
+)
+
+// ours is what the source knows.
+type ours struct {
+	history      tree.History
+	held         map[uuid.UUID]bool
+	acknowledged tree.Snapshot
+	adopted      tree.Snapshot
+}
+
+// theirs is what a destination says.
+type theirs struct {
+	head    tree.Snapshot
+	catalog tree.History // of its leading node, which may lag or lead the head
+}
+
+// locate compares two histories by number, UUID and digest. If they have
+// diverged, it says how.
+func locate(o ours, t theirs) (standing, string) {
+	newest := t.catalog.Newest()
+	if o.history.Has(t.head) || o.adopted.Same(t.head) && t.head.Number > 0 && !t.catalog.Has(t.head) {
+		// An offer that the source has forgotten may be about to become the head.
+		if newest.Number > t.head.Number && !o.history.Has(newest) && o.held[newest.UUID] {
+			return behind, ""
+		}
+		return inStep, ""
+	}
+	related := o.acknowledged.Same(t.head) || slices.ContainsFunc(t.catalog.With(t.head), func(s tree.Snapshot) bool {
+		return o.history.Has(s) || o.held[s.UUID]
+	})
+	switch {
+	case !related:
+		return diverged, fmt.Sprintf("it has no snapshot in common with this source: its head is %s, and the source has %s",
+			describe(t.head), describeRange(o.history))
+	case !t.catalog.Has(t.head):
+		return diverged, fmt.Sprintf("neither the source nor its leading catalog node has the tree of its head, %s", describe(t.head))
+	}
+	return behind, ""
+}
+
+func describe(s tree.Snapshot) string { return fmt.Sprintf("%d (%s)", s.Number, s.UUID) }
+
+func describeRange(h tree.History) string {
+	switch len(h) {
+	case 0:
+		return "none"
+	case 1:
+		return describe(h[0])
+	}
+	return describe(h[0]) + " to " + describe(h.Newest())
+}

@@ -1,0 +1,145 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"farsnap/internal/config"
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	// silenceLimit is many times the length of a long poll.
+	silenceLimit = time.Minute
+	// The source warns when it will be full within warnAhead, or has less than
+	// 1/warnFraction of its space free.
+	warnAhead    = 24 * time.Hour
+	warnFraction = 20
+)
+
+var (
+	filesScannedTotal = promauto.NewCounter(prometheus.CounterOpts{Name: "farsnap_source_files_scanned_total", Help: "Files read by full scans."})
+	changesReadTotal  = promauto.NewCounter(prometheus.CounterOpts{Name: "farsnap_source_changes_read_total", Help: "Changed files read from diffs."})
+
+	newestNumber  = gauge("newest_snapshot", "Number of the newest snapshot.")
+	newestTaken   = gauge("newest_snapshot_timestamp_seconds", "When the newest snapshot was taken.")
+	heldSnapshots = gauge("held_snapshots", "Snapshots held.")
+	heldBytes     = gauge("held_bytes", "What releasing every hold would free, or -1 if unknown.")
+	budgetBytes   = gauge("hold_budget_bytes", "The hold budget, or 0 for none.")
+	freeBytes     = gauge("free_bytes", "Free space of the source's file system.")
+	untilFull     = gauge("seconds_until_full", "Time left at the last hour's rate of filling, or -1.")
+	problemCount  = gauge("problems", "Problems that farsnap status shows for the source.")
+)
+
+func gauge(name, help string) prometheus.Gauge {
+	return promauto.NewGauge(prometheus.GaugeOpts{Name: "farsnap_source_" + name, Help: help})
+}
+
+func (s *daemon) exportLocked() {
+	if newest := s.history.Newest(); newest.Number > 0 {
+		newestNumber.Set(float64(newest.Number))
+		newestTaken.Set(float64(newest.Taken.Unix()))
+	}
+	heldSnapshots.Set(float64(len(s.held)))
+	heldBytes.Set(float64(s.space.last.Held))
+	budgetBytes.Set(float64(s.cfg.HoldBudget))
+	freeBytes.Set(float64(s.space.last.Free))
+	untilFull.Set(float64(secondsUntilFull(s.space.trend)))
+	problemCount.Set(float64(len(s.problemsLocked())))
+}
+
+// Report implements pb.SourceServer.
+func (s *daemon) Report(context.Context, *pb.Empty) (*pb.SourceReport, error) {
+	link, notes := s.link.Report(), s.driver.Notes()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	space := s.space.last
+	report := &pb.SourceReport{
+		Newest: pb.FromSnapshot(s.history.Newest()), Activity: s.loop.activity,
+		IntervalMillis: time.Duration(s.cfg.Interval).Milliseconds(),
+		FilesScanned:   s.scanned.Load(), ChangesRead: s.changesRead.Load(), LastScan: s.loop.lastScan, LastFold: s.loop.lastFold,
+		HeldSnapshots: int64(len(s.held)), HeldBytes: space.Held, FreeBytes: space.Free, TotalBytes: space.Total,
+		HoldBudgetBytes: int64(s.cfg.HoldBudget), FreeFloorBytes: int64(s.cfg.FreeFloor), SecondsUntilFull: secondsUntilFull(s.space.trend),
+		Link: link, Notes: notes, Problems: s.problemsLocked(),
+	}
+	for _, name := range s.knownNamesLocked() {
+		d := s.ledger.Destinations[name]
+		r := &pb.DestinationReport{Name: name, Acknowledged: d.GetAcknowledged(), Offer: d.GetOffer(), SilentSeconds: -1}
+		if c := s.contacts[name]; c != nil {
+			r.SilentSeconds, r.InStep = int64(time.Since(c.heard).Seconds()), c.inStep
+			if !c.takeOver {
+				r.Conflict = c.conflict
+			}
+		}
+		report.Destinations = append(report.Destinations, r)
+	}
+	return report, nil
+}
+
+// knownNamesLocked adds to the destinations those that are calling in vain.
+func (s *daemon) knownNamesLocked() []string {
+	names := s.destinationsLocked()
+	for name, c := range s.contacts {
+		if time.Since(c.heard) < silenceLimit {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (s *daemon) problemsLocked() []*pb.Problem {
+	problems := s.failures.List()
+	add := func(remedy, format string, args ...any) {
+		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
+	}
+	if s.loop.activity == waiting && time.Since(s.started) > patience {
+		add("start the destination, from which it recovers; `farsnap snapshot` goes on without it, with a full scan",
+			"the source holds snapshots that its catalog doesn't know, and takes no more for now")
+	}
+	for _, name := range s.knownNamesLocked() {
+		heard := s.started
+		if c := s.contacts[name]; c != nil {
+			if heard = c.heard; c.conflict != nil {
+				problems = append(problems, c.conflict)
+			}
+		}
+		if silence := time.Since(heard); silence > silenceLimit {
+			add(fmt.Sprintf("check the link and its catalog nodes; if it is gone for good, run `farsnap holds retire %s`", name),
+				"destination %q has been silent for %s, and its holds stay", name, silence.Round(time.Minute))
+		}
+		for _, need := range s.lostLocked(s.ledger.Destinations[name]) {
+			add("restart those jobs on a new pin if they fail",
+				"snapshot %d is no longer held: jobs %s get errors for files that have changed since and weren't hydrated", need.Hold, jobsOf(need.Pins))
+		}
+	}
+	space := s.space.last
+	const freeSome = "see `farsnap holds`; end old pins, set source.hold_budget, or run `farsnap holds break`"
+	if left := secondsUntilFull(s.space.trend); left >= 0 && left < int64(warnAhead.Seconds()) {
+		add(freeSome, "the source's file system will be full in about %s: %s is free", (time.Duration(left) * time.Second).Round(time.Minute), config.Size(space.Free))
+	} else if space.Free < space.Total/warnFraction {
+		add(freeSome, "the source's file system is nearly full: %s of %s is free", config.Size(space.Free), config.Size(space.Total))
+	}
+	if s.cfg.HoldBudget > 0 && space.Held < 0 {
+		add("turn on the file system's accounting (on btrfs, `btrfs quota enable`), or use source.free_floor",
+			"source.hold_budget has no effect, as the file system doesn't say what holds cost")
+	} else if s.overBudgetLocked() {
+		add("the destination evacuates its oldest pins while the link is up; otherwise end pins, or run `farsnap holds break`",
+			"holds take %s, over the budget of %s", config.Size(space.Held), s.cfg.HoldBudget)
+	}
+	return problems
+}
+
+// jobsOf names the first few jobs, for a message.
+func jobsOf(pins []*pb.Claim) string {
+	jobs := make([]string, len(pins))
+	for i, pin := range pins {
+		jobs[i] = pin.Job
+	}
+	return quoteFew(jobs)
+}

@@ -1,0 +1,74 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"sort"
+
+	"farsnap/internal/catalog"
+	"farsnap/internal/driver"
+	"farsnap/internal/tree"
+)
+
+// readable is an immutable summary of what is held.
+type readable struct {
+	snapshots tree.History // held, and in the catalog
+	strangers bool         // others are held, which a recovery may yet explain
+}
+
+var errOtherVersion = errors.New("the snapshot lacks that version of the file")
+
+// openStub opens a stub's bytes in a held snapshot. It says that they are gone
+// only when it has ruled out all that is held, and waits until it can.
+func (s *daemon) openStub(ctx context.Context, stub tree.Stub) (driver.Reader, error) {
+	for {
+		r := s.readable.Load()
+		file, err := s.openAmong(ctx, r.snapshots, stub)
+		if !errors.Is(err, driver.ErrGone) {
+			return file, err
+		}
+		if s.readable.Load() != r {
+			continue // a release or a recovery raced with the search
+		}
+		if !r.strangers {
+			return nil, err
+		}
+		if !s.mu.Await(ctx, func() bool { return s.readable.Load() != r }) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// openAmong relies on a version living in an unbroken run of snapshots that
+// starts at its own number: if the first candidate lacks it, so do the rest.
+func (s *daemon) openAmong(ctx context.Context, held tree.History, stub tree.Stub) (driver.Reader, error) {
+	first := sort.Search(len(held), func(i int) bool { return held[i].Number >= stub.Version.Number })
+	for _, snapshot := range held[first:] {
+		file, err := s.openIn(ctx, snapshot, stub)
+		if errors.Is(err, errOtherVersion) {
+			break
+		}
+		if !errors.Is(err, driver.ErrGone) {
+			return file, err
+		}
+	}
+	return nil, driver.ErrGone
+}
+
+func (s *daemon) openIn(ctx context.Context, snapshot tree.Snapshot, stub tree.Stub) (driver.Reader, error) {
+	r, err := s.catalog.At(snapshot.Version())
+	if errors.Is(err, catalog.ErrNoSnapshot) {
+		return nil, driver.ErrGone
+	} else if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	entry, err := r.Stat(stub.Ino)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (!entry.IsRegular() || entry.Stub() != stub) {
+		return nil, errOtherVersion
+	} else if err != nil {
+		return nil, err
+	}
+	return s.driver.Open(ctx, snapshot.UUID, driver.Ref{ID: entry.FileID, Path: func() (string, error) { return r.Path(stub.Ino) }})
+}

@@ -1,0 +1,219 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/catalog"
+	"farsnap/internal/driver"
+	"farsnap/internal/monitor"
+	"farsnap/internal/tree"
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	// historyAge is how long the source stays able to diff from a snapshot.
+	historyAge = 30 * 24 * time.Hour
+	// patience is how long a source that may have lost its place waits for a
+	// destination before it numbers a snapshot.
+	patience   = 5 * time.Second
+	retryDelay = 30 * time.Second
+)
+
+// What the snapshot loop is doing.
+const (
+	idle       = "idle"
+	waiting    = "waiting"
+	taking     = "taking"
+	scanning   = "scanning"
+	folding    = "folding"
+	recovering = "recovering"
+)
+
+// loopState belongs to the one goroutine that writes the catalog.
+type loopState struct {
+	activity  string
+	requested bool      // by the operator, since the last round began
+	folding   uuid.UUID // taken, and not yet in the catalog
+	recovery  *recovery
+	interrupt context.CancelFunc // ends the round under way
+
+	// Rounds are counted, so that a request can wait for one that began after it.
+	begun, ended uint64
+	err          error // of the last round that ended
+
+	lastScan, lastFold *pb.FoldReport
+}
+
+func (s *daemon) snapshotLoop(ctx context.Context) {
+	s.awaitPlace(ctx)
+	for ctx.Err() == nil {
+		due := time.Now().Add(time.Duration(s.cfg.Interval))
+		recovered, err := s.recoverIfBehind(ctx)
+		if recovered {
+			if err != nil {
+				monitor.Sleep(ctx, time.Second)
+			}
+			continue
+		}
+		if err := s.round(ctx); err != nil {
+			due = time.Now().Add(min(time.Duration(s.cfg.Interval), retryDelay))
+		}
+		s.mu.AwaitFor(ctx, time.Until(due), func() bool {
+			return s.loop.requested || s.loop.recovery != nil || s.catalog.Damage() != nil
+		})
+		if s.catalog.Damage() != nil {
+			slog.Error("the catalog is corrupt; dropping it, to recover it from the destination", "error", s.catalog.Damage())
+			s.failures.Note("drop the corrupt catalog", "stop the source and delete source.dir/catalog", s.dropCatalog(s.catalog.Wipe))
+			s.awaitPlace(ctx)
+		}
+	}
+}
+
+// awaitPlace gives a destination the chance to explain held snapshots that the
+// catalog doesn't know. If going on alone would take a full scan, which recovery
+// would throw away, it waits until the operator asks for a snapshot.
+func (s *daemon) awaitPlace(ctx context.Context) {
+	placed := func() bool {
+		return !s.hasStrangersLocked() || s.loop.recovery != nil ||
+			slices.ContainsFunc(slices.Collect(maps.Values(s.contacts)), func(c *contact) bool { return c.inStep })
+	}
+	s.setActivity(waiting)
+	s.mu.AwaitFor(ctx, patience, placed)
+	s.mu.Await(ctx, func() bool { return placed() || s.loop.requested || s.heldSetLocked()[s.history.Newest().UUID] })
+}
+
+func (s *daemon) setActivity(activity string) { s.mu.Update(func() { s.loop.activity = activity }) }
+
+// round takes one snapshot and folds it in. A recovery interrupts it.
+func (s *daemon) round(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.mu.Update(func() {
+		s.loop.begun++
+		s.loop.requested, s.loop.interrupt, s.loop.activity = false, cancel, taking
+		if s.loop.recovery != nil {
+			cancel()
+		}
+	})
+	err := s.takeAndFold(ctx)
+	s.mu.Update(func() {
+		s.history, s.loop.folding, s.loop.activity = s.catalog.Snapshots(), uuid.Nil, idle
+		s.refreshLocked()
+		if ctx.Err() == nil {
+			s.loop.ended, s.loop.err = s.loop.begun, err
+			s.failures.Note("take a snapshot", "mend that; the source keeps trying", err)
+		}
+	})
+	if err == nil {
+		s.failures.Note("reclaim old catalog versions", "make room in source.dir, or mend its disk", s.reclaim(ctx))
+	}
+	return err
+}
+
+func (s *daemon) takeAndFold(ctx context.Context) error {
+	began := time.Now()
+	taken, err := s.take(ctx)
+	if errors.Is(err, driver.ErrNothingNew) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	base := s.history.Newest()
+	next := tree.Snapshot{Number: max(base.Number, s.ledger.Highest) + 1, UUID: taken.UUID, Taken: taken.Taken}
+	canDiff := s.heldSetLocked()[base.UUID]
+	s.mu.Unlock()
+
+	report := &pb.FoldReport{Snapshot: next.Number, TakeSeconds: time.Since(began).Seconds()}
+	if canDiff {
+		s.setActivity(folding)
+		err := s.fold(ctx, next, catalog.Changes, report, func(emit driver.Emit) error {
+			return s.driver.Changes(ctx, base.UUID, next.UUID, emit)
+		})
+		if !errors.Is(err, driver.ErrNoDiff) && !errors.Is(err, driver.ErrGone) {
+			return err
+		}
+	}
+	if base.Number > 0 {
+		slog.Warn("can't compare with the last snapshot, which is gone or was rolled back; scanning in full", "last", base.Number)
+	}
+	s.setActivity(scanning)
+	return s.fold(ctx, next, catalog.Full, report, func(emit driver.Emit) error { return s.driver.Scan(ctx, next.UUID, emit) })
+}
+
+// take holds a new snapshot, and marks it as the one being folded.
+func (s *daemon) take(ctx context.Context) (driver.Snapshot, error) {
+	s.holding.Lock()
+	defer s.holding.Unlock()
+	taken, err := s.driver.Take(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if errors.Is(err, driver.ErrNothingNew) && len(s.held) > 0 {
+		// The site's newest may have been adopted by a run that didn't fold it.
+		taken = s.held[len(s.held)-1]
+		if !slices.ContainsFunc(s.history, func(known tree.Snapshot) bool { return known.UUID == taken.UUID }) {
+			err = nil
+		}
+	} else if err == nil {
+		s.held = append(s.held, taken)
+	}
+	if err == nil {
+		s.loop.folding = taken.UUID
+		s.refreshLocked()
+	}
+	return taken, err
+}
+
+func (s *daemon) fold(ctx context.Context, next tree.Snapshot, mode catalog.Mode, report *pb.FoldReport, produce func(driver.Emit) error) error {
+	total, metric, last := &s.changesRead, changesReadTotal, &s.loop.lastFold
+	if mode == catalog.Full {
+		total, metric, last = &s.scanned, filesScannedTotal, &s.loop.lastScan
+	}
+	var files atomic.Int64
+	began := time.Now()
+	_, err := s.catalog.Fold(ctx, next, mode, func(emit driver.Emit) error {
+		return produce(func(batch []driver.File) error {
+			files.Add(int64(len(batch)))
+			total.Add(int64(len(batch)))
+			metric.Add(float64(len(batch)))
+			return emit(batch)
+		})
+	})
+	if err == nil {
+		report.Files, report.FoldSeconds = files.Load(), time.Since(began).Seconds()
+		s.mu.Update(func() { *last = report })
+	}
+	return err
+}
+
+// reclaim drops the catalog's old snapshots that nothing holds or names.
+func (s *daemon) reclaim(ctx context.Context) error {
+	s.mu.Lock()
+	used, held := numbersUsed(slices.Collect(maps.Values(s.ledger.Destinations))...), s.heldSetLocked()
+	newest := s.history.Newest()
+	keep := func(snapshot tree.Snapshot) bool {
+		return used[snapshot.Number] || held[snapshot.UUID] || newest.Taken.Sub(snapshot.Taken) < historyAge
+	}
+	due := slices.ContainsFunc(s.history, func(snapshot tree.Snapshot) bool { return !keep(snapshot) })
+	s.mu.Unlock()
+	if !due {
+		return nil
+	}
+	defer s.reloadHistory()
+	return s.catalog.Reclaim(ctx, keep)
+}
+
+func (s *daemon) reloadHistory() {
+	s.mu.Update(func() {
+		s.history = s.catalog.Snapshots()
+		s.refreshLocked()
+	})
+}

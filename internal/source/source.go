@@ -1,0 +1,142 @@
+// Package source is the daemon at the primary site. It takes snapshots, folds
+// them into its catalog, offers them to destinations, and holds them for as long
+// as a destination's stubs need them.
+//
+// What keeps a hold from going by mistake is not the ledger on disk, which may be
+// old, but a rule: whatever is found held at start stays until every destination
+// has said that it doesn't need it.
+package source
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/catalog"
+	"farsnap/internal/config"
+	"farsnap/internal/dirlock"
+	"farsnap/internal/driver"
+	"farsnap/internal/link"
+	"farsnap/internal/monitor"
+	"farsnap/internal/pki"
+	"farsnap/internal/transfer"
+	"farsnap/internal/tree"
+	"farsnap/internal/trouble"
+	"farsnap/internal/wire"
+	"farsnap/internal/wire/pb"
+)
+
+const catalogCacheSize = 512 << 20
+
+// Opener opens the driver, which may keep state of its own in stateDir.
+type Opener func(stateDir string) (driver.Driver, error)
+
+type daemon struct {
+	pb.UnimplementedSourceServer
+	cfg     *config.Source
+	id      *wire.Identity
+	driver  driver.Driver
+	catalog *catalog.Catalog
+	link    *link.Server
+	tunnels chan net.Conn // from Lend to the recovery that dials
+
+	// holding serialises the driver's Take, Held and Release with the updates to
+	// held. It comes before mu.
+	holding sync.Mutex
+	// readable is what stubs are resolved against, without taking mu.
+	readable atomic.Pointer[readable]
+
+	started              time.Time
+	scanned, changesRead atomic.Int64
+	failures             trouble.Log
+
+	mu       monitor.Monitor
+	ledger   *pb.SourceLedger // as on disk; replaced, never changed
+	history  tree.History     // the catalog's snapshots
+	held     []driver.Snapshot
+	doubted  map[uuid.UUID]bool // held until every destination gives its word
+	contacts map[string]*contact
+	loop     loopState
+	space    spaceState
+}
+
+// Run serves as the source until ctx ends. It touches nothing on disk before it
+// has its port.
+func Run(ctx context.Context, cfg *config.Config, open Opener) error {
+	if cfg.Source == nil {
+		return errNoSection(cfg)
+	}
+	id, err := wire.LoadIdentity(cfg.TLS)
+	if err != nil {
+		return err
+	}
+	listener, err := wire.Listen("source.listen", cfg.Source.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	lock, err := dirlock.Take("source.dir", cfg.Source.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	s := &daemon{
+		cfg: cfg.Source, id: id, started: time.Now(), tunnels: make(chan net.Conn),
+		doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{},
+	}
+	if s.ledger, err = loadLedger(s.cfg.Dir); err != nil {
+		return err
+	}
+	if s.driver, err = open(filepath.Join(s.cfg.Dir, "driver")); err != nil {
+		return err
+	}
+	defer s.driver.Close()
+	if accountant, ok := s.driver.(driver.Accountant); ok && s.cfg.HoldBudget > 0 {
+		if err := accountant.Account(ctx); err != nil {
+			return fmt.Errorf("source.hold_budget: %w", err)
+		}
+	}
+	s.catalog, err = catalog.OpenOrEmpty(filepath.Join(s.cfg.Dir, "catalog"), catalog.Options{CacheSize: catalogCacheSize})
+	if err != nil {
+		return err
+	}
+	defer s.catalog.Close()
+	return s.serve(ctx, listener)
+}
+
+func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
+	s.history, s.loop.activity = s.catalog.Snapshots(), waiting
+	s.space.last.Held, s.space.stale = -1, true
+	if err := s.listHeld(ctx); err != nil {
+		return err
+	}
+	s.link = link.NewServer(s.openStub, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
+	server := s.id.NewServer()
+	s.link.Register(server)
+	transfer.NewSender(s.catalog, s.link.PaceTree).Register(server, pki.Catalog)
+	operator, destination := []pki.Role{pki.Source}, []pki.Role{pki.Catalog}
+	server.Register(&pb.Source_ServiceDesc, s, wire.Access{
+		"Sync": destination, "Lend": destination, "Report": {pki.Source, pki.Catalog},
+		"Take": operator, "Holds": operator, "Break": operator, "Forget": operator, "TakeOver": operator,
+	})
+
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { s.link.Run(ctx) })
+	tasks.Go(func() { s.snapshotLoop(ctx) })
+	tasks.Go(func() { s.retentionLoop(ctx) })
+	return server.Serve(ctx, listener)
+}
+
+func errNoSection(cfg *config.Config) error {
+	return fmt.Errorf("%s has no [source] section; run this at the source, with its config", cfg.Path)
+}

@@ -1,0 +1,131 @@
+package source
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"farsnap/internal/driver"
+	"farsnap/internal/monitor"
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	measureInterval = 2 * time.Second
+	// trendWindow is how far back the rate of filling looks, and minTrend the least
+	// that it needs to see.
+	trendWindow = time.Hour
+	minTrend    = time.Minute
+)
+
+type spaceState struct {
+	last driver.Space
+	// stale says that last comes from before a release, or counts snapshots that
+	// are on their way out. Nothing is given up on such figures.
+	stale    bool
+	releases int
+	trend    []freeSample // one for each measureInterval of the trendWindow at most
+}
+
+type freeSample struct {
+	at   time.Time
+	free int64
+}
+
+// retentionLoop releases what is no longer wanted as soon as that is so, and
+// measures space between times.
+func (s *daemon) retentionLoop(ctx context.Context) {
+	for ctx.Err() == nil {
+		err := s.tidy(ctx)
+		if err == nil {
+			err = s.defendFloor(ctx)
+		}
+		if ctx.Err() == nil {
+			s.failures.Note("look after the holds", "mend that; the source keeps trying", err)
+		}
+		if err != nil {
+			monitor.Sleep(ctx, measureInterval)
+		}
+		s.mu.AwaitFor(ctx, measureInterval, func() bool { return slices.ContainsFunc(s.holdsLocked(), unwanted) })
+	}
+}
+
+func (s *daemon) tidy(ctx context.Context) error {
+	if err := s.listHeld(ctx); err != nil {
+		return err
+	}
+	if err := s.releaseUnwanted(ctx); err != nil {
+		return err
+	}
+	return s.measure(ctx)
+}
+
+func (s *daemon) measure(ctx context.Context) error {
+	s.mu.Lock()
+	releases := s.space.releases
+	s.mu.Unlock()
+	space, err := s.driver.Space(ctx)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	s.mu.Update(func() {
+		s.space.last, s.space.stale = space, releases != s.space.releases
+		s.space.trend = slices.DeleteFunc(s.space.trend, func(old freeSample) bool { return now.Sub(old.at) > trendWindow })
+		if n := len(s.space.trend); n == 0 || now.Sub(s.space.trend[n-1].at) >= measureInterval {
+			s.space.trend = append(s.space.trend, freeSample{now, space.Free})
+		}
+		s.exportLocked()
+	})
+	return nil
+}
+
+// secondsUntilFull extends the trend to no free space, or returns -1.
+func secondsUntilFull(trend []freeSample) int64 {
+	if len(trend) == 0 {
+		return -1
+	}
+	first, last := trend[0], trend[len(trend)-1]
+	span := last.at.Sub(first.at)
+	if span < minTrend || last.free >= first.free {
+		return -1
+	}
+	const century = 100 * 365 * 24 * 3600
+	return int64(min(float64(last.free)/float64(first.free-last.free)*span.Seconds(), century))
+}
+
+func (s *daemon) overBudgetLocked() bool {
+	return s.cfg.HoldBudget > 0 && s.space.last.Held > int64(s.cfg.HoldBudget)
+}
+
+// toEvacuateLocked names all of a destination's pinned holds below its head. The
+// destination evacuates one and asks again, since a file system can't tell in
+// advance what releasing several would free.
+func (s *daemon) toEvacuateLocked(d *pb.DestinationLedger) []uint64 {
+	if !s.overBudgetLocked() || s.space.stale || slices.ContainsFunc(s.holdsLocked(), unwanted) {
+		return nil
+	}
+	var holds []uint64
+	for _, need := range d.Needs {
+		if need.Hold < d.Acknowledged.GetNumber() {
+			holds = append(holds, need.Hold)
+		}
+	}
+	return holds
+}
+
+// defendFloor breaks the oldest hold if free space is below the operator's floor.
+func (s *daemon) defendFloor(ctx context.Context) error {
+	broken, err := s.release(ctx, func(holds []*pb.Hold) ([]*pb.Hold, error) {
+		space := s.space.last
+		if space.Free >= int64(s.cfg.FreeFloor) || space.Held == 0 || s.space.stale {
+			return nil, nil
+		}
+		return chooseBreak(holds, &pb.BreakRequest{})
+	})
+	for _, h := range broken {
+		slog.Warn("free space is below source.free_floor; broke a hold", "snapshot", h.Number, "uuid", h.Uuid, "jobs", jobsOf(h.Pins))
+	}
+	return err
+}

@@ -1,0 +1,201 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/tree"
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	pollLimit       = 5 * time.Second
+	maxDestinations = 64
+)
+
+// contact is what the source has learnt of a destination since it started.
+type contact struct {
+	heard      time.Time
+	inStep     bool
+	confirmed  bool // it has given a complete word since the last doubt
+	incomplete bool // its last word was not complete
+	conflict   *pb.Problem
+	takeOver   bool // the operator has said to continue its history
+}
+
+// Sync implements pb.SourceServer.
+func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncReply, err error) {
+	var c *contact
+	began := time.Now()
+	s.mu.Update(func() {
+		if c = s.contacts[req.Destination]; c == nil && len(s.contacts) < maxDestinations {
+			c = &contact{}
+			s.contacts[req.Destination] = c
+		}
+		if c != nil {
+			c.heard = began
+		}
+	})
+	if c == nil {
+		return nil, status.Errorf(codes.ResourceExhausted, "the source serves at most %d destinations; check destination.name", maxDestinations)
+	}
+	t := theirs{head: req.Head.Tree(), catalog: pb.History(req.Catalog)}
+	s.mu.AwaitFor(ctx, pollLimit, func() bool {
+		if reply != nil && c.heard.After(began) {
+			return true // a later word has replaced this one
+		}
+		reply, err = s.answerLocked(c, req, t)
+		return err != nil || !proto.Equal(reply, req.Last)
+	})
+	if reply == nil && err == nil {
+		err = ctx.Err()
+	}
+	return reply, err
+}
+
+// answerLocked acts on a destination's word. Doing so twice changes nothing.
+func (s *daemon) answerLocked(c *contact, req *pb.SyncRequest, t theirs) (*pb.SyncReply, error) {
+	name := req.Destination
+	where, conflict := s.standingLocked(name, t)
+	if where == diverged && c.takeOver {
+		where, conflict = behind, nil
+	}
+	if c.inStep != (where == inStep) || !proto.Equal(c.conflict, conflict) {
+		if conflict != nil {
+			slog.Error("replication has stopped", "why", conflict.What, "remedy", conflict.Remedy)
+		}
+		c.inStep, c.conflict = where == inStep, conflict
+		s.mu.NotifyLocked()
+	}
+	switch where {
+	case diverged:
+		return &pb.SyncReply{Conflict: conflict}, nil
+	case behind:
+		s.beginRecoveryLocked(name, t)
+		return &pb.SyncReply{Lend: true}, nil
+	}
+	c.takeOver = false
+	if err := s.hearLocked(c, req, t); err != nil {
+		return nil, err
+	}
+	d := s.ledger.Destinations[name]
+	return &pb.SyncReply{
+		Offer:        d.Offer,
+		Path:         pb.FromHistory(s.pathLocked(d, req)),
+		BaseUnknown:  !s.history.Has(t.catalog.Newest()),
+		Acknowledged: d.Acknowledged.GetNumber(),
+		Evacuate:     s.toEvacuateLocked(d),
+	}, nil
+}
+
+func (s *daemon) standingLocked(name string, t theirs) (standing, *pb.Problem) {
+	d := s.ledger.Destinations[name]
+	if d.GetRetired() {
+		return diverged, &pb.Problem{
+			What:   fmt.Sprintf("destination %q was retired at the source", name),
+			Remedy: fmt.Sprintf("shut it down, or run `farsnap takeover %s` at the source to replicate to it again", name),
+		}
+	}
+	if r := s.loop.recovery; r != nil && r.destination == name {
+		return behind, nil
+	}
+	where, why := locate(ours{
+		history: s.history, held: s.heldSetLocked(),
+		acknowledged: d.GetAcknowledged().Tree(), adopted: d.GetAdopted().Tree(),
+	}, t)
+	if where == behind {
+		for _, other := range s.destinationsLocked() {
+			if c := s.contacts[other]; other != name && c != nil && (c.inStep || s.loop.recovery != nil) {
+				where, why = diverged, fmt.Sprintf("its history is not that of destination %q", other)
+			}
+		}
+	}
+	if where != diverged {
+		return where, nil
+	}
+	return diverged, &pb.Problem{
+		What: fmt.Sprintf("replication to %q has stopped: %s", name, why),
+		Remedy: fmt.Sprintf("check destination.source; if this is the right source, run `farsnap takeover %s` there, "+
+			"which continues from that head with a full scan", name),
+	}
+}
+
+// hearLocked records an acknowledgement and, if the last offer is finished, the
+// next one.
+func (s *daemon) hearLocked(c *contact, req *pb.SyncRequest, t theirs) error {
+	// A word from below the last acknowledgement comes from a deposed leader or a
+	// restored destination, and releases nothing.
+	current := t.head.Number >= s.ledger.Destinations[req.Destination].GetAcknowledged().GetNumber()
+	complete := current && req.Complete && !s.needsStrangerLocked(req.Needs)
+	if !complete && !c.incomplete {
+		// The pins that it has forgotten are on what is held now. Heads to come are
+		// its own doing, so later words do account for them.
+		s.doubtLocked(s.held)
+	}
+	c.incomplete = !complete
+	err := s.recordLocked(req.Destination, func(d *pb.DestinationLedger) {
+		if current {
+			d.Acknowledged, d.Needs = req.Head, req.Needs
+		}
+		d.Offer = pb.FromSnapshot(chooseOffer(s.history, d.Offer.Tree(), d.Acknowledged.Tree(), t))
+	})
+	if err == nil && complete {
+		c.confirmed = true
+		s.settleDoubtsLocked()
+	}
+	return err
+}
+
+// needsStrangerLocked reports whether a need might mean a held snapshot whose
+// number the source has forgotten.
+func (s *daemon) needsStrangerLocked(needs []*pb.Need) bool {
+	return slices.ContainsFunc(needs, func(need *pb.Need) bool {
+		_, known := s.history.Numbered(need.Hold)
+		return !known && s.hasStrangersLocked()
+	})
+}
+
+// chooseOffer never replaces an offer that may yet become the head, be it one that
+// only the destination remembers.
+func chooseOffer(history tree.History, offer, acknowledged tree.Snapshot, t theirs) tree.Snapshot {
+	for _, s := range []tree.Snapshot{offer, t.catalog.Newest(), history.Newest()} {
+		if s.Number > t.head.Number && s.Number >= acknowledged.Number && history.Has(s) {
+			return s
+		}
+	}
+	return tree.Snapshot{}
+}
+
+// pathLocked lists the snapshots that a destination has or had a use for. One
+// that was restored passes through them, since its agents will reassert pins.
+func (s *daemon) pathLocked(d *pb.DestinationLedger, req *pb.SyncRequest) tree.History {
+	var path []tree.Snapshot
+	for number := range numbersUsed(d, &pb.DestinationLedger{Acknowledged: req.Head, Needs: req.Needs}) {
+		if snapshot, known := s.history.Numbered(number); known {
+			path = append(path, snapshot)
+		}
+	}
+	return tree.History(path).With()
+}
+
+// numbersUsed returns the snapshots whose trees those destinations may ask for.
+func numbersUsed(destinations ...*pb.DestinationLedger) map[uint64]bool {
+	used := map[uint64]bool{}
+	for _, d := range destinations {
+		used[d.Acknowledged.GetNumber()], used[d.Offer.GetNumber()] = true, true
+		for _, need := range d.Needs {
+			used[need.Hold] = true
+			for _, pin := range need.Pins {
+				used[pin.Snapshot] = true
+			}
+		}
+	}
+	return used
+}

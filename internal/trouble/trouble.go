@@ -1,0 +1,53 @@
+// Package trouble remembers which of a daemon's recurring tasks are failing, so
+// that a failure is logged once and stays in the status until it is over.
+package trouble
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/wire/pb"
+)
+
+// Log is safe for concurrent use. The zero value has no failures.
+type Log struct {
+	mu     sync.Mutex
+	failed map[string]*pb.Problem
+}
+
+// Note records how a task went. Its name completes the words "can't ...".
+func (l *Log) Note(task, remedy string, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, failing := l.failed[task]
+	if err == nil {
+		if failing {
+			slog.Info("trouble is over", "task", task)
+		}
+		delete(l.failed, task)
+		return
+	}
+	if !failing {
+		slog.Warn("can't "+task, "error", err, "remedy", remedy)
+	}
+	if l.failed == nil {
+		l.failed = map[string]*pb.Problem{}
+	}
+	l.failed[task] = &pb.Problem{What: fmt.Sprintf("can't %s: %s", task, status.Convert(err).Message()), Remedy: remedy}
+}
+
+// List returns the failures, in the order of their tasks' names.
+func (l *Log) List() []*pb.Problem {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var problems []*pb.Problem
+	for _, task := range slices.Sorted(maps.Keys(l.failed)) {
+		problems = append(problems, l.failed[task])
+	}
+	return problems
+}
