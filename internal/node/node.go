@@ -1,0 +1,90 @@
+// Package node assembles the daemon of a destination's node: the catalog role,
+// the store role, or both, on one port.
+package node
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"farsnap/internal/block"
+	"farsnap/internal/catalog"
+	"farsnap/internal/config"
+	"farsnap/internal/control"
+	"farsnap/internal/dirlock"
+	"farsnap/internal/listing"
+	"farsnap/internal/replica"
+	"farsnap/internal/site"
+	"farsnap/internal/store"
+	"farsnap/internal/wire"
+)
+
+// Run serves until ctx ends. It touches nothing on disk before it has its port.
+func Run(ctx context.Context, cfg *config.Config) error {
+	if cfg.Node == nil || cfg.Destination == nil {
+		return fmt.Errorf("%s needs a [node] and a [destination] section; run this on a node, with its config", cfg.Path)
+	}
+	id, err := wire.LoadIdentity(cfg.TLS)
+	if err != nil {
+		return err
+	}
+	listener, err := wire.Listen("node.listen", cfg.Node.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	lock, err := dirlock.Take("node.dir", cfg.Node.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	server := id.NewServer()
+	run := []func(context.Context) error{func(ctx context.Context) error { return server.Serve(ctx, listener) }}
+	if cfg.Node.Store != nil {
+		s, err := store.Open(cfg, id)
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		s.Register(server)
+		run = append(run, s.Run)
+	}
+	if cfg.Node.Catalog != nil {
+		// A quarter of the cache holds encoded pages, and the rest Pebble's blocks.
+		cache := int64(cfg.Node.Catalog.CacheSize)
+		c, err := catalog.OpenOrEmpty(filepath.Join(cfg.Node.Dir, "catalog"), catalog.Options{CacheSize: cache - cache/4})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		listing.New(c, cache/4).Register(server)
+
+		agreed, err := control.Start(ctx, cfg, id)
+		if err != nil {
+			return err
+		}
+		defer agreed.Close()
+		agreed.Register(server)
+
+		stores, err := site.Connect(id, cfg.Destination.Catalogs)
+		if err != nil {
+			return err
+		}
+		defer stores.Close()
+		r, err := replica.New(cfg, id, server, c, agreed, func(ctx context.Context, pinIDs []string, ids []block.ID) error {
+			return store.Keep(ctx, stores, pinIDs, ids)
+		})
+		if err != nil {
+			return err
+		}
+		run = append(run, func(ctx context.Context) error { r.Run(ctx); return nil })
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	for _, task := range run {
+		tasks.Go(func() error { return task(ctx) })
+	}
+	return tasks.Wait()
+}

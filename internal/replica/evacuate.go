@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"farsnap/internal/evacuate"
+	"farsnap/internal/wire/pb"
+)
+
+// evacuationRetry is how long a hold that couldn't be evacuated is left alone.
+const evacuationRetry = 30 * time.Second
+
+// evacuate moves holds to the head, one at a time: those that the source names,
+// and those of pins that have been evacuated before.
+func (r *Replica) evacuate(ctx context.Context) {
+	e := &evacuate.Evacuator{Catalog: r.catalog, Control: r.control, Keep: r.keep}
+	const remedy = "the source keeps its hold meanwhile; add store capacity, end those pins, or run `farsnap holds break` at the source"
+	task := func(hold uint64) string { return fmt.Sprintf("evacuate snapshot %d", hold) }
+	failed := map[uint64]time.Time{}
+	defer func() {
+		for hold := range failed {
+			r.failures.Note(task(hold), "", nil)
+		}
+	}()
+	for ctx.Err() == nil {
+		var pins []*pb.Pin
+		r.mu.AwaitFor(ctx, heartbeat, func() bool {
+			for hold := range failed {
+				if !slices.ContainsFunc(r.state.Pins, func(pin *pb.Pin) bool { return pin.Hold == hold }) {
+					r.failures.Note(task(hold), "", nil)
+					delete(failed, hold)
+				}
+			}
+			pins = r.toEvacuateLocked(func(hold uint64) bool { return time.Since(failed[hold]) < evacuationRetry })
+			return pins != nil
+		})
+		if pins == nil {
+			continue
+		}
+		hold := pins[0].Hold
+		// An evacuation that waits for the stores would hold up the wiping of a damaged catalog.
+		move, cancel := r.until(ctx, func() bool { return len(r.history) == 0 })
+		err := e.Move(move, hold, pins)
+		cancel()
+		if err != nil && ctx.Err() == nil {
+			failed[hold] = time.Now()
+			r.failures.Note(task(hold), remedy, err)
+			continue
+		}
+		r.mu.AwaitFor(ctx, heartbeat, func() bool {
+			return !slices.ContainsFunc(r.state.Pins, func(pin *pb.Pin) bool { return pin.Id == pins[0].Id && pin.Hold == hold })
+		})
+	}
+}
+
+// toEvacuateLocked returns the pins to move off the oldest hold that is due.
+func (r *Replica) toEvacuateLocked(resting func(hold uint64) bool) (pins []*pb.Pin) {
+	if r.orders == nil || !r.history.Has(r.state.Head) {
+		return nil
+	}
+	// The source's list counts only if it knew of every hold that has gone since.
+	named := r.orders.reply.Evacuate
+	if slices.ContainsFunc(named, func(hold uint64) bool {
+		return !slices.ContainsFunc(r.state.Pins, func(pin *pb.Pin) bool { return pin.Hold == hold })
+	}) {
+		named = nil
+	}
+	for _, pin := range r.state.Pins {
+		due := pin.Hold > pin.Snapshot.GetNumber() || slices.Contains(named, pin.Hold)
+		switch {
+		case !due || pin.Hold >= r.state.Head.Number || resting(pin.Hold):
+		case pins == nil || pin.Hold < pins[0].Hold:
+			pins = []*pb.Pin{pin}
+		case pin.Hold == pins[0].Hold:
+			pins = append(pins, pin)
+		}
+	}
+	return pins
+}

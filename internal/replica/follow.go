@@ -1,0 +1,179 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"farsnap/internal/catalog"
+	"farsnap/internal/monitor"
+	"farsnap/internal/transfer"
+	"farsnap/internal/tree"
+)
+
+// reclaimInterval is the least time between two rounds of reclaiming.
+const reclaimInterval = 5 * time.Second
+
+// ownWantsLocked returns the head, what pins show and hold, and on the leader
+// what the source has to send.
+func (r *Replica) ownWantsLocked() tree.History {
+	if r.state == nil {
+		return nil
+	}
+	wanted := []tree.Snapshot{r.state.Head}
+	for _, pin := range r.state.Pins {
+		wanted = append(wanted, pin.Snapshot.Tree())
+		if pin.Hold != pin.Snapshot.GetNumber() {
+			wanted = append(wanted, r.numberedLocked(pin.Hold))
+		}
+	}
+	return tree.History(wanted).With(r.orders.path()...)
+}
+
+// numberedLocked finds the snapshot behind a hold, which a pin gives only by number.
+func (r *Replica) numberedLocked(number uint64) tree.Snapshot {
+	found, ok := r.history.Numbered(number)
+	for _, n := range r.neighbours {
+		if !ok {
+			found, ok = n.snapshots.Numbered(number)
+		}
+	}
+	return found
+}
+
+// wantedLocked adds the leader's wants, which are never older than its offer:
+// so a node that takes the offer has first taken every pin below it.
+func (r *Replica) wantedLocked(live []holdings) tree.History {
+	wanted := r.ownWantsLocked()
+	for _, n := range live {
+		wanted = wanted.With(n.wanted...)
+	}
+	return wanted
+}
+
+func (r *Replica) nextStepLocked() step {
+	live, known := r.liveLocked()
+	if !known {
+		return step{}
+	}
+	o := outlook{self: r.cfg.Node.Name, own: r.history, wanted: r.wantedLocked(live), neighbours: live, sourcePath: r.orders.path()}
+	if r.orders != nil {
+		o.baseUnknown = r.orders.reply.BaseUnknown && r.orders.newest.Same(r.history.Newest())
+	}
+	return o.next()
+}
+
+// follow is the only task that adds to the catalog.
+func (r *Replica) follow(ctx context.Context) {
+	task := "bring the catalog of node " + r.cfg.Node.Name + " up to date"
+	const remedy = "check the sender, and the room in node.dir; the node keeps trying"
+	for failures := 0; ctx.Err() == nil; {
+		var s step
+		r.mu.AwaitFor(ctx, heartbeat, func() bool { s = r.nextStepLocked(); return s != step{} })
+		err := r.take(ctx, s)
+		r.reloadHistory()
+		if err == nil {
+			failures = 0
+			r.failures.Note(task, remedy, nil)
+			continue
+		}
+		// A sender that restarts or a leader that changes is no news.
+		if failures++; failures > 3 && ctx.Err() == nil {
+			r.failures.Note(task, remedy, err)
+		}
+		r.mu.AwaitFor(ctx, min(retryDelay*time.Duration(failures), 2*time.Second), func() bool { return r.nextStepLocked() != s })
+	}
+}
+
+func (r *Replica) take(ctx context.Context, s step) error {
+	switch damage := r.catalog.Damage(); {
+	case damage != nil:
+		slog.Error("the catalog is damaged; dropping it, to fetch it again", "error", damage)
+		r.mu.Update(func() { r.history = nil })
+		return r.catalog.Wipe()
+	case s.rewind:
+		to := before(r.catalog.Snapshots(), s.fetch.Number)
+		slog.Warn("going back for a snapshot that this node lacks", "snapshot", s.fetch.Number, "to", to.Number)
+		return r.catalog.Rollback(ctx, to)
+	case s.fetch.Number == 0:
+		return nil
+	}
+	err := r.fetch(ctx, s)
+	if errors.Is(err, transfer.ErrNoBase) && s.sender == "" {
+		s.whole = true
+		err = r.fetch(ctx, s)
+	}
+	if base := r.catalog.Newest(); errors.Is(err, catalog.ErrDigest) && base.Number > 0 {
+		// Either end may be at fault. If it is this one, Verify marks the damage.
+		err = errors.Join(err, r.catalog.Verify(ctx, base))
+	}
+	return err
+}
+
+func (r *Replica) fetch(ctx context.Context, s step) error {
+	r.mu.Lock()
+	from, lost := r.source, func() bool { return !r.orders.path().Has(s.fetch) }
+	if n := r.neighbours[s.sender]; n != nil {
+		from, lost = n.remote, func() bool { return !n.up }
+	} else if s.sender != "" {
+		r.mu.Unlock()
+		return nil // it has just left the site
+	}
+	r.transfers.begin(r.history.Newest(), s)
+	r.mu.NotifyLocked()
+	r.mu.Unlock()
+
+	ctx, cancel := r.until(ctx, lost)
+	defer cancel()
+	pull := r.receiver.Pull
+	if s.whole {
+		pull = r.receiver.PullWhole
+	}
+	err := pull(ctx, from.bulk(), s.fetch)
+	progress := r.receiver.Progress()
+	r.mu.Update(func() {
+		r.history = r.catalog.Snapshots()
+		r.transfers.end(progress, err == nil)
+	})
+	return err
+}
+
+func (r *Replica) reloadHistory() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if history := r.catalog.Snapshots(); !slices.EqualFunc(history, r.history, tree.Snapshot.Same) {
+		r.history = history
+		r.mu.NotifyLocked()
+	}
+}
+
+// reclaim drops the snapshots below the head that no pin has. It spares each
+// neighbour's newest, so that one which was away can take a diff.
+func (r *Replica) reclaim(ctx context.Context) {
+	for first := true; monitor.Sleep(ctx, reclaimInterval); first = false {
+		var keep func(tree.Snapshot) bool
+		if !r.mu.Await(ctx, func() bool {
+			live, known := r.liveLocked()
+			if !known || !r.state.Complete {
+				return false
+			}
+			head, spared := r.state.Head, r.wantedLocked(live)
+			for _, n := range r.neighbours {
+				spared = spared.With(n.snapshots.Newest())
+			}
+			keep = func(s tree.Snapshot) bool { return s.Number >= head.Number || spared.Has(s) }
+			// The first round finishes any that a crash interrupted.
+			return first || slices.ContainsFunc(r.history, func(s tree.Snapshot) bool {
+				return !keep(s) && s.Number < r.history.Newest().Number
+			})
+		}) {
+			return
+		}
+		if err := r.catalog.Reclaim(ctx, keep); ctx.Err() == nil {
+			r.failures.Note("reclaim old catalog versions on node "+r.cfg.Node.Name, "make room in node.dir, or mend its disk", err)
+		}
+		r.reloadHistory()
+	}
+}

@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/control"
+	"farsnap/internal/monitor"
+	"farsnap/internal/tree"
+	"farsnap/internal/tunnel"
+	"farsnap/internal/wire/pb"
+)
+
+// syncPatience is well over the length of the source's long poll.
+const syncPatience = 15 * time.Second
+
+// orders is the source's answer, with what it was an answer to.
+type orders struct {
+	reply     *pb.SyncReply
+	state     *control.State
+	newest    tree.Snapshot
+	snapshots tree.History // reply.Path
+}
+
+func (o *orders) path() tree.History {
+	if o == nil {
+		return nil
+	}
+	return o.snapshots
+}
+
+func (r *Replica) lead(ctx context.Context) {
+	r.mu.Update(func() { r.leading = true })
+	defer r.mu.Update(func() { r.leading, r.orders = false, nil })
+	together(ctx, r.sync, r.publish, r.lend, r.evacuate)
+}
+
+// sync keeps one call to the source open, and replaces it whenever the
+// destination has something new to say.
+func (r *Replica) sync(ctx context.Context) {
+	client := pb.NewSourceClient(r.source.calls())
+	var last *pb.SyncReply
+	for r.mu.Await(ctx, func() bool { return r.state != nil }) {
+		r.mu.Lock()
+		state, history := r.state, r.history
+		r.mu.Unlock()
+		word := r.word(state, history)
+		request := proto.CloneOf(word)
+		request.Last = last
+
+		seenState, seenHistory := state, history
+		call, cancel := r.until(ctx, func() bool {
+			if r.state == seenState && slices.EqualFunc(r.history, seenHistory, tree.Snapshot.Same) {
+				return false
+			}
+			seenState, seenHistory = r.state, r.history
+			return !proto.Equal(word, r.word(r.state, r.history))
+		})
+		reply, err := r.ask(call, client, request)
+		replaced := call.Err() != nil
+		cancel()
+		if err != nil {
+			if last = nil; !replaced {
+				monitor.Sleep(ctx, retryDelay)
+			}
+			continue
+		}
+		last = reply
+		r.source.connect()
+		r.mu.Update(func() {
+			r.orders = &orders{reply: reply, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path)}
+		})
+	}
+}
+
+// ask tells control that the destination was restored before anything can act
+// on the reply.
+func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.SyncRequest) (*pb.SyncReply, error) {
+	call, cancel := context.WithTimeout(ctx, syncPatience)
+	defer cancel()
+	reply, err := client.Sync(call, request)
+	if err == nil && reply.Acknowledged > request.Head.GetNumber() {
+		err = r.control.SawNewer(ctx, reply.Acknowledged)
+	}
+	return reply, err
+}
+
+func (r *Replica) word(state *control.State, history tree.History) *pb.SyncRequest {
+	needs := map[uint64]*pb.Need{}
+	for _, pin := range state.Pins {
+		if needs[pin.Hold] == nil {
+			needs[pin.Hold] = &pb.Need{Hold: pin.Hold}
+		}
+		claim := &pb.Claim{Job: cmp.Or(pin.Name, pin.Id), User: pin.Owner.GetUser(), Snapshot: pin.Snapshot.GetNumber()}
+		needs[pin.Hold].Pins = append(needs[pin.Hold].Pins, claim)
+	}
+	return &pb.SyncRequest{
+		Destination: r.cfg.Destination.Name, Head: pb.FromSnapshot(state.Head), Complete: state.Complete, Catalog: pb.FromHistory(history),
+		Needs: slices.SortedFunc(maps.Values(needs), func(a, b *pb.Need) int { return cmp.Compare(a.Hold, b.Hold) }),
+	}
+}
+
+// publish makes the offer the head once a majority of catalog nodes has it. A
+// node lists a snapshot only when it is durable and its digest has been checked.
+func (r *Replica) publish(ctx context.Context) {
+	var head, offer tree.Snapshot
+	for r.mu.Await(ctx, func() bool {
+		if r.orders == nil {
+			return false
+		}
+		head, offer = r.state.Head, r.orders.reply.Offer.Tree()
+		return head.Same(r.orders.state.Head) && offer.Number > head.Number && r.majorityHasLocked(offer)
+	}) {
+		if err := r.control.Publish(ctx, head, offer); err != nil && !errors.Is(err, control.ErrConflict) {
+			monitor.Sleep(ctx, retryDelay)
+			continue
+		}
+		r.mu.AwaitFor(ctx, heartbeat, func() bool { return !r.state.Head.Same(head) })
+	}
+}
+
+func (r *Replica) majorityHasLocked(s tree.Snapshot) bool {
+	have := 0
+	for _, m := range r.state.Catalogs {
+		if n := r.neighbours[m.Name]; n != nil && n.up && n.snapshots.Has(s) || m.Name == r.cfg.Node.Name && r.history.Has(s) {
+			have++
+		}
+	}
+	return 2*have > len(r.state.Catalogs)
+}
+
+// lend keeps tunnels to this node's port open while the source asks for them.
+// The source's own TLS runs through them, so they give it no more than its
+// certificate does.
+func (r *Replica) lend(ctx context.Context) {
+	asked := func() bool { return r.orders != nil && r.orders.reply.Lend }
+	for r.mu.Await(ctx, asked) {
+		ctx, cancel := r.until(ctx, func() bool { return !asked() })
+		var tunnels sync.WaitGroup
+		for _, conn := range r.source.bulk()[:tunnel.Count] {
+			tunnels.Go(func() {
+				for ok := true; ok; ok = monitor.Sleep(ctx, retryDelay) {
+					r.lendOnce(ctx, pb.NewSourceClient(conn))
+				}
+			})
+		}
+		tunnels.Wait()
+		cancel()
+	}
+}
+
+func (r *Replica) lendOnce(ctx context.Context, client pb.SourceClient) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := client.Lend(ctx)
+	if err != nil {
+		return
+	}
+	conn, err := (&net.Dialer{}).DialContext(ctx, "tcp", r.cfg.Node.Listen)
+	if err == nil {
+		tunnel.Join(stream, conn)
+	}
+}
