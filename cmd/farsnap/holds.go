@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"farsnap/internal/source"
+	"farsnap/internal/wire/pb"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "holds",
+		Short: "Show the snapshots that the source keeps, for whom, and at what cost",
+		Long: `Show each snapshot that the source holds. SIZE is all that it can reach, and FREES is
+what releasing it alone would free; both need the file system's accounting.`,
+		Example: "  farsnap holds --json",
+		Args:    cobra.NoArgs,
+	}
+	report := reports(cmd)
+	cmd.RunE = atSource(func(ctx context.Context, client *source.Client, _ []string) error {
+		reply, err := client.Holds(ctx, &pb.Empty{})
+		if err != nil {
+			return err
+		}
+		holds := source.ListHolds(reply)
+		return report(holds, holds.Print)
+	})
+	cmd.AddCommand(holdsBreak(), holdsRetire())
+	root.AddCommand(cmd)
+}
+
+func holdsBreak() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "break [SNAPSHOT...]",
+		Short: "Give up held snapshots, though jobs may need them",
+		Long: `Release the snapshots with those numbers or UUIDs, or else the oldest. The jobs that
+pin them go on reading what is hydrated or unchanged, and get errors for the rest.
+The source's newest snapshot always stays.`,
+		Example: "  farsnap holds break --dry-run\n  farsnap holds break 17 18",
+	}
+	req := &pb.BreakRequest{}
+	cmd.Flags().BoolVar(&req.All, "all", false, "every hold but the newest")
+	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "only show what would go, and which jobs it would hurt")
+	report := reports(cmd)
+	cmd.RunE = atSource(func(ctx context.Context, client *source.Client, args []string) error {
+		req.Snapshots = args
+		reply, err := client.Break(ctx, req)
+		if err != nil {
+			return err
+		}
+		return reportReleased(report, reply, req.DryRun)
+	})
+	return cmd
+}
+
+func holdsRetire() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "retire DESTINATION",
+		Short:   "Stop replicating to a destination, and free all that was held for it",
+		Example: "  farsnap holds retire kestrel",
+		Args:    cobra.ExactArgs(1),
+	}
+	report := reports(cmd)
+	cmd.RunE = atSource(func(ctx context.Context, client *source.Client, args []string) error {
+		reply, err := client.Forget(ctx, &pb.DestinationRequest{Name: args[0]})
+		if err != nil {
+			return err
+		}
+		return reportReleased(report, reply, false)
+	})
+	return cmd
+}
+
+func reportReleased(report reporter, reply *pb.HoldsReply, dryRun bool) error {
+	holds := source.ListHolds(reply)
+	return report(holds, func(w io.Writer) {
+		switch {
+		case len(holds) == 0:
+			fmt.Fprintln(w, "Nothing to release.")
+			return
+		case dryRun:
+			fmt.Fprintln(w, "This would release:")
+		default:
+			fmt.Fprintln(w, "Released:")
+		}
+		holds.Print(w)
+		holds.PrintHurt(w)
+	})
+}

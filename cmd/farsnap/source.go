@@ -1,0 +1,58 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"farsnap/internal/config"
+	"farsnap/internal/driver"
+	"farsnap/internal/driver/btrfs"
+	"farsnap/internal/lab/synthetic"
+	"farsnap/internal/source"
+)
+
+func init() {
+	root.AddCommand(&cobra.Command{
+		Use:   "source",
+		Short: "Run the source daemon",
+		Long: `Run the daemon at the primary site. It takes a snapshot at start and at every
+interval, sends the tree to the destination, and serves the files that jobs read.`,
+		Example: "  farsnap source --config source.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cfg, err := loadConfig()
+			if err != nil {
+				return err
+			}
+			return source.Run(cmd.Context(), cfg, func(stateDir string) (driver.Driver, error) { return openDriver(cfg.Source, stateDir) })
+		},
+	})
+}
+
+func openDriver(cfg *config.Source, stateDir string) (driver.Driver, error) {
+	switch {
+	case cfg.Btrfs != nil:
+		return btrfs.Open(*cfg.Btrfs)
+	case cfg.Synthetic != nil:
+		return synthetic.Open(*cfg.Synthetic, stateDir)
+	}
+	return nil, errors.New("the config names no file system; add a [source.btrfs] or [source.directory] section")
+}
+
+// atSource makes a verb's RunE out of a function that talks to the source daemon.
+func atSource(run func(context.Context, *source.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		cfg, err := loadConfig()
+		if err != nil {
+			return err
+		}
+		client, err := source.Dial(cfg)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		return run(cmd.Context(), client, args)
+	}
+}
