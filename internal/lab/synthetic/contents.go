@@ -102,12 +102,12 @@ var corpus = sync.OnceValue(func() []byte {
 	for len(text) < corpusSize+pageSize {
 		h := random.Uint64()
 		switch kind := h >> 48 % 100; {
-		case kind < 36 && len(text) > 1<<14:
+		case kind < 34 && len(text) > 1<<14:
 			from := len(text) - 64 - int(h>>16%(1<<14-64))>>(h>>40%6)
 			text = append(text, text[from:from+6+int(h%32)]...)
-		case kind < 50:
+		case kind < 47:
 			text = append(text, pick(h, words)...)
-		case kind < 78:
+		case kind < 75:
 			text = appendSyllables(text, h, int64(h>>16%8192))
 		default:
 			text = appendDigits(text, h>>8, 16, 1+int(h%6))

@@ -22,6 +22,7 @@ type Driver struct {
 	model   *Model
 	changes []int64
 	path    string // of the state file
+	shared  meter
 
 	saving sync.Mutex // held from reading the state to replacing it
 	mu     sync.RWMutex
@@ -44,7 +45,10 @@ func Open(cfg config.Synthetic, stateDir string) (*Driver, error) {
 	if slices.Min(d.changes) < 0 || slices.Max(d.changes) > maxFiles {
 		return nil, fmt.Errorf("a synthetic snapshot can't make %v changes; choose from 0 to %d", d.changes, int64(maxFiles))
 	}
-	return d, d.load(stateDir)
+	if err := d.load(stateDir); err != nil {
+		return nil, err
+	}
+	return d, d.shared.open(stateDir)
 }
 
 // Model returns the oracle for the driver's snapshots.
@@ -122,6 +126,7 @@ func (d *Driver) Open(_ context.Context, id uuid.UUID, file driver.Ref) (driver.
 		h := newHome(t.dirOfCell(number))
 		if c := t.cell(h.area, number); c.inodes[i].slots != 0 {
 			t.setFile(&r.file, &h, &c, i)
+			r.shared = h.kind == sharedArea
 		}
 	}
 	if r.file.FileID != file.ID || !r.file.IsRegular() {
@@ -134,6 +139,7 @@ type reader struct {
 	driver   *Driver
 	snapshot uuid.UUID
 	file     Entry
+	shared   bool
 }
 
 func (r *reader) ReadAt(p []byte, offset int64) (int, error) {
@@ -144,7 +150,11 @@ func (r *reader) ReadAt(p []byte, offset int64) (int, error) {
 	if _, err := r.driver.tree(r.snapshot); err != nil {
 		return 0, err
 	}
-	return r.file.ReadAt(p, offset)
+	n, err := r.file.ReadAt(p, offset)
+	if r.shared {
+		r.driver.shared.count(r.file.contents, offset, n)
+	}
+	return n, err
 }
 
 func (r *reader) Close() error { return nil }
@@ -186,4 +196,4 @@ func (d *Driver) Notes() []string {
 }
 
 // Close implements driver.Driver.
-func (d *Driver) Close() error { return nil }
+func (d *Driver) Close() error { return d.shared.file.Close() }

@@ -12,6 +12,8 @@ import (
 
 	"farsnap/internal/config"
 	"farsnap/internal/driver"
+	"farsnap/internal/driver/drivertest"
+	"farsnap/internal/driver/history"
 	"farsnap/internal/durable"
 	"farsnap/internal/tree"
 )
@@ -150,4 +152,55 @@ func TestStateDirectory(t *testing.T) {
 	require.ErrorContains(t, err, "format 2")
 	require.NoError(t, os.RemoveAll(dir))
 	require.NotContains(t, []any{taken[0].UUID, taken[1].UUID}, take().UUID)
+}
+
+func TestContract(t *testing.T) {
+	drivertest.Run(t, func(t *testing.T) drivertest.Subject {
+		dir, m := t.TempDir(), newModel(t, Spec{Files: 1000, Seed: 9})
+		return drivertest.Subject{
+			Open: func() driver.Driver {
+				d, err := Open(config.Synthetic{Files: 1000, Seed: 9, Changes: []int64{10, 400}}, dir)
+				require.NoError(t, err)
+				return d
+			},
+			Truth: func(s driver.Snapshot) history.Tree {
+				tr, err := m.Snapshot(s.UUID)
+				require.NoError(t, err)
+				root := lookup(t, tr, ".")
+				truth := history.Tree{".": {Attr: root.Attr}}
+				for path, e := range tr.Walk(root) {
+					node := history.Node{Attr: e.Attr}
+					if e.IsRegular() {
+						node.Sum, err = history.Sum(e, e.Size)
+						require.NoError(t, err)
+					}
+					truth[path] = node
+				}
+				return truth
+			},
+		}
+	})
+}
+
+func TestTrafficCountsRepeatedReadsOfTheSharedSet(t *testing.T) {
+	dir := t.TempDir()
+	d, err := Open(config.Synthetic{Files: bigFromFiles}, dir)
+	require.NoError(t, err)
+	defer d.Close()
+	s, err := d.Take(t.Context())
+	require.NoError(t, err)
+	tr := d.Model().At(0)
+	reads := tr.SharedReads()
+	shared := reads[slices.IndexFunc(reads, func(r SharedRead) bool { return r.File.Size > 200 })].File
+	for _, e := range []*Entry{shared, shared, lookup(t, tr, BigText)} {
+		r, err := d.Open(t.Context(), s.UUID, driver.Ref{ID: e.FileID})
+		require.NoError(t, err)
+		for _, offset := range []int64{0, 100} {
+			_, err = r.ReadAt(make([]byte, 100), offset)
+			require.NoError(t, err)
+		}
+	}
+	traffic, err := ReadTraffic(dir)
+	require.NoError(t, err)
+	require.Equal(t, Traffic{Bytes: 400, Distinct: 200}, traffic)
 }

@@ -1,0 +1,72 @@
+package synthetic
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+const (
+	trafficFile = "shared-reads"
+	// trafficLine has a fixed length, so that each one replaces the last.
+	trafficLine = "format 1 bytes %19d distinct %19d\n"
+	// maxTracked bounds the reads that are remembered: about 20 whole shared sets.
+	maxTracked = 1 << 20
+)
+
+// Traffic is how much of the shared set a source has read since it started. The
+// source keeps no contents, so it is also what it has sent, before compression.
+type Traffic struct {
+	Bytes    int64
+	Distinct int64 // without reads that repeated an earlier one
+}
+
+// ReadTraffic returns the traffic of the driver that runs on stateDir.
+func ReadTraffic(stateDir string) (t Traffic, err error) {
+	path := filepath.Join(stateDir, trafficFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return t, err
+	}
+	if _, err := fmt.Sscanf(string(text), trafficLine, &t.Bytes, &t.Distinct); err != nil {
+		return t, fmt.Errorf("%s: %w", path, err)
+	}
+	return t, nil
+}
+
+// meter counts Traffic, and shows it to other processes in a file.
+type meter struct {
+	mu   sync.Mutex
+	file *os.File
+	seen map[uint64]struct{}
+	Traffic
+}
+
+func (m *meter) open(stateDir string) (err error) {
+	m.seen = map[uint64]struct{}{}
+	if m.file, err = os.Create(filepath.Join(stateDir, trafficFile)); err != nil {
+		return err
+	}
+	return m.show()
+}
+
+func (m *meter) count(c contents, offset int64, n int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.Bytes += int64(n)
+	read := hash(c.key, offset)
+	if _, seen := m.seen[read]; !seen {
+		if len(m.seen) == maxTracked {
+			clear(m.seen)
+		}
+		m.seen[read] = struct{}{}
+		m.Distinct += int64(n)
+	}
+	_ = m.show() // A read doesn't fail for want of a statistic.
+}
+
+func (m *meter) show() error {
+	_, err := m.file.WriteAt(fmt.Appendf(nil, trafficLine, m.Bytes, m.Distinct), 0)
+	return err
+}

@@ -1,0 +1,156 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/google/uuid"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/lab/synthetic"
+	"farsnap/internal/view"
+)
+
+const (
+	// stopWait is how long workers get to finish their last call. One that is stuck
+	// in a mount can't be interrupted.
+	stopWait = 3 * time.Second
+	// closeWait bounds the closing of views.
+	closeWait = 30 * time.Second
+)
+
+// Kinds of Site.
+const (
+	Mounts  = "mounts"
+	Library = "library"
+	Paths   = "paths" // trees that something else has mounted
+)
+
+// Site is the system under test, as a crew's workers reach it.
+type Site interface {
+	Kind() string
+	// Join gives a worker, by its number in the plan, a view of the named pin.
+	Join(ctx context.Context, worker int, pin string) (*View, error)
+	// Await returns once that snapshot or a later one is applied.
+	Await(ctx context.Context, snapshot uint64) error
+}
+
+// View is one worker's tree.
+type View struct {
+	FS fs.FS
+	// Number and UUID are the snapshot's. Without a UUID it is the model's first.
+	Number uint64
+	UUID   uuid.UUID
+	// ListsAttributes says that a listing's attributes come at no further cost, so
+	// they are checked too.
+	ListsAttributes bool
+	// Close, unless nil, ends the view and returns its counters.
+	Close func(context.Context) (view.Stats, error)
+}
+
+// Crew is the workers of one process.
+type Crew struct {
+	plan    Plan
+	site    Site
+	model   *synthetic.Model
+	slices  []synthetic.Slice
+	workers []*worker
+	truths  sync.Map // synthetic.Tree to *truth
+
+	// Set by Run.
+	start       time.Time
+	diffApplied func() (time.Time, error)
+}
+
+// truth is what the workers on one snapshot share.
+type truth struct {
+	tree  synthetic.Tree
+	reads func() []synthetic.SharedRead
+}
+
+// NewCrew prepares count of the plan's workers, from number first on.
+func NewCrew(plan Plan, site Site, first, count int) (*Crew, error) {
+	model, err := plan.Model()
+	if err != nil {
+		return nil, err
+	}
+	if first < 0 || count < 1 || count > plan.Workers-first {
+		return nil, fmt.Errorf("a burst of %d workers has no %d workers from number %d; they count from 0", plan.Workers, count, first)
+	}
+	c := &Crew{plan: plan, site: site, model: model, slices: plan.slices(model)}
+	for number := first; number < first+count; number++ {
+		c.workers = append(c.workers, &worker{crew: c, number: number, result: WorkerResult{Worker: number}})
+	}
+	return c, nil
+}
+
+func (c *Crew) truthOf(v *View) (_ *truth, err error) {
+	tree := c.model.At(0)
+	switch {
+	case c.plan.MaxSize != 0 && c.plan.DiffSnapshot != 0 && v.Number >= c.plan.DiffSnapshot:
+		tree = c.model.At(synthetic.Clock(0).After(c.plan.Diff))
+	case c.plan.MaxSize == 0 && v.UUID != uuid.Nil:
+		if tree, err = c.model.Snapshot(v.UUID); err != nil {
+			return nil, err
+		}
+	}
+	t, _ := c.truths.LoadOrStore(tree, &truth{tree, sync.OnceValue(tree.SharedReads)})
+	return t.(*truth), nil
+}
+
+// Run launches the workers at start, and stops them when ctx ends. The error is
+// from closing their views, and leaves the result valid.
+func (c *Crew) Run(ctx context.Context, start time.Time) (Result, error) {
+	c.start = start
+	c.diffApplied = sync.OnceValues(func() (time.Time, error) {
+		err := c.site.Await(ctx, c.plan.DiffSnapshot)
+		return time.Now(), err
+	})
+	var working sync.WaitGroup
+	for _, w := range c.workers {
+		working.Go(func() { w.run(ctx) })
+	}
+	<-ctx.Done()
+	stopped := make(chan struct{})
+	go func() {
+		working.Wait()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(stopWait):
+	}
+
+	result := Result{Format: resultFormat, Plan: c.plan, Start: start, Kind: c.site.Kind(), Workers: make([]WorkerResult, len(c.workers))}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeWait)
+	defer cancel()
+	errs := make([]error, len(c.workers))
+	var closing sync.WaitGroup
+	for i, w := range c.workers {
+		closing.Go(func() { result.Workers[i], errs[i] = w.finish(ctx) })
+	}
+	closing.Wait()
+	var usage unix.Rusage
+	errs = append(errs, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	result.Usage = Usage{Processes: 1, PeakBytes: usage.Maxrss << 10, CPUSeconds: float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e9}
+	return result, errors.Join(errs...)
+}
+
+func (w *worker) finish(ctx context.Context) (result WorkerResult, err error) {
+	w.mu.Lock()
+	result, v := w.result, w.view
+	result.Seconds = slices.Clone(result.Seconds)
+	w.mu.Unlock()
+	result.Listed, result.ReadBytes = w.listed.Load(), w.read.Load()
+	if v != nil && v.Close != nil {
+		var stats view.Stats
+		stats, err = v.Close(ctx)
+		result.LookAhead, result.LookAheadBytes, result.UnreadBytes = stats.LookAhead, stats.LookAheadBytes, stats.LookAheadUnreadBytes
+	}
+	return result, err
+}

@@ -1,0 +1,161 @@
+package workload
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"time"
+)
+
+const (
+	resultFormat = 1
+	// maxExamples bounds the messages of each kind in a report.
+	maxExamples = 5
+)
+
+// Result is what one process did.
+type Result struct {
+	Format  int            `json:"format"`
+	Plan    Plan           `json:"plan"`
+	Start   time.Time      `json:"start"`
+	Kind    string         `json:"kind"`
+	Usage   Usage          `json:"usage"`
+	Workers []WorkerResult `json:"workers"`
+}
+
+// WorkerResult is what one worker did.
+type WorkerResult struct {
+	Worker   int    `json:"worker"`
+	Snapshot uint64 `json:"snapshot"`
+	// Seconds has the moments that it reached, counted from the start: launched,
+	// joined, listed, read the shared set, ready.
+	Seconds []float64 `json:"seconds"`
+	Failure string    `json:"failure,omitempty"`
+	Wrong   string    `json:"wrong,omitempty"`
+
+	Listed         int64 `json:"listed_entries"`
+	ReadBytes      int64 `json:"read_bytes"`
+	LookAhead      bool  `json:"look_ahead,omitempty"`
+	LookAheadBytes int64 `json:"look_ahead_bytes,omitempty"`
+	UnreadBytes    int64 `json:"look_ahead_unread_bytes,omitempty"`
+}
+
+// ReadResult reads a Result from a JSON file.
+func ReadResult(path string) (r Result, err error) {
+	text, err := os.ReadFile(path)
+	if err == nil && (json.Unmarshal(text, &r) != nil || r.Format != resultFormat) {
+		err = fmt.Errorf("%s isn't a result of format %d; give what this release's `farsnap lab burst work` wrote", path, resultFormat)
+	}
+	return r, err
+}
+
+// Merge judges the results of one run. A worker that none of them has, or that
+// failed even after it was ready, makes its job infinitely late.
+func Merge(results []Result) (*Report, error) {
+	if len(results) == 0 {
+		return nil, errors.New("there are no results to merge")
+	}
+	plan := results[0].Plan
+	if _, err := plan.Model(); err != nil {
+		return nil, err
+	}
+	r := &Report{Plan: plan, Jobs: plan.Jobs(), JobsBySnapshot: map[uint64]int{}, Usage: map[string]Usage{}}
+	workers := make([]*WorkerResult, plan.Workers)
+	for _, result := range results {
+		if result.Plan != plan || !result.Start.Equal(results[0].Start) {
+			return nil, errors.New("the results are of different runs; give every machine the same flags but for its workers")
+		}
+		r.Usage[result.Kind] = r.Usage[result.Kind].Add(result.Usage)
+		for i, w := range result.Workers {
+			if w.Worker < 0 || w.Worker >= len(workers) || workers[w.Worker] != nil {
+				return nil, fmt.Errorf("worker %d is in the results twice or isn't in the plan; give each machine a range of its own", w.Worker)
+			}
+			workers[w.Worker] = &result.Workers[i]
+			r.count(result.Kind, &w)
+		}
+	}
+	var fromLaunch, withWait []float64
+	for job := range r.Jobs {
+		launch, end := r.judge(job, workers[job*jobWorkers:min((job+1)*jobWorkers, len(workers))])
+		fromLaunch, withWait = append(fromLaunch, end-launch), append(withWait, end-plan.launch(job).Seconds())
+	}
+	times := summarize(fromLaunch)
+	r.ReadyP50, r.ReadyP99, r.ReadyMax, r.ReadyP99WithWait = times.P50, times.P99, times.Max, summarize(withWait).P99
+	for step, into := range []*Times{&r.Steps.Join, &r.Steps.List, &r.Steps.Shared, &r.Steps.Large} {
+		var took []float64
+		for _, w := range workers {
+			if w != nil && len(w.Seconds) > step+1 {
+				took = append(took, w.Seconds[step+1]-w.Seconds[step])
+			}
+		}
+		*into = summarize(took)
+	}
+	return r, nil
+}
+
+func (r *Report) count(kind string, w *WorkerResult) {
+	if kind == Library {
+		r.Clients++
+	} else {
+		r.Mounts++
+	}
+	r.Listed += w.Listed
+	r.ReadBytes += w.ReadBytes
+	r.LookAhead = r.LookAhead || w.LookAhead
+	r.LookAheadBytes += w.LookAheadBytes
+	r.UnreadBytes += w.UnreadBytes
+}
+
+// judge returns when a job's first worker launched and when its last was ready.
+func (r *Report) judge(job int, workers []*WorkerResult) (launch, end float64) {
+	launch = math.MaxFloat64
+	var snapshot uint64
+	for i, w := range workers {
+		w := *cmp.Or(w, &WorkerResult{Failure: "it has no result"})
+		if len(w.Seconds) > joined {
+			launch, snapshot = min(launch, w.Seconds[launched]), cmp.Or(snapshot, w.Snapshot)
+			if w.Snapshot != snapshot {
+				w.Wrong = fmt.Sprintf("it saw snapshot %d, and another worker of its job saw %d", w.Snapshot, snapshot)
+			} else if r.follows(job) && snapshot < r.DiffSnapshot {
+				w.Wrong = fmt.Sprintf("its new pin got snapshot %d after %d was applied", snapshot, r.DiffSnapshot)
+			}
+		}
+		switch number := job*jobWorkers + i; {
+		case w.Wrong != "":
+			r.Wrong++
+			r.WrongAnswers = addExample(r.WrongAnswers, number, w.Wrong)
+		case w.Failure != "" || len(w.Seconds) <= ready:
+			r.Failed++
+			r.Failures = addExample(r.Failures, number, cmp.Or(w.Failure, "it wasn't ready when the run ended"))
+		default:
+			end = max(end, w.Seconds[ready])
+			continue
+		}
+		end = math.Inf(1)
+	}
+	if snapshot != 0 {
+		r.JobsBySnapshot[snapshot]++
+	}
+	return launch, end
+}
+
+func addExample(examples []string, worker int, text string) []string {
+	if len(examples) == maxExamples {
+		return examples
+	}
+	return append(examples, fmt.Sprintf("worker %d: %s", worker, text))
+}
+
+// summarize takes percentiles by nearest rank, so that each is a time that occurred.
+func summarize(times []float64) Times {
+	if len(times) == 0 {
+		times = []float64{math.Inf(1)}
+	}
+	slices.Sort(times)
+	at := func(percent int) Seconds { return Seconds(times[(len(times)*percent+99)/100-1]) }
+	return Times{P50: at(50), P99: at(99), Max: at(100)}
+}

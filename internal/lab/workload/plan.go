@@ -1,0 +1,93 @@
+// Package workload is the workers' side of the burst-start benchmark. A worker
+// joins its job's pin, lists its share of a slice, reads the shared set and starts
+// to stream, through any fs.FS, and checks every answer against the synthetic
+// model. Workers need no contact with each other: a Plan determines what each
+// does, and Merge turns their results into a Report.
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sort"
+	"time"
+
+	"farsnap/internal/lab/synthetic"
+)
+
+const (
+	// jobWorkers is the size of each job but perhaps the last.
+	jobWorkers = synthetic.Shares
+	// followerEvery is how many jobs there are to each one that waits for the diff.
+	followerEvery = 20
+	maxWorkers    = 100_000
+	maxThreads    = 1024
+)
+
+// Plan is what all workers of a run agree on.
+type Plan struct {
+	Files   int64         `json:"files"`
+	Seed    uint64        `json:"seed"`
+	Workers int           `json:"workers"`
+	Threads int           `json:"threads"` // that read the shared set
+	Spread  time.Duration `json:"spread_nanos"`
+	// DiffSnapshot is the number of the snapshot that is shipped during the run, or
+	// zero if there is none.
+	DiffSnapshot uint64 `json:"diff_snapshot"`
+	// Diff is how many files that snapshot changes, if known.
+	Diff int64 `json:"diff_files"`
+	// MaxSize is set for a tree that was written to a real file system. Such a
+	// snapshot's UUID says nothing, so its number decides on which side of the diff
+	// it is.
+	MaxSize int64 `json:"max_size_bytes"`
+}
+
+// Model checks the plan and lays out its namespace.
+func (p Plan) Model() (*synthetic.Model, error) {
+	switch {
+	case p.Workers < 1 || p.Workers > maxWorkers:
+		return nil, fmt.Errorf("a burst can't have %d workers; choose from 1 to %d", p.Workers, maxWorkers)
+	case p.Threads < 1 || p.Threads > maxThreads:
+		return nil, fmt.Errorf("a worker can't have %d threads; choose from 1 to %d", p.Threads, maxThreads)
+	case p.Spread < 0 || p.Diff < 0:
+		return nil, errors.New("neither the spread nor the diff can be negative; give zero for none")
+	case p.MaxSize != 0 && p.MaxSize <= readyBytes:
+		return nil, errors.New("workers need files of more than 4 MiB; allow a larger size")
+	}
+	return synthetic.New(synthetic.Spec{Files: p.Files, Seed: p.Seed, MaxSize: p.MaxSize})
+}
+
+// Jobs returns the number of jobs.
+func (p Plan) Jobs() int { return (p.Workers + jobWorkers - 1) / jobWorkers }
+
+// PinName returns the name of a job's pin in the run that starts at start.
+func PinName(start time.Time, job int) string {
+	return fmt.Sprintf("burst-%d-%d", start.UnixMilli(), job)
+}
+
+// launch returns how long after the start a job launches.
+func (p Plan) launch(job int) time.Duration {
+	return p.Spread / time.Duration(p.Jobs()) * time.Duration(job)
+}
+
+// follows reports whether a job launches only once the diff is applied. Without
+// such jobs, all that launch at once would pin the older side.
+func (p Plan) follows(job int) bool { return p.DiffSnapshot != 0 && job%followerEvery == 1 }
+
+// slices returns each job's slice. The k-th most popular has 1/k of the first
+// one's chance.
+func (p Plan) slices(m *synthetic.Model) []synthetic.Slice {
+	all := m.Slices()
+	random := rand.New(rand.NewPCG(p.Seed, 0))
+	byPopularity := random.Perm(len(all))
+	totals, total := make([]float64, len(all)), 0.0
+	for k := range totals {
+		total += 1 / float64(k+1)
+		totals[k] = total
+	}
+	chosen := make([]synthetic.Slice, p.Jobs())
+	for job := range chosen {
+		chosen[job] = all[byPopularity[sort.SearchFloat64s(totals, random.Float64()*total)]]
+	}
+	return chosen
+}

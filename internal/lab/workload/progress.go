@@ -1,0 +1,57 @@
+package workload
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Progress counts workers by what they are doing, and what they have done.
+type Progress struct {
+	// Passed[n] is the number that have passed n moments: waiting, joining, listing,
+	// reading the shared set, starting to stream, and ready.
+	Passed [moments + 1]int
+	Failed int
+	Wrong  int
+
+	SharedFiles, ReadBytes int64
+}
+
+// Progress may be called at any time.
+func (c *Crew) Progress() (p Progress) {
+	for _, w := range c.workers {
+		w.update(func(r *WorkerResult) {
+			switch {
+			case r.Wrong != "":
+				p.Wrong++
+			case r.Failure != "":
+				p.Failed++
+			default:
+				p.Passed[len(r.Seconds)]++
+			}
+		})
+		p.SharedFiles += w.shared.Load()
+		p.ReadBytes += w.read.Load()
+	}
+	return p
+}
+
+// Add returns the progress of both crews.
+func (p Progress) Add(o Progress) Progress {
+	for i, n := range o.Passed {
+		p.Passed[i] += n
+	}
+	return Progress{p.Passed, p.Failed + o.Failed, p.Wrong + o.Wrong, p.SharedFiles + o.SharedFiles, p.ReadBytes + o.ReadBytes}
+}
+
+// Settled returns the number of workers that are ready or never will be.
+func (p Progress) Settled() int { return p.Passed[moments] + p.Failed + p.Wrong }
+
+func (p Progress) String() string {
+	text := fmt.Sprintf("%d waiting, %d joining, %d listing, %d on shared files, %d starting streams, %d ready",
+		p.Passed[0], p.Passed[1], p.Passed[2], p.Passed[3], p.Passed[4], p.Passed[5])
+	if p.Failed+p.Wrong > 0 {
+		text += fmt.Sprintf(", %d failed, %d WRONG", p.Failed, p.Wrong)
+	}
+	return text + fmt.Sprintf("; %s files, %s", humanize.Comma(p.SharedFiles), humanize.Bytes(uint64(p.ReadBytes)))
+}

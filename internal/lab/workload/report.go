@@ -1,0 +1,138 @@
+package workload
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Report is the outcome of a run.
+type Report struct {
+	ReadyP99 Seconds `json:"job_ready_p99_seconds"`
+	ReadyP50 Seconds `json:"job_ready_p50_seconds"`
+	ReadyMax Seconds `json:"job_ready_max_seconds"`
+	// ReadyP99WithWait also charges jobs for the time that they waited for the diff.
+	ReadyP99WithWait Seconds  `json:"job_ready_p99_with_wait_seconds"`
+	Wrong            int      `json:"wrong"`
+	WrongAnswers     []string `json:"wrong_answers,omitempty"`
+	Failed           int      `json:"failed_workers"`
+	Failures         []string `json:"failures,omitempty"`
+
+	Plan
+	Jobs           int            `json:"jobs"`
+	JobsBySnapshot map[uint64]int `json:"jobs_by_snapshot"`
+	Mounts         int            `json:"mounts"`
+	Clients        int            `json:"library_clients"`
+	LookAhead      bool           `json:"look_ahead"`
+
+	// Steps are over the workers that finished each.
+	Steps struct {
+		Join   Times `json:"join"`
+		List   Times `json:"list"`
+		Shared Times `json:"shared_set"`
+		Large  Times `json:"first_4_mib"`
+	} `json:"steps"`
+	Listed    int64 `json:"listed_entries"`
+	ReadBytes int64 `json:"read_bytes"`
+	// The look-ahead counts are added up over views, which may have asked for the same bytes.
+	LookAheadBytes int64 `json:"look_ahead_bytes"`
+	UnreadBytes    int64 `json:"look_ahead_unread_bytes"`
+	// Usage is by kind of process.
+	Usage map[string]Usage `json:"processes"`
+}
+
+// Seconds is a time that may be infinite, which JSON shows as null.
+type Seconds float64
+
+// MarshalJSON implements json.Marshaler.
+func (s Seconds) MarshalJSON() ([]byte, error) {
+	if math.IsInf(float64(s), 0) {
+		return []byte("null"), nil
+	}
+	return fmt.Appendf(nil, "%.3f", float64(s)), nil
+}
+
+func (s Seconds) String() string {
+	if math.IsInf(float64(s), 0) {
+		return "never"
+	}
+	return fmt.Sprintf("%.2f s", float64(s))
+}
+
+// Times sums up a set of times.
+type Times struct {
+	P50 Seconds `json:"p50_seconds"`
+	P99 Seconds `json:"p99_seconds"`
+	Max Seconds `json:"max_seconds"`
+}
+
+func (t Times) String() string { return fmt.Sprintf("p50 %v, p99 %v, max %v", t.P50, t.P99, t.Max) }
+
+// Usage is what some processes took of their machines, over their lives.
+type Usage struct {
+	Processes  int     `json:"count"`
+	PeakBytes  int64   `json:"peak_memory_bytes"` // resident, of the largest
+	CPUSeconds float64 `json:"cpu_seconds"`       // of all
+}
+
+// Add returns the usage of both.
+func (u Usage) Add(o Usage) Usage {
+	return Usage{u.Processes + o.Processes, max(u.PeakBytes, o.PeakBytes), u.CPUSeconds + o.CPUSeconds}
+}
+
+// Err says why the run is void or failed, if it is.
+func (r *Report) Err() error {
+	switch {
+	case r.Wrong > 0:
+		return fmt.Errorf("the run is void: %d workers got a wrong answer; %s", r.Wrong, r.WrongAnswers[0])
+	case r.Failed > 0:
+		return fmt.Errorf("%d workers failed; %s", r.Failed, r.Failures[0])
+	}
+	return nil
+}
+
+// Row prints one labelled line of a report.
+func Row(w io.Writer, label, format string, args ...any) {
+	fmt.Fprintf(w, "%-22s %s\n", label, fmt.Sprintf(format, args...))
+}
+
+// Bytes formats a number of bytes.
+func Bytes(n int64) string { return humanize.Bytes(uint64(max(n, 0))) }
+
+// Print writes the report as text.
+func (r *Report) Print(w io.Writer) {
+	Row(w, "Job ready, p99", "%v (p50 %v, max %v)", r.ReadyP99, r.ReadyP50, r.ReadyMax)
+	if r.DiffSnapshot != 0 {
+		Row(w, "  with wait for diff", "%v", r.ReadyP99WithWait)
+	}
+	Row(w, "Wrong answers", "%d, in %s names and %s checked", r.Wrong, humanize.Comma(r.Listed), Bytes(r.ReadBytes))
+	Row(w, "Failed workers", "%d", r.Failed)
+	for _, example := range slices.Concat(r.WrongAnswers, r.Failures) {
+		Row(w, "", "%s", example)
+	}
+	Row(w, "Namespace", "%s files, seed %d", humanize.Comma(r.Files), r.Seed)
+	Row(w, "Workers", "%d kernel mounts, %d library clients; threads: %d", r.Mounts, r.Clients, r.Threads)
+	jobs := []string{fmt.Sprint(r.Jobs)}
+	for _, number := range slices.Sorted(maps.Keys(r.JobsBySnapshot)) {
+		jobs = append(jobs, fmt.Sprintf("%d on snapshot %d", r.JobsBySnapshot[number], number))
+	}
+	Row(w, "Jobs", "%s", strings.Join(jobs, "; "))
+	Row(w, "1. Join the pin", "%v", r.Steps.Join)
+	Row(w, "2. List a share", "%v", r.Steps.List)
+	Row(w, "3. Read shared files", "%v", r.Steps.Shared)
+	Row(w, "4. First 4 MiB", "%v", r.Steps.Large)
+	if r.LookAhead {
+		Row(w, "Look-ahead", "on; views asked for %s and left %s unread", Bytes(r.LookAheadBytes), Bytes(r.UnreadBytes))
+	} else {
+		Row(w, "Look-ahead", "off")
+	}
+	for _, kind := range slices.Sorted(maps.Keys(r.Usage)) {
+		u := r.Usage[kind]
+		Row(w, "Processes: "+kind, "%d; the largest peaked at %s; %.1f CPU seconds in all", u.Processes, Bytes(u.PeakBytes), u.CPUSeconds)
+	}
+}

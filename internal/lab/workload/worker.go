@@ -1,0 +1,191 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"farsnap/internal/lab/synthetic"
+	"farsnap/internal/monitor"
+)
+
+const (
+	// readyBytes is how much of a large file makes a worker ready.
+	readyBytes = 4 << 20
+	// streamFiles is the most large files that a worker streams: about 19 GB.
+	streamFiles = 256
+)
+
+// The moments in a worker's life. A step ends at each but the first.
+const (
+	launched = iota
+	joined
+	listed
+	readShared
+	ready
+	moments
+)
+
+// file is a file to read.
+type file struct {
+	path string
+	want synthetic.Entry
+}
+
+type worker struct {
+	crew   *Crew
+	number int
+	read   atomic.Int64 // bytes
+	shared atomic.Int64 // files
+	listed atomic.Int64 // entries
+
+	mu     sync.Mutex
+	result WorkerResult
+	view   *View
+}
+
+func (w *worker) update(change func(*WorkerResult)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	change(&w.result)
+}
+
+func (w *worker) mark() {
+	w.update(func(r *WorkerResult) { r.Seconds = append(r.Seconds, time.Since(w.crew.start).Seconds()) })
+}
+
+// run works until ctx ends, which is no failure in itself.
+func (w *worker) run(ctx context.Context) {
+	err := w.work(ctx)
+	w.update(func(r *WorkerResult) {
+		if answer, ok := errors.AsType[wrongAnswer](err); ok {
+			r.Wrong = string(answer)
+		} else if err != nil && ctx.Err() == nil {
+			r.Failure = err.Error()
+		}
+	})
+}
+
+func (w *worker) work(ctx context.Context) error {
+	c, job := w.crew, w.number/jobWorkers
+	launch := c.start.Add(c.plan.launch(job))
+	if !monitor.Sleep(ctx, time.Until(launch)) {
+		return ctx.Err()
+	}
+	if c.plan.follows(job) {
+		applied, err := c.diffApplied()
+		if err != nil {
+			return err
+		} else if applied.After(launch) {
+			launch = applied
+		}
+	}
+	// The clock runs from when the worker was due, however late it woke.
+	w.update(func(r *WorkerResult) { r.Seconds = []float64{launch.Sub(c.start).Seconds()} })
+
+	view, err := c.site.Join(ctx, w.number, PinName(c.start, job))
+	if err != nil {
+		return err
+	}
+	w.update(func(r *WorkerResult) { w.view, r.Snapshot = view, view.Number })
+	w.mark()
+	truth, err := c.truthOf(view)
+	if err != nil {
+		return err
+	}
+	check := &checker{view: view, tree: truth.tree, read: &w.read}
+
+	large, err := w.list(ctx, check, c.slices[job].Shares[w.number%jobWorkers])
+	if err != nil {
+		return err
+	}
+	w.mark()
+	if err := w.readShared(ctx, view, truth.reads()); err != nil {
+		return err
+	}
+	w.mark()
+	return w.stream(ctx, check, large)
+}
+
+// list walks a share, one directory at a time, and returns a random choice of its
+// large files in random order.
+func (w *worker) list(ctx context.Context, check *checker, share string) (large []file, err error) {
+	top, err := check.tree.Lookup(share)
+	if err != nil {
+		return nil, err
+	}
+	random, seen := rand.New(rand.NewPCG(w.crew.plan.Seed, uint64(w.number)+1)), 0
+	for todo := []file{{share, top}}; len(todo) > 0; {
+		dir, entries := todo[len(todo)-1], int64(0)
+		todo = todo[:len(todo)-1]
+		err := check.list(dir.path, &dir.want, func(e *synthetic.Entry) {
+			entries++
+			if e.IsDir() {
+				todo = append(todo, file{dir.path + "/" + e.Name, *e})
+			} else if e.Size > readyBytes {
+				seen++
+				if len(large) < streamFiles {
+					large = append(large, file{dir.path + "/" + e.Name, *e})
+				} else if i := random.IntN(seen); i < streamFiles {
+					large[i] = file{dir.path + "/" + e.Name, *e}
+				}
+			}
+		})
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		w.listed.Add(entries)
+	}
+	if len(large) == 0 {
+		return nil, fmt.Errorf("the model has no large file in %s", share)
+	}
+	random.Shuffle(len(large), func(i, j int) { large[i], large[j] = large[j], large[i] })
+	return large, nil
+}
+
+// readShared has each thread take the next file of the one order.
+func (w *worker) readShared(ctx context.Context, view *View, reads []synthetic.SharedRead) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var next atomic.Int64
+	for range w.crew.plan.Threads {
+		group.Go(func() error {
+			check := &checker{view: view, read: &w.read}
+			for i := next.Add(1); i <= int64(len(reads)); i = next.Add(1) {
+				read := &reads[i-1]
+				err := check.absent(read.Missing)
+				if err == nil && read.File == nil {
+					err = check.absent(read.Path)
+				} else if err == nil {
+					err = check.file(ctx, read.Path, read.File, nil)
+				}
+				if err != nil {
+					return err
+				}
+				w.shared.Add(1)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (w *worker) stream(ctx context.Context, check *checker, large []file) error {
+	markReady := sync.OnceFunc(w.mark)
+	for i := range large {
+		err := check.file(ctx, large[i].path, &large[i].want, func(offset int64) {
+			if offset >= readyBytes {
+				markReady()
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
