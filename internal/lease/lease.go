@@ -114,7 +114,7 @@ func (k *Keeper) Resume(pin *pb.Pin) *Lease {
 }
 
 func (k *Keeper) renewAll() {
-	for {
+	for k.ctx.Err() == nil {
 		current, err := k.site.Current(k.ctx)
 		if err != nil {
 			return
@@ -126,11 +126,11 @@ func (k *Keeper) renewAll() {
 		if err := k.Renew(k.ctx); err != nil && k.ctx.Err() == nil {
 			slog.Warn("can't renew pins", "error", err)
 		}
-		select {
-		case <-time.After(interval):
-		case <-k.ctx.Done():
-			return
-		}
+		// The site changes when the destination restarts, perhaps from old disks that
+		// lack these pins, and it gives workers only a few seconds to reassert them.
+		ctx, cancel := context.WithTimeout(k.ctx, interval)
+		_, _ = k.site.Next(ctx, current.Revision)
+		cancel()
 	}
 }
 

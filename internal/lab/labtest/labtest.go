@@ -100,3 +100,14 @@ func (l *Lab) Run(as string, args ...string) string {
 	require.NoError(l.t, err, "farsnap %q: %s", args, &stderr)
 	return string(output)
 }
+
+// Moved returns how many bytes crossed the link to the destination during do.
+func (l *Lab) Moved(do func()) int64 {
+	l.t.Helper()
+	before, err := l.Link(l.t.Context(), lab.LinkStats)
+	require.NoError(l.t, err)
+	do()
+	after, err := l.Link(l.t.Context(), lab.LinkStats)
+	require.NoError(l.t, err)
+	return after.BytesToDestination - before.BytesToDestination
+}
