@@ -55,7 +55,10 @@ type testNode struct {
 func planCluster(t testing.TB, n int, lifetime time.Duration) *cluster {
 	ctx, cancel := context.WithTimeout(context.Background(), 4*hang)
 	t.Cleanup(cancel)
-	c := &cluster{t: t, ctx: ctx, site: wiretest.NewSite(t), settings: config.Destination{PinLifetime: config.Duration(lifetime)}}
+	c := &cluster{t: t, ctx: ctx, site: wiretest.NewSite(t), settings: config.Destination{
+		Source:      "127.0.0.1:1", // never dialled
+		PinLifetime: config.Duration(lifetime),
+	}}
 	for range n {
 		c.settings.Catalogs = append(c.settings.Catalogs, c.plan().cfg.Node.Listen)
 	}

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -20,6 +22,11 @@ const (
 	ticksPerLifetime = 30
 	maxTick          = time.Minute
 
+	// The pins of `farsnap shell` outlast the shell only by the site's idle limit,
+	// which must leave room for a few renewals.
+	shellPrefix  = "shell-"
+	minIdleLimit = 2 * time.Minute
+
 	rememberedLifetimes = 7 // how long an ended pin is remembered
 	maxRemembered       = 100_000
 	batch               = 200 // pins in one transaction
@@ -27,9 +34,15 @@ const (
 
 func tick(lifetime time.Duration) time.Duration { return min(lifetime/ticksPerLifetime, maxTick) }
 
-// patience is the lifetime as the counter measures it. A renewal is stamped with
-// the last tick, which may be nearly one tick old.
-func patience(lifetime time.Duration) time.Duration { return lifetime + tick(lifetime) }
+// allowance is how long a pin lasts without a renewal. The counter must pass it
+// by a tick, since a renewal is stamped with a reading that may be a tick old.
+func (n *Node) allowance(pin *pb.Pin) time.Duration {
+	lifetime, idleLimit := time.Duration(n.settings.PinLifetime), time.Duration(n.settings.IdleLimit)
+	if idleLimit > 0 && strings.HasPrefix(pin.Name, shellPrefix) {
+		return min(lifetime, max(idleLimit, minIdleLimit))
+	}
+	return lifetime
+}
 
 func getInt(tx *quorum.Tx, key string) int64 {
 	value := &wrapperspb.Int64Value{}
@@ -84,11 +97,11 @@ func (n *Node) lapse(ctx context.Context, lifetime time.Duration) error {
 		var lapsed []*pb.Pin
 		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 			lapsed = nil
-			cutoff := uptime(tx) - patience(lifetime)
-			for id, stamp := range quorum.List[wrapperspb.Int64Value](tx, renewPrefix) {
-				// Getting the stamp as well lets a renewal that races with this win.
-				if len(lapsed) < batch && time.Duration(stamp.Value) <= cutoff && renewed(tx, id) <= cutoff {
-					pin := getPin(tx, id)
+			now, stamps := uptime(tx), maps.Collect(quorum.List[wrapperspb.Int64Value](tx, renewPrefix))
+			for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
+				cutoff := now - n.allowance(pin) - tick(lifetime)
+				// Getting the stamp as well lets a renewal or an unpin that races with this win.
+				if len(lapsed) < batch && time.Duration(stamps[id].GetValue()) <= cutoff && renewed(tx, id) <= cutoff {
 					end(tx, pin, true)
 					lapsed = append(lapsed, pin)
 				}

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"farsnap/internal/config"
+	"farsnap/internal/quorum"
 	"farsnap/internal/wire/pb"
 )
 
@@ -34,6 +36,27 @@ func TestUnrenewedPinLapsesAndIsForgotten(t *testing.T) {
 	require.Equal(t, ids(left), n.renew(left, kept), "a forgotten pin is not a lost one")
 	require.True(t, n.pins().Complete)
 	require.NotEqual(t, left.Id, n.pin("left").Id)
+}
+
+func TestShellPinsLapseAtTheIdleLimit(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, 1, 24*time.Hour)
+	c.settings.IdleLimit = config.Duration(time.Hour)
+	c.start(c.nodes...)
+	n := c.nodes[0]
+	n.publish(0, 1)
+	job, shell := n.pin("job"), n.pin("shell-alice-1")
+	liveAfter := func(up time.Duration) []string {
+		require.NoError(t, settle(func() error {
+			return n.member.Do(c.ctx, func(tx *quorum.Tx) error { putInt(tx, uptimeKey, int64(up)); return nil })
+		}))
+		require.NoError(t, settle(func() error { return n.lapse(c.ctx, 24*time.Hour) }))
+		return ids(n.pins().Pins...)
+	}
+	require.ElementsMatch(t, ids(job, shell), liveAfter(time.Hour))
+	require.Equal(t, ids(job), liveAfter(time.Hour+maxTick))
+	require.Equal(t, ids(job), liveAfter(24*time.Hour))
+	require.Empty(t, liveAfter(24*time.Hour+maxTick))
 }
 
 func TestForgettingSparesAReusedName(t *testing.T) {

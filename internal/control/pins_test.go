@@ -228,7 +228,9 @@ func TestMoveHold(t *testing.T) {
 	c := newCluster(t, 1, time.Hour)
 	n := c.nodes[0]
 	pin := n.pin("job")
-	move := func(from, to uint64) error { return settle(func() error { return n.MoveHold(c.ctx, pin.Id, from, to) }) }
+	move := func(from, to uint64) error {
+		return settle(func() error { return n.MoveHold(c.ctx, pin.Id, from, to) })
+	}
 	n.publish(1, 2)
 	n.publish(2, 3)
 	require.ErrorIs(t, move(1, 2), ErrConflict, "the source may have released 2")

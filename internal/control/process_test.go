@@ -105,11 +105,11 @@ func (c *cluster) leader() (leader *testNode) {
 }
 
 // timePin returns how long a new job waits for its pin.
-func timePin(c *cluster, s *site.Site) (*pb.Pin, time.Duration) {
+func timePin(c *cluster, s *site.Site) time.Duration {
 	start := time.Now()
-	reply, err := s.Control().Pin(c.ctx, &pb.PinRequest{Id: uuid.NewString(), Owner: alice})
+	_, err := s.Control().Pin(c.ctx, &pb.PinRequest{Id: uuid.NewString(), Owner: alice})
 	require.NoError(c.t, err)
-	return reply.Pin, time.Since(start)
+	return time.Since(start)
 }
 
 func TestPausedLeaderReturnsHarmlessly(t *testing.T) {
@@ -251,8 +251,7 @@ func BenchmarkRecovery(b *testing.B) {
 					c.stopAll()
 					running.spawn(c.nodes...)
 				}
-				_, wait := timePin(c, worker)
-				waits = append(waits, wait)
+				waits = append(waits, timePin(c, worker))
 				if fault != "all killed and restarted" {
 					leader.stop()
 					running.spawn(leader)

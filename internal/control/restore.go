@@ -36,7 +36,8 @@ func (n *Node) witness(tx *quorum.Tx, seen uint64, who string, lostPin bool) (cu
 // startGrace gives agents as long to reassert their pins as they have to renew
 // them.
 func (n *Node) startGrace(tx *quorum.Tx, restore *pb.Restore) {
-	restore.UntilUptimeNanos = int64(uptime(tx) + patience(n.lifetime(tx)))
+	lifetime := n.lifetime(tx)
+	restore.UntilUptimeNanos = int64(uptime(tx) + lifetime + tick(lifetime))
 	tx.Put(restoreKey, restore)
 }
 

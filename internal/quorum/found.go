@@ -8,6 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"farsnap/internal/monitor"
 	"farsnap/internal/wire/pb"
 )
 
@@ -28,6 +31,7 @@ func (m *Member) found(ctx context.Context, held *saved, roster *pb.Roster) (*et
 	if err != nil {
 		return nil, err
 	}
+	e.campaign()
 	write := func(fn func(*Tx)) error {
 		ctx, cancel := context.WithTimeout(e.ctx, stepTimeout)
 		defer cancel()
@@ -53,4 +57,13 @@ func (m *Member) found(ctx context.Context, held *saved, roster *pb.Roster) (*et
 	}
 	m.enter(pb.Standing_PHASE_RUNNING, e)
 	return e, nil
+}
+
+// campaign spares a lone member the wait for its election timer, with the message
+// by which a leader hands over.
+func (e *etcd) campaign() {
+	self := uint64(e.MemberID())
+	for !e.leading() && monitor.Sleep(e.ctx, retryDelay) {
+		_ = e.Process(e.ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &self, To: &self})
+	}
 }

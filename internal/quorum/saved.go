@@ -95,16 +95,31 @@ func (s *saved) load(path string) (applied uint64, err error) {
 	defer db.Close()
 	s.values = map[string][]byte{}
 	err = db.View(func(tx *bbolt.Tx) error {
-		if index := tx.Bucket(schema.Meta.Name()).Get(schema.MetaConsistentIndexKeyName); index != nil {
+		meta := tx.Bucket(schema.Meta.Name())
+		if index := meta.Get(schema.MetaConsistentIndexKeyName); index != nil {
 			applied = binary.BigEndian.Uint64(index)
 		}
-		return tx.Bucket(schema.Key.Name()).ForEach(func(revision, record []byte) error {
+		compacted := int64(1) // the revision of an empty database
+		if revision := meta.Get(schema.ScheduledCompactKeyName); revision != nil {
+			compacted = mvcc.BytesToRev(revision).Main
+		}
+		last := mvcc.Revision{Main: compacted}
+		return tx.Bucket(schema.Key.Name()).ForEach(func(key, record []byte) error {
 			var kv mvccpb.KeyValue
-			err := proto.Unmarshal(record, &kv)
-			if s.values[string(kv.Key)] = kv.Value; mvcc.IsTombstone(revision) {
+			if err := proto.Unmarshal(record, &kv); err != nil {
+				return err
+			}
+			// Since the last compaction the history is whole, which shows a lost record.
+			if at := mvcc.BytesToBucketKey(key).Revision; at.Main > compacted {
+				follows := at == mvcc.Revision{Main: last.Main, Sub: last.Sub + 1} || at == mvcc.Revision{Main: last.Main + 1}
+				if last = at; !follows || mvcc.IsTombstone(key) && s.values[string(kv.Key)] == nil {
+					return fmt.Errorf("the history is %w at revision %d", durable.ErrDamaged, at.Main)
+				}
+			}
+			if s.values[string(kv.Key)] = kv.Value; mvcc.IsTombstone(key) {
 				delete(s.values, string(kv.Key))
 			}
-			return err
+			return nil
 		})
 	})
 	return applied, err

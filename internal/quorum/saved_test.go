@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -18,9 +20,12 @@ import (
 	"farsnap/internal/wire/wiretest"
 )
 
-// history runs one member through puts, deletes and a lost race. It returns the
+const never = -1
+
+// history runs one member through puts, deletes, lost races and a compaction.
+// It returns the
 // directory, the final values, and the database as it was before all that.
-func history(t testing.TB) (dir string, values map[string][]byte, earlyDB []byte) {
+func history(t testing.TB, compactAfter int) (dir string, values map[string][]byte, earlyDB []byte) {
 	ctx := context.Background()
 	m := &Member{
 		seat: seats("a")[0], peerURL: url.URL{Scheme: "https", Host: "127.0.0.1:1"}, // a lone member dials nobody
@@ -36,7 +41,11 @@ func history(t testing.TB) (dir string, values map[string][]byte, earlyDB []byte
 	_, err = db.WriteTo(&snapshot)
 	require.NoError(t, errors.Join(err, db.Close()))
 
-	for _, key := range []string{"kept", "absent"} {
+	for i, key := range []string{"kept", "absent"} {
+		if i == compactAfter {
+			_, err := e.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: e.KV().Rev(), Physical: true})
+			require.NoError(t, err)
+		}
 		loser, err := e.view(func(tx *Tx) error {
 			tx.Get(key, &wrapperspb.Int64Value{})
 			tx.Put("lost", wrapperspb.Int64(1))
@@ -61,7 +70,13 @@ func history(t testing.TB) (dir string, values map[string][]byte, earlyDB []byte
 }
 
 func TestSavedStateIsWhatEtcdHad(t *testing.T) {
-	dir, values, earlyDB := history(t)
+	for compactAfter := range 3 {
+		t.Run(fmt.Sprint(compactAfter), func(t *testing.T) { checkSaved(t, compactAfter) })
+	}
+}
+
+func checkSaved(t *testing.T, compactAfter int) {
+	dir, values, earlyDB := history(t, compactAfter)
 	whole, err := readSaved(dir)
 	require.NoError(t, err)
 	require.Equal(t, values, whole.values)
@@ -77,7 +92,11 @@ func TestSavedStateIsWhatEtcdHad(t *testing.T) {
 // FuzzDamagedDirectory changes one byte of the database or the log. That may
 // cost the newest writes, like an old disk, but must not make up a value.
 func FuzzDamagedDirectory(f *testing.F) {
-	dir, values, _ := history(f)
+	dir, values, earlyDB := history(f, never)
+	early, earlyPath := &saved{}, filepath.Join(f.TempDir(), "db")
+	require.NoError(f, os.WriteFile(earlyPath, earlyDB, 0o600))
+	_, err := early.load(earlyPath)
+	require.NoError(f, err)
 	logs, _ := filepath.Glob(filepath.Join(datadir.ToWALDir(dir), "*.wal"))
 	for offset := uint16(0); offset < 40<<10; offset += 509 {
 		f.Add(true, offset, byte(0x10))
@@ -99,7 +118,9 @@ func FuzzDamagedDirectory(f *testing.F) {
 		require.NoError(t, err)
 		defer func() { _, _ = file.WriteAt(was, int64(offset)) }()
 		if s, err := readSaved(dir); err == nil {
-			require.Equal(t, values, s.values)
+			for key, value := range s.values {
+				require.True(t, bytes.Equal(values[key], value) || bytes.Equal(early.values[key], value), "key %q", key)
+			}
 		}
 	})
 }

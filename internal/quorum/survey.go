@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/pki"
@@ -16,6 +18,11 @@ import (
 )
 
 const surveyTimeout = time.Second
+
+// redial notices at once that a node has come back.
+var redial = grpc.WithConnectParams(grpc.ConnectParams{
+	Backoff: backoff.Config{BaseDelay: pollInterval, Multiplier: 1, MaxDelay: pollInterval}, MinConnectTimeout: stepTimeout,
+})
 
 // survey is what the catalog nodes said when this one asked. Every decision to
 // found, join or stop is a function of one.
@@ -94,12 +101,11 @@ func (m *Member) client(address string) (pb.QuorumClient, error) {
 	conn := m.conns[address]
 	if conn == nil {
 		var err error
-		if conn, err = m.id.Dial(address, pki.Catalog); err != nil {
+		if conn, err = m.id.Dial(address, pki.Catalog, redial); err != nil {
 			return nil, err
 		}
 		m.conns[address] = conn
 	}
-	conn.ResetConnectBackoff() // a node that has just come back is noticed at once
 	return pb.NewQuorumClient(conn), nil
 }
 
