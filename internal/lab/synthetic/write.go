@@ -3,6 +3,7 @@ package synthetic
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -13,9 +14,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Write puts the tree into an empty directory: names, bytes, holes, modes, links,
+// Write puts the tree into an empty or new directory: names, bytes, holes, modes, links,
 // xattrs and the mtimes of files, but not owners or inode numbers.
 func (t Tree) Write(ctx context.Context, top string) error {
+	if used, _ := os.ReadDir(top); len(used) > 0 {
+		return fmt.Errorf("%s isn't empty; choose another directory", top)
+	} else if err := os.MkdirAll(top, 0o755); err != nil {
+		return err
+	}
 	for number := int64(1); number < t.dirs; number++ {
 		if err := t.placeDir(top, t.dirByNumber(number), ""); err != nil {
 			return err

@@ -44,20 +44,47 @@ type WorkerResult struct {
 	UnreadBytes    int64 `json:"look_ahead_unread_bytes,omitempty"`
 }
 
-// ReadResult reads a Result from a JSON file.
-func ReadResult(path string) (r Result, err error) {
-	text, err := os.ReadFile(path)
-	if err == nil && (json.Unmarshal(text, &r) != nil || r.Format != resultFormat) {
-		err = fmt.Errorf("%s isn't a result of format %d; give what this release's `farsnap lab burst work` wrote", path, resultFormat)
+// Err says what went wrong with the first worker that isn't ready, if any.
+func (r *Result) Err() error {
+	for _, w := range r.Workers {
+		if trouble := cmp.Or(w.Wrong, w.failure()); trouble != "" {
+			return fmt.Errorf("worker %d: %s", w.Worker, trouble)
+		}
 	}
-	return r, err
+	return nil
+}
+
+func (w *WorkerResult) failure() string {
+	if w.Failure == "" && len(w.Seconds) <= ready {
+		return "it wasn't ready when the run ended"
+	}
+	return w.Failure
+}
+
+// ReadResults reads a Result from each JSON file. It skips empty ones, which a
+// machine that died leaves, so that its workers count as failed.
+func ReadResults(paths []string) (results []Result, _ error) {
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		} else if len(text) == 0 {
+			continue
+		}
+		var r Result
+		if json.Unmarshal(text, &r) != nil || r.Format != resultFormat {
+			return nil, fmt.Errorf("%s isn't a result of format %d; give what this release's `farsnap lab burst work` printed", path, resultFormat)
+		}
+		results = append(results, r)
+	}
+	return results, nil
 }
 
 // Merge judges the results of one run. A worker that none of them has, or that
 // failed even after it was ready, makes its job infinitely late.
 func Merge(results []Result) (*Report, error) {
 	if len(results) == 0 {
-		return nil, errors.New("there are no results to merge")
+		return nil, errors.New("no worker gave a result; see the workers' own messages")
 	}
 	plan := results[0].Plan
 	if _, err := plan.Model(); err != nil {
@@ -128,9 +155,9 @@ func (r *Report) judge(job int, workers []*WorkerResult) (launch, end float64) {
 		case w.Wrong != "":
 			r.Wrong++
 			r.WrongAnswers = addExample(r.WrongAnswers, number, w.Wrong)
-		case w.Failure != "" || len(w.Seconds) <= ready:
+		case w.failure() != "":
 			r.Failed++
-			r.Failures = addExample(r.Failures, number, cmp.Or(w.Failure, "it wasn't ready when the run ended"))
+			r.Failures = addExample(r.Failures, number, w.failure())
 		default:
 			end = max(end, w.Seconds[ready])
 			continue

@@ -1,0 +1,201 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"farsnap/internal/config"
+	"farsnap/internal/lab"
+	"farsnap/internal/lab/burst"
+	"farsnap/internal/lab/workload"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "burst --files N --workers N",
+		Short: "Measure how long a burst of jobs takes to start",
+		Long: `Measure how long a burst of jobs takes to start, on a lab of its own unless given
+one. Every listing and byte is checked. A wrong answer or a failed worker ends with
+status 1.`,
+		Example: "  farsnap lab burst --files 20000 --workers 10\n  farsnap lab burst --files 50M --workers 300 --look-ahead --json",
+		Args:    cobra.NoArgs,
+	}
+	options, flags := burstDefaults(), cmd.Flags()
+	planFlags(flags, &options.Plan)
+	flags.Lookup("seed").Usage += " (default: a new one)"
+	flags.Var((*count)(&options.Plan.Diff), "diff", "files that change in the snapshot shipped meanwhile; 0 ships none (default 6% of the files)")
+	flags.BoolVar(&options.LookAhead, "look-ahead", false, "have every job ask for look-ahead")
+	flags.IntVar(&options.Mounts, "mounts", 0, "workers that are kernel mounts, each with its own agent; the rest are library clients")
+	flags.IntVar(&options.Processes, "processes", 0, "to spread the library clients over (default: one for every two cores)")
+	flags.Var(&options.CacheSize, "cache", "of each worker (default: an equal part of a quarter of the free memory, 256 MiB at most)")
+	flags.BoolVar(&options.Kill, "kill", false, "kill a store and the leading catalog node at the peak")
+	flags.DurationVar(&options.Timeout, "timeout", options.Timeout, "after which workers that aren't ready have failed")
+	flags.Var(&options.Lab.RTT, "rtt", "the link's round trip")
+	flags.Var(&options.Lab.Rate, "rate", "the link's rate each way")
+	flags.IntVar(&options.Lab.Catalogs, "catalogs", options.Lab.Catalogs, "catalog nodes: 1, 3 or 5")
+	flags.IntVar(&options.Lab.Stores, "stores", options.Lab.Stores, "store nodes")
+	flags.IntVar(&options.Lab.Copies, "copies", options.Lab.Copies, "copies of hydrated contents: 1 or 2")
+	flags.Var(&options.Lab.StoreCapacity, "store-capacity", "of each store (default: 30 GB in all, or half of the free disk)")
+	flags.StringVar(&options.Dir, "dir", "", "the `directory` in which to make the lab (default: the temporary one)")
+	flags.StringVar(&options.Btrfs, "btrfs", "", "write the tree to a new subvolume in this `directory`, and use that as the source")
+	flags.StringVar(&options.Cluster, "cluster", "", "use the running lab in this `directory`, with its files, seed and diff")
+	cmd.MarkFlagsOneRequired("files", "cluster")
+	for _, ownLab := range []string{"files", "seed", "rtt", "rate", "catalogs", "stores", "copies", "store-capacity", "btrfs"} {
+		cmd.MarkFlagsMutuallyExclusive("cluster", ownLab)
+	}
+	report := reports(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if !flags.Changed("seed") {
+			options.Plan.Seed = uint64(rand.Uint32())
+		}
+		if !flags.Changed("diff") {
+			options.Plan.Diff = max(options.Plan.Files*6/100, 1)
+		}
+		return runBurst(cmd, options, report)
+	}
+	cmd.AddCommand(newBurstWork(), newBurstMerge(), newBurstWrite(), &cobra.Command{
+		Use: burst.ChildVerb, Hidden: true,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return burst.Child(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	})
+	labCommand.AddCommand(cmd)
+}
+
+func burstDefaults() *burst.Options {
+	return &burst.Options{
+		Timeout: time.Hour,
+		Lab:     lab.Options{RTT: config.Duration(60 * time.Millisecond), Rate: 10e9 / 8, Catalogs: 3, Stores: 3, Copies: 2},
+	}
+}
+
+func runBurst(cmd *cobra.Command, options *burst.Options, report reporter) error {
+	options.Progress = cmd.ErrOrStderr()
+	result, err := burst.Run(cmd.Context(), *options)
+	if result == nil {
+		return err
+	}
+	return errors.Join(err, report(result, result.Print))
+}
+
+// count is a flag such as 50M.
+type count int64
+
+func (c *count) Set(text string) error {
+	n, err := lab.ParseCount(text)
+	*c = count(n)
+	return err
+}
+
+func (c *count) String() string { return strconv.FormatInt(int64(*c), 10) }
+func (*count) Type() string     { return "count" }
+
+func namespaceFlags(flags *pflag.FlagSet, plan *workload.Plan) {
+	flags.Var((*count)(&plan.Files), "files", "in the namespace, such as 20000 or 50M")
+	flags.Uint64Var(&plan.Seed, "seed", 0, "of the namespace and the workload")
+}
+
+func planFlags(flags *pflag.FlagSet, plan *workload.Plan) {
+	namespaceFlags(flags, plan)
+	flags.IntVar(&plan.Workers, "workers", 10, "in the whole burst, five to a job")
+	flags.IntVar(&plan.Threads, "threads", 1, "with which each worker reads the shared files")
+	flags.DurationVar(&plan.Spread, "spread", 0, "launch the jobs evenly over this time")
+}
+
+func requireFlags(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+}
+
+func newBurstWork() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "work --files N --seed S --workers N --first N --count N --start TIME",
+		Short: "Run one machine's workers of a burst, and print their result as JSON",
+		Long: `Run one machine's workers of a burst against a running site with a synthetic
+source, and print their result as JSON for merge. Machines don't talk to each other,
+so their clocks must agree.`,
+		Example: `  farsnap lab burst work --files 50M --seed 7 --workers 1500 --first 32 --count 2 \
+    --configs a.toml,b.toml --mount-dir /mnt/burst --start 1800000000 > 32.json`,
+		Args: cobra.NoArgs,
+	}
+	var team burst.Team
+	flags := cmd.Flags()
+	planFlags(flags, &team.Plan)
+	flags.IntVar(&team.First, "first", 0, "the number of this machine's first worker, from 0")
+	flags.IntVar(&team.Count, "count", 0, "this machine's workers (default: the rest)")
+	start := flags.Int64("start", 0, "when the burst starts, in Unix `seconds` (default: now, for a burst on one machine)")
+	stream := flags.Duration("stream", 0, "stream at least until this long after the start; set it beyond the slowest job")
+	timeout := flags.Duration("timeout", time.Hour, "after which workers that aren't ready have failed")
+	flags.Uint64Var(&team.Plan.DiffSnapshot, "diff-snapshot", 0, "the `number` of the snapshot that will be taken at the start (default: none)")
+	flags.StringSliceVar(&team.Configs, "configs", nil, "a worker's config `files`: one for each worker, or one for all")
+	flags.StringVar(&team.MountDir, "mount-dir", "", "mount below this `directory` through the configs' agents (default: be library clients)")
+	flags.BoolVar(&team.LookAhead, "look-ahead", false, "ask for look-ahead")
+	flags.Var(&team.CacheSize, "cache", "of each library client (default 256 MiB)")
+	flags.StringSliceVar(&team.Paths, "paths", nil, "instead of configs, `directories` that already show the tree: one for each worker, or one for all")
+	flags.TextVar(&team.Snapshot, "snapshot", team.Snapshot, "the `UUID` of the snapshot at those paths; all zeros is the first")
+	flags.Var((*config.Size)(&team.Plan.MaxSize), "max-size", "that the tree was written with, if it came from write")
+	requireFlags(cmd, "files", "seed")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		team.Count = cmp.Or(team.Count, team.Plan.Workers-team.First)
+		at := time.Now()
+		if *start != 0 {
+			at = time.Unix(*start, 0)
+		}
+		result, err := team.Work(cmd.Context(), at, *stream, *timeout, cmd.ErrOrStderr())
+		if result == nil {
+			return err
+		}
+		return errors.Join(result.Err(), err, printJSON(cmd.OutOrStdout(), result))
+	}
+	return cmd
+}
+
+func newBurstMerge() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "merge FILE...",
+		Short:   "Make one report of the results that work printed",
+		Example: "  farsnap lab burst merge results/*.json",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	report := reports(cmd)
+	cmd.RunE = func(_ *cobra.Command, paths []string) error {
+		results, err := workload.ReadResults(paths)
+		if err != nil {
+			return err
+		}
+		merged, err := workload.Merge(results)
+		if err != nil {
+			return err
+		}
+		return errors.Join(merged.Err(), report(merged, merged.Print))
+	}
+	return cmd
+}
+
+func newBurstWrite() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "write DIR --files N --seed S",
+		Short:   "Write a synthetic tree into an empty directory, for another system to serve",
+		Example: "  farsnap lab burst write /srv/tree --files 20000 --seed 7 --max-size 5MiB",
+		Args:    cobra.ExactArgs(1),
+	}
+	plan := workload.Plan{Workers: 1, Threads: 1}
+	namespaceFlags(cmd.Flags(), &plan)
+	cmd.Flags().Var((*config.Size)(&plan.MaxSize), "max-size", "cut longer files to this, over 4 MiB; with 0, a file takes 2.3 MB on average")
+	requireFlags(cmd, "files", "seed", "max-size")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		model, err := plan.Model()
+		if err != nil {
+			return err
+		}
+		return model.At(0).Write(cmd.Context(), args[0])
+	}
+	return cmd
+}

@@ -1,0 +1,156 @@
+package burst
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+
+	"github.com/google/uuid"
+
+	"farsnap/client"
+	"farsnap/internal/agent"
+	"farsnap/internal/config"
+	"farsnap/internal/lab/workload"
+	"farsnap/internal/site"
+	"farsnap/internal/view"
+	"farsnap/internal/wire/pb"
+)
+
+// Team is a range of workers that one process runs, and their way to the tree.
+type Team struct {
+	Plan         workload.Plan
+	First, Count int
+
+	// Configs has one file for each worker, or one for all. With MountDir the workers
+	// mount below it through those agents, and without they are library clients.
+	Configs   []string
+	MountDir  string
+	LookAhead bool
+	CacheSize config.Size // of each library client
+
+	// Paths stands in for Configs: the trees are already there, and show Snapshot.
+	Paths    []string
+	Snapshot uuid.UUID
+}
+
+// crew checks the team, and prepares its workers.
+func (t *Team) crew() (*workload.Crew, error) {
+	places := len(t.Configs) + len(t.Paths)
+	switch {
+	case (len(t.Configs) == 0) == (len(t.Paths) == 0):
+		return nil, errors.New("the workers need one way to the tree; give either --configs or --paths")
+	case places != 1 && places != t.Count:
+		return nil, fmt.Errorf("%d workers can't share %d configs or paths; give one for each, or one for all", t.Count, places)
+	case len(t.Paths) > 0 && t.Plan.DiffSnapshot != 0:
+		return nil, errors.New("a tree that is already mounted can't follow a diff; leave out --diff-snapshot")
+	}
+	for _, path := range t.Configs {
+		if _, err := config.Load(path); err != nil {
+			return nil, err
+		}
+	}
+	for _, path := range t.Paths {
+		if _, err := os.Stat(path); err != nil {
+			return nil, err
+		}
+	}
+	return workload.NewCrew(t.Plan, t, t.First, t.Count)
+}
+
+// Kind implements workload.Site.
+func (t *Team) Kind() string {
+	switch {
+	case len(t.Paths) > 0:
+		return workload.Paths
+	case t.MountDir != "":
+		return workload.Mounts
+	}
+	return workload.Library
+}
+
+// Join implements workload.Site.
+func (t *Team) Join(ctx context.Context, worker int, pin string) (*workload.View, error) {
+	own := func(places []string) string { return places[(worker-t.First)%len(places)] }
+	switch t.Kind() {
+	case workload.Paths:
+		return &workload.View{FS: workload.Dir(own(t.Paths)), UUID: t.Snapshot}, nil
+	case workload.Mounts:
+		return t.mount(ctx, own(t.Configs), filepath.Join(t.MountDir, strconv.Itoa(worker)), pin)
+	}
+	fsys, err := client.Open(ctx, own(t.Configs), client.Options{Pin: pin, LookAhead: t.LookAhead, CacheSize: int64(t.CacheSize)})
+	if err != nil {
+		return nil, err
+	}
+	return &workload.View{
+		FS: fsys, Number: fsys.Snapshot().Number, UUID: fsys.Snapshot().UUID, ListsAttributes: true,
+		Close: func(context.Context) (view.Stats, error) { return fsys.Stats(), fsys.Close() },
+	}, nil
+}
+
+// mount runs `farsnap mount`, as a job's script would.
+func (t *Team) mount(ctx context.Context, configPath, at, pin string) (*workload.View, error) {
+	self, err := os.Executable()
+	if err = errors.Join(err, os.MkdirAll(at, 0o755)); err != nil {
+		return nil, err
+	}
+	out, err := exec.CommandContext(ctx, self, "mount", at, "--config", configPath, "--pin", pin,
+		"--look-ahead="+strconv.FormatBool(t.LookAhead), "--json").Output()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		err = fmt.Errorf("mount: %w: %s", err, bytes.TrimSpace(exit.Stderr))
+	}
+	var pinned agent.PinReport
+	if err == nil {
+		err = json.Unmarshal(out, &pinned)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &workload.View{
+		FS: workload.Dir(at), Number: pinned.Snapshot.Number, UUID: pinned.Snapshot.UUID,
+		Close: func(ctx context.Context) (view.Stats, error) { return unmount(ctx, configPath, at, pinned.ID) },
+	}, nil
+}
+
+func unmount(ctx context.Context, configPath, at, pinID string) (stats view.Stats, err error) {
+	cfg, err := config.Load(configPath)
+	if err != nil {
+		return stats, err
+	}
+	c, err := agent.Dial(cfg)
+	if err != nil {
+		return stats, err
+	}
+	defer c.Close()
+	views, err := c.Views(ctx)
+	for _, v := range views {
+		if v.Pin.ID == pinID {
+			stats = v.Stats
+		}
+	}
+	return stats, errors.Join(err, c.Unmount(ctx, at), os.Remove(at))
+}
+
+// Await implements workload.Site.
+func (t *Team) Await(ctx context.Context, snapshot uint64) error {
+	s, err := connect(t.Configs[0])
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	_, err = s.Control().Head(ctx, &pb.HeadRequest{AtLeast: snapshot})
+	return err
+}
+
+func connect(configPath string) (*site.Site, error) {
+	cfg, err := config.Load(configPath)
+	if err != nil {
+		return nil, err
+	}
+	return site.FromConfig(cfg)
+}
