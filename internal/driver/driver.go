@@ -67,7 +67,7 @@ type Reader interface {
 type Space struct {
 	Total, Free int64
 	// Held is what releasing every held snapshot would free, or -1 if the file
-	// system doesn't say.
+	// system doesn't say, or not yet. It may lag by what changed since the newest.
 	Held int64
 	// Snapshots has those for which the file system gives figures.
 	Snapshots map[uuid.UUID]SnapshotSpace
@@ -75,7 +75,7 @@ type Space struct {
 
 // SnapshotSpace is the cost of one held snapshot.
 type SnapshotSpace struct {
-	Referenced int64 // all that it can reach
+	Referenced int64 // the part of Held that it keeps, alone or with others
 	Exclusive  int64 // what releasing it alone would free
 }
 

@@ -32,6 +32,8 @@ type Driver struct {
 
 	mu    sync.Mutex                           // orders listings of dir
 	names atomic.Pointer[map[uuid.UUID]string] // as of the last listing
+
+	meter meter
 }
 
 // Open checks the subvolume and the privileges, and makes the snapshots
@@ -74,6 +76,7 @@ func Open(cfg config.Btrfs) (*Driver, error) {
 
 // Close implements driver.Driver.
 func (d *Driver) Close() error {
+	d.meter.stop()
 	// A child process may share the descriptor between its fork and its exec.
 	return errors.Join(unix.Flock(int(d.dir.Fd()), unix.LOCK_UN), d.dir.Close())
 }

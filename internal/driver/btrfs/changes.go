@@ -89,8 +89,8 @@ func (c *comparison) written(last key) *cursor {
 // pair is a cursor on each snapshot.
 type pair struct{ older, newer *cursor }
 
-func (c *comparison) pair(last key) pair {
-	return pair{newCursor(c.older.top, 0, last, 0), newCursor(c.newer.top, 0, last, 0)}
+func newPair(older, newer *snapshot, last key) pair {
+	return pair{newCursor(older.top, 0, last, 0), newCursor(newer.top, 0, last, 0)}
 }
 
 func (p pair) close()     { p.older.close(); p.newer.close() }
@@ -120,7 +120,7 @@ func (c *comparison) run(work func(*task) error) error {
 
 // inodes emits the new and changed files in a range of inode numbers.
 func (t *task) inodes(first, last uint64) error {
-	p := t.pair(endOf(last))
+	p := newPair(t.older, t.newer, endOf(last))
 	defer p.close()
 	written := p.newer
 	if t.older.top != nil {

@@ -3,6 +3,7 @@ package btrfs
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -85,4 +86,12 @@ func TestContract(t *testing.T) {
 			drivertest.Run(t, func(t *testing.T) drivertest.Subject { return layout.subject(t, btrfstest.New(t, imageSize)) })
 		})
 	}
+}
+
+func shell(t testing.TB, dir, script string) {
+	t.Helper()
+	cmd := exec.Command("sh", "-ec", script)
+	cmd.Dir = dir
+	out, err := cmd.CombinedOutput()
+	require.NoError(t, err, "%s", out)
 }

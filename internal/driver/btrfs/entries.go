@@ -99,7 +99,7 @@ func (t *task) bigEntries(dir uint64, growth int64) error {
 }
 
 func (t *task) spans(dir uint64, spans []span) (growth int64, err error) {
-	p := t.pair(endOf(dir))
+	p := newPair(t.older, t.newer, endOf(dir))
 	defer p.close()
 	for _, s := range spans {
 		n, err := t.entries(p, dir, s)
@@ -147,7 +147,7 @@ func (t *task) remove(c *cursor) error {
 // removes the entries of those that were directories.
 func (t *task) bury(removed []removal) error {
 	slices.SortFunc(removed, func(a, b removal) int { return cmp.Compare(a.child, b.child) })
-	p := t.pair(endOf(lastInode))
+	p := newPair(t.older, t.newer, endOf(lastInode))
 	defer p.close()
 	for len(removed) > 0 {
 		n := 1

@@ -22,6 +22,7 @@ const (
 	iocSnapCreate     = iocWrite | 4096<<16 | 23
 	iocSubvolGetFlags = iocRead | 8<<16 | 25
 	iocFSInfo         = iocRead | 1024<<16 | 31
+	iocLogicalIno     = iocRead | iocWrite | 56<<16 | 59
 	iocSubvolInfo     = iocRead | 504<<16 | 60
 
 	subvolReadOnly = 1 << 1
@@ -122,4 +123,30 @@ func pathOf(top *os.File, dir uint64) (string, error) {
 	}{dir: dir}
 	err := ioctl(top, iocInoLookup, &args)
 	return unix.ByteSliceToString(args.path[:]), err
+}
+
+// references is struct btrfs_data_container with room for its reply.
+type references struct {
+	_             [2]uint32
+	count, missed uint32 // of values
+	values        [8190]uint64
+}
+
+// subvolumesWith returns the ids of the subvolumes whose files use any part of a
+// data extent, with repeats, and whether those are all.
+func subvolumesWith(f *os.File, address uint64, reply *references) (ids []uint64, all bool, err error) {
+	const ignoreOffset = 1
+	args := struct {
+		address, size uint64
+		_             [3]uint64
+		flags         uint64
+		reply         *references
+	}{address: address, size: uint64(unsafe.Sizeof(*reply)), flags: ignoreOffset, reply: reply}
+	if err := ioctl(f, iocLogicalIno, &args); err != nil {
+		return nil, false, err
+	}
+	for i := uint32(2); i < reply.count; i += 3 { // inode, offset, subvolume
+		ids = append(ids, reply.values[i])
+	}
+	return ids, reply.missed == 0, nil
 }

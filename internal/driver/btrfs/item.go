@@ -19,14 +19,15 @@ const (
 	topInode  = 256
 	lastInode = math.MaxUint64 - 255
 
-	kindInode    = 1
-	kindRef      = 12
-	kindExtraRef = 13
-	kindXattr    = 24
-	kindEntry    = 96 // DIR_INDEX
-	kindExtent   = 108
-	kindRoot     = 132
-	kindRootRef  = 156
+	kindInode       = 1
+	kindRef         = 12
+	kindExtraRef    = 13
+	kindXattr       = 24
+	kindEntry       = 96 // DIR_INDEX
+	kindExtent      = 108
+	kindRoot        = 132
+	kindRootBackref = 144
+	kindRootRef     = 156
 
 	inodeBytes  = 160
 	entryBytes  = 30

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -35,9 +36,8 @@ func New(t testing.TB, size int64, options ...string) *FS {
 	dir := t.TempDir()
 	f := &FS{
 		Mount: filepath.Join(dir, "btrfs"), Subvolume: filepath.Join(dir, "btrfs", "data"),
-		t: t, image: filepath.Join(dir, "btrfs.img"), options: strings.Join(append([]string{"loop"}, options...), ","),
+		t: t, image: filepath.Join(dir, "btrfs.img"), options: strings.Join(append([]string{"loop", "X-mount.mkdir"}, options...), ","),
 	}
-	require.NoError(t, os.Mkdir(f.Mount, 0o755))
 	require.NoError(t, os.WriteFile(f.image, nil, 0o600))
 	require.NoError(t, os.Truncate(f.image, size))
 	require.NoError(t, run("mkfs.btrfs", "--quiet", "--metadata", "single", f.image))
@@ -63,7 +63,10 @@ func (f *FS) Btrfs(args ...string) {
 // reuses inode numbers and subvolume ids. No file may be open, nor a driver.
 func (f *FS) Remount() {
 	f.t.Helper()
-	require.NoError(f.t, unix.Unmount(f.Mount, 0))
+	// Another test's child process has our descriptors between its fork and its exec.
+	require.Eventually(f.t, func() bool { return unix.Unmount(f.Mount, 0) == nil }, 10*time.Second, time.Millisecond, "the file system is in use")
+	// This detaches the copies in mount namespaces that were made meanwhile.
+	require.NoError(f.t, os.Remove(f.Mount))
 	require.NoError(f.t, f.mount())
 }
 

@@ -1,0 +1,196 @@
+package btrfs
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/google/uuid"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/driver"
+)
+
+// errMoved reports that an extent is no longer where a snapshot had it.
+var errMoved = errors.New("a balance or a release overtook the measurement")
+
+// ignoreOutdated drops the errors that measuring again will mend.
+func ignoreOutdated(err error) error {
+	if errors.Is(err, errMoved) || errors.Is(err, driver.ErrGone) {
+		return nil
+	}
+	return err
+}
+
+// candidates samples the extents that may be kept by holds alone. Any other is in
+// the newest snapshot too.
+func (d *Driver) candidates(ctx context.Context, holds []hold) ([]extent, error) {
+	var intact []uuid.UUID
+	for _, h := range holds {
+		if s, err := d.open(h.UUID); err == nil {
+			s.top.Close()
+			intact = append(intact, h.UUID)
+		}
+	}
+	known := d.meter.dropped
+	d.meter.dropped = map[[2]uuid.UUID]sample{}
+	var all sample
+	var failure error
+	for i := 1; i < len(intact); i++ {
+		step := [2]uuid.UUID{intact[i-1], intact[i]}
+		extents, ok := known[step]
+		if !ok {
+			var err error
+			if extents, err = d.dropped(ctx, step[0], step[1]); err != nil {
+				failure = err
+				continue
+			}
+		}
+		d.meter.dropped[step] = extents
+		all.merge(extents)
+	}
+	return all.weighted(), failure
+}
+
+// dropped samples the extents that older has where newer hasn't.
+func (d *Driver) dropped(ctx context.Context, older, newer uuid.UUID) (sample, error) {
+	a, err := d.open(older)
+	if err != nil {
+		return nil, err
+	}
+	defer a.top.Close()
+	b, err := d.open(newer)
+	if err != nil {
+		return nil, err
+	}
+	defer b.top.Close()
+	var mu sync.Mutex
+	var all sample
+	visit := func(files []driver.File) error {
+		slices.SortFunc(files, func(x, y driver.File) int { return cmp.Compare(x.Attr.Ino, y.Attr.Ino) })
+		p := newPair(a, b, endOf(lastInode))
+		defer p.close()
+		var some sample
+		for _, f := range files {
+			if !f.SameContents {
+				if err := some.addDropped(p, uint64(f.Attr.Ino), a.id); err != nil {
+					return err
+				}
+			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		all.merge(some)
+		return p.err()
+	}
+	if a.origin == b.origin {
+		err = compare(ctx, a, b, visit)
+	} else {
+		err = compare(ctx, &snapshot{}, a, visit)
+	}
+	all.trim()
+	return slices.Clone(all), err
+}
+
+// addDropped decodes one file's struct btrfs_file_extent_items.
+func (s *sample) addDropped(p pair, object, holder uint64) error {
+	const typeOffset, regularBytes = 20, 53
+	return p.older.each(object, kindExtent, func() error {
+		data := p.older.data
+		switch {
+		case p.newer.at(p.older.key) && p.newer.key == p.older.key && bytes.Equal(p.newer.data, data):
+		case len(data) >= inlineStart && data[typeOffset] == 0:
+			s.add(extent{address: xxh3.HashSeed(data, object), size: int64(len(data)), holder: holder, inline: true, written: le.Uint64(data)})
+		case len(data) != regularBytes:
+			return errMalformed
+		case le.Uint64(data[21:]) != 0: // not a hole
+			s.add(extent{address: le.Uint64(data[21:]), size: int64(le.Uint64(data[29:])), holder: holder})
+		}
+		return nil
+	})
+}
+
+// charge adds up the extents that nothing but holds refers to.
+func (d *Driver) charge(ctx context.Context, holds []hold, extents []extent) (held int64, costs map[uuid.UUID]driver.SnapshotSpace, err error) {
+	costs = map[uuid.UUID]driver.SnapshotSpace{}
+	r := resolver{Driver: d, list: holds, held: map[uint64]uuid.UUID{}, alive: map[uint64]bool{}}
+	for _, h := range holds {
+		costs[h.UUID], r.held[h.id] = driver.SnapshotSpace{}, h.UUID
+	}
+	for _, e := range extents {
+		holders, err := r.holders(e)
+		if errors.Is(err, errMoved) {
+			maps.DeleteFunc(d.meter.dropped, func(step [2]uuid.UUID, _ sample) bool { return step[0] == r.held[e.holder] })
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return 0, nil, err
+		}
+		if len(holders) > 0 {
+			held += e.size
+		}
+		for _, id := range holders {
+			cost := costs[id]
+			if cost.Referenced += e.size; len(holders) == 1 {
+				cost.Exclusive += e.size
+			}
+			costs[id] = cost
+		}
+	}
+	return held, costs, nil
+}
+
+// resolver asks btrfs who refers to extents.
+type resolver struct {
+	*Driver
+	list  []hold
+	held  map[uint64]uuid.UUID // by subvolume id
+	alive map[uint64]bool      // of other subvolumes
+	reply references
+}
+
+// holders returns the holds that have an extent, or none if anything else has.
+func (r *resolver) holders(e extent) (holders []uuid.UUID, err error) {
+	if e.inline {
+		// It has no back references, but is in each snapshot since it was written.
+		for _, h := range r.list[:slices.IndexFunc(r.list, func(h hold) bool { return h.id == e.holder })+1] {
+			if h.transid >= e.written {
+				holders = append(holders, h.UUID)
+			}
+		}
+		return holders, nil
+	}
+	ids, all, err := subvolumesWith(r.dir, e.address, &r.reply)
+	if errors.Is(err, unix.ENOENT) || err == nil && all && !slices.Contains(ids, e.holder) {
+		return nil, errMoved
+	} else if err != nil {
+		return nil, fmt.Errorf("look up who uses an extent of %s: %w", r.config.Subvolume, err)
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if holder, ok := r.held[id]; ok {
+			holders = append(holders, holder)
+		} else if alive, err := r.isAlive(id); alive || err != nil {
+			return nil, err
+		}
+	}
+	return holders, nil
+}
+
+// isAlive is false of a deleted subvolume, which loses its place in a directory
+// at once but keeps its references until btrfs has cleaned up.
+func (r *resolver) isAlive(id uint64) (bool, error) {
+	const topLevel = 5
+	if alive, ok := r.alive[id]; ok {
+		return alive, nil
+	}
+	c := newCursor(r.dir, rootTree, endOf(id), 0)
+	defer c.close()
+	r.alive[id] = id == topLevel || c.at(key{id, kindRootBackref, 0})
+	return r.alive[id], c.err
+}
