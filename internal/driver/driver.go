@@ -66,6 +66,8 @@ type Reader interface {
 // Space is the file system's own accounting, in bytes.
 type Space struct {
 	Total, Free int64
+	// Freeing says that Free doesn't yet show all of what was released.
+	Freeing bool
 	// Held is what releasing every held snapshot would free, or -1 if the file
 	// system doesn't say, or not yet. It may lag by what changed since the newest.
 	Held int64

@@ -33,7 +33,8 @@ type Driver struct {
 	mu    sync.Mutex                           // orders listings of dir
 	names atomic.Pointer[map[uuid.UUID]string] // as of the last listing
 
-	meter meter
+	meter   meter
+	freeing freeing
 }
 
 // Open checks the subvolume and the privileges, and makes the snapshots
@@ -66,6 +67,9 @@ func Open(cfg config.Btrfs) (*Driver, error) {
 		err = fmt.Errorf("another farsnap source is using %s; stop it, or give this one a snapshots directory of its own", cfg.Snapshots)
 	} else if _, err = d.holds(); err == nil {
 		err = makePrivate(d.dir, len(*d.names.Load()))
+	}
+	if err == nil {
+		d.freeing.ids, err = deletedSubvolumes(d.dir) // any of them may be an earlier run's
 	}
 	if err != nil {
 		d.dir.Close()

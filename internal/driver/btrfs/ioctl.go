@@ -19,7 +19,9 @@ const (
 	iocSnapDestroy    = iocWrite | 4096<<16 | 15
 	iocTreeSearch     = iocRead | iocWrite | 112<<16 | 17
 	iocInoLookup      = iocRead | iocWrite | 4096<<16 | 18
+	iocWaitSync       = iocWrite | 8<<16 | 22
 	iocSnapCreate     = iocWrite | 4096<<16 | 23
+	iocStartSync      = iocRead | 8<<16 | 24
 	iocSubvolGetFlags = iocRead | 8<<16 | 25
 	iocFSInfo         = iocRead | 1024<<16 | 31
 	iocLogicalIno     = iocRead | iocWrite | 56<<16 | 59
@@ -112,6 +114,15 @@ func createSnapshot(dir *os.File, name string, of *os.File) error {
 	copy(args.name[:len(args.name)-1], name)
 	defer runtime.KeepAlive(of)
 	return ioctl(dir, iocSnapCreate, &args)
+}
+
+// commit ends the running transaction, without flushing anyone's data.
+func commit(f *os.File) error {
+	var transid uint64
+	if err := ioctl(f, iocStartSync, &transid); err != nil {
+		return err
+	}
+	return ioctl(f, iocWaitSync, &transid)
 }
 
 // pathOf returns the path of a directory within top's subvolume, ending in a

@@ -16,6 +16,8 @@ import (
 
 // The numbers and layouts of linux/btrfs_tree.h.
 const (
+	rootTree  = 1
+	orphans   = math.MaxUint64 - 4
 	topInode  = 256
 	lastInode = math.MaxUint64 - 255
 
@@ -23,6 +25,7 @@ const (
 	kindRef         = 12
 	kindExtraRef    = 13
 	kindXattr       = 24
+	kindOrphan      = 48
 	kindEntry       = 96 // DIR_INDEX
 	kindExtent      = 108
 	kindRoot        = 132

@@ -10,11 +10,8 @@ import (
 	"farsnap/internal/driver"
 )
 
-const (
-	rootTree = 1
-	// notedNames bounds how many nested subvolumes a note names.
-	notedNames = 3
-)
+// notedNames bounds how many nested subvolumes a note names.
+const notedNames = 3
 
 // Notes implements driver.Driver.
 func (d *Driver) Notes() []string {

@@ -209,5 +209,6 @@ func (d *Driver) Release(_ context.Context, id uuid.UUID) error {
 	if err := byName(d.dir, iocSnapDestroy, s.name); err != nil && !errors.Is(err, unix.ENOENT) {
 		return fmt.Errorf("delete snapshot %s in %s: %w", s.name, d.dir.Name(), err)
 	}
+	d.freeing.add(s.id)
 	return nil
 }

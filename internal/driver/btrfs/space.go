@@ -37,10 +37,15 @@ type meter struct {
 // Space implements driver.Driver. It doesn't use quota groups, which can't
 // follow a changing set of snapshots without rescanning the file system.
 func (d *Driver) Space(ctx context.Context) (driver.Space, error) {
+	freeing, err := d.freeing.check(d.dir)
+	if err != nil {
+		return driver.Space{}, err
+	}
 	space, err := driver.SpaceOf(d.dir.Name())
 	if err != nil {
 		return space, err
 	}
+	space.Freeing = freeing
 	holds, err := d.holds()
 	if err != nil {
 		return space, err

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"farsnap/internal/driver"
 	"farsnap/internal/driver/btrfs/btrfstest"
@@ -89,17 +88,20 @@ func TestSpaceAgreesWithWhatAReleaseFrees(t *testing.T) {
 	a := h.Take()
 	shell(t, fs.Subvolume, "find . -type f -delete")
 	h.Take()
-	free := func() int64 {
-		var st unix.Statfs_t
-		fs.Btrfs("filesystem", "sync", fs.Mount)
-		require.NoError(t, unix.Statfs(fs.Mount, &st))
-		return int64(st.Bavail) * st.Bsize
-	}
-	held, before := measured(t, h).Held, free()
+	before := measured(t, h)
+	require.False(t, before.Freeing)
+	r, err := h.Driver.Open(t.Context(), a.UUID, a.Ref("0"))
+	require.NoError(t, err)
 	h.Release(a)
-	free()
-	fs.Btrfs("subvolume", "sync", fs.Mount)
-	require.InEpsilon(t, free()-before, held, 0.1) // six standard errors
+	fs.Btrfs("filesystem", "sync", fs.Mount)
+	require.True(t, measured(t, h).Freeing, "while a file is open")
+	require.NoError(t, r.Close())
+	fs.Btrfs("filesystem", "sync", fs.Mount) // wakes the cleaner
+	after := measured(t, h)
+	for deadline := time.Now().Add(2 * time.Minute); after.Freeing && time.Now().Before(deadline); after = measured(t, h) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	require.InEpsilon(t, after.Free-before.Free, before.Held, 0.1) // six standard errors
 }
 
 func TestSpaceCountsInlineFiles(t *testing.T) {
