@@ -9,6 +9,7 @@ import (
 	"farsnap/internal/config"
 	"farsnap/internal/driver"
 	"farsnap/internal/driver/btrfs"
+	"farsnap/internal/driver/directory"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/source"
 )
@@ -35,6 +36,8 @@ func openDriver(cfg *config.Source, stateDir string) (driver.Driver, error) {
 	switch {
 	case cfg.Btrfs != nil:
 		return btrfs.Open(*cfg.Btrfs)
+	case cfg.Directory != nil:
+		return directory.Open(*cfg.Directory, stateDir)
 	case cfg.Synthetic != nil:
 		return synthetic.Open(*cfg.Synthetic, stateDir)
 	}
