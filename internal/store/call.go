@@ -41,8 +41,8 @@ type call struct {
 	send         func(*reply) error // may not keep the reply itself
 
 	out     reply
-	flushed time.Time  // zero until the call has done something slow
-	cold    []block.ID // not hydrated, and not yet in a flight
+	flushed time.Time         // zero until the call has done something slow
+	cold    [sizes][]block.ID // not hydrated, and not yet in a flight
 	joined  []*flight
 	pending int // joined, and not yet arrived
 	wake    chan struct{}
@@ -89,7 +89,7 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 			c.out.fields().Missing = id.Append(c.out.fields().Missing)
 		default:
 			missed++
-			c.cold = append(c.cold, id)
+			c.miss(id)
 			c.out.fields().ColdBytes += int64(id.Len())
 		}
 		if c.out.bytes >= replyBytes || slow && c.overdue() {
@@ -99,7 +99,7 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 			}
 		}
 	}
-	if c.join(); c.pending+len(c.cold) > 0 {
+	if c.join(); c.unfinished() {
 		if err := c.await(ctx); err != nil {
 			return err
 		}
@@ -147,6 +147,10 @@ func (c *call) note(id block.ID, use disk.Use) (_ disk.Use, changed bool) {
 	return c.s.disk.Note(id, c.jobHash), true
 }
 
+func (c *call) miss(id block.ID) { c.cold[sizeOf(id)] = append(c.cold[sizeOf(id)], id) }
+
+func (c *call) unfinished() bool { return c.pending+len(c.cold[0])+len(c.cold[1]) > 0 }
+
 func (c *call) overdue() bool {
 	if c.flushed.IsZero() {
 		c.flushed = time.Now()
@@ -168,7 +172,7 @@ func (c *call) flush() error {
 func (c *call) await(ctx context.Context) error {
 	beat := time.NewTicker(heartbeat)
 	defer beat.Stop()
-	for due := c.out.bytes > 0; c.pending+len(c.cold) > 0; {
+	for due := c.out.bytes > 0; c.unfinished(); {
 		if due {
 			if err := c.flush(); err != nil {
 				return err
@@ -221,7 +225,7 @@ func (c *call) collect() error {
 			c.out.add(mem.SliceBuffer(a.frame), len(arrived)-i)
 		default:
 			if found, _ := c.answer(a.id, len(arrived)-i); !found {
-				c.cold = append(c.cold, a.id)
+				c.miss(a.id)
 			}
 		}
 		if c.out.bytes >= replyBytes {
@@ -274,7 +278,7 @@ func (c *call) hasLeft() bool {
 
 // join puts as many cold blocks into flights as there is room for.
 func (c *call) join() {
-	if len(c.cold) == 0 {
+	if len(c.cold[0])+len(c.cold[1]) == 0 {
 		return
 	}
 	if c.wake == nil {
@@ -293,7 +297,7 @@ func (c *call) leave() {
 	c.s.flights.held.Add(-int64(c.held))
 	c.arrived = nil
 	c.mu.Unlock()
-	if c.pending+len(c.cold) > 0 {
+	if c.unfinished() {
 		c.s.leave(c)
 	}
 }

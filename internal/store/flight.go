@@ -51,34 +51,35 @@ type flight struct {
 // join moves the call's cold blocks into flights, as far as the windows allow.
 func (s *Store) join(c *call) {
 	var started, promoted []*flight
-	var shut []*window
 	now, merges := time.Now(), 0
 	fs := &s.flights
 	fs.mu.Lock()
-	c.cold = slices.DeleteFunc(c.cold, func(id block.ID) bool {
-		f := fs.byID[id]
-		if f != nil {
-			merges++
-		} else if w := fs.windows.of(c.class, id); slices.Contains(shut, w) {
-			return false
-		} else if !w.take(c, id) {
-			shut = append(shut, w)
-			return false
-		} else {
-			f = &flight{id: id, first: c, window: w, class: c.class, job: c.job, since: now, askedAt: now}
-			fs.byID[id] = f
-			started = append(started, f)
+	for size, cold := range c.cold {
+		w := &fs.windows[c.class][size]
+		for ; len(cold) > 0; cold = cold[1:] {
+			f := fs.byID[cold[0]]
+			if f != nil {
+				merges++
+			} else if w.take(c, cold[0]) {
+				f = &flight{id: cold[0], first: c, window: w, class: c.class, job: c.job, since: now, askedAt: now}
+				fs.byID[f.id] = f
+				started = append(started, f)
+			} else {
+				break
+			}
+			if f.addLocked(c, now) && len(f.relays) > 0 {
+				promoted = append(promoted, f)
+			}
 		}
-		if f.addLocked(c, now) && len(f.relays) > 0 {
-			promoted = append(promoted, f)
+		if c.cold[size] = cold; len(cold) == 0 {
+			w.forget(c)
 		}
-		return true
-	})
-	for i := range fs.windows[c.class] {
-		fs.windows[c.class][i].wakeNext()
+		w.wakeNext()
 	}
 	fs.mu.Unlock()
-	s.counts.add(merged, merges)
+	if c.jobHash != 0 {
+		s.counts.add(merged, merges)
+	}
 
 	// A flight that ended after the call looked has left its frame on the disk.
 	started = slices.DeleteFunc(started, func(f *flight) bool {

@@ -48,7 +48,7 @@ func (s *Store) repairKept(ctx context.Context) {
 	var repaired string
 	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
 		r := s.roster.Load()
-		state := fmt.Append(nil, r.placement(s.timing.keptLost), s.disk.Stats().Damaged)
+		state := fmt.Append(nil, r.placement(s.timing.keptLost), s.disk.Stats().Doubts)
 		for _, p := range r.others() {
 			state = fmt.Append(state, " ", p.run.Load())
 		}

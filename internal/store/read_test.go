@@ -108,7 +108,8 @@ func TestLateJoinerDoesNotFetchAgain(t *testing.T) {
 	r := newRig(t, 1, 1)
 	ids, sent := files(1, 5000), 0
 	late := r.nodes[0].newCall(waited, "late", func(r *reply) error { sent += r.bytes; return nil })
-	late.withFrames, late.cold = true, slices.Clone(ids)
+	late.withFrames = true
+	late.miss(ids[0])
 	r.read("early", ids)
 	require.NoError(t, late.run(r.ctx, nil))
 	assert.Equal(t, block.HeaderSize+5000, sent)

@@ -379,3 +379,11 @@ type deadList struct {
 	pb.UnimplementedCatalogServer
 	dead sync.Map // tree.Stub
 }
+
+func (l *deadList) Dead(_ context.Context, request *pb.DeadRequest) (*pb.DeadReply, error) {
+	ids, err := block.UnpackIDs(request.Stubs)
+	return &pb.DeadReply{Stubs: block.PackIDs(slices.DeleteFunc(ids, func(id block.ID) bool {
+		_, dead := l.dead.Load(id.Stub)
+		return !dead
+	}))}, err
+}

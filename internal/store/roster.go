@@ -64,7 +64,7 @@ func (r *roster) others() (others []*peer) {
 func (r *roster) above(id block.ID) *peer {
 	best := r.ring.Best(id, func(i int) bool {
 		m := r.members[i]
-		return m.peer == nil || !m.retiring && !m.slow.Load()
+		return m.peer == nil || !m.retiring && !m.lost(0)
 	})
 	if best < 0 {
 		return nil

@@ -104,7 +104,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 func (s *Store) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
-		s.followSite, s.watchFlights, s.repairCopies, s.repairKept, s.releaseKept, s.scrubKept, s.publishMetrics,
+		s.followSite, s.watchFlights, s.repairCopies, s.repairKept, s.releaseKept, s.scrubKept, s.reclaim, s.publishMetrics,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

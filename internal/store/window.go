@@ -21,8 +21,9 @@ const (
 // job may have twice what is still free, so there is always room for another job,
 // and the real queue forms at the source.
 type window struct {
-	bytes int64
-	jobs  map[string]*share
+	bytes   int64
+	jobs    map[string]*share
+	waiting int // calls
 }
 
 // share is one job's part of a window.
@@ -31,13 +32,16 @@ type share struct {
 	waiting []*call
 }
 
-type windows [pb.Class_CLASS_WAITED + 1][2]window
+// sizes is how many windows a class has: one for small reads, one for the rest.
+const sizes = 2
 
-func (ws *windows) of(class pb.Class, id block.ID) *window {
+type windows [pb.Class_CLASS_WAITED + 1][sizes]window
+
+func sizeOf(id block.ID) int {
 	if id.Len() <= smallBlock {
-		return &ws[class][0]
+		return 0
 	}
-	return &ws[class][1]
+	return 1
 }
 
 func cost(id block.ID) int64 { return max(int64(id.Len()), leastCost) }
@@ -57,6 +61,7 @@ func (w *window) take(c *call, id block.ID) bool {
 	if !w.admits(sh) {
 		if !slices.Contains(sh.waiting, c) {
 			sh.waiting = append(sh.waiting, c)
+			w.waiting++
 		}
 		return false
 	}
@@ -74,7 +79,10 @@ func (w *window) give(job string, id block.ID) {
 
 func (w *window) forget(c *call) {
 	if sh := w.jobs[c.job]; sh != nil {
-		sh.waiting = slices.DeleteFunc(sh.waiting, func(o *call) bool { return o == c })
+		if i := slices.Index(sh.waiting, c); i >= 0 {
+			sh.waiting = slices.Delete(sh.waiting, i, i+1)
+			w.waiting--
+		}
 		w.tidy(c.job, sh)
 	}
 }
@@ -87,6 +95,9 @@ func (w *window) tidy(job string, sh *share) {
 
 // wakeNext wakes the first call of the waiting job that has least, if it fits.
 func (w *window) wakeNext() {
+	if w.waiting == 0 {
+		return
+	}
 	var least *share
 	for _, sh := range w.jobs {
 		if len(sh.waiting) > 0 && (least == nil || sh.bytes < least.bytes) {

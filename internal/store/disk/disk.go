@@ -10,6 +10,7 @@
 package disk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -68,13 +70,15 @@ type Disk struct {
 	keepMu sync.Mutex // no label is added while a segment is being emptied
 	claims claims
 
-	space   space
-	lanes   [2]*lane // for urgent writes, and for the rest
-	writers []*writer
-	carry   [pools]*writer
+	space          space
+	lanes          [2]*lane // for urgent writes, and for the rest
+	writers        []*writer
+	carry          [pools]*writer
+	spareProtected bool // the evictor's own
 
-	damaged atomic.Int64
-	failure atomic.Pointer[error] // of the last write, if it failed
+	damaged, doubts atomic.Int64
+	homeless        atomic.Pointer[error] // why the index is in memory, if it is
+	failure         atomic.Pointer[error] // of the last write, if it failed
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -163,6 +167,7 @@ func (d *Disk) Get(id block.ID) (block.Frame, Use, bool) {
 		}
 		if transient(err) {
 			d.failure.Store(&err)
+			time.Sleep(pollInterval) // The block is still listed, so the caller will be back.
 			return nil, Use{}, false
 		}
 		// If the entry has changed, eviction got there first, and may have moved it.
@@ -231,14 +236,15 @@ type Stats struct {
 	Used, Kept, KeptLimit int64
 	Evicted               int64 // since Open
 	Damaged               int64 // frames, labels and indexes found damaged since Open
+	Doubts                int64 // rises whenever a kept frame may have been lost
 	Failure               error // why the disk can't be written, if it can't
 }
 
 // Stats returns the present figures.
 func (d *Disk) Stats() Stats {
-	s := Stats{Kept: d.claims.bytes.Load(), KeptLimit: d.keptLimit(), Damaged: d.damaged.Load()}
+	s := Stats{Kept: d.claims.bytes.Load(), KeptLimit: d.keptLimit(), Damaged: d.damaged.Load(), Doubts: d.doubts.Load()}
 	s.Used, s.Evicted = d.space.figures()
-	if err := d.failure.Load(); err != nil {
+	if err := cmp.Or(d.failure.Load(), d.homeless.Load()); err != nil {
 		s.Failure = *err
 	}
 	return s
@@ -277,6 +283,7 @@ func (d *Disk) dropAt(id block.ID, at location) (dropped bool) {
 
 // noteDamage logs ever more rarely, since one bad segment is many bad frames.
 func (d *Disk) noteDamage(file string, err error) {
+	d.doubts.Add(1)
 	if n := d.damaged.Add(1); n&(n-1) == 0 {
 		slog.Warn("found damage in the store", "file", d.path(file), "err", err, "count", n)
 	}

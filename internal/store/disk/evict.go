@@ -1,13 +1,14 @@
 package disk
 
 import (
-	"encoding/binary"
 	"errors"
 	"io/fs"
 	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"farsnap/internal/block"
 )
 
 const (
@@ -22,9 +23,8 @@ func (d *Disk) maintain() {
 	ticker := time.NewTicker(surveyInterval)
 	defer ticker.Stop()
 	d.survey(false)
+	d.space.poke()
 	for {
-		for d.ctx.Err() == nil && d.evictNext() {
-		}
 		select {
 		case <-d.ctx.Done():
 			return
@@ -33,6 +33,7 @@ func (d *Disk) maintain() {
 			d.survey(false)
 			d.saveSegments()
 		}
+		d.evictNext()
 	}
 }
 
@@ -54,37 +55,48 @@ func (d *Disk) survey(refused bool) {
 	d.space.survey(other, free)
 }
 
-// saveSegments marks sealed segments as indexed, with their dead bytes.
+// saveSegments marks sealed segments as indexed, with their state.
 func (d *Disk) saveSegments() {
-	dead := d.space.takeDirty()
+	states := d.space.takeDirty()
 	d.edit(func(x *index) {
 		x.write(func(b *pebble.Batch) {
-			for salt, n := range dead {
-				_ = b.Set(segmentKey(salt), binary.AppendVarint(nil, n), nil)
+			for salt, state := range states {
+				_ = b.Set(segmentKey(salt), state.encode(), nil)
 			}
 		})
 	})
 }
 
-// evictNext empties one segment, and reports whether to go on.
-func (d *Disk) evictNext() bool {
-	seg, pressed := d.space.victim(d.claims.bytes.Load())
-	err := errNoRoom
+// evictNext deals with one segment, if any needs it.
+func (d *Disk) evictNext() {
+	seg, pressed := d.space.victim(d.claims.bytes.Load(), d.spareProtected)
+	var err error
 	if seg != nil {
+		from, _ := d.space.describe(seg)
+		_, before := d.space.figures()
 		if err = d.empty(seg, pressed); err == nil {
-			return true
+			d.space.poke()
+		} else {
+			d.space.requeue(seg, from)
 		}
-		d.space.postpone(seg)
+		// A protected pool that is all in use would otherwise go round for ever.
+		_, evicted := d.space.figures()
+		d.spareProtected = from == protected && evicted-before < d.space.segmentSize/4
+	} else if pressed {
+		err = errNoRoom
 	}
-	if pressed {
-		d.space.setStuck(err)
-	}
-	return false
+	d.space.setStuck(err)
 }
 
-// empty moves out of a segment what is to stay, and deletes it. Labelled blocks
-// always stay. Under pressure the only others are those that a second job has
-// read, which one job's pass over its slice can't bring about.
+// resident is a block that a segment still holds.
+type resident struct {
+	id block.ID
+	at location
+	to pool // where it goes; pools means nowhere
+}
+
+// empty moves out of a segment what is to stay, and deletes it. If nearly all is
+// to stay, the segment itself changes pools.
 func (d *Disk) empty(seg *segment, pressed bool) error {
 	d.keepMu.Lock()
 	defer d.keepMu.Unlock()
@@ -94,53 +106,97 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 	if d.space.segment(seg.salt) == nil {
 		return nil
 	}
-	rows, err := d.rows(seg)
+	rows, scanned, err := d.rows(seg)
 	if transient(err) {
 		return err
 	} else if err != nil {
 		d.noteDamage(seg.name(), err)
 	}
 	generation := d.generation()
-	var moves [pools]mover
-	var evicted int64
+	from, size := d.space.describe(seg)
+	residents, bytes := d.judge(seg, rows, from, pressed)
+	for _, to := range []pool{kept, protected} {
+		if pressed && bytes[to] >= size-size/8 {
+			d.unshare(residents)
+			d.space.requeue(seg, to)
+			return nil
+		}
+	}
+	if err := d.move(residents); err != nil {
+		return err
+	}
+	if d.generation() != generation {
+		return nil // The answers of a broken index prove nothing. Look again.
+	}
+	if err := d.opts.FS.Remove(d.path(seg.name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	d.space.remove(seg, bytes[pools])
+	d.edit(func(x *index) { x.delete(segmentKey(seg.salt)) })
+	if scanned {
+		d.doubts.Add(1)
+	}
+	return nil
+}
+
+// judge decides where each block goes. Labelled blocks always stay. Under
+// pressure the only others are those that a second job has read, which one job's
+// pass over its slice can't bring about.
+func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residents []resident, bytes [pools + 1]int64) {
 	for _, r := range rows {
 		at, _, ok := d.locate(r.id)
 		if !ok || !at.samePlace(seg.locationOf(r, Use{})) {
 			continue
 		}
-		to := seg.pool
+		to := from
 		switch {
 		case d.kept(r.id):
 			to = kept
 		case at.use.Shared:
 			to = protected
-		case pressed || seg.pool == kept:
-			d.dropAt(r.id, at)
-			evicted += int64(at.length)
+		case pressed || from == kept:
+			to = pools
+		}
+		residents = append(residents, resident{r.id, at, to})
+		bytes[to] += int64(at.length)
+	}
+	return residents, bytes
+}
+
+// unshare has blocks earn their next lap afresh.
+func (d *Disk) unshare(residents []resident) {
+	for _, r := range residents {
+		if !r.at.use.Shared {
 			continue
 		}
-		frame, _, ok := d.Get(r.id)
-		if _, still := d.Has(r.id); !ok && still {
-			return errors.New("a frame can't be read just now")
-		} else if ok {
-			if err := moves[to].add(d.carry[to], write{frame: frame, use: Use{Job: at.use.Job}}); err != nil {
+		d.edit(func(x *index) {
+			if at, ok := x.location(r.id); ok {
+				at.use.Shared = false
+				x.set(blockKey(r.id), at.encode())
+			}
+		})
+		d.opts.Displaced(r.id)
+	}
+}
+
+func (d *Disk) move(residents []resident) error {
+	var movers [pools]mover
+	for _, r := range residents {
+		if r.to == pools {
+			d.dropAt(r.id, r.at)
+		} else if frame, _, ok := d.Get(r.id); ok {
+			if err := movers[r.to].add(d.carry[r.to], write{frame: frame, use: Use{Job: r.at.use.Job}}); err != nil {
 				return err
 			}
+		} else if _, listed := d.Has(r.id); listed {
+			return errors.New("a frame that has to stay can't be read just now")
 		}
 	}
-	for to := range moves {
-		if err := moves[to].flush(d.carry[to]); err != nil {
+	for to := range movers {
+		if err := movers[to].flush(d.carry[to]); err != nil {
 			return err
 		}
 	}
-	if d.generation() != generation {
-		return nil // Answers from the broken index prove nothing. Look again.
-	}
-	if err := d.opts.FS.Remove(d.path(seg.name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	d.space.remove(seg, evicted)
-	d.edit(func(x *index) { x.delete(segmentKey(seg.salt)) })
 	return nil
 }
 

@@ -22,7 +22,7 @@ const (
 	claimPrefix   = 'c' // ID, claim -> nothing
 	keptBytesKey  = 'k' // -> the size of all labelled frames
 	labelPrefix   = 'l' // name -> a copy of the label file
-	segmentPrefix = 's' // salt -> dead bytes; present once all rows are indexed
+	segmentPrefix = 's' // salt -> segmentState; present once all rows are indexed
 
 	indexDir       = "index"
 	indexCacheSize = 128 << 20
@@ -49,6 +49,19 @@ func (l location) encode() []byte {
 		return append(buf, 1)
 	}
 	return append(buf, 0)
+}
+
+// segmentState is what the index remembers of a sealed segment.
+type segmentState struct {
+	dead int64
+	pool pool
+}
+
+func (s segmentState) encode() []byte { return binary.AppendVarint(nil, s.dead<<2|int64(s.pool)) }
+
+func (x *index) segmentState(salt uint64) (segmentState, bool) {
+	n, ok := x.number(segmentKey(salt))
+	return segmentState{dead: n >> 2, pool: pool(n&3) % pools}, ok
 }
 
 func blockKey(id block.ID) []byte {

@@ -39,6 +39,14 @@ func (c *claims) add(claim Claim, name string, size int) {
 	}
 }
 
+func (c *claims) remove(claim Claim, name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.files[claim] = slices.DeleteFunc(c.files[claim], func(o string) bool { return o == name }); len(c.files[claim]) == 0 {
+		delete(c.files, claim)
+	}
+}
+
 func (c *claims) names(claim Claim) []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -132,19 +140,16 @@ func (d *Disk) Labelled(claim Claim, fn func([]block.ID) error) error {
 // Release ends a claim, and drops the blocks that no other claim has.
 func (d *Disk) Release(claim Claim) error {
 	for _, name := range d.claims.names(claim) {
-		ids, err := d.unlabel(name)
+		ids, err := d.unlabel(claim, name)
 		if err != nil {
 			return err
 		}
 		d.Remove(ids)
 	}
-	d.claims.mu.Lock()
-	defer d.claims.mu.Unlock()
-	delete(d.claims.files, claim)
 	return nil
 }
 
-func (d *Disk) unlabel(name string) (ids []block.ID, err error) {
+func (d *Disk) unlabel(claim Claim, name string) (ids []block.ID, err error) {
 	d.keepMu.Lock()
 	defer d.keepMu.Unlock()
 	if err := d.opts.FS.Remove(d.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -160,6 +165,7 @@ func (d *Disk) unlabel(name string) (ids []block.ID, err error) {
 		d.relabel(x, l, false, func(b *pebble.Batch) { _ = b.Delete(labelKey(name), nil) })
 		ids = l.ids
 	})
+	d.claims.remove(claim, name)
 	return ids, nil
 }
 

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -62,7 +61,7 @@ func (d *Disk) rebuildIndex(cause error) *index {
 	}
 	if err != nil {
 		err = fmt.Errorf("the index is in memory until a restart: %w", err)
-		d.failure.Store(&err)
+		d.homeless.Store(&err)
 		if x, err = d.loadIndex(vfs.NewMem()); err != nil {
 			panic(err) // Nothing that could fail is left.
 		}
@@ -77,8 +76,8 @@ func (d *Disk) loadIndex(fs vfs.FS) (*index, error) {
 		return nil, err
 	}
 	for _, seg := range d.space.all() {
-		if dead, ok := x.number(segmentKey(seg.salt)); ok {
-			d.space.setDead(seg, dead)
+		if state, ok := x.segmentState(seg.salt); ok {
+			d.space.restore(seg, state)
 		} else if x.err() == nil {
 			d.indexSegment(x, seg)
 		}
@@ -96,20 +95,25 @@ func (d *Disk) indexSegment(x *index, seg *segment) {
 	if f, err := d.opts.FS.Open(d.path(seg.name())); err == nil {
 		_, _ = f.SyncData(), f.Close()
 	}
-	rows, err := d.rows(seg)
+	rows, _, err := d.rows(seg)
 	if err != nil {
 		d.noteDamage(seg.name(), err)
 		return
 	}
 	x.write(func(b *pebble.Batch) {
 		for _, r := range rows {
-			// An entry that is good stays, with its Use.
-			if at, ok := x.location(r.id); !ok || d.space.segment(at.salt) == nil {
-				_ = b.Set(blockKey(r.id), seg.locationOf(r, Use{}).encode(), nil)
+			old, _ := x.location(r.id)
+			at := seg.locationOf(r, old.use)
+			if d.space.segment(old.salt) != nil && !old.samePlace(at) {
+				// One of two copies may be the damaged one that the other replaced.
+				if _, err := d.read(seg, r.id, at); err != nil {
+					continue
+				}
 			}
+			_ = b.Set(blockKey(r.id), at.encode(), nil)
 		}
 		if sealed {
-			_ = b.Set(segmentKey(seg.salt), binary.AppendVarint(nil, 0), nil)
+			_ = b.Set(segmentKey(seg.salt), segmentState{}.encode(), nil)
 		}
 	})
 }

@@ -29,7 +29,7 @@ const (
 	// maxRows bounds a table, which is in memory while its segment is open.
 	maxRows = 1 << 16
 
-	segmentName = "%016x-%d-%016x.seg"
+	segmentName = "%016x-%016x.seg"
 )
 
 // pool says when a segment is evicted.
@@ -44,10 +44,10 @@ const (
 
 type segment struct {
 	number uint64 // rises with age
-	pool   pool
 	salt   uint64
 
 	// Guarded by space.mu.
+	pool       pool
 	size, dead int64
 	writer     *writer // nil once sealed
 }
@@ -57,12 +57,12 @@ type row struct {
 	offset, length uint32
 }
 
-func (s *segment) name() string { return fmt.Sprintf(segmentName, s.number, s.pool, s.salt) }
+func (s *segment) name() string { return fmt.Sprintf(segmentName, s.number, s.salt) }
 
 func parseSegmentName(name string) (*segment, bool) {
 	s := &segment{}
-	_, err := fmt.Sscanf(name, segmentName, &s.number, &s.pool, &s.salt)
-	return s, err == nil && s.pool >= 0 && s.pool < pools && s.name() == name
+	_, err := fmt.Sscanf(name, segmentName, &s.number, &s.salt)
+	return s, err == nil && s.name() == name
 }
 
 func (s *segment) locationOf(r row, use Use) location {
@@ -78,7 +78,11 @@ func (d *Disk) read(seg *segment, id block.ID, at location) (block.Frame, error)
 	}
 	defer f.Close()
 	buf := make([]byte, min(at.length, block.MaxFrameSize))
-	if n, err := f.ReadAt(buf, int64(at.offset)); n < len(buf) {
+	n, err := f.ReadAt(buf, int64(at.offset))
+	if n < len(buf) {
+		n, err = f.ReadAt(buf, int64(at.offset)) // One passing error shouldn't cost the frame.
+	}
+	if n < len(buf) {
 		return nil, err
 	}
 	frame, _, err := block.Parse(buf)
@@ -88,21 +92,22 @@ func (d *Disk) read(seg *segment, id block.ID, at location) (block.Frame, error)
 	return frame, err
 }
 
-// rows lists a segment's frames: from its table, or failing that by a scan.
-func (d *Disk) rows(seg *segment) ([]row, error) {
+// rows lists a segment's frames: from its table, or failing that by a scan,
+// which leaves out the damaged.
+func (d *Disk) rows(seg *segment) (rows []row, scanned bool, err error) {
 	f, err := d.opts.FS.Open(d.path(seg.name()))
 	if err != nil {
-		return nil, err
+		return nil, true, err
 	}
 	defer f.Close()
 	info, err := f.Stat()
 	if err != nil {
-		return nil, err
+		return nil, true, err
 	}
 	if rows, err := readTable(f, info.Size(), seg.salt); err == nil {
-		return rows, nil
+		return rows, false, nil
 	}
-	return scanRecords(f, info.Size(), seg.salt), nil
+	return scanRecords(f, info.Size(), seg.salt), true, nil
 }
 
 func tableSize(rows int) int { return alignUp(rows*rowSize + trailerSize) }

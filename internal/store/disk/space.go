@@ -16,7 +16,7 @@ type space struct {
 	freed    sync.Cond
 	segments []*segment        // oldest first
 	bySalt   sync.Map          // changed under mu
-	dirty    map[*segment]bool // their dead bytes are newer than the index's figure
+	dirty    map[*segment]bool // newer than their state in the index
 	next     uint64
 	pooled   [pools]int64
 	other    int64 // the index and the labels
@@ -131,15 +131,30 @@ func (s *space) remove(seg *segment, evicted int64) {
 	delete(s.dirty, seg)
 	s.pooled[seg.pool] -= seg.size
 	s.evicted += evicted
-	s.stuck = nil
 	s.freed.Broadcast()
 }
 
-// postpone makes a segment that can't be emptied the last to be tried again.
-func (s *space) postpone(seg *segment) {
+// requeue makes a segment the newest of a pool.
+func (s *space) requeue(seg *segment, to pool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.segments = append(slices.DeleteFunc(s.segments, func(o *segment) bool { return o == seg }), seg)
+	if i := slices.Index(s.segments, seg); i >= 0 {
+		s.segments = append(slices.Delete(s.segments, i, i+1), seg)
+		s.moveLocked(seg, to)
+		s.dirty[seg] = true
+	}
+}
+
+func (s *space) moveLocked(seg *segment, to pool) {
+	s.pooled[seg.pool] -= seg.size
+	seg.pool = to
+	s.pooled[seg.pool] += seg.size
+}
+
+func (s *space) describe(seg *segment) (p pool, size int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return seg.pool, seg.size
 }
 
 func (s *space) segment(salt uint64) *segment {
@@ -169,24 +184,25 @@ func (s *space) addDead(at location) {
 	}
 }
 
-func (s *space) setDead(seg *segment, dead int64) {
+func (s *space) restore(seg *segment, state segmentState) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	seg.dead = dead
+	seg.dead = state.dead
+	s.moveLocked(seg, state.pool)
 }
 
-// takeDirty returns the dead bytes of the sealed segments that have changed.
-func (s *space) takeDirty() map[uint64]int64 {
+// takeDirty returns, by salt, the sealed segments that have changed.
+func (s *space) takeDirty() map[uint64]segmentState {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	dead := map[uint64]int64{}
+	states := map[uint64]segmentState{}
 	for seg := range s.dirty {
 		if seg.writer == nil {
-			dead[seg.salt] = seg.dead
+			states[seg.salt] = segmentState{seg.dead, seg.pool}
 		}
 	}
 	clear(s.dirty)
-	return dead
+	return states
 }
 
 // survey takes in the size of the other files, and the file system's free
@@ -214,14 +230,15 @@ func (s *space) figures() (used, evicted int64) {
 
 // victim chooses the next segment to empty, or none. Pressed says that the disk
 // is full; otherwise the segment is mostly dead, and all that lives is to stay.
-func (s *space) victim(keptBytes int64) (seg *segment, pressed bool) {
+// The protected pool is passed over if it is to be spared and there is another.
+func (s *space) victim(keptBytes int64, spare bool) (seg *segment, pressed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if pressed = s.pressedLocked(); !pressed {
 		return s.firstLocked(func(seg *segment) bool { return seg.dead > 0 && seg.dead >= seg.size/2 }), false
 	}
 	order := []pool{probation, protected}
-	if s.pooled[protected] > (s.ceiling-s.pooled[kept])/2 {
+	if s.pooled[protected] > (s.ceiling-s.pooled[kept])/2 && !spare {
 		order = []pool{protected, probation}
 	}
 	if s.pooled[kept] > keptBytes+keptBytes/4+2*s.segmentSize {

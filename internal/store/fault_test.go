@@ -1,0 +1,235 @@
+package store
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/block"
+	"farsnap/internal/pki"
+	"farsnap/internal/site"
+	"farsnap/internal/wire"
+	"farsnap/internal/wire/pb"
+)
+
+func mixed() []block.ID { return slices.Concat(files(300, 2000), files(3, 3<<20)) }
+
+func TestWhatWasReadSurvivesPowerLossWithNobodyToAsk(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, 1)
+	n, fs := r.plan(), vfs.NewCrashableMem()
+	n.fs = fs
+	require.NoError(t, fs.MkdirAll(n.cfg.Node.Dir, 0o700))
+	for dir := n.cfg.Node.Dir; dir != "/"; dir = fs.PathDir(dir) {
+		parent, err := fs.OpenDir(fs.PathDir(dir))
+		require.NoError(t, err)
+		require.NoError(t, parent.Sync())
+	}
+	n.start()
+
+	// The power goes in the middle of hydration, just as a frame reaches the reader.
+	var mu sync.Mutex
+	var seen []block.ID
+	ctx, cancel := context.WithCancel(r.ctx)
+	_, _ = r.worker.Read(ctx, site.Ask{Class: waited}, slices.Concat(mixed(), mixed()), func(frame block.Frame) {
+		mu.Lock()
+		defer mu.Unlock()
+		if ctx.Err() == nil {
+			if seen = append(seen, frame.ID()); len(seen) == 350 {
+				n.fs = fs.CrashClone(vfs.CrashCloneCfg{})
+				cancel()
+			}
+		}
+	})
+	n.kill()
+	r.wan.Cut()
+	r.stopControl()
+	n.start()
+	got, err := n.readFrom(r.ctx, waited, "job", seen)
+	require.NoError(t, err)
+	assert.Equal(t, 350, got)
+
+	var cold sync.WaitGroup
+	cold.Go(func() { r.read("job", files(1, 10)) })
+	r.eventually("a cold read to wait", func() bool { return n.Report().Fetches == 1 })
+	r.wan.Heal()
+	cold.Wait()
+}
+
+func TestDamageIsMendedOnTheFirstRead(t *testing.T) {
+	t.Parallel()
+	for name, patterns := range map[string][]string{
+		"frames": {"*.seg"}, "tables": {"index/*.sst"}, "index": {"index/*"}, "all": {"*.seg", "index/*"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1, 1)
+			n, ids := r.nodes[0], mixed()
+			r.read("job", ids)
+			n.kill()
+			for _, pattern := range patterns {
+				n.spoil(pattern)
+			}
+			n.start()
+			got, err := n.readFrom(r.ctx, waited, "job", ids)
+			require.NoError(t, err)
+			assert.Equal(t, len(ids), got)
+			assert.NotEmpty(t, n.Report().Problems)
+			if !slices.Contains(patterns, "*.seg") {
+				assert.EqualValues(t, len(ids), r.reads.Load(), "a damaged index costs no fetch")
+			}
+		})
+	}
+}
+
+func TestVerifyRepairsFromTheSecondCopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 2)
+	n, ids := r.nodes[0], mixed()
+	r.read("job", ids)
+	r.awaitCopies(ids, 2)
+	r.wan.Cut()
+	n.spoil("*.seg")
+	audit := func() (last *pb.StoreAudit) {
+		stream, err := n.rpc.Verify(r.ctx, &pb.Empty{})
+		require.NoError(t, err)
+		for next, err := stream.Recv(); err == nil; next, err = stream.Recv() {
+			last = next
+		}
+		return last
+	}
+	first, second := audit(), audit()
+	assert.EqualValues(t, len(ids), first.Blocks)
+	assert.EqualValues(t, len(ids), first.DamagedBlocks)
+	assert.EqualValues(t, len(ids), first.RepairedBlocks)
+	assert.EqualValues(t, len(ids), second.Blocks)
+	assert.Zero(t, second.DamagedBlocks)
+}
+
+func TestFailingDiskGivesErrorsAndRecovers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, 1)
+	n := r.plan()
+	var failing atomic.Bool
+	n.fs = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	n.start()
+	before, during := mixed(), files(3, 100)
+	r.read("job", before)
+	failing.Store(true)
+	got, err := n.readFrom(r.ctx, waited, "job", during)
+	assert.Equal(t, codes.Unavailable, status.Code(err))
+	assert.Zero(t, got, "nothing is answered that isn't synced")
+	assert.NotEmpty(t, n.Report().Problems)
+	assert.Zero(t, r.read("job", before).ColdBytes)
+	failing.Store(false)
+	r.read("job", during)
+	assert.Empty(t, n.Report().Problems)
+}
+
+// impostor answers for a store with frames that are cut, damaged, repeated and
+// not those asked for.
+type impostor struct{ pb.UnimplementedStoreServer }
+
+func (impostor) Greet(context.Context, *pb.Empty) (*pb.StoreGreeting, error) {
+	return &pb.StoreGreeting{Run: 1}, nil
+}
+
+func (impostor) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error {
+	ids, _ := block.UnpackIDs(request.Ids)
+	other := files(1, 10)[0]
+	good, flipped := block.Seal(nil, ids[0], contents(ids[0]), block.Plain), block.Seal(nil, ids[1], contents(ids[1]), block.Plain)
+	flipped[len(flipped)-1]++
+	return stream.Send(&pb.BlockReply{Frames: slices.Concat(block.Seal(nil, other, contents(other), block.Plain), good, good, flipped, good[:30])})
+}
+
+func TestBadRepliesFromAStoreAreIgnored(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 2)
+	n, other := r.nodes[0], r.nodes[1]
+	other.kill()
+	t.Cleanup(r.serve(other.cfg, func(server *wire.Server) {
+		server.Register(&pb.Store_ServiceDesc, impostor{}, wire.Access{"Greet": {pki.Store}, "Read": {pki.Store}})
+	}))
+	r.eventually("the impostor", func() bool { return n.roster.Load().others()[0].run.Load() == 1 })
+	ids := files(100, 900)
+	got, err := n.readFrom(r.ctx, waited, "job", ids)
+	require.NoError(t, err)
+	assert.Equal(t, len(ids), got)
+}
+
+func TestPausedStoreIsAskedOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 2)
+	n, paused := r.nodes[0], r.nodes[1]
+	paused.kill()
+	silent, err := net.Listen("tcp", paused.cfg.Node.Listen)
+	require.NoError(t, err)
+	defer silent.Close()
+	got, err := n.readFrom(r.ctx, waited, "job", files(40, 10))
+	require.NoError(t, err)
+	assert.Equal(t, 40, got)
+	assert.True(t, n.roster.Load().others()[0].slow.Load(), "later fetches leave it out")
+}
+
+func TestPassOverAHugeSliceSparesSharedFiles(t *testing.T) {
+	t.Parallel()
+	const capacity = 24 << 20
+	r := newRig(t, 2, 2, func(r *rig) { r.capacity, r.cache = capacity, 4<<20 })
+	shared := slices.Concat(files(400, 4000), files(20, 200<<10))
+	r.read("a", shared)
+	r.read("b", shared)
+	for part := range slices.Chunk(files(18, 8<<20), 32) {
+		var workers sync.WaitGroup
+		for range 3 {
+			workers.Go(func() { r.read("scan", part) })
+		}
+		workers.Wait()
+		for _, n := range r.nodes {
+			assert.LessOrEqual(t, n.Report().UsedBytes, int64(capacity))
+		}
+	}
+	assert.Positive(t, r.total((*pb.StoreReport).GetEvictedBytes))
+	assert.Zero(t, r.read("c", shared).ColdBytes)
+}
+
+func TestOneCallLargerThanTheStoreFinishes(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, func(r *rig) { r.capacity, r.cache = 8<<20, 1 })
+	r.read("job", files(1, 64<<20))
+}
+
+func TestEvictAndReclaimFreeTheDisk(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 2)
+	evicted, dead, live := files(2, 6<<20), files(2, 6<<20), files(10, 100)
+	all := slices.Concat(evicted, dead, live)
+	r.read("job", all)
+	r.awaitCopies(all, 2)
+	r.settle()
+	reply, err := r.nodes[0].rpc.Evict(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(evicted)})
+	require.NoError(t, err)
+	assert.Positive(t, reply.DoneBytes)
+	for _, id := range dead {
+		r.catalog.dead.Store(id.Stub, true)
+	}
+	r.eventually("the space", func() bool { return r.total((*pb.StoreReport).GetUsedBytes) < 1<<20 })
+	outcome, err := r.tryRead(r.ctx, site.Ask{HydratedOnly: true}, all)
+	require.NoError(t, err)
+	assert.ElementsMatch(t, slices.Concat(evicted, dead), outcome.Missing)
+}

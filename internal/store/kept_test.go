@@ -1,0 +1,164 @@
+package store
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/block"
+	"farsnap/internal/driver"
+	"farsnap/internal/site"
+	"farsnap/internal/wire/pb"
+)
+
+func (r *rig) pin() string {
+	reply, err := r.worker.Control().Pin(r.ctx, &pb.PinRequest{Id: uuid.NewString(), Owner: &pb.Owner{}})
+	require.NoError(r, err)
+	return reply.Pin.Id
+}
+
+func (r *rig) unpin(id string) {
+	_, err := r.worker.Control().Unpin(r.ctx, &pb.UnpinRequest{Id: id, Caller: &pb.Owner{}})
+	require.NoError(r, err)
+}
+
+// evacuate keeps the blocks, and then the source loses them.
+func (r *rig) evacuate(ids []block.ID, pins ...string) {
+	require.NoError(r, Keep(r.ctx, r.worker, pins, ids))
+	assert.GreaterOrEqual(r, r.copiesOf(ids), min(2, len(r.nodes)))
+	r.doom(ids, driver.ErrGone)
+}
+
+func (r *rig) keptBytes() int64 { return r.total((*pb.StoreReport).GetKeptBytes) }
+
+func TestKeptBlocksLastAsLongAsTheLastPin(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 1, func(r *rig) { r.capacity = 24 << 20 })
+	a, b, c, ids, marker := r.pin(), r.pin(), r.pin(), mixed(), files(1, 10)
+	r.evacuate(ids, a, b)
+	r.evacuate(ids, c)
+	assert.EqualValues(t, len(ids), r.reads.Load())
+	alone := r.keptBytes()
+	r.evacuate(marker, a)
+
+	r.unpin(a)
+	r.unpin(c)
+	r.eventually("the marker to be freed", func() bool { return r.keptBytes() == alone })
+	for _, id := range ids {
+		r.catalog.dead.Store(id.Stub, true)
+	}
+	_, err := r.nodes[0].rpc.Evict(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(ids)})
+	require.NoError(t, err)
+	for range 16 {
+		r.read("scan", files(1, 8<<20))
+	}
+	assert.Equal(t, 2, r.copiesOf(ids))
+	r.read("job", ids)
+
+	r.unpin(b)
+	r.eventually("all to be freed", func() bool { return r.keptBytes() == 0 && r.copiesOf(ids[:1]) == 0 })
+}
+
+func TestNothingIsFreedOnAnIncompleteListOfPins(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	require.NoError(t, r.control.SawNewer(r.ctx, 9))
+	r.evacuate(files(3, 10), "a pin that the restored site has forgotten")
+	assert.Never(t, func() bool { return r.keptBytes() == 0 }, 20*r.timing.release, r.timing.release)
+}
+
+func TestKeptBlocksOutliveStoresAndDamage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4, 1)
+	ids := mixed()
+	r.evacuate(ids, r.pin())
+	labelled := func() bool {
+		copies := map[block.ID]int{}
+		for _, n := range r.live() {
+			here := map[block.ID]bool{}
+			for _, claim := range n.disk.Claims() {
+				_ = n.disk.Labelled(claim, func(ids []block.ID) error {
+					for _, id := range ids {
+						_, _, here[id] = n.disk.Get(id)
+					}
+					return nil
+				})
+			}
+			for id, ok := range here {
+				if ok {
+					copies[id]++
+				}
+			}
+		}
+		return !slices.ContainsFunc(ids, func(id block.ID) bool { return copies[id] < 2 })
+	}
+	r.nodes[0].wipe()
+	r.eventually("repair of a lost store", labelled)
+	r.nodes[1].wipe()
+	r.nodes[1].start()
+	r.eventually("repair of a wiped store", labelled)
+	r.nodes[2].spoil("*.seg")
+	r.eventually("repair of damaged frames", labelled)
+	for _, n := range r.live() {
+		n.kill()
+		require.NoError(t, os.RemoveAll(filepath.Join(n.cfg.Node.Dir, "store", "index")))
+	}
+	for _, n := range r.nodes[1:] {
+		n.start()
+	}
+	assert.True(t, labelled())
+	r.read("job", ids)
+}
+
+func TestKeptBlockIsNotGoneWhileItsStoresAreDown(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 1)
+	ids := files(1, 100)
+	r.evacuate(ids, r.pin())
+	r.settle()
+	holders := slices.DeleteFunc(r.live(), func(n *node) bool { _, has := n.disk.Has(ids[0]); return !has })
+	require.Len(t, holders, 2)
+	for _, n := range holders {
+		n.kill()
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, 5*testTiming.keptLost)
+	defer cancel()
+	outcome, _ := r.tryRead(ctx, site.Ask{Class: waited}, ids)
+	assert.Empty(t, outcome.Gone)
+	r.wan.Cut()
+	holders[1].start()
+	r.read("job", ids)
+}
+
+func TestKeepRefusesPastItsShare(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1, func(r *rig) { r.capacity = 16 << 20 })
+	pin, first := r.pin(), files(1, 4<<20)
+	r.evacuate(first, pin)
+	require.ErrorIs(t, Keep(r.ctx, r.worker, []string{pin}, files(1, 40<<20)), ErrNoRoom)
+	for _, n := range r.nodes {
+		assert.LessOrEqual(t, n.Report().KeptBytes, n.Report().KeptLimitBytes)
+	}
+	r.read("job", slices.Concat(first, files(1, 20<<20)))
+}
+
+func TestKeepWaitsForASecondStore(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1)
+	pins, ids, gone := []string{r.pin()}, files(5, 100), files(1, 100)
+	r.doom(gone, driver.ErrGone)
+	r.nodes[1].kill()
+	done := make(chan error, 1)
+	go func() { done <- Keep(r.ctx, r.worker, pins, slices.Concat(ids, gone)) }()
+	r.eventually("the first copy", func() bool { return r.keptBytes() > 0 })
+	assert.Empty(t, done)
+	r.nodes[1].start()
+	require.NoError(t, <-done)
+	assert.Equal(t, 2, r.copiesOf(ids))
+}

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"farsnap/internal/block"
+	"farsnap/internal/monitor"
+	"farsnap/internal/tree"
+	"farsnap/internal/wire/pb"
+)
+
+// reclaimRest is how many times as long as a search took the next is put off, so
+// that a large store doesn't keep the catalog nodes busy.
+const reclaimRest = 50
+
+// reclaim drops the contents that no live snapshot has.
+func (s *Store) reclaim(ctx context.Context) {
+	for rest := s.timing.reclaim; monitor.Sleep(ctx, rest); {
+		var worked time.Duration
+		err := s.disk.Walk(func(ids []block.ID) error {
+			started := time.Now()
+			// A wait for a catalog node to come back is no work.
+			defer func() { worked += min(time.Since(started), time.Second) }()
+			return s.dropDead(ctx, ids)
+		})
+		s.setTrouble(ctx, "reclaim dead contents", "check that all nodes run the same release", err)
+		rest = max(s.timing.reclaim, reclaimRest*worked)
+	}
+}
+
+// dropDead takes blocks in order. A catalog node calls no version dead that is
+// newer than its own newest snapshot, so one that lags only finds fewer.
+func (s *Store) dropDead(ctx context.Context, ids []block.ID) error {
+	files := slices.CompactFunc(slices.Clone(ids), func(a, b block.ID) bool { return a.Stub == b.Stub })
+	reply, err := s.site.Catalog().Dead(ctx, &pb.DeadRequest{Stubs: block.PackIDs(files)})
+	if err != nil {
+		return err
+	}
+	if files, err = block.UnpackIDs(reply.Stubs); err != nil {
+		return err
+	}
+	dead := map[tree.Stub]bool{}
+	for _, id := range files {
+		dead[id.Stub] = true
+	}
+	s.disk.Remove(slices.DeleteFunc(ids, func(id block.ID) bool { return !dead[id.Stub] }))
+	return nil
+}
