@@ -1,0 +1,237 @@
+package agent_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/agent"
+	"farsnap/internal/lab"
+)
+
+const (
+	files    = 16
+	fileSize = 1 << 20
+)
+
+func numberedFiles(t *testing.T) func(string) {
+	return func(top string) {
+		for i := range files {
+			write(t, fmt.Sprint(mkdir(t, top+"/dir", 0o755, root), "/", i), 0o644, root, noise(byte(i), fileSize))
+		}
+	}
+}
+
+func TestLinkDown(t *testing.T) {
+	r := newRig(t, numberedFiles(t))
+	view := r.mount(t, root)
+	ok(t, exec.Command("cmp", view+"/dir/0", r.source+"/dir/0"))
+	r.link(t, lab.LinkCut)
+
+	t.Run("blocked readers can be killed", func(t *testing.T) {
+		for _, signal := range []unix.Signal{unix.SIGKILL, unix.SIGTERM} {
+			for _, mode := range []string{"fullblock", "direct"} { // A direct read is synchronous.
+				reader := blocked(t, "dd", "if="+view+"/dir/1", "iflag="+mode, "bs=4k")
+				// The kernel reports only a request's first signal, and dd catches this one.
+				require.NoError(t, reader.Process.Signal(unix.SIGUSR1))
+				time.Sleep(50 * time.Millisecond)
+				require.NoError(t, reader.Process.Signal(signal))
+				assert.Equal(t, -1, reader.wait(t))
+			}
+		}
+	})
+	t.Run("stalled readers hold up nobody else", func(t *testing.T) {
+		for i := range 40 {
+			blocked := start(t, exec.Command("dd", fmt.Sprint("if=", view, "/dir/", 2+i%5), "bs=128k", fmt.Sprint("skip=", i/5)))
+			defer blocked.Process.Kill() //nolint:errcheck // it is known to be running
+		}
+		blocked(t, "cat", view+"/dir/2")
+		ok(t, exec.Command("dd", "if="+view+"/dir/0", "iflag=direct", "bs=128k", "of=/dev/null"))
+		assert.Len(t, bytes.Fields([]byte(ok(t, exec.Command("ls", view+"/dir")))), files)
+	})
+	t.Run("a read timeout is waited once", func(t *testing.T) {
+		const timeout = 2 * time.Second
+		impatient, began := r.mount(t, root, "--read-timeout", timeout.String()), time.Now()
+		readers := []*background{start(t, exec.Command("cat", impatient+"/dir/8")), start(t, exec.Command("cat", impatient+"/dir/8"))}
+		for _, reader := range readers {
+			assert.Equal(t, 1, reader.wait(t))
+			assert.Contains(t, reader.output.String(), "Input/output error")
+		}
+		assert.GreaterOrEqual(t, time.Since(began), timeout)
+		assert.Less(t, time.Since(began), 2*timeout)
+	})
+	t.Run("unmounting fails the blocked readers", func(t *testing.T) {
+		busy := r.mount(t, root)
+		readers := []*background{blocked(t, "cat", busy+"/dir/9"), blocked(t, "dd", "if="+busy+"/dir/10", "iflag=direct", "bs=4k")}
+		ok(t, r.farsnap(root, "unmount", busy))
+		for _, reader := range readers {
+			assert.Equal(t, 1, reader.wait(t))
+		}
+	})
+	t.Run("the others finish when the link heals", func(t *testing.T) {
+		first, second := blocked(t, "cat", view+"/dir/11"), blocked(t, "cmp", view+"/dir/11", r.source+"/dir/11")
+		require.NoError(t, first.Process.Kill())
+		r.link(t, lab.LinkHeal)
+		assert.Equal(t, 0, second.wait(t))
+	})
+}
+
+// keepers returns the ids of the worker's keeper processes.
+func (r *rig) keepers() (pids []int) {
+	paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	for _, path := range paths {
+		if args, _ := os.ReadFile(path); bytes.HasPrefix(args, []byte("farsnap-keeper\x00"+r.Data(worker)+"/")) {
+			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(path)))
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+func (r *rig) restart(t *testing.T) {
+	require.NoError(t, r.Kill(worker))
+	require.NoError(t, r.Start(t.Context(), worker))
+}
+
+func TestRestart(t *testing.T) {
+	r := newRig(t, numberedFiles(t))
+	view := r.mount(t, root)
+	same := func(t *testing.T, i int) {
+		ok(t, exec.Command("cmp", fmt.Sprint(view, "/dir/", i), fmt.Sprint(r.source, "/dir/", i)))
+	}
+
+	t.Run("open files, mappings and working directories survive", func(t *testing.T) {
+		for i, signal := range []unix.Signal{unix.SIGKILL, unix.SIGTERM} {
+			file, err := os.Open(fmt.Sprint(view, "/dir/", i))
+			require.NoError(t, err)
+			defer file.Close()
+			mapped, err := unix.Mmap(int(file.Fd()), 0, fileSize, unix.PROT_READ, unix.MAP_SHARED)
+			require.NoError(t, err)
+			defer unix.Munmap(mapped) //nolint:errcheck // the mapping is known to exist
+			at, flags := emptyDir(t, root), emptyDir(t, alice)
+			job := start(t, r.farsnap(alice, "run", "--at", at, "sh", "-c",
+				`cd $FARSNAP_ROOT/dir; touch $0/in; until [ -e $0/go ]; do sleep 0.02; done; cmp 5 $1/dir/5`, flags, r.source))
+			awaitFile(t, flags+"/in")
+
+			require.NoError(t, r.Signal(worker, signal))
+			require.Eventually(t, func() bool { return r.PID(worker) == 0 }, soon, tick)
+			require.NoError(t, r.Start(t.Context(), worker))
+
+			want := noise(byte(i), fileSize)
+			assert.True(t, bytes.Equal(want[fileSize/2:], mapped[fileSize/2:]))
+			got, err := io.ReadAll(file)
+			require.NoError(t, err)
+			assert.True(t, bytes.Equal(want, got))
+			write(t, flags+"/go", 0o644, root, nil)
+			assert.Equal(t, 0, job.wait(t), "%s", &job.output)
+			assert.Len(t, r.pins(t), 1)
+		}
+	})
+	t.Run("readers wait meanwhile, and can be killed", func(t *testing.T) {
+		r.link(t, lab.LinkCut)
+		readBefore := blocked(t, "dd", "if="+view+"/dir/2", "iflag=direct", "bs=4k")
+		patient := blocked(t, "cmp", view+"/dir/3", r.source+"/dir/3")
+		require.NoError(t, r.Kill(worker))
+		for _, reader := range []*background{blocked(t, "stat", view+"/absent"), readBefore} {
+			require.NoError(t, reader.Process.Kill())
+			assert.Equal(t, -1, reader.wait(t))
+		}
+		refused(t, r.farsnap(root, "mount", emptyDir(t, root)), "isn't running")
+		r.link(t, lab.LinkHeal)
+		require.NoError(t, r.Start(t.Context(), worker))
+		assert.Equal(t, 0, patient.wait(t))
+	})
+	t.Run("busy readers see no error", func(t *testing.T) {
+		var readers sync.WaitGroup
+		var stop atomic.Bool
+		var reads atomic.Int64
+		for i := range 8 {
+			readers.Go(func() {
+				fd, err := unix.Open(fmt.Sprint(view, "/dir/", i), unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+				defer unix.Close(fd)
+				want, got := noise(byte(i), 8192), make([]byte, 8192)
+				for !stop.Load() && assert.NoError(t, err) {
+					if _, err = unix.Pread(fd, got, 0); err == nil && !bytes.Equal(want, got) {
+						err = fmt.Errorf("wrong bytes in file %d", i)
+					}
+					reads.Add(1)
+				}
+			})
+		}
+		defer readers.Wait()
+		defer stop.Store(true)
+		for range 20 {
+			before := reads.Load()
+			require.Eventually(t, func() bool { return reads.Load() > before+50 }, soon, time.Millisecond)
+			r.restart(t)
+		}
+	})
+	t.Run("a dead keeper is replaced", func(t *testing.T) {
+		old := r.keepers()
+		require.Len(t, old, 1)
+		require.NoError(t, unix.Kill(old[0], unix.SIGKILL))
+		require.Eventually(t, func() bool { now := r.keepers(); return len(now) == 1 && now[0] != old[0] }, soon, tick)
+		ok(t, r.farsnap(root, "unmount", r.mount(t, root))) // This waits for the hand-over.
+		r.restart(t)
+		same(t, 9)
+	})
+	t.Run("what ended meanwhile loses its pin", func(t *testing.T) {
+		other, flags := r.mount(t, root), emptyDir(t, root)
+		job := start(t, r.farsnap(root, "run", "--at", emptyDir(t, root), "sh", "-c", `touch $0/in; exec sleep 100`, flags))
+		awaitFile(t, flags+"/in")
+		require.NoError(t, r.Kill(worker))
+		require.NoError(t, unix.Unmount(other, unix.MNT_DETACH))
+		require.NoError(t, job.Process.Kill())
+		require.NoError(t, r.Start(t.Context(), worker))
+		require.Eventually(t, func() bool { return len(r.pins(t)) == 1 }, soon, tick)
+	})
+	t.Run("while the destination is down", func(t *testing.T) {
+		impatient, spare := r.mount(t, root, "--read-timeout=300ms"), r.mount(t, root)
+		require.NoError(t, r.Kill(lab.Destination))
+		r.restart(t)
+		refused(t, exec.Command("stat", impatient+"/dir"), "Input/output error")
+		ok(t, r.farsnap(root, "unmount", spare))
+		patient := blocked(t, "cmp", view+"/dir/10", r.source+"/dir/10")
+		require.NoError(t, r.Start(t.Context(), lab.Destination))
+		assert.Equal(t, 0, patient.wait(t))
+		ok(t, r.farsnap(root, "unmount", impatient))
+		require.Eventually(t, func() bool { return len(r.pins(t)) == 1 }, soon, tick)
+	})
+	t.Run("an unknown record is refused", func(t *testing.T) {
+		require.NoError(t, r.Kill(worker))
+		record := r.Data(worker) + "/views/future.json"
+		write(t, record, 0o600, root, []byte(`{"format": 99}`))
+		refused(t, r.farsnap(root, "agent"), "future.json")
+		require.NoError(t, os.Remove(record))
+		require.NoError(t, r.Start(t.Context(), worker))
+		same(t, 11)
+	})
+	for _, signal := range []unix.Signal{unix.SIGCONT, unix.SIGKILL, unix.SIGSTOP} {
+		t.Run(fmt.Sprint("stop leaves nothing after ", unix.SignalName(signal)), func(t *testing.T) {
+			busy := r.mount(t, alice)
+			r.link(t, lab.LinkCut)
+			reader := blocked(t, "dd", "if="+busy+"/dir/15", "iflag=direct", "bs=4k")
+			require.NoError(t, r.Signal(worker, signal))
+			require.NoError(t, agent.Stop(t.Context(), r.config(t)))
+			assert.Equal(t, 1, reader.wait(t))
+			assert.Zero(t, r.PID(worker))
+			assert.Empty(t, r.keepers())
+			assert.Empty(t, mountsBelow(t, busy))
+			assert.Empty(t, mountsBelow(t, r.Dir))
+			require.NoError(t, r.Start(t.Context(), worker))
+			r.awaitNothing(t)
+		})
+	}
+}

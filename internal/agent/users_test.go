@@ -1,0 +1,185 @@
+package agent_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/config"
+	"farsnap/internal/lab/labtest"
+)
+
+func usersTree(t *testing.T) func(string) {
+	return func(top string) {
+		write(t, top+"/hello", 0o644, bob, []byte("hello"))
+		write(t, top+"/private", 0o600, bob, []byte("private"))
+		write(t, mkdir(t, top+"/home/open", 0o755, alice)+"/file", 0o644, alice, []byte("open"))
+		mkdir(t, top+"/home", 0o700, alice)
+		write(t, mkdir(t, top+"/team/open", 0o755, root)+"/file", 0o644, root, []byte("team"))
+		setACL(t, top+"/team", 8, staff, 1, 0)
+		mkdir(t, top+"/project/out", 0o755, root)
+		require.NoError(t, os.Symlink("/etc", top+"/link"))
+	}
+}
+
+func TestMountAndPins(t *testing.T) {
+	r := newRig(t, usersTree(t))
+
+	t.Run("an unnamed pin ends with its mount", func(t *testing.T) {
+		view := r.mount(t, alice)
+		assert.Equal(t, fmt.Sprint(bob), ok(t, as(alice, exec.Command("stat", "-c%u", view+"/hello"))))
+		require.Len(t, r.pins(t), 1)
+		assert.EqualValues(t, alice, r.pins(t)[0].UID)
+		refused(t, r.farsnap(alice, "mount", view), "already mounted")
+		refused(t, r.farsnap(bob, "unmount", view), "permission denied")
+		refused(t, r.farsnap(alice, "unmount", view+"/home"), "no view there")
+		ok(t, r.farsnap(alice, "unmount", view))
+		assert.Empty(t, r.pins(t))
+		assert.Empty(t, mountsBelow(t, view))
+		assert.Empty(t, mountsBelow(t, r.Dir))
+	})
+	t.Run("also when unmounted behind the agent's back", func(t *testing.T) {
+		require.NoError(t, unix.Unmount(r.mount(t, root), unix.MNT_DETACH))
+		r.awaitNothing(t)
+	})
+	t.Run("only on one's own directory", func(t *testing.T) {
+		theirs, link := emptyDir(t, bob), emptyDir(t, alice)+"/link"
+		require.NoError(t, os.Chmod(theirs, 0o777))
+		ok(t, as(alice, exec.Command("ln", "-s", theirs, link)))
+		refused(t, r.farsnap(alice, "mount", theirs), "isn't yours")
+		refused(t, r.farsnap(alice, "mount", link), "isn't yours")
+		refused(t, r.farsnap(alice, "mount", theirs+"/absent"), "give a directory that exists")
+		assert.Empty(t, r.pins(t))
+	})
+	t.Run("one mount for each pin and set of options", func(t *testing.T) {
+		first, second := r.mount(t, alice, "--pin=shared"), r.mount(t, bob, "--pin=shared")
+		require.Len(t, r.views(t), 1)
+		assert.Len(t, r.views(t)[0].Uses, 2)
+		third := r.mount(t, bob, "--pin=shared", "--read-timeout=5s")
+		assert.Len(t, r.views(t), 2)
+		ok(t, r.farsnap(alice, "unmount", first))
+		ok(t, r.farsnap(root, "unmount", third))
+		assert.NoFileExists(t, first+"/hello")
+		assert.Equal(t, "hello", ok(t, exec.Command("cat", second+"/hello")))
+		ok(t, r.farsnap(bob, "unmount", second))
+		assert.Empty(t, r.views(t))
+		assert.Contains(t, ok(t, r.farsnap(bob, "pins")), `"shared"`)
+	})
+	t.Run("a straggler is refused until the name starts afresh", func(t *testing.T) {
+		ok(t, r.farsnap(alice, "pin", "job"))
+		refused(t, r.farsnap(bob, "unpin", "job"), "root")
+		first := r.pins(t)
+		ok(t, r.farsnap(alice, "unpin", "job"))
+		refused(t, r.farsnap(alice, "mount", emptyDir(t, alice), "--pin=job"), "farsnap pin")
+		ok(t, r.farsnap(alice, "pin", "job"))
+		for _, pin := range first {
+			ok(t, r.farsnap(root, "unpin", "--id", pin.ID)) // late, for the earlier pin of that name
+		}
+		ok(t, r.farsnap(alice, "unmount", r.mount(t, alice, "--pin=job")))
+		ok(t, r.farsnap(alice, "unpin", "job"))
+	})
+	t.Run("directories above a subtree count", func(t *testing.T) {
+		for subtree, users := range map[string][2]uint32{"home/open": {alice, bob}, "team/open": {bob, alice}} {
+			allowed, denied := users[0], users[1]
+			refused(t, r.farsnap(denied, "mount", emptyDir(t, int(denied)), "--subtree", subtree), "may not enter")
+			refused(t, r.farsnap(denied, "pin", "probe"+fmt.Sprint(denied), "--subtree", subtree+"/absent"), "may not enter")
+			name := filepath.Dir(subtree)
+			view := r.mount(t, allowed, "--subtree", subtree, "--pin", name)
+			assert.Equal(t, "file", ok(t, as(allowed, exec.Command("ls", view))))
+			refused(t, r.farsnap(denied, "run", "--at", emptyDir(t, root), "--pin", name, "true"), "may not enter")
+			ok(t, r.farsnap(allowed, "unmount", view))
+			ok(t, r.farsnap(allowed, "unpin", name))
+		}
+		refused(t, r.farsnap(root, "pin", "typo", "--subtree=absent"), "no directory")
+		assert.Empty(t, r.pins(t))
+	})
+	t.Run("keys and state are out of reach", func(t *testing.T) {
+		cfg := r.config(t)
+		refused(t, as(alice, exec.Command("cat", cfg.TLS.Key)), "Permission denied")
+		refused(t, as(alice, exec.Command("ls", cfg.Agent.Dir+"/views")), "Permission denied")
+		refused(t, r.farsnap(alice, "agent", "--stop"), "only root")
+		refused(t, r.farsnap(alice, "agent"), "run it as root")
+		refused(t, r.farsnap(root, "agent"), "another farsnap daemon")
+	})
+	t.Run("scratch", func(t *testing.T) {
+		scratch, cfg := mkdir(t, labtest.Dir(t)+"/scratch", 0o777, root), r.config(t)
+		for _, path := range []string{"/project/out", "link", "absent"} {
+			cfg.Agent.Scratch = append(cfg.Agent.Scratch, config.Scratch{Path: path, From: scratch})
+		}
+		require.NoError(t, cfg.Save(cfg.Path))
+		r.restart(t)
+
+		at, view, other := emptyDir(t, root), r.mount(t, alice, "--pin=scratch"), r.mount(t, bob, "--pin=scratch")
+		ok(t, r.farsnap(bob, "unmount", other))
+		ok(t, as(alice, exec.Command("touch", view+"/project/out/1")))
+		ok(t, r.farsnap(alice, "run", "--at", at, "touch", at+"/project/out/2"))
+		ok(t, r.farsnap(root, "run", "--at", at, "--subtree=project", "touch", at+"/out/3"))
+		assert.Equal(t, []string{"1", "2", "3"}, strings.Fields(ok(t, exec.Command("ls", scratch))))
+		assert.Len(t, mountsBelow(t, view), 2)
+		ok(t, r.farsnap(alice, "unmount", view))
+		assert.Empty(t, mountsBelow(t, view))
+	})
+}
+
+func TestRun(t *testing.T) {
+	r := newRig(t, usersTree(t))
+	at := emptyDir(t, root)
+	for _, uid := range []uint32{root, alice} {
+		run := func(script string, args ...string) *exec.Cmd {
+			return r.farsnap(uid, append([]string{"run", "--at", at, "--", "sh", "-c", script}, args...)...)
+		}
+		// started runs a script that goes on until it is signalled.
+		started := func(t *testing.T, script string) *background {
+			flag := emptyDir(t, int(uid)) + "/started"
+			b := start(t, run(script+`touch "$0"; while :; do sleep 0.02; done`, flag))
+			awaitFile(t, flag)
+			return b
+		}
+		t.Run(fmt.Sprint("output, environment and status of user ", uid), func(t *testing.T) {
+			assert.Equal(t, fmt.Sprintf("hello 1 %d", uid), ok(t, run(`echo $(cat $FARSNAP_ROOT/hello) $FARSNAP_SNAPSHOT $(id -u)`)))
+			assert.Empty(t, r.pins(t))
+			assert.Equal(t, 42, start(t, run("exit 42")).wait(t))
+			assert.Equal(t, 128+9, start(t, run("kill -9 $$")).wait(t))
+			assert.Equal(t, 127, start(t, r.farsnap(uid, "run", "--at", at, "no-such-program")).wait(t))
+			inside := run("cat hello")
+			inside.Dir = at
+			assert.Equal(t, "hello", ok(t, inside))
+		})
+		t.Run(fmt.Sprint("signals of user ", uid), func(t *testing.T) {
+			for _, signal := range []unix.Signal{unix.SIGTERM, unix.SIGINT, unix.SIGUSR1} {
+				b := started(t, `trap "exit 7" TERM INT USR1;`)
+				assert.NoFileExists(t, at+"/hello", "the view is the command's alone")
+				require.NoError(t, b.Process.Signal(signal))
+				assert.Equal(t, 7, b.wait(t))
+			}
+			b := started(t, "")
+			require.NoError(t, b.Process.Kill())
+			b.wait(t) // for the command too, which shares its output
+			r.awaitNothing(t)
+		})
+	}
+	t.Run("an ordinary user gains nothing", func(t *testing.T) {
+		refused(t, r.farsnap(alice, "run", "--at", at, "cat", at+"/private"), "Permission denied")
+		assert.Equal(t, "private", ok(t, r.farsnap(bob, "run", "--at", at, "cat", at+"/private")))
+		assert.Equal(t, "team", ok(t, r.farsnap(bob, "run", "--at", at, "cat", at+"/team/open/file")), "supplementary groups still count")
+		assert.Contains(t, ok(t, r.farsnap(alice, "run", "--at", at, "grep", "CapPrm", "/proc/self/status")), "0000000000000000")
+		refused(t, r.farsnap(alice, "run", "--at", "/", "true"), "root directory")
+	})
+	t.Run("a job joins the tree of a shell", func(t *testing.T) {
+		shell := r.farsnap(alice, "shell")
+		shell.Env = append(shell.Env, "SHELL=/bin/sh", "TMPDIR="+emptyDir(t, alice))
+		shell.Stdin = strings.NewReader(fmt.Sprintf(`echo $FARSNAP_PIN; cat hello; echo; %s run --at %s --pin $FARSNAP_PIN cat %[2]s/hello`,
+			r.Options.Program, at))
+		lines := strings.Fields(ok(t, shell))
+		require.Len(t, r.pins(t), 1)
+		assert.Equal(t, []string{r.pins(t)[0].Name, "hello", "hello"}, lines)
+		assert.Empty(t, r.views(t))
+	})
+}
