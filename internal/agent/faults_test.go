@@ -44,9 +44,13 @@ func TestLinkDown(t *testing.T) {
 		for _, signal := range []unix.Signal{unix.SIGKILL, unix.SIGTERM} {
 			for _, mode := range []string{"fullblock", "direct"} { // A direct read is synchronous.
 				reader := blocked(t, "dd", "if="+view+"/dir/1", "iflag="+mode, "bs=4k")
-				// The kernel reports only a request's first signal, and dd catches this one.
-				require.NoError(t, reader.Process.Signal(unix.SIGUSR1))
-				time.Sleep(50 * time.Millisecond)
+				// The kernel reports only a request's first signal, and dd catches this one. On
+				// any file system, only SIGKILL ends a wait for a page once a signal is pending.
+				if mode == "direct" || signal == unix.SIGKILL {
+					require.NoError(t, reader.Process.Signal(unix.SIGUSR1))
+					time.Sleep(50 * time.Millisecond)
+					require.NoError(t, reader.Process.Signal(unix.Signal(0)), "a caught signal fails no read")
+				}
 				require.NoError(t, reader.Process.Signal(signal))
 				assert.Equal(t, -1, reader.wait(t))
 			}

@@ -130,7 +130,8 @@ func dying(thread uint32) bool {
 		set, _ := strconv.ParseUint(hex, 16, 64)
 		return set
 	}
-	// Other fatal signals show as SIGKILL. Those that dump core stay as they are.
-	const fatal = 1<<(unix.SIGKILL-1) | 1<<(unix.SIGQUIT-1) | 1<<(unix.SIGABRT-1) | 1<<(unix.SIGXCPU-1)
-	return (signals("SigPnd")|signals("ShdPnd"))&^(signals("SigBlk")|signals("SigIgn")|signals("SigCgt"))&fatal != 0
+	// Unless they are caught, all signals but these end a process.
+	const harmless = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGCONT-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1) |
+		1<<(unix.SIGSTOP-1) | 1<<(unix.SIGTSTP-1) | 1<<(unix.SIGTTIN-1) | 1<<(unix.SIGTTOU-1)
+	return (signals("SigPnd")|signals("ShdPnd"))&^(signals("SigBlk")|signals("SigIgn")|signals("SigCgt")|harmless) != 0
 }
