@@ -117,16 +117,17 @@ func (r *run) check() (err error) {
 	if r.model, err = r.Plan.Model(); err != nil {
 		return err
 	}
-	if r.Mounts < 0 || r.Mounts > r.Plan.Workers || r.Processes < 0 {
-		return fmt.Errorf("--mounts must be from 0 to the %d workers, and --processes can't be negative", r.Plan.Workers)
-	}
-	if r.Mounts > 0 {
+	switch {
+	case r.Mounts < 0 || r.Mounts > r.Plan.Workers:
+		return fmt.Errorf("%d of the workers can't be mounts; choose from 0 to %d", r.Mounts, r.Plan.Workers)
+	case r.Processes < 0 || r.Timeout <= 0:
+		return errors.New("--processes and --timeout must be above zero; leave them out for the defaults")
+	case r.Kill && (r.Lab.Catalogs < 3 || r.Lab.Stores < 2):
+		return errors.New("--kill would leave no site; have at least 3 catalog nodes and 2 stores")
+	case r.Mounts > 0:
 		if err := CanMount(); err != nil {
 			return fmt.Errorf("can't mount (%w); run as root on a machine with FUSE, or leave out --mounts", err)
 		}
-	}
-	if r.Kill && (cmp.Or(r.Lab.Catalogs, 3) < 3 || r.Lab.Stores < 2) {
-		return errors.New("--kill would leave no site; have at least 3 catalog nodes and 2 stores")
 	}
 	if r.CacheSize == 0 {
 		r.CacheSize, err = fairCache(r.Plan.Workers)

@@ -21,10 +21,11 @@ const (
 	Shares = 5
 	// SharedSet is the directory that is shaped like a Python environment.
 	SharedSet = "env"
-	// BigRandom and BigText are 8 GB files that never change. Namespaces of a
-	// million files or more have them.
+	// BigRandom is an incompressible file of 8 GB that never changes, in namespaces
+	// of a million files or more.
 	BigRandom = "big/random.bin"
-	BigText   = "big/text.txt"
+	// BigText is its like, but text.
+	BigText = "big/text.txt"
 
 	minFiles, maxFiles = 1000, 10_000_000_000
 	fullFiles          = 50_000_000 // from here on, slices have their full size

@@ -88,14 +88,14 @@ func (c *checker) file(ctx context.Context, path string, want *synthetic.Entry, 
 			return wrong(path, "is longer than its %d bytes", want.Size)
 		case !want.Has(buffer[:n], offset):
 			return wrong(path, "has wrong bytes between offsets %d and %d", offset, end)
-		case err == io.EOF && end < want.Size:
+		case errors.Is(err, io.EOF) && end < want.Size:
 			return wrong(path, "ends after %d of its %d bytes", end, want.Size)
 		}
 		c.read.Add(int64(n))
 		if offset = end; progress != nil {
 			progress(offset)
 		}
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
@@ -137,7 +137,7 @@ func (c *checker) list(path string, dir *synthetic.Entry, visit func(*synthetic.
 			}
 		}
 	}
-	if err != io.EOF {
+	if !errors.Is(err, io.EOF) {
 		return err
 	}
 	if len(c.expected) == 0 {
