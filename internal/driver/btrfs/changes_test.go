@@ -85,38 +85,59 @@ func meanwhile(t *testing.T, do func() error, limit int) (stop func()) {
 	}
 }
 
-// TestWritersRacingSnapshots overwrites in place, where only the extents tell.
+// TestWritersRacingSnapshots overwrites in place while a snapshot is taken, and
+// not before the next. A write can then have its times in the one and its bytes
+// only in the other.
 func TestWritersRacingSnapshots(t *testing.T) {
 	t.Parallel()
 	fs := btrfstest.New(t, imageSize)
 	h := drivertest.New(t, childSubvolume(t, fs))
-	const writers, size = 16, 128 << 10
-	for i := range writers {
+	const count, size = 300, 8192
+	var writes []func() error
+	for i := range count {
 		name := fmt.Sprintf("%s/%d", fs.Subvolume, i)
 		writeRandom(t, name, size)
 		f, err := os.OpenFile(name, os.O_RDWR, 0)
 		require.NoError(t, err)
 		t.Cleanup(func() { f.Close() })
-		mapped, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_WRITE, unix.MAP_SHARED)
+		mapped, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, unix.Munmap(mapped)) })
-		defer meanwhile(t, func() (err error) {
-			if i%2 == 0 {
-				mapped[rand.IntN(size)]++
-			} else {
-				_, err = f.WriteAt([]byte{byte(rand.Int())}, rand.Int64N(size))
-			}
-			time.Sleep(rand.N(5 * time.Millisecond))
+		writes = append(writes, func() error { mapped[rand.IntN(size)]++; return nil }, func() error {
+			_, err := f.WriteAt([]byte{byte(rand.Int())}, rand.Int64N(size))
 			return err
-		}, 1<<30)()
+		})
 	}
 	older := h.Take()
-	for range 100 {
-		newer := h.Take()
-		h.Changes(older, newer)
+	for range 20 {
+		stop := meanwhile(t, func() error {
+			time.Sleep(20 * time.Microsecond)
+			return writes[rand.IntN(len(writes))]()
+		}, 5000)
+		raced := h.Take()
+		stop()
+		quiet := h.Take()
+		h.Changes(older, raced)
+		h.Changes(raced, quiet)
 		h.Release(older)
-		older = newer
+		h.Release(raced)
+		older = quiet
 	}
+}
+
+// TestSiteSnapshotsInsideTheSubvolume has a directory change in the very
+// transaction of the older snapshot, after the tree was copied, and never again.
+func TestSiteSnapshotsInsideTheSubvolume(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, imageSize, "noatime")
+	cfg := fs.Config()
+	cfg.Follow = fs.Subvolume + "/site/*"
+	h := drivertest.New(t, subject(t, fs, cfg))
+	shell(t, fs.Subvolume, "mkdir site; btrfs subvolume snapshot -r . site/1")
+	a := h.Take()
+	shell(t, fs.Subvolume, "btrfs subvolume snapshot -r . site/2")
+	b := h.Take()
+	require.Contains(t, h.Changes(a, b), b.Inos["site/1"])
 }
 
 func TestOnlyWhatChangedIsEmitted(t *testing.T) {

@@ -1,17 +1,14 @@
 package btrfs
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/google/uuid"
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/driver"
@@ -58,64 +55,6 @@ func (d *Driver) candidates(ctx context.Context, holds []hold) ([]extent, error)
 	return all.weighted(), failure
 }
 
-// dropped samples the extents that older has where newer hasn't.
-func (d *Driver) dropped(ctx context.Context, older, newer uuid.UUID) (sample, error) {
-	a, err := d.open(older)
-	if err != nil {
-		return nil, err
-	}
-	defer a.top.Close()
-	b, err := d.open(newer)
-	if err != nil {
-		return nil, err
-	}
-	defer b.top.Close()
-	var mu sync.Mutex
-	var all sample
-	visit := func(files []driver.File) error {
-		slices.SortFunc(files, func(x, y driver.File) int { return cmp.Compare(x.Attr.Ino, y.Attr.Ino) })
-		p := newPair(a, b, endOf(lastInode))
-		defer p.close()
-		var some sample
-		for _, f := range files {
-			if !f.SameContents {
-				if err := some.addDropped(p, uint64(f.Attr.Ino), a.id); err != nil {
-					return err
-				}
-			}
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		all.merge(some)
-		return p.err()
-	}
-	if a.origin == b.origin {
-		err = compare(ctx, a, b, visit)
-	} else {
-		err = compare(ctx, &snapshot{}, a, visit)
-	}
-	all.trim()
-	return slices.Clone(all), err
-}
-
-// addDropped decodes one file's struct btrfs_file_extent_items.
-func (s *sample) addDropped(p pair, object, holder uint64) error {
-	const typeOffset, regularBytes = 20, 53
-	return p.older.each(object, kindExtent, func() error {
-		data := p.older.data
-		switch {
-		case p.newer.at(p.older.key) && p.newer.key == p.older.key && bytes.Equal(p.newer.data, data):
-		case len(data) >= inlineStart && data[typeOffset] == 0:
-			s.add(extent{address: xxh3.HashSeed(data, object), size: int64(len(data)), holder: holder, inline: true, written: le.Uint64(data)})
-		case len(data) != regularBytes:
-			return errMalformed
-		case le.Uint64(data[21:]) != 0: // not a hole
-			s.add(extent{address: le.Uint64(data[21:]), size: int64(le.Uint64(data[29:])), holder: holder})
-		}
-		return nil
-	})
-}
-
 // charge adds up the extents that nothing but holds refers to.
 func (d *Driver) charge(ctx context.Context, holds []hold, extents []extent) (held int64, costs map[uuid.UUID]driver.SnapshotSpace, err error) {
 	costs = map[uuid.UUID]driver.SnapshotSpace{}
@@ -156,8 +95,8 @@ type resolver struct {
 
 // holders returns the holds that have an extent, or none if anything else has.
 func (r *resolver) holders(e extent) (holders []uuid.UUID, err error) {
-	if e.inline {
-		// It has no back references, but is in each snapshot since it was written.
+	if e.leaf {
+		// Its back references are out of reach, but each snapshot since it was written has it.
 		for _, h := range r.list[:slices.IndexFunc(r.list, func(h hold) bool { return h.id == e.holder })+1] {
 			if h.transid >= e.written {
 				holders = append(holders, h.UUID)

@@ -66,9 +66,10 @@ var searches = sync.Pool{New: func() any { return new(search) }}
 // cursor moves forward through a tree's items. A failure looks like the end of
 // the tree, so check err before concluding that an item is absent.
 type cursor struct {
-	key  key
-	data []byte // valid until the cursor moves
-	err  error
+	key     key
+	data    []byte // valid until the cursor moves
+	written uint64 // the transaction in which the item's leaf was
+	err     error
 
 	file   *os.File
 	search *search
@@ -102,6 +103,7 @@ func (c *cursor) seek(k key) bool {
 		}
 		order := binary.NativeEndian
 		c.key = key{order.Uint64(c.rest[8:]), order.Uint32(c.rest[24:]), order.Uint64(c.rest[16:])}
+		c.written = order.Uint64(c.rest)
 		end := headerBytes + order.Uint32(c.rest[28:])
 		c.data, c.rest = c.rest[headerBytes:end], c.rest[end:]
 		c.left--

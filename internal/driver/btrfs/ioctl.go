@@ -81,7 +81,7 @@ func isReadOnly(top *os.File) bool {
 type filesystemInfo struct {
 	_          [2]uint64
 	uuid       uuid.UUID
-	_          uint32
+	leafSize   uint32
 	sectorSize uint32
 	_          [984]byte
 }

@@ -12,13 +12,13 @@ import (
 // that were sampled from.
 const sampleSize = 4096
 
-// extent is some file data that a held snapshot has and the next one lacks.
+// extent is some file data, or a tree leaf, that a held snapshot has and the next one lacks.
 type extent struct {
-	address uint64 // for inline data, which has none, a hash that stands for it
+	address uint64 // for a leaf, whose address isn't known, a hash that stands for it
 	size    int64
 	holder  uint64 // the snapshot's subvolume id
-	inline  bool
-	written uint64 // the transaction
+	leaf    bool
+	written uint64 // a leaf's transaction
 	rank    float64
 }
 

@@ -14,7 +14,10 @@ import (
 	"farsnap/internal/driver/drivertest"
 )
 
-const mib = 1 << 20
+const (
+	mib    = 1 << 20
+	leaves = 64 << 10 // more than the trees of a few files take
+)
 
 func writeRandom(t *testing.T, name string, size int) {
 	data := make([]byte, size)
@@ -51,30 +54,35 @@ func TestSpaceCountsWhatOnlyHoldsKeep(t *testing.T) {
 	c := h.Take()
 
 	space := measured(t, h)
-	require.EqualValues(t, 19*mib, space.Held)
-	require.Equal(t, driver.SnapshotSpace{Referenced: 3 * mib, Exclusive: 1 * mib}, space.Snapshots[a.UUID])
-	require.Equal(t, driver.SnapshotSpace{Referenced: 18 * mib, Exclusive: 16 * mib}, space.Snapshots[b.UUID])
+	require.InDelta(t, 19*mib, space.Held, leaves)
+	cost := func(space driver.Space, s *drivertest.Taken, referenced, exclusive int) {
+		t.Helper()
+		require.InDelta(t, referenced, space.Snapshots[s.UUID].Referenced, leaves)
+		require.InDelta(t, exclusive, space.Snapshots[s.UUID].Exclusive, leaves)
+	}
+	cost(space, a, 3*mib, 1*mib)
+	cost(space, b, 18*mib, 16*mib)
 	require.Zero(t, space.Snapshots[c.UUID])
 
 	fs.Btrfs("balance", "start", "--full-balance", fs.Mount)
-	require.Equal(t, space.Snapshots, measured(t, h).Snapshots, "after a balance")
+	require.InDelta(t, 19*mib, measured(t, h).Held, leaves, "after a balance")
 
 	require.NoError(t, os.Remove(fs.Mount+"/elsewhere"))
 	fs.Btrfs("subvolume", "snapshot", "-r", h.Path(a.Snapshot), fs.Mount+"/theirs")
-	require.EqualValues(t, 16*mib, measured(t, h).Held, "with a snapshot of the site's")
+	require.InDelta(t, 16*mib, measured(t, h).Held, leaves, "with a snapshot of the site's")
 	fs.Btrfs("subvolume", "delete", fs.Mount+"/theirs")
-	require.EqualValues(t, 27*mib, measured(t, h).Held, "before btrfs has cleaned that up")
+	require.InDelta(t, 27*mib, measured(t, h).Held, leaves, "before btrfs has cleaned that up")
 
 	h.Release(b)
 	space, err := h.Driver.Space(t.Context())
 	require.NoError(t, err)
-	require.Contains(t, []int64{-1, 11 * mib}, space.Held, "never the figure from before a release")
-	require.Equal(t, driver.SnapshotSpace{Referenced: 11 * mib, Exclusive: 11 * mib}, measured(t, h).Snapshots[a.UUID])
+	require.Less(t, space.Held, int64(11*mib+leaves), "never the figure from before a release")
+	cost(measured(t, h), a, 11*mib, 11*mib)
 
 	fs.Btrfs("subvolume", "delete", fs.Subvolume)
 	fs.Btrfs("subvolume", "create", fs.Subvolume)
 	h.Take()
-	require.EqualValues(t, 15*mib, measured(t, h).Held, "after the subvolume was replaced")
+	require.InDelta(t, 15*mib, measured(t, h).Held, leaves, "after the subvolume was replaced")
 }
 
 func TestSpaceAgreesWithWhatAReleaseFrees(t *testing.T) {
@@ -101,19 +109,33 @@ func TestSpaceAgreesWithWhatAReleaseFrees(t *testing.T) {
 	for deadline := time.Now().Add(2 * time.Minute); after.Freeing && time.Now().Before(deadline); after = measured(t, h) {
 		time.Sleep(10 * time.Millisecond)
 	}
-	require.InEpsilon(t, after.Free-before.Free, before.Held, 0.1) // six standard errors
+	require.InEpsilon(t, after.Free-before.Free, before.Held, 0.15) // Held is sampled, and counts leaves too.
 }
 
-func TestSpaceCountsInlineFiles(t *testing.T) {
+// TestSpaceCountsLeaves has files so small that all of their bytes are in the
+// tree, and takes the truth from the file system's quota groups.
+func TestSpaceCountsLeaves(t *testing.T) {
 	t.Parallel()
 	fs := btrfstest.New(t, imageSize)
 	h := drivertest.New(t, childSubvolume(t, fs))
-	h.Take()
-	writeRandom(t, fs.Subvolume+"/small", 1000)
-	s := h.Take()
-	writeRandom(t, fs.Subvolume+"/small", 500)
-	h.Take()
-	space := measured(t, h)
-	require.EqualValues(t, 1000+inlineStart, space.Held)
-	require.Equal(t, space.Held, space.Snapshots[s.UUID].Exclusive)
+	const files = 6000
+	var older *drivertest.Taken
+	for _, stride := range []int{1, 1, 7, 100} {
+		for i := 0; i < files; i += stride {
+			writeRandom(t, fmt.Sprintf("%s/%d", fs.Subvolume, i), 300)
+		}
+		newer := h.Take()
+		if older != nil {
+			shell(t, fs.Mount, "btrfs quota enable .; btrfs quota rescan -W .; btrfs qgroup show --sync --raw -f "+h.Path(older.Snapshot)+" | awk 'END {print $3}' >exclusive; btrfs quota disable .")
+			text, err := os.ReadFile(fs.Mount + "/exclusive")
+			require.NoError(t, err)
+			var exclusive int64
+			_, err = fmt.Sscan(string(text), &exclusive)
+			require.NoError(t, err)
+			require.InEpsilon(t, exclusive, measured(t, h).Held, 0.5, "one file in %d overwritten", stride)
+			h.Release(older)
+			shell(t, fs.Mount, "btrfs filesystem sync .; btrfs subvolume sync .")
+		}
+		older = newer
+	}
 }

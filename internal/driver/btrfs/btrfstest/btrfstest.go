@@ -2,6 +2,7 @@
 package btrfstest
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -64,7 +65,12 @@ func (f *FS) Btrfs(args ...string) {
 func (f *FS) Remount() {
 	f.t.Helper()
 	// Another test's child process has our descriptors between its fork and its exec.
-	require.Eventually(f.t, func() bool { return unix.Unmount(f.Mount, 0) == nil }, 10*time.Second, time.Millisecond, "the file system is in use")
+	err := unix.Unmount(f.Mount, 0)
+	for deadline := time.Now().Add(10 * time.Second); errors.Is(err, unix.EBUSY) && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+		err = unix.Unmount(f.Mount, 0)
+	}
+	require.NoError(f.t, err)
 	// This detaches the copies in mount namespaces that were made meanwhile.
 	require.NoError(f.t, os.Remove(f.Mount))
 	require.NoError(f.t, f.mount())
