@@ -10,8 +10,14 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
-// evacuationRetry is how long a hold that couldn't be evacuated is left alone.
-const evacuationRetry = 30 * time.Second
+// rest is how long a hold that couldn't be evacuated is left alone. It doubles
+// with each failure, from a second to longestRest.
+type rest struct {
+	since  time.Time
+	length time.Duration
+}
+
+const longestRest = time.Minute
 
 // evacuate moves holds to the head, one at a time: those that the source names,
 // and those of pins that have been evacuated before.
@@ -19,7 +25,7 @@ func (r *Replica) evacuate(ctx context.Context) {
 	e := &evacuate.Evacuator{Catalog: r.catalog, Control: r.control, Keep: r.keep}
 	const remedy = "the source keeps its hold meanwhile; add store capacity, end those pins, or run `farsnap holds break` at the source"
 	task := func(hold uint64) string { return fmt.Sprintf("evacuate snapshot %d", hold) }
-	failed := map[uint64]time.Time{}
+	failed := map[uint64]rest{}
 	defer func() {
 		for hold := range failed {
 			r.failures.Note(task(hold), "", nil)
@@ -29,12 +35,12 @@ func (r *Replica) evacuate(ctx context.Context) {
 		var pins []*pb.Pin
 		r.mu.AwaitFor(ctx, heartbeat, func() bool {
 			for hold := range failed {
-				if !slices.ContainsFunc(r.state.Pins, func(pin *pb.Pin) bool { return pin.Hold == hold }) {
+				if r.unusedLocked(hold) {
 					r.failures.Note(task(hold), "", nil)
 					delete(failed, hold)
 				}
 			}
-			pins = r.toEvacuateLocked(func(hold uint64) bool { return time.Since(failed[hold]) < evacuationRetry })
+			pins = r.toEvacuateLocked(func(hold uint64) bool { return time.Since(failed[hold].since) < failed[hold].length })
 			return pins != nil
 		})
 		if pins == nil {
@@ -46,7 +52,7 @@ func (r *Replica) evacuate(ctx context.Context) {
 		err := e.Move(move, hold, pins)
 		cancel()
 		if err != nil && ctx.Err() == nil {
-			failed[hold] = time.Now()
+			failed[hold] = rest{time.Now(), min(max(2*failed[hold].length, time.Second), longestRest)}
 			r.failures.Note(task(hold), remedy, err)
 			continue
 		}
@@ -56,6 +62,10 @@ func (r *Replica) evacuate(ctx context.Context) {
 	}
 }
 
+func (r *Replica) unusedLocked(hold uint64) bool {
+	return !slices.ContainsFunc(r.state.Pins, func(pin *pb.Pin) bool { return pin.Hold == hold })
+}
+
 // toEvacuateLocked returns the pins to move off the oldest hold that is due.
 func (r *Replica) toEvacuateLocked(resting func(hold uint64) bool) (pins []*pb.Pin) {
 	if r.orders == nil || !r.history.Has(r.state.Head) {
@@ -63,9 +73,7 @@ func (r *Replica) toEvacuateLocked(resting func(hold uint64) bool) (pins []*pb.P
 	}
 	// The source's list counts only if it knew of every hold that has gone since.
 	named := r.orders.reply.Evacuate
-	if slices.ContainsFunc(named, func(hold uint64) bool {
-		return !slices.ContainsFunc(r.state.Pins, func(pin *pb.Pin) bool { return pin.Hold == hold })
-	}) {
+	if slices.ContainsFunc(named, r.unusedLocked) {
 		named = nil
 	}
 	for _, pin := range r.state.Pins {

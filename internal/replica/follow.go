@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -90,9 +91,7 @@ func (r *Replica) follow(ctx context.Context) {
 func (r *Replica) take(ctx context.Context, s step) error {
 	switch damage := r.catalog.Damage(); {
 	case damage != nil:
-		slog.Error("the catalog is damaged; dropping it, to fetch it again", "error", damage)
-		r.mu.Update(func() { r.history = nil })
-		return r.catalog.Wipe()
+		return r.dropDamaged(damage)
 	case s.rewind:
 		to := before(r.catalog.Snapshots(), s.fetch.Number)
 		slog.Warn("going back for a snapshot that this node lacks", "snapshot", s.fetch.Number, "to", to.Number)
@@ -110,6 +109,25 @@ func (r *Replica) take(ctx context.Context, s step) error {
 		err = errors.Join(err, r.catalog.Verify(ctx, base))
 	}
 	return err
+}
+
+// dropDamaged waits until the head can be fetched again. Till then the catalog's
+// sound parts are better than none, and the rest gives errors.
+func (r *Replica) dropDamaged(damage error) error {
+	r.mu.Lock()
+	live, known := r.liveLocked()
+	head := r.headLocked()
+	supplied := slices.ContainsFunc(live, func(n holdings) bool { return n.snapshots.Has(head) }) ||
+		r.orders != nil && r.orders.path().Has(head) && len(r.linkFailure.List()) == 0
+	if !known || !supplied {
+		r.mu.Unlock()
+		return fmt.Errorf("%w; no other node has the head, and the source is out of reach", damage)
+	}
+	r.history = nil
+	r.mu.NotifyLocked()
+	r.mu.Unlock()
+	slog.Error("the catalog is damaged; dropping it, to fetch it again", "error", damage)
+	return r.catalog.Wipe()
 }
 
 func (r *Replica) fetch(ctx context.Context, s step) error {
@@ -150,13 +168,14 @@ func (r *Replica) reloadHistory() {
 }
 
 // reclaim drops the snapshots below the head that no pin has. It spares each
-// neighbour's newest, so that one which was away can take a diff.
+// neighbour's newest, so that one which was away can take a diff, and rests while
+// the source copies the catalog.
 func (r *Replica) reclaim(ctx context.Context) {
 	for first := true; monitor.Sleep(ctx, reclaimInterval); first = false {
 		var keep func(tree.Snapshot) bool
 		if !r.mu.Await(ctx, func() bool {
 			live, known := r.liveLocked()
-			if !known || !r.state.Complete {
+			if !known || !r.state.Complete || r.orders.lend() {
 				return false
 			}
 			head, spared := r.state.Head, r.wantedLocked(live)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -19,8 +20,13 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
-// syncPatience is well over the length of the source's long poll.
-const syncPatience = 15 * time.Second
+const (
+	// syncPatience is well over the length of the source's long poll.
+	syncPatience = 15 * time.Second
+	// leastCall is well over a round trip, so that a stream of new pins can't keep
+	// every answer from arriving.
+	leastCall = 500 * time.Millisecond
+)
 
 // orders is the source's answer, with what it was an answer to.
 type orders struct {
@@ -37,6 +43,8 @@ func (o *orders) path() tree.History {
 	return o.snapshots
 }
 
+func (o *orders) lend() bool { return o != nil && o.reply.Lend }
+
 func (r *Replica) lead(ctx context.Context) {
 	r.mu.Update(func() { r.leading = true })
 	defer r.mu.Update(func() { r.leading, r.orders = false, nil })
@@ -47,6 +55,7 @@ func (r *Replica) lead(ctx context.Context) {
 // destination has something new to say.
 func (r *Replica) sync(ctx context.Context) {
 	client := pb.NewSourceClient(r.source.calls())
+	term := rand.Uint64()
 	var last *pb.SyncReply
 	for r.mu.Await(ctx, func() bool { return r.state != nil }) {
 		r.mu.Lock()
@@ -54,16 +63,14 @@ func (r *Replica) sync(ctx context.Context) {
 		r.mu.Unlock()
 		word := r.word(state, history)
 		request := proto.CloneOf(word)
-		request.Last = last
+		request.Last, request.Term = last, term
 
-		seenState, seenHistory := state, history
-		call, cancel := r.until(ctx, func() bool {
-			if r.state == seenState && slices.EqualFunc(r.history, seenHistory, tree.Snapshot.Same) {
-				return false
-			}
-			seenState, seenHistory = r.state, r.history
-			return !proto.Equal(word, r.word(r.state, r.history))
-		})
+		call, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			r.mu.AwaitFor(call, leastCall, func() bool { return !r.state.Head.Same(state.Head) })
+			r.mu.Await(call, func() bool { return !proto.Equal(word, r.word(r.state, r.history)) })
+		}()
 		reply, err := r.ask(call, client, request)
 		replaced := call.Err() != nil
 		cancel()
@@ -141,7 +148,7 @@ func (r *Replica) majorityHasLocked(s tree.Snapshot) bool {
 // The source's own TLS runs through them, so they give it no more than its
 // certificate does.
 func (r *Replica) lend(ctx context.Context) {
-	asked := func() bool { return r.orders != nil && r.orders.reply.Lend }
+	asked := func() bool { return r.orders.lend() }
 	for r.mu.Await(ctx, asked) {
 		ctx, cancel := r.until(ctx, func() bool { return !asked() })
 		var tunnels sync.WaitGroup

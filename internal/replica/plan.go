@@ -77,21 +77,21 @@ func (o outlook) coming(want tree.Snapshot) bool {
 	})
 }
 
-// mayRewind reports whether going back for a skipped snapshot, or from an offer
-// that was withdrawn, leaves all that is wanted on some other node. Nodes that
-// lack the same snapshot go back in turn.
+// mayRewind reports whether the node may go back for a skipped snapshot, or from
+// an offer that was withdrawn. To drop anything wanted it needs one neighbour with
+// all that it has itself: with less, two nodes could each rely on the other. Nodes
+// that lack the same snapshot go back in turn.
 func (o outlook) mayRewind(want tree.Snapshot, fromSource bool) bool {
-	for _, dropped := range o.own {
-		if dropped.Number < want.Number || !o.wanted.Has(dropped) {
-			continue
-		}
-		staysPut := func(n holdings) bool { return n.snapshots.Has(dropped) && (fromSource || n.snapshots.Has(want)) }
-		goesFirst := func(n holdings) bool { return !fromSource && n.name < o.self && !staysPut(n) }
-		if !slices.ContainsFunc(o.neighbours, staysPut) || slices.ContainsFunc(o.neighbours, goesFirst) {
-			return false
-		}
+	useful := slices.DeleteFunc(slices.Clone(o.own), func(s tree.Snapshot) bool { return !o.wanted.Has(s) })
+	if useful.Newest().Number < want.Number {
+		return true
 	}
-	return true
+	covers := func(n holdings) bool {
+		lacks := func(s tree.Snapshot) bool { return !n.snapshots.Has(s) }
+		return !slices.ContainsFunc(useful, lacks) && (fromSource || !lacks(want))
+	}
+	goesFirst := func(n holdings) bool { return !fromSource && n.name < o.self && !covers(n) }
+	return slices.ContainsFunc(o.neighbours, covers) && !slices.ContainsFunc(o.neighbours, goesFirst)
 }
 
 // before returns the newest snapshot of h that is older than number.

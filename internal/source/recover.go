@@ -49,7 +49,8 @@ func (s *daemon) recoverIfBehind(ctx context.Context) (bool, error) {
 	err := s.borrowCatalog(ctx, r)
 	s.mu.Update(func() {
 		if s.loop.recovery == nil {
-			return // the destination was retired meanwhile
+			err = nil // the destination was retired meanwhile
+			return
 		}
 		if err == nil {
 			err = s.recordLocked(r.destination, func(d *pb.DestinationLedger) { d.Adopted = pb.FromSnapshot(r.head) })
@@ -59,12 +60,10 @@ func (s *daemon) recoverIfBehind(ctx context.Context) (bool, error) {
 		}
 	})
 	if ctx.Err() == nil {
-		s.failures.Note(taskRecover, "check that the destination is up; the source keeps trying", err)
+		s.failures.Note("recover the catalog from the destination", "check that the destination is up; the source keeps trying", err)
 	}
 	return true, err
 }
-
-const taskRecover = "recover the catalog from the destination"
 
 func (s *daemon) borrowCatalog(ctx context.Context, r *recovery) error {
 	if err := s.dropCatalog(func() error { return s.rewind(ctx, r.catalog) }); err != nil {
@@ -113,6 +112,9 @@ func (s *daemon) rewind(ctx context.Context, theirs tree.History) error {
 func (s *daemon) dropCatalog(drop func() error) error {
 	s.mu.Update(func() {
 		s.history = nil
+		for _, c := range s.contacts {
+			c.inStep = false
+		}
 		s.doubtLocked(s.held)
 		s.refreshLocked()
 	})

@@ -125,9 +125,9 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 	} else if space.Free < space.Total/warnFraction {
 		add(freeSome, "the source's file system is nearly full: %s of %s is free", config.Size(space.Free), config.Size(space.Total))
 	}
-	if s.cfg.HoldBudget > 0 && space.Held < 0 {
-		add("turn on the file system's accounting (on btrfs, `btrfs quota enable`), or use source.free_floor",
-			"source.hold_budget has no effect, as the file system doesn't say what holds cost")
+	if s.cfg.HoldBudget > 0 && time.Since(s.space.accounted) > silenceLimit {
+		add("watch free space instead, or set source.free_floor",
+			"source.hold_budget has no effect while the file system doesn't say what holds cost")
 	} else if s.overBudgetLocked() {
 		add("the destination evacuates its oldest pins while the link is up; otherwise end pins, or run `farsnap holds break`",
 			"holds take %s, over the budget of %s", config.Size(space.Held), s.cfg.HoldBudget)

@@ -197,7 +197,8 @@ func (s *daemon) fold(ctx context.Context, next tree.Snapshot, mode catalog.Mode
 // reclaim drops the catalog's old snapshots that nothing holds or names.
 func (s *daemon) reclaim(ctx context.Context) error {
 	s.mu.Lock()
-	used, held := numbersUsed(slices.Collect(maps.Values(s.ledger.Destinations))...), s.heldSetLocked()
+	destinations := slices.DeleteFunc(slices.Collect(maps.Values(s.ledger.Destinations)), (*pb.DestinationLedger).GetRetired)
+	used, held := numbersUsed(destinations...), s.heldSetLocked()
 	newest := s.history.Newest()
 	keep := func(snapshot tree.Snapshot) bool {
 		return used[snapshot.Number] || held[snapshot.UUID] || newest.Taken.Sub(snapshot.Taken) < historyAge

@@ -98,11 +98,6 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 		return err
 	}
 	defer s.driver.Close()
-	if accountant, ok := s.driver.(driver.Accountant); ok && s.cfg.HoldBudget > 0 {
-		if err := accountant.Account(ctx); err != nil {
-			return fmt.Errorf("source.hold_budget: %w", err)
-		}
-	}
 	s.catalog, err = catalog.OpenOrEmpty(filepath.Join(s.cfg.Dir, "catalog"), catalog.Options{CacheSize: catalogCacheSize})
 	if err != nil {
 		return err
@@ -113,7 +108,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 
 func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	s.history, s.loop.activity = s.catalog.Snapshots(), waiting
-	s.space.last.Held, s.space.stale = -1, true
+	s.space = spaceState{last: driver.Space{Held: -1}, stale: true, accounted: s.started}
 	if err := s.listHeld(ctx); err != nil {
 		return err
 	}

@@ -20,9 +20,10 @@ const (
 )
 
 type spaceState struct {
-	last driver.Space
-	// stale says that last comes from before a release, or counts snapshots that
-	// are on their way out. Nothing is given up on such figures.
+	last      driver.Space
+	accounted time.Time // when the file system last said what the holds cost
+	// stale says that last comes from before a release. Nothing is given up on such
+	// figures.
 	stale    bool
 	releases int
 	trend    []freeSample // one for each measureInterval of the trendWindow at most
@@ -72,6 +73,9 @@ func (s *daemon) measure(ctx context.Context) error {
 	now := time.Now()
 	s.mu.Update(func() {
 		s.space.last, s.space.stale = space, releases != s.space.releases
+		if space.Held >= 0 {
+			s.space.accounted = now
+		}
 		s.space.trend = slices.DeleteFunc(s.space.trend, func(old freeSample) bool { return now.Sub(old.at) > trendWindow })
 		if n := len(s.space.trend); n == 0 || now.Sub(s.space.trend[n-1].at) >= measureInterval {
 			s.space.trend = append(s.space.trend, freeSample{now, space.Free})
@@ -119,7 +123,7 @@ func (s *daemon) toEvacuateLocked(d *pb.DestinationLedger) []uint64 {
 func (s *daemon) defendFloor(ctx context.Context) error {
 	broken, err := s.release(ctx, func(holds []*pb.Hold) ([]*pb.Hold, error) {
 		space := s.space.last
-		if space.Free >= int64(s.cfg.FreeFloor) || space.Held == 0 || s.space.stale {
+		if space.Free >= int64(s.cfg.FreeFloor) || space.Held == 0 || space.Freeing || s.space.stale {
 			return nil, nil
 		}
 		return chooseBreak(holds, &pb.BreakRequest{})

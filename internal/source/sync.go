@@ -24,8 +24,9 @@ const (
 type contact struct {
 	heard      time.Time
 	inStep     bool
-	confirmed  bool // it has given a complete word since the last doubt
-	incomplete bool // its last word was not complete
+	confirmed  bool   // it has given a complete word since the last doubt
+	incomplete bool   // its last word was not complete
+	term       uint64 // of its last word
 	conflict   *pb.Problem
 	takeOver   bool // the operator has said to continue its history
 }
@@ -134,12 +135,12 @@ func (s *daemon) hearLocked(c *contact, req *pb.SyncRequest, t theirs) error {
 	// restored destination, and releases nothing.
 	current := t.head.Number >= s.ledger.Destinations[req.Destination].GetAcknowledged().GetNumber()
 	complete := current && req.Complete && !s.needsStrangerLocked(req.Needs)
-	if !complete && !c.incomplete {
+	if !complete && (!c.incomplete || c.term != req.Term) {
 		// The pins that it has forgotten are on what is held now. Heads to come are
 		// its own doing, so later words do account for them.
 		s.doubtLocked(s.held)
 	}
-	c.incomplete = !complete
+	c.incomplete, c.term = !complete, req.Term
 	err := s.recordLocked(req.Destination, func(d *pb.DestinationLedger) {
 		if current {
 			d.Acknowledged, d.Needs = req.Head, req.Needs

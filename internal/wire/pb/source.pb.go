@@ -24,13 +24,15 @@ const (
 // SyncRequest says "I have applied `head`, and below it I need only `needs`".
 // Those two and `complete` come from one revision of the destination's state.
 type SyncRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Destination   string                 `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
-	Head          *Snapshot              `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
-	Needs         []*Need                `protobuf:"bytes,3,rep,name=needs,proto3" json:"needs,omitempty"`        // oldest first
-	Complete      bool                   `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"` // false while a restored destination may lack some pins
-	Catalog       []*Snapshot            `protobuf:"bytes,5,rep,name=catalog,proto3" json:"catalog,omitempty"`    // what the calling node has, oldest first
-	Last          *SyncReply             `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Destination string                 `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
+	Head        *Snapshot              `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	Needs       []*Need                `protobuf:"bytes,3,rep,name=needs,proto3" json:"needs,omitempty"`        // oldest first
+	Complete    bool                   `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"` // false while a restored destination may lack some pins
+	Catalog     []*Snapshot            `protobuf:"bytes,5,rep,name=catalog,proto3" json:"catalog,omitempty"`    // what the calling node has, oldest first
+	Last        *SyncReply             `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
+	// Changes whenever a node takes the lead, and so with every restore.
+	Term          uint64 `protobuf:"fixed64,7,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +107,13 @@ func (x *SyncRequest) GetLast() *SyncReply {
 		return x.Last
 	}
 	return nil
+}
+
+func (x *SyncRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // Need is one snapshot that the source must hold, and why.
@@ -1169,14 +1178,15 @@ const file_source_proto_rawDesc = "" +
 	"\n" +
 	"\fsource.proto\x12\n" +
 	"farsnap.v1\x1a\fcommon.proto\x1a\n" +
-	"link.proto\"\xf8\x01\n" +
+	"link.proto\"\x8c\x02\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
 	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v1.SnapshotR\x04head\x12&\n" +
 	"\x05needs\x18\x03 \x03(\v2\x10.farsnap.v1.NeedR\x05needs\x12\x1a\n" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x12.\n" +
 	"\acatalog\x18\x05 \x03(\v2\x14.farsnap.v1.SnapshotR\acatalog\x12)\n" +
-	"\x04last\x18\x06 \x01(\v2\x15.farsnap.v1.SyncReplyR\x04last\"A\n" +
+	"\x04last\x18\x06 \x01(\v2\x15.farsnap.v1.SyncReplyR\x04last\x12\x12\n" +
+	"\x04term\x18\a \x01(\x06R\x04term\"A\n" +
 	"\x04Need\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\x04R\x04hold\x12%\n" +
 	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v1.ClaimR\x04pins\"I\n" +

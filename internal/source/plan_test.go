@@ -1,0 +1,107 @@
+package source
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/durable"
+	"farsnap/internal/tree"
+	"farsnap/internal/tree/treetest"
+)
+
+func TestLocate(t *testing.T) {
+	for _, c := range []struct {
+		name, history, held, acknowledged, adopted, head, catalog string
+		want                                                      standing
+	}{
+		{name: "new destination", history: "1", want: inStep},
+		{name: "after an outage", history: "1 2 3 9", head: "2", catalog: "1 2", want: inStep},
+		{name: "leader lacks the head", history: "1 2 3", head: "3", catalog: "1", want: inStep},
+		{name: "leader has a stranger that isn't held", history: "1 2", head: "1", catalog: "1 2'", want: inStep},
+		{name: "forgotten offer", history: "1", held: "1 2", head: "1", catalog: "1 2", want: behind},
+		{name: "forgotten seed", held: "1", catalog: "1", want: behind},
+		{name: "no state", held: "7 9", head: "9", catalog: "7 9", want: behind},
+		{name: "old state that went on alone", history: "1 2' 3'", held: "3 3'", head: "3", catalog: "3", want: behind},
+		{name: "old state and no holds", history: "1", head: "3", catalog: "1 3", want: behind},
+		{name: "only the ledger is left", acknowledged: "3", head: "3", catalog: "3", want: behind},
+		{name: "another source", history: "1' 2' 3'", held: "3'", head: "3", catalog: "2 3", want: diverged},
+		{name: "reclaimed long ago", history: "90 91", acknowledged: "91", head: "3", catalog: "3", want: diverged},
+		{name: "nobody has the head", held: "3", head: "3", want: diverged},
+		{name: "the operator said to go on without it", adopted: "3", head: "3", want: inStep},
+		{name: "catalog lost again after a recovery", held: "3", adopted: "3", head: "3", catalog: "3", want: behind},
+	} {
+		o := ours{
+			history: treetest.History(c.history), held: map[uuid.UUID]bool{},
+			acknowledged: treetest.Snapshot(c.acknowledged), adopted: treetest.Snapshot(c.adopted),
+		}
+		for _, s := range treetest.History(c.held) {
+			o.held[s.UUID] = true
+		}
+		got, why := locate(o, theirs{head: treetest.Snapshot(c.head), catalog: treetest.History(c.catalog)})
+		assert.Equal(t, c.want, got, c.name)
+		assert.Equal(t, c.want == diverged, why != "", c.name)
+	}
+}
+
+func TestADigestThatDiffersIsNoCommonSnapshot(t *testing.T) {
+	head := treetest.Snapshot("1")
+	head.Digest.Lo++
+	got, why := locate(ours{history: treetest.History("1")}, theirs{head: head, catalog: tree.History{head}})
+	assert.Equal(t, diverged, got)
+	assert.Contains(t, why, head.UUID.String())
+}
+
+func TestChooseOffer(t *testing.T) {
+	history := treetest.History("1 2 3 4")
+	for _, c := range []struct{ name, offer, acknowledged, head, catalog, want string }{
+		{name: "seed", want: "4"},
+		{name: "up to date", acknowledged: "4", head: "4", catalog: "4"},
+		{name: "an unfinished offer stays", offer: "2", acknowledged: "1", head: "1", catalog: "1", want: "2"},
+		{name: "a finished one gives way to the newest", offer: "2", acknowledged: "2", head: "2", catalog: "2", want: "4"},
+		{name: "one that only the destination remembers", acknowledged: "1", head: "1", catalog: "1 3", want: "3"},
+		{name: "a restored destination never stops below its old head", acknowledged: "3", head: "1", catalog: "1 2", want: "4"},
+		{name: "one that a recovery dropped", offer: "3'", acknowledged: "2", head: "2", catalog: "2", want: "4"},
+	} {
+		got := chooseOffer(history, treetest.Snapshot(c.offer), treetest.Snapshot(c.acknowledged),
+			theirs{head: treetest.Snapshot(c.head), catalog: treetest.History(c.catalog)})
+		assert.Equal(t, treetest.Snapshot(c.want), got, c.name)
+	}
+}
+
+func TestSecondsUntilFull(t *testing.T) {
+	start := time.Now()
+	trend := func(span time.Duration, from, to int64) []freeSample {
+		return []freeSample{{start, from}, {start.Add(span), to}}
+	}
+	assert.EqualValues(t, 5400, secondsUntilFull(trend(10*time.Minute, 1000, 900)))
+	assert.EqualValues(t, -1, secondsUntilFull(trend(10*time.Minute, 900, 1000)))
+	assert.EqualValues(t, -1, secondsUntilFull(trend(time.Second, 1000, 900)))
+	assert.EqualValues(t, -1, secondsUntilFull(nil))
+}
+
+func TestADamagedLedgerIsLostAndANewerOneRefused(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, ledgerFile)
+	require.NoError(t, durable.Save(path, ledgerFormat, map[string]int{"highest": 41}))
+	ledger, err := loadLedger(dir)
+	require.NoError(t, err)
+	assert.EqualValues(t, 41, ledger.Highest)
+
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(string(text), "41", "43", 1)), 0o600))
+	ledger, err = loadLedger(dir)
+	require.NoError(t, err)
+	assert.Zero(t, ledger.Highest)
+
+	require.NoError(t, durable.Save(path, ledgerFormat+1, map[string]int{}))
+	_, err = loadLedger(dir)
+	require.ErrorContains(t, err, "format 2")
+}
