@@ -1,0 +1,88 @@
+package node_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/config"
+	"farsnap/internal/driver"
+	"farsnap/internal/lab/synthetic"
+)
+
+// fileSystem is the synthetic driver with faults. It outlives the source's runs.
+type fileSystem struct {
+	*synthetic.Driver
+	t          testing.TB
+	rolledBack atomic.Bool  // the next Changes can't compare
+	full       atomic.Int64 // there is no free space while more than this many are held
+	freeing    atomic.Int64 // for this many more calls of Space, a release hasn't shown
+	// at is called at each step, and its error becomes the step's.
+	at atomic.Pointer[func(ctx context.Context, step string) error]
+}
+
+func newFileSystem(t testing.TB, cfg config.Synthetic) *fileSystem {
+	d, err := synthetic.Open(cfg, t.TempDir())
+	require.NoError(t, err)
+	return &fileSystem{Driver: d, t: t}
+}
+
+func (f *fileSystem) held() (ids []uuid.UUID) {
+	held, err := f.Held(context.Background())
+	require.NoError(f.t, err)
+	for _, h := range held {
+		ids = append(ids, h.UUID)
+	}
+	return ids
+}
+
+func (f *fileSystem) deleteByHand(id uuid.UUID) {
+	require.NoError(f.t, f.Driver.Release(context.Background(), id))
+}
+
+func (f *fileSystem) step(ctx context.Context, name string) error {
+	if at := f.at.Load(); at != nil {
+		return (*at)(ctx, name)
+	}
+	return nil
+}
+
+func (f *fileSystem) Take(ctx context.Context) (driver.Snapshot, error) {
+	taken, err := f.Driver.Take(ctx)
+	if err == nil {
+		err = f.step(ctx, "taken")
+	}
+	return taken, err
+}
+
+func (f *fileSystem) Changes(ctx context.Context, older, newer uuid.UUID, emit driver.Emit) error {
+	if f.rolledBack.Swap(false) {
+		return driver.ErrNoDiff
+	}
+	if err := f.Driver.Changes(ctx, older, newer, emit); err != nil {
+		return err
+	}
+	return f.step(ctx, "read")
+}
+
+func (f *fileSystem) Release(ctx context.Context, id uuid.UUID) error {
+	if err := f.step(ctx, "releasing"); err != nil {
+		return err
+	}
+	if f.full.Load() > 0 {
+		f.freeing.Store(2)
+	}
+	return f.Driver.Release(ctx, id)
+}
+
+func (f *fileSystem) Space(ctx context.Context) (driver.Space, error) {
+	space, err := f.Driver.Space(ctx)
+	space.Freeing = f.freeing.Add(-1) >= 0
+	if limit := f.full.Load(); space.Freeing || limit > 0 && int64(len(space.Snapshots)) > limit {
+		space.Free = 0
+	}
+	return space, err
+}

@@ -1,0 +1,95 @@
+package node_test
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"farsnap/client"
+	"farsnap/internal/lab/synthetic"
+	"farsnap/internal/tree"
+	"farsnap/internal/wire/pb"
+)
+
+// job is a named pin on the shared set, whose files are small.
+type job struct {
+	c        *cluster
+	name     string
+	snapshot tree.Snapshot
+	uuid     uuid.UUID
+	model    *synthetic.Model
+}
+
+// pin pins the head, and reads nothing.
+func (c *cluster) pin(name string) *job {
+	c.t.Helper()
+	reply, err := c.site.Control().Pin(c.ctx, &pb.PinRequest{Id: uuid.NewString(), Name: name, Subtree: []byte(synthetic.SharedSet), Owner: &pb.Owner{User: "root"}})
+	require.NoError(c.t, err)
+	snapshot := reply.Pin.Snapshot.Tree()
+	return &job{c: c, name: name, snapshot: snapshot, uuid: snapshot.UUID, model: c.fs.Model()}
+}
+
+func (j *job) end() {
+	_, err := j.c.site.Control().Unpin(j.c.ctx, &pb.UnpinRequest{Name: j.name, Caller: &pb.Owner{}})
+	require.NoError(j.c.t, err)
+}
+
+// read compares every name and byte with the model's, through a new client with
+// an empty cache. A file may be gone, but never wrong.
+func (j *job) read() (right, gone int64) {
+	t := j.c.t
+	t.Helper()
+	view, err := client.Open(j.c.ctx, j.c.worker.Path, client.Options{Pin: j.name, ReadTimeout: hang, CacheSize: 16 << 20})
+	require.NoError(t, err)
+	defer view.Close()
+	require.Equal(t, j.uuid, view.Snapshot().UUID)
+	truth, err := j.model.Snapshot(j.uuid)
+	require.NoError(t, err)
+	top, err := truth.Lookup(synthetic.SharedSet)
+	require.NoError(t, err)
+
+	var want, got []string
+	var rights, gones atomic.Int64
+	var readers errgroup.Group
+	readers.SetLimit(32)
+	for name, entry := range truth.Walk(&top) {
+		name, file := path.Clean(strings.TrimPrefix(name, synthetic.SharedSet+"/")), *entry
+		if want = append(want, name); !file.IsRegular() {
+			continue
+		}
+		readers.Go(func() error {
+			data, err := view.ReadFile(name)
+			if errors.Is(err, client.ErrGone) {
+				gones.Add(1)
+				return nil
+			}
+			rights.Add(1)
+			assert.True(t, err != nil || int64(len(data)) == file.Size && file.Has(data, 0), "wrong bytes in %q", name)
+			return err
+		})
+	}
+	require.NoError(t, readers.Wait())
+	require.NoError(t, fs.WalkDir(view, ".", func(name string, _ fs.DirEntry, err error) error {
+		got = append(got, name)
+		return err
+	}))
+	slices.Sort(want)
+	slices.Sort(got[1:])
+	require.Equal(t, want, got[1:])
+	require.NotZero(t, rights.Load()+gones.Load())
+	return rights.Load(), gones.Load()
+}
+
+func (j *job) readAll() {
+	j.c.t.Helper()
+	_, gone := j.read()
+	require.Zero(j.c.t, gone, "files of job %s that are gone", j.name)
+}

@@ -1,0 +1,129 @@
+package node_test
+
+import (
+	"testing"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/config"
+	"farsnap/internal/replica"
+	"farsnap/internal/wire/pb"
+)
+
+func TestTheSourceRecoversItsPlace(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(t *testing.T, source *daemon, restore func()){
+		"old state":       func(_ *testing.T, _ *daemon, restore func()) { restore() },
+		"no state":        func(_ *testing.T, source *daemon, _ func()) { source.wipe() },
+		"no ledger":       func(_ *testing.T, source *daemon, _ func()) { source.wipe("ledger.json") },
+		"no catalog":      func(_ *testing.T, source *daemon, _ func()) { source.wipe("catalog") },
+		"damaged catalog": func(t *testing.T, source *daemon, _ func()) { damage(t, source) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := up(t, options{})
+			first := c.pin("first")
+			stop(c.source)
+			restore := c.source.backUp()
+			start(c.source)
+			jobs, snapshots := pinSeveral(c, "a", "b")
+			head := snapshots[2]
+			stop(c.source)
+			lose(t, c.source, restore)
+			start(c.source)
+
+			next := c.awaitHead(head.Number + 1)
+			assert.Zero(t, c.report().FilesScanned, "unchanged files keep their versions only in a diff")
+			c.awaitHeld(first.uuid, jobs[0].uuid, jobs[1].uuid, next.UUID)
+			for _, j := range append(jobs, first, c.pin("fresh")) {
+				j.readAll()
+			}
+		})
+	}
+}
+
+// The restored source numbers snapshots that the destination knows as others.
+func TestARestoredSourceGoesOnAloneAndReleasesNothingByMistake(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	first := c.pin("first")
+	stop(c.source)
+	restore := c.source.backUp()
+	start(c.source)
+	jobs, snapshots := pinSeveral(c, "a")
+	head := snapshots[1]
+	c.awaitHeld(first.uuid, jobs[0].uuid, head.UUID)
+	c.link.Cut()
+	stop(c.source)
+	restore()
+	start(c.source)
+	for c.take(false).Number <= head.Number+1 { //nolint:revive // taking is the work
+	}
+	_, err := c.operator.Holds(c.ctx, &pb.Empty{})
+	require.NoError(t, err)
+	require.Subset(t, c.fs.held(), []uuid.UUID{first.uuid, jobs[0].uuid, head.UUID})
+
+	c.link.Heal()
+	jobs[0].readAll()
+	next := c.snapshot()
+	assert.Greater(t, next.Number, head.Number)
+	assert.True(t, next.Same(c.awaitHead(0)))
+	assert.Zero(t, c.report().FilesScanned)
+	c.awaitHeld(first.uuid, jobs[0].uuid, next.UUID)
+	first.readAll()
+	c.pin("fresh").readAll()
+}
+
+func TestLostSnapshotsDontStopReplication(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	old := c.pin("old")
+	c.snapshot()
+	c.fs.deleteByHand(old.uuid)
+	head := c.snapshot()
+	assert.Contains(t, c.awaitProblem("snapshot 1 is no longer held").What, `"old"`)
+	right, gone := old.read()
+	assert.Positive(t, right, "unchanged files")
+	assert.Positive(t, gone, "changed files")
+
+	c.fs.deleteByHand(head.UUID)
+	c.snapshot()
+	c.pin("after-deletion").readAll()
+
+	before := c.pin("before-rollback")
+	c.fs.rolledBack.Store(true)
+	c.snapshot()
+	c.pin("after-rollback").readAll()
+	before.readAll()
+}
+
+func TestAnotherSourceNeedsTheOperator(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	head := c.snapshot()
+	old := c.pin("old")
+	old.readAll()
+	stop(c.source)
+	c.source.wipe()
+	c.fs = newFileSystem(t, config.Synthetic{Files: 3000, Seed: 8})
+	start(c.source)
+
+	assert.Contains(t, c.awaitProblem("no snapshot in common").Remedy, "farsnap takeover kestrel")
+	_, err := c.operator.Snapshot(c.ctx, true)
+	require.ErrorContains(t, err, "farsnap takeover")
+	_, err = replica.WaitFor(c.ctx, c.site, 0, hang)
+	require.ErrorContains(t, err, "farsnap takeover")
+	assert.True(t, head.Same(c.pin("meanwhile").snapshot))
+
+	_, err = c.operator.TakeOver(c.ctx, &pb.DestinationRequest{Name: "typo"})
+	require.ErrorContains(t, err, destinationName)
+	_, err = c.operator.TakeOver(c.ctx, &pb.DestinationRequest{Name: destinationName})
+	require.NoError(t, err)
+	next := c.snapshot()
+	assert.Greater(t, next.Number, head.Number)
+	c.pin("fresh").readAll()
+	old.readAll()
+	c.awaitHeld(next.UUID)
+}

@@ -1,0 +1,154 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/config"
+	"farsnap/internal/source"
+	"farsnap/internal/wire/pb"
+)
+
+func TestEvacuationLastsAsLongAsThePin(t *testing.T) {
+	t.Parallel()
+	c := plan(t, options{catalogs: 3})
+	c.source.cfg.Source.HoldBudget = 1
+	c.startAll()
+	var jobs []*job
+	for i := range 4 {
+		jobs = append(jobs, c.pin(fmt.Sprint("job-", i)))
+		c.snapshot()
+		victim := c.destination()[i]
+		stop(victim)
+		start(victim)
+	}
+	c.awaitHeld(c.snapshot().UUID)
+
+	// Files that were unchanged at the first evacuation are overwritten now.
+	for range 10 {
+		c.snapshot()
+	}
+	c.awaitHeld(c.snapshot().UUID)
+	stop(c.stores[0])
+	c.stores[0].wipe()
+	start(c.stores[0])
+	for _, j := range jobs {
+		j.readAll()
+	}
+}
+
+func TestEvacuationStopsAtTheBudget(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	var jobs []*job
+	for i := range 4 {
+		jobs = append(jobs, c.pin(fmt.Sprint("job-", i)))
+		c.snapshot()
+	}
+	stop(c.source)
+	space, err := c.fs.Space(c.ctx)
+	require.NoError(t, err)
+	// The restart takes a fifth snapshot after the pins, and each costs the same.
+	c.source.cfg.Source.HoldBudget = config.Size(space.Held / 4 * 7 / 2)
+	start(c.source)
+	head := c.awaitHead(6)
+	c.awaitHeld(jobs[2].uuid, jobs[3].uuid, head.UUID)
+	c.eventually(func(t *assert.CollectT) { assert.Empty(t, c.report().Problems) })
+	for _, j := range jobs {
+		j.readAll()
+	}
+	c.awaitHeld(jobs[2].uuid, jobs[3].uuid, head.UUID)
+}
+
+func TestTheHoldStaysIfTheStoresHaveNoRoom(t *testing.T) {
+	t.Parallel()
+	c := plan(t, options{capacity: 64 << 20, changes: 2000})
+	c.source.cfg.Source.HoldBudget = 1
+	c.startAll()
+	whole, err := c.site.Control().Pin(c.ctx, &pb.PinRequest{Id: "1", Name: "whole-tree", Owner: &pb.Owner{}})
+	require.NoError(t, err)
+	head := c.snapshot()
+	assert.Contains(t, c.awaitProblem("can't evacuate snapshot 1").Remedy, "keeps its hold")
+	c.awaitHeld(whole.Pin.Snapshot.Tree().UUID, head.UUID)
+}
+
+func TestBreakingAHold(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	cold := c.pin("cold")
+	c.snapshot()
+	c.snapshot()
+	hydrated := c.pin("hydrated")
+	hydrated.readAll()
+	c.snapshot()
+	head := c.snapshot()
+	c.awaitHeld(hydrated.uuid, cold.uuid, head.UUID)
+	c.link.Cut()
+
+	reply, err := c.operator.Break(c.ctx, &pb.BreakRequest{All: true, DryRun: true})
+	require.NoError(t, err)
+	var text strings.Builder
+	source.ListHolds(reply).PrintHurt(&text)
+	assert.Contains(t, text.String(), `job "hydrated"`)
+	assert.Contains(t, text.String(), `job "cold"`)
+	_, err = c.operator.Break(c.ctx, &pb.BreakRequest{Snapshots: []string{"1", "5"}})
+	require.ErrorContains(t, err, "newest")
+	_, err = c.operator.Break(c.ctx, &pb.BreakRequest{Snapshots: []string{"2"}})
+	require.ErrorContains(t, err, "isn't held")
+	require.Len(t, c.fs.held(), 3)
+
+	_, err = c.operator.Break(c.ctx, &pb.BreakRequest{})
+	require.NoError(t, err)
+	assert.Equal(t, []uuid.UUID{hydrated.uuid, head.UUID}, c.fs.held())
+	_, err = c.operator.Break(c.ctx, &pb.BreakRequest{Snapshots: []string{"3"}})
+	require.NoError(t, err)
+	c.link.Heal()
+	hydrated.readAll()
+	right, gone := cold.read()
+	assert.Positive(t, right)
+	assert.Positive(t, gone)
+	c.awaitHeld(c.snapshot().UUID)
+}
+
+func TestTheFloorBreaksOnlyAsManyHoldsAsItMust(t *testing.T) {
+	t.Parallel()
+	c := plan(t, options{})
+	c.source.cfg.Source.FreeFloor = 1
+	c.startAll()
+	jobs, snapshots := pinSeveral(c, "a", "b", "c")
+	c.awaitHeld(jobs[0].uuid, jobs[1].uuid, jobs[2].uuid, snapshots[3].UUID)
+	c.link.Cut()
+	c.fs.full.Store(3)
+	c.awaitHeld(jobs[1].uuid, jobs[2].uuid, snapshots[3].UUID)
+	c.eventually(func(t *assert.CollectT) { assert.Positive(t, c.report().FreeBytes) })
+	assert.Len(t, c.fs.held(), 3)
+	c.link.Heal()
+	jobs[1].readAll()
+}
+
+func TestRetiringADestinationFreesItsHolds(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	pinSeveral(c, "a", "b")
+	c.link.Cut()
+	stop(c.source)
+	start(c.source)
+	newest := c.take(false)
+	_, err := c.operator.Forget(c.ctx, &pb.DestinationRequest{Name: "typo"})
+	require.ErrorContains(t, err, destinationName)
+	_, err = c.operator.Forget(c.ctx, &pb.DestinationRequest{Name: destinationName})
+	require.NoError(t, err)
+	assert.Equal(t, []uuid.UUID{newest.UUID}, c.fs.held())
+
+	c.link.Heal()
+	c.awaitProblem("was retired")
+	_, err = c.operator.TakeOver(c.ctx, &pb.DestinationRequest{Name: destinationName})
+	require.NoError(t, err)
+	c.awaitHead(newest.Number)
+	c.pin("fresh").readAll()
+}
