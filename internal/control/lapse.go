@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"farsnap/internal/quorum"
@@ -31,6 +33,10 @@ const (
 	maxRemembered       = 100_000
 	batch               = 200 // pins in one transaction
 )
+
+var pinsLapsed = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "farsnap_pins_lapsed_total", Help: "Pins that this node has ended because nothing renewed them.",
+})
 
 func tick(lifetime time.Duration) time.Duration { return min(lifetime/ticksPerLifetime, maxTick) }
 
@@ -111,6 +117,7 @@ func (n *Node) lapse(ctx context.Context, lifetime time.Duration) error {
 		if err != nil || len(lapsed) == 0 {
 			return err
 		}
+		pinsLapsed.Add(float64(len(lapsed)))
 		for _, pin := range lapsed {
 			slog.Info("a pin lapsed", "id", pin.Id, "name", pin.Name, "user", pin.Owner.GetUser(), "snapshot", pin.Snapshot.GetNumber())
 		}

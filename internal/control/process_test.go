@@ -31,7 +31,8 @@ import (
 var (
 	nodeConfig  = flag.String("node", "", "be the catalog node of this config")
 	faultSeed   = flag.Uint64("faults.seed", 1, "the seed of TestRandomFaults")
-	faultRounds = flag.Int("faults.rounds", 8, "how many faults it injects")
+	faultNodes  = flag.Int("faults.nodes", 3, "how many catalog nodes it runs")
+	faultRounds = flag.Int("faults.rounds", 6, "how many faults it injects")
 )
 
 func TestMain(m *testing.M) {
@@ -177,7 +178,7 @@ func (l *ledger) work(ctx context.Context, control pb.ControlClient) error {
 
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
-	c, running := planCluster(t, 3, time.Hour), processes{}
+	c, running := planCluster(t, *faultNodes, time.Hour), processes{}
 	c.ctx = t.Context()
 	random := rand.New(rand.NewPCG(*faultSeed, 0))
 	running.spawn(c.nodes...)
@@ -196,7 +197,7 @@ func TestRandomFaults(t *testing.T) {
 		// Any nodes die, and one of those may lose its disk or get an old one back.
 		nodes := slices.Clone(c.nodes)
 		random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-		victims, fault := nodes[:1+random.IntN(3)], random.IntN(4)
+		victims, fault := nodes[:1+random.IntN(len(nodes))], random.IntN(4)
 		for _, n := range victims {
 			time.Sleep(time.Duration(random.IntN(100)) * time.Millisecond)
 			n.stop()
@@ -209,10 +210,16 @@ func TestRandomFaults(t *testing.T) {
 		default:
 			backups[n] = n.backUp()
 		}
-		// Some die again while they recover.
+		// Some die again or stall while they recover.
 		running.spawn(victims...)
-		for _, n := range nodes[:random.IntN(3)] {
+		for _, n := range nodes[:random.IntN(len(nodes))] {
 			time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
+			if random.IntN(4) == 0 {
+				require.NoError(t, running[n].Signal(syscall.SIGSTOP))
+				time.Sleep(time.Duration(random.IntN(3000)) * time.Millisecond)
+				require.NoError(t, running[n].Signal(syscall.SIGCONT))
+				continue
+			}
 			n.stop()
 			running.spawn(n)
 		}

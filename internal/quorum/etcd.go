@@ -95,6 +95,7 @@ func (m *Member) startEtcd(ctx context.Context, epoch int64, peerURLs map[string
 		return nil, err
 	}
 	server.Start()
+	membersStarted.Inc()
 	e = &etcd{EtcdServer: server, epoch: epoch, handler: etcdhttp.NewPeerHandler(etcdLogger, server)}
 	e.ctx, e.abandon = context.WithCancelCause(ctx)
 	// etcd closes its database only after this has returned, also when it stops

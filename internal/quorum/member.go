@@ -20,6 +20,8 @@ import (
 	"net/url"
 	"sync"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"google.golang.org/grpc"
 
@@ -27,6 +29,15 @@ import (
 	"farsnap/internal/pki"
 	"farsnap/internal/wire"
 	"farsnap/internal/wire/pb"
+)
+
+var (
+	phaseGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "farsnap_quorum_phase", Help: "This catalog node's etcd: 0 waiting for the others, 1 starting, 2 joining, 3 serving.",
+	})
+	membersStarted = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "farsnap_quorum_members_started_total", Help: "etcd members that this process has started; normally one.",
+	})
 )
 
 // Member is one catalog node's part in the quorum, across the etcd members
@@ -122,6 +133,7 @@ func (m *Member) current() (*etcd, pb.Standing_Phase) {
 func (m *Member) enter(phase pb.Standing_Phase, e *etcd) {
 	m.mu.Lock()
 	m.phase, m.etcd = phase, e
+	phaseGauge.Set(float64(phase))
 	m.mu.Unlock()
 	m.notify()
 }
