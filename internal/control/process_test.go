@@ -36,6 +36,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	_ = flag.Set("test.parallel", "16") // the tests mostly wait for timers, so few cores are no reason to queue them
 	if flag.Parse(); *nodeConfig == "" {
 		os.Exit(m.Run())
 	}
