@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -33,6 +34,7 @@ var errNoSection = errors.New("the config has no [agent] section; use a worker's
 
 type agent struct {
 	*pinner
+	dirLock  io.Closer // held until the process exits
 	scratch  []config.Scratch
 	viewsDir string
 	keeper   *keeper.Keeper
@@ -77,19 +79,16 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	return nil
 }
 
-// held keeps the lock on the agent's directory for as long as the process lives.
-var held any
-
 func start(cfg *config.Config) (a *agent, err error) {
 	dir := cfg.Agent.Dir
 	// Users pass through it to the socket. What else lies in it is closed to them.
 	if err := os.MkdirAll(dir, 0o711); err != nil {
 		return nil, fmt.Errorf("agent.dir: %w; give a directory that root can write", err)
 	}
-	if held, err = dirlock.Take("agent.dir", dir); err != nil {
+	a = &agent{scratch: cfg.Agent.Scratch, views: map[string]*mounted{}}
+	if a.dirLock, err = dirlock.Take("agent.dir", dir); err != nil {
 		return nil, err
 	}
-	a = &agent{scratch: cfg.Agent.Scratch, views: map[string]*mounted{}}
 	if a.viewsDir, err = makeViewsDir(dir); err != nil {
 		return nil, err
 	}

@@ -18,8 +18,8 @@ var forwarded = []string{
 	pb.Control_Head_FullMethodName,
 	pb.Control_Pins_FullMethodName,
 	pb.Control_Unpin_FullMethodName,
-	"/farsnap.v1.Replica/Status",
-	"/farsnap.v1.Replica/Wait",
+	pb.Replica_Status_FullMethodName,
+	pb.Replica_Wait_FullMethodName,
 }
 
 // forward passes a unary call on to the destination. Only root may ask the catalog,

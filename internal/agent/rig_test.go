@@ -105,7 +105,9 @@ func as(uid uint32, cmd *exec.Cmd) *exec.Cmd {
 	return cmd
 }
 
-func (r *rig) farsnap(uid uint32, args ...string) *exec.Cmd { return as(uid, r.Command(worker, args...)) }
+func (r *rig) farsnap(uid uint32, args ...string) *exec.Cmd {
+	return as(uid, r.Command(worker, args...))
+}
 
 // ok runs a command that must succeed, and returns what it printed.
 func ok(t *testing.T, cmd *exec.Cmd) string {

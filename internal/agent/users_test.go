@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -181,5 +182,35 @@ func TestRun(t *testing.T) {
 		require.Len(t, r.pins(t), 1)
 		assert.Equal(t, []string{r.pins(t)[0].Name, "hello", "hello"}, lines)
 		assert.Empty(t, r.views(t))
+	})
+	t.Run("the command inherits the caller's descriptors and no others", func(t *testing.T) {
+		withFile := func(cmd *exec.Cmd) string {
+			file, err := os.Open(r.source + "/hello")
+			require.NoError(t, err)
+			defer file.Close()
+			cmd.ExtraFiles = []*os.File{file}
+			return ok(t, cmd)
+		}
+		const script = "cat <&3; ls /proc/self/fd"
+		assert.Equal(t, withFile(exec.Command("sh", "-c", script)), withFile(r.farsnap(alice, "run", "--at", at, "sh", "-c", script)))
+	})
+	t.Run("an idle shell loses its view", func(t *testing.T) {
+		node, err := config.Load(r.Config("catalog-0"))
+		require.NoError(t, err)
+		node.Destination.IdleLimit = config.Duration(time.Second)
+		require.NoError(t, node.Save(node.Path))
+		require.NoError(t, r.Kill("catalog-0"))
+		require.NoError(t, r.Start(t.Context(), "catalog-0"))
+
+		// New names keep the view in use for longer than the limit.
+		shell := r.farsnap(alice, "shell", "--at", at)
+		shell.Env = append(shell.Env, "SHELL=/bin/sh")
+		shell.Stdin = strings.NewReader(`for i in $(seq 40); do test -e $i; sleep 0.05; done; cat hello; exec sleep 100`)
+		b := start(t, shell)
+		require.Eventually(t, func() bool { return len(r.views(t)) == 1 }, soon, tick)
+		require.Eventually(t, func() bool { return len(r.views(t)) == 0 }, soon, tick)
+		_ = b.Process.Kill()
+		b.wait(t)
+		assert.Contains(t, b.output.String(), "\nhello")
 	})
 }
