@@ -2,8 +2,8 @@ package btrfs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"runtime"
 
@@ -24,7 +24,8 @@ func (d *Driver) Scan(ctx context.Context, id uuid.UUID, emit driver.Emit) error
 		return err
 	}
 	defer s.top.Close()
-	return errors.Join(compare(ctx, &snapshot{}, s, emit), s.check())
+	err = compare(ctx, &snapshot{}, s, emit)
+	return cmp.Or(s.check(), err)
 }
 
 // Changes implements driver.Driver, in time proportional to the change.
@@ -46,7 +47,8 @@ func (d *Driver) Changes(ctx context.Context, older, newer uuid.UUID, emit drive
 	if a.transid > b.transid {
 		return fmt.Errorf("%w: %s is newer than %s", driver.ErrNoDiff, a.name, b.name)
 	}
-	return errors.Join(compare(ctx, a, b, emit), a.check(), b.check())
+	err = compare(ctx, a, b, emit)
+	return cmp.Or(a.check(), b.check(), err)
 }
 
 // comparison finds what differs between two snapshots. For a scan, older is the
@@ -75,10 +77,7 @@ func compare(ctx context.Context, older, newer *snapshot, emit driver.Emit) erro
 		group.Go(func() error { return c.run(func(t *task) error { return t.inodes(first, last) }) })
 		next = last + 1
 	}
-	if err := errors.Join(group.Wait(), starts.err); err != nil {
-		return err
-	}
-	return ctx.Err()
+	return cmp.Or(group.Wait(), starts.err, ctx.Err())
 }
 
 // written returns a cursor on those of the newer's tree blocks that may differ.
@@ -94,7 +93,7 @@ func newPair(older, newer *snapshot, last key) pair {
 }
 
 func (p pair) close()     { p.older.close(); p.newer.close() }
-func (p pair) err() error { return errors.Join(p.older.err, p.newer.err) }
+func (p pair) err() error { return cmp.Or(p.older.err, p.newer.err) }
 
 // task is one goroutine's share of a comparison.
 type task struct {
@@ -165,7 +164,7 @@ func (t *task) inode(p pair, object uint64) error {
 	case was.is(unix.S_IFDIR) || is.is(unix.S_IFDIR):
 		_, err = t.entries(p, object, everyEntry)
 	}
-	if err := errors.Join(err, p.err()); err != nil {
+	if err := cmp.Or(err, p.err()); err != nil {
 		return err
 	}
 	return t.batch.Add(file)

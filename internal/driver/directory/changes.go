@@ -2,13 +2,18 @@ package directory
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"reflect"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
 
 	"farsnap/internal/driver"
 )
@@ -42,10 +47,15 @@ func (d *Driver) Changes(ctx context.Context, older, newer uuid.UUID, emit drive
 	return d.compare(ctx, a, b, emit)
 }
 
+// held is a file of a held snapshot.
+type held struct {
+	file
+	hold *hold
+}
+
 // reader goes through a manifest, and fails unless it has all the files.
 type reader struct {
-	file // with no record at the end
-	hold *hold
+	held // with no record at the end
 	pull func() (file, error, bool)
 	read int64
 }
@@ -62,9 +72,10 @@ func (d *Driver) next(r *reader) (err error) {
 	return err
 }
 
-// compare merges two manifests.
-func (d *Driver) compare(ctx context.Context, older, newer *hold, emit driver.Emit) error {
-	a, b := &reader{hold: older}, &reader{hold: newer}
+// merge calls visit on each inode number of two manifests. A file that one of
+// them lacks has no record.
+func (d *Driver) merge(older, newer *hold, visit func(was, is held) error) error {
+	a, b := &reader{held: held{hold: older}}, &reader{held: held{hold: newer}}
 	for _, r := range []*reader{a, b} {
 		pull, stop := iter.Pull2(d.manifest(r.hold.UUID).files(0))
 		defer stop()
@@ -73,48 +84,77 @@ func (d *Driver) compare(ctx context.Context, older, newer *hold, emit driver.Em
 			return err
 		}
 	}
-	batch := driver.NewBatch(ctx, emit)
 	for a.record != nil || b.record != nil {
-		inOlder := a.record != nil && (b.record == nil || a.Ino <= b.Ino)
-		inNewer := b.record != nil && (a.record == nil || b.Ino <= a.Ino)
-		err := ctx.Err()
+		var was, is held
+		var err error
 		switch {
-		case err != nil:
-		case !inNewer:
-			err = batch.Add(driver.Deleted(a.Ino))
-		case !inOlder:
-			err = batch.Add(driver.File{Attr: b.Attr, Links: b.links})
-		default:
-			same := b.IsRegular() && d.sameContents(ctx, a, b)
-			if same != b.IsRegular() || !reflect.DeepEqual(&a.Attr, &b.Attr) || !reflect.DeepEqual(a.links, b.links) {
-				err = batch.Add(driver.File{Attr: b.Attr, Links: b.links, SameContents: same})
-			}
-		}
-		if inOlder && err == nil {
+		case b.record == nil || a.record != nil && a.Ino < b.Ino:
+			was = a.held
 			err = d.next(a)
-		}
-		if inNewer && err == nil {
+		case a.record == nil || b.Ino < a.Ino:
+			is = b.held
 			err = d.next(b)
+		default:
+			was, is = a.held, b.held
+			err = errors.Join(d.next(a), d.next(b))
+		}
+		if err == nil {
+			err = visit(was, is)
 		}
 		if err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+func (d *Driver) compare(ctx context.Context, older, newer *hold, emit driver.Emit) error {
+	var mu sync.Mutex
+	batch := driver.NewBatch(ctx, emit)
+	add := func(f driver.File) error {
+		mu.Lock()
+		defer mu.Unlock()
+		return batch.Add(f)
+	}
+	addIfChanged := func(was, is held, same bool) error {
+		if was.record != nil && same == is.IsRegular() && reflect.DeepEqual(&was.Attr, &is.Attr) && slices.Equal(was.links, is.links) {
+			return nil
+		}
+		return add(driver.File{Attr: is.Attr, Links: is.links, SameContents: same})
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelCalls)
+	err := d.merge(older, newer, func(was, is held) error {
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case is.record == nil:
+			return add(driver.Deleted(was.Ino))
+		case was.record == nil || !is.IsRegular() || was.Size != is.Size || was.Mtime != is.Mtime:
+			return addIfChanged(was, is, false)
+		case is.Size == 0 || untouched(was, is):
+			return addIfChanged(was, is, true)
+		}
+		group.Go(func() error { return addIfChanged(was, is, d.sameBytes(ctx, was, is)) })
+		return nil
+	})
+	if err := cmp.Or(group.Wait(), err); err != nil {
+		return err
+	}
 	return batch.Flush()
 }
 
-// sameContents trusts times only of an inode that had long been still when the
-// older snapshot was taken, which was no earlier than its newest ctime. Other
-// files that may be the same are read.
-func (d *Driver) sameContents(ctx context.Context, a, b *reader) bool {
-	if a.Size != b.Size || a.Mtime != b.Mtime {
-		return false
-	}
-	if a.Size == 0 || a.inode == b.inode && a.birth == b.birth && a.Ctime == b.Ctime && a.Ctime.Time().Before(a.hold.NewestCtime.Add(-doubtTime)) {
-		return true
-	}
+// untouched trusts times only of an inode that had long been still when the older
+// snapshot was taken, which was no earlier than its newest ctime.
+func untouched(was, is held) bool {
+	return was.inode == is.inode && was.birth == is.birth && was.Ctime == is.Ctime &&
+		was.Ctime.Time().Before(was.hold.NewestCtime.Add(-doubtTime))
+}
+
+// sameBytes reads two files of one size. Any failure is a difference.
+func (d *Driver) sameBytes(ctx context.Context, a, b held) bool {
 	var files [2]driver.Reader
-	for i, r := range []*reader{a, b} {
+	for i, r := range []held{a, b} {
 		path, err := d.manifest(r.hold.UUID).path(r.links[0])
 		if err == nil {
 			files[i], err = r.hold.open(path, r.record)

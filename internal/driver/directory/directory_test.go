@@ -121,15 +121,15 @@ func TestSnapshotsKeepIdentityThroughRenames(t *testing.T) {
 
 func TestTimesAreTrustedOnlyOfFilesLongStill(t *testing.T) {
 	t.Parallel()
-	_, h := copying(t)
-	r := &record{inode: 7, Attr: tree.Attr{Size: 1, Ctime: tree.Time{Sec: 1000}}}
-	same := func(quiet time.Duration) bool {
-		// The file can't be read, so only trust can make it the same.
-		f := &reader{file: file{r, []tree.Link{{Parent: tree.Root, Name: "absent"}}}, hold: &hold{NewestCtime: r.Ctime.Time().Add(quiet)}}
-		return h.Driver.(*Driver).sameContents(t.Context(), f, f)
+	r := record{inode: 7, birth: 5, Attr: tree.Attr{Ctime: tree.Time{Sec: 1000}}}
+	after := func(quiet time.Duration, r record) held {
+		return held{file{record: &r}, &hold{NewestCtime: time.Unix(1000, 0).Add(quiet)}}
 	}
-	require.True(t, same(time.Hour))
-	require.False(t, same(time.Minute))
+	require.True(t, untouched(after(time.Hour, r), after(time.Hour, r)))
+	require.False(t, untouched(after(time.Minute, r), after(time.Hour, r)))
+	for _, other := range []record{{r.Attr, 8, 5}, {r.Attr, 7, 6}, {tree.Attr{}, 7, 5}} {
+		require.False(t, untouched(after(time.Hour, r), after(time.Hour, other)))
+	}
 }
 
 func TestEditedCopy(t *testing.T) {
@@ -152,12 +152,12 @@ func TestUnfinishedCopyIsNotAdopted(t *testing.T) {
 	s, h := copying(t)
 	s.shell("mkdir snaps/0; touch snaps/0/f")
 	// The first walk's findings, after which the copy goes on.
-	held := &hold{Path: []byte(s.dir + "/snaps/0"), NewestCtime: time.Unix(0, 1)}
+	first := &hold{Path: []byte(s.dir + "/snaps/0"), NewestCtime: time.Unix(0, 1)}
 	var seen tree.Digest
-	require.NoError(t, walk(t.Context(), string(held.Path), func(l tree.Link, r *record) error { seen = seen.Add(mark(l, r)); return nil }))
-	require.NoError(t, settle(t.Context(), held, seen))
+	require.NoError(t, walk(t.Context(), string(first.Path), func(l tree.Link, r *record) error { seen = seen.Add(mark(l, r)); return nil }))
+	require.NoError(t, settle(t.Context(), first, seen))
 	s.shell("echo more >snaps/0/f")
-	require.ErrorIs(t, settle(t.Context(), held, seen), errChanging)
+	require.ErrorIs(t, settle(t.Context(), first, seen), errChanging)
 
 	s.shell("mv snaps/0 snaps/.0")
 	_, err := h.Driver.Take(t.Context())
@@ -176,6 +176,11 @@ func TestNewestByNameAndNeverOlder(t *testing.T) {
 		require.ErrorIs(t, err, driver.ErrNothingNew)
 	}
 	require.DirExists(t, s.dir+"/snaps/9")
+	require.Contains(t, strings.Join(h.Driver.Notes(), ""), "must sort by age")
+
+	h.Restart(func() { s.config.Follow = s.dir + "/data" })
+	_, err := h.Driver.Take(t.Context())
+	require.NoError(t, err, "another pattern is another series")
 }
 
 func TestCommands(t *testing.T) {

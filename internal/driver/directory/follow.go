@@ -20,13 +20,19 @@ func compareAge(a, b string) int {
 	return strings.Compare(digits.ReplaceAllStringFunc(a, pad), digits.ReplaceAllStringFunc(b, pad))
 }
 
+// newestOfSite returns the last match, unless a later one has been adopted.
 func (d *Driver) newestOfSite() (string, error) {
 	paths, err := filepath.Glob(d.config.Follow)
 	if err != nil {
 		return "", err
 	}
 	slices.SortFunc(paths, compareAge)
+	adopted := string(d.current().Newest)
+	samePattern, _ := filepath.Match(d.config.Follow, adopted) // Open has checked the pattern.
 	for _, path := range slices.Backward(paths) {
+		if samePattern && compareAge(path, adopted) < 0 {
+			return "", fmt.Errorf("%w: all that follow matches sorts before %q, which was adopted already; names must sort by age", driver.ErrNothingNew, adopted)
+		}
 		// A link such as "latest" would come to mean another snapshot.
 		if info, err := os.Lstat(path); err == nil && info.IsDir() && !isHidden(d.config.Follow, path) {
 			return path, nil

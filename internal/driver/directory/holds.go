@@ -116,9 +116,6 @@ func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
 			return driver.Snapshot{}, driver.ErrNothingNew
 		}
 	}
-	if compareAge(path, string(d.current().Newest)) < 0 {
-		return driver.Snapshot{}, driver.ErrNothingNew
-	}
 	// With a new snapshot in sight, the missing ones aren't merely unmounted.
 	if err := d.sweep(ctx, gone); err != nil {
 		return driver.Snapshot{}, err

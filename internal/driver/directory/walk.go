@@ -17,10 +17,9 @@ import (
 )
 
 const (
-	// A directory is read namesAtOnce at a time, and these are looked at by statters
-	// goroutines, which hides a network file system's round trips.
 	namesAtOnce = 1024
-	statters    = 16
+	// parallelCalls hides a network file system's round trips.
+	parallelCalls = 16
 )
 
 var errChanging = errors.New("it changed while it was read; make a copy under a name that starts with a dot, and rename it when it is whole")
@@ -98,9 +97,9 @@ func (w *walker) read(ctx context.Context, u unread) error {
 func (w *walker) visitAll(dir *os.File, u unread, names []string) error {
 	records, devices := make([]record, len(names)), make([]uint64, len(names))
 	var group errgroup.Group
-	for first := range min(statters, len(names)) {
+	for first := range min(parallelCalls, len(names)) {
 		group.Go(func() (err error) {
-			for i := first; i < len(names) && err == nil; i += statters {
+			for i := first; i < len(names) && err == nil; i += parallelCalls {
 				records[i], devices[i], err = stat(dir, names[i])
 			}
 			return err
