@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 
@@ -20,7 +19,7 @@ const MaxMessageSize = 16 << 20
 const (
 	// windowSize leaves flow control to TCP, whose window is smaller.
 	windowSize   = 8 << 20
-	bufferSize   = 256 << 10
+	bufferSize   = 132 << 10        // a block and its headers take two
 	pingInterval = 10 * time.Second // the least that gRPC allows
 	pingTimeout  = 10 * time.Second
 )
@@ -30,7 +29,7 @@ const (
 func (id *Identity) Dial(address string, server pki.Role, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
 	retry := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second}
 	return grpc.NewClient("passthrough:///"+url.PathEscape(address), append([]grpc.DialOption{
-		grpc.WithTransportCredentials(credentials.NewTLS(id.ClientTLS(server))),
+		grpc.WithTransportCredentials(newCredentials(id.ClientTLS(server))),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithIdleTimeout(0),
@@ -39,6 +38,7 @@ func (id *Identity) Dial(address string, server pki.Role, extra ...grpc.DialOpti
 		grpc.WithStaticStreamWindowSize(windowSize),
 		grpc.WithStaticConnWindowSize(windowSize),
 		grpc.WithWriteBufferSize(bufferSize),
+		grpc.WithReadBufferSize(0), // the socket has one
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize)),
 	}, extra...)...)
 }

@@ -38,12 +38,13 @@ type Server struct {
 func (id *Identity) NewServer() *Server {
 	s := &Server{access: Access{}}
 	s.grpc = grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(id.ServerTLS())),
+		grpc.Creds(newCredentials(id.ServerTLS())),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * pingInterval, Timeout: 2 * pingTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingInterval / 2, PermitWithoutStream: true}),
 		grpc.StaticStreamWindowSize(windowSize),
 		grpc.StaticConnWindowSize(windowSize),
 		grpc.WriteBufferSize(bufferSize),
+		grpc.ReadBufferSize(0), // the socket has one
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.MaxConcurrentStreams(maxCallsPerConnection),
 		grpc.WaitForHandlers(true),

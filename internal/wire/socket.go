@@ -1,0 +1,163 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+
+	"google.golang.org/grpc/credentials"
+)
+
+// batchingTLS is gRPC's TLS over a socket. By itself crypto/tls makes a system
+// call for each record of 16 KiB, which costs more than the cipher.
+type batchingTLS struct {
+	credentials.TransportCredentials
+}
+
+func newCredentials(config *tls.Config) batchingTLS { return batchingTLS{credentials.NewTLS(config)} }
+
+func (b batchingTLS) Clone() credentials.TransportCredentials {
+	return batchingTLS{b.TransportCredentials.Clone()}
+}
+
+func (b batchingTLS) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return secure(conn, func(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+		return b.TransportCredentials.ClientHandshake(ctx, authority, conn)
+	})
+}
+
+func (b batchingTLS) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return secure(conn, b.TransportCredentials.ServerHandshake)
+}
+
+func secure(conn net.Conn, handshake func(net.Conn) (net.Conn, credentials.AuthInfo, error)) (net.Conn, credentials.AuthInfo, error) {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return handshake(conn)
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return nil, nil, err
+	}
+	s := &socket{Conn: conn, raw: raw}
+	s.tryRead = s.readReady
+	conn, info, err := handshake(s)
+	if err != nil {
+		return nil, nil, err
+	}
+	return secured{conn, s}, info, nil
+}
+
+// secured is the connection above TLS.
+type secured struct {
+	net.Conn
+	socket *socket
+}
+
+// Write sends all the records of p in one system call.
+func (c secured) Write(p []byte) (int, error) {
+	c.socket.gather(len(p))
+	n, err := c.Conn.Write(p)
+	if err := c.socket.flush(); err != nil {
+		return 0, err
+	}
+	return n, err
+}
+
+// Close sends no closing alert, which could wait behind a blocked write. HTTP/2
+// marks the end of each call by itself.
+func (c secured) Close() error { return c.socket.Close() }
+
+// socket is the connection below TLS. It holds a buffer only while there are
+// bytes in it, since a process has thousands of idle connections.
+type socket struct {
+	net.Conn
+	raw syscall.RawConn
+
+	tryRead func(fd uintptr) bool // readReady, bound once
+	in      *[]byte
+	unread  []byte
+	readErr error
+
+	// writing keeps records in order when TLS answers its peer in the midst of a
+	// Write. Only this connection's writers wait for it, as they would for the socket.
+	writing sync.Mutex
+	out     *[]byte
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if len(s.unread) == 0 {
+		if err := s.raw.Read(s.tryRead); err != nil {
+			return 0, err
+		}
+		if len(s.unread) == 0 {
+			return 0, s.readErr
+		}
+	}
+	n := copy(p, s.unread)
+	if s.unread = s.unread[n:]; len(s.unread) == 0 {
+		buffers.Put(s.in)
+		s.in, s.unread = nil, nil
+	}
+	return n, nil
+}
+
+// readReady takes what has arrived, and reports false if it has to wait.
+func (s *socket) readReady(fd uintptr) bool {
+	in := buffers.Get(bufferSize)
+	n, err := syscall.Read(int(fd), *in)
+	for err == syscall.EINTR { //nolint:errorlint // a bare errno
+		n, err = syscall.Read(int(fd), *in)
+	}
+	if n > 0 {
+		s.in, s.unread = in, (*in)[:n]
+		return true
+	}
+	buffers.Put(in)
+	switch err { //nolint:errorlint // a bare errno
+	case syscall.EAGAIN:
+		return false
+	case nil:
+		s.readErr = io.EOF
+	default:
+		s.readErr = os.NewSyscallError("read", err)
+	}
+	return true
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.out == nil {
+		return s.Conn.Write(p)
+	}
+	*s.out = append(*s.out, p...)
+	return len(p), nil
+}
+
+// gather holds back the records of that many bytes until flush.
+func (s *socket) gather(bytes int) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.out == nil {
+		const recordOverhead = 32
+		s.out = buffers.Get(bytes + (1+bytes>>14)*recordOverhead)
+		*s.out = (*s.out)[:0]
+	}
+}
+
+func (s *socket) flush() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.out == nil {
+		return nil
+	}
+	_, err := s.Conn.Write(*s.out)
+	buffers.Put(s.out)
+	s.out = nil
+	return err
+}
