@@ -13,11 +13,15 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/block"
+	"farsnap/internal/wire"
 	"farsnap/internal/wire/pb"
 )
 
 // callBlocks is the most blocks that a store takes in one call.
 const callBlocks = 8192
+
+// framesField is the number of pb.BlockReply's frames.
+const framesField = 1
 
 // Ask says on whose behalf blocks are wanted, and how urgently.
 type Ask struct {
@@ -128,12 +132,15 @@ func (e *errand) call(ctx context.Context, p *peer, ids []block.ID) (left []bloc
 	}
 	request := &pb.BlockRequest{Ids: block.PackIDs(ids), Class: e.ask.Class, Job: e.ask.Job, HydratedOnly: e.ask.HydratedOnly}
 	stream, err := e.open(pb.NewStoreClient(p.conn), ctx, request)
+	reply := &pb.BlockReply{}
+	lent := &wire.Lent{Message: reply, Field: framesField}
 	for err == nil {
-		var reply *pb.BlockReply
-		if reply, err = stream.Recv(); err == nil {
+		if err = stream.RecvMsg(lent); err == nil {
 			silence.Reset(patience)
+			reply.Frames = lent.Bytes
 			err = e.take(reply, owed)
 		}
+		lent.Release()
 	}
 	if errors.Is(err, io.EOF) && (e.deliver == nil || len(owed) == 0) {
 		return nil, nil

@@ -39,7 +39,7 @@ func (id *Identity) Dial(address string, server pki.Role, extra ...grpc.DialOpti
 		grpc.WithStaticConnWindowSize(windowSize),
 		grpc.WithWriteBufferSize(bufferSize),
 		grpc.WithReadBufferSize(0), // the socket has one
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize)),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.ForceCodecV2(newCodec())),
 	}, extra...)...)
 }
 

@@ -66,10 +66,11 @@ func serve(t testing.TB) (site *wiretest.Site, address string, stop func()) {
 
 func read(ctx context.Context, conn *grpc.ClientConn, size int, use func([]byte)) error {
 	stream, err := pb.NewStoreClient(conn).Read(ctx, &pb.BlockRequest{Job: strconv.Itoa(size)})
+	reply := wire.Lent{Message: &pb.BlockReply{}, Field: 1}
+	defer reply.Release()
 	for err == nil {
-		var reply *pb.BlockReply
-		if reply, err = stream.Recv(); err == nil {
-			use(reply.Frames)
+		if err = stream.RecvMsg(&reply); err == nil {
+			use(reply.Bytes)
 		}
 	}
 	if errors.Is(err, io.EOF) {
