@@ -49,7 +49,8 @@ type Frame []byte
 var zeros [Size]byte
 
 // Seal appends to dst the frame of block id, whose contents are data. A block
-// of zeros has no payload, and one that doesn't shrink is left as it is.
+// of zeros has no payload, and one that doesn't shrink is left as it is. With
+// Plain, data may already lie where the payload goes.
 func Seal(dst []byte, id ID, data []byte, effort Effort) Frame {
 	start := len(dst)
 	dst = append(id.Append(append(dst, zeros[:idAt]...)), zeros[:4]...)

@@ -1,13 +1,11 @@
 package link
 
 import (
-	"errors"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/block"
 	"farsnap/internal/wire/pb"
 )
 
@@ -25,7 +23,7 @@ type lane struct {
 
 // parcel is the replies that share one message and one receipt.
 type parcel struct {
-	replies []reply
+	replies replies
 	bytes   int64
 
 	sent        time.Time
@@ -108,8 +106,8 @@ func (l *lane) post(answer reply) {
 
 func (s *Server) send(se *session, l *lane, stream pb.Link_CarryServer) error {
 	for {
-		replies := s.takeParcel(se, l)
-		if replies == nil {
+		answers := s.takeParcel(se, l)
+		if answers == nil {
 			select {
 			case <-l.wake:
 				continue
@@ -117,27 +115,13 @@ func (s *Server) send(se *session, l *lane, stream pb.Link_CarryServer) error {
 				return errSessionEnded
 			}
 		}
-		message := &pb.LinkParcel{}
-		for _, r := range replies {
-			switch {
-			case r.err == nil:
-				message.Tickets, message.Frames = append(message.Tickets, r.ticket), append(message.Frames, r.frame)
-			case errors.Is(r.err, ErrGone):
-				message.Gone = append(message.Gone, r.ticket)
-			default:
-				message.Failed = append(message.Failed, r.ticket)
-			}
-		}
-		if err := stream.Send(message); err != nil {
+		if err := stream.SendMsg(answers); err != nil {
 			return err
-		}
-		for _, r := range replies {
-			recycle(r.frame) // Send has marshalled it into a buffer of its own
 		}
 	}
 }
 
-func (s *Server) takeParcel(se *session, l *lane) []reply {
+func (s *Server) takeParcel(se *session, l *lane) replies {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(l.outbox) == 0 {
@@ -149,9 +133,9 @@ func (s *Server) takeParcel(se *session, l *lane) []reply {
 	if se.unacked++; se.unacked == 1 {
 		se.heard = p.sent
 	}
-	replies := p.replies
+	answers := p.replies
 	p.replies = nil
-	return replies
+	return answers
 }
 
 func (s *Server) acknowledge(se *session, l *lane) error {
@@ -179,13 +163,3 @@ func (s *Server) acknowledge(se *session, l *lane) error {
 	s.dispatchLocked()
 	return nil
 }
-
-// reply is the answer to one ticket.
-type reply struct {
-	ticket uint64
-	frame  block.Frame
-	err    error
-}
-
-// size counts an error as a header, so that a flood of them also fills the window.
-func (r reply) size() int64 { return int64(max(len(r.frame), block.HeaderSize)) }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/block"
 	"farsnap/internal/lab/wan"
@@ -217,7 +218,11 @@ func (l liar) Carry(stream pb.Link_CarryServer) error {
 	return l.LinkServer.Carry(lyingStream{stream, l})
 }
 
-func (s lyingStream) Send(parcel *pb.LinkParcel) error {
+func (s lyingStream) SendMsg(message any) error {
+	parcel := &pb.LinkParcel{}
+	if err := proto.Unmarshal(message.(replies).Buffers().Materialize(), parcel); err != nil {
+		return err
+	}
 	select {
 	case lie := <-s.lies:
 		lie(parcel)

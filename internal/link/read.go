@@ -3,45 +3,34 @@ package link
 import (
 	"errors"
 	"log/slog"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/mem"
 
 	"farsnap/internal/block"
 	"farsnap/internal/driver"
 )
 
-// pooledSize has room for any frame, and for compression that gains nothing.
-const pooledSize = block.MaxFrameSize + 1024
+var readWarnings = rate.Sometimes{Interval: time.Second}
 
-var (
-	buffers      = sync.Pool{New: func() any { return new([pooledSize]byte) }}
-	readWarnings = rate.Sometimes{Interval: time.Second}
-)
-
-// allocate returns an empty buffer with room for the frame of a block of n bytes.
-func allocate(n int) []byte {
-	if n < block.Size/8 {
-		return make([]byte, 0, block.HeaderSize+n+32)
-	}
-	return buffers.Get().(*[pooledSize]byte)[:0]
-}
-
-func recycle(buffer []byte) {
-	if cap(buffer) == pooledSize {
-		buffers.Put((*[pooledSize]byte)(buffer[:pooledSize]))
-	}
-}
-
-// read reads and seals one block.
+// read reads and seals one block. It reads to the place of a frame's payload, so
+// that data which doesn't compress is never copied.
 func (s *Server) read(r *request) reply {
-	n := r.id.Len()
-	data := allocate(n)[:n]
-	defer recycle(data)
-	switch err := s.files.read(s.ctx, r.id, data); {
+	pool := mem.DefaultBufferPool()
+	buffer := pool.Get(block.HeaderSize + r.id.Len())
+	data := (*buffer)[block.HeaderSize:]
+	err := s.files.read(s.ctx, r.id, data)
+	if err == nil && looksRandom(data) {
+		*buffer = block.Seal((*buffer)[:0], r.id, data, block.Plain)
+		return reply{ticket: r.ticket, frame: mem.NewBuffer(buffer, pool)}
+	}
+	defer pool.Put(buffer)
+	switch {
 	case err == nil:
-		return reply{ticket: r.ticket, frame: s.sealer.seal(allocate(n), r.id, data)}
+		scratch := pool.Get(len(*buffer))
+		defer pool.Put(scratch)
+		return reply{ticket: r.ticket, frame: mem.Copy(s.sealer.seal((*scratch)[:0], r.id, data), pool)}
 	case errors.Is(err, driver.ErrGone):
 		return reply{ticket: r.ticket, err: ErrGone}
 	default:

@@ -31,9 +31,6 @@ func newSealer() *sealer {
 }
 
 func (s *sealer) seal(dst []byte, id block.ID, data []byte) block.Frame {
-	if looksRandom(data) {
-		return block.Seal(dst, id, data, block.Plain)
-	}
 	if len(data) < quickSeal {
 		return block.Seal(dst, id, data, block.Fast)
 	}
