@@ -35,7 +35,7 @@ func newBench(b *testing.B, rate int64, stores int) *bench {
 	connections := 0
 	for range stores {
 		r.clients = append(r.clients, r.dial(r.wan.Addr(), stores))
-		connections += len(r.clients[0].conns)
+		connections += r.clients[0].lanes
 	}
 	corpus()
 	r.eventually(func(report *pb.LinkReport) bool { return int(report.Connections) == connections })

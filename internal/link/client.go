@@ -20,13 +20,16 @@ const maxBatch = 1024
 
 // Client is one store's end of the link.
 type Client struct {
-	conns   []*grpc.ClientConn
-	quota   int // of slots, for each class
+	dial    func() (*grpc.ClientConn, error)
+	conns   []*grpc.ClientConn // run's own
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 	wake    chan struct{}
+	resized chan struct{}
 
 	mu      sync.Mutex
+	lanes   int
+	quota   int // of slots, for each class
 	tickets uint64
 	// A fetch waits here, by class and job, for one of its class's slots. So the
 	// source's queue is bounded, and no class or job can shut another out of it.
@@ -61,31 +64,41 @@ const (
 )
 
 // Dial returns a client of the source at address, for a site with that many
-// stores. It connects in the background, and again whenever it has to.
+// stores, or 0 if that isn't known yet. It connects in the background, and again
+// whenever it has to.
 func Dial(id *wire.Identity, address string, stores int) (*Client, error) {
-	stores = max(stores, 1)
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Client{
-		quota: min(maxAsked, max(4*maxAsked/stores, maxBatch)), cancel: cancel,
-		wake: make(chan struct{}, 1), asked: map[uint64]*Fetch{},
+		dial:   func() (*grpc.ClientConn, error) { return id.Dial(address, pki.Source) },
+		cancel: cancel, wake: make(chan struct{}, 1), asked: map[uint64]*Fetch{}, resized: make(chan struct{}, 1),
 	}
 	for class := range c.unasked {
 		c.unasked[class] = fair.New[*Fetch](maxBatch)
 	}
+	if err := c.resize(1); err != nil {
+		cancel()
+		return nil, err
+	}
+	c.SetStores(stores)
+	c.running.Go(func() { c.run(ctx) })
+	return c, nil
+}
+
+// SetStores fits the client to a site with that many stores. Connections are
+// added at once. Spare ones go with the session, so that no block is sent twice.
+func (c *Client) SetStores(stores int) {
+	if stores <= 0 {
+		stores = maxSessions
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.quota = min(maxAsked, max(4*maxAsked/stores, maxBatch))
+	signal(c.wake)
 	// At 60 ms, 10 Gb/s takes about 30 connections. Among many stores each gets
 	// several times its even share, since demand is never even. One more is the
 	// express lane.
-	for range 1 + min(40, max(8, 128/stores)) {
-		conn, err := id.Dial(address, pki.Source)
-		if err != nil {
-			_ = c.Close()
-			return nil, err
-		}
-		conn.Connect()
-		c.conns = append(c.conns, conn)
-	}
-	c.running.Go(func() { c.run(ctx) })
-	return c, nil
+	c.lanes = 1 + min(40, max(8, 128/stores))
+	signal(c.resized)
 }
 
 // Close drops the connections. When it returns no done function is running, and
@@ -93,10 +106,7 @@ func Dial(id *wire.Identity, address string, stores int) (*Client, error) {
 func (c *Client) Close() error {
 	c.cancel()
 	c.running.Wait()
-	for _, conn := range c.conns {
-		_ = conn.Close()
-	}
-	return nil
+	return c.resize(0)
 }
 
 // Fetch asks for a block, and goes on asking through cuts and restarts. It never

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"farsnap/internal/block"
+	"farsnap/internal/monitor"
 	"farsnap/internal/wire/pb"
 )
 
@@ -26,10 +27,8 @@ func (c *Client) run(ctx context.Context) {
 	for warned := (time.Time{}); ; {
 		err := c.session(ctx)
 		waiting := c.forgetSession()
-		select {
-		case <-ctx.Done():
+		if !monitor.Sleep(ctx, retryDelay) {
 			return
-		case <-time.After(retryDelay):
 		}
 		sessionsLost.Inc()
 		if waiting && time.Since(warned) > warningInterval {
@@ -60,10 +59,13 @@ func (c *Client) forgetSession() (waiting bool) {
 // session runs until any of its calls fails. A connection that has died in
 // silence fails through the transport's keepalive.
 func (c *Client) session(ctx context.Context) error {
+	if err := c.resize(c.wantedLanes()); err != nil {
+		return err
+	}
 	calls, ctx := errgroup.WithContext(ctx)
-	id := rand.Uint64()
+	id, first := rand.Uint64(), c.conns[0]
 	calls.Go(func() error {
-		stream, err := pb.NewLinkClient(c.conns[0]).Ask(ctx)
+		stream, err := pb.NewLinkClient(first).Ask(ctx)
 		if err != nil {
 			return err
 		}
@@ -73,10 +75,44 @@ func (c *Client) session(ctx context.Context) error {
 		}
 		return err
 	})
-	for i, conn := range c.conns {
-		calls.Go(func() error { return c.receive(ctx, conn, &pb.LinkReceipt{Session: id, Express: i == 0}) })
-	}
+	calls.Go(func() error {
+		for lanes := 0; ; {
+			for ; lanes < len(c.conns); lanes++ {
+				conn := c.conns[lanes]
+				calls.Go(func() error { return c.receive(ctx, conn, &pb.LinkReceipt{Session: id, Express: conn == first}) })
+			}
+			select {
+			case <-c.resized:
+			case <-ctx.Done():
+				return nil
+			}
+			if err := c.resize(max(lanes, c.wantedLanes())); err != nil {
+				return err
+			}
+		}
+	})
 	return calls.Wait()
+}
+
+func (c *Client) wantedLanes() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lanes
+}
+
+// resize opens or closes connections until there are n.
+func (c *Client) resize(n int) error {
+	for ; len(c.conns) > n; c.conns = c.conns[:len(c.conns)-1] {
+		_ = c.conns[len(c.conns)-1].Close()
+	}
+	for len(c.conns) < n {
+		conn, err := c.dial()
+		if err != nil {
+			return err
+		}
+		c.conns = append(c.conns, conn)
+	}
+	return nil
 }
 
 // sendAsks ends with its stream, whose Recv gives the reason.

@@ -74,6 +74,22 @@ func TestFetchesSurviveCutsAndRestarts(t *testing.T) {
 	b.wait()
 }
 
+func TestConnectionsFollowTheSizeOfTheSite(t *testing.T) {
+	r := newRig(t, wan.Options{RTT: 4 * time.Millisecond, Rate: 40 << 20})
+	c := r.dial(r.wan.Addr(), 0)
+	b := fetchAll(t, c, ahead, "job", fileBlocks(noise, 1, 16<<20))
+	for _, step := range [][2]int32{{0, 9}, {8, 17}, {1, 41}} {
+		c.SetStores(int(step[0]))
+		r.eventually(func(report *pb.LinkReport) bool { return report.Stores == 1 && report.Connections == step[1] })
+	}
+	c.SetStores(64)
+	b.wait()
+	assert.EqualValues(t, 64, r.read.Load())
+	r.stop()
+	r.start()
+	r.eventually(func(report *pb.LinkReport) bool { return report.Connections == 9 })
+}
+
 func TestASilentConnectionIsGivenUp(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nearby)

@@ -173,6 +173,7 @@ func (s *Store) followSite(ctx context.Context) {
 		}
 		revision = site.Revision
 		s.roster.Store(s.arrange(ctx, site, &tasks))
+		s.link.SetStores(len(site.Stores))
 		if !s.listed() && enrolling.CompareAndSwap(false, true) {
 			tasks.Go(func() {
 				defer enrolling.Store(false)

@@ -92,7 +92,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	if s.site, err = site.Connect(id, cfg.Destination.Catalogs); err != nil {
 		return nil, errors.Join(err, s.disk.Close())
 	}
-	if s.link, err = link.Dial(id, cfg.Destination.Source, 1); err != nil {
+	if s.link, err = link.Dial(id, cfg.Destination.Source, 0); err != nil {
 		s.site.Close()
 		return nil, errors.Join(err, s.disk.Close())
 	}
