@@ -32,14 +32,16 @@ type Access map[string][]pki.Role
 // Server serves a daemon's services on one port.
 type Server struct {
 	grpc   *grpc.Server
+	hangUp context.CancelFunc
 	access Access // by full method name
 }
 
 // NewServer returns a server that so far answers only Ping.
 func (id *Identity) NewServer() *Server {
-	s := &Server{access: Access{}}
+	lifetime, hangUp := context.WithCancel(context.Background())
+	s := &Server{access: Access{}, hangUp: hangUp}
 	s.grpc = grpc.NewServer(
-		grpc.Creds(newCredentials(id.ServerTLS())),
+		grpc.Creds(newCredentials(lifetime, id.ServerTLS())),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * pingInterval, Timeout: 2 * pingTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingInterval / 2, PermitWithoutStream: true}),
 		grpc.StaticStreamWindowSize(windowSize),
@@ -80,8 +82,9 @@ func (s *Server) Register(service *grpc.ServiceDesc, impl any, access Access) {
 
 // Serve serves until ctx ends, then cancels the running calls and waits for them.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	defer s.grpc.Stop()
-	defer context.AfterFunc(ctx, s.grpc.Stop)()
+	stop := func() { s.hangUp(); s.grpc.Stop() }
+	defer stop()
+	defer context.AfterFunc(ctx, stop)()
 	if err := s.grpc.Serve(listener); ctx.Err() == nil {
 		return err
 	}

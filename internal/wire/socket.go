@@ -16,25 +16,30 @@ import (
 // call for each record of 16 KiB, which costs more than the cipher.
 type batchingTLS struct {
 	credentials.TransportCredentials
+	// lifetime closes every connection when it ends. gRPC's Stop would wait two
+	// minutes for one whose peer went silent in the handshake.
+	lifetime context.Context
 }
 
-func newCredentials(config *tls.Config) batchingTLS { return batchingTLS{credentials.NewTLS(config)} }
+func newCredentials(lifetime context.Context, config *tls.Config) batchingTLS {
+	return batchingTLS{credentials.NewTLS(config), lifetime}
+}
 
 func (b batchingTLS) Clone() credentials.TransportCredentials {
-	return batchingTLS{b.TransportCredentials.Clone()}
+	return batchingTLS{b.TransportCredentials.Clone(), b.lifetime}
 }
 
 func (b batchingTLS) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return secure(conn, func(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return b.secure(conn, func(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
 		return b.TransportCredentials.ClientHandshake(ctx, authority, conn)
 	})
 }
 
 func (b batchingTLS) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return secure(conn, b.TransportCredentials.ServerHandshake)
+	return b.secure(conn, b.TransportCredentials.ServerHandshake)
 }
 
-func secure(conn net.Conn, handshake func(net.Conn) (net.Conn, credentials.AuthInfo, error)) (net.Conn, credentials.AuthInfo, error) {
+func (b batchingTLS) secure(conn net.Conn, handshake func(net.Conn) (net.Conn, credentials.AuthInfo, error)) (net.Conn, credentials.AuthInfo, error) {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
 		return handshake(conn)
@@ -44,9 +49,10 @@ func secure(conn net.Conn, handshake func(net.Conn) (net.Conn, credentials.AuthI
 		return nil, nil, err
 	}
 	s := &socket{Conn: conn, raw: raw}
-	s.tryRead = s.readReady
+	s.tryRead, s.forget = s.readReady, context.AfterFunc(b.lifetime, func() { _ = tcp.Close() })
 	conn, info, err := handshake(s)
 	if err != nil {
+		_ = s.Close()
 		return nil, nil, err
 	}
 	return secured{conn, s}, info, nil
@@ -76,7 +82,8 @@ func (c secured) Close() error { return c.socket.Close() }
 // bytes in it, since a process has thousands of idle connections.
 type socket struct {
 	net.Conn
-	raw syscall.RawConn
+	raw    syscall.RawConn
+	forget func() bool // takes it off the list of those that end with the server
 
 	tryRead func(fd uintptr) bool // readReady, bound once
 	in      *[]byte
@@ -87,6 +94,11 @@ type socket struct {
 	// Write. Only this connection's writers wait for it, as they would for the socket.
 	writing sync.Mutex
 	out     *[]byte
+}
+
+func (s *socket) Close() error {
+	s.forget()
+	return s.Conn.Close()
 }
 
 func (s *socket) Read(p []byte) (int, error) {

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
+	"os"
 	"strconv"
 	"sync"
 	"syscall"
@@ -159,10 +161,17 @@ func TestUnknownAndUnlistedMethodsAreExplained(t *testing.T) {
 	}
 }
 
-func TestAStoppedServerIsNoticed(t *testing.T) {
+func TestAServerStopsThoughAHandshakeHangs(t *testing.T) {
 	site, address, stop := serve(t)
+	silent, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer silent.Close()
 	conn := site.Dial(address, pki.Worker, pki.Store)
 	require.NoError(t, wire.Ping(t.Context(), conn))
+	go stop()
+	require.NoError(t, silent.SetReadDeadline(time.Now().Add(time.Minute)))
+	_, err = silent.Read([]byte{0})
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 	stop()
 	assert.Equal(t, codes.Unavailable, status.Code(wire.Ping(t.Context(), conn)))
 }
