@@ -134,10 +134,12 @@ func TestOnlyTheRightCertificatesGetAnything(t *testing.T) {
 		"a client of the wrong role": {site.Dial(address, pki.Catalog, pki.Store), codes.PermissionDenied},
 		"a server of the wrong role": {site.Dial(address, pki.Worker, pki.Source), codes.Unavailable},
 	} {
-		got := false
-		assert.Equal(t, c.want, status.Code(read(t.Context(), c.conn, 1, func([]byte) { got = true })), name)
-		assert.Equal(t, c.want == codes.OK, got, name)
-		_, err := pb.NewStoreClient(c.conn).Evict(t.Context(), &pb.BlockRequest{})
+		stream, err := pb.NewStoreClient(c.conn).Read(t.Context(), &pb.BlockRequest{Job: "1"})
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		assert.Equal(t, c.want, status.Code(err), name)
+		_, err = pb.NewStoreClient(c.conn).Evict(t.Context(), &pb.BlockRequest{})
 		assert.Equal(t, c.want, status.Code(err), name)
 	}
 }
