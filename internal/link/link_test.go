@@ -244,7 +244,7 @@ func (s lyingStream) SendMsg(message any) error {
 		lie(parcel)
 	default:
 	}
-	return s.Link_CarryServer.Send(parcel)
+	return s.Send(parcel)
 }
 
 func TestDamagedRepliesAreFetchedAgain(t *testing.T) {

@@ -169,9 +169,9 @@ func (se *session) unpark() {
 }
 
 func (s *Server) addLoadLocked(se *session, change load) {
-	se.load.add(change)
+	se.add(change)
 	if !se.stalled {
-		s.load.add(change)
+		s.add(change)
 	}
 }
 

@@ -122,7 +122,7 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) readReady(fd uintptr) bool {
 	in := buffers.Get(bufferSize)
 	n, err := syscall.Read(int(fd), *in)
-	for err == syscall.EINTR { //nolint:errorlint // a bare errno
+	for err == syscall.EINTR {
 		n, err = syscall.Read(int(fd), *in)
 	}
 	if n > 0 {
@@ -130,7 +130,7 @@ func (s *socket) readReady(fd uintptr) bool {
 		return true
 	}
 	buffers.Put(in)
-	switch err { //nolint:errorlint // a bare errno
+	switch err {
 	case syscall.EAGAIN:
 		return false
 	case nil:
