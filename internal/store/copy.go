@@ -202,12 +202,19 @@ func (s *Store) finishRetiring(ctx context.Context, r *roster) {
 	if !listed || len(r.behind(s.timing.copiesLost)) > 0 || len(s.copies) > 0 {
 		return
 	}
-	err := errors.New("no other store is up")
-	if slices.ContainsFunc(r.members, func(m member) bool { return m.peer != nil && !m.retiring && !m.lost(0) }) {
-		// Keep has been refused here since before this pass, so it sees every label.
-		if err = s.keepAll(ctx, r); err == nil {
-			_, err = s.site.Control().Retire(ctx, &pb.RetireRequest{Name: s.name, Gone: true})
+	s.setTrouble(ctx, "retire", "start or add a store that can take this one's data", s.leaveSite(ctx, r))
+}
+
+func (s *Store) leaveSite(ctx context.Context, r *roster) error {
+	if !slices.ContainsFunc(r.members, func(m member) bool { return m.peer != nil && !m.retiring && !m.lost(0) }) {
+		return errors.New("no other store is up")
+	}
+	// Keep has been refused here since before now, so this sees every label.
+	for claim := range s.disk.Claims() {
+		if _, err := s.keepAgain(ctx, r, claim); err != nil {
+			return err
 		}
 	}
-	s.setTrouble(ctx, "retire", "start or add a store that can take this one's data", err)
+	_, err := s.site.Control().Retire(ctx, &pb.RetireRequest{Name: s.name, Gone: true})
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/site"
 	"farsnap/internal/wire/pb"
 )
 
@@ -16,16 +17,16 @@ func TestCopiesAreRestoredWithoutTheLink(t *testing.T) {
 	r := newRig(t, 4, 2)
 	ids := mixed()
 	r.read("job", ids)
-	r.awaitCopies(ids, 2)
+	r.awaitTwoCopies(ids)
 	r.wan.Cut()
 
 	r.nodes[0].wipe()
 	r.nodes[0].start()
-	r.awaitCopies(ids, 2)
+	r.awaitTwoCopies(ids)
 	for _, n := range r.nodes[1:3] {
 		n.wipe()
 		r.read("job", ids)
-		r.awaitCopies(ids, 2)
+		r.awaitTwoCopies(ids)
 	}
 	assert.EqualValues(t, len(ids), r.reads.Load())
 }
@@ -51,7 +52,8 @@ func TestNewOwnersAskEarlierOnes(t *testing.T) {
 			})
 		})
 	})
-	r.read("job", ids)
+	_, err := r.tryRead(r.ctx, site.Ask{Class: background, Job: "job"}, ids)
+	require.NoError(t, err)
 	assert.EqualValues(t, len(ids), r.reads.Load())
 }
 

@@ -98,7 +98,8 @@ func TestVerifyRepairsFromTheSecondCopy(t *testing.T) {
 	r := newRig(t, 2, 2)
 	n, ids := r.nodes[0], mixed()
 	r.read("job", ids)
-	r.awaitCopies(ids, 2)
+	r.awaitTwoCopies(ids)
+	r.settle()
 	r.wan.Cut()
 	n.spoil("*.seg")
 	audit := func() (last *pb.StoreAudit) {
@@ -220,7 +221,7 @@ func TestEvictAndReclaimFreeTheDisk(t *testing.T) {
 	evicted, dead, live := files(2, 6<<20), files(2, 6<<20), files(10, 100)
 	all := slices.Concat(evicted, dead, live)
 	r.read("job", all)
-	r.awaitCopies(all, 2)
+	r.awaitTwoCopies(all)
 	r.settle()
 	reply, err := r.nodes[0].rpc.Evict(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(evicted)})
 	require.NoError(t, err)

@@ -67,7 +67,7 @@ func (s *Store) join(c *call) {
 			} else {
 				break
 			}
-			if f.addLocked(c, now) && len(f.relays) > 0 {
+			if f.addLocked(c, now) && f.fetch == nil {
 				promoted = append(promoted, f)
 			}
 		}

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -42,58 +44,78 @@ func (s *Store) keep(ctx context.Context, claim disk.Claim, ids []block.ID, send
 	}
 }
 
+// checkedClaim is what the last repair of a claim found.
+type checkedClaim struct{ labels, lost int }
+
 // repairKept sees that this store's kept blocks have their two copies, after any
-// store has come, gone or restarted, and after damage here.
+// store has come, gone or restarted, and after damage here. A claim that has grown
+// is checked once it is quiet, since the other copy may have been lost just before
+// this one was made.
 func (s *Store) repairKept(ctx context.Context) {
-	var repaired string
+	var state string
+	var earlier map[disk.Claim]int
+	checked, quiet := map[disk.Claim]checkedClaim{}, time.Now()
 	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
 		r := s.roster.Load()
-		state := fmt.Append(nil, r.placement(s.timing.keptLost), s.disk.Stats().Doubts)
-		for _, p := range r.others() {
-			state = fmt.Append(state, " ", p.run.Load())
-		}
-		if !r.known() || r.retiring || string(state) == repaired {
+		if !r.known() || r.retiring {
 			continue
 		}
-		s.keptDue.Store(true)
-		err := s.keepAll(ctx, r)
-		s.setTrouble(ctx, "restore the second copy of evacuated data", "start the stores that are down, or add one", err)
-		if rest = 10 * s.timing.tick; err == nil {
-			repaired, rest = string(state), s.timing.tick
-			s.keptDue.Store(false)
+		now := s.keptState(r)
+		if now == state && time.Since(quiet) < s.timing.keptLost {
+			continue
+		}
+		claims := s.disk.Claims()
+		var failure, loss error
+		for claim, labels := range claims {
+			if now != state || labels != checked[claim].labels && labels == earlier[claim] {
+				s.keptDue.Store(true)
+				lost, err := s.keepAgain(ctx, r, claim)
+				if checked[claim] = (checkedClaim{labels, lost}); err != nil {
+					failure = err
+				}
+			}
+			if checked[claim].lost > 0 {
+				loss = fmt.Errorf("both copies of %d blocks are lost, for the pins %q", checked[claim].lost, claim.Pins())
+			}
+		}
+		maps.DeleteFunc(checked, func(claim disk.Claim, _ checkedClaim) bool { return claims[claim] == 0 })
+		s.setTrouble(ctx, "find all evacuated data", "restart those jobs on new pins", loss)
+		s.setTrouble(ctx, "restore the second copy of evacuated data", "start the stores that are down, or add one", failure)
+		s.keptDue.Store(failure != nil)
+		if state, earlier, quiet, rest = now, claims, time.Now(), s.timing.tick; failure != nil {
+			state, rest = "", s.timing.keptLost
 		}
 	}
 }
 
-// keepAll repeats Keep for all that is labelled here.
-func (s *Store) keepAll(ctx context.Context, r *roster) (failure error) {
-	lost := 0
-	for _, claim := range s.disk.Claims() {
-		k := newKeeper(s.site, r.site, claim.Pins())
-		for i, m := range k.stores {
-			if slices.ContainsFunc(r.others(), func(p *peer) bool { return p.name == m.Name && p.lost(0) }) {
-				k.silence[i] = errors.New("it doesn't answer")
-			}
-		}
-		err := s.disk.Labelled(claim, func(ids []block.ID) error {
-			attempt, cancel := context.WithTimeout(ctx, repairTimeout)
-			defer cancel()
-			gone, err := k.keep(attempt, ids)
-			if lost += gone; err != nil {
-				failure = err
-			}
-			return ctx.Err()
-		})
-		if err != nil {
-			return err
+// keptState changes whenever a kept block may have lost a copy.
+func (s *Store) keptState(r *roster) string {
+	state := fmt.Append(nil, r.placement(s.timing.keptLost), s.disk.Stats().Doubts)
+	for _, p := range r.others() {
+		state = fmt.Append(state, " ", p.run.Load())
+	}
+	return string(state)
+}
+
+// keepAgain repeats Keep for what is labelled here with a claim, and returns how
+// many of the blocks exist nowhere.
+func (s *Store) keepAgain(ctx context.Context, r *roster, claim disk.Claim) (lost int, failure error) {
+	k := newKeeper(s.site, r.site, claim.Pins())
+	for i, m := range k.stores {
+		if slices.ContainsFunc(r.others(), func(p *peer) bool { return p.name == m.Name && p.lost(0) }) {
+			k.silence[i] = errors.New("it doesn't answer")
 		}
 	}
-	var loss error
-	if lost > 0 {
-		loss = fmt.Errorf("both copies of %d blocks are lost, and reading them gives errors", lost)
-	}
-	s.setTrouble(ctx, "find all evacuated data", "restart the oldest jobs on a new pin", loss)
-	return failure
+	err := s.disk.Labelled(claim, func(ids []block.ID) error {
+		attempt, cancel := context.WithTimeout(ctx, repairTimeout)
+		defer cancel()
+		gone, err := k.keep(attempt, ids)
+		if lost += gone; err != nil {
+			failure = err
+		}
+		return ctx.Err()
+	})
+	return lost, cmp.Or(err, failure)
 }
 
 // releaseKept frees what was kept for pins that have all ended.
@@ -112,7 +134,7 @@ func (s *Store) releaseKept(ctx context.Context) {
 		for _, pin := range reply.Pins {
 			live[pin.Id] = true
 		}
-		for _, claim := range claims {
+		for claim := range claims {
 			if !slices.ContainsFunc(claim.Pins(), func(id string) bool { return live[id] }) {
 				err = errors.Join(err, s.disk.Release(claim))
 			}
@@ -124,7 +146,7 @@ func (s *Store) releaseKept(ctx context.Context) {
 // scrubKept finds damage to a kept frame before its other copy is damaged too.
 func (s *Store) scrubKept(ctx context.Context) {
 	for monitor.Sleep(ctx, s.timing.scrub) {
-		for _, claim := range s.disk.Claims() {
+		for claim := range s.disk.Claims() {
 			walk := func(fn func([]block.ID) error) error { return s.disk.Labelled(claim, fn) }
 			_ = s.verify(ctx, walk, func(*pb.StoreAudit) error { return nil })
 		}

@@ -14,6 +14,7 @@ import (
 	"farsnap/internal/block"
 	"farsnap/internal/driver"
 	"farsnap/internal/site"
+	"farsnap/internal/store/disk"
 	"farsnap/internal/wire/pb"
 )
 
@@ -82,7 +83,7 @@ func TestKeptBlocksOutliveStoresAndDamage(t *testing.T) {
 		copies := map[block.ID]int{}
 		for _, n := range r.live() {
 			here := map[block.ID]bool{}
-			for _, claim := range n.disk.Claims() {
+			for claim := range n.disk.Claims() {
 				_ = n.disk.Labelled(claim, func(ids []block.ID) error {
 					for _, id := range ids {
 						_, _, here[id] = n.disk.Get(id)
@@ -146,6 +147,16 @@ func TestKeepRefusesPastItsShare(t *testing.T) {
 		assert.LessOrEqual(t, n.Report().KeptBytes, n.Report().KeptLimitBytes)
 	}
 	r.read("job", slices.Concat(first, files(1, 20<<20)))
+}
+
+func TestKeptCopyThatWasLostEarlyIsRepaired(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1)
+	ids := mixed()
+	claim, err := disk.NewClaim([]string{r.pin()})
+	require.NoError(t, err)
+	require.NoError(t, r.nodes[0].keep(r.ctx, claim, ids, nil))
+	r.eventually("the other copy", func() bool { return r.nodes[1].Report().KeptBytes == r.nodes[0].Report().KeptBytes })
 }
 
 func TestKeepWaitsForASecondStore(t *testing.T) {

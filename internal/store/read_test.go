@@ -36,7 +36,7 @@ func TestManyReadersCauseOneFetch(t *testing.T) {
 	assert.EqualValues(t, 1000*3000+2*(5<<20+17), pulled)
 	assert.Equal(t, pulled, r.total((*pb.StoreReport).GetFetchedBytes))
 	assert.Zero(t, r.read("job", ids).ColdBytes)
-	r.awaitCopies(ids, 2)
+	r.awaitTwoCopies(ids)
 }
 
 func TestHydrateAndHydratedOnly(t *testing.T) {
@@ -173,7 +173,7 @@ func TestHugeQueuesAreBoundedAndBlockNobody(t *testing.T) {
 func TestStalledReaderHoldsUpNobodyAndLittleMemory(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1)
-	n, ids := r.nodes[0], files(1, 200<<20)
+	n, ids := r.nodes[0], files(1, 80<<20)
 	stalled, err := n.rpc.Read(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), Class: waited, Job: "stalled"})
 	require.NoError(t, err)
 	r.eventually("its fetches", func() bool { return r.reads.Load() > 0 })

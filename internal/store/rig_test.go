@@ -142,7 +142,13 @@ type node struct {
 	stop   func()
 }
 
+// rigs bounds the sites in one process. Too many starve each other until stores
+// seem dead, and a store that seems dead costs fetches that tests count.
+var rigs = make(chan struct{}, 4)
+
 func newRig(t testing.TB, stores, copies int, adjust ...func(*rig)) *rig {
+	rigs <- struct{}{}
+	t.Cleanup(func() { <-rigs })
 	ctx, cancel := context.WithTimeout(context.Background(), 2*hang)
 	t.Cleanup(cancel)
 	r := &rig{TB: t, ctx: ctx, ca: wiretest.NewSite(t), capacity: 2 << 30, cache: 64 << 20, timing: testTiming}
@@ -317,9 +323,9 @@ func (r *rig) copiesOf(ids []block.ID) int {
 	return fewest
 }
 
-func (r *rig) awaitCopies(ids []block.ID, want int) {
+func (r *rig) awaitTwoCopies(ids []block.ID) {
 	r.Helper()
-	r.eventually(fmt.Sprint(want, " copies"), func() bool { return r.copiesOf(ids) >= want })
+	r.eventually("two copies", func() bool { return r.copiesOf(ids) >= 2 })
 }
 
 func (r *rig) total(field func(*pb.StoreReport) int64) (sum int64) {

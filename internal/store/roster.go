@@ -84,10 +84,10 @@ func (r *roster) likely(id block.ID) (peers []*peer) {
 			continue
 		case m.retiring:
 		case regular > 0:
-			if !m.slow.Load() {
+			if !m.lost(0) {
 				regular--
 			}
-		case earlier > 0 && !m.settled.Load() && !m.slow.Load():
+		case earlier > 0 && !m.settled.Load() && !m.lost(0):
 			earlier--
 		default:
 			continue
@@ -209,7 +209,7 @@ func (s *Store) arrange(ctx context.Context, site *pb.Site, tasks *sync.WaitGrou
 			p = gone[i]
 			gone = slices.Delete(gone, i, i+1)
 		} else if m.Name == s.name {
-			r.retiring = m.Retiring
+			r.retiring = r.retiring || m.Retiring // A lagging catalog node can't undo it.
 		} else {
 			ctx, dismiss := context.WithCancel(ctx)
 			p = &peer{name: m.Name, address: m.Address, client: s.site.Store(m.Address), dismiss: dismiss}

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// askPatience is how long a silent store can delay a fetch from the source. It
-	// is then left out until it answers a greeting.
+	// askPatience is how long a silent store can delay a fetch that a reader is
+	// blocked on. It is then left out of those until it answers a greeting.
 	askPatience = 250 * time.Millisecond
 	// relayPatience is for calls that are worth waiting for. They have heartbeats.
 	relayPatience = 4 * heartbeat
@@ -48,7 +48,7 @@ func (s *Store) seek(all []*flight, class pb.Class, job string) {
 			if owner != nil {
 				s.relay(owner, flights, class, job)
 			}
-			s.seekHere(undecided(flights))
+			s.seekHere(undecided(flights), class)
 		})
 	}
 }
@@ -71,8 +71,8 @@ func (s *Store) relay(owner *peer, flights []*flight, class pb.Class, job string
 }
 
 // seekHere asks the likely holders, and then the source.
-func (s *Store) seekHere(flights []*flight) {
-	silent := s.ask(flights, s.roster.Load().likely, askPatience)
+func (s *Store) seekHere(flights []*flight, class pb.Class) {
+	silent := s.ask(flights, s.roster.Load().likely, class == pb.Class_CLASS_WAITED)
 	s.flights.mu.Lock()
 	defer s.flights.mu.Unlock()
 	for _, f := range undecided(flights) {
@@ -156,7 +156,7 @@ func (fs *flights) take(stall time.Duration) (due []*flight) {
 func (s *Store) askAll(flights []*flight) {
 	r := s.roster.Load()
 	others := r.others()
-	silent := s.ask(flights, func(block.ID) []*peer { return others }, relayPatience)
+	silent := s.ask(flights, func(block.ID) []*peer { return others }, false)
 	for _, f := range flights {
 		s.flights.mu.Lock()
 		f.asking, f.unsure = false, f.unsure && len(silent[f]) > 0
@@ -172,7 +172,11 @@ func (s *Store) askAll(flights []*flight) {
 
 // ask takes what the chosen stores have of the flights' blocks, and returns, for
 // each flight, those that didn't answer.
-func (s *Store) ask(flights []*flight, choose func(block.ID) []*peer, patience time.Duration) map[*flight][]*peer {
+func (s *Store) ask(flights []*flight, choose func(block.ID) []*peer, hurried bool) map[*flight][]*peer {
+	patience := relayPatience
+	if hurried {
+		patience = askPatience
+	}
 	byPeer := map[*peer][]*flight{}
 	for _, f := range flights {
 		for _, p := range choose(f.id) {
@@ -184,7 +188,7 @@ func (s *Store) ask(flights []*flight, choose func(block.ID) []*peer, patience t
 	var calls sync.WaitGroup
 	for p, flights := range byPeer {
 		calls.Go(func() {
-			if p.slow.Load() || s.readPeer(s.ctx, p, flights, &pb.BlockRequest{HydratedOnly: true}, patience) != nil {
+			if hurried && p.slow.Load() || s.readPeer(s.ctx, p, flights, &pb.BlockRequest{HydratedOnly: true}, patience) != nil {
 				mu.Lock()
 				defer mu.Unlock()
 				for _, f := range flights {

@@ -112,7 +112,11 @@ func (v service) Put(_ context.Context, request *pb.StoreFrames) (*pb.Empty, err
 	}
 	results := make(chan error, len(frames))
 	for _, frame := range frames {
-		v.s.disk.Put(frame, 0, disk.Spare, func(err error) { results <- err })
+		if _, has := v.s.disk.Has(frame.ID()); has {
+			results <- nil
+		} else {
+			v.s.disk.Put(frame, 0, disk.Spare, func(err error) { results <- err })
+		}
 	}
 	for range frames {
 		if failed := <-results; failed != nil {

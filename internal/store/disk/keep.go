@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -115,11 +114,15 @@ func (d *Disk) Label(claim Claim, ids []block.ID) (missing []block.ID, err error
 // label and the index.
 func keptCost(frameLength uint32) int64 { return int64(frameLength) + 256 }
 
-// Claims returns the claims that have labels.
-func (d *Disk) Claims() []Claim {
+// Claims returns how many labels each claim has.
+func (d *Disk) Claims() map[Claim]int {
 	d.claims.mu.Lock()
 	defer d.claims.mu.Unlock()
-	return slices.Collect(maps.Keys(d.claims.files))
+	counts := map[Claim]int{}
+	for claim, names := range d.claims.files {
+		counts[claim] = len(names)
+	}
+	return counts
 }
 
 // Labelled gives fn the blocks of a claim, present or not, until it fails.
