@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,9 +16,12 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// blockBytes is the size of a spilled block before compression. A merge keeps
-// one block of every run in memory.
-const blockBytes = 16 << 10
+const (
+	// blockBytes is the size of a spilled block before compression. A merge keeps
+	// one block of every run in memory.
+	blockBytes = 16 << 10
+	writeBytes = 512 << 10
+)
 
 // Sorter takes records with Add, then gives them back after Finish.
 type Sorter struct {
@@ -97,6 +99,12 @@ func cut(data []byte) (key, value, rest []byte) {
 // from many goroutines, and waits while every buffer is busy.
 func (s *Sorter) Add(fill func(*Buffer) error) error {
 	b := <-s.idle
+	// A buffer that has shown the input to be large grows once, not by steps.
+	if len(b.data) > s.bufferBytes/128 && cap(b.data) < s.bufferBytes {
+		room := s.bufferBytes + s.bufferBytes/8
+		b.index = slices.Grow(b.index, room/(len(b.data)/len(b.index)))
+		b.data = slices.Grow(b.data, room-len(b.data))
+	}
 	err := fill(b)
 	if len(b.data) < s.bufferBytes {
 		s.idle <- b
@@ -155,28 +163,38 @@ func (s *Sorter) spill(b *Buffer) {
 		yKey, _, _ := cut(b.data[y.offset:])
 		return bytes.Compare(xKey, yKey)
 	})
-	var run []block
-	var plain, packed []byte
-	var err error
-	for i, at := range b.index {
-		record := b.data[at.offset:]
-		_, _, rest := cut(record)
-		plain = append(plain, record[:len(record)-len(rest)]...)
-		if len(plain) < blockBytes && i < len(b.index)-1 {
-			continue
-		}
-		first, _, _ := cut(plain)
-		packed = s2.Encode(packed[:cap(packed)], plain)
-		offset := s.size.Add(int64(len(packed))) - int64(len(packed))
-		run = append(run, block{string(first), offset, uint32(len(packed)), uint32(xxh3.Hash(packed))})
-		if _, err = s.file.WriteAt(packed, offset); err != nil {
-			err = fmt.Errorf("write %s: %w", s.path, err)
-			break
-		}
-		plain = plain[:0]
-	}
+	run, err := s.write(b)
 	b.data, b.index = b.data[:0], b.index[:0]
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.runs, s.err = append(s.runs, run), cmp.Or(s.err, err)
+}
+
+func (s *Sorter) write(b *Buffer) (run []block, err error) {
+	var plain, packed, unwritten []byte
+	written := 0 // of the run's blocks
+	for i, at := range b.index {
+		record := b.data[at.offset:]
+		_, _, rest := cut(record)
+		plain = append(plain, record[:len(record)-len(rest)]...)
+		last := i == len(b.index)-1
+		if len(plain) < blockBytes && !last {
+			continue
+		}
+		first, _, _ := cut(plain)
+		packed = s2.Encode(packed[:cap(packed)], plain)
+		run = append(run, block{string(first), int64(len(unwritten)), uint32(len(packed)), uint32(xxh3.Hash(packed))})
+		plain, unwritten = plain[:0], append(unwritten, packed...)
+		if len(unwritten) < writeBytes && !last {
+			continue
+		}
+		offset := s.size.Add(int64(len(unwritten))) - int64(len(unwritten))
+		if _, err := s.file.WriteAt(unwritten, offset); err != nil {
+			return nil, err
+		}
+		for unwritten = unwritten[:0]; written < len(run); written++ {
+			run[written].offset += offset
+		}
+	}
+	return run, nil
 }
