@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// chunkKeys bounds the changed keys that are worked on at once.
-	chunkKeys = 128 << 10
+	// chunkBytes bounds the memory of the changes that are worked on at once.
+	chunkBytes = 20 << 20
 	// maxSplits and leastSplitBytes bound how finely Splits divides a range.
 	maxSplits       = 128
-	leastSplitBytes = 256 << 10
+	leastSplitBytes = 512 << 10
 )
 
 // errEnough ends a walk early.
@@ -44,8 +44,15 @@ func (c *Catalog) Diff(ctx context.Context, from, to tree.Snapshot, r Range, fn 
 		}
 		return cur.scanTree(r, to.Number, fn)
 	}
-	err := c.differences(ctx, from, to, r, func(key, _, value []byte) error {
-		if !fn(key, value) {
+	err := c.eachChange(ctx, from, to, r, func(cur *cursor, ch change) error {
+		// A version differs from the one before it, so only a record that was written
+		// more than once can be back where it began.
+		if ch.repeated {
+			if before, err := cur.get(ch.key, from.Number); err != nil || bytes.Equal(before, ch.value) {
+				return err
+			}
+		}
+		if !fn(ch.key, ch.value) {
 			return errEnough
 		}
 		return nil
@@ -56,7 +63,18 @@ func (c *Catalog) Diff(ctx context.Context, from, to tree.Snapshot, r Range, fn 
 	return err
 }
 
-func (c *Catalog) differences(ctx context.Context, from, to tree.Snapshot, r Range, fn func(key, before, after []byte) error) error {
+// change is the last version of a record that a span of snapshots wrote.
+type change struct {
+	key, value []byte
+	number     uint64
+	repeated   bool // the span wrote others before it
+}
+
+func (ch change) size() int { return 64 + len(ch.key) + len(ch.value) }
+
+// eachChange calls fn, in key order, for the records in r that were written after
+// `from` and up to `to`. It lends fn a cursor on the view that it reads.
+func (c *Catalog) eachChange(ctx context.Context, from, to tree.Snapshot, r Range, fn func(*cursor, change) error) error {
 	cur, err := c.newCursor()
 	if err != nil {
 		return err
@@ -68,23 +86,13 @@ func (c *Catalog) differences(ctx context.Context, from, to tree.Snapshot, r Ran
 	if from.Number > to.Number {
 		return fmt.Errorf("no diff leads back from snapshot %d to %d", from.Number, to.Number)
 	}
-	var after []byte
 	for {
-		keys, rest, err := cur.changedKeys(span{from.Number + 1, to.Number}, r)
+		changes, rest, err := cur.changes(span{from.Number + 1, to.Number}, r)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		for _, key := range keys {
-			value, err := cur.get(key, to.Number)
-			if err != nil {
-				return err
-			}
-			after = append(after[:0], value...)
-			before, err := cur.getOlder(from.Number)
-			if err == nil && !bytes.Equal(before, after) {
-				err = fn(key, before, after)
-			}
-			if err != nil {
+		for _, ch := range changes {
+			if err := fn(cur, ch); err != nil {
 				return err
 			}
 		}
@@ -94,52 +102,53 @@ func (c *Catalog) differences(ctx context.Context, from, to tree.Snapshot, r Ran
 	}
 }
 
-// getOlder follows get, and returns the same record's value in an older snapshot.
-func (c *cursor) getOlder(number uint64) ([]byte, error) {
-	ok := c.it.Valid() && c.before(pebble.IterValid, c.limit)
-	for steps := 0; ok; steps++ {
-		key, written := splitVersion(c.it.Key())
-		if written <= number {
-			return c.it.Value(), nil
-		}
-		if steps == stepsBeforeSeek {
-			c.key = append(c.key[:0], key...)
-			return c.get(c.key, number)
-		}
-		ok = c.next(c.limit)
-	}
-	return nil, c.err()
-}
-
-// changedKeys returns, sorted, the first keys in r that the snapshots wrote. If
-// there are more, rest is the next one.
-func (c *cursor) changedKeys(snapshots span, r Range) (keys [][]byte, rest []byte, err error) {
-	trim := func() {
-		slices.SortFunc(keys, bytes.Compare)
-		if keys = slices.CompactFunc(keys, bytes.Equal); len(keys) > chunkKeys {
-			keys, rest, r.Hi = keys[:chunkKeys], keys[chunkKeys], keys[chunkKeys]
+// changes returns the first of the snapshots' changes in r, by key. If there are
+// more, rest is the next key.
+func (c *cursor) changes(snapshots span, r Range) (changes []change, rest []byte, err error) {
+	size := 0
+	trim := func(limit int) {
+		var next []byte
+		if changes, size, next = mergeChanges(changes, limit); next != nil {
+			rest, r.Hi = next, next
 		}
 	}
 	end := numbered(nil, changesSpace, snapshots.last+1)
-	taken := 0 // from the current snapshot
 	for ok := c.seekTo(changeKey(nil, snapshots.first, r.Lo), end); ok; {
 		number, key := binary.BigEndian.Uint64(c.it.Key()[1:]), c.it.Key()[9:]
 		switch {
 		case bytes.Compare(key, r.Lo) < 0:
 			ok = c.seekTo(changeKey(nil, number, r.Lo), end)
 		case !r.Contains(key):
-			ok, taken = c.seekTo(changeKey(nil, number+1, r.Lo), end), 0
+			ok = c.seekTo(changeKey(nil, number+1, r.Lo), end)
 		default:
-			keys = append(keys, bytes.Clone(key))
-			if taken++; taken > chunkKeys || len(keys) > 2*chunkKeys {
-				trim()
-				taken = 0
+			both := slices.Concat(key, c.it.Value())
+			changes = append(changes, change{key: both[:len(key):len(key)], value: both[len(key):], number: number})
+			if size += changes[len(changes)-1].size(); size > chunkBytes {
+				trim(chunkBytes / 2)
 			}
 			ok = c.next(end)
 		}
 	}
-	trim()
-	return keys, rest, c.err()
+	trim(chunkBytes)
+	return changes, rest, c.err()
+}
+
+// mergeChanges sorts changes and keeps the last for each key, up to about
+// limit bytes of them. It returns the first key that it left out, if any.
+func mergeChanges(changes []change, limit int) (merged []change, size int, rest []byte) {
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(b.number, a.number)) })
+	merged = changes[:0]
+	for _, ch := range changes {
+		if n := len(merged); n > 0 && bytes.Equal(merged[n-1].key, ch.key) {
+			merged[n-1].repeated = true
+			continue
+		}
+		if size >= limit {
+			return merged, size, ch.key
+		}
+		merged, size = append(merged, ch), size+ch.size()
+	}
+	return merged, size, nil
 }
 
 // Splits returns rising keys inside r that divide a Diff into parts of a few

@@ -143,14 +143,14 @@ func (c *Catalog) sweepChunk(db *database, snapshots span, from []byte) (rest []
 	if err != nil {
 		return nil, err
 	}
-	keys, rest, err := cur.changedKeys(snapshots, Range{Lo: from})
-	if err != nil || len(keys) == 0 {
+	changes, rest, err := cur.changes(snapshots, Range{Lo: from})
+	if err != nil || len(changes) == 0 {
 		return nil, err
 	}
 	batch := db.NewBatch()
 	defer batch.Close()
-	for _, key := range keys {
-		if err := cur.prune(key, list, batch); err != nil {
+	for _, ch := range changes {
+		if err := cur.prune(ch.key, list, batch); err != nil {
 			return nil, err
 		}
 	}

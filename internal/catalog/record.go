@@ -19,7 +19,7 @@ import (
 // number of the snapshot that wrote it, so that the newest comes first. Beside
 // those it holds:
 //
-//	'c' snapshot key      -> empty: that snapshot wrote a version of that key
+//	'c' snapshot key      -> a copy of the version that the snapshot wrote
 //	'g' first last        -> empty: those snapshots' changes lead to garbage
 //	's' snapshot          -> a complete snapshot
 //

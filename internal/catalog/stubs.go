@@ -67,14 +67,15 @@ func (c *Catalog) ChangedFiles(ctx context.Context, older, newer tree.Snapshot, 
 	defer r.Close()
 	var e tree.Entry
 	var now tree.Attr
-	return c.differences(ctx, older, newer, Range{}.within(NamesSpace), func(key, before, after []byte) error {
+	return c.eachChange(ctx, older, newer, Range{}.within(NamesSpace), func(cur *cursor, ch change) error {
+		before, err := cur.get(ch.key, older.Number)
 		if len(before) == 0 {
-			return nil
+			return err
 		}
 		if err := decodeAttr(before, &e.Attr); err != nil || !e.IsRegular() {
 			return c.check(err)
 		}
-		if len(after) == 0 || decodeAttr(after, &now) != nil || now.Ino != e.Ino {
+		if len(ch.value) == 0 || decodeAttr(ch.value, &now) != nil || now.Ino != e.Ino {
 			moved, err := r.Stat(e.Ino)
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
@@ -84,7 +85,7 @@ func (c *Catalog) ChangedFiles(ctx context.Context, older, newer tree.Snapshot, 
 		if holds(&now, e.Stub()) {
 			return nil
 		}
-		k, _ := ParseKey(key)
+		k, _ := ParseKey(ch.key)
 		e.Link = tree.Link{Parent: k.Parent, Name: string(k.Name)}
 		return fn(e)
 	})

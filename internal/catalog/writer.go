@@ -95,7 +95,7 @@ func (w *writer) replace(key, old, value []byte) error {
 		return err
 	}
 	w.scratch = changeKey(w.scratch[:0], w.batch.number, key)
-	return w.changes.set(w.scratch, nil)
+	return w.changes.set(w.scratch, value)
 }
 
 func (w *writer) endTables() error {

@@ -78,19 +78,19 @@ type resolver struct {
 	base    uint64
 	fresh   tree.Version
 	records *extsort.Sorter
-	pending []change
+	pending []changedFile
 	size    int // of the pending files, encoded
 	last    tree.Ino
 }
 
-type change struct {
+type changedFile struct {
 	driver.File
 	oldLinks []tree.Link
 	contents tree.Version
 }
 
 func (r *resolver) add(_, value []byte) error {
-	c := change{contents: r.fresh}
+	c := changedFile{contents: r.fresh}
 	if err := decodeChange(value, &c.File); err != nil {
 		return err
 	}
@@ -110,13 +110,13 @@ func (r *resolver) add(_, value []byte) error {
 }
 
 func (r *resolver) flush() error {
-	var kept []*change
+	var kept []*changedFile
 	for i := range r.pending {
 		if c := &r.pending[i]; c.SameContents && c.Attr.IsRegular() && len(c.oldLinks) > 0 {
 			kept = append(kept, c)
 		}
 	}
-	slices.SortFunc(kept, func(a, b *change) int {
+	slices.SortFunc(kept, func(a, b *changedFile) int {
 		x, y := &a.oldLinks[0], &b.oldLinks[0]
 		return cmp.Or(cmp.Compare(x.Parent, y.Parent), strings.Compare(x.Name, y.Name))
 	})

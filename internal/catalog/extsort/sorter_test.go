@@ -1,0 +1,66 @@
+package extsort
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// filled returns a finished sorter with many runs, and its keys in order. Keys
+// repeat, and many agree in their first 16 bytes.
+func filled(t *testing.T) (*Sorter, []string) {
+	s, err := New(vfs.NewMem(), "spill", 3, 256<<10)
+	require.NoError(t, err)
+	t.Cleanup(s.Close)
+	random := rand.New(rand.NewPCG(1, 2))
+	keys := make([]string, 200_000)
+	for i := range keys {
+		keys[i] = fmt.Sprintf("%0*d", 1+random.IntN(24), random.IntN(20_000))
+	}
+	var adders sync.WaitGroup
+	for batch := range slices.Chunk(keys, 500) {
+		adders.Go(func() {
+			assert.NoError(t, s.Add(func(b *Buffer) error {
+				for _, key := range batch {
+					b.Put([]byte(key), []byte("value of "+key))
+				}
+				return nil
+			}))
+		})
+	}
+	adders.Wait()
+	require.NoError(t, s.Finish())
+	slices.Sort(keys)
+	return s, keys
+}
+
+func TestPartsMakeTheSortedWhole(t *testing.T) {
+	s, want := filled(t)
+	splits := s.Splits(3)
+	require.Len(t, splits, 2)
+	var got []string
+	var lo []byte
+	for _, hi := range append(splits, nil) {
+		require.NoError(t, s.Merge(lo, hi, func(key, value []byte) error {
+			if got = append(got, string(key)); string(value) != "value of "+string(key) {
+				return fmt.Errorf("%q has %q", key, value)
+			}
+			return nil
+		}))
+		lo = hi
+	}
+	require.True(t, slices.Equal(want, got))
+}
+
+func TestDamagedSpillIsAnError(t *testing.T) {
+	s, _ := filled(t)
+	_, err := s.file.WriteAt([]byte("damage"), s.size.Load()/2)
+	require.NoError(t, err)
+	require.ErrorContains(t, s.Merge(nil, nil, func(_, _ []byte) error { return nil }), "check its disk")
+}
