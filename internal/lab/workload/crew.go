@@ -116,6 +116,7 @@ func (c *Crew) Run(ctx context.Context, start time.Time) (Result, error) {
 		working.Go(func() { w.run(ctx) })
 	}
 	<-ctx.Done()
+	result := Result{Format: resultFormat, Plan: c.plan, Start: start, Stopped: time.Since(start).Seconds(), Kind: c.site.Kind()}
 	stopped := make(chan struct{})
 	go func() {
 		working.Wait()
@@ -126,7 +127,7 @@ func (c *Crew) Run(ctx context.Context, start time.Time) (Result, error) {
 	case <-time.After(stopWait):
 	}
 
-	result := Result{Format: resultFormat, Plan: c.plan, Start: start, Kind: c.site.Kind(), Workers: make([]WorkerResult, len(c.workers))}
+	result.Workers = make([]WorkerResult, len(c.workers))
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeWait)
 	defer cancel()
 	errs := make([]error, len(c.workers))

@@ -22,6 +22,7 @@ type Result struct {
 	Format  int            `json:"format"`
 	Plan    Plan           `json:"plan"`
 	Start   time.Time      `json:"start"`
+	Stopped float64        `json:"stopped_seconds"` // after the start
 	Kind    string         `json:"kind"`
 	Usage   Usage          `json:"usage"`
 	Workers []WorkerResult `json:"workers"`
@@ -106,8 +107,10 @@ func Merge(results []Result) (*Report, error) {
 		}
 	}
 	var fromLaunch, withWait []float64
+	firstStop := slices.MinFunc(results, func(a, b Result) int { return cmp.Compare(a.Stopped, b.Stopped) }).Stopped
 	for job := range r.Jobs {
 		launch, end := r.judge(job, workers[job*jobWorkers:min((job+1)*jobWorkers, len(workers))])
+		r.StoppedEarly = r.StoppedEarly || end > firstStop && !math.IsInf(end, 1)
 		fromLaunch, withWait = append(fromLaunch, end-launch), append(withWait, end-plan.launch(job).Seconds())
 	}
 	times := summarize(fromLaunch)

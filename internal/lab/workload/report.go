@@ -22,6 +22,9 @@ type Report struct {
 	WrongAnswers     []string `json:"wrong_answers,omitempty"`
 	Failed           int      `json:"failed_workers"`
 	Failures         []string `json:"failures,omitempty"`
+	// StoppedEarly says that a process stopped streaming before the last job was
+	// ready, which made that job's start easier.
+	StoppedEarly bool `json:"streams_stopped_early"`
 
 	Plan
 	Jobs           int            `json:"jobs"`
@@ -114,6 +117,9 @@ func (r *Report) Print(w io.Writer) {
 	Row(w, "Failed workers", "%d", r.Failed)
 	for _, example := range slices.Concat(r.WrongAnswers, r.Failures) {
 		Row(w, "", "%s", example)
+	}
+	if r.StoppedEarly {
+		Row(w, "Too easy", "a machine stopped streaming before the last job was ready; raise --stream")
 	}
 	Row(w, "Namespace", "%s files, seed %d", humanize.Comma(r.Files), r.Seed)
 	Row(w, "Workers", "%d kernel mounts, %d library clients; threads: %d", r.Mounts, r.Clients, r.Threads)

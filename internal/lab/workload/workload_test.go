@@ -148,7 +148,7 @@ func TestFewSlicesArePopular(t *testing.T) {
 // results has job n ready n+1 seconds after its launch, and followers launch at 50 s.
 func results() []Result {
 	plan := Plan{Files: 1000, Workers: 1500, Threads: 1, DiffSnapshot: 2}
-	both := []Result{{Plan: plan, Kind: Library}, {Plan: plan, Kind: Mounts}}
+	both := []Result{{Plan: plan, Kind: Library, Stopped: 400}, {Plan: plan, Kind: Mounts, Stopped: 400}}
 	for n := range plan.Workers {
 		w, launch := WorkerResult{Worker: n, Snapshot: 1}, 0.0
 		if plan.follows(n / 5) {
@@ -171,6 +171,11 @@ func TestMerge(t *testing.T) {
 	require.Equal(t, []Seconds{150, 297, 300, 299}, []Seconds{report.ReadyP50, report.ReadyP99, report.ReadyMax, report.ReadyP99WithWait})
 	require.Equal(t, map[uint64]int{1: 285, 2: 15}, report.JobsBySnapshot)
 	require.Equal(t, []int{750, 750}, []int{report.Mounts, report.Clients})
+	require.False(t, report.StoppedEarly)
+
+	report, err = merge(func(r []Result) { r[1].Stopped = 299 })
+	require.NoError(t, err)
+	require.True(t, report.StoppedEarly)
 
 	report, err = merge(func(r []Result) {
 		r[0].Workers[10].Failure = "it broke while streaming"
