@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"regexp"
+	"runtime"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -39,6 +40,8 @@ func (c *Catalog) openDatabase() (*database, error) {
 		}
 	}
 	options := c.pebbleOptions()
+	options.Cache = newBlockCache(c.options.CacheSize)
+	defer options.Cache.Unref()
 	db, err := pebble.Open(c.fs.PathJoin(c.dir, formatDir), options)
 	if err != nil {
 		return nil, c.check(err)
@@ -70,10 +73,19 @@ func (c *Catalog) scratchPath() string {
 	return c.fs.PathJoin(c.dir, scratchDir, strconv.FormatInt(c.scratches.Add(1), 10))
 }
 
+// newBlockCache returns a cache of that size with four shards for each core.
+// Pebble makes only four in all unless each would get 4 MiB, and under a scan
+// every eviction then walks much of a large shard while holding its lock.
+func newBlockCache(size int64) *pebble.Cache {
+	sharded := max(size, int64(runtime.GOMAXPROCS(0))*16<<20)
+	cache := pebble.NewCache(sharded)
+	cache.Reserve(int(sharded - size))
+	return cache
+}
+
 func (c *Catalog) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                         c.fs,
-		CacheSize:                  c.options.CacheSize,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		Logger:                     logger{},
 		MaxOpenFiles:               8192,

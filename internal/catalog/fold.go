@@ -15,8 +15,8 @@ import (
 )
 
 // sortBufferBytes is the size of each of a sort's buffers, of which every worker
-// has one.
-const sortBufferBytes = 32 << 20
+// has one. A whole tree gets larger ones, to keep its runs few.
+var sortBufferBytes = [...]int{Changes: 8 << 20, Full: 32 << 20}
 
 // Fold makes `next` the newest snapshot, from the files that produce emits: those
 // of a driver's Changes since the newest, or of its Scan. Numbers may skip. Fold
@@ -39,7 +39,7 @@ func (c *Catalog) Fold(ctx context.Context, next tree.Snapshot, mode Mode, produ
 }
 
 func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(driver.Emit) error) error {
-	records, err := b.catalog.newSorter()
+	records, err := b.catalog.newSorter(b.mode)
 	if err != nil {
 		return err
 	}
@@ -61,8 +61,8 @@ func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(drive
 	return err
 }
 
-func (c *Catalog) newSorter() (*extsort.Sorter, error) {
-	return extsort.New(c.fs, c.scratchPath(), Workers(), sortBufferBytes)
+func (c *Catalog) newSorter(mode Mode) (*extsort.Sorter, error) {
+	return extsort.New(c.fs, c.scratchPath(), Workers(), sortBufferBytes[mode])
 }
 
 func inParallel(ctx context.Context, parts []Range, fn func(Range) error) error {

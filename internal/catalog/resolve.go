@@ -20,7 +20,7 @@ const resolveBatch = 32 << 10
 // sortChanges turns changed files into records. It sorts them by inode first, so
 // that finding their old names is one pass over the files keyspace.
 func (b *Batch) sortChanges(ctx context.Context, records *extsort.Sorter, fresh tree.Version, produce func(driver.Emit) error) error {
-	files, err := b.catalog.newSorter()
+	files, err := b.catalog.newSorter(Changes)
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func (c *Catalog) Compare(ctx context.Context, s tree.Snapshot, scan func(driver
 	if err := cur.expect(s); err != nil {
 		return err
 	}
-	sorted, err := c.newSorter()
+	sorted, err := c.newSorter(Full)
 	if err != nil {
 		return err
 	}
