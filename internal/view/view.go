@@ -53,7 +53,7 @@ type Host struct {
 
 // NewHost returns a host whose caches take up to about cacheBytes of memory.
 func NewHost(s *site.Site, cacheBytes int64) *Host {
-	listingBytes := min(cacheBytes/8, maxListingBytes)
+	listingBytes := min(cacheBytes/4, maxListingBytes)
 	return &Host{
 		site: s, pages: newPageCache(listingBytes), blocks: newBlockCache(cacheBytes - listingBytes),
 		guesses: semaphore.NewWeighted(maxGuesses),
