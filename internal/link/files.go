@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"farsnap/internal/block"
@@ -31,8 +32,8 @@ type file struct {
 	reader driver.Reader
 	err    error
 
-	users int
-	used  time.Time
+	users atomic.Int32
+	used  time.Time // guarded by files.mu
 }
 
 func newFiles(open func(context.Context, tree.Stub) (driver.Reader, error)) *files {
@@ -64,27 +65,24 @@ func (fs *files) read(ctx context.Context, id block.ID, p []byte) (err error) {
 }
 
 func (fs *files) acquire(stub tree.Stub) *file {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	f := fs.cached[stub]
-	if f == nil {
-		f = &file{}
-		if stub.Size > block.Size && len(fs.cached) < maxCachedFiles {
+	f := &file{}
+	if stub.Size > block.Size {
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		if cached := fs.cached[stub]; cached != nil {
+			f = cached
+		} else if len(fs.cached) < maxCachedFiles {
 			fs.cached[stub] = f
-			f.users++
+			f.users.Add(1)
 		}
+		f.used = time.Now()
 	}
-	f.users++
-	f.used = time.Now()
+	f.users.Add(1)
 	return f
 }
 
 func (fs *files) release(f *file) {
-	fs.mu.Lock()
-	f.users--
-	last := f.users == 0
-	fs.mu.Unlock()
-	if last && f.err == nil {
+	if f.users.Add(-1) == 0 && f.err == nil {
 		_ = f.reader.Close() // nothing was written
 	}
 }
@@ -95,7 +93,7 @@ func (fs *files) forget(stub tree.Stub, f *file) {
 	defer fs.mu.Unlock()
 	if fs.cached[stub] == f {
 		delete(fs.cached, stub)
-		f.users--
+		f.users.Add(-1)
 	}
 }
 

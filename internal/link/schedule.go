@@ -157,10 +157,30 @@ func (s *Server) startLocked(r *request, now time.Time) {
 	s.readers.Go(func() { s.finish(r, s.read(r)) })
 }
 
-// finish settles a block's account at its true size, and hands it to a lane.
+// outcome is a read that has ended.
+type outcome struct {
+	request *request
+	answer  reply
+}
+
+// finish settles an outcome, or leaves it to the reader that is settling others.
+// Hundreds of readers in line for the lock would pass it on one wake-up at a time.
 func (s *Server) finish(r *request, answer reply) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.outcomes <- outcome{r, answer}
+	for len(s.outcomes) > 0 && s.settling.CompareAndSwap(false, true) {
+		s.mu.Lock()
+		for range len(s.outcomes) {
+			o := <-s.outcomes
+			s.settleLocked(o.request, o.answer)
+		}
+		s.dispatchLocked()
+		s.mu.Unlock()
+		s.settling.Store(false)
+	}
+}
+
+// settleLocked accounts for a block at its true size, and hands it to a lane.
+func (s *Server) settleLocked(r *request, answer reply) {
 	s.reads--
 	s.readBytes -= r.cost
 	refund := answer.size() - r.cost
@@ -175,5 +195,4 @@ func (s *Server) finish(r *request, answer reply) {
 		r.session.chooseLane(r.share() == shareExpress).post(answer)
 		r.session.unpark()
 	}
-	s.dispatchLocked()
 }

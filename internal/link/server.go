@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"farsnap/internal/driver"
@@ -28,6 +29,9 @@ type Server struct {
 	ctx     context.Context // ends with Run
 	cancel  context.CancelFunc
 	readers sync.WaitGroup
+
+	outcomes chan outcome // has room for all running reads
+	settling atomic.Bool
 
 	mu       sync.Mutex
 	sessions map[uint64]*session
@@ -55,7 +59,7 @@ type service struct {
 // second on the link and on reads; zero is none.
 func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), linkRate, readRate int64) *Server {
 	s := &Server{
-		files: newFiles(open), sealer: newSealer(),
+		files: newFiles(open), sealer: newSealer(), outcomes: make(chan outcome, 2*maxReads),
 		sessions: map[uint64]*session{}, weights: map[string]float64{},
 		queue:  fair.New[*request](shareCredit, jobCredit, partCredit),
 		window: newWindow(linkSlack), linkCap: rateCap{rate: linkRate}, readCap: rateCap{rate: readRate},
