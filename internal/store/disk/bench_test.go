@@ -16,17 +16,20 @@ import (
 
 // stream writes fresh blocks, with a bounded number outstanding, while more is true.
 func stream(b *testing.B, d *Disk, size int, more func() bool) {
-	room := make(chan struct{}, min(64<<20/size, 20000))
-	for more() {
-		room <- struct{}{}
-		d.Put(frameOf(fresh(1, size)[0]), 1, Bulk, func(err error) { assert.NoError(b, err); <-room })
+	spare := make(chan []byte, min(64<<20/size, 20000))
+	for range cap(spare) {
+		spare <- nil
 	}
-	for range cap(room) {
-		room <- struct{}{}
+	for more() {
+		frame := block.Seal(<-spare, fresh(1, size)[0], noise()[:size], block.Plain)
+		d.Put(frame, 1, Bulk, func(err error) { assert.NoError(b, err); spare <- frame[:0] })
+	}
+	for range cap(spare) {
+		<-spare
 	}
 }
 
-// BenchmarkIntake evicts from its second gigabyte on.
+// BenchmarkIntake evicts once it has written 2 GiB.
 func BenchmarkIntake(b *testing.B) {
 	for name, size := range map[string]int{"256KiB": block.Size, "4KiB": 4096, "1B": 1} {
 		b.Run(name, func(b *testing.B) {

@@ -30,7 +30,7 @@ const (
 	// A batch is one write and one sync. Larger ones are no faster, and hold up
 	// urgent writes in the device's queue.
 	maxBatchBytes = 2 << 20
-	maxBatchRows  = 4096
+	maxBatchRows  = 1024
 
 	// fullRetries is how often a batch waits for eviction on a full file system.
 	fullRetries = 3
@@ -207,14 +207,17 @@ func (w *writer) append(batch []write) error {
 		w.sealLocked(false)
 		return err
 	}
+	added := rows[len(w.rows):]
+	// Outside the edit, which urgent writes wait for. Dead bytes are only a hint.
+	for _, r := range added {
+		if old, _, ok := w.d.locate(r.id); ok && !old.samePlace(w.seg.locationOf(r, Use{})) {
+			w.d.space.addDead(old)
+		}
+	}
 	w.d.edit(func(x *index) {
 		x.write(func(b *pebble.Batch) {
-			for i, r := range rows[len(w.rows):] {
-				at := w.seg.locationOf(r, batch[i].use)
-				if old, ok := x.location(r.id); ok && !old.samePlace(at) {
-					w.d.space.addDead(old)
-				}
-				_ = b.Set(blockKey(r.id), at.encode(), nil)
+			for i, r := range added {
+				_ = b.Set(blockKey(r.id), w.seg.locationOf(r, batch[i].use).encode(), nil)
 			}
 		})
 	})
