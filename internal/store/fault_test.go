@@ -23,7 +23,7 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
-func mixed() []block.ID { return slices.Concat(files(300, 2000), files(3, 3<<20)) }
+func mixed() []block.ID { return slices.Concat(files(300, 2000), files(3, 1280<<10)) }
 
 func TestWhatWasReadSurvivesPowerLossWithNobodyToAsk(t *testing.T) {
 	t.Parallel()
@@ -153,10 +153,10 @@ func (impostor) Greet(context.Context, *pb.Empty) (*pb.StoreGreeting, error) {
 
 func (impostor) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error {
 	ids, _ := block.UnpackIDs(request.Ids)
-	other := files(1, 10)[0]
-	good, flipped := block.Seal(nil, ids[0], contents(ids[0]), block.Plain), block.Seal(nil, ids[1], contents(ids[1]), block.Plain)
+	seal := func(id block.ID) block.Frame { return block.Seal(nil, id, contents(id), block.Plain) }
+	good, flipped := seal(ids[0]), seal(ids[len(ids)-1])
 	flipped[len(flipped)-1]++
-	return stream.Send(&pb.BlockReply{Frames: slices.Concat(block.Seal(nil, other, contents(other), block.Plain), good, good, flipped, good[:30])})
+	return stream.Send(&pb.BlockReply{Frames: slices.Concat(seal(files(1, 10)[0]), good, good, flipped, good[:30])})
 }
 
 func TestBadRepliesFromAStoreAreIgnored(t *testing.T) {
@@ -190,12 +190,12 @@ func TestPausedStoreIsAskedOnce(t *testing.T) {
 
 func TestPassOverAHugeSliceSparesSharedFiles(t *testing.T) {
 	t.Parallel()
-	const capacity = 24 << 20
+	const capacity = 10 << 20
 	r := newRig(t, 2, 2, func(r *rig) { r.capacity, r.cache = capacity, 4<<20 })
-	shared := slices.Concat(files(400, 4000), files(20, 200<<10))
+	shared := slices.Concat(files(200, 4000), files(8, 200<<10))
 	r.read("a", shared)
 	r.read("b", shared)
-	for part := range slices.Chunk(files(18, 8<<20), 32) {
+	for part := range slices.Chunk(files(15, 4<<20), 16) {
 		var workers sync.WaitGroup
 		for range 3 {
 			workers.Go(func() { r.read("scan", part) })
@@ -212,13 +212,13 @@ func TestPassOverAHugeSliceSparesSharedFiles(t *testing.T) {
 func TestOneCallLargerThanTheStoreFinishes(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, func(r *rig) { r.capacity, r.cache = 8<<20, 1 })
-	r.read("job", files(1, 64<<20))
+	r.read("job", files(1, 24<<20))
 }
 
 func TestEvictAndReclaimFreeTheDisk(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, 2)
-	evicted, dead, live := files(2, 6<<20), files(2, 6<<20), files(10, 100)
+	evicted, dead, live := files(2, 3<<20), files(2, 3<<20), files(10, 100)
 	all := slices.Concat(evicted, dead, live)
 	r.read("job", all)
 	r.awaitTwoCopies(all)

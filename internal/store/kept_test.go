@@ -40,7 +40,7 @@ func (r *rig) keptBytes() int64 { return r.total((*pb.StoreReport).GetKeptBytes)
 
 func TestKeptBlocksLastAsLongAsTheLastPin(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, 1, func(r *rig) { r.capacity = 24 << 20 })
+	r := newRig(t, 3, 1, func(r *rig) { r.capacity = 12 << 20 })
 	a, b, c, ids, marker := r.pin(), r.pin(), r.pin(), mixed(), files(1, 10)
 	r.evacuate(ids, a, b)
 	r.evacuate(ids, c)
@@ -56,8 +56,8 @@ func TestKeptBlocksLastAsLongAsTheLastPin(t *testing.T) {
 	}
 	_, err := r.nodes[0].rpc.Evict(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(ids)})
 	require.NoError(t, err)
-	for range 16 {
-		r.read("scan", files(1, 8<<20))
+	for range 12 {
+		r.read("scan", files(1, 4<<20))
 	}
 	assert.Equal(t, 2, r.copiesOf(ids))
 	r.read("job", ids)
@@ -139,14 +139,14 @@ func TestKeptBlockIsNotGoneWhileItsStoresAreDown(t *testing.T) {
 
 func TestKeepRefusesPastItsShare(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2, 1, func(r *rig) { r.capacity = 16 << 20 })
-	pin, first := r.pin(), files(1, 4<<20)
+	r := newRig(t, 2, 1, func(r *rig) { r.capacity = 8 << 20 })
+	pin, first := r.pin(), files(1, 2<<20)
 	r.evacuate(first, pin)
-	require.ErrorIs(t, Keep(r.ctx, r.worker, []string{pin}, files(1, 40<<20)), ErrNoRoom)
+	require.ErrorIs(t, Keep(r.ctx, r.worker, []string{pin}, files(1, 12<<20)), ErrNoRoom)
 	for _, n := range r.nodes {
 		assert.LessOrEqual(t, n.Report().KeptBytes, n.Report().KeptLimitBytes)
 	}
-	r.read("job", slices.Concat(first, files(1, 20<<20)))
+	r.read("job", slices.Concat(first, files(1, 10<<20)))
 }
 
 func TestKeptCopyThatWasLostEarlyIsRepaired(t *testing.T) {

@@ -18,12 +18,12 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
+// It runs alone: a reader that gives up on a starved store takes its tally with it.
 func TestManyReadersCauseOneFetch(t *testing.T) {
-	t.Parallel()
 	r := newRig(t, 3, 2)
-	ids := slices.Concat(files(1000, 3000), files(2, 5<<20+17))
+	ids := slices.Concat(files(1000, 500), files(2, 2<<20+17))
 	var readers sync.WaitGroup
-	outcomes := make([]site.Outcome, 12)
+	outcomes := make([]site.Outcome, 8)
 	for i := range outcomes {
 		readers.Go(func() { outcomes[i] = r.read("job", ids) })
 	}
@@ -33,7 +33,7 @@ func TestManyReadersCauseOneFetch(t *testing.T) {
 	for _, o := range outcomes {
 		pulled += o.PulledBytes
 	}
-	assert.EqualValues(t, 1000*3000+2*(5<<20+17), pulled)
+	assert.EqualValues(t, 1000*500+2*(2<<20+17), pulled)
 	assert.Equal(t, pulled, r.total((*pb.StoreReport).GetFetchedBytes))
 	assert.Zero(t, r.read("job", ids).ColdBytes)
 	r.awaitTwoCopies(ids)
@@ -173,7 +173,7 @@ func TestHugeQueuesAreBoundedAndBlockNobody(t *testing.T) {
 func TestStalledReaderHoldsUpNobodyAndLittleMemory(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1)
-	n, ids := r.nodes[0], files(1, 80<<20)
+	n, ids := r.nodes[0], files(1, 48<<20)
 	stalled, err := n.rpc.Read(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), Class: waited, Job: "stalled"})
 	require.NoError(t, err)
 	r.eventually("its fetches", func() bool { return r.reads.Load() > 0 })

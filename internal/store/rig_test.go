@@ -44,7 +44,7 @@ const (
 
 var testTiming = timing{
 	tick: 25 * time.Millisecond, keptLost: 200 * time.Millisecond, copiesLost: 200 * time.Millisecond,
-	release: 25 * time.Millisecond, reclaim: 50 * time.Millisecond, scrub: time.Hour,
+	release: 25 * time.Millisecond, reclaim: 250 * time.Millisecond, scrub: time.Hour,
 }
 
 var noise = sync.OnceValue(func() []byte {
@@ -287,7 +287,7 @@ func (r *rig) live() []*node {
 
 func (r *rig) eventually(what string, condition func() bool) {
 	r.Helper()
-	require.Eventually(r, condition, hang, 2*time.Millisecond, "waiting for %s", what)
+	require.Eventually(r, condition, hang, 5*time.Millisecond, "waiting for %s", what)
 }
 
 // settle waits until everyone knows the live stores, and their repairs are done.

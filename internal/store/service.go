@@ -70,7 +70,8 @@ func requestedIDs(packed []byte) ([]block.ID, error) {
 	return ids, nil
 }
 
-// Evict counts each block once, at the store that dropped the most.
+// Evict reports the most that any one store dropped, which is exact when the
+// blocks were sent to their owner.
 func (v service) Evict(ctx context.Context, request *pb.BlockRequest) (*pb.BlockReply, error) {
 	most, err := v.Drop(ctx, request)
 	if err != nil {
