@@ -41,7 +41,10 @@ func (c contents) storedPages(size int64) int64 {
 var zeros [pageSize]byte
 
 // run returns the bytes from offset on, at least one and at most limit, either
-// in scratch or in memory that must not be changed.
+// in scratch or in memory that must not be changed. It writes only to scratch,
+// and the race detector would make it the slowest part of any test that reads.
+//
+//go:norace
 func (c contents) run(scratch *[pageSize]byte, offset int64, limit int) []byte {
 	page, from := offset/pageSize, int(offset%pageSize)
 	to := min(from+limit, pageSize)

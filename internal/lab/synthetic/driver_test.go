@@ -156,11 +156,12 @@ func TestStateDirectory(t *testing.T) {
 
 func TestContract(t *testing.T) {
 	drivertest.Run(t, func(t *testing.T) drivertest.Subject {
-		dir, m := t.TempDir(), newModel(t, Spec{Files: 1000, Seed: 9})
+		dir, m := t.TempDir(), newModel(t, Spec{Files: 1000, Seed: 9, MaxSize: 600_000})
 		return drivertest.Subject{
 			Open: func() driver.Driver {
 				d, err := Open(config.Synthetic{Files: 1000, Seed: 9, Changes: []int64{10, 400}}, dir)
 				require.NoError(t, err)
+				d.model = m // The suite reads every file many times, so they are cut short.
 				return d
 			},
 			Truth: func(s driver.Snapshot) history.Tree {
