@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 
 const (
 	maxCachedFiles = 2048
+	maxReopens     = 64
 	fileIdleTime   = 2 * time.Second
 )
 
@@ -40,26 +42,36 @@ func newFiles(open func(context.Context, tree.Stub) (driver.Reader, error)) *fil
 	return &files{open: open, cached: map[tree.Stub]*file{}}
 }
 
-// read fills p with a block. It tries twice, since the snapshot in which the file
-// was opened may have been released while another still has the same bytes.
-func (fs *files) read(ctx context.Context, id block.ID, p []byte) (err error) {
-	for range 2 {
+// read fills p with a block. Only open can say that a version is gone: the
+// snapshot that a file was opened in may go while another has the same bytes.
+func (fs *files) read(ctx context.Context, id block.ID, p []byte) error {
+	for tries := 1; ; tries++ {
 		f := fs.acquire(id.Stub)
 		f.once.Do(func() { f.reader, f.err = fs.open(ctx, id.Stub) })
-		if err = f.err; err == nil {
-			if n, readErr := f.reader.ReadAt(p, id.Offset()); n < len(p) {
-				err = cmp.Or(readErr, io.ErrUnexpectedEOF)
-			} else if readErr != io.EOF { //nolint:errorlint // io.ReaderAt gives it bare
-				err = readErr
-			}
+		err := f.err
+		if err == nil {
+			err = readFull(f.reader, p, id.Offset())
 		}
 		if err != nil {
 			fs.forget(id.Stub, f)
 		}
 		fs.release(f)
-		if err == nil {
-			break
+		switch released := errors.Is(err, driver.ErrGone); {
+		case err == nil || f.err != nil || !released && tries > 1:
+			return err
+		case tries == maxReopens:
+			return errors.New("the file opens, but its snapshot is gone at every read")
 		}
+	}
+}
+
+func readFull(reader driver.Reader, p []byte, offset int64) error {
+	n, err := reader.ReadAt(p, offset)
+	switch {
+	case n < len(p):
+		return cmp.Or(err, io.ErrUnexpectedEOF)
+	case errors.Is(err, io.EOF):
+		return nil
 	}
 	return err
 }

@@ -12,8 +12,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/block"
+	"farsnap/internal/driver"
 	"farsnap/internal/lab/wan"
 	"farsnap/internal/pki"
+	"farsnap/internal/tree"
 	"farsnap/internal/wire"
 	"farsnap/internal/wire/pb"
 	"farsnap/internal/wire/wiretest"
@@ -199,6 +201,21 @@ func TestAReadOutlivesTheSnapshotThatItsFileWasOpenedIn(t *testing.T) {
 	assert.EqualValues(t, maxCachedFiles, d.open.Load())
 	fs.closeAll()
 	assert.Zero(t, d.open.Load())
+}
+
+func TestOnlyOpenSaysThatAVersionIsGone(t *testing.T) {
+	for _, releases := range []int64{5, maxReopens} {
+		d := &disk{}
+		fs := newFiles(func(ctx context.Context, stub tree.Stub) (driver.Reader, error) {
+			reader, err := d.Open(ctx, stub)
+			d.releases.Store(min(d.opened.Load(), releases))
+			return reader, err
+		})
+		err := fs.read(t.Context(), blockOf(noise, 1, 1, 0), []byte{0})
+		assert.NotErrorIs(t, err, driver.ErrGone)
+		assert.Equal(t, releases < maxReopens, err == nil)
+		assert.Zero(t, d.open.Load())
+	}
 }
 
 func TestTheTreeIsPacedByTheLinkCapAlone(t *testing.T) {
