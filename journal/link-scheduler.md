@@ -33,7 +33,7 @@ first parcel meets no queue while the whole window is being read, so it vouches 
 crossed, and the window grew by half after every probe.
 
 With half or more of the machine's CPU taken by other work, the second row became 294, 148, 190 and 131 ms, with
-the link still 98% used. The target of two round trips holds only with cores to spare. At 100 Mb/s
+the link still 98% used. With 80% taken, it was 329 ms and 97% at 10 Gb/s. The target of two round trips holds only with cores to spare. At 100 Mb/s
 it is missed anyway: one block takes 21 ms, and the window holds at least four.
 
 ## Small waited files have a share of their own
