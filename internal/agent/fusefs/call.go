@@ -33,11 +33,13 @@ var (
 // behind the request gets a fatal signal. Other signals don't end it: programs
 // don't expect EINTR from files, and in a page fault it would become SIGBUS.
 //
-// Most requests never wait, so nothing watches a call until Done is called.
+// Most requests never wait. One that may calls Done first, and only then does it
+// get a goroutine to watch it and a worker to stand in for its own.
 type call struct {
 	context.Context // the mount's
 	interrupted     <-chan struct{}
 	thread          uint32
+	beforeWait      func()
 
 	mu       sync.Mutex
 	watched  context.Context
@@ -46,7 +48,7 @@ type call struct {
 }
 
 func (f *FS) begin(interrupted <-chan struct{}, in *fuse.InHeader) *call {
-	return &call{Context: f.live, interrupted: interrupted, thread: in.Pid}
+	return &call{Context: f.live, interrupted: interrupted, thread: in.Pid, beforeWait: f.beforeWait}
 }
 
 func (c *call) Done() <-chan struct{} {
@@ -57,6 +59,7 @@ func (c *call) Done() <-chan struct{} {
 		if c.finished {
 			c.cancel(errFinished)
 		} else {
+			c.beforeWait()
 			go c.watch()
 		}
 	}

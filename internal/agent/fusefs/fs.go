@@ -49,6 +49,8 @@ type FS struct {
 	entries  entryCache
 	failures failures
 	requests atomic.Int64
+	// beforeWait keeps the mount served while a request waits.
+	beforeWait func()
 
 	live context.Context // ends with the mount
 	end  context.CancelFunc

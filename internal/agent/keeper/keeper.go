@@ -83,7 +83,7 @@ func Stop(socket string) error {
 		device.Close()
 	}
 	_ = conn.SetDeadline(time.Now().Add(patience))
-	if err := send(conn, quit, nil); err != nil {
+	if err := send(conn, quit); err != nil {
 		return err
 	}
 	_, err = io.Copy(io.Discard, conn)
@@ -91,7 +91,7 @@ func Stop(socket string) error {
 }
 
 func (k *Keeper) hand(name string, device *os.File) error {
-	if err := send(k.conn, devicePrefix+name, device); err != nil {
+	if err := sendDevice(k.conn, name, int(device.Fd())); err != nil {
 		return err
 	}
 	select {

@@ -37,13 +37,14 @@ var process = helper.Define("farsnap-keeper", func([]string) error {
 	if err != nil {
 		return err
 	}
-	return (&store{devices: map[string]*os.File{}}).serve(listener.(*net.UnixListener))
+	return (&store{devices: map[string]int{}}).serve(listener.(*net.UnixListener))
 })
 
 // store is the keeper's side.
 type store struct {
-	mu      sync.Mutex
-	devices map[string]*os.File
+	mu sync.Mutex
+	// The runtime would poll an os.File, and so wake this process at every request.
+	devices map[string]int
 }
 
 // serve talks to one agent at a time, so that none starts to serve before the
@@ -75,23 +76,31 @@ func (s *store) serve(listener *net.UnixListener) error {
 // talk returns the message that ended the conversation, if one did.
 func (s *store) talk(conn *local.Conn) string {
 	s.mu.Lock()
-	err := send(conn, greeting, nil)
+	err := send(conn, greeting)
 	for name, device := range s.devices {
-		err = errors.Join(err, send(conn, devicePrefix+name, device))
+		err = errors.Join(err, sendDevice(conn, name, device))
 	}
 	s.mu.Unlock()
-	for err == nil && send(conn, ready, nil) == nil {
+	for err == nil && send(conn, ready) == nil {
 		message, device, _ := receive(conn)
 		name, ok := strings.CutPrefix(message, devicePrefix)
 		if !ok || device == nil {
 			return message
 		}
-		s.mu.Lock()
-		s.devices[name].Close()
-		s.devices[name] = device
-		s.mu.Unlock()
+		err = s.add(name, device)
 	}
 	return ""
+}
+
+func (s *store) add(name string, device *os.File) error {
+	defer device.Close()
+	fd, err := duplicate(int(device.Fd()))
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.devices[name] = fd
+	}
+	return err
 }
 
 // requeue has the kernel take back the requests that a dead agent read and never
@@ -103,7 +112,7 @@ func (s *store) requeue() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, device := range s.devices {
-		_, _ = device.Write(notice)
+		_, _ = unix.Write(device, notice)
 	}
 }
 
@@ -111,27 +120,30 @@ func (s *store) requeue() {
 func (s *store) prune() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.devices, func(_ string, device *os.File) bool {
-		poll := []unix.PollFd{{Fd: int32(device.Fd())}}
+	maps.DeleteFunc(s.devices, func(_ string, device int) bool {
+		poll := []unix.PollFd{{Fd: int32(device)}}
 		_, _ = unix.Poll(poll, 0)
 		ended := poll[0].Revents&unix.POLLERR != 0
 		if ended {
-			device.Close()
+			unix.Close(device)
 		}
 		return ended
 	})
 	return len(s.devices)
 }
 
-// send sends a message, with a copy of device unless that is nil.
-func send(conn *local.Conn, message string, device *os.File) error {
-	if device != nil {
-		fd, err := unix.FcntlInt(device.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-		if err != nil {
-			return err
-		}
-		conn.Give(os.NewFile(uintptr(fd), device.Name()))
+func duplicate(fd int) (int, error) { return unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0) }
+
+func sendDevice(conn *local.Conn, name string, device int) error {
+	fd, err := duplicate(device)
+	if err != nil {
+		return err
 	}
+	conn.Give(os.NewFile(uintptr(fd), name))
+	return send(conn, devicePrefix+name)
+}
+
+func send(conn *local.Conn, message string) error {
 	_, err := conn.Write([]byte(message))
 	return err
 }

@@ -37,22 +37,24 @@ func Check() error {
 		return fmt.Errorf("this kernel offers no FUSE (%w); run `modprobe fuse`", err)
 	}
 	unix.Close(fd)
-	device, err := openDevice()
-	device.Close()
-	return err
+	if fd, err = openDevice(); err != nil {
+		return err
+	}
+	return unix.Close(fd)
 }
 
-// openDevice avoids os.Open, which would make the descriptor non-blocking.
-func openDevice() (*os.File, error) {
-	fd, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
+// openDevice avoids os.Open, which would have the runtime poll the device before it
+// has a mount. The kernel then reports an error, and never anything else.
+func openDevice() (int, error) {
+	fd, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w; run `modprobe fuse`, and give a container that device", devicePath, err)
+		return 0, fmt.Errorf("open %s: %w; run `modprobe fuse`, and give a container that device", devicePath, err)
 	}
-	return os.NewFile(uintptr(fd), devicePath), nil
+	return fd, nil
 }
 
 // Create makes the directory path and a view's master mount on it. It returns
-// the device, from which the mount's requests are to be read.
+// the device, non-blocking, from which the mount's requests are to be read.
 func Create(path, view string) (*os.File, error) {
 	if err := os.Mkdir(path, 0o700); err != nil {
 		return nil, err
@@ -62,17 +64,17 @@ func Create(path, view string) (*os.File, error) {
 		return nil, err
 	}
 	options := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,allow_other,default_permissions",
-		device.Fd(), unix.S_IFDIR, os.Geteuid(), os.Getegid())
+		device, unix.S_IFDIR, os.Geteuid(), os.Getegid())
 	err = unix.Mount(sourcePrefix+view, path, fsType, unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options)
 	if err == nil {
 		// Otherwise what is mounted within one copy would show in all the others.
 		err = unix.Mount("", path, "", unix.MS_PRIVATE, "")
 	}
 	if err != nil {
-		device.Close()
+		unix.Close(device)
 		return nil, fmt.Errorf("mount %s: %w", path, err)
 	}
-	return device, nil
+	return os.NewFile(uintptr(device), devicePath), nil
 }
 
 // Destroy ends the view whose master is at path, however busy it is. Calls on it
