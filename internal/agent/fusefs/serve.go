@@ -13,9 +13,13 @@ import (
 )
 
 const (
-	// maxRead is the longest read that the kernel may ask for, and also its default
-	// read-ahead. More would make each fault in a mapping pull more across the link.
-	maxRead = 128 << 10
+	// maxRead is the longest read that the kernel may ask for. It does so only for a
+	// program that asks as much: its read-ahead stays at usualRead, since more would
+	// make each fault in a mapping pull more across the link.
+	maxRead   = 1 << 20
+	usualRead = 128 << 10
+	// replyOverhead is room for the fixed part of any reply.
+	replyOverhead = 4 << 10
 	// maxBackground is how many read-ahead requests may wait at once. Past it, reads
 	// of cached files queue behind stalled ones. Each has a worker, as does each
 	// thread that is blocked on the mount, and that bounds the workers.
@@ -28,14 +32,15 @@ const (
 	requestSize = 8 << 10
 	maxWrite    = 4 << 10
 
-	opRead = 15
-	opInit = 26
+	opRead        = 15
+	opInit        = 26
+	opReadDirPlus = 44
 )
 
 // buffers is one worker's memory.
 type buffers struct {
 	request [requestSize]byte
-	reply   [maxRead + 4096]byte
+	reply   [usualRead + replyOverhead]byte
 }
 
 var bufferPool = sync.Pool{New: func() any {
@@ -47,6 +52,11 @@ var bufferPool = sync.Pool{New: func() any {
 	}
 	return b
 }}
+
+// longReply is borrowed for one request.
+type longReply [maxRead + replyOverhead]byte
+
+var longReplyPool = sync.Pool{New: func() any { return new(longReply) }}
 
 // server carries requests between the device and go-fuse. go-fuse's own loop
 // can't take up a connection that is past INIT, and wakes a second thread for each
@@ -94,21 +104,20 @@ func (s *server) ensureIdle() {
 	}
 }
 
+// work reads and writes the device with raw system calls, as neither blocks. Unlike
+// ordinary ones they let the runtime's monitor thread sleep, which otherwise takes
+// a fifth of the agent's time.
 func (s *server) work() {
 	b := bufferPool.Get().(*buffers)
 	defer bufferPool.Put(b)
-	// Neither call blocks. Unlike ordinary system calls, raw ones let the runtime's
-	// monitor thread sleep, which otherwise takes a fifth of the agent's time.
 	var size uintptr
 	var errno syscall.Errno
 	read := func(fd uintptr) bool {
 		size, _, errno = unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&b.request)), requestSize)
 		return errno != unix.EAGAIN
 	}
-	write := func(fd uintptr) {
-		// It fails if the kernel no longer waits for the reply.
-		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&b.reply)), size)
-	}
+	// Only the header is there in every request.
+	in := (*fuse.ReadIn)(unsafe.Pointer(&b.request))
 	for {
 		if err := s.device.Read(read); err != nil || errno == unix.ENODEV {
 			s.fs.end()
@@ -118,12 +127,16 @@ func (s *server) work() {
 		}
 		s.idle.Add(-1)
 		wantedIdle := int32(1)
-		if s.parallel((*fuse.ReadIn)(unsafe.Pointer(&b.request))) {
+		if s.parallel(in) {
 			s.ensureIdle()
 			wantedIdle = maxIdle
 		}
-		if size = uintptr(s.answer(b.request[:size], b.reply[:])); size > 0 {
-			_ = s.device.Control(write)
+		if (in.Opcode == opRead || in.Opcode == opReadDirPlus) && in.Size > usualRead {
+			reply := longReplyPool.Get().(*longReply)
+			s.answer(b.request[:size], reply[:])
+			longReplyPool.Put(reply)
+		} else {
+			s.answer(b.request[:size], b.reply[:])
 		}
 		if s.idle.Load() >= wantedIdle {
 			return
@@ -138,18 +151,24 @@ func (s *server) parallel(in *fuse.ReadIn) bool {
 	return s.lastThread.Swap(in.Pid) != in.Pid || in.Opcode == opRead && in.Offset > 0
 }
 
-// answer returns the length of the reply, which is 0 if none is due.
-func (s *server) answer(request, reply []byte) int {
+// answer makes the reply in a buffer and sends it.
+func (s *server) answer(request, reply []byte) {
 	s.fs.requests.Add(1)
 	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
 	if header.NodeId == fuse.FUSE_ROOT_ID {
 		// go-fuse makes up a file in the directory that has the root's id.
 		header.NodeId = rootAlias
 	}
-	n, _ := s.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	size, _ := s.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	if size == 0 {
+		return // None is due.
+	}
 	if header.Opcode == opInit {
 		// go-fuse ties the size of writes to that of reads.
 		(*fuse.InitOut)(unsafe.Pointer(&reply[unsafe.Sizeof(fuse.OutHeader{})])).MaxWrite = maxWrite
 	}
-	return n
+	_ = s.device.Control(func(fd uintptr) {
+		// It fails if the kernel no longer waits for the reply.
+		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&reply[0])), uintptr(size))
+	})
 }
