@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"io/fs"
 
+	"golang.org/x/sync/errgroup"
+
 	"farsnap/internal/block"
 	"farsnap/internal/catalog"
 	"farsnap/internal/control"
@@ -20,24 +22,23 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
-// batchBlocks bounds what one call of Keep asks for.
-const batchBlocks = 8192
+const (
+	// Batches grow, since the stores fetch one before they know whether it fits: an
+	// attempt that finds them full then costs little.
+	firstBatchBlocks, maxBatchBlocks = 64, 8192
+	// slicesAtOnce lets slices share their waits for the link.
+	slicesAtOnce = 8
+)
 
 // Keep returns nil once the stores keep each block for those pins in two synced
 // copies, or have found it gone for good.
 type Keep func(ctx context.Context, pinIDs []string, ids []block.ID) error
 
-// Control is the part of control.Node that evacuation uses.
-type Control interface {
-	State(ctx context.Context) (control.State, error)
-	MoveHold(ctx context.Context, pinID string, from, to uint64) error
-}
-
 // Evacuator keeps no state, so a Move that is interrupted can be repeated by any
 // catalog node.
 type Evacuator struct {
 	Catalog *catalog.Catalog
-	Control Control
+	Control *control.Node
 	Keep    Keep
 }
 
@@ -59,13 +60,17 @@ func (e *Evacuator) Move(ctx context.Context, hold uint64, pins []*pb.Pin) error
 		s := slice{pin.Snapshot.Tree().Version(), string(pin.Subtree)}
 		groups[s] = append(groups[s], pin.Id)
 	}
-	var failure error
+	var moves errgroup.Group
+	moves.SetLimit(slicesAtOnce)
 	for s, ids := range groups {
-		if err := e.moveSlice(ctx, held, s, ids); err != nil {
-			failure = fmt.Errorf("subtree %q of snapshot %d: %w", "/"+s.subtree, s.snapshot.Number, err)
-		}
+		moves.Go(func() error {
+			if err := e.moveSlice(ctx, held, s, ids); err != nil {
+				return fmt.Errorf("subtree %q of snapshot %d: %w", "/"+s.subtree, s.snapshot.Number, err)
+			}
+			return nil
+		})
 	}
-	return failure
+	return moves.Wait()
 }
 
 // moveSlice follows the head if it advances meanwhile. Each pass covers only the
@@ -110,8 +115,9 @@ func (e *Evacuator) keepChanged(ctx context.Context, older, newer tree.Snapshot,
 		return err
 	}
 	var batch []block.ID
+	limit := firstBatchBlocks
 	flush := func() error {
-		defer func() { batch = nil }()
+		defer func() { batch, limit = nil, min(2*limit, maxBatchBlocks) }()
 		if len(batch) == 0 {
 			return nil
 		}
@@ -125,7 +131,7 @@ func (e *Evacuator) keepChanged(ctx context.Context, older, newer tree.Snapshot,
 			return err
 		}
 		for i := range block.Count(file.Size) {
-			if batch = append(batch, block.ID{Stub: file.Stub(), Index: i}); len(batch) == batchBlocks {
+			if batch = append(batch, block.ID{Stub: file.Stub(), Index: i}); len(batch) == limit {
 				if err := flush(); err != nil {
 					return err
 				}

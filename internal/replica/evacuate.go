@@ -17,7 +17,14 @@ type rest struct {
 	length time.Duration
 }
 
-const longestRest = time.Minute
+const (
+	longestRest = time.Minute
+	// Later holds wait for one that rests for less than this. Evacuating them
+	// first would free little, and be for nothing if the failure passes.
+	stubbornRest = 8 * time.Second
+)
+
+func (r rest) over() bool { return time.Since(r.since) >= r.length }
 
 // evacuate moves holds to the head, one at a time: those that the source names,
 // and those of pins that have been evacuated before.
@@ -33,17 +40,20 @@ func (r *Replica) evacuate(ctx context.Context) {
 	}()
 	for ctx.Err() == nil {
 		var pins []*pb.Pin
-		r.mu.AwaitFor(ctx, heartbeat, func() bool {
+		if !r.mu.AwaitFor(ctx, heartbeat, func() bool {
 			for hold := range failed {
 				if r.unusedLocked(hold) {
 					r.failures.Note(task(hold), "", nil)
 					delete(failed, hold)
 				}
 			}
-			pins = r.toEvacuateLocked(func(hold uint64) bool { return time.Since(failed[hold].since) < failed[hold].length })
-			return pins != nil
-		})
-		if pins == nil {
+			pins = r.toEvacuateLocked(func(hold uint64) bool { return !failed[hold].over() && failed[hold].length >= stubbornRest })
+			if pins == nil || !failed[pins[0].Hold].over() {
+				return false
+			}
+			r.evacuatingAt = r.state.Head.Number
+			return true
+		}) {
 			continue
 		}
 		hold := pins[0].Hold
@@ -51,6 +61,7 @@ func (r *Replica) evacuate(ctx context.Context) {
 		move, cancel := r.until(ctx, func() bool { return len(r.history) == 0 })
 		err := e.Move(move, hold, pins)
 		cancel()
+		r.mu.Update(func() { r.evacuatingAt = 0 })
 		if err != nil && ctx.Err() == nil {
 			failed[hold] = rest{time.Now(), min(max(2*failed[hold].length, time.Second), longestRest)}
 			r.failures.Note(task(hold), remedy, err)
@@ -67,8 +78,9 @@ func (r *Replica) unusedLocked(hold uint64) bool {
 }
 
 // toEvacuateLocked returns the pins to move off the oldest hold that is due.
-func (r *Replica) toEvacuateLocked(resting func(hold uint64) bool) (pins []*pb.Pin) {
-	if r.orders == nil || !r.history.Has(r.state.Head) {
+func (r *Replica) toEvacuateLocked(passOver func(hold uint64) bool) (pins []*pb.Pin) {
+	// Another source would answer that all is gone, and the hold would move for nothing.
+	if r.orders == nil || r.orders.reply.Conflict != nil || !r.history.Has(r.state.Head) {
 		return nil
 	}
 	// The source's list counts only if it knew of every hold that has gone since.
@@ -79,7 +91,7 @@ func (r *Replica) toEvacuateLocked(resting func(hold uint64) bool) (pins []*pb.P
 	for _, pin := range r.state.Pins {
 		due := pin.Hold > pin.Snapshot.GetNumber() || slices.Contains(named, pin.Hold)
 		switch {
-		case !due || pin.Hold >= r.state.Head.Number || resting(pin.Hold):
+		case !due || pin.Hold >= r.state.Head.Number || passOver(pin.Hold):
 		case pins == nil || pin.Hold < pins[0].Hold:
 			pins = []*pb.Pin{pin}
 		case pin.Hold == pins[0].Hold:

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -178,11 +179,11 @@ func (r *Replica) reclaim(ctx context.Context) {
 			if !known || !r.state.Complete || r.orders.lend() {
 				return false
 			}
-			head, spared := r.state.Head, r.wantedLocked(live)
+			from, spared := cmp.Or(r.evacuatingAt, r.state.Head.Number), r.wantedLocked(live)
 			for _, n := range r.neighbours {
 				spared = spared.With(n.snapshots.Newest())
 			}
-			keep = func(s tree.Snapshot) bool { return s.Number >= head.Number || spared.Has(s) }
+			keep = func(s tree.Snapshot) bool { return s.Number >= from || spared.Has(s) }
 			// The first round finishes any that a crash interrupted.
 			return first || slices.ContainsFunc(r.history, func(s tree.Snapshot) bool {
 				return !keep(s) && s.Number < r.history.Newest().Number
