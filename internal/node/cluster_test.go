@@ -114,6 +114,9 @@ func plan(t testing.TB, o options) *cluster {
 		n.cfg.Node.Store = &config.Store{Capacity: cmp.Or(o.capacity, 1<<30), CacheSize: 16 << 20}
 		c.stores = append(c.stores, n)
 	}
+	for _, d := range append(c.destination(), c.source) {
+		d.cfg.SetDefaults()
+	}
 	c.worker = &config.Config{TLS: c.ca.Files("worker", pki.Worker), Destination: destination, Path: filepath.Join(t.TempDir(), "worker.toml")}
 	require.NoError(t, c.worker.Save(c.worker.Path))
 	c.site, err = site.FromConfig(c.worker)
@@ -160,7 +163,6 @@ func (c *cluster) add(cfg *config.Config, dir string, run func(context.Context) 
 
 func start(daemons ...*daemon) {
 	for _, d := range daemons {
-		d.cfg.SetDefaults()
 		ctx, cancel := context.WithCancel(context.Background())
 		var running sync.WaitGroup
 		running.Go(func() {

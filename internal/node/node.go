@@ -5,6 +5,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
@@ -43,16 +44,15 @@ func Run(ctx context.Context, cfg *config.Config) error {
 
 	server := id.NewServer()
 	run := []func(context.Context) error{func(ctx context.Context) error { return server.Serve(ctx, listener) }}
-	if cfg.Node.Store != nil {
-		s, err := store.Open(cfg, id)
+	if cfg.Node.Catalog != nil {
+		// Control has the node's other port, and so comes first.
+		agreed, err := control.Start(ctx, cfg, id)
 		if err != nil {
 			return err
 		}
-		defer s.Close()
-		s.Register(server)
-		run = append(run, s.Run)
-	}
-	if cfg.Node.Catalog != nil {
+		defer agreed.Close()
+		agreed.Register(server)
+
 		// A quarter of the cache holds encoded pages, and the rest Pebble's blocks.
 		cache := int64(cfg.Node.Catalog.CacheSize)
 		c, err := catalog.OpenOrEmpty(filepath.Join(cfg.Node.Dir, "catalog"), catalog.Options{CacheSize: cache - cache/4})
@@ -61,13 +61,6 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		}
 		defer c.Close()
 		listing.New(c, cache/4).Register(server)
-
-		agreed, err := control.Start(ctx, cfg, id)
-		if err != nil {
-			return err
-		}
-		defer agreed.Close()
-		agreed.Register(server)
 
 		stores, err := site.Connect(id, cfg.Destination.Catalogs)
 		if err != nil {
@@ -82,6 +75,16 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		}
 		run = append(run, func(ctx context.Context) error { r.Run(ctx); return nil })
 	}
+	if cfg.Node.Store != nil {
+		s, err := store.Open(cfg, id)
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		s.Register(server)
+		run = append(run, s.Run)
+	}
+	slog.Info("the node is serving", "name", cfg.Node.Name, "listen", cfg.Node.Listen)
 	tasks, ctx := errgroup.WithContext(ctx)
 	for _, task := range run {
 		tasks.Go(func() error { return task(ctx) })

@@ -2,8 +2,11 @@ package node_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
@@ -40,6 +43,24 @@ func TestEvacuationLastsAsLongAsThePin(t *testing.T) {
 	for _, j := range jobs {
 		j.readAll()
 	}
+}
+
+func TestALongEvacuationFollowsTheHead(t *testing.T) {
+	t.Parallel()
+	c := plan(t, options{})
+	c.source.cfg.Source.HoldBudget = 1
+	c.startAll()
+	old := c.pin("old")
+	stop(c.stores[0]) // the second copies wait for it
+	c.snapshot()
+	for began := time.Now(); time.Since(began) < 7*time.Second; time.Sleep(time.Second) { // past a round of reclaiming
+		c.snapshot()
+	}
+	require.Contains(t, c.fs.held(), old.uuid)
+	assert.Greater(t, c.status(c.catalogs[0]).Catalogs[0].Snapshots, int64(3))
+	start(c.stores[0])
+	c.awaitHeld(c.snapshot().UUID)
+	old.readAll()
 }
 
 func TestEvacuationStopsAtTheBudget(t *testing.T) {
@@ -129,6 +150,25 @@ func TestTheFloorBreaksOnlyAsManyHoldsAsItMust(t *testing.T) {
 	assert.Len(t, c.fs.held(), 3)
 	c.link.Heal()
 	jobs[1].readAll()
+}
+
+func TestHoldsGoWhileTheLedgerCannotBeWritten(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	old := c.pin("old")
+	head := c.snapshot()
+	ledger := filepath.Join(c.source.dir, "ledger.json")
+	c.eventually(func(t *assert.CollectT) {
+		_ = os.Remove(ledger)
+		assert.NoError(t, os.Mkdir(ledger, 0o700))
+	})
+	next := c.take(false)
+	c.awaitProblem("can't write the ledger")
+	old.end()
+	c.awaitHeld(head.UUID, next.UUID)
+	assert.True(t, head.Same(c.awaitHead(1)), "an offer that isn't on disk isn't made")
+	require.NoError(t, os.Remove(ledger))
+	c.awaitHeld(c.awaitHead(next.Number).UUID)
 }
 
 func TestRetiringADestinationFreesItsHolds(t *testing.T) {

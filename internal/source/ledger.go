@@ -32,10 +32,9 @@ func loadLedger(dir string) (*pb.SourceLedger, error) {
 	return ledger, nil
 }
 
-// recordLocked changes a destination's page of the ledger. The change takes
-// effect only once it is on disk.
-func (s *daemon) recordLocked(name string, change func(*pb.DestinationLedger)) error {
-	next := proto.CloneOf(s.ledger)
+// amend returns a ledger in which a destination's page has been changed.
+func amend(ledger *pb.SourceLedger, name string, change func(*pb.DestinationLedger)) *pb.SourceLedger {
+	next := proto.CloneOf(ledger)
 	if next.Destinations == nil {
 		next.Destinations = map[string]*pb.DestinationLedger{}
 	}
@@ -45,17 +44,30 @@ func (s *daemon) recordLocked(name string, change func(*pb.DestinationLedger)) e
 	d := next.Destinations[name]
 	change(d)
 	next.Highest = max(next.Highest, d.Acknowledged.GetNumber(), d.Offer.GetNumber(), d.Adopted.GetNumber())
-	if proto.Equal(next, s.ledger) {
-		return nil
+	return next
+}
+
+// recordLocked makes a change that takes effect only once it is on disk.
+func (s *daemon) recordLocked(name string, change func(*pb.DestinationLedger)) error {
+	next := amend(s.ledger, name, change)
+	if !proto.Equal(next, s.saved) {
+		err := durable.Save(filepath.Join(s.cfg.Dir, ledgerFile), ledgerFormat, next)
+		s.failures.Note("write the ledger", "make room in source.dir, or mend its disk", err)
+		if err != nil {
+			return fmt.Errorf("the source can't write its ledger: %w", err)
+		}
+		s.saved = next
 	}
-	err := durable.Save(filepath.Join(s.cfg.Dir, ledgerFile), ledgerFormat, next)
-	s.failures.Note("write the ledger", "make room in source.dir, or mend its disk", err)
-	if err != nil {
-		return fmt.Errorf("the source can't write its ledger: %w", err)
-	}
-	s.ledger = next
-	s.mu.NotifyLocked()
+	s.useLocked(next)
 	return nil
+}
+
+// useLocked makes a change take effect, whether or not it is on disk.
+func (s *daemon) useLocked(ledger *pb.SourceLedger) {
+	if !proto.Equal(ledger, s.ledger) {
+		s.ledger = ledger
+		s.mu.NotifyLocked()
+	}
 }
 
 // destinationsLocked returns the names of those not retired, in order.

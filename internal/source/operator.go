@@ -71,9 +71,7 @@ func (s *daemon) awaitApplied(ctx context.Context, snapshot tree.Snapshot) (err 
 
 // Holds implements pb.SourceServer. It first brings the figures up to date.
 func (s *daemon) Holds(ctx context.Context, _ *pb.Empty) (*pb.HoldsReply, error) {
-	if err := s.tidy(ctx); err != nil {
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
-	}
+	_ = s.tidy(ctx) // the retention loop reports its failures, which mustn't stop this
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return &pb.HoldsReply{Holds: s.holdsLocked()}, nil
@@ -81,9 +79,7 @@ func (s *daemon) Holds(ctx context.Context, _ *pb.Empty) (*pb.HoldsReply, error)
 
 // Break implements pb.SourceServer.
 func (s *daemon) Break(ctx context.Context, req *pb.BreakRequest) (*pb.HoldsReply, error) {
-	if err := s.tidy(ctx); err != nil {
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
-	}
+	_ = s.tidy(ctx) // the retention loop reports its failures, which mustn't stop this
 	reply := &pb.HoldsReply{}
 	broken, err := s.release(ctx, func(holds []*pb.Hold) (_ []*pb.Hold, err error) {
 		if reply.Holds, err = chooseBreak(holds, req); req.DryRun {

@@ -10,6 +10,7 @@ package source
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"path/filepath"
 	"sync"
@@ -57,7 +58,8 @@ type daemon struct {
 	failures             trouble.Log
 
 	mu       monitor.Monitor
-	ledger   *pb.SourceLedger // as on disk; replaced, never changed
+	ledger   *pb.SourceLedger // replaced, never changed
+	saved    *pb.SourceLedger // as on disk: it may lack the last acknowledgement
 	history  tree.History     // the catalog's snapshots
 	held     []driver.Snapshot
 	doubted  map[uuid.UUID]bool // held until every destination gives its word
@@ -107,7 +109,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 }
 
 func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
-	s.history, s.loop.activity = s.catalog.Snapshots(), waiting
+	s.saved, s.history, s.loop.activity = s.ledger, s.catalog.Snapshots(), waiting
 	s.space = spaceState{last: driver.Space{Held: -1}, stale: true, accounted: s.started}
 	if err := s.listHeld(ctx); err != nil {
 		return err
@@ -129,6 +131,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() { s.link.Run(ctx) })
 	tasks.Go(func() { s.snapshotLoop(ctx) })
 	tasks.Go(func() { s.retentionLoop(ctx) })
+	slog.Info("the source is serving", "listen", s.cfg.Listen, "newest", s.catalog.Newest().Number)
 	return server.Serve(ctx, listener)
 }
 

@@ -141,13 +141,14 @@ func (s *daemon) hearLocked(c *contact, req *pb.SyncRequest, t theirs) error {
 		s.doubtLocked(s.held)
 	}
 	c.incomplete, c.term = !complete, req.Term
+	if current {
+		// Releasing doesn't wait for the disk, which may be full until it happens.
+		s.useLocked(amend(s.ledger, req.Destination, func(d *pb.DestinationLedger) { d.Acknowledged, d.Needs = req.Head, req.Needs }))
+	}
 	err := s.recordLocked(req.Destination, func(d *pb.DestinationLedger) {
-		if current {
-			d.Acknowledged, d.Needs = req.Head, req.Needs
-		}
 		d.Offer = pb.FromSnapshot(chooseOffer(s.history, d.Offer.Tree(), d.Acknowledged.Tree(), t))
 	})
-	if err == nil && complete {
+	if complete {
 		c.confirmed = true
 		s.settleDoubtsLocked()
 	}
