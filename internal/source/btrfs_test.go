@@ -1,0 +1,221 @@
+package source_test
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"farsnap/client"
+	"farsnap/internal/config"
+	"farsnap/internal/driver"
+	"farsnap/internal/driver/btrfs/btrfstest"
+	"farsnap/internal/lab"
+	"farsnap/internal/lab/labtest"
+	"farsnap/internal/source"
+	"farsnap/internal/wire/pb"
+)
+
+var pinnedSnapshots = flag.Int("pinned-snapshots", 8, "the size of the evacuation test, which pins three jobs on each")
+
+const (
+	// hang is no speed limit: it only ends a test that hangs.
+	hang = 3 * time.Minute
+
+	directories, filesEach = 3, 8
+)
+
+// ashford is real processes on a real btrfs, driven by the operator's verbs.
+type ashford struct {
+	*labtest.Lab
+	t        *testing.T
+	fs       *btrfstest.FS
+	fileSize int
+	random   *rand.ChaCha8
+	// seeds says what each file has now.
+	seeds [directories][filesEach][32]byte
+}
+
+func newAshford(t *testing.T, fileSize int, options lab.Options) *ashford {
+	a := &ashford{t: t, fs: btrfstest.New(t, 2<<30), fileSize: fileSize, random: rand.NewChaCha8([32]byte{})}
+	for dir := range directories {
+		require.NoError(t, os.Mkdir(filepath.Join(a.fs.Subvolume, fmt.Sprint(dir)), 0o755))
+	}
+	a.overwrite(filesEach)
+	options.Btrfs, options.Interval, options.StoreCapacity = new(a.fs.Config()), config.Duration(time.Hour), 512<<20
+	a.Lab = labtest.Up(t, options)
+	return a
+}
+
+func (a *ashford) contents(seed [32]byte) []byte {
+	data := make([]byte, a.fileSize)
+	_, _ = rand.NewChaCha8(seed).Read(data)
+	return data
+}
+
+// overwrite gives that many files of each directory new contents.
+func (a *ashford) overwrite(files int) {
+	for dir := range directories {
+		for _, file := range rand.New(a.random).Perm(filesEach)[:files] {
+			_, _ = a.random.Read(a.seeds[dir][file][:])
+			require.NoError(a.t, os.WriteFile(filepath.Join(a.fs.Subvolume, fmt.Sprint(dir), fmt.Sprint(file)), a.contents(a.seeds[dir][file]), 0o644))
+		}
+	}
+}
+
+// pin pins one directory, and returns a check that reads all of it.
+func (a *ashford) pin(name string, dir int) (check func()) {
+	open := func() *client.FS {
+		view, err := client.Open(a.t.Context(), a.WorkerConfig(0), client.Options{Pin: name, Subtree: fmt.Sprint(dir), ReadTimeout: hang})
+		require.NoError(a.t, err)
+		return view
+	}
+	require.NoError(a.t, open().Close())
+	seeds := a.seeds[dir]
+	return func() {
+		view := open()
+		defer view.Close()
+		var readers errgroup.Group
+		for file, seed := range seeds {
+			readers.Go(func() error {
+				data, err := view.ReadFile(fmt.Sprint(file))
+				assert.True(a.t, err != nil || slices.Equal(a.contents(seed), data), "job %s read wrong bytes in file %d", name, file)
+				return err
+			})
+		}
+		require.NoError(a.t, readers.Wait(), name)
+	}
+}
+
+func (a *ashford) holds() (holds source.HoldList) {
+	require.NoError(a.t, json.Unmarshal([]byte(a.Run(lab.Source, "holds", "--json")), &holds))
+	return holds
+}
+
+func (a *ashford) report() *pb.SourceReport {
+	cfg, err := config.Load(a.SourceConfig())
+	require.NoError(a.t, err)
+	operator, err := source.Dial(cfg)
+	require.NoError(a.t, err)
+	defer operator.Close()
+	report, err := operator.Report(a.t.Context())
+	require.NoError(a.t, err)
+	return report
+}
+
+// used is the file system's own figure, once it has freed all that was deleted.
+func (a *ashford) used() int64 {
+	a.fs.Btrfs("filesystem", "sync", a.fs.Mount)
+	a.fs.Btrfs("subvolume", "sync", a.fs.Mount)
+	a.fs.Btrfs("filesystem", "sync", a.fs.Mount)
+	space, err := driver.SpaceOf(a.fs.Mount)
+	require.NoError(a.t, err)
+	return space.Total - space.Free
+}
+
+func (a *ashford) link(action lab.LinkAction) {
+	_, err := a.Link(a.t.Context(), action)
+	require.NoError(a.t, err)
+}
+
+func (a *ashford) restart(end func(string) error, who string) {
+	require.NoError(a.t, end(who))
+	require.NoError(a.t, a.Start(a.t.Context(), who))
+}
+
+func TestAnOutageOnBtrfsCostsFourSnapshots(t *testing.T) {
+	t.Parallel()
+	const fileSize, treeSize = 128 << 10, directories * filesEach * 128 << 10
+	a := newAshford(t, fileSize, lab.Options{Catalogs: 1, Stores: 1})
+	before := a.used()
+	old := a.pin("old", 0)
+	a.overwrite(filesEach)
+	a.Run(lab.Source, "snapshot", "--wait")
+	a.link(lab.LinkCut)
+	for range 72 {
+		a.overwrite(filesEach)
+		a.Run(lab.Source, "snapshot")
+		require.LessOrEqual(t, len(a.holds()), 4)
+	}
+	// The live tree shares the newest's blocks.
+	grown := a.used() - before
+	t.Logf("wrote %s, and the file system grew by %s", config.Size(73*treeSize), config.Size(grown))
+	assert.LessOrEqual(t, grown, int64(3*treeSize))
+	assert.InDelta(t, treeSize, a.holds()[0].ExclusiveBytes, fileSize, "its files and a little metadata")
+
+	a.link(lab.LinkHeal)
+	a.Run("catalog-0", "wait")
+	old()
+	a.pin("fresh", 1)()
+}
+
+func TestEvacuationOnBtrfsSurvivesKillsAndALostStore(t *testing.T) {
+	t.Parallel()
+	const fileSize = 32 << 10
+	budget := config.Size(*pinnedSnapshots * directories * fileSize / 2)
+	a := newAshford(t, fileSize, lab.Options{RTT: config.Duration(60 * time.Millisecond), HoldBudget: budget})
+	change := func(round int) {
+		a.overwrite(2)
+		a.Run(lab.Source, "snapshot", "--wait")
+		if round%4 == 3 {
+			a.restart(a.Kill, fmt.Sprint([]string{"store-", "catalog-"}[round/4%2], round%3))
+		}
+	}
+	var checks []func()
+	for round := range *pinnedSnapshots {
+		for dir := range directories {
+			checks = append(checks, a.pin(fmt.Sprintf("job-%d-%d", round, dir), dir))
+		}
+		change(round)
+	}
+	for round := range *pinnedSnapshots {
+		change(round)
+	}
+	var holds source.HoldList
+	require.Eventually(t, func() bool {
+		holds = a.holds()
+		held := a.report().HeldBytes
+		return held >= 0 && held <= int64(budget)
+	}, hang, 100*time.Millisecond)
+	t.Logf("%d jobs on %d holds of %s, under a budget of %s", len(checks), len(holds), config.Size(a.report().HeldBytes), budget)
+	a.restart(a.Wipe, "store-1")
+	for _, check := range checks {
+		check()
+	}
+}
+
+func TestBtrfsSourceGoesOnAfterAWipeAndARollback(t *testing.T) {
+	t.Parallel()
+	a := newAshford(t, 32<<10, lab.Options{Catalogs: 1, Stores: 1})
+	saved, savedSeeds := filepath.Join(a.fs.Mount, "saved"), a.seeds
+	a.fs.Btrfs("subvolume", "snapshot", "-r", a.fs.Subvolume, saved)
+	first := a.pin("first", 0)
+	a.overwrite(4)
+	a.Run(lab.Source, "snapshot", "--wait")
+	a.pin("hydrated", 1)()
+
+	a.restart(a.Wipe, lab.Source)
+	a.Run(lab.Source, "snapshot", "--wait")
+	assert.Zero(t, a.report().FilesScanned)
+	a.link(lab.LinkCut)
+	a.pin("still-hydrated", 1)()
+	a.link(lab.LinkHeal)
+
+	before := a.pin("before-rollback", 2)
+	a.fs.Btrfs("subvolume", "delete", a.fs.Subvolume)
+	a.fs.Btrfs("subvolume", "snapshot", saved, a.fs.Subvolume)
+	a.seeds = savedSeeds
+	a.Run(lab.Source, "snapshot", "--wait")
+	a.pin("after-rollback", 1)()
+	first()
+	before()
+}
