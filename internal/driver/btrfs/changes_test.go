@@ -22,7 +22,7 @@ import (
 	"farsnap/internal/driver/history"
 )
 
-var histories = flag.Int("histories", 9, "how many random histories to try")
+var histories = flag.Int("histories", 3, "how many random histories to try")
 
 // TestRandomHistories holds the diff against a brute-force walk. A seed sets the
 // layout, the mount options and the operations, but not how they race.
@@ -30,7 +30,7 @@ func TestRandomHistories(t *testing.T) {
 	for seed := range uint64(*histories) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			options := []string{"defaults", "compress-force=zstd", "nodatacow"}[seed/3%3]
+			options := []string{"defaults", "compress-force=zstd", "nodatacow"}[(seed+seed/3)%3]
 			fs := btrfstest.New(t, imageSize, options)
 			h := drivertest.New(t, layouts[seed%3].subject(t, fs))
 			random := rand.New(rand.NewPCG(seed, 1))

@@ -83,8 +83,9 @@ func (h *Harness) Take() *Taken {
 	children := map[tree.Ino][]tree.Entry{}
 	names := 0
 	for ino, f := range s.Files {
-		require.True(h.t, ino > 0 && ino < 1<<63 && len(f.Links) > 0, "inode %d has names %v", ino, f.Links)
-		require.True(h.t, !f.Attr.IsDir() || len(f.Links) == 1, "directory %d has names %v", ino, f.Links)
+		if ino == 0 || ino >= 1<<63 || len(f.Links) == 0 || f.Attr.IsDir() && len(f.Links) > 1 {
+			h.t.Fatalf("inode %d, of mode %o, has the names %v", ino, f.Attr.Mode, f.Links)
+		}
 		for _, l := range f.Links {
 			children[l.Parent] = append(children[l.Parent], tree.Entry{Link: l, Attr: f.Attr})
 			names++
@@ -159,8 +160,9 @@ func (h *Harness) Changes(older, newer *Taken) map[tree.Ino]driver.File {
 		}
 		delete(applied, ino)
 		if f, emitted := changes[ino]; want.Attr.IsRegular() && (!emitted || f.SameContents) {
-			require.Equal(h.t, older.Files[ino].Attr.FileID, want.Attr.FileID, "%q is another file", name)
-			require.Equal(h.t, older.Truth[older.paths[ino]].Sum, newer.Truth[name].Sum, "%q has other contents", name)
+			if older.Files[ino].Attr.FileID != want.Attr.FileID || older.Truth[older.paths[ino]].Sum != newer.Truth[name].Sum {
+				h.t.Fatalf("%q is another file, or has other contents", name)
+			}
 		}
 	}
 	require.Empty(h.t, applied, "deletions were missed")
