@@ -1,0 +1,60 @@
+# The btrfs diff, and where snapshots can live
+
+## The problem
+
+The design study's diff searched the newer snapshot with `min_transid` T+1, T being the older snapshot's `otransid`,
+and found that it silently misses changes when the snapshots are stored inside the live subvolume. But a user may
+name the mounted top level, or a subvolume that is mounted alone, and then no path is outside it. Sites also keep
+their own snapshots inside.
+
+## Why inside misses
+
+`create_pending_snapshot` in the kernel's `transaction.c` copies the root first, and inserts the snapshot's directory
+entry afterwards, in the same transaction. That directory changes in T, yet the snapshot of T lacks the change.
+
+`TestSiteSnapshotsInsideTheSubvolume` shows it: with T+1 the entry is missed, and with T it is found. The first two
+tries at showing it passed with T+1, because something touched the directory again: pruning in one, and in the other
+the atime update from the test's own listing. It needs `noatime`.
+
+## Options
+
+| | |
+|---|---|
+| T+1, and refuse snapshots inside | Rules out the top level, and is still wrong when the site snapshots into the subvolume in our transaction |
+| A private mount of the top level | Doesn't help when the source is the top level. Not built |
+| T itself, dropping inodes whose items are equal in both | Chosen, always |
+| Our snapshots in a nested subvolume | Chosen too, when there is no outside. It is a tree of its own, so taking a snapshot changes nothing in the next |
+
+The price of T is looking again at what changed in the last transaction before the older snapshot. On three million
+files, a diff of 1,000 changes took 148 ms cold and 31 ms warm; straight after a diff of 285,000, 234 and 35 ms. The
+machine was shared, with a load near 100 on 32 cores. `docs/drivers.md` has the rest of that run. A profile of the
+listing showed about 1.3 µs of CPU a file, three quarters of it in the ioctl.
+
+## Departures from the study
+
+- A big directory is compared in fixed windows of 512 indexes around its rewritten entries, not in runs widened to
+  their neighbours, since a search can't go backwards. The same check of the size decides whether to compare the rest.
+- No set of deleted files is kept. A file with several names is emitted when its first name comes by, and removed names
+  go to tasks in lists of 4,096.
+- A listing is the diff from an empty snapshot, so there is one code path.
+
+## A snapshot that someone wrote to
+
+Root can make a snapshot writable, write, and make it read-only again. The signs come at different times, so there are
+three checks: the file's ctime after every read (at once), the inode item's transaction (after writeback), and the
+subvolume's `ctransid` (after the commit).
+
+## Do the tests bite?
+
+The driver was broken on purpose in five ways.
+
+| Break | Caught by |
+|---|---|
+| T+1 | Nothing at first; now the test above |
+| ctime in place of extents | Nothing at first: the racing writers changed every file between every two snapshots. Now each raced snapshot is followed by a quiet one |
+| No full comparison when sizes don't add up | `TestEmptiedLeaves` |
+| No INODE_EXTREF | The random histories |
+| A clone's own `otransid` | `TestFollowChooses` |
+
+Unbroken, it matched the brute-force walk on 150 seeded histories of 13 snapshots each, over three layouts and three sets
+of mount options, with remounts, racing writers, and balances before and during diffs.
