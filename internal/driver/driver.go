@@ -112,10 +112,3 @@ type Driver interface {
 	// Close ends the driver's use. Holds stay.
 	Close() error
 }
-
-// Accountant is a Driver whose file system must be told to count what snapshots
-// cost, which slows it. A source that has a hold budget calls Account at start.
-type Accountant interface {
-	// Account makes Space report Held from now on.
-	Account(ctx context.Context) error
-}

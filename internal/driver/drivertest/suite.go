@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
@@ -236,6 +237,7 @@ func allAtOnce(h *Harness) {
 		group.Go(func() (err error) {
 			for err == nil && running.Err() == nil {
 				err = call()
+				time.Sleep(time.Millisecond)
 			}
 			return err
 		})
