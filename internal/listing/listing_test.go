@@ -173,9 +173,12 @@ func TestDroppedSnapshotIsUnavailableAndItsStubsDead(t *testing.T) {
 func TestCacheLoadsOnceAndKeepsItsBound(t *testing.T) {
 	c := newCache[tree.Ino](10 * (100 + itemOverhead))
 	var count atomic.Int32
-	load := func(at place) (tree.Ino, int, error) { count.Add(1); return at.dir, 100, nil }
-	_, err := c.get(place{dir: 7}, func(place) (tree.Ino, int, error) { return 0, 0, errors.New("disk") })
-	require.Error(t, err)
+	fault := errors.New("disk")
+	load := func(at place) (tree.Ino, int, error) { count.Add(1); return at.dir, 100, fault }
+	_, err := c.get(place{dir: 7}, load)
+	require.ErrorIs(t, err, fault)
+	fault = nil
+	count.Store(0)
 	var callers sync.WaitGroup
 	for range 100 {
 		callers.Go(func() {
