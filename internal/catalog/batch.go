@@ -27,6 +27,9 @@ type Batch struct {
 	base    tree.Snapshot
 	number  uint64
 	mode    Mode
+	// Whether each record of the files keyspace is known to be a change, because it
+	// was made from the base's own. Looking it up again would be a second pass.
+	exactFiles bool
 
 	mu     sync.Mutex
 	tables []string

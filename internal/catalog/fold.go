@@ -45,6 +45,7 @@ func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(drive
 	}
 	defer records.Close()
 	if b.mode == Changes {
+		b.exactFiles = true
 		err = b.sortChanges(ctx, records, fresh, produce)
 	} else {
 		err = sortFiles(ctx, records, produce, func(into *recorder, f *driver.File) { into.file(f, fresh, nil) })

@@ -45,7 +45,12 @@ func (w *writer) put(key, value []byte) (err error) {
 		return fmt.Errorf("%w: %q", ErrRecord, key)
 	}
 	var old []byte
-	if w.old != nil {
+	switch {
+	case w.batch.exactFiles && key[0] == FilesSpace:
+		if len(value) == 0 {
+			old = Present
+		}
+	case w.old != nil:
 		if err := w.deleteUpTo(key); err != nil {
 			return err
 		}
