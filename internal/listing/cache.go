@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"hash/maphash"
 	"math"
 	"sync"
 
@@ -15,8 +16,12 @@ var loads = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "farsnap_listing_loads_total", Help: "Pages and subtree sizes that were not cached, and were read from the catalog.",
 })
 
-// itemOverhead is about what the cache spends on an item, beside its contents.
-const itemOverhead = 400
+const (
+	// itemOverhead is about what the cache spends on an item, beside its contents.
+	itemOverhead = 400
+	// shardCount spreads the locking: one reply may take thousands of pages.
+	shardCount = 64
+)
 
 // place names a page, or with an empty `after` a directory. What a snapshot has
 // there never changes, so nothing is ever invalidated.
@@ -28,6 +33,11 @@ type place struct {
 
 // cache keeps up to a number of bytes, and loads each item once however many ask.
 type cache[V any] struct {
+	seed   maphash.Seed
+	shards [shardCount]shard[V]
+}
+
+type shard[V any] struct {
 	mu          sync.Mutex
 	items       *simplelru.LRU[place, *item[V]]
 	loading     map[place]*item[V]
@@ -42,13 +52,21 @@ type item[V any] struct {
 }
 
 func newCache[V any](limit int64) *cache[V] {
-	items, _ := simplelru.NewLRU[place, *item[V]](math.MaxInt, nil) // It fails only for a size below 1.
-	return &cache[V]{items: items, loading: map[place]*item[V]{}, limit: limit}
+	c := &cache[V]{seed: maphash.MakeSeed()}
+	for i := range c.shards {
+		items, _ := simplelru.NewLRU[place, *item[V]](math.MaxInt, nil) // It fails only for a size below 1.
+		c.shards[i] = shard[V]{items: items, loading: map[place]*item[V]{}, limit: limit / shardCount}
+	}
+	return c
 }
 
 // get returns an item. A load reads only the local disk and takes no context, so
 // one caller's leaving can't fail the others. Errors aren't kept.
 func (c *cache[V]) get(key place, load func(place) (value V, size int, err error)) (V, error) {
+	return c.shards[maphash.Comparable(c.seed, key)%shardCount].get(key, load)
+}
+
+func (c *shard[V]) get(key place, load func(place) (V, int, error)) (V, error) {
 	c.mu.Lock()
 	it, ok := c.items.Get(key)
 	if !ok {

@@ -171,7 +171,7 @@ func TestDroppedSnapshotIsUnavailableAndItsStubsDead(t *testing.T) {
 }
 
 func TestCacheLoadsOnceAndKeepsItsBound(t *testing.T) {
-	c := newCache[tree.Ino](10 * (100 + itemOverhead))
+	c := newCache[tree.Ino](shardCount * 10 * (100 + itemOverhead))
 	var count atomic.Int32
 	fault := errors.New("disk")
 	load := func(at place) (tree.Ino, int, error) { count.Add(1); return at.dir, 100, fault }
@@ -189,10 +189,12 @@ func TestCacheLoadsOnceAndKeepsItsBound(t *testing.T) {
 	}
 	callers.Wait()
 	assert.EqualValues(t, 1, count.Load())
-	for dir := range tree.Ino(100) {
+	for dir := range tree.Ino(10_000) {
 		_, _ = c.get(place{dir: dir}, load)
 	}
-	assert.Equal(t, 10, c.items.Len())
+	for i := range c.shards {
+		assert.Equal(t, 10, c.shards[i].items.Len())
+	}
 }
 
 // BenchmarkList gathers and encodes a reply of 1,600 directories of ten entries.

@@ -1,6 +1,7 @@
 package transfer_test
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"io/fs"
@@ -20,6 +21,7 @@ import (
 	"farsnap/internal/config"
 	"farsnap/internal/driver"
 	"farsnap/internal/lab/synthetic"
+	"farsnap/internal/monitor"
 	"farsnap/internal/tree"
 	"farsnap/internal/wire/wiretest"
 )
@@ -62,6 +64,35 @@ func BenchmarkReplicate(b *testing.B) {
 	}
 	timed(b, "reclaim", func() { require.NoError(b, source.Reclaim(ctx, func(s tree.Snapshot) bool { return s.Number != 1 })) })
 	timed(b, "verify", func() { require.NoError(b, source.Verify(ctx, source.Newest())) })
+}
+
+// BenchmarkResume ends a seed's pull when 90% of its records are applied, pulls
+// again, and reports how much was sent twice.
+func BenchmarkResume(b *testing.B) {
+	site := wiretest.NewSite(b)
+	d, err := synthetic.Open(config.Synthetic{Files: *benchFiles, Seed: 1}, b.TempDir())
+	require.NoError(b, err)
+	defer d.Close()
+	source, replica := newNode(b, site, vfs.Default, b.TempDir()), newNode(b, site, vfs.Default, b.TempDir())
+	taken, err := d.Take(ctx)
+	require.NoError(b, err)
+	to, err := source.Fold(ctx, tree.Snapshot{Number: 1, UUID: taken.UUID}, catalog.Full, func(emit driver.Emit) error { return d.Scan(ctx, taken.UUID, emit) })
+	require.NoError(b, err)
+
+	doomed, kill := context.WithCancel(ctx)
+	defer kill()
+	go func() {
+		for replica.Progress().Records < 2*to.Entries*9/10 && monitor.Sleep(doomed, time.Millisecond) {
+			continue
+		}
+		kill()
+	}()
+	require.Error(b, replica.Pull(doomed, source.conns, to), "the tree is too small to interrupt")
+	require.NoError(b, replica.Pull(ctx, source.conns, to))
+	p := replica.Progress()
+	whole := p.Bytes + p.ResumedBytes
+	b.ReportMetric(100*float64(source.sender.Sent()-whole)/float64(whole), "%resent")
+	b.ReportMetric(100*float64(p.ResumedBytes)/float64(whole), "%kept")
 }
 
 func pullEverywhere(b *testing.B, source *node, nodes []*node) {
