@@ -46,3 +46,8 @@ Moving a dropped snapshot's changes up to the next kept one would keep the log s
 accumulated difference at every snapshot. So changes stay where they were written, and go with their versions. Dropping a snapshot sweeps the changes on
 whichever side of it spans fewer snapshots. Dropping two snapshots of 3M changes each from the 50M tree took 44 s on one goroutine. After 2,000 small
 snapshots under a moving pin, the database was 8 files.
+
+## What the power-loss test found
+
+`TestPowerLossAtEveryStep` clones the disk before each write, keeping none, half or all of what is unsynced. One clone had Pebble's marker file without the
+manifest that it names, and wouldn't open: Pebble syncs the directory only after making both. The catalog now syncs it before any marker is made.

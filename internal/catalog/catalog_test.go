@@ -94,6 +94,7 @@ func TestManyVersionsOfOneName(t *testing.T) {
 }
 
 func TestStorageLevelsOff(t *testing.T) {
+	t.Parallel()
 	disk := vfs.NewMem()
 	c := open(t, disk)
 	defer c.Close()

@@ -9,9 +9,11 @@ import (
 	"regexp"
 	"runtime"
 	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -62,11 +64,29 @@ func (c *Catalog) removeDatabase() error {
 	if err := c.fs.Rename(c.fs.PathJoin(c.dir, formatDir), doomed); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	dir, err := c.fs.OpenDir(c.dir)
+	return syncDir(c.fs, c.dir)
+}
+
+func syncDir(disk vfs.FS, path string) error {
+	dir, err := disk.OpenDir(path)
 	if err != nil {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// orderedFS syncs a directory before a marker file is made in it. Pebble creates
+// a manifest and the marker that names it with no directory sync in between, so
+// a power loss could keep the marker alone.
+type orderedFS struct{ vfs.FS }
+
+func (o orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(o.PathBase(name), "marker.") {
+		if err := syncDir(o.FS, o.PathDir(name)); err != nil {
+			return nil, err
+		}
+	}
+	return o.FS.Create(name, category)
 }
 
 func (c *Catalog) scratchPath() string {
@@ -85,7 +105,7 @@ func newBlockCache(size int64) *pebble.Cache {
 
 func (c *Catalog) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                         c.fs,
+		FS:                         orderedFS{c.fs},
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		Logger:                     logger{},
 		MaxOpenFiles:               8192,

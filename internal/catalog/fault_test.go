@@ -23,6 +23,7 @@ import (
 )
 
 func TestPowerLossAtEveryStep(t *testing.T) {
+	t.Parallel()
 	type crash struct {
 		disk     *vfs.MemFS
 		promised []*catalogtest.State
@@ -39,14 +40,15 @@ func TestPowerLossAtEveryStep(t *testing.T) {
 		defer mu.Unlock()
 		promised = states
 	}
-	c := open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	watched := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			mu.Lock()
 			defer mu.Unlock()
 			crashes = append(crashes, crash{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: len(crashes) % 3 * 50, RNG: random}), promised})
 		}
 		return nil
-	})))
+	}))
+	c := open(t, watched)
 	model := catalogtest.New(1)
 	var s []*catalogtest.State
 	fold := func(mode catalog.Mode) {
@@ -58,6 +60,8 @@ func TestPowerLossAtEveryStep(t *testing.T) {
 	for range 4 {
 		fold(catalog.Changes)
 	}
+	require.NoError(t, c.Close())
+	c = open(t, watched)
 	promise(s[1], s[3], s[4])
 	require.NoError(t, c.Reclaim(ctx, func(k tree.Snapshot) bool { return k == s[1].Snapshot || k == s[3].Snapshot }))
 	promise(s[1], s[3])
@@ -93,6 +97,7 @@ func TestPowerLossAtEveryStep(t *testing.T) {
 }
 
 func TestFlippedBitsAreNeverAnswers(t *testing.T) {
+	t.Parallel()
 	disk := vfs.NewCrashableMem()
 	c := open(t, disk)
 	model := catalogtest.New(2)

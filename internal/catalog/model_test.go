@@ -31,6 +31,7 @@ func versionsOf(states []*catalogtest.State) (versions []tree.Version) {
 }
 
 func TestCatalogFollowsTheModel(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		disk := vfs.NewMem()
 		c := open(t, disk)

@@ -68,6 +68,7 @@ func (n *node) through(t *testing.T, meddle func(*pb.SegmentRequest, *pb.Segment
 }
 
 func TestPullsFollowTheModel(t *testing.T) {
+	t.Parallel()
 	site := wiretest.NewSite(t)
 	source, first, second := memoryNode(t, site), memoryNode(t, site), memoryNode(t, site)
 	rapid.Check(t, func(t *rapid.T) {
@@ -127,6 +128,7 @@ func TestSmallDiffIsOneCall(t *testing.T) {
 }
 
 func TestLargeTransfers(t *testing.T) {
+	t.Parallel()
 	site := wiretest.NewSite(t)
 	source := memoryNode(t, site)
 	model := catalogtest.New(2)
