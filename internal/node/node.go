@@ -19,6 +19,7 @@ import (
 	"farsnap/internal/replica"
 	"farsnap/internal/site"
 	"farsnap/internal/store"
+	"farsnap/internal/trail"
 	"farsnap/internal/wire"
 )
 
@@ -61,6 +62,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		}
 		defer c.Close()
 		listing.New(c, cache/4).Register(server)
+		trail.New().Register(server)
 
 		stores, err := site.Connect(id, cfg.Destination.Catalogs)
 		if err != nil {

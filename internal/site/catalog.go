@@ -23,10 +23,23 @@ func (s *Site) Catalog() pb.CatalogClient { return pb.NewCatalogClient(s) }
 // time allowed for an attempt doubles when no node has met it, so a slow call
 // finishes too.
 func (s *Site) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	return s.invoke(ctx, s.spread, method, request, reply, options)
+}
+
+// Trail returns the trail service of the first catalog node that answers. It is of
+// use only if all workers ask the same one.
+func (s *Site) Trail() pb.TrailClient { return pb.NewTrailClient(firstCatalog{s}) }
+
+type firstCatalog struct{ *Site }
+
+func (f firstCatalog) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	return f.invoke(ctx, 0, method, request, reply, options)
+}
+
+func (s *Site) invoke(ctx context.Context, spread int, method string, request, reply any, options []grpc.CallOption) error {
 	for allowed := patience; ; {
 		timeouts := 0
-		catalogs := s.layout.Load().preferred(s.spread)
-		for _, p := range catalogs {
+		for _, p := range s.layout.Load().preferred(spread) {
 			started := time.Now()
 			attempt, cancel := context.WithTimeout(ctx, allowed)
 			err := p.conn.Invoke(attempt, method, request, reply, options...)

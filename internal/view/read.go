@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,7 +46,9 @@ func (r *demand) run(ctx context.Context) error {
 	v := r.view
 	v.stats.read.Add(int64(len(r.into)))
 	v.budget.earn(len(r.into))
-	v.regions.noteRead(r.file.Ino)
+	if v.regions.noteRead(r.file.Ino) && r.file.Size <= trailFileSize {
+		v.step(ctx, r.file)
+	}
 	class := v.readAhead(r.file.Stub(), r.offset, r.offset+int64(len(r.into)))
 	var lacking []block.ID
 	for id := (block.ID{Stub: r.file.Stub(), Index: r.offset / block.Size}); id.Offset() < r.offset+int64(len(r.into)); id.Index++ {
@@ -103,7 +106,7 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID, class pb.Class) erro
 	v, started := r.view, time.Now()
 	var once sync.Once
 	var damage error
-	outcome, err := v.fly(ctx, class, ids, func(frame block.Frame) {
+	outcome, err := v.fly(ctx, site.Ask{Class: class}, ids, func(frame block.Frame) {
 		if err := r.fill(frame.ID(), cached{frame: bytes.Clone(frame)}, true); err != nil {
 			once.Do(func() { damage = err })
 		}
@@ -121,27 +124,30 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID, class pb.Class) erro
 	v.budget.charge(outcome.PulledWireBytes - int64(len(r.into)))
 	m := miss{dir: r.file.Parent, file: r.file.Stub(), waited: time.Since(started), cold: outcome.ColdBytes > 0}
 	if m.cold {
-		v.stats.coldWaits.Add(1)
-		v.stats.coldNanos.Add(int64(m.waited))
+		v.stats.waitedCold(m.waited)
+		v.trail.noteColdWait()
 		v.waitedOnFile(m)
 	}
-	v.regions.noteMiss(m)
+	if m.cold || !v.trail.following() {
+		v.regions.noteMiss(m)
+	}
 	return nil
 }
 
-// fly reads blocks of one file, in rising order, whose flights the caller has
-// begun. It ends each flight as the block lands.
-func (v *View) fly(ctx context.Context, class pb.Class, ids []block.ID, deliver func(block.Frame)) (site.Outcome, error) {
-	flights, landed := &v.host.blocks.flights, make([]bool, ids[len(ids)-1].Index-ids[0].Index+1)
-	outcome, err := v.host.site.Read(ctx, site.Ask{Class: class, Job: v.job}, ids, func(frame block.Frame) {
+// fly reads blocks whose flights the caller has begun, and ends each as it lands.
+func (v *View) fly(ctx context.Context, ask site.Ask, ids []block.ID, deliver func(block.Frame)) (site.Outcome, error) {
+	flights := &v.host.blocks.flights
+	ask.Job = v.job
+	outcome, err := v.host.site.Read(ctx, ask, ids, func(frame block.Frame) {
 		deliver(frame)
-		landed[frame.ID().Index-ids[0].Index] = true
 		flights.end(frame.ID())
 	})
+	if err == nil {
+		ids = slices.Concat(outcome.Missing, outcome.Gone, outcome.Failed)
+	}
+	// After an error this may end another's flight, whose waiters then ask again.
 	for _, id := range ids {
-		if !landed[id.Index-ids[0].Index] {
-			flights.end(id)
-		}
+		flights.end(id)
 	}
 	return outcome, err
 }

@@ -107,9 +107,9 @@ func (v *View) readAhead(file tree.Stub, start, end int64) pb.Class {
 	if r.start > 0 {
 		urgent = min(urgent, r.end+2*length)
 	}
-	r.near = v.advance(file, max(r.near, next), urgent, 1, v.bring(pb.Class_CLASS_WAITED))
+	r.near = v.advance(file, max(r.near, next), urgent, 1, v.bring(site.Ask{Class: pb.Class_CLASS_WAITED}))
 	if length >= opening/2 {
-		r.near = v.advance(file, max(r.near, next), r.end+min(2*length, limit), nearStep, v.bring(pb.Class_CLASS_AHEAD))
+		r.near = v.advance(file, max(r.near, next), r.end+min(2*length, limit), nearStep, v.bring(site.Ask{Class: pb.Class_CLASS_AHEAD}))
 	}
 	if window := min(4*length, maxFar); state.cold && length >= opening {
 		r.far = v.advance(file, max(r.far, r.near, next), r.end+window, window/8, v.hydrate(pb.Class_CLASS_AHEAD))
@@ -180,13 +180,13 @@ func (v *View) settle(taken int64, outcome site.Outcome) {
 
 // bring fetches into memory. The flights begin at once, so that the next read
 // waits for them. A guess that fails is dropped: its reader will meet the error.
-func (v *View) bring(class pb.Class) fetcher {
+func (v *View) bring(ask site.Ask) fetcher {
 	cache := v.host.blocks
 	return func(ids []block.ID) func() site.Outcome {
 		ids = slices.DeleteFunc(ids, func(id block.ID) bool { return cache.has(id) || cache.flights.begin(id) != nil })
 		return func() (outcome site.Outcome) {
 			if len(ids) > 0 {
-				outcome, _ = v.fly(v.ctx, class, ids, cache.keep)
+				outcome, _ = v.fly(v.ctx, ask, ids, cache.keep)
 			}
 			return outcome
 		}

@@ -106,13 +106,14 @@ func (r *regions) get(ino tree.Ino) known {
 	return r.files[ino]
 }
 
-func (r *regions) noteRead(ino tree.Ino) {
+// noteRead reports whether this is the file's first read.
+func (r *regions) noteRead(ino tree.Ino) (first bool) {
 	r.update(ino, func(k *known) {
-		if !k.read {
-			k.read = true
+		if first, k.read = !k.read, true; first {
 			r.unread -= int64(k.lookedAhead)
 		}
 	})
+	return first
 }
 
 // noteMiss counts a file once, so that scattered reads of one large file say

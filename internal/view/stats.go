@@ -26,6 +26,11 @@ type counters struct {
 	read, coldWaits, coldNanos, guessedWire atomic.Int64
 }
 
+func (c *counters) waitedCold(d time.Duration) {
+	c.coldWaits.Add(1)
+	c.coldNanos.Add(int64(d))
+}
+
 // Stats returns the view's counters.
 func (v *View) Stats() Stats {
 	asked, unread := v.regions.lookedAhead()

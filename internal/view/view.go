@@ -86,6 +86,7 @@ type View struct {
 	walk    walkState
 	files   fileStates
 	regions regions
+	trail   trailState
 	budget  budget
 	stats   counters
 }
@@ -129,6 +130,7 @@ func (h *Host) newView(l *lease.Lease, options Options) *View {
 	v.regions.init()
 	v.budget.init()
 	v.guessing.Go(v.plan)
+	v.guessing.Go(v.followTrail)
 	v.guessing.Go(func() {
 		select {
 		case <-l.Ended():
