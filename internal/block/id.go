@@ -28,6 +28,15 @@ type ID struct {
 // Count returns how many blocks a file of that size has.
 func Count(size int64) int64 { return size/Size + min(size%Size, 1) }
 
+// Span appends the blocks that hold a file's bytes from `from` up to `to`, or up to
+// its end if that comes first.
+func Span(dst []ID, file tree.Stub, from, to int64) []ID {
+	for i := from / Size; i < Count(min(to, file.Size)); i++ {
+		dst = append(dst, ID{Stub: file, Index: i})
+	}
+	return dst
+}
+
 // Offset returns where the block starts in its file.
 func (id ID) Offset() int64 { return id.Index * Size }
 

@@ -18,7 +18,7 @@ func (v *View) gatherRoom() int64 { return v.host.blocks.capacity / 8 * 7 }
 
 func (v *View) considerGathering(around []*region) {
 	warm := func(r *region) *tally { return &r.warm }
-	price := func(r *region) int64 { return min(r.cost(block.Size, block.Size), 4*v.gatherRoom()) }
+	price := func(r *region) int64 { return min(r.cost(smallFile, smallFile), 4*v.gatherRoom()) }
 	if r := v.choose(around, warm, storeWaitWorth, price); r != nil {
 		for _, inner := range around {
 			if inner.warm.earned = 0; inner == r {
@@ -29,10 +29,10 @@ func (v *View) considerGathering(around []*region) {
 	}
 }
 
-// gather copies into memory the one-block files of a subtree that the stores have,
+// gather copies into memory the small files of a subtree that the stores have,
 // until the cache is full of them. Nothing crosses the link.
 func (v *View) gather(dir tree.Ino) (worthwhile bool) {
-	files := v.filesUnder(dir, func(file tree.Stub, k known) bool { return file.Size <= block.Size && !k.read && !k.gathered })
+	files := v.filesUnder(dir, func(file tree.Stub, k known) bool { return file.Size <= smallFile && !k.read && !k.gathered })
 	cache, asked := v.host.blocks, 0
 	var got atomic.Int64
 	var calls errgroup.Group
@@ -41,8 +41,8 @@ func (v *View) gather(dir tree.Ino) (worthwhile bool) {
 		var ids []block.ID
 		room := min(v.gatherRoom()-cache.unreadBytes(), v.gatherRoom()/gathersOut/2, batchBytes)
 		for ; len(files) > 0 && len(ids) < batchBlocks && files[0].Size <= room; files = files[1:] {
-			if id := (block.ID{Stub: files[0]}); !cache.has(id) {
-				ids, room = append(ids, id), room-id.Stub.Size
+			if file := files[0]; !cache.has(block.ID{Stub: file}) {
+				ids, room = block.Span(ids, file, 0, file.Size), room-file.Size
 			}
 		}
 		if len(ids) == 0 {

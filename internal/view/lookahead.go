@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// Look-ahead first takes the start of every file. If waits go on, it takes the
-	// rest of those that aren't huge.
+	// Look-ahead takes the start of every file, which sets its price, and then the
+	// rest of those that aren't large.
 	fileStart   = 1 << 20
-	wholeBelow  = 128 << 20
+	wholeBelow  = 64 << 20
 	batchBytes  = 32 << 20
 	batchBlocks = 4096
 	batchesOut  = 8 // at once
@@ -25,11 +25,9 @@ const (
 func (v *View) considerLookAhead(around []*region, gain int64) {
 	cold := func(r *region) *tally { return &r.cold }
 	r := v.choose(around, cold, gain, func(r *region) int64 { return r.cost(fileStart, math.MaxInt64) })
-	if r == nil {
-		return
+	if r != nil {
+		v.start(&r.cold, func() bool { return v.lookAhead(r.dir) })
 	}
-	whole := r.cold.affords(r.cost(wholeBelow, wholeBelow))
-	v.start(&r.cold, func() bool { return v.lookAhead(r.dir, whole) })
 }
 
 // start runs a region's fetch, which returns whether it brought anything.
@@ -62,17 +60,11 @@ func (v *View) filesUnder(dir tree.Ino, wanted func(tree.Stub, known) bool) []tr
 
 // lookAhead has the stores hydrate a subtree, as far as the budget goes. They merge
 // it with the same guess from other workers.
-func (v *View) lookAhead(dir tree.Ino, whole bool) (asked bool) {
+func (v *View) lookAhead(dir tree.Ino) (asked bool) {
 	files := v.filesUnder(dir, func(file tree.Stub, k known) bool { return !k.read && int64(k.lookedAhead) < file.Size })
 	b := batcher{view: v, slots: make(chan struct{}, batchesOut)}
-	affordable := b.addAll(files, func(tree.Stub) int64 { return fileStart })
-	if affordable && whole {
-		b.addAll(files, func(file tree.Stub) int64 {
-			if file.Size < wholeBelow {
-				return file.Size
-			}
-			return 0
-		})
+	if b.addAll(files, fileStart) {
+		b.addAll(slices.DeleteFunc(files, func(file tree.Stub) bool { return file.Size > wholeBelow }), wholeBelow)
 	}
 	b.flush()
 	b.running.Wait()
@@ -90,19 +82,17 @@ type batcher struct {
 }
 
 // addAll asks for the start of each file, and returns false when the budget ends.
-func (b *batcher) addAll(files []tree.Stub, length func(tree.Stub) int64) bool {
+func (b *batcher) addAll(files []tree.Stub, length int64) bool {
 	r := &b.view.regions
 	for _, file := range files {
-		from, to := int64(r.get(file.Ino).lookedAhead), min(length(file), file.Size)
+		from, to := int64(r.get(file.Ino).lookedAhead), min(length, file.Size)
 		if from >= to {
 			continue
 		}
 		if b.view.ctx.Err() != nil || !b.pay(to-from) {
 			return false
 		}
-		for i := from / block.Size; i < block.Count(to); i++ {
-			b.ids = append(b.ids, block.ID{Stub: file, Index: i})
-		}
+		b.ids = block.Span(b.ids, file, from, to)
 		r.update(file.Ino, func(k *known) {
 			k.lookedAhead = uint32(to)
 			if r.asked += to - from; !k.read {

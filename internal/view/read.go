@@ -46,7 +46,7 @@ func (r *demand) run(ctx context.Context) error {
 	v := r.view
 	v.stats.read.Add(int64(len(r.into)))
 	v.budget.earn(len(r.into))
-	if v.regions.noteRead(r.file.Ino) && r.file.Size <= trailFileSize {
+	if v.regions.noteRead(r.file.Ino) && r.file.Size <= smallFile {
 		v.step(ctx, r.file)
 	}
 	class := v.readAhead(r.file.Stub(), r.offset, r.offset+int64(len(r.into)))

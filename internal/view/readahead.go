@@ -31,7 +31,7 @@ const (
 // A wait for the source is worth the bytes that a guess could have brought in
 // that time. Long waits mean a busy link, which would have brought no more.
 const (
-	guessRate      = 512 << 20 // bytes a second
+	guessRate      = 1 << 30   // bytes a second
 	maxWorthwhile  = 100 * time.Millisecond
 	wholeFileStep  = 256 << 20
 	wholeFileWaits = 2 // one wait may be a look at the header
@@ -150,10 +150,7 @@ func (v *View) advance(file tree.Stub, from, to, step int64, fetch fetcher) int6
 		return from
 	}
 	taken := v.budget.take(to-from, 0)
-	var ids []block.ID
-	for i := range taken / block.Size {
-		ids = append(ids, block.ID{Stub: file, Index: from/block.Size + i})
-	}
+	ids := block.Span(nil, file, from, from+taken/block.Size*block.Size)
 	if len(ids) == 0 || !v.host.guesses.TryAcquire(1) {
 		v.budget.refund(taken)
 		return from

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"farsnap/internal/block"
 	"farsnap/internal/tree"
 	"farsnap/internal/wire/pb"
 )
@@ -15,6 +14,9 @@ import (
 // applies twice. Waits for the source lead to look-ahead, if that is on. Waits for
 // a store lead to gathering the subtree's small files that are already hydrated.
 const (
+	// smallFile is the longest file that is gathered or put on a trail. Read-ahead
+	// serves longer ones.
+	smallFile = 1 << 20
 	// minMisses is how many files of a region must have been waited for.
 	minMisses = 3
 	// storeWaitWorth is the bytes that a store could send in the time of one call.
@@ -117,11 +119,12 @@ func (r *regions) noteRead(ino tree.Ino) (first bool) {
 }
 
 // noteMiss counts a file once, so that scattered reads of one large file say
-// nothing about its neighbours.
+// nothing about its neighbours. Nor does a file so long that one wait is a small
+// part of reading it.
 func (r *regions) noteMiss(m miss) {
 	var repeat bool
 	r.update(m.file.Ino, func(k *known) { repeat, k.missed = k.missed, true })
-	if repeat || !m.cold && m.file.Size > block.Size {
+	if repeat || m.file.Size > opening || !m.cold && m.file.Size > smallFile {
 		return
 	}
 	select {

@@ -18,9 +18,6 @@ import (
 // hydrated files that it is told come next. A follower that has caught up waits
 // for the leader's next report: in step with it, every file would be a call.
 const (
-	// trailFileSize is the longest file on a trail. Read-ahead serves longer ones.
-	trailFileSize = 1 << 20
-
 	// The window of files fetched ahead grows with the hints that proved right.
 	firstWindow    = 16
 	maxWindow      = trail.MaxFiles / 2
@@ -154,10 +151,7 @@ func (v *View) fetchHints() {
 	}
 	var ids []block.ID
 	for ; t.fetched < len(t.hints) && within(t.fetched+1, files, bytes); t.fetched++ {
-		file := t.hints[t.fetched].file
-		for i := range block.Count(min(file.Size, trailFileSize)) {
-			ids = append(ids, block.ID{Stub: file, Index: i})
-		}
+		ids = block.Span(ids, t.hints[t.fetched].file, 0, smallFile)
 	}
 	finish := v.bring(site.Ask{HydratedOnly: true})(ids)
 	go func() {
