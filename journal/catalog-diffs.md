@@ -40,6 +40,9 @@ The nodes still look up every record. That is what makes the digest a check of t
 The 3M diff misses its 10 s. Its 231 CPU-seconds would be 7 s on 32 idle cores, but the fold uses at most 16 and ends before the pull starts.
 Putting the content version into the `f` records would save the fold its lookups of renamed files. That has not been tried.
 
+Bulk work first took half of the cores. On separate machines with 8 cores at the source and 4 on a node, that left both under half busy for the 80 s of a 3M
+diff. A fold and a seed now take every core, up to 16, and a diff leaves a quarter to listings.
+
 ## Reclaiming
 
 Moving a dropped snapshot's changes up to the next kept one would keep the log short, but with one old pin and a moving head it rewrites the whole

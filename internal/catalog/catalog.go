@@ -40,9 +40,16 @@ type Options struct {
 	FS        vfs.FS // the real disk if nil
 }
 
-// Workers is how many goroutines a bulk job uses. It leaves half of the cores to
-// listings, and bounds the memory that the job's buffers take.
-func Workers() int { return min(max(runtime.GOMAXPROCS(0)/2, 2), 16) }
+// maxWorkers bounds the memory that a bulk job's buffers take.
+const maxWorkers = 16
+
+// Workers is how many goroutines a bulk job uses. It leaves a quarter of the
+// cores to listings.
+func Workers() int { return min(max(runtime.GOMAXPROCS(0)*3/4, 1), maxWorkers) }
+
+// AllWorkers is Workers where nothing is being listed: at the source, and in a
+// catalog that is still empty.
+func AllWorkers() int { return min(runtime.GOMAXPROCS(0), maxWorkers) }
 
 // Catalog is safe for concurrent use.
 type Catalog struct {

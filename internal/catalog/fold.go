@@ -53,7 +53,7 @@ func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(drive
 	if err != nil {
 		return err
 	}
-	err = inParallel(ctx, Range{}.Cut(records.Splits(8*Workers())), func(r Range) error {
+	err = inParallel(ctx, AllWorkers(), Range{}.Cut(records.Splits(maxSplits)), func(r Range) error {
 		return b.Write(r, func(put func(key, value []byte) error) error { return mergeRecords(records, r, put) })
 	})
 	if err == nil && b.sum.entries == 0 {
@@ -63,12 +63,12 @@ func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(drive
 }
 
 func (c *Catalog) newSorter(mode Mode) (*extsort.Sorter, error) {
-	return extsort.New(c.fs, c.scratchPath(), Workers(), sortBufferBytes[mode])
+	return extsort.New(c.fs, c.scratchPath(), AllWorkers(), sortBufferBytes[mode])
 }
 
-func inParallel(ctx context.Context, parts []Range, fn func(Range) error) error {
+func inParallel(ctx context.Context, workers int, parts []Range, fn func(Range) error) error {
 	group, running := errgroup.WithContext(ctx)
-	group.SetLimit(Workers())
+	group.SetLimit(workers)
 	for _, part := range parts {
 		group.Go(func() error {
 			if err := running.Err(); err != nil {

@@ -28,7 +28,7 @@ func (b *Batch) sortChanges(ctx context.Context, records *extsort.Sorter, fresh 
 	if err := sortFiles(ctx, files, produce, (*recorder).change); err != nil {
 		return err
 	}
-	err = inParallel(ctx, Range{}.Cut(files.Splits(4*Workers())), func(r Range) error {
+	err = inParallel(ctx, AllWorkers(), Range{}.Cut(files.Splits(4*AllWorkers())), func(r Range) error {
 		cur, err := b.catalog.newCursor()
 		if err != nil {
 			return err

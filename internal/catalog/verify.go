@@ -20,7 +20,7 @@ func (c *Catalog) Verify(ctx context.Context, s tree.Snapshot) error {
 	}
 	var mu sync.Mutex
 	var sum tally
-	err = inParallel(ctx, Range{}.Cut(splits), func(r Range) error {
+	err = inParallel(ctx, Workers(), Range{}.Cut(splits), func(r Range) error {
 		var part tally
 		err := c.Diff(ctx, tree.Snapshot{}, s, r, func(key, value []byte) bool {
 			part.add(key, value)

@@ -102,9 +102,13 @@ func (r *Receiver) pull(ctx context.Context, conns []*grpc.ClientConn, to tree.S
 		return err
 	}
 	defer batch.Close()
+	workers := catalog.Workers()
+	if batch.Base().Number == 0 {
+		workers = catalog.AllWorkers()
+	}
 	p := &pull{
 		Receiver: r, whole: request{to: to}, batch: batch, spooled: map[requestID]bool{},
-		slots: make(chan pb.TransferClient, window), workers: semaphore.NewWeighted(int64(catalog.Workers())),
+		slots: make(chan pb.TransferClient, window), workers: semaphore.NewWeighted(int64(workers)),
 	}
 	if mode == catalog.Changes {
 		p.whole.from = batch.Base()

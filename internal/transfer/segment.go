@@ -46,11 +46,11 @@ var firstKey = []byte{catalog.FilesSpace}
 var (
 	compressor = sync.OnceValue(func() *zstd.Encoder {
 		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
-			zstd.WithEncoderCRC(false), zstd.WithZeroFrames(false), zstd.WithEncoderConcurrency(catalog.Workers()))
+			zstd.WithEncoderCRC(false), zstd.WithZeroFrames(false), zstd.WithEncoderConcurrency(catalog.AllWorkers()))
 		return e
 	})
 	decompressor = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxColumnBytes), zstd.WithDecoderConcurrency(catalog.Workers()))
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxColumnBytes), zstd.WithDecoderConcurrency(catalog.AllWorkers()))
 		return d
 	})
 )
