@@ -29,15 +29,15 @@ The nodes still look up every record. That is what makes the digest a check of t
 
 ## Where it stands
 
-50M files and three nodes, at a load of about 90, before the fold's last change:
+50M files and three nodes, at a load of 35 to 60. The last row is from an earlier run, at about 90.
 
 | Step | Fold: seconds (CPU) | Pull to three nodes: seconds (CPU) |
 |---|---|---|
-| Seed | 12.2 (126) | 23.1 (290) |
-| 3M changes | 12.5 (94) | 21.9 (137) |
+| Seed | 13.5 (127) | 16.3 (285) |
+| 3M changes | 8.6 (77) | 9.2 (142) |
 | 1,000 changes | 0.20 (0.8) | 0.23 (1.1) |
 
-The 3M diff misses its 10 s. Its 231 CPU-seconds would be 7 s on 32 idle cores, but the fold uses at most 16 and ends before the pull starts.
+The 3M diff misses its 10 s. Its 220 CPU-seconds would be 7 s on 32 idle cores, but the fold uses at most 16 and ends before the pull starts.
 Putting the content version into the `f` records would save the fold its lookups of renamed files. That has not been tried.
 
 Bulk work first took half of the cores. On separate machines with 8 cores at the source and 4 on a node, that left both under half busy for the 80 s of a 3M
