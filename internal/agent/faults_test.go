@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -75,6 +76,22 @@ func TestLinkDown(t *testing.T) {
 		}
 		assert.GreaterOrEqual(t, time.Since(began), timeout)
 		assert.Less(t, time.Since(began), 2*timeout)
+	})
+	t.Run("a read timeout in a mapping is a fault, not zeros", func(t *testing.T) {
+		file, err := os.Open(r.mount(t, root, "--read-timeout=200ms") + "/dir/12")
+		require.NoError(t, err)
+		defer file.Close()
+		mapped, err := unix.Mmap(int(file.Fd()), 0, fileSize, unix.PROT_READ, unix.MAP_SHARED)
+		require.NoError(t, err)
+		defer unix.Munmap(mapped) //nolint:errcheck // the mapping is known to exist
+		defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+		assert.Panics(t, func() { t.Log(mapped[fileSize/2]) })
+	})
+	t.Run("an ended pin fails its waiting readers", func(t *testing.T) {
+		reader := blocked(t, "cat", r.mount(t, root, "--pin=ending")+"/dir/13")
+		ok(t, r.farsnap(root, "unpin", "ending"))
+		assert.Equal(t, 1, reader.wait(t))
+		assert.Contains(t, reader.output.String(), "Stale file handle")
 	})
 	t.Run("unmounting fails the blocked readers", func(t *testing.T) {
 		busy := r.mount(t, root)

@@ -46,5 +46,9 @@ func (a *agent) forward(_ any, stream grpc.ServerStream) error {
 	if err := a.site.Invoke(ctx, method, request, reply); err != nil {
 		return err
 	}
+	if method == pb.Control_Unpin_FullMethodName {
+		// The views here would otherwise learn of it at their next renewal.
+		_ = a.leases.Renew(ctx)
+	}
 	return stream.SendMsg(reply)
 }
