@@ -14,6 +14,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -29,6 +30,10 @@ import (
 
 // maxCallsPerConnection bounds the goroutines that one connection can start.
 const maxCallsPerConnection = 64
+
+// gcPercent keeps the heap within one and a half times the caches. They hold few
+// pointers, so collecting more often costs little.
+const gcPercent = 50
 
 var errNoSection = errors.New("the config has no [agent] section; use a worker's config")
 
@@ -58,6 +63,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	if err := mounts.Check(); err != nil {
 		return err
 	}
+	debug.SetGCPercent(gcPercent)
 	a, err := start(cfg)
 	if err != nil {
 		return err
