@@ -11,11 +11,13 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/config"
+	"farsnap/internal/printable"
 )
 
 const defaultConfigPath = "/etc/farsnap/farsnap.toml"
@@ -41,7 +43,9 @@ func main() {
 	stop()
 	var code exitCode
 	if err != nil && !errors.As(err, &code) {
-		fmt.Fprintln(os.Stderr, "farsnap:", err)
+		for line := range strings.SplitSeq("farsnap: "+err.Error(), "\n") {
+			fmt.Fprintln(os.Stderr, printable.Line(strings.ReplaceAll(line, "\t", "  ")))
+		}
 		code = 1
 	}
 	os.Exit(int(code))
@@ -67,7 +71,9 @@ func reports(cmd *cobra.Command) reporter {
 }
 
 func printJSON(w io.Writer, value any) error {
-	encoder := json.NewEncoder(w)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
+	encoded, err := json.MarshalIndent(value, "", "  ")
+	if err == nil {
+		_, err = fmt.Fprintf(w, "%s\n", printable.JSON(encoded))
+	}
+	return err
 }

@@ -730,6 +730,7 @@ type SourceReport struct {
 	Link             *LinkReport `protobuf:"bytes,16,opt,name=link,proto3" json:"link,omitempty"`
 	Notes            []string    `protobuf:"bytes,17,rep,name=notes,proto3" json:"notes,omitempty"` // the driver's
 	Problems         []*Problem  `protobuf:"bytes,18,rep,name=problems,proto3" json:"problems,omitempty"`
+	Holds            []*Hold     `protobuf:"bytes,19,rep,name=holds,proto3" json:"holds,omitempty"` // oldest first
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -886,6 +887,13 @@ func (x *SourceReport) GetNotes() []string {
 func (x *SourceReport) GetProblems() []*Problem {
 	if x != nil {
 		return x.Problems
+	}
+	return nil
+}
+
+func (x *SourceReport) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
 	}
 	return nil
 }
@@ -1227,7 +1235,7 @@ const file_source_proto_rawDesc = "" +
 	"\areasons\x18\x05 \x03(\tR\areasons\x12%\n" +
 	"\x04pins\x18\x06 \x03(\v2\x11.farsnap.v1.ClaimR\x04pins\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x03R\x05bytes\x12'\n" +
-	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"\xf3\x05\n" +
+	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"\x9b\x06\n" +
 	"\fSourceReport\x12,\n" +
 	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\x06newest\x12\x1a\n" +
 	"\bactivity\x18\x02 \x01(\tR\bactivity\x12'\n" +
@@ -1250,7 +1258,8 @@ const file_source_proto_rawDesc = "" +
 	"\x12seconds_until_full\x18\x0f \x01(\x03R\x10secondsUntilFull\x12*\n" +
 	"\x04link\x18\x10 \x01(\v2\x16.farsnap.v1.LinkReportR\x04link\x12\x14\n" +
 	"\x05notes\x18\x11 \x03(\tR\x05notes\x12/\n" +
-	"\bproblems\x18\x12 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems\"\x84\x01\n" +
+	"\bproblems\x18\x12 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems\x12&\n" +
+	"\x05holds\x18\x13 \x03(\v2\x10.farsnap.v1.HoldR\x05holds\"\x84\x01\n" +
 	"\n" +
 	"FoldReport\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
@@ -1340,36 +1349,37 @@ var file_source_proto_depIdxs = []int32{
 	12, // 14: farsnap.v1.SourceReport.last_fold:type_name -> farsnap.v1.FoldReport
 	19, // 15: farsnap.v1.SourceReport.link:type_name -> farsnap.v1.LinkReport
 	18, // 16: farsnap.v1.SourceReport.problems:type_name -> farsnap.v1.Problem
-	17, // 17: farsnap.v1.DestinationReport.acknowledged:type_name -> farsnap.v1.Snapshot
-	17, // 18: farsnap.v1.DestinationReport.offer:type_name -> farsnap.v1.Snapshot
-	18, // 19: farsnap.v1.DestinationReport.conflict:type_name -> farsnap.v1.Problem
-	16, // 20: farsnap.v1.SourceLedger.destinations:type_name -> farsnap.v1.SourceLedger.DestinationsEntry
-	17, // 21: farsnap.v1.DestinationLedger.acknowledged:type_name -> farsnap.v1.Snapshot
-	17, // 22: farsnap.v1.DestinationLedger.offer:type_name -> farsnap.v1.Snapshot
-	1,  // 23: farsnap.v1.DestinationLedger.needs:type_name -> farsnap.v1.Need
-	17, // 24: farsnap.v1.DestinationLedger.adopted:type_name -> farsnap.v1.Snapshot
-	15, // 25: farsnap.v1.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v1.DestinationLedger
-	0,  // 26: farsnap.v1.Source.Sync:input_type -> farsnap.v1.SyncRequest
-	4,  // 27: farsnap.v1.Source.Lend:input_type -> farsnap.v1.TunnelData
-	20, // 28: farsnap.v1.Source.Report:input_type -> farsnap.v1.Empty
-	5,  // 29: farsnap.v1.Source.Take:input_type -> farsnap.v1.TakeRequest
-	20, // 30: farsnap.v1.Source.Holds:input_type -> farsnap.v1.Empty
-	8,  // 31: farsnap.v1.Source.Break:input_type -> farsnap.v1.BreakRequest
-	7,  // 32: farsnap.v1.Source.Forget:input_type -> farsnap.v1.DestinationRequest
-	7,  // 33: farsnap.v1.Source.TakeOver:input_type -> farsnap.v1.DestinationRequest
-	3,  // 34: farsnap.v1.Source.Sync:output_type -> farsnap.v1.SyncReply
-	4,  // 35: farsnap.v1.Source.Lend:output_type -> farsnap.v1.TunnelData
-	11, // 36: farsnap.v1.Source.Report:output_type -> farsnap.v1.SourceReport
-	6,  // 37: farsnap.v1.Source.Take:output_type -> farsnap.v1.TakeReply
-	9,  // 38: farsnap.v1.Source.Holds:output_type -> farsnap.v1.HoldsReply
-	9,  // 39: farsnap.v1.Source.Break:output_type -> farsnap.v1.HoldsReply
-	9,  // 40: farsnap.v1.Source.Forget:output_type -> farsnap.v1.HoldsReply
-	20, // 41: farsnap.v1.Source.TakeOver:output_type -> farsnap.v1.Empty
-	34, // [34:42] is the sub-list for method output_type
-	26, // [26:34] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	10, // 17: farsnap.v1.SourceReport.holds:type_name -> farsnap.v1.Hold
+	17, // 18: farsnap.v1.DestinationReport.acknowledged:type_name -> farsnap.v1.Snapshot
+	17, // 19: farsnap.v1.DestinationReport.offer:type_name -> farsnap.v1.Snapshot
+	18, // 20: farsnap.v1.DestinationReport.conflict:type_name -> farsnap.v1.Problem
+	16, // 21: farsnap.v1.SourceLedger.destinations:type_name -> farsnap.v1.SourceLedger.DestinationsEntry
+	17, // 22: farsnap.v1.DestinationLedger.acknowledged:type_name -> farsnap.v1.Snapshot
+	17, // 23: farsnap.v1.DestinationLedger.offer:type_name -> farsnap.v1.Snapshot
+	1,  // 24: farsnap.v1.DestinationLedger.needs:type_name -> farsnap.v1.Need
+	17, // 25: farsnap.v1.DestinationLedger.adopted:type_name -> farsnap.v1.Snapshot
+	15, // 26: farsnap.v1.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v1.DestinationLedger
+	0,  // 27: farsnap.v1.Source.Sync:input_type -> farsnap.v1.SyncRequest
+	4,  // 28: farsnap.v1.Source.Lend:input_type -> farsnap.v1.TunnelData
+	20, // 29: farsnap.v1.Source.Report:input_type -> farsnap.v1.Empty
+	5,  // 30: farsnap.v1.Source.Take:input_type -> farsnap.v1.TakeRequest
+	20, // 31: farsnap.v1.Source.Holds:input_type -> farsnap.v1.Empty
+	8,  // 32: farsnap.v1.Source.Break:input_type -> farsnap.v1.BreakRequest
+	7,  // 33: farsnap.v1.Source.Forget:input_type -> farsnap.v1.DestinationRequest
+	7,  // 34: farsnap.v1.Source.TakeOver:input_type -> farsnap.v1.DestinationRequest
+	3,  // 35: farsnap.v1.Source.Sync:output_type -> farsnap.v1.SyncReply
+	4,  // 36: farsnap.v1.Source.Lend:output_type -> farsnap.v1.TunnelData
+	11, // 37: farsnap.v1.Source.Report:output_type -> farsnap.v1.SourceReport
+	6,  // 38: farsnap.v1.Source.Take:output_type -> farsnap.v1.TakeReply
+	9,  // 39: farsnap.v1.Source.Holds:output_type -> farsnap.v1.HoldsReply
+	9,  // 40: farsnap.v1.Source.Break:output_type -> farsnap.v1.HoldsReply
+	9,  // 41: farsnap.v1.Source.Forget:output_type -> farsnap.v1.HoldsReply
+	20, // 42: farsnap.v1.Source.TakeOver:output_type -> farsnap.v1.Empty
+	35, // [35:43] is the sub-list for method output_type
+	27, // [27:35] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_source_proto_init() }
