@@ -117,13 +117,10 @@ func (c *Cluster) AwaitSnapshot(ctx context.Context, number uint64) error {
 // Wipe kills who and empties their disks. A worker loses its mounts too. The
 // source keeps its driver's directory, which stands for the file system.
 func (c *Cluster) Wipe(who string) error {
+	if err := c.Stop(who); err != nil {
+		return err
+	}
 	names, err := c.Names(who)
-	if err != nil {
-		return err
-	}
-	if err := c.end(names); err != nil {
-		return err
-	}
 	for _, name := range names {
 		entries, _ := os.ReadDir(c.Data(name))
 		for _, entry := range entries {
@@ -138,8 +135,7 @@ func (c *Cluster) Wipe(who string) error {
 // Down ends every process and mount of the lab, releases the snapshots that it
 // holds, and deletes its data. The logs and configs stay.
 func (c *Cluster) Down() error {
-	names, _ := c.Names(All)
-	if err := c.end(names); err != nil {
+	if err := c.Stop(All); err != nil {
 		return err
 	}
 	if err := c.releaseHolds(); err != nil {
@@ -165,7 +161,12 @@ func (c *Cluster) releaseHolds() error {
 	return err
 }
 
-func (c *Cluster) end(names []string) error {
+// Stop kills who. A worker loses its mounts too.
+func (c *Cluster) Stop(who string) error {
+	names, err := c.Names(who)
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
 	for _, name := range slices.Backward(names) {
 		group.Go(func() error {

@@ -57,37 +57,45 @@ func (t Tree) walk(top, name string) error {
 
 // Stat reads one file, without following a symbolic link.
 func Stat(name string) (n Node, err error) {
+	if n.Attr, err = Attrs(name); err != nil || !n.IsRegular() {
+		return n, err
+	}
+	f, err := os.Open(name)
+	if err != nil {
+		return n, err
+	}
+	defer f.Close()
+	n.Sum, err = Sum(f, n.Size)
+	return n, err
+}
+
+// Attrs is Stat without the contents.
+func Attrs(name string) (a tree.Attr, err error) {
 	var st unix.Stat_t
 	if err := unix.Lstat(name, &st); err != nil {
-		return n, &fs.PathError{Op: "lstat", Path: name, Err: err}
+		return a, &fs.PathError{Op: "lstat", Path: name, Err: err}
 	}
-	n.Attr = tree.Attr{
+	a = tree.Attr{
 		FileID: tree.FileID{Ino: tree.Ino(st.Ino)}, Mode: st.Mode, UID: st.Uid, GID: st.Gid,
 		Nlink: uint32(st.Nlink), Rdev: st.Rdev, Size: st.Size, Blocks: st.Blocks,
 		Mtime: tree.Time{Sec: st.Mtim.Sec, Nsec: uint32(st.Mtim.Nsec)},
 		Ctime: tree.Time{Sec: st.Ctim.Sec, Nsec: uint32(st.Ctim.Nsec)},
 	}
 	switch {
-	case n.IsDir() && st.Ino == 2 && st.Size == 0:
+	case a.IsDir() && st.Ino == 2 && st.Size == 0:
 		// btrfs makes up the times and owners of a nested subvolume's stand-in.
-		return Node{Attr: tree.Attr{FileID: n.FileID, Mode: n.Mode, Nlink: n.Nlink}}, nil
-	case n.IsSymlink():
-		n.Target, err = os.Readlink(name)
-	case n.IsRegular():
-		var f *os.File
-		if f, err = os.Open(name); err == nil {
-			defer f.Close()
-			n.Sum, err = Sum(f, n.Size)
-		}
+		return tree.Attr{FileID: a.FileID, Mode: a.Mode, Nlink: a.Nlink}, nil
+	case a.IsSymlink():
+		a.Target, err = os.Readlink(name)
 	}
 	if err == nil {
-		n.Xattrs, err = xattrs(name)
+		a.Xattrs, err = xattrs(name)
 	}
-	return n, err
+	return a, err
 }
 
 func xattrs(name string) (all []tree.Xattr, err error) {
-	if size, err := unix.Llistxattr(name, nil); size == 0 || errors.Is(err, unix.ENOTSUP) {
+	if size, err := unix.Llistxattr(name, nil); size == 0 && err == nil || errors.Is(err, unix.ENOTSUP) {
 		return nil, nil
 	}
 	buf := make([]byte, 64<<10)

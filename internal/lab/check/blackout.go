@@ -1,0 +1,88 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"farsnap/internal/lab"
+	"farsnap/internal/lease"
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	probeWalks = 150
+	// probeTimeout is far more than a hydrated read takes on a busy machine.
+	probeTimeout = 30 * time.Second
+)
+
+// blackout reads some files, and at once takes the link and the power from the
+// whole destination. A new client must then read them again, with the link down.
+func (r *rig) blackout(ctx context.Context, who string) (heal func() error, err error) {
+	pin := fmt.Sprintf("blackout-%d", time.Now().UnixNano())
+	w := &walker{record: r.record, rand: rand.New(rand.NewPCG(r.rand.Uint64(), 0)), pace: rate.NewLimiter(rate.Inf, 0)}
+	visit := func(hydrated bool, do func()) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		v := &viewEntry{Client: "probe", Pin: pin, Timeout: probeTimeout, Hydrated: hydrated}
+		s, closeView := openView(ctx, r.worker, r.record, v)
+		defer closeView()
+		if s != nil {
+			w.enter(v.ID, s)
+			do()
+		}
+	}
+	before := r.evicted(ctx)
+	var reads []question
+	visit(false, func() {
+		for range probeWalks {
+			if q, answered := w.walk(); answered {
+				reads = append(reads, q)
+			}
+		}
+		w.flush()
+	})
+	healLink, err := r.cutLink(ctx)
+	evicted := r.evicted(ctx) != before
+	if err = errors.Join(err, r.powerOff(who)); err == nil {
+		err = r.start(ctx, lab.All)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !evicted {
+		visit(true, func() {
+			for i := 0; i < len(reads) && w.failures == 0; i++ {
+				w.ask(reads[i])
+			}
+			if evicted = w.failures > 0 && r.evicted(ctx) > 0; !evicted {
+				w.flush()
+			}
+		})
+	}
+	if evicted || len(reads) == 0 {
+		err = void(errors.New("nothing was read, or a store evicted meanwhile"))
+	}
+	return func() error {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		defer r.site.Control().Unpin(ctx, &pb.UnpinRequest{Name: pin, Caller: lease.OwnerOf(uint32(os.Getuid()))}) //nolint:errcheck // or else it lapses
+		return healLink()
+	}, err
+}
+
+// evicted returns how much the stores have evicted since they started.
+func (r *rig) evicted(ctx context.Context) (bytes int64) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTime)
+	defer cancel()
+	for _, store := range r.stores {
+		report, _ := store.Status(ctx, &pb.Empty{})
+		bytes += report.GetEvictedBytes()
+	}
+	return bytes
+}

@@ -1,0 +1,108 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+	"unsafe"
+
+	"github.com/google/uuid"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/config"
+	"farsnap/internal/driver/history"
+	"farsnap/internal/lab/loopdisk"
+	"farsnap/internal/monitor"
+)
+
+const (
+	btrfsSize = 8 << 30 // sparse
+	// Each of two trees gets so many operations at first, and then a few at a time.
+	firstMutations, laterMutations = 600, 2
+	mutatePause, surveyPause       = 200 * time.Millisecond, 20 * time.Millisecond
+)
+
+// startBtrfs makes a subvolume that keeps changing, and surveys each snapshot that
+// the source takes of it.
+func (r *rig) startBtrfs() (*config.Btrfs, error) {
+	top, surveys := filepath.Join(r.dir, "btrfs"), filepath.Join(r.dir, "truth")
+	cfg := &config.Btrfs{Subvolume: filepath.Join(top, "live"), Snapshots: filepath.Join(top, "snapshots")}
+	disk, err := loopdisk.New(loopdisk.Btrfs, top+".img", top, btrfsSize)
+	if err != nil {
+		return nil, err
+	}
+	r.undo(disk.Unmount)
+	if err := errors.Join(loopdisk.Run("btrfs", "subvolume", "create", cfg.Subvolume), os.Mkdir(surveys, 0o755)); err != nil {
+		return nil, err
+	}
+	for i, name := range []string{smallTree, "projects"} {
+		dir := filepath.Join(cfg.Subvolume, name)
+		mutator := history.NewMutator(dir, 2*r.options.Seed+uint64(i))
+		if err := os.Mkdir(dir, 0o755); err != nil {
+			return nil, err
+		} else if _, err := mutator.Mutate(firstMutations); err != nil {
+			return nil, err
+		}
+		r.background(func(ctx context.Context) (err error) {
+			for err == nil && monitor.Sleep(ctx, mutatePause) {
+				_, err = mutator.Mutate(laterMutations)
+			}
+			return err
+		})
+	}
+	r.truth = surveyedTruth(surveys)
+	r.background(func(ctx context.Context) (err error) {
+		for err == nil && monitor.Sleep(ctx, surveyPause) {
+			err = surveyNew(cfg.Snapshots, surveys)
+		}
+		return err
+	})
+	return cfg, nil
+}
+
+// surveyNew writes a record for each snapshot in dir that has none. It goes
+// through ordinary system calls, which the driver doesn't.
+func surveyNew(dir, surveys string) error {
+	entries, _ := os.ReadDir(dir) // The source makes it.
+	for _, e := range entries {
+		top := filepath.Join(dir, e.Name())
+		id, err := subvolumeUUID(top)
+		if err != nil {
+			continue // released meanwhile
+		}
+		record, err := newRecorder(filepath.Join(surveys, id.String()))
+		if errors.Is(err, os.ErrExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		var all calls
+		err = survey(directory(top), ".", &all)
+		if still, _ := subvolumeUUID(top); still != id {
+			err = nil
+		} else {
+			record.add(entry{Calls: &all})
+		}
+		if err := errors.Join(err, record.close()); err != nil {
+			return fmt.Errorf("survey a snapshot: %w", err)
+		}
+	}
+	return nil
+}
+
+func subvolumeUUID(path string) (uuid.UUID, error) {
+	const getSubvolumeInfo, uuidOffset = 0x81f8943c, 296 // BTRFS_IOC_GET_SUBVOL_INFO
+	f, err := os.Open(path)
+	if err != nil {
+		return uuid.Nil, err
+	}
+	defer f.Close()
+	var info [504]byte
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, f.Fd(), getSubvolumeInfo, uintptr(unsafe.Pointer(&info))); errno != 0 {
+		return uuid.Nil, errno
+	}
+	return uuid.UUID(info[uuidOffset:]), nil
+}

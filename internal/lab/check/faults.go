@@ -1,0 +1,203 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"farsnap/internal/config"
+	"farsnap/internal/lab"
+	"farsnap/internal/wire/pb"
+)
+
+// The faults that the judge has to know.
+const (
+	wipeWorker = "wipe-worker"
+	fullDisk   = "full-disk"
+)
+
+const (
+	// budgetTime is how long a space budget stays, so that other faults meet it.
+	budgetTime = 25 * time.Second
+	tinyStore  = 8 << 20
+)
+
+// errVoid is a fault that did no harm, and so doesn't count.
+var errVoid = errors.New("that fault doesn't count")
+
+type fault struct {
+	name    string
+	targets []string // kinds of process
+	// do returns what heals the fault, if starting every process doesn't.
+	do    func(r *rig, ctx context.Context, who string) (heal func() error, err error)
+	extra int    // further copies in each deck but the first
+	needs string // a key of rig.leftOut
+	lossy bool   // it destroys confirmed data on one node
+	alone bool   // it needs a sound lab
+}
+
+// excludes keeps a round within what farsnap promises to survive.
+func (f fault) excludes(other fault) bool { return f.alone || other.alone || f.lossy && other.lossy }
+
+var (
+	withDisks = []string{lab.Source, "catalog", "store"}
+	daemons   = []string{lab.Source, "catalog", "store", "worker"}
+)
+
+var faults = []fault{
+	{name: "kill", targets: daemons, extra: 4, do: func(r *rig, _ context.Context, who string) (func() error, error) { return nil, r.kill(who) }},
+	{name: "pause", targets: daemons, extra: 2, do: func(r *rig, _ context.Context, who string) (func() error, error) {
+		return func() error { return r.lab.Resume(who) }, r.lab.Pause(who)
+	}},
+	{name: "partition", targets: daemons, extra: 2, do: (*rig).partition},
+	{name: "one-way", targets: daemons, extra: 2, do: (*rig).oneWay},
+	{name: "link-cut", targets: []string{"the link"}, do: func(r *rig, ctx context.Context, _ string) (func() error, error) { return r.cutLink(ctx) }},
+	{name: "power-loss", targets: withDisks, extra: 2, needs: loopDisks, do: func(r *rig, _ context.Context, who string) (func() error, error) {
+		return nil, r.powerOff(who)
+	}},
+	{name: fullDisk, targets: withDisks, extra: 1, needs: loopDisks, do: func(r *rig, _ context.Context, who string) (func() error, error) {
+		r.mayEnd[who] = true
+		return r.disks[who].Fill()
+	}},
+	{name: "wipe", targets: withDisks, lossy: true, do: (*rig).wipe},
+	{name: "old-disk", targets: withDisks, lossy: true, do: (*rig).oldDisk},
+	{name: "flip-bits", targets: withDisks, lossy: true, do: (*rig).flipBits},
+	{name: wipeWorker, targets: []string{"worker"}, needs: mounts, do: (*rig).wipe},
+	{name: "break-holds", targets: []string{"the source's holds"}, alone: true, do: (*rig).breakHolds},
+	{name: "eviction", targets: []string{"store"}, alone: true, do: (*rig).shrinkStore},
+	{name: "evacuation", targets: []string{lab.Source}, alone: true, do: (*rig).evacuate},
+	{name: "blackout", targets: []string{lab.Destination}, alone: true, do: (*rig).blackout},
+}
+
+// FaultNames lists the kinds of fault.
+func FaultNames() (names []string) {
+	for _, f := range faults {
+		names = append(names, f.name)
+	}
+	return names
+}
+
+func (r *rig) chooseFaults() (deck []fault, err error) {
+	for _, name := range r.options.Faults {
+		if !slices.Contains(FaultNames(), name) {
+			return nil, fmt.Errorf("there is no fault %q; choose from %s", name, strings.Join(FaultNames(), ", "))
+		}
+	}
+	for _, f := range faults {
+		switch why, limited := r.leftOut[f.needs]; {
+		case len(r.options.Faults) > 0 && !slices.Contains(r.options.Faults, f.name):
+		case limited:
+			r.leftOut[f.name] = why
+		default:
+			deck = append(deck, f)
+		}
+	}
+	if why, limited := r.leftOut[loopDisks]; limited && r.options.Btrfs {
+		return nil, fmt.Errorf("the btrfs source is on a loop device: %s; or use --source synthetic", why)
+	} else if len(deck) == 0 {
+		return nil, errors.New("none of those faults can be had here; run as root, or choose others")
+	}
+	return deck, nil
+}
+
+// partition cuts who off from everyone, or only from one catalog node.
+func (r *rig) partition(_ context.Context, who string) (func() error, error) {
+	other := r.pick([]string{"catalog"}, map[string]bool{who: true})
+	fromAll := r.rand.IntN(3) > 0
+	return r.cut(func(from, to string) bool {
+		return (from == who || to == who) && (fromAll || from == other || to == other)
+	})
+}
+
+// oneWay stops what who sends, or what it is sent.
+func (r *rig) oneWay(_ context.Context, who string) (func() error, error) {
+	mute := r.rand.IntN(2) == 0
+	return r.cut(func(from, to string) bool { return mute && from == who || !mute && to == who })
+}
+
+func (r *rig) cut(blocks func(from, to string) bool) (func() error, error) {
+	heal := r.network.Cut(func(from, to string) bool { return from != to && blocks(from, to) }, r.rand.IntN(2) == 0)
+	return func() error { heal(); return nil }, nil
+}
+
+func (r *rig) cutLink(ctx context.Context) (heal func() error, err error) {
+	_, err = r.lab.Link(ctx, lab.LinkCut)
+	return func() error {
+		_, err := r.lab.Link(ctx, lab.LinkHeal)
+		return err
+	}, err
+}
+
+// breakHolds gives up the oldest hold, or all but the newest.
+func (r *rig) breakHolds(ctx context.Context, _ string) (func() error, error) {
+	e := event{Kind: holdBroken, At: time.Now()}
+	reply, err := r.source.Break(ctx, &pb.BreakRequest{All: r.rand.IntN(3) == 0})
+	if len(reply.GetHolds()) == 0 {
+		return nil, fmt.Errorf("%w: no hold could be broken (%w)", errVoid, err)
+	}
+	for _, hold := range reply.Holds {
+		e.Number = max(e.Number, hold.Number)
+	}
+	r.record.note(e)
+	return nil, nil
+}
+
+// restartWith restarts a process with a changed config.
+func (r *rig) restartWith(ctx context.Context, who string, change func(*config.Config)) error {
+	if err := errors.Join(r.kill(who), r.configure(who, change)); err != nil {
+		return err
+	}
+	return r.start(ctx, who)
+}
+
+// shrinkStore makes a store far too small, and returns once it has evicted.
+func (r *rig) shrinkStore(ctx context.Context, who string) (func() error, error) {
+	resize := func(capacity config.Size) error {
+		return r.restartWith(ctx, who, func(cfg *config.Config) { cfg.Node.Store.Capacity = capacity })
+	}
+	if err := resize(tinyStore); err != nil {
+		return nil, err
+	}
+	err := r.await(ctx, patience/2, func(ctx context.Context) error {
+		report, err := r.stores[who].Status(ctx, &pb.Empty{})
+		if err == nil && report.EvictedBytes == 0 {
+			err = errors.New("nothing was evicted")
+		}
+		return err
+	})
+	return func() error { return resize(storeCapacity) }, void(err)
+}
+
+// evacuate puts the source over its budget, and returns once a pin has been
+// evacuated. The budget goes at the first restart of the source after budgetTime.
+func (r *rig) evacuate(ctx context.Context, who string) (func() error, error) {
+	if err := r.restartWith(ctx, who, func(cfg *config.Config) { cfg.Source.HoldBudget = 1 }); err != nil {
+		return nil, err
+	}
+	r.budgetEnds = time.Now().Add(budgetTime)
+	return nil, void(r.await(ctx, patience, func(ctx context.Context) error {
+		reply, err := r.site.Control().Pins(ctx, &pb.Empty{})
+		if err == nil && !slices.ContainsFunc(reply.Pins, func(pin *pb.Pin) bool { return pin.Hold > pin.Snapshot.Number }) {
+			err = errors.New("no pin was evacuated")
+		}
+		return err
+	}))
+}
+
+func (r *rig) endBudget() error {
+	if r.budgetEnds.IsZero() || time.Now().Before(r.budgetEnds) {
+		return nil
+	}
+	r.budgetEnds = time.Time{}
+	return r.configure(lab.Source, func(cfg *config.Config) { cfg.Source.HoldBudget = 0 })
+}
+
+func void(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errVoid, err)
+}

@@ -1,0 +1,146 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"time"
+
+	"github.com/google/uuid"
+	lru "github.com/hashicorp/golang-lru/v2"
+)
+
+// truthsKept is how many snapshots' answers the judge has in memory.
+const truthsKept = 64
+
+// failure is a call that got no answer.
+type failure struct {
+	view *viewEntry
+	call
+}
+
+// trial is all that the records say, but for the calls that were answered rightly.
+type trial struct {
+	skew     time.Duration
+	views    []*viewEntry
+	events   map[eventKind][]*event
+	failures []failure
+	// unfinished has the clients of whole records that never finished.
+	unfinished []string
+	// wrong has the answers that differ from the truth, by verb.
+	wrong     [verbs]findings
+	strangers findings // views of no snapshot of the source
+	report    Report
+}
+
+// Judge holds records against the truth. Their machines' clocks differ by skew at
+// most.
+func Judge(paths []string, truth Truth, skew time.Duration) (*Report, error) {
+	t := &trial{skew: skew, events: map[eventKind][]*event{}, report: Report{Faults: map[string]int{}}}
+	for _, path := range paths {
+		if err := t.hear(path, truth); err != nil {
+			return nil, err
+		}
+	}
+	r := &t.report
+	for _, f := range t.events[faultDone] {
+		r.Faults[f.What]++
+		r.FaultCount++
+	}
+	r.Snapshots, r.FailedCalls = len(t.snapshots()), len(t.failures)
+	r.Passed = true
+	for _, p := range promises {
+		found := p.check(t)
+		r.Checks = append(r.Checks, Verdict{Name: p.name, Promise: p.text, Violations: found.count, Examples: found.examples})
+		r.Passed = r.Passed && found.count == 0
+	}
+	return r, nil
+}
+
+// hear reads one record.
+func (t *trial) hear(record string, truth Truth) error {
+	views, running := map[uuid.UUID]*viewEntry{}, map[string]bool{}
+	truths, _ := lru.New[uuid.UUID, func(question) answer](truthsKept) // fails only on a bad size
+	answersOf := func(v *viewEntry) func(question) answer {
+		answers, known := truths.Get(v.Snapshot)
+		if !known {
+			var err error
+			if answers, err = truth(v.Snapshot); err != nil {
+				if answers = nil; !errors.Is(err, errUnsurveyed) {
+					t.strangers.add("%s, which isn't the source's: %v", v, err)
+				}
+			}
+			truths.Add(v.Snapshot, answers)
+		}
+		return answers
+	}
+	whole, err := readRecord(record, func(e *entry) error {
+		switch {
+		case e.View != nil:
+			views[e.View.ID], t.views = e.View, append(t.views, e.View)
+		case e.Calls != nil:
+			v := views[e.Calls.View]
+			if v == nil {
+				return fmt.Errorf("%s has calls without their view; record it again", record)
+			}
+			t.compare(v, e.Calls.Calls, answersOf(v))
+		case e.Event != nil:
+			t.events[e.Event.Kind] = append(t.events[e.Event.Kind], e.Event)
+			if e.Event.Kind == clientStarted {
+				running[e.Event.Who] = true
+			} else if e.Event.Kind == clientFinished {
+				delete(running, e.Event.Who)
+			}
+		}
+		return nil
+	})
+	if !whole {
+		t.report.CutShort = append(t.report.CutShort, record)
+		return err
+	}
+	for client := range running {
+		t.unfinished = append(t.unfinished, client)
+	}
+	return nil
+}
+
+func (t *trial) compare(v *viewEntry, calls []call, answers func(question) answer) {
+	r := &t.report
+	for _, c := range calls {
+		r.LongestWait = max(r.LongestWait, float64(c.Millis)/1000)
+		q := c.Question
+		switch q.Path = path.Join(v.Subtree, q.Path); {
+		case c.Err != "":
+			t.failures = append(t.failures, failure{v, c})
+			continue
+		case answers == nil || q.Verb >= verbs:
+			r.Unjudged++
+			continue
+		}
+		if want := answers(q); c.Answer != want {
+			t.wrong[q.Verb].add("%s: %s gave %s, not %s", v, q, c.Answer, want)
+		}
+		r.count(v, &c)
+	}
+}
+
+// snapshots returns the first view of each snapshot number.
+func (t *trial) snapshots() map[uint64]*viewEntry {
+	first := map[uint64]*viewEntry{}
+	for _, v := range t.views {
+		if v.Number > 0 && first[v.Number] == nil {
+			first[v.Number] = v
+		}
+	}
+	return first
+}
+
+func (v *viewEntry) String() string {
+	kind := "library"
+	if v.Mount {
+		kind = "mount"
+	}
+	return fmt.Sprintf("%s (%s, pin %q) opened snapshot %d at %s", v.Client, kind, v.Pin, v.Number, clock(v.Opened))
+}
+
+func clock(t time.Time) string { return t.Format("15:04:05.000") }

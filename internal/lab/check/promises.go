@@ -1,0 +1,195 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// afterFault is how long after a fault has healed its errors may still arrive.
+const afterFault = 15 * time.Second
+
+// What a run must reach to mean anything.
+const (
+	leastCalls     = 500 // of each kind
+	leastSnapshots = 3
+)
+
+var promises = []struct {
+	name, text string
+	check      func(*trial) findings
+}{
+	{"one-snapshot", "every listing and attribute is that of one snapshot of the source", (*trial).oneSnapshot},
+	{"right-bytes", "every read gives that snapshot's bytes, whole", func(t *trial) findings { return t.wrong[read] }},
+	{"one-tree-a-job", "all views of a named pin show one snapshot", (*trial).oneTreeAJob},
+	{"never-backwards", "no new pin is older than a snapshot shown before", (*trial).neverBackwards},
+	{"applied-stays", "no new pin is older than an acknowledged snapshot", (*trial).appliedStays},
+	{"no-starting-over", "the tree is scanned and sent whole only once", func(t *trial) findings { return t.noted(startedOver) }},
+	{"hydrated-stays", "what was read still reads after a restart with the link cut", (*trial).hydratedStays},
+	{"pinned-stays", "a live pin's calls fail only where a fault allows it", (*trial).pinnedStays},
+	{"no-crash", "no daemon ends by itself on a sound disk", func(t *trial) findings { return t.noted(crashed) }},
+	{"recovers", "everything works again once the faults have healed", (*trial).recovers},
+	{"no-leak", "holds, pins and kept data end with the jobs", func(t *trial) findings { return t.noted(leaked) }},
+	{"enough-load", "the run was heavy enough to mean something", (*trial).enoughLoad},
+}
+
+// noted lists events that are violations in themselves.
+func (t *trial) noted(kind eventKind) (f findings) {
+	for _, e := range t.events[kind] {
+		f.add("%s %s: %s", clock(e.At), e.Who, e.What)
+	}
+	return f
+}
+
+func (t *trial) oneSnapshot() (f findings) {
+	f.join(t.strangers, t.wrong[stat], t.wrong[list])
+	first := t.snapshots()
+	for _, v := range t.views {
+		if other := first[v.Number]; other != nil && other.Snapshot != v.Snapshot {
+			f.add("%s as %s, and %s as %s", other, other.Snapshot, v, v.Snapshot)
+		}
+	}
+	return f
+}
+
+func (t *trial) oneTreeAJob() (f findings) {
+	first := map[string]*viewEntry{}
+	for _, v := range t.views {
+		switch other := first[v.Pin]; {
+		case v.Pin == "" || v.Number == 0:
+		case other == nil:
+			first[v.Pin] = v
+		case other.Snapshot != v.Snapshot:
+			f.add("%s, but %s", other, v)
+		}
+	}
+	return f
+}
+
+// floor is a snapshot number that was known at some time.
+type floor struct {
+	at     time.Time
+	number uint64
+}
+
+// below finds the views whose pins are older than a floor from before they were
+// first asked for.
+func (t *trial) below(floors []floor, how string) (f findings) {
+	slices.SortFunc(floors, func(a, b floor) int { return a.at.Compare(b.at) })
+	for i := 1; i < len(floors); i++ {
+		floors[i].number = max(floors[i].number, floors[i-1].number)
+	}
+	named := map[string]time.Time{} // an attempt that failed may have made the pin
+	for _, v := range t.views {
+		if first, known := named[v.Pin]; !known || v.Began.Before(first) {
+			named[v.Pin] = v.Began
+		}
+	}
+	for _, v := range t.views {
+		asked := v.Began
+		if v.Pin != "" {
+			asked = named[v.Pin]
+		}
+		i, _ := slices.BinarySearchFunc(floors, asked.Add(-t.skew), func(f floor, at time.Time) int { return f.at.Compare(at) })
+		if i > 0 && v.Number > 0 && v.Number < floors[i-1].number {
+			f.add("%s, though %d was %s by %s", v, floors[i-1].number, how, clock(floors[i-1].at))
+		}
+	}
+	return f
+}
+
+func (t *trial) neverBackwards() findings {
+	var floors []floor
+	for _, v := range t.views {
+		floors = append(floors, floor{v.Opened, v.Number})
+	}
+	return t.below(floors, "shown")
+}
+
+func (t *trial) appliedStays() findings {
+	var floors []floor
+	for _, e := range t.events[applied] {
+		floors = append(floors, floor{e.At, e.Number})
+	}
+	return t.below(floors, "acknowledged")
+}
+
+func (t *trial) hydratedStays() (f findings) {
+	for _, v := range t.views {
+		if v.Hydrated && v.Err != "" {
+			f.add("pin %q didn't open after the restart: %s", v.Pin, v.Err)
+		}
+	}
+	for _, c := range t.failures {
+		if c.view.Hydrated {
+			f.add("%s: %s", c.view, c.Err)
+		}
+	}
+	return f
+}
+
+func (t *trial) pinnedStays() (f findings) {
+	for _, c := range t.failures {
+		if !c.view.Hydrated && !t.excused(c) {
+			f.add("%s, and at %s after %d ms: %s", c.view, clock(time.Unix(0, c.At)), c.Millis, c.Err)
+		}
+	}
+	return f
+}
+
+// excused is the whole list of reasons for which a call may fail.
+func (t *trial) excused(c failure) bool {
+	v, at := c.view, time.Unix(0, c.At)
+	some := func(kind eventKind, match func(*event) bool) bool {
+		return slices.ContainsFunc(t.events[kind], func(e *event) bool { return e.At.Before(at.Add(t.skew)) && match(e) })
+	}
+	isRead := c.Question.Verb == read
+	return v.Timeout > 0 && c.Millis >= v.Timeout.Milliseconds()/2 || // it may share a wait that began earlier
+		some(unpinAsked, func(e *event) bool { return e.Who == v.Pin }) ||
+		isRead && some(holdBroken, func(e *event) bool { return v.Number <= e.Number }) ||
+		some(faultDone, func(e *event) bool {
+			switch e.What {
+			case wipeWorker:
+				return v.Mount && strings.HasPrefix(v.Client, e.Who+"/") && v.Began.Before(e.Until)
+			case fullDisk:
+				return isRead && strings.HasPrefix(e.Who, "store") && at.Before(e.Until.Add(afterFault))
+			}
+			return false
+		})
+}
+
+func (t *trial) recovers() findings {
+	f := t.noted(stuck)
+	for _, client := range t.unfinished {
+		f.add("%s couldn't open and read a last view within %v", client, patience)
+	}
+	if len(t.events[clientFinished]) == 0 {
+		f.add("no client lasted until the end")
+	}
+	return f
+}
+
+func (t *trial) enoughLoad() (f findings) {
+	r := &t.report
+	need := func(what string, have, least int64) {
+		if have < least {
+			f.add("%d %s, of at least %d", have, what, least)
+		}
+	}
+	need("stats", r.Stats, leastCalls)
+	need("listings", r.Listings, leastCalls)
+	need("reads", r.Reads, leastCalls)
+	need("calls with look-ahead", r.WithLookAhead, leastCalls)
+	need("calls without look-ahead", r.Checked-r.WithLookAhead, leastCalls)
+	need("calls under named pins", r.Named, leastCalls)
+	need("calls under other pins", r.Checked-r.Named, leastCalls)
+	if slices.ContainsFunc(t.views, func(v *viewEntry) bool { return v.Mount }) {
+		need("calls through mounts", r.ThroughMounts, leastCalls)
+	}
+	need("snapshots", int64(r.Snapshots), leastSnapshots)
+	need("judged calls", r.Checked, 9*r.Unjudged)
+	for _, e := range t.events[faultPlanned] {
+		need("faults of kind "+e.What, int64(r.Faults[e.What]), 1)
+	}
+	return f
+}

@@ -1,0 +1,118 @@
+package check
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+)
+
+const maxExamples = 5
+
+// findings counts violations, and describes the first few.
+type findings struct {
+	count    int
+	examples []string
+}
+
+func (f *findings) add(format string, args ...any) {
+	if f.count++; len(f.examples) < maxExamples {
+		f.examples = append(f.examples, fmt.Sprintf(format, args...))
+	}
+}
+
+func (f *findings) join(others ...findings) {
+	for _, other := range others {
+		f.count, f.examples = f.count+other.count, append(f.examples, other.examples...)
+	}
+}
+
+// Verdict is the result of one check.
+type Verdict struct {
+	Name       string   `json:"name"`
+	Promise    string   `json:"promise"`
+	Violations int      `json:"violations"`
+	Examples   []string `json:"examples,omitempty"`
+}
+
+// Report is the result of a run.
+type Report struct {
+	Passed bool      `json:"passed"`
+	Checks []Verdict `json:"checks"`
+
+	// Calls that were answered and held against the truth.
+	Checked       int64 `json:"checked_calls"`
+	Stats         int64 `json:"stats"`
+	Listings      int64 `json:"listings"`
+	Reads         int64 `json:"reads"`
+	ReadBytes     int64 `json:"read_bytes"`
+	ThroughMounts int64 `json:"calls_through_mounts"`
+	WithLookAhead int64 `json:"calls_with_look_ahead"`
+	Named         int64 `json:"calls_under_named_pins"`
+	Reread        int64 `json:"reads_after_blackouts"`
+
+	FailedCalls int      `json:"failed_calls"`
+	Unjudged    int64    `json:"unjudged_calls"`
+	LongestWait float64  `json:"longest_wait_seconds"`
+	Snapshots   int      `json:"snapshots"`
+	CutShort    []string `json:"records_cut_short,omitempty"`
+
+	// Only Run sets the rest.
+	Seed       uint64            `json:"seed,omitempty"`
+	FaultCount int               `json:"fault_count"`
+	Faults     map[string]int    `json:"faults"`
+	LeftOut    map[string]string `json:"left_out,omitempty"` // and why
+	Evidence   string            `json:"evidence,omitempty"`
+}
+
+func (r *Report) count(v *viewEntry, c *call) {
+	r.Checked++
+	*[verbs]*int64{&r.Stats, &r.Listings, &r.Reads}[c.Question.Verb]++
+	if c.Question.Verb == read {
+		r.ReadBytes += c.Answer.Length
+	}
+	add := func(to *int64, applies bool) {
+		if applies {
+			*to++
+		}
+	}
+	add(&r.ThroughMounts, v.Mount)
+	add(&r.WithLookAhead, v.LookAhead)
+	add(&r.Named, v.Pin != "")
+	add(&r.Reread, v.Hydrated)
+}
+
+// Print writes the report as text.
+func (r *Report) Print(w io.Writer) {
+	fmt.Fprintf(w, "Checked %s calls (%s through mounts) and %s of contents, on %d snapshots. %d calls failed, and the longest took %.1f s.\n",
+		humanize.Comma(r.Checked), humanize.Comma(r.ThroughMounts), humanize.Bytes(uint64(r.ReadBytes)), r.Snapshots, r.FailedCalls, r.LongestWait)
+	if r.FaultCount > 0 {
+		var kinds []string
+		for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
+			kinds = append(kinds, fmt.Sprintf("%s %d", kind, r.Faults[kind]))
+		}
+		fmt.Fprintf(w, "%d faults: %s.\n", r.FaultCount, strings.Join(kinds, ", "))
+	}
+	for _, what := range slices.Sorted(maps.Keys(r.LeftOut)) {
+		fmt.Fprintf(w, "Left out %s: %s.\n", what, r.LeftOut[what])
+	}
+	for _, record := range r.CutShort {
+		fmt.Fprintf(w, "%s stops early, and was judged up to there.\n", record)
+	}
+	for _, c := range r.Checks {
+		if c.Violations == 0 {
+			fmt.Fprintf(w, "ok    %-17s %s\n", c.Name, c.Promise)
+			continue
+		}
+		fmt.Fprintf(w, "FAIL  %-17s %s: %d violations\n", c.Name, c.Promise, c.Violations)
+		for _, example := range c.Examples {
+			fmt.Fprintf(w, "        %s\n", example)
+		}
+	}
+	if r.Evidence != "" {
+		fmt.Fprintf(w, "The records, logs and disks of seed %d are in %s.\n", r.Seed, r.Evidence)
+	}
+}

@@ -1,0 +1,113 @@
+package check
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/lab/synthetic"
+	"farsnap/internal/tree"
+)
+
+// Truth returns the right answers for one of the source's snapshots. Its error is
+// errUnsurveyed, or else means that the source never had that snapshot.
+type Truth func(snapshot uuid.UUID) (func(question) answer, error)
+
+var errUnsurveyed = errors.New("the source released the snapshot before it had been surveyed")
+
+// SyntheticTruth computes the answers from a synthetic source's settings.
+func SyntheticTruth(files int64, seed uint64) (Truth, error) {
+	m, err := synthetic.New(synthetic.Spec{Files: files, Seed: seed})
+	if err != nil {
+		return nil, err
+	}
+	return func(snapshot uuid.UUID) (func(question) answer, error) {
+		t, err := m.Snapshot(snapshot)
+		known := map[question]answer{}
+		return func(q question) answer {
+			a, ok := known[q]
+			if !ok {
+				r, _ := ask(model{t}, q) // An error leaves "no such file".
+				a, known[q] = r.answer, r.answer
+			}
+			return a
+		}, err
+	}, nil
+}
+
+// model is a synthetic snapshot.
+type model struct{ tree synthetic.Tree }
+
+func (m model) stat(path string) (tree.Attr, error) {
+	e, err := m.tree.Lookup(path)
+	return e.Attr, err
+}
+
+func (m model) list(path string) (children []child, err error) {
+	dir, err := m.tree.Lookup(path)
+	if err != nil {
+		return nil, err
+	}
+	for e := range m.tree.List(&dir) {
+		c := child{name: e.Name}
+		if e.IsDir() {
+			c.kind = fs.ModeDir
+		} else if e.IsSymlink() {
+			c.kind = fs.ModeSymlink
+		}
+		children = append(children, c)
+	}
+	return children, nil
+}
+
+func (m model) read(path string, p []byte, offset int64) (int, error) {
+	e, err := m.tree.Lookup(path)
+	if err != nil || !e.IsRegular() {
+		return 0, fs.ErrNotExist
+	}
+	return e.ReadAt(p, offset)
+}
+
+// survey puts every question about name, and what is below it, to s.
+func survey(s subject, name string, all *calls) error {
+	put := func(q question) (reply, error) {
+		r, err := ask(s, q)
+		all.Calls = append(all.Calls, call{Question: q, Answer: r.answer})
+		return r, err
+	}
+	r, err := put(question{Verb: stat, Path: name})
+	if r.attr.IsDir() {
+		r, err = put(question{Verb: list, Path: name})
+		for _, c := range r.children {
+			err = errors.Join(err, survey(s, path.Join(name, c.name), all))
+		}
+	}
+	for piece := int64(0); r.attr.IsRegular() && piece <= r.attr.Size/pieceSize && err == nil; piece++ {
+		_, err = put(question{read, name, piece})
+	}
+	return err
+}
+
+// surveyedTruth reads the records in dir, one for each snapshot. That of a
+// snapshot which went too soon has no calls.
+func surveyedTruth(dir string) Truth {
+	return func(snapshot uuid.UUID) (func(question) answer, error) {
+		known := map[question]answer{}
+		_, err := readRecord(filepath.Join(dir, snapshot.String()), func(e *entry) error {
+			for _, c := range e.Calls.Calls {
+				known[c.Question] = c.Answer
+			}
+			return nil
+		})
+		if errors.Is(err, os.ErrNotExist) {
+			return nil, errors.New("it never appeared in the source's file system")
+		} else if err == nil && len(known) == 0 {
+			err = errUnsurveyed
+		}
+		return func(q question) answer { return known[q] }, err
+	}
+}

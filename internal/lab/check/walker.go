@@ -1,0 +1,100 @@
+package check
+
+import (
+	"context"
+	"io/fs"
+	"math/rand/v2"
+	"path"
+	"time"
+
+	"github.com/google/uuid"
+	"golang.org/x/time/rate"
+)
+
+const (
+	batchCalls = 1000
+	// Of a large file a walker reads only so many pieces and the last, so that
+	// clients meet at the same blocks.
+	firstPieces = 6
+	// A walker remembers this many directories, and so many names of each.
+	maxListings, maxChildren = 4096, 4096
+)
+
+// walker is one thread of a client. It knows a tree only from its answers.
+type walker struct {
+	record *recorder
+	rand   *rand.Rand
+	pace   *rate.Limiter
+	// former has listings from earlier views, whose names may have gone or changed.
+	former map[string][]child
+
+	subject  subject
+	batch    calls
+	listings map[string][]child
+	failures int
+}
+
+// enter starts on a new view. The caller flushes when it has done.
+func (w *walker) enter(view uuid.UUID, s subject) {
+	w.subject, w.batch, w.failures = s, calls{View: view}, 0
+	w.former, w.listings = w.listings, map[string][]child{}
+}
+
+func (w *walker) flush() {
+	w.record.add(entry{Calls: &w.batch})
+	w.batch.Calls = nil
+}
+
+func (w *walker) ask(q question) reply {
+	_ = w.pace.Wait(context.Background()) // can't fail without a deadline
+	began := time.Now()
+	r, err := ask(w.subject, q)
+	c := call{Question: q, Answer: r.answer, Millis: time.Since(began).Milliseconds()}
+	if err != nil {
+		c.Err, c.At = err.Error(), time.Now().UnixNano()
+		w.failures++
+		time.Sleep(retryPause / 10)
+	}
+	if w.batch.Calls = append(w.batch.Calls, c); len(w.batch.Calls) == batchCalls {
+		w.flush()
+	}
+	return r
+}
+
+// walk goes down from the top at random. If it ends at a regular file, it reads a
+// piece, and returns that question if it was answered.
+func (w *walker) walk() (question, bool) {
+	for at := "."; ; {
+		children, listed := w.listings[at]
+		if !listed || w.rand.IntN(max(8, len(children)/16)) == 0 {
+			r := w.ask(question{Verb: list, Path: at})
+			start := w.rand.IntN(max(len(r.children)-maxChildren, 0) + 1)
+			children = r.children[start:min(start+maxChildren, len(r.children))]
+			if r.Exists && len(w.listings) < maxListings {
+				w.listings[at] = append([]child(nil), children...)
+			}
+		}
+		switch w.rand.IntN(16) {
+		case 0:
+			children = []child{{name: "absent", kind: fs.ModeIrregular}}
+		case 1, 2:
+			children = w.former[at]
+		}
+		if len(children) == 0 {
+			w.ask(question{Verb: stat, Path: at})
+			return question{}, false
+		}
+		at = path.Join(at, children[w.rand.IntN(len(children))].name)
+		switch r := w.ask(question{Verb: stat, Path: at}); {
+		case r.attr.IsRegular():
+			last := r.attr.Size / pieceSize
+			q := question{read, at, w.rand.Int64N(min(last, firstPieces) + 1)}
+			if q.Piece == firstPieces {
+				q.Piece = last
+			}
+			return q, w.ask(q).Exists
+		case !r.attr.IsDir():
+			return question{}, false
+		}
+	}
+}

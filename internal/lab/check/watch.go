@@ -1,0 +1,141 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"farsnap/internal/lab"
+	"farsnap/internal/monitor"
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	attemptTime = 10 * time.Second
+	watchPause  = 250 * time.Millisecond
+	// Without pins the source holds the head, the offer and its newest, and a
+	// catalog node has those and the newest of each neighbour.
+	idleHolds, idleTrees = 3, 5
+)
+
+// watch records the source's acknowledgements, and any scan or transfer of the
+// whole tree after the first.
+func (r *rig) watch(ctx context.Context, first uint64) {
+	var acknowledged uint64
+	seen := map[event]bool{}
+	whole := func(who, what string, number uint64) {
+		if e := (event{Kind: startedOver, Who: who, What: fmt.Sprintf("%s all of snapshot %d", what, number)}); number > first && !seen[e] {
+			seen[e] = true
+			r.record.note(e)
+		}
+	}
+	for monitor.Sleep(ctx, watchPause) {
+		attempt, cancel := context.WithTimeout(ctx, time.Second)
+		report, _ := r.source.Report(attempt)
+		for _, d := range report.GetDestinations() {
+			if d.Acknowledged.GetNumber() > acknowledged {
+				acknowledged = d.Acknowledged.Number
+				r.record.note(event{Kind: applied, Number: acknowledged})
+			}
+		}
+		whole(lab.Source, "scanned", report.GetLastScan().GetSnapshot())
+		for name, node := range r.catalogs {
+			if report, _ := node.Status(attempt, &pb.Empty{}); report.GetSeed().GetSender() == "" {
+				whole(name, "pulled across the link", report.GetSeed().GetTo())
+			}
+		}
+		cancel()
+	}
+}
+
+// await repeats try until it succeeds, or returns its last complaint.
+func (r *rig) await(ctx context.Context, limit time.Duration, try func(context.Context) error) error {
+	for deadline := time.Now().Add(limit); ; {
+		attempt, cancel := context.WithTimeout(ctx, attemptTime)
+		err := try(attempt)
+		cancel()
+		if err == nil {
+			return nil
+		} else if time.Now().After(deadline) || !monitor.Sleep(ctx, watchPause/2) {
+			return fmt.Errorf("after %v: %w", limit, err)
+		}
+	}
+}
+
+// settle waits until a new snapshot is on every catalog node, all of them vote,
+// and the stores have restored their copies.
+func (r *rig) settle(ctx context.Context) error {
+	var fresh uint64
+	err := r.await(ctx, patience, func(attempt context.Context) error {
+		r.noteCrashes()
+		if err := r.start(ctx, lab.All); err != nil {
+			return err
+		}
+		if fresh == 0 {
+			report, err := r.source.Report(attempt)
+			if err != nil {
+				return err
+			}
+			fresh = report.Newest.GetNumber() + 1
+		}
+		if err := errors.Join(r.catalogsSound(attempt, fresh), r.storesSound(attempt)); err != nil || r.unverified == "" {
+			return err
+		}
+		return errors.Join(r.verifyStore(attempt), r.storesSound(attempt))
+	})
+	if err != nil {
+		return unwell{err}
+	}
+	return nil
+}
+
+func (r *rig) catalogsSound(ctx context.Context, fresh uint64) error {
+	for name, node := range r.catalogs {
+		report, err := node.Status(ctx, &pb.Empty{})
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		if report.Head.GetNumber() < fresh || report.Catalogs[0].Newest < fresh {
+			return fmt.Errorf("%s lacks snapshot %d: its head is %d, and it reports %v", name, fresh, report.Head.GetNumber(), report.Problems)
+		}
+		for _, member := range report.Control.GetCatalogs() {
+			if member.State != "leader" && member.State != "follower" {
+				return fmt.Errorf("%s sees %s as %s, and reports %v", name, member.Name, member.State, report.Problems)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *rig) storesSound(ctx context.Context) error {
+	for name, store := range r.stores {
+		if report, err := store.Status(ctx, &pb.Empty{}); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		} else if report.Repairing {
+			return fmt.Errorf("%s is still repairing, and reports %v", name, report.Problems)
+		}
+	}
+	return nil
+}
+
+// emptied returns nil if nothing is kept for any job.
+func (r *rig) emptied(ctx context.Context) error {
+	if reply, err := r.site.Control().Pins(ctx, &pb.Empty{}); err != nil || len(reply.Pins) > 0 {
+		return errors.Join(err, fmt.Errorf("pins remain: %v", reply.GetPins()))
+	}
+	if reply, err := r.source.Holds(ctx, &pb.Empty{}); err != nil || len(reply.Holds) > idleHolds {
+		return errors.Join(err, fmt.Errorf("the source holds %v", reply.GetHolds()))
+	}
+	for name, node := range r.catalogs {
+		if report, err := node.Status(ctx, &pb.Empty{}); err != nil || report.Catalogs[0].Snapshots > idleTrees {
+			return errors.Join(err, fmt.Errorf("%s keeps too many trees: %v", name, report.GetCatalogs()))
+		}
+	}
+	for name, store := range r.stores {
+		if report, err := store.Status(ctx, &pb.Empty{}); err != nil || report.KeptBytes > 0 || report.UsedBytes > storeCapacity {
+			return errors.Join(err, fmt.Errorf("%s uses %d bytes, and keeps %d for pins", name, report.GetUsedBytes(), report.GetKeptBytes()))
+		}
+	}
+	return nil
+}
