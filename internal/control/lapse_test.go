@@ -11,6 +11,7 @@ import (
 
 	"farsnap/internal/config"
 	"farsnap/internal/quorum"
+	"farsnap/internal/pki"
 	"farsnap/internal/wire/pb"
 )
 
@@ -165,4 +166,35 @@ func TestOldNewsIsNoRestore(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, n.renew(reply.Pin))
 	require.True(t, n.pins().Complete)
+}
+
+func TestAFalseMarkCanBeDismissed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 3*time.Second)
+	n := c.nodes[0]
+	dismiss := func(role pki.Role, number uint64) error {
+		_, err := retry(c.ctx, n.as(role).Dismiss, &pb.DismissRequest{Snapshot: number})
+		return err
+	}
+	n.publish(1, 5)
+	n.requireWaits(&pb.PinRequest{AtLeast: 900})
+	n.requireWaits(&pb.PinRequest{Name: "blocked"})
+	require.Contains(t, n.Report(c.ctx).String(), "farsnap dismiss 900")
+	require.Error(t, dismiss(pki.Worker, 900))
+	requireRefusal(t, dismiss(pki.Catalog, 901), codes.FailedPrecondition, "aren't waiting")
+
+	require.NoError(t, dismiss(pki.Catalog, 900))
+	require.NoError(t, dismiss(pki.Catalog, 900), "a repeat")
+	c.eventually(func(t *assert.CollectT) {
+		_, err := retry(c.ctx, n.rpc.Renew, &pb.RenewRequest{HighWater: 900})
+		assert.NoError(t, err)
+		assert.True(t, n.pins().Complete)
+	})
+	_, err := n.tryPin(&pb.PinRequest{AtLeast: 900})
+	requireRefusal(t, err, codes.FailedPrecondition, "high-water.json")
+	require.EqualValues(t, 5, n.pin("free").Snapshot.Number)
+
+	require.NoError(t, settle(func() error { return n.SawNewer(c.ctx, 7) }))
+	requireRefusal(t, dismiss(pki.Catalog, 7), codes.FailedPrecondition, "the source")
+	n.requireWaits(&pb.PinRequest{Name: "restored"})
 }

@@ -68,7 +68,7 @@ func (n *Node) Register(server *wire.Server) {
 	site := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
 	server.Register(&pb.Control_ServiceDesc, service{n: n}, wire.Access{
 		"Pin": site, "Renew": site, "Unpin": site, "Pins": site, "Head": site, "WatchSite": site,
-		"Enrol": {pki.Store}, "Retire": {pki.Store, pki.Catalog},
+		"Enrol": {pki.Store}, "Retire": {pki.Store, pki.Catalog}, "Dismiss": {pki.Catalog},
 	})
 }
 

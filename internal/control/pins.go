@@ -77,6 +77,10 @@ func findPin(tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
 // The transaction got the head, so it commits only if that is still the head.
 func (n *Node) newPin(tx *quorum.Tx, request *pb.PinRequest, caller string) (*pb.Pin, error) {
 	head := getHead(tx)
+	if dismissed(tx, request.AtLeast) {
+		return nil, status.Errorf(codes.FailedPrecondition, "this worker remembers snapshot %d, which the operator has dismissed; "+
+			"run `farsnap agent --stop`, delete high-water.json from agent.dir, and start the agent", request.AtLeast)
+	}
 	if !n.witness(tx, request.AtLeast, caller, false) || head.Number == 0 {
 		return nil, nil
 	}

@@ -37,8 +37,12 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 	}
 	report.Available, report.Head, report.Pins = true, head, int64(pins)
 	if restore.Seen > head.GetNumber() {
+		remedy := "let it reach the source; it catches up by itself"
+		if restore.Witness != theSource {
+			remedy += fmt.Sprintf("; if that worker's number is from another site, run `farsnap dismiss %d` on a catalog node", restore.Seen)
+		}
 		problem(fmt.Sprintf("the destination is back at snapshot %d, and %s has seen %d; new pins wait", head.GetNumber(), restore.Witness, restore.Seen),
-			"let it reach the source; it catches up by itself")
+			remedy)
 	} else if restore.UntilUptimeNanos != 0 {
 		problem(fmt.Sprintf("the destination may have lost pins, so the source keeps every held snapshot for another %s",
 			max(0, time.Duration(restore.UntilUptimeNanos)-now).Round(time.Second)),

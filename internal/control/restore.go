@@ -2,9 +2,18 @@ package control
 
 import (
 	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"farsnap/internal/quorum"
 	"farsnap/internal/wire/pb"
+)
+
+const (
+	theSource    = "the source" // as a witness
+	maxDismissed = 64
 )
 
 // SawNewer takes the source's word that this destination once acknowledged
@@ -13,7 +22,7 @@ import (
 // Complete for one pin lifetime.
 func (n *Node) SawNewer(ctx context.Context, number uint64) error {
 	return n.member.Do(ctx, func(tx *quorum.Tx) error {
-		n.witness(tx, number, "the source", false)
+		n.witness(tx, number, theSource, false)
 		return nil
 	})
 }
@@ -23,7 +32,7 @@ func (n *Node) SawNewer(ctx context.Context, number uint64) error {
 // as new as any that was ever shown.
 func (n *Node) witness(tx *quorum.Tx, seen uint64, who string, lostPin bool) (current bool) {
 	head, restore := getHead(tx).Number, getRestore(tx)
-	news := seen > max(head, restore.Seen)
+	news := seen > max(head, restore.Seen) && (who == theSource || !dismissed(tx, seen))
 	if news {
 		restore.Seen, restore.Witness = seen, who
 	}
@@ -31,6 +40,31 @@ func (n *Node) witness(tx *quorum.Tx, seen uint64, who string, lostPin bool) (cu
 		n.startGrace(tx, restore)
 	}
 	return head >= restore.Seen
+}
+
+// dismissed reports whether the operator has called that high-water mark false. It
+// does no harm once the head has passed it.
+func dismissed(tx *quorum.Tx, mark uint64) bool {
+	return mark > getHead(tx).Number && slices.Contains(getRestore(tx).Dismissed, mark)
+}
+
+// Dismiss leaves the grace running. Any true evidence that the false mark has
+// hidden comes again with the next renewal or word from the source.
+func (s service) Dismiss(ctx context.Context, request *pb.DismissRequest) (*pb.Empty, error) {
+	return &pb.Empty{}, s.n.member.Do(ctx, func(tx *quorum.Tx) error {
+		switch restore := getRestore(tx); {
+		case restore.Seen == request.Snapshot && restore.Witness == theSource:
+			return status.Errorf(codes.FailedPrecondition, "the source has had snapshot %d acknowledged; let the destination catch up with it", restore.Seen)
+		case dismissed(tx, request.Snapshot):
+		case restore.Seen != request.Snapshot || restore.Seen <= getHead(tx).Number:
+			return status.Errorf(codes.FailedPrecondition, "new pins aren't waiting for snapshot %d; give the number that `farsnap status` names", request.Snapshot)
+		default:
+			restore.Dismissed = append(restore.Dismissed[max(len(restore.Dismissed)+1-maxDismissed, 0):], restore.Seen)
+			restore.Seen, restore.Witness = 0, ""
+			tx.Put(restoreKey, restore)
+		}
+		return nil
+	})
 }
 
 // startGrace gives agents as long to reassert their pins as they have to renew
@@ -49,7 +83,7 @@ func (n *Node) tendRestore(tx *quorum.Tx) {
 		restore.Shorthanded = shorthanded
 		n.startGrace(tx, restore)
 	case restore.UntilUptimeNanos != 0 && int64(uptime(tx)) >= restore.UntilUptimeNanos && getHead(tx).Number >= restore.Seen:
-		tx.Put(restoreKey, &pb.Restore{Shorthanded: shorthanded})
+		tx.Put(restoreKey, &pb.Restore{Shorthanded: shorthanded, Dismissed: restore.Dismissed})
 	}
 }
 

@@ -858,6 +858,50 @@ func (x *RetireRequest) GetGone() bool {
 	return false
 }
 
+type DismissRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // the number that new pins are waiting for
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DismissRequest) Reset() {
+	*x = DismissRequest{}
+	mi := &file_control_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DismissRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DismissRequest) ProtoMessage() {}
+
+func (x *DismissRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DismissRequest.ProtoReflect.Descriptor instead.
+func (*DismissRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DismissRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
 // ControlReport is one catalog node's view of the agreed state.
 type ControlReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -873,7 +917,7 @@ type ControlReport struct {
 
 func (x *ControlReport) Reset() {
 	*x = ControlReport{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +929,7 @@ func (x *ControlReport) String() string {
 func (*ControlReport) ProtoMessage() {}
 
 func (x *ControlReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +942,7 @@ func (x *ControlReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlReport.ProtoReflect.Descriptor instead.
 func (*ControlReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ControlReport) GetLeader() string {
@@ -954,7 +998,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1010,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1023,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CatalogHealth) GetName() string {
@@ -1016,7 +1060,7 @@ type EndedPin struct {
 
 func (x *EndedPin) Reset() {
 	*x = EndedPin{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1072,7 @@ func (x *EndedPin) String() string {
 func (*EndedPin) ProtoMessage() {}
 
 func (x *EndedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1085,7 @@ func (x *EndedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPin.ProtoReflect.Descriptor instead.
 func (*EndedPin) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EndedPin) GetName() string {
@@ -1079,13 +1123,14 @@ type Restore struct {
 	Witness          string                 `protobuf:"bytes,2,opt,name=witness,proto3" json:"witness,omitempty"`                                              // who showed it
 	UntilUptimeNanos int64                  `protobuf:"varint,3,opt,name=until_uptime_nanos,json=untilUptimeNanos,proto3" json:"until_uptime_nanos,omitempty"` // nothing is released before this
 	Shorthanded      int64                  `protobuf:"varint,4,opt,name=shorthanded,proto3" json:"shorthanded,omitempty"`                                     // the last Roster.shorthanded that was allowed for
+	Dismissed        []uint64               `protobuf:"varint,5,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"`                                  // workers' marks that are no evidence, oldest first
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1142,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1155,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Restore) GetSeen() uint64 {
@@ -1139,6 +1184,13 @@ func (x *Restore) GetShorthanded() int64 {
 		return x.Shorthanded
 	}
 	return 0
+}
+
+func (x *Restore) GetDismissed() []uint64 {
+	if x != nil {
+		return x.Dismissed
+	}
+	return nil
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -1207,7 +1259,9 @@ const file_control_proto_rawDesc = "" +
 	"\bretiring\x18\x03 \x01(\bR\bretiring\"7\n" +
 	"\rRetireRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04gone\x18\x02 \x01(\bR\x04gone\"\xeb\x01\n" +
+	"\x04gone\x18\x02 \x01(\bR\x04gone\",\n" +
+	"\x0eDismissRequest\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\"\xeb\x01\n" +
 	"\rControlReport\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x125\n" +
 	"\bcatalogs\x18\x02 \x03(\v2\x19.farsnap.v1.CatalogHealthR\bcatalogs\x12\x1c\n" +
@@ -1223,12 +1277,13 @@ const file_control_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12!\n" +
 	"\fuptime_nanos\x18\x03 \x01(\x03R\vuptimeNanos\x12\x16\n" +
-	"\x06lapsed\x18\x04 \x01(\bR\x06lapsed\"\x87\x01\n" +
+	"\x06lapsed\x18\x04 \x01(\bR\x06lapsed\"\xa5\x01\n" +
 	"\aRestore\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\x04R\x04seen\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\tR\awitness\x12,\n" +
 	"\x12until_uptime_nanos\x18\x03 \x01(\x03R\x10untilUptimeNanos\x12 \n" +
-	"\vshorthanded\x18\x04 \x01(\x03R\vshorthanded2\xb4\x03\n" +
+	"\vshorthanded\x18\x04 \x01(\x03R\vshorthanded\x12\x1c\n" +
+	"\tdismissed\x18\x05 \x03(\x04R\tdismissed2\xee\x03\n" +
 	"\aControl\x123\n" +
 	"\x03Pin\x12\x16.farsnap.v1.PinRequest\x1a\x14.farsnap.v1.PinReply\x129\n" +
 	"\x05Renew\x12\x18.farsnap.v1.RenewRequest\x1a\x16.farsnap.v1.RenewReply\x124\n" +
@@ -1237,7 +1292,8 @@ const file_control_proto_rawDesc = "" +
 	"\x04Head\x12\x17.farsnap.v1.HeadRequest\x1a\x15.farsnap.v1.HeadReply\x122\n" +
 	"\tWatchSite\x12\x11.farsnap.v1.Empty\x1a\x10.farsnap.v1.Site0\x01\x12-\n" +
 	"\x05Enrol\x12\x12.farsnap.v1.Member\x1a\x10.farsnap.v1.Site\x126\n" +
-	"\x06Retire\x12\x19.farsnap.v1.RetireRequest\x1a\x11.farsnap.v1.EmptyB\x1aZ\x18farsnap/internal/wire/pbb\x06proto3"
+	"\x06Retire\x12\x19.farsnap.v1.RetireRequest\x1a\x11.farsnap.v1.Empty\x128\n" +
+	"\aDismiss\x12\x1a.farsnap.v1.DismissRequest\x1a\x11.farsnap.v1.EmptyB\x1aZ\x18farsnap/internal/wire/pbb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -1251,62 +1307,65 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_control_proto_goTypes = []any{
-	(*Pin)(nil),           // 0: farsnap.v1.Pin
-	(*Owner)(nil),         // 1: farsnap.v1.Owner
-	(*PinRequest)(nil),    // 2: farsnap.v1.PinRequest
-	(*PinReply)(nil),      // 3: farsnap.v1.PinReply
-	(*RenewRequest)(nil),  // 4: farsnap.v1.RenewRequest
-	(*RenewReply)(nil),    // 5: farsnap.v1.RenewReply
-	(*UnpinRequest)(nil),  // 6: farsnap.v1.UnpinRequest
-	(*PinsReply)(nil),     // 7: farsnap.v1.PinsReply
-	(*HeadRequest)(nil),   // 8: farsnap.v1.HeadRequest
-	(*HeadReply)(nil),     // 9: farsnap.v1.HeadReply
-	(*Site)(nil),          // 10: farsnap.v1.Site
-	(*Member)(nil),        // 11: farsnap.v1.Member
-	(*RetireRequest)(nil), // 12: farsnap.v1.RetireRequest
-	(*ControlReport)(nil), // 13: farsnap.v1.ControlReport
-	(*CatalogHealth)(nil), // 14: farsnap.v1.CatalogHealth
-	(*EndedPin)(nil),      // 15: farsnap.v1.EndedPin
-	(*Restore)(nil),       // 16: farsnap.v1.Restore
-	(*Snapshot)(nil),      // 17: farsnap.v1.Snapshot
-	(*Problem)(nil),       // 18: farsnap.v1.Problem
-	(*Empty)(nil),         // 19: farsnap.v1.Empty
+	(*Pin)(nil),            // 0: farsnap.v1.Pin
+	(*Owner)(nil),          // 1: farsnap.v1.Owner
+	(*PinRequest)(nil),     // 2: farsnap.v1.PinRequest
+	(*PinReply)(nil),       // 3: farsnap.v1.PinReply
+	(*RenewRequest)(nil),   // 4: farsnap.v1.RenewRequest
+	(*RenewReply)(nil),     // 5: farsnap.v1.RenewReply
+	(*UnpinRequest)(nil),   // 6: farsnap.v1.UnpinRequest
+	(*PinsReply)(nil),      // 7: farsnap.v1.PinsReply
+	(*HeadRequest)(nil),    // 8: farsnap.v1.HeadRequest
+	(*HeadReply)(nil),      // 9: farsnap.v1.HeadReply
+	(*Site)(nil),           // 10: farsnap.v1.Site
+	(*Member)(nil),         // 11: farsnap.v1.Member
+	(*RetireRequest)(nil),  // 12: farsnap.v1.RetireRequest
+	(*DismissRequest)(nil), // 13: farsnap.v1.DismissRequest
+	(*ControlReport)(nil),  // 14: farsnap.v1.ControlReport
+	(*CatalogHealth)(nil),  // 15: farsnap.v1.CatalogHealth
+	(*EndedPin)(nil),       // 16: farsnap.v1.EndedPin
+	(*Restore)(nil),        // 17: farsnap.v1.Restore
+	(*Snapshot)(nil),       // 18: farsnap.v1.Snapshot
+	(*Problem)(nil),        // 19: farsnap.v1.Problem
+	(*Empty)(nil),          // 20: farsnap.v1.Empty
 }
 var file_control_proto_depIdxs = []int32{
-	17, // 0: farsnap.v1.Pin.snapshot:type_name -> farsnap.v1.Snapshot
+	18, // 0: farsnap.v1.Pin.snapshot:type_name -> farsnap.v1.Snapshot
 	1,  // 1: farsnap.v1.Pin.owner:type_name -> farsnap.v1.Owner
 	1,  // 2: farsnap.v1.PinRequest.owner:type_name -> farsnap.v1.Owner
 	0,  // 3: farsnap.v1.PinReply.pin:type_name -> farsnap.v1.Pin
 	0,  // 4: farsnap.v1.RenewRequest.pins:type_name -> farsnap.v1.Pin
 	1,  // 5: farsnap.v1.UnpinRequest.caller:type_name -> farsnap.v1.Owner
 	0,  // 6: farsnap.v1.PinsReply.pins:type_name -> farsnap.v1.Pin
-	17, // 7: farsnap.v1.PinsReply.head:type_name -> farsnap.v1.Snapshot
-	17, // 8: farsnap.v1.HeadReply.head:type_name -> farsnap.v1.Snapshot
+	18, // 7: farsnap.v1.PinsReply.head:type_name -> farsnap.v1.Snapshot
+	18, // 8: farsnap.v1.HeadReply.head:type_name -> farsnap.v1.Snapshot
 	11, // 9: farsnap.v1.Site.catalogs:type_name -> farsnap.v1.Member
 	11, // 10: farsnap.v1.Site.stores:type_name -> farsnap.v1.Member
-	14, // 11: farsnap.v1.ControlReport.catalogs:type_name -> farsnap.v1.CatalogHealth
-	17, // 12: farsnap.v1.ControlReport.head:type_name -> farsnap.v1.Snapshot
-	18, // 13: farsnap.v1.ControlReport.problems:type_name -> farsnap.v1.Problem
+	15, // 11: farsnap.v1.ControlReport.catalogs:type_name -> farsnap.v1.CatalogHealth
+	18, // 12: farsnap.v1.ControlReport.head:type_name -> farsnap.v1.Snapshot
+	19, // 13: farsnap.v1.ControlReport.problems:type_name -> farsnap.v1.Problem
 	2,  // 14: farsnap.v1.Control.Pin:input_type -> farsnap.v1.PinRequest
 	4,  // 15: farsnap.v1.Control.Renew:input_type -> farsnap.v1.RenewRequest
 	6,  // 16: farsnap.v1.Control.Unpin:input_type -> farsnap.v1.UnpinRequest
-	19, // 17: farsnap.v1.Control.Pins:input_type -> farsnap.v1.Empty
+	20, // 17: farsnap.v1.Control.Pins:input_type -> farsnap.v1.Empty
 	8,  // 18: farsnap.v1.Control.Head:input_type -> farsnap.v1.HeadRequest
-	19, // 19: farsnap.v1.Control.WatchSite:input_type -> farsnap.v1.Empty
+	20, // 19: farsnap.v1.Control.WatchSite:input_type -> farsnap.v1.Empty
 	11, // 20: farsnap.v1.Control.Enrol:input_type -> farsnap.v1.Member
 	12, // 21: farsnap.v1.Control.Retire:input_type -> farsnap.v1.RetireRequest
-	3,  // 22: farsnap.v1.Control.Pin:output_type -> farsnap.v1.PinReply
-	5,  // 23: farsnap.v1.Control.Renew:output_type -> farsnap.v1.RenewReply
-	19, // 24: farsnap.v1.Control.Unpin:output_type -> farsnap.v1.Empty
-	7,  // 25: farsnap.v1.Control.Pins:output_type -> farsnap.v1.PinsReply
-	9,  // 26: farsnap.v1.Control.Head:output_type -> farsnap.v1.HeadReply
-	10, // 27: farsnap.v1.Control.WatchSite:output_type -> farsnap.v1.Site
-	10, // 28: farsnap.v1.Control.Enrol:output_type -> farsnap.v1.Site
-	19, // 29: farsnap.v1.Control.Retire:output_type -> farsnap.v1.Empty
-	22, // [22:30] is the sub-list for method output_type
-	14, // [14:22] is the sub-list for method input_type
+	13, // 22: farsnap.v1.Control.Dismiss:input_type -> farsnap.v1.DismissRequest
+	3,  // 23: farsnap.v1.Control.Pin:output_type -> farsnap.v1.PinReply
+	5,  // 24: farsnap.v1.Control.Renew:output_type -> farsnap.v1.RenewReply
+	20, // 25: farsnap.v1.Control.Unpin:output_type -> farsnap.v1.Empty
+	7,  // 26: farsnap.v1.Control.Pins:output_type -> farsnap.v1.PinsReply
+	9,  // 27: farsnap.v1.Control.Head:output_type -> farsnap.v1.HeadReply
+	10, // 28: farsnap.v1.Control.WatchSite:output_type -> farsnap.v1.Site
+	10, // 29: farsnap.v1.Control.Enrol:output_type -> farsnap.v1.Site
+	20, // 30: farsnap.v1.Control.Retire:output_type -> farsnap.v1.Empty
+	20, // 31: farsnap.v1.Control.Dismiss:output_type -> farsnap.v1.Empty
+	23, // [23:32] is the sub-list for method output_type
+	14, // [14:23] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1324,7 +1383,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

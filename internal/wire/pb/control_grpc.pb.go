@@ -27,6 +27,7 @@ const (
 	Control_WatchSite_FullMethodName = "/farsnap.v1.Control/WatchSite"
 	Control_Enrol_FullMethodName     = "/farsnap.v1.Control/Enrol"
 	Control_Retire_FullMethodName    = "/farsnap.v1.Control/Retire"
+	Control_Dismiss_FullMethodName   = "/farsnap.v1.Control/Dismiss"
 )
 
 // ControlClient is the client API for Control service.
@@ -51,6 +52,8 @@ type ControlClient interface {
 	Enrol(ctx context.Context, in *Member, opts ...grpc.CallOption) (*Site, error)
 	// Retire takes a node out of the site.
 	Retire(ctx context.Context, in *RetireRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Dismiss is the operator's word that a worker's high-water mark is false.
+	Dismiss(ctx context.Context, in *DismissRequest, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type controlClient struct {
@@ -150,6 +153,16 @@ func (c *controlClient) Retire(ctx context.Context, in *RetireRequest, opts ...g
 	return out, nil
 }
 
+func (c *controlClient) Dismiss(ctx context.Context, in *DismissRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Control_Dismiss_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlServer is the server API for Control service.
 // All implementations must embed UnimplementedControlServer
 // for forward compatibility.
@@ -172,6 +185,8 @@ type ControlServer interface {
 	Enrol(context.Context, *Member) (*Site, error)
 	// Retire takes a node out of the site.
 	Retire(context.Context, *RetireRequest) (*Empty, error)
+	// Dismiss is the operator's word that a worker's high-water mark is false.
+	Dismiss(context.Context, *DismissRequest) (*Empty, error)
 	mustEmbedUnimplementedControlServer()
 }
 
@@ -205,6 +220,9 @@ func (UnimplementedControlServer) Enrol(context.Context, *Member) (*Site, error)
 }
 func (UnimplementedControlServer) Retire(context.Context, *RetireRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Retire not implemented")
+}
+func (UnimplementedControlServer) Dismiss(context.Context, *DismissRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Dismiss not implemented")
 }
 func (UnimplementedControlServer) mustEmbedUnimplementedControlServer() {}
 func (UnimplementedControlServer) testEmbeddedByValue()                 {}
@@ -364,6 +382,24 @@ func _Control_Retire_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_Dismiss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DismissRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).Dismiss(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_Dismiss_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).Dismiss(ctx, req.(*DismissRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Control_ServiceDesc is the grpc.ServiceDesc for Control service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -398,6 +434,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Retire",
 			Handler:    _Control_Retire_Handler,
+		},
+		{
+			MethodName: "Dismiss",
+			Handler:    _Control_Dismiss_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
