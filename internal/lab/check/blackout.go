@@ -37,6 +37,10 @@ func (r *rig) blackout(ctx context.Context, who string) (heal func() error, err 
 			do()
 		}
 	}
+	// Eviction is the one excuse for losing hydrated data, so the stores get room.
+	if err := r.resize(ctx, 3*storeCapacity, r.named("store")...); err != nil {
+		return nil, err
+	}
 	before := r.evicted(ctx)
 	var reads []question
 	visit(false, func() {
@@ -69,10 +73,10 @@ func (r *rig) blackout(ctx context.Context, who string) (heal func() error, err 
 		err = void(errors.New("nothing was read, or a store evicted meanwhile"))
 	}
 	return func() error {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		unpin, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
-		defer r.site.Control().Unpin(ctx, &pb.UnpinRequest{Name: pin, Caller: lease.OwnerOf(uint32(os.Getuid()))}) //nolint:errcheck // or else it lapses
-		return healLink()
+		_, _ = r.site.Control().Unpin(unpin, &pb.UnpinRequest{Name: pin, Caller: lease.OwnerOf(uint32(os.Getuid()))}) // or else it lapses
+		return errors.Join(healLink(), r.resize(ctx, storeCapacity, r.named("store")...))
 	}, err
 }
 

@@ -22,6 +22,7 @@ const (
 const (
 	// budgetTime is how long a space budget stays, so that other faults meet it.
 	budgetTime = 25 * time.Second
+	tinyBudget = 1000
 	tinyStore  = 8 << 20
 )
 
@@ -153,12 +154,16 @@ func (r *rig) restartWith(ctx context.Context, who string, change func(*config.C
 	return r.start(ctx, who)
 }
 
+func (r *rig) resize(ctx context.Context, capacity config.Size, stores ...string) (err error) {
+	for _, who := range stores {
+		err = errors.Join(err, r.restartWith(ctx, who, func(cfg *config.Config) { cfg.Node.Store.Capacity = capacity }))
+	}
+	return err
+}
+
 // shrinkStore makes a store far too small, and returns once it has evicted.
 func (r *rig) shrinkStore(ctx context.Context, who string) (func() error, error) {
-	resize := func(capacity config.Size) error {
-		return r.restartWith(ctx, who, func(cfg *config.Config) { cfg.Node.Store.Capacity = capacity })
-	}
-	if err := resize(tinyStore); err != nil {
+	if err := r.resize(ctx, tinyStore, who); err != nil {
 		return nil, err
 	}
 	err := r.await(ctx, patience/2, func(ctx context.Context) error {
@@ -168,13 +173,13 @@ func (r *rig) shrinkStore(ctx context.Context, who string) (func() error, error)
 		}
 		return err
 	})
-	return func() error { return resize(storeCapacity) }, void(err)
+	return func() error { return r.resize(ctx, storeCapacity, who) }, void(err)
 }
 
 // evacuate puts the source over its budget, and returns once a pin has been
 // evacuated. The budget goes at the first restart of the source after budgetTime.
 func (r *rig) evacuate(ctx context.Context, who string) (func() error, error) {
-	if err := r.restartWith(ctx, who, func(cfg *config.Config) { cfg.Source.HoldBudget = 1 }); err != nil {
+	if err := r.restartWith(ctx, who, func(cfg *config.Config) { cfg.Source.HoldBudget = tinyBudget }); err != nil {
 		return nil, err
 	}
 	r.budgetEnds = time.Now().Add(budgetTime)

@@ -29,8 +29,9 @@ const (
 	workers       = 2
 	interval      = time.Second
 	roundTrip     = 10 * time.Millisecond
-	storeCapacity = 256 << 20
-	diskSize      = 640 << 20
+	linkRate      = 30e6
+	storeCapacity = 128 << 20
+	diskSize      = 512 << 20
 	// pinLifetime outlasts any round.
 	pinLifetime = time.Minute
 	// relayOffset is how far above a port its relay's is.
@@ -69,6 +70,7 @@ type rig struct {
 	mayEnd     map[string]bool // processes whose death this round explains
 	unverified string          // a store with flipped bits
 	budgetEnds time.Time
+	done       map[string]bool // kinds of fault
 }
 
 func (r *rig) findLimits() {
@@ -151,7 +153,7 @@ func (r *rig) nodes() []string {
 
 func (r *rig) createLab() (err error) {
 	o := lab.Options{
-		RTT: config.Duration(roundTrip), Interval: config.Duration(interval), PinLifetime: config.Duration(pinLifetime),
+		RTT: config.Duration(roundTrip), Rate: linkRate, Interval: config.Duration(interval), PinLifetime: config.Duration(pinLifetime),
 		StoreCapacity: storeCapacity, StoreCache: 8 << 20, AgentCache: 32 << 20, Program: r.options.Program,
 	}
 	if r.leftOut[mounts] == "" {

@@ -23,12 +23,20 @@ const (
 // round has some faults at once, each on a process of its own, and heals them.
 // It leaves every process running.
 func (r *rig) round(ctx context.Context, faults []fault) (err error) {
-	// The copies that one loss leaves must be restored before the next.
+	// What one loss leaves must be copied again before the next.
 	careful := slices.ContainsFunc(faults, func(f fault) bool { return f.lossy || f.alone })
 	if r.rand.IntN(3) == 0 || careful {
-		if err := r.settle(ctx); err != nil {
-			return err
+		err = r.settle(ctx)
+	}
+	taken, targets := map[string]bool{}, make([]string, len(faults))
+	for i, f := range faults {
+		targets[i] = r.pick(f.targets, taken)
+		if taken[targets[i]] = true; err == nil && f.lossy && r.stores[targets[i]] != nil {
+			err = r.settleStores(ctx)
 		}
+	}
+	if err != nil {
+		return err
 	}
 	r.noteCrashes()
 	r.mayEnd = map[string]bool{}
@@ -40,13 +48,11 @@ func (r *rig) round(ctx context.Context, faults []fault) (err error) {
 			r.record.note(e)
 		}
 	}()
-	taken := map[string]bool{}
-	for _, f := range faults {
-		who := r.pick(f.targets, taken)
+	for i, f := range faults {
+		who := targets[i]
 		if who == "" {
 			continue
 		}
-		taken[who] = true
 		r.say("%s %s", f.name, who)
 		began := time.Now()
 		heal, err := f.do(r, ctx, who)
@@ -55,6 +61,7 @@ func (r *rig) round(ctx context.Context, faults []fault) (err error) {
 		} else if err != nil {
 			return fmt.Errorf("%s %s: %w", f.name, who, err)
 		} else {
+			r.done[f.name] = true
 			events = append(events, event{Kind: faultDone, At: began, What: f.name, Who: who})
 		}
 		if heal != nil {
@@ -77,11 +84,6 @@ func (r *rig) round(ctx context.Context, faults []fault) (err error) {
 	}
 	if err := r.start(ctx, lab.All); err != nil {
 		return err
-	}
-	if careful {
-		if err := r.settle(ctx); err != nil {
-			return err
-		}
 	}
 	r.mayEnd = map[string]bool{}
 	monitor.Sleep(ctx, r.upTo(shortRound/4))

@@ -29,7 +29,7 @@ type Options struct {
 // Run starts a lab, breaks it while clients read, and judges what they got. An
 // error means that there is no verdict.
 func Run(ctx context.Context, o Options) (*Report, error) {
-	r := &rig{options: o, rand: rand.New(rand.NewPCG(o.Seed, 0)), leftOut: map[string]string{}}
+	r := &rig{options: o, rand: rand.New(rand.NewPCG(o.Seed, 0)), leftOut: map[string]string{}, done: map[string]bool{}}
 	r.findLimits()
 	deck, err := r.chooseFaults()
 	if err != nil {
@@ -71,7 +71,7 @@ func (r *rig) exercise(ctx context.Context, deck []fault) error {
 	}
 	err := r.inflict(ctx, deck)
 	if err == nil {
-		err = r.settle(ctx)
+		err = errors.Join(r.settle(ctx), r.settleStores(ctx))
 	}
 	if errors.As(err, new(unwell)) && ctx.Err() == nil {
 		r.record.note(event{Kind: stuck, Who: "the lab", What: err.Error()})
@@ -89,6 +89,9 @@ func (r *rig) exercise(ctx context.Context, deck []fault) error {
 	r.noteCrashes()
 	return nil
 }
+
+// retries is how often a kind of fault that has never taken effect is tried again.
+const retries = 3
 
 // inflict deals faults from shuffled decks, a few to each round.
 func (r *rig) inflict(ctx context.Context, deck []fault) error {
@@ -108,6 +111,13 @@ func (r *rig) inflict(ctx context.Context, deck []fault) error {
 			return err
 		}
 		hand, dealt = hand[n:], dealt+n
+	}
+	for _, f := range slices.Repeat(deck, retries) {
+		if r.done[f.name] {
+			continue
+		} else if err := r.round(ctx, []fault{f}); err != nil {
+			return err
+		}
 	}
 	return nil
 }

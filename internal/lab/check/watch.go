@@ -63,8 +63,7 @@ func (r *rig) await(ctx context.Context, limit time.Duration, try func(context.C
 	}
 }
 
-// settle waits until a new snapshot is on every catalog node, all of them vote,
-// and the stores have restored their copies.
+// settle waits until a new snapshot is on every catalog node, and all of them vote.
 func (r *rig) settle(ctx context.Context) error {
 	var fresh uint64
 	err := r.await(ctx, patience, func(attempt context.Context) error {
@@ -79,12 +78,17 @@ func (r *rig) settle(ctx context.Context) error {
 			}
 			fresh = report.Newest.GetNumber() + 1
 		}
-		if err := errors.Join(r.catalogsSound(attempt, fresh), r.storesSound(attempt)); err != nil || r.unverified == "" {
-			return err
-		}
-		return errors.Join(r.verifyStore(attempt), r.storesSound(attempt))
+		return r.catalogsSound(attempt, fresh)
 	})
 	if err != nil {
+		return unwell{err}
+	}
+	return nil
+}
+
+// settleStores waits until the stores have restored their copies.
+func (r *rig) settleStores(ctx context.Context) error {
+	if err := r.await(ctx, patience, func(ctx context.Context) error { return errors.Join(r.verifyStore(ctx), r.storesSound(ctx)) }); err != nil {
 		return unwell{err}
 	}
 	return nil

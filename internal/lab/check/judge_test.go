@@ -1,0 +1,218 @@
+package check
+
+import (
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"farsnap/internal/config"
+	"farsnap/internal/lab/synthetic"
+)
+
+// sample is a record of a perfect site, which tests spoil.
+type sample struct {
+	truth  Truth
+	views  []*viewEntry // one after another, on rising snapshots; the last two share a pin
+	calls  []*calls     // of each view
+	events []event
+}
+
+var epoch = time.Unix(1e9, 0)
+
+func second(n int) time.Time { return epoch.Add(time.Duration(n) * time.Second) }
+
+func newSample(t testing.TB) *sample {
+	d, err := synthetic.Open(config.Synthetic{Files: 1000, Seed: 1, Changes: []int64{500}}, t.TempDir())
+	require.NoError(t, err)
+	defer d.Close()
+	s := &sample{events: []event{{Kind: clientStarted, Who: "worker-0/0"}, {Kind: clientFinished, Who: "worker-0/0"}}}
+	s.truth, err = SyntheticTruth(1000, 1)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "record")
+	record, err := newRecorder(path)
+	require.NoError(t, err)
+	w := &walker{record: record, rand: rand.New(rand.NewPCG(1, 1)), pace: rate.NewLimiter(rate.Inf, 0)}
+	var snapshot uuid.UUID
+	for i := range 4 {
+		v := &viewEntry{ID: uuid.New(), Client: "worker-0/0", Mount: true, LookAhead: i%2 == 0, Began: second(10 * i), Opened: second(10*i + 1)}
+		if i < 3 {
+			taken, err := d.Take(t.Context())
+			require.NoError(t, err)
+			snapshot = taken.UUID
+		}
+		if v.Number, v.Snapshot = uint64(min(i, 2)+1), snapshot; i >= 2 {
+			v.Pin = "job"
+		}
+		tree, err := d.Model().Snapshot(snapshot)
+		require.NoError(t, err)
+		w.enter(v.ID, model{tree})
+		for range 400 {
+			w.walk()
+		}
+		w.flush()
+		s.views, s.calls = append(s.views, v), append(s.calls, &calls{View: v.ID})
+	}
+	require.NoError(t, record.close())
+	_, err = readRecord(path, func(e *entry) error {
+		for _, c := range s.calls {
+			if c.View == e.Calls.View {
+				c.Calls = append(c.Calls, e.Calls.Calls...)
+			}
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	return s
+}
+
+func (s *sample) write(t testing.TB) string {
+	path := filepath.Join(t.TempDir(), "record")
+	record, err := newRecorder(path)
+	require.NoError(t, err)
+	for i, v := range s.views {
+		record.add(entry{View: v})
+		record.add(entry{Calls: s.calls[i]})
+	}
+	for _, e := range s.events {
+		record.note(e)
+	}
+	require.NoError(t, record.close())
+	return path
+}
+
+// first returns the first view's first call of that verb that found something.
+func (s *sample) first(v verb) *call {
+	for i, c := range s.calls[0].Calls {
+		if c.Question.Verb == v && c.Answer.Length > 0 {
+			return &s.calls[0].Calls[i]
+		}
+	}
+	panic("the sample is too small")
+}
+
+// fail makes a call of the first view fail at second 5.
+func (s *sample) fail(v verb) *call {
+	c := s.first(v)
+	c.Answer, c.Err, c.At = answer{}, "input/output error", second(5).UnixNano()
+	return c
+}
+
+func (s *sample) note(e event) { s.events = append(s.events, e) }
+
+func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
+	failing := map[string]bool{}
+	for _, c := range []struct {
+		what, fails string
+		spoil       func(*sample)
+	}{
+		{"nothing", "", func(*sample) {}},
+		{"a listing lacks a name", "one-snapshot", func(s *sample) { s.first(list).Answer.Length-- }},
+		{"an attribute differs", "one-snapshot", func(s *sample) { s.first(stat).Answer.Sum++ }},
+		{"a file is said not to exist", "one-snapshot", func(s *sample) { s.first(stat).Answer = answer{} }},
+		{"one number has two trees", "one-snapshot", func(s *sample) { s.views[1].Number = 1; s.addView(4) }},
+		{"a snapshot of another source", "one-snapshot", func(s *sample) { s.addView(4).Snapshot = uuid.New() }},
+		{"other bytes", "right-bytes", func(s *sample) { s.first(read).Answer.Sum++ }},
+		{"a short read", "right-bytes", func(s *sample) { s.first(read).Answer.Length-- }},
+		{"a job is split", "one-tree-a-job", func(s *sample) { s.views[1].Pin = "job" }},
+		{"an older pin after a newer", "never-backwards", func(s *sample) { s.views[0].Began, s.views[0].Opened = second(12), second(13) }},
+		{"an older pin asked for at the same time", "", func(s *sample) { s.views[0].Began, s.views[0].Opened = second(11), second(13) }},
+		{"an old pin joined after a newer", "", func(s *sample) { s.addView(4).Began = second(22); s.views[4].Opened = second(23) }},
+		{"an acknowledged snapshot is lost", "applied-stays", func(s *sample) { s.note(event{Kind: applied, At: second(5), Number: 3}) }},
+		{"a second seed", "no-starting-over", func(s *sample) { s.note(event{Kind: startedOver}) }},
+		{"a hydrated file is lost", "hydrated-stays", func(s *sample) { s.views[0].Hydrated = true; s.fail(read) }},
+		{"an error without a cause", "pinned-stays", func(s *sample) { s.fail(read) }},
+		{"an error under a broken hold", "", func(s *sample) { s.fail(read); s.note(event{Kind: holdBroken, At: second(4), Number: 1}) }},
+		{"an error before the hold broke", "pinned-stays", func(s *sample) { s.fail(read); s.note(event{Kind: holdBroken, At: second(7), Number: 1}) }},
+		{"no listing under a broken hold", "pinned-stays", func(s *sample) { s.fail(list); s.note(event{Kind: holdBroken, At: second(4), Number: 1}) }},
+		{"a timeout", "", func(s *sample) { s.views[0].Timeout = time.Second; s.fail(read).Millis = 1000 }},
+		{"an error well within the timeout", "pinned-stays", func(s *sample) { s.views[0].Timeout = time.Second; s.fail(read) }},
+		{"an error on a wiped worker", "", func(s *sample) {
+			s.fail(stat)
+			s.note(event{Kind: faultDone, What: wipeWorker, Who: "worker-0", At: second(4), Until: second(6)})
+		}},
+		{"an error on the other worker", "pinned-stays", func(s *sample) {
+			s.fail(stat)
+			s.note(event{Kind: faultDone, What: wipeWorker, Who: "worker-1", At: second(4), Until: second(6)})
+		}},
+		{"a crash", "no-crash", func(s *sample) { s.note(event{Kind: crashed}) }},
+		{"a client never finishes", "recovers", func(s *sample) { s.note(event{Kind: clientStarted, Who: "worker-0/1"}) }},
+		{"the lab stays broken", "recovers", func(s *sample) { s.note(event{Kind: stuck}) }},
+		{"a hold stays", "no-leak", func(s *sample) { s.note(event{Kind: leaked}) }},
+		{"a fault never happened", "enough-load", func(s *sample) { s.note(event{Kind: faultPlanned, What: "kill"}) }},
+		{"too few calls", "enough-load", func(s *sample) { s.calls[2].Calls, s.calls[3].Calls = nil, nil }},
+	} {
+		failing[c.fails] = true
+		t.Run(c.what, func(t *testing.T) {
+			t.Parallel()
+			s := newSample(t)
+			c.spoil(s)
+			report, err := Judge([]string{s.write(t)}, s.truth, 0)
+			require.NoError(t, err)
+			for _, verdict := range report.Checks {
+				require.Equal(t, verdict.Name == c.fails, verdict.Violations > 0, "%+v", verdict)
+			}
+			require.Equal(t, c.fails == "", report.Passed)
+		})
+	}
+	for _, p := range promises {
+		require.True(t, failing[p.name], "no case fails %s", p.name)
+	}
+}
+
+// addView adds a late view with a pin of its own, and one call.
+func (s *sample) addView(number uint64) *viewEntry {
+	v := &viewEntry{ID: uuid.New(), Began: second(50), Opened: second(51), Number: number, Snapshot: s.views[3].Snapshot}
+	s.views, s.calls = append(s.views, v), append(s.calls, &calls{View: v.ID, Calls: s.calls[3].Calls[:1]})
+	return v
+}
+
+func TestAViewOfTheWrongSnapshotIsCaught(t *testing.T) {
+	s := newSample(t)
+	s.calls[0].Calls = s.calls[1].Calls
+	report, err := Judge([]string{s.write(t)}, s.truth, 0)
+	require.NoError(t, err)
+	require.Positive(t, report.Checks[0].Violations)
+	require.Positive(t, report.Checks[1].Violations)
+}
+
+func TestARecordThatStopsEarlyIsJudgedUpToThere(t *testing.T) {
+	s := newSample(t)
+	s.first(read).Answer.Sum++
+	path := s.write(t)
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(path, info.Size()/2))
+	report, err := Judge([]string{path}, s.truth, 0)
+	require.NoError(t, err)
+	require.Equal(t, []string{path}, report.CutShort)
+	require.Equal(t, 1, report.Checks[1].Violations)
+
+	require.NoError(t, os.WriteFile(path, []byte("farsnap check record 2\n"), 0o600))
+	_, err = Judge([]string{path}, s.truth, 0)
+	require.ErrorContains(t, err, "not a record that this release reads")
+}
+
+func TestASurveyAnswersAsItsTreeDoes(t *testing.T) {
+	top := t.TempDir()
+	require.NoError(t, os.Mkdir(top+"/d", 0o755))
+	require.NoError(t, os.WriteFile(top+"/d/f", make([]byte, pieceSize+1), 0o644))
+	require.NoError(t, os.Symlink("d", top+"/l"))
+	var all calls
+	require.NoError(t, survey(directory(top), ".", &all))
+	lengths := map[question]int64{}
+	for _, c := range all.Calls {
+		lengths[c.Question] = c.Answer.Length
+	}
+	require.Len(t, lengths, 8)
+	require.Subset(t, lengths, map[question]int64{{list, ".", 0}: 2, {stat, "l", 0}: 1, {read, "d/f", 0}: pieceSize, {read, "d/f", 1}: 1})
+	children, err := directory(top).list(".")
+	require.NoError(t, err)
+	require.Equal(t, []child{{"d", fs.ModeDir}, {"l", fs.ModeSymlink}}, children)
+}

@@ -1,0 +1,59 @@
+package check_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/config"
+	"farsnap/internal/lab"
+	"farsnap/internal/lab/check"
+	"farsnap/internal/lab/labtest"
+	"farsnap/internal/testenv"
+)
+
+func TestEveryPromiseHoldsThroughEachKindOfFault(t *testing.T) {
+	t.Parallel()
+	for seed, source := range []string{"synthetic", "btrfs"} {
+		t.Run(source, func(t *testing.T) {
+			t.Parallel()
+			if source == "btrfs" {
+				testenv.NeedRoot(t)
+				testenv.NeedPrograms(t, "mkfs.btrfs", "btrfs")
+			}
+			// Not the test's own directory, so that a failure's evidence stays.
+			report, err := check.Run(t.Context(), check.Options{
+				Seed: uint64(seed + 1), Btrfs: source == "btrfs", Rate: 200, Parent: os.TempDir(), Program: labtest.Program(t), Progress: t.Output(),
+			})
+			require.NoError(t, err)
+			var text strings.Builder
+			report.Print(&text)
+			require.True(t, report.Passed, text.String())
+			t.Log(text.String())
+			if len(report.LeftOut) > 0 {
+				testenv.Need(t, "every kind of fault", fmt.Errorf("left out %v", report.LeftOut))
+			}
+		})
+	}
+}
+
+func TestRecordAndJudgeRunByThemselves(t *testing.T) {
+	t.Parallel()
+	l := labtest.Up(t, lab.Options{Synthetic: &config.Synthetic{Files: 3000, Seed: 9}, Interval: config.Duration(time.Second)})
+	record := filepath.Join(t.TempDir(), "w.record")
+	l.Run("worker-0", "lab", "check", "record", record, "--for=25s", "--mounts=0", "--library=4", "--rate=300", "--seed=1")
+
+	var report check.Report
+	require.NoError(t, json.Unmarshal([]byte(l.Run("worker-0", "lab", "check", "judge", "--files=3k", "--seed=9", "--json", record)), &report))
+	require.True(t, report.Passed)
+
+	output, err := l.Command("worker-0", "lab", "check", "judge", "--files=3k", "--seed=8", record).Output()
+	require.Error(t, err)
+	require.Contains(t, string(output), "FAIL  one-snapshot")
+}
