@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -20,6 +21,8 @@ import (
 
 const (
 	btrfsSize = 8 << 30 // sparse
+	// These files overfill a tiny store.
+	bulkFiles, bulkSize = 16, 1 << 20
 	// Each of two trees gets so many operations at first, and then a few at a time.
 	firstMutations, laterMutations = 600, 2
 	mutatePause, surveyPause       = 200 * time.Millisecond, 20 * time.Millisecond
@@ -37,6 +40,16 @@ func (r *rig) startBtrfs() (*config.Btrfs, error) {
 	r.undo(disk.Unmount)
 	if err := errors.Join(loopdisk.Run("btrfs", "subvolume", "create", cfg.Subvolume), os.Mkdir(surveys, 0o755)); err != nil {
 		return nil, err
+	}
+	if err := os.Mkdir(filepath.Join(cfg.Subvolume, "bulk"), 0o755); err != nil {
+		return nil, err
+	}
+	for i := range bulkFiles {
+		data := make([]byte, bulkSize)
+		_, _ = rand.Read(data) // never fails
+		if err := os.WriteFile(filepath.Join(cfg.Subvolume, "bulk", fmt.Sprint(i)), data, 0o644); err != nil {
+			return nil, err
+		}
 	}
 	for i, name := range []string{smallTree, "projects"} {
 		dir := filepath.Join(cfg.Subvolume, name)
