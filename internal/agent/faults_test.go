@@ -174,6 +174,15 @@ func TestRestart(t *testing.T) {
 		require.NoError(t, r.Start(t.Context(), worker))
 		assert.Equal(t, 0, patient.wait(t))
 	})
+	t.Run("what the kernel has cached needs no agent", func(t *testing.T) {
+		look := func() *exec.Cmd {
+			return as(alice, exec.Command("test", "-r", view+"/dir/0", "-a", "!", "-e", view+"/dir/none"))
+		}
+		ok(t, look())
+		require.NoError(t, r.Signal(worker, unix.SIGSTOP))
+		defer func() { require.NoError(t, r.Signal(worker, unix.SIGCONT)) }()
+		assert.Equal(t, 0, start(t, look()).wait(t))
+	})
 	t.Run("busy readers see no error", func(t *testing.T) {
 		var readers sync.WaitGroup
 		var stop atomic.Bool

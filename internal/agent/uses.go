@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"farsnap/internal/agent/fusefs"
 	"farsnap/internal/agent/local"
 	"farsnap/internal/agent/mounts"
 	"farsnap/internal/config"
@@ -126,7 +127,8 @@ func (a *agent) admitLocked(uid uint32) error {
 // deliver copies the master mount for u. The record comes first, so that no agent
 // ever finds a mount that it doesn't know.
 func (a *agent) deliver(ctx context.Context, caller *local.Caller, m *mounted, u *use, dir *os.File) error {
-	tree, err := mounts.Copy(ctx, m.master, scratchWithin(a.scratch, string(m.Pin.Subtree)), dir == nil && caller.UID != 0)
+	top := path.Join(m.master, fusefs.Top)
+	tree, err := mounts.Copy(ctx, top, scratchWithin(a.scratch, string(m.Pin.Subtree)), dir == nil && caller.UID != 0)
 	if err != nil {
 		return err
 	}
@@ -136,7 +138,7 @@ func (a *agent) deliver(ctx context.Context, caller *local.Caller, m *mounted, u
 		if dir != nil {
 			u.Mount = spot.Mount
 		}
-		if err = errViewEnded; a.views[m.id] != nil && !m.orphaned {
+		if err = errViewEnded; a.views[m.id] != nil {
 			err = m.saveLocked()
 		}
 		a.mu.Unlock()

@@ -24,9 +24,16 @@ import (
 const (
 	// forever is in seconds: 68 years.
 	forever = math.MaxInt32
-	// rootAlias is the root's node id in the requests that FS gets. No inode has it.
-	rootAlias = 1 << 63
+	// topNode is the node id of the view's top directory. No inode has it.
+	topNode = 1 << 63
 )
+
+// Top is the one name in the mount's own root, and leads to the view. The kernel
+// makes the root before it knows that there are ACLs, and so never caches the
+// root's: every path through it would cost an ordinary user a request.
+const Top = "top"
+
+var mountRoot = tree.Entry{Attr: tree.Attr{FileID: tree.FileID{Ino: topNode}, Mode: unix.S_IFDIR | 0o500, Nlink: 1}}
 
 var (
 	operations = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -67,7 +74,7 @@ func New(v *view.View, snapshot tree.Snapshot, entries *Entries) *FS {
 func (f *FS) Requests() int64 { return f.requests.Load() }
 
 func (f *FS) ino(node uint64) tree.Ino {
-	if node == rootAlias {
+	if node == topNode {
 		return f.root.Ino
 	}
 	return tree.Ino(node)
@@ -75,7 +82,10 @@ func (f *FS) ino(node uint64) tree.Ino {
 
 // entry finds a node that the kernel knows.
 func (f *FS) entry(ctx context.Context, node uint64) (e tree.Entry, err error) {
-	if node == rootAlias {
+	switch node {
+	case fuse.FUSE_ROOT_ID:
+		return mountRoot, nil
+	case topNode:
 		return f.root, nil
 	}
 	if f.entries.get(tree.Ino(node), &e) {
@@ -112,6 +122,14 @@ func (f *FS) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out 
 	if len(name) > unix.NAME_MAX {
 		return fuse.Status(unix.ENAMETOOLONG)
 	}
+	if in.NodeId == fuse.FUSE_ROOT_ID {
+		if name != Top {
+			return fuse.ENOENT
+		}
+		f.introduce(&f.root, out)
+		out.NodeId = topNode
+		return fuse.OK
+	}
 	call := f.begin(cancel, in)
 	e, err := f.view.Lookup(call, f.ino(in.NodeId), name)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -142,6 +160,9 @@ func (f *FS) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.S
 // ReadDirPlus implements fuse.RawFileSystem. Offsets 0 and 1 are "." and "..".
 func (f *FS) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	readdirs.Inc()
+	if in.NodeId == fuse.FUSE_ROOT_ID {
+		return fuse.OK // Tools that scan the disk have no business in the view.
+	}
 	call := f.begin(cancel, &in.InHeader)
 	dots := [...]fuse.DirEntry{{Name: ".", Mode: unix.S_IFDIR}, {Name: "..", Mode: unix.S_IFDIR}}
 	if in.Offset < uint64(len(dots)) {
@@ -150,7 +171,7 @@ func (f *FS) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 			return call.finish(err)
 		}
 		dots[0].Ino, dots[1].Ino = uint64(dir.Ino), uint64(dir.Parent)
-		if in.NodeId == rootAlias {
+		if in.NodeId == topNode {
 			dots[1].Ino = uint64(dir.Ino)
 		}
 		for _, dot := range dots[in.Offset:] {

@@ -155,10 +155,6 @@ func (s *server) parallel(in *fuse.ReadIn) bool {
 func (s *server) answer(request, reply []byte) {
 	s.fs.requests.Add(1)
 	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
-	if header.NodeId == fuse.FUSE_ROOT_ID {
-		// go-fuse makes up a file in the directory that has the root's id.
-		header.NodeId = rootAlias
-	}
 	size, _ := s.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
 	if size == 0 {
 		return // None is due.

@@ -16,16 +16,13 @@ import (
 	"farsnap/internal/config"
 )
 
-// Copy returns a copy of a master mount that is attached nowhere, with each of
-// scratch bound over its path, which is relative to the master. A path that isn't
-// a directory there, or leads through a symbolic link, is left out.
+// Copy returns a mount of top, a directory of a master, that is attached nowhere.
+// Each of scratch is bound over its path, which is relative to top. A path that
+// isn't a directory there, or leads through a symbolic link, is left out.
 //
 // With lock set, whoever gets the copy can't lift nosuid and nodev, not even in a
 // user namespace of their own.
-func Copy(ctx context.Context, master string, scratch []config.Scratch, lock bool) (*os.File, error) {
-	if len(scratch) == 0 && !lock {
-		return copyTree(master)
-	}
+func Copy(ctx context.Context, top string, scratch []config.Scratch, lock bool) (*os.File, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, os.NewSyscallError("socketpair", err)
@@ -38,7 +35,7 @@ func Copy(ctx context.Context, master string, scratch []config.Scratch, lock boo
 	}
 	defer conn.Close()
 
-	args := []string{master}
+	args := []string{top}
 	for _, s := range scratch {
 		args = append(args, s.Path, s.From)
 	}
@@ -77,17 +74,18 @@ func copyTree(path string) (*os.File, error) {
 	return os.NewFile(uintptr(fd), path), nil
 }
 
-// copier runs in a mount namespace of its own, and sends the copy on descriptor 3.
+// copier makes the lookups that the agent must not. It runs in a mount namespace of
+// its own, and sends the copy on descriptor 3.
 var copier = helper.Define("farsnap-copy-mount", func(args []string) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return os.NewSyscallError("make mounts private", err)
 	}
-	master, err := OpenDir(args[0])
+	top, err := OpenDir(args[0])
 	if err != nil {
 		return err
 	}
 	for pair := args[1:]; len(pair) > 0; pair = pair[2:] {
-		if err := bindScratch(master, pair[0], pair[1]); err != nil {
+		if err := bindScratch(top, pair[0], pair[1]); err != nil {
 			return fmt.Errorf("%w; check agent.scratch in the agent's config", err)
 		}
 	}
@@ -104,9 +102,9 @@ var copier = helper.Define("farsnap-copy-mount", func(args []string) error {
 	return err
 })
 
-func bindScratch(master *os.File, path, from string) error {
+func bindScratch(top *os.File, path, from string) error {
 	// The tree's links are written by the source's users.
-	fd, err := unix.Openat2(int(master.Fd()), path,
+	fd, err := unix.Openat2(int(top.Fd()), path,
 		&unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS})
 	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
 		return nil
