@@ -157,6 +157,25 @@ func TestLookAheadSavesMostRoundTrips(t *testing.T) {
 	assert.Less(t, stats.LookAheadUnreadBytes, stats.LookAheadBytes)
 }
 
+func TestAFollowerFetchesInBulkWithATinyCache(t *testing.T) {
+	s := up(t, 250_000)
+	leader, truth := s.open(client.Options{LookAhead: true})
+	files := len(truth.SharedReads())
+	readShared(t, leader, truth, files)
+	follower, _ := s.open(client.Options{CacheSize: 8 << 20})
+	moved := s.Moved(func() { readShared(t, follower, truth, files) })
+	assert.Less(t, follower.Stats().StoreWaits, int64(files/10))
+	assert.Less(t, moved, int64(200_000))
+
+	// Another order gets wrong hints, and right bytes.
+	contrary, _ := s.open(client.Options{CacheSize: 8 << 20})
+	for _, read := range slices.Backward(truth.SharedReads()) {
+		data, err := contrary.ReadFile(read.Path)
+		require.NoError(t, err)
+		require.True(t, read.File.Has(data, 0), read.Path)
+	}
+}
+
 func TestScatteredReadsAndStreamsOfALargeFile(t *testing.T) {
 	s := up(t, 1_000_000)
 	fsys, truth := s.open(client.Options{CacheSize: 16 << 20})

@@ -121,6 +121,7 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID, class pb.Class) erro
 	case len(outcome.Missing) > 0 || damage != nil:
 		return fmt.Errorf("%v: %w", ids[0], block.ErrDamaged)
 	}
+	v.stats.storeWaits.Add(1)
 	v.budget.charge(outcome.PulledWireBytes - int64(len(r.into)))
 	m := miss{dir: r.file.Parent, file: r.file.Stub(), waited: time.Since(started), cold: outcome.ColdBytes > 0}
 	if m.cold {

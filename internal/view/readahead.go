@@ -31,7 +31,7 @@ const (
 // A wait for the source is worth the bytes that a guess could have brought in
 // that time. Long waits mean a busy link, which would have brought no more.
 const (
-	guessRate      = 1 << 30   // bytes a second
+	guessRate      = 1 << 30 // bytes a second
 	maxWorthwhile  = 100 * time.Millisecond
 	wholeFileStep  = 256 << 20
 	wholeFileWaits = 2 // one wait may be a look at the header

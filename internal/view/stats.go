@@ -12,6 +12,8 @@ type Stats struct {
 	// added up, so parallel readers can make it longer than the job.
 	ColdWaits int64         `json:"cold_waits"`
 	ColdWait  time.Duration `json:"cold_wait_nanos"`
+	// StoreWaits counts the reads that had to ask a store, cold or not.
+	StoreWaits int64 `json:"store_waits"`
 	// GuessedWireBytes crossed the link because of this view's guesses of any kind.
 	GuessedWireBytes int64 `json:"guessed_wire_bytes"`
 	// LookAhead is whether look-ahead is on, by the view's option or the site's.
@@ -23,7 +25,7 @@ type Stats struct {
 }
 
 type counters struct {
-	read, coldWaits, coldNanos, guessedWire atomic.Int64
+	read, storeWaits, coldWaits, coldNanos, guessedWire atomic.Int64
 }
 
 func (c *counters) waitedCold(d time.Duration) {
@@ -36,7 +38,7 @@ func (v *View) Stats() Stats {
 	asked, unread := v.regions.lookedAhead()
 	return Stats{
 		ReadBytes: v.stats.read.Load(), ColdWaits: v.stats.coldWaits.Load(), ColdWait: time.Duration(v.stats.coldNanos.Load()),
-		GuessedWireBytes: v.stats.guessedWire.Load(),
-		LookAhead:        v.looksAhead(), LookAheadBytes: asked, LookAheadUnreadBytes: unread,
+		StoreWaits: v.stats.storeWaits.Load(), GuessedWireBytes: v.stats.guessedWire.Load(),
+		LookAhead: v.looksAhead(), LookAheadBytes: asked, LookAheadUnreadBytes: unread,
 	}
 }

@@ -1,0 +1,70 @@
+package trail
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/tree"
+	"farsnap/internal/wire/pb"
+)
+
+func step(t *testing.T, s *Service, view uint64, inos ...tree.Ino) *pb.StepReply {
+	var path []tree.Stub
+	for _, ino := range inos {
+		path = append(path, tree.Stub{Ino: ino, Size: 1})
+	}
+	reply, err := s.Step(t.Context(), &pb.StepRequest{View: view, Path: pb.FromStubs(path), Want: 5, LeadMillis: 200, ColdWaits: int32(len(inos))})
+	require.NoError(t, err)
+	return reply
+}
+
+func TestOneViewLeadsAndTheOthersWaitForItsReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New()
+		require.True(t, step(t, s, 1, 10).Lead)
+		replies := make(chan *pb.StepReply, 1)
+		go func() { replies <- step(t, s, 2, 10) }()
+		synctest.Wait()
+		require.Empty(t, replies)
+
+		require.True(t, step(t, s, 1, 10, 11, 12).Lead)
+		reply := <-replies
+		assert.False(t, reply.Lead)
+		assert.Equal(t, []uint64{11, 12}, reply.Ahead.Inos)
+		assert.EqualValues(t, 3, reply.ColdWaits)
+	})
+}
+
+func TestAFollowerTakesOverFromASilentLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, started := New(), time.Now()
+		step(t, s, 1, 10)
+		assert.True(t, step(t, s, 2, 10).Lead)
+		assert.Equal(t, 200*time.Millisecond, time.Since(started))
+	})
+}
+
+func TestANewOrderReplacesASettledOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New()
+		step(t, s, 1, 10, 11)
+		step(t, s, 2, 10, 12)
+		assert.Equal(t, []uint64{11}, step(t, s, 3, 10).Ahead.Inos)
+		time.Sleep(settled + time.Second)
+		step(t, s, 2, 10, 12)
+		assert.Equal(t, []uint64{12}, step(t, s, 3, 10).Ahead.Inos)
+	})
+}
+
+func TestCirclesAndLongPathsAreBounded(t *testing.T) {
+	s := New()
+	assert.Equal(t, []uint64{11, 10, 11, 10, 11}, step(t, s, 1, 10, 11, 10).Ahead.Inos)
+	for _, n := range []int{0, MaxFiles + 1} {
+		_, err := s.Step(t.Context(), &pb.StepRequest{Path: pb.FromStubs(make([]tree.Stub, n))})
+		assert.Error(t, err)
+	}
+}
