@@ -23,6 +23,9 @@ const (
 	HeaderSize = encodingAt + 4
 	// MaxFrameSize is the length of the longest frame.
 	MaxFrameSize = HeaderSize + Size
+	// ScratchSize is the room in which Contents is fastest: with a little to spare,
+	// zstd copies in whole words.
+	ScratchSize = Size + 64
 )
 
 const (
@@ -110,7 +113,9 @@ func (f Frame) Contents(scratch []byte) ([]byte, error) {
 		data = zeros[:id.Len()]
 	case encodingZstd:
 		var err error
-		if data, err = decoder().DecodeAll(f[HeaderSize:], scratch[:0]); err != nil {
+		decoder := decoders.Get().(*zstd.Decoder)
+		defer decoders.Put(decoder)
+		if data, err = decoder.DecodeAll(f[HeaderSize:], scratch[:0]); err != nil {
 			return nil, fmt.Errorf("%w: %v: %w", ErrDamaged, id, err)
 		}
 	}
@@ -131,9 +136,9 @@ func encoderPool(level zstd.EncoderLevel) *sync.Pool {
 	}}
 }
 
-var decoder = sync.OnceValue(func() *zstd.Decoder {
-	return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(Size)))
-})
+var decoders = sync.Pool{New: func() any {
+	return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(Size)))
+}}
 
 // must is for constructors that fail only on options, which are constants here.
 func must[T any](v T, err error) T {

@@ -11,15 +11,12 @@ import (
 // unreadLifetime is how long a block that was fetched on a guess is protected.
 const unreadLifetime = 2 * time.Minute
 
-// cached is a block in memory: its frame, or its contents once a read of part of
-// it has unpacked them.
 type cached struct {
-	frame    block.Frame
-	contents []byte
-	added    time.Time
+	frame block.Frame
+	added time.Time
 }
 
-func (c cached) size() int64 { return int64(len(c.frame)+len(c.contents)) + 256 }
+func (c cached) size() int64 { return int64(len(c.frame)) + 256 }
 
 // blockCache holds contents. A block that has been read to its end is usually in
 // the kernel's cache, or won't be wanted again, so it goes before one that is
@@ -43,18 +40,17 @@ func (c *blockCache) has(id block.ID) bool {
 }
 
 // get returns a block. finished says that the caller reads it to its end.
-func (c *blockCache) get(id block.ID, finished bool) (cached, bool) {
+func (c *blockCache) get(id block.ID, finished bool) (block.Frame, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	b, found := c.unread.Get(id)
 	if !found {
-		return c.read.Get(id)
-	}
-	if finished {
+		b, found = c.read.Get(id)
+	} else if finished {
 		c.unread.Remove(id)
 		c.read.put(id, b)
 	}
-	return b, true
+	return b.frame, found
 }
 
 // unreadBytes returns the size of the guesses that are still protected.
@@ -72,12 +68,11 @@ func (c *blockCache) unreadBytes() int64 {
 }
 
 // keep caches a frame that nobody has read yet.
-func (c *blockCache) keep(frame block.Frame) {
-	c.put(frame.ID(), cached{frame: bytes.Clone(frame)}, false)
-}
+func (c *blockCache) keep(frame block.Frame) { c.put(frame, false) }
 
-func (c *blockCache) put(id block.ID, b cached, finished bool) {
-	b.added = time.Now()
+// put caches a copy of a frame.
+func (c *blockCache) put(frame block.Frame, finished bool) {
+	id, b := frame.ID(), cached{frame: bytes.Clone(frame), added: time.Now()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	into, other := c.unread, c.read

@@ -1,7 +1,6 @@
 package view
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io/fs"
@@ -107,7 +106,8 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID, class pb.Class) erro
 	var once sync.Once
 	var damage error
 	outcome, err := v.fly(ctx, site.Ask{Class: class}, ids, func(frame block.Frame) {
-		if err := r.fill(frame.ID(), cached{frame: bytes.Clone(frame)}, true); err != nil {
+		v.host.blocks.put(frame, r.finishes(frame.ID()))
+		if err := r.fill(frame); err != nil {
 			once.Do(func() { damage = err })
 		}
 	})
@@ -154,39 +154,19 @@ func (v *View) fly(ctx context.Context, ask site.Ask, ids []block.ID, deliver fu
 }
 
 func (r *demand) fromCache(id block.ID) (found bool, err error) {
-	b, found := r.view.host.blocks.get(id, r.finishes(id))
+	frame, found := r.view.host.blocks.get(id, r.finishes(id))
 	if !found {
 		return false, nil
 	}
-	return true, r.fill(id, b, false)
+	return true, r.fill(frame)
 }
 
 func (r *demand) finishes(id block.ID) bool {
 	return r.offset+int64(len(r.into)) >= id.Offset()+int64(id.Len())
 }
 
-// fill copies the block's part of the read. It caches a block that is new, or
-// that it had to unpack aside, since the next read will want the rest.
-func (r *demand) fill(id block.ID, b cached, isNew bool) (err error) {
-	skip := max(r.offset-id.Offset(), 0)
-	into := r.into[max(id.Offset()-r.offset, 0):]
-	contents := b.contents
-	switch {
-	case contents != nil:
-	case !b.frame.Compressed() || skip == 0 && len(into) >= id.Len():
-		contents, err = b.frame.Contents(into[:0:min(len(into), id.Len())])
-	default:
-		contents, err = b.frame.Contents(make([]byte, 0, id.Len()))
-		b, isNew = cached{contents: contents}, true
-	}
-	if err != nil {
-		return err
-	}
-	if &into[0] != &contents[skip] {
-		copy(into, contents[skip:])
-	}
-	if isNew {
-		r.view.host.blocks.put(id, b, r.finishes(id))
-	}
-	return nil
+// fill copies the block's part of the read.
+func (r *demand) fill(frame block.Frame) error {
+	at := frame.ID().Offset() - r.offset
+	return r.view.host.unpacker.copyOut(r.into[max(at, 0):], frame, max(-at, 0))
 }

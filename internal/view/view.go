@@ -45,10 +45,11 @@ const (
 
 // Host holds what the views of one worker share.
 type Host struct {
-	site    *site.Site
-	pages   *pageCache
-	blocks  *blockCache
-	guesses *semaphore.Weighted
+	site     *site.Site
+	pages    *pageCache
+	blocks   *blockCache
+	unpacker *unpacker
+	guesses  *semaphore.Weighted
 }
 
 // NewHost returns a host whose caches take up to about cacheBytes of memory.
@@ -56,7 +57,7 @@ func NewHost(s *site.Site, cacheBytes int64) *Host {
 	listingBytes := min(cacheBytes/4, maxListingBytes)
 	return &Host{
 		site: s, pages: newPageCache(listingBytes), blocks: newBlockCache(cacheBytes - listingBytes),
-		guesses: semaphore.NewWeighted(maxGuesses),
+		unpacker: newUnpacker(cacheBytes), guesses: semaphore.NewWeighted(maxGuesses),
 	}
 }
 
