@@ -52,10 +52,11 @@ func TestALongEvacuationFollowsTheHead(t *testing.T) {
 	c.startAll()
 	old := c.pin("old")
 	stop(c.stores[0]) // the second copies wait for it
-	c.snapshot()
-	for began := time.Now(); time.Since(began) < 7*time.Second; time.Sleep(time.Second) { // past a round of reclaiming
+	for range 6 {
 		c.snapshot()
+		time.Sleep(500 * time.Millisecond)
 	}
+	time.Sleep(11 * time.Second) // past a round of reclaiming
 	require.Contains(t, c.fs.held(), old.uuid)
 	assert.Greater(t, c.status(c.catalogs[0]).Catalogs[0].Snapshots, int64(3))
 	start(c.stores[0])

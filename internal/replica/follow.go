@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,13 +9,9 @@ import (
 	"time"
 
 	"farsnap/internal/catalog"
-	"farsnap/internal/monitor"
 	"farsnap/internal/transfer"
 	"farsnap/internal/tree"
 )
-
-// reclaimInterval is the least time between two rounds of reclaiming.
-const reclaimInterval = 5 * time.Second
 
 // ownWantsLocked returns the head, what pins show and hold, and on the leader
 // what the source has to send.
@@ -165,35 +160,5 @@ func (r *Replica) reloadHistory() {
 	if history := r.catalog.Snapshots(); !slices.EqualFunc(history, r.history, tree.Snapshot.Same) {
 		r.history = history
 		r.mu.NotifyLocked()
-	}
-}
-
-// reclaim drops the snapshots below the head that no pin has. It spares each
-// neighbour's newest, so that one which was away can take a diff, and rests while
-// the source copies the catalog.
-func (r *Replica) reclaim(ctx context.Context) {
-	for first := true; monitor.Sleep(ctx, reclaimInterval); first = false {
-		var keep func(tree.Snapshot) bool
-		if !r.mu.Await(ctx, func() bool {
-			live, known := r.liveLocked()
-			if !known || !r.state.Complete || r.orders.lend() {
-				return false
-			}
-			from, spared := cmp.Or(r.evacuatingAt, r.state.Head.Number), r.wantedLocked(live)
-			for _, n := range r.neighbours {
-				spared = spared.With(n.snapshots.Newest())
-			}
-			keep = func(s tree.Snapshot) bool { return s.Number >= from || spared.Has(s) }
-			// The first round finishes any that a crash interrupted.
-			return first || slices.ContainsFunc(r.history, func(s tree.Snapshot) bool {
-				return !keep(s) && s.Number < r.history.Newest().Number
-			})
-		}) {
-			return
-		}
-		if err := r.catalog.Reclaim(ctx, keep); ctx.Err() == nil {
-			r.failures.Note("reclaim old catalog versions on node "+r.cfg.Node.Name, "make room in node.dir, or mend its disk", err)
-		}
-		r.reloadHistory()
 	}
 }

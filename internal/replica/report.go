@@ -47,7 +47,7 @@ type sourceReport struct {
 // transfers is the record of this node's transfers. Its reports are immutable.
 type transfers struct {
 	current, last, seed *pb.TransferReport
-	began               time.Time
+	began, ended        time.Time
 	fromSource          tree.Snapshot
 }
 
@@ -84,7 +84,7 @@ func (t *transfers) end(progress transfer.Progress, finished bool) {
 		}
 		receivedBytes.WithLabelValues(from).Add(float64(t.last.Bytes))
 	}
-	t.current, t.fromSource = nil, tree.Snapshot{}
+	t.current, t.fromSource, t.ended = nil, tree.Snapshot{}, time.Now()
 }
 
 func (r *Replica) watchSource(ctx context.Context) {
