@@ -1,0 +1,48 @@
+# A source that can't trust its own disk
+
+## The problem
+
+The source's directory may be gone, or an old copy, and the source can't tell an old copy from a
+current one. Say the copy has snapshot 5 as its newest and 4 as the head. Since then 5 was applied
+and pinned. The restored source takes a snapshot, sees that 5 is neither newest, head nor offered,
+and releases it. What is held matches its ledger exactly, so no check at start would notice.
+
+## Holds
+
+The rule is that everything found held at start stays until the destination has given a complete
+list of pins. That costs one more hold for each restart during an outage. In return the ledger is
+never a reason to release, which had two uses that weren't planned: a damaged ledger can be treated
+as a lost one, and an acknowledgement can release holds while the ledger's disk is full.
+
+A restored destination is the mirror case. For one pin lifetime its lists are incomplete. Keeping
+every head of that period would hold 288 snapshots, so only what is held when the period begins is
+kept: pins on later heads are in the lists.
+
+The first version took "the last list was complete and this one isn't" as that beginning.
+`TestARestoredDestinationLosesNoHold` lost a hold with it. The test restarts the destination to back
+it up, which makes its lists incomplete for five seconds, and restored it within those seconds. Each
+leader now sends a random term, and an incomplete list in a new term begins a new period.
+
+## The catalog
+
+Stubs carry content versions, which only a catalog knows. These were the ways to get them back; only
+the last was built.
+
+| Way | Why not |
+|---|---|
+| Scan the held head again | Every file gets a new version, so all that is hydrated is useless and old pins can't be served |
+| Scan it, and take only versions from the destination | A scan of 800 million files, and a second wire format |
+| A push form of the transfer | A second code path for resuming and checking |
+| The ordinary pull, through tunnels that the destination opens | Chosen: about 50 lines, and the destination still does all the dialling |
+
+Real divergence then needed no mechanism of its own. `farsnap takeover` is the same recovery followed
+by a full scan, and the destination sees an ordinary diff with a higher number.
+
+The destination's reclaiming at first dropped snapshots in the middle of that copy, and the source
+began again from nothing. The leader now doesn't reclaim while it lends its catalog.
+
+## What is still lost
+
+If the newest snapshot is deleted by hand, the next is scanned in full and every file gets a new
+version. An older held snapshot could vouch for most of them, but the catalog would have to fold a
+diff from a snapshot that isn't its newest.
