@@ -49,23 +49,23 @@ var (
 )
 
 var faults = []fault{
-	{name: "kill", targets: daemons, extra: 4, do: func(r *rig, _ context.Context, who string) (func() error, error) { return nil, r.kill(who) }},
-	{name: "pause", targets: daemons, extra: 2, do: func(r *rig, _ context.Context, who string) (func() error, error) {
+	{name: "kill", targets: daemons, extra: 9, do: func(r *rig, _ context.Context, who string) (func() error, error) { return nil, r.kill(who) }},
+	{name: "pause", targets: daemons, extra: 5, do: func(r *rig, _ context.Context, who string) (func() error, error) {
 		return func() error { return r.lab.Resume(who) }, r.lab.Pause(who)
 	}},
-	{name: "partition", targets: daemons, extra: 2, do: (*rig).partition},
-	{name: "one-way", targets: daemons, extra: 2, do: (*rig).oneWay},
-	{name: "link-cut", targets: []string{"the link"}, do: func(r *rig, ctx context.Context, _ string) (func() error, error) { return r.cutLink(ctx) }},
-	{name: "power-loss", targets: withDisks, extra: 2, needs: loopDisks, do: func(r *rig, _ context.Context, who string) (func() error, error) {
+	{name: "partition", targets: daemons, extra: 5, do: (*rig).partition},
+	{name: "one-way", targets: daemons, extra: 5, do: (*rig).oneWay},
+	{name: "link-cut", targets: []string{"the link"}, extra: 1, do: func(r *rig, ctx context.Context, _ string) (func() error, error) { return r.cutLink(ctx) }},
+	{name: "power-loss", targets: withDisks, extra: 5, needs: loopDisks, do: func(r *rig, _ context.Context, who string) (func() error, error) {
 		return nil, r.powerOff(who)
 	}},
-	{name: fullDisk, targets: withDisks, extra: 1, needs: loopDisks, do: func(r *rig, _ context.Context, who string) (func() error, error) {
+	{name: fullDisk, targets: withDisks, extra: 3, needs: loopDisks, do: func(r *rig, _ context.Context, who string) (func() error, error) {
 		r.mayEnd[who] = true
 		return r.disks[who].Fill()
 	}},
-	{name: "wipe", targets: withDisks, lossy: true, do: (*rig).wipe},
-	{name: "old-disk", targets: withDisks, lossy: true, do: (*rig).oldDisk},
-	{name: "flip-bits", targets: withDisks, lossy: true, do: (*rig).flipBits},
+	{name: "wipe", targets: withDisks, extra: 1, lossy: true, do: (*rig).wipe},
+	{name: "old-disk", targets: withDisks, extra: 1, lossy: true, do: (*rig).oldDisk},
+	{name: "flip-bits", targets: withDisks, extra: 1, lossy: true, do: (*rig).flipBits},
 	{name: wipeWorker, targets: []string{"worker"}, needs: mounts, do: (*rig).wipe},
 	{name: "break-holds", targets: []string{"the source's holds"}, alone: true, do: (*rig).breakHolds},
 	{name: "eviction", targets: []string{"store"}, alone: true, do: (*rig).shrinkStore},

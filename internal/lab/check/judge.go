@@ -36,7 +36,7 @@ type trial struct {
 // Judge holds records against the truth. Their machines' clocks differ by skew at
 // most.
 func Judge(paths []string, truth Truth, skew time.Duration) (*Report, error) {
-	t := &trial{skew: skew, events: map[eventKind][]*event{}, report: Report{Faults: map[string]int{}}}
+	t := &trial{skew: skew, events: map[eventKind][]*event{}, report: Report{Faults: map[string]int{}, Excused: map[string]int{}}}
 	for _, path := range paths {
 		if err := t.hear(path, truth); err != nil {
 			return nil, err

@@ -130,32 +130,40 @@ func (t *trial) hydratedStays() (f findings) {
 
 func (t *trial) pinnedStays() (f findings) {
 	for _, c := range t.failures {
-		if !c.view.Hydrated && !t.excused(c) {
+		switch why := t.excuse(c); {
+		case c.view.Hydrated:
+		case why != "":
+			t.report.Excused[why]++
+		default:
 			f.add("%s, and at %s after %d ms: %s", c.view, clock(time.Unix(0, c.At)), c.Millis, c.Err)
 		}
 	}
 	return f
 }
 
-// excused is the whole list of reasons for which a call may fail.
-func (t *trial) excused(c failure) bool {
-	v, at := c.view, time.Unix(0, c.At)
-	some := func(kind eventKind, match func(*event) bool) bool {
+// excuse returns why a call may fail, or "". These are all the reasons.
+func (t *trial) excuse(c failure) string {
+	v, at, isRead := c.view, time.Unix(0, c.At), c.Question.Verb == read
+	after := func(kind eventKind, match func(*event) bool) bool {
 		return slices.ContainsFunc(t.events[kind], func(e *event) bool { return e.At.Before(at.Add(t.skew)) && match(e) })
 	}
-	isRead := c.Question.Verb == read
-	return v.Timeout > 0 && c.Millis >= v.Timeout.Milliseconds()/2 || // it may share a wait that began earlier
-		some(unpinAsked, func(e *event) bool { return e.Who == v.Pin }) ||
-		isRead && some(holdBroken, func(e *event) bool { return v.Number <= e.Number }) ||
-		some(faultDone, func(e *event) bool {
-			switch e.What {
-			case wipeWorker:
-				return v.Mount && strings.HasPrefix(v.Client, e.Who+"/") && v.Began.Before(e.Until)
-			case fullDisk:
-				return isRead && strings.HasPrefix(e.Who, "store") && at.Before(e.Until.Add(afterFault))
-			}
-			return false
-		})
+	switch {
+	case v.Timeout > 0 && c.Millis >= v.Timeout.Milliseconds()/2: // it may share a wait that began earlier
+		return "read-timeout"
+	case after(unpinAsked, func(e *event) bool { return e.Who == v.Pin }):
+		return "unpinned"
+	case v.Mount && after(faultDone, func(e *event) bool {
+		return e.What == wipeWorker && strings.HasPrefix(v.Client, e.Who+"/") && v.Began.Before(e.Until)
+	}):
+		return wipeWorker
+	case isRead && after(holdBroken, func(e *event) bool { return v.Number <= e.Number }):
+		return "broken-hold"
+	case isRead && after(faultDone, func(e *event) bool {
+		return e.What == fullDisk && strings.HasPrefix(e.Who, "store") && at.Before(e.Until.Add(afterFault))
+	}):
+		return fullDisk
+	}
+	return ""
 }
 
 func (t *trial) recovers() findings {

@@ -54,11 +54,12 @@ type Report struct {
 	Named         int64 `json:"calls_under_named_pins"`
 	Reread        int64 `json:"reads_after_blackouts"`
 
-	FailedCalls int      `json:"failed_calls"`
-	Unjudged    int64    `json:"unjudged_calls"`
-	LongestWait float64  `json:"longest_wait_seconds"`
-	Snapshots   int      `json:"snapshots"`
-	CutShort    []string `json:"records_cut_short,omitempty"`
+	FailedCalls int            `json:"failed_calls"`
+	Excused     map[string]int `json:"excused_calls"` // by reason
+	Unjudged    int64          `json:"unjudged_calls"`
+	LongestWait float64        `json:"longest_wait_seconds"`
+	Snapshots   int            `json:"snapshots"`
+	CutShort    []string       `json:"records_cut_short,omitempty"`
 
 	// Only Run sets the rest.
 	Seed       uint64            `json:"seed,omitempty"`
@@ -89,12 +90,11 @@ func (r *Report) count(v *viewEntry, c *call) {
 func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "Checked %s calls (%s through mounts) and %s of contents, on %d snapshots. %d calls failed, and the longest took %.1f s.\n",
 		humanize.Comma(r.Checked), humanize.Comma(r.ThroughMounts), humanize.Bytes(uint64(r.ReadBytes)), r.Snapshots, r.FailedCalls, r.LongestWait)
+	if len(r.Excused) > 0 {
+		fmt.Fprintf(w, "Failures that a fault allowed: %s.\n", tally(r.Excused))
+	}
 	if r.FaultCount > 0 {
-		var kinds []string
-		for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
-			kinds = append(kinds, fmt.Sprintf("%s %d", kind, r.Faults[kind]))
-		}
-		fmt.Fprintf(w, "%d faults: %s.\n", r.FaultCount, strings.Join(kinds, ", "))
+		fmt.Fprintf(w, "%d faults: %s.\n", r.FaultCount, tally(r.Faults))
 	}
 	for _, what := range slices.Sorted(maps.Keys(r.LeftOut)) {
 		fmt.Fprintf(w, "Left out %s: %s.\n", what, r.LeftOut[what])
@@ -115,4 +115,12 @@ func (r *Report) Print(w io.Writer) {
 	if r.Evidence != "" {
 		fmt.Fprintf(w, "The records, logs and disks of seed %d are in %s.\n", r.Seed, r.Evidence)
 	}
+}
+
+func tally(counts map[string]int) string {
+	var items []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		items = append(items, fmt.Sprintf("%s %d", name, counts[name]))
+	}
+	return strings.Join(items, ", ")
 }

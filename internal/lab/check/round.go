@@ -18,6 +18,7 @@ const (
 	shortRound = 4 * time.Second
 	longRound  = 23 * time.Second
 	longOdds   = 25
+	mostAtOnce = 6
 )
 
 // round has some faults at once, each on a process of its own, and heals them.

@@ -103,7 +103,7 @@ func (r *rig) inflict(ctx context.Context, deck []fault) error {
 			}
 			r.rand.Shuffle(len(hand), func(i, j int) { hand[i], hand[j] = hand[j], hand[i] })
 		}
-		n, most := 1, min(1+r.rand.IntN(4), len(hand))
+		n, most := 1, min(1+r.rand.IntN(mostAtOnce), len(hand))
 		for n < most && !slices.ContainsFunc(hand[:n], hand[n].excludes) {
 			n++
 		}

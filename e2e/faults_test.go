@@ -1,0 +1,193 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/client"
+	"farsnap/internal/driver/history"
+	"farsnap/internal/lab"
+	"farsnap/internal/lab/labtest"
+)
+
+// tangles are the changes that lose a file's identity or its children.
+var tangles = []string{
+	`mv a moved; echo new > a`,
+	`mv b t; mv c b; mv t c`,
+	`touch -r d t; echo DDDD 1<> d; touch -r t d; rm t`,
+	`rm e; mkdir e; echo inside > e/f`,
+	`mv big top/child/`,
+	`mv top/child t; mv top t/child; mv t top`,
+	`rm link1; echo more >> link2`,
+}
+
+func TestTangledChangesUnderAWarmCache(t *testing.T) {
+	for _, step := range []int{1, len(tangles)} {
+		t.Run(fmt.Sprint(step, " to a snapshot"), func(t *testing.T) {
+			s := newSite(t)
+			inLive := func(script string) { shell(t, `cd "$1"; `+script, s.btrfs.Subvolume) }
+			inLive(`for f in a b c d e; do echo $f$f$f$f > $f; done; mkdir -p big top/child; echo linked > link1; ln link1 link2; ln link1 top/link3
+				for i in $(seq 50); do echo $i > big/$i; done`)
+			s.up()
+			for done := 0; ; done += step {
+				want, err := history.Walk(s.btrfs.Subvolume)
+				require.NoError(t, err)
+				if done == len(tangles) {
+					inLive(`rm -r top; echo leaked > a`) // after the snapshot, before it is read
+				}
+				got, err := history.Walk(s.mount("worker-0", "--look-ahead"))
+				require.NoError(t, err)
+				require.NoError(t, want.Compare(got), "after %q", tangles[:done])
+				if done == len(tangles) {
+					return
+				}
+				for _, script := range tangles[done : done+step] {
+					inLive(script)
+				}
+				s.snapshot()
+			}
+		})
+	}
+}
+
+func TestADiffPassesAStalledReadOfTheFileThatItChanges(t *testing.T) {
+	s := newSite(t)
+	old := s.write("f", 1<<20)
+	s.up()
+	mount, stores := s.mount("worker-0"), []string{"store-0", "store-1", "store-2"}
+	for _, store := range stores {
+		require.NoError(t, s.Pause(store))
+	}
+	read := make(chan []byte, 1)
+	go func() {
+		data, err := os.ReadFile(mount + "/f")
+		assert.NoError(t, err)
+		read <- data
+	}()
+	changed := s.write("f", 1<<20)
+	for i := range 20_000 {
+		s.write(fmt.Sprint("d/", i), 0)
+	}
+	s.snapshot()
+	later := s.mount("worker-0")
+	require.Empty(t, read, "no store can have answered")
+	require.NoError(t, s.Resume(lab.Destination))
+	require.True(t, string(old) == string(<-read))
+	s.requireFile(later+"/f", changed)
+}
+
+func TestManyLargeFilesAndAHugeDirectoryTakeBoundedMemory(t *testing.T) {
+	const files, fileSize, entries, listers, mostBytes = 5000, 1 << 30, 200_000, 50, 1 << 30
+	s := newSite(t)
+	for i := range files {
+		name := fmt.Sprint("large/", i)
+		s.write(name, 1)
+		require.NoError(t, os.Truncate(s.live(name), fileSize))
+	}
+	shell(t, `mkdir "$1"; cd "$1"; seq "$2" | xargs touch`, s.live("huge"), fmt.Sprint(entries))
+	source := s.btrfs.Config()
+	s.Lab = labtest.Up(t, lab.Options{Btrfs: &source, Workers: 1, AgentCache: 64 << 20}) // The default cache alone is 1 GiB.
+	names, _ := s.Names(lab.All)
+	before := map[string]int64{}
+	for _, name := range names {
+		require.NoError(t, os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", s.PID(name)), []byte("5"), 0)) // forgets the seed's peak
+		before[name] = s.peakMemory(name)
+	}
+	mount := s.mount("worker-0")
+	var clients sync.WaitGroup
+	for i := range files {
+		clients.Go(func() {
+			if f, err := os.Open(fmt.Sprint(mount, "/large/", i)); assert.NoError(t, err) {
+				defer f.Close()
+				_, err = f.Read(make([]byte, 4096))
+				assert.NoError(t, err)
+			}
+		})
+	}
+	for range listers {
+		clients.Go(func() { assert.Equal(t, entries, s.countEntries("huge")) })
+	}
+	clients.Wait()
+	for _, name := range names {
+		grown := s.peakMemory(name) - before[name]
+		t.Logf("%s grew by %d MB", name, grown/1e6)
+		assert.Less(t, grown, int64(mostBytes), name)
+	}
+}
+
+func (s *site) peakMemory(name string) int64 {
+	process, err := procfs.NewProc(s.PID(name))
+	require.NoError(s.t, err)
+	status, err := process.NewStatus()
+	require.NoError(s.t, err)
+	return int64(status.VmHWM)
+}
+
+// countEntries lists a directory through a library client of its own.
+func (s *site) countEntries(dir string) (count int) {
+	fsys, err := client.Open(s.t.Context(), s.WorkerConfig(0), client.Options{CacheSize: 4 << 20})
+	if !assert.NoError(s.t, err) {
+		return 0
+	}
+	defer fsys.Close()
+	f, err := fsys.Open(dir)
+	for err == nil {
+		var some []fs.DirEntry
+		some, err = f.(fs.ReadDirFile).ReadDir(4096)
+		count += len(some)
+	}
+	assert.ErrorIs(s.t, err, io.EOF)
+	return count
+}
+
+// A paused node stands for a machine that has died without closing its connections.
+func TestJobsGoOnWithOneCatalogNodeAndOneStoreDead(t *testing.T) {
+	const dirs, files = 12, 6
+	for how, stop := range map[string]func(*lab.Cluster, string) error{"killed": (*lab.Cluster).Kill, "silent": (*lab.Cluster).Pause} {
+		for node := range 3 {
+			t.Run(fmt.Sprint(how, node), func(t *testing.T) {
+				s := newSite(t)
+				want := map[string][]byte{}
+				for i := range dirs * files {
+					name := fmt.Sprintf("d%d/f%d", i%dirs, i)
+					want[name] = s.write(name, 1000)
+				}
+				s.up()
+				mount := s.mount("worker-0")
+				var stall time.Duration
+				readDirs := func(top string, from, to int) {
+					for i := range dirs * files {
+						if name, began := fmt.Sprintf("d%d/f%d", i%dirs, i), time.Now(); i%dirs >= from && i%dirs < to {
+							s.requireFile(filepath.Join(top, name), want[name])
+							stall = max(stall, time.Since(began))
+						}
+					}
+				}
+				readDirs(mount, 0, 2)
+				require.NoError(t, stop(s.Cluster, fmt.Sprint("catalog-", node)))
+				require.NoError(t, stop(s.Cluster, fmt.Sprint("store-", node)))
+				readDirs(mount, 2, 8)
+				t.Logf("the running job's longest stall was %v", stall)
+				began := time.Now()
+				fresh := s.mount("worker-1")
+				t.Logf("a new job then started in %v", time.Since(began))
+				readDirs(fresh, 0, 2)
+
+				require.NoError(t, stop(s.Cluster, fmt.Sprint("catalog-", (node+1)%3)))
+				stall = 0
+				readDirs(mount, 8, dirs)
+				t.Logf("without a majority, the longest stall was %v", stall)
+			})
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package e2e
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/config"
+	"farsnap/internal/lab"
+	"farsnap/internal/lab/labtest"
+	"farsnap/internal/source"
+	"farsnap/internal/wire/pb"
+)
+
+var seedFiles = flag.Int64("seed-files", 5_000_000, "the size of BenchmarkKilledSeed's tree")
+
+// BenchmarkKilledSeed reports how much more of the tree crosses the link when one
+// side is killed at 90% of a seed.
+func BenchmarkKilledSeed(b *testing.B) {
+	ctx := b.Context()
+	c, err := lab.Up(ctx, b.TempDir(), lab.Options{
+		Synthetic: &config.Synthetic{Files: *seedFiles, Seed: 1, Changes: []int64{10}}, Stores: 1, Program: labtest.Program(b),
+		RTT: config.Duration(60 * time.Millisecond), Rate: 10e9 / 8, Interval: config.Duration(time.Hour),
+	})
+	require.NoError(b, err)
+	defer func() { require.NoError(b, c.Down()) }()
+	sent := func() int64 {
+		stats, err := c.Link(ctx, lab.LinkStats)
+		require.NoError(b, err)
+		return stats.BytesToDestination
+	}
+	whole := sent()
+	b.ReportMetric(float64(whole)/1e6, "seed-MB")
+	for _, side := range []string{lab.Destination, lab.Source} {
+		require.NoError(b, c.Wipe(lab.Destination))
+		before := sent()
+		require.NoError(b, c.Start(ctx, lab.All))
+		for sent()-before < whole*9/10 {
+			time.Sleep(5 * time.Millisecond)
+		}
+		require.NoError(b, c.Kill(side))
+		b.ReportMetric(100*float64(sent()-before)/float64(whole), "%-at-kill-of-"+side)
+		require.NoError(b, c.Start(ctx, lab.All))
+		require.NoError(b, c.AwaitSnapshot(ctx, 1))
+		b.ReportMetric(100*float64(sent()-before-whole)/float64(whole), "%-resent-for-"+side)
+	}
+}
+
+func TestAResyncAfter72SnapshotsShipsTheNetChangeAndWalksNothing(t *testing.T) {
+	const files, hot = 20_000, 1000
+	s := newSite(t)
+	for i := range files {
+		s.write(fmt.Sprintf("d%d/f%d", i%100, i), 1)
+	}
+	s.up()
+	cfg, err := config.Load(s.SourceConfig())
+	require.NoError(t, err)
+	daemon, err := source.Dial(cfg)
+	require.NoError(t, err)
+	defer daemon.Close()
+	report := func() *pb.SourceReport {
+		report, err := daemon.Report(t.Context())
+		require.NoError(t, err)
+		return report
+	}
+	var last []byte
+	churn := func(round int) {
+		for i := range hot {
+			last = s.write(fmt.Sprintf("d%d/f%d", i%100, i), 2)
+		}
+		s.write(fmt.Sprint("scratch/", round), 1)
+		_ = os.Remove(s.live(fmt.Sprint("scratch/", round-1))) // The first has no predecessor.
+	}
+	churn(0)
+	one, before := s.Moved(s.snapshot), report()
+
+	s.link(lab.LinkCut)
+	for round := range 72 {
+		churn(round + 1)
+		s.Run("source", "snapshot")
+	}
+	resync := s.Moved(func() {
+		s.link(lab.LinkHeal)
+		s.snapshot()
+	})
+	after := report()
+	t.Logf("one snapshot moved %d bytes and the resync %d; the source scanned %d files and read %d changes",
+		one, resync, after.FilesScanned-before.FilesScanned, after.ChangesRead-before.ChangesRead)
+	require.Less(t, resync, 8*one, "the offer, the net change and new connections")
+	require.Equal(t, before.FilesScanned, after.FilesScanned)
+	s.requireFile(fmt.Sprintf("%s/d%d/f%d", s.mount("worker-0"), (hot-1)%100, hot-1), last)
+}
