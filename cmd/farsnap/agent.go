@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/agent"
+	"farsnap/internal/daemon"
 )
 
 func init() {
@@ -26,7 +27,7 @@ next agent carries on with them. --stop is the way to end them all.`,
 		if *stop {
 			return agent.Stop(cmd.Context(), cfg)
 		}
-		return agent.Run(cmd.Context(), cfg)
+		return daemon.Run(cmd.Context(), daemon.Agent, cfg, agent.Run)
 	}
 	root.AddCommand(cmd)
 }

@@ -110,9 +110,10 @@ func newLabUp() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		seconds := time.Since(started).Seconds()
-		return report(map[string]any{"dir": c.Dir, "seconds": seconds, "source_config": c.SourceConfig(), "worker_config": c.WorkerConfig(0)}, func(w io.Writer) {
+		seconds, page := time.Since(started).Seconds(), c.StatusURL("catalog-0")
+		return report(map[string]any{"dir": c.Dir, "seconds": seconds, "source_config": c.SourceConfig(), "worker_config": c.WorkerConfig(0), "status_page": page}, func(w io.Writer) {
 			fmt.Fprintf(w, "Both sites are up after %.1f s. The source's config is %s, and a worker's is %s.\n", seconds, c.SourceConfig(), c.WorkerConfig(0))
+			fmt.Fprintln(w, "The status page is at", page)
 		})
 	}
 	return cmd

@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"farsnap/internal/daemon"
 	"farsnap/internal/node"
 )
 
@@ -19,7 +20,7 @@ it keeps the tree and the pins; with [node.store], file contents. It may have bo
 			if err != nil {
 				return err
 			}
-			return node.Run(cmd.Context(), cfg)
+			return daemon.Run(cmd.Context(), daemon.Node, cfg, node.Run)
 		},
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/config"
+	"farsnap/internal/daemon"
 	"farsnap/internal/driver"
 	"farsnap/internal/driver/btrfs"
 	"farsnap/internal/driver/directory"
@@ -27,7 +28,9 @@ interval, sends the tree to the destination, and serves the files that jobs read
 			if err != nil {
 				return err
 			}
-			return source.Run(cmd.Context(), cfg, func(stateDir string) (driver.Driver, error) { return openDriver(cfg.Source, stateDir) })
+			return daemon.Run(cmd.Context(), daemon.Source, cfg, func(ctx context.Context, cfg *config.Config) error {
+				return source.Run(ctx, cfg, func(stateDir string) (driver.Driver, error) { return openDriver(cfg.Source, stateDir) })
+			})
 		},
 	})
 }

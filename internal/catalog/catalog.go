@@ -164,6 +164,9 @@ func (c *Catalog) acquire() (*database, error) {
 
 func (c *Catalog) release() { c.users.Done() }
 
+// Writing reports whether a snapshot is being added or taken back.
+func (c *Catalog) Writing() bool { return len(c.writing) > 0 }
+
 // FS returns the file system that the catalog is on.
 func (c *Catalog) FS() vfs.FS { return c.fs }
 

@@ -14,21 +14,30 @@ import (
 // Verify reads all of a snapshot and recomputes its digest. A mismatch is both
 // ErrCorrupt and ErrDigest.
 func (c *Catalog) Verify(ctx context.Context, s tree.Snapshot) error {
+	return c.VerifyWithProgress(ctx, s, func(int64) {})
+}
+
+// VerifyWithProgress is Verify, telling now and then about how many entries are done.
+func (c *Catalog) VerifyWithProgress(ctx context.Context, s tree.Snapshot, progress func(entries int64)) error {
 	splits, err := c.Splits(tree.Snapshot{}, s, Range{})
 	if err != nil {
 		return err
 	}
 	var mu sync.Mutex
 	var sum tally
+	var records int64 // two for each entry
 	err = inParallel(ctx, Workers(), Range{}.Cut(splits), func(r Range) error {
 		var part tally
+		var count int64
 		err := c.Diff(ctx, tree.Snapshot{}, s, r, func(key, value []byte) bool {
 			part.add(key, value)
+			count++
 			return true
 		})
 		mu.Lock()
 		defer mu.Unlock()
-		sum = sum.plus(part)
+		sum, records = sum.plus(part), records+count
+		progress(records / 2)
 		return err
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package lab
 import (
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -27,6 +28,16 @@ const maxStoreBytes = 30e9
 func (c *Cluster) address(port int) string {
 	return net.JoinHostPort(c.Host, strconv.Itoa(c.FirstPort+port))
 }
+
+// statusAddress counts down from the first port, since the stores count up.
+func (c *Cluster) statusAddress(name string) string {
+	names, _ := c.Names(All)
+	return c.address(-2 - slices.Index(names, name))
+}
+
+// StatusURL returns the address of a process's status page. Its metrics are at
+// "metrics" below it.
+func (c *Cluster) StatusURL(name string) string { return "http://" + c.statusAddress(name) + "/" }
 
 func (c *Cluster) writeConfigs() error {
 	o := &c.Options
@@ -63,6 +74,7 @@ func (c *Cluster) writeConfigs() error {
 		return err
 	}
 	for name, cfg := range configs {
+		cfg.Status = &config.Status{Listen: c.statusAddress(name)}
 		// A process's kind is also its role.
 		if cfg.TLS, err = ca.Issue(certs, name, pki.Role(kindOf(name))); err != nil {
 			return err

@@ -16,10 +16,12 @@ import (
 	"farsnap/internal/control"
 	"farsnap/internal/dirlock"
 	"farsnap/internal/listing"
+	"farsnap/internal/pki"
 	"farsnap/internal/replica"
 	"farsnap/internal/site"
 	"farsnap/internal/store"
 	"farsnap/internal/trail"
+	"farsnap/internal/verify"
 	"farsnap/internal/wire"
 )
 
@@ -62,6 +64,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		}
 		defer c.Close()
 		listing.New(c, cache/4).Register(server)
+		verify.Register(server, c, nil, pki.Catalog, pki.Store)
 		trail.New().Register(server)
 
 		stores, err := site.Connect(id, cfg.Destination.Catalogs)

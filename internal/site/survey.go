@@ -36,7 +36,7 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 			defer cancel()
 			var err error
 			answer.Report, err = s.Store(m.Address).Status(ctx, &pb.Empty{})
-			answer.Error = whyNot(ctx, err)
+			answer.Error = WhyNot(ctx, err)
 		})
 	}
 
@@ -50,7 +50,7 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 			conn := s.CatalogNode(m.Address)
 			var err error
 			answer.Report, err = pb.NewReplicaClient(conn).Status(reports, &pb.Empty{})
-			if answer.Error = whyNot(reports, err); !answer.Report.GetControl().GetAvailable() {
+			if answer.Error = WhyNot(reports, err); !answer.Report.GetControl().GetAvailable() {
 				return
 			}
 			first.Do(func() {
@@ -99,7 +99,8 @@ func (s *Site) Members(ctx context.Context) *pb.Site {
 	return configured
 }
 
-func whyNot(ctx context.Context, err error) string {
+// WhyNot says in few words why a call with that context failed, or nothing for nil.
+func WhyNot(ctx context.Context, err error) string {
 	message := status.Convert(err).Message()
 	switch {
 	case err != nil && ctx.Err() != nil:

@@ -19,6 +19,7 @@ const (
 	reasonHead        = "head"
 	reasonPinned      = "pinned"
 	reasonUnconfirmed = "unconfirmed"
+	reasonVerify      = "verify"
 )
 
 // holdsLocked describes each held snapshot, in the order of s.held. One without
@@ -52,6 +53,7 @@ func (s *daemon) holdsLocked() []*pb.Hold {
 	}
 	claim(s.history.Newest().UUID, reasonNewest, "")
 	claim(s.loop.folding, reasonNewest, "")
+	claim(s.audited, reasonVerify, "")
 	for _, name := range s.destinationsLocked() {
 		d := s.ledger.Destinations[name]
 		claim(d.Offer.Tree().UUID, reasonOffer, name)

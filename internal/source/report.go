@@ -32,6 +32,8 @@ var (
 	heldBytes     = gauge("held_bytes", "What releasing every hold would free, or -1 if unknown.")
 	budgetBytes   = gauge("hold_budget_bytes", "The hold budget, or 0 for none.")
 	freeBytes     = gauge("free_bytes", "Free space of the source's file system.")
+	totalBytes    = gauge("total_bytes", "Size of the source's file system.")
+	interval      = gauge("interval_seconds", "The configured time between snapshots.")
 	untilFull     = gauge("seconds_until_full", "Time left at the last hour's rate of filling, or -1.")
 	problemCount  = gauge("problems", "Problems that farsnap status shows for the source.")
 )
@@ -49,6 +51,8 @@ func (s *daemon) exportLocked() {
 	heldBytes.Set(float64(s.space.last.Held))
 	budgetBytes.Set(float64(s.cfg.HoldBudget))
 	freeBytes.Set(float64(s.space.last.Free))
+	totalBytes.Set(float64(s.space.last.Total))
+	interval.Set(time.Duration(s.cfg.Interval).Seconds())
 	untilFull.Set(float64(secondsUntilFull(s.space.trend)))
 	problemCount.Set(float64(len(s.problemsLocked())))
 }

@@ -42,6 +42,7 @@ type loopState struct {
 	activity  string
 	requested bool      // by the operator, since the last round began
 	folding   uuid.UUID // taken, and not yet in the catalog
+	mustScan  bool      // the catalog differs from the file system, so no diff may build on it
 	recovery  *recovery
 	interrupt context.CancelFunc // ends the round under way
 
@@ -129,7 +130,7 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 	s.mu.Lock()
 	base := s.history.Newest()
 	next := tree.Snapshot{Number: max(base.Number, s.ledger.Highest) + 1, UUID: taken.UUID, Taken: taken.Taken}
-	canDiff := s.heldSetLocked()[base.UUID]
+	canDiff := s.heldSetLocked()[base.UUID] && !s.loop.mustScan
 	s.mu.Unlock()
 
 	report := &pb.FoldReport{Snapshot: next.Number, TakeSeconds: time.Since(began).Seconds()}
@@ -143,7 +144,7 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 		}
 	}
 	if base.Number > 0 {
-		slog.Warn("can't compare with the last snapshot, which is gone or was rolled back; scanning in full", "last", base.Number)
+		slog.Warn("can't compare with the last snapshot, which is gone, was rolled back or failed verification; scanning in full", "last", base.Number)
 	}
 	s.setActivity(scanning)
 	return s.fold(ctx, next, catalog.Full, report, func(emit driver.Emit) error { return s.driver.Scan(ctx, next.UUID, emit) })
@@ -189,7 +190,7 @@ func (s *daemon) fold(ctx context.Context, next tree.Snapshot, mode catalog.Mode
 	})
 	if err == nil {
 		report.Files, report.FoldSeconds = files.Load(), time.Since(began).Seconds()
-		s.mu.Update(func() { *last = report })
+		s.mu.Update(func() { *last, s.loop.mustScan = report, s.loop.mustScan && mode != catalog.Full })
 	}
 	return err
 }

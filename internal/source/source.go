@@ -29,6 +29,7 @@ import (
 	"farsnap/internal/transfer"
 	"farsnap/internal/tree"
 	"farsnap/internal/trouble"
+	"farsnap/internal/verify"
 	"farsnap/internal/wire"
 	"farsnap/internal/wire/pb"
 )
@@ -63,6 +64,7 @@ type daemon struct {
 	history  tree.History     // the catalog's snapshots
 	held     []driver.Snapshot
 	doubted  map[uuid.UUID]bool // held until every destination gives its word
+	audited  uuid.UUID          // held while `farsnap verify` lists it
 	contacts map[string]*contact
 	loop     loopState
 	space    spaceState
@@ -118,6 +120,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	server := s.id.NewServer()
 	s.link.Register(server)
 	transfer.NewSender(s.catalog, s.link.PaceTree).Register(server, pki.Catalog)
+	verify.Register(server, s.catalog, s, pki.Source)
 	operator, destination := []pki.Role{pki.Source}, []pki.Role{pki.Catalog}
 	server.Register(&pb.Source_ServiceDesc, s, wire.Access{
 		"Sync": destination, "Lend": destination, "Report": {pki.Source, pki.Catalog},

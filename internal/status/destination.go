@@ -8,7 +8,11 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
-const unreachable = "unreachable"
+// Two of the states of a Node.
+const (
+	Leader      = "leader"
+	Unreachable = "unreachable"
+)
 
 // fromSurvey fills the report at the destination.
 func (r *Report) fromSurvey(survey *pb.SiteSurvey) {
@@ -81,10 +85,10 @@ func describeTransfer(node string, t *pb.TransferReport) *Transfer {
 // addCatalogs takes the best report, or nil if there is none.
 func (r *Report) addCatalogs(answers []*pb.CatalogAnswer, best *pb.ReplicaReport) {
 	for _, a := range answers {
-		node := Node{Name: cmp.Or(a.Report.GetNode(), a.Member.Name), Role: "catalog", Address: a.Member.Address, State: unreachable}
+		node := Node{Name: cmp.Or(a.Report.GetNode(), a.Member.Name), Role: "catalog", Address: a.Member.Address, State: Unreachable}
 		if own := a.Report.GetCatalogs(); len(own) > 0 {
 			node.Newest, node.State = own[0].Newest, cmp.Or(stateOf(a.Report, node), "joining")
-		} else if stateOf(best, node) != unreachable { // or else the best has listed the problem
+		} else if stateOf(best, node) != Unreachable { // or else the best has listed the problem
 			r.problem("start `farsnap node` there, or check the network and the certificates",
 				"the catalog node at %s doesn't answer this machine: %s", node.Address, a.Error)
 		}
@@ -107,7 +111,7 @@ func (r *Report) addStores(answers []*pb.StoreAnswer) {
 		r.problem("start `farsnap node` with a [node.store] section", "the destination has no store, so no file can be read")
 	}
 	for _, a := range answers {
-		node := Node{Name: a.Member.Name, Role: "store", Address: a.Member.Address, State: unreachable}
+		node := Node{Name: a.Member.Name, Role: "store", Address: a.Member.Address, State: Unreachable}
 		if s := a.Report; s != nil {
 			node.State, node.UsedBytes, node.CapacityBytes = storeState(s), s.UsedBytes, s.CapacityBytes
 			r.addStore(s)

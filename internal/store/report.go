@@ -90,7 +90,7 @@ func (s *Store) Report() *pb.StoreReport {
 	if stats.Failure != nil {
 		problem("free space on its file system, or replace the disk", "can't use its disk: %v", stats.Failure)
 	}
-	if stats.Damaged > 0 {
+	if stats.Damaged > s.verifiedDamage.Load() {
 		problem("run `farsnap verify`, and replace the disk if this recurs", "has found damage on its disk %d times since it started", stats.Damaged)
 	}
 	if oldest > longWait {

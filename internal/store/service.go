@@ -157,7 +157,11 @@ func (v service) Keep(request *pb.KeepRequest, stream pb.Store_KeepServer) error
 }
 
 func (v service) Verify(_ *pb.Empty, stream pb.Store_VerifyServer) error {
-	return v.s.verify(stream.Context(), v.s.disk.Walk, stream.Send)
+	err := v.s.verify(stream.Context(), v.s.disk.Walk, stream.Send)
+	if err == nil {
+		v.s.verifiedDamage.Store(v.s.disk.Stats().Damaged)
+	}
+	return err
 }
 
 func (v service) Status(context.Context, *pb.Empty) (*pb.StoreReport, error) {

@@ -62,6 +62,8 @@ type Store struct {
 	counts   counts
 	troubles sync.Map // background task -> its *pb.Problem, while it has one
 	keptDue  atomic.Bool
+	// verifiedDamage is the disk's count of damage at the end of the last full Verify.
+	verifiedDamage atomic.Int64
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc

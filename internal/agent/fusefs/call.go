@@ -116,6 +116,7 @@ func (c *call) finish(err error) fuse.Status {
 		return fuse.Status(unix.ESTALE)
 	}
 	if c.Context.Err() == nil {
+		failedRequests.Inc()
 		logFailure.Do(func() { slog.Warn("a request on a mount failed with EIO", "pid", c.thread, "error", err) })
 	}
 	return fuse.EIO

@@ -39,6 +39,9 @@ var (
 	operations = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "farsnap_fuse_requests_total", Help: "Requests that the kernel has sent to the agent.",
 	}, []string{"operation"})
+	failedRequests = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "farsnap_fuse_failed_requests_total", Help: "Requests that the agent has answered with EIO.",
+	})
 	lookups   = operations.WithLabelValues("lookup")
 	getattrs  = operations.WithLabelValues("getattr")
 	getxattrs = operations.WithLabelValues("getxattr")

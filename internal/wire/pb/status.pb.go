@@ -202,6 +202,150 @@ func (x *StoreAnswer) GetError() string {
 	return ""
 }
 
+type AuditRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AllSnapshots  bool                   `protobuf:"varint,1,opt,name=all_snapshots,json=allSnapshots,proto3" json:"all_snapshots,omitempty"` // check every snapshot's digest, not only the newest's
+	Listing       bool                   `protobuf:"varint,2,opt,name=listing,proto3" json:"listing,omitempty"`                               // the source also compares its newest with the file system
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRequest) Reset() {
+	*x = AuditRequest{}
+	mi := &file_status_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRequest) ProtoMessage() {}
+
+func (x *AuditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
+func (*AuditRequest) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AuditRequest) GetAllSnapshots() bool {
+	if x != nil {
+		return x.AllSnapshots
+	}
+	return false
+}
+
+func (x *AuditRequest) GetListing() bool {
+	if x != nil {
+		return x.Listing
+	}
+	return false
+}
+
+type CatalogAudit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          string                 `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`            // "tables", "digest", "listing" or "repair"
+	Done          int64                  `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`           // of the step: bytes of tables, or else entries
+	Total         int64                  `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`         // 0 if unknown
+	Snapshots     int64                  `protobuf:"varint,4,opt,name=snapshots,proto3" json:"snapshots,omitempty"` // whose digests were right
+	Entries       int64                  `protobuf:"varint,5,opt,name=entries,proto3" json:"entries,omitempty"`     // in those
+	Damage        string                 `protobuf:"bytes,6,opt,name=damage,proto3" json:"damage,omitempty"`        // what was found wrong, if anything
+	Repaired      bool                   `protobuf:"varint,7,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogAudit) Reset() {
+	*x = CatalogAudit{}
+	mi := &file_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogAudit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogAudit) ProtoMessage() {}
+
+func (x *CatalogAudit) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogAudit.ProtoReflect.Descriptor instead.
+func (*CatalogAudit) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CatalogAudit) GetStep() string {
+	if x != nil {
+		return x.Step
+	}
+	return ""
+}
+
+func (x *CatalogAudit) GetDone() int64 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
+}
+
+func (x *CatalogAudit) GetTotal() int64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *CatalogAudit) GetSnapshots() int64 {
+	if x != nil {
+		return x.Snapshots
+	}
+	return 0
+}
+
+func (x *CatalogAudit) GetEntries() int64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *CatalogAudit) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
+func (x *CatalogAudit) GetRepaired() bool {
+	if x != nil {
+		return x.Repaired
+	}
+	return false
+}
+
 var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
@@ -220,9 +364,22 @@ const file_status_proto_rawDesc = "" +
 	"\vStoreAnswer\x12*\n" +
 	"\x06member\x18\x01 \x01(\v2\x12.farsnap.v1.MemberR\x06member\x12/\n" +
 	"\x06report\x18\x02 \x01(\v2\x17.farsnap.v1.StoreReportR\x06report\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error2?\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"M\n" +
+	"\fAuditRequest\x12#\n" +
+	"\rall_snapshots\x18\x01 \x01(\bR\fallSnapshots\x12\x18\n" +
+	"\alisting\x18\x02 \x01(\bR\alisting\"\xb8\x01\n" +
+	"\fCatalogAudit\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
+	"\x04done\x18\x02 \x01(\x03R\x04done\x12\x14\n" +
+	"\x05total\x18\x03 \x01(\x03R\x05total\x12\x1c\n" +
+	"\tsnapshots\x18\x04 \x01(\x03R\tsnapshots\x12\x18\n" +
+	"\aentries\x18\x05 \x01(\x03R\aentries\x12\x16\n" +
+	"\x06damage\x18\x06 \x01(\tR\x06damage\x12\x1a\n" +
+	"\brepaired\x18\a \x01(\bR\brepaired2?\n" +
 	"\bSurveyor\x123\n" +
-	"\x06Survey\x12\x11.farsnap.v1.Empty\x1a\x16.farsnap.v1.SiteSurveyB\x1aZ\x18farsnap/internal/wire/pbb\x06proto3"
+	"\x06Survey\x12\x11.farsnap.v1.Empty\x1a\x16.farsnap.v1.SiteSurvey2H\n" +
+	"\aAuditor\x12=\n" +
+	"\x05Audit\x12\x18.farsnap.v1.AuditRequest\x1a\x18.farsnap.v1.CatalogAudit0\x01B\x1aZ\x18farsnap/internal/wire/pbb\x06proto3"
 
 var (
 	file_status_proto_rawDescOnce sync.Once
@@ -236,29 +393,33 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_status_proto_goTypes = []any{
 	(*SiteSurvey)(nil),    // 0: farsnap.v1.SiteSurvey
 	(*CatalogAnswer)(nil), // 1: farsnap.v1.CatalogAnswer
 	(*StoreAnswer)(nil),   // 2: farsnap.v1.StoreAnswer
-	(*Pin)(nil),           // 3: farsnap.v1.Pin
-	(*Member)(nil),        // 4: farsnap.v1.Member
-	(*ReplicaReport)(nil), // 5: farsnap.v1.ReplicaReport
-	(*StoreReport)(nil),   // 6: farsnap.v1.StoreReport
-	(*Empty)(nil),         // 7: farsnap.v1.Empty
+	(*AuditRequest)(nil),  // 3: farsnap.v1.AuditRequest
+	(*CatalogAudit)(nil),  // 4: farsnap.v1.CatalogAudit
+	(*Pin)(nil),           // 5: farsnap.v1.Pin
+	(*Member)(nil),        // 6: farsnap.v1.Member
+	(*ReplicaReport)(nil), // 7: farsnap.v1.ReplicaReport
+	(*StoreReport)(nil),   // 8: farsnap.v1.StoreReport
+	(*Empty)(nil),         // 9: farsnap.v1.Empty
 }
 var file_status_proto_depIdxs = []int32{
 	1, // 0: farsnap.v1.SiteSurvey.catalogs:type_name -> farsnap.v1.CatalogAnswer
 	2, // 1: farsnap.v1.SiteSurvey.stores:type_name -> farsnap.v1.StoreAnswer
-	3, // 2: farsnap.v1.SiteSurvey.pins:type_name -> farsnap.v1.Pin
-	4, // 3: farsnap.v1.CatalogAnswer.member:type_name -> farsnap.v1.Member
-	5, // 4: farsnap.v1.CatalogAnswer.report:type_name -> farsnap.v1.ReplicaReport
-	4, // 5: farsnap.v1.StoreAnswer.member:type_name -> farsnap.v1.Member
-	6, // 6: farsnap.v1.StoreAnswer.report:type_name -> farsnap.v1.StoreReport
-	7, // 7: farsnap.v1.Surveyor.Survey:input_type -> farsnap.v1.Empty
-	0, // 8: farsnap.v1.Surveyor.Survey:output_type -> farsnap.v1.SiteSurvey
-	8, // [8:9] is the sub-list for method output_type
-	7, // [7:8] is the sub-list for method input_type
+	5, // 2: farsnap.v1.SiteSurvey.pins:type_name -> farsnap.v1.Pin
+	6, // 3: farsnap.v1.CatalogAnswer.member:type_name -> farsnap.v1.Member
+	7, // 4: farsnap.v1.CatalogAnswer.report:type_name -> farsnap.v1.ReplicaReport
+	6, // 5: farsnap.v1.StoreAnswer.member:type_name -> farsnap.v1.Member
+	8, // 6: farsnap.v1.StoreAnswer.report:type_name -> farsnap.v1.StoreReport
+	9, // 7: farsnap.v1.Surveyor.Survey:input_type -> farsnap.v1.Empty
+	3, // 8: farsnap.v1.Auditor.Audit:input_type -> farsnap.v1.AuditRequest
+	0, // 9: farsnap.v1.Surveyor.Survey:output_type -> farsnap.v1.SiteSurvey
+	4, // 10: farsnap.v1.Auditor.Audit:output_type -> farsnap.v1.CatalogAudit
+	9, // [9:11] is the sub-list for method output_type
+	7, // [7:9] is the sub-list for method input_type
 	7, // [7:7] is the sub-list for extension type_name
 	7, // [7:7] is the sub-list for extension extendee
 	0, // [0:7] is the sub-list for field type_name
@@ -279,9 +440,9 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_status_proto_goTypes,
 		DependencyIndexes: file_status_proto_depIdxs,

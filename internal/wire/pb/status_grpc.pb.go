@@ -125,3 +125,114 @@ var Surveyor_ServiceDesc = grpc.ServiceDesc{
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "status.proto",
 }
+
+const (
+	Auditor_Audit_FullMethodName = "/farsnap.v1.Auditor/Audit"
+)
+
+// AuditorClient is the client API for Auditor service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Auditor checks the catalog of the source or of a catalog node.
+type AuditorClient interface {
+	// Audit sends its state every second. The last message is the result.
+	Audit(ctx context.Context, in *AuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CatalogAudit], error)
+}
+
+type auditorClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewAuditorClient(cc grpc.ClientConnInterface) AuditorClient {
+	return &auditorClient{cc}
+}
+
+func (c *auditorClient) Audit(ctx context.Context, in *AuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CatalogAudit], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Auditor_ServiceDesc.Streams[0], Auditor_Audit_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[AuditRequest, CatalogAudit]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Auditor_AuditClient = grpc.ServerStreamingClient[CatalogAudit]
+
+// AuditorServer is the server API for Auditor service.
+// All implementations must embed UnimplementedAuditorServer
+// for forward compatibility.
+//
+// Auditor checks the catalog of the source or of a catalog node.
+type AuditorServer interface {
+	// Audit sends its state every second. The last message is the result.
+	Audit(*AuditRequest, grpc.ServerStreamingServer[CatalogAudit]) error
+	mustEmbedUnimplementedAuditorServer()
+}
+
+// UnimplementedAuditorServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedAuditorServer struct{}
+
+func (UnimplementedAuditorServer) Audit(*AuditRequest, grpc.ServerStreamingServer[CatalogAudit]) error {
+	return status.Error(codes.Unimplemented, "method Audit not implemented")
+}
+func (UnimplementedAuditorServer) mustEmbedUnimplementedAuditorServer() {}
+func (UnimplementedAuditorServer) testEmbeddedByValue()                 {}
+
+// UnsafeAuditorServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to AuditorServer will
+// result in compilation errors.
+type UnsafeAuditorServer interface {
+	mustEmbedUnimplementedAuditorServer()
+}
+
+func RegisterAuditorServer(s grpc.ServiceRegistrar, srv AuditorServer) {
+	// If the following call panics, it indicates UnimplementedAuditorServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Auditor_ServiceDesc, srv)
+}
+
+func _Auditor_Audit_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(AuditRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AuditorServer).Audit(m, &grpc.GenericServerStream[AuditRequest, CatalogAudit]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Auditor_AuditServer = grpc.ServerStreamingServer[CatalogAudit]
+
+// Auditor_ServiceDesc is the grpc.ServiceDesc for Auditor service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Auditor_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "farsnap.v1.Auditor",
+	HandlerType: (*AuditorServer)(nil),
+	Methods:     []grpc.MethodDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Audit",
+			Handler:       _Auditor_Audit_Handler,
+			ServerStreams: true,
+		},
+	},
+	Metadata: "status.proto",
+}

@@ -1,0 +1,74 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// CheckTables reads every table from the disk and tests its checksums. It finds
+// what Verify can't: damage under a cached block, and in other snapshots' records.
+func (c *Catalog) CheckTables(ctx context.Context, progress func(doneBytes, totalBytes int64)) error {
+	db, err := c.acquire()
+	if err != nil {
+		return err
+	}
+	defer c.release()
+	tables, err := db.tables()
+	if err != nil {
+		return err
+	}
+	var done, total int64
+	for _, table := range tables {
+		total += int64(table.Size)
+	}
+	options := c.pebbleOptions().MakeReaderOptions()
+	for _, table := range tables {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		path := c.fs.PathJoin(c.dir, formatDir, table.BackingSSTNum.String()+".sst")
+		err := c.checkTable(ctx, path, options)
+		if errors.Is(err, fs.ErrNotExist) && !db.uses(table) {
+			err = nil // compacted meanwhile
+		}
+		if err != nil {
+			return c.check(fmt.Errorf("%s: %w", path, err))
+		}
+		done += int64(table.Size)
+		progress(done, total)
+	}
+	return nil
+}
+
+func (db *database) tables() ([]pebble.SSTableInfo, error) {
+	levels, err := db.SSTables()
+	return slices.Concat(levels...), err
+}
+
+func (db *database) uses(table pebble.SSTableInfo) bool {
+	tables, _ := db.tables()
+	return slices.ContainsFunc(tables, func(t pebble.SSTableInfo) bool { return t.BackingSSTNum == table.BackingSSTNum })
+}
+
+func (c *Catalog) checkTable(ctx context.Context, path string, options sstable.ReaderOptions) error {
+	file, err := c.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(ctx, readable, options)
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	defer reader.Close()
+	return reader.ValidateBlockChecksums()
+}
