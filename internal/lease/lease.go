@@ -84,7 +84,10 @@ func (k *Keeper) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	reply, err := k.site.Control().Pin(ctx, request)
 	if err != nil {
 		if ctx.Err() != nil {
-			go k.unpin(request.Id, r.Owner) // The pin may have been made all the same.
+			// The pin may have been made all the same. Others may have joined a named one.
+			if r.Name == "" {
+				go k.unpin(request.Id, r.Owner)
+			}
 			return nil, fmt.Errorf("wait for a pin: %w", err)
 		}
 		return nil, errors.New(status.Convert(err).Message())
