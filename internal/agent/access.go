@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"farsnap/internal/agent/local"
 	"farsnap/internal/agent/mounts"
 	"farsnap/internal/tree"
@@ -53,31 +55,33 @@ const (
 	aclGroup       = 0x08
 )
 
-// maySearch decides as Linux does whether an ordinary user may pass through dir.
-func maySearch(dir *tree.Attr, caller *local.Caller) bool {
+func maySearch(dir *tree.Attr, caller *local.Caller) bool { return may(dir, caller, unix.X_OK) }
+
+// may decides as Linux does whether an ordinary user has one permission on a file.
+func may(file *tree.Attr, caller *local.Caller, bit uint32) bool {
 	// With an ACL, the mode's group bits are its mask.
-	owner, mask, other := dir.Mode&0o100 != 0, dir.Mode&0o010 != 0, dir.Mode&0o001 != 0
-	if caller.UID == dir.UID {
+	owner, mask, other := file.Mode&(bit<<6) != 0, file.Mode&(bit<<3) != 0, file.Mode&bit != 0
+	if caller.UID == file.UID {
 		return owner
 	}
-	at := slices.IndexFunc(dir.Xattrs, func(x tree.Xattr) bool { return x.Name == "system.posix_acl_access" })
-	if at < 0 || dir.Mode&0o070 == 0 {
-		if slices.Contains(caller.GIDs, dir.GID) {
+	at := slices.IndexFunc(file.Xattrs, func(x tree.Xattr) bool { return x.Name == "system.posix_acl_access" })
+	if at < 0 || file.Mode&0o070 == 0 {
+		if slices.Contains(caller.GIDs, file.GID) {
 			return mask
 		}
 		return other
 	}
-	acl := []byte(dir.Xattrs[at].Value)
+	acl := []byte(file.Xattrs[at].Value)
 	if len(acl)%aclEntrySize != aclHeaderSize {
 		return false
 	}
 	inGroup := false
 	for entry := range slices.Chunk(acl[aclHeaderSize:], aclEntrySize) {
-		tag, granted, id := binary.LittleEndian.Uint16(entry), entry[2]&1 != 0, binary.LittleEndian.Uint32(entry[4:])
+		tag, granted, id := binary.LittleEndian.Uint16(entry), uint32(entry[2])&bit != 0, binary.LittleEndian.Uint32(entry[4:])
 		switch {
 		case tag == aclUser && id == caller.UID:
 			return granted && mask
-		case tag == aclOwningGroup && slices.Contains(caller.GIDs, dir.GID), tag == aclGroup && slices.Contains(caller.GIDs, id):
+		case tag == aclOwningGroup && slices.Contains(caller.GIDs, file.GID), tag == aclGroup && slices.Contains(caller.GIDs, id):
 			if inGroup = true; granted {
 				return mask
 			}

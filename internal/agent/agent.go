@@ -77,6 +77,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	server := grpc.NewServer(grpc.Creds(local.Credentials()), grpc.UnknownServiceHandler(a.forward),
 		grpc.MaxConcurrentStreams(maxCallsPerConnection), grpc.WaitForHandlers(true))
 	pb.RegisterAgentServer(server, service{agent: a})
+	pb.RegisterWarmerServer(server, &warmer{agent: a})
 	pb.RegisterSurveyorServer(server, &surveyor{site: a.site})
 	defer server.Stop()
 	context.AfterFunc(ctx, server.Stop)

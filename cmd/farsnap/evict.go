@@ -1,0 +1,25 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"farsnap/internal/wire/pb"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:     "evict PATH...",
+		Short:   "Drop files' contents from the stores (root only)",
+		Long:    "Drop files' contents from the stores. A job that reads them fetches them again.\nData kept for evacuated pins stays." + pathsHelp,
+		Example: "  farsnap evict projects/old-run",
+	}
+	run, report := takesPaths(cmd, pb.WarmVerb_WARM_VERB_EVICT), reports(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		result, err := run(args)
+		if err != nil {
+			return err
+		}
+		return report(result, result.PrintEvicted)
+	}
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"farsnap/internal/agent"
+	"farsnap/internal/warm"
+	"farsnap/internal/wire/pb"
+)
+
+const pathsHelp = `
+
+A PATH is a file, a directory or a glob, in which ** crosses directories. One that
+lies in a mounted view means that view's snapshot. Any other is from the top of
+the tree, in the newest snapshot or that of --pin.`
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "warm PATH...",
+		Short: "Fetch files into the stores ahead of a job",
+		Long:  "Fetch files into the stores, behind what jobs are waiting for. Ctrl-C cancels the\nfetches too." + pathsHelp,
+		Example: `  farsnap warm --pin job-42 envs/torch 'data/train/**/*.tar'
+  find /data/shards -newer last-run -print0 | farsnap warm --from -`,
+	}
+	run, report := takesPaths(cmd, pb.WarmVerb_WARM_VERB_WARM), reports(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		result, err := run(args)
+		if err != nil {
+			return err
+		}
+		return errors.Join(report(result, result.PrintWarmed), result.Err())
+	}
+	root.AddCommand(cmd)
+}
+
+// takesPaths gives cmd the flags that warm, estimate and evict share, and returns
+// the function that does the verb with progress.
+func takesPaths(cmd *cobra.Command, verb pb.WarmVerb) func(args []string) (warm.Report, error) {
+	pin := cmd.Flags().String("pin", "", "use the snapshot of the live pin of this `name` (default: the newest)")
+	from := cmd.Flags().String("from", "", "read paths from this `file`, one to a line or NUL-separated; - is standard input")
+	cmd.Args = func(_ *cobra.Command, args []string) error {
+		if len(args) == 0 && *from == "" {
+			return errors.New("give at least one path, or a list with --from")
+		}
+		return nil
+	}
+	return func(args []string) (result warm.Report, err error) {
+		cfg, err := loadConfig()
+		if err != nil {
+			return result, err
+		}
+		var list io.Reader
+		if *from == "-" {
+			list = cmd.InOrStdin()
+		} else if *from != "" {
+			file, err := os.Open(*from)
+			if err != nil {
+				return result, err
+			}
+			defer file.Close()
+			list = file
+		}
+		targets, err := warm.NewTargets(args, list)
+		if err != nil {
+			return result, err
+		}
+		meter := warm.Meter{Out: cmd.ErrOrStderr(), Terminal: term.IsTerminal(int(os.Stderr.Fd()))}
+		result, err = agent.Warm(cmd.Context(), cfg, &pb.WarmOrder{Verb: verb, Pin: *pin}, targets, meter.Show)
+		meter.End(result)
+		return result, err
+	}
+}
