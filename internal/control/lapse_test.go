@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"farsnap/internal/config"
-	"farsnap/internal/quorum"
 	"farsnap/internal/pki"
+	"farsnap/internal/quorum"
 	"farsnap/internal/wire/pb"
 )
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
@@ -16,10 +17,11 @@ import (
 // fileSystem is the synthetic driver with faults. It outlives the source's runs.
 type fileSystem struct {
 	*synthetic.Driver
-	t          testing.TB
-	rolledBack atomic.Bool  // the next Changes can't compare
-	full       atomic.Int64 // there is no free space while more than this many are held
-	freeing    atomic.Int64 // for this many more calls of Space, a release hasn't shown
+	t           testing.TB
+	rolledBack  atomic.Bool  // the next Changes can't compare
+	full        atomic.Int64 // there is no free space while more than this many are held
+	freeing     atomic.Int64 // for this many more calls of Space, a release hasn't shown
+	clockOffset atomic.Int64 // of the times that new snapshots get
 	// at is called at each step, and its error becomes the step's.
 	at atomic.Pointer[func(ctx context.Context, step string) error]
 }
@@ -52,6 +54,7 @@ func (f *fileSystem) step(ctx context.Context, name string) error {
 
 func (f *fileSystem) Take(ctx context.Context) (driver.Snapshot, error) {
 	taken, err := f.Driver.Take(ctx)
+	taken.Taken = taken.Taken.Add(time.Duration(f.clockOffset.Load()))
 	if err == nil {
 		err = f.step(ctx, "taken")
 	}

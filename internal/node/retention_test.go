@@ -193,3 +193,18 @@ func TestRetiringADestinationFreesItsHolds(t *testing.T) {
 	c.awaitHead(newest.Number)
 	c.pin("fresh").readAll()
 }
+
+func TestTheSourcesClockJumpsWithoutHarm(t *testing.T) {
+	t.Parallel()
+	const year = 365 * 24 * time.Hour
+	c := up(t, options{catalogs: 1})
+	old, scanned := c.pin("old"), c.report().FilesScanned
+	for _, offset := range []time.Duration{10 * year, 20 * year, -10 * year, 0} {
+		c.fs.clockOffset.Store(int64(offset))
+		c.snapshot()
+		c.awaitHeld(old.uuid, c.snapshot().UUID)
+	}
+	old.readAll()
+	c.pin("new").readAll()
+	assert.Equal(t, scanned, c.report().FilesScanned)
+}

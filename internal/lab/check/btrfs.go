@@ -11,6 +11,7 @@ import (
 	"unsafe"
 
 	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/config"
@@ -21,11 +22,13 @@ import (
 
 const (
 	btrfsSize = 8 << 30 // sparse
+	// btrfsInterval leaves time to survey each snapshot.
+	btrfsInterval = 2 * time.Second
 	// These files overfill a tiny store.
 	bulkFiles, bulkSize = 16, 1 << 20
 	// Each of two trees gets so many operations at first, and then a few at a time.
 	firstMutations, laterMutations = 600, 2
-	mutatePause, surveyPause       = 200 * time.Millisecond, 20 * time.Millisecond
+	mutatePause, surveyPause       = 400 * time.Millisecond, 20 * time.Millisecond
 )
 
 // startBtrfs makes a subvolume that keeps changing, and surveys each snapshot that
@@ -67,41 +70,45 @@ func (r *rig) startBtrfs() (*config.Btrfs, error) {
 		})
 	}
 	r.truth = surveyedTruth(surveys)
-	r.background(func(ctx context.Context) (err error) {
-		for err == nil && monitor.Sleep(ctx, surveyPause) {
-			err = surveyNew(cfg.Snapshots, surveys)
-		}
-		return err
-	})
+	r.background(func(ctx context.Context) error { return surveyAll(ctx, cfg.Snapshots, surveys) })
 	return cfg, nil
 }
 
-// surveyNew writes a record for each snapshot in dir that has none. It goes
-// through ordinary system calls, which the driver doesn't.
-func surveyNew(dir, surveys string) error {
-	entries, _ := os.ReadDir(dir) // The source makes it.
-	for _, e := range entries {
-		top := filepath.Join(dir, e.Name())
-		id, err := subvolumeUUID(top)
-		if err != nil {
-			continue // released meanwhile
+// surveyAll writes a record for each snapshot that appears in dir. A survey ends
+// when its snapshot goes, so there are no more at once than holds.
+func surveyAll(ctx context.Context, dir, surveys string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	seen := map[string]bool{}
+	for monitor.Sleep(ctx, surveyPause) {
+		entries, _ := os.ReadDir(dir) // The source makes it.
+		for _, e := range entries {
+			top := filepath.Join(dir, e.Name())
+			if seen[top] {
+				continue
+			} else if id, err := subvolumeUUID(top); err == nil {
+				seen[top] = true
+				group.Go(func() error { return surveyOne(top, id, surveys) })
+			}
 		}
-		record, err := newRecorder(filepath.Join(surveys, id.String()))
-		if errors.Is(err, os.ErrExist) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		var all calls
-		err = survey(directory(top), ".", &all)
-		if still, _ := subvolumeUUID(top); still != id {
-			err = nil
-		} else {
-			record.add(entry{Calls: &all})
-		}
-		if err := errors.Join(err, record.close()); err != nil {
-			return fmt.Errorf("survey a snapshot: %w", err)
-		}
+	}
+	return group.Wait()
+}
+
+// surveyOne goes through ordinary system calls, which the driver doesn't.
+func surveyOne(top string, id uuid.UUID, surveys string) error {
+	record, err := newRecorder(filepath.Join(surveys, id.String()))
+	if err != nil {
+		return err
+	}
+	var all calls
+	err = survey(directory(top), ".", &all)
+	if still, _ := subvolumeUUID(top); still != id {
+		err = nil
+	} else {
+		record.add(entry{Calls: &all})
+	}
+	if err := errors.Join(err, record.close()); err != nil {
+		return fmt.Errorf("survey a snapshot: %w", err)
 	}
 	return nil
 }

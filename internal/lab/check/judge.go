@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -51,7 +52,8 @@ func Judge(paths []string, truth Truth, skew time.Duration) (*Report, error) {
 	r.Passed = true
 	for _, p := range promises {
 		found := p.check(t)
-		r.Checks = append(r.Checks, Verdict{Name: p.name, Promise: p.text, Violations: found.count, Examples: found.examples})
+		untested := found.count == 0 && len(t.events[faultPlanned]) == 0 && slices.Contains(labOnly, p.name)
+		r.Checks = append(r.Checks, Verdict{Name: p.name, Promise: p.text, Untested: untested, Violations: found.count, Examples: found.examples})
 		r.Passed = r.Passed && found.count == 0
 	}
 	return r, nil
@@ -86,9 +88,10 @@ func (t *trial) hear(record string, truth Truth) error {
 			t.compare(v, e.Calls.Calls, answersOf(v))
 		case e.Event != nil:
 			t.events[e.Event.Kind] = append(t.events[e.Event.Kind], e.Event)
-			if e.Event.Kind == clientStarted {
+			switch e.Event.Kind {
+			case clientStarted:
 				running[e.Event.Who] = true
-			} else if e.Event.Kind == clientFinished {
+			case clientFinished:
 				delete(running, e.Event.Who)
 			}
 		}
@@ -107,7 +110,9 @@ func (t *trial) hear(record string, truth Truth) error {
 func (t *trial) compare(v *viewEntry, calls []call, answers func(question) answer) {
 	r := &t.report
 	for _, c := range calls {
-		r.LongestWait = max(r.LongestWait, float64(c.Millis)/1000)
+		if wait := float64(c.Millis) / 1000; wait > r.LongestWait {
+			r.LongestWait, r.LongestCall = wait, fmt.Sprintf("%s: %s", v, c.Question)
+		}
 		q := c.Question
 		switch q.Path = path.Join(v.Subtree, q.Path); {
 		case c.Err != "":

@@ -133,6 +133,11 @@ func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
 		{"no listing under a broken hold", "pinned-stays", func(s *sample) { s.fail(list); s.note(event{Kind: holdBroken, At: second(4), Number: 1}) }},
 		{"a timeout", "", func(s *sample) { s.views[0].Timeout = time.Second; s.fail(read).Millis = 1000 }},
 		{"an error well within the timeout", "pinned-stays", func(s *sample) { s.views[0].Timeout = time.Second; s.fail(read) }},
+		{"an error beside a timeout on the same mount", "", func(s *sample) {
+			s.views[0].Timeout = time.Second
+			s.fail(read).Millis = 1000
+			s.fail(read)
+		}},
 		{"an error on a wiped worker", "", func(s *sample) {
 			s.fail(stat)
 			s.note(event{Kind: faultDone, What: wipeWorker, Who: "worker-0", At: second(4), Until: second(6)})

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,9 @@ const (
 	leastCalls     = 500 // of each kind
 	leastSnapshots = 3
 )
+
+// labOnly has the checks that rest on the lab's own record.
+var labOnly = []string{"applied-stays", "no-starting-over", "hydrated-stays", "no-crash", "no-leak"}
 
 var promises = []struct {
 	name, text string
@@ -141,6 +145,18 @@ func (t *trial) pinnedStays() (f findings) {
 	return f
 }
 
+func (c failure) timedOut() bool {
+	return c.view.Timeout > 0 && c.Millis >= c.view.Timeout.Milliseconds()
+}
+
+// sharedWait reports whether c may have failed with another read that timed out.
+// The kernel has all readers of a page wait for one request. Paths aren't compared,
+// since a file may have several.
+func (c failure) sharedWait(other failure) bool {
+	return time.Duration(c.At-other.At).Abs() < time.Second && other.timedOut() && other.view.Mount &&
+		other.view.Snapshot == c.view.Snapshot && path.Dir(other.view.Client) == path.Dir(c.view.Client)
+}
+
 // excuse returns why a call may fail, or "". These are all the reasons.
 func (t *trial) excuse(c failure) string {
 	v, at, isRead := c.view, time.Unix(0, c.At), c.Question.Verb == read
@@ -148,7 +164,7 @@ func (t *trial) excuse(c failure) string {
 		return slices.ContainsFunc(t.events[kind], func(e *event) bool { return e.At.Before(at.Add(t.skew)) && match(e) })
 	}
 	switch {
-	case v.Timeout > 0 && c.Millis >= v.Timeout.Milliseconds()/2: // it may share a wait that began earlier
+	case c.timedOut() || v.Mount && v.Timeout > 0 && isRead && slices.ContainsFunc(t.failures, c.sharedWait):
 		return "read-timeout"
 	case after(unpinAsked, func(e *event) bool { return e.Who == v.Pin }):
 		return "unpinned"

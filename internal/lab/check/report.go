@@ -34,6 +34,7 @@ func (f *findings) join(others ...findings) {
 type Verdict struct {
 	Name       string   `json:"name"`
 	Promise    string   `json:"promise"`
+	Untested   bool     `json:"untested,omitempty"` // the records can't show it
 	Violations int      `json:"violations"`
 	Examples   []string `json:"examples,omitempty"`
 }
@@ -58,6 +59,7 @@ type Report struct {
 	Excused     map[string]int `json:"excused_calls"` // by reason
 	Unjudged    int64          `json:"unjudged_calls"`
 	LongestWait float64        `json:"longest_wait_seconds"`
+	LongestCall string         `json:"longest_call"`
 	Snapshots   int            `json:"snapshots"`
 	CutShort    []string       `json:"records_cut_short,omitempty"`
 
@@ -103,7 +105,10 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintf(w, "%s stops early, and was judged up to there.\n", record)
 	}
 	for _, c := range r.Checks {
-		if c.Violations == 0 {
+		if c.Untested {
+			fmt.Fprintf(w, "--    %-17s not tested by clients alone\n", c.Name)
+			continue
+		} else if c.Violations == 0 {
 			fmt.Fprintf(w, "ok    %-17s %s\n", c.Name, c.Promise)
 			continue
 		}

@@ -24,7 +24,7 @@ import (
 
 // The lab is small and quick, so that a few minutes hold hundreds of snapshots.
 const (
-	syntheticFiles, syntheticChanges = 2000, 20
+	syntheticFiles, syntheticChanges = 2000, 60
 
 	workers       = 2
 	interval      = time.Second
@@ -160,6 +160,7 @@ func (r *rig) createLab() (err error) {
 		o.Workers = workers
 	}
 	if r.options.Btrfs {
+		o.Interval = config.Duration(btrfsInterval)
 		o.Btrfs, err = r.startBtrfs()
 	} else {
 		o.Synthetic = &config.Synthetic{Files: syntheticFiles, Seed: r.options.Seed, Changes: []int64{syntheticChanges}}

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"farsnap/internal/lab"
 )
 
 // Options describe a run.
@@ -83,7 +85,14 @@ func (r *rig) exercise(ctx context.Context, deck []fault) error {
 	if err := r.finishClients(ctx); err != nil {
 		return err
 	}
-	if err := r.await(ctx, patience+pinLifetime, r.emptied); err != nil {
+	if err = r.await(ctx, patience+pinLifetime, r.released); err == nil {
+		// Catalog nodes put off reclaiming while snapshots keep coming.
+		if err := r.kill(lab.Source); err != nil {
+			return err
+		}
+		err = r.await(ctx, patience, r.reclaimed)
+	}
+	if err != nil {
 		r.record.note(event{Kind: leaked, Who: "the lab", What: err.Error()})
 	}
 	r.noteCrashes()

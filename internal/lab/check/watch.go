@@ -123,14 +123,19 @@ func (r *rig) storesSound(ctx context.Context) error {
 	return nil
 }
 
-// emptied returns nil if nothing is kept for any job.
-func (r *rig) emptied(ctx context.Context) error {
+// released returns nil if nothing is held for any job.
+func (r *rig) released(ctx context.Context) error {
 	if reply, err := r.site.Control().Pins(ctx, &pb.Empty{}); err != nil || len(reply.Pins) > 0 {
 		return errors.Join(err, fmt.Errorf("pins remain: %v", reply.GetPins()))
 	}
 	if reply, err := r.source.Holds(ctx, &pb.Empty{}); err != nil || len(reply.Holds) > idleHolds {
 		return errors.Join(err, fmt.Errorf("the source holds %v", reply.GetHolds()))
 	}
+	return nil
+}
+
+// reclaimed returns nil if no node keeps anything for a job.
+func (r *rig) reclaimed(ctx context.Context) error {
 	for name, node := range r.catalogs {
 		if report, err := node.Status(ctx, &pb.Empty{}); err != nil || report.Catalogs[0].Snapshots > idleTrees {
 			return errors.Join(err, fmt.Errorf("%s keeps too many trees: %v", name, report.GetCatalogs()))
