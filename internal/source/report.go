@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"farsnap/internal/config"
+	"farsnap/internal/printable"
 	"farsnap/internal/wire/pb"
 )
 
@@ -60,6 +61,9 @@ func (s *daemon) exportLocked() {
 // Report implements pb.SourceServer.
 func (s *daemon) Report(context.Context, *pb.Empty) (*pb.SourceReport, error) {
 	link, notes := s.link.Report(), s.driver.Notes()
+	for i, note := range notes {
+		notes[i] = printable.Line(note) // A path in it may not be UTF-8.
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	space := s.space.last

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/printable"
 	"farsnap/internal/wire/pb"
 )
 
@@ -38,7 +39,8 @@ func (l *Log) Note(task, remedy string, err error) {
 	if l.failed == nil {
 		l.failed = map[string]*pb.Problem{}
 	}
-	l.failed[task] = &pb.Problem{What: fmt.Sprintf("can't %s: %s", task, status.Convert(err).Message()), Remedy: remedy}
+	// An error may have a file's name in it, and a report that isn't UTF-8 can't be sent.
+	l.failed[task] = &pb.Problem{What: printable.Line(fmt.Sprintf("can't %s: %s", task, status.Convert(err).Message())), Remedy: remedy}
 }
 
 // List returns the failures, in the order of their tasks' names.

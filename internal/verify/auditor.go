@@ -14,6 +14,7 @@ import (
 	"farsnap/internal/catalog"
 	"farsnap/internal/monitor"
 	"farsnap/internal/pki"
+	"farsnap/internal/printable"
 	"farsnap/internal/tree"
 	"farsnap/internal/wire"
 	"farsnap/internal/wire/pb"
@@ -101,7 +102,7 @@ func (a *audit) all(ctx context.Context) error {
 	newest := a.catalog.Newest()
 	err := a.check(ctx)
 	if errors.Is(err, catalog.ErrCorrupt) {
-		a.mu.Update(func() { a.state.Damage = err.Error() })
+		a.mu.Update(func() { a.state.Damage = printable.Line(err.Error()) })
 		if a.step(stepRepair); !a.awaitReplacement(ctx, newest) {
 			return nil
 		}
