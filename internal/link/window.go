@@ -3,9 +3,9 @@ package link
 import "time"
 
 const (
-	// firstWindow is generous: TCP protects the network, and too large a window
-	// costs only some queueing in the sockets until the first correction.
-	firstWindow = 64 << 20
+	// firstWindow lies in the sockets, ahead of anything urgent, until it has crossed:
+	// under a second at 100 Mb/s. It doubles with each round trip on a faster link.
+	firstWindow = 8 << 20
 	minWindow   = 1 << 20
 	maxWindow   = 2 << 30
 	// minQueueing is the least queueing that a window aims for, on a short link.
