@@ -6,9 +6,9 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"farsnap/internal/agent"
+	"farsnap/internal/progress"
 	"farsnap/internal/warm"
 	"farsnap/internal/wire/pb"
 )
@@ -69,9 +69,13 @@ func takesPaths(cmd *cobra.Command, verb pb.WarmVerb) func(args []string) (warm.
 		if err != nil {
 			return result, err
 		}
-		meter := warm.Meter{Out: cmd.ErrOrStderr(), Terminal: term.IsTerminal(int(os.Stderr.Fd()))}
-		result, err = agent.Warm(cmd.Context(), cfg, &pb.WarmOrder{Verb: verb, Pin: *pin}, targets, meter.Show)
-		meter.End(result)
+		var meter warm.Meter
+		stop := progress.Show(cmd.ErrOrStderr(), meter.Line)
+		result, err = agent.Warm(cmd.Context(), cfg, &pb.WarmOrder{Verb: verb, Pin: *pin}, targets, meter.Note)
+		stop()
+		for _, warning := range result.Warnings() {
+			cmd.PrintErrln("farsnap:", warning)
+		}
 		return result, err
 	}
 }

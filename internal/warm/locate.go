@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/agent/fusefs"
 	"farsnap/internal/agent/mounts"
 )
 
@@ -31,7 +32,7 @@ func newLocator() (*locator, error) {
 	l.local, _ = simplelru.NewLRU[string, string](maxLocalPaths, nil)
 	for id, m := range table {
 		if view := table.View(id); view != "" && isVisible(m.Mountpoint, id) {
-			l.mounts[m.Mountpoint] = mount{view, m.Root}
+			l.mounts[m.Mountpoint] = mount{view, strings.TrimPrefix(m.Root, "/"+fusefs.Top)}
 		}
 	}
 	return l, err

@@ -100,10 +100,10 @@ func (r Report) Warnings() (lines []string) {
 		lines = append(lines, fmt.Sprintf("this is more than the stores hold (%s), so unless it compresses, its end pushes out its start; warm a part at a time",
 			size(r.RoomBytes)))
 	}
-	if r.Denied > 0 && r.Counted {
+	if r.Denied > 0 {
 		lines = append(lines, fmt.Sprintf("left out %d files or directories that you may not read", r.Denied))
 	}
-	if r.KeptBytes > 0 && r.Counted && r.DoneBytes == r.Bytes {
+	if r.KeptBytes > 0 {
 		lines = append(lines, fmt.Sprintf("%s is still hydrated: it is kept for evacuated pins, or a job has read it again", size(r.KeptBytes)))
 	}
 	return lines

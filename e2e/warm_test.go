@@ -1,0 +1,182 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/config"
+	"farsnap/internal/lab"
+	"farsnap/internal/lab/labtest"
+	"farsnap/internal/warm"
+)
+
+// warmed runs a warm, estimate or evict that must succeed.
+func warmed(t *testing.T, cmd *exec.Cmd) (report warm.Estimate) {
+	t.Helper()
+	var stderr strings.Builder
+	cmd.Args, cmd.Stderr = append(cmd.Args, "--json"), &stderr
+	output, err := cmd.Output()
+	require.NoError(t, err, "%q: %s", cmd.Args, &stderr)
+	require.NoError(t, json.Unmarshal(output, &report))
+	return report
+}
+
+// refusal runs a command that must fail, and returns its message.
+func refusal(t *testing.T, cmd *exec.Cmd) string {
+	t.Helper()
+	output, err := cmd.CombinedOutput()
+	require.Error(t, err, "%q: %s", cmd.Args, output)
+	return string(output)
+}
+
+func TestWarmEstimateAndEvict(t *testing.T) {
+	const size, chatter = 3_000_000, 200_000
+	s := newSite(t)
+	want := s.write("d/big", size)
+	s.write("d/sub/small", 1000)
+	s.write("other", size)
+	shell(t, `cd "$1/d"; ln big sub/link; ln -s ../other out; truncate -s 256M sparse; mkfifo fifo`, s.btrfs.Subvolume)
+	s.up()
+	run := func(args ...string) warm.Estimate { return warmed(t, s.Command("worker-0", args...)) }
+
+	assert.Less(t, s.Moved(func() {
+		before := run("estimate", "--rate", "8Mbit", "d", "/d/sub")
+		assert.Equal(t, []int64{3, size + 1000, size + 1000}, []int64{before.Files, before.Bytes, before.MissingBytes})
+		assert.InDelta(t, 3, before.WarmSeconds, 1)
+	}), int64(chatter))
+	assert.InDelta(t, size, s.Moved(func() { assert.EqualValues(t, size+1000, run("warm", "d").MissingBytes) }), chatter)
+	assert.Zero(t, warmed(t, s.Command("store-0", "estimate", "d")).MissingBytes)
+	assert.EqualValues(t, size, run("estimate", "/").MissingBytes)
+
+	mount := s.mount("worker-1", "--read-timeout", "5s")
+	s.link(lab.LinkCut)
+	s.requireFile(mount+"/d/big", want)
+	s.requireFile(mount+"/d/sparse", make([]byte, 256<<20))
+	s.link(lab.LinkHeal)
+
+	assert.EqualValues(t, size, run("evict", "d/big", "other").EvictedBytes)
+	assert.EqualValues(t, size, run("estimate", "d").MissingBytes)
+	assert.InDelta(t, size, s.Moved(func() { run("warm", "d") }), chatter, "no second copy was left")
+}
+
+func TestWhatWarmTakesAPathToMean(t *testing.T) {
+	s := newSite(t)
+	for i, name := range []string{"a/x.py", "a/b/y.py", "a/b/c/z.txt", "a/[x].py", "top.py", "odd\n\xff"} {
+		s.write(name, 1<<i)
+	}
+	shell(t, `cd "$1"; ln -s a/b latest; ln -s loop loop; ln -s /etc abs; ln -s gone a/dangling`, s.btrfs.Subvolume)
+	s.up()
+	s.Run("worker-0", "pin", "old")
+	s.Run("worker-0", "pin", "part", "--subtree", "a/b")
+	mount, alias := s.mount("worker-0"), labtest.Dir(t)+"/alias"
+	require.NoError(t, os.Symlink(mount+"/a", alias))
+	s.write("top.py", 64)
+	s.snapshot()
+	estimate := func(dir string, args ...string) *exec.Cmd {
+		cmd := s.Command("worker-0", append([]string{"estimate"}, args...)...)
+		cmd.Dir = dir
+		return cmd
+	}
+	for args, bytes := range map[string]int64{
+		"**/*.py": 1 + 2 + 8 + 64, "a/*": 15, "a/**": 15, "a/[x].py": 8, "a/**/{y,z}.*": 6, "latest": 6, "latest/../x.py": 1, "odd*": 32,
+		"/top.py": 64, "--pin old top.py": 16, "--pin part /": 6, "--pin part a/b/c": 4,
+		mount + "/top.py": 16, mount + "/*.py": 16, alias + "/b": 6,
+	} {
+		assert.Equal(t, bytes, warmed(t, estimate("/", strings.Fields(args)...)).Bytes, args)
+	}
+	assert.EqualValues(t, 2+16, warmed(t, estimate(mount+"/a/b", "y.py", "../../top.py")).Bytes)
+	assert.EqualValues(t, 64, warmed(t, estimate(mount+"/a/b", "/top.py")).Bytes)
+	inJob := s.Command("worker-0", "run", "--at", mount, "--", s.Options.Program, "estimate", mount+"/top.py")
+	assert.EqualValues(t, 64, warmed(t, inJob).Bytes, "the job's view hides the older one")
+
+	for args, message := range map[string]string{
+		"a nope": `no "nope"`, "a/*.c": "matches", "top.py/x": "isn't a directory", "loop": "loop", "abs": "absolute", "..": "above the top",
+		"a/dangling": `no "gone"`, "--pin typo a": "no live pin", "--pin part top.py": "shows only", "--pin old " + mount: "another pin",
+	} {
+		assert.Contains(t, refusal(t, estimate("/", strings.Fields(args)...)), message, args)
+	}
+	listed := s.Command("worker-0", "warm", "--from", "-")
+	listed.Stdin = strings.NewReader("top.py\r\n\r\na/typo\r\n")
+	assert.Contains(t, refusal(t, listed), `line 3 of the list: "a/typo"`)
+	listed = estimate("/", "--from", "-")
+	listed.Stdin = strings.NewReader(strings.Repeat("top.py\x00", 20_000) + "odd\n\xff\x00")
+	assert.EqualValues(t, 64+32, warmed(t, listed).MissingBytes, "the bad list fetched nothing")
+
+	var pins []json.RawMessage
+	require.NoError(t, json.Unmarshal([]byte(s.Run("worker-0", "pins", "--json")), &pins))
+	assert.Len(t, pins, 3, "only the two named pins and the mount's are left")
+}
+
+func TestWarmShowsAUserOnlyWhatTheyMayRead(t *testing.T) {
+	s := newSite(t)
+	for i, name := range []string{"open/f", "closed/secret", "unlisted/known", "open/private"} {
+		s.write(name, 1<<i)
+	}
+	shell(t, `cd "$1"; chmod 755 .; chmod 700 closed; chmod 711 unlisted; chmod 600 open/private; ln -s closed/secret link`, s.btrfs.Subvolume)
+	s.up()
+	user := func(args ...string) *exec.Cmd {
+		cmd := s.Command("worker-0", args...)
+		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 4242, Gid: 4242}}
+		return cmd
+	}
+	all := warmed(t, user("warm", "/"))
+	assert.Equal(t, []int64{1, 1, 3}, []int64{all.Files, all.Bytes, all.Denied})
+	assert.EqualValues(t, 1, warmed(t, user("estimate", "**")).Bytes)
+	assert.EqualValues(t, 1+4, warmed(t, user("estimate", "*/{f,secret}", "unlisted/known")).Bytes)
+	for _, path := range []string{"closed", "closed/secret", "closed/absent", "closed/s*", "unlisted/k*", "link", "open/private", "closed/../open"} {
+		assert.Contains(t, refusal(t, user("estimate", path)), "permission denied", path)
+	}
+	for _, glob := range []string{"*/secret", "**/secret", "**/known*"} {
+		assert.Contains(t, refusal(t, user("estimate", glob)), "nothing that you may see", glob)
+	}
+	s.Run("worker-0", "pin", "inside", "--subtree", "closed")
+	assert.Contains(t, refusal(t, user("estimate", "--pin", "inside", "/")), "permission denied")
+	assert.Contains(t, refusal(t, user("evict", "open")), "only root")
+	assert.Zero(t, warmed(t, user("estimate", "open")).MissingBytes)
+}
+
+// The warm-up would hold the link for over a minute.
+func TestAHugeWarmUpHoldsUpNobodyAndCanBeCancelled(t *testing.T) {
+	const rate, huge = 4 << 20, 320 << 20
+	s := newSite(t)
+	s.write("huge", huge)
+	small := map[string][]byte{}
+	for i := range 5 {
+		name := fmt.Sprint("job/", i)
+		small[name] = s.write(name, 20_000<<i)
+	}
+	s.Lab = labtest.Up(t, lab.Options{
+		Btrfs: new(s.btrfs.Config()), RTT: config.Duration(60 * time.Millisecond), Rate: rate, Workers: 2, StoreCapacity: 64 << 20,
+	})
+	var said strings.Builder
+	warming := s.Command("worker-0", "warm", "huge")
+	warming.Stderr = &said
+	require.NoError(t, warming.Start())
+	movedInASecond := func() int64 { return s.Moved(func() { time.Sleep(time.Second) }) }
+	require.Eventually(t, func() bool { return movedInASecond() > rate/2 }, time.Minute, time.Millisecond)
+
+	assert.Less(t, s.Moved(func() {
+		small["job/new"] = s.write("job/new", 1000)
+		s.snapshot()
+		mount := s.mount("worker-1")
+		for name, want := range small {
+			s.requireFile(mount+"/"+name, want)
+		}
+	}), int64(huge/3), "the diff and the job passed the queue")
+
+	require.NoError(t, warming.Process.Signal(os.Interrupt))
+	require.Error(t, warming.Wait())
+	assert.Contains(t, said.String(), "more than the stores hold")
+	assert.Less(t, s.Moved(func() {
+		require.Eventually(t, func() bool { return movedInASecond() < rate/100 }, time.Minute, time.Millisecond)
+	}), int64(huge/3), "the queue was dropped")
+}

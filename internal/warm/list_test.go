@@ -1,0 +1,82 @@
+package warm
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+)
+
+func readList(r io.Reader) (paths []string, lines []int64, err error) {
+	for l := newList(r); ; {
+		path, err := l.next()
+		if errors.Is(err, io.EOF) {
+			return paths, lines, nil
+		} else if err != nil {
+			return nil, nil, err
+		}
+		paths, lines = append(paths, path), append(lines, l.line)
+	}
+}
+
+func TestListsAsPeopleSaveThem(t *testing.T) {
+	const clean = "a/é\nb, \"c\"\n"
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	require.NoError(t, err)
+	for name, text := range map[string]string{
+		"clean":          clean,
+		"no last ending": strings.TrimSuffix(clean, "\n"),
+		"CRLF":           strings.ReplaceAll(clean, "\n", "\r\n"),
+		"CR":             strings.ReplaceAll(clean, "\n", "\r"),
+		"BOM":            "\ufeff" + clean,
+		"UTF-16":         utf16,
+		"blanks":         "\n  a/é\t\n \nb, \"c\" \n\n",
+		"NUL":            strings.ReplaceAll(clean, "\n", "\x00"),
+		"spreadsheet":    "\ufeff\"a/é\"\r\n\"\"\r\n\"b, \"\"c\"\"\"\r\n",
+	} {
+		paths, _, err := readList(iotest.OneByteReader(strings.NewReader(text)))
+		require.NoError(t, err, name)
+		assert.Equal(t, []string{"a/é", `b, "c"`}, paths, name)
+	}
+}
+
+func TestNULKeepsEveryByte(t *testing.T) {
+	want := []string{" a\r\nb ", `"q"`, "\xff"}
+	paths, _, err := readList(strings.NewReader(strings.Join(want, "\x00")))
+	require.NoError(t, err)
+	assert.Equal(t, want, paths)
+}
+
+func TestLinesAreCountedAsAnEditorDoes(t *testing.T) {
+	_, lines, err := readList(strings.NewReader("\r\na\r\n\r\nb"))
+	require.NoError(t, err)
+	assert.Equal(t, []int64{2, 4}, lines)
+	_, _, err = readList(strings.NewReader("a\n" + strings.Repeat("x", 4*maxLine)))
+	assert.ErrorContains(t, err, "line 2 ")
+}
+
+func FuzzList(f *testing.F) {
+	for _, seed := range []string{"a\nb", "\xff\xfea\x00", "\"\"\"\r", "a\x00\x00b\n"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		paths, _, _ := readList(strings.NewReader(text))
+		assert.NotContains(t, paths, "", "an empty path would mean the whole tree")
+	})
+}
+
+func TestMeterGivesTheTimeLeftAtTheRecentRate(t *testing.T) {
+	var m Meter
+	m.Note(Report{Bytes: 1e9})
+	for second := range int64(30) {
+		m.Note(Report{Bytes: 1e9, DoneBytes: 611e6 + second*1e6, Seconds: float64(1 + second)})
+	}
+	assert.Equal(t, "640 MB of at least 1.0 GB, 1.0 MB/s, at least 6m0s left", m.Line())
+	m.Note(Report{Bytes: 1e9, DoneBytes: 640e6, Seconds: 45, Counted: true})
+	assert.Equal(t, "640 MB of 1.0 GB, waiting (see `farsnap status`)", m.Line())
+}
