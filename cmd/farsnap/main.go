@@ -6,18 +6,18 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/config"
 	"farsnap/internal/printable"
+	"farsnap/internal/release"
 )
 
 const defaultConfigPath = "/etc/farsnap/farsnap.toml"
@@ -26,29 +26,31 @@ const defaultConfigPath = "/etc/farsnap/farsnap.toml"
 var root = &cobra.Command{
 	Use:           "farsnap",
 	Short:         "Use a snapshot of a huge remote file system within minutes",
+	Version:       release.Version(),
 	SilenceUsage:  true,
 	SilenceErrors: true,
 }
 
 var configFlag = root.PersistentFlags().String("config", "", "the TOML file (default $FARSNAP_CONFIG, or "+defaultConfigPath+")")
 
-// exitCode ends the program with that status and no message.
-type exitCode int
-
-func (c exitCode) Error() string { return fmt.Sprintf("exit status %d", int(c)) }
+// echoTime is how soon after one interrupt another counts as the same. Programs
+// such as timeout signal both their child and its process group.
+const echoTime = 100 * time.Millisecond
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := root.ExecuteContext(ctx)
-	stop()
-	var code exitCode
-	if err != nil && !errors.As(err, &code) {
-		for line := range strings.SplitSeq("farsnap: "+err.Error(), "\n") {
-			fmt.Fprintln(os.Stderr, printable.Line(strings.ReplaceAll(line, "\t", "  ")))
-		}
-		code = 1
+	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	ctx, stopCatching := signal.NotifyContext(ctx, os.Interrupt)
+	// After that, Ctrl-C kills the program, unless `run` is passing it to a command.
+	context.AfterFunc(ctx, func() { time.AfterFunc(echoTime, stopCatching) })
+
+	root.InitDefaultCompletionCmd()
+	markFailures(root)
+	cmd, err := root.ExecuteContextC(ctx)
+	status, message := conclude(cmd, err, ctx.Err() != nil)
+	if message != "" {
+		fmt.Fprintln(os.Stderr, "farsnap:", printable.Line(message))
 	}
-	os.Exit(int(code))
+	os.Exit(status)
 }
 
 func loadConfig() (*config.Config, error) {
