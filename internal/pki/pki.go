@@ -3,22 +3,10 @@
 package pki
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/pem"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/google/renameio/v2"
-
-	"farsnap/internal/config"
 )
 
 // Role is what the holder of a certificate may do.
@@ -36,6 +24,8 @@ const (
 	authorityLifetime = 20 * 365 * 24 * time.Hour
 	leafLifetime      = 2 * 365 * 24 * time.Hour
 	clockSlack        = 24 * time.Hour
+	// expiryNotice is how long ahead the end of a certificate is warned of.
+	expiryNotice = 60 * 24 * time.Hour
 )
 
 // DNSName is the name that every certificate with the role has, for libraries
@@ -49,73 +39,27 @@ func HasRole(cert *x509.Certificate, roles ...Role) bool {
 	})
 }
 
-// Authority is a deployment's CA. It lives in a directory as ca.crt and ca.key.
-type Authority struct {
-	dir  string
-	pair tls.Certificate
+// Roles returns the roles that cert carries, in order of name.
+func Roles(cert *x509.Certificate) []Role {
+	var roles []Role
+	for _, unit := range cert.Subject.OrganizationalUnit {
+		roles = append(roles, Role(unit))
+	}
+	slices.Sort(roles)
+	return roles
 }
 
-// NewAuthority makes a CA in dir.
-func NewAuthority(dir string) (*Authority, error) {
-	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "farsnap CA"}, IsCA: true, BasicConstraintsValid: true,
-		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+// ExpiryProblem describes a certificate that has expired or soon will. For any
+// other, both results are empty.
+func ExpiryProblem(cert *x509.Certificate) (what, remedy string) {
+	left := time.Until(cert.NotAfter)
+	if left > expiryNotice {
+		return "", ""
 	}
-	if err := write(filepath.Join(dir, "ca"), template, authorityLifetime, nil); err != nil {
-		return nil, err
+	name, verb := cert.Subject.CommonName, "expires"
+	if left < 0 {
+		verb = "expired"
 	}
-	return OpenAuthority(dir)
-}
-
-// OpenAuthority reads the CA in dir.
-func OpenAuthority(dir string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, "ca.crt"), filepath.Join(dir, "ca.key"))
-	if err != nil {
-		return nil, fmt.Errorf("open the certificate authority: %w", err)
-	}
-	return &Authority{dir: dir, pair: pair}, nil
-}
-
-// Issue writes NAME.crt and NAME.key to dir, and returns the config that uses
-// them.
-func (a *Authority) Issue(dir, name string, roles ...Role) (config.TLS, error) {
-	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: name},
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}
-	for _, role := range roles {
-		template.Subject.OrganizationalUnit = append(template.Subject.OrganizationalUnit, string(role))
-		template.DNSNames = append(template.DNSNames, role.DNSName())
-	}
-	stem := filepath.Join(dir, name)
-	files := config.TLS{CA: filepath.Join(a.dir, "ca.crt"), Cert: stem + ".crt", Key: stem + ".key"}
-	return files, write(stem, template, leafLifetime, &a.pair)
-}
-
-// write makes a key and its certificate, self-signed if signer is nil.
-func write(stem string, template *x509.Certificate, lifetime time.Duration, signer *tls.Certificate) error {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return err
-	}
-	if signer == nil {
-		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
-	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-clockSlack), time.Now().Add(lifetime)
-	certDER, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, &key.PublicKey, signer.PrivateKey)
-	if err != nil {
-		return err
-	}
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return err
-	}
-	if err := os.MkdirAll(filepath.Dir(stem), 0o755); err != nil {
-		return err
-	}
-	if err := renameio.WriteFile(stem+".key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600); err != nil {
-		return err
-	}
-	return renameio.WriteFile(stem+".crt", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER}), 0o644)
+	return fmt.Sprintf("the certificate of %q %s on %s", name, verb, cert.NotAfter.Format(time.DateOnly)),
+		fmt.Sprintf("run `farsnap cert renew %s` where the CA is, and copy the new certificate over", name)
 }

@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"crypto/tls"
 	"io"
 	"log"
 	"net"
@@ -31,7 +30,7 @@ func (m *Member) servePeers(listener net.Listener) {
 			}
 		}),
 	}
-	go func() { _ = m.peers.Serve(tls.NewListener(impatientListener{listener}, m.id.ServerTLS())) }()
+	go func() { _ = m.peers.Serve(m.id.Secure(impatientListener{listener})) }()
 }
 
 // impatientListener's connections give up on a write that a paused peer doesn't

@@ -29,7 +29,7 @@ const (
 func (id *Identity) Dial(address string, server pki.Role, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
 	retry := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second}
 	return grpc.NewClient("passthrough:///"+url.PathEscape(address), append([]grpc.DialOption{
-		grpc.WithTransportCredentials(newCredentials(context.Background(), id.ClientTLS(server))),
+		grpc.WithTransportCredentials(id.newCredentials(context.Background(), id.ClientTLS(server))),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithIdleTimeout(0),

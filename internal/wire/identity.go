@@ -5,41 +5,65 @@ package wire
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
-	"os"
+	"sync"
+	"sync/atomic"
+	"weak"
 
 	"farsnap/internal/config"
 	"farsnap/internal/pki"
 )
 
-// Identity is a process's certificate and the CA that it trusts.
+// ErrRevoked is why a connection to or from the holder of a revoked certificate
+// is refused.
+var ErrRevoked = errors.New("is revoked")
+
+// Identity is a process's certificate, and whom it trusts. For as long as it is
+// in use, it follows changes to the files of the certificate, the key and the
+// revocation list. The CA stays as first read.
 type Identity struct {
-	roots *x509.CertPool
-	pair  tls.Certificate
+	files   config.TLS
+	ca      *x509.Certificate
+	roots   *x509.CertPool
+	pair    atomic.Pointer[tls.Certificate]
+	revoked atomic.Pointer[pki.Revocations]
+
+	mu    sync.Mutex
+	conns map[*guardedConn]parties // all that are open
 }
 
 // LoadIdentity reads the files of a config's tls section.
 func LoadIdentity(files config.TLS) (*Identity, error) {
-	pair, err := tls.LoadX509KeyPair(files.Cert, files.Key)
+	ca, err := pki.ReadCertificate(files.CA)
 	if err != nil {
-		return nil, fmt.Errorf("load tls.cert and tls.key: %w", err)
+		return nil, fmt.Errorf("tls.ca: %w", err)
 	}
-	ca, err := os.ReadFile(files.CA)
-	if err != nil {
-		return nil, fmt.Errorf("load tls.ca: %w", err)
+	id := &Identity{files: files, ca: ca, roots: x509.NewCertPool(), conns: map[*guardedConn]parties{}}
+	id.roots.AddCert(ca)
+	id.revoked.Store(&pki.Revocations{})
+	if err := id.loadRevoked(); err != nil {
+		return nil, err
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(ca) {
-		return nil, fmt.Errorf("tls.ca: %s holds no PEM certificate; copy ca.crt from `farsnap init` again", files.CA)
+	if err := id.loadPair(); err != nil {
+		return nil, err
 	}
-	return &Identity{roots: roots, pair: pair}, nil
+	go follow(weak.Make(id))
+	return id, nil
 }
 
-// ServerTLS admits any holder of a certificate from the CA.
-func (id *Identity) ServerTLS() *tls.Config {
+// Certificate returns the certificate that new connections present.
+func (id *Identity) Certificate() *x509.Certificate { return id.pair.Load().Leaf }
+
+// Revocations returns the list in force.
+func (id *Identity) Revocations() pki.Revocations { return *id.revoked.Load() }
+
+// serverTLS admits any holder of a good certificate from the CA.
+func (id *Identity) serverTLS() *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{id.pair},
-		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: id.roots,
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.pair.Load(), nil },
+		ClientAuth:     tls.RequireAndVerifyClientCert, ClientCAs: id.roots, VerifyConnection: id.verify,
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}
 }
@@ -48,7 +72,23 @@ func (id *Identity) ServerTLS() *tls.Config {
 // identity, so a node can move, or sit behind a proxy.
 func (id *Identity) ClientTLS(server pki.Role) *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{id.pair},
-		RootCAs: id.roots, ServerName: server.DNSName(), DynamicRecordSizingDisabled: true,
+		MinVersion:           tls.VersionTLS13,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.pair.Load(), nil },
+		RootCAs:              id.roots, ServerName: server.DNSName(), VerifyConnection: id.verify,
+		DynamicRecordSizingDisabled: true,
 	}
+}
+
+func (id *Identity) verify(state tls.ConnectionState) error {
+	return id.refuse(id.Certificate(), state.PeerCertificates[0])
+}
+
+// refuse returns an error if any of the certificates is revoked.
+func (id *Identity) refuse(certs ...*x509.Certificate) error {
+	for _, cert := range certs {
+		if name := cert.Subject.CommonName; id.Revocations().Has(cert) {
+			return fmt.Errorf("the certificate of %q %w; give it a new one with `farsnap cert issue %s`", name, ErrRevoked, name)
+		}
+	}
+	return nil
 }

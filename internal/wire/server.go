@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/experimental"
-	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
@@ -41,7 +40,7 @@ func (id *Identity) NewServer() *Server {
 	lifetime, hangUp := context.WithCancel(context.Background())
 	s := &Server{access: Access{}, hangUp: hangUp}
 	s.grpc = grpc.NewServer(
-		grpc.Creds(newCredentials(lifetime, id.ServerTLS())),
+		grpc.Creds(id.newCredentials(lifetime, id.serverTLS())),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * pingInterval, Timeout: 2 * pingTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingInterval / 2, PermitWithoutStream: true}),
 		grpc.StaticStreamWindowSize(windowSize),
@@ -68,7 +67,7 @@ func (id *Identity) NewServer() *Server {
 		// With this, an unknown method reaches authorize, which explains it.
 		grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { return status.Error(codes.Unimplemented, "") }),
 	)
-	s.Register(&grpc_health_v1.Health_ServiceDesc, health.NewServer(), Access{"Check": {pki.Source, pki.Catalog, pki.Store, pki.Worker}})
+	s.Register(&grpc_health_v1.Health_ServiceDesc, healthService{}, Access{"Check": {pki.Source, pki.Catalog, pki.Store, pki.Worker}})
 	return s
 }
 

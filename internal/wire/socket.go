@@ -19,14 +19,15 @@ type batchingTLS struct {
 	// lifetime closes every connection when it ends. gRPC's Stop would wait two
 	// minutes for one whose peer went silent in the handshake.
 	lifetime context.Context
+	id       *Identity
 }
 
-func newCredentials(lifetime context.Context, config *tls.Config) batchingTLS {
-	return batchingTLS{credentials.NewTLS(config), lifetime}
+func (id *Identity) newCredentials(lifetime context.Context, config *tls.Config) batchingTLS {
+	return batchingTLS{credentials.NewTLS(config), lifetime, id}
 }
 
 func (b batchingTLS) Clone() credentials.TransportCredentials {
-	return batchingTLS{b.TransportCredentials.Clone(), b.lifetime}
+	return batchingTLS{b.TransportCredentials.Clone(), b.lifetime, b.id}
 }
 
 func (b batchingTLS) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -40,22 +41,30 @@ func (b batchingTLS) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthI
 }
 
 func (b batchingTLS) secure(conn net.Conn, handshake func(net.Conn) (net.Conn, credentials.AuthInfo, error)) (net.Conn, credentials.AuthInfo, error) {
-	tcp, ok := conn.(*net.TCPConn)
-	if !ok {
-		return handshake(conn)
+	guarded := &guardedConn{Conn: conn, id: b.id}
+	below := net.Conn(guarded)
+	var s *socket
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		raw, err := tcp.SyscallConn()
+		if err != nil {
+			return nil, nil, err
+		}
+		s = &socket{Conn: guarded, raw: raw}
+		s.tryRead, s.forget = s.readReady, context.AfterFunc(b.lifetime, func() { _ = tcp.Close() })
+		below = s
 	}
-	raw, err := tcp.SyscallConn()
+	above, info, err := handshake(below)
+	if err == nil {
+		err = guarded.admit(info.(credentials.TLSInfo).State)
+	}
 	if err != nil {
+		_ = below.Close()
 		return nil, nil, err
 	}
-	s := &socket{Conn: conn, raw: raw}
-	s.tryRead, s.forget = s.readReady, context.AfterFunc(b.lifetime, func() { _ = tcp.Close() })
-	conn, info, err := handshake(s)
-	if err != nil {
-		_ = s.Close()
-		return nil, nil, err
+	if s != nil {
+		above = secured{above, s}
 	}
-	return secured{conn, s}, info, nil
+	return above, info, nil
 }
 
 // secured is the connection above TLS.

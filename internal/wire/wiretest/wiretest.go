@@ -63,3 +63,10 @@ func (s *Site) Dial(address string, as, server pki.Role) *grpc.ClientConn {
 	s.t.Cleanup(func() { _ = conn.Close() })
 	return conn
 }
+
+// Revoke adds a certificate to the list that all of the site's identities follow.
+func (s *Site) Revoke(files config.TLS) {
+	cert, err := pki.ReadCertificate(files.Cert)
+	require.NoError(s.t, err)
+	require.NoError(s.t, s.ca.Revoke(cert))
+}
