@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -24,14 +25,23 @@ func (k *checker) address(key, value string) (host string) {
 	k.set(key, value, `an address such as "host:7400"`)
 	host, port, _ := net.SplitHostPort(value)
 	_, err := strconv.ParseUint(port, 10, 16)
-	k.that(err == nil, `%s: %q is not an address; write it like "host:7400"`, key, value)
+	k.that(err == nil && !strings.ContainsFunc(host, isStray), `%s: %q is not an address; write it like "host:7400"`, key, value)
 	return host
 }
+
+func isStray(r rune) bool { return r <= ' ' || r > '~' || strings.ContainsRune("/,;", r) }
 
 // reachable wants an address that another machine can dial.
 func (k *checker) reachable(key, value string) {
 	host := k.address(key, value)
 	k.that(host != "" && !net.ParseIP(host).IsUnspecified(), "%s: others can't dial %q; set it to a host name or address that they can reach", key, value)
+}
+
+// CheckReachable returns what is wrong with an address that others must dial.
+func CheckReachable(key, address string) error {
+	var k checker
+	k.reachable(key, address)
+	return k.err
 }
 
 // unit catches a bare number, which TOML hands over as bytes or nanoseconds.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -23,14 +24,16 @@ const maxFileSize = 1 << 20
 // Load reads and checks a file, and fills in the defaults.
 func Load(path string) (*Config, error) {
 	c := &Config{}
-	if err := Decode(path, c); err != nil {
+	err := Decode(path, c)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("there is no config at %s; name one with --config or FARSNAP_CONFIG, or make one with `farsnap init`", path)
+	} else if err != nil {
 		return nil, err
 	}
-	var err error
 	if c.Path, err = filepath.Abs(path); err != nil {
 		return nil, err
 	}
-	for _, p := range c.paths() {
+	for _, p := range c.Paths() {
 		if *p != "" && !filepath.IsAbs(*p) {
 			*p = filepath.Join(filepath.Dir(c.Path), *p)
 		}
@@ -47,12 +50,12 @@ func Load(path string) (*Config, error) {
 func Decode(path string, into any) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return fmt.Errorf("%w; name the config file with --config or FARSNAP_CONFIG", err)
+		return fmt.Errorf("%w; name a TOML file that this user can read", err)
 	}
 	defer file.Close()
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
 	if err != nil {
-		return err
+		return fmt.Errorf("%w; name a TOML file", err)
 	} else if len(text) > maxFileSize {
 		return fmt.Errorf("%s is over the limit of 1 MiB for a config file; is it the right file?", path)
 	}
@@ -71,7 +74,8 @@ func Decode(path string, into any) error {
 	return nil
 }
 
-func (c *Config) paths() []*string {
+// Paths returns the keys that name files.
+func (c *Config) Paths() []*string {
 	paths := []*string{&c.TLS.CA, &c.TLS.Cert, &c.TLS.Key, &c.TLS.Revoked}
 	if s := c.Source; s != nil {
 		paths = append(paths, &s.Dir)
@@ -101,6 +105,20 @@ func (c *Config) Save(path string) error {
 		return err
 	}
 	return renameio.WriteFile(path, text, 0o644)
+}
+
+// CheckAsLoaded returns the fault that Load would find if c were saved.
+func (c *Config) CheckAsLoaded() error {
+	text, err := toml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	var loaded Config
+	if err := toml.Unmarshal(text, &loaded); err != nil {
+		return err
+	}
+	loaded.SetDefaults()
+	return loaded.Check()
 }
 
 // SetDefaults fills in what the file left out.

@@ -59,10 +59,21 @@ func (d *Duration) UnmarshalText(text []byte) error {
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (s Size) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%d B", int64(s)), nil }
+func (s Size) MarshalText() ([]byte, error) { return []byte(exactly(int64(s))), nil }
 
 // MarshalText implements encoding.TextMarshaler.
-func (r Rate) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%d B/s", int64(r)), nil }
+func (r Rate) MarshalText() ([]byte, error) { return []byte(exactly(int64(r)) + "/s"), nil }
+
+// exactly writes bytes in the unit that gives the smallest whole number.
+func exactly(n int64) string {
+	unit, name := int64(1), "B"
+	for _, u := range []string{"kB", "KiB", "MB", "MiB", "GB", "GiB", "TB", "TiB"} {
+		if size, _ := humanize.ParseBytes("1" + u); n != 0 && n%int64(size) == 0 {
+			unit, name = int64(size), u
+		}
+	}
+	return fmt.Sprintf("%d %s", n/unit, name)
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
