@@ -98,7 +98,7 @@ func (m *Member) startEtcd(ctx context.Context, epoch int64, peerURLs map[string
 	membersStarted.Inc()
 	e = &etcd{EtcdServer: server, epoch: epoch, handler: etcdhttp.NewPeerHandler(etcdLogger, server)}
 	e.ctx, e.abandon = context.WithCancelCause(ctx)
-	go m.cutRevoked(e)
+	go m.dropRevoked(e)
 	// etcd closes its database only after this has returned, also when it stops
 	// by itself.
 	server.GoAttach(func() {
