@@ -43,7 +43,7 @@ type Btrfs struct {
 	Subvolume string `toml:"subvolume"`
 	// Snapshots is farsnap's own directory, on the same file system and outside
 	// the subvolume.
-	Snapshots string `toml:"snapshots"`
+	Snapshots string `toml:"snapshots,omitempty"`
 	// Follow is a glob of the site's own snapshots, to adopt instead of taking any.
 	Follow string `toml:"follow,omitempty"`
 }

@@ -1,8 +1,10 @@
 package config
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -53,6 +55,10 @@ func TestLoadNamesTheFault(t *testing.T) {
 	for _, c := range []struct{ old, new, want string }{
 		{"link_rate", "linkrate", `farsnap.toml:9: unknown key "source.linkrate"`},
 		{`"10Gbit"`, `"10G"`, `farsnap.toml:9: "10G" is not a rate`},
+		{`"10Gbit"`, `"200 mb/s"`, `farsnap.toml:9: "200 mb/s" is not a rate`},
+		{`= "10Gbit"`, "=\u00a0\"10Gbit\"", `farsnap.toml:9: U+00A0`},
+		{`"10Gbit"`, `“10Gbit”`, `farsnap.toml:9: U+201C`},
+		{`":7400"`, `" :7400"`, `is not an address`},
 		{`"2 TiB"`, `"1,5 TB"`, `farsnap.toml:10: "1,5 TB" is not a size`},
 		{`"2 TiB"`, `2 TiB`, `farsnap.toml:10: `},
 		{`link_rate = "10Gbit"`, `interval = 300`, `source.interval is only 300ns; give it a unit`},
@@ -85,4 +91,26 @@ func TestSaveRoundTrips(t *testing.T) {
 	again, err := Load(c.Path)
 	require.NoError(t, err)
 	assert.Equal(t, c, again)
+}
+
+func TestTheManualHasEveryKey(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/config.md")
+	require.NoError(t, err)
+	var visit func(reflect.Type)
+	visit = func(section reflect.Type) {
+		for field := range section.Fields() {
+			key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+			kind := field.Type
+			if kind.Kind() == reflect.Pointer || kind.Kind() == reflect.Slice {
+				kind = kind.Elem()
+			}
+			if kind.Kind() == reflect.Struct {
+				assert.True(t, bytes.Contains(manual, []byte(key+"]")), key)
+				visit(kind)
+			} else if key != "-" {
+				assert.True(t, bytes.Contains(manual, []byte("`"+key+"`")), key)
+			}
+		}
+	}
+	visit(reflect.TypeFor[Config]())
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
@@ -65,7 +66,13 @@ func Decode(path string, into any) error {
 		return fmt.Errorf("%s:%d: unknown key %q; check its spelling and its section, or remove it", path, line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
+		line, column := bad.Position()
+		if lines := strings.Split(string(text), "\n"); line <= len(lines) && column <= len(lines[line-1]) {
+			// The library would name only the character's first byte.
+			if r, _ := utf8.DecodeRuneInString(lines[line-1][column-1:]); r >= utf8.RuneSelf && r != utf8.RuneError {
+				return fmt.Errorf("%s:%d: %#U can't stand there; retype the line with plain spaces and straight quotes", path, line, r)
+			}
+		}
 		return fmt.Errorf("%s:%d: %s; correct that line (in TOML, text goes in straight double quotes)", path, line, strings.TrimPrefix(bad.Error(), "toml: "))
 	}
 	if err != nil {

@@ -35,11 +35,14 @@ func (s *Size) UnmarshalText(text []byte) error {
 // ratePattern wants a unit, since "10G" could be bits or bytes. Zero needs none.
 var ratePattern = regexp.MustCompile(`^(?:([0-9.]+ *(?i:[kmgt]i?)?)((?i:bits?)|b|B)(?:/s|ps)?|0)$`)
 
+// caselessRate was typed without capitals, so its "b" could be either too.
+var caselessRate = regexp.MustCompile(`[mgt]i?b(/s)?\s*$`)
+
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (r *Rate) UnmarshalText(text []byte) error {
 	parts := ratePattern.FindSubmatch(bytes.TrimSpace(text))
 	var size Size
-	if parts == nil || parts[1] != nil && size.UnmarshalText(parts[1]) != nil {
+	if parts == nil || caselessRate.Match(text) || parts[1] != nil && size.UnmarshalText(parts[1]) != nil {
 		return fmt.Errorf("%q is not a rate; write it like \"10Gbit\" or \"200 MB/s\"", text)
 	}
 	if *r = Rate(size); string(parts[2]) != "B" {
