@@ -53,7 +53,7 @@ config without --overwrite.
 		}
 		plan, err := deploy.Describe(args[0])
 		if errors.Is(err, deploy.ErrNoChoice) {
-			cmd.PrintErrln(lookAheadCosts)
+			cmd.PrintErr(lookAheadCosts, "\n")
 		}
 		if err != nil {
 			return err

@@ -1,0 +1,135 @@
+package doctor
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/agent/mounts"
+	"farsnap/internal/config"
+	"farsnap/internal/driver/btrfs"
+)
+
+// leastFree is too little space for any daemon to go on with for long.
+const leastFree = 1 << 30
+
+func (r *Report) fileSystem(s *config.Source) {
+	const check = "file system"
+	if s.Btrfs != nil {
+		notes, err := btrfs.Inspect(*s.Btrfs)
+		if err != nil {
+			r.explained(check, Failure, err.Error())
+			return
+		}
+		r.ok(check, "%s is a btrfs subvolume that this user can snapshot", s.Btrfs.Subvolume)
+		for _, note := range notes {
+			r.explained(check, Warning, note)
+		}
+	}
+	if d := s.Directory; d != nil {
+		if matches, _ := filepath.Glob(d.Follow); len(matches) == 0 {
+			r.add(check, Failure, "take a snapshot, or correct source.directory.follow", "%q matches nothing", d.Follow)
+		} else {
+			r.ok(check, "%q has %d matches, and each new one is walked in full", d.Follow, len(matches))
+		}
+		for _, command := range [][]string{d.Hold, d.Release} {
+			if len(command) == 0 {
+				continue
+			}
+			if _, err := exec.LookPath(command[0]); err != nil {
+				r.add(check, Failure, "write hold and release as lists of a program and its arguments", "%v", err)
+			}
+		}
+	}
+}
+
+// directory checks one that a daemon will make if need be, and in which a store
+// of that capacity may be.
+func (r *Report) directory(key, dir string, capacity config.Size) {
+	const check = "directory"
+	existing := dir
+	var disk unix.Statfs_t
+	err := unix.Statfs(existing, &disk)
+	for errors.Is(err, fs.ErrNotExist) {
+		existing = filepath.Dir(existing)
+		err = unix.Statfs(existing, &disk)
+	}
+	if err == nil {
+		err = unix.Access(existing+"/.", unix.W_OK|unix.X_OK)
+	}
+	free := config.Size(int64(disk.Bavail) * disk.Frsize)
+	switch {
+	case err != nil:
+		r.add(check, Failure, "run as the daemon's user, or set "+key+" to a directory that it can write", "%s: %s: %v", key, existing, err)
+	case disk.Type == unix.TMPFS_MAGIC || disk.Type == unix.NFS_SUPER_MAGIC:
+		r.add(check, Warning, "set "+key+" to a directory on a local disk", "%s: %s is in memory or on NFS", key, dir)
+	case free < leastFree:
+		r.add(check, Failure, "free some space, or move "+key, "%s: %s has only %v free", key, dir, free)
+	case free < capacity && free+bytesIn(dir) < capacity:
+		r.add(check, Warning, "lower node.store.capacity, or add space", "%s: %s has %v free, and the store may grow to %v", key, dir, free, capacity)
+	default:
+		r.ok(check, "%s: %s has %v free", key, dir, free)
+	}
+}
+
+func bytesIn(dir string) (total config.Size) {
+	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			total += config.Size(info.Size())
+		}
+		return nil
+	})
+	return total
+}
+
+func (r *Report) worker(a *config.Agent) {
+	if err := mounts.Check(); err != nil {
+		r.explained("fuse", Failure, err.Error())
+	} else {
+		r.ok("fuse", "this user can mount")
+	}
+	var system unix.Utsname
+	_ = unix.Uname(&system) // It fails only for a bad address.
+	r.kernel(unix.ByteSliceToString(system.Release[:]))
+	for _, s := range []struct {
+		name         string
+		wantZero     bool
+		harm, better string
+	}{
+		{"user.max_user_namespaces", false, "only root can use `run` and `shell`", "15000"},
+		{"kernel.apparmor_restrict_unprivileged_userns", true, "`run` and `shell` need root or an AppArmor profile", "0"},
+		{"fs.fuse.default_request_timeout", true, "an outage of the link can end views", "0"},
+		{"fs.fuse.max_request_timeout", true, "an outage of the link can end views", "0"},
+	} {
+		text, err := os.ReadFile("/proc/sys/" + strings.ReplaceAll(s.name, ".", "/"))
+		if value := strings.TrimSpace(string(text)); err == nil && (value == "0") != s.wantZero {
+			r.add("kernel", Warning, "sysctl "+s.name+"="+s.better, "%s is %s, so %s", s.name, value, s.harm)
+		}
+	}
+	r.directory("agent.dir", a.Dir, 0)
+	for _, s := range a.Scratch {
+		if info, err := os.Stat(s.From); err != nil || !info.IsDir() {
+			r.add("directory", Failure, "make it, or correct agent.scratch.from", "the scratch directory %s isn't there", s.From)
+		}
+	}
+}
+
+func (r *Report) kernel(release string) {
+	const check, remedy = "kernel", "upgrade to Linux 6.9 or later"
+	var major, minor int
+	_, _ = fmt.Sscanf(release, "%d.%d", &major, &minor)
+	switch version := major*1000 + minor; {
+	case version < 5_008:
+		r.add(check, Failure, remedy, "Linux %s is too old for the agent", release)
+	case version < 6_009:
+		r.add(check, Warning, remedy+", or restart the agent only between jobs", "on Linux %s, a read that is under way when the agent ends hangs", release)
+	default:
+		r.ok(check, "on Linux %s, mounts outlive the agent's restarts", release)
+	}
+}
