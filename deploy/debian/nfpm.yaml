@@ -1,0 +1,23 @@
+# scripts/package builds this, from the repository's top.
+name: farsnap
+version: ${VERSION}
+version_schema: none
+arch: ${ARCH}
+section: net
+maintainer: farsnap maintainers
+description: |
+  use a snapshot of a huge remote file system within minutes
+  farsnap ships the directory tree first, and pulls a file's contents when a job reads them.
+umask: 0o022
+scripts:
+  postinstall: deploy/debian/postinst
+  preremove: deploy/debian/prerm
+contents:
+  - {src: dist/farsnap, dst: /usr/bin/farsnap}
+  - {dst: /etc/farsnap, type: dir}
+  - {src: deploy/systemd/*.service, dst: /lib/systemd/system/}
+  - {src: dist/completion.bash, dst: /usr/share/bash-completion/completions/farsnap}
+  - {src: dist/completion.zsh, dst: /usr/share/zsh/vendor-completions/_farsnap}
+  - {src: dist/completion.fish, dst: /usr/share/fish/vendor_completions.d/farsnap.fish}
+  - {src: docs, dst: /usr/share/doc/farsnap, type: tree}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/farsnap/CHANGELOG.md}
