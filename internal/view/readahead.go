@@ -25,6 +25,7 @@ const (
 	maxFar     = 256 << 20
 	runSlack   = 1 << 20 // the kernel's own read-ahead comes out of order
 	maxRuns    = 16      // of one file
+	minRuns    = 2       // before their length says anything of the next
 	maxTracked = 4096    // files
 )
 
@@ -45,12 +46,49 @@ func worth(waited time.Duration) int64 {
 // windows end.
 type run struct {
 	start, end, near, far int64
+	// likely is where the run will end if it is like the file's earlier ones.
+	likely int64
+}
+
+// reach is how far each kind of guess should go.
+type reach struct{ urgent, near, far int64 }
+
+// reach widens the windows with the run's length. nearLimit bounds those in memory.
+func (r *run) reach(isFirstRead bool, nearLimit int64) (to reach) {
+	length := r.end - r.start
+	opened := r.start + min(opening, nearLimit)
+	switch {
+	case r.start == 0:
+		to.urgent = opened
+	case !isFirstRead: // One read in the middle of a file is no pattern.
+		to.urgent = min(opened, r.end+2*length)
+	}
+	if length >= opening/2 && to.urgent > 0 {
+		to.near = r.end + min(2*length, nearLimit)
+	}
+	if to.near > 0 && length >= opening {
+		to.far = r.end + min(4*length, maxFar)
+	}
+	if r.end <= r.likely {
+		// It gets there in one round trip instead of several, and doesn't overshoot.
+		to = reach{min(r.likely, opened), min(r.likely, r.end+nearLimit), min(r.likely, to.far)}
+	}
+	return to
+}
+
+// step returns the least that is worth a call. A run's likely end is worth any.
+func (r *run) step(to, usual int64) int64 {
+	if to == r.likely {
+		return 1
+	}
+	return max(usual, 1)
 }
 
 type fileState struct {
 	runs    []run // the latest last
 	cold    bool  // some of it wasn't hydrated
 	waits   int
+	waited  time.Time // until when
 	earned  int64
 	fetched int64 // how far a fetch of the whole file has come
 }
@@ -80,12 +118,28 @@ func (s *fileState) extend(start, end int64) *run {
 	}); i >= 0 {
 		r = s.runs[i]
 		s.runs = slices.Delete(s.runs, i, i+1)
-	} else if len(s.runs) == maxRuns {
-		s.runs = slices.Delete(s.runs, 0, 1)
+	} else {
+		r.likely = s.likelyEnd(start)
+		s.runs = slices.Delete(s.runs, 0, len(s.runs)/maxRuns)
 	}
 	r.end = max(r.end, end)
 	s.runs = append(s.runs, r)
 	return &s.runs[len(s.runs)-1]
+}
+
+// likelyEnd goes by the median length of the earlier runs, since the rows, tensors
+// or columns of one file tend to be alike. It returns zero if it can't say.
+func (s *fileState) likelyEnd(start int64) int64 {
+	if start == 0 || len(s.runs) < minRuns {
+		return 0
+	}
+	lengths := make([]int64, 0, maxRuns)
+	for _, r := range s.runs {
+		lengths = append(lengths, r.end-r.start)
+	}
+	slices.Sort(lengths)
+	median := lengths[(len(lengths)-1)/2]
+	return start + median + min(median/8, runSlack)
 }
 
 // readAhead notes a read and moves its run's windows. It returns the read's class.
@@ -96,28 +150,23 @@ func (v *View) readAhead(file tree.Stub, start, end int64) pb.Class {
 	v.files.mu.Lock()
 	defer v.files.mu.Unlock()
 	state := v.files.getLocked(file.Ino)
-	first := end - start
 	r := state.extend(start, end)
-	length, next := r.end-r.start, block.Count(r.end)*block.Size
-	if r.start > 0 && length == first {
-		return pb.Class_CLASS_WAITED // One read in the middle of a file is no pattern.
-	}
-	limit := min(maxNear, v.host.blocks.capacity/8)
-	urgent := r.start + min(opening, limit)
-	if r.start > 0 {
-		urgent = min(urgent, r.end+2*length)
-	}
-	r.near = v.advance(file, max(r.near, next), urgent, 1, v.bring(site.Ask{Class: pb.Class_CLASS_WAITED}))
-	if length >= opening/2 {
-		r.near = v.advance(file, max(r.near, next), r.end+min(2*length, limit), nearStep, v.bring(site.Ask{Class: pb.Class_CLASS_AHEAD}))
-	}
-	if window := min(4*length, maxFar); state.cold && length >= opening {
-		r.far = v.advance(file, max(r.far, r.near, next), r.end+window, window/8, v.hydrate(pb.Class_CLASS_AHEAD))
+	to, next := r.reach(r.end-r.start == end-start, min(maxNear, v.host.blocks.capacity/8)), block.Count(r.end)*block.Size
+	r.near = v.advance(file, max(r.near, next), to.urgent, 1, v.bring(site.Ask{Class: pb.Class_CLASS_WAITED}))
+	r.near = v.advance(file, max(r.near, next), to.near, r.step(to.near, nearStep), v.bring(site.Ask{Class: pb.Class_CLASS_AHEAD}))
+	if state.cold {
+		r.far = v.advance(file, max(r.far, r.near, next), to.far, r.step(to.far, (to.far-r.end)/8), v.hydrate(pb.Class_CLASS_AHEAD))
 	}
 	if start < r.start+opening {
 		return pb.Class_CLASS_WAITED
 	}
 	return pb.Class_CLASS_AHEAD
+}
+
+// noteWait counts time once, however many readers spent it waiting.
+func (s *fileState) noteWait(now time.Time, waited time.Duration) {
+	s.earned += worth(min(waited, now.Sub(s.waited)))
+	s.cold, s.waits, s.waited = true, s.waits+1, now
 }
 
 // waitedOnFile fetches all of a file once its readers have waited as long as that
@@ -129,9 +178,8 @@ func (v *View) waitedOnFile(m miss) {
 	v.files.mu.Lock()
 	defer v.files.mu.Unlock()
 	state := v.files.getLocked(m.file.Ino)
-	state.cold = true
-	state.waits++
-	if state.earned += worth(m.waited); state.waits >= wholeFileWaits && state.earned >= m.file.Size {
+	state.noteWait(time.Now(), m.waited)
+	if state.waits >= wholeFileWaits && state.earned >= m.file.Size {
 		if n := v.budget.take(wholeFileStep, readAheadReserve); n > 0 {
 			v.budget.refund(n)
 			state.fetched = v.advance(m.file, state.fetched, state.fetched+n, 1, v.hydrate(pb.Class_CLASS_BACKGROUND))
