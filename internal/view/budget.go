@@ -44,3 +44,10 @@ func (b *budget) take(n, keep int64) int64 {
 	b.balance -= n
 	return n
 }
+
+// spare returns what a guess other than read-ahead could take.
+func (b *budget) spare() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return max(b.balance-readAheadReserve, 0)
+}

@@ -165,12 +165,14 @@ func (v *View) readAhead(file tree.Stub, start, end int64) pb.Class {
 
 // noteWait counts time once, however many readers spent it waiting.
 func (s *fileState) noteWait(now time.Time, waited time.Duration) {
-	s.earned += worth(min(waited, now.Sub(s.waited)))
+	fresh := float64(min(waited, now.Sub(s.waited))) / float64(max(waited, 1))
+	s.earned += int64(fresh * float64(worth(waited)))
 	s.cold, s.waits, s.waited = true, s.waits+1, now
 }
 
 // waitedOnFile fetches all of a file once its readers have waited as long as that
-// would take, as far as the budget goes.
+// would take, as far as the budget goes. It starts only if the budget covers half of
+// the file, since a lesser part saves few waits and leaves nothing for other guesses.
 func (v *View) waitedOnFile(m miss) {
 	if m.file.Size <= block.Size {
 		return
@@ -180,9 +182,8 @@ func (v *View) waitedOnFile(m miss) {
 	state := v.files.getLocked(m.file.Ino)
 	state.noteWait(time.Now(), m.waited)
 	if state.waits >= wholeFileWaits && state.earned >= m.file.Size {
-		if n := v.budget.take(wholeFileStep, readAheadReserve); n > 0 {
-			v.budget.refund(n)
-			state.fetched = v.advance(m.file, state.fetched, state.fetched+n, 1, v.hydrate(pb.Class_CLASS_BACKGROUND))
+		if spare := v.budget.spare(); 2*spare >= m.file.Size || state.fetched > 0 {
+			state.fetched = v.advance(m.file, state.fetched, state.fetched+min(spare, wholeFileStep), 1, v.hydrate(pb.Class_CLASS_BACKGROUND))
 		}
 	}
 }
