@@ -21,3 +21,4 @@ contents:
   - {src: dist/completion.fish, dst: /usr/share/fish/vendor_completions.d/farsnap.fish}
   - {src: docs, dst: /usr/share/doc/farsnap, type: tree}
   - {src: CHANGELOG.md, dst: /usr/share/doc/farsnap/CHANGELOG.md}
+  - {src: deploy/prometheus/farsnap.rules.yml, dst: /usr/share/farsnap/prometheus/farsnap.rules.yml}
