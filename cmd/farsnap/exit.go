@@ -67,7 +67,7 @@ func conclude(cmd *cobra.Command, err error, interrupted bool) (status int, mess
 	}
 	message = strings.ReplaceAll(message, "\n", "; ")
 	if interrupted {
-		return exitInterrupted, strings.NewReplacer(context.Canceled.Error(), "interrupted", "interrupt signal received", "interrupted").Replace(message)
+		return exitInterrupted, strings.NewReplacer(context.Canceled.Error(), "interrupted", "interrupt signal received", "interrupted", "terminated signal received", "interrupted").Replace(message)
 	}
 	return exitFailure, message
 }

@@ -15,6 +15,7 @@ scripts:
 contents:
   - {src: dist/farsnap, dst: /usr/bin/farsnap}
   - {dst: /etc/farsnap, type: dir}
+  - {dst: /var/lib/farsnap, type: dir}
   - {src: deploy/systemd/*.service, dst: /lib/systemd/system/}
   - {src: dist/completion.bash, dst: /usr/share/bash-completion/completions/farsnap}
   - {src: dist/completion.zsh, dst: /usr/share/zsh/vendor-completions/_farsnap}

@@ -62,7 +62,7 @@ func Examine(ctx context.Context, cfg *config.Config) *Report {
 		}
 	}
 	if cfg.Agent != nil {
-		r.worker(cfg.Agent)
+		r.worker(cfg)
 	}
 	if cfg.Status != nil {
 		r.statusPort(cfg.Status.Listen)

@@ -90,3 +90,10 @@ func TestNestedSubvolumesAreReportedBesideARunningSource(t *testing.T) {
 	require.NoError(t, os.Mkdir(filepath.Join(fs.Subvolume, "plain"), 0o755))
 	assertFinds(t, check(config.Btrfs{Subvolume: filepath.Join(fs.Subvolume, "plain")}), Failure, "not a btrfs subvolume")
 }
+
+func TestPathsThatShutUsersOutAreFound(t *testing.T) {
+	dir, r := t.TempDir(), &Report{}
+	require.NoError(t, os.Chmod(dir, 0o700))
+	r.openToUsers(filepath.Join(dir, "agent"))
+	assertFinds(t, r, Warning, dir+" is closed")
+}

@@ -88,7 +88,8 @@ func bytesIn(dir string) (total config.Size) {
 	return total
 }
 
-func (r *Report) worker(a *config.Agent) {
+func (r *Report) worker(cfg *config.Config) {
+	a := cfg.Agent
 	if err := mounts.Check(); err != nil {
 		r.explained("fuse", Failure, err.Error())
 	} else {
@@ -113,9 +114,28 @@ func (r *Report) worker(a *config.Agent) {
 		}
 	}
 	r.directory("agent.dir", a.Dir, 0)
+	r.openToUsers(cfg.Path)
+	r.openToUsers(filepath.Dir(a.Socket))
 	for _, s := range a.Scratch {
 		if info, err := os.Stat(s.From); err != nil || !info.IsDir() {
 			r.add("directory", Failure, "make it, or correct agent.scratch.from", "the scratch directory %s isn't there", s.From)
+		}
+	}
+}
+
+// openToUsers checks that anyone can read a file, or pass through a directory.
+func (r *Report) openToUsers(path string) {
+	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+		info, err := os.Stat(path)
+		if err != nil {
+			continue
+		}
+		bit, letter := fs.FileMode(0o004), "r"
+		if info.IsDir() {
+			bit, letter = 0o001, "x"
+		}
+		if info.Mode()&bit == 0 {
+			r.add("directory", Warning, "chmod o+"+letter+" "+path, "ordinary users can't start views, since %s is closed to them", path)
 		}
 	}
 }
