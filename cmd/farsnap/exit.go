@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"farsnap/internal/wire"
 )
 
 // The exit statuses that all verbs share. docs/deployment.md lists them.
@@ -48,10 +49,6 @@ func markFailures(cmd *cobra.Command) {
 	}
 }
 
-var rpcNoise = regexp.MustCompile(`rpc error: code = \w+ desc = |connection error: desc = |transport: (Error while dialing: )?`)
-
-func plain(text string) string { return rpcNoise.ReplaceAllString(text, "") }
-
 // conclude turns the outcome of cmd into an exit status and at most one line.
 func conclude(cmd *cobra.Command, err error, interrupted bool) (status int, message string) {
 	if err == nil {
@@ -60,7 +57,7 @@ func conclude(cmd *cobra.Command, err error, interrupted bool) (status int, mess
 	if code, ok := errors.AsType[exitCode](err); ok {
 		return int(code), ""
 	}
-	message = plain(err.Error())
+	message = wire.Plain(err.Error())
 	if !errors.As(err, new(failure)) || errors.As(err, new(usageError)) {
 		message = strings.TrimSuffix(strings.Join(strings.Fields(message), " "), ".")
 		return exitUsage, fmt.Sprintf("%s; see `%s --help`", message, cmd.CommandPath())

@@ -73,7 +73,11 @@ func Decode(path string, into any) error {
 				return fmt.Errorf("%s:%d: %#U can't stand there; retype the line with plain spaces and straight quotes", path, line, r)
 			}
 		}
-		return fmt.Errorf("%s:%d: %s; correct that line (in TOML, text goes in straight double quotes)", path, line, strings.TrimPrefix(bad.Error(), "toml: "))
+		message := strings.TrimPrefix(bad.Error(), "toml: ")
+		if !strings.Contains(message, "; write it") { // as the units do
+			message += "; correct that line (in TOML, text goes in straight double quotes)"
+		}
+		return fmt.Errorf("%s:%d: %s", path, line, message)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
