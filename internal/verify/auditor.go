@@ -66,6 +66,7 @@ func (a *auditor) Audit(request *pb.AuditRequest, stream pb.Auditor_AuditServer)
 	ended := make(chan error, 1)
 	go func() { ended <- run.all(stream.Context()) }()
 	for {
+		_ = stream.Send(run.soFar()) // A broken stream ends the audit through its context.
 		select {
 		case err := <-ended:
 			if err != nil {
@@ -73,7 +74,6 @@ func (a *auditor) Audit(request *pb.AuditRequest, stream pb.Auditor_AuditServer)
 			}
 			return stream.Send(run.soFar())
 		case <-time.After(time.Second):
-			_ = stream.Send(run.soFar()) // A broken stream ends the audit through its context.
 		}
 	}
 }
