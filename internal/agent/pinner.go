@@ -3,6 +3,8 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"farsnap/internal/agent/local"
@@ -37,8 +39,25 @@ func optionsOf(r *pb.ViewRequest) view.Options {
 	return view.Options{LookAhead: r.LookAhead, ReadTimeout: time.Duration(r.ReadTimeoutNanos)}
 }
 
+// JobPinPrefix begins the names of the pins of one user's Slurm jobs.
+func JobPinPrefix(uid uint32) string { return fmt.Sprintf("%s%d/", jobPins, uid) }
+
+const jobPins = "slurm/"
+
+// mayUseName keeps other users off the names of jobs' pins. Those are easy to guess,
+// and whoever made one first could choose the job's tree, or end it.
+func mayUseName(name string, caller *local.Caller) error {
+	if caller.UID != 0 && strings.HasPrefix(name, jobPins) && !strings.HasPrefix(name, JobPinPrefix(caller.UID)) {
+		return fmt.Errorf("permission denied: the pin name %q is kept for another user's Slurm job; choose one that doesn't begin with %s", name, jobPins)
+	}
+	return nil
+}
+
 // open joins or makes a pin, and opens it if the caller may see its top directory.
 func (p *pinner) open(ctx context.Context, caller *local.Caller, r *pb.ViewRequest, afresh bool) (*lease.Lease, *view.View, error) {
+	if err := mayUseName(r.Pin, caller); err != nil {
+		return nil, nil, err
+	}
 	l, err := p.leases.Acquire(ctx, lease.Request{Name: r.Pin, Subtree: string(r.Subtree), Owner: lease.OwnerOf(caller.UID), Afresh: afresh})
 	if err != nil {
 		return nil, nil, err
@@ -48,9 +67,19 @@ func (p *pinner) open(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 		v, err = p.host.Open(ctx, l, optionsOf(r))
 	}
 	if err != nil {
-		return nil, nil, errors.Join(err, l.Undo(context.WithoutCancel(ctx)))
+		return nil, nil, errors.Join(err, giveUp(ctx, l))
 	}
 	return l, v, nil
+}
+
+// giveUp lets go of a lease that led to no view. A job's pin stays, since its other
+// nodes and its next attempt need it.
+func giveUp(ctx context.Context, l *lease.Lease) error {
+	ctx = context.WithoutCancel(ctx)
+	if strings.HasPrefix(l.Pin().Name, jobPins) {
+		return l.Release(ctx)
+	}
+	return l.Undo(ctx)
 }
 
 // pin makes a named pin, which nothing renews until a view joins it.

@@ -80,11 +80,18 @@ func (s service) Borrow(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, 
 	if err := checkRequest(r); err != nil {
 		return nil, err
 	}
+	caller := local.CallerOf(ctx)
+	if b := r.Borrower; b != nil {
+		if caller.UID != 0 {
+			return nil, errors.New("permission denied: only root may ask for a view for somebody else")
+		}
+		caller = &local.Caller{PID: int(b.Pid), UID: b.Uid, GIDs: b.Gids, Conn: caller.Conn}
+	}
 	site, err := s.site.Current(ctx)
 	if err != nil {
 		return nil, err
 	}
-	grant, err := s.grant(ctx, local.CallerOf(ctx), r, nil)
+	grant, err := s.grant(ctx, caller, r, nil)
 	if err == nil {
 		grant.IdleLimitMillis = site.IdleLimitMillis
 	}

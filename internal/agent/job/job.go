@@ -89,17 +89,22 @@ func (j *Job) Run(command []string, dir string) (int, error) {
 	return status, err
 }
 
-func (j *Job) environment() []string {
-	pin := agent.ReportPin(j.grant.View.Pin)
-	ours := map[string]string{
-		"FARSNAP_ROOT":           j.at,
+// Variables tells a job which snapshot it has, and where.
+func Variables(cfg *config.Config, at string, granted *pb.Pin) map[string]string {
+	pin := agent.ReportPin(granted)
+	return map[string]string{
+		"FARSNAP_ROOT":           at,
 		"FARSNAP_SNAPSHOT":       strconv.FormatUint(pin.Snapshot.Number, 10),
 		"FARSNAP_SNAPSHOT_UUID":  pin.Snapshot.UUID.String(),
 		"FARSNAP_SNAPSHOT_TAKEN": pin.Snapshot.Taken.Format(time.RFC3339),
 		"FARSNAP_PIN":            pin.Name,
 		"FARSNAP_SUBTREE":        pin.Subtree,
-		"FARSNAP_CONFIG":         j.cfg.Path,
+		"FARSNAP_CONFIG":         cfg.Path,
 	}
+}
+
+func (j *Job) environment() []string {
+	ours := Variables(j.cfg, j.at, j.grant.View.Pin)
 	env := slices.DeleteFunc(os.Environ(), func(setting string) bool {
 		name, _, _ := strings.Cut(setting, "=")
 		_, replaced := ours[name]

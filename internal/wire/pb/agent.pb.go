@@ -27,8 +27,9 @@ type ViewRequest struct {
 	Subtree          []byte                 `protobuf:"bytes,2,opt,name=subtree,proto3" json:"subtree,omitempty"`
 	LookAhead        bool                   `protobuf:"varint,3,opt,name=look_ahead,json=lookAhead,proto3" json:"look_ahead,omitempty"`
 	ReadTimeoutNanos int64                  `protobuf:"varint,4,opt,name=read_timeout_nanos,json=readTimeoutNanos,proto3" json:"read_timeout_nanos,omitempty"`
-	Path             []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`    // where the view will show, for reports only
-	Shell            bool                   `protobuf:"varint,6,opt,name=shell,proto3" json:"shell,omitempty"` // the site's idle limit applies
+	Path             []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`         // where the view will show, for reports only
+	Shell            bool                   `protobuf:"varint,6,opt,name=shell,proto3" json:"shell,omitempty"`      // the site's idle limit applies
+	Borrower         *Borrower              `protobuf:"bytes,7,opt,name=borrower,proto3" json:"borrower,omitempty"` // for Borrow, by root only: whom to take for the caller
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -105,6 +106,74 @@ func (x *ViewRequest) GetShell() bool {
 	return false
 }
 
+func (x *ViewRequest) GetBorrower() *Borrower {
+	if x != nil {
+		return x.Borrower
+	}
+	return nil
+}
+
+// Borrower is a job for which a scheduler asks. The view lasts as long as the process.
+type Borrower struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pid           int32                  `protobuf:"varint,1,opt,name=pid,proto3" json:"pid,omitempty"`
+	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gids          []uint32               `protobuf:"varint,3,rep,packed,name=gids,proto3" json:"gids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Borrower) Reset() {
+	*x = Borrower{}
+	mi := &file_agent_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Borrower) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Borrower) ProtoMessage() {}
+
+func (x *Borrower) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Borrower.ProtoReflect.Descriptor instead.
+func (*Borrower) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Borrower) GetPid() int32 {
+	if x != nil {
+		return x.Pid
+	}
+	return 0
+}
+
+func (x *Borrower) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *Borrower) GetGids() []uint32 {
+	if x != nil {
+		return x.Gids
+	}
+	return nil
+}
+
 type ViewGrant struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	View            *AgentView             `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
@@ -116,7 +185,7 @@ type ViewGrant struct {
 
 func (x *ViewGrant) Reset() {
 	*x = ViewGrant{}
-	mi := &file_agent_proto_msgTypes[1]
+	mi := &file_agent_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -128,7 +197,7 @@ func (x *ViewGrant) String() string {
 func (*ViewGrant) ProtoMessage() {}
 
 func (x *ViewGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[1]
+	mi := &file_agent_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -141,7 +210,7 @@ func (x *ViewGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewGrant.ProtoReflect.Descriptor instead.
 func (*ViewGrant) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{1}
+	return file_agent_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ViewGrant) GetView() *AgentView {
@@ -174,7 +243,7 @@ type ReturnRequest struct {
 
 func (x *ReturnRequest) Reset() {
 	*x = ReturnRequest{}
-	mi := &file_agent_proto_msgTypes[2]
+	mi := &file_agent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +255,7 @@ func (x *ReturnRequest) String() string {
 func (*ReturnRequest) ProtoMessage() {}
 
 func (x *ReturnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[2]
+	mi := &file_agent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +268,7 @@ func (x *ReturnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnRequest.ProtoReflect.Descriptor instead.
 func (*ReturnRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{2}
+	return file_agent_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReturnRequest) GetUse() string {
@@ -218,7 +287,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_agent_proto_msgTypes[3]
+	mi := &file_agent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +299,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[3]
+	mi := &file_agent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +312,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{3}
+	return file_agent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AgentStatus) GetViews() []*AgentView {
@@ -266,7 +335,7 @@ type AgentView struct {
 
 func (x *AgentView) Reset() {
 	*x = AgentView{}
-	mi := &file_agent_proto_msgTypes[4]
+	mi := &file_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +347,7 @@ func (x *AgentView) String() string {
 func (*AgentView) ProtoMessage() {}
 
 func (x *AgentView) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[4]
+	mi := &file_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +360,7 @@ func (x *AgentView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentView.ProtoReflect.Descriptor instead.
 func (*AgentView) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{4}
+	return file_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AgentView) GetPin() *Pin {
@@ -335,7 +404,7 @@ type ViewUse struct {
 
 func (x *ViewUse) Reset() {
 	*x = ViewUse{}
-	mi := &file_agent_proto_msgTypes[5]
+	mi := &file_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +416,7 @@ func (x *ViewUse) String() string {
 func (*ViewUse) ProtoMessage() {}
 
 func (x *ViewUse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[5]
+	mi := &file_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +429,7 @@ func (x *ViewUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewUse.ProtoReflect.Descriptor instead.
 func (*ViewUse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{5}
+	return file_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ViewUse) GetOwner() *Owner {
@@ -396,7 +465,7 @@ var File_agent_proto protoreflect.FileDescriptor
 const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"\vagent.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\x1a\rcontrol.proto\"\xb0\x01\n" +
+	"farsnap.v1\x1a\fcommon.proto\x1a\rcontrol.proto\"\xe2\x01\n" +
 	"\vViewRequest\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\tR\x03pin\x12\x18\n" +
 	"\asubtree\x18\x02 \x01(\fR\asubtree\x12\x1d\n" +
@@ -404,7 +473,12 @@ const file_agent_proto_rawDesc = "" +
 	"look_ahead\x18\x03 \x01(\bR\tlookAhead\x12,\n" +
 	"\x12read_timeout_nanos\x18\x04 \x01(\x03R\x10readTimeoutNanos\x12\x12\n" +
 	"\x04path\x18\x05 \x01(\fR\x04path\x12\x14\n" +
-	"\x05shell\x18\x06 \x01(\bR\x05shell\"t\n" +
+	"\x05shell\x18\x06 \x01(\bR\x05shell\x120\n" +
+	"\bborrower\x18\a \x01(\v2\x14.farsnap.v1.BorrowerR\bborrower\"B\n" +
+	"\bBorrower\x12\x10\n" +
+	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
+	"\x04gids\x18\x03 \x03(\rR\x04gids\"t\n" +
 	"\tViewGrant\x12)\n" +
 	"\x04view\x18\x01 \x01(\v2\x15.farsnap.v1.AgentViewR\x04view\x12\x10\n" +
 	"\x03use\x18\x02 \x01(\tR\x03use\x12*\n" +
@@ -445,43 +519,45 @@ func file_agent_proto_rawDescGZIP() []byte {
 	return file_agent_proto_rawDescData
 }
 
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_agent_proto_goTypes = []any{
 	(*ViewRequest)(nil),   // 0: farsnap.v1.ViewRequest
-	(*ViewGrant)(nil),     // 1: farsnap.v1.ViewGrant
-	(*ReturnRequest)(nil), // 2: farsnap.v1.ReturnRequest
-	(*AgentStatus)(nil),   // 3: farsnap.v1.AgentStatus
-	(*AgentView)(nil),     // 4: farsnap.v1.AgentView
-	(*ViewUse)(nil),       // 5: farsnap.v1.ViewUse
-	(*Pin)(nil),           // 6: farsnap.v1.Pin
-	(*Owner)(nil),         // 7: farsnap.v1.Owner
-	(*Empty)(nil),         // 8: farsnap.v1.Empty
+	(*Borrower)(nil),      // 1: farsnap.v1.Borrower
+	(*ViewGrant)(nil),     // 2: farsnap.v1.ViewGrant
+	(*ReturnRequest)(nil), // 3: farsnap.v1.ReturnRequest
+	(*AgentStatus)(nil),   // 4: farsnap.v1.AgentStatus
+	(*AgentView)(nil),     // 5: farsnap.v1.AgentView
+	(*ViewUse)(nil),       // 6: farsnap.v1.ViewUse
+	(*Pin)(nil),           // 7: farsnap.v1.Pin
+	(*Owner)(nil),         // 8: farsnap.v1.Owner
+	(*Empty)(nil),         // 9: farsnap.v1.Empty
 }
 var file_agent_proto_depIdxs = []int32{
-	4,  // 0: farsnap.v1.ViewGrant.view:type_name -> farsnap.v1.AgentView
-	4,  // 1: farsnap.v1.AgentStatus.views:type_name -> farsnap.v1.AgentView
-	6,  // 2: farsnap.v1.AgentView.pin:type_name -> farsnap.v1.Pin
-	5,  // 3: farsnap.v1.AgentView.uses:type_name -> farsnap.v1.ViewUse
-	7,  // 4: farsnap.v1.ViewUse.owner:type_name -> farsnap.v1.Owner
-	0,  // 5: farsnap.v1.Agent.Mount:input_type -> farsnap.v1.ViewRequest
-	8,  // 6: farsnap.v1.Agent.Unmount:input_type -> farsnap.v1.Empty
-	0,  // 7: farsnap.v1.Agent.Borrow:input_type -> farsnap.v1.ViewRequest
-	2,  // 8: farsnap.v1.Agent.Return:input_type -> farsnap.v1.ReturnRequest
-	0,  // 9: farsnap.v1.Agent.Pin:input_type -> farsnap.v1.ViewRequest
-	8,  // 10: farsnap.v1.Agent.Status:input_type -> farsnap.v1.Empty
-	8,  // 11: farsnap.v1.Agent.Stop:input_type -> farsnap.v1.Empty
-	1,  // 12: farsnap.v1.Agent.Mount:output_type -> farsnap.v1.ViewGrant
-	8,  // 13: farsnap.v1.Agent.Unmount:output_type -> farsnap.v1.Empty
-	1,  // 14: farsnap.v1.Agent.Borrow:output_type -> farsnap.v1.ViewGrant
-	4,  // 15: farsnap.v1.Agent.Return:output_type -> farsnap.v1.AgentView
-	1,  // 16: farsnap.v1.Agent.Pin:output_type -> farsnap.v1.ViewGrant
-	3,  // 17: farsnap.v1.Agent.Status:output_type -> farsnap.v1.AgentStatus
-	8,  // 18: farsnap.v1.Agent.Stop:output_type -> farsnap.v1.Empty
-	12, // [12:19] is the sub-list for method output_type
-	5,  // [5:12] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	1,  // 0: farsnap.v1.ViewRequest.borrower:type_name -> farsnap.v1.Borrower
+	5,  // 1: farsnap.v1.ViewGrant.view:type_name -> farsnap.v1.AgentView
+	5,  // 2: farsnap.v1.AgentStatus.views:type_name -> farsnap.v1.AgentView
+	7,  // 3: farsnap.v1.AgentView.pin:type_name -> farsnap.v1.Pin
+	6,  // 4: farsnap.v1.AgentView.uses:type_name -> farsnap.v1.ViewUse
+	8,  // 5: farsnap.v1.ViewUse.owner:type_name -> farsnap.v1.Owner
+	0,  // 6: farsnap.v1.Agent.Mount:input_type -> farsnap.v1.ViewRequest
+	9,  // 7: farsnap.v1.Agent.Unmount:input_type -> farsnap.v1.Empty
+	0,  // 8: farsnap.v1.Agent.Borrow:input_type -> farsnap.v1.ViewRequest
+	3,  // 9: farsnap.v1.Agent.Return:input_type -> farsnap.v1.ReturnRequest
+	0,  // 10: farsnap.v1.Agent.Pin:input_type -> farsnap.v1.ViewRequest
+	9,  // 11: farsnap.v1.Agent.Status:input_type -> farsnap.v1.Empty
+	9,  // 12: farsnap.v1.Agent.Stop:input_type -> farsnap.v1.Empty
+	2,  // 13: farsnap.v1.Agent.Mount:output_type -> farsnap.v1.ViewGrant
+	9,  // 14: farsnap.v1.Agent.Unmount:output_type -> farsnap.v1.Empty
+	2,  // 15: farsnap.v1.Agent.Borrow:output_type -> farsnap.v1.ViewGrant
+	5,  // 16: farsnap.v1.Agent.Return:output_type -> farsnap.v1.AgentView
+	2,  // 17: farsnap.v1.Agent.Pin:output_type -> farsnap.v1.ViewGrant
+	4,  // 18: farsnap.v1.Agent.Status:output_type -> farsnap.v1.AgentStatus
+	9,  // 19: farsnap.v1.Agent.Stop:output_type -> farsnap.v1.Empty
+	13, // [13:20] is the sub-list for method output_type
+	6,  // [6:13] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -497,7 +573,7 @@ func file_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
