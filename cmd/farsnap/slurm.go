@@ -1,0 +1,54 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"farsnap/internal/slurm"
+)
+
+func init() {
+	cmd := &cobra.Command{Use: "slurm", Short: "The commands behind the Slurm integration", Hidden: true}
+	cmd.AddCommand(slurmAttachCommand(), slurmSweepCommand())
+	root.AddCommand(cmd)
+}
+
+func slurmAttachCommand() *cobra.Command {
+	var options slurm.Options
+	cmd := &cobra.Command{
+		Use:     "attach --at PATH",
+		Short:   "Give a job step its view; the SPANK plug-in runs this",
+		Example: "  # in plugstack.conf\n  required /usr/local/lib/farsnap.so /usr/bin/farsnap slurm attach --at /data",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cfg, err := loadConfig()
+			if err != nil {
+				return err
+			}
+			return slurm.Attach(cmd.Context(), cfg, options, cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	}
+	cmd.Flags().StringVar(&options.At, "at", "", "the `directory` at which jobs see the tree")
+	cmd.Flags().DurationVar(&options.StartTimeout, "start-timeout", time.Minute, "how long a step waits for its view")
+	cmd.Flags().DurationVar(&options.ReadTimeout, "read-timeout", 30*time.Minute, "how long a read waits before it fails; 0 is for ever")
+	return cmd
+}
+
+func slurmSweepCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "sweep",
+		Short:   "Keep the pins of queued jobs, and end those of finished ones",
+		Example: "  farsnap slurm sweep --config worker.toml",
+		Args:    cobra.NoArgs,
+	}
+	interval := cmd.Flags().Duration("interval", 30*time.Second, "the time between sweeps")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cfg, err := loadConfig()
+		if err != nil {
+			return err
+		}
+		return slurm.Sweep(cmd.Context(), cfg, *interval)
+	}
+	return cmd
+}

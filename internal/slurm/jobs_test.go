@@ -1,0 +1,184 @@
+package slurm_test
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/agent"
+	"farsnap/internal/config"
+)
+
+func TestJobsKeepTheirTrees(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "")
+
+	t.Run("overlapping jobs on two nodes", func(t *testing.T) {
+		// The second node joins only after there is a newer snapshot.
+		const script = `cat $DATA/version; gate go; srun cat $DATA/version; srun --export=NONE /bin/cat $DATA/version`
+		older := r.newest()
+		first := r.submit(t, alice, script, "--nodes=2")
+		first.awaitLines(older)
+		newer := r.snapshot(t)
+		second := r.submit(t, alice, script, "--nodes=2")
+		second.awaitLines(newer)
+		r.snapshot(t)
+
+		assert.Len(t, r.pins(t), 2)
+		assert.EqualValues(t, alice, r.pins(t)[first.pin].UID)
+		assert.Empty(t, ok(t, r.as(t, root, "ls", r.at)), "a view shows outside of its job")
+		assert.Equal(t, older, ok(t, r.as(t, alice, "srun", "--jobid="+first.id, "--overlap", "-N1", "-n1", "cat", r.at+"/version")))
+		first.open("go")
+		second.open("go")
+		first.awaitLines(older, older, older, older, older)
+		second.awaitLines(newer, newer, newer, newer, newer)
+		first.awaitRelease()
+		second.awaitRelease()
+	})
+	t.Run("requeued, for longer than a pin lasts unused", func(t *testing.T) {
+		tree := r.newest()
+		j := r.submit(t, alice, `cat $DATA/version; case $SLURM_RESTART_COUNT in "") gate never;; 1) exit 99;; esac`)
+		j.awaitLines(tree)
+		ok(t, r.as(t, alice, "scontrol", "requeuehold", j.id))
+		r.snapshot(t)
+		time.Sleep(pinLifetime * 3 / 2)
+		ok(t, r.as(t, root, "scontrol", "release", j.id))
+		j.awaitLines(tree, tree, tree)
+		j.awaitState("COMPLETED")
+		j.awaitRelease()
+	})
+	t.Run("an array, one task at a time", func(t *testing.T) {
+		tree := r.newest()
+		j := r.submit(t, alice, `srun cat $DATA/version; gate go`, "--array=1-4%1")
+		j.awaitLines(tree)
+		ok(t, r.as(t, alice, "scontrol", "hold", j.id+"_4"))
+		r.snapshot(t)
+		j.open("go")
+		j.awaitLines(tree, tree, tree)
+		r.awaitIdle(t)
+		assert.Len(t, r.pins(t), 1)
+		// No hook of Slurm's runs for a task that never started.
+		ok(t, r.as(t, alice, "scancel", j.id))
+		j.awaitRelease()
+	})
+	t.Run("a job that an array's task submits has its own pin", func(t *testing.T) {
+		older := r.newest()
+		j := r.submit(t, alice, `cat $DATA/version; gate go; sbatch -Q -o log --open-mode=append --wrap 'srun cat $DATA/version' >/dev/null`, "--array=1")
+		j.awaitLines(older)
+		newer := r.snapshot(t)
+		j.open("go")
+		j.awaitLines(older, newer)
+	})
+	t.Run("a heterogeneous job", func(t *testing.T) {
+		tree := r.newest()
+		j := r.submit(t, alice, `cat $DATA/version; gate go; srun --het-group=1 cat $DATA/version`, "-w", "worker-0", ":", "-w", "worker-1")
+		j.awaitLines(tree)
+		r.snapshot(t)
+		j.open("go")
+		j.awaitLines(tree, tree)
+		j.awaitRelease()
+	})
+	r.awaitIdle(t)
+	await(t, "the last views and pins to end", func() bool {
+		return len(r.pins(t))+len(r.views(t, "worker-0"))+len(r.views(t, "worker-1")) == 0
+	})
+}
+
+func TestFlagsAndUsers(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "")
+	srun := func(t *testing.T, uid uint32, args ...string) string { return ok(t, r.as(t, uid, "srun", args...)) }
+
+	t.Run("a named pin and look-ahead reach every step", func(t *testing.T) {
+		tree := r.newest()
+		ok(t, r.as(t, alice, "farsnap", "pin", "trial"))
+		r.snapshot(t)
+		j := r.submit(t, alice, `echo $FARSNAP_PIN; srun --export=NONE /bin/cat $DATA/version; gate go`,
+			"--nodes=2", "--farsnap-pin=trial", "--farsnap-look-ahead")
+		j.awaitLines("trial", tree, tree)
+		for _, view := range r.views(t, "worker-0") {
+			assert.True(t, view.Stats.LookAhead)
+		}
+		assert.Equal(t, tree, srun(t, alice, "--farsnap-pin=trial", "cat", r.at+"/version"))
+		assert.Equal(t, tree, ok(t, r.as(t, alice, "salloc", "-Q", "--farsnap-pin=trial", "srun", "cat", r.at+"/version")))
+		assert.Equal(t, r.newest(), srun(t, alice, "cat", r.at+"/version"))
+		j.open("go")
+		j.awaitState("COMPLETED")
+		await(t, "the jobs' own pins to end", func() bool { return len(r.pins(t)) == 1 })
+		assert.Contains(t, r.pins(t), "trial")
+	})
+	t.Run("from a shell, with its output in scratch space", func(t *testing.T) {
+		tree := r.newest()
+		shell := r.as(t, alice, "farsnap", "shell", "--at", r.at)
+		shell.Stdin = strings.NewReader(`cd project && sbatch --hold --parsable --farsnap-pin=$FARSNAP_PIN -o out/log --wrap 'cat version; cp version out/copy'`)
+		lines := strings.Split(ok(t, shell), "\n")
+		r.snapshot(t)
+		j := &job{rig: r, t: t, id: lines[len(lines)-1], dir: r.scratch}
+		ok(t, r.as(t, alice, "scontrol", "release", j.id))
+		j.awaitState("COMPLETED")
+		j.awaitLines(tree)
+		assert.Equal(t, tree+"\n", read(r.scratch+"/copy"))
+		refused(t, r.as(t, alice, "srun", "touch", r.at+"/new"), "Read-only")
+	})
+	t.Run("a subtree keeps its path, and the permissions above it", func(t *testing.T) {
+		ok(t, r.as(t, bob, "farsnap", "pin", "inner", "--subtree", "private/inner"))
+		assert.Equal(t, r.newest()+"\nprivate", srun(t, bob, "--farsnap-pin=inner", "sh", "-c", `cat $DATA/private/inner/version; ls $DATA`))
+		refused(t, r.as(t, alice, "srun", "--farsnap-pin=inner", "true"), "permission denied")
+		refused(t, r.as(t, alice, "srun", "cat", r.at+"/private/inner/version"), "Permission denied")
+	})
+	t.Run("another user's job", func(t *testing.T) {
+		j := r.submit(t, alice, `cat $DATA/version; gate go; srun cat $DATA/version`, "--hold")
+		refused(t, r.as(t, bob, "farsnap", "pin", j.pin), "permission denied")
+		ok(t, r.as(t, alice, "scontrol", "release", j.id))
+		j.awaitLines(r.newest())
+		refused(t, r.as(t, bob, "farsnap", "unpin", j.pin), "only that user")
+		refused(t, r.as(t, bob, "srun", "--farsnap-pin="+j.pin, "true"), "permission denied")
+		next, _ := strconv.Atoi(j.id)
+		refused(t, r.as(t, bob, "env", fmt.Sprintf("SLURM_FARSNAP_JOB=%d:%s", next+2, j.pin), "srun", "true"), "permission denied")
+		j.open("go")
+		j.awaitLines(r.newest(), r.newest())
+	})
+	t.Run("a bad name fails the job and does nothing else", func(t *testing.T) {
+		for _, name := range []string{"--at=/etc", "$(touch " + r.scratch + "/ran)", "a\nuid=0", strings.Repeat("x", 900)} {
+			refused(t, r.as(t, alice, "srun", "--farsnap-pin="+name, "touch", r.scratch+"/ran"), "can't name a pin")
+		}
+		refused(t, r.as(t, alice, "sbatch", "--farsnap-pin=", "--wrap=true"), "farsnap-pin")
+		ok(t, r.as(t, alice, "farsnap", "pin", "over"))
+		ok(t, r.as(t, alice, "farsnap", "unpin", "over"))
+		j := r.submit(t, alice, "touch "+r.scratch+"/ran", "--farsnap-pin=over")
+		j.awaitState("FAILED")
+		assert.Contains(t, j.log(), `pin "over" was ended`)
+		assert.NoFileExists(t, r.scratch+"/ran")
+	})
+	r.awaitIdle(t)
+}
+
+func TestWithJobContainers(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	t.Setenv("TMPDIR", "/var/tmp") // Jobs get a /tmp of their own.
+	r := newRig(t, "JobContainerType=job_container/tmpfs\nPrologFlags=Contain\n")
+	assert.Equal(t, "v1\nv1", ok(t, r.as(t, alice, "srun", "--nodes=2", "--chdir="+r.at+"/project", "cat", "version")))
+	r.awaitIdle(t)
+}
+
+func (r *rig) views(t *testing.T, worker string) []agent.View {
+	cfg, err := config.Load(r.Config(worker))
+	require.NoError(t, err)
+	client, err := agent.Dial(cfg)
+	require.NoError(t, err)
+	defer client.Close()
+	views, err := client.Views(t.Context())
+	require.NoError(t, err)
+	return views
+}

@@ -1,0 +1,69 @@
+package slurm_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestDestinationDown(t *testing.T) {
+	outage(t, []string{"catalog-0", "store-0"}, func(reader *job) {
+		reader.awaitState("FAILED")
+		assert.Contains(t, reader.log(), "Input/output error")
+	})
+}
+
+// A reader waits for the next agent, but Slurm must be able to kill it.
+func TestAgentDead(t *testing.T) {
+	outage(t, []string{"worker-1"}, func(reader *job) {
+		reader.awaitState("RUNNING")
+		ok(t, reader.as(t, alice, "scancel", reader.id))
+		reader.awaitState("CANCELLED")
+	})
+}
+
+// outage kills the victims under jobs of every kind. endReader sees to the end of
+// one that was running, and then began a read.
+func outage(t *testing.T, victims []string, endReader func(*job)) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "")
+	const node = "--nodelist=worker-1"
+	reader := r.submit(t, alice, `echo started; gate go; cat $DATA/cold`, node)
+	reader.awaitLines("started")
+	// The task that is left has the array's own id.
+	array := r.submit(t, alice, `echo task $SLURM_ARRAY_TASK_ID $(cat $DATA/version)`, node, "--array=1-2", "--hold")
+	ok(t, r.as(t, alice, "scontrol", "release", array.id+"_1"))
+	array.awaitLines("task 1 v1")
+	r.snapshot(t)
+
+	for _, victim := range victims {
+		require.NoError(t, r.Kill(victim))
+	}
+	reader.open("go")
+	ok(t, r.as(t, alice, "scontrol", "release", array.id+"_2"))
+	patient := r.submit(t, alice, `cat $DATA/version`, node)
+	impatient := r.submit(t, alice, `echo ran`, node, "--no-requeue")
+	refused(t, r.as(t, alice, "srun", node, "true"), "no view after")
+	impatient.awaitState("FAILED")
+	assert.NotContains(t, impatient.log(), "ran\n")
+	for _, j := range []*job{patient, array} {
+		await(t, "a requeue", func() bool { return strings.Contains(j.log(), "the job has been requeued") })
+	}
+	endReader(reader)
+
+	for _, victim := range victims {
+		require.NoError(t, r.Start(t.Context(), victim))
+	}
+	patient.awaitState("COMPLETED")
+	assert.True(t, strings.HasSuffix(patient.log(), "v2\n"), patient.log())
+	for _, j := range []*job{reader, patient, array} {
+		j.awaitRelease()
+	}
+	assert.Equal(t, 1, strings.Count(array.log(), "task 1 v1"), array.log())
+	assert.Equal(t, 1, strings.Count(array.log(), "task 2 v1"), array.log())
+	r.awaitIdle(t)
+}

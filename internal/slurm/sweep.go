@@ -1,0 +1,89 @@
+package slurm
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"time"
+
+	"farsnap/internal/config"
+	"farsnap/internal/lease"
+	"farsnap/internal/monitor"
+	"farsnap/internal/site"
+	"farsnap/internal/wire/pb"
+)
+
+// sweepPatience bounds one sweep. The next one takes up what is left.
+const sweepPatience = time.Minute
+
+// Sweep ends the pins of jobs that have left the queue, and renews those of jobs that
+// wait in it, at every interval until ctx ends. It keeps no state, so it catches up
+// after any outage, and several may run at once.
+func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) error {
+	if os.Geteuid() != 0 {
+		return errors.New("only root is sure to see every job; run this as root")
+	}
+	s, err := site.FromConfig(cfg)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	for ctx.Err() == nil {
+		if err := sweep(ctx, s); err != nil && ctx.Err() == nil {
+			slog.Warn("can't sweep the pins of Slurm jobs; trying again", "error", err)
+		}
+		monitor.Sleep(ctx, interval)
+	}
+	return nil
+}
+
+func sweep(ctx context.Context, s *site.Site) error {
+	ctx, cancel := context.WithTimeout(ctx, sweepPatience)
+	defer cancel()
+	current, err := s.Current(ctx)
+	if err != nil {
+		return err
+	}
+	// The pins are listed first. A job is in the queue before its pin is made, so one
+	// that is missing from the later list has finished.
+	listed, err := s.Control().Pins(ctx, &pb.Empty{})
+	if err != nil {
+		return err
+	}
+	cluster, err := clusterName(ctx)
+	if err != nil {
+		return err
+	}
+	queue, err := readQueue(ctx)
+	if err != nil {
+		return err
+	}
+	needed := map[string]bool{}
+	for _, job := range queue {
+		needed[job.pin] = true
+	}
+	var idle []*pb.Pin
+	var finished []string
+	for _, pin := range listed.Pins {
+		switch {
+		case !isJobPin(pin.Name, cluster):
+		case !needed[pin.Name]:
+			finished = append(finished, pin.Id)
+		case pin.IdleSeconds*1000 >= current.PinLifetimeMillis/4:
+			idle = append(idle, pin)
+		}
+	}
+	if len(idle) > 0 {
+		if _, err := s.Control().Renew(ctx, &pb.RenewRequest{Pins: idle}); err != nil {
+			return err
+		}
+	}
+	root := lease.OwnerOf(0)
+	for _, id := range finished {
+		if _, err := s.Control().Unpin(ctx, &pb.UnpinRequest{Id: id, Caller: root}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
