@@ -7,6 +7,7 @@
  */
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <sched.h>
 #include <spawn.h>
 #include <stdio.h>
@@ -23,8 +24,10 @@
 
 SPANK_PLUGIN(farsnap, 1)
 
+#define NAMESPACE "/proc/thread-self/ns/mnt"
+
 static pid_t stepd;
-static ino_t view_namespace;
+static int original_namespace, view_namespace;
 static char failure[1024]; /* empty unless the step has no view */
 
 /* Slurm passes SLURM_ variables on to every step, even with --export=NONE. */
@@ -41,12 +44,6 @@ static struct spank_option flags[] = {
 	{ "farsnap-pin", "NAME", "Run on the snapshot of this farsnap pin.", 1, 1, take_flag },
 	{ "farsnap-look-ahead", NULL, "Fetch small files before the job opens them.", 0, 0, take_flag },
 };
-
-static ino_t current_namespace(void)
-{
-	struct stat st;
-	return stat("/proc/thread-self/ns/mnt", &st) ? 0 : st.st_ino;
-}
 
 static void describe_step(spank_t sp, int fd)
 {
@@ -93,13 +90,13 @@ static void attach(spank_t sp, int argc, char **argv)
 		TEMP_FAILURE_RETRY(waitpid(pid, &status, 0));
 	if (status && pread(fds[2], failure, sizeof(failure) - 1, 0) <= 0)
 		strcpy(failure, "farsnap: the command in plugstack.conf failed and said nothing");
+	failure[strcspn(failure, "\n")] = 0;
 
 	ssize_t size = status ? 0 : pread(fds[1], reply, sizeof(reply) - 1, 0);
 	for (char *name = reply, *value; name < reply + size && (value = strchr(name, '=')); name = strchr(value, 0) + 1) {
 		*value++ = 0;
 		spank_setenv(sp, name, value, 1);
 	}
-	view_namespace = current_namespace();
 	posix_spawn_file_actions_destroy(&files);
 	for (int i = 0; i < 3; i++)
 		close(fds[i]);
@@ -123,17 +120,35 @@ int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
 	if (spank_remote(sp) != 1 || spank_get_item(sp, S_JOB_STEPID, &step) || step == SLURM_EXTERN_CONT)
 		return 0;
 	stepd = getpid();
+	original_namespace = open(NAMESPACE, O_RDONLY | O_CLOEXEC);
 	attach(sp, argc, argv);
+	view_namespace = open(NAMESPACE, O_RDONLY | O_CLOEXEC);
 	if (*failure)
 		slurm_error("%s", failure);
 	return 0;
 }
 
-/* job_container/tmpfs moves each task to a namespace that lacks the view. */
+/* Tasks start outside: job_container/tmpfs can't find its namespace from a copy. */
+int slurm_spank_user_init(spank_t, int, char **)
+{
+	uid_t user = geteuid();
+
+	if (seteuid(0) || unshare(CLONE_FS) || setns(original_namespace, CLONE_NEWNS))
+		snprintf(failure, sizeof(failure), "farsnap: can't leave the step's namespace: %m");
+	return seteuid(user);
+}
+
+/* A task that is in a job container by now needs a view of its own within it. */
 int slurm_spank_task_init_privileged(spank_t sp, int argc, char **argv)
 {
-	if (!*failure && current_namespace() != view_namespace)
+	struct stat original, now;
+
+	if (*failure)
+		return 0;
+	if (fstat(original_namespace, &original) || stat(NAMESPACE, &now) || now.st_ino != original.st_ino)
 		attach(sp, argc, argv);
+	else if (setns(view_namespace, CLONE_NEWNS))
+		snprintf(failure, sizeof(failure), "farsnap: can't enter the step's namespace: %m");
 	return 0;
 }
 
@@ -141,7 +156,7 @@ int slurm_spank_task_init_privileged(spank_t sp, int argc, char **argv)
 int slurm_spank_task_init(spank_t, int, char **)
 {
 	if (*failure) {
-		dprintf(STDERR_FILENO, "%.*s\n", (int) strcspn(failure, "\n"), failure);
+		dprintf(STDERR_FILENO, "%s\n", failure);
 		_exit(1);
 	}
 	return 0;

@@ -169,6 +169,10 @@ func TestWithJobContainers(t *testing.T) {
 	t.Setenv("TMPDIR", "/var/tmp") // Jobs get a /tmp of their own.
 	r := newRig(t, "JobContainerType=job_container/tmpfs\nPrologFlags=Contain\n")
 	assert.Equal(t, "v1\nv1", ok(t, r.as(t, alice, "srun", "--nodes=2", "--chdir="+r.at+"/project", "cat", "version")))
+	assert.Empty(t, ok(t, r.as(t, alice, "srun", "ls", "-A", "/tmp")), "the job has left its container")
+	j := r.submit(t, alice, "cat $DATA/version", "--output="+r.at+"/project/out/log")
+	j.awaitState("COMPLETED")
+	assert.Equal(t, "v1\n", read(r.scratch+"/log"))
 	r.awaitIdle(t)
 }
 

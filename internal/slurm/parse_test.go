@@ -1,0 +1,60 @@
+package slurm
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const sampleQueue = `7 1000 kestrel 7 N/A N/A 
+9 1000 kestrel 8 1 N/A 
+8 1000 kestrel 8 2-4%1 N/A 
+11 5 kestrel 11 N/A 10 
+`
+
+func TestParseQueue(t *testing.T) {
+	queue, err := parseQueue(sampleQueue)
+	require.NoError(t, err)
+	assert.Equal(t, map[string]queued{
+		"7":  {"slurm/1000/kestrel/7", "7"},
+		"9":  {"slurm/1000/kestrel/8", "8_1"},
+		"8":  {"slurm/1000/kestrel/8", "8_2-4%1"},
+		"11": {"slurm/5/kestrel/10", "11"},
+	}, queue)
+
+	_, err = parseQueue(sampleQueue + "12 1000 kes")
+	assert.ErrorContains(t, err, "can't read")
+}
+
+func TestOnlyThisClustersPinsAreSwept(t *testing.T) {
+	assert.True(t, isJobPin("slurm/1000/kestrel/7", "kestrel"))
+	for _, name := range []string{"", "job-7", "slurm/1000/kestrel2/7", "slurm/1000/kestrel/7b", "slurm/1000/kestrel/07", "slurm/1000/mine"} {
+		assert.False(t, isJobPin(name, "kestrel"), name)
+	}
+}
+
+func FuzzParseQueue(f *testing.F) {
+	f.Add(sampleQueue)
+	f.Fuzz(func(t *testing.T, output string) {
+		queue, _ := parseQueue(output)
+		for _, job := range queue {
+			assert.True(t, strings.HasPrefix(job.pin, "slurm/"))
+		}
+	})
+}
+
+// Whatever a user puts in a variable, the step stays theirs.
+func FuzzReadStep(f *testing.F) {
+	f.Add("x\nuid=0")
+	f.Add("=gid=0")
+	f.Fuzz(func(t *testing.T, value string) {
+		value, _, _ = strings.Cut(value, "\x00") // as in C
+		s, err := readStep(strings.NewReader("job=7\x00batch=1\x00pid=2\x00uid=5\x00gid=6\x00" + pinVariable + "=" + value + "\x00"))
+		require.NoError(t, err)
+		assert.Equal(t, map[string]string{pinVariable: value}, s.env)
+		assert.EqualValues(t, 5, s.borrower.Uid)
+		assert.Equal(t, []uint32{6}, s.borrower.Gids)
+	})
+}
