@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -92,15 +93,15 @@ func (s *step) awaitView(ctx context.Context, cfg *config.Config, options Option
 }
 
 func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) (*pb.Pin, *os.File, error) {
-	name, err := s.pinName(ctx)
-	if err != nil {
-		return nil, nil, outageError{err}
-	}
 	client, err := agent.Dial(cfg)
 	if err != nil {
 		return nil, nil, outageError{err}
 	}
 	defer client.Close()
+	name, err := s.pinName(ctx, cfg)
+	if err != nil {
+		return nil, nil, err
+	}
 	grant, tree, err := client.Borrow(ctx, &pb.ViewRequest{
 		Pin: name, LookAhead: s.env[lookAheadVariable] == "1", ReadTimeoutNanos: int64(options.ReadTimeout),
 		Path: []byte(options.At), Borrower: s.borrower,
@@ -121,7 +122,7 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) 
 
 // pinName returns the name that the user gave, or else that of the job's own pin.
 // SLURM_ARRAY_JOB_ID won't do for that: a job can inherit it from its submitter.
-func (s *step) pinName(ctx context.Context) (string, error) {
+func (s *step) pinName(ctx context.Context, cfg *config.Config) (string, error) {
 	if name := s.env[pinVariable]; name != "" {
 		return name, nil
 	}
@@ -130,10 +131,29 @@ func (s *step) pinName(ctx context.Context) (string, error) {
 	}
 	found, err := findJob(ctx, s.job)
 	if err != nil {
-		return "", err
+		return "", outageError{err}
+	}
+	// This step doesn't descend from the script, as with `srun --jobid`, so it can't
+	// know of a name that the script was given.
+	if found.batch && !s.batch {
+		if live, err := isLive(ctx, cfg, found.pin); err != nil {
+			return "", outageError{err}
+		} else if !live {
+			return "", fmt.Errorf("job %s has no pin of its own; give this step the --farsnap-pin that the job was given", s.job)
+		}
 	}
 	s.env[knownVariable] = s.job + ":" + found.pin
 	return found.pin, nil
+}
+
+func isLive(ctx context.Context, cfg *config.Config, name string) (bool, error) {
+	conn, err := agent.Destination(cfg)
+	if err != nil {
+		return false, err
+	}
+	defer conn.Close()
+	listed, err := pb.NewControlClient(conn).Pins(ctx, &pb.Empty{})
+	return slices.ContainsFunc(listed.GetPins(), func(pin *pb.Pin) bool { return pin.Name == name }), agent.Plain(err)
 }
 
 // requeue fails for a job with --no-requeue.

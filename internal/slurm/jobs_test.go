@@ -105,9 +105,10 @@ func TestFlagsAndUsers(t *testing.T) {
 		j := r.submit(t, alice, `echo $FARSNAP_PIN; srun --export=NONE /bin/cat $DATA/version; gate go`,
 			"--nodes=2", "--farsnap-pin=trial", "--farsnap-look-ahead")
 		j.awaitLines("trial", tree, tree)
-		for _, view := range r.views(t, "worker-0") {
-			assert.True(t, view.Stats.LookAhead)
-		}
+		views := r.views(t, "worker-0")
+		require.Len(t, views, 1)
+		assert.True(t, views[0].Stats.LookAhead)
+		refused(t, r.as(t, alice, "srun", "--jobid="+j.id, "--overlap", "true"), "no pin of its own")
 		assert.Equal(t, tree, srun(t, alice, "--farsnap-pin=trial", "cat", r.at+"/version"))
 		assert.Equal(t, tree, ok(t, r.as(t, alice, "salloc", "-Q", "--farsnap-pin=trial", "srun", "cat", r.at+"/version")))
 		assert.Equal(t, r.newest(), srun(t, alice, "cat", r.at+"/version"))
@@ -144,6 +145,9 @@ func TestFlagsAndUsers(t *testing.T) {
 		refused(t, r.as(t, bob, "srun", "--farsnap-pin="+j.pin, "true"), "permission denied")
 		next, _ := strconv.Atoi(j.id)
 		refused(t, r.as(t, bob, "env", fmt.Sprintf("SLURM_FARSNAP_JOB=%d:%s", next+2, j.pin), "srun", "true"), "permission denied")
+		impostor := r.as(t, bob, "farsnap", "slurm", "attach", "--at", r.at)
+		impostor.Stdin = strings.NewReader(fmt.Sprintf("job=%s\x00batch=1\x00pid=1\x00uid=%d\x00", j.id, alice))
+		refused(t, impostor, "only root")
 		j.open("go")
 		j.awaitLines(r.newest(), r.newest())
 	})

@@ -8,20 +8,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const sampleQueue = `7 1000 kestrel 7 N/A N/A 
-9 1000 kestrel 8 1 N/A 
-8 1000 kestrel 8 2-4%1 N/A 
-11 5 kestrel 11 N/A 10 
+const sampleQueue = `7 1000 kestrel 7 N/A N/A 0
+9 1000 kestrel 8 1 N/A 1
+8 1000 kestrel 8 2-4%1 N/A 1
+11 5 kestrel 11 N/A 10 2
 `
 
 func TestParseQueue(t *testing.T) {
 	queue, err := parseQueue(sampleQueue)
 	require.NoError(t, err)
 	assert.Equal(t, map[string]queued{
-		"7":  {"slurm/1000/kestrel/7", "7"},
-		"9":  {"slurm/1000/kestrel/8", "8_1"},
-		"8":  {"slurm/1000/kestrel/8", "8_2-4%1"},
-		"11": {"slurm/5/kestrel/10", "11"},
+		"7":  {"slurm/1000/kestrel/7", "7", false},
+		"9":  {"slurm/1000/kestrel/8", "8_1", true},
+		"8":  {"slurm/1000/kestrel/8", "8_2-4%1", true},
+		"11": {"slurm/5/kestrel/10", "11", true},
 	}, queue)
 
 	_, err = parseQueue(sampleQueue + "12 1000 kes")

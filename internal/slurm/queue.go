@@ -22,7 +22,7 @@ import (
 )
 
 // queueFormat has squeue print its fields whole, each followed by a space.
-const queueFormat = "--Format=JobID: ,UserID: ,Cluster: ,ArrayJobID: ,ArrayTaskID: ,HetJobID: "
+const queueFormat = "--Format=JobID: ,UserID: ,Cluster: ,ArrayJobID: ,ArrayTaskID: ,HetJobID: ,BatchFlag: "
 
 var clusterSetting = regexp.MustCompile(`(?m)^ClusterName\s*= (\S+)$`)
 
@@ -45,6 +45,7 @@ type queued struct {
 	// handle names this job alone to scontrol. The id of an array's last task is
 	// also the array's, and would stand for all of its tasks.
 	handle string
+	batch  bool // it has a script
 }
 
 // readQueue lists the jobs that haven't finished, by id.
@@ -71,12 +72,12 @@ func parseQueue(output string) (map[string]queued, error) {
 	queue := map[string]queued{}
 	for line := range strings.Lines(output) {
 		var uid uint32
-		var leader uint64
+		var leader, launches uint64
 		var id, cluster, task, heterogeneous string
-		if _, err := fmt.Sscan(line, &id, &uid, &cluster, &leader, &task, &heterogeneous); err != nil {
+		if _, err := fmt.Sscan(line, &id, &uid, &cluster, &leader, &task, &heterogeneous, &launches); err != nil {
 			return nil, fmt.Errorf("squeue printed %.100q, which this release of farsnap can't read (%w); check that it supports your Slurm", line, err)
 		}
-		job := queued{handle: id}
+		job := queued{handle: id, batch: launches > 0}
 		if task != "N/A" {
 			job.handle = fmt.Sprintf("%d_%s", leader, task)
 		}
