@@ -22,12 +22,12 @@ func TestJobsKeepTheirTrees(t *testing.T) {
 
 	t.Run("overlapping jobs on two nodes", func(t *testing.T) {
 		// The second node joins only after there is a newer snapshot.
-		const script = `cat $DATA/version; gate go; srun cat $DATA/version; srun --export=NONE /bin/cat $DATA/version`
+		const script = `cat $DATA/version; GATE; srun cat $DATA/version; srun --export=NONE /bin/cat $DATA/version`
 		older := r.newest()
-		first := r.submit(t, alice, script, "--nodes=2")
+		first := r.submit(t, script, "--nodes=2")
 		first.awaitLines(older)
 		newer := r.snapshot(t)
-		second := r.submit(t, alice, script, "--nodes=2")
+		second := r.submit(t, script, "--nodes=2")
 		second.awaitLines(newer)
 		r.snapshot(t)
 
@@ -35,8 +35,8 @@ func TestJobsKeepTheirTrees(t *testing.T) {
 		assert.EqualValues(t, alice, r.pins(t)[first.pin].UID)
 		assert.Empty(t, ok(t, r.as(t, root, "ls", r.at)), "a view shows outside of its job")
 		assert.Equal(t, older, ok(t, r.as(t, alice, "srun", "--jobid="+first.id, "--overlap", "-N1", "-n1", "cat", r.at+"/version")))
-		first.open("go")
-		second.open("go")
+		first.open()
+		second.open()
 		first.awaitLines(older, older, older, older, older)
 		second.awaitLines(newer, newer, newer, newer, newer)
 		first.awaitRelease()
@@ -44,7 +44,7 @@ func TestJobsKeepTheirTrees(t *testing.T) {
 	})
 	t.Run("requeued, for longer than a pin lasts unused", func(t *testing.T) {
 		tree := r.newest()
-		j := r.submit(t, alice, `cat $DATA/version; case $SLURM_RESTART_COUNT in "") gate never;; 1) exit 99;; esac`)
+		j := r.submit(t, `cat $DATA/version; case $SLURM_RESTART_COUNT in "") GATE;; 1) exit 99;; esac`)
 		j.awaitLines(tree)
 		ok(t, r.as(t, alice, "scontrol", "requeuehold", j.id))
 		r.snapshot(t)
@@ -56,11 +56,11 @@ func TestJobsKeepTheirTrees(t *testing.T) {
 	})
 	t.Run("an array, one task at a time", func(t *testing.T) {
 		tree := r.newest()
-		j := r.submit(t, alice, `srun cat $DATA/version; gate go`, "--array=1-4%1")
+		j := r.submit(t, `srun cat $DATA/version; GATE`, "--array=1-4%1")
 		j.awaitLines(tree)
 		ok(t, r.as(t, alice, "scontrol", "hold", j.id+"_4"))
 		r.snapshot(t)
-		j.open("go")
+		j.open()
 		j.awaitLines(tree, tree, tree)
 		r.awaitIdle(t)
 		assert.Len(t, r.pins(t), 1)
@@ -70,18 +70,18 @@ func TestJobsKeepTheirTrees(t *testing.T) {
 	})
 	t.Run("a job that an array's task submits has its own pin", func(t *testing.T) {
 		older := r.newest()
-		j := r.submit(t, alice, `cat $DATA/version; gate go; sbatch -Q -o log --open-mode=append --wrap 'srun cat $DATA/version' >/dev/null`, "--array=1")
+		j := r.submit(t, `cat $DATA/version; GATE; sbatch -Q -o log --open-mode=append --wrap 'srun cat $DATA/version' >/dev/null`, "--array=1")
 		j.awaitLines(older)
 		newer := r.snapshot(t)
-		j.open("go")
+		j.open()
 		j.awaitLines(older, newer)
 	})
 	t.Run("a heterogeneous job", func(t *testing.T) {
 		tree := r.newest()
-		j := r.submit(t, alice, `cat $DATA/version; gate go; srun --het-group=1 cat $DATA/version`, "-w", "worker-0", ":", "-w", "worker-1")
+		j := r.submit(t, `cat $DATA/version; GATE; srun --het-group=1 cat $DATA/version`, "-w", "worker-0", ":", "-w", "worker-1")
 		j.awaitLines(tree)
 		r.snapshot(t)
-		j.open("go")
+		j.open()
 		j.awaitLines(tree, tree)
 		j.awaitRelease()
 	})
@@ -102,8 +102,8 @@ func TestFlagsAndUsers(t *testing.T) {
 		tree := r.newest()
 		ok(t, r.as(t, alice, "farsnap", "pin", "trial"))
 		r.snapshot(t)
-		j := r.submit(t, alice, `echo $FARSNAP_PIN; srun --export=NONE /bin/cat $DATA/version; gate go`,
-			"--nodes=2", "--farsnap-pin=trial", "--farsnap-look-ahead")
+		j := r.submit(t, "#SBATCH --farsnap-look-ahead\necho $FARSNAP_PIN; srun --export=NONE /bin/cat $DATA/version; GATE",
+			"--nodes=2", "--farsnap-pin=trial")
 		j.awaitLines("trial", tree, tree)
 		views := r.views(t, "worker-0")
 		require.Len(t, views, 1)
@@ -112,7 +112,7 @@ func TestFlagsAndUsers(t *testing.T) {
 		assert.Equal(t, tree, srun(t, alice, "--farsnap-pin=trial", "cat", r.at+"/version"))
 		assert.Equal(t, tree, ok(t, r.as(t, alice, "salloc", "-Q", "--farsnap-pin=trial", "srun", "cat", r.at+"/version")))
 		assert.Equal(t, r.newest(), srun(t, alice, "cat", r.at+"/version"))
-		j.open("go")
+		j.open()
 		j.awaitState("COMPLETED")
 		await(t, "the jobs' own pins to end", func() bool { return len(r.pins(t)) == 1 })
 		assert.Contains(t, r.pins(t), "trial")
@@ -121,9 +121,8 @@ func TestFlagsAndUsers(t *testing.T) {
 		tree := r.newest()
 		shell := r.as(t, alice, "farsnap", "shell", "--at", r.at)
 		shell.Stdin = strings.NewReader(`cd project && sbatch --hold --parsable --farsnap-pin=$FARSNAP_PIN -o out/log --wrap 'cat version; cp version out/copy'`)
-		lines := strings.Split(ok(t, shell), "\n")
+		j := &job{rig: r, t: t, id: ok(t, shell), dir: r.scratch}
 		r.snapshot(t)
-		j := &job{rig: r, t: t, id: lines[len(lines)-1], dir: r.scratch}
 		ok(t, r.as(t, alice, "scontrol", "release", j.id))
 		j.awaitState("COMPLETED")
 		j.awaitLines(tree)
@@ -137,7 +136,7 @@ func TestFlagsAndUsers(t *testing.T) {
 		refused(t, r.as(t, alice, "srun", "cat", r.at+"/private/inner/version"), "Permission denied")
 	})
 	t.Run("another user's job", func(t *testing.T) {
-		j := r.submit(t, alice, `cat $DATA/version; gate go; srun cat $DATA/version`, "--hold")
+		j := r.submit(t, `cat $DATA/version; GATE; srun cat $DATA/version`, "--hold")
 		refused(t, r.as(t, bob, "farsnap", "pin", j.pin), "permission denied")
 		ok(t, r.as(t, alice, "scontrol", "release", j.id))
 		j.awaitLines(r.newest())
@@ -148,7 +147,7 @@ func TestFlagsAndUsers(t *testing.T) {
 		impostor := r.as(t, bob, "farsnap", "slurm", "attach", "--at", r.at)
 		impostor.Stdin = strings.NewReader(fmt.Sprintf("job=%s\x00batch=1\x00pid=1\x00uid=%d\x00", j.id, alice))
 		refused(t, impostor, "only root")
-		j.open("go")
+		j.open()
 		j.awaitLines(r.newest(), r.newest())
 	})
 	t.Run("a bad name fails the job and does nothing else", func(t *testing.T) {
@@ -158,7 +157,7 @@ func TestFlagsAndUsers(t *testing.T) {
 		refused(t, r.as(t, alice, "sbatch", "--farsnap-pin=", "--wrap=true"), "farsnap-pin")
 		ok(t, r.as(t, alice, "farsnap", "pin", "over"))
 		ok(t, r.as(t, alice, "farsnap", "unpin", "over"))
-		j := r.submit(t, alice, "touch "+r.scratch+"/ran", "--farsnap-pin=over")
+		j := r.submit(t, "touch "+r.scratch+"/ran", "--farsnap-pin=over")
 		j.awaitState("FAILED")
 		assert.Contains(t, j.log(), `pin "over" was ended`)
 		assert.NoFileExists(t, r.scratch+"/ran")
@@ -174,7 +173,7 @@ func TestWithJobContainers(t *testing.T) {
 	r := newRig(t, "JobContainerType=job_container/tmpfs\nPrologFlags=Contain\n")
 	assert.Equal(t, "v1\nv1", ok(t, r.as(t, alice, "srun", "--nodes=2", "--chdir="+r.at+"/project", "cat", "version")))
 	assert.Empty(t, ok(t, r.as(t, alice, "srun", "ls", "-A", "/tmp")), "the job has left its container")
-	j := r.submit(t, alice, "cat $DATA/version", "--output="+r.at+"/project/out/log")
+	j := r.submit(t, "cat $DATA/version", "--output="+r.at+"/project/out/log")
 	j.awaitState("COMPLETED")
 	assert.Equal(t, "v1\n", read(r.scratch+"/log"))
 	r.awaitIdle(t)

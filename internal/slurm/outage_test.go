@@ -32,10 +32,10 @@ func outage(t *testing.T, victims []string, endReader func(*job)) {
 	}
 	r := newRig(t, "")
 	const node = "--nodelist=worker-1"
-	reader := r.submit(t, alice, `echo started; gate go; cat $DATA/cold`, node)
+	reader := r.submit(t, `echo started; GATE; cat $DATA/cold`, node)
 	reader.awaitLines("started")
 	// The task that is left has the array's own id.
-	array := r.submit(t, alice, `echo task $SLURM_ARRAY_TASK_ID $(cat $DATA/version)`, node, "--array=1-2", "--hold")
+	array := r.submit(t, `echo task $SLURM_ARRAY_TASK_ID $(cat $DATA/version)`, node, "--array=1-2", "--hold")
 	ok(t, r.as(t, alice, "scontrol", "release", array.id+"_1"))
 	array.awaitLines("task 1 v1")
 	r.snapshot(t)
@@ -43,10 +43,10 @@ func outage(t *testing.T, victims []string, endReader func(*job)) {
 	for _, victim := range victims {
 		require.NoError(t, r.Kill(victim))
 	}
-	reader.open("go")
+	reader.open()
 	ok(t, r.as(t, alice, "scontrol", "release", array.id+"_2"))
-	patient := r.submit(t, alice, `cat $DATA/version`, node)
-	impatient := r.submit(t, alice, `echo ran`, node, "--no-requeue")
+	patient := r.submit(t, `cat $DATA/version`, node)
+	impatient := r.submit(t, `echo ran`, node, "--no-requeue")
 	refused(t, r.as(t, alice, "srun", node, "true"), "no view after")
 	impatient.awaitState("FAILED")
 	assert.NotContains(t, impatient.log(), "ran\n")

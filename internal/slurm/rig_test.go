@@ -214,26 +214,26 @@ func (r *rig) pins(t *testing.T) map[string]agent.PinReport {
 	return pins
 }
 
-// job is a batch job. Its script starts in a directory of its own, and can call
-// `gate NAME` to wait for the test's open.
+// job is a batch job of alice's. Its script starts in a directory of its own, and
+// waits at the word GATE until the test calls open.
 type job struct {
 	*rig
 	t            *testing.T
 	id, pin, dir string
 }
 
-func (r *rig) submit(t *testing.T, uid uint32, script string, flags ...string) *job {
+func (r *rig) submit(t *testing.T, script string, flags ...string) *job {
 	j := &job{rig: r, t: t, dir: labtest.Dir(t)}
 	require.NoError(t, os.Chmod(j.dir, 0o777))
-	write(t, j.dir+"/script", "#!/bin/sh\ngate() { until [ -e $1 ]; do sleep 0.1; done; }\n"+script+"\n")
-	cmd := r.as(t, uid, "sbatch", append(append([]string{"--parsable", "--output=log", "--open-mode=append"}, flags...), "script")...)
+	write(t, j.dir+"/script", "#!/bin/sh\n"+strings.ReplaceAll(script, "GATE", "until [ -e gate ]; do sleep 0.1; done")+"\n")
+	cmd := r.as(t, alice, "sbatch", append(append([]string{"--parsable", "--output=log", "--open-mode=append"}, flags...), "script")...)
 	cmd.Dir = j.dir
 	j.id = ok(t, cmd)
-	j.pin = fmt.Sprintf("slurm/%d/kestrel/%s", uid, j.id)
+	j.pin = fmt.Sprintf("slurm/%d/kestrel/%s", alice, j.id)
 	return j
 }
 
-func (j *job) open(gate string) { write(j.t, filepath.Join(j.dir, gate), "") }
+func (j *job) open() { write(j.t, j.dir+"/gate", "") }
 
 func (j *job) log() string { return read(j.dir + "/log") }
 
@@ -243,7 +243,7 @@ func (j *job) awaitLines(want ...string) {
 	require.EventuallyWithT(j.t, func(c *assert.CollectT) {
 		var got []string
 		for line := range strings.Lines(j.log()) {
-			if !strings.HasPrefix(line, "slurmstepd") {
+			if !strings.HasPrefix(line, "slurmstepd") && !strings.HasPrefix(line, "srun: ") {
 				got = append(got, strings.TrimSpace(line))
 			}
 		}
@@ -283,11 +283,13 @@ func read(path string) string {
 	return string(text)
 }
 
-// ok runs a command that must succeed, and returns all that it printed.
+// ok runs a command that must succeed, and returns its output.
 func ok(t *testing.T, cmd *exec.Cmd) string {
 	t.Helper()
-	output, err := cmd.CombinedOutput()
-	require.NoError(t, err, "%q: %s", cmd.Args, output)
+	var stderr strings.Builder
+	cmd.Stderr = &stderr
+	output, err := cmd.Output()
+	require.NoError(t, err, "%q: %s", cmd.Args, &stderr)
 	return strings.TrimSpace(string(output))
 }
 
