@@ -17,7 +17,7 @@ const debianPython = "/usr/bin/python3"
 const fioJob = `fio --name=data --size=16m --bsrange=4k-128k --rw=randwrite --verify=crc32c --verify_state_save=0 --output="$2/log"`
 
 // Each script runs in a directory of its own, which make has filled. $2 is
-// somewhere to write.
+// somewhere to write, and $3 is the program in testdata/parquet.
 var programs = map[string]struct{ make, use string }{
 	"git": {
 		`git init -q; for i in 1 2 3 4; do seq ${i}00000 >n; git add n; git -c user.name=t -c user.email=t@example.com commit -qm $i; [ $i != 2 ] || git gc -q; done`,
@@ -39,6 +39,7 @@ var programs = map[string]struct{ make, use string }{
 		debianPython + ` -c 'import numpy; numpy.save("a", numpy.random.rand(2000, 1000))'`,
 		debianPython + ` -c 'import numpy; a = numpy.load("a.npy", mmap_mode="r"); print(a[::97, 5].sum(), a.sum())'`,
 	},
+	"parquet": {`"$3" write table`, `"$3" read table`},
 	"program": {`cp /usr/bin/sha256sum .; printf '#!/bin/sh\n./sha256sum sha256sum\n' >script; chmod +x script`, `./script`},
 	"fio": {
 		fioJob + ` --do_verify=0`,
@@ -53,7 +54,11 @@ const oddFiles = `mkdir -p d/e empty; head -c 3000000 /dev/urandom >d/big; ln d/
 func TestProgramsGiveTheSameResultsAsAtTheSource(t *testing.T) {
 	s := newSite(t)
 	testenv.NeedPrograms(t, "git", "sqlite3", "fio", debianPython)
-	in := func(t *testing.T, dir, script string) string { return shell(t, `cd "$1"; `+script, dir, t.TempDir()) }
+	parquet := filepath.Join(t.TempDir(), "parquet")
+	shell(t, `go build -C testdata/parquet -o "$1"`, parquet)
+	in := func(t *testing.T, dir, script string) string {
+		return shell(t, `cd "$1"; `+script, dir, t.TempDir(), parquet)
+	}
 	for name, p := range programs {
 		require.NoError(t, os.Mkdir(s.live(name), 0o755))
 		in(t, s.live(name), p.make)
