@@ -18,9 +18,7 @@ func (v *View) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entr
 }
 
 func (v *View) lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
-	key := pageKey{dirKey: dirKey{v.version, dir}}
-	key.after = v.host.pages.seek(key.dirKey, func(m mark) bool { return m.after >= name }).after
-	p, cached := v.host.pages.get(key)
+	key, p, cached := v.host.pages.around(dirKey{v.version, dir}, name)
 	if !cached && key.after == "" {
 		var err error
 		if p, err = v.page(ctx, key); err != nil {

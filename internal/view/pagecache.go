@@ -58,6 +58,16 @@ func (c *pageCache) get(key pageKey) (page, bool) {
 	return c.pages.Get(key)
 }
 
+// around returns the last known page of a directory that starts before name.
+func (c *pageCache) around(dir dirKey, name string) (key pageKey, p page, cached bool) {
+	key.dirKey = dir
+	if p, cached = c.get(key); !cached || p.more {
+		key.after = c.seek(dir, func(m mark) bool { return m.after >= name }).after
+		p, cached = c.get(key)
+	}
+	return key, p, cached
+}
+
 func (c *pageCache) put(key pageKey, p page) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

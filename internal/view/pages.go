@@ -126,9 +126,7 @@ func (v *View) unlistedSiblings(dir tree.Ino) (siblings []uint64) {
 	if !known {
 		return nil
 	}
-	key := pageKey{dirKey: dirKey{v.version, link.Parent}}
-	key.after = v.host.pages.seek(key.dirKey, func(m mark) bool { return m.after >= link.Name }).after
-	p, cached := v.host.pages.get(key)
+	_, p, cached := v.host.pages.around(dirKey{v.version, link.Parent}, link.Name)
 	if !cached {
 		return nil
 	}

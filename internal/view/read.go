@@ -86,8 +86,11 @@ func (r *demand) obtain(ctx context.Context, ids []block.ID, class pb.Class) (la
 		return nil, err
 	}
 	for i, id := range theirs {
+		started := time.Now()
 		if err := await(ctx, landings[i]); err != nil {
 			return nil, err
+		} else if r.view.files.isCold(r.file.Ino) {
+			r.view.stats.coldNanos.Add(int64(time.Since(started)))
 		}
 		if found, err := r.fromCache(id); err != nil {
 			return nil, err

@@ -110,6 +110,13 @@ func (f *fileStates) getLocked(ino tree.Ino) *fileState {
 	return state
 }
 
+func (f *fileStates) isCold(ino tree.Ino) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	state, found := f.states.Peek(ino)
+	return found && state.cold
+}
+
 // extend returns the run that the read continues or starts.
 func (s *fileState) extend(start, end int64) *run {
 	r := run{start: start}
@@ -142,6 +149,13 @@ func (s *fileState) likelyEnd(start int64) int64 {
 	return start + median + min(median/8, runSlack)
 }
 
+// nearLimit is a small part of the cache, but holds an opening if it can. The rest of
+// one would queue behind the job's streams.
+func (v *View) nearLimit() int64 {
+	capacity := v.host.blocks.capacity
+	return max(min(maxNear, capacity/8), min(opening, capacity/4*3))
+}
+
 // readAhead notes a read and moves its run's windows. It returns the read's class.
 func (v *View) readAhead(file tree.Stub, start, end int64) pb.Class {
 	if file.Size <= block.Size {
@@ -151,7 +165,7 @@ func (v *View) readAhead(file tree.Stub, start, end int64) pb.Class {
 	defer v.files.mu.Unlock()
 	state := v.files.getLocked(file.Ino)
 	r := state.extend(start, end)
-	to, next := r.reach(r.end-r.start == end-start, min(maxNear, v.host.blocks.capacity/8)), block.Count(r.end)*block.Size
+	to, next := r.reach(r.end-r.start == end-start, v.nearLimit()), block.Count(r.end)*block.Size
 	r.near = v.advance(file, max(r.near, next), to.urgent, 1, v.bring(site.Ask{Class: pb.Class_CLASS_WAITED}))
 	r.near = v.advance(file, max(r.near, next), to.near, r.step(to.near, nearStep), v.bring(site.Ask{Class: pb.Class_CLASS_AHEAD}))
 	if state.cold {

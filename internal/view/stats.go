@@ -8,8 +8,9 @@ import (
 // Stats is what a view has done so far.
 type Stats struct {
 	ReadBytes int64 `json:"read_bytes"`
-	// ColdWaits counts the reads that waited for the source. ColdWait is their time
-	// added up, so parallel readers can make it longer than the job.
+	// ColdWaits counts the reads that had to ask the source. ColdWait is the time that
+	// they waited, with that spent waiting for read-ahead. It is added up, so parallel
+	// readers can make it longer than the job.
 	ColdWaits int64         `json:"cold_waits"`
 	ColdWait  time.Duration `json:"cold_wait_nanos"`
 	// StoreWaits counts the reads that had to ask a store, cold or not.
