@@ -23,3 +23,4 @@ contents:
   - {src: docs, dst: /usr/share/doc/farsnap, type: tree}
   - {src: CHANGELOG.md, dst: /usr/share/doc/farsnap/CHANGELOG.md}
   - {src: deploy/prometheus/farsnap.rules.yml, dst: /usr/share/farsnap/prometheus/farsnap.rules.yml}
+  - {src: deploy/slurm, dst: /usr/share/farsnap/slurm, type: tree}
