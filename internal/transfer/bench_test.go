@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"io/fs"
 	"path/filepath"
+	"runtime/pprof"
 	"sync"
 	"syscall"
 	"testing"
@@ -54,11 +56,11 @@ func BenchmarkReplicate(b *testing.B) {
 			mode, produce = catalog.Full, func(emit driver.Emit) error { return d.Scan(ctx, taken.UUID, emit) }
 		}
 		timed(b, "driver alone", func() { require.NoError(b, produce(func([]driver.File) error { return nil })) })
-		timed(b, "fold", func() {
+		timed(b, fmt.Sprint("fold ", step+1), func() {
 			_, err := source.Fold(ctx, tree.Snapshot{Number: older.Number + 1, UUID: taken.UUID}, mode, produce)
 			require.NoError(b, err)
 		})
-		timed(b, "pull", func() { pullEverywhere(b, source, nodes) })
+		timed(b, fmt.Sprint("pull ", step+1), func() { pullEverywhere(b, source, nodes) })
 		p := nodes[0].Progress()
 		b.Logf("snapshot %d: %d records, %d bytes on the wire, %d on disk, %d entries", p.To.Number, p.Records, p.Bytes, diskBytes(dir), p.To.Entries)
 	}
@@ -114,7 +116,7 @@ func pullEverywhere(b *testing.B, source *node, nodes []*node) {
 func timed(b *testing.B, what string, run func()) {
 	var before, after syscall.Rusage
 	start, err := time.Now(), syscall.Getrusage(syscall.RUSAGE_SELF, &before)
-	run()
+	pprof.Do(ctx, pprof.Labels("step", what), func(context.Context) { run() })
 	require.NoError(b, errors.Join(err, syscall.Getrusage(syscall.RUSAGE_SELF, &after)))
 	cpu := time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
 	b.Logf("%s: %.3f s, %.1f s of CPU, peak memory so far %d MiB", what, time.Since(start).Seconds(), cpu.Seconds(), after.Maxrss>>10)
