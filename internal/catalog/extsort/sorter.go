@@ -4,7 +4,6 @@
 package extsort
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -69,22 +68,28 @@ type Buffer struct {
 // the record.
 type slot struct {
 	head
-	offset uint32
+	offset, length uint32
 }
 
 type head struct{ hi, lo uint64 }
 
+const headBytes = 16
+
 func headOf(key []byte) head {
-	var padded [16]byte
-	copy(padded[:], key)
-	return head{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
+	if len(key) < headBytes {
+		var padded [headBytes]byte
+		copy(padded[:], key)
+		key = padded[:]
+	}
+	return head{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])}
 }
 
 // Put adds a copy of a record.
 func (b *Buffer) Put(key, value []byte) {
-	b.index = append(b.index, slot{headOf(key), uint32(len(b.data))})
+	start := len(b.data)
 	b.data = binary.AppendUvarint(binary.AppendUvarint(b.data, uint64(len(key))), uint64(len(value)))
 	b.data = append(append(b.data, key...), value...)
+	b.index = append(b.index, slot{headOf(key), uint32(start), uint32(len(b.data) - start)})
 }
 
 // cut parses the record at the start of data.
@@ -152,17 +157,7 @@ func (s *Sorter) spill(b *Buffer) {
 	if len(b.index) == 0 {
 		return
 	}
-	slices.SortFunc(b.index, func(x, y slot) int {
-		if x.hi != y.hi {
-			return cmp.Compare(x.hi, y.hi)
-		}
-		if x.lo != y.lo {
-			return cmp.Compare(x.lo, y.lo)
-		}
-		xKey, _, _ := cut(b.data[x.offset:])
-		yKey, _, _ := cut(b.data[y.offset:])
-		return bytes.Compare(xKey, yKey)
-	})
+	b.sort(b.index, 0)
 	run, err := s.write(b)
 	b.data, b.index = b.data[:0], b.index[:0]
 	s.mu.Lock()
@@ -174,9 +169,7 @@ func (s *Sorter) write(b *Buffer) (run []block, err error) {
 	var plain, packed, unwritten []byte
 	written := 0 // of the run's blocks
 	for i, at := range b.index {
-		record := b.data[at.offset:]
-		_, _, rest := cut(record)
-		plain = append(plain, record[:len(record)-len(rest)]...)
+		plain = append(plain, b.data[at.offset:][:at.length]...)
 		last := i == len(b.index)-1
 		if len(plain) < blockBytes && !last {
 			continue

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 )
 
 // filled returns a finished sorter with many runs, and its keys in order. Keys
@@ -63,4 +65,24 @@ func TestDamagedSpillIsAnError(t *testing.T) {
 	_, err := s.file.WriteAt([]byte("damage"), s.size.Load()/2)
 	require.NoError(t, err)
 	require.ErrorContains(t, s.Merge(nil, nil, func(_, _ []byte) error { return nil }), "check its disk")
+}
+
+func TestBufferSortsAnyKeys(t *testing.T) {
+	// Few pieces make long shared prefixes, and keys that differ only in trailing zeros.
+	piece := rapid.SampledFrom([]string{"\x00", "\x01", "\xff", "abcdefgh", strings.Repeat("\x00", headBytes)})
+	rapid.Check(t, func(t *rapid.T) {
+		var b Buffer
+		var want, got []string
+		prefix := strings.Repeat("p", rapid.IntRange(0, 3*headBytes).Draw(t, "prefix"))
+		for _, pieces := range rapid.SliceOfN(rapid.SliceOfN(piece, 0, 5), 10*leastRadixSlots, -1).Draw(t, "keys") {
+			want = append(want, prefix+strings.Join(pieces, ""))
+			b.Put([]byte(want[len(want)-1]), nil)
+		}
+		b.sort(b.index, 0)
+		for _, s := range b.index {
+			got = append(got, string(b.key(s)))
+		}
+		slices.Sort(want)
+		require.Equal(t, want, got)
+	})
 }
