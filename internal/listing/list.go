@@ -57,6 +57,7 @@ type walk struct {
 	service  *Service
 	snapshot tree.Version
 	reader   *catalog.Reader // opened at the first page that isn't cached
+	rows     tree.PageBuilder
 
 	pages                  []*pb.Page
 	unfinished             []*page // those that entries follow
@@ -100,7 +101,7 @@ func (w *walk) load(at place) (p *page, size int, err error) {
 		}
 	}
 	p = &page{message: &pb.Page{Dir: uint64(at.dir), After: []byte(at.after)}}
-	var rows tree.PageBuilder
+	rows := &w.rows
 	err = w.reader.List(at.dir, at.after, func(name []byte, a *tree.Attr) bool {
 		if p.message.More = rows.Full(); p.message.More {
 			return false

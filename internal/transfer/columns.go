@@ -63,18 +63,29 @@ func (f *fields) attr(a *tree.Attr) {
 // columns holds records, with the last one that was added or taken.
 type columns struct {
 	data   [columnCount][]byte
+	taken  [columnCount]int // counted, since cutting a slice costs a write barrier
 	key    catalog.Key
 	fields fields
 	attr   tree.Attr
 	failed bool // a column ran short
 }
 
-func (c *columns) put(column int, v uint64) { c.data[column] = binary.AppendUvarint(c.data[column], v) }
+// put is binary.AppendUvarint in the form that the compiler does in place.
+func (c *columns) put(column int, v uint64) {
+	data := &c.data[column]
+	for ; v >= 0x80; v >>= 7 {
+		*data = append(*data, byte(v)|0x80)
+	}
+	*data = append(*data, byte(v))
+}
+
+// rest returns what has yet to be taken from a column.
+func (c *columns) rest(column int) []byte { return c.data[column][c.taken[column]:] }
 
 func (c *columns) take(column int) uint64 {
-	data := c.data[column]
+	data := c.rest(column)
 	if len(data) > 0 && data[0] < 0x80 {
-		c.data[column] = data[1:]
+		c.taken[column]++
 		return uint64(data[0])
 	}
 	v, n := binary.Uvarint(data)
@@ -82,7 +93,7 @@ func (c *columns) take(column int) uint64 {
 		c.failed = true
 		return 0
 	}
-	c.data[column] = data[n:]
+	c.taken[column] += n
 	return v
 }
 
@@ -132,14 +143,14 @@ func (c *columns) addAttr(value []byte) {
 // each takes the records back out, using up the columns. It returns their number.
 func (c *columns) each(fn func(key, value []byte) error) (count int, err error) {
 	var key, scratch []byte
-	for size := 0; len(c.data[colKind]) > 0; count++ {
+	for size := 0; len(c.rest(colKind)) > 0; count++ {
 		c.key.Parent += tree.Ino(unzigzag(c.take(colParent)))
-		shared, end := c.take(colShared), bytes.IndexByte(c.data[colName], 0)
+		shared, end := c.take(colShared), bytes.IndexByte(c.rest(colName), 0)
 		if shared > uint64(len(c.key.Name)) || end < 0 || size >= segmentBytes {
 			return count, catalog.ErrRecord
 		}
-		c.key.Name = append(c.key.Name[:shared], c.data[colName][:end]...)
-		c.data[colName] = c.data[colName][end+1:]
+		c.key.Name = append(c.key.Name[:shared], c.rest(colName)[:end]...)
+		c.taken[colName] += end + 1
 
 		var value []byte
 		c.key.Space = catalog.NamesSpace
@@ -185,12 +196,12 @@ func (c *columns) takeAttr(dst []byte) []byte {
 
 func (c *columns) takeRare() []byte {
 	length := c.take(colRare)
-	if length > uint64(len(c.data[colRare])) {
+	if length > uint64(len(c.rest(colRare))) {
 		c.failed = true
 		return nil
 	}
-	value := c.data[colRare][:length]
-	c.data[colRare] = c.data[colRare][length:]
+	value := c.rest(colRare)[:length]
+	c.taken[colRare] += len(value)
 	var a tree.Attr
 	rest, err := tree.DecodeAttr(value, &a, &tree.Usual)
 	c.failed = c.failed || err != nil || len(rest) > 0
