@@ -2,7 +2,6 @@ package transfer_test
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -48,23 +47,16 @@ func BenchmarkReplicate(b *testing.B) {
 		nodes = append(nodes, newNode(b, site, vfs.Default, b.TempDir()))
 	}
 	for step := range 4 {
-		taken, err := d.Take(ctx)
-		require.NoError(b, err)
-		older := source.Newest()
-		mode, produce := catalog.Changes, func(emit driver.Emit) error { return d.Changes(ctx, older.UUID, taken.UUID, emit) }
-		if step == 0 {
-			mode, produce = catalog.Full, func(emit driver.Emit) error { return d.Scan(ctx, taken.UUID, emit) }
-		}
-		timed(b, "driver alone", func() { require.NoError(b, produce(func([]driver.File) error { return nil })) })
-		timed(b, fmt.Sprint("fold ", step+1), func() {
-			_, err := source.Fold(ctx, tree.Snapshot{Number: older.Number + 1, UUID: taken.UUID}, mode, produce)
-			require.NoError(b, err)
-		})
+		timed(b, fmt.Sprint("fold ", step+1), func() { foldNext(b, d, source) })
 		timed(b, fmt.Sprint("pull ", step+1), func() { pullEverywhere(b, source, nodes) })
 		p := nodes[0].Progress()
 		b.Logf("snapshot %d: %d records, %d bytes on the wire, %d on disk, %d entries", p.To.Number, p.Records, p.Bytes, diskBytes(dir), p.To.Entries)
 	}
-	timed(b, "reclaim", func() { require.NoError(b, source.Reclaim(ctx, func(s tree.Snapshot) bool { return s.Number != 1 })) })
+	for i, what := range []string{"reclaim two large", "reclaim one small"} {
+		timed(b, what, func() {
+			require.NoError(b, source.Reclaim(ctx, func(s tree.Snapshot) bool { return s.Number > uint64(2+i) }))
+		})
+	}
 	timed(b, "verify", func() { require.NoError(b, source.Verify(ctx, source.Newest())) })
 }
 
@@ -76,10 +68,7 @@ func BenchmarkResume(b *testing.B) {
 	require.NoError(b, err)
 	defer d.Close()
 	source, replica := newNode(b, site, vfs.Default, b.TempDir()), newNode(b, site, vfs.Default, b.TempDir())
-	taken, err := d.Take(ctx)
-	require.NoError(b, err)
-	to, err := source.Fold(ctx, tree.Snapshot{Number: 1, UUID: taken.UUID}, catalog.Full, func(emit driver.Emit) error { return d.Scan(ctx, taken.UUID, emit) })
-	require.NoError(b, err)
+	to := foldNext(b, d, source)
 
 	doomed, kill := context.WithCancel(ctx)
 	defer kill()
@@ -95,6 +84,20 @@ func BenchmarkResume(b *testing.B) {
 	whole := p.Bytes + p.ResumedBytes
 	b.ReportMetric(100*float64(source.sender.Sent()-whole)/float64(whole), "%resent")
 	b.ReportMetric(100*float64(p.ResumedBytes)/float64(whole), "%kept")
+}
+
+// foldNext takes a snapshot and adds it to the source's catalog.
+func foldNext(b *testing.B, d driver.Driver, source *node) tree.Snapshot {
+	taken, err := d.Take(ctx)
+	require.NoError(b, err)
+	older := source.Newest()
+	mode, produce := catalog.Changes, func(emit driver.Emit) error { return d.Changes(ctx, older.UUID, taken.UUID, emit) }
+	if older.Number == 0 {
+		mode, produce = catalog.Full, func(emit driver.Emit) error { return d.Scan(ctx, taken.UUID, emit) }
+	}
+	folded, err := source.Fold(ctx, tree.Snapshot{Number: older.Number + 1, UUID: taken.UUID}, mode, produce)
+	require.NoError(b, err)
+	return folded
 }
 
 func pullEverywhere(b *testing.B, source *node, nodes []*node) {
@@ -113,13 +116,27 @@ func pullEverywhere(b *testing.B, source *node, nodes []*node) {
 	pulls.Wait()
 }
 
+// timed also waits for the compactions that run sets off, and reports their cost.
 func timed(b *testing.B, what string, run func()) {
-	var before, after syscall.Rusage
-	start, err := time.Now(), syscall.Getrusage(syscall.RUSAGE_SELF, &before)
+	start, before := time.Now(), cpuSeconds(b)
 	pprof.Do(ctx, pprof.Labels("step", what), func(context.Context) { run() })
-	require.NoError(b, errors.Join(err, syscall.Getrusage(syscall.RUSAGE_SELF, &after)))
-	cpu := time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
-	b.Logf("%s: %.3f s, %.1f s of CPU, peak memory so far %d MiB", what, time.Since(start).Seconds(), cpu.Seconds(), after.Maxrss>>10)
+	took, after := time.Since(start), cpuSeconds(b)
+	settled := after
+	for last := 0.0; settled-last > 0.02; settled = cpuSeconds(b) {
+		last = settled
+		time.Sleep(300 * time.Millisecond)
+	}
+	b.Logf("%s: %.3f s, %.1f s of CPU and %.1f afterwards, peak memory so far %d MiB", what, took.Seconds(), after-before, settled-after, usage(b).Maxrss>>10)
+}
+
+func usage(b *testing.B) (u syscall.Rusage) {
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &u))
+	return u
+}
+
+func cpuSeconds(b *testing.B) float64 {
+	u := usage(b)
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano()).Seconds()
 }
 
 func diskBytes(dir string) (total int64) {
