@@ -27,13 +27,13 @@ type Batch struct {
 	base    tree.Snapshot
 	number  uint64
 	mode    Mode
-	// Whether each record of the files keyspace is known to be a change, because it
-	// was made from the base's own. Looking it up again would be a second pass.
-	exactFiles bool
 
 	mu     sync.Mutex
 	tables []string
 	sum    tally // of the base and all that has been written
+	// The digest of what the written names imply for the files keyspace, less that
+	// of what was written there. A diff may be committed only if it comes to zero.
+	unmatched tree.Digest
 }
 
 // tally is what a snapshot says of its records.
@@ -114,7 +114,7 @@ func (b *Batch) Write(r Range, fill func(put func(key, value []byte) error) erro
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.sum = b.sum.plus(w.added).minus(w.removed)
+	b.sum, b.unmatched = b.sum.plus(w.added).minus(w.removed), b.unmatched.Add(w.unmatched)
 	return nil
 }
 
@@ -126,6 +126,9 @@ func (b *Batch) Commit(ctx context.Context, s tree.Snapshot) error {
 	}
 	if err := b.sum.matches(s); err != nil {
 		return err
+	}
+	if b.unmatched != (tree.Digest{}) {
+		return fmt.Errorf("%w: the names and inodes that snapshot %d changes don't agree with those stored", ErrDigest, s.Number)
 	}
 	value := encodeSnapshot(s)
 	list := b.newTable()

@@ -41,7 +41,7 @@ type Options struct {
 }
 
 // maxWorkers bounds the memory that a bulk job's buffers take.
-const maxWorkers = 16
+const maxWorkers = 32
 
 // Workers is how many goroutines a bulk job uses. It leaves a quarter of the
 // cores to listings.

@@ -151,10 +151,9 @@ func (c *cursor) links(ino tree.Ino, number uint64, fn func(tree.Link) bool) err
 	})
 }
 
-// attr reads the attributes under a name in a snapshot.
-func (c *cursor) attr(l tree.Link, number uint64, a *tree.Attr) (found bool, err error) {
-	c.key = nameKey(c.key[:0], l)
-	value, err := c.get(c.key, number)
+// attr reads the attributes under a name's key in a snapshot.
+func (c *cursor) attr(key []byte, number uint64, a *tree.Attr) (found bool, err error) {
+	value, err := c.get(key, number)
 	if len(value) == 0 {
 		return false, err
 	}

@@ -124,8 +124,14 @@ func (c *Catalog) pebbleOptions() *pebble.Options {
 	}
 	// An ingest then always goes straight into the manifest.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// A diff seeks all over the tree, which Pebble would answer by rewriting it.
+	options.Experimental.ReadSamplingMultiplier = -1
+	// So would it the scattered deletions of each Reclaim. They go down the levels
+	// with everything else instead.
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	for level := range options.Levels {
-		options.Levels[level].BlockSize = 8 << 10
+		options.Levels[level].BlockSize = 16 << 10
+		options.Levels[level].IndexBlockSize = 256 << 10 // One block indexes a whole table.
 		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 		// Transfers are divided where tables begin, so tables stay small.
 		options.TargetFileSizes[level] = 3 << 20

@@ -28,6 +28,11 @@ var errEnough = errors.New("enough")
 // span is the snapshot numbers from first to last, listed or not.
 type span struct{ first, last uint64 }
 
+// changes returns the stored keys of the snapshots' changes.
+func (s span) changes() Range {
+	return Range{numbered(nil, changesSpace, s.first), numbered(nil, changesSpace, s.last+1)}
+}
+
 // Diff calls fn, in key order and while it returns true, for each record in r
 // that differs between two complete snapshots, with its value in the later one.
 // From the zero snapshot, that is all of them. Otherwise the cost follows the
@@ -112,7 +117,7 @@ func (c *cursor) changes(snapshots span, r Range) (changes []change, rest []byte
 			rest, r.Hi = next, next
 		}
 	}
-	end := numbered(nil, changesSpace, snapshots.last+1)
+	end := snapshots.changes().Hi
 	for ok := c.seekTo(changeKey(nil, snapshots.first, r.Lo), end); ok; {
 		number, key := binary.BigEndian.Uint64(c.it.Key()[1:]), c.it.Key()[9:]
 		switch {
@@ -122,6 +127,9 @@ func (c *cursor) changes(snapshots span, r Range) (changes []change, rest []byte
 			ok = c.seekTo(changeKey(nil, number+1, r.Lo), end)
 		default:
 			both := slices.Concat(key, c.it.Value())
+			if len(changes) == cap(changes) {
+				changes = slices.Grow(changes, len(changes)) // append would grow it by quarters.
+			}
 			changes = append(changes, change{key: both[:len(key):len(key)], value: both[len(key):], number: number})
 			if size += changes[len(changes)-1].size(); size > chunkBytes {
 				trim(chunkBytes / 2)
@@ -159,10 +167,14 @@ func (c *Catalog) Splits(from, to tree.Snapshot, r Range) ([][]byte, error) {
 		return nil, err
 	}
 	defer c.release()
-	tables := Range{r.within(FilesSpace).Lo, r.within(NamesSpace).Hi}
-	if from.Number != 0 {
-		tables = Range{numbered(nil, changesSpace, from.Number+1), numbered(nil, changesSpace, to.Number+1)}
+	if from.Number == 0 {
+		return db.splits(Range{r.within(FilesSpace).Lo, r.within(NamesSpace).Hi}, r)
 	}
+	return db.splits(span{from.Number + 1, to.Number}.changes(), r)
+}
+
+// splits divides r by the tables that begin within a range of stored keys.
+func (db *database) splits(tables, r Range) ([][]byte, error) {
 	levels, err := db.SSTables(pebble.WithKeyRangeFilter(tables.Lo, tables.Hi))
 	if err != nil {
 		return nil, err

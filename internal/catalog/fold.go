@@ -14,14 +14,17 @@ import (
 	"farsnap/internal/tree"
 )
 
-// sortBufferBytes is the size of each of a sort's buffers, of which every worker
-// has one. A whole tree gets larger ones, to keep its runs few.
+const maxSortBuffers = 16
+
+// sortBufferBytes is the size of each of a sort's buffers. A whole tree gets
+// larger ones, to keep its runs few.
 var sortBufferBytes = [...]int{Changes: 8 << 20, Full: 32 << 20}
 
 // Fold makes `next` the newest snapshot, from the files that produce emits: those
 // of a driver's Changes since the newest, or of its Scan. Numbers may skip. Fold
 // assigns content versions, and returns next with its digest and count. In mode
-// Full all contents are new. After an error, nothing has changed.
+// Full all contents are new. After an error, nothing has changed. Changes that
+// can't all be right are driver.ErrNoDiff.
 func (c *Catalog) Fold(ctx context.Context, next tree.Snapshot, mode Mode, produce func(driver.Emit) error) (tree.Snapshot, error) {
 	b, err := c.Begin(ctx, next.Number, mode)
 	if err != nil {
@@ -45,7 +48,6 @@ func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(drive
 	}
 	defer records.Close()
 	if b.mode == Changes {
-		b.exactFiles = true
 		err = b.sortChanges(ctx, records, fresh, produce)
 	} else {
 		err = sortFiles(ctx, records, produce, func(into *recorder, f *driver.File) { into.file(f, fresh, nil) })
@@ -54,16 +56,31 @@ func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(drive
 		return err
 	}
 	err = inParallel(ctx, AllWorkers(), Range{}.Cut(records.Splits(maxSplits)), func(r Range) error {
-		return b.Write(r, func(put func(key, value []byte) error) error { return mergeRecords(records, r, put) })
+		old, err := b.catalog.newCursor()
+		if err != nil {
+			return err
+		}
+		defer old.close()
+		return b.Write(r, func(put func(key, value []byte) error) error {
+			if b.mode == Changes {
+				put = b.inherit(old, put)
+			}
+			return mergeRecords(records, r, put)
+		})
 	})
-	if err == nil && b.sum.entries == 0 {
+	switch {
+	case err != nil:
+		return err
+	case b.sum.entries == 0:
 		return errors.New("the driver reported no top directory")
+	case b.unmatched != tree.Digest{}:
+		return fmt.Errorf("%w: the driver gave a file a name without reporting the file that had it", driver.ErrNoDiff)
 	}
-	return err
+	return nil
 }
 
 func (c *Catalog) newSorter(mode Mode) (*extsort.Sorter, error) {
-	return extsort.New(c.fs, c.scratchPath(), AllWorkers(), sortBufferBytes[mode])
+	return extsort.New(c.fs, c.scratchPath(), min(AllWorkers(), maxSortBuffers), sortBufferBytes[mode])
 }
 
 func inParallel(ctx context.Context, workers int, parts []Range, fn func(Range) error) error {
@@ -134,6 +151,9 @@ func checkFile(f *driver.File) error {
 type recorder struct {
 	buffer     *extsort.Buffer
 	key, value []byte
+	// formerly, if set, is a key under which the base has the file's contents. It
+	// follows the attributes in the sort, until inherit takes it off.
+	formerly []byte
 }
 
 // file records f, with that version if it has contents, in place of an inode
@@ -143,7 +163,7 @@ func (r *recorder) file(f *driver.File, contents tree.Version, old map[tree.Link
 	if a.Version = (tree.Version{}); a.IsRegular() {
 		a.Version = contents
 	}
-	r.value = tree.AppendAttr(r.value[:0], &a, &tree.Usual)
+	r.value = append(tree.AppendAttr(r.value[:0], &a, &tree.Usual), r.formerly...)
 	for _, l := range f.Links {
 		r.key = nameKey(r.key[:0], l)
 		r.buffer.Put(r.key, r.value)

@@ -52,7 +52,7 @@ func (r *Reader) Snapshot() tree.Snapshot { return r.snapshot }
 // Lookup returns the entry of a name. The root is the empty name in directory 0.
 func (r *Reader) Lookup(dir tree.Ino, name string) (tree.Entry, error) {
 	e := tree.Entry{Link: tree.Link{Parent: dir, Name: name}}
-	found, err := r.points.attr(e.Link, r.snapshot.Number, &e.Attr)
+	found, err := r.points.attr(nameKey(nil, e.Link), r.snapshot.Number, &e.Attr)
 	if !found || err != nil {
 		return tree.Entry{}, cmp.Or(err, fs.ErrNotExist)
 	}

@@ -124,16 +124,24 @@ func (c *Catalog) collect(ctx context.Context, db *database) error {
 	return done.Commit(pebble.Sync)
 }
 
-// sweep prunes every key that those snapshots wrote.
-func (c *Catalog) sweep(ctx context.Context, db *database, snapshots span) (err error) {
-	for from := []byte{FilesSpace}; from != nil && err == nil; err = cmp.Or(err, ctx.Err()) {
-		from, err = c.sweepChunk(db, snapshots, from)
+// sweep prunes every key that those snapshots wrote. It is background work, so it
+// takes a third of the workers.
+func (c *Catalog) sweep(ctx context.Context, db *database, snapshots span) error {
+	whole := Range{Lo: []byte{FilesSpace}}
+	splits, err := db.splits(snapshots.changes(), whole)
+	if err != nil {
+		return err
 	}
-	return err
+	return inParallel(ctx, max(Workers()/3, 1), whole.Cut(splits), func(r Range) (err error) {
+		for ; r.Lo != nil && err == nil; err = cmp.Or(err, ctx.Err()) {
+			r.Lo, err = c.sweepChunk(db, snapshots, r)
+		}
+		return err
+	})
 }
 
 // sweepChunk takes a view of its own, so that a long sweep keeps no old tables.
-func (c *Catalog) sweepChunk(db *database, snapshots span, from []byte) (rest []byte, err error) {
+func (c *Catalog) sweepChunk(db *database, snapshots span, r Range) (rest []byte, err error) {
 	cur, err := c.newCursor()
 	if err != nil {
 		return nil, err
@@ -143,7 +151,7 @@ func (c *Catalog) sweepChunk(db *database, snapshots span, from []byte) (rest []
 	if err != nil {
 		return nil, err
 	}
-	changes, rest, err := cur.changes(snapshots, Range{Lo: from})
+	changes, rest, err := cur.changes(snapshots, r)
 	if err != nil || len(changes) == 0 {
 		return nil, err
 	}

@@ -1,21 +1,18 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 
 	"farsnap/internal/catalog/extsort"
 	"farsnap/internal/driver"
 	"farsnap/internal/tree"
 )
 
-// resolveBatch is how many changed files have their old entries looked up
-// together, in key order.
-const resolveBatch = 32 << 10
+// resolveBytes is about how much of the changed files is recorded at a time.
+const resolveBytes = 32 << 10
 
 // sortChanges turns changed files into records. It sorts them by inode first, so
 // that finding their old names is one pass over the files keyspace.
@@ -72,7 +69,7 @@ func decodeChange(value []byte, f *driver.File) error {
 	return err
 }
 
-// resolver compares changed files, given in inode order, with the base snapshot.
+// resolver finds the old names of changed files, given in inode order.
 type resolver struct {
 	old     *cursor
 	base    uint64
@@ -86,11 +83,11 @@ type resolver struct {
 type changedFile struct {
 	driver.File
 	oldLinks []tree.Link
-	contents tree.Version
 }
 
 func (r *resolver) add(_, value []byte) error {
-	c := changedFile{contents: r.fresh}
+	r.pending = append(r.pending, changedFile{})
+	c := &r.pending[len(r.pending)-1]
 	if err := decodeChange(value, &c.File); err != nil {
 		return err
 	}
@@ -102,34 +99,13 @@ func (r *resolver) add(_, value []byte) error {
 		c.oldLinks = append(c.oldLinks, l)
 		return true
 	})
-	r.pending, r.size = append(r.pending, c), r.size+len(value)
-	if err != nil || len(r.pending) < resolveBatch && r.size < TableBytes {
+	if r.size += len(value); err != nil || r.size < resolveBytes {
 		return err
 	}
 	return r.flush()
 }
 
 func (r *resolver) flush() error {
-	var kept []*changedFile
-	for i := range r.pending {
-		if c := &r.pending[i]; c.SameContents && c.Attr.IsRegular() && len(c.oldLinks) > 0 {
-			kept = append(kept, c)
-		}
-	}
-	slices.SortFunc(kept, func(a, b *changedFile) int {
-		x, y := &a.oldLinks[0], &b.oldLinks[0]
-		return cmp.Or(cmp.Compare(x.Parent, y.Parent), strings.Compare(x.Name, y.Name))
-	})
-	var was tree.Attr
-	for _, c := range kept {
-		found, err := r.old.attr(c.oldLinks[0], r.base, &was)
-		if err != nil {
-			return err
-		}
-		if found && was.IsRegular() && was.FileID == c.Attr.FileID && was.Size == c.Attr.Size {
-			c.contents = was.Version
-		}
-	}
 	pending := r.pending
 	r.pending, r.size = r.pending[:0], 0
 	return r.records.Add(func(buffer *extsort.Buffer) error {
@@ -140,11 +116,43 @@ func (r *resolver) flush() error {
 			for _, l := range c.oldLinks {
 				old[l] = true
 			}
-			into.file(&c.File, c.contents, old)
+			if into.formerly = into.formerly[:0]; c.SameContents && c.Attr.IsRegular() && len(c.oldLinks) > 0 {
+				into.formerly = nameKey(into.formerly, c.oldLinks[0])
+			}
+			into.file(&c.File, r.fresh, old)
 			if clear(old); len(c.oldLinks) > 8 {
 				old = map[tree.Link]bool{} // A grown map stays slow to range over.
 			}
 		}
 		return nil
 	})
+}
+
+// inherit returns a put that first gives each file with unchanged contents the
+// version under its former name. That name is most often the same or near by, so
+// doing this as the records are written reads few blocks that the writer doesn't.
+func (b *Batch) inherit(old *cursor, put func(key, value []byte) error) func(key, value []byte) error {
+	var is, was tree.Attr
+	var encoded []byte
+	return func(key, value []byte) error {
+		if key[0] != NamesSpace || len(value) == 0 {
+			return put(key, value)
+		}
+		formerly, err := tree.DecodeAttr(value, &is, &tree.Usual)
+		if err != nil {
+			return err
+		}
+		if len(formerly) == 0 {
+			return put(key, value)
+		}
+		found, err := old.attr(formerly, b.base.Number, &was)
+		if err != nil {
+			return err
+		}
+		if found && was.IsRegular() && was.FileID == is.FileID && was.Size == is.Size {
+			is.Version = was.Version
+		}
+		encoded = tree.AppendAttr(encoded[:0], &is, &tree.Usual)
+		return put(key, encoded)
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"farsnap/internal/tree"
 )
 
 // TableBytes is the length of the keys and values after which a table ends.
@@ -15,6 +17,9 @@ const TableBytes = 6 << 20
 
 // writer turns one range's records into tables. It looks up what each record
 // replaces, which gives the digest and drops records that change nothing.
+//
+// In a diff it looks up only names. The files keyspace is their inverse, so the
+// stored names say exactly how it must change, and Commit checks that it does.
 type writer struct {
 	batch *Batch
 	keys  Range
@@ -23,6 +28,7 @@ type writer struct {
 	versions, changes *table
 	size              int // of the records in those tables
 	added, removed    tally
+	unmatched         tree.Digest // its share of the batch's
 	last, scratch     []byte
 }
 
@@ -46,20 +52,55 @@ func (w *writer) put(key, value []byte) (err error) {
 	}
 	var old []byte
 	switch {
-	case w.batch.exactFiles && key[0] == FilesSpace:
-		if len(value) == 0 {
-			old = Present
+	case w.old == nil:
+	case w.batch.mode == Full:
+		if err = w.deleteUpTo(key); err == nil {
+			old, err = w.old.get(key, w.batch.base.Number)
 		}
-	case w.old != nil:
-		if err := w.deleteUpTo(key); err != nil {
-			return err
+	case key[0] == NamesSpace:
+		if old, err = w.old.get(key, w.batch.base.Number); err == nil {
+			err = w.expectFiles(key, old, value)
 		}
-		if old, err = w.old.get(key, w.batch.base.Number); err != nil {
-			return err
-		}
+	case len(value) == 0:
+		old, w.unmatched = Present, w.unmatched.Add(tree.DigestOf(key, Present))
+	default:
+		w.unmatched = w.unmatched.Sub(tree.DigestOf(key, value))
+	}
+	if err != nil {
+		return err
 	}
 	w.last = append(w.last[:0], key...)
 	return w.replace(key, old, value)
+}
+
+// expectFiles notes the changes to the files keyspace that follow from a change
+// to a name.
+func (w *writer) expectFiles(key, old, value []byte) error {
+	var was, is tree.Attr
+	if len(old) > 0 {
+		if err := decodeAttr(old, &was); err != nil {
+			return w.batch.catalog.check(err)
+		}
+	}
+	if len(value) > 0 {
+		if _, err := tree.DecodeAttr(value, &is, &tree.Usual); err != nil {
+			return fmt.Errorf("%w: %q", ErrRecord, key)
+		}
+	}
+	if was.Ino != is.Ino {
+		w.unmatched = w.unmatched.Add(w.inverseDigest(key, is.Ino)).Sub(w.inverseDigest(key, was.Ino))
+	}
+	return nil
+}
+
+// inverseDigest returns the digest of the files record for a name of an inode.
+// Inode 0 has none.
+func (w *writer) inverseDigest(name []byte, ino tree.Ino) tree.Digest {
+	if ino == 0 {
+		return tree.Digest{}
+	}
+	w.scratch = append(numbered(w.scratch[:0], FilesSpace, ino), name[1:]...)
+	return tree.DigestOf(w.scratch, Present)
 }
 
 // deleteUpTo deletes, in mode Full, the base's records between the last key put
