@@ -41,4 +41,4 @@ A full scan gives every file a new content version, which is slow and certainly 
 
 One binary registers every package's metrics, so a store would export `farsnap_replica_source_up 0`.
 Filtering by prefix at the HTTP handler was less code than passing a registry to each package, and
-keeps the rules free of joins. A test checks that each metric in a rule comes from exactly one role.
+keeps the rules free of joins. A test checks that each metric in a rule comes from its own role alone.

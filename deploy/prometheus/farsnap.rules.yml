@@ -97,6 +97,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found damage on its disk. Run `farsnap verify`."
 
+      - alert: FarsnapCertificateExpiring
+        expr: min by (site) (farsnap_certificate_expiry_timestamp_seconds) - time() < 60 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate expires in {{ $value | humanizeDuration }}. Run `farsnap cert list`."
+
       - alert: FarsnapProblems
         expr: max by (site) (farsnap_site_problems) > 0 or max by (site) (farsnap_source_problems) > 0
         for: 30m

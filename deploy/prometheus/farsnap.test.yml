@@ -161,3 +161,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "`farsnap status` says what is wrong, and how to mend it."}
+
+  - name: the first certificate to expire counts
+    interval: 1m
+    input_series:
+      - {series: 'farsnap_certificate_expiry_timestamp_seconds{instance="a"}', values: '5184600x70'}
+      - {series: 'farsnap_certificate_expiry_timestamp_seconds{instance="b"}', values: '60000000x70'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: FarsnapCertificateExpiring}
+      - eval_time: 70m
+        alertname: FarsnapCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A certificate expires in 59d 23h 0m 0s. Run `farsnap cert list`."}

@@ -64,7 +64,13 @@ func setUpLog() error {
 	if name := cmp.Or(os.Getenv("FARSNAP_LOG"), "info"); level.UnmarshalText([]byte(name)) != nil {
 		return fmt.Errorf("FARSNAP_LOG is %q; set it to debug, info, warn or error", name)
 	}
-	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
+	plain := func(_ []string, a slog.Attr) slog.Attr {
+		if err, ok := a.Value.Any().(error); ok {
+			return slog.String(a.Key, wire.Plain(err.Error()))
+		}
+		return a
+	}
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level, ReplaceAttr: plain})))
 	return nil
 }
 

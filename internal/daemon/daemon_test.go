@@ -16,6 +16,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"farsnap/internal/config"
 	"farsnap/internal/daemon"
@@ -62,7 +64,7 @@ func TestEveryAlertPassesItsUnitTests(t *testing.T) {
 	}
 }
 
-func TestEveryMetricInARuleComesFromExactlyOneRole(t *testing.T) {
+func TestEveryMetricInARuleComesFromItsOwnRole(t *testing.T) {
 	t.Parallel()
 	testenv.NeedFUSE(t)
 	testenv.NeedPrograms(t, "promtool")
@@ -80,7 +82,7 @@ func TestEveryMetricInARuleComesFromExactlyOneRole(t *testing.T) {
 				}
 			}
 			want := 1
-			if metric == "farsnap_role" {
+			if metric == "farsnap_role" || strings.HasPrefix(metric, "farsnap_certificate_") {
 				want = len(scraped)
 			}
 			assert.Len(c, exporters, want, metric)
@@ -137,10 +139,10 @@ func TestTheLogHasALevelAndKeepsNamesAsText(t *testing.T) {
 	t.Setenv("FARSNAP_LOG", "warn")
 	log, err := run(t, ":0", func() {
 		slog.Info("routine")
-		slog.Warn("can't read a\x1b[2J", "file", "a\nlevel=ERROR \u009b")
+		slog.Warn("can't read a\x1b[2J", "file", "a\nlevel=ERROR \u009b", "error", status.Error(codes.NotFound, "gone"))
 	})
 	require.NoError(t, err)
-	assert.Regexp(t, `^time=\S+ level=WARN msg="can't read a\\x1b\[2J" file="a\\nlevel=ERROR \\u009b"\n$`, log)
+	assert.Regexp(t, `^time=\S+ level=WARN msg="can't read a\\x1b\[2J" file="a\\nlevel=ERROR \\u009b" error=gone\n$`, log)
 
 	t.Setenv("FARSNAP_LOG", "loud")
 	_, err = run(t, ":0", func() {})

@@ -46,7 +46,7 @@ func (r *Replica) Holdings(ctx context.Context, last *pb.NodeHoldings) (*pb.Node
 	now := last
 	r.mu.AwaitFor(ctx, heartbeat, func() bool {
 		now = &pb.NodeHoldings{Snapshots: pb.FromHistory(r.history), Receiving: pb.FromSnapshot(r.transfers.fromSource)}
-		now.Problems = r.failures.List()
+		now.Problems = r.ownProblems()
 		if r.leading {
 			now.Wanted = pb.FromHistory(r.ownWantsLocked())
 		}

@@ -14,6 +14,7 @@ import (
 	"farsnap/internal/monitor"
 	"farsnap/internal/transfer"
 	"farsnap/internal/tree"
+	"farsnap/internal/trouble"
 	"farsnap/internal/wire/pb"
 )
 
@@ -148,7 +149,7 @@ func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, e
 		Node: r.cfg.Node.Name, Leading: r.leading, Head: cmp.Or(control.Head, pb.FromSnapshot(r.headLocked())), LagSeconds: r.lagLocked().Seconds(),
 		Transfer: r.transfers.soFar(progress), LastTransfer: r.transfers.last, Seed: r.transfers.seed,
 		Source: r.report.SourceReport, Control: control,
-		Problems: slices.Concat(control.Problems, r.linkFailure.List(), r.failures.List(), r.missingLocked(), r.report.GetProblems()),
+		Problems: slices.Concat(control.Problems, r.linkFailure.List(), r.ownProblems(), r.missingLocked(), r.report.GetProblems()),
 	}
 	if report.Source != nil {
 		report.SourceAgeSeconds = time.Since(r.report.asked).Seconds()
@@ -162,6 +163,11 @@ func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, e
 	slices.SortFunc(report.Catalogs, func(a, b *pb.CatalogNodeReport) int { return cmp.Compare(a.Name, b.Name) })
 	report.Catalogs = slices.Insert(report.Catalogs, 0, describeNode(holdings{name: r.cfg.Node.Name, snapshots: r.history}, r.cfg.Node.Advertise, true))
 	return report, nil
+}
+
+// ownProblems are those that neighbours repeat.
+func (r *Replica) ownProblems() []*pb.Problem {
+	return append(r.failures.List(), trouble.Expiry(r.id.Certificate())...)
 }
 
 func describeNode(h holdings, address string, up bool) *pb.CatalogNodeReport {

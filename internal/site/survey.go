@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/pki"
+	"farsnap/internal/trouble"
 	"farsnap/internal/wire/pb"
 )
 
@@ -26,7 +27,7 @@ const (
 // is down.
 func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 	members := s.Members(ctx)
-	survey := &pb.SiteSurvey{}
+	survey := &pb.SiteSurvey{Problems: trouble.Expiry(s.id.Certificate())}
 	var calls sync.WaitGroup
 	for _, m := range members.Stores {
 		answer := &pb.StoreAnswer{Member: m}

@@ -11,6 +11,7 @@ import (
 
 	"farsnap/internal/config"
 	"farsnap/internal/printable"
+	"farsnap/internal/trouble"
 	"farsnap/internal/wire/pb"
 )
 
@@ -102,7 +103,7 @@ func (s *daemon) knownNamesLocked() []string {
 }
 
 func (s *daemon) problemsLocked() []*pb.Problem {
-	problems := s.failures.List()
+	problems := append(s.failures.List(), trouble.Expiry(s.id.Certificate())...)
 	add := func(remedy, format string, args ...any) {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}

@@ -8,6 +8,7 @@ import (
 
 	"farsnap/internal/agent"
 	"farsnap/internal/source"
+	"farsnap/internal/wire"
 	"farsnap/internal/wire/pb"
 )
 
@@ -27,7 +28,7 @@ func (r *Report) problem(remedy, format string, args ...any) {
 
 func (r *Report) addProblems(problems []*pb.Problem) {
 	for _, p := range problems {
-		if problem := (Problem{p.What, p.Remedy}); !slices.Contains(r.Problems, problem) {
+		if problem := (Problem{wire.Plain(p.What), p.Remedy}); !slices.Contains(r.Problems, problem) {
 			r.Problems = append(r.Problems, problem)
 		}
 	}

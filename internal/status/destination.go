@@ -35,6 +35,7 @@ func (r *Report) fromSurvey(survey *pb.SiteSurvey) {
 	}
 	r.addCatalogs(survey.Catalogs, best)
 	r.addStores(survey.Stores)
+	r.addProblems(survey.Problems)
 }
 
 // authority ranks a catalog node's word on the site.

@@ -2,7 +2,11 @@ package status_test
 
 import (
 	"bufio"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,6 +22,7 @@ import (
 	"farsnap/internal/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
+	"farsnap/internal/pki"
 	"farsnap/internal/status"
 	"farsnap/internal/testenv"
 )
@@ -76,6 +81,29 @@ func TestEveryMachineSeesAHealthySite(t *testing.T) {
 	}
 	require.NoError(t, watch.Process.Signal(os.Interrupt))
 	require.NoError(t, watch.Wait())
+}
+
+func TestEachDaemonWarnsOfItsOwnCertificate(t *testing.T) {
+	t.Parallel()
+	l := labtest.Up(t, lab.Options{Stores: 1})
+	certs := filepath.Join(l.Dir, "certs")
+	ca, err := tls.LoadX509KeyPair(filepath.Join(certs, "ca.crt"), filepath.Join(certs, "ca.key"))
+	require.NoError(t, err)
+	names := []string{lab.Source, "catalog-1", "catalog-2", "store-0", "worker-0"}
+	for _, name := range names {
+		path := filepath.Join(certs, name+".crt")
+		cert, err := pki.ReadCertificate(path)
+		require.NoError(t, err)
+		cert.NotAfter = time.Now().Add(48 * time.Hour)
+		der, err := x509.CreateCertificate(rand.Reader, cert, ca.Leaf, cert.PublicKey, ca.PrivateKey)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o644))
+	}
+	await(t, l, "worker-0", func(t *assert.CollectT, r *status.Report) {
+		for _, name := range names {
+			assert.Contains(t, fmt.Sprint(r.Problems), "farsnap cert renew "+name)
+		}
+	})
 }
 
 func TestItReportsWhateverIsDown(t *testing.T) {

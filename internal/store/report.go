@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"farsnap/internal/monitor"
+	"farsnap/internal/trouble"
 	"farsnap/internal/wire/pb"
 )
 
@@ -84,6 +85,7 @@ func (s *Store) Report() *pb.StoreReport {
 		EvictedBytes: stats.Evicted, Damaged: stats.Damaged, Fetches: int64(fetches), OldestWaitMillis: oldest.Milliseconds(),
 		Retiring: r.retiring, Repairing: len(r.behind(s.timing.copiesLost)) > 0 || len(s.copies) > 0 || s.keptDue.Load(),
 	}
+	report.Problems = trouble.Expiry(s.id.Certificate())
 	problem := func(remedy, format string, args ...any) {
 		report.Problems = append(report.Problems, &pb.Problem{What: fmt.Sprintf("store %q ", s.name) + fmt.Sprintf(format, args...), Remedy: remedy})
 	}
@@ -96,8 +98,8 @@ func (s *Store) Report() *pb.StoreReport {
 	if oldest > longWait {
 		problem("check the link and the source", "has a read that has waited for %v", oldest.Round(time.Second))
 	}
-	for _, trouble := range s.troubles.Range {
-		report.Problems = append(report.Problems, trouble.(*pb.Problem))
+	for _, failure := range s.troubles.Range {
+		report.Problems = append(report.Problems, failure.(*pb.Problem))
 	}
 	slices.SortFunc(report.Problems, func(a, b *pb.Problem) int { return cmp.Compare(a.What, b.What) })
 	return report

@@ -3,6 +3,7 @@
 package trouble
 
 import (
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -11,6 +12,7 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/pki"
 	"farsnap/internal/printable"
 	"farsnap/internal/wire/pb"
 )
@@ -52,4 +54,12 @@ func (l *Log) List() []*pb.Problem {
 		problems = append(problems, l.failed[task])
 	}
 	return problems
+}
+
+// Expiry lists the end of a daemon's own certificate, once that is near.
+func Expiry(cert *x509.Certificate) []*pb.Problem {
+	if what, remedy := pki.ExpiryProblem(cert); what != "" {
+		return []*pb.Problem{{What: what, Remedy: remedy}}
+	}
+	return nil
 }

@@ -26,7 +26,8 @@ type SiteSurvey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Catalogs      []*CatalogAnswer       `protobuf:"bytes,1,rep,name=catalogs,proto3" json:"catalogs,omitempty"`
 	Stores        []*StoreAnswer         `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
-	Pins          []*Pin                 `protobuf:"bytes,3,rep,name=pins,proto3" json:"pins,omitempty"` // none without a majority
+	Pins          []*Pin                 `protobuf:"bytes,3,rep,name=pins,proto3" json:"pins,omitempty"`         // none without a majority
+	Problems      []*Problem             `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"` // of the machine that asked
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,6 +79,13 @@ func (x *SiteSurvey) GetStores() []*StoreAnswer {
 func (x *SiteSurvey) GetPins() []*Pin {
 	if x != nil {
 		return x.Pins
+	}
+	return nil
+}
+
+func (x *SiteSurvey) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
 	}
 	return nil
 }
@@ -351,12 +359,13 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\x1a\rcontrol.proto\x1a\rreplica.proto\x1a\vstore.proto\"\x99\x01\n" +
+	"farsnap.v1\x1a\fcommon.proto\x1a\rcontrol.proto\x1a\rreplica.proto\x1a\vstore.proto\"\xca\x01\n" +
 	"\n" +
 	"SiteSurvey\x125\n" +
 	"\bcatalogs\x18\x01 \x03(\v2\x19.farsnap.v1.CatalogAnswerR\bcatalogs\x12/\n" +
 	"\x06stores\x18\x02 \x03(\v2\x17.farsnap.v1.StoreAnswerR\x06stores\x12#\n" +
-	"\x04pins\x18\x03 \x03(\v2\x0f.farsnap.v1.PinR\x04pins\"\x84\x01\n" +
+	"\x04pins\x18\x03 \x03(\v2\x0f.farsnap.v1.PinR\x04pins\x12/\n" +
+	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems\"\x84\x01\n" +
 	"\rCatalogAnswer\x12*\n" +
 	"\x06member\x18\x01 \x01(\v2\x12.farsnap.v1.MemberR\x06member\x121\n" +
 	"\x06report\x18\x02 \x01(\v2\x19.farsnap.v1.ReplicaReportR\x06report\x12\x14\n" +
@@ -401,28 +410,30 @@ var file_status_proto_goTypes = []any{
 	(*AuditRequest)(nil),  // 3: farsnap.v1.AuditRequest
 	(*CatalogAudit)(nil),  // 4: farsnap.v1.CatalogAudit
 	(*Pin)(nil),           // 5: farsnap.v1.Pin
-	(*Member)(nil),        // 6: farsnap.v1.Member
-	(*ReplicaReport)(nil), // 7: farsnap.v1.ReplicaReport
-	(*StoreReport)(nil),   // 8: farsnap.v1.StoreReport
-	(*Empty)(nil),         // 9: farsnap.v1.Empty
+	(*Problem)(nil),       // 6: farsnap.v1.Problem
+	(*Member)(nil),        // 7: farsnap.v1.Member
+	(*ReplicaReport)(nil), // 8: farsnap.v1.ReplicaReport
+	(*StoreReport)(nil),   // 9: farsnap.v1.StoreReport
+	(*Empty)(nil),         // 10: farsnap.v1.Empty
 }
 var file_status_proto_depIdxs = []int32{
-	1, // 0: farsnap.v1.SiteSurvey.catalogs:type_name -> farsnap.v1.CatalogAnswer
-	2, // 1: farsnap.v1.SiteSurvey.stores:type_name -> farsnap.v1.StoreAnswer
-	5, // 2: farsnap.v1.SiteSurvey.pins:type_name -> farsnap.v1.Pin
-	6, // 3: farsnap.v1.CatalogAnswer.member:type_name -> farsnap.v1.Member
-	7, // 4: farsnap.v1.CatalogAnswer.report:type_name -> farsnap.v1.ReplicaReport
-	6, // 5: farsnap.v1.StoreAnswer.member:type_name -> farsnap.v1.Member
-	8, // 6: farsnap.v1.StoreAnswer.report:type_name -> farsnap.v1.StoreReport
-	9, // 7: farsnap.v1.Surveyor.Survey:input_type -> farsnap.v1.Empty
-	3, // 8: farsnap.v1.Auditor.Audit:input_type -> farsnap.v1.AuditRequest
-	0, // 9: farsnap.v1.Surveyor.Survey:output_type -> farsnap.v1.SiteSurvey
-	4, // 10: farsnap.v1.Auditor.Audit:output_type -> farsnap.v1.CatalogAudit
-	9, // [9:11] is the sub-list for method output_type
-	7, // [7:9] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: farsnap.v1.SiteSurvey.catalogs:type_name -> farsnap.v1.CatalogAnswer
+	2,  // 1: farsnap.v1.SiteSurvey.stores:type_name -> farsnap.v1.StoreAnswer
+	5,  // 2: farsnap.v1.SiteSurvey.pins:type_name -> farsnap.v1.Pin
+	6,  // 3: farsnap.v1.SiteSurvey.problems:type_name -> farsnap.v1.Problem
+	7,  // 4: farsnap.v1.CatalogAnswer.member:type_name -> farsnap.v1.Member
+	8,  // 5: farsnap.v1.CatalogAnswer.report:type_name -> farsnap.v1.ReplicaReport
+	7,  // 6: farsnap.v1.StoreAnswer.member:type_name -> farsnap.v1.Member
+	9,  // 7: farsnap.v1.StoreAnswer.report:type_name -> farsnap.v1.StoreReport
+	10, // 8: farsnap.v1.Surveyor.Survey:input_type -> farsnap.v1.Empty
+	3,  // 9: farsnap.v1.Auditor.Audit:input_type -> farsnap.v1.AuditRequest
+	0,  // 10: farsnap.v1.Surveyor.Survey:output_type -> farsnap.v1.SiteSurvey
+	4,  // 11: farsnap.v1.Auditor.Audit:output_type -> farsnap.v1.CatalogAudit
+	10, // [10:12] is the sub-list for method output_type
+	8,  // [8:10] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
