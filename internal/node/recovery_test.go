@@ -127,3 +127,29 @@ func TestAnotherSourceNeedsTheOperator(t *testing.T) {
 	old.readAll()
 	c.awaitHeld(next.UUID)
 }
+
+func TestBreakingHoldsBeforeARecoverySparesTheBaseOfTheNextDiff(t *testing.T) {
+	for _, lost := range [][]string{{"catalog"}, {"catalog", "ledger.json"}} {
+		t.Run(lost[len(lost)-1], func(t *testing.T) {
+			t.Parallel()
+			c := up(t, options{})
+			old := c.pin("old")
+			head := c.snapshot()
+			c.awaitHeld(old.uuid, head.UUID)
+			c.link.Cut()
+			stop(c.source)
+			for _, part := range lost {
+				c.source.wipe(part)
+			}
+			start(c.source)
+			c.report()
+
+			_, err := c.operator.Break(c.ctx, &pb.BreakRequest{All: true})
+			require.NoError(t, err)
+			require.Equal(t, []uuid.UUID{head.UUID}, c.fs.held())
+			c.link.Heal()
+			c.awaitHead(head.Number + 1)
+			assert.Zero(t, c.report().FilesScanned)
+		})
+	}
+}

@@ -96,7 +96,13 @@ func (s *daemon) Break(ctx context.Context, req *pb.BreakRequest) (*pb.HoldsRepl
 // chooseBreak spares the newest snapshot, without which the next would take a
 // full scan and make every file look changed.
 func chooseBreak(holds []*pb.Hold, req *pb.BreakRequest) ([]*pb.Hold, error) {
-	isNewest := func(h *pb.Hold) bool { return slices.Contains(h.Reasons, reasonNewest) }
+	spared := map[*pb.Hold]bool{}
+	for i, h := range holds {
+		// Until a lost catalog is recovered, it can't say which the next snapshot will be
+		// compared with: the head or, if the ledger is lost too, most likely the last.
+		spared[h] = slices.Contains(h.Reasons, reasonNewest) || h.Number == 0 && (i == len(holds)-1 || slices.Contains(h.Reasons, reasonHead))
+	}
+	isNewest := func(h *pb.Hold) bool { return spared[h] }
 	names := func(h *pb.Hold, name string) bool {
 		return name == h.Uuid || h.Number > 0 && name == strconv.FormatUint(h.Number, 10)
 	}
