@@ -21,11 +21,16 @@ const (
 	probeTimeout = 30 * time.Second
 )
 
+// newProbe returns a walker for the checker's own use.
+func (r *rig) newProbe() *walker {
+	return &walker{record: r.record, rand: rand.New(rand.NewPCG(r.rand.Uint64(), 0)), pace: rate.NewLimiter(rate.Inf, 0)}
+}
+
 // blackout reads some files, and at once takes the link and the power from the
 // whole destination. A new client must then read them again, with the link down.
 func (r *rig) blackout(ctx context.Context, who string) (heal func() error, err error) {
 	pin := fmt.Sprintf("blackout-%d", time.Now().UnixNano())
-	w := &walker{record: r.record, rand: rand.New(rand.NewPCG(r.rand.Uint64(), 0)), pace: rate.NewLimiter(rate.Inf, 0)}
+	w := r.newProbe()
 	visit := func(hydrated bool, do func()) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()

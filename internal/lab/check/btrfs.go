@@ -22,8 +22,6 @@ import (
 
 const (
 	btrfsSize = 8 << 30 // sparse
-	// btrfsInterval leaves time to survey each snapshot.
-	btrfsInterval = 2 * time.Second
 	// These files overfill a tiny store.
 	bulkFiles, bulkSize = 16, 1 << 20
 	// Each of two trees gets so many operations at first, and then a few at a time.
@@ -70,13 +68,13 @@ func (r *rig) startBtrfs() (*config.Btrfs, error) {
 		})
 	}
 	r.truth = surveyedTruth(surveys)
-	r.background(func(ctx context.Context) error { return surveyAll(ctx, cfg.Snapshots, surveys) })
+	r.background(func(ctx context.Context) error { return r.surveyAll(ctx, cfg.Snapshots, surveys) })
 	return cfg, nil
 }
 
 // surveyAll writes a record for each snapshot that appears in dir. A survey ends
 // when its snapshot goes, so there are no more at once than holds.
-func surveyAll(ctx context.Context, dir, surveys string) error {
+func (r *rig) surveyAll(ctx context.Context, dir, surveys string) error {
 	group, ctx := errgroup.WithContext(ctx)
 	seen := map[string]bool{}
 	for monitor.Sleep(ctx, surveyPause) {
@@ -87,11 +85,29 @@ func surveyAll(ctx context.Context, dir, surveys string) error {
 				continue
 			} else if id, err := subvolumeUUID(top); err == nil {
 				seen[top] = true
-				group.Go(func() error { return surveyOne(top, id, surveys) })
+				r.surveying.Add(1)
+				group.Go(func() error {
+					defer r.surveying.Add(-1)
+					return surveyOne(top, id, surveys)
+				})
 			}
 		}
 	}
 	return group.Wait()
+}
+
+// takeSnapshots asks for a snapshot only when no survey is under way. The source
+// holds its newest until then, so surveys finish however slow the machine is.
+func (r *rig) takeSnapshots(ctx context.Context) error {
+	for monitor.Sleep(ctx, interval) {
+		for r.surveying.Load() > 0 {
+			time.Sleep(surveyPause)
+		}
+		attempt, cancel := context.WithTimeout(ctx, attemptTime)
+		_, _ = r.source.Snapshot(attempt, false) // It may be down.
+		cancel()
+	}
+	return nil
 }
 
 // surveyOne goes through ordinary system calls, which the driver doesn't.
@@ -100,12 +116,11 @@ func surveyOne(top string, id uuid.UUID, surveys string) error {
 	if err != nil {
 		return err
 	}
-	var all calls
-	err = survey(directory(top), ".", &all)
+	all, err := survey(directory(top))
 	if still, _ := subvolumeUUID(top); still != id {
 		err = nil
 	} else {
-		record.add(entry{Calls: &all})
+		record.add(entry{Calls: all})
 	}
 	if err := errors.Join(err, record.close()); err != nil {
 		return fmt.Errorf("survey a snapshot: %w", err)

@@ -176,17 +176,35 @@ func (r *rig) shrinkStore(ctx context.Context, who string) (func() error, error)
 	return func() error { return r.resize(ctx, storeCapacity, who) }, void(err)
 }
 
-// evacuate puts the source over its budget, and returns once a pin has been
-// evacuated. The budget goes at the first restart of the source after budgetTime.
+// evacuate puts the source over its budget, and returns once a pin of its own has
+// been evacuated. Healing reads under that pin. The budget goes at the first restart
+// of the source after budgetTime.
 func (r *rig) evacuate(ctx context.Context, who string) (func() error, error) {
 	if err := r.restartWith(ctx, who, func(cfg *config.Config) { cfg.Source.HoldBudget = tinyBudget }); err != nil {
 		return nil, err
 	}
 	r.budgetEnds = time.Now().Add(budgetTime)
-	return nil, void(r.await(ctx, patience, func(ctx context.Context) error {
+	opening, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	v := &viewEntry{Client: "probe", Subtree: smallTree, Timeout: patience}
+	s, closeView := openView(opening, r.worker, r.record, v)
+	if s == nil {
+		return nil, unwell{errors.New(v.Err)}
+	}
+	read := func() error {
+		defer closeView()
+		w := r.newProbe()
+		w.enter(v.ID, s)
+		for i := 0; i < probeWalks && w.failures == 0; i++ {
+			w.walk()
+		}
+		w.flush()
+		return nil
+	}
+	return read, void(r.await(ctx, patience, func(ctx context.Context) error {
 		reply, err := r.site.Control().Pins(ctx, &pb.Empty{})
-		if err == nil && !slices.ContainsFunc(reply.Pins, func(pin *pb.Pin) bool { return pin.Hold > pin.Snapshot.Number }) {
-			err = errors.New("no pin was evacuated")
+		if err == nil && slices.ContainsFunc(reply.Pins, func(pin *pb.Pin) bool { return pin.Hold == v.Number }) {
+			err = fmt.Errorf("snapshot %d wasn't evacuated", v.Number)
 		}
 		return err
 	}))

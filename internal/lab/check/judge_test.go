@@ -209,8 +209,8 @@ func TestASurveyAnswersAsItsTreeDoes(t *testing.T) {
 	require.NoError(t, os.Mkdir(top+"/d", 0o755))
 	require.NoError(t, os.WriteFile(top+"/d/f", make([]byte, pieceSize+1), 0o644))
 	require.NoError(t, os.Symlink("d", top+"/l"))
-	var all calls
-	require.NoError(t, survey(directory(top), ".", &all))
+	all, err := survey(directory(top))
+	require.NoError(t, err)
 	lengths := map[question]int64{}
 	for _, c := range all.Calls {
 		lengths[c.Question] = c.Answer.Length

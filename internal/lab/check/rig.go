@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"farsnap/internal/config"
@@ -46,14 +47,15 @@ const (
 
 // rig is a lab with the means to break it.
 type rig struct {
-	options Options
-	rand    *rand.Rand
-	leftOut map[string]string
-	dir     string
-	diary   *os.File
-	record  *recorder
-	truth   Truth
-	undos   []func() error
+	options   Options
+	rand      *rand.Rand
+	leftOut   map[string]string
+	dir       string
+	diary     *os.File
+	record    *recorder
+	truth     Truth
+	surveying atomic.Int32 // btrfs snapshots
+	undos     []func() error
 
 	lab     *lab.Cluster
 	network *relay.Network
@@ -128,6 +130,9 @@ func (r *rig) build(ctx context.Context) (err error) {
 	} else if err := r.lab.AwaitSnapshot(ctx, 1); err != nil {
 		return err
 	}
+	if r.options.Btrfs {
+		r.background(r.takeSnapshots)
+	}
 	r.mayEnd = map[string]bool{}
 	if err := r.settle(ctx); err != nil {
 		return err
@@ -160,7 +165,7 @@ func (r *rig) createLab() (err error) {
 		o.Workers = workers
 	}
 	if r.options.Btrfs {
-		o.Interval = config.Duration(btrfsInterval)
+		o.Interval = config.Duration(24 * time.Hour) // see takeSnapshots
 		o.Btrfs, err = r.startBtrfs()
 	} else {
 		o.Synthetic = &config.Synthetic{Files: syntheticFiles, Seed: r.options.Seed, Changes: []int64{syntheticChanges}}

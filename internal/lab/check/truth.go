@@ -6,8 +6,10 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"sync"
 
 	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
 
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/tree"
@@ -72,24 +74,42 @@ func (m model) read(path string, p []byte, offset int64) (int, error) {
 	return e.ReadAt(p, offset)
 }
 
-// survey puts every question about name, and what is below it, to s.
-func survey(s subject, name string, all *calls) error {
+// surveyThreads lets a survey outrun the release of its snapshot on a busy machine.
+const surveyThreads = 16
+
+// survey puts every question about a tree to s.
+func survey(s subject) (*calls, error) {
+	var (
+		all   calls
+		mu    sync.Mutex
+		group errgroup.Group
+		visit func(name string) error
+	)
 	put := func(q question) (reply, error) {
 		r, err := ask(s, q)
+		mu.Lock()
+		defer mu.Unlock()
 		all.Calls = append(all.Calls, call{Question: q, Answer: r.answer})
 		return r, err
 	}
-	r, err := put(question{Verb: stat, Path: name})
-	if r.attr.IsDir() {
-		r, err = put(question{Verb: list, Path: name})
-		for _, c := range r.children {
-			err = errors.Join(err, survey(s, path.Join(name, c.name), all))
+	visit = func(name string) error {
+		r, err := put(question{Verb: stat, Path: name})
+		if r.attr.IsDir() {
+			r, err = put(question{Verb: list, Path: name})
+			for _, c := range r.children {
+				if below := func() error { return visit(path.Join(name, c.name)) }; !group.TryGo(below) {
+					err = errors.Join(err, below())
+				}
+			}
 		}
+		for piece := int64(0); r.attr.IsRegular() && piece <= r.attr.Size/pieceSize && err == nil; piece++ {
+			_, err = put(question{read, name, piece})
+		}
+		return err
 	}
-	for piece := int64(0); r.attr.IsRegular() && piece <= r.attr.Size/pieceSize && err == nil; piece++ {
-		_, err = put(question{read, name, piece})
-	}
-	return err
+	group.SetLimit(surveyThreads)
+	group.Go(func() error { return visit(".") })
+	return &all, group.Wait()
 }
 
 // surveyedTruth reads the records in dir, one for each snapshot. That of a

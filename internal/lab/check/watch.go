@@ -76,7 +76,12 @@ func (r *rig) settle(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			fresh = report.Newest.GetNumber() + 1
+			// A source that is recovering its catalog is behind the head.
+			reply, err := r.site.Control().Head(attempt, &pb.HeadRequest{})
+			if err != nil {
+				return err
+			}
+			fresh = max(report.Newest.GetNumber(), reply.Head.GetNumber()) + 1
 		}
 		return r.catalogsSound(attempt, fresh)
 	})

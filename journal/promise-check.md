@@ -1,0 +1,63 @@
+# Checking the promises under faults
+
+All runs were on a shared 32-core machine, at load averages from 40 to over 400.
+
+## Record first, judge afterwards
+
+Clients know nothing of the truth. They browse, and record each question with a length and a hash of the answer. That lets
+the same clients run on separate machines, and lets a kept record be judged again when a rule changes, which happened once.
+
+Partitions are relays, not network namespaces, so they need no root. Every process dials the same advertised address, so the
+relay finds the caller from its socket. A relay can also do what dropped packets rarely do for long: deliver a request and
+hold back only the reply. It can't lose or reorder single packets.
+
+## The truth on btrfs
+
+The source takes and releases its own snapshots, so the checker must read each while it lasts. Keeping clones would be
+simplest, but wasn't built: clones share the extents, so the holds would cost nothing and no budget would be passed.
+
+| Tried | Result |
+|---|---|
+| One thread reads each new snapshot; one a second | It fell behind. Up to 20% of calls went unjudged, and some snapshots were missed altogether |
+| A thread for each snapshot; one every 2 s | None missed, and 5 to 11% unjudged. With `-race` on two busy cores, all of them |
+| 16 threads, and the checker asks for a snapshot only when it has read the last | Kept: only the snapshot that a restart replaces can still go too soon |
+
+## Breaking the product on purpose
+
+Each line was changed in a scratch copy, and run with seed 1 and one kind of fault for 10 to 60 s.
+
+| Change | Check that failed | Violations |
+|---|---|---|
+| The source reads a file from its newest snapshot, whatever the version | `right-bytes` | 15 |
+| The agent's listing cache ignores the snapshot | `one-snapshot`, `right-bytes` | 447, 29 |
+| A named pin is never joined | `one-tree-a-job` | 4 |
+| A new pin takes a live pin's snapshot, not the head | `never-backwards`, `applied-stays` | 14, 14 |
+| The source scans in full after each start | `no-starting-over` | 2 |
+| A store skips `fdatasync` | `hydrated-stays` | 1 |
+| The destination lists no pins to the source | `pinned-stays` | 6 |
+| A catalog node panics when a transfer fails | `no-crash`, and `no-leak` as the nodes stayed dead | 2, 1 |
+| An empty catalog node never catches up | `recovers` | 2 |
+| The source never forgets a need | `no-leak` | 1 |
+
+The first of these passed at first. With 1% of files changed in each snapshot, nearly every old version was hydrated before it
+was overwritten. It is now 3%. Broken holds still bite seldom for the same reason: 8 to 36 failed reads in a seven-minute
+synthetic run, and none in the first three on btrfs. `enough-load` failed by itself whenever a run ended early.
+
+## What it found
+
+**`holds break --all` could release the newest snapshot** (btrfs, seed 106). Flipped bits had made the source drop its
+catalog, and it was still copying it back. Its holds then had no numbers, so none counted as the newest. The cost was a full
+scan, and new versions for every file. The free-space floor shared the code. An unknown head and an unknown last hold are
+now spared. The run got there only because the checker wrongly took that source for recovered; it now waits, and
+`internal/node` has the case as a test.
+
+Three failures were wrong guesses of the checker's:
+
+- Reads on a mount with a timeout failed after 2 ms. They had joined another thread's wait for the same page. Giving each its
+  own full wait would make N readers wait N times as long, so the product stayed, and its manual now says so. The judge allows
+  it only within a second of a real timeout on that worker and snapshot.
+- Catalog nodes seemed to leak trees: 68 to 105 after all jobs had ended. They reclaim in a lull of 5 s or every two minutes, and
+  snapshots a second apart leave no lull. The check now stops the source before it counts trees.
+- The memory test blamed 5,000 reads for 1.4 GB at the source and at the agent. The source had used 1.2 GB for its first scan,
+  of only 205,000 files, and the agent had filled its default cache of 1 GiB. The reads add 136 MB at the source, and 494 MB at an
+  agent with a 64 MiB cache, which has a buffer for each blocked thread.
