@@ -3,25 +3,20 @@ package site
 import (
 	"context"
 	"errors"
-	"io"
+	"maps"
 	"slices"
 	"sync"
-	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/block"
-	"farsnap/internal/wire"
+	"farsnap/internal/place"
 	"farsnap/internal/wire/pb"
 )
 
 // callBlocks is the most blocks that a store takes in one call.
 const callBlocks = 8192
-
-// framesField is the number of pb.BlockReply's frames.
-const framesField = 1
 
 // Ask says on whose behalf blocks are wanted, and how urgently.
 type Ask struct {
@@ -42,13 +37,13 @@ type Outcome struct {
 // checksum and was asked for. deliver must copy a frame to keep it. Without an
 // error, every block has been delivered or is listed in the outcome.
 func (s *Site) Read(ctx context.Context, ask Ask, ids []block.ID, deliver func(block.Frame)) (Outcome, error) {
-	e := errand{site: s, ask: ask, open: pb.StoreClient.Read, deliver: deliver}
+	e := errand{site: s, ask: ask, deliver: deliver}
 	return e.run(ctx, ids)
 }
 
 // Hydrate has the stores fetch blocks, and waits until they are on disk.
 func (s *Site) Hydrate(ctx context.Context, ask Ask, ids []block.ID) (Outcome, error) {
-	e := errand{site: s, ask: ask, open: pb.StoreClient.Hydrate}
+	e := errand{site: s, ask: ask}
 	return e.run(ctx, ids)
 }
 
@@ -56,7 +51,6 @@ func (s *Site) Hydrate(ctx context.Context, ask Ask, ids []block.ID) (Outcome, e
 type errand struct {
 	site    *Site
 	ask     Ask
-	open    func(pb.StoreClient, context.Context, *pb.BlockRequest, ...grpc.CallOption) (pb.Store_ReadClient, error)
 	deliver func(block.Frame) // nil in a Hydrate
 
 	mu      sync.Mutex
@@ -80,22 +74,10 @@ func (e *errand) route(ctx context.Context, ids []block.ID) {
 			e.fail(err)
 			return
 		}
-		shares := map[int][]block.ID{}
-		for _, id := range ids {
-			store := l.ring.Best(id, func(i int) bool { return !l.stores[i].suspect.Load() })
-			shares[store] = append(shares[store], id)
-		}
-		ids = shares[-1]
-		delete(shares, -1)
-		var calls sync.WaitGroup
-		for store, share := range shares {
-			if len(shares) == 1 {
-				e.visit(ctx, l.stores[store], share)
-			} else {
-				calls.Go(func() { e.visit(ctx, l.stores[store], share) })
-			}
-		}
-		calls.Wait()
+		shares := split(ids, l.stores, l.ring, func(p *peer) bool { return !p.suspect.Load() })
+		ids = shares[nil]
+		delete(shares, nil)
+		each(shares, func(p *peer, ids []block.ID) { e.visit(ctx, l, p, ids) })
 		if len(ids) > 0 {
 			pause(ctx, retryPause)
 		}
@@ -103,9 +85,10 @@ func (e *errand) route(ctx context.Context, ids []block.ID) {
 }
 
 // visit asks one store, and routes again what it leaves undone.
-func (e *errand) visit(ctx context.Context, p *peer, ids []block.ID) {
+func (e *errand) visit(ctx context.Context, l *layout, p *peer, ids []block.ID) {
 	for chunk := range slices.Chunk(ids, callBlocks) {
-		left, err := e.call(ctx, p, chunk)
+		owed := newDebt(chunk)
+		err := e.collect(ctx, l, p, owed)
 		switch status.Code(err) {
 		case codes.OK:
 		case codes.PermissionDenied, codes.InvalidArgument, codes.Unimplemented:
@@ -115,70 +98,89 @@ func (e *errand) visit(ctx context.Context, p *peer, ids []block.ID) {
 			if ctx.Err() == nil {
 				e.site.distrust(p)
 			}
-			e.route(ctx, left)
+			e.route(ctx, owed.left())
 		}
 	}
 }
 
-// call makes one call. With an error it returns the blocks still to ask for.
-func (e *errand) call(ctx context.Context, p *peer, ids []block.ID) (left []block.ID, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(patience, cancel)
-	defer silence.Stop()
-	owed := make(map[block.ID]bool, len(ids))
-	for _, id := range ids {
-		owed[id] = true
-	}
-	request := &pb.BlockRequest{Ids: block.PackIDs(ids), Class: e.ask.Class, Job: e.ask.Job, HydratedOnly: e.ask.HydratedOnly}
-	stream, err := e.open(pb.NewStoreClient(p.conn), ctx, request)
-	reply := &pb.BlockReply{}
-	lent := &wire.Lent{Message: reply, Field: framesField}
-	for err == nil {
-		if err = stream.RecvMsg(lent); err == nil {
-			silence.Reset(patience)
-			reply.Frames = lent.Bytes
-			err = e.take(reply, owed)
-		}
-		lent.Release()
-	}
-	if errors.Is(err, io.EOF) && (e.deliver == nil || len(owed) == 0) {
-		return nil, nil
-	}
-	return slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool { return !owed[id] }), err
-}
-
-// take handles one reply, and strikes the blocks that it settles off owed.
-func (e *errand) take(reply *pb.BlockReply, owed map[block.ID]bool) error {
-	for rest := reply.Frames; len(rest) > 0 && e.deliver != nil; {
-		frame, after, err := block.Parse(rest)
-		if err != nil {
+// collect gets blocks from their owner, and reads round it if it is slow or turns
+// out to be.
+func (e *errand) collect(ctx context.Context, l *layout, owner *peer, owed *debt) error {
+	direct := call{errand: e, to: owner, among: l.stores, withFrames: e.deliver != nil, hydratedOnly: e.ask.HydratedOnly}
+	if !direct.withFrames || l.site.Copies < 2 {
+		return direct.run(ctx, owed, owed.ids)
+	} else if owner.slow() {
+		if err := e.detour(ctx, l, owner, owed); err != nil {
 			return err
 		}
-		if id := frame.ID(); owed[id] {
-			delete(owed, id)
-			e.deliver(frame)
-		}
-		rest = after
+		return direct.run(ctx, owed, owed.left())
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	o := &e.outcome
-	o.ColdBytes += reply.ColdBytes
-	o.PulledBytes += reply.PulledBytes
-	o.PulledWireBytes += reply.PulledWireBytes
-	return errors.Join(settle(&o.Missing, reply.Missing, owed), settle(&o.Gone, reply.Gone, owed), settle(&o.Failed, reply.Failed, owed))
-}
-
-func settle(list *[]block.ID, packed []byte, owed map[block.ID]bool) error {
-	ids, err := block.UnpackIDs(packed)
-	for _, id := range ids {
-		if owed[id] {
-			delete(owed, id)
-			*list = append(*list, id)
-		}
+	ctx, cancel := context.WithCancel(ctx)
+	var hedge sync.WaitGroup
+	direct.late = func() {
+		hedge.Go(func() {
+			if e.detour(ctx, l, owner, owed) == nil && len(owed.left()) == 0 {
+				cancel()
+			}
+		})
+	}
+	err := direct.run(ctx, owed, owed.ids)
+	cancel()
+	if hedge.Wait(); err != nil && len(owed.left()) == 0 {
+		return nil
 	}
 	return err
+}
+
+// detour reads what it can from the second copies. For one that isn't made yet, the
+// owner hydrates the block and the second holder then relays it: the owner sends it
+// once for all readers, and is still the only one to use the link. An error is the
+// owner's.
+func (e *errand) detour(ctx context.Context, l *layout, owner *peer, owed *debt) error {
+	shares := split(owed.left(), l.stores, l.ring, func(p *peer) bool { return p != owner && !p.suspect.Load() })
+	maps.DeleteFunc(shares, func(p *peer, _ []block.ID) bool { return p == nil || p.slow() })
+	read := func(hydratedOnly bool) {
+		each(shares, func(p *peer, ids []block.ID) {
+			second := call{errand: e, to: p, among: l.stores, withFrames: true, hydratedOnly: hydratedOnly, framesOnly: true}
+			if second.run(ctx, owed, owed.among(ids)) != nil && ctx.Err() == nil {
+				e.site.distrust(p)
+			}
+		})
+	}
+	read(true)
+	lacking := owed.among(slices.Concat(slices.Collect(maps.Values(shares))...))
+	hydrate := call{errand: e, to: owner, hydratedOnly: e.ask.HydratedOnly}
+	if err := hydrate.run(ctx, owed, lacking); err != nil {
+		return err
+	}
+	read(false)
+	return nil
+}
+
+// split gives each block to the first usable peer in its order, or else to nil.
+func split(ids []block.ID, peers []*peer, ring place.Ring, usable func(*peer) bool) map[*peer][]block.ID {
+	shares := map[*peer][]block.ID{}
+	for _, id := range ids {
+		var p *peer
+		if i := ring.Best(id, func(i int) bool { return usable(peers[i]) }); i >= 0 {
+			p = peers[i]
+		}
+		shares[p] = append(shares[p], id)
+	}
+	return shares
+}
+
+// each runs do for all shares at once, and waits for them.
+func each(shares map[*peer][]block.ID, do func(*peer, []block.ID)) {
+	var calls sync.WaitGroup
+	for p, ids := range shares {
+		if len(shares) == 1 {
+			do(p, ids)
+		} else {
+			calls.Go(func() { do(p, ids) })
+		}
+	}
+	calls.Wait()
 }
 
 func (e *errand) fail(err error) {

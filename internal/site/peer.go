@@ -30,6 +30,9 @@ type peer struct {
 	// suspect keeps calls away from the node until it answers a ping, so that a
 	// dead node delays a process once and not on every call.
 	suspect atomic.Bool
+	// wait is how long its replies with blocks have lately taken; zero if unknown.
+	wait      atomic.Int64
+	slowUntil atomic.Pointer[time.Time]
 }
 
 func (s *Site) peer(address string, role pki.Role) *peer {

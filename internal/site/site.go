@@ -35,6 +35,8 @@ type Site struct {
 	layout atomic.Pointer[layout]
 	// trouble is why the last attempt on a catalog node failed, until one succeeds.
 	trouble atomic.Pointer[error]
+	// wait is how long replies with blocks have lately taken, from any peer.
+	wait atomic.Int64
 
 	mu    sync.Mutex
 	peers map[peerKey]*peer
