@@ -14,8 +14,13 @@ import (
 	"farsnap/internal/block"
 )
 
-// stripeBlocks is how many neighbouring blocks of a file share their stores.
-const stripeBlocks = 4
+// In a file over stripedSize, stripeBlocks neighbouring blocks share their stores, so
+// that a stream makes fewer calls. Other files are placed block by block, which
+// spreads a popular set of them more evenly.
+const (
+	stripedSize  = 64 << 20
+	stripeBlocks = 4
+)
 
 // Ring ranks a fixed set of stores for each block. It is immutable.
 type Ring struct{ seeds []uint64 }
@@ -55,7 +60,11 @@ func (r Ring) Order(id block.ID) []int {
 }
 
 func stripeKey(id block.ID) uint64 {
-	return mix(mix(mix(uint64(id.Stub.Ino))+id.Stub.Version.Tag) + uint64(id.Index/stripeBlocks))
+	stripe := id.Index
+	if id.Stub.Size > stripedSize {
+		stripe /= stripeBlocks
+	}
+	return mix(mix(mix(uint64(id.Stub.Ino))+id.Stub.Version.Tag) + uint64(stripe))
 }
 
 // mix is the SplitMix64 finaliser.
