@@ -17,8 +17,9 @@ const (
 	// A store is slow once its replies take this many times the median, plus the slack.
 	slowFactor = 4
 	slowSlack  = 100 * time.Millisecond
-	// slowFor is how long it is then read round before it gets another chance.
-	slowFor = 5 * time.Second
+	// slowFor is how long it is then read round. Each new chance, taken by every worker,
+	// floods it again.
+	slowFor = 30 * time.Second
 
 	watchInterval = 50 * time.Millisecond
 	// heartbeat is the longest that a store is silent while it waits for the source.
@@ -51,19 +52,26 @@ func (p *peer) usualWait(among []*peer) time.Duration {
 	return time.Duration(waits[len(waits)/2])
 }
 
-// noteWait sets the peer's wait, and marks it as slow if that is out of line.
-func (p *peer) noteWait(wait time.Duration, among []*peer) {
-	if p.slow() {
-		return
+// outOfLine reports whether a wait for the call's peer is that of a slow one. A queue
+// that moves between a few busy stores makes each in turn look slow beside the
+// median, but not beside recent replies as a whole.
+func (c *call) outOfLine(wait time.Duration) bool {
+	if wait <= slowSlack+slowFactor/2*time.Duration(c.site.wait.Load()) {
+		return false
 	}
-	if wait > slowSlack {
-		if usual := p.usualWait(among); usual > 0 && wait > slowFactor*usual+slowSlack {
-			p.slowUntil.Store(new(time.Now().Add(slowFor)))
-			slowPeers.Inc()
-			wait = usual
-		}
+	usual := c.to.usualWait(c.among)
+	return usual > 0 && wait > slowSlack+slowFactor*usual
+}
+
+// noteWait sets the peer's wait, or marks it as slow.
+func (c *call) noteWait(wait time.Duration) {
+	if p := c.to; !p.slow() && c.outOfLine(wait) {
+		p.slowUntil.Store(new(time.Now().Add(slowFor)))
+		p.wait.Store(0)
+		slowPeers.Inc()
+	} else if !p.slow() {
+		p.wait.Store(int64(wait))
 	}
-	p.wait.Store(int64(wait))
 }
 
 // watch times one call's replies.
@@ -73,11 +81,12 @@ type watch struct {
 
 	mu    sync.Mutex
 	timer *time.Timer // nil once stopped
-	last  time.Time
-	// silent is counted in ticks, so a stall of this process isn't held against the peer.
-	silent  time.Duration
-	excused time.Duration // of each silence, if the store may be waiting for the source
-	cold    bool
+	last  time.Time   // when frames last came
+	// The times since any reply and since progress are counted in ticks, so that a stall
+	// of this process isn't held against the peer.
+	silent, waited time.Duration
+	excused        time.Duration // of each silence, if the store may be waiting for the source
+	cold           bool
 }
 
 func (c *call) watch(giveUp func()) *watch {
@@ -101,18 +110,19 @@ func (w *watch) stop() {
 func (w *watch) heard(reply *pb.BlockReply) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	c, waited := w.call, time.Since(w.last)
-	w.last, w.silent = w.last.Add(waited), 0
+	c := w.call
+	w.silent = 0
 	if w.cold = w.cold || reply.ColdBytes > 0; w.cold {
-		w.excused = heartbeat
-	} else if c.withFrames {
-		w.excused = 0
-		usual := time.Duration(c.site.wait.Load())
-		c.site.wait.Store(int64(usual + (waited-usual)/16))
+		w.waited, w.excused = 0, heartbeat
+	} else if len(reply.Frames) > 0 {
+		waited := time.Since(w.last)
+		w.last, w.waited, w.excused = w.last.Add(waited), 0, 0
+		recent := time.Duration(c.site.wait.Load())
+		c.site.wait.Store(int64(recent + (waited-recent)/16))
 		if before := time.Duration(c.to.wait.Load()); before > 0 {
 			waited = before + (waited-before)/4
 		}
-		c.to.noteWait(waited, c.among)
+		c.noteWait(waited)
 	}
 }
 
@@ -123,11 +133,12 @@ func (w *watch) tick() {
 		return
 	}
 	c := w.call
-	w.silent += watchInterval
-	if waited := w.silent - w.excused; c.withFrames && waited > time.Duration(c.to.wait.Load()) {
-		c.to.noteWait(waited, c.among)
+	w.silent, w.waited = w.silent+watchInterval, w.waited+watchInterval
+	waited := w.waited - w.excused
+	if c.withFrames && waited > time.Duration(c.to.wait.Load()) {
+		c.noteWait(waited)
 	}
-	if c.late != nil && c.to.slow() {
+	if c.late != nil && c.to.slow() && c.outOfLine(waited) {
 		c.late()
 		c.late = nil
 	}

@@ -1,0 +1,154 @@
+package site
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/block"
+	"farsnap/internal/monitor"
+	"farsnap/internal/pki"
+	"farsnap/internal/tree"
+	"farsnap/internal/wire"
+	"farsnap/internal/wire/pb"
+	"farsnap/internal/wire/wiretest"
+)
+
+// A real store can't be made to crawl on cue, so these are scripted.
+type script struct {
+	// crawls keeps store 0 alive, but never sending a frame.
+	crawls bool
+	delay  time.Duration // of every store's frames
+	// uncopied leaves each block with its owner alone, and cold with nobody.
+	uncopied, cold bool
+
+	site     *Site
+	mu       sync.Mutex
+	asked    map[block.ID]int
+	hydrated map[block.ID]bool // by a call to the owner
+	strays   int               // blocks that a store had to get, though their owner hadn't
+}
+
+type scriptedStore struct {
+	pb.UnimplementedStoreServer
+	*script
+	number int
+}
+
+func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error {
+	for s.crawls && s.number == 0 {
+		if err := stream.Send(&pb.BlockReply{}); err != nil || !monitor.Sleep(stream.Context(), heartbeat) {
+			return err
+		}
+	}
+	ids, _ := block.UnpackIDs(request.Ids)
+	reply := &pb.BlockReply{}
+	s.mu.Lock()
+	for _, id := range ids {
+		s.asked[id]++
+		owner := s.site.layout.Load().ring.Order(id)[0] == s.number
+		has := !s.cold && (owner || !s.uncopied)
+		if !has && request.HydratedOnly {
+			reply.Missing = id.Append(reply.Missing)
+			continue
+		} else if !has && !owner && !s.hydrated[id] {
+			s.strays++
+		}
+		reply.Frames = append(reply.Frames, block.Seal(nil, id, []byte{1}, block.Plain)...)
+	}
+	s.mu.Unlock()
+	monitor.Sleep(stream.Context(), s.delay)
+	return stream.Send(reply)
+}
+
+func (s scriptedStore) Hydrate(request *pb.BlockRequest, stream pb.Store_HydrateServer) error {
+	if s.cold && request.HydratedOnly {
+		return stream.Send(&pb.BlockReply{Missing: request.Ids})
+	}
+	ids, _ := block.UnpackIDs(request.Ids)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range ids {
+		s.hydrated[id] = true
+	}
+	return nil
+}
+
+// read reads 200 blocks from four stores, and counts each one's deliveries.
+func (s *script) read(t *testing.T, ask Ask) (Outcome, map[block.ID]int) {
+	ca, members := wiretest.NewSite(t), &pb.Site{Copies: 2}
+	s.asked, s.hydrated = map[block.ID]int{}, map[block.ID]bool{}
+	var err error
+	nobody, _ := ca.Serve(ca.Identity(pki.Catalog).NewServer())
+	s.site, err = Connect(ca.Identity(pki.Worker), []string{nobody})
+	require.NoError(t, err)
+	t.Cleanup(s.site.Close)
+	for i := range 4 {
+		server := ca.Identity(pki.Store).NewServer()
+		server.Register(&pb.Store_ServiceDesc, scriptedStore{script: s, number: i}, wire.Access{"Read": {pki.Worker}, "Hydrate": {pki.Worker}})
+		address, _ := ca.Serve(server)
+		members.Stores = append(members.Stores, &pb.Member{Name: fmt.Sprint(i), Address: address})
+	}
+	s.site.layout.Store(s.site.arrange(members))
+
+	var ids []block.ID
+	for i := range 200 {
+		ids = append(ids, block.ID{Stub: tree.Stub{Ino: tree.Ino(i + 1), Version: tree.Version{Number: 1}, Size: 1}})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+	defer cancel()
+	var mu sync.Mutex
+	delivered := map[block.ID]int{}
+	outcome, err := s.site.Read(ctx, ask, ids, func(frame block.Frame) {
+		mu.Lock()
+		defer mu.Unlock()
+		delivered[frame.ID()]++
+	})
+	require.NoError(t, err)
+	return outcome, delivered
+}
+
+func assertAllOnce(t *testing.T, counts map[block.ID]int) {
+	assert.Len(t, counts, 200)
+	for id, n := range counts {
+		require.Equal(t, 1, n, id)
+	}
+}
+
+func TestCrawlingStoreIsReadRound(t *testing.T) {
+	t.Parallel()
+	s := &script{crawls: true}
+	_, delivered := s.read(t, Ask{HydratedOnly: true})
+	assertAllOnce(t, delivered)
+}
+
+func TestOnlyTheOwnerHydratesOnADetour(t *testing.T) {
+	t.Parallel()
+	for _, s := range []*script{{crawls: true, uncopied: true}, {crawls: true, cold: true}} {
+		_, delivered := s.read(t, Ask{})
+		assertAllOnce(t, delivered)
+		assert.NotEmpty(t, s.hydrated)
+		assert.Zero(t, s.strays)
+	}
+}
+
+func TestDetourFetchesNothingForHydratedOnly(t *testing.T) {
+	t.Parallel()
+	s := &script{crawls: true, cold: true}
+	outcome, delivered := s.read(t, Ask{HydratedOnly: true})
+	assert.Empty(t, delivered)
+	assert.Len(t, outcome.Missing, 200)
+}
+
+func TestNothingIsAskedTwiceWhenAllStoresAreBusy(t *testing.T) {
+	t.Parallel()
+	s := &script{delay: time.Second}
+	_, delivered := s.read(t, Ask{HydratedOnly: true})
+	assertAllOnce(t, delivered)
+	assertAllOnce(t, s.asked)
+}
