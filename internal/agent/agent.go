@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -25,6 +26,8 @@ import (
 	"farsnap/internal/agent/mounts"
 	"farsnap/internal/config"
 	"farsnap/internal/dirlock"
+	"farsnap/internal/neighbour"
+	"farsnap/internal/wire"
 	"farsnap/internal/wire/pb"
 )
 
@@ -74,6 +77,17 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	}
 	ctx, a.exit = context.WithCancel(ctx)
 	defer a.exit()
+	if cfg.Agent.PeerListen != "" {
+		peers, err := wire.Listen("agent.peer_listen", cfg.Agent.PeerListen)
+		if err != nil {
+			return err
+		}
+		go func() {
+			if err := neighbour.Serve(ctx, a.site, peers, cfg.Agent.PeerAdvertise); err != nil {
+				slog.Error("this worker no longer serves its neighbours", "error", err)
+			}
+		}()
+	}
 	server := grpc.NewServer(grpc.Creds(local.Credentials()), grpc.UnknownServiceHandler(a.forward),
 		grpc.MaxConcurrentStreams(maxCallsPerConnection), grpc.WaitForHandlers(true))
 	pb.RegisterAgentServer(server, service{agent: a})

@@ -111,6 +111,10 @@ type Agent struct {
 	Socket    string `toml:"socket,omitempty"`
 	Dir       string `toml:"dir"`
 	CacheSize Size   `toml:"cache_size,omitempty"` // in memory, for all views
+	// PeerListen is where other workers reach this one. Workers that have it pass
+	// popular contents to each other.
+	PeerListen    string `toml:"peer_listen,omitempty"`
+	PeerAdvertise string `toml:"peer_advertise,omitempty"` // default: PeerListen
 	// Scratch makes directories of every view writable.
 	Scratch []Scratch `toml:"scratch,omitempty"`
 }

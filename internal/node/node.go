@@ -16,6 +16,7 @@ import (
 	"farsnap/internal/control"
 	"farsnap/internal/dirlock"
 	"farsnap/internal/listing"
+	"farsnap/internal/neighbour"
 	"farsnap/internal/pki"
 	"farsnap/internal/replica"
 	"farsnap/internal/site"
@@ -66,6 +67,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		listing.New(c, cache/4).Register(server)
 		verify.Register(server, c, nil, pki.Catalog, pki.Store)
 		trail.New().Register(server)
+		neighbour.NewDirectory().Register(server)
 
 		stores, err := site.Connect(id, cfg.Destination.Catalogs)
 		if err != nil {

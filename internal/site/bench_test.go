@@ -23,9 +23,11 @@ import (
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/lab/wan"
 	"farsnap/internal/lease"
+	"farsnap/internal/neighbour"
 	"farsnap/internal/site"
 	"farsnap/internal/tree"
 	"farsnap/internal/view"
+	"farsnap/internal/wire"
 	"farsnap/internal/wire/pb"
 )
 
@@ -62,8 +64,10 @@ type storm struct {
 	*lab.Cluster
 	truth   synthetic.Tree
 	proxy   func(target string, options wan.Options) string
+	scout   *view.View // prepares a run
 	workers []*view.View
-	site    *site.Site
+	sites   []*site.Site
+	site    *site.Site // the last
 }
 
 // newStorm gives store-0 the link `first`.
@@ -88,9 +92,10 @@ func newStorm(b *testing.B, stores, workers int, first wan.Options) *storm {
 	require.NoError(b, s.AwaitSnapshot(b.Context(), 1))
 	cfg, err := config.Load(s.WorkerConfig(0))
 	require.NoError(b, err)
-	for range workers {
+	for range 1 + workers {
 		s.addWorker(cfg)
 	}
+	s.scout, s.workers, s.sites = s.workers[0], s.workers[1:], s.sites[1:]
 	return s
 }
 
@@ -116,6 +121,7 @@ func (s *storm) addWorker(cfg *config.Config) {
 	s.site, err = site.FromConfig(cfg)
 	require.NoError(s, err)
 	s.Cleanup(s.site.Close)
+	s.sites = append(s.sites, s.site)
 	keeper, err := lease.NewKeeper(s.site, "")
 	require.NoError(s, err)
 	s.Cleanup(keeper.Close)
@@ -125,6 +131,26 @@ func (s *storm) addWorker(cfg *config.Config) {
 	require.NoError(s, err)
 	s.Cleanup(v.Close)
 	s.workers = append(s.workers, v)
+}
+
+// befriend makes the workers neighbours, each behind a proxy. The first has the link
+// `first`, and stops serving when quit is called.
+func (s *storm) befriend(first wan.Options) (quit func()) {
+	for i, worker := range slices.Backward(s.sites) {
+		listener, err := wire.Listen("listen", "127.0.0.1:0")
+		require.NoError(s, err)
+		link := wan.Options{Rate: machineRate}
+		if i == 0 {
+			link = first
+		}
+		address := s.proxy(listener.Addr().String(), link)
+		var ctx context.Context
+		ctx, quit = context.WithCancel(s.Context())
+		s.Cleanup(quit)
+		go func() { _ = neighbour.Serve(ctx, worker, listener, address) }()
+	}
+	time.Sleep(3 * time.Second) // The first to attend learn of the last on their second call.
+	return quit
 }
 
 // file is the start of a file, as the site and the model have it.
@@ -137,9 +163,9 @@ type file struct {
 func (s *storm) file(path string) file {
 	want, err := s.truth.Lookup(path)
 	require.NoError(s, err)
-	entry := s.workers[0].Root()
+	entry := s.scout.Root()
 	for name := range strings.SplitSeq(path, "/") {
-		entry, err = s.workers[0].Lookup(s.Context(), entry.Ino, name)
+		entry, err = s.scout.Lookup(s.Context(), entry.Ino, name)
 		require.NoError(s, err)
 	}
 	return file{entry, &want, min(entry.Size, checkpointBytes)}
@@ -152,7 +178,7 @@ func (s *storm) sharedSet() (files []file) {
 	return files
 }
 
-// hydrate returns once the files have both their copies.
+// hydrate returns once the files have both their copies, and their order is known.
 func (s *storm) hydrate(files []file) {
 	var ids []block.ID
 	for _, f := range files {
@@ -160,6 +186,10 @@ func (s *storm) hydrate(files []file) {
 	}
 	_, err := s.site.Hydrate(s.Context(), site.Ask{Job: "warm"}, ids)
 	require.NoError(s, err)
+	for _, f := range files {
+		f.length = min(f.length, 1)
+		require.NoError(s, f.read(s.Context(), s.scout, make([]byte, 1)))
+	}
 	for before := int64(-1); before != s.sum((*pb.StoreReport).GetPeerBytes); time.Sleep(time.Second) {
 		before = s.sum((*pb.StoreReport).GetPeerBytes)
 	}
@@ -201,6 +231,7 @@ func (s *storm) run(files []file) {
 	link, err := s.Link(s.Context(), lab.LinkStats)
 	require.NoError(s, err)
 	served, cpu, started := s.sum((*pb.StoreReport).GetServedBytes), cpuTime(), time.Now()
+	slow := site.SlowPeers()
 	seconds := make([]float64, len(s.workers))
 	var group errgroup.Group
 	for i, v := range s.workers {
@@ -218,6 +249,7 @@ func (s *storm) run(files []file) {
 	require.NoError(s, group.Wait())
 	slices.Sort(seconds)
 	s.ReportMetric(0, "ns/op")
+	s.ReportMetric((site.SlowPeers()-slow)/float64(len(seconds)), "slow/worker")
 	s.ReportMetric(seconds[len(seconds)/2], "median-s")
 	s.ReportMetric(seconds[len(seconds)-1], "slowest-s")
 	s.ReportMetric((cpuTime()-cpu).Seconds()/float64(len(seconds)), "cpu-s/worker")
@@ -254,6 +286,38 @@ func BenchmarkOneBadStore(b *testing.B) {
 				}
 				s.run(files)
 			})
+		}
+	}
+}
+
+// BenchmarkFanOut has all workers read the same hydrated data from two stores, with
+// and without neighbours. Run it with -benchtime 1x.
+func BenchmarkFanOut(b *testing.B) {
+	sound := wan.Options{Rate: machineRate}
+	for _, perStore := range []int{1, 2, 4, 8, 23, 92} {
+		for _, data := range []string{"shared", "checkpoint"} {
+			for _, design := range []string{"stores", "neighbours", "one-slow", "one-quits"} {
+				if perStore != 23 && strings.HasPrefix(design, "one-") {
+					continue
+				}
+				b.Run(fmt.Sprintf("%d/%s/%s", perStore, data, design), func(b *testing.B) {
+					s := newStorm(b, 2, 2*perStore, sound)
+					files := []file{s.file("big/random.bin")}
+					if data == "shared" {
+						files = s.sharedSet()
+					}
+					s.hydrate(files)
+					switch design {
+					case "neighbours":
+						s.befriend(sound)
+					case "one-slow":
+						s.befriend(wan.Options{Rate: machineRate / 10})
+					case "one-quits":
+						time.AfterFunc(time.Second, s.befriend(sound))
+					}
+					s.run(files)
+				})
+			}
 		}
 	}
 }

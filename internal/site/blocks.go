@@ -24,6 +24,8 @@ type Ask struct {
 	Job   string
 	// HydratedOnly fetches nothing, and reports what is lacking as Missing.
 	HydratedOnly bool
+	// Popular says that other workers read these blocks too, so neighbours are asked first.
+	Popular bool
 }
 
 // Outcome sums up the stores' replies; pb.BlockReply explains the fields.
@@ -37,6 +39,12 @@ type Outcome struct {
 // checksum and was asked for. deliver must copy a frame to keep it. Without an
 // error, every block has been delivered or is listed in the outcome.
 func (s *Site) Read(ctx context.Context, ask Ask, ids []block.ID, deliver func(block.Frame)) (Outcome, error) {
+	e := errand{site: s, ask: ask, deliver: deliver}
+	return e.run(ctx, e.askNeighbours(ctx, ids))
+}
+
+// ReadStores is Read without the neighbours, for a worker that serves them.
+func (s *Site) ReadStores(ctx context.Context, ask Ask, ids []block.ID, deliver func(block.Frame)) (Outcome, error) {
 	e := errand{site: s, ask: ask, deliver: deliver}
 	return e.run(ctx, ids)
 }

@@ -6,8 +6,10 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"farsnap/internal/block"
+	"farsnap/internal/tree"
 	"farsnap/internal/wire"
 	"farsnap/internal/wire/pb"
 )
@@ -106,6 +108,9 @@ func (c *call) take(reply *pb.BlockReply, owed *debt) error {
 			c.deliver(frame)
 		}
 		rest = after
+	}
+	for _, ino := range reply.Popular {
+		c.site.popular.Add(tree.Ino(ino), time.Now())
 	}
 	if c.framesOnly {
 		return nil

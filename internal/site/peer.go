@@ -2,6 +2,7 @@ package site
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +58,7 @@ func (s *Site) distrust(p *peer) {
 	}
 	go func() {
 		defer p.suspect.Store(false)
-		for s.ctx.Err() == nil && s.layout.Load().has(p) {
+		for s.ctx.Err() == nil && (s.layout.Load().has(p) || slices.Contains(s.neighbours.Load().peers, p)) {
 			pause(s.ctx, probeInterval)
 			ctx, cancel := context.WithTimeout(s.ctx, patience)
 			err := wire.Ping(ctx, p.conn)

@@ -13,11 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/config"
 	"farsnap/internal/pki"
 	"farsnap/internal/place"
+	"farsnap/internal/tree"
 	"farsnap/internal/wire"
 	"farsnap/internal/wire/pb"
 )
@@ -37,6 +39,9 @@ type Site struct {
 	trouble atomic.Pointer[error]
 	// wait is how long replies with blocks have lately taken, from any peer.
 	wait atomic.Int64
+
+	neighbours atomic.Pointer[neighbours]
+	popular    *lru.Cache[tree.Ino, time.Time] // when a store last said so
 
 	mu    sync.Mutex
 	peers map[peerKey]*peer
@@ -60,6 +65,8 @@ func Connect(id *wire.Identity, catalogs []string) (*Site, error) {
 	s := &Site{id: id, seeds: catalogs, spread: rand.IntN(1 << 20), peers: map[peerKey]*peer{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.layout.Store(s.arrange(nil))
+	s.neighbours.Store(&neighbours{})
+	s.popular, _ = lru.New[tree.Ino, time.Time](maxPopular) // It fails only on its size.
 	go s.watch()
 	return s, nil
 }
@@ -85,6 +92,9 @@ func (s *Site) Close() {
 		_ = p.conn.Close()
 	}
 }
+
+// Identity returns the certificate with which s connects.
+func (s *Site) Identity() *wire.Identity { return s.id }
 
 // Latest returns the site as last heard, or nil.
 func (s *Site) Latest() *pb.Site { return s.layout.Load().site }

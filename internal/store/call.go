@@ -27,6 +27,9 @@ const (
 	// is slower reads the rest back from the disk.
 	maxHeldByCall = 16 << 20
 	maxHeld       = 256 << 20
+
+	// popularSize is the least at which a reader has time to act on a file's popularity.
+	popularSize = 8 << 20
 )
 
 // call is one request for blocks. One goroutine runs it, and only that one ever
@@ -134,7 +137,9 @@ func (c *call) answer(id block.ID, expected int) (found, slow bool) {
 		c.out.fields().DoneBytes += int64(id.Len())
 		return true, slow
 	}
-	e.hit()
+	if e.hit() && id.Stub.Size >= popularSize && !slices.Contains(c.out.rest.GetPopular(), uint64(id.Stub.Ino)) {
+		c.out.fields().Popular = append(c.out.fields().Popular, uint64(id.Stub.Ino))
+	}
 	c.out.add(e.buffer, expected)
 	return true, slow
 }

@@ -153,7 +153,7 @@ func (v *View) fetchHints() {
 	for ; t.fetched < len(t.hints) && within(t.fetched+1, files, bytes); t.fetched++ {
 		ids = block.Span(ids, t.hints[t.fetched].file, 0, smallFile)
 	}
-	finish := v.bring(site.Ask{HydratedOnly: true})(ids)
+	finish := v.bring(site.Ask{HydratedOnly: true, Popular: true})(ids)
 	go func() {
 		defer v.host.guesses.Release(1)
 		finish()

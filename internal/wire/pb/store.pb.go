@@ -102,7 +102,9 @@ type BlockReply struct {
 	PulledBytes     int64 `protobuf:"varint,6,opt,name=pulled_bytes,json=pulledBytes,proto3" json:"pulled_bytes,omitempty"`
 	PulledWireBytes int64 `protobuf:"varint,7,opt,name=pulled_wire_bytes,json=pulledWireBytes,proto3" json:"pulled_wire_bytes,omitempty"`
 	// The length of the blocks that were not yet hydrated when the call came.
-	ColdBytes     int64 `protobuf:"varint,8,opt,name=cold_bytes,json=coldBytes,proto3" json:"cold_bytes,omitempty"`
+	ColdBytes int64 `protobuf:"varint,8,opt,name=cold_bytes,json=coldBytes,proto3" json:"cold_bytes,omitempty"`
+	// Inodes of large files that several callers have just read from this store.
+	Popular       []uint64 `protobuf:"varint,9,rep,packed,name=popular,proto3" json:"popular,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +193,13 @@ func (x *BlockReply) GetColdBytes() int64 {
 		return x.ColdBytes
 	}
 	return 0
+}
+
+func (x *BlockReply) GetPopular() []uint64 {
+	if x != nil {
+		return x.Popular
+	}
+	return nil
 }
 
 type KeepRequest struct {
@@ -611,7 +620,7 @@ const file_store_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v1.ClassR\x05class\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\x12#\n" +
-	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\"\xf7\x01\n" +
+	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\"\x91\x02\n" +
 	"\n" +
 	"BlockReply\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x18\n" +
@@ -623,7 +632,8 @@ const file_store_proto_rawDesc = "" +
 	"\fpulled_bytes\x18\x06 \x01(\x03R\vpulledBytes\x12*\n" +
 	"\x11pulled_wire_bytes\x18\a \x01(\x03R\x0fpulledWireBytes\x12\x1d\n" +
 	"\n" +
-	"cold_bytes\x18\b \x01(\x03R\tcoldBytes\"3\n" +
+	"cold_bytes\x18\b \x01(\x03R\tcoldBytes\x12\x18\n" +
+	"\apopular\x18\t \x03(\x04R\apopular\"3\n" +
 	"\vKeepRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04pins\x18\x02 \x03(\tR\x04pins\"%\n" +

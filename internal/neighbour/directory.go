@@ -1,0 +1,94 @@
+// Package neighbour lets workers pass popular blocks to each other. A catalog node
+// puts them in small groups. Within a group each block has one keeper, chosen by
+// rendezvous hashing, which reads it from a store once and serves it to the rest.
+//
+// A keeper sends only blocks that are hydrated, and gives no verdicts. Whatever it
+// leaves out, for any reason, the reader asks of the stores.
+package neighbour
+
+import (
+	"context"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/pki"
+	"farsnap/internal/wire"
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	// groupSize is the factor by which the stores' load falls.
+	groupSize = 16
+	// A worker that hasn't attended for absence loses its place.
+	attendInterval = 2 * time.Second
+	absence        = 5 * attendInterval
+
+	maxWorkers       = 1 << 16
+	maxAddressLength = 300
+)
+
+// group holds when each member last attended.
+type group map[string]time.Time
+
+// Directory implements pb.NeighbourhoodServer.
+type Directory struct {
+	pb.UnimplementedNeighbourhoodServer
+
+	mu     sync.Mutex
+	groups []group
+	seats  map[string]int // into groups
+}
+
+// NewDirectory returns a directory that knows no worker.
+func NewDirectory() *Directory { return &Directory{seats: map[string]int{}} }
+
+// Register serves d to workers.
+func (d *Directory) Register(server *wire.Server) {
+	server.Register(&pb.Neighbourhood_ServiceDesc, d, wire.Access{"Attend": {pki.Worker}})
+}
+
+// Attend implements pb.NeighbourhoodServer. A worker stays in its group, unless that
+// is less than half full and an earlier one has room.
+func (d *Directory) Attend(_ context.Context, request *pb.Attendance) (*pb.Neighbours, error) {
+	address := request.Address
+	if _, _, err := net.SplitHostPort(address); err != nil || len(address) > maxAddressLength {
+		return nil, status.Error(codes.InvalidArgument, "a worker's address must be host:port; check agent.peer_advertise")
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	seat, seated := d.seats[address]
+	if !seated || d.count(seat) < groupSize/2 {
+		if seated {
+			delete(d.groups[seat], address)
+			delete(d.seats, address)
+		}
+		for seat = 0; seat < len(d.groups) && d.count(seat) == groupSize; {
+			seat++
+		}
+	}
+	if seat == maxWorkers/groupSize {
+		return &pb.Neighbours{}, nil
+	} else if seat == len(d.groups) {
+		d.groups = append(d.groups, group{})
+	}
+	d.groups[seat][address], d.seats[address] = time.Now(), seat
+	return &pb.Neighbours{Addresses: slices.Sorted(maps.Keys(d.groups[seat]))}, nil
+}
+
+// count drops a group's absentees, and returns how many members are left.
+func (d *Directory) count(seat int) int {
+	now := time.Now()
+	for address, seen := range d.groups[seat] {
+		if now.Sub(seen) > absence {
+			delete(d.groups[seat], address)
+			delete(d.seats, address)
+		}
+	}
+	return len(d.groups[seat])
+}
