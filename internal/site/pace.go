@@ -24,8 +24,6 @@ const (
 	watchInterval = 50 * time.Millisecond
 	// heartbeat is the longest that a store is silent while it waits for the source.
 	heartbeat = 500 * time.Millisecond
-	// maxPatience bounds the silence that a crowded site excuses.
-	maxPatience = 4 * patience
 )
 
 var slowPeers = promauto.NewCounter(prometheus.CounterOpts{
@@ -60,7 +58,7 @@ func (c *call) outOfLine(wait time.Duration) bool {
 		return false
 	}
 	usual := c.to.usualWait(c.among)
-	return usual > 0 && wait > slowSlack+slowFactor*usual
+	return wait > slowSlack+slowFactor*usual && (usual > 0 || wait > patience)
 }
 
 // noteWait sets the peer's wait, or marks it as slow.
@@ -142,7 +140,7 @@ func (w *watch) tick() {
 		c.late()
 		c.late = nil
 	}
-	if w.silent >= min(patience+slowFactor*time.Duration(c.site.wait.Load()), maxPatience) {
+	if w.silent >= min(c.to.patience()+slowFactor*time.Duration(c.site.wait.Load()), maxPatience) {
 		w.giveUp()
 	} else {
 		w.timer.Reset(watchInterval)

@@ -145,6 +145,13 @@ func TestDetourFetchesNothingForHydratedOnly(t *testing.T) {
 	assert.Len(t, outcome.Missing, 200)
 }
 
+func TestStoresThatOutlastPatienceStillAnswer(t *testing.T) {
+	t.Parallel()
+	s := &script{delay: patience * 3 / 2}
+	_, delivered := s.read(t, Ask{})
+	assertAllOnce(t, delivered)
+}
+
 func TestNothingIsAskedTwiceWhenAllStoresAreBusy(t *testing.T) {
 	t.Parallel()
 	s := &script{delay: time.Second}

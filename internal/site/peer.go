@@ -16,6 +16,18 @@ import (
 // node that is passed over costs only some repeated work.
 const patience = 2 * time.Second
 
+// On a crowded site, patience with a call for blocks grows up to maxPatience. It
+// doubles for pardonFor each time that a suspect proves to be alive.
+const (
+	maxPatience = 8 * patience
+	pardonFor   = time.Minute
+)
+
+type pardon struct {
+	patience time.Duration
+	given    time.Time
+}
+
 // probeInterval is the wait between pings of a suspect node.
 const probeInterval = 250 * time.Millisecond
 
@@ -31,6 +43,7 @@ type peer struct {
 	// suspect keeps calls away from the node until it answers a ping, so that a
 	// dead node delays a process once and not on every call.
 	suspect atomic.Bool
+	pardon  atomic.Pointer[pardon]
 	// wait is how long its replies with blocks have lately taken; zero if unknown.
 	wait      atomic.Int64
 	slowUntil atomic.Pointer[time.Time]
@@ -52,6 +65,13 @@ func (s *Site) peer(address string, role pki.Role) *peer {
 	return p
 }
 
+func (p *peer) patience() time.Duration {
+	if pardon := p.pardon.Load(); pardon != nil && time.Since(pardon.given) < pardonFor {
+		return pardon.patience
+	}
+	return patience
+}
+
 func (s *Site) distrust(p *peer) {
 	if !p.suspect.CompareAndSwap(false, true) {
 		return
@@ -60,10 +80,11 @@ func (s *Site) distrust(p *peer) {
 		defer p.suspect.Store(false)
 		for s.ctx.Err() == nil && (s.layout.Load().has(p) || slices.Contains(s.neighbours.Load().peers, p)) {
 			pause(s.ctx, probeInterval)
-			ctx, cancel := context.WithTimeout(s.ctx, patience)
+			ctx, cancel := context.WithTimeout(s.ctx, maxPatience) // A ping queues like the rest.
 			err := wire.Ping(ctx, p.conn)
 			cancel()
 			if err == nil {
+				p.pardon.Store(&pardon{min(2*p.patience(), maxPatience), time.Now()})
 				return
 			}
 		}
