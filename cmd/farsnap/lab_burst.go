@@ -41,12 +41,13 @@ status 1.`,
 	flags.IntVar(&options.Lab.Catalogs, "catalogs", options.Lab.Catalogs, "catalog nodes: 1, 3 or 5")
 	flags.IntVar(&options.Lab.Stores, "stores", options.Lab.Stores, "store nodes")
 	flags.IntVar(&options.Lab.Copies, "copies", options.Lab.Copies, "copies of hydrated contents: 1 or 2")
+	flags.BoolVar(&options.Lab.Neighbours, "neighbours", false, "have the mounts' agents pass popular contents to each other")
 	flags.Var(&options.Lab.StoreCapacity, "store-capacity", "of each store (default: 30 GB in all, or half of the free disk)")
 	flags.StringVar(&options.Dir, "dir", "", "the `directory` in which to make the lab (default: the temporary one)")
 	flags.StringVar(&options.Btrfs, "btrfs", "", "write the tree to a new subvolume in this `directory`, and use that as the source")
 	flags.StringVar(&options.Cluster, "cluster", "", "use the running lab in this `directory`, with its files, seed and diff")
 	cmd.MarkFlagsOneRequired("files", "cluster")
-	for _, ownLab := range []string{"files", "seed", "rtt", "rate", "catalogs", "stores", "copies", "store-capacity", "btrfs"} {
+	for _, ownLab := range []string{"files", "seed", "rtt", "rate", "catalogs", "stores", "copies", "neighbours", "store-capacity", "btrfs"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", ownLab)
 	}
 	report := reports(cmd)

@@ -62,10 +62,13 @@ func (c *Cluster) writeConfigs() error {
 		node := &config.Node{Name: name, Listen: c.address(storePorts + i), Dir: c.Data(name), Store: &config.Store{Capacity: o.StoreCapacity, CacheSize: o.StoreCache}}
 		configs[name] = &config.Config{Destination: site, Node: node}
 	}
-	for _, name := range numbered("worker", max(o.Workers, 1)) {
+	for i, name := range numbered("worker", max(o.Workers, 1)) {
 		configs[name] = &config.Config{
 			Destination: &config.Destination{Catalogs: site.Catalogs},
 			Agent:       &config.Agent{Dir: c.Data(name), Socket: filepath.Join(c.Dir, "run", name+".sock"), CacheSize: o.AgentCache},
+		}
+		if o.Neighbours {
+			configs[name].Agent.PeerListen = c.address(storePorts + o.Stores + i)
 		}
 	}
 	certs := filepath.Join(c.Dir, "certs")

@@ -54,6 +54,7 @@ type Options struct {
 	HoldBudget  config.Size
 	PinLifetime config.Duration
 	LookAhead   bool
+	Neighbours  bool // agents pass popular contents to each other
 
 	// Program is the farsnap binary. The default is the running one.
 	Program string `json:"-"`
