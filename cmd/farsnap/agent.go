@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/agent"
+	"farsnap/internal/agent/mounts"
 	"farsnap/internal/daemon"
 )
 
@@ -26,6 +27,10 @@ next agent carries on with them. --stop is the way to end them all.`,
 		}
 		if *stop {
 			return agent.Stop(cmd.Context(), cfg)
+		}
+		// Otherwise an ordinary user would be told of the real agent's status port.
+		if err := mounts.Check(); cfg.Agent != nil && err != nil {
+			return err
 		}
 		return daemon.Run(cmd.Context(), daemon.Agent, cfg, agent.Run)
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"farsnap/internal/config"
+	"farsnap/internal/dirlock"
 	"farsnap/internal/status"
 	"farsnap/internal/status/page"
 	"farsnap/internal/wire"
@@ -36,7 +37,7 @@ func Run(ctx context.Context, kind Kind, cfg *config.Config, serve func(context.
 	if own := kind.sections(cfg); cfg.Status != nil && len(rolesOf(own)) > 0 {
 		stop, err := serveHTTP(ctx, own)
 		if err != nil {
-			return err
+			return cmp.Or(alreadyRunning(own), err)
 		}
 		defer stop()
 	}
@@ -55,6 +56,28 @@ func (k Kind) sections(cfg *config.Config) *config.Config {
 		own.Source, own.Node = nil, nil
 	}
 	return &own
+}
+
+// alreadyRunning finds the likeliest reason for a port in use, which has a better
+// remedy than another port.
+func alreadyRunning(cfg *config.Config) error {
+	var key, dir string
+	switch {
+	case cfg.Source != nil:
+		key, dir = "source.dir", cfg.Source.Dir
+	case cfg.Node != nil:
+		key, dir = "node.dir", cfg.Node.Dir
+	default:
+		key, dir = "agent.dir", cfg.Agent.Dir
+	}
+	if _, err := os.Stat(dir); err != nil {
+		return nil // Take would make it.
+	}
+	lock, err := dirlock.Take(key, dir)
+	if err != nil {
+		return err
+	}
+	return lock.Close()
 }
 
 // setUpLog writes key=value lines, in which slog quotes and escapes any value that
