@@ -29,7 +29,7 @@ const (
 	maxHeld       = 256 << 20
 
 	// popularSize is the least at which a reader has time to act on a file's popularity.
-	popularSize = 8 << 20
+	popularSize = 4 << 20
 )
 
 // call is one request for blocks. One goroutine runs it, and only that one ever

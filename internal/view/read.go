@@ -141,7 +141,7 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID, class pb.Class) erro
 // fly reads blocks whose flights the caller has begun, and ends each as it lands.
 func (v *View) fly(ctx context.Context, ask site.Ask, ids []block.ID, deliver func(block.Frame)) (site.Outcome, error) {
 	flights := &v.host.blocks.flights
-	ask.Job = v.job
+	ask.Job, ask.Popular = v.job, ask.Popular || v.trail.amidHints()
 	outcome, err := v.host.site.Read(ctx, ask, ids, func(frame block.Frame) {
 		deliver(frame)
 		flights.end(frame.ID())

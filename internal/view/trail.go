@@ -35,6 +35,8 @@ const (
 	maxReportGap = 500 * time.Millisecond
 	// leadSlack covers a leader's wait for one cold file.
 	leadSlack = 150 * time.Millisecond
+
+	hitAfterglow = time.Second
 )
 
 type hint struct {
@@ -56,6 +58,7 @@ type trailState struct {
 	index           map[tree.Ino]int // into hints
 	cursor, fetched int              // into hints: the next to be read, and to be fetched
 	hits            int
+	lastHit         time.Time
 	ended           bool      // nothing is known to follow the hints
 	leaderWaits     int32     // cold waits that the leader had on this view's behalf
 	expected        time.Time // until when a reader may wait for the answer to a call
@@ -101,6 +104,14 @@ func (t *trailState) following() bool {
 	return t.leading.IsZero() && t.hits >= strayLimit && t.strays < strayLimit
 }
 
+// amidHints reports whether a hint has just proved right. What the view reads then,
+// large files too, others have most likely read before it.
+func (t *trailState) amidHints() bool {
+	t.Lock()
+	defer t.Unlock()
+	return time.Since(t.lastHit) < hitAfterglow
+}
+
 func (t *trailState) noteColdWait() {
 	t.Lock()
 	defer t.Unlock()
@@ -122,7 +133,7 @@ func (v *View) step(ctx context.Context, e *tree.Entry) {
 	}
 	if at, hinted := t.index[file.Ino]; hinted {
 		t.hits, t.strays, t.path = t.hits+1, 0, append(t.path[:0], file)
-		t.cursor, t.fetched = max(t.cursor, at+1), max(t.fetched, at)
+		t.cursor, t.fetched, t.lastHit = max(t.cursor, at+1), max(t.fetched, at), time.Now()
 		v.fetchHints()
 		if t.leaderWaits > 0 {
 			// Followers wait for the source too, through the leader, and have budgets of
