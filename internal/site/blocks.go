@@ -118,21 +118,20 @@ func (e *errand) collect(ctx context.Context, l *layout, owner *peer, owed *debt
 	if !direct.withFrames || l.site.Copies < 2 {
 		return direct.run(ctx, owed, owed.ids)
 	} else if owner.slow() {
-		if err := e.detour(ctx, l, owner, owed); err != nil {
+		if err := e.detour(ctx, l, owner, owed, false); err != nil {
 			return err
 		}
-		return direct.run(ctx, owed, owed.left())
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var hedge sync.WaitGroup
 	direct.late = func() {
 		hedge.Go(func() {
-			if e.detour(ctx, l, owner, owed) == nil && len(owed.left()) == 0 {
+			if e.detour(ctx, l, owner, owed, true) == nil && len(owed.left()) == 0 {
 				cancel()
 			}
 		})
 	}
-	err := direct.run(ctx, owed, owed.ids)
+	err := direct.run(ctx, owed, owed.left())
 	cancel()
 	if hedge.Wait(); err != nil && len(owed.left()) == 0 {
 		return nil
@@ -143,15 +142,15 @@ func (e *errand) collect(ctx context.Context, l *layout, owner *peer, owed *debt
 // detour reads what it can from the second copies. For one that isn't made yet, the
 // owner hydrates the block and the second holder then relays it: the owner sends it
 // once for all readers, and is still the only one to use the link. An error is the
-// owner's.
-func (e *errand) detour(ctx context.Context, l *layout, owner *peer, owed *debt) error {
+// owner's. A second holder that is slow too is used only in a race with the owner.
+func (e *errand) detour(ctx context.Context, l *layout, owner *peer, owed *debt, racing bool) error {
 	shares := split(owed.left(), l.stores, l.ring, func(p *peer) bool { return p != owner && !p.suspect.Load() })
-	maps.DeleteFunc(shares, func(p *peer, _ []block.ID) bool { return p == nil || p.slow() })
+	maps.DeleteFunc(shares, func(p *peer, _ []block.ID) bool { return p == nil || p.slow() && !racing })
 	read := func(hydratedOnly bool) {
 		each(shares, func(p *peer, ids []block.ID) {
-			second := call{errand: e, to: p, among: l.stores, withFrames: true, hydratedOnly: hydratedOnly, framesOnly: true}
-			if second.run(ctx, owed, owed.among(ids)) != nil && ctx.Err() == nil {
-				e.site.distrust(p)
+			if racing || !p.slow() {
+				second := call{errand: e, to: p, among: l.stores, withFrames: true, hydratedOnly: hydratedOnly}
+				second.try(ctx, owed, owed.among(ids), !racing)
 			}
 		})
 	}

@@ -97,6 +97,21 @@ func (c *call) run(ctx context.Context, owed *debt, ids []block.ID) error {
 	return err
 }
 
+// try takes the frames that a peer other than the owner will give, and reports whether
+// the call ended well. With impatient, it leaves a peer that turns out to be slow.
+func (c *call) try(ctx context.Context, owed *debt, ids []block.ID, impatient bool) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if c.framesOnly = true; impatient {
+		c.late = cancel
+	}
+	err := c.run(ctx, owed, ids)
+	if err != nil && ctx.Err() == nil {
+		c.site.distrust(c.to)
+	}
+	return err == nil
+}
+
 // take handles one reply.
 func (c *call) take(reply *pb.BlockReply, owed *debt) error {
 	for rest := reply.Frames; len(rest) > 0 && c.withFrames; {

@@ -67,14 +67,9 @@ func (e *errand) askNeighbours(ctx context.Context, ids []block.ID) []block.ID {
 	delete(shares, nil)
 	owed := newDebt(ids)
 	each(shares, func(p *peer, ids []block.ID) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
 		for chunk := range slices.Chunk(ids, callBlocks) {
-			c := call{errand: e, to: p, among: group.peers, withFrames: true, hydratedOnly: true, framesOnly: true, late: cancel}
-			if err := c.run(ctx, owed, chunk); err != nil {
-				if ctx.Err() == nil {
-					e.site.distrust(p)
-				}
+			c := call{errand: e, to: p, among: group.peers, withFrames: true, hydratedOnly: true}
+			if !c.try(ctx, owed, chunk, true) {
 				return
 			}
 		}
