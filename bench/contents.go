@@ -1,0 +1,154 @@
+package main
+
+import (
+	"context"
+	"io"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"farsnap/internal/lab/synthetic"
+	"farsnap/internal/monitor"
+)
+
+// The rows in this file read synthetic contents through farsnap's mounts.
+
+type file struct {
+	path string
+	synthetic.Entry
+}
+
+func (s *site) file(path string) file { return file{path, must(s.model.At(0).Lookup(path))} }
+
+// files returns, shuffled, the regular files below top that have a size in the range and one name.
+func (s *site) files(top string, least, most int64) (found []file) {
+	dir := s.file(top)
+	for path, e := range s.model.At(0).Walk(&dir.Entry) {
+		if e.IsRegular() && e.Nlink == 1 && e.Size >= least && e.Size <= most {
+			found = append(found, file{path, *e})
+		}
+	}
+	rand.Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
+	return found
+}
+
+// read checks a range of the file, and adds to count as it goes. It stops early when ctx ends.
+func (f file) read(ctx context.Context, mount string, offset, length int64, count *atomic.Int64) {
+	opened, buffer := must(os.Open(mount+"/"+f.path)), make([]byte, min(length, 1<<20))
+	defer opened.Close()
+	for end := offset + length; offset < end && ctx.Err() == nil; {
+		part := buffer[:min(int64(len(buffer)), end-offset)]
+		must(io.ReadFull(io.NewSectionReader(opened, offset, end-offset), part))
+		expect(f.Has(part, offset), "%q has wrong bytes after offset %d", f.path, offset)
+		offset += int64(len(part))
+		count.Add(int64(len(part)))
+	}
+}
+
+func bigFiles(r *run, files string) {
+	s := r.upSynthetic(files)
+	mount := s.mount()
+	for _, big := range [][2]string{{"random", synthetic.BigRandom}, {"text", synthetic.BigText}} {
+		f := s.file(big[1])
+		elapsed := seconds(func() { f.read(r.ctx, mount, 0, f.Size, new(atomic.Int64)) })
+		r.report(big[0]+"_percent_of_link", 100*float64(f.Size)/elapsed/linkRate)
+	}
+}
+
+// streams times cold small files on an idle link, and again while eight jobs fill
+// it with large files. The first job has twice the weight of the others.
+func streams(r *run, files string) {
+	const jobs, probes = 8, 100
+	s := r.upSynthetic(files, "--workers=9")
+	large, small := s.files("projects", 256<<20, math.MaxInt64), s.files("projects", 1<<10, 16<<10)
+	var mounts [jobs]string
+	for i := range mounts {
+		mounts[i] = s.mount()
+	}
+	prober := s.mount()
+	probe := func(figure string, files []file) {
+		var times []float64
+		for _, f := range files {
+			times = append(times, 1000*seconds(func() { f.read(r.ctx, prober, 0, f.Size, new(atomic.Int64)) }))
+		}
+		slices.Sort(times)
+		r.report(figure+"_p50_ms", times[len(times)/2])
+		r.report(figure+"_p99_ms", times[(len(times)*99+99)/100-1])
+	}
+	probe("idle", small[:probes])
+
+	s.atSource("limit", "--weight=job-0=2")
+	ctx, stop := context.WithCancel(r.ctx)
+	var group errgroup.Group
+	defer func() { stop(); check(group.Wait()) }()
+	var counts [jobs]atomic.Int64
+	for job, mount := range mounts {
+		group.Go(func() error {
+			return attempt(func() {
+				for i := job; ctx.Err() == nil; i += jobs {
+					expect(i < len(large), "the namespace has too few large files")
+					large[i].read(ctx, mount, 0, large[i].Size, &counts[job])
+				}
+			})
+		})
+	}
+	monitor.Sleep(ctx, 3*time.Second)
+	for job := range counts {
+		counts[job].Store(0)
+	}
+	elapsed, wire := s.cost(func() { probe("full", small[probes:2*probes]) })
+	var total, worst float64
+	var shares [jobs]float64
+	for job := range counts {
+		shares[job] = float64(counts[job].Load())
+		total += shares[job]
+	}
+	shares[0] /= 2
+	for _, share := range shares {
+		worst = max(worst, math.Abs(share*(jobs+1)/total-1))
+	}
+	r.report("read_percent_of_link", 100*total/elapsed/linkRate)
+	r.report("wire_percent_of_link", 100*wire/elapsed/linkRate)
+	r.report("worst_share_error_percent", 100*worst)
+}
+
+// scattered reads 3% of a large file in pieces of 1 MiB, and 3% of the files of a flat directory.
+func scattered(r *run, files string) {
+	s := r.upSynthetic(files)
+	mount, big := s.mount(), s.file(synthetic.BigRandom)
+	measure := func(figure string, threads, n int, read func(i int, count *atomic.Int64)) {
+		var count atomic.Int64
+		_, wire := s.cost(func() {
+			var group errgroup.Group
+			group.SetLimit(threads)
+			for i := range n {
+				group.Go(func() error { return attempt(func() { read(i, &count) }) })
+			}
+			check(group.Wait())
+			monitor.Sleep(r.ctx, time.Second) // for what was guessed and is still on its way
+		})
+		r.report(figure+"_read_mb", float64(count.Load())/1e6)
+		r.report(figure+"_wire_mb", wire/1e6)
+	}
+	const piece = 1 << 20
+	measure("file", 4, int(big.Size/piece*3/100), func(_ int, count *atomic.Int64) {
+		big.read(r.ctx, mount, rand.Int64N(big.Size-piece), piece, count)
+	})
+	scratch := s.file("scratch")
+	for dir := range s.model.At(0).List(&scratch.Entry) {
+		all := s.files("scratch/"+dir.Name, 1, piece)
+		n := len(all) * 3 / 100
+		for _, figure := range []string{"dir", "dir_look_ahead"} {
+			s.lookAhead = figure != "dir"
+			mount = s.mount()
+			measure(figure, 16, n, func(i int, count *atomic.Int64) { all[i].read(r.ctx, mount, 0, all[i].Size, count) })
+			all = all[n:]
+		}
+		return
+	}
+}
