@@ -11,7 +11,7 @@ import (
 	"farsnap/internal/wire"
 )
 
-// The exit statuses that all verbs share. docs/deployment.md lists them.
+// The exit statuses that all verbs share. docs/commands.md lists them.
 const (
 	exitFailure     = 1
 	exitUsage       = 2
