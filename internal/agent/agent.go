@@ -83,7 +83,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 			return err
 		}
 		go func() {
-			if err := neighbour.Serve(ctx, a.site, peers, cfg.Agent.PeerAdvertise); err != nil {
+			if err := neighbour.Serve(ctx, a.site, peers, peers.Addr().String()); err != nil {
 				slog.Error("this worker no longer serves its neighbours", "error", err)
 			}
 		}()

@@ -85,9 +85,8 @@ func (c *Config) Check() error {
 	if a := c.Agent; a != nil {
 		k.set("agent.dir", a.Dir, "a directory for the agent's state")
 		k.unit("agent.cache_size", a.CacheSize)
-		if a.PeerAdvertise != "" {
+		if a.PeerListen != "" {
 			k.address("agent.peer_listen", a.PeerListen)
-			k.reachable("agent.peer_advertise", a.PeerAdvertise)
 		}
 		for _, s := range a.Scratch {
 			k.set("agent.scratch.path", s.Path, "a directory within the tree")

@@ -113,8 +113,7 @@ type Agent struct {
 	CacheSize Size   `toml:"cache_size,omitempty"` // in memory, for all views
 	// PeerListen is where other workers reach this one. Workers that have it pass
 	// popular contents to each other.
-	PeerListen    string `toml:"peer_listen,omitempty"`
-	PeerAdvertise string `toml:"peer_advertise,omitempty"` // default: PeerListen
+	PeerListen string `toml:"peer_listen,omitempty"`
 	// Scratch makes directories of every view writable.
 	Scratch []Scratch `toml:"scratch,omitempty"`
 }

@@ -155,6 +155,5 @@ func (c *Config) SetDefaults() {
 	if a := c.Agent; a != nil {
 		a.Socket = cmp.Or(a.Socket, filepath.Join(a.Dir, "agent.sock"))
 		a.CacheSize = cmp.Or(a.CacheSize, 1<<30)
-		a.PeerAdvertise = cmp.Or(a.PeerAdvertise, a.PeerListen)
 	}
 }

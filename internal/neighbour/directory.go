@@ -10,11 +10,13 @@ import (
 	"context"
 	"maps"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/pki"
@@ -29,8 +31,7 @@ const (
 	attendInterval = 2 * time.Second
 	absence        = 5 * attendInterval
 
-	maxWorkers       = 1 << 16
-	maxAddressLength = 300
+	maxWorkers = 1 << 16
 )
 
 // group holds when each member last attended.
@@ -55,11 +56,15 @@ func (d *Directory) Register(server *wire.Server) {
 
 // Attend implements pb.NeighbourhoodServer. A worker stays in its group, unless that
 // is less than half full and an earlier one has room.
-func (d *Directory) Attend(_ context.Context, request *pb.Attendance) (*pb.Neighbours, error) {
-	address := request.Address
-	if _, _, err := net.SplitHostPort(address); err != nil || len(address) > maxAddressLength {
-		return nil, status.Error(codes.InvalidArgument, "a worker's address must be host:port; check agent.peer_advertise")
+func (d *Directory) Attend(ctx context.Context, request *pb.Attendance) (*pb.Neighbours, error) {
+	given, err := netip.ParseAddrPort(request.Address)
+	if err != nil || given.Addr().Zone() != "" {
+		return nil, status.Error(codes.InvalidArgument, "a worker's address must be an IP address without a zone, and a port; check agent.peer_listen")
 	}
+	if caller, known := peer.FromContext(ctx); known && given.Addr().IsUnspecified() {
+		given = netip.AddrPortFrom(caller.Addr.(*net.TCPAddr).AddrPort().Addr().Unmap(), given.Port())
+	}
+	address := given.String()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	seat, seated := d.seats[address]

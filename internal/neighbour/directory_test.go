@@ -2,12 +2,14 @@ package neighbour
 
 import (
 	"fmt"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/peer"
 
 	"farsnap/internal/wire/pb"
 )
@@ -16,7 +18,7 @@ func TestGroupsFillAndCloseRanks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := NewDirectory()
 		attend := func(worker int) []string {
-			reply, err := d.Attend(t.Context(), &pb.Attendance{Address: fmt.Sprint("w:", worker)})
+			reply, err := d.Attend(t.Context(), &pb.Attendance{Address: fmt.Sprint("127.0.0.1:", worker)})
 			require.NoError(t, err)
 			return reply.Addresses
 		}
@@ -26,9 +28,16 @@ func TestGroupsFillAndCloseRanks(t *testing.T) {
 		assert.Equal(t, attend(0), attend(groupSize-1))
 		time.Sleep(absence + time.Second)
 		attend(0)
-		assert.Equal(t, []string{"w:0", fmt.Sprint("w:", groupSize)}, attend(groupSize))
+		assert.Equal(t, []string{"127.0.0.1:0", fmt.Sprint("127.0.0.1:", groupSize)}, attend(groupSize))
 
 		_, err := d.Attend(t.Context(), &pb.Attendance{Address: "no port"})
-		assert.ErrorContains(t, err, "agent.peer_advertise")
+		assert.ErrorContains(t, err, "agent.peer_listen")
 	})
+}
+
+func TestAWorkerOnAllInterfacesIsListedWhereItCallsFrom(t *testing.T) {
+	ctx := peer.NewContext(t.Context(), &peer.Peer{Addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 9), Port: 50000}})
+	reply, err := NewDirectory().Attend(ctx, &pb.Attendance{Address: "[::]:7410"})
+	require.NoError(t, err)
+	assert.Equal(t, []string{"127.0.0.9:7410"}, reply.Addresses)
 }

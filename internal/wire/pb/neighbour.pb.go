@@ -22,8 +22,10 @@ const (
 )
 
 type Attendance struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"` // at which the worker serves
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The IP address and port at which the worker serves. An unspecified address
+	// stands for the one that the call comes from.
+	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
