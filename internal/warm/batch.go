@@ -77,7 +77,8 @@ func (b *batcher) add(f file) error {
 		}
 		left -= share
 		b.next = batch{f.job, append(b.next.ids, id), append(b.next.bytes, share), b.next.total + share}
-		if b.next.total >= batchBytes || len(b.next.ids) == batchBlocks {
+		// Only a fetch costs by the byte.
+		if len(b.next.ids) == batchBlocks || b.next.total >= batchBytes && b.task.Verb == pb.WarmVerb_WARM_VERB_WARM {
 			b.flush()
 		}
 	}
