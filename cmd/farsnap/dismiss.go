@@ -25,7 +25,7 @@ this on a catalog node. "farsnap status" names the worker and the number.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			number, err := strconv.ParseUint(args[0], 10, 64)
 			if err != nil {
-				return fmt.Errorf("%q is not a snapshot's number; give the one that `farsnap status` names", args[0])
+				return usageError{fmt.Errorf("%q is not a snapshot's number; give the one that `farsnap status` names", args[0])}
 			}
 			cfg, err := loadConfig()
 			if err != nil {
@@ -38,6 +38,7 @@ this on a catalog node. "farsnap status" names the worker and the number.`,
 			defer s.Close()
 			ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
 			defer cancel()
+			defer sayIfWaiting(cmd)()
 			_, err = s.Control().Dismiss(ctx, &pb.DismissRequest{Snapshot: number})
 			return agent.Plain(err)
 		},

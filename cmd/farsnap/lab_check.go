@@ -39,9 +39,9 @@ directory then stays. Without root, mounts and some faults are left out.`,
 	report := reports(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if o.Btrfs = *source == "btrfs"; !o.Btrfs && *source != "synthetic" {
-			return fmt.Errorf("--source %q is unknown; say synthetic or btrfs", *source)
+			return usageError{fmt.Errorf("--source %q is unknown; say synthetic or btrfs", *source)}
 		} else if o.Rate <= 0 {
-			return fmt.Errorf("--rate %d would check nothing; give a number above zero", o.Rate)
+			return usageError{fmt.Errorf("--rate %d would check nothing; give a number above zero", o.Rate)}
 		} else if o.Program, err = os.Executable(); err != nil {
 			return err
 		}
