@@ -45,6 +45,9 @@ read-ahead already under way, which is why Tensors shows nine throughout.
 Look-ahead's unread bytes were 361 of 623 to 654 MiB for Import, 245 of 251 for Some files, and none for All files. It
 asked for nothing in the workloads on one file.
 
+A later case, at load 60: 36 unaligned `pread`s of 1 MiB (3%) from four threads gave 1.3 / 53 / 419 under A, and
+0.9 / 42 / 111 under D.
+
 ## What was wrong, and the choice
 
 - Under A a tensor took several round trips while its window grew, and then the window overshot by four times its length.
@@ -59,9 +62,9 @@ asked for nothing in the workloads on one file.
 | Target | Result |
 |---|---|
 | Reading 3% moves at most 3 times that plus 256 MiB | Met: 111 and 77 of 364 MiB, and 259 of 298 |
-| A cold stream at 90% of the link | 98% at 400 Mb/s (25.6 s, A and D alike). Not shown on faster links: 57% at 1 Gb/s at load 500, and 28% at 10 Gb/s at load 140 |
-| A cold import in local time + 2.5 s | Not shown: 11.4 s against 3.5 to 4.4 s locally. With all files already in the stores it took 7.7 s, so half of the gap is the mount on busy cores. The 30 cold waits are 1.8 s of round trips |
-| `warm` of the environment in 1 s | Not shown: 4.4 s at best. It took 30 to 44 core-seconds, 17 to 27 of them at the source, where about half of a profile is zstd |
+| A cold stream at 90% of the link | 98% at 400 Mb/s (25.6 s, A and D alike). Not shown on faster links: 57% at 1 Gb/s at load 500, and 46% at 10 Gb/s at load 60, over only 2.2 s |
+| A cold import in local time + 2.5 s | Missed at load 55: 9.3 and 10.5 s against 3.0 and 2.6 s locally. The 27 to 29 cold waits took 2.1 to 2.8 s. With every file already in the stores it took 6.9 s, so most of the gap is the mount and the stores on busy cores, not the guessing |
+| `warm` of the environment in 1 s | Missed at load 60: 3.1 s. At load 500 it took 30 to 44 core-seconds, 17 to 27 of them at the source, where about half of a profile is zstd |
 
 ## The link's first window
 
