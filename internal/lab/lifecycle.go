@@ -39,7 +39,11 @@ func (c *Cluster) Start(ctx context.Context, who string) error {
 			}
 		}
 		group.Go(func() error {
-			return c.poll(ctx, []string{name}, func(ctx context.Context) error { return c.ping(ctx, name) })
+			ping, err := c.pinger(name)
+			if err != nil {
+				return err
+			}
+			return c.poll(ctx, []string{name}, ping)
 		})
 	}
 	return group.Wait()
@@ -64,31 +68,33 @@ func (c *Cluster) poll(ctx context.Context, names []string, try func(context.Con
 	return context.Cause(ctx)
 }
 
-func (c *Cluster) ping(ctx context.Context, name string) error {
+// pinger returns a call that succeeds if the process serves.
+func (c *Cluster) pinger(name string) (func(context.Context) error, error) {
 	if name == link {
-		_, err := c.Link(ctx, LinkStats)
-		return err
+		return func(ctx context.Context) error {
+			_, err := c.Link(ctx, LinkStats)
+			return err
+		}, nil
 	}
 	cfg, err := config.Load(c.Config(name))
 	if err != nil {
-		return err
+		return nil, err
 	} else if cfg.Agent != nil {
-		return agent.Ping(ctx, cfg)
-	}
-	id, err := wire.LoadIdentity(cfg.TLS)
-	if err != nil {
-		return err
+		return func(ctx context.Context) error { return agent.Ping(ctx, cfg) }, nil
 	}
 	address := c.address(sourcePort)
 	if cfg.Node != nil {
 		address = cfg.Node.Listen
 	}
-	conn, err := id.Dial(address, pki.Role(kindOf(name)))
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	return wire.Ping(ctx, conn)
+	id, err := wire.LoadIdentity(cfg.TLS)
+	return func(ctx context.Context) error {
+		conn, err := id.Dial(address, pki.Role(kindOf(name)))
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		return wire.Ping(ctx, conn)
+	}, err
 }
 
 // AwaitSnapshot returns once that snapshot or a later one is applied, and every
