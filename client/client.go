@@ -78,6 +78,9 @@ type FS struct {
 // Open pins a snapshot at the site that a worker's config file names. It waits,
 // for as long as ctx lasts, while the site can't grant a pin.
 func Open(ctx context.Context, configPath string, options Options) (*FS, error) {
+	if options.CacheSize < 0 || options.ReadTimeout < 0 {
+		return nil, errors.New("client.Options has a negative CacheSize or ReadTimeout; leave it zero for the default")
+	}
 	cfg, err := config.Load(configPath)
 	if err != nil {
 		return nil, err
@@ -94,7 +97,7 @@ func Open(ctx context.Context, configPath string, options Options) (*FS, error) 
 	if err == nil {
 		host := view.NewHost(f.site, cmp.Or(options.CacheSize, defaultCacheSize))
 		if f.view, err = host.Open(ctx, f.lease, view.Options{LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout}); err != nil {
-			err = errors.Join(err, f.lease.Undo(context.WithoutCancel(ctx)))
+			err = f.lease.Abandon(ctx, err)
 		}
 	}
 	if err != nil {

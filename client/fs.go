@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path"
 	"strings"
+	"sync"
 	"syscall"
 
 	"farsnap/internal/tree"
@@ -14,6 +15,12 @@ import (
 const maxSymlinks = 40
 
 var errOutside = errors.New("a symbolic link leads out of the tree")
+
+var memoryBytes = sync.OnceValue(func() uint64 {
+	var machine syscall.Sysinfo_t
+	_ = syscall.Sysinfo(&machine) // It fails only on a bad address.
+	return machine.Totalram * uint64(machine.Unit)
+})
 
 var (
 	_ fs.ReadDirFS  = (*FS)(nil)
@@ -65,11 +72,15 @@ func (f *FS) ReadDir(name string) ([]fs.DirEntry, error) {
 	return (&file{fs: f, path: name, entry: e}).ReadDir(-1)
 }
 
-// ReadFile implements fs.ReadFileFS.
+// ReadFile implements fs.ReadFileFS. A file that is longer than the machine's memory,
+// as a sparse one easily is, gives EFBIG.
 func (f *FS) ReadFile(name string) ([]byte, error) {
 	e, err := f.resolve("open", name, true)
 	if err != nil {
 		return nil, err
+	}
+	if uint64(e.Size) > memoryBytes() {
+		return nil, &fs.PathError{Op: "read", Path: name, Err: syscall.EFBIG}
 	}
 	data := make([]byte, e.Size)
 	if _, err := (&file{fs: f, path: name, entry: e}).ReadAt(data, 0); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"farsnap/internal/agent/local"
 	"farsnap/internal/agent/mounts"
+	"farsnap/internal/lease"
 	"farsnap/internal/tree"
 	"farsnap/internal/wire/pb"
 )
@@ -36,8 +37,8 @@ func mayReach(ctx context.Context, catalog pb.CatalogClient, pin *pb.Pin, caller
 			return err
 		}
 		if !maySearch(&dir.Attr, caller) {
-			return fmt.Errorf("permission denied: you may not enter %q, which is above the subtree; ask its owner at the source",
-				"/"+strings.Join(names[1:i+1], "/"))
+			return lease.Useless{Err: fmt.Errorf("permission denied: you may not enter %q, which is above the subtree; ask its owner at the source",
+				"/"+strings.Join(names[1:i+1], "/"))}
 		}
 		request.Dir = uint64(dir.Ino)
 	}

@@ -67,19 +67,18 @@ func (p *pinner) open(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 		v, err = p.host.Open(ctx, l, optionsOf(r))
 	}
 	if err != nil {
-		return nil, nil, errors.Join(err, giveUp(ctx, l))
+		return nil, nil, giveUp(ctx, l, err)
 	}
 	return l, v, nil
 }
 
-// giveUp lets go of a lease that led to no view. A job's pin stays, since its other
-// nodes and its next attempt need it.
-func giveUp(ctx context.Context, l *lease.Lease) error {
-	ctx = context.WithoutCancel(ctx)
+// giveUp lets go of a lease that led to no view, and returns why. A job's pin always
+// stays, since its other nodes and its next attempt need it.
+func giveUp(ctx context.Context, l *lease.Lease, why error) error {
 	if strings.HasPrefix(l.Pin().Name, jobPins) {
-		return l.Release(ctx)
+		return errors.Join(why, l.Release(context.WithoutCancel(ctx)))
 	}
-	return l.Undo(ctx)
+	return l.Abandon(ctx, why)
 }
 
 // pin makes a named pin, which nothing renews until a view joins it.

@@ -98,7 +98,7 @@ func (a *agent) join(ctx context.Context, caller *local.Caller, r *pb.ViewReques
 	switch {
 	case err != nil:
 		v.Close()
-		return nil, errors.Join(err, giveUp(ctx, l))
+		return nil, giveUp(ctx, l, err)
 	case m.lease != l:
 		v.Close()
 		_ = l.Release(ctx) // A shared pin has a name, so this only stops renewing.

@@ -84,7 +84,7 @@ func (p pinner) warm(ctx context.Context, caller *local.Caller, order *pb.WarmOr
 			v.Close()
 		}
 		if taken != nil {
-			_ = taken.Undo(context.WithoutCancel(ctx)) // It fails only when its context ends.
+			_ = taken.Release(context.WithoutCancel(ctx)) // It fails only when its context ends.
 		}
 	}()
 	open := func(ctx context.Context, id string) (v *view.View, err error) {

@@ -35,7 +35,10 @@ func openHighWater(dir string) (*highWater, error) {
 		return nil, err
 	}
 	h.number = file.Snapshot
-	return h, os.MkdirAll(dir, 0o700)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	return h, durable.SyncDir(filepath.Dir(dir))
 }
 
 func (h *highWater) get() uint64 {

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -23,11 +24,14 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
-// Renewals also bring word that a pin has ended, so they come at least this often.
-const renewInterval = 30 * time.Second
-
-// releaseWait is how long Release waits for the destination.
-const releaseWait = 3 * time.Second
+const (
+	// Renewals also bring word that a pin has ended, so they come at least this often.
+	renewInterval = 30 * time.Second
+	// askInterval is the least time between the renewals that Over causes.
+	askInterval = 5 * time.Second
+	// answerWait is how long Release and Over wait for the destination.
+	answerWait = 3 * time.Second
+)
 
 // Keeper is safe for concurrent use.
 type Keeper struct {
@@ -96,12 +100,12 @@ func (k *Keeper) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	l.made = reply.Pin.Id == request.Id
 	number := reply.Pin.Snapshot.GetNumber()
 	if l.made && number < floor {
-		err = fmt.Errorf("the destination offered snapshot %d after this worker has shown %d; let it catch up, and try again", number, floor)
+		err = Useless{fmt.Errorf("the destination offered snapshot %d after this worker has shown %d; let it catch up, and try again", number, floor)}
 	} else {
 		err = k.highWater.raise(number)
 	}
 	if err != nil {
-		return nil, errors.Join(err, l.Undo(ctx))
+		return nil, l.Abandon(ctx, err)
 	}
 	return l, nil
 }
@@ -174,6 +178,7 @@ type Lease struct {
 	made   bool // Acquire made the pin
 	live   context.Context
 	end    context.CancelFunc
+	asked  atomic.Pointer[time.Time] // by Over
 }
 
 // Pin returns the pin, which the caller must not change.
@@ -182,13 +187,35 @@ func (l *Lease) Pin() *pb.Pin { return l.pin }
 // Ended is closed once the destination has said that the pin is over.
 func (l *Lease) Ended() <-chan struct{} { return l.live.Done() }
 
+// Over reports whether the pin has ended, without waiting for the next renewal: it
+// asks the destination, unless it did so a moment ago.
+func (l *Lease) Over(ctx context.Context) bool {
+	if asked := l.asked.Load(); l.live.Err() == nil && (asked == nil || time.Since(*asked) > askInterval) {
+		ctx, cancel := context.WithTimeout(ctx, answerWait)
+		defer cancel()
+		_ = l.keeper.Renew(ctx) // Without an answer, the pin counts as live.
+		l.asked.Store(new(time.Now()))
+	}
+	return l.live.Err() != nil
+}
+
 // Release stops renewing, and ends a pin that has no name. If the destination is
 // slow to answer, the keeper goes on trying after Release has returned.
 func (l *Lease) Release(ctx context.Context) error { return l.release(ctx, l.pin.Name == "") }
 
-// Undo is Release for a lease that turned out to be useless. It also ends a
-// named pin, if acquiring this lease made it.
-func (l *Lease) Undo(ctx context.Context) error { return l.release(ctx, l.made) }
+// Useless wraps an error that lies in the pin itself, such as a subtree that its
+// snapshot lacks.
+type Useless struct{ Err error }
+
+func (u Useless) Error() string { return u.Err.Error() }
+
+// Abandon is Release for a lease that led to no view, and returns why. A named pin
+// that this lease made ends too if it is Useless. After any other failure it stays,
+// since other workers may have joined it.
+func (l *Lease) Abandon(ctx context.Context, why error) error {
+	_, useless := errors.AsType[Useless](why)
+	return errors.Join(why, l.release(context.WithoutCancel(ctx), l.pin.Name == "" || l.made && useless))
+}
 
 func (l *Lease) release(ctx context.Context, unpin bool) error {
 	k := l.keeper
@@ -205,7 +232,7 @@ func (l *Lease) release(ctx context.Context, unpin bool) error {
 	}()
 	select {
 	case <-done:
-	case <-time.After(releaseWait):
+	case <-time.After(answerWait):
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -50,7 +50,7 @@ func (r *demand) run(ctx context.Context) error {
 	}
 	class := v.readAhead(r.file.Stub(), r.offset, r.offset+int64(len(r.into)))
 	var lacking []block.ID
-	for id := (block.ID{Stub: r.file.Stub(), Index: r.offset / block.Size}); id.Offset() < r.offset+int64(len(r.into)); id.Index++ {
+	for _, id := range block.Span(make([]block.ID, 0, maxDemand/block.Size+1), r.file.Stub(), r.offset, r.offset+int64(len(r.into))) {
 		if found, err := r.fromCache(id); err != nil {
 			return err
 		} else if !found {

@@ -29,6 +29,9 @@ const (
 	maxTracked = 4096    // files
 )
 
+// maxGuessedOffset keeps the windows' ends from overflowing in a sparse file of 8 EiB.
+const maxGuessedOffset = 1 << 62
+
 // A wait for the source is worth the bytes that a guess could have brought in
 // that time. Long waits mean a busy link, which would have brought no more.
 const (
@@ -158,7 +161,7 @@ func (v *View) nearLimit() int64 {
 
 // readAhead notes a read and moves its run's windows. It returns the read's class.
 func (v *View) readAhead(file tree.Stub, start, end int64) pb.Class {
-	if file.Size <= block.Size {
+	if file.Size <= block.Size || end > maxGuessedOffset {
 		return pb.Class_CLASS_WAITED
 	}
 	v.files.mu.Lock()

@@ -73,6 +73,7 @@ type Options struct {
 // View is safe for concurrent use.
 type View struct {
 	host    *Host
+	lease   *lease.Lease
 	pin     *pb.Pin
 	job     string
 	version tree.Version
@@ -99,7 +100,7 @@ func (h *Host) Open(ctx context.Context, l *lease.Lease, options Options) (*View
 	if subtree := string(v.pin.Subtree); err == nil && subtree != "" {
 		for name := range strings.SplitSeq(subtree, "/") {
 			if root, err = v.lookupRemote(ctx, root.Ino, name); errors.Is(err, fs.ErrNotExist) || err == nil && !root.IsDir() {
-				err = fmt.Errorf("snapshot %d has no directory %q; give a path within the tree, without symbolic links", v.version.Number, subtree)
+				err = lease.Useless{Err: fmt.Errorf("snapshot %d has no directory %q; give a path within the tree, without symbolic links", v.version.Number, subtree)}
 			}
 			if err != nil {
 				break
@@ -124,7 +125,7 @@ func (h *Host) Reopen(l *lease.Lease, options Options, root tree.Entry) *View {
 
 func (h *Host) newView(l *lease.Lease, options Options) *View {
 	pin := l.Pin()
-	v := &View{host: h, pin: pin, job: cmp.Or(pin.Name, pin.Id), version: pin.Snapshot.Tree().Version(), options: options}
+	v := &View{host: h, lease: l, pin: pin, job: cmp.Or(pin.Name, pin.Id), version: pin.Snapshot.Tree().Version(), options: options}
 	v.ctx, v.cancel = context.WithCancelCause(context.Background())
 	v.walk.init()
 	v.files.init()
@@ -169,7 +170,7 @@ func (v *View) wait(ctx context.Context, call func(context.Context) error) error
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(context.Cause(v.ctx), ErrStale):
+	case errors.Is(context.Cause(v.ctx), ErrStale), errors.Is(err, ErrGone) && v.lease.Over(ctx):
 		return ErrStale
 	case ctx.Err() != nil:
 		return context.Cause(ctx)

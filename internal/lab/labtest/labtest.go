@@ -4,6 +4,7 @@ package labtest
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 
 	"farsnap/internal/config"
 	"farsnap/internal/lab"
+	"farsnap/internal/site"
 )
 
 // commandTime bounds one command, so that a hang fails its test by name.
@@ -99,6 +101,23 @@ func (l *Lab) Run(as string, args ...string) string {
 	output, err := cmd.Output()
 	require.NoError(l.t, err, "farsnap %q: %s", args, &stderr)
 	return string(output)
+}
+
+// RunJSON is Run with --json, and decodes the output into report.
+func (l *Lab) RunJSON(report any, as string, args ...string) {
+	l.t.Helper()
+	require.NoError(l.t, json.Unmarshal([]byte(l.Run(as, append(args, "--json")...)), report))
+}
+
+// Site connects as worker 0, for the rest of the test.
+func (l *Lab) Site() *site.Site {
+	l.t.Helper()
+	cfg, err := config.Load(l.WorkerConfig(0))
+	require.NoError(l.t, err)
+	s, err := site.FromConfig(cfg)
+	require.NoError(l.t, err)
+	l.t.Cleanup(s.Close)
+	return s
 }
 
 // Moved returns how many bytes crossed the link to the destination during do.
