@@ -19,8 +19,8 @@ simplest, but wasn't built: clones share the extents, so the holds would cost no
 | Tried | Result |
 |---|---|
 | One thread reads each new snapshot; one a second | It fell behind. Up to 20% of calls went unjudged, and some snapshots were missed altogether |
-| A thread for each snapshot; one every 2 s | None missed, and 5 to 11% unjudged. With `-race` on two busy cores, all of them |
-| 16 threads, and the checker asks for a snapshot only when it has read the last | Kept: only the snapshot that a restart replaces can still go too soon |
+| A thread for each snapshot; one every 2 s | None missed, and 5 to 24% unjudged. With `-race` on two busy cores, all of them |
+| 16 threads, and the checker asks for a snapshot only when it has read the last | Kept. None of 2.1 million calls went unjudged, though the snapshot that a restart replaces can still go too soon |
 
 ## Breaking the product on purpose
 
