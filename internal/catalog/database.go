@@ -126,9 +126,6 @@ func (c *Catalog) pebbleOptions() *pebble.Options {
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// A diff seeks all over the tree, which Pebble would answer by rewriting it.
 	options.Experimental.ReadSamplingMultiplier = -1
-	// So would it the scattered deletions of each Reclaim. They go down the levels
-	// with everything else instead.
-	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	for level := range options.Levels {
 		options.Levels[level].BlockSize = 16 << 10
 		options.Levels[level].IndexBlockSize = 256 << 10 // One block indexes a whole table.

@@ -148,3 +148,25 @@ func diskBytes(dir string) (total int64) {
 	})
 	return total
 }
+
+// BenchmarkChurn folds large diffs and reclaims after each, to show where the disk
+// levels off and what compactions cost on the way.
+func BenchmarkChurn(b *testing.B) {
+	d, err := synthetic.Open(config.Synthetic{Files: *benchFiles, Changes: []int64{*benchChanges}, Seed: 1}, b.TempDir())
+	require.NoError(b, err)
+	defer d.Close()
+	dir := b.TempDir()
+	source := newNode(b, wiretest.NewSite(b), vfs.Default, dir)
+	for newest, rounds := foldNext(b, d, source), 0; ; rounds += 5 {
+		b.Logf("after %d diffs: %d bytes a name", rounds, diskBytes(dir)/newest.Entries)
+		if rounds == 20 {
+			return
+		}
+		timed(b, "five diffs", func() {
+			for range 5 {
+				newest = foldNext(b, d, source)
+				require.NoError(b, source.Reclaim(ctx, func(tree.Snapshot) bool { return false }))
+			}
+		})
+	}
+}
