@@ -27,7 +27,9 @@ is a full pass over the tree. There were six: two in the fold, one in the sender
 
 The nodes still look up every record. That is what makes the digest a check of their own data and not of the diff alone.
 
-## Where it stands
+## After the first round
+
+[catalog-cpu.md](catalog-cpu.md) has the next round, and later figures.
 
 50M files and three nodes, at a load of 35 to 60. The last row is from an earlier run, at about 90.
 
