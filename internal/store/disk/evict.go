@@ -115,9 +115,11 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 	generation := d.generation()
 	from, size := d.space.describe(seg)
 	residents, bytes := d.judge(seg, rows, from, pressed)
-	for _, to := range []pool{kept, protected} {
+	for _, to := range []pool{kept, protected, probation} {
 		if pressed && bytes[to] >= size-size/8 {
-			d.unshare(residents)
+			if to != probation {
+				d.unshare(residents)
+			}
 			d.space.requeue(seg, to)
 			return nil
 		}
@@ -141,8 +143,12 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 
 // judge decides where each block goes. Labelled blocks always stay. Under
 // pressure the only others are those that a second job has read, which one job's
-// pass over its slice can't bring about.
+// pass over its slice can't bring about, and those of light jobs among heavy ones.
 func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residents []resident, bytes [pools + 1]int64) {
+	var spared map[uint32]bool
+	if pressed && from == probation {
+		spared = d.space.sparedJobs()
+	}
 	for _, r := range rows {
 		at, _, ok := d.locate(r.id)
 		if !ok || !at.samePlace(seg.locationOf(r, Use{})) {
@@ -154,6 +160,8 @@ func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residen
 			to = kept
 		case at.use.Shared:
 			to = protected
+		case spared[at.use.Job]:
+			to = probation
 		case pressed || from == kept:
 			to = pools
 		}

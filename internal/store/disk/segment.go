@@ -49,6 +49,7 @@ type segment struct {
 	// Guarded by space.mu.
 	pool       pool
 	size, dead int64
+	filled     tally
 	writer     *writer // nil once sealed
 }
 

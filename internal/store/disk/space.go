@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 )
 
 // space accounts for the segments, and holds writers back at the capacity.
@@ -24,6 +25,9 @@ type space struct {
 	evicted  int64
 	stuck    error // why the evictor can't make room
 	closed   bool
+
+	lastFetch map[uint32]time.Time // by job, for the last lightGrace
+	sparing   bool                 // what sparedJobs last decided
 }
 
 func (s *space) init(capacity int64) {
@@ -31,6 +35,7 @@ func (s *space) init(capacity int64) {
 	s.segmentSize = min(max(capacity/128, 512<<10), 1<<30)
 	s.wake = make(chan struct{}, 1)
 	s.dirty = map[*segment]bool{}
+	s.lastFetch = map[uint32]time.Time{}
 	s.freed.L = &s.mu
 }
 
@@ -99,7 +104,7 @@ func (s *space) unreserve(n int64) {
 func (s *space) create(w *writer) *segment {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	seg := &segment{number: s.next, pool: w.pool, salt: rand.Uint64(), writer: w}
+	seg := &segment{number: s.next, pool: w.pool, salt: rand.Uint64(), writer: w, filled: tally{}}
 	s.next++
 	s.segments = append(s.segments, seg)
 	s.bySalt.Store(seg.salt, seg)
@@ -119,7 +124,7 @@ func (s *space) grow(seg *segment, n int) {
 func (s *space) sealed(seg *segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	seg.writer = nil
+	seg.writer, seg.filled = nil, seg.filled.over(seg.size/tallyFraction)
 	s.dirty[seg] = true
 }
 
@@ -134,12 +139,14 @@ func (s *space) remove(seg *segment, evicted int64) {
 	s.freed.Broadcast()
 }
 
-// requeue makes a segment the newest of a pool.
+// requeue makes a sealed segment the newest of a pool. Its tally goes, since one
+// that the index contradicts could have every segment spared for ever.
 func (s *space) requeue(seg *segment, to pool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if i := slices.Index(s.segments, seg); i >= 0 {
 		s.segments = append(slices.Delete(s.segments, i, i+1), seg)
+		seg.filled = nil
 		s.moveLocked(seg, to)
 		s.dirty[seg] = true
 	}
@@ -210,6 +217,7 @@ func (s *space) takeDirty() map[uint64]segmentState {
 func (s *space) survey(other, free int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.forgetIdleLocked()
 	s.other = other
 	s.ceiling = min(s.capacity, s.usedLocked()+min(free, s.capacity*2)-min(s.capacity/16, 1<<30))
 	s.freed.Broadcast()

@@ -207,6 +207,7 @@ func (w *writer) append(batch []write) error {
 		w.sealLocked(false)
 		return err
 	}
+	w.d.space.charge(w.seg, batch, w != w.d.carry[w.pool])
 	added := rows[len(w.rows):]
 	// Outside the edit, which urgent writes wait for. Dead bytes are only a hint.
 	for _, r := range added {

@@ -1,0 +1,46 @@
+package disk
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/block"
+)
+
+func TestScansDisplaceTheirOwnData(t *testing.T) {
+	t.Parallel()
+	const capacity, size = 32 << 20, 64 << 10
+	d := mustOpen(t, vfs.NewMem(), "/s", capacity)
+	defer d.Close()
+	// fill has the jobs from first on take turns.
+	fill := func(bytes int, first, jobs uint32) []block.ID {
+		ids, done := fresh(bytes/size, size), make(chan error)
+		for i, id := range ids {
+			d.Put(frameOf(id), first+uint32(i)%jobs, Bulk, func(err error) { done <- err })
+			require.NoError(t, <-done)
+		}
+		return ids
+	}
+	stale := fill(capacity, 100, 100)
+	light := fill(capacity/10, 1, 1)
+	scan := fill(3*capacity, 2, 1)
+	assert.Equal(t, len(light), present(t, d, light), "after one scan")
+	assert.Greater(t, present(t, d, scan)*size, capacity/3, "stale data gives way to the scan")
+
+	fill(2*capacity, 200, 100)
+	assert.Zero(t, present(t, d, stale), "among equals, the oldest goes")
+	light = fill(capacity/10, 1, 1)
+	fill(3*capacity, 3, 2)
+	assert.Equal(t, len(light), present(t, d, light), "after two at once")
+
+	d.space.mu.Lock()
+	d.space.lastFetch[1] = time.Now().Add(-2 * lightGrace)
+	d.space.mu.Unlock()
+	d.survey(false)
+	fill(2*capacity, 3, 2)
+	assert.Zero(t, present(t, d, light), "after the grace")
+}
