@@ -20,6 +20,7 @@ it keeps the tree and the pins; with [node.store], file contents. It may have bo
 			if err != nil {
 				return err
 			}
+			node.LimitMemory(cfg)
 			return daemon.Run(cmd.Context(), daemon.Node, cfg, node.Run)
 		},
 	})

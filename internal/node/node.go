@@ -6,7 +6,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +27,18 @@ import (
 	"farsnap/internal/verify"
 	"farsnap/internal/wire"
 )
+
+// storeMemory covers all that a store can hold beside its cache: six full windows
+// of frames for a stalled disk, the frames held for readers, and the index.
+const storeMemory = 2560 << 20
+
+// LimitMemory has the garbage collector work harder, rather than double the heap,
+// when a node that is only a store holds all that it can. GOMEMLIMIT overrides it.
+func LimitMemory(cfg *config.Config) {
+	if n := cfg.Node; n != nil && n.Store != nil && n.Catalog == nil && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(n.Store.CacheSize) + storeMemory)
+	}
+}
 
 // Run serves until ctx ends. It touches nothing on disk before it has its port.
 func Run(ctx context.Context, cfg *config.Config) error {
