@@ -169,3 +169,37 @@ func TestARestoredDestinationLosesNoHold(t *testing.T) {
 	require.Empty(t, renewed.Ended)
 	jobs[0].readAll()
 }
+
+func TestADestinationRestoredFromBeforeTheHistoryCatchesUp(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{catalogs: 3, changes: 1000})
+	lasting := c.pin("lasting")
+	c.snapshot()
+	stop(c.catalogs...)
+	var restores []func()
+	for _, n := range c.catalogs {
+		restores = append(restores, n.backUp())
+	}
+	start(c.catalogs...)
+	ancestors := filepath.Join(c.source.dir, "ancestors-1")
+	for range 500 {
+		if _, err := os.Stat(ancestors); err == nil {
+			break
+		}
+		c.take(false)
+	}
+	require.FileExists(t, ancestors)
+	head, scanned := c.snapshot(), c.report().FilesScanned
+	c.snapshot()
+	stop(c.catalogs...)
+	for _, restore := range restores {
+		restore()
+	}
+	start(c.catalogs...)
+
+	c.awaitHead(head.Number + 1)
+	c.snapshot()
+	assert.Equal(t, scanned, c.report().FilesScanned)
+	lasting.readAll()
+	c.pin("fresh").readAll()
+}

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -150,6 +151,8 @@ func TestTheSourceStopsAtEveryStep(t *testing.T) {
 	c.pin("fresh").readAll()
 }
 
+var interruptions = flag.Int("interruptions", 24, "the rounds of the test of random interruptions")
+
 // Each interruption comes at a random time after a snapshot, and so lands in its
 // transfer, apply, publication, acknowledgement or release.
 func TestRandomInterruptionsLeakNothing(t *testing.T) {
@@ -158,7 +161,7 @@ func TestRandomInterruptionsLeakNothing(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var jobs []*job
 	var shown uint64
-	for round := range 24 {
+	for round := range *interruptions {
 		taken := c.take(false)
 		time.Sleep(time.Duration(random.IntN(80)) * time.Millisecond)
 		switch victim := random.IntN(6); victim {

@@ -141,7 +141,10 @@ func TestAnOutageOnBtrfsCostsFourSnapshots(t *testing.T) {
 	a.overwrite(filesEach)
 	a.Run(lab.Source, "snapshot", "--wait")
 	a.link(lab.LinkCut)
-	for range 72 {
+	for round := range 72 {
+		if round%24 == 12 {
+			a.restart(a.Kill, lab.Source)
+		}
 		a.overwrite(filesEach)
 		a.Run(lab.Source, "snapshot")
 		require.LessOrEqual(t, len(a.holds()), 4)

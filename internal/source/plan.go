@@ -13,7 +13,7 @@ import (
 type standing int
 
 const (
-	// inStep: the destination's head is in the source's history.
+	// inStep: the destination's head is in the source's history, or once was.
 	inStep standing = iota
 	// behind: the destination has snapshots of this source that the source's
 	// catalog has lost, and the source can take the destination's catalog.
@@ -28,6 +28,7 @@ type ours struct {
 	held         map[uuid.UUID]bool
 	acknowledged tree.Snapshot
 	adopted      tree.Snapshot
+	ancestor     bool // the destination's head is a snapshot that the source has reclaimed
 }
 
 // theirs is what a destination says.
@@ -40,7 +41,8 @@ type theirs struct {
 // diverged, it says how.
 func locate(o ours, t theirs) (standing, string) {
 	newest := t.catalog.Newest()
-	if o.history.Has(t.head) || o.adopted.Same(t.head) && t.head.Number > 0 && !t.catalog.Has(t.head) {
+	restored := o.ancestor && t.head.Number < o.history.Newest().Number
+	if o.history.Has(t.head) || restored || o.adopted.Same(t.head) && t.head.Number > 0 && !t.catalog.Has(t.head) {
 		// An offer that the source has forgotten may be about to become the head.
 		if newest.Number > t.head.Number && !o.history.Has(newest) && o.held[newest.UUID] {
 			return behind, ""

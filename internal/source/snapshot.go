@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// historyAge is how long the source stays able to diff from a snapshot.
-	historyAge = 30 * 24 * time.Hour
 	// patience is how long a source that may have lost its place waits for a
 	// destination before it numbers a snapshot.
 	patience   = 5 * time.Second
@@ -130,21 +128,29 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 	s.mu.Lock()
 	base := s.history.Newest()
 	next := tree.Snapshot{Number: max(base.Number, s.ledger.Highest) + 1, UUID: taken.UUID, Taken: taken.Taken}
-	canDiff := s.heldSetLocked()[base.UUID] && !s.loop.mustScan
+	mustScan := s.loop.mustScan
 	s.mu.Unlock()
 
 	report := &pb.FoldReport{Snapshot: next.Number, TakeSeconds: time.Since(began).Seconds()}
-	if canDiff {
+	// The newest held snapshot is the base, unless someone has deleted that.
+	for _, older := range slices.Backward(s.readable.Load().snapshots) {
+		if mustScan {
+			break
+		}
 		s.setActivity(folding)
+		changes := func(emit driver.Emit) error { return s.driver.Changes(ctx, older.UUID, next.UUID, emit) }
 		err := s.fold(ctx, next, catalog.Changes, report, func(emit driver.Emit) error {
-			return s.driver.Changes(ctx, base.UUID, next.UUID, emit)
+			if older.Same(base) {
+				return changes(emit)
+			}
+			return s.catalog.Rebase(ctx, older, changes, emit)
 		})
-		if !errors.Is(err, driver.ErrNoDiff) && !errors.Is(err, driver.ErrGone) {
+		if mustScan = errors.Is(err, driver.ErrNoDiff); !mustScan && !errors.Is(err, driver.ErrGone) {
 			return err
 		}
 	}
 	if base.Number > 0 {
-		slog.Warn("can't compare with the last snapshot, which is gone, was rolled back or failed verification; scanning in full", "last", base.Number)
+		slog.Warn("every held snapshot is gone, or the last was rolled back or failed verification; scanning in full", "last", base.Number)
 	}
 	s.setActivity(scanning)
 	return s.fold(ctx, next, catalog.Full, report, func(emit driver.Emit) error { return s.driver.Scan(ctx, next.UUID, emit) })
@@ -190,32 +196,10 @@ func (s *daemon) fold(ctx context.Context, next tree.Snapshot, mode catalog.Mode
 	})
 	if err == nil {
 		report.Files, report.FoldSeconds = files.Load(), time.Since(began).Seconds()
-		s.mu.Update(func() { *last, s.loop.mustScan = report, s.loop.mustScan && mode != catalog.Full })
+		s.mu.Update(func() {
+			*last, s.loop.mustScan = report, s.loop.mustScan && mode != catalog.Full
+			s.noteNewestLocked(next)
+		})
 	}
 	return err
-}
-
-// reclaim drops the catalog's old snapshots that nothing holds or names.
-func (s *daemon) reclaim(ctx context.Context) error {
-	s.mu.Lock()
-	destinations := slices.DeleteFunc(slices.Collect(maps.Values(s.ledger.Destinations)), (*pb.DestinationLedger).GetRetired)
-	used, held := numbersUsed(destinations...), s.heldSetLocked()
-	newest := s.history.Newest()
-	keep := func(snapshot tree.Snapshot) bool {
-		return used[snapshot.Number] || held[snapshot.UUID] || newest.Taken.Sub(snapshot.Taken) < historyAge
-	}
-	due := slices.ContainsFunc(s.history, func(snapshot tree.Snapshot) bool { return !keep(snapshot) })
-	s.mu.Unlock()
-	if !due {
-		return nil
-	}
-	defer s.reloadHistory()
-	return s.catalog.Reclaim(ctx, keep)
-}
-
-func (s *daemon) reloadHistory() {
-	s.mu.Update(func() {
-		s.history = s.catalog.Snapshots()
-		s.refreshLocked()
-	})
 }

@@ -4,7 +4,8 @@
 //
 // What keeps a hold from going by mistake is not the ledger on disk, which may be
 // old, but a rule: whatever is found held at start stays until every destination
-// has said that it doesn't need it.
+// has said that it doesn't need it. The one exception is a newest snapshot that
+// was never offered.
 package source
 
 import (
@@ -116,6 +117,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	if err := s.listHeld(ctx); err != nil {
 		return err
 	}
+	s.mu.Update(s.clearUnofferedLocked)
 	s.link = link.NewServer(s.openStub, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
 	server := s.id.NewServer()
 	s.link.Register(server)

@@ -110,6 +110,7 @@ func (s *daemon) standingLocked(name string, t theirs) (standing, *pb.Problem) {
 	where, why := locate(ours{
 		history: s.history, held: s.heldSetLocked(),
 		acknowledged: d.GetAcknowledged().Tree(), adopted: d.GetAdopted().Tree(),
+		ancestor: !s.history.Has(t.head) && s.isAncestor(t.head),
 	}, t)
 	if where == behind {
 		for _, other := range s.destinationsLocked() {

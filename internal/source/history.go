@@ -1,0 +1,91 @@
+package source
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sort"
+	"time"
+
+	"farsnap/internal/tree"
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	// The source stays able to diff from a snapshot for historyAge, unless the
+	// changes since then take more than historyPerEntry bytes for each entry of the
+	// tree. By then the whole tree is less to read than they are.
+	historyAge      = 30 * 24 * time.Hour
+	historyPerEntry = 100
+	minHistoryBytes = 1 << 20
+
+	// ancestorsFile has the UUID of each reclaimed snapshot, at 16 times its number.
+	ancestorsFile = "ancestors-1"
+)
+
+// reclaim drops the catalog's old snapshots that nothing holds or names.
+func (s *daemon) reclaim(ctx context.Context) (err error) {
+	s.mu.Lock()
+	destinations := slices.DeleteFunc(slices.Collect(maps.Values(s.ledger.Destinations)), (*pb.DestinationLedger).GetRetired)
+	used, held, history := numbersUsed(destinations...), s.heldSetLocked(), s.history
+	s.mu.Unlock()
+	newest := history.Newest()
+	worthwhile := sort.Search(len(history)-1, func(i int) bool {
+		size, failed := s.catalog.ChangesSize(history[i])
+		err = cmp.Or(err, failed)
+		return size <= max(int64(newest.Entries)*historyPerEntry, minHistoryBytes)
+	})
+	var dropped tree.History
+	for i, snapshot := range history {
+		recent := i >= worthwhile && newest.Taken.Sub(snapshot.Taken) < historyAge
+		if !recent && !used[snapshot.Number] && !held[snapshot.UUID] {
+			dropped = append(dropped, snapshot)
+		}
+	}
+	if len(dropped) == 0 || err != nil {
+		return err
+	}
+	// A full disk may need the reclaiming before it takes the note.
+	err = s.noteAncestors(dropped)
+	defer s.reloadHistory()
+	return cmp.Or(s.catalog.Reclaim(ctx, func(snapshot tree.Snapshot) bool { return !dropped.Has(snapshot) }), err)
+}
+
+func (s *daemon) reloadHistory() {
+	s.mu.Update(func() {
+		s.history = s.catalog.Snapshots()
+		s.refreshLocked()
+	})
+}
+
+func ancestorOffset(s tree.Snapshot) int64 { return int64(s.Number) * int64(len(s.UUID)) }
+
+func (s *daemon) noteAncestors(snapshots tree.History) error {
+	f, err := os.OpenFile(filepath.Join(s.cfg.Dir, ancestorsFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	for _, snapshot := range snapshots {
+		_, failed := f.WriteAt(snapshot.UUID[:], ancestorOffset(snapshot))
+		err = cmp.Or(err, failed)
+	}
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+// isAncestor reports whether the source has reclaimed that snapshot. If the file
+// is lost or damaged it says no, which leaves the matter to the operator.
+func (s *daemon) isAncestor(snapshot tree.Snapshot) bool {
+	f, err := os.Open(filepath.Join(s.cfg.Dir, ancestorsFile))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	noted := make([]byte, len(snapshot.UUID))
+	_, err = f.ReadAt(noted, ancestorOffset(snapshot))
+	return err == nil && bytes.Equal(noted, snapshot.UUID[:])
+}
