@@ -61,7 +61,7 @@ func (r *run) fuse(dir, flags string, args ...string) string {
 // s3 serves dir as a bucket, and returns its URL on the near side of a link.
 func (r *run) s3(dir string) string {
 	address := loopback() + ":8333"
-	r.daemon("--auth-key bench,bench --links --etag-hash= --read-only --dir-cache-time 24h",
+	r.daemon("--auth-key bench,bench --local-links --etag-hash= --read-only --dir-cache-time 24h",
 		"rclone", "serve", "s3", filepath.Dir(dir), "--addr", address)
 	r.awaitPort(address)
 	return "http://" + r.link(address).Addr()
