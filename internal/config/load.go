@@ -13,7 +13,8 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/google/renameio/v2"
+	"farsnap/internal/durable"
+
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -115,7 +116,7 @@ func (c *Config) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, text, 0o644)
+	return durable.WriteFile(path, text, 0o644)
 }
 
 // CheckAsLoaded returns the fault that Load would find if c were saved.

@@ -11,9 +11,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"farsnap/internal/dirlock"
+	"farsnap/internal/durable"
 	"farsnap/internal/pki"
 )
 
@@ -184,7 +183,7 @@ func (d *Deployment) distribute() error {
 			return err
 		}
 		for _, c := range certs {
-			if err := renameio.WriteFile(filepath.Join(c.Dir, file), text, 0o644); err != nil {
+			if err := durable.WriteFile(filepath.Join(c.Dir, file), text, 0o644); err != nil {
 				return err
 			}
 		}

@@ -37,7 +37,12 @@ func Save(path string, format int, state any) error {
 	if text, err = json.Marshal(e); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(path, append(text, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+	return WriteFile(path, append(text, '\n'), 0o600)
+}
+
+// WriteFile replaces the file at once, and returns when that is on disk.
+func WriteFile(path string, text []byte, mode os.FileMode) error {
+	if err := renameio.WriteFile(path, text, mode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
 		return err
 	}
 	return SyncDir(filepath.Dir(path))
