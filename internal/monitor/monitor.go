@@ -61,9 +61,11 @@ func (m *Monitor) AwaitFor(ctx context.Context, limit time.Duration, ready func(
 
 // Sleep waits for d or the end of ctx, and reports whether ctx is still live.
 func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
 	}
 	return ctx.Err() == nil
 }

@@ -72,11 +72,11 @@ func FuzzList(f *testing.F) {
 
 func TestMeterGivesTheTimeLeftAtTheRecentRate(t *testing.T) {
 	var m Meter
-	m.Note(Report{Bytes: 1e9})
+	m.Note(Report{Bytes: 1000 << 20})
 	for second := range int64(30) {
-		m.Note(Report{Bytes: 1e9, DoneBytes: 611e6 + second*1e6, Seconds: float64(1 + second)})
+		m.Note(Report{Bytes: 1000 << 20, DoneBytes: (611 + second) << 20, Seconds: float64(1 + second)})
 	}
-	assert.Equal(t, "640 MB of at least 1.0 GB, 1.0 MB/s, at least 6m0s left", m.Line())
-	m.Note(Report{Bytes: 1e9, DoneBytes: 640e6, Seconds: 45, Counted: true})
-	assert.Equal(t, "640 MB of 1.0 GB, waiting (see `farsnap status`)", m.Line())
+	assert.Equal(t, "640 MiB of at least 1000 MiB, 1.0 MiB/s, at least 6m0s left", m.Line())
+	m.Note(Report{Bytes: 1000 << 20, DoneBytes: 640 << 20, Seconds: 45, Counted: true})
+	assert.Equal(t, "640 MiB of 1000 MiB, waiting (see `farsnap status`)", m.Line())
 }

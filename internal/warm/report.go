@@ -6,7 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"farsnap/internal/config"
+
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 )
 
 // Report is what a task has found and done so far. Bytes are before compression,
@@ -62,7 +65,7 @@ func (t *tally) report() (r Report) {
 	return r
 }
 
-func size(n int64) string { return humanize.Bytes(uint64(n)) }
+func size(n int64) string { return config.Size(n).String() }
 
 // span rounds a number of seconds for people.
 func span(seconds float64) time.Duration {
@@ -87,11 +90,7 @@ func (r Report) PrintWarmed(w io.Writer) {
 }
 
 func (r Report) printFound(w io.Writer) {
-	noun := "files"
-	if r.Files == 1 {
-		noun = "file"
-	}
-	fmt.Fprintf(w, "%s %s, %s: ", humanize.Comma(r.Files), noun, size(r.Bytes))
+	fmt.Fprintf(w, "%s %s, %s: ", humanize.Comma(r.Files), english.PluralWord(int(r.Files), "file", ""), size(r.Bytes))
 }
 
 // Warnings returns what the user should know beside the result.

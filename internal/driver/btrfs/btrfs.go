@@ -37,6 +37,21 @@ type Driver struct {
 	freeing freeing
 }
 
+// newDriver makes the checks and defaults that Open and Inspect share.
+func newDriver(cfg config.Btrfs, live *os.File) (d *Driver, err error) {
+	if err := checkPrivileges(live); err != nil {
+		return nil, err
+	}
+	if cfg.Snapshots == "" {
+		if cfg.Snapshots, err = DefaultSnapshots(cfg.Subvolume); err != nil {
+			return nil, err
+		}
+	}
+	d = &Driver{config: cfg}
+	d.filesystem, err = filesystemOf(live)
+	return d, err
+}
+
 // Open checks the subvolume and the privileges, and makes the snapshots
 // directory if it is absent.
 func Open(cfg config.Btrfs) (*Driver, error) {
@@ -48,23 +63,15 @@ func Open(cfg config.Btrfs) (*Driver, error) {
 		return nil, err
 	}
 	defer live.Close()
-	if err := checkPrivileges(live); err != nil {
+	d, err := newDriver(cfg, live)
+	if err != nil {
 		return nil, err
 	}
-	if cfg.Snapshots == "" {
-		if cfg.Snapshots, err = DefaultSnapshots(cfg.Subvolume); err != nil {
-			return nil, err
-		}
-	}
-	d := &Driver{config: cfg}
-	if d.filesystem, err = filesystemOf(live); err != nil {
-		return nil, err
-	}
-	if d.dir, err = openSnapshots(cfg.Snapshots, live); err != nil {
+	if d.dir, err = openSnapshots(d.config.Snapshots, live); err != nil {
 		return nil, err
 	}
 	if err = unix.Flock(int(d.dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		err = fmt.Errorf("another farsnap source is using %s; stop it, or give this one a snapshots directory of its own", cfg.Snapshots)
+		err = fmt.Errorf("another farsnap source is using %s; stop it, or give this one a snapshots directory of its own", d.config.Snapshots)
 	} else if _, err = d.holds(); err == nil {
 		err = makePrivate(d.dir, len(*d.names.Load()))
 	}

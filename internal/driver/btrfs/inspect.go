@@ -14,23 +14,16 @@ func Inspect(cfg config.Btrfs) (notes []string, err error) {
 		return nil, err
 	}
 	defer live.Close()
-	if err := checkPrivileges(live); err != nil {
+	d, err := newDriver(cfg, live)
+	if err != nil {
 		return nil, err
 	}
-	if cfg.Snapshots == "" {
-		if cfg.Snapshots, err = DefaultSnapshots(cfg.Subvolume); err != nil {
-			return nil, err
-		}
-	}
-	d := &Driver{config: cfg, dir: live}
+	d.dir = live
 	d.names.Store(&map[uuid.UUID]string{})
-	if d.filesystem, err = filesystemOf(live); err != nil {
-		return nil, err
-	}
 	// Before the first start there is no snapshots directory.
-	if dir, err := openDirectory(cfg.Snapshots); err == nil {
+	if dir, err := openDirectory(d.config.Snapshots); err == nil {
 		defer dir.Close()
-		if err := checkPlace(cfg.Snapshots, dir, live); err != nil {
+		if err := checkPlace(d.config.Snapshots, dir, live); err != nil {
 			return nil, err
 		}
 		d.dir = dir

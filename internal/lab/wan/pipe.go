@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"farsnap/internal/monitor"
 )
 
 const (
@@ -73,7 +75,7 @@ func (p *pipe) send(ctx context.Context, from *net.TCPConn) {
 		for ; room < chunkSize || unacked == maxChunks; unacked-- {
 			select {
 			case a := <-p.acks:
-				sleep(ctx, time.Until(a.arrives))
+				monitor.Sleep(ctx, time.Until(a.arrives))
 				room += a.bytes
 			case <-ctx.Done():
 				return
@@ -92,7 +94,7 @@ func (p *pipe) send(ctx context.Context, from *net.TCPConn) {
 		room -= n
 		c.sent, c.leaves = time.Now(), p.way.book(n)
 		p.chunks <- c
-		if n == 0 || !sleep(ctx, time.Until(p.way.admitted(c.leaves))) {
+		if n == 0 || !monitor.Sleep(ctx, time.Until(p.way.admitted(c.leaves))) {
 			return
 		}
 	}

@@ -1,23 +1,11 @@
 package wan
 
 import (
-	"context"
 	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}
 
 // alarm sleeps to within microseconds. The runtime's own timers wake up to a
 // millisecond late, which twice over is too much error for a round trip.

@@ -11,6 +11,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"farsnap/internal/monitor"
 )
 
 // Options describe a link.
@@ -69,7 +71,7 @@ func (l *Link) Route(listen, target string) (string, error) {
 			conn, err := listener.Accept()
 			if err == nil {
 				l.running.Go(func() { l.connect(conn.(*net.TCPConn), target) })
-			} else if sleep(l.ctx, 100*time.Millisecond) {
+			} else if monitor.Sleep(l.ctx, 100*time.Millisecond) {
 				slog.Warn("emulated link can't accept a connection", "error", err)
 			}
 		}
@@ -139,7 +141,7 @@ func (l *Link) awaitHealed(ctx context.Context) bool {
 
 func (l *Link) connect(near *net.TCPConn, target string) {
 	defer near.Close()
-	if !l.awaitHealed(l.ctx) || !sleep(l.ctx, l.rtt) || !l.awaitHealed(l.ctx) {
+	if !l.awaitHealed(l.ctx) || !monitor.Sleep(l.ctx, l.rtt) || !l.awaitHealed(l.ctx) {
 		return
 	}
 	conn, err := new(net.Dialer).DialContext(l.ctx, "tcp", target)
@@ -151,7 +153,7 @@ func (l *Link) connect(near *net.TCPConn, target string) {
 	var pipes sync.WaitGroup
 	pipes.Go(func() { l.carry(&l.toSource, near, far) })
 	// The target learns of a connection half a round trip after the dialler does.
-	if sleep(l.ctx, l.rtt/2) {
+	if monitor.Sleep(l.ctx, l.rtt/2) {
 		l.carry(&l.toDestination, far, near)
 	}
 	pipes.Wait()

@@ -53,5 +53,5 @@ func (p Progress) String() string {
 	if p.Failed+p.Wrong > 0 {
 		text += fmt.Sprintf(", %d failed, %d WRONG", p.Failed, p.Wrong)
 	}
-	return text + fmt.Sprintf("; %s files, %s", humanize.Comma(p.SharedFiles), humanize.Bytes(uint64(p.ReadBytes)))
+	return text + fmt.Sprintf("; %s files, %s", humanize.Comma(p.SharedFiles), Bytes(p.ReadBytes))
 }
