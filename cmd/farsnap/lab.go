@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"farsnap/internal/config"
 	"farsnap/internal/lab"
+	"farsnap/internal/lab/burst"
 )
 
 var labCommand = &cobra.Command{Use: "lab", Short: "Run both sites on this machine, behind an emulated link"}
@@ -91,7 +93,7 @@ func newLabUp() *cobra.Command {
 	flags.Var(&options.Rate, "rate", "the link's rate each way")
 	flags.IntVar(&options.Catalogs, "catalogs", 3, "catalog nodes: 1, 3 or 5")
 	flags.IntVar(&options.Stores, "stores", 3, "store nodes")
-	flags.IntVar(&options.Workers, "workers", 2, "workers, each with an agent")
+	flags.IntVar(&options.Workers, "workers", 2, "workers, each with an agent; none for a user who can't mount")
 	flags.IntVar(&options.Copies, "copies", 2, "copies of hydrated contents: 1 or 2")
 	flags.Var(&options.StoreCapacity, "store-capacity", "of each store (default: 30 GB in all, or half of the free disk)")
 	flags.Var(&options.Interval, "interval", "between snapshots (default 5m)")
@@ -102,9 +104,16 @@ func newLabUp() *cobra.Command {
 	report := reports(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := options.SetSource(*source, *seed); err != nil {
-			return err
+			return usageError{err}
 		} else if options.Synthetic != nil {
 			options.Synthetic.Changes = *changes
+		}
+		if options.Stores < 1 {
+			return usageError{errors.New("a lab needs at least one store; check --stores")}
+		}
+		if err := burst.CanMount(); err != nil && !flags.Changed("workers") {
+			cmd.PrintErrf("Can't mount here (%v), so the lab has no agents. Use catalog-0.toml for commands, and worker-0.toml for the Go package.\n", err)
+			options.Workers = 0
 		}
 		started := time.Now()
 		c, err := lab.Up(cmd.Context(), args[0], options)

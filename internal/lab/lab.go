@@ -125,6 +125,8 @@ func Open(dir string) (*Cluster, error) {
 	err = durable.Load(filepath.Join(dir, "lab.json"), labFormat, c)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("there is no lab in %s; start one with `farsnap lab up`", dir)
+	} else if errors.Is(err, fs.ErrPermission) {
+		return nil, fmt.Errorf("%w; run this as the user who started the lab", err)
 	}
 	return c, err
 }
