@@ -38,7 +38,7 @@ func (s *daemon) reclaim(ctx context.Context) (err error) {
 	worthwhile := sort.Search(len(history)-1, func(i int) bool {
 		size, failed := s.catalog.ChangesSize(history[i])
 		err = cmp.Or(err, failed)
-		return size <= max(int64(newest.Entries)*historyPerEntry, minHistoryBytes)
+		return size <= max(newest.Entries*historyPerEntry, minHistoryBytes)
 	})
 	var dropped tree.History
 	for i, snapshot := range history {
