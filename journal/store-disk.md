@@ -45,7 +45,7 @@ Two things were wrong at first:
 
 Recency loses the shared files to any large pass. Counting reads does too, since five workers of one job each read the
 slice. So the index has one job's hash and one bit, "another job has asked", and the bit earns a place in a protected
-pool. Neither of the other two was built. The price is that files which only one job has read get no protection.
+pool. Neither of the other two was built. Alone, that leaves files which only one job has read without protection; see [fair-eviction.md](fair-eviction.md).
 
 The first version (94d2ef3) copied every spared block out of its segment. A long run of shared segments would then free
 nothing while writers waited. This was seen by reading the code, not measured. A segment that is seven-eighths spared now
