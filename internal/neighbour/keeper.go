@@ -32,6 +32,7 @@ const (
 	frameOverhead = 256
 	// maxCallBytes bounds the contents that one call waits for, and so holds.
 	maxCallBytes = 16 << 20
+	maxFlights   = 1 << 14
 	replyBytes   = 512 << 10
 	// framesField is the number of pb.BlockReply's frames.
 	framesField = 1
@@ -46,6 +47,7 @@ var servedBytes = promauto.NewCounter(prometheus.CounterOpts{
 type keeper struct {
 	pb.UnimplementedStoreServer
 	site *site.Site
+	ctx  context.Context // of the flights, which outlast the call that starts them
 
 	mu      sync.Mutex
 	flights map[block.ID]*flight
@@ -61,7 +63,7 @@ type flight struct {
 
 // Serve makes this worker a neighbour, which others reach at address, until ctx ends.
 func Serve(ctx context.Context, s *site.Site, listener net.Listener, address string) error {
-	k := &keeper{site: s, flights: map[block.ID]*flight{}}
+	k := &keeper{site: s, ctx: ctx, flights: map[block.ID]*flight{}}
 	k.cache, _ = simplelru.NewLRU(math.MaxInt, func(_ block.ID, f *flight) { k.bytes -= len(f.frame) + frameOverhead })
 	server := s.Identity().NewServer()
 	server.Register(&pb.Store_ServiceDesc, k, wire.Access{"Read": {pki.Worker}})
@@ -89,15 +91,14 @@ func (k *keeper) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) erro
 		for size := 0; n < len(ids) && size < maxCallBytes; n++ {
 			size += ids[n].Len() + frameOverhead
 		}
-		err = send(stream, k.join(stream.Context(), request.Job, ids[:n]))
+		err = send(stream, k.join(request.Job, ids[:n]))
 		ids = ids[n:]
 	}
 	return err
 }
 
-// join returns the blocks' flights, and starts those that are lacking. They end with
-// ctx, and whoever else waits for them then asks the stores.
-func (k *keeper) join(ctx context.Context, job string, ids []block.ID) (flights []*flight) {
+// join returns the blocks' flights, and starts those that are lacking and have room.
+func (k *keeper) join(job string, ids []block.ID) (flights []*flight) {
 	var started []block.ID
 	mine := map[block.ID]*flight{}
 	k.mu.Lock()
@@ -107,7 +108,9 @@ func (k *keeper) join(ctx context.Context, job string, ids []block.ID) (flights 
 		if !found {
 			f, found = k.flights[id]
 		}
-		if !found {
+		if !found && len(k.flights) >= maxFlights {
+			continue
+		} else if !found {
 			f = &flight{landed: make(chan struct{})}
 			k.flights[id], mine[id], started = f, f, append(started, id)
 		}
@@ -115,7 +118,7 @@ func (k *keeper) join(ctx context.Context, job string, ids []block.ID) (flights 
 	}
 	if len(started) > 0 {
 		go func() {
-			_, _ = k.site.ReadStores(ctx, site.Ask{Job: job, HydratedOnly: true}, started, func(frame block.Frame) {
+			_, _ = k.site.ReadStores(k.ctx, site.Ask{Job: job, HydratedOnly: true}, started, func(frame block.Frame) {
 				k.land(frame.ID(), mine[frame.ID()], bytes.Clone(frame))
 			})
 			for id, f := range mine {

@@ -269,6 +269,7 @@ func BenchmarkOneBadStore(b *testing.B) {
 		fault func(*lab.Cluster, string) error
 	}{
 		{"none", sound, nil},
+		{"quarter", wan.Options{Rate: machineRate / 4}, nil},
 		{"tenth", wan.Options{Rate: machineRate / 10}, nil},
 		{"delayed", wan.Options{Rate: machineRate, RTT: 400 * time.Millisecond}, nil},
 		{"paused", sound, (*lab.Cluster).Pause},

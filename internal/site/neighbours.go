@@ -15,6 +15,9 @@ const (
 	// maxPopular bounds the files that are remembered as popular, for popularFor.
 	maxPopular = 1024
 	popularFor = time.Minute
+	// spareNeighbours are tried before the stores. A keeper may be slow only because they
+	// are, and a whole group turning to them would make that worse.
+	spareNeighbours = 2
 )
 
 // neighbours is one immutable state of this worker's group, itself included.
@@ -63,16 +66,24 @@ func (e *errand) askNeighbours(ctx context.Context, ids []block.ID) []block.ID {
 			return time.Since(said) > popularFor
 		})
 	}
-	shares := split(popular, group.peers, group.ring, func(p *peer) bool { return !p.suspect.Load() && !p.slow() })
-	delete(shares, nil)
 	owed := newDebt(ids)
+	e.goRound(ctx, group, owed, popular, spareNeighbours)
+	return owed.left()
+}
+
+// goRound asks each block's keeper, and so many more if that one fails or is slow.
+func (e *errand) goRound(ctx context.Context, group *neighbours, owed *debt, ids []block.ID, spares int) {
+	shares := split(ids, group.peers, group.ring, func(p *peer) bool { return !p.suspect.Load() && !p.slow() })
+	delete(shares, nil)
 	each(shares, func(p *peer, ids []block.ID) {
 		for chunk := range slices.Chunk(ids, callBlocks) {
 			c := call{errand: e, to: p, among: group.peers, withFrames: true, hydratedOnly: true}
 			if !c.try(ctx, owed, chunk, true) {
+				if spares > 0 && ctx.Err() == nil {
+					e.goRound(ctx, group, owed, owed.among(ids), spares-1)
+				}
 				return
 			}
 		}
 	})
-	return owed.left()
 }

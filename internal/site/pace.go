@@ -24,6 +24,8 @@ const (
 	watchInterval = 50 * time.Millisecond
 	// heartbeat is the longest that a store is silent while it waits for the source.
 	heartbeat = 500 * time.Millisecond
+	// stuck ends a call that gets no reply, though its peer is sending something.
+	stuck = time.Minute
 )
 
 var slowPeers = promauto.NewCounter(prometheus.CounterOpts{
@@ -140,7 +142,7 @@ func (w *watch) tick() {
 		c.late()
 		c.late = nil
 	}
-	if w.silent >= min(c.to.patience()+slowFactor*time.Duration(c.site.wait.Load()), maxPatience) {
+	if patience := c.to.patience(); w.silent >= stuck || w.silent >= patience && !c.to.sentWithin(patience) {
 		w.giveUp()
 	} else {
 		w.timer.Reset(watchInterval)

@@ -2,10 +2,12 @@ package site
 
 import (
 	"context"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
 	"farsnap/internal/pki"
@@ -40,6 +42,7 @@ type peerKey struct {
 type peer struct {
 	address string
 	conn    *grpc.ClientConn
+	socket  atomic.Pointer[net.TCPConn] // the latest under conn
 	// suspect keeps calls away from the node until it answers a ping, so that a
 	// dead node delays a process once and not on every call.
 	suspect atomic.Bool
@@ -55,14 +58,38 @@ func (s *Site) peer(address string, role pki.Role) *peer {
 	key := peerKey{address, role}
 	p := s.peers[key]
 	if p == nil {
-		conn, err := s.id.Dial(address, role)
-		if err != nil {
+		p = &peer{address: address}
+		var err error
+		if p.conn, err = s.id.Dial(address, role, grpc.WithContextDialer(p.dial)); err != nil {
 			panic(err) // Dial fails only on its options, which are constants here.
 		}
-		p = &peer{address: address, conn: conn}
 		s.peers[key] = p
 	}
 	return p
+}
+
+func (p *peer) dial(ctx context.Context, _ string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", p.address)
+	if err == nil {
+		p.socket.Store(conn.(*net.TCPConn))
+	}
+	return conn, err
+}
+
+// sentWithin reports whether any byte has come from the peer that lately. From a
+// crowded store, one reply can take longer than any patience.
+func (p *peer) sentWithin(d time.Duration) (sent bool) {
+	socket := p.socket.Load()
+	if socket == nil {
+		return false
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			sent = err == nil && time.Duration(info.Last_data_recv)*time.Millisecond < d
+		})
+	}
+	return sent
 }
 
 func (p *peer) patience() time.Duration {
