@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/block"
+	"farsnap/internal/monitor"
 	"farsnap/internal/place"
 	"farsnap/internal/wire/pb"
 )
@@ -67,48 +68,66 @@ type errand struct {
 }
 
 func (e *errand) run(ctx context.Context, ids []block.ID) (Outcome, error) {
-	e.route(ctx, ids)
+	if len(ids) > 0 {
+		// What one store fails to send doesn't wait for the others.
+		e.route(ctx, ids, func(left []block.ID) { e.persist(ctx, left) })
+	}
 	return e.outcome, e.err
 }
 
-// route sends each block to the first store in its order that isn't suspect.
-func (e *errand) route(ctx context.Context, ids []block.ID) {
+// persist routes blocks until none is left.
+func (e *errand) persist(ctx context.Context, ids []block.ID) {
 	for len(ids) > 0 {
-		l, err := e.site.await(ctx, func(l *layout) bool { return len(l.stores) > 0 })
-		if err == nil && (ctx.Err() != nil || e.site.ctx.Err() != nil) {
-			err = errors.Join(context.Cause(ctx), e.site.ctx.Err())
-		}
-		if err != nil {
-			e.fail(err)
-			return
-		}
-		shares := split(ids, l.stores, l.ring, func(p *peer) bool { return !p.suspect.Load() })
-		ids = shares[nil]
-		delete(shares, nil)
-		each(shares, func(p *peer, ids []block.ID) { e.visit(ctx, l, p, ids) })
-		if len(ids) > 0 {
-			pause(ctx, retryPause)
-		}
+		var mu sync.Mutex
+		var next []block.ID
+		e.route(ctx, ids, func(left []block.ID) {
+			mu.Lock()
+			defer mu.Unlock()
+			next = append(next, left...)
+		})
+		ids = next
 	}
 }
 
-// visit asks one store, and routes again what it leaves undone.
-func (e *errand) visit(ctx context.Context, l *layout, p *peer, ids []block.ID) {
-	for chunk := range slices.Chunk(ids, callBlocks) {
-		owed := newDebt(chunk)
-		err := e.collect(ctx, l, p, owed)
-		switch status.Code(err) {
+// route sends each block to the first store in its order that isn't suspect. It calls
+// again, from several goroutines, with what each store leaves undone.
+func (e *errand) route(ctx context.Context, ids []block.ID, again func(left []block.ID)) {
+	l, err := e.site.await(ctx, func(l *layout) bool { return len(l.stores) > 0 })
+	if err == nil && (ctx.Err() != nil || e.site.ctx.Err() != nil) {
+		err = errors.Join(context.Cause(ctx), e.site.ctx.Err())
+	}
+	if err != nil {
+		e.fail(err)
+		return
+	}
+	each(split(ids, l.stores, l.ring, func(p *peer) bool { return !p.suspect.Load() }), func(p *peer, ids []block.ID) {
+		if p == nil {
+			monitor.Sleep(ctx, retryPause)
+			again(ids)
+		} else {
+			again(e.visit(ctx, l, p, ids))
+		}
+	})
+}
+
+// visit asks one store, and returns the blocks to ask for again.
+func (e *errand) visit(ctx context.Context, l *layout, p *peer, ids []block.ID) (left []block.ID) {
+	for len(ids) > 0 {
+		owed := newDebt(ids[:min(len(ids), callBlocks)])
+		ids = ids[len(owed.ids):]
+		switch err := e.collect(ctx, l, p, owed); status.Code(err) {
 		case codes.OK:
 		case codes.PermissionDenied, codes.InvalidArgument, codes.Unimplemented:
 			e.fail(err)
-			return
+			return nil
 		default:
 			if ctx.Err() == nil {
 				e.site.distrust(p)
 			}
-			e.route(ctx, owed.left())
+			return append(owed.left(), ids...)
 		}
 	}
+	return nil
 }
 
 // collect gets blocks from their owner, and reads round it if it is slow or turns

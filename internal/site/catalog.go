@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/monitor"
 	"farsnap/internal/wire/pb"
 )
 
@@ -62,7 +63,7 @@ func (s *Site) invoke(ctx context.Context, spread int, method string, request, r
 		if timeouts > 0 {
 			allowed = min(2*allowed, time.Hour)
 		}
-		pause(ctx, retryPause)
+		monitor.Sleep(ctx, retryPause)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
+	"farsnap/internal/monitor"
 	"farsnap/internal/pki"
 	"farsnap/internal/wire"
 )
@@ -106,7 +107,7 @@ func (s *Site) distrust(p *peer) {
 	go func() {
 		defer p.suspect.Store(false)
 		for s.ctx.Err() == nil && (s.layout.Load().has(p) || slices.Contains(s.neighbours.Load().peers, p)) {
-			pause(s.ctx, probeInterval)
+			monitor.Sleep(s.ctx, probeInterval)
 			ctx, cancel := context.WithTimeout(s.ctx, maxPatience) // A ping queues like the rest.
 			err := wire.Ping(ctx, p.conn)
 			cancel()

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/config"
+	"farsnap/internal/monitor"
 	"farsnap/internal/pki"
 	"farsnap/internal/place"
 	"farsnap/internal/tree"
@@ -189,7 +190,7 @@ func (s *Site) watch() {
 		}
 		p := candidates[turn%len(candidates)]
 		s.noteTrouble(p, s.follow(p))
-		pause(s.ctx, retryPause/time.Duration(len(candidates)))
+		monitor.Sleep(s.ctx, retryPause/time.Duration(len(candidates)))
 	}
 }
 
@@ -208,11 +209,4 @@ func (s *Site) follow(p *peer) error {
 		}
 	}
 	return err
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }
