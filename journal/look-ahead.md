@@ -1,0 +1,32 @@
+# When to fetch across files
+
+The rule came from the design study: once readers have waited on a subtree about as long as fetching it would
+take, fetch it. These are the choices made in turning that into code. Runs were 10 to 40 workers on 5M
+synthetic files, on a shared machine, with a trace of each wait in the leading view.
+
+**In the view, not as a site-wide job.** The study planned a `warm` that the site merges. Stores already merge by
+block, so each view just asks them to hydrate the subtree's blocks. Shared-set bytes on the link were 1.000 times
+the distinct bytes in every run. The price is that each view walks the subtree and sends 45,000 ids.
+
+**Waits are capped at 100 ms.** Under load a cold read can take seconds. Counted in full, one such wait would
+have bought gigabytes of guessing on a link that was already full.
+
+**The budget counts bytes on the wire.** A real environment is 683 MB but 244 MB compressed, so counted raw, the
+256 MiB allowance would stop short of the large libraries that an import needs most.
+
+| Variant | Shared files, 10 workers | The leader's trace |
+|---|---|---|
+| Each wait worth 512 MiB/s; the first MiB of each file, and the rest only after more waits | 14.7 s | Not traced; the first 4 s went at one file a round trip |
+| 1 GiB/s | 11.3 s | 5.1 s in 172 waits for the ends of files over 1 MiB |
+| The same, and always the rest of files up to 64 MiB (c4f7794, kept) | 12.7 s with 40 workers, 20 of them mounts | 2.1 s in 112 such waits |
+
+The second tier never fired: once the starts had arrived, a large file's first read was a hit, and the waits for
+its rest were read-ahead, which isn't counted. Two tiers were a wrong guess, and one is less code.
+
+The same trace showed look-ahead starting on a job's slice as soon as it had streamed three files of 10 MB. That
+would have fetched thousands of small files for each of 1,500 workers, all unread. Waits for files over 4 MiB no
+longer count.
+
+**A file's first 4 MiB are urgent, and the rest isn't.** A starting job's first read would otherwise queue behind
+its own siblings' streams. With caches under 32 MiB only half of that opening was urgent at first, and in a run of
+1,500 clients three waited over 140 s for it. `read-ahead.md` has the rest of what happens within a file.
