@@ -82,3 +82,18 @@ put it off. `BenchmarkChurn`, at 4M files with 20 diffs of 6%, each reclaimed:
 The longest Measure, of 262,144 entries, takes 90 to 210 ms of CPU. At 5M files the seed cost 0.70, 0.58 and 0.63 µs an entry with blocks of 4, 8 and 16 KiB, and at
 10M, 0.85 and 0.97 with 16 and 28 KiB. Three fifths of a listing is the seek to each directory, which loads a block from every level. At 1.3 µs, a burst that
 lists 90M uncached entries needs 120 CPU-seconds, twice what three nodes spend on the diff.
+
+## On real btrfs
+
+One run on a loop image with direct I/O, one catalog node, 60 ms and 10 Gb/s. The subvolume had 30.0M files in 168,000 heavy-tailed directories and took 13 GB.
+The first 4M files were sparse; of the rest, four in five were empty. The aim was 50M files and two diffs of 3M, but the shared machine had neither the disk nor the
+time: it made 9,000 changes a second when they were clustered and 5,000 when scattered. Changes were 50% truncations, 20% creates, and 10% each of chmods, renames and deletions.
+
+| Step | Load | Seconds | CPU-seconds: source; node | Peak memory so far, GiB: source; node |
+|---|---|---|---|---|
+| Scan after a remount, fold and seed (384 MB on the wire) | about 150 | 85 | 221; 49 | 2.0; 0.6 |
+| 1,000 scattered changes, snapshot to applied | 190 | 1.9 | 2.2; 0.2 | 2.0; 0.6 |
+| 2.54M clustered | 1,060 to 1,400 | 11.7 | 98; 13 | 2.1; 0.6 |
+| 1.03M scattered, to one file in ten in 38% of the directories | 580 to 720 | 43 | 131; 9 | 2.5; 1.2 |
+
+The source spends far more here than on a synthetic diff of that size. That points to the driver's searches in the kernel, but it wasn't profiled.
