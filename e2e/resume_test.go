@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,22 +76,31 @@ func TestAResyncAfter72SnapshotsShipsTheNetChangeAndWalksNothing(t *testing.T) {
 		s.write(fmt.Sprint("scratch/", round), 1)
 		_ = os.Remove(s.live(fmt.Sprint("scratch/", round-1))) // The first has no predecessor.
 	}
+	// The link's own count would include the handshakes of connections that a long cut
+	// has ended.
+	treeBytes := func(r *pb.SourceReport) int64 {
+		i := slices.IndexFunc(r.Link.Classes, func(c *pb.LinkUse) bool { return c.Name == "tree" })
+		return r.Link.Classes[i].WireBytes
+	}
+	seeded := report()
 	churn(0)
-	one, before := s.Moved(s.snapshot), report()
+	s.snapshot()
+	before := report()
+	one := treeBytes(before) - treeBytes(seeded)
 
 	s.link(lab.LinkCut)
 	for round := range 72 {
 		churn(round + 1)
 		s.Run("source", "snapshot")
 	}
-	resync := s.Moved(func() {
-		s.link(lab.LinkHeal)
-		s.snapshot()
-	})
+	s.link(lab.LinkHeal)
+	s.snapshot()
 	after := report()
+	resync := treeBytes(after) - treeBytes(before)
 	t.Logf("one snapshot moved %d bytes and the resync %d; the source scanned %d files and read %d changes",
 		one, resync, after.FilesScanned-before.FilesScanned, after.ChangesRead-before.ChangesRead)
-	require.Less(t, resync, 8*one, "the offer, the net change and new connections")
+	require.Positive(t, one)
+	require.Less(t, resync, 3*one, "the offer that the cut held up, and the net change")
 	require.Equal(t, before.FilesScanned, after.FilesScanned)
 	s.requireFile(fmt.Sprintf("%s/d%d/f%d", s.mount("worker-0"), (hot-1)%100, hot-1), last)
 }
