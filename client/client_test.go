@@ -203,6 +203,26 @@ func TestScatteredReadsAndStreamsOfALargeFile(t *testing.T) {
 	assert.Less(t, fsys.Stats().ColdWaits-before, int64(40), "of 400 blocks")
 }
 
+func TestParallelStreamsOfText(t *testing.T) {
+	s := up(t, 1_000_000)
+	fsys, truth := s.open(client.Options{})
+	want, err := truth.Lookup(synthetic.BigText)
+	require.NoError(t, err)
+	file, err := fsys.Open(synthetic.BigText)
+	require.NoError(t, err)
+	var streams sync.WaitGroup
+	for i, size := range []int{100_000, 128 << 10, 1 << 20} {
+		streams.Go(func() {
+			p, start := make([]byte, size), int64(i)<<30
+			for offset := start; offset < start+30<<20; offset += int64(size) {
+				_, err := file.(readerAt).ReadAt(p, offset)
+				assert.True(t, err == nil && want.Has(p, offset), "at %d: %v", offset, err)
+			}
+		})
+	}
+	streams.Wait()
+}
+
 func TestReadsTimeOutOrWaitWhileTheLinkIsCut(t *testing.T) {
 	s := up(t, 2000)
 	hasty, truth := s.open(client.Options{ReadTimeout: 2 * time.Second})

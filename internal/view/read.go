@@ -39,6 +39,7 @@ type demand struct {
 	file   *tree.Entry
 	offset int64
 	into   []byte
+	class  pb.Class
 }
 
 func (r *demand) run(ctx context.Context) error {
@@ -48,7 +49,7 @@ func (r *demand) run(ctx context.Context) error {
 	if v.regions.noteRead(r.file.Ino) && r.file.Size <= smallFile {
 		v.step(ctx, r.file)
 	}
-	class := v.readAhead(r.file.Stub(), r.offset, r.offset+int64(len(r.into)))
+	r.class = v.readAhead(r.file.Stub(), r.offset, r.offset+int64(len(r.into)))
 	var lacking []block.ID
 	for _, id := range block.Span(make([]block.ID, 0, maxDemand/block.Size+1), r.file.Stub(), r.offset, r.offset+int64(len(r.into))) {
 		if found, err := r.fromCache(id); err != nil {
@@ -62,7 +63,7 @@ func (r *demand) run(ctx context.Context) error {
 	}
 	return v.wait(ctx, func(ctx context.Context) (err error) {
 		for len(lacking) > 0 && err == nil {
-			lacking, err = r.obtain(ctx, lacking, class)
+			lacking, err = r.obtain(ctx, lacking)
 		}
 		return err
 	})
@@ -70,7 +71,7 @@ func (r *demand) run(ctx context.Context) error {
 
 // obtain fetches the blocks that nobody else is fetching, and waits for the
 // others. It returns those of the others that didn't reach the cache.
-func (r *demand) obtain(ctx context.Context, ids []block.ID, class pb.Class) (lacking []block.ID, err error) {
+func (r *demand) obtain(ctx context.Context, ids []block.ID) (lacking []block.ID, err error) {
 	var mine, theirs []block.ID
 	var landings []<-chan struct{}
 	for _, id := range ids {
@@ -82,7 +83,7 @@ func (r *demand) obtain(ctx context.Context, ids []block.ID, class pb.Class) (la
 			mine = append(mine, id)
 		}
 	}
-	if err := r.fetch(ctx, mine, class); err != nil {
+	if err := r.fetch(ctx, mine); err != nil {
 		return nil, err
 	}
 	for i, id := range theirs {
@@ -101,14 +102,14 @@ func (r *demand) obtain(ctx context.Context, ids []block.ID, class pb.Class) (la
 	return lacking, nil
 }
 
-func (r *demand) fetch(ctx context.Context, ids []block.ID, class pb.Class) error {
+func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 	if len(ids) == 0 {
 		return nil
 	}
 	v, started := r.view, time.Now()
 	var once sync.Once
 	var damage error
-	outcome, err := v.fly(ctx, site.Ask{Class: class}, ids, func(frame block.Frame) {
+	outcome, err := v.fly(ctx, site.Ask{Class: r.class}, ids, func(frame block.Frame) {
 		v.host.blocks.put(frame, r.finishes(frame.ID()))
 		if err := r.fill(frame); err != nil {
 			once.Do(func() { damage = err })
@@ -170,6 +171,9 @@ func (r *demand) finishes(id block.ID) bool {
 
 // fill copies the block's part of the read.
 func (r *demand) fill(frame block.Frame) error {
-	at := frame.ID().Offset() - r.offset
-	return r.view.host.unpacker.copyOut(r.into[max(at, 0):], frame, max(-at, 0))
+	at, streaming := frame.ID().Offset()-r.offset, r.class == pb.Class_CLASS_AHEAD
+	if streaming && at >= 0 {
+		r.view.host.unpackAhead(frame.ID())
+	}
+	return r.view.host.unpacker.copyOut(r.into[max(at, 0):], frame, max(-at, 0), streaming)
 }

@@ -7,8 +7,12 @@ import (
 	"farsnap/internal/block"
 )
 
-// maxUnpacked bounds the compressed blocks that a host keeps unpacked.
-const maxUnpacked = 64
+const (
+	// maxUnpacked bounds the compressed blocks that a host keeps unpacked.
+	maxUnpacked = 64
+	// unpackLead is how many blocks ahead of a stream are unpacked.
+	unpackLead = 6
+)
 
 // room holds one unpacked block.
 type room struct {
@@ -34,27 +38,56 @@ func newUnpacker(cacheBytes int64) *unpacker {
 }
 
 // copyOut copies the frame's contents from skip on, as far as into has space.
-func (u *unpacker) copyOut(into []byte, frame block.Frame, skip int64) (err error) {
-	id := frame.ID()
+// streaming says that unpackAhead may have been there first.
+func (u *unpacker) copyOut(into []byte, frame block.Frame, skip int64, streaming bool) error {
 	var r *room
-	if !frame.Compressed() || skip == 0 && len(into) >= id.Len() {
+	if id := frame.ID(); !frame.Compressed() || !streaming && skip == 0 && len(into) >= id.Len() {
 		r = spareRooms.Get().(*room)
 		defer spareRooms.Put(r)
 		defer func() { r.contents = nil }() // It may be the frame's own memory.
 	} else {
-		r = &u.rooms[maphash.Comparable(u.seed, id)%uint64(len(u.rooms))]
+		r = u.roomOf(id)
 		r.Lock()
 		defer r.Unlock()
 	}
-	if r.contents == nil || r.id != id {
+	err := r.hold(frame)
+	if err == nil {
+		copy(into, r.contents[skip:])
+	}
+	return err
+}
+
+// roomOf gives neighbouring blocks neighbouring rooms, so that they don't collide.
+func (u *unpacker) roomOf(id block.ID) *room {
+	return &u.rooms[(maphash.Comparable(u.seed, id.Stub)>>1+uint64(id.Index))%uint64(len(u.rooms))]
+}
+
+func (r *room) hold(frame block.Frame) (err error) {
+	if r.contents == nil || r.id != frame.ID() {
 		if r.scratch == nil {
 			r.scratch = make([]byte, block.ScratchSize)
 		}
-		r.id = id
-		if r.contents, err = frame.Contents(r.scratch); err != nil {
-			return err
-		}
+		r.id = frame.ID()
+		r.contents, err = frame.Contents(r.scratch)
 	}
-	copy(into, r.contents[skip:])
-	return nil
+	return err
+}
+
+// unpackAhead has another core unpack the block that a stream will reach soon after
+// id. One core unpacks text more slowly than the link brings it.
+func (h *Host) unpackAhead(id block.ID) {
+	if len(h.unpacker.rooms) < 4*unpackLead {
+		return
+	}
+	id.Index += unpackLead
+	frame, found := h.blocks.get(id, false)
+	if !found || !frame.Compressed() {
+		return
+	}
+	if r := h.unpacker.roomOf(id); r.TryLock() {
+		go func() {
+			defer r.Unlock()
+			_ = r.hold(frame) // The reader will meet the error.
+		}()
+	}
 }
