@@ -11,10 +11,11 @@ import (
 )
 
 // Reclaiming makes a large diff several times slower to apply. So it waits for a
-// lull in transfers, though not for ever.
+// lull in transfers, though not for ever. A small diff counts as a lull.
 const (
 	reclaimLull    = 5 * time.Second
 	reclaimOverdue = 2 * time.Minute
+	smallDiff      = 10_000 // records
 )
 
 // reclaim drops the snapshots below the head that no pin has.
@@ -23,7 +24,7 @@ func (r *Replica) reclaim(ctx context.Context) {
 	for tidy := time.Now(); monitor.Sleep(ctx, reclaimLull); {
 		r.mu.Lock()
 		keep, history := r.keepLocked(), r.history
-		lull := r.transfers.current == nil && time.Since(r.transfers.ended) >= reclaimLull
+		lull := r.transfers.current == nil && (time.Since(r.transfers.ended) >= reclaimLull || r.transfers.last.GetRecords() < smallDiff)
 		r.mu.Unlock()
 		if keep == nil {
 			continue

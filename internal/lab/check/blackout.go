@@ -27,14 +27,15 @@ func (r *rig) newProbe() *walker {
 }
 
 // blackout reads some files, and at once takes the link and the power from the
-// whole destination. A new client must then read them again, with the link down.
+// whole destination. A new client must then read them again, with the link down,
+// and another must get a new pin and browse it.
 func (r *rig) blackout(ctx context.Context, who string) (heal func() error, err error) {
 	pin := fmt.Sprintf("blackout-%d", time.Now().UnixNano())
 	w := r.newProbe()
-	visit := func(hydrated bool, do func()) {
+	visit := func(v *viewEntry, do func()) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		v := &viewEntry{Client: "probe", Pin: pin, Timeout: probeTimeout, Hydrated: hydrated}
+		v.Client, v.Timeout = "probe", probeTimeout
 		s, closeView := openView(ctx, r.worker, r.record, v)
 		defer closeView()
 		if s != nil {
@@ -48,7 +49,7 @@ func (r *rig) blackout(ctx context.Context, who string) (heal func() error, err 
 	}
 	before := r.evicted(ctx)
 	var reads []question
-	visit(false, func() {
+	visit(&viewEntry{Pin: pin}, func() {
 		for range probeWalks {
 			if q, answered := w.walk(); answered {
 				reads = append(reads, q)
@@ -65,7 +66,7 @@ func (r *rig) blackout(ctx context.Context, who string) (heal func() error, err 
 		return nil, err
 	}
 	if !evicted {
-		visit(true, func() {
+		visit(&viewEntry{Pin: pin, Hydrated: true}, func() {
 			for i := 0; i < len(reads) && w.failures == 0; i++ {
 				w.ask(reads[i])
 			}
@@ -74,6 +75,13 @@ func (r *rig) blackout(ctx context.Context, who string) (heal func() error, err 
 			}
 		})
 	}
+	visit(&viewEntry{Offline: true}, func() {
+		w.browsing = true
+		for i := 0; i < probeWalks && w.failures == 0; i++ {
+			w.walk()
+		}
+		w.flush()
+	})
 	if evicted || len(reads) == 0 {
 		err = void(errors.New("nothing was read, or a store evicted meanwhile"))
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -14,10 +15,11 @@ import (
 // truthsKept is how many snapshots' answers the judge has in memory.
 const truthsKept = 64
 
-// failure is a call that got no answer.
+// failure is a call that got no answer, or a late one.
 type failure struct {
 	view *viewEntry
 	call
+	file answer // the true attributes, which all names of a file share
 }
 
 // trial is all that the records say, but for the calls that were answered rightly.
@@ -26,6 +28,8 @@ type trial struct {
 	views    []*viewEntry
 	events   map[eventKind][]*event
 	failures []failure
+	slow     []failure
+	last     func(question) answer // the truth of the newest view, or nil
 	// unfinished has the clients of whole records that never finished.
 	unfinished []string
 	// wrong has the answers that differ from the truth, by verb.
@@ -41,6 +45,12 @@ func Judge(paths []string, truth Truth, skew time.Duration) (*Report, error) {
 	for _, path := range paths {
 		if err := t.hear(path, truth); err != nil {
 			return nil, err
+		}
+	}
+	if len(t.views) > 0 {
+		newest := slices.MaxFunc(t.views, func(a, b *viewEntry) int { return cmp.Compare(a.Number, b.Number) })
+		if answers, err := truth(newest.Snapshot); err == nil {
+			t.last = answers
 		}
 	}
 	r := &t.report
@@ -113,10 +123,17 @@ func (t *trial) compare(v *viewEntry, calls []call, answers func(question) answe
 		if wait := float64(c.Millis) / 1000; wait > r.LongestWait {
 			r.LongestWait, r.LongestCall = wait, fmt.Sprintf("%s: %s", v, c.Question)
 		}
+		if c.At != 0 {
+			t.slow = append(t.slow, failure{view: v, call: c})
+		}
 		q := c.Question
 		switch q.Path = path.Join(v.Subtree, q.Path); {
 		case c.Err != "":
-			t.failures = append(t.failures, failure{v, c})
+			f := failure{view: v, call: c}
+			if answers != nil {
+				f.file = answers(v.statOf(c.Question))
+			}
+			t.failures = append(t.failures, f)
 			continue
 		case answers == nil || q.Verb >= verbs:
 			r.Unjudged++
@@ -138,6 +155,11 @@ func (t *trial) snapshots() map[uint64]*viewEntry {
 		}
 	}
 	return first
+}
+
+// statOf asks the whole tree about the file that q asks v about.
+func (v *viewEntry) statOf(q question) question {
+	return question{Verb: stat, Path: path.Join(v.Subtree, q.Path)}
 }
 
 func (v *viewEntry) String() string {

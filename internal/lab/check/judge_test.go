@@ -98,10 +98,31 @@ func (s *sample) first(v verb) *call {
 }
 
 // fail makes a call of the first view fail at second 5.
-func (s *sample) fail(v verb) *call {
-	c := s.first(v)
+func (s *sample) fail(v verb) *call { return failed(s.first(v)) }
+
+func failed(c *call) *call {
 	c.Answer, c.Err, c.At = answer{}, "input/output error", second(5).UnixNano()
 	return c
+}
+
+// failRead is fail for a file that the last snapshot has changed, or hasn't.
+func (s *sample) failRead(changed bool) *call {
+	first, _ := s.truth(s.views[0].Snapshot)
+	last, _ := s.truth(s.views[3].Snapshot)
+	for i, c := range s.calls[0].Calls {
+		if q := s.views[0].statOf(c.Question); c.Question.Verb == read && (first(q) != last(q)) == changed {
+			return failed(&s.calls[0].Calls[i])
+		}
+	}
+	panic("the sample is too small")
+}
+
+// stall makes a read wait for the first 300 seconds, beside a fault.
+func (s *sample) stall(healed time.Time) {
+	c := s.first(read)
+	c.Millis, c.At = 300_000, second(300).UnixNano()
+	s.note(event{Kind: faultPlanned, What: "pause"})
+	s.note(event{Kind: faultDone, What: "pause", At: epoch, Until: healed})
 }
 
 func (s *sample) note(e event) { s.events = append(s.events, e) }
@@ -127,17 +148,27 @@ func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
 		{"an acknowledged snapshot is lost", "applied-stays", func(s *sample) { s.note(event{Kind: applied, At: second(5), Number: 3}) }},
 		{"a second seed", "no-starting-over", func(s *sample) { s.note(event{Kind: startedOver}) }},
 		{"a hydrated file is lost", "hydrated-stays", func(s *sample) { s.views[0].Hydrated = true; s.fail(read) }},
+		{"no listing with the link cut", "browses-offline", func(s *sample) { s.views[0].Offline = true; s.fail(list) }},
+		{"no new pin with the link cut", "browses-offline", func(s *sample) { v := s.addView(0); v.Offline, v.Err = true, "timed out" }},
 		{"an error without a cause", "pinned-stays", func(s *sample) { s.fail(read) }},
-		{"an error under a broken hold", "", func(s *sample) { s.fail(read); s.note(event{Kind: holdBroken, At: second(4), Number: 1}) }},
-		{"an error before the hold broke", "pinned-stays", func(s *sample) { s.fail(read); s.note(event{Kind: holdBroken, At: second(7), Number: 1}) }},
+		{"an error under a broken hold", "", func(s *sample) { s.failRead(true); s.note(event{Kind: holdBroken, At: second(4), Number: 1}) }},
+		{"an unchanged file is lost with a hold", "pinned-stays", func(s *sample) { s.failRead(false); s.note(event{Kind: holdBroken, At: second(4), Number: 1}) }},
+		{"an error before the hold broke", "pinned-stays", func(s *sample) { s.failRead(true); s.note(event{Kind: holdBroken, At: second(7), Number: 1}) }},
 		{"no listing under a broken hold", "pinned-stays", func(s *sample) { s.fail(list); s.note(event{Kind: holdBroken, At: second(4), Number: 1}) }},
 		{"a timeout", "", func(s *sample) { s.views[0].Timeout = time.Second; s.fail(read).Millis = 1000 }},
 		{"an error well within the timeout", "pinned-stays", func(s *sample) { s.views[0].Timeout = time.Second; s.fail(read) }},
-		{"an error beside a timeout on the same mount", "", func(s *sample) {
+		{"an error beside a timeout on the same file", "", func(s *sample) {
 			s.views[0].Timeout = time.Second
-			s.fail(read).Millis = 1000
-			s.fail(read)
+			timedOut := s.fail(read)
+			timedOut.Millis, s.fail(read).Question = 1000, timedOut.Question
 		}},
+		{"an error beside a timeout on another file", "pinned-stays", func(s *sample) {
+			s.views[0].Timeout = time.Second
+			s.failRead(true).Millis = 1000
+			s.failRead(false)
+		}},
+		{"a long wait that a fault explains", "", func(s *sample) { s.stall(second(290)) }},
+		{"a long wait after the last fault", "recovers", func(s *sample) { s.stall(second(10)) }},
 		{"an error on a wiped worker", "", func(s *sample) {
 			s.fail(stat)
 			s.note(event{Kind: faultDone, What: wipeWorker, Who: "worker-0", At: second(4), Until: second(6)})

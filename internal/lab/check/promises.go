@@ -17,7 +17,7 @@ const (
 )
 
 // labOnly has the checks that rest on the lab's own record.
-var labOnly = []string{"applied-stays", "no-starting-over", "hydrated-stays", "no-crash", "no-leak"}
+var labOnly = []string{"applied-stays", "no-starting-over", "hydrated-stays", "browses-offline", "no-crash", "no-leak"}
 
 var promises = []struct {
 	name, text string
@@ -29,7 +29,12 @@ var promises = []struct {
 	{"never-backwards", "no new pin is older than a snapshot shown before", (*trial).neverBackwards},
 	{"applied-stays", "no new pin is older than an acknowledged snapshot", (*trial).appliedStays},
 	{"no-starting-over", "the tree is scanned and sent whole only once", func(t *trial) findings { return t.noted(startedOver) }},
-	{"hydrated-stays", "what was read still reads after a restart with the link cut", (*trial).hydratedStays},
+	{"hydrated-stays", "what was read still reads after a restart with the link cut", func(t *trial) findings {
+		return t.faultless(func(v *viewEntry) bool { return v.Hydrated })
+	}},
+	{"browses-offline", "a new pin can be had and browsed with the link cut", func(t *trial) findings {
+		return t.faultless(func(v *viewEntry) bool { return v.Offline })
+	}},
 	{"pinned-stays", "a live pin's calls fail only where a fault allows it", (*trial).pinnedStays},
 	{"no-crash", "no daemon ends by itself on a sound disk", func(t *trial) findings { return t.noted(crashed) }},
 	{"recovers", "everything works again once the faults have healed", (*trial).recovers},
@@ -118,14 +123,15 @@ func (t *trial) appliedStays() findings {
 	return t.below(floors, "acknowledged")
 }
 
-func (t *trial) hydratedStays() (f findings) {
+// faultless lists every failure of the chosen views.
+func (t *trial) faultless(chosen func(*viewEntry) bool) (f findings) {
 	for _, v := range t.views {
-		if v.Hydrated && v.Err != "" {
+		if chosen(v) && v.Err != "" {
 			f.add("pin %q didn't open after the restart: %s", v.Pin, v.Err)
 		}
 	}
 	for _, c := range t.failures {
-		if c.view.Hydrated {
+		if chosen(c.view) {
 			f.add("%s: %s", c.view, c.Err)
 		}
 	}
@@ -135,7 +141,7 @@ func (t *trial) hydratedStays() (f findings) {
 func (t *trial) pinnedStays() (f findings) {
 	for _, c := range t.failures {
 		switch why := t.excuse(c); {
-		case c.view.Hydrated:
+		case c.view.Hydrated || c.view.Offline:
 		case why != "":
 			t.report.Excused[why]++
 		default:
@@ -150,10 +156,9 @@ func (c failure) timedOut() bool {
 }
 
 // sharedWait reports whether c may have failed with another read that timed out.
-// The kernel has all readers of a page wait for one request. Paths aren't compared,
-// since a file may have several.
+// The kernel has all readers of a page wait for one request.
 func (c failure) sharedWait(other failure) bool {
-	return time.Duration(c.At-other.At).Abs() < time.Second && other.timedOut() && other.view.Mount &&
+	return time.Duration(c.At-other.At).Abs() < time.Second && other.timedOut() && other.view.Mount && other.Question.Verb == read && other.file == c.file &&
 		other.view.Snapshot == c.view.Snapshot && path.Dir(other.view.Client) == path.Dir(c.view.Client)
 }
 
@@ -172,7 +177,7 @@ func (t *trial) excuse(c failure) string {
 		return e.What == wipeWorker && strings.HasPrefix(v.Client, e.Who+"/") && v.Began.Before(e.Until)
 	}):
 		return wipeWorker
-	case isRead && after(holdBroken, func(e *event) bool { return v.Number <= e.Number }):
+	case isRead && !t.unchanged(c) && after(holdBroken, func(e *event) bool { return v.Number <= e.Number }):
 		return "broken-hold"
 	case isRead && after(faultDone, func(e *event) bool {
 		return e.What == fullDisk && strings.HasPrefix(e.Who, "store") && at.Before(e.Until.Add(afterFault))
@@ -182,8 +187,31 @@ func (t *trial) excuse(c failure) string {
 	return ""
 }
 
+// unchanged reports whether the last snapshot still has the file that c asked for.
+func (t *trial) unchanged(c failure) bool {
+	return t.last != nil && c.file.Exists && t.last(c.view.statOf(c.Question)) == c.file
+}
+
+// sinceFault returns how long a call that ended then went on waiting after the
+// last fault had healed.
+func (t *trial) sinceFault(ended time.Time, wait time.Duration) time.Duration {
+	for _, e := range t.events[faultDone] {
+		if e.At.Before(ended) {
+			wait = min(wait, max(ended.Sub(e.Until), 0))
+		}
+	}
+	return wait
+}
+
 func (t *trial) recovers() findings {
 	f := t.noted(stuck)
+	for _, c := range t.slow {
+		wait := t.sinceFault(time.Unix(0, c.At), time.Duration(c.Millis)*time.Millisecond)
+		t.report.LongestAfter = max(t.report.LongestAfter, wait.Seconds())
+		if wait > patience && len(t.events[faultPlanned]) > 0 {
+			f.add("%s: %s waited %v with no fault", c.view, c.Question, wait)
+		}
+	}
 	for _, client := range t.unfinished {
 		f.add("%s couldn't open and read a last view within %v", client, patience)
 	}

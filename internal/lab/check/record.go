@@ -37,6 +37,8 @@ type viewEntry struct {
 	Timeout      time.Duration
 	// Hydrated says that all of this view's reads succeeded before a restart.
 	Hydrated bool
+	// Offline says that it was opened and browsed with the link cut.
+	Offline bool
 
 	Began, Opened time.Time
 	Number        uint64 // zero if the attempt failed
@@ -54,9 +56,8 @@ type call struct {
 	Question question
 	Answer   answer
 	Millis   int64
-	// Only a failed call has these.
-	Err string
-	At  int64 // Unix nanoseconds
+	Err      string
+	At       int64 // when a failed or slow call ended, in Unix nanoseconds
 }
 
 type eventKind string

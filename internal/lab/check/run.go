@@ -10,8 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-
-	"farsnap/internal/lab"
 )
 
 // Options describe a run.
@@ -86,11 +84,7 @@ func (r *rig) exercise(ctx context.Context, deck []fault) error {
 		return err
 	}
 	if err = r.await(ctx, patience+pinLifetime, r.released); err == nil {
-		// Catalog nodes put off reclaiming while snapshots keep coming.
-		if err := r.kill(lab.Source); err != nil {
-			return err
-		}
-		err = r.await(ctx, patience, r.reclaimed)
+		err = r.awaitReclaiming(ctx)
 	}
 	if err != nil {
 		r.record.note(event{Kind: leaked, Who: "the lab", What: err.Error()})

@@ -13,6 +13,7 @@ import (
 
 const (
 	batchCalls = 1000
+	slowCall   = time.Second
 	// Of a large file a walker reads only so many pieces and the last, so that
 	// clients meet at the same blocks.
 	firstPieces = 6
@@ -27,6 +28,8 @@ type walker struct {
 	pace   *rate.Limiter
 	// former has listings from earlier views, whose names may have gone or changed.
 	former map[string][]child
+	// browsing leaves out the reads.
+	browsing bool
 
 	subject  subject
 	batch    calls
@@ -50,8 +53,11 @@ func (w *walker) ask(q question) reply {
 	began := time.Now()
 	r, err := ask(w.subject, q)
 	c := call{Question: q, Answer: r.answer, Millis: time.Since(began).Milliseconds()}
+	if err != nil || c.Millis >= slowCall.Milliseconds() {
+		c.At = time.Now().UnixNano()
+	}
 	if err != nil {
-		c.Err, c.At = err.Error(), time.Now().UnixNano()
+		c.Err = err.Error()
 		w.failures++
 		time.Sleep(retryPause / 10)
 	}
@@ -86,7 +92,7 @@ func (w *walker) walk() (question, bool) {
 		}
 		at = path.Join(at, children[w.rand.IntN(len(children))].name)
 		switch r := w.ask(question{Verb: stat, Path: at}); {
-		case r.attr.IsRegular():
+		case r.attr.IsRegular() && !w.browsing:
 			last := r.attr.Size / pieceSize
 			q := question{read, at, w.rand.Int64N(min(last, firstPieces) + 1)}
 			if q.Piece == firstPieces {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"farsnap/internal/lab"
@@ -51,7 +52,7 @@ func (r *rig) watch(ctx context.Context, first uint64) {
 
 // await repeats try until it succeeds, or returns its last complaint.
 func (r *rig) await(ctx context.Context, limit time.Duration, try func(context.Context) error) error {
-	for deadline := time.Now().Add(limit); ; {
+	for deadline, said := time.Now().Add(limit), time.Now(); ; {
 		attempt, cancel := context.WithTimeout(ctx, attemptTime)
 		err := try(attempt)
 		cancel()
@@ -59,6 +60,9 @@ func (r *rig) await(ctx context.Context, limit time.Duration, try func(context.C
 			return nil
 		} else if time.Now().After(deadline) || !monitor.Sleep(ctx, watchPause/2) {
 			return fmt.Errorf("after %v: %w", limit, err)
+		} else if time.Since(said) >= attemptTime {
+			said = time.Now()
+			r.say("waiting: %v", err)
 		}
 	}
 }
@@ -139,13 +143,24 @@ func (r *rig) released(ctx context.Context) error {
 	return nil
 }
 
-// reclaimed returns nil if no node keeps anything for a job.
-func (r *rig) reclaimed(ctx context.Context) error {
-	for name, node := range r.catalogs {
-		if report, err := node.Status(ctx, &pb.Empty{}); err != nil || report.Catalogs[0].Snapshots > idleTrees {
-			return errors.Join(err, fmt.Errorf("%s keeps too many trees: %v", name, report.GetCatalogs()))
+// awaitReclaiming waits until each catalog node has been down to its idle trees,
+// and the stores keep nothing. Snapshots go on, so the nodes needn't get there
+// together.
+func (r *rig) awaitReclaiming(ctx context.Context) error {
+	untidy := maps.Clone(r.catalogs)
+	return r.await(ctx, patience, func(ctx context.Context) (failures error) {
+		for name, node := range untidy {
+			if report, err := node.Status(ctx, &pb.Empty{}); err != nil || report.Catalogs[0].Snapshots > idleTrees {
+				failures = errors.Join(failures, err, fmt.Errorf("%s keeps too many trees: %v", name, report.GetCatalogs()))
+			} else {
+				delete(untidy, name)
+			}
 		}
-	}
+		return errors.Join(failures, r.storesEmptied(ctx))
+	})
+}
+
+func (r *rig) storesEmptied(ctx context.Context) error {
 	for name, store := range r.stores {
 		if report, err := store.Status(ctx, &pb.Empty{}); err != nil || report.KeptBytes > 0 || report.UsedBytes > storeCapacity {
 			return errors.Join(err, fmt.Errorf("%s uses %d bytes, and keeps %d for pins", name, report.GetUsedBytes(), report.GetKeptBytes()))
