@@ -98,11 +98,9 @@ func TestManyLargeFilesAndAHugeDirectoryTakeBoundedMemory(t *testing.T) {
 	source := s.btrfs.Config()
 	s.Lab = labtest.Up(t, lab.Options{Btrfs: &source, Workers: 1, AgentCache: 64 << 20}) // The default cache alone is 1 GiB.
 	names, _ := s.Names(lab.All)
-	before := map[string]int64{}
-	for _, name := range names {
-		require.NoError(t, os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", s.PID(name)), []byte("5"), 0)) // forgets the seed's peak
-		before[name] = s.peakMemory(name)
-	}
+	// New processes, since the heap that the seed left would hide as much growth.
+	require.NoError(t, s.Kill(lab.All))
+	require.NoError(t, s.Start(t.Context(), lab.All))
 	mount := s.mount("worker-0")
 	var clients sync.WaitGroup
 	for i := range files {
@@ -119,9 +117,9 @@ func TestManyLargeFilesAndAHugeDirectoryTakeBoundedMemory(t *testing.T) {
 	}
 	clients.Wait()
 	for _, name := range names {
-		grown := s.peakMemory(name) - before[name]
-		t.Logf("%s grew by %d MB", name, grown/1e6)
-		assert.Less(t, grown, int64(mostBytes), name)
+		peak := s.peakMemory(name)
+		t.Logf("%s peaked at %d MB", name, peak/1e6)
+		assert.Less(t, peak, int64(mostBytes), name)
 	}
 }
 
