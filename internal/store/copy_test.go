@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/site"
 	"farsnap/internal/wire/pb"
 )
 
@@ -52,8 +51,7 @@ func TestNewOwnersAskEarlierOnes(t *testing.T) {
 			})
 		})
 	})
-	_, err := r.tryRead(r.ctx, site.Ask{Class: background, Job: "job"}, ids)
-	require.NoError(t, err)
+	r.read("job", ids)
 	assert.EqualValues(t, len(ids), r.reads.Load())
 }
 

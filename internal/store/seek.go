@@ -173,10 +173,6 @@ func (s *Store) askAll(flights []*flight) {
 // ask takes what the chosen stores have of the flights' blocks, and returns, for
 // each flight, those that didn't answer.
 func (s *Store) ask(flights []*flight, choose func(block.ID) []*peer, hurried bool) map[*flight][]*peer {
-	patience := relayPatience
-	if hurried {
-		patience = askPatience
-	}
 	byPeer := map[*peer][]*flight{}
 	for _, f := range flights {
 		for _, p := range choose(f.id) {
@@ -187,6 +183,11 @@ func (s *Store) ask(flights []*flight, choose func(block.ID) []*peer, hurried bo
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for p, flights := range byPeer {
+		// A store that is still handing over may have the only copies of very many.
+		patience := relayPatience
+		if hurried && p.settled.Load() {
+			patience = askPatience
+		}
 		calls.Go(func() {
 			if hurried && p.slow.Load() || s.readPeer(s.ctx, p, flights, &pb.BlockRequest{HydratedOnly: true}, patience) != nil {
 				mu.Lock()

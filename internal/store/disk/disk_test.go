@@ -112,15 +112,13 @@ func TestConfirmedWritesSurvivePowerLoss(t *testing.T) {
 				require.NoError(t, d.Release(c))
 				delete(claims, c)
 			case 3:
-				if len(claims) > 0 { // Eviction has to get round them.
-					_ = put(d, Bulk, fresh(28, block.Size))
-				}
+				_ = put(d, Bulk, fresh(32, block.Size))
 			default:
 				d.saveSegments()
 				if rapid.Bool().Draw(t, "flush") {
 					require.NoError(t, d.index.db.Flush())
 				}
-				for _, id := range fresh(8, 20000) {
+				for _, id := range fresh(8, block.Size) {
 					d.Put(frameOf(id), 1, Bulk, func(error) {})
 				}
 				random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
