@@ -64,3 +64,28 @@ reclaiming every 5 s:
 
 The source's catalog doesn't level off in such a run, since it keeps 30 days and the run took five
 minutes.
+
+## Bounding the source's history
+
+Thinning was the first idea, and wasn't built. A restored destination needs a diff from exactly its
+own head, which a thinned history would seldom have. So the history stays unbroken, and ends where
+its change log passes 100 bytes an entry of the tree. Pebble estimates that size, so nothing has to be
+counted or stored.
+
+A shorter history made an old fault likelier, found by reading `locate`: a destination whose head had
+been reclaimed counted as diverged, or, if it still shared a pinned snapshot, as ahead of the source,
+which would then have rolled its own catalog back. The source now notes each reclaimed UUID, and sends
+such a destination the whole tree.
+
+`BenchmarkManySnapshots`, on btrfs, in nine minutes, with the load average between 100 and 1,700:
+
+| Snapshots | 250 | 500 | 750 | 1,000 | 1,250 | 1,500 | 1,750 | 2,000 |
+|---|---|---|---|---|---|---|---|---|
+| `source.dir`, MiB | 4.8 | 8.5 | 11 | 9.4 | 9.5 | 12 | 6.6 | 11 |
+| A catalog node's catalog, MiB | 4.1 | 4.2 | 6.7 | 7.5 | 7.7 | 10 | 19 | 13 |
+| The store, MiB | 0.5 | 1.1 | 1.8 | 2.5 | 3.1 | 3.7 | 4.3 | 4.7 |
+| btrfs, size less free, MiB | 573 | 573 | 573 | 573 | 573 | 685 | 685 | 685 |
+| Listing, ms | 76 | 79 | 89 | 45 | 44 | 53 | 72 | 46 |
+
+The source levels off. This run doesn't show that the catalog node or the store does. The one step
+of 112 MiB on btrfs looks like a new metadata chunk, which wasn't checked.
