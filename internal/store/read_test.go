@@ -18,12 +18,12 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
-// It runs alone: a reader that gives up on a starved store takes its tally with it.
 func TestManyReadersCauseOneFetch(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 3, 2)
 	ids := slices.Concat(files(1000, 500), files(2, 2<<20+17))
 	var readers sync.WaitGroup
-	outcomes := make([]site.Outcome, 8)
+	outcomes := make([]site.Outcome, 12)
 	for i := range outcomes {
 		readers.Go(func() { outcomes[i] = r.read("job", ids) })
 	}
