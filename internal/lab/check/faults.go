@@ -15,6 +15,7 @@ import (
 
 // The faults that the judge has to know.
 const (
+	kill       = "kill"
 	wipeWorker = "wipe-worker"
 	fullDisk   = "full-disk"
 )
@@ -49,7 +50,7 @@ var (
 )
 
 var faults = []fault{
-	{name: "kill", targets: daemons, extra: 9, do: func(r *rig, _ context.Context, who string) (func() error, error) { return nil, r.kill(who) }},
+	{name: kill, targets: daemons, extra: 9, do: func(r *rig, _ context.Context, who string) (func() error, error) { return nil, r.kill(who) }},
 	{name: "pause", targets: daemons, extra: 5, do: func(r *rig, _ context.Context, who string) (func() error, error) {
 		return func() error { return r.lab.Resume(who) }, r.lab.Pause(who)
 	}},

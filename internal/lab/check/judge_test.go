@@ -117,6 +117,14 @@ func (s *sample) failRead(changed bool) *call {
 	panic("the sample is too small")
 }
 
+// refuse adds a mount on worker-0 that failed while a process was dead.
+func (s *sample) refuse(dead string) {
+	v := s.addView(0)
+	v.Client, v.Mount, v.Err = "worker-0/0", true, "refused"
+	s.note(event{Kind: faultPlanned, What: kill})
+	s.note(event{Kind: faultDone, What: kill, Who: dead, At: second(49), Until: second(52)})
+}
+
 // stall makes a read wait for the first 300 seconds, beside a fault.
 func (s *sample) stall(healed time.Time) {
 	c := s.first(read)
@@ -177,6 +185,8 @@ func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
 			s.fail(stat)
 			s.note(event{Kind: faultDone, What: wipeWorker, Who: "worker-1", At: second(4), Until: second(6)})
 		}},
+		{"a mount fails while its agent is dead", "", func(s *sample) { s.refuse("worker-0") }},
+		{"a mount fails while another agent is dead", "jobs-start", func(s *sample) { s.refuse("worker-1") }},
 		{"a crash", "no-crash", func(s *sample) { s.note(event{Kind: crashed}) }},
 		{"a client never finishes", "recovers", func(s *sample) { s.note(event{Kind: clientStarted, Who: "worker-0/1"}) }},
 		{"the lab stays broken", "recovers", func(s *sample) { s.note(event{Kind: stuck}) }},

@@ -17,7 +17,7 @@ const (
 )
 
 // labOnly has the checks that rest on the lab's own record.
-var labOnly = []string{"applied-stays", "no-starting-over", "hydrated-stays", "browses-offline", "no-crash", "no-leak"}
+var labOnly = []string{"applied-stays", "no-starting-over", "hydrated-stays", "browses-offline", "jobs-start", "no-crash", "no-leak"}
 
 var promises = []struct {
 	name, text string
@@ -36,6 +36,7 @@ var promises = []struct {
 		return t.faultless(func(v *viewEntry) bool { return v.Offline })
 	}},
 	{"pinned-stays", "a live pin's calls fail only where a fault allows it", (*trial).pinnedStays},
+	{"jobs-start", "a view opens or waits, unless its pin was ended or its agent is dead", (*trial).jobsStart},
 	{"no-crash", "no daemon ends by itself on a sound disk", func(t *trial) findings { return t.noted(crashed) }},
 	{"recovers", "everything works again once the faults have healed", (*trial).recovers},
 	{"no-leak", "holds, pins and kept data end with the jobs", func(t *trial) findings { return t.noted(leaked) }},
@@ -146,6 +147,23 @@ func (t *trial) pinnedStays() (f findings) {
 			t.report.Excused[why]++
 		default:
 			f.add("%s, and at %s after %d ms: %s", c.view, clock(time.Unix(0, c.At)), c.Millis, c.Err)
+		}
+	}
+	return f
+}
+
+func (t *trial) jobsStart() (f findings) {
+	for _, v := range t.views {
+		// The blackout's views have their own checks, and only a lab knows when an agent was dead.
+		if v.Err == "" || v.Hydrated || v.Offline || len(t.events[faultPlanned]) == 0 {
+			continue
+		}
+		unpinned := slices.ContainsFunc(t.events[unpinAsked], func(e *event) bool { return e.Who == v.Pin && e.At.Before(v.Opened) })
+		noAgent := v.Mount && slices.ContainsFunc(t.events[faultDone], func(e *event) bool {
+			return (e.What == kill || e.What == wipeWorker) && e.Who == path.Dir(v.Client) && e.At.Before(v.Opened) && v.Began.Before(e.Until)
+		})
+		if !unpinned && !noAgent {
+			f.add("%s couldn't open pin %q at %s: %s", v.Client, v.Pin, clock(v.Opened), v.Err)
 		}
 	}
 	return f
