@@ -101,6 +101,9 @@ func TestAResyncAfter72SnapshotsShipsTheNetChangeAndWalksNothing(t *testing.T) {
 		one, resync, after.FilesScanned-before.FilesScanned, after.ChangesRead-before.ChangesRead)
 	require.Positive(t, one)
 	require.Less(t, resync, 3*one, "the offer that the cut held up, and the net change")
+	for _, class := range after.Link.Classes {
+		require.True(t, class.Name == "tree" || class.WireBytes == 0, "contents crossed: %v", class)
+	}
 	require.Equal(t, before.FilesScanned, after.FilesScanned)
 	s.requireFile(fmt.Sprintf("%s/d%d/f%d", s.mount("worker-0"), (hot-1)%100, hot-1), last)
 }
