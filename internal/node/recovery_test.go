@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
@@ -42,6 +44,26 @@ func TestTheSourceRecoversItsPlace(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A site may ask for every snapshot, from cron.
+func TestARequestWaitsForARecoveryRatherThanScan(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	head := c.snapshot()
+	c.link.Cut()
+	stop(c.source)
+	c.source.wipe()
+	start(c.source)
+	c.report()
+	ctx, cancel := context.WithTimeout(c.ctx, 8*time.Second) // longer than the source's patience
+	defer cancel()
+	_, err := c.operator.Snapshot(ctx, false)
+	require.Error(t, err)
+
+	c.link.Heal()
+	assert.Greater(t, c.snapshot().Number, head.Number)
+	assert.Zero(t, c.report().FilesScanned)
 }
 
 // The restored source numbers snapshots that the destination knows as others.

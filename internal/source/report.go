@@ -108,7 +108,7 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
 	if s.loop.activity == waiting && time.Since(s.started) > patience {
-		add("start the destination, from which it recovers; `farsnap snapshot` goes on without it, with a full scan",
+		add("start the destination or mend the link, and it recovers from there",
 			"the source holds snapshots that its catalog doesn't know, and takes no more for now")
 	}
 	for _, name := range s.knownNamesLocked() {

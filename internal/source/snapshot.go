@@ -78,15 +78,18 @@ func (s *daemon) snapshotLoop(ctx context.Context) {
 
 // awaitPlace gives a destination the chance to explain held snapshots that the
 // catalog doesn't know. If going on alone would take a full scan, which recovery
-// would throw away, it waits until the operator asks for a snapshot.
+// would throw away, it waits for as long as that takes. So does a request for a
+// snapshot, unless a destination has called and has nothing to recover from.
 func (s *daemon) awaitPlace(ctx context.Context) {
 	placed := func() bool {
 		return !s.hasStrangersLocked() || s.loop.recovery != nil ||
-			slices.ContainsFunc(slices.Collect(maps.Values(s.contacts)), func(c *contact) bool { return c.inStep })
+			slices.ContainsFunc(slices.Collect(maps.Values(s.contacts)), func(c *contact) bool {
+				return c.inStep || c.conflict != nil && s.loop.requested
+			})
 	}
 	s.setActivity(waiting)
 	s.mu.AwaitFor(ctx, patience, placed)
-	s.mu.Await(ctx, func() bool { return placed() || s.loop.requested || s.heldSetLocked()[s.history.Newest().UUID] })
+	s.mu.Await(ctx, func() bool { return placed() || s.heldSetLocked()[s.history.Newest().UUID] })
 }
 
 func (s *daemon) setActivity(activity string) { s.mu.Update(func() { s.loop.activity = activity }) }
