@@ -27,9 +27,10 @@ const never = -1
 // directory, the final values, and the database as it was before all that.
 func history(t testing.TB, compactAfter int) (dir string, values map[string][]byte, earlyDB []byte) {
 	ctx := context.Background()
+	site := wiretest.NewSite(t)
 	m := &Member{
 		seat: seats("a")[0], peerURL: url.URL{Scheme: "https", Host: "127.0.0.1:1"}, // a lone member dials nobody
-		tls: wiretest.NewSite(t).Files("a", pki.Catalog), disk: &disk{dir: t.TempDir()}, changed: make(chan struct{}),
+		id: site.Identity(pki.Catalog), tls: site.Files("a", pki.Catalog), disk: &disk{dir: t.TempDir()}, changed: make(chan struct{}),
 	}
 	e, err := m.found(ctx, &saved{}, &pb.Roster{Seats: seats("a")})
 	require.NoError(t, err)
