@@ -61,3 +61,33 @@ Three failures were wrong guesses of the checker's:
 - The memory test blamed 5,000 reads for 1.4 GB at the source and at the agent. The source had used 1.2 GB for its first scan,
   of only 205,000 files, and the agent had filled its default cache of 1 GiB. The reads add 136 MB at the source, and 494 MB at an
   agent with a 64 MiB cache, which has a buffer for each blocked thread.
+
+## A second look at the rules
+
+Several rules had been changed after they failed. Each old rule was wrong in part, and most new ones gave up more than they
+had to.
+
+| Rule | What the change had let through | Now |
+|---|---|---|
+| Readers of a page fail together | Any failed read, of any file, within a second of any timeout on that worker | Only a read of the same file, told by its true attributes |
+| Trees are counted once the source stops | A node that never reclaims while snapshots come. The stores' check had moved with it | Counted while snapshots go on. Only a diff of 10,000 records or more puts off reclaiming |
+| Memory is measured as growth | Growth into the heap that the seed had left, over 1 GB at the source | The daemons restart after the seed, and their whole peak counts: 251 MB at most. The small cache stays, as the default equals the limit |
+| Added stores are read in the background class | Waited reads that fetch again what a busy earlier owner has | The waited class again. A store that is still handing over gets 2 s, not 250 ms |
+| The stores' tests move less data | The property test of power loss evicted only beside kept blocks, and tore smaller writes | Its sizes are back, and many readers run beside other tests again. The rest had kept their ratios to the limits |
+| A resync is measured by the tree's bytes | Contents that cross during it | The other classes must send nothing |
+
+The stores' tests still run four sites at a time. With no limit, under the race detector on four busy threads, they hadn't
+ended after 170 s. A store that is starved for 2 s still counts as silent, and can cost a second fetch.
+
+Three things that the manual promises weren't judged at all: that views open, that a new pin can be browsed with the link cut,
+and that a broken hold spares unchanged files. They are now.
+
+**A request for a snapshot started a full scan** (btrfs, seed 204). The source had an old disk and couldn't yet reach the
+destination, so it was waiting to recover. `farsnap snapshot` was meant as the operator's way out of that wait, but it is
+also what cron runs, and what the checker runs on btrfs. The recovery threw the scan away two seconds later. A request now
+waits too.
+
+Seed 131 had seemed to hang. Run again, it passed in 173 s, of which 31 s went on one wait for full stores to restore their
+copies under reads. Other runs waited up to a minute for an evacuation. The checker now says what it waits for. One call of
+51 s in an earlier run is unexplained, as its record was gone. The report now gives the longest wait after healing. In three
+runs whose longest calls took up to 25 s, in rounds of 23 s, that was 2.5 s.
