@@ -90,7 +90,6 @@ require (
 )
 
 tool (
-	farsnap/cmd/farsnap
 	google.golang.org/grpc/cmd/protoc-gen-go-grpc
 	google.golang.org/protobuf/cmd/protoc-gen-go
 )

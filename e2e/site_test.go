@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"crypto/rand"
-	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -69,7 +68,7 @@ func (s *site) requireFile(path string, want []byte) {
 // held returns the numbers of the snapshots that the source holds.
 func (s *site) held() (numbers []uint64) {
 	var holds []struct{ Number uint64 }
-	require.NoError(s.t, json.Unmarshal([]byte(s.Run("source", "holds", "--json")), &holds))
+	s.RunJSON(&holds, "source", "holds")
 	for _, hold := range holds {
 		numbers = append(numbers, hold.Number)
 	}

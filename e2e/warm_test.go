@@ -112,7 +112,7 @@ func TestWhatWarmTakesAPathToMean(t *testing.T) {
 	assert.EqualValues(t, 64+32, warmed(t, listed).MissingBytes, "the bad list fetched nothing")
 
 	var pins []json.RawMessage
-	require.NoError(t, json.Unmarshal([]byte(s.Run("worker-0", "pins", "--json")), &pins))
+	s.RunJSON(&pins, "worker-0", "pins")
 	assert.Len(t, pins, 3, "only the two named pins and the mount's are left")
 }
 

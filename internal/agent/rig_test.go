@@ -112,11 +112,7 @@ func (r *rig) farsnap(uid uint32, args ...string) *exec.Cmd {
 // ok runs a command that must succeed, and returns what it printed.
 func ok(t *testing.T, cmd *exec.Cmd) string {
 	t.Helper()
-	var stderr bytes.Buffer
-	cmd.Stderr = &stderr
-	output, err := cmd.Output()
-	require.NoError(t, err, "%q: %s", cmd.Args, &stderr)
-	return strings.TrimSpace(string(output))
+	return strings.TrimSpace(labtest.Output(t, cmd))
 }
 
 // refused runs a command that must fail with one line, which contains reason.

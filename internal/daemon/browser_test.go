@@ -15,7 +15,6 @@ import (
 	"golang.org/x/net/html"
 
 	"farsnap/internal/block"
-	"farsnap/internal/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/site"
@@ -47,12 +46,8 @@ func TestThePageInABrowser(t *testing.T) {
 	const name = `<script>document.title="taken"</script><img src=x>`
 	l := labtest.Up(t, lab.Options{Stores: 2})
 	url := l.StatusURL("catalog-0")
-	cfg, err := config.Load(l.Config("store-0"))
-	require.NoError(t, err)
-	s, err := site.FromConfig(cfg)
-	require.NoError(t, err)
-	defer s.Close()
-	_, err = s.Control().Pin(t.Context(), &pb.PinRequest{Id: "0123456789abcdef", Name: "train-7", Owner: &pb.Owner{User: name + "\x1b"}})
+	s := l.Site()
+	_, err := s.Control().Pin(t.Context(), &pb.PinRequest{Id: "0123456789abcdef", Name: "train-7", Owner: &pb.Owner{User: name + "\x1b"}})
 	require.NoError(t, err)
 	require.NoError(t, l.Kill("store-1"))
 	ino := tree.Ino(1 << 40)

@@ -39,14 +39,10 @@ type street struct {
 func newStreet(t *testing.T) *street {
 	spec := synthetic.Spec{Files: 2000, Seed: 1}
 	l := labtest.Up(t, lab.Options{Catalogs: 1, Stores: 1, Synthetic: &config.Synthetic{Files: spec.Files, Seed: spec.Seed}, Interval: config.Duration(time.Hour)})
-	cfg, err := config.Load(l.WorkerConfig(0))
-	require.NoError(t, err)
 	s := &street{T: t}
 	var listeners []net.Listener
 	for range workers {
-		worker, err := site.FromConfig(cfg)
-		require.NoError(t, err)
-		t.Cleanup(worker.Close)
+		worker := l.Site()
 		listener, err := wire.Listen("listen", "127.0.0.1:0")
 		require.NoError(t, err)
 		link, err := wan.Listen("127.0.0.1:0", listener.Addr().String(), wan.Options{})

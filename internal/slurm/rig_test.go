@@ -286,11 +286,7 @@ func read(path string) string {
 // ok runs a command that must succeed, and returns its output.
 func ok(t *testing.T, cmd *exec.Cmd) string {
 	t.Helper()
-	var stderr strings.Builder
-	cmd.Stderr = &stderr
-	output, err := cmd.Output()
-	require.NoError(t, err, "%q: %s", cmd.Args, &stderr)
-	return strings.TrimSpace(string(output))
+	return strings.TrimSpace(labtest.Output(t, cmd))
 }
 
 func refused(t *testing.T, cmd *exec.Cmd, reason string) {

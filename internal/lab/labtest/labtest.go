@@ -5,9 +5,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -24,10 +27,20 @@ import (
 // commandTime bounds one command, so that a hang fails its test by name.
 const commandTime = 3 * time.Minute
 
-// The go command keeps a tool's binary in its build cache, so all test processes
-// share one build and leave nothing behind.
+// raceReport begins what the race detector prints.
+const raceReport = "WARNING: DATA RACE"
+
+// program is the farsnap binary, with the race detector if the tests have it. The go
+// command keeps what it runs in its build cache, so all test processes share one build
+// and leave nothing behind.
 var program = sync.OnceValues(func() ([]byte, error) {
-	return exec.Command("go", "tool", "-n", "farsnap").Output()
+	build, _ := debug.ReadBuildInfo()
+	race := slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	// Otherwise each command would linger for a second.
+	if err := os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE")); err != nil {
+		return nil, err
+	}
+	return exec.Command("go", "run", fmt.Sprint("-race=", race), "-exec=cat", "farsnap/cmd/farsnap").Output()
 })
 
 // Dir returns a temporary directory that every user can enter.
@@ -45,7 +58,7 @@ type Lab struct {
 }
 
 // Up starts a lab. Without a source in the options it has a small synthetic one.
-// If the test fails, the processes' logs are printed.
+// A data race in one of its processes fails the test.
 func Up(t testing.TB, options lab.Options) *Lab {
 	t.Helper()
 	if options.Btrfs == nil && options.Directory == nil && options.Synthetic == nil {
@@ -55,26 +68,31 @@ func Up(t testing.TB, options lab.Options) *Lab {
 	options.Program = Program(t)
 	ctx, cancel := context.WithTimeout(t.Context(), commandTime)
 	defer cancel()
-	t.Cleanup(func() {
-		if logs, _ := filepath.Glob(filepath.Join(dir, "logs", "*")); t.Failed() {
-			for _, path := range logs {
-				text, _ := os.ReadFile(path)
-				t.Logf("%s:\n%s", filepath.Base(path), text[max(len(text)-4000, 0):])
-			}
-		}
-	})
+	t.Cleanup(func() { judgeLogs(t, dir) })
 	c, err := lab.Up(ctx, dir, options)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, c.Down()) })
 	return &Lab{Cluster: c, t: t}
 }
 
+// judgeLogs looks for races, and prints the logs' ends if the test has failed.
+func judgeLogs(t testing.TB, dir string) {
+	const excerpt = 4000
+	paths, _ := filepath.Glob(filepath.Join(dir, "logs", "*"))
+	for _, path := range paths {
+		text, _ := os.ReadFile(path)
+		if _, report, raced := bytes.Cut(text, []byte(raceReport)); raced {
+			t.Errorf("%s has a data race:%s", filepath.Base(path), report[:min(len(report), excerpt)])
+		} else if t.Failed() {
+			t.Logf("%s:\n%s", filepath.Base(path), text[max(len(text)-excerpt, 0):])
+		}
+	}
+}
+
 // Program returns the path of a farsnap binary that every user can run.
 func Program(t testing.TB) string {
-	built, err := program()
+	binary, err := program()
 	require.NoError(t, err, "build farsnap")
-	binary, err := os.ReadFile(string(bytes.TrimSpace(built)))
-	require.NoError(t, err)
 	path := filepath.Join(Dir(t), "farsnap")
 	// Another test's fork would keep the file open for writing, and exec would fail.
 	syscall.ForkLock.RLock()
@@ -95,11 +113,16 @@ func (l *Lab) Command(as string, args ...string) *exec.Cmd {
 // Run runs such a command, which must succeed, and returns its output.
 func (l *Lab) Run(as string, args ...string) string {
 	l.t.Helper()
-	cmd := l.Command(as, args...)
+	return Output(l.t, l.Command(as, args...))
+}
+
+// Output runs any command, which must succeed, and returns its output.
+func Output(t testing.TB, cmd *exec.Cmd) string {
+	t.Helper()
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	output, err := cmd.Output()
-	require.NoError(l.t, err, "farsnap %q: %s", args, &stderr)
+	require.NoError(t, err, "%q: %s", cmd.Args, &stderr)
 	return string(output)
 }
 
