@@ -14,8 +14,8 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "verify",
 		Short: "Check the catalogs and the stored contents, and repair them",
-		Long: `With a node's config, check every catalog node and every store. With the source's,
-check the source's catalog. Whatever is damaged is fetched again. Jobs go on meanwhile.
+		Long: `With a node's or a worker's config, check every catalog node and every store. With the
+source's, check its catalog. Whatever is damaged is fetched again. Jobs go on meanwhile.
 
 If --listing finds a difference, the source takes a new snapshot with a full scan,
 after which every file counts as changed, and is hydrated afresh.

@@ -79,7 +79,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		}
 		defer c.Close()
 		listing.New(c, cache/4).Register(server)
-		verify.Register(server, c, nil, pki.Catalog, pki.Store)
+		verify.Register(server, c, nil, pki.Catalog, pki.Store, pki.Worker)
 		trail.New().Register(server)
 		neighbour.NewDirectory().Register(server)
 

@@ -57,10 +57,8 @@ func Run(ctx context.Context, cfg *config.Config, request *pb.AuditRequest, prog
 		report.Results, err = auditSource(ctx, cfg, request, progress)
 	case request.Listing:
 		err = errors.New("--listing needs the source's file system; run it there, with the source's config")
-	case cfg.Node != nil:
-		report.Results, err = auditDestination(ctx, cfg, request, progress)
 	default:
-		err = fmt.Errorf("%s has no [source] or [node] section; run this at the source or on a node, with its config", cfg.Path)
+		report.Results, err = auditDestination(ctx, cfg, request, progress)
 	}
 	report.OK = !slices.ContainsFunc(report.Results, func(r Result) bool { return r.State == Damaged || r.State == Unchecked })
 	return report, cmp.Or(err, ctx.Err())

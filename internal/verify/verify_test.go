@@ -112,7 +112,7 @@ func TestFlippedBitsAreFoundAndRepaired(t *testing.T) {
 	results = audit(t, l, "catalog-0", 0)
 	assert.Equal(t, map[string]string{"catalog-1": verify.Repaired, "store-1": verify.Repaired}, notSound(results))
 	assert.EqualValues(t, 1, results["store-1"].RepairedBlocks)
-	assert.Empty(t, notSound(audit(t, l, "catalog-0", 0)))
+	assert.Empty(t, notSound(audit(t, l, "worker-0", 0)))
 	assert.Equal(t, want, readSome(t, l))
 	assert.NotContains(t, l.Run("store-0", "status"), "farsnap verify")
 
