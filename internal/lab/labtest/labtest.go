@@ -30,12 +30,16 @@ const commandTime = 3 * time.Minute
 // raceReport begins what the race detector prints.
 const raceReport = "WARNING: DATA RACE"
 
+// WithoutRaceDetector is set, before its first lab, by a package whose tests measure
+// what the detector distorts.
+var WithoutRaceDetector bool
+
 // program is the farsnap binary, with the race detector if the tests have it. The go
 // command keeps what it runs in its build cache, so all test processes share one build
 // and leave nothing behind.
 var program = sync.OnceValues(func() ([]byte, error) {
 	build, _ := debug.ReadBuildInfo()
-	race := slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	race := !WithoutRaceDetector && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	// Otherwise each command would linger for a second.
 	if err := os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE")); err != nil {
 		return nil, err
