@@ -194,7 +194,7 @@ func TestAListingFindsWhatADiffMissed(t *testing.T) {
 func TestItSaysWhereToRunIt(t *testing.T) {
 	for cfg, want := range map[*config.Config]string{
 		{Node: &config.Node{}}:   "run it there",
-		{Agent: &config.Agent{}}: "at the source or on a node",
+		{Agent: &config.Agent{}}: "has no [destination] section",
 	} {
 		_, err := verify.Run(t.Context(), cfg, &pb.AuditRequest{Listing: cfg.Node != nil}, &verify.Progress{})
 		assert.ErrorContains(t, err, want)
