@@ -3,6 +3,7 @@ package labtest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -34,18 +35,26 @@ const raceReport = "WARNING: DATA RACE"
 // what the detector distorts.
 var WithoutRaceDetector bool
 
-// program is the farsnap binary, with the race detector if the tests have it. The go
-// command keeps what it runs in its build cache, so all test processes share one build
-// and leave nothing behind.
-var program = sync.OnceValues(func() ([]byte, error) {
+var plainBinary, racingBinary = binary(false), binary(true)
+
+// binary builds farsnap once. The go command keeps what it runs in its build cache, so
+// all test processes share one build and leave nothing behind.
+func binary(race bool) func() ([]byte, error) {
+	return sync.OnceValues(func() ([]byte, error) {
+		return exec.Command("go", "run", fmt.Sprint("-race=", race), "-exec=cat", "farsnap/cmd/farsnap").Output()
+	})
+}
+
+// labProgram is Program, with the race detector if the tests have it.
+func labProgram(t testing.TB) string {
 	build, _ := debug.ReadBuildInfo()
-	race := !WithoutRaceDetector && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	// Otherwise each command would linger for a second.
-	if err := os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE")); err != nil {
-		return nil, err
+	if WithoutRaceDetector || !slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return Program(t)
 	}
-	return exec.Command("go", "run", fmt.Sprint("-race=", race), "-exec=cat", "farsnap/cmd/farsnap").Output()
-})
+	// Otherwise each command would linger for a second.
+	require.NoError(t, os.Setenv("GORACE", cmp.Or(os.Getenv("GORACE"), "atexit_sleep_ms=0")))
+	return install(t, racingBinary)
+}
 
 // Dir returns a temporary directory that every user can enter.
 func Dir(t testing.TB) string {
@@ -69,7 +78,7 @@ func Up(t testing.TB, options lab.Options) *Lab {
 		options.Synthetic = &config.Synthetic{Files: 2000, Seed: 1}
 	}
 	dir := Dir(t)
-	options.Program = Program(t)
+	options.Program = labProgram(t)
 	ctx, cancel := context.WithTimeout(t.Context(), commandTime)
 	defer cancel()
 	t.Cleanup(func() { judgeLogs(t, dir) })
@@ -94,8 +103,10 @@ func judgeLogs(t testing.TB, dir string) {
 }
 
 // Program returns the path of a farsnap binary that every user can run.
-func Program(t testing.TB) string {
-	binary, err := program()
+func Program(t testing.TB) string { return install(t, plainBinary) }
+
+func install(t testing.TB, build func() ([]byte, error)) string {
+	binary, err := build()
 	require.NoError(t, err, "build farsnap")
 	path := filepath.Join(Dir(t), "farsnap")
 	// Another test's fork would keep the file open for writing, and exec would fail.
