@@ -21,6 +21,8 @@ import (
 	"farsnap/internal/tree"
 )
 
+func init() { labtest.DetectRaces = true }
+
 // site is a lab on a synthetic source.
 type site struct {
 	*labtest.Lab

@@ -26,6 +26,8 @@ import (
 	"farsnap/internal/testenv"
 )
 
+func init() { labtest.DetectRaces = true }
+
 const (
 	worker = "worker-0"
 

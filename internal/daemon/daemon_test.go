@@ -26,6 +26,8 @@ import (
 	"farsnap/internal/testenv"
 )
 
+func init() { labtest.DetectRaces = true }
+
 const rulesDir = "../../deploy/prometheus"
 
 func get(t assert.TestingT, url string) string {

@@ -20,6 +20,8 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
+func init() { labtest.DetectRaces = true }
+
 type rig struct {
 	*labtest.Lab
 	t    *testing.T

@@ -25,6 +25,8 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
+func init() { labtest.DetectRaces = true }
+
 const workers = 6
 
 // street is a lab with one store, and workers that know each other.

@@ -27,6 +27,8 @@ import (
 	"farsnap/internal/testenv"
 )
 
+func init() { labtest.DetectRaces = true }
+
 // await runs `status --json`, which must succeed, until its report passes the check.
 func await(t *testing.T, l *labtest.Lab, as string, check func(*assert.CollectT, *status.Report)) {
 	t.Helper()

@@ -26,6 +26,8 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
+func init() { labtest.DetectRaces = true }
+
 // audit runs `farsnap verify`, and returns each result by name.
 func audit(t *testing.T, l *labtest.Lab, as string, wantStatus int, args ...string) map[string]verify.Result {
 	t.Helper()

@@ -24,6 +24,8 @@ import (
 	"farsnap/internal/view"
 )
 
+func init() { labtest.DetectRaces = true }
+
 // longDir entries fill three pages exactly. Their names are the even numbers.
 const longDir = 3 * tree.PageEntries
 

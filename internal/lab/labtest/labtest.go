@@ -31,9 +31,9 @@ const commandTime = 3 * time.Minute
 // raceReport begins what the race detector prints.
 const raceReport = "WARNING: DATA RACE"
 
-// WithoutRaceDetector is set, before its first lab, by a package whose tests measure
-// what the detector distorts.
-var WithoutRaceDetector bool
+// DetectRaces gives a package's labs the race detector whenever its tests have it. It
+// suits no test that bounds the daemons' memory or needs them to keep a pace.
+var DetectRaces bool
 
 var plainBinary, racingBinary = binary(false), binary(true)
 
@@ -45,10 +45,10 @@ func binary(race bool) func() ([]byte, error) {
 	})
 }
 
-// labProgram is Program, with the race detector if the tests have it.
+// labProgram is Program, with the race detector as DetectRaces says.
 func labProgram(t testing.TB) string {
 	build, _ := debug.ReadBuildInfo()
-	if WithoutRaceDetector || !slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if !DetectRaces || !slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		return Program(t)
 	}
 	// Otherwise each command would linger for a second.
