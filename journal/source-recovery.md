@@ -46,3 +46,11 @@ began again from nothing. The leader now doesn't reclaim while it lends its cata
 If the newest snapshot is deleted by hand, the next is scanned in full and every file gets a new
 version. An older held snapshot could vouch for most of them, but the catalog would have to fold a
 diff from a snapshot that isn't its newest.
+
+## An exception that didn't last
+
+b05c7ba spared restarts their extra hold: the ledger named the newest snapshot, and one that it showed as never
+offered was freed from doubt. But a copy of the directory made just before that offer, and restored while the link
+is down, looks the same, and the source would then release a snapshot that jobs have pinned. Nothing on the
+source's own disk tells the two apart, so the exception was removed. A hold too many costs space until the link
+returns; one too few loses data.

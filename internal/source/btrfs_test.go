@@ -141,10 +141,7 @@ func TestAnOutageOnBtrfsCostsFourSnapshots(t *testing.T) {
 	a.overwrite(filesEach)
 	a.Run(lab.Source, "snapshot", "--wait")
 	a.link(lab.LinkCut)
-	for round := range 72 {
-		if round%24 == 12 {
-			a.restart(a.Kill, lab.Source)
-		}
+	for range 72 {
 		a.overwrite(filesEach)
 		a.Run(lab.Source, "snapshot")
 		require.LessOrEqual(t, len(a.holds()), 4)

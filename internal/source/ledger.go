@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/durable"
-	"farsnap/internal/tree"
 	"farsnap/internal/wire/pb"
 )
 
@@ -50,27 +49,7 @@ func amend(ledger *pb.SourceLedger, name string, change func(*pb.DestinationLedg
 
 // recordLocked makes a change that takes effect only once it is on disk.
 func (s *daemon) recordLocked(name string, change func(*pb.DestinationLedger)) error {
-	return s.saveLocked(amend(s.ledger, name, change))
-}
-
-// noteNewestLocked dates the ledger. If that fails, a restart keeps one more hold.
-func (s *daemon) noteNewestLocked(newest tree.Snapshot) {
-	next := proto.CloneOf(s.ledger)
-	next.Newest = newest.UUID.String()
-	_ = s.saveLocked(next)
-}
-
-// clearUnofferedLocked frees from doubt, at the start, a newest snapshot that no
-// destination has been told of, so that restarts in an outage add no holds. An old
-// copy of the ledger names an older snapshot than the last that is held.
-func (s *daemon) clearUnofferedLocked() {
-	newest, n := s.history.Newest(), len(s.held)
-	if n > 0 && s.held[n-1].UUID == newest.UUID && s.ledger.Newest == newest.UUID.String() && s.ledger.Highest < newest.Number {
-		delete(s.doubted, newest.UUID)
-	}
-}
-
-func (s *daemon) saveLocked(next *pb.SourceLedger) error {
+	next := amend(s.ledger, name, change)
 	if !proto.Equal(next, s.saved) {
 		err := durable.Save(filepath.Join(s.cfg.Dir, ledgerFile), ledgerFormat, next)
 		s.failures.Note("write the ledger", "make room in source.dir, or mend its disk", err)

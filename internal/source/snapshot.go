@@ -199,10 +199,7 @@ func (s *daemon) fold(ctx context.Context, next tree.Snapshot, mode catalog.Mode
 	})
 	if err == nil {
 		report.Files, report.FoldSeconds = files.Load(), time.Since(began).Seconds()
-		s.mu.Update(func() {
-			*last, s.loop.mustScan = report, s.loop.mustScan && mode != catalog.Full
-			s.noteNewestLocked(next)
-		})
+		s.mu.Update(func() { *last, s.loop.mustScan = report, s.loop.mustScan && mode != catalog.Full })
 	}
 	return err
 }

@@ -4,8 +4,7 @@
 //
 // What keeps a hold from going by mistake is not the ledger on disk, which may be
 // old, but a rule: whatever is found held at start stays until every destination
-// has said that it doesn't need it. The one exception is a newest snapshot that
-// was never offered.
+// has said that it doesn't need it.
 package source
 
 import (
@@ -117,7 +116,6 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	if err := s.listHeld(ctx); err != nil {
 		return err
 	}
-	s.mu.Update(s.clearUnofferedLocked)
 	s.link = link.NewServer(s.openStub, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
 	server := s.id.NewServer()
 	s.link.Register(server)

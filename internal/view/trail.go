@@ -123,7 +123,11 @@ func (v *View) step(ctx context.Context, e *tree.Entry) {
 	t, file := &v.trail, e.Stub()
 	t.Lock()
 	defer t.Unlock()
-	if patience := time.Until(t.expected); patience > 0 && t.undecided(file.Ino) && !v.host.blocks.has(block.ID{Stub: file}) {
+	patience := time.Until(t.expected)
+	if timeout := v.options.ReadTimeout; timeout > 0 {
+		patience = min(patience, timeout/4)
+	}
+	if patience > 0 && t.undecided(file.Ino) && !v.host.blocks.has(block.ID{Stub: file}) {
 		started := time.Now()
 		t.Unlock()
 		t.AwaitFor(ctx, patience, func() bool { return !t.undecided(file.Ino) })

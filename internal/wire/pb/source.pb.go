@@ -1055,7 +1055,6 @@ type SourceLedger struct {
 	state         protoimpl.MessageState        `protogen:"open.v1"`
 	Destinations  map[string]*DestinationLedger `protobuf:"bytes,1,rep,name=destinations,proto3" json:"destinations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Highest       uint64                        `protobuf:"varint,2,opt,name=highest,proto3" json:"highest,omitempty"` // no number up to this may be given to a new snapshot
-	Newest        string                        `protobuf:"bytes,3,opt,name=newest,proto3" json:"newest,omitempty"`    // the UUID of the source's newest when this was written
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,13 +1101,6 @@ func (x *SourceLedger) GetHighest() uint64 {
 		return x.Highest
 	}
 	return 0
-}
-
-func (x *SourceLedger) GetNewest() string {
-	if x != nil {
-		return x.Newest
-	}
-	return ""
 }
 
 type DestinationLedger struct {
@@ -1280,11 +1272,10 @@ const file_source_proto_rawDesc = "" +
 	"\x05offer\x18\x03 \x01(\v2\x14.farsnap.v1.SnapshotR\x05offer\x12%\n" +
 	"\x0esilent_seconds\x18\x04 \x01(\x03R\rsilentSeconds\x12\x17\n" +
 	"\ain_step\x18\x05 \x01(\bR\x06inStep\x12/\n" +
-	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v1.ProblemR\bconflict\"\xf0\x01\n" +
+	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v1.ProblemR\bconflict\"\xd8\x01\n" +
 	"\fSourceLedger\x12N\n" +
 	"\fdestinations\x18\x01 \x03(\v2*.farsnap.v1.SourceLedger.DestinationsEntryR\fdestinations\x12\x18\n" +
-	"\ahighest\x18\x02 \x01(\x04R\ahighest\x12\x16\n" +
-	"\x06newest\x18\x03 \x01(\tR\x06newest\x1a^\n" +
+	"\ahighest\x18\x02 \x01(\x04R\ahighest\x1a^\n" +
 	"\x11DestinationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
 	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v1.DestinationLedgerR\x05value:\x028\x01\"\xeb\x01\n" +
