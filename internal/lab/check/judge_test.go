@@ -187,6 +187,8 @@ func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
 		}},
 		{"a mount fails while its agent is dead", "", func(s *sample) { s.refuse("worker-0") }},
 		{"a mount fails while another agent is dead", "jobs-start", func(s *sample) { s.refuse("worker-1") }},
+		{"a view times out as it opens", "", func(s *sample) { s.refuse("worker-1"); s.views[4].Timeout = time.Second }},
+		{"a view fails to open within its timeout", "jobs-start", func(s *sample) { s.refuse("worker-1"); s.views[4].Timeout = time.Minute }},
 		{"a crash", "no-crash", func(s *sample) { s.note(event{Kind: crashed}) }},
 		{"a client never finishes", "recovers", func(s *sample) { s.note(event{Kind: clientStarted, Who: "worker-0/1"}) }},
 		{"the lab stays broken", "recovers", func(s *sample) { s.note(event{Kind: stuck}) }},

@@ -36,7 +36,7 @@ var promises = []struct {
 		return t.faultless(func(v *viewEntry) bool { return v.Offline })
 	}},
 	{"pinned-stays", "a live pin's calls fail only where a fault allows it", (*trial).pinnedStays},
-	{"jobs-start", "a view opens or waits, unless its pin was ended or its agent is dead", (*trial).jobsStart},
+	{"jobs-start", "a view opens or waits, unless it timed out, its pin was ended or its agent is dead", (*trial).jobsStart},
 	{"no-crash", "no daemon ends by itself on a sound disk", func(t *trial) findings { return t.noted(crashed) }},
 	{"recovers", "everything works again once the faults have healed", (*trial).recovers},
 	{"no-leak", "holds, pins and kept data end with the jobs", func(t *trial) findings { return t.noted(leaked) }},
@@ -162,7 +162,8 @@ func (t *trial) jobsStart() (f findings) {
 		noAgent := v.Mount && slices.ContainsFunc(t.events[faultDone], func(e *event) bool {
 			return (e.What == kill || e.What == wipeWorker) && e.Who == path.Dir(v.Client) && e.At.Before(v.Opened) && v.Began.Before(e.Until)
 		})
-		if !unpinned && !noAgent {
+		timedOut := v.Timeout > 0 && v.Opened.Sub(v.Began) >= v.Timeout // It looks up its top directory.
+		if !unpinned && !noAgent && !timedOut {
 			f.add("%s couldn't open pin %q at %s: %s", v.Client, v.Pin, clock(v.Opened), v.Err)
 		}
 	}
