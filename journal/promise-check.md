@@ -91,3 +91,15 @@ Seed 131 had seemed to hang. Run again, it passed in 173 s, of which 31 s went o
 copies under reads. Other runs waited up to a minute for an evacuation. The checker now says what it waits for. One call of
 51 s in an earlier run is unexplained, as its record was gone. The report now gives the longest wait after healing. In three
 runs whose longest calls took up to 25 s, in rounds of 23 s, that was 2.5 s.
+
+## The last long run
+
+Two of the new rules failed in it. `jobs-start` was wrong: a view looks up its top directory as it opens, and a lookup may
+time out. All five such views had waited their full 2 s. The rule now allows that, and the same records were judged again.
+
+The rule about shared pages stays, and fails: four reads in 34 million calls got `EIO` before their timeout, with no other
+read of that file timing out. The likely cause, not confirmed, is that the request which timed out was the kernel's
+asynchronous read-ahead. The agent takes the next request for such a page as a retry, and gives it 2 ms. It isn't fixed.
+
+Twice a pin wasn't evacuated in two minutes, and that fault wasn't counted. A hold moves only if a pass ends before the head
+changes, which here is every second, on a full link. That is the likely cause too.
