@@ -16,4 +16,7 @@ probably ran out; the kernel's log wasn't kept. Three more workers hadn't got th
 CPU limited the complete 1,500-client run: 12,354 core-seconds in the clients, 3,825 in the stores and 1,418 in the
 catalogs, for 30 million files. Its first 4 MiB took up to 181 s.
 
-Later commits were to be timed against it alternately, three times each. Only the cold import was.
+Timed alternately with 599abd1, 300 clients with look-ahead took 103.1, 91.6 and 85.8 s against 44.0, 40.3 and 50.2 s,
+and the clients' CPU time fell from 1,569 to 2,019 core-seconds to 832 to 980. The cold import was also timed
+alternately; other rows weren't. On the way, b98696a gave 80.6 s for 300 clients, while the host withheld CPU, and
+204 s for 1,500.

@@ -47,7 +47,8 @@ budgets add up: one view's 256 MiB covers only half of the environment and its u
 ## What limits it now
 
 A profile of 150 clients: zstd 34%, receiving and caching 26%, path lookups 13%, checking the bytes 7%. Stores
-add a third as much again, nearly all TLS and copying. That is 3.7 CPU-seconds a client, against the 3.2 that
+add a third as much again, nearly all TLS and copying. On the busy machine that was 4.9 CPU-seconds a
+client, and 3.7 in the quiet run of 1,500, against the 3.2 that
 the targets for library clients allow on 32 cores, and no one item is worth a rewrite. S2 instead of zstd was
 measured in `compression.md`.
 
