@@ -14,6 +14,10 @@ have bought gigabytes of guessing on a link that was already full.
 **The budget counts bytes on the wire.** A real environment is 683 MB but 244 MB compressed, so counted raw, the
 256 MiB allowance would stop short of the large libraries that an import needs most.
 
+**The budget is per view, where the study had it per job.** Sharing one would need each pin to count its views, or the
+stores to keep the accounts. Neither was built or measured. Workers that guess the same bytes pay for them once, but a
+job on five workers that guess differently has five allowances of 256 MiB.
+
 | Variant | Shared files, 10 workers | The leader's trace |
 |---|---|---|
 | Each wait worth 512 MiB/s; the first MiB of each file, and the rest only after more waits | 14.7 s | Not traced; the first 4 s went at one file a round trip |
