@@ -47,8 +47,8 @@ func BenchmarkManySnapshots(b *testing.B) {
 		if round%250 == 0 {
 			space, err := driver.SpaceOf(btrfs.Mount)
 			require.NoError(b, err)
-			fmt.Printf("%4d snapshots: btrfs %s, source %s, catalog node %s, store %s, listing %s\n", round, config.Size(space.Total-space.Free),
-				sizeOf(l.Data(lab.Source)), sizeOf(l.Data("catalog-0"), "catalog"), sizeOf(l.Data("store-0")), timeListing(b, l))
+			fmt.Printf("%4d snapshots: btrfs %s, source %s, catalog %s, all of its node %s, store %s, listing %s\n", round, config.Size(space.Total-space.Free),
+				sizeOf(l.Data(lab.Source)), sizeOf(l.Data("catalog-0"), "catalog"), sizeOf(l.Data("catalog-0")), sizeOf(l.Data("store-0")), timeListing(b, l))
 		}
 	}
 }

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -165,6 +166,36 @@ func TestTornTailCostsOnlyWhatWasCut(t *testing.T) {
 	d = mustOpen(t, vfs.Default, dir, MinCapacity)
 	defer d.Close()
 	assert.Equal(t, 14, present(t, d, ids))
+}
+
+// Each of these frames is synced alone, and so takes a page.
+func TestSpaceOfSmallDeadFramesComesBack(t *testing.T) {
+	t.Parallel()
+	for name, between := range map[string]func(*Disk, vfs.FS) *Disk{
+		"open": func(d *Disk, _ vfs.FS) *Disk { return d },
+		"restarted": func(d *Disk, fs vfs.FS) *Disk {
+			require.NoError(t, d.Close())
+			return mustOpen(t, fs, "/s", 1<<30)
+		},
+		"rebuilt": func(d *Disk, fs vfs.FS) *Disk {
+			require.NoError(t, errors.Join(d.Close(), fs.RemoveAll("/s/"+indexDir)))
+			return mustOpen(t, fs, "/s", 1<<30)
+		},
+	} {
+		fs, ids := vfs.NewMem(), fresh(400, 100)
+		d := mustOpen(t, fs, "/s", 1<<30)
+		for i := range ids {
+			require.NoError(t, put(d, Urgent, ids[i:i+1]))
+		}
+		d = between(d, fs)
+		d.Remove(ids[:1])
+		victim, _ := d.space.victim(0, false)
+		assert.Nil(t, victim, "%s: one dead frame is no reason to copy the rest", name)
+		d.Remove(ids[:390])
+		require.Eventually(t, func() bool { return d.Stats().Used < 100*alignment }, time.Minute, 10*time.Millisecond, name)
+		assert.Equal(t, 10, present(t, d, ids), name)
+		require.NoError(t, d.Close())
+	}
 }
 
 func TestFrameInsideAFileIsNotRecovered(t *testing.T) {

@@ -35,7 +35,9 @@ func (s *space) charge(seg *segment, batch []write, fetched bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, wr := range batch {
-		seg.filled[wr.use.Job] += saltSize + int64(len(wr.frame))
+		size := saltSize + int64(len(wr.frame))
+		seg.records += size
+		seg.filled[wr.use.Job] += size
 		if fetched && wr.use.Job != 0 {
 			s.lastFetch[wr.use.Job] = now
 		}

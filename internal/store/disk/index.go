@@ -53,15 +53,24 @@ func (l location) encode() []byte {
 
 // segmentState is what the index remembers of a sealed segment.
 type segmentState struct {
-	dead int64
-	pool pool
+	records, dead int64 // bytes of all records, and of those that nothing points at
+	pool          pool
 }
 
-func (s segmentState) encode() []byte { return binary.AppendVarint(nil, s.dead<<2|int64(s.pool)) }
+const segmentStateSize = 17
 
-func (x *index) segmentState(salt uint64) (segmentState, bool) {
-	n, ok := x.number(segmentKey(salt))
-	return segmentState{dead: n >> 2, pool: pool(n&3) % pools}, ok
+func (s segmentState) encode() []byte {
+	buf := binary.BigEndian.AppendUint64(nil, uint64(s.records))
+	return append(binary.BigEndian.AppendUint64(buf, uint64(s.dead)), byte(s.pool))
+}
+
+func (x *index) segmentState(salt uint64) (s segmentState, ok bool) {
+	x.get(segmentKey(salt), func(v []byte) {
+		if ok = len(v) == segmentStateSize; ok {
+			s = segmentState{int64(binary.BigEndian.Uint64(v)), int64(binary.BigEndian.Uint64(v[8:])), pool(v[16]) % pools}
+		}
+	})
+	return s, ok
 }
 
 func blockKey(id block.ID) []byte {

@@ -100,20 +100,26 @@ func (d *Disk) indexSegment(x *index, seg *segment) {
 		d.noteDamage(seg.name(), err)
 		return
 	}
+	state := segmentState{}
+	state.pool, _ = d.space.describe(seg)
 	x.write(func(b *pebble.Batch) {
 		for _, r := range rows {
+			state.records += saltSize + int64(r.length)
 			old, _ := x.location(r.id)
 			at := seg.locationOf(r, old.use)
 			if d.space.segment(old.salt) != nil && !old.samePlace(at) {
 				// One of two copies may be the damaged one that the other replaced.
 				if _, err := d.read(seg, r.id, at); err != nil {
+					state.dead += saltSize + int64(r.length)
 					continue
 				}
+				d.space.addDead(old)
 			}
 			_ = b.Set(blockKey(r.id), at.encode(), nil)
 		}
 		if sealed {
-			_ = b.Set(segmentKey(seg.salt), segmentState{}.encode(), nil)
+			_ = b.Set(segmentKey(seg.salt), state.encode(), nil)
 		}
 	})
+	d.space.restore(seg, state)
 }

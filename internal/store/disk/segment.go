@@ -47,11 +47,15 @@ type segment struct {
 	salt   uint64
 
 	// Guarded by space.mu.
-	pool       pool
-	size, dead int64
-	filled     tally
-	writer     *writer // nil once sealed
+	segmentState
+	size   int64
+	filled tally
+	writer *writer // nil once sealed
 }
+
+// mostlyDead compares records with records. Against the file's size, small frames
+// that were synced one by one would never outweigh their padding.
+func (s *segment) mostlyDead() bool { return s.dead > 0 && s.dead >= s.records/2 }
 
 type row struct {
 	id             block.ID

@@ -104,7 +104,7 @@ func (s *space) unreserve(n int64) {
 func (s *space) create(w *writer) *segment {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	seg := &segment{number: s.next, pool: w.pool, salt: rand.Uint64(), writer: w, filled: tally{}}
+	seg := &segment{number: s.next, segmentState: segmentState{pool: w.pool}, salt: rand.Uint64(), writer: w, filled: tally{}}
 	s.next++
 	s.segments = append(s.segments, seg)
 	s.bySalt.Store(seg.salt, seg)
@@ -194,7 +194,7 @@ func (s *space) addDead(at location) {
 func (s *space) restore(seg *segment, state segmentState) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	seg.dead = state.dead
+	seg.records, seg.dead = state.records, state.dead
 	s.moveLocked(seg, state.pool)
 }
 
@@ -205,7 +205,7 @@ func (s *space) takeDirty() map[uint64]segmentState {
 	states := map[uint64]segmentState{}
 	for seg := range s.dirty {
 		if seg.writer == nil {
-			states[seg.salt] = segmentState{seg.dead, seg.pool}
+			states[seg.salt] = seg.segmentState
 		}
 	}
 	clear(s.dirty)
@@ -243,7 +243,7 @@ func (s *space) victim(keptBytes int64, spare bool) (seg *segment, pressed bool)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if pressed = s.pressedLocked(); !pressed {
-		return s.firstLocked(func(seg *segment) bool { return seg.dead > 0 && seg.dead >= seg.size/2 }), false
+		return s.firstLocked((*segment).mostlyDead), false
 	}
 	order := []pool{probation, protected}
 	if s.pooled[protected] > (s.ceiling-s.pooled[kept])/2 && !spare {
