@@ -83,6 +83,7 @@ func TestCatalogFollowsTheModel(t *testing.T) {
 			checkPoints(t, c, s)
 		}
 		checkHistory(t, c, all, kept)
+		checkFinder(t, c, kept)
 		require.NoError(t, c.Reclaim(ctx, func(tree.Snapshot) bool { return false }))
 		require.EqualValues(t, 2*c.Newest().Entries+2, c.StoredKeys(), "two records a name, and the list, should be all that is left")
 	})
@@ -140,13 +141,34 @@ func checkPoints(t *rapid.T, c *catalog.Catalog, s *catalogtest.State) {
 		require.Equal(t, e, resolved)
 		_, err = r.Lookup(e.Parent, e.Name+"\x00")
 		require.ErrorIs(t, err, fs.ErrNotExist)
+	}
+}
+
+// checkFinder asks about every directory of every snapshot at once.
+func checkFinder(t *rapid.T, c *catalog.Catalog, kept []*catalogtest.State) {
+	var subtrees []catalog.Subtree
+	var states []*catalogtest.State
+	for _, s := range kept {
 		for top, dir := range s.Files {
 			if dir.Attr.IsDir() {
-				reaches, err := r.Reaches(e.Stub(), top)
-				require.NoError(t, err)
-				require.Equal(t, e.IsRegular() && s.Under(ino, top), reaches)
+				subtrees, states = append(subtrees, catalog.Subtree{Snapshot: s.Snapshot.Version(), Top: top}), append(states, s)
 			}
 		}
+	}
+	finder, err := c.NewFinder(subtrees)
+	require.NoError(t, err)
+	defer finder.Close()
+	since := kept[rapid.IntRange(0, len(kept)-1).Draw(t, "since")].Snapshot.Number
+	for ino := tree.Root + 1; ino < 64; ino++ {
+		var want []int
+		for i, s := range states {
+			if _, exists := s.Files[ino]; exists && s.Snapshot.Number >= since && ino != subtrees[i].Top && s.Under(ino, subtrees[i].Top) {
+				want = append(want, i)
+			}
+		}
+		found, err := finder.Find(ino, since)
+		require.NoError(t, err)
+		require.Equal(t, want, found, "inode %d", ino)
 	}
 }
 

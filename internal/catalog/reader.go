@@ -149,26 +149,4 @@ func (r *Reader) Resolve(path string) (tree.Entry, error) {
 	return e, err
 }
 
-// Reaches reports whether the snapshot has those bytes, under a name at or below
-// directory top.
-func (r *Reader) Reaches(stub tree.Stub, top tree.Ino) (bool, error) {
-	links, err := r.Links(stub.Ino)
-	if len(links) == 0 || err != nil {
-		return false, err
-	}
-	if e, err := r.Lookup(links[0].Parent, links[0].Name); err != nil || !holds(&e.Attr, stub) {
-		return false, err
-	}
-	under := top == tree.Root
-	for _, link := range links {
-		if under = under || link.Parent == top; under {
-			break
-		}
-		if err := r.climb(link.Parent, func(l tree.Link) { under = under || l.Parent == top }); err != nil {
-			return false, err
-		}
-	}
-	return under, nil
-}
-
 func holds(a *tree.Attr, stub tree.Stub) bool { return a.IsRegular() && a.Stub() == stub }

@@ -58,7 +58,7 @@ func isLive(files, names *cursor, list []tree.Snapshot, stub tree.Stub) (live bo
 
 // ChangedFiles calls fn for each regular file of older whose stub newer lacks,
 // once for each of its names. Its cost follows the changes between the two.
-// Reader.Reaches tells whether such a file lies under a subtree.
+// A Finder tells which subtrees have such a file.
 func (c *Catalog) ChangedFiles(ctx context.Context, older, newer tree.Snapshot, fn func(tree.Entry) error) error {
 	r, err := c.At(newer.Version())
 	if err != nil {

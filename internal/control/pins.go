@@ -129,7 +129,7 @@ func (n *Node) renewPins(tx *quorum.Tx, pins []*pb.Pin, seen uint64, caller stri
 			ended = append(ended, pin.Id)
 		default:
 			pin = proto.CloneOf(pin)
-			pin.Hold, pin.IdleSeconds = pin.Snapshot.Number, 0 // where evacuation had got to is lost too
+			pin.Hold, pin.NextHold, pin.IdleSeconds = pin.Snapshot.Number, 0, 0 // where evacuation had got to is lost too
 			addPin(tx, pin, pin.Revision > getPin(tx, idOfName(tx, pin.Name)).GetRevision())
 			seen, lost = max(seen, pin.Snapshot.Number), true
 		}
@@ -169,23 +169,6 @@ func (s service) Pins(ctx context.Context, _ *pb.Empty) (*pb.PinsReply, error) {
 		return nil, err
 	}
 	return &pb.PinsReply{Pins: state.Pins, Revision: state.Revision, Head: pb.FromSnapshot(state.Head), Complete: state.Complete}, nil
-}
-
-// MoveHold moves a pin's hold to the head. It fails with ErrConflict unless the
-// hold is still from and the head still to, since the source may have released a
-// former head. It succeeds if the hold is there already, or the pin has ended.
-func (n *Node) MoveHold(ctx context.Context, pinID string, from, to uint64) error {
-	return n.member.Do(ctx, func(tx *quorum.Tx) error {
-		switch pin := getPin(tx, pinID); {
-		case pin == nil || pin.Hold == to:
-		case pin.Hold != from || getHead(tx).Number != to:
-			return fmt.Errorf("move the hold of pin %s from snapshot %d to %d: %w", pinID, from, to, ErrConflict)
-		default:
-			pin.Hold = to
-			tx.Put(pinPrefix+pinID, pin)
-		}
-		return nil
-	})
 }
 
 func getPin(tx *quorum.Tx, id string) *pb.Pin {

@@ -223,26 +223,46 @@ func TestNoPinAppearsOnAReleasedSnapshot(t *testing.T) {
 	}
 }
 
-func TestMoveHold(t *testing.T) {
+func TestMovingAHold(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, time.Hour)
 	n := c.nodes[0]
 	pin := n.pin("job")
-	move := func(from, to uint64) error {
-		return settle(func() error { return n.MoveHold(c.ctx, pin.Id, from, to) })
+	begin := func() (moving []*pb.Pin) {
+		require.NoError(t, settle(func() (err error) {
+			moving, err = n.BeginMove(c.ctx, []*pb.Pin{pin})
+			return err
+		}))
+		return moving
 	}
-	n.publish(1, 2)
-	n.publish(2, 3)
-	require.ErrorIs(t, move(1, 2), ErrConflict, "the source may have released 2")
-	require.ErrorIs(t, move(2, 3), ErrConflict)
-	require.NoError(t, move(1, 3))
-	require.NoError(t, move(1, 3))
+	end := func(moving []*pb.Pin, arrived bool) {
+		require.NoError(t, settle(func() error { return n.EndMove(c.ctx, moving, func(*pb.Pin) bool { return arrived }) }))
+	}
+	holds := func() []uint64 { now := n.pins().Pins[0]; return []uint64{now.Hold, now.NextHold} }
+	require.Empty(t, begin(), "it is on the head")
 
+	n.publish(1, 2)
+	failed := begin()
+	require.Equal(t, []uint64{1, 2}, holds())
+	end(failed, false)
+	end(failed, true)
+	require.Equal(t, []uint64{1, 0}, holds(), "the source may have released 2")
+
+	overtaken := begin()
+	n.publish(2, 3)
+	moving := begin()
+	end(overtaken, true)
+	require.Equal(t, []uint64{1, 3}, holds())
+	n.publish(3, 4)
+	end(moving, true)
+	end(moving, false)
 	require.Empty(t, n.renew(pin), "the agent's copy still says 1")
-	moved := n.pins().Pins[0]
-	require.Equal(t, []uint64{1, 3}, []uint64{moved.Snapshot.Number, moved.Hold})
+	require.Equal(t, []uint64{3, 0}, holds(), "the head has moved on meanwhile")
+
+	moving = begin()
 	require.NoError(t, n.unpin(&pb.UnpinRequest{Id: pin.Id, Caller: alice}))
-	require.NoError(t, move(3, 4))
+	end(moving, true)
+	require.Empty(t, begin())
 	require.Empty(t, n.pins().Pins)
 }
 

@@ -69,7 +69,8 @@ type Space struct {
 	// Freeing says that Free doesn't yet show all of what was released.
 	Freeing bool
 	// Held is what releasing every held snapshot would free, or -1 if the file
-	// system doesn't say, or not yet. It may lag by what changed since the newest.
+	// system doesn't say, or not yet. It may lag by what changed since the newest,
+	// and be too low just after a release, but never counts what was released.
 	Held int64
 	// Snapshots has those for which the file system gives figures.
 	Snapshots map[uuid.UUID]SnapshotSpace
@@ -79,6 +80,7 @@ type Space struct {
 type SnapshotSpace struct {
 	Referenced int64 // the part of Held that it keeps, alone or with others
 	Exclusive  int64 // what releasing it alone would free
+	Last       int64 // what releasing it would free once all older ones have gone
 }
 
 // Driver gives the source its snapshots. All methods may be called at once,

@@ -3,6 +3,7 @@ package driver
 import (
 	"fmt"
 
+	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 )
 
@@ -14,4 +15,19 @@ func SpaceOf(path string) (Space, error) {
 		return Space{}, fmt.Errorf("read the free space of %s: %w", path, err)
 	}
 	return Space{Total: int64(st.Blocks) * st.Frsize, Free: int64(st.Bavail) * st.Frsize, Held: -1}, nil
+}
+
+// Only returns the figures for the snapshots that stay. Held becomes the least
+// that they can cost, since they may share data with the others.
+func (s Space) Only(staying map[uuid.UUID]bool) Space {
+	all := s.Snapshots
+	s.Snapshots = map[uuid.UUID]SnapshotSpace{}
+	for id, cost := range all {
+		if staying[id] {
+			s.Snapshots[id] = cost
+		} else {
+			s.Held = max(s.Held-cost.Referenced, 0)
+		}
+	}
+	return s
 }

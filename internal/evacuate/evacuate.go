@@ -1,8 +1,8 @@
 // Package evacuate lets the source release a snapshot that jobs still pin. The
-// stores first keep every version that those pins can reach and the head lacks;
-// then the pins' holds move to the head.
+// pins first claim the head as their next hold. The stores then keep every version
+// that those pins can reach and that snapshot lacks, and the old holds go.
 //
-// That must be repeated for each later head, for as long as the pin lasts: a file
+// That must be repeated for later heads, for as long as the pin lasts: a file
 // that was unchanged at the first evacuation may be overwritten afterwards.
 package evacuate
 
@@ -12,22 +12,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
 
 	"farsnap/internal/block"
 	"farsnap/internal/catalog"
 	"farsnap/internal/control"
 	"farsnap/internal/tree"
 	"farsnap/internal/wire/pb"
-)
-
-const (
-	// Batches grow, since the stores fetch one before they know whether it fits: an
-	// attempt that finds them full then costs little.
-	firstBatchBlocks, maxBatchBlocks = 64, 8192
-	// slicesAtOnce lets slices share their waits for the link.
-	slicesAtOnce = 8
 )
 
 // Keep returns nil once the stores keep each block for those pins in two synced
@@ -42,105 +33,117 @@ type Evacuator struct {
 	Keep    Keep
 }
 
-// slice is what some pins can reach.
-type slice struct {
+// route is what the pins of one slice have in common.
+type route struct {
 	snapshot tree.Version
 	subtree  string
+	from, to uint64 // holds
 }
 
-// Move moves pins from their hold to the head. Those that fail keep their hold,
-// and don't stop the others.
-func (e *Evacuator) Move(ctx context.Context, hold uint64, pins []*pb.Pin) error {
-	held, found := tree.History(e.Catalog.Snapshots()).Numbered(hold)
-	if !found {
-		return catalog.ErrNoSnapshot
+func routeOf(pin *pb.Pin) route {
+	return route{pin.Snapshot.Tree().Version(), string(pin.Subtree), pin.Hold, pin.NextHold}
+}
+
+// slice is what some pins can reach.
+type slice struct {
+	route
+	pinIDs []string
+	top    tree.Ino // zero if the snapshot lacks the subtree, and so the pins show nothing
+	shipment
+}
+
+// Move moves pins to the snapshot that is the head when it begins. Those that
+// fail keep their hold, and don't stop the others. It returns the failures by hold.
+func (e *Evacuator) Move(ctx context.Context, pins []*pb.Pin) map[uint64]error {
+	failures := map[uint64]error{}
+	moving, err := e.Control.BeginMove(ctx, pins)
+	if err == nil {
+		lost := e.keepAll(ctx, moving)
+		for r, err := range lost {
+			failures[r.from] = fmt.Errorf("subtree %q of snapshot %d: %w", "/"+r.subtree, r.snapshot.Number, err)
+		}
+		err = e.Control.EndMove(ctx, moving, func(pin *pb.Pin) bool { return lost[routeOf(pin)] == nil })
 	}
-	groups := map[slice][]string{}
+	if err != nil {
+		for _, pin := range pins {
+			failures[pin.Hold] = err
+		}
+	}
+	return failures
+}
+
+// keepAll keeps what the pins would lose by their moves, and returns the failures.
+func (e *Evacuator) keepAll(ctx context.Context, pins []*pb.Pin) map[route]error {
+	groups, failures := map[route][]string{}, map[route]error{}
 	for _, pin := range pins {
-		s := slice{pin.Snapshot.Tree().Version(), string(pin.Subtree)}
-		groups[s] = append(groups[s], pin.Id)
+		groups[routeOf(pin)] = append(groups[routeOf(pin)], pin.Id)
 	}
-	var moves errgroup.Group
-	moves.SetLimit(slicesAtOnce)
-	for s, ids := range groups {
-		moves.Go(func() error {
-			if err := e.moveSlice(ctx, held, s, ids); err != nil {
-				return fmt.Errorf("subtree %q of snapshot %d: %w", "/"+s.subtree, s.snapshot.Number, err)
-			}
-			return nil
-		})
+	history := tree.History(e.Catalog.Snapshots())
+	var all []*slice
+	var stops tree.History
+	for r, ids := range groups {
+		from, hasFrom := history.Numbered(r.from)
+		to, hasTo := history.Numbered(r.to)
+		if top, err := e.topOf(r); err != nil || !hasFrom || !hasTo {
+			failures[r] = cmp.Or(err, catalog.ErrNoSnapshot)
+		} else {
+			all, stops = append(all, &slice{route: r, pinIDs: ids, top: top}), append(stops, from, to)
+		}
 	}
-	return moves.Wait()
+	out := newShipper(e.Keep, len(all))
+	err := e.search(ctx, all, stops.With(), out)
+	out.finish(ctx, all)
+	for _, s := range all {
+		if err := cmp.Or(s.err, err); err != nil {
+			failures[s.route] = err
+		}
+	}
+	return failures
 }
 
-// moveSlice follows the head if it advances meanwhile. Each pass covers only the
-// changes since the last, so a long evacuation catches up.
-func (e *Evacuator) moveSlice(ctx context.Context, held tree.Snapshot, s slice, pinIDs []string) error {
-	for covered := held; len(pinIDs) > 0; {
-		state, err := e.Control.State(ctx)
-		if err != nil {
-			return err
-		}
-		if state.Head.Number <= covered.Number {
-			return control.ErrConflict // the hold has moved, and the head hasn't
-		}
-		if err := e.keepChanged(ctx, covered, state.Head, s, pinIDs); err != nil {
-			return err
-		}
-		covered = state.Head
-		for len(pinIDs) > 0 {
-			err := e.Control.MoveHold(ctx, pinIDs[0], held.Number, covered.Number)
-			if errors.Is(err, control.ErrConflict) {
-				break
-			} else if err != nil {
-				return err
-			}
-			pinIDs = pinIDs[1:]
-		}
+func (e *Evacuator) topOf(r route) (tree.Ino, error) {
+	reader, err := e.Catalog.At(r.snapshot)
+	if err != nil {
+		return 0, err
 	}
-	return nil
+	defer reader.Close()
+	top, err := reader.Resolve(cmp.Or(r.subtree, "."))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	return top.Ino, err
 }
 
-// keepChanged keeps the slice's versions that older has and newer lacks.
-func (e *Evacuator) keepChanged(ctx context.Context, older, newer tree.Snapshot, s slice, pinIDs []string) error {
-	r, err := e.Catalog.At(s.snapshot)
+// errAllFailed ends a search that can no longer help any slice.
+var errAllFailed = errors.New("every slice has failed")
+
+// search goes from each hold to the next, and so reads each change once however
+// many slices there are. It relies on a version living in an unbroken run of
+// snapshots: one that a hold has, an older pin has too, unless it is older still.
+func (e *Evacuator) search(ctx context.Context, all []*slice, stops tree.History, out *shipper) error {
+	subtrees := make([]catalog.Subtree, len(all))
+	for i, s := range all {
+		subtrees[i] = catalog.Subtree{Snapshot: s.snapshot, Top: s.top}
+	}
+	finder, err := e.Catalog.NewFinder(subtrees)
 	if err != nil {
 		return err
 	}
-	defer r.Close()
-	top, err := r.Resolve(cmp.Or(s.subtree, "."))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // such a pin shows nothing
-	} else if err != nil {
-		return err
-	}
-	var batch []block.ID
-	limit := firstBatchBlocks
-	flush := func() error {
-		defer func() { batch, limit = nil, min(2*limit, maxBatchBlocks) }()
-		if len(batch) == 0 {
-			return nil
-		}
-		return e.Keep(ctx, pinIDs, batch)
-	}
-	err = e.Catalog.ChangedFiles(ctx, older, newer, func(file tree.Entry) error {
-		if file.Size == 0 || file.Version.Number > s.snapshot.Number {
-			return nil
-		}
-		if reached, err := r.Reaches(file.Stub(), top.Ino); err != nil || !reached {
-			return err
-		}
-		for i := range block.Count(file.Size) {
-			if batch = append(batch, block.ID{Stub: file.Stub(), Index: i}); len(batch) == limit {
-				if err := flush(); err != nil {
-					return err
+	defer finder.Close()
+	for i := 1; i < len(stops) && err == nil; i++ {
+		older, newer := stops[i-1], stops[i]
+		err = e.Catalog.ChangedFiles(ctx, older, newer, func(file tree.Entry) error {
+			if !slices.ContainsFunc(all, (*slice).sound) {
+				return errAllFailed
+			}
+			found, err := finder.Find(file.Ino, file.Version.Number)
+			for _, i := range found {
+				if s := all[i]; s.from <= older.Number && newer.Number <= s.to {
+					out.add(ctx, s, file.Stub())
 				}
 			}
-		}
-		return nil
-	})
-	if err != nil {
-		return err
+			return err
+		})
 	}
-	return flush()
+	return err
 }

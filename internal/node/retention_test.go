@@ -45,23 +45,50 @@ func TestEvacuationLastsAsLongAsThePin(t *testing.T) {
 	}
 }
 
-func TestALongEvacuationFollowsTheHead(t *testing.T) {
+func TestALongEvacuationCostsOneHoldAndOneTree(t *testing.T) {
 	t.Parallel()
 	c := plan(t, options{})
 	c.source.cfg.Source.HoldBudget = 1
 	c.startAll()
 	old := c.pin("old")
 	stop(c.stores[0]) // the second copies wait for it
+	next := c.snapshot()
+	c.eventually(func(t *assert.CollectT) {
+		holds := c.report().Holds
+		assert.NotEmpty(t, holds[len(holds)-1].Pins, "the evacuation has begun")
+	})
 	for range 6 {
 		c.snapshot()
-		time.Sleep(500 * time.Millisecond)
 	}
-	time.Sleep(11 * time.Second) // past a round of reclaiming
-	require.Contains(t, c.fs.held(), old.uuid)
-	assert.Greater(t, c.status(c.catalogs[0]).Catalogs[0].Snapshots, int64(3))
+	c.awaitHeld(old.uuid, next.UUID, c.snapshot().UUID)
+	c.eventually(func(t *assert.CollectT) { assert.EqualValues(t, 3, c.status(c.catalogs[0]).Catalogs[0].Snapshots) })
 	start(c.stores[0])
 	c.awaitHeld(c.snapshot().UUID)
 	old.readAll()
+}
+
+// The link is so slow that no pass ends before the head has moved, and a job starts
+// on nearly every head.
+func TestABusySourceDoesNotStarveEvacuation(t *testing.T) {
+	t.Parallel()
+	c := plan(t, options{rtt: 100 * time.Millisecond, changes: 100})
+	c.source.cfg.Source.HoldBudget, c.source.cfg.Source.Interval = 1, config.Duration(100*time.Millisecond)
+	c.startAll()
+	var jobs []*job
+	for i := range 20 {
+		jobs = append(jobs, c.pin(fmt.Sprint("job-", i)))
+		c.awaitHead(jobs[i].snapshot.Number + 1)
+	}
+	c.eventually(func(t *assert.CollectT) {
+		held := c.fs.held()
+		assert.LessOrEqual(t, len(held), 5, "the newest, the offer, the head, and the two ends of a move")
+		for _, j := range jobs {
+			assert.NotContains(t, held, j.uuid)
+		}
+	})
+	for _, i := range []int{0, 10, 19} {
+		jobs[i].readAll()
+	}
 }
 
 func TestEvacuationStopsAtTheBudget(t *testing.T) {

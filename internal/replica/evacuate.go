@@ -2,10 +2,12 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"farsnap/internal/block"
 	"farsnap/internal/evacuate"
 	"farsnap/internal/wire/pb"
 )
@@ -26,10 +28,12 @@ const (
 
 func (r rest) over() bool { return time.Since(r.since) >= r.length }
 
-// evacuate moves holds to the head, one at a time: those that the source names,
-// and those of pins that have been evacuated before.
+var errPinsEnded = errors.New("its pins have ended")
+
+// evacuate works in rounds. Each moves all pins that are due to one snapshot, so
+// evacuated pins share a hold however fast the head moves.
 func (r *Replica) evacuate(ctx context.Context) {
-	e := &evacuate.Evacuator{Catalog: r.catalog, Control: r.control, Keep: r.keep}
+	e := &evacuate.Evacuator{Catalog: r.catalog, Control: r.control, Keep: r.keepWhilePinned}
 	const remedy = "the source keeps its hold meanwhile; add store capacity, end those pins, or run `farsnap holds break` at the source"
 	task := func(hold uint64) string { return fmt.Sprintf("evacuate snapshot %d", hold) }
 	failed := map[uint64]rest{}
@@ -47,54 +51,61 @@ func (r *Replica) evacuate(ctx context.Context) {
 					delete(failed, hold)
 				}
 			}
-			pins = r.toEvacuateLocked(func(hold uint64) bool { return !failed[hold].over() && failed[hold].length >= stubbornRest })
-			if pins == nil || !failed[pins[0].Hold].over() {
-				return false
-			}
-			r.evacuatingAt = r.state.Head.Number
-			return true
+			pins = r.toEvacuateLocked(failed)
+			return len(pins) > 0
 		}) {
 			continue
 		}
-		hold := pins[0].Hold
 		// An evacuation that waits for the stores would hold up the wiping of a damaged catalog.
 		move, cancel := r.until(ctx, func() bool { return len(r.history) == 0 })
-		err := e.Move(move, hold, pins)
+		failures := e.Move(move, pins)
 		cancel()
-		r.mu.Update(func() { r.evacuatingAt = 0 })
-		if err != nil && ctx.Err() == nil {
-			failed[hold] = rest{time.Now(), min(max(2*failed[hold].length, time.Second), longestRest)}
-			r.failures.Note(task(hold), remedy, err)
-			continue
+		for hold, err := range failures {
+			if ctx.Err() == nil && !errors.Is(err, errPinsEnded) {
+				failed[hold] = rest{time.Now(), min(max(2*failed[hold].length, time.Second), longestRest)}
+				r.failures.Note(task(hold), remedy, err)
+			}
 		}
+		// The next round must be planned on a state that shows this one.
 		r.mu.AwaitFor(ctx, heartbeat, func() bool {
-			return !slices.ContainsFunc(r.state.Pins, func(pin *pb.Pin) bool { return pin.Id == pins[0].Id && pin.Hold == hold })
+			return !slices.ContainsFunc(pins, func(pin *pb.Pin) bool { return failures[pin.Hold] == nil && !r.unusedLocked(pin.Hold) })
 		})
 	}
+}
+
+// keepWhilePinned lets `unpin` end a long evacuation.
+func (r *Replica) keepWhilePinned(ctx context.Context, pinIDs []string, ids []block.ID) error {
+	r.mu.Lock()
+	pins := r.state.Pins
+	r.mu.Unlock()
+	if !slices.ContainsFunc(pins, func(pin *pb.Pin) bool { return slices.Contains(pinIDs, pin.Id) }) {
+		return errPinsEnded
+	}
+	return r.keep(ctx, pinIDs, ids)
 }
 
 func (r *Replica) unusedLocked(hold uint64) bool {
 	return !slices.ContainsFunc(r.state.Pins, func(pin *pb.Pin) bool { return pin.Hold == hold })
 }
 
-// toEvacuateLocked returns the pins to move off the oldest hold that is due.
-func (r *Replica) toEvacuateLocked(passOver func(hold uint64) bool) (pins []*pb.Pin) {
+// toEvacuateLocked returns the pins of the next round: those on the holds that
+// the source wants back, and those whose evacuation has begun.
+func (r *Replica) toEvacuateLocked(failed map[uint64]rest) (pins []*pb.Pin) {
 	// Another source would answer that all is gone, and the hold would move for nothing.
 	if r.orders == nil || r.orders.reply.Conflict != nil || !r.history.Has(r.state.Head) {
 		return nil
 	}
-	// The source's list counts only if it knew of every hold that has gone since.
-	named := r.orders.reply.Evacuate
+	named := slices.DeleteFunc(slices.Clone(r.orders.reply.Evacuate), func(hold uint64) bool {
+		return !failed[hold].over() && failed[hold].length >= stubbornRest
+	})
+	named = named[:min(len(named), int(r.orders.reply.EvacuateCount))]
+	// The source's choice counts only if it knew which of those have gone.
 	if slices.ContainsFunc(named, r.unusedLocked) {
 		named = nil
 	}
 	for _, pin := range r.state.Pins {
-		due := pin.Hold > pin.Snapshot.GetNumber() || slices.Contains(named, pin.Hold)
-		switch {
-		case !due || pin.Hold >= r.state.Head.Number || passOver(pin.Hold):
-		case pins == nil || pin.Hold < pins[0].Hold:
-			pins = []*pb.Pin{pin}
-		case pin.Hold == pins[0].Hold:
+		due := pin.Hold > pin.Snapshot.GetNumber() || pin.NextHold != 0 || slices.Contains(named, pin.Hold)
+		if due && pin.Hold < r.state.Head.Number && failed[pin.Hold].over() {
 			pins = append(pins, pin)
 		}
 	}

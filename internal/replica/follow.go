@@ -25,6 +25,9 @@ func (r *Replica) ownWantsLocked() tree.History {
 		if pin.Hold != pin.Snapshot.GetNumber() {
 			wanted = append(wanted, r.numberedLocked(pin.Hold))
 		}
+		if pin.NextHold != 0 {
+			wanted = append(wanted, r.numberedLocked(pin.NextHold))
+		}
 	}
 	return tree.History(wanted).With(r.orders.path()...)
 }

@@ -103,12 +103,12 @@ func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.S
 func (r *Replica) word(state *control.State, history tree.History) *pb.SyncRequest {
 	needs := map[uint64]*pb.Need{}
 	for _, pin := range state.Pins {
-		if needs[pin.Hold] == nil {
-			needs[pin.Hold] = &pb.Need{Hold: pin.Hold}
-		}
 		claim := &pb.Claim{Job: cmp.Or(pin.Name, pin.Id), User: pin.Owner.GetUser(), Snapshot: pin.Snapshot.GetNumber()}
-		needs[pin.Hold].Pins = append(needs[pin.Hold].Pins, claim)
+		for _, hold := range []uint64{pin.Hold, pin.NextHold} {
+			needs[hold] = &pb.Need{Hold: hold, Pins: append(needs[hold].GetPins(), claim)}
+		}
 	}
+	delete(needs, 0)
 	return &pb.SyncRequest{
 		Destination: r.cfg.Destination.Name, Head: pb.FromSnapshot(state.Head), Complete: state.Complete, Catalog: pb.FromHistory(history),
 		Needs: slices.SortedFunc(maps.Values(needs), func(a, b *pb.Need) int { return cmp.Compare(a.Hold, b.Hold) }),

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -53,7 +52,7 @@ func (r *Replica) keepLocked() func(tree.Snapshot) bool {
 	if !known || !r.state.Complete || r.orders.lend() {
 		return nil
 	}
-	from, spared := cmp.Or(r.evacuatingAt, r.state.Head.Number), r.wantedLocked(live).With(r.history.Newest())
+	from, spared := r.state.Head.Number, r.wantedLocked(live).With(r.history.Newest())
 	for _, n := range r.neighbours {
 		spared = spared.With(n.snapshots.Newest())
 	}

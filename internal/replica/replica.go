@@ -51,11 +51,8 @@ type Replica struct {
 	neighbours map[string]*neighbour
 	leading    bool
 	orders     *orders // nil unless leading
-	// evacuatingAt is the head when the running evacuation began, or 0. It needs
-	// the tree of each head that it follows.
-	evacuatingAt uint64
-	transfers    transfers
-	report       sourceReport
+	transfers  transfers
+	report     sourceReport
 }
 
 // remote is the connections to another daemon: the first for calls, the rest for

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/uuid"
+
 	"farsnap/internal/driver"
 	"farsnap/internal/monitor"
 	"farsnap/internal/wire/pb"
@@ -22,7 +24,7 @@ const (
 type spaceState struct {
 	last      driver.Space
 	accounted time.Time // when the file system last said what the holds cost
-	// stale says that last comes from before a release. Nothing is given up on such
+	// stale says that last comes from before a release. No hold is broken on such
 	// figures.
 	stale    bool
 	releases int
@@ -103,20 +105,30 @@ func (s *daemon) overBudgetLocked() bool {
 	return s.cfg.HoldBudget > 0 && s.space.last.Held > int64(s.cfg.HoldBudget)
 }
 
-// toEvacuateLocked names all of a destination's pinned holds below its head. The
-// destination evacuates one and asks again, since a file system can't tell in
-// advance what releasing several would free.
-func (s *daemon) toEvacuateLocked(d *pb.DestinationLedger) []uint64 {
-	if !s.overBudgetLocked() || s.space.stale || slices.ContainsFunc(s.holdsLocked(), unwanted) {
-		return nil
+// toEvacuateLocked names a destination's pinned snapshots below its head, and says
+// how many of them must go. A busy source always has a release under way, so this
+// doesn't wait for new figures: it takes the least that the holds can still cost.
+func (s *daemon) toEvacuateLocked(d *pb.DestinationLedger) (holds []uint64, count uint32) {
+	if !s.overBudgetLocked() {
+		return nil, 0
 	}
-	var holds []uint64
+	staying := map[uuid.UUID]bool{}
+	for i, h := range s.holdsLocked() {
+		staying[s.held[i].UUID] = !unwanted(h)
+	}
+	space := s.space.last.Only(staying)
+	excess := space.Held - int64(s.cfg.HoldBudget)
 	for _, need := range d.Needs {
-		if need.Hold < d.Acknowledged.GetNumber() {
-			holds = append(holds, need.Hold)
+		snapshot, _ := s.history.Numbered(need.Hold)
+		own := slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return pin.Snapshot == need.Hold })
+		if own && staying[snapshot.UUID] && need.Hold < d.Acknowledged.GetNumber() {
+			if holds = append(holds, need.Hold); excess > 0 {
+				count++
+			}
 		}
+		excess -= space.Snapshots[snapshot.UUID].Last
 	}
-	return holds
+	return holds, count
 }
 
 // defendFloor breaks the oldest hold if free space is below the operator's floor.

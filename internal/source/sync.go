@@ -87,12 +87,14 @@ func (s *daemon) answerLocked(c *contact, req *pb.SyncRequest, t theirs) (*pb.Sy
 		return nil, err
 	}
 	d := s.ledger.Destinations[name]
+	evacuate, count := s.toEvacuateLocked(d)
 	return &pb.SyncReply{
-		Offer:        d.Offer,
-		Path:         pb.FromHistory(s.pathLocked(d, req)),
-		BaseUnknown:  !s.history.Has(t.catalog.Newest()),
-		Acknowledged: d.Acknowledged.GetNumber(),
-		Evacuate:     s.toEvacuateLocked(d),
+		Offer:         d.Offer,
+		Path:          pb.FromHistory(s.pathLocked(d, req)),
+		BaseUnknown:   !s.history.Has(t.catalog.Newest()),
+		Acknowledged:  d.Acknowledged.GetNumber(),
+		Evacuate:      evacuate,
+		EvacuateCount: count,
 	}, nil
 }
 

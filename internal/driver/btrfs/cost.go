@@ -45,7 +45,9 @@ func (d *Driver) candidates(ctx context.Context, holds []hold) ([]extent, error)
 		if !ok {
 			var err error
 			if extents, err = d.dropped(ctx, step[0], step[1]); err != nil {
-				failure = err
+				if !d.released(step[0]) && !d.released(step[1]) {
+					failure = err
+				}
 				continue
 			}
 		}
@@ -53,6 +55,16 @@ func (d *Driver) candidates(ctx context.Context, holds []hold) ([]extent, error)
 		all.merge(extents)
 	}
 	return all.weighted(), failure
+}
+
+// released reports whether a hold has gone. A measurement goes on without it, or
+// a busy source would never finish one.
+func (d *Driver) released(id uuid.UUID) bool {
+	s, err := d.find(id)
+	if err == nil {
+		s.top.Close()
+	}
+	return errors.Is(err, driver.ErrGone)
 }
 
 // charge adds up the extents that nothing but holds refers to.
@@ -66,6 +78,9 @@ func (d *Driver) charge(ctx context.Context, holds []hold, extents []extent) (he
 		holders, err := r.holders(e)
 		if errors.Is(err, errMoved) {
 			maps.DeleteFunc(d.meter.dropped, func(step [2]uuid.UUID, _ sample) bool { return step[0] == r.held[e.holder] })
+			if d.released(r.held[e.holder]) {
+				continue
+			}
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return 0, nil, err
@@ -77,6 +92,9 @@ func (d *Driver) charge(ctx context.Context, holds []hold, extents []extent) (he
 			cost := costs[id]
 			if cost.Referenced += e.size; len(holders) == 1 {
 				cost.Exclusive += e.size
+			}
+			if id == r.held[e.holder] {
+				cost.Last += e.size
 			}
 			costs[id] = cost
 		}

@@ -2,7 +2,6 @@ package btrfs
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -59,9 +58,14 @@ func (d *Driver) Space(ctx context.Context) (driver.Space, error) {
 	m := &d.meter
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	// A figure from before a release would be too high, and cost a job its hold.
-	if m.last != nil && m.measuredLocked(holds) == len(m.last) {
-		space.Held, space.Snapshots = m.held, maps.Clone(m.last)
+	if m.last != nil {
+		// Counting what has been released since would cost a job its hold.
+		staying := map[uuid.UUID]bool{}
+		for _, h := range holds {
+			staying[h.UUID] = true
+		}
+		space.Held, space.Snapshots = m.held, m.last
+		space = space.Only(staying)
 	}
 	return space, m.err
 }

@@ -63,6 +63,8 @@ func TestSpaceCountsWhatOnlyHoldsKeep(t *testing.T) {
 	cost(space, a, 3*mib, 1*mib)
 	cost(space, b, 18*mib, 16*mib)
 	require.Zero(t, space.Snapshots[c.UUID])
+	require.InDelta(t, 1*mib, space.Snapshots[a.UUID].Last, leaves)
+	require.InDelta(t, 18*mib, space.Snapshots[b.UUID].Last, leaves)
 
 	fs.Btrfs("balance", "start", "--full-balance", fs.Mount)
 	require.InDelta(t, 19*mib, measured(t, h).Held, leaves, "after a balance")

@@ -179,12 +179,13 @@ func (d *Driver) Space(context.Context) (driver.Space, error) {
 
 	space := driver.Space{Total: 2 * size, Snapshots: map[uuid.UUID]driver.SnapshotSpace{}}
 	for i, h := range s.Held {
-		exclusive := lost(clocks[i], clocks[i+1])
-		space.Held += exclusive
+		last := lost(clocks[i], clocks[i+1])
+		space.Held += last
+		exclusive := last
 		if i > 0 {
 			exclusive += lost(clocks[i-1], clocks[i]) - lost(clocks[i-1], clocks[i+1])
 		}
-		space.Snapshots[h.UUID] = driver.SnapshotSpace{Referenced: size, Exclusive: max(exclusive, 0)}
+		space.Snapshots[h.UUID] = driver.SnapshotSpace{Referenced: lost(clocks[i], s.Clock), Exclusive: max(exclusive, 0), Last: last}
 	}
 	space.Free = max(size-space.Held, 0)
 	return space, nil

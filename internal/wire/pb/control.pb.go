@@ -35,7 +35,10 @@ type Pin struct {
 	Hold uint64 `protobuf:"varint,8,opt,name=hold,proto3" json:"hold,omitempty"`
 	// When it was made, on the scale of PinsReply.revision. It tells a pin that
 	// ended long ago from one that a restored destination has lost.
-	Revision      int64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision int64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
+	// While the pin is being evacuated: the snapshot that its hold is moving to,
+	// which the source must keep too. Otherwise 0.
+	NextHold      uint64 `protobuf:"varint,10,opt,name=next_hold,json=nextHold,proto3" json:"next_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +132,13 @@ func (x *Pin) GetHold() uint64 {
 func (x *Pin) GetRevision() int64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *Pin) GetNextHold() uint64 {
+	if x != nil {
+		return x.NextHold
 	}
 	return 0
 }
@@ -1198,7 +1208,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\x94\x02\n" +
+	"farsnap.v1\x1a\fcommon.proto\"\xb1\x02\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
@@ -1208,7 +1218,9 @@ const file_control_proto_rawDesc = "" +
 	"\fcreated_unix\x18\x06 \x01(\x03R\vcreatedUnix\x12!\n" +
 	"\fidle_seconds\x18\a \x01(\x03R\vidleSeconds\x12\x12\n" +
 	"\x04hold\x18\b \x01(\x04R\x04hold\x12\x1a\n" +
-	"\brevision\x18\t \x01(\x03R\brevision\"A\n" +
+	"\brevision\x18\t \x01(\x03R\brevision\x12\x1b\n" +
+	"\tnext_hold\x18\n" +
+	" \x01(\x04R\bnextHold\"A\n" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +

@@ -240,8 +240,10 @@ type SyncReply struct {
 	BaseUnknown bool `protobuf:"varint,3,opt,name=base_unknown,json=baseUnknown,proto3" json:"base_unknown,omitempty"`
 	// The newest head ever acknowledged. A destination below it was restored.
 	Acknowledged uint64 `protobuf:"varint,4,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	// Holds to evacuate, oldest first, while the source is over its budget.
+	// While the source is over its budget: the holds that can be evacuated, oldest
+	// first, and how many of them would bring it back under.
 	Evacuate      []uint64 `protobuf:"varint,5,rep,packed,name=evacuate,proto3" json:"evacuate,omitempty"`
+	EvacuateCount uint32   `protobuf:"varint,8,opt,name=evacuate_count,json=evacuateCount,proto3" json:"evacuate_count,omitempty"`
 	Lend          bool     `protobuf:"varint,6,opt,name=lend,proto3" json:"lend,omitempty"`        // the source waits for calls to Lend
 	Conflict      *Problem `protobuf:"bytes,7,opt,name=conflict,proto3" json:"conflict,omitempty"` // replication has stopped
 	unknownFields protoimpl.UnknownFields
@@ -311,6 +313,13 @@ func (x *SyncReply) GetEvacuate() []uint64 {
 		return x.Evacuate
 	}
 	return nil
+}
+
+func (x *SyncReply) GetEvacuateCount() uint32 {
+	if x != nil {
+		return x.EvacuateCount
+	}
+	return 0
 }
 
 func (x *SyncReply) GetLend() bool {
@@ -1201,13 +1210,14 @@ const file_source_proto_rawDesc = "" +
 	"\x05Claim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\x89\x02\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xb0\x02\n" +
 	"\tSyncReply\x12*\n" +
 	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\x05offer\x12(\n" +
 	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v1.SnapshotR\x04path\x12!\n" +
 	"\fbase_unknown\x18\x03 \x01(\bR\vbaseUnknown\x12\"\n" +
 	"\facknowledged\x18\x04 \x01(\x04R\facknowledged\x12\x1a\n" +
-	"\bevacuate\x18\x05 \x03(\x04R\bevacuate\x12\x12\n" +
+	"\bevacuate\x18\x05 \x03(\x04R\bevacuate\x12%\n" +
+	"\x0eevacuate_count\x18\b \x01(\rR\revacuateCount\x12\x12\n" +
 	"\x04lend\x18\x06 \x01(\bR\x04lend\x12/\n" +
 	"\bconflict\x18\a \x01(\v2\x13.farsnap.v1.ProblemR\bconflict\" \n" +
 	"\n" +
