@@ -114,3 +114,12 @@ type Driver interface {
 	// Close ends the driver's use. Holds stay.
 	Close() error
 }
+
+// Witness is a Driver that remembers, beside the snapshots themselves, which were
+// offered to a destination. Restoring the source's state can't make it forget.
+type Witness interface {
+	// NoteOffer comes before the offer, and is durable when it returns. Calls don't overlap.
+	NoteOffer(id uuid.UUID) error
+	// NeverOffered is false in doubt.
+	NeverOffered(id uuid.UUID) bool
+}

@@ -235,3 +235,27 @@ func TestTheSourcesClockJumpsWithoutHarm(t *testing.T) {
 	c.pin("new").readAll()
 	assert.Equal(t, scanned, c.report().FilesScanned)
 }
+
+// This driver is no driver.Witness, so each restart leaves the newest in doubt.
+func TestACrashLoopInAnOutageAddsFewHolds(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	old := c.pin("old")
+	c.snapshot()
+	c.link.Cut()
+	for range 10 {
+		stop(c.source)
+		start(c.source)
+		c.eventually(func(t *assert.CollectT) {
+			report := c.report()
+			assert.True(t, report.LastFold != nil || report.Activity == "waiting" && report.HeldSnapshots >= 6)
+		})
+	}
+	c.eventually(func(t *assert.CollectT) {
+		assert.Contains(t, fmt.Sprint(c.report().Problems), "several restarts")
+	})
+	assert.Len(t, c.fs.held(), 6, "the pin's, the head, the newest, and three in doubt")
+	c.link.Heal()
+	c.awaitHeld(old.uuid, c.snapshot().UUID)
+	old.readAll()
+}

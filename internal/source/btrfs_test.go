@@ -141,7 +141,10 @@ func TestAnOutageOnBtrfsCostsFourSnapshots(t *testing.T) {
 	a.overwrite(filesEach)
 	a.Run(lab.Source, "snapshot", "--wait")
 	a.link(lab.LinkCut)
-	for range 72 {
+	for round := range 72 {
+		if round%8 == 7 {
+			a.restart(a.Kill, lab.Source)
+		}
 		a.overwrite(filesEach)
 		a.Run(lab.Source, "snapshot")
 		require.LessOrEqual(t, len(a.holds()), 4)
@@ -156,6 +159,35 @@ func TestAnOutageOnBtrfsCostsFourSnapshots(t *testing.T) {
 	a.Run("catalog-0", "wait")
 	old()
 	a.pin("fresh", 1)()
+}
+
+// The copy is made when its newest snapshot hasn't been offered, and is put back when
+// a job has pinned that snapshot. Nothing in it tells this from a restart.
+func TestACopyFromBeforeAnOfferReleasesNoPin(t *testing.T) {
+	t.Parallel()
+	a := newAshford(t, 32<<10, lab.Options{Catalogs: 1, Stores: 1})
+	require.NoError(t, a.Kill(lab.Destination))
+	for range 2 { // the first may become an offer
+		a.overwrite(filesEach)
+		a.Run(lab.Source, "snapshot")
+	}
+	saved := t.TempDir()
+	require.NoError(t, a.Pause(lab.Source))
+	require.NoError(t, os.CopyFS(saved, os.DirFS(a.Data(lab.Source))))
+	require.NoError(t, a.Resume(lab.Source))
+	require.NoError(t, a.Start(t.Context(), lab.Destination))
+	a.Run("catalog-0", "wait", "--snapshot", "3")
+	pinned := a.pin("pinned", 0)
+
+	a.link(lab.LinkCut)
+	require.NoError(t, a.Wipe(lab.Source))
+	require.NoError(t, os.CopyFS(a.Data(lab.Source), os.DirFS(saved)))
+	a.overwrite(filesEach)
+	require.NoError(t, a.Start(t.Context(), lab.Source))
+	a.Run(lab.Source, "snapshot")
+	assert.True(t, slices.ContainsFunc(a.holds(), func(h source.Hold) bool { return h.Number == 3 }))
+	a.link(lab.LinkHeal)
+	pinned()
 }
 
 func TestEvacuationOnBtrfsSurvivesKillsAndALostStore(t *testing.T) {

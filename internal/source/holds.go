@@ -9,6 +9,7 @@ import (
 	"github.com/google/uuid"
 
 	"farsnap/internal/driver"
+	"farsnap/internal/tree"
 	"farsnap/internal/wire/pb"
 )
 
@@ -21,6 +22,9 @@ const (
 	reasonUnconfirmed = "unconfirmed"
 	reasonVerify      = "verify"
 )
+
+// maxStranded bounds the holds that restarts can add during an outage.
+const maxStranded = 3
 
 // holdsLocked describes each held snapshot, in the order of s.held. One without
 // a reason is due for release.
@@ -130,13 +134,37 @@ func (s *daemon) listHeld(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	witness, _ := s.driver.(driver.Witness)
 	s.mu.Update(func() {
 		before := s.heldSetLocked()
 		s.held = held
-		s.doubtLocked(slices.DeleteFunc(slices.Clone(held), func(h driver.Snapshot) bool { return before[h.UUID] }))
+		s.doubtLocked(slices.DeleteFunc(slices.Clone(held), func(h driver.Snapshot) bool {
+			return before[h.UUID] || witness != nil && witness.NeverOffered(h.UUID)
+		}))
 		s.refreshLocked()
 	})
 	return nil
+}
+
+// noteOfferLocked comes before a destination hears of an offer.
+func (s *daemon) noteOfferLocked(offer tree.Snapshot) error {
+	witness, ok := s.driver.(driver.Witness)
+	if !ok || offer.Number == 0 || offer.UUID == s.noted {
+		return nil
+	}
+	err := witness.NoteOffer(offer.UUID)
+	s.failures.Note("record an offer", "make room on the source's file system, or run `farsnap holds break`", err)
+	if err == nil {
+		s.noted = offer.UUID
+	}
+	return err
+}
+
+// crowdedLocked reports whether restarts have left so many holds in doubt that the
+// source should add none until a destination calls.
+func (s *daemon) crowdedLocked() bool {
+	needed := func(h *pb.Hold) bool { return !slices.Equal(h.Reasons, []string{reasonUnconfirmed}) }
+	return len(s.contacts) == 0 && len(slices.DeleteFunc(s.holdsLocked(), needed)) >= maxStranded
 }
 
 // release gives up the holds that choose picks from the current ones, and

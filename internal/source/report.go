@@ -108,8 +108,11 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
 	if s.loop.activity == waiting && time.Since(s.started) > patience {
-		add("start the destination or mend the link, and it recovers from there",
-			"the source holds snapshots that its catalog doesn't know, and takes no more for now")
+		which := "that its catalog doesn't know"
+		if !s.hasStrangersLocked() {
+			which = "from several restarts, which only the destination can release"
+		}
+		add("start the destination or mend the link, and it recovers from there", "the source holds snapshots %s, and takes no more for now", which)
 	}
 	for _, name := range s.knownNamesLocked() {
 		heard := s.started

@@ -90,6 +90,7 @@ func (s *daemon) awaitPlace(ctx context.Context) {
 	s.setActivity(waiting)
 	s.mu.AwaitFor(ctx, patience, placed)
 	s.mu.Await(ctx, func() bool { return placed() || s.heldSetLocked()[s.history.Newest().UUID] })
+	s.mu.Await(ctx, func() bool { return !s.crowdedLocked() || s.loop.requested })
 }
 
 func (s *daemon) setActivity(activity string) { s.mu.Update(func() { s.loop.activity = activity }) }

@@ -4,7 +4,8 @@
 //
 // What keeps a hold from going by mistake is not the ledger on disk, which may be
 // old, but a rule: whatever is found held at start stays until every destination
-// has said that it doesn't need it.
+// has said that it doesn't need it, unless the file system itself bears witness
+// that it was never offered.
 package source
 
 import (
@@ -65,6 +66,7 @@ type daemon struct {
 	held     []driver.Snapshot
 	doubted  map[uuid.UUID]bool // held until every destination gives its word
 	audited  uuid.UUID          // held while `farsnap verify` lists it
+	noted    uuid.UUID          // the last offer that the driver was told of
 	contacts map[string]*contact
 	loop     loopState
 	space    spaceState

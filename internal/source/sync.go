@@ -155,7 +155,10 @@ func (s *daemon) hearLocked(c *contact, req *pb.SyncRequest, t theirs) error {
 		c.confirmed = true
 		s.settleDoubtsLocked()
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.noteOfferLocked(s.ledger.Destinations[req.Destination].Offer.Tree())
 }
 
 // needsStrangerLocked reports whether a need might mean a held snapshot whose

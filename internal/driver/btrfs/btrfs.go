@@ -29,6 +29,7 @@ type Driver struct {
 	config     config.Btrfs
 	filesystem filesystemInfo
 	dir        *os.File // locked, so that no second source releases our holds
+	boot       []byte   // the kernel's id for this boot
 
 	mu    sync.Mutex                           // orders listings of dir
 	names atomic.Pointer[map[uuid.UUID]string] // as of the last listing
@@ -70,10 +71,14 @@ func Open(cfg config.Btrfs) (*Driver, error) {
 	if d.dir, err = openSnapshots(d.config.Snapshots, live); err != nil {
 		return nil, err
 	}
+	var holds []hold
 	if err = unix.Flock(int(d.dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		err = fmt.Errorf("another farsnap source is using %s; stop it, or give this one a snapshots directory of its own", d.config.Snapshots)
-	} else if _, err = d.holds(); err == nil {
-		err = makePrivate(d.dir, len(*d.names.Load()))
+	} else if holds, err = d.holds(); err == nil {
+		err = makePrivate(d.dir, len(holds))
+	}
+	if err == nil {
+		err = d.beginWitnessing(holds)
 	}
 	if err == nil {
 		d.freeing.ids, err = deletedSubvolumes(d.dir) // any of them may be an earlier run's

@@ -168,13 +168,9 @@ func (x *index) location(id block.ID) (l location, ok bool) {
 	return l, ok
 }
 
-func (x *index) number(key []byte) (n int64, ok bool) {
-	x.get(key, func(v []byte) {
-		var size int
-		n, size = binary.Varint(v)
-		ok = size > 0
-	})
-	return n, ok
+func (x *index) number(key []byte) (n int64) {
+	x.get(key, func(v []byte) { n, _ = binary.Varint(v) })
+	return n
 }
 
 func (x *index) set(key, value []byte) { x.write(func(b *pebble.Batch) { _ = b.Set(key, value, nil) }) }

@@ -180,7 +180,7 @@ func (d *Disk) indexLabel(x *index, l *label) {
 
 // relabel adds or removes a label's keys, in one batch with the new total.
 func (d *Disk) relabel(x *index, l *label, add bool, also func(*pebble.Batch)) {
-	total, _ := x.number([]byte{keptBytesKey})
+	total := x.number([]byte{keptBytesKey})
 	hash := l.claim.hash()
 	x.write(func(b *pebble.Batch) {
 		for i, id := range l.ids {
@@ -212,7 +212,7 @@ func (d *Disk) loadLabels(x *index) {
 	d.claims.files = map[Claim][]string{}
 	d.claims.fileBytes.Store(0)
 	d.claims.mu.Unlock()
-	total, _ := x.number([]byte{keptBytesKey})
+	total := x.number([]byte{keptBytesKey})
 	d.claims.bytes.Store(total)
 
 	indexed := map[string]bool{}
