@@ -66,16 +66,25 @@ func TestLinkDown(t *testing.T) {
 		ok(t, exec.Command("dd", "if="+view+"/dir/0", "iflag=direct", "bs=128k", "of=/dev/null"))
 		assert.Len(t, bytes.Fields([]byte(ok(t, exec.Command("ls", view+"/dir")))), files)
 	})
-	t.Run("a read timeout is waited once", func(t *testing.T) {
-		const timeout = 2 * time.Second
-		impatient, began := r.mount(t, root, "--read-timeout", timeout.String()), time.Now()
-		readers := []*background{start(t, exec.Command("cat", impatient+"/dir/8")), start(t, exec.Command("cat", impatient+"/dir/8"))}
-		for _, reader := range readers {
-			assert.Equal(t, 1, reader.wait(t))
-			assert.Contains(t, reader.output.String(), "Input/output error")
+	t.Run("each reader of a page waits its whole timeout, in turn", func(t *testing.T) {
+		const timeout, readers = time.Second, 2
+		file, err := os.Open(r.mount(t, root, "--read-timeout", timeout.String()) + "/dir/8")
+		require.NoError(t, err)
+		defer file.Close()
+		// The kernel's read-ahead is about to time out when the readers come.
+		require.NoError(t, unix.Fadvise(int(file.Fd()), 0, fileSize, unix.FADV_WILLNEED))
+		time.Sleep(timeout * 3 / 4)
+		var reading sync.WaitGroup
+		for range readers {
+			reading.Go(func() {
+				began := time.Now()
+				_, err := file.ReadAt(make([]byte, 1), 0)
+				assert.ErrorIs(t, err, unix.EIO)
+				assert.GreaterOrEqual(t, time.Since(began), timeout)
+				assert.Less(t, time.Since(began), (readers+1)*timeout)
+			})
 		}
-		assert.GreaterOrEqual(t, time.Since(began), timeout)
-		assert.Less(t, time.Since(began), 2*timeout)
+		reading.Wait()
 	})
 	t.Run("a read timeout in a mapping is a fault, not zeros", func(t *testing.T) {
 		file, err := os.Open(r.mount(t, root, "--read-timeout=200ms") + "/dir/12")
@@ -84,8 +93,16 @@ func TestLinkDown(t *testing.T) {
 		mapped, err := unix.Mmap(int(file.Fd()), 0, fileSize, unix.PROT_READ, unix.MAP_SHARED)
 		require.NoError(t, err)
 		defer unix.Munmap(mapped) //nolint:errcheck // the mapping is known to exist
-		defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-		assert.Panics(t, func() { t.Log(mapped[fileSize/2]) })
+		var touching sync.WaitGroup
+		for range 3 { // Go signals them all the time, and each signal restarts a fault.
+			touching.Go(func() {
+				debug.SetPanicOnFault(true)
+				began := time.Now()
+				assert.Panics(t, func() { t.Log(mapped[fileSize/2]) })
+				assert.GreaterOrEqual(t, time.Since(began), 200*time.Millisecond)
+			})
+		}
+		touching.Wait()
 	})
 	t.Run("an ended pin fails its waiting readers", func(t *testing.T) {
 		reader := blocked(t, "cat", r.mount(t, root, "--pin=ending")+"/dir/13")

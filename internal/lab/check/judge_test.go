@@ -165,15 +165,10 @@ func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
 		{"no listing under a broken hold", "pinned-stays", func(s *sample) { s.fail(list); s.note(event{Kind: holdBroken, At: second(4), Number: 1}) }},
 		{"a timeout", "", func(s *sample) { s.views[0].Timeout = time.Second; s.fail(read).Millis = 1000 }},
 		{"an error well within the timeout", "pinned-stays", func(s *sample) { s.views[0].Timeout = time.Second; s.fail(read) }},
-		{"an error beside a timeout on the same file", "", func(s *sample) {
+		{"an error beside a timeout on the same file", "pinned-stays", func(s *sample) {
 			s.views[0].Timeout = time.Second
 			timedOut := s.fail(read)
 			timedOut.Millis, s.fail(read).Question = 1000, timedOut.Question
-		}},
-		{"an error beside a timeout on another file", "pinned-stays", func(s *sample) {
-			s.views[0].Timeout = time.Second
-			s.failRead(true).Millis = 1000
-			s.failRead(false)
 		}},
 		{"a long wait that a fault explains", "", func(s *sample) { s.stall(second(290)) }},
 		{"a long wait after the last fault", "recovers", func(s *sample) { s.stall(second(10)) }},

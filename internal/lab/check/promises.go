@@ -170,17 +170,6 @@ func (t *trial) jobsStart() (f findings) {
 	return f
 }
 
-func (c failure) timedOut() bool {
-	return c.view.Timeout > 0 && c.Millis >= c.view.Timeout.Milliseconds()
-}
-
-// sharedWait reports whether c may have failed with another read that timed out.
-// The kernel has all readers of a page wait for one request.
-func (c failure) sharedWait(other failure) bool {
-	return time.Duration(c.At-other.At).Abs() < time.Second && other.timedOut() && other.view.Mount && other.Question.Verb == read && other.file == c.file &&
-		other.view.Snapshot == c.view.Snapshot && path.Dir(other.view.Client) == path.Dir(c.view.Client)
-}
-
 // excuse returns why a call may fail, or "". These are all the reasons.
 func (t *trial) excuse(c failure) string {
 	v, at, isRead := c.view, time.Unix(0, c.At), c.Question.Verb == read
@@ -188,7 +177,7 @@ func (t *trial) excuse(c failure) string {
 		return slices.ContainsFunc(t.events[kind], func(e *event) bool { return e.At.Before(at.Add(t.skew)) && match(e) })
 	}
 	switch {
-	case c.timedOut() || v.Mount && v.Timeout > 0 && isRead && slices.ContainsFunc(t.failures, c.sharedWait):
+	case v.Timeout > 0 && c.Millis >= v.Timeout.Milliseconds():
 		return "read-timeout"
 	case after(unpinAsked, func(e *event) bool { return e.Who == v.Pin }):
 		return "unpinned"

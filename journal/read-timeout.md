@@ -1,0 +1,26 @@
+# What a read timeout means on a mount
+
+`lab check` found four reads in 34 million calls that got `EIO` after 0.7 to 1.6 s of a 2 s timeout.
+
+## The cause
+
+In `mm/filemap.c`, a reader that finds a page locked by read-ahead sleeps (`filemap_update_page`). If the page is then still
+not valid, it reads that one page itself, and only this error reaches the program. So a timeout costs two requests. To keep it
+at one timeout, the agent gave 2 ms to any one-page request within 100 ms of a failure on that page. But the read-ahead may have
+begun long before the reader. With `POSIX_FADV_WILLNEED` 750 ms ahead of the read and a timeout of 1 s, reads failed after 255 ms.
+
+## Options
+
+| Tried | Result |
+|---|---|
+| 2 ms for any retry | Fails early, as above. The checker had an excuse for part of this, which hid how common it was |
+| No shortcut at all | Right for `read`. A Go program that touched a mapping never got its `SIGBUS`; the test hung for its ten minutes |
+| 2 ms only for a thread whose own request for that page was interrupted, and then timed out | Kept |
+
+The hang was a surprise. A fault that has slept returns to the program if a signal is pending, and then starts from the
+beginning. Go signals a thread that seems busy every 10 ms, so no fault ever reached its last try. The kernel reports signals
+only for requests that the thread itself waits for, so such a report proves that the thread has waited the whole timeout.
+
+The cost is that a read usually fails after two timeouts, and N threads on one page after up to N + 1, since the page's lock
+lets one ask at a time. A request doesn't say since when its thread has waited. Failing late only delays a job that is lost
+anyway, and failing early loses one that might have lived. The checker's excuse is gone.
