@@ -2,7 +2,7 @@ package main
 
 import (
 	"context"
-	"io"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -37,16 +37,40 @@ func (s *site) files(top string, least, most int64) (found []file) {
 	return found
 }
 
-// read checks a range of the file, and adds to count as it goes. It stops early when ctx ends.
+// read checks a range of the file, and adds to count as it goes. It stops early when ctx
+// ends. One thread reads; another checks, so that the figures aren't the checker's.
 func (f file) read(ctx context.Context, mount string, offset, length int64, count *atomic.Int64) {
-	opened, buffer := must(os.Open(mount+"/"+f.path)), make([]byte, min(length, 1<<20))
+	type piece struct {
+		data   []byte
+		offset int64
+	}
+	const pieceSize, depth = 1 << 20, 4
+	opened := must(os.Open(mount + "/" + f.path))
 	defer opened.Close()
-	for end := offset + length; offset < end && ctx.Err() == nil; {
-		part := buffer[:min(int64(len(buffer)), end-offset)]
-		must(io.ReadFull(io.NewSectionReader(opened, offset, end-offset), part))
-		expect(f.Has(part, offset), "%q has wrong bytes after offset %d", f.path, offset)
-		offset += int64(len(part))
-		count.Add(int64(len(part)))
+	filled, spare := make(chan piece, depth), make(chan []byte, depth)
+	for range min(depth, length/pieceSize+1) {
+		spare <- make([]byte, min(length, pieceSize))
+	}
+	checker, ctx := errgroup.WithContext(ctx)
+	checker.Go(func() error {
+		for p := range filled {
+			if !f.Has(p.data, p.offset) {
+				return fmt.Errorf("%q has wrong bytes after offset %d", f.path, p.offset)
+			}
+			count.Add(int64(len(p.data)))
+			spare <- p.data
+		}
+		return nil
+	})
+	defer func() { close(filled); check(checker.Wait()) }()
+	for end := offset + length; offset < end && ctx.Err() == nil; offset += pieceSize {
+		select {
+		case data := <-spare:
+			data = data[:min(pieceSize, end-offset)]
+			must(opened.ReadAt(data, offset))
+			filled <- piece{data, offset}
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -60,27 +84,38 @@ func bigFiles(r *run, files string) {
 	}
 }
 
-// streams times cold small files on an idle link, and again while eight jobs fill
-// it with large files. The first job has twice the weight of the others.
+// reportTimes reports the median and the 99th percentile of some times in seconds.
+func (r *run) reportTimes(figure string, times []float64) {
+	slices.Sort(times)
+	r.report(figure+"_p50_ms", 1000*times[len(times)/2])
+	r.report(figure+"_p99_ms", 1000*times[(len(times)*99+99)/100-1])
+}
+
+// probe times the first 4 MiB of each file: with the lookups of its path, and without.
+func (r *run) probe(figure, mount string, files []file) {
+	var whole, reads []float64
+	for _, f := range files {
+		lookups := seconds(func() { must(os.Stat(mount + "/" + f.path)) })
+		read := seconds(func() { f.read(r.ctx, mount, 0, min(f.Size, 4<<20), new(atomic.Int64)) })
+		whole, reads = append(whole, lookups+read), append(reads, read)
+	}
+	r.reportTimes(figure, whole)
+	r.reportTimes(figure+"_read", reads)
+}
+
+// streams times cold small files and the starts of large ones on an idle link, and again
+// while eight jobs fill it with large files. The first job has twice the weight of the others.
 func streams(r *run, files string) {
-	const jobs, probes = 8, 100
+	const jobs, probes, starts = 8, 100, 10
 	s := r.upSynthetic(files, "--workers=9")
 	large, small := s.files("projects", 256<<20, math.MaxInt64), s.files("projects", 1<<10, 16<<10)
 	var mounts [jobs]string
 	for i := range mounts {
 		mounts[i] = s.mount()
 	}
-	prober := s.mount()
-	probe := func(figure string, files []file) {
-		var times []float64
-		for _, f := range files {
-			times = append(times, 1000*seconds(func() { f.read(r.ctx, prober, 0, f.Size, new(atomic.Int64)) }))
-		}
-		slices.Sort(times)
-		r.report(figure+"_p50_ms", times[len(times)/2])
-		r.report(figure+"_p99_ms", times[(len(times)*99+99)/100-1])
-	}
-	probe("idle", small[:probes])
+	prober, started, large := s.mount(), large[:2*starts], large[2*starts:]
+	r.probe("idle", prober, small[:probes])
+	r.probe("idle_start", prober, started[:starts])
 
 	s.atSource("limit", "--weight=job-0=2")
 	ctx, stop := context.WithCancel(r.ctx)
@@ -101,7 +136,7 @@ func streams(r *run, files string) {
 	for job := range counts {
 		counts[job].Store(0)
 	}
-	elapsed, wire := s.cost(func() { probe("full", small[probes:2*probes]) })
+	elapsed, wire := s.cost(func() { r.probe("full", prober, small[probes:2*probes]) })
 	var total, worst float64
 	var shares [jobs]float64
 	for job := range counts {
@@ -115,6 +150,7 @@ func streams(r *run, files string) {
 	r.report("read_percent_of_link", 100*total/elapsed/linkRate)
 	r.report("wire_percent_of_link", 100*wire/elapsed/linkRate)
 	r.report("worst_share_error_percent", 100*worst)
+	r.probe("full_start", prober, started[starts:])
 }
 
 // scattered reads 3% of a large file in pieces of 1 MiB, and 3% of the files of a flat directory.
