@@ -44,15 +44,17 @@ func TestTheLongestFileThatLinuxAllows(t *testing.T) {
 	})
 }
 
-func TestAWorkerThatGivesUpEndsNoNamedPin(t *testing.T) {
-	s := up(t, 2000)
-	_, err := client.Open(t.Context(), s.WorkerConfig(0), client.Options{Pin: "job", ReadTimeout: time.Nanosecond})
+func TestAViewOpensWhateverItsReadTimeout(t *testing.T) {
+	fsys, _ := up(t, 2000).open(client.Options{Subtree: "env", ReadTimeout: time.Nanosecond})
+	_, err := fsys.ReadDir(".")
 	require.ErrorIs(t, err, client.ErrTimeout)
-	s.open(client.Options{Pin: "job"})
+}
 
-	_, err = client.Open(t.Context(), s.WorkerConfig(0), client.Options{Pin: "typo", Subtree: "absent"})
+func TestAPinThatCanShowNothingEnds(t *testing.T) {
+	s := up(t, 2000)
+	_, err := client.Open(t.Context(), s.WorkerConfig(0), client.Options{Pin: "typo", Subtree: "absent"})
 	require.ErrorContains(t, err, "has no directory")
-	assert.NotContains(t, s.Run("catalog-0", "pins"), "typo", "a pin that can show nothing does end")
+	assert.NotContains(t, s.Run("catalog-0", "pins"), "typo")
 }
 
 func TestANegativeCacheSizeIsRefused(t *testing.T) {

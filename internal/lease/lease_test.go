@@ -97,6 +97,10 @@ func TestWhoEndsAPin(t *testing.T) {
 	assert.True(t, staying.Over(ctx))
 	assert.True(t, ended(staying))
 
+	gaveUp := r.acquire(k, "slow")
+	require.ErrorIs(t, gaveUp.Abandon(ctx, context.Canceled), context.Canceled)
+	require.True(t, r.live(gaveUp), "a maker that gives up leaves its pin to the other workers")
+
 	request := named("job")
 	_, err := k.Acquire(ctx, request)
 	require.ErrorContains(t, err, `pin "job" was ended`)

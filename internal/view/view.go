@@ -93,9 +93,14 @@ type View struct {
 	stats   counters
 }
 
-// Open shows the snapshot, or the subtree of it, that the lease pins.
+// untimed marks the context of Open's own lookups.
+type untimed struct{}
+
+// Open shows the snapshot, or the subtree of it, that the lease pins. Like the wait
+// for a pin, it isn't bounded by the read timeout.
 func (h *Host) Open(ctx context.Context, l *lease.Lease, options Options) (*View, error) {
 	v := h.newView(l, options)
+	ctx = context.WithValue(ctx, untimed{}, true)
 	root, err := v.lookupRemote(ctx, 0, "")
 	if subtree := string(v.pin.Subtree); err == nil && subtree != "" {
 		for name := range strings.SplitSeq(subtree, "/") {
@@ -160,7 +165,7 @@ func (v *View) Root() tree.Entry { return v.root }
 func (v *View) wait(ctx context.Context, call func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if timeout := v.options.ReadTimeout; timeout > 0 {
+	if timeout := v.options.ReadTimeout; timeout > 0 && ctx.Value(untimed{}) == nil {
 		defer time.AfterFunc(timeout, func() { cancel(ErrTimeout) }).Stop()
 	}
 	defer context.AfterFunc(v.ctx, func() {

@@ -164,6 +164,10 @@ func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
 		{"an error before the hold broke", "pinned-stays", func(s *sample) { s.failRead(true); s.note(event{Kind: holdBroken, At: second(7), Number: 1}) }},
 		{"no listing under a broken hold", "pinned-stays", func(s *sample) { s.fail(list); s.note(event{Kind: holdBroken, At: second(4), Number: 1}) }},
 		{"a timeout", "", func(s *sample) { s.views[0].Timeout = time.Second; s.fail(read).Millis = 1000 }},
+		{"another error after the timeout", "pinned-stays", func(s *sample) {
+			c := s.fail(read)
+			s.views[0].Timeout, c.Millis, c.Err = time.Second, 1000, "stale file handle"
+		}},
 		{"an error well within the timeout", "pinned-stays", func(s *sample) { s.views[0].Timeout = time.Second; s.fail(read) }},
 		{"an error beside a timeout on the same file", "pinned-stays", func(s *sample) {
 			s.views[0].Timeout = time.Second
@@ -182,8 +186,7 @@ func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
 		}},
 		{"a mount fails while its agent is dead", "", func(s *sample) { s.refuse("worker-0") }},
 		{"a mount fails while another agent is dead", "jobs-start", func(s *sample) { s.refuse("worker-1") }},
-		{"a view times out as it opens", "", func(s *sample) { s.refuse("worker-1"); s.views[4].Timeout = time.Second }},
-		{"a view fails to open within its timeout", "jobs-start", func(s *sample) { s.refuse("worker-1"); s.views[4].Timeout = time.Minute }},
+		{"a view times out as it opens", "jobs-start", func(s *sample) { s.refuse("worker-1"); s.views[4].Timeout = time.Second }},
 		{"a crash", "no-crash", func(s *sample) { s.note(event{Kind: crashed}) }},
 		{"a client never finishes", "recovers", func(s *sample) { s.note(event{Kind: clientStarted, Who: "worker-0/1"}) }},
 		{"the lab stays broken", "recovers", func(s *sample) { s.note(event{Kind: stuck}) }},

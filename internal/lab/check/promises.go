@@ -5,6 +5,10 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/client"
 )
 
 // afterFault is how long after a fault has healed its errors may still arrive.
@@ -36,7 +40,7 @@ var promises = []struct {
 		return t.faultless(func(v *viewEntry) bool { return v.Offline })
 	}},
 	{"pinned-stays", "a live pin's calls fail only where a fault allows it", (*trial).pinnedStays},
-	{"jobs-start", "a view opens or waits, unless it timed out, its pin was ended or its agent is dead", (*trial).jobsStart},
+	{"jobs-start", "a view opens or waits, unless its pin was ended or its agent is dead", (*trial).jobsStart},
 	{"no-crash", "no daemon ends by itself on a sound disk", func(t *trial) findings { return t.noted(crashed) }},
 	{"recovers", "everything works again once the faults have healed", (*trial).recovers},
 	{"no-leak", "holds, pins and kept data end with the jobs", func(t *trial) findings { return t.noted(leaked) }},
@@ -162,8 +166,7 @@ func (t *trial) jobsStart() (f findings) {
 		noAgent := v.Mount && slices.ContainsFunc(t.events[faultDone], func(e *event) bool {
 			return (e.What == kill || e.What == wipeWorker) && e.Who == path.Dir(v.Client) && e.At.Before(v.Opened) && v.Began.Before(e.Until)
 		})
-		timedOut := v.Timeout > 0 && v.Opened.Sub(v.Began) >= v.Timeout // It looks up its top directory.
-		if !unpinned && !noAgent && !timedOut {
+		if !unpinned && !noAgent {
 			f.add("%s couldn't open pin %q at %s: %s", v.Client, v.Pin, clock(v.Opened), v.Err)
 		}
 	}
@@ -177,7 +180,8 @@ func (t *trial) excuse(c failure) string {
 		return slices.ContainsFunc(t.events[kind], func(e *event) bool { return e.At.Before(at.Add(t.skew)) && match(e) })
 	}
 	switch {
-	case v.Timeout > 0 && c.Millis >= v.Timeout.Milliseconds():
+	case v.Timeout > 0 && c.Millis >= v.Timeout.Milliseconds() && (strings.HasSuffix(c.Err, client.ErrTimeout.Error()) ||
+		v.Mount && strings.HasSuffix(c.Err, unix.EIO.Error())):
 		return "read-timeout"
 	case after(unpinAsked, func(e *event) bool { return e.Who == v.Pin }):
 		return "unpinned"
@@ -220,8 +224,8 @@ func (t *trial) recovers() findings {
 			f.add("%s: %s waited %v with no fault", c.view, c.Question, wait)
 		}
 	}
-	for _, client := range t.unfinished {
-		f.add("%s couldn't open and read a last view within %v", client, patience)
+	for _, name := range t.unfinished {
+		f.add("%s couldn't open and read a last view within %v", name, patience)
 	}
 	if len(t.events[clientFinished]) == 0 {
 		f.add("no client lasted until the end")
