@@ -30,7 +30,7 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 	var pin *pb.Pin
 	err := s.n.await(ctx, func(tx *quorum.Tx) (_ bool, err error) {
 		if pin, err = findPin(tx, request); pin != nil {
-			renew(tx, pin.Id)
+			join(tx, pin, request.Owner)
 		} else if err == nil {
 			pin, err = s.n.newPin(tx, request, callerName(ctx))
 		}
@@ -73,6 +73,14 @@ func findPin(tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
 		request.Name, how, request.Name)
 }
 
+func join(tx *quorum.Tx, pin *pb.Pin, user *pb.Owner) {
+	renew(tx, pin.Id)
+	if len(pin.Subtree) > 0 && !pin.JoinedByOther && user.GetUid() != pin.Owner.GetUid() {
+		pin.JoinedByOther = true
+		tx.Put(pinPrefix+pin.Id, pin)
+	}
+}
+
 // newPin pins the head, or returns nil if the caller must wait for a newer one.
 // The transaction got the head, so it commits only if that is still the head.
 func (n *Node) newPin(tx *quorum.Tx, request *pb.PinRequest, caller string) (*pb.Pin, error) {
@@ -90,7 +98,7 @@ func (n *Node) newPin(tx *quorum.Tx, request *pb.PinRequest, caller string) (*pb
 	}
 	pin := &pb.Pin{
 		Id: request.Id, Name: request.Name, Snapshot: pb.FromSnapshot(head), Subtree: request.Subtree, Owner: request.Owner,
-		CreatedUnix: time.Now().Unix(), Hold: head.Number, Revision: tx.Revision(),
+		CreatedUnix: time.Now().Unix(), Hold: head.Number, Revision: tx.Revision(), Replaces: idOfName(tx, request.Name),
 	}
 	addPin(tx, pin, true)
 	return pin, nil
@@ -158,9 +166,21 @@ func (s service) Unpin(ctx context.Context, request *pb.UnpinRequest) (*pb.Empty
 				cmp.Or(pin.Name, pin.Id), pin.Owner.GetUser(), pin.Owner.GetUid())
 		default:
 			end(tx, pin, false)
+			if request.Withdraw && !pin.JoinedByOther && idOfName(tx, pin.Name) == pin.Id {
+				restoreName(tx, pin)
+			}
 		}
 		return nil
 	})
+}
+
+// restoreName makes a pin's name as it was before the pin: ended, or never used.
+func restoreName(tx *quorum.Tx, pin *pb.Pin) {
+	if getEnded(tx, pin.Replaces) != nil {
+		tx.Put(namePrefix+pin.Name, wrapperspb.String(pin.Replaces))
+	} else {
+		tx.Delete(namePrefix + pin.Name)
+	}
 }
 
 func (s service) Pins(ctx context.Context, _ *pb.Empty) (*pb.PinsReply, error) {

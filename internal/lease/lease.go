@@ -164,9 +164,10 @@ func (k *Keeper) Renew(ctx context.Context) error {
 	return err
 }
 
-// unpin keeps trying for as long as the keeper is open.
+// unpin keeps trying for as long as the keeper is open. A lease ends a pin with a name
+// only if it is useless, and that mustn't cost the name.
 func (k *Keeper) unpin(id string, owner *pb.Owner) {
-	if _, err := k.site.Control().Unpin(k.ctx, &pb.UnpinRequest{Id: id, Caller: owner}); err != nil && k.ctx.Err() == nil {
+	if _, err := k.site.Control().Unpin(k.ctx, &pb.UnpinRequest{Id: id, Caller: owner, Withdraw: true}); err != nil && k.ctx.Err() == nil {
 		slog.Warn("can't end a pin; it will lapse", "pin", id, "error", err)
 	}
 }
@@ -210,8 +211,8 @@ type Useless struct{ Err error }
 func (u Useless) Error() string { return u.Err.Error() }
 
 // Abandon is Release for a lease that led to no view, and returns why. A named pin
-// that this lease made ends too if it is Useless. After any other failure it stays,
-// since other workers may have joined it.
+// that this lease made is withdrawn if it is Useless. After any other failure it
+// stays, since other workers may have joined it.
 func (l *Lease) Abandon(ctx context.Context, why error) error {
 	_, useless := errors.AsType[Useless](why)
 	return errors.Join(why, l.release(context.WithoutCancel(ctx), l.pin.Name == "" || l.made && useless))

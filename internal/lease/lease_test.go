@@ -101,13 +101,17 @@ func TestWhoEndsAPin(t *testing.T) {
 	require.ErrorIs(t, gaveUp.Abandon(ctx, context.Canceled), context.Canceled)
 	require.True(t, r.live(gaveUp), "a maker that gives up leaves its pin to the other workers")
 
-	request := named("job")
-	_, err := k.Acquire(ctx, request)
-	require.ErrorContains(t, err, `pin "job" was ended`)
-	request.Afresh = true
-	afresh, err := k.Acquire(ctx, request)
+	assert.Greater(t, r.acquire(k, "job").Pin().Snapshot.Number, maker.Pin().Snapshot.Number, "the name is free again")
+
+	// Another user may have a view of a subtree that its maker may not enter.
+	request := lease.Request{Name: "joined", Subtree: "private", Owner: lease.OwnerOf(4001)}
+	maker, err := k.Acquire(ctx, request)
 	require.NoError(t, err)
-	assert.Greater(t, afresh.Pin().Snapshot.Number, maker.Pin().Snapshot.Number)
+	r.acquire(k, "joined")
+	require.ErrorIs(t, maker.Abandon(ctx, useless), useless)
+	r.awaitEnd(maker)
+	_, err = k.Acquire(ctx, request)
+	require.ErrorContains(t, err, `pin "joined" was ended`)
 }
 
 func TestOnlyPinsWithALeaseAreRenewed(t *testing.T) {

@@ -39,6 +39,8 @@ type Pin struct {
 	// While the pin is being evacuated: the snapshot that its hold is moving to,
 	// which the source must keep too. Otherwise 0.
 	NextHold      uint64 `protobuf:"varint,10,opt,name=next_hold,json=nextHold,proto3" json:"next_hold,omitempty"`
+	Replaces      string `protobuf:"bytes,11,opt,name=replaces,proto3" json:"replaces,omitempty"`                                   // the id of the ended pin whose name it took
+	JoinedByOther bool   `protobuf:"varint,12,opt,name=joined_by_other,json=joinedByOther,proto3" json:"joined_by_other,omitempty"` // it has a subtree, and a user other than its owner has joined
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +143,20 @@ func (x *Pin) GetNextHold() uint64 {
 		return x.NextHold
 	}
 	return 0
+}
+
+func (x *Pin) GetReplaces() string {
+	if x != nil {
+		return x.Replaces
+	}
+	return ""
+}
+
+func (x *Pin) GetJoinedByOther() bool {
+	if x != nil {
+		return x.JoinedByOther
+	}
+	return false
 }
 
 // Owner is a user, as the worker's agent saw them.
@@ -443,10 +459,13 @@ func (x *RenewReply) GetEnded() []string {
 // UnpinRequest ends a pin by id, or by name if there is no id. Only its owner
 // or root may. Ending a pin that has ended does nothing.
 type UnpinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Caller        *Owner                 `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Caller *Owner                 `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The pin's maker could get no view of it. Its name goes back to what it was, unless
+	// another user has joined, who may have got one.
+	Withdraw      bool `protobuf:"varint,4,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,6 +519,13 @@ func (x *UnpinRequest) GetCaller() *Owner {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *UnpinRequest) GetWithdraw() bool {
+	if x != nil {
+		return x.Withdraw
+	}
+	return false
 }
 
 type PinsReply struct {
@@ -1208,7 +1234,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\xb1\x02\n" +
+	"farsnap.v1\x1a\fcommon.proto\"\xf5\x02\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
@@ -1220,7 +1246,9 @@ const file_control_proto_rawDesc = "" +
 	"\x04hold\x18\b \x01(\x04R\x04hold\x12\x1a\n" +
 	"\brevision\x18\t \x01(\x03R\brevision\x12\x1b\n" +
 	"\tnext_hold\x18\n" +
-	" \x01(\x04R\bnextHold\"A\n" +
+	" \x01(\x04R\bnextHold\x12\x1a\n" +
+	"\breplaces\x18\v \x01(\tR\breplaces\x12&\n" +
+	"\x0fjoined_by_other\x18\f \x01(\bR\rjoinedByOther\"A\n" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
@@ -1242,11 +1270,12 @@ const file_control_proto_rawDesc = "" +
 	"high_water\x18\x02 \x01(\x04R\thighWater\"\"\n" +
 	"\n" +
 	"RenewReply\x12\x14\n" +
-	"\x05ended\x18\x01 \x03(\tR\x05ended\"]\n" +
+	"\x05ended\x18\x01 \x03(\tR\x05ended\"y\n" +
 	"\fUnpinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
-	"\x06caller\x18\x03 \x01(\v2\x11.farsnap.v1.OwnerR\x06caller\"\x92\x01\n" +
+	"\x06caller\x18\x03 \x01(\v2\x11.farsnap.v1.OwnerR\x06caller\x12\x1a\n" +
+	"\bwithdraw\x18\x04 \x01(\bR\bwithdraw\"\x92\x01\n" +
 	"\tPinsReply\x12#\n" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v1.PinR\x04pins\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12(\n" +
