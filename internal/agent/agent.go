@@ -45,6 +45,7 @@ type agent struct {
 	dirLock  io.Closer // held until the process exits
 	scratch  []config.Scratch
 	viewsDir string
+	entrance entrance
 	keeper   *keeper.Keeper
 	entries  fusefs.Entries
 	exit     context.CancelFunc
@@ -109,6 +110,10 @@ func start(cfg *config.Config) (a *agent, err error) {
 	}
 	a = &agent{scratch: cfg.Agent.Scratch, views: map[string]*mounted{}}
 	if a.dirLock, err = dirlock.Take("agent.dir", dir); err != nil {
+		return nil, err
+	}
+	a.entrance.dir = dir
+	if err := removeEntrance(dir); err != nil {
 		return nil, err
 	}
 	if a.viewsDir, err = makeViewsDir(dir); err != nil {

@@ -92,10 +92,14 @@ func (s service) Borrow(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, 
 		return nil, err
 	}
 	grant, err := s.grant(ctx, caller, r, nil)
-	if err == nil {
-		grant.IdleLimitMillis = site.IdleLimitMillis
+	if err != nil {
+		return nil, err
 	}
-	return grant, err
+	grant.IdleLimitMillis = site.IdleLimitMillis
+	if caller.UID != 0 && r.Borrower == nil {
+		grant.Entrance = s.entrance.provide()
+	}
+	return grant, nil
 }
 
 func (s service) Return(ctx context.Context, r *pb.ReturnRequest) (*pb.AgentView, error) {

@@ -47,7 +47,7 @@ func Stop(ctx context.Context, cfg *config.Config) error {
 	}
 	defer lock.Close()
 	// Without the keeper, the mounts are dead in every namespace.
-	if err := keeper.Stop(keeperSocket(dir)); err != nil {
+	if err := errors.Join(keeper.Stop(keeperSocket(dir)), removeEntrance(dir)); err != nil {
 		return err
 	}
 	viewsDir, err := makeViewsDir(dir)

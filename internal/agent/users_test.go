@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/agent/helper"
 	"farsnap/internal/config"
 	"farsnap/internal/lab/labtest"
 )
@@ -98,8 +99,20 @@ func TestMountAndPins(t *testing.T) {
 			ok(t, r.farsnap(allowed, "unmount", view))
 			ok(t, r.farsnap(allowed, "unpin", name))
 		}
-		refused(t, r.farsnap(root, "pin", "typo", "--subtree=absent"), "no directory")
 		assert.Empty(t, r.pins(t))
+	})
+	t.Run("a mistyped subtree leaves the name as it was", func(t *testing.T) {
+		mistype := func() {
+			refused(t, r.farsnap(bob, "pin", "typo", "--subtree=absent"), "no directory")
+			refused(t, r.farsnap(bob, "pin", "typo", "--subtree=home/open"), "may not enter")
+			assert.Empty(t, r.pins(t))
+		}
+		mistype()
+		refused(t, r.farsnap(bob, "mount", emptyDir(t, bob), "--pin=typo", "--subtree=projcet"), "no directory")
+		ok(t, r.farsnap(bob, "unmount", r.mount(t, bob, "--pin=typo", "--subtree=project")))
+		ok(t, r.farsnap(bob, "unpin", "typo"))
+		mistype()
+		refused(t, r.farsnap(bob, "mount", emptyDir(t, bob), "--pin=typo"), "was ended")
 	})
 	t.Run("keys and state are out of reach", func(t *testing.T) {
 		cfg := r.config(t)
@@ -172,6 +185,46 @@ func TestRun(t *testing.T) {
 		assert.Equal(t, "team", ok(t, r.farsnap(bob, "run", "--at", at, "cat", at+"/team/open/file")), "supplementary groups still count")
 		assert.Contains(t, ok(t, r.farsnap(alice, "run", "--at", at, "grep", "CapPrm", "/proc/self/status")), "0000000000000000")
 		refused(t, r.farsnap(alice, "run", "--at", "/", "true"), "root directory")
+	})
+	t.Run("a setuid program gains nothing beside a view", func(t *testing.T) {
+		program, err := os.ReadFile("/usr/bin/id")
+		require.NoError(t, err)
+		id := emptyDir(t, root) + "/id"
+		write(t, id, 0o755|os.ModeSetuid, bob, program)
+		require.Equal(t, fmt.Sprint(bob), ok(t, as(alice, exec.Command(id, "-u"))))
+		assert.Equal(t, fmt.Sprint(alice), ok(t, r.farsnap(alice, "run", "--at", at, id, "-u")))
+	})
+	t.Run("the privileged copy does one job", func(t *testing.T) {
+		ok(t, r.farsnap(alice, "run", "--at", at, "true"))
+		entrance := r.config(t).Agent.Dir + "/bin/" + helper.Entrance
+		refused(t, as(alice, exec.Command(entrance, "--version")), "only serves")
+		for _, fd := range []string{"-100", "99", "x"} {
+			args := []string{helper.Entrance, fd, at, "", fmt.Sprint(os.Getpid()), "8388608", "", "true"}
+			refused(t, as(alice, &exec.Cmd{Path: entrance, Args: args}), "only `farsnap run` starts it")
+		}
+	})
+	run := fmt.Sprintf("%s run --at %s ", r.Options.Program, at)
+	script := func(uid uint32, text string) *exec.Cmd {
+		cmd := as(uid, exec.Command("sh", "-c", text))
+		cmd.Env = r.farsnap(uid).Environ()
+		return cmd
+	}
+	owners := fmt.Sprintf("stat -c%%u:%%g %s/hello", at)
+	t.Run("a job sees the source's owners", func(t *testing.T) {
+		want := fmt.Sprintf("%d:%[1]d", bob)
+		assert.Equal(t, want, ok(t, script(alice, run+owners+" 2>&1")))
+		assert.Equal(t, want, ok(t, script(alice, run+"--pin=nested "+run+"--pin=nested "+owners+" 2>&1")))
+		ok(t, r.farsnap(alice, "unpin", "nested"))
+	})
+	t.Run("or is told that it doesn't", func(t *testing.T) {
+		output := ok(t, script(alice, run+run+"sh -c '"+owners+"; grep CapPrm /proc/self/status; exit 3' 2>&1; echo $?"))
+		assert.Regexp(t, `^farsnap: other users' files will show as nobody's.*\n65534:65534\nCapPrm:\s0+\n3$`, output)
+	})
+	t.Run("the command inherits the caller's limits, groups and environment", func(t *testing.T) {
+		const probe = `sh -c 'ulimit -s; ulimit -n; id; env | grep -v ^FARSNAP_ | sort'`
+		for _, setUp := range []string{"ulimit -Ss 65536; ulimit -Sn 500; ", "export GOTRACEBACK=all; "} {
+			assert.Equal(t, ok(t, script(bob, setUp+probe)), ok(t, script(bob, setUp+run+probe)))
+		}
 	})
 	t.Run("a job joins the tree of a shell", func(t *testing.T) {
 		shell := r.farsnap(alice, "shell")

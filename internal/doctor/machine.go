@@ -53,13 +53,7 @@ func (r *Report) fileSystem(s *config.Source) {
 // of that capacity may be.
 func (r *Report) directory(key, dir string, capacity config.Size) {
 	const check = "directory"
-	existing := dir
-	var disk unix.Statfs_t
-	err := unix.Statfs(existing, &disk)
-	for errors.Is(err, fs.ErrNotExist) {
-		existing = filepath.Dir(existing)
-		err = unix.Statfs(existing, &disk)
-	}
+	existing, disk, err := diskOf(dir)
 	if err == nil {
 		err = unix.Access(existing+"/.", unix.W_OK|unix.X_OK)
 	}
@@ -75,6 +69,15 @@ func (r *Report) directory(key, dir string, capacity config.Size) {
 		r.add(check, Warning, "lower node.store.capacity, or add space", "%s: %s has %v free, and the store may grow to %v", key, dir, free, capacity)
 	default:
 		r.ok(check, "%s: %s has %v free", key, dir, free)
+	}
+}
+
+// diskOf describes the file system of dir, or of the nearest directory above it that exists.
+func diskOf(dir string) (existing string, disk unix.Statfs_t, err error) {
+	for existing = dir; ; existing = filepath.Dir(existing) {
+		if err = unix.Statfs(existing, &disk); !errors.Is(err, fs.ErrNotExist) {
+			return existing, disk, err
+		}
 	}
 }
 
@@ -104,7 +107,6 @@ func (r *Report) worker(cfg *config.Config) {
 		harm, better string
 	}{
 		{"user.max_user_namespaces", false, "only root can use `run` and `shell`", "15000"},
-		{"kernel.apparmor_restrict_unprivileged_userns", true, "`run` and `shell` need root or an AppArmor profile", "0"},
 		{"fs.fuse.default_request_timeout", true, "an outage of the link can end views", "0"},
 		{"fs.fuse.max_request_timeout", true, "an outage of the link can end views", "0"},
 	} {
@@ -114,6 +116,10 @@ func (r *Report) worker(cfg *config.Config) {
 		}
 	}
 	r.directory("agent.dir", a.Dir, 0)
+	if _, disk, err := diskOf(a.Dir); err == nil && disk.Flags&(unix.ST_NOSUID|unix.ST_NOEXEC) != 0 {
+		r.add("directory", Warning, "set agent.dir to a directory on another file system",
+			"%s is mounted nosuid or noexec, so ordinary users' `run` and `shell` show other owners as nobody", a.Dir)
+	}
 	r.openToUsers(cfg.Path)
 	r.openToUsers(filepath.Dir(a.Socket))
 	for _, s := range a.Scratch {

@@ -1,8 +1,9 @@
 // Package job runs a command with a view that nothing outside of it can see.
 //
 // The command is an ordinary child of the calling process, with its terminal,
-// limits and control group. It only has a mount namespace of its own, and for a
-// user who can't make one, a user namespace to allow that.
+// limits and control group. It only has a mount namespace of its own. For an ordinary
+// user, a copy of this program that the agent provides makes that, and then becomes
+// the command, with no privilege and no way to gain one.
 package job
 
 import (
@@ -16,7 +17,10 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"farsnap/internal/agent"
+	"farsnap/internal/agent/helper"
 	"farsnap/internal/agent/mounts"
 	"farsnap/internal/config"
 	"farsnap/internal/view"
@@ -75,7 +79,13 @@ func (j *Job) Grant() *pb.ViewGrant { return j.grant }
 // ends the view. It returns the exit status as a shell would.
 func (j *Job) Run(command []string, dir string) (int, error) {
 	started := time.Now()
-	status, err := execute(j.tree, j.at, dir, command, j.environment())
+	program := j.grant.Entrance
+	if unix.Access(program, unix.X_OK) != nil { // as in a container that was given only the socket
+		program = helper.Path
+	}
+	cmd := entry{tree: j.tree, at: j.at, dir: dir, command: command}.helperCommand(program)
+	cmd.Env = j.environment()
+	status, err := supervise(cmd, j.tree)
 	elapsed := time.Since(started)
 
 	ctx, cancel := context.WithTimeout(context.Background(), returnPatience)

@@ -179,8 +179,10 @@ type ViewGrant struct {
 	View            *AgentView             `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
 	Use             string                 `protobuf:"bytes,2,opt,name=use,proto3" json:"use,omitempty"` // the id of the caller's use of it
 	IdleLimitMillis int64                  `protobuf:"varint,3,opt,name=idle_limit_millis,json=idleLimitMillis,proto3" json:"idle_limit_millis,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For Borrow by an ordinary user: a program that may make a mount namespace.
+	Entrance      string `protobuf:"bytes,4,opt,name=entrance,proto3" json:"entrance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ViewGrant) Reset() {
@@ -232,6 +234,13 @@ func (x *ViewGrant) GetIdleLimitMillis() int64 {
 		return x.IdleLimitMillis
 	}
 	return 0
+}
+
+func (x *ViewGrant) GetEntrance() string {
+	if x != nil {
+		return x.Entrance
+	}
+	return ""
 }
 
 type ReturnRequest struct {
@@ -478,11 +487,12 @@ const file_agent_proto_rawDesc = "" +
 	"\bBorrower\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
-	"\x04gids\x18\x03 \x03(\rR\x04gids\"t\n" +
+	"\x04gids\x18\x03 \x03(\rR\x04gids\"\x90\x01\n" +
 	"\tViewGrant\x12)\n" +
 	"\x04view\x18\x01 \x01(\v2\x15.farsnap.v1.AgentViewR\x04view\x12\x10\n" +
 	"\x03use\x18\x02 \x01(\tR\x03use\x12*\n" +
-	"\x11idle_limit_millis\x18\x03 \x01(\x03R\x0fidleLimitMillis\"!\n" +
+	"\x11idle_limit_millis\x18\x03 \x01(\x03R\x0fidleLimitMillis\x12\x1a\n" +
+	"\bentrance\x18\x04 \x01(\tR\bentrance\"!\n" +
 	"\rReturnRequest\x12\x10\n" +
 	"\x03use\x18\x01 \x01(\tR\x03use\":\n" +
 	"\vAgentStatus\x12+\n" +

@@ -1,0 +1,94 @@
+package helper
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
+)
+
+// Entrance is the only job that a copy made by Install will do.
+const Entrance = "farsnap-enter"
+
+const (
+	sysAdmin = 1 << unix.CAP_SYS_ADMIN
+	// capabilityRevision2 begins the value of security.capability. The bit that would
+	// make the capability effective at once is clear.
+	capabilityRevision2 = 0x02000000
+)
+
+func init() {
+	if sets := capabilities(); sets[0].Permitted == sysAdmin && sets[0].Effective == 0 && os.Args[0] != Entrance {
+		fmt.Fprintln(os.Stderr, "farsnap: this copy of the program only serves `farsnap run`; use the installed one")
+		os.Exit(1)
+	}
+}
+
+// Install copies this program to path, with leave to raise CAP_SYS_ADMIN. Until it
+// calls Raise, the copy has no more rights than the user who runs it.
+func Install(path string) error {
+	dir := filepath.Dir(path)
+	if err := cmp.Or(os.MkdirAll(dir, 0o711), os.Chmod(dir, 0o711)); err != nil { // whatever the umask
+		return err
+	}
+	program, err := os.Open(Path)
+	if err != nil {
+		return err
+	}
+	defer program.Close()
+	// A child that was forked now would have the file open for writing until its exec,
+	// and nobody could run it meanwhile.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o755), renameio.WithTempDir(dir))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	if _, err := io.Copy(file, program); err != nil {
+		return err
+	}
+	value, _ := binary.Append(nil, binary.LittleEndian, [5]uint32{capabilityRevision2, sysAdmin})
+	if err := unix.Fsetxattr(int(file.Fd()), "security.capability", value, 0); err != nil {
+		return os.NewSyscallError("set a file capability", err)
+	}
+	return file.CloseAtomicallyReplace()
+}
+
+// MayRaise reports whether this thread is permitted CAP_SYS_ADMIN.
+func MayRaise() bool { return capabilities()[0].Permitted&sysAdmin != 0 }
+
+// Raise makes CAP_SYS_ADMIN effective on this thread, and then no other process of
+// the user can trace this one.
+func Raise() error {
+	if err := unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0); err != nil {
+		return os.NewSyscallError("prctl", err)
+	}
+	sets := capabilities()
+	sets[0].Effective |= sysAdmin
+	return setCapabilities(sets)
+}
+
+// Renounce takes every capability from this thread, and keeps the programs that it
+// runs from gaining any right by their setuid bits or file capabilities.
+func Renounce() error {
+	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+		return os.NewSyscallError("prctl", err)
+	}
+	return setCapabilities([2]unix.CapUserData{}) // The ambient set goes with the permitted.
+}
+
+func capabilities() (sets [2]unix.CapUserData) {
+	_ = unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0]) // It fails only for a bad header.
+	return sets
+}
+
+func setCapabilities(sets [2]unix.CapUserData) error {
+	return os.NewSyscallError("capset", unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0]))
+}
