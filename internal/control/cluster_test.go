@@ -128,6 +128,7 @@ func serve(cfg *config.Config) (n *Node, stop func(), err error) {
 		return nil, nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
+	go id.Follow(ctx)
 	if n, err = Start(ctx, cfg, id); err != nil {
 		cancel()
 		return nil, nil, err

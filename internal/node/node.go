@@ -49,6 +49,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	if err != nil {
 		return err
 	}
+	go id.Follow(ctx)
 	listener, err := wire.Listen("node.listen", cfg.Node.Listen)
 	if err != nil {
 		return err

@@ -81,7 +81,11 @@ func FromConfig(cfg *config.Config) (*Site, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Connect(id, cfg.Destination.Catalogs)
+	s, err := Connect(id, cfg.Destination.Catalogs)
+	if err == nil {
+		go id.Follow(s.ctx)
+	}
+	return s, err
 }
 
 // Close ends all calls and connections.

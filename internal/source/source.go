@@ -82,6 +82,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	if err != nil {
 		return err
 	}
+	go id.Follow(ctx)
 	listener, err := wire.Listen("source.listen", cfg.Source.Listen)
 	if err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"weak"
 
 	"farsnap/internal/config"
 	"farsnap/internal/pki"
@@ -19,9 +18,8 @@ import (
 // is refused.
 var ErrRevoked = errors.New("is revoked")
 
-// Identity is a process's certificate, and whom it trusts. For as long as it is
-// in use, it follows changes to the files of the certificate, the key and the
-// revocation list. The CA stays as first read.
+// Identity is a process's certificate, and whom it trusts. A process that lasts
+// must call Follow. The CA stays as first read.
 type Identity struct {
 	files   config.TLS
 	ca      *x509.Certificate
@@ -48,7 +46,6 @@ func LoadIdentity(files config.TLS) (*Identity, error) {
 	if err := id.loadPair(); err != nil {
 		return nil, err
 	}
-	go follow(weak.Make(id))
 	return id, nil
 }
 

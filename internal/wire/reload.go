@@ -1,11 +1,11 @@
 package wire
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
 	"time"
-	"weak"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -28,16 +28,18 @@ var (
 	})
 )
 
-// follow reloads an identity's files when they change, until nothing else refers
-// to it. A file that is half copied or wrong leaves the last good one in force.
-func follow(ref weak.Pointer[Identity]) {
+// Follow reloads the certificate, the key and the revocation list when their files
+// change, until ctx ends. A file that is half copied or wrong leaves the last good one
+// in force.
+func (id *Identity) Follow(ctx context.Context) {
 	var failures trouble.Log
 	var loaded string
 	var reminded time.Time
-	for range time.Tick(reloadInterval) {
-		id := ref.Value()
-		if id == nil {
+	for tick := time.Tick(reloadInterval); ; {
+		select {
+		case <-ctx.Done():
 			return
+		case <-tick:
 		}
 		if current := id.fileContents(); current != loaded {
 			const remedy = "finish copying; the last good files stay in use meanwhile"

@@ -24,6 +24,7 @@ func eventually(t *testing.T, check func() bool) {
 func load(t *testing.T, files config.TLS) *wire.Identity {
 	id, err := wire.LoadIdentity(files)
 	require.NoError(t, err)
+	go id.Follow(t.Context())
 	return id
 }
 
@@ -114,7 +115,7 @@ func TestSecureListenersDropRevokedPeers(t *testing.T) {
 	site := wiretest.NewSite(t)
 	plain, err := wire.Listen("listen", "127.0.0.1:0")
 	require.NoError(t, err)
-	listener := site.Identity(pki.Catalog).Secure(plain)
+	listener := load(t, site.Files("catalog", pki.Catalog)).Secure(plain)
 	defer listener.Close()
 	go func() {
 		if conn, err := listener.Accept(); err == nil {
