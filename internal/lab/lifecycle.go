@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -163,6 +164,17 @@ func (c *Cluster) releaseHolds() error {
 	held, err := d.Held(context.Background())
 	for _, snapshot := range held {
 		err = errors.Join(err, d.Release(context.Background(), snapshot.UUID))
+	}
+	if err != nil || c.Options.Btrfs.Snapshots != "" {
+		return err
+	}
+	// The driver chose the place, and made a subvolume there.
+	dir, err := btrfs.DefaultSnapshots(c.Options.Btrfs.Subvolume)
+	if err == nil {
+		err = os.Remove(dir)
+	}
+	if errors.Is(err, syscall.ENOTEMPTY) { // Somebody else uses it too.
+		return nil
 	}
 	return err
 }
