@@ -68,6 +68,31 @@ func TestWarmEstimateAndEvict(t *testing.T) {
 	assert.InDelta(t, size, s.Moved(func() { run("warm", "d") }), chatter, "no second copy was left")
 }
 
+func TestEstimateAndEvictCostFilesNotBlocks(t *testing.T) {
+	const small, size = 20_000, 3_000_000 // several calls' worth, in one directory and in many
+	s := newSite(t)
+	s.write("changed", size)
+	shell(t, `cd "$1"; echo data >sparse; truncate -s 4E sparse; mkdir flat deep; seq 10000 | split -l1 -a4 - flat/
+		cd deep; seq 1000 | xargs mkdir; for d in *; do for f in 0 1 2 3 4 5 6 7 8 9; do echo $f >$d/$f; done; done`, s.btrfs.Subvolume)
+	s.up()
+	run := func(args ...string) warm.Estimate { return warmed(t, s.Command("worker-0", args...)) }
+	s.Run("worker-0", "pin", "old")
+	hydrated := run("warm", "changed", "flat", "deep")
+	require.EqualValues(t, small+1, hydrated.Files)
+	require.Equal(t, hydrated.Bytes, hydrated.MissingBytes)
+	all := run("estimate", "/")
+	assert.Equal(t, []int64{small + 2, all.Bytes - hydrated.Bytes}, []int64{all.Files, all.MissingBytes})
+
+	shell(t, `printf x | dd of="$1" conv=notrunc`, s.live("changed"))
+	s.snapshot()
+	assert.EqualValues(t, size, run("estimate", "changed").MissingBytes, "the stores have only the old version")
+	assert.Equal(t, hydrated.Bytes-size, run("evict", "/").EvictedBytes)
+	assert.Zero(t, run("estimate", "--pin=old", "changed").MissingBytes)
+
+	require.NoError(t, s.Kill("store-0"))
+	assert.Equal(t, []string{"store-0"}, run("estimate", "/").SilentStores)
+}
+
 func TestWhatWarmTakesAPathToMean(t *testing.T) {
 	s := newSite(t)
 	for i, name := range []string{"a/x.py", "a/b/y.py", "a/b/c/z.txt", "a/[x].py", "top.py", "odd\n\xff"} {

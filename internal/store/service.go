@@ -31,7 +31,7 @@ func (s *Store) Register(server *wire.Server) {
 	nodes := []pki.Role{pki.Store, pki.Catalog}
 	all := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
 	server.Register(&pb.Store_ServiceDesc, service{s: s}, wire.Access{
-		"Read": all, "Hydrate": all, "Evict": all, "Verify": all, "Status": all,
+		"Read": all, "Hydrate": all, "Evict": all, "Holdings": all, "Verify": all, "Status": all,
 		"Keep": nodes, "Greet": stores, "Put": stores, "Drop": stores,
 	})
 }

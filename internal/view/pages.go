@@ -102,11 +102,11 @@ func (v *View) list(ctx context.Context, key pageKey) (page, error) {
 	var wanted page
 	var entries int64
 	for _, sent := range reply.Pages {
-		parsed, err := tree.ParsePage(tree.Ino(sent.Dir), sent.Rows)
-		if err != nil || sent.More && parsed.Len() == 0 {
-			return page{}, tree.ErrMalformed
+		p, err := parsePage(sent)
+		if err != nil {
+			return page{}, err
 		}
-		k, p := pageKey{dirKey{key.version, tree.Ino(sent.Dir)}, string(sent.After)}, page{parsed, sent.More}
+		k := pageKey{dirKey{key.version, tree.Ino(sent.Dir)}, string(sent.After)}
 		if v.host.pages.put(k, p); k == key {
 			wanted = p
 		}
@@ -117,6 +117,14 @@ func (v *View) list(ctx context.Context, key pageKey) (page, error) {
 		return page{}, tree.ErrMalformed
 	}
 	return wanted, nil
+}
+
+func parsePage(sent *pb.Page) (page, error) {
+	parsed, err := tree.ParsePage(tree.Ino(sent.Dir), sent.Rows)
+	if err != nil || sent.More && parsed.Len() == 0 {
+		return page{}, tree.ErrMalformed
+	}
+	return page{parsed, sent.More}, nil
 }
 
 // unlistedSiblings returns the directories beside dir that aren't in the cache:

@@ -35,8 +35,8 @@ func split(path string) []string {
 	return slices.DeleteFunc(strings.Split(path, "/"), func(name string) bool { return name == "" || name == "." })
 }
 
-func mayList(may func(*tree.Attr, Access) bool, dir *tree.Entry) bool {
-	return may(&dir.Attr, Read) && may(&dir.Attr, Search)
+func mayList(may func(*tree.Attr, Access) bool, dir *tree.Attr) bool {
+	return may(dir, Read) && may(dir, Search)
 }
 
 // matcher finds what one path or glob names, as far as the user may look. A name
@@ -121,7 +121,7 @@ func (m *matcher) passOver(err error) error {
 }
 
 func (m *matcher) list(ctx context.Context, at trail, each func(*tree.Entry) error) (failure error) {
-	if !mayList(m.may, at.last()) {
+	if !mayList(m.may, &at.last().Attr) {
 		return errDenied
 	}
 	m.globbed = true

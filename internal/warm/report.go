@@ -3,6 +3,7 @@ package warm
 import (
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,8 @@ type Report struct {
 	// EvictedBytes were dropped. KeptBytes weren't, being kept for evacuated pins.
 	EvictedBytes int64 `json:"evicted_bytes"`
 	KeptBytes    int64 `json:"kept_bytes"`
+	// SilentStores didn't answer an estimate or an evict, which left them out.
+	SilentStores []string `json:"silent_stores,omitzero"`
 
 	// RoomBytes is what the stores that are up can hold.
 	RoomBytes     int64   `json:"room_bytes"`
@@ -53,6 +56,14 @@ func (t *tally) update(change func(*Report)) {
 }
 
 func (t *tally) deny() { t.update(func(r *Report) { r.Denied++ }) }
+
+func (t *tally) silent(store string) {
+	t.update(func(r *Report) {
+		if !slices.Contains(r.SilentStores, store) {
+			r.SilentStores = append(slices.Clip(r.SilentStores), store)
+		}
+	})
+}
 
 func (t *tally) found(f file) {
 	t.update(func(r *Report) { r.Files, r.Bytes = r.Files+1, r.Bytes+f.bytes })
@@ -101,6 +112,9 @@ func (r Report) Warnings() (lines []string) {
 	}
 	if r.Denied > 0 {
 		lines = append(lines, fmt.Sprintf("left out %d files or directories that you may not read", r.Denied))
+	}
+	if len(r.SilentStores) > 0 {
+		lines = append(lines, fmt.Sprintf("left out the stores %q, which didn't answer; see `farsnap status`", r.SilentStores))
 	}
 	if r.KeptBytes > 0 {
 		lines = append(lines, fmt.Sprintf("%s is still hydrated: it is kept for evacuated pins, or a job has read it again", size(r.KeptBytes)))

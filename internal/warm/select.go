@@ -77,9 +77,9 @@ func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarge
 			if !t.May(&e.Attr, Read) {
 				return errDenied
 			}
-			s.file = new(fileOf(v, e))
+			s.file = new(fileOf(v, &e.Attr))
 		}
-		if e := at.last(); e.IsDir() && !m.globbed && !mayList(t.May, e) {
+		if e := at.last(); e.IsDir() && !m.globbed && !mayList(t.May, &e.Attr) {
 			return errDenied
 		}
 		return errFound

@@ -16,13 +16,26 @@ type file struct {
 	job   string
 }
 
-func fileOf(v *view.View, e *tree.Entry) file {
+func fileOf(v *view.View, e *tree.Attr) file {
 	f := file{stub: e.Stub(), bytes: e.Size, job: cmp.Or(v.Pin().Name, v.Pin().Id)}
 	// A short file may lie in its inode, and have no blocks to its name.
 	if e.Size > block.Size {
 		f.bytes = min(e.Size, e.Blocks*512)
 	}
 	return f
+}
+
+// share returns one block's part of the file's bytes. The tree doesn't say where the
+// holes are, so the blocks of a sparse file have equal parts.
+func (f *file) share(id block.ID) int64 {
+	if f.bytes == f.stub.Size {
+		return int64(id.Len())
+	}
+	blocks := block.Count(f.stub.Size)
+	if id.Index < f.bytes%blocks {
+		return f.bytes/blocks + 1
+	}
+	return f.bytes / blocks
 }
 
 // maxSeenWords bounds a seen at about 60 MB. That is 64 million files where inode
@@ -72,21 +85,21 @@ func (w *walker) walk(ctx context.Context, part []selection) (err error) {
 }
 
 func (w *walker) walkFrom(ctx context.Context, v *view.View, top *tree.Entry) error {
-	visit := func(_ []byte, e *tree.Entry) (descend bool, err error) {
+	visit := func(e *tree.Attr) (descend bool, err error) {
 		switch {
 		case e.IsDir() && mayList(w.may, e):
 			return true, ctx.Err()
-		case e.IsRegular() && w.may(&e.Attr, Read):
+		case e.IsRegular() && w.may(e, Read):
 			return false, w.once(fileOf(v, e))
 		case e.IsDir() || e.IsRegular():
 			w.denied()
 		}
 		return false, nil
 	}
-	if descend, err := visit(nil, top); !descend || err != nil {
+	if descend, err := visit(&top.Attr); !descend || err != nil {
 		return err
 	}
-	return v.Walk(ctx, top.Ino, visit)
+	return v.Sweep(ctx, top.Ino, visit)
 }
 
 func (w *walker) once(f file) error {

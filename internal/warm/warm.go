@@ -2,8 +2,8 @@
 //
 // The user's process reads the paths, and sorts them into those within the tree
 // and those in mounted views. Run, in the agent or in the same process, walks them
-// twice at once: a quick walk gives the totals, and the other does the work. So
-// neither keeps a list of files.
+// and keeps no list of files. For a warm it walks them twice at once: a quick walk
+// gives the totals, and the other does the work.
 package warm
 
 import (
@@ -67,12 +67,13 @@ func (t *Task) Run(ctx context.Context) (Report, error) {
 		case <-tick:
 			t.Progress(totals.report())
 		case err := <-ended:
+			totals.update(func(r *Report) { r.Counted = r.Counted || err == nil })
 			return totals.report(), err
 		}
 	}
 }
 
-// count checks each part of the targets, hands it on, and adds up its files.
+// count checks each part of the targets, hands it on, and for a warm adds up its files.
 func (t *Task) count(ctx context.Context, totals *tally, parts chan<- []selection) error {
 	defer close(parts)
 	views := map[string]*view.View{}
@@ -83,7 +84,7 @@ func (t *Task) count(ctx context.Context, totals *tally, parts chan<- []selectio
 	for {
 		targets, err := t.next(ctx)
 		if errors.Is(err, io.EOF) {
-			totals.update(func(r *Report) { r.Counted = true })
+			totals.update(func(r *Report) { r.Counted = t.Verb == pb.WarmVerb_WARM_VERB_WARM })
 			return nil
 		} else if err != nil {
 			return err
@@ -96,6 +97,9 @@ func (t *Task) count(ctx context.Context, totals *tally, parts chan<- []selectio
 		case parts <- part:
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		if t.Verb != pb.WarmVerb_WARM_VERB_WARM {
+			continue
 		}
 		if err := counter.walk(ctx, part); err != nil {
 			return err
@@ -120,14 +124,33 @@ func (t *Task) next(ctx context.Context) ([]*pb.WarmTarget, error) {
 	}
 }
 
+// crew makes a task's calls to the stores, a bounded number at a time.
+type crew struct {
+	ctx   context.Context
+	calls *errgroup.Group
+}
+
 func (t *Task) work(ctx context.Context, totals *tally, parts <-chan []selection) error {
-	b := newBatcher(ctx, t, totals)
-	worker := walker{may: t.May, seen: seen{}, denied: func() {}, visit: b.add}
-	for part := range parts {
-		if err := worker.walk(ctx, part); err != nil {
-			return b.wait(err)
-		}
-		b.flush()
+	c := &crew{}
+	c.calls, c.ctx = errgroup.WithContext(ctx)
+	worker := walker{may: t.May, seen: seen{}}
+	var flush func()
+	if t.Verb == pb.WarmVerb_WARM_VERB_WARM {
+		b := &batcher{crew: c, site: t.Site, totals: totals}
+		worker.visit, worker.denied, flush = b.add, func() {}, b.flush
+		c.calls.SetLimit(batchesOut)
+	} else {
+		a := &auditor{crew: c, site: t.Site, totals: totals, evicting: t.Verb == pb.WarmVerb_WARM_VERB_EVICT}
+		worker.visit, worker.denied, flush = a.add, totals.deny, a.flush
+		c.calls.SetLimit(auditsOut)
 	}
-	return b.wait(nil)
+	for part := range parts {
+		if err := worker.walk(c.ctx, part); err != nil {
+			// A call's error, which may have caused this one, comes first.
+			c.calls.Go(func() error { return err })
+			break
+		}
+		flush()
+	}
+	return c.calls.Wait()
 }

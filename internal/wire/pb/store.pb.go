@@ -202,6 +202,94 @@ func (x *BlockReply) GetPopular() []uint64 {
 	return nil
 }
 
+type HoldingsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InodeSteps    []uint64               `protobuf:"varint,1,rep,packed,name=inode_steps,json=inodeSteps,proto3" json:"inode_steps,omitempty"` // each inode less the one before; at most 65,536
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldingsRequest) Reset() {
+	*x = HoldingsRequest{}
+	mi := &file_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldingsRequest) ProtoMessage() {}
+
+func (x *HoldingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldingsRequest.ProtoReflect.Descriptor instead.
+func (*HoldingsRequest) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HoldingsRequest) GetInodeSteps() []uint64 {
+	if x != nil {
+		return x.InodeSteps
+	}
+	return nil
+}
+
+type HoldingsReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // block.PackIDs
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldingsReply) Reset() {
+	*x = HoldingsReply{}
+	mi := &file_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldingsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldingsReply) ProtoMessage() {}
+
+func (x *HoldingsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldingsReply.ProtoReflect.Descriptor instead.
+func (*HoldingsReply) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HoldingsReply) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 type KeepRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`   // block.PackIDs; at most 8,192
@@ -212,7 +300,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +312,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +325,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2}
+	return file_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeepRequest) GetIds() []byte {
@@ -263,7 +351,7 @@ type StoreFrames struct {
 
 func (x *StoreFrames) Reset() {
 	*x = StoreFrames{}
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +363,7 @@ func (x *StoreFrames) String() string {
 func (*StoreFrames) ProtoMessage() {}
 
 func (x *StoreFrames) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +376,7 @@ func (x *StoreFrames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreFrames.ProtoReflect.Descriptor instead.
 func (*StoreFrames) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3}
+	return file_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreFrames) GetFrames() []byte {
@@ -310,7 +398,7 @@ type StoreGreeting struct {
 
 func (x *StoreGreeting) Reset() {
 	*x = StoreGreeting{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +410,7 @@ func (x *StoreGreeting) String() string {
 func (*StoreGreeting) ProtoMessage() {}
 
 func (x *StoreGreeting) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +423,7 @@ func (x *StoreGreeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreGreeting.ProtoReflect.Descriptor instead.
 func (*StoreGreeting) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoreGreeting) GetRun() uint64 {
@@ -364,7 +452,7 @@ type StoreAudit struct {
 
 func (x *StoreAudit) Reset() {
 	*x = StoreAudit{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +464,7 @@ func (x *StoreAudit) String() string {
 func (*StoreAudit) ProtoMessage() {}
 
 func (x *StoreAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +477,7 @@ func (x *StoreAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAudit.ProtoReflect.Descriptor instead.
 func (*StoreAudit) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreAudit) GetBlocks() int64 {
@@ -449,7 +537,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +549,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +562,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreReport) GetName() string {
@@ -633,7 +721,12 @@ const file_store_proto_rawDesc = "" +
 	"\x11pulled_wire_bytes\x18\a \x01(\x03R\x0fpulledWireBytes\x12\x1d\n" +
 	"\n" +
 	"cold_bytes\x18\b \x01(\x03R\tcoldBytes\x12\x18\n" +
-	"\apopular\x18\t \x03(\x04R\apopular\"3\n" +
+	"\apopular\x18\t \x03(\x04R\apopular\"2\n" +
+	"\x0fHoldingsRequest\x12\x1f\n" +
+	"\vinode_steps\x18\x01 \x03(\x04R\n" +
+	"inodeSteps\"!\n" +
+	"\rHoldingsReply\x12\x10\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"3\n" +
 	"\vKeepRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04pins\x18\x02 \x03(\tR\x04pins\"%\n" +
@@ -671,11 +764,12 @@ const file_store_proto_rawDesc = "" +
 	"\x12oldest_wait_millis\x18\x10 \x01(\x03R\x10oldestWaitMillis\x12\x1a\n" +
 	"\bretiring\x18\x11 \x01(\bR\bretiring\x12\x1c\n" +
 	"\trepairing\x18\x12 \x01(\bR\trepairing\x12/\n" +
-	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems2\x89\x04\n" +
+	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems2\xcf\x04\n" +
 	"\x05Store\x12:\n" +
 	"\x04Read\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x12=\n" +
 	"\aHydrate\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x129\n" +
-	"\x05Evict\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply\x129\n" +
+	"\x05Evict\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply\x12D\n" +
+	"\bHoldings\x12\x1b.farsnap.v1.HoldingsRequest\x1a\x19.farsnap.v1.HoldingsReply0\x01\x129\n" +
 	"\x04Keep\x12\x17.farsnap.v1.KeepRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x125\n" +
 	"\x06Verify\x12\x11.farsnap.v1.Empty\x1a\x16.farsnap.v1.StoreAudit0\x01\x124\n" +
 	"\x06Status\x12\x11.farsnap.v1.Empty\x1a\x17.farsnap.v1.StoreReport\x125\n" +
@@ -695,42 +789,46 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_store_proto_goTypes = []any{
-	(*BlockRequest)(nil),  // 0: farsnap.v1.BlockRequest
-	(*BlockReply)(nil),    // 1: farsnap.v1.BlockReply
-	(*KeepRequest)(nil),   // 2: farsnap.v1.KeepRequest
-	(*StoreFrames)(nil),   // 3: farsnap.v1.StoreFrames
-	(*StoreGreeting)(nil), // 4: farsnap.v1.StoreGreeting
-	(*StoreAudit)(nil),    // 5: farsnap.v1.StoreAudit
-	(*StoreReport)(nil),   // 6: farsnap.v1.StoreReport
-	(Class)(0),            // 7: farsnap.v1.Class
-	(*Problem)(nil),       // 8: farsnap.v1.Problem
-	(*Empty)(nil),         // 9: farsnap.v1.Empty
+	(*BlockRequest)(nil),    // 0: farsnap.v1.BlockRequest
+	(*BlockReply)(nil),      // 1: farsnap.v1.BlockReply
+	(*HoldingsRequest)(nil), // 2: farsnap.v1.HoldingsRequest
+	(*HoldingsReply)(nil),   // 3: farsnap.v1.HoldingsReply
+	(*KeepRequest)(nil),     // 4: farsnap.v1.KeepRequest
+	(*StoreFrames)(nil),     // 5: farsnap.v1.StoreFrames
+	(*StoreGreeting)(nil),   // 6: farsnap.v1.StoreGreeting
+	(*StoreAudit)(nil),      // 7: farsnap.v1.StoreAudit
+	(*StoreReport)(nil),     // 8: farsnap.v1.StoreReport
+	(Class)(0),              // 9: farsnap.v1.Class
+	(*Problem)(nil),         // 10: farsnap.v1.Problem
+	(*Empty)(nil),           // 11: farsnap.v1.Empty
 }
 var file_store_proto_depIdxs = []int32{
-	7,  // 0: farsnap.v1.BlockRequest.class:type_name -> farsnap.v1.Class
-	8,  // 1: farsnap.v1.StoreReport.problems:type_name -> farsnap.v1.Problem
+	9,  // 0: farsnap.v1.BlockRequest.class:type_name -> farsnap.v1.Class
+	10, // 1: farsnap.v1.StoreReport.problems:type_name -> farsnap.v1.Problem
 	0,  // 2: farsnap.v1.Store.Read:input_type -> farsnap.v1.BlockRequest
 	0,  // 3: farsnap.v1.Store.Hydrate:input_type -> farsnap.v1.BlockRequest
 	0,  // 4: farsnap.v1.Store.Evict:input_type -> farsnap.v1.BlockRequest
-	2,  // 5: farsnap.v1.Store.Keep:input_type -> farsnap.v1.KeepRequest
-	9,  // 6: farsnap.v1.Store.Verify:input_type -> farsnap.v1.Empty
-	9,  // 7: farsnap.v1.Store.Status:input_type -> farsnap.v1.Empty
-	9,  // 8: farsnap.v1.Store.Greet:input_type -> farsnap.v1.Empty
-	3,  // 9: farsnap.v1.Store.Put:input_type -> farsnap.v1.StoreFrames
-	0,  // 10: farsnap.v1.Store.Drop:input_type -> farsnap.v1.BlockRequest
-	1,  // 11: farsnap.v1.Store.Read:output_type -> farsnap.v1.BlockReply
-	1,  // 12: farsnap.v1.Store.Hydrate:output_type -> farsnap.v1.BlockReply
-	1,  // 13: farsnap.v1.Store.Evict:output_type -> farsnap.v1.BlockReply
-	1,  // 14: farsnap.v1.Store.Keep:output_type -> farsnap.v1.BlockReply
-	5,  // 15: farsnap.v1.Store.Verify:output_type -> farsnap.v1.StoreAudit
-	6,  // 16: farsnap.v1.Store.Status:output_type -> farsnap.v1.StoreReport
-	4,  // 17: farsnap.v1.Store.Greet:output_type -> farsnap.v1.StoreGreeting
-	9,  // 18: farsnap.v1.Store.Put:output_type -> farsnap.v1.Empty
-	1,  // 19: farsnap.v1.Store.Drop:output_type -> farsnap.v1.BlockReply
-	11, // [11:20] is the sub-list for method output_type
-	2,  // [2:11] is the sub-list for method input_type
+	2,  // 5: farsnap.v1.Store.Holdings:input_type -> farsnap.v1.HoldingsRequest
+	4,  // 6: farsnap.v1.Store.Keep:input_type -> farsnap.v1.KeepRequest
+	11, // 7: farsnap.v1.Store.Verify:input_type -> farsnap.v1.Empty
+	11, // 8: farsnap.v1.Store.Status:input_type -> farsnap.v1.Empty
+	11, // 9: farsnap.v1.Store.Greet:input_type -> farsnap.v1.Empty
+	5,  // 10: farsnap.v1.Store.Put:input_type -> farsnap.v1.StoreFrames
+	0,  // 11: farsnap.v1.Store.Drop:input_type -> farsnap.v1.BlockRequest
+	1,  // 12: farsnap.v1.Store.Read:output_type -> farsnap.v1.BlockReply
+	1,  // 13: farsnap.v1.Store.Hydrate:output_type -> farsnap.v1.BlockReply
+	1,  // 14: farsnap.v1.Store.Evict:output_type -> farsnap.v1.BlockReply
+	3,  // 15: farsnap.v1.Store.Holdings:output_type -> farsnap.v1.HoldingsReply
+	1,  // 16: farsnap.v1.Store.Keep:output_type -> farsnap.v1.BlockReply
+	7,  // 17: farsnap.v1.Store.Verify:output_type -> farsnap.v1.StoreAudit
+	8,  // 18: farsnap.v1.Store.Status:output_type -> farsnap.v1.StoreReport
+	6,  // 19: farsnap.v1.Store.Greet:output_type -> farsnap.v1.StoreGreeting
+	11, // 20: farsnap.v1.Store.Put:output_type -> farsnap.v1.Empty
+	1,  // 21: farsnap.v1.Store.Drop:output_type -> farsnap.v1.BlockReply
+	12, // [12:22] is the sub-list for method output_type
+	2,  // [2:12] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
@@ -748,7 +846,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,15 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Store_Read_FullMethodName    = "/farsnap.v1.Store/Read"
-	Store_Hydrate_FullMethodName = "/farsnap.v1.Store/Hydrate"
-	Store_Evict_FullMethodName   = "/farsnap.v1.Store/Evict"
-	Store_Keep_FullMethodName    = "/farsnap.v1.Store/Keep"
-	Store_Verify_FullMethodName  = "/farsnap.v1.Store/Verify"
-	Store_Status_FullMethodName  = "/farsnap.v1.Store/Status"
-	Store_Greet_FullMethodName   = "/farsnap.v1.Store/Greet"
-	Store_Put_FullMethodName     = "/farsnap.v1.Store/Put"
-	Store_Drop_FullMethodName    = "/farsnap.v1.Store/Drop"
+	Store_Read_FullMethodName     = "/farsnap.v1.Store/Read"
+	Store_Hydrate_FullMethodName  = "/farsnap.v1.Store/Hydrate"
+	Store_Evict_FullMethodName    = "/farsnap.v1.Store/Evict"
+	Store_Holdings_FullMethodName = "/farsnap.v1.Store/Holdings"
+	Store_Keep_FullMethodName     = "/farsnap.v1.Store/Keep"
+	Store_Verify_FullMethodName   = "/farsnap.v1.Store/Verify"
+	Store_Status_FullMethodName   = "/farsnap.v1.Store/Status"
+	Store_Greet_FullMethodName    = "/farsnap.v1.Store/Greet"
+	Store_Put_FullMethodName      = "/farsnap.v1.Store/Put"
+	Store_Drop_FullMethodName     = "/farsnap.v1.Store/Drop"
 )
 
 // StoreClient is the client API for Store service.
@@ -50,6 +51,9 @@ type StoreClient interface {
 	// Evict drops the blocks from every store that can be reached, except those
 	// kept for an evacuated pin.
 	Evict(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (*BlockReply, error)
+	// Holdings lists, in order, the blocks on this store's disk of any version of some
+	// files. It sends no empty replies.
+	Holdings(ctx context.Context, in *HoldingsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[HoldingsReply], error)
 	// Keep is Hydrate, and then a durable promise by this store to have the blocks
 	// while any of the pins lives. It doesn't cover those listed as gone or failed.
 	// RESOURCE_EXHAUSTED means that kept data would pass its share of the store.
@@ -122,9 +126,28 @@ func (c *storeClient) Evict(ctx context.Context, in *BlockRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *storeClient) Holdings(ctx context.Context, in *HoldingsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[HoldingsReply], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_Holdings_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[HoldingsRequest, HoldingsReply]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_HoldingsClient = grpc.ServerStreamingClient[HoldingsReply]
+
 func (c *storeClient) Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BlockReply], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_Keep_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_Keep_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +166,7 @@ type Store_KeepClient = grpc.ServerStreamingClient[BlockReply]
 
 func (c *storeClient) Verify(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoreAudit], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_Verify_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Verify_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -220,6 +243,9 @@ type StoreServer interface {
 	// Evict drops the blocks from every store that can be reached, except those
 	// kept for an evacuated pin.
 	Evict(context.Context, *BlockRequest) (*BlockReply, error)
+	// Holdings lists, in order, the blocks on this store's disk of any version of some
+	// files. It sends no empty replies.
+	Holdings(*HoldingsRequest, grpc.ServerStreamingServer[HoldingsReply]) error
 	// Keep is Hydrate, and then a durable promise by this store to have the blocks
 	// while any of the pins lives. It doesn't cover those listed as gone or failed.
 	// RESOURCE_EXHAUSTED means that kept data would pass its share of the store.
@@ -252,6 +278,9 @@ func (UnimplementedStoreServer) Hydrate(*BlockRequest, grpc.ServerStreamingServe
 }
 func (UnimplementedStoreServer) Evict(context.Context, *BlockRequest) (*BlockReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Evict not implemented")
+}
+func (UnimplementedStoreServer) Holdings(*HoldingsRequest, grpc.ServerStreamingServer[HoldingsReply]) error {
+	return status.Error(codes.Unimplemented, "method Holdings not implemented")
 }
 func (UnimplementedStoreServer) Keep(*KeepRequest, grpc.ServerStreamingServer[BlockReply]) error {
 	return status.Error(codes.Unimplemented, "method Keep not implemented")
@@ -331,6 +360,17 @@ func _Store_Evict_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Store_Holdings_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(HoldingsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(StoreServer).Holdings(m, &grpc.GenericServerStream[HoldingsRequest, HoldingsReply]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_HoldingsServer = grpc.ServerStreamingServer[HoldingsReply]
 
 func _Store_Keep_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(KeepRequest)
@@ -463,6 +503,11 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Hydrate",
 			Handler:       _Store_Hydrate_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Holdings",
+			Handler:       _Store_Holdings_Handler,
 			ServerStreams: true,
 		},
 		{
