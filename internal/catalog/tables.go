@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/errgroup"
 )
 
 // CheckTables reads every table from the disk and tests its checksums. It finds
@@ -28,22 +30,30 @@ func (c *Catalog) CheckTables(ctx context.Context, progress func(doneBytes, tota
 		total += int64(table.Size)
 	}
 	options := c.pebbleOptions().MakeReaderOptions()
+	var mu sync.Mutex
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(Workers())
 	for _, table := range tables {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		path := c.fs.PathJoin(c.dir, formatDir, table.BackingSSTNum.String()+".sst")
-		err := c.checkTable(ctx, path, options)
-		if errors.Is(err, fs.ErrNotExist) && !db.uses(table) {
-			err = nil // compacted meanwhile
-		}
-		if err != nil {
-			return c.check(fmt.Errorf("%s: %w", path, err))
-		}
-		done += int64(table.Size)
-		progress(done, total)
+		checks.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			path := c.fs.PathJoin(c.dir, formatDir, table.BackingSSTNum.String()+".sst")
+			err := c.checkTable(ctx, path, options)
+			if errors.Is(err, fs.ErrNotExist) && !db.uses(table) {
+				err = nil // compacted meanwhile
+			}
+			if err != nil {
+				return c.check(fmt.Errorf("%s: %w", path, err))
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			done += int64(table.Size)
+			progress(done, total)
+			return nil
+		})
 	}
-	return nil
+	return checks.Wait()
 }
 
 func (db *database) tables() ([]pebble.SSTableInfo, error) {

@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"sync"
 
+	"farsnap/internal/catalog/extsort"
 	"farsnap/internal/driver"
 	"farsnap/internal/tree"
 )
@@ -56,7 +58,7 @@ type Mismatch struct {
 	Stored, Scanned *tree.Attr
 }
 
-// Compare calls fn, in key order, for each name that differs between a snapshot
+// Compare calls fn, one call at a time and in no order, for each name that differs between a snapshot
 // and the files that scan emits. Content versions don't count, since a driver
 // doesn't know them. It changes nothing.
 func (c *Catalog) Compare(ctx context.Context, s tree.Snapshot, scan func(driver.Emit) error, fn func(Mismatch) error) error {
@@ -76,6 +78,7 @@ func (c *Catalog) Compare(ctx context.Context, s tree.Snapshot, scan func(driver
 	if err := sortFiles(ctx, sorted, scan, func(into *recorder, f *driver.File) { into.file(f, tree.Version{}, nil) }); err != nil {
 		return err
 	}
+	var mu sync.Mutex // for fn, and for cur
 	report := func(key, stored, scanned []byte) error {
 		k, _ := ParseKey(key)
 		m := Mismatch{Link: tree.Link{Parent: k.Parent, Name: string(k.Name)}}
@@ -96,30 +99,49 @@ func (c *Catalog) Compare(ctx context.Context, s tree.Snapshot, scan func(driver
 			}
 			m.Scanned = &is
 		}
+		mu.Lock()
+		defer mu.Unlock()
 		return fn(m)
 	}
-	rest := Range{}.within(NamesSpace)
-	// unscanned reports the stored names from rest.Lo up to end.
-	unscanned := func(end []byte) (err error) {
-		scanErr := cur.scan(Range{rest.Lo, end}, s.Number, func(key, stored []byte) bool {
-			err = report(key, stored, nil)
-			return err == nil
-		})
-		return cmp.Or(scanErr, err, ctx.Err())
-	}
-	err = sorted.Merge([]byte{NamesSpace}, nil, func(key, scanned []byte) error {
-		if err := unscanned(key); err != nil {
-			return err
-		}
-		rest.Lo = pastVersions(rest.Lo[:0], key)
-		stored, err := cur.get(key, s.Number)
+	return inParallel(ctx, Workers(), Range{}.Cut(sorted.Splits(4*Workers())), func(r Range) error {
+		mu.Lock()
+		own, err := cur.clone()
+		mu.Unlock()
 		if err != nil {
 			return err
 		}
-		return report(key, stored, scanned)
+		defer own.close()
+		return own.pairNames(ctx, r, s.Number, sorted, report)
+	})
+}
+
+// pairNames calls report for each name in r that a snapshot or sorted has, with both values.
+func (c *cursor) pairNames(ctx context.Context, r Range, number uint64, sorted *extsort.Sorter, report func(key, stored, scanned []byte) error) error {
+	r = r.within(NamesSpace)
+	var scanErr error
+	next, stop := iter.Pull2(func(yield func(key, value []byte) bool) { scanErr = c.scan(r, number, yield) })
+	defer stop()
+	key, stored, more := next()
+	// unscanned reports the stored names before end.
+	unscanned := func(end []byte) (err error) {
+		for ; more && err == nil && bytes.Compare(key, end) < 0; key, stored, more = next() {
+			err = cmp.Or(report(key, stored, nil), ctx.Err())
+		}
+		return cmp.Or(err, scanErr, ctx.Err())
+	}
+	err := sorted.Merge(r.Lo, r.Hi, func(scannedKey, scanned []byte) error {
+		if err := unscanned(scannedKey); err != nil {
+			return err
+		}
+		if !more || !bytes.Equal(key, scannedKey) {
+			return report(scannedKey, nil, scanned)
+		}
+		err := report(key, stored, scanned)
+		key, stored, more = next()
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	return unscanned(rest.Hi)
+	return unscanned(r.Hi)
 }
