@@ -1,7 +1,9 @@
 package view
 
 import (
+	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	"farsnap/internal/tree"
@@ -23,35 +25,40 @@ type cursor struct {
 	after string
 }
 
-// swept is the outcome of one call.
-type swept struct {
-	asked   []cursor
-	cursors []cursor // of pages, each after the page that leads to it
-	pages   []page
-	err     error
+// Sweeper says what to do with the files of a sweep. Both functions are called from
+// several goroutines at once.
+type Sweeper struct {
+	// Enter says whether to go into a directory.
+	Enter func(dir *tree.Attr) bool
+	// Visit must go through all the files that it is given, and copy any that it keeps.
+	Visit func(files iter.Seq[*tree.Attr]) error
 }
 
-// Sweep calls visit with every file below a directory, one at a time and in no order.
-// visit returns whether to go into a directory. Unlike Walk it keeps several calls
-// under way, and caches nothing.
-func (v *View) Sweep(ctx context.Context, dir tree.Ino, visit func(*tree.Attr) (descend bool, err error)) error {
+// Sweep visits every file below a directory, in no order. Unlike Walk it keeps several
+// calls under way, and caches nothing.
+func (v *View) Sweep(ctx context.Context, dir tree.Ino, s Sweeper) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// A stack makes the sweep go down before it goes on, which keeps the stack short.
-	stack, replies := []cursor{{dir: dir}}, make(chan swept, sweepCalls)
-	for calls := 0; calls > 0 || len(stack) > 0; calls-- {
-		for ; calls < sweepCalls && len(stack) > 0; calls++ {
-			asked := popCursors(&stack, min(len(stack)/sweepCalls+1, sweepDirs))
-			go func() { replies <- v.sweepFrom(ctx, asked) }()
-		}
-		reply := <-replies
-		left, err := reply.visit(visit)
-		if err != nil {
-			return err
-		}
-		stack = append(stack, left...)
+	type outcome struct {
+		left []cursor
+		err  error
 	}
-	return nil
+	// A stack makes the sweep go down before it goes on, which keeps the stack short.
+	stack, outcomes := []cursor{{dir: dir}}, make(chan outcome)
+	for calls := 0; calls > 0 || len(stack) > 0 && err == nil; calls-- {
+		for ; calls < sweepCalls && len(stack) > 0 && err == nil; calls++ {
+			asked := popCursors(&stack, min(len(stack)/sweepCalls+1, sweepDirs))
+			go func() {
+				left, err := v.sweepFrom(ctx, asked, s)
+				outcomes <- outcome{left, err}
+			}()
+		}
+		o := <-outcomes
+		if stack, err = append(stack, o.left...), cmp.Or(err, o.err); err != nil {
+			cancel()
+		}
+	}
+	return err
 }
 
 // popCursors takes what one call can ask for: any page, and then first pages.
@@ -66,59 +73,60 @@ func popCursors(stack *[]cursor, most int) (taken []cursor) {
 	return taken
 }
 
-func (v *View) sweepFrom(ctx context.Context, asked []cursor) swept {
+// sweepFrom makes one call. It visits the pages that were asked for or that those lead
+// to, and returns the ones that the reply lacks.
+func (v *View) sweepFrom(ctx context.Context, asked []cursor, s Sweeper) (left []cursor, err error) {
+	sent, err := v.listFrom(ctx, asked)
+	if err != nil {
+		return nil, err
+	}
+	wanted := map[cursor]bool{}
+	want := func(c cursor) { left, wanted[c] = append(left, c), true }
+	for _, c := range asked {
+		want(c)
+	}
+	var malformed error
+	err = s.Visit(func(yield func(*tree.Attr) bool) {
+		var file tree.Attr
+		for _, message := range sent { // each after the page that leads to it
+			at := cursorOf(message)
+			if !wanted[at] {
+				continue
+			}
+			delete(wanted, at)
+			var p page
+			if p, malformed = parsePage(message); malformed != nil {
+				return
+			} else if p.more {
+				want(cursor{at.dir, p.last()})
+			}
+			for row := range p.Len() {
+				if p.Attr(row, &file); file.IsDir() && s.Enter(&file) {
+					want(cursor{dir: file.Ino})
+				}
+				if !yield(&file) {
+					return
+				}
+			}
+		}
+	})
+	return slices.DeleteFunc(left, func(c cursor) bool { return !wanted[c] }), cmp.Or(err, malformed)
+}
+
+func (v *View) listFrom(ctx context.Context, asked []cursor) (pages []*pb.Page, err error) {
 	request := &pb.ListRequest{Snapshot: pb.FromVersion(v.version), Dir: uint64(asked[0].dir), After: []byte(asked[0].after), Budget: sweepBudget}
 	for _, c := range asked[1:] {
 		request.Then = append(request.Then, uint64(c.dir))
 	}
-	var reply *pb.ListReply
-	s := swept{asked: asked}
-	s.err = v.wait(ctx, func(ctx context.Context) (err error) {
-		reply, err = v.host.site.Catalog().List(ctx, request)
+	err = v.wait(ctx, func(ctx context.Context) error {
+		reply, err := v.host.site.Catalog().List(ctx, request)
+		pages = reply.GetPages()
 		return err
 	})
-	for _, sent := range reply.GetPages() {
-		p, err := parsePage(sent)
-		if err != nil {
-			return swept{err: err}
-		}
-		s.cursors, s.pages = append(s.cursors, cursor{tree.Ino(sent.Dir), string(sent.After)}), append(s.pages, p)
+	if err == nil && (len(pages) == 0 || cursorOf(pages[0]) != asked[0]) {
+		err = tree.ErrMalformed
 	}
-	if s.err == nil && (len(s.cursors) == 0 || s.cursors[0] != asked[0]) {
-		s.err = tree.ErrMalformed
-	}
-	return s
+	return pages, err
 }
 
-// visit goes through the pages that were asked for or that those lead to, and returns
-// the ones that the reply lacks.
-func (s *swept) visit(visit func(*tree.Attr) (bool, error)) (left []cursor, err error) {
-	if s.err != nil {
-		return nil, s.err
-	}
-	var order []cursor
-	wanted := map[cursor]bool{}
-	want := func(c cursor) { order, wanted[c] = append(order, c), true }
-	for _, c := range s.asked {
-		want(c)
-	}
-	var file tree.Attr
-	for i, p := range s.pages {
-		if !wanted[s.cursors[i]] {
-			continue
-		}
-		delete(wanted, s.cursors[i])
-		if p.more {
-			want(cursor{s.cursors[i].dir, p.last()})
-		}
-		for row := range p.Len() {
-			p.Attr(row, &file)
-			if descend, err := visit(&file); err != nil {
-				return nil, err
-			} else if descend && file.IsDir() {
-				want(cursor{dir: file.Ino})
-			}
-		}
-	}
-	return slices.DeleteFunc(order, func(c cursor) bool { return !wanted[c] }), nil
-}
+func cursorOf(p *pb.Page) cursor { return cursor{tree.Ino(p.Dir), string(p.After)} }

@@ -29,31 +29,31 @@ type auditor struct {
 	site     *site.Site
 	totals   *tally
 	evicting bool
+	job      string // of next
 	next     []file
 }
 
-func (a *auditor) add(f file) error {
-	// Two views may have two versions of one inode.
-	if len(a.next) == auditFiles || len(a.next) > 0 && a.next[0].job != f.job {
+func (a *auditor) add(job string, files []file) error {
+	if job != a.job { // Two views may have two versions of one inode.
 		a.flush()
 	}
-	a.next = append(a.next, f)
+	for some := range slices.Chunk(files, auditFiles) {
+		if a.job, a.next = job, append(a.next, some...); len(a.next) >= auditFiles {
+			a.flush()
+		}
+	}
 	return nil
 }
 
 func (a *auditor) flush() {
 	if files := a.next; len(files) > 0 {
-		a.next = make([]file, 0, len(files))
+		a.next = nil
 		a.calls.Go(func() error { return a.do(files) })
 	}
 }
 
 func (a *auditor) do(files []file) error {
-	var total int64
-	for _, f := range files {
-		total += f.bytes
-	}
-	a.totals.update(func(r *Report) { r.Files, r.Bytes = r.Files+int64(len(files)), r.Bytes+total })
+	total := a.totals.found(files)
 	slices.SortFunc(files, func(x, y file) int { return cmp.Compare(x.stub.Ino, y.stub.Ino) })
 
 	var held, kept int64

@@ -47,19 +47,25 @@ type batcher struct {
 	next   batch
 }
 
-func (b *batcher) add(f file) error {
-	if f.job != b.next.job {
+func (b *batcher) add(job string, files []file) error {
+	if job != b.next.job {
 		b.flush()
 	}
+	for _, f := range files {
+		b.addFile(job, f)
+	}
+	return b.ctx.Err()
+}
+
+func (b *batcher) addFile(job string, f file) {
 	for i := int64(0); i < block.Count(f.stub.Size) && b.ctx.Err() == nil; i++ {
 		id := block.ID{Stub: f.stub, Index: i}
 		share := f.share(id)
-		b.next = batch{f.job, append(b.next.ids, id), append(b.next.bytes, share), b.next.total + share, b.next.length + int64(id.Len())}
+		b.next = batch{job, append(b.next.ids, id), append(b.next.bytes, share), b.next.total + share, b.next.length + int64(id.Len())}
 		if len(b.next.ids) == batchBlocks || b.next.total >= batchBytes {
 			b.flush()
 		}
 	}
-	return b.ctx.Err()
 }
 
 func (b *batcher) flush() {

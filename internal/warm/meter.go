@@ -42,7 +42,10 @@ func (m *Meter) Line() string {
 	switch elapsed := r.Seconds - old.Seconds; {
 	case r.DoneBytes > old.DoneBytes:
 		rate := float64(r.DoneBytes-old.DoneBytes) / elapsed
-		line += fmt.Sprintf(", %s/s, %s%v left", size(int64(rate)), atLeast, span(float64(total-r.DoneBytes)/rate).Round(time.Second))
+		line += fmt.Sprintf(", %s/s", size(int64(rate)))
+		if left := span(float64(total-r.DoneBytes) / rate).Round(time.Second); r.Counted || left > 0 {
+			line += fmt.Sprintf(", %s%v left", atLeast, left)
+		}
 	case elapsed > rateSpan.Seconds()/2:
 		line += ", waiting (see `farsnap status`)"
 	}

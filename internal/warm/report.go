@@ -65,8 +65,13 @@ func (t *tally) silent(store string) {
 	})
 }
 
-func (t *tally) found(f file) {
-	t.update(func(r *Report) { r.Files, r.Bytes = r.Files+1, r.Bytes+f.bytes })
+// found counts files, and returns their bytes.
+func (t *tally) found(files []file) (bytes int64) {
+	for _, f := range files {
+		bytes += f.bytes
+	}
+	t.update(func(r *Report) { r.Files, r.Bytes = r.Files+int64(len(files)), r.Bytes+bytes })
+	return bytes
 }
 
 func (t *tally) report() (r Report) {

@@ -77,7 +77,7 @@ func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarge
 			if !t.May(&e.Attr, Read) {
 				return errDenied
 			}
-			s.file = new(fileOf(v, &e.Attr))
+			s.file = new(fileOf(&e.Attr))
 		}
 		if e := at.last(); e.IsDir() && !m.globbed && !mayList(t.May, &e.Attr) {
 			return errDenied

@@ -3,6 +3,9 @@ package warm
 import (
 	"cmp"
 	"context"
+	"iter"
+	"slices"
+	"sync"
 
 	"farsnap/internal/block"
 	"farsnap/internal/tree"
@@ -13,11 +16,13 @@ import (
 type file struct {
 	stub  tree.Stub
 	bytes int64 // without its holes
-	job   string
 }
 
-func fileOf(v *view.View, e *tree.Attr) file {
-	f := file{stub: e.Stub(), bytes: e.Size, job: cmp.Or(v.Pin().Name, v.Pin().Id)}
+// jobOf returns the name under which the stores know a view's readers.
+func jobOf(v *view.View) string { return cmp.Or(v.Pin().Name, v.Pin().Id) }
+
+func fileOf(e *tree.Attr) file {
+	f := file{stub: e.Stub(), bytes: e.Size}
 	// A short file may lie in its inode, and have no blocks to its name.
 	if e.Size > block.Size {
 		f.bytes = min(e.Size, e.Blocks*512)
@@ -38,73 +43,78 @@ func (f *file) share(id block.ID) int64 {
 	return f.bytes / blocks
 }
 
-// maxSeenWords bounds a seen at about 60 MB. That is 64 million files where inode
+// maxSeenWords bounds a seen at about 40 MB. That is 64 million files where inode
 // numbers are dense.
 const maxSeenWords = 1 << 20
 
-// seen is a sparse bitmap of inode numbers for each job. When full it starts again,
-// so that a file may be counted twice. It is never fetched twice.
-type seen map[seenKey]uint64
+// seen is a sparse bitmap of inode numbers. When full it starts again, so that a file
+// may be counted twice. It is never fetched twice.
+type seen map[tree.Ino]uint64
 
-type seenKey struct {
-	job  string
-	word tree.Ino
-}
-
-func (s seen) add(f file) (isNew bool) {
+func (s seen) add(ino tree.Ino) (isNew bool) {
 	if len(s) >= maxSeenWords {
 		clear(s)
 	}
-	key, bit := seenKey{f.job, f.stub.Ino / 64}, uint64(1)<<(f.stub.Ino%64)
-	old := s[key]
-	s[key] = old | bit
+	old, bit := s[ino/64], uint64(1)<<(ino%64)
+	s[ino/64] = old | bit
 	return old&bit == 0
 }
 
 // walker visits once each file that some selections name and the user may read.
 type walker struct {
 	may    func(*tree.Attr, Access) bool
-	visit  func(file) error
 	denied func()
-	seen   seen
+
+	mu    sync.Mutex
+	visit func(job string, files []file) error // one call at a time
+	seen  map[string]seen                      // by job
 }
 
 func (w *walker) walk(ctx context.Context, part []selection) (err error) {
 	for _, s := range part {
 		if s.file != nil {
-			err = w.once(*s.file)
+			err = w.once(s.view, []file{*s.file})
 		} else {
-			m := matcher{view: s.view, may: w.may, denied: w.denied, found: func(at trail) error { return w.walkFrom(ctx, s.view, at.last()) }}
+			m := matcher{view: s.view, may: w.may, denied: w.denied, found: func(at trail) error { return w.walkFrom(ctx, s.view, &at.last().Attr) }}
 			err = m.run(ctx, s.path)
 		}
-		if err != nil {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (w *walker) walkFrom(ctx context.Context, v *view.View, top *tree.Entry) error {
-	visit := func(e *tree.Attr) (descend bool, err error) {
-		switch {
-		case e.IsDir() && mayList(w.may, e):
-			return true, ctx.Err()
-		case e.IsRegular() && w.may(e, Read):
-			return false, w.once(fileOf(v, e))
-		case e.IsDir() || e.IsRegular():
-			w.denied()
-		}
-		return false, nil
+func (w *walker) walkFrom(ctx context.Context, v *view.View, top *tree.Attr) error {
+	s := view.Sweeper{
+		Enter: func(dir *tree.Attr) bool { return mayList(w.may, dir) },
+		Visit: func(files iter.Seq[*tree.Attr]) error { return w.once(v, w.readable(files)) },
 	}
-	if descend, err := visit(&top.Attr); !descend || err != nil {
-		return err
+	if top.IsDir() && s.Enter(top) {
+		return v.Sweep(ctx, top.Ino, s)
 	}
-	return v.Sweep(ctx, top.Ino, visit)
+	return s.Visit(slices.Values([]*tree.Attr{top}))
 }
 
-func (w *walker) once(f file) error {
-	if !w.seen.add(f) {
-		return nil
+// readable returns the regular files that the user may read, and counts what is denied.
+func (w *walker) readable(all iter.Seq[*tree.Attr]) (files []file) {
+	for e := range all {
+		if e.IsRegular() && w.may(e, Read) {
+			files = append(files, fileOf(e))
+		} else if e.IsRegular() || e.IsDir() && !mayList(w.may, e) {
+			w.denied()
+		}
 	}
-	return w.visit(f)
+	return files
+}
+
+func (w *walker) once(v *view.View, files []file) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	job := jobOf(v)
+	if w.seen[job] == nil {
+		w.seen[job] = seen{}
+	}
+	s := w.seen[job]
+	return w.visit(job, slices.DeleteFunc(files, func(f file) bool { return !s.add(f.stub.Ino) }))
 }

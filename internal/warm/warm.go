@@ -77,8 +77,8 @@ func (t *Task) Run(ctx context.Context) (Report, error) {
 func (t *Task) count(ctx context.Context, totals *tally, parts chan<- []selection) error {
 	defer close(parts)
 	views := map[string]*view.View{}
-	counter := walker{may: t.May, seen: seen{}, denied: totals.deny, visit: func(f file) error {
-		totals.found(f)
+	counter := walker{may: t.May, seen: map[string]seen{}, denied: totals.deny, visit: func(_ string, files []file) error {
+		totals.found(files)
 		return nil
 	}}
 	for {
@@ -133,7 +133,7 @@ type crew struct {
 func (t *Task) work(ctx context.Context, totals *tally, parts <-chan []selection) error {
 	c := &crew{}
 	c.calls, c.ctx = errgroup.WithContext(ctx)
-	worker := walker{may: t.May, seen: seen{}}
+	worker := walker{may: t.May, seen: map[string]seen{}}
 	var flush func()
 	if t.Verb == pb.WarmVerb_WARM_VERB_WARM {
 		b := &batcher{crew: c, site: t.Site, totals: totals}
