@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync"
 
 	"farsnap/internal/block"
 	"farsnap/internal/tree"
@@ -62,23 +61,24 @@ func (v *View) filesUnder(dir tree.Ino, wanted func(tree.Stub, known) bool) []tr
 // it with the same guess from other workers.
 func (v *View) lookAhead(dir tree.Ino) (asked bool) {
 	files := v.filesUnder(dir, func(file tree.Stub, k known) bool { return !k.read && int64(k.lookedAhead) < file.Size })
-	b := batcher{view: v, slots: make(chan struct{}, batchesOut)}
+	b := batcher{view: v, ended: make(chan struct{}, batchesOut)}
 	if b.addAll(files, fileStart) {
 		b.addAll(slices.DeleteFunc(files, func(file tree.Stub) bool { return file.Size > wholeBelow }), wholeBelow)
 	}
-	b.flush()
-	b.running.Wait()
+	for b.flush(); b.out > 0; {
+		b.awaitOne()
+	}
 	return b.sent
 }
 
 // batcher sends look-ahead in batches, each paid for in advance.
 type batcher struct {
-	view    *View
-	slots   chan struct{}
-	running sync.WaitGroup
-	ids     []block.ID
-	taken   int64
-	sent    bool
+	view  *View
+	out   int // batches under way
+	ended chan struct{}
+	ids   []block.ID
+	taken int64
+	sent  bool
 }
 
 // addAll asks for the start of each file, and returns false when the budget ends.
@@ -106,21 +106,33 @@ func (b *batcher) addAll(files []tree.Stub, length int64) bool {
 	return true
 }
 
-// pay takes n from the budget. If that is short it waits for the refunds of the
+// pay takes n from the budget. While that is short it waits for the refunds of the
 // batches under way.
 func (b *batcher) pay(n int64) bool {
-	for patient := true; ; patient = false {
+	for {
 		got := b.view.budget.take(n, readAheadReserve)
 		if got == n {
 			b.taken += n
 			return true
 		}
-		if b.view.budget.refund(got); !patient {
+		b.view.budget.refund(got)
+		if b.out == 0 {
+			b.flush()
+		}
+		if !b.awaitOne() {
 			return false
 		}
-		b.flush()
-		b.running.Wait()
 	}
+}
+
+// awaitOne waits for a batch to end, and returns false if none is under way.
+func (b *batcher) awaitOne() bool {
+	if b.out == 0 {
+		return false
+	}
+	<-b.ended
+	b.out--
+	return true
 }
 
 func (b *batcher) flush() {
@@ -129,9 +141,12 @@ func (b *batcher) flush() {
 	}
 	finish, taken := b.view.hydrate(pb.Class_CLASS_BACKGROUND)(b.ids), b.taken
 	b.ids, b.taken, b.sent = nil, 0, true
-	b.slots <- struct{}{}
-	b.running.Go(func() {
+	if b.out == batchesOut {
+		b.awaitOne()
+	}
+	b.out++
+	go func() {
 		b.view.settle(taken, finish())
-		<-b.slots
-	})
+		b.ended <- struct{}{}
+	}()
 }
