@@ -56,16 +56,18 @@ type Service struct {
 	mu           sync.RWMutex
 	links, older map[tree.Ino]link
 	leads        map[tree.Ino]*lead
+
+	turns turns
 }
 
 // New returns a service that knows no trail.
 func New() *Service {
-	return &Service{started: time.Now(), links: map[tree.Ino]link{}, leads: map[tree.Ino]*lead{}}
+	return &Service{started: time.Now(), links: map[tree.Ino]link{}, leads: map[tree.Ino]*lead{}, turns: newTurns()}
 }
 
 // Register serves s to workers.
 func (s *Service) Register(server *wire.Server) {
-	server.Register(&pb.Trail_ServiceDesc, s, wire.Access{"Step": {pki.Worker}})
+	server.Register(&pb.Trail_ServiceDesc, s, wire.Access{"Step": {pki.Worker}, "Turn": {pki.Worker}})
 }
 
 // Step implements pb.TrailServer.

@@ -68,3 +68,24 @@ func TestCirclesAndLongPathsAreBounded(t *testing.T) {
 		assert.Error(t, err)
 	}
 }
+
+func TestOnlyAFewViewsHaveATurnInOneDirectory(t *testing.T) {
+	s := New()
+	turn := func(view, dir uint64, over bool) bool {
+		reply, err := s.Turn(t.Context(), &pb.TurnRequest{View: view, Dir: dir, Over: over})
+		require.NoError(t, err)
+		return reply.Granted
+	}
+	granted := 0
+	for view := range uint64(100) {
+		if turn(view, 7, false) {
+			granted++
+		}
+	}
+	assert.Equal(t, 4, granted)
+	assert.True(t, turn(0, 7, false), "a call that is repeated")
+	assert.True(t, turn(99, 8, false), "another directory")
+	turn(0, 7, true)
+	assert.True(t, turn(99, 7, false), "a turn that was given back")
+	assert.False(t, turn(98, 7, false))
+}

@@ -24,9 +24,20 @@ const (
 func (v *View) considerLookAhead(around []*region, gain int64) {
 	cold := func(r *region) *tally { return &r.cold }
 	r := v.choose(around, cold, gain, func(r *region) int64 { return r.cost(fileStart, math.MaxInt64) })
-	if r != nil {
-		v.start(&r.cold, func() bool { return v.lookAhead(r.dir) })
+	if r == nil || v.budget.spare() < fileStart || !v.turn(r.dir, false) {
+		return
 	}
+	v.start(&r.cold, func() bool {
+		defer v.turn(r.dir, true)
+		return v.lookAhead(r.dir)
+	})
+}
+
+// turn asks for a turn to look ahead in dir, or gives it back. Without an answer
+// the view goes ahead.
+func (v *View) turn(dir tree.Ino, over bool) bool {
+	reply, err := v.host.site.Trail().Turn(v.ctx, &pb.TurnRequest{View: v.id, Dir: uint64(dir), Over: over})
+	return err != nil || reply.Granted
 }
 
 // start runs a region's fetch, which returns whether it brought anything.

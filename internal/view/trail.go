@@ -2,7 +2,6 @@ package view
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"farsnap/internal/block"
@@ -177,13 +176,13 @@ func (v *View) fetchHints() {
 
 // followTrail makes the calls that fall due, until the view closes.
 func (v *View) followTrail() {
-	t, id := &v.trail, rand.Uint64()
+	t := &v.trail
 	for {
 		var request *pb.StepRequest
 		var gap time.Duration
 		if !t.Await(v.ctx, func() bool {
 			if t.due() {
-				request, gap = t.request(id)
+				request, gap = t.request(v.id)
 			}
 			return request != nil
 		}) {

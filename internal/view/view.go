@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -72,6 +73,7 @@ type Options struct {
 
 // View is safe for concurrent use.
 type View struct {
+	id      uint64 // random
 	host    *Host
 	lease   *lease.Lease
 	pin     *pb.Pin
@@ -130,7 +132,7 @@ func (h *Host) Reopen(l *lease.Lease, options Options, root tree.Entry) *View {
 
 func (h *Host) newView(l *lease.Lease, options Options) *View {
 	pin := l.Pin()
-	v := &View{host: h, lease: l, pin: pin, job: cmp.Or(pin.Name, pin.Id), version: pin.Snapshot.Tree().Version(), options: options}
+	v := &View{id: rand.Uint64(), host: h, lease: l, pin: pin, job: cmp.Or(pin.Name, pin.Id), version: pin.Snapshot.Tree().Version(), options: options}
 	v.ctx, v.cancel = context.WithCancelCause(context.Background())
 	v.walk.init()
 	v.files.init()

@@ -228,6 +228,110 @@ func (x *StepReply) GetColdWaits() int32 {
 	return 0
 }
 
+type TurnRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	View          uint64                 `protobuf:"fixed64,1,opt,name=view,proto3" json:"view,omitempty"`
+	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
+	Over          bool                   `protobuf:"varint,3,opt,name=over,proto3" json:"over,omitempty"` // gives the turn back
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TurnRequest) Reset() {
+	*x = TurnRequest{}
+	mi := &file_trail_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TurnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TurnRequest) ProtoMessage() {}
+
+func (x *TurnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_trail_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TurnRequest.ProtoReflect.Descriptor instead.
+func (*TurnRequest) Descriptor() ([]byte, []int) {
+	return file_trail_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TurnRequest) GetView() uint64 {
+	if x != nil {
+		return x.View
+	}
+	return 0
+}
+
+func (x *TurnRequest) GetDir() uint64 {
+	if x != nil {
+		return x.Dir
+	}
+	return 0
+}
+
+func (x *TurnRequest) GetOver() bool {
+	if x != nil {
+		return x.Over
+	}
+	return false
+}
+
+type TurnReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Granted       bool                   `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TurnReply) Reset() {
+	*x = TurnReply{}
+	mi := &file_trail_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TurnReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TurnReply) ProtoMessage() {}
+
+func (x *TurnReply) ProtoReflect() protoreflect.Message {
+	mi := &file_trail_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TurnReply.ProtoReflect.Descriptor instead.
+func (*TurnReply) Descriptor() ([]byte, []int) {
+	return file_trail_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TurnReply) GetGranted() bool {
+	if x != nil {
+		return x.Granted
+	}
+	return false
+}
+
 var File_trail_proto protoreflect.FileDescriptor
 
 const file_trail_proto_rawDesc = "" +
@@ -251,9 +355,16 @@ const file_trail_proto_rawDesc = "" +
 	"\x05ahead\x18\x01 \x01(\v2\x11.farsnap.v1.StubsR\x05ahead\x12\x12\n" +
 	"\x04lead\x18\x02 \x01(\bR\x04lead\x12\x1d\n" +
 	"\n" +
-	"cold_waits\x18\x03 \x01(\x05R\tcoldWaits2?\n" +
+	"cold_waits\x18\x03 \x01(\x05R\tcoldWaits\"G\n" +
+	"\vTurnRequest\x12\x12\n" +
+	"\x04view\x18\x01 \x01(\x06R\x04view\x12\x10\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
+	"\x04over\x18\x03 \x01(\bR\x04over\"%\n" +
+	"\tTurnReply\x12\x18\n" +
+	"\agranted\x18\x01 \x01(\bR\agranted2w\n" +
 	"\x05Trail\x126\n" +
-	"\x04Step\x12\x17.farsnap.v1.StepRequest\x1a\x15.farsnap.v1.StepReplyB\x1aZ\x18farsnap/internal/wire/pbb\x06proto3"
+	"\x04Step\x12\x17.farsnap.v1.StepRequest\x1a\x15.farsnap.v1.StepReply\x126\n" +
+	"\x04Turn\x12\x17.farsnap.v1.TurnRequest\x1a\x15.farsnap.v1.TurnReplyB\x1aZ\x18farsnap/internal/wire/pbb\x06proto3"
 
 var (
 	file_trail_proto_rawDescOnce sync.Once
@@ -267,19 +378,23 @@ func file_trail_proto_rawDescGZIP() []byte {
 	return file_trail_proto_rawDescData
 }
 
-var file_trail_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_trail_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_trail_proto_goTypes = []any{
 	(*Stubs)(nil),       // 0: farsnap.v1.Stubs
 	(*StepRequest)(nil), // 1: farsnap.v1.StepRequest
 	(*StepReply)(nil),   // 2: farsnap.v1.StepReply
+	(*TurnRequest)(nil), // 3: farsnap.v1.TurnRequest
+	(*TurnReply)(nil),   // 4: farsnap.v1.TurnReply
 }
 var file_trail_proto_depIdxs = []int32{
 	0, // 0: farsnap.v1.StepRequest.path:type_name -> farsnap.v1.Stubs
 	0, // 1: farsnap.v1.StepReply.ahead:type_name -> farsnap.v1.Stubs
 	1, // 2: farsnap.v1.Trail.Step:input_type -> farsnap.v1.StepRequest
-	2, // 3: farsnap.v1.Trail.Step:output_type -> farsnap.v1.StepReply
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
+	3, // 3: farsnap.v1.Trail.Turn:input_type -> farsnap.v1.TurnRequest
+	2, // 4: farsnap.v1.Trail.Step:output_type -> farsnap.v1.StepReply
+	4, // 5: farsnap.v1.Trail.Turn:output_type -> farsnap.v1.TurnReply
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -296,7 +411,7 @@ func file_trail_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_trail_proto_rawDesc), len(file_trail_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Trail_Step_FullMethodName = "/farsnap.v1.Trail/Step"
+	Trail_Turn_FullMethodName = "/farsnap.v1.Trail/Turn"
 )
 
 // TrailClient is the client API for Trail service.
@@ -33,6 +34,8 @@ type TrailClient interface {
 	// Step records a path, and returns the files that followed its last one. If none
 	// has and another view leads from there, it waits for that view's next report.
 	Step(ctx context.Context, in *StepRequest, opts ...grpc.CallOption) (*StepReply, error)
+	// Turn lets only a few views at a time look ahead in one directory.
+	Turn(ctx context.Context, in *TurnRequest, opts ...grpc.CallOption) (*TurnReply, error)
 }
 
 type trailClient struct {
@@ -53,6 +56,16 @@ func (c *trailClient) Step(ctx context.Context, in *StepRequest, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *trailClient) Turn(ctx context.Context, in *TurnRequest, opts ...grpc.CallOption) (*TurnReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TurnReply)
+	err := c.cc.Invoke(ctx, Trail_Turn_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TrailServer is the server API for Trail service.
 // All implementations must embed UnimplementedTrailServer
 // for forward compatibility.
@@ -64,6 +77,8 @@ type TrailServer interface {
 	// Step records a path, and returns the files that followed its last one. If none
 	// has and another view leads from there, it waits for that view's next report.
 	Step(context.Context, *StepRequest) (*StepReply, error)
+	// Turn lets only a few views at a time look ahead in one directory.
+	Turn(context.Context, *TurnRequest) (*TurnReply, error)
 	mustEmbedUnimplementedTrailServer()
 }
 
@@ -76,6 +91,9 @@ type UnimplementedTrailServer struct{}
 
 func (UnimplementedTrailServer) Step(context.Context, *StepRequest) (*StepReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Step not implemented")
+}
+func (UnimplementedTrailServer) Turn(context.Context, *TurnRequest) (*TurnReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Turn not implemented")
 }
 func (UnimplementedTrailServer) mustEmbedUnimplementedTrailServer() {}
 func (UnimplementedTrailServer) testEmbeddedByValue()               {}
@@ -116,6 +134,24 @@ func _Trail_Step_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Trail_Turn_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TurnRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TrailServer).Turn(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Trail_Turn_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TrailServer).Turn(ctx, req.(*TurnRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Trail_ServiceDesc is the grpc.ServiceDesc for Trail service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -126,6 +162,10 @@ var Trail_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Step",
 			Handler:    _Trail_Step_Handler,
+		},
+		{
+			MethodName: "Turn",
+			Handler:    _Trail_Turn_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

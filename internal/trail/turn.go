@@ -1,0 +1,52 @@
+package trail
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	// maxTurns is how many views may look ahead in one directory. Their budgets add up,
+	// but each repeats the others' walk and calls.
+	maxTurns = 4
+	// turnLifetime bounds the wait for the turn of a view that has died.
+	turnLifetime = 10 * time.Second
+	maxTurnDirs  = 1 << 16
+)
+
+// turns has, for each directory, when each view's turn began.
+type turns struct {
+	mu   sync.Mutex
+	dirs *simplelru.LRU[uint64, map[uint64]time.Time]
+}
+
+func newTurns() turns {
+	dirs, _ := simplelru.NewLRU[uint64, map[uint64]time.Time](maxTurnDirs, nil) // It refuses only a size below 1.
+	return turns{dirs: dirs}
+}
+
+// Turn implements pb.TrailServer.
+func (s *Service) Turn(_ context.Context, request *pb.TurnRequest) (*pb.TurnReply, error) {
+	t := &s.turns
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	views, known := t.dirs.Get(request.Dir)
+	if !known {
+		views = map[uint64]time.Time{}
+		t.dirs.Add(request.Dir, views)
+	}
+	maps.DeleteFunc(views, func(view uint64, began time.Time) bool {
+		return view == request.View || time.Since(began) > turnLifetime
+	})
+	granted := !request.Over && len(views) < maxTurns
+	if granted {
+		views[request.View] = time.Now()
+	}
+	return &pb.TurnReply{Granted: granted}, nil
+}
