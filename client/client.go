@@ -20,10 +20,12 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"farsnap/internal/config"
 	"farsnap/internal/lease"
 	"farsnap/internal/site"
+	"farsnap/internal/tree"
 	"farsnap/internal/view"
 )
 
@@ -37,7 +39,10 @@ var (
 	ErrGone = view.ErrGone
 )
 
-const defaultCacheSize = 256 << 20
+const (
+	defaultCacheSize = 256 << 20
+	maxKnownDirs     = 8192
+)
 
 // Options are the settings of an FS. The zero value shows the newest snapshot.
 type Options struct {
@@ -70,6 +75,7 @@ type FS struct {
 	keeper *lease.Keeper
 	lease  *lease.Lease
 	view   *view.View
+	dirs   *lru.Cache[string, tree.Ino] // by path
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	closed sync.Once
@@ -86,6 +92,9 @@ func Open(ctx context.Context, configPath string, options Options) (*FS, error) 
 		return nil, err
 	}
 	f := &FS{}
+	if f.dirs, err = lru.New[string, tree.Ino](maxKnownDirs); err != nil {
+		return nil, err
+	}
 	if f.site, err = site.FromConfig(cfg); err != nil {
 		return nil, err
 	}

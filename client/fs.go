@@ -93,13 +93,35 @@ func (f *FS) resolve(op, name string, follow bool) (tree.Entry, error) {
 	e, err := tree.Entry{}, fs.ErrInvalid
 	if f.ctx.Err() != nil {
 		err = fs.ErrClosed
-	} else if fs.ValidPath(strings.ToValidUTF8(name, "?")) {
-		e, err = f.descend(name, follow)
+	} else if fs.ValidPath(name) || fs.ValidPath(strings.ToValidUTF8(name, "?")) {
+		e, err = f.find(name, follow)
 	}
 	if err != nil {
 		return tree.Entry{}, &fs.PathError{Op: op, Path: name, Err: err}
 	}
 	return e, nil
+}
+
+// find is descend with a short cut to directories that it has met before.
+func (f *FS) find(name string, follow bool) (tree.Entry, error) {
+	cut := strings.LastIndexByte(name, '/')
+	if cut < 0 {
+		return f.descend(name, follow)
+	}
+	dir, known := f.dirs.Get(name[:cut])
+	if !known {
+		e, err := f.descend(name[:cut]+"/.", true)
+		if err != nil {
+			return tree.Entry{}, err
+		}
+		dir = e.Ino
+		f.dirs.Add(strings.Clone(name[:cut]), dir)
+	}
+	e, err := f.view.Lookup(f.ctx, dir, name[cut+1:])
+	if err == nil && e.IsSymlink() && follow {
+		return f.descend(name, follow)
+	}
+	return e, err
 }
 
 // descend follows a path from the root. follow says whether a symbolic link at
