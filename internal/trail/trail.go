@@ -45,6 +45,7 @@ type lead struct {
 	view      uint64
 	until     time.Time
 	reported  chan struct{}
+	followers int32
 	coldWaits int32 // set before reported is closed
 }
 
@@ -79,9 +80,8 @@ func (s *Service) Step(ctx context.Context, request *pb.StepRequest) (*pb.StepRe
 	if len(path) == 0 {
 		return nil, status.Error(codes.InvalidArgument, "a path needs a file")
 	}
-	s.record(path, request.ColdWaits)
+	reply := &pb.StepReply{Followers: s.record(path, request.ColdWaits)}
 	end, want := path[len(path)-1].Ino, int(min(request.Want, MaxFiles))
-	reply := &pb.StepReply{}
 	ahead := s.follow(end, want)
 	if len(ahead) == 0 {
 		var leader *lead
@@ -100,9 +100,10 @@ func (s *Service) Step(ctx context.Context, request *pb.StepRequest) (*pb.StepRe
 	return reply, nil
 }
 
-func (s *Service) record(path []tree.Stub, coldWaits int32) {
+// record returns how many views were waiting to hear of the path.
+func (s *Service) record(path []tree.Stub, coldWaits int32) (followers int32) {
 	if len(path) < 2 {
-		return
+		return 0
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -113,7 +114,7 @@ func (s *Service) record(path []tree.Stub, coldWaits int32) {
 			s.links[from] = link{next: next, made: now}
 		}
 		if l := s.leads[from]; l != nil {
-			l.coldWaits = coldWaits
+			l.coldWaits, followers = coldWaits, followers+l.followers
 			close(l.reported)
 			delete(s.leads, from)
 		}
@@ -121,6 +122,7 @@ func (s *Service) record(path []tree.Stub, coldWaits int32) {
 	if len(s.links) > generationLinks {
 		s.links, s.older = map[tree.Ino]link{}, s.links
 	}
+	return followers
 }
 
 func (s *Service) linkLocked(from tree.Ino) (link, bool) {
@@ -155,6 +157,7 @@ func (s *Service) offer(end tree.Ino, request *pb.StepRequest) (other *lead, tak
 	if _, known := s.linkLocked(end); known {
 		return nil, false
 	} else if l := s.leads[end]; l != nil && l.view != request.View && l.until.After(now) {
+		l.followers++
 		return l, false
 	} else if request.LeadMillis <= 0 {
 		return nil, false

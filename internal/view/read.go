@@ -130,7 +130,7 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 	m := miss{dir: r.file.Parent, file: r.file.Stub(), waited: time.Since(started), cold: outcome.ColdBytes > 0}
 	if m.cold {
 		v.stats.waitedCold(m.waited)
-		v.trail.noteColdWait()
+		m.crowd = v.trail.noteColdWait()
 		v.waitedOnFile(m)
 	}
 	if m.cold || !v.trail.following() {

@@ -35,7 +35,8 @@ type miss struct {
 	dir    tree.Ino
 	file   tree.Stub
 	waited time.Duration
-	cold   bool // the store had to ask the source
+	crowd  int64 // readers that a cold wait held up
+	cold   bool  // the store had to ask the source
 }
 
 // tally is what one kind of wait has cost in a region, and what came of it.
@@ -166,7 +167,7 @@ func (v *View) plan() {
 			around = append(around, r)
 		}
 		if m.cold {
-			v.considerLookAhead(around, worth(m.waited))
+			v.considerLookAhead(around, m.crowd*worth(m.waited))
 		} else {
 			v.considerGathering(around)
 		}

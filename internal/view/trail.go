@@ -36,6 +36,10 @@ const (
 	leadSlack = 150 * time.Millisecond
 
 	hitAfterglow = time.Second
+
+	// maxCrowd bounds how many readers' time one wait counts for. More would set off
+	// look-ahead over regions far wider than the few files that show where the job is.
+	maxCrowd = 4
 )
 
 type hint struct {
@@ -50,6 +54,7 @@ type trailState struct {
 	path      []tree.Stub // the last file that was hinted or reported, and those read since
 	coldWaits int32       // along path
 	leading   time.Time   // since when; zero for a follower
+	followers int32       // that waited for its last report
 	strays    int
 	backoff   int
 
@@ -111,10 +116,12 @@ func (t *trailState) amidHints() bool {
 	return time.Since(t.lastHit) < hitAfterglow
 }
 
-func (t *trailState) noteColdWait() {
+// noteColdWait returns how many readers the wait has held up.
+func (t *trailState) noteColdWait() (crowd int64) {
 	t.Lock()
 	defer t.Unlock()
 	t.coldWaits++
+	return min(1+int64(t.followers), maxCrowd)
 }
 
 // step notes the first read of a file, before that read looks in the cache.
@@ -142,7 +149,7 @@ func (v *View) step(ctx context.Context, e *tree.Entry) {
 			// Followers wait for the source too, through the leader, and have budgets of
 			// their own to look ahead with.
 			t.leaderWaits--
-			v.regions.noteMiss(miss{dir: e.Parent, file: file, waited: maxWorthwhile, cold: true})
+			v.regions.noteMiss(miss{dir: e.Parent, file: file, waited: maxWorthwhile, crowd: 2, cold: true})
 		}
 	} else {
 		if t.strays++; len(t.path) == trail.MaxFiles {
@@ -247,6 +254,7 @@ func (v *View) takeHints(reply *pb.StepReply) {
 		}
 	}
 	t.ended, t.expected, t.leaderWaits = len(t.hints) == before, time.Time{}, reply.GetColdWaits()
+	t.followers = reply.GetFollowers()
 	if !t.ended {
 		t.strays = 0
 	}

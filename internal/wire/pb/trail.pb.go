@@ -173,6 +173,7 @@ type StepReply struct {
 	Ahead         *Stubs                 `protobuf:"bytes,1,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	Lead          bool                   `protobuf:"varint,2,opt,name=lead,proto3" json:"lead,omitempty"`
 	ColdWaits     int32                  `protobuf:"varint,3,opt,name=cold_waits,json=coldWaits,proto3" json:"cold_waits,omitempty"` // of the leader, while this call waited for it
+	Followers     int32                  `protobuf:"varint,4,opt,name=followers,proto3" json:"followers,omitempty"`                  // views that waited for this report
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +225,13 @@ func (x *StepReply) GetLead() bool {
 func (x *StepReply) GetColdWaits() int32 {
 	if x != nil {
 		return x.ColdWaits
+	}
+	return 0
+}
+
+func (x *StepReply) GetFollowers() int32 {
+	if x != nil {
+		return x.Followers
 	}
 	return 0
 }
@@ -350,12 +358,13 @@ const file_trail_proto_rawDesc = "" +
 	"\vlead_millis\x18\x04 \x01(\x05R\n" +
 	"leadMillis\x12\x1d\n" +
 	"\n" +
-	"cold_waits\x18\x05 \x01(\x05R\tcoldWaits\"g\n" +
+	"cold_waits\x18\x05 \x01(\x05R\tcoldWaits\"\x85\x01\n" +
 	"\tStepReply\x12'\n" +
 	"\x05ahead\x18\x01 \x01(\v2\x11.farsnap.v1.StubsR\x05ahead\x12\x12\n" +
 	"\x04lead\x18\x02 \x01(\bR\x04lead\x12\x1d\n" +
 	"\n" +
-	"cold_waits\x18\x03 \x01(\x05R\tcoldWaits\"G\n" +
+	"cold_waits\x18\x03 \x01(\x05R\tcoldWaits\x12\x1c\n" +
+	"\tfollowers\x18\x04 \x01(\x05R\tfollowers\"G\n" +
 	"\vTurnRequest\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x06R\x04view\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
