@@ -32,6 +32,8 @@ const (
 	// while its followers lose little.
 	minReportGap = 20 * time.Millisecond
 	maxReportGap = 500 * time.Millisecond
+	// fullReport is a batch that is worth reporting at once.
+	fullReport = 512
 	// leadSlack covers a leader's wait for one cold file.
 	leadSlack = 150 * time.Millisecond
 
@@ -202,7 +204,7 @@ func (v *View) followTrail() {
 		} else if !reply.Lead {
 			continue
 		}
-		monitor.Sleep(v.ctx, gap)
+		t.AwaitFor(v.ctx, gap, func() bool { return err == nil && len(t.path) >= fullReport })
 	}
 }
 
