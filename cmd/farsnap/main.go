@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"farsnap/internal/agent"
 	"farsnap/internal/config"
 	"farsnap/internal/printable"
 	"farsnap/internal/release"
@@ -55,6 +56,15 @@ func main() {
 
 func loadConfig() (*config.Config, error) {
 	return config.Load(cmp.Or(*configFlag, os.Getenv("FARSNAP_CONFIG"), defaultConfigPath))
+}
+
+// loadConfigOnceServed is for verbs that go through the agent, if the config has one.
+func loadConfigOnceServed() (*config.Config, error) {
+	cfg, err := loadConfig()
+	if err == nil && cfg.Agent != nil {
+		agent.AwaitRestart(root.Context(), cfg)
+	}
+	return cfg, err
 }
 
 // reporter prints a verb's result, as JSON or through text.

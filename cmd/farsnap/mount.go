@@ -55,7 +55,7 @@ func viewFlags(cmd *cobra.Command) func(path string) *pb.ViewRequest {
 }
 
 func dialAgent() (*agent.Client, error) {
-	cfg, err := loadConfig()
+	cfg, err := loadConfigOnceServed()
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ has ended starts afresh. A live one stays on its snapshot.`,
 	subtree := cmd.Flags().String("subtree", "", "pin only this `directory` of the tree")
 	report := reports(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cfg, err := loadConfig()
+		cfg, err := loadConfigOnceServed()
 		if err != nil {
 			return err
 		}

@@ -55,7 +55,7 @@ func printPins(w io.Writer, pins []agent.PinReport) {
 
 // dialDestination reaches the catalog nodes with whatever config this machine has.
 func dialDestination() (*agent.Conn, error) {
-	cfg, err := loadConfig()
+	cfg, err := loadConfigOnceServed()
 	if err != nil {
 		return nil, err
 	}

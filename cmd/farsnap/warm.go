@@ -50,7 +50,7 @@ func takesPaths(cmd *cobra.Command, verb pb.WarmVerb) func(args []string) (warm.
 		return nil
 	}
 	return func(args []string) (result warm.Report, err error) {
-		cfg, err := loadConfig()
+		cfg, err := loadConfigOnceServed()
 		if err != nil {
 			return result, err
 		}

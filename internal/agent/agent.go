@@ -18,6 +18,7 @@ import (
 	"runtime/debug"
 	"sync"
 
+	"github.com/coreos/go-systemd/v22/daemon"
 	"google.golang.org/grpc"
 
 	"farsnap/internal/agent/fusefs"
@@ -96,6 +97,9 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	pb.RegisterSurveyorServer(server, &surveyor{site: a.site})
 	defer server.Stop()
 	context.AfterFunc(ctx, server.Stop)
+	if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
+		return fmt.Errorf("tell systemd that the agent is ready: %w", err)
+	}
 	if err := server.Serve(listener); ctx.Err() == nil {
 		return err
 	}

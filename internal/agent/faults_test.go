@@ -191,6 +191,13 @@ func TestRestart(t *testing.T) {
 		require.NoError(t, r.Start(t.Context(), worker))
 		assert.Equal(t, 0, patient.wait(t))
 	})
+	t.Run("a job that starts meanwhile waits", func(t *testing.T) {
+		require.NoError(t, r.Kill(worker))
+		job := start(t, r.farsnap(alice, "run", "--at", emptyDir(t, root), "true"))
+		time.Sleep(300 * time.Millisecond)
+		require.NoError(t, r.Start(t.Context(), worker))
+		assert.Equal(t, 0, job.wait(t), "%s", &job.output)
+	})
 	t.Run("what the kernel has cached needs no agent", func(t *testing.T) {
 		look := func() *exec.Cmd {
 			return as(alice, exec.Command("test", "-r", view+"/dir/0", "-a", "!", "-e", view+"/dir/none"))

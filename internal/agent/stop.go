@@ -16,13 +16,33 @@ import (
 	"farsnap/internal/agent/mounts"
 	"farsnap/internal/config"
 	"farsnap/internal/dirlock"
+	"farsnap/internal/monitor"
 	"farsnap/internal/wire/pb"
 )
 
 // stopPatience is how long a live agent gets to end its views and their pins.
 const stopPatience = 5 * time.Second
 
+// restartPatience is how long a command waits for an agent that has ended to be back.
+const restartPatience = 5 * time.Second
+
 var errNotRoot = errors.New("permission denied: only root may stop the agent")
+
+// AwaitRestart waits a few seconds at most while the socket has no agent behind it, so
+// that a restart fails no job. Stop leaves no socket.
+func AwaitRestart(ctx context.Context, cfg *config.Config) {
+	ctx, cancel := context.WithTimeout(ctx, restartPatience)
+	defer cancel()
+	for ok := true; ok; ok = monitor.Sleep(ctx, 20*time.Millisecond) {
+		conn, err := local.Dial("unix", cfg.Agent.Socket)
+		if err == nil {
+			conn.Close()
+		}
+		if !errors.Is(err, unix.ECONNREFUSED) {
+			return
+		}
+	}
+}
 
 // Stop leaves none of an agent's processes or mounts, whether the agent is running,
 // stuck or dead. The pins of a dead one's views end when an agent next starts with
@@ -47,7 +67,7 @@ func Stop(ctx context.Context, cfg *config.Config) error {
 	}
 	defer lock.Close()
 	// Without the keeper, the mounts are dead in every namespace.
-	if err := errors.Join(keeper.Stop(keeperSocket(dir)), removeEntrance(dir)); err != nil {
+	if err := errors.Join(keeper.Stop(keeperSocket(dir)), removeEntrance(dir), local.Unlink(cfg.Agent.Socket)); err != nil {
 		return err
 	}
 	viewsDir, err := makeViewsDir(dir)

@@ -14,7 +14,7 @@ const (
 	// sweepCalls replies, of 4 MiB at most, are all that a sweep holds.
 	sweepCalls = 12
 	// sweepBudget is how many entries one call asks for.
-	sweepBudget = 8192
+	sweepBudget = 32768
 	// sweepDirs is the most directories that one call names.
 	sweepDirs = 512
 )

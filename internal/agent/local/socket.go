@@ -15,23 +15,33 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Listen replaces the socket at path. network is "unix" or "unixpacket".
+// Listen replaces the socket at path, in one step. network is "unix" or "unixpacket".
 func Listen(network, path string, mode fs.FileMode) (*net.UnixListener, error) {
-	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
-		if err := os.Remove(path); err != nil {
-			return nil, err
-		}
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() != fs.ModeSocket {
+		return nil, &fs.PathError{Op: "socket", Path: path, Err: unix.EEXIST}
 	}
-	listener, err := atShortPath(network, path, net.ListenUnix)
+	fresh := path + "~"
+	if err := Unlink(fresh); err != nil {
+		return nil, err
+	}
+	listener, err := atShortPath(network, fresh, net.ListenUnix)
 	if err != nil {
 		return nil, err
 	}
 	listener.SetUnlinkOnClose(false) // The short path no longer leads to it.
-	if err := os.Chmod(path, mode); err != nil {
+	if err := errors.Join(os.Chmod(fresh, mode), os.Rename(fresh, path)); err != nil {
 		listener.Close()
 		return nil, err
 	}
 	return listener, nil
+}
+
+// Unlink removes the socket at path, if there is one.
+func Unlink(path string) error {
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
+		return os.Remove(path)
+	}
+	return nil
 }
 
 // Dial connects to the socket at path.
