@@ -2,12 +2,14 @@ package store
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -233,4 +235,37 @@ func TestEvictAndReclaimFreeTheDisk(t *testing.T) {
 	outcome, err := r.tryRead(r.ctx, site.Ask{HydratedOnly: true}, all)
 	require.NoError(t, err)
 	assert.ElementsMatch(t, slices.Concat(evicted, dead), outcome.Missing)
+}
+
+func TestDamageThatNoReaderMetIsMendedToo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 2)
+	n, ids := r.nodes[0], mixed()
+	r.read("job", ids)
+	r.awaitTwoCopies(ids)
+	r.settle()
+	r.wan.Cut()
+	n.spoil("*.seg")
+	for _, id := range ids {
+		n.disk.Get(id) // as copying and tidying do
+	}
+	r.awaitTwoCopies(ids)
+}
+
+// What verify drops leaves a segment mostly dead, and tidying that would drop the rest.
+func TestASlowVerifyCountsAllDamage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	n, ids := r.nodes[0], files(300, 50_000)
+	r.read("job", ids)
+	n.spoil("*.seg")
+	var audit *pb.StoreAudit
+	require.NoError(t, n.verify(r.ctx, func(check func([]block.ID) error) error {
+		rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+		require.NoError(t, check(ids[:280]))
+		time.Sleep(1500 * time.Millisecond) // The disk looks for work every second.
+		return check(ids[280:])
+	}, func(a *pb.StoreAudit) error { audit = a; return nil }))
+	assert.EqualValues(t, len(ids), audit.DamagedBlocks)
+	assert.EqualValues(t, len(ids), audit.RepairedBlocks)
 }

@@ -22,7 +22,7 @@ func (s *Store) reclaim(ctx context.Context) {
 		err := s.disk.Walk(func(ids []block.ID) error {
 			started := time.Now()
 			// A wait for a catalog node to come back is no work.
-			defer func() { worked += min(time.Since(started), time.Second) }()
+			defer func() { worked += min(time.Since(started), 2*s.timing.tick) }()
 			return s.dropDead(ctx, ids)
 		})
 		s.setTrouble(ctx, "reclaim dead contents", "check that all nodes run the same release", err)

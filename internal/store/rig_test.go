@@ -142,13 +142,7 @@ type node struct {
 	stop   func()
 }
 
-// rigs bounds the sites in one process. Too many starve each other until stores
-// seem dead, and a store that seems dead costs fetches that tests count.
-var rigs = make(chan struct{}, 4)
-
 func newRig(t testing.TB, stores, copies int, adjust ...func(*rig)) *rig {
-	rigs <- struct{}{}
-	t.Cleanup(func() { <-rigs })
 	ctx, cancel := context.WithTimeout(context.Background(), 2*hang)
 	t.Cleanup(cancel)
 	r := &rig{TB: t, ctx: ctx, ca: wiretest.NewSite(t), capacity: 2 << 30, cache: 64 << 20, timing: testTiming}
@@ -301,7 +295,7 @@ func (r *rig) settle() {
 			return roster.site.GetRevision() != want.GetRevision() || !n.listed() || n.Report().Repairing ||
 				slices.ContainsFunc(r.nodes, func(o *node) bool {
 					return slices.ContainsFunc(roster.others(), func(p *peer) bool {
-						return p.name == o.name && (p.slow.Load() != (o.stop == nil) || o.stop != nil && p.run.Load() != o.run)
+						return p.name == o.name && (p.slow.Load() != (o.stop == nil) || o.stop != nil && p.run.Load() != o.run())
 					})
 				})
 		})

@@ -148,6 +148,10 @@ func (p *peer) setUp(ctx context.Context, up bool) {
 	}
 }
 
+// run is never zero, and changes whenever this store may have lost blocks that it
+// didn't mean to: at a restart, and on damage. The others then offer theirs again.
+func (s *Store) run() uint64 { return s.firstRun + 2*uint64(s.disk.Stats().Damaged) }
+
 // greet follows another store's health until ctx ends.
 func (s *Store) greet(ctx context.Context, p *peer) {
 	for ok := true; ok; ok = monitor.Sleep(ctx, s.timing.tick) {
@@ -156,7 +160,7 @@ func (s *Store) greet(ctx context.Context, p *peer) {
 		cancel()
 		if p.setUp(ctx, err == nil); err == nil {
 			p.run.Store(greeting.Run)
-			p.settled.Store(slices.Contains(greeting.Settled, s.run))
+			p.settled.Store(slices.Contains(greeting.Settled, s.run()))
 		}
 	}
 }

@@ -169,7 +169,7 @@ func (v service) Status(context.Context, *pb.Empty) (*pb.StoreReport, error) {
 }
 
 func (v service) Greet(context.Context, *pb.Empty) (*pb.StoreGreeting, error) {
-	greeting := &pb.StoreGreeting{Run: v.s.run}
+	greeting := &pb.StoreGreeting{Run: v.s.run()}
 	for _, p := range v.s.roster.Load().others() {
 		if run := p.offered.Load(); run != 0 && !p.owed.Load() {
 			greeting.Settled = append(greeting.Settled, run)

@@ -47,7 +47,7 @@ type Store struct {
 	id            *wire.Identity
 	name, address string
 	capacity      int64
-	run           uint64 // see pb.StoreGreeting
+	firstRun      uint64
 	timing        timing
 
 	site *site.Site
@@ -83,7 +83,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	}
 	node := cfg.Node
 	s := &Store{
-		id: id, name: node.Name, address: node.Advertise, capacity: int64(node.Store.Capacity), run: rand.Uint64() | 1, timing: t,
+		id: id, name: node.Name, address: node.Advertise, capacity: int64(node.Store.Capacity), firstRun: rand.Uint64() | 1, timing: t,
 		hot: newHotCache(int64(node.Store.CacheSize)), copies: make(chan block.ID, maxQueuedCopies),
 	}
 	s.flights.byID, s.flights.wake = map[block.ID]*flight{}, make(chan struct{}, 1)

@@ -20,6 +20,7 @@ const (
 // verify reads the blocks that walk gives from the disk, and replaces the damaged.
 // It reports its totals after each page and at the end.
 func (s *Store) verify(ctx context.Context, walk func(func([]block.ID) error) error, report func(*pb.StoreAudit) error) error {
+	defer s.disk.PauseTidying()()
 	audit := &pb.StoreAudit{}
 	repairing := true
 	err := walk(func(ids []block.ID) error {

@@ -76,6 +76,7 @@ type Disk struct {
 	carry          [pools]*writer
 	spareProtected bool // the evictor's own
 
+	tidyingPauses   atomic.Int32
 	damaged, doubts atomic.Int64
 	homeless        atomic.Pointer[error] // why the index is in memory, if it is
 	failure         atomic.Pointer[error] // of the last write, if it failed

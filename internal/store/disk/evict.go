@@ -67,11 +67,21 @@ func (d *Disk) saveSegments() {
 	})
 }
 
+// PauseTidying leaves mostly dead segments alone until resume is called, unless the
+// disk is full. Emptying one drops its damaged frames, which an audit would then miss.
+func (d *Disk) PauseTidying() (resume func()) {
+	d.tidyingPauses.Add(1)
+	return func() {
+		d.tidyingPauses.Add(-1)
+		d.space.poke()
+	}
+}
+
 // evictNext deals with one segment, if any needs it.
 func (d *Disk) evictNext() {
 	seg, pressed := d.space.victim(d.claims.bytes.Load(), d.spareProtected)
 	var err error
-	if seg != nil {
+	if seg != nil && (pressed || d.tidyingPauses.Load() == 0) {
 		from, _ := d.space.describe(seg)
 		_, before := d.space.figures()
 		if err = d.empty(seg, pressed); err == nil {

@@ -388,7 +388,7 @@ func (x *StoreFrames) GetFrames() []byte {
 
 type StoreGreeting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// New at each start, since the disk may then be empty or old.
+	// New at each start, since the disk may then be empty or old, and after damage.
 	Run uint64 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
 	// The runs of the stores that have been offered all that they should have.
 	Settled       []uint64 `protobuf:"fixed64,2,rep,packed,name=settled,proto3" json:"settled,omitempty"`
