@@ -62,6 +62,8 @@ type options struct {
 	catalogs    int
 	files       int64
 	changes     int64
+	history     []int64       // the changes of each snapshot, if they differ
+	limit       time.Duration // of the whole test, if it is a long one
 	rtt         time.Duration
 	rate        int64
 	pinLifetime time.Duration
@@ -81,11 +83,14 @@ type daemon struct {
 func plan(t testing.TB, o options) *cluster {
 	clusters <- struct{}{}
 	t.Cleanup(func() { <-clusters })
-	ctx, cancel := context.WithTimeout(context.Background(), 2*hang+time.Duration(*interruptions)*5*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), o.limit+2*hang+time.Duration(*interruptions)*5*time.Second)
 	t.Cleanup(cancel)
 	// With a loopback address of its own, nothing takes a stopped daemon's port.
 	c := &cluster{t: t, ctx: ctx, ca: wiretest.NewSite(t), host: fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(256), 1+rand.N(250))}
-	c.fs = newFileSystem(t, config.Synthetic{Files: max(o.files, 2000), Seed: 7, Changes: []int64{max(o.changes, 300)}})
+	if o.history == nil {
+		o.history = []int64{max(o.changes, 300)}
+	}
+	c.fs = newFileSystem(t, config.Synthetic{Files: max(o.files, 2000), Seed: 7, Changes: o.history})
 
 	cfg := &config.Config{
 		TLS:    c.ca.Files("source", pki.Source),

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"testing"
@@ -22,6 +23,7 @@ type fileSystem struct {
 	full        atomic.Int64 // there is no free space while more than this many are held
 	freeing     atomic.Int64 // for this many more calls of Space, a release hasn't shown
 	clockOffset atomic.Int64 // of the times that new snapshots get
+	maxSize     int64        // unless zero, longer files are cut short
 	// at is called at each step, and its error becomes the step's.
 	at atomic.Pointer[func(ctx context.Context, step string) error]
 }
@@ -61,11 +63,28 @@ func (f *fileSystem) Take(ctx context.Context) (driver.Snapshot, error) {
 	return taken, err
 }
 
+func (f *fileSystem) cut(size int64) int64 { return min(size, cmp.Or(f.maxSize, size)) }
+
+func (f *fileSystem) cutting(emit driver.Emit) driver.Emit {
+	return func(files []driver.File) error {
+		for i := range files {
+			if a := &files[i].Attr; a.IsRegular() {
+				a.Size = f.cut(a.Size)
+			}
+		}
+		return emit(files)
+	}
+}
+
+func (f *fileSystem) Scan(ctx context.Context, id uuid.UUID, emit driver.Emit) error {
+	return f.Driver.Scan(ctx, id, f.cutting(emit))
+}
+
 func (f *fileSystem) Changes(ctx context.Context, older, newer uuid.UUID, emit driver.Emit) error {
 	if f.rolledBack.Swap(false) {
 		return driver.ErrNoDiff
 	}
-	if err := f.Driver.Changes(ctx, older, newer, emit); err != nil {
+	if err := f.Driver.Changes(ctx, older, newer, f.cutting(emit)); err != nil {
 		return err
 	}
 	return f.step(ctx, "read")

@@ -19,22 +19,28 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
-// job is a named pin on the shared set, whose files are small.
+// job is a named pin on a subtree.
 type job struct {
 	c        *cluster
 	name     string
+	subtree  string
 	snapshot tree.Snapshot
 	uuid     uuid.UUID
 	model    *synthetic.Model
 }
 
-// pin pins the head, and reads nothing.
+// pin pins the head's shared set, whose files are small, and reads nothing.
 func (c *cluster) pin(name string) *job {
 	c.t.Helper()
-	reply, err := c.site.Control().Pin(c.ctx, &pb.PinRequest{Id: uuid.NewString(), Name: name, Subtree: []byte(synthetic.SharedSet), Owner: &pb.Owner{User: "root"}})
+	return c.pinSubtree(name, synthetic.SharedSet)
+}
+
+func (c *cluster) pinSubtree(name, subtree string) *job {
+	c.t.Helper()
+	reply, err := c.site.Control().Pin(c.ctx, &pb.PinRequest{Id: uuid.NewString(), Name: name, Subtree: []byte(subtree), Owner: &pb.Owner{User: "root"}})
 	require.NoError(c.t, err)
 	snapshot := reply.Pin.Snapshot.Tree()
-	return &job{c: c, name: name, snapshot: snapshot, uuid: snapshot.UUID, model: c.fs.Model()}
+	return &job{c: c, name: name, subtree: subtree, snapshot: snapshot, uuid: snapshot.UUID, model: c.fs.Model()}
 }
 
 func (j *job) end() {
@@ -53,7 +59,7 @@ func (j *job) read() (right, gone int64) {
 	require.Equal(t, j.uuid, view.Snapshot().UUID)
 	truth, err := j.model.Snapshot(j.uuid)
 	require.NoError(t, err)
-	top, err := truth.Lookup(synthetic.SharedSet)
+	top, err := truth.Lookup(j.subtree)
 	require.NoError(t, err)
 
 	var want, got []string
@@ -61,7 +67,7 @@ func (j *job) read() (right, gone int64) {
 	var readers errgroup.Group
 	readers.SetLimit(32)
 	for name, entry := range truth.Walk(&top) {
-		name, file := path.Clean(strings.TrimPrefix(name, synthetic.SharedSet+"/")), *entry
+		name, file := path.Clean(strings.TrimPrefix(name, j.subtree+"/")), *entry
 		if want = append(want, name); !file.IsRegular() {
 			continue
 		}
@@ -72,7 +78,7 @@ func (j *job) read() (right, gone int64) {
 				return nil
 			}
 			rights.Add(1)
-			assert.True(t, err != nil || int64(len(data)) == file.Size && file.Has(data, 0), "wrong bytes in %q", name)
+			assert.True(t, err != nil || int64(len(data)) == j.c.fs.cut(file.Size) && file.Has(data, 0), "wrong bytes in %q", name)
 			return err
 		})
 	}

@@ -71,7 +71,7 @@ func TestALongEvacuationCostsOneHoldAndOneTree(t *testing.T) {
 // on nearly every head.
 func TestABusySourceDoesNotStarveEvacuation(t *testing.T) {
 	t.Parallel()
-	c := plan(t, options{rtt: 100 * time.Millisecond, changes: 100})
+	c := plan(t, options{rtt: 100 * time.Millisecond})
 	c.source.cfg.Source.HoldBudget, c.source.cfg.Source.Interval = 1, config.Duration(100*time.Millisecond)
 	c.startAll()
 	var jobs []*job
