@@ -15,8 +15,8 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "holds",
 		Short: "Show the snapshots that the source keeps, for whom, and at what cost",
-		Long: `Show each snapshot that the source holds. SIZE is all that it can reach, and FREES is
-what releasing it alone would free; both need the file system's accounting.`,
+		Long: `Show each snapshot that the source holds. SIZE is the space that it keeps, alone or with other
+holds, and FREES is what releasing it alone would free; both need the file system's accounting.`,
 		Example: "  farsnap holds --json",
 		Args:    cobra.NoArgs,
 	}

@@ -66,8 +66,9 @@ type Reader interface {
 // Space is the file system's own accounting, in bytes.
 type Space struct {
 	Total, Free int64
-	// Freeing says that Free doesn't yet show all of what was released.
-	Freeing bool
+	// Freeing is when the oldest release was made that Free doesn't yet show in
+	// full, or zero if it shows all.
+	Freeing time.Time
 	// Held is what releasing every held snapshot would free, or -1 if the file
 	// system doesn't say, or not yet. It may lag by what changed since the newest,
 	// and be too low just after a release, but never counts what was released.

@@ -3,6 +3,8 @@ package node_test
 import (
 	"cmp"
 	"context"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,9 +23,10 @@ type fileSystem struct {
 	t           testing.TB
 	rolledBack  atomic.Bool  // the next Changes can't compare
 	full        atomic.Int64 // there is no free space while more than this many are held
-	freeing     atomic.Int64 // for this many more calls of Space, a release hasn't shown
+	freeing     []time.Time  // while full is set: the releases that don't show yet
 	clockOffset atomic.Int64 // of the times that new snapshots get
 	maxSize     int64        // unless zero, longer files are cut short
+	mu          sync.Mutex   // guards freeing
 	// at is called at each step, and its error becomes the step's.
 	at atomic.Pointer[func(ctx context.Context, step string) error]
 }
@@ -95,15 +98,22 @@ func (f *fileSystem) Release(ctx context.Context, id uuid.UUID) error {
 		return err
 	}
 	if f.full.Load() > 0 {
-		f.freeing.Store(2)
+		f.mu.Lock()
+		f.freeing = append(f.freeing, time.Now())
+		f.mu.Unlock()
 	}
 	return f.Driver.Release(ctx, id)
 }
 
 func (f *fileSystem) Space(ctx context.Context) (driver.Space, error) {
 	space, err := f.Driver.Space(ctx)
-	space.Freeing = f.freeing.Add(-1) >= 0
-	if limit := f.full.Load(); space.Freeing || limit > 0 && int64(len(space.Snapshots)) > limit {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.freeing = slices.DeleteFunc(f.freeing, func(at time.Time) bool { return time.Since(at) > 3*time.Second })
+	if len(f.freeing) > 0 {
+		space.Freeing = f.freeing[0]
+	}
+	if limit := f.full.Load(); limit > 0 && int64(len(space.Snapshots)+len(f.freeing)) > limit {
 		space.Free = 0
 	}
 	return space, err

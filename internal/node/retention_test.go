@@ -123,6 +123,7 @@ func TestTheHoldStaysIfTheStoresHaveNoRoom(t *testing.T) {
 	require.NoError(t, err)
 	head := c.snapshot()
 	assert.Contains(t, c.awaitProblem("can't evacuate snapshot 1").Remedy, "keeps its hold")
+	assert.Contains(t, fmt.Sprint(c.report().Problems), "filled its share", "the source's operator is told too")
 	c.awaitHeld(whole.Pin.Snapshot.Tree().UUID, head.UUID)
 }
 

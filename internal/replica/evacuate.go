@@ -39,7 +39,7 @@ func (r *Replica) evacuate(ctx context.Context) {
 	failed := map[uint64]rest{}
 	defer func() {
 		for hold := range failed {
-			r.failures.Note(task(hold), "", nil)
+			r.stuck.Note(task(hold), "", nil)
 		}
 	}()
 	for ctx.Err() == nil {
@@ -47,7 +47,8 @@ func (r *Replica) evacuate(ctx context.Context) {
 		if !r.mu.AwaitFor(ctx, heartbeat, func() bool {
 			for hold := range failed {
 				if r.unusedLocked(hold) {
-					r.failures.Note(task(hold), "", nil)
+					r.stuck.Note(task(hold), "", nil)
+					r.mu.NotifyLocked()
 					delete(failed, hold)
 				}
 			}
@@ -63,7 +64,7 @@ func (r *Replica) evacuate(ctx context.Context) {
 		for hold, err := range failures {
 			if ctx.Err() == nil && !errors.Is(err, errPinsEnded) {
 				failed[hold] = rest{time.Now(), min(max(2*failed[hold].length, time.Second), longestRest)}
-				r.failures.Note(task(hold), remedy, err)
+				r.mu.Update(func() { r.stuck.Note(task(hold), remedy, err) })
 			}
 		}
 		// The next round must be planned on a state that shows this one.

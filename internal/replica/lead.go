@@ -109,8 +109,12 @@ func (r *Replica) word(state *control.State, history tree.History) *pb.SyncReque
 		}
 	}
 	delete(needs, 0)
+	var stuck *pb.Problem
+	if all := r.stuck.List(); len(all) > 0 {
+		stuck = all[0]
+	}
 	return &pb.SyncRequest{
-		Destination: r.cfg.Destination.Name, Head: pb.FromSnapshot(state.Head), Complete: state.Complete, Catalog: pb.FromHistory(history),
+		Destination: r.cfg.Destination.Name, Head: pb.FromSnapshot(state.Head), Complete: state.Complete, Catalog: pb.FromHistory(history), Stuck: stuck,
 		Needs: slices.SortedFunc(maps.Values(needs), func(a, b *pb.Need) int { return cmp.Compare(a.Hold, b.Hold) }),
 	}
 }

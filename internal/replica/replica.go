@@ -43,7 +43,8 @@ type Replica struct {
 	receiver *transfer.Receiver
 	source   *remote
 	// Neighbours repeat each other's failures, but each finds the link's for itself.
-	failures, linkFailure trouble.Log
+	// Those of evacuation are told to the source, and reach everyone in its report.
+	failures, linkFailure, stuck trouble.Log
 
 	mu         monitor.Monitor
 	history    tree.History   // the catalog's snapshots

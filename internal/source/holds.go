@@ -181,6 +181,7 @@ func (s *daemon) release(ctx context.Context, choose func([]*pb.Hold) ([]*pb.Hol
 	going := map[uuid.UUID]bool{}
 	for _, h := range chosen {
 		going[uuid.MustParse(h.Uuid)] = true
+		s.space.coming += max(h.Bytes, 0)
 	}
 	s.held = slices.DeleteFunc(slices.Clone(s.held), func(h driver.Snapshot) bool { return going[h.UUID] })
 	s.space.stale = true

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/driver"
 	"farsnap/internal/durable"
 	"farsnap/internal/tree"
 	"farsnap/internal/tree/treetest"
@@ -84,6 +85,22 @@ func TestSecondsUntilFull(t *testing.T) {
 	assert.EqualValues(t, -1, secondsUntilFull(trend(10*time.Minute, 900, 1000)))
 	assert.EqualValues(t, -1, secondsUntilFull(trend(time.Second, 1000, 900)))
 	assert.EqualValues(t, -1, secondsUntilFull(nil))
+}
+
+func TestTheFloorWaitsForReleasesButNotForEver(t *testing.T) {
+	const floor = 100
+	st := spaceState{last: driver.Space{Free: 40, Held: 500}}
+	released := func(bytes int64) { st.last.Freeing, st.coming = time.Now(), st.coming+bytes }
+	assert.True(t, st.mustBreak(floor))
+	assert.False(t, st.mustBreak(40))
+
+	released(1)
+	assert.False(t, st.mustBreak(floor))
+	assert.False(t, st.mustBreak(floor), "that release may free more than was measured")
+	released(60)
+	assert.False(t, st.mustBreak(floor), "the earlier has shown, and this one may be enough")
+	released(1)
+	assert.True(t, st.mustBreak(floor), "all have shown but one, which can't be enough")
 }
 
 func TestADamagedLedgerIsLostAndANewerOneRefused(t *testing.T) {

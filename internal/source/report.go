@@ -120,6 +120,9 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 			if heard = c.heard; c.conflict != nil {
 				problems = append(problems, c.conflict)
 			}
+			if c.stuck != nil {
+				problems = append(problems, c.stuck)
+			}
 		}
 		if silence := time.Since(heard); silence > silenceLimit {
 			add(fmt.Sprintf("check the link and its catalog nodes; if it is gone for good, run `farsnap holds retire %s`", name),

@@ -28,6 +28,10 @@ type spaceState struct {
 	// figures.
 	stale    bool
 	releases int
+	// While free space is below the floor: since when the source has been waiting for
+	// earlier releases to show, and the most that the later ones can free.
+	lowSince time.Time
+	coming   int64
 	trend    []freeSample // one for each measureInterval of the trendWindow at most
 }
 
@@ -131,13 +135,35 @@ func (s *daemon) toEvacuateLocked(d *pb.DestinationLedger) (holds []uint64, coun
 	return holds, count
 }
 
+// mustBreak reports whether free space is below the floor, and will stay so when
+// the file system has freed all that was released. It waits only for the releases
+// from before it began to, since a busy source always has later ones under way.
+func (st *spaceState) mustBreak(floor int64) bool {
+	space := st.last
+	switch {
+	case space.Free >= floor:
+		st.lowSince = time.Time{}
+		return false
+	case space.Held == 0 || st.stale:
+		return false
+	case space.Freeing.IsZero():
+		return true
+	case space.Freeing.Before(st.lowSince):
+		return false
+	case !st.lowSince.IsZero() && space.Free+st.coming < floor:
+		return true
+	}
+	st.lowSince, st.coming = time.Now(), 0
+	return false
+}
+
 // defendFloor breaks the oldest hold if free space is below the operator's floor.
 func (s *daemon) defendFloor(ctx context.Context) error {
 	broken, err := s.release(ctx, func(holds []*pb.Hold) ([]*pb.Hold, error) {
-		space := s.space.last
-		if space.Free >= int64(s.cfg.FreeFloor) || space.Held == 0 || space.Freeing || s.space.stale {
+		if !s.space.mustBreak(int64(s.cfg.FreeFloor)) {
 			return nil, nil
 		}
+		s.space.lowSince = time.Time{} // The next wait takes in this release.
 		return chooseBreak(holds, &pb.BreakRequest{})
 	})
 	for _, h := range broken {

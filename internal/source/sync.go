@@ -28,7 +28,8 @@ type contact struct {
 	incomplete bool   // its last word was not complete
 	term       uint64 // of its last word
 	conflict   *pb.Problem
-	takeOver   bool // the operator has said to continue its history
+	stuck      *pb.Problem // see pb.SyncRequest
+	takeOver   bool        // the operator has said to continue its history
 }
 
 // Sync implements pb.SourceServer.
@@ -41,7 +42,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 			s.contacts[req.Destination] = c
 		}
 		if c != nil {
-			c.heard = began
+			c.heard, c.stuck = began, req.Stuck
 		}
 	})
 	if c == nil {

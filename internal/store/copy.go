@@ -211,7 +211,7 @@ func (s *Store) leaveSite(ctx context.Context, r *roster) error {
 	}
 	// Keep has been refused here since before now, so this sees every label.
 	for claim := range s.disk.Claims() {
-		if _, err := s.keepAgain(ctx, r, claim); err != nil {
+		if _, err := s.keepAgain(ctx, r, claim, 0); err != nil {
 			return err
 		}
 	}

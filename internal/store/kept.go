@@ -48,7 +48,7 @@ func (s *Store) keep(ctx context.Context, claim disk.Claim, ids []block.ID, send
 type checkedClaim struct{ labels, lost int }
 
 // repairKept sees that this store's kept blocks have their two copies, after any
-// store has come, gone or restarted, and after damage here. A claim that has grown
+// store has come, gone or restarted, and after damage here. What a claim has gained
 // is checked once it is quiet, since the other copy may have been lost just before
 // this one was made.
 func (s *Store) repairKept(ctx context.Context) {
@@ -64,13 +64,16 @@ func (s *Store) repairKept(ctx context.Context) {
 		if now == state && time.Since(quiet) < s.timing.keptLost {
 			continue
 		}
+		if now != state {
+			clear(checked)
+		}
 		claims := s.disk.Claims()
 		var failure, loss error
 		for claim, labels := range claims {
 			if now != state || labels != checked[claim].labels && labels == earlier[claim] {
 				s.keptDue.Store(true)
-				lost, err := s.keepAgain(ctx, r, claim)
-				if checked[claim] = (checkedClaim{labels, lost}); err != nil {
+				lost, err := s.keepAgain(ctx, r, claim, checked[claim].labels)
+				if checked[claim] = (checkedClaim{labels, checked[claim].lost + lost}); err != nil {
 					failure = err
 				}
 			}
@@ -97,16 +100,16 @@ func (s *Store) keptState(r *roster) string {
 	return string(state)
 }
 
-// keepAgain repeats Keep for what is labelled here with a claim, and returns how
-// many of the blocks exist nowhere.
-func (s *Store) keepAgain(ctx context.Context, r *roster, claim disk.Claim) (lost int, failure error) {
+// keepAgain repeats Keep for what is labelled here with a claim, but for the first
+// skip labels, and returns how many of the blocks exist nowhere.
+func (s *Store) keepAgain(ctx context.Context, r *roster, claim disk.Claim, skip int) (lost int, failure error) {
 	k := newKeeper(s.site, r.site, claim.Pins())
 	for i, m := range k.stores {
 		if slices.ContainsFunc(r.others(), func(p *peer) bool { return p.name == m.Name && p.lost(0) }) {
 			k.silence[i] = errors.New("it doesn't answer")
 		}
 	}
-	err := s.disk.Labelled(claim, func(ids []block.ID) error {
+	err := s.disk.Labelled(claim, skip, func(ids []block.ID) error {
 		attempt, cancel := context.WithTimeout(ctx, repairTimeout)
 		defer cancel()
 		gone, err := k.keep(attempt, ids)
@@ -147,7 +150,7 @@ func (s *Store) releaseKept(ctx context.Context) {
 func (s *Store) scrubKept(ctx context.Context) {
 	for monitor.Sleep(ctx, s.timing.scrub) {
 		for claim := range s.disk.Claims() {
-			walk := func(fn func([]block.ID) error) error { return s.disk.Labelled(claim, fn) }
+			walk := func(fn func([]block.ID) error) error { return s.disk.Labelled(claim, 0, fn) }
 			_ = s.verify(ctx, walk, func(*pb.StoreAudit) error { return nil })
 		}
 	}

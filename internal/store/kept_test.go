@@ -84,7 +84,7 @@ func TestKeptBlocksOutliveStoresAndDamage(t *testing.T) {
 		for _, n := range r.live() {
 			here := map[block.ID]bool{}
 			for claim := range n.disk.Claims() {
-				_ = n.disk.Labelled(claim, func(ids []block.ID) error {
+				_ = n.disk.Labelled(claim, 0, func(ids []block.ID) error {
 					for _, id := range ids {
 						_, _, here[id] = n.disk.Get(id)
 					}
@@ -152,11 +152,12 @@ func TestKeepRefusesPastItsShare(t *testing.T) {
 func TestKeptCopyThatWasLostEarlyIsRepaired(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2, 1)
-	ids := mixed()
 	claim, err := disk.NewClaim([]string{r.pin()})
 	require.NoError(t, err)
-	require.NoError(t, r.nodes[0].keep(r.ctx, claim, ids, nil))
-	r.eventually("the other copy", func() bool { return r.nodes[1].Report().KeptBytes == r.nodes[0].Report().KeptBytes })
+	for range 3 { // The claim grows after it has been checked.
+		require.NoError(t, r.nodes[0].keep(r.ctx, claim, mixed(), nil))
+		r.eventually("the other copy", func() bool { return r.nodes[1].Report().KeptBytes == r.nodes[0].Report().KeptBytes })
+	}
 }
 
 func TestKeepWaitsForASecondStore(t *testing.T) {

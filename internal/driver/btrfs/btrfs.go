@@ -81,7 +81,9 @@ func Open(cfg config.Btrfs) (*Driver, error) {
 		err = d.beginWitnessing(holds)
 	}
 	if err == nil {
-		d.freeing.ids, err = deletedSubvolumes(d.dir) // any of them may be an earlier run's
+		var deleted []uint64
+		deleted, err = deletedSubvolumes(d.dir)
+		d.freeing.add(deleted...) // any of them may be an earlier run's
 	}
 	if err != nil {
 		d.dir.Close()

@@ -4,36 +4,49 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 )
 
 // freeing tracks released snapshots until their space is back. btrfs cleans up
 // after a deleted subvolume in the background, once no file in it is open.
 type freeing struct {
-	mu  sync.Mutex
-	ids []uint64
+	mu       sync.Mutex
+	releases []release // oldest first
 }
 
-func (f *freeing) add(id uint64) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.ids = append(f.ids, id)
+type release struct {
+	id uint64
+	at time.Time
 }
 
-// check reports whether any is left.
-func (f *freeing) check(dir *os.File) (bool, error) {
+func (f *freeing) add(ids ...uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if len(f.ids) == 0 {
-		return false, nil
+	for _, id := range ids {
+		f.releases = append(f.releases, release{id, time.Now()})
+	}
+}
+
+// check returns the time of the oldest that is left, or zero.
+func (f *freeing) check(dir *os.File) (oldest time.Time, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	before := len(f.releases)
+	if before == 0 {
+		return oldest, nil
 	}
 	deleted, err := deletedSubvolumes(dir)
 	if err != nil {
-		return false, err
+		return oldest, err
 	}
-	if f.ids = slices.DeleteFunc(f.ids, func(id uint64) bool { return !slices.Contains(deleted, id) }); len(f.ids) > 0 {
-		return true, nil
+	f.releases = slices.DeleteFunc(f.releases, func(r release) bool { return !slices.Contains(deleted, r.id) })
+	if len(f.releases) > 0 {
+		oldest = f.releases[0].at
 	}
-	return false, commit(dir) // Only then does statfs count the last extents as free.
+	if len(f.releases) < before {
+		err = commit(dir) // Only then does statfs count the last extents as free.
+	}
+	return oldest, err
 }
 
 // deletedSubvolumes returns the ids of those that await cleaning up.

@@ -99,16 +99,16 @@ func TestSpaceAgreesWithWhatAReleaseFrees(t *testing.T) {
 	shell(t, fs.Subvolume, "find . -type f -delete")
 	h.Take()
 	before := measured(t, h)
-	require.False(t, before.Freeing)
+	require.Zero(t, before.Freeing)
 	r, err := h.Driver.Open(t.Context(), a.UUID, a.Ref("0"))
 	require.NoError(t, err)
 	h.Release(a)
 	fs.Btrfs("filesystem", "sync", fs.Mount)
-	require.True(t, measured(t, h).Freeing, "while a file is open")
+	require.NotZero(t, measured(t, h).Freeing, "while a file is open")
 	require.NoError(t, r.Close())
 	fs.Btrfs("filesystem", "sync", fs.Mount) // wakes the cleaner
 	after := measured(t, h)
-	for deadline := time.Now().Add(2 * time.Minute); after.Freeing && time.Now().Before(deadline); after = measured(t, h) {
+	for deadline := time.Now().Add(2 * time.Minute); !after.Freeing.IsZero() && time.Now().Before(deadline); after = measured(t, h) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	require.InEpsilon(t, after.Free-before.Free, before.Held, 0.15) // Held is sampled, and counts leaves too.

@@ -125,9 +125,11 @@ func (d *Disk) Claims() map[Claim]int {
 	return counts
 }
 
-// Labelled gives fn the blocks of a claim, present or not, until it fails.
-func (d *Disk) Labelled(claim Claim, fn func([]block.ID) error) error {
-	for _, name := range d.claims.names(claim) {
+// Labelled gives fn the blocks of a claim, present or not, until it fails. It skips
+// that many labels, which stay in the order of their making until Stats.Doubts rises.
+func (d *Disk) Labelled(claim Claim, skip int, fn func([]block.ID) error) error {
+	names := d.claims.names(claim)
+	for _, name := range names[min(skip, len(names)):] {
 		var l *label
 		err := d.view(func(x *index) error { l = x.label(name); return nil })
 		if err == nil && l != nil {

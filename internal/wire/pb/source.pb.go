@@ -32,7 +32,8 @@ type SyncRequest struct {
 	Catalog     []*Snapshot            `protobuf:"bytes,5,rep,name=catalog,proto3" json:"catalog,omitempty"`    // what the calling node has, oldest first
 	Last        *SyncReply             `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
 	// Changes whenever a node takes the lead, and so with every restore.
-	Term          uint64 `protobuf:"fixed64,7,opt,name=term,proto3" json:"term,omitempty"`
+	Term          uint64   `protobuf:"fixed64,7,opt,name=term,proto3" json:"term,omitempty"`
+	Stuck         *Problem `protobuf:"bytes,8,opt,name=stuck,proto3" json:"stuck,omitempty"` // one of the evacuations that have failed, if any has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +115,13 @@ func (x *SyncRequest) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *SyncRequest) GetStuck() *Problem {
+	if x != nil {
+		return x.Stuck
+	}
+	return nil
 }
 
 // Need is one snapshot that the source must hold, and why.
@@ -1195,7 +1203,7 @@ const file_source_proto_rawDesc = "" +
 	"\n" +
 	"\fsource.proto\x12\n" +
 	"farsnap.v1\x1a\fcommon.proto\x1a\n" +
-	"link.proto\"\x8c\x02\n" +
+	"link.proto\"\xb7\x02\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
 	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v1.SnapshotR\x04head\x12&\n" +
@@ -1203,7 +1211,8 @@ const file_source_proto_rawDesc = "" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x12.\n" +
 	"\acatalog\x18\x05 \x03(\v2\x14.farsnap.v1.SnapshotR\acatalog\x12)\n" +
 	"\x04last\x18\x06 \x01(\v2\x15.farsnap.v1.SyncReplyR\x04last\x12\x12\n" +
-	"\x04term\x18\a \x01(\x06R\x04term\"A\n" +
+	"\x04term\x18\a \x01(\x06R\x04term\x12)\n" +
+	"\x05stuck\x18\b \x01(\v2\x13.farsnap.v1.ProblemR\x05stuck\"A\n" +
 	"\x04Need\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\x04R\x04hold\x12%\n" +
 	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v1.ClaimR\x04pins\"I\n" +
@@ -1346,50 +1355,51 @@ var file_source_proto_depIdxs = []int32{
 	1,  // 1: farsnap.v1.SyncRequest.needs:type_name -> farsnap.v1.Need
 	17, // 2: farsnap.v1.SyncRequest.catalog:type_name -> farsnap.v1.Snapshot
 	3,  // 3: farsnap.v1.SyncRequest.last:type_name -> farsnap.v1.SyncReply
-	2,  // 4: farsnap.v1.Need.pins:type_name -> farsnap.v1.Claim
-	17, // 5: farsnap.v1.SyncReply.offer:type_name -> farsnap.v1.Snapshot
-	17, // 6: farsnap.v1.SyncReply.path:type_name -> farsnap.v1.Snapshot
-	18, // 7: farsnap.v1.SyncReply.conflict:type_name -> farsnap.v1.Problem
-	17, // 8: farsnap.v1.TakeReply.snapshot:type_name -> farsnap.v1.Snapshot
-	10, // 9: farsnap.v1.HoldsReply.holds:type_name -> farsnap.v1.Hold
-	2,  // 10: farsnap.v1.Hold.pins:type_name -> farsnap.v1.Claim
-	17, // 11: farsnap.v1.SourceReport.newest:type_name -> farsnap.v1.Snapshot
-	13, // 12: farsnap.v1.SourceReport.destinations:type_name -> farsnap.v1.DestinationReport
-	12, // 13: farsnap.v1.SourceReport.last_scan:type_name -> farsnap.v1.FoldReport
-	12, // 14: farsnap.v1.SourceReport.last_fold:type_name -> farsnap.v1.FoldReport
-	19, // 15: farsnap.v1.SourceReport.link:type_name -> farsnap.v1.LinkReport
-	18, // 16: farsnap.v1.SourceReport.problems:type_name -> farsnap.v1.Problem
-	10, // 17: farsnap.v1.SourceReport.holds:type_name -> farsnap.v1.Hold
-	17, // 18: farsnap.v1.DestinationReport.acknowledged:type_name -> farsnap.v1.Snapshot
-	17, // 19: farsnap.v1.DestinationReport.offer:type_name -> farsnap.v1.Snapshot
-	18, // 20: farsnap.v1.DestinationReport.conflict:type_name -> farsnap.v1.Problem
-	16, // 21: farsnap.v1.SourceLedger.destinations:type_name -> farsnap.v1.SourceLedger.DestinationsEntry
-	17, // 22: farsnap.v1.DestinationLedger.acknowledged:type_name -> farsnap.v1.Snapshot
-	17, // 23: farsnap.v1.DestinationLedger.offer:type_name -> farsnap.v1.Snapshot
-	1,  // 24: farsnap.v1.DestinationLedger.needs:type_name -> farsnap.v1.Need
-	17, // 25: farsnap.v1.DestinationLedger.adopted:type_name -> farsnap.v1.Snapshot
-	15, // 26: farsnap.v1.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v1.DestinationLedger
-	0,  // 27: farsnap.v1.Source.Sync:input_type -> farsnap.v1.SyncRequest
-	4,  // 28: farsnap.v1.Source.Lend:input_type -> farsnap.v1.TunnelData
-	20, // 29: farsnap.v1.Source.Report:input_type -> farsnap.v1.Empty
-	5,  // 30: farsnap.v1.Source.Take:input_type -> farsnap.v1.TakeRequest
-	20, // 31: farsnap.v1.Source.Holds:input_type -> farsnap.v1.Empty
-	8,  // 32: farsnap.v1.Source.Break:input_type -> farsnap.v1.BreakRequest
-	7,  // 33: farsnap.v1.Source.Forget:input_type -> farsnap.v1.DestinationRequest
-	7,  // 34: farsnap.v1.Source.TakeOver:input_type -> farsnap.v1.DestinationRequest
-	3,  // 35: farsnap.v1.Source.Sync:output_type -> farsnap.v1.SyncReply
-	4,  // 36: farsnap.v1.Source.Lend:output_type -> farsnap.v1.TunnelData
-	11, // 37: farsnap.v1.Source.Report:output_type -> farsnap.v1.SourceReport
-	6,  // 38: farsnap.v1.Source.Take:output_type -> farsnap.v1.TakeReply
-	9,  // 39: farsnap.v1.Source.Holds:output_type -> farsnap.v1.HoldsReply
-	9,  // 40: farsnap.v1.Source.Break:output_type -> farsnap.v1.HoldsReply
-	9,  // 41: farsnap.v1.Source.Forget:output_type -> farsnap.v1.HoldsReply
-	20, // 42: farsnap.v1.Source.TakeOver:output_type -> farsnap.v1.Empty
-	35, // [35:43] is the sub-list for method output_type
-	27, // [27:35] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	18, // 4: farsnap.v1.SyncRequest.stuck:type_name -> farsnap.v1.Problem
+	2,  // 5: farsnap.v1.Need.pins:type_name -> farsnap.v1.Claim
+	17, // 6: farsnap.v1.SyncReply.offer:type_name -> farsnap.v1.Snapshot
+	17, // 7: farsnap.v1.SyncReply.path:type_name -> farsnap.v1.Snapshot
+	18, // 8: farsnap.v1.SyncReply.conflict:type_name -> farsnap.v1.Problem
+	17, // 9: farsnap.v1.TakeReply.snapshot:type_name -> farsnap.v1.Snapshot
+	10, // 10: farsnap.v1.HoldsReply.holds:type_name -> farsnap.v1.Hold
+	2,  // 11: farsnap.v1.Hold.pins:type_name -> farsnap.v1.Claim
+	17, // 12: farsnap.v1.SourceReport.newest:type_name -> farsnap.v1.Snapshot
+	13, // 13: farsnap.v1.SourceReport.destinations:type_name -> farsnap.v1.DestinationReport
+	12, // 14: farsnap.v1.SourceReport.last_scan:type_name -> farsnap.v1.FoldReport
+	12, // 15: farsnap.v1.SourceReport.last_fold:type_name -> farsnap.v1.FoldReport
+	19, // 16: farsnap.v1.SourceReport.link:type_name -> farsnap.v1.LinkReport
+	18, // 17: farsnap.v1.SourceReport.problems:type_name -> farsnap.v1.Problem
+	10, // 18: farsnap.v1.SourceReport.holds:type_name -> farsnap.v1.Hold
+	17, // 19: farsnap.v1.DestinationReport.acknowledged:type_name -> farsnap.v1.Snapshot
+	17, // 20: farsnap.v1.DestinationReport.offer:type_name -> farsnap.v1.Snapshot
+	18, // 21: farsnap.v1.DestinationReport.conflict:type_name -> farsnap.v1.Problem
+	16, // 22: farsnap.v1.SourceLedger.destinations:type_name -> farsnap.v1.SourceLedger.DestinationsEntry
+	17, // 23: farsnap.v1.DestinationLedger.acknowledged:type_name -> farsnap.v1.Snapshot
+	17, // 24: farsnap.v1.DestinationLedger.offer:type_name -> farsnap.v1.Snapshot
+	1,  // 25: farsnap.v1.DestinationLedger.needs:type_name -> farsnap.v1.Need
+	17, // 26: farsnap.v1.DestinationLedger.adopted:type_name -> farsnap.v1.Snapshot
+	15, // 27: farsnap.v1.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v1.DestinationLedger
+	0,  // 28: farsnap.v1.Source.Sync:input_type -> farsnap.v1.SyncRequest
+	4,  // 29: farsnap.v1.Source.Lend:input_type -> farsnap.v1.TunnelData
+	20, // 30: farsnap.v1.Source.Report:input_type -> farsnap.v1.Empty
+	5,  // 31: farsnap.v1.Source.Take:input_type -> farsnap.v1.TakeRequest
+	20, // 32: farsnap.v1.Source.Holds:input_type -> farsnap.v1.Empty
+	8,  // 33: farsnap.v1.Source.Break:input_type -> farsnap.v1.BreakRequest
+	7,  // 34: farsnap.v1.Source.Forget:input_type -> farsnap.v1.DestinationRequest
+	7,  // 35: farsnap.v1.Source.TakeOver:input_type -> farsnap.v1.DestinationRequest
+	3,  // 36: farsnap.v1.Source.Sync:output_type -> farsnap.v1.SyncReply
+	4,  // 37: farsnap.v1.Source.Lend:output_type -> farsnap.v1.TunnelData
+	11, // 38: farsnap.v1.Source.Report:output_type -> farsnap.v1.SourceReport
+	6,  // 39: farsnap.v1.Source.Take:output_type -> farsnap.v1.TakeReply
+	9,  // 40: farsnap.v1.Source.Holds:output_type -> farsnap.v1.HoldsReply
+	9,  // 41: farsnap.v1.Source.Break:output_type -> farsnap.v1.HoldsReply
+	9,  // 42: farsnap.v1.Source.Forget:output_type -> farsnap.v1.HoldsReply
+	20, // 43: farsnap.v1.Source.TakeOver:output_type -> farsnap.v1.Empty
+	36, // [36:44] is the sub-list for method output_type
+	28, // [28:36] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_source_proto_init() }
