@@ -25,6 +25,7 @@ type Batch struct {
 	catalog *Catalog
 	db      *database
 	base    tree.Snapshot
+	stored  *tableSet // has the base
 	number  uint64
 	mode    Mode
 
@@ -87,6 +88,9 @@ func (c *Catalog) Begin(ctx context.Context, number uint64, mode Mode) (*Batch, 
 	} else {
 		err = c.purge(ctx, db)
 	}
+	if err == nil {
+		b.stored, err = c.newTableSet()
+	}
 	if err != nil {
 		b.Close()
 		return nil, err
@@ -101,12 +105,16 @@ func (b *Batch) Base() tree.Snapshot { return b.base }
 // may run at once, and their ranges must not overlap. In mode Full the ranges
 // must cover the whole tree. After an error, the batch can only be closed.
 func (b *Batch) Write(r Range, fill func(put func(key, value []byte) error) error) error {
+	return b.write(r, func(w *writer) error { return fill(w.put) })
+}
+
+func (b *Batch) write(r Range, fill func(*writer) error) error {
 	w, err := b.newWriter(r)
 	if err != nil {
 		return err
 	}
 	defer w.close()
-	if err := fill(w.put); err != nil {
+	if err := fill(w); err != nil {
 		return err
 	}
 	if err := w.finish(); err != nil {
@@ -153,6 +161,9 @@ func (b *Batch) Commit(ctx context.Context, s tree.Snapshot) error {
 func (b *Batch) Close() {
 	for _, path := range b.tables {
 		_ = b.catalog.fs.Remove(path) // Open clears away any that stay.
+	}
+	if b.stored != nil {
+		b.stored.close()
 	}
 	b.catalog.release()
 	<-b.catalog.writing

@@ -19,17 +19,20 @@ const stepsBeforeSeek = 8
 type cursor struct {
 	catalog          *Catalog
 	it               *pebble.Iterator
-	held             bool // whether close releases the database
+	bulk             *bulkReader // if set, it chooses `it` at each move
+	held             bool        // whether close releases the database
 	seek, limit, key []byte
 }
 
 // newCursor returns a view of the database as it is now.
-func (c *Catalog) newCursor() (*cursor, error) {
+func (c *Catalog) newCursor() (*cursor, error) { return c.openCursor(nil) }
+
+func (c *Catalog) openCursor(options *pebble.IterOptions) (*cursor, error) {
 	db, err := c.acquire()
 	if err != nil {
 		return nil, err
 	}
-	it, err := db.NewIter(nil)
+	it, err := db.NewIter(options)
 	if err != nil {
 		c.release()
 		return nil, err
@@ -44,6 +47,10 @@ func (c *cursor) clone() (*cursor, error) {
 }
 
 func (c *cursor) close() {
+	if c.bulk != nil {
+		c.bulk.closeWindow()
+		c.it = c.bulk.cached
+	}
 	_ = c.it.Close() // It repeats the last read's error.
 	if c.held {
 		c.catalog.release()
@@ -57,13 +64,47 @@ func (c *cursor) before(state pebble.IterValidityState, limit []byte) bool {
 }
 
 func (c *cursor) seekTo(key, limit []byte) bool {
-	return bytes.Compare(key, limit) < 0 && c.before(c.it.SeekGEWithLimit(key, limit), limit)
+	for bytes.Compare(key, limit) < 0 {
+		var end []byte
+		if c.bulk != nil {
+			if c.it, end = c.bulk.iteratorAt(key); c.bulk.err != nil {
+				return false
+			}
+		}
+		if state := c.it.SeekGEWithLimit(key, limit); !c.reached(state, end) {
+			return c.before(state, limit)
+		}
+		key = end
+	}
+	return false
 }
 
-func (c *cursor) next(limit []byte) bool { return c.before(c.it.NextWithLimit(limit), limit) }
+func (c *cursor) next(limit []byte) bool {
+	var end []byte
+	if c.bulk != nil {
+		if c.it == c.bulk.cached {
+			return c.seekTo(append(bytes.Clone(c.it.Key()), 0), limit)
+		}
+		end = c.bulk.open.Hi
+	}
+	if state := c.it.NextWithLimit(limit); !c.reached(state, end) {
+		return c.before(state, limit)
+	}
+	return c.seekTo(end, limit)
+}
+
+// reached reports whether a move ran into the end of a bulk reader's window.
+func (c *cursor) reached(state pebble.IterValidityState, end []byte) bool {
+	return end != nil && state == pebble.IterExhausted && c.it.Error() == nil
+}
 
 // err tells a failed move from one that found nothing.
-func (c *cursor) err() error { return c.catalog.check(c.it.Error()) }
+func (c *cursor) err() error {
+	if c.bulk != nil && c.bulk.err != nil {
+		return c.catalog.check(c.bulk.err)
+	}
+	return c.catalog.check(c.it.Error())
+}
 
 // each calls fn for the stored keys from lo to hi, while it returns true.
 func (c *cursor) each(lo, hi []byte, fn func(stored, value []byte) bool) error {

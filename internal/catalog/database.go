@@ -28,6 +28,7 @@ var anyFormatDir = regexp.MustCompile(`^v[0-9]+$`)
 // database is an open Pebble, with the options of the tables that it ingests.
 type database struct {
 	*pebble.DB
+	options      *pebble.Options
 	tableOptions sstable.WriterOptions
 }
 
@@ -54,7 +55,7 @@ func (c *Catalog) openDatabase() (*database, error) {
 		_ = db.Close()
 		return nil, err
 	}
-	return &database{db, options.MakeWriterOptions(0, db.TableFormat())}, nil
+	return &database{db, c.pebbleOptions(), options.MakeWriterOptions(0, db.TableFormat())}, nil
 }
 
 // removeDatabase moves the database into the scratch directory before deleting
@@ -87,6 +88,15 @@ func (o orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		}
 	}
 	return o.FS.Create(name, category)
+}
+
+// Open shows Pebble its record of the last options as empty. That file has no
+// checksum, so damage to it would pass for a mistake in ours.
+func (o orderedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(o.PathBase(name), "OPTIONS-") {
+		return vfs.NewMemFile(nil), nil
+	}
+	return o.FS.Open(name, options...)
 }
 
 func (c *Catalog) scratchPath() string {

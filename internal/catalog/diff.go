@@ -38,16 +38,24 @@ func (s span) changes() Range {
 // From the zero snapshot, that is all of them. Otherwise the cost follows the
 // changes between the two. The slices are good until fn returns.
 func (c *Catalog) Diff(ctx context.Context, from, to tree.Snapshot, r Range, fn func(key, value []byte) bool) error {
-	if from.Number == 0 {
-		cur, err := c.newCursor()
-		if err != nil {
-			return err
-		}
-		defer cur.close()
-		if err := cur.expect(to); err != nil {
-			return err
-		}
-		return cur.scanTree(r, to.Number, fn)
+	// A whole tree and one snapshot's changes are stored in order, and need no merging.
+	if from.Number == 0 || from.Number+1 == to.Number {
+		return c.readBulk(func(cur *cursor) error {
+			if err := cur.expect(to); err != nil {
+				return err
+			}
+			if from.Number == 0 {
+				return cur.scanTree(r, to.Number, fn)
+			}
+			if err := cmp.Or(cur.expect(from), ctx.Err()); err != nil {
+				return err
+			}
+			end := span{to.Number, to.Number}.changes().Hi
+			if len(r.Hi) > 0 {
+				end = changeKey(nil, to.Number, r.Hi)
+			}
+			return cur.each(changeKey(nil, to.Number, r.Lo), end, func(stored, value []byte) bool { return fn(stored[9:], value) })
+		})
 	}
 	err := c.eachChange(ctx, from, to, r, func(cur *cursor, ch change) error {
 		// A version differs from the one before it, so only a record that was written
@@ -80,24 +88,25 @@ func (ch change) size() int { return 64 + len(ch.key) + len(ch.value) }
 // eachChange calls fn, in key order, for the records in r that were written after
 // `from` and up to `to`. It lends fn a cursor on the view that it reads.
 func (c *Catalog) eachChange(ctx context.Context, from, to tree.Snapshot, r Range, fn func(*cursor, change) error) error {
-	cur, err := c.newCursor()
-	if err != nil {
-		return err
-	}
-	defer cur.close()
-	if err := cmp.Or(cur.expect(to), cur.expect(from)); err != nil {
-		return err
-	}
-	if from.Number > to.Number {
-		return fmt.Errorf("no diff leads back from snapshot %d to %d", from.Number, to.Number)
-	}
+	return c.readBulk(func(cur *cursor) error {
+		if err := cmp.Or(cur.expect(to), cur.expect(from)); err != nil {
+			return err
+		}
+		if from.Number > to.Number {
+			return fmt.Errorf("no diff leads back from snapshot %d to %d", from.Number, to.Number)
+		}
+		return cur.eachChange(ctx, span{from.Number + 1, to.Number}, r, fn)
+	})
+}
+
+func (c *cursor) eachChange(ctx context.Context, snapshots span, r Range, fn func(*cursor, change) error) error {
 	for {
-		changes, rest, err := cur.changes(span{from.Number + 1, to.Number}, r)
+		changes, rest, err := c.changes(snapshots, r)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		for _, ch := range changes {
-			if err := fn(cur, ch); err != nil {
+			if err := fn(c, ch); err != nil {
 				return err
 			}
 		}

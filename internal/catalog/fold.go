@@ -55,17 +55,12 @@ func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(drive
 	if err != nil {
 		return err
 	}
-	err = inParallel(ctx, AllWorkers(), Range{}.Cut(records.Splits(maxSplits)), func(r Range) error {
-		old, err := b.catalog.newCursor()
-		if err != nil {
-			return err
-		}
-		defer old.close()
-		return b.Write(r, func(put func(key, value []byte) error) error {
+	err = inParallel(ctx, min(AllWorkers(), records.Merges()), Range{}.Cut(records.Splits(maxSplits)), func(r Range) error {
+		return b.write(r, func(w *writer) error {
 			if b.mode == Changes {
-				put = b.inherit(old, put)
+				return mergeRecords(records, r, b.inherit(w))
 			}
-			return mergeRecords(records, r, put)
+			return mergeRecords(records, r, w.put)
 		})
 	})
 	switch {

@@ -132,33 +132,38 @@ func (c *Catalog) sweep(ctx context.Context, db *database, snapshots span) error
 	if err != nil {
 		return err
 	}
-	return inParallel(ctx, max(Workers()/3, 1), whole.Cut(splits), func(r Range) (err error) {
-		for ; r.Lo != nil && err == nil; err = cmp.Or(err, ctx.Err()) {
-			r.Lo, err = c.sweepChunk(db, snapshots, r)
-		}
+	// The tables must show what has been dropped and pruned so far.
+	if err := db.Flush(); err != nil {
 		return err
+	}
+	set, err := c.newTableSet()
+	if err != nil {
+		return err
+	}
+	defer set.close()
+	list, err := set.view.snapshots()
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, max(Workers()/3, 1), whole.Cut(splits), func(r Range) error {
+		return set.read(func(cur *cursor) (err error) {
+			for ; r.Lo != nil && err == nil; err = cmp.Or(err, ctx.Err()) {
+				r.Lo, err = cur.sweepChunk(db, list, snapshots, r)
+			}
+			return err
+		})
 	})
 }
 
-// sweepChunk takes a view of its own, so that a long sweep keeps no old tables.
-func (c *Catalog) sweepChunk(db *database, snapshots span, r Range) (rest []byte, err error) {
-	cur, err := c.newCursor()
-	if err != nil {
-		return nil, err
-	}
-	defer cur.close()
-	list, err := cur.snapshots()
-	if err != nil {
-		return nil, err
-	}
-	changes, rest, err := cur.changes(snapshots, r)
+func (c *cursor) sweepChunk(db *database, list []tree.Snapshot, snapshots span, r Range) (rest []byte, err error) {
+	changes, rest, err := c.changes(snapshots, r)
 	if err != nil || len(changes) == 0 {
 		return nil, err
 	}
 	batch := db.NewBatch()
 	defer batch.Close()
 	for _, ch := range changes {
-		if err := cur.prune(ch.key, list, batch); err != nil {
+		if err := c.prune(ch.key, list, batch); err != nil {
 			return nil, err
 		}
 	}
@@ -239,6 +244,9 @@ func (c *Catalog) purgeLocked(ctx context.Context, db *database) (err error) {
 		err = c.sweep(ctx, db, span{newest.Number + 1, math.MaxUint64 - 1})
 	} else {
 		err = c.deleteAll(db)
+	}
+	if err == nil {
+		err = db.Flush() // Bulk work reads only the tables.
 	}
 	c.leftovers.Store(err != nil)
 	return err

@@ -25,17 +25,14 @@ func (b *Batch) sortChanges(ctx context.Context, records *extsort.Sorter, fresh 
 	if err := sortFiles(ctx, files, produce, (*recorder).change); err != nil {
 		return err
 	}
-	err = inParallel(ctx, AllWorkers(), Range{}.Cut(files.Splits(4*AllWorkers())), func(r Range) error {
-		cur, err := b.catalog.newCursor()
-		if err != nil {
-			return err
-		}
-		defer cur.close()
-		res := resolver{old: cur, base: b.base.Number, fresh: fresh, records: records}
-		if err := files.Merge(r.Lo, r.Hi, res.add); err != nil {
-			return err
-		}
-		return res.flush()
+	err = inParallel(ctx, min(AllWorkers(), files.Merges()), Range{}.Cut(files.Splits(4*AllWorkers())), func(r Range) error {
+		return b.stored.read(func(cur *cursor) error {
+			res := resolver{old: cur, base: b.base.Number, fresh: fresh, records: records}
+			if err := files.Merge(r.Lo, r.Hi, res.add); err != nil {
+				return err
+			}
+			return res.flush()
+		})
 	})
 	if err != nil {
 		return err
@@ -131,21 +128,21 @@ func (r *resolver) flush() error {
 // inherit returns a put that first gives each file with unchanged contents the
 // version under its former name. That name is most often the same or near by, so
 // doing this as the records are written reads few blocks that the writer doesn't.
-func (b *Batch) inherit(old *cursor, put func(key, value []byte) error) func(key, value []byte) error {
+func (b *Batch) inherit(w *writer) func(key, value []byte) error {
 	var is, was tree.Attr
 	var encoded []byte
 	return func(key, value []byte) error {
 		if key[0] != NamesSpace || len(value) == 0 {
-			return put(key, value)
+			return w.put(key, value)
 		}
 		formerly, err := tree.DecodeAttr(value, &is, &tree.Usual)
 		if err != nil {
 			return err
 		}
 		if len(formerly) == 0 {
-			return put(key, value)
+			return w.put(key, value)
 		}
-		found, err := old.attr(formerly, b.base.Number, &was)
+		found, err := w.old.attr(formerly, b.base.Number, &was)
 		if err != nil {
 			return err
 		}
@@ -153,6 +150,6 @@ func (b *Batch) inherit(old *cursor, put func(key, value []byte) error) func(key
 			is.Version = was.Version
 		}
 		encoded = tree.AppendAttr(encoded[:0], &is, &tree.Usual)
-		return put(key, encoded)
+		return w.put(key, encoded)
 	}
 }

@@ -29,7 +29,7 @@ func (c *Catalog) CheckTables(ctx context.Context, progress func(doneBytes, tota
 	for _, table := range tables {
 		total += int64(table.Size)
 	}
-	options := c.pebbleOptions().MakeReaderOptions()
+	options := db.options.MakeReaderOptions()
 	var mu sync.Mutex
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(Workers())
@@ -38,7 +38,7 @@ func (c *Catalog) CheckTables(ctx context.Context, progress func(doneBytes, tota
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			path := c.fs.PathJoin(c.dir, formatDir, table.BackingSSTNum.String()+".sst")
+			path := c.tablePath(table)
 			err := c.checkTable(ctx, path, options)
 			if errors.Is(err, fs.ErrNotExist) && !db.uses(table) {
 				err = nil // compacted meanwhile
@@ -56,6 +56,10 @@ func (c *Catalog) CheckTables(ctx context.Context, progress func(doneBytes, tota
 	return checks.Wait()
 }
 
+func (c *Catalog) tablePath(table pebble.SSTableInfo) string {
+	return c.fs.PathJoin(c.dir, formatDir, table.BackingSSTNum.String()+".sst")
+}
+
 func (db *database) tables() ([]pebble.SSTableInfo, error) {
 	levels, err := db.SSTables()
 	return slices.Concat(levels...), err
@@ -63,7 +67,7 @@ func (db *database) tables() ([]pebble.SSTableInfo, error) {
 
 func (db *database) uses(table pebble.SSTableInfo) bool {
 	tables, _ := db.tables()
-	return slices.ContainsFunc(tables, func(t pebble.SSTableInfo) bool { return t.BackingSSTNum == table.BackingSSTNum })
+	return slices.ContainsFunc(tables, func(t pebble.SSTableInfo) bool { return sameTable(t, table) })
 }
 
 func (c *Catalog) checkTable(ctx context.Context, path string, options sstable.ReaderOptions) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -35,7 +36,7 @@ type writer struct {
 func (b *Batch) newWriter(r Range) (w *writer, err error) {
 	w = &writer{batch: b, keys: r, versions: b.newTable(), changes: b.newTable()}
 	if b.base.Number != 0 {
-		w.old, err = b.catalog.newCursor()
+		w.old, err = b.stored.newCursor()
 	}
 	return w, err
 }
@@ -160,15 +161,18 @@ func (w *writer) finish() error {
 type table struct {
 	batch  *Batch
 	writer *sstable.Writer // nil until the first record
-	memory objstorage.MemObj
+	memory *objstorage.MemObj
 }
+
+var spareTables = sync.Pool{New: func() any { return new(objstorage.MemObj) }}
 
 func (b *Batch) newTable() *table { return &table{batch: b} }
 
 func (t *table) set(key, value []byte) error {
 	if t.writer == nil {
+		t.memory = spareTables.Get().(*objstorage.MemObj)
 		t.memory.Abort() // This empties it.
-		t.writer = sstable.NewWriter(&t.memory, t.batch.db.tableOptions)
+		t.writer = sstable.NewWriter(t.memory, t.batch.db.tableOptions)
 	}
 	return t.writer.Set(key, value)
 }
@@ -178,6 +182,7 @@ func (t *table) finish() error {
 	if t.writer == nil {
 		return nil
 	}
+	defer spareTables.Put(t.memory)
 	err := t.writer.Close()
 	if t.writer = nil; err != nil {
 		return err

@@ -31,6 +31,12 @@ func (s *Sorter) Splits(parts int) [][]byte {
 	return slices.CompactFunc(splits, bytes.Equal)
 }
 
+// Merges returns how many merges may run at once, for them to take no more memory
+// than the buffers did.
+func (s *Sorter) Merges() int {
+	return max(s.buffers*s.bufferBytes/(blockBytes*max(len(s.runs), 1)), 1)
+}
+
 // Merge calls fn for each record from key lo up to but excluding hi, in key
 // order. An empty hi means no end. Equal keys come in any order. The slices are
 // good until fn returns. Merges may run at once.
@@ -134,6 +140,9 @@ func (r *runReader) load(b block) (err error) {
 	}
 	if uint32(xxh3.Hash(packed)) != b.checksum {
 		return fmt.Errorf("%s reads back other bytes than were written; check its disk", r.sorter.path)
+	}
+	if r.plain == nil {
+		r.plain = make([]byte, blockBytes+blockBytes/8) // A block ends with the record that fills it.
 	}
 	r.plain, err = s2.Decode(r.plain[:cap(r.plain)], packed)
 	return err

@@ -6,7 +6,6 @@ package extsort
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -24,12 +23,12 @@ const (
 
 // Sorter takes records with Add, then gives them back after Finish.
 type Sorter struct {
-	fs          vfs.FS
-	path        string
-	file        vfs.File
-	size        atomic.Int64
-	bufferBytes int
-	idle        chan *Buffer // holds every buffer that isn't being filled or spilled
+	fs                   vfs.FS
+	path                 string
+	file                 vfs.File
+	size                 atomic.Int64
+	buffers, bufferBytes int
+	idle                 chan *Buffer // holds every buffer that isn't being filled or spilled
 
 	mu   sync.Mutex
 	runs [][]block
@@ -51,7 +50,7 @@ func New(fs vfs.FS, path string, buffers, bufferBytes int) (*Sorter, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Sorter{fs: fs, path: path, file: file, bufferBytes: bufferBytes, idle: make(chan *Buffer, buffers)}
+	s := &Sorter{fs: fs, path: path, file: file, buffers: buffers, bufferBytes: bufferBytes, idle: make(chan *Buffer, buffers)}
 	for range buffers {
 		s.idle <- &Buffer{}
 	}
@@ -62,6 +61,8 @@ func New(fs vfs.FS, path string, buffers, bufferBytes int) (*Sorter, error) {
 type Buffer struct {
 	data  []byte
 	index []slot
+
+	plain, packed, unwritten []byte // scratch space for spills
 }
 
 // slot has the start of a record's key, so that most comparisons needn't touch
@@ -104,11 +105,11 @@ func cut(data []byte) (key, value, rest []byte) {
 // from many goroutines, and waits while every buffer is busy.
 func (s *Sorter) Add(fill func(*Buffer) error) error {
 	b := <-s.idle
-	// A buffer that has shown the input to be large grows once, not by steps.
-	if len(b.data) > s.bufferBytes/128 && cap(b.data) < s.bufferBytes {
-		room := s.bufferBytes + s.bufferBytes/8
-		b.index = slices.Grow(b.index, room/(len(b.data)/len(b.index)))
-		b.data = slices.Grow(b.data, room-len(b.data))
+	// Few large steps leave little garbage, and make doesn't touch fresh memory.
+	if size, room := len(b.data), s.bufferBytes+s.bufferBytes/32; size > cap(b.data)/2 && cap(b.data) < room {
+		room = min(room, 16*size)
+		b.index = append(make([]slot, 0, room/(size/len(b.index))*9/8), b.index...)
+		b.data = append(make([]byte, 0, room), b.data...)
 	}
 	err := fill(b)
 	if len(b.data) < s.bufferBytes {
@@ -166,7 +167,9 @@ func (s *Sorter) spill(b *Buffer) {
 }
 
 func (s *Sorter) write(b *Buffer) (run []block, err error) {
-	var plain, packed, unwritten []byte
+	plain, packed, unwritten := b.plain, b.packed, b.unwritten
+	defer func() { b.plain, b.packed, b.unwritten = plain[:0], packed, unwritten[:0] }()
+	run = make([]block, 0, len(b.data)/blockBytes+1)
 	written := 0 // of the run's blocks
 	for i, at := range b.index {
 		plain = append(plain, b.data[at.offset:][:at.length]...)
