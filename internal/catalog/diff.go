@@ -9,18 +9,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"farsnap/internal/tree"
 )
 
-const (
-	// chunkBytes bounds the memory of the changes that are worked on at once.
-	chunkBytes = 20 << 20
-	// maxSplits and leastSplitBytes bound how finely Splits divides a range.
-	maxSplits       = 128
-	leastSplitBytes = 512 << 10
-)
+// chunkBytes bounds the memory of the changes that are worked on at once.
+const chunkBytes = 20 << 20
 
 // errEnough ends a walk early.
 var errEnough = errors.New("enough")
@@ -166,56 +159,4 @@ func mergeChanges(changes []change, limit int) (merged []change, size int, rest 
 		merged, size = append(merged, ch), size+ch.size()
 	}
 	return merged, size, nil
-}
-
-// Splits returns rising keys inside r that divide a Diff into parts of a few
-// megabytes or more. It reads no records: it goes by where tables begin.
-func (c *Catalog) Splits(from, to tree.Snapshot, r Range) ([][]byte, error) {
-	db, err := c.acquire()
-	if err != nil {
-		return nil, err
-	}
-	defer c.release()
-	if from.Number == 0 {
-		return db.splits(Range{r.within(FilesSpace).Lo, r.within(NamesSpace).Hi}, r)
-	}
-	return db.splits(span{from.Number + 1, to.Number}.changes(), r)
-}
-
-// splits divides r by the tables that begin within a range of stored keys.
-func (db *database) splits(tables, r Range) ([][]byte, error) {
-	levels, err := db.SSTables(pebble.WithKeyRangeFilter(tables.Lo, tables.Hi))
-	if err != nil {
-		return nil, err
-	}
-	type sample struct {
-		key  []byte
-		size uint64
-	}
-	var samples []sample
-	var total uint64
-	for _, table := range slices.Concat(levels...) {
-		key := table.Smallest.UserKey
-		if len(key) <= suffixLen || !tables.Contains(key) {
-			continue
-		}
-		if key[0] == changesSpace {
-			key = key[9:]
-		} else {
-			key, _ = splitVersion(key)
-		}
-		if _, ok := ParseKey(key); ok && r.Contains(key) {
-			samples, total = append(samples, sample{key, table.Size}), total+table.Size
-		}
-	}
-	slices.SortFunc(samples, func(a, b sample) int { return bytes.Compare(a.key, b.key) })
-	var splits [][]byte
-	var size uint64
-	for _, s := range samples {
-		if size >= max(total/maxSplits, leastSplitBytes) && bytes.Compare(s.key, r.Lo) > 0 {
-			splits, size, r.Lo = append(splits, bytes.Clone(s.key)), 0, s.key
-		}
-		size += s.size
-	}
-	return splits, nil
 }

@@ -128,7 +128,7 @@ func (c *Catalog) collect(ctx context.Context, db *database) error {
 // takes a third of the workers.
 func (c *Catalog) sweep(ctx context.Context, db *database, snapshots span) error {
 	whole := Range{Lo: []byte{FilesSpace}}
-	splits, err := db.splits(snapshots.changes(), whole)
+	splits, err := db.changeSplits(snapshots, whole)
 	if err != nil {
 		return err
 	}

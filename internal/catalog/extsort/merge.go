@@ -11,7 +11,7 @@ import (
 )
 
 // leastPartBlocks keeps a part large enough to be worth a merge of its own.
-const leastPartBlocks = 128
+const leastPartBlocks = 48
 
 // Splits returns rising keys that divide the records into at most `parts` parts
 // of about equal size.
