@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"errors"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
+	"farsnap/internal/catalog"
 	"farsnap/internal/config"
 	"farsnap/internal/daemon"
 	"farsnap/internal/driver"
@@ -28,6 +30,7 @@ interval, sends the tree to the destination, and serves the files that jobs read
 			if err != nil {
 				return err
 			}
+			debug.SetGCPercent(catalog.GCPercent)
 			return daemon.Run(cmd.Context(), daemon.Source, cfg, func(ctx context.Context, cfg *config.Config) error {
 				return source.Run(ctx, cfg, func(stateDir string) (driver.Driver, error) { return openDriver(cfg.Source, stateDir) })
 			})

@@ -33,9 +33,12 @@ import (
 const storeMemory = 2560 << 20
 
 // LimitMemory has the garbage collector work harder, rather than double the heap,
-// when a node that is only a store holds all that it can. GOMEMLIMIT overrides it.
+// on a catalog node, and when a node that is only a store holds all that it can.
+// GOMEMLIMIT overrides the store's limit.
 func LimitMemory(cfg *config.Config) {
-	if n := cfg.Node; n != nil && n.Store != nil && n.Catalog == nil && os.Getenv("GOMEMLIMIT") == "" {
+	if n := cfg.Node; n != nil && n.Catalog != nil {
+		debug.SetGCPercent(catalog.GCPercent)
+	} else if n != nil && n.Store != nil && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(n.Store.CacheSize) + storeMemory)
 	}
 }
