@@ -23,6 +23,7 @@ import (
 var (
 	program = flag.String("farsnap", "farsnap", "the `binary` to measure")
 	pyenv   = flag.String("env", "", "a Python `environment` with numpy, scipy, pandas, scikit-learn and matplotlib")
+	image   = flag.String("image", "", "the `file` in which the subvolume row keeps its btrfs image between runs")
 )
 
 // rows maps a name to its measurement, and to its default argument.
@@ -40,6 +41,7 @@ var rows = map[string]struct {
 	"scattered": {scattered, "5M"},
 	"walk":      {walk, "1M"},
 	"tree":      {treeSpeed, "50M"},
+	"subvolume": {subvolume, "50M"},
 }
 
 func main() {

@@ -3,14 +3,18 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"farsnap/internal/config"
 	"farsnap/internal/lab"
+	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/source"
+	"farsnap/internal/wire/pb"
 )
 
 // The rows in this file ship and list a synthetic tree.
@@ -59,23 +63,10 @@ func treeSpeed(r *run, files string) {
 	changes := fmt.Sprintf("--changes=1000,%s%d,3000000", strings.Repeat(fmt.Sprint(each, ","), missed), missed*each)
 	var s *site
 	up := seconds(func() { s = r.upSynthetic(files, changes, fmt.Sprint("--catalogs=", catalogs)) })
-	daemon := must(source.Dial(must(config.Load(s.cluster.SourceConfig()))))
-	defer daemon.Close()
-	scan := must(daemon.Report(r.ctx)).GetLastScan()
-	scanned := scan.GetTakeSeconds() + scan.GetFoldSeconds()
-	r.report("scan_seconds", scanned)
-	r.report("seed_seconds", up-scanned)
-	r.report("seed_bytes_per_entry", s.received()/float64(scan.GetFiles()))
-	var disk int64
-	for _, size := range sizes(s.cluster.Data("catalog-0")) {
-		disk += size
-	}
-	r.report("catalog_disk_mb", float64(disk)/1e6)
+	s.reportSeed(up)
 
 	step := func(figure string, fn func()) {
-		elapsed, wire := s.cost(fn)
-		r.report(figure+"_seconds", elapsed)
-		r.report(figure+"_mb", wire/1e6)
+		s.reportStep(figure, fn)
 		s.find(s.model.Slices()[0].Shares[0])
 	}
 	diff := func() { s.atSource("snapshot", "--wait") }
@@ -85,11 +76,62 @@ func treeSpeed(r *run, files string) {
 		s.atSource("snapshot")
 	}
 	step("resync", func() {
+		// How soon the destination dials again is chance.
+		before := s.received()
 		must(s.cluster.Link(r.ctx, lab.LinkHeal))
+		r.report("redial_seconds", seconds(func() {
+			for s.received() == before {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}))
 		check(s.cluster.AwaitSnapshot(r.ctx, 2+missed))
 	})
 	step("same_diff", diff)
 	step("diff_3m", diff)
-	r.report("source_mib", s.peakMiB(lab.Source))
-	r.report("catalog_mib", s.peakMiB("catalog-0"))
+	s.output(*program, "warm", "/"+synthetic.SharedSet, "--config", s.cluster.WorkerConfig(0))
+	s.reportMemory()
+	r.report("store_mib", s.peakMiB("store-0"))
+}
+
+func (s *site) sourceReport() *pb.SourceReport {
+	daemon := must(source.Dial(must(config.Load(s.cluster.SourceConfig()))))
+	defer daemon.Close()
+	return must(daemon.Report(s.ctx))
+}
+
+// reportSeed describes a lab that took so long to come up.
+func (s *site) reportSeed(up float64) {
+	scan := s.sourceReport().GetLastScan()
+	scanned := scan.GetTakeSeconds() + scan.GetFoldSeconds()
+	s.report("scan_seconds", scanned)
+	s.report("seed_seconds", up-scanned)
+	s.report("seed_bytes_per_entry", s.received()/float64(scan.GetFiles()))
+	s.report("seed_source_cpu_seconds", s.cpuSeconds(lab.Source))
+	s.report("seed_catalog_cpu_seconds", s.cpuSeconds("catalog-0"))
+	var disk int64
+	for _, size := range sizes(s.cluster.Data("catalog-0")) {
+		disk += size
+	}
+	s.report("catalog_disk_mb", float64(disk)/1e6)
+}
+
+func (s *site) reportStep(figure string, fn func()) {
+	atSource, atCatalog := s.cpuSeconds(lab.Source), s.cpuSeconds("catalog-0")
+	elapsed, wire := s.cost(fn)
+	s.report(figure+"_seconds", elapsed)
+	s.report(figure+"_mb", wire/1e6)
+	s.report(figure+"_source_cpu_seconds", s.cpuSeconds(lab.Source)-atSource)
+	s.report(figure+"_catalog_cpu_seconds", s.cpuSeconds("catalog-0")-atCatalog)
+}
+
+func (s *site) reportMemory() {
+	s.report("source_mib", s.peakMiB(lab.Source))
+	s.report("catalog_mib", s.peakMiB("catalog-0"))
+}
+
+// cpuSeconds returns the user and system time that a process has used.
+func (s *site) cpuSeconds(name string) float64 {
+	stat := must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", s.cluster.PID(name))))
+	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+	return (must(strconv.ParseFloat(fields[11], 64)) + must(strconv.ParseFloat(fields[12], 64))) / 100
 }

@@ -89,6 +89,7 @@ func newLabUp() *cobra.Command {
 	source := flags.String("source", "", "the file system to replicate")
 	seed := flags.Uint64("seed", 0, "of a synthetic source (default: a new one)")
 	changes := flags.Int64Slice("changes", nil, "entries that each snapshot of a synthetic source changes; the last figure repeats")
+	follow := flags.String("follow", "", "with a btrfs source, adopt the snapshots that match this absolute `glob` instead of taking any")
 	flags.Var(&options.RTT, "rtt", "the link's round trip")
 	flags.Var(&options.Rate, "rate", "the link's rate each way")
 	flags.IntVar(&options.Catalogs, "catalogs", 3, "catalog nodes: 1, 3 or 5")
@@ -107,6 +108,8 @@ func newLabUp() *cobra.Command {
 			return usageError{err}
 		} else if options.Synthetic != nil {
 			options.Synthetic.Changes = *changes
+		} else if options.Btrfs != nil {
+			options.Btrfs.Follow = *follow
 		}
 		if options.Stores < 1 {
 			return usageError{errors.New("a lab needs at least one store; check --stores")}
