@@ -2,10 +2,13 @@ package agent_test
 
 import (
 	"fmt"
+	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"unsafe"
@@ -108,4 +111,44 @@ func TestFileSystem(t *testing.T) {
 			refused(t, as(c.denied, exec.Command("cat", view+"/"+c.file)), "Permission denied")
 		}
 	})
+}
+
+func TestListingsFollowTheJob(t *testing.T) {
+	const dirs, each = 60, 100
+	r := newRig(t, func(top string) {
+		for i := range dirs * each {
+			write(t, fmt.Sprintf("%s/%d", mkdir(t, fmt.Sprint(top, "/", i/each), 0o755, root), i), 0o644, root, make([]byte, i%7))
+		}
+	})
+	sizes := func(top string) []string {
+		lines := strings.Split(ok(t, exec.Command("find", top, "-type", "f", "-printf", `%P %s\n`)), "\n")
+		slices.Sort(lines)
+		return lines
+	}
+	want := sizes(r.source)
+	for _, browsed := range []bool{false, true} {
+		view := r.mount(t, root)
+		if browsed {
+			require.Len(t, strings.Fields(ok(t, exec.Command("find", view, "-type", "f"))), dirs*each)
+			before := r.requests(t, "lookup")
+			require.FileExists(t, fmt.Sprint(view, "/9/", 9*each+50)) // The last directory was listed bare.
+			require.Greater(t, r.requests(t, "lookup"), before)
+		}
+		before := r.requests(t, "lookup")
+		assert.Equal(t, want, sizes(view))
+		assert.Less(t, r.requests(t, "lookup")-before, dirs*each/4, "browsed first: %v", browsed)
+	}
+}
+
+// requests returns how many of one operation the agent has served.
+func (r *rig) requests(t *testing.T, operation string) (n int) {
+	reply, err := http.Get("http://" + r.config(t).Status.Listen + "/metrics")
+	require.NoError(t, err)
+	defer reply.Body.Close()
+	page, err := io.ReadAll(reply.Body)
+	require.NoError(t, err)
+	_, rest, _ := strings.Cut(string(page), `farsnap_fuse_requests_total{operation="`+operation+`"}`)
+	_, err = fmt.Sscan(rest, &n)
+	require.NoError(t, err)
+	return n
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"os"
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -58,6 +59,8 @@ type FS struct {
 	snapshot tree.Snapshot
 	entries  entryCache
 	failures failures
+	browsing browsing
+	device   *os.File
 	requests atomic.Int64
 	// beforeWait keeps the mount served while a request waits.
 	beforeWait func()
@@ -139,7 +142,9 @@ func (f *FS) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out 
 		// Unlike ENOENT, node 0 lets the kernel remember the absence.
 		*out, err = fuse.EntryOut{EntryValid: forever}, nil
 	} else if err == nil {
-		f.introduce(&e, out)
+		if f.introduce(&e, out); e.IsRegular() {
+			f.touched()
+		}
 	}
 	return call.finish(err)
 }
@@ -158,36 +163,6 @@ func (f *FS) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.S
 	call := f.begin(cancel, in)
 	e, err := f.entry(call, in.NodeId)
 	return []byte(e.Target), call.finish(err)
-}
-
-// ReadDirPlus implements fuse.RawFileSystem. Offsets 0 and 1 are "." and "..".
-func (f *FS) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	readdirs.Inc()
-	if in.NodeId == fuse.FUSE_ROOT_ID {
-		return fuse.OK // Tools that scan the disk have no business in the view.
-	}
-	call := f.begin(cancel, &in.InHeader)
-	dots := [...]fuse.DirEntry{{Name: ".", Mode: unix.S_IFDIR}, {Name: "..", Mode: unix.S_IFDIR}}
-	if in.Offset < uint64(len(dots)) {
-		dir, err := f.entry(call, in.NodeId)
-		if err != nil {
-			return call.finish(err)
-		}
-		dots[0].Ino, dots[1].Ino = uint64(dir.Ino), uint64(dir.Parent)
-		if in.NodeId == topNode {
-			dots[1].Ino = uint64(dir.Ino)
-		}
-		for _, dot := range dots[in.Offset:] {
-			out.AddDirLookupEntry(dot)
-		}
-	}
-	return call.finish(f.view.ReadDir(call, f.ino(in.NodeId), int64(out.Offset)-int64(len(dots)), func(e *tree.Entry) bool {
-		slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: uint64(e.Ino)})
-		if slot != nil {
-			f.introduce(e, slot)
-		}
-		return slot != nil
-	}))
 }
 
 // StatFs implements fuse.RawFileSystem. The tree's size in bytes isn't known.

@@ -92,7 +92,7 @@ func (f *FS) Serve(device *os.File) {
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 		Logger:               slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	})}
-	f.beforeWait = s.ensureIdle
+	f.device, f.beforeWait = device, s.ensureIdle
 	s.ensureIdle()
 	s.workers.Wait()
 }
