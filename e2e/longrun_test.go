@@ -13,7 +13,6 @@ import (
 
 	"farsnap/client"
 	"farsnap/internal/config"
-	"farsnap/internal/driver"
 	"farsnap/internal/driver/btrfs/btrfstest"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
@@ -45,9 +44,7 @@ func BenchmarkManySnapshots(b *testing.B) {
 			}
 		}
 		if round%250 == 0 {
-			space, err := driver.SpaceOf(btrfs.Mount)
-			require.NoError(b, err)
-			fmt.Printf("%4d snapshots: btrfs %s, source %s, catalog %s, all of its node %s, store %s, listing %s\n", round, config.Size(space.Total-space.Free),
+			fmt.Printf("%4d snapshots: btrfs %s, source %s, catalog %s, all of its node %s, store %s, listing %s\n", round, config.Size(btrfs.Used()),
 				sizeOf(l.Data(lab.Source)), sizeOf(l.Data("catalog-0"), "catalog"), sizeOf(l.Data("catalog-0")), sizeOf(l.Data("store-0")), timeListing(b, l))
 		}
 	}

@@ -17,7 +17,6 @@ import (
 
 	"farsnap/client"
 	"farsnap/internal/config"
-	"farsnap/internal/driver"
 	"farsnap/internal/driver/btrfs/btrfstest"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
@@ -112,16 +111,6 @@ func (a *ashford) report() *pb.SourceReport {
 	return report
 }
 
-// used is the file system's own figure, once it has freed all that was deleted.
-func (a *ashford) used() int64 {
-	a.fs.Btrfs("filesystem", "sync", a.fs.Mount)
-	a.fs.Btrfs("subvolume", "sync", a.fs.Mount)
-	a.fs.Btrfs("filesystem", "sync", a.fs.Mount)
-	space, err := driver.SpaceOf(a.fs.Mount)
-	require.NoError(a.t, err)
-	return space.Total - space.Free
-}
-
 func (a *ashford) link(action lab.LinkAction) {
 	_, err := a.Link(a.t.Context(), action)
 	require.NoError(a.t, err)
@@ -136,7 +125,7 @@ func TestAnOutageOnBtrfsCostsFourSnapshots(t *testing.T) {
 	t.Parallel()
 	const fileSize, treeSize = 128 << 10, directories * filesEach * 128 << 10
 	a := newAshford(t, fileSize, lab.Options{Catalogs: 1, Stores: 1})
-	before := a.used()
+	before := a.fs.Used()
 	old := a.pin("old", 0)
 	a.overwrite(filesEach)
 	a.Run(lab.Source, "snapshot", "--wait")
@@ -150,7 +139,7 @@ func TestAnOutageOnBtrfsCostsFourSnapshots(t *testing.T) {
 		require.LessOrEqual(t, len(a.holds()), 4)
 	}
 	// The live tree shares the newest's blocks.
-	grown := a.used() - before
+	grown := a.fs.Used() - before
 	t.Logf("wrote %s, and the file system grew by %s", config.Size(73*treeSize), config.Size(grown))
 	assert.LessOrEqual(t, grown, int64(3*treeSize))
 	assert.InDelta(t, treeSize, a.holds()[0].ExclusiveBytes, fileSize, "its files and a little metadata")

@@ -135,14 +135,21 @@ func (s *daemon) listHeld(ctx context.Context) error {
 		return err
 	}
 	witness, _ := s.driver.(driver.Witness)
+	var lost bool
 	s.mu.Update(func() {
 		before := s.heldSetLocked()
+		lost = slices.ContainsFunc(s.held, func(old driver.Snapshot) bool {
+			return !slices.ContainsFunc(held, func(h driver.Snapshot) bool { return h.UUID == old.UUID })
+		})
 		s.held = held
 		s.doubtLocked(slices.DeleteFunc(slices.Clone(held), func(h driver.Snapshot) bool {
 			return before[h.UUID] || witness != nil && witness.NeverOffered(h.UUID)
 		}))
 		s.refreshLocked()
 	})
+	if lost {
+		s.link.CloseFiles() // Whoever deleted it wants its space.
+	}
 	return nil
 }
 

@@ -139,16 +139,16 @@ func (w *writer) serve(l *lane) {
 		if len(batch) == 0 {
 			return
 		}
-		err := w.admit(batch)
-		for try := 0; full(err) && try < fullRetries; try++ {
-			w.d.survey(true)
-			w.d.space.poke()
-			time.Sleep(pollInterval)
-			err = w.admit(batch)
-		}
-		for _, wr := range batch {
-			wr.done(err)
-		}
+		w.d.watched(l, batch, func() error {
+			err := w.admit(batch)
+			for try := 0; full(err) && try < fullRetries; try++ {
+				w.d.survey(true)
+				w.d.space.poke()
+				time.Sleep(pollInterval)
+				err = w.admit(batch)
+			}
+			return err
+		})
 	}
 }
 

@@ -60,6 +60,17 @@ func (f *FS) Btrfs(args ...string) {
 	require.NoError(f.t, run("btrfs", args...))
 }
 
+// Used is the file system's own figure, once it has freed all that was deleted.
+func (f *FS) Used() int64 {
+	f.t.Helper()
+	f.Btrfs("filesystem", "sync", f.Mount)
+	f.Btrfs("subvolume", "sync", f.Mount)
+	f.Btrfs("filesystem", "sync", f.Mount)
+	var st unix.Statfs_t
+	require.NoError(f.t, unix.Statfs(f.Mount, &st))
+	return int64(st.Blocks-st.Bfree) * st.Frsize
+}
+
 // Remount unmounts and mounts again, after which btrfs has nothing cached and
 // reuses inode numbers and subvolume ids. No file may be open, nor a driver.
 func (f *FS) Remount() {

@@ -1,0 +1,49 @@
+package disk
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"farsnap/internal/monitor"
+)
+
+// stallLimit is how long a batch may take before its writes count as failed. Their
+// readers then go to another store, which they never would from one that still answers.
+const stallLimit = 10 * time.Second
+
+// watched runs a batch, and tells its writes the outcome. While it has stalled, the
+// writes that queue behind it fail too.
+func (d *Disk) watched(l *lane, batch []write, run func() error) {
+	over := make(chan struct{})
+	watch := time.AfterFunc(stallLimit, func() {
+		err := fmt.Errorf("a write to %s has been stuck for over %s", d.dir, stallLimit)
+		for answer(batch, err); monitor.Sleep(d.ctx, pollInterval); {
+			select {
+			case <-over:
+				d.failure.CompareAndSwap(&err, nil)
+				return
+			default:
+				d.failure.Store(&err)
+				answer(l.drain(), err)
+			}
+		}
+	})
+	err := run()
+	if close(over); watch.Stop() {
+		answer(batch, err)
+	}
+}
+
+func answer(batch []write, err error) {
+	for _, wr := range batch {
+		wr.done(err)
+	}
+}
+
+func (l *lane) drain() []write {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer clear(l.queues[:])
+	return slices.Concat(l.queues[:]...)
+}
