@@ -57,11 +57,13 @@ func imageName(file int) string {
 	return strconv.FormatUint(uint64(file)*0x9e3779b97f4a7c15>>12, 36) + ".dat"
 }
 
-// mountImage mounts an image past the page cache of the file system that it is on.
-func (r *run) mountImage(image, top string) {
-	device := strings.TrimSpace(string(r.output("losetup", "--find", "--show", "--direct-io=on", image)))
-	defer r.output("losetup", "--detach", device) // which waits for the unmount
-	r.output("mount", "-o", "noatime", device, top)
+// attach returns a device for an image that bypasses the page cache of the file
+// system that it is on. Every mount must use that one device: a mount can live on
+// in another namespace, and through a second device the two would wreck the image.
+func (r *run) attach(image string) string {
+	device := strings.TrimSpace(string(r.output("losetup", "--find", "--show", "--nooverlap", "--direct-io=on", image)))
+	r.laterRun("losetup", "--detach", device)
+	return device
 }
 
 func (r *run) makeImage(image string, files int) {
@@ -70,7 +72,8 @@ func (r *run) makeImage(image string, files int) {
 	r.later(func() { os.Remove(partial) })
 	r.output("truncate", fmt.Sprint("--size=", 4<<30+files*2000), partial)
 	r.output("mkfs.btrfs", "--force", "--metadata=single", partial)
-	r.mountImage(partial, top)
+	mount := []string{"mount", "-o", "noatime", r.attach(partial), top}
+	r.output(mount...)
 	r.laterRun("umount", "--lazy", top)
 	r.output("btrfs", "subvolume", "create", live)
 	check(os.Mkdir(filepath.Join(top, "made"), 0o755))
@@ -94,7 +97,7 @@ func (r *run) makeImage(image string, files int) {
 			}
 			check(group.Wait())
 			r.output("umount", top)
-			r.mountImage(partial, top)
+			r.output(mount...)
 			fmt.Fprintf(os.Stderr, "%s: making %s, directory %d of %d\n", r.name, name, part[len(part)-1].number+1, len(dirs))
 		}
 		r.output("btrfs", "subvolume", "snapshot", "-r", live, filepath.Join(top, "made", name))

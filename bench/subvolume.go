@@ -19,7 +19,7 @@ func subvolume(r *run, files string) {
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		r.makeImage(path, int(must(lab.ParseCount(files))))
 	}
-	r.mountImage(path, top)
+	r.output("mount", "-o", "noatime", r.attach(path), top)
 	r.laterRun("umount", "--lazy", top)
 	shown := r.newDir()
 	show := func(name string) { check(os.Symlink(filepath.Join(top, "made", name), filepath.Join(shown, name))) }
