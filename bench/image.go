@@ -37,6 +37,10 @@ var imageSteps = []imageStep{
 	{"then_1000", func(_ imageDir, files int) float64 { return 1000 / float64(files) }},
 }
 
+// remountFiles is about how many files are made or changed between remounts. Those
+// empty the kernel's inode cache, whose look-ups slow down as it fills.
+const remountFiles = 200_000
+
 // imageDir is a directory of empty files, which are numbered across the tree.
 type imageDir struct{ number, first, files int }
 
@@ -52,6 +56,15 @@ func imageDirs(files int) (dirs []imageDir) {
 }
 
 func (d imageDir) path() string { return fmt.Sprintf("project-%d/run-%d", d.number/500, d.number) }
+
+func (d imageDir) draw(share float64) (picked []int) {
+	for i := range d.files {
+		if rand.Float64() < share {
+			picked = append(picked, i)
+		}
+	}
+	return picked
+}
 
 func imageName(file int) string {
 	return strconv.FormatUint(uint64(file)*0x9e3779b97f4a7c15>>12, 36) + ".dat"
@@ -78,12 +91,17 @@ func (r *run) makeImage(image string, files int) {
 	r.output("btrfs", "subvolume", "create", live)
 	check(os.Mkdir(filepath.Join(top, "made"), 0o755))
 
-	// each visits the directories. It remounts now and then, or the kernel would cache every inode.
-	each := func(name string, visit func(d imageDir, fd int)) {
-		for part := range slices.Chunk(dirs, len(dirs)/10+1) {
+	// each visits a random share of each directory's files, then takes a snapshot.
+	each := func(name string, share func(imageDir) float64, visit func(d imageDir, fd int, file string)) {
+		visited := 0
+		for part := range slices.Chunk(dirs, 500) {
 			var group errgroup.Group
-			group.SetLimit(4)
+			group.SetLimit(3)
 			for _, d := range part {
+				picked := d.draw(share(d))
+				if visited += len(picked); len(picked) == 0 {
+					continue
+				}
 				group.Go(func() error {
 					return attempt(func() {
 						check(r.ctx.Err())
@@ -91,30 +109,30 @@ func (r *run) makeImage(image string, files int) {
 						check(os.MkdirAll(path, 0o755))
 						dir := must(os.Open(path))
 						defer dir.Close()
-						visit(d, int(dir.Fd()))
+						for _, i := range picked {
+							visit(d, int(dir.Fd()), imageName(d.first+i))
+						}
 					})
 				})
 			}
 			check(group.Wait())
+			if visited < remountFiles {
+				continue
+			}
+			visited = 0
 			r.output("umount", top)
 			r.output(mount...)
 			fmt.Fprintf(os.Stderr, "%s: making %s, directory %d of %d\n", r.name, name, part[len(part)-1].number+1, len(dirs))
 		}
 		r.output("btrfs", "subvolume", "snapshot", "-r", live, filepath.Join(top, "made", name))
 	}
-	each("seed", func(d imageDir, fd int) {
-		for i := range d.files {
-			check(unix.Mknodat(fd, imageName(d.first+i), unix.S_IFREG|0o644, 0))
-		}
+	each("seed", func(imageDir) float64 { return 1 }, func(_ imageDir, fd int, file string) {
+		check(unix.Mknodat(fd, file, unix.S_IFREG|0o644, 0))
 	})
 	for _, step := range imageSteps {
-		each(step.name, func(d imageDir, fd int) {
-			share := step.pick(d, files)
-			for i := range d.files {
-				if rand.Float64() < share {
-					change(fd, imageName(d.first+i), step.name, share == 1 || d.number%8 == 0)
-				}
-			}
+		share := func(d imageDir) float64 { return step.pick(d, files) }
+		each(step.name, share, func(d imageDir, fd int, file string) {
+			change(fd, file, step.name, share(d) == 1 || d.number%8 == 0)
 		})
 	}
 	r.output("umount", top)
@@ -122,7 +140,8 @@ func (r *run) makeImage(image string, files int) {
 }
 
 // change resizes a file or sets its mode. If names may change, four changes in ten
-// create, rename or delete instead.
+// create, rename or delete instead. Scattered over every directory, those would
+// make the image half as large again.
 func change(dir int, name, suffix string, names bool) {
 	kind := rand.IntN(6)
 	if names {
