@@ -90,7 +90,7 @@ func (t *trailState) due() bool {
 // wake has followTrail make a call that is due, and lets readers wait for it: the
 // longer, the more the trail has proved itself.
 func (t *trailState) wake() {
-	if t.due() {
+	if filling := !t.leading.IsZero() && len(t.path) > 2 && len(t.path) < fullReport; t.due() && !filling {
 		if t.leading.IsZero() && t.expected.IsZero() {
 			t.expected = time.Now().Add(min(leadSlack+time.Duration(t.hits)*10*time.Millisecond, trail.MaxLead+leadSlack))
 		}
