@@ -141,7 +141,7 @@ func TestAnOutageOnBtrfsCostsFourSnapshots(t *testing.T) {
 	// The live tree shares the newest's blocks.
 	grown := a.fs.Used() - before
 	t.Logf("wrote %s, and the file system grew by %s", config.Size(73*treeSize), config.Size(grown))
-	assert.LessOrEqual(t, grown, int64(3*treeSize))
+	assert.LessOrEqual(t, grown, int64(3*(treeSize+fileSize)), "three more trees, each with a little metadata")
 	assert.InDelta(t, treeSize, a.holds()[0].ExclusiveBytes, fileSize, "its files and a little metadata")
 
 	a.link(lab.LinkHeal)
