@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"farsnap/internal/block"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/monitor"
 )
@@ -35,6 +36,12 @@ func (s *site) files(top string, least, most int64) (found []file) {
 	}
 	rand.Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
 	return found
+}
+
+func (f file) compresses() bool {
+	data := make([]byte, block.Size)
+	must(f.ReadAt(data, 0))
+	return len(block.Seal(nil, block.ID{}, data, block.Fast)) < len(data)
 }
 
 // read checks a range of the file, and adds to count as it goes. It stops early when ctx
@@ -109,6 +116,8 @@ func streams(r *run, files string) {
 	const jobs, probes, starts = 8, 100, 10
 	s := r.upSynthetic(files, "--workers=9")
 	large, small := s.files("projects", 256<<20, math.MaxInt64), s.files("projects", 1<<10, 16<<10)
+	// The link is shared by bytes on the wire, which readers see only in what doesn't compress.
+	large = slices.DeleteFunc(large, file.compresses)
 	var mounts [jobs]string
 	for i := range mounts {
 		mounts[i] = s.mount()

@@ -140,10 +140,11 @@ func (c *Client) receive(ctx context.Context, conn *grpc.ClientConn, join *pb.Li
 		if err != nil {
 			return err
 		}
-		_ = stream.Send(&pb.LinkReceipt{})
 		if err := c.deliver(parcel); err != nil {
 			return err
 		}
+		// Only now, so that the source avoids a lane whose delivery is waiting.
+		_ = stream.Send(&pb.LinkReceipt{})
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"farsnap/internal/block"
 	"farsnap/internal/link"
-	"farsnap/internal/store/disk"
 	"farsnap/internal/wire/pb"
 )
 
@@ -141,30 +140,6 @@ func (fs *flights) removeLocked(f *flight) {
 			r.cancel()
 		}
 	}
-}
-
-// land writes a flight's frame, and then answers the waiters. It keeps the frame.
-func (s *Store) land(f *flight, frame block.Frame, fromSource bool) {
-	if !f.decided.CompareAndSwap(false, true) {
-		return
-	}
-	priority := disk.Bulk
-	s.flights.mu.Lock()
-	if f.class == pb.Class_CLASS_WAITED && f.id.Stub.Size <= block.Size {
-		priority = disk.Urgent
-	}
-	s.flights.mu.Unlock()
-	s.disk.Put(frame, f.first.jobHash, priority, func(err error) {
-		if err != nil {
-			s.end(f, nil, false, err)
-			return
-		}
-		s.hot.add(frame, disk.Use{Job: f.first.jobHash})
-		s.end(f, frame, fromSource, nil)
-		if fromSource {
-			s.queueCopy(f.id)
-		}
-	})
 }
 
 // end answers the waiters of a decided flight. Without a frame or an error, they

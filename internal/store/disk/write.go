@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ type Priority int
 // Priorities, from the highest.
 const (
 	Urgent Priority = iota // small and waited for; has writers and segments of its own
+	Waited                 // shares the bulk writers, and goes first
 	Bulk
 	Spare // written when no bulk is queued
 )
@@ -46,7 +48,7 @@ type write struct {
 // failed. It doesn't block: callers bound what they have outstanding. Done runs
 // on a writer's goroutine, so it must be brief.
 func (d *Disk) Put(frame block.Frame, job uint32, p Priority, done func(error)) {
-	if !d.lanes[min(p, Bulk)].push(write{frame, Use{Job: job}, done}, p == Spare) {
+	if !d.lanes[min(p, Waited)].push(write{frame, Use{Job: job}, done}, p) {
 		done(ErrClosed)
 	}
 }
@@ -55,19 +57,15 @@ func (d *Disk) Put(frame block.Frame, job uint32, p Priority, done func(error)) 
 type lane struct {
 	mu     sync.Mutex
 	filled sync.Cond
-	queues [2][]write // the second is for spare writes
+	queues [Spare + 1][]write
 	closed bool
 }
 
-func (l *lane) push(w write, spare bool) bool {
+func (l *lane) push(w write, p Priority) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	q := &l.queues[0]
-	if spare {
-		q = &l.queues[1]
-	}
 	if !l.closed {
-		*q = append(*q, w)
+		l.queues[p] = append(l.queues[p], w)
 		l.filled.Signal()
 	}
 	return !l.closed
@@ -78,7 +76,7 @@ func (l *lane) push(w write, spare bool) bool {
 func (l *lane) take(limit int) (batch []write) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for len(l.queues[0])+len(l.queues[1]) == 0 && !l.closed {
+	for !slices.ContainsFunc(l.queues[:], func(q []write) bool { return len(q) > 0 }) && !l.closed {
 		l.filled.Wait()
 	}
 	for i, q := range l.queues {
