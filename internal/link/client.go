@@ -18,6 +18,10 @@ import (
 // long list while the rest is on its way.
 const maxBatch = 1024
 
+// maxBacklog is the backlog at which a store asks for a pause. No disk that is slower
+// than 10 Gb/s clears it much before the first blocks after the pause have come.
+const maxBacklog = 48 << 20
+
 // Client is one store's end of the link.
 type Client struct {
 	dial    func() (*grpc.ClientConn, error)
@@ -38,6 +42,9 @@ type Client struct {
 	asked     map[uint64]*Fetch
 	promoted  []*Fetch
 	cancelled []uint64
+
+	backlog    int
+	backlogged bool // as the source was last told
 }
 
 // Fetch is a request for one block.
@@ -99,6 +106,17 @@ func (c *Client) SetStores(stores int) {
 	// express lane.
 	c.lanes = 1 + min(40, max(8, 128/stores))
 	signal(c.resized)
+}
+
+// AddBacklog counts bytes that have arrived and wait for the disk, or with a negative
+// number, wait no more. While there are too many, the source sends only waited blocks.
+// So behind a slow disk the queue still forms at the source, which knows the weights.
+func (c *Client) AddBacklog(bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.backlog += bytes; c.backlogged != (c.backlog > maxBacklog) {
+		signal(c.wake)
+	}
 }
 
 // Close drops the connections. When it returns no done function is running, and
@@ -185,7 +203,7 @@ func (c *Client) endLocked(f *Fetch) {
 func (c *Client) nextBatch() *pb.LinkAsks {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	batch := &pb.LinkAsks{Cancelled: c.cancelled}
+	batch := &pb.LinkAsks{Cancelled: c.cancelled, Backlogged: c.backlog > maxBacklog}
 	c.cancelled = nil
 	type group struct {
 		class     pb.Class
@@ -223,9 +241,10 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 			ask.Ids = f.id.Append(ask.Ids)
 		}
 	}
-	if len(batch.Asks)+len(batch.Cancelled) == 0 {
+	if len(batch.Asks)+len(batch.Cancelled) == 0 && batch.Backlogged == c.backlogged {
 		return nil
 	}
+	c.backlogged = batch.Backlogged
 	return batch
 }
 

@@ -48,7 +48,7 @@ func (c *Client) forgetSession() (waiting bool) {
 		c.endLocked(f)
 		c.enqueueLocked(f)
 	}
-	c.promoted, c.cancelled = nil, nil
+	c.promoted, c.cancelled, c.backlogged = nil, nil, false
 	for _, queue := range c.unasked {
 		_, ok := queue.Next()
 		waiting = waiting || ok
@@ -140,11 +140,10 @@ func (c *Client) receive(ctx context.Context, conn *grpc.ClientConn, join *pb.Li
 		if err != nil {
 			return err
 		}
+		_ = stream.Send(&pb.LinkReceipt{})
 		if err := c.deliver(parcel); err != nil {
 			return err
 		}
-		// Only now, so that the source avoids a lane whose delivery is waiting.
-		_ = stream.Send(&pb.LinkReceipt{})
 	}
 }
 

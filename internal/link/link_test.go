@@ -183,6 +183,26 @@ func TestAPausedStoreBlocksNoOther(t *testing.T) {
 	r.eventually(func(*pb.LinkReport) bool { return left.Load() == 0 })
 }
 
+func TestABackloggedStoreGetsOnlyWaitedBlocks(t *testing.T) {
+	r := newRig(t, nearby)
+	store := r.store()
+	store.AddBacklog(maxBacklog + 1)
+	stream := fetchAll(t, store, pb.Class_CLASS_AHEAD, "job", fileBlocks(noise, 1, 10*block.Size))
+	for round := range 2 {
+		fetchAll(t, store, waited, "job", fileBlocks(noise, 2+round, 4<<20)).wait()
+		fetchAll(t, r.store(), background, "job", fileBlocks(noise, 4+round, 4<<20)).wait()
+		r.eventually(func(report *pb.LinkReport) bool { return queued(report) == 10 })
+		assert.EqualValues(t, 10, stream.left.Load())
+		r.stop() // The next source has to be told again.
+		r.start()
+	}
+	r.eventually(func(report *pb.LinkReport) bool { return queued(report) == 10 })
+	stream.fetches[9].Promote(waited, "job")
+	r.eventually(func(*pb.LinkReport) bool { return stream.left.Load() == 9 })
+	store.AddBacklog(-1)
+	stream.wait()
+}
+
 func TestAReadOutlivesTheSnapshotThatItsFileWasOpenedIn(t *testing.T) {
 	d := &disk{}
 	fs := newFiles(d.Open)

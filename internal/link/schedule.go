@@ -21,7 +21,7 @@ const (
 )
 
 // shareWeights are percentages, and so each share's floor when all are busy.
-var shareWeights = [...]float64{shareBackground: 15, shareAhead: 10, shareWaited: 30, shareExpress: 25, shareTree: 20}
+var shareWeights = [...]float64{shareBackground: 15, shareAhead: 5, shareWaited: 35, shareExpress: 25, shareTree: 20}
 
 const (
 	// The credits are how far a flow that has been quiet may run ahead of busy
@@ -100,8 +100,10 @@ func (s *Server) dispatchLocked() {
 		case r.session == nil:
 			r.item.Flow().Charge(r.cost)
 			s.grantLocked(r, now)
+		case r.session.backlogged && r.class != pb.Class_CLASS_WAITED:
+			r.session.deferred.add(r.item.Flow())
 		case r.session.room() <= 0:
-			r.session.park(r.item.Flow())
+			r.session.parked.add(r.item.Flow())
 		case s.inFlight >= s.window.limit():
 			return
 		case s.cappedLocked(&s.readCap, now) || !s.mayReadLocked(r):
@@ -111,7 +113,7 @@ func (s *Server) dispatchLocked() {
 			} else if r, ok = s.flow(shareExpress).Next(); !ok || s.readCap.next.After(now) || !s.mayReadLocked(r) {
 				return
 			} else if r.session.room() <= 0 {
-				r.session.park(r.item.Flow())
+				r.session.parked.add(r.item.Flow())
 			} else {
 				s.startLocked(r, now)
 			}

@@ -70,7 +70,7 @@ func TestEveryClassKeepsItsFloor(t *testing.T) {
 		d.enqueueLocked(&request{class: pb.Class_CLASS_TREE, cost: block.MaxFrameSize}, d.flow(shareTree))
 	}
 	d.take(200)
-	assert.InDeltaMapValues(t, map[string]int{"background": 150, "ahead": 100, "waited": 300, "small": 250, "tree": 200}, d.take(1000), 2)
+	assert.InDeltaMapValues(t, map[string]int{"background": 150, "ahead": 50, "waited": 350, "small": 250, "tree": 200}, d.take(1000), 2)
 }
 
 func TestJobsShareByWeightAndNewcomersGoFirst(t *testing.T) {

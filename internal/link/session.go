@@ -32,8 +32,12 @@ type session struct {
 
 	requests map[uint64]*request // queued, by ticket
 	lanes    []*lane
-	filling  *lane                  // the lane last posted to
-	parked   []*fair.Flow[*request] // paused for want of room
+	filling  *lane // the lane last posted to
+
+	// A flow that the store can't take now is set aside, so that it doesn't hold up others.
+	parked     aside // for want of room
+	deferred   aside // while it is backlogged
+	backlogged bool
 
 	window window
 	load
@@ -112,6 +116,9 @@ func (s *Server) apply(se *session, batch *pb.LinkAsks) error {
 		return errSessionEnded
 	}
 	defer s.dispatchLocked()
+	if se.backlogged = batch.Backlogged; !se.backlogged {
+		se.deferred.resume()
+	}
 	for _, ticket := range batch.Cancelled {
 		if r := se.requests[ticket]; r != nil {
 			s.dequeueLocked(r)
@@ -152,19 +159,25 @@ func (se *session) limit() int64 {
 
 func (se *session) room() int64 { return se.limit() - se.inFlight }
 
-// park sets a flow aside, so that it doesn't hold up those of other stores.
-func (se *session) park(flow *fair.Flow[*request]) {
+// aside is a list of paused flows.
+type aside []*fair.Flow[*request]
+
+func (a *aside) add(flow *fair.Flow[*request]) {
 	flow.SetPaused(true)
-	se.parked = append(se.parked, flow)
+	*a = append(*a, flow)
+}
+
+func (a *aside) resume() {
+	for _, flow := range *a {
+		flow.SetPaused(false)
+	}
+	*a = nil
 }
 
 // unpark brings the flows back once there is room enough to be worth the work.
 func (se *session) unpark() {
 	if se.room() > se.limit()/16 {
-		for _, flow := range se.parked {
-			flow.SetPaused(false)
-		}
-		se.parked = nil
+		se.parked.resume()
 	}
 }
 

@@ -6,14 +6,8 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
-const (
-	// maxBacklog bounds the bytes from the source that wait for the disk, apart from
-	// urgent ones. Past it the link's lanes wait, and the source sends less. So behind a
-	// slow disk the queue still forms at the source, which knows the classes and weights.
-	maxBacklog = 32 << 20
-	// urgentSize is the size up to which a waited file is written at once.
-	urgentSize = 1 << 20
-)
+// urgentSize is the size up to which a waited file has the disk's urgent writers.
+const urgentSize = 1 << 20
 
 func (s *Store) priority(f *flight) disk.Priority {
 	s.flights.mu.Lock()
@@ -32,16 +26,14 @@ func (s *Store) land(f *flight, frame block.Frame, fromSource bool) {
 	if !f.decided.CompareAndSwap(false, true) {
 		return
 	}
-	priority, backlog := s.priority(f), int64(0)
-	if fromSource && priority != disk.Urgent {
-		backlog = int64(len(frame))
-		if err := s.backlog.Acquire(s.ctx, backlog); err != nil {
-			s.end(f, nil, false, disk.ErrClosed)
-			return
-		}
+	priority := s.priority(f)
+	if priority == disk.Bulk {
+		s.link.AddBacklog(len(frame))
 	}
 	s.disk.Put(frame, f.first.jobHash, priority, func(err error) {
-		s.backlog.Release(backlog)
+		if priority == disk.Bulk {
+			s.link.AddBacklog(-len(frame))
+		}
 		if err != nil {
 			s.end(f, nil, false, err)
 			return

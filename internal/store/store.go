@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/semaphore"
 
 	"farsnap/internal/block"
 	"farsnap/internal/config"
@@ -58,7 +57,6 @@ type Store struct {
 
 	roster  atomic.Pointer[roster]
 	flights flights
-	backlog *semaphore.Weighted
 	copies  chan block.ID // fetched from the source, and not yet offered to others
 	reading atomic.Int64  // Read calls under way
 
@@ -87,7 +85,6 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	s := &Store{
 		id: id, name: node.Name, address: node.Advertise, capacity: int64(node.Store.Capacity), firstRun: rand.Uint64() | 1, timing: t,
 		hot: newHotCache(int64(node.Store.CacheSize)), copies: make(chan block.ID, maxQueuedCopies),
-		backlog: semaphore.NewWeighted(maxBacklog),
 	}
 	s.flights.byID, s.flights.wake = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.roster.Store(&roster{})

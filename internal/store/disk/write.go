@@ -33,6 +33,8 @@ const (
 	// urgent writes in the device's queue.
 	maxBatchBytes = 2 << 20
 	maxBatchRows  = 1024
+	// Bulk writes get one part in bulkFloor of each batch, however many waited ones there are.
+	bulkFloor = 8
 
 	// fullRetries is how often a batch waits for eviction on a full file system.
 	fullRetries = 3
@@ -79,13 +81,18 @@ func (l *lane) take(limit int) (batch []write) {
 	for !slices.ContainsFunc(l.queues[:], func(q []write) bool { return len(q) > 0 }) && !l.closed {
 		l.filled.Wait()
 	}
-	for i, q := range l.queues {
-		for len(q) > 0 && len(batch) < maxBatchRows && saltSize+len(q[0].frame) <= limit {
+	move := func(p Priority, until int) {
+		q := l.queues[p]
+		for len(q) > 0 && len(batch) < maxBatchRows && limit > until && saltSize+len(q[0].frame) <= limit {
 			limit -= saltSize + len(q[0].frame)
 			batch = append(batch, q[0])
 			q[0], q = write{}, q[1:]
 		}
-		l.queues[i] = q
+		l.queues[p] = q
+	}
+	move(Bulk, limit-limit/bulkFloor)
+	for p := range Spare + 1 {
+		move(p, 0)
 	}
 	return batch
 }

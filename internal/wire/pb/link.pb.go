@@ -24,10 +24,12 @@ const (
 // LinkAsks is a batch, applied in the order of its fields. A ticket is the
 // store's own number for one request.
 type LinkAsks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"` // random; set in the first message
-	Cancelled     []uint64               `protobuf:"varint,2,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
-	Asks          []*LinkAsk             `protobuf:"bytes,3,rep,name=asks,proto3" json:"asks,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Session   uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"` // random; set in the first message
+	Cancelled []uint64               `protobuf:"varint,2,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Asks      []*LinkAsk             `protobuf:"bytes,3,rep,name=asks,proto3" json:"asks,omitempty"`
+	// The store's disk is behind. Until a batch says otherwise, it takes only waited blocks.
+	Backlogged    bool `protobuf:"varint,4,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +83,13 @@ func (x *LinkAsks) GetAsks() []*LinkAsk {
 		return x.Asks
 	}
 	return nil
+}
+
+func (x *LinkAsks) GetBacklogged() bool {
+	if x != nil {
+		return x.Backlogged
+	}
+	return false
 }
 
 // LinkAsk requests blocks. Without `ids`, it moves tickets that are still queued
@@ -553,11 +562,14 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"k\n" +
+	"farsnap.v1\x1a\fcommon.proto\"\x8b\x01\n" +
 	"\bLinkAsks\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x03(\x04R\tcancelled\x12'\n" +
-	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v1.LinkAskR\x04asks\"p\n" +
+	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v1.LinkAskR\x04asks\x12\x1e\n" +
+	"\n" +
+	"backlogged\x18\x04 \x01(\bR\n" +
+	"backlogged\"p\n" +
 	"\aLinkAsk\x12'\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v1.ClassR\x05class\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x18\n" +
