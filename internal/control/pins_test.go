@@ -90,6 +90,7 @@ func TestLifeOfANamedPin(t *testing.T) {
 	joined, err := n.tryPin(&pb.PinRequest{Name: "job", Owner: bob, AtLeast: 2, Afresh: true})
 	require.NoError(t, err)
 	require.False(t, joined.Created)
+	first.Pin.JoinedByOther = true
 	require.Equal(t, first.Pin.String(), joined.Pin.String())
 	_, err = n.tryPin(&pb.PinRequest{Name: "job", Subtree: []byte("other")})
 	requireRefusal(t, err, codes.FailedPrecondition, "--subtree")
