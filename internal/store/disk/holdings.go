@@ -14,8 +14,7 @@ import (
 const holdingsPage = 4096
 
 // Holdings gives fn the IDs of all blocks of some inodes, in order and a page at a
-// time, until it fails. The inodes must rise. The index is read only where it has one
-// of them or passes from one to the next, so absent inodes cost next to nothing.
+// time, until it fails. The inodes must rise.
 func (d *Disk) Holdings(inodes []tree.Ino, fn func([]block.ID) error) error {
 	for from := []byte{blockPrefix}; ; {
 		var page []block.ID
@@ -28,7 +27,7 @@ func (d *Disk) Holdings(inodes []tree.Ino, fn func([]block.ID) error) error {
 			return err
 		}
 		inodes, from = left, append(blockKey(page[len(page)-1]), 0)
-		if err := fn(page); err != nil || len(page) < holdingsPage {
+		if err := fn(page); err != nil || len(inodes) == 0 {
 			return err
 		}
 	}
@@ -36,27 +35,31 @@ func (d *Disk) Holdings(inodes []tree.Ino, fn func([]block.ID) error) error {
 
 // holdings returns one page from a key on, and the inodes that it hasn't passed.
 func (d *Disk) holdings(x *index, inodes []tree.Ino, from []byte) (page []block.ID, left []tree.Ino) {
-	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: []byte{blockPrefix + 1}})
+	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: from})
 	if x.fail(err); err != nil {
 		return nil, nil
 	}
-	key := []byte{blockPrefix}
-	for ok := it.First(); ok && len(inodes) > 0 && len(page) < holdingsPage; {
-		key = binary.BigEndian.AppendUint64(key[:1], uint64(inodes[0]))
-		switch {
-		case bytes.HasPrefix(it.Key(), key):
+	defer func() { x.fail(it.Close()) }()
+	// The limit stops Pebble short of the tombstones that an eviction leaves, and a seek
+	// that falls short of where it stands costs it next to nothing.
+	limit := append([]byte{blockPrefix}, bytes.Repeat([]byte{0xff}, block.IDSize+1)...)
+	prefix := limit[:1+8]
+	for i, ino := range inodes {
+		binary.BigEndian.PutUint64(prefix[1:], uint64(ino))
+		state := it.SeekGEWithLimit(prefix, limit)
+		for ; state == pebble.IterValid && bytes.HasPrefix(it.Key(), prefix); state = it.NextWithLimit(limit) {
+			if len(page) == holdingsPage {
+				return page, inodes[i:]
+			}
 			// After a crash the index may still point into segments that have gone.
 			id, err := block.ParseID(it.Key()[1:])
 			if at := it.Value(); err == nil && len(at) == locationSize && d.space.segment(binary.BigEndian.Uint64(at)) != nil {
 				page = append(page, id)
 			}
-			ok = it.Next()
-		case bytes.Compare(it.Key(), key) > 0:
-			inodes = inodes[1:]
-		default:
-			ok = it.SeekGE(key)
+		}
+		if state == pebble.IterExhausted { // or failed, which the next seek would forget
+			break
 		}
 	}
-	x.fail(it.Close())
-	return page, inodes
+	return page, nil
 }

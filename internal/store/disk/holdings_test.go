@@ -1,0 +1,41 @@
+package disk
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"farsnap/internal/block"
+	"farsnap/internal/tree"
+)
+
+func TestHoldingsAreTheBlocksOfTheInodesInOrder(t *testing.T) {
+	d := mustOpen(t, vfs.NewMem(), "store", 1<<30)
+	defer d.Close()
+	var all []block.ID
+	inodes := []tree.Ino{1, 2, 255, 256, 1 << 40, math.MaxUint64}
+	for i, ino := range inodes {
+		for version := range uint64(1 + i%2*(holdingsPage+1)) {
+			all = append(all, block.ID{Stub: tree.Stub{Ino: ino, Version: tree.Version{Number: version}, Size: 1}})
+		}
+	}
+	require.NoError(t, put(d, Spare, all))
+	require.Len(t, d.Remove(all[2:10]), 8)
+	all = slices.Delete(all, 2, 10)
+
+	rapid.Check(t, func(t *rapid.T) {
+		asked := rapid.SliceOfDistinct(rapid.SampledFrom(append(inodes, 0, 3, 1<<50)), rapid.ID).Draw(t, "inodes")
+		slices.Sort(asked)
+		var got []block.ID
+		require.NoError(t, d.Holdings(asked, func(page []block.ID) error {
+			got = append(got, page...)
+			return nil
+		}))
+		want := slices.DeleteFunc(slices.Clone(all), func(id block.ID) bool { return !slices.Contains(asked, id.Stub.Ino) })
+		require.True(t, slices.Equal(want, got), "%d blocks, not %d", len(got), len(want))
+	})
+}
