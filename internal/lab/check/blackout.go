@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"farsnap/internal/lab"
-	"farsnap/internal/lease"
 	"farsnap/internal/wire/pb"
 )
 
@@ -86,9 +84,7 @@ func (r *rig) blackout(ctx context.Context, who string) (heal func() error, err 
 		err = void(errors.New("nothing was read, or a store evicted meanwhile"))
 	}
 	return func() error {
-		unpin, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		_, _ = r.site.Control().Unpin(unpin, &pb.UnpinRequest{Name: pin, Caller: lease.OwnerOf(uint32(os.Getuid()))}) // or else it lapses
+		r.unpin(ctx, pin)
 		return errors.Join(healLink(), r.resize(ctx, storeCapacity, r.named("store")...))
 	}, err
 }

@@ -92,8 +92,8 @@ func (c *reader) run(ctx, limit context.Context) {
 			v.Timeout = readTimeout
 		}
 		if jobs%4 == 0 {
-			period := time.Now().Truncate(jobPeriod)
-			v.Pin, end = fmt.Sprintf("check-%d", period.Unix()), period.Add(jobPeriod)
+			v.Period = time.Now().Truncate(jobPeriod)
+			v.Pin, end = fmt.Sprintf("check-%d", v.Period.Unix()), v.Period.Add(jobPeriod)
 			if c.rand.IntN(2) == 0 {
 				v.Pin, v.Subtree = v.Pin+"-"+smallTree, smallTree
 			}

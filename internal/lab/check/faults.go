@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"farsnap/internal/config"
 	"farsnap/internal/lab"
@@ -20,12 +19,7 @@ const (
 	fullDisk   = "full-disk"
 )
 
-const (
-	// budgetTime is how long a space budget stays, so that other faults meet it.
-	budgetTime = 25 * time.Second
-	tinyBudget = 1000
-	tinyStore  = 8 << 20
-)
+const tinyStore = 8 << 20
 
 // errVoid is a fault that did no harm, and so doesn't count.
 var errVoid = errors.New("that fault doesn't count")
@@ -133,20 +127,6 @@ func (r *rig) cutLink(ctx context.Context) (heal func() error, err error) {
 	}, err
 }
 
-// breakHolds gives up the oldest hold, or all but the newest.
-func (r *rig) breakHolds(ctx context.Context, _ string) (func() error, error) {
-	e := event{Kind: holdBroken, At: time.Now()}
-	reply, err := r.source.Break(ctx, &pb.BreakRequest{All: r.rand.IntN(3) == 0})
-	if len(reply.GetHolds()) == 0 {
-		return nil, fmt.Errorf("%w: no hold could be broken (%w)", errVoid, err)
-	}
-	for _, hold := range reply.Holds {
-		e.Number = max(e.Number, hold.Number)
-	}
-	r.record.note(e)
-	return nil, nil
-}
-
 // restartWith restarts a process with a changed config.
 func (r *rig) restartWith(ctx context.Context, who string, change func(*config.Config)) error {
 	if err := errors.Join(r.kill(who), r.configure(who, change)); err != nil {
@@ -175,48 +155,6 @@ func (r *rig) shrinkStore(ctx context.Context, who string) (func() error, error)
 		return err
 	})
 	return func() error { return r.resize(ctx, storeCapacity, who) }, void(err)
-}
-
-// evacuate puts the source over its budget, and returns once a pin of its own has
-// been evacuated. Healing reads under that pin. The budget goes at the first restart
-// of the source after budgetTime.
-func (r *rig) evacuate(ctx context.Context, who string) (func() error, error) {
-	if err := r.restartWith(ctx, who, func(cfg *config.Config) { cfg.Source.HoldBudget = tinyBudget }); err != nil {
-		return nil, err
-	}
-	r.budgetEnds = time.Now().Add(budgetTime)
-	opening, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	v := &viewEntry{Client: "probe", Subtree: smallTree, Timeout: patience}
-	s, closeView := openView(opening, r.worker, r.record, v)
-	if s == nil {
-		return nil, unwell{errors.New(v.Err)}
-	}
-	read := func() error {
-		defer closeView()
-		w := r.newProbe()
-		w.enter(v.ID, s)
-		for i := 0; i < probeWalks && w.failures == 0; i++ {
-			w.walk()
-		}
-		w.flush()
-		return nil
-	}
-	return read, void(r.await(ctx, patience, func(ctx context.Context) error {
-		reply, err := r.site.Control().Pins(ctx, &pb.Empty{})
-		if err == nil && slices.ContainsFunc(reply.Pins, func(pin *pb.Pin) bool { return pin.Hold == v.Number }) {
-			err = fmt.Errorf("snapshot %d wasn't evacuated", v.Number)
-		}
-		return err
-	}))
-}
-
-func (r *rig) endBudget() error {
-	if r.budgetEnds.IsZero() || time.Now().Before(r.budgetEnds) {
-		return nil
-	}
-	r.budgetEnds = time.Time{}
-	return r.configure(lab.Source, func(cfg *config.Config) { cfg.Source.HoldBudget = 0 })
 }
 
 func void(err error) error {

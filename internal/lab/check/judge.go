@@ -62,12 +62,19 @@ func Judge(paths []string, truth Truth, skew time.Duration) (*Report, error) {
 	r.Passed = true
 	for _, p := range promises {
 		found := p.check(t)
-		untested := found.count == 0 && len(t.events[faultPlanned]) == 0 && slices.Contains(labOnly, p.name)
+		untested := found.count == 0 && !t.inLab() && slices.Contains(labOnly, p.name)
 		r.Checks = append(r.Checks, Verdict{Name: p.name, Promise: p.text, Untested: untested, Violations: found.count, Examples: found.examples})
 		r.Passed = r.Passed && found.count == 0
 	}
 	return r, nil
 }
+
+// inLab reports whether the records include a lab's own.
+func (t *trial) inLab() bool { return len(t.events[faultPlanned]) > 0 }
+
+// byClock reports whether v's pin may have been made or ended by a client whose record
+// was lost with its machine, so that only the clock says when.
+func (t *trial) byClock(v *viewEntry) bool { return !t.inLab() && !v.Period.IsZero() }
 
 // hear reads one record.
 func (t *trial) hear(record string, truth Truth) error {

@@ -153,6 +153,10 @@ func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
 		{"an older pin after a newer", "never-backwards", func(s *sample) { s.views[0].Began, s.views[0].Opened = second(12), second(13) }},
 		{"an older pin asked for at the same time", "", func(s *sample) { s.views[0].Began, s.views[0].Opened = second(11), second(13) }},
 		{"an old pin joined after a newer", "", func(s *sample) { s.addView(4).Began = second(22); s.views[4].Opened = second(23) }},
+		{"an old pin whose maker's record is lost", "", func(s *sample) { s.joinLate(second(0)) }},
+		{"a pin older than its period", "never-backwards", func(s *sample) { s.joinLate(second(40)) }},
+		{"an error once a lost client may have unpinned", "", func(s *sample) { s.views[0].Period = second(-16); s.fail(read) }},
+		{"an error before then", "pinned-stays", func(s *sample) { s.views[0].Period = second(-14); s.fail(read) }},
 		{"an acknowledged snapshot is lost", "applied-stays", func(s *sample) { s.note(event{Kind: applied, At: second(5), Number: 3}) }},
 		{"a second seed", "no-starting-over", func(s *sample) { s.note(event{Kind: startedOver}) }},
 		{"a hydrated file is lost", "hydrated-stays", func(s *sample) { s.views[0].Hydrated = true; s.fail(read) }},
@@ -217,6 +221,12 @@ func (s *sample) addView(number uint64) *viewEntry {
 	v := &viewEntry{ID: uuid.New(), Began: second(50), Opened: second(51), Number: number, Snapshot: s.views[3].Snapshot}
 	s.views, s.calls = append(s.views, v), append(s.calls, &calls{View: v.ID, Calls: s.calls[3].Calls[:1]})
 	return v
+}
+
+// joinLate makes the first view a late one of a pin that no other has.
+func (s *sample) joinLate(period time.Time) {
+	v := s.views[0]
+	v.Pin, v.Period, v.Began, v.Opened = "shared", period, second(50), second(51)
 }
 
 func TestAViewOfTheWrongSnapshotIsCaught(t *testing.T) {

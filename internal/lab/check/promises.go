@@ -101,7 +101,9 @@ func (t *trial) below(floors []floor, how string) (f findings) {
 	}
 	for _, v := range t.views {
 		asked := v.Began
-		if v.Pin != "" {
+		if t.byClock(v) {
+			asked = v.Period
+		} else if v.Pin != "" {
 			asked = named[v.Pin]
 		}
 		i, _ := slices.BinarySearchFunc(floors, asked.Add(-t.skew), func(f floor, at time.Time) int { return f.at.Compare(at) })
@@ -159,7 +161,7 @@ func (t *trial) pinnedStays() (f findings) {
 func (t *trial) jobsStart() (f findings) {
 	for _, v := range t.views {
 		// The blackout's views have their own checks, and only a lab knows when an agent was dead.
-		if v.Err == "" || v.Hydrated || v.Offline || len(t.events[faultPlanned]) == 0 {
+		if v.Err == "" || v.Hydrated || v.Offline || !t.inLab() {
 			continue
 		}
 		unpinned := slices.ContainsFunc(t.events[unpinAsked], func(e *event) bool { return e.Who == v.Pin && e.At.Before(v.Opened) })
@@ -183,7 +185,7 @@ func (t *trial) excuse(c failure) string {
 	case v.Timeout > 0 && c.Millis >= v.Timeout.Milliseconds() && (strings.HasSuffix(c.Err, client.ErrTimeout.Error()) ||
 		v.Mount && strings.HasSuffix(c.Err, unix.EIO.Error())):
 		return "read-timeout"
-	case after(unpinAsked, func(e *event) bool { return e.Who == v.Pin }):
+	case after(unpinAsked, func(e *event) bool { return e.Who == v.Pin }), t.byClock(v) && at.Add(t.skew).After(v.Period.Add(jobPeriod)):
 		return "unpinned"
 	case v.Mount && after(faultDone, func(e *event) bool {
 		return e.What == wipeWorker && strings.HasPrefix(v.Client, e.Who+"/") && v.Began.Before(e.Until)
@@ -220,7 +222,7 @@ func (t *trial) recovers() findings {
 	for _, c := range t.slow {
 		wait := t.sinceFault(time.Unix(0, c.At), time.Duration(c.Millis)*time.Millisecond)
 		t.report.LongestAfter = max(t.report.LongestAfter, wait.Seconds())
-		if wait > patience && len(t.events[faultPlanned]) > 0 {
+		if wait > patience && t.inLab() {
 			f.add("%s: %s waited %v with no fault", c.view, c.Question, wait)
 		}
 	}

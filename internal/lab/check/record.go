@@ -35,6 +35,9 @@ type viewEntry struct {
 	LookAhead    bool
 	Pin, Subtree string
 	Timeout      time.Duration
+	// Period, unless zero, is when any client may first have asked for the pin. Any may
+	// end it a jobPeriod later.
+	Period time.Time
 	// Hydrated says that all of this view's reads succeeded before a restart.
 	Hydrated bool
 	// Offline says that it was opened and browsed with the link cut.

@@ -1,0 +1,170 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path"
+	"slices"
+	"time"
+
+	"farsnap/internal/config"
+	"farsnap/internal/lab"
+	"farsnap/internal/lease"
+	"farsnap/internal/wire/pb"
+)
+
+const (
+	// budgetTime is how long a space budget stays, so that other faults meet it.
+	budgetTime = 25 * time.Second
+	tinyBudget = 1000
+	// An old job reads at most so many changed files, and so many others.
+	oldJobReads = 50
+)
+
+// oldJob is a pin that the head has left behind. Ordinary clients seldom need a
+// snapshot's hold, as the stores have nearly all that they read.
+type oldJob struct {
+	*rig
+	view    *viewEntry
+	subject subject
+	// Regular files that the head has overwritten or deleted, and others.
+	changed, others []string
+	end             func()
+}
+
+// startOldJob returns once the head lacks some of a new pin's contents.
+func (r *rig) startOldJob(ctx context.Context) (*oldJob, error) {
+	j := &oldJob{rig: r, view: &viewEntry{Client: "probe", Pin: fmt.Sprint("old-", time.Now().UnixNano()), Timeout: patience}}
+	opening, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	s, closeView := openView(opening, r.worker, r.record, j.view)
+	if s == nil {
+		return nil, unwell{errors.New(j.view.Err)}
+	}
+	j.subject, j.end = s, func() { closeView(); r.unpin(ctx, j.view.Pin) }
+	err := r.await(ctx, patience, func(ctx context.Context) error {
+		head, closeHead, err := openLibrary(ctx, r.worker, &viewEntry{Timeout: patience})
+		if err != nil {
+			return err
+		}
+		defer closeHead()
+		j.changed, j.others = nil, nil
+		if err := j.compare(head, "."); err != nil || len(j.changed) > 0 {
+			return err
+		}
+		return fmt.Errorf("no file of snapshot %d has changed", j.view.Number)
+	})
+	if err != nil {
+		j.end()
+		return nil, void(err)
+	}
+	return j, nil
+}
+
+func (j *oldJob) compare(head subject, dir string) error {
+	children, err := j.subject.list(dir)
+	for i := 0; i < len(children) && err == nil; i++ {
+		at := path.Join(dir, children[i].name)
+		if children[i].kind.IsDir() {
+			err = j.compare(head, at)
+		} else if then, _ := j.subject.stat(at); then.IsRegular() && then.Size > 0 {
+			// A file that has only moved counts as changed.
+			if now, _ := head.stat(at); now.Stub() != then.Stub() {
+				j.changed = append(j.changed, at)
+			} else {
+				j.others = append(j.others, at)
+			}
+		}
+	}
+	return err
+}
+
+// readCold evicts the job's files and then reads some, so that only a hold or an
+// evacuated copy can answer. It returns how many reads failed.
+func (j *oldJob) readCold(ctx context.Context) (failures int, err error) {
+	evicting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	evict := exec.CommandContext(evicting, j.options.Program, "evict", "/", "--pin", j.view.Pin, "--config", j.lab.Config("store-0"))
+	if output, err := evict.CombinedOutput(); err != nil {
+		return 0, unwell{fmt.Errorf("evict: %w: %s", err, output)}
+	}
+	w := j.newProbe()
+	w.enter(j.view.ID, j.subject)
+	defer w.flush()
+	for _, files := range [][]string{j.changed, j.others} {
+		for _, i := range w.rand.Perm(len(files))[:min(len(files), oldJobReads)] {
+			w.ask(question{Verb: read, Path: files[i]})
+		}
+	}
+	j.say("read %d changed files of snapshot %d and some others; %d failed", min(len(j.changed), oldJobReads), j.view.Number, w.failures)
+	return w.failures, nil
+}
+
+// unpin ends a probe's pin, which otherwise lapses.
+func (r *rig) unpin(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, _ = r.site.Control().Unpin(ctx, &pb.UnpinRequest{Name: name, Caller: lease.OwnerOf(uint32(os.Getuid()))})
+}
+
+// breakHolds gives up the oldest hold, or all but the newest. It counts only if it
+// costs a job a read.
+func (r *rig) breakHolds(ctx context.Context, _ string) (func() error, error) {
+	job, err := r.startOldJob(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer job.end()
+	e := event{Kind: holdBroken, At: time.Now()}
+	reply, err := r.source.Break(ctx, &pb.BreakRequest{All: r.rand.IntN(3) > 0 || !r.done["break-holds"]})
+	if len(reply.GetHolds()) == 0 {
+		return nil, fmt.Errorf("%w: no hold could be broken (%w)", errVoid, err)
+	}
+	for _, hold := range reply.Holds {
+		e.Number = max(e.Number, hold.Number)
+	}
+	r.record.note(e)
+	failures, err := job.readCold(ctx)
+	if err == nil && failures == 0 {
+		err = void(errors.New("no read needed the holds"))
+	}
+	return nil, err
+}
+
+// evacuate puts the source over its budget, and returns once a pin of its own has
+// been evacuated. Healing reads under that pin. The budget goes at the first restart
+// of the source after budgetTime.
+func (r *rig) evacuate(ctx context.Context, who string) (func() error, error) {
+	job, err := r.startOldJob(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.restartWith(ctx, who, func(cfg *config.Config) { cfg.Source.HoldBudget = tinyBudget }); err != nil {
+		job.end()
+		return nil, err
+	}
+	r.budgetEnds = time.Now().Add(budgetTime)
+	read := func() error {
+		defer job.end()
+		_, err := job.readCold(ctx)
+		return err
+	}
+	return read, void(r.await(ctx, patience, func(ctx context.Context) error {
+		reply, err := r.site.Control().Pins(ctx, &pb.Empty{})
+		if err == nil && slices.ContainsFunc(reply.Pins, func(pin *pb.Pin) bool { return pin.Hold == job.view.Number }) {
+			err = fmt.Errorf("snapshot %d wasn't evacuated", job.view.Number)
+		}
+		return err
+	}))
+}
+
+func (r *rig) endBudget() error {
+	if r.budgetEnds.IsZero() || time.Now().Before(r.budgetEnds) {
+		return nil
+	}
+	r.budgetEnds = time.Time{}
+	return r.configure(lab.Source, func(cfg *config.Config) { cfg.Source.HoldBudget = 0 })
+}
