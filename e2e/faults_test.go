@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"bytes"
+	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"io/fs"
@@ -86,15 +89,49 @@ func TestADiffPassesAStalledReadOfTheFileThatItChanges(t *testing.T) {
 	s.requireFile(later+"/f", changed)
 }
 
-func TestManyLargeFilesAndAHugeDirectoryTakeBoundedMemory(t *testing.T) {
-	const files, fileSize, entries, listers, mostBytes = 5000, 1 << 30, 200_000, 50, 1 << 30
+func TestAWorkerThatCanReachOnlyALaggingNodeWaits(t *testing.T) {
 	s := newSite(t)
+	s.write("f", 100)
+	s.up()
+	require.NoError(t, s.Pause("catalog-2"))
+	newer := s.write("f", 100)
+	s.snapshot()
+	require.NoError(t, errors.Join(s.Pause("catalog-0"), s.Pause("catalog-1"), s.Resume("catalog-2")))
+	var got bytes.Buffer
+	at := labtest.Dir(t)
+	job := s.Command("worker-1", "run", "--at", at, "cat", at+"/f")
+	job.Stdout = &got
+	require.NoError(t, job.Start())
+	time.Sleep(10 * time.Second) // It has tried each node by then.
+	require.NoError(t, s.Resume(lab.Destination))
+	require.NoError(t, job.Wait())
+	assert.Equal(t, newer, got.Bytes())
+}
+
+// In a btrfs snapshot they all have inode 2.
+func TestNestedSubvolumesAreDistinctEmptyDirectories(t *testing.T) {
+	s := newSite(t)
+	for _, name := range []string{"one", "two"} {
+		s.btrfs.Btrfs("subvolume", "create", s.live(name))
+		s.write(name+"/hidden", 1)
+	}
+	s.up()
+	mount := s.mount("worker-0")
+	assert.Equal(t, "d .\nd ./one\nd ./two\n", shell(t, `cd "$1"; find . -printf '%y %p\n' | sort`, mount))
+	assert.Equal(t, "3\n", shell(t, `cd "$1"; stat -c %i . one two | sort -u | wc -l`, mount))
+}
+
+var hugeEntries = flag.Int("huge-entries", 200_000, "the size of the huge directory; 10,000,000 take 8 GB of disk")
+
+func TestManyLargeFilesAndAHugeDirectoryTakeBoundedMemory(t *testing.T) {
+	const files, fileSize, listers, mostBytes = 5000, 1 << 30, 50, 1 << 30
+	s, entries := newSite(t), *hugeEntries
 	for i := range files {
 		name := fmt.Sprint("large/", i)
 		s.write(name, 1)
 		require.NoError(t, os.Truncate(s.live(name), fileSize))
 	}
-	shell(t, `mkdir "$1"; cd "$1"; seq "$2" | xargs touch`, s.live("huge"), fmt.Sprint(entries))
+	shell(t, `mkdir "$1"; cd "$1"; seq "$2" | xargs -P 2 touch`, s.live("huge"), fmt.Sprint(entries))
 	source := s.btrfs.Config()
 	s.Lab = labtest.Up(t, lab.Options{Btrfs: &source, Workers: 1, AgentCache: 64 << 20}) // The default cache alone is 1 GiB.
 	names, _ := s.Names(lab.All)
@@ -102,6 +139,7 @@ func TestManyLargeFilesAndAHugeDirectoryTakeBoundedMemory(t *testing.T) {
 	require.NoError(t, s.Kill(lab.All))
 	require.NoError(t, s.Start(t.Context(), lab.All))
 	mount := s.mount("worker-0")
+	began := time.Now()
 	var clients sync.WaitGroup
 	for i := range files {
 		clients.Go(func() {
@@ -116,6 +154,7 @@ func TestManyLargeFilesAndAHugeDirectoryTakeBoundedMemory(t *testing.T) {
 		clients.Go(func() { assert.Equal(t, entries, s.countEntries("huge")) })
 	}
 	clients.Wait()
+	t.Logf("all clients were done in %v", time.Since(began))
 	for _, name := range names {
 		peak := s.peakMemory(name)
 		t.Logf("%s peaked at %d MB", name, peak/1e6)
@@ -150,7 +189,7 @@ func (s *site) countEntries(dir string) (count int) {
 
 // A paused node stands for a machine that has died without closing its connections.
 func TestJobsGoOnWithOneCatalogNodeAndOneStoreDead(t *testing.T) {
-	const dirs, files = 12, 6
+	const dirs, files, promisedStall = 12, 6, 5 * time.Second
 	for how, stop := range map[string]func(*lab.Cluster, string) error{"killed": (*lab.Cluster).Kill, "silent": (*lab.Cluster).Pause} {
 		for node := range 3 {
 			t.Run(fmt.Sprint(how, node), func(t *testing.T) {
@@ -176,6 +215,7 @@ func TestJobsGoOnWithOneCatalogNodeAndOneStoreDead(t *testing.T) {
 				require.NoError(t, stop(s.Cluster, fmt.Sprint("store-", node)))
 				readDirs(mount, 2, 8)
 				t.Logf("the running job's longest stall was %v", stall)
+				assert.Less(t, stall, promisedStall)
 				began := time.Now()
 				fresh := s.mount("worker-1")
 				t.Logf("a new job then started in %v", time.Since(began))

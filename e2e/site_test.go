@@ -28,7 +28,7 @@ type site struct {
 func newSite(t *testing.T) *site {
 	t.Parallel()
 	testenv.NeedFUSE(t)
-	return &site{t: t, btrfs: btrfstest.New(t, 2<<30)}
+	return &site{t: t, btrfs: btrfstest.New(t, 2<<30+int64(*hugeEntries)<<10)}
 }
 
 func (s *site) up() {

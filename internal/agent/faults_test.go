@@ -20,6 +20,7 @@ import (
 
 	"farsnap/internal/agent"
 	"farsnap/internal/lab"
+	"farsnap/internal/lab/labtest"
 )
 
 const (
@@ -121,8 +122,13 @@ func TestLinkDown(t *testing.T) {
 	t.Run("the others finish when the link heals", func(t *testing.T) {
 		first, second := blocked(t, "cat", view+"/dir/11"), blocked(t, "cmp", view+"/dir/11", r.source+"/dir/11")
 		require.NoError(t, first.Process.Kill())
+		unpinned := blocked(t, "cat", r.mount(t, root, "--pin=first")+"/dir/14")
+		later := blocked(t, "cmp", view+"/dir/14", r.source+"/dir/14")
+		ok(t, r.farsnap(root, "unpin", "first"))
+		assert.Equal(t, 1, unpinned.wait(t))
 		r.link(t, lab.LinkHeal)
 		assert.Equal(t, 0, second.wait(t))
+		assert.Equal(t, 0, later.wait(t))
 	})
 }
 
@@ -163,6 +169,8 @@ func TestRestart(t *testing.T) {
 				`cd $FARSNAP_ROOT/dir; touch $0/in; until [ -e $0/go ]; do sleep 0.02; done; cmp 5 $1/dir/5`, flags, r.source))
 			awaitFile(t, flags+"/in")
 
+			// An upgrade puts another file in the program's place.
+			require.NoError(t, os.Rename(labtest.Program(t), r.Options.Program))
 			require.NoError(t, r.Signal(worker, signal))
 			require.Eventually(t, func() bool { return r.PID(worker) == 0 }, soon, tick)
 			require.NoError(t, r.Start(t.Context(), worker))

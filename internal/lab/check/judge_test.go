@@ -106,12 +106,13 @@ func failed(c *call) *call {
 }
 
 // failRead is fail for a file that the last snapshot has changed, or hasn't.
-func (s *sample) failRead(changed bool) *call {
+func (s *sample) failRead(changed bool) {
 	first, _ := s.truth(s.views[0].Snapshot)
 	last, _ := s.truth(s.views[3].Snapshot)
 	for i, c := range s.calls[0].Calls {
 		if q := s.views[0].statOf(c.Question); c.Question.Verb == read && (first(q) != last(q)) == changed {
-			return failed(&s.calls[0].Calls[i])
+			failed(&s.calls[0].Calls[i])
+			return
 		}
 	}
 	panic("the sample is too small")
@@ -253,6 +254,25 @@ func TestARecordThatStopsEarlyIsJudgedUpToThere(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("farsnap check record 2\n"), 0o600))
 	_, err = Judge([]string{path}, s.truth, 0)
 	require.ErrorContains(t, err, "not a record that this release reads")
+}
+
+func FuzzRecord(f *testing.F) {
+	s := newSample(f)
+	for _, c := range s.calls {
+		c.Calls = c.Calls[:5]
+	}
+	whole, err := os.ReadFile(s.write(f))
+	require.NoError(f, err)
+	f.Add(whole)
+	f.Add(whole[:len(whole)/2])
+	f.Add([]byte(recordMagic + "junk"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		path := filepath.Join(t.TempDir(), "record")
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+		if report, err := Judge([]string{path}, s.truth, 0); err == nil {
+			require.False(t, report.Passed, "so few calls prove nothing")
+		}
+	})
 }
 
 func TestASurveyAnswersAsItsTreeDoes(t *testing.T) {
