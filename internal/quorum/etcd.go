@@ -87,6 +87,7 @@ func (m *Member) startEtcd(ctx context.Context, epoch int64, peerURLs map[string
 		SnapshotCount: keptLogEntries, SnapshotCatchUpEntries: keptLogEntries, MaxSnapFiles: keptFiles, MaxWALFiles: keptFiles,
 		AutoCompactionMode: v3compactor.ModeRevision, AutoCompactionRetention: keptRevisions,
 		MaxRequestBytes: maxRequestBytes, MaxLearners: maxLearners,
+		QuotaBackendBytes:    -1, // Past a quota, etcd refuses every put until someone clears its alarm.
 		WarningApplyDuration: time.Minute, WarningUnaryRequestDuration: time.Minute,
 		V2Deprecation: etcdconfig.V2DeprDefault, Logger: etcdLogger,
 		ServerFeatureGate: features.NewDefaultServerFeatureGate(m.seat.Name, etcdLogger),

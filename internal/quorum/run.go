@@ -129,13 +129,20 @@ func (m *Member) serve(e *etcd) {
 func (m *Member) watch(e *etcd) {
 	stream := e.Watchable().NewWatchStream()
 	defer stream.Close()
-	if _, err := stream.Watch(e.ctx, 0, []byte{0}, []byte(Quiet), 0); err != nil {
-		e.abandon(err)
-	}
-	for {
+	// etcd ends a watch whose last event has been compacted, when it installs a
+	// leader's snapshot.
+	for ended := true; ; {
+		if ended {
+			if _, err := stream.Watch(e.ctx, 0, []byte{0}, []byte(Quiet), 0); err != nil {
+				e.abandon(err)
+			}
+		}
 		m.notify()
 		select {
-		case <-stream.Chan():
+		case reply := <-stream.Chan():
+			if ended = reply.CompactRevision != 0; ended {
+				_ = stream.Cancel(reply.WatchID)
+			}
 		case <-e.ctx.Done():
 			return
 		}

@@ -22,24 +22,29 @@ import (
 
 const never = -1
 
-// history runs one member through puts, deletes, lost races and a compaction.
-// It returns the
-// directory, the final values, and the database as it was before all that.
-func history(t testing.TB, compactAfter int) (dir string, values map[string][]byte, earlyDB []byte) {
-	ctx := context.Background()
+// lone founds a cluster of one. The caller stops it.
+func lone(t testing.TB) (*Member, *etcd) {
 	site := wiretest.NewSite(t)
 	m := &Member{
 		seat: seats("a")[0], peerURL: url.URL{Scheme: "https", Host: "127.0.0.1:1"}, // a lone member dials nobody
 		id: site.Identity(pki.Catalog), tls: site.Files("a", pki.Catalog), disk: &disk{dir: t.TempDir()}, changed: make(chan struct{}),
 	}
-	e, err := m.found(ctx, &saved{}, &pb.Roster{Seats: seats("a")})
+	e, err := m.found(context.Background(), &saved{}, &pb.Roster{Seats: seats("a")})
 	require.NoError(t, err)
+	return m, e
+}
+
+// history runs one member through puts, deletes, lost races and a compaction. It
+// returns the directory, the final values, and the database as it was before all that.
+func history(t testing.TB, compactAfter int) (dir string, values map[string][]byte, earlyDB []byte) {
+	ctx := context.Background()
+	_, e := lone(t)
 	defer e.stop()
 	write := func(fn func(*Tx)) { require.NoError(t, e.do(ctx, func(tx *Tx) error { fn(tx); return nil })) }
 	write(func(tx *Tx) { tx.Put("kept", wrapperspb.Int64(1)); tx.Put("dropped", wrapperspb.Int64(1)) })
 	var snapshot bytes.Buffer
 	db := e.Backend().Snapshot()
-	_, err = db.WriteTo(&snapshot)
+	_, err := db.WriteTo(&snapshot)
 	require.NoError(t, errors.Join(err, db.Close()))
 
 	for i, key := range []string{"kept", "absent"} {

@@ -1,0 +1,39 @@
+package quorum
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+// A member that was cut off for long gets the leader's database in place of its
+// own. etcd then ends every watch whose last event has been compacted.
+func TestChangesAreHeardAfterALeadersSnapshot(t *testing.T) {
+	m, e := lone(t)
+	defer e.stop()
+	put := func(key string) {
+		require.NoError(t, e.do(t.Context(), func(tx *Tx) error { tx.Put(key, wrapperspb.Int64(tx.Revision())); return nil }))
+	}
+	awaitChange := func(cause func()) {
+		changed := m.Changed()
+		cause()
+		select {
+		case <-changed:
+		case <-time.After(10 * time.Second):
+			require.FailNow(t, "nobody was woken")
+		}
+	}
+	awaitChange(func() { e.GoAttach(func() { m.watch(e) }) })
+	for range 3 {
+		put(Quiet + "tick")
+	}
+	_, err := e.Compact(t.Context(), &etcdserverpb.CompactionRequest{Revision: e.KV().Rev(), Physical: true})
+	require.NoError(t, err)
+	awaitChange(func() { require.NoError(t, e.KV().Restore(e.Backend())) })
+	for range 3 {
+		awaitChange(func() { put("head") })
+	}
+}
