@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -47,6 +49,10 @@ func (c *Catalog) openDatabase() (*database, error) {
 	defer options.Cache.Unref()
 	db, err := pebble.Open(c.fs.PathJoin(c.dir, formatDir), options)
 	if err != nil {
+		// Pebble doesn't class a lost marker, or a table of the wrong length, as corruption.
+		if errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch") {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
 		return nil, c.check(err)
 	}
 	// Pebble's lock is held by now, so no other process is using the scratch files.
@@ -76,12 +82,19 @@ func syncDir(disk vfs.FS, path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// orderedFS syncs a directory before a marker file is made in it. Pebble creates
-// a manifest and the marker that names it with no directory sync in between, so
-// a power loss could keep the marker alone.
-type orderedFS struct{ vfs.FS }
+// pebbleFS makes up for what Pebble leaves out.
+type pebbleFS struct {
+	vfs.FS
+	failed atomic.Bool // a flush or a compaction has, since a table was last begun
+}
 
-func (o orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (o *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble tries again at once, thousands of times a second on a full disk.
+	if strings.HasSuffix(name, ".sst") && o.failed.Swap(false) {
+		time.Sleep(time.Second)
+	}
+	// Pebble creates a manifest and the marker that names it with no directory sync
+	// in between, so a power loss could keep the marker alone.
 	if strings.HasPrefix(o.PathBase(name), "marker.") {
 		if err := syncDir(o.FS, o.PathDir(name)); err != nil {
 			return nil, err
@@ -92,7 +105,7 @@ func (o orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 
 // Open shows Pebble its record of the last options as empty. That file has no
 // checksum, so damage to it would pass for a mistake in ours.
-func (o orderedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+func (o *pebbleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if strings.HasPrefix(o.PathBase(name), "OPTIONS-") {
 		return vfs.NewMemFile(nil), nil
 	}
@@ -114,8 +127,9 @@ func newBlockCache(size int64) *pebble.Cache {
 }
 
 func (c *Catalog) pebbleOptions() *pebble.Options {
+	disk := &pebbleFS{FS: c.fs}
 	options := &pebble.Options{
-		FS:                         orderedFS{c.fs},
+		FS:                         disk,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		Logger:                     logger{},
 		MaxOpenFiles:               8192,
@@ -123,6 +137,10 @@ func (c *Catalog) pebbleOptions() *pebble.Options {
 		L0StopWritesThreshold:      64,
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(Workers()/4, 1) },
 		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				disk.failed.Store(true)
+				slog.Error("the catalog can't tidy its files, and keeps trying; check its disk for space and errors", "error", err.Error())
+			},
 			// Pebble's default ends the process.
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				if c.Damage() == nil {

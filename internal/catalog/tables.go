@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -42,6 +43,8 @@ func (c *Catalog) CheckTables(ctx context.Context, progress func(doneBytes, tota
 			err := c.checkTable(ctx, path, options)
 			if errors.Is(err, fs.ErrNotExist) && !db.uses(table) {
 				err = nil // compacted meanwhile
+			} else if errors.Is(err, syscall.EIO) { // a bad sector, or the file system's own checksum
+				err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 			}
 			if err != nil {
 				return c.check(fmt.Errorf("%s: %w", path, err))
