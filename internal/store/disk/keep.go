@@ -235,7 +235,7 @@ func (d *Disk) loadLabels(x *index) {
 		}
 		return true
 	})
-	names, _ := d.opts.FS.List(d.dir)
+	names, _ := persist(func() ([]string, error) { return d.opts.FS.List(d.dir) })
 	for _, name := range names {
 		if !strings.HasSuffix(name, labelSuffix) || indexed[name] || x.err() != nil {
 			continue
@@ -250,7 +250,7 @@ func (d *Disk) loadLabels(x *index) {
 }
 
 func (d *Disk) readLabel(name string) (*label, error) {
-	data, err := d.readFile(name, maxLabelSize)
+	data, err := persist(func() ([]byte, error) { return d.readFile(name, maxLabelSize) })
 	if err != nil {
 		return nil, err
 	}

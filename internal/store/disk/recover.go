@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"farsnap/internal/block"
 )
 
 // recover finds the segments, and brings the index up to date with the files.
@@ -89,13 +92,23 @@ func (d *Disk) loadIndex(fs vfs.FS) (*index, error) {
 	return x, nil
 }
 
+// persist repeats a read until its result says something of the data. What an
+// index is built without, eviction deletes.
+func persist[T any](read func() (T, error)) (T, error) {
+	for ; ; time.Sleep(pollInterval) {
+		if result, err := read(); !transient(err) {
+			return result, err
+		}
+	}
+}
+
 func (d *Disk) indexSegment(x *index, seg *segment) {
 	sealed := d.space.writerOf(seg) == nil
 	// After kill -9 the file may hold a batch that only the page cache has.
 	if f, err := d.opts.FS.Open(d.path(seg.name())); err == nil {
 		_, _ = f.SyncData(), f.Close()
 	}
-	rows, _, err := d.rows(seg)
+	rows, err := persist(func() ([]row, error) { rows, _, err := d.rows(seg); return rows, err })
 	if err != nil {
 		d.noteDamage(seg.name(), err)
 		return
@@ -109,7 +122,7 @@ func (d *Disk) indexSegment(x *index, seg *segment) {
 			at := seg.locationOf(r, old.use)
 			if d.space.segment(old.salt) != nil && !old.samePlace(at) {
 				// One of two copies may be the damaged one that the other replaced.
-				if _, err := d.read(seg, r.id, at); err != nil {
+				if _, err := persist(func() (block.Frame, error) { return d.read(seg, r.id, at) }); err != nil {
 					state.dead += saltSize + int64(r.length)
 					continue
 				}

@@ -3,7 +3,6 @@ package disk
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 
@@ -158,6 +157,17 @@ func readTable(f io.ReaderAt, size int64, salt uint64) ([]row, error) {
 	return rows, nil
 }
 
+// readAround fills buf from an aligned offset, with zeros for each page that
+// can't be read.
+func readAround(f io.ReaderAt, buf []byte, offset int64) {
+	for at := 0; at < len(buf); {
+		n, _ := f.ReadAt(buf[at:], offset+int64(at))
+		next := min(alignUp(at+n+1), len(buf))
+		clear(buf[at+n : next])
+		at = next
+	}
+}
+
 // scanRecords finds every whole record. What can't be read counts as damage.
 func scanRecords(f io.ReaderAt, size int64, salt uint64) (rows []row) {
 	const step = 1 << 20
@@ -165,10 +175,8 @@ func scanRecords(f io.ReaderAt, size int64, salt uint64) (rows []row) {
 	// Windows overlap, so each holds all of any record that starts in its step.
 	buf := make([]byte, min(size, step+saltSize+block.MaxFrameSize))
 	for start := int64(0); start < size; start += step {
-		n, err := f.ReadAt(buf, start)
-		if err != nil && !errors.Is(err, io.EOF) && n == 0 {
-			continue
-		}
+		n := int(min(int64(len(buf)), size-start))
+		readAround(f, buf[:n], start)
 		for at := 0; ; {
 			skip := bytes.Index(buf[at:n], mark)
 			if skip < 0 || at+skip >= step {
