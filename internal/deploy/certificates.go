@@ -139,7 +139,10 @@ func (d *Deployment) newKey(name string, roles []pki.Role) error {
 	if err := os.Rename(files.Key, filepath.Join(dir, machineTLS.Key)); err != nil {
 		return err
 	}
-	return os.Rename(files.Cert, filepath.Join(dir, machineTLS.Cert))
+	if err := os.Rename(files.Cert, filepath.Join(dir, machineTLS.Cert)); err != nil {
+		return err
+	}
+	return durable.SyncDir(dir)
 }
 
 // Revoke revokes every certificate that a machine ever had, or all but its

@@ -12,6 +12,7 @@ import (
 	"sort"
 	"time"
 
+	"farsnap/internal/durable"
 	"farsnap/internal/tree"
 	"farsnap/internal/wire/pb"
 )
@@ -74,7 +75,7 @@ func (s *daemon) noteAncestors(snapshots tree.History) error {
 		_, failed := f.WriteAt(snapshot.UUID[:], ancestorOffset(snapshot))
 		err = cmp.Or(err, failed)
 	}
-	return errors.Join(err, f.Sync(), f.Close())
+	return errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(s.cfg.Dir))
 }
 
 // isAncestor reports whether the source has reclaimed that snapshot. If the file

@@ -71,6 +71,8 @@ func Open(cfg config.Directory, stateDir string) (*Driver, error) {
 	}
 	d.db, err = pebble.Open(filepath.Join(stateDir, "manifests"), &pebble.Options{
 		Logger: quietLogger{pebble.DefaultLogger}, CacheSize: 256 << 20, MemTableSize: 32 << 20,
+		// The default is the oldest, which cannot tell a damaged log from a torn one.
+		FormatMajorVersion: pebble.FormatTableFormatV6,
 		// Pebble's default ends the process. The read's error is enough.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	})
