@@ -2,7 +2,8 @@
 // source and the catalog nodes use the same one.
 //
 // A snapshot arrives in one atomic ingest, together with its place in the list
-// of complete snapshots. Every read checks that list in the view that it reads.
+// of complete snapshots. Every read checks that list in the view that it reads,
+// and only a snapshot whose ingest had returned before then counts.
 package catalog
 
 import (

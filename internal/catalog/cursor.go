@@ -22,6 +22,10 @@ type cursor struct {
 	bulk             *bulkReader // if set, it chooses `it` at each move
 	held             bool        // whether close releases the database
 	seek, limit, key []byte
+	// newest was complete before the view was taken. A later snapshot may show in
+	// part: Pebble installs an ingest's tables, and may compact some of them into
+	// view, before it makes the whole visible.
+	newest uint64
 }
 
 // newCursor returns a view of the database as it is now.
@@ -32,18 +36,19 @@ func (c *Catalog) openCursor(options *pebble.IterOptions) (*cursor, error) {
 	if err != nil {
 		return nil, err
 	}
+	newest := c.Newest().Number
 	it, err := db.NewIter(options)
 	if err != nil {
 		c.release()
 		return nil, err
 	}
-	return &cursor{catalog: c, it: it, held: true}, nil
+	return &cursor{catalog: c, it: it, held: true, newest: newest}, nil
 }
 
 // clone returns another cursor on the same view. Close it before c.
 func (c *cursor) clone() (*cursor, error) {
 	it, err := c.it.Clone(pebble.CloneOptions{})
-	return &cursor{catalog: c.catalog, it: it}, err
+	return &cursor{catalog: c.catalog, it: it, newest: c.newest}, err
 }
 
 func (c *cursor) close() {
@@ -209,7 +214,7 @@ func (c *cursor) snapshot(v tree.Version) (s tree.Snapshot, err error) {
 	} else {
 		err = c.err()
 	}
-	if err == nil && (s.Number == 0 || s.Version() != v) {
+	if err == nil && (s.Number == 0 || s.Number > c.newest || s.Version() != v) {
 		return tree.Snapshot{}, fmt.Errorf("%w: %d", ErrNoSnapshot, v.Number)
 	}
 	return s, c.catalog.check(err)

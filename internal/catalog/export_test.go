@@ -1,5 +1,7 @@
 package catalog
 
+import "farsnap/internal/tree"
+
 // StoredKeys counts all that Pebble holds.
 func (c *Catalog) StoredKeys() (n int) {
 	it, _ := c.db.NewIter(nil)
@@ -8,4 +10,12 @@ func (c *Catalog) StoredKeys() (n int) {
 		n++
 	}
 	return n
+}
+
+// Arriving runs fn as if the newest snapshot's ingest had yet to return.
+func (c *Catalog) Arriving(fn func()) {
+	newest := c.Newest()
+	c.editSnapshots(func(list []tree.Snapshot) []tree.Snapshot { return list[:len(list)-1] })
+	fn()
+	c.editSnapshots(func(list []tree.Snapshot) []tree.Snapshot { return append(list, newest) })
 }

@@ -234,3 +234,20 @@ func TestReadersRaceFoldAndReclaim(t *testing.T) {
 		recent[i%len(recent)].Store(s)
 	}
 }
+
+func TestAnArrivingSnapshotIsNeitherShownNorSwept(t *testing.T) {
+	c := open(t, vfs.NewMem())
+	defer c.Close()
+	model := catalogtest.New(9)
+	last := model.Fold(t, c, catalog.Full)
+	for range 3 {
+		model.Mutate(30)
+		last = model.Fold(t, c, catalog.Changes)
+	}
+	c.Arriving(func() {
+		_, err := last.Walk(c)
+		require.ErrorIs(t, err, catalog.ErrNoSnapshot)
+		require.NoError(t, c.Reclaim(ctx, func(tree.Snapshot) bool { return false }))
+	})
+	last.Check(t, c)
+}

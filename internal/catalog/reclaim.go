@@ -136,15 +136,12 @@ func (c *Catalog) sweep(ctx context.Context, db *database, snapshots span) error
 	if err := db.Flush(); err != nil {
 		return err
 	}
+	list := c.listed() // before the tables, which then have all of it
 	set, err := c.newTableSet()
 	if err != nil {
 		return err
 	}
 	defer set.close()
-	list, err := set.view.snapshots()
-	if err != nil {
-		return err
-	}
 	return inParallel(ctx, max(Workers()/3, 1), whole.Cut(splits), func(r Range) error {
 		return set.read(func(cur *cursor) (err error) {
 			for ; r.Lo != nil && err == nil; err = cmp.Or(err, ctx.Err()) {
@@ -183,6 +180,9 @@ func (c *cursor) prune(key []byte, list []tree.Snapshot, batch *pebble.Batch) er
 	}
 	var newer uint64 // the last version kept so far; c.key has its value
 	err := c.versions(key, func(written, replaced uint64, value []byte) {
+		if written > newestOf(list).Number && !c.catalog.leftovers.Load() {
+			return // Its snapshot is arriving.
+		}
 		if !anyShows(list, written, replaced) {
 			drop(written)
 			return
