@@ -81,13 +81,23 @@ func (f file) read(ctx context.Context, mount string, offset, length int64, coun
 	}
 }
 
-func bigFiles(r *run, files string) {
-	s := r.upSynthetic(files)
-	mount := s.mount()
-	for _, big := range [][2]string{{"random", synthetic.BigRandom}, {"text", synthetic.BigText}} {
-		f := s.file(big[1])
-		elapsed := seconds(func() { f.read(r.ctx, mount, 0, f.Size, new(atomic.Int64)) })
-		r.report(big[0]+"_percent_of_link", 100*float64(f.Size)/elapsed/linkRate)
+// bigFiles returns a row that reads each of the 8 GB files in so many parts at once.
+func bigFiles(parts int64) func(*run, string) {
+	return func(r *run, files string) {
+		s := r.upSynthetic(files)
+		mount := s.mount()
+		for _, big := range [][2]string{{"random", synthetic.BigRandom}, {"text", synthetic.BigText}} {
+			f := s.file(big[1])
+			var readers errgroup.Group
+			elapsed := seconds(func() {
+				for i := range parts {
+					from, to := f.Size*i/parts, f.Size*(i+1)/parts
+					readers.Go(func() error { return attempt(func() { f.read(r.ctx, mount, from, to-from, new(atomic.Int64)) }) })
+				}
+				check(readers.Wait())
+			})
+			r.report(big[0]+"_percent_of_link", 100*float64(f.Size)/elapsed/linkRate)
+		}
 	}
 }
 
