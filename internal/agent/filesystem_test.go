@@ -130,24 +130,24 @@ func TestListingsFollowTheJob(t *testing.T) {
 		view := r.mount(t, root)
 		if browsed {
 			require.Len(t, strings.Fields(ok(t, exec.Command("find", view, "-type", "f"))), dirs*each)
-			before := r.requests(t, "lookup")
+			before := r.lookups(t)
 			require.FileExists(t, fmt.Sprint(view, "/9/", 9*each+50)) // The last directory was listed bare.
-			require.Greater(t, r.requests(t, "lookup"), before)
+			require.Greater(t, r.lookups(t), before)
 		}
-		before := r.requests(t, "lookup")
+		before := r.lookups(t)
 		assert.Equal(t, want, sizes(view))
-		assert.Less(t, r.requests(t, "lookup")-before, dirs*each/4, "browsed first: %v", browsed)
+		assert.Less(t, r.lookups(t)-before, dirs*each/4, "browsed first: %v", browsed)
 	}
 }
 
-// requests returns how many of one operation the agent has served.
-func (r *rig) requests(t *testing.T, operation string) (n int) {
+// lookups returns how many names the agent has been asked for.
+func (r *rig) lookups(t *testing.T) (n int) {
 	reply, err := http.Get("http://" + r.config(t).Status.Listen + "/metrics")
 	require.NoError(t, err)
 	defer reply.Body.Close()
 	page, err := io.ReadAll(reply.Body)
 	require.NoError(t, err)
-	_, rest, _ := strings.Cut(string(page), `farsnap_fuse_requests_total{operation="`+operation+`"}`)
+	_, rest, _ := strings.Cut(string(page), `farsnap_fuse_requests_total{operation="lookup"}`)
 	_, err = fmt.Sscan(rest, &n)
 	require.NoError(t, err)
 	return n
