@@ -68,6 +68,7 @@ type server struct {
 	fs       *FS
 	protocol *fuse.ProtocolServer
 	device   syscall.RawConn
+	lingerer lingerer // guarded by the device's read lock
 
 	workers    sync.WaitGroup
 	idle       atomic.Int32
@@ -112,9 +113,14 @@ func (s *server) work() {
 	defer bufferPool.Put(b)
 	var size uintptr
 	var errno syscall.Errno
+	var served bool // the last read brought a request
 	read := func(fd uintptr) bool {
-		size, _, errno = unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&b.request)), requestSize)
-		return errno != unix.EAGAIN
+		try := func() bool {
+			size, _, errno = unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&b.request)), requestSize)
+			return errno != unix.EAGAIN
+		}
+		served = try() || served && s.lingerer.linger(try)
+		return served
 	}
 	// Only the header is there in every request.
 	in := (*fuse.ReadIn)(unsafe.Pointer(&b.request))
