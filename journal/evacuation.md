@@ -16,8 +16,9 @@ oldest shared their data. A hold is now passed over only after it has failed fou
 
 An evacuation may take hours, and a hold can move only to the current head. Starting again for each
 new head would never end, so each pass covers only the changes since the head of the pass before.
-The failure above showed that this needs those heads' trees, which reclaiming had dropped. They now
-stay on the leader while an evacuation runs.
+The failure above showed that this needs those heads' trees, which reclaiming had dropped. They then
+stayed on the leader while an evacuation ran. Both this and the choice of one snapshot at a time were later replaced; see
+below.
 
 ## Stores that are full
 
@@ -25,10 +26,41 @@ The stores fetch a batch before they know whether it fits their share. With batc
 refusal took over 90 s under the race detector, and up to a gigabyte would be pulled for each attempt.
 Batches now start at 64 blocks and double.
 
-## The cost that remains
+## A busy source starved it
 
-Each evacuated subtree takes its own pass over the files that changed between two heads, with a walk
-up the tree for each. 300 jobs on 100 snapshots of a tiny tree kept up (123 s for the whole run of 200
-snapshots, on a loaded machine). 300 jobs and a million overwrites in one interval would be 300
-million such walks; that wasn't run. Walking each slice against the set of changed stubs would be
-cheaper there.
+With a snapshot every second, the checker twice waited two minutes for an evacuation. Reading the code gave four causes,
+and mending the first alone would have left the others.
+
+| Cause | Now |
+|---|---|
+| A hold could move only to the head of that moment, so a pass had to end before the next head. Meanwhile the leader kept the tree of every head | A pin first claims the head as its next hold, in a transaction that depends on the head. The pass then has all the time it needs, for one more hold and one more tree |
+| Holds moved one at a time. Each would land on another head, so their number would never fall | A round moves all that are due to one snapshot |
+| One hold went for each measurement, while jobs may pin a new snapshot more often | The driver says what each hold is the last to keep. Those figures add up, unlike exclusive bytes, so the source can say how many of the oldest must go |
+| Any release voided the measurement, and a busy source always has one under way | What a released hold reached is subtracted. That is a lower bound, so it can delay an evacuation but not cause one |
+
+Holding back the head until a pass ends would have been less code, but lets evacuation stop replication. It wasn't built.
+`TestABusySourceDoesNotStarveEvacuation` has a snapshot every 100 ms behind a round trip of 100 ms.
+
+The free-space floor had the fourth fault in another form: it waited until btrfs had freed every released snapshot, which
+takes 30 s. It now waits only for those released before it began to wait, unless later ones could be enough.
+
+## At scale
+
+`BenchmarkEvacuation`: 5 million synthetic files cut to 1,000 bytes, and 300 jobs on 100 snapshots that are 10,000
+changes apart. One process, a 16 MiB catalog cache, single runs on 14 cores at a load average near 65.
+
+| | A pass for each slice (35e4e7e) | One pass for all |
+|---|---|---|
+| Evacuating all 100 holds | Not done when it was stopped after 12 minutes | 89 s |
+| Moving the 300 pins past a million changes | Not reached | 45 s |
+
+The first walked from each changed file to the root once for each slice. The second goes from each hold to the next, so
+it reads each change once. It reads all versions of a file's links in one seek, and climbs through a cache of directories
+with a range of snapshots in hand. I had expected to walk each slice against the set of changed stubs instead, but that
+costs the size of the slices for each head.
+
+What is left is one goroutine reading the catalog, about 47 µs a change with that cache, so a diff of 3 million takes half of
+a five-minute interval. Key ranges could share it out, at the expense of listings.
+
+The profile also showed stores checking all of a pin's kept blocks again each time it gained any, which grows with the square
+of a job's length. They now check the new labels, and all of them only after a store has come, gone or found damage.

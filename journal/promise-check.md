@@ -102,4 +102,4 @@ read of that file timing out. The likely cause, not confirmed, is that the reque
 asynchronous read-ahead. The agent takes the next request for such a page as a retry, and gives it 2 ms. It isn't fixed.
 
 Twice a pin wasn't evacuated in two minutes, and that fault wasn't counted. A hold moves only if a pass ends before the head
-changes, which here is every second, on a full link. That is the likely cause too.
+changes, which here is every second, on a full link. That is the likely cause too; see [evacuation.md](evacuation.md).

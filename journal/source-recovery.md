@@ -54,3 +54,22 @@ offered was freed from doubt. But a copy of the directory made just before that 
 is down, looks the same, and the source would then release a snapshot that jobs have pinned. Nothing on the
 source's own disk tells the two apart, so the exception was removed. A hold too many costs space until the link
 returns; one too few loses data.
+
+## A witness outside the source's directory
+
+That left a crash loop in an outage adding a hold for each restart. The two cases differ only in whether an offer was made,
+so the offer has to leave a mark where a restore doesn't reach.
+
+| Way | Verdict |
+|---|---|
+| Tell a copy by its inode number or birth time | A rollback in place, or moving the original back, keeps both |
+| Promise, when a snapshot is taken in an outage, never to offer it | Safe after any restore, but needs a fresh snapshot when the link returns, which a source that follows the site's can't take |
+| Mark the offer on the file system that has the holds | Chosen for btrfs: an xattr with the highest transaction offered, synced before the destination hears. There is no window, since a new snapshot is above it from birth |
+| Take no snapshots after a restart until the destination calls | Releases nothing, so it is safe with every driver, but the source's catalog falls behind. Chosen as the backstop, from three holds in doubt |
+
+A whole machine restored from an image brings back an old xattr too. So the mark carries the boot id and counts for nothing after
+a reboot, which costs one hold. What remains is putting back old images of both the data's file system and `source.dir` without a
+reboot, with the link down. That destroys every later hold anyway, and may now release the image's newest as well.
+
+`TestACopyFromBeforeAnOfferReleasesNoPin` is the case that ended the first exception. The outage test now kills the source nine times, and
+still sees four holds at most.

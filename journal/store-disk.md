@@ -50,3 +50,18 @@ pool. Neither of the other two was built. Alone, that leaves files which only on
 The first version (94d2ef3) copied every spared block out of its segment. A long run of shared segments would then free
 nothing while writers waited. This was seen by reading the code, not measured. A segment that is seven-eighths spared now
 changes pools without being copied.
+
+## Dead small files
+
+A segment was compacted when its dead records reached half of its size. A 500-byte frame that is synced alone takes a page, so
+such a segment never got there: after 2,000 snapshots the store had 4.7 MiB and was growing. Dead records are now compared with
+all records, and the same run stayed between 0.3 and 1 MiB. Counting padding as dead was the first idea, but a fresh segment of
+small files would then be copied in the middle of a burst, and its frames dropped from memory. The other suspect, that open
+segments are never compacted, was wrong.
+
+## A disk that stalls
+
+With one of two stores' file systems frozen for 100 s under four warm-ups and two readers, its memory stayed at 335 to 340 MiB. But
+it still answered greetings, so nobody stood in: both readers waited until they were killed at 60 s, and `status` blamed the link.
+A batch now fails after 10 s, and so does all that queues behind it. The same readers then finished in 14 and 15 s. Reads that
+hang in the disk are not covered by this.
