@@ -87,6 +87,14 @@ func (f *FS) Remount() {
 	require.NoError(f.t, f.mount())
 }
 
+// Crash is Remount after a loss of power: only what had reached the image is there.
+func (f *FS) Crash() {
+	f.t.Helper()
+	require.NoError(f.t, run("cp", "--sparse=always", f.image, f.image+".crashed"))
+	require.NoError(f.t, os.Rename(f.image+".crashed", f.image))
+	f.Remount()
+}
+
 func (f *FS) mount() error { return run("mount", "-t", "btrfs", "-o", f.options, f.image, f.Mount) }
 
 func run(name string, args ...string) error {
