@@ -102,6 +102,14 @@ static void attach(spank_t sp, int argc, char **argv)
 		close(fds[i]);
 }
 
+/* Keeps the descriptor's number: with contain_spank, the caller shares only memory with slurmstepd. */
+static int note_view_namespace(void)
+{
+	int now = open(NAMESPACE, O_RDONLY | O_CLOEXEC);
+
+	return now < 0 || dup3(now, view_namespace, O_CLOEXEC) < 0 || close(now);
+}
+
 int slurm_spank_init(spank_t sp, int, char **)
 {
 	spank_option_register(sp, &flags[0]);
@@ -128,12 +136,16 @@ int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
 	return 0;
 }
 
-/* Tasks start outside: job_container/tmpfs can't find its namespace from a copy. */
+/*
+ * Tasks start outside: job_container/tmpfs can't find its namespace from a copy.
+ * They come back to where this thread is now, since PAM or a later plug-in may have
+ * moved it on to a namespace with more in it, such as a private /tmp.
+ */
 int slurm_spank_user_init(spank_t, int, char **)
 {
 	uid_t user = geteuid();
 
-	if (seteuid(0) || unshare(CLONE_FS) || setns(original_namespace, CLONE_NEWNS))
+	if (seteuid(0) || note_view_namespace() || unshare(CLONE_FS) || setns(original_namespace, CLONE_NEWNS))
 		snprintf(failure, sizeof(failure), "farsnap: can't leave the step's namespace: %m");
 	return seteuid(user);
 }

@@ -2,6 +2,8 @@ package slurm_test
 
 import (
 	"fmt"
+	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -12,6 +14,7 @@ import (
 
 	"farsnap/internal/agent"
 	"farsnap/internal/config"
+	"farsnap/internal/lab/labtest"
 )
 
 func TestJobsKeepTheirTrees(t *testing.T) {
@@ -176,6 +179,34 @@ func TestWithJobContainers(t *testing.T) {
 	j := r.submit(t, "cat $DATA/version", "--output="+r.at+"/project/out/log")
 	j.awaitState("COMPLETED")
 	assert.Equal(t, "v1\n", read(r.scratch+"/log"))
+	r.awaitIdle(t)
+}
+
+// privatePlugin gives each step a directory of its own, as sites do for /tmp.
+const privatePlugin = `#define _GNU_SOURCE
+#include <sched.h>
+#include <sys/mount.h>
+#include <slurm/spank.h>
+SPANK_PLUGIN(private, 1)
+int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
+{
+	return spank_remote(sp) == 1 && (unshare(CLONE_NEWNS) || mount("private", argv[0], "tmpfs", 0, ""));
+}
+`
+
+func TestWithALaterPluginThatMounts(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	dir, private := labtest.Dir(t), labtest.Dir(t)
+	write(t, dir+"/private.c", privatePlugin)
+	ok(t, exec.Command("cc", "-shared", "-fPIC", "-o", dir+"/private.so", dir+"/private.c"))
+	r := newRig(t, "")
+	for _, node := range []string{"worker-0", "worker-1"} { // Each step reads the file afresh.
+		path := filepath.Join(r.dir, node, "plugstack.conf")
+		write(t, path, fmt.Sprintf("%srequired %s/private.so %s\n", read(path), dir, private))
+	}
+	assert.Equal(t, "v1\ntmpfs", ok(t, r.as(t, alice, "srun", "sh", "-c", "cat $DATA/version; findmnt -no FSTYPE "+private+" || echo none")))
 	r.awaitIdle(t)
 }
 
