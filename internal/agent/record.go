@@ -20,11 +20,12 @@ const (
 // record is what the next agent needs to know of a view. It lies beside the master
 // mount, whose name is the view's id.
 type record struct {
-	Pin         *pb.Pin        `json:"pin"`
-	Root        *pb.EntryReply `json:"root"`
-	LookAhead   bool           `json:"look_ahead"`
-	ReadTimeout time.Duration  `json:"read_timeout_nanos"`
-	Uses        []*use         `json:"uses"`
+	Pin         *pb.Pin          `json:"pin"`
+	Root        *pb.EntryReply   `json:"root"`
+	Ways        []*pb.EntryReply `json:"ways,omitempty"` // to the scratch directories
+	LookAhead   bool             `json:"look_ahead"`
+	ReadTimeout time.Duration    `json:"read_timeout_nanos"`
+	Uses        []*use           `json:"uses"`
 }
 
 // loadRecords returns the records in dir by id. A master mount without one, which

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -16,7 +15,6 @@ import (
 	"farsnap/internal/agent/fusefs"
 	"farsnap/internal/agent/local"
 	"farsnap/internal/agent/mounts"
-	"farsnap/internal/config"
 	"farsnap/internal/lease"
 	"farsnap/internal/monitor"
 	"farsnap/internal/wire/pb"
@@ -86,6 +84,11 @@ func (a *agent) join(ctx context.Context, caller *local.Caller, r *pb.ViewReques
 	if err != nil {
 		return nil, err
 	}
+	ways, err := waysTo(ctx, v, scratchWithin(a.scratch, string(l.Pin().Subtree)))
+	if err != nil {
+		v.Close()
+		return nil, giveUp(ctx, l, err)
+	}
 	a.mu.Lock()
 	m := a.findLocked(l.Pin(), optionsOf(r))
 	if err = a.admitLocked(caller.UID); err == nil && m == nil {
@@ -93,6 +96,7 @@ func (a *agent) join(ctx context.Context, caller *local.Caller, r *pb.ViewReques
 	}
 	if err == nil {
 		m.Uses = append(m.Uses, u)
+		m.keepLocked(ways)
 	}
 	a.mu.Unlock()
 	switch {
@@ -152,17 +156,6 @@ func (a *agent) deliver(ctx context.Context, caller *local.Caller, m *mounted, u
 		return err
 	}
 	return mounts.Attach(tree, dir)
-}
-
-// scratchWithin returns the scratch directories below subtree, relative to it.
-func scratchWithin(all []config.Scratch, subtree string) (within []config.Scratch) {
-	top := strings.TrimSuffix("/"+subtree, "/") + "/"
-	for _, s := range all {
-		if relative, below := strings.CutPrefix(path.Clean("/"+s.Path), top); below && relative != "" {
-			within = append(within, config.Scratch{Path: relative, From: s.From})
-		}
-	}
-	return within
 }
 
 // endUse ends a use, and the view with the last one. It does nothing a second time.

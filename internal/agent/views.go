@@ -68,14 +68,33 @@ func (a *agent) newMounted(id string, r record) *mounted {
 
 func (a *agent) serveLocked(m *mounted, device *os.File) {
 	m.fs = fusefs.New(m.view, m.Pin.Snapshot.Tree(), &a.entries)
+	for _, way := range m.Ways {
+		if dir, err := way.Tree(); err == nil {
+			m.fs.Know(dir)
+		}
+	}
 	a.views[m.id] = m
 	go func() {
-		m.fs.Serve(device)
+		m.serve(device)
 		a.keeper.Forget(m.id)
 		device.Close()
 		m.view.Close()
 		a.endView(m) // in case the connection was aborted from outside
 	}()
+}
+
+// serve returns when the mount ends. A kernel that can't hand this agent's unanswered
+// requests to the next must fail them, or their processes would hang beyond SIGKILL.
+func (m *mounted) serve(device *os.File) {
+	if mounts.Version(mounts.Release()) < mounts.ResendingKernel {
+		if clone, err := mounts.Clone(device); err != nil {
+			slog.Warn("requests that are under way when this agent ends will hang", "view", m.id, "error", err)
+		} else {
+			defer clone.Close()
+			device = clone
+		}
+	}
+	m.fs.Serve(device)
 }
 
 // resume takes up the views of the last agent, without waiting for the destination.

@@ -2,7 +2,6 @@ package doctor
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -98,9 +97,7 @@ func (r *Report) worker(cfg *config.Config) {
 	} else {
 		r.ok("fuse", "this user can mount")
 	}
-	var system unix.Utsname
-	_ = unix.Uname(&system) // It fails only for a bad address.
-	r.kernel(unix.ByteSliceToString(system.Release[:]))
+	r.kernel(mounts.Release())
 	for _, s := range []struct {
 		name         string
 		wantZero     bool
@@ -148,13 +145,11 @@ func (r *Report) openToUsers(path string) {
 
 func (r *Report) kernel(release string) {
 	const check, remedy = "kernel", "upgrade to Linux 6.9 or later"
-	var major, minor int
-	_, _ = fmt.Sscanf(release, "%d.%d", &major, &minor)
-	switch version := major*1000 + minor; {
-	case version < 5_008:
+	switch version := mounts.Version(release); {
+	case version < mounts.OldestKernel:
 		r.add(check, Failure, remedy, "Linux %s is too old for the agent", release)
-	case version < 6_009:
-		r.add(check, Warning, remedy+", or restart the agent only between jobs", "on Linux %s, a read that is under way when the agent ends hangs", release)
+	case version < mounts.ResendingKernel:
+		r.add(check, Warning, remedy+", or restart the agent only between jobs", "on Linux %s, a read that is under way when the agent ends can fail", release)
 	default:
 		r.ok(check, "on Linux %s, mounts outlive the agent's restarts", release)
 	}

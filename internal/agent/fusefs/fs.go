@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -60,6 +61,7 @@ type FS struct {
 	entries  entryCache
 	failures failures
 	browsing browsing
+	known    sync.Map // of tree.Link to tree.Entry
 	device   *os.File
 	requests atomic.Int64
 	// beforeWait keeps the mount served while a request waits.
@@ -137,7 +139,7 @@ func (f *FS) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out 
 		return fuse.OK
 	}
 	call := f.begin(cancel, in)
-	e, err := f.view.Lookup(call, f.ino(in.NodeId), name)
+	e, err := f.lookup(call, tree.Link{Parent: f.ino(in.NodeId), Name: name})
 	if errors.Is(err, fs.ErrNotExist) {
 		// Unlike ENOENT, node 0 lets the kernel remember the absence.
 		*out, err = fuse.EntryOut{EntryValid: forever}, nil
@@ -147,6 +149,24 @@ func (f *FS) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out 
 		}
 	}
 	return call.finish(err)
+}
+
+func (f *FS) lookup(ctx context.Context, name tree.Link) (tree.Entry, error) {
+	e, err := f.view.Lookup(ctx, name.Parent, name.Name)
+	if err != nil {
+		if known, found := f.known.Load(name); found {
+			return known.(tree.Entry), nil
+		}
+	}
+	return e, err
+}
+
+// Know keeps lookups of an entry from ever failing, and reports whether that is new.
+// The kernel looks up a cached name again for mkdir and after ESTALE. If that fails,
+// older kernels remove all that is mounted at or below the name, in every namespace.
+func (f *FS) Know(e tree.Entry) bool {
+	_, old := f.known.LoadOrStore(e.Link, e)
+	return !old
 }
 
 // GetAttr implements fuse.RawFileSystem.

@@ -3,9 +3,11 @@ package fusefs
 import (
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -34,6 +36,7 @@ const (
 
 	opRead        = 15
 	opInit        = 26
+	opInterrupt   = 36
 	opReadDirPlus = 44
 )
 
@@ -169,8 +172,19 @@ func (s *server) answer(request, reply []byte) {
 		// go-fuse ties the size of writes to that of reads.
 		(*fuse.InitOut)(unsafe.Pointer(&reply[unsafe.Sizeof(fuse.OutHeader{})])).MaxWrite = maxWrite
 	}
+	if header.Opcode == opInterrupt {
+		// Its request wasn't found, and this reply has the kernel send it again, ahead of
+		// all else. Without a pause that would leave no turn for any other request.
+		again := slices.Clone(reply[:size])
+		time.AfterFunc(signalCheckInterval, func() { s.send(again) })
+		return
+	}
+	s.send(reply[:size])
+}
+
+func (s *server) send(reply []byte) {
 	_ = s.device.Control(func(fd uintptr) {
 		// It fails if the kernel no longer waits for the reply.
-		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&reply[0])), uintptr(size))
+		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&reply[0])), uintptr(len(reply)))
 	})
 }

@@ -105,7 +105,7 @@ func (s *store) add(name string, device *os.File) error {
 
 // requeue has the kernel take back the requests that a dead agent read and never
 // answered. Until then, their processes can't even be killed. Kernels before 6.9
-// refuse.
+// refuse, and there the agent has the kernel fail them instead.
 func (s *store) requeue() {
 	notice, _ := binary.Append(nil, binary.NativeEndian,
 		fuse.OutHeader{Length: uint32(binary.Size(fuse.OutHeader{})), Status: -fuse.NOTIFY_RESEND})
