@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/google/uuid"
@@ -33,28 +34,39 @@ func (d *Driver) Open(_ context.Context, id uuid.UUID, ref driver.Ref) (driver.R
 
 // open opens a path of the snapshot, if it still leads to the file recorded.
 func (h *hold) open(path string, r *record) (driver.Reader, error) {
-	gone := fmt.Errorf("%w: %q in %q was deleted or replaced", driver.ErrGone, path, h.Path)
+	gone := func() error { return fmt.Errorf("%w: %q in %q was deleted or replaced", driver.ErrGone, path, h.Path) }
 	isRecorded := func(info os.FileInfo) bool {
 		return info.Mode().IsRegular() && info.Sys().(*syscall.Stat_t).Ino == r.inode
 	}
-	root, err := os.OpenRoot(string(h.Path))
+	dir, err := h.openDir(filepath.Dir(path))
 	if isMissing(err) {
-		return nil, gone
+		return nil, gone()
 	} else if err != nil {
 		return nil, err
 	}
-	defer root.Close()
+	defer dir.Close()
+	name := filepath.Base(path)
 	// Look first, since merely opening a device or a pipe has effects.
-	if info, err := root.Lstat(path); isMissing(err) || err == nil && !isRecorded(info) {
-		return nil, gone
+	if info, err := dir.Lstat(name); isMissing(err) || err == nil && !isRecorded(info) {
+		return nil, gone()
 	}
-	f, err := root.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	f, err := dir.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, err
 	}
 	if info, err := f.Stat(); err != nil || !isRecorded(info) {
 		f.Close()
-		return nil, gone
+		return nil, gone()
 	}
 	return driver.NewReader(f, r.Size, r.Ctime)
+}
+
+// openDir costs system calls for each name on the way.
+func (h *hold) openDir(path string) (*os.Root, error) {
+	top, err := os.OpenRoot(string(h.Path))
+	if err != nil {
+		return nil, err
+	}
+	defer top.Close()
+	return top.OpenRoot(path)
 }
