@@ -16,7 +16,7 @@ const (
 	quickSeal = 32 << 10
 	// A block that waits this long for a core shows that there is none to spare,
 	// and then that compression is holding the link back.
-	busyWait, overloadedWait = 10 * time.Millisecond, 25 * time.Millisecond
+	busyWait, overloadedWait = 100 * time.Microsecond, 25 * time.Millisecond
 
 	sampleSize, samples = 512, 8
 )
