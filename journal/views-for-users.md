@@ -1,15 +1,29 @@
-# Views for ordinary users, without a setuid program
+# Views for ordinary users
 
-`run` needs a mount namespace, which only root or the owner of a user namespace can make. These options were
-reasoned through; only the last was built.
+`run` needs a mount namespace, which takes `CAP_SYS_ADMIN`, in the machine's user namespace or in one's own.
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
-| A user namespace in which the agent maps every id | Owners show truly, but the namespace's owner can become root in it, and that is the real root |
-| The agent starts the command | Owners show truly, but the command leaves the caller's control group, session, terminal, keyring and seccomp filter. Schedulers lose track of it, and a sandboxed caller gets out |
-| A user namespace that maps only the caller | Chosen. Rights are unchanged and setuid programs gain nothing, so the view may cover any directory. Other owners show as `nobody` |
+| A user namespace that maps only the caller | Built first. Safe, but other owners show as `nobody`, which is a wrong answer to `stat`, `tar` and `find -user`. It remains for callers who may gain no privilege, with a warning |
+| A user namespace in which the agent maps every id | Its owner has every capability over the mapped ids, and so is the real root |
+| The same with spare ids, and an id-mapped view | The owner could still read every file of the view |
+| The agent starts the command | It leaves the caller's control group, session, terminal, keyring, seccomp filter and Landlock rules. Schedulers lose track of it, and a sandboxed caller gets out |
+| A setuid helper from the package | A binary that was only copied or built would still give the wrong answer |
+| A copy of the program with a file capability, made by the agent | Chosen. The command stays the caller's child, and a sandbox that forbids new privileges still does |
 
-`mount` needs no namespace, and shows true owners.
+Only the first and the last were built.
+
+**Why `no_new_privs`.** The user picks the directory, and through `--subtree` its contents: their own `passwd` over
+`/etc` would make `su` theirs. Allowing only empty directories isn't enough, as `/etc/sudoers.d` shows, and `nosuid`
+on every mount misses those that arrive later. The price is that a `run` inside a `run` can't use the copy. If it wants
+the very view that is already there, as a job started from `shell` does, it needs no namespace.
+
+The capability is permitted but not effective, so the Go runtime and every package's `init` run without it. It must be
+dropped before the exec: `no_new_privs` forbids only gains, so a command with that same file capability would keep it.
+A privileged exec also caps the stack limit at 8 MiB and clears the parent-death signal, and Go then sets
+`GOTRACEBACK`. The helper puts all three back.
+
+`mount` needs no namespace.
 
 **Descriptors, not paths.** For `mount` and `unmount` the client opens the directory with its own rights and
 passes the descriptor. The agent checks the owner of that and mounts onto that, so there is no path to swap.

@@ -27,6 +27,7 @@ func Define(name string, job func(args []string) error) Helper {
 	if os.Args[0] != name {
 		return Helper(name)
 	}
+	_ = os.WriteFile("/proc/self/comm", []byte(name), 0) // Otherwise top and systemd call it "exe".
 	exit := ExitError{}
 	if err := job(os.Args[1:]); err != nil {
 		exit.Status = 1

@@ -160,7 +160,7 @@ func (e entry) show() error {
 // Such a namespace can map only the caller: its owner may become any user in it.
 func (e entry) retryInUserNamespace() error {
 	fmt.Fprintln(os.Stderr, "farsnap: other users' files will show as nobody's, since this process may gain no privilege; "+
-		"for true owners, start outside of any job, sandbox or debugger, and see `farsnap doctor`")
+		"for true owners, start outside of any other view, sandbox or debugger, or have root run `farsnap doctor`")
 	cmd := e.helperCommand(helper.Path)
 	uid, gid := os.Geteuid(), os.Getegid()
 	cmd.SysProcAttr = &syscall.SysProcAttr{
