@@ -68,5 +68,5 @@ func (h *hold) openDir(path string) (*os.Root, error) {
 		return nil, err
 	}
 	defer top.Close()
-	return top.OpenRoot(path)
+	return top.OpenRoot(path + "/.") // Only a name on the way is opened as a directory, and never as a pipe.
 }
