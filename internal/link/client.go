@@ -18,9 +18,8 @@ import (
 // long list while the rest is on its way.
 const maxBatch = 1024
 
-// maxBacklog is the backlog at which a store asks for a pause. No disk that is slower
-// than 10 Gb/s clears it much before the first blocks after the pause have come.
-const maxBacklog = 48 << 20
+// backlogStep is how exactly the source is told of the backlog.
+const backlogStep = 4 << 20
 
 // Client is one store's end of the link.
 type Client struct {
@@ -43,8 +42,7 @@ type Client struct {
 	promoted  []*Fetch
 	cancelled []uint64
 
-	backlog    int
-	backlogged bool // as the source was last told
+	backlog, toldBacklog int64
 }
 
 // Fetch is a request for one block.
@@ -109,14 +107,18 @@ func (c *Client) SetStores(stores int) {
 }
 
 // AddBacklog counts bytes that have arrived and wait for the disk, or with a negative
-// number, wait no more. While there are too many, the source sends only waited blocks.
-// So behind a slow disk the queue still forms at the source, which knows the weights.
+// number, wait no more. The more there are, the less the source sends of what nobody
+// waits for. So behind a slow disk the queue still forms there, where the weights are.
 func (c *Client) AddBacklog(bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.backlog += bytes; c.backlogged != (c.backlog > maxBacklog) {
+	if c.backlog += int64(bytes); c.backlogIsNewsLocked() {
 		signal(c.wake)
 	}
+}
+
+func (c *Client) backlogIsNewsLocked() bool {
+	return max(c.backlog-c.toldBacklog, c.toldBacklog-c.backlog) >= backlogStep
 }
 
 // Close drops the connections. When it returns no done function is running, and
@@ -203,7 +205,7 @@ func (c *Client) endLocked(f *Fetch) {
 func (c *Client) nextBatch() *pb.LinkAsks {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	batch := &pb.LinkAsks{Cancelled: c.cancelled, Backlogged: c.backlog > maxBacklog}
+	batch := &pb.LinkAsks{Cancelled: c.cancelled, Backlog: c.backlog}
 	c.cancelled = nil
 	type group struct {
 		class     pb.Class
@@ -241,10 +243,10 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 			ask.Ids = f.id.Append(ask.Ids)
 		}
 	}
-	if len(batch.Asks)+len(batch.Cancelled) == 0 && batch.Backlogged == c.backlogged {
+	if len(batch.Asks)+len(batch.Cancelled) == 0 && !c.backlogIsNewsLocked() {
 		return nil
 	}
-	c.backlogged = batch.Backlogged
+	c.toldBacklog = c.backlog
 	return batch
 }
 

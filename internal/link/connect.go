@@ -48,7 +48,7 @@ func (c *Client) forgetSession() (waiting bool) {
 		c.endLocked(f)
 		c.enqueueLocked(f)
 	}
-	c.promoted, c.cancelled, c.backlogged = nil, nil, false
+	c.promoted, c.cancelled, c.toldBacklog = nil, nil, 0
 	for _, queue := range c.unasked {
 		_, ok := queue.Next()
 		waiting = waiting || ok

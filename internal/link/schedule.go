@@ -100,7 +100,7 @@ func (s *Server) dispatchLocked() {
 		case r.session == nil:
 			r.item.Flow().Charge(r.cost)
 			s.grantLocked(r, now)
-		case r.session.backlogged && r.class != pb.Class_CLASS_WAITED:
+		case r.class != pb.Class_CLASS_WAITED && r.session.diskRoom() <= 0:
 			r.session.deferred.add(r.item.Flow())
 		case r.session.room() <= 0:
 			r.session.parked.add(r.item.Flow())

@@ -91,6 +91,8 @@ func (s *Server) Run(ctx context.Context) {
 			s.mu.Lock()
 			for _, session := range s.sessions {
 				s.checkStallLocked(session, now)
+				session.usualInFlight += (session.inFlight - session.usualInFlight) / 4
+				session.unpark()
 			}
 			s.dispatchLocked()
 			s.mu.Unlock()

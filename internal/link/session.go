@@ -18,6 +18,8 @@ const (
 	maxQueued = 2 << 20
 	// laneWindow is what one TCP connection has in flight with Linux's defaults.
 	laneWindow = 4 << 20
+	// maxBacklog is how much may wait for a store's disk before only waited blocks are sent.
+	maxBacklog = 32 << 20
 	// stallMargin is how long past two round trips a store may be silent.
 	stallMargin = 50 * time.Millisecond
 )
@@ -35,9 +37,11 @@ type session struct {
 	filling  *lane // the lane last posted to
 
 	// A flow that the store can't take now is set aside, so that it doesn't hold up others.
-	parked     aside // for want of room
-	deferred   aside // while it is backlogged
-	backlogged bool
+	parked   aside // for want of room
+	deferred aside // for want of room on its disk
+
+	backlog       int64 // as it last said
+	usualInFlight int64 // smoothed over a few ticks
 
 	window window
 	load
@@ -116,9 +120,8 @@ func (s *Server) apply(se *session, batch *pb.LinkAsks) error {
 		return errSessionEnded
 	}
 	defer s.dispatchLocked()
-	if se.backlogged = batch.Backlogged; !se.backlogged {
-		se.deferred.resume()
-	}
+	se.backlog = batch.Backlog
+	se.unpark()
 	for _, ticket := range batch.Cancelled {
 		if r := se.requests[ticket]; r != nil {
 			s.dequeueLocked(r)
@@ -159,6 +162,13 @@ func (se *session) limit() int64 {
 
 func (se *session) room() int64 { return se.limit() - se.inFlight }
 
+// diskRoom is the room for blocks that nobody waits for. What is in flight beyond the
+// usual will join the backlog, so it counts at once. Otherwise each gap in the backlog
+// would let the whole queue through.
+func (se *session) diskRoom() int64 {
+	return maxBacklog - se.backlog - max(se.inFlight-se.usualInFlight, 0)
+}
+
 // aside is a list of paused flows.
 type aside []*fair.Flow[*request]
 
@@ -178,6 +188,9 @@ func (a *aside) resume() {
 func (se *session) unpark() {
 	if se.room() > se.limit()/16 {
 		se.parked.resume()
+	}
+	if se.diskRoom() > maxBacklog/16 {
+		se.deferred.resume()
 	}
 }
 

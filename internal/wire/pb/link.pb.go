@@ -24,12 +24,11 @@ const (
 // LinkAsks is a batch, applied in the order of its fields. A ticket is the
 // store's own number for one request.
 type LinkAsks struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Session   uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"` // random; set in the first message
-	Cancelled []uint64               `protobuf:"varint,2,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
-	Asks      []*LinkAsk             `protobuf:"bytes,3,rep,name=asks,proto3" json:"asks,omitempty"`
-	// The store's disk is behind. Until a batch says otherwise, it takes only waited blocks.
-	Backlogged    bool `protobuf:"varint,4,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"` // random; set in the first message
+	Cancelled     []uint64               `protobuf:"varint,2,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Asks          []*LinkAsk             `protobuf:"bytes,3,rep,name=asks,proto3" json:"asks,omitempty"`
+	Backlog       int64                  `protobuf:"varint,4,opt,name=backlog,proto3" json:"backlog,omitempty"` // bytes that have arrived, that nobody waits for, and that aren't on disk yet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,11 +84,11 @@ func (x *LinkAsks) GetAsks() []*LinkAsk {
 	return nil
 }
 
-func (x *LinkAsks) GetBacklogged() bool {
+func (x *LinkAsks) GetBacklog() int64 {
 	if x != nil {
-		return x.Backlogged
+		return x.Backlog
 	}
-	return false
+	return 0
 }
 
 // LinkAsk requests blocks. Without `ids`, it moves tickets that are still queued
@@ -562,14 +561,12 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\x8b\x01\n" +
+	"farsnap.v1\x1a\fcommon.proto\"\x85\x01\n" +
 	"\bLinkAsks\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x03(\x04R\tcancelled\x12'\n" +
-	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v1.LinkAskR\x04asks\x12\x1e\n" +
-	"\n" +
-	"backlogged\x18\x04 \x01(\bR\n" +
-	"backlogged\"p\n" +
+	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v1.LinkAskR\x04asks\x12\x18\n" +
+	"\abacklog\x18\x04 \x01(\x03R\abacklog\"p\n" +
 	"\aLinkAsk\x12'\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v1.ClassR\x05class\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x18\n" +
