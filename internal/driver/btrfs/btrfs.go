@@ -161,9 +161,12 @@ func openSubvolume(path string) (*os.File, error) {
 func checkPrivileges(live *os.File) error {
 	c := newCursor(live, 0, endOf(topInode), 0)
 	defer c.close()
-	c.seek(key{object: topInode})
+	var generation uint64 // which some kernels check even if it is 0
+	if c.at(key{topInode, kindInode, 0}) && len(c.data) == inodeBytes {
+		generation = (*inodeItem)(c.data).generation()
+	}
 	info, infoErr := infoOf(live)
-	fd, openErr := openByHandle(live, info.id, topInode, 0)
+	fd, openErr := openByHandle(live, info.id, topInode, generation)
 	if openErr == nil {
 		unix.Close(fd)
 	}
