@@ -54,7 +54,7 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 	if errors.As(err, &outageError{}) {
 		next := "try again when `farsnap status` shows no problem"
 		if s.batch && s.requeue(ctx) == nil {
-			next = "the job has been requeued"
+			next = "the job has been requeued, unless it was cancelled"
 		}
 		return fmt.Errorf("no view after %v: %w; %s", options.StartTimeout, err, next)
 	} else if err != nil {
@@ -156,13 +156,14 @@ func isLive(ctx context.Context, cfg *config.Config, name string) (bool, error) 
 	return slices.ContainsFunc(listed.GetPins(), func(pin *pb.Pin) bool { return pin.Name == name }), agent.Plain(err)
 }
 
-// requeue fails for a job with --no-requeue.
+// requeue fails for a job with --no-requeue. Without "incomplete", it would bring back
+// a job that was cancelled while it waited for its view.
 func (s *step) requeue(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, requeuePatience)
 	defer cancel()
 	found, err := findJob(ctx, s.job)
 	if err == nil {
-		_, err = command(ctx, "scontrol", "requeue", found.handle)
+		_, err = command(ctx, "scontrol", "requeue", "incomplete", found.handle)
 	}
 	return err
 }

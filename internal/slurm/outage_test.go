@@ -47,7 +47,11 @@ func outage(t *testing.T, victims []string, endReader func(*job)) {
 	ok(t, r.as(t, alice, "scontrol", "release", array.id+"_2"))
 	patient := r.submit(t, `cat $DATA/version`, node)
 	impatient := r.submit(t, `echo ran`, node, "--no-requeue")
+	cancelled := r.submit(t, `echo ran`, node)
+	cancelled.awaitState("RUNNING")
+	ok(t, r.as(t, alice, "scancel", cancelled.id))
 	refused(t, r.as(t, alice, "srun", node, "true"), "no view after")
+	cancelled.awaitState("CANCELLED")
 	impatient.awaitState("FAILED")
 	assert.NotContains(t, impatient.log(), "ran\n")
 	for _, j := range []*job{patient, array} {
