@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/agent"
+	"farsnap/internal/agent/mounts"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 )
@@ -152,6 +154,7 @@ func (r *rig) restart(t *testing.T) {
 func TestRestart(t *testing.T) {
 	r := newRig(t, numberedFiles(t))
 	view := r.mount(t, root)
+	resends := mounts.Version(mounts.Release()) >= mounts.ResendingKernel
 	same := func(t *testing.T, i int) {
 		ok(t, exec.Command("cmp", fmt.Sprint(view, "/dir/", i), fmt.Sprint(r.source, "/dir/", i)))
 	}
@@ -190,7 +193,13 @@ func TestRestart(t *testing.T) {
 		readBefore := blocked(t, "dd", "if="+view+"/dir/2", "iflag=direct", "bs=4k")
 		patient := blocked(t, "cmp", view+"/dir/3", r.source+"/dir/3")
 		require.NoError(t, r.Kill(worker))
-		for _, reader := range []*background{blocked(t, "stat", view+"/absent"), readBefore} {
+		waiting := []*background{blocked(t, "stat", view+"/absent")}
+		if resends {
+			waiting = append(waiting, readBefore)
+		} else {
+			assert.Equal(t, 1, readBefore.wait(t))
+		}
+		for _, reader := range waiting {
 			require.NoError(t, reader.Process.Kill())
 			assert.Equal(t, -1, reader.wait(t))
 		}
@@ -227,6 +236,8 @@ func TestRestart(t *testing.T) {
 				for !stop.Load() && assert.NoError(t, err) {
 					if _, err = unix.Pread(fd, got, 0); err == nil && !bytes.Equal(want, got) {
 						err = fmt.Errorf("wrong bytes in file %d", i)
+					} else if !resends && errors.Is(err, unix.ECONNABORTED) {
+						err = nil
 					}
 					reads.Add(1)
 				}
