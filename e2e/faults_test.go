@@ -121,7 +121,7 @@ func TestNestedSubvolumesAreDistinctEmptyDirectories(t *testing.T) {
 	assert.Equal(t, "3\n", shell(t, `cd "$1"; stat -c %i . one two | sort -u | wc -l`, mount))
 }
 
-var hugeEntries = flag.Int("huge-entries", 200_000, "the size of the huge directory; 10,000,000 take 8 GB of disk")
+var hugeEntries = flag.Int("huge-entries", 200_000, "the size of the huge directory; 10,000,000 take 8 GB of disk and half an hour")
 
 func TestManyLargeFilesAndAHugeDirectoryTakeBoundedMemory(t *testing.T) {
 	const files, fileSize, listers, mostBytes = 5000, 1 << 30, 50, 1 << 30

@@ -76,8 +76,7 @@ had to.
 | The stores' tests move less data | The property test of power loss evicted only beside kept blocks, and tore smaller writes | Its sizes are back, and many readers run beside other tests again. The rest had kept their ratios to the limits |
 | A resync is measured by the tree's bytes | Contents that cross during it | The other classes must send nothing |
 
-The stores' tests still run four sites at a time. With no limit, under the race detector on four busy threads, they hadn't
-ended after 170 s. A store that is starved for 2 s still counts as silent, and can cost a second fetch.
+A store that is starved for 2 s still counts as silent, and can cost a second fetch.
 
 Three things that the manual promises weren't judged at all: that views open, that a new pin can be browsed with the link cut,
 and that a broken hold spares unchanged files. They are now.
@@ -94,12 +93,39 @@ runs whose longest calls took up to 25 s, in rounds of 23 s, that was 2.5 s.
 
 ## The last long run
 
-Two of the new rules failed in it. `jobs-start` was wrong: a view looks up its top directory as it opens, and a lookup may
-time out. All five such views had waited their full 2 s. The rule now allows that, and the same records were judged again.
+Two of the new rules failed in it, and both were right. Four reads got `EIO` early; see [the read timeout](read-timeout.md).
 
-The rule about shared pages stays, and fails: four reads in 34 million calls got `EIO` before their timeout, with no other
-read of that file timing out. The likely cause, not confirmed, is that the request which timed out was the kernel's
-asynchronous read-ahead. The agent takes the next request for such a page as a retry, and gives it 2 ms. It isn't fixed.
+Five views timed out as they opened, and `jobs-start` was relaxed to allow that (e71d0b7). On a second look the old rule stood.
+The manual promises that a new view opens or waits, and that new jobs start while one catalog node is silent. Passing over
+such a node takes 2 s, which was the timeout. A view waited for its pin without limit, and then gave up on its top directory.
+The new rule also excused any error at all, once the whole opening had taken 2 s. Opening now ignores the read timeout,
+and the rule is back. The excuse for timed-out calls had the same hole, and now asks for the timeout's own error.
 
 Twice a pin wasn't evacuated in two minutes, and that fault wasn't counted. A hold moves only if a pass ends before the head
 changes, which here is every second, on a full link. That is the likely cause too; see [evacuation.md](evacuation.md).
+
+## The longest calls
+
+The record of the 51 s call is gone, so its cause is an inference. The three longest calls in each of four kept records, 24.7
+to 35.7 s, all overlap one round of 23 s. The four over 29 s overlap one to three neighbouring rounds too, as rounds can follow each
+other within 0.1 s. Two long rounds in a row come once in 625 rounds, and with their restarts last about 51 s. No call in those
+runs waited over 5.8 s after the latest healing.
+
+## The stores' tests without a cap
+
+They had been held to four sites at a time. Without that, on busy cores under the race detector, there were three kinds of failure.
+
+| Failure | Cause | Done |
+|---|---|---|
+| `verify` saw 296 to 313 of 315 damaged blocks, and repaired no more | The product. Its drops left a segment mostly dead, and tidying that dropped the other damaged frames unseen. Nothing restored their copies | Tidying pauses during `verify`. Any damage now makes the other stores offer their blocks again, as a restart does. Each has a test that fails without it |
+| Dead contents stayed for 45 s | One slow call put the next search off for 50 s, which the tests' short intervals didn't scale | That rest follows the tick; the same in production |
+| The limit of 90 s for a whole test | The detector: 14 sites in one process got 2.3 cores. 63% of the CPU was outside Go code | Nothing. With 18 cores all pass in one go; without the detector they take 16 s on the busy ones |
+
+## Faults that didn't bite
+
+Broken holds cost no read in the five kept btrfs runs that had them, nor did anything show that a read needed an evacuated copy: the stores
+had nearly all that clients asked for. Both faults now keep a pin until the head has changed some of its files, evict its
+tree, and read those. Breaking all holds then failed up to 37 of 50 such reads.
+
+Judging one worker's record of two gave eight false steps backwards, since the other had made the named pins. A destroyed machine
+loses its record in just that way. Without a lab, such pins are now judged by their period on the clock.

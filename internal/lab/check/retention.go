@@ -155,10 +155,18 @@ func (r *rig) evacuate(ctx context.Context, who string) (func() error, error) {
 	return read, void(r.await(ctx, patience, func(ctx context.Context) error {
 		reply, err := r.site.Control().Pins(ctx, &pb.Empty{})
 		if err == nil && slices.ContainsFunc(reply.Pins, func(pin *pb.Pin) bool { return pin.Hold == job.view.Number }) {
-			err = fmt.Errorf("snapshot %d wasn't evacuated", job.view.Number)
+			err = fmt.Errorf("snapshot %d wasn't evacuated: %s", job.view.Number, r.catalogProblems(ctx))
 		}
 		return err
 	}))
+}
+
+func (r *rig) catalogProblems(ctx context.Context) (problems []*pb.Problem) {
+	for _, node := range r.catalogs {
+		report, _ := node.Status(ctx, &pb.Empty{})
+		problems = append(problems, report.GetProblems()...)
+	}
+	return problems
 }
 
 func (r *rig) endBudget() error {

@@ -62,7 +62,7 @@ func (r *rig) await(ctx context.Context, limit time.Duration, try func(context.C
 			return fmt.Errorf("after %v: %w", limit, err)
 		} else if time.Since(said) >= attemptTime {
 			said = time.Now()
-			r.say("waiting: %.200v", err)
+			r.say("waiting: %.400v", err)
 		}
 	}
 }
