@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/catalog"
 	"farsnap/internal/config"
 	"farsnap/internal/daemon"
 	"farsnap/internal/driver"
@@ -16,6 +15,10 @@ import (
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/source"
 )
+
+// sourceGCPercent suits a heap that is mostly sort buffers and caches. They hold few
+// pointers, so collecting often costs little.
+const sourceGCPercent = 40
 
 func init() {
 	root.AddCommand(&cobra.Command{
@@ -30,7 +33,7 @@ interval, sends the tree to the destination, and serves the files that jobs read
 			if err != nil {
 				return err
 			}
-			debug.SetGCPercent(catalog.GCPercent)
+			debug.SetGCPercent(sourceGCPercent)
 			return daemon.Run(cmd.Context(), daemon.Source, cfg, func(ctx context.Context, cfg *config.Config) error {
 				return source.Run(ctx, cfg, func(stateDir string) (driver.Driver, error) { return openDriver(cfg.Source, stateDir) })
 			})

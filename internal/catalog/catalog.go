@@ -41,10 +41,6 @@ type Options struct {
 	FS        vfs.FS // the real disk if nil
 }
 
-// GCPercent suits a daemon whose heap is mostly a catalog's cache and buffers. They
-// hold few pointers, so collecting often costs little.
-const GCPercent = 40
-
 // maxWorkers bounds the memory that a bulk job's buffers take.
 const maxWorkers = 32
 

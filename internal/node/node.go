@@ -32,15 +32,24 @@ import (
 // of frames for a stalled disk, the frames held for readers, and the index.
 const storeMemory = 2560 << 20
 
+// catalogMemory covers what a catalog node holds beside its cache: the segments and
+// tables of a transfer, the changes being reclaimed, and the answers under way.
+const catalogMemory = 1536 << 20
+
 // LimitMemory has the garbage collector work harder, rather than double the heap,
-// on a catalog node, and when a node that is only a store holds all that it can.
-// GOMEMLIMIT overrides the store's limit.
+// when a node holds all that it can. GOMEMLIMIT overrides it.
 func LimitMemory(cfg *config.Config) {
-	if n := cfg.Node; n != nil && n.Catalog != nil {
-		debug.SetGCPercent(catalog.GCPercent)
-	} else if n != nil && n.Store != nil && os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(n.Store.CacheSize) + storeMemory)
+	if cfg.Node == nil || os.Getenv("GOMEMLIMIT") != "" {
+		return
 	}
+	var limit int64
+	if c := cfg.Node.Catalog; c != nil {
+		limit += int64(c.CacheSize) + catalogMemory
+	}
+	if s := cfg.Node.Store; s != nil {
+		limit += int64(s.CacheSize) + storeMemory
+	}
+	debug.SetMemoryLimit(limit)
 }
 
 // Run serves until ctx ends. It touches nothing on disk before it has its port.
