@@ -31,10 +31,14 @@ const (
 	kindRare // attributes with a link target, xattrs or a device number
 )
 
-// The first deltaFields of an entry's fields are coded against the entry before.
+// The first deltaFields of an entry's fields are coded against the entry before. The
+// next is a version's tag, which is coded against the last with a like number: a
+// diff across many snapshots would otherwise spell out a tag for most entries.
 const (
 	fieldCount  = 14
-	deltaFields = 8
+	deltaFields = 7
+	numberField = deltaFields - 1
+	tagField    = deltaFields
 )
 
 type fields [fieldCount]uint64
@@ -66,6 +70,7 @@ type columns struct {
 	taken  [columnCount]int // counted, since cutting a slice costs a write barrier
 	key    catalog.Key
 	fields fields
+	tags   [256]uint64 // by the low byte of the number
 	attr   tree.Attr
 	failed bool // a column ran short
 }
@@ -134,6 +139,9 @@ func (c *columns) addAttr(value []byte) {
 	for i, v := range f {
 		if i < deltaFields {
 			v = zigzag(v - c.fields[i])
+		} else if i == tagField {
+			last := &c.tags[byte(f[numberField])]
+			v, *last = v^*last, v
 		}
 		c.put(colFields+i, v)
 	}
@@ -189,6 +197,9 @@ func (c *columns) takeAttr(dst []byte) []byte {
 			c.fields[i] = v
 		}
 	}
+	last := &c.tags[byte(c.fields[numberField])]
+	*last ^= c.fields[tagField]
+	c.fields[tagField] = *last
 	c.fields.attr(&c.attr)
 	c.failed = c.failed || c.attr.Size < 0
 	return tree.AppendAttr(dst, &c.attr, &tree.Usual)

@@ -31,7 +31,7 @@ var (
 const (
 	// format is part of every request's id, so that no segment of another format
 	// passes its checksum.
-	format = 1
+	format = 2
 	// segmentBytes is the length of the keys and values after which a segment
 	// ends. It makes a segment one table at both ends.
 	segmentBytes = catalog.TableBytes
