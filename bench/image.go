@@ -96,7 +96,7 @@ func (r *run) makeImage(image string, files int) {
 		visited := 0
 		for part := range slices.Chunk(dirs, 500) {
 			var group errgroup.Group
-			group.SetLimit(3)
+			group.SetLimit(8)
 			for _, d := range part {
 				picked := d.draw(share(d))
 				if visited += len(picked); len(picked) == 0 {
