@@ -88,8 +88,8 @@ func treeSpeed(r *run, files string) {
 	})
 	step("same_diff", diff)
 	step("diff_3m", diff)
-	s.output(*program, "warm", "/"+synthetic.SharedSet, "--config", s.cluster.WorkerConfig(0))
 	s.reportMemory()
+	s.output(*program, "warm", "/"+synthetic.SharedSet, "--config", s.cluster.WorkerConfig(0))
 	r.report("store_mib", s.peakMiB("store-0"))
 }
 

@@ -14,8 +14,14 @@ import (
 	"farsnap/internal/driver"
 )
 
-// taskInodes is the range of inode numbers that one task covers.
-const taskInodes = 8192
+const (
+	// taskInodes is the range of inode numbers that one task covers.
+	taskInodes = 8192
+	// Finding where a task starts reads a tree block, which may be on disk. So up to
+	// maxScouts do that at once, each in a range of scoutInodes.
+	scoutInodes = 128 * taskInodes
+	maxScouts   = 16
+)
 
 // Scan implements driver.Driver.
 func (d *Driver) Scan(ctx context.Context, id uuid.UUID, emit driver.Emit) error {
@@ -70,14 +76,30 @@ func compare(ctx context.Context, older, newer *snapshot, emit driver.Emit) erro
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(min(max(runtime.GOMAXPROCS(0), 8), 32)) // a cold tree wants parallel reads even on few cores
 	c := &comparison{groupCtx, older, newer, emit, group}
-	starts := c.written(endOf(lastInode))
+	var scouts errgroup.Group
+	scouts.SetLimit(maxScouts)
+	err := c.eachWritten(topInode, lastInode, scoutInodes, func(first, last uint64) {
+		scouts.Go(func() error {
+			return c.eachWritten(first, last, taskInodes, func(first, last uint64) {
+				group.Go(func() error { return c.run(func(t *task) error { return t.inodes(first, last) }) })
+			})
+		})
+	})
+	scoutErr := scouts.Wait()
+	return cmp.Or(group.Wait(), scoutErr, err, ctx.Err())
+}
+
+// eachWritten calls fn with ranges of at most `size` inode numbers that cover what
+// may differ from first to last.
+func (c *comparison) eachWritten(first, last, size uint64, fn func(first, last uint64)) error {
+	starts := c.written(endOf(last))
 	defer starts.close()
-	for next := uint64(topInode); groupCtx.Err() == nil && starts.seek(key{object: next}); {
-		first, last := starts.key.object, starts.key.object+min(taskInodes-1, lastInode-starts.key.object)
-		group.Go(func() error { return c.run(func(t *task) error { return t.inodes(first, last) }) })
-		next = last + 1
+	for first <= last && c.ctx.Err() == nil && starts.seek(key{object: first}) {
+		end := starts.key.object + min(size-1, last-starts.key.object)
+		fn(starts.key.object, end)
+		first = end + 1
 	}
-	return cmp.Or(group.Wait(), starts.err, ctx.Err())
+	return starts.err
 }
 
 // written returns a cursor on those of the newer's tree blocks that may differ.
