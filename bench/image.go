@@ -79,13 +79,15 @@ func (r *run) attach(image string) string {
 	return device
 }
 
-func (r *run) makeImage(image string, files int) {
+// makeImage returns the new image's device.
+func (r *run) makeImage(image string, files int) (device string) {
 	top, partial := r.newDir(), image+".partial"
 	live, dirs := filepath.Join(top, "live"), imageDirs(files)
 	r.later(func() { os.Remove(partial) })
 	r.output("truncate", fmt.Sprint("--size=", 4<<30+files*2000), partial)
 	r.output("mkfs.btrfs", "--force", "--metadata=single", partial)
-	mount := []string{"mount", "-o", "noatime", r.attach(partial), top}
+	device = r.attach(partial)
+	mount := []string{"mount", "-o", "noatime", device, top}
 	r.output(mount...)
 	r.laterRun("umount", "--lazy", top)
 	r.output("btrfs", "subvolume", "create", live)
@@ -137,6 +139,7 @@ func (r *run) makeImage(image string, files int) {
 	}
 	r.output("umount", top)
 	check(os.Rename(partial, image))
+	return device
 }
 
 // change resizes a file or sets its mode. If names may change, four changes in ten

@@ -16,10 +16,13 @@ import (
 // used again. No block is cached before the source has read it.
 func subvolume(r *run, files string) {
 	path, top := cmp.Or(*image, r.path("image")), r.newDir()
+	var device string
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		r.makeImage(path, int(must(lab.ParseCount(files))))
+		device = r.makeImage(path, int(must(lab.ParseCount(files))))
+	} else {
+		device = r.attach(path)
 	}
-	r.output("mount", "-o", "noatime", r.attach(path), top)
+	r.output("mount", "-o", "noatime", device, top)
 	r.laterRun("umount", "--lazy", top)
 	shown := r.newDir()
 	show := func(name string) { check(os.Symlink(filepath.Join(top, "made", name), filepath.Join(shown, name))) }
