@@ -40,6 +40,7 @@ var rows = map[string]struct {
 	"parts":     {bigFiles(4), "5M"},
 	"streams":   {streams, "5M"},
 	"scattered": {scattered, "5M"},
+	"names":     {names, "1M"},
 	"walk":      {walk, "1M"},
 	"tree":      {treeSpeed, "50M"},
 	"subvolume": {subvolume, "50M"},

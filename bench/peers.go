@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -26,14 +27,14 @@ func (r *run) serve(name, dir string) system {
 		s := r.up("directory:"+filepath.Dir(dir)+"/*", "--workers=5")
 		s.lookAhead = name == "look-ahead"
 		return s
-	case "rclone":
-		return &rclone{run: r, endpoint: r.s3(dir), bucket: filepath.Base(dir)}
+	case "rclone", "rclone-stream":
+		return &rclone{r, r.export(dir, "webdav") + "/" + filepath.Base(dir), rcloneFlags[name]}
 	case "seaweedfs":
 		return r.seaweed(dir)
 	case "rsync":
 		return r.rsync(dir)
 	}
-	panic(failure{fmt.Errorf("no system is called %q; name local, farsnap, look-ahead, rclone, seaweedfs or rsync", name)})
+	panic(failure{fmt.Errorf("no system is called %q; name local, farsnap, look-ahead, rclone, rclone-stream, seaweedfs or rsync", name)})
 }
 
 type local string
@@ -58,27 +59,34 @@ func (r *run) fuse(dir, flags string, args ...string) string {
 	return dir
 }
 
-// s3 serves dir as a bucket, and returns its URL on the near side of a link.
-func (r *run) s3(dir string) string {
+// export serves dir's parent by a protocol, and returns its URL on the near side of a link.
+func (r *run) export(dir, protocol string, flags ...string) string {
 	address := loopback() + ":8333"
-	r.daemon("--auth-key bench,bench --local-links --etag-hash= --read-only --dir-cache-time 24h",
-		"rclone", "serve", "s3", filepath.Dir(dir), "--addr", address)
+	r.daemon("--local-links --etag-hash= --read-only --dir-cache-time 24h",
+		append([]string{"rclone", "serve", protocol, filepath.Dir(dir), "--addr", address}, flags...)...)
 	r.awaitPort(address)
 	return "http://" + r.link(address).Addr()
 }
 
+// rclone reads by WebDAV. From an S3 server that keeps no MD5 sums, it would spend a
+// second round trip on each file.
 type rclone struct {
 	*run
-	endpoint, bucket string
+	url, flags string
+}
+
+// rcloneFlags has the best for many files, and the best for one large one.
+var rcloneFlags = map[string]string{
+	"rclone":        "--vfs-cache-mode full --vfs-read-chunk-streams 16 --vfs-read-ahead 256M",
+	"rclone-stream": "--vfs-cache-mode off --vfs-read-chunk-streams 32",
 }
 
 func (c *rclone) mount() string {
 	dir := c.newDir()
-	return c.fuse(dir, `--s3-provider Rclone --s3-access-key-id bench --s3-secret-access-key bench
-		--read-only --vfs-links --vfs-cache-mode full --vfs-fast-fingerprint --dir-cache-time 24h
-		--attr-timeout 24h --use-server-modtime --s3-no-head-object --no-checksum --checkers 64
-		--transfers 64 --vfs-read-chunk-streams 16 --vfs-read-chunk-size 4M --vfs-read-ahead 256M`,
-		"rclone", "mount", ":s3:"+c.bucket, dir, "--s3-endpoint", c.endpoint, "--cache-dir", c.newDir())
+	return c.fuse(dir, `--read-only --vfs-links --vfs-fast-fingerprint --dir-cache-time 24h
+		--attr-timeout 24h --no-checksum --checkers 64 --transfers 64 --webdav-pacer-min-sleep 0
+		--vfs-read-chunk-size 4M `+c.flags,
+		"rclone", "mount", ":webdav:", dir, "--webdav-url", c.url, "--cache-dir", c.newDir())
 }
 
 // warm does nothing, since rclone has no such command.
@@ -92,10 +100,16 @@ type seaweed struct {
 
 func (r *run) seaweed(dir string) *seaweed {
 	s := &seaweed{r, loopback()}
-	endpoint := r.s3(dir)
+	endpoint := r.export(dir, "s3", "--auth-key=bench,bench")
 	r.daemon("-filer -master.telemetry=false -master.volumeSizeLimitMB=1024 -volume.max=64",
 		"weed", "server", "-ip="+s.host, "-ip.bind="+s.host, "-dir="+r.newDir())
 	r.awaitPort(s.host + ":18888")
+	// The first write would otherwise wait some seconds for volumes.
+	r.await(func() {
+		reply := must(http.Get("http://" + s.host + ":9333/dir/assign"))
+		defer reply.Body.Close()
+		expect(reply.StatusCode == http.StatusOK, "weed has no volume: %s", reply.Status)
+	})
 	s.shell("remote.configure -name=far -type=s3 -s3.access_key=bench -s3.secret_key=bench -s3.region=us-east-1 -s3.endpoint=" + endpoint)
 	s.shell("remote.mount -dir=/far -remote=far/" + filepath.Base(dir))
 	return s

@@ -46,6 +46,20 @@ func (s *site) find(top string) float64 {
 	return entries / elapsed
 }
 
+// names times a find that needs only names and types, as a job that browses does.
+func names(r *run, files string) {
+	s := r.upSynthetic(files)
+	mount, want := s.mount(), 0
+	top := must(s.model.At(0).Lookup("."))
+	for range s.model.At(0).Walk(&top) {
+		want++
+	}
+	r.report("entries_per_second", float64(want)/seconds(func() {
+		got := len(s.output("find", mount, "-mindepth", "1", "-printf", "%y"))
+		expect(got == want, "find lists %d entries of %d", got, want)
+	}))
+}
+
 func walk(r *run, files string) {
 	s := r.upSynthetic(files)
 	r.report("entries_per_second", s.find("."))
