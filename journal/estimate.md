@@ -18,11 +18,23 @@ the agent and three in a catalog node.
 
 I expected a plain seek to pass over absent inodes for nothing. After an eviction it stepped over every tombstone on the
 way, in each call, and `evict /` took 26 s. Bounds on the iterator made that 16 s. A limit on each seek, which is what
-the code has now, should help more, but wasn't timed at 50M files.
+the code has now, closed the gap at 10M files (3.3 s for either verb); it wasn't timed at 50M.
 
 ## `warm`
 
 With 238 MiB of noise in 1,000 files, `warm` takes 0.62 s, of which 0.1 s passes before the first read, and most of the rest is the
 link's window opening. A Python environment of 885 MiB in 25,378 files is 309 MiB on the link and took 2.2 s, so
-the difference is the source's CPU: 69% zstd and 17% opening files. Walking each path once and compressing thoroughly only on
-a free core cut that from about 21.5 to 17.6 core-seconds. A laxer garbage collector gave nothing.
+the difference is the source's CPU: 69% zstd and 17% opening files. I made the directory driver walk each path once, not twice,
+and the source compress thoroughly only on a free core.
+
+I first ruled out the garbage collector, by a `GOGC` that the source overrides. In fact it ran 60 times, and some 150
+pooled encoders were built in one warm-up. Medians of seven alternating runs:
+
+| Build | Seconds | The source's core-seconds |
+|---|---|---|
+| Before all this, with Go's usual collector | 1.78 | 16.8 |
+| Both changes, but the collector at 40%, as the catalog now wants | 1.82 | 17.2 |
+| **The same, with 512 MiB of untouched ballast**, which allows 200 MB more garbage | 1.65 | 15.0 |
+| The same, with zstd's low-memory encoders | 1.70 | 15.7 |
+
+The cores were shared with heavy builds, and zstd ran at about half its usual speed.

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,10 @@ import (
 // pointers, so collecting often costs little.
 const sourceGCPercent = 40
 
+// sourceBallast is never touched, so it only lets 200 MB more garbage gather. That
+// spaces out the collections of a small heap, which drop pooled encoders and buffers.
+const sourceBallast = 512 << 20
+
 func init() {
 	root.AddCommand(&cobra.Command{
 		Use:   "source",
@@ -34,6 +39,7 @@ interval, sends the tree to the destination, and serves the files that jobs read
 				return err
 			}
 			debug.SetGCPercent(sourceGCPercent)
+			defer runtime.KeepAlive(make([]byte, sourceBallast))
 			return daemon.Run(cmd.Context(), daemon.Source, cfg, func(ctx context.Context, cfg *config.Config) error {
 				return source.Run(ctx, cfg, func(stateDir string) (driver.Driver, error) { return openDriver(cfg.Source, stateDir) })
 			})
