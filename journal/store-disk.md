@@ -55,7 +55,7 @@ changes pools without being copied.
 
 A segment was compacted when its dead records reached half of its size. A 500-byte frame that is synced alone takes a page, so
 such a segment never got there: after 2,000 snapshots the store had 4.7 MiB and was growing. Dead records are now compared with
-all records, and the same run stayed between 0.3 and 1 MiB. Counting padding as dead was the first idea, but a fresh segment of
+all records, and two such runs stayed between 0.3 and 1.3 MiB. Counting padding as dead was the first idea, but a fresh segment of
 small files would then be copied in the middle of a burst, and its frames dropped from memory. The other suspect, that open
 segments are never compacted, was wrong.
 
