@@ -39,8 +39,8 @@ and mending the first alone would have left the others.
 | Any release voided the measurement, and a busy source always has one under way | What a released hold reached is subtracted. That is a lower bound, so it can delay an evacuation but not cause one |
 
 Holding back the head until a pass ends would have been less code, but lets evacuation stop replication. It wasn't built.
-`TestABusySourceDoesNotStarveEvacuation` has a snapshot every 100 ms behind a round trip of 100 ms. Before the
-change it still had 11 holds after 90 s; now it passes in about 10 s.
+`TestABusySourceDoesNotStarveEvacuation` has a snapshot every 100 ms, and files that take 500 ms to open. It fails at
+35e4e7e. A version that pinned a small subtree passed there too, since a pin eventually has nothing left to lose.
 
 The free-space floor had the fourth fault in another form: it waited until btrfs had freed every released snapshot, which
 takes 30 s. It now waits only for those released before it began to wait, unless later ones could be enough.

@@ -27,6 +27,7 @@ type fileSystem struct {
 	clockOffset atomic.Int64 // of the times that new snapshots get
 	maxSize     int64        // unless zero, longer files are cut short
 	mu          sync.Mutex   // guards freeing
+	openDelay   time.Duration
 	// at is called at each step, and its error becomes the step's.
 	at atomic.Pointer[func(ctx context.Context, step string) error]
 }
@@ -91,6 +92,11 @@ func (f *fileSystem) Changes(ctx context.Context, older, newer uuid.UUID, emit d
 		return err
 	}
 	return f.step(ctx, "read")
+}
+
+func (f *fileSystem) Open(ctx context.Context, id uuid.UUID, file driver.Ref) (driver.Reader, error) {
+	time.Sleep(f.openDelay)
+	return f.Driver.Open(ctx, id, file)
 }
 
 func (f *fileSystem) Release(ctx context.Context, id uuid.UUID) error {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,28 +68,29 @@ func TestALongEvacuationCostsOneHoldAndOneTree(t *testing.T) {
 	old.readAll()
 }
 
-// The link is so slow that no pass ends before the head has moved, and a job starts
-// on nearly every head.
+// Files are so slow to open that no pass ends before the head has moved, a job starts
+// on every head, and the tree is too large for its changes to run out.
 func TestABusySourceDoesNotStarveEvacuation(t *testing.T) {
 	t.Parallel()
-	c := plan(t, options{rtt: 100 * time.Millisecond})
-	c.source.cfg.Source.HoldBudget, c.source.cfg.Source.Interval = 1, config.Duration(100*time.Millisecond)
+	c := plan(t, options{files: 20_000, history: []int64{20}})
+	c.source.cfg.Source.HoldBudget = 1
+	c.fs.maxSize, c.fs.openDelay = 1000, 500*time.Millisecond
 	c.startAll()
-	var jobs []*job
-	for i := range 20 {
-		jobs = append(jobs, c.pin(fmt.Sprint("job-", i)))
-		c.awaitHead(jobs[i].snapshot.Number + 1)
+	jobs := []*job{c.pin("reader")}
+	for i := range 12 {
+		jobs = append(jobs, c.pinSubtree(fmt.Sprint("job-", i), ""))
+		c.snapshot()
 	}
-	c.eventually(func(t *assert.CollectT) {
+	behind := func() bool {
 		held := c.fs.held()
-		assert.LessOrEqual(t, len(held), 5, "the newest, the offer, the head, and the two ends of a move")
-		for _, j := range jobs {
-			assert.NotContains(t, held, j.uuid)
-		}
-	})
-	for _, i := range []int{0, 10, 19} {
-		jobs[i].readAll()
+		// The head, the former head on its way out, and the two ends of a move.
+		return len(held) > 4 || slices.ContainsFunc(jobs, func(j *job) bool { return slices.Contains(held, j.uuid) })
 	}
+	for deadline := time.Now().Add(hang); behind(); c.snapshot() {
+		require.True(t, time.Now().Before(deadline), "the source still has %d holds", len(c.fs.held()))
+		time.Sleep(100 * time.Millisecond)
+	}
+	jobs[0].readAll()
 }
 
 func TestEvacuationStopsAtTheBudget(t *testing.T) {
