@@ -1,0 +1,48 @@
+package source
+
+import (
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/config"
+	"farsnap/internal/testenv/frozen"
+	"farsnap/internal/tree"
+	"farsnap/internal/wire/pb"
+)
+
+func TestFrozen(t *testing.T) {
+	snapshot := func(n uint64) tree.Snapshot {
+		return tree.Snapshot{Number: n, UUID: uuid.UUID{0: 0xff, 15: byte(n)}, Digest: tree.Digest{Hi: -n, Lo: n}, Taken: time.Unix(int64(n), 1), Entries: 9}
+	}
+	ledger := &pb.SourceLedger{Highest: 7, Destinations: map[string]*pb.DestinationLedger{
+		"east": {
+			Adopted: pb.FromSnapshot(snapshot(4)), Acknowledged: pb.FromSnapshot(snapshot(6)), Offer: pb.FromSnapshot(snapshot(7)),
+			Needs: []*pb.Need{{Hold: 5, Pins: []*pb.Claim{{Job: "job", User: "alice", Snapshot: 2}}}},
+		},
+		"west": {Retired: true},
+	}}
+	frozen.Format{
+		Write: func(t *testing.T, dir string) {
+			s := &daemon{cfg: &config.Source{Dir: dir}, ledger: ledger}
+			require.NoError(t, s.recordLocked("east", func(*pb.DestinationLedger) {}))
+			require.NoError(t, s.noteAncestors(tree.History{snapshot(1), snapshot(3)}))
+		},
+		Read: func(t *testing.T, dir string) error {
+			loaded, err := loadLedger(dir)
+			if err != nil {
+				return err
+			}
+			require.True(t, proto.Equal(ledger, loaded), "%v", loaded)
+			s := &daemon{cfg: &config.Source{Dir: dir}}
+			for n, reclaimed := range []bool{false, true, false, true, false} {
+				require.Equal(t, reclaimed, s.isAncestor(snapshot(uint64(n))), n)
+			}
+			return nil
+		},
+		Supersede: frozen.StateFile(ledgerFile, ledgerFormat),
+	}.Test(t)
+}

@@ -1,0 +1,69 @@
+package disk
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/block"
+	"farsnap/internal/testenv/frozen"
+	"farsnap/internal/tree"
+)
+
+// The sample has a frame of each encoding, and a label.
+func TestFrozen(t *testing.T) {
+	const claim Claim = "pin-a\npin-b"
+	stub := tree.Stub{Ino: 7, Version: tree.Version{Number: 3, Tag: 1<<63 + 5}, Size: 2*block.Size + 5}
+	ids := []block.ID{{Stub: stub}, {Stub: stub, Index: 1}, {Stub: stub, Index: 2}}
+	data := [][]byte{bytes.Repeat([]byte("farsnap "), block.Size/8), make([]byte, block.Size), []byte("plain")}
+	read := func(t *testing.T, dir string, job uint32) error {
+		d, err := Open(dir, Options{Capacity: MinCapacity, FS: vfs.Default, Displaced: func(block.ID) {}})
+		if err != nil {
+			return err
+		}
+		for i, id := range ids {
+			frame, use, ok := d.Get(id)
+			require.True(t, ok)
+			contents, err := frame.Contents(nil)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(data[i], contents))
+			require.Equal(t, Use{Job: job}, use)
+		}
+		require.Equal(t, map[Claim]int{claim: 1}, d.Claims())
+		require.Empty(t, d.Remove(ids[:2]))
+		require.Zero(t, d.Stats().Damaged)
+		return d.Close()
+	}
+	frozen.Format{
+		Write: func(t *testing.T, dir string) {
+			d := mustOpen(t, vfs.Default, dir, MinCapacity)
+			for i, id := range ids {
+				require.NoError(t, d.carry[probation].append([]write{{frame: block.Seal(nil, id, data[i], block.Fast), use: Use{Job: 42}}}))
+			}
+			mustLabel(t, d, claim, ids[:2])
+			require.NoError(t, d.Close())
+		},
+		// By the index, then by the segment's table, then by a scan.
+		Read: func(t *testing.T, dir string) error {
+			if err := read(t, dir, 42); err != nil {
+				return err
+			}
+			segment := glob(t, dir, "*.seg")[0]
+			info, err := os.Stat(segment)
+			require.NoError(t, err)
+			for _, size := range []int64{info.Size(), info.Size() - alignment} {
+				require.NoError(t, os.RemoveAll(filepath.Join(dir, indexDir)))
+				require.NoError(t, os.Truncate(segment, size))
+				require.NoError(t, read(t, dir, 0))
+			}
+			return nil
+		},
+		Supersede: func(t *testing.T, dir string) {
+			require.NoError(t, os.Rename(filepath.Join(dir, formatFile), filepath.Join(dir, formatPrefix+"2")))
+		},
+	}.Test(t)
+}
