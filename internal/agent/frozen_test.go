@@ -22,6 +22,7 @@ func TestFrozen(t *testing.T) {
 				Snapshot: &pb.Snapshot{Number: 3, Uuid: []byte("sixteen bytes.. "), DigestHi: 1<<64 - 1, DigestLo: 2, TakenUnixNanos: 5, Entries: 6},
 			},
 			Root:      &pb.EntryReply{Found: true, Parent: 2, Name: []byte("\xff"), Attr: []byte{0, 1, 2}},
+			Ways:      []*pb.EntryReply{{Found: true, Parent: 3, Name: []byte("scratch"), Attr: []byte{0, 4}}},
 			LookAhead: true, ReadTimeout: time.Minute,
 			Uses: []*use{
 				{ID: "mount-id", Owner: owner, Path: []byte("/data/\xff"), Since: since, Mount: 1 << 40},
