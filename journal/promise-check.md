@@ -126,7 +126,8 @@ They had been held to four sites at a time. Without that, on busy cores under th
 Broken holds cost no read in the five kept btrfs runs that had them, nor did anything show that a read needed an evacuated copy: the stores
 had nearly all that clients asked for. Both faults now keep a pin until the head has changed some of its files, evict its
 tree, and read those. Breaking all holds then failed up to 37 of 50 such reads. With stores that keep nothing when told to
-(a scratch copy), 42 failed after the first evacuation.
+(a scratch copy), 42 failed after the first evacuation. That pin was on the whole tree, which at times overfilled the stores' share,
+so that its hold rightly stayed. It is now on a subtree without large files.
 
 Judging one worker's record of two gave eight false steps backwards, since the other had made the named pins. A destroyed machine
 loses its record in just that way. Without a lab, such pins are now judged by their period on the clock.

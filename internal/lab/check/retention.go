@@ -36,8 +36,8 @@ type oldJob struct {
 }
 
 // startOldJob returns once the head lacks some of a new pin's contents.
-func (r *rig) startOldJob(ctx context.Context) (*oldJob, error) {
-	j := &oldJob{rig: r, view: &viewEntry{Client: "probe", Pin: fmt.Sprint("old-", time.Now().UnixNano()), Timeout: patience}}
+func (r *rig) startOldJob(ctx context.Context, subtree string) (*oldJob, error) {
+	j := &oldJob{rig: r, view: &viewEntry{Client: "probe", Pin: fmt.Sprint("old-", time.Now().UnixNano()), Subtree: subtree, Timeout: patience}}
 	opening, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	s, closeView := openView(opening, r.worker, r.record, j.view)
@@ -45,23 +45,25 @@ func (r *rig) startOldJob(ctx context.Context) (*oldJob, error) {
 		return nil, unwell{errors.New(j.view.Err)}
 	}
 	j.subject, j.end = s, func() { closeView(); r.unpin(ctx, j.view.Pin) }
-	err := r.await(ctx, patience, func(ctx context.Context) error {
-		head, closeHead, err := openLibrary(ctx, r.worker, &viewEntry{Timeout: patience})
-		if err != nil {
-			return err
-		}
-		defer closeHead()
-		j.changed, j.others = nil, nil
-		if err := j.compare(head, "."); err != nil || len(j.changed) > 0 {
-			return err
-		}
-		return fmt.Errorf("no file of snapshot %d has changed", j.view.Number)
-	})
-	if err != nil {
+	if err := r.await(ctx, patience, j.findChanged); err != nil {
 		j.end()
 		return nil, void(err)
 	}
 	return j, nil
+}
+
+// findChanged sorts the job's files anew, and fails if the head has changed none.
+func (j *oldJob) findChanged(ctx context.Context) error {
+	head, closeHead, err := openLibrary(ctx, j.worker, &viewEntry{Subtree: j.view.Subtree, Timeout: patience})
+	if err != nil {
+		return err
+	}
+	defer closeHead()
+	j.changed, j.others = nil, nil
+	if err := j.compare(head, "."); err != nil || len(j.changed) > 0 {
+		return err
+	}
+	return fmt.Errorf("no file of snapshot %d has changed", j.view.Number)
 }
 
 func (j *oldJob) compare(head subject, dir string) error {
@@ -113,7 +115,7 @@ func (r *rig) unpin(ctx context.Context, name string) {
 // breakHolds gives up the oldest hold, or all but the newest. It counts only if it
 // costs a job a read.
 func (r *rig) breakHolds(ctx context.Context, _ string) (func() error, error) {
-	job, err := r.startOldJob(ctx)
+	job, err := r.startOldJob(ctx, "")
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +140,7 @@ func (r *rig) breakHolds(ctx context.Context, _ string) (func() error, error) {
 // been evacuated. Healing reads under that pin. The budget goes at the first restart
 // of the source after budgetTime.
 func (r *rig) evacuate(ctx context.Context, who string) (func() error, error) {
-	job, err := r.startOldJob(ctx)
+	job, err := r.startOldJob(ctx, smallTree) // Large files would overfill the stores' share.
 	if err != nil {
 		return nil, err
 	}
@@ -149,6 +151,10 @@ func (r *rig) evacuate(ctx context.Context, who string) (func() error, error) {
 	r.budgetEnds = time.Now().Add(budgetTime)
 	read := func() error {
 		defer job.end()
+		// Files that have changed since the evacuation must last too.
+		if err := r.await(ctx, patience, job.findChanged); err != nil {
+			return unwell{err}
+		}
 		_, err := job.readCold(ctx)
 		return err
 	}
