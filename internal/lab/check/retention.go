@@ -13,6 +13,7 @@ import (
 	"farsnap/internal/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lease"
+	"farsnap/internal/tree"
 	"farsnap/internal/wire/pb"
 )
 
@@ -59,26 +60,34 @@ func (j *oldJob) findChanged(ctx context.Context) error {
 		return err
 	}
 	defer closeHead()
-	j.changed, j.others = nil, nil
-	if err := j.compare(head, "."); err != nil || len(j.changed) > 0 {
+	then, now := map[tree.Stub]string{}, map[tree.Stub]string{}
+	if err := errors.Join(addContents(then, j.subject, "."), addContents(now, head, ".")); err != nil {
 		return err
 	}
-	return fmt.Errorf("no file of snapshot %d has changed", j.view.Number)
+	j.changed, j.others = nil, nil
+	for stub, at := range then {
+		if now[stub] == "" {
+			j.changed = append(j.changed, at)
+		} else {
+			j.others = append(j.others, at)
+		}
+	}
+	if len(j.changed) == 0 {
+		return fmt.Errorf("no file of snapshot %d has changed", j.view.Number)
+	}
+	return nil
 }
 
-func (j *oldJob) compare(head subject, dir string) error {
-	children, err := j.subject.list(dir)
+// addContents finds a path for each file below dir that isn't empty.
+func addContents(paths map[tree.Stub]string, s subject, dir string) error {
+	children, err := s.list(dir)
 	for i := 0; i < len(children) && err == nil; i++ {
 		at := path.Join(dir, children[i].name)
+		var a tree.Attr
 		if children[i].kind.IsDir() {
-			err = j.compare(head, at)
-		} else if then, _ := j.subject.stat(at); then.IsRegular() && then.Size > 0 {
-			// A file that has only moved counts as changed.
-			if now, _ := head.stat(at); now.Stub() != then.Stub() {
-				j.changed = append(j.changed, at)
-			} else {
-				j.others = append(j.others, at)
-			}
+			err = addContents(paths, s, at)
+		} else if a, err = s.stat(at); a.IsRegular() && a.Size > 0 {
+			paths[a.Stub()] = at
 		}
 	}
 	return err
