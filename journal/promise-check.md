@@ -127,7 +127,8 @@ Broken holds cost no read in the five kept btrfs runs that had them, nor did any
 had nearly all that clients asked for. Both faults now keep a pin until the head has changed some of its files, evict its
 tree, and read those. Breaking all holds then failed up to 37 of 50 such reads. With stores that keep nothing when told to
 (a scratch copy), 42 failed after the first evacuation. That pin was on the whole tree, which at times overfilled the stores' share,
-so that its hold rightly stayed. It is now on a subtree without large files.
+so that its hold rightly stayed. It is now on a subtree without large files. And a budget
+left from an earlier fault evacuated the pin before its hold broke, so breaking holds now lifts the budget first.
 
 Judging one worker's record of two gave eight false steps backwards, since the other had made the named pins. A destroyed machine
 loses its record in just that way. Without a lab, such pins are now judged by their period on the clock.

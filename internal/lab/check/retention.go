@@ -23,6 +23,8 @@ const (
 	tinyBudget = 1000
 	// An old job reads at most so many changed files, and so many others.
 	oldJobReads = 50
+	// It waits for so many to change, which takes a few snapshots.
+	leastChanged = 8
 )
 
 // oldJob is a pin that the head has left behind. Ordinary clients seldom need a
@@ -53,7 +55,7 @@ func (r *rig) startOldJob(ctx context.Context, subtree string) (*oldJob, error) 
 	return j, nil
 }
 
-// findChanged sorts the job's files anew, and fails if the head has changed none.
+// findChanged sorts the job's files anew, and fails if the head has changed too few.
 func (j *oldJob) findChanged(ctx context.Context) error {
 	head, closeHead, err := openLibrary(ctx, j.worker, &viewEntry{Subtree: j.view.Subtree, Timeout: patience})
 	if err != nil {
@@ -72,8 +74,8 @@ func (j *oldJob) findChanged(ctx context.Context) error {
 			j.others = append(j.others, at)
 		}
 	}
-	if len(j.changed) == 0 {
-		return fmt.Errorf("no file of snapshot %d has changed", j.view.Number)
+	if len(j.changed) < leastChanged {
+		return fmt.Errorf("only %d files of snapshot %d have changed", len(j.changed), j.view.Number)
 	}
 	return nil
 }
@@ -124,6 +126,10 @@ func (r *rig) unpin(ctx context.Context, name string) {
 // breakHolds gives up the oldest hold, or all but the newest. It counts only if it
 // costs a job a read.
 func (r *rig) breakHolds(ctx context.Context, _ string) (func() error, error) {
+	// Under a budget the job would be evacuated, and need no hold.
+	if err := r.setBudget(ctx, 0); err != nil {
+		return nil, err
+	}
 	job, err := r.startOldJob(ctx, "")
 	if err != nil {
 		return nil, err
@@ -132,7 +138,7 @@ func (r *rig) breakHolds(ctx context.Context, _ string) (func() error, error) {
 	e := event{Kind: holdBroken, At: time.Now()}
 	reply, err := r.source.Break(ctx, &pb.BreakRequest{All: r.rand.IntN(3) > 0 || !r.done["break-holds"]})
 	if len(reply.GetHolds()) == 0 {
-		return nil, fmt.Errorf("%w: no hold could be broken (%w)", errVoid, err)
+		return nil, void(errors.Join(errors.New("no hold could be broken"), err))
 	}
 	for _, hold := range reply.Holds {
 		e.Number = max(e.Number, hold.Number)
@@ -148,12 +154,12 @@ func (r *rig) breakHolds(ctx context.Context, _ string) (func() error, error) {
 // evacuate puts the source over its budget, and returns once a pin of its own has
 // been evacuated. Healing reads under that pin. The budget goes at the first restart
 // of the source after budgetTime.
-func (r *rig) evacuate(ctx context.Context, who string) (func() error, error) {
+func (r *rig) evacuate(ctx context.Context, _ string) (func() error, error) {
 	job, err := r.startOldJob(ctx, smallTree) // Large files would overfill the stores' share.
 	if err != nil {
 		return nil, err
 	}
-	if err := r.restartWith(ctx, who, func(cfg *config.Config) { cfg.Source.HoldBudget = tinyBudget }); err != nil {
+	if err := r.setBudget(ctx, tinyBudget); err != nil {
 		job.end()
 		return nil, err
 	}
@@ -182,6 +188,10 @@ func (r *rig) catalogProblems(ctx context.Context) (problems []*pb.Problem) {
 		problems = append(problems, report.GetProblems()...)
 	}
 	return problems
+}
+
+func (r *rig) setBudget(ctx context.Context, budget config.Size) error {
+	return r.restartWith(ctx, lab.Source, func(cfg *config.Config) { cfg.Source.HoldBudget = budget })
 }
 
 func (r *rig) endBudget() error {
