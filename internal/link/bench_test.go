@@ -157,17 +157,64 @@ func BenchmarkFullLink(b *testing.B) {
 			}
 			time.Sleep(time.Second + 200<<20*time.Second/time.Duration(r.rate))
 			for b.Loop() {
-				for _, bytes := range got {
-					bytes.Store(0)
-				}
-				r.during(func() { r.chain(12 * time.Second) })
-				total, worst := got[0].Load()+got[1].Load()+got[2].Load()+got[3].Load(), 0.0
-				for i, bytes := range got {
-					worst = max(worst, math.Abs(float64(bytes.Load())/float64(total)/(float64(i+1)/10)-1))
-				}
-				b.ReportMetric(100*worst, "%share-error")
+				r.shares(got, 12*time.Second)
 			}
 		})
+	}
+}
+
+// shares reads small files for d, and reports how far four streams are from weights 1 to 4.
+func (r *bench) shares(got [4]*atomic.Int64, d time.Duration) {
+	for _, bytes := range got {
+		bytes.Store(0)
+	}
+	r.during(func() { r.chain(d) })
+	total, worst := got[0].Load()+got[1].Load()+got[2].Load()+got[3].Load(), 0.0
+	for i, bytes := range got {
+		worst = max(worst, math.Abs(float64(bytes.Load())/float64(total)/(float64(i+1)/10)-1))
+	}
+	r.b.ReportMetric(100*worst, "%share-error")
+}
+
+// BenchmarkSlowDisks has the same streams go to disks that together take half of the
+// link's rate, in syncs of uneven length.
+func BenchmarkSlowDisks(b *testing.B) {
+	const depth, syncBlocks = 1024, 32
+	r := newBench(b, 10*gigabit, 3)
+	r.limit(&pb.LinkLimits{Weights: map[string]float64{"1": 1, "2": 2, "3": 3, "4": 4}})
+	mean := syncBlocks * block.Size * time.Second / time.Duration(r.rate/6)
+	var got [4]*atomic.Int64
+	for job := range got {
+		got[job] = new(atomic.Int64)
+	}
+	for _, c := range r.clients {
+		arrived := make(chan int, len(got)*depth)
+		fetch := func(job int) {
+			id := blockOf(noise, job, 1<<50, 16+r.files.Add(1))
+			c.Fetch(id, ahead, fmt.Sprint(job+1), func(block.Frame, error) { c.AddBacklog(block.Size); arrived <- job })
+		}
+		for i := range cap(arrived) {
+			fetch(i % len(got))
+		}
+		go func() {
+			for turn := 0; ; turn++ {
+				select {
+				case job := <-arrived:
+					if turn%syncBlocks == 0 {
+						time.Sleep(mean * time.Duration([]int{1, 1, 1, 1, 6}[turn/syncBlocks%5]) / 2)
+					}
+					c.AddBacklog(-block.Size)
+					got[job].Add(block.Size)
+					fetch(job)
+				case <-b.Context().Done():
+					return
+				}
+			}
+		}()
+	}
+	time.Sleep(2 * time.Second)
+	for b.Loop() {
+		r.shares(got, 6*time.Second)
 	}
 }
 

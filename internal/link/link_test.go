@@ -186,7 +186,7 @@ func TestAPausedStoreBlocksNoOther(t *testing.T) {
 func TestABackloggedStoreGetsOnlyWaitedBlocks(t *testing.T) {
 	r := newRig(t, nearby)
 	store := r.store()
-	store.AddBacklog(maxBacklog)
+	store.AddBacklog(2 * maxBacklog)
 	stream := fetchAll(t, store, pb.Class_CLASS_AHEAD, "job", fileBlocks(noise, 1, 10*block.Size))
 	for round := range 2 {
 		fetchAll(t, store, waited, "job", fileBlocks(noise, 2+round, 4<<20)).wait()
@@ -199,7 +199,7 @@ func TestABackloggedStoreGetsOnlyWaitedBlocks(t *testing.T) {
 	r.eventually(func(report *pb.LinkReport) bool { return queued(report) == 10 })
 	stream.fetches[9].Promote(waited, "job")
 	r.eventually(func(*pb.LinkReport) bool { return stream.left.Load() == 9 })
-	store.AddBacklog(-backlogStep)
+	store.AddBacklog(-maxBacklog - backlogStep)
 	stream.wait()
 }
 

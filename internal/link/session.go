@@ -19,7 +19,7 @@ const (
 	// laneWindow is what one TCP connection has in flight with Linux's defaults.
 	laneWindow = 4 << 20
 	// maxBacklog is how much may wait for a store's disk before only waited blocks are sent.
-	maxBacklog = 32 << 20
+	maxBacklog = 48 << 20
 	// stallMargin is how long past two round trips a store may be silent.
 	stallMargin = 50 * time.Millisecond
 )
@@ -162,11 +162,11 @@ func (se *session) limit() int64 {
 
 func (se *session) room() int64 { return se.limit() - se.inFlight }
 
-// diskRoom is the room for blocks that nobody waits for. What is in flight beyond the
-// usual will join the backlog, so it counts at once. Otherwise each gap in the backlog
-// would let the whole queue through.
+// diskRoom is the room for blocks that nobody waits for. More or less than usual in
+// flight will change the backlog, so it counts at once. Otherwise each gap in the
+// backlog would let the whole queue through, and a pause would follow.
 func (se *session) diskRoom() int64 {
-	return maxBacklog - se.backlog - max(se.inFlight-se.usualInFlight, 0)
+	return maxBacklog - se.backlog - (se.inFlight - se.usualInFlight)
 }
 
 // aside is a list of paused flows.
