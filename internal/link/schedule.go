@@ -27,6 +27,9 @@ const (
 	// The credits are how far a flow that has been quiet may run ahead of busy
 	// ones. A job's covers the first reads of all its workers.
 	shareCredit, jobCredit, partCredit = 4 << 20, 32 << 20, 8 << 20
+	// streamArrears lets a job make up for the pause between one large file and the
+	// next, in which its read-ahead starts afresh.
+	streamArrears = 160 << 20
 	// smallFile is the size up to which a waited file goes express.
 	smallFile = 1 << 20
 	// fileHead is the start of a file, which doesn't queue behind its job's streams.
@@ -65,7 +68,13 @@ type part struct {
 	head    bool
 }
 
-func (s *Server) flow(sh share) *fair.Flow[*request] { return s.queue.Child(sh, shareWeights[sh]) }
+func (s *Server) flow(sh share) *fair.Flow[*request] {
+	flow := s.queue.Child(sh, shareWeights[sh])
+	if sh == shareAhead {
+		flow.SetArrears(streamArrears)
+	}
+	return flow
+}
 
 func (s *Server) enqueueBlockLocked(r *request, class pb.Class, job string) {
 	r.class, r.job = class, s.ledger.job(job)

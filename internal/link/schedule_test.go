@@ -91,6 +91,19 @@ func TestJobsShareByWeightAndNewcomersGoFirst(t *testing.T) {
 	assert.Nil(t, d.session.requests[d.tickets], "a first read passes its own job's stream")
 }
 
+func TestAStreamMakesUpForAPauseThatANewcomerDidNotHave(t *testing.T) {
+	d := newDesk(t)
+	d.ask(ahead, "steady", fileBlocks(noise, 1, 2<<30))
+	d.ask(ahead, "paused", fileBlocks(noise, 2, 8<<20)[16:])
+	d.take(2000)
+	for job, credit := range map[string]int{"paused": jobCredit + streamArrears, "new": jobCredit} {
+		blocks := credit / block.Size
+		d.ask(ahead, job, fileBlocks(noise, 3, 1<<30)[:blocks+100])
+		assert.InDelta(t, 100, d.take(blocks + 200)["steady"], 2, job)
+		d.take(10)
+	}
+}
+
 func TestEffortFollowsTheDataAndTheCPU(t *testing.T) {
 	for _, n := range []int{sampleSize, 4096, block.Size} {
 		assert.True(t, looksRandom(corpus()[noise][:n]))

@@ -15,6 +15,7 @@ import (
 type Flow[T any] struct {
 	parent  *Flow[T]
 	credits []int64 // of its children, their children and so on
+	arrears int64
 	weight  float64
 	tag     float64
 	index   int // in parent.ready, or -1
@@ -50,6 +51,10 @@ func (f *Flow[T]) Child(key any, weight float64) *Flow[T] {
 	child.weight, child.used = weight, true
 	return child
 }
+
+// SetArrears lets a child that pauses fall behind by that much more than its credit,
+// and make it up. A new child has only the credit.
+func (f *Flow[T]) SetArrears(cost int64) { f.arrears = cost }
 
 // Reweigh sets the weight of each child.
 func (f *Flow[T]) Reweigh(weight func(key any) float64) {
@@ -132,7 +137,7 @@ func (f *Flow[T]) update() {
 		case ready == (f.index >= 0):
 			return
 		case ready:
-			f.tag = max(f.tag, f.parent.clock-float64(f.parent.credits[0])/f.weight)
+			f.tag = max(f.tag, f.parent.clock-float64(f.parent.credits[0]+f.parent.arrears)/f.weight)
 			heap.Push(&f.parent.ready, f)
 		default:
 			heap.Remove(&f.parent.ready, f.index)
