@@ -62,7 +62,7 @@ func Judge(paths []string, truth Truth, skew time.Duration) (*Report, error) {
 	r.Passed = true
 	for _, p := range promises {
 		found := p.check(t)
-		untested := found.count == 0 && !t.inLab() && slices.Contains(labOnly, p.name)
+		untested := found.count == 0 && !t.canTest(p.name)
 		r.Checks = append(r.Checks, Verdict{Name: p.name, Promise: p.text, Untested: untested, Violations: found.count, Examples: found.examples})
 		r.Passed = r.Passed && found.count == 0
 	}

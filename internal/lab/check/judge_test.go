@@ -192,6 +192,8 @@ func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
 		{"a mount fails while its agent is dead", "", func(s *sample) { s.refuse("worker-0") }},
 		{"a mount fails while another agent is dead", "jobs-start", func(s *sample) { s.refuse("worker-1") }},
 		{"a view times out as it opens", "jobs-start", func(s *sample) { s.refuse("worker-1"); s.views[4].Timeout = time.Second }},
+		{"the library fails to open, without a lab", "jobs-start", func(s *sample) { s.addView(0).Err = "refused" }},
+		{"a mount fails where no lab watches its agent", "", func(s *sample) { v := s.addView(0); v.Mount, v.Err = true, "refused" }},
 		{"a crash", "no-crash", func(s *sample) { s.note(event{Kind: crashed}) }},
 		{"a client never finishes", "recovers", func(s *sample) { s.note(event{Kind: clientStarted, Who: "worker-0/1"}) }},
 		{"the lab stays broken", "recovers", func(s *sample) { s.note(event{Kind: stuck}) }},

@@ -21,7 +21,15 @@ const (
 )
 
 // labOnly has the checks that rest on the lab's own record.
-var labOnly = []string{"applied-stays", "no-starting-over", "hydrated-stays", "browses-offline", "jobs-start", "no-crash", "no-leak"}
+var labOnly = []string{"applied-stays", "no-starting-over", "hydrated-stays", "browses-offline", "no-crash", "no-leak"}
+
+// canTest reports whether the records could show that a promise was broken.
+func (t *trial) canTest(name string) bool {
+	if name == "jobs-start" {
+		return slices.ContainsFunc(t.views, t.mustOpen)
+	}
+	return t.inLab() || !slices.Contains(labOnly, name)
+}
 
 var promises = []struct {
 	name, text string
@@ -158,17 +166,28 @@ func (t *trial) pinnedStays() (f findings) {
 	return f
 }
 
+// mustOpen reports whether jobsStart judges v. The blackout's views have their own
+// checks, and only a lab knows when a mount's agent was dead.
+func (t *trial) mustOpen(v *viewEntry) bool {
+	return !v.Hydrated && !v.Offline && (!v.Mount || t.inLab())
+}
+
+// unpinned reports whether anyone may have ended v's pin by then.
+func (t *trial) unpinned(v *viewEntry, at time.Time) bool {
+	at = at.Add(t.skew)
+	return t.byClock(v) && at.After(v.Period.Add(jobPeriod)) ||
+		slices.ContainsFunc(t.events[unpinAsked], func(e *event) bool { return e.Who == v.Pin && e.At.Before(at) })
+}
+
 func (t *trial) jobsStart() (f findings) {
 	for _, v := range t.views {
-		// The blackout's views have their own checks, and only a lab knows when an agent was dead.
-		if v.Err == "" || v.Hydrated || v.Offline || !t.inLab() {
+		if v.Err == "" || !t.mustOpen(v) {
 			continue
 		}
-		unpinned := slices.ContainsFunc(t.events[unpinAsked], func(e *event) bool { return e.Who == v.Pin && e.At.Before(v.Opened) })
 		noAgent := v.Mount && slices.ContainsFunc(t.events[faultDone], func(e *event) bool {
 			return (e.What == kill || e.What == wipeWorker) && e.Who == path.Dir(v.Client) && e.At.Before(v.Opened) && v.Began.Before(e.Until)
 		})
-		if !unpinned && !noAgent {
+		if !t.unpinned(v, v.Opened) && !noAgent {
 			f.add("%s couldn't open pin %q at %s: %s", v.Client, v.Pin, clock(v.Opened), v.Err)
 		}
 	}
@@ -185,7 +204,7 @@ func (t *trial) excuse(c failure) string {
 	case v.Timeout > 0 && c.Millis >= v.Timeout.Milliseconds() && (strings.HasSuffix(c.Err, client.ErrTimeout.Error()) ||
 		v.Mount && strings.HasSuffix(c.Err, unix.EIO.Error())):
 		return "read-timeout"
-	case after(unpinAsked, func(e *event) bool { return e.Who == v.Pin }), t.byClock(v) && at.Add(t.skew).After(v.Period.Add(jobPeriod)):
+	case t.unpinned(v, at):
 		return "unpinned"
 	case v.Mount && after(faultDone, func(e *event) bool {
 		return e.What == wipeWorker && strings.HasPrefix(v.Client, e.Who+"/") && v.Began.Before(e.Until)
