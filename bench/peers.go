@@ -106,7 +106,8 @@ func (r *run) seaweed(dir string) *seaweed {
 	r.awaitPort(s.host + ":18888")
 	// The first write would otherwise wait some seconds for volumes.
 	r.await(func() {
-		reply := must(http.Get("http://" + s.host + ":9333/dir/assign"))
+		reply, err := http.Get("http://" + s.host + ":9333/dir/assign")
+		check(err)
 		defer reply.Body.Close()
 		expect(reply.StatusCode == http.StatusOK, "weed has no volume: %s", reply.Status)
 	})
