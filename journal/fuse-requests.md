@@ -39,7 +39,58 @@ Where cores are idle the three are alike, and slower: about 2,400 files/s. Each 
 sleeping virtual cores. With reader and agent on one core, the kept loop does 8,400 to 9,100 files/s. So the
 target of 10,000 is missed, and on this machine wake-ups are the reason. Spinning for 100 µs after each reply
 gave 3,800 against 2,400 with idle cores, but 4,200 against 4,700 on a busy machine, with 40% more CPU. A
-burst is the busy case, so there is no spinning.
+burst is the busy case, so the agent spins only on an idle machine (see "Lingering").
+
+## Where a burst's CPU goes
+
+A file of the burst costs three requests (its reader owns it) and seven context switches. Eight mounts on four cores of the
+shared machine, with empty agents and a reader in C, took 190 to 200 µs a file in the agent and 75 in the reader.
+
+| Of the agent's time | Share |
+|---|---|
+| zstd | 25% |
+| Receiving and caching frames | About 25%, of which page faults are 8%: five a file, as the cache grows |
+| The device: waiting, reading, replying | 20% |
+| Lookups | 5% |
+| The collector | 6% |
+
+In `lab burst` with 30 mounts on 18 cores, a fifth of the agents' reported CPU is unmounting and exiting, after the run.
+
+| Tried or weighed | Result |
+|---|---|
+| Blocking reads | 202 µs against 190 and 204. On overloaded cores, 5.5 switches a file in the agent against 3.8: the runtime's monitor again |
+| Raw `ppoll` and `read`, outside the runtime's poller | 186 µs. In the burst the scheduler's share fell from 13% to 6%, and the total didn't move: 254 CPU-seconds against 250 |
+| Failed lookups that the kernel answers itself | FUSE can't say that a directory is complete |
+| Listing a directory from a helper process, to save the lookups | Not built. About five files of a directory are read, and the helper would cost two round trips and five unused inodes |
+| NOTIFY_STORE | Needs the inode, which the kernel makes only after our answer to the lookup, when the read already holds the page locks |
+
+We guessed that the loop was the cost. A round trip is about 25 µs on busy cores, so the three are under a third of a file.
+
+## Lingering
+
+Quiet 32-core machine, three alternating runs of 8808d78, and of the same with neither lingering nor bare listings.
+
+| `bench` row | With neither | With both |
+|---|---|---|
+| `walk`, entries/s | 49,000 to 52,000 | 56,000 to 69,000 |
+| `names`, entries/s | 62,000 to 72,000 | 120,000 to 132,000 |
+| `import:look-ahead` | 5.4 to 6.0 s | 5.0 to 5.4 s |
+| Import after `warm` | 3.6 to 4.3 s | 3.3 to 4.0 s |
+| Serial reads, only the agent warm | 6,100 to 7,700 files/s | 7,000 to 7,400 |
+| The same from the stores | 3,900 to 4,200 | 3,400 to 3,800 |
+| `lab burst --files 5M --workers 30 --mounts 30 --look-ahead` | 24.2, 18.5 and 18.8 s | 17.9, 22.9 and 22.9 s |
+
+In the two slower bursts with both, the virtual cores waited 140 s for their host, against 4 to 36 s in the other runs. We
+couldn't tell cause from effect, so lingering now needs three cores in four idle, where it needed half. The table wasn't
+measured again.
+
+Serial reads gained nothing there, though a reader in C went from 1,950 to 3,100 files/s on idle cores of the shared machine.
+What is left is waking the reader's core at each reply, which the agent can't avoid. Cold ext4 did 7,200 to 7,800 in those runs.
+
+- Finding a crowded core by the time that `sched_yield` takes failed both ways: interrupts ended the lingering on idle
+  cores, and busy ones lost a tenth.
+- Lingering outside the runtime's poller is 10% faster still, since the poller's thread isn't woken. It needs one of the
+  two loops above.
 
 ## The kernel's read-ahead
 
@@ -58,3 +109,20 @@ A directory costs three requests (its ACL, its entries, its end), and the agent 
 `find -ls` reached 35,000 to 64,000 entries/s, with about 11 µs an entry in the kernel. In the same minute as
 one of those runs, it did 28,000 on cold ext4 and 131,000 on warm. Eight walkers did 10.3 million entries in 69 s. The agent
 peaked at 560 MiB with the default collector and at 440 MiB with a target of 50%.
+
+With 10M inodes of other work in the kernel, `du` spent 87% of its time in `getdents`. Half of it went to making inodes:
+24% in the hash chains, 11% waiting for the kernel's one inode lock and 11% zeroing new pages. Dentries took 19% and the
+requests 11%. In the burst of 30 mounts, up to a fifth of the readers' time was that lock. A `stat` needs the inode, so the
+target of 117,000 entries/s for `find -ls` is missed in the kernel.
+
+A job that wants only names needs no inodes, so it gets bare listings: `find` over 1M files fell from 35 s to 16 s on the
+shared machine. The kernel's own READDIRPLUS_AUTO wasn't used: it sends attributes only with a directory's first reply, and
+`du` reads a whole directory before its first `stat`. The price is `du` after `find`, which must list again: 43 s there, like a
+cold one, against 4 s.
+
+## Holes
+
+`SEEK_HOLE` shows none, because nothing at the destination knows them: entries have no extent lists, and a block is found to
+be zeros only when the source reads it. The agent could fetch blocks until it met data, but the source would still read every
+hole, and one `lseek` in a dense part would pull it all. The real fix is an extent query in each driver and on the link,
+which wouldn't work during an outage or after evacuation. Saying "all data" is allowed and never wrong.

@@ -34,3 +34,24 @@ longer count.
 **A file's first 4 MiB are urgent, and the rest isn't.** A starting job's first read would otherwise queue behind
 its own siblings' streams. With caches under 32 MiB only half of that opening was urgent at first, and in a run of
 1,500 clients three waited over 140 s for it. `read-ahead.md` has the rest of what happens within a file.
+
+## What limits a real import
+
+A trace of each request in one `bench import:look-ahead`, on the shared machine (66e9f1e). The quiet one takes 5.0 to
+5.4 s, against 1.7 to 1.9 s on local disk; the target allows 2.5 s between them.
+
+| Requests | Count | Time in the agent |
+|---|---|---|
+| Reads that waited for the source | 27 | 2.3 s |
+| Reads that waited for a store, or unpacked a large block | 1,174 | 1.4 s; 0.6 s in an import after `warm` |
+| Other reads | 2,795 | 0.36 s |
+| Lookups and listings | 3,033 | 0.16 s |
+| `ioctl`, from Python's `isatty` at each open. The kernel doesn't remember the refusal | 2,116 | 0.04 s |
+
+Each of the 9,200 requests also costs a wake-up or two. Ten of the 27 waits came before look-ahead began on the library's
+directory, and seven while that ran, for 1.0 s. The rest were mostly for shared libraries one level up, which the loader
+reads at the start, the end and the middle.
+
+Lingering (`fuse-requests.md`) gave about 0.5 s. Not tried, since each also changes the burst and scattered reads: pricing
+a subtree by its compressed size, and fetching a whole library at its first wait. Together they might save ten waits, or
+0.7 s, which is still short of the target.

@@ -38,10 +38,10 @@ func (l *lingerer) linger(try func() bool) bool {
 	return false
 }
 
-// quiet reports whether a line of /proc/loadavg leaves half of the cores idle.
+// quiet reports whether a line of /proc/loadavg leaves three cores in four idle.
 func quiet(load string, cores int) bool {
 	var average float64
 	var running int
 	_, err := fmt.Sscanf(load, "%f %f %f %d/", &average, &average, &average, &running)
-	return err == nil && running <= cores/2
+	return err == nil && running <= cores/4
 }
