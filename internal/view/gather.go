@@ -16,13 +16,13 @@ const gathersOut = 2
 // gatherRoom is the part of the cache that a gather may fill.
 func (v *View) gatherRoom() int64 { return v.host.blocks.capacity / 8 * 7 }
 
-func (v *View) considerGathering(around []*region) {
+func (v *View) considerGathering(around []*region, gain int64) {
 	warm := func(r *region) *tally { return &r.warm }
 	price := func(r *region) int64 { return min(r.cost(smallFile, smallFile), 4*v.gatherRoom()) }
 	if v.host.blocks.unreadBytes() > v.gatherRoom()/8*7 {
 		return // A walk of the region would be for next to nothing.
 	}
-	if r := v.choose(around, warm, storeWaitWorth, price); r != nil {
+	if r := v.choose(around, warm, gain, price); r != nil {
 		for _, inner := range around {
 			if inner.warm.earned = 0; inner == r {
 				break

@@ -128,9 +128,9 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 	v.stats.storeWaits.Add(1)
 	v.budget.charge(outcome.PulledWireBytes - int64(len(r.into)))
 	m := miss{dir: r.file.Parent, file: r.file.Stub(), waited: time.Since(started), cold: outcome.ColdBytes > 0}
+	m.crowd = v.trail.noteWait(m.cold)
 	if m.cold {
 		v.stats.waitedCold(m.waited)
-		m.crowd = v.trail.noteColdWait()
 		v.waitedOnFile(m)
 	}
 	if m.cold || !v.trail.following() {

@@ -21,6 +21,9 @@ const (
 	minMisses = 3
 	// storeWaitWorth is the bytes that a store could send in the time of one call.
 	storeWaitWorth = 1 << 20
+	// A wait counts once for each reader that it held up, within bounds. More would set
+	// off fetches far wider than the few files that show where the job is.
+	maxColdCrowd, maxWarmCrowd = 4, 32
 	// fileCost is what handling one more file is worth, in bytes.
 	fileCost = 2 << 10
 
@@ -35,7 +38,7 @@ type miss struct {
 	dir    tree.Ino
 	file   tree.Stub
 	waited time.Duration
-	crowd  int64 // readers that a cold wait held up
+	crowd  int64 // readers that it held up
 	cold   bool  // the store had to ask the source
 }
 
@@ -167,9 +170,9 @@ func (v *View) plan() {
 			around = append(around, r)
 		}
 		if m.cold {
-			v.considerLookAhead(around, m.crowd*worth(m.waited))
+			v.considerLookAhead(around, min(m.crowd, maxColdCrowd)*worth(m.waited))
 		} else {
-			v.considerGathering(around)
+			v.considerGathering(around, min(m.crowd, maxWarmCrowd)*storeWaitWorth)
 		}
 	}
 }

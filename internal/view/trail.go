@@ -38,10 +38,6 @@ const (
 	leadSlack = 150 * time.Millisecond
 
 	hitAfterglow = time.Second
-
-	// maxCrowd bounds how many readers' time one wait counts for. More would set off
-	// look-ahead over regions far wider than the few files that show where the job is.
-	maxCrowd = 4
 )
 
 type hint struct {
@@ -118,12 +114,14 @@ func (t *trailState) amidHints() bool {
 	return time.Since(t.lastHit) < hitAfterglow
 }
 
-// noteColdWait returns how many readers the wait has held up.
-func (t *trailState) noteColdWait() (crowd int64) {
+// noteWait returns how many readers a wait for a store has held up.
+func (t *trailState) noteWait(cold bool) (crowd int64) {
 	t.Lock()
 	defer t.Unlock()
-	t.coldWaits++
-	return min(1+int64(t.followers), maxCrowd)
+	if cold {
+		t.coldWaits++
+	}
+	return 1 + int64(t.followers)
 }
 
 // step notes the first read of a file, before that read looks in the cache.
