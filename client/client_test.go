@@ -30,11 +30,11 @@ type site struct {
 	model *synthetic.Model
 }
 
-func up(t *testing.T, files int64) *site {
+func up(t *testing.T, files int64, changes ...int64) *site {
 	t.Parallel()
 	model, err := synthetic.New(synthetic.Spec{Files: files, Seed: 7})
 	require.NoError(t, err)
-	options := lab.Options{Synthetic: &config.Synthetic{Files: files, Seed: 7}, RTT: config.Duration(30 * time.Millisecond), Catalogs: 1, Stores: 2, Copies: 1}
+	options := lab.Options{Synthetic: &config.Synthetic{Files: files, Seed: 7, Changes: changes}, RTT: config.Duration(30 * time.Millisecond), Catalogs: 1, Stores: 2, Copies: 1}
 	return &site{Lab: labtest.Up(t, options), t: t, model: model}
 }
 
@@ -176,6 +176,33 @@ func TestAFollowerFetchesInBulkWithATinyCache(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, read.File.Has(data, 0), read.Path)
 	}
+}
+
+func TestAFollowerOnANewerSnapshotGathersWhatChanged(t *testing.T) {
+	s := up(t, 500_000, 100_000)
+	read := func() (*client.FS, []synthetic.SharedRead) {
+		fsys, truth := s.open(client.Options{LookAhead: true})
+		for _, read := range truth.SharedReads() {
+			if read.File != nil {
+				data, err := fsys.ReadFile(read.Path)
+				require.NoError(t, err)
+				require.True(t, read.File.Has(data, 0), read.Path)
+			}
+		}
+		return fsys, truth.SharedReads()
+	}
+	_, before := read()
+	s.Run("source", "snapshot", "--wait")
+	read() // It hydrates the new contents.
+	follower, after := read()
+	var changed int64
+	for i, now := range after {
+		if old := before[i].File; now.File != nil && now.File.Size != old.Size {
+			changed++
+		}
+	}
+	require.Greater(t, changed, int64(40))
+	assert.Less(t, follower.Stats().StoreWaits, changed/2)
 }
 
 func TestScatteredReadsAndStreamsOfALargeFile(t *testing.T) {

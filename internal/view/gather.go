@@ -1,6 +1,7 @@
 package view
 
 import (
+	"math"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -28,14 +29,26 @@ func (v *View) considerGathering(around []*region, gain int64) {
 				break
 			}
 		}
-		v.start(&r.warm, func() bool { return v.gather(r.dir) })
+		v.start(&r.warm, func() bool { return v.gather(r.dir, 0) })
+	}
+}
+
+// considerChanges gathers the files that have changed since a trail was laid. They
+// are taken to be few, so the price is that of the walk.
+func (v *View) considerChanges(around []*region, gain int64, since uint64) {
+	changed := func(r *region) *tally { return &r.changed }
+	if r := v.choose(around, changed, gain, func(r *region) int64 { return r.cost(0, math.MaxInt64) }); r != nil {
+		v.start(&r.changed, func() bool { return v.gather(r.dir, since) })
 	}
 }
 
 // gather copies into memory the small files of a subtree that the stores have,
-// until the cache is full of them. Nothing crosses the link.
-func (v *View) gather(dir tree.Ino) (worthwhile bool) {
-	files := v.filesUnder(dir, func(file tree.Stub, k known) bool { return file.Size <= smallFile && !k.read && !k.gathered })
+// until the cache is full of them. Nothing crosses the link. It takes only contents
+// that appeared after the snapshot since.
+func (v *View) gather(dir tree.Ino, since uint64) (worthwhile bool) {
+	files := v.filesUnder(dir, func(file tree.Stub, k known) bool {
+		return file.Size <= smallFile && file.Version.Number > since && !k.read && !k.gathered
+	})
 	cache, asked := v.host.blocks, 0
 	var got atomic.Int64
 	var calls errgroup.Group

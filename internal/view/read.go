@@ -46,7 +46,7 @@ func (r *demand) run(ctx context.Context) error {
 	v := r.view
 	v.stats.read.Add(int64(len(r.into)))
 	v.budget.earn(len(r.into))
-	if v.regions.noteRead(r.file.Ino) && r.file.Size <= smallFile {
+	if v.regions.noteRead(r.file.Ino) {
 		v.step(ctx, r.file)
 	}
 	r.class = v.readAhead(r.file.Stub(), r.offset, r.offset+int64(len(r.into)))
@@ -133,7 +133,10 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 		v.stats.waitedCold(m.waited)
 		v.waitedOnFile(m)
 	}
-	if m.cold || !v.trail.following() {
+	if newest, following := v.trail.following(); m.cold || !following {
+		v.regions.noteMiss(m)
+	} else if m.file.Version.Number > newest {
+		m.changedSince = newest
 		v.regions.noteMiss(m)
 	}
 	return nil

@@ -14,8 +14,8 @@ import (
 // applies twice. Waits for the source lead to look-ahead, if that is on. Waits for
 // a store lead to gathering the subtree's small files that are already hydrated.
 const (
-	// smallFile is the longest file that is gathered or put on a trail. Read-ahead
-	// serves longer ones.
+	// smallFile is the longest file that is gathered, or that a trail waits for.
+	// Read-ahead serves longer ones.
 	smallFile = 1 << 20
 	// minMisses is how many files of a region must have been waited for.
 	minMisses = 3
@@ -40,6 +40,8 @@ type miss struct {
 	waited time.Duration
 	crowd  int64 // readers that it held up
 	cold   bool  // the store had to ask the source
+	// changedSince, unless zero, is the snapshot of a trail that lacked this newer file.
+	changedSince uint64
 }
 
 // tally is what one kind of wait has cost in a region, and what came of it.
@@ -59,9 +61,9 @@ func (t *tally) affords(cost int64) bool {
 // region is the subtree under one directory. Only plan's goroutine uses it, and
 // the fetch that has set a tally busy.
 type region struct {
-	dir        tree.Ino
-	size       *pb.MeasureReply // nil until measured
-	cold, warm tally
+	dir                 tree.Ino
+	size                *pb.MeasureReply // nil until measured
+	cold, warm, changed tally
 }
 
 // cost is the price of fetching up to `each` bytes of every file under `below`.
@@ -171,6 +173,8 @@ func (v *View) plan() {
 		}
 		if m.cold {
 			v.considerLookAhead(around, min(m.crowd, maxColdCrowd)*worth(m.waited))
+		} else if m.changedSince > 0 {
+			v.considerChanges(around, max(worth(m.waited), storeWaitWorth), m.changedSince)
 		} else {
 			v.considerGathering(around, min(m.crowd, maxWarmCrowd)*storeWaitWorth)
 		}

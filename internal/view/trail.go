@@ -22,6 +22,8 @@ const (
 	maxWindow      = trail.MaxFiles / 2
 	maxWindowBytes = 64 << 20
 	keptBehind     = 1024 // hints, for parallel readers
+	// maxLarge is the most large files in a row that go on a trail.
+	maxLarge = 3
 
 	// So many unexpected files in a row mean that the job has left the trail. Each
 	// trail that led nowhere doubles it.
@@ -50,6 +52,7 @@ type trailState struct {
 	monitor.Monitor
 
 	path      []tree.Stub // the last file that was hinted or reported, and those read since
+	large     []tree.Stub // read since the last small file
 	coldWaits int32       // along path
 	leading   time.Time   // since when; zero for a follower
 	followers int32       // that waited for its last report
@@ -60,6 +63,7 @@ type trailState struct {
 	index           map[tree.Ino]int // into hints
 	cursor, fetched int              // into hints: the next to be read, and to be fetched
 	hits            int
+	newest          uint64 // of the hints' content versions
 	lastHit         time.Time
 	ended           bool      // nothing is known to follow the hints
 	leaderWaits     int32     // cold waits that the leader had on this view's behalf
@@ -86,7 +90,7 @@ func (t *trailState) due() bool {
 // wake has followTrail make a call that is due, and lets readers wait for it: the
 // longer, the more the trail has proved itself.
 func (t *trailState) wake() {
-	if filling := !t.leading.IsZero() && len(t.path) > 2 && len(t.path) < fullReport; t.due() && !filling {
+	if filling := !t.leading.IsZero() && len(t.path) > 2+maxLarge && len(t.path) < fullReport; t.due() && !filling {
 		if t.leading.IsZero() && t.expected.IsZero() {
 			t.expected = time.Now().Add(min(leadSlack+time.Duration(t.hits)*10*time.Millisecond, trail.MaxLead+leadSlack))
 		}
@@ -99,11 +103,12 @@ func (t *trailState) undecided(file tree.Ino) bool {
 	return !hinted && t.cursor == len(t.hints) && !t.expected.IsZero()
 }
 
-// following reports whether the trail is serving this view's small files.
-func (t *trailState) following() bool {
+// following reports whether the trail is serving this view's small files, and if so
+// the newest snapshot in which the contents of one of its hints appeared.
+func (t *trailState) following() (newest uint64, following bool) {
 	t.Lock()
 	defer t.Unlock()
-	return t.leading.IsZero() && t.hits >= strayLimit && t.strays < strayLimit
+	return t.newest, t.leading.IsZero() && t.hits >= strayLimit && t.strays < strayLimit
 }
 
 // amidHints reports whether a hint has just proved right. What the view reads then,
@@ -129,6 +134,15 @@ func (v *View) step(ctx context.Context, e *tree.Entry) {
 	t, file := &v.trail, e.Stub()
 	t.Lock()
 	defer t.Unlock()
+	if file.Size > smallFile {
+		// Only a small file after it tells a library from the start of a job's own data.
+		t.large = append(t.large[:min(len(t.large), maxLarge)], file)
+		return
+	}
+	large := t.large
+	if t.large = nil; len(large) > maxLarge {
+		large = nil
+	}
 	patience := time.Until(t.expected)
 	if timeout := v.options.ReadTimeout; timeout > 0 {
 		patience = min(patience, timeout/4)
@@ -152,13 +166,16 @@ func (v *View) step(ctx context.Context, e *tree.Entry) {
 			v.regions.noteMiss(miss{dir: e.Parent, file: file, waited: maxWorthwhile, crowd: 2, cold: true})
 		}
 	} else {
-		if t.strays++; len(t.path) == trail.MaxFiles {
+		if t.strays++; len(t.path)+len(large) >= trail.MaxFiles {
 			t.path = t.path[:0]
 		}
-		t.path = append(t.path, file)
+		t.path = append(append(t.path, large...), file)
 	}
 	t.wake()
 }
+
+// hintLength is the most that is fetched of one file. Read-ahead goes on from there.
+func (v *View) hintLength() int64 { return max(v.nearLimit(), smallFile) }
 
 // fetchHints fills the window once half of it is free. The caller has the lock.
 func (v *View) fetchHints() {
@@ -172,7 +189,7 @@ func (v *View) fetchHints() {
 	}
 	var ids []block.ID
 	for ; t.fetched < len(t.hints) && within(t.fetched+1, files, bytes); t.fetched++ {
-		ids = block.Span(ids, t.hints[t.fetched].file, 0, smallFile)
+		ids = block.Span(ids, t.hints[t.fetched].file, 0, v.hintLength())
 	}
 	finish := v.bring(site.Ask{HydratedOnly: true, Popular: true})(ids)
 	go func() {
@@ -226,7 +243,7 @@ func (t *trailState) request(view uint64) (*pb.StepRequest, time.Duration) {
 	if t.cursor < len(t.hints) {
 		t.hits = 0
 	}
-	t.hints, t.index, t.cursor, t.fetched = nil, nil, 0, 0
+	t.hints, t.index, t.cursor, t.fetched, t.newest = nil, nil, 0, 0, 0
 	return request, gap
 }
 
@@ -249,7 +266,8 @@ func (v *View) takeHints(reply *pb.StepReply) {
 	before := len(t.hints)
 	for _, file := range reply.GetAhead().Tree() {
 		if _, repeated := t.index[file.Ino]; !repeated && !v.regions.get(file.Ino).read {
-			total += file.Size
+			total += min(file.Size, v.hintLength())
+			t.newest = max(t.newest, file.Version.Number)
 			t.index[file.Ino], t.hints = len(t.hints), append(t.hints, hint{file, total})
 		}
 	}
