@@ -45,6 +45,22 @@ On a shared 32-core machine.
   unbroken left 2 of 8,468. Those drop the last records, which the checks can't see. Such a disk loses writes only if it
   also ranks first after a full stop.
 
+## Fewer voters than seats
+
+A node that rejoins loses its vote until it has caught up, and for good if it dies meanwhile. With two of five in that
+state etcd has three voters, and confirms on two disks. `TestTwoOfFiveNodesConfirmNothing` got a pin from two running nodes
+of five. Losing those two disks would have lost it, and the founding would not even have counted as shorthanded. Three nodes
+never had the gap: two voters need both.
+
+| Way | Verdict |
+|---|---|
+| Refuse calls while there are too few voters | Two nodes that fail as they join, as on full disks, would stop all new jobs |
+| Let one node rejoin at a time | One that dies as a learner keeps the other out |
+| Ask the voters whether they have logged it, until a majority of the seats has | Chosen, and the only one built. It costs a round of calls after each change of voters, and on every call while they are too few |
+
+etcd allows a fixed number of learners, and eight that had died under different names kept every other node out
+(`TestDeadLearnersKeepNobodyOut`). That lost nothing, but needed all nodes stopped to end it. The leader now removes all learners when it is full.
+
 ## Wrong guesses
 
 - A learner never calls an election, so it never notices that its leader has died. One that was catching up held

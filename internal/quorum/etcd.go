@@ -52,7 +52,8 @@ type etcd struct {
 	ctx     context.Context
 	abandon context.CancelCauseFunc
 
-	settled atomic.Bool // it has served for settleTime
+	settled   atomic.Bool                       // it has served for settleTime
+	confirmed atomic.Pointer[map[string]uint64] // the voters when confirm last asked
 
 	reading sync.RWMutex // keeps the database open under its readers
 	closed  bool

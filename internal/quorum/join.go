@@ -106,8 +106,12 @@ func (s service) Admit(ctx context.Context, request *pb.AdmitRequest) (*pb.Admit
 			return status.Errorf(codes.FailedPrecondition,
 				"catalog node %q has been retired; stop it, or empty its node.dir and restart it to add it again", name)
 		}
-		for _, old := range e.Cluster().Members() {
-			if old.ID == id || old.Name != name && !slices.Contains(old.PeerURLs, request.PeerUrl) {
+		members := e.Cluster().Members()
+		// Learners that died would keep all others out. Any that are alive ask again.
+		crowded := len(members)-len(e.voters()) >= maxLearners
+		for _, old := range members {
+			inTheWay := old.Name == name || slices.Contains(old.PeerURLs, request.PeerUrl) || crowded && old.IsLearner
+			if old.ID == id || !inTheWay {
 				continue
 			}
 			if old.ID == e.MemberID() {

@@ -95,7 +95,9 @@ func Start(ctx context.Context, dir string, cfg *config.Config, id *wire.Identit
 // Register serves the calls that catalog nodes make of each other.
 func (m *Member) Register(server *wire.Server) {
 	catalogs := []pki.Role{pki.Catalog}
-	server.Register(&pb.Quorum_ServiceDesc, service{m: m}, wire.Access{"Survey": catalogs, "Admit": catalogs, "Promote": catalogs})
+	server.Register(&pb.Quorum_ServiceDesc, service{m: m}, wire.Access{
+		"Survey": catalogs, "Admit": catalogs, "Promote": catalogs, "Confirm": catalogs,
+	})
 }
 
 // Close stops etcd and waits for it.

@@ -51,13 +51,18 @@ type Tx struct {
 // Do runs fn on a linearizable view of the state, then commits its writes if no
 // key that it got has changed; otherwise it runs fn again. An error from fn
 // drops the writes. fn must be safe to run after its own writes have committed.
+// After a nil result, what fn read and wrote is on a majority of the nodes' disks.
 func (m *Member) Do(ctx context.Context, fn func(*Tx) error) error {
 	limited, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
 	for {
 		changed := m.Changed()
 		if e, phase := m.current(); phase == pb.Standing_PHASE_SERVING {
-			if err := e.do(limited, fn); !errors.Is(err, ErrUnavailable) {
+			err := e.do(limited, fn)
+			if err == nil {
+				err = e.repeat(limited, func() error { return m.confirm(limited, e) })
+			}
+			if !errors.Is(err, ErrUnavailable) {
 				return err
 			}
 		}
@@ -72,10 +77,15 @@ func (m *Member) Do(ctx context.Context, fn func(*Tx) error) error {
 	}
 }
 
-// do is Do on one etcd member, until ctx ends or the member stops.
+// do is Do on one etcd member, with only etcd's promise of a majority.
 func (e *etcd) do(ctx context.Context, fn func(*Tx) error) error {
+	return e.repeat(ctx, func() error { return e.attempt(ctx, fn) })
+}
+
+// repeat runs step while it returns errAgain, until ctx ends or the member stops.
+func (e *etcd) repeat(ctx context.Context, step func() error) error {
 	for {
-		if err := e.attempt(ctx, fn); !errors.Is(err, errAgain) {
+		if err := step(); !errors.Is(err, errAgain) {
 			return err
 		}
 		select {

@@ -438,6 +438,50 @@ func (x *AdmitReply) GetPeerUrls() map[string]string {
 	return nil
 }
 
+type ConfirmRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MemberId      uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmRequest) Reset() {
+	*x = ConfirmRequest{}
+	mi := &file_quorum_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmRequest) ProtoMessage() {}
+
+func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorum_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmRequest) Descriptor() ([]byte, []int) {
+	return file_quorum_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ConfirmRequest) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
 var File_quorum_proto protoreflect.FileDescriptor
 
 const file_quorum_proto_rawDesc = "" +
@@ -479,11 +523,14 @@ const file_quorum_proto_rawDesc = "" +
 	"\tpeer_urls\x18\x02 \x03(\v2$.farsnap.v1.AdmitReply.PeerUrlsEntryR\bpeerUrls\x1a;\n" +
 	"\rPeerUrlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xae\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"-\n" +
+	"\x0eConfirmRequest\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x04R\bmemberId2\xe8\x01\n" +
 	"\x06Quorum\x121\n" +
 	"\x06Survey\x12\x11.farsnap.v1.Empty\x1a\x14.farsnap.v1.Standing\x129\n" +
 	"\x05Admit\x12\x18.farsnap.v1.AdmitRequest\x1a\x16.farsnap.v1.AdmitReply\x126\n" +
-	"\aPromote\x12\x18.farsnap.v1.AdmitRequest\x1a\x11.farsnap.v1.EmptyB\x1aZ\x18farsnap/internal/wire/pbb\x06proto3"
+	"\aPromote\x12\x18.farsnap.v1.AdmitRequest\x1a\x11.farsnap.v1.Empty\x128\n" +
+	"\aConfirm\x12\x1a.farsnap.v1.ConfirmRequest\x1a\x11.farsnap.v1.EmptyB\x1aZ\x18farsnap/internal/wire/pbb\x06proto3"
 
 var (
 	file_quorum_proto_rawDescOnce sync.Once
@@ -498,16 +545,17 @@ func file_quorum_proto_rawDescGZIP() []byte {
 }
 
 var file_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_quorum_proto_goTypes = []any{
-	(Standing_Phase)(0),  // 0: farsnap.v1.Standing.Phase
-	(*Seat)(nil),         // 1: farsnap.v1.Seat
-	(*Roster)(nil),       // 2: farsnap.v1.Roster
-	(*Standing)(nil),     // 3: farsnap.v1.Standing
-	(*AdmitRequest)(nil), // 4: farsnap.v1.AdmitRequest
-	(*AdmitReply)(nil),   // 5: farsnap.v1.AdmitReply
-	nil,                  // 6: farsnap.v1.AdmitReply.PeerUrlsEntry
-	(*Empty)(nil),        // 7: farsnap.v1.Empty
+	(Standing_Phase)(0),    // 0: farsnap.v1.Standing.Phase
+	(*Seat)(nil),           // 1: farsnap.v1.Seat
+	(*Roster)(nil),         // 2: farsnap.v1.Roster
+	(*Standing)(nil),       // 3: farsnap.v1.Standing
+	(*AdmitRequest)(nil),   // 4: farsnap.v1.AdmitRequest
+	(*AdmitReply)(nil),     // 5: farsnap.v1.AdmitReply
+	(*ConfirmRequest)(nil), // 6: farsnap.v1.ConfirmRequest
+	nil,                    // 7: farsnap.v1.AdmitReply.PeerUrlsEntry
+	(*Empty)(nil),          // 8: farsnap.v1.Empty
 }
 var file_quorum_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v1.Roster.seats:type_name -> farsnap.v1.Seat
@@ -516,15 +564,17 @@ var file_quorum_proto_depIdxs = []int32{
 	0,  // 3: farsnap.v1.Standing.phase:type_name -> farsnap.v1.Standing.Phase
 	2,  // 4: farsnap.v1.Standing.roster:type_name -> farsnap.v1.Roster
 	1,  // 5: farsnap.v1.AdmitRequest.seat:type_name -> farsnap.v1.Seat
-	6,  // 6: farsnap.v1.AdmitReply.peer_urls:type_name -> farsnap.v1.AdmitReply.PeerUrlsEntry
-	7,  // 7: farsnap.v1.Quorum.Survey:input_type -> farsnap.v1.Empty
+	7,  // 6: farsnap.v1.AdmitReply.peer_urls:type_name -> farsnap.v1.AdmitReply.PeerUrlsEntry
+	8,  // 7: farsnap.v1.Quorum.Survey:input_type -> farsnap.v1.Empty
 	4,  // 8: farsnap.v1.Quorum.Admit:input_type -> farsnap.v1.AdmitRequest
 	4,  // 9: farsnap.v1.Quorum.Promote:input_type -> farsnap.v1.AdmitRequest
-	3,  // 10: farsnap.v1.Quorum.Survey:output_type -> farsnap.v1.Standing
-	5,  // 11: farsnap.v1.Quorum.Admit:output_type -> farsnap.v1.AdmitReply
-	7,  // 12: farsnap.v1.Quorum.Promote:output_type -> farsnap.v1.Empty
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
+	6,  // 10: farsnap.v1.Quorum.Confirm:input_type -> farsnap.v1.ConfirmRequest
+	3,  // 11: farsnap.v1.Quorum.Survey:output_type -> farsnap.v1.Standing
+	5,  // 12: farsnap.v1.Quorum.Admit:output_type -> farsnap.v1.AdmitReply
+	8,  // 13: farsnap.v1.Quorum.Promote:output_type -> farsnap.v1.Empty
+	8,  // 14: farsnap.v1.Quorum.Confirm:output_type -> farsnap.v1.Empty
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -542,7 +592,7 @@ func file_quorum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorum_proto_rawDesc), len(file_quorum_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	Quorum_Survey_FullMethodName  = "/farsnap.v1.Quorum/Survey"
 	Quorum_Admit_FullMethodName   = "/farsnap.v1.Quorum/Admit"
 	Quorum_Promote_FullMethodName = "/farsnap.v1.Quorum/Promote"
+	Quorum_Confirm_FullMethodName = "/farsnap.v1.Quorum/Confirm"
 )
 
 // QuorumClient is the client API for Quorum service.
@@ -36,6 +37,8 @@ type QuorumClient interface {
 	Admit(ctx context.Context, in *AdmitRequest, opts ...grpc.CallOption) (*AdmitReply, error)
 	// Promote gives a learner that has caught up its seat and its vote.
 	Promote(ctx context.Context, in *AdmitRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Confirm returns when that member has logged all that was committed before the call.
+	Confirm(ctx context.Context, in *ConfirmRequest, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type quorumClient struct {
@@ -76,6 +79,16 @@ func (c *quorumClient) Promote(ctx context.Context, in *AdmitRequest, opts ...gr
 	return out, nil
 }
 
+func (c *quorumClient) Confirm(ctx context.Context, in *ConfirmRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Quorum_Confirm_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // QuorumServer is the server API for Quorum service.
 // All implementations must embed UnimplementedQuorumServer
 // for forward compatibility.
@@ -88,6 +101,8 @@ type QuorumServer interface {
 	Admit(context.Context, *AdmitRequest) (*AdmitReply, error)
 	// Promote gives a learner that has caught up its seat and its vote.
 	Promote(context.Context, *AdmitRequest) (*Empty, error)
+	// Confirm returns when that member has logged all that was committed before the call.
+	Confirm(context.Context, *ConfirmRequest) (*Empty, error)
 	mustEmbedUnimplementedQuorumServer()
 }
 
@@ -106,6 +121,9 @@ func (UnimplementedQuorumServer) Admit(context.Context, *AdmitRequest) (*AdmitRe
 }
 func (UnimplementedQuorumServer) Promote(context.Context, *AdmitRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Promote not implemented")
+}
+func (UnimplementedQuorumServer) Confirm(context.Context, *ConfirmRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Confirm not implemented")
 }
 func (UnimplementedQuorumServer) mustEmbedUnimplementedQuorumServer() {}
 func (UnimplementedQuorumServer) testEmbeddedByValue()                {}
@@ -182,6 +200,24 @@ func _Quorum_Promote_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Quorum_Confirm_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(QuorumServer).Confirm(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Quorum_Confirm_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(QuorumServer).Confirm(ctx, req.(*ConfirmRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Quorum_ServiceDesc is the grpc.ServiceDesc for Quorum service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -200,6 +236,10 @@ var Quorum_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Promote",
 			Handler:    _Quorum_Promote_Handler,
+		},
+		{
+			MethodName: "Confirm",
+			Handler:    _Quorum_Confirm_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
