@@ -23,6 +23,10 @@ dropped before the exec: `no_new_privs` forbids only gains, so a command with th
 A privileged exec also caps the stack limit at 8 MiB and clears the parent-death signal, and Go then sets
 `GOTRACEBACK`. The helper puts all three back.
 
+A second reading of the copy found three guards missing. It attached any detached mount, not only a view. It printed a failure,
+with a path of the user's in it, while the capability was still effective, to a standard error that the user chose. And a
+user who kept the file open could run it after the agent had removed it, so an upgrade didn't end an old copy's flaws.
+
 `mount` needs no namespace.
 
 **Descriptors, not paths.** For `mount` and `unmount` the client opens the directory with its own rights and

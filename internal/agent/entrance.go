@@ -2,7 +2,6 @@ package agent
 
 import (
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 
@@ -37,4 +36,4 @@ func (e *entrance) provide() string {
 }
 
 // removeEntrance leaves no privileged copy of an agent that has ended.
-func removeEntrance(dir string) error { return os.RemoveAll(filepath.Join(dir, entranceDir)) }
+func removeEntrance(dir string) error { return helper.Uninstall(filepath.Join(dir, entranceDir)) }

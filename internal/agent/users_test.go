@@ -202,6 +202,12 @@ func TestRun(t *testing.T) {
 			args := []string{helper.Entrance, fd, at, "", fmt.Sprint(os.Getpid()), "8388608", "", "true"}
 			refused(t, as(alice, &exec.Cmd{Path: entrance, Args: args}), "only `farsnap run` starts it")
 		}
+		other, err := unix.OpenTree(unix.AT_FDCWD, emptyDir(t, alice), unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+		require.NoError(t, err)
+		tree := os.NewFile(uintptr(other), "no view")
+		defer tree.Close()
+		args := []string{helper.Entrance, "3", at, "", fmt.Sprint(os.Getpid()), "8388608", "", "true"}
+		refused(t, as(alice, &exec.Cmd{Path: entrance, Args: args, ExtraFiles: []*os.File{tree}}), "is not a view")
 	})
 	run := fmt.Sprintf("%s run --at %s ", r.Options.Program, at)
 	script := func(uid uint32, text string) *exec.Cmd {

@@ -3,6 +3,7 @@ package helper
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -17,8 +18,10 @@ import (
 const Entrance = "farsnap-enter"
 
 const (
+	capabilityAttribute = "security.capability"
+
 	sysAdmin = 1 << unix.CAP_SYS_ADMIN
-	// capabilityRevision2 begins the value of security.capability. The bit that would
+	// capabilityRevision2 begins the value of that attribute. The bit that would
 	// make the capability effective at once is clear.
 	capabilityRevision2 = 0x02000000
 )
@@ -31,7 +34,7 @@ func init() {
 }
 
 // Install copies this program to path, with leave to raise CAP_SYS_ADMIN. Until it
-// calls Raise, the copy has no more rights than the user who runs it.
+// calls Raised, the copy has no more rights than the user who runs it.
 func Install(path string) error {
 	dir := filepath.Dir(path)
 	if err := cmp.Or(os.MkdirAll(dir, 0o711), os.Chmod(dir, 0o711)); err != nil { // whatever the umask
@@ -55,24 +58,43 @@ func Install(path string) error {
 		return err
 	}
 	value, _ := binary.Append(nil, binary.LittleEndian, [5]uint32{capabilityRevision2, sysAdmin})
-	if err := unix.Fsetxattr(int(file.Fd()), "security.capability", value, 0); err != nil {
+	if err := unix.Fsetxattr(int(file.Fd()), capabilityAttribute, value, 0); err != nil {
 		return os.NewSyscallError("set a file capability", err)
 	}
 	return file.CloseAtomicallyReplace()
 }
 
+// Uninstall removes dir, where Install has put copies. They lose the capability first,
+// since a user can go on running a file that they have open.
+func Uninstall(dir string) error {
+	copies, _ := os.ReadDir(dir) // RemoveAll reports what can't be read.
+	for _, file := range copies {
+		err := unix.Lremovexattr(filepath.Join(dir, file.Name()), capabilityAttribute)
+		if err != nil && !errors.Is(err, unix.ENODATA) && !errors.Is(err, unix.ENOTSUP) {
+			return fmt.Errorf("take the capability from %s in %s: %w", file.Name(), dir, err)
+		}
+	}
+	return os.RemoveAll(dir)
+}
+
 // MayRaise reports whether this thread is permitted CAP_SYS_ADMIN.
 func MayRaise() bool { return capabilities()[0].Permitted&sysAdmin != 0 }
 
-// Raise makes CAP_SYS_ADMIN effective on this thread, and then no other process of
-// the user can trace this one.
-func Raise() error {
+// Raised runs fn with CAP_SYS_ADMIN effective on this thread, and from then on no other
+// process of the user can trace this one. fn must write to no descriptor that the user
+// chose, such as the standard error: some files obey a writer who has the capability.
+func Raised(fn func() error) (err error) {
 	if err := unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0); err != nil {
 		return os.NewSyscallError("prctl", err)
 	}
-	sets := capabilities()
-	sets[0].Effective |= sysAdmin
-	return setCapabilities(sets)
+	before := capabilities()
+	raised := before
+	raised[0].Effective |= sysAdmin
+	if err := setCapabilities(raised); err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, setCapabilities(before)) }()
+	return fn()
 }
 
 // Renounce takes every capability from this thread, and keeps the programs that it

@@ -130,9 +130,10 @@ func (e entry) show() error {
 	if err != nil {
 		return err
 	}
-	if err := helper.Raise(); err != nil {
-		return err
-	}
+	return helper.Raised(func() error { return e.attach(at) })
+}
+
+func (e entry) attach(at string) error {
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 		return mounts.NamespaceError(err)
 	}
@@ -153,7 +154,7 @@ func (e entry) show() error {
 	}
 	dir := os.NewFile(uintptr(fd), at)
 	defer dir.Close()
-	return mounts.Attach(e.tree, dir)
+	return mounts.AttachView(e.tree, dir)
 }
 
 // retryInUserNamespace is for a caller whom the kernel grants no file capability.

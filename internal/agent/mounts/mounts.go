@@ -123,6 +123,28 @@ func Attach(tree, dir *os.File) error {
 		unix.MoveMount(int(tree.Fd()), "", int(dir.Fd()), "", unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH))
 }
 
+// AttachView is Attach for a descriptor that may be of anything. The kernel tells a mount's
+// type only once it is attached, so after an error this thread's namespace must be given up.
+func AttachView(tree, dir *os.File) error {
+	list, err := os.Open("/proc/thread-self/mountinfo") // now, since the mount may cover /proc
+	if err != nil {
+		return err
+	}
+	defer list.Close()
+	spot, err := Inspect(tree)
+	if err != nil {
+		return err
+	}
+	if err := Attach(tree, dir); err != nil {
+		return err
+	}
+	table, err := tableOf(mountinfo.GetMountsFromReader(list, nil))
+	if err == nil && table.View(spot.Mount) == "" {
+		return errors.New("that mount is not a view; use `farsnap run`")
+	}
+	return err
+}
+
 // OpenDir gets a handle on a directory without asking its file system anything.
 func OpenDir(path string) (*os.File, error) {
 	fd, err := unix.Open(path, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
@@ -160,8 +182,9 @@ func Inspect(f *os.File) (Spot, error) {
 type Table map[uint64]*mountinfo.Info
 
 // Read returns the table as it is now.
-func Read() (Table, error) {
-	list, err := mountinfo.GetMounts(nil)
+func Read() (Table, error) { return tableOf(mountinfo.GetMounts(nil)) }
+
+func tableOf(list []*mountinfo.Info, err error) (Table, error) {
 	table := Table{}
 	for _, mount := range list {
 		table[uint64(mount.ID)] = mount
