@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -34,20 +35,20 @@ func TestBulkCursorShowsWhatWasFlushed(t *testing.T) {
 				for _, key := range rapid.SliceOfN(keys, 1, 100).Draw(t, "keys") {
 					writes++
 					written[key] = fmt.Sprint(writes)
-					require.NoError(t, c.db.Set([]byte(key), []byte(written[key]), nil))
+					require.NoError(t, c.db.Set([]byte(key), []byte(written[key]), pebble.NoSync))
 				}
 				flush(t)
 			},
 			"delete": func(t *rapid.T) {
 				for _, key := range rapid.SliceOfN(keys, 1, 30).Draw(t, "keys") {
 					delete(written, key)
-					require.NoError(t, c.db.Delete([]byte(key), nil))
+					require.NoError(t, c.db.Delete([]byte(key), pebble.NoSync))
 				}
 			},
 			"delete a range": func(t *rapid.T) {
 				lo, hi := bounds(t)
 				maps.DeleteFunc(written, func(key, _ string) bool { return lo <= key && key < hi })
-				require.NoError(t, c.db.DeleteRange([]byte(lo), []byte(hi), nil))
+				require.NoError(t, c.db.DeleteRange([]byte(lo), []byte(hi), pebble.NoSync))
 			},
 			"flush": flush,
 			"compact": func(t *rapid.T) {
@@ -84,11 +85,11 @@ func TestTableSetOutlastsCompaction(t *testing.T) {
 	require.NoError(t, err)
 	defer c.Close()
 	for i := range 100 {
-		require.NoError(t, c.db.Set(fmt.Appendf(nil, "k%03d", i), Present, nil))
+		require.NoError(t, c.db.Set(fmt.Appendf(nil, "k%03d", i), Present, pebble.NoSync))
 	}
 	require.NoError(t, c.db.Flush())
 	require.NoError(t, c.readBulk(func(cur *cursor) error {
-		require.NoError(t, c.db.DeleteRange([]byte("k"), []byte("l"), nil))
+		require.NoError(t, c.db.DeleteRange([]byte("k"), []byte("l"), pebble.NoSync))
 		require.NoError(t, c.db.Compact(t.Context(), []byte("k"), []byte("l"), false))
 		c.db.TestOnlyWaitForCleaning()
 		count := 0

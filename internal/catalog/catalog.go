@@ -82,6 +82,9 @@ func Open(dir string, options Options) (*Catalog, error) {
 		dir: dir, fs: cmp.Or(options.FS, vfs.Default), options: options,
 		writing: make(chan struct{}, 1), sweeping: make(chan struct{}, 1),
 	}
+	if err := CheckFormat(c.fs, dir); err != nil {
+		return nil, err
+	}
 	if err := c.open(); err != nil {
 		return nil, fmt.Errorf("open the catalog in %s: %w", dir, err)
 	}

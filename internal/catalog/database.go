@@ -34,16 +34,21 @@ type database struct {
 	tableOptions sstable.WriterOptions
 }
 
-func (c *Catalog) openDatabase() (*database, error) {
-	names, err := c.fs.List(c.dir)
+// CheckFormat refuses a catalog that another release wrote, as Open does, and changes nothing.
+func CheckFormat(disk vfs.FS, dir string) error {
+	names, err := disk.List(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return err
 	}
 	for _, name := range names {
 		if anyFormatDir.MatchString(name) && name != formatDir {
-			return nil, fmt.Errorf("it has format %s, and this release reads only %s; run the release that wrote it", name, formatDir)
+			return fmt.Errorf("%s has format %s, and this release reads only %s; run the release that wrote it", dir, name, formatDir)
 		}
 	}
+	return nil
+}
+
+func (c *Catalog) openDatabase() (*database, error) {
 	options := c.pebbleOptions()
 	options.Cache = newBlockCache(c.options.CacheSize)
 	defer options.Cache.Unref()
@@ -150,6 +155,11 @@ func (c *Catalog) pebbleOptions() *pebble.Options {
 			},
 		},
 	}
+	// Pebble takes a damaged record of its manifest for the end, and would replay its
+	// newest log over those older tables: deletions without the unlisting that allowed
+	// them. With no log, every beginning of the manifest is a catalog that once was.
+	// A batch is durable after the next Flush.
+	options.DisableWAL = true
 	// An ingest then always goes straight into the manifest.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// A diff seeks all over the tree, which Pebble would answer by rewriting it.

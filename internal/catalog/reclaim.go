@@ -76,7 +76,7 @@ func (c *Catalog) unlist(db *database, dropped []tree.Snapshot, garbage []span) 
 	for _, s := range garbage {
 		_ = batch.Set(binary.BigEndian.AppendUint64(numbered(nil, garbageSpace, s.first), s.last), nil, nil)
 	}
-	if err := batch.Commit(pebble.Sync); err != nil {
+	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
 	c.editSnapshots(func(list []tree.Snapshot) []tree.Snapshot {
@@ -121,7 +121,7 @@ func (c *Catalog) collect(ctx context.Context, db *database) error {
 	if useless.Lo != nil {
 		_ = done.DeleteRange(useless.Lo, useless.Hi, nil)
 	}
-	return done.Commit(pebble.Sync)
+	return done.Commit(pebble.NoSync)
 }
 
 // sweep prunes every key that those snapshots wrote. It is background work, so it
@@ -164,7 +164,7 @@ func (c *cursor) sweepChunk(db *database, list []tree.Snapshot, snapshots span, 
 			return nil, err
 		}
 	}
-	return rest, batch.Commit(pebble.Sync)
+	return rest, batch.Commit(pebble.NoSync)
 }
 
 // prune deletes the versions of a key that no listed snapshot shows, and those
@@ -263,5 +263,5 @@ func (c *Catalog) deleteAll(db *database) error {
 	if !cur.seekTo(lo, hi) {
 		return cur.err()
 	}
-	return db.DeleteRange(lo, hi, pebble.Sync)
+	return db.DeleteRange(lo, hi, pebble.NoSync)
 }

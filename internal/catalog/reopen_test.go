@@ -77,12 +77,10 @@ func TestAFullDiskIsTriedAgainCalmly(t *testing.T) {
 	model.Fold(t, c, catalog.Full)
 	model.Mutate(5)
 	state := model.Fold(t, c, catalog.Changes)
-	require.NoError(t, c.Reclaim(ctx, func(tree.Snapshot) bool { return false }))
-	require.NoError(t, c.Close())
+	defer c.Close()
 
 	full.Store(true)
-	c = open(t, disk) // It waits until the log has been flushed.
-	defer c.Close()
+	require.NoError(t, c.Reclaim(ctx, func(tree.Snapshot) bool { return false })) // It waits for a flush.
 	state.Check(t, c)
 	require.Positive(t, tries.Load())
 	require.Less(t, tries.Load(), int64(20))

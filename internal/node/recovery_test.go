@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -22,6 +24,12 @@ func TestTheSourceRecoversItsPlace(t *testing.T) {
 		"no ledger":       func(_ *testing.T, source *daemon, _ func()) { source.wipe("ledger.json") },
 		"no catalog":      func(_ *testing.T, source *daemon, _ func()) { source.wipe("catalog") },
 		"damaged catalog": func(t *testing.T, source *daemon, _ func()) { damage(t, source) },
+		"old catalog": func(t *testing.T, source *daemon, restore func()) { // as after damage to its manifest
+			ledger, err := os.ReadFile(filepath.Join(source.dir, "ledger.json"))
+			require.NoError(t, err)
+			restore()
+			require.NoError(t, os.WriteFile(filepath.Join(source.dir, "ledger.json"), ledger, 0o600))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
