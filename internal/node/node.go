@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"farsnap/internal/block"
@@ -72,6 +74,11 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		return err
 	}
 	defer lock.Close()
+	// Control is opened first, and refuses an unknown format of its own.
+	catalogDir := filepath.Join(cfg.Node.Dir, "catalog")
+	if err := cmp.Or(catalog.CheckFormat(vfs.Default, catalogDir), store.CheckFormat(cfg.Node)); err != nil {
+		return err
+	}
 
 	server := id.NewServer()
 	run := []func(context.Context) error{func(ctx context.Context) error { return server.Serve(ctx, listener) }}
@@ -86,7 +93,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 
 		// A quarter of the cache holds encoded pages, and the rest Pebble's blocks.
 		cache := int64(cfg.Node.Catalog.CacheSize)
-		c, err := catalog.OpenOrEmpty(filepath.Join(cfg.Node.Dir, "catalog"), catalog.Options{CacheSize: cache - cache/4})
+		c, err := catalog.OpenOrEmpty(catalogDir, catalog.Options{CacheSize: cache - cache/4})
 		if err != nil {
 			return err
 		}

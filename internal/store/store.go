@@ -77,6 +77,11 @@ func Open(cfg *config.Config, id *wire.Identity) (*Store, error) {
 	return open(cfg, id, vfs.Default, usualTiming)
 }
 
+// CheckFormat refuses a store that another release wrote, as Open does, and changes nothing.
+func CheckFormat(node *config.Node) error { return disk.CheckFormat(vfs.Default, diskDir(node)) }
+
+func diskDir(node *config.Node) string { return filepath.Join(node.Dir, "store") }
+
 func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store, err error) {
 	if cfg.Node == nil || cfg.Node.Store == nil || cfg.Destination == nil {
 		return nil, fmt.Errorf("%s lacks [node.store] or [destination]; use the config of a store node", cfg.Path)
@@ -88,7 +93,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	}
 	s.flights.byID, s.flights.wake = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.roster.Store(&roster{})
-	s.disk, err = disk.Open(filepath.Join(node.Dir, "store"), disk.Options{Capacity: s.capacity, FS: fs, Displaced: s.hot.forget})
+	s.disk, err = disk.Open(diskDir(node), disk.Options{Capacity: s.capacity, FS: fs, Displaced: s.hot.forget})
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -105,27 +106,33 @@ func Open(dir string, opts Options) (*Disk, error) {
 	return d, nil
 }
 
+// CheckFormat refuses a directory that another release wrote, as Open does, and changes nothing.
+func CheckFormat(fs vfs.FS, dir string) error {
+	names, err := fs.List(dir)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("node.dir: %w", err)
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, formatPrefix) && name != formatFile {
+			return fmt.Errorf("%s is in %q, and this release reads only %q; run the release that wrote it", dir, name, formatFile)
+		}
+	}
+	return nil
+}
+
 // claimDir checks the format, and keeps other processes out.
-func (d *Disk) claimDir() error {
+func (d *Disk) claimDir() (err error) {
 	fs := d.opts.FS
 	if err := fs.MkdirAll(d.dir, 0o700); err != nil {
 		return fmt.Errorf("node.dir: %w", err)
 	}
-	names, err := fs.List(d.dir)
-	if err != nil {
-		return fmt.Errorf("node.dir: %w", err)
-	}
-	known := false
-	for _, name := range names {
-		if strings.HasPrefix(name, formatPrefix) && name != formatFile {
-			return fmt.Errorf("%s is in %q, and this release reads only %q; run the release that wrote it", d.dir, name, formatFile)
-		}
-		known = known || name == formatFile
+	if err := CheckFormat(fs, d.dir); err != nil {
+		return err
 	}
 	if d.lock, err = fs.Lock(d.path("lock")); err != nil {
 		return fmt.Errorf("lock %s: %w; give each node a node.dir of its own", d.dir, err)
 	}
-	if !known {
+	if _, err := fs.Stat(d.path(formatFile)); err != nil {
 		if err := errors.Join(d.writeFile(formatFile, nil), d.syncDir(fs.PathDir(d.dir))); err != nil {
 			return errors.Join(fmt.Errorf("node.dir: %w", err), d.lock.Close())
 		}

@@ -52,10 +52,15 @@ func (f Format) Test(t *testing.T) {
 	if f.Supersede != nil {
 		dir := thaw(t, paths[len(paths)-1])
 		f.Supersede(t, dir)
-		before := contents(t, dir)
-		require.ErrorContains(t, f.Read(t, dir), "run the release that wrote it")
-		require.Equal(t, before, contents(t, dir))
+		RequireRefused(t, dir, func() error { return f.Read(t, dir) })
 	}
+}
+
+// RequireRefused requires that open refuses dir as a later release's, and changes nothing in it.
+func RequireRefused(t *testing.T, dir string, open func() error) {
+	before := contents(t, dir)
+	require.ErrorContains(t, open(), "run the release that wrote it")
+	require.Equal(t, before, contents(t, dir))
 }
 
 // StateFile returns the Supersede of a directory whose version is in a state file

@@ -1,0 +1,32 @@
+package node_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/config"
+	"farsnap/internal/testenv/frozen"
+)
+
+func TestANewerFormatOfOnePartLeavesTheWholeNodeUntouched(t *testing.T) {
+	t.Parallel()
+	for known, newer := range map[string]string{"catalog/v1": "catalog/v2", "store/format-1": "store/format-2"} {
+		t.Run(newer, func(t *testing.T) {
+			t.Parallel()
+			c := plan(t, options{})
+			n := c.catalogs[0]
+			n.cfg.Node.Store = &config.Store{Capacity: 1 << 30, CacheSize: 16 << 20}
+			start(append(c.destination(), c.source)...)
+			c.awaitHead(1)
+			stop(n)
+			require.NoError(t, os.Rename(filepath.Join(n.dir, known), filepath.Join(n.dir, newer)))
+			// Opening the control state deletes this, however soon the node then stops.
+			require.NoError(t, os.Mkdir(filepath.Join(n.dir, "control", "etcd-unfinished"), 0o700))
+			frozen.RequireRefused(t, n.dir, func() error { return n.run(context.Background()) })
+		})
+	}
+}
