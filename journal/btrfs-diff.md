@@ -58,3 +58,21 @@ The driver was broken on purpose in five ways.
 
 Unbroken, it matched the brute-force walk on 150 seeded histories of 13 snapshots each, over three layouts and three sets
 of mount options, with remounts, racing writers, and balances before and during diffs.
+
+## Fifty million files
+
+[The figures](../docs/performance.md#on-real-btrfs) are two runs on 18 cores of a busy machine. The scattered diff took 44 s in one and 75 s in the other, against
+a target of 60. A change to one file in 17 rewrites nearly every leaf of inodes, 12 GB here, and the bench reads them all from the disk. The search ioctl can
+skip old leaves but not old items, so it copies out every item of each. In a profile of the whole faster run, the source spent 58% of its CPU time in that ioctl:
+39% copying items and 17% finding and reading leaves. Writing the catalog was 15%, and measuring held space, which runs beside the diffs, 11%.
+
+Not built: reading the leaves from the device ourselves, which would mean decoding btrfs's chunk tree; and taking the newer inode from the items that the
+first search has already copied, in place of a second search.
+
+One goroutine used to find where each task starts, which on a cold tree is a wait for the disk each time. Up to 16 now do. That was changed on reasoning, and
+not timed apart. The earlier 1.9 s for 1,000 changes was at a load of 190.
+
+Making the image was the slow part: 10,000 to 25,000 files a second, however many threads, and 3,000 to 10,000 changes. The measured image was made in three
+sittings, the later ones filling in what was missing, so its clustered step has 3.18M inodes. At first each remount took a new loop device. A copy of the old mount
+lived on in another mount namespace, and the two wrecked a small image, so one device now serves throughout. The large image had that happen once too, and lost
+its last transaction. It gave no error in a scrub of most of it, nor in the scans.

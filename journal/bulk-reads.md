@@ -53,6 +53,8 @@ The bytes rose because each small segment spelled out the 8-byte tags of 72 vers
 The time can't be quite the same. 144,000 changes touch nearly all blocks at 5M files and a different one each at 50M, so a node spends 2.0 to 2.8 CPU-seconds
 at one size and 3.4 to 4.1 at the other. Only giving up the nodes' look-ups would remove that.
 
+With that, a resync takes 0.65 to 0.67 s at 5M files and 0.82 to 0.85 s at 50M, for 1.02 to 1.08 times the bytes (on a quieter host than the table above).
+
 ## Memory
 
 | Peak, GiB | Source at 5M; 50M | Node at 5M; 50M | A node's CPU-seconds for the seed at 50M |
