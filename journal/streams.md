@@ -44,7 +44,8 @@ In all designs the disk writes waited blocks first, and keeps an eighth of each 
 - I expected "stop" and "go" to keep the weights. But each "go" let the source's whole queue through.
 - With the amount, the source sends as much as was written. In `BenchmarkSlowDisks`, disks that take 49 to 50% of the link
   got 48.5%, with shares within 0.2%. On the real disk, two short pairs of runs moved 15 to 20% less with it than without,
-  in noise as large. The backlog allowed was then raised from 32 to 48 MiB.
+  in noise as large. With the backlog allowed raised from 32 to 48 MiB, two longer pairs gave 54 and 64% of the link with
+  it, and 56% twice without; their shares were 11% off, against 46 and 49%.
 - What error remains comes with the ends of files, where read-ahead starts afresh. So a stream may now make up for 160 MiB.
   New jobs don't get that: 300 of them would stop older streams for 46 s.
 - Two bulk writers for four, with half the link's queueing, took the busy small read's p99 from 185 and 212 ms to 140 and
