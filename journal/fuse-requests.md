@@ -120,6 +120,8 @@ shared machine. The kernel's own READDIRPLUS_AUTO wasn't used: it sends attribut
 `du` reads a whole directory before its first `stat`. The price is `du` after `find`, which must list again: 43 s there, like a
 cold one, against 4 s.
 
+One `bench walk:10M` on the shared machine left the agent's peak at 381 MiB.
+
 ## Holes
 
 `SEEK_HOLE` shows none, because nothing at the destination knows them: entries have no extent lists, and a block is found to
