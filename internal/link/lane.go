@@ -1,11 +1,13 @@
 package link
 
 import (
+	"context"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/wire"
 	"farsnap/internal/wire/pb"
 )
 
@@ -14,6 +16,8 @@ const parcelSize = 128 << 10
 
 // lane is one connection of a session. Server.mu guards it.
 type lane struct {
+	ctx     context.Context // its call's
+	sent    wire.Sent       // as last counted
 	express bool
 	wake    chan struct{}
 	outbox  []*parcel // not yet sent
@@ -40,7 +44,7 @@ func (s service) Carry(stream pb.Link_CarryServer) error {
 	if err != nil {
 		return err
 	}
-	l := &lane{express: first.Express, wake: make(chan struct{}, 1)}
+	l := &lane{ctx: stream.Context(), express: first.Express, wake: make(chan struct{}, 1)}
 	return s.serve(se, func() error { return s.send(se, l, stream) }, func() error {
 		err := s.addLane(se, l)
 		for err == nil {

@@ -39,6 +39,7 @@ type Server struct {
 	queued   int                  // blocks in it
 	weights  map[string]float64
 	window   window
+	loss     lossMeter
 	load     // without that of stalled stores
 
 	reads            int
@@ -89,6 +90,7 @@ func (s *Server) Run(ctx context.Context) {
 		select {
 		case now := <-ticks:
 			s.mu.Lock()
+			s.checkLossLocked(now)
 			for _, session := range s.sessions {
 				s.checkStallLocked(session, now)
 				session.usualInFlight += (session.inFlight - session.usualInFlight) / 4

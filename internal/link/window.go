@@ -36,6 +36,9 @@ func (l *load) add(change load) {
 type window struct {
 	slack float64 // the queueing to aim for, as a part of the base round trip
 	size  int64
+	// ceiling is set by loss. carried is the most bytes that have lately crossed in a round trip.
+	ceiling int64
+	carried float64
 
 	base     time.Duration // the round trip without queueing
 	smoothed time.Duration
@@ -51,14 +54,16 @@ type window struct {
 	best     int64
 }
 
-func newWindow(slack float64) window { return window{slack: slack, size: firstWindow} }
+func newWindow(slack float64) window {
+	return window{slack: slack, size: firstWindow, ceiling: maxWindow}
+}
 
 // limit returns how many bytes may be in flight.
 func (w *window) limit() int64 {
 	if w.probing {
-		return w.size / 2
+		return min(w.size/2, w.ceiling)
 	}
-	return w.size
+	return min(w.size, w.ceiling)
 }
 
 // observe takes the round trip of a parcel, and the load when it was sent and now.
