@@ -21,9 +21,6 @@ const (
 // noteLoss takes what TCP has sent in a period. Random loss doesn't lessen as the
 // ceiling falls, so it stays above half of what the path has lately carried.
 func (w *window) noteLoss(sent wire.Sent, period time.Duration) {
-	if sent.All < min(lossSample, w.limit()) {
-		return
-	}
 	carried := float64(sent.All-sent.Again) * float64(w.base) / float64(period)
 	w.carried = max(carried, w.carried*0.998)
 	if float64(sent.Again) > tolerableLoss*float64(sent.All) {
@@ -33,25 +30,29 @@ func (w *window) noteLoss(sent wire.Sent, period time.Duration) {
 	}
 }
 
+// lossMeter sums up the lanes' counts.
+type lossMeter struct {
+	since time.Time
+	sent  wire.Sent
+}
+
 // checkLossLocked ends a period that is long enough to show the last change's effect.
-// The loss may be on the link or on the way to one store, so both windows hear of it.
 func (s *Server) checkLossLocked(now time.Time) {
-	period := now.Sub(s.lossChecked)
-	if period < 3*s.window.base {
+	m := &s.loss
+	if now.Sub(m.since) < 3*s.window.base {
 		return
 	}
-	s.lossChecked = now
-	var all wire.Sent
 	for _, se := range s.sessions {
-		var own wire.Sent
 		for _, l := range se.lanes {
 			if sent := wire.SentOn(l.ctx); sent.All > l.sent.All {
-				own.All, own.Again = own.All+sent.All-l.sent.All, own.Again+sent.Again-l.sent.Again
+				m.sent.All += sent.All - l.sent.All
+				m.sent.Again += sent.Again - l.sent.Again
 				l.sent = sent
 			}
 		}
-		se.window.noteLoss(own, period)
-		all.All, all.Again = all.All+own.All, all.Again+own.Again
 	}
-	s.window.noteLoss(all, period)
+	if m.sent.All >= min(lossSample, s.window.limit()) {
+		s.window.noteLoss(m.sent, now.Sub(m.since))
+	}
+	*m = lossMeter{since: now}
 }

@@ -33,14 +33,14 @@ type Server struct {
 	outcomes chan outcome // has room for all running reads
 	settling atomic.Bool
 
-	mu          sync.Mutex
-	sessions    map[uint64]*session
-	queue       *fair.Flow[*request] // by share, then job, then store and part of file
-	queued      int                  // blocks in it
-	weights     map[string]float64
-	window      window
-	lossChecked time.Time
-	load        // without that of stalled stores
+	mu       sync.Mutex
+	sessions map[uint64]*session
+	queue    *fair.Flow[*request] // by share, then job, then store and part of file
+	queued   int                  // blocks in it
+	weights  map[string]float64
+	window   window
+	loss     lossMeter
+	load     // without that of stalled stores
 
 	reads            int
 	readBytes        int64
