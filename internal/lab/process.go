@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // deathWait bounds the wait for a killed process, which may be stuck in a sync.
@@ -100,26 +101,41 @@ func (c *Cluster) Signal(who string, signal syscall.Signal) error {
 	return err
 }
 
-// Pause freezes who.
-func (c *Cluster) Pause(who string) error { return c.Signal(who, syscall.SIGSTOP) }
+// Pause freezes who, and returns when they have stopped.
+func (c *Cluster) Pause(who string) error { return c.halt(who, syscall.SIGSTOP, frozen) }
 
 // Resume undoes Pause.
 func (c *Cluster) Resume(who string) error { return c.Signal(who, syscall.SIGCONT) }
 
 // Kill sends SIGKILL to who, and returns when they are gone.
 func (c *Cluster) Kill(who string) error {
-	if err := c.Signal(who, syscall.SIGKILL); err != nil {
+	return c.halt(who, syscall.SIGKILL, func(int) bool { return false })
+}
+
+// halt sends a signal, and waits until each process is gone or halted.
+func (c *Cluster) halt(who string, signal syscall.Signal, halted func(pid int) bool) error {
+	if err := c.Signal(who, signal); err != nil {
 		return err
 	}
 	names, _ := c.Names(who)
 	deadline := time.Now().Add(deathWait)
 	for _, name := range names {
-		for c.PID(name) != 0 {
+		for pid := c.PID(name); pid != 0 && !halted(pid); pid = c.PID(name) {
 			if time.Now().After(deadline) {
-				return fmt.Errorf("%s hasn't ended %v after SIGKILL", name, deathWait)
+				return fmt.Errorf("%s still runs %v after %s", name, deathWait, unix.SignalName(signal))
 			}
 			time.Sleep(pollInterval)
 		}
 	}
 	return nil
+}
+
+// frozen reports whether no thread of a process can run. They go on until one of
+// them has been scheduled to take the signal.
+func frozen(pid int) bool {
+	threads, _ := procfs.AllThreads(pid)
+	return !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && (stat.State == "R" || stat.State == "S")
+	})
 }
