@@ -11,7 +11,9 @@ import (
 // urgent blocks stuck in them. So loss puts a ceiling on the window.
 const (
 	// tolerableLoss is the part of its bytes that TCP may have to send again.
-	tolerableLoss = 0.01
+	tolerableLoss = 0.03
+	// heavyLoss is never random: the path has become narrower.
+	heavyLoss = 0.1
 	// lossSample is the least traffic that says anything about loss.
 	lossSample = 4 << 20
 	// The ceiling falls by the first factor with loss, and rises by the second without.
@@ -22,7 +24,11 @@ const (
 // ceiling falls, so it stays above half of what the path has lately carried.
 func (w *window) noteLoss(sent wire.Sent, period time.Duration) {
 	carried := float64(sent.All-sent.Again) * float64(w.base) / float64(period)
-	w.carried = max(carried, w.carried*0.998)
+	memory := 0.998
+	if float64(sent.Again) > heavyLoss*float64(sent.All) {
+		memory = lossFall
+	}
+	w.carried = max(carried, w.carried*memory)
 	if float64(sent.Again) > tolerableLoss*float64(sent.All) {
 		w.ceiling = int64(max(min(lossFall*float64(w.ceiling), 1.25*w.carried), w.carried/2, minWindow))
 	} else if w.ceiling < maxWindow {
