@@ -90,3 +90,17 @@ Behind the reader, the next limit is CPU: 13 s a GB of noise and 18 of text, so 
 
 A store's sending is a quarter of its total, 1.4 s a GB. The one copy in the stores that could go without leaving gRPC
 is 2% of their time, so it stayed.
+
+## The result
+
+Three alternating runs of `bench streams big`, quiet, with the same `bench` for both.
+
+| | `baseline` | 6d44e43 |
+|---|---|---|
+| First 4 MiB beside streams, median | 1,842 to 2,090 ms | 160 to 161 ms |
+| Worst share error | 36 to 58% | 7 to 11% |
+| Streams, bytes on the link | 77 to 88% | 74 to 80% |
+| Small file beside streams, p99 | 155 to 170 ms | 156 to 162 ms |
+| One reader: noise; text | 70 to 81%; 23 to 26% | 68 to 78%; 64 to 80% |
+
+The streams' rate wasn't profiled on the quiet machine. On the other, the shared disk limits it.
