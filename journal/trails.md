@@ -44,7 +44,7 @@ budgets add up: one view's 256 MiB covers only half of the environment and its u
 | 1,500 clients, p99 | 582 s (16 threads) | 204 s (one thread) |
 | Client CPU a file | about 430 µs | 150 µs |
 
-## What limits it now
+## What limits library clients
 
 A profile of 150 clients: zstd 34%, receiving and caching 26%, path lookups 13%, checking the bytes 7%. Stores
 add a third as much again, nearly all TLS and copying. On the busy machine that was 4.9 CPU-seconds a
@@ -55,4 +55,47 @@ measured in `compression.md`.
 With 300 clients the leader is the limit for part of the run. In a trace on a busy machine it made 4,056 calls
 for small files, at 16 ms each, because its 100 MiB cache held only 26,000 of the 36,000 that it tried to gather.
 
-Trails have not run on separate machines: none could be had after the first rehearsal.
+## Everyone looked ahead
+
+Followers that ran out of patience met cold files themselves, and each then walked the shared set and asked the stores
+about all of it: 233 to 236 GB of questions from 170 views, for 1.4 GB of files.
+
+| Try (170 clients on 18 cores of a busy machine, one run each) | Asked about | Followers under way after | p99 |
+|---|---|---|---|
+| Before | 236 GB | 10 s | 44.9 s |
+| Only four followers learn of the leader's cold waits | 233 GB | 10 s | 44.5 s |
+| The trail service gives four turns a directory (kept) | 15 GB | 8 s | 45.0 s |
+
+The first try failed because followers had 25 to 38 cold waits of their own: those took 150 ms, as long as their
+patience. It was never committed. Turns didn't move the main figure there either, as the clients' CPU set it. They stay
+because the questions grow with the workers, to 60 million at 1,500. Remembering directories by path in the client
+library was meant to save a tenth of the CPU, and the gain was lost in that machine's noise.
+
+## On separate machines
+
+80 mounts on five machines, four stores, one catalog node, 50M files. One run each, on one seed, with a trace of every
+wait in every view.
+
+| Step | Job p50 | p99 | What the trace or profile showed |
+|---|---|---|---|
+| As it was | 39.4 s | 50.4 s | 40% of the workers' busy time was the kernel zeroing new pages |
+| Page caches filled first | 31.4 s | 35.7 s | The leader made 800 calls of 6 ms before it gathered the set. By a slip, no job followed the diff |
+| A leader's wait counts for up to 32 followers | 24.3 s | 36.8 s | All but one job were ready in 20 to 27 s. The job that followed the diff made 600 calls in turn, at 20 to 60 ms each, to stores busy with the others' streams |
+| Large files go on the trail, and followers gather what has changed | 26.4 s | 27.0 s | That job took 20 s, with about 30 waits before its large file |
+
+These virtual machines give free memory back to their host, so each new page costs a fault there. Writing to all memory
+and freeing it changed nothing for that reason. A full page cache keeps the pages, as on any machine that has run for a
+day. The manual gives both figures.
+
+For files that changed since the trail was laid, the trail service could have looked each hint up in the caller's
+snapshot. That needs names on the trail. Gathering by content version needed 20 lines, and misses only renames.
+
+What limits it, at 350 mounts:
+
+- **The first 7 s** go to look-ahead. The source's eight cores are full: half fold the diff, and 29% compress. Having
+  the diff give way for a few seconds might save 2 to 3 s, and wasn't built.
+- **The next 20 s** are the workers' CPU, 75 to 90% busy with two mounts a core: about 9 CPU-seconds a worker, for agent,
+  kernel and reader. The top entries are wake-ups and context switches (16%) and zstd (10%). Stores are 60 to 90% busy,
+  a third of it in the machines' network tunnels.
+- **The last 4 s** are the first 4 MiB of every worker's large file, at the 400 MB/s that the link gave. The leader paces
+  all workers, so they reach this step together and it overlaps with nothing. It grows with the workers.
