@@ -34,7 +34,7 @@ without a name. $FARSNAP_SNAPSHOT tells the command which snapshot it has.`,
 }
 
 func prepareJob(cmd *cobra.Command, request *pb.ViewRequest) (*job.Job, error) {
-	cfg, err := loadConfigOnceServed()
+	cfg, err := loadConfig()
 	if err != nil {
 		return nil, err
 	}

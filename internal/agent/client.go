@@ -25,6 +25,8 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
+var errUnanswered = errors.New("the agent or the destination stopped answering")
+
 // Client talks to this machine's agent. It makes one call at a time.
 type Client struct {
 	conn  *grpc.ClientConn
@@ -175,7 +177,7 @@ func Plain(err error) error {
 	case codes.OK:
 		return nil
 	case codes.Unavailable:
-		return fmt.Errorf("the agent or the destination stopped answering (%s); try again", s.Message())
+		return fmt.Errorf("%w (%s); try again", errUnanswered, s.Message())
 	default:
 		return errors.New(s.Message())
 	}

@@ -308,3 +308,17 @@ func TestRestart(t *testing.T) {
 		})
 	}
 }
+
+func TestAJobThatWaitsForItsViewOutlastsTheAgent(t *testing.T) {
+	r := newRig(t, numberedFiles(t))
+	for _, signal := range []unix.Signal{unix.SIGKILL, unix.SIGTERM} {
+		require.NoError(t, r.Pause(lab.Destination))
+		job := start(t, r.farsnap(alice, "run", "--at", emptyDir(t, root), "true"))
+		time.Sleep(time.Second)
+		require.NoError(t, r.Signal(worker, signal))
+		require.NoError(t, r.Resume(lab.Destination))
+		require.Eventually(t, func() bool { return r.PID(worker) == 0 }, soon, tick)
+		require.NoError(t, r.Start(t.Context(), worker))
+		assert.Equal(t, 0, job.wait(t), "%s", &job.output)
+	}
+}

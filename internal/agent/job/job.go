@@ -61,15 +61,13 @@ func Prepare(ctx context.Context, cfg *config.Config, r *pb.ViewRequest) (*Job, 
 	if resolved, _ := filepath.EvalSymlinks(at); resolved == "/" {
 		return nil, fmt.Errorf("--at: a view can't replace the root directory; give one below it")
 	}
-	client, err := agent.Dial(cfg)
-	if err != nil {
-		return nil, err
-	}
-	defer client.Close()
 	r.Path = []byte(at)
 	j := &Job{cfg: cfg, at: at}
-	j.grant, j.tree, err = client.Borrow(ctx, r)
-	return j, err
+	// A view whose grant was lost ends with this process too.
+	return j, agent.CallPastRestart(ctx, cfg, func(c *agent.Client) (err error) {
+		j.grant, j.tree, err = c.Borrow(ctx, r)
+		return err
+	})
 }
 
 // Grant describes the view.
