@@ -21,7 +21,7 @@ One run each, 60 ms, BBR at the source. The rate is what the source sent, repeat
 The counts are the kernel's, from `TCP_INFO` on each connection. Judging by late receipts would have needed no socket, but
 a busy store's receipts are late too.
 
-The ceiling costs rate: without it about 650 MB/s of the 800 arrived. Plain `iperf3` on 30 connections got 320 MB/s in a
+The ceiling costs rate: without it about 600 MB/s of the 800 arrived. Plain `iperf3` on 30 connections got 320 MB/s in a
 five-second test. 3% was tried to win some back, and bought little. It stays because it leaves more room for a path with
 random loss.
 

@@ -79,7 +79,7 @@ wait in every view.
 | Step | Job p50 | p99 | What the trace or profile showed |
 |---|---|---|---|
 | As it was | 39.4 s | 50.4 s | 40% of the workers' busy time was the kernel zeroing new pages |
-| Page caches filled first | 31.4 s | 35.7 s | The leader made 800 calls of 6 ms before it gathered the set. By a slip, no job followed the diff |
+| Page caches filled first | 31.4 s | 35.7 s | The leader made about 1,000 calls of 6 ms before it gathered the set. By a slip, no job followed the diff |
 | A leader's wait counts for up to 32 followers | 24.3 s | 36.8 s | All but one job were ready in 20 to 27 s. The job that followed the diff made 600 calls in turn, at 20 to 60 ms each, to stores busy with the others' streams |
 | Large files go on the trail, and followers gather what has changed | 26.4 s | 27.0 s | That job took 20 s, with about 30 waits before its large file |
 
@@ -90,7 +90,7 @@ day. The manual gives both figures.
 For files that changed since the trail was laid, the trail service could have looked each hint up in the caller's
 snapshot. That needs names on the trail. Gathering by content version needed 20 lines, and misses only renames.
 
-What limits it, at 350 mounts:
+What limits it, from the machines' counters at 350 mounts and profiles at 80:
 
 - **The first 7 s** go to look-ahead. The source's eight cores are full: half fold the diff, and 29% compress. Having
   the diff give way for a few seconds might save 2 to 3 s, and wasn't built.
