@@ -163,7 +163,7 @@ func (s service) Unpin(ctx context.Context, request *pb.UnpinRequest) (*pb.Empty
 		case pin == nil:
 		case request.Caller.Uid != 0 && request.Caller.Uid != pin.Owner.GetUid():
 			return status.Errorf(codes.PermissionDenied, "pin %q belongs to %q (uid %d); only that user or root can end it",
-				cmp.Or(pin.Name, pin.Id), pin.Owner.GetUser(), pin.Owner.GetUid())
+				pin.Job(), pin.Owner.GetUser(), pin.Owner.GetUid())
 		default:
 			end(tx, pin, false)
 			if request.Withdraw && !pin.JoinedByOther && idOfName(tx, pin.Name) == pin.Id {

@@ -34,9 +34,6 @@ const (
 	maxCallBytes = 16 << 20
 	maxFlights   = 1 << 14
 	replyBytes   = 512 << 10
-	// framesField is the number of pb.BlockReply's frames.
-	framesField = 1
-	heartbeat   = 500 * time.Millisecond
 )
 
 var servedBytes = promauto.NewCounter(prometheus.CounterOpts{
@@ -149,7 +146,7 @@ func (k *keeper) land(id block.ID, f *flight, frame block.Frame) {
 
 // send sends the flights' frames, in order.
 func send(stream pb.Store_ReadServer, flights []*flight) error {
-	beat := time.NewTicker(heartbeat)
+	beat := time.NewTicker(pb.Heartbeat)
 	defer beat.Stop()
 	var out reply
 	for len(flights) > 0 {
@@ -181,6 +178,6 @@ type reply struct {
 
 // Buffers implements wire.Encoded.
 func (r reply) Buffers() mem.BufferSlice {
-	header := protowire.AppendVarint(protowire.AppendTag(nil, framesField, protowire.BytesType), uint64(r.bytes))
+	header := protowire.AppendVarint(protowire.AppendTag(nil, pb.FramesField, protowire.BytesType), uint64(r.bytes))
 	return append(mem.BufferSlice{mem.SliceBuffer(header)}, r.frames...)
 }

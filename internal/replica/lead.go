@@ -6,9 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
-	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,7 +14,6 @@ import (
 	"farsnap/internal/control"
 	"farsnap/internal/monitor"
 	"farsnap/internal/tree"
-	"farsnap/internal/tunnel"
 	"farsnap/internal/wire/pb"
 )
 
@@ -103,7 +100,7 @@ func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.S
 func (r *Replica) word(state *control.State, history tree.History) *pb.SyncRequest {
 	needs := map[uint64]*pb.Need{}
 	for _, pin := range state.Pins {
-		claim := &pb.Claim{Job: cmp.Or(pin.Name, pin.Id), User: pin.Owner.GetUser(), Snapshot: pin.Snapshot.GetNumber()}
+		claim := &pb.Claim{Job: pin.Job(), User: pin.Owner.GetUser(), Snapshot: pin.Snapshot.GetNumber()}
 		for _, hold := range []uint64{pin.Hold, pin.NextHold} {
 			needs[hold] = &pb.Need{Hold: hold, Pins: append(needs[hold].GetPins(), claim)}
 		}
@@ -146,37 +143,4 @@ func (r *Replica) majorityHasLocked(s tree.Snapshot) bool {
 		}
 	}
 	return 2*have > len(r.state.Catalogs)
-}
-
-// lend keeps tunnels to this node's port open while the source asks for them.
-// The source's own TLS runs through them, so they give it no more than its
-// certificate does.
-func (r *Replica) lend(ctx context.Context) {
-	asked := func() bool { return r.orders.lend() }
-	for r.mu.Await(ctx, asked) {
-		ctx, cancel := r.until(ctx, func() bool { return !asked() })
-		var tunnels sync.WaitGroup
-		for _, conn := range r.source.bulk()[:tunnel.Count] {
-			tunnels.Go(func() {
-				for ok := true; ok; ok = monitor.Sleep(ctx, retryDelay) {
-					r.lendOnce(ctx, pb.NewSourceClient(conn))
-				}
-			})
-		}
-		tunnels.Wait()
-		cancel()
-	}
-}
-
-func (r *Replica) lendOnce(ctx context.Context, client pb.SourceClient) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := client.Lend(ctx)
-	if err != nil {
-		return
-	}
-	conn, err := (&net.Dialer{}).DialContext(ctx, "tcp", r.cfg.Node.Listen)
-	if err == nil {
-		tunnel.Join(stream, conn)
-	}
 }

@@ -16,9 +16,6 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
-// callBlocks is the most blocks that a store takes in one call.
-const callBlocks = 8192
-
 // Ask says on whose behalf blocks are wanted, and how urgently.
 type Ask struct {
 	Class pb.Class
@@ -113,7 +110,7 @@ func (e *errand) route(ctx context.Context, ids []block.ID, again func(left []bl
 // visit asks one store, and returns the blocks to ask for again.
 func (e *errand) visit(ctx context.Context, l *layout, p *peer, ids []block.ID) (left []block.ID) {
 	for len(ids) > 0 {
-		owed := newDebt(ids[:min(len(ids), callBlocks)])
+		owed := newDebt(ids[:min(len(ids), pb.MaxCallBlocks)])
 		ids = ids[len(owed.ids):]
 		switch err := e.collect(ctx, l, p, owed); status.Code(err) {
 		case codes.OK:

@@ -14,9 +14,6 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
-// framesField is the number of pb.BlockReply's frames.
-const framesField = 1
-
 // debt is some blocks that several calls may race for. Each is settled once.
 type debt struct {
 	ids []block.ID
@@ -82,7 +79,7 @@ func (c *call) run(ctx context.Context, owed *debt, ids []block.ID) error {
 	request := &pb.BlockRequest{Ids: block.PackIDs(ids), Class: c.ask.Class, Job: c.ask.Job, HydratedOnly: c.hydratedOnly}
 	stream, err := open(pb.NewStoreClient(c.to.conn), ctx, request)
 	reply := &pb.BlockReply{}
-	lent := &wire.Lent{Message: reply, Field: framesField}
+	lent := &wire.Lent{Message: reply, Field: pb.FramesField}
 	for err == nil {
 		if err = stream.RecvMsg(lent); err == nil {
 			reply.Frames = lent.Bytes

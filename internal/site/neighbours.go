@@ -76,7 +76,7 @@ func (e *errand) goRound(ctx context.Context, group *neighbours, owed *debt, ids
 	shares := split(ids, group.peers, group.ring, func(p *peer) bool { return !p.suspect.Load() && !p.slow() })
 	delete(shares, nil)
 	each(shares, func(p *peer, ids []block.ID) {
-		for chunk := range slices.Chunk(ids, callBlocks) {
+		for chunk := range slices.Chunk(ids, pb.MaxCallBlocks) {
 			c := call{errand: e, to: p, among: group.peers, withFrames: true, hydratedOnly: true}
 			if !c.try(ctx, owed, chunk, true) {
 				if spares > 0 && ctx.Err() == nil {

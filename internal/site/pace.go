@@ -22,8 +22,6 @@ const (
 	slowFor = 30 * time.Second
 
 	watchInterval = 50 * time.Millisecond
-	// heartbeat is the longest that a store is silent while it waits for the source.
-	heartbeat = 500 * time.Millisecond
 	// stuck ends a call that gets no reply, though its peer is sending something.
 	stuck = time.Minute
 )
@@ -92,7 +90,7 @@ type watch struct {
 func (c *call) watch(giveUp func()) *watch {
 	w := &watch{call: c, giveUp: giveUp, last: time.Now()}
 	if !c.hydratedOnly {
-		w.excused = heartbeat
+		w.excused = pb.Heartbeat
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -113,7 +111,7 @@ func (w *watch) heard(reply *pb.BlockReply) {
 	c := w.call
 	w.silent = 0
 	if w.cold = w.cold || reply.ColdBytes > 0; w.cold {
-		w.waited, w.excused = 0, heartbeat
+		w.waited, w.excused = 0, pb.Heartbeat
 	} else if len(reply.Frames) > 0 {
 		waited := time.Since(w.last)
 		w.last, w.waited, w.excused = w.last.Add(waited), 0, 0

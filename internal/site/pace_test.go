@@ -42,7 +42,7 @@ type scriptedStore struct {
 
 func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error {
 	for s.crawls && s.number == 0 {
-		if err := stream.Send(&pb.BlockReply{}); err != nil || !monitor.Sleep(stream.Context(), heartbeat) {
+		if err := stream.Send(&pb.BlockReply{}); err != nil || !monitor.Sleep(stream.Context(), pb.Heartbeat) {
 			return err
 		}
 	}

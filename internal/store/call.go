@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	heartbeat = 500 * time.Millisecond
 	// diskPatience is how long what has been read waits for a fuller reply.
 	diskPatience = 20 * time.Millisecond
 
@@ -175,7 +174,7 @@ func (c *call) flush() error {
 
 // await sends blocks as they arrive, until none is left.
 func (c *call) await(ctx context.Context) error {
-	beat := time.NewTicker(heartbeat)
+	beat := time.NewTicker(pb.Heartbeat)
 	defer beat.Stop()
 	for due := c.out.bytes > 0; c.unfinished(); {
 		if due {

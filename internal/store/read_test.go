@@ -206,7 +206,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 	for name, request := range map[string]*pb.BlockRequest{
 		"cut id":         {Ids: one[:39]},
 		"past the end":   {Ids: block.PackIDs([]block.ID{{Index: 1}})},
-		"too many":       {Ids: block.PackIDs(files(maxCallBlocks+1, 1))},
+		"too many":       {Ids: block.PackIDs(files(pb.MaxCallBlocks+1, 1))},
 		"tree class":     {Ids: one, Class: pb.Class_CLASS_TREE},
 		"negative class": {Ids: one, Class: -1},
 	} {

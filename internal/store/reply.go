@@ -11,8 +11,6 @@ import (
 const (
 	// replyBytes is the size at which a reply is sent without waiting for more.
 	replyBytes = 512 << 10
-	// framesField is the number of pb.BlockReply.Frames.
-	framesField = 1
 )
 
 // reply is a pb.BlockReply whose frames stay where they are: gRPC copies them
@@ -49,7 +47,7 @@ func (r *reply) Buffers() mem.BufferSlice {
 	if r.frames == nil {
 		return mem.BufferSlice{mem.SliceBuffer(header)}
 	}
-	header = protowire.AppendVarint(protowire.AppendTag(header, framesField, protowire.BytesType), uint64(r.bytes))
+	header = protowire.AppendVarint(protowire.AppendTag(header, pb.FramesField, protowire.BytesType), uint64(r.bytes))
 	r.frames[0] = mem.SliceBuffer(header)
 	return r.frames
 }

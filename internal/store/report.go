@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -98,8 +97,8 @@ func (s *Store) Report() *pb.StoreReport {
 	if oldest > longWait {
 		problem("check the link and the source", "has a read that has waited for %v", oldest.Round(time.Second))
 	}
-	for _, failure := range s.troubles.Range {
-		report.Problems = append(report.Problems, failure.(*pb.Problem))
+	for _, failure := range s.troubles.List() {
+		problem(failure.Remedy, "%s", failure.What)
 	}
 	slices.SortFunc(report.Problems, func(a, b *pb.Problem) int { return cmp.Compare(a.What, b.What) })
 	return report
@@ -107,13 +106,8 @@ func (s *Store) Report() *pb.StoreReport {
 
 // setTrouble records how a background task last went.
 func (s *Store) setTrouble(ctx context.Context, task, remedy string, err error) {
-	if err == nil || ctx.Err() != nil {
-		s.troubles.Delete(task)
-		return
-	}
-	problem := &pb.Problem{What: fmt.Sprintf("store %q can't %s: %v", s.name, task, err), Remedy: remedy}
-	if _, known := s.troubles.Swap(task, problem); !known {
-		slog.Warn("the store can't "+task, "err", err)
+	if ctx.Err() == nil {
+		s.troubles.Note(task, remedy, err)
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	// blocked on. It is then left out of those until it answers a greeting.
 	askPatience = 250 * time.Millisecond
 	// relayPatience is for calls that are worth waiting for. They have heartbeats.
-	relayPatience = 4 * heartbeat
+	relayPatience = 4 * pb.Heartbeat
 	// A flight that has waited this many ticks is put to all stores.
 	stalledTicks = 4
 )
@@ -211,7 +211,7 @@ func (s *Store) readPeer(ctx context.Context, p *peer, flights []*flight, reques
 		cancel()
 	})
 	defer silence.Stop()
-	for chunk := range slices.Chunk(flights, maxCallBlocks) {
+	for chunk := range slices.Chunk(flights, pb.MaxCallBlocks) {
 		byID, ids := make(map[block.ID]*flight, len(chunk)), make([]byte, 0, len(chunk)*block.IDSize)
 		for _, f := range chunk {
 			byID[f.id], ids = f, f.id.Append(ids)

@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	maxCallBlocks = 8192
-	maxJobLength  = 1024
+	maxJobLength = 1024
 )
 
 type service struct {
@@ -60,8 +59,8 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 }
 
 func requestedIDs(packed []byte) ([]block.ID, error) {
-	if len(packed) > maxCallBlocks*block.IDSize {
-		return nil, status.Errorf(codes.InvalidArgument, "a call may name at most %d blocks", maxCallBlocks)
+	if len(packed) > pb.MaxCallBlocks*block.IDSize {
+		return nil, status.Errorf(codes.InvalidArgument, "a call may name at most %d blocks", pb.MaxCallBlocks)
 	}
 	ids, err := block.UnpackIDs(packed)
 	if err != nil {
@@ -108,7 +107,7 @@ func (v service) Drop(_ context.Context, request *pb.BlockRequest) (*pb.BlockRep
 
 func (v service) Put(_ context.Context, request *pb.StoreFrames) (*pb.Empty, error) {
 	frames, err := parseFrames(request.Frames)
-	if err != nil || len(frames) > maxCallBlocks {
+	if err != nil || len(frames) > pb.MaxCallBlocks {
 		return nil, status.Error(codes.InvalidArgument, "the copies are damaged or too many")
 	}
 	results := make(chan error, len(frames))

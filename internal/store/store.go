@@ -23,6 +23,7 @@ import (
 	"farsnap/internal/link"
 	"farsnap/internal/site"
 	"farsnap/internal/store/disk"
+	"farsnap/internal/trouble"
 	"farsnap/internal/wire"
 )
 
@@ -61,7 +62,7 @@ type Store struct {
 	reading atomic.Int64  // Read calls under way
 
 	counts   counts
-	troubles sync.Map // background task -> its *pb.Problem, while it has one
+	troubles trouble.Log
 	keptDue  atomic.Bool
 	// verifiedDamage is the disk's count of damage at the end of the last full Verify.
 	verifiedDamage atomic.Int64

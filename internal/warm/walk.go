@@ -18,9 +18,6 @@ type file struct {
 	bytes int64 // without its holes
 }
 
-// jobOf returns the name under which the stores know a view's readers.
-func jobOf(v *view.View) string { return cmp.Or(v.Pin().Name, v.Pin().Id) }
-
 func fileOf(e *tree.Attr) file {
 	f := file{stub: e.Stub(), bytes: e.Size}
 	// A short file may lie in its inode, and have no blocks to its name.
@@ -111,7 +108,7 @@ func (w *walker) readable(all iter.Seq[*tree.Attr]) (files []file) {
 func (w *walker) once(v *view.View, files []file) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	job := jobOf(v)
+	job := v.Pin().Job()
 	if w.seen[job] == nil {
 		w.seen[job] = seen{}
 	}
