@@ -54,6 +54,14 @@ func TestTheSourceRecoversItsPlace(t *testing.T) {
 	}
 }
 
+func TestAReadThatFindsTheSourcesCatalogDamagedWaitsForItsRecovery(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	job := c.pin("reader")
+	damage(t, c.source)
+	job.readAll()
+}
+
 // A site may ask for every snapshot, from cron.
 func TestARequestWaitsForARecoveryRatherThanScan(t *testing.T) {
 	t.Parallel()

@@ -20,18 +20,22 @@ type readable struct {
 var errOtherVersion = errors.New("the snapshot lacks that version of the file")
 
 // openStub opens a stub's bytes in a held snapshot. It says that they are gone
-// only when it has ruled out all that is held, and waits until it can.
+// only when it has ruled out all that is held, and waits until it can. It also waits
+// for a damaged catalog to be recovered.
 func (s *daemon) openStub(ctx context.Context, stub tree.Stub) (driver.Reader, error) {
 	for {
 		r := s.readable.Load()
 		file, err := s.openAmong(ctx, r.snapshots, stub)
-		if !errors.Is(err, driver.ErrGone) {
-			return file, err
+		if err == nil {
+			return file, nil
 		}
-		if s.readable.Load() != r {
+		damaged := s.catalog.Damage() != nil // A recovery changes readable before it clears this.
+		switch {
+		case s.readable.Load() != r:
 			continue // a release or a recovery raced with the search
-		}
-		if !r.strangers {
+		case damaged:
+			s.mu.Update(func() {}) // wakes the snapshot loop, which drops the catalog
+		case !r.strangers || !errors.Is(err, driver.ErrGone):
 			return nil, err
 		}
 		if !s.mu.Await(ctx, func() bool { return s.readable.Load() != r }) {
