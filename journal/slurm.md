@@ -54,3 +54,10 @@ Borrowing as root without naming the user would skip the check of the directorie
 
 `squeue` in 22.05 shows neither a job's SPANK options nor its environment, so the sweep can't renew a pin that a
 waiting job merely names. Renewing all pins of any user with a waiting job would defeat the idle limit.
+
+## Steps from outside an allocation
+
+`salloc --no-shell --farsnap-pin=trial` and then `srun --jobid` read the newest snapshot: the step had no flag, so it made the
+job's own pin. Such a step looks the same whether the job was given a name or not, because `squeue` shows no plug-in's flags, and `salloc`
+calls no hook between getting the job's id and running its command. So a step from outside never makes the job's pin. The plug-in tells it by `srun`'s
+command line and by a variable that `salloc` sets. The price is one flag on the first step of an `salloc --no-shell` job that has no named pin.

@@ -110,8 +110,39 @@ static int note_view_namespace(void)
 	return now < 0 || dup3(now, view_namespace, O_CLOEXEC) < 0 || close(now);
 }
 
+/*
+ * Names the job that this srun joins from outside, if any. SPANK shows none of srun's
+ * own flags. One that belongs to the user's program does no harm: it names another job.
+ */
+static void note_guest(void)
+{
+	const char *inherited = getenv("SLURM_JOB_ID") ?: getenv("SLURM_JOBID"), *job = inherited;
+	FILE *args = fopen("/proc/self/cmdline", "re");
+	char *arg = NULL;
+	size_t size = 0;
+
+	while (args && getdelim(&arg, &size, 0, args) > 0) {
+		if (!strncmp(arg, "--jobid=", 8))
+			job = arg + 8;
+		else if (!strcmp(arg, "--jobid") && getdelim(&arg, &size, 0, args) > 0)
+			job = arg;
+		else
+			continue;
+		break;
+	}
+	if (job && !(inherited && !strcmp(job, inherited) && getenv("SLURM_FARSNAP_ALLOCATED")))
+		setenv("SLURM_FARSNAP_GUEST", job, 1);
+	free(arg);
+	if (args)
+		fclose(args);
+}
+
 int slurm_spank_init(spank_t sp, int, char **)
 {
+	if (spank_context() == S_CTX_ALLOCATOR)
+		setenv("SLURM_FARSNAP_ALLOCATED", "1", 1);
+	else if (spank_context() == S_CTX_LOCAL)
+		note_guest();
 	spank_option_register(sp, &flags[0]);
 	spank_option_register(sp, &flags[1]);
 	return 0;

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -133,13 +134,15 @@ func (s *step) pinName(ctx context.Context, cfg *config.Config) (string, error) 
 	if err != nil {
 		return "", outageError{err}
 	}
-	// This step doesn't descend from the script, as with `srun --jobid`, so it can't
-	// know of a name that the script was given.
-	if found.batch && !s.batch {
+	// A step that doesn't descend from the script or from salloc, as with `srun --jobid`,
+	// can't know of a name that they were given.
+	joined, _, _ := strings.Cut(s.env[guestVariable], "+")
+	if !s.batch && (found.batch || joined == s.job || joined == path.Base(found.pin)) {
 		if live, err := isLive(ctx, cfg, found.pin); err != nil {
 			return "", outageError{err}
 		} else if !live {
-			return "", fmt.Errorf("job %s has no pin of its own; give this step the --farsnap-pin that the job was given", s.job)
+			return "", fmt.Errorf("job %s has no pin of its own; give this step the --farsnap-pin that the job was given, "+
+				"or --farsnap-pin=%s if it was given none", s.job, found.pin)
 		}
 	}
 	s.env[knownVariable] = s.job + ":" + found.pin

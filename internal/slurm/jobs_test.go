@@ -168,6 +168,46 @@ func TestFlagsAndUsers(t *testing.T) {
 	r.awaitIdle(t)
 }
 
+func TestStepsFromOutsideAnAllocation(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "")
+	tree, version := r.newest(), r.at+"/version"
+	ok(t, r.as(t, alice, "farsnap", "pin", "trial"))
+	newer := r.snapshot(t)
+	// allocate returns a job that has run no step.
+	allocate := func(flags ...string) string {
+		ok(t, r.as(t, alice, "salloc", append(flags, "-Q", "--no-shell")...))
+		return ok(t, r.as(t, alice, "squeue", "--noheader", "--format=%i", "--name="+flags[1]))
+	}
+
+	pinned := allocate("-J", "pinned", "--farsnap-pin=trial")
+	for _, command := range [][]string{
+		{"srun", "--jobid=" + pinned},
+		{"srun", "--export=NONE", "--jobid", pinned},
+		{"env", "SLURM_JOB_ID=" + pinned, "srun"},
+		{"salloc", "-Q", "srun", "--jobid=" + pinned},
+	} {
+		refused(t, r.as(t, alice, command[0], append(command[1:], "/bin/cat", version)...), "no pin of its own")
+	}
+	assert.Equal(t, tree, ok(t, r.as(t, alice, "srun", "--jobid="+pinned, "--farsnap-pin=trial", "cat", version)))
+
+	// Steps from inside make the job's pin, and a program's own flags don't matter.
+	assert.Equal(t, newer, ok(t, r.as(t, alice, "salloc", "-Q", "srun", "cat", version)))
+	assert.Equal(t, newer, ok(t, r.as(t, alice, "salloc", "-Q", "sh", "-c", "srun --jobid=$SLURM_JOB_ID cat "+version)))
+	assert.Equal(t, newer, ok(t, r.as(t, alice, "srun", "sh", "-c", "cat "+version, "--jobid="+pinned)))
+
+	plain := allocate("-J", "plain")
+	own := fmt.Sprintf("--farsnap-pin=slurm/%d/kestrel/%s", alice, plain)
+	refused(t, r.as(t, alice, "srun", "--jobid="+plain, "true"), own)
+	ok(t, r.as(t, alice, "srun", "--jobid="+plain, own, "true"))
+	r.snapshot(t)
+	assert.Equal(t, newer, ok(t, r.as(t, alice, "srun", "--jobid="+plain, "cat", version)))
+	ok(t, r.as(t, alice, "scancel", pinned, plain))
+	r.awaitIdle(t)
+}
+
 func TestWithJobContainers(t *testing.T) {
 	if !isolate(t) {
 		return

@@ -18,6 +18,9 @@ const (
 	// controller on every node. A job submitted by that one inherits it, but has
 	// another id.
 	knownVariable = "SLURM_FARSNAP_JOB"
+	// guestVariable is the job that srun was told to join, unless srun descends from
+	// that job's salloc. "JOB+N" is a component of a heterogeneous job.
+	guestVariable = "SLURM_FARSNAP_GUEST"
 )
 
 // maxDescription has room for the most groups that Linux allows.
