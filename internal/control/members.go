@@ -17,10 +17,7 @@ import (
 	"farsnap/internal/wire/pb"
 )
 
-const (
-	maxStores      = 1024
-	maxMemberBytes = 512
-)
+const maxMemberBytes = 512
 
 // storedSite is the site without its catalog nodes, which the roster has. Until
 // a leader has written one, it has this node's settings.
@@ -84,8 +81,8 @@ func (s service) Enrol(ctx context.Context, store *pb.Member) (*pb.Site, error) 
 			return true, nil
 		case listed:
 			s.n.editSite(tx, func(site *pb.Site) { site.Stores[i].Address = store.Address })
-		case len(site.Stores) >= maxStores:
-			return false, status.Errorf(codes.ResourceExhausted, "the site has %d stores, which is the limit; retire one first", maxStores)
+		case len(site.Stores) >= wire.MaxStores:
+			return false, status.Errorf(codes.ResourceExhausted, "the site has %d stores, which is the limit; retire one first", wire.MaxStores)
 		default:
 			s.n.editSite(tx, func(site *pb.Site) {
 				site.Stores = slices.Insert(site.Stores, i, &pb.Member{Name: store.Name, Address: store.Address})

@@ -17,6 +17,7 @@ import (
 	"farsnap/internal/durable"
 	"farsnap/internal/pki"
 	"farsnap/internal/site"
+	"farsnap/internal/wire"
 	"farsnap/internal/wire/pb"
 )
 
@@ -38,6 +39,17 @@ func (c *cluster) connect(role pki.Role) *site.Site {
 func (n *testNode) awaitCatalogs(want ...string) {
 	n.c.t.Helper()
 	n.c.eventually(func(t *assert.CollectT) { assert.Equal(t, want, names(n.Site().GetCatalogs())) })
+}
+
+func TestNoMoreStoresEnrolThanTheSourceServes(t *testing.T) {
+	t.Parallel()
+	n := newCluster(t, 1, time.Hour).nodes[0]
+	for i := range wire.MaxStores {
+		n.enrol(fmt.Sprint("s", i), "127.0.0.1:1")
+	}
+	_, err := retry(n.c.ctx, n.as(pki.Store).Enrol, &pb.Member{Name: "extra", Address: "127.0.0.1:1"})
+	requireRefusal(t, err, codes.ResourceExhausted, "256 stores")
+	require.Len(t, n.enrol("s0", "127.0.0.1:2").Stores, 256, "a member may still move")
 }
 
 func TestStoresEnrolAndRetire(t *testing.T) {

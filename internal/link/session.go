@@ -9,11 +9,12 @@ import (
 
 	"farsnap/internal/block"
 	"farsnap/internal/link/fair"
+	"farsnap/internal/wire"
 	"farsnap/internal/wire/pb"
 )
 
 const (
-	maxSessions = 256
+	maxSessions = wire.MaxStores
 	// maxQueued bounds the requests of all stores, at about 300 bytes each.
 	maxQueued = 2 << 20
 	// laneWindow is what one TCP connection has in flight with Linux's defaults.

@@ -1,0 +1,4 @@
+package wire
+
+// MaxStores is how many stores a source serves, and so how many a site enrols.
+const MaxStores = 256
