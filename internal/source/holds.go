@@ -97,9 +97,13 @@ func (s *daemon) doubtLocked(snapshots []driver.Snapshot) {
 	s.refreshLocked()
 }
 
+// settleDoubtsLocked also waits for the destinations that are calling in vain: a
+// lost ledger may have had them.
 func (s *daemon) settleDoubtsLocked() {
-	silent := func(name string) bool { return s.contacts[name] == nil || !s.contacts[name].confirmed }
-	if len(s.doubted) > 0 && !slices.ContainsFunc(s.destinationsLocked(), silent) {
+	silent := func(name string) bool {
+		return !s.ledger.Destinations[name].GetRetired() && (s.contacts[name] == nil || !s.contacts[name].confirmed)
+	}
+	if len(s.doubted) > 0 && !slices.ContainsFunc(s.knownNamesLocked(), silent) {
 		clear(s.doubted)
 		s.refreshLocked()
 	}

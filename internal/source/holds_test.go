@@ -1,0 +1,40 @@
+package source
+
+import (
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/config"
+	"farsnap/internal/driver"
+	"farsnap/internal/tree"
+	"farsnap/internal/wire/pb"
+)
+
+// The source has lost its ledger, and has recovered the catalog of one destination.
+func TestADestinationThatIsRefusedStillKeepsItsHolds(t *testing.T) {
+	theirHead, head := tree.Snapshot{Number: 1, UUID: uuid.New()}, tree.Snapshot{Number: 2, UUID: uuid.New()}
+	s := &daemon{
+		cfg: &config.Source{Dir: t.TempDir()}, history: tree.History{head},
+		ledger:  &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{"first": {Adopted: pb.FromSnapshot(head)}}},
+		held:    []driver.Snapshot{{UUID: theirHead.UUID}, {UUID: head.UUID}},
+		doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{"first": {heard: time.Now(), inStep: true}},
+	}
+	s.mu.Update(func() { s.doubtLocked(s.held) })
+	call := func(name string, head tree.Snapshot) *pb.SyncReply {
+		reply, err := s.Sync(t.Context(), &pb.SyncRequest{
+			Destination: name, Head: pb.FromSnapshot(head), Catalog: pb.FromHistory(tree.History{head}), Complete: true,
+		})
+		require.NoError(t, err)
+		return reply
+	}
+	require.NotNil(t, call("second", theirHead).Conflict)
+	require.Nil(t, call("first", head).Conflict)
+	require.Equal(t, []string{reasonUnconfirmed}, s.holdsLocked()[0].Reasons)
+
+	s.ledger = amend(s.ledger, "second", func(d *pb.DestinationLedger) { d.Retired = true })
+	call("first", head)
+	require.Empty(t, s.holdsLocked()[0].Reasons)
+}
