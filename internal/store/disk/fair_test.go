@@ -44,3 +44,24 @@ func TestScansDisplaceTheirOwnData(t *testing.T) {
 	fill(2*capacity, 3, 2)
 	assert.Zero(t, present(t, d, light), "after the grace")
 }
+
+// Waited files fill their own segment slowly, so it can be the first that was begun.
+func TestASegmentIsAsOldAsItsLastWrite(t *testing.T) {
+	t.Parallel()
+	const capacity, size = 32 << 20, 64 << 10
+	for _, restart := range []bool{false, true} {
+		fs := vfs.NewMem()
+		d := mustOpen(t, fs, "/s", capacity)
+		require.NoError(t, put(d, Urgent, fresh(1, 1000)))
+		require.NoError(t, put(d, Bulk, fresh(capacity*3/4/size, size)))
+		recent := fresh(10, 1000)
+		require.NoError(t, put(d, Urgent, recent))
+		if restart {
+			require.NoError(t, d.Close())
+			d = mustOpen(t, fs, "/s", capacity)
+		}
+		require.NoError(t, put(d, Bulk, fresh(capacity/2/size, size)))
+		assert.Equal(t, len(recent), present(t, d, recent), "restart: %v", restart)
+		require.NoError(t, d.Close())
+	}
+}

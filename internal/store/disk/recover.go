@@ -22,6 +22,7 @@ func (d *Disk) recover() error {
 		return err
 	}
 	var segments []*segment
+	written := map[*segment]time.Time{}
 	for _, name := range names {
 		if strings.HasSuffix(name, tempSuffix) {
 			_ = fs.Remove(d.path(name))
@@ -30,11 +31,13 @@ func (d *Disk) recover() error {
 			if err != nil {
 				return err
 			}
-			seg.size = info.Size()
+			seg.size, written[seg] = info.Size(), info.ModTime()
 			segments = append(segments, seg)
 		}
 	}
-	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
+	slices.SortFunc(segments, func(a, b *segment) int {
+		return cmp.Or(written[a].Compare(written[b]), cmp.Compare(a.number, b.number))
+	})
 	d.space.adopt(segments)
 	if d.index, err = d.loadIndex(fs); err != nil {
 		d.index = d.rebuildIndex(err)

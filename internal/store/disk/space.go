@@ -44,7 +44,7 @@ func (s *space) adopt(segments []*segment) {
 	for _, seg := range segments {
 		s.bySalt.Store(seg.salt, seg)
 		s.pooled[seg.pool] += seg.size
-		s.next = seg.number + 1
+		s.next = max(s.next, seg.number+1)
 	}
 }
 
@@ -111,9 +111,12 @@ func (s *space) create(w *writer) *segment {
 	return seg
 }
 
+// grow also makes seg the newest. One that fills slowly would otherwise be evicted
+// with what has only just been written to it.
 func (s *space) grow(seg *segment, n int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.renewLocked(seg)
 	seg.size += int64(n)
 	s.pooled[seg.pool] += int64(n)
 	if s.pressedLocked() {
@@ -144,12 +147,23 @@ func (s *space) remove(seg *segment, evicted int64) {
 func (s *space) requeue(seg *segment, to pool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if i := slices.Index(s.segments, seg); i >= 0 {
-		s.segments = append(slices.Delete(s.segments, i, i+1), seg)
+	if s.renewLocked(seg) {
 		seg.filled = nil
 		s.moveLocked(seg, to)
 		s.dirty[seg] = true
 	}
+}
+
+// renewLocked makes seg the newest, unless it has gone. It looks from the end, where
+// those that are being written are.
+func (s *space) renewLocked(seg *segment) bool {
+	for i, other := range slices.Backward(s.segments) {
+		if other == seg {
+			s.segments = append(slices.Delete(s.segments, i, i+1), seg)
+			return true
+		}
+	}
+	return false
 }
 
 func (s *space) moveLocked(seg *segment, to pool) {
