@@ -20,7 +20,7 @@ import (
 const patience = 2 * time.Second
 
 // On a crowded site, patience with a call for blocks grows up to maxPatience. It
-// doubles for pardonFor each time that a suspect proves to be alive.
+// doubles for pardonFor each time that a suspect proves to have been alive.
 const (
 	maxPatience = 8 * patience
 	pardonFor   = time.Minute
@@ -104,6 +104,7 @@ func (s *Site) distrust(p *peer) {
 	if !p.suspect.CompareAndSwap(false, true) {
 		return
 	}
+	socket := p.socket.Load()
 	go func() {
 		defer p.suspect.Store(false)
 		for s.ctx.Err() == nil && (s.layout.Load().has(p) || slices.Contains(s.neighbours.Load().peers, p)) {
@@ -112,7 +113,10 @@ func (s *Site) distrust(p *peer) {
 			err := wire.Ping(ctx, p.conn)
 			cancel()
 			if err == nil {
-				p.pardon.Store(&pardon{min(2*p.patience(), maxPatience), time.Now()})
+				// One that needed a new connection was gone, not slow.
+				if p.socket.Load() == socket {
+					p.pardon.Store(&pardon{min(2*p.patience(), maxPatience), time.Now()})
+				}
 				return
 			}
 		}
