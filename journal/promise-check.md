@@ -132,3 +132,36 @@ left from an earlier fault evacuated the pin before its hold broke, so breaking 
 
 Judging one worker's record of two gave eight false steps backwards, since the other had made the named pins. A destroyed machine
 loses its record in just that way. Without a lab, such pins are now judged by their period on the clock.
+
+## On separate machines
+
+The machines and the last run's figures are in [the manual](../docs/promises.md#on-separate-machines). The judge can't see
+the daemons there, so a scratch build polled the source and the nodes as the lab does, and judged the records again by the lab's
+stricter rules for named pins. They passed those too. A view that failed to open had gone unnoticed outside the lab; the
+library's are now judged.
+
+The first run (e5846a4) checked 4,641,726 calls and passed the judge. Two minutes after its last job there was no pin, and one hold.
+The second had the same tree and the same faults at the same times, and then a third blackout and the destroyed node. All three
+faults that were found lay outside what the judge sees.
+
+**A rolling restart failed one of 260 short jobs.** Its request for a view was under way when the agent ended. `run` now asks
+up to three times (29dde1c). With 20 restarts in 18 s and a dead catalog node, 4 of 383 still failed, probably because passing over
+that node takes longer than such an agent lived. A pin that is granted to an agent as it dies stays until it lapses.
+
+**Files that had just been read were gone after a blackout**, with full stores under a burst: 4 of about the first 400. To tell loss from
+eviction, each file was classed by `estimate` before it was read, and all were read again both before and after the power loss.
+
+| | Just fetched: gone before, after | Already in a store: gone before, after |
+|---|---|---|
+| e5846a4 | 11, 11 of 506 | 3, 3 of 70 |
+| With the mend | 0, 0 of 471 | 12, 13 of 267 |
+
+So the power loss lost nothing, but the 11 had been fetched within 0.8 s of each other, a few seconds before. Waited files fill their own
+segment slowly, and it counted as old from its first write. It now counts from its last (5bb5dcf). I took that for the whole cause, and it
+wasn't: the second run's blackout under a burst again lacked 5 files, which weren't classed. Reading a file doesn't make it younger unless that
+marks it as shared, so the last column is probably ordinary eviction. One went after the restart, when the stores were restoring second copies; in the first
+run that evicted 1.3 GB in 15 s with the link cut. Copies could wait while the link is down. That wasn't built.
+
+**The destroyed node stalled mounts for 8 to 10 s**, and library clients for 2 s. It had been paused 85 s earlier and restarted in between. Each answered ping had
+doubled the agents' patience, which is meant for a crowded store. Only an answer on the same connection does now (ec20586). In the first run, a node that
+was silent for 45 s, long after its last fault, cost 2.6 s at most. A store that is paused twice within a minute can still cost 8 s when it then dies.
