@@ -91,9 +91,11 @@ copies under reads. Other runs waited up to a minute for an evacuation. The chec
 51 s in an earlier run is unexplained, as its record was gone. The report now gives the longest wait after healing. In three
 runs whose longest calls took up to 25 s, in rounds of 23 s, that was 2.5 s.
 
-## The last long run
+## The long run at 52c52c0
 
-Two of the new rules failed in it, and both were right. Four reads got `EIO` early; see [the read timeout](read-timeout.md).
+Six of its seven runs failed, in 2,800 faults and 34 million calls, though none with a wrong answer, a step backwards, or a lost
+snapshot or hydrated file. Two of the new rules failed in it, and both were right.
+Four reads got `EIO` early; see [the read timeout](read-timeout.md).
 
 Five views timed out as they opened, and `jobs-start` was relaxed to allow that (e71d0b7). On a second look the old rule stood.
 The manual promises that a new view opens or waits, and that new jobs start while one catalog node is silent. Passing over
@@ -103,6 +105,17 @@ and the rule is back. The excuse for timed-out calls had the same hole, and now 
 
 Twice a pin wasn't evacuated in two minutes, and that fault wasn't counted. A hold moves only if a pass ends before the head
 changes, which here is every second, on a full link. That is the likely cause too; see [evacuation.md](evacuation.md).
+
+## The long runs at e5846a4 and 1ae6a76
+
+At e5846a4 six of seven passed. Synthetic seed 402, with 316 faults and 5.5 million calls, failed `pinned-stays` on one read.
+Bits had been flipped in the source's catalog, and after the restart that read was the first to meet them. The source answered
+it as a disk error, so the job got `EIO`; half a second later it dropped the catalog and began to copy it back. Reads already
+waited for that copy, but not for the decision to make it. They now do, and the read that finds the damage wakes the loop that decides.
+The older test damaged a stopped source, and read only after it had recovered.
+
+All seven were then run once more, with the same seeds and flags, at 1ae6a76, and passed. A seed doesn't fix the timing, so the
+evidence for the fix is `TestAReadThatFindsTheSourcesCatalogDamagedWaitsForItsRecovery`, which fails without it.
 
 ## The longest calls
 
