@@ -153,7 +153,7 @@ the daemons there, so a scratch build polled the source and the nodes as the lab
 stricter rules for named pins. They passed those too. A view that failed to open had gone unnoticed outside the lab; the
 library's are now judged.
 
-The first run (e5846a4) checked 4,641,726 calls and passed the judge. Two minutes after its last job there was no pin, and one hold.
+The first run (e5846a4) checked 4,641,726 calls and passed the judge. About two minutes after its last job there was no pin, and one hold.
 The second had the same tree and the same faults at the same times, and then a third blackout and the destroyed node. All three
 faults that were found lay outside what the judge sees.
 
@@ -176,5 +176,6 @@ marks it as shared, so the last column is probably ordinary eviction. One went a
 run that evicted 1.3 GB in 15 s with the link cut. Copies could wait while the link is down. That wasn't built.
 
 **The destroyed node stalled mounts for 8 to 10 s**, and library clients for 2 s. It had been paused 85 s earlier and restarted in between. Each answered ping had
-doubled the agents' patience, which is meant for a crowded store. Only an answer on the same connection does now (ec20586). In the first run, a node that
-was silent for 45 s, long after its last fault, cost 2.6 s at most. A store that is paused twice within a minute can still cost 8 s when it then dies.
+doubled the agents' patience, which is meant for a crowded store. Only an answer on the same connection does now (ec20586).
+Side by side on one worker, after two restarts of a node that then stopped, the old agent stalled for 8.2 s and the new for 2.4 s. The whole run wasn't repeated. In the first run, a node that
+was silent for 45 s, 67 s after its last fault, cost 2.6 s at most. A store that is paused twice within a minute can still cost 8 s when it then dies.
