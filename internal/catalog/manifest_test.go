@@ -28,8 +28,15 @@ func TestADamagedManifestShowsOnlyWholeSnapshots(t *testing.T) {
 	}
 	// Pebble deletes replaced tables some time later, so they may all still be there.
 	replaced := t.TempDir()
-	require.NoError(t, os.CopyFS(replaced, os.DirFS(filepath.Join(dir, "v1"))))
-	tables, err := filepath.Glob(filepath.Join(replaced, "*.sst"))
+	tables, err := filepath.Glob(filepath.Join(dir, "v1", "*.sst"))
+	require.NoError(t, err)
+	for _, table := range tables {
+		// A compaction may have replaced and deleted it since the listing.
+		if err := os.Link(table, filepath.Join(replaced, filepath.Base(table))); !os.IsNotExist(err) {
+			require.NoError(t, err)
+		}
+	}
+	tables, err = filepath.Glob(filepath.Join(replaced, "*.sst"))
 	require.NoError(t, err)
 	for _, dropped := range states[:2] {
 		require.NoError(t, c.Reclaim(ctx, func(s tree.Snapshot) bool { return s != dropped.Snapshot }))
