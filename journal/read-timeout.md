@@ -15,7 +15,8 @@ begun long before the reader. With `POSIX_FADV_WILLNEED` 750 ms ahead of the rea
 |---|---|
 | 2 ms for any retry | Fails early, as above. The checker had an excuse for part of this, which hid how common it was |
 | No shortcut at all | Right for `read`. A Go program that touched a mapping never got its `SIGBUS`; the test hung for its ten minutes |
-| 2 ms only for a thread whose own request for that page was interrupted, and then timed out | Kept |
+| 2 ms only for a thread whose own request for that page was interrupted, and then timed out | A goroutine that took over the thread of one that had failed got its fault after about 10 ms of 200: in 8 of 8 runs with `GOMAXPROCS=1`, and 2 of 8 with 2 |
+| The same, for a process and the stack pointer and instruction in `/proc/TID/syscall` | Kept. None early in 30 runs with `GOMAXPROCS` of 1, 2 or 4, on two cores of a shared machine. 16 goroutines on one page all had their faults within 5 s |
 
 The hang was a surprise. A fault that has slept returns to the program if a signal is pending, and then starts from the
 beginning. Go signals a thread that seems busy every 10 ms, so no fault ever reached its last try. The kernel reports signals

@@ -14,7 +14,7 @@ func (f *FS) Read(cancel <-chan struct{}, in *fuse.ReadIn, out []byte) (fuse.Rea
 	call := f.begin(cancel, &in.InHeader)
 	var ctx context.Context = call
 	waited := f.failures.waited(in)
-	retry := slices.Contains(waited, in.Pid)
+	retry := len(waited) > 0 && slices.Contains(waited, readerOn(in.Pid))
 	if retry {
 		var stop context.CancelFunc
 		ctx, stop = context.WithTimeout(call, retryPatience)
