@@ -170,16 +170,25 @@ func TestAPausedStoreBlocksNoOther(t *testing.T) {
 	r.server.mu.Lock()
 	r.server.window.size = minWindow
 	r.server.mu.Unlock()
-	paused, resume := r.store(), make(chan struct{})
+	paused := r.store()
+	pause, resume := context.WithCancel(t.Context())
+	defer resume()
 	var left atomic.Int64
 	for _, id := range fileBlocks(noise, 1, 100<<20) {
 		left.Add(1)
-		paused.Fetch(id, waited, "job", func(block.Frame, error) { <-resume; left.Add(-1) })
+		paused.Fetch(id, waited, "job", func(block.Frame, error) { <-pause.Done(); left.Add(-1) })
 	}
-	r.eventually(func(*pb.LinkReport) bool { return r.read.Load() > 9 })
+	r.eventually(func(*pb.LinkReport) bool {
+		r.server.mu.Lock()
+		defer r.server.mu.Unlock()
+		for _, se := range r.server.sessions {
+			return se.inFlight-se.reading >= minWindow // It has been sent all that the link had room for.
+		}
+		return false
+	})
 	fetchAll(t, r.store(), background, "job", fileBlocks(noise, 2, 20<<20)).wait()
 	assert.Positive(t, queued(r.server.Report()), "the paused store's blocks stay at the source")
-	close(resume)
+	resume()
 	r.eventually(func(*pb.LinkReport) bool { return left.Load() == 0 })
 }
 
