@@ -81,4 +81,6 @@ What failed on the way:
   that found it slow sent the whole group to the stores, which were the reason that it was slow. Fetches now outlast
   their callers, and a reader tries two more neighbours first.
 
+On separate machines neighbours later won the main job too; `trails.md` has the figures.
+
 Not tried: other sizes of group than 16, a second level of keepers, and serving from the views' own cache.

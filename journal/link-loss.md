@@ -30,3 +30,7 @@ A simulation then showed that the ceiling took minutes to follow a path that had
 10% now also shortens its memory.
 
 Not done: a block that is stuck in a connection isn't sent again on another, and the emulated link still can't drop.
+
+With only four stores the cost is larger. Streams ran at 240 to 390 MB/s with the ceiling, and the source had sent 450 to
+680 MB/s without it, repeats included. One cold reader got about 50 MB/s for each of its first few stores. That suggests
+bursts that overflow a small buffer on the way to each store, which pacing would cure and a window can't. It wasn't tried.

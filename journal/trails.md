@@ -99,3 +99,30 @@ What limits it, from the machines' counters at 350 mounts and profiles at 80:
   a third of it in the machines' network tunnels.
 - **The last 4 s** are the first 4 MiB of every worker's large file, at the 400 MB/s that the link gave. The leader paces
   all workers, so they reach this step together and it overlaps with nothing. It grows with the workers.
+
+## The full storm
+
+1,500 mounts on 94 machines with 62 stores took 74.8 s, against 35 s at 350. There were three runs and no time to change
+anything between them. The third logged every wait.
+
+| Seconds | What happened |
+|---|---|
+| 0 to 4 | 1,500 listings and the diff fill the first catalog node, which also keeps the trail |
+| 4 to 14 | Look-ahead, at half the rate of the smaller runs |
+| 14 to 21 | The leader gathers the shared set, from stores that 1,499 followers are already using. It took 1 s at 80 mounts |
+| 21 to 57 | The leader reads 500 files a second. It spends 29 s in 172 waits for large files, which aren't gathered, at 170 ms each |
+| 57 to 75 | 6.3 GB of first reads cross the link at under 400 MB/s, all at once |
+
+Nothing was full in the fourth phase: workers were half idle, and stores 40% idle. Followers had caught up, so they got
+hints in small batches (median 78 files), spread over 62 stores, and waited 250 ms for each. Those small calls made the stores
+slow for the leader, which kept the batches small. Making the leader report sooner, which was meant to fill idle cores on
+one machine, probably makes this worse.
+
+The wrong guess was that 350 mounts with the same workers per store would predict 1,500. Calls grow with workers times stores.
+
+With neighbours the same storm took 48.8 s: a batch goes to 16 peers, and the stores answer the leader promptly. At 240
+mounts on 4 stores it was 35.0 s against 52.6. So neighbours measure better wherever it matters. They stay off by default only
+because root on one worker can then feed wrong bytes to 15 others. Checksums that the source signs would remove that.
+
+To try next, in this order: gather large files too, so that the leader never waits; have followers wait for batches that
+grow with the number of stores; let machines that are ahead start their own data, so that the link works during the shared phase.
