@@ -182,7 +182,7 @@ func TestAPausedStoreBlocksNoOther(t *testing.T) {
 		r.server.mu.Lock()
 		defer r.server.mu.Unlock()
 		for _, se := range r.server.sessions {
-			return se.inFlight-se.reading >= minWindow // It has been sent all that the link had room for.
+			return se.stalled || se.inFlight-se.reading >= minWindow // It has been sent all that it will be.
 		}
 		return false
 	})
