@@ -117,6 +117,11 @@ The older test damaged a stopped source, and read only after it had recovered.
 All seven were then run once more, with the same seeds and flags, at 1ae6a76, and passed. A seed doesn't fix the timing, so the
 evidence for the fix is `TestAReadThatFindsTheSourcesCatalogDamagedWaitsForItsRecovery`, which fails without it.
 
+## The long run at a513862
+
+After the last fixes, seven runs with new seeds (501 to 504, 511 to 513) ran once, for 13.5 minutes each, and all passed: 2,380 faults and
+30.2 million calls. One call of seed 502 took 62 s; it wasn't traced, as a passing run keeps no record. No call of that run waited over 6.3 s after a healing.
+
 ## The longest calls
 
 The record of the 51 s call is gone, so its cause is an inference. The three longest calls in each of four kept records, 24.7
