@@ -2,13 +2,12 @@ package listing
 
 import (
 	"hash/maphash"
-	"math"
 	"sync"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"farsnap/internal/lru"
 	"farsnap/internal/tree"
 )
 
@@ -38,10 +37,10 @@ type cache[V any] struct {
 }
 
 type shard[V any] struct {
-	mu          sync.Mutex
-	items       *simplelru.LRU[place, *item[V]]
-	loading     map[place]*item[V]
-	size, limit int64
+	mu      sync.Mutex
+	items   *lru.Sized[place, *item[V]]
+	loading map[place]*item[V]
+	limit   int64
 }
 
 type item[V any] struct {
@@ -54,7 +53,7 @@ type item[V any] struct {
 func newCache[V any](limit int64) *cache[V] {
 	c := &cache[V]{seed: maphash.MakeSeed()}
 	for i := range c.shards {
-		items, _ := simplelru.NewLRU[place, *item[V]](math.MaxInt, nil) // It fails only for a size below 1.
+		items := lru.NewSized[place](func(it *item[V]) int64 { return it.size })
 		c.shards[i] = shard[V]{items: items, loading: map[place]*item[V]{}, limit: limit / shardCount}
 	}
 	return c
@@ -93,10 +92,7 @@ func (c *shard[V]) get(key place, load func(place) (V, int, error)) (V, error) {
 	delete(c.loading, key)
 	if it.err == nil {
 		c.items.Add(key, it)
-		for c.size += it.size; c.size > c.limit && c.items.Len() > 0; {
-			_, oldest, _ := c.items.RemoveOldest()
-			c.size -= oldest.size
-		}
+		c.items.Trim(c.limit)
 	}
 	return it.value, it.err
 }

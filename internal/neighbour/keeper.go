@@ -3,12 +3,10 @@ package neighbour
 import (
 	"bytes"
 	"context"
-	"math"
 	"net"
 	"sync"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
@@ -18,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"farsnap/internal/block"
+	"farsnap/internal/lru"
 	"farsnap/internal/monitor"
 	"farsnap/internal/pki"
 	"farsnap/internal/site"
@@ -48,8 +47,7 @@ type keeper struct {
 
 	mu      sync.Mutex
 	flights map[block.ID]*flight
-	cache   *simplelru.LRU[block.ID, *flight] // of those that landed with a frame
-	bytes   int
+	cache   *lru.Sized[block.ID, *flight] // of those that landed with a frame
 }
 
 // flight is one read of a block from the stores.
@@ -61,7 +59,7 @@ type flight struct {
 // Serve makes this worker a neighbour, which others reach at address, until ctx ends.
 func Serve(ctx context.Context, s *site.Site, listener net.Listener, address string) error {
 	k := &keeper{site: s, ctx: ctx, flights: map[block.ID]*flight{}}
-	k.cache, _ = simplelru.NewLRU(math.MaxInt, func(_ block.ID, f *flight) { k.bytes -= len(f.frame) + frameOverhead })
+	k.cache = lru.NewSized[block.ID](func(f *flight) int64 { return int64(len(f.frame)) + frameOverhead })
 	server := s.Identity().NewServer()
 	server.Register(&pb.Store_ServiceDesc, k, wire.Access{"Read": {pki.Worker}})
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -138,9 +136,7 @@ func (k *keeper) land(id block.ID, f *flight, frame block.Frame) {
 	close(f.landed)
 	if frame != nil {
 		k.cache.Add(id, f)
-		for k.bytes += len(frame) + frameOverhead; k.bytes > cacheBytes; {
-			k.cache.RemoveOldest()
-		}
+		k.cache.Trim(cacheBytes)
 	}
 }
 

@@ -6,8 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
+	"farsnap/internal/lru"
 	"farsnap/internal/wire/pb"
 )
 
@@ -23,11 +22,11 @@ const (
 // turns has, for each directory, when each view's turn began.
 type turns struct {
 	mu   sync.Mutex
-	dirs *simplelru.LRU[uint64, map[uint64]time.Time]
+	dirs *lru.Cache[uint64, map[uint64]time.Time]
 }
 
 func newTurns() turns {
-	dirs, _ := simplelru.NewLRU[uint64, map[uint64]time.Time](maxTurnDirs, nil) // It refuses only a size below 1.
+	dirs := lru.New[uint64, map[uint64]time.Time](maxTurnDirs)
 	return turns{dirs: dirs}
 }
 

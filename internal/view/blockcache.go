@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"farsnap/internal/block"
+	"farsnap/internal/lru"
 )
 
 // unreadLifetime is how long a block that was fetched on a guess is protected.
@@ -26,11 +27,11 @@ type blockCache struct {
 	capacity int64
 
 	mu           sync.Mutex
-	unread, read *shelf[block.ID, cached]
+	unread, read *lru.Sized[block.ID, cached]
 }
 
 func newBlockCache(capacity int64) *blockCache {
-	return &blockCache{capacity: capacity, unread: newShelf[block.ID, cached](), read: newShelf[block.ID, cached]()}
+	return &blockCache{capacity: capacity, unread: lru.NewSized[block.ID](cached.size), read: lru.NewSized[block.ID](cached.size)}
 }
 
 func (c *blockCache) has(id block.ID) bool {
@@ -48,7 +49,7 @@ func (c *blockCache) get(id block.ID, finished bool) (block.Frame, bool) {
 		b, found = c.read.Get(id)
 	} else if finished {
 		c.unread.Remove(id)
-		c.read.put(id, b)
+		c.read.Add(id, b)
 	}
 	return b.frame, found
 }
@@ -60,10 +61,10 @@ func (c *blockCache) unreadBytes() int64 {
 	for {
 		id, oldest, found := c.unread.GetOldest()
 		if !found || time.Since(oldest.added) < unreadLifetime {
-			return c.unread.bytes
+			return c.unread.Bytes()
 		}
 		c.unread.Remove(id)
-		c.read.put(id, oldest)
+		c.read.Add(id, oldest)
 	}
 }
 
@@ -80,10 +81,10 @@ func (c *blockCache) put(frame block.Frame, finished bool) {
 		into, other = other, into
 	}
 	other.Remove(id)
-	into.put(id, b)
-	for c.unread.bytes+c.read.bytes > c.capacity {
+	into.Add(id, b)
+	for c.unread.Bytes()+c.read.Bytes() > c.capacity {
 		_, oldest, found := c.unread.GetOldest()
-		if found && (c.read.bytes <= c.capacity/16 || b.added.Sub(oldest.added) > unreadLifetime) {
+		if found && (c.read.Bytes() <= c.capacity/16 || b.added.Sub(oldest.added) > unreadLifetime) {
 			c.unread.RemoveOldest()
 		} else {
 			c.read.RemoveOldest()

@@ -4,8 +4,7 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
+	"farsnap/internal/lru"
 	"farsnap/internal/tree"
 )
 
@@ -44,12 +43,12 @@ type pageCache struct {
 
 	mu       sync.Mutex
 	capacity int64
-	pages    *shelf[pageKey, page]
-	marks    *simplelru.LRU[dirKey, []mark] // of the second and later pages, without gaps
+	pages    *lru.Sized[pageKey, page]
+	marks    *lru.Cache[dirKey, []mark] // of the second and later pages, without gaps
 }
 
 func newPageCache(capacity int64) *pageCache {
-	return &pageCache{capacity: capacity, pages: newShelf[pageKey, page](), marks: newLRU[dirKey, []mark](maxLongDirs, nil)}
+	return &pageCache{capacity: capacity, pages: lru.NewSized[pageKey](page.size), marks: lru.New[dirKey, []mark](maxLongDirs)}
 }
 
 func (c *pageCache) get(key pageKey) (page, bool) {
@@ -71,10 +70,8 @@ func (c *pageCache) around(dir dirKey, name string) (key pageKey, p page, cached
 func (c *pageCache) put(key pageKey, p page) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.pages.put(key, p)
-	for c.pages.bytes > c.capacity {
-		c.pages.RemoveOldest()
-	}
+	c.pages.Add(key, p)
+	c.pages.Trim(c.capacity)
 	c.extend(key, p)
 }
 

@@ -5,8 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
+	"farsnap/internal/lru"
 	"farsnap/internal/tree"
 	"farsnap/internal/wire/pb"
 )
@@ -27,13 +26,13 @@ type walkState struct {
 	used atomic.Int64 // entries listed since the last call
 
 	mu     sync.Mutex
-	dirs   *simplelru.LRU[tree.Ino, tree.Link]
+	dirs   *lru.Cache[tree.Ino, tree.Link]
 	budget int
 	got    int64 // entries that the last call brought
 }
 
 func (w *walkState) init() {
-	w.dirs, w.budget = newLRU[tree.Ino, tree.Link](maxKnownDirs, nil), firstListBudget
+	w.dirs, w.budget = lru.New[tree.Ino, tree.Link](maxKnownDirs), firstListBudget
 }
 
 func (w *walkState) saw(dir *tree.Entry) {

@@ -5,9 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"farsnap/internal/block"
+	"farsnap/internal/lru"
 	"farsnap/internal/site"
 	"farsnap/internal/tree"
 	"farsnap/internal/wire/pb"
@@ -99,10 +98,10 @@ type fileState struct {
 // fileStates tracks the files of several blocks that are being read.
 type fileStates struct {
 	mu     sync.Mutex
-	states *simplelru.LRU[tree.Ino, *fileState]
+	states *lru.Cache[tree.Ino, *fileState]
 }
 
-func (f *fileStates) init() { f.states = newLRU[tree.Ino, *fileState](maxTracked, nil) }
+func (f *fileStates) init() { f.states = lru.New[tree.Ino, *fileState](maxTracked) }
 
 func (f *fileStates) getLocked(ino tree.Ino) *fileState {
 	state, found := f.states.Get(ino)

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"farsnap/internal/lru"
 	"farsnap/internal/tree"
 	"farsnap/internal/wire/pb"
 )
@@ -81,7 +82,7 @@ func (v *View) looksAhead() bool {
 
 // plan turns misses into fetches of whole regions, until the view closes.
 func (v *View) plan() {
-	all := newLRU[tree.Ino, *region](maxRegions, nil)
+	all := lru.New[tree.Ino, *region](maxRegions)
 	for {
 		var m miss
 		select {

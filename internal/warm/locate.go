@@ -5,11 +5,11 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/agent/fusefs"
 	"farsnap/internal/agent/mounts"
+	"farsnap/internal/lru"
 )
 
 // maxLocalPaths bounds the local paths whose kind a locator remembers.
@@ -22,14 +22,14 @@ type mount struct{ view, root string }
 type locator struct {
 	mounts map[string]mount // by mount point
 	here   string           // empty if the working directory is gone
-	local  *simplelru.LRU[string, string]
+	local  *lru.Cache[string, string]
 }
 
 func newLocator() (*locator, error) {
 	table, err := mounts.Read()
 	l := &locator{mounts: map[string]mount{}}
 	l.here, _ = unix.Getwd()
-	l.local, _ = simplelru.NewLRU[string, string](maxLocalPaths, nil)
+	l.local = lru.New[string, string](maxLocalPaths)
 	for id, m := range table {
 		if view := table.View(id); view != "" && isVisible(m.Mountpoint, id) {
 			l.mounts[m.Mountpoint] = mount{view, strings.TrimPrefix(m.Root, "/"+fusefs.Top)}
