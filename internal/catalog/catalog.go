@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"runtime"
 	"slices"
 	"sync"
@@ -39,6 +40,8 @@ var (
 type Options struct {
 	CacheSize int64  // of Pebble's blocks; 256 MiB if zero
 	FS        vfs.FS // the real disk if nil
+
+	manifestBytes int64 // for tests
 }
 
 // maxWorkers bounds the memory that a bulk job's buffers take.
@@ -74,19 +77,38 @@ type Catalog struct {
 	snapshots []tree.Snapshot // a copy of the stored list; replaced, never altered
 }
 
-// Open opens the catalog in dir, or makes an empty one. If the error is
-// ErrCorrupt, remove dir and open it again.
-func Open(dir string, options Options) (*Catalog, error) {
+func newCatalog(dir string, options Options) *Catalog {
 	options.CacheSize = cmp.Or(options.CacheSize, 256<<20)
-	c := &Catalog{
+	return &Catalog{
 		dir: dir, fs: cmp.Or(options.FS, vfs.Default), options: options,
 		writing: make(chan struct{}, 1), sweeping: make(chan struct{}, 1),
 	}
+}
+
+// Open opens the catalog in dir, or makes an empty one. One that is too damaged
+// to open is ErrCorrupt.
+func Open(dir string, options Options) (*Catalog, error) {
+	c := newCatalog(dir, options)
 	if err := CheckFormat(c.fs, dir); err != nil {
 		return nil, err
 	}
 	if err := c.open(); err != nil {
 		return nil, fmt.Errorf("open the catalog in %s: %w", dir, err)
+	}
+	return c, nil
+}
+
+// OpenOrEmpty is Open for a daemon that can fetch its catalog again: one that is
+// too damaged to open is wiped.
+func OpenOrEmpty(dir string, options Options) (*Catalog, error) {
+	c, err := Open(dir, options)
+	if !errors.Is(err, ErrCorrupt) {
+		return c, err
+	}
+	slog.Error("the catalog is damaged; dropping it, to fetch it again", "error", err)
+	c = newCatalog(dir, options)
+	if err := c.Wipe(); err != nil {
+		return nil, err
 	}
 	return c, nil
 }
@@ -97,7 +119,7 @@ func (c *Catalog) open() error {
 		return err
 	}
 	snapshots, err := c.readSnapshots(db)
-	if err != nil {
+	if err = cmp.Or(db.checkSequence(), err); err != nil {
 		_ = db.Close()
 		return err
 	}

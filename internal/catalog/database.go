@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,6 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"farsnap/internal/durable"
 )
 
 const (
@@ -69,22 +72,17 @@ func (c *Catalog) openDatabase() (*database, error) {
 	return &database{db, c.pebbleOptions(), options.MakeWriterOptions(0, db.TableFormat())}, nil
 }
 
-// removeDatabase moves the database into the scratch directory before deleting
-// it, so that a crash leaves all of it or none.
+// removeDatabase makes the database the scratch directory, which the next opening
+// empties. So a crash leaves all of it or none.
 func (c *Catalog) removeDatabase() error {
-	doomed := c.scratchPath()
-	if err := c.fs.Rename(c.fs.PathJoin(c.dir, formatDir), doomed); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	scratch := c.fs.PathJoin(c.dir, scratchDir)
+	if err := c.fs.RemoveAll(scratch); err != nil {
 		return err
 	}
-	return syncDir(c.fs, c.dir)
-}
-
-func syncDir(disk vfs.FS, path string) error {
-	dir, err := disk.OpenDir(path)
-	if err != nil {
+	if err := c.fs.Rename(c.fs.PathJoin(c.dir, formatDir), scratch); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.SyncDirWith(c.fs.OpenDir, c.dir)
 }
 
 // pebbleFS makes up for what Pebble leaves out.
@@ -101,7 +99,7 @@ func (o *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	// Pebble creates a manifest and the marker that names it with no directory sync
 	// in between, so a power loss could keep the marker alone.
 	if strings.HasPrefix(o.PathBase(name), "marker.") {
-		if err := syncDir(o.FS, o.PathDir(name)); err != nil {
+		if err := durable.SyncDirWith(o.OpenDir, o.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}
@@ -137,6 +135,7 @@ func (c *Catalog) pebbleOptions() *pebble.Options {
 		FS:                         disk,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		Logger:                     logger{},
+		MaxManifestFileSize:        cmp.Or(c.options.manifestBytes, manifestBytes),
 		MaxOpenFiles:               8192,
 		MemTableSize:               16 << 20,
 		L0StopWritesThreshold:      64,

@@ -19,3 +19,9 @@ func (c *Catalog) Arriving(fn func()) {
 	fn()
 	c.editSnapshots(func(list []tree.Snapshot) []tree.Snapshot { return append(list, newest) })
 }
+
+// RotatingOften has Pebble begin a new manifest every few edits.
+func (o Options) RotatingOften() Options {
+	o.manifestBytes = 1
+	return o
+}

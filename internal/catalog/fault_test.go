@@ -24,6 +24,13 @@ import (
 
 func TestPowerLossAtEveryStep(t *testing.T) {
 	t.Parallel()
+	options := catalog.Options{CacheSize: 1 << 20}
+	t.Run("one manifest", func(t *testing.T) { losePowerAtEveryStep(t, options) })
+	t.Run("many manifests", func(t *testing.T) { losePowerAtEveryStep(t, options.RotatingOften()) })
+}
+
+func losePowerAtEveryStep(t *testing.T, options catalog.Options) {
+	t.Parallel()
 	type crash struct {
 		disk     *vfs.MemFS
 		promised []*catalogtest.State
@@ -40,7 +47,7 @@ func TestPowerLossAtEveryStep(t *testing.T) {
 		defer mu.Unlock()
 		promised = states
 	}
-	watched := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	options.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			mu.Lock()
 			defer mu.Unlock()
@@ -48,7 +55,8 @@ func TestPowerLossAtEveryStep(t *testing.T) {
 		}
 		return nil
 	}))
-	c := open(t, watched)
+	c, err := catalog.Open("catalog", options)
+	require.NoError(t, err)
 	model := catalogtest.New(1)
 	var s []*catalogtest.State
 	fold := func(mode catalog.Mode) {
@@ -61,7 +69,8 @@ func TestPowerLossAtEveryStep(t *testing.T) {
 		fold(catalog.Changes)
 	}
 	require.NoError(t, c.Close())
-	c = open(t, watched)
+	c, err = catalog.Open("catalog", options)
+	require.NoError(t, err)
 	promise(s[1], s[3], s[4])
 	require.NoError(t, c.Reclaim(ctx, func(k tree.Snapshot) bool { return k == s[1].Snapshot || k == s[3].Snapshot }))
 	promise(s[1], s[3])

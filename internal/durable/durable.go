@@ -66,8 +66,14 @@ func Load(path string, format int, state any) error {
 }
 
 // SyncDir makes a directory's names durable.
-func SyncDir(path string) error {
-	dir, err := os.Open(path)
+func SyncDir(path string) error { return SyncDirWith(os.Open, path) }
+
+// SyncDirWith is SyncDir on another file system, such as a test's that can lose power.
+func SyncDirWith[F interface {
+	Sync() error
+	Close() error
+}](open func(string) (F, error), path string) error {
+	dir, err := open(path)
 	if err != nil {
 		return err
 	}

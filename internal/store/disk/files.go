@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/durable"
 )
 
 // alignment is what O_DIRECT asks of buffers, offsets and lengths.
@@ -45,13 +47,7 @@ func (d *Disk) readFile(name string, limit int64) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(f, limit))
 }
 
-func (d *Disk) syncDir(dir string) error {
-	f, err := d.opts.FS.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
+func (d *Disk) syncDir(dir string) error { return durable.SyncDirWith(d.opts.FS.OpenDir, dir) }
 
 // bypassCache asks for O_DIRECT. A file system without it refuses, and its
 // writes then go through the page cache, which is only slower.
