@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/block"
+	"farsnap/internal/durable"
 	"farsnap/internal/pki"
 	"farsnap/internal/site"
 	"farsnap/internal/wire"
@@ -27,6 +28,14 @@ import (
 
 func mixed() []block.ID { return slices.Concat(files(300, 2000), files(3, 1280<<10)) }
 
+// mustServe requires that n itself answers with every block.
+func (n *node) mustServe(t *testing.T, ids []block.ID) {
+	t.Helper()
+	got, err := n.readFrom(n.r.ctx, waited, "job", ids)
+	require.NoError(t, err)
+	assert.Equal(t, len(ids), got)
+}
+
 func TestWhatWasReadSurvivesPowerLossWithNobodyToAsk(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0, 1)
@@ -34,9 +43,7 @@ func TestWhatWasReadSurvivesPowerLossWithNobodyToAsk(t *testing.T) {
 	n.fs = fs
 	require.NoError(t, fs.MkdirAll(n.cfg.Node.Dir, 0o700))
 	for dir := n.cfg.Node.Dir; dir != "/"; dir = fs.PathDir(dir) {
-		parent, err := fs.OpenDir(fs.PathDir(dir))
-		require.NoError(t, err)
-		require.NoError(t, parent.Sync())
+		require.NoError(t, durable.SyncDirWith(fs.OpenDir, fs.PathDir(dir)))
 	}
 	n.start()
 
@@ -58,9 +65,8 @@ func TestWhatWasReadSurvivesPowerLossWithNobodyToAsk(t *testing.T) {
 	r.wan.Cut()
 	r.stopControl()
 	n.start()
-	got, err := n.readFrom(r.ctx, waited, "job", seen)
-	require.NoError(t, err)
-	assert.Equal(t, 350, got)
+	assert.Len(t, seen, 350)
+	n.mustServe(t, seen)
 
 	var cold sync.WaitGroup
 	cold.Go(func() { r.read("job", files(1, 10)) })
@@ -84,9 +90,7 @@ func TestDamageIsMendedOnTheFirstRead(t *testing.T) {
 				n.spoil(pattern)
 			}
 			n.start()
-			got, err := n.readFrom(r.ctx, waited, "job", ids)
-			require.NoError(t, err)
-			assert.Equal(t, len(ids), got)
+			n.mustServe(t, ids)
 			assert.NotEmpty(t, n.Report().Problems)
 			if !slices.Contains(patterns, "*.seg") {
 				assert.EqualValues(t, len(ids), r.reads.Load(), "a damaged index costs no fetch")
@@ -95,8 +99,8 @@ func TestDamageIsMendedOnTheFirstRead(t *testing.T) {
 	}
 }
 
-func TestVerifyRepairsFromTheSecondCopy(t *testing.T) {
-	t.Parallel()
+// spoilOneOfTwoCopies returns a rig with no link, its damaged store, and the blocks.
+func spoilOneOfTwoCopies(t *testing.T) (*rig, *node, []block.ID) {
 	r := newRig(t, 2, 2)
 	n, ids := r.nodes[0], mixed()
 	r.read("job", ids)
@@ -104,6 +108,12 @@ func TestVerifyRepairsFromTheSecondCopy(t *testing.T) {
 	r.settle()
 	r.wan.Cut()
 	n.spoil("*.seg")
+	return r, n, ids
+}
+
+func TestVerifyRepairsFromTheSecondCopy(t *testing.T) {
+	t.Parallel()
+	r, n, ids := spoilOneOfTwoCopies(t)
 	audit := func() (last *pb.StoreAudit) {
 		stream, err := n.rpc.Verify(r.ctx, &pb.Empty{})
 		require.NoError(t, err)
@@ -170,10 +180,7 @@ func TestBadRepliesFromAStoreAreIgnored(t *testing.T) {
 		server.Register(&pb.Store_ServiceDesc, impostor{}, wire.Access{"Greet": {pki.Store}, "Read": {pki.Store}})
 	}))
 	r.eventually("the impostor", func() bool { return n.roster.Load().others()[0].run.Load() == 1 })
-	ids := files(100, 900)
-	got, err := n.readFrom(r.ctx, waited, "job", ids)
-	require.NoError(t, err)
-	assert.Equal(t, len(ids), got)
+	n.mustServe(t, files(100, 900))
 }
 
 func TestPausedStoreIsAskedOnce(t *testing.T) {
@@ -184,9 +191,7 @@ func TestPausedStoreIsAskedOnce(t *testing.T) {
 	silent, err := net.Listen("tcp", paused.cfg.Node.Listen)
 	require.NoError(t, err)
 	defer silent.Close()
-	got, err := n.readFrom(r.ctx, waited, "job", files(40, 10))
-	require.NoError(t, err)
-	assert.Equal(t, 40, got)
+	n.mustServe(t, files(40, 10))
 	assert.True(t, n.roster.Load().others()[0].slow.Load(), "later fetches leave it out")
 }
 
@@ -239,13 +244,7 @@ func TestEvictAndReclaimFreeTheDisk(t *testing.T) {
 
 func TestDamageThatNoReaderMetIsMendedToo(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2, 2)
-	n, ids := r.nodes[0], mixed()
-	r.read("job", ids)
-	r.awaitTwoCopies(ids)
-	r.settle()
-	r.wan.Cut()
-	n.spoil("*.seg")
+	r, n, ids := spoilOneOfTwoCopies(t)
 	for _, id := range ids {
 		n.disk.Get(id) // as copying and tidying do
 	}
