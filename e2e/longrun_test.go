@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"flag"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -18,7 +19,9 @@ import (
 	"farsnap/internal/lab/labtest"
 )
 
-// BenchmarkManySnapshots prints disk use and listing time as 2,000 snapshots each
+var manySnapshots = flag.Int("snapshots", 2000, "how many BenchmarkManySnapshots takes")
+
+// BenchmarkManySnapshots prints disk use and listing time as snapshots each
 // overwrite 1% of the files. A job starts every 20, and five are alive.
 func BenchmarkManySnapshots(b *testing.B) {
 	const dirs, files, every, alive = 100, 20_000, 20, 5
@@ -32,7 +35,7 @@ func BenchmarkManySnapshots(b *testing.B) {
 		write(file, 0)
 	}
 	l := labtest.Up(b, lab.Options{Btrfs: new(btrfs.Config()), Catalogs: 1, Stores: 1, Workers: 1, Interval: config.Duration(time.Hour)})
-	for round := 1; round <= 2000; round++ {
+	for round := 1; round <= *manySnapshots; round++ {
 		for range files / 100 {
 			write(rand.N(files), round)
 		}
