@@ -37,6 +37,15 @@ func Span(dst []ID, file tree.Stub, from, to int64) []ID {
 	return dst
 }
 
+// Cut splits ids after the block with which their length reaches n bytes.
+func Cut(ids []ID, n int) (first, rest []ID) {
+	i := 0
+	for ; i < len(ids) && n > 0; i++ {
+		n -= ids[i].Len()
+	}
+	return ids[:i], ids[i:]
+}
+
 // Offset returns where the block starts in its file.
 func (id ID) Offset() int64 { return id.Index * Size }
 

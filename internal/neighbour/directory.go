@@ -1,9 +1,6 @@
 // Package neighbour lets workers pass popular blocks to each other. A catalog node
 // puts them in small groups. Within a group each block has one keeper, chosen by
-// rendezvous hashing, which reads it from a store once and serves it to the rest.
-//
-// A keeper sends only blocks that are hydrated, and gives no verdicts. Whatever it
-// leaves out, for any reason, the reader asks of the stores.
+// rendezvous hashing, which relays it to the rest.
 package neighbour
 
 import (

@@ -22,7 +22,7 @@ type Ask struct {
 	Job   string
 	// HydratedOnly fetches nothing, and reports what is lacking as Missing.
 	HydratedOnly bool
-	// Popular says that other workers read these blocks too, so neighbours are asked first.
+	// Popular says that other workers read these blocks too, so a relay is asked first.
 	Popular bool
 }
 
@@ -38,11 +38,11 @@ type Outcome struct {
 // error, every block has been delivered or is listed in the outcome.
 func (s *Site) Read(ctx context.Context, ask Ask, ids []block.ID, deliver func(block.Frame)) (Outcome, error) {
 	e := errand{site: s, ask: ask, deliver: deliver}
-	return e.run(ctx, e.askNeighbours(ctx, ids))
+	return e.run(ctx, e.askRelays(ctx, ids))
 }
 
-// ReadStores is Read without the neighbours, for a worker that serves them.
-func (s *Site) ReadStores(ctx context.Context, ask Ask, ids []block.ID, deliver func(block.Frame)) (Outcome, error) {
+// ReadOwners is Read without relays, for a relay itself.
+func (s *Site) ReadOwners(ctx context.Context, ask Ask, ids []block.ID, deliver func(block.Frame)) (Outcome, error) {
 	e := errand{site: s, ask: ask, deliver: deliver}
 	return e.run(ctx, ids)
 }
@@ -156,7 +156,7 @@ func (e *errand) collect(ctx context.Context, l *layout, owner *peer, owed *debt
 }
 
 // detour reads what it can from the second copies. For one that isn't made yet, the
-// owner hydrates the block and the second holder then relays it: the owner sends it
+// owner hydrates the block and the second holder then passes it on: the owner sends it
 // once for all readers, and is still the only one to use the link. An error is the
 // owner's. A second holder that is slow too is used only in a race with the owner.
 func (e *errand) detour(ctx context.Context, l *layout, owner *peer, owed *debt, racing bool) error {

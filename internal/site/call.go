@@ -58,6 +58,7 @@ type call struct {
 	among        []*peer // with which its pace is compared
 	withFrames   bool
 	hydratedOnly bool
+	relayed      bool
 	// framesOnly ignores the rest of the replies: the owner has the last word.
 	framesOnly bool
 	// late is called once if the peer turns out to be slow, and never after run.
@@ -76,7 +77,7 @@ func (c *call) run(ctx context.Context, owed *debt, ids []block.ID) error {
 	if c.withFrames {
 		open = pb.StoreClient.Read
 	}
-	request := &pb.BlockRequest{Ids: block.PackIDs(ids), Class: c.ask.Class, Job: c.ask.Job, HydratedOnly: c.hydratedOnly}
+	request := &pb.BlockRequest{Ids: block.PackIDs(ids), Class: c.ask.Class, Job: c.ask.Job, HydratedOnly: c.hydratedOnly, Relay: c.relayed}
 	stream, err := open(pb.NewStoreClient(c.to.conn), ctx, request)
 	reply := &pb.BlockReply{}
 	lent := &wire.Lent{Message: reply, Field: pb.FramesField}

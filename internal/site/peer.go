@@ -51,6 +51,7 @@ type peer struct {
 	// wait is how long its replies with blocks have lately taken; zero if unknown.
 	wait      atomic.Int64
 	slowUntil atomic.Pointer[time.Time]
+	relaying  atomic.Int32 // calls under way
 }
 
 func (s *Site) peer(address string, role pki.Role) *peer {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/config"
@@ -41,6 +42,7 @@ type Site struct {
 	// wait is how long replies with blocks have lately taken, from any peer.
 	wait atomic.Int64
 
+	pieces     *semaphore.Weighted // that stores are relaying
 	neighbours atomic.Pointer[neighbours]
 	popular    *lru.Cache[tree.Ino, time.Time] // when a store last said so
 
@@ -54,6 +56,7 @@ type layout struct {
 	catalogs []*peer
 	stores   []*peer // those that own blocks, as ring numbers them
 	ring     place.Ring
+	shuffled []*peer // the stores, in the order in which this process takes them as relays
 	replaced chan struct{}
 }
 
@@ -63,7 +66,7 @@ func Connect(id *wire.Identity, catalogs []string) (*Site, error) {
 	if len(catalogs) == 0 {
 		return nil, errors.New("destination.catalogs is empty; list the addresses of the catalog nodes")
 	}
-	s := &Site{id: id, seeds: catalogs, spread: rand.IntN(1 << 20), peers: map[peerKey]*peer{}}
+	s := &Site{id: id, seeds: catalogs, spread: rand.IntN(1 << 20), peers: map[peerKey]*peer{}, pieces: semaphore.NewWeighted(piecesOut)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.layout.Store(s.arrange(nil))
 	s.neighbours.Store(&neighbours{})
@@ -178,7 +181,10 @@ func (s *Site) arrange(site *pb.Site) *layout {
 			l.stores = append(l.stores, s.peer(m.Address, pki.Store))
 		}
 	}
-	l.ring = place.NewRing(names)
+	l.ring, l.shuffled = place.NewRing(names), slices.Clone(l.stores)
+	rand.New(rand.NewPCG(uint64(s.spread), 0)).Shuffle(len(l.shuffled), func(i, j int) {
+		l.shuffled[i], l.shuffled[j] = l.shuffled[j], l.shuffled[i]
+	})
 	return l
 }
 

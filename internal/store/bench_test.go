@@ -41,7 +41,7 @@ func BenchmarkHotRead(b *testing.B) {
 		}
 		run("store alone", func() func([]block.ID) {
 			return func(ids []block.ID) {
-				c := n.newCall(waited, "c", func(r *reply) error { r.Buffers(); return nil })
+				c := n.newCall(waited, "c", func(r *pb.Reply) error { r.Buffers(); return nil })
 				c.withFrames = true
 				assert.NoError(b, c.run(r.ctx, ids))
 			}

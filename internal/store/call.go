@@ -40,9 +40,9 @@ type call struct {
 	jobHash      uint32 // zero for the stores' own calls, which say nothing of use
 	withFrames   bool
 	hydratedOnly bool
-	send         func(*reply) error // may not keep the reply itself
+	send         func(*pb.Reply) error // may not keep the reply itself
 
-	out     reply
+	out     pb.Reply
 	flushed time.Time         // zero until the call has done something slow
 	cold    [sizes][]block.ID // not hydrated, and not yet in a flight
 	joined  []*flight
@@ -63,7 +63,7 @@ type arrival struct {
 	err    error
 }
 
-func (s *Store) newCall(class pb.Class, job string, send func(*reply) error) *call {
+func (s *Store) newCall(class pb.Class, job string, send func(*pb.Reply) error) *call {
 	c := &call{s: s, class: class, job: job, send: send}
 	if job != "" {
 		c.jobHash = uint32(xxh3.HashString(job)) | 1
@@ -88,13 +88,13 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 		case found:
 			hit++
 		case c.hydratedOnly:
-			c.out.fields().Missing = id.Append(c.out.fields().Missing)
+			c.out.Fields().Missing = id.Append(c.out.Fields().Missing)
 		default:
 			missed++
 			c.miss(id)
-			c.out.fields().ColdBytes += int64(id.Len())
+			c.out.Fields().ColdBytes += int64(id.Len())
 		}
-		if c.out.bytes >= replyBytes || slow && c.overdue() {
+		if c.out.Full() || slow && c.overdue() {
 			c.join()
 			if err := c.flush(); err != nil {
 				return err
@@ -106,7 +106,7 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 			return err
 		}
 	}
-	if c.out.empty() {
+	if c.out.Empty() {
 		return nil
 	}
 	return c.flush()
@@ -119,7 +119,7 @@ func (c *call) answer(id block.ID, expected int) (found, slow bool) {
 		use, ok := c.s.disk.Has(id)
 		if ok {
 			c.note(id, use)
-			c.out.fields().DoneBytes += int64(id.Len())
+			c.out.Fields().DoneBytes += int64(id.Len())
 		}
 		return ok, slow
 	} else if slow {
@@ -133,13 +133,13 @@ func (c *call) answer(id block.ID, expected int) (found, slow bool) {
 		e.setUse(use)
 	}
 	if !c.withFrames {
-		c.out.fields().DoneBytes += int64(id.Len())
+		c.out.Fields().DoneBytes += int64(id.Len())
 		return true, slow
 	}
-	if e.hit() && id.Stub.Size >= popularSize && !slices.Contains(c.out.rest.GetPopular(), uint64(id.Stub.Ino)) {
-		c.out.fields().Popular = append(c.out.fields().Popular, uint64(id.Stub.Ino))
+	if e.hit() && id.Stub.Size >= popularSize && !slices.Contains(c.out.Rest.GetPopular(), uint64(id.Stub.Ino)) {
+		c.out.Fields().Popular = append(c.out.Fields().Popular, uint64(id.Stub.Ino))
 	}
-	c.out.add(e.buffer, expected)
+	c.out.Add(e.buffer, expected)
 	return true, slow
 }
 
@@ -163,9 +163,9 @@ func (c *call) overdue() bool {
 }
 
 func (c *call) flush() error {
-	c.s.counts.add(servedBytes, c.out.bytes)
+	c.s.counts.add(servedBytes, c.out.Bytes)
 	err := c.send(&c.out)
-	c.out = reply{}
+	c.out = pb.Reply{}
 	if !c.flushed.IsZero() {
 		c.flushed = time.Now()
 	}
@@ -176,7 +176,7 @@ func (c *call) flush() error {
 func (c *call) await(ctx context.Context) error {
 	beat := time.NewTicker(pb.Heartbeat)
 	defer beat.Stop()
-	for due := c.out.bytes > 0; c.unfinished(); {
+	for due := c.out.Bytes > 0; c.unfinished(); {
 		if due {
 			if err := c.flush(); err != nil {
 				return err
@@ -191,7 +191,7 @@ func (c *call) await(ctx context.Context) error {
 			if err := c.collect(); err != nil {
 				return err
 			}
-			due = c.out.bytes > 0 // Progress without frames can wait for the beat.
+			due = c.out.Bytes > 0 // Progress without frames can wait for the beat.
 		}
 		c.join()
 	}
@@ -213,26 +213,26 @@ func (c *call) collect() error {
 	c.join()
 	for i, a := range arrived {
 		if a.pulled > 0 {
-			c.out.fields().PulledBytes += int64(a.id.Len())
-			c.out.fields().PulledWireBytes += int64(a.pulled)
+			c.out.Fields().PulledBytes += int64(a.id.Len())
+			c.out.Fields().PulledWireBytes += int64(a.pulled)
 		}
 		switch {
 		case errors.Is(a.err, link.ErrGone):
-			c.out.fields().Gone = a.id.Append(c.out.fields().Gone)
+			c.out.Fields().Gone = a.id.Append(c.out.Fields().Gone)
 		case errors.Is(a.err, link.ErrSourceRead):
-			c.out.fields().Failed = a.id.Append(c.out.fields().Failed)
+			c.out.Fields().Failed = a.id.Append(c.out.Fields().Failed)
 		case a.err != nil:
 			return status.Errorf(codes.Unavailable, "store %q: %v", c.s.name, a.err)
 		case !c.withFrames:
-			c.out.fields().DoneBytes += int64(a.id.Len())
+			c.out.Fields().DoneBytes += int64(a.id.Len())
 		case a.frame != nil:
-			c.out.add(mem.SliceBuffer(a.frame), len(arrived)-i)
+			c.out.Add(mem.SliceBuffer(a.frame), len(arrived)-i)
 		default:
 			if found, _ := c.answer(a.id, len(arrived)-i); !found {
 				c.miss(a.id)
 			}
 		}
-		if c.out.bytes >= replyBytes {
+		if c.out.Full() {
 			if err := c.flush(); err != nil {
 				return err
 			}
@@ -308,10 +308,10 @@ func (c *call) leave() {
 
 // obtain hydrates blocks for the store's own purposes, and returns those that
 // can't be had. Send, if there is one, gets the replies.
-func (s *Store) obtain(ctx context.Context, ids []block.ID, send func(*reply) error) (lacking []block.ID, err error) {
+func (s *Store) obtain(ctx context.Context, ids []block.ID, send func(*pb.Reply) error) (lacking []block.ID, err error) {
 	var packed []byte
-	c := s.newCall(pb.Class_CLASS_BACKGROUND, "", func(r *reply) error {
-		packed = slices.Concat(packed, r.rest.GetGone(), r.rest.GetFailed())
+	c := s.newCall(pb.Class_CLASS_BACKGROUND, "", func(r *pb.Reply) error {
+		packed = slices.Concat(packed, r.Rest.GetGone(), r.Rest.GetFailed())
 		if send == nil {
 			return nil
 		}

@@ -39,12 +39,12 @@ type flight struct {
 	waiters []*call   // some may have left
 	waiting int
 
-	fetch   *link.Fetch
-	relays  []*relay
-	refusal error // the source's answer, while other stores are yet to give theirs
-	unsure  bool  // a likely holder hasn't answered
-	asking  bool
-	askedAt time.Time
+	fetch     *link.Fetch
+	referrals []*referral
+	refusal   error // the source's answer, while other stores are yet to give theirs
+	unsure    bool  // a likely holder hasn't answered
+	asking    bool
+	askedAt   time.Time
 }
 
 // join moves the call's cold blocks into flights, as far as the windows allow.
@@ -135,7 +135,7 @@ func (fs *flights) removeLocked(f *flight) {
 	if f.fetch != nil {
 		f.fetch.Cancel()
 	}
-	for _, r := range f.relays {
+	for _, r := range f.referrals {
 		if r.flights--; r.flights == 0 {
 			r.cancel()
 		}

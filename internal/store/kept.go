@@ -23,7 +23,7 @@ import (
 const repairTimeout = time.Minute
 
 // keep hydrates and labels blocks on this store.
-func (s *Store) keep(ctx context.Context, claim disk.Claim, ids []block.ID, send func(*reply) error) error {
+func (s *Store) keep(ctx context.Context, claim disk.Claim, ids []block.ID, send func(*pb.Reply) error) error {
 	for {
 		missing, err := s.disk.Label(claim, ids)
 		if err != nil {

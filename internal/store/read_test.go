@@ -94,7 +94,7 @@ func TestLastWaiterLeavingEndsTheFetch(t *testing.T) {
 	ids := files(50, 5000)
 	ctx, leave := context.WithCancel(r.ctx)
 	go func() { _, _ = r.nodes[0].readFrom(ctx, waited, "job", ids) }()
-	r.eventually("fetches and relays", func() bool { return r.total((*pb.StoreReport).GetFetches) > 50 })
+	r.eventually("fetches and referrals", func() bool { return r.total((*pb.StoreReport).GetFetches) > 50 })
 	leave()
 	r.eventually("no fetches", func() bool { return r.total((*pb.StoreReport).GetFetches) == 0 })
 	r.wan.Heal()
@@ -107,7 +107,7 @@ func TestLateJoinerDoesNotFetchAgain(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1)
 	ids, sent := files(1, 5000), 0
-	late := r.nodes[0].newCall(waited, "late", func(r *reply) error { sent += r.bytes; return nil })
+	late := r.nodes[0].newCall(waited, "late", func(r *pb.Reply) error { sent += r.Bytes; return nil })
 	late.withFrames = true
 	late.miss(ids[0])
 	r.read("early", ids)

@@ -155,7 +155,7 @@ func (s *Store) run() uint64 { return s.firstRun + 2*uint64(s.disk.Stats().Damag
 // greet follows another store's health until ctx ends.
 func (s *Store) greet(ctx context.Context, p *peer) {
 	for ok := true; ok; ok = monitor.Sleep(ctx, s.timing.tick) {
-		attempt, cancel := context.WithTimeout(ctx, relayPatience)
+		attempt, cancel := context.WithTimeout(ctx, referralPatience)
 		greeting, err := p.client.Greet(attempt, &pb.Empty{})
 		cancel()
 		if p.setUp(ctx, err == nil); err == nil {

@@ -17,21 +17,21 @@ const (
 	// askPatience is how long a silent store can delay a fetch that a reader is
 	// blocked on. It is then left out of those until it answers a greeting.
 	askPatience = 250 * time.Millisecond
-	// relayPatience is for calls that are worth waiting for. They have heartbeats.
-	relayPatience = 4 * pb.Heartbeat
+	// referralPatience is for calls that are worth waiting for. They have heartbeats.
+	referralPatience = 4 * pb.Heartbeat
 	// A flight that has waited this many ticks is put to all stores.
 	stalledTicks = 4
 )
 
-// relay is a call to the owner of some flights' blocks, which ends with the last
+// referral is a call to the owner of some flights' blocks, which ends with the last
 // of them.
-type relay struct {
+type referral struct {
 	flights int // guarded by flights.mu
 	cancel  context.CancelFunc
 }
 
 // seek sets flights going. A block whose owner is another store, and alive, is
-// asked of that store, so that there is one fetch. Relays go only up a block's
+// asked of that store, so that there is one fetch. Referrals go only up a block's
 // order, which is the same everywhere, so they can't form a cycle.
 func (s *Store) seek(all []*flight, class pb.Class, job string) {
 	if len(all) == 0 {
@@ -46,28 +46,28 @@ func (s *Store) seek(all []*flight, class pb.Class, job string) {
 	for owner, flights := range byOwner {
 		s.spawn(func() {
 			if owner != nil {
-				s.relay(owner, flights, class, job)
+				s.refer(owner, flights, class, job)
 			}
 			s.seekHere(undecided(flights), class)
 		})
 	}
 }
 
-func (s *Store) relay(owner *peer, flights []*flight, class pb.Class, job string) {
+func (s *Store) refer(owner *peer, flights []*flight, class pb.Class, job string) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	r := &relay{cancel: cancel}
+	r := &referral{cancel: cancel}
 	s.flights.mu.Lock()
 	flights = undecided(flights)
 	for _, f := range flights {
-		f.relays = append(f.relays, r)
+		f.referrals = append(f.referrals, r)
 		if f.class > class {
 			class, job = f.class, f.job
 		}
 	}
 	r.flights = len(flights)
 	s.flights.mu.Unlock()
-	_ = s.readPeer(ctx, owner, flights, &pb.BlockRequest{Class: class, Job: job}, relayPatience)
+	_ = s.readPeer(ctx, owner, flights, &pb.BlockRequest{Class: class, Job: job}, referralPatience)
 }
 
 // seekHere asks the likely holders, and then the source.
@@ -184,7 +184,7 @@ func (s *Store) ask(flights []*flight, choose func(block.ID) []*peer, hurried bo
 	var calls sync.WaitGroup
 	for p, flights := range byPeer {
 		// A store that is still handing over may have the only copies of very many.
-		patience := relayPatience
+		patience := referralPatience
 		if hurried && p.settled.Load() {
 			patience = askPatience
 		}
@@ -221,7 +221,7 @@ func (s *Store) readPeer(ctx context.Context, p *peer, flights []*flight, reques
 			return err
 		}
 		err = receive(stream, func(reply *pb.BlockReply) error {
-			silence.Reset(relayPatience)
+			silence.Reset(referralPatience)
 			s.counts.add(peerBytes, len(reply.Frames))
 			frames, err := parseFrames(reply.Frames)
 			for _, frame := range frames {

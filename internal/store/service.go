@@ -46,27 +46,22 @@ func (v service) Hydrate(request *pb.BlockRequest, stream pb.Store_HydrateServer
 }
 
 func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, withFrames bool) error {
-	ids, err := requestedIDs(request.Ids)
+	ids, err := pb.RequestedIDs(request.Ids)
 	if err != nil {
 		return err
 	}
 	if request.Class < pb.Class_CLASS_BACKGROUND || request.Class > pb.Class_CLASS_WAITED || len(request.Job) > maxJobLength {
 		return status.Errorf(codes.InvalidArgument, "a request for blocks needs a class of reads, and a job name of at most %d bytes", maxJobLength)
 	}
-	c := v.s.newCall(request.Class, request.Job, func(r *reply) error { return stream.SendMsg(r) })
+	if request.Relay && withFrames {
+		return v.s.relay.Read(stream.Context(), request.Job, ids, func(r *pb.Reply) error {
+			v.s.counts.add(servedBytes, r.Bytes)
+			return stream.SendMsg(r)
+		})
+	}
+	c := v.s.newCall(request.Class, request.Job, func(r *pb.Reply) error { return stream.SendMsg(r) })
 	c.withFrames, c.hydratedOnly = withFrames, request.HydratedOnly
 	return c.run(stream.Context(), ids)
-}
-
-func requestedIDs(packed []byte) ([]block.ID, error) {
-	if len(packed) > pb.MaxCallBlocks*block.IDSize {
-		return nil, status.Errorf(codes.InvalidArgument, "a call may name at most %d blocks", pb.MaxCallBlocks)
-	}
-	ids, err := block.UnpackIDs(packed)
-	if err != nil {
-		return nil, status.Error(codes.InvalidArgument, "the request names a block that no file can have")
-	}
-	return ids, nil
 }
 
 // Evict reports the most that any one store dropped, which is exact when the
@@ -94,7 +89,7 @@ func (v service) Evict(ctx context.Context, request *pb.BlockRequest) (*pb.Block
 }
 
 func (v service) Drop(_ context.Context, request *pb.BlockRequest) (*pb.BlockReply, error) {
-	ids, err := requestedIDs(request.Ids)
+	ids, err := pb.RequestedIDs(request.Ids)
 	dropped := &pb.BlockReply{}
 	for _, id := range v.s.disk.Remove(ids) {
 		dropped.DoneBytes += int64(id.Len())
@@ -140,7 +135,7 @@ func parseFrames(rest []byte) (frames []block.Frame, err error) {
 }
 
 func (v service) Keep(request *pb.KeepRequest, stream pb.Store_KeepServer) error {
-	ids, err := requestedIDs(request.Ids)
+	ids, err := pb.RequestedIDs(request.Ids)
 	if err != nil {
 		return err
 	}
@@ -148,7 +143,7 @@ func (v service) Keep(request *pb.KeepRequest, stream pb.Store_KeepServer) error
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	err = v.s.keep(stream.Context(), claim, ids, func(r *reply) error { return stream.SendMsg(r) })
+	err = v.s.keep(stream.Context(), claim, ids, func(r *pb.Reply) error { return stream.SendMsg(r) })
 	if errors.Is(err, disk.ErrKeptShare) {
 		return status.Errorf(codes.ResourceExhausted, "store %q: %v", v.s.name, err)
 	}

@@ -21,6 +21,7 @@ import (
 	"farsnap/internal/block"
 	"farsnap/internal/config"
 	"farsnap/internal/link"
+	"farsnap/internal/relay"
 	"farsnap/internal/site"
 	"farsnap/internal/store/disk"
 	"farsnap/internal/trouble"
@@ -55,6 +56,8 @@ type Store struct {
 	link *link.Client
 	disk *disk.Disk
 	hot  *hotCache
+	// relay has frames of any owner's, which say nothing of this store's disk.
+	relay *relay.Relay
 
 	roster  atomic.Pointer[roster]
 	flights flights
@@ -88,9 +91,10 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 		return nil, fmt.Errorf("%s lacks [node.store] or [destination]; use the config of a store node", cfg.Path)
 	}
 	node := cfg.Node
+	relayBytes := int64(node.Store.CacheSize) / 4
 	s := &Store{
 		id: id, name: node.Name, address: node.Advertise, capacity: int64(node.Store.Capacity), firstRun: rand.Uint64() | 1, timing: t,
-		hot: newHotCache(int64(node.Store.CacheSize)), copies: make(chan block.ID, maxQueuedCopies),
+		hot: newHotCache(int64(node.Store.CacheSize) - relayBytes), copies: make(chan block.ID, maxQueuedCopies),
 	}
 	s.flights.byID, s.flights.wake = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.roster.Store(&roster{})
@@ -106,6 +110,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 		return nil, errors.Join(err, s.disk.Close())
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.relay = relay.New(s.ctx, s.site, relayBytes)
 	return s, nil
 }
 

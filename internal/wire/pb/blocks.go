@@ -1,6 +1,13 @@
 package pb
 
-import "time"
+import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/block"
+)
 
 // Terms of a call for blocks, which readers, stores and neighbours share.
 const (
@@ -11,3 +18,15 @@ const (
 	// Heartbeat is the longest that a server is silent while a call waits.
 	Heartbeat = 500 * time.Millisecond
 )
+
+// RequestedIDs decodes the blocks of a request, or returns the status that refuses it.
+func RequestedIDs(packed []byte) ([]block.ID, error) {
+	if len(packed) > MaxCallBlocks*block.IDSize {
+		return nil, status.Errorf(codes.InvalidArgument, "a call may name at most %d blocks", MaxCallBlocks)
+	}
+	ids, err := block.UnpackIDs(packed)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, "the request names a block that no file can have")
+	}
+	return ids, nil
+}

@@ -22,11 +22,13 @@ const (
 )
 
 type BlockRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // block.PackIDs; at most 8,192
-	Class         Class                  `protobuf:"varint,2,opt,name=class,proto3,enum=farsnap.v1.Class" json:"class,omitempty"`
-	Job           string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`                                        // the pin's name, or else its id; the link is shared by job
-	HydratedOnly  bool                   `protobuf:"varint,4,opt,name=hydrated_only,json=hydratedOnly,proto3" json:"hydrated_only,omitempty"` // fetch nothing; list what is lacking in `missing`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Ids          []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // block.PackIDs; at most 8,192
+	Class        Class                  `protobuf:"varint,2,opt,name=class,proto3,enum=farsnap.v1.Class" json:"class,omitempty"`
+	Job          string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`                                        // the pin's name, or else its id; the link is shared by job
+	HydratedOnly bool                   `protobuf:"varint,4,opt,name=hydrated_only,json=hydratedOnly,proto3" json:"hydrated_only,omitempty"` // fetch nothing; list what is lacking in `missing`
+	// Read only. Send what any store has of the blocks, and nothing about the rest.
+	Relay         bool `protobuf:"varint,5,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +87,13 @@ func (x *BlockRequest) GetJob() string {
 func (x *BlockRequest) GetHydratedOnly() bool {
 	if x != nil {
 		return x.HydratedOnly
+	}
+	return false
+}
+
+func (x *BlockRequest) GetRelay() bool {
+	if x != nil {
+		return x.Relay
 	}
 	return false
 }
@@ -703,12 +712,13 @@ var File_store_proto protoreflect.FileDescriptor
 const file_store_proto_rawDesc = "" +
 	"\n" +
 	"\vstore.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\x80\x01\n" +
+	"farsnap.v1\x1a\fcommon.proto\"\x96\x01\n" +
 	"\fBlockRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v1.ClassR\x05class\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\x12#\n" +
-	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\"\x91\x02\n" +
+	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\x12\x14\n" +
+	"\x05relay\x18\x05 \x01(\bR\x05relay\"\x91\x02\n" +
 	"\n" +
 	"BlockReply\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x18\n" +

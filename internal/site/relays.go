@@ -1,0 +1,91 @@
+package site
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"farsnap/internal/block"
+	"farsnap/internal/wire/pb"
+)
+
+// Workers that start together want the same blocks in the same second. Asked of their
+// owners, each batch would be a call to every store, and each large file would fall on
+// one. So a worker asks a few stores of its own choosing, which relay the blocks.
+const (
+	// relayStores is how many it uses. The least busy gets the next piece, so the
+	// faster stores do more.
+	relayStores = 4
+	pieceBytes  = 4 << 20
+	piecesOut   = 2 * relayStores // at once, of a process
+	// spareRelays are tried before the owners. A relay may be slow only because they
+	// are, and all its readers turning to them would make that worse.
+	spareRelays = 2
+)
+
+// sharing gives blocks to relays, and names the peers whose pace is compared.
+type sharing func(ids []block.ID) (shares map[*peer][]block.ID, among []*peer)
+
+func (p *peer) sound() bool { return !p.suspect.Load() && !p.slow() }
+
+// askRelays reads popular blocks through neighbours, or else through stores, and
+// returns the blocks that are left for their owners.
+func (e *errand) askRelays(ctx context.Context, ids []block.ID) []block.ID {
+	group, l := e.site.neighbours.Load(), e.site.layout.Load()
+	if len(group.peers) == 0 && (!e.ask.Popular || len(l.stores) < 2) {
+		return ids
+	}
+	owed := newDebt(ids)
+	if len(group.peers) > 0 {
+		e.askNeighbours(ctx, group, owed)
+		return owed.left()
+	}
+	var pieces sync.WaitGroup
+	for len(ids) > 0 && e.site.pieces.Acquire(ctx, 1) == nil {
+		var piece []block.ID
+		piece, ids = block.Cut(ids, pieceBytes)
+		pieces.Go(func() {
+			defer e.site.pieces.Release(1)
+			e.relay(ctx, owed, piece, spareRelays, l.leastBusy)
+		})
+	}
+	pieces.Wait()
+	return owed.left()
+}
+
+// leastBusy is the sharing among stores.
+func (l *layout) leastBusy(ids []block.ID) (map[*peer][]block.ID, []*peer) {
+	var relays []*peer
+	for _, p := range l.shuffled {
+		if len(relays) < relayStores && p.sound() {
+			relays = append(relays, p)
+		}
+	}
+	if len(relays) == 0 {
+		return nil, nil
+	}
+	p := slices.MinFunc(relays, func(a, b *peer) int {
+		return cmp.Or(cmp.Compare(a.relaying.Load(), b.relaying.Load()), cmp.Compare(a.wait.Load(), b.wait.Load()))
+	})
+	return map[*peer][]block.ID{p: ids}, relays
+}
+
+// relay asks each block's relay, and so many more if that one fails or is slow.
+func (e *errand) relay(ctx context.Context, owed *debt, ids []block.ID, spares int, share sharing) {
+	shares, among := share(ids)
+	delete(shares, nil)
+	each(shares, func(p *peer, ids []block.ID) {
+		p.relaying.Add(1)
+		defer p.relaying.Add(-1)
+		for chunk := range slices.Chunk(ids, pb.MaxCallBlocks) {
+			c := call{errand: e, to: p, among: among, withFrames: true, hydratedOnly: true, relayed: true}
+			if !c.try(ctx, owed, chunk, true) {
+				if spares > 0 && ctx.Err() == nil {
+					e.relay(ctx, owed, owed.among(ids), spares-1, share)
+				}
+				return
+			}
+		}
+	})
+}
