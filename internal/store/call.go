@@ -40,6 +40,7 @@ type call struct {
 	jobHash      uint32 // zero for the stores' own calls, which say nothing of use
 	withFrames   bool
 	hydratedOnly bool
+	own          bool                  // the blocks are wanted on this disk
 	send         func(*pb.Reply) error // may not keep the reply itself
 
 	out     pb.Reply
@@ -317,7 +318,7 @@ func (s *Store) obtain(ctx context.Context, ids []block.ID, send func(*pb.Reply)
 		}
 		return send(r)
 	})
-	c.job = ownJob
+	c.job, c.own = ownJob, true
 	for _, id := range ids {
 		s.hot.forget(id) // Only the disk counts here.
 	}

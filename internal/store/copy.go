@@ -56,7 +56,7 @@ func (s *Store) copyFresh(ctx context.Context) {
 			}
 		}
 		for p, share := range s.byHolder(s.roster.Load(), ids) {
-			if s.offer(ctx, p, share) != nil {
+			if s.offer(ctx, p, share, false) != nil {
 				p.owed.Store(true)
 			}
 		}
@@ -73,8 +73,8 @@ func (s *Store) byHolder(r *roster, ids []block.ID) map[*peer][]block.ID {
 	return shares
 }
 
-// offer sends a store those of the blocks that it lacks.
-func (s *Store) offer(ctx context.Context, p *peer, ids []block.ID) error {
+// offer sends a store those of the blocks that it lacks. pb.StoreFrames explains ifRoom.
+func (s *Store) offer(ctx context.Context, p *peer, ids []block.ID, ifRoom bool) error {
 	ctx, cancel := p.whileUp(ctx)
 	defer cancel()
 	stream, err := p.client.Hydrate(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), HydratedOnly: true})
@@ -93,7 +93,7 @@ func (s *Store) offer(ctx context.Context, p *peer, ids []block.ID) error {
 			frame := s.peek(lacking[0])
 			frames, size = append(frames, frame), size+len(frame)
 		}
-		_, err = p.client.Put(ctx, &pb.StoreFrames{Frames: slices.Concat(frames...)})
+		_, err = p.client.Put(ctx, &pb.StoreFrames{Frames: slices.Concat(frames...), IfRoom: ifRoom})
 		if s.reading.Load() > 0 {
 			monitor.Sleep(ctx, restFactor*time.Since(started))
 		}

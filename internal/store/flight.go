@@ -38,6 +38,7 @@ type flight struct {
 	other   uint32    // the hash of a second job that wants it
 	waiters []*call   // some may have left
 	waiting int
+	needed  bool // on this disk, whichever other store has it
 
 	fetch     *link.Fetch
 	referrals []*referral
@@ -100,6 +101,7 @@ func (f *flight) addLocked(c *call, now time.Time) (promoted bool) {
 	f.waiting++
 	c.joined = append(c.joined, f)
 	c.pending++
+	f.needed = f.needed || c.own
 	if c.jobHash != f.first.jobHash && c.jobHash != 0 {
 		f.other = c.jobHash
 	}

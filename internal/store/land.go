@@ -9,9 +9,7 @@ import (
 // urgentSize is the size up to which a waited file has the disk's urgent writers.
 const urgentSize = 1 << 20
 
-func (s *Store) priority(f *flight) disk.Priority {
-	s.flights.mu.Lock()
-	defer s.flights.mu.Unlock()
+func (f *flight) priorityLocked() disk.Priority {
 	switch {
 	case f.class != pb.Class_CLASS_WAITED:
 		return disk.Bulk
@@ -22,18 +20,22 @@ func (s *Store) priority(f *flight) disk.Priority {
 }
 
 // land writes a flight's frame, and then answers the waiters. It keeps the frame.
+// One from another store is hydrated already, so a full disk only passes it on.
 func (s *Store) land(f *flight, frame block.Frame, fromSource bool) {
 	if !f.decided.CompareAndSwap(false, true) {
 		return
 	}
-	priority := s.priority(f)
-	if priority == disk.Bulk {
-		s.link.AddBacklog(len(frame))
-	}
-	s.disk.Put(frame, f.first.jobHash, priority, func(err error) {
+	s.flights.mu.Lock()
+	priority, needed := f.priorityLocked(), fromSource || f.needed
+	s.flights.mu.Unlock()
+	backlog := func(bytes int) {
 		if priority == disk.Bulk {
-			s.link.AddBacklog(-len(frame))
+			s.link.AddBacklog(bytes)
 		}
+	}
+	backlog(len(frame))
+	written := func(err error) {
+		backlog(-len(frame))
 		if err != nil {
 			s.end(f, nil, false, err)
 			return
@@ -43,5 +45,11 @@ func (s *Store) land(f *flight, frame block.Frame, fromSource bool) {
 		if fromSource {
 			s.queueCopy(f.id)
 		}
-	})
+	}
+	if needed {
+		s.disk.Put(frame, f.first.jobHash, priority, written)
+	} else if !s.disk.PutIfRoom(frame, f.first.jobHash, priority, written) {
+		backlog(-len(frame))
+		s.end(f, frame, false, nil)
+	}
 }

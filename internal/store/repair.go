@@ -7,10 +7,15 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"farsnap/internal/block"
 	"farsnap/internal/monitor"
 	"farsnap/internal/wire/pb"
 )
+
+var errPassOver = errors.New("no store is left to offer to")
 
 // repairCopies offers every block to the stores that should have it, once for
 // each change: a store that comes, goes, restarts or has missed a copy. Absence
@@ -59,7 +64,9 @@ func (r *roster) behind(lostAfter time.Duration) (peers []*peer) {
 	return peers
 }
 
-// offerAll makes one pass over the disk, for the stores that are behind and up.
+// offerAll makes one pass over the disk, for the stores that are behind and up. One that
+// is full gets no more, since it would evict only copies to take second ones. But what
+// a retiring store has is about to be the only copy too.
 func (s *Store) offerAll(ctx context.Context, r *roster) (failures error) {
 	runs := map[*peer]uint64{}
 	for _, p := range r.behind(s.timing.copiesLost) {
@@ -77,17 +84,20 @@ func (s *Store) offerAll(ctx context.Context, r *roster) (failures error) {
 			if runs[p] == 0 {
 				continue
 			}
-			if err := s.offer(ctx, p, share); err != nil {
+			if err := s.offer(ctx, p, share, !r.retiring); status.Code(err) == codes.ResourceExhausted {
+				p.offered.Store(runs[p])
+				delete(runs, p)
+			} else if err != nil {
 				delete(runs, p)
 				failures = fmt.Errorf("store %q: %w", p.name, err)
 			}
 		}
 		if len(runs) == 0 {
-			return failures
+			return errPassOver
 		}
 		return ctx.Err()
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, errPassOver) {
 		return err
 	}
 	for p, run := range runs {

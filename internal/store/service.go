@@ -106,11 +106,16 @@ func (v service) Put(_ context.Context, request *pb.StoreFrames) (*pb.Empty, err
 		return nil, status.Error(codes.InvalidArgument, "the copies are damaged or too many")
 	}
 	results := make(chan error, len(frames))
+	done := func(err error) { results <- err }
 	for _, frame := range frames {
-		if _, has := v.s.disk.Has(frame.ID()); has {
-			results <- nil
-		} else {
-			v.s.disk.Put(frame, 0, disk.Spare, func(err error) { results <- err })
+		switch _, has := v.s.disk.Has(frame.ID()); {
+		case has:
+			done(nil)
+		case !request.IfRoom:
+			v.s.disk.Put(frame, 0, disk.Spare, done)
+		case !v.s.disk.PutIfRoom(frame, 0, disk.Spare, done):
+			err = status.Error(codes.ResourceExhausted, "the store is full")
+			done(nil)
 		}
 	}
 	for range frames {

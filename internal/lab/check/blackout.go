@@ -41,7 +41,7 @@ func (r *rig) blackout(ctx context.Context, who string) (heal func() error, err 
 			do()
 		}
 	}
-	// Eviction is the one excuse for losing hydrated data, so the stores get room.
+	// Eviction before the power loss is the one excuse for losing hydrated data, so the stores get room.
 	if err := r.resize(ctx, 3*storeCapacity, r.named("store")...); err != nil {
 		return nil, err
 	}
@@ -68,9 +68,7 @@ func (r *rig) blackout(ctx context.Context, who string) (heal func() error, err 
 			for i := 0; i < len(reads) && w.failures == 0; i++ {
 				w.ask(reads[i])
 			}
-			if evicted = w.failures > 0 && r.evicted(ctx) > 0; !evicted {
-				w.flush()
-			}
+			w.flush()
 		})
 	}
 	visit(&viewEntry{Offline: true}, func() {

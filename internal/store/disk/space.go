@@ -23,6 +23,7 @@ type space struct {
 	other    int64 // the index and the labels
 	ceiling  int64 // the capacity, or less while the file system is short of room
 	evicted  int64
+	wanted   bool  // room has been asked for since the disk last had enough
 	stuck    error // why the evictor can't make room
 	closed   bool
 
@@ -70,17 +71,23 @@ func (s *space) usedLocked() int64 {
 // frames out of a segment before it goes, and for tables.
 func (s *space) limitLocked() int64 { return s.ceiling - 2*s.segmentSize }
 
-// pressedLocked reports whether eviction is due. It starts early, so that
-// writers seldom wait.
+// fullLocked is where eviction starts. That is early, so that writers seldom wait.
+func (s *space) fullLocked() int64 {
+	return s.limitLocked() - max(s.segmentSize+alignment, s.ceiling/32)
+}
+
+// pressedLocked reports whether eviction is due. Below the ceiling it takes a write to
+// start it, so a restart costs nothing, though it adds to the index.
 func (s *space) pressedLocked() bool {
-	return s.usedLocked() > s.limitLocked()-max(s.segmentSize+alignment, s.ceiling/32)
+	used := s.usedLocked()
+	return used > s.ceiling || s.wanted && used > s.fullLocked()
 }
 
 // reserve waits until n more bytes fit, and counts them as on probation.
 func (s *space) reserve(n int64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.usedLocked()+n > s.limitLocked() {
+	for s.wanted = true; s.usedLocked()+n > s.limitLocked(); s.wanted = true {
 		switch s.poke(); {
 		case s.closed:
 			return ErrClosed
@@ -91,6 +98,17 @@ func (s *space) reserve(n int64) error {
 	}
 	s.pooled[probation] += n
 	return nil
+}
+
+// reserveSpare is reserve if n more bytes fit without any eviction.
+func (s *space) reserveSpare(n int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.usedLocked()+n > s.fullLocked() {
+		return false
+	}
+	s.pooled[probation] += n
+	return true
 }
 
 // unreserve undoes reserve, once the bytes are counted in a segment or lost.
@@ -256,7 +274,7 @@ func (s *space) figures() (used, evicted int64) {
 func (s *space) victim(keptBytes int64, spare bool) (seg *segment, pressed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if pressed = s.pressedLocked(); !pressed {
+	if s.wanted = s.pressedLocked(); !s.wanted {
 		return s.firstLocked((*segment).mostlyDead), false
 	}
 	order := []pool{probation, protected}

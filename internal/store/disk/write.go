@@ -44,14 +44,33 @@ type write struct {
 	frame block.Frame
 	use   Use
 	done  func(error)
+	fits  bool // its room is reserved already
 }
 
 // Put stores a frame, and calls done once it is synced and can be found, or has
 // failed. It doesn't block: callers bound what they have outstanding. Done runs
 // on a writer's goroutine, so it must be brief.
 func (d *Disk) Put(frame block.Frame, job uint32, p Priority, done func(error)) {
-	if !d.lanes[min(p, Waited)].push(write{frame, Use{Job: job}, done}, p) {
-		done(ErrClosed)
+	d.queue(write{frame: frame, use: Use{Job: job}, done: done}, p)
+}
+
+// PutIfRoom is Put for a frame that another store has, and so is worth no eviction:
+// what went might be an only copy. On a full disk it returns false, and never calls done.
+func (d *Disk) PutIfRoom(frame block.Frame, job uint32, p Priority, done func(error)) bool {
+	size := saltSize + int64(len(frame))
+	if !d.space.reserveSpare(size) {
+		return false
+	}
+	d.queue(write{frame: frame, use: Use{Job: job}, fits: true, done: func(err error) {
+		d.space.unreserve(size)
+		done(err)
+	}}, p)
+	return true
+}
+
+func (d *Disk) queue(w write, p Priority) {
+	if !d.lanes[min(p, Waited)].push(w, p) {
+		w.done(ErrClosed)
 	}
 }
 
@@ -162,8 +181,12 @@ func (w *writer) admit(batch []write) error {
 	if w.d.ctx.Err() != nil {
 		return ErrClosed
 	}
-	size := int64(batchSize(batch))
-	err := w.d.space.reserve(size)
+	var size int64
+	var err error
+	if slices.ContainsFunc(batch, func(wr write) bool { return !wr.fits }) {
+		size = int64(batchSize(batch))
+		err = w.d.space.reserve(size)
+	}
 	if err == nil {
 		err = w.append(batch)
 		w.d.space.unreserve(size)

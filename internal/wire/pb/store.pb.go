@@ -353,7 +353,8 @@ func (x *KeepRequest) GetPins() []string {
 
 type StoreFrames struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Frames        []byte                 `protobuf:"bytes,1,opt,name=frames,proto3" json:"frames,omitempty"` // end to end
+	Frames        []byte                 `protobuf:"bytes,1,opt,name=frames,proto3" json:"frames,omitempty"`                // end to end
+	IfRoom        bool                   `protobuf:"varint,2,opt,name=if_room,json=ifRoom,proto3" json:"if_room,omitempty"` // evict nothing for them; RESOURCE_EXHAUSTED if some don't fit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +394,13 @@ func (x *StoreFrames) GetFrames() []byte {
 		return x.Frames
 	}
 	return nil
+}
+
+func (x *StoreFrames) GetIfRoom() bool {
+	if x != nil {
+		return x.IfRoom
+	}
+	return false
 }
 
 type StoreGreeting struct {
@@ -739,9 +747,10 @@ const file_store_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\"3\n" +
 	"\vKeepRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
-	"\x04pins\x18\x02 \x03(\tR\x04pins\"%\n" +
+	"\x04pins\x18\x02 \x03(\tR\x04pins\">\n" +
 	"\vStoreFrames\x12\x16\n" +
-	"\x06frames\x18\x01 \x01(\fR\x06frames\";\n" +
+	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x17\n" +
+	"\aif_room\x18\x02 \x01(\bR\x06ifRoom\";\n" +
 	"\rStoreGreeting\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\asettled\x18\x02 \x03(\x06R\asettled\"\x8a\x01\n" +

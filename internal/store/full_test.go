@@ -1,0 +1,109 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/block"
+	"farsnap/internal/wire/pb"
+)
+
+// newFullRig has stores that have evicted for a while, and then lost the link. What
+// jobs have shared is by then on its owner alone. It returns all that is hydrated.
+func newFullRig(t *testing.T) (*rig, []block.ID) {
+	r := newRig(t, 3, 2, func(r *rig) { r.capacity, r.cache = 16<<20, 1 })
+	shared := files(300, 40_000)
+	r.read("a", shared)
+	r.read("b", shared)
+	for range 12 {
+		r.read("scan", files(100, 40_000))
+		r.settle()
+	}
+	r.wan.Cut()
+	evicted := int64(-1)
+	r.eventually("eviction to end", func() bool {
+		time.Sleep(1500 * time.Millisecond) // The disk looks for work every second.
+		before := evicted
+		evicted = r.total((*pb.StoreReport).GetEvictedBytes)
+		return evicted == before
+	})
+	require.Positive(t, evicted)
+	return r, r.hydrated()
+}
+
+func (r *rig) hydrated() []block.ID {
+	all := map[block.ID]bool{}
+	for _, n := range r.live() {
+		require.NoError(r, n.disk.Walk(func(ids []block.ID) error {
+			for _, id := range ids {
+				all[id] = true
+			}
+			return nil
+		}))
+	}
+	return slices.Collect(maps.Keys(all))
+}
+
+func (r *rig) assertHydrated(ids []block.ID) {
+	r.Helper()
+	r.settle()
+	time.Sleep(1500 * time.Millisecond)
+	now := r.hydrated()
+	lost := slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool { return slices.Contains(now, id) })
+	assert.Zero(r, len(lost), "blocks lost, of %d", len(ids))
+}
+
+func TestRestartingFullStoresCostsNoBlock(t *testing.T) {
+	t.Parallel()
+	for name, restarted := range map[string]int{"one": 1, "all": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, ids := newFullRig(t)
+			for _, n := range r.nodes[:restarted] {
+				n.kill()
+			}
+			for _, n := range r.nodes[:restarted] {
+				n.start()
+			}
+			r.assertHydrated(ids)
+		})
+	}
+}
+
+func TestALongAbsenceCostsFullStoresNoBlock(t *testing.T) {
+	t.Parallel()
+	r, ids := newFullRig(t)
+	r.nodes[0].kill()
+	time.Sleep(2 * r.timing.copiesLost)
+	r.settle()
+	r.nodes[0].start()
+	r.assertHydrated(ids)
+}
+
+// Readers go to a store that isn't the owner while the stores come up one by one.
+func TestReadingThroughAnotherFullStoreCostsNoBlock(t *testing.T) {
+	t.Parallel()
+	r, ids := newFullRig(t)
+	got, err := r.nodes[0].readFrom(r.ctx, waited, "job", ids)
+	require.NoError(t, err)
+	assert.Equal(t, len(ids), got)
+	r.assertHydrated(ids)
+}
+
+func TestAFullStoreMakesRoomForKeptBlocksFromAnother(t *testing.T) {
+	t.Parallel()
+	r, _ := newFullRig(t)
+	r.wan.Heal()
+	ids := files(100, 40_000)
+	r.read("job", ids)
+	r.awaitTwoCopies(ids)
+	require.NoError(t, Keep(r.ctx, r.worker, []string{r.pin()}, ids))
+	r.wan.Cut()
+	r.nodes[0].wipe()
+	r.awaitTwoCopies(ids)
+}
