@@ -52,6 +52,10 @@ type etcd struct {
 	ctx     context.Context
 	abandon context.CancelCauseFunc
 
+	// reconfiguring has one slot, since raft drops a change of members while another is
+	// under way. etcd may never return from one that its stop overtakes.
+	reconfiguring chan struct{}
+
 	settled   atomic.Bool                       // it has served for settleTime
 	confirmed atomic.Pointer[map[string]uint64] // the voters when confirm last asked
 
@@ -87,7 +91,8 @@ func (m *Member) startEtcd(ctx context.Context, epoch int64, peerURLs map[string
 		TickMs: heartbeatMillis, ElectionTicks: electionTicks, PreVote: true,
 		SnapshotCount: keptLogEntries, SnapshotCatchUpEntries: keptLogEntries, MaxSnapFiles: keptFiles, MaxWALFiles: keptFiles,
 		AutoCompactionMode: v3compactor.ModeRevision, AutoCompactionRetention: keptRevisions,
-		MaxRequestBytes: maxRequestBytes, MaxLearners: maxLearners,
+		StrictReconfigCheck: false, // It would hold up a join for 5 s. Member.confirm guards the majority.
+		MaxRequestBytes:     maxRequestBytes, MaxLearners: maxLearners,
 		QuotaBackendBytes:    -1, // Past a quota, etcd refuses every put until someone clears its alarm.
 		WarningApplyDuration: time.Minute, WarningUnaryRequestDuration: time.Minute,
 		V2Deprecation: etcdconfig.V2DeprDefault, Logger: etcdLogger,
@@ -98,7 +103,7 @@ func (m *Member) startEtcd(ctx context.Context, epoch int64, peerURLs map[string
 	}
 	server.Start()
 	membersStarted.Inc()
-	e = &etcd{EtcdServer: server, epoch: epoch, handler: etcdhttp.NewPeerHandler(etcdLogger, server)}
+	e = &etcd{EtcdServer: server, epoch: epoch, reconfiguring: make(chan struct{}, 1), handler: etcdhttp.NewPeerHandler(etcdLogger, server)}
 	e.ctx, e.abandon = context.WithCancelCause(ctx)
 	go m.dropRevoked(e)
 	// etcd closes its database only after this has returned, also when it stops
@@ -114,6 +119,11 @@ func (m *Member) startEtcd(ctx context.Context, epoch int64, peerURLs map[string
 }
 
 func (e *etcd) leading() bool { return e.Leader() == e.MemberID() }
+
+// confirmLead reports whether e leads, and has applied all that a majority has committed.
+func (e *etcd) confirmLead(ctx context.Context) bool {
+	return e.leading() && e.LinearizableReadNotify(ctx) == nil
+}
 
 // stop first offers the lead to another member, to spare the rest an election.
 func (e *etcd) stop() {

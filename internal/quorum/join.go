@@ -172,12 +172,12 @@ func (m *Member) reconfigure(ctx context.Context, change func(context.Context, *
 	defer cancel()
 	defer context.AfterFunc(e.ctx, cancel)()
 	select {
-	case m.reconfiguring <- struct{}{}:
-		defer func() { <-m.reconfiguring }()
+	case e.reconfiguring <- struct{}{}:
+		defer func() { <-e.reconfiguring }()
 	case <-ctx.Done():
 		return ErrUnavailable
 	}
-	if e.LinearizableReadNotify(ctx) != nil {
+	if !e.confirmLead(ctx) {
 		return ErrUnavailable
 	}
 	return change(ctx, e)

@@ -52,9 +52,6 @@ type Member struct {
 	peers   *http.Server
 	cancel  context.CancelFunc
 	done    sync.WaitGroup
-	// reconfiguring has one slot, since raft drops a change of members while
-	// another is under way.
-	reconfiguring chan struct{}
 
 	mu      sync.Mutex
 	phase   pb.Standing_Phase
@@ -80,7 +77,7 @@ func Start(ctx context.Context, dir string, cfg *config.Config, id *wire.Identit
 	m := &Member{
 		seat: &pb.Seat{Name: cfg.Node.Name, Address: cfg.Node.Advertise}, listed: cfg.Destination.Catalogs,
 		peerURL: peerURLs[0], tls: cfg.TLS, id: id, phase: pb.Standing_PHASE_STARTING, saved: &saved{},
-		reconfiguring: make(chan struct{}, 1), changed: make(chan struct{}), conns: map[string]*grpc.ClientConn{},
+		changed: make(chan struct{}), conns: map[string]*grpc.ClientConn{},
 	}
 	if m.disk, err = openDisk(dir); err != nil {
 		_ = listener.Close()

@@ -12,6 +12,11 @@ import (
 	"farsnap/internal/pki"
 )
 
+// membersPath is where a starting member asks its peers in turn for the list of members,
+// and takes the id that has its address. From a peer that lags, that would be the id of
+// the voter that it replaces, whose log and votes it lacks.
+const membersPath = "/members"
+
 // servePeers hands etcd's own traffic to whichever member is running. The port
 // stays open between members, so that nothing else can take it.
 func (m *Member) servePeers(listener net.Listener) {
@@ -25,6 +30,8 @@ func (m *Member) servePeers(listener net.Listener) {
 				http.Error(w, "this port is for catalog nodes", http.StatusUnauthorized)
 			case e == nil:
 				http.Error(w, "etcd is not running", http.StatusServiceUnavailable)
+			case r.URL.Path == membersPath && !e.confirmLead(r.Context()):
+				http.Error(w, "only the leader lists the members", http.StatusServiceUnavailable)
 			default:
 				e.handler.ServeHTTP(w, r)
 			}
