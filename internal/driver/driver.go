@@ -117,10 +117,13 @@ type Driver interface {
 }
 
 // Witness is a Driver that remembers, beside the snapshots themselves, which were
-// offered to a destination. Restoring the source's state can't make it forget.
+// offered, and to whom. Restoring the source's state can't make it forget.
 type Witness interface {
 	// NoteOffer comes before the offer, and is durable when it returns. Calls don't overlap.
 	NoteOffer(id uuid.UUID) error
 	// NeverOffered is false in doubt.
 	NeverOffered(id uuid.UUID) bool
+	// NoteDestinations replaces the list that Destinations returns, durably.
+	NoteDestinations(names []string) error
+	Destinations() ([]string, error)
 }

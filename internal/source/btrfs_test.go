@@ -20,7 +20,9 @@ import (
 	"farsnap/internal/driver/btrfs/btrfstest"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
+	"farsnap/internal/pki"
 	"farsnap/internal/source"
+	"farsnap/internal/wire"
 	"farsnap/internal/wire/pb"
 )
 
@@ -177,6 +179,43 @@ func TestACopyFromBeforeAnOfferReleasesNoPin(t *testing.T) {
 	assert.True(t, slices.ContainsFunc(a.holds(), func(h source.Hold) bool { return h.Number == 3 }))
 	a.link(lab.LinkHeal)
 	pinned()
+}
+
+// The second destination is a few calls, which is all that the source knows of one.
+func TestASilentDestinationKeepsItsHoldsWhenTheSourceLosesItsDirectory(t *testing.T) {
+	t.Parallel()
+	a := newAshford(t, 32<<10, lab.Options{Catalogs: 1, Stores: 1})
+	theirs := a.report().Newest
+	cfg, err := config.Load(a.Config("catalog-0"))
+	require.NoError(t, err)
+	id, err := wire.LoadIdentity(cfg.TLS)
+	require.NoError(t, err)
+	conn, err := id.Dial(cfg.Destination.Source, pki.Source)
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = pb.NewSourceClient(conn).Sync(t.Context(), &pb.SyncRequest{
+		Destination: "second", Head: theirs, Catalog: []*pb.Snapshot{theirs}, Complete: true,
+	})
+	require.NoError(t, err)
+	advance := func() {
+		for range 2 {
+			a.overwrite(1)
+			a.Run(lab.Source, "snapshot")
+			a.Run("catalog-0", "wait")
+		}
+	}
+	held := func() bool {
+		return slices.ContainsFunc(a.report().Holds, func(h *pb.Hold) bool { return h.Uuid == theirs.Tree().UUID.String() })
+	}
+	advance()
+
+	require.NoError(t, a.Wipe(lab.Source))
+	require.NoError(t, a.Start(t.Context(), lab.Source))
+	advance()
+	a.holds() // releases what is due
+	require.True(t, held())
+	a.Run(lab.Source, "holds", "retire", "second")
+	require.False(t, held())
 }
 
 func TestEvacuationOnBtrfsSurvivesKillsAndALostStore(t *testing.T) {

@@ -50,6 +50,14 @@ func amend(ledger *pb.SourceLedger, name string, change func(*pb.DestinationLedg
 // recordLocked makes a change that takes effect only once it is on disk.
 func (s *daemon) recordLocked(name string, change func(*pb.DestinationLedger)) error {
 	next := amend(s.ledger, name, change)
+	if names := destinations(next); !slices.Equal(names, s.roll) {
+		err := s.saveRoll(names)
+		s.failures.Note("record the destinations", "make room on the source's file system, or run `farsnap holds break`", err)
+		if err != nil {
+			return fmt.Errorf("the source can't record its destinations: %w", err)
+		}
+		s.roll = names
+	}
 	if !proto.Equal(next, s.saved) {
 		err := durable.Save(filepath.Join(s.cfg.Dir, ledgerFile), ledgerFormat, next)
 		s.failures.Note("write the ledger", "make room in source.dir, or mend its disk", err)
@@ -70,10 +78,12 @@ func (s *daemon) useLocked(ledger *pb.SourceLedger) {
 	}
 }
 
-// destinationsLocked returns the names of those not retired, in order.
-func (s *daemon) destinationsLocked() []string {
+func (s *daemon) destinationsLocked() []string { return destinations(s.ledger) }
+
+// destinations returns the names of those not retired, in order.
+func destinations(ledger *pb.SourceLedger) []string {
 	var names []string
-	for name, d := range s.ledger.Destinations {
+	for name, d := range ledger.Destinations {
 		if !d.Retired {
 			names = append(names, name)
 		}

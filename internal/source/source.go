@@ -62,6 +62,7 @@ type daemon struct {
 	mu       monitor.Monitor
 	ledger   *pb.SourceLedger // replaced, never changed
 	saved    *pb.SourceLedger // as on disk: it may lack the last acknowledgement
+	roll     []string         // as on disk
 	history  tree.History     // the catalog's snapshots
 	held     []driver.Snapshot
 	doubted  map[uuid.UUID]bool // held until every destination gives its word
@@ -101,7 +102,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	if s.ledger, err = loadLedger(s.cfg.Dir); err != nil {
 		return err
 	}
-	if s.driver, err = open(filepath.Join(s.cfg.Dir, "driver")); err != nil {
+	if s.driver, err = open(filepath.Join(s.cfg.Dir, driverDir)); err != nil {
 		return err
 	}
 	defer s.driver.Close()
@@ -115,6 +116,9 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 
 func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	s.saved, s.history, s.loop.activity = s.ledger, s.catalog.Snapshots(), waiting
+	if err := s.loadRoll(); err != nil {
+		return err
+	}
 	s.space = spaceState{last: driver.Space{Held: -1}, stale: true, accounted: s.started}
 	if err := s.listHeld(ctx); err != nil {
 		return err

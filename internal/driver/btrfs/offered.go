@@ -2,6 +2,7 @@ package btrfs
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -17,7 +18,10 @@ const (
 	// above which no hold was ever offered, and the boot in which that is known. After
 	// a reboot the whole disk may be an old image, and the xattr with it.
 	offeredName = "trusted.farsnap.v1.offered"
-	bootFile    = "/proc/sys/kernel/random/boot_id"
+	// destinationsName is the xattr that lists the destinations, as JSON.
+	destinationsName = "trusted.farsnap.v1.destinations"
+	maxXattrSize     = 64 << 10
+	bootFile         = "/proc/sys/kernel/random/boot_id"
 )
 
 var _ driver.Witness = (*Driver)(nil)
@@ -35,8 +39,12 @@ func (d *Driver) offered() (transid uint64, known bool, err error) {
 }
 
 func (d *Driver) setOffered(transid uint64) error {
-	if err := unix.Fsetxattr(int(d.dir.Fd()), offeredName, append(le.AppendUint64(nil, transid), d.boot...), 0); err != nil {
-		return fmt.Errorf("write %s of %s: %w", offeredName, d.dir.Name(), err)
+	return d.setMark(offeredName, append(le.AppendUint64(nil, transid), d.boot...))
+}
+
+func (d *Driver) setMark(name string, value []byte) error {
+	if err := unix.Fsetxattr(int(d.dir.Fd()), name, value, 0); err != nil {
+		return fmt.Errorf("write %s of %s: %w", name, d.dir.Name(), err)
 	}
 	return d.dir.Sync()
 }
@@ -84,4 +92,26 @@ func (d *Driver) NeverOffered(id uuid.UUID) bool {
 	s.top.Close()
 	mark, known, _ := d.offered()
 	return known && s.transid > mark
+}
+
+// NoteDestinations implements driver.Witness.
+func (d *Driver) NoteDestinations(names []string) error {
+	value, err := json.Marshal(names)
+	if err != nil {
+		return err
+	}
+	return d.setMark(destinationsName, value)
+}
+
+// Destinations implements driver.Witness.
+func (d *Driver) Destinations() (names []string, err error) {
+	value := make([]byte, maxXattrSize)
+	n, err := unix.Fgetxattr(int(d.dir.Fd()), destinationsName, value)
+	if err == nil {
+		err = json.Unmarshal(value[:n], &names)
+	}
+	if err != nil && !errors.Is(err, unix.ENODATA) {
+		return nil, fmt.Errorf("read %s of %s: %w; remove it with setfattr -x", destinationsName, d.dir.Name(), err)
+	}
+	return names, nil
 }
