@@ -83,7 +83,7 @@ func Open(cfg config.Btrfs) (*Driver, error) {
 	if err == nil {
 		var deleted []uint64
 		deleted, err = deletedSubvolumes(d.dir)
-		d.freeing.add(deleted...) // any of them may be an earlier run's
+		d.freeing.add(false, deleted...) // any of them may be an earlier run's
 	}
 	if err != nil {
 		d.dir.Close()

@@ -15,15 +15,16 @@ type freeing struct {
 }
 
 type release struct {
-	id uint64
-	at time.Time
+	id   uint64
+	at   time.Time
+	ours bool // for certain
 }
 
-func (f *freeing) add(ids ...uint64) {
+func (f *freeing) add(ours bool, ids ...uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, id := range ids {
-		f.releases = append(f.releases, release{id, time.Now()})
+		f.releases = append(f.releases, release{id, time.Now(), ours})
 	}
 }
 
@@ -31,20 +32,26 @@ func (f *freeing) add(ids ...uint64) {
 func (f *freeing) check(dir *os.File) (oldest time.Time, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	before := len(f.releases)
-	if before == 0 {
+	if len(f.releases) == 0 {
 		return oldest, nil
 	}
 	deleted, err := deletedSubvolumes(dir)
 	if err != nil {
 		return oldest, err
 	}
-	f.releases = slices.DeleteFunc(f.releases, func(r release) bool { return !slices.Contains(deleted, r.id) })
-	if len(f.releases) > 0 {
-		oldest = f.releases[0].at
+	freed := func(r release) bool { return !slices.Contains(deleted, r.id) }
+	if slices.ContainsFunc(f.releases, freed) {
+		err = commit(dir) // Only then do statfs and the quota groups count the last extents as free.
 	}
-	if len(f.releases) < before {
-		err = commit(dir) // Only then does statfs count the last extents as free.
+	for _, r := range f.releases {
+		if r.ours && freed(r) {
+			// With quotas on, older kernels keep a deleted subvolume's group for ever.
+			// A refusal means that there is none, or that it still counts something.
+			_ = removeQuotaGroup(dir, r.id)
+		}
+	}
+	if f.releases = slices.DeleteFunc(f.releases, freed); len(f.releases) > 0 {
+		oldest = f.releases[0].at
 	}
 	return oldest, err
 }

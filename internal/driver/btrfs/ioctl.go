@@ -24,6 +24,7 @@ const (
 	iocStartSync      = iocRead | 8<<16 | 24
 	iocSubvolGetFlags = iocRead | 8<<16 | 25
 	iocFSInfo         = iocRead | 1024<<16 | 31
+	iocQgroupCreate   = iocWrite | 16<<16 | 42
 	iocLogicalIno     = iocRead | iocWrite | 56<<16 | 59
 	iocSubvolInfo     = iocRead | 504<<16 | 60
 
@@ -48,8 +49,8 @@ func ioctl[T any](f *os.File, request uintptr, arg *T) error {
 	return err
 }
 
-// subvolumeInfo is struct btrfs_ioctl_get_subvol_info_args. It shows the last
-// committed transaction.
+// subvolumeInfo is struct btrfs_ioctl_get_subvol_info_args. A buffered write
+// shows in it only after writeback.
 type subvolumeInfo struct {
 	id           uint64
 	_            [256 + 4*8]byte
@@ -123,6 +124,11 @@ func commit(f *os.File) error {
 		return err
 	}
 	return ioctl(f, iocWaitSync, &transid)
+}
+
+// removeQuotaGroup removes the level-0 group of a deleted subvolume.
+func removeQuotaGroup(f *os.File, subvolume uint64) error {
+	return ioctl(f, iocQgroupCreate, &struct{ create, id uint64 }{id: subvolume})
 }
 
 // pathOf returns the path of a directory within top's subvolume, ending in a

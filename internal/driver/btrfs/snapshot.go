@@ -171,7 +171,9 @@ func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
 }
 
 func (d *Driver) create(name string, of *os.File) (driver.Snapshot, error) {
-	if err := createSnapshot(d.dir, name, of); err != nil {
+	if err := createSnapshot(d.dir, name, of); errors.Is(err, unix.ETXTBSY) {
+		return driver.Snapshot{}, fmt.Errorf("btrfs takes no snapshot of %s while a swap file in it is active; move that to a subvolume of its own", of.Name())
+	} else if err != nil {
 		return driver.Snapshot{}, fmt.Errorf("take a snapshot of %s in %s: %w", of.Name(), d.dir.Name(), err)
 	}
 	holds, err := d.holds()
@@ -209,6 +211,6 @@ func (d *Driver) Release(_ context.Context, id uuid.UUID) error {
 	if err := byName(d.dir, iocSnapDestroy, s.name); err != nil && !errors.Is(err, unix.ENOENT) {
 		return fmt.Errorf("delete snapshot %s in %s: %w", s.name, d.dir.Name(), err)
 	}
-	d.freeing.add(s.id)
+	d.freeing.add(true, s.id)
 	return nil
 }

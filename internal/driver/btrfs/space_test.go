@@ -114,6 +114,28 @@ func TestSpaceAgreesWithWhatAReleaseFrees(t *testing.T) {
 	require.InEpsilon(t, after.Free-before.Free, before.Held, 0.15) // Held is sampled, and counts leaves too.
 }
 
+// Newer kernels remove the group themselves, so this bites only on one such as 6.1.
+func TestAReleaseLeavesNoQuotaGroup(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, imageSize)
+	shell(t, fs.Mount, "btrfs quota enable .; btrfs quota rescan -W .")
+	h := drivertest.New(t, childSubvolume(t, fs))
+	groups := func() string {
+		shell(t, fs.Mount, "btrfs qgroup show --sync . | awk '{print $1}' >groups")
+		text, err := os.ReadFile(fs.Mount + "/groups")
+		require.NoError(t, err)
+		return string(text)
+	}
+	before := groups()
+	writeRandom(t, fs.Subvolume+"/file", mib)
+	taken := h.Take()
+	require.NotEqual(t, before, groups())
+	h.Release(taken)
+	shell(t, fs.Mount, "btrfs filesystem sync .; btrfs subvolume sync .")
+	require.Zero(t, measured(t, h).Freeing)
+	require.Equal(t, before, groups())
+}
+
 // TestSpaceCountsLeaves has files so small that all of their bytes are in the
 // tree, and takes the truth from the file system's quota groups.
 func TestSpaceCountsLeaves(t *testing.T) {
