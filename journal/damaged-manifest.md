@@ -21,3 +21,14 @@ restart forgets the deletions since the last flush, and repeats that sweep.
 
 The catalog can still go back without saying so. That is an old disk: a node catches up from its neighbours, and the source from
 the destination (`TestTheSourceRecoversItsPlace`, "old catalog").
+
+## A manifest that replaces another
+
+"Each beginning of the manifest is a state that a crash could have left" was true only of the first manifest. Pebble begins a later one with a record
+that lists the tables and has no sequence number, and relies on the second record for that. With the second damaged, it counts from the start, and shows
+only the keys whose numbers a compaction has zeroed. No test had reached the 128 MiB at which Pebble replaces a manifest.
+
+I saw it in `createManifest` while lowering that limit. `TestADamagedLaterManifestShowsOnlyWholeSnapshots` then got a listed snapshot with the wrong number of names, and no error.
+Opening now compares the tables' highest sequence number with the database's, and reports damage. The power-loss test also runs with a new manifest every few edits.
+
+The store's index keeps Pebble's limit and has no such check. It adds an edit for each flush or compaction, not for each snapshot, and each frame is checked when it is read.
