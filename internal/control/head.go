@@ -47,8 +47,11 @@ func (n *Node) Publish(ctx context.Context, old, next tree.Snapshot) error {
 		case head.Same(next):
 		case !head.Same(old) || next.Number <= head.Number:
 			return fmt.Errorf("publish snapshot %d after %d: the head is %d: %w", next.Number, old.Number, head.Number, ErrConflict)
+		case stoppedLong(tx):
+			return fmt.Errorf("publish snapshot %d: the head is yet to be pinned after a long stop: %w", next.Number, ErrConflict)
 		default:
 			tx.Put(headKey, pb.FromSnapshot(next))
+			pinNextInDoubt(tx, next)
 		}
 		return nil
 	})

@@ -23,6 +23,8 @@ const (
 	restoreKey   = "restore"
 	pinPrefix    = "pin/"
 	uptimeKey    = quorum.Quiet + "uptime"
+	aliveKey     = quorum.Quiet + "alive"
+	doubtKey     = quorum.Quiet + "doubt"
 	forgottenKey = quorum.Quiet + "forgotten"
 	renewPrefix  = quorum.Quiet + "renewed/"
 	namePrefix   = quorum.Quiet + "name/"
@@ -59,6 +61,7 @@ func Start(ctx context.Context, cfg *config.Config, id *wire.Identity) (*Node, e
 	ctx, n.cancel = context.WithCancel(ctx)
 	n.done.Go(func() { n.followSite(ctx) })
 	n.done.Go(func() { n.Lead(ctx, n.keepTime) })
+	n.done.Go(func() { n.Lead(ctx, n.keepAlive) })
 	return n, nil
 }
 

@@ -133,7 +133,7 @@ func (n *Node) renewPins(tx *quorum.Tx, pins []*pb.Pin, seen uint64, caller stri
 		switch {
 		case getPin(tx, pin.Id) != nil:
 			renew(tx, pin.Id)
-		case getEnded(tx, pin.Id) != nil || pin.Revision <= getInt(tx, forgottenKey):
+		case hasEnded(tx, pin.Id, pin.Revision):
 			ended = append(ended, pin.Id)
 		default:
 			pin = proto.CloneOf(pin)
@@ -203,6 +203,11 @@ func getEnded(tx *quorum.Tx, id string) *pb.EndedPin {
 		return ended
 	}
 	return nil
+}
+
+// hasEnded takes a pin that isn't live for ended, if it is old enough to have been forgotten.
+func hasEnded(tx *quorum.Tx, id string, revision int64) bool {
+	return getEnded(tx, id) != nil || revision <= getInt(tx, forgottenKey)
 }
 
 // idOfName returns the id of the last pin of that name, live or ended, or "".

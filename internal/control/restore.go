@@ -27,6 +27,15 @@ func (n *Node) SawNewer(ctx context.Context, number uint64) error {
 	})
 }
 
+// SawPin takes the source's word that this destination once had a pin. If that is lost,
+// the destination has been restored, and the State is not Complete for one pin lifetime.
+func (n *Node) SawPin(ctx context.Context, pin *pb.PinMark) error {
+	return n.member.Do(ctx, func(tx *quorum.Tx) error {
+		n.witness(tx, 0, theSource, getPin(tx, pin.Id) == nil && !hasEnded(tx, pin.Id, pin.Revision))
+		return nil
+	})
+}
+
 // witness records what someone's memory shows of the destination: that snapshot
 // seen was applied, and whether it has lost a pin. It reports whether the head is
 // as new as any that was ever shown.

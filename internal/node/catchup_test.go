@@ -170,6 +170,37 @@ func TestARestoredDestinationLosesNoHold(t *testing.T) {
 	jobs[0].readAll()
 }
 
+// The backup has the newest head, so only the pin shows that it is one.
+func TestADestinationRestoredWithTheNewestHeadWaitsForItsAgents(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	stop(c.catalogs...)
+	restore := c.catalogs[0].backUp()
+	start(c.catalogs...)
+	job := c.pin("silent")
+	pins, err := c.site.Control().Pins(c.ctx, &pb.Empty{})
+	require.NoError(t, err)
+	c.eventually(func(t *assert.CollectT) {
+		ledger, _ := os.ReadFile(filepath.Join(c.source.dir, "ledger.json"))
+		assert.Contains(t, string(ledger), pins.Pins[0].Id)
+	})
+	stop(c.catalogs...)
+	restore()
+	start(c.catalogs...)
+
+	c.snapshot()
+	time.Sleep(7 * time.Second) // Any restart releases nothing for five.
+	middle := c.snapshot()
+	c.snapshot()
+	c.eventually(func(t *assert.CollectT) { assert.NotContains(t, c.fs.held(), middle.UUID) })
+	require.Contains(t, c.fs.held(), job.uuid)
+
+	renewed, err := c.site.Control().Renew(c.ctx, &pb.RenewRequest{Pins: pins.Pins})
+	require.NoError(t, err)
+	require.Empty(t, renewed.Ended)
+	job.readAll()
+}
+
 func TestADestinationRestoredFromBeforeTheHistoryCatchesUp(t *testing.T) {
 	t.Parallel()
 	c := up(t, options{catalogs: 3, changes: 1000})

@@ -127,6 +127,9 @@ func (e *etcd) view(fn func(*Tx) error) (*Tx, error) {
 // Revision rises with every change, across epochs too.
 func (tx *Tx) Revision() int64 { return tx.e.epoch + tx.revision }
 
+// Founded is when the cluster last started from its nodes' disks.
+func (tx *Tx) Founded() time.Time { return time.UnixMicro(tx.e.epoch) }
+
 // Fresh reports that all nodes had stopped, and this one has served only for a
 // moment since. Their disks may all have been old, and nobody who knows better has
 // had time to say so.

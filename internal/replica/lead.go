@@ -52,7 +52,7 @@ func (r *Replica) lead(ctx context.Context) {
 // destination has something new to say.
 func (r *Replica) sync(ctx context.Context) {
 	client := pb.NewSourceClient(r.source.calls())
-	term := rand.Uint64()
+	term, checked := rand.Uint64(), false
 	var last *pb.SyncReply
 	for r.mu.Await(ctx, func() bool { return r.state != nil }) {
 		r.mu.Lock()
@@ -60,7 +60,7 @@ func (r *Replica) sync(ctx context.Context) {
 		r.mu.Unlock()
 		word := r.word(state, history)
 		request := proto.CloneOf(word)
-		request.Last, request.Term = last, term
+		request.Last, request.Term, request.Checked = last, term, checked
 
 		call, cancel := context.WithCancel(ctx)
 		go func() {
@@ -77,7 +77,7 @@ func (r *Replica) sync(ctx context.Context) {
 			}
 			continue
 		}
-		last = reply
+		last, checked = reply, true
 		r.source.connect()
 		r.mu.Update(func() {
 			r.orders = &orders{reply: reply, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path)}
@@ -94,12 +94,19 @@ func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.S
 	if err == nil && reply.Acknowledged > request.Head.GetNumber() {
 		err = r.control.SawNewer(ctx, reply.Acknowledged)
 	}
+	if err == nil && reply.NewestPin != nil {
+		err = r.control.SawPin(ctx, reply.NewestPin)
+	}
 	return reply, err
 }
 
 func (r *Replica) word(state *control.State, history tree.History) *pb.SyncRequest {
 	needs := map[uint64]*pb.Need{}
+	var newest *pb.PinMark
 	for _, pin := range state.Pins {
+		if pin.Revision > newest.GetRevision() {
+			newest = &pb.PinMark{Id: pin.Id, Revision: pin.Revision}
+		}
 		claim := &pb.Claim{Job: pin.Job(), User: pin.Owner.GetUser(), Snapshot: pin.Snapshot.GetNumber()}
 		for _, hold := range []uint64{pin.Hold, pin.NextHold} {
 			needs[hold] = &pb.Need{Hold: hold, Pins: append(needs[hold].GetPins(), claim)}
@@ -112,7 +119,7 @@ func (r *Replica) word(state *control.State, history tree.History) *pb.SyncReque
 	}
 	return &pb.SyncRequest{
 		Destination: r.cfg.Destination.Name, Head: pb.FromSnapshot(state.Head), Complete: state.Complete, Catalog: pb.FromHistory(history), Stuck: stuck,
-		Needs: slices.SortedFunc(maps.Values(needs), func(a, b *pb.Need) int { return cmp.Compare(a.Hold, b.Hold) }),
+		Needs: slices.SortedFunc(maps.Values(needs), func(a, b *pb.Need) int { return cmp.Compare(a.Hold, b.Hold) }), NewestPin: newest,
 	}
 }
 

@@ -53,7 +53,9 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		if reply != nil && c.heard.After(began) {
 			return true // a later word has replaced this one
 		}
-		reply, err = s.answerLocked(c, req, t)
+		if reply, err = s.answerLocked(c, req, t); err == nil && !req.Checked {
+			reply.NewestPin = s.ledger.Destinations[req.Destination].GetNewestPin()
+		}
 		return err != nil || !proto.Equal(reply, req.Last)
 	})
 	if reply == nil && err == nil {
@@ -147,7 +149,11 @@ func (s *daemon) hearLocked(c *contact, req *pb.SyncRequest, t theirs) error {
 	c.incomplete, c.term = !complete, req.Term
 	if current {
 		// Releasing doesn't wait for the disk, which may be full until it happens.
-		s.useLocked(amend(s.ledger, req.Destination, func(d *pb.DestinationLedger) { d.Acknowledged, d.Needs = req.Head, req.Needs }))
+		s.useLocked(amend(s.ledger, req.Destination, func(d *pb.DestinationLedger) {
+			if d.Acknowledged, d.Needs = req.Head, req.Needs; req.Checked {
+				d.NewestPin = req.NewestPin
+			}
+		}))
 	}
 	err := s.recordLocked(req.Destination, func(d *pb.DestinationLedger) {
 		d.Offer = pb.FromSnapshot(chooseOffer(s.history, d.Offer.Tree(), d.Acknowledged.Tree(), t))

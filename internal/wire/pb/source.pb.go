@@ -32,8 +32,11 @@ type SyncRequest struct {
 	Catalog     []*Snapshot            `protobuf:"bytes,5,rep,name=catalog,proto3" json:"catalog,omitempty"`    // what the calling node has, oldest first
 	Last        *SyncReply             `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
 	// Changes whenever a node takes the lead, and so with every restore.
-	Term          uint64   `protobuf:"fixed64,7,opt,name=term,proto3" json:"term,omitempty"`
-	Stuck         *Problem `protobuf:"bytes,8,opt,name=stuck,proto3" json:"stuck,omitempty"` // one of the evacuations that have failed, if any has
+	Term      uint64   `protobuf:"fixed64,7,opt,name=term,proto3" json:"term,omitempty"`
+	Stuck     *Problem `protobuf:"bytes,8,opt,name=stuck,proto3" json:"stuck,omitempty"`                          // one of the evacuations that have failed, if any has
+	NewestPin *PinMark `protobuf:"bytes,9,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"` // of those in needs
+	// The caller has looked for a reply's newest_pin in this term, so the source may forget that one.
+	Checked       bool `protobuf:"varint,10,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +127,73 @@ func (x *SyncRequest) GetStuck() *Problem {
 	return nil
 }
 
+func (x *SyncRequest) GetNewestPin() *PinMark {
+	if x != nil {
+		return x.NewestPin
+	}
+	return nil
+}
+
+func (x *SyncRequest) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
+}
+
+// PinMark identifies a pin. A destination that lacks it was restored from before it.
+type PinMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinMark) Reset() {
+	*x = PinMark{}
+	mi := &file_source_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinMark) ProtoMessage() {}
+
+func (x *PinMark) ProtoReflect() protoreflect.Message {
+	mi := &file_source_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinMark.ProtoReflect.Descriptor instead.
+func (*PinMark) Descriptor() ([]byte, []int) {
+	return file_source_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PinMark) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PinMark) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Need is one snapshot that the source must hold, and why.
 type Need struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -135,7 +205,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_source_proto_msgTypes[1]
+	mi := &file_source_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -147,7 +217,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[1]
+	mi := &file_source_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -160,7 +230,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{1}
+	return file_source_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Need) GetHold() uint64 {
@@ -189,7 +259,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_source_proto_msgTypes[2]
+	mi := &file_source_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +271,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[2]
+	mi := &file_source_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +284,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{2}
+	return file_source_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Claim) GetJob() string {
@@ -252,15 +322,16 @@ type SyncReply struct {
 	// first, and how many of them would bring it back under.
 	Evacuate      []uint64 `protobuf:"varint,5,rep,packed,name=evacuate,proto3" json:"evacuate,omitempty"`
 	EvacuateCount uint32   `protobuf:"varint,8,opt,name=evacuate_count,json=evacuateCount,proto3" json:"evacuate_count,omitempty"`
-	Lend          bool     `protobuf:"varint,6,opt,name=lend,proto3" json:"lend,omitempty"`        // the source waits for calls to Lend
-	Conflict      *Problem `protobuf:"bytes,7,opt,name=conflict,proto3" json:"conflict,omitempty"` // replication has stopped
+	Lend          bool     `protobuf:"varint,6,opt,name=lend,proto3" json:"lend,omitempty"`                           // the source waits for calls to Lend
+	Conflict      *Problem `protobuf:"bytes,7,opt,name=conflict,proto3" json:"conflict,omitempty"`                    // replication has stopped
+	NewestPin     *PinMark `protobuf:"bytes,9,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"` // the last that the source heard of; absent once it is checked
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncReply) Reset() {
 	*x = SyncReply{}
-	mi := &file_source_proto_msgTypes[3]
+	mi := &file_source_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +343,7 @@ func (x *SyncReply) String() string {
 func (*SyncReply) ProtoMessage() {}
 
 func (x *SyncReply) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[3]
+	mi := &file_source_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +356,7 @@ func (x *SyncReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncReply.ProtoReflect.Descriptor instead.
 func (*SyncReply) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{3}
+	return file_source_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SyncReply) GetOffer() *Snapshot {
@@ -344,6 +415,13 @@ func (x *SyncReply) GetConflict() *Problem {
 	return nil
 }
 
+func (x *SyncReply) GetNewestPin() *PinMark {
+	if x != nil {
+		return x.NewestPin
+	}
+	return nil
+}
+
 type TunnelData struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -353,7 +431,7 @@ type TunnelData struct {
 
 func (x *TunnelData) Reset() {
 	*x = TunnelData{}
-	mi := &file_source_proto_msgTypes[4]
+	mi := &file_source_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +443,7 @@ func (x *TunnelData) String() string {
 func (*TunnelData) ProtoMessage() {}
 
 func (x *TunnelData) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[4]
+	mi := &file_source_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +456,7 @@ func (x *TunnelData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TunnelData.ProtoReflect.Descriptor instead.
 func (*TunnelData) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{4}
+	return file_source_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TunnelData) GetData() []byte {
@@ -397,7 +475,7 @@ type TakeRequest struct {
 
 func (x *TakeRequest) Reset() {
 	*x = TakeRequest{}
-	mi := &file_source_proto_msgTypes[5]
+	mi := &file_source_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +487,7 @@ func (x *TakeRequest) String() string {
 func (*TakeRequest) ProtoMessage() {}
 
 func (x *TakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[5]
+	mi := &file_source_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +500,7 @@ func (x *TakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeRequest.ProtoReflect.Descriptor instead.
 func (*TakeRequest) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{5}
+	return file_source_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TakeRequest) GetWait() bool {
@@ -441,7 +519,7 @@ type TakeReply struct {
 
 func (x *TakeReply) Reset() {
 	*x = TakeReply{}
-	mi := &file_source_proto_msgTypes[6]
+	mi := &file_source_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +531,7 @@ func (x *TakeReply) String() string {
 func (*TakeReply) ProtoMessage() {}
 
 func (x *TakeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[6]
+	mi := &file_source_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +544,7 @@ func (x *TakeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeReply.ProtoReflect.Descriptor instead.
 func (*TakeReply) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{6}
+	return file_source_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TakeReply) GetSnapshot() *Snapshot {
@@ -485,7 +563,7 @@ type DestinationRequest struct {
 
 func (x *DestinationRequest) Reset() {
 	*x = DestinationRequest{}
-	mi := &file_source_proto_msgTypes[7]
+	mi := &file_source_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +575,7 @@ func (x *DestinationRequest) String() string {
 func (*DestinationRequest) ProtoMessage() {}
 
 func (x *DestinationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[7]
+	mi := &file_source_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +588,7 @@ func (x *DestinationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationRequest.ProtoReflect.Descriptor instead.
 func (*DestinationRequest) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{7}
+	return file_source_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DestinationRequest) GetName() string {
@@ -532,7 +610,7 @@ type BreakRequest struct {
 
 func (x *BreakRequest) Reset() {
 	*x = BreakRequest{}
-	mi := &file_source_proto_msgTypes[8]
+	mi := &file_source_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +622,7 @@ func (x *BreakRequest) String() string {
 func (*BreakRequest) ProtoMessage() {}
 
 func (x *BreakRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[8]
+	mi := &file_source_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +635,7 @@ func (x *BreakRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakRequest.ProtoReflect.Descriptor instead.
 func (*BreakRequest) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{8}
+	return file_source_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BreakRequest) GetSnapshots() []string {
@@ -590,7 +668,7 @@ type HoldsReply struct {
 
 func (x *HoldsReply) Reset() {
 	*x = HoldsReply{}
-	mi := &file_source_proto_msgTypes[9]
+	mi := &file_source_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +680,7 @@ func (x *HoldsReply) String() string {
 func (*HoldsReply) ProtoMessage() {}
 
 func (x *HoldsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[9]
+	mi := &file_source_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +693,7 @@ func (x *HoldsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsReply.ProtoReflect.Descriptor instead.
 func (*HoldsReply) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{9}
+	return file_source_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HoldsReply) GetHolds() []*Hold {
@@ -642,7 +720,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_source_proto_msgTypes[10]
+	mi := &file_source_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +732,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[10]
+	mi := &file_source_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +745,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{10}
+	return file_source_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Hold) GetNumber() uint64 {
@@ -754,7 +832,7 @@ type SourceReport struct {
 
 func (x *SourceReport) Reset() {
 	*x = SourceReport{}
-	mi := &file_source_proto_msgTypes[11]
+	mi := &file_source_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +844,7 @@ func (x *SourceReport) String() string {
 func (*SourceReport) ProtoMessage() {}
 
 func (x *SourceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[11]
+	mi := &file_source_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +857,7 @@ func (x *SourceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReport.ProtoReflect.Descriptor instead.
 func (*SourceReport) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{11}
+	return file_source_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SourceReport) GetNewest() *Snapshot {
@@ -927,7 +1005,7 @@ type FoldReport struct {
 
 func (x *FoldReport) Reset() {
 	*x = FoldReport{}
-	mi := &file_source_proto_msgTypes[12]
+	mi := &file_source_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1017,7 @@ func (x *FoldReport) String() string {
 func (*FoldReport) ProtoMessage() {}
 
 func (x *FoldReport) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[12]
+	mi := &file_source_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1030,7 @@ func (x *FoldReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoldReport.ProtoReflect.Descriptor instead.
 func (*FoldReport) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{12}
+	return file_source_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FoldReport) GetSnapshot() uint64 {
@@ -997,7 +1075,7 @@ type DestinationReport struct {
 
 func (x *DestinationReport) Reset() {
 	*x = DestinationReport{}
-	mi := &file_source_proto_msgTypes[13]
+	mi := &file_source_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1087,7 @@ func (x *DestinationReport) String() string {
 func (*DestinationReport) ProtoMessage() {}
 
 func (x *DestinationReport) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[13]
+	mi := &file_source_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1100,7 @@ func (x *DestinationReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationReport.ProtoReflect.Descriptor instead.
 func (*DestinationReport) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{13}
+	return file_source_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DestinationReport) GetName() string {
@@ -1078,7 +1156,7 @@ type SourceLedger struct {
 
 func (x *SourceLedger) Reset() {
 	*x = SourceLedger{}
-	mi := &file_source_proto_msgTypes[14]
+	mi := &file_source_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1168,7 @@ func (x *SourceLedger) String() string {
 func (*SourceLedger) ProtoMessage() {}
 
 func (x *SourceLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[14]
+	mi := &file_source_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1181,7 @@ func (x *SourceLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceLedger.ProtoReflect.Descriptor instead.
 func (*SourceLedger) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{14}
+	return file_source_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SourceLedger) GetDestinations() map[string]*DestinationLedger {
@@ -1128,13 +1206,14 @@ type DestinationLedger struct {
 	Retired      bool                   `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
 	// A head that the source continues from, though its catalog may lack it.
 	Adopted       *Snapshot `protobuf:"bytes,5,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	NewestPin     *PinMark  `protobuf:"bytes,6,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DestinationLedger) Reset() {
 	*x = DestinationLedger{}
-	mi := &file_source_proto_msgTypes[15]
+	mi := &file_source_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1225,7 @@ func (x *DestinationLedger) String() string {
 func (*DestinationLedger) ProtoMessage() {}
 
 func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[15]
+	mi := &file_source_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1238,7 @@ func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationLedger.ProtoReflect.Descriptor instead.
 func (*DestinationLedger) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{15}
+	return file_source_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DestinationLedger) GetAcknowledged() *Snapshot {
@@ -1197,13 +1276,20 @@ func (x *DestinationLedger) GetAdopted() *Snapshot {
 	return nil
 }
 
+func (x *DestinationLedger) GetNewestPin() *PinMark {
+	if x != nil {
+		return x.NewestPin
+	}
+	return nil
+}
+
 var File_source_proto protoreflect.FileDescriptor
 
 const file_source_proto_rawDesc = "" +
 	"\n" +
 	"\fsource.proto\x12\n" +
 	"farsnap.v1\x1a\fcommon.proto\x1a\n" +
-	"link.proto\"\xb7\x02\n" +
+	"link.proto\"\x85\x03\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
 	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v1.SnapshotR\x04head\x12&\n" +
@@ -1212,14 +1298,21 @@ const file_source_proto_rawDesc = "" +
 	"\acatalog\x18\x05 \x03(\v2\x14.farsnap.v1.SnapshotR\acatalog\x12)\n" +
 	"\x04last\x18\x06 \x01(\v2\x15.farsnap.v1.SyncReplyR\x04last\x12\x12\n" +
 	"\x04term\x18\a \x01(\x06R\x04term\x12)\n" +
-	"\x05stuck\x18\b \x01(\v2\x13.farsnap.v1.ProblemR\x05stuck\"A\n" +
+	"\x05stuck\x18\b \x01(\v2\x13.farsnap.v1.ProblemR\x05stuck\x122\n" +
+	"\n" +
+	"newest_pin\x18\t \x01(\v2\x13.farsnap.v1.PinMarkR\tnewestPin\x12\x18\n" +
+	"\achecked\x18\n" +
+	" \x01(\bR\achecked\"5\n" +
+	"\aPinMark\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"A\n" +
 	"\x04Need\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\x04R\x04hold\x12%\n" +
 	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v1.ClaimR\x04pins\"I\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xb0\x02\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xe4\x02\n" +
 	"\tSyncReply\x12*\n" +
 	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\x05offer\x12(\n" +
 	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v1.SnapshotR\x04path\x12!\n" +
@@ -1228,7 +1321,9 @@ const file_source_proto_rawDesc = "" +
 	"\bevacuate\x18\x05 \x03(\x04R\bevacuate\x12%\n" +
 	"\x0eevacuate_count\x18\b \x01(\rR\revacuateCount\x12\x12\n" +
 	"\x04lend\x18\x06 \x01(\bR\x04lend\x12/\n" +
-	"\bconflict\x18\a \x01(\v2\x13.farsnap.v1.ProblemR\bconflict\" \n" +
+	"\bconflict\x18\a \x01(\v2\x13.farsnap.v1.ProblemR\bconflict\x122\n" +
+	"\n" +
+	"newest_pin\x18\t \x01(\v2\x13.farsnap.v1.PinMarkR\tnewestPin\" \n" +
 	"\n" +
 	"TunnelData\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"!\n" +
@@ -1297,13 +1392,15 @@ const file_source_proto_rawDesc = "" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x1a^\n" +
 	"\x11DestinationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v1.DestinationLedgerR\x05value:\x028\x01\"\xeb\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v1.DestinationLedgerR\x05value:\x028\x01\"\x9f\x02\n" +
 	"\x11DestinationLedger\x128\n" +
 	"\facknowledged\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\facknowledged\x12*\n" +
 	"\x05offer\x18\x02 \x01(\v2\x14.farsnap.v1.SnapshotR\x05offer\x12&\n" +
 	"\x05needs\x18\x03 \x03(\v2\x10.farsnap.v1.NeedR\x05needs\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x12.\n" +
-	"\aadopted\x18\x05 \x01(\v2\x14.farsnap.v1.SnapshotR\aadopted2\xdb\x03\n" +
+	"\aadopted\x18\x05 \x01(\v2\x14.farsnap.v1.SnapshotR\aadopted\x122\n" +
+	"\n" +
+	"newest_pin\x18\x06 \x01(\v2\x13.farsnap.v1.PinMarkR\tnewestPin2\xdb\x03\n" +
 	"\x06Source\x126\n" +
 	"\x04Sync\x12\x17.farsnap.v1.SyncRequest\x1a\x15.farsnap.v1.SyncReply\x12:\n" +
 	"\x04Lend\x12\x16.farsnap.v1.TunnelData\x1a\x16.farsnap.v1.TunnelData(\x010\x01\x125\n" +
@@ -1326,80 +1423,84 @@ func file_source_proto_rawDescGZIP() []byte {
 	return file_source_proto_rawDescData
 }
 
-var file_source_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_source_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_source_proto_goTypes = []any{
 	(*SyncRequest)(nil),        // 0: farsnap.v1.SyncRequest
-	(*Need)(nil),               // 1: farsnap.v1.Need
-	(*Claim)(nil),              // 2: farsnap.v1.Claim
-	(*SyncReply)(nil),          // 3: farsnap.v1.SyncReply
-	(*TunnelData)(nil),         // 4: farsnap.v1.TunnelData
-	(*TakeRequest)(nil),        // 5: farsnap.v1.TakeRequest
-	(*TakeReply)(nil),          // 6: farsnap.v1.TakeReply
-	(*DestinationRequest)(nil), // 7: farsnap.v1.DestinationRequest
-	(*BreakRequest)(nil),       // 8: farsnap.v1.BreakRequest
-	(*HoldsReply)(nil),         // 9: farsnap.v1.HoldsReply
-	(*Hold)(nil),               // 10: farsnap.v1.Hold
-	(*SourceReport)(nil),       // 11: farsnap.v1.SourceReport
-	(*FoldReport)(nil),         // 12: farsnap.v1.FoldReport
-	(*DestinationReport)(nil),  // 13: farsnap.v1.DestinationReport
-	(*SourceLedger)(nil),       // 14: farsnap.v1.SourceLedger
-	(*DestinationLedger)(nil),  // 15: farsnap.v1.DestinationLedger
-	nil,                        // 16: farsnap.v1.SourceLedger.DestinationsEntry
-	(*Snapshot)(nil),           // 17: farsnap.v1.Snapshot
-	(*Problem)(nil),            // 18: farsnap.v1.Problem
-	(*LinkReport)(nil),         // 19: farsnap.v1.LinkReport
-	(*Empty)(nil),              // 20: farsnap.v1.Empty
+	(*PinMark)(nil),            // 1: farsnap.v1.PinMark
+	(*Need)(nil),               // 2: farsnap.v1.Need
+	(*Claim)(nil),              // 3: farsnap.v1.Claim
+	(*SyncReply)(nil),          // 4: farsnap.v1.SyncReply
+	(*TunnelData)(nil),         // 5: farsnap.v1.TunnelData
+	(*TakeRequest)(nil),        // 6: farsnap.v1.TakeRequest
+	(*TakeReply)(nil),          // 7: farsnap.v1.TakeReply
+	(*DestinationRequest)(nil), // 8: farsnap.v1.DestinationRequest
+	(*BreakRequest)(nil),       // 9: farsnap.v1.BreakRequest
+	(*HoldsReply)(nil),         // 10: farsnap.v1.HoldsReply
+	(*Hold)(nil),               // 11: farsnap.v1.Hold
+	(*SourceReport)(nil),       // 12: farsnap.v1.SourceReport
+	(*FoldReport)(nil),         // 13: farsnap.v1.FoldReport
+	(*DestinationReport)(nil),  // 14: farsnap.v1.DestinationReport
+	(*SourceLedger)(nil),       // 15: farsnap.v1.SourceLedger
+	(*DestinationLedger)(nil),  // 16: farsnap.v1.DestinationLedger
+	nil,                        // 17: farsnap.v1.SourceLedger.DestinationsEntry
+	(*Snapshot)(nil),           // 18: farsnap.v1.Snapshot
+	(*Problem)(nil),            // 19: farsnap.v1.Problem
+	(*LinkReport)(nil),         // 20: farsnap.v1.LinkReport
+	(*Empty)(nil),              // 21: farsnap.v1.Empty
 }
 var file_source_proto_depIdxs = []int32{
-	17, // 0: farsnap.v1.SyncRequest.head:type_name -> farsnap.v1.Snapshot
-	1,  // 1: farsnap.v1.SyncRequest.needs:type_name -> farsnap.v1.Need
-	17, // 2: farsnap.v1.SyncRequest.catalog:type_name -> farsnap.v1.Snapshot
-	3,  // 3: farsnap.v1.SyncRequest.last:type_name -> farsnap.v1.SyncReply
-	18, // 4: farsnap.v1.SyncRequest.stuck:type_name -> farsnap.v1.Problem
-	2,  // 5: farsnap.v1.Need.pins:type_name -> farsnap.v1.Claim
-	17, // 6: farsnap.v1.SyncReply.offer:type_name -> farsnap.v1.Snapshot
-	17, // 7: farsnap.v1.SyncReply.path:type_name -> farsnap.v1.Snapshot
-	18, // 8: farsnap.v1.SyncReply.conflict:type_name -> farsnap.v1.Problem
-	17, // 9: farsnap.v1.TakeReply.snapshot:type_name -> farsnap.v1.Snapshot
-	10, // 10: farsnap.v1.HoldsReply.holds:type_name -> farsnap.v1.Hold
-	2,  // 11: farsnap.v1.Hold.pins:type_name -> farsnap.v1.Claim
-	17, // 12: farsnap.v1.SourceReport.newest:type_name -> farsnap.v1.Snapshot
-	13, // 13: farsnap.v1.SourceReport.destinations:type_name -> farsnap.v1.DestinationReport
-	12, // 14: farsnap.v1.SourceReport.last_scan:type_name -> farsnap.v1.FoldReport
-	12, // 15: farsnap.v1.SourceReport.last_fold:type_name -> farsnap.v1.FoldReport
-	19, // 16: farsnap.v1.SourceReport.link:type_name -> farsnap.v1.LinkReport
-	18, // 17: farsnap.v1.SourceReport.problems:type_name -> farsnap.v1.Problem
-	10, // 18: farsnap.v1.SourceReport.holds:type_name -> farsnap.v1.Hold
-	17, // 19: farsnap.v1.DestinationReport.acknowledged:type_name -> farsnap.v1.Snapshot
-	17, // 20: farsnap.v1.DestinationReport.offer:type_name -> farsnap.v1.Snapshot
-	18, // 21: farsnap.v1.DestinationReport.conflict:type_name -> farsnap.v1.Problem
-	16, // 22: farsnap.v1.SourceLedger.destinations:type_name -> farsnap.v1.SourceLedger.DestinationsEntry
-	17, // 23: farsnap.v1.DestinationLedger.acknowledged:type_name -> farsnap.v1.Snapshot
-	17, // 24: farsnap.v1.DestinationLedger.offer:type_name -> farsnap.v1.Snapshot
-	1,  // 25: farsnap.v1.DestinationLedger.needs:type_name -> farsnap.v1.Need
-	17, // 26: farsnap.v1.DestinationLedger.adopted:type_name -> farsnap.v1.Snapshot
-	15, // 27: farsnap.v1.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v1.DestinationLedger
-	0,  // 28: farsnap.v1.Source.Sync:input_type -> farsnap.v1.SyncRequest
-	4,  // 29: farsnap.v1.Source.Lend:input_type -> farsnap.v1.TunnelData
-	20, // 30: farsnap.v1.Source.Report:input_type -> farsnap.v1.Empty
-	5,  // 31: farsnap.v1.Source.Take:input_type -> farsnap.v1.TakeRequest
-	20, // 32: farsnap.v1.Source.Holds:input_type -> farsnap.v1.Empty
-	8,  // 33: farsnap.v1.Source.Break:input_type -> farsnap.v1.BreakRequest
-	7,  // 34: farsnap.v1.Source.Forget:input_type -> farsnap.v1.DestinationRequest
-	7,  // 35: farsnap.v1.Source.TakeOver:input_type -> farsnap.v1.DestinationRequest
-	3,  // 36: farsnap.v1.Source.Sync:output_type -> farsnap.v1.SyncReply
-	4,  // 37: farsnap.v1.Source.Lend:output_type -> farsnap.v1.TunnelData
-	11, // 38: farsnap.v1.Source.Report:output_type -> farsnap.v1.SourceReport
-	6,  // 39: farsnap.v1.Source.Take:output_type -> farsnap.v1.TakeReply
-	9,  // 40: farsnap.v1.Source.Holds:output_type -> farsnap.v1.HoldsReply
-	9,  // 41: farsnap.v1.Source.Break:output_type -> farsnap.v1.HoldsReply
-	9,  // 42: farsnap.v1.Source.Forget:output_type -> farsnap.v1.HoldsReply
-	20, // 43: farsnap.v1.Source.TakeOver:output_type -> farsnap.v1.Empty
-	36, // [36:44] is the sub-list for method output_type
-	28, // [28:36] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	18, // 0: farsnap.v1.SyncRequest.head:type_name -> farsnap.v1.Snapshot
+	2,  // 1: farsnap.v1.SyncRequest.needs:type_name -> farsnap.v1.Need
+	18, // 2: farsnap.v1.SyncRequest.catalog:type_name -> farsnap.v1.Snapshot
+	4,  // 3: farsnap.v1.SyncRequest.last:type_name -> farsnap.v1.SyncReply
+	19, // 4: farsnap.v1.SyncRequest.stuck:type_name -> farsnap.v1.Problem
+	1,  // 5: farsnap.v1.SyncRequest.newest_pin:type_name -> farsnap.v1.PinMark
+	3,  // 6: farsnap.v1.Need.pins:type_name -> farsnap.v1.Claim
+	18, // 7: farsnap.v1.SyncReply.offer:type_name -> farsnap.v1.Snapshot
+	18, // 8: farsnap.v1.SyncReply.path:type_name -> farsnap.v1.Snapshot
+	19, // 9: farsnap.v1.SyncReply.conflict:type_name -> farsnap.v1.Problem
+	1,  // 10: farsnap.v1.SyncReply.newest_pin:type_name -> farsnap.v1.PinMark
+	18, // 11: farsnap.v1.TakeReply.snapshot:type_name -> farsnap.v1.Snapshot
+	11, // 12: farsnap.v1.HoldsReply.holds:type_name -> farsnap.v1.Hold
+	3,  // 13: farsnap.v1.Hold.pins:type_name -> farsnap.v1.Claim
+	18, // 14: farsnap.v1.SourceReport.newest:type_name -> farsnap.v1.Snapshot
+	14, // 15: farsnap.v1.SourceReport.destinations:type_name -> farsnap.v1.DestinationReport
+	13, // 16: farsnap.v1.SourceReport.last_scan:type_name -> farsnap.v1.FoldReport
+	13, // 17: farsnap.v1.SourceReport.last_fold:type_name -> farsnap.v1.FoldReport
+	20, // 18: farsnap.v1.SourceReport.link:type_name -> farsnap.v1.LinkReport
+	19, // 19: farsnap.v1.SourceReport.problems:type_name -> farsnap.v1.Problem
+	11, // 20: farsnap.v1.SourceReport.holds:type_name -> farsnap.v1.Hold
+	18, // 21: farsnap.v1.DestinationReport.acknowledged:type_name -> farsnap.v1.Snapshot
+	18, // 22: farsnap.v1.DestinationReport.offer:type_name -> farsnap.v1.Snapshot
+	19, // 23: farsnap.v1.DestinationReport.conflict:type_name -> farsnap.v1.Problem
+	17, // 24: farsnap.v1.SourceLedger.destinations:type_name -> farsnap.v1.SourceLedger.DestinationsEntry
+	18, // 25: farsnap.v1.DestinationLedger.acknowledged:type_name -> farsnap.v1.Snapshot
+	18, // 26: farsnap.v1.DestinationLedger.offer:type_name -> farsnap.v1.Snapshot
+	2,  // 27: farsnap.v1.DestinationLedger.needs:type_name -> farsnap.v1.Need
+	18, // 28: farsnap.v1.DestinationLedger.adopted:type_name -> farsnap.v1.Snapshot
+	1,  // 29: farsnap.v1.DestinationLedger.newest_pin:type_name -> farsnap.v1.PinMark
+	16, // 30: farsnap.v1.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v1.DestinationLedger
+	0,  // 31: farsnap.v1.Source.Sync:input_type -> farsnap.v1.SyncRequest
+	5,  // 32: farsnap.v1.Source.Lend:input_type -> farsnap.v1.TunnelData
+	21, // 33: farsnap.v1.Source.Report:input_type -> farsnap.v1.Empty
+	6,  // 34: farsnap.v1.Source.Take:input_type -> farsnap.v1.TakeRequest
+	21, // 35: farsnap.v1.Source.Holds:input_type -> farsnap.v1.Empty
+	9,  // 36: farsnap.v1.Source.Break:input_type -> farsnap.v1.BreakRequest
+	8,  // 37: farsnap.v1.Source.Forget:input_type -> farsnap.v1.DestinationRequest
+	8,  // 38: farsnap.v1.Source.TakeOver:input_type -> farsnap.v1.DestinationRequest
+	4,  // 39: farsnap.v1.Source.Sync:output_type -> farsnap.v1.SyncReply
+	5,  // 40: farsnap.v1.Source.Lend:output_type -> farsnap.v1.TunnelData
+	12, // 41: farsnap.v1.Source.Report:output_type -> farsnap.v1.SourceReport
+	7,  // 42: farsnap.v1.Source.Take:output_type -> farsnap.v1.TakeReply
+	10, // 43: farsnap.v1.Source.Holds:output_type -> farsnap.v1.HoldsReply
+	10, // 44: farsnap.v1.Source.Break:output_type -> farsnap.v1.HoldsReply
+	10, // 45: farsnap.v1.Source.Forget:output_type -> farsnap.v1.HoldsReply
+	21, // 46: farsnap.v1.Source.TakeOver:output_type -> farsnap.v1.Empty
+	39, // [39:47] is the sub-list for method output_type
+	31, // [31:39] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_source_proto_init() }
@@ -1415,7 +1516,7 @@ func file_source_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_source_proto_rawDesc), len(file_source_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
