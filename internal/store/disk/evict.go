@@ -3,69 +3,12 @@ package disk
 import (
 	"errors"
 	"io/fs"
-	"math"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2"
+	"slices"
 
 	"farsnap/internal/block"
 )
 
-const (
-	surveyInterval = time.Second
-	pollInterval   = 20 * time.Millisecond
-)
-
 var errNoRoom = errors.New("the file system is full, and nothing is left to evict")
-
-// maintain makes room, and keeps the index's figures current.
-func (d *Disk) maintain() {
-	ticker := time.NewTicker(surveyInterval)
-	defer ticker.Stop()
-	d.survey(false)
-	d.space.poke()
-	for {
-		select {
-		case <-d.ctx.Done():
-			return
-		case <-d.space.wake:
-		case <-ticker.C:
-			d.survey(false)
-			d.saveSegments()
-		}
-		d.evictNext()
-	}
-}
-
-// survey measures what the segments don't account for. Refused says that a
-// write has just met a full disk, whatever the file system reports.
-func (d *Disk) survey(refused bool) {
-	other, free := d.claims.fileBytes.Load(), int64(math.MaxInt64)
-	names, _ := d.opts.FS.List(d.path(indexDir))
-	for _, name := range names {
-		if info, err := d.opts.FS.Stat(d.opts.FS.PathJoin(d.path(indexDir), name)); err == nil {
-			other += info.Size()
-		}
-	}
-	if refused {
-		free = 0
-	} else if usage, err := d.opts.FS.GetDiskUsage(d.dir); err == nil {
-		free = int64(min(usage.AvailBytes, math.MaxInt64))
-	}
-	d.space.survey(other, free)
-}
-
-// saveSegments marks sealed segments as indexed, with their state.
-func (d *Disk) saveSegments() {
-	states := d.space.takeDirty()
-	d.edit(func(x *index) {
-		x.write(func(b *pebble.Batch) {
-			for salt, state := range states {
-				_ = b.Set(segmentKey(salt), state.encode(), nil)
-			}
-		})
-	})
-}
 
 // PauseTidying leaves mostly dead segments alone until resume is called, unless the
 // disk is full. Emptying one drops its damaged frames, which an audit would then miss.
@@ -262,5 +205,36 @@ func (m *mover) flush(w *writer) error {
 		w.d.opts.Displaced(id)
 	}
 	*m = mover{}
+	return nil
+}
+
+// victim chooses the next segment to empty, or none. Pressed says that the disk
+// is full; otherwise the segment is mostly dead, and all that lives is to stay.
+// The protected pool is passed over if it is to be spared and there is another.
+func (s *space) victim(keptBytes int64, spare bool) (seg *segment, pressed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.wanted = s.pressedLocked(); !s.wanted {
+		return s.firstLocked((*segment).mostlyDead), false
+	}
+	order := []pool{probation, protected}
+	if s.pooled[protected] > (s.ceiling-s.pooled[kept])/2 && !spare {
+		order = []pool{protected, probation}
+	}
+	if s.pooled[kept] > keptBytes+keptBytes/4+2*s.segmentSize {
+		order = append([]pool{kept}, order...)
+	}
+	for _, p := range order {
+		if seg := s.firstLocked(func(seg *segment) bool { return seg.pool == p && seg.size > 0 }); seg != nil {
+			return seg, true
+		}
+	}
+	return nil, true
+}
+
+func (s *space) firstLocked(match func(*segment) bool) *segment {
+	if i := slices.IndexFunc(s.segments, match); i >= 0 {
+		return s.segments[i]
+	}
 	return nil
 }

@@ -267,34 +267,3 @@ func (s *space) figures() (used, evicted int64) {
 	defer s.mu.Unlock()
 	return s.usedLocked(), s.evicted
 }
-
-// victim chooses the next segment to empty, or none. Pressed says that the disk
-// is full; otherwise the segment is mostly dead, and all that lives is to stay.
-// The protected pool is passed over if it is to be spared and there is another.
-func (s *space) victim(keptBytes int64, spare bool) (seg *segment, pressed bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.wanted = s.pressedLocked(); !s.wanted {
-		return s.firstLocked((*segment).mostlyDead), false
-	}
-	order := []pool{probation, protected}
-	if s.pooled[protected] > (s.ceiling-s.pooled[kept])/2 && !spare {
-		order = []pool{protected, probation}
-	}
-	if s.pooled[kept] > keptBytes+keptBytes/4+2*s.segmentSize {
-		order = append([]pool{kept}, order...)
-	}
-	for _, p := range order {
-		if seg := s.firstLocked(func(seg *segment) bool { return seg.pool == p && seg.size > 0 }); seg != nil {
-			return seg, true
-		}
-	}
-	return nil, true
-}
-
-func (s *space) firstLocked(match func(*segment) bool) *segment {
-	if i := slices.IndexFunc(s.segments, match); i >= 0 {
-		return s.segments[i]
-	}
-	return nil
-}

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"farsnap/internal/monitor"
@@ -39,11 +38,4 @@ func answer(batch []write, err error) {
 	for _, wr := range batch {
 		wr.done(err)
 	}
-}
-
-func (l *lane) drain() []write {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	defer clear(l.queues[:])
-	return slices.Concat(l.queues[:]...)
 }

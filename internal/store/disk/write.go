@@ -74,55 +74,6 @@ func (d *Disk) queue(w write, p Priority) {
 	}
 }
 
-// lane is the queue of a group of writers.
-type lane struct {
-	mu     sync.Mutex
-	filled sync.Cond
-	queues [Spare + 1][]write
-	closed bool
-}
-
-func (l *lane) push(w write, p Priority) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.closed {
-		l.queues[p] = append(l.queues[p], w)
-		l.filled.Signal()
-	}
-	return !l.closed
-}
-
-// take waits for writes, and returns at most limit bytes of records. It returns
-// none once the lane is closed and empty.
-func (l *lane) take(limit int) (batch []write) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for !slices.ContainsFunc(l.queues[:], func(q []write) bool { return len(q) > 0 }) && !l.closed {
-		l.filled.Wait()
-	}
-	move := func(p Priority, until int) {
-		q := l.queues[p]
-		for len(q) > 0 && len(batch) < maxBatchRows && limit > until && saltSize+len(q[0].frame) <= limit {
-			limit -= saltSize + len(q[0].frame)
-			batch = append(batch, q[0])
-			q[0], q = write{}, q[1:]
-		}
-		l.queues[p] = q
-	}
-	move(Bulk, limit-limit/bulkFloor)
-	for p := range Spare + 1 {
-		move(p, 0)
-	}
-	return batch
-}
-
-func (l *lane) close() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.closed = true
-	l.filled.Broadcast()
-}
-
 func (d *Disk) startWriters() {
 	add := func(p pool) *writer {
 		w := &writer{d: d, pool: p}

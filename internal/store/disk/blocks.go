@@ -1,0 +1,127 @@
+package disk
+
+import (
+	"time"
+
+	"farsnap/internal/block"
+)
+
+// Use is what eviction knows of a block's readers.
+type Use struct {
+	Job    uint32 // a hash of the first job that asked; zero if none has
+	Shared bool   // another job has asked since the block was last written
+}
+
+// Has reports whether the block is on the disk, without checking its frame.
+func (d *Disk) Has(id block.ID) (Use, bool) {
+	at, _, ok := d.locate(id)
+	return at.use, ok
+}
+
+// Get returns a checked frame. One that is damaged is dropped, and is missing.
+func (d *Disk) Get(id block.ID) (block.Frame, Use, bool) {
+	for {
+		at, seg, ok := d.locate(id)
+		if !ok {
+			return nil, Use{}, false
+		}
+		frame, err := d.read(seg, id, at)
+		if err == nil {
+			return frame, at.use, true
+		}
+		if transient(err) {
+			d.failure.Store(&err)
+			time.Sleep(pollInterval) // The block is still listed, so the caller will be back.
+			return nil, Use{}, false
+		}
+		// If the entry has changed, eviction got there first, and may have moved it.
+		if d.dropAt(id, at) {
+			d.noteDamage(seg.name(), err)
+		}
+	}
+}
+
+// Note records that a job asked for a block.
+func (d *Disk) Note(id block.ID, job uint32) (use Use) {
+	d.edit(func(x *index) {
+		at, ok := x.location(id)
+		if !ok {
+			return
+		}
+		if at.use.Job == 0 {
+			at.use.Job = job
+		}
+		at.use.Shared = at.use.Shared || at.use.Job != job
+		x.set(blockKey(id), at.encode())
+		use = at.use
+	})
+	return use
+}
+
+// Remove drops those of the blocks that aren't kept, and returns them. Their
+// space comes back when half of their segment is dead, or when it is evicted.
+func (d *Disk) Remove(ids []block.ID) (removed []block.ID) {
+	d.keepMu.Lock()
+	defer d.keepMu.Unlock()
+	for _, id := range ids {
+		if at, _, ok := d.locate(id); ok && !d.kept(id) && d.dropAt(id, at) {
+			removed = append(removed, id)
+		}
+	}
+	return removed
+}
+
+// Walk gives fn the IDs of all blocks in order, a page at a time, until it
+// fails. Blocks that come or go meanwhile may be left out.
+func (d *Disk) Walk(fn func([]block.ID) error) error {
+	const pageSize = 4096
+	for from := []byte{blockPrefix}; ; {
+		var page []block.ID
+		err := d.view(func(x *index) error {
+			return x.scan(from, []byte{blockPrefix + 1}, func(key, _ []byte) bool {
+				if id, err := block.ParseID(key[1:]); err == nil {
+					page = append(page, id)
+				}
+				return len(page) < pageSize
+			})
+		})
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		from = append(blockKey(page[len(page)-1]), 0)
+		if err := fn(page); err != nil {
+			return err
+		}
+	}
+}
+
+func (d *Disk) locate(id block.ID) (at location, seg *segment, ok bool) {
+	for last := (location{}); ; last = at {
+		_ = d.view(func(x *index) error {
+			at, ok = x.location(id)
+			return x.err()
+		})
+		if !ok || at == last {
+			return location{}, nil, false
+		}
+		// If the segment has just gone, the block may have been moved out of it.
+		if seg = d.space.segment(at.salt); seg != nil {
+			return at, seg, true
+		}
+	}
+}
+
+// dropAt removes the block's entry if it still points there.
+func (d *Disk) dropAt(id block.ID, at location) (dropped bool) {
+	d.edit(func(x *index) {
+		if now, ok := x.location(id); ok && now.samePlace(at) {
+			x.delete(blockKey(id))
+			d.space.addDead(at)
+			dropped = true
+		}
+	})
+	if dropped {
+		d.opts.Displaced(id)
+	}
+	return dropped
+}

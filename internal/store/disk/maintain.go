@@ -1,0 +1,62 @@
+package disk
+
+import (
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	surveyInterval = time.Second
+	pollInterval   = 20 * time.Millisecond
+)
+
+// maintain makes room, and keeps the index's figures current.
+func (d *Disk) maintain() {
+	ticker := time.NewTicker(surveyInterval)
+	defer ticker.Stop()
+	d.survey(false)
+	d.space.poke()
+	for {
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-d.space.wake:
+		case <-ticker.C:
+			d.survey(false)
+			d.saveSegments()
+		}
+		d.evictNext()
+	}
+}
+
+// survey measures what the segments don't account for. Refused says that a
+// write has just met a full disk, whatever the file system reports.
+func (d *Disk) survey(refused bool) {
+	other, free := d.claims.fileBytes.Load(), int64(math.MaxInt64)
+	names, _ := d.opts.FS.List(d.path(indexDir))
+	for _, name := range names {
+		if info, err := d.opts.FS.Stat(d.opts.FS.PathJoin(d.path(indexDir), name)); err == nil {
+			other += info.Size()
+		}
+	}
+	if refused {
+		free = 0
+	} else if usage, err := d.opts.FS.GetDiskUsage(d.dir); err == nil {
+		free = int64(min(usage.AvailBytes, math.MaxInt64))
+	}
+	d.space.survey(other, free)
+}
+
+// saveSegments marks sealed segments as indexed, with their state.
+func (d *Disk) saveSegments() {
+	states := d.space.takeDirty()
+	d.edit(func(x *index) {
+		x.write(func(b *pebble.Batch) {
+			for salt, state := range states {
+				_ = b.Set(segmentKey(salt), state.encode(), nil)
+			}
+		})
+	})
+}
