@@ -140,9 +140,13 @@ func (w *watch) tick() {
 		c.late()
 		c.late = nil
 	}
-	if patience := c.to.patience(); w.silent >= stuck || w.silent >= patience && !c.to.sentWithin(patience) {
+	silentFor := func(d time.Duration) bool { return w.silent >= d && !c.to.sentWithin(d) }
+	if w.silent >= stuck || silentFor(c.to.patience()) {
 		w.giveUp()
-	} else {
-		w.timer.Reset(watchInterval)
+		return
 	}
+	if silentFor(patience) {
+		c.site.review(c.to)
+	}
+	w.timer.Reset(watchInterval)
 }

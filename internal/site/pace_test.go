@@ -23,7 +23,9 @@ import (
 type script struct {
 	// crawls keeps store 0 alive, but never sending a frame.
 	crawls bool
-	delay  time.Duration // of every store's frames
+	// dies has store 0 say nothing, after it has earned all the patience there is.
+	dies  bool
+	delay time.Duration // of every store's frames
 	// uncopied leaves each block with its owner alone, and cold with nobody.
 	uncopied, cold bool
 
@@ -40,7 +42,14 @@ type scriptedStore struct {
 	number int
 }
 
+func (s scriptedStore) lieDead(ctx context.Context) {
+	if s.dies && s.number == 0 {
+		<-ctx.Done()
+	}
+}
+
 func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error {
+	s.lieDead(stream.Context())
 	for s.crawls && s.number == 0 {
 		if err := stream.Send(&pb.BlockReply{}); err != nil || !monitor.Sleep(stream.Context(), pb.Heartbeat) {
 			return err
@@ -67,6 +76,7 @@ func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer
 }
 
 func (s scriptedStore) Hydrate(request *pb.BlockRequest, stream pb.Store_HydrateServer) error {
+	s.lieDead(stream.Context())
 	if s.cold && request.HydratedOnly {
 		return stream.Send(&pb.BlockReply{Missing: request.Ids})
 	}
@@ -95,6 +105,9 @@ func (s *script) read(t *testing.T, ask Ask) (Outcome, map[block.ID]int) {
 		members.Stores = append(members.Stores, &pb.Member{Name: fmt.Sprint(i), Address: address})
 	}
 	s.site.layout.Store(s.site.arrange(members))
+	if s.dies {
+		s.site.layout.Load().stores[0].pardon.Store(&pardon{maxPatience, time.Now()})
+	}
 
 	var ids []block.ID
 	for i := range 200 {

@@ -1,6 +1,8 @@
 package site
 
 import (
+	"fmt"
+	"net"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"farsnap/internal/pki"
 	"farsnap/internal/wire"
+	"farsnap/internal/wire/pb"
 	"farsnap/internal/wire/wiretest"
 )
 
@@ -36,4 +39,35 @@ func TestOnlyANodeThatWasAliveEarnsMorePatience(t *testing.T) {
 	s.distrust(p)
 	awaitTrust()
 	assert.Equal(t, 2*patience, p.patience(), "after a delay")
+}
+
+func TestAPardonedStoreThatDiesOnACalmSiteIsPassedOver(t *testing.T) {
+	t.Parallel()
+	began := time.Now()
+	_, delivered := (&script{dies: true, cold: true}).read(t, Ask{})
+	assertAllOnce(t, delivered)
+	assert.Less(t, time.Since(began), maxPatience/2)
+}
+
+func TestAPardonLastsWhileMostOtherStoresAreBusy(t *testing.T) {
+	t.Parallel()
+	ca := wiretest.NewSite(t)
+	nobody, _ := ca.Serve(ca.Identity(pki.Catalog).NewServer())
+	s, err := Connect(ca.Identity(pki.Worker), []string{nobody})
+	require.NoError(t, err)
+	defer s.Close()
+	idle, _ := ca.Serve(ca.Identity(pki.Store).NewServer())
+	members := &pb.Site{Stores: []*pb.Member{{Name: "idle", Address: idle}}}
+	for i := range 3 {
+		busy, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer busy.Close()
+		members.Stores = append(members.Stores, &pb.Member{Name: fmt.Sprint(i), Address: busy.Addr().String()})
+	}
+	s.layout.Store(s.arrange(members))
+	p := s.layout.Load().stores[1]
+	p.pardon.Store(&pardon{maxPatience, time.Now()})
+	s.review(p)
+	require.Eventually(t, func() bool { return !p.reviewed.Load() }, time.Minute, 10*time.Millisecond)
+	assert.Equal(t, maxPatience, p.patience())
 }

@@ -2,8 +2,10 @@ package site
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,10 +22,13 @@ import (
 const patience = 2 * time.Second
 
 // On a crowded site, patience with a call for blocks grows up to maxPatience. It
-// doubles for pardonFor each time that a suspect proves to have been alive.
+// doubles for pardonFor each time that a suspect proves to have been alive. That ends
+// once half of a few other stores answer a ping promptly, since there is then no crowd.
 const (
 	maxPatience = 8 * patience
 	pardonFor   = time.Minute
+	jurors      = 4
+	promptPing  = patience / 4
 )
 
 type pardon struct {
@@ -46,8 +51,9 @@ type peer struct {
 	socket  atomic.Pointer[net.TCPConn] // the latest under conn
 	// suspect keeps calls away from the node until it answers a ping, so that a
 	// dead node delays a process once and not on every call.
-	suspect atomic.Bool
-	pardon  atomic.Pointer[pardon]
+	suspect  atomic.Bool
+	pardon   atomic.Pointer[pardon]
+	reviewed atomic.Bool // its pardon is being, or has just been
 	// wait is how long its replies with blocks have lately taken; zero if unknown.
 	wait      atomic.Int64
 	slowUntil atomic.Pointer[time.Time]
@@ -99,6 +105,40 @@ func (p *peer) patience() time.Duration {
 		return pardon.patience
 	}
 	return patience
+}
+
+// review withdraws the pardon of a silent peer, unless the site is crowded now. It
+// doesn't wait.
+func (s *Site) review(p *peer) {
+	if !p.reviewed.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer p.reviewed.Store(false)
+		if s.calmBeside(p) {
+			p.pardon.Store(nil)
+		}
+		monitor.Sleep(s.ctx, promptPing)
+	}()
+}
+
+func (s *Site) calmBeside(p *peer) bool {
+	others := slices.DeleteFunc(slices.Clone(s.layout.Load().stores), func(other *peer) bool { return other == p })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	others = others[:min(len(others), jurors)]
+	ctx, cancel := context.WithTimeout(s.ctx, promptPing)
+	defer cancel()
+	var prompt atomic.Int64
+	var pings sync.WaitGroup
+	for _, other := range others {
+		pings.Go(func() {
+			if wire.Ping(ctx, other.conn) == nil {
+				prompt.Add(1)
+			}
+		})
+	}
+	pings.Wait()
+	return prompt.Load() > 0 && 2*int(prompt.Load()) >= len(others)
 }
 
 func (s *Site) distrust(p *peer) {
