@@ -322,3 +322,16 @@ func TestAJobThatWaitsForItsViewOutlastsTheAgent(t *testing.T) {
 		assert.Equal(t, 0, job.wait(t), "%s", &job.output)
 	}
 }
+
+func TestAJobOutlastsACrashLoopOfTheAgent(t *testing.T) {
+	r := newRig(t, numberedFiles(t))
+	require.NoError(t, r.Pause(lab.Destination))
+	job := start(t, r.farsnap(alice, "run", "--at", emptyDir(t, root), "true"))
+	for range 6 {
+		time.Sleep(500 * time.Millisecond)
+		require.NoError(t, r.Kill(worker))
+		require.NoError(t, r.Start(t.Context(), worker))
+	}
+	require.NoError(t, r.Resume(lab.Destination))
+	assert.Equal(t, 0, job.wait(t), "%s", &job.output)
+}

@@ -14,9 +14,6 @@ import (
 // restartPatience is how long a command waits for an agent that has ended to be back.
 const restartPatience = 5 * time.Second
 
-// restartAttempts bounds the repeats of a call that goes unanswered.
-const restartAttempts = 3
-
 // AwaitRestart waits a few seconds at most while the socket has no agent behind it, so
 // that a restart fails no job. Stop leaves no socket.
 func AwaitRestart(ctx context.Context, cfg *config.Config) {
@@ -35,10 +32,10 @@ func dialPastRestart(ctx context.Context, cfg *config.Config) (*Client, error) {
 	}
 }
 
-// CallPastRestart makes a call that is safe to repeat, and repeats it if the agent
-// restarts before it has answered.
+// CallPastRestart makes a call that is safe to repeat, and repeats it whenever the agent
+// restarts before it has answered. It fails if the agent doesn't come back.
 func CallPastRestart(ctx context.Context, cfg *config.Config, call func(*Client) error) error {
-	for attempt := 1; ; attempt++ {
+	for {
 		c, err := dialPastRestart(ctx, cfg)
 		if err != nil {
 			return err
@@ -46,7 +43,7 @@ func CallPastRestart(ctx context.Context, cfg *config.Config, call func(*Client)
 		err = call(c)
 		c.Close()
 		// The pause lets the old agent's socket close.
-		if !errors.Is(err, errUnanswered) || attempt == restartAttempts || !monitor.Sleep(ctx, 100*time.Millisecond) {
+		if !errors.Is(err, errUnanswered) || !monitor.Sleep(ctx, 100*time.Millisecond) {
 			return err
 		}
 	}
