@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/agent"
-	"farsnap/internal/site"
 	"farsnap/internal/wire/pb"
 )
 
@@ -27,11 +26,7 @@ this on a catalog node. "farsnap status" names the worker and the number.`,
 			if err != nil {
 				return usageError{fmt.Errorf("%q is not a snapshot's number; give the one that `farsnap status` names", args[0])}
 			}
-			cfg, err := loadConfig()
-			if err != nil {
-				return err
-			}
-			s, err := site.FromConfig(cfg)
+			s, err := loadSite()
 			if err != nil {
 				return err
 			}

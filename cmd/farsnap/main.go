@@ -19,6 +19,7 @@ import (
 	"farsnap/internal/config"
 	"farsnap/internal/printable"
 	"farsnap/internal/release"
+	"farsnap/internal/site"
 )
 
 const defaultConfigPath = "/etc/farsnap/farsnap.toml"
@@ -56,6 +57,15 @@ func main() {
 
 func loadConfig() (*config.Config, error) {
 	return config.Load(cmp.Or(*configFlag, os.Getenv("FARSNAP_CONFIG"), defaultConfigPath))
+}
+
+// loadSite is for verbs that call the destination's nodes themselves.
+func loadSite() (*site.Site, error) {
+	cfg, err := loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	return site.FromConfig(cfg)
 }
 
 // loadConfigOnceServed is for verbs that go through the agent, if the config has one.

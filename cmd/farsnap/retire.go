@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/control"
-	"farsnap/internal/site"
 )
 
 func init() {
@@ -29,11 +28,7 @@ and catalog nodes that have no majority without them go on from what they have.`
 	dead := cmd.Flags().Bool("dead", false, "the nodes' disks are lost for good")
 	timeout := cmd.Flags().Duration("timeout", time.Minute, "how long to wait for the catalog nodes to agree")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
-		cfg, err := loadConfig()
-		if err != nil {
-			return err
-		}
-		s, err := site.FromConfig(cfg)
+		s, err := loadSite()
 		if err != nil {
 			return err
 		}

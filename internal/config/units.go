@@ -81,7 +81,14 @@ func exactly(n int64) string {
 // MarshalText implements encoding.TextMarshaler.
 func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
-func (s Size) String() string     { return humanize.IBytes(uint64(s)) }
+// String shows a negative size, which stands for an unknown one, as "?".
+func (s Size) String() string {
+	if s < 0 {
+		return "?"
+	}
+	return humanize.IBytes(uint64(s))
+}
+
 func (r Rate) String() string     { return humanize.SIWithDigits(float64(r)*8, 2, "bit/s") }
 func (d Duration) String() string { return time.Duration(d).String() }
 

@@ -57,12 +57,6 @@ func ListHolds(reply *pb.HoldsReply) HoldList {
 
 // Print writes a table.
 func (list HoldList) Print(w io.Writer) {
-	size := func(n int64) string {
-		if n < 0 {
-			return "?"
-		}
-		return config.Size(n).String()
-	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SNAPSHOT\tAGE\tSIZE\tFREES\tWHY\tDESTINATION\tPINS")
 	for _, h := range list {
@@ -71,7 +65,7 @@ func (list HoldList) Print(w io.Writer) {
 			jobs[i] = pin.Job
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", h.name(), time.Duration(h.AgeSeconds)*time.Second,
-			size(h.Bytes), size(h.ExclusiveBytes), strings.Join(h.Reasons, ","), quoteFew(h.Destinations), quoteFew(jobs))
+			config.Size(h.Bytes), config.Size(h.ExclusiveBytes), strings.Join(h.Reasons, ","), quoteFew(h.Destinations), quoteFew(jobs))
 	}
 	_ = table.Flush()
 }

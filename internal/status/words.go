@@ -214,12 +214,7 @@ func Span[N int64 | float64](seconds N) string {
 	return d.Round(time.Millisecond).String()
 }
 
-func size(bytes int64) string {
-	if bytes < 0 {
-		return "?"
-	}
-	return config.Size(bytes).String()
-}
+func size(bytes int64) string { return config.Size(bytes).String() }
 
 func number(n uint64) string {
 	if n == 0 {

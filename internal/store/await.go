@@ -1,0 +1,164 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/block"
+	"farsnap/internal/link"
+	"farsnap/internal/wire/pb"
+)
+
+// Frames that have arrived are held for a reader up to these bounds. One that
+// is slower reads the rest back from the disk.
+const (
+	maxHeldByCall = 16 << 20
+	maxHeld       = 256 << 20
+)
+
+// arrival is the end of a flight, for one of its waiters.
+type arrival struct {
+	id     block.ID
+	frame  block.Frame // nil if it isn't wanted, or isn't held
+	pulled int         // the frame's length, if it crossed the link for this call
+	err    error
+}
+
+// await sends blocks as they arrive, until none is left.
+func (c *call) await(ctx context.Context) error {
+	beat := time.NewTicker(pb.Heartbeat)
+	defer beat.Stop()
+	for due := c.out.Bytes > 0; c.unfinished(); {
+		if due {
+			if err := c.flush(); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		case <-beat.C:
+			due = true
+		case <-c.wake:
+			if err := c.collect(); err != nil {
+				return err
+			}
+			due = c.out.Bytes > 0 // Progress without frames can wait for the beat.
+		}
+		c.join()
+	}
+	return nil
+}
+
+func (c *call) collect() error {
+	c.mu.Lock()
+	arrived := c.arrived
+	c.arrived = nil
+	c.mu.Unlock()
+	held := 0
+	for _, a := range arrived {
+		held += len(a.frame)
+	}
+	defer c.hold(-held)
+	c.pending -= len(arrived)
+	// Cold blocks go out first, so that the link stays full while this sends.
+	c.join()
+	for i, a := range arrived {
+		if a.pulled > 0 {
+			c.out.Fields().PulledBytes += int64(a.id.Len())
+			c.out.Fields().PulledWireBytes += int64(a.pulled)
+		}
+		switch {
+		case errors.Is(a.err, link.ErrGone):
+			c.out.Fields().Gone = a.id.Append(c.out.Fields().Gone)
+		case errors.Is(a.err, link.ErrSourceRead):
+			c.out.Fields().Failed = a.id.Append(c.out.Fields().Failed)
+		case a.err != nil:
+			return status.Errorf(codes.Unavailable, "store %q: %v", c.s.name, a.err)
+		case !c.withFrames:
+			c.out.Fields().DoneBytes += int64(a.id.Len())
+		case a.frame != nil:
+			c.out.Add(mem.SliceBuffer(a.frame), len(arrived)-i)
+		default:
+			if found, _ := c.answer(a.id, len(arrived)-i); !found {
+				c.miss(a.id)
+			}
+		}
+		if c.out.Full() {
+			if err := c.flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *call) hold(n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held += n
+	c.s.flights.held.Add(int64(n))
+}
+
+// deliver never waits for the call's goroutine. One frame is always held, so a
+// reader gets on however fast the disk evicts.
+func (c *call) deliver(a arrival) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.left {
+		return
+	}
+	held := &c.s.flights.held
+	if !c.withFrames || c.held > 0 && (c.held >= maxHeldByCall || held.Load() >= maxHeld) {
+		a.frame = nil
+	} else {
+		c.held += len(a.frame)
+		held.Add(int64(len(a.frame)))
+	}
+	c.arrived = append(c.arrived, a)
+	c.poke()
+}
+
+func (c *call) poke() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (c *call) hasLeft() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.left
+}
+
+// join puts as many cold blocks into flights as there is room for.
+func (c *call) join() {
+	if len(c.cold[0])+len(c.cold[1]) == 0 {
+		return
+	}
+	if c.wake == nil {
+		c.wake = make(chan struct{}, 1)
+	}
+	c.s.join(c)
+}
+
+// leave gives up the call's flights.
+func (c *call) leave() {
+	if c.wake == nil {
+		return
+	}
+	c.mu.Lock()
+	c.left = true
+	c.s.flights.held.Add(-int64(c.held))
+	c.arrived = nil
+	c.mu.Unlock()
+	if c.unfinished() {
+		c.s.leave(c)
+	}
+}
