@@ -59,6 +59,7 @@ type Service struct {
 	leads        map[tree.Ino]*lead
 
 	turns turns
+	crowd crowd
 }
 
 // New returns a service that knows no trail.
@@ -81,6 +82,7 @@ func (s *Service) Step(ctx context.Context, request *pb.StepRequest) (*pb.StepRe
 		return nil, status.Error(codes.InvalidArgument, "a path needs a file")
 	}
 	reply := &pb.StepReply{Followers: s.record(path, request.ColdWaits)}
+	reply.GapMillis = int32(s.crowd.join(request.View, time.Now()).Milliseconds())
 	end, want := path[len(path)-1].Ino, int(min(request.Want, MaxFiles))
 	ahead := s.follow(end, want)
 	if len(ahead) == 0 {

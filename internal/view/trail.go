@@ -31,9 +31,8 @@ const (
 	maxBackoff = 8
 
 	// A leader reports after a tenth of the time that it has led, so that batches grow
-	// while its followers lose little.
+	// while its followers lose little. A crowd makes it wait longer from the start.
 	minReportGap = 20 * time.Millisecond
-	maxReportGap = 500 * time.Millisecond
 	// fullReport is a batch that is worth reporting at once.
 	fullReport = 512
 	// leadSlack covers a leader's wait for one cold file.
@@ -51,11 +50,12 @@ type hint struct {
 type trailState struct {
 	monitor.Monitor
 
-	path      []tree.Stub // the last file that was hinted or reported, and those read since
-	large     []tree.Stub // read since the last small file
-	coldWaits int32       // along path
-	leading   time.Time   // since when; zero for a follower
-	followers int32       // that waited for its last report
+	path      []tree.Stub   // the last file that was hinted or reported, and those read since
+	large     []tree.Stub   // read since the last small file
+	coldWaits int32         // along path
+	leading   time.Time     // since when; zero for a follower
+	followers int32         // that waited for its last report
+	crowdGap  time.Duration // the least between reports, as the service last said
 	strays    int
 	backoff   int
 
@@ -92,7 +92,7 @@ func (t *trailState) due() bool {
 func (t *trailState) wake() {
 	if filling := !t.leading.IsZero() && len(t.path) > 2+maxLarge && len(t.path) < fullReport; t.due() && !filling {
 		if t.leading.IsZero() && t.expected.IsZero() {
-			t.expected = time.Now().Add(min(leadSlack+time.Duration(t.hits)*10*time.Millisecond, trail.MaxLead+leadSlack))
+			t.expected = time.Now().Add(min(leadSlack+2*t.crowdGap+time.Duration(t.hits)*10*time.Millisecond, trail.MaxLead+leadSlack))
 		}
 		t.NotifyLocked()
 	}
@@ -215,7 +215,7 @@ func (v *View) followTrail() {
 		reply, err := v.host.site.Trail().Step(v.ctx, request)
 		t.Update(func() { v.takeHints(reply) })
 		if err != nil {
-			gap = maxReportGap
+			gap = trail.MaxGap
 		} else if !reply.Lead {
 			continue
 		}
@@ -226,10 +226,10 @@ func (v *View) followTrail() {
 // request asks what follows the hints, or reports the path if they are no use. It
 // also returns when the next report would be due.
 func (t *trailState) request(view uint64) (*pb.StepRequest, time.Duration) {
-	request, gap := &pb.StepRequest{View: view, Want: int32(2 * t.window())}, minReportGap
+	request, gap := &pb.StepRequest{View: view, Want: int32(2 * t.window())}, max(minReportGap, t.crowdGap)
 	switch {
 	case !t.leading.IsZero():
-		gap = min(max(gap, time.Since(t.leading)/10), maxReportGap)
+		gap = min(max(gap, time.Since(t.leading)/10), trail.MaxGap)
 	case !t.lost():
 		request.Path = pb.FromStubs([]tree.Stub{t.hints[len(t.hints)-1].file})
 		return request, 0
@@ -272,7 +272,7 @@ func (v *View) takeHints(reply *pb.StepReply) {
 		}
 	}
 	t.ended, t.expected, t.leaderWaits = len(t.hints) == before, time.Time{}, reply.GetColdWaits()
-	t.followers = reply.GetFollowers()
+	t.followers, t.crowdGap = reply.GetFollowers(), min(time.Duration(reply.GetGapMillis())*time.Millisecond, trail.MaxGap)
 	if !t.ended {
 		t.strays = 0
 	}

@@ -174,6 +174,7 @@ type StepReply struct {
 	Lead          bool                   `protobuf:"varint,2,opt,name=lead,proto3" json:"lead,omitempty"`
 	ColdWaits     int32                  `protobuf:"varint,3,opt,name=cold_waits,json=coldWaits,proto3" json:"cold_waits,omitempty"` // of the leader, while this call waited for it
 	Followers     int32                  `protobuf:"varint,4,opt,name=followers,proto3" json:"followers,omitempty"`                  // views that waited for this report
+	GapMillis     int32                  `protobuf:"varint,5,opt,name=gap_millis,json=gapMillis,proto3" json:"gap_millis,omitempty"` // the least time between a leader's reports, for a crowd of this size
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +233,13 @@ func (x *StepReply) GetColdWaits() int32 {
 func (x *StepReply) GetFollowers() int32 {
 	if x != nil {
 		return x.Followers
+	}
+	return 0
+}
+
+func (x *StepReply) GetGapMillis() int32 {
+	if x != nil {
+		return x.GapMillis
 	}
 	return 0
 }
@@ -358,13 +366,15 @@ const file_trail_proto_rawDesc = "" +
 	"\vlead_millis\x18\x04 \x01(\x05R\n" +
 	"leadMillis\x12\x1d\n" +
 	"\n" +
-	"cold_waits\x18\x05 \x01(\x05R\tcoldWaits\"\x85\x01\n" +
+	"cold_waits\x18\x05 \x01(\x05R\tcoldWaits\"\xa4\x01\n" +
 	"\tStepReply\x12'\n" +
 	"\x05ahead\x18\x01 \x01(\v2\x11.farsnap.v1.StubsR\x05ahead\x12\x12\n" +
 	"\x04lead\x18\x02 \x01(\bR\x04lead\x12\x1d\n" +
 	"\n" +
 	"cold_waits\x18\x03 \x01(\x05R\tcoldWaits\x12\x1c\n" +
-	"\tfollowers\x18\x04 \x01(\x05R\tfollowers\"G\n" +
+	"\tfollowers\x18\x04 \x01(\x05R\tfollowers\x12\x1d\n" +
+	"\n" +
+	"gap_millis\x18\x05 \x01(\x05R\tgapMillis\"G\n" +
 	"\vTurnRequest\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x06R\x04view\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
