@@ -89,3 +89,23 @@ func TestOnlyAFewViewsHaveATurnInOneDirectory(t *testing.T) {
 	assert.True(t, turn(99, 7, false), "a turn that was given back")
 	assert.False(t, turn(98, 7, false))
 }
+
+func TestReportsAreSpacedByTheCrowd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New()
+		gap := func(views int) time.Duration {
+			var reply *pb.StepReply
+			for view := range views {
+				reply = step(t, s, uint64(view), tree.Ino(view+1))
+			}
+			return time.Duration(reply.GapMillis) * time.Millisecond
+		}
+		assert.Equal(t, 5*gapEach, gap(5))
+		assert.Equal(t, 5*gapEach, gap(5))
+		assert.Equal(t, MaxGap, gap(1500))
+		time.Sleep(crowdPeriod + time.Millisecond)
+		assert.Equal(t, MaxGap, gap(1))
+		time.Sleep(2*crowdPeriod + time.Millisecond)
+		assert.Equal(t, gapEach, gap(1))
+	})
+}

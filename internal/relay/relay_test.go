@@ -1,4 +1,4 @@
-package neighbour_test
+package relay_test
 
 import (
 	"context"
@@ -29,35 +29,45 @@ func init() { labtest.DetectRaces = true }
 
 const workers = 6
 
-// street is a lab with one store, and workers that know each other.
+// street is a lab and its workers.
 type street struct {
 	*testing.T
+	lab   *labtest.Lab
 	sites []*site.Site
 	links []*wan.Link // to each worker
 	ids   []block.ID  // of the start of a large file
 	want  synthetic.Entry
 }
 
-func newStreet(t *testing.T) *street {
+func newStreet(t *testing.T, stores int) *street {
 	spec := synthetic.Spec{Files: 2000, Seed: 1}
-	l := labtest.Up(t, lab.Options{Catalogs: 1, Stores: 1, Synthetic: &config.Synthetic{Files: spec.Files, Seed: spec.Seed}, Interval: config.Duration(time.Hour)})
-	s := &street{T: t}
-	var listeners []net.Listener
+	s := &street{T: t, lab: labtest.Up(t, lab.Options{
+		Catalogs: 1, Stores: stores, Synthetic: &config.Synthetic{Files: spec.Files, Seed: spec.Seed}, Interval: config.Duration(time.Hour),
+	})}
 	for range workers {
-		worker := l.Site()
+		s.sites = append(s.sites, s.lab.Site())
+	}
+	s.chooseFile(spec)
+	return s
+}
+
+// newNeighbours is a street with one store, whose workers know each other.
+func newNeighbours(t *testing.T) *street {
+	s := newStreet(t, 1)
+	var listeners []net.Listener
+	for _, worker := range s.sites {
 		listener, err := wire.Listen("listen", "127.0.0.1:0")
 		require.NoError(t, err)
 		link, err := wan.Listen("127.0.0.1:0", listener.Addr().String(), wan.Options{})
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = link.Close() })
 		require.NoError(t, worker.Attend(t.Context(), link.Addr()))
-		s.sites, s.links, listeners = append(s.sites, worker), append(s.links, link), append(listeners, listener)
+		s.links, listeners = append(s.links, link), append(listeners, listener)
 	}
 	for i, worker := range s.sites {
 		require.NoError(t, worker.Attend(t.Context(), s.links[i].Addr()))
 		go func() { _ = neighbour.Serve(t.Context(), worker, listeners[i], s.links[i].Addr()) }()
 	}
-	s.chooseFile(spec)
 	return s
 }
 
@@ -88,17 +98,11 @@ func (s *street) chooseFile(spec synthetic.Spec) {
 	s.Fatal("the tree has no large file")
 }
 
-// read checks what a worker gets, and returns the bytes that the store sent meanwhile.
-func (s *street) read(worker int, ask site.Ask, ids []block.ID) int64 {
+// check checks what a worker gets.
+func (s *street) check(worker int, ask site.Ask, ids []block.ID) {
 	ctx, cancel := context.WithTimeout(s.Context(), 45*time.Second)
 	defer cancel()
-	served := func() int64 {
-		report, err := s.sites[0].Store(s.sites[0].Latest().Stores[0].Address).Status(ctx, &pb.Empty{})
-		require.NoError(s, err)
-		return report.ServedBytes
-	}
 	var right atomic.Int64
-	before := served()
 	_, err := s.sites[worker].Read(ctx, ask, ids, func(frame block.Frame) {
 		if data, err := frame.Contents(make([]byte, block.ScratchSize)); err == nil && s.want.Has(data, frame.ID().Offset()) {
 			right.Add(1)
@@ -106,12 +110,64 @@ func (s *street) read(worker int, ask site.Ask, ids []block.ID) int64 {
 	})
 	require.NoError(s, err)
 	require.EqualValues(s, len(ids), right.Load())
-	return served() - before
+}
+
+// total adds up one of the stores' counts.
+func (s *street) total(count func(*pb.StoreReport) int64) (total int64) {
+	for _, store := range s.sites[0].Latest().Stores {
+		report, err := s.sites[0].Store(store.Address).Status(s.Context(), &pb.Empty{})
+		require.NoError(s, err)
+		total += count(report)
+	}
+	return total
+}
+
+// read is check, and returns the bytes that the stores sent meanwhile.
+func (s *street) read(worker int, ask site.Ask, ids []block.ID) int64 {
+	before := s.total((*pb.StoreReport).GetServedBytes)
+	s.check(worker, ask, ids)
+	return s.total((*pb.StoreReport).GetServedBytes) - before
+}
+
+func TestOwnersSendAPopularBlockOnceToEachStore(t *testing.T) {
+	t.Parallel()
+	const stores, rounds = 3, 5
+	s := newStreet(t, stores)
+	s.check(0, site.Ask{}, s.ids)
+	before := s.total((*pb.StoreReport).GetHits)
+	for i := range rounds * workers {
+		s.check(i%workers, site.Ask{Popular: true}, s.ids[:4])
+	}
+	// A slow run outlasts the relays' memory, and costs a few more than one each.
+	assert.Less(t, s.total((*pb.StoreReport).GetHits)-before, int64(4*rounds*workers/2))
+}
+
+func TestARelayFetchesNothingAndHidesNothing(t *testing.T) {
+	t.Parallel()
+	s := newStreet(t, 3)
+	s.check(0, site.Ask{}, s.ids[:8])
+	fetched := s.total((*pb.StoreReport).GetFetchedBytes)
+	outcome, err := s.sites[1].Read(t.Context(), site.Ask{Popular: true, HydratedOnly: true}, s.ids, func(block.Frame) {})
+	require.NoError(t, err)
+	assert.ElementsMatch(t, s.ids[8:], outcome.Missing)
+	assert.Equal(t, fetched, s.total((*pb.StoreReport).GetFetchedBytes))
+	s.check(1, site.Ask{Popular: true}, s.ids)
+}
+
+func TestPopularBlocksOutliveASilentAndADeadStore(t *testing.T) {
+	t.Parallel()
+	s := newStreet(t, 5)
+	s.check(0, site.Ask{Popular: true}, s.ids)
+	require.NoError(t, s.lab.Pause("store-0"))
+	require.NoError(t, s.lab.Kill("store-1"))
+	for worker := range workers {
+		s.check(worker, site.Ask{Popular: true}, s.ids)
+	}
 }
 
 func TestPopularBlocksLeaveTheStoreOnceForAGroup(t *testing.T) {
 	t.Parallel()
-	s := newStreet(t)
+	s := newNeighbours(t)
 	whole := s.read(0, site.Ask{Popular: true}, s.ids) // Neighbours pass over what is cold.
 	var sent int64
 	for worker := range workers {
@@ -122,7 +178,7 @@ func TestPopularBlocksLeaveTheStoreOnceForAGroup(t *testing.T) {
 
 func TestALargeFileBecomesPopular(t *testing.T) {
 	t.Parallel()
-	s := newStreet(t)
+	s := newNeighbours(t)
 	whole := s.read(0, site.Ask{}, s.ids)
 	assert.Equal(t, whole, s.read(1, site.Ask{}, s.ids))
 	for _, link := range s.links {
@@ -137,7 +193,7 @@ func TestALargeFileBecomesPopular(t *testing.T) {
 
 func TestStoresStandInForSilentAndDeadNeighbours(t *testing.T) {
 	t.Parallel()
-	s := newStreet(t)
+	s := newNeighbours(t)
 	s.read(0, site.Ask{}, s.ids)
 	s.read(0, site.Ask{Popular: true}, s.ids)
 	s.links[1].Cut()
