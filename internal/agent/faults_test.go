@@ -107,6 +107,12 @@ func TestLinkDown(t *testing.T) {
 		}
 		touching.Wait()
 	})
+	t.Run("a busy program gets its fault too, and its whole timeout when it tries again", func(t *testing.T) {
+		program := exec.Command(os.Args[0])
+		program.Env = append(os.Environ(), "GOMAXPROCS=1", busyVariable+"="+r.mount(t, root, "--read-timeout", busyTimeout.String())+"/dir/15")
+		busy := start(t, program)
+		assert.Equal(t, 0, busy.wait(t), "%s", &busy.output)
+	})
 	t.Run("an ended pin fails its waiting readers", func(t *testing.T) {
 		reader := blocked(t, "cat", r.mount(t, root, "--pin=ending")+"/dir/13")
 		ok(t, r.farsnap(root, "unpin", "ending"))

@@ -14,8 +14,13 @@ func (f *FS) Read(cancel <-chan struct{}, in *fuse.ReadIn, out []byte) (fuse.Rea
 	call := f.begin(cancel, &in.InHeader)
 	var ctx context.Context = call
 	waited := f.failures.waited(in)
-	retry := len(waited) > 0 && slices.Contains(waited, readerOn(in.Pid))
+	var who reader
+	if len(waited) > 0 {
+		who = readerOn(in.Pid)
+	}
+	retry := slices.Contains(waited, who)
 	if retry {
+		defer f.failures.back(in, who, cancel)
 		var stop context.CancelFunc
 		ctx, stop = context.WithTimeout(call, retryPatience)
 		defer stop()

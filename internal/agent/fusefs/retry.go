@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,6 +22,9 @@ import (
 const (
 	// retryWindow is how soon after a failure the next request for the page comes.
 	retryWindow = 100 * time.Millisecond
+	// faultWindow is that for a fault that starts afresh. The signal may have been Go's
+	// scheduler, and every other busy goroutine then has its turn first.
+	faultWindow = 10 * time.Second
 	// retryPatience is enough for data that has arrived since.
 	retryPatience = 2 * time.Millisecond
 )
@@ -50,44 +53,79 @@ func readerOn(thread uint32) reader {
 	return reader{process: string(processLine.Find(status)), place: string(place)}
 }
 
-// failures lists the pages on which such readers failed within retryWindow.
+// faulting reports whether the reader waits in a page fault, and not in a system call.
+func (r reader) faulting() bool { return strings.HasPrefix(r.place, "-1 ") }
+
+// failures lists the readers that have waited out the timeout for a page, and may be back.
 type failures struct {
-	mu     sync.Mutex
-	recent []failure
+	mu    sync.Mutex
+	until map[failure]time.Time
 }
 
 type failure struct {
 	node, offset uint64
-	at           time.Time
-	readers      []reader
+	reader
 }
 
 // waited returns the readers that have waited out the timeout for in's page.
-func (f *failures) waited(in *fuse.ReadIn) []reader {
+func (f *failures) waited(in *fuse.ReadIn) (readers []reader) {
 	if int(in.Size) > os.Getpagesize() {
 		return nil
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.recent = slices.DeleteFunc(f.recent, func(r failure) bool { return time.Since(r.at) > retryWindow })
-	for _, r := range slices.Backward(f.recent) {
-		if r.node == in.NodeId && r.offset == in.Offset {
-			return r.readers
+	for failed, until := range f.until {
+		if time.Now().After(until) {
+			delete(f.until, failed)
+		} else if failed.node == in.NodeId && failed.offset == in.Offset {
+			readers = append(readers, failed.reader)
 		}
 	}
-	return nil
+	return readers
 }
 
 // add notes a failure. The readers that had waited before it have queued behind it.
-func (f *failures) add(in *fuse.ReadIn, readers []reader, interrupted <-chan struct{}) {
-	select {
-	case <-interrupted: // Read-ahead never is, so the thread did wait.
-		readers = append(slices.Clip(readers), readerOn(in.Pid))
-	default:
+func (f *failures) add(in *fuse.ReadIn, queued []reader, interrupted <-chan struct{}) {
+	if int(in.Size) > os.Getpagesize() {
+		return
 	}
-	if len(readers) > 0 && int(in.Size) <= os.Getpagesize() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.recent = append(f.recent, failure{node: in.NodeId, offset: in.Offset, at: time.Now(), readers: readers})
+	for _, r := range queued {
+		f.expect(in, r, retryWindow)
+	}
+	if signalled(interrupted) { // Read-ahead never is, so the thread did wait.
+		if r := readerOn(in.Pid); r.faulting() {
+			f.expect(in, r, faultWindow)
+		} else {
+			f.expect(in, r, retryWindow)
+		}
+	}
+}
+
+func (f *failures) expect(in *fuse.ReadIn, r reader, within time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.until == nil {
+		f.until = map[failure]time.Time{}
+	}
+	if key, until := (failure{in.NodeId, in.Offset, r}), time.Now().Add(within); until.After(f.until[key]) {
+		f.until[key] = until
+	}
+}
+
+// back notes that a reader has come back. Without another signal, its last try follows at once.
+func (f *failures) back(in *fuse.ReadIn, r reader, interrupted <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if key, until := (failure{in.NodeId, in.Offset, r}), time.Now().Add(retryWindow); until.Before(f.until[key]) && !signalled(interrupted) {
+		f.until[key] = until
+	}
+}
+
+func signalled(interrupted <-chan struct{}) bool {
+	select {
+	case <-interrupted:
+		return true
+	default:
+		return false
 	}
 }
