@@ -58,7 +58,9 @@ func (p *pinner) open(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 	if err := mayUseName(r.Pin, caller); err != nil {
 		return nil, nil, err
 	}
-	l, err := p.leases.Acquire(ctx, lease.Request{Name: r.Pin, Subtree: string(r.Subtree), Owner: lease.OwnerOf(caller.UID), Afresh: afresh})
+	l, err := p.leases.Acquire(ctx, lease.Request{
+		Name: r.Pin, Subtree: string(r.Subtree), Owner: lease.OwnerOf(caller.UID), Afresh: afresh, Job: caller.Job,
+	})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -85,7 +85,7 @@ func (s service) Borrow(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, 
 		if caller.UID != 0 {
 			return nil, errors.New("permission denied: only root may ask for a view for somebody else")
 		}
-		caller = &local.Caller{PID: int(b.Pid), UID: b.Uid, GIDs: b.Gids, Conn: caller.Conn}
+		caller = &local.Caller{PID: int(b.Pid), UID: b.Uid, GIDs: b.Gids, Job: b.Job, Conn: caller.Conn}
 	}
 	site, err := s.site.Current(ctx)
 	if err != nil {

@@ -61,6 +61,13 @@ func checkPin(id, name string, subtree []byte, owner *pb.Owner) error {
 	return checkID(id)
 }
 
+func checkJob(request *pb.PinRequest) error {
+	if request.Job != "" && (request.Name == "" || !validName.MatchString(request.Job)) {
+		return invalid("%.140q can't be tied to a pin; give both the job and the pin a name in the form of a pin's", request.Job)
+	}
+	return nil
+}
+
 func checkRenewal(pins []*pb.Pin) error {
 	if len(pins) > maxPins {
 		return invalid("a renewal may have %d pins, and this one has %d", maxPins, len(pins))

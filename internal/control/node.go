@@ -29,6 +29,7 @@ const (
 	renewPrefix  = quorum.Quiet + "renewed/"
 	namePrefix   = quorum.Quiet + "name/"
 	endedPrefix  = quorum.Quiet + "ended/"
+	jobPrefix    = quorum.Quiet + "job/"
 )
 
 // ErrConflict means that the state was not what the caller expected. Read it
@@ -70,7 +71,7 @@ func (n *Node) Register(server *wire.Server) {
 	n.member.Register(server)
 	site := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
 	server.Register(&pb.Control_ServiceDesc, service{n: n}, wire.Access{
-		"Pin": site, "Renew": site, "Unpin": site, "Pins": site, "Head": site, "WatchSite": site,
+		"Pin": site, "Renew": site, "Unpin": site, "Pins": site, "Jobs": site, "Untie": site, "Head": site, "WatchSite": site,
 		"Enrol": {pki.Store}, "Retire": {pki.Store, pki.Catalog}, "Dismiss": {pki.Catalog},
 	})
 }

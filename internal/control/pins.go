@@ -24,7 +24,7 @@ type service struct {
 }
 
 func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply, error) {
-	if err := checkPin(request.Id, request.Name, request.Subtree, request.Owner); err != nil {
+	if err := cmp.Or(checkPin(request.Id, request.Name, request.Subtree, request.Owner), checkJob(request)); err != nil {
 		return nil, err
 	}
 	var pin *pb.Pin
@@ -33,6 +33,9 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 			join(tx, pin, request.Owner)
 		} else if err == nil {
 			pin, err = s.n.newPin(tx, request, callerName(ctx))
+		}
+		if pin != nil && request.Job != "" {
+			err = tie(tx, request.Job, pin)
 		}
 		return pin != nil, err
 	})
@@ -45,6 +48,9 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 // findPin returns the live pin that a request repeats or joins, or nil if it may
 // make one.
 func findPin(tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
+	if id := idOfJob(tx, request.Job); id != "" {
+		return tiedPin(tx, id, request)
+	}
 	if pin := getPin(tx, request.Id); pin != nil {
 		if pin.Name != request.Name {
 			return nil, status.Errorf(codes.AlreadyExists, "pin id %s belongs to another pin; choose a random id for each", request.Id)

@@ -64,7 +64,8 @@ type Request struct {
 	Name    string // empty for a pin that ends with its lease
 	Subtree string // a path within the tree
 	Owner   *pb.Owner
-	Afresh  bool // a name that has ended may start again
+	Afresh  bool   // a name that has ended may start again
+	Job     string // a scheduler's job, which gets only the pin that it first got
 }
 
 // OwnerOf describes a user of this machine.
@@ -83,7 +84,7 @@ func (k *Keeper) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	floor := k.highWater.get()
 	request := &pb.PinRequest{
 		Id: uuid.NewString(), Name: r.Name, Subtree: []byte(strings.TrimPrefix(path.Clean("/"+r.Subtree), "/")),
-		Owner: r.Owner, AtLeast: floor, Afresh: r.Afresh,
+		Owner: r.Owner, AtLeast: floor, Afresh: r.Afresh, Job: r.Job,
 	}
 	reply, err := k.site.Control().Pin(ctx, request)
 	if err != nil {

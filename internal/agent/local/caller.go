@@ -17,6 +17,7 @@ type Caller struct {
 	PID  int
 	UID  uint32
 	GIDs []uint32 // the primary group and the supplementary ones
+	Job  string   // the scheduler's job that root asks for, if any
 	Conn *Conn
 }
 

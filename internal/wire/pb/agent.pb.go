@@ -119,6 +119,7 @@ type Borrower struct {
 	Pid           int32                  `protobuf:"varint,1,opt,name=pid,proto3" json:"pid,omitempty"`
 	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
 	Gids          []uint32               `protobuf:"varint,3,rep,packed,name=gids,proto3" json:"gids,omitempty"`
+	Job           string                 `protobuf:"bytes,4,opt,name=job,proto3" json:"job,omitempty"` // as in PinRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +173,13 @@ func (x *Borrower) GetGids() []uint32 {
 		return x.Gids
 	}
 	return nil
+}
+
+func (x *Borrower) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
 }
 
 type ViewGrant struct {
@@ -483,11 +491,12 @@ const file_agent_proto_rawDesc = "" +
 	"\x12read_timeout_nanos\x18\x04 \x01(\x03R\x10readTimeoutNanos\x12\x12\n" +
 	"\x04path\x18\x05 \x01(\fR\x04path\x12\x14\n" +
 	"\x05shell\x18\x06 \x01(\bR\x05shell\x120\n" +
-	"\bborrower\x18\a \x01(\v2\x14.farsnap.v1.BorrowerR\bborrower\"B\n" +
+	"\bborrower\x18\a \x01(\v2\x14.farsnap.v1.BorrowerR\bborrower\"T\n" +
 	"\bBorrower\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
-	"\x04gids\x18\x03 \x03(\rR\x04gids\"\x90\x01\n" +
+	"\x04gids\x18\x03 \x03(\rR\x04gids\x12\x10\n" +
+	"\x03job\x18\x04 \x01(\tR\x03job\"\x90\x01\n" +
 	"\tViewGrant\x12)\n" +
 	"\x04view\x18\x01 \x01(\v2\x15.farsnap.v1.AgentViewR\x04view\x12\x10\n" +
 	"\x03use\x18\x02 \x01(\tR\x03use\x12*\n" +

@@ -223,13 +223,16 @@ func (x *Owner) GetHost() string {
 // PinRequest joins the live pin of that name, or pins the head. It waits while
 // there is no head, or none as new as `at_least`.
 type PinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // for the pin if this call makes it; a repeat finds it again
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Subtree       []byte                 `protobuf:"bytes,3,opt,name=subtree,proto3" json:"subtree,omitempty"` // when joining: empty, or the pin's own
-	Owner         *Owner                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
-	AtLeast       uint64                 `protobuf:"varint,5,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"` // the caller's high-water mark; joining ignores it
-	Afresh        bool                   `protobuf:"varint,6,opt,name=afresh,proto3" json:"afresh,omitempty"`                  // an ended name may start again
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // for the pin if this call makes it; a repeat finds it again
+	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Subtree []byte                 `protobuf:"bytes,3,opt,name=subtree,proto3" json:"subtree,omitempty"` // when joining: empty, or the pin's own
+	Owner   *Owner                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	AtLeast uint64                 `protobuf:"varint,5,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"` // the caller's high-water mark; joining ignores it
+	Afresh  bool                   `protobuf:"varint,6,opt,name=afresh,proto3" json:"afresh,omitempty"`                  // an ended name may start again
+	// A scheduler's job, in the form of a pin's name. Its first call ties it to the pin,
+	// and later ones get that pin or an error, whatever has become of the name.
+	Job           string `protobuf:"bytes,7,opt,name=job,proto3" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +307,13 @@ func (x *PinRequest) GetAfresh() bool {
 		return x.Afresh
 	}
 	return false
+}
+
+func (x *PinRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
 }
 
 type PinReply struct {
@@ -598,6 +608,94 @@ func (x *PinsReply) GetComplete() bool {
 	return false
 }
 
+type JobsReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PinIds        map[string]string      `protobuf:"bytes,1,rep,name=pin_ids,json=pinIds,proto3" json:"pin_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by job; the pins may have ended
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobsReply) Reset() {
+	*x = JobsReply{}
+	mi := &file_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobsReply) ProtoMessage() {}
+
+func (x *JobsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobsReply.ProtoReflect.Descriptor instead.
+func (*JobsReply) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *JobsReply) GetPinIds() map[string]string {
+	if x != nil {
+		return x.PinIds
+	}
+	return nil
+}
+
+type UntieRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Jobs          []string               `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UntieRequest) Reset() {
+	*x = UntieRequest{}
+	mi := &file_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UntieRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UntieRequest) ProtoMessage() {}
+
+func (x *UntieRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UntieRequest.ProtoReflect.Descriptor instead.
+func (*UntieRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UntieRequest) GetJobs() []string {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
 type HeadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AtLeast       uint64                 `protobuf:"varint,1,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
@@ -607,7 +705,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +717,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +730,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeadRequest) GetAtLeast() uint64 {
@@ -651,7 +749,7 @@ type HeadReply struct {
 
 func (x *HeadReply) Reset() {
 	*x = HeadReply{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +761,7 @@ func (x *HeadReply) String() string {
 func (*HeadReply) ProtoMessage() {}
 
 func (x *HeadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +774,7 @@ func (x *HeadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadReply.ProtoReflect.Descriptor instead.
 func (*HeadReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeadReply) GetHead() *Snapshot {
@@ -702,7 +800,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +812,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +825,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Site) GetRevision() int64 {
@@ -791,7 +889,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +901,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +914,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Member) GetName() string {
@@ -852,7 +950,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +962,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +975,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetireRequest) GetName() string {
@@ -903,7 +1001,7 @@ type DismissRequest struct {
 
 func (x *DismissRequest) Reset() {
 	*x = DismissRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1013,7 @@ func (x *DismissRequest) String() string {
 func (*DismissRequest) ProtoMessage() {}
 
 func (x *DismissRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1026,7 @@ func (x *DismissRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissRequest.ProtoReflect.Descriptor instead.
 func (*DismissRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DismissRequest) GetSnapshot() uint64 {
@@ -953,7 +1051,7 @@ type ControlReport struct {
 
 func (x *ControlReport) Reset() {
 	*x = ControlReport{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1063,7 @@ func (x *ControlReport) String() string {
 func (*ControlReport) ProtoMessage() {}
 
 func (x *ControlReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1076,7 @@ func (x *ControlReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlReport.ProtoReflect.Descriptor instead.
 func (*ControlReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ControlReport) GetLeader() string {
@@ -1034,7 +1132,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1144,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1157,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CatalogHealth) GetName() string {
@@ -1096,7 +1194,7 @@ type EndedPin struct {
 
 func (x *EndedPin) Reset() {
 	*x = EndedPin{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1206,7 @@ func (x *EndedPin) String() string {
 func (*EndedPin) ProtoMessage() {}
 
 func (x *EndedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1219,7 @@ func (x *EndedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPin.ProtoReflect.Descriptor instead.
 func (*EndedPin) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EndedPin) GetName() string {
@@ -1166,7 +1264,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1276,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1289,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Restore) GetSeen() uint64 {
@@ -1252,7 +1350,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"\xa6\x01\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"\xb8\x01\n" +
 	"\n" +
 	"PinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -1260,7 +1358,8 @@ const file_control_proto_rawDesc = "" +
 	"\asubtree\x18\x03 \x01(\fR\asubtree\x12'\n" +
 	"\x05owner\x18\x04 \x01(\v2\x11.farsnap.v1.OwnerR\x05owner\x12\x19\n" +
 	"\bat_least\x18\x05 \x01(\x04R\aatLeast\x12\x16\n" +
-	"\x06afresh\x18\x06 \x01(\bR\x06afresh\"G\n" +
+	"\x06afresh\x18\x06 \x01(\bR\x06afresh\x12\x10\n" +
+	"\x03job\x18\a \x01(\tR\x03job\"G\n" +
 	"\bPinReply\x12!\n" +
 	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v1.PinR\x03pin\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\"R\n" +
@@ -1280,7 +1379,14 @@ const file_control_proto_rawDesc = "" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v1.PinR\x04pins\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12(\n" +
 	"\x04head\x18\x03 \x01(\v2\x14.farsnap.v1.SnapshotR\x04head\x12\x1a\n" +
-	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"(\n" +
+	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"\x82\x01\n" +
+	"\tJobsReply\x12:\n" +
+	"\apin_ids\x18\x01 \x03(\v2!.farsnap.v1.JobsReply.PinIdsEntryR\x06pinIds\x1a9\n" +
+	"\vPinIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\"\n" +
+	"\fUntieRequest\x12\x12\n" +
+	"\x04jobs\x18\x01 \x03(\tR\x04jobs\"(\n" +
 	"\vHeadRequest\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"5\n" +
 	"\tHeadReply\x12(\n" +
@@ -1324,12 +1430,14 @@ const file_control_proto_rawDesc = "" +
 	"\awitness\x18\x02 \x01(\tR\awitness\x12,\n" +
 	"\x12until_uptime_nanos\x18\x03 \x01(\x03R\x10untilUptimeNanos\x12 \n" +
 	"\vshorthanded\x18\x04 \x01(\x03R\vshorthanded\x12\x1c\n" +
-	"\tdismissed\x18\x05 \x03(\x04R\tdismissed2\xee\x03\n" +
+	"\tdismissed\x18\x05 \x03(\x04R\tdismissed2\xd6\x04\n" +
 	"\aControl\x123\n" +
 	"\x03Pin\x12\x16.farsnap.v1.PinRequest\x1a\x14.farsnap.v1.PinReply\x129\n" +
 	"\x05Renew\x12\x18.farsnap.v1.RenewRequest\x1a\x16.farsnap.v1.RenewReply\x124\n" +
 	"\x05Unpin\x12\x18.farsnap.v1.UnpinRequest\x1a\x11.farsnap.v1.Empty\x120\n" +
-	"\x04Pins\x12\x11.farsnap.v1.Empty\x1a\x15.farsnap.v1.PinsReply\x126\n" +
+	"\x04Pins\x12\x11.farsnap.v1.Empty\x1a\x15.farsnap.v1.PinsReply\x120\n" +
+	"\x04Jobs\x12\x11.farsnap.v1.Empty\x1a\x15.farsnap.v1.JobsReply\x124\n" +
+	"\x05Untie\x12\x18.farsnap.v1.UntieRequest\x1a\x11.farsnap.v1.Empty\x126\n" +
 	"\x04Head\x12\x17.farsnap.v1.HeadRequest\x1a\x15.farsnap.v1.HeadReply\x122\n" +
 	"\tWatchSite\x12\x11.farsnap.v1.Empty\x1a\x10.farsnap.v1.Site0\x01\x12-\n" +
 	"\x05Enrol\x12\x12.farsnap.v1.Member\x1a\x10.farsnap.v1.Site\x126\n" +
@@ -1348,7 +1456,7 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_control_proto_goTypes = []any{
 	(*Pin)(nil),            // 0: farsnap.v1.Pin
 	(*Owner)(nil),          // 1: farsnap.v1.Owner
@@ -1358,58 +1466,66 @@ var file_control_proto_goTypes = []any{
 	(*RenewReply)(nil),     // 5: farsnap.v1.RenewReply
 	(*UnpinRequest)(nil),   // 6: farsnap.v1.UnpinRequest
 	(*PinsReply)(nil),      // 7: farsnap.v1.PinsReply
-	(*HeadRequest)(nil),    // 8: farsnap.v1.HeadRequest
-	(*HeadReply)(nil),      // 9: farsnap.v1.HeadReply
-	(*Site)(nil),           // 10: farsnap.v1.Site
-	(*Member)(nil),         // 11: farsnap.v1.Member
-	(*RetireRequest)(nil),  // 12: farsnap.v1.RetireRequest
-	(*DismissRequest)(nil), // 13: farsnap.v1.DismissRequest
-	(*ControlReport)(nil),  // 14: farsnap.v1.ControlReport
-	(*CatalogHealth)(nil),  // 15: farsnap.v1.CatalogHealth
-	(*EndedPin)(nil),       // 16: farsnap.v1.EndedPin
-	(*Restore)(nil),        // 17: farsnap.v1.Restore
-	(*Snapshot)(nil),       // 18: farsnap.v1.Snapshot
-	(*Problem)(nil),        // 19: farsnap.v1.Problem
-	(*Empty)(nil),          // 20: farsnap.v1.Empty
+	(*JobsReply)(nil),      // 8: farsnap.v1.JobsReply
+	(*UntieRequest)(nil),   // 9: farsnap.v1.UntieRequest
+	(*HeadRequest)(nil),    // 10: farsnap.v1.HeadRequest
+	(*HeadReply)(nil),      // 11: farsnap.v1.HeadReply
+	(*Site)(nil),           // 12: farsnap.v1.Site
+	(*Member)(nil),         // 13: farsnap.v1.Member
+	(*RetireRequest)(nil),  // 14: farsnap.v1.RetireRequest
+	(*DismissRequest)(nil), // 15: farsnap.v1.DismissRequest
+	(*ControlReport)(nil),  // 16: farsnap.v1.ControlReport
+	(*CatalogHealth)(nil),  // 17: farsnap.v1.CatalogHealth
+	(*EndedPin)(nil),       // 18: farsnap.v1.EndedPin
+	(*Restore)(nil),        // 19: farsnap.v1.Restore
+	nil,                    // 20: farsnap.v1.JobsReply.PinIdsEntry
+	(*Snapshot)(nil),       // 21: farsnap.v1.Snapshot
+	(*Problem)(nil),        // 22: farsnap.v1.Problem
+	(*Empty)(nil),          // 23: farsnap.v1.Empty
 }
 var file_control_proto_depIdxs = []int32{
-	18, // 0: farsnap.v1.Pin.snapshot:type_name -> farsnap.v1.Snapshot
+	21, // 0: farsnap.v1.Pin.snapshot:type_name -> farsnap.v1.Snapshot
 	1,  // 1: farsnap.v1.Pin.owner:type_name -> farsnap.v1.Owner
 	1,  // 2: farsnap.v1.PinRequest.owner:type_name -> farsnap.v1.Owner
 	0,  // 3: farsnap.v1.PinReply.pin:type_name -> farsnap.v1.Pin
 	0,  // 4: farsnap.v1.RenewRequest.pins:type_name -> farsnap.v1.Pin
 	1,  // 5: farsnap.v1.UnpinRequest.caller:type_name -> farsnap.v1.Owner
 	0,  // 6: farsnap.v1.PinsReply.pins:type_name -> farsnap.v1.Pin
-	18, // 7: farsnap.v1.PinsReply.head:type_name -> farsnap.v1.Snapshot
-	18, // 8: farsnap.v1.HeadReply.head:type_name -> farsnap.v1.Snapshot
-	11, // 9: farsnap.v1.Site.catalogs:type_name -> farsnap.v1.Member
-	11, // 10: farsnap.v1.Site.stores:type_name -> farsnap.v1.Member
-	15, // 11: farsnap.v1.ControlReport.catalogs:type_name -> farsnap.v1.CatalogHealth
-	18, // 12: farsnap.v1.ControlReport.head:type_name -> farsnap.v1.Snapshot
-	19, // 13: farsnap.v1.ControlReport.problems:type_name -> farsnap.v1.Problem
-	2,  // 14: farsnap.v1.Control.Pin:input_type -> farsnap.v1.PinRequest
-	4,  // 15: farsnap.v1.Control.Renew:input_type -> farsnap.v1.RenewRequest
-	6,  // 16: farsnap.v1.Control.Unpin:input_type -> farsnap.v1.UnpinRequest
-	20, // 17: farsnap.v1.Control.Pins:input_type -> farsnap.v1.Empty
-	8,  // 18: farsnap.v1.Control.Head:input_type -> farsnap.v1.HeadRequest
-	20, // 19: farsnap.v1.Control.WatchSite:input_type -> farsnap.v1.Empty
-	11, // 20: farsnap.v1.Control.Enrol:input_type -> farsnap.v1.Member
-	12, // 21: farsnap.v1.Control.Retire:input_type -> farsnap.v1.RetireRequest
-	13, // 22: farsnap.v1.Control.Dismiss:input_type -> farsnap.v1.DismissRequest
-	3,  // 23: farsnap.v1.Control.Pin:output_type -> farsnap.v1.PinReply
-	5,  // 24: farsnap.v1.Control.Renew:output_type -> farsnap.v1.RenewReply
-	20, // 25: farsnap.v1.Control.Unpin:output_type -> farsnap.v1.Empty
-	7,  // 26: farsnap.v1.Control.Pins:output_type -> farsnap.v1.PinsReply
-	9,  // 27: farsnap.v1.Control.Head:output_type -> farsnap.v1.HeadReply
-	10, // 28: farsnap.v1.Control.WatchSite:output_type -> farsnap.v1.Site
-	10, // 29: farsnap.v1.Control.Enrol:output_type -> farsnap.v1.Site
-	20, // 30: farsnap.v1.Control.Retire:output_type -> farsnap.v1.Empty
-	20, // 31: farsnap.v1.Control.Dismiss:output_type -> farsnap.v1.Empty
-	23, // [23:32] is the sub-list for method output_type
-	14, // [14:23] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	21, // 7: farsnap.v1.PinsReply.head:type_name -> farsnap.v1.Snapshot
+	20, // 8: farsnap.v1.JobsReply.pin_ids:type_name -> farsnap.v1.JobsReply.PinIdsEntry
+	21, // 9: farsnap.v1.HeadReply.head:type_name -> farsnap.v1.Snapshot
+	13, // 10: farsnap.v1.Site.catalogs:type_name -> farsnap.v1.Member
+	13, // 11: farsnap.v1.Site.stores:type_name -> farsnap.v1.Member
+	17, // 12: farsnap.v1.ControlReport.catalogs:type_name -> farsnap.v1.CatalogHealth
+	21, // 13: farsnap.v1.ControlReport.head:type_name -> farsnap.v1.Snapshot
+	22, // 14: farsnap.v1.ControlReport.problems:type_name -> farsnap.v1.Problem
+	2,  // 15: farsnap.v1.Control.Pin:input_type -> farsnap.v1.PinRequest
+	4,  // 16: farsnap.v1.Control.Renew:input_type -> farsnap.v1.RenewRequest
+	6,  // 17: farsnap.v1.Control.Unpin:input_type -> farsnap.v1.UnpinRequest
+	23, // 18: farsnap.v1.Control.Pins:input_type -> farsnap.v1.Empty
+	23, // 19: farsnap.v1.Control.Jobs:input_type -> farsnap.v1.Empty
+	9,  // 20: farsnap.v1.Control.Untie:input_type -> farsnap.v1.UntieRequest
+	10, // 21: farsnap.v1.Control.Head:input_type -> farsnap.v1.HeadRequest
+	23, // 22: farsnap.v1.Control.WatchSite:input_type -> farsnap.v1.Empty
+	13, // 23: farsnap.v1.Control.Enrol:input_type -> farsnap.v1.Member
+	14, // 24: farsnap.v1.Control.Retire:input_type -> farsnap.v1.RetireRequest
+	15, // 25: farsnap.v1.Control.Dismiss:input_type -> farsnap.v1.DismissRequest
+	3,  // 26: farsnap.v1.Control.Pin:output_type -> farsnap.v1.PinReply
+	5,  // 27: farsnap.v1.Control.Renew:output_type -> farsnap.v1.RenewReply
+	23, // 28: farsnap.v1.Control.Unpin:output_type -> farsnap.v1.Empty
+	7,  // 29: farsnap.v1.Control.Pins:output_type -> farsnap.v1.PinsReply
+	8,  // 30: farsnap.v1.Control.Jobs:output_type -> farsnap.v1.JobsReply
+	23, // 31: farsnap.v1.Control.Untie:output_type -> farsnap.v1.Empty
+	11, // 32: farsnap.v1.Control.Head:output_type -> farsnap.v1.HeadReply
+	12, // 33: farsnap.v1.Control.WatchSite:output_type -> farsnap.v1.Site
+	12, // 34: farsnap.v1.Control.Enrol:output_type -> farsnap.v1.Site
+	23, // 35: farsnap.v1.Control.Retire:output_type -> farsnap.v1.Empty
+	23, // 36: farsnap.v1.Control.Dismiss:output_type -> farsnap.v1.Empty
+	26, // [26:37] is the sub-list for method output_type
+	15, // [15:26] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1424,7 +1540,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,8 @@ const (
 	Control_Renew_FullMethodName     = "/farsnap.v1.Control/Renew"
 	Control_Unpin_FullMethodName     = "/farsnap.v1.Control/Unpin"
 	Control_Pins_FullMethodName      = "/farsnap.v1.Control/Pins"
+	Control_Jobs_FullMethodName      = "/farsnap.v1.Control/Jobs"
+	Control_Untie_FullMethodName     = "/farsnap.v1.Control/Untie"
 	Control_Head_FullMethodName      = "/farsnap.v1.Control/Head"
 	Control_WatchSite_FullMethodName = "/farsnap.v1.Control/WatchSite"
 	Control_Enrol_FullMethodName     = "/farsnap.v1.Control/Enrol"
@@ -43,6 +45,10 @@ type ControlClient interface {
 	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*RenewReply, error)
 	Unpin(ctx context.Context, in *UnpinRequest, opts ...grpc.CallOption) (*Empty, error)
 	Pins(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*PinsReply, error)
+	// Jobs lists the jobs that PinRequest.job has tied to pins.
+	Jobs(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*JobsReply, error)
+	// Untie forgets jobs that have finished. It ends no pin.
+	Untie(ctx context.Context, in *UntieRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Head returns once snapshot `at_least` or a later one is applied.
 	Head(ctx context.Context, in *HeadRequest, opts ...grpc.CallOption) (*HeadReply, error)
 	// WatchSite sends the site now and whenever it changes. It answers from the
@@ -98,6 +104,26 @@ func (c *controlClient) Pins(ctx context.Context, in *Empty, opts ...grpc.CallOp
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PinsReply)
 	err := c.cc.Invoke(ctx, Control_Pins_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) Jobs(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*JobsReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(JobsReply)
+	err := c.cc.Invoke(ctx, Control_Jobs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) Untie(ctx context.Context, in *UntieRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Control_Untie_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -176,6 +202,10 @@ type ControlServer interface {
 	Renew(context.Context, *RenewRequest) (*RenewReply, error)
 	Unpin(context.Context, *UnpinRequest) (*Empty, error)
 	Pins(context.Context, *Empty) (*PinsReply, error)
+	// Jobs lists the jobs that PinRequest.job has tied to pins.
+	Jobs(context.Context, *Empty) (*JobsReply, error)
+	// Untie forgets jobs that have finished. It ends no pin.
+	Untie(context.Context, *UntieRequest) (*Empty, error)
 	// Head returns once snapshot `at_least` or a later one is applied.
 	Head(context.Context, *HeadRequest) (*HeadReply, error)
 	// WatchSite sends the site now and whenever it changes. It answers from the
@@ -208,6 +238,12 @@ func (UnimplementedControlServer) Unpin(context.Context, *UnpinRequest) (*Empty,
 }
 func (UnimplementedControlServer) Pins(context.Context, *Empty) (*PinsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pins not implemented")
+}
+func (UnimplementedControlServer) Jobs(context.Context, *Empty) (*JobsReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Jobs not implemented")
+}
+func (UnimplementedControlServer) Untie(context.Context, *UntieRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Untie not implemented")
 }
 func (UnimplementedControlServer) Head(context.Context, *HeadRequest) (*HeadReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Head not implemented")
@@ -317,6 +353,42 @@ func _Control_Pins_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_Jobs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).Jobs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_Jobs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).Jobs(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_Untie_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UntieRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).Untie(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_Untie_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).Untie(ctx, req.(*UntieRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_Head_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(HeadRequest)
 	if err := dec(in); err != nil {
@@ -422,6 +494,14 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Pins",
 			Handler:    _Control_Pins_Handler,
+		},
+		{
+			MethodName: "Jobs",
+			Handler:    _Control_Jobs_Handler,
+		},
+		{
+			MethodName: "Untie",
+			Handler:    _Control_Untie_Handler,
 		},
 		{
 			MethodName: "Head",
