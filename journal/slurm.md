@@ -36,8 +36,7 @@ Borrowing as root without naming the user would skip the check of the directorie
 ## Traps in Slurm
 
 - `S_JOB_ARRAY_ID` in an `srun` step is read from the user's `SLURM_ARRAY_JOB_ID` (`slurmstepd_job.c`), which a job
-  can inherit from the job that submitted it. The first step asks `squeue`, and leaves the answer in a variable
-  tagged with the job's id, so that later steps don't ask from every node.
+  can inherit from the job that submitted it. So the first step on a node asks `squeue`.
 - An array's last task has the array's own id, and `scontrol requeue` of that id reruns every task, finished ones
   too (`job_requeue2`). The requeue uses `ARRAY_TASK`.
 - `slurmstepd` removes SPANK's option variables from the job's environment. The flags set `SLURM_` variables,
@@ -55,9 +54,39 @@ Borrowing as root without naming the user would skip the check of the directorie
 `squeue` in 22.05 shows neither a job's SPANK options nor its environment, so the sweep can't renew a pin that a
 waiting job merely names. Renewing all pins of any user with a waiting job would defeat the idle limit.
 
-## Steps from outside an allocation
+## Who decides a job's pin
 
-`salloc --no-shell --farsnap-pin=trial` and then `srun --jobid` read the newest snapshot: the step had no flag, so it made the
-job's own pin. Such a step looks the same whether the job was given a name or not, because `squeue` shows no plug-in's flags, and `salloc`
-calls no hook between getting the job's id and running its command. So a step from outside never makes the job's pin. The plug-in tells it by `srun`'s
-command line and by a variable that `salloc` sets. The price is one flag on the first step of an `salloc --no-shell` job that has no named pin.
+At first each step did, from its own environment, and the plug-in read `srun`'s command line to refuse steps that couldn't
+know. Against Slurm 22.05, three things gave one job two trees:
+
+| Case | Trees read |
+|---|---|
+| `salloc --no-shell --farsnap-pin=trial`, then `srun --jobi`, which the plug-in didn't recognise | v1, v2 |
+| `srun --jobid` with `SLURM_FARSNAP_PIN` inherited from another job | v2, v1 |
+| `unpin trial` and `pin trial` between two steps. Nobody had reported this one | v1, v2 |
+
+| Option | Verdict |
+|---|---|
+| Tie the job to its first step's pin, at the destination | Always one tree, but a first step from outside would ignore `salloc`'s flag |
+| Keep the name in the controller's job record (`spank_job_control_setenv`), and read it in the SPANK prolog | Always the right name, but a name can start afresh |
+| **Both** | Chosen |
+| Give each job its own pin, as a copy of the named one | Not built: stores keep evacuated data by pin id, so the copy would lose it |
+| A `job_submit` plug-in that writes `AdminComment` | Not built: it takes a field that sites use. It would let the sweep see waiting jobs' names |
+
+The price is `PrologFlags=Alloc`, without which the prolog gets the variables of the first step to reach the node (`req.c`), and one
+`squeue` for each node of a job where there was one for the job. The prolog only writes a file and always succeeds, so it drains nothing.
+
+My epilog removed that file, and the outage test then failed: a requeued job that came back to the same node found none. Slurm had skipped the
+prolog, since `_clear_expired_job_states` runs at most every two seconds and the old credential was still cached. Records now outlast the epilog.
+
+## scrontab
+
+An entry is one job, and `job_hold_requeue` makes each run a restart. I found no field that tells that from another requeue, and the script
+can't tell either, so the pin's name has the restart count. `CronJob` is cleared when the crontab is replaced under a run; `CrontabSpec` stays.
+Debian 12 doesn't package `scrontab`, so its test ran against Debian 13's Slurm 24.11.5.
+
+## contain_spank
+
+With it, Slurm enters the job's container between opening the output and `slurm_spank_user_init`, while `slurmstepd` is still in its copy of the
+namespace, and no hook lies between. The kernel won't bind an older mount namespace into a newer one, but it will mount a `/proc/PID/fd` link
+over the empty file, and opening that reaches the container. Linking only the first match failed with two `slurmd` on one machine.

@@ -3,11 +3,13 @@
  * that follows it in plugstack.conf (`farsnap slurm attach`) put a view there.
  *
  * The command reads NAME=VALUE items that describe the step, and writes items for
- * the step's environment. Each item ends with a NUL.
+ * the step's environment. Each item ends with a NUL. It is also told of the job's
+ * prolog and epilog, since only they see the pin that the job was submitted with.
  */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <mntent.h>
 #include <sched.h>
 #include <spawn.h>
 #include <stdio.h>
@@ -26,9 +28,11 @@ SPANK_PLUGIN(farsnap, 1)
 
 #define NAMESPACE "/proc/thread-self/ns/mnt"
 
+extern slurm_conf_t slurm_conf;
+
 static pid_t stepd;
 static int original_namespace, view_namespace;
-static char failure[1024]; /* empty unless the step has no view */
+static char failure[1024]; /* empty unless the command has failed, or the step has no view */
 
 /* Slurm passes SLURM_ variables on to every step, even with --export=NONE. */
 static int take_flag(int is_pin, const char *value, int remote)
@@ -45,21 +49,29 @@ static struct spank_option flags[] = {
 	{ "farsnap-look-ahead", NULL, "Fetch small files before the job opens them.", 0, 0, take_flag },
 };
 
-static void describe_step(spank_t sp, int fd)
+static void describe(spank_t sp, const char *hook, int fd)
 {
 	uint32_t job = 0, step = 0;
 	uid_t uid = -1;
 	gid_t gid = -1, *groups = NULL;
 	int count = 0;
 	char **env = NULL;
+	const char *submitted = getenv("SPANK_FARSNAP_PIN");
 
 	spank_get_item(sp, S_JOB_ID, &job);
+	dprintf(fd, "hook=%s%cjob=%u%c", hook, 0, job, 0);
+	if (spank_context() == S_CTX_JOB_SCRIPT) {
+		if (submitted)
+			dprintf(fd, "submitted=%s%c", submitted, 0);
+		return;
+	}
 	spank_get_item(sp, S_JOB_STEPID, &step);
 	spank_get_item(sp, S_JOB_UID, &uid);
 	spank_get_item(sp, S_JOB_GID, &gid);
 	spank_get_item(sp, S_JOB_SUPPLEMENTARY_GIDS, &groups, &count);
 	spank_get_item(sp, S_JOB_ENV, &env);
-	dprintf(fd, "job=%u%cbatch=%d%cpid=%d%cuid=%u%cgid=%u%c", job, 0, step == SLURM_BATCH_SCRIPT, 0, stepd, 0, uid, 0, gid, 0);
+	dprintf(fd, "alloc=%d%c", !!(slurm_conf.prolog_flags & PROLOG_FLAG_ALLOC), 0);
+	dprintf(fd, "batch=%d%cpid=%d%cuid=%u%cgid=%u%c", step == SLURM_BATCH_SCRIPT, 0, stepd, 0, uid, 0, gid, 0);
 	while (count--)
 		dprintf(fd, "gid=%u%c", groups[count], 0);
 	for (; env && *env; env++)
@@ -67,8 +79,8 @@ static void describe_step(spank_t sp, int fd)
 			dprintf(fd, "%s%c", *env, 0);
 }
 
-/* Leaves the reason in `failure` if the calling thread gets no view. */
-static void attach(spank_t sp, int argc, char **argv)
+/* Leaves the reason in `failure` if the command fails. */
+static void run(spank_t sp, const char *hook, int argc, char **argv)
 {
 	static char reply[16384];
 	char *command[argc + 1];
@@ -81,10 +93,9 @@ static void attach(spank_t sp, int argc, char **argv)
 	posix_spawn_file_actions_init(&files);
 	for (int i = 0; i < 3; i++)
 		posix_spawn_file_actions_adddup2(&files, fds[i] = memfd_create("farsnap", MFD_CLOEXEC), i);
-	describe_step(sp, fds[0]);
+	describe(sp, hook, fds[0]);
 	errno = EINVAL;
-	if (!argc || lseek(fds[0], 0, SEEK_SET) || unshare(CLONE_NEWNS) || mount(NULL, "/", NULL, MS_REC | MS_SLAVE, NULL) ||
-	    (errno = posix_spawn(&pid, command[0], &files, NULL, command, environ)))
+	if (!argc || lseek(fds[0], 0, SEEK_SET) || (errno = posix_spawn(&pid, command[0], &files, NULL, command, environ)))
 		dprintf(fds[2], "farsnap: can't run the command in plugstack.conf: %m");
 	else
 		TEMP_FAILURE_RETRY(waitpid(pid, &status, 0));
@@ -102,6 +113,57 @@ static void attach(spank_t sp, int argc, char **argv)
 		close(fds[i]);
 }
 
+/* Leaves the reason in `failure` if the calling thread gets no view. */
+static void attach(spank_t sp, int argc, char **argv)
+{
+	if (unshare(CLONE_NEWNS) || mount(NULL, "/", NULL, MS_REC | MS_SLAVE, NULL))
+		snprintf(failure, sizeof(failure), "farsnap: can't make the step's namespace: %m");
+	else
+		run(sp, "step", argc, argv);
+}
+
+static int is_in(int namespace)
+{
+	struct stat given, now;
+
+	return !fstat(namespace, &given) && !stat(NAMESPACE, &now) && now.st_ino == given.st_ino;
+}
+
+/* Hooks whose failure would drain the node only log it. */
+static int log_failure(void)
+{
+	if (*failure)
+		slurm_error("%s", failure);
+	return 0;
+}
+
+/*
+ * A copy of a mount namespace lacks the mounts that stand for others, and can't be given
+ * an older one's. With contain_spank, Slurm enters the job's container from the copy, so
+ * the container's path there becomes a link to a descriptor that slurmstepd keeps.
+ * `mounts` and `root` are those of the original.
+ */
+static void link_container(spank_t sp, FILE *mounts, int root)
+{
+	struct mntent *entry;
+	uint32_t job = 0;
+	char holder[32], name[64];
+
+	spank_get_item(sp, S_JOB_ID, &job);
+	snprintf(holder, sizeof(holder), "/%u/.ns", job);
+	while (mounts && (entry = getmntent(mounts))) {
+		if (strcmp(entry->mnt_type, "nsfs") || !strstr(entry->mnt_dir, holder))
+			continue;
+		snprintf(name, sizeof(name), "/proc/%d/fd/%d", stepd, openat(root, entry->mnt_dir + 1, O_RDONLY | O_CLOEXEC));
+		int link = open(name, O_PATH | O_NOFOLLOW | O_CLOEXEC);
+
+		snprintf(name, sizeof(name), "/proc/thread-self/fd/%d", link);
+		if (mount(name, entry->mnt_dir, NULL, MS_BIND, NULL))
+			slurm_error("farsnap: can't link to the job's container: %m");
+		close(link);
+	}
+}
+
 /* Keeps the descriptor's number: with contain_spank, the caller shares only memory with slurmstepd. */
 static int note_view_namespace(void)
 {
@@ -110,65 +172,70 @@ static int note_view_namespace(void)
 	return now < 0 || dup3(now, view_namespace, O_CLOEXEC) < 0 || close(now);
 }
 
-/*
- * Names the job that this srun joins from outside, if any. SPANK shows none of srun's
- * own flags. One that belongs to the user's program does no harm: it names another job.
- */
-static void note_guest(void)
-{
-	const char *inherited = getenv("SLURM_JOB_ID") ?: getenv("SLURM_JOBID"), *job = inherited;
-	FILE *args = fopen("/proc/self/cmdline", "re");
-	char *arg = NULL;
-	size_t size = 0;
-
-	while (args && getdelim(&arg, &size, 0, args) > 0) {
-		if (!strncmp(arg, "--jobid=", 8))
-			job = arg + 8;
-		else if (!strcmp(arg, "--jobid") && getdelim(&arg, &size, 0, args) > 0)
-			job = arg;
-		else
-			continue;
-		break;
-	}
-	if (job && !(inherited && !strcmp(job, inherited) && getenv("SLURM_FARSNAP_ALLOCATED")))
-		setenv("SLURM_FARSNAP_GUEST", job, 1);
-	free(arg);
-	if (args)
-		fclose(args);
-}
-
 int slurm_spank_init(spank_t sp, int, char **)
 {
-	if (spank_context() == S_CTX_ALLOCATOR)
-		setenv("SLURM_FARSNAP_ALLOCATED", "1", 1);
-	else if (spank_context() == S_CTX_LOCAL)
-		note_guest();
+	/* It would accept the flags, but has no way to pass them on to its jobs. */
+	if (!strcmp(program_invocation_short_name, "scrontab"))
+		return 0;
 	spank_option_register(sp, &flags[0]);
 	spank_option_register(sp, &flags[1]);
 	return 0;
 }
 
+/* Puts the pin's name, even if empty, in the controller's record of the job or component. */
+static int submit_pin(spank_t sp)
+{
+	static char *first;
+	const char *pin = getenv("SLURM_FARSNAP_PIN") ?: "";
+
+	if (first && strcmp(first, pin)) {
+		slurm_error("farsnap: a heterogeneous job has one pin; give --farsnap-pin to its first component");
+		return -1;
+	}
+	first = first ?: strdup(pin);
+	return spank_job_control_setenv(sp, "FARSNAP_PIN", pin, 1) ? -1 : 0;
+}
+
+int slurm_spank_job_prolog(spank_t sp, int argc, char **argv)
+{
+	run(sp, "prolog", argc, argv);
+	return log_failure();
+}
+
+int slurm_spank_job_epilog(spank_t sp, int argc, char **argv)
+{
+	run(sp, "epilog", argc, argv);
+	return log_failure();
+}
+
 /*
  * This runs before slurmstepd opens the job's output and enters its directory, so
- * both may lie in the view. It must succeed: a failure here drains the node.
+ * both may lie in the view.
  */
 int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
 {
 	uint32_t step;
 
+	if (spank_context() == S_CTX_LOCAL || spank_context() == S_CTX_ALLOCATOR)
+		return submit_pin(sp);
 	if (spank_remote(sp) != 1 || spank_get_item(sp, S_JOB_STEPID, &step) || step == SLURM_EXTERN_CONT)
 		return 0;
 	stepd = getpid();
 	original_namespace = open(NAMESPACE, O_RDONLY | O_CLOEXEC);
+	FILE *mounts = setmntent("/proc/thread-self/mounts", "re");
+	int root = open("/", O_PATH | O_CLOEXEC);
+
 	attach(sp, argc, argv);
+	if (!is_in(original_namespace)) /* even without a view, since a task must start to say why */
+		link_container(sp, mounts, root);
+	endmntent(mounts);
+	close(root);
 	view_namespace = open(NAMESPACE, O_RDONLY | O_CLOEXEC);
-	if (*failure)
-		slurm_error("%s", failure);
-	return 0;
+	return log_failure();
 }
 
 /*
- * Tasks start outside: job_container/tmpfs can't find its namespace from a copy.
+ * Tasks start outside, so that one can tell whether it has been put in a container.
  * They come back to where this thread is now, since PAM or a later plug-in may have
  * moved it on to a namespace with more in it, such as a private /tmp.
  */
@@ -184,11 +251,9 @@ int slurm_spank_user_init(spank_t, int, char **)
 /* A task that is in a job container by now needs a view of its own within it. */
 int slurm_spank_task_init_privileged(spank_t sp, int argc, char **argv)
 {
-	struct stat original, now;
-
 	if (*failure)
 		return 0;
-	if (fstat(original_namespace, &original) || stat(NAMESPACE, &now) || now.st_ino != original.st_ino)
+	if (!is_in(original_namespace))
 		attach(sp, argc, argv);
 	else if (setns(view_namespace, CLONE_NEWNS))
 		snprintf(failure, sizeof(failure), "farsnap: can't enter the step's namespace: %m");

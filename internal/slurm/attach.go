@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path"
 	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -40,7 +37,8 @@ type outageError struct{ error }
 // Attach reads the plug-in's description of a step, mounts the step's view in this
 // process's mount namespace, and writes the variables that the step should get. The
 // view lasts as long as the step. In an outage, a job whose script has yet to start
-// is requeued if Slurm allows it.
+// is requeued if Slurm allows it. For a prolog or an epilog, it writes or retires the
+// job's record.
 func Attach(ctx context.Context, cfg *config.Config, options Options, description io.Reader, variables io.Writer) error {
 	if !filepath.IsAbs(options.At) || filepath.Clean(options.At) == "/" {
 		return errors.New("--at must be an absolute path below /; correct it in plugstack.conf")
@@ -48,6 +46,15 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 	s, err := readStep(description)
 	if err != nil {
 		return err
+	}
+	if cfg.Agent == nil {
+		return errors.New("the config has no [agent] section; give a worker's config in plugstack.conf")
+	}
+	switch s.hook {
+	case "prolog":
+		return record{Pin: s.submitted}.save(cfg, s.job)
+	case "epilog":
+		return retire(cfg, s.job)
 	}
 	attempt, cancel := context.WithTimeout(ctx, options.StartTimeout)
 	defer cancel()
@@ -66,9 +73,7 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 	if err := show(tree, options.At, top); err != nil {
 		return fmt.Errorf("show the view: %w; the administrator should check that %q is a directory on this node", err, options.At)
 	}
-	env := job.Variables(cfg, top, pin)
-	env[knownVariable] = s.env[knownVariable]
-	for name, value := range env {
+	for name, value := range job.Variables(cfg, top, pin) {
 		if _, err := fmt.Fprintf(variables, "%s=%s\x00", name, value); err != nil {
 			return err
 		}
@@ -99,12 +104,17 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) 
 		return nil, nil, outageError{err}
 	}
 	defer client.Close()
-	name, err := s.pinName(ctx, cfg)
+	r, err := s.record(ctx, cfg)
 	if err != nil {
 		return nil, nil, err
 	}
+	if asked := s.env[pinVariable]; asked != "" && asked != r.pinName() {
+		return nil, nil, fmt.Errorf("job %s runs on pin %q, and this step asks for %.140q; leave out --farsnap-pin, and unset %s",
+			s.job, r.pinName(), asked, pinVariable)
+	}
+	s.borrower.Job = r.Own
 	grant, tree, err := client.Borrow(ctx, &pb.ViewRequest{
-		Pin: name, LookAhead: s.env[lookAheadVariable] == "1", ReadTimeoutNanos: int64(options.ReadTimeout),
+		Pin: r.pinName(), LookAhead: s.env[lookAheadVariable] == "1", ReadTimeoutNanos: int64(options.ReadTimeout),
 		Path: []byte(options.At), Borrower: s.borrower,
 	})
 	if err == nil {
@@ -119,44 +129,6 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) 
 		return nil, nil, outageError{err}
 	}
 	return nil, nil, err
-}
-
-// pinName returns the name that the user gave, or else that of the job's own pin.
-// SLURM_ARRAY_JOB_ID won't do for that: a job can inherit it from its submitter.
-func (s *step) pinName(ctx context.Context, cfg *config.Config) (string, error) {
-	if name := s.env[pinVariable]; name != "" {
-		return name, nil
-	}
-	if name, known := strings.CutPrefix(s.env[knownVariable], s.job+":"); known && name != "" {
-		return name, nil
-	}
-	found, err := findJob(ctx, s.job)
-	if err != nil {
-		return "", outageError{err}
-	}
-	// A step that doesn't descend from the script or from salloc, as with `srun --jobid`,
-	// can't know of a name that they were given.
-	joined, _, _ := strings.Cut(s.env[guestVariable], "+")
-	if !s.batch && (found.batch || joined == s.job || joined == path.Base(found.pin)) {
-		if live, err := isLive(ctx, cfg, found.pin); err != nil {
-			return "", outageError{err}
-		} else if !live {
-			return "", fmt.Errorf("job %s has no pin of its own; give this step the --farsnap-pin that the job was given, "+
-				"or --farsnap-pin=%s if it was given none", s.job, found.pin)
-		}
-	}
-	s.env[knownVariable] = s.job + ":" + found.pin
-	return found.pin, nil
-}
-
-func isLive(ctx context.Context, cfg *config.Config, name string) (bool, error) {
-	conn, err := agent.Destination(cfg)
-	if err != nil {
-		return false, err
-	}
-	defer conn.Close()
-	listed, err := pb.NewControlClient(conn).Pins(ctx, &pb.Empty{})
-	return slices.ContainsFunc(listed.GetPins(), func(pin *pb.Pin) bool { return pin.Name == name }), agent.Plain(err)
 }
 
 // requeue fails for a job with --no-requeue. Without "incomplete", it would bring back

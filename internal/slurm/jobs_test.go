@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -111,7 +110,7 @@ func TestFlagsAndUsers(t *testing.T) {
 		views := r.views(t, "worker-0")
 		require.Len(t, views, 1)
 		assert.True(t, views[0].Stats.LookAhead)
-		refused(t, r.as(t, alice, "srun", "--jobid="+j.id, "--overlap", "true"), "no pin of its own")
+		assert.Equal(t, tree, srun(t, alice, "--jobid="+j.id, "--overlap", "-N1", "-n1", "cat", r.at+"/version"))
 		assert.Equal(t, tree, srun(t, alice, "--farsnap-pin=trial", "cat", r.at+"/version"))
 		assert.Equal(t, tree, ok(t, r.as(t, alice, "salloc", "-Q", "--farsnap-pin=trial", "srun", "cat", r.at+"/version")))
 		assert.Equal(t, r.newest(), srun(t, alice, "cat", r.at+"/version"))
@@ -145,11 +144,9 @@ func TestFlagsAndUsers(t *testing.T) {
 		j.awaitLines(r.newest())
 		refused(t, r.as(t, bob, "farsnap", "unpin", j.pin), "only that user")
 		refused(t, r.as(t, bob, "srun", "--farsnap-pin="+j.pin, "true"), "permission denied")
-		next, _ := strconv.Atoi(j.id)
-		refused(t, r.as(t, bob, "env", fmt.Sprintf("SLURM_FARSNAP_JOB=%d:%s", next+2, j.pin), "srun", "true"), "permission denied")
 		impostor := r.as(t, bob, "farsnap", "slurm", "attach", "--at", r.at)
-		impostor.Stdin = strings.NewReader(fmt.Sprintf("job=%s\x00batch=1\x00pid=1\x00uid=%d\x00", j.id, alice))
-		refused(t, impostor, "only root")
+		impostor.Stdin = strings.NewReader(fmt.Sprintf("hook=step\x00job=%s\x00alloc=1\x00batch=1\x00pid=1\x00uid=%d\x00", j.id, alice))
+		refused(t, impostor, "permission denied")
 		j.open()
 		j.awaitLines(r.newest(), r.newest())
 	})
@@ -168,52 +165,19 @@ func TestFlagsAndUsers(t *testing.T) {
 	r.awaitIdle(t)
 }
 
-func TestStepsFromOutsideAnAllocation(t *testing.T) {
-	if !isolate(t) {
-		return
-	}
-	r := newRig(t, "")
-	tree, version := r.newest(), r.at+"/version"
-	ok(t, r.as(t, alice, "farsnap", "pin", "trial"))
-	newer := r.snapshot(t)
-	// allocate returns a job that has run no step.
-	allocate := func(flags ...string) string {
-		ok(t, r.as(t, alice, "salloc", append(flags, "-Q", "--no-shell")...))
-		return ok(t, r.as(t, alice, "squeue", "--noheader", "--format=%i", "--name="+flags[1]))
-	}
+func TestWithJobContainers(t *testing.T) { withJobContainers(t, "") }
 
-	pinned := allocate("-J", "pinned", "--farsnap-pin=trial")
-	for _, command := range [][]string{
-		{"srun", "--jobid=" + pinned},
-		{"srun", "--export=NONE", "--jobid", pinned},
-		{"env", "SLURM_JOB_ID=" + pinned, "srun"},
-		{"salloc", "-Q", "srun", "--jobid=" + pinned},
-	} {
-		refused(t, r.as(t, alice, command[0], append(command[1:], "/bin/cat", version)...), "no pin of its own")
-	}
-	assert.Equal(t, tree, ok(t, r.as(t, alice, "srun", "--jobid="+pinned, "--farsnap-pin=trial", "cat", version)))
-
-	// Steps from inside make the job's pin, and a program's own flags don't matter.
-	assert.Equal(t, newer, ok(t, r.as(t, alice, "salloc", "-Q", "srun", "cat", version)))
-	assert.Equal(t, newer, ok(t, r.as(t, alice, "salloc", "-Q", "sh", "-c", "srun --jobid=$SLURM_JOB_ID cat "+version)))
-	assert.Equal(t, newer, ok(t, r.as(t, alice, "srun", "sh", "-c", "cat "+version, "--jobid="+pinned)))
-
-	plain := allocate("-J", "plain")
-	own := fmt.Sprintf("--farsnap-pin=slurm/%d/kestrel/%s", alice, plain)
-	refused(t, r.as(t, alice, "srun", "--jobid="+plain, "true"), own)
-	ok(t, r.as(t, alice, "srun", "--jobid="+plain, own, "true"))
-	r.snapshot(t)
-	assert.Equal(t, newer, ok(t, r.as(t, alice, "srun", "--jobid="+plain, "cat", version)))
-	ok(t, r.as(t, alice, "scancel", pinned, plain))
-	r.awaitIdle(t)
+// Slurm knows this setting from 24.05 on, and earlier releases ignore it.
+func TestWithPluginsInJobContainers(t *testing.T) {
+	withJobContainers(t, "SlurmdParameters=config_overrides,contain_spank\n")
 }
 
-func TestWithJobContainers(t *testing.T) {
+func withJobContainers(t *testing.T, settings string) {
 	if !isolate(t) {
 		return
 	}
 	t.Setenv("TMPDIR", "/var/tmp") // Jobs get a /tmp of their own.
-	r := newRig(t, "JobContainerType=job_container/tmpfs\nPrologFlags=Contain\n")
+	r := newRig(t, "JobContainerType=job_container/tmpfs\nPrologFlags=Contain\n"+settings)
 	assert.Equal(t, "v1\nv1", ok(t, r.as(t, alice, "srun", "--nodes=2", "--chdir="+r.at+"/project", "cat", "version")))
 	assert.Empty(t, ok(t, r.as(t, alice, "srun", "ls", "-A", "/tmp")), "the job has left its container")
 	j := r.submit(t, "cat $DATA/version", "--output="+r.at+"/project/out/log")

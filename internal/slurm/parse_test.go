@@ -8,20 +8,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const sampleQueue = `7 1000 kestrel 7 N/A N/A 0
-9 1000 kestrel 8 1 N/A 1
-8 1000 kestrel 8 2-4%1 N/A 1
-11 5 kestrel 11 N/A 10 2
+const sampleQueue = `7 1000 kestrel 7 N/A N/A 0 RUNNING
+9 1000 kestrel 8 1 N/A 1 COMPLETING
+8 1000 kestrel 8 2-4%1 N/A 0 PENDING
+11 5 kestrel 11 N/A 10 2 RUNNING
 `
 
 func TestParseQueue(t *testing.T) {
 	queue, err := parseQueue(sampleQueue)
 	require.NoError(t, err)
 	assert.Equal(t, map[string]queued{
-		"7":  {"slurm/1000/kestrel/7", "7", false},
-		"9":  {"slurm/1000/kestrel/8", "8_1", true},
-		"8":  {"slurm/1000/kestrel/8", "8_2-4%1", true},
-		"11": {"slurm/5/kestrel/10", "11", true},
+		"7":  {"slurm/1000/kestrel/7", "7", 0, true},
+		"9":  {"slurm/1000/kestrel/8", "8_1", 1, false},
+		"8":  {"slurm/1000/kestrel/8", "8_2-4%1", 0, false},
+		"11": {"slurm/5/kestrel/10", "11", 2, true},
 	}, queue)
 
 	_, err = parseQueue(sampleQueue + "12 1000 kes")
@@ -30,7 +30,8 @@ func TestParseQueue(t *testing.T) {
 
 func TestOnlyThisClustersPinsAreSwept(t *testing.T) {
 	assert.True(t, isJobPin("slurm/1000/kestrel/7", "kestrel"))
-	for _, name := range []string{"", "job-7", "slurm/1000/kestrel2/7", "slurm/1000/kestrel/7b", "slurm/1000/kestrel/07", "slurm/1000/mine"} {
+	assert.True(t, isJobPin("slurm/1000/kestrel/7.0", "kestrel"))
+	for _, name := range []string{"", "slurm/1000/kestrel/7.", "slurm/1000/kestrel/7.1.2", "job-7", "slurm/1000/kestrel2/7", "slurm/1000/kestrel/7b", "slurm/1000/kestrel/07", "slurm/1000/mine"} {
 		assert.False(t, isJobPin(name, "kestrel"), name)
 	}
 }
@@ -51,7 +52,7 @@ func FuzzReadStep(f *testing.F) {
 	f.Add("=gid=0")
 	f.Fuzz(func(t *testing.T, value string) {
 		value, _, _ = strings.Cut(value, "\x00") // as in C
-		s, err := readStep(strings.NewReader("job=7\x00batch=1\x00pid=2\x00uid=5\x00gid=6\x00" + pinVariable + "=" + value + "\x00"))
+		s, err := readStep(strings.NewReader("hook=step\x00job=7\x00alloc=1\x00batch=1\x00pid=2\x00uid=5\x00gid=6\x00" + pinVariable + "=" + value + "\x00"))
 		require.NoError(t, err)
 		assert.Equal(t, map[string]string{pinVariable: value}, s.env)
 		assert.EqualValues(t, 5, s.borrower.Uid)

@@ -1,9 +1,9 @@
 // Package slurm gives each Slurm job one pin, and each of its steps a view of it.
 //
-// Attach runs on a compute node whenever a step starts, and the first to do so makes
-// the job's pin. Sweep ends the pins of jobs that have left the queue. Neither is a
-// prolog or an epilog: a failure of those drains the node, and they don't run when a
-// waiting job is cancelled.
+// Attach runs on a compute node whenever a step starts. It takes the pin's name from
+// Slurm's record of the job, never from the step, and the destination ties the job to
+// the pin that its first step got. Sweep ends the pins of jobs that have left the queue,
+// which an epilog can't do: none runs when a waiting job is cancelled.
 package slurm
 
 import (
@@ -22,30 +22,40 @@ import (
 )
 
 // queueFormat has squeue print its fields whole, each followed by a space.
-const queueFormat = "--Format=JobID: ,UserID: ,Cluster: ,ArrayJobID: ,ArrayTaskID: ,HetJobID: ,BatchFlag: "
+const queueFormat = "--Format=JobID: ,UserID: ,Cluster: ,ArrayJobID: ,ArrayTaskID: ,HetJobID: ,RestartCnt: ,State: "
 
-var clusterSetting = regexp.MustCompile(`(?m)^ClusterName\s*= (\S+)$`)
+var (
+	clusterSetting = regexp.MustCompile(`(?m)^ClusterName\s*= (\S+)$`)
+	// A run keeps its CrontabSpec, but not CronJob, when its crontab is replaced.
+	cronSetting = regexp.MustCompile(`(?m)^\s*(CronJob=Yes )?CrontabSpec=`)
+)
 
 // pinName names the pin of a job, or of the array or heterogeneous job that it leads.
 func pinName(uid uint32, cluster string, job uint64) string {
 	return fmt.Sprintf("%s%s/%d", agent.JobPinPrefix(uid), cluster, job)
 }
 
-// isJobPin reports whether pinName gives that name for some job of the cluster.
+// isJobPin reports whether that is the own pin of some job of the cluster, or of a run of one.
 func isJobPin(name, cluster string) bool {
 	var uid uint32
-	var job uint64
-	_, err := fmt.Sscanf(name, "slurm/%d/"+strings.ReplaceAll(cluster, "%", "%%")+"/%d", &uid, &job)
-	return err == nil && name == pinName(uid, cluster, job)
+	var job, run uint64
+	fields, _ := fmt.Sscanf(name, "slurm/%d/"+strings.ReplaceAll(cluster, "%", "%%")+"/%d.%d", &uid, &job, &run)
+	own := pinName(uid, cluster, job)
+	return fields >= 2 && (name == own || name == runPinName(own, run))
 }
+
+// runPinName names the pin of one run of a scrontab entry. Slurm keeps one job for
+// the entry, and counts each run as a restart.
+func runPinName(own string, restarts uint64) string { return fmt.Sprintf("%s.%d", own, restarts) }
 
 // queued is a job that hasn't finished.
 type queued struct {
 	pin string
 	// handle names this job alone to scontrol. The id of an array's last task is
 	// also the array's, and would stand for all of its tasks.
-	handle string
-	batch  bool // it has a script
+	handle   string
+	restarts uint64
+	running  bool
 }
 
 // readQueue lists the jobs that haven't finished, by id.
@@ -72,12 +82,12 @@ func parseQueue(output string) (map[string]queued, error) {
 	queue := map[string]queued{}
 	for line := range strings.Lines(output) {
 		var uid uint32
-		var leader, launches uint64
-		var id, cluster, task, heterogeneous string
-		if _, err := fmt.Sscan(line, &id, &uid, &cluster, &leader, &task, &heterogeneous, &launches); err != nil {
+		var leader, restarts uint64
+		var id, cluster, task, heterogeneous, state string
+		if _, err := fmt.Sscan(line, &id, &uid, &cluster, &leader, &task, &heterogeneous, &restarts, &state); err != nil {
 			return nil, fmt.Errorf("squeue printed %.100q, which this release of farsnap can't read (%w); check that it supports your Slurm", line, err)
 		}
-		job := queued{handle: id, batch: launches > 0}
+		job := queued{handle: id, restarts: restarts, running: state == "RUNNING"}
 		if task != "N/A" {
 			job.handle = fmt.Sprintf("%d_%s", leader, task)
 		}
@@ -88,6 +98,12 @@ func parseQueue(output string) (map[string]queued, error) {
 		queue[id] = job
 	}
 	return queue, nil
+}
+
+// isCron asks scontrol, because squeue 22.05 has no field for it.
+func isCron(ctx context.Context, id string) (bool, error) {
+	output, err := command(ctx, "scontrol", "show", "job", id)
+	return cronSetting.MatchString(output), err
 }
 
 func clusterName(ctx context.Context) (string, error) {

@@ -51,6 +51,7 @@ ProctrackType=proctrack/linuxproc
 SelectType=select/cons_tres
 SelectTypeParameters=CR_CPU
 SchedulerParameters=sched_interval=1,batch_sched_delay=0,bf_interval=1
+ScronParameters=enable
 RequeueExit=99
 KillWait=2
 UnkillableStepTimeout=10
@@ -101,6 +102,9 @@ type rig struct {
 
 // newRig adds settings to slurm.conf.
 func newRig(t *testing.T, settings string) *rig {
+	if !strings.Contains(settings, "PrologFlags=") {
+		settings += "PrologFlags=Alloc\n"
+	}
 	r := &rig{sources: labtest.Dir(t), at: labtest.Dir(t), scratch: labtest.Dir(t), dir: labtest.Dir(t)}
 	require.NoError(t, os.Chmod(r.scratch, 0o777))
 	r.writeSnapshot(t)
@@ -133,8 +137,6 @@ func newRig(t *testing.T, settings string) *rig {
 	for _, node := range nodes {
 		r.daemon(t, node, "slurmd", "-D", "-N", node, "-f", filepath.Join(r.dir, node, "slurm.conf"))
 	}
-	r.awaitIdle(t)
-	r.daemon(t, "sweep", r.Options.Program, "slurm", "sweep", "--interval=300ms")
 	t.Cleanup(func() {
 		if logs, _ := filepath.Glob(r.dir + "/*.log"); t.Failed() {
 			for _, path := range logs {
@@ -143,6 +145,8 @@ func newRig(t *testing.T, settings string) *rig {
 			}
 		}
 	})
+	r.awaitIdle(t)
+	r.daemon(t, "sweep", r.Options.Program, "slurm", "sweep", "--interval=300ms")
 	return r
 }
 

@@ -14,24 +14,21 @@ import (
 const (
 	pinVariable       = "SLURM_FARSNAP_PIN"
 	lookAheadVariable = "SLURM_FARSNAP_LOOK_AHEAD"
-	// knownVariable is "JOB:PIN". It saves the later steps of a job from asking the
-	// controller on every node. A job submitted by that one inherits it, but has
-	// another id.
-	knownVariable = "SLURM_FARSNAP_JOB"
-	// guestVariable is the job that srun was told to join, unless srun descends from
-	// that job's salloc. "JOB+N" is a component of a heterogeneous job.
-	guestVariable = "SLURM_FARSNAP_GUEST"
 )
 
 // maxDescription has room for the most groups that Linux allows.
 const maxDescription = 2 << 20
 
-// step is one job step on this node.
+// step is one job step on this node. For the job's prolog or epilog, it has only
+// the first three fields.
 type step struct {
-	job      string
-	batch    bool         // it runs the job's script
-	borrower *pb.Borrower // the job's user, and the step's slurmstepd
-	env      map[string]string
+	hook      string // "prolog", "step" or "epilog"
+	job       string
+	submitted *string      // as in record
+	alloc     bool         // PrologFlags has Alloc
+	batch     bool         // it runs the job's script
+	borrower  *pb.Borrower // the job's user, and the step's slurmstepd
+	env       map[string]string
 }
 
 // readStep reads the plug-in's description of a step.
@@ -49,18 +46,26 @@ func readStep(r io.Reader) (*step, error) {
 		name, value, _ := strings.Cut(item, "=")
 		if strings.HasPrefix(name, "SLURM_FARSNAP_") {
 			s.env[name] = value
+		} else if name == "hook" {
+			s.hook = value
+		} else if name == "submitted" {
+			s.submitted = &value
 		} else if number, err := strconv.ParseUint(value, 10, 32); err == nil && name == "gid" {
 			s.borrower.Gids = append(s.borrower.Gids, uint32(number))
 		} else if err == nil {
 			numbers[name] = uint32(number)
 		}
 	}
-	for _, name := range []string{"job", "batch", "pid", "uid"} {
+	needed := []string{"job", "alloc", "batch", "pid", "uid"}
+	if s.hook == "prolog" || s.hook == "epilog" {
+		needed = needed[:1]
+	}
+	for _, name := range needed {
 		if _, given := numbers[name]; !given {
 			return nil, fmt.Errorf("the plug-in gave no %s; rebuild it from this release of farsnap", name)
 		}
 	}
-	s.job, s.batch = fmt.Sprint(numbers["job"]), numbers["batch"] != 0
+	s.job, s.alloc, s.batch = fmt.Sprint(numbers["job"]), numbers["alloc"] != 0, numbers["batch"] != 0
 	s.borrower.Pid, s.borrower.Uid = int32(numbers["pid"]), numbers["uid"]
 	return s, nil
 }

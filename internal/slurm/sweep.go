@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -45,8 +46,12 @@ func sweep(ctx context.Context, s *site.Site) error {
 	if err != nil {
 		return err
 	}
-	// The pins are listed first. A job is in the queue before its pin is made, so one
-	// that is missing from the later list has finished.
+	// The queue is listed last. A job is in it before it gets a pin, so one that is
+	// missing from it has finished.
+	jobs, err := s.Control().Jobs(ctx, &pb.Empty{})
+	if err != nil {
+		return err
+	}
 	listed, err := s.Control().Pins(ctx, &pb.Empty{})
 	if err != nil {
 		return err
@@ -59,18 +64,20 @@ func sweep(ctx context.Context, s *site.Site) error {
 	if err != nil {
 		return err
 	}
-	needed := map[string]bool{}
+	unfinished, needed := map[string]bool{}, map[string]bool{} // jobs by their own pins' names; pins by id
 	for _, job := range queue {
-		needed[job.pin] = true
+		for _, name := range []string{job.pin, runPinName(job.pin, job.restarts)} {
+			unfinished[name], needed[jobs.PinIds[name]] = true, true
+		}
 	}
+	over := func(name string) bool { return isJobPin(name, cluster) && !unfinished[name] }
+	shortestLife := min(current.PinLifetimeMillis, cmp.Or(current.IdleLimitMillis, current.PinLifetimeMillis))
 	var idle []*pb.Pin
 	var finished []string
 	for _, pin := range listed.Pins {
-		switch {
-		case !isJobPin(pin.Name, cluster):
-		case !needed[pin.Name]:
+		if over(pin.Name) {
 			finished = append(finished, pin.Id)
-		case pin.IdleSeconds*1000 >= current.PinLifetimeMillis/4:
+		} else if (unfinished[pin.Name] || needed[pin.Id]) && pin.IdleSeconds*1000 >= shortestLife/4 {
 			idle = append(idle, pin)
 		}
 	}
@@ -85,5 +92,12 @@ func sweep(ctx context.Context, s *site.Site) error {
 			return err
 		}
 	}
-	return nil
+	untie := &pb.UntieRequest{}
+	for name := range jobs.PinIds {
+		if over(name) {
+			untie.Jobs = append(untie.Jobs, name)
+		}
+	}
+	_, err = s.Control().Untie(ctx, untie)
+	return err
 }
