@@ -29,7 +29,22 @@ func (v *View) considerGathering(around []*region, gain int64) {
 				break
 			}
 		}
-		v.start(&r.warm, func() bool { return v.gather(r.dir, 0) })
+		v.start(&r.warm, func() bool { return v.gather(r.dir, 0, smallFile) })
+	}
+}
+
+// considerLarge gathers longer files too, for a leader whose waits for them hold up its
+// followers.
+func (v *View) considerLarge(around []*region, gain int64) {
+	large, longest := func(r *region) *tally { return &r.large }, v.hintLength()
+	price := func(r *region) int64 {
+		return min(r.cost(longest, longest)-r.cost(smallFile, smallFile), 4*v.gatherRoom())
+	}
+	if v.host.blocks.unreadBytes() > v.gatherRoom()/8*7 {
+		return
+	}
+	if r := v.choose(around, large, gain, price); r != nil {
+		v.start(&r.large, func() bool { return v.gather(r.dir, 0, longest) })
 	}
 }
 
@@ -38,16 +53,16 @@ func (v *View) considerGathering(around []*region, gain int64) {
 func (v *View) considerChanges(around []*region, gain int64, since uint64) {
 	changed := func(r *region) *tally { return &r.changed }
 	if r := v.choose(around, changed, gain, func(r *region) int64 { return r.cost(0, math.MaxInt64) }); r != nil {
-		v.start(&r.changed, func() bool { return v.gather(r.dir, since) })
+		v.start(&r.changed, func() bool { return v.gather(r.dir, since, smallFile) })
 	}
 }
 
-// gather copies into memory the small files of a subtree that the stores have,
+// gather copies into memory the files of a subtree, up to a length, that the stores have,
 // until the cache is full of them. Nothing crosses the link. It takes only contents
 // that appeared after the snapshot since.
-func (v *View) gather(dir tree.Ino, since uint64) (worthwhile bool) {
+func (v *View) gather(dir tree.Ino, since uint64, longest int64) (worthwhile bool) {
 	files := v.filesUnder(dir, func(file tree.Stub, k known) bool {
-		return file.Size <= smallFile && file.Version.Number > since && !k.read && !k.gathered
+		return file.Size <= longest && file.Version.Number > since && !k.read && !k.gathered
 	})
 	cache, asked := v.host.blocks, 0
 	var got atomic.Int64

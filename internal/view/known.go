@@ -60,7 +60,7 @@ func (r *regions) noteRead(ino tree.Ino) (first bool) {
 func (r *regions) noteMiss(m miss) {
 	var repeat bool
 	r.update(m.file.Ino, func(k *known) { repeat, k.missed = k.missed, true })
-	if repeat || m.file.Size > opening || !m.cold && m.file.Size > smallFile {
+	if repeat || m.file.Size > opening || !m.cold && m.file.Size > smallFile && m.crowd == 1 {
 		return
 	}
 	select {

@@ -61,9 +61,9 @@ func (t *tally) affords(cost int64) bool {
 // region is the subtree under one directory. Only plan's goroutine uses it, and
 // the fetch that has set a tally busy.
 type region struct {
-	dir                 tree.Ino
-	size                *pb.MeasureReply // nil until measured
-	cold, warm, changed tally
+	dir                        tree.Ino
+	size                       *pb.MeasureReply // nil until measured
+	cold, warm, large, changed tally
 }
 
 // cost is the price of fetching up to `each` bytes of every file under `below`.
@@ -106,6 +106,8 @@ func (v *View) plan() {
 			v.considerLookAhead(around, min(m.crowd, maxColdCrowd)*worth(m.waited))
 		} else if m.changedSince > 0 {
 			v.considerChanges(around, max(worth(m.waited), storeWaitWorth), m.changedSince)
+		} else if m.file.Size > smallFile {
+			v.considerLarge(around, min(m.crowd, maxWarmCrowd)*storeWaitWorth)
 		} else {
 			v.considerGathering(around, min(m.crowd, maxWarmCrowd)*storeWaitWorth)
 		}
