@@ -235,7 +235,7 @@ func (t *trailState) request(view uint64) (*pb.StepRequest, time.Duration) {
 		return request, 0
 	case t.hits >= strayLimit:
 		t.backoff = 0
-	case len(t.hints) > 0:
+	case t.cursor < len(t.hints):
 		t.backoff = min(t.backoff+1, maxBackoff)
 	}
 	request.Path, request.ColdWaits, request.LeadMillis = pb.FromStubs(t.path), t.coldWaits, int32((2*gap + leadSlack).Milliseconds())
