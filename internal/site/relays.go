@@ -11,8 +11,8 @@ import (
 )
 
 // Workers that start together want the same blocks in the same second. Asked of their
-// owners, each batch would be a call to every store, and each large file would fall on
-// one. So a worker asks a few stores of its own choosing, which relay the blocks.
+// owners, each batch would be a call to every store, and would wait for the slowest.
+// So a worker asks a few stores of its own choosing, which relay the blocks.
 const (
 	// relayStores is how many it uses. The least busy gets the next piece, so the
 	// faster stores do more.
