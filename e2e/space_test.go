@@ -146,3 +146,18 @@ func TestAHoldStaysUntilTheStoresCanTakeIt(t *testing.T) {
 	s.requireFile(view+"/file", first)
 	assert.Equal(t, []string{"file"}, strings.Fields(shell(t, `ls "$1"`, view)))
 }
+
+func TestBothSitesWarnOfANearlyFullSource(t *testing.T) {
+	s := newSite(t)
+	s.Lab = labtest.Up(t, lab.Options{Btrfs: new(s.btrfs.Config()), Catalogs: 1, Stores: 1, Workers: 1})
+	s.awaitStatus("worker-0", "all is well")
+	space, err := driver.SpaceOf(s.btrfs.Mount)
+	require.NoError(t, err)
+	shell(t, `fallocate -l "$1" "$2/ballast"`, fmt.Sprint(space.Free-space.Total/30), s.btrfs.Mount)
+	for _, as := range []string{"source", "worker-0"} {
+		s.awaitStatus(as, "is nearly full")
+	}
+	require.NoError(t, os.Remove(s.btrfs.Mount+"/ballast"))
+	s.btrfs.Btrfs("filesystem", "sync", s.btrfs.Mount)
+	s.awaitStatus("worker-0", "all is well")
+}
