@@ -35,7 +35,7 @@ func TestFrozen(t *testing.T) {
 			n.pin("ended")
 			require.NoError(t, n.unpin(&pb.UnpinRequest{Name: "ended", Caller: alice}))
 			n.publish(1, 2)
-			require.NoError(t, settle(func() error { return n.SawNewer(n.c.ctx, 3) }))
+			require.NoError(t, settle(func() error { return n.Hear(n.c.ctx, 3, nil) }))
 			_, err = retry(n.c.ctx, n.as(pki.Store).Enrol, store)
 			require.NoError(t, err)
 			n.c.eventually(func(t *assert.CollectT) { assert.Len(t, n.Site().GetStores(), 1) })

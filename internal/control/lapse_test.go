@@ -122,7 +122,7 @@ func TestRestoredDestination(t *testing.T) {
 	const lifetime = 7 * time.Second
 	for name, show := range map[string]func(*testNode, *pb.Pin){
 		"by the source": func(n *testNode, _ *pb.Pin) {
-			require.NoError(n.c.t, settle(func() error { return n.SawNewer(n.c.ctx, 2) }))
+			require.NoError(n.c.t, settle(func() error { return n.Hear(n.c.ctx, 2, nil) }))
 		},
 		"by a high-water mark": func(n *testNode, _ *pb.Pin) {
 			_, err := retry(n.c.ctx, n.rpc.Renew, &pb.RenewRequest{HighWater: 2})
@@ -161,7 +161,7 @@ func TestOldNewsIsNoRestore(t *testing.T) {
 	c := newCluster(t, 1, time.Hour)
 	n := c.nodes[0]
 	n.publish(1, 5)
-	require.NoError(t, settle(func() error { return n.SawNewer(c.ctx, 5) }))
+	require.NoError(t, settle(func() error { return n.Hear(c.ctx, 5, nil) }))
 	reply, err := n.tryPin(&pb.PinRequest{AtLeast: 5})
 	require.NoError(t, err)
 	require.Empty(t, n.renew(reply.Pin))
@@ -194,7 +194,7 @@ func TestAFalseMarkCanBeDismissed(t *testing.T) {
 	requireRefusal(t, err, codes.FailedPrecondition, "high-water.json")
 	require.EqualValues(t, 5, n.pin("free").Snapshot.Number)
 
-	require.NoError(t, settle(func() error { return n.SawNewer(c.ctx, 7) }))
+	require.NoError(t, settle(func() error { return n.Hear(c.ctx, 7, nil) }))
 	requireRefusal(t, dismiss(pki.Catalog, 7), codes.FailedPrecondition, "the source")
 	n.requireWaits(&pb.PinRequest{Name: "restored"})
 }

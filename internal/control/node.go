@@ -21,6 +21,7 @@ const (
 	headKey      = "head"
 	siteKey      = "site"
 	restoreKey   = "restore"
+	heardKey     = "heard"
 	pinPrefix    = "pin/"
 	uptimeKey    = quorum.Quiet + "uptime"
 	aliveKey     = quorum.Quiet + "alive"

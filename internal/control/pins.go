@@ -95,7 +95,7 @@ func (n *Node) newPin(tx *quorum.Tx, request *pb.PinRequest, caller string) (*pb
 		return nil, status.Errorf(codes.FailedPrecondition, "this worker remembers snapshot %d, which the operator has dismissed; "+
 			"run `farsnap agent --stop`, delete high-water.json from agent.dir, and start the agent", request.AtLeast)
 	}
-	if !n.witness(tx, request.AtLeast, caller, false) || head.Number == 0 {
+	if !n.witness(tx, request.AtLeast, caller, false) || head.Number == 0 || unvouched(tx) {
 		return nil, nil
 	}
 	if tx.Count(pinPrefix) >= maxPins {

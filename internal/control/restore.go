@@ -16,24 +16,24 @@ const (
 	maxDismissed = 64
 )
 
-// SawNewer takes the source's word that this destination once acknowledged
-// snapshot number. If the head is older, the destination has been restored: no
-// new pin is granted until the head is that new again, and the State is not
-// Complete for one pin lifetime.
-func (n *Node) SawNewer(ctx context.Context, number uint64) error {
+// Hear takes the source's word that this destination once acknowledged snapshot
+// number, and had that pin, if any. If the head is older or the pin is lost, the
+// destination has been restored: no new pin is granted until the head is that new
+// again, and the State is not Complete for one pin lifetime.
+func (n *Node) Hear(ctx context.Context, number uint64, pin *pb.PinMark) error {
 	return n.member.Do(ctx, func(tx *quorum.Tx) error {
-		n.witness(tx, number, theSource, false)
+		n.witness(tx, number, theSource, pin != nil && getPin(tx, pin.Id) == nil && !hasEnded(tx, pin.Id, pin.Revision))
+		if founded := tx.Founded().UnixMicro(); getInt(tx, heardKey) != founded {
+			putInt(tx, heardKey, founded)
+		}
 		return nil
 	})
 }
 
-// SawPin takes the source's word that this destination once had a pin. If that is lost,
-// the destination has been restored, and the State is not Complete for one pin lifetime.
-func (n *Node) SawPin(ctx context.Context, pin *pb.PinMark) error {
-	return n.member.Do(ctx, func(tx *quorum.Tx) error {
-		n.witness(tx, 0, theSource, getPin(tx, pin.Id) == nil && !hasEnded(tx, pin.Id, pin.Revision))
-		return nil
-	})
+// unvouched reports that the head may be an old one, and that the source or the agents
+// may be just about to show it.
+func unvouched(tx *quorum.Tx) bool {
+	return tx.Fresh() && getInt(tx, heardKey) != tx.Founded().UnixMicro()
 }
 
 // witness records what someone's memory shows of the destination: that snapshot

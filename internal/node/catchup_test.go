@@ -201,6 +201,19 @@ func TestADestinationRestoredWithTheNewestHeadWaitsForItsAgents(t *testing.T) {
 	job.readAll()
 }
 
+func TestANewPinWaitsForTheSourceToShowARestore(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{rtt: 300 * time.Millisecond})
+	stop(c.catalogs...)
+	restore := c.catalogs[0].backUp()
+	start(c.catalogs...)
+	head := c.snapshot()
+	stop(c.catalogs...)
+	restore()
+	start(c.catalogs...)
+	assert.True(t, head.Same(c.pin("first").snapshot))
+}
+
 func TestADestinationRestoredFromBeforeTheHistoryCatchesUp(t *testing.T) {
 	t.Parallel()
 	c := up(t, options{catalogs: 3, changes: 1000})

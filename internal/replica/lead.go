@@ -91,11 +91,8 @@ func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.S
 	call, cancel := context.WithTimeout(ctx, syncPatience)
 	defer cancel()
 	reply, err := client.Sync(call, request)
-	if err == nil && reply.Acknowledged > request.Head.GetNumber() {
-		err = r.control.SawNewer(ctx, reply.Acknowledged)
-	}
-	if err == nil && reply.NewestPin != nil {
-		err = r.control.SawPin(ctx, reply.NewestPin)
+	if err == nil && (!request.Checked || reply.Acknowledged > request.Head.GetNumber()) {
+		err = r.control.Hear(ctx, reply.Acknowledged, reply.NewestPin)
 	}
 	return reply, err
 }

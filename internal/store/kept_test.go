@@ -69,7 +69,7 @@ func TestKeptBlocksLastAsLongAsTheLastPin(t *testing.T) {
 func TestNothingIsFreedOnAnIncompleteListOfPins(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1)
-	require.NoError(t, r.control.SawNewer(r.ctx, 9))
+	require.NoError(t, r.control.Hear(r.ctx, 9, nil))
 	r.evacuate(files(3, 10), "a pin that the restored site has forgotten")
 	assert.Never(t, func() bool { return r.keptBytes() == 0 }, 20*r.timing.release, r.timing.release)
 }
