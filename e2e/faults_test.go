@@ -229,3 +229,29 @@ func TestJobsGoOnWithOneCatalogNodeAndOneStoreDead(t *testing.T) {
 		}
 	}
 }
+
+// Each pause earns the store more of a reader's patience.
+func TestAStoreThatDiesAfterSeveralPausesStallsJobsBriefly(t *testing.T) {
+	const pauses, files, promisedStall = 3, 20, 5 * time.Second
+	s := newSite(t)
+	want := map[string][]byte{}
+	for i := range (pauses + 1) * files {
+		name := fmt.Sprintf("d%d/f", i)
+		want[name] = s.write(name, 1000)
+	}
+	s.up()
+	mount := s.mount("worker-0")
+	for round := range pauses + 1 {
+		require.NoError(t, s.Pause("store-0"))
+		var stall time.Duration
+		for i := range files {
+			name, began := fmt.Sprintf("d%d/f", round*files+i), time.Now()
+			s.requireFile(filepath.Join(mount, name), want[name])
+			stall = max(stall, time.Since(began))
+		}
+		t.Logf("after %d pauses, the longest stall was %v", round, stall)
+		assert.Less(t, stall, promisedStall)
+		require.NoError(t, s.Resume("store-0"))
+		time.Sleep(time.Second)
+	}
+}
