@@ -29,6 +29,7 @@ type trial struct {
 	events   map[eventKind][]*event
 	failures []failure
 	slow     []failure
+	longest  call
 	last     func(question) answer // the truth of the newest view, or nil
 	// unfinished has the clients of whole records that never finished.
 	unfinished []string
@@ -57,6 +58,11 @@ func Judge(paths []string, truth Truth, skew time.Duration) (*Report, error) {
 	for _, f := range t.events[faultDone] {
 		r.Faults[f.What]++
 		r.FaultCount++
+		ended := time.Unix(0, t.longest.At)
+		if began := ended.Add(-time.Duration(t.longest.Millis) * time.Millisecond); f.At.Before(ended) && f.Until.After(began) {
+			r.LongestFaults = append(r.LongestFaults,
+				fmt.Sprintf("%s of %s, %.1f to %.1f s", f.What, f.Who, f.At.Sub(began).Seconds(), f.Until.Sub(began).Seconds()))
+		}
 	}
 	r.Snapshots, r.FailedCalls = len(t.snapshots()), len(t.failures)
 	r.Passed = true
@@ -129,6 +135,7 @@ func (t *trial) compare(v *viewEntry, calls []call, answers func(question) answe
 	for _, c := range calls {
 		if wait := float64(c.Millis) / 1000; wait > r.LongestWait {
 			r.LongestWait, r.LongestCall = wait, fmt.Sprintf("%s: %s", v, c.Question)
+			t.longest = c
 		}
 		if c.At != 0 {
 			t.slow = append(t.slow, failure{view: v, call: c})

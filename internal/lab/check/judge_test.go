@@ -294,3 +294,15 @@ func TestASurveyAnswersAsItsTreeDoes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []child{{"d", fs.ModeDir}, {"l", fs.ModeSymlink}}, children)
 }
+
+func TestTheReportNamesTheFaultsThatTheLongestCallMet(t *testing.T) {
+	s := newSample(t)
+	slow := s.first(read)
+	slow.Millis, slow.At = 4000, second(9).UnixNano()
+	s.events = append(s.events,
+		event{Kind: faultDone, What: "kill", Who: "source", At: second(1), Until: second(2)},
+		event{Kind: faultDone, What: "pause", Who: "store-0", At: second(4), Until: second(8)})
+	report, err := Judge([]string{s.write(t)}, s.truth, 0)
+	require.NoError(t, err)
+	require.Equal(t, []string{"pause of store-0, -1.0 to 3.0 s"}, report.LongestFaults)
+}

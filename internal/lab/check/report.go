@@ -55,14 +55,15 @@ type Report struct {
 	Named         int64 `json:"calls_under_named_pins"`
 	Reread        int64 `json:"reads_after_blackouts"`
 
-	FailedCalls  int            `json:"failed_calls"`
-	Excused      map[string]int `json:"excused_calls"` // by reason
-	Unjudged     int64          `json:"unjudged_calls"`
-	LongestWait  float64        `json:"longest_wait_seconds"`
-	LongestCall  string         `json:"longest_call"`
-	LongestAfter float64        `json:"longest_wait_after_healing_seconds"`
-	Snapshots    int            `json:"snapshots"`
-	CutShort     []string       `json:"records_cut_short,omitempty"`
+	FailedCalls   int            `json:"failed_calls"`
+	Excused       map[string]int `json:"excused_calls"` // by reason
+	Unjudged      int64          `json:"unjudged_calls"`
+	LongestWait   float64        `json:"longest_wait_seconds"`
+	LongestCall   string         `json:"longest_call"`
+	LongestFaults []string       `json:"longest_call_faults,omitempty"` // with their times, from the call's start
+	LongestAfter  float64        `json:"longest_wait_after_healing_seconds"`
+	Snapshots     int            `json:"snapshots"`
+	CutShort      []string       `json:"records_cut_short,omitempty"`
 
 	// Only Run sets the rest.
 	Seed       uint64            `json:"seed,omitempty"`
@@ -98,6 +99,9 @@ func (r *Report) Print(w io.Writer) {
 	}
 	if r.FaultCount > 0 {
 		fmt.Fprintf(w, "%d faults: %s.\n", r.FaultCount, tally(r.Faults))
+		if len(r.LongestFaults) > 0 {
+			fmt.Fprintf(w, "The longest call met: %s.\n", strings.Join(r.LongestFaults, "; "))
+		}
 		fmt.Fprintf(w, "Once they had healed, no call waited over %.1f s.\n", max(r.LongestAfter, slowCall.Seconds()))
 	}
 	for _, what := range slices.Sorted(maps.Keys(r.LeftOut)) {
