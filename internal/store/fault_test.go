@@ -36,15 +36,21 @@ func (n *node) mustServe(t *testing.T, ids []block.ID) {
 	assert.Equal(t, len(ids), got)
 }
 
+func (n *node) useCrashableDisk() *vfs.MemFS {
+	fs := vfs.NewCrashableMem()
+	n.fs = fs
+	require.NoError(n.r, fs.MkdirAll(n.cfg.Node.Dir, 0o700))
+	for dir := n.cfg.Node.Dir; dir != "/"; dir = fs.PathDir(dir) {
+		require.NoError(n.r, durable.SyncDirWith(fs.OpenDir, fs.PathDir(dir)))
+	}
+	return fs
+}
+
 func TestWhatWasReadSurvivesPowerLossWithNobodyToAsk(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0, 1)
-	n, fs := r.plan(), vfs.NewCrashableMem()
-	n.fs = fs
-	require.NoError(t, fs.MkdirAll(n.cfg.Node.Dir, 0o700))
-	for dir := n.cfg.Node.Dir; dir != "/"; dir = fs.PathDir(dir) {
-		require.NoError(t, durable.SyncDirWith(fs.OpenDir, fs.PathDir(dir)))
-	}
+	n := r.plan()
+	fs := n.useCrashableDisk()
 	n.start()
 
 	// The power goes in the middle of hydration, just as a frame reaches the reader.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -16,7 +17,13 @@ import (
 // newFullRig has stores that have evicted for a while, and then lost the link. What
 // jobs have shared is by then on its owner alone. It returns all that is hydrated.
 func newFullRig(t *testing.T) (*rig, []block.ID) {
-	r := newRig(t, 3, 2, func(r *rig) { r.capacity, r.cache = 16<<20, 1 })
+	r := newRig(t, 0, 2, func(r *rig) { r.capacity, r.cache = 16<<20, 1 })
+	for range 3 {
+		n := r.plan()
+		n.useCrashableDisk()
+		n.start()
+	}
+	r.settle()
 	shared := files(300, 40_000)
 	r.read("a", shared)
 	r.read("b", shared)
@@ -58,13 +65,14 @@ func (r *rig) assertHydrated(ids []block.ID) {
 	assert.Zero(r, len(lost), "blocks lost, of %d", len(ids))
 }
 
-func TestRestartingFullStoresCostsNoBlock(t *testing.T) {
+func TestPowerLossCostsFullStoresNoBlock(t *testing.T) {
 	t.Parallel()
 	for name, restarted := range map[string]int{"one": 1, "all": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r, ids := newFullRig(t)
 			for _, n := range r.nodes[:restarted] {
+				n.fs = n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
 				n.kill()
 			}
 			for _, n := range r.nodes[:restarted] {
