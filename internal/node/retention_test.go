@@ -68,6 +68,32 @@ func TestALongEvacuationCostsOneHoldAndOneTree(t *testing.T) {
 	old.readAll()
 }
 
+// Where short jobs keep ending, a round that each of them failed would never finish.
+func TestAPinThatEndsDuringAnEvacuationFailsNoOther(t *testing.T) {
+	t.Parallel()
+	c := plan(t, options{files: 5000, changes: 1000})
+	c.fs.maxSize = 1000
+	c.startAll()
+	c.pinSubtree("long", "")
+	c.snapshot()
+	short := c.pinSubtree("short", "")
+	c.snapshot()
+	stop(c.stores[0], c.source) // the round waits for the second copies
+	c.source.cfg.Source.HoldBudget = 1
+	start(c.source)
+	c.eventually(func(t *assert.CollectT) {
+		pins, err := c.site.Control().Pins(c.ctx, &pb.Empty{})
+		assert.True(t, err == nil && !slices.ContainsFunc(pins.Pins, func(pin *pb.Pin) bool { return pin.NextHold == 0 }))
+	})
+	short.end()
+	time.Sleep(7 * time.Second) // Trees are reclaimed every five.
+	start(c.stores[0])
+	c.eventually(func(collect *assert.CollectT) {
+		assert.NotContains(t, fmt.Sprint(c.report().Problems), "doesn't have that snapshot")
+		assert.Len(collect, c.fs.held(), 1)
+	})
+}
+
 // Files are so slow to open that no pass ends before the head has moved, a job starts
 // on every head, and the tree is too large for its changes to run out.
 func TestABusySourceDoesNotStarveEvacuation(t *testing.T) {

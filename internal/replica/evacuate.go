@@ -53,6 +53,7 @@ func (r *Replica) evacuate(ctx context.Context) {
 				}
 			}
 			pins = r.toEvacuateLocked(failed)
+			r.moving = pins
 			return len(pins) > 0
 		}) {
 			continue
@@ -61,6 +62,7 @@ func (r *Replica) evacuate(ctx context.Context) {
 		move, cancel := r.until(ctx, func() bool { return len(r.history) == 0 })
 		failures := e.Move(move, pins)
 		cancel()
+		r.mu.Update(func() { r.moving = nil })
 		for hold, err := range failures {
 			if ctx.Err() == nil && !errors.Is(err, errPinsEnded) {
 				failed[hold] = rest{time.Now(), min(max(2*failed[hold].length, time.Second), longestRest)}

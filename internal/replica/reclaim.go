@@ -56,5 +56,10 @@ func (r *Replica) keepLocked() func(tree.Snapshot) bool {
 	for _, n := range r.neighbours {
 		spared = spared.With(n.snapshots.Newest())
 	}
-	return func(s tree.Snapshot) bool { return s.Number >= from || spared.Has(s) }
+	// A round of evacuation goes through the trees of all its pins, and would fail for all.
+	moving := map[uint64]bool{}
+	for _, pin := range r.moving {
+		moving[pin.Snapshot.GetNumber()], moving[pin.Hold] = true, true
+	}
+	return func(s tree.Snapshot) bool { return s.Number >= from || spared.Has(s) || moving[s.Number] }
 }
