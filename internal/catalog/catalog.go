@@ -39,6 +39,8 @@ var (
 type Options struct {
 	CacheSize int64  // of Pebble's blocks; 256 MiB if zero
 	FS        vfs.FS // the real disk if nil
+	// GiveWay, if set, is called often during folds and checks, and may hold them up.
+	GiveWay func()
 
 	manifestBytes int64 // for tests
 }

@@ -75,7 +75,11 @@ func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(drive
 }
 
 func (c *Catalog) newSorter(mode Mode) (*extsort.Sorter, error) {
-	return extsort.New(c.fs, c.scratchPath(), min(AllWorkers(), maxSortBuffers), sortBufferBytes[mode])
+	sorter, err := extsort.New(c.fs, c.scratchPath(), min(AllWorkers(), maxSortBuffers), sortBufferBytes[mode])
+	if err == nil && c.options.GiveWay != nil {
+		sorter.GiveWay = c.options.GiveWay
+	}
+	return sorter, err
 }
 
 func inParallel(ctx context.Context, workers int, parts []Range, fn func(Range) error) error {

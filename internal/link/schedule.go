@@ -163,7 +163,9 @@ func (s *Server) startLocked(r *request, now time.Time) {
 	s.linkCap.spend(now, r.cost)
 	s.readCap.spend(now, int64(r.id.Len()))
 	s.addLoadLocked(r.session, load{inFlight: r.cost, reading: r.cost})
-	s.reads++
+	if s.reads++; s.reads >= rushReads {
+		s.rush.note(now)
+	}
 	s.readBytes += r.cost
 	s.readers.Go(func() { s.finish(r, s.read(r)) })
 }

@@ -32,6 +32,7 @@ type Server struct {
 
 	outcomes chan outcome // has room for all running reads
 	settling atomic.Bool
+	rush     rush
 
 	mu       sync.Mutex
 	sessions map[uint64]*session

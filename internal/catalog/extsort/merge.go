@@ -133,6 +133,7 @@ func (r *runReader) next() bool {
 }
 
 func (r *runReader) load(b block) (err error) {
+	r.sorter.GiveWay()
 	packed := slices.Grow((*r.packed)[:0], int(b.length))[:b.length]
 	*r.packed = packed
 	if _, err := r.sorter.file.ReadAt(packed, b.offset); err != nil {

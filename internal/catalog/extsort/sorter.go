@@ -23,6 +23,9 @@ const (
 
 // Sorter takes records with Add, then gives them back after Finish.
 type Sorter struct {
+	// GiveWay is called between small steps of the work, and may wait.
+	GiveWay func()
+
 	fs                   vfs.FS
 	path                 string
 	file                 vfs.File
@@ -50,7 +53,7 @@ func New(fs vfs.FS, path string, buffers, bufferBytes int) (*Sorter, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Sorter{fs: fs, path: path, file: file, buffers: buffers, bufferBytes: bufferBytes, idle: make(chan *Buffer, buffers)}
+	s := &Sorter{GiveWay: func() {}, fs: fs, path: path, file: file, buffers: buffers, bufferBytes: bufferBytes, idle: make(chan *Buffer, buffers)}
 	for range buffers {
 		s.idle <- &Buffer{}
 	}
@@ -104,6 +107,7 @@ func cut(data []byte) (key, value, rest []byte) {
 // Add lends fill a buffer, for a modest number of records. It may be called
 // from many goroutines, and waits while every buffer is busy.
 func (s *Sorter) Add(fill func(*Buffer) error) error {
+	s.GiveWay()
 	b := <-s.idle
 	// Few large steps leave little garbage, and make doesn't touch fresh memory.
 	if size, room := len(b.data), s.bufferBytes+s.bufferBytes/32; size > cap(b.data)/2 && cap(b.data) < room {
