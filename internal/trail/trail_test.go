@@ -88,6 +88,12 @@ func TestOnlyAFewViewsHaveATurnInOneDirectory(t *testing.T) {
 	turn(0, 7, true)
 	assert.True(t, turn(99, 7, false), "a turn that was given back")
 	assert.False(t, turn(98, 7, false))
+
+	for view := range uint64(3) {
+		reply, err := s.Turn(t.Context(), &pb.TurnRequest{View: view, Dir: 9})
+		require.NoError(t, err)
+		assert.EqualValues(t, view, reply.Others)
+	}
 }
 
 func TestReportsAreSpacedByTheCrowd(t *testing.T) {

@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// maxTurns is how many views may look ahead in one directory. Their budgets add up,
-	// but each repeats the others' walk and calls.
-	maxTurns = 4
 	// turnLifetime bounds the wait for the turn of a view that has died.
 	turnLifetime = 10 * time.Second
 	maxTurnDirs  = 1 << 16
@@ -43,9 +40,9 @@ func (s *Service) Turn(_ context.Context, request *pb.TurnRequest) (*pb.TurnRepl
 	maps.DeleteFunc(views, func(view uint64, began time.Time) bool {
 		return view == request.View || time.Since(began) > turnLifetime
 	})
-	granted := !request.Over && len(views) < maxTurns
-	if granted {
+	reply := &pb.TurnReply{Granted: !request.Over && len(views) < pb.MaxTurns, Others: uint32(len(views))}
+	if reply.Granted {
 		views[request.View] = time.Now()
 	}
-	return &pb.TurnReply{Granted: granted}, nil
+	return reply, nil
 }

@@ -24,20 +24,27 @@ const (
 func (v *View) considerLookAhead(around []*region, gain int64) {
 	cold := func(r *region) *tally { return &r.cold }
 	r := v.choose(around, cold, gain, func(r *region) int64 { return r.cost(fileStart, math.MaxInt64) })
-	if r == nil || v.budget.spare() < fileStart || !v.turn(r.dir, false) {
+	if r == nil || v.budget.spare() < fileStart {
+		return
+	}
+	turn := v.turn(r.dir, false)
+	if !turn.Granted {
 		return
 	}
 	v.start(&r.cold, func() bool {
 		defer v.turn(r.dir, true)
-		return v.lookAhead(r.dir)
+		return v.lookAhead(r.dir, turn.Others)
 	})
 }
 
 // turn asks for a turn to look ahead in dir, or gives it back. Without an answer
 // the view goes ahead.
-func (v *View) turn(dir tree.Ino, over bool) bool {
+func (v *View) turn(dir tree.Ino, over bool) *pb.TurnReply {
 	reply, err := v.host.site.Trail().Turn(v.ctx, &pb.TurnRequest{View: v.id, Dir: uint64(dir), Over: over})
-	return err != nil || reply.Granted
+	if err != nil {
+		return &pb.TurnReply{Granted: true}
+	}
+	return reply
 }
 
 // start runs a region's fetch, which returns whether it brought anything.
@@ -70,11 +77,20 @@ func (v *View) filesUnder(dir tree.Ino, wanted func(tree.Stub, known) bool) []tr
 
 // lookAhead has the stores hydrate a subtree, as far as the budget goes. They merge
 // it with the same guess from other workers.
-func (v *View) lookAhead(dir tree.Ino) (asked bool) {
+//
+// One budget's worth at a time doesn't keep the source busy. So a view that comes after
+// others begins with a part of the files that is its own.
+func (v *View) lookAhead(dir tree.Ino, others uint32) (asked bool) {
 	files := v.filesUnder(dir, func(file tree.Stub, k known) bool { return !k.read && int64(k.lookedAhead) < file.Size })
 	b := batcher{view: v, ended: make(chan struct{}, batchesOut)}
-	if b.addAll(files, fileStart) {
-		b.addAll(slices.DeleteFunc(files, func(file tree.Stub) bool { return file.Size > wholeBelow }), wholeBelow)
+	var part []tree.Stub
+	for _, file := range files {
+		if 1+uint32(file.Ino%(pb.MaxTurns-1)) == others {
+			part = append(part, file)
+		}
+	}
+	if b.add(part) {
+		b.add(files)
 	}
 	for b.flush(); b.out > 0; {
 		b.awaitOne()
@@ -90,6 +106,12 @@ type batcher struct {
 	ids   []block.ID
 	taken int64
 	sent  bool
+}
+
+// add asks for the files' starts and then their rests. It returns false when the budget ends.
+func (b *batcher) add(files []tree.Stub) bool {
+	return b.addAll(files, fileStart) &&
+		b.addAll(slices.DeleteFunc(files, func(file tree.Stub) bool { return file.Size > wholeBelow }), wholeBelow)
 }
 
 // addAll asks for the start of each file, and returns false when the budget ends.

@@ -30,3 +30,7 @@ func RequestedIDs(packed []byte) ([]block.ID, error) {
 	}
 	return ids, nil
 }
+
+// MaxTurns is how many views may look ahead in one directory. Their budgets add up,
+// but each repeats the others' walk and calls.
+const MaxTurns = 4

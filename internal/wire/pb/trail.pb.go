@@ -305,8 +305,10 @@ func (x *TurnRequest) GetOver() bool {
 }
 
 type TurnReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Granted       bool                   `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Granted bool                   `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`
+	// The other views that had a turn in the directory just then.
+	Others        uint32 `protobuf:"varint,2,opt,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +350,13 @@ func (x *TurnReply) GetGranted() bool {
 	return false
 }
 
+func (x *TurnReply) GetOthers() uint32 {
+	if x != nil {
+		return x.Others
+	}
+	return 0
+}
+
 var File_trail_proto protoreflect.FileDescriptor
 
 const file_trail_proto_rawDesc = "" +
@@ -378,9 +387,10 @@ const file_trail_proto_rawDesc = "" +
 	"\vTurnRequest\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x06R\x04view\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04over\x18\x03 \x01(\bR\x04over\"%\n" +
+	"\x04over\x18\x03 \x01(\bR\x04over\"=\n" +
 	"\tTurnReply\x12\x18\n" +
-	"\agranted\x18\x01 \x01(\bR\agranted2w\n" +
+	"\agranted\x18\x01 \x01(\bR\agranted\x12\x16\n" +
+	"\x06others\x18\x02 \x01(\rR\x06others2w\n" +
 	"\x05Trail\x126\n" +
 	"\x04Step\x12\x17.farsnap.v1.StepRequest\x1a\x15.farsnap.v1.StepReply\x126\n" +
 	"\x04Turn\x12\x17.farsnap.v1.TurnRequest\x1a\x15.farsnap.v1.TurnReplyB\x1aZ\x18farsnap/internal/wire/pbb\x06proto3"
