@@ -28,7 +28,21 @@ or the destination was restored and must take it back. Taking the first for the 
 day each time a long-absent worker returned. A pin therefore carries the revision at which it was made, and the state
 keeps the highest such revision that it has forgotten.
 
-A restore can also lose a pin without losing a snapshot, and then only the pin's agents can tell. So nothing is
-released for 5 s after any full restart, and the site's revision changes, which prompts agents to renew. An agent that
-can't reach the destination in that time is not covered: its snapshot may be released, and reads of contents that
-only that snapshot had then fail.
+## A restore that has the newest head
+
+Such a backup lacks only pins, and all of them are on that head, or on the next if its acknowledgement never arrived. At first
+only agents could tell, in the 5 s for which any full restart releases nothing. An agent that was cut off lost its snapshot.
+
+No disk can show that it is the latest, so there were these ways. The last two were built.
+
+| Way | Verdict |
+|---|---|
+| The whole grace after every full restart | Safe, but each restart of a lone catalog node would add holds for a day, and stop reclaiming and the budget |
+| Wait for every worker that the state knows | Misses one that came after the backup, and waits for those that are gone |
+| The source remembers the newest pin that it heard of | Exact, and free after a mere restart. It misses pins made while the link was down, which is just when the head stays the newest |
+| After a stop of over a minute, pin the head and the next | Covers those. Ordinary pins show in `pins`, can be ended, and lapse. An outage costs two neighbouring holds for a lifetime |
+
+What is left needs a backup and its restore within one minute, a pin between them that the source never heard of, and its agents silent for 5 s.
+
+A restored destination also granted its old head until the source's first answer came. New pins now wait for that, for those 5 s at most. With no source, the
+first pin after a full restart took 5.5 s in place of 0.6 s (medians of 10, on a shared machine).

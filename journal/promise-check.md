@@ -184,3 +184,18 @@ run that evicted 1.3 GB in 15 s with the link cut. Copies could wait while the l
 doubled the agents' patience, which is meant for a crowded store. Only an answer on the same connection does now (ec20586).
 Side by side on one worker, after two restarts of a node that then stopped, the old agent stalled for 8.2 s and the new for 2.4 s. The whole run wasn't repeated. In the first run, a node that
 was silent for 45 s, 67 s after its last fault, cost 2.6 s at most. A store that is paused twice within a minute can still cost 8 s when it then dies.
+
+## Tracing the longest calls
+
+Four runs of 12 to 13.5 minutes kept their records (synthetic 502 again, 601 and 611; btrfs 612), on 14 cores that other work kept saturated. Their longest
+calls took 37.2, 25.2, 18.6 and 24.5 s. Each spanned rounds that followed each other within about a second, and that each cut the reader from its data. The
+first met a link cut of 24 s, another at once, and then a blackout. Seed 502 didn't repeat its 62 s, so that call stays an inference: two long rounds and
+their neighbours. The report now names the faults that its longest call met.
+
+Reads also took up to 6.4 s with no fault on record. Most fell in faults that ended up not counting, and so aren't recorded. In a build that timed each slow
+fetch, nearly all were blocks of large files that waited for the source, on the check's link of 30 MB/s. One burst waited 3 s for the disk.
+
+One of those faults was a bug. **No hold moved for two minutes under a budget**: a pin that ended during a round of evacuation had its tree reclaimed, and
+the search then failed for every pin. The round's trees now stay until it ends.
+
+The blackout no longer excuses a loss by eviction after the restart; see [full-stores.md](full-stores.md).

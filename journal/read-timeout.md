@@ -25,3 +25,10 @@ only for requests that the thread itself waits for, so such a report proves that
 The cost is that a read usually fails after two timeouts, and N threads on one page after up to N + 1, since the page's lock
 lets one ask at a time. A request doesn't say since when its thread has waited. Failing late only delays a job that is lost
 anyway, and failing early loses one that might have lived. The checker's excuse is gone.
+
+## A busy program
+
+The reader had 100 ms to come back. But Go's signal is its scheduler's, and the goroutine then waits behind all other busy ones. With 30 to a
+thread, the fault hadn't come after 20 s of a 300 ms timeout. A reader in a page fault now has 10 s, until it first comes back without a new signal.
+A program that survives its `SIGBUS` and tries again thus waits afresh, unless a signal met the fault's very last try; the agent can't tell that
+try from the first.

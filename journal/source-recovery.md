@@ -73,3 +73,9 @@ reboot, with the link down. That destroys every later hold anyway, and may now r
 
 `TestACopyFromBeforeAnOfferReleasesNoPin` is the case that ended the first exception. The outage test now kills the source nine times, and
 still sees four holds at most.
+
+## The list of destinations
+
+With its directory gone, the source waited only for destinations that were calling, and a silent one lost its holds. The list is now kept
+where the holds are, so the two can't be lost apart. Having each destination remember the others would miss one that was added while it was
+down, and keeping everything until an operator speaks would end recovery without one. Neither was built.
