@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"sync"
 
@@ -38,6 +39,11 @@ const maxCallsPerConnection = 64
 // gcPercent keeps the heap within one and a half times the caches. They hold few
 // pointers, so collecting more often costs little.
 const gcPercent = 50
+
+// ballastBytes is heap that is never touched, and so takes no memory. It spares a
+// new agent most of the collections that it would make as its caches fill, each of
+// which empties the pools of decoders and buffers. The price is 32 MiB more garbage.
+const ballastBytes = 64 << 20
 
 var errNoSection = errors.New("the config has no [agent] section; use a worker's config")
 
@@ -69,6 +75,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		return err
 	}
 	debug.SetGCPercent(gcPercent)
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	a, err := start(cfg)
 	if err != nil {
 		return err
