@@ -2,11 +2,11 @@ package fusefs
 
 import (
 	"log/slog"
+	"math/bits"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -28,6 +28,8 @@ const (
 	maxBackground = 1024
 	// maxIdle bounds the workers that wait for a request.
 	maxIdle = 8
+	// parallelSigns is how many of the last eight requests must look parallel.
+	parallelSigns = 4
 
 	// A read-only mount gets no long requests. The kernel wants room for 8 KiB, and
 	// for a write of the size that INIT agreed on.
@@ -42,7 +44,7 @@ const (
 
 // buffers is one worker's memory.
 type buffers struct {
-	request [requestSize]byte
+	request request
 	reply   [usualRead + replyOverhead]byte
 }
 
@@ -51,12 +53,12 @@ var bufferPool = sync.Pool{New: func() any {
 	// fails the request with EIO instead of leaving it for the next agent.
 	b := new(buffers)
 	for i := 0; i < requestSize; i += 1024 {
-		b.request[i] = 1
+		b.request.bytes[i] = 1
 	}
 	return b
 }}
 
-// longReply is borrowed for one request.
+// longReply is borrowed by a worker that needs one, until it ends.
 type longReply [maxRead + replyOverhead]byte
 
 var longReplyPool = sync.Pool{New: func() any { return new(longReply) }}
@@ -70,22 +72,22 @@ var longReplyPool = sync.Pool{New: func() any { return new(longReply) }}
 type server struct {
 	fs       *FS
 	protocol *fuse.ProtocolServer
-	device   syscall.RawConn
-	lingerer lingerer // guarded by the device's read lock
+	inbox    inbox
 
 	workers    sync.WaitGroup
 	idle       atomic.Int32
 	lastThread atomic.Uint32 // the one behind the latest request
+	signs      atomic.Uint32 // a bit for each request, the latest lowest
 }
 
 // Serve answers the requests of a mount until that ends. The mount may be new, or
-// one that another process was serving. The device must be non-blocking.
+// one that another process was serving. The device is one from package mounts.
 func (f *FS) Serve(device *os.File) {
 	raw, err := device.SyscallConn()
 	if err != nil {
 		return // It has been closed.
 	}
-	s := &server{fs: f, device: raw, protocol: fuse.NewProtocolServer(f, &fuse.MountOptions{
+	s := &server{fs: f, inbox: inbox{device: raw}, protocol: fuse.NewProtocolServer(f, &fuse.MountOptions{
 		Name:                     "farsnap",
 		MaxWrite:                 maxRead,
 		MaxBackground:            maxBackground,
@@ -108,56 +110,45 @@ func (s *server) ensureIdle() {
 	}
 }
 
-// work reads and writes the device with raw system calls, as neither blocks. Unlike
-// ordinary ones they let the runtime's monitor thread sleep, which otherwise takes
-// a fifth of the agent's time.
+// work answers requests until the mount ends or enough other workers are idle.
 func (s *server) work() {
 	b := bufferPool.Get().(*buffers)
 	defer bufferPool.Put(b)
-	var size uintptr
-	var errno syscall.Errno
-	var served bool // the last read brought a request
-	read := func(fd uintptr) bool {
-		try := func() bool {
-			size, _, errno = unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&b.request)), requestSize)
-			return errno != unix.EAGAIN
-		}
-		served = try() || served && s.lingerer.linger(try)
-		return served
-	}
+	b.request.attach(s.inbox.device)
 	// Only the header is there in every request.
-	in := (*fuse.ReadIn)(unsafe.Pointer(&b.request))
-	for {
-		if err := s.device.Read(read); err != nil || errno == unix.ENODEV {
-			s.fs.end()
-			return
-		} else if errno != 0 {
-			continue // The error is that of one request, which the kernel has failed.
-		}
+	in := (*fuse.ReadIn)(unsafe.Pointer(&b.request.bytes))
+	reply := b.reply[:]
+	for s.inbox.next(&b.request) {
 		s.idle.Add(-1)
 		wantedIdle := int32(1)
 		if s.parallel(in) {
 			s.ensureIdle()
 			wantedIdle = maxIdle
 		}
-		if (in.Opcode == opRead || in.Opcode == opReadDirPlus) && in.Size > usualRead {
-			reply := longReplyPool.Get().(*longReply)
-			s.answer(b.request[:size], reply[:])
-			longReplyPool.Put(reply)
-		} else {
-			s.answer(b.request[:size], b.reply[:])
+		if (in.Opcode == opRead || in.Opcode == opReadDirPlus) && in.Size > usualRead && len(reply) < len(longReply{}) {
+			long := longReplyPool.Get().(*longReply)
+			defer longReplyPool.Put(long)
+			reply = long[:]
 		}
+		s.answer(b.request.bytes[:b.request.size], reply)
 		if s.idle.Load() >= wantedIdle {
 			return
 		}
 		s.idle.Add(1)
 	}
+	s.fs.end()
 }
 
-// parallel guesses whether more requests will come before this one is answered: it
-// is from another thread than the last, or the kernel is reading ahead.
+// parallel guesses whether more requests will come before this one is answered. The
+// signs are a request from another thread than the last, and one from within a file,
+// where the kernel reads ahead. A serial job shows them now and then too.
 func (s *server) parallel(in *fuse.ReadIn) bool {
-	return s.lastThread.Swap(in.Pid) != in.Pid || in.Opcode == opRead && in.Offset > 0
+	signs := s.signs.Load() << 1
+	if s.lastThread.Swap(in.Pid) != in.Pid || in.Opcode == opRead && in.Offset > 0 {
+		signs++
+	}
+	s.signs.Store(signs)
+	return bits.OnesCount8(uint8(signs)) >= parallelSigns
 }
 
 // answer makes the reply in a buffer and sends it.
@@ -182,8 +173,9 @@ func (s *server) answer(request, reply []byte) {
 	s.send(reply[:size])
 }
 
+// send makes a raw system call, for the same reason as a read does.
 func (s *server) send(reply []byte) {
-	_ = s.device.Control(func(fd uintptr) {
+	_ = s.inbox.device.Control(func(fd uintptr) {
 		// It fails if the kernel no longer waits for the reply.
 		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&reply[0])), uintptr(len(reply)))
 	})

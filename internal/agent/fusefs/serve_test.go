@@ -45,11 +45,20 @@ func newEmptyMount(t *testing.T) *emptyMount {
 func (m *emptyMount) serve() (f *FS, stop func()) {
 	fd, err := unix.FcntlInt(m.device.Fd(), unix.F_DUPFD_CLOEXEC, 0)
 	require.NoError(m.t, err)
-	device, done := os.NewFile(uintptr(fd), "device"), make(chan struct{})
+	device, err := mounts.Device(os.NewFile(uintptr(fd), "device"))
+	require.NoError(m.t, err)
+	done := make(chan struct{})
 	f = &FS{RawFileSystem: fuse.NewDefaultRawFileSystem()}
 	f.live, f.end = context.WithCancel(context.Background())
 	go func() { f.Serve(device); close(done) }()
-	return f, func() { device.Close(); <-done }
+	return f, func() {
+		device.Close()
+		// A sleeping worker learns of that at the next request, which it leaves unread.
+		l := m.stat("last")
+		<-done
+		require.NoError(m.t, l.Process.Kill())
+		m.await(l)
+	}
 }
 
 // lookup is a process that looks for a name.
@@ -87,9 +96,10 @@ func (m *emptyMount) await(l lookup) string {
 
 // swallow reads a request that it never answers.
 func swallow(t *testing.T, device *os.File) {
-	require.NoError(t, device.SetReadDeadline(time.Now().Add(patience)))
-	_, err := device.Read(make([]byte, requestSize))
-	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_, err := device.Read(make([]byte, requestSize))
+		return err == nil
+	}, patience, time.Millisecond)
 }
 
 func TestInterruptOfAnUnknownRequestHoldsUpNothing(t *testing.T) {
@@ -117,4 +127,19 @@ func TestClosingACloneFailsOnlyItsRequests(t *testing.T) {
 	_, stop := m.serve()
 	defer stop()
 	require.Contains(t, m.await(later), "No such file")
+}
+
+func TestParallel(t *testing.T) {
+	after := func(requests int, thread func(i int) int, offset uint64) (parallel bool) {
+		var s server
+		for i := range requests {
+			in := fuse.ReadIn{Offset: offset}
+			in.Opcode, in.Pid = opRead, uint32(1+thread(i))
+			parallel = s.parallel(&in) || parallel
+		}
+		return parallel
+	}
+	require.False(t, after(100, func(i int) int { return i / 10 }, 0), "a goroutine that changes threads")
+	require.True(t, after(parallelSigns, func(i int) int { return i % 2 }, 0), "two threads")
+	require.True(t, after(parallelSigns, func(int) int { return 0 }, usualRead), "a stream")
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"farsnap/internal/agent/local"
+	"farsnap/internal/agent/mounts"
 )
 
 // patience is how long the keeper may take to answer.
@@ -202,6 +203,8 @@ func collect(conn *local.Conn) (map[string]*os.File, error) {
 		if message == ready {
 			return devices, conn.SetDeadline(time.Time{})
 		}
-		devices[strings.TrimPrefix(message, devicePrefix)] = device
+		if devices[strings.TrimPrefix(message, devicePrefix)], err = mounts.Device(device); err != nil {
+			return nil, err
+		}
 	}
 }

@@ -74,7 +74,24 @@ func Create(path, view string) (*os.File, error) {
 		unix.Close(device)
 		return nil, fmt.Errorf("mount %s: %w", path, err)
 	}
-	return os.NewFile(uintptr(device), devicePath), nil
+	return Device(os.NewFile(uintptr(device), devicePath))
+}
+
+// Device closes polled, a mount's device, and returns it as a file that the runtime
+// doesn't poll. The poller's thread would wake at each request, needed or not.
+func Device(polled *os.File) (*os.File, error) {
+	defer polled.Close()
+	// Package os polls whatever is non-blocking when it first sees it.
+	fd, err := unix.Open(os.DevNull, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: os.DevNull, Err: err}
+	}
+	device := os.NewFile(uintptr(fd), devicePath)
+	if err := unix.Dup3(int(polled.Fd()), fd, unix.O_CLOEXEC); err != nil {
+		device.Close()
+		return nil, os.NewSyscallError("dup3", err)
+	}
+	return device, nil
 }
 
 // Destroy ends the view whose master is at path, however busy it is. Calls on it
