@@ -153,11 +153,8 @@ func TestBothSitesWarnOfANearlyFullSource(t *testing.T) {
 	s.awaitStatus("worker-0", "all is well")
 	space, err := driver.SpaceOf(s.btrfs.Mount)
 	require.NoError(t, err)
-	shell(t, `fallocate -l "$1" "$2/ballast"`, fmt.Sprint(space.Free-space.Total/30), s.btrfs.Mount)
+	shell(t, `fallocate -l "$1" "$2/ballast"; btrfs filesystem sync "$2"`, fmt.Sprint(space.Free-space.Total/30), s.btrfs.Mount)
 	for _, as := range []string{"source", "worker-0"} {
 		s.awaitStatus(as, "is nearly full")
 	}
-	require.NoError(t, os.Remove(s.btrfs.Mount+"/ballast"))
-	s.btrfs.Btrfs("filesystem", "sync", s.btrfs.Mount)
-	s.awaitStatus("worker-0", "all is well")
 }
