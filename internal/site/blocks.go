@@ -172,8 +172,14 @@ func (e *errand) detour(ctx context.Context, l *layout, owner *peer, owed *debt,
 	}
 	read(true)
 	lacking := owed.among(slices.Concat(slices.Collect(maps.Values(shares))...))
+	if !racing {
+		// What the owner has mustn't wait long behind what it lacks, which may never come.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, patience/2)
+		defer cancel()
+	}
 	hydrate := call{errand: e, to: owner, hydratedOnly: e.ask.HydratedOnly}
-	if err := hydrate.run(ctx, owed, lacking); err != nil {
+	if err := hydrate.run(ctx, owed, lacking); err != nil && ctx.Err() == nil {
 		return err
 	}
 	read(false)

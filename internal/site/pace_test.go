@@ -28,6 +28,9 @@ type script struct {
 	delay time.Duration // of every store's frames
 	// uncopied leaves each block with its owner alone, and cold with nobody.
 	uncopied, cold bool
+	// unfetchable has store 0 taken for slow, and never finish a Hydrate, as when one of its
+	// blocks is cold and the link is cut.
+	unfetchable bool
 
 	site     *Site
 	mu       sync.Mutex
@@ -77,6 +80,11 @@ func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer
 
 func (s scriptedStore) Hydrate(request *pb.BlockRequest, stream pb.Store_HydrateServer) error {
 	s.lieDead(stream.Context())
+	for s.unfetchable {
+		if err := stream.Send(&pb.BlockReply{}); err != nil || !monitor.Sleep(stream.Context(), pb.Heartbeat) {
+			return err
+		}
+	}
 	if s.cold && request.HydratedOnly {
 		return stream.Send(&pb.BlockReply{Missing: request.Ids})
 	}
@@ -105,6 +113,9 @@ func (s *script) read(t *testing.T, ask Ask) (Outcome, map[block.ID]int) {
 		members.Stores = append(members.Stores, &pb.Member{Name: fmt.Sprint(i), Address: address})
 	}
 	s.site.layout.Store(s.site.arrange(members))
+	if s.unfetchable {
+		s.site.layout.Load().stores[0].slowUntil.Store(new(time.Now().Add(time.Hour)))
+	}
 	if s.dies {
 		s.site.layout.Load().stores[0].pardon.Store(&pardon{maxPatience, time.Now()})
 	}
@@ -148,6 +159,13 @@ func TestOnlyTheOwnerHydratesOnADetour(t *testing.T) {
 		assert.NotEmpty(t, s.hydrated)
 		assert.Zero(t, s.strays)
 	}
+}
+
+func TestADetourDoesNotHoldHydratedBlocksBehindColdOnes(t *testing.T) {
+	t.Parallel()
+	s := &script{uncopied: true, unfetchable: true}
+	_, delivered := s.read(t, Ask{})
+	assertAllOnce(t, delivered)
 }
 
 func TestDetourFetchesNothingForHydratedOnly(t *testing.T) {
