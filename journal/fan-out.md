@@ -89,7 +89,7 @@ Not tried: other sizes of group than 16, a second level of keepers, and serving 
 
 Patience doubled whenever a silent store proved alive, so four pauses in a row stalled a job for 2.2, 4.1, 8.1 and 16.2 s. The history says
 nothing of whether there is a crowd now. After 2 s of silence a reader therefore pings up to four other stores, and withdraws the pardon if half
-answer in 0.5 s. The stalls are then 2.1 s each. A lower cap would have been simpler, and would have applied in a storm too.
+answer in 0.5 s. The stalls are then 2.1 s each. The silent store is pinged too. At first it wasn't, and stores that were slow only to read lost every pardon, so that no read ended. A lower cap would have been simpler, and would have applied in a storm too.
 
 At 92 workers a store, run side by side at a load average of 180, the shared set took 171 s and 2,623 MB a store without this, and 166 s and
 2,584 MB with it. A store that dies while most others are that crowded can still cost 16 s.

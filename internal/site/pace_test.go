@@ -3,6 +3,7 @@ package site
 import (
 	"context"
 	"fmt"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -45,14 +46,7 @@ type scriptedStore struct {
 	number int
 }
 
-func (s scriptedStore) lieDead(ctx context.Context) {
-	if s.dies && s.number == 0 {
-		<-ctx.Done()
-	}
-}
-
 func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error {
-	s.lieDead(stream.Context())
 	for s.crawls && s.number == 0 {
 		if err := stream.Send(&pb.BlockReply{}); err != nil || !monitor.Sleep(stream.Context(), pb.Heartbeat) {
 			return err
@@ -79,7 +73,6 @@ func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer
 }
 
 func (s scriptedStore) Hydrate(request *pb.BlockRequest, stream pb.Store_HydrateServer) error {
-	s.lieDead(stream.Context())
 	for s.unfetchable {
 		if err := stream.Send(&pb.BlockReply{}); err != nil || !monitor.Sleep(stream.Context(), pb.Heartbeat) {
 			return err
@@ -110,6 +103,12 @@ func (s *script) read(t *testing.T, ask Ask) (Outcome, map[block.ID]int) {
 		server := ca.Identity(pki.Store).NewServer()
 		server.Register(&pb.Store_ServiceDesc, scriptedStore{script: s, number: i}, wire.Access{"Read": {pki.Worker}, "Hydrate": {pki.Worker}})
 		address, _ := ca.Serve(server)
+		if s.dies && i == 0 {
+			silent, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			defer silent.Close()
+			address = silent.Addr().String()
+		}
 		members.Stores = append(members.Stores, &pb.Member{Name: fmt.Sprint(i), Address: address})
 	}
 	s.site.layout.Store(s.site.arrange(members))

@@ -71,3 +71,15 @@ func TestAPardonLastsWhileMostOtherStoresAreBusy(t *testing.T) {
 	require.Eventually(t, func() bool { return !p.reviewed.Load() }, time.Minute, 10*time.Millisecond)
 	assert.Equal(t, maxPatience, p.patience())
 }
+
+// Stores that are slow only to read would otherwise each be given up on, for ever.
+func TestAPardonLastsWhileTheStoreAnswersPings(t *testing.T) {
+	t.Parallel()
+	s := &script{}
+	s.read(t, Ask{})
+	p := s.site.layout.Load().stores[0]
+	p.pardon.Store(&pardon{maxPatience, time.Now()})
+	s.site.review(p)
+	require.Eventually(t, func() bool { return !p.reviewed.Load() }, time.Minute, 10*time.Millisecond)
+	assert.Equal(t, maxPatience, p.patience())
+}

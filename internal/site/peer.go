@@ -23,7 +23,8 @@ const patience = 2 * time.Second
 
 // On a crowded site, patience with a call for blocks grows up to maxPatience. It
 // doubles for pardonFor each time that a suspect proves to have been alive. That ends
-// once half of a few other stores answer a ping promptly, since there is then no crowd.
+// once half of a few other stores answer a ping promptly and it doesn't, since there is
+// then no crowd to blame.
 const (
 	maxPatience = 8 * patience
 	pardonFor   = time.Minute
@@ -115,14 +116,14 @@ func (s *Site) review(p *peer) {
 	}
 	go func() {
 		defer p.reviewed.Store(false)
-		if s.calmBeside(p) {
+		if s.aloneSilent(p) {
 			p.pardon.Store(nil)
 		}
 		monitor.Sleep(s.ctx, promptPing)
 	}()
 }
 
-func (s *Site) calmBeside(p *peer) bool {
+func (s *Site) aloneSilent(p *peer) bool {
 	others := slices.DeleteFunc(slices.Clone(s.layout.Load().stores), func(other *peer) bool { return other == p })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	others = others[:min(len(others), jurors)]
@@ -137,8 +138,9 @@ func (s *Site) calmBeside(p *peer) bool {
 			}
 		})
 	}
+	silent := wire.Ping(ctx, p.conn) != nil
 	pings.Wait()
-	return prompt.Load() > 0 && 2*int(prompt.Load()) >= len(others)
+	return silent && prompt.Load() > 0 && 2*int(prompt.Load()) >= len(others)
 }
 
 func (s *Site) distrust(p *peer) {
