@@ -33,6 +33,8 @@ type arrival struct {
 func (c *call) await(ctx context.Context) error {
 	beat := time.NewTicker(pb.Heartbeat)
 	defer beat.Stop()
+	stall := stalledTicks * c.s.timing.tick
+	moved, rest := time.Now(), stall
 	for due := c.out.Bytes > 0; c.unfinished(); {
 		if due {
 			if err := c.flush(); err != nil {
@@ -43,8 +45,14 @@ func (c *call) await(ctx context.Context) error {
 		case <-ctx.Done():
 			return status.FromContextError(ctx.Err()).Err()
 		case <-beat.C:
-			due = true
+			if due = true; c.withFrames && time.Since(moved) >= rest {
+				if err := c.borrow(ctx); err != nil {
+					return err
+				}
+				moved, rest = time.Now(), min(2*rest, maxBorrowRest*stall)
+			}
 		case <-c.wake:
+			moved = time.Now()
 			if err := c.collect(); err != nil {
 				return err
 			}

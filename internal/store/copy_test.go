@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -93,4 +94,26 @@ func TestRepairDoesNotFightEviction(t *testing.T) {
 		return moved == before
 	})
 	assert.Less(t, moved, int64(3*32<<20))
+}
+
+func TestAWindowFullOfColdBlocksHidesNoSecondCopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 2)
+	n, ids := r.nodes[0], files(2, 4<<20)
+	r.read("job", ids)
+	r.awaitTwoCopies(ids)
+	r.settle()
+	n.disk.Remove(ids)
+	r.wan.Cut()
+	defer r.background(func(ctx context.Context) { _, _ = n.readFrom(ctx, waited, "job", files(1, 2*windowBytes)) })()
+	r.eventually("a full window", func() bool {
+		n.flights.mu.Lock()
+		defer n.flights.mu.Unlock()
+		return n.flights.windows[waited][1].waiting > 0
+	})
+	ctx, cancel := context.WithTimeout(r.ctx, hang/2)
+	defer cancel()
+	got, err := n.readFrom(ctx, waited, "job", ids)
+	require.NoError(t, err)
+	assert.Equal(t, len(ids), got)
 }
