@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"farsnap/internal/daemon"
 	"farsnap/internal/slurm"
 )
 
@@ -46,6 +47,9 @@ func slurmSweepCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cfg, err := loadConfig()
 		if err != nil {
+			return err
+		}
+		if err := daemon.SetUpLog(); err != nil {
 			return err
 		}
 		return slurm.Sweep(cmd.Context(), cfg, *interval)

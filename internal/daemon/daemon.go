@@ -31,7 +31,7 @@ const (
 
 // Run sets up the log and the HTTP server, and then serves.
 func Run(ctx context.Context, kind Kind, cfg *config.Config, serve func(context.Context, *config.Config) error) error {
-	if err := setUpLog(); err != nil {
+	if err := SetUpLog(); err != nil {
 		return err
 	}
 	if own := kind.sections(cfg); cfg.Status != nil && len(rolesOf(own)) > 0 {
@@ -80,9 +80,9 @@ func alreadyRunning(cfg *config.Config) error {
 	return lock.Close()
 }
 
-// setUpLog writes key=value lines, in which slog quotes and escapes any value that
+// SetUpLog writes key=value lines, in which slog quotes and escapes any value that
 // isn't plain text.
-func setUpLog() error {
+func SetUpLog() error {
 	var level slog.Level
 	if name := cmp.Or(os.Getenv("FARSNAP_LOG"), "info"); level.UnmarshalText([]byte(name)) != nil {
 		return fmt.Errorf("FARSNAP_LOG is %q; set it to debug, info, warn or error", name)
