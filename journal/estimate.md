@@ -18,7 +18,8 @@ the agent and three in a catalog node.
 
 I expected a plain seek to pass over absent inodes for nothing. After an eviction it stepped over every tombstone on the
 way, in each call, and `evict /` took 26 s. Bounds on the iterator made that 16 s. A limit on each seek, which is what
-the code has now, closed the gap at 10M files (3.3 s for either verb); it wasn't timed at 50M.
+the code has now, closed the gap at 10M files (3.3 s for either verb). At 50M, `estimate /` then took 10.4 s, and `evict /` 10.0 s
+after an eviction and 10.4 s with 1.3 GiB to drop.
 
 ## `warm`
 
