@@ -14,7 +14,8 @@ import (
 // debianPython has Debian's numpy, whichever python3 comes first in the PATH.
 const debianPython = "/usr/bin/python3"
 
-const fioJob = `fio --name=data --size=16m --bsrange=4k-128k --rw=randwrite --verify=crc32c --verify_state_save=0 --output="$2/log"`
+// Without disk_util, fio doesn't complain of loop devices that vanish as it looks through /sys/block.
+const fioJob = `fio --disk_util=0 --name=data --size=16m --bsrange=4k-128k --rw=randwrite --verify=crc32c --verify_state_save=0 --output="$2/log"`
 
 // Each script runs in a directory of its own, which make has filled. $2 is
 // somewhere to write, and $3 is the program in testdata/parquet.
