@@ -22,7 +22,7 @@ func TestNoStepChoosesItsTree(t *testing.T) {
 	if !isolate(t) {
 		return
 	}
-	r := newRig(t, "")
+	r := newRigWithLifetime(t, "", time.Hour) // Nothing renews its pins between jobs.
 	version := r.at + "/version"
 	// trial makes a pin on a snapshot that is no longer the newest.
 	trial := func(t *testing.T, name string) string {
@@ -83,17 +83,22 @@ func TestNoStepChoosesItsTree(t *testing.T) {
 		refused(t, r.as(t, alice, "sbatch", "-n1", ":", "-n1", "--farsnap-pin=e", "--wrap=true"), "has one pin")
 		r.submit(t, `srun --het-group=1 cat $DATA/version`, "--farsnap-pin=e", "-w", "worker-0", ":", "-w", "worker-1").awaitLines(tree)
 	})
-	t.Run("a requeued job keeps a named pin alive", func(t *testing.T) {
-		tree := trial(t, "f")
-		j := r.submit(t, `cat $DATA/version; [ -n "$SLURM_RESTART_COUNT" ] || GATE`, "--farsnap-pin=f")
-		j.awaitLines(tree)
-		ok(t, r.as(t, alice, "scontrol", "requeuehold", j.id))
-		time.Sleep(pinLifetime * 3 / 2)
-		ok(t, r.as(t, root, "scontrol", "release", j.id))
-		j.awaitLines(tree, tree)
-	})
 	r.awaitIdle(t)
 	r.awaitForgotten(t)
+}
+
+func TestARequeuedJobKeepsANamedPinAlive(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "")
+	j := r.submit(t, `cat $DATA/version; [ -n "$SLURM_RESTART_COUNT" ] || GATE`, "--farsnap-pin=trial")
+	j.awaitLines("v1")
+	ok(t, r.as(t, alice, "scontrol", "requeuehold", j.id))
+	r.snapshot(t)
+	time.Sleep(pinLifetime * 3 / 2)
+	ok(t, r.as(t, root, "scontrol", "release", j.id))
+	j.awaitLines("v1", "v1")
 }
 
 // Without that flag, the prolog is told the pin of the first step to reach the node.

@@ -101,7 +101,9 @@ type rig struct {
 }
 
 // newRig adds settings to slurm.conf.
-func newRig(t *testing.T, settings string) *rig {
+func newRig(t *testing.T, settings string) *rig { return newRigWithLifetime(t, settings, pinLifetime) }
+
+func newRigWithLifetime(t *testing.T, settings string, lifetime time.Duration) *rig {
 	if !strings.Contains(settings, "PrologFlags=") {
 		settings += "PrologFlags=Alloc\n"
 	}
@@ -109,7 +111,7 @@ func newRig(t *testing.T, settings string) *rig {
 	require.NoError(t, os.Chmod(r.scratch, 0o777))
 	r.writeSnapshot(t)
 	r.Lab = labtest.Up(t, lab.Options{
-		Directory: &config.Directory{Follow: filepath.Join(r.sources, "snapshot-*")}, PinLifetime: config.Duration(pinLifetime),
+		Directory: &config.Directory{Follow: filepath.Join(r.sources, "snapshot-*")}, PinLifetime: config.Duration(lifetime),
 		RTT: config.Duration(2 * time.Millisecond), Rate: 1 << 30, Catalogs: 1, Stores: 1, Workers: 2,
 	})
 	plugin := r.dir + "/farsnap.so"
@@ -229,7 +231,8 @@ type job struct {
 func (r *rig) submit(t *testing.T, script string, flags ...string) *job {
 	j := &job{rig: r, t: t, dir: labtest.Dir(t)}
 	require.NoError(t, os.Chmod(j.dir, 0o777))
-	write(t, j.dir+"/script", "#!/bin/sh\n"+strings.ReplaceAll(script, "GATE", "until [ -e gate ]; do sleep 0.1; done")+"\n")
+	const gate = "until [ -e gate ]; do sleep 0.1; done 2>/dev/null" // The shell may outlive sleep, and say "Terminated".
+	write(t, j.dir+"/script", "#!/bin/sh\n"+strings.ReplaceAll(script, "GATE", gate)+"\n")
 	cmd := r.as(t, alice, "sbatch", append(append([]string{"--parsable", "--output=log", "--open-mode=append"}, flags...), "script")...)
 	cmd.Dir = j.dir
 	j.id = ok(t, cmd)
