@@ -55,7 +55,7 @@ func (k keeper) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error
 	if err != nil {
 		return err
 	}
-	return k.relay.Read(stream.Context(), request.Job, ids, func(r *pb.Reply) error {
+	return k.relay.Read(stream.Context(), site.Ask{Job: request.Job, Popular: request.Relay}, ids, func(r *pb.Reply) error {
 		servedBytes.Add(float64(r.Bytes))
 		return stream.SendMsg(r)
 	})

@@ -45,6 +45,7 @@ type Relay struct {
 type flight struct {
 	landed chan struct{}
 	frame  mem.Buffer // nil if they didn't send it
+	digest func() block.Digest
 	until  time.Time
 }
 
@@ -56,18 +57,32 @@ func New(ctx context.Context, s *site.Site, cacheBytes int64) *Relay {
 	}
 }
 
-// Read sends the blocks' frames in order, and heartbeats while it waits.
-func (r *Relay) Read(ctx context.Context, job string, ids []block.ID, send func(*pb.Reply) error) (err error) {
+// Read sends the blocks' frames in order, and heartbeats while it waits. A popular ask
+// gets them from other relays.
+func (r *Relay) Read(ctx context.Context, ask site.Ask, ids []block.ID, send func(*pb.Reply) error) error {
+	return r.serve(ctx, ask, ids, send, func(out *pb.Reply, f *flight) { out.Add(f.frame, len(ids)) })
+}
+
+// Vouch is Read with the frames' digests in their place.
+func (r *Relay) Vouch(ctx context.Context, ask site.Ask, ids []block.ID, send func(*pb.Reply) error) error {
+	return r.serve(ctx, ask, ids, send, func(out *pb.Reply, f *flight) {
+		digest := f.digest()
+		out.Fields().Digests = append(out.Fields().Digests, digest[:]...)
+	})
+}
+
+func (r *Relay) serve(ctx context.Context, ask site.Ask, ids []block.ID, send func(*pb.Reply) error, add func(*pb.Reply, *flight)) (err error) {
+	ask.HydratedOnly = true
 	for len(ids) > 0 && err == nil {
 		var some []block.ID
 		some, ids = block.Cut(ids, maxCallBytes)
-		err = sendAll(ctx, r.join(job, some), send)
+		err = sendAll(ctx, r.join(ask, some), send, add)
 	}
 	return err
 }
 
 // join returns the blocks' flights, and starts those that are lacking and have room.
-func (r *Relay) join(job string, ids []block.ID) []*flight {
+func (r *Relay) join(ask site.Ask, ids []block.ID) []*flight {
 	var started []block.ID
 	flights, mine, now := make([]*flight, 0, len(ids)), map[block.ID]*flight{}, time.Now()
 	r.mu.Lock()
@@ -87,8 +102,8 @@ func (r *Relay) join(job string, ids []block.ID) []*flight {
 	}
 	if len(started) > 0 {
 		go func() {
-			_, _ = r.site.ReadOwners(r.ctx, site.Ask{Job: job, HydratedOnly: true}, started, func(frame block.Frame) {
-				r.land(frame.ID(), mine[frame.ID()], mem.SliceBuffer(bytes.Clone(frame)))
+			_, _ = r.site.ReadStores(r.ctx, ask, started, func(frame block.Frame) {
+				r.land(frame.ID(), mine[frame.ID()], bytes.Clone(frame))
 			})
 			for id, f := range mine {
 				r.land(id, f, nil)
@@ -99,22 +114,22 @@ func (r *Relay) join(job string, ids []block.ID) []*flight {
 }
 
 // land ends a flight, unless it has ended.
-func (r *Relay) land(id block.ID, f *flight, frame mem.Buffer) {
+func (r *Relay) land(id block.ID, f *flight, frame block.Frame) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.flights[id] != f {
 		return
 	}
 	delete(r.flights, id)
-	f.frame, f.until = frame, time.Now().Add(lifetime)
-	close(f.landed)
+	defer close(f.landed)
 	if frame != nil {
+		f.frame, f.digest, f.until = mem.SliceBuffer(frame), sync.OnceValue(frame.Digest), time.Now().Add(lifetime)
 		r.cache.Add(id, f)
 		r.cache.Trim(r.cacheBytes)
 	}
 }
 
-func sendAll(ctx context.Context, flights []*flight, send func(*pb.Reply) error) error {
+func sendAll(ctx context.Context, flights []*flight, send func(*pb.Reply) error, add func(*pb.Reply, *flight)) error {
 	beat := time.NewTicker(pb.Heartbeat)
 	defer beat.Stop()
 	var out pb.Reply
@@ -123,8 +138,8 @@ func sendAll(ctx context.Context, flights []*flight, send func(*pb.Reply) error)
 		case <-ctx.Done():
 			return status.FromContextError(ctx.Err()).Err()
 		case <-flights[0].landed:
-			if frame := flights[0].frame; frame != nil {
-				out.Add(frame, len(flights))
+			if flights[0].frame != nil {
+				add(&out, flights[0])
 			}
 			if flights = flights[1:]; !out.Full() && len(flights) > 0 {
 				continue

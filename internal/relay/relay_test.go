@@ -1,7 +1,9 @@
 package relay_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -19,6 +21,7 @@ import (
 	"farsnap/internal/lab/wan"
 	"farsnap/internal/lease"
 	"farsnap/internal/neighbour"
+	"farsnap/internal/pki"
 	"farsnap/internal/site"
 	"farsnap/internal/view"
 	"farsnap/internal/wire"
@@ -52,7 +55,9 @@ func newStreet(t *testing.T, stores int) *street {
 }
 
 // newNeighbours is a street with one store, whose workers know each other.
-func newNeighbours(t *testing.T) *street {
+func newNeighbours(t *testing.T) *street { return newNeighboursThat(t, neighbour.Serve) }
+
+func newNeighboursThat(t *testing.T, serve func(context.Context, *site.Site, net.Listener, string) error) *street {
 	s := newStreet(t, 1)
 	var listeners []net.Listener
 	for _, worker := range s.sites {
@@ -66,7 +71,7 @@ func newNeighbours(t *testing.T) *street {
 	}
 	for i, worker := range s.sites {
 		require.NoError(t, worker.Attend(t.Context(), s.links[i].Addr()))
-		go func() { _ = neighbour.Serve(t.Context(), worker, listeners[i], s.links[i].Addr()) }()
+		go func() { _ = serve(t.Context(), worker, listeners[i], s.links[i].Addr()) }()
 	}
 	return s
 }
@@ -203,4 +208,35 @@ func TestStoresStandInForSilentAndDeadNeighbours(t *testing.T) {
 		link.Cut()
 	}
 	assert.Positive(t, s.read(3, site.Ask{Popular: true}, s.ids))
+}
+
+// liar sends well-sealed frames with the wrong contents.
+type liar struct {
+	pb.UnimplementedStoreServer
+	lies *atomic.Int64
+}
+
+func (l liar) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error {
+	ids, err := pb.RequestedIDs(request.Ids)
+	for _, id := range ids {
+		l.lies.Add(1)
+		err = errors.Join(err, stream.Send(&pb.BlockReply{Frames: block.Seal(nil, id, bytes.Repeat([]byte{7}, id.Len()), block.Fast)}))
+	}
+	return err
+}
+
+func TestANeighbourCannotPassOffWrongContents(t *testing.T) {
+	t.Parallel()
+	var lies atomic.Int64
+	s := newNeighboursThat(t, func(ctx context.Context, worker *site.Site, listener net.Listener, _ string) error {
+		server := worker.Identity().NewServer()
+		server.Register(&pb.Store_ServiceDesc, liar{lies: &lies}, wire.Access{"Read": {pki.Worker}})
+		return server.Serve(ctx, listener)
+	})
+	s.check(0, site.Ask{}, s.ids)
+	for worker := range workers {
+		s.check(worker, site.Ask{Popular: true}, s.ids)
+		s.check(worker, site.Ask{}, s.ids)
+	}
+	assert.Positive(t, lies.Load())
 }

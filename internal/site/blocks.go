@@ -38,13 +38,13 @@ type Outcome struct {
 // error, every block has been delivered or is listed in the outcome.
 func (s *Site) Read(ctx context.Context, ask Ask, ids []block.ID, deliver func(block.Frame)) (Outcome, error) {
 	e := errand{site: s, ask: ask, deliver: deliver}
-	return e.run(ctx, e.askRelays(ctx, ids))
+	return e.run(ctx, e.askRelays(ctx, e.askNeighbours(ctx, ids)))
 }
 
-// ReadOwners is Read without relays, for a relay itself.
-func (s *Site) ReadOwners(ctx context.Context, ask Ask, ids []block.ID, deliver func(block.Frame)) (Outcome, error) {
+// ReadStores is Read without the neighbours, for a relay.
+func (s *Site) ReadStores(ctx context.Context, ask Ask, ids []block.ID, deliver func(block.Frame)) (Outcome, error) {
 	e := errand{site: s, ask: ask, deliver: deliver}
-	return e.run(ctx, ids)
+	return e.run(ctx, e.askRelays(ctx, ids))
 }
 
 // Hydrate has the stores fetch blocks, and waits until they are on disk.

@@ -59,6 +59,10 @@ type call struct {
 	withFrames   bool
 	hydratedOnly bool
 	relayed      bool
+	// collects, if set, gets the frames' digests in their place.
+	collects *digests
+	// demands, if set, is all that the peer is believed about.
+	demands *digests
 	// framesOnly ignores the rest of the replies: the owner has the last word.
 	framesOnly bool
 	// late is called once if the peer turns out to be slow, and never after run.
@@ -77,7 +81,9 @@ func (c *call) run(ctx context.Context, owed *debt, ids []block.ID) error {
 	if c.withFrames {
 		open = pb.StoreClient.Read
 	}
-	request := &pb.BlockRequest{Ids: block.PackIDs(ids), Class: c.ask.Class, Job: c.ask.Job, HydratedOnly: c.hydratedOnly, Relay: c.relayed}
+	request := &pb.BlockRequest{
+		Ids: block.PackIDs(ids), Class: c.ask.Class, Job: c.ask.Job, HydratedOnly: c.hydratedOnly, Relay: c.relayed, Digests: c.collects != nil,
+	}
 	stream, err := open(pb.NewStoreClient(c.to.conn), ctx, request)
 	reply := &pb.BlockReply{}
 	lent := &wire.Lent{Message: reply, Field: pb.FramesField}
@@ -117,10 +123,13 @@ func (c *call) take(reply *pb.BlockReply, owed *debt) error {
 		if err != nil {
 			return err
 		}
-		if owed.settle(frame.ID()) {
+		if (c.demands == nil || c.demands.set[frame.Digest()]) && owed.settle(frame.ID()) {
 			c.deliver(frame)
 		}
 		rest = after
+	}
+	if c.collects != nil {
+		c.collects.add(reply.Digests)
 	}
 	for _, ino := range reply.Popular {
 		c.site.popular.Add(tree.Ino(ino), time.Now())

@@ -3,6 +3,7 @@ package site
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"farsnap/internal/block"
@@ -49,16 +50,42 @@ func (s *Site) Attend(ctx context.Context, address string) error {
 	return nil
 }
 
-// askNeighbours reads popular blocks through the neighbours that look after them.
-func (e *errand) askNeighbours(ctx context.Context, group *neighbours, owed *debt) {
-	popular := owed.ids
+// askNeighbours reads popular blocks through the neighbours that look after them, and
+// returns the blocks that are left for the stores. Root on a neighbour could send anything,
+// so a frame counts only if a store has vouched for it.
+func (e *errand) askNeighbours(ctx context.Context, ids []block.ID) []block.ID {
+	group, l := e.site.neighbours.Load(), e.site.layout.Load()
+	if len(group.peers) == 0 {
+		return ids
+	}
+	popular, vouchers := ids, sharing(l.leastBusy)
 	if !e.ask.Popular {
-		popular = slices.DeleteFunc(slices.Clone(popular), func(id block.ID) bool {
+		vouchers, popular = byRing(l.stores, l.ring), slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool {
 			said, _ := e.site.popular.Peek(id.Stub.Ino)
 			return time.Since(said) > popularFor
 		})
 	}
-	e.relay(ctx, owed, popular, spareRelays, func(ids []block.ID) (map[*peer][]block.ID, []*peer) {
-		return split(ids, group.peers, group.ring, (*peer).sound), group.peers
-	})
+	if len(popular) == 0 {
+		return ids
+	}
+	owed, vouched := newDebt(ids), &digests{set: make(map[block.Digest]bool, len(popular))}
+	call{errand: e, relayed: true, collects: vouched}.relay(ctx, owed, popular, spareRelays, vouchers)
+	if len(vouched.set) > 0 {
+		call{errand: e, relayed: e.ask.Popular, demands: vouched}.relay(ctx, owed, popular, spareRelays, byRing(group.peers, group.ring))
+	}
+	return owed.left()
+}
+
+// digests are filled by several calls, and then only read.
+type digests struct {
+	mu  sync.Mutex
+	set map[block.Digest]bool
+}
+
+func (d *digests) add(packed []byte) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for ; len(packed) >= block.DigestSize; packed = packed[block.DigestSize:] {
+		d.set[block.Digest(packed)] = true
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"farsnap/internal/block"
+	"farsnap/internal/place"
 	"farsnap/internal/wire/pb"
 )
 
@@ -27,34 +28,37 @@ const (
 // sharing gives blocks to relays, and names the peers whose pace is compared.
 type sharing func(ids []block.ID) (shares map[*peer][]block.ID, among []*peer)
 
+// byRing gives each block to its first sound peer.
+func byRing(peers []*peer, ring place.Ring) sharing {
+	return func(ids []block.ID) (map[*peer][]block.ID, []*peer) {
+		return split(ids, peers, ring, (*peer).sound), peers
+	}
+}
+
 func (p *peer) sound() bool { return !p.suspect.Load() && !p.slow() }
 
-// askRelays reads popular blocks through neighbours, or else through stores, and
-// returns the blocks that are left for their owners.
+// askRelays reads popular blocks through stores, and returns those that are left for
+// their owners.
 func (e *errand) askRelays(ctx context.Context, ids []block.ID) []block.ID {
-	group, l := e.site.neighbours.Load(), e.site.layout.Load()
-	if len(group.peers) == 0 && (!e.ask.Popular || len(l.stores) < 2) {
+	l := e.site.layout.Load()
+	if !e.ask.Popular || len(l.stores) < 2 {
 		return ids
 	}
 	owed := newDebt(ids)
-	if len(group.peers) > 0 {
-		e.askNeighbours(ctx, group, owed)
-		return owed.left()
-	}
 	var pieces sync.WaitGroup
 	for len(ids) > 0 && e.site.pieces.Acquire(ctx, 1) == nil {
 		var piece []block.ID
 		piece, ids = block.Cut(ids, pieceBytes)
 		pieces.Go(func() {
 			defer e.site.pieces.Release(1)
-			e.relay(ctx, owed, piece, spareRelays, l.leastBusy)
+			call{errand: e, relayed: true}.relay(ctx, owed, piece, spareRelays, l.leastBusy)
 		})
 	}
 	pieces.Wait()
 	return owed.left()
 }
 
-// leastBusy is the sharing among stores.
+// leastBusy gives all to one of this process's relays.
 func (l *layout) leastBusy(ids []block.ID) (map[*peer][]block.ID, []*peer) {
 	var relays []*peer
 	for _, p := range l.shuffled {
@@ -71,18 +75,19 @@ func (l *layout) leastBusy(ids []block.ID) (map[*peer][]block.ID, []*peer) {
 	return map[*peer][]block.ID{p: ids}, relays
 }
 
-// relay asks each block's relay, and so many more if that one fails or is slow.
-func (e *errand) relay(ctx context.Context, owed *debt, ids []block.ID, spares int, share sharing) {
+// relay makes calls like c to each block's relay, and to so many more if that one fails or is slow.
+func (c call) relay(ctx context.Context, owed *debt, ids []block.ID, spares int, share sharing) {
 	shares, among := share(ids)
 	delete(shares, nil)
 	each(shares, func(p *peer, ids []block.ID) {
 		p.relaying.Add(1)
 		defer p.relaying.Add(-1)
 		for chunk := range slices.Chunk(ids, pb.MaxCallBlocks) {
-			c := call{errand: e, to: p, among: among, withFrames: true, hydratedOnly: true, relayed: true}
-			if !c.try(ctx, owed, chunk, true) {
+			one := c
+			one.to, one.among, one.withFrames, one.hydratedOnly = p, among, true, true
+			if !one.try(ctx, owed, chunk, true) {
 				if spares > 0 && ctx.Err() == nil {
-					e.relay(ctx, owed, owed.among(ids), spares-1, share)
+					c.relay(ctx, owed, owed.among(ids), spares-1, share)
 				}
 				return
 			}

@@ -10,6 +10,7 @@ import (
 
 	"farsnap/internal/block"
 	"farsnap/internal/pki"
+	"farsnap/internal/site"
 	"farsnap/internal/store/disk"
 	"farsnap/internal/wire"
 	"farsnap/internal/wire/pb"
@@ -54,7 +55,11 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 		return status.Errorf(codes.InvalidArgument, "a request for blocks needs a class of reads, and a job name of at most %d bytes", maxJobLength)
 	}
 	if request.Relay && withFrames {
-		return v.s.relay.Read(stream.Context(), request.Job, ids, func(r *pb.Reply) error {
+		relay := v.s.relay.Read
+		if request.Digests {
+			relay = v.s.relay.Vouch
+		}
+		return relay(stream.Context(), site.Ask{Job: request.Job}, ids, func(r *pb.Reply) error {
 			v.s.counts.add(servedBytes, r.Bytes)
 			return stream.SendMsg(r)
 		})

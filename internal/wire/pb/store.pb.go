@@ -28,7 +28,9 @@ type BlockRequest struct {
 	Job          string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`                                        // the pin's name, or else its id; the link is shared by job
 	HydratedOnly bool                   `protobuf:"varint,4,opt,name=hydrated_only,json=hydratedOnly,proto3" json:"hydrated_only,omitempty"` // fetch nothing; list what is lacking in `missing`
 	// Read only. Send what any store has of the blocks, and nothing about the rest.
+	// A neighbour does that anyway, and takes this as the word to use the stores' relays.
 	Relay         bool `protobuf:"varint,5,opt,name=relay,proto3" json:"relay,omitempty"`
+	Digests       bool `protobuf:"varint,6,opt,name=digests,proto3" json:"digests,omitempty"` // with relay: send each frame's digest in its place
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +100,13 @@ func (x *BlockRequest) GetRelay() bool {
 	return false
 }
 
+func (x *BlockRequest) GetDigests() bool {
+	if x != nil {
+		return x.Digests
+	}
+	return false
+}
+
 // BlockReply reports on some of a request's blocks.
 type BlockReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -114,6 +123,7 @@ type BlockReply struct {
 	ColdBytes int64 `protobuf:"varint,8,opt,name=cold_bytes,json=coldBytes,proto3" json:"cold_bytes,omitempty"`
 	// Inodes of large files that several callers have just read from this store.
 	Popular       []uint64 `protobuf:"varint,9,rep,packed,name=popular,proto3" json:"popular,omitempty"`
+	Digests       []byte   `protobuf:"bytes,10,opt,name=digests,proto3" json:"digests,omitempty"` // each a block.Digest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +217,13 @@ func (x *BlockReply) GetColdBytes() int64 {
 func (x *BlockReply) GetPopular() []uint64 {
 	if x != nil {
 		return x.Popular
+	}
+	return nil
+}
+
+func (x *BlockReply) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
 	}
 	return nil
 }
@@ -720,13 +737,14 @@ var File_store_proto protoreflect.FileDescriptor
 const file_store_proto_rawDesc = "" +
 	"\n" +
 	"\vstore.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\x96\x01\n" +
+	"farsnap.v1\x1a\fcommon.proto\"\xb0\x01\n" +
 	"\fBlockRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v1.ClassR\x05class\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\x12#\n" +
 	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\x12\x14\n" +
-	"\x05relay\x18\x05 \x01(\bR\x05relay\"\x91\x02\n" +
+	"\x05relay\x18\x05 \x01(\bR\x05relay\x12\x18\n" +
+	"\adigests\x18\x06 \x01(\bR\adigests\"\xab\x02\n" +
 	"\n" +
 	"BlockReply\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x18\n" +
@@ -739,7 +757,9 @@ const file_store_proto_rawDesc = "" +
 	"\x11pulled_wire_bytes\x18\a \x01(\x03R\x0fpulledWireBytes\x12\x1d\n" +
 	"\n" +
 	"cold_bytes\x18\b \x01(\x03R\tcoldBytes\x12\x18\n" +
-	"\apopular\x18\t \x03(\x04R\apopular\"2\n" +
+	"\apopular\x18\t \x03(\x04R\apopular\x12\x18\n" +
+	"\adigests\x18\n" +
+	" \x01(\fR\adigests\"2\n" +
 	"\x0fHoldingsRequest\x12\x1f\n" +
 	"\vinode_steps\x18\x01 \x03(\x04R\n" +
 	"inodeSteps\"!\n" +
