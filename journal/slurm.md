@@ -79,6 +79,10 @@ The price is `PrologFlags=Alloc`, without which the prolog gets the variables of
 My epilog removed that file, and the outage test then failed: a requeued job that came back to the same node found none. Slurm had skipped the
 prolog, since `_clear_expired_job_states` runs at most every two seconds and the old credential was still cached. Records now outlast the epilog.
 
+The same back-off can drain a node. If the prolog's message finds the old credential and the script's, a moment later, purges it, the script waits
+20 s for a prolog that never comes. That held one job of about 540 that I requeued twice or more, on a loaded machine. Slurm removed the back-off in 23.02 (420a659f98).
+An outage must not drain nodes, so our own requeue also sets a later `StartTime`.
+
 ## scrontab
 
 An entry is one job, and `job_hold_requeue` makes each run a restart. I found no field that tells that from another requeue, and the script

@@ -140,6 +140,9 @@ func (s *step) requeue(ctx context.Context) error {
 	if err == nil {
 		_, err = command(ctx, "scontrol", "requeue", "incomplete", found.handle)
 	}
+	if err == nil {
+		_ = postpone(ctx, found.handle) // Slurm refuses for a scrontab entry, and the job is requeued all the same.
+	}
 	return err
 }
 

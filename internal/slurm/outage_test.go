@@ -1,6 +1,7 @@
 package slurm_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -57,6 +58,13 @@ func outage(t *testing.T, victims []string, endReader func(*job)) {
 	for _, j := range []*job{patient, array} {
 		await(t, "a requeue", func() bool { return strings.Contains(j.log(), "the job has been requeued") })
 	}
+	// Slurm alone would wait for cred_expire and one second.
+	await(t, "a postponed start", func() bool {
+		var requeued, eligible int
+		times := ok(t, r.as(t, root, "env", "SLURM_TIME_FORMAT=%s", "squeue", "--noheader", "--Format=SubmitTime,EligibleTime", "--jobs="+patient.id))
+		_, _ = fmt.Sscan(times, &requeued, &eligible)
+		return eligible-requeued > 6
+	})
 	endReader(reader)
 
 	for _, victim := range victims {

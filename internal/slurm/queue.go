@@ -26,6 +26,7 @@ const queueFormat = "--Format=JobID: ,UserID: ,Cluster: ,ArrayJobID: ,ArrayTaskI
 
 var (
 	clusterSetting = regexp.MustCompile(`(?m)^ClusterName\s*= (\S+)$`)
+	expirySetting  = regexp.MustCompile(`(?m)^AuthInfo\s*=.*\bcred_expire=(\d+)`)
 	// A run keeps its CrontabSpec, but not CronJob, when its crontab is replaced.
 	cronSetting = regexp.MustCompile(`(?m)^\s*(CronJob=Yes )?CrontabSpec=`)
 )
@@ -104,6 +105,23 @@ func parseQueue(output string) (map[string]queued, error) {
 func isCron(ctx context.Context, id string) (bool, error) {
 	output, err := command(ctx, "scontrol", "show", "job", id)
 	return cronSetting.MatchString(output), err
+}
+
+// postpone keeps a requeued job waiting until its nodes have forgotten its credential.
+// Slurm 22.05 would start it within a second of that, and can then lose its prolog and
+// drain the node.
+func postpone(ctx context.Context, handle string) error {
+	const marginSeconds = 10
+	output, err := command(ctx, "scontrol", "show", "config")
+	if err != nil {
+		return err
+	}
+	seconds := 120 // Slurm's default
+	if match := expirySetting.FindStringSubmatch(output); match != nil {
+		seconds, _ = strconv.Atoi(match[1])
+	}
+	_, err = command(ctx, "scontrol", "update", "JobId="+handle, fmt.Sprint("StartTime=now+", seconds+marginSeconds))
+	return err
 }
 
 func clusterName(ctx context.Context) (string, error) {
