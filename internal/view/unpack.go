@@ -9,9 +9,10 @@ import (
 
 const (
 	// maxUnpacked bounds the compressed blocks that a host keeps unpacked.
-	maxUnpacked = 64
-	// unpackLead is how many blocks ahead of a stream are unpacked.
-	unpackLead = 6
+	maxUnpacked = 256
+	// A stream has one room in streamShare, for blocks that are unpacked ahead of it.
+	// At most that is about 5 ms of reading, which outlasts a wait for a core.
+	streamShare = 10
 )
 
 // room holds one unpacked block.
@@ -76,10 +77,11 @@ func (r *room) hold(frame block.Frame) (err error) {
 // unpackAhead has another core unpack the block that a stream will reach soon after
 // id. One core unpacks text more slowly than the link brings it.
 func (h *Host) unpackAhead(id block.ID) {
-	if len(h.unpacker.rooms) < 4*unpackLead {
+	lead := len(h.unpacker.rooms) / streamShare
+	if lead == 0 {
 		return
 	}
-	id.Index += unpackLead
+	id.Index += int64(lead)
 	frame, found := h.blocks.get(id, false)
 	if !found || !frame.Compressed() {
 		return
