@@ -77,6 +77,21 @@ supplying fresh memory; the first run on a new quiet machine got 24%, and the ne
 - Direct I/O for large files needs an OPEN request for every file, small ones too.
 - A near window of 48 MiB, unpacking 16 blocks ahead, and gRPC buffers of 264 KiB changed nothing.
 
+A later look timed each step in the agent, on Linux 7.3 and 18 cores of a machine at load 170 to 260. `dd` read 4,500 MiB cold.
+
+- For noise, the stores' shared disk wrote about 820 MB/s, and the reader waited for it.
+- For text, the blocks were there. Reads spent 28% of the time waiting for blocks that were being unpacked ahead: that takes 0.35 ms,
+  but 3 to 4 ms one time in a hundred, and a lead of 6 blocks is little over one read. With 24 it was 3%.
+
+| Text | Seconds |
+|---|---|
+| A lead of 6 blocks | 6.5, 6.2, 5.9 and 5.9 |
+| A tenth of the rooms, which is 25 blocks with the default cache (kept) | 5.9, 5.6, 5.6 and 5.5 |
+| That, and a near window of 32 MiB | 5.5, 5.9, 6.4 and 5.2 |
+
+Far steps of 8 or 2 MiB for 32, an agent that always lingers, and cores of their own for agent and reader changed nothing. The
+reader's 0.65 to 0.7 s a GB in the kernel is over the 0.62 that the target for text allows.
+
 ## CPU
 
 Behind the reader, the next limit is CPU: 13 s a GB of noise and 18 of text, so 90% of the link takes 15 cores and 130% takes 29.
