@@ -44,5 +44,5 @@ No disk can show that it is the latest, so there were these ways. The last two w
 
 What is left needs a backup and its restore within one minute, a pin between them that the source never heard of, and its agents silent for 5 s.
 
-A restored destination also granted its old head until the source's first answer came. New pins now wait for that, for those 5 s at most. With no source, the
+A restored destination also granted its old head until the source's first answer came. New pins now wait for that, for those 5 s at most. With a silent source, the
 first pin after a full restart took 5.5 s in place of 0.6 s (medians of 10, on a shared machine).

@@ -30,10 +30,14 @@ func (n *Node) Hear(ctx context.Context, number uint64, pin *pb.PinMark) error {
 	})
 }
 
-// unvouched reports that the head may be an old one, and that the source or the agents
-// may be just about to show it.
+// unvouched reports that the head may be an old one, and that a source which has
+// answered before may be just about to show it.
 func unvouched(tx *quorum.Tx) bool {
-	return tx.Fresh() && getInt(tx, heardKey) != tx.Founded().UnixMicro()
+	if !tx.Fresh() {
+		return false
+	}
+	heard := getInt(tx, heardKey)
+	return heard != 0 && heard != tx.Founded().UnixMicro()
 }
 
 // witness records what someone's memory shows of the destination: that snapshot
