@@ -46,3 +46,13 @@ What is left needs a backup and its restore within one minute, a pin between the
 
 A restored destination also granted its old head until the source's first answer came. New pins now wait for that, for those 5 s at most. With a silent source, the
 first pin after a full restart took 5.5 s in place of 0.6 s (medians of 10, on a shared machine).
+
+## A name that a restore has lost
+
+Found by reading, then reproduced: a worker that asked for a lost name before its pin was handed back got a new pin on a newer head,
+and the hand-back left both alive in silence. Names now wait five seconds after any founding on old disks, since a quick restore
+can't be told from a restart. That doesn't cover an agent that is cut off, so a late hand-back also ends one of the two.
+
+Keeping the newer pin would end the workers that have run longest, and always keeping the older would undo `farsnap pin NAME`. Each pin
+already records the one whose name it took, which tells a successor from a pin that was made in ignorance. Holding names back for the whole
+grace was not built: it would stop every new named job for a day.

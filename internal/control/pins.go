@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"farsnap/internal/quorum"
@@ -29,6 +28,9 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 	}
 	var pin *pb.Pin
 	err := s.n.await(ctx, func(tx *quorum.Tx) (_ bool, err error) {
+		if request.Name != "" && namesInDoubt(tx) {
+			return false, nil
+		}
 		if pin, err = findPin(tx, request); pin != nil {
 			join(tx, pin, request.Owner)
 		} else if err == nil {
@@ -118,11 +120,7 @@ func (s service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Renew
 	for pins, first := request.Pins, true; first || len(pins) > 0; first = false {
 		some := pins[:min(batch, len(pins))]
 		pins = pins[len(some):]
-		var ended []string
-		err := s.n.member.Do(ctx, func(tx *quorum.Tx) error {
-			ended = s.n.renewPins(tx, some, request.HighWater, callerName(ctx))
-			return nil
-		})
+		ended, err := s.n.renewPins(ctx, some, request.HighWater)
 		if err != nil {
 			return nil, err
 		}
@@ -133,23 +131,30 @@ func (s service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Renew
 
 // renewPins also takes back the pins that the destination has lost: those that
 // it knows nothing of, and that are too recent to have ended and been forgotten.
-func (n *Node) renewPins(tx *quorum.Tx, pins []*pb.Pin, seen uint64, caller string) (ended []string) {
-	lost := false
-	for _, pin := range pins {
-		switch {
-		case getPin(tx, pin.Id) != nil:
-			renew(tx, pin.Id)
-		case hasEnded(tx, pin.Id, pin.Revision):
-			ended = append(ended, pin.Id)
-		default:
-			pin = proto.CloneOf(pin)
-			pin.Hold, pin.NextHold, pin.IdleSeconds = pin.Snapshot.Number, 0, 0 // where evacuation had got to is lost too
-			addPin(tx, pin, pin.Revision > getPin(tx, idOfName(tx, pin.Name)).GetRevision())
-			seen, lost = max(seen, pin.Snapshot.Number), true
-		}
+// That may end other pins, and a transaction doesn't see its own writes, so each takes
+// back one pin of a name, and the answer comes from one that takes back none.
+func (n *Node) renewPins(ctx context.Context, pins []*pb.Pin, seen uint64) (ended []string, err error) {
+	for lost := true; lost && err == nil; {
+		err = n.member.Do(ctx, func(tx *quorum.Tx) error {
+			ended, lost = nil, false
+			changed := map[string]bool{} // names
+			for _, pin := range pins {
+				switch {
+				case changed[pin.Name]:
+				case getPin(tx, pin.Id) != nil:
+					renew(tx, pin.Id)
+				case hasEnded(tx, pin.Id, pin.Revision):
+					ended = append(ended, pin.Id)
+				default:
+					takeBack(tx, pin)
+					seen, lost, changed[pin.Name] = max(seen, pin.Snapshot.Number), true, pin.Name != ""
+				}
+			}
+			n.witness(tx, seen, callerName(ctx), lost)
+			return nil
+		})
 	}
-	n.witness(tx, seen, caller, lost)
-	return ended
+	return ended, err
 }
 
 func (s service) Unpin(ctx context.Context, request *pb.UnpinRequest) (*pb.Empty, error) {

@@ -2,10 +2,13 @@ package control
 
 import (
 	"context"
+	"log/slog"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/quorum"
 	"farsnap/internal/wire/pb"
@@ -38,6 +41,47 @@ func unvouched(tx *quorum.Tx) bool {
 	}
 	heard := getInt(tx, heardKey)
 	return heard != 0 && heard != tx.Founded().UnixMicro()
+}
+
+// namesInDoubt reports that a name may belong to a lost pin which an agent is just
+// about to hand back. A destination that was wiped is not Fresh, but has heard so
+// from the source before it has a head. A node that rejoins the others later is Young too.
+func namesInDoubt(tx *quorum.Tx) bool {
+	return tx.Young() && time.Since(tx.Founded()) < time.Minute && (tx.Fresh() || getRestore(tx).UntilUptimeNanos != 0)
+}
+
+// takeBack adds a pin that the destination has lost. If another has its name, only
+// one tree stays under it. The older pin goes if it had ended before the newer was made.
+// Otherwise the newer was made only for want of it, and goes unless it has the same snapshot.
+func takeBack(tx *quorum.Tx, pin *pb.Pin) {
+	pin = proto.CloneOf(pin)
+	pin.Hold, pin.NextHold, pin.IdleSeconds = pin.Snapshot.Number, 0, 0 // where evacuation had got to is lost too
+	rival := getPin(tx, idOfName(tx, pin.Name))
+	if rival == nil {
+		addPin(tx, pin, true)
+		return
+	}
+	winner, loser := rival, pin
+	if pin.Revision < rival.Revision {
+		winner, loser = pin, rival
+	}
+	if succeeds(tx, loser, winner) {
+		winner, loser = loser, winner
+	} else if pin.Snapshot.Tree().Same(rival.Snapshot.Tree()) {
+		addPin(tx, pin, false)
+		return
+	}
+	slog.Warn("after a restore two pins have one name; ending one, so its views go stale", "name", pin.Name,
+		"kept_snapshot", winner.Snapshot.Number, "ended_snapshot", loser.Snapshot.Number, "ended_id", loser.Id)
+	if end(tx, loser, false); winner == pin {
+		addPin(tx, pin, true)
+	}
+}
+
+// succeeds reports whether newer started its name afresh after older, or a pin later still, had ended.
+func succeeds(tx *quorum.Tx, newer, older *pb.Pin) bool {
+	replaced := getEnded(tx, newer.Replaces)
+	return newer.Replaces != "" && (replaced == nil || replaced.Revision >= older.Revision)
 }
 
 // witness records what someone's memory shows of the destination: that snapshot

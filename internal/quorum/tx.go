@@ -130,10 +130,13 @@ func (tx *Tx) Revision() int64 { return tx.e.epoch + tx.revision }
 // Founded is when the cluster last started from its nodes' disks.
 func (tx *Tx) Founded() time.Time { return time.UnixMicro(tx.e.epoch) }
 
+// Young reports that this node has served only for a moment since the founding.
+func (tx *Tx) Young() bool { return !tx.e.settled.Load() }
+
 // Fresh reports that all nodes had stopped, and this one has served only for a
 // moment since. Their disks may all have been old, and nobody who knows better has
 // had time to say so.
-func (tx *Tx) Fresh() bool { return !tx.e.settled.Load() && tx.Roster().Refounded }
+func (tx *Tx) Fresh() bool { return tx.Young() && tx.Roster().Refounded }
 
 // Get decodes key's value into message and reports whether it exists. The commit
 // is conditional on the answer.
