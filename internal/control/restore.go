@@ -44,10 +44,13 @@ func unvouched(tx *quorum.Tx) bool {
 }
 
 // namesInDoubt reports that a name may belong to a lost pin which an agent is just
-// about to hand back. A destination that was wiped is not Fresh, but has heard so
-// from the source before it has a head. A node that rejoins the others later is Young too.
+// about to hand back. A state that no source has answered, as after a wipe, gets no
+// head before the source has shown the restore. A node that rejoins the others later is Young too.
 func namesInDoubt(tx *quorum.Tx) bool {
-	return tx.Young() && time.Since(tx.Founded()) < time.Minute && (tx.Fresh() || getRestore(tx).UntilUptimeNanos != 0)
+	if !tx.Young() || time.Since(tx.Founded()) > time.Minute {
+		return false
+	}
+	return getRestore(tx).UntilUptimeNanos != 0 || tx.Fresh() && getInt(tx, heardKey) != 0
 }
 
 // takeBack adds a pin that the destination has lost. If another has its name, only
