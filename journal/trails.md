@@ -121,8 +121,4 @@ one machine, probably makes this worse.
 The wrong guess was that 350 mounts with the same workers per store would predict 1,500. Calls grow with workers times stores.
 
 With neighbours the same storm took 48.8 s: a batch goes to 16 peers, and the stores answer the leader promptly. At 240
-mounts on 4 stores it was 35.0 s against 52.6. So neighbours measure better wherever it matters. They stay off by default only
-because root on one worker can then feed wrong bytes to 15 others. Checksums that the source signs would remove that.
-
-To try next, in this order: gather large files too, so that the leader never waits; have followers wait for batches that
-grow with the number of stores; let machines that are ahead start their own data, so that the link works during the shared phase.
+mounts on 4 stores it was 35.0 s against 52.6. [`relays.md`](relays.md) has what was changed because of this profile.
