@@ -27,12 +27,14 @@ func (s *Store) queueCopy(id block.ID) {
 	if r.site.GetCopies() <= 1 && len(r.holders(id, s.timing.copiesLost)) == 0 {
 		return
 	}
+	s.uncopied.Add(1)
 	select {
 	case s.copies <- id:
 	default:
 		for _, p := range r.holders(id, s.timing.copiesLost) {
 			p.owed.Store(true)
 		}
+		s.uncopied.Add(-1)
 	}
 }
 
@@ -60,6 +62,7 @@ func (s *Store) copyFresh(ctx context.Context) {
 				p.owed.Store(true)
 			}
 		}
+		s.uncopied.Add(-int64(len(ids)))
 	}
 }
 

@@ -31,6 +31,7 @@ func newFullRig(t *testing.T) (*rig, []block.ID) {
 		r.read("scan", files(100, 40_000))
 		r.settle()
 	}
+	r.awaitFreshCopies()
 	r.wan.Cut()
 	evicted := int64(-1)
 	r.eventually("eviction to end", func() bool {
@@ -41,6 +42,13 @@ func newFullRig(t *testing.T) (*rig, []block.ID) {
 	})
 	require.Positive(t, evicted)
 	return r, r.hydrated()
+}
+
+// awaitFreshCopies also waits for those under way, for which a full store evicts.
+func (r *rig) awaitFreshCopies() {
+	r.eventually("the fresh copies", func() bool {
+		return !slices.ContainsFunc(r.live(), func(n *node) bool { return n.uncopied.Load() > 0 })
+	})
 }
 
 func (r *rig) hydrated() []block.ID {
@@ -114,4 +122,19 @@ func TestAFullStoreMakesRoomForKeptBlocksFromAnother(t *testing.T) {
 	r.wan.Cut()
 	r.nodes[0].wipe()
 	r.awaitTwoCopies(ids)
+}
+
+// A retiring store goes by this count.
+func TestABlockIsUncopiedUntilItsCopyIsMade(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 2)
+	r.settle()
+	for _, id := range files(5, 40_000) {
+		r.read("job", []block.ID{id})
+		r.awaitFreshCopies()
+		for _, n := range r.nodes {
+			_, has := n.disk.Has(id)
+			assert.True(t, has)
+		}
+	}
 }

@@ -41,10 +41,10 @@ func (s *Store) land(f *flight, frame block.Frame, fromSource bool) {
 			return
 		}
 		s.hot.add(frame, disk.Use{Job: f.first.jobHash})
-		s.end(f, frame, fromSource, nil)
 		if fromSource {
 			s.queueCopy(f.id)
 		}
+		s.end(f, frame, fromSource, nil)
 	}
 	if needed {
 		s.disk.Put(frame, f.first.jobHash, priority, written)

@@ -109,7 +109,7 @@ func (s *Store) offerAll(ctx context.Context, r *roster) (failures error) {
 // finishRetiring tells the site that this store can go, if all has been handed over.
 func (s *Store) finishRetiring(ctx context.Context, r *roster) {
 	listed := slices.ContainsFunc(r.members, func(m member) bool { return m.peer == nil })
-	if !listed || len(r.behind(s.timing.copiesLost)) > 0 || len(s.copies) > 0 {
+	if !listed || s.uncopied.Load() > 0 || len(r.behind(s.timing.copiesLost)) > 0 {
 		return
 	}
 	s.setTrouble(ctx, "retire", "start or add a store that can take this one's data", s.leaveSite(ctx, r))

@@ -59,10 +59,11 @@ type Store struct {
 	// relay has frames of any owner's, which say nothing of this store's disk.
 	relay *relay.Relay
 
-	roster  atomic.Pointer[roster]
-	flights flights
-	copies  chan block.ID // fetched from the source, and not yet offered to others
-	reading atomic.Int64  // Read calls under way
+	roster   atomic.Pointer[roster]
+	flights  flights
+	copies   chan block.ID // fetched from the source, and not yet offered to others
+	uncopied atomic.Int64  // blocks in copies, or taken from it and still being sent
+	reading  atomic.Int64  // Read calls under way
 
 	counts   counts
 	troubles trouble.Log
