@@ -89,8 +89,79 @@ What is left is waking the reader's core at each reply, which the agent can't av
 
 - Finding a crowded core by the time that `sched_yield` takes failed both ways: interrupts ended the lingering on idle
   cores, and busy ones lost a tenth.
-- Lingering outside the runtime's poller is 10% faster still, since the poller's thread isn't woken. It needs one of the
-  two loops above.
+- Lingering outside the runtime's poller is 10% faster still, since the poller's thread isn't woken. That came later: see
+  "Idle cores".
+
+## A second look at the burst
+
+On separate machines, two thirds of a burst was the workers' CPU. The rig here was 24 new agents on 12 cores of the shared machine,
+with warm stores and a trail already laid. The host's speed changed by half between runs, so two variants always ran at once, with 12
+agents each. Two equal halves differed by up to 10%. The prototypes weren't committed.
+
+A file took 235 µs in a calm run, with 3.3 requests: 2.2 lookups and 1.05 reads.
+
+| Part | µs a file |
+|---|---|
+| The reader, nearly all of it in the kernel | 78 |
+| zstd | 38 |
+| Reading requests and writing replies, which wakes the reader | 31 |
+| Receiving and caching frames, with 11 for page faults | 25 |
+| The runtime's scheduler, with its context switches | 17 |
+| Lookups; the collector; go-fuse | 8; 5; 4 |
+
+| Tried | The agent's CPU against its partner's |
+|---|---|
+| `GOGC` at 200 | -11 and -9%, but the heap may be three times the caches |
+| 64 MiB of ballast (kept) | -12 and -9%. 9 collections in place of 36 |
+| 128 MiB | 4 and 7% more than with 64 |
+| No second worker unless a request waits | -8 and -4%. A job with many threads needs them |
+| One after four signs of parallel requests in eight (kept) | 0 and +1%, though about 250 workers start in place of 3,000 |
+| `GOMAXPROCS=1` | -16 and -12%, and -9% with the ballast. One agent must serve a whole machine, so it is no default |
+| `GOMAXPROCS=2` | -9%, and +2% with the ballast |
+| Raw `ppoll` for the poller, on separate cores | -1 and +4% |
+| Huge pages for the heap, on separate cores | +25 and +8% |
+
+Three more had one run each of `lab burst` with 32 mounts, where `ppoll` alone took 190 CPU-seconds in agents and readers:
+`sched_yield` before sleeping 209, a worker bound to its reader's core 205, and `SCHED_BATCH` 204.
+
+The profile had put the collector at 5 µs, so the ballast's gain was a surprise. Each collection also ages the pools of decoders
+and buffers and shrinks the stacks, which we take to be the rest. The first `ppoll` loop hung: it had no point at which the
+runtime could stop it.
+
+Both kept changes (44d6068, 432f690) against their parent, alternating on 16 cores of a quiet machine, with
+`lab burst --files 5M --workers 32 --mounts 32 --look-ahead --seed 7`:
+
+| | Before | After |
+|---|---|---|
+| Agents' CPU-seconds | 398, 236, 221, 196 and 210 | 221, 209, 186, 186 and 186 |
+| Job p99, s | 39.3, 26.4, 25.4, 22.1 and 23.5 | 26.5, 24.5, 22.2, 21.9 and 21.7 |
+
+The first run was the machine's first, and waited for its host. The other four pairs give 5 to 16% less CPU, and 1 to 12% less time.
+
+No request was removed. The kernel takes a file's pages only for an inode that it has, and makes inodes only for a lookup or a
+listing. A helper process could list each directory, and the agent then push the trail's files with NOTIFY_STORE. At 23 µs a
+request, less the unused inodes, we estimate a gain of a tenth. That wasn't worth an agent that can hang on a page lock.
+
+## Idle cores
+
+5,000 small files from the agent's cache, read by a C program, and `find` with `stat`, on idle cores of the shared machine.
+
+| Loop | Files/s | Entries/s |
+|---|---|---|
+| No lingering | 3,400 to 3,900 | 58,000 to 65,000 |
+| Lingering | 5,900 to 7,000 | 75,000 to 88,000 |
+| Lingering, with `ppoll` for the poller | 6,700 to 9,300 | 72,000 to 94,000 |
+| `ppoll`, with the worker on its reader's core under `SCHED_IDLE` | 8,600 to 9,200 | 90,000 to 100,000 |
+| Later, on a slower host: lingering | 4,900 to 5,700 | 61,000 to 73,000 |
+| The same with the poller's copy of the device closed meanwhile (kept) | 5,600 to 6,100 | 59,000 to 67,000 |
+
+`SCHED_IDLE` makes the kernel wake the reader on the same core, and is the only design that met the target: 10,600 files/s in
+`bench warm`. But the import took 4.2 s against 2.7, as the worker gets no time while its reader computes, and a job that spins
+would starve its own mount. Raw `ppoll` holds one of the runtime's processors while it waits, which stalls an agent that has few.
+
+On the quiet machine the kept loop moved no missed row beyond its range. Against 551bbf0, in three alternating runs, agent-warm
+reads were 5,500 to 7,400 files/s against 6,200 to 7,300, and `find` 55,000 to 64,000 entries/s against 53,000 to 59,000. Of
+`find`'s 15 µs an entry on the shared machine, 7 are its own and the kernel's, 2 the agent's, 1 the catalog's, and the rest wake-ups.
 
 ## The kernel's read-ahead
 

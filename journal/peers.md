@@ -27,3 +27,9 @@ All on a shared, loaded machine, where farsnap's own default import took 182 to 
 We had blamed the link's window for the large file. With 64 MiB in flight rclone gave 412 MB/s against 411, and SeaweedFS
 129 against 113. SeaweedFS's warm-up (23 s at best, against 12.9) and warm reads (480 files/s against 840) are unexplained.
 For those and the large file, the study's figures are the safer ones to compare with.
+
+## On a quiet machine
+
+The table in the manual was measured again at 432f690, and the load had hurt the peers more than farsnap. SeaweedFS's warm-up went
+from 23 to 43 s to 16 to 18, rsync's from 6.1 to 8.0 s to 4.7, and the seed by `btrfs send` from 22 to 52 s to 17. rclone's import,
+185 s, now agrees with the study's. SeaweedFS's warm-up, warm reads and large file, and rclone's large file, are still below it.
