@@ -11,23 +11,36 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/block"
+	"farsnap/internal/config"
 	"farsnap/internal/wire/pb"
+)
+
+// fill is the stores' size, and how much is read to fill them.
+type fill struct {
+	capacity      config.Size
+	shared, scans int
+}
+
+var (
+	smallStores = fill{8 << 20, 120, 4}
+	// Small stores may evict a block that has only just come.
+	roomyStores = fill{16 << 20, 300, 12}
 )
 
 // newFullRig has stores that have evicted for a while, and then lost the link. What
 // jobs have shared is by then on its owner alone. It returns all that is hydrated.
-func newFullRig(t *testing.T) (*rig, []block.ID) {
-	r := newRig(t, 0, 2, func(r *rig) { r.capacity, r.cache = 16<<20, 1 })
+func newFullRig(t *testing.T, f fill) (*rig, []block.ID) {
+	r := newRig(t, 0, 2, func(r *rig) { r.capacity, r.cache = f.capacity, 1 })
 	for range 3 {
 		n := r.plan()
 		n.useCrashableDisk()
 		n.start()
 	}
 	r.settle()
-	shared := files(300, 40_000)
+	shared := files(f.shared, 40_000)
 	r.read("a", shared)
 	r.read("b", shared)
-	for range 12 {
+	for range f.scans {
 		r.read("scan", files(100, 40_000))
 		r.settle()
 	}
@@ -78,7 +91,7 @@ func TestPowerLossCostsFullStoresNoBlock(t *testing.T) {
 	for name, restarted := range map[string]int{"one": 1, "all": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r, ids := newFullRig(t)
+			r, ids := newFullRig(t, smallStores)
 			for _, n := range r.nodes[:restarted] {
 				n.fs = n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
 				n.kill()
@@ -93,7 +106,7 @@ func TestPowerLossCostsFullStoresNoBlock(t *testing.T) {
 
 func TestALongAbsenceCostsFullStoresNoBlock(t *testing.T) {
 	t.Parallel()
-	r, ids := newFullRig(t)
+	r, ids := newFullRig(t, smallStores)
 	r.nodes[0].kill()
 	time.Sleep(2 * r.timing.copiesLost)
 	r.settle()
@@ -104,7 +117,7 @@ func TestALongAbsenceCostsFullStoresNoBlock(t *testing.T) {
 // Readers go to a store that isn't the owner while the stores come up one by one.
 func TestReadingThroughAnotherFullStoreCostsNoBlock(t *testing.T) {
 	t.Parallel()
-	r, ids := newFullRig(t)
+	r, ids := newFullRig(t, smallStores)
 	got, err := r.nodes[0].readFrom(r.ctx, waited, "job", ids)
 	require.NoError(t, err)
 	assert.Equal(t, len(ids), got)
@@ -113,7 +126,7 @@ func TestReadingThroughAnotherFullStoreCostsNoBlock(t *testing.T) {
 
 func TestAFullStoreMakesRoomForKeptBlocksFromAnother(t *testing.T) {
 	t.Parallel()
-	r, _ := newFullRig(t)
+	r, _ := newFullRig(t, roomyStores)
 	r.wan.Heal()
 	ids := files(100, 40_000)
 	r.read("job", ids)
