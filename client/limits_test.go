@@ -45,7 +45,10 @@ func TestTheLongestFileThatLinuxAllows(t *testing.T) {
 }
 
 func TestAViewOpensWhateverItsReadTimeout(t *testing.T) {
-	fsys, _ := up(t, 2000).open(client.Options{Subtree: "env", ReadTimeout: time.Nanosecond})
+	s := up(t, 2000)
+	fsys, _ := s.open(client.Options{Subtree: "env", ReadTimeout: time.Nanosecond})
+	// An answer that comes before a late timer counts, so there must be none.
+	require.NoError(t, s.Kill("catalog-0"))
 	_, err := fsys.ReadDir(".")
 	require.ErrorIs(t, err, client.ErrTimeout)
 }
