@@ -4,6 +4,8 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -25,10 +27,13 @@ const backlogStep = 4 << 20
 type Client struct {
 	dial    func() (*grpc.ClientConn, error)
 	conns   []*grpc.ClientConn // run's own
+	express *grpc.ClientConn   // the first of them, which lasts
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 	wake    chan struct{}
 	resized chan struct{}
+	// When the source was last heard, and when it last failed a ping.
+	heard, unheard atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	lanes   int
@@ -84,6 +89,7 @@ func Dial(id *wire.Identity, address string, stores int) (*Client, error) {
 		cancel()
 		return nil, err
 	}
+	c.express = c.conns[0]
 	c.SetStores(stores)
 	c.running.Go(func() { c.run(ctx) })
 	return c, nil

@@ -63,9 +63,9 @@ func (c *Client) session(ctx context.Context) error {
 		return err
 	}
 	calls, ctx := errgroup.WithContext(ctx)
-	id, first := rand.Uint64(), c.conns[0]
+	id := rand.Uint64()
 	calls.Go(func() error {
-		stream, err := pb.NewLinkClient(first).Ask(ctx)
+		stream, err := pb.NewLinkClient(c.express).Ask(ctx)
 		if err != nil {
 			return err
 		}
@@ -79,7 +79,7 @@ func (c *Client) session(ctx context.Context) error {
 		for lanes := 0; ; {
 			for ; lanes < len(c.conns); lanes++ {
 				conn := c.conns[lanes]
-				calls.Go(func() error { return c.receive(ctx, conn, &pb.LinkReceipt{Session: id, Express: conn == first}) })
+				calls.Go(func() error { return c.receive(ctx, conn, &pb.LinkReceipt{Session: id, Express: conn == c.express}) })
 			}
 			select {
 			case <-c.resized:
@@ -141,6 +141,7 @@ func (c *Client) receive(ctx context.Context, conn *grpc.ClientConn, join *pb.Li
 			return err
 		}
 		_ = stream.Send(&pb.LinkReceipt{})
+		c.heard.Store(new(time.Now()))
 		if err := c.deliver(parcel); err != nil {
 			return err
 		}

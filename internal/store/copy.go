@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"farsnap/internal/block"
 	"farsnap/internal/monitor"
 	"farsnap/internal/wire/pb"
@@ -57,8 +60,11 @@ func (s *Store) copyFresh(ctx context.Context) {
 				more = false
 			}
 		}
-		for p, share := range s.byHolder(s.roster.Load(), ids) {
-			if s.offer(ctx, p, share, false) != nil {
+		r := s.roster.Load()
+		// In an outage, what a full store would evict for them can't be fetched again.
+		ifRoom := func() bool { return !r.retiring && !s.link.Answers(ctx) }
+		for p, share := range s.byHolder(r, ids) {
+			if err := s.offer(ctx, p, share, ifRoom); err != nil && status.Code(err) != codes.ResourceExhausted {
 				p.owed.Store(true)
 			}
 		}
@@ -77,7 +83,7 @@ func (s *Store) byHolder(r *roster, ids []block.ID) map[*peer][]block.ID {
 }
 
 // offer sends a store those of the blocks that it lacks. pb.StoreFrames explains ifRoom.
-func (s *Store) offer(ctx context.Context, p *peer, ids []block.ID, ifRoom bool) error {
+func (s *Store) offer(ctx context.Context, p *peer, ids []block.ID, ifRoom func() bool) error {
 	ctx, cancel := p.whileUp(ctx)
 	defer cancel()
 	stream, err := p.client.Hydrate(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), HydratedOnly: true})
@@ -90,13 +96,14 @@ func (s *Store) offer(ctx context.Context, p *peer, ids []block.ID, ifRoom bool)
 	}
 	lacking, err := block.UnpackIDs(packed)
 	for len(lacking) > 0 && err == nil {
+		sparing := ifRoom()
 		started := time.Now()
 		var frames [][]byte
 		for size := 0; len(lacking) > 0 && size < putBytes; lacking = lacking[1:] {
 			frame := s.peek(lacking[0])
 			frames, size = append(frames, frame), size+len(frame)
 		}
-		_, err = p.client.Put(ctx, &pb.StoreFrames{Frames: slices.Concat(frames...), IfRoom: ifRoom})
+		_, err = p.client.Put(ctx, &pb.StoreFrames{Frames: slices.Concat(frames...), IfRoom: sparing})
 		if s.reading.Load() > 0 {
 			monitor.Sleep(ctx, restFactor*time.Since(started))
 		}

@@ -151,3 +151,19 @@ func TestABlockIsUncopiedUntilItsCopyIsMade(t *testing.T) {
 		}
 	}
 }
+
+func TestQueuedCopiesCostFullStoresNoBlockWhileTheLinkIsCut(t *testing.T) {
+	t.Parallel()
+	r, ids := newFullRig(t)
+	for _, n := range r.nodes {
+		for _, id := range ids {
+			if _, has := n.disk.Has(id); has {
+				n.queueCopy(id)
+			}
+		}
+	}
+	for _, n := range r.nodes {
+		r.eventually("the queue to drain", func() bool { return n.uncopied.Load() == 0 })
+	}
+	r.assertHydrated(ids)
+}

@@ -84,7 +84,7 @@ func (s *Store) offerAll(ctx context.Context, r *roster) (failures error) {
 			if runs[p] == 0 {
 				continue
 			}
-			if err := s.offer(ctx, p, share, !r.retiring); status.Code(err) == codes.ResourceExhausted {
+			if err := s.offer(ctx, p, share, func() bool { return !r.retiring }); status.Code(err) == codes.ResourceExhausted {
 				p.offered.Store(runs[p])
 				delete(runs, p)
 			} else if err != nil {
