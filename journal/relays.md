@@ -68,3 +68,12 @@ shared files. That needs a leader that is well ahead, which it isn't when 15 fol
 A signature by the source would change the frame on disk, and by the usual figures for Ed25519 cost a worker a second for 20,000 blocks. Instead a reader first asks
 a store's relay for the frames' SHA-256, in one call, and drops any frame from a neighbour that doesn't match. If a block was fetched twice and compressed
 differently, the digests differ and the reader simply goes to the stores. Workers' CPU with and without this check was 111 and 107 s a machine, one run each.
+
+## Large files and uneven stores
+
+Warm reads of one large file reached 58% of linear at 16 stores (324 MB/s from one, 3,008 from 16). Those reads go to the owners, and each
+owner gets an equal part. In the bursts on the same machines, the two slowest stores that we looked at were full at about 200 MB/s while a fast one sent
+400 to 500. Sixteen times 200 is what we got. An earlier set of machines gave 79 to 102% from 2 stores to 15, with the same read path.
+
+Reading round a slow store starts only at four times the median's wait, so it doesn't help here. Sending each stripe to the less busy of its two
+holders should, at the cost of holding hot blocks in both their caches. It wasn't built.

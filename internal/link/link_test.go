@@ -76,6 +76,20 @@ func TestFetchesSurviveCutsAndRestarts(t *testing.T) {
 	b.wait()
 }
 
+func TestAnIdleClientCanTellWhetherTheSourceAnswers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nearby)
+	c := r.store()
+	becomes := func(want bool) {
+		require.Eventually(t, func() bool { return c.Answers(t.Context()) == want }, time.Minute, 50*time.Millisecond)
+	}
+	becomes(true)
+	r.wan.Cut()
+	becomes(false)
+	r.wan.Heal()
+	becomes(true)
+}
+
 func TestConnectionsFollowTheSizeOfTheSite(t *testing.T) {
 	r := newRig(t, wan.Options{RTT: 4 * time.Millisecond, Rate: 40 << 20})
 	c := r.dial(r.wan.Addr(), 0)
