@@ -154,7 +154,7 @@ func TestABlockIsUncopiedUntilItsCopyIsMade(t *testing.T) {
 
 func TestQueuedCopiesCostFullStoresNoBlockWhileTheLinkIsCut(t *testing.T) {
 	t.Parallel()
-	r, ids := newFullRig(t)
+	r, ids := newFullRig(t, smallStores)
 	for _, n := range r.nodes {
 		for _, id := range ids {
 			if _, has := n.disk.Has(id); has {
