@@ -28,14 +28,15 @@ const (
 // sharing gives blocks to relays, and names the peers whose pace is compared.
 type sharing func(ids []block.ID) (shares map[*peer][]block.ID, among []*peer)
 
-// byRing gives each block to its first sound peer.
-func byRing(peers []*peer, ring place.Ring) sharing {
+// byRing gives each block to its first usable peer.
+func byRing(peers []*peer, ring place.Ring, usable func(*peer) bool) sharing {
 	return func(ids []block.ID) (map[*peer][]block.ID, []*peer) {
-		return split(ids, peers, ring, (*peer).sound), peers
+		return split(ids, peers, ring, usable), peers
 	}
 }
 
-func (p *peer) sound() bool { return !p.suspect.Load() && !p.slow() }
+func (p *peer) trusted() bool { return !p.suspect.Load() }
+func (p *peer) sound() bool   { return p.trusted() && !p.slow() }
 
 // askRelays reads popular blocks through stores, and returns those that are left for
 // their owners.
@@ -85,7 +86,7 @@ func (c call) relay(ctx context.Context, owed *debt, ids []block.ID, spares int,
 		for chunk := range slices.Chunk(ids, pb.MaxCallBlocks) {
 			one := c
 			one.to, one.among, one.withFrames, one.hydratedOnly = p, among, true, true
-			if !one.try(ctx, owed, chunk, true) {
+			if !one.try(ctx, owed, chunk, !c.patient) {
 				if spares > 0 && ctx.Err() == nil {
 					c.relay(ctx, owed, owed.among(ids), spares-1, share)
 				}
