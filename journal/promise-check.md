@@ -153,7 +153,7 @@ loses its record in just that way. Without a lab, such pins are now judged by th
 
 ## On separate machines
 
-The machines and the last run's figures are in [the manual](../docs/promises.md#on-separate-machines). The judge can't see
+These two runs had eight virtual machines and three stores of 6 GiB; [the manual](../docs/promises.md#on-separate-machines) has a later one. The judge can't see
 the daemons there, so a scratch build polled the source and the nodes as the lab does, and judged the records again by the lab's
 stricter rules for named pins. They passed those too. A view that failed to open had gone unnoticed outside the lab; the
 library's are now judged.
@@ -199,3 +199,38 @@ One of those faults was a bug. **No hold moved for two minutes under a budget**:
 the search then failed for every pin. The round's trees now stay until it ends.
 
 The blackout no longer excuses a loss by eviction after the restart; see [full-stores.md](full-stores.md).
+
+## Under a burst, with full stores
+
+The promises were listed afresh from the brief and the manual, and then compared with the checks. Every one had a check or a test, but two
+combinations had neither. The lab's clients walk at random on three stores, so they hardly use trails or relays. And its blackout gives the stores room
+and rereads whole answers, so it never meets a file that is partly hydrated because of eviction.
+
+A scratch build, which isn't kept, added two things. **Followers** are recorded clients that read the shared set in its one order, in a wave every 10 s.
+Three lab checks with them, on 100,000 files and 6 to 8 stores, one with neighbours, passed: 419 faults and 2.5 million calls. Each made about 32,000 calls
+to relays, of which 1 to 2% failed or were given up. **A census** lists a pin's blocks on every store's disk, two or three times a second until the power goes.
+After the restart it lists them again, and reads each through a view with the link cut. That tells three things apart that had looked the same:
+evicted before, lost, and on a disk but unreadable. It found three faults, none of which gave a wrong byte.
+
+| Fault | Seen | After the mend |
+|---|---|---|
+| Reading round a slow store waited for the whole batch to be hydrated. Read-ahead mixes hydrated and cold blocks, so with the link cut a reader waited for ever for a block that its owner had | 4, 4 and 26 of about 9,300 blocks timed out, in three blackouts. A goroutine dump had 107 guesses in the detour | None of 22,161 (19daff3) |
+| A store asked its peers only for blocks that had a place in a window, and cold blocks never leave it while the link is cut | With 600 readers blocked, 72 of 72 blocks that only the second holder had didn't come in 12 s; without them, 0 of 71. On separate machines up to a third of all blocks were such | 0 of 187 (ab9033e) |
+| Queued second copies went on evicting only copies after the link was cut | For over 15 s, and 60,750 distinct blocks became 54,767 | Eviction ends within 2 s of the cut (fb1dd3d) |
+
+The first run on separate machines, at 2d6be9a, showed the third. It passed the judge with 6.6 million calls, and its stall with a dead node was 4.2 s.
+In three of its four blackouts the stores were still evicting when the power went, so the 28, 668 and 1,901 blocks that were gone prove nothing either way. The fourth waited
+75 s after the cut, and lost none of 45,053. The whole run was repeated at fb1dd3d with a new seed. Only a census taken after eviction has ended can show that a restart loses nothing.
+
+The census reads one block at a time. With a full window, a block that only a third or later store has is still not asked for, going by the code. At most 28 of 52,746 were such.
+
+## The long runs at 2d6be9a and fb1dd3d
+
+Hard links kept the records of the seven passing runs, so each longest call could be laid beside the faults. All are in the manual. The 50 s call is
+the case that had only been inferred before: two long rounds in a row.
+
+A `stat` can wait long with no fault that concerns it. In seed 9712 eight took 13 to 25 s, all under a pin that another client had just ended, and all gave `ESTALE`. The likely cause is that
+the tree had been reclaimed, and a view learns that its pin is over only at its next renewal, every 15 s there and 30 s by default. The 28 s `stat` of seed 9811 also began as its pin ended.
+
+In seed 9701 a pin wasn't evacuated in two minutes, at a load average of 280, with no warning in any log. A round ends only when all of its pins are done, and other clients' pins were on the whole tree,
+so it may just have been slow. That wasn't shown.
