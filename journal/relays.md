@@ -29,6 +29,13 @@ calls of their own and began 900 gathers. Look-ahead took 6.7 s beside that nois
 - A follower that used up its hints and read one file alone counted the trail as wrong, and stayed away for 16 files. So in the cold
   phase few were waiting, the leader's waits counted for little, and look-ahead of the whole set began after 1.1 to 1.5 s. It now begins after 0.7 s.
 
+## On one quiet machine
+
+With 300 library clients and three stores on 32 cores, the change made no difference that three runs can show. `lab burst --files 50M --workers 300 --look-ahead`
+gave a p99 of 67.8, 34.3 and 36.6 s at 551bbf0, before relays, and 39.6, 32.9 and 34.0 s at 2d6be9a, in turn. The first round was disturbed:
+the virtual cores waited 193 s for the host's during the 67.8 s run, and 1 s during each of that commit's other two. In the last two rounds the clients
+took 713 and 779 CPU-seconds before, and 712 and 725 after. They are short of CPU either way, and a batch had only three stores to call.
+
 ## On separate machines
 
 110 mounts on seven machines, five two-core stores, 512 MiB caches, in builds that log each wait. One run each.
