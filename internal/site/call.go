@@ -59,7 +59,6 @@ type call struct {
 	withFrames   bool
 	hydratedOnly bool
 	relayed      bool
-	patient      bool // it stays with a relay that turns out to be slow
 	// collects, if set, gets the frames' digests in their place.
 	collects *digests
 	// demands, if set, is all that the peer is believed about.

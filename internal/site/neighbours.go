@@ -58,9 +58,9 @@ func (e *errand) askNeighbours(ctx context.Context, ids []block.ID) []block.ID {
 	if len(group.peers) == 0 {
 		return ids
 	}
-	popular, vouchers := ids, sharing(l.leastBusy)
+	// A reader that gave up on slow stores' digests would ask them for the frames.
+	popular, vouchers := ids, l.leastBusy((*peer).trusted)
 	if !e.ask.Popular {
-		// A reader that gave up on slow stores' digests would ask them for the frames.
 		vouchers, popular = byRing(l.stores, l.ring, (*peer).trusted), slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool {
 			said, _ := e.site.popular.Peek(id.Stub.Ino)
 			return time.Since(said) > popularFor
@@ -70,7 +70,7 @@ func (e *errand) askNeighbours(ctx context.Context, ids []block.ID) []block.ID {
 		return ids
 	}
 	owed, vouched := newDebt(ids), &digests{set: make(map[block.Digest]bool, len(popular))}
-	call{errand: e, relayed: true, patient: !e.ask.Popular, collects: vouched}.relay(ctx, owed, popular, spareRelays, vouchers)
+	call{errand: e, relayed: true, collects: vouched}.relay(ctx, owed, popular, spareRelays, vouchers)
 	if len(vouched.set) > 0 {
 		call{errand: e, relayed: e.ask.Popular, demands: vouched}.relay(ctx, owed, popular, spareRelays, byRing(group.peers, group.ring, (*peer).sound))
 	}

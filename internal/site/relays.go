@@ -52,7 +52,7 @@ func (e *errand) askRelays(ctx context.Context, ids []block.ID) []block.ID {
 		piece, ids = block.Cut(ids, pieceBytes)
 		pieces.Go(func() {
 			defer e.site.pieces.Release(1)
-			call{errand: e, relayed: true}.relay(ctx, owed, piece, spareRelays, l.leastBusy)
+			call{errand: e, relayed: true}.relay(ctx, owed, piece, spareRelays, l.leastBusy((*peer).sound))
 		})
 	}
 	pieces.Wait()
@@ -60,20 +60,22 @@ func (e *errand) askRelays(ctx context.Context, ids []block.ID) []block.ID {
 }
 
 // leastBusy gives all to one of this process's relays.
-func (l *layout) leastBusy(ids []block.ID) (map[*peer][]block.ID, []*peer) {
-	var relays []*peer
-	for _, p := range l.shuffled {
-		if len(relays) < relayStores && p.sound() {
-			relays = append(relays, p)
+func (l *layout) leastBusy(usable func(*peer) bool) sharing {
+	return func(ids []block.ID) (map[*peer][]block.ID, []*peer) {
+		var relays []*peer
+		for _, p := range l.shuffled {
+			if len(relays) < relayStores && usable(p) {
+				relays = append(relays, p)
+			}
 		}
+		if len(relays) == 0 {
+			return nil, nil
+		}
+		p := slices.MinFunc(relays, func(a, b *peer) int {
+			return cmp.Or(cmp.Compare(a.relaying.Load(), b.relaying.Load()), cmp.Compare(a.wait.Load(), b.wait.Load()))
+		})
+		return map[*peer][]block.ID{p: ids}, relays
 	}
-	if len(relays) == 0 {
-		return nil, nil
-	}
-	p := slices.MinFunc(relays, func(a, b *peer) int {
-		return cmp.Or(cmp.Compare(a.relaying.Load(), b.relaying.Load()), cmp.Compare(a.wait.Load(), b.wait.Load()))
-	})
-	return map[*peer][]block.ID{p: ids}, relays
 }
 
 // relay makes calls like c to each block's relay, and to so many more if that one fails or is slow.
@@ -86,7 +88,7 @@ func (c call) relay(ctx context.Context, owed *debt, ids []block.ID, spares int,
 		for chunk := range slices.Chunk(ids, pb.MaxCallBlocks) {
 			one := c
 			one.to, one.among, one.withFrames, one.hydratedOnly = p, among, true, true
-			if !one.try(ctx, owed, chunk, !c.patient) {
+			if !one.try(ctx, owed, chunk, c.collects == nil) {
 				if spares > 0 && ctx.Err() == nil {
 					c.relay(ctx, owed, owed.among(ids), spares-1, share)
 				}
