@@ -66,3 +66,7 @@ asked for the same files in the same order, so one budget's worth was under way 
 The runs were in turn on one source, whose folds slowed from 7 to 12 s from the first run to the last. That hides what giving way costs the
 diff; in two earlier pairs it was applied 0.6 and 1.0 s later. It lasts 3 s at most, so that streams can't starve a diff.
 The first view still goes smallest first, so a lone job is as before. A job's time until ready wasn't measured.
+
+With this pause, a diff beside 300 clients on one machine took 3.2 times its time alone, against a target of 2 that was just met before. It took 9.5 to 10.7 s
+where it had taken 8.1 to 9.1, and alone it took 3.2 s on a quieter host where it had taken 4.2. The clients fill every core then, so the diff gets only its share of them.
+The pause stays, since it serves the main job.

@@ -76,6 +76,21 @@ A signature by the source would change the frame on disk, and by the usual figur
 a store's relay for the frames' SHA-256, in one call, and drops any frame from a neighbour that doesn't match. If a block was fetched twice and compressed
 differently, the digests differ and the reader simply goes to the stores. Workers' CPU with and without this check was 111 and 107 s a machine, one run each.
 
+The first version treated the call for digests like any relay's, and left a store that seemed slow. On two stores capped at 16 MB/s, readers then had no
+digests, asked those stores for the frames, and made them slower still. It showed only when the fan-out benchmark was run again for the manual.
+
+| Neighbours, seconds | Believed, on another machine | Leaving a slow store | Waiting for it |
+|---|---|---|---|
+| A checkpoint, 23 workers a store | 21.7 | 48.6 | 19.6 |
+| The same, 92 | 45.3 | 205 | 55.2 |
+| Small files, 92 | 15.9 | 51.3 | 14.8 |
+
+## What relays cost
+
+With only two stores they spare few calls, and each block makes one more hop. In that benchmark, small files from the stores alone took 36.9 s at 23 workers a
+store and 165 s at 92, against 31.5 and 148 before relays, on another machine. With one of eight stores at a tenth of the rate, cold reads took 16.3 s against 31.6,
+and warm ones 14.4 against 11.4. These are single runs.
+
 ## Large files and uneven stores
 
 Warm reads of one large file reached 58% of linear at 16 stores (324 MB/s from one, 3,008 from 16). Those reads go to the owners, and each
