@@ -88,14 +88,7 @@ func losePowerAtEveryStep(t *testing.T, options catalog.Options) {
 		for _, state := range crash.promised {
 			require.True(t, c.Has(state.Snapshot.Version()), "step %d lost snapshot %d", i, state.Snapshot.Number)
 		}
-		mode := catalog.Full
-		for _, state := range s {
-			if c.Has(state.Snapshot.Version()) {
-				state.Check(t, c)
-				model.Restore(state)
-				mode = catalog.Changes
-			}
-		}
+		mode := model.Resume(t, c, s)
 		// Work goes on, and nothing of the interrupted work shows or stays.
 		model.Mutate(3)
 		model.Fold(t, c, mode).Check(t, c)

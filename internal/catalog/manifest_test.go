@@ -101,14 +101,7 @@ func TestADamagedLaterManifestShowsOnlyWholeSnapshots(t *testing.T) {
 			flipBit(t, damaged, slices.Max(manifests(t, damaged)), random)
 			c, err := catalog.OpenOrEmpty("catalog", catalog.Options{FS: damaged, CacheSize: 1 << 20})
 			require.NoError(t, err)
-			next := catalog.Full
-			for _, s := range states {
-				if c.Has(s.Snapshot.Version()) {
-					s.Check(t, c)
-					model.Restore(s)
-					next = catalog.Changes
-				}
-			}
+			next := model.Resume(t, c, states)
 			model.Mutate(30)
 			model.Fold(t, c, next).Check(t, c)
 			require.NoError(t, c.Close())

@@ -97,7 +97,7 @@ func (e *errand) route(ctx context.Context, ids []block.ID, again func(left []bl
 		e.fail(err)
 		return
 	}
-	each(split(ids, l.stores, l.ring, func(p *peer) bool { return !p.suspect.Load() }), func(p *peer, ids []block.ID) {
+	each(split(ids, l.stores, l.ring, (*peer).trusted), func(p *peer, ids []block.ID) {
 		if p == nil {
 			monitor.Sleep(ctx, retryPause)
 			again(ids)
@@ -160,7 +160,7 @@ func (e *errand) collect(ctx context.Context, l *layout, owner *peer, owed *debt
 // once for all readers, and is still the only one to use the link. An error is the
 // owner's. A second holder that is slow too is used only in a race with the owner.
 func (e *errand) detour(ctx context.Context, l *layout, owner *peer, owed *debt, racing bool) error {
-	shares := split(owed.left(), l.stores, l.ring, func(p *peer) bool { return p != owner && !p.suspect.Load() })
+	shares := split(owed.left(), l.stores, l.ring, func(p *peer) bool { return p != owner && p.trusted() })
 	maps.DeleteFunc(shares, func(p *peer, _ []block.ID) bool { return p == nil || p.slow() && !racing })
 	read := func(hydratedOnly bool) {
 		each(shares, func(p *peer, ids []block.ID) {

@@ -17,11 +17,14 @@ const gathersOut = 2
 // gatherRoom is the part of the cache that a gather may fill.
 func (v *View) gatherRoom() int64 { return v.host.blocks.capacity / 8 * 7 }
 
+// gatheredEnough reports that so little room is left that a walk would be for next to nothing.
+func (v *View) gatheredEnough() bool { return v.host.blocks.unreadBytes() > v.gatherRoom()/8*7 }
+
 func (v *View) considerGathering(around []*region, gain int64) {
 	warm := func(r *region) *tally { return &r.warm }
 	price := func(r *region) int64 { return min(r.cost(smallFile, smallFile), 4*v.gatherRoom()) }
-	if v.host.blocks.unreadBytes() > v.gatherRoom()/8*7 {
-		return // A walk of the region would be for next to nothing.
+	if v.gatheredEnough() {
+		return
 	}
 	if r := v.choose(around, warm, gain, price); r != nil {
 		for _, inner := range around {
@@ -40,7 +43,7 @@ func (v *View) considerLarge(around []*region, gain int64) {
 	price := func(r *region) int64 {
 		return min(r.cost(longest, longest)-r.cost(smallFile, smallFile), 4*v.gatherRoom())
 	}
-	if v.host.blocks.unreadBytes() > v.gatherRoom()/8*7 {
+	if v.gatheredEnough() {
 		return
 	}
 	if r := v.choose(around, large, gain, price); r != nil {

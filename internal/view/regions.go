@@ -14,8 +14,8 @@ import (
 // applies twice. Waits for the source lead to look-ahead, if that is on. Waits for
 // a store lead to gathering the subtree's small files that are already hydrated.
 const (
-	// smallFile is the longest file that is gathered, or that a trail waits for.
-	// Read-ahead serves longer ones.
+	// smallFile is the longest file that a trail waits for, or that a view without
+	// followers gathers. Read-ahead serves longer ones.
 	smallFile = 1 << 20
 	// minMisses is how many files of a region must have been waited for.
 	minMisses = 3

@@ -45,6 +45,20 @@ func (m *Model) Restore(s *State) {
 	clear(m.touched)
 }
 
+// Resume checks each of the states that c still has, and goes back to the last of them.
+// It returns how the next snapshot must be folded.
+func (m *Model) Resume(t require.TestingT, c *catalog.Catalog, states []*State) catalog.Mode {
+	mode := catalog.Full
+	for _, s := range states {
+		if c.Has(s.Snapshot.Version()) {
+			s.Check(t, c)
+			m.Restore(s)
+			mode = catalog.Changes
+		}
+	}
+	return mode
+}
+
 // Fill adds a directory of n regular files to the root, and returns it.
 func (m *Model) Fill(name string, n int) tree.Ino {
 	dir := slices.Max(m.inodes()) + 1
