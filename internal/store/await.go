@@ -46,7 +46,7 @@ func (c *call) await(ctx context.Context) error {
 			return status.FromContextError(ctx.Err()).Err()
 		case <-beat.C:
 			if due = true; c.withFrames && time.Since(moved) >= rest {
-				if err := c.borrow(ctx); err != nil {
+				if err := c.borrow(ctx, rest > stall); err != nil {
 					return err
 				}
 				moved, rest = time.Now(), min(2*rest, maxBorrowRest*stall)

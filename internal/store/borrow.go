@@ -21,15 +21,20 @@ const (
 
 // borrow passes on what other stores have of the blocks that wait for room in a window.
 // With the link down the window never drains, and only a flight would ask them. It takes
-// no room itself, since it holds one reply at a time and writes nothing.
-func (c *call) borrow(ctx context.Context) error {
+// no room itself, since it holds one reply at a time and writes nothing. A call that has
+// stalled before asks everywhere; brief stalls are too common on a busy link for that.
+func (c *call) borrow(ctx context.Context, everywhere bool) error {
 	if len(c.cold[0])+len(c.cold[1]) == 0 {
 		return nil
 	}
 	r, asks, wanted := c.s.roster.Load(), map[*peer][]block.ID{}, map[block.ID]bool{}
+	choose := r.likely
+	if everywhere {
+		choose = r.anywhere()
+	}
 	for _, id := range slices.Concat(c.cold[:]...) {
 		wanted[id] = true
-		for _, p := range r.likely(id) {
+		for _, p := range choose(id) {
 			asks[p] = append(asks[p], id)
 		}
 	}

@@ -97,6 +97,12 @@ func (r *roster) likely(id block.ID) (peers []*peer) {
 	return peers
 }
 
+// anywhere stands in for likely when every other store is to be asked.
+func (r *roster) anywhere() func(block.ID) []*peer {
+	others := r.others()
+	return func(block.ID) []*peer { return others }
+}
+
 // holders returns the other stores that should have a block.
 func (r *roster) holders(id block.ID, lostAfter time.Duration) (peers []*peer) {
 	copies := max(r.site.GetCopies(), 1)

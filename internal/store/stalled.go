@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"farsnap/internal/block"
 	"farsnap/internal/link"
 	"farsnap/internal/wire/pb"
 )
@@ -65,8 +64,7 @@ func (fs *flights) take(stall time.Duration) (due []*flight) {
 
 func (s *Store) askAll(flights []*flight) {
 	r := s.roster.Load()
-	others := r.others()
-	silent := s.ask(flights, func(block.ID) []*peer { return others }, false)
+	silent := s.ask(flights, r.anywhere(), false)
 	for _, f := range flights {
 		s.flights.mu.Lock()
 		f.asking, f.unsure = false, f.unsure && len(silent[f]) > 0
