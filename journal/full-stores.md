@@ -27,3 +27,21 @@ Only the last was built.
 | Evict only for data from the source, its first copy, evacuated data and a retiring store's | Chosen. A full store refuses repair, and passes other stores' blocks on without keeping them |
 
 So full stores don't regain second copies of old data. A store that is down for over 10 s still has its evacuated data copied again, which may evict: that data can't be fetched again, and the rest can.
+
+## Retiring into full stores
+
+That exception for a retiring store was too wide. It made the others evict for every block that they lacked, though most of those were
+on the other holder too, so only copies went to make second ones. Now a first pass finds the blocks that no live holder has, and only
+those may evict, on one store. The usual pass follows, and stops at a full store. It costs one more walk of the retiring store's index.
+
+One of three full stores of 16 MiB retired with the link cut. Three runs each, on a shared machine.
+
+| Blocks that the site lost | Evicting for all | Evicting for only copies |
+|---|---|---|
+| Of 728 to 764 | 199, 200 and 190 | 116, 103 and 124 |
+| Of about 620, when the retiring store had no only copy | 108, 99 and 97 | 0, 0 and 0 |
+
+The rest could be saved by evicting second copies first, here and for evacuated data. That wasn't built. A store doesn't know which of its
+blocks another still has, and frees whole segments in which both kinds are mixed. It would have to ask about every block of a segment and
+write the only copies again, with the cycle in the table above to guard against. What goes now is the oldest unprotected data, which the
+next cold reads would have evicted.

@@ -63,7 +63,7 @@ func (s *Store) copyFresh(ctx context.Context) {
 		r := s.roster.Load()
 		// In an outage, what a full store would evict for them can't be fetched again.
 		ifRoom := func() bool { return !r.retiring && !s.link.Answers(ctx) }
-		for p, share := range s.byHolder(r, ids) {
+		for p, share := range r.byHolder(ids, s.timing.copiesLost) {
 			if err := s.offer(ctx, p, share, ifRoom); err != nil && status.Code(err) != codes.ResourceExhausted {
 				p.owed.Store(true)
 			}
@@ -72,10 +72,10 @@ func (s *Store) copyFresh(ctx context.Context) {
 	}
 }
 
-func (s *Store) byHolder(r *roster, ids []block.ID) map[*peer][]block.ID {
+func (r *roster) byHolder(ids []block.ID, lostAfter time.Duration) map[*peer][]block.ID {
 	shares := map[*peer][]block.ID{}
 	for _, id := range ids {
-		for _, p := range r.holders(id, s.timing.copiesLost) {
+		for _, p := range r.holders(id, lostAfter) {
 			shares[p] = append(shares[p], id)
 		}
 	}
@@ -84,17 +84,31 @@ func (s *Store) byHolder(r *roster, ids []block.ID) map[*peer][]block.ID {
 
 // offer sends a store those of the blocks that it lacks. pb.StoreFrames explains ifRoom.
 func (s *Store) offer(ctx context.Context, p *peer, ids []block.ID, ifRoom func() bool) error {
+	lacking, err := p.lacks(ctx, ids)
+	if err != nil {
+		return err
+	}
+	return s.give(ctx, p, lacking, ifRoom)
+}
+
+// lacks returns those of the blocks that aren't on the store's disk.
+func (p *peer) lacks(ctx context.Context, ids []block.ID) ([]block.ID, error) {
 	ctx, cancel := p.whileUp(ctx)
 	defer cancel()
 	stream, err := p.client.Hydrate(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), HydratedOnly: true})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var packed []byte
 	if err := receive(stream, func(r *pb.BlockReply) error { packed = append(packed, r.Missing...); return nil }); err != nil {
-		return err
+		return nil, err
 	}
-	lacking, err := block.UnpackIDs(packed)
+	return block.UnpackIDs(packed)
+}
+
+func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, ifRoom func() bool) (err error) {
+	ctx, cancel := p.whileUp(ctx)
+	defer cancel()
 	for len(lacking) > 0 && err == nil {
 		sparing := ifRoom()
 		started := time.Now()

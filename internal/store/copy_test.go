@@ -3,12 +3,19 @@ package store
 import (
 	"context"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/block"
+	"farsnap/internal/store/disk"
 	"farsnap/internal/wire/pb"
 )
 
@@ -56,6 +63,14 @@ func TestNewOwnersAskEarlierOnes(t *testing.T) {
 	assert.EqualValues(t, len(ids), r.reads.Load())
 }
 
+// retire returns once the store has left the site.
+func (n *node) retire() {
+	r := n.r
+	_, err := r.worker.Control().Retire(r.ctx, &pb.RetireRequest{Name: n.name})
+	require.NoError(r, err)
+	r.eventually("it to leave", func() bool { return len(r.control.Site().GetStores()) == len(r.nodes)-1 })
+}
+
 func TestRetiringHandsOverAndLeaves(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, 1)
@@ -63,9 +78,7 @@ func TestRetiringHandsOverAndLeaves(t *testing.T) {
 	r.read("job", cached)
 	require.NoError(t, Keep(r.ctx, r.worker, []string{r.pin()}, kept))
 	r.wan.Cut()
-	_, err := r.worker.Control().Retire(r.ctx, &pb.RetireRequest{Name: r.nodes[0].name})
-	require.NoError(t, err)
-	r.eventually("it to leave", func() bool { return len(r.control.Site().GetStores()) == 2 })
+	r.nodes[0].retire()
 	r.settle()
 	assert.Len(t, r.control.Site().GetStores(), 2, "it doesn't enrol again")
 	r.nodes[0].wipe()
@@ -96,14 +109,9 @@ func TestRepairDoesNotFightEviction(t *testing.T) {
 	assert.Less(t, moved, int64(3*32<<20))
 }
 
-func TestAWindowFullOfColdBlocksHidesNoSecondCopy(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2, 2)
-	n, ids := r.nodes[0], files(2, 4<<20)
-	r.read("job", ids)
-	r.awaitTwoCopies(ids)
-	r.settle()
-	n.disk.Remove(ids)
+// mustServeBehindAFullWindow cuts the link, and has the same job fill n's window first.
+func (n *node) mustServeBehindAFullWindow(t *testing.T, ids []block.ID) {
+	r := n.r
 	r.wan.Cut()
 	defer r.background(func(ctx context.Context) { _, _ = n.readFrom(ctx, waited, "job", files(1, 2*windowBytes)) })()
 	r.eventually("a full window", func() bool {
@@ -116,4 +124,94 @@ func TestAWindowFullOfColdBlocksHidesNoSecondCopy(t *testing.T) {
 	got, err := n.readFrom(ctx, waited, "job", ids)
 	require.NoError(t, err)
 	assert.Equal(t, len(ids), got)
+}
+
+func TestAWindowFullOfColdBlocksHidesNoSecondCopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 2)
+	n, ids := r.nodes[0], files(2, 4<<20)
+	r.read("job", ids)
+	r.awaitTwoCopies(ids)
+	r.settle()
+	n.disk.Remove(ids)
+	n.mustServeBehindAFullWindow(t, ids)
+}
+
+// ordered returns those of ids whose order begins with the given stores.
+func (r *rig) ordered(ids []block.ID, first ...*node) []block.ID {
+	roster := r.nodes[0].roster.Load()
+	ids = slices.DeleteFunc(ids, func(id block.ID) bool {
+		return !slices.EqualFunc(roster.ring.Order(id)[:len(first)], first, func(i int, n *node) bool { return roster.site.Stores[i].Name == n.name })
+	})
+	require.NotEmpty(r, ids)
+	return ids
+}
+
+// plant puts blocks on one store's disk, and tells no other.
+func (n *node) plant(ids []block.ID) {
+	for _, id := range ids {
+		written := make(chan error, 1)
+		n.disk.Put(block.Seal(nil, id, contents(id), block.Plain), 0, disk.Bulk, func(err error) { written <- err })
+		require.NoError(n.r, <-written)
+	}
+}
+
+func TestAWindowFullOfColdBlocksHidesNoStrayCopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 2)
+	ids := r.ordered(files(200, 100<<10), r.nodes[0], r.nodes[1])
+	r.eventually("the third store to be an unlikely one", func() bool { return len(r.nodes[0].roster.Load().likely(ids[0])) == 1 })
+	r.nodes[2].plant(ids)
+	r.nodes[0].mustServeBehindAFullWindow(t, ids)
+}
+
+func TestAStoreIsRepairingWhileACopyIsUnderWay(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 2)
+	owner, second := r.nodes[0], r.plan()
+	var stalling atomic.Bool
+	stalled, resume := make(chan struct{}), make(chan struct{})
+	reached := sync.OnceFunc(func() { close(stalled) })
+	second.fs = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if stalling.Load() && strings.HasSuffix(op.Path, ".seg") {
+			reached()
+			<-resume
+		}
+		return nil
+	}))
+	second.start()
+	r.settle()
+	ids := r.ordered(files(50, 100), owner)[:1]
+	stalling.Store(true)
+	r.read("job", ids)
+	<-stalled
+	assert.True(t, owner.Report().Repairing)
+	close(resume)
+	r.settle()
+	assert.Equal(t, 2, r.copiesOf(ids))
+}
+
+func TestAStoreIsRepairingAsSoonAsItKnowsOfALoss(t *testing.T) {
+	t.Parallel()
+	for name, copies := range map[string]int{"second copies": 2, "evacuated": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 3, copies, func(r *rig) {
+				r.timing.tick, r.timing.keptLost, r.timing.copiesLost = time.Second/2, time.Hour, time.Hour
+			})
+			ids := files(100, 100)
+			if r.read("job", ids); copies == 1 {
+				r.evacuate(ids, r.pin())
+			}
+			r.awaitTwoCopies(ids)
+			r.settle()
+			r.nodes[0].wipe()
+			_, err := r.worker.Control().Retire(r.ctx, &pb.RetireRequest{Name: r.nodes[0].name, Gone: true})
+			require.NoError(t, err)
+			r.eventually("the stores to know, and to report no repairs", func() bool {
+				return !slices.ContainsFunc(r.live(), func(n *node) bool { return len(n.roster.Load().members) > 2 || n.Report().Repairing })
+			})
+			assert.Equal(t, 2, r.copiesOf(ids))
+		})
+	}
 }

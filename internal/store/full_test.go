@@ -44,7 +44,6 @@ func newFullRig(t *testing.T, f fill) (*rig, []block.ID) {
 		r.read("scan", files(100, 40_000))
 		r.settle()
 	}
-	r.awaitFreshCopies()
 	r.wan.Cut()
 	evicted := int64(-1)
 	r.eventually("eviction to end", func() bool {
@@ -55,13 +54,6 @@ func newFullRig(t *testing.T, f fill) (*rig, []block.ID) {
 	})
 	require.Positive(t, evicted)
 	return r, r.hydrated()
-}
-
-// awaitFreshCopies also waits for those under way, for which a full store evicts.
-func (r *rig) awaitFreshCopies() {
-	r.eventually("the fresh copies", func() bool {
-		return !slices.ContainsFunc(r.live(), func(n *node) bool { return n.uncopied.Load() > 0 })
-	})
 }
 
 func (r *rig) hydrated() []block.ID {
@@ -137,6 +129,28 @@ func TestAFullStoreMakesRoomForKeptBlocksFromAnother(t *testing.T) {
 	r.awaitTwoCopies(ids)
 }
 
+func TestRetiringCostsFullStoresNoBlockForSecondCopies(t *testing.T) {
+	t.Parallel()
+	r, ids := newFullRig(t, roomyStores)
+	n := r.nodes[0]
+	n.disk.Remove(slices.DeleteFunc(ids, func(id block.ID) bool { return r.copiesOf([]block.ID{id}) > 1 }))
+	ids = r.hydrated()
+	n.retire()
+	n.wipe()
+	r.assertHydrated(ids)
+}
+
+func TestFullStoresMakeRoomForARetiringOnesOnlyCopies(t *testing.T) {
+	t.Parallel()
+	r, _ := newFullRig(t, roomyStores)
+	n, ids := r.nodes[0], files(60, 40_000)
+	n.disk.Remove(r.hydrated())
+	n.plant(ids)
+	n.retire()
+	n.wipe()
+	r.assertHydrated(ids)
+}
+
 // A retiring store goes by this count.
 func TestABlockIsUncopiedUntilItsCopyIsMade(t *testing.T) {
 	t.Parallel()
@@ -144,7 +158,9 @@ func TestABlockIsUncopiedUntilItsCopyIsMade(t *testing.T) {
 	r.settle()
 	for _, id := range files(5, 40_000) {
 		r.read("job", []block.ID{id})
-		r.awaitFreshCopies()
+		r.eventually("the fresh copies", func() bool {
+			return !slices.ContainsFunc(r.live(), func(n *node) bool { return n.uncopied.Load() > 0 })
+		})
 		for _, n := range r.nodes {
 			_, has := n.disk.Has(id)
 			assert.True(t, has)

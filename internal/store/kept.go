@@ -52,7 +52,6 @@ type checkedClaim struct{ labels, lost int }
 // is checked once it is quiet, since the other copy may have been lost just before
 // this one was made.
 func (s *Store) repairKept(ctx context.Context) {
-	var state string
 	var earlier map[disk.Claim]int
 	checked, quiet := map[disk.Claim]checkedClaim{}, time.Now()
 	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
@@ -60,7 +59,7 @@ func (s *Store) repairKept(ctx context.Context) {
 		if !r.known() || r.retiring {
 			continue
 		}
-		now := s.keptState(r)
+		state, now := *s.keptChecked.Load(), s.keptState(r)
 		if now == state && time.Since(quiet) < s.timing.keptLost {
 			continue
 		}
@@ -85,10 +84,16 @@ func (s *Store) repairKept(ctx context.Context) {
 		s.setTrouble(ctx, "find all evacuated data", "restart those jobs on new pins", loss)
 		s.setTrouble(ctx, "restore the second copy of evacuated data", "start the stores that are down, or add one", failure)
 		s.keptDue.Store(failure != nil)
-		if state, earlier, quiet, rest = now, claims, time.Now(), s.timing.tick; failure != nil {
-			state, rest = "", s.timing.keptLost
+		if earlier, quiet, rest = claims, time.Now(), s.timing.tick; failure != nil {
+			now, rest = "", s.timing.keptLost
 		}
+		s.keptChecked.Store(&now)
 	}
+}
+
+// owesKept reports whether repairKept has work, begun or not.
+func (s *Store) owesKept(r *roster) bool {
+	return r.known() && !r.retiring && len(s.disk.Claims()) > 0 && s.keptState(r) != *s.keptChecked.Load() || s.keptDue.Load()
 }
 
 // keptState changes whenever a kept block may have lost a copy.

@@ -21,14 +21,13 @@ var errPassOver = errors.New("no store is left to offer to")
 // each change: a store that comes, goes, restarts or has missed a copy. Absence
 // alone starts nothing, so repair can't go on undoing eviction.
 func (s *Store) repairCopies(ctx context.Context) {
-	var placement string
 	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
 		r := s.roster.Load()
-		if now := r.placement(s.timing.copiesLost); now != placement {
-			placement = now
+		if now := r.placement(s.timing.copiesLost); now != *s.placed.Load() {
 			for _, p := range r.others() {
 				p.offered.Store(0)
 			}
+			s.placed.Store(&now)
 		}
 		started := time.Now()
 		err := s.offerAll(ctx, r)
@@ -57,16 +56,22 @@ func (r *roster) behind(lostAfter time.Duration) (peers []*peer) {
 		if m.peer == nil || m.retiring || m.lost(lostAfter) {
 			continue
 		}
-		if run := m.run.Load(); run == 0 || run != m.offered.Load() || m.owed.Load() {
+		if run := m.run.Load(); run == 0 || m.owed.Load() || run != m.offered.Load() {
 			peers = append(peers, m.peer)
 		}
 	}
 	return peers
 }
 
+// owesCopies reports whether copies are queued, under way, or due in a pass that is yet to
+// start or end. Work passes from each sign to the next, so they are read in this order.
+func (s *Store) owesCopies(r *roster) bool {
+	lostAfter := s.timing.copiesLost
+	return s.uncopied.Load() > 0 || len(r.others()) > 0 && r.placement(lostAfter) != *s.placed.Load() || len(r.behind(lostAfter)) > 0
+}
+
 // offerAll makes one pass over the disk, for the stores that are behind and up. One that
-// is full gets no more, since it would evict only copies to take second ones. But what
-// a retiring store has is about to be the only copy too.
+// is full gets no more, since it would evict only copies to take second ones.
 func (s *Store) offerAll(ctx context.Context, r *roster) (failures error) {
 	runs := map[*peer]uint64{}
 	for _, p := range r.behind(s.timing.copiesLost) {
@@ -79,12 +84,17 @@ func (s *Store) offerAll(ctx context.Context, r *roster) (failures error) {
 	if len(runs) == 0 {
 		return nil
 	}
+	if r.retiring {
+		if err := s.disk.Walk(func(ids []block.ID) error { return s.handOver(ctx, r, ids) }); err != nil {
+			return err
+		}
+	}
 	err := s.disk.Walk(func(ids []block.ID) error {
-		for p, share := range s.byHolder(r, ids) {
+		for p, share := range r.byHolder(ids, s.timing.copiesLost) {
 			if runs[p] == 0 {
 				continue
 			}
-			if err := s.offer(ctx, p, share, func() bool { return !r.retiring }); status.Code(err) == codes.ResourceExhausted {
+			if err := s.offer(ctx, p, share, func() bool { return true }); status.Code(err) == codes.ResourceExhausted {
 				p.offered.Store(runs[p])
 				delete(runs, p)
 			} else if err != nil {
@@ -106,10 +116,37 @@ func (s *Store) offerAll(ctx context.Context, r *roster) (failures error) {
 	return failures
 }
 
+// handOver gives the blocks that none of their live holders has to the first of those. They
+// are about to be only copies, so a full store evicts for them.
+func (s *Store) handOver(ctx context.Context, r *roster, ids []block.ID) error {
+	lackedBy := map[block.ID]int{}
+	for p, share := range r.byHolder(ids, 0) {
+		lacking, err := p.lacks(ctx, share)
+		if err != nil {
+			return fmt.Errorf("store %q: %w", p.name, err)
+		}
+		for _, id := range lacking {
+			lackedBy[id]++
+		}
+	}
+	shares := map[*peer][]block.ID{}
+	for _, id := range ids {
+		if holders := r.holders(id, 0); len(holders) > 0 && lackedBy[id] >= len(holders) {
+			shares[holders[0]] = append(shares[holders[0]], id)
+		}
+	}
+	for p, share := range shares {
+		if err := s.give(ctx, p, share, func() bool { return false }); err != nil {
+			return fmt.Errorf("store %q: %w", p.name, err)
+		}
+	}
+	return nil
+}
+
 // finishRetiring tells the site that this store can go, if all has been handed over.
 func (s *Store) finishRetiring(ctx context.Context, r *roster) {
 	listed := slices.ContainsFunc(r.members, func(m member) bool { return m.peer == nil })
-	if !listed || s.uncopied.Load() > 0 || len(r.behind(s.timing.copiesLost)) > 0 {
+	if !listed || s.owesCopies(r) {
 		return
 	}
 	s.setTrouble(ctx, "retire", "start or add a store that can take this one's data", s.leaveSite(ctx, r))

@@ -68,6 +68,8 @@ type Store struct {
 	counts   counts
 	troubles trouble.Log
 	keptDue  atomic.Bool
+	// The placement that repairCopies has acted on, and the state that repairKept has checked.
+	placed, keptChecked atomic.Pointer[string]
 	// verifiedDamage is the disk's count of damage at the end of the last full Verify.
 	verifiedDamage atomic.Int64
 
@@ -99,6 +101,8 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	}
 	s.flights.byID, s.flights.wake = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.roster.Store(&roster{})
+	s.placed.Store(new(""))
+	s.keptChecked.Store(new(""))
 	s.disk, err = disk.Open(diskDir(node), disk.Options{Capacity: s.capacity, FS: fs, Displaced: s.hot.forget})
 	if err != nil {
 		return nil, err
