@@ -33,6 +33,7 @@ var rows = map[string]struct {
 }{
 	"import":    {coldImport, "farsnap"},
 	"warm":      {warmEnvironment, "farsnap"},
+	"serial":    {serialReads, "farsnap"},
 	"large":     {largeFile, "farsnap"},
 	"burst":     {smallBurst, "farsnap"},
 	"btrfs":     {btrfsTree, "farsnap"},

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/lab/workload"
@@ -57,29 +58,40 @@ func coldImport(r *run, name string) {
 	r.timeImport("seconds", r.serve(name, r.environment(name)).mount())
 }
 
-// warmEnvironment times the warm-up, an import after it, and serial reads of
-// 5,000 small files in random order.
+// warmEnvironment times the warm-up, and an import after it.
 func warmEnvironment(r *run, name string) {
-	dir := r.environment(name)
-	s := r.serve(name, dir)
+	s := r.serve(name, r.environment(name))
 	r.report("seconds", seconds(s.warm))
 	r.timeImport("import_seconds", s.mount())
+}
 
-	sums, buffer := map[string]uint64{}, make([]byte, 64<<10)
+// serialReads times 5,000 small files in random order, which the mount has read before.
+func serialReads(r *run, name string) {
+	const longest = 64 << 10
+	dir := r.environment(name)
+	sums, buffer := map[string]uint64{}, make([]byte, longest)
 	for path, size := range sizes(dir) {
-		if size < int64(len(buffer)) && len(sums) < 5000 {
+		if size < longest && len(sums) < 5000 {
 			sums[path] = sum(dir, path, buffer)
 		}
 	}
-	mount := s.mount()
+	mount := r.serve(name, dir).mount()
+	read := func(path string, buffer []byte) {
+		expect(sum(mount, path, buffer) == sums[path], "%q has wrong bytes", path)
+	}
+	var first errgroup.Group
+	first.SetLimit(64)
+	for path := range sums {
+		first.Go(func() error { return attempt(func() { read(path, make([]byte, longest)) }) })
+	}
+	check(first.Wait())
 	pass := func(figure string) {
 		r.report(figure, float64(len(sums))/seconds(func() {
-			for path, want := range sums {
-				expect(sum(mount, path, buffer) == want, "%q has wrong bytes", path)
+			for path := range sums {
+				read(path, buffer)
 			}
 		}))
 	}
-	pass("first_files_per_second")
 	pass("kernel_warm_files_per_second")
 	check(os.WriteFile("/proc/sys/vm/drop_caches", []byte("3"), 0))
 	pass("kernel_cold_files_per_second")
