@@ -89,6 +89,11 @@ func (r *Report) addCatalogs(answers []*pb.CatalogAnswer, best *pb.ReplicaReport
 		node := Node{Name: cmp.Or(a.Report.GetNode(), a.Member.Name), Role: "catalog", Address: a.Member.Address, State: Unreachable}
 		if own := a.Report.GetCatalogs(); len(own) > 0 {
 			node.Newest, node.State = own[0].Newest, cmp.Or(stateOf(a.Report, node), "joining")
+			// Without a majority, the best has said what the nodes wait for.
+			if (node.State == "joining" || node.State == "waiting") && best.GetControl().GetAvailable() {
+				r.problem("wait for it before stopping another catalog node; if this lasts, see its log",
+					"catalog node %q has no vote until it has joined the others", node.Name)
+			}
 		} else if stateOf(best, node) != Unreachable { // or else the best has listed the problem
 			r.problem("start `farsnap node` there, or check the network and the certificates",
 				"the catalog node at %s doesn't answer this machine: %s", node.Address, a.Error)

@@ -47,6 +47,24 @@ func TestANodeThatHasNotReadTheHeadDoesNotCallItZero(t *testing.T) {
 	assert.Equal(t, &Snapshot{}, surveyed(&pb.ReplicaReport{Control: &pb.ControlReport{Available: true}}).Head)
 }
 
+// An operator who restarts the nodes in turn goes on when there is no problem.
+func TestANodeWithoutAVoteIsAProblem(t *testing.T) {
+	node := func(name, state string, available bool) *pb.ReplicaReport {
+		return &pb.ReplicaReport{
+			Node: name, Catalogs: []*pb.CatalogNodeReport{{}},
+			Control: &pb.ControlReport{Available: available, Catalogs: []*pb.CatalogHealth{{Name: name, State: state}}},
+		}
+	}
+	leader := node("a", Leader, true)
+	assert.Empty(t, surveyed(leader, node("b", "follower", true)).Problems)
+	for _, state := range []string{"waiting", "joining", ""} {
+		problems := surveyed(leader, node("b", state, false)).Problems
+		require.Len(t, problems, 1, state)
+		assert.Contains(t, problems[0].What, `"b" has no vote`)
+	}
+	assert.Empty(t, surveyed(node("a", "waiting", false), node("b", "waiting", false)).Problems, "the nodes' own reports say why")
+}
+
 func TestTimeLeftDiscountsWhatWasResumed(t *testing.T) {
 	// Half is done, and this attempt brought a tenth in 10 s.
 	transfer := &pb.TransferReport{To: 1, Bytes: 100, ResumedBytes: 400, Records: 50, TotalRecords: 100, Seconds: 10}
