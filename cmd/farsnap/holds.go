@@ -52,7 +52,8 @@ The source's newest snapshot always stays.`,
 		if err != nil {
 			return err
 		}
-		return reportReleased(report, reply, req.DryRun)
+		holds := source.ListHolds(reply)
+		return report(holds, func(w io.Writer) { printReleased(w, holds, req.DryRun) })
 	})
 	return cmd
 }
@@ -70,24 +71,25 @@ func holdsRetire() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return reportReleased(report, reply, false)
+		holds := source.ListHolds(reply)
+		return report(holds, func(w io.Writer) {
+			fmt.Fprintf(w, "Destination %q is retired; `farsnap takeover` takes it back.\n", args[0])
+			printReleased(w, holds, false)
+		})
 	})
 	return cmd
 }
 
-func reportReleased(report reporter, reply *pb.HoldsReply, dryRun bool) error {
-	holds := source.ListHolds(reply)
-	return report(holds, func(w io.Writer) {
-		switch {
-		case len(holds) == 0:
-			fmt.Fprintln(w, "Nothing to release.")
-			return
-		case dryRun:
-			fmt.Fprintln(w, "This would release:")
-		default:
-			fmt.Fprintln(w, "Released:")
-		}
-		holds.Print(w)
-		holds.PrintHurt(w)
-	})
+func printReleased(w io.Writer, holds source.HoldList, dryRun bool) {
+	switch {
+	case len(holds) == 0:
+		fmt.Fprintln(w, "Nothing to release.")
+		return
+	case dryRun:
+		fmt.Fprintln(w, "This would release:")
+	default:
+		fmt.Fprintln(w, "Released:")
+	}
+	holds.Print(w)
+	holds.PrintHurt(w)
 }

@@ -140,6 +140,17 @@ func TestItReportsWhateverIsDown(t *testing.T) {
 	}
 }
 
+func TestARetiredDestinationIsAProblemUntilItIsTakenBack(t *testing.T) {
+	t.Parallel()
+	l := labtest.Up(t, lab.Options{Catalogs: 1, Stores: 1})
+	assert.Contains(t, l.Run(lab.Source, "holds", "retire", "destination"), `"destination" is retired`)
+	await(t, l, "store-0", func(t *assert.CollectT, r *status.Report) {
+		assert.Contains(t, fmt.Sprint(r.Problems), "farsnap takeover destination")
+	})
+	l.Run(lab.Source, "takeover", "destination")
+	await(t, l, "store-0", func(t *assert.CollectT, r *status.Report) { assert.Empty(t, r.Problems) })
+}
+
 func TestASlowSeedShowsItsTimeLeft(t *testing.T) {
 	t.Parallel()
 	c, err := lab.Create(labtest.Dir(t), lab.Options{
