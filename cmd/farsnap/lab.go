@@ -20,22 +20,22 @@ func init() {
 	labCommand.AddCommand(
 		newLabUp(),
 		newLabLink(),
-		labVerb("down DIR", "End a lab's processes and mounts, and delete its data", 1,
+		labVerb("down DIR", "End a lab's processes and mounts, and delete its data", "down /tmp/lab", 1,
 			func(_ context.Context, c *lab.Cluster, _ []string) error { return c.Down() }),
 		labFault("kill", "Send SIGKILL to a process", (*lab.Cluster).Kill),
 		labFault("pause", "Freeze a process", (*lab.Cluster).Pause),
 		labFault("resume", "Wake a frozen process", (*lab.Cluster).Resume),
 		labFault("wipe", "Kill a process and empty its disk", (*lab.Cluster).Wipe),
-		labVerb("start DIR WHO", "Start a process again, and return when it serves", 2,
+		labVerb("start DIR WHO", "Start a process again, and return when it serves", "start /tmp/lab all", 2,
 			func(ctx context.Context, c *lab.Cluster, args []string) error { return c.Start(ctx, args[0]) }),
 	)
 	root.AddCommand(labCommand)
 }
 
 // labVerb makes a verb whose first argument is a lab's directory.
-func labVerb(use, short string, arguments int, run func(ctx context.Context, c *lab.Cluster, rest []string) error) *cobra.Command {
+func labVerb(use, short, example string, arguments int, run func(ctx context.Context, c *lab.Cluster, rest []string) error) *cobra.Command {
 	return &cobra.Command{
-		Use: use, Short: short, Args: cobra.ExactArgs(arguments),
+		Use: use, Short: short, Example: "  farsnap lab " + example, Args: cobra.ExactArgs(arguments),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			c, err := lab.Open(args[0])
 			if err != nil {
@@ -47,15 +47,15 @@ func labVerb(use, short string, arguments int, run func(ctx context.Context, c *
 }
 
 func labFault(verb, short string, do func(*lab.Cluster, string) error) *cobra.Command {
-	cmd := labVerb(verb+" DIR WHO", short, 2, func(_ context.Context, c *lab.Cluster, args []string) error { return do(c, args[0]) })
+	cmd := labVerb(verb+" DIR WHO", short, verb+" /tmp/lab store-0", 2,
+		func(_ context.Context, c *lab.Cluster, args []string) error { return do(c, args[0]) })
 	cmd.Long = short + ". WHO is source, catalog-N, store-N, worker-N, destination (all catalog and store nodes) or all."
-	cmd.Example = "  farsnap lab " + verb + " /tmp/lab store-0"
 	return cmd
 }
 
 func newLabLink() *cobra.Command {
 	var report reporter
-	cmd := labVerb("link DIR cut|heal|stats", "Cut or heal the emulated link, or print its byte counts as JSON", 2,
+	cmd := labVerb("link DIR cut|heal|stats", "Cut or heal the emulated link, or print its byte counts as JSON", "link /tmp/lab cut", 2,
 		func(ctx context.Context, c *lab.Cluster, args []string) error {
 			switch action := lab.LinkAction(args[0]); action {
 			case "serve": // The lab starts its link's process with this.
@@ -106,10 +106,16 @@ func newLabUp() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := options.SetSource(*source, *seed); err != nil {
 			return usageError{err}
-		} else if options.Synthetic != nil {
+		}
+		if options.Synthetic != nil {
 			options.Synthetic.Changes = *changes
-		} else if options.Btrfs != nil {
+		} else if flags.Changed("changes") || flags.Changed("seed") {
+			return usageError{errors.New("--changes and --seed need a synthetic source")}
+		}
+		if options.Btrfs != nil {
 			options.Btrfs.Follow = *follow
+		} else if *follow != "" {
+			return usageError{errors.New("--follow needs a btrfs source")}
 		}
 		if options.Stores < 1 {
 			return usageError{errors.New("a lab needs at least one store; check --stores")}

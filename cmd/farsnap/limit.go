@@ -21,7 +21,7 @@ restarts; source.link_rate and source.read_rate in the config set lasting caps.
 A job is known by its pin's name, or else its id.`,
 		Example: `  farsnap limit --link 4Gbit --read "300 MB/s"
   farsnap limit --weight train-7=4
-  farsnap limit --link 0 --weight train-7=1`,
+  farsnap limit --link 0 --read 0 --weight train-7=1`,
 		Args: cobra.NoArgs,
 	}
 	var change link.Change

@@ -47,6 +47,7 @@ func main() {
 
 	root.InitDefaultCompletionCmd()
 	markFailures(root)
+	hideZeroDefaults(root)
 	cmd, err := root.ExecuteContextC(ctx)
 	status, message := conclude(cmd, err, ctx.Err() != nil)
 	if message != "" {
