@@ -92,8 +92,8 @@ snapshot. That needs names on the trail. Gathering by content version needed 20 
 
 What limits it, from the machines' counters at 350 mounts and profiles at 80:
 
-- **The first 7 s** go to look-ahead. The source's eight cores are full: half fold the diff, and 29% compress. Having
-  the diff give way for a few seconds might save 2 to 3 s, and wasn't built.
+- **The first 7 s** go to look-ahead. The source's eight cores are full: half fold the diff, and 29% compress. The
+  diff was later made to give way for a few seconds; [`link-limits.md`](link-limits.md#look-ahead) has what that saved.
 - **The next 20 s** are the workers' CPU, 75 to 90% busy with two mounts a core: about 9 CPU-seconds a worker, for agent,
   kernel and reader. The top entries are wake-ups and context switches (16%) and zstd (10%). Stores are 60 to 90% busy,
   a third of it in the machines' network tunnels.
