@@ -52,6 +52,29 @@ Each of the 9,200 requests also costs a wake-up or two. Ten of the 27 waits came
 directory, and seven while that ran, for 1.0 s. The rest were mostly for shared libraries one level up, which the loader
 reads at the start, the end and the middle.
 
-Lingering (`fuse-requests.md`) gave about 0.5 s. Not tried, since each also changes the burst and scattered reads: pricing
-a subtree by its compressed size, and fetching a whole library at its first wait. Together they might save ten waits, or
-0.7 s, which is still short of the target.
+Lingering (`fuse-requests.md`) gave about 0.5 s.
+
+## Four ways to shorten it
+
+Each was a few lines behind a switch in one build. The variants ran in turn, four times each, on 18 cores of a busy machine. The import took
+1.2 s on local disk. The two columns are separate sittings.
+
+| Variant | Seconds | Seconds |
+|---|---|---|
+| As it was | 3.98 to 4.21 | 4.05 to 4.58 |
+| Once a subtree is chosen, widen it to an ancestor that has earned two thirds of its price | 3.72 to 4.18 | |
+| Fetch all of an executable file at its first wait | 3.68 to 4.63 | |
+| **Gather the subtree as soon as look-ahead ends** | 3.49 to 3.82 | 3.43 to 4.10 |
+| That, and widening | 3.77 to 4.99 | |
+| That, and executables | 3.52 to 4.41 | |
+| That, and a cold wait counts twice, which is like pricing by compressed size | | 3.78 to 4.50 |
+| The same, three times; four times | | 3.61 to 4.32; 3.67 to 4.69 |
+
+We had guessed that starting sooner or wider would save ten waits, or 0.7 s. It saved none that showed. With widening, a trace still had 24 to 28 cold waits against 25 to 27,
+since the wider look-ahead took 1.9 s and the import went on missing while it ran.
+
+Gathering was the one that stood out. It took waits for a store from about 670 to 350, and their time from 1.1 s to 0.5. One reader needs hundreds of waits to earn a
+gather by the usual rule, though look-ahead has just bet on the same files with the link's bytes, which cost far more.
+
+The first version gathered in any view that wasn't following a trail. In bursts of 100 clients that gave 11.8, 13.1 and 14.5 s against 11.5, 12.2 and 13.0, on a
+machine that was getting slower. That may be drift, but a crowd's waits earn a gather quickly anyway. So only a leader without followers does it, which is the second column.

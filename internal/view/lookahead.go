@@ -32,8 +32,12 @@ func (v *View) considerLookAhead(around []*region, gain int64) {
 		return
 	}
 	v.start(&r.cold, func() bool {
-		defer v.turn(r.dir, true)
-		return v.lookAhead(r.dir, turn.Others)
+		asked := v.lookAhead(r.dir, turn.Others)
+		v.turn(r.dir, true)
+		if asked && v.trail.alone() { // A crowd's waits soon pay for gathering, but one reader's don't.
+			v.gather(r.dir, 0, smallFile)
+		}
+		return asked
 	})
 }
 

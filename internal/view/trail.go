@@ -111,6 +111,13 @@ func (t *trailState) following() (newest uint64, following bool) {
 	return t.newest, t.leading.IsZero() && t.hits >= strayLimit && t.strays < strayLimit
 }
 
+// alone reports that the view leads, and that nobody waits for its reports.
+func (t *trailState) alone() bool {
+	t.Lock()
+	defer t.Unlock()
+	return !t.leading.IsZero() && t.followers == 0
+}
+
 // amidHints reports whether a hint has just proved right. What the view reads then,
 // large files too, others have most likely read before it.
 func (t *trailState) amidHints() bool {
