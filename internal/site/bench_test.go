@@ -36,6 +36,7 @@ const (
 	machineRate     = 16e6
 	sharedFiles     = 1500
 	checkpointBytes = 32 << 20
+	smallCache      = 32 << 20
 	proxyVariable   = "FARSNAP_TEST_PROXIES"
 )
 
@@ -70,19 +71,24 @@ type storm struct {
 	site    *site.Site // the last
 }
 
-// newStorm gives store-0 the link `first`.
-func newStorm(b *testing.B, stores, workers int, first wan.Options) *storm {
+// soundBut returns the links of so many stores, which are sound but for store-0's.
+func soundBut(first wan.Options, stores int) []wan.Options {
+	return append([]wan.Options{first}, slices.Repeat([]wan.Options{{Rate: machineRate}}, stores-1)...)
+}
+
+// newStorm has a store for each link.
+func newStorm(b *testing.B, links []wan.Options, workers int, cacheBytes int64) *storm {
 	spec := synthetic.Spec{Files: 1e6, Seed: 1}
 	model, err := synthetic.New(spec)
 	require.NoError(b, err)
 	s := &storm{B: b, truth: model.At(0), proxy: startProxies(b)}
 	s.Cluster, err = lab.Create(labtest.Dir(b), lab.Options{
 		Synthetic: &config.Synthetic{Files: spec.Files, Seed: spec.Seed}, Interval: config.Duration(time.Hour),
-		RTT: config.Duration(10 * time.Millisecond), Catalogs: 1, Stores: stores, StoreCapacity: 1 << 30, Program: labtest.Program(b),
+		RTT: config.Duration(10 * time.Millisecond), Catalogs: 1, Stores: len(links), StoreCapacity: 1 << 30, Program: labtest.Program(b),
 	})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, s.Down()) })
-	for i, link := 0, first; i < stores; i, link = i+1, (wan.Options{Rate: machineRate}) {
+	for i, link := range links {
 		cfg, err := config.Load(s.Config(fmt.Sprint("store-", i)))
 		require.NoError(b, err)
 		cfg.Node.Advertise = s.proxy(cfg.Node.Listen, link)
@@ -93,7 +99,7 @@ func newStorm(b *testing.B, stores, workers int, first wan.Options) *storm {
 	cfg, err := config.Load(s.WorkerConfig(0))
 	require.NoError(b, err)
 	for range 1 + workers {
-		s.addWorker(cfg)
+		s.addWorker(cfg, cacheBytes)
 	}
 	s.scout, s.workers, s.sites = s.workers[0], s.workers[1:], s.sites[1:]
 	return s
@@ -116,7 +122,7 @@ func startProxies(b *testing.B) func(string, wan.Options) string {
 	}
 }
 
-func (s *storm) addWorker(cfg *config.Config) {
+func (s *storm) addWorker(cfg *config.Config, cacheBytes int64) {
 	var err error
 	s.site, err = site.FromConfig(cfg)
 	require.NoError(s, err)
@@ -127,7 +133,7 @@ func (s *storm) addWorker(cfg *config.Config) {
 	s.Cleanup(keeper.Close)
 	l, err := keeper.Acquire(s.Context(), lease.Request{Name: fmt.Sprint("job-", len(s.workers)/5), Owner: lease.OwnerOf(uint32(os.Getuid()))})
 	require.NoError(s, err)
-	v, err := view.NewHost(s.site, 32<<20).Open(s.Context(), l, view.Options{LookAhead: true})
+	v, err := view.NewHost(s.site, cacheBytes).Open(s.Context(), l, view.Options{LookAhead: true})
 	require.NoError(s, err)
 	s.Cleanup(v.Close)
 	s.workers = append(s.workers, v)
@@ -226,8 +232,8 @@ func cpuTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// run has every worker read and check the files, one at a time.
-func (s *storm) run(files []file) {
+// run has every worker read and check the files, one at a time, and returns the slowest's seconds.
+func (s *storm) run(files []file) float64 {
 	link, err := s.Link(s.Context(), lab.LinkStats)
 	require.NoError(s, err)
 	served, cpu, started := s.sum((*pb.StoreReport).GetServedBytes), cpuTime(), time.Now()
@@ -253,10 +259,13 @@ func (s *storm) run(files []file) {
 	s.ReportMetric(seconds[len(seconds)/2], "median-s")
 	s.ReportMetric(seconds[len(seconds)-1], "slowest-s")
 	s.ReportMetric((cpuTime()-cpu).Seconds()/float64(len(seconds)), "cpu-s/worker")
-	s.ReportMetric(float64(s.sum((*pb.StoreReport).GetServedBytes)-served)/1e6/float64(s.Options.Stores-1), "MB/store")
+	if others := s.Options.Stores - 1; others > 0 {
+		s.ReportMetric(float64(s.sum((*pb.StoreReport).GetServedBytes)-served)/1e6/float64(others), "MB/store")
+	}
 	after, err := s.Link(s.Context(), lab.LinkStats)
 	require.NoError(s, err)
 	s.ReportMetric(float64(after.BytesToDestination-link.BytesToDestination)/1e6, "WAN-MB")
+	return seconds[len(seconds)-1]
 }
 
 // BenchmarkOneBadStore reads the shared set from eight stores, which are the limit.
@@ -277,7 +286,7 @@ func BenchmarkOneBadStore(b *testing.B) {
 	} {
 		for _, state := range []string{"warm", "cold"} {
 			b.Run(state+"/"+c.name, func(b *testing.B) {
-				s := newStorm(b, 8, 48, c.link)
+				s := newStorm(b, soundBut(c.link, 8), 48, smallCache)
 				files := s.sharedSet()
 				if state == "warm" {
 					s.hydrate(files)
@@ -302,7 +311,7 @@ func BenchmarkFanOut(b *testing.B) {
 					continue
 				}
 				b.Run(fmt.Sprintf("%d/%s/%s", perStore, data, design), func(b *testing.B) {
-					s := newStorm(b, 2, 2*perStore, sound)
+					s := newStorm(b, soundBut(sound, 2), 2*perStore, smallCache)
 					files := []file{s.file("big/random.bin")}
 					if data == "shared" {
 						files = s.sharedSet()
