@@ -32,25 +32,28 @@ type Outcome struct {
 	ColdBytes, PulledBytes, PulledWireBytes int64
 }
 
-// Read gets blocks from their owners, or from whoever stands in for them. It
-// calls deliver, from several goroutines, with each frame that has passed its
+// Read gets blocks from their owners, or from whoever relieves or stands in for them.
+// It calls deliver, from several goroutines, with each frame that has passed its
 // checksum and was asked for. deliver must copy a frame to keep it. Without an
 // error, every block has been delivered or is listed in the outcome.
 func (s *Site) Read(ctx context.Context, ask Ask, ids []block.ID, deliver func(block.Frame)) (Outcome, error) {
 	e := errand{site: s, ask: ask, deliver: deliver}
-	return e.run(ctx, e.askRelays(ctx, e.askNeighbours(ctx, ids)))
+	e.spread(ctx, e.askRelays(ctx, e.askNeighbours(ctx, ids)))
+	return e.outcome, e.err
 }
 
 // ReadStores is Read without the neighbours, for a relay.
 func (s *Site) ReadStores(ctx context.Context, ask Ask, ids []block.ID, deliver func(block.Frame)) (Outcome, error) {
 	e := errand{site: s, ask: ask, deliver: deliver}
-	return e.run(ctx, e.askRelays(ctx, ids))
+	e.run(ctx, e.askRelays(ctx, ids))
+	return e.outcome, e.err
 }
 
 // Hydrate has the stores fetch blocks, and waits until they are on disk.
 func (s *Site) Hydrate(ctx context.Context, ask Ask, ids []block.ID) (Outcome, error) {
 	e := errand{site: s, ask: ask}
-	return e.run(ctx, ids)
+	e.run(ctx, ids)
+	return e.outcome, e.err
 }
 
 // errand is one Read or Hydrate.
@@ -64,12 +67,11 @@ type errand struct {
 	err     error
 }
 
-func (e *errand) run(ctx context.Context, ids []block.ID) (Outcome, error) {
+func (e *errand) run(ctx context.Context, ids []block.ID) {
 	if len(ids) > 0 {
 		// What one store fails to send doesn't wait for the others.
 		e.route(ctx, ids, func(left []block.ID) { e.persist(ctx, left) })
 	}
-	return e.outcome, e.err
 }
 
 // persist routes blocks until none is left.

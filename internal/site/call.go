@@ -51,6 +51,13 @@ func (d *debt) among(ids []block.ID) []block.ID {
 	return slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool { return !d.owed[id] })
 }
 
+// settled returns those of ids that are no longer owed.
+func (d *debt) settled(ids []block.ID) []block.ID {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool { return d.owed[id] })
+}
+
 // call is one request for blocks, within an errand.
 type call struct {
 	*errand
@@ -80,6 +87,8 @@ func (c *call) run(ctx context.Context, owed *debt, ids []block.ID) error {
 	open := pb.StoreClient.Hydrate
 	if c.withFrames {
 		open = pb.StoreClient.Read
+		c.to.reading.Add(1)
+		defer c.to.reading.Add(-1)
 	}
 	request := &pb.BlockRequest{
 		Ids: block.PackIDs(ids), Class: c.ask.Class, Job: c.ask.Job, HydratedOnly: c.hydratedOnly, Relay: c.relayed, Digests: c.collects != nil,

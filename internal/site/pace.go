@@ -17,6 +17,8 @@ const (
 	// A store is slow once its replies take this many times the median, plus the slack.
 	slowFactor = 4
 	slowSlack  = 100 * time.Millisecond
+	// A stream's waits vary more, as it asks far ahead, and it evens them out by itself.
+	streamSlowFactor = 16
 	// slowFor is how long it is then read round. Each new chance, taken by every worker,
 	// floods it again.
 	slowFor = 30 * time.Second
@@ -54,11 +56,15 @@ func (p *peer) usualWait(among []*peer) time.Duration {
 // that moves between a few busy stores makes each in turn look slow beside the
 // median, but not beside recent replies as a whole.
 func (c *call) outOfLine(wait time.Duration) bool {
-	if wait <= slowSlack+slowFactor/2*time.Duration(c.site.wait.Load()) {
+	factor := time.Duration(slowFactor)
+	if c.streams() {
+		factor = streamSlowFactor
+	}
+	if wait <= slowSlack+factor/2*time.Duration(c.site.wait.Load()) {
 		return false
 	}
 	usual := c.to.usualWait(c.among)
-	return wait > slowSlack+slowFactor*usual && (usual > 0 || wait > patience)
+	return wait > slowSlack+factor*usual && (usual > 0 || wait > patience)
 }
 
 // noteWait sets the peer's wait, or marks it as slow.

@@ -59,6 +59,7 @@ type peer struct {
 	wait      atomic.Int64
 	slowUntil atomic.Pointer[time.Time]
 	relaying  atomic.Int32 // calls under way
+	reading   atomic.Int32 // calls for frames under way, relayed or not
 }
 
 func (s *Site) peer(address string, role pki.Role) *peer {
