@@ -32,12 +32,16 @@ type script struct {
 	// unfetchable has store 0 taken for slow, and never finish a Hydrate, as when one of its
 	// blocks is cold and the link is cut.
 	unfetchable bool
+	// busy is how long store 1's replies are taken to have taken.
+	busy time.Duration
 
 	site     *Site
 	mu       sync.Mutex
 	asked    map[block.ID]int
-	hydrated map[block.ID]bool // by a call to the owner
-	strays   int               // blocks that a store had to get, though their owner hadn't
+	hydrated map[block.ID]bool  // by a call to the owner
+	relieved map[block.ID]bool  // sent by another store than the owner
+	jobs     map[int][]block.ID // by store, the blocks asked for with a job's name
+	strays   int                // blocks that a store had to get, though their owner hadn't
 }
 
 type scriptedStore struct {
@@ -55,6 +59,7 @@ func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer
 	ids, _ := block.UnpackIDs(request.Ids)
 	reply := &pb.BlockReply{}
 	s.mu.Lock()
+	s.noteJobLocked(request.Job, ids)
 	for _, id := range ids {
 		s.asked[id]++
 		owner := s.site.layout.Load().ring.Order(id)[0] == s.number
@@ -64,6 +69,9 @@ func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer
 			continue
 		} else if !has && !owner && !s.hydrated[id] {
 			s.strays++
+		}
+		if !owner {
+			s.relieved[id] = true
 		}
 		reply.Frames = append(reply.Frames, block.Seal(nil, id, []byte{1}, block.Plain)...)
 	}
@@ -84,16 +92,24 @@ func (s scriptedStore) Hydrate(request *pb.BlockRequest, stream pb.Store_Hydrate
 	ids, _ := block.UnpackIDs(request.Ids)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.noteJobLocked(request.Job, ids)
 	for _, id := range ids {
 		s.hydrated[id] = true
 	}
 	return nil
 }
 
+func (s scriptedStore) noteJobLocked(job string, ids []block.ID) {
+	if job != "" {
+		s.jobs[s.number] = append(s.jobs[s.number], ids...)
+	}
+}
+
 // read reads 200 blocks from four stores, and counts each one's deliveries.
 func (s *script) read(t *testing.T, ask Ask) (Outcome, map[block.ID]int) {
 	ca, members := wiretest.NewSite(t), &pb.Site{Copies: 2}
 	s.asked, s.hydrated = map[block.ID]int{}, map[block.ID]bool{}
+	s.relieved, s.jobs = map[block.ID]bool{}, map[int][]block.ID{}
 	var err error
 	nobody, _ := ca.Serve(ca.Identity(pki.Catalog).NewServer())
 	s.site, err = Connect(ca.Identity(pki.Worker), []string{nobody})
@@ -112,6 +128,7 @@ func (s *script) read(t *testing.T, ask Ask) (Outcome, map[block.ID]int) {
 		members.Stores = append(members.Stores, &pb.Member{Name: fmt.Sprint(i), Address: address})
 	}
 	s.site.layout.Store(s.site.arrange(members))
+	s.site.layout.Load().stores[1].wait.Store(int64(s.busy))
 	if s.unfetchable {
 		s.site.layout.Load().stores[0].slowUntil.Store(new(time.Now().Add(time.Hour)))
 	}

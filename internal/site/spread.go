@@ -2,6 +2,7 @@ package site
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -51,10 +52,18 @@ func (l *layout) relieve(ids []block.ID) map[*peer][]block.ID {
 	return shares
 }
 
-// relieves reports whether p is the less busy of the two.
+// relieves draws a lot that favours the less busy of the two. Workers that read in step see
+// the same waits, and without chance would all turn to the same store.
 func (p *peer) relieves(owner *peer) bool {
-	return p.sound() && owner.sound() && time.Duration(owner.wait.Load()) >= busyWait && p.reading.Load() < owner.reading.Load()
+	if !p.sound() || !owner.sound() || time.Duration(owner.wait.Load()) < busyWait {
+		return false
+	}
+	mine, theirs := p.load(), owner.load()
+	return rand.Float64()*(mine*mine+theirs*theirs) < theirs*theirs
 }
+
+// load is in proportion to how long one more call would take.
+func (p *peer) load() float64 { return float64(p.reading.Load()+1) * float64(p.wait.Load()) }
 
 // readCopies returns the blocks that a second holder didn't send. It fetches nothing. Owners
 // decide what to evict by the jobs that they see, so they hear of the job, and it doesn't.
