@@ -1,13 +1,16 @@
 package site_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/config"
@@ -26,7 +29,7 @@ const (
 // rising returns links whose rates rise in equal steps, by a factor in all. Their mean is
 // the same for any number and factor.
 func rising(stores int, factor float64) (links []wan.Options) {
-	const mean = machineRate * (1 + unevenness) / 2
+	const mean = machineRate * (1 + unevenness)
 	for i := range stores {
 		position := 0.5
 		if stores > 1 {
@@ -97,7 +100,7 @@ func BenchmarkMoreStores(b *testing.B) {
 }
 
 // BenchmarkStreams reads one large file from eight stores in the other states: cold, by
-// one reader, with nothing capped, or with one bad store. Run it with -benchtime 1x.
+// one reader, with nothing capped, or with a fault two seconds in. Run it with -benchtime 1x.
 func BenchmarkStreams(b *testing.B) {
 	even := rising(8, 1)
 	but := func(first wan.Options) []wan.Options { return append([]wan.Options{first}, even[1:]...) }
@@ -115,17 +118,34 @@ func BenchmarkStreams(b *testing.B) {
 		{"tenth", but(wan.Options{Rate: even[0].Rate / 10}), 24, false, nil},
 		{"paused", even, 24, false, (*lab.Cluster).Pause},
 		{"killed", even, 24, false, (*lab.Cluster).Kill},
+		{"emptied", even, 24, false, func(c *lab.Cluster, who string) error {
+			return errors.Join(c.Wipe(who), c.Start(b.Context(), who))
+		}},
+		{"retired", even, 24, false, func(c *lab.Cluster, who string) error {
+			retire := exec.CommandContext(b.Context(), c.Options.Program, "retire", who)
+			retire.Env = append(os.Environ(), "FARSNAP_CONFIG="+c.Config("catalog-0"))
+			return retire.Run()
+		}},
+		{"cut", rising(8, unevenness), 24, false, func(c *lab.Cluster, _ string) error {
+			_, err := c.Link(b.Context(), lab.LinkCut)
+			return err
+		}},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			s := newStorm(b, c.links, c.workers, streamCache)
+			var fault errgroup.Group
 			s.stream(192<<20, func(files []file) {
 				if !c.cold {
 					s.hydrate(files)
 				}
 				if c.fault != nil {
-					time.AfterFunc(2*time.Second, func() { _ = c.fault(s.Cluster, "store-0") })
+					fault.Go(func() error {
+						time.Sleep(2 * time.Second)
+						return c.fault(s.Cluster, "store-0")
+					})
 				}
 			})
+			require.NoError(b, fault.Wait())
 		})
 	}
 }
