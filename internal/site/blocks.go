@@ -61,6 +61,8 @@ type errand struct {
 	site    *Site
 	ask     Ask
 	deliver func(block.Frame) // nil in a Hydrate
+	// spreading says that it has begun to choose between each block's two holders.
+	spreading bool
 
 	mu      sync.Mutex
 	outcome Outcome

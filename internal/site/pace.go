@@ -17,7 +17,7 @@ const (
 	// A store is slow once its replies take this many times the median, plus the slack.
 	slowFactor = 4
 	slowSlack  = 100 * time.Millisecond
-	// A stream's waits vary more, as it asks far ahead, and it evens them out by itself.
+	// A stream's waits vary more, as it asks far ahead. Where it can spread, it evens them out by itself.
 	streamSlowFactor = 16
 	// slowFor is how long it is then read round. Each new chance, taken by every worker,
 	// floods it again.
@@ -57,7 +57,7 @@ func (p *peer) usualWait(among []*peer) time.Duration {
 // median, but not beside recent replies as a whole.
 func (c *call) outOfLine(wait time.Duration) bool {
 	factor := time.Duration(slowFactor)
-	if c.streams() {
+	if c.spreading {
 		factor = streamSlowFactor
 	}
 	if wait <= slowSlack+factor/2*time.Duration(c.site.wait.Load()) {

@@ -32,8 +32,9 @@ type script struct {
 	// unfetchable has store 0 taken for slow, and never finish a Hydrate, as when one of its
 	// blocks is cold and the link is cut.
 	unfetchable bool
-	// busy is how long store 1's replies are taken to have taken.
-	busy time.Duration
+	// busy is how long the replies so far, all store 1's, are taken to have taken.
+	busy    time.Duration
+	oneCopy bool
 
 	site     *Site
 	mu       sync.Mutex
@@ -108,6 +109,9 @@ func (s scriptedStore) noteJobLocked(job string, ids []block.ID) {
 // read reads 200 blocks from four stores, and counts each one's deliveries.
 func (s *script) read(t *testing.T, ask Ask) (Outcome, map[block.ID]int) {
 	ca, members := wiretest.NewSite(t), &pb.Site{Copies: 2}
+	if s.oneCopy {
+		members.Copies = 1
+	}
 	s.asked, s.hydrated = map[block.ID]int{}, map[block.ID]bool{}
 	s.relieved, s.jobs = map[block.ID]bool{}, map[int][]block.ID{}
 	var err error
@@ -129,6 +133,7 @@ func (s *script) read(t *testing.T, ask Ask) (Outcome, map[block.ID]int) {
 	}
 	s.site.layout.Store(s.site.arrange(members))
 	s.site.layout.Load().stores[1].wait.Store(int64(s.busy))
+	s.site.wait.Store(int64(s.busy))
 	if s.unfetchable {
 		s.site.layout.Load().stores[0].slowUntil.Store(new(time.Now().Add(time.Hour)))
 	}

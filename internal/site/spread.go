@@ -17,12 +17,11 @@ import (
 // memory of two stores would cost more than it saves.
 const busyWait = 10 * time.Millisecond
 
-func (e *errand) streams() bool { return e.ask.Class == pb.Class_CLASS_AHEAD }
-
 // spread is run, but for the blocks that their second holders are to send.
 func (e *errand) spread(ctx context.Context, ids []block.ID) {
 	l := e.site.layout.Load()
-	if !e.streams() || l.site.GetCopies() < 2 || len(l.stores) < 2 {
+	e.spreading = e.ask.Class == pb.Class_CLASS_AHEAD && l.site.GetCopies() > 1 && len(l.stores) > 1
+	if !e.spreading {
 		e.run(ctx, ids)
 		return
 	}
@@ -69,7 +68,7 @@ func (p *peer) load() float64 { return float64(p.reading.Load()+1) * float64(p.w
 // decide what to evict by the jobs that they see, so they hear of the job, and it doesn't.
 func (e *errand) readCopies(ctx context.Context, l *layout, second *peer, ids []block.ID) []block.ID {
 	owed := newDebt(ids)
-	nameless := &errand{site: e.site, ask: Ask{Class: e.ask.Class}, deliver: e.deliver}
+	nameless := &errand{site: e.site, ask: Ask{Class: e.ask.Class}, deliver: e.deliver, spreading: true}
 	for chunk := range slices.Chunk(ids, pb.MaxCallBlocks) {
 		c := call{errand: nameless, to: second, among: l.stores, withFrames: true, hydratedOnly: true}
 		ended := c.try(ctx, owed, chunk, true)

@@ -34,7 +34,11 @@ func TestABusyOwnerIsRelievedAndStillHearsOfTheJob(t *testing.T) {
 
 func TestOnlyStreamsRelieveAndOnlyBusyOwners(t *testing.T) {
 	t.Parallel()
-	for s, ask := range map[*script]Ask{{busy: busyWait - 1}: streamAsk, {busy: time.Second}: {Class: pb.Class_CLASS_WAITED}} {
+	for s, ask := range map[*script]Ask{
+		{busy: busyWait - 1}:               streamAsk,
+		{busy: time.Second}:                {Class: pb.Class_CLASS_WAITED},
+		{busy: time.Second, oneCopy: true}: streamAsk,
+	} {
 		_, delivered := s.read(t, ask)
 		assertAllOnce(t, delivered)
 		assert.Empty(t, s.relieved)
@@ -57,6 +61,18 @@ func TestABadSecondHolderStopsNoStream(t *testing.T) {
 		_, delivered := s.read(t, streamAsk)
 		assertAllOnce(t, delivered)
 	}
+}
+
+// Relays and neighbours are asked before a stream spreads, and are left only if found slow.
+func TestOnlyASpreadingStreamAllowsLongerWaits(t *testing.T) {
+	t.Parallel()
+	var usual, other peer
+	usual.wait.Store(int64(time.Second))
+	c := call{errand: &errand{site: &Site{}, ask: streamAsk}, to: &other, among: []*peer{&usual, &other}}
+	assert.True(t, c.outOfLine(10*time.Second))
+	c.spreading = true
+	assert.False(t, c.outOfLine(10*time.Second))
+	assert.True(t, c.outOfLine(20*time.Second))
 }
 
 func TestTheLotFavoursTheLessBusyHolderAndStarvesNeither(t *testing.T) {
