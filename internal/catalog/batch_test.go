@@ -1,8 +1,10 @@
 package catalog_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -73,6 +75,54 @@ func TestFoldNoticesAFileThatTheDriverMissed(t *testing.T) {
 	_, err := c.Fold(ctx, tree.Snapshot{Number: 9}, catalog.Changes, func(emit driver.Emit) error { return emit([]driver.File{usurper}) })
 	require.ErrorIs(t, err, driver.ErrNoDiff)
 	require.Equal(t, first.Snapshot, c.Newest())
+}
+
+// The names here are too many to look up at once, so a former name may lie before,
+// among or after those at hand.
+func TestManyRenamedFilesKeepTheirContents(t *testing.T) {
+	t.Parallel()
+	const files = 30_000
+	c := open(t, vfs.NewMem())
+	defer c.Close()
+	model := catalogtest.New(9)
+	dir := model.Fill("many", files)
+	model.Fold(t, c, catalog.Full)
+	for i := range tree.Ino(files) {
+		if i%3 != 0 {
+			model.Rename(dir+1+i, tree.Link{Parent: dir, Name: fmt.Sprintf("%04x-%0100d", uint16(i*40503), i)})
+		}
+		if i%5 == 0 {
+			model.Overwrite(dir + 1 + i)
+		}
+	}
+	model.Fold(t, c, catalog.Changes).Check(t, c)
+}
+
+// The changes here are short, and what they replace is too long to hold at once.
+func TestFilesThatLoseLongAttributesKeepTheirContents(t *testing.T) {
+	t.Parallel()
+	const files = 600
+	c := open(t, vfs.NewMem())
+	defer c.Close()
+	model := catalogtest.New(9)
+	dir := model.Fill("many", files)
+	for i := range tree.Ino(files) {
+		model.SetXattrs(dir+1+i, tree.Xattr{Name: "user.long", Value: strings.Repeat("x", 16<<10)})
+	}
+	model.Fold(t, c, catalog.Full)
+	for i := range tree.Ino(files) {
+		if model.SetXattrs(dir + 1 + i); i%2 == 0 {
+			model.Rename(dir+1+i, tree.Link{Parent: dir, Name: fmt.Sprintf("%04x", uint16(i*40503))})
+		}
+	}
+	model.Fold(t, c, catalog.Changes).Check(t, c)
+}
+
+func TestFirstSnapshotMayComeAsChanges(t *testing.T) {
+	t.Parallel()
+	c := open(t, vfs.NewMem())
+	defer c.Close()
+	catalogtest.New(9).Fold(t, c, catalog.Changes).Check(t, c)
 }
 
 func TestReclaimInParts(t *testing.T) {

@@ -57,8 +57,8 @@ func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(drive
 	}
 	err = inParallel(ctx, min(AllWorkers(), records.Merges()), Range{}.Cut(records.Splits(maxSplits)), func(r Range) error {
 		return b.write(r, func(w *writer) error {
-			if b.mode == Changes {
-				return mergeRecords(records, r, b.inherit(w))
+			if b.mode == Changes && w.old != nil {
+				return inherit(w, func(put func(key, value []byte) error) error { return mergeRecords(records, r, put) })
 			}
 			return mergeRecords(records, r, w.put)
 		})

@@ -124,32 +124,3 @@ func (r *resolver) flush() error {
 		return nil
 	})
 }
-
-// inherit returns a put that first gives each file with unchanged contents the
-// version under its former name. That name is most often the same or near by, so
-// doing this as the records are written reads few blocks that the writer doesn't.
-func (b *Batch) inherit(w *writer) func(key, value []byte) error {
-	var is, was tree.Attr
-	var encoded []byte
-	return func(key, value []byte) error {
-		if key[0] != NamesSpace || len(value) == 0 {
-			return w.put(key, value)
-		}
-		formerly, err := tree.DecodeAttr(value, &is, &tree.Usual)
-		if err != nil {
-			return err
-		}
-		if len(formerly) == 0 {
-			return w.put(key, value)
-		}
-		found, err := w.old.attr(formerly, b.base.Number, &was)
-		if err != nil {
-			return err
-		}
-		if found && was.IsRegular() && was.FileID == is.FileID && was.Size == is.Size {
-			is.Version = was.Version
-		}
-		encoded = tree.AppendAttr(encoded[:0], &is, &tree.Usual)
-		return w.put(key, encoded)
-	}
-}

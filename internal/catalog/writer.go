@@ -47,7 +47,13 @@ func (w *writer) close() {
 	}
 }
 
-func (w *writer) put(key, value []byte) (err error) {
+func (w *writer) put(key, value []byte) error { return w.putOver(key, value, w.stored) }
+
+// stored returns a record's value in the base.
+func (w *writer) stored(key []byte) ([]byte, error) { return w.old.get(key, w.batch.base.Number) }
+
+// putOver is put for a caller that has its own way to what is stored.
+func (w *writer) putOver(key, value []byte, stored func(key []byte) ([]byte, error)) (err error) {
 	if _, ok := ParseKey(key); !ok || !w.keys.Contains(key) || bytes.Compare(w.last, key) >= 0 {
 		return fmt.Errorf("%w: %q", ErrRecord, key)
 	}
@@ -56,10 +62,10 @@ func (w *writer) put(key, value []byte) (err error) {
 	case w.old == nil:
 	case w.batch.mode == Full:
 		if err = w.deleteUpTo(key); err == nil {
-			old, err = w.old.get(key, w.batch.base.Number)
+			old, err = stored(key)
 		}
 	case key[0] == NamesSpace:
-		if old, err = w.old.get(key, w.batch.base.Number); err == nil {
+		if old, err = stored(key); err == nil {
 			err = w.expectFiles(key, old, value)
 		}
 	case len(value) == 0:

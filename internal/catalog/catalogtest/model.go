@@ -72,6 +72,16 @@ func (m *Model) Fill(name string, n int) tree.Ino {
 // Overwrite gives a file new contents, of the same size and time.
 func (m *Model) Overwrite(ino tree.Ino) { m.touched[ino] = true }
 
+// Rename gives a file one name, which must be free.
+func (m *Model) Rename(ino tree.Ino, to tree.Link) { m.set(m.Files[ino], to) }
+
+// SetXattrs replaces a file's extended attributes.
+func (m *Model) SetXattrs(ino tree.Ino, xattrs ...tree.Xattr) {
+	f := m.Files[ino]
+	f.Attr.Xattrs = xattrs
+	m.set(f, f.Links...)
+}
+
 // Add creates a file, of a type such as syscall.S_IFDIR.
 func (m *Model) Add(parent tree.Ino, name string, kind uint32) tree.Ino {
 	ino := tree.Root
