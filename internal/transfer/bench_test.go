@@ -31,6 +31,8 @@ var (
 	benchFiles   = flag.Int64("files", 1_000_000, "files in the benchmark's tree")
 	benchChanges = flag.Int64("changes", 60_000, "changes in each large diff")
 	benchNodes   = flag.Int("nodes", 3, "its catalog nodes")
+	benchDiffs   = flag.Int("diffs", 20, "diffs that BenchmarkChurn folds")
+	benchHistory = flag.Uint64("history", 0, "snapshots that it keeps beside the newest")
 )
 
 // BenchmarkReplicate folds a synthetic tree, two large diffs and a small one, and pulls each to
@@ -121,12 +123,19 @@ func timed(b *testing.B, what string, run func()) {
 	start, before := time.Now(), cpuSeconds(b)
 	pprof.Do(ctx, pprof.Labels("step", what), func(context.Context) { run() })
 	took, after := time.Since(start), cpuSeconds(b)
-	settled := after
-	for last := 0.0; settled-last > 0.02; settled = cpuSeconds(b) {
-		last = settled
-		time.Sleep(300 * time.Millisecond)
-	}
+	settled := settle(b)
 	b.Logf("%s: %.3f s, %.1f s of CPU and %.1f afterwards, peak memory so far %d MiB", what, took.Seconds(), after-before, settled-after, usage(b).Maxrss>>10)
+}
+
+// settle waits until the process is idle, and returns the CPU-seconds that it has used.
+func settle(b *testing.B) float64 {
+	for {
+		before := cpuSeconds(b)
+		time.Sleep(300 * time.Millisecond)
+		if after := cpuSeconds(b); after-before <= 0.02 {
+			return after
+		}
+	}
 }
 
 func usage(b *testing.B) (u syscall.Rusage) {
@@ -149,24 +158,29 @@ func diskBytes(dir string) (total int64) {
 	return total
 }
 
-// BenchmarkChurn folds large diffs and reclaims after each, to show where the disk
-// levels off and what compactions cost on the way.
+// BenchmarkChurn folds diff after diff and reclaims after each, to show where their
+// costs level off. It lets compactions finish in between, as five minutes would.
 func BenchmarkChurn(b *testing.B) {
+	const group = 5
 	d, err := synthetic.Open(config.Synthetic{Files: *benchFiles, Changes: []int64{*benchChanges}, Seed: 1}, b.TempDir())
 	require.NoError(b, err)
 	defer d.Close()
 	dir := b.TempDir()
 	source := newNode(b, wiretest.NewSite(b), vfs.Default, dir)
-	for newest, rounds := foldNext(b, d, source), 0; ; rounds += 5 {
-		b.Logf("after %d diffs: %d bytes a name", rounds, diskBytes(dir)/newest.Entries)
-		if rounds == 20 {
-			return
+	newest := foldNext(b, d, source)
+	for done := group; done <= *benchDiffs; done += group {
+		var took time.Duration
+		var fold, reclaim, compact float64
+		for range group {
+			began, start := time.Now(), cpuSeconds(b)
+			pprof.Do(ctx, pprof.Labels("step", fmt.Sprint("folds to ", done)), func(context.Context) { newest = foldNext(b, d, source) })
+			took += time.Since(began)
+			folded := cpuSeconds(b)
+			require.NoError(b, source.Reclaim(ctx, func(s tree.Snapshot) bool { return s.Number+*benchHistory >= newest.Number }))
+			reclaimed := cpuSeconds(b)
+			fold, reclaim, compact = fold+folded-start, reclaim+reclaimed-folded, compact+settle(b)-reclaimed
 		}
-		timed(b, "five diffs", func() {
-			for range 5 {
-				newest = foldNext(b, d, source)
-				require.NoError(b, source.Reclaim(ctx, func(tree.Snapshot) bool { return false }))
-			}
-		})
+		b.Logf("to diff %d: %.2f s a fold; CPU-seconds a diff: %.2f to fold, %.2f to reclaim, %.2f afterwards; %d bytes a name",
+			done, took.Seconds()/group, fold/group, reclaim/group, compact/group, diskBytes(dir)/newest.Entries)
 	}
 }
