@@ -37,6 +37,9 @@ const (
 	segmentBytes = catalog.TableBytes
 	// maxColumnBytes bounds a segment's columns together, decompressed.
 	maxColumnBytes = 32 << 20
+	// matchBytes is how far back a column's compressor looks. Each worker keeps
+	// twice that in memory.
+	matchBytes = 512 << 10
 )
 
 // firstKey precedes every record.
@@ -46,7 +49,7 @@ var firstKey = []byte{catalog.FilesSpace}
 var (
 	compressor = sync.OnceValue(func() *zstd.Encoder {
 		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
-			zstd.WithEncoderCRC(false), zstd.WithZeroFrames(false), zstd.WithEncoderConcurrency(catalog.AllWorkers()))
+			zstd.WithEncoderCRC(false), zstd.WithZeroFrames(false), zstd.WithWindowSize(matchBytes), zstd.WithEncoderConcurrency(catalog.AllWorkers()))
 		return e
 	})
 	decompressor = sync.OnceValue(func() *zstd.Decoder {
