@@ -129,13 +129,16 @@ func (s *tableSet) windowAt(key []byte) window {
 }
 
 // bulkReader chooses a cursor's iterator: one on a window's own tables once the
-// cursor has stayed there for a while, and otherwise the cached one.
+// cursor has stayed there for a while, and otherwise the cached one. If it stayed
+// in the last windows it doesn't wait, or those first moves would fill the cache in
+// proportion to the tree.
 type bulkReader struct {
 	set    *tableSet
 	cached *pebble.Iterator
 
 	near  window // where cached is
-	moves int    // of cached, within near
+	moves int    // since near was chosen
+	usual int    // a running mean of the moves in a window
 
 	open   window
 	direct *pebble.Iterator // on open, if that is set
@@ -146,11 +149,11 @@ type bulkReader struct {
 // iteratorAt returns the iterator for a move to key, and the key at which it ends, if
 // any. Check err before using it.
 func (b *bulkReader) iteratorAt(key []byte) (it *pebble.Iterator, end []byte) {
-	if !b.open.has(key) {
+	if b.moves++; !b.open.has(key) {
 		if !b.near.has(key) {
-			b.near, b.moves = b.set.windowAt(key), 0
+			b.near, b.moves, b.usual = b.set.windowAt(key), 1, (b.usual+b.moves)/2
 		}
-		if b.moves++; b.moves <= denseMoves {
+		if max(b.moves, b.usual) <= denseMoves {
 			return b.cached, nil
 		}
 		b.err = cmp.Or(b.err, b.openNear())

@@ -90,6 +90,7 @@ func (c *cursor) next(limit []byte) bool {
 		if c.it == c.bulk.cached {
 			return c.seekTo(append(bytes.Clone(c.it.Key()), 0), limit)
 		}
+		c.bulk.moves++
 		end = c.bulk.open.Hi
 	}
 	if state := c.it.NextWithLimit(limit); !c.reached(state, end) {
