@@ -98,4 +98,4 @@ owner gets an equal part. In the bursts on the same machines, the two slowest st
 400 to 500. Sixteen times 200 is what we got. An earlier set of machines gave 79 to 102% from 2 stores to 15, with the same read path.
 
 Reading round a slow store starts only at four times the median's wait, so it doesn't help here. Sending each stripe to the less busy of its two
-holders should, at the cost of holding hot blocks in both their caches. It wasn't built.
+holders should, at the cost of holding hot blocks in both their caches. It was [built later](large-files.md), which also showed that this isn't the whole cause.
