@@ -55,6 +55,18 @@ at one size and 3.4 to 4.1 at the other. Only giving up the nodes' look-ups woul
 
 With that, a resync takes 0.65 to 0.67 s at 5M files and 0.82 to 0.85 s at 50M, for 1.02 to 1.08 times the bytes (on a quieter host than the table above).
 
+A profile shows that limit. It is of two pulls of 144,000 changes to one node, in one run of `BenchmarkReplicate` at each size, on 14 shared cores at ab16511.
+
+| CPU-seconds | Both pulls | The node's look-ups | Loading blocks | Writing tables |
+|---|---|---|---|---|
+| 5M files | 2.2 | 0.87 | 0.53 | 0.24 |
+| 50M | 4.5 | 3.04 | 2.46 | 0.31 |
+
+The look-ups are nearly all of the difference. They stop growing once each change has a block to itself, and a resync at 200M files takes about as long as at 50M.
+
+Giving names three times the weight of `f` records in the splits gained nothing, and was dropped. At 15M files a resync took 0.75 to 0.93 s with it and 0.78 to 0.99 without,
+in three runs each. That build also had the two changes [below](#why-it-still-isnt-flat).
+
 ## Memory
 
 | Peak, GiB | Source at 5M; 50M | Node at 5M; 50M | A node's CPU-seconds for the seed at 50M |
@@ -70,3 +82,32 @@ sixteens and are touched only when filled: a source of 30,000 files peaks at 77 
 
 A merge holds a block of every run, so 32 merges of the 3,000 runs of 800M files would have taken 1.6 GB. Merges are now limited to the memory that the
 buffers had, which first binds near 250M files. The sort's index of blocks still grows, by a calculated 0.7 bytes a file.
+
+### Why it still isn't flat
+
+These are heap profiles at the largest live heap of `bench tree`, one run at each size, at ab16511 on 14 cores. The source's untouched ballast of 512 MiB is left out.
+
+| MiB | 5M files | 30M |
+|---|---|---|
+| The source: resident peak | 1,227 | 1,636 |
+| Its sort buffers | 666 | 125 |
+| Its block cache | Under 6 | 563 |
+| A node: resident peak | 556 | 729 |
+| A node's live heap | 244 | 315 |
+| Of that, decoded columns; growing buffers; receive buffers | 71; 53; 62 | 126; 85; 51 |
+
+Nothing here is kept for each file. A small tree just doesn't fill what is bounded. Its source peaks with the sort buffers, and a larger one in a diff's fold, when look-ups have filled the cache.
+A node's buffers grow to the largest segment that each has held. The collector's headroom comes on top. That fits the measured peaks, which rise far less from 50M files to 200M than from 5M to 50M.
+
+Two more changes were tried, in turn, with `bench tree:30M` on 14 shared cores at a load of 35 to 58:
+
+| Peak, MiB | Source | Node | The source's CPU-seconds for 3M changes |
+|---|---|---|---|
+| Before | 1,778, 1,685, 1,765 | 798, 921, 846 | 23.0, 26.5, 26.7 |
+| The segments' compressors look back 512 KiB | 1,671, 1,673, 2,160 | 769, 819, 744 | 22.4, 24.4, 26.7 |
+| That, and a cursor that was dense in its last windows skips the cache in the next (kept) | 1,623, 1,505, 1,538 | 746, 753, 734 | 23.7, 27.2, 21.9 |
+
+The first alone is within the noise, and the second wasn't run alone. Together they cost nothing that these runs show: the seed is 25 bytes an entry, 1,000 changes take 0.28 s (0.28 to 0.45 before), and a resync
+0.94 to 1.08 s (0.89 to 1.02 before). They lower the peaks and don't make them flat.
+
+Not tried: a smaller cache at the source. Filling the buffers at the start would make the figures equal and help nobody.
