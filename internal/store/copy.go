@@ -25,6 +25,11 @@ const (
 	restFactor = 3
 )
 
+type freshBlock struct {
+	id     block.ID
+	queued time.Time
+}
+
 func (s *Store) queueCopy(id block.ID) {
 	r := s.roster.Load()
 	if r.site.GetCopies() <= 1 && len(r.holders(id, s.timing.copiesLost)) == 0 {
@@ -32,7 +37,7 @@ func (s *Store) queueCopy(id block.ID) {
 	}
 	s.uncopied.Add(1)
 	select {
-	case s.copies <- id:
+	case s.copies <- freshBlock{id, time.Now()}:
 	default:
 		for _, p := range r.holders(id, s.timing.copiesLost) {
 			p.owed.Store(true)
@@ -44,18 +49,19 @@ func (s *Store) queueCopy(id block.ID) {
 // copyFresh gives blocks that have just crossed the link to their other holders.
 func (s *Store) copyFresh(ctx context.Context) {
 	for {
-		var ids []block.ID
+		var oldest freshBlock
 		select {
 		case <-ctx.Done():
 			return
-		case id := <-s.copies:
-			ids = append(ids, id)
+		case oldest = <-s.copies:
 		}
+		ids := []block.ID{oldest.id}
+		late := time.AfterFunc(s.timing.copyLate-time.Since(oldest.queued), func() { s.late.Add(1) })
 		monitor.Sleep(ctx, copyLinger)
 		for more := true; more && len(ids) < copyBatch; {
 			select {
-			case id := <-s.copies:
-				ids = append(ids, id)
+			case next := <-s.copies:
+				ids = append(ids, next.id)
 			default:
 				more = false
 			}
@@ -67,6 +73,9 @@ func (s *Store) copyFresh(ctx context.Context) {
 			if err := s.offer(ctx, p, share, ifRoom); err != nil && status.Code(err) != codes.ResourceExhausted {
 				p.owed.Store(true)
 			}
+		}
+		if !late.Stop() {
+			s.late.Add(-1)
 		}
 		s.uncopied.Add(-int64(len(ids)))
 	}

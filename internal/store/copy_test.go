@@ -165,9 +165,9 @@ func TestAWindowFullOfColdBlocksHidesNoStrayCopy(t *testing.T) {
 	r.nodes[0].mustServeBehindAFullWindow(t, ids)
 }
 
-func TestAStoreIsRepairingWhileACopyIsUnderWay(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1, 2)
+// stallACopy returns once a fresh block's second copy is stuck on its way to the disk.
+func stallACopy(t *testing.T, copyLate time.Duration) (owner *node, finish func()) {
+	r := newRig(t, 1, 2, func(r *rig) { r.timing.copyLate = copyLate })
 	owner, second := r.nodes[0], r.plan()
 	var stalling atomic.Bool
 	stalled, resume := make(chan struct{}), make(chan struct{})
@@ -185,10 +185,26 @@ func TestAStoreIsRepairingWhileACopyIsUnderWay(t *testing.T) {
 	stalling.Store(true)
 	r.read("job", ids)
 	<-stalled
-	assert.True(t, owner.Report().Repairing)
-	close(resume)
-	r.settle()
-	assert.Equal(t, 2, r.copiesOf(ids))
+	return owner, func() {
+		close(resume)
+		r.settle()
+		assert.Equal(t, 2, r.copiesOf(ids))
+	}
+}
+
+func TestAStoreIsRepairingWhileACopyIsLate(t *testing.T) {
+	t.Parallel()
+	owner, finish := stallACopy(t, 0)
+	defer finish()
+	owner.r.eventually("the report", func() bool { return owner.Report().Repairing })
+}
+
+// Otherwise a site that keeps fetching would never be seen to end a repair.
+func TestACopyThatIsOnTimeIsNoRepair(t *testing.T) {
+	t.Parallel()
+	owner, finish := stallACopy(t, time.Hour)
+	defer finish()
+	assert.False(t, owner.Report().Repairing)
 }
 
 func TestAStoreIsRepairingAsSoonAsItKnowsOfALoss(t *testing.T) {

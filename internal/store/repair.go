@@ -63,11 +63,15 @@ func (r *roster) behind(lostAfter time.Duration) (peers []*peer) {
 	return peers
 }
 
-// owesCopies reports whether copies are queued, under way, or due in a pass that is yet to
-// start or end. Work passes from each sign to the next, so they are read in this order.
-func (s *Store) owesCopies(r *roster) bool {
+// repairing leaves out fresh copies unless they are late, since a store that keeps fetching
+// always has some under way.
+func (s *Store) repairing(r *roster) bool { return s.late.Load() > 0 || s.owesPass(r) || s.owesKept(r) }
+
+// owesPass reports whether copies are due in a pass that is yet to start or end. Work goes
+// from the fresh copies to this, and from each sign here to the next, so they are read in that order.
+func (s *Store) owesPass(r *roster) bool {
 	lostAfter := s.timing.copiesLost
-	return s.uncopied.Load() > 0 || len(r.others()) > 0 && r.placement(lostAfter) != *s.placed.Load() || len(r.behind(lostAfter)) > 0
+	return len(r.others()) > 0 && r.placement(lostAfter) != *s.placed.Load() || len(r.behind(lostAfter)) > 0
 }
 
 // offerAll makes one pass over the disk, for the stores that are behind and up. One that
@@ -146,7 +150,7 @@ func (s *Store) handOver(ctx context.Context, r *roster, ids []block.ID) error {
 // finishRetiring tells the site that this store can go, if all has been handed over.
 func (s *Store) finishRetiring(ctx context.Context, r *roster) {
 	listed := slices.ContainsFunc(r.members, func(m member) bool { return m.peer == nil })
-	if !listed || s.owesCopies(r) {
+	if !listed || s.uncopied.Load() > 0 || s.owesPass(r) {
 		return
 	}
 	s.setTrouble(ctx, "retire", "start or add a store that can take this one's data", s.leaveSite(ctx, r))

@@ -82,7 +82,7 @@ func (s *Store) Report() *pb.StoreReport {
 		FetchedBytes: s.counts[fetchedBytes].Load(), FetchedWireBytes: s.counts[fetchedWireBytes].Load(),
 		PeerBytes: s.counts[peerBytes].Load(), ServedBytes: s.counts[servedBytes].Load(),
 		EvictedBytes: stats.Evicted, Damaged: stats.Damaged, Fetches: int64(fetches), OldestWaitMillis: oldest.Milliseconds(),
-		Retiring: r.retiring, Repairing: s.owesCopies(r) || s.owesKept(r),
+		Retiring: r.retiring, Repairing: s.repairing(r),
 	}
 	report.Problems = trouble.Expiry(s.id.Certificate())
 	problem := func(remedy, format string, args ...any) {

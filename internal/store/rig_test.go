@@ -292,7 +292,7 @@ func (r *rig) settle() {
 		seen, err := r.worker.Current(r.ctx)
 		return err == nil && seen.Revision == want.GetRevision() && !slices.ContainsFunc(r.live(), func(n *node) bool {
 			roster := n.roster.Load()
-			return roster.site.GetRevision() != want.GetRevision() || !n.listed() || n.Report().Repairing ||
+			return roster.site.GetRevision() != want.GetRevision() || !n.listed() || n.uncopied.Load() > 0 || n.Report().Repairing ||
 				slices.ContainsFunc(r.nodes, func(o *node) bool {
 					return slices.ContainsFunc(roster.others(), func(p *peer) bool {
 						return p.name == o.name && (p.slow.Load() != (o.stop == nil) || o.stop != nil && p.run.Load() != o.run())

@@ -34,6 +34,7 @@ type timing struct {
 	// A store that is silent for this long is lost, and its kept blocks or its
 	// second copies are made again. Copies wait out a reboot.
 	keptLost, copiesLost time.Duration
+	copyLate             time.Duration // after which a fresh block's copy counts as a repair
 	release              time.Duration // between looks at the pins
 	reclaim              time.Duration // between searches for dead contents
 	scrub                time.Duration // between checks of all kept frames
@@ -41,7 +42,7 @@ type timing struct {
 
 var usualTiming = timing{
 	tick: 500 * time.Millisecond, keptLost: 10 * time.Second, copiesLost: 5 * time.Minute,
-	release: 5 * time.Second, reclaim: time.Minute, scrub: 24 * time.Hour,
+	copyLate: 10 * time.Second, release: 5 * time.Second, reclaim: time.Minute, scrub: 24 * time.Hour,
 }
 
 // Store is one store node.
@@ -61,9 +62,10 @@ type Store struct {
 
 	roster   atomic.Pointer[roster]
 	flights  flights
-	copies   chan block.ID // fetched from the source, and not yet offered to others
-	uncopied atomic.Int64  // blocks in copies, or taken from it and still being sent
-	reading  atomic.Int64  // Read calls under way
+	copies   chan freshBlock // fetched from the source, and not yet offered to others
+	uncopied atomic.Int64    // blocks in copies, or taken from it and still being sent
+	late     atomic.Int64    // batches of those that have waited for timing.copyLate
+	reading  atomic.Int64    // Read calls under way
 
 	counts   counts
 	troubles trouble.Log
@@ -97,7 +99,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	relayBytes := int64(node.Store.CacheSize) / 4
 	s := &Store{
 		id: id, name: node.Name, address: node.Advertise, capacity: int64(node.Store.Capacity), firstRun: rand.Uint64() | 1, timing: t,
-		hot: newHotCache(int64(node.Store.CacheSize) - relayBytes), copies: make(chan block.ID, maxQueuedCopies),
+		hot: newHotCache(int64(node.Store.CacheSize) - relayBytes), copies: make(chan freshBlock, maxQueuedCopies),
 	}
 	s.flights.byID, s.flights.wake = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.roster.Store(&roster{})
