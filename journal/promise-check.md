@@ -226,7 +226,8 @@ The census reads one block at a time. With a full window, a block that only a th
 
 ## The long runs at 2d6be9a and fb1dd3d
 
-Hard links kept the records of the seven passing runs, so each longest call could be laid beside the faults. All are in the manual. The 50 s call is
+Hard links kept the records of the seven passing runs, so each longest call could be laid beside the faults. They had 2,307 faults and 30.4 million calls, and four more
+runs passed at fb1dd3d, with 953 and 16.9 million. The longest call, of 50 s in seed 9704, is
 the case that had only been inferred before: two long rounds in a row.
 
 A `stat` can wait long with no fault that concerns it. In seed 9712 eight took 13 to 25 s, all under a pin that another client had just ended, and all gave `ESTALE`. The likely cause is that
@@ -234,3 +235,59 @@ the tree had been reclaimed, and a view learns that its pin is over only at its 
 
 In seed 9701 a pin wasn't evacuated in two minutes, at a load average of 280, with no warning in any log. A round ends only when all of its pins are done, and other clients' pins were on the whole tree,
 so it may just have been slow. That wasn't shown.
+
+## A repair that never ended
+
+At fcf869a, all three synthetic runs with every kind of fault (seeds 10601 to 10603) failed `recovers`: a store was "still repairing" after two minutes. Seed 10601 hadn't
+had a fault yet. The other four (10604, and btrfs 10611 to 10613) passed, with 1,550 faults and 14.8 million calls.
+
+Since d099f71 a store reported a repair while any fresh block's second copy was under way. A build that printed each reason showed 1 to 28 such blocks in each of 37
+samples, and no pass due. So the manual's advice, to wait until no store is `copying` before replacing a disk, couldn't be followed on a site that keeps fetching.
+
+| Option | Verdict |
+|---|---|
+| Have the checker pause its clients, or wait longer | An operator can't do that |
+| Count only queued copies, as before d099f71 | It misses a copy that is stuck, and the queue wasn't empty in about half of the samples |
+| Count fresh copies once they are 10 s behind | Chosen (6b1c445), and the only one built. Losing a disk can cost what was fetched in the last 10 s, which crosses again |
+
+A retiring store still waits for every copy, and so do the stores' tests. The test of a stuck copy now waits for the report, with the 10 s set to none.
+The three seeds then passed with the checker unchanged; [the manual](../docs/promises.md#the-long-run) has the figures.
+
+## Whether d099f71 weakened its tests
+
+It didn't. `newFullRig` lost its wait for fresh copies, but its last `settle` had gained the same wait. The test of a full window was only split into helpers.
+Seven changes to the product, one at a time at ab16511, each failed the tests that should catch them.
+
+| Change | Tests that failed |
+|---|---|
+| Queued copies evict with the link cut | `TestQueuedCopiesCostFullStoresNoBlockWhileTheLinkIsCut` |
+| A repair pass evicts | `TestPowerLossCostsFullStoresNoBlock`, `TestALongAbsenceCostsFullStoresNoBlock` |
+| A retiring store's pass evicts | `TestRetiringCostsFullStoresNoBlockForSecondCopies` |
+| It skips its only copies | `TestFullStoresMakeRoomForARetiringOnesOnlyCopies` |
+| No borrowing; or only from likely stores | `TestAWindowFullOfColdBlocksHidesNoSecondCopy`; `TestAWindowFullOfColdBlocksHidesNoStrayCopy` |
+| A copy under way isn't reported | The test of a stuck copy |
+
+## Reaching the newer code
+
+The lab's clients never read 4 MiB of a file in order, its diffs have 60 changes, and no fault retires a store. A scratch build, which isn't kept, added streams,
+readers of the shared set in its order or in their own, and two faults: retiring a store within a round, and retiring one in place of a blackout's power loss.
+It ran at 300 calls a second, and counted how often the newer code ran. The run with bursts left out the faults that may fail a read, and those that run alone.
+
+| | 10621 | 10622 | 10631 | 10632 | 10633 |
+|---|---|---|---|---|---|
+| Commit | fcf869a | fcf869a | 6b1c445 | 6b1c445 | 6b1c445 |
+| Faults; millions of calls | 129; 0.9 | 113; 1.0 | 199; 1.3 | 125; 1.6 | 122; 0.9 |
+| Bursts | 15 | | 23 | | |
+| Blocks from second holders | 11,556 | 10,027 | 13,898 | 13,746 | 2,197 |
+| Calls to them that failed or were given up | 36 | 81 | 60 | 77 | 3 |
+| Gathers after look-ahead | 19 | 4 | 56 | 8 | 1 |
+| Only copies handed over | 24,137 | 2,270 | 35,538 | 3,676 | 87 |
+| Borrowing from every store | 0 | 0 | 0 | 340 | 0 |
+| Renamed names in diffs | 654,959 | 8,139 | 862,581 | 10,237 | 20,989 |
+| Full batches of a diff's names | 197 | 0 | 242 | 0 | 0 |
+
+All five passed. No window of 240 MiB stayed full for long enough to ask every store, so seed 10632 had windows of 1 MiB. Its two unfinished evacuations may be due to those,
+or to rounds that waited for other pins' large files, as was guessed for seed 9701. That wasn't shown. Its stores also reported twice that restoring evacuated copies had timed out, and then recovered.
+
+A `stat` took 36 s in seed 10611 and 32 s in seed 10633. By the clock both were under pins that had ended, like those of seed 9712, and the first also met a dead agent for 23 s.
+It went on for 11 s after the healing. Passing runs keep no records, so neither was traced.
