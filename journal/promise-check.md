@@ -291,3 +291,28 @@ or to rounds that waited for other pins' large files, as was guessed for seed 97
 
 A `stat` took 36 s in seed 10611 and 32 s in seed 10633. By the clock both were under pins that had ended, like those of seed 9712, and the first also met a dead agent for 23 s.
 It went on for 11 s after the healing. Passing runs keep no records, so neither was traced.
+
+## A second reading of those three
+
+This is from the code at 6b1c445 and the runs' logs. Nothing was run again.
+
+**The mend of `copying` is sound, but its new test is weaker than the old.** The check is unchanged, and retiring and the tests' `settle` wait for
+just what they did. `TestAStoreIsRepairingWhileACopyIsLate` waits up to 45 s for the report. After 10 s the stalled disk fails the write, which makes a pass
+due, and that is reported too. So the test would pass if late copies weren't counted at all. The table above was made with the old test.
+
+**Stores can deadlock as they evacuate.** `Keep` asks a block's owner and its second store at once. The second takes a place in its window, and refers the block to
+the owner, which needs a place in its own window under the same class and job. If each store's share is full of referrals to the others, nobody asks the source.
+Heartbeats keep every call alive, no problem is reported, and `unpin` is noticed only between batches. Referrals can't form a cycle for one block, but they can through the windows.
+
+| Large blocks that a job may have in a window | Runs that stuck, in a throwaway model of the windows and referrals |
+|---|---|
+| 3, as in seed 10632 | 11 of 15 with three slices. None of 10 with one batch, whose blocks come in the same order at every store |
+| 20 or 80 | None of 7 |
+| 640, the usual | None of 21, with 2 or 3 stores and up to 128 slices |
+
+That is the likely cause in seed 10632, the only one of these runs in which restoring evacuated copies timed out; that work uses the same share. With the usual windows nothing forbids it,
+but it wasn't seen. All 16 evacuation faults of the passing seeds 10601 to 10603 ended, in 10 to 100 s, so seed 9701 was probably just slow.
+
+**A view does learn late that its pin has ended.** A catalog node answers for a reclaimed tree as if it were down, and the view tries again until a renewal tells it, and then for 2 s more.
+Only contents that are gone, or an `unpin` through the same agent, make it ask sooner. That allows 17 s in the check and 32 s by default, while the catalog nodes answer. It fits the 11 s after the healing in seed 10611.
+It doesn't account for all of the 32 s in seed 10633, or the 25 s in seed 9712. Each further request that the kernel makes for the same `stat` gets its own 2 s, which may be the rest.
