@@ -298,7 +298,7 @@ This is from the code at 6b1c445 and the runs' logs. Nothing was run again.
 
 **The mend of `copying` is sound, but its new test is weaker than the old.** The check is unchanged, and retiring and the tests' `settle` wait for
 just what they did. `TestAStoreIsRepairingWhileACopyIsLate` waits up to 45 s for the report. After 10 s the stalled disk fails the write, which makes a pass
-due, and that is reported too. So the test would pass if late copies weren't counted at all. The table above was made with the old test.
+due, and that is reported too. So the test would pass if late copies weren't counted at all. The table above was made with the old test. The new one now waits for the count of late copies, as the reviewer proposed, and then asserts the report.
 
 **Stores can deadlock as they evacuate.** `Keep` asks a block's owner and its second store at once. The second takes a place in its window, and refers the block to
 the owner, which needs a place in its own window under the same class and job. If each store's share is full of referrals to the others, nobody asks the source.
@@ -312,6 +312,16 @@ Heartbeats keep every call alive, no problem is reported, and `unpin` is noticed
 
 That is the likely cause in seed 10632, the only one of these runs in which restoring evacuated copies timed out; that work uses the same share. With the usual windows nothing forbids it,
 but it wasn't seen. All 16 evacuation faults of the passing seeds 10601 to 10603 ended, in 10 to 100 s, so seed 9701 was probably just slow.
+
+Readers can do the same, if each asks a store for the other's blocks. `TestStoresWhoseWindowsAreFullOfReferralsStillFetch` sets that up with the usual windows, and hung for its 45 s.
+
+| Option | Verdict |
+|---|---|
+| `Keep` asks the owner first | It leaves the readers' case |
+| A window of their own for blocks that a store refers | It doubles the memory that windows allow |
+| At the owner, a job's referrals have a share of their own | Chosen, and the only one built. A window leaves room for another share, and this one's blocks wait only for the source. The test passes in 3 s |
+
+A cycle would now need every share that fits in both windows, about a thousand jobs, to hold only referrals.
 
 **A view does learn late that its pin has ended.** A catalog node answers for a reclaimed tree as if it were down, and the view tries again until a renewal tells it, and then for 2 s more.
 Only contents that are gone, or an `unpin` through the same agent, make it ask sooner. That allows 17 s in the check and 32 s by default, while the catalog nodes answer. It fits the 11 s after the healing in seed 10611.

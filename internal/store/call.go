@@ -30,6 +30,7 @@ type call struct {
 	jobHash      uint32 // zero for the stores' own calls, which say nothing of use
 	withFrames   bool
 	hydratedOnly bool
+	referred     bool                  // another store is asking
 	own          bool                  // the blocks are wanted on this disk
 	send         func(*pb.Reply) error // may not keep the reply itself
 

@@ -114,11 +114,7 @@ func (n *node) mustServeBehindAFullWindow(t *testing.T, ids []block.ID) {
 	r := n.r
 	r.wan.Cut()
 	defer r.background(func(ctx context.Context) { _, _ = n.readFrom(ctx, waited, "job", files(1, 2*windowBytes)) })()
-	r.eventually("a full window", func() bool {
-		n.flights.mu.Lock()
-		defer n.flights.mu.Unlock()
-		return n.flights.windows[waited][1].waiting > 0
-	})
+	n.awaitQueue(1)
 	ctx, cancel := context.WithTimeout(r.ctx, hang/2)
 	defer cancel()
 	got, err := n.readFrom(ctx, waited, "job", ids)
@@ -196,7 +192,8 @@ func TestAStoreIsRepairingWhileACopyIsLate(t *testing.T) {
 	t.Parallel()
 	owner, finish := stallACopy(t, 0)
 	defer finish()
-	owner.r.eventually("the report", func() bool { return owner.Report().Repairing })
+	owner.r.eventually("a late copy", func() bool { return owner.late.Load() > 0 })
+	assert.True(t, owner.Report().Repairing)
 }
 
 // Otherwise a site that keeps fetching would never be seen to end a repair.

@@ -133,7 +133,7 @@ func (s *Store) leave(c *call) {
 
 func (fs *flights) removeLocked(f *flight) {
 	delete(fs.byID, f.id)
-	f.window.give(f.first.job, f.id)
+	f.window.give(f.first.holder(), f.id)
 	if f.fetch != nil {
 		f.fetch.Cancel()
 	}

@@ -165,7 +165,7 @@ func TestHugeQueuesAreBoundedAndBlockNobody(t *testing.T) {
 	for _, windows := range n.flights.windows {
 		for _, w := range windows {
 			assert.Zero(t, w.bytes)
-			assert.Empty(t, w.jobs)
+			assert.Empty(t, w.shares)
 		}
 	}
 }

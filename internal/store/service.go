@@ -66,6 +66,7 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 	}
 	c := v.s.newCall(request.Class, request.Job, func(r *pb.Reply) error { return stream.SendMsg(r) })
 	c.withFrames, c.hydratedOnly = withFrames, request.HydratedOnly
+	c.referred = pki.HasRole(wire.Caller(stream.Context()), pki.Store)
 	return c.run(stream.Context(), ids)
 }
 

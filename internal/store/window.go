@@ -22,11 +22,21 @@ const (
 // and the real queue forms at the source.
 type window struct {
 	bytes   int64
-	jobs    map[string]*share
+	shares  map[holder]*share
 	waiting int // calls
 }
 
-// share is one job's part of a window.
+// holder is a job, whose referrals from other stores count apart. A referral holds
+// room at its sender while it waits for room here, so in one share two stores could
+// each fill up with blocks that wait for the other.
+type holder struct {
+	job      string
+	referred bool
+}
+
+func (c *call) holder() holder { return holder{c.job, c.referred} }
+
+// share is one holder's part of a window.
 type share struct {
 	bytes   int64
 	waiting []*call
@@ -50,13 +60,13 @@ func (w *window) admits(sh *share) bool { return sh.bytes < 2*(windowBytes-w.byt
 
 // take charges a block to the call's job, or has the call wait its turn.
 func (w *window) take(c *call, id block.ID) bool {
-	sh := w.jobs[c.job]
+	sh := w.shares[c.holder()]
 	if sh == nil {
-		if w.jobs == nil {
-			w.jobs = map[string]*share{}
+		if w.shares == nil {
+			w.shares = map[holder]*share{}
 		}
 		sh = &share{}
-		w.jobs[c.job] = sh
+		w.shares[c.holder()] = sh
 	}
 	if !w.admits(sh) {
 		if !slices.Contains(sh.waiting, c) {
@@ -70,26 +80,26 @@ func (w *window) take(c *call, id block.ID) bool {
 	return true
 }
 
-func (w *window) give(job string, id block.ID) {
-	sh := w.jobs[job]
+func (w *window) give(h holder, id block.ID) {
+	sh := w.shares[h]
 	sh.bytes -= cost(id)
 	w.bytes -= cost(id)
-	w.tidy(job, sh)
+	w.tidy(h, sh)
 }
 
 func (w *window) forget(c *call) {
-	if sh := w.jobs[c.job]; sh != nil {
+	if sh := w.shares[c.holder()]; sh != nil {
 		if i := slices.Index(sh.waiting, c); i >= 0 {
 			sh.waiting = slices.Delete(sh.waiting, i, i+1)
 			w.waiting--
 		}
-		w.tidy(c.job, sh)
+		w.tidy(c.holder(), sh)
 	}
 }
 
-func (w *window) tidy(job string, sh *share) {
+func (w *window) tidy(h holder, sh *share) {
 	if sh.bytes == 0 && len(sh.waiting) == 0 {
-		delete(w.jobs, job)
+		delete(w.shares, h)
 	}
 }
 
@@ -99,7 +109,7 @@ func (w *window) wakeNext() {
 		return
 	}
 	var least *share
-	for _, sh := range w.jobs {
+	for _, sh := range w.shares {
 		if len(sh.waiting) > 0 && (least == nil || sh.bytes < least.bytes) {
 			least = sh
 		}

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"farsnap/internal/block"
+)
+
+// awaitQueue returns once so many calls wait for room for large blocks.
+func (n *node) awaitQueue(calls int) {
+	n.r.eventually("a full window", func() bool {
+		n.flights.mu.Lock()
+		defer n.flights.mu.Unlock()
+		return n.flights.windows[waited][1].waiting >= calls
+	})
+}
+
+func TestStoresWhoseWindowsAreFullOfReferralsStillFetch(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1)
+	ownedBy := func(n *node) []block.ID { return r.ordered(files(1, 2*windowBytes), n) }
+	ctx, cancel := context.WithCancel(r.ctx)
+	var crossed sync.WaitGroup
+	defer crossed.Wait()
+	defer cancel()
+
+	// Each store's share is first held by its own blocks, so that both then fill with the other's.
+	r.wan.Cut()
+	var holders []func()
+	for i, n := range r.nodes {
+		own, others := ownedBy(n), ownedBy(r.nodes[1-i])
+		holders = append(holders, r.background(func(ctx context.Context) { _, _ = n.readFrom(ctx, waited, "job", own) }))
+		n.awaitQueue(1)
+		crossed.Go(func() { _, _ = n.readFrom(ctx, waited, "job", others) })
+		n.awaitQueue(2)
+	}
+	for _, leave := range holders {
+		leave()
+	}
+	r.wan.Heal()
+	r.eventually("a block from the other store", func() bool {
+		return !slices.ContainsFunc(r.nodes, func(n *node) bool { return n.Report().PeerBytes == 0 })
+	})
+	assert.Positive(t, r.nodes[0].Report().FetchedBytes)
+}
