@@ -27,7 +27,7 @@ the atime update from the test's own listing. It needs `noatime`.
 
 The price of T is looking again at what changed in the last transaction before the older snapshot. On three million
 files, a diff of 1,000 changes took 148 ms cold and 31 ms warm; straight after a diff of 285,000, 234 and 35 ms. The
-machine was shared, with a load near 100 on 32 cores. `docs/drivers.md` has the rest of that run. A profile of the
+machine was shared, with a load near 100 on 32 cores. A profile of the
 listing showed about 1.3 µs of CPU a file, three quarters of it in the ioctl.
 
 ## Departures from the study

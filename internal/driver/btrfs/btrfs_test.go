@@ -182,6 +182,7 @@ func TestFollowChooses(t *testing.T) {
 	h.Release(b)
 	h.Restart(fs.Remount)
 	nothingNew()
+	require.Contains(t, h.Driver.Notes()[0], "older than a snapshot that was adopted already")
 	require.DirExists(t, fs.Mount+"/site/z-old")
 }
 

@@ -28,11 +28,7 @@ func (d *Driver) adopt(live *os.File) (driver.Snapshot, error) {
 	if err != nil {
 		return driver.Snapshot{}, err
 	}
-	mark := make([]byte, 8)
-	if _, err := unix.Fgetxattr(int(d.dir.Fd()), markName, mark); err != nil && !errors.Is(err, unix.ENODATA) {
-		return driver.Snapshot{}, fmt.Errorf("read %s of %s: %w", markName, d.dir.Name(), err)
-	}
-	if info.created < le.Uint64(mark) || len(holds) > 0 && info.created <= holds[len(holds)-1].transid {
+	if len(holds) > 0 && info.created <= holds[len(holds)-1].transid {
 		return driver.Snapshot{}, driver.ErrNothingNew
 	}
 	// The snapshot's commit makes the mark durable.
@@ -43,11 +39,16 @@ func (d *Driver) adopt(live *os.File) (driver.Snapshot, error) {
 }
 
 // newestOfSite opens the newest match of the glob that is a read-only snapshot
-// taken straight from the live subvolume and unchanged since.
+// taken straight from the live subvolume and unchanged since, unless a later
+// one has been adopted.
 func (d *Driver) newestOfSite(live *os.File) (newest *os.File, newestInfo subvolumeInfo, err error) {
 	liveInfo, err := infoOf(live)
 	if err != nil {
 		return nil, newestInfo, err
+	}
+	mark := make([]byte, 8)
+	if _, err := unix.Fgetxattr(int(d.dir.Fd()), markName, mark); err != nil && !errors.Is(err, unix.ENODATA) {
+		return nil, newestInfo, fmt.Errorf("read %s of %s: %w", markName, d.dir.Name(), err)
 	}
 	paths, err := filepath.Glob(d.config.Follow)
 	if err != nil {
@@ -67,7 +68,11 @@ func (d *Driver) newestOfSite(live *os.File) (newest *os.File, newestInfo subvol
 		}
 	}
 	if newest == nil {
-		err = fmt.Errorf("%w: follow = %q matches no read-only snapshot of %s", driver.ErrNothingNew, d.config.Follow, d.config.Subvolume)
+		return nil, newestInfo, fmt.Errorf("%w: follow = %q matches no read-only snapshot of %s", driver.ErrNothingNew, d.config.Follow, d.config.Subvolume)
 	}
-	return newest, newestInfo, err
+	if newestInfo.created < le.Uint64(mark) {
+		newest.Close()
+		return nil, newestInfo, fmt.Errorf("%w: all that follow matches is older than a snapshot that was adopted already; take a newer one", driver.ErrNothingNew)
+	}
+	return newest, newestInfo, nil
 }
