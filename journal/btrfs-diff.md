@@ -61,8 +61,8 @@ of mount options, with remounts, racing writers, and balances before and during 
 
 ## Fifty million files
 
-[The figures](../docs/performance.md#on-real-btrfs) are two runs on 18 cores of a busy machine. The scattered diff took 44 s in one and 75 s in the other, against
-a target of 60. A change to one file in 17 rewrites nearly every leaf of inodes, 12 GB here, and the bench reads them all from the disk. The search ioctl can
+The first two runs had 18 cores of a busy machine. The scattered diff took 44 s in one and 75 s in the other, against
+a target of 60. On 12 cores of a busy machine it later took 47 s, and [with all 32](../docs/performance.md#on-real-btrfs) 25 to 39 s. The baseline is only a little slower, since the same ioctl bounds both. A change to one file in 17 rewrites nearly every leaf of inodes, 12 GB here, and the bench reads them all from the disk. The search ioctl can
 skip old leaves but not old items, so it copies out every item of each. In a profile of the whole faster run, the source spent 58% of its CPU time in that ioctl:
 39% copying items and 17% finding and reading leaves. Writing the catalog was 15%, and measuring held space, which runs beside the diffs, 11%.
 
@@ -76,3 +76,6 @@ Making the image was the slow part: 10,000 to 25,000 files a second, however man
 sittings, the later ones filling in what was missing, so its clustered step has 3.18M inodes. At first each remount took a new loop device. A copy of the old mount
 lived on in another mount namespace, and the two wrecked a small image, so one device now serves throughout. The large image had that happen once too, and lost
 its last transaction. It gave no error in a scrub of most of it, nor in the scans.
+
+Two runs hung, each straight after one of the baseline. I blamed the first on a `du` that had strayed into the image. In fact the baseline's lab leaves the driver's directory
+behind, whose mark says that the last snapshot was adopted. The next source rightly refused the older seed, but `status` said that all was well and gave no cause. It now does (0c166f3).
