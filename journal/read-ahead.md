@@ -71,3 +71,8 @@ A later case, at load 60: 36 unaligned `pread`s of 1 MiB (3%) from four threads 
 A test queued a large `warm` on a fresh link of 4 MiB/s, and then ran a diff and five small reads. 127 MB of the
 warm-up crossed before they ended, about 30 s. The scheduler's classes can't pass what is already in the sockets, and
 its first window was 64 MiB. With 8 MiB the test passes. By arithmetic that costs a 10 Gb/s link three more round trips, once.
+
+## Scattered reads move more than first measured
+
+`bench scattered` once gave 400 to 403 MB on the link for 239 MB read, at 6d44e43 on Linux 6.18. On another machine, with Linux 7.3, that same commit gave 844 and 862 MB, and
+68f0b30 gave 828 to 864. The baseline went from about 900 to 1,065. So the code didn't change it. The kernel's read-ahead is the guess, which wasn't checked. The bound is 985 MB.
