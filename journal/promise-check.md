@@ -251,7 +251,7 @@ samples, and no pass due. So the manual's advice, to wait until no store is `cop
 | Count fresh copies once they are 10 s behind | Chosen (6b1c445), and the only one built. Losing a disk can cost what was fetched in the last 10 s, which crosses again |
 
 A retiring store still waits for every copy, and so do the stores' tests. The test of a stuck copy now waits for the report, with the 10 s set to none.
-The three seeds then passed with the checker unchanged; [the manual](../docs/promises.md#the-long-run) has the figures.
+The three seeds then passed with the checker unchanged, as did four more (10605, and btrfs 10614 to 10616): 2,274 faults and 27.1 million calls in all.
 
 ## Whether d099f71 weakened its tests
 
@@ -321,8 +321,48 @@ Readers can do the same, if each asks a store for the other's blocks. `TestStore
 | A window of their own for blocks that a store refers | It doubles the memory that windows allow |
 | At the owner, a job's referrals have a share of their own | Chosen, and the only one built. A window leaves room for another share, and this one's blocks wait only for the source. The test passes in 3 s |
 
-A cycle would now need every share that fits in both windows, about a thousand jobs, to hold only referrals.
+We reckoned that a cycle would now need about a thousand jobs. That was wrong: [seven are enough](#seven-jobs-can-still-fill-a-window).
 
 **A view does learn late that its pin has ended.** A catalog node answers for a reclaimed tree as if it were down, and the view tries again until a renewal tells it, and then for 2 s more.
 Only contents that are gone, or an `unpin` through the same agent, make it ask sooner. That allows 17 s in the check and 32 s by default, while the catalog nodes answer. It fits the 11 s after the healing in seed 10611.
 It doesn't account for all of the 32 s in seed 10633, or the 25 s in seed 9712. Each further request that the kernel makes for the same `stat` gets its own 2 s, which may be the rest.
+
+## The check at feaba12
+
+The promises were compared again with the brief, the invariants and the manual. Two had a test but no row in the manual's table, and now have one.
+Nine runs with new seeds ran once each, side by side, and all passed; [the manual](../docs/promises.md#the-long-run) has the figures.
+
+| With windows of 1 MiB | Seed 10632, at 6b1c445 | Seed 10732, at feaba12 |
+|---|---|---|
+| Evacuations that finished | 1 of 3 | 4 of 4, in 33, 7, 11 and 16 s |
+| Restoring evacuated copies timed out, in the checker's log | Twice | Never |
+| Referred blocks admitted while their job's other share was full | | 2,873 of 7,315 |
+
+So the mend of b434618 ran often there. With the usual windows, under bursts, none of 8,124 referred blocks needed it. In neither run did a store's report find a window that
+had a queue and hadn't moved for 30 s. Seed 10732 once waited about a minute for repairs, because evacuated data had filled its share of the stores.
+
+**b434618 weakened no test.** The wait that became `awaitQueue(1)` is the same condition, `>= 1` for `> 0`. The test of a late copy is stricter: it asserts the report as soon as
+a copy is late, before the stalled write fails. 0c166f3 moves the comparison with the mark, unchanged, to where `status` also makes it. Each of these changes to the product failed its tests:
+
+| Change | Tests that failed |
+|---|---|
+| Late copies aren't counted; or the report ignores them | `TestAStoreIsRepairingWhileACopyIsLate`, both times |
+| No borrowing | `TestAWindowFullOfColdBlocksHidesNoSecondCopy`, `TestAWindowFullOfColdBlocksHidesNoStrayCopy` |
+| Referrals use their job's share | `TestStoresWhoseWindowsAreFullOfReferralsStillFetch` |
+| `follow` ignores its mark | `TestFollowChooses` |
+
+## Seven jobs can still fill a window
+
+A share may have twice what is free, so jobs that come one after another each take two thirds of what is left. Of a window's 960 large blocks, seven get 640, 214, 71, 24, 8, 2 and 1.
+Then even an empty share is refused. If that happens at two stores, and all of those blocks are referred to the other, neither admits a referral and nobody asks the source.
+
+A throwaway test had two stores with the usual windows and the link up. Each job asked both for about 1,400 cold blocks that the other owned. Each case ran once.
+
+| Jobs | Both stores' `flights.mu` held for 0.5 s, so that all requests come before any referral | Not held |
+|---|---|---|
+| 1, 6 | Fetched | Fetched |
+| 7, 12 | Nothing fetched in 20 s. Both windows were full, and every referred share was empty and waiting | Fetched |
+
+Evacuation and repair are one job, so they can't do this alone. Readers would have to pass over both owners at once, while the stores still reach each other. No run showed it,
+and no answer would be wrong. Going by the code, it lasts until one of the jobs' calls ends. It isn't mended. Admitting one block to an empty referred share, even in a full window, should
+end it at the cost of a block for each job; that wasn't built.
