@@ -364,5 +364,5 @@ A throwaway test had two stores with the usual windows and the link up. Each job
 | 7, 12 | Nothing fetched in 20 s. Both windows were full, and every referred share was empty and waiting | Fetched |
 
 Evacuation and repair are one job, so they can't do this alone. Readers would have to pass over both owners at once, while the stores still reach each other. No run showed it,
-and no answer would be wrong. Going by the code, it lasts until one of the jobs' calls ends. It isn't mended. Admitting one block to an empty referred share, even in a full window, should
-end it at the cost of a block for each job; that wasn't built.
+and no answer would be wrong. Going by the code, it lasts until one of the jobs' calls ends. An empty referred share now takes one block even in a full window, which costs a block of memory for
+each job. With that, all eight cases above fetched within a second.

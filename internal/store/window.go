@@ -68,7 +68,8 @@ func (w *window) take(c *call, id block.ID) bool {
 		sh = &share{}
 		w.shares[c.holder()] = sh
 	}
-	if !w.admits(sh) {
+	// Even a full window takes one referral for each job, or it might be waiting for itself.
+	if first := c.referred && sh.bytes == 0; !first && !w.admits(sh) {
 		if !slices.Contains(sh.waiting, c) {
 			sh.waiting = append(sh.waiting, c)
 			w.waiting++

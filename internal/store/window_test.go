@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -47,4 +48,21 @@ func TestStoresWhoseWindowsAreFullOfReferralsStillFetch(t *testing.T) {
 		return !slices.ContainsFunc(r.nodes, func(n *node) bool { return n.Report().PeerBytes == 0 })
 	})
 	assert.Positive(t, r.nodes[0].Report().FetchedBytes)
+}
+
+func TestAFullWindowStillTakesOneReferralOfAJob(t *testing.T) {
+	t.Parallel()
+	var w window
+	id := files(1, block.Size)[0]
+	for job := 0; w.bytes < windowBytes; job++ {
+		for room := true; room; {
+			room = w.take(&call{job: fmt.Sprint(job)}, id)
+		}
+	}
+	assert.False(t, w.take(&call{job: "new"}, id))
+	referral := &call{job: "0", referred: true}
+	assert.True(t, w.take(referral, id))
+	assert.False(t, w.take(referral, id))
+	w.give(referral.holder(), id)
+	assert.True(t, w.take(referral, id))
 }
