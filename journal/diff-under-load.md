@@ -2,7 +2,7 @@
 
 ## The problem
 
-Beside 300 clients on one machine, a diff of 3M changes takes 3.2 times as long as alone. The target is 2.
+Beside 300 clients on one machine, a diff of 3M changes takes about 3 times as long as alone. The target is 2.
 
 ## The profile
 
@@ -16,6 +16,9 @@ cores, it took 4.8 to 7.5 s. The figures are the kernel's for each thread (`sche
 
 The limit is cores. The nodes' 28 CPU-seconds are what they need alone (9 to 12 each), but their threads wait 4.6 times as long as they run. The source's wait twice as long as they run, and it also compresses
 the shared files then: alone it needs 19 to 25 CPU-seconds. The other work on those cores made the waits longer, and this run can't say by how much.
+
+At full size, with 300 clients and 50M files on 32 cores (759bbe0), the machine was 6% idle in the diff's first 7 s. The clients had 34% of it, the catalog nodes 27%, the source 20% and the stores 11%.
+Two fifths of the source's part was zstd.
 
 ## What was tried
 

@@ -78,3 +78,5 @@ gather by the usual rule, though look-ahead has just bet on the same files with 
 
 The first version gathered in any view that wasn't following a trail. In bursts of 100 clients that gave 11.8, 13.1 and 14.5 s against 11.5, 12.2 and 13.0, on a
 machine that was getting slower. That may be drift, but a crowd's waits earn a gather quickly anyway. So only a leader without followers does it, which is the second column.
+
+On the whole idle machine, with the kept variant, the import took 6.1 to 6.3 s, and 2.7 to 2.9 s on local disk. Both are slower than on 18 of its cores while it was busy, and we don't know why. The gap is 3.3 s, against 2.8 then.

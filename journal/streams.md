@@ -28,6 +28,9 @@ cores. The cold lookups of a random path add 9 ms. Asking the source and the sec
 and send twice what the site already has. It wasn't built. Beside streams, the sync shares the device's queue with 24 MiB
 of bulk writes.
 
+The same stages bound a burst with default settings and one thread. Its 1,339.5 s are 20,000 files at 67 ms, and the target allows 66. That run wasn't profiled by itself. Asking both at once
+would just about close the gap. So would answering before the sync, but a file that has been read must survive a power loss.
+
 ## Moving the queue back to the source
 
 In all designs the disk writes waited blocks first, and keeps an eighth of each batch for the others.

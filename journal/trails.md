@@ -52,6 +52,10 @@ client, and 3.7 in the quiet run of 1,500, against the 3.2 that
 the targets for library clients allow on 32 cores, and no one item is worth a rewrite. S2 instead of zstd was
 measured in `compression.md`.
 
+With relays, at 759bbe0, one burst of 300 on 32 cores was sampled for 15 s once the diff was nearly done. The clients had 74% of the machine and the stores 12%, and 11% was idle.
+In the clients, zstd was 38%, the kernel 20%, maps and caches 7%, copies 6%, the collector 5% and checking 5%. In the stores, the kernel was 36%, TLS 24% and copies 14%. So relays changed
+little here: every client has to unpack the same 700 MB. Before the page cache is filled, supplying fresh memory took 30% of a smaller burst's samples.
+
 With 300 clients the leader is the limit for part of the run. In a trace on a busy machine it made 4,056 calls
 for small files, at 16 ms each, because its 100 MiB cache held only 26,000 of the 36,000 that it tried to gather.
 
