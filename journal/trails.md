@@ -53,6 +53,7 @@ the targets for library clients allow on 32 cores, and no one item is worth a re
 measured in `compression.md`.
 
 With relays, at 759bbe0, one burst of 300 on 32 cores was sampled for 15 s once the diff was nearly done. The clients had 74% of the machine and the stores 12%, and 11% was idle.
+That run took 42.6 s, with the profiler on and builds starting near its end.
 In the clients, zstd was 38%, the kernel 20%, maps and caches 7%, copies 6%, the collector 5% and checking 5%. In the stores, the kernel was 36%, TLS 24% and copies 14%. So relays changed
 little here: every client has to unpack the same 700 MB. Before the page cache is filled, supplying fresh memory took 30% of a smaller burst's samples.
 
