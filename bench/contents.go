@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"farsnap/internal/block"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab/synthetic"
-	"farsnap/internal/monitor"
+	"farsnap/internal/model/block"
 )
 
 // The rows in this file read synthetic contents through farsnap's mounts.

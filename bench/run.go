@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab/wan"
-	"farsnap/internal/monitor"
 )
 
 // linkRate is in bytes a second. With the round trip, it is the default of `farsnap lab up`.

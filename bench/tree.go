@@ -10,11 +10,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/synthetic"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source"
-	"farsnap/internal/wire/pb"
 )
 
 // The rows in this file ship and list a synthetic tree.

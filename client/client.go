@@ -22,11 +22,11 @@ import (
 	"github.com/google/uuid"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"farsnap/internal/config"
-	"farsnap/internal/lease"
-	"farsnap/internal/site"
-	"farsnap/internal/tree"
-	"farsnap/internal/view"
+	"farsnap/internal/base/config"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/reader/view"
 )
 
 // Errors that a call can wrap, besides those of io/fs.

@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/client"
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/lab/synthetic"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 func init() { labtest.DetectRaces = true }

@@ -6,7 +6,7 @@ import (
 	"path"
 	"syscall"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // file is an open file or directory. Only ReadAt may be called concurrently.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"syscall"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // maxSymlinks is how many links one path may pass through, as in Linux.

@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"time"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // Attr is all that a snapshot records about a file: its inode number, owner,

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/client"
-	"farsnap/internal/driver/btrfs/btrfstest"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
+	"farsnap/internal/source/driver/btrfs/btrfstest"
 )
 
 func TestTheLongestFileThatLinuxAllows(t *testing.T) {

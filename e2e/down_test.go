@@ -6,10 +6,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/config"
-	"farsnap/internal/driver/btrfs"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
+	"farsnap/internal/source/driver/btrfs"
 )
 
 func TestLabDownLeavesNothingBesideTheSubvolume(t *testing.T) {

@@ -18,9 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/client"
-	"farsnap/internal/driver/history"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
+	"farsnap/internal/source/driver/history"
 )
 
 // tangles are the changes that lose a file's identity or its children.

@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/client"
-	"farsnap/internal/config"
-	"farsnap/internal/driver/btrfs/btrfstest"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
+	"farsnap/internal/source/driver/btrfs/btrfstest"
 )
 
 var manySnapshots = flag.Int("snapshots", 2000, "how many BenchmarkManySnapshots takes")

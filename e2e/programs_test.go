@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/testenv"
+	"farsnap/internal/base/testenv"
 )
 
 // debianPython has Debian's numpy, whichever python3 comes first in the PATH.

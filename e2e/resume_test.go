@@ -10,11 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source"
-	"farsnap/internal/wire/pb"
 )
 
 var seedFiles = flag.Int64("seed-files", 5_000_000, "the size of BenchmarkKilledSeed's tree")

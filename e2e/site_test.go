@@ -10,11 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/config"
-	"farsnap/internal/driver/btrfs/btrfstest"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
-	"farsnap/internal/testenv"
+	"farsnap/internal/source/driver/btrfs/btrfstest"
 )
 
 // site is a lab whose source is a btrfs subvolume.

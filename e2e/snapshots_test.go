@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/driver/history"
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/lab"
-	"farsnap/internal/testenv"
+	"farsnap/internal/source/driver/history"
 )
 
 func TestMountEqualsItsSnapshot(t *testing.T) {

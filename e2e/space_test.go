@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/config"
-	"farsnap/internal/driver"
-	"farsnap/internal/driver/btrfs/btrfstest"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
-	"farsnap/internal/testenv"
+	"farsnap/internal/source/driver"
+	"farsnap/internal/source/driver/btrfs/btrfstest"
 )
 
 // reconfigure restarts a daemon with a changed config.

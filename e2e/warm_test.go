@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
-	"farsnap/internal/warm"
+	"farsnap/internal/worker/warm"
 )
 
 // warmed runs a warm, estimate or evict that must succeed.

@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/agent"
-	"farsnap/internal/agent/mounts"
-	"farsnap/internal/daemon"
+	"farsnap/internal/base/daemon"
+	"farsnap/internal/worker/agent"
+	"farsnap/internal/worker/mounts"
 )
 
 func init() {

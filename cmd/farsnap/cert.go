@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/deploy"
-	"farsnap/internal/pki"
+	"farsnap/internal/admin/deploy"
+	"farsnap/internal/rpc/pki"
 )
 
 var (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/agent"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/agent"
 )
 
 func init() {

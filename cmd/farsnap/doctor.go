@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/doctor"
+	"farsnap/internal/admin/doctor"
 )
 
 func init() {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/rpc/pb"
 )
 
 func init() {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/wire"
+	"farsnap/internal/rpc/wire"
 )
 
 // The exit statuses that all verbs share. docs/commands.md lists them.

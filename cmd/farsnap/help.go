@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
 )
 
 // hideZeroDefaults keeps "(default 0s)" and its like out of the help of cmd and the

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/deploy"
+	"farsnap/internal/admin/deploy"
 )
 
 const lookAheadCosts = `Look-ahead fetches small files near those that a job opens, before it asks.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/burst"
 )

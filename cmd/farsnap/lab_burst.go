@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/burst"
 	"farsnap/internal/lab/workload"

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/config"
-	"farsnap/internal/link"
+	"farsnap/internal/base/config"
+	"farsnap/internal/source/link"
 )
 
 func init() {

@@ -15,11 +15,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/agent"
-	"farsnap/internal/config"
-	"farsnap/internal/printable"
-	"farsnap/internal/release"
-	"farsnap/internal/site"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/printable"
+	"farsnap/internal/base/release"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/worker/agent"
 )
 
 const defaultConfigPath = "/etc/farsnap/farsnap.toml"

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/agent"
-	"farsnap/internal/config"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/agent"
 )
 
 func init() {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/agent"
+	"farsnap/internal/worker/agent"
 )
 
 func init() {

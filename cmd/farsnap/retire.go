@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/control"
+	"farsnap/internal/meta/control"
 )
 
 func init() {

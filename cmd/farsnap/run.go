@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/agent/job"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/job"
 )
 
 func init() {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/daemon"
-	"farsnap/internal/slurm"
+	"farsnap/internal/base/daemon"
+	"farsnap/internal/worker/slurm"
 )
 
 func init() {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"farsnap/internal/model/tree"
 	"farsnap/internal/source"
-	"farsnap/internal/tree"
 )
 
 func init() {

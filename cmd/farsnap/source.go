@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/config"
-	"farsnap/internal/daemon"
-	"farsnap/internal/driver"
-	"farsnap/internal/driver/btrfs"
-	"farsnap/internal/driver/directory"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/daemon"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/source"
+	"farsnap/internal/source/driver"
+	"farsnap/internal/source/driver/btrfs"
+	"farsnap/internal/source/driver/directory"
 )
 
 // sourceGCPercent suits a heap that is mostly sort buffers and caches. They hold few

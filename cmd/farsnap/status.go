@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"farsnap/internal/status"
+	"farsnap/internal/admin/status"
 )
 
 const watchPause = 2 * time.Second

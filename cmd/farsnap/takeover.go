@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source"
-	"farsnap/internal/wire/pb"
 )
 
 func init() {

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/agent"
-	"farsnap/internal/lease"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/agent"
 )
 
 func init() {

@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/progress"
-	"farsnap/internal/verify"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/admin/verify"
+	"farsnap/internal/base/progress"
+	"farsnap/internal/rpc/pb"
 )
 
 const exitLeftWrong exitCode = 3

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/replica"
+	"farsnap/internal/meta/replica"
 )
 
 func init() {

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/agent"
-	"farsnap/internal/progress"
-	"farsnap/internal/warm"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/progress"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/agent"
+	"farsnap/internal/worker/warm"
 )
 
 const pathsHelp = `

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"sync"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // Mode says how a new snapshot's records relate to the newest complete one.

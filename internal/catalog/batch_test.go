@@ -13,8 +13,8 @@ import (
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
-	"farsnap/internal/driver"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 // A diff's files records aren't looked up. Each diff here has the digest that a

@@ -19,7 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 var (

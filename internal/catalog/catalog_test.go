@@ -10,8 +10,8 @@ import (
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
-	"farsnap/internal/driver"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 func TestUnknownFormatIsLeftAlone(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // stepsBeforeSeek is how many unwanted versions of a key a scan steps over

@@ -18,7 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"farsnap/internal/durable"
+	"farsnap/internal/base/durable"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"slices"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // chunkBytes bounds the memory of the changes that are worked on at once.

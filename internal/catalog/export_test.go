@@ -1,6 +1,6 @@
 package catalog
 
-import "farsnap/internal/tree"
+import "farsnap/internal/model/tree"
 
 // StoredKeys counts all that Pebble holds.
 func (c *Catalog) StoredKeys() (n int) {

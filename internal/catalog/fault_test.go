@@ -19,7 +19,7 @@ import (
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 func TestPowerLossAtEveryStep(t *testing.T) {

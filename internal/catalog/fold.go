@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"farsnap/internal/catalog/extsort"
-	"farsnap/internal/driver"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 const maxSortBuffers = 16

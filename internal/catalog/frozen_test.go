@@ -11,11 +11,11 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/testenv/frozen"
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
-	"farsnap/internal/driver"
-	"farsnap/internal/testenv/frozen"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 // sampleHistory has every kind of attribute, a hard link, a rewrite, a rename and a

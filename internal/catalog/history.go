@@ -8,8 +8,8 @@ import (
 	"math"
 	"sync"
 
-	"farsnap/internal/driver"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 // ChangesSize estimates the disk space of the changes that follow a snapshot.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 const (

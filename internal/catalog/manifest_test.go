@@ -13,7 +13,7 @@ import (
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // Pebble takes any damaged record of its manifest for the end of it. What comes before

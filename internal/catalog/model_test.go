@@ -12,7 +12,7 @@ import (
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 var ctx = context.Background()

@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // maxKnownDirs bounds what a Finder remembers, to some 30 MB.

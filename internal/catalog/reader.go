@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // maxDepth ends a walk towards the root that a faulty driver made circular.

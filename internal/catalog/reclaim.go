@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // Reclaim drops the snapshots that keep refuses, but never the newest, and then

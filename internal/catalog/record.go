@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // A tree is a set of records, two for each name. An empty value means that

@@ -16,7 +16,7 @@ import (
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // Whatever has happened to one file, a daemon starts, with whole snapshots or none.

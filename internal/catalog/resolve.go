@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"farsnap/internal/catalog/extsort"
-	"farsnap/internal/driver"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 // resolveBytes is about how much of the changed files is recorded at a time.

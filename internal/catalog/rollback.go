@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // Rollback drops every snapshot that is newer than `to`, which is complete here

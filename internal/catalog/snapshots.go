@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 func (c *Catalog) listed() []tree.Snapshot {

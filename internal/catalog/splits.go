@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // maxSplits and leastSplitBytes bound how finely Splits divides a range.

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"io/fs"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // Live reports for each stub whether any complete snapshot has it, and returns

@@ -9,8 +9,8 @@ import (
 	"sync"
 
 	"farsnap/internal/catalog/extsort"
-	"farsnap/internal/driver"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 // Verify reads all of a snapshot and recomputes its digest. A mismatch is both

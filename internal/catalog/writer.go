@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // TableBytes is the length of the keys and values after which a table ends.

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"farsnap/internal/config"
-	"farsnap/internal/pki"
+	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pki"
 )
 
 // Ports, counted from Cluster.FirstPort.

@@ -21,8 +21,8 @@ import (
 	"strings"
 	"time"
 
-	"farsnap/internal/config"
-	"farsnap/internal/durable"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
 )
 
 const labFormat = 1

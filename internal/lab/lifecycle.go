@@ -13,14 +13,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"farsnap/internal/agent"
-	"farsnap/internal/config"
-	"farsnap/internal/driver/btrfs"
-	"farsnap/internal/monitor"
-	"farsnap/internal/pki"
-	"farsnap/internal/site"
-	"farsnap/internal/wire"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+	"farsnap/internal/source/driver/btrfs"
+	"farsnap/internal/worker/agent"
 )
 
 // attemptTime bounds one look at whether a process serves.

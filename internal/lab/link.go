@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"farsnap/internal/lab/wan"
-	"farsnap/internal/wire"
+	"farsnap/internal/rpc/wire"
 )
 
 // LinkAction is something to ask of the link's process.

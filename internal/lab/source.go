@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
 )
 
 // ParseCount reads a number of files, such as "50000000" or "50M".

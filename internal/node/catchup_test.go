@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/catalog"
-	"farsnap/internal/driver"
-	"farsnap/internal/tree"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 // pinSeveral leaves pins on snapshots with unpinned ones between them.

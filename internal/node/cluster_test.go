@@ -19,17 +19,17 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"farsnap/internal/config"
-	"farsnap/internal/driver"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab/wan"
+	"farsnap/internal/meta/replica"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/node"
-	"farsnap/internal/pki"
-	"farsnap/internal/replica"
-	"farsnap/internal/site"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire/wiretest"
 	"farsnap/internal/source"
-	"farsnap/internal/tree"
-	"farsnap/internal/wire/pb"
-	"farsnap/internal/wire/wiretest"
+	"farsnap/internal/source/driver"
 )
 
 // hang is no speed limit: it only ends a test that hangs.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // BenchmarkEvacuation has 300 jobs on 100 snapshots of 5 million files. It times the

@@ -12,9 +12,9 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/config"
-	"farsnap/internal/driver"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab/synthetic"
+	"farsnap/internal/source/driver"
 )
 
 // fileSystem is the synthetic driver with faults. It outlives the source's runs.

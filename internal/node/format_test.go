@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/config"
-	"farsnap/internal/testenv/frozen"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv/frozen"
 )
 
 func TestANewerFormatOfOnePartLeavesTheWholeNodeUntouched(t *testing.T) {

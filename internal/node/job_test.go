@@ -15,8 +15,8 @@ import (
 
 	"farsnap/client"
 	"farsnap/internal/lab/synthetic"
-	"farsnap/internal/tree"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
 )
 
 // job is a named pin on a subtree.

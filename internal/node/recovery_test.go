@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/config"
-	"farsnap/internal/replica"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/config"
+	"farsnap/internal/meta/replica"
+	"farsnap/internal/rpc/pb"
 )
 
 func TestTheSourceRecoversItsPlace(t *testing.T) {

@@ -15,14 +15,14 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/config"
-	"farsnap/internal/driver"
-	"farsnap/internal/monitor"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/meta/replica"
 	"farsnap/internal/node"
-	"farsnap/internal/pki"
-	"farsnap/internal/replica"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
 	"farsnap/internal/source"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/source/driver"
 )
 
 func TestAPinKeepsItsSnapshotUntilItEnds(t *testing.T) {

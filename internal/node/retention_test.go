@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source"
-	"farsnap/internal/wire/pb"
 )
 
 func TestEvacuationLastsAsLongAsThePin(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"github.com/google/uuid"
 
 	"farsnap/internal/catalog"
-	"farsnap/internal/driver"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 // CompareListing implements verify.Source. It keeps the snapshot held meanwhile,

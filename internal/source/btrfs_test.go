@@ -16,14 +16,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"farsnap/client"
-	"farsnap/internal/config"
-	"farsnap/internal/driver/btrfs/btrfstest"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
-	"farsnap/internal/pki"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source"
-	"farsnap/internal/wire"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/source/driver/btrfs/btrfstest"
 )
 
 var pinnedSnapshots = flag.Int("pinned-snapshots", 8, "the size of the evacuation test, which pins three jobs on each")

@@ -9,11 +9,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/config"
-	"farsnap/internal/pki"
-	"farsnap/internal/tree"
-	"farsnap/internal/wire"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/config"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
 )
 
 // Client is the operator's connection to the source daemon. Its errors are for

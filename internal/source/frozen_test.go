@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"farsnap/internal/config"
-	"farsnap/internal/testenv/frozen"
-	"farsnap/internal/tree"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv/frozen"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
 )
 
 func TestFrozen(t *testing.T) {

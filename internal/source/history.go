@@ -12,9 +12,9 @@ import (
 	"sort"
 	"time"
 
-	"farsnap/internal/durable"
-	"farsnap/internal/tree"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
 )
 
 const (

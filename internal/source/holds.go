@@ -8,9 +8,9 @@ import (
 
 	"github.com/google/uuid"
 
-	"farsnap/internal/driver"
-	"farsnap/internal/tree"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 // Why a snapshot is held.

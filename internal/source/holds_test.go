@@ -7,10 +7,10 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/config"
-	"farsnap/internal/driver"
-	"farsnap/internal/tree"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/config"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 // The source has lost its ledger, and has recovered the catalog of one destination.

@@ -10,8 +10,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"farsnap/internal/durable"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/rpc/pb"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"farsnap/internal/config"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pb"
 )
 
 // Hold is one held snapshot, as `farsnap holds` reports it.

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/tree"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
 )
 
 // Take implements pb.SourceServer.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // standing is how the source's history relates to a destination's.

@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/driver"
-	"farsnap/internal/durable"
-	"farsnap/internal/tree"
-	"farsnap/internal/tree/treetest"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/model/tree/treetest"
+	"farsnap/internal/source/driver"
 )
 
 func TestLocate(t *testing.T) {

@@ -8,11 +8,11 @@ import (
 
 	"google.golang.org/grpc"
 
-	"farsnap/internal/pki"
-	"farsnap/internal/transfer"
-	"farsnap/internal/tree"
-	"farsnap/internal/tunnel"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/catalog/transfer"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/tunnel"
 )
 
 // recovery is the task of replacing the source's catalog with a destination's.

@@ -9,10 +9,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"farsnap/internal/config"
-	"farsnap/internal/printable"
-	"farsnap/internal/trouble"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/printable"
+	"farsnap/internal/base/trouble"
+	"farsnap/internal/rpc/pb"
 )
 
 const (

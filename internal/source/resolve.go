@@ -7,8 +7,8 @@ import (
 	"sort"
 
 	"farsnap/internal/catalog"
-	"farsnap/internal/driver"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 // readable is an immutable summary of what is held.

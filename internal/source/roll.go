@@ -7,9 +7,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"farsnap/internal/driver"
-	"farsnap/internal/durable"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 // The roll names the destinations for which snapshots are held. It is kept with the

@@ -11,11 +11,11 @@ import (
 
 	"github.com/google/uuid"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/catalog"
-	"farsnap/internal/driver"
-	"farsnap/internal/monitor"
-	"farsnap/internal/tree"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 const (

@@ -20,19 +20,19 @@ import (
 
 	"github.com/google/uuid"
 
+	"farsnap/internal/admin/verify"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/dirlock"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/trouble"
 	"farsnap/internal/catalog"
-	"farsnap/internal/config"
-	"farsnap/internal/dirlock"
-	"farsnap/internal/driver"
-	"farsnap/internal/link"
-	"farsnap/internal/monitor"
-	"farsnap/internal/pki"
-	"farsnap/internal/transfer"
-	"farsnap/internal/tree"
-	"farsnap/internal/trouble"
-	"farsnap/internal/verify"
-	"farsnap/internal/wire"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/catalog/transfer"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+	"farsnap/internal/source/driver"
+	"farsnap/internal/source/link"
 )
 
 const catalogCacheSize = 512 << 20

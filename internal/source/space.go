@@ -8,9 +8,9 @@ import (
 
 	"github.com/google/uuid"
 
-	"farsnap/internal/driver"
-	"farsnap/internal/monitor"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 const (

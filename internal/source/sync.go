@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"farsnap/internal/tree"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/block"
-	"farsnap/internal/link"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/link"
 )
 
 // Frames that have arrived are held for a reader up to these bounds. One that

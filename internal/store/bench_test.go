@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"farsnap/internal/block"
-	"farsnap/internal/pki"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
 )
 
 // BenchmarkHotRead serves a shared set from memory, in calls of several sizes.

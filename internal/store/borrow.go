@@ -7,8 +7,8 @@ import (
 
 	"google.golang.org/grpc/mem"
 
-	"farsnap/internal/block"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store/disk"
-	"farsnap/internal/wire/pb"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/block"
-	"farsnap/internal/monitor"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
 )
 
 const (

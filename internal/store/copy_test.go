@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store/disk"
-	"farsnap/internal/wire/pb"
 )
 
 func TestCopiesAreRestoredWithoutTheLink(t *testing.T) {

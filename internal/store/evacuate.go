@@ -12,12 +12,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/block"
-	"farsnap/internal/link"
-	"farsnap/internal/monitor"
-	"farsnap/internal/place"
-	"farsnap/internal/site"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/place"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/link"
 )
 
 const (

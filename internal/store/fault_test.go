@@ -18,12 +18,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/block"
-	"farsnap/internal/durable"
-	"farsnap/internal/pki"
-	"farsnap/internal/site"
-	"farsnap/internal/wire"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/model/block"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
 )
 
 func mixed() []block.ID { return slices.Concat(files(300, 2000), files(3, 1280<<10)) }

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"farsnap/internal/block"
-	"farsnap/internal/link"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/link"
 )
 
 // flights are the blocks that are on their way to this store's disk.

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/block"
-	"farsnap/internal/config"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/config"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
 )
 
 // fill is the stores' size, and how much is read to fill them.

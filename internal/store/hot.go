@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/grpc/mem"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
 	"farsnap/internal/store/disk"
 )
 

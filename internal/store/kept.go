@@ -12,10 +12,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/block"
-	"farsnap/internal/monitor"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store/disk"
-	"farsnap/internal/wire/pb"
 )
 
 // repairTimeout stops a few blocks that can't be had just now from holding up

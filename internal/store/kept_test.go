@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/block"
-	"farsnap/internal/driver"
-	"farsnap/internal/site"
+	"farsnap/internal/model/block"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 	"farsnap/internal/store/disk"
-	"farsnap/internal/wire/pb"
 )
 
 func (r *rig) pin() string {

@@ -1,9 +1,9 @@
 package store
 
 import (
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store/disk"
-	"farsnap/internal/wire/pb"
 )
 
 // urgentSize is the size up to which a waited file has the disk's urgent writers.

@@ -12,10 +12,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/block"
-	"farsnap/internal/driver"
-	"farsnap/internal/site"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/model/block"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 func TestManyReadersCauseOneFetch(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"farsnap/internal/block"
-	"farsnap/internal/monitor"
-	"farsnap/internal/tree"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
 )
 
 // reclaimRest is how many times as long as a search took the next is put off, so

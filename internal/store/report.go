@@ -11,9 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"farsnap/internal/monitor"
-	"farsnap/internal/trouble"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/trouble"
+	"farsnap/internal/rpc/pb"
 )
 
 // longWait is when a waiting read becomes a problem.

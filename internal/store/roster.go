@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"farsnap/internal/block"
-	"farsnap/internal/monitor"
-	"farsnap/internal/place"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/place"
+	"farsnap/internal/rpc/pb"
 )
 
 // earlierOwners is how many stores that may still hold blocks from before a

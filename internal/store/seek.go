@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"farsnap/internal/block"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
 )
 
 const (

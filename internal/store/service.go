@@ -8,12 +8,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/block"
-	"farsnap/internal/pki"
-	"farsnap/internal/site"
+	"farsnap/internal/model/block"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
 	"farsnap/internal/store/disk"
-	"farsnap/internal/wire"
-	"farsnap/internal/wire/pb"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
 )
 
 func TestReadsGoRoundADiskThatStalls(t *testing.T) {

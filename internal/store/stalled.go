@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"farsnap/internal/link"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/link"
 )
 
 // watchFlights puts to all stores the flights that the source has refused, and

@@ -18,14 +18,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"farsnap/internal/block"
-	"farsnap/internal/config"
-	"farsnap/internal/link"
-	"farsnap/internal/relay"
-	"farsnap/internal/site"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/trouble"
+	"farsnap/internal/model/block"
+	"farsnap/internal/reader/relay"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/wire"
+	"farsnap/internal/source/link"
 	"farsnap/internal/store/disk"
-	"farsnap/internal/trouble"
-	"farsnap/internal/wire"
 )
 
 // timing holds the intervals of background work, which tests shorten.

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"farsnap/internal/block"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
 )
 
 const (

@@ -3,8 +3,8 @@ package store
 import (
 	"slices"
 
-	"farsnap/internal/block"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
 )
 
 const (

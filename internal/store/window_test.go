@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
 )
 
 // awaitQueue returns once so many calls wait for room for large blocks.

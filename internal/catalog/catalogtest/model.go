@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/catalog"
-	"farsnap/internal/driver"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 // names are few, so that they are reused, and some are prefixes of others.

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/catalog"
-	"farsnap/internal/driver"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 // State is one snapshot of a Model, with the content versions that it must get.

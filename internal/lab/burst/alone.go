@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab/workload"
-	"farsnap/internal/monitor"
 )
 
 // Work runs a team with no word from the other machines of its burst. Since it

@@ -17,11 +17,11 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/lab/workload"
-	"farsnap/internal/site"
+	"farsnap/internal/reader/site"
 	"farsnap/internal/source"
 )
 

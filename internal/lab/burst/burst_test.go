@@ -16,13 +16,13 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/config"
-	"farsnap/internal/driver/btrfs/btrfstest"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/burst"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/lab/workload"
-	"farsnap/internal/testenv"
+	"farsnap/internal/source/driver/btrfs/btrfstest"
 )
 
 // farsnap runs the words of a command line. Paths in it have no spaces.

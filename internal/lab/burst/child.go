@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab/workload"
-	"farsnap/internal/monitor"
 )
 
 // ChildVerb is the sub-verb of `lab burst` that calls Child.

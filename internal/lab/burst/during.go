@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab/workload"
-	"farsnap/internal/monitor"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/rpc/pb"
 )
 
 // watch shows progress until every worker is ready or has failed, or ctx ends.

@@ -12,13 +12,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/lab/workload"
-	"farsnap/internal/monitor"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source"
-	"farsnap/internal/wire/pb"
 )
 
 const (

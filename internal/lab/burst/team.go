@@ -14,12 +14,12 @@ import (
 	"github.com/google/uuid"
 
 	"farsnap/client"
-	"farsnap/internal/agent"
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab/workload"
-	"farsnap/internal/site"
-	"farsnap/internal/view"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/agent"
 )
 
 // Team is a range of workers that one process runs, and their way to the tree.

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"farsnap/internal/lab"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/rpc/pb"
 )
 
 const (

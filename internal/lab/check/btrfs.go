@@ -14,10 +14,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"farsnap/internal/config"
-	"farsnap/internal/driver/history"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab/loopdisk"
-	"farsnap/internal/monitor"
+	"farsnap/internal/source/driver/history"
 )
 
 const (

@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"farsnap/internal/config"
-	"farsnap/internal/lease"
-	"farsnap/internal/monitor"
-	"farsnap/internal/site"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
 )
 
 const (

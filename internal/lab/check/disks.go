@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/rpc/pb"
 )
 
 // spared reports whether a name in a process's directory is beyond faults. The

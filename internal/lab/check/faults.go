@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/rpc/pb"
 )
 
 // The faults that the judge has to know.

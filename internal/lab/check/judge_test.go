@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab/synthetic"
 )
 

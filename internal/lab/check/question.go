@@ -11,8 +11,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"farsnap/client"
-	"farsnap/internal/driver/history"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver/history"
 )
 
 // pieceSize is the length of a read. It is no multiple of a page or a block, so

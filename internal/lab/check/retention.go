@@ -10,11 +10,11 @@ import (
 	"slices"
 	"time"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
-	"farsnap/internal/lease"
-	"farsnap/internal/tree"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/rpc/pb"
 )
 
 const (

@@ -12,15 +12,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/loopdisk"
 	"farsnap/internal/lab/relay"
-	"farsnap/internal/pki"
-	"farsnap/internal/site"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source"
-	"farsnap/internal/wire"
-	"farsnap/internal/wire/pb"
 )
 
 // The lab is small and quick, so that a few minutes hold hundreds of snapshots.

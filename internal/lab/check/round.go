@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab"
-	"farsnap/internal/monitor"
 )
 
 const (

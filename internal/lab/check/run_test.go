@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/check"
 	"farsnap/internal/lab/labtest"
-	"farsnap/internal/testenv"
 )
 
 func TestEveryPromiseHoldsThroughEachKindOfFault(t *testing.T) {

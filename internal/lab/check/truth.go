@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"farsnap/internal/lab/synthetic"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // Truth returns the right answers for one of the source's snapshots. Its error is

@@ -11,10 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/client"
-	"farsnap/internal/agent"
-	"farsnap/internal/config"
-	"farsnap/internal/monitor"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/agent"
 )
 
 const (

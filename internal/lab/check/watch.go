@@ -7,9 +7,9 @@ import (
 	"maps"
 	"time"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab"
-	"farsnap/internal/monitor"
-	"farsnap/internal/wire/pb"
+	"farsnap/internal/rpc/pb"
 )
 
 const (

@@ -20,9 +20,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/config"
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
-	"farsnap/internal/site"
+	"farsnap/internal/reader/site"
 )
 
 // commandTime bounds one command, so that a hang fails its test by name.

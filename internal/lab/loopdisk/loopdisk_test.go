@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"farsnap/internal/durable"
-	"farsnap/internal/testenv"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/base/testenv"
 )
 
 func TestADiskLosesWhatWasNotSyncedAndFillsUp(t *testing.T) {

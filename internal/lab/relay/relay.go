@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync"
 
-	"farsnap/internal/monitor"
+	"farsnap/internal/base/monitor"
 )
 
 const bufferSize = 64 << 10

@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"syscall"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // Sizes of files. Data has 80% near 4 KB, 17% near 150 KB, 2.8% near 10 MB and

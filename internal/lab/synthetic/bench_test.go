@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/driver"
+	"farsnap/internal/source/driver"
 )
 
 func discard([]driver.File) error { return nil }

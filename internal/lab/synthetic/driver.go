@@ -9,8 +9,8 @@ import (
 
 	"github.com/google/uuid"
 
-	"farsnap/internal/config"
-	"farsnap/internal/driver"
+	"farsnap/internal/base/config"
+	"farsnap/internal/source/driver"
 )
 
 // readDelay is what a read takes, as a disk's would.

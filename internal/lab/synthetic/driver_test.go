@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/config"
-	"farsnap/internal/driver"
-	"farsnap/internal/driver/drivertest"
-	"farsnap/internal/driver/history"
-	"farsnap/internal/durable"
-	"farsnap/internal/tree"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+	"farsnap/internal/source/driver/drivertest"
+	"farsnap/internal/source/driver/history"
 )
 
 func newModel(t testing.TB, spec Spec) *Model {

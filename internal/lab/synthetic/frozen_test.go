@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/config"
-	"farsnap/internal/driver"
-	"farsnap/internal/testenv/frozen"
-	"farsnap/internal/tree"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv/frozen"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 // The state stands for trees, so the sample has their digest beside it.

@@ -13,7 +13,7 @@ import (
 	"path"
 	"sort"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"farsnap/internal/driver"
+	"farsnap/internal/source/driver"
 )
 
 func TestLayoutAtEverySize(t *testing.T) {

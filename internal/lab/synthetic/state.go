@@ -11,7 +11,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"farsnap/internal/durable"
+	"farsnap/internal/base/durable"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"farsnap/internal/tree"
+	"farsnap/internal/model/tree"
 )
 
 // Tree is a model at one point in its history.

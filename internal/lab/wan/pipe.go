@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"farsnap/internal/monitor"
+	"farsnap/internal/base/monitor"
 )
 
 const (

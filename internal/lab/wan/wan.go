@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"farsnap/internal/monitor"
+	"farsnap/internal/base/monitor"
 )
 
 // Options describe a link.

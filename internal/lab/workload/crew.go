@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/lab/synthetic"
-	"farsnap/internal/view"
+	"farsnap/internal/reader/view"
 )
 
 const (

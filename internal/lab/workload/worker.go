@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab/synthetic"
-	"farsnap/internal/monitor"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
 )
 
 // stream writes fresh blocks, with a bounded number outstanding, while more is true.

@@ -3,7 +3,7 @@ package disk
 import (
 	"time"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
 )
 
 // Use is what eviction knows of a block's readers.

@@ -23,7 +23,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
 )
 
 const (

@@ -20,8 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"farsnap/internal/block"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
 )
 
 var noise = sync.OnceValue(func() []byte {

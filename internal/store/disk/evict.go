@@ -5,7 +5,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
 )
 
 var errNoRoom = errors.New("the file system is full, and nothing is left to evict")

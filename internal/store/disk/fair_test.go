@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
 )
 
 func TestScansDisplaceTheirOwnData(t *testing.T) {

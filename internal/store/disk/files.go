@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"farsnap/internal/durable"
+	"farsnap/internal/base/durable"
 )
 
 // alignment is what O_DIRECT asks of buffers, offsets and lengths.

@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/block"
-	"farsnap/internal/testenv/frozen"
-	"farsnap/internal/tree"
+	"farsnap/internal/base/testenv/frozen"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
 )
 
 // The sample has a frame of each encoding, and a label.

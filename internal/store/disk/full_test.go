@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
 )
 
 // The index is mostly in memory until a restart writes it out, and it counts as used.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"farsnap/internal/block"
-	"farsnap/internal/tree"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
 )
 
 // holdingsPage is the most IDs that Holdings gives at a time.

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
 )
 
 // Without a log, Pebble comes back from a crash as it was at some earlier

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
 )
 
 // keptPercent is the share of the capacity that labelled frames may fill.

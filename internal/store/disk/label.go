@@ -9,7 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
 )
 
 // A label file says that some blocks are kept for some pins:

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
 )
 
 // A lack of descriptors breaks the index, so it is likely to meet the rebuild too.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
 )
 
 // A segment file is records, with zeros between batches, and then a table:

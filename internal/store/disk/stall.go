@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"farsnap/internal/monitor"
+	"farsnap/internal/base/monitor"
 )
 
 // stallLimit is how long a batch may take before its writes count as failed. Their

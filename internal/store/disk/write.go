@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"farsnap/internal/block"
+	"farsnap/internal/model/block"
 )
 
 // Priority orders writes.

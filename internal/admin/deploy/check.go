@@ -1,0 +1,77 @@
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"regexp"
+
+	"farsnap/internal/base/config"
+)
+
+// validName suits a directory, a certificate and a shell.
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+func (d *description) check(machines []machine) error {
+	if err := config.CheckReachable("source.address", withPort(d.Source.Address)); err != nil {
+		return err
+	}
+	if err := d.checkNodes(); err != nil {
+		return err
+	}
+	names := map[string]bool{}
+	for _, m := range machines {
+		if !validName.MatchString(m.name) || names[m.name] {
+			return fmt.Errorf("%q can't name a machine; give each a name of its own, of letters, digits and . _ -", m.name)
+		}
+		names[m.name] = true
+		if err := m.check(); err != nil {
+			return fmt.Errorf("for %s, %w", m.name, err)
+		}
+	}
+	if d.Destination.LookAhead == nil {
+		return ErrNoChoice
+	}
+	return nil
+}
+
+func (d *description) checkNodes() error {
+	catalogs, stores := 0, 0
+	users := map[string]string{withPort(d.Source.Address): sourceName}
+	for _, n := range d.Nodes {
+		addresses := []string{withPort(n.Address)}
+		if err := config.CheckReachable(fmt.Sprintf("the address of node %q", n.Name), addresses[0]); err != nil {
+			return err
+		}
+		if n.Catalog {
+			catalogs++
+			addresses = append(addresses, nextPort(addresses[0]))
+		}
+		if n.Store != 0 {
+			stores++
+		} else if !n.Catalog {
+			return fmt.Errorf(`node %q has no role; add catalog = true, store = "2 TiB" or both`, n.Name)
+		}
+		for _, address := range addresses {
+			if other, taken := users[address]; taken {
+				return fmt.Errorf("%q and %q both use %s; give one another port (a catalog node also takes the next)", other, n.Name, address)
+			}
+			users[address] = n.Name
+		}
+	}
+	if catalogs == 0 || stores == 0 {
+		return errors.New(`the destination needs a [[node]] with catalog = true, and one with a store such as store = "2 TiB"`)
+	}
+	return nil
+}
+
+func (m machine) check() error {
+	sections := *m.config
+	sections.TLS = config.TLS{}
+	for _, path := range sections.Paths() {
+		if *path != "" && !filepath.IsAbs(*path) {
+			return fmt.Errorf("%q is a relative path; write it from / on that machine", *path)
+		}
+	}
+	return m.config.CheckAsLoaded()
+}

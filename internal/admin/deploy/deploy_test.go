@@ -1,0 +1,144 @@
+package deploy
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+var chosen = strings.Replace(Example, "# look_ahead = true", "look_ahead = true", 1)
+
+func describe(t *testing.T, text string) (*Plan, error) {
+	path := filepath.Join(t.TempDir(), "sites.toml")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return Describe(path)
+}
+
+func write(t *testing.T, dir, text string, overwrite bool) (map[string]Change, error) {
+	plan, err := describe(t, text)
+	require.NoError(t, err)
+	written, err := plan.Write(dir, overwrite)
+	changes := map[string]Change{}
+	for _, w := range written {
+		if w.Change != Unchanged {
+			changes[w.Name] = w.Change
+		}
+	}
+	return changes, err
+}
+
+// install copies a machine's files elsewhere, as an operator does.
+func install(t *testing.T, dir, name string) *config.Config {
+	etc := t.TempDir()
+	require.NoError(t, os.CopyFS(etc, os.DirFS(machineDir(dir, name))))
+	cfg, err := config.Load(filepath.Join(etc, configFile))
+	require.NoError(t, err)
+	return cfg
+}
+
+func identity(t *testing.T, dir, name string) *wire.Identity {
+	id, err := wire.LoadIdentity(install(t, dir, name).TLS)
+	require.NoError(t, err)
+	return id
+}
+
+func TestGrowingADeploymentKeepsWhatIsThere(t *testing.T) {
+	dir := t.TempDir()
+	changes, err := write(t, dir, chosen, false)
+	require.NoError(t, err)
+	require.Len(t, changes, 5)
+	node := install(t, dir, "node2")
+	assert.True(t, node.Destination.LookAhead)
+	assert.Equal(t, "node2.kestrel.example:7401", node.Node.Catalog.PeerAdvertise)
+	assert.Equal(t, config.Size(2<<40), node.Node.Store.Capacity)
+	assert.Equal(t, node.Destination.Catalogs, install(t, dir, "worker").Destination.Catalogs)
+	before := identity(t, dir, "node2").Certificate()
+
+	grown := chosen + "[[node]]\nname = 'node4'\naddress = 'node4'\nstore = '1 TB'\n"
+	changes, err = write(t, dir, grown, false)
+	require.NoError(t, err)
+	assert.Equal(t, map[string]Change{"node4": Added}, changes)
+	oldKey := identity(t, dir, "node4").Certificate().PublicKey
+
+	grown += "catalog = true\n"
+	_, err = write(t, dir, grown, false)
+	require.ErrorContains(t, err, "--overwrite")
+	assert.Nil(t, install(t, dir, "node4").Node.Catalog)
+	changes, err = write(t, dir, grown, true)
+	require.NoError(t, err)
+	assert.Len(t, changes, 5)
+	promoted := identity(t, dir, "node4").Certificate()
+	assert.Equal(t, []pki.Role{pki.Catalog, pki.Store}, pki.Roles(promoted))
+	assert.Equal(t, oldKey, promoted.PublicKey)
+	assert.True(t, before.Equal(identity(t, dir, "node2").Certificate()))
+
+	changes, err = write(t, dir, chosen, true)
+	require.NoError(t, err)
+	assert.Equal(t, Dropped, changes["node4"])
+	require.NoError(t, os.RemoveAll(caDir(dir)))
+	_, err = write(t, dir, chosen, true)
+	assert.ErrorContains(t, err, "has machines but no CA")
+}
+
+func TestRevokingReachesEveryCertificateOfAName(t *testing.T) {
+	dir := t.TempDir()
+	_, err := write(t, dir, chosen, false)
+	require.NoError(t, err)
+	d, err := Open(dir)
+	require.NoError(t, err)
+	first := identity(t, dir, "worker").Certificate()
+	_, err = d.Renew()
+	require.NoError(t, err)
+	renewed := identity(t, dir, "worker").Certificate()
+	assert.False(t, first.Equal(renewed))
+	assert.Equal(t, first.PublicKey, renewed.PublicKey)
+	_, err = d.Issue("worker")
+	require.NoError(t, err)
+	assert.NotEqual(t, first.PublicKey, identity(t, dir, "worker").Certificate().PublicKey)
+
+	n, err := d.Revoke("worker", true)
+	require.NoError(t, err)
+	assert.Equal(t, 2, n)
+	list := identity(t, dir, "node1").Revocations()
+	assert.True(t, list.Has(first) && list.Has(renewed))
+	assert.False(t, list.Has(identity(t, dir, "worker").Certificate()))
+
+	_, err = d.Revoke("worker", false)
+	require.NoError(t, err)
+	_, err = d.Renew("worker")
+	require.ErrorContains(t, err, "cert issue worker")
+	_, err = d.Revoke("wroker", false)
+	require.ErrorContains(t, err, `no machine "wroker"`)
+	require.NoError(t, d.Close())
+	changes, err := write(t, dir, chosen, false)
+	require.NoError(t, err)
+	assert.Equal(t, map[string]Change{"worker": Revoked}, changes)
+	_, err = wire.LoadIdentity(install(t, dir, "worker").TLS)
+	assert.ErrorIs(t, err, wire.ErrRevoked)
+}
+
+func TestFaultyDescriptionsAreExplained(t *testing.T) {
+	for _, c := range []struct{ old, new, want string }{
+		{"\nlook_ahead = true", "", ErrNoChoice.Error()},
+		{`"node2"`, `"node1"`, `"node1" can't name a machine`},
+		{`"node2"`, `"../x"`, `"../x" can't name a machine`},
+		{"node2.kestrel.example", "node1.kestrel.example:7401", "both use node1.kestrel.example:7401"},
+		{"node2.kestrel.example", "node2.kestrel.example ", "is not an address"},
+		{`address = "nfs1`, `# "`, "source.address is missing"},
+		{"catalog = true", "", "needs a [[node]] with catalog"},
+		{"/tank/data", "data", "is a relative path"},
+		{`"2 TiB"`, "2", "give it a unit"},
+		{"subvolume", "subvol", `sites.toml:10: unknown key`},
+	} {
+		_, err := describe(t, strings.ReplaceAll(chosen, c.old, c.new))
+		assert.ErrorContains(t, err, c.want)
+	}
+}

@@ -1,0 +1,163 @@
+package deploy
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pki"
+)
+
+const configFile = "farsnap.toml"
+
+// machineTLS names the files that lie beside each config.
+var machineTLS = config.TLS{CA: pki.CAFile, Cert: "machine.crt", Key: "machine.key", Revoked: pki.RevokedFile}
+
+// Change is what Write did for a machine.
+type Change string
+
+// The changes. Only the files of the first two need copying.
+const (
+	Added     Change = "new"
+	Changed   Change = "changed"
+	Unchanged Change = "unchanged"
+	Revoked   Change = "revoked"     // its config is current, but it needs a new key
+	Dropped   Change = "undescribed" // left as it was
+)
+
+// Written reports on one machine's directory.
+type Written struct {
+	Name   string     `json:"name"`
+	Roles  []pki.Role `json:"roles"`
+	Dir    string     `json:"dir"`
+	Change Change     `json:"change"`
+}
+
+// Write makes or updates the deployment in dir. It keeps the CA and every key.
+// Without overwrite, it writes nothing if any config there would change.
+func (p *Plan) Write(dir string, overwrite bool) ([]Written, error) {
+	changes, err := p.compare(dir, overwrite)
+	if err != nil {
+		return nil, err
+	}
+	d, err := openOrCreate(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer d.Close()
+	var all []Written
+	for i, m := range p.machines {
+		w := Written{Name: m.name, Roles: RolesOf(m.config), Dir: machineDir(dir, m.name), Change: changes[i]}
+		certified, err := d.certify(m.name, w.Roles)
+		if err != nil {
+			return nil, err
+		}
+		if w.Change != Unchanged {
+			if err := m.config.Save(filepath.Join(w.Dir, configFile)); err != nil {
+				return nil, err
+			}
+		}
+		if certified != Unchanged {
+			w.Change = certified
+		}
+		all = append(all, w)
+	}
+	certs, err := d.List()
+	for _, c := range certs {
+		if !slices.ContainsFunc(p.machines, func(m machine) bool { return m.name == c.Name }) {
+			all = append(all, Written{Name: c.Name, Roles: c.Roles, Dir: c.Dir, Change: Dropped})
+		}
+	}
+	return all, errors.Join(err, d.distribute())
+}
+
+// compare says how each config differs from the one in dir. Comments and layout
+// are no difference.
+func (p *Plan) compare(dir string, overwrite bool) ([]Change, error) {
+	var changes []Change
+	var differing []string
+	var example string
+	for _, m := range p.machines {
+		var old config.Config
+		err := config.Decode(filepath.Join(machineDir(dir, m.name), configFile), &old)
+		if errors.Is(err, fs.ErrNotExist) {
+			changes = append(changes, Added)
+			continue
+		} else if err != nil && !overwrite {
+			return nil, err
+		}
+		before, _ := toml.Marshal(&old) // Every Config can be written.
+		after, _ := toml.Marshal(m.config)
+		if err == nil && bytes.Equal(before, after) {
+			changes = append(changes, Unchanged)
+			continue
+		}
+		changes, differing = append(changes, Changed), append(differing, m.name)
+		if example == "" {
+			example = fmt.Sprintf("%s would lose %q and gain %q", m.name, linesOnlyIn(before, after), linesOnlyIn(after, before))
+		}
+	}
+	if len(differing) > 0 && !overwrite {
+		return nil, fmt.Errorf("nothing is written, since the configs of %s would change (%s); add --overwrite to accept that", strings.Join(differing, ", "), example)
+	}
+	return changes, nil
+}
+
+func linesOnlyIn(text, other []byte) []string {
+	others := strings.Split(string(other), "\n")
+	return slices.DeleteFunc(strings.Split(string(text), "\n"), func(line string) bool { return slices.Contains(others, line) })
+}
+
+// certify gives a machine a certificate with exactly those roles, unless it has
+// one or is revoked.
+func (d *Deployment) certify(name string, roles []pki.Role) (Change, error) {
+	c, err := d.certificate(name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return Added, d.newKey(name, roles)
+	case err != nil:
+		return "", err
+	case c.Revoked:
+		return Revoked, nil
+	case !slices.Equal(c.Roles, roles):
+		return Changed, d.ca.Certify(c.path(), c.cert.PublicKey, name, roles...)
+	}
+	return Unchanged, nil
+}
+
+// RolesOf returns the roles that a config's certificate needs, in order of name.
+func RolesOf(c *config.Config) []pki.Role {
+	var roles []pki.Role
+	for role, needed := range map[pki.Role]bool{
+		pki.Source:  c.Source != nil,
+		pki.Catalog: c.Node != nil && c.Node.Catalog != nil,
+		pki.Store:   c.Node != nil && c.Node.Store != nil,
+		pki.Worker:  c.Agent != nil || c.Destination != nil && c.Node == nil,
+	} {
+		if needed {
+			roles = append(roles, role)
+		}
+	}
+	slices.Sort(roles)
+	return roles
+}
+
+func openOrCreate(dir string) (*Deployment, error) {
+	return open(dir, func(caDir string) (*pki.Authority, error) {
+		if _, err := os.Stat(filepath.Join(caDir, pki.CAFile)); !errors.Is(err, fs.ErrNotExist) {
+			return pki.OpenAuthority(caDir)
+		}
+		if machines, _ := os.ReadDir(machineDir(dir, "")); len(machines) > 0 {
+			return nil, fmt.Errorf("%s has machines but no CA; restore %s, or start afresh in another directory", dir, caDir)
+		}
+		return pki.NewAuthority(caDir)
+	})
+}

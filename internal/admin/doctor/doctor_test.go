@@ -1,0 +1,99 @@
+package doctor
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+	"farsnap/internal/rpc/wire/wiretest"
+	"farsnap/internal/source/driver/btrfs"
+	"farsnap/internal/source/driver/btrfs/btrfstest"
+)
+
+func assertFinds(t *testing.T, r *Report, level Level, text string) {
+	t.Helper()
+	found := false
+	for _, f := range r.Findings {
+		assert.Equal(t, f.Level == OK, f.Remedy == "", f)
+		found = found || f.Level == level && strings.Contains(f.What, text)
+	}
+	assert.True(t, found, "no %s with %q in %+v", level, text, r.Findings)
+}
+
+func TestANodesFaultsAreFound(t *testing.T) {
+	site, foreign := wiretest.NewSite(t), wiretest.NewSite(t)
+	source, _ := site.Serve(site.Identity(pki.Source).NewServer())
+	stranger, _ := foreign.Serve(foreign.Identity(pki.Catalog).NewServer())
+	stopped, stop := site.Serve(site.Identity(pki.Catalog).NewServer())
+	own, _ := site.Serve(site.Identity(pki.Store).NewServer())
+	stop()
+	cfg := &config.Config{
+		TLS:         site.Files("store", pki.Store),
+		Destination: &config.Destination{Source: source, Catalogs: []string{stopped}},
+		Node:        &config.Node{Listen: own, Dir: filepath.Join(t.TempDir(), "new"), Store: &config.Store{Capacity: 1 << 60}},
+	}
+	r := Examine(t.Context(), cfg)
+	assertFinds(t, r, OK, "daemon is running")
+	assertFinds(t, r, OK, source+" answers in")
+	assertFinds(t, r, Warning, stopped+" isn't running")
+	assertFinds(t, r, Warning, "node.dir")
+	assert.NoDirExists(t, cfg.Node.Dir)
+
+	cfg.TLS, cfg.Destination.Catalogs, cfg.Node.Listen = site.Files("w", pki.Worker), []string{stranger}, source
+	cfg.Node.Dir = filepath.Join(cfg.TLS.Cert, "below")
+	require.NoError(t, os.Chmod(cfg.TLS.Key, 0o644))
+	r = Examine(t.Context(), cfg)
+	for _, text := range []string{"needs the roles [store]", "can open the key", "already in use", "not a directory", "don't accept each other"} {
+		assertFinds(t, r, Failure, text)
+	}
+	assert.Equal(t, 5, r.Failures)
+}
+
+func TestClocksKernelsAndRoutesAreJudged(t *testing.T) {
+	r, cert := &Report{}, wiretest.NewSite(t).Identity(pki.Source).Certificate()
+	cert.NotAfter = time.Now().Add(30 * 24 * time.Hour)
+	r.judge(probe{peer: wire.Peer{RoundTrip: time.Second, ClockOffset: -time.Minute, Certificate: cert}})
+	r.judge(probe{err: errors.New("no route to host")})
+	for _, release := range []string{"5.4.0-generic", "6.1.0-18-amd64", "6.12.3"} {
+		r.kernel(release)
+	}
+	assertFinds(t, r, Warning, "a clock 1m0s from ours")
+	assertFinds(t, r, Warning, "expires on")
+	assertFinds(t, r, Failure, "can't be reached")
+	assertFinds(t, r, Failure, "5.4.0")
+	assertFinds(t, r, Warning, "6.1.0")
+	assertFinds(t, r, OK, "6.12.3")
+}
+
+func TestNestedSubvolumesAreReportedBesideARunningSource(t *testing.T) {
+	fs := btrfstest.New(t, 256<<20)
+	fs.Btrfs("subvolume", "create", filepath.Join(fs.Subvolume, "inner"))
+	check := func(cfg config.Btrfs) *Report {
+		r := &Report{}
+		r.fileSystem(&config.Source{Btrfs: &cfg})
+		return r
+	}
+	assertFinds(t, check(fs.Config()), Warning, `(1: "inner")`)
+	running, err := btrfs.Open(fs.Config())
+	require.NoError(t, err)
+	defer running.Close()
+	assertFinds(t, check(fs.Config()), Warning, `(1: "inner")`)
+	require.NoError(t, os.Mkdir(filepath.Join(fs.Subvolume, "plain"), 0o755))
+	assertFinds(t, check(config.Btrfs{Subvolume: filepath.Join(fs.Subvolume, "plain")}), Failure, "not a btrfs subvolume")
+}
+
+func TestPathsThatShutUsersOutAreFound(t *testing.T) {
+	dir, r := t.TempDir(), &Report{}
+	require.NoError(t, os.Chmod(dir, 0o700))
+	r.openToUsers(filepath.Join(dir, "agent"))
+	assertFinds(t, r, Warning, dir+" is closed")
+}

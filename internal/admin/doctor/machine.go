@@ -1,0 +1,156 @@
+package doctor
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/source/driver/btrfs"
+	"farsnap/internal/worker/mounts"
+)
+
+// leastFree is too little space for any daemon to go on with for long.
+const leastFree = 1 << 30
+
+func (r *Report) fileSystem(s *config.Source) {
+	const check = "file system"
+	if s.Btrfs != nil {
+		notes, err := btrfs.Inspect(*s.Btrfs)
+		if err != nil {
+			r.explained(check, Failure, err.Error())
+			return
+		}
+		r.ok(check, "%s is a btrfs subvolume that this user can snapshot", s.Btrfs.Subvolume)
+		for _, note := range notes {
+			r.explained(check, Warning, note)
+		}
+	}
+	if d := s.Directory; d != nil {
+		if matches, _ := filepath.Glob(d.Follow); len(matches) == 0 {
+			r.add(check, Failure, "take a snapshot, or correct source.directory.follow", "%q matches nothing", d.Follow)
+		} else {
+			r.ok(check, "%q has %d matches, and each new one is walked in full", d.Follow, len(matches))
+		}
+		for _, command := range [][]string{d.Hold, d.Release} {
+			if len(command) == 0 {
+				continue
+			}
+			if _, err := exec.LookPath(command[0]); err != nil {
+				r.add(check, Failure, "write hold and release as lists of a program and its arguments", "%v", err)
+			}
+		}
+	}
+}
+
+// directory checks one that a daemon will make if need be, and in which a store
+// of that capacity may be.
+func (r *Report) directory(key, dir string, capacity config.Size) {
+	const check = "directory"
+	existing, disk, err := diskOf(dir)
+	if err == nil {
+		err = unix.Access(existing+"/.", unix.W_OK|unix.X_OK)
+	}
+	free := config.Size(int64(disk.Bavail) * disk.Frsize)
+	switch {
+	case err != nil:
+		r.add(check, Failure, "run as the daemon's user, or set "+key+" to a directory that it can write", "%s: %s: %v", key, existing, err)
+	case disk.Type == unix.TMPFS_MAGIC || disk.Type == unix.NFS_SUPER_MAGIC:
+		r.add(check, Warning, "set "+key+" to a directory on a local disk", "%s: %s is in memory or on NFS", key, dir)
+	case free < leastFree:
+		r.add(check, Failure, "free some space, or move "+key, "%s: %s has only %v free", key, dir, free)
+	case free < capacity && free+bytesIn(dir) < capacity:
+		r.add(check, Warning, "lower node.store.capacity, or add space", "%s: %s has %v free, and the store may grow to %v", key, dir, free, capacity)
+	default:
+		r.ok(check, "%s: %s has %v free", key, dir, free)
+	}
+}
+
+// diskOf describes the file system of dir, or of the nearest directory above it that exists.
+func diskOf(dir string) (existing string, disk unix.Statfs_t, err error) {
+	for existing = dir; ; existing = filepath.Dir(existing) {
+		if err = unix.Statfs(existing, &disk); !errors.Is(err, fs.ErrNotExist) {
+			return existing, disk, err
+		}
+	}
+}
+
+func bytesIn(dir string) (total config.Size) {
+	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			total += config.Size(info.Size())
+		}
+		return nil
+	})
+	return total
+}
+
+func (r *Report) worker(cfg *config.Config) {
+	a := cfg.Agent
+	if err := mounts.Check(); err != nil {
+		r.explained("fuse", Failure, err.Error())
+	} else {
+		r.ok("fuse", "this user can mount")
+	}
+	r.kernel(mounts.Release())
+	for _, s := range []struct {
+		name         string
+		wantZero     bool
+		harm, better string
+	}{
+		{"user.max_user_namespaces", false, "only root can use `run` and `shell`", "15000"},
+		{"fs.fuse.default_request_timeout", true, "an outage of the link can end views", "0"},
+		{"fs.fuse.max_request_timeout", true, "an outage of the link can end views", "0"},
+	} {
+		text, err := os.ReadFile("/proc/sys/" + strings.ReplaceAll(s.name, ".", "/"))
+		if value := strings.TrimSpace(string(text)); err == nil && (value == "0") != s.wantZero {
+			r.add("kernel", Warning, "sysctl "+s.name+"="+s.better, "%s is %s, so %s", s.name, value, s.harm)
+		}
+	}
+	r.directory("agent.dir", a.Dir, 0)
+	if _, disk, err := diskOf(a.Dir); err == nil && disk.Flags&(unix.ST_NOSUID|unix.ST_NOEXEC) != 0 {
+		r.add("directory", Warning, "set agent.dir to a directory on another file system",
+			"%s is mounted nosuid or noexec, so ordinary users' `run` and `shell` show other owners as nobody", a.Dir)
+	}
+	r.openToUsers(cfg.Path)
+	r.openToUsers(filepath.Dir(a.Socket))
+	for _, s := range a.Scratch {
+		if info, err := os.Stat(s.From); err != nil || !info.IsDir() {
+			r.add("directory", Failure, "make it, or correct agent.scratch.from", "the scratch directory %s isn't there", s.From)
+		}
+	}
+}
+
+// openToUsers checks that anyone can read a file, or pass through a directory.
+func (r *Report) openToUsers(path string) {
+	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+		info, err := os.Stat(path)
+		if err != nil {
+			continue
+		}
+		bit, letter := fs.FileMode(0o004), "r"
+		if info.IsDir() {
+			bit, letter = 0o001, "x"
+		}
+		if info.Mode()&bit == 0 {
+			r.add("directory", Warning, "chmod o+"+letter+" "+path, "ordinary users can't start views, since %s is closed to them", path)
+		}
+	}
+}
+
+func (r *Report) kernel(release string) {
+	const check, remedy = "kernel", "upgrade to Linux 6.9 or later"
+	switch version := mounts.Version(release); {
+	case version < mounts.OldestKernel:
+		r.add(check, Failure, remedy, "Linux %s is too old for the agent", release)
+	case version < mounts.ResendingKernel:
+		r.add(check, Warning, remedy+", or restart the agent only between jobs", "on Linux %s, a read that is under way when the agent ends can fail", release)
+	default:
+		r.ok(check, "on Linux %s, mounts outlive the agent's restarts", release)
+	}
+}

@@ -1,0 +1,170 @@
+package doctor
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/release"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+const (
+	patience = 5 * time.Second
+	// maxClockOffset matters to the lag and ages that are shown, never to safety.
+	maxClockOffset = 2 * time.Second
+)
+
+// port passes if the address is free, or this machine's daemon has it.
+func (r *Report) port(ctx context.Context, id *wire.Identity, key, address string, role pki.Role) {
+	listener, err := wire.Listen(key, address)
+	if err == nil {
+		_ = listener.Close()
+		r.ok("port", "%s: %s is free", key, address)
+		return
+	}
+	if id != nil {
+		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: patience}, Config: id.ClientTLS(role)}
+		if conn, err := dialer.DialContext(ctx, "tcp", address); err == nil {
+			defer conn.Close()
+			if conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Subject.CommonName == id.Certificate().Subject.CommonName {
+				r.ok("port", "%s: this machine's daemon is running on %s", key, address)
+				return
+			}
+		}
+	}
+	r.explained("port", Failure, err.Error())
+}
+
+func (r *Report) statusPort(address string) {
+	listener, err := wire.Listen("status.listen", address)
+	if err == nil {
+		_ = listener.Close()
+		r.ok("port", "status.listen: %s is free", address)
+		return
+	}
+	client := http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true}}
+	if reply, err := client.Get("http://" + address + "/metrics"); err == nil {
+		defer reply.Body.Close()
+		if text, _ := io.ReadAll(io.LimitReader(reply.Body, 1<<20)); strings.Contains(string(text), "farsnap_") {
+			r.ok("port", "status.listen: a farsnap daemon is running on %s", address)
+			return
+		}
+	}
+	r.explained("port", Failure, err.Error())
+}
+
+// probe is an attempt to reach one daemon.
+type probe struct {
+	role    pki.Role
+	address string
+	peer    wire.Peer
+	err     error
+}
+
+// peers checks the way to each daemon that this machine calls.
+func (r *Report) peers(ctx context.Context, id *wire.Identity, cfg *config.Config) {
+	var probes []probe
+	if cfg.Node != nil {
+		probes = append(probes, probe{role: pki.Source, address: cfg.Destination.Source})
+	}
+	for _, address := range cfg.Destination.Catalogs {
+		probes = append(probes, probe{role: pki.Catalog, address: address})
+	}
+	runAll(ctx, id, probes)
+	if slices.ContainsFunc(probes, func(p probe) bool { return p.role == pki.Catalog && p.err == nil }) {
+		stores := storesOf(ctx, id, cfg.Destination.Catalogs)
+		runAll(ctx, id, stores)
+		probes = append(probes, stores...)
+	} else if cfg.Node == nil {
+		r.add("link", Failure, "start the catalog nodes, or correct destination.catalogs", "no catalog node answers")
+	}
+	for _, p := range probes {
+		r.judge(p)
+	}
+}
+
+// storesOf returns none while the catalog nodes are still forming the site.
+func storesOf(ctx context.Context, id *wire.Identity, catalogs []string) (probes []probe) {
+	s, err := site.Connect(id, catalogs)
+	if err != nil {
+		return nil
+	}
+	defer s.Close()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	current, _ := s.Current(ctx)
+	for _, store := range current.GetStores() {
+		probes = append(probes, probe{role: pki.Store, address: store.Address})
+	}
+	return probes
+}
+
+func runAll(ctx context.Context, id *wire.Identity, probes []probe) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var all sync.WaitGroup
+	for i := range probes {
+		all.Go(func() { probes[i].err = probes[i].run(ctx, id) })
+	}
+	all.Wait()
+}
+
+// run keeps the quickest of a few round trips, since the first has the handshakes.
+func (p *probe) run(ctx context.Context, id *wire.Identity) error {
+	conn, err := id.Dial(p.address, p.role)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	for i := range 4 {
+		peer, err := wire.Probe(ctx, conn)
+		if err != nil {
+			return err
+		}
+		if i == 0 || peer.RoundTrip < p.peer.RoundTrip {
+			p.peer = peer
+		}
+	}
+	return nil
+}
+
+func (r *Report) judge(p probe) {
+	who := "the " + string(p.role) + " at " + p.address
+	if p.err != nil {
+		// gRPC keeps only the text of a failure to connect.
+		switch cause := status.Convert(p.err).Message(); {
+		case strings.Contains(cause, "connection refused"):
+			r.add("link", Warning, "start its daemon, or correct the address", "%s isn't running", who)
+		case strings.Contains(cause, "is revoked"):
+			r.add("link", Failure, "give it a new key with `farsnap cert issue`, or retire it", "%s has a revoked certificate", who)
+		case strings.Contains(cause, "tls:"):
+			r.add("link", Failure, "give both machines current files from one `farsnap init`, and check the address and their clocks", "%s and this machine don't accept each other: %s", who, cause)
+		default:
+			r.add("link", Failure, "check the address, the route and the firewalls between the two", "%s can't be reached: %s", who, cause)
+		}
+		return
+	}
+	offset := p.peer.ClockOffset.Abs()
+	r.ok("link", "%s answers in %v, with a clock %v from ours", who, p.peer.RoundTrip.Round(10*time.Microsecond), offset.Round(time.Millisecond))
+	if offset > maxClockOffset+p.peer.RoundTrip/2 {
+		r.add("clock", Warning, "run NTP on both machines", "%s has a clock %v from ours, which skews the lag and ages shown", who, offset.Round(time.Second))
+	}
+	if what, remedy := pki.ExpiryProblem(p.peer.Certificate); what != "" {
+		r.add("certificate", Warning, remedy, "%s", what)
+	}
+	if p.peer.Release != release.Version() {
+		r.add("release", Warning, "finish the upgrade, and restart its daemon", "%s runs %s, and this is %s", who, p.peer.Release, release.Version())
+	}
+}

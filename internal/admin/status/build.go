@@ -1,0 +1,115 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
+	"farsnap/internal/source"
+	"farsnap/internal/worker/agent"
+)
+
+// staleAfter is several of the intervals at which catalog nodes ask the source.
+const staleAfter = 5 * time.Second
+
+func newReport() *Report {
+	return &Report{
+		Time: time.Now().UTC(), Problems: []Problem{},
+		Nodes: []Node{}, Jobs: []Job{}, Holds: source.HoldList{}, Views: []agent.View{},
+	}
+}
+
+func (r *Report) problem(remedy, format string, args ...any) {
+	r.addProblems([]*pb.Problem{{What: fmt.Sprintf(format, args...), Remedy: remedy}})
+}
+
+func (r *Report) addProblems(problems []*pb.Problem) {
+	for _, p := range problems {
+		if problem := (Problem{wire.Plain(p.What), p.Remedy}); !slices.Contains(r.Problems, problem) {
+			r.Problems = append(r.Problems, problem)
+		}
+	}
+}
+
+func (r *Report) snapshot(s *pb.Snapshot) *Snapshot {
+	t := s.Tree()
+	if t.Number == 0 {
+		return &Snapshot{}
+	}
+	return &Snapshot{
+		Number: t.Number, UUID: t.UUID, Taken: t.Taken.UTC(), Entries: t.Entries,
+		AgeSeconds: max(int64(r.Time.Sub(t.Taken).Seconds()), 0),
+	}
+}
+
+// fromSource fills the report at the source. Its head is that of the destination
+// that lags most.
+func (r *Report) fromSource(s *pb.SourceReport) {
+	r.Head = &Snapshot{}
+	for i, d := range s.Destinations {
+		if i == 0 || d.Acknowledged.GetNumber() < r.Head.Number {
+			r.Head = r.snapshot(d.Acknowledged)
+		}
+	}
+	r.addProblems(s.Problems)
+	for _, hold := range s.Holds {
+		for _, pin := range hold.Pins {
+			r.Jobs = append(r.Jobs, Job{Name: pin.Job, User: pin.User, Snapshot: pin.Snapshot})
+		}
+	}
+	r.addSource(s, 0)
+}
+
+// addSource comes after the head and the pins.
+func (r *Report) addSource(s *pb.SourceReport, age time.Duration) {
+	r.Source = &Source{
+		Stale: age > staleAfter, SilentSeconds: age.Seconds(), Newest: *r.snapshot(s.Newest),
+		Activity: s.Activity, FilesScanned: s.FilesScanned, ChangesRead: s.ChangesRead,
+		HeldSnapshots: s.HeldSnapshots, HeldBytes: s.HeldBytes, HoldBudgetBytes: s.HoldBudgetBytes,
+		FreeBytes: s.FreeBytes, TotalBytes: s.TotalBytes, SecondsUntilFull: s.SecondsUntilFull,
+		Destinations: []Destination{}, Notes: append([]string{}, s.Notes...),
+	}
+	for _, d := range s.Destinations {
+		r.Source.Destinations = append(r.Source.Destinations, Destination{
+			Name: d.Name, Applied: d.Acknowledged.GetNumber(), Offered: d.Offer.GetNumber(), SilentSeconds: d.SilentSeconds,
+		})
+	}
+	if newest := r.Source.Newest; r.Head != nil && r.Head.Number > 0 && newest.Number > r.Head.Number {
+		r.LagSeconds = max(newest.Taken.Sub(r.Head.Taken).Seconds(), 0)
+	}
+	r.Holds = source.ListHolds(&pb.HoldsReply{Holds: s.Holds})
+	if !r.Source.Stale {
+		r.addLink(s.Link)
+	}
+}
+
+func (r *Report) addLink(l *pb.LinkReport) {
+	use := func(u *pb.LinkUse) Use {
+		return Use{BytesPerSecond: u.WireBytesPerSecond, WireBytes: u.WireBytes, RawBytes: u.RawBytes, QueuedBytes: u.QueuedBytes}
+	}
+	r.Link = &Link{
+		BytesPerSecond: l.GetBytesPerSecond(), CapBytesPerSecond: l.GetLimits().GetLinkBytesPerSecond(),
+		RoundTripSeconds: float64(l.GetRoundTripMicros()) / 1e6, Classes: map[string]Use{},
+	}
+	r.OldestWaitSeconds = max(r.OldestWaitSeconds, float64(l.GetOldestWaitingMillis())/1e3)
+	for _, class := range l.GetClasses() {
+		r.Link.Classes[class.Name] = use(class)
+	}
+	places := map[string]int{}
+	for i, job := range r.Jobs {
+		places[job.Name] = i
+	}
+	for _, job := range l.GetJobs() {
+		if i, pinned := places[job.Name]; pinned {
+			r.Jobs[i].Link = use(job)
+		} else {
+			r.Jobs = append(r.Jobs, Job{Name: job.Name, Link: use(job)})
+		}
+	}
+	slices.SortStableFunc(r.Jobs, func(a, b Job) int {
+		return cmp.Or(cmp.Compare(b.Link.BytesPerSecond, a.Link.BytesPerSecond), cmp.Compare(b.Link.WireBytes, a.Link.WireBytes))
+	})
+}

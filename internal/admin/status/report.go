@@ -1,0 +1,138 @@
+// Package status gathers what the daemons say of themselves into one report, for
+// `farsnap status` and the status page.
+package status
+
+import (
+	"time"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/source"
+	"farsnap/internal/worker/agent"
+)
+
+// Report is all that could be learned at one moment. A nil part is unknown, and a
+// Problem says why. No list is nil.
+type Report struct {
+	Time     time.Time `json:"time"`
+	Problems []Problem `json:"problems"`
+
+	Head *Snapshot `json:"head"` // number 0 before the first is applied
+	// LagSeconds is how much older the head is than Source.Newest.
+	LagSeconds float64   `json:"lag_seconds"`
+	Transfer   *Transfer `json:"transfer"` // nil if none is under way
+	Source     *Source   `json:"source"`
+	Link       *Link     `json:"link"`
+	Stores     *Stores   `json:"stores"` // nil at the source
+	// OldestWaitSeconds is the age of the oldest read that waits for the source.
+	OldestWaitSeconds float64 `json:"oldest_wait_seconds"`
+
+	Nodes []Node          `json:"nodes"` // empty at the source
+	Jobs  []Job           `json:"jobs"`
+	Holds source.HoldList `json:"holds"`
+	Views []agent.View    `json:"views"` // of this worker
+}
+
+// Problem is something that an operator should mend.
+type Problem struct {
+	What   string `json:"what"`
+	Remedy string `json:"remedy"`
+}
+
+// Snapshot names one state of the tree.
+type Snapshot struct {
+	Number     uint64    `json:"number"`
+	UUID       uuid.UUID `json:"uuid,omitzero"`
+	Taken      time.Time `json:"taken,omitzero"`
+	AgeSeconds int64     `json:"age_seconds"`
+	Entries    int64     `json:"entries"`
+}
+
+// Transfer is the tree on its way to a catalog node.
+type Transfer struct {
+	Node         string  `json:"node"`
+	Sender       string  `json:"sender"` // "source" or a catalog node
+	From         uint64  `json:"from"`
+	To           uint64  `json:"to"`
+	Bytes        int64   `json:"bytes"`
+	Records      int64   `json:"records"`
+	TotalRecords int64   `json:"total_records"` // 0 for a diff
+	Seconds      float64 `json:"seconds"`
+	SecondsLeft  float64 `json:"seconds_left"` // -1 if unknown
+}
+
+// Source is the source daemon as it was last heard.
+type Source struct {
+	// Stale means that it has stopped answering, so that this, Holds and
+	// LagSeconds are SilentSeconds old.
+	Stale         bool     `json:"stale"`
+	SilentSeconds float64  `json:"silent_seconds"`
+	Newest        Snapshot `json:"newest"`
+	Activity      string   `json:"activity"`
+	FilesScanned  int64    `json:"files_scanned"` // since the daemon started
+	ChangesRead   int64    `json:"changes_read"`
+
+	HeldSnapshots    int64 `json:"held_snapshots"`
+	HeldBytes        int64 `json:"held_bytes"`        // -1 if unknown
+	HoldBudgetBytes  int64 `json:"hold_budget_bytes"` // 0 for none
+	FreeBytes        int64 `json:"free_bytes"`
+	TotalBytes       int64 `json:"total_bytes"`
+	SecondsUntilFull int64 `json:"seconds_until_full"` // -1 if it isn't filling
+
+	Destinations []Destination `json:"destinations"`
+	Notes        []string      `json:"notes"` // the driver's
+}
+
+// Destination is how far the source knows one to have come.
+type Destination struct {
+	Name          string `json:"name"`
+	Applied       uint64 `json:"applied"`
+	Offered       uint64 `json:"offered"`        // 0 for none
+	SilentSeconds int64  `json:"silent_seconds"` // -1 if it hasn't called yet
+}
+
+// Link is what the source is sending.
+type Link struct {
+	BytesPerSecond    int64          `json:"bytes_per_second"`
+	CapBytesPerSecond int64          `json:"cap_bytes_per_second"` // 0 for none
+	RoundTripSeconds  float64        `json:"round_trip_seconds"`
+	Classes           map[string]Use `json:"classes"`
+}
+
+// Use is what a class or a job has had of the link, and still wants.
+type Use struct {
+	BytesPerSecond int64 `json:"bytes_per_second"`
+	WireBytes      int64 `json:"wire_bytes"`
+	RawBytes       int64 `json:"raw_bytes"`
+	QueuedBytes    int64 `json:"queued_bytes"`
+}
+
+// Stores adds up those that answer. Each counts from its own start.
+type Stores struct {
+	Hits          int64   `json:"hits"`
+	Misses        int64   `json:"misses"`
+	HitRate       float64 `json:"hit_rate"` // from 0 to 1; -1 before any read
+	UsedBytes     int64   `json:"used_bytes"`
+	KeptBytes     int64   `json:"kept_bytes"` // for evacuated pins
+	CapacityBytes int64   `json:"capacity_bytes"`
+}
+
+// Node is one role of one node.
+type Node struct {
+	Name    string `json:"name"`
+	Role    string `json:"role"`
+	Address string `json:"address"`
+	State   string `json:"state"`
+
+	Newest        uint64 `json:"newest,omitzero"` // of a catalog node
+	UsedBytes     int64  `json:"used_bytes,omitzero"`
+	CapacityBytes int64  `json:"capacity_bytes,omitzero"`
+}
+
+// Job is a pin, or something that has lately used the link.
+type Job struct {
+	Name     string `json:"name"` // the pin's name, or else its id
+	User     string `json:"user"`
+	Snapshot uint64 `json:"snapshot"` // 0 if no pin of it is known
+	Link     Use    `json:"link"`
+}

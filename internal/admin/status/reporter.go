@@ -1,0 +1,115 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source"
+	"farsnap/internal/worker/agent"
+)
+
+const (
+	// localPatience is for a daemon on this machine.
+	localPatience = 2 * time.Second
+	// surveyPatience outlasts the slowest survey.
+	surveyPatience = 6 * time.Second
+)
+
+// Reporter makes reports as one machine sees things. It is safe for concurrent use.
+type Reporter struct {
+	cfg    *config.Config
+	source *source.Client // at the source
+	site   *site.Site     // on a node
+}
+
+// Connect takes the config of the source, a node or a worker. It waits for nobody.
+func Connect(cfg *config.Config) (r *Reporter, err error) {
+	r = &Reporter{cfg: cfg}
+	switch {
+	case cfg.Agent != nil:
+	case cfg.Destination != nil:
+		r.site, err = site.FromConfig(cfg)
+	case cfg.Source != nil:
+		r.source, err = source.Dial(cfg)
+	default:
+		err = fmt.Errorf("%s has neither a [source] nor a [destination] section; use the config of a daemon", cfg.Path)
+	}
+	return r, err
+}
+
+// Close ends the connections.
+func (r *Reporter) Close() {
+	if r.site != nil {
+		r.site.Close()
+	}
+	if r.source != nil {
+		r.source.Close()
+	}
+}
+
+// Report returns within a few seconds. Whoever doesn't answer is a problem in it.
+func (r *Reporter) Report(ctx context.Context) *Report {
+	report := newReport()
+	switch {
+	case r.source != nil:
+		r.askSource(ctx, report)
+	case r.site != nil:
+		report.fromSurvey(r.site.Survey(ctx))
+	default:
+		r.askAsWorker(ctx, report)
+	}
+	return report
+}
+
+func (r *Reporter) askSource(ctx context.Context, report *Report) {
+	ctx, cancel := context.WithTimeout(ctx, localPatience)
+	defer cancel()
+	reply, err := r.source.Report(ctx)
+	if err != nil {
+		report.problem("start or restart `farsnap source`, and see its log", "no report from the source at %s: %v", r.cfg.Source.Listen, err)
+		return
+	}
+	report.fromSource(reply)
+}
+
+func (r *Reporter) askAsWorker(ctx context.Context, report *Report) {
+	err := r.askAgent(ctx, report)
+	if err == nil {
+		return
+	}
+	report.problem("start or restart `farsnap agent` as root; its mounts wait for it", "no report from this worker's agent: %v", err)
+	// A user who can read the worker's key can still learn the rest.
+	if s, err := site.FromConfig(r.cfg); err == nil {
+		defer s.Close()
+		report.fromSurvey(s.Survey(ctx))
+	}
+}
+
+func (r *Reporter) askAgent(ctx context.Context, report *Report) error {
+	conn, err := agent.Destination(r.cfg)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	local, cancel := context.WithTimeout(ctx, localPatience)
+	defer cancel()
+	own, err := pb.NewAgentClient(conn).Status(local, &pb.Empty{})
+	if err != nil {
+		return agent.Plain(err)
+	}
+	for _, view := range own.Views {
+		report.Views = append(report.Views, agent.ViewOf(view))
+	}
+	ctx, cancel = context.WithTimeout(ctx, surveyPatience)
+	defer cancel()
+	survey, err := pb.NewSurveyorClient(conn).Survey(ctx, &pb.Empty{})
+	if err != nil {
+		return agent.Plain(err)
+	}
+	report.fromSurvey(survey)
+	return nil
+}

@@ -1,0 +1,170 @@
+package verify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"google.golang.org/grpc"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+// What an audit found.
+const (
+	Sound     = "sound"
+	Repaired  = "repaired"
+	Damaged   = "damaged"
+	Unchecked = "unchecked"
+)
+
+// Result is the audit of one catalog or store.
+type Result struct {
+	Name   string `json:"name"`
+	Role   string `json:"role"`
+	State  string `json:"state"`
+	Detail string `json:"detail"`
+
+	Snapshots int64 `json:"snapshots,omitzero"` // of a catalog
+	Entries   int64 `json:"entries,omitzero"`
+
+	Blocks         int64 `json:"blocks,omitzero"` // of a store
+	Bytes          int64 `json:"bytes,omitzero"`
+	DamagedBlocks  int64 `json:"damaged_blocks,omitzero"`
+	RepairedBlocks int64 `json:"repaired_blocks,omitzero"`
+}
+
+// Report is the audit of a site.
+type Report struct {
+	OK      bool     `json:"ok"` // all was checked, and nothing is left wrong
+	Results []Result `json:"results"`
+}
+
+// Run audits the site that cfg belongs to, and tells progress how far it is.
+func Run(ctx context.Context, cfg *config.Config, request *pb.AuditRequest, progress *Progress) (report Report, err error) {
+	switch {
+	case cfg.Source != nil:
+		report.Results, err = auditSource(ctx, cfg, request, progress)
+	case request.Listing:
+		err = errors.New("--listing needs the source's file system; run it there, with the source's config")
+	default:
+		report.Results, err = auditDestination(ctx, cfg, request, progress)
+	}
+	report.OK = !slices.ContainsFunc(report.Results, func(r Result) bool { return r.State == Damaged || r.State == Unchecked })
+	return report, cmp.Or(err, ctx.Err())
+}
+
+func auditSource(ctx context.Context, cfg *config.Config, request *pb.AuditRequest, progress *Progress) ([]Result, error) {
+	id, err := wire.LoadIdentity(cfg.TLS)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := id.Dial(cfg.Source.Listen, pki.Source)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	return []Result{auditCatalog(ctx, Result{Name: "source", Role: "source"}, conn, request, progress)}, nil
+}
+
+// auditDestination takes the catalog nodes in turn, so that jobs keep the others'
+// speed, and a repair its supplier. The stores work all at once.
+func auditDestination(ctx context.Context, cfg *config.Config, request *pb.AuditRequest, progress *Progress) ([]Result, error) {
+	s, err := site.FromConfig(cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+	members := s.Members(ctx)
+	var catalogs []Result
+	stores := make([]Result, len(members.Stores))
+	var running sync.WaitGroup
+	for i, m := range members.Stores {
+		running.Go(func() { stores[i] = auditStore(ctx, m.Name, s.Store(m.Address), progress) })
+	}
+	for _, m := range members.Catalogs {
+		r := Result{Name: cmp.Or(m.Name, m.Address), Role: "catalog"}
+		catalogs = append(catalogs, auditCatalog(ctx, r, s.CatalogNode(m.Address), request, progress))
+	}
+	running.Wait()
+	if len(stores) == 0 {
+		stores = []Result{{Name: "-", Role: "store", State: Unchecked, Detail: "no catalog node names any store; see `farsnap status`"}}
+	}
+	return append(catalogs, stores...), nil
+}
+
+// lastOf returns a stream's last message, having shown each to see.
+func lastOf[M any](stream grpc.ServerStreamingClient[M], err error, see func(*M)) (last *M, _ error) {
+	for err == nil {
+		var next *M
+		if next, err = stream.Recv(); err == nil {
+			last = next
+			see(last)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return last, err
+}
+
+func auditCatalog(ctx context.Context, r Result, conn grpc.ClientConnInterface, request *pb.AuditRequest, progress *Progress) Result {
+	defer progress.catalog("", nil)
+	stream, err := pb.NewAuditorClient(conn).Audit(ctx, request)
+	audit, err := lastOf(stream, err, func(a *pb.CatalogAudit) { progress.catalog(r.Name, a) })
+	r.Snapshots, r.Entries = audit.GetSnapshots(), audit.GetEntries()
+	switch {
+	case audit.GetDamage() != "" && !audit.Repaired && audit.Step == stepRepair && r.Role == "source" && audit.Snapshots > 0:
+		r.State, r.Detail = Damaged, audit.Damage+"; the next snapshot will be listed in full, so take one and verify again"
+	case audit.GetDamage() != "" && !audit.Repaired:
+		r.State, r.Detail = Damaged, audit.Damage+"; it is fetched again once another copy can be reached: see `farsnap status`"
+	case err != nil:
+		r.State, r.Detail = Unchecked, site.WhyNot(ctx, err)
+	case audit.GetRepaired():
+		r.State, r.Detail = Repaired, audit.Damage
+	case r.Snapshots == 0:
+		r.State, r.Detail = Sound, "it has no snapshot yet"
+	default:
+		r.State, r.Detail = Sound, fmt.Sprintf("%s entries in %s", humanize.Comma(r.Entries), english.Plural(int(r.Snapshots), "snapshot", ""))
+		if request.Listing {
+			r.Detail += "; the newest matches the file system"
+		}
+	}
+	return r
+}
+
+func auditStore(ctx context.Context, name string, store pb.StoreClient, progress *Progress) Result {
+	r := Result{Name: name, Role: "store"}
+	var audit *pb.StoreAudit
+	before, err := store.Status(ctx, &pb.Empty{})
+	if err == nil {
+		stream, opening := store.Verify(ctx, &pb.Empty{})
+		audit, err = lastOf(stream, opening, func(a *pb.StoreAudit) { progress.store(name, a.Bytes, before.UsedBytes) })
+	}
+	r.Blocks, r.Bytes, r.DamagedBlocks, r.RepairedBlocks = audit.GetBlocks(), audit.GetBytes(), audit.GetDamagedBlocks(), audit.GetRepairedBlocks()
+	progress.store(name, r.Bytes, r.Bytes)
+	r.Detail = fmt.Sprintf("%s blocks, %s", humanize.Comma(r.Blocks), config.Size(r.Bytes))
+	switch lost := r.DamagedBlocks - r.RepairedBlocks; {
+	case err != nil:
+		r.State, r.Detail = Unchecked, site.WhyNot(ctx, err)
+	case lost > 0:
+		r.State = Damaged
+		r.Detail += fmt.Sprintf("; %d damaged, of which %d could not be replaced; they are dropped, and fetched when read if the source still has them", r.DamagedBlocks, lost)
+	case r.DamagedBlocks > 0:
+		r.State = Repaired
+		r.Detail += fmt.Sprintf("; %d damaged and replaced", r.DamagedBlocks)
+	default:
+		r.State = Sound
+	}
+	return r
+}

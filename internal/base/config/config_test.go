@@ -1,0 +1,116 @@
+package config
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+)
+
+const sample = `[tls]
+ca = "ca.crt"
+cert = "source.crt"
+key = "/keys/source.key"
+
+[source]
+listen = ":7400"
+dir = "state"
+link_rate = "10Gbit"
+hold_budget = "2 TiB"
+
+[source.btrfs]
+subvolume = "/tank/data"
+`
+
+func load(t *testing.T, text string) (*Config, error) {
+	path := filepath.Join(t.TempDir(), "farsnap.toml")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return Load(path)
+}
+
+func TestLoadReadsFilesAsEditorsSaveThem(t *testing.T) {
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(sample)
+	require.NoError(t, err)
+	for name, text := range map[string]string{
+		"clean": sample, "crlf": strings.ReplaceAll(sample, "\n", "\r\n"), "bom": "\ufeff" + sample, "utf-16": utf16,
+	} {
+		c, err := load(t, text)
+		require.NoError(t, err, name)
+		assert.Equal(t, Rate(1_250_000_000), c.Source.LinkRate, name)
+		assert.Equal(t, Size(2<<40), c.Source.HoldBudget, name)
+		assert.Equal(t, Duration(5*time.Minute), c.Source.Interval, name)
+		assert.Equal(t, filepath.Join(filepath.Dir(c.Path), "state"), c.Source.Dir, name)
+		assert.Equal(t, "/keys/source.key", c.TLS.Key, name)
+	}
+}
+
+func TestLoadNamesTheFault(t *testing.T) {
+	for _, c := range []struct{ old, new, want string }{
+		{"link_rate", "linkrate", `farsnap.toml:9: unknown key "source.linkrate"`},
+		{`"10Gbit"`, `"10G"`, `farsnap.toml:9: "10G" is not a rate`},
+		{`"10Gbit"`, `"200 mb/s"`, `farsnap.toml:9: "200 mb/s" is not a rate`},
+		{`= "10Gbit"`, "=\u00a0\"10Gbit\"", `farsnap.toml:9: U+00A0`},
+		{`"10Gbit"`, `“10Gbit”`, `farsnap.toml:9: U+201C`},
+		{`":7400"`, `" :7400"`, `is not an address`},
+		{`"2 TiB"`, `"1,5 TB"`, `farsnap.toml:10: "1,5 TB" is not a size`},
+		{`"2 TiB"`, `2 TiB`, `farsnap.toml:10: `},
+		{`link_rate = "10Gbit"`, `interval = 300`, `source.interval is only 300ns; give it a unit`},
+		{`link_rate = "10Gbit"`, `link_rate = 10`, `source.link_rate is only 80 bit/s`},
+		{`":7400"`, `"7400"`, `source.listen: "7400" is not an address`},
+		{`dir = "state"`, ``, `source.dir is missing`},
+		{"[source.btrfs]\nsubvolume = \"/tank/data\"", ``, `[source] has 0 drivers`},
+	} {
+		_, err := load(t, strings.Replace(sample, c.old, c.new, 1))
+		require.ErrorContains(t, err, c.want)
+		assert.NotContains(t, err.Error(), "\n")
+	}
+}
+
+func TestRatesTellBitsFromBytes(t *testing.T) {
+	for text, want := range map[string]Rate{
+		"10Gbit": 1.25e9, "10 Gb/s": 1.25e9, "10Gbps": 1.25e9, "10 gbit/s": 1.25e9, "2.5 Gbits/s": 312.5e6,
+		"200 MB/s": 200e6, "1GiB": 1 << 30, "0": 0,
+	} {
+		var got Rate
+		require.NoError(t, got.Set(text), text)
+		assert.Equal(t, want, got, text)
+	}
+}
+
+func TestSaveRoundTrips(t *testing.T) {
+	c, err := load(t, sample)
+	require.NoError(t, err)
+	require.NoError(t, c.Save(c.Path))
+	again, err := Load(c.Path)
+	require.NoError(t, err)
+	assert.Equal(t, c, again)
+}
+
+func TestTheManualHasEveryKey(t *testing.T) {
+	manual, err := os.ReadFile("../../../docs/config.md")
+	require.NoError(t, err)
+	var visit func(reflect.Type)
+	visit = func(section reflect.Type) {
+		for field := range section.Fields() {
+			key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+			kind := field.Type
+			if kind.Kind() == reflect.Pointer || kind.Kind() == reflect.Slice {
+				kind = kind.Elem()
+			}
+			if kind.Kind() == reflect.Struct {
+				assert.True(t, bytes.Contains(manual, []byte(key+"]")), key)
+				visit(kind)
+			} else if key != "-" {
+				assert.True(t, bytes.Contains(manual, []byte("`"+key+"`")), key)
+			}
+		}
+	}
+	visit(reflect.TypeFor[Config]())
+}

@@ -1,0 +1,65 @@
+// Package trouble remembers which of a daemon's recurring tasks are failing, so
+// that a failure is logged once and stays in the status until it is over.
+package trouble
+
+import (
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/base/printable"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+)
+
+// Log is safe for concurrent use. The zero value has no failures.
+type Log struct {
+	mu     sync.Mutex
+	failed map[string]*pb.Problem
+}
+
+// Note records how a task went. Its name completes the words "can't ...".
+func (l *Log) Note(task, remedy string, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, failing := l.failed[task]
+	if err == nil {
+		if failing {
+			slog.Info("trouble is over", "task", task)
+		}
+		delete(l.failed, task)
+		return
+	}
+	if !failing {
+		slog.Warn("can't "+task, "error", err, "remedy", remedy)
+	}
+	if l.failed == nil {
+		l.failed = map[string]*pb.Problem{}
+	}
+	// An error may have a file's name in it, and a report that isn't UTF-8 can't be sent.
+	l.failed[task] = &pb.Problem{What: printable.Line(fmt.Sprintf("can't %s: %s", task, status.Convert(err).Message())), Remedy: remedy}
+}
+
+// List returns the failures, in the order of their tasks' names.
+func (l *Log) List() []*pb.Problem {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var problems []*pb.Problem
+	for _, task := range slices.Sorted(maps.Keys(l.failed)) {
+		problems = append(problems, l.failed[task])
+	}
+	return problems
+}
+
+// Expiry lists the end of a daemon's own certificate, once that is near.
+func Expiry(cert *x509.Certificate) []*pb.Problem {
+	if what, remedy := pki.ExpiryProblem(cert); what != "" {
+		return []*pb.Problem{{What: what, Remedy: remedy}}
+	}
+	return nil
+}

@@ -1,0 +1,228 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/catalog"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+var receivedBytes = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "farsnap_transfer_received_bytes_total", Help: "Bytes of tree segments received.",
+})
+
+const (
+	// window bounds the segments that are on their way or being applied.
+	window = 32
+	// fetchTries is how often a segment may arrive damaged before Pull gives up.
+	fetchTries = 3
+	// relayWait bounds a neighbour's wait for one segment. It frees two nodes that
+	// are waiting for each other.
+	relayWait = 20 * time.Second
+)
+
+// Progress describes the running pull, or else the last one.
+type Progress struct {
+	Active       bool
+	From, To     tree.Snapshot
+	Bytes        int64 // received
+	ResumedBytes int64 // kept from an earlier attempt
+	Records      int64 // applied; a whole tree has two for each entry
+}
+
+// Receiver brings snapshots into a catalog, one at a time.
+type Receiver struct {
+	catalog *catalog.Catalog
+	dir     string
+
+	state    monitor.Monitor
+	progress Progress
+	running  *pull
+}
+
+// NewReceiver returns a receiver that keeps an unfinished transfer in dir, on
+// the catalog's file system.
+func NewReceiver(c *catalog.Catalog, dir string) *Receiver { return &Receiver{catalog: c, dir: dir} }
+
+// Progress returns how far the receiver has come.
+func (r *Receiver) Progress() Progress {
+	r.state.Lock()
+	defer r.state.Unlock()
+	return r.progress
+}
+
+// Pull makes `to` the catalog's newest snapshot, unless it is complete already.
+// It fetches the difference from the newest over all of conns, checks the digest
+// and ingests it. It makes one attempt: call it again, in this process or the
+// next, to resume.
+//
+// Among its errors are ErrNoBase, catalog.ErrDigest and catalog.ErrCorrupt, which
+// is always about this end.
+func (r *Receiver) Pull(ctx context.Context, conns []*grpc.ClientConn, to tree.Snapshot) error {
+	return r.pull(ctx, conns, to, catalog.Changes)
+}
+
+// PullWhole is Pull for a sender that lacks this catalog's newest snapshot. It
+// fetches all of `to`, stores what differs, and keeps the older snapshots.
+func (r *Receiver) PullWhole(ctx context.Context, conns []*grpc.ClientConn, to tree.Snapshot) error {
+	return r.pull(ctx, conns, to, catalog.Full)
+}
+
+// pull is one attempt at a transfer.
+type pull struct {
+	*Receiver
+	whole   request
+	batch   *catalog.Batch
+	spool   spool
+	spooled map[requestID]bool // guarded by state
+	group   *errgroup.Group
+	slots   chan pb.TransferClient
+	workers *semaphore.Weighted
+}
+
+func (r *Receiver) pull(ctx context.Context, conns []*grpc.ClientConn, to tree.Snapshot, mode catalog.Mode) error {
+	batch, err := r.catalog.Begin(ctx, to.Number, mode)
+	if err != nil {
+		if lists(r.catalog, to) {
+			return nil
+		}
+		return err
+	}
+	defer batch.Close()
+	workers := catalog.Workers()
+	if batch.Base().Number == 0 {
+		workers = catalog.AllWorkers()
+	}
+	p := &pull{
+		Receiver: r, whole: request{to: to}, batch: batch, spooled: map[requestID]bool{},
+		slots: make(chan pb.TransferClient, window), workers: semaphore.NewWeighted(int64(workers)),
+	}
+	if mode == catalog.Changes {
+		p.whole.from = batch.Base()
+	}
+	for i := range window {
+		p.slots <- pb.NewTransferClient(conns[i%len(conns)])
+	}
+	if err := p.run(ctx); err != nil {
+		return fmt.Errorf("pull snapshot %d: %w", to.Number, err)
+	}
+	return nil
+}
+
+func (p *pull) run(ctx context.Context) (err error) {
+	if p.spool, err = openSpool(p.catalog.FS(), p.dir, p.whole.id()); err != nil {
+		return err
+	}
+	p.state.Update(func() { p.running, p.progress = p, Progress{Active: true, From: p.whole.from, To: p.whole.to} })
+	defer p.state.Update(func() { p.running, p.progress.Active = nil, false })
+
+	var fetching context.Context
+	p.group, fetching = errgroup.WithContext(ctx)
+	p.start(fetching, p.whole)
+	if err = p.group.Wait(); err == nil {
+		err = p.batch.Commit(ctx, p.whole.to)
+	}
+	// Segments that are wrong under a right checksum would fail every later attempt.
+	if err == nil || errors.Is(err, catalog.ErrDigest) || errors.Is(err, catalog.ErrRecord) {
+		p.spool.clear()
+	}
+	return err
+}
+
+// start sets about a range, and all the ranges into which its segment divides it.
+func (p *pull) start(ctx context.Context, q request) {
+	p.group.Go(func() error {
+		var client pb.TransferClient
+		select {
+		case client = <-p.slots:
+			defer func() { p.slots <- client }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		segment, err := p.obtain(ctx, client, q)
+		if err != nil {
+			return err
+		}
+		for _, rest := range segment.rest {
+			p.start(ctx, request{q.from, q.to, rest})
+		}
+		return p.apply(ctx, segment)
+	})
+}
+
+// obtain returns a segment from the spool, fetching it first if need be.
+func (p *pull) obtain(ctx context.Context, client pb.TransferClient, q request) (*parsed, error) {
+	id := q.id()
+	kept := p.spool.load(id)
+	if segment, err := parse(q, kept); err == nil {
+		p.state.Update(func() { p.spooled[id] = true; p.progress.ResumedBytes += int64(len(kept)) })
+		return segment, nil
+	}
+	for range fetchTries {
+		reply, err := client.Segment(ctx, &pb.SegmentRequest{From: pb.FromSnapshot(q.from), To: pb.FromSnapshot(q.to), Lo: q.Lo, Hi: q.Hi})
+		if status.Code(err) == codes.FailedPrecondition {
+			return nil, fmt.Errorf("%w, which is %d", ErrNoBase, q.from.Number)
+		} else if err != nil {
+			return nil, err
+		}
+		receivedBytes.Add(float64(len(reply.Segment)))
+		segment, err := parse(q, reply.Segment)
+		if err != nil {
+			continue
+		}
+		if err := p.spool.save(id, reply.Segment); err != nil {
+			return nil, err
+		}
+		p.state.Update(func() { p.spooled[id] = true; p.progress.Bytes += int64(len(reply.Segment)) })
+		return segment, nil
+	}
+	return nil, ErrDamaged
+}
+
+func (p *pull) apply(ctx context.Context, segment *parsed) error {
+	if err := p.workers.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.workers.Release(1)
+	var count int
+	err := p.batch.Write(segment.covers, func(put func(key, value []byte) error) (err error) {
+		count, err = segment.each(put)
+		return err
+	})
+	p.state.Update(func() { p.progress.Records += int64(count) })
+	return err
+}
+
+// await returns the answer to a neighbour's request once the running pull has
+// it. It returns nil when there is no pull of that snapshot, or no longer one.
+func (r *Receiver) await(ctx context.Context, q request) []byte {
+	id := q.id()
+	var from *pull
+	r.state.AwaitFor(ctx, relayWait, func() bool {
+		p := r.running
+		if p == nil || !p.whole.to.Same(q.to) {
+			return true
+		}
+		if p.spooled[id] {
+			from = p
+		}
+		return from != nil
+	})
+	if from == nil {
+		return nil
+	}
+	return from.spool.load(id)
+}

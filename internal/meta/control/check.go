@@ -1,0 +1,94 @@
+package control
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/rpc/pb"
+)
+
+// With these limits, a list of all pins fits in one message.
+const (
+	maxPins         = 10_000
+	maxSubtreeBytes = 1024
+	maxOwnerBytes   = 320
+)
+
+// Names are safe to paste into a shell, as the remedies in errors have users do.
+var (
+	validID   = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,64}$`)
+	validName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.:@+=,/-]{0,127}$`)
+)
+
+func invalid(format string, args ...any) error {
+	return status.Errorf(codes.InvalidArgument, format, args...)
+}
+
+func checkID(id string) error {
+	if !validID.MatchString(id) {
+		return invalid("%.80q is not a pin id; use 1 to 64 letters, digits and _.-", id)
+	}
+	return nil
+}
+
+func checkName(name string) error {
+	if !validName.MatchString(name) {
+		return invalid("%.140q can't name a pin; use 1 to 128 letters, digits and _.:@+=,/- and begin with a letter, a digit or _", name)
+	}
+	return nil
+}
+
+func checkPin(id, name string, subtree []byte, owner *pb.Owner) error {
+	unclean := func(part string) bool {
+		return part == "" || part == "." || part == ".." || strings.Contains(part, "\x00")
+	}
+	switch {
+	case len(subtree) > maxSubtreeBytes:
+		return invalid("a subtree's path may have %d bytes, and this one has %d; pin a directory above it", maxSubtreeBytes, len(subtree))
+	case len(subtree) > 0 && slices.ContainsFunc(strings.Split(string(subtree), "/"), unclean):
+		return invalid("%q is not a subtree; give a path from the top of the tree, like \"projects/atlas\", without . or ..", subtree)
+	case proto.Size(owner) > maxOwnerBytes:
+		return invalid("the owner's user and host names are too long; together they may have %d bytes", maxOwnerBytes-12)
+	case name != "":
+		return cmp.Or(checkName(name), checkID(id))
+	}
+	return checkID(id)
+}
+
+func checkJob(request *pb.PinRequest) error {
+	if request.Job != "" && (request.Name == "" || !validName.MatchString(request.Job)) {
+		return invalid("%.140q can't be tied to a pin; give both the job and the pin a name in the form of a pin's", request.Job)
+	}
+	return nil
+}
+
+func checkRenewal(pins []*pb.Pin) error {
+	if len(pins) > maxPins {
+		return invalid("a renewal may have %d pins, and this one has %d", maxPins, len(pins))
+	}
+	for _, pin := range pins {
+		if err := checkPin(pin.Id, pin.Name, pin.Subtree, pin.Owner); err != nil {
+			return err
+		}
+		if pin.Snapshot.GetNumber() == 0 || len(pin.Snapshot.Uuid) != 16 {
+			return invalid("pin %s has no snapshot; renew pins as they were granted", pin.Id)
+		}
+	}
+	return nil
+}
+
+func checkUnpin(request *pb.UnpinRequest) error {
+	switch {
+	case request.Caller == nil:
+		return invalid("ending a pin needs the user who asks for it")
+	case request.Id != "":
+		return checkID(request.Id)
+	}
+	return checkName(request.Name)
+}

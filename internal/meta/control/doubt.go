@@ -1,0 +1,60 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"farsnap/internal/meta/quorum"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+// A destination that starts from a backup with the newest head can't tell that from a
+// long stop. It may have lost pins, of which only agents know that can't call just now.
+// Those are on that head, or on the next if the source never heard that it was applied.
+// So after any long stop it pins both, and lets them lapse.
+const (
+	// longStop is more than restarting the processes takes, and less than a restore.
+	longStop      = time.Minute
+	aliveInterval = longStop / 6
+)
+
+// stoppedLong reports whether the cluster was founded on such a state, and has yet to act on it.
+func stoppedLong(tx *quorum.Tx) bool {
+	alive := getInt(tx, aliveKey)
+	return alive != 0 && tx.Founded().Sub(time.UnixMicro(alive)) > longStop
+}
+
+// keepAlive is the leader's record of when the state was last in use.
+func (n *Node) keepAlive(ctx context.Context) {
+	for n.member.Do(ctx, noteAlive) == nil && pause(ctx, nil, aliveInterval) { //nolint:revive // the condition is the work
+	}
+}
+
+func noteAlive(tx *quorum.Tx) error {
+	if stoppedLong(tx) {
+		pinInDoubt(tx, getHead(tx))
+		putInt(tx, doubtKey, 1)
+	}
+	putInt(tx, aliveKey, max(time.Now().UnixMicro(), tx.Founded().UnixMicro()))
+	return nil
+}
+
+// pinNextInDoubt follows each change of the head.
+func pinNextInDoubt(tx *quorum.Tx, next tree.Snapshot) {
+	if getInt(tx, doubtKey) != 0 {
+		pinInDoubt(tx, next)
+		tx.Delete(doubtKey)
+	}
+}
+
+func pinInDoubt(tx *quorum.Tx, s tree.Snapshot) {
+	if s.Number == 0 {
+		return
+	}
+	addPin(tx, &pb.Pin{
+		Id: fmt.Sprintf("restart-%d-%d", tx.Founded().Unix(), s.Number), Snapshot: pb.FromSnapshot(s), Hold: s.Number,
+		Owner: &pb.Owner{User: "root"}, CreatedUnix: time.Now().Unix(), Revision: tx.Revision(),
+	}, false)
+}

@@ -1,0 +1,77 @@
+package control
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/base/testenv/frozen"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+)
+
+func TestFrozen(t *testing.T) {
+	t.Parallel()
+	const nowhere = "127.0.0.1:0" // A lone node dials nobody, so its disk needs no real address.
+	nodeIn := func(t *testing.T, dir string) *testNode {
+		n := planCluster(t, 1, time.Hour).nodes[0]
+		n.cfg.Node.Dir, n.cfg.Node.Advertise, n.cfg.Node.Catalog.PeerAdvertise = dir, nowhere, nowhere
+		n.c.settings.Catalogs = []string{nowhere}
+		return n
+	}
+	store := &pb.Member{Name: "store", Address: nowhere}
+	frozen.Format{
+		Write: func(t *testing.T, dir string) {
+			n := nodeIn(t, dir)
+			n.c.start(n)
+			n.publish(0, 1)
+			_, err := n.tryPin(&pb.PinRequest{Id: "live-id", Name: "live", Subtree: []byte("projects/\xff")})
+			require.NoError(t, err)
+			n.pin("ended")
+			require.NoError(t, n.unpin(&pb.UnpinRequest{Name: "ended", Caller: alice}))
+			n.publish(1, 2)
+			require.NoError(t, settle(func() error { return n.Hear(n.c.ctx, 3, nil) }))
+			_, err = retry(n.c.ctx, n.as(pki.Store).Enrol, store)
+			require.NoError(t, err)
+			n.c.eventually(func(t *assert.CollectT) { assert.Len(t, n.Site().GetStores(), 1) })
+			n.stop()
+		},
+		Read: func(t *testing.T, dir string) error {
+			own, err := openSiteCopy(filepath.Join(dir, "control", "site.json"))
+			if err != nil {
+				return err
+			}
+			n := nodeIn(t, dir)
+			n.c.start(n)
+			defer n.stop()
+			state := n.pins()
+			require.True(t, snapshot(2).Same(state.Head.Tree()))
+			require.Len(t, state.Pins, 1)
+			pin := state.Pins[0]
+			require.True(t, proto.Equal(pin, &pb.Pin{
+				Id: "live-id", Name: "live", Snapshot: pb.FromSnapshot(snapshot(1)), Subtree: []byte("projects/\xff"), Owner: alice,
+				Hold: 1, CreatedUnix: pin.CreatedUnix, Revision: pin.Revision,
+			}), "%v", pin)
+			require.Greater(t, state.Revision, pin.Revision)
+			require.Equal(t, "live-id", n.pin("live").Id)
+			_, err = n.tryPin(&pb.PinRequest{Name: "ended"})
+			requireRefusal(t, err, codes.FailedPrecondition, "was ended")
+			_, err = retry(n.c.ctx, n.as(pki.Catalog).Dismiss, &pb.DismissRequest{Snapshot: 3})
+			requireRefusal(t, err, codes.FailedPrecondition, "the source has had snapshot 3")
+			agreed, err := retry(n.c.ctx, n.as(pki.Store).Enrol, &pb.Member{Name: "then", Address: nowhere})
+			require.NoError(t, err)
+			for _, site := range []*pb.Site{own.site, agreed} {
+				require.Equal(t, []string{"a"}, names(site.GetCatalogs()))
+				require.True(t, proto.Equal(store, site.Stores[0]))
+				require.Equal(t, time.Hour.Milliseconds(), site.PinLifetimeMillis)
+			}
+			return nil
+		},
+		Supersede: frozen.StateFile("control/site.json", siteFormat),
+	}.Test(t)
+}

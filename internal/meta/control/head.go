@@ -1,0 +1,90 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"farsnap/internal/meta/quorum"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+// State is the destination at one revision.
+type State struct {
+	Head     tree.Snapshot
+	Pins     []*pb.Pin // by id
+	Catalogs []*pb.Member
+	Revision int64
+	// Complete says whether absence from Pins proves that a pin has ended. Nothing
+	// may be released or reclaimed without it.
+	Complete bool
+}
+
+// State makes one linearizable read.
+func (n *Node) State(ctx context.Context) (State, error) {
+	var state State
+	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
+		roster, restore, now := tx.Roster(), getRestore(tx), uptime(tx)
+		state = State{
+			Head: getHead(tx), Catalogs: catalogs(roster), Revision: tx.Revision(),
+			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh(),
+		}
+		for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
+			pin.IdleSeconds = int64((now - renewed(tx, id)) / time.Second)
+			state.Pins = append(state.Pins, pin)
+		}
+		return nil
+	})
+	return state, err
+}
+
+// Publish makes next the head if old still is, and otherwise fails with
+// ErrConflict. It succeeds if next is the head already.
+func (n *Node) Publish(ctx context.Context, old, next tree.Snapshot) error {
+	return n.member.Do(ctx, func(tx *quorum.Tx) error {
+		switch head := getHead(tx); {
+		case head.Same(next):
+		case !head.Same(old) || next.Number <= head.Number:
+			return fmt.Errorf("publish snapshot %d after %d: the head is %d: %w", next.Number, old.Number, head.Number, ErrConflict)
+		case stoppedLong(tx):
+			return fmt.Errorf("publish snapshot %d: the head is yet to be pinned after a long stop: %w", next.Number, ErrConflict)
+		default:
+			tx.Put(headKey, pb.FromSnapshot(next))
+			pinNextInDoubt(tx, next)
+		}
+		return nil
+	})
+}
+
+func getHead(tx *quorum.Tx) tree.Snapshot {
+	head := &pb.Snapshot{}
+	tx.Get(headKey, head)
+	return head.Tree()
+}
+
+func (s service) Head(ctx context.Context, request *pb.HeadRequest) (*pb.HeadReply, error) {
+	reply := &pb.HeadReply{}
+	return reply, s.n.await(ctx, func(tx *quorum.Tx) (bool, error) {
+		reply.Head = pb.FromSnapshot(getHead(tx))
+		return reply.Head.GetNumber() >= request.AtLeast, nil
+	})
+}
+
+// await runs a transaction after each change until it is done. It also runs it
+// each second, to tell the caller if the majority is lost.
+func (n *Node) await(ctx context.Context, fn func(*quorum.Tx) (done bool, err error)) error {
+	for {
+		changed, done := n.Changed(), false
+		err := n.member.Do(ctx, func(tx *quorum.Tx) (err error) {
+			done, err = fn(tx)
+			return err
+		})
+		if done || err != nil {
+			return err
+		}
+		if !pause(ctx, changed, time.Second) {
+			return ctx.Err()
+		}
+	}
+}

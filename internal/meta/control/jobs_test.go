@@ -1,0 +1,64 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	"farsnap/internal/rpc/pb"
+)
+
+func TestAJobKeepsThePinThatItFirstGot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, time.Hour)
+	n := c.nodes[0]
+	first, err := n.tryPin(&pb.PinRequest{Name: "nightly", Job: "job"})
+	require.NoError(t, err)
+	n.publish(1, 2)
+	_, err = n.tryPin(&pb.PinRequest{Name: "other", Job: "job"})
+	requireRefusal(t, err, codes.FailedPrecondition, `began on pin "nightly"`)
+	require.Len(t, n.pins().Pins, 1)
+
+	require.NoError(t, n.unpin(&pb.UnpinRequest{Name: "nightly", Caller: alice}))
+	second, err := n.tryPin(&pb.PinRequest{Name: "nightly", Afresh: true})
+	require.NoError(t, err)
+	n.stop()
+	c.start(n)
+	_, err = n.tryPin(&pb.PinRequest{Name: "nightly", Job: "job"})
+	requireRefusal(t, err, codes.FailedPrecondition, "has ended")
+	jobs, err := retry(c.ctx, n.rpc.Jobs, &pb.Empty{})
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"job": first.Pin.Id}, jobs.PinIds)
+
+	_, err = retry(c.ctx, n.rpc.Untie, &pb.UntieRequest{Jobs: []string{"job", "unknown", ""}})
+	require.NoError(t, err)
+	again, err := n.tryPin(&pb.PinRequest{Name: "nightly", Job: "job"})
+	require.NoError(t, err)
+	require.Equal(t, second.Pin.Id, again.Pin.Id)
+
+	for _, request := range []*pb.PinRequest{{Job: "nameless"}, {Name: "nightly", Job: "a b"}} {
+		_, err = n.tryPin(request)
+		requireRefusal(t, err, codes.InvalidArgument, "can't be tied")
+	}
+}
+
+func TestStepsThatRaceGetOnePin(t *testing.T) {
+	t.Parallel()
+	n := newCluster(t, 1, time.Hour).nodes[0]
+	granted := make(chan string, 20)
+	inParallel(t, cap(granted), cap(granted), func(i int) error {
+		if reply, err := n.tryPin(&pb.PinRequest{Name: fmt.Sprint("name-", i%4), Job: "job"}); err == nil {
+			granted <- reply.Pin.Id
+		}
+		return nil
+	})
+	pins := n.pins().Pins
+	require.Len(t, pins, 1)
+	require.Len(t, granted, 5)
+	for range 5 {
+		require.Equal(t, pins[0].Id, <-granted)
+	}
+}

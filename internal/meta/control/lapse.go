@@ -1,0 +1,165 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"farsnap/internal/meta/quorum"
+	"farsnap/internal/rpc/pb"
+)
+
+// Pins age by the destination's uptime: a counter that the leader raises by one
+// tick after sleeping that long. No wall clock enters it, and it stands still
+// while there is no majority.
+const (
+	ticksPerLifetime = 30
+	maxTick          = time.Minute
+
+	// The pins of `farsnap shell` outlast the shell only by the site's idle limit,
+	// which must leave room for a few renewals.
+	shellPrefix  = "shell-"
+	minIdleLimit = 2 * time.Minute
+
+	rememberedLifetimes = 7 // how long an ended pin is remembered
+	maxRemembered       = 100_000
+	batch               = 200 // pins in one transaction
+)
+
+var pinsLapsed = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "farsnap_pins_lapsed_total", Help: "Pins that this node has ended because nothing renewed them.",
+})
+
+func tick(lifetime time.Duration) time.Duration { return min(lifetime/ticksPerLifetime, maxTick) }
+
+// allowance is how long a pin lasts without a renewal. The counter must pass it
+// by a tick, since a renewal is stamped with a reading that may be a tick old.
+func (n *Node) allowance(pin *pb.Pin) time.Duration {
+	lifetime, idleLimit := time.Duration(n.settings.PinLifetime), time.Duration(n.settings.IdleLimit)
+	if idleLimit > 0 && strings.HasPrefix(pin.Name, shellPrefix) {
+		return min(lifetime, max(idleLimit, minIdleLimit))
+	}
+	return lifetime
+}
+
+func getInt(tx *quorum.Tx, key string) int64 {
+	value := &wrapperspb.Int64Value{}
+	tx.Get(key, value)
+	return value.Value
+}
+
+func putInt(tx *quorum.Tx, key string, value int64) { tx.Put(key, wrapperspb.Int64(value)) }
+
+func uptime(tx *quorum.Tx) time.Duration { return time.Duration(getInt(tx, uptimeKey)) }
+
+func renewed(tx *quorum.Tx, id string) time.Duration {
+	return time.Duration(getInt(tx, renewPrefix+id))
+}
+
+// renew writes at most once a tick for a pin, however many workers share it.
+func renew(tx *quorum.Tx, id string) {
+	if now := uptime(tx); renewed(tx, id) != now {
+		putInt(tx, renewPrefix+id, int64(now))
+	}
+}
+
+// keepTime is the leader's work: the settings, the uptime and all that it ends.
+func (n *Node) keepTime(ctx context.Context) {
+	lifetime := time.Duration(n.settings.PinLifetime)
+	for next := time.Duration(0); ctx.Err() == nil; {
+		var now time.Duration
+		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
+			// The target is fixed before the sleep, so a repeat or a second leader adds nothing.
+			if now = uptime(tx); next > now {
+				now = next
+				putInt(tx, uptimeKey, int64(now))
+			}
+			n.editSite(tx, n.applySettings)
+			n.tendRestore(tx)
+			return nil
+		})
+		if err != nil {
+			return // Lead calls again
+		}
+		next = now + tick(lifetime)
+		if err := cmp.Or(n.lapse(ctx, lifetime), n.forget(ctx, lifetime)); err != nil {
+			slog.Debug("pins will be swept at the next tick", "error", err)
+		}
+		pause(ctx, nil, tick(lifetime))
+	}
+}
+
+// lapse ends the pins that nobody has renewed for their lifetime.
+func (n *Node) lapse(ctx context.Context, lifetime time.Duration) error {
+	for {
+		var lapsed []*pb.Pin
+		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
+			lapsed = nil
+			now, stamps := uptime(tx), maps.Collect(quorum.List[wrapperspb.Int64Value](tx, renewPrefix))
+			for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
+				cutoff := now - n.allowance(pin) - tick(lifetime)
+				// Getting the stamp as well lets a renewal or an unpin that races with this win.
+				if len(lapsed) < batch && time.Duration(stamps[id].GetValue()) <= cutoff && renewed(tx, id) <= cutoff {
+					end(tx, pin, true)
+					lapsed = append(lapsed, pin)
+				}
+			}
+			return nil
+		})
+		if err != nil || len(lapsed) == 0 {
+			return err
+		}
+		pinsLapsed.Add(float64(len(lapsed)))
+		for _, pin := range lapsed {
+			slog.Info("a pin lapsed", "id", pin.Id, "name", pin.Name, "user", pin.Owner.GetUser(), "snapshot", pin.Snapshot.GetNumber())
+		}
+	}
+}
+
+// forget drops the oldest records of ended pins, and with them their names.
+func (n *Node) forget(ctx context.Context, lifetime time.Duration) error {
+	type record struct {
+		id string
+		*pb.EndedPin
+	}
+	var all []record
+	var cutoff int64
+	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
+		all, cutoff = nil, int64(uptime(tx)-rememberedLifetimes*lifetime)
+		for id, ended := range quorum.List[pb.EndedPin](tx, endedPrefix) {
+			all = append(all, record{id, ended})
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(all, func(a, b record) int { return cmp.Compare(a.UptimeNanos, b.UptimeNanos) })
+	expired, _ := slices.BinarySearchFunc(all, cutoff, func(r record, cutoff int64) int { return cmp.Compare(r.UptimeNanos, cutoff) })
+	for records := range slices.Chunk(all[:max(expired, len(all)-maxRemembered)], batch) {
+		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
+			forgotten := getInt(tx, forgottenKey)
+			for _, r := range records {
+				forgotten = max(forgotten, r.Revision)
+				tx.Delete(endedPrefix + r.id)
+				if r.Name != "" && idOfName(tx, r.Name) == r.id {
+					tx.Delete(namePrefix + r.Name)
+				}
+			}
+			putInt(tx, forgottenKey, forgotten)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,200 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/meta/quorum"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+)
+
+func TestUnrenewedPinLapsesAndIsForgotten(t *testing.T) {
+	t.Parallel()
+	const lifetime = 2 * time.Second
+	c := newCluster(t, 1, lifetime)
+	n := c.nodes[0]
+	kept := n.pin("kept")
+	start := time.Now()
+	left := n.pin("left")
+	c.eventually(func(t *assert.CollectT) {
+		assert.Empty(t, n.renew(kept))
+		assert.Equal(t, ids(kept), ids(n.pins().Pins...))
+	})
+	require.Greater(t, time.Since(start), lifetime)
+	require.Equal(t, ids(left), n.renew(left, kept))
+	_, err := n.tryPin(&pb.PinRequest{Name: "left"})
+	requireRefusal(t, err, codes.FailedPrecondition, "lapsed")
+
+	// Jump to the time when the end is forgotten.
+	require.NoError(t, settle(func() error { return n.forget(c.ctx, -lifetime) }))
+	require.Equal(t, ids(left), n.renew(left, kept), "a forgotten pin is not a lost one")
+	require.True(t, n.pins().Complete)
+	require.NotEqual(t, left.Id, n.pin("left").Id)
+}
+
+func TestShellPinsLapseAtTheIdleLimit(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, 1, 24*time.Hour)
+	c.settings.IdleLimit = config.Duration(time.Hour)
+	c.start(c.nodes...)
+	n := c.nodes[0]
+	n.publish(0, 1)
+	job, shell := n.pin("job"), n.pin("shell-alice-1")
+	liveAfter := func(up time.Duration) []string {
+		require.NoError(t, settle(func() error {
+			return n.member.Do(c.ctx, func(tx *quorum.Tx) error { putInt(tx, uptimeKey, int64(up)); return nil })
+		}))
+		require.NoError(t, settle(func() error { return n.lapse(c.ctx, 24*time.Hour) }))
+		return ids(n.pins().Pins...)
+	}
+	require.ElementsMatch(t, ids(job, shell), liveAfter(time.Hour))
+	require.Equal(t, ids(job), liveAfter(time.Hour+maxTick))
+	require.Equal(t, ids(job), liveAfter(24*time.Hour))
+	require.Empty(t, liveAfter(24*time.Hour+maxTick))
+}
+
+func TestForgettingSparesAReusedName(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, time.Hour)
+	n := c.nodes[0]
+	require.NoError(t, n.unpin(&pb.UnpinRequest{Id: n.pin("job").Id, Caller: alice}))
+	second, err := n.tryPin(&pb.PinRequest{Name: "job", Afresh: true})
+	require.NoError(t, err)
+	require.NoError(t, settle(func() error { return n.forget(c.ctx, -time.Hour) }))
+	require.Equal(t, second.Pin.Id, n.pin("job").Id)
+}
+
+func TestDowntimeDoesNotAgeAPin(t *testing.T) {
+	t.Parallel()
+	const lifetime = 6 * time.Second
+	c := newCluster(t, 3, lifetime)
+	pin := c.nodes[0].pin("job")
+	c.nodes[1].stop()
+	c.nodes[2].stop()
+	time.Sleep(lifetime + time.Second)
+
+	c.start(c.nodes[1], c.nodes[2])
+	require.Equal(t, ids(pin), ids(c.nodes[0].pins().Pins...))
+	idle := int64(0)
+	c.eventually(func(t *assert.CollectT) {
+		for _, pin := range c.nodes[0].pins().Pins {
+			idle = pin.IdleSeconds
+			assert.Fail(t, "it has not lapsed")
+		}
+	})
+	require.Positive(t, idle)
+}
+
+// restoredCluster returns a destination put back to snapshot 1, and a pin on
+// snapshot 2 that it no longer knows.
+func restoredCluster(t *testing.T, lifetime time.Duration, wiped bool) (*cluster, *pb.Pin) {
+	c := newCluster(t, 3, lifetime)
+	c.stopAll()
+	var restores []func()
+	for _, n := range c.nodes {
+		if restores = append(restores, n.wipe); !wiped {
+			restores[len(restores)-1] = n.backUp()
+		}
+	}
+	c.start(c.nodes...)
+	c.nodes[0].publish(1, 2)
+	pin := c.nodes[0].pin("job")
+	c.stopAll()
+	for _, restore := range restores {
+		restore()
+	}
+	c.start(c.nodes...)
+	if wiped {
+		c.nodes[0].publish(0, 1)
+	}
+	return c, pin
+}
+
+func TestRestoredDestination(t *testing.T) {
+	t.Parallel()
+	const lifetime = 7 * time.Second
+	for name, show := range map[string]func(*testNode, *pb.Pin){
+		"by the source": func(n *testNode, _ *pb.Pin) {
+			require.NoError(n.c.t, settle(func() error { return n.Hear(n.c.ctx, 2, nil) }))
+		},
+		"by a high-water mark": func(n *testNode, _ *pb.Pin) {
+			_, err := retry(n.c.ctx, n.rpc.Renew, &pb.RenewRequest{HighWater: 2})
+			require.NoError(n.c.t, err)
+		},
+		"by a new pin": func(n *testNode, _ *pb.Pin) { n.requireWaits(&pb.PinRequest{AtLeast: 2}) },
+		"by a renewal": func(n *testNode, pin *pb.Pin) { require.Empty(n.c.t, n.renew(pin)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, pin := restoredCluster(t, lifetime, name == "by the source")
+			a, b := c.nodes[0], c.nodes[1]
+			require.Greater(t, a.pins().Revision, pin.Revision)
+			shown := time.Now()
+			show(a, pin)
+			b.requireWaits(&pb.PinRequest{Name: "new"})
+			require.False(t, b.pins().Complete)
+			require.Contains(t, b.Report(c.ctx).String(), "has seen 2")
+
+			require.Empty(t, a.renew(pin))
+			require.Equal(t, pin.Id, b.pin("job").Id, "joining is allowed meanwhile")
+			a.publish(1, 3)
+			require.EqualValues(t, 3, b.pin("new").Snapshot.Number)
+			c.eventually(func(t *assert.CollectT) {
+				a.renew(pin)
+				assert.True(t, b.pins().Complete)
+			})
+			require.Greater(t, time.Since(shown), lifetime)
+			require.True(t, slices.ContainsFunc(b.pins().Pins, func(p *pb.Pin) bool { return p.Id == pin.Id && p.Hold == 2 }))
+		})
+	}
+}
+
+func TestOldNewsIsNoRestore(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, time.Hour)
+	n := c.nodes[0]
+	n.publish(1, 5)
+	require.NoError(t, settle(func() error { return n.Hear(c.ctx, 5, nil) }))
+	reply, err := n.tryPin(&pb.PinRequest{AtLeast: 5})
+	require.NoError(t, err)
+	require.Empty(t, n.renew(reply.Pin))
+	require.True(t, n.pins().Complete)
+}
+
+func TestAFalseMarkCanBeDismissed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 3*time.Second)
+	n := c.nodes[0]
+	dismiss := func(role pki.Role, number uint64) error {
+		_, err := retry(c.ctx, n.as(role).Dismiss, &pb.DismissRequest{Snapshot: number})
+		return err
+	}
+	n.publish(1, 5)
+	n.requireWaits(&pb.PinRequest{AtLeast: 900})
+	n.requireWaits(&pb.PinRequest{Name: "blocked"})
+	require.Contains(t, n.Report(c.ctx).String(), "farsnap dismiss 900")
+	require.Error(t, dismiss(pki.Worker, 900))
+	requireRefusal(t, dismiss(pki.Catalog, 901), codes.FailedPrecondition, "aren't waiting")
+
+	require.NoError(t, dismiss(pki.Catalog, 900))
+	require.NoError(t, dismiss(pki.Catalog, 900), "a repeat")
+	c.eventually(func(t *assert.CollectT) {
+		_, err := retry(c.ctx, n.rpc.Renew, &pb.RenewRequest{HighWater: 900})
+		assert.NoError(t, err)
+		assert.True(t, n.pins().Complete)
+	})
+	_, err := n.tryPin(&pb.PinRequest{AtLeast: 900})
+	requireRefusal(t, err, codes.FailedPrecondition, "high-water.json")
+	require.EqualValues(t, 5, n.pin("free").Snapshot.Number)
+
+	require.NoError(t, settle(func() error { return n.Hear(c.ctx, 7, nil) }))
+	requireRefusal(t, dismiss(pki.Catalog, 7), codes.FailedPrecondition, "the source")
+	n.requireWaits(&pb.PinRequest{Name: "restored"})
+}

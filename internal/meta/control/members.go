@@ -1,0 +1,125 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/meta/quorum"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+const maxMemberBytes = 512
+
+// storedSite is the site without its catalog nodes, which the roster has. Until
+// a leader has written one, it has this node's settings.
+func (n *Node) storedSite(tx *quorum.Tx) *pb.Site {
+	site := &pb.Site{}
+	if !tx.Get(siteKey, site) {
+		n.applySettings(site)
+	}
+	return site
+}
+
+func (n *Node) getSite(tx *quorum.Tx) *pb.Site {
+	site, roster := n.storedSite(tx), tx.Roster()
+	site.Catalogs, site.Revision = catalogs(roster), max(site.Revision, roster.Revision)
+	return site
+}
+
+// editSite writes the site if edit changes it.
+func (n *Node) editSite(tx *quorum.Tx, edit func(*pb.Site)) {
+	site := n.storedSite(tx)
+	before := proto.CloneOf(site)
+	if edit(site); site.Revision == 0 || !proto.Equal(site, before) {
+		tx.Roster() // so that no change of the roster takes the same revision
+		site.Revision = tx.Revision() + 1
+		tx.Put(siteKey, site)
+	}
+}
+
+func (n *Node) applySettings(site *pb.Site) {
+	site.Copies, site.LookAhead = int32(n.settings.Copies), n.settings.LookAhead
+	site.PinLifetimeMillis = time.Duration(n.settings.PinLifetime).Milliseconds()
+	site.IdleLimitMillis = time.Duration(n.settings.IdleLimit).Milliseconds()
+}
+
+func (n *Node) lifetime(tx *quorum.Tx) time.Duration {
+	return time.Duration(n.storedSite(tx).PinLifetimeMillis) * time.Millisecond
+}
+
+func catalogs(roster *pb.Roster) []*pb.Member {
+	var members []*pb.Member
+	for _, seat := range roster.Seats {
+		members = append(members, &pb.Member{Name: seat.Name, Address: seat.Address})
+	}
+	return members
+}
+
+func findStore(site *pb.Site, name string) (int, bool) {
+	return slices.BinarySearchFunc(site.Stores, name, func(m *pb.Member, name string) int { return cmp.Compare(m.Name, name) })
+}
+
+func (s service) Enrol(ctx context.Context, store *pb.Member) (*pb.Site, error) {
+	if _, _, err := net.SplitHostPort(store.Address); err != nil || store.Name == "" || proto.Size(store) > maxMemberBytes {
+		return nil, invalid("a store needs a node.name, and a node.advertise like host:port, of under %d bytes together", maxMemberBytes)
+	}
+	var site *pb.Site
+	err := s.n.await(ctx, func(tx *quorum.Tx) (bool, error) {
+		site = s.n.getSite(tx)
+		i, listed := findStore(site, store.Name)
+		switch {
+		case listed && site.Stores[i].Address == store.Address:
+			return true, nil
+		case listed:
+			s.n.editSite(tx, func(site *pb.Site) { site.Stores[i].Address = store.Address })
+		case len(site.Stores) >= wire.MaxStores:
+			return false, status.Errorf(codes.ResourceExhausted, "the site has %d stores, which is the limit; retire one first", wire.MaxStores)
+		default:
+			s.n.editSite(tx, func(site *pb.Site) {
+				site.Stores = slices.Insert(site.Stores, i, &pb.Member{Name: store.Name, Address: store.Address})
+			})
+		}
+		return false, nil // the next round reads the site back
+	})
+	return site, err
+}
+
+// Retire takes a node out in both of its roles, or in neither. Only a catalog
+// node's certificate can retire a catalog node.
+func (s service) Retire(ctx context.Context, request *pb.RetireRequest) (*pb.Empty, error) {
+	retireStore := func(tx *quorum.Tx, wasCatalog bool) error {
+		site := s.n.storedSite(tx)
+		i, listed := findStore(site, request.Name)
+		heir := func(m *pb.Member) bool { return m.Name != request.Name && !m.Retiring }
+		switch {
+		case !listed && !wasCatalog && !request.Gone: // with Gone, this may be a repeat
+			return status.Errorf(codes.NotFound, "the site has no node named %q; `farsnap status` lists them", request.Name)
+		case !listed:
+		case request.Gone:
+			s.n.editSite(tx, func(site *pb.Site) { site.Stores = slices.Delete(site.Stores, i, i+1) })
+		case !slices.ContainsFunc(site.Stores, heir):
+			return status.Errorf(codes.FailedPrecondition, "no other store could take over from %q; add one first", request.Name)
+		default:
+			s.n.editSite(tx, func(site *pb.Site) { site.Stores[i].Retiring = true })
+		}
+		return nil
+	}
+	if pki.HasRole(wire.Caller(ctx), pki.Catalog) {
+		return &pb.Empty{}, s.n.member.Retire(ctx, request.Name, request.Gone, retireStore)
+	}
+	return &pb.Empty{}, s.n.member.Do(ctx, func(tx *quorum.Tx) error {
+		if slices.ContainsFunc(tx.Roster().Seats, func(seat *pb.Seat) bool { return seat.Name == request.Name }) {
+			return status.Errorf(codes.PermissionDenied, "%q is a catalog node; run this on a catalog node", request.Name)
+		}
+		return retireStore(tx, false)
+	})
+}

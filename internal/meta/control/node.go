@@ -1,0 +1,124 @@
+// Package control is the destination's agreed state, on top of package quorum:
+// the head, the pins and the members. It serves pb.Control.
+package control
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/meta/quorum"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+// The keys of the state. docs/formats/control.md gives their values.
+const (
+	headKey      = "head"
+	siteKey      = "site"
+	restoreKey   = "restore"
+	heardKey     = "heard"
+	pinPrefix    = "pin/"
+	uptimeKey    = quorum.Quiet + "uptime"
+	aliveKey     = quorum.Quiet + "alive"
+	doubtKey     = quorum.Quiet + "doubt"
+	forgottenKey = quorum.Quiet + "forgotten"
+	renewPrefix  = quorum.Quiet + "renewed/"
+	namePrefix   = quorum.Quiet + "name/"
+	endedPrefix  = quorum.Quiet + "ended/"
+	jobPrefix    = quorum.Quiet + "job/"
+)
+
+// ErrConflict means that the state was not what the caller expected. Read it
+// again.
+var ErrConflict = errors.New("the destination's state has changed")
+
+// Node is a catalog node's access to the state. Its calls that need a majority
+// give up after quorum.Patience, with the gRPC code UNAVAILABLE.
+type Node struct {
+	member   *quorum.Member
+	settings *config.Destination
+	site     *siteCopy
+	cancel   context.CancelFunc
+	done     sync.WaitGroup
+}
+
+// Start returns at once, and joins the other catalog nodes in the background.
+// They can't form a cluster until this node's server is serving.
+func Start(ctx context.Context, cfg *config.Config, id *wire.Identity) (*Node, error) {
+	dir := filepath.Join(cfg.Node.Dir, "control")
+	site, err := openSiteCopy(filepath.Join(dir, "site.json"))
+	if err != nil {
+		return nil, err
+	}
+	member, err := quorum.Start(ctx, dir, cfg, id)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{member: member, settings: cfg.Destination, site: site}
+	ctx, n.cancel = context.WithCancel(ctx)
+	n.done.Go(func() { n.followSite(ctx) })
+	n.done.Go(func() { n.Lead(ctx, n.keepTime) })
+	n.done.Go(func() { n.Lead(ctx, n.keepAlive) })
+	return n, nil
+}
+
+// Register serves pb.Control and the calls between catalog nodes.
+func (n *Node) Register(server *wire.Server) {
+	n.member.Register(server)
+	site := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
+	server.Register(&pb.Control_ServiceDesc, service{n: n}, wire.Access{
+		"Pin": site, "Renew": site, "Unpin": site, "Pins": site, "Jobs": site, "Untie": site, "Head": site, "WatchSite": site,
+		"Enrol": {pki.Store}, "Retire": {pki.Store, pki.Catalog}, "Dismiss": {pki.Catalog},
+	})
+}
+
+// Close stops the node and waits for it.
+func (n *Node) Close() {
+	n.cancel()
+	n.done.Wait()
+	n.member.Close()
+}
+
+// Changed returns a channel that is closed at the next change of the State,
+// renewals apart, and sometimes without one. Take it before reading the state.
+func (n *Node) Changed() <-chan struct{} { return n.member.Changed() }
+
+// Lead runs fn whenever this node leads, and cancels it when it no longer does.
+// If fn returns early it runs again. Lead returns when ctx has ended and fn has
+// returned. A deposed leader may not know it yet, so safety must not rest on
+// there being only one.
+func (n *Node) Lead(ctx context.Context, fn func(context.Context)) {
+	for n.awaitLeading(ctx, true) {
+		term, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			n.awaitLeading(term, false)
+		}()
+		fn(term)
+		pause(term, nil, time.Second)
+		cancel()
+	}
+}
+
+// awaitLeading reports whether ctx outlasted the wait.
+func (n *Node) awaitLeading(ctx context.Context, leading bool) bool {
+	for changed := n.Changed(); n.member.Leading() != leading && pause(ctx, changed, time.Second); {
+		changed = n.Changed()
+	}
+	return ctx.Err() == nil
+}
+
+// pause waits for wake, but at most limit, and reports whether ctx outlasted it.
+func pause(ctx context.Context, wake <-chan struct{}, limit time.Duration) bool {
+	select {
+	case <-wake:
+	case <-time.After(limit):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

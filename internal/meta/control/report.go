@@ -1,0 +1,52 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"farsnap/internal/meta/quorum"
+	"farsnap/internal/rpc/pb"
+)
+
+// Report is this node's part of `farsnap status`. Without a majority it takes
+// quorum.Patience, and says what to start.
+func (n *Node) Report(ctx context.Context) *pb.ControlReport {
+	surveyed := make(chan *pb.ControlReport, 1)
+	go func() { surveyed <- n.member.Report(ctx) }()
+	var (
+		head    *pb.Snapshot
+		pins    int
+		restore *pb.Restore
+		now     time.Duration
+	)
+	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
+		head, pins, restore, now = pb.FromSnapshot(getHead(tx)), tx.Count(pinPrefix), getRestore(tx), uptime(tx)
+		return nil
+	})
+	report := <-surveyed
+	problem := func(what, remedy string) {
+		report.Problems = append(report.Problems, &pb.Problem{What: what, Remedy: remedy})
+	}
+	if err != nil {
+		if len(report.Problems) == 0 {
+			problem("the catalog nodes all answer, but have no majority yet",
+				"if this lasts, check that each can reach the others' node.catalog.peer_advertise")
+		}
+		return report
+	}
+	report.Available, report.Head, report.Pins = true, head, int64(pins)
+	if restore.Seen > head.GetNumber() {
+		remedy := "let it reach the source; it catches up by itself"
+		if restore.Witness != theSource {
+			remedy += fmt.Sprintf("; if that worker's number is from another site, run `farsnap dismiss %d` on a catalog node", restore.Seen)
+		}
+		problem(fmt.Sprintf("the destination is back at snapshot %d, and %s has seen %d; new pins wait", head.GetNumber(), restore.Witness, restore.Seen),
+			remedy)
+	} else if restore.UntilUptimeNanos != 0 {
+		problem(fmt.Sprintf("the destination may have lost pins, so the source keeps every held snapshot for another %s",
+			max(0, time.Duration(restore.UntilUptimeNanos)-now).Round(time.Second)),
+			"start any worker that has a view; run `farsnap pin NAME` again for pins that no worker uses")
+	}
+	return report
+}

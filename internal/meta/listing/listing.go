@@ -1,0 +1,110 @@
+// Package listing serves a catalog's snapshots to workers and stores, as the
+// pb.Catalog service.
+package listing
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/catalog"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+// maxStubs bounds a DeadRequest.
+const maxStubs = 8192
+
+// Service implements pb.CatalogServer.
+type Service struct {
+	pb.UnimplementedCatalogServer
+	catalog  *catalog.Catalog
+	pages    *cache[*page]
+	measures *cache[*pb.MeasureReply]
+}
+
+// New returns a service that caches up to cacheBytes of its answers.
+func New(c *catalog.Catalog, cacheBytes int64) *Service {
+	forMeasures := cacheBytes / 16
+	return &Service{catalog: c, pages: newCache[*page](cacheBytes - forMeasures), measures: newCache[*pb.MeasureReply](forMeasures)}
+}
+
+// Register adds the service to a server.
+func (s *Service) Register(server *wire.Server) {
+	readers := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
+	server.Register(&pb.Catalog_ServiceDesc, s, wire.Access{
+		"List": readers, "Lookup": readers, "Stat": readers, "Measure": readers, "Dead": {pki.Store, pki.Catalog},
+	})
+}
+
+// unavailable sends the caller to another node, which may have the snapshot or a
+// better disk.
+func unavailable(err error) error { return status.Error(codes.Unavailable, err.Error()) }
+
+// require keeps the caches from answering for a snapshot that has been dropped.
+func (s *Service) require(v tree.Version) error {
+	if !s.catalog.Has(v) {
+		return status.Errorf(codes.Unavailable, "%v: %d", catalog.ErrNoSnapshot, v.Number)
+	}
+	return nil
+}
+
+// Lookup implements pb.CatalogServer.
+func (s *Service) Lookup(_ context.Context, req *pb.LookupRequest) (*pb.EntryReply, error) {
+	return s.entry(req.GetSnapshot(), func(r *catalog.Reader) (tree.Entry, error) {
+		return r.Lookup(tree.Ino(req.GetDir()), string(req.GetName()))
+	})
+}
+
+// Stat implements pb.CatalogServer.
+func (s *Service) Stat(_ context.Context, req *pb.StatRequest) (*pb.EntryReply, error) {
+	return s.entry(req.GetSnapshot(), func(r *catalog.Reader) (tree.Entry, error) { return r.Stat(tree.Ino(req.GetIno())) })
+}
+
+func (s *Service) entry(snapshot *pb.Version, find func(*catalog.Reader) (tree.Entry, error)) (*pb.EntryReply, error) {
+	r, err := s.catalog.At(snapshot.Tree())
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	defer r.Close()
+	switch e, err := find(r); {
+	case errors.Is(err, fs.ErrNotExist):
+		return &pb.EntryReply{}, nil
+	case err != nil:
+		return nil, unavailable(err)
+	default:
+		return pb.FromEntry(&e), nil
+	}
+}
+
+// Dead implements pb.CatalogServer.
+func (s *Service) Dead(_ context.Context, req *pb.DeadRequest) (*pb.DeadReply, error) {
+	if len(req.GetStubs()) > maxStubs*block.IDSize {
+		return nil, status.Errorf(codes.InvalidArgument, "ask about at most %d stubs at once", maxStubs)
+	}
+	ids, err := block.UnpackIDs(req.GetStubs())
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	stubs := make([]tree.Stub, len(ids))
+	for i, id := range ids {
+		stubs[i] = id.Stub
+	}
+	live, newest, err := s.catalog.Live(stubs)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	reply := &pb.DeadReply{Newest: pb.FromSnapshot(newest)}
+	for i, id := range ids {
+		if !live[i] && id.Stub.Version.Number <= newest.Number {
+			reply.Stubs = id.Append(reply.Stubs)
+		}
+	}
+	return reply, nil
+}

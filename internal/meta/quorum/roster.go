@@ -1,0 +1,153 @@
+package quorum
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	rosterKey  = "roster"
+	maxRetired = 64
+)
+
+// Roster returns the catalog nodes. Unlike etcd's own list, it keeps a node that
+// is between two members.
+func (tx *Tx) Roster() *pb.Roster {
+	roster := &pb.Roster{}
+	tx.Get(rosterKey, roster)
+	return roster
+}
+
+func putRoster(tx *Tx, roster *pb.Roster) {
+	roster.Revision = tx.Revision() + 1
+	tx.Put(rosterKey, roster)
+}
+
+// roster is this member's own copy, which is empty at a learner's start.
+func (e *etcd) roster() *pb.Roster {
+	roster := &pb.Roster{}
+	_, _ = e.view(func(tx *Tx) error { roster = tx.Roster(); return nil })
+	return roster
+}
+
+// voters returns this member's own list of them: ids by name.
+func (e *etcd) voters() map[string]uint64 {
+	voters := map[string]uint64{}
+	for _, member := range e.Cluster().Members() {
+		if !member.IsLearner {
+			voters[member.Name] = uint64(member.ID)
+		}
+	}
+	return voters
+}
+
+func seated(seats []*pb.Seat, name string) *pb.Seat {
+	if i := slices.IndexFunc(seats, func(s *pb.Seat) bool { return s.Name == name }); i >= 0 {
+		return seats[i]
+	}
+	return nil
+}
+
+// seat puts a node in the roster, in place of any with its name or address, and
+// reports whether that changed it.
+func seat(roster *pb.Roster, node *pb.Seat) bool {
+	if proto.Equal(seated(roster.Seats, node.Name), node) {
+		return false
+	}
+	replaced := func(s *pb.Seat) bool { return s.Name == node.Name || s.Address == node.Address }
+	roster.Retired = slices.DeleteFunc(roster.Retired, replaced)
+	roster.Seats = append(slices.DeleteFunc(roster.Seats, replaced), node)
+	slices.SortFunc(roster.Seats, func(a, b *pb.Seat) int { return cmp.Compare(a.Name, b.Name) })
+	return true
+}
+
+func retire(roster *pb.Roster, node *pb.Seat) {
+	roster.Seats = slices.DeleteFunc(roster.Seats, func(s *pb.Seat) bool { return s.Name == node.Name })
+	roster.Retired = append(roster.Retired[max(0, len(roster.Retired)+1-maxRetired):], node)
+}
+
+// Retire takes a catalog node out, if the rest can do without it. In the same
+// transaction it runs also, which is told whether the name is or was a catalog
+// node's. With lost, the caller vouches that the node's disk is gone for good: if
+// there is no majority Retire still fails, but a founding no longer waits for
+// that node.
+func (m *Member) Retire(ctx context.Context, name string, lost bool, also func(tx *Tx, known bool) error) (err error) {
+	s := m.survey(ctx, false)
+	node := seated(s.roster().GetSeats(), name)
+	if lost && node != nil && s.at(node) == nil {
+		m.mu.Lock()
+		if !slices.Contains(m.givenUp, name) {
+			m.givenUp = append(slices.Clip(m.givenUp), name)
+		}
+		m.mu.Unlock()
+	}
+	for voting := true; voting && err == nil; {
+		err = m.Do(ctx, func(tx *Tx) error {
+			roster := tx.Roster()
+			node := seated(roster.Seats, name)
+			voting = tx.e.voters()[name] != 0
+			if err := also(tx, node != nil || seated(roster.Retired, name) != nil); err != nil || node == nil {
+				return err
+			}
+			retire(roster, node)
+			putRoster(tx, roster)
+			return s.checkRemaining(roster, name)
+		})
+		if voting && err == nil {
+			monitor.Sleep(ctx, pollInterval)
+		}
+	}
+	return err
+}
+
+func (s *survey) checkRemaining(roster *pb.Roster, retired string) error {
+	serving := 0
+	for _, seat := range roster.Seats {
+		if s.at(seat).GetPhase() == pb.Standing_PHASE_SERVING {
+			serving++
+		}
+	}
+	if serving < majority(len(roster.Seats)) {
+		return status.Errorf(codes.FailedPrecondition,
+			"without %q only %d of %d catalog nodes would be serving, which is no majority; start or add another, or retire the dead ones first",
+			retired, serving, len(roster.Seats))
+	}
+	return nil
+}
+
+// dropRetired has the leader take the votes of nodes without a seat. The roster
+// must have been read after the voters, since a seat comes before its vote.
+func (m *Member) dropRetired(e *etcd, voters map[string]uint64, roster *pb.Roster) {
+	for name, id := range voters {
+		if seated(roster.Seats, name) != nil || len(roster.Seats) == 0 {
+			continue
+		}
+		err := m.reconfigure(e.ctx, func(ctx context.Context, e *etcd) error {
+			if id == uint64(e.MemberID()) {
+				return e.TryTransferLeadershipOnShutdown() // the next leader removes this one
+			}
+			_, err := e.RemoveMember(ctx, id)
+			return err
+		})
+		if err != nil && !errors.Is(err, ErrUnavailable) {
+			slog.Debug("could not yet remove a retired catalog node", "node", name, "error", err)
+		}
+	}
+}
+
+// Retired reports whether the others have refused this node as retired.
+func (m *Member) Retired() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return status.Code(m.failure) == codes.FailedPrecondition
+}

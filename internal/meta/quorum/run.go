@@ -1,0 +1,150 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	pollInterval  = 100 * time.Millisecond
+	settleTime    = 5 * time.Second // see Tx.Fresh
+	failurePause  = time.Second
+	quietFailures = 3 // in a row; races between nodes cause a few
+)
+
+// run takes the node through one etcd member after another.
+func (m *Member) run(ctx context.Context) {
+	for failures := 0; ctx.Err() == nil; {
+		err := m.runOnce(ctx)
+		m.setFailure(err)
+		if err == nil || ctx.Err() != nil {
+			failures = 0
+			continue
+		}
+		if failures++; failures == quietFailures {
+			slog.Warn("this catalog node can't join the others, and keeps trying", "error", err)
+		}
+		slog.Debug("catalog node did not join", "node", m.seat.Name, "error", err)
+		monitor.Sleep(ctx, min(time.Duration(failures)*pollInterval, failurePause))
+	}
+}
+
+// runOnce reads the disk, waits for a way into a cluster, and runs one member
+// until it has to stop. It fails only if the member never got its vote.
+func (m *Member) runOnce(ctx context.Context) error {
+	held, err := m.disk.read()
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	m.saved = held
+	m.mu.Unlock()
+	m.enter(pb.Standing_PHASE_STOPPED, nil)
+
+	e, err := m.await(ctx, held)
+	if err == nil {
+		m.setFailure(nil)
+		m.serve(e)
+	}
+	if e == nil {
+		m.enter(pb.Standing_PHASE_STOPPED, nil)
+		return err
+	}
+	m.enter(pb.Standing_PHASE_STARTING, e) // not stopped until the disk has been read again
+	e.stop()
+	m.enter(pb.Standing_PHASE_STARTING, nil)
+	m.disk.discard(e.Cfg.DataDir)
+	return err
+}
+
+func (m *Member) setFailure(err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.failure = err
+}
+
+// await joins or founds a cluster as soon as either is allowed. It returns the
+// member that it started, if any, even with an error.
+func (m *Member) await(ctx context.Context, held *saved) (*etcd, error) {
+	for ; ctx.Err() == nil; monitor.Sleep(ctx, pollInterval) {
+		s := m.survey(ctx, true)
+		if err := s.checkNames(); err != nil {
+			return nil, err
+		}
+		if leader := s.leader(); leader != nil {
+			m.enter(pb.Standing_PHASE_STARTING, nil)
+			return m.join(ctx, leader.Seat.GetAddress(), held)
+		}
+		if s.founding() == nil {
+			continue
+		}
+		// Two nodes could each find itself the founder, in surveys taken at different
+		// times. Each says so before it looks again, so at least one sees the other.
+		m.enter(pb.Standing_PHASE_STARTING, nil)
+		if roster := m.survey(ctx, false).founding(); roster != nil {
+			return m.found(ctx, held, roster)
+		}
+		m.enter(pb.Standing_PHASE_STOPPED, nil)
+	}
+	return nil, ctx.Err()
+}
+
+// serve keeps a voting member at work until it has to stop.
+func (m *Member) serve(e *etcd) {
+	e.GoAttach(func() { m.watch(e) })
+	for serving, lead := false, e.Lead(); e.ctx.Err() == nil; monitor.Sleep(e.ctx, pollInterval) {
+		if now := e.Lead(); now != lead {
+			lead = now
+			m.notify()
+		}
+		voters, roster := e.voters(), e.roster()
+		// A founder alone would confirm writes that only one disk has.
+		if !serving && len(voters) >= majority(len(roster.Seats)) && voters[m.seat.Name] != 0 {
+			serving = true
+			m.enter(pb.Standing_PHASE_SERVING, e)
+			time.AfterFunc(settleTime, func() { e.settled.Store(true); m.notify() })
+		}
+		if e.leading() {
+			m.dropRetired(e, voters, roster)
+		}
+		if serving && lead != 0 {
+			m.mu.Lock()
+			m.givenUp = nil
+			m.mu.Unlock()
+		} else if reason := m.survey(e.ctx, false).doomed(e.epoch, voters, roster); reason != nil {
+			e.abandon(reason)
+		}
+	}
+	if reason := context.Cause(e.ctx); !errors.Is(reason, context.Canceled) {
+		slog.Info("this catalog node starts a new etcd member", "node", m.seat.Name, "reason", reason)
+	}
+}
+
+// watch closes Changed at each change of a key, until the member stops.
+func (m *Member) watch(e *etcd) {
+	stream := e.Watchable().NewWatchStream()
+	defer stream.Close()
+	// etcd ends a watch whose last event has been compacted, when it installs a
+	// leader's snapshot.
+	for ended := true; ; {
+		if ended {
+			if _, err := stream.Watch(e.ctx, 0, []byte{0}, []byte(Quiet), 0); err != nil {
+				e.abandon(err)
+			}
+		}
+		m.notify()
+		select {
+		case reply := <-stream.Chan():
+			if ended = reply.CompactRevision != 0; ended {
+				_ = stream.Cancel(reply.WatchID)
+			}
+		case <-e.ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,245 @@
+package quorum
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+)
+
+const surveyTimeout = time.Second
+
+// redial notices at once that a node has come back.
+var redial = grpc.WithConnectParams(grpc.ConnectParams{
+	Backoff: backoff.Config{BaseDelay: pollInterval, Multiplier: 1, MaxDelay: pollInterval}, MinConnectTimeout: stepTimeout,
+})
+
+// survey is what the catalog nodes said when this one asked. Every decision to
+// found, join or stop is a function of one.
+type survey struct {
+	self    *pb.Standing
+	listed  []string
+	answers map[string]*pb.Standing // by address, self included; nil for no answer
+}
+
+func (m *Member) standing() *pb.Standing {
+	m.mu.Lock()
+	e, held := m.etcd, m.saved
+	s := &pb.Standing{
+		Seat: m.seat, Phase: m.phase, GivenUp: m.givenUp,
+		Epoch: held.epoch, Roster: held.roster, Term: held.term, Index: held.index,
+	}
+	m.mu.Unlock()
+	if s.Phase >= pb.Standing_PHASE_RUNNING {
+		s.Epoch, s.MemberId, s.Leading = e.epoch, uint64(e.MemberID()), e.leading()
+		if roster := e.roster(); len(roster.Seats) > 0 { // a new learner has none yet
+			s.Roster = roster
+		}
+	}
+	return s
+}
+
+// survey asks the listed nodes, and every node that an answer names. With
+// leaderSuffices it doesn't wait for the rest once a leader has answered.
+func (m *Member) survey(ctx context.Context, leaderSuffices bool) *survey {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	self := m.standing()
+	s := &survey{self: self, listed: m.listed, answers: map[string]*pb.Standing{m.seat.Address: self}}
+	type answer struct {
+		address  string
+		standing *pb.Standing
+	}
+	answers, pending := make(chan answer), 0
+	ask := func(address string) {
+		if _, asked := s.answers[address]; asked {
+			return
+		}
+		s.answers[address] = nil
+		pending++
+		go func() {
+			a := answer{address: address}
+			if client, err := m.client(address); err == nil {
+				a.standing, _ = client.Survey(ctx, &pb.Empty{})
+			}
+			answers <- a
+		}()
+	}
+	for _, address := range m.listed {
+		ask(address)
+	}
+	for heard := self; ; pending-- {
+		for _, seat := range heard.GetRoster().GetSeats() {
+			ask(seat.Address)
+		}
+		if pending == 0 {
+			return s
+		}
+		a := <-answers
+		if heard = a.standing; proto.Equal(heard.GetSeat(), m.seat) {
+			heard = self // under another spelling of its address
+		}
+		if s.answers[a.address] = heard; leaderSuffices && heard.GetLeading() {
+			cancel()
+		}
+	}
+}
+
+func (m *Member) client(address string) (pb.QuorumClient, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	conn := m.conns[address]
+	if conn == nil {
+		var err error
+		if conn, err = m.id.Dial(address, pki.Catalog, redial); err != nil {
+			return nil, err
+		}
+		m.conns[address] = conn
+	}
+	return pb.NewQuorumClient(conn), nil
+}
+
+// heard returns each node that answered, the newest log first.
+func (s *survey) heard() []*pb.Standing {
+	all := slices.DeleteFunc(slices.Collect(maps.Values(s.answers)), func(a *pb.Standing) bool { return a == nil })
+	slices.SortFunc(all, func(a, b *pb.Standing) int {
+		return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index),
+			cmp.Compare(a.Seat.GetName(), b.Seat.GetName()))
+	})
+	return slices.CompactFunc(all, func(a, b *pb.Standing) bool { return proto.Equal(a.Seat, b.Seat) })
+}
+
+// at returns the answer of the node that has a seat: the one of its name, which
+// may have moved, or else the one that took over its address.
+func (s *survey) at(seat *pb.Seat) *pb.Standing {
+	for _, a := range s.heard() {
+		if a.Seat.GetName() == seat.Name {
+			return a
+		}
+	}
+	return s.answers[seat.Address]
+}
+
+func (s *survey) checkNames() error {
+	for _, a := range s.heard() {
+		if a != s.self && a.Seat.GetName() == s.self.Seat.Name {
+			return fmt.Errorf("the catalog node at %s is also named %q; give each its own node.name", a.Seat.GetAddress(), s.self.Seat.Name)
+		}
+	}
+	return nil
+}
+
+// leader returns a node that believes it leads, in the newest epoch that has one.
+func (s *survey) leader() *pb.Standing {
+	for _, a := range s.heard() {
+		if a.Leading {
+			return a
+		}
+	}
+	return nil
+}
+
+func (s *survey) givenUp(name string) bool {
+	return slices.ContainsFunc(s.heard(), func(a *pb.Standing) bool { return slices.Contains(a.GivenUp, name) })
+}
+
+// roster returns the newest roster that anyone has, or nil if all are empty.
+func (s *survey) roster() *pb.Roster {
+	var newest *pb.Roster
+	for _, a := range s.heard() {
+		if a.Roster.GetRevision() > newest.GetRevision() {
+			newest = a.Roster
+		}
+	}
+	return newest
+}
+
+// expected returns the nodes that a founding must hear from: the roster's, and
+// those that only the config lists, which have no name. A restored disk may have
+// a roster from before they were added.
+func (s *survey) expected(roster *pb.Roster) []*pb.Seat {
+	seats := slices.Clone(roster.GetSeats())
+	for _, address := range s.listed {
+		known := func(seat *pb.Seat) bool {
+			a := s.answers[address]
+			return seat.Address == address || a != nil && seat.Name == a.Seat.GetName()
+		}
+		if !slices.ContainsFunc(seats, known) && !slices.ContainsFunc(roster.GetRetired(), known) {
+			seats = append(seats, &pb.Seat{Address: address})
+		}
+	}
+	return seats
+}
+
+// founding returns the roster with which this node may found a cluster now, or
+// nil. Everything ever confirmed is in the newest log, as long as one of the disks
+// that confirmed it is intact; but only hearing from all shows which log that is.
+func (s *survey) founding() *pb.Roster {
+	heard := s.heard()
+	if slices.ContainsFunc(heard, func(a *pb.Standing) bool { return a != s.self && a.Phase != pb.Standing_PHASE_STOPPED }) {
+		return nil
+	}
+	eligible := slices.IndexFunc(heard, func(a *pb.Standing) bool {
+		if a.Epoch == 0 {
+			return slices.ContainsFunc(s.listed, func(address string) bool { return s.answers[address] == a })
+		}
+		return seated(a.Roster.GetRetired(), a.Seat.GetName()) == nil
+	})
+	if eligible < 0 || heard[eligible] != s.self {
+		return nil
+	}
+	old := s.self.Roster
+	roster := &pb.Roster{Retired: slices.Clone(old.GetRetired()), Shorthanded: old.GetShorthanded(), Refounded: old != nil}
+	seat(roster, s.self.Seat)
+	intact := 0
+	for _, expected := range s.expected(old) {
+		switch a := s.at(expected); {
+		case a != nil:
+			seat(roster, a.Seat)
+			if a.Epoch != 0 {
+				intact++
+			}
+		case s.givenUp(expected.Name):
+			retire(roster, expected)
+		default:
+			return nil
+		}
+	}
+	if old != nil && intact < majority(len(old.Seats)) {
+		roster.Shorthanded = s.self.Epoch
+	}
+	return roster
+}
+
+// doomed says why a running member's cluster can never serve again, if that is
+// so. Silence proves nothing; but a voter that has stopped is gone for good.
+func (s *survey) doomed(epoch int64, voters map[string]uint64, roster *pb.Roster) error {
+	for _, a := range s.heard() {
+		if a.Epoch != epoch && a.Leading && a.Phase == pb.Standing_PHASE_SERVING {
+			return errors.New("the others have founded another cluster")
+		}
+	}
+	left := 0
+	for name, id := range voters {
+		a := s.at(cmp.Or(seated(roster.Seats, name), &pb.Seat{Name: name}))
+		if a.GetMemberId() == id || a == nil && !s.givenUp(name) {
+			left++
+		}
+	}
+	if left < majority(len(voters)) {
+		return errors.New("a majority of the voters have stopped")
+	}
+	return nil
+}
+
+func majority(of int) int { return of/2 + 1 }

@@ -1,0 +1,62 @@
+package quorum
+
+import (
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"farsnap/internal/rpc/pki"
+)
+
+// membersPath is where a starting member asks its peers in turn for the list of members,
+// and takes the id that has its address. From a peer that lags, that would be the id of
+// the voter that it replaces, whose log and votes it lacks.
+const membersPath = "/members"
+
+// servePeers hands etcd's own traffic to whichever member is running. The port
+// stays open between members, so that nothing else can take it.
+func (m *Member) servePeers(listener net.Listener) {
+	m.peers = &http.Server{
+		ReadHeaderTimeout: rafthttp.DefaultConnReadTimeout,
+		IdleTimeout:       time.Minute,
+		ErrorLog:          log.New(io.Discard, "", 0),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch e, _ := m.current(); {
+			case !pki.HasRole(r.TLS.PeerCertificates[0], pki.Catalog):
+				http.Error(w, "this port is for catalog nodes", http.StatusUnauthorized)
+			case e == nil:
+				http.Error(w, "etcd is not running", http.StatusServiceUnavailable)
+			case r.URL.Path == membersPath && !e.confirmLead(r.Context()):
+				http.Error(w, "only the leader lists the members", http.StatusServiceUnavailable)
+			default:
+				e.handler.ServeHTTP(w, r)
+			}
+		}),
+	}
+	go func() { _ = m.peers.Serve(m.id.Secure(impatientListener{listener})) }()
+}
+
+// impatientListener's connections give up on a write that a paused peer doesn't
+// take, as raft's long-lived streams expect.
+type impatientListener struct{ net.Listener }
+
+type impatientConn struct{ net.Conn }
+
+func (l impatientListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return impatientConn{conn}, nil
+}
+
+func (c impatientConn) Write(p []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(rafthttp.DefaultConnWriteTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(p)
+}

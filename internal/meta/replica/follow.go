@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"farsnap/internal/catalog"
+	"farsnap/internal/catalog/transfer"
+	"farsnap/internal/model/tree"
+)
+
+// ownWantsLocked returns the head, what pins show and hold, and on the leader
+// what the source has to send.
+func (r *Replica) ownWantsLocked() tree.History {
+	if r.state == nil {
+		return nil
+	}
+	wanted := []tree.Snapshot{r.state.Head}
+	for _, pin := range r.state.Pins {
+		wanted = append(wanted, pin.Snapshot.Tree())
+		if pin.Hold != pin.Snapshot.GetNumber() {
+			wanted = append(wanted, r.numberedLocked(pin.Hold))
+		}
+		if pin.NextHold != 0 {
+			wanted = append(wanted, r.numberedLocked(pin.NextHold))
+		}
+	}
+	return tree.History(wanted).With(r.orders.path()...)
+}
+
+// numberedLocked finds the snapshot behind a hold, which a pin gives only by number.
+func (r *Replica) numberedLocked(number uint64) tree.Snapshot {
+	found, ok := r.history.Numbered(number)
+	for _, n := range r.neighbours {
+		if !ok {
+			found, ok = n.snapshots.Numbered(number)
+		}
+	}
+	return found
+}
+
+// wantedLocked adds the leader's wants, which are never older than its offer:
+// so a node that takes the offer has first taken every pin below it.
+func (r *Replica) wantedLocked(live []holdings) tree.History {
+	wanted := r.ownWantsLocked()
+	for _, n := range live {
+		wanted = wanted.With(n.wanted...)
+	}
+	return wanted
+}
+
+func (r *Replica) nextStepLocked() step {
+	live, known := r.liveLocked()
+	if !known {
+		return step{}
+	}
+	o := outlook{self: r.cfg.Node.Name, own: r.history, wanted: r.wantedLocked(live), neighbours: live, sourcePath: r.orders.path()}
+	if r.orders != nil {
+		o.baseUnknown = r.orders.reply.BaseUnknown && r.orders.newest.Same(r.history.Newest())
+	}
+	return o.next()
+}
+
+// follow is the only task that adds to the catalog.
+func (r *Replica) follow(ctx context.Context) {
+	task := "bring the catalog of node " + r.cfg.Node.Name + " up to date"
+	const remedy = "check the sender, and the room in node.dir; the node keeps trying"
+	for failures := 0; ctx.Err() == nil; {
+		var s step
+		r.mu.AwaitFor(ctx, heartbeat, func() bool { s = r.nextStepLocked(); return s != step{} })
+		err := r.take(ctx, s)
+		r.reloadHistory()
+		if err == nil {
+			failures = 0
+			r.failures.Note(task, remedy, nil)
+			continue
+		}
+		// A sender that restarts or a leader that changes is no news.
+		if failures++; failures > 3 && ctx.Err() == nil {
+			r.failures.Note(task, remedy, err)
+		}
+		r.mu.AwaitFor(ctx, min(retryDelay*time.Duration(failures), 2*time.Second), func() bool { return r.nextStepLocked() != s })
+	}
+}
+
+func (r *Replica) take(ctx context.Context, s step) error {
+	switch damage := r.catalog.Damage(); {
+	case damage != nil:
+		return r.dropDamaged(damage)
+	case s.rewind:
+		to := before(r.catalog.Snapshots(), s.fetch.Number)
+		slog.Warn("going back for a snapshot that this node lacks", "snapshot", s.fetch.Number, "to", to.Number)
+		return r.catalog.Rollback(ctx, to)
+	case s.fetch.Number == 0:
+		return nil
+	}
+	err := r.fetch(ctx, s)
+	if errors.Is(err, transfer.ErrNoBase) && s.sender == "" {
+		s.whole = true
+		err = r.fetch(ctx, s)
+	}
+	if base := r.catalog.Newest(); errors.Is(err, catalog.ErrDigest) && base.Number > 0 {
+		// Either end may be at fault. If it is this one, Verify marks the damage.
+		err = errors.Join(err, r.catalog.Verify(ctx, base))
+	}
+	return err
+}
+
+// dropDamaged waits until the head can be fetched again. Till then the catalog's
+// sound parts are better than none, and the rest gives errors.
+func (r *Replica) dropDamaged(damage error) error {
+	r.mu.Lock()
+	live, known := r.liveLocked()
+	head := r.headLocked()
+	supplied := slices.ContainsFunc(live, func(n holdings) bool { return n.snapshots.Has(head) }) ||
+		r.orders != nil && r.orders.path().Has(head) && len(r.linkFailure.List()) == 0
+	if !known || !supplied {
+		r.mu.Unlock()
+		return fmt.Errorf("%w; no other node has the head, and the source is out of reach", damage)
+	}
+	r.history = nil
+	r.mu.NotifyLocked()
+	r.mu.Unlock()
+	slog.Error("the catalog is damaged; dropping it, to fetch it again", "error", damage)
+	return r.catalog.Wipe()
+}
+
+func (r *Replica) fetch(ctx context.Context, s step) error {
+	r.mu.Lock()
+	from, lost := r.source, func() bool { return !r.orders.path().Has(s.fetch) }
+	if n := r.neighbours[s.sender]; n != nil {
+		from, lost = n.remote, func() bool { return !n.up }
+	} else if s.sender != "" {
+		r.mu.Unlock()
+		return nil // it has just left the site
+	}
+	r.transfers.begin(r.history.Newest(), s)
+	r.mu.NotifyLocked()
+	r.mu.Unlock()
+
+	ctx, cancel := r.until(ctx, lost)
+	defer cancel()
+	pull := r.receiver.Pull
+	if s.whole {
+		pull = r.receiver.PullWhole
+	}
+	err := pull(ctx, from.bulk(), s.fetch)
+	progress := r.receiver.Progress()
+	r.mu.Update(func() {
+		r.history = r.catalog.Snapshots()
+		r.transfers.end(progress, err == nil)
+	})
+	return err
+}
+
+func (r *Replica) reloadHistory() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if history := r.catalog.Snapshots(); !slices.EqualFunc(history, r.history, tree.Snapshot.Same) {
+		r.history = history
+		r.mu.NotifyLocked()
+	}
+}

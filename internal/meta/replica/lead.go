@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/meta/control"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	// syncPatience is well over the length of the source's long poll.
+	syncPatience = 15 * time.Second
+	// leastCall is well over a round trip, so that a stream of new pins can't keep
+	// every answer from arriving.
+	leastCall = 500 * time.Millisecond
+)
+
+// orders is the source's answer, with what it was an answer to.
+type orders struct {
+	reply     *pb.SyncReply
+	state     *control.State
+	newest    tree.Snapshot
+	snapshots tree.History // reply.Path
+}
+
+func (o *orders) path() tree.History {
+	if o == nil {
+		return nil
+	}
+	return o.snapshots
+}
+
+func (o *orders) lend() bool { return o != nil && o.reply.Lend }
+
+func (r *Replica) lead(ctx context.Context) {
+	r.mu.Update(func() { r.leading = true })
+	defer r.mu.Update(func() { r.leading, r.orders = false, nil })
+	together(ctx, r.sync, r.publish, r.lend, r.evacuate)
+}
+
+// sync keeps one call to the source open, and replaces it whenever the
+// destination has something new to say.
+func (r *Replica) sync(ctx context.Context) {
+	client := pb.NewSourceClient(r.source.calls())
+	term, checked := rand.Uint64(), false
+	var last *pb.SyncReply
+	for r.mu.Await(ctx, func() bool { return r.state != nil }) {
+		r.mu.Lock()
+		state, history := r.state, r.history
+		r.mu.Unlock()
+		word := r.word(state, history)
+		request := proto.CloneOf(word)
+		request.Last, request.Term, request.Checked = last, term, checked
+
+		call, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			r.mu.AwaitFor(call, leastCall, func() bool { return !r.state.Head.Same(state.Head) })
+			r.mu.Await(call, func() bool { return !proto.Equal(word, r.word(r.state, r.history)) })
+		}()
+		reply, err := r.ask(call, client, request)
+		replaced := call.Err() != nil
+		cancel()
+		if err != nil {
+			if last = nil; !replaced {
+				monitor.Sleep(ctx, retryDelay)
+			}
+			continue
+		}
+		last, checked = reply, true
+		r.source.connect()
+		r.mu.Update(func() {
+			r.orders = &orders{reply: reply, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path)}
+		})
+	}
+}
+
+// ask tells control that the destination was restored before anything can act
+// on the reply.
+func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.SyncRequest) (*pb.SyncReply, error) {
+	call, cancel := context.WithTimeout(ctx, syncPatience)
+	defer cancel()
+	reply, err := client.Sync(call, request)
+	if err == nil && (!request.Checked || reply.Acknowledged > request.Head.GetNumber()) {
+		err = r.control.Hear(ctx, reply.Acknowledged, reply.NewestPin)
+	}
+	return reply, err
+}
+
+func (r *Replica) word(state *control.State, history tree.History) *pb.SyncRequest {
+	needs := map[uint64]*pb.Need{}
+	var newest *pb.PinMark
+	for _, pin := range state.Pins {
+		if pin.Revision > newest.GetRevision() {
+			newest = &pb.PinMark{Id: pin.Id, Revision: pin.Revision}
+		}
+		claim := &pb.Claim{Job: pin.Job(), User: pin.Owner.GetUser(), Snapshot: pin.Snapshot.GetNumber()}
+		for _, hold := range []uint64{pin.Hold, pin.NextHold} {
+			needs[hold] = &pb.Need{Hold: hold, Pins: append(needs[hold].GetPins(), claim)}
+		}
+	}
+	delete(needs, 0)
+	var stuck *pb.Problem
+	if all := r.stuck.List(); len(all) > 0 {
+		stuck = all[0]
+	}
+	return &pb.SyncRequest{
+		Destination: r.cfg.Destination.Name, Head: pb.FromSnapshot(state.Head), Complete: state.Complete, Catalog: pb.FromHistory(history), Stuck: stuck,
+		Needs: slices.SortedFunc(maps.Values(needs), func(a, b *pb.Need) int { return cmp.Compare(a.Hold, b.Hold) }), NewestPin: newest,
+	}
+}
+
+// publish makes the offer the head once a majority of catalog nodes has it. A
+// node lists a snapshot only when it is durable and its digest has been checked.
+func (r *Replica) publish(ctx context.Context) {
+	var head, offer tree.Snapshot
+	for r.mu.Await(ctx, func() bool {
+		if r.orders == nil {
+			return false
+		}
+		head, offer = r.state.Head, r.orders.reply.Offer.Tree()
+		return head.Same(r.orders.state.Head) && offer.Number > head.Number && r.majorityHasLocked(offer)
+	}) {
+		if err := r.control.Publish(ctx, head, offer); err != nil && !errors.Is(err, control.ErrConflict) {
+			monitor.Sleep(ctx, retryDelay)
+			continue
+		}
+		r.mu.AwaitFor(ctx, heartbeat, func() bool { return !r.state.Head.Same(head) })
+	}
+}
+
+func (r *Replica) majorityHasLocked(s tree.Snapshot) bool {
+	have := 0
+	for _, m := range r.state.Catalogs {
+		if n := r.neighbours[m.Name]; n != nil && n.up && n.snapshots.Has(s) || m.Name == r.cfg.Node.Name && r.history.Has(s) {
+			have++
+		}
+	}
+	return 2*have > len(r.state.Catalogs)
+}

@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+)
+
+const (
+	heartbeat = time.Second
+	// neighbourPatience is how long a neighbour may be silent and count as up.
+	neighbourPatience = 3 * time.Second
+)
+
+// neighbour is another catalog node.
+type neighbour struct {
+	*remote
+	address string
+	stop    context.CancelFunc
+
+	// The rest is guarded by Replica.mu.
+	holdings  // as last heard
+	asked, up bool
+	problems  []*pb.Problem
+}
+
+// holdings is what a supplier of snapshots has.
+type holdings struct {
+	name      string
+	snapshots tree.History
+	wanted    tree.History // set only by a leader
+	receiving tree.Snapshot
+}
+
+// Holdings implements pb.ReplicaServer.
+func (r *Replica) Holdings(ctx context.Context, last *pb.NodeHoldings) (*pb.NodeHoldings, error) {
+	now := last
+	r.mu.AwaitFor(ctx, heartbeat, func() bool {
+		now = &pb.NodeHoldings{Snapshots: pb.FromHistory(r.history), Receiving: pb.FromSnapshot(r.transfers.fromSource)}
+		now.Problems = r.ownProblems()
+		if r.leading {
+			now.Wanted = pb.FromHistory(r.ownWantsLocked())
+		}
+		return !proto.Equal(now, last)
+	})
+	return now, ctx.Err()
+}
+
+// watchMembers keeps one watcher for each of the other catalog nodes.
+func (r *Replica) watchMembers(ctx context.Context) {
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	r.mu.Await(ctx, func() bool {
+		if r.state == nil {
+			return false
+		}
+		members := r.state.Catalogs
+		for name, n := range r.neighbours {
+			if !slices.ContainsFunc(members, func(m *pb.Member) bool { return m.Name == name && m.Address == n.address }) {
+				n.stop()
+				n.up = false
+				delete(r.neighbours, name)
+				r.mu.NotifyLocked()
+			}
+		}
+		for _, m := range members {
+			if m.Name == r.cfg.Node.Name || r.neighbours[m.Name] != nil {
+				continue
+			}
+			conns, err := dial(r.id, m.Address, pki.Catalog, neighbourConnections)
+			if r.failures.Note("dial catalog node "+m.Name, "mend its node.advertise", err); err != nil {
+				continue
+			}
+			ctx, stop := context.WithCancel(ctx)
+			n := &neighbour{remote: conns, address: m.Address, stop: stop, holdings: holdings{name: m.Name}}
+			r.neighbours[m.Name] = n
+			watchers.Go(func() { r.watchNeighbour(ctx, n) })
+		}
+		return false
+	})
+}
+
+func (r *Replica) watchNeighbour(ctx context.Context, n *neighbour) {
+	defer n.close()
+	client := pb.NewReplicaClient(n.calls())
+	// No node's holdings are these, so that the first answer comes at once.
+	unknown := &pb.NodeHoldings{Receiving: &pb.Snapshot{}}
+	for last := unknown; ctx.Err() == nil; {
+		call, cancel := context.WithTimeout(ctx, neighbourPatience)
+		now, err := client.Holdings(call, last)
+		cancel()
+		r.mu.Update(func() {
+			if n.asked, n.up = true, err == nil && ctx.Err() == nil; n.up {
+				n.snapshots, n.wanted, n.receiving = pb.History(now.Snapshots), pb.History(now.Wanted), now.Receiving.Tree()
+				n.problems = now.Problems
+			}
+		})
+		if last = now; err != nil {
+			last = unknown
+			monitor.Sleep(ctx, retryDelay)
+		} else {
+			n.connect()
+		}
+	}
+}
+
+// liveLocked returns the holdings of the neighbours that are up, in name order.
+// It reports false until every member has been asked, since till then a snapshot
+// might cross the WAN, or be skipped, though a neighbour has it.
+func (r *Replica) liveLocked() (live []holdings, known bool) {
+	if r.state == nil {
+		return nil, false
+	}
+	for _, m := range r.state.Catalogs {
+		switch n := r.neighbours[m.Name]; {
+		case m.Name == r.cfg.Node.Name:
+		case n == nil || !n.asked:
+			return nil, false
+		case n.up:
+			live = append(live, n.holdings)
+		}
+	}
+	slices.SortFunc(live, func(a, b holdings) int { return cmp.Compare(a.name, b.name) })
+	return live, true
+}

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"slices"
+
+	"farsnap/internal/model/tree"
+)
+
+// outlook is all that decides a node's next step.
+type outlook struct {
+	self       string
+	own        tree.History
+	wanted     tree.History
+	neighbours []holdings // those that are up, in name order
+
+	// Only the leader may use the source.
+	sourcePath  tree.History
+	baseUnknown bool // the source can't diff from own's newest
+}
+
+// step is one change to a node's catalog. The zero value is "nothing to do".
+type step struct {
+	fetch  tree.Snapshot
+	sender string // a neighbour, or "" for the source
+	whole  bool   // the sender can't diff from the node's newest
+	// A diff applies only on top of the newest snapshot. With rewind set, the step
+	// is instead to drop all from fetch's number on.
+	rewind bool
+}
+
+// next works through the wanted snapshots in order. It passes over one that
+// nobody can supply, so that a lost pin doesn't stop replication.
+func (o outlook) next() step {
+	newest := o.own.Newest()
+	for _, want := range o.wanted {
+		if o.own.Has(want) {
+			continue
+		}
+		s, found := o.supplier(want, newest)
+		switch {
+		case found && want.Number > newest.Number:
+			return s
+		case found && o.mayRewind(want, s.sender == ""):
+			return step{fetch: want, rewind: true}
+		case !found && want.Number > newest.Number && o.coming(want):
+			return step{}
+		}
+	}
+	return step{}
+}
+
+// supplier prefers a neighbour's diff, then a neighbour's whole tree. Failing those,
+// the leader uses the WAN, and the others take what it is receiving as it arrives.
+func (o outlook) supplier(want, base tree.Snapshot) (step, bool) {
+	for _, whole := range []bool{false, true} {
+		for _, n := range o.neighbours {
+			if n.snapshots.Has(want) && (whole || n.snapshots.Has(base)) {
+				return step{fetch: want, sender: n.name, whole: whole}, true
+			}
+		}
+	}
+	if o.sourcePath.Has(want) {
+		return step{fetch: want, whole: o.baseUnknown}, true
+	}
+	for _, n := range o.neighbours {
+		if n.receiving.Same(want) && n.snapshots.Newest().Same(base) {
+			return step{fetch: want, sender: n.name}, true
+		}
+	}
+	return step{}, false
+}
+
+// coming reports whether the leader wants a snapshot and hasn't passed it by.
+func (o outlook) coming(want tree.Snapshot) bool {
+	return slices.ContainsFunc(o.neighbours, func(n holdings) bool {
+		return n.wanted.Has(want) && n.snapshots.Newest().Number < want.Number
+	})
+}
+
+// mayRewind reports whether the node may go back for a skipped snapshot, or from
+// an offer that was withdrawn. To drop anything wanted it needs one neighbour with
+// all that it has itself: with less, two nodes could each rely on the other. Nodes
+// that lack the same snapshot go back in turn.
+func (o outlook) mayRewind(want tree.Snapshot, fromSource bool) bool {
+	useful := slices.DeleteFunc(slices.Clone(o.own), func(s tree.Snapshot) bool { return !o.wanted.Has(s) })
+	if useful.Newest().Number < want.Number {
+		return true
+	}
+	covers := func(n holdings) bool {
+		lacks := func(s tree.Snapshot) bool { return !n.snapshots.Has(s) }
+		return !slices.ContainsFunc(useful, lacks) && (fromSource || !lacks(want))
+	}
+	goesFirst := func(n holdings) bool { return !fromSource && n.name < o.self && !covers(n) }
+	return slices.ContainsFunc(o.neighbours, covers) && !slices.ContainsFunc(o.neighbours, goesFirst)
+}
+
+// before returns the newest snapshot of h that is older than number.
+func before(h tree.History, number uint64) tree.Snapshot {
+	return slices.DeleteFunc(slices.Clone(h), func(s tree.Snapshot) bool { return s.Number >= number }).Newest()
+}

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/tree"
+)
+
+// Reclaiming makes a large diff several times slower to apply. So it waits for a
+// lull in transfers, though not for ever. A small diff counts as a lull.
+const (
+	reclaimLull    = 5 * time.Second
+	reclaimOverdue = 2 * time.Minute
+	smallDiff      = 10_000 // records
+)
+
+// reclaim drops the snapshots below the head that no pin has.
+func (r *Replica) reclaim(ctx context.Context) {
+	unfinished := true // a crash may have interrupted a round
+	for tidy := time.Now(); monitor.Sleep(ctx, reclaimLull); {
+		r.mu.Lock()
+		keep, history := r.keepLocked(), r.history
+		lull := r.transfers.current == nil && (time.Since(r.transfers.ended) >= reclaimLull || r.transfers.last.GetRecords() < smallDiff)
+		r.mu.Unlock()
+		if keep == nil {
+			continue
+		}
+		if !unfinished && !slices.ContainsFunc(history, func(s tree.Snapshot) bool { return !keep(s) }) {
+			tidy = time.Now()
+			continue
+		}
+		if !lull && time.Since(tidy) < reclaimOverdue {
+			continue
+		}
+		err := r.catalog.Reclaim(ctx, keep)
+		if ctx.Err() == nil {
+			r.failures.Note("reclaim old catalog versions on node "+r.cfg.Node.Name, "make room in node.dir, or mend its disk", err)
+		}
+		unfinished, tidy = err != nil, time.Now()
+		r.reloadHistory()
+	}
+}
+
+// keepLocked returns nil while nothing may go: when pins may be missing from the
+// state, or the source is copying the catalog. It spares each node's newest, so
+// that one which was away can take a diff.
+func (r *Replica) keepLocked() func(tree.Snapshot) bool {
+	live, known := r.liveLocked()
+	if !known || !r.state.Complete || r.orders.lend() {
+		return nil
+	}
+	from, spared := r.state.Head.Number, r.wantedLocked(live).With(r.history.Newest())
+	for _, n := range r.neighbours {
+		spared = spared.With(n.snapshots.Newest())
+	}
+	// A round of evacuation goes through the trees of all its pins, and would fail for all.
+	moving := map[uint64]bool{}
+	for _, pin := range r.moving {
+		moving[pin.Snapshot.GetNumber()], moving[pin.Hold] = true, true
+	}
+	return func(s tree.Snapshot) bool { return s.Number >= from || spared.Has(s) || moving[s.Number] }
+}

@@ -1,0 +1,155 @@
+// Package replica is replication on a catalog node. Every node keeps its catalog
+// up with the head and the pins, from its neighbours. The leading node also takes
+// the source's offers, publishes them once a majority has them, and tells the
+// source what to hold.
+package replica
+
+import (
+	"context"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/trouble"
+	"farsnap/internal/catalog"
+	"farsnap/internal/catalog/transfer"
+	"farsnap/internal/meta/control"
+	"farsnap/internal/meta/evacuate"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+const (
+	// Transfers use several connections, since TCP's window limits each.
+	sourceConnections    = 16
+	neighbourConnections = 4
+	retryDelay           = 200 * time.Millisecond
+)
+
+// Replica is one catalog node's part in replication.
+type Replica struct {
+	pb.UnimplementedReplicaServer
+	cfg      *config.Config
+	id       *wire.Identity
+	catalog  *catalog.Catalog
+	control  *control.Node
+	keep     evacuate.Keep
+	receiver *transfer.Receiver
+	source   *remote
+	// Neighbours repeat each other's failures, but each finds the link's for itself.
+	// Those of evacuation are told to the source, and reach everyone in its report.
+	failures, linkFailure, stuck trouble.Log
+
+	mu         monitor.Monitor
+	history    tree.History   // the catalog's snapshots
+	state      *control.State // the last read; nil before the first
+	neighbours map[string]*neighbour
+	leading    bool
+	orders     *orders   // nil unless leading
+	moving     []*pb.Pin // of the evacuation under way, though some may have ended
+	transfers  transfers
+	report     sourceReport
+}
+
+// remote is the connections to another daemon: the first for calls, the rest for
+// transfers, so that a call never queues behind the tree.
+type remote struct{ conns []*grpc.ClientConn }
+
+func dial(id *wire.Identity, address string, role pki.Role, bulk int) (*remote, error) {
+	r := &remote{}
+	for range 1 + bulk {
+		conn, err := id.Dial(address, role)
+		if err != nil {
+			r.close()
+			return nil, err
+		}
+		r.conns = append(r.conns, conn)
+	}
+	return r, nil
+}
+
+func (r *remote) calls() *grpc.ClientConn  { return r.conns[0] }
+func (r *remote) bulk() []*grpc.ClientConn { return r.conns[1:] }
+
+// connect spares the next transfer the round trips of its handshakes.
+func (r *remote) connect() {
+	for _, conn := range r.conns {
+		conn.Connect()
+	}
+}
+
+func (r *remote) close() {
+	for _, conn := range r.conns {
+		_ = conn.Close()
+	}
+}
+
+// New registers a replica's services with server. The caller must Run it.
+func New(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.Catalog, node *control.Node, keep evacuate.Keep) (*Replica, error) {
+	source, err := dial(id, cfg.Destination.Source, pki.Source, sourceConnections)
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{
+		cfg: cfg, id: id, catalog: c, control: node, keep: keep, source: source,
+		receiver: transfer.NewReceiver(c, filepath.Join(cfg.Node.Dir, "incoming")),
+		history:  c.Snapshots(), neighbours: map[string]*neighbour{},
+	}
+	sender := transfer.NewSender(c, nil)
+	sender.Relay(r.receiver)
+	sender.Register(server, pki.Catalog, pki.Source)
+	anyone := []pki.Role{pki.Catalog, pki.Store, pki.Worker}
+	server.Register(&pb.Replica_ServiceDesc, r, wire.Access{"Holdings": {pki.Catalog}, "Status": anyone, "Wait": anyone})
+	return r, nil
+}
+
+// Run replicates until ctx ends.
+func (r *Replica) Run(ctx context.Context) {
+	defer r.source.close()
+	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.follow, r.reclaim,
+		func(ctx context.Context) { r.control.Lead(ctx, r.lead) })
+}
+
+func together(ctx context.Context, tasks ...func(context.Context)) {
+	var running sync.WaitGroup
+	for _, task := range tasks {
+		running.Go(func() { task(ctx) })
+	}
+	running.Wait()
+}
+
+// watchState keeps r.state fresh. An old state is safe to act on, since new pins
+// and moved holds go only to snapshots that it doesn't let go of.
+func (r *Replica) watchState(ctx context.Context) {
+	const leastGap = 10 * time.Millisecond // lets a burst of pins share one read
+	for monitor.Sleep(ctx, leastGap) {
+		changed := r.control.Changed()
+		state, err := r.control.State(ctx)
+		if err != nil {
+			monitor.Sleep(ctx, retryDelay)
+			continue
+		}
+		r.mu.Update(func() { r.state = &state })
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// until returns a context that ends once the condition holds. It is tested
+// under the lock.
+func (r *Replica) until(ctx context.Context, condition func() bool) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		r.mu.Await(ctx, condition)
+	}()
+	return ctx, cancel
+}

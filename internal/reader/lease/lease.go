@@ -1,0 +1,242 @@
+// Package lease takes, renews and ends the pins of one worker, and keeps the
+// worker from ever making a new pin on an older snapshot than it has shown.
+package lease
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/user"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	// Renewals also bring word that a pin has ended, so they come at least this often.
+	renewInterval = 30 * time.Second
+	// askInterval is the least time between the renewals that Over causes.
+	askInterval = 5 * time.Second
+	// answerWait is how long Release and Over wait for the destination.
+	answerWait = 3 * time.Second
+)
+
+// Keeper is safe for concurrent use.
+type Keeper struct {
+	site      *site.Site
+	highWater *highWater
+	ctx       context.Context
+	cancel    context.CancelFunc
+
+	mu     sync.Mutex
+	leases map[*Lease]bool
+}
+
+// NewKeeper keeps its high-water mark in dir, or only in memory if dir is empty.
+func NewKeeper(s *site.Site, dir string) (*Keeper, error) {
+	mark, err := openHighWater(dir)
+	if err != nil {
+		return nil, err
+	}
+	k := &Keeper{site: s, highWater: mark, leases: map[*Lease]bool{}}
+	k.ctx, k.cancel = context.WithCancel(context.Background())
+	go k.renewAll()
+	return k, nil
+}
+
+// Close stops renewing. It ends no pin.
+func (k *Keeper) Close() { k.cancel() }
+
+// Request says which pin to join or make.
+type Request struct {
+	Name    string // empty for a pin that ends with its lease
+	Subtree string // a path within the tree
+	Owner   *pb.Owner
+	Afresh  bool   // a name that has ended may start again
+	Job     string // a scheduler's job, which gets only the pin that it first got
+}
+
+// OwnerOf describes a user of this machine.
+func OwnerOf(uid uint32) *pb.Owner {
+	owner := &pb.Owner{Uid: uid, User: strconv.FormatUint(uint64(uid), 10)}
+	if u, err := user.LookupId(owner.User); err == nil {
+		owner.User = u.Username
+	}
+	owner.Host, _ = os.Hostname()
+	return owner
+}
+
+// Acquire joins the live pin of that name, or pins the head. It waits while the
+// destination can't grant one.
+func (k *Keeper) Acquire(ctx context.Context, r Request) (*Lease, error) {
+	floor := k.highWater.get()
+	request := &pb.PinRequest{
+		Id: uuid.NewString(), Name: r.Name, Subtree: []byte(strings.TrimPrefix(path.Clean("/"+r.Subtree), "/")),
+		Owner: r.Owner, AtLeast: floor, Afresh: r.Afresh, Job: r.Job,
+	}
+	reply, err := k.site.Control().Pin(ctx, request)
+	if err != nil {
+		if ctx.Err() != nil {
+			// The pin may have been made all the same. Others may have joined a named one.
+			if r.Name == "" {
+				go k.unpin(request.Id, r.Owner)
+			}
+			return nil, fmt.Errorf("wait for a pin: %w", err)
+		}
+		return nil, errors.New(status.Convert(err).Message())
+	}
+	l := k.Resume(reply.Pin)
+	l.made = reply.Pin.Id == request.Id
+	number := reply.Pin.Snapshot.GetNumber()
+	if l.made && number < floor {
+		err = Useless{fmt.Errorf("the destination offered snapshot %d after this worker has shown %d; let it catch up, and try again", number, floor)}
+	} else {
+		err = k.highWater.raise(number)
+	}
+	if err != nil {
+		return nil, l.Abandon(ctx, err)
+	}
+	return l, nil
+}
+
+// Resume takes up a pin that this worker had before a restart.
+func (k *Keeper) Resume(pin *pb.Pin) *Lease {
+	l := &Lease{keeper: k, pin: pin}
+	l.live, l.end = context.WithCancel(context.Background())
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.leases[l] = true
+	return l
+}
+
+func (k *Keeper) renewAll() {
+	for k.ctx.Err() == nil {
+		current, err := k.site.Current(k.ctx)
+		if err != nil {
+			return
+		}
+		interval := renewInterval
+		if current.PinLifetimeMillis > 0 {
+			interval = min(interval, time.Duration(current.PinLifetimeMillis)*time.Millisecond/4)
+		}
+		if err := k.Renew(k.ctx); err != nil && k.ctx.Err() == nil {
+			slog.Warn("can't renew pins", "error", err)
+		}
+		// The site changes when the destination restarts, perhaps from old disks that
+		// lack these pins, and it gives workers only a few seconds to reassert them.
+		ctx, cancel := context.WithTimeout(k.ctx, interval)
+		_, _ = k.site.Next(ctx, current.Revision)
+		cancel()
+	}
+}
+
+// Renew renews every pin now, and learns which have ended.
+func (k *Keeper) Renew(ctx context.Context) error {
+	request := &pb.RenewRequest{HighWater: k.highWater.get()}
+	k.mu.Lock()
+	for l := range k.leases {
+		request.Pins = append(request.Pins, l.pin)
+	}
+	k.mu.Unlock()
+	if len(request.Pins) == 0 {
+		return nil
+	}
+	reply, err := k.site.Control().Renew(ctx, request)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for l := range k.leases {
+		if slices.Contains(reply.GetEnded(), l.pin.Id) {
+			l.end()
+			delete(k.leases, l)
+		}
+	}
+	return err
+}
+
+// unpin keeps trying for as long as the keeper is open. A lease ends a pin with a name
+// only if it is useless, and that mustn't cost the name.
+func (k *Keeper) unpin(id string, owner *pb.Owner) {
+	if _, err := k.site.Control().Unpin(k.ctx, &pb.UnpinRequest{Id: id, Caller: owner, Withdraw: true}); err != nil && k.ctx.Err() == nil {
+		slog.Warn("can't end a pin; it will lapse", "pin", id, "error", err)
+	}
+}
+
+// Lease is one use of a pin. The keeper renews the pin until Release.
+type Lease struct {
+	keeper *Keeper
+	pin    *pb.Pin
+	made   bool // Acquire made the pin
+	live   context.Context
+	end    context.CancelFunc
+	asked  atomic.Pointer[time.Time] // by Over
+}
+
+// Pin returns the pin, which the caller must not change.
+func (l *Lease) Pin() *pb.Pin { return l.pin }
+
+// Ended is closed once the destination has said that the pin is over.
+func (l *Lease) Ended() <-chan struct{} { return l.live.Done() }
+
+// Over reports whether the pin has ended, without waiting for the next renewal: it
+// asks the destination, unless it did so a moment ago.
+func (l *Lease) Over(ctx context.Context) bool {
+	if asked := l.asked.Load(); l.live.Err() == nil && (asked == nil || time.Since(*asked) > askInterval) {
+		ctx, cancel := context.WithTimeout(ctx, answerWait)
+		defer cancel()
+		_ = l.keeper.Renew(ctx) // Without an answer, the pin counts as live.
+		l.asked.Store(new(time.Now()))
+	}
+	return l.live.Err() != nil
+}
+
+// Release stops renewing, and ends a pin that has no name. If the destination is
+// slow to answer, the keeper goes on trying after Release has returned.
+func (l *Lease) Release(ctx context.Context) error { return l.release(ctx, l.pin.Name == "") }
+
+// Useless wraps an error that lies in the pin itself, such as a subtree that its
+// snapshot lacks.
+type Useless struct{ Err error }
+
+func (u Useless) Error() string { return u.Err.Error() }
+
+// Abandon is Release for a lease that led to no view, and returns why. A named pin
+// that this lease made is withdrawn if it is Useless. After any other failure it
+// stays, since other workers may have joined it.
+func (l *Lease) Abandon(ctx context.Context, why error) error {
+	_, useless := errors.AsType[Useless](why)
+	return errors.Join(why, l.release(context.WithoutCancel(ctx), l.pin.Name == "" || l.made && useless))
+}
+
+func (l *Lease) release(ctx context.Context, unpin bool) error {
+	k := l.keeper
+	k.mu.Lock()
+	delete(k.leases, l)
+	k.mu.Unlock()
+	if !unpin {
+		return nil
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		k.unpin(l.pin.Id, l.pin.Owner)
+	}()
+	select {
+	case <-done:
+	case <-time.After(answerWait):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return nil
+}

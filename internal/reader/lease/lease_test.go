@@ -1,0 +1,164 @@
+package lease_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/lab"
+	"farsnap/internal/lab/labtest"
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+)
+
+func init() { labtest.DetectRaces = true }
+
+type rig struct {
+	*labtest.Lab
+	t    *testing.T
+	site *site.Site
+}
+
+func up(t *testing.T, pinLifetime time.Duration) *rig {
+	t.Parallel()
+	l := labtest.Up(t, lab.Options{Catalogs: 1, Stores: 1, Copies: 1, PinLifetime: config.Duration(pinLifetime)})
+	return &rig{Lab: l, t: t, site: l.Site()}
+}
+
+func (r *rig) keeper(dir string) *lease.Keeper {
+	k, err := lease.NewKeeper(r.site, dir)
+	require.NoError(r.t, err)
+	r.t.Cleanup(k.Close)
+	return k
+}
+
+func named(name string) lease.Request { return lease.Request{Name: name, Owner: lease.OwnerOf(1000)} }
+
+func (r *rig) acquire(k *lease.Keeper, name string) *lease.Lease {
+	l, err := k.Acquire(r.t.Context(), named(name))
+	require.NoError(r.t, err)
+	return l
+}
+
+func (r *rig) live(l *lease.Lease) bool {
+	reply, err := r.site.Control().Pins(r.t.Context(), &pb.Empty{})
+	require.NoError(r.t, err)
+	for _, pin := range reply.Pins {
+		if pin.Id == l.Pin().Id {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *rig) awaitEnd(l *lease.Lease) {
+	require.Eventually(r.t, func() bool { return !r.live(l) }, time.Minute, 50*time.Millisecond)
+}
+
+func ended(l *lease.Lease) bool {
+	select {
+	case <-l.Ended():
+		return true
+	default:
+		return false
+	}
+}
+
+func TestWhoEndsAPin(t *testing.T) {
+	r := up(t, 0)
+	k, ctx := r.keeper(""), t.Context()
+	nameless := r.acquire(k, "")
+	require.True(t, r.live(nameless))
+	require.NoError(t, nameless.Release(ctx))
+	r.awaitEnd(nameless)
+
+	maker := r.acquire(k, "job")
+	r.Run(lab.Source, "snapshot", "--wait")
+	released, undone, staying := r.acquire(k, "job"), r.acquire(k, "job"), r.acquire(k, "job")
+	assert.Equal(t, maker.Pin().Id, staying.Pin().Id)
+	require.NoError(t, released.Release(ctx))
+	useless := lease.Useless{Err: errors.New("no such subtree")}
+	require.ErrorIs(t, undone.Abandon(ctx, useless), useless)
+	require.NoError(t, k.Renew(ctx))
+	require.True(t, r.live(maker), "those who only joined don't end it")
+	require.False(t, ended(staying))
+
+	require.ErrorIs(t, maker.Abandon(ctx, useless), useless)
+	r.awaitEnd(maker)
+	assert.True(t, staying.Over(ctx))
+	assert.True(t, ended(staying))
+
+	gaveUp := r.acquire(k, "slow")
+	require.ErrorIs(t, gaveUp.Abandon(ctx, context.Canceled), context.Canceled)
+	require.True(t, r.live(gaveUp), "a maker that gives up leaves its pin to the other workers")
+
+	assert.Greater(t, r.acquire(k, "job").Pin().Snapshot.Number, maker.Pin().Snapshot.Number, "the name is free again")
+
+	// Another user may have a view of a subtree that its maker may not enter.
+	request := lease.Request{Name: "joined", Subtree: "private", Owner: lease.OwnerOf(4001)}
+	maker, err := k.Acquire(ctx, request)
+	require.NoError(t, err)
+	r.acquire(k, "joined")
+	require.ErrorIs(t, maker.Abandon(ctx, useless), useless)
+	r.awaitEnd(maker)
+	_, err = k.Acquire(ctx, request)
+	require.ErrorContains(t, err, `pin "joined" was ended`)
+}
+
+func TestOnlyPinsWithALeaseAreRenewed(t *testing.T) {
+	r := up(t, 8*time.Second)
+	before, after := r.keeper(""), r.keeper("")
+	resumed := after.Resume(r.acquire(before, "resumed").Pin())
+	before.Close()
+	kept, dropped := r.acquire(after, "kept"), r.acquire(after, "dropped")
+	require.NoError(t, dropped.Release(t.Context()))
+	r.awaitEnd(dropped)
+	assert.True(t, r.live(kept))
+	assert.True(t, r.live(resumed))
+}
+
+func TestTheHighWaterMarkOutlivesTheKeeper(t *testing.T) {
+	r := up(t, 0)
+	dir := filepath.Join(t.TempDir(), "pins")
+	path := filepath.Join(dir, "high-water.json")
+	old := r.acquire(r.keeper(dir), "old")
+	var mark struct {
+		Snapshot uint64 `json:"snapshot"`
+	}
+	require.NoError(t, durable.Load(path, 1, &mark))
+	require.Equal(t, old.Pin().Snapshot.Number, mark.Snapshot)
+
+	mark.Snapshot++
+	require.NoError(t, durable.Save(path, 1, mark))
+	k := r.keeper(dir)
+	assert.Equal(t, old.Pin().Id, r.acquire(k, "old").Pin().Id, "joining is always allowed")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := k.Acquire(ctx, named(""))
+	require.Error(t, err)
+	r.Run(lab.Source, "snapshot", "--wait")
+	assert.Equal(t, mark.Snapshot, r.acquire(k, "").Pin().Snapshot.Number)
+
+	require.NoError(t, os.WriteFile(path, []byte("{"), 0o600))
+	_, err = lease.NewKeeper(r.site, dir)
+	assert.ErrorIs(t, err, durable.ErrDamaged)
+}
+
+func TestAWorkersFailedDiskEndsNoNamedPin(t *testing.T) {
+	r := up(t, 0)
+	dir := filepath.Join(t.TempDir(), "pins")
+	k := r.keeper(dir)
+	require.NoError(t, os.Remove(dir))
+	_, err := k.Acquire(t.Context(), named("job"))
+	require.ErrorContains(t, err, "record the newest snapshot shown")
+	assert.True(t, r.live(r.acquire(r.keeper(""), "job")), "the job's other workers go on")
+}

@@ -1,0 +1,95 @@
+package site
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
+)
+
+// Control returns the control service of whichever catalog node answers.
+func (s *Site) Control() pb.ControlClient { return pb.NewControlClient(s) }
+
+// Catalog returns the listing service of whichever catalog node answers.
+func (s *Site) Catalog() pb.CatalogClient { return pb.NewCatalogClient(s) }
+
+// Invoke makes a unary call on a catalog node, and repeats it on others until one
+// gives an answer that isn't UNAVAILABLE. The call must be safe to repeat. The
+// time allowed for an attempt doubles when no node has met it, so a slow call
+// finishes too.
+func (s *Site) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	return s.invoke(ctx, s.spread, method, request, reply, options)
+}
+
+// Trail returns the trail service of the first catalog node that answers. It is of
+// use only if all workers ask the same one.
+func (s *Site) Trail() pb.TrailClient { return pb.NewTrailClient(firstCatalog{s}) }
+
+type firstCatalog struct{ *Site }
+
+func (f firstCatalog) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	return f.invoke(ctx, 0, method, request, reply, options)
+}
+
+func (s *Site) invoke(ctx context.Context, spread int, method string, request, reply any, options []grpc.CallOption) error {
+	for allowed := patience; ; {
+		timeouts := 0
+		for _, p := range s.layout.Load().preferred(spread) {
+			started := time.Now()
+			attempt, cancel := context.WithTimeout(ctx, allowed)
+			err := p.conn.Invoke(attempt, method, request, reply, options...)
+			cancel()
+			code := status.Code(err)
+			switch {
+			case err != nil && ctx.Err() != nil:
+				return s.gaveUp(ctx)
+			case code != codes.Unavailable && code != codes.DeadlineExceeded && (code != codes.Canceled || s.ctx.Err() != nil):
+				s.trouble.Store(nil)
+				return err
+			case time.Since(started) >= allowed/2:
+				timeouts++
+			}
+			if code == codes.Unavailable {
+				s.noteTrouble(p, err)
+			}
+			s.distrust(p)
+		}
+		if timeouts > 0 {
+			allowed = min(2*allowed, time.Hour)
+		}
+		monitor.Sleep(ctx, retryPause)
+	}
+}
+
+// NewStream opens a stream on one catalog node. A stream doesn't fail over.
+func (s *Site) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (stream grpc.ClientStream, err error) {
+	for _, p := range s.layout.Load().preferred(s.spread) {
+		if stream, err = p.conn.NewStream(ctx, desc, method, options...); err == nil {
+			break
+		}
+	}
+	return stream, err
+}
+
+// preferred returns the catalog nodes in the order in which to try them.
+func (l *layout) preferred(spread int) []*peer {
+	trusted, suspects := make([]*peer, 0, len(l.catalogs)), []*peer(nil)
+	for i := range l.catalogs {
+		if p := l.catalogs[(spread+i)%len(l.catalogs)]; p.suspect.Load() {
+			suspects = append(suspects, p)
+		} else {
+			trusted = append(trusted, p)
+		}
+	}
+	return append(trusted, suspects...)
+}
+
+func (l *layout) has(p *peer) bool {
+	return slices.Contains(l.catalogs, p) || slices.Contains(l.stores, p)
+}

@@ -1,0 +1,222 @@
+// Package site holds a process's connections to the destination. It follows the
+// list of nodes, sends each call to a node that can answer it, and tries another
+// when one fails, for as long as the caller's context lasts.
+package site
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/place"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+// retryPause is the wait after every node has been tried.
+const retryPause = 100 * time.Millisecond
+
+// Site is safe for concurrent use.
+type Site struct {
+	id     *wire.Identity
+	seeds  []string
+	spread int // which catalog node this process prefers
+	ctx    context.Context
+	cancel context.CancelFunc
+	layout atomic.Pointer[layout]
+	// trouble is why the last attempt on a catalog node failed, until one succeeds.
+	trouble atomic.Pointer[error]
+	// wait is how long replies with blocks have lately taken, from any peer.
+	wait atomic.Int64
+
+	pieces     *semaphore.Weighted // that stores are relaying
+	neighbours atomic.Pointer[neighbours]
+	popular    *lru.Cache[tree.Ino, time.Time] // when a store last said so
+
+	mu    sync.Mutex
+	peers map[peerKey]*peer
+}
+
+// layout is one immutable state of the site.
+type layout struct {
+	site     *pb.Site // nil until a catalog node has answered
+	catalogs []*peer
+	stores   []*peer // those that own blocks, as ring numbers them
+	ring     place.Ring
+	shuffled []*peer // the stores, in the order in which this process takes them as relays
+	replaced chan struct{}
+}
+
+// Connect starts to follow the site of those catalog nodes. It doesn't wait for
+// them.
+func Connect(id *wire.Identity, catalogs []string) (*Site, error) {
+	if len(catalogs) == 0 {
+		return nil, errors.New("destination.catalogs is empty; list the addresses of the catalog nodes")
+	}
+	s := &Site{id: id, seeds: catalogs, spread: rand.IntN(1 << 20), peers: map[peerKey]*peer{}, pieces: semaphore.NewWeighted(piecesOut)}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.layout.Store(s.arrange(nil))
+	s.neighbours.Store(&neighbours{})
+	s.popular, _ = lru.New[tree.Ino, time.Time](maxPopular) // It fails only on its size.
+	go s.watch()
+	return s, nil
+}
+
+// FromConfig connects as the machine that cfg describes.
+func FromConfig(cfg *config.Config) (*Site, error) {
+	if cfg.Destination == nil {
+		return nil, fmt.Errorf("%s has no [destination] section; use the config of a worker or a node", cfg.Path)
+	}
+	id, err := wire.LoadIdentity(cfg.TLS)
+	if err != nil {
+		return nil, err
+	}
+	s, err := Connect(id, cfg.Destination.Catalogs)
+	if err == nil {
+		go id.Follow(s.ctx)
+	}
+	return s, err
+}
+
+// Close ends all calls and connections.
+func (s *Site) Close() {
+	s.cancel()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.peers {
+		_ = p.conn.Close()
+	}
+}
+
+// Identity returns the certificate with which s connects.
+func (s *Site) Identity() *wire.Identity { return s.id }
+
+// Latest returns the site as last heard, or nil.
+func (s *Site) Latest() *pb.Site { return s.layout.Load().site }
+
+// Current returns the site as last heard, and waits if nothing has been.
+func (s *Site) Current(ctx context.Context) (*pb.Site, error) { return s.Next(ctx, -1) }
+
+// Next waits until the site's revision is another than the one given.
+func (s *Site) Next(ctx context.Context, revision int64) (*pb.Site, error) {
+	l, err := s.await(ctx, func(l *layout) bool { return l.site != nil && l.site.Revision != revision })
+	if err != nil {
+		return nil, err
+	}
+	return l.site, nil
+}
+
+// Store returns the client of one store, without failover.
+func (s *Site) Store(address string) pb.StoreClient {
+	return pb.NewStoreClient(s.peer(address, pki.Store).conn)
+}
+
+// Trouble says why catalog nodes aren't answering, or returns nil if the last
+// one asked did.
+func (s *Site) Trouble() error {
+	if err := s.trouble.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (s *Site) noteTrouble(p *peer, err error) {
+	err = fmt.Errorf("catalog node %s: %s", p.address, status.Convert(err).Message())
+	s.trouble.Store(&err)
+}
+
+func (s *Site) await(ctx context.Context, good func(*layout) bool) (*layout, error) {
+	for {
+		l := s.layout.Load()
+		if good(l) {
+			return l, nil
+		}
+		select {
+		case <-l.replaced:
+		case <-s.ctx.Done():
+			return nil, s.ctx.Err()
+		case <-ctx.Done():
+			return nil, s.gaveUp(ctx)
+		}
+	}
+}
+
+// gaveUp explains a wait that ctx has ended.
+func (s *Site) gaveUp(ctx context.Context) error {
+	if trouble := s.Trouble(); trouble != nil {
+		return fmt.Errorf("%w (%w)", context.Cause(ctx), trouble)
+	}
+	return context.Cause(ctx)
+}
+
+func (s *Site) arrange(site *pb.Site) *layout {
+	l := &layout{site: site, replaced: make(chan struct{})}
+	addresses := s.seeds
+	if len(site.GetCatalogs()) > 0 {
+		addresses = nil
+		for _, m := range site.Catalogs {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	for _, address := range addresses {
+		l.catalogs = append(l.catalogs, s.peer(address, pki.Catalog))
+	}
+	var names []string
+	for _, m := range site.GetStores() {
+		if !m.Retiring {
+			names = append(names, m.Name)
+			l.stores = append(l.stores, s.peer(m.Address, pki.Store))
+		}
+	}
+	l.ring, l.shuffled = place.NewRing(names), slices.Clone(l.stores)
+	rand.New(rand.NewPCG(uint64(s.spread), 0)).Shuffle(len(l.shuffled), func(i, j int) {
+		l.shuffled[i], l.shuffled[j] = l.shuffled[j], l.shuffled[i]
+	})
+	return l
+}
+
+// watch keeps the layout current. It asks the configured addresses too, which
+// are all that is left if every node it has heard of is replaced.
+func (s *Site) watch() {
+	for turn := s.spread; s.ctx.Err() == nil; turn++ {
+		candidates := slices.Clone(s.layout.Load().catalogs)
+		for _, address := range s.seeds {
+			if p := s.peer(address, pki.Catalog); !slices.Contains(candidates, p) {
+				candidates = append(candidates, p)
+			}
+		}
+		p := candidates[turn%len(candidates)]
+		s.noteTrouble(p, s.follow(p))
+		monitor.Sleep(s.ctx, retryPause/time.Duration(len(candidates)))
+	}
+}
+
+func (s *Site) follow(p *peer) error {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	silence := time.AfterFunc(patience, cancel)
+	defer silence.Stop()
+	stream, err := pb.NewControlClient(p.conn).WatchSite(ctx, &pb.Empty{})
+	for err == nil {
+		var site *pb.Site
+		if site, err = stream.Recv(); err == nil {
+			silence.Stop()
+			s.trouble.Store(nil)
+			close(s.layout.Swap(s.arrange(site)).replaced)
+		}
+	}
+	return err
+}

@@ -1,0 +1,91 @@
+package site
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/rpc/pb"
+)
+
+var streamAsk = Ask{Class: pb.Class_CLASS_AHEAD, Job: "job"}
+
+func TestABusyOwnerIsRelievedAndStillHearsOfTheJob(t *testing.T) {
+	t.Parallel()
+	s := &script{busy: time.Second}
+	_, delivered := s.read(t, streamAsk)
+	assertAllOnce(t, delivered)
+	require.Eventually(t, func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return len(s.jobs[0])+len(s.jobs[1])+len(s.jobs[2])+len(s.jobs[3]) >= len(delivered)
+	}, 45*time.Second, 5*time.Millisecond)
+	assertAllOnce(t, s.asked)
+	assert.NotEmpty(t, s.relieved)
+	for store, ids := range s.jobs {
+		for _, id := range ids {
+			assert.Equal(t, store, s.site.layout.Load().ring.Order(id)[0], "only the owner hears of the job")
+			assert.Equal(t, store == 1, s.relieved[id])
+		}
+	}
+}
+
+func TestOnlyStreamsRelieveAndOnlyBusyOwners(t *testing.T) {
+	t.Parallel()
+	for s, ask := range map[*script]Ask{
+		{busy: busyWait - 1}:               streamAsk,
+		{busy: time.Second}:                {Class: pb.Class_CLASS_WAITED},
+		{busy: time.Second, oneCopy: true}: streamAsk,
+	} {
+		_, delivered := s.read(t, ask)
+		assertAllOnce(t, delivered)
+		assert.Empty(t, s.relieved)
+	}
+}
+
+func TestWhatASecondHolderLacksComesFromTheOwner(t *testing.T) {
+	t.Parallel()
+	for _, s := range []*script{{busy: time.Second, uncopied: true}, {busy: time.Second, cold: true}} {
+		outcome, delivered := s.read(t, streamAsk)
+		assertAllOnce(t, delivered)
+		assert.Empty(t, outcome.Missing)
+		assert.Empty(t, s.relieved)
+	}
+}
+
+func TestABadSecondHolderStopsNoStream(t *testing.T) {
+	t.Parallel()
+	for _, s := range []*script{{busy: time.Second, crawls: true}, {busy: time.Second, dies: true}} {
+		_, delivered := s.read(t, streamAsk)
+		assertAllOnce(t, delivered)
+	}
+}
+
+// Relays and neighbours are asked before a stream spreads, and are left only if found slow.
+func TestOnlyASpreadingStreamAllowsLongerWaits(t *testing.T) {
+	t.Parallel()
+	var usual, other peer
+	usual.wait.Store(int64(time.Second))
+	c := call{errand: &errand{site: &Site{}, ask: streamAsk}, to: &other, among: []*peer{&usual, &other}}
+	assert.True(t, c.outOfLine(10*time.Second))
+	c.spreading = true
+	assert.False(t, c.outOfLine(10*time.Second))
+	assert.True(t, c.outOfLine(20*time.Second))
+}
+
+func TestTheLotFavoursTheLessBusyHolderAndStarvesNeither(t *testing.T) {
+	t.Parallel()
+	var owner, second peer
+	owner.wait.Store(int64(time.Second))
+	second.wait.Store(int64(time.Second))
+	owner.reading.Store(2)
+	relieved := 0
+	for range 10_000 {
+		if second.relieves(&owner) {
+			relieved++
+		}
+	}
+	assert.InDelta(t, 9000, relieved, 300, "ten standard deviations")
+}

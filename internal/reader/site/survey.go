@@ -1,0 +1,113 @@
+package site
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/base/trouble"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+)
+
+const (
+	// surveyPatience is how long a node has for what it knows by itself.
+	surveyPatience = 1500 * time.Millisecond
+	// reportPatience lets a catalog node find out that there is no majority.
+	reportPatience = 2500 * time.Millisecond
+	// stragglerPatience is how much longer than the first the other catalog nodes have.
+	stragglerPatience = 500 * time.Millisecond
+)
+
+// Survey asks every node how it is, once. It takes a few seconds at most, whoever
+// is down.
+func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
+	members := s.Members(ctx)
+	survey := &pb.SiteSurvey{Problems: trouble.Expiry(s.id.Certificate())}
+	var calls sync.WaitGroup
+	for _, m := range members.Stores {
+		answer := &pb.StoreAnswer{Member: m}
+		survey.Stores = append(survey.Stores, answer)
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+			defer cancel()
+			var err error
+			answer.Report, err = s.Store(m.Address).Status(ctx, &pb.Empty{})
+			answer.Error = WhyNot(ctx, err)
+		})
+	}
+
+	reports, cancel := context.WithTimeout(ctx, reportPatience)
+	defer cancel()
+	var first sync.Once
+	for _, m := range members.Catalogs {
+		answer := &pb.CatalogAnswer{Member: m}
+		survey.Catalogs = append(survey.Catalogs, answer)
+		calls.Go(func() {
+			conn := s.CatalogNode(m.Address)
+			var err error
+			answer.Report, err = pb.NewReplicaClient(conn).Status(reports, &pb.Empty{})
+			if answer.Error = WhyNot(reports, err); !answer.Report.GetControl().GetAvailable() {
+				return
+			}
+			first.Do(func() {
+				time.AfterFunc(stragglerPatience, cancel)
+				ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+				defer cancel()
+				reply, _ := pb.NewControlClient(conn).Pins(ctx, &pb.Empty{}) // The report still has their count.
+				survey.Pins = reply.GetPins()
+			})
+		})
+	}
+	calls.Wait()
+	return survey
+}
+
+// CatalogNode returns the connection to one catalog node, without failover.
+func (s *Site) CatalogNode(address string) grpc.ClientConnInterface {
+	return s.peer(address, pki.Catalog).conn
+}
+
+// Members returns the site as last heard, or else as the quickest catalog node has
+// it. If none soon answers, it has only the configured addresses.
+func (s *Site) Members(ctx context.Context) *pb.Site {
+	if site := s.Latest(); site != nil {
+		return site
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+	defer cancel()
+	answers := make(chan *pb.Site, len(s.seeds))
+	configured := &pb.Site{}
+	for _, address := range s.seeds {
+		configured.Catalogs = append(configured.Catalogs, &pb.Member{Address: address})
+		go func() {
+			var site *pb.Site
+			if stream, err := pb.NewControlClient(s.CatalogNode(address)).WatchSite(ctx, &pb.Empty{}); err == nil {
+				site, _ = stream.Recv()
+			}
+			answers <- site
+		}()
+	}
+	for range s.seeds {
+		if site := <-answers; site != nil {
+			return site
+		}
+	}
+	return configured
+}
+
+// WhyNot says in few words why a call with that context failed, or nothing for nil.
+func WhyNot(ctx context.Context, err error) string {
+	message := status.Convert(err).Message()
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return "timed out"
+	case strings.Contains(message, "connection refused"):
+		return "connection refused" // gRPC wraps it in a line of its own words
+	}
+	return message
+}

@@ -1,0 +1,118 @@
+package view
+
+import (
+	"context"
+	"io/fs"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+// Lookup returns the entry of a name in a directory, or fs.ErrNotExist.
+func (v *View) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
+	e, err := v.lookup(ctx, dir, name)
+	if err == nil && e.IsDir() {
+		v.walk.saw(&e)
+	}
+	return e, err
+}
+
+func (v *View) lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
+	key, p, cached := v.host.pages.around(dirKey{v.version, dir}, name)
+	if !cached && key.after == "" {
+		var err error
+		if p, err = v.page(ctx, key); err != nil {
+			return tree.Entry{}, err
+		}
+	} else if !cached {
+		return v.lookupRemote(ctx, dir, name)
+	}
+	i, found := p.Find(name)
+	switch {
+	case found:
+		e := tree.Entry{Link: tree.Link{Parent: dir, Name: name}}
+		p.Attr(i, &e.Attr)
+		return e, nil
+	case i == p.Len() && p.more:
+		return v.lookupRemote(ctx, dir, name)
+	}
+	return tree.Entry{}, fs.ErrNotExist
+}
+
+func (v *View) lookupRemote(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
+	return v.entry(ctx, func(ctx context.Context) (*pb.EntryReply, error) {
+		return v.host.site.Catalog().Lookup(ctx, &pb.LookupRequest{Snapshot: pb.FromVersion(v.version), Dir: uint64(dir), Name: []byte(name)})
+	})
+}
+
+// Stat asks a catalog node for one of the entries of an inode.
+func (v *View) Stat(ctx context.Context, ino tree.Ino) (tree.Entry, error) {
+	return v.entry(ctx, func(ctx context.Context) (*pb.EntryReply, error) {
+		return v.host.site.Catalog().Stat(ctx, &pb.StatRequest{Snapshot: pb.FromVersion(v.version), Ino: uint64(ino)})
+	})
+}
+
+func (v *View) entry(ctx context.Context, ask func(context.Context) (*pb.EntryReply, error)) (tree.Entry, error) {
+	var reply *pb.EntryReply
+	if err := v.wait(ctx, func(ctx context.Context) (err error) {
+		reply, err = ask(ctx)
+		return err
+	}); err != nil {
+		return tree.Entry{}, err
+	}
+	if !reply.Found {
+		return tree.Entry{}, fs.ErrNotExist
+	}
+	return reply.Tree()
+}
+
+// ReadDir calls yield with a directory's entries in name order, from the one at
+// that offset, until it returns false. yield must copy an entry to keep it.
+func (v *View) ReadDir(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error {
+	key := pageKey{dirKey: dirKey{v.version, dir}}
+	at := v.host.pages.seek(key.dirKey, func(m mark) bool { return m.offset > offset })
+	var e tree.Entry
+	for {
+		key.after = at.after
+		p, err := v.page(ctx, key)
+		if err != nil {
+			return err
+		}
+		for i := max(offset-at.offset, 0); i < int64(p.Len()); i++ {
+			if e = p.Entry(int(i)); e.IsDir() {
+				v.walk.saw(&e)
+			}
+			v.walk.used.Add(1)
+			if !yield(&e) {
+				return nil
+			}
+		}
+		if !p.more {
+			return nil
+		}
+		v.host.pages.passed(key, p)
+		at = mark{after: p.last(), offset: at.offset + int64(p.Len())}
+	}
+}
+
+// Walk calls visit with every entry below a directory, depth first, and with the
+// entry's path from that directory. visit returns whether to go into a directory.
+func (v *View) Walk(ctx context.Context, dir tree.Ino, visit func(path []byte, e *tree.Entry) (descend bool, err error)) error {
+	return v.walkFrom(ctx, dir, nil, visit)
+}
+
+func (v *View) walkFrom(ctx context.Context, dir tree.Ino, prefix []byte, visit func([]byte, *tree.Entry) (bool, error)) error {
+	var failure error
+	err := v.ReadDir(ctx, dir, 0, func(e *tree.Entry) bool {
+		path := append(prefix, e.Name...)
+		var descend bool
+		if descend, failure = visit(path, e); failure == nil && descend && e.IsDir() {
+			failure = v.walkFrom(ctx, e.Ino, append(path, '/'), visit)
+		}
+		return failure == nil
+	})
+	if err != nil {
+		return err
+	}
+	return failure
+}

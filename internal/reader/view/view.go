@@ -1,0 +1,185 @@
+// Package view shows one pinned snapshot by inode number. It caches listings and
+// contents, merges requests, and guesses what a job will read next.
+//
+// A call answers for the view's snapshot, or waits, or fails. An unreachable
+// node never looks like a missing name or the end of a file.
+package view
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+)
+
+var (
+	// ErrStale reports a call that a view can't answer since its pin has ended.
+	ErrStale = errors.New("the view's pin has ended")
+	// ErrTimeout reports a wait that passed Options.ReadTimeout.
+	ErrTimeout = errors.New("no answer within the read timeout")
+	// ErrGone reports contents that neither the source nor a store still has.
+	ErrGone = errors.New("the source no longer holds these contents")
+	// ErrSourceRead reports an error from the source's own disk.
+	ErrSourceRead = errors.New("the source can't read these contents")
+)
+
+const (
+	// staleGrace is how long a view whose pin has ended still waits for an answer.
+	staleGrace = 2 * time.Second
+	// maxListingBytes bounds the listings' part of a host's cache.
+	maxListingBytes = 128 << 20
+	// maxGuesses bounds the calls in flight that nobody waits for yet.
+	maxGuesses = 256
+)
+
+// Host holds what the views of one worker share.
+type Host struct {
+	site     *site.Site
+	pages    *pageCache
+	blocks   *blockCache
+	unpacker *unpacker
+	guesses  *semaphore.Weighted
+}
+
+// NewHost returns a host whose caches take up to about cacheBytes of memory.
+func NewHost(s *site.Site, cacheBytes int64) *Host {
+	listingBytes := min(cacheBytes/4, maxListingBytes)
+	return &Host{
+		site: s, pages: newPageCache(listingBytes), blocks: newBlockCache(cacheBytes - listingBytes),
+		unpacker: newUnpacker(cacheBytes), guesses: semaphore.NewWeighted(maxGuesses),
+	}
+}
+
+// Options are a view's settings.
+type Options struct {
+	// LookAhead lets the view fetch files that the job hasn't opened. The site can
+	// turn it on for every view.
+	LookAhead bool
+	// ReadTimeout, unless zero, bounds each wait for a listing or for contents.
+	ReadTimeout time.Duration
+}
+
+// View is safe for concurrent use.
+type View struct {
+	id      uint64 // random
+	host    *Host
+	lease   *lease.Lease
+	pin     *pb.Pin
+	job     string
+	version tree.Version
+	options Options
+	root    tree.Entry
+
+	// ctx ends on Close, or with ErrStale when the pin does. Guesses run under it.
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	guessing sync.WaitGroup
+
+	walk    walkState
+	files   fileStates
+	regions regions
+	trail   trailState
+	budget  budget
+	stats   counters
+}
+
+// untimed marks the context of Open's own lookups.
+type untimed struct{}
+
+// Open shows the snapshot, or the subtree of it, that the lease pins. Like the wait
+// for a pin, it isn't bounded by the read timeout.
+func (h *Host) Open(ctx context.Context, l *lease.Lease, options Options) (*View, error) {
+	v := h.newView(l, options)
+	ctx = context.WithValue(ctx, untimed{}, true)
+	root, err := v.lookupRemote(ctx, 0, "")
+	if subtree := string(v.pin.Subtree); err == nil && subtree != "" {
+		for name := range strings.SplitSeq(subtree, "/") {
+			if root, err = v.lookupRemote(ctx, root.Ino, name); errors.Is(err, fs.ErrNotExist) || err == nil && !root.IsDir() {
+				err = lease.Useless{Err: fmt.Errorf("snapshot %d has no directory %q; give a path within the tree, without symbolic links", v.version.Number, subtree)}
+			}
+			if err != nil {
+				break
+			}
+		}
+	}
+	if err != nil {
+		v.Close()
+		return nil, err
+	}
+	v.root = root
+	return v, nil
+}
+
+// Reopen is Open without a call to the destination, given the view's Root from
+// before a restart.
+func (h *Host) Reopen(l *lease.Lease, options Options, root tree.Entry) *View {
+	v := h.newView(l, options)
+	v.root = root
+	return v
+}
+
+func (h *Host) newView(l *lease.Lease, options Options) *View {
+	pin := l.Pin()
+	v := &View{id: rand.Uint64(), host: h, lease: l, pin: pin, job: pin.Job(), version: pin.Snapshot.Tree().Version(), options: options}
+	v.ctx, v.cancel = context.WithCancelCause(context.Background())
+	v.walk.init()
+	v.files.init()
+	v.regions.init()
+	v.budget.init()
+	v.guessing.Go(v.plan)
+	v.guessing.Go(v.followTrail)
+	v.guessing.Go(func() {
+		select {
+		case <-l.Ended():
+			v.cancel(ErrStale)
+		case <-v.ctx.Done():
+		}
+	})
+	return v
+}
+
+// Close stops the view's guessing. No call may be running or follow.
+func (v *View) Close() {
+	v.cancel(fs.ErrClosed)
+	v.guessing.Wait()
+}
+
+// Pin returns the view's pin, which the caller must not change.
+func (v *View) Pin() *pb.Pin { return v.pin }
+
+// Root returns the top directory.
+func (v *View) Root() tree.Entry { return v.root }
+
+// wait runs a call to the destination within the view's limits, and says which
+// of them cut it short.
+func (v *View) wait(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if timeout := v.options.ReadTimeout; timeout > 0 && ctx.Value(untimed{}) == nil {
+		defer time.AfterFunc(timeout, func() { cancel(ErrTimeout) }).Stop()
+	}
+	defer context.AfterFunc(v.ctx, func() {
+		time.AfterFunc(staleGrace, func() { cancel(context.Cause(v.ctx)) })
+	})()
+	err := call(ctx)
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(context.Cause(v.ctx), ErrStale), errors.Is(err, ErrGone) && v.lease.Over(ctx):
+		return ErrStale
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	}
+	return err
+}

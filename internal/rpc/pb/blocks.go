@@ -1,0 +1,36 @@
+package pb
+
+import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/model/block"
+)
+
+// Terms of a call for blocks, which readers, stores and neighbours share.
+const (
+	// MaxCallBlocks is the most blocks in one BlockRequest.
+	MaxCallBlocks = 8192
+	// FramesField is the number of BlockReply's frames.
+	FramesField = 1
+	// Heartbeat is the longest that a server is silent while a call waits.
+	Heartbeat = 500 * time.Millisecond
+)
+
+// RequestedIDs decodes the blocks of a request, or returns the status that refuses it.
+func RequestedIDs(packed []byte) ([]block.ID, error) {
+	if len(packed) > MaxCallBlocks*block.IDSize {
+		return nil, status.Errorf(codes.InvalidArgument, "a call may name at most %d blocks", MaxCallBlocks)
+	}
+	ids, err := block.UnpackIDs(packed)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, "the request names a block that no file can have")
+	}
+	return ids, nil
+}
+
+// MaxTurns is how many views may look ahead in one directory. Their budgets add up,
+// but each repeats the others' walk and calls.
+const MaxTurns = 4

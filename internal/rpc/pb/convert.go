@@ -1,0 +1,68 @@
+package pb
+
+import (
+	"time"
+
+	"farsnap/internal/model/tree"
+)
+
+// FromSnapshot converts s. The empty tree becomes nil.
+func FromSnapshot(s tree.Snapshot) *Snapshot {
+	if s.Number == 0 {
+		return nil
+	}
+	return &Snapshot{
+		Number: s.Number, Uuid: s.UUID[:], DigestHi: s.Digest.Hi, DigestLo: s.Digest.Lo,
+		TakenUnixNanos: s.Taken.UnixNano(), Entries: s.Entries,
+	}
+}
+
+// Tree converts s, which may be nil.
+func (s *Snapshot) Tree() tree.Snapshot {
+	if s.GetNumber() == 0 {
+		return tree.Snapshot{}
+	}
+	t := tree.Snapshot{
+		Number: s.Number, Digest: tree.Digest{Hi: s.DigestHi, Lo: s.DigestLo},
+		Taken: time.Unix(0, s.TakenUnixNanos), Entries: s.Entries,
+	}
+	copy(t.UUID[:], s.Uuid)
+	return t
+}
+
+// FromVersion converts v.
+func FromVersion(v tree.Version) *Version { return &Version{Number: v.Number, Tag: v.Tag} }
+
+// Tree converts v, which may be nil.
+func (v *Version) Tree() tree.Version { return tree.Version{Number: v.GetNumber(), Tag: v.GetTag()} }
+
+// FromEntry converts an entry that was found.
+func FromEntry(e *tree.Entry) *EntryReply {
+	return &EntryReply{Found: true, Parent: uint64(e.Parent), Name: []byte(e.Name), Attr: tree.AppendAttr(nil, &e.Attr, &tree.Usual)}
+}
+
+// Tree converts an entry that was found.
+func (r *EntryReply) Tree() (tree.Entry, error) {
+	e := tree.Entry{Link: tree.Link{Parent: tree.Ino(r.Parent), Name: string(r.Name)}}
+	_, err := tree.DecodeAttr(r.Attr, &e.Attr, &tree.Usual)
+	return e, err
+}
+
+// FromStubs converts a list.
+func FromStubs(stubs []tree.Stub) *Stubs {
+	n := len(stubs)
+	s := &Stubs{Inos: make([]uint64, n), Sizes: make([]int64, n), Numbers: make([]uint64, n), Tags: make([]uint64, n)}
+	for i, stub := range stubs {
+		s.Inos[i], s.Sizes[i], s.Numbers[i], s.Tags[i] = uint64(stub.Ino), stub.Size, stub.Version.Number, stub.Version.Tag
+	}
+	return s
+}
+
+// Tree converts s, which may be nil, as far as its shortest column goes.
+func (s *Stubs) Tree() []tree.Stub {
+	stubs := make([]tree.Stub, min(len(s.GetInos()), len(s.GetSizes()), len(s.GetNumbers()), len(s.GetTags())))
+	for i := range stubs {
+		stubs[i] = tree.Stub{Ino: tree.Ino(s.Inos[i]), Size: s.Sizes[i], Version: tree.Version{Number: s.Numbers[i], Tag: s.Tags[i]}}
+	}
+	return stubs
+}

@@ -1,0 +1,47 @@
+// Package tunnel carries a connection inside a gRPC stream, which lets the side
+// that was dialled act as the client.
+package tunnel
+
+import (
+	"bytes"
+	"net"
+
+	"farsnap/internal/rpc/pb"
+)
+
+// Count is how many tunnels a recovery uses, each on a connection of its own,
+// since one connection fills only a small part of a long link.
+const Count = 8
+
+const chunkSize = 256 << 10
+
+// Stream is either end of a call to Source.Lend.
+type Stream interface {
+	Send(*pb.TunnelData) error
+	Recv() (*pb.TunnelData, error)
+}
+
+// Join copies between stream and conn until either fails, and closes conn. The
+// caller must then end the stream, which ends the goroutine that reads it.
+func Join(stream Stream, conn net.Conn) {
+	defer conn.Close()
+	go func() {
+		defer conn.Close()
+		for {
+			chunk, err := stream.Recv()
+			if err != nil {
+				return
+			}
+			if _, err := conn.Write(chunk.Data); err != nil {
+				return
+			}
+		}
+	}()
+	buf := make([]byte, chunkSize)
+	for {
+		n, err := conn.Read(buf)
+		if err != nil || stream.Send(&pb.TunnelData{Data: bytes.Clone(buf[:n])}) != nil {
+			return
+		}
+	}
+}

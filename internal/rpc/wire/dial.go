@@ -1,0 +1,50 @@
+package wire
+
+import (
+	"context"
+	"net/url"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+
+	"farsnap/internal/rpc/pki"
+)
+
+// MaxMessageSize bounds every message. A longer one is refused from its header.
+const MaxMessageSize = 16 << 20
+
+const (
+	// windowSize leaves flow control to TCP, whose window is smaller.
+	windowSize   = 8 << 20
+	bufferSize   = 132 << 10        // a block and its headers take two
+	pingInterval = 10 * time.Second // the least that gRPC allows
+	pingTimeout  = 10 * time.Second
+)
+
+// Dial returns a connection of its own to the server with that role. It
+// connects on first use, and again whenever it has to.
+func (id *Identity) Dial(address string, server pki.Role, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
+	retry := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second}
+	return grpc.NewClient("passthrough:///"+url.PathEscape(address), append([]grpc.DialOption{
+		grpc.WithTransportCredentials(id.newCredentials(context.Background(), id.ClientTLS(server))),
+		grpc.WithNoProxy(),
+		grpc.WithDisableRetry(),
+		grpc.WithIdleTimeout(0),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: pingTimeout}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingTimeout}),
+		grpc.WithStaticStreamWindowSize(windowSize),
+		grpc.WithStaticConnWindowSize(windowSize),
+		grpc.WithWriteBufferSize(bufferSize),
+		grpc.WithReadBufferSize(0), // the socket has one
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.ForceCodecV2(newCodec())),
+	}, extra...)...)
+}
+
+// Ping makes one round trip to a daemon.
+func Ping(ctx context.Context, conn grpc.ClientConnInterface) error {
+	_, err := grpc_health_v1.NewHealthClient(conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return err
+}

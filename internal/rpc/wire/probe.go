@@ -1,0 +1,61 @@
+package wire
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+
+	"farsnap/internal/base/release"
+)
+
+const (
+	clockKey   = "farsnap-clock"
+	releaseKey = "farsnap-release"
+)
+
+// Peer is what one round trip shows of a daemon.
+type Peer struct {
+	RoundTrip   time.Duration // on a new connection, with its handshakes
+	ClockOffset time.Duration // how far its clock is ahead, give or take half the round trip
+	Release     string
+	Certificate *x509.Certificate // as presented when the connection was made
+}
+
+// Probe is Ping with a report.
+func Probe(ctx context.Context, conn grpc.ClientConnInterface) (Peer, error) {
+	var trailer metadata.MD
+	var remote peer.Peer
+	sent := time.Now()
+	_, err := grpc_health_v1.NewHealthClient(conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.Trailer(&trailer), grpc.Peer(&remote))
+	if err != nil {
+		return Peer{}, err
+	}
+	p := Peer{RoundTrip: time.Since(sent), Release: strings.Join(trailer.Get(releaseKey), "")}
+	clock, err := time.Parse(time.RFC3339Nano, strings.Join(trailer.Get(clockKey), ""))
+	info, secure := remote.AuthInfo.(credentials.TLSInfo)
+	if err != nil || !secure {
+		return Peer{}, fmt.Errorf("%v is not a source or a node of this release", remote.Addr)
+	}
+	p.ClockOffset, p.Certificate = clock.Sub(sent)-p.RoundTrip/2, info.State.PeerCertificates[0]
+	return p, nil
+}
+
+// healthService answers Ping and Probe.
+type healthService struct {
+	grpc_health_v1.UnimplementedHealthServer
+}
+
+var ownRelease = release.Version()
+
+func (healthService) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	err := grpc.SetTrailer(ctx, metadata.Pairs(clockKey, time.Now().UTC().Format(time.RFC3339Nano), releaseKey, ownRelease))
+	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}, err
+}

@@ -1,0 +1,100 @@
+package wire
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"farsnap/internal/base/trouble"
+	"farsnap/internal/rpc/pki"
+)
+
+const (
+	reloadInterval   = 2 * time.Second
+	reminderInterval = 24 * time.Hour
+)
+
+var (
+	certificateExpiry = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "farsnap_certificate_expiry_timestamp_seconds", Help: "When the certificate in use expires.",
+	})
+	certificatesRevoked = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "farsnap_certificates_revoked", Help: "The length of the revocation list in force.",
+	})
+)
+
+// Follow reloads the certificate, the key and the revocation list when their files
+// change, until ctx ends. A file that is half copied or wrong leaves the last good one
+// in force.
+func (id *Identity) Follow(ctx context.Context) {
+	var failures trouble.Log
+	var loaded string
+	var reminded time.Time
+	for tick := time.Tick(reloadInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		if current := id.fileContents(); current != loaded {
+			const remedy = "finish copying; the last good files stay in use meanwhile"
+			listErr, pairErr := id.loadRevoked(), id.loadPair()
+			failures.Note("reload the revocation list", remedy, listErr)
+			failures.Note("reload the certificate", remedy, pairErr)
+			if loaded = ""; listErr == nil && pairErr == nil {
+				loaded = current
+			}
+		}
+		if what, remedy := pki.ExpiryProblem(id.Certificate()); what != "" && time.Since(reminded) > reminderInterval {
+			slog.Warn(what, "remedy", remedy)
+			reminded = time.Now()
+		}
+	}
+}
+
+// fileContents is compared rather than the files' times, which copying may keep.
+func (id *Identity) fileContents() string {
+	var all []byte
+	for _, path := range []string{id.files.Cert, id.files.Key, id.files.Revoked} {
+		text, _ := os.ReadFile(path) // Loading reports the error.
+		all = append(append(all, text...), 0)
+	}
+	return string(all)
+}
+
+func (id *Identity) loadPair() error {
+	pair, err := pki.ReadPair(id.files, id.ca)
+	if err != nil {
+		return err
+	}
+	if err := id.refuse(pair.Leaf); err != nil {
+		return fmt.Errorf("tls.cert: %w", err)
+	}
+	if old := id.pair.Swap(pair); old != nil && !old.Leaf.Equal(pair.Leaf) {
+		slog.Info("using a new certificate", "expires", pair.Leaf.NotAfter)
+	}
+	certificateExpiry.Set(float64(pair.Leaf.NotAfter.Unix()))
+	return nil
+}
+
+func (id *Identity) loadRevoked() error {
+	if id.files.Revoked == "" {
+		return nil
+	}
+	list, err := pki.ReadRevocations(id.files.Revoked, id.ca)
+	if err != nil {
+		return fmt.Errorf("tls.revoked: %w", err)
+	}
+	if list.Len() < id.Revocations().Len() {
+		return fmt.Errorf("tls.revoked: %s is older than the list in force; copy the newest over it", id.files.Revoked)
+	}
+	id.revoked.Store(&list)
+	certificatesRevoked.Set(float64(list.Len()))
+	id.closeRevoked()
+	return nil
+}

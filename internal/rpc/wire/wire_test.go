@@ -1,0 +1,213 @@
+package wire_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+	"farsnap/internal/rpc/wire/wiretest"
+)
+
+var noise = func() []byte {
+	b := make([]byte, wire.MaxMessageSize+1)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
+	return b
+}()
+
+// frames is a BlockReply that is sent from where it lies.
+type frames []byte
+
+func (f frames) Buffers() mem.BufferSlice {
+	header := protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.BytesType), uint64(len(f)))
+	return mem.BufferSlice{mem.SliceBuffer(header), mem.SliceBuffer(f)}
+}
+
+// store answers Read with as many bytes of noise as the job's name says, and
+// Evict with what it was sent.
+type store struct{ pb.UnimplementedStoreServer }
+
+func (store) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error {
+	size, _ := strconv.Atoi(request.Job)
+	return stream.SendMsg(frames(noise[:size]))
+}
+
+func (store) Evict(_ context.Context, request *pb.BlockRequest) (*pb.BlockReply, error) {
+	return &pb.BlockReply{Frames: request.Ids}, nil
+}
+
+func serve(t testing.TB) (site *wiretest.Site, address string, stop func()) {
+	site = wiretest.NewSite(t)
+	server := site.Identity(pki.Store).NewServer()
+	server.Register(&pb.Store_ServiceDesc, store{}, wire.Access{"Read": {pki.Worker}, "Evict": {pki.Worker}})
+	address, stop = site.Serve(server)
+	return site, address, stop
+}
+
+func read(ctx context.Context, conn *grpc.ClientConn, size int, use func([]byte)) error {
+	stream, err := pb.NewStoreClient(conn).Read(ctx, &pb.BlockRequest{Job: strconv.Itoa(size)})
+	reply := wire.Lent{Message: &pb.BlockReply{}, Field: 1}
+	defer reply.Release()
+	for err == nil {
+		if err = stream.RecvMsg(&reply); err == nil {
+			use(reply.Bytes)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func TestMessagesOfEverySizeCrossIntact(t *testing.T) {
+	site, address, _ := serve(t)
+	conn := site.Dial(address, pki.Worker, pki.Store)
+	var all sync.WaitGroup
+	for range 8 {
+		all.Go(func() {
+			for range 50 {
+				sent := noise[rand.IntN(1000):][:rand.IntN(1<<rand.IntN(23))]
+				reply, err := pb.NewStoreClient(conn).Evict(t.Context(), &pb.BlockRequest{Ids: sent})
+				assert.NoError(t, err)
+				assert.True(t, bytes.Equal(sent, reply.GetFrames()))
+				same := false
+				assert.NoError(t, read(t.Context(), conn, len(sent), func(got []byte) { same = bytes.Equal(noise[:len(sent)], got) }))
+				assert.True(t, same)
+			}
+		})
+	}
+	all.Wait()
+}
+
+func TestOnlyTheRightCertificatesGetAnything(t *testing.T) {
+	site, address, _ := serve(t)
+	with := func(creds credentials.TransportCredentials) *grpc.ClientConn {
+		conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(creds), grpc.WithNoProxy())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		return conn
+	}
+	// presenting trusts the server, and shows it that certificate whatever it asks for.
+	presenting := func(cert *tls.Certificate) *grpc.ClientConn {
+		config := site.Identity(pki.Worker).ClientTLS(pki.Store)
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return cert, nil }
+		return with(credentials.NewTLS(config))
+	}
+	certificate := func(site *wiretest.Site) *tls.Certificate {
+		files := site.Files("worker", pki.Worker)
+		pair, err := tls.LoadX509KeyPair(files.Cert, files.Key)
+		require.NoError(t, err)
+		return &pair
+	}
+	other := wiretest.NewSite(t)
+	for name, c := range map[string]struct {
+		conn *grpc.ClientConn
+		want codes.Code
+	}{
+		"a worker":                   {presenting(certificate(site)), codes.OK},
+		"no TLS":                     {with(insecure.NewCredentials()), codes.Unavailable},
+		"no certificate":             {presenting(&tls.Certificate{}), codes.Unavailable},
+		"another CA's client":        {presenting(certificate(other)), codes.Unavailable},
+		"another CA's server":        {other.Dial(address, pki.Worker, pki.Store), codes.Unavailable},
+		"a client of the wrong role": {site.Dial(address, pki.Catalog, pki.Store), codes.PermissionDenied},
+		"a server of the wrong role": {site.Dial(address, pki.Worker, pki.Source), codes.Unavailable},
+	} {
+		stream, err := pb.NewStoreClient(c.conn).Read(t.Context(), &pb.BlockRequest{Job: "1"})
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		assert.Equal(t, c.want, status.Code(err), name)
+		_, err = pb.NewStoreClient(c.conn).Evict(t.Context(), &pb.BlockRequest{})
+		assert.Equal(t, c.want, status.Code(err), name)
+	}
+}
+
+func TestOversizedMessagesAreRefusedEitherWay(t *testing.T) {
+	site, address, _ := serve(t)
+	conn := site.Dial(address, pki.Worker, pki.Store)
+	_, err := pb.NewStoreClient(conn).Evict(t.Context(), &pb.BlockRequest{Ids: noise})
+	assert.Equal(t, codes.ResourceExhausted, status.Code(err))
+	assert.Equal(t, codes.ResourceExhausted, status.Code(read(t.Context(), conn, len(noise), nil)))
+	assert.NoError(t, wire.Ping(t.Context(), conn))
+}
+
+func TestUnknownAndUnlistedMethodsAreExplained(t *testing.T) {
+	site, address, _ := serve(t)
+	conn := site.Dial(address, pki.Worker, pki.Store)
+	for _, method := range []string{"/farsnap.v2.Store/Evict", pb.Store_Hydrate_FullMethodName} {
+		err := conn.Invoke(t.Context(), method, &pb.BlockRequest{}, &pb.BlockReply{})
+		assert.Equal(t, codes.Unimplemented, status.Code(err))
+		assert.ErrorContains(t, err, "speaks protocol v1")
+	}
+}
+
+func TestAServerStopsThoughAHandshakeHangs(t *testing.T) {
+	site, address, stop := serve(t)
+	silent, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer silent.Close()
+	conn := site.Dial(address, pki.Worker, pki.Store)
+	require.NoError(t, wire.Ping(t.Context(), conn))
+	go stop()
+	require.NoError(t, silent.SetReadDeadline(time.Now().Add(time.Minute)))
+	_, err = silent.Read([]byte{0})
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+	stop()
+	assert.Equal(t, codes.Unavailable, status.Code(wire.Ping(t.Context(), conn)))
+}
+
+// BenchmarkRead reports the CPU of both ends, over 64 connections.
+func BenchmarkRead(b *testing.B) {
+	cpu := func() time.Duration {
+		var usage syscall.Rusage
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	for _, size := range []int{4 << 10, 256 << 10, 1 << 20} {
+		b.Run(strconv.Itoa(size), func(b *testing.B) {
+			site, address, _ := serve(b)
+			conns := make([]*grpc.ClientConn, 64)
+			for i := range conns {
+				conns[i] = site.Dial(address, pki.Worker, pki.Store)
+				require.NoError(b, wire.Ping(b.Context(), conns[i]))
+			}
+			const calls = 10
+			b.SetBytes(int64(size * calls * len(conns)))
+			before := cpu()
+			for b.Loop() {
+				var all sync.WaitGroup
+				for _, conn := range conns {
+					all.Go(func() {
+						for range calls {
+							assert.NoError(b, read(b.Context(), conn, size, func([]byte) {}))
+						}
+					})
+				}
+				all.Wait()
+			}
+			b.ReportMetric(float64((cpu()-before).Microseconds())/float64(b.N*calls*len(conns)), "cpu-µs/call")
+		})
+	}
+}

@@ -1,0 +1,148 @@
+// Package btrfs is the driver for a btrfs subvolume. It reads the file system's
+// B-trees through the tree-search ioctl, so that a listing makes no system call
+// for each file and a diff visits only the blocks that were rewritten.
+//
+// A hold is a read-only snapshot in a directory of the driver's own. That
+// directory is the driver's only state.
+package btrfs
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/google/uuid"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/config"
+)
+
+// Driver implements driver.Driver.
+type Driver struct {
+	config     config.Btrfs
+	filesystem filesystemInfo
+	dir        *os.File // locked, so that no second source releases our holds
+	boot       []byte   // the kernel's id for this boot
+
+	mu    sync.Mutex                           // orders listings of dir
+	names atomic.Pointer[map[uuid.UUID]string] // as of the last listing
+
+	meter   meter
+	freeing freeing
+}
+
+// newDriver makes the checks and defaults that Open and Inspect share.
+func newDriver(cfg config.Btrfs, live *os.File) (d *Driver, err error) {
+	if err := checkPrivileges(live); err != nil {
+		return nil, err
+	}
+	if cfg.Snapshots == "" {
+		if cfg.Snapshots, err = DefaultSnapshots(cfg.Subvolume); err != nil {
+			return nil, err
+		}
+	}
+	d = &Driver{config: cfg}
+	d.filesystem, err = filesystemOf(live)
+	return d, err
+}
+
+// Open checks the subvolume and the privileges, and makes the snapshots
+// directory if it is absent.
+func Open(cfg config.Btrfs) (*Driver, error) {
+	if _, err := filepath.Match(cfg.Follow, ""); err != nil {
+		return nil, fmt.Errorf("follow = %q is not a valid pattern; write it like \"/data/.snapshots/*/snapshot\"", cfg.Follow)
+	}
+	live, err := openSubvolume(cfg.Subvolume)
+	if err != nil {
+		return nil, err
+	}
+	defer live.Close()
+	d, err := newDriver(cfg, live)
+	if err != nil {
+		return nil, err
+	}
+	if d.dir, err = openSnapshots(d.config.Snapshots, live); err != nil {
+		return nil, err
+	}
+	var holds []hold
+	if err = unix.Flock(int(d.dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		err = fmt.Errorf("another farsnap source is using %s; stop it, or give this one a snapshots directory of its own", d.config.Snapshots)
+	} else if holds, err = d.holds(); err == nil {
+		err = makePrivate(d.dir, len(holds))
+	}
+	if err == nil {
+		err = d.beginWitnessing(holds)
+	}
+	if err == nil {
+		var deleted []uint64
+		deleted, err = deletedSubvolumes(d.dir)
+		d.freeing.add(false, deleted...) // any of them may be an earlier run's
+	}
+	if err != nil {
+		d.dir.Close()
+		return nil, err
+	}
+	return d, nil
+}
+
+// Close implements driver.Driver.
+func (d *Driver) Close() error {
+	d.meter.stop()
+	// A child process may share the descriptor between its fork and its exec.
+	return errors.Join(unix.Flock(int(d.dir.Fd()), unix.LOCK_UN), d.dir.Close())
+}
+
+func openDirectory(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
+}
+
+func isBtrfs(f *os.File) bool {
+	var st unix.Statfs_t
+	return unix.Fstatfs(int(f.Fd()), &st) == nil && st.Type == unix.BTRFS_SUPER_MAGIC
+}
+
+// isSubvolume reports whether a directory on btrfs is the top of a subvolume.
+func isSubvolume(dir *os.File) bool {
+	var st unix.Stat_t
+	return unix.Fstat(int(dir.Fd()), &st) == nil && st.Ino == topInode
+}
+
+func openSubvolume(path string) (*os.File, error) {
+	top, err := openDirectory(path)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w; the source must be a btrfs subvolume that this user can read", err)
+	case !isBtrfs(top):
+		err = fmt.Errorf("%s is not on btrfs; give a btrfs subvolume, or use the directory driver", path)
+	case !isSubvolume(top):
+		err = fmt.Errorf("%s is a directory, not a btrfs subvolume; give the subvolume that it is in, or make one with `btrfs subvolume create`", path)
+	default:
+		return top, nil
+	}
+	top.Close()
+	return nil, err
+}
+
+// checkPrivileges tries the two calls that need any.
+func checkPrivileges(live *os.File) error {
+	c := newCursor(live, 0, endOf(topInode), 0)
+	defer c.close()
+	var generation uint64 // which some kernels check even if it is 0
+	if c.at(key{topInode, kindInode, 0}) && len(c.data) == inodeBytes {
+		generation = (*inodeItem)(c.data).generation()
+	}
+	info, infoErr := infoOf(live)
+	fd, openErr := openByHandle(live, info.id, topInode, generation)
+	if openErr == nil {
+		unix.Close(fd)
+	}
+	err := errors.Join(c.err, infoErr, openErr)
+	if errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("reading the btrfs subvolume %s needs CAP_SYS_ADMIN and CAP_DAC_READ_SEARCH; run the source as root", live.Name())
+	}
+	return err
+}

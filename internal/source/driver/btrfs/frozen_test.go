@@ -1,0 +1,34 @@
+package btrfs
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/source/driver/btrfs/btrfstest"
+)
+
+// The names of format 1 stand for an archive, which can't have subvolumes.
+func TestFrozen(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, imageSize)
+	d, err := Open(fs.Config())
+	require.NoError(t, err)
+	defer d.Close()
+	for _, name := range []string{
+		"farsnap-v1-20010909T014640.000000001Z-1-01020304-0506-0708-090a-0b0c0d0e0f10",
+		"farsnap-v1-20010909T014640.000000002Z",
+	} {
+		fs.Btrfs("subvolume", "snapshot", "-r", fs.Subvolume, filepath.Join(d.dir.Name(), name))
+	}
+	holds, err := d.holds()
+	require.NoError(t, err)
+	require.Len(t, holds, 2)
+	for i, h := range holds {
+		require.Equal(t, time.Unix(1e9, int64(i+1)).UTC(), h.Taken)
+	}
+	require.EqualValues(t, 1, holds[0].transid)
+	require.Equal(t, "01020304-0506-0708-090a-0b0c0d0e0f10", holds[0].origin.String())
+}

@@ -1,0 +1,52 @@
+package btrfs
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/google/uuid"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/source/driver"
+)
+
+// handleType is FILEID_BTRFS_WITHOUT_PARENT: inode, subvolume id, generation.
+const handleType = 0x4d
+
+// Open implements driver.Driver. It opens by handle and never asks for a path.
+func (d *Driver) Open(_ context.Context, id uuid.UUID, ref driver.Ref) (driver.Reader, error) {
+	// While the snapshot's top is open, its id can't pass to another subvolume.
+	s, err := d.open(id)
+	if err != nil {
+		return nil, err
+	}
+	defer s.top.Close()
+	object := uint64(ref.ID.Ino)
+	name := fmt.Sprintf("inode %d of %s", object, s.name)
+	c := newCursor(s.top, 0, key{object, kindInode, 0}, 0)
+	defer c.close()
+	item, err := s.inode(c, object)
+	if err != nil {
+		return nil, err
+	}
+	if !item.is(unix.S_IFREG) || item.generation() != ref.ID.Gen {
+		return nil, fmt.Errorf("%w: %s is not that file", driver.ErrGone, name)
+	}
+	fd, err := openByHandle(s.top, s.id, object, item.generation())
+	if errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) {
+		err = driver.ErrGone
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", name, err)
+	}
+	return driver.NewReader(os.NewFile(uintptr(fd), name), item.size(), item.ctime())
+}
+
+func openByHandle(top *os.File, subvolume, object, generation uint64) (fd int, err error) {
+	order := binary.NativeEndian
+	handle := order.AppendUint32(order.AppendUint64(order.AppendUint64(nil, object), subvolume), uint32(generation))
+	return unix.OpenByHandleAt(int(top.Fd()), unix.NewFileHandle(handleType, handle), unix.O_RDONLY|unix.O_CLOEXEC)
+}

@@ -1,0 +1,216 @@
+package btrfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/google/uuid"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/source/driver"
+)
+
+// A snapshot's name is all that is recorded of it: the format's version and the
+// time, and for a clone of the site's snapshot, the original's transaction and
+// origin.
+const (
+	namePrefix = "farsnap-v1-"
+	timeLayout = "20060102T150405.000000000Z"
+)
+
+var (
+	namePattern = regexp.MustCompile(`^` + namePrefix + `(\d{8}T\d{6}\.\d{9}Z)(?:-(\d+)-([-0-9a-f]{36}))?$`)
+	anyVersion  = regexp.MustCompile(`^farsnap-v(\d+)-`)
+)
+
+// hold describes a snapshot in the driver's directory.
+type hold struct {
+	driver.Snapshot
+	name    string
+	id      uint64    // reused after a delete, so good only while the snapshot is open
+	origin  uuid.UUID // of the live subvolume
+	transid uint64    // in which the tree was copied from the live subvolume
+}
+
+// snapshot is an open hold. Close its top soon: that keeps its space in use.
+type snapshot struct {
+	hold
+	top        *os.File
+	sectorSize uint64
+}
+
+func (h *hold) altered() error {
+	return fmt.Errorf("%w: snapshot %s was made writable or changed", driver.ErrGone, h.name)
+}
+
+// check reports whether the snapshot is still as it was taken.
+func (s *snapshot) check() error {
+	info, err := infoOf(s.top)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (info.changed > s.transid || !isReadOnly(s.top)) {
+		return s.altered()
+	}
+	return err
+}
+
+// openName opens a subvolume that the driver made. Its error is ErrGone if the
+// name is absent or something else's.
+func (d *Driver) openName(name string) (*snapshot, error) {
+	gone := fmt.Errorf("%w: no snapshot %s", driver.ErrGone, name)
+	parts := namePattern.FindStringSubmatch(name)
+	if parts == nil {
+		return nil, gone
+	}
+	fd, err := unix.Openat(int(d.dir.Fd()), name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
+		return nil, gone
+	} else if err != nil {
+		return nil, fmt.Errorf("open snapshot %s: %w", name, err)
+	}
+	s := &snapshot{top: os.NewFile(uintptr(fd), name), sectorSize: uint64(d.filesystem.sectorSize)}
+	info, err := infoOf(s.top)
+	if errors.Is(err, fs.ErrNotExist) || !isSubvolume(s.top) {
+		err = gone
+	}
+	taken, timeErr := time.Parse(timeLayout, parts[1])
+	s.hold = hold{driver.Snapshot{UUID: info.uuid, Taken: taken}, name, info.id, info.parent, info.created}
+	var transidErr, originErr error
+	if parts[2] != "" {
+		s.transid, transidErr = strconv.ParseUint(parts[2], 10, 64)
+		s.origin, originErr = uuid.Parse(parts[3])
+	}
+	if errors.Join(timeErr, transidErr, originErr) != nil {
+		err = gone
+	}
+	if err != nil {
+		s.top.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// holds lists the directory's snapshots, oldest first.
+func (d *Driver) holds() ([]hold, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if _, err := d.dir.Seek(0, 0); err != nil {
+		return nil, err
+	}
+	names, err := d.dir.Readdirnames(0)
+	if err != nil {
+		return nil, err
+	}
+	var holds []hold
+	known := map[uuid.UUID]string{}
+	for _, name := range names {
+		if version := anyVersion.FindStringSubmatch(name); version != nil && version[0] != namePrefix {
+			return nil, fmt.Errorf("%s has snapshots of format %s, which this farsnap doesn't know; use the release that made them", d.dir.Name(), version[1])
+		}
+		s, err := d.openName(name)
+		if errors.Is(err, driver.ErrGone) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		s.top.Close()
+		holds, known[s.UUID] = append(holds, s.hold), name
+	}
+	d.names.Store(&known)
+	slices.SortFunc(holds, func(a, b hold) int { return cmp.Or(cmp.Compare(a.transid, b.transid), cmp.Compare(a.name, b.name)) })
+	return holds, nil
+}
+
+// find opens a held snapshot, altered or not.
+func (d *Driver) find(id uuid.UUID) (*snapshot, error) {
+	name, ok := (*d.names.Load())[id]
+	if ok {
+		s, err := d.openName(name)
+		if err != nil || s.UUID == id {
+			return s, err
+		}
+		s.top.Close()
+	}
+	return nil, fmt.Errorf("%w: snapshot %s is not held", driver.ErrGone, id)
+}
+
+// open opens a held snapshot that is as it was taken.
+func (d *Driver) open(id uuid.UUID) (*snapshot, error) {
+	s, err := d.find(id)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.check(); err != nil {
+		s.top.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Take implements driver.Driver.
+func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
+	if err := ctx.Err(); err != nil {
+		return driver.Snapshot{}, err
+	}
+	// The path may lead to another subvolume than last time, after a rollback.
+	live, err := openSubvolume(d.config.Subvolume)
+	if err != nil {
+		return driver.Snapshot{}, err
+	}
+	defer live.Close()
+	if d.config.Follow != "" {
+		return d.adopt(live)
+	}
+	return d.create(namePrefix+time.Now().UTC().Format(timeLayout), live)
+}
+
+func (d *Driver) create(name string, of *os.File) (driver.Snapshot, error) {
+	if err := createSnapshot(d.dir, name, of); errors.Is(err, unix.ETXTBSY) {
+		return driver.Snapshot{}, fmt.Errorf("btrfs takes no snapshot of %s while a swap file in it is active; move that to a subvolume of its own", of.Name())
+	} else if err != nil {
+		return driver.Snapshot{}, fmt.Errorf("take a snapshot of %s in %s: %w", of.Name(), d.dir.Name(), err)
+	}
+	holds, err := d.holds()
+	if err != nil {
+		return driver.Snapshot{}, err
+	}
+	i := slices.IndexFunc(holds, func(h hold) bool { return h.name == name })
+	if i < 0 {
+		return driver.Snapshot{}, fmt.Errorf("%w: snapshot %s was deleted at once", driver.ErrGone, name)
+	}
+	return holds[i].Snapshot, nil
+}
+
+// Held implements driver.Driver. It includes snapshots that were altered, so
+// that they get released.
+func (d *Driver) Held(context.Context) ([]driver.Snapshot, error) {
+	holds, err := d.holds()
+	var held []driver.Snapshot
+	for _, h := range holds {
+		held = append(held, h.Snapshot)
+	}
+	return held, err
+}
+
+// Release implements driver.Driver. The space comes back later, when btrfs has
+// cleaned up in the background.
+func (d *Driver) Release(_ context.Context, id uuid.UUID) error {
+	s, err := d.find(id)
+	if errors.Is(err, driver.ErrGone) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	s.top.Close()
+	if err := byName(d.dir, iocSnapDestroy, s.name); err != nil && !errors.Is(err, unix.ENOENT) {
+		return fmt.Errorf("delete snapshot %s in %s: %w", s.name, d.dir.Name(), err)
+	}
+	d.freeing.add(true, s.id)
+	return nil
+}

@@ -1,0 +1,118 @@
+// Package directory is the driver for snapshots that show as directories, and
+// for plain copies. It assumes nothing of the file system but POSIX, so it walks
+// each snapshot in full when it adopts it, and keeps what it saw as a manifest.
+// Listings and diffs come from manifests, and a file is read only while it is as
+// its manifest says.
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/model/tree"
+)
+
+// format is the version of the state file and of the manifests beside it.
+const format = 1
+
+// Driver implements driver.Driver.
+type Driver struct {
+	config    config.Directory
+	statePath string
+	db        *pebble.DB
+
+	releasing sync.Mutex // so that a hold's release command runs once
+
+	mu    sync.Mutex
+	state state
+}
+
+// state is saved whenever it changes.
+type state struct {
+	Holds   []hold   `json:"holds"`
+	Newest  []byte   `json:"newest"`   // the path last adopted
+	LastIno tree.Ino `json:"last_ino"` // given to any file
+}
+
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+// Open opens the driver, which keeps its manifests in stateDir.
+func Open(cfg config.Directory, stateDir string) (*Driver, error) {
+	if _, err := filepath.Match(cfg.Follow, ""); err != nil || !filepath.IsAbs(cfg.Follow) {
+		return nil, fmt.Errorf("follow = %q is not a pattern of absolute paths; write it like \"/tank/.zfs/snapshot/*\"", cfg.Follow)
+	}
+	for _, command := range [][]string{cfg.Hold, cfg.Release} {
+		if len(command) == 0 {
+			continue
+		}
+		if _, err := exec.LookPath(command[0]); err != nil {
+			return nil, fmt.Errorf("%w; hold and release are each a list of a program and its arguments, and no shell reads them", err)
+		}
+	}
+	if err := os.MkdirAll(stateDir, 0o700); err != nil {
+		return nil, err
+	}
+	d := &Driver{config: cfg, statePath: filepath.Join(stateDir, "directory.json"), state: state{LastIno: tree.Root}}
+	err := durable.Load(d.statePath, format, &d.state)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	d.db, err = pebble.Open(filepath.Join(stateDir, "manifests"), &pebble.Options{
+		Logger: quietLogger{pebble.DefaultLogger}, CacheSize: 256 << 20, MemTableSize: 32 << 20,
+		// The default is the oldest, which cannot tell a damaged log from a torn one.
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		// Pebble's default ends the process. The read's error is enough.
+		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the manifests in %s: %w", stateDir, err)
+	}
+	return d, nil
+}
+
+// Close implements driver.Driver.
+func (d *Driver) Close() error { return d.db.Close() }
+
+// Notes implements driver.Driver.
+func (d *Driver) Notes() []string {
+	notes := []string{"The directory driver finds changes by walking all of each snapshot, which takes time in proportion to the number of files."}
+	if len(d.config.Hold) == 0 {
+		notes = append(notes, "No hold command is set, so deleting a snapshot breaks the jobs that use it.")
+	}
+	if _, err := d.newestOfSite(); err != nil {
+		notes = append(notes, err.Error())
+	}
+	return notes
+}
+
+func (d *Driver) current() state {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.state
+}
+
+// update changes a copy of the state, which takes its place once it is durable.
+func (d *Driver) update(change func(*state)) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	next := d.state
+	next.Holds = slices.Clone(next.Holds)
+	change(&next)
+	if err := durable.Save(d.statePath, format, next); err != nil {
+		return err
+	}
+	d.state = next
+	return nil
+}

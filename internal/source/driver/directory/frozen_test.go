@@ -1,0 +1,73 @@
+package directory
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv/frozen"
+	"farsnap/internal/model/tree"
+)
+
+// No copy of a snapshot has the inodes that were walked, so the sample is made up.
+func TestFrozen(t *testing.T) {
+	const dirMode, fileMode = syscall.S_IFDIR | 0o755, syscall.S_IFREG | 0o640
+	files := []file{
+		{&record{tree.Attr{FileID: tree.FileID{Ino: tree.Root}, Mode: dirMode, Nlink: 3}, 100, 0}, []tree.Link{{}}},
+		{&record{tree.Attr{FileID: tree.FileID{Ino: 2}, Mode: dirMode, Nlink: 2}, 200, -1}, []tree.Link{{Parent: tree.Root, Name: "dir"}}},
+		{
+			&record{tree.Attr{FileID: tree.FileID{Ino: 3}, Mode: fileMode, Nlink: 2, UID: 1001, Size: 5}, 1 << 63, 1e18},
+			[]tree.Link{{Parent: tree.Root, Name: "one"}, {Parent: 2, Name: "two \xff"}},
+		},
+	}
+	h := hold{
+		UUID: uuid.UUID{1, 2}, Taken: time.Unix(1e9, 2).UTC(), Path: []byte("/snapshots/\xff"), Ready: true,
+		Files: 3, TopInode: 100, TopCtime: tree.Time{Sec: 7, Nsec: 8}, NewestCtime: time.Unix(1e9, 1).UTC(),
+	}
+	sample := state{Holds: []hold{h}, Newest: h.Path, LastIno: 3}
+	cfg := config.Directory{Follow: "/snapshots/*"}
+	frozen.Format{
+		Write: func(t *testing.T, dir string) {
+			d, err := Open(cfg, dir)
+			require.NoError(t, err)
+			batch := d.db.NewIndexedBatch()
+			w := &recorder{next: manifest{d.db, batch, h.UUID}, previous: d.manifest(uuid.Nil), batch: batch, lastIno: tree.Root}
+			for _, f := range files {
+				for _, l := range f.links {
+					require.NoError(t, w.add(l, new(*f.record)))
+				}
+			}
+			require.NoError(t, batch.Commit(pebble.Sync))
+			require.NoError(t, d.db.Flush())
+			require.NoError(t, d.update(func(s *state) { *s = sample }))
+			require.NoError(t, d.Close())
+		},
+		Read: func(t *testing.T, dir string) error {
+			d, err := Open(cfg, dir)
+			if err != nil {
+				return err
+			}
+			require.Equal(t, sample, d.current())
+			m := d.manifest(h.UUID)
+			var got []file
+			for f, err := range m.files(0) {
+				require.NoError(t, err)
+				got = append(got, f)
+				r, err := m.lookup(byInode, f.inode, "")
+				require.NoError(t, err)
+				require.Equal(t, f.record, r)
+				r, err = m.lookup(byName, uint64(f.links[0].Parent), f.links[0].Name)
+				require.NoError(t, err)
+				require.Equal(t, f.record, r)
+			}
+			require.Equal(t, files, got)
+			return d.Close()
+		},
+		Supersede: frozen.StateFile("directory.json", format),
+	}.Test(t)
+}

@@ -1,0 +1,140 @@
+package directory
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/google/uuid"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+)
+
+// A manifest's keys are the snapshot's UUID, one of these, and a number.
+const (
+	byIno   = 'f' // ino: its record; ino, parent, name: one of its links
+	byInode = 'i' // the file system's inode number: ino
+	byName  = 'n' // parent, name: ino
+)
+
+var (
+	be         = binary.BigEndian
+	errDamaged = errors.New("a manifest is damaged; stop the source and delete its driver directory")
+)
+
+// record is what a walk saw of a file. Its Ino is the driver's own, since the
+// file system's may differ from one copy to the next.
+type record struct {
+	tree.Attr
+	inode uint64
+	birth int64 // in nanoseconds, or zero if the file system doesn't say
+}
+
+func (r *record) encode() []byte {
+	return tree.AppendAttr(be.AppendUint64(be.AppendUint64(nil, r.inode), uint64(r.birth)), &r.Attr, &tree.Usual)
+}
+
+func decodeRecord(value []byte) (*record, error) {
+	if len(value) < 16 {
+		return nil, errDamaged
+	}
+	r := &record{inode: be.Uint64(value), birth: int64(be.Uint64(value[8:]))}
+	if rest, err := tree.DecodeAttr(value[16:], &r.Attr, &tree.Usual); err != nil || len(rest) > 0 {
+		return nil, errDamaged
+	}
+	return r, nil
+}
+
+// manifest is one snapshot's part of the database.
+type manifest struct {
+	db   *pebble.DB
+	from pebble.Reader // the database, or a batch on top of it
+	id   uuid.UUID
+}
+
+func (d *Driver) manifest(id uuid.UUID) manifest { return manifest{d.db, d.db, id} }
+
+func (m manifest) key(kind byte, number uint64, name string) []byte {
+	return append(be.AppendUint64(append(slices.Clone(m.id[:]), kind), number), name...)
+}
+
+func (m manifest) linkKey(ino tree.Ino, l tree.Link) []byte {
+	return append(be.AppendUint64(m.key(byIno, uint64(ino), ""), uint64(l.Parent)), l.Name...)
+}
+
+func (m manifest) delete() error {
+	return m.db.DeleteRange(m.id[:], m.key(0xff, 0, ""), pebble.Sync)
+}
+
+// lookup returns a file by any of the three keys, or nil.
+func (m manifest) lookup(kind byte, number uint64, name string) (*record, error) {
+	value, closer, err := m.from.Get(m.key(kind, number, name))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	if kind == byIno {
+		return decodeRecord(value)
+	}
+	if len(value) != 8 {
+		return nil, errDamaged
+	}
+	return m.lookup(byIno, be.Uint64(value), "")
+}
+
+// file is a record with its names.
+type file struct {
+	*record
+	links []tree.Link
+}
+
+// files yields the files from an inode number on, in order.
+func (m manifest) files(from tree.Ino) iter.Seq2[file, error] {
+	return func(yield func(file, error) bool) {
+		start := m.key(byIno, uint64(from), "")
+		it, err := m.from.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: m.key(byIno+1, 0, "")})
+		if err != nil {
+			yield(file{}, err)
+			return
+		}
+		defer it.Close()
+		for it.First(); it.Valid(); {
+			var f file
+			f.record, err = decodeRecord(it.Value())
+			for it.Next() && len(it.Key()) >= len(start)+8 {
+				link := it.Key()[len(start):]
+				f.links = append(f.links, tree.Link{Parent: tree.Ino(be.Uint64(link)), Name: string(link[8:])})
+			}
+			if err == nil && len(f.links) == 0 {
+				err = errDamaged
+			}
+			if err = errors.Join(it.Error(), err); !yield(f, err) || err != nil {
+				return
+			}
+		}
+		if err := it.Error(); err != nil {
+			yield(file{}, err)
+		}
+	}
+}
+
+// path returns the path of a name.
+func (m manifest) path(l tree.Link) (string, error) {
+	if l.Parent == tree.Root {
+		return l.Name, nil
+	}
+	for parent, err := range m.files(l.Parent) {
+		if err != nil {
+			return "", err
+		}
+		dir, err := m.path(parent.links[0])
+		return dir + "/" + l.Name, err
+	}
+	return "", fmt.Errorf("%w: snapshot %s was released", driver.ErrGone, m.id)
+}

@@ -1,0 +1,185 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/model/tree"
+)
+
+const (
+	namesAtOnce = 1024
+	// parallelCalls hides a network file system's round trips.
+	parallelCalls = 16
+)
+
+var errChanging = errors.New("it changed while it was read; make a copy under a name that starts with a dot, and rename it when it is whole")
+
+// visit takes one name of a file. For a directory, it sets the record's Ino.
+type visit func(tree.Link, *record) error
+
+// walk visits every name under top, parents first and in a repeatable order. It
+// keeps only the directories that it has yet to read. Other file systems' mount
+// points are empty directories.
+func walk(ctx context.Context, top string, visit visit) error {
+	root, err := os.OpenRoot(top)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	dir, err := root.Open(".")
+	if err != nil {
+		return err
+	}
+	r, device, err := stat(dir, ".")
+	dir.Close()
+	if err != nil {
+		return err
+	}
+	if err := visit(tree.Link{}, &r); err != nil {
+		return err
+	}
+	w := walker{root: root, device: device, visit: visit, pending: []unread{{".", r.Ino, r.Ctime}}}
+	for n := 1; n > 0; n = len(w.pending) {
+		next := w.pending[n-1]
+		w.pending = w.pending[:n-1]
+		if err := w.read(ctx, next); err != nil {
+			return fmt.Errorf("%q: %w", next.path, err)
+		}
+	}
+	return nil
+}
+
+type walker struct {
+	root    *os.Root
+	device  uint64
+	visit   visit
+	pending []unread
+}
+
+type unread struct {
+	path  string
+	ino   tree.Ino
+	ctime tree.Time
+}
+
+func (w *walker) read(ctx context.Context, u unread) error {
+	dir, err := w.root.OpenFile(u.path, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	for {
+		names, err := dir.Readdirnames(namesAtOnce)
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err := errors.Join(err, ctx.Err(), w.visitAll(dir, u, names)); err != nil {
+			return err
+		}
+	}
+	after, _, err := stat(dir, ".")
+	if err == nil && after.Ctime != u.ctime {
+		err = errChanging
+	}
+	return err
+}
+
+func (w *walker) visitAll(dir *os.File, u unread, names []string) error {
+	records, devices := make([]record, len(names)), make([]uint64, len(names))
+	var group errgroup.Group
+	for first := range min(parallelCalls, len(names)) {
+		group.Go(func() (err error) {
+			for i := first; i < len(names) && err == nil; i += parallelCalls {
+				records[i], devices[i], err = stat(dir, names[i])
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for i, name := range names {
+		r := &records[i]
+		// btrfs shows a snapshot's nested subvolumes as directories with made-up times.
+		if r.IsDir() && r.inode == 2 && r.Size == 0 {
+			*r, devices[i] = record{Attr: tree.Attr{Mode: r.Mode, Nlink: r.Nlink}}, 0
+		}
+		if err := w.visit(tree.Link{Parent: u.ino, Name: name}, r); err != nil {
+			return err
+		}
+		if r.IsDir() && devices[i] == w.device {
+			w.pending = append(w.pending, unread{path.Join(u.path, name), r.Ino, r.Ctime})
+		}
+	}
+	return nil
+}
+
+// stat reads all of a file but its contents, and returns its device.
+func stat(dir *os.File, name string) (r record, device uint64, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("%q: %w", name, err)
+		}
+	}()
+	fd := int(dir.Fd())
+	var st unix.Statx_t
+	if err := unix.Statx(fd, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &st); err != nil {
+		return r, 0, err
+	}
+	r = record{inode: st.Ino, Attr: tree.Attr{
+		Mode: uint32(st.Mode), UID: st.Uid, GID: st.Gid, Nlink: st.Nlink, Rdev: unix.Mkdev(st.Rdev_major, st.Rdev_minor),
+		Size: int64(st.Size), Blocks: int64(st.Blocks),
+		Mtime: tree.Time{Sec: st.Mtime.Sec, Nsec: st.Mtime.Nsec}, Ctime: tree.Time{Sec: st.Ctime.Sec, Nsec: st.Ctime.Nsec},
+	}}
+	if st.Mask&unix.STATX_BTIME != 0 {
+		r.birth = st.Btime.Sec*1e9 + int64(st.Btime.Nsec)
+	}
+	if r.IsSymlink() {
+		if r.Target, err = sized(func(b []byte) (int, error) { return unix.Readlinkat(fd, name, b) }); err != nil {
+			return r, 0, err
+		}
+	}
+	// The xattr calls take no directory, and a whole path may be too long.
+	r.Xattrs, err = xattrs(fmt.Sprintf("/proc/self/fd/%d/%s", fd, name))
+	return r, unix.Mkdev(st.Dev_major, st.Dev_minor), err
+}
+
+func xattrs(path string) (all []tree.Xattr, err error) {
+	names, err := sized(func(b []byte) (int, error) { return unix.Llistxattr(path, b) })
+	if errors.Is(err, unix.ENOTSUP) {
+		return nil, nil
+	}
+	for _, name := range slices.Sorted(strings.FieldsFuncSeq(names, func(c rune) bool { return c == 0 })) {
+		value, err := sized(func(b []byte) (int, error) { return unix.Lgetxattr(path, name, b) })
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, tree.Xattr{Name: name, Value: value})
+	}
+	return all, err
+}
+
+// sized calls get with a small buffer and, if that may have been too small, with
+// one as large as Linux lets an answer be.
+func sized(get func([]byte) (int, error)) (string, error) {
+	buf := make([]byte, 256)
+	n, err := get(buf)
+	if n == len(buf) || errors.Is(err, unix.ERANGE) {
+		buf = make([]byte, 64<<10)
+		n, err = get(buf)
+	}
+	if err != nil {
+		return "", err
+	}
+	return string(buf[:n]), nil
+}

@@ -1,0 +1,129 @@
+// Package driver is the contract between the source and a file system that has
+// snapshots. Package drivertest holds every implementation to it.
+package driver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/model/tree"
+)
+
+var (
+	// ErrNothingNew is Take's answer when it follows the site's snapshots and
+	// already holds the newest.
+	ErrNothingNew = errors.New("no new snapshot")
+	// ErrGone reports a snapshot that is no longer there or no longer as it was
+	// taken, or a file that it lacks.
+	ErrGone = errors.New("snapshot or file is gone")
+	// ErrNoDiff reports that Changes can't vouch for the difference between two
+	// snapshots, as after a rollback. It comes before any file is emitted.
+	ErrNoDiff = errors.New("snapshots can't be compared")
+)
+
+// Snapshot is a file-system snapshot that a driver holds.
+type Snapshot struct {
+	UUID  uuid.UUID // never reused
+	Taken time.Time
+}
+
+// File is the state of one inode in a snapshot.
+type File struct {
+	// Attr leaves Version zero: the source assigns it. The top directory has
+	// inode number tree.Root, and the one link {0, ""}.
+	Attr tree.Attr
+	// Links are all of the file's names. In Changes, none means that the inode
+	// number is no longer in use, and then only Attr.Ino is set.
+	Links []tree.Link
+	// SameContents promises, in Changes, that the older snapshot has this file
+	// id with these very bytes. In doubt it is false.
+	SameContents bool
+}
+
+// Emit takes a batch of files. It is called from several goroutines at once,
+// and doesn't keep the slices. Its error ends the call that it was given to.
+type Emit func([]File) error
+
+// Ref says which file to open.
+type Ref struct {
+	ID tree.FileID
+	// Path works out one of the file's paths in that snapshot, relative to its
+	// top, for file systems that can't open by id.
+	Path func() (string, error)
+}
+
+// Reader reads one file of one snapshot, from any number of goroutines.
+type Reader interface {
+	// ReadAt fills p or returns an error. Holes read as zeros.
+	ReadAt(p []byte, offset int64) (int, error)
+	// Close must come soon: an open file keeps a released snapshot's space.
+	Close() error
+}
+
+// Space is the file system's own accounting, in bytes.
+type Space struct {
+	Total, Free int64
+	// Freeing is when the oldest release was made that Free doesn't yet show in
+	// full, or zero if it shows all.
+	Freeing time.Time
+	// Held is what releasing every held snapshot would free, or -1 if the file
+	// system doesn't say, or not yet. It may lag by what changed since the newest,
+	// and be too low just after a release, but never counts what was released.
+	Held int64
+	// Snapshots has those for which the file system gives figures.
+	Snapshots map[uuid.UUID]SnapshotSpace
+}
+
+// SnapshotSpace is the cost of one held snapshot.
+type SnapshotSpace struct {
+	Referenced int64 // the part of Held that it keeps, alone or with others
+	Exclusive  int64 // what releasing it alone would free
+	Last       int64 // what releasing it would free once all older ones have gone
+}
+
+// Driver gives the source its snapshots. All methods may be called at once,
+// except that Take calls don't overlap. A driver never deletes or alters a
+// snapshot or directory that it didn't make.
+type Driver interface {
+	// Take makes a snapshot, or adopts the site's newest, and holds it. The hold
+	// is durable when Take returns.
+	Take(ctx context.Context) (Snapshot, error)
+	// Held lists the held snapshots that still exist, oldest first. It needs none
+	// of the source's state, so it also finds those that a crash left behind.
+	Held(ctx context.Context) ([]Snapshot, error)
+	// Release ends a hold. Releasing what isn't held does nothing.
+	Release(ctx context.Context, id uuid.UUID) error
+
+	// Scan emits every file of a snapshot once, in any order.
+	Scan(ctx context.Context, id uuid.UUID, emit Emit) error
+	// Changes emits, once each and in any order, every inode number whose file id,
+	// attributes, names or contents differ between two held snapshots, as it is in
+	// the newer. That includes each file under a deleted directory. It may also
+	// emit files that haven't changed.
+	Changes(ctx context.Context, older, newer uuid.UUID, emit Emit) error
+	// Open opens a regular file of a held snapshot.
+	Open(ctx context.Context, id uuid.UUID, file Ref) (Reader, error)
+
+	// Space reports what the held snapshots cost.
+	Space(ctx context.Context) (Space, error)
+	// Notes returns what an operator should know about this source, a sentence
+	// each, such as nested subvolumes that show as empty.
+	Notes() []string
+	// Close ends the driver's use. Holds stay.
+	Close() error
+}
+
+// Witness is a Driver that remembers, beside the snapshots themselves, which were
+// offered, and to whom. Restoring the source's state can't make it forget.
+type Witness interface {
+	// NoteOffer comes before the offer, and is durable when it returns. Calls don't overlap.
+	NoteOffer(id uuid.UUID) error
+	// NeverOffered is false in doubt.
+	NeverOffered(id uuid.UUID) bool
+	// NoteDestinations replaces the list that Destinations returns, durably.
+	NoteDestinations(names []string) error
+	Destinations() ([]string, error)
+}

@@ -1,0 +1,270 @@
+package link
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/fair"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+// maxBatch bounds the requests in one message, so that the source starts on a
+// long list while the rest is on its way.
+const maxBatch = 1024
+
+// backlogStep is how exactly the source is told of the backlog.
+const backlogStep = 4 << 20
+
+// Client is one store's end of the link.
+type Client struct {
+	dial    func() (*grpc.ClientConn, error)
+	conns   []*grpc.ClientConn // run's own
+	express *grpc.ClientConn   // the first of them, which lasts
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	wake    chan struct{}
+	resized chan struct{}
+	// When the source was last heard, and when it last failed a ping.
+	heard, unheard atomic.Pointer[time.Time]
+
+	mu      sync.Mutex
+	lanes   int
+	quota   int // of slots, for each class
+	tickets uint64
+	// A fetch waits here, by class and job, for one of its class's slots. So the
+	// source's queue is bounded, and no class or job can shut another out of it.
+	unasked   [blockClasses]*fair.Flow[*Fetch]
+	slots     [blockClasses]int
+	asked     map[uint64]*Fetch
+	promoted  []*Fetch
+	cancelled []uint64
+
+	backlog, toldBacklog int64
+}
+
+// Fetch is a request for one block.
+type Fetch struct {
+	client *Client
+	id     block.ID
+	ticket uint64
+	done   func(block.Frame, error)
+
+	// client.mu guards the rest.
+	class pb.Class
+	job   string
+	state fetchState
+	item  fair.Item[*Fetch] // while unasked
+	slot  pb.Class          // while asked
+}
+
+type fetchState int
+
+const (
+	ended fetchState = iota
+	unasked
+	asked
+)
+
+// Dial returns a client of the source at address, for a site with that many
+// stores, or 0 if that isn't known yet. It connects in the background, and again
+// whenever it has to.
+func Dial(id *wire.Identity, address string, stores int) (*Client, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &Client{
+		dial:   func() (*grpc.ClientConn, error) { return id.Dial(address, pki.Source) },
+		cancel: cancel, wake: make(chan struct{}, 1), asked: map[uint64]*Fetch{}, resized: make(chan struct{}, 1),
+	}
+	for class := range c.unasked {
+		c.unasked[class] = fair.New[*Fetch](maxBatch)
+	}
+	if err := c.resize(1); err != nil {
+		cancel()
+		return nil, err
+	}
+	c.express = c.conns[0]
+	c.SetStores(stores)
+	c.running.Go(func() { c.run(ctx) })
+	return c, nil
+}
+
+// SetStores fits the client to a site with that many stores. Connections are
+// added at once. Spare ones go with the session, so that no block is sent twice.
+func (c *Client) SetStores(stores int) {
+	if stores <= 0 {
+		stores = maxSessions
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.quota = min(maxAsked, max(4*maxAsked/stores, maxBatch))
+	signal(c.wake)
+	// At 60 ms, 10 Gb/s takes about 30 connections. Among many stores each gets
+	// several times its even share, since demand is never even. One more is the
+	// express lane.
+	c.lanes = 1 + min(40, max(8, 128/stores))
+	signal(c.resized)
+}
+
+// AddBacklog counts bytes that have arrived and wait for the disk, or with a negative
+// number, wait no more. The more there are, the less the source sends of what nobody
+// waits for. So behind a slow disk the queue still forms there, where the weights are.
+func (c *Client) AddBacklog(bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.backlog += int64(bytes); c.backlogIsNewsLocked() {
+		signal(c.wake)
+	}
+}
+
+func (c *Client) backlogIsNewsLocked() bool {
+	return max(c.backlog-c.toldBacklog, c.toldBacklog-c.backlog) >= backlogStep
+}
+
+// Close drops the connections. When it returns no done function is running, and
+// those of unfinished fetches are never called.
+func (c *Client) Close() error {
+	c.cancel()
+	c.running.Wait()
+	return c.resize(0)
+}
+
+// Fetch asks for a block, and goes on asking through cuts and restarts. It never
+// waits, and doesn't merge requests; the caller bounds how many are unfinished.
+//
+// Unless the fetch is cancelled, done is called once, with a checked frame that
+// is its to keep, or with ErrGone or ErrSourceRead. Calls come from several
+// goroutines with no lock held. While they block, the source sends this store less.
+func (c *Client) Fetch(id block.ID, class pb.Class, job string, done func(block.Frame, error)) *Fetch {
+	f := &Fetch{client: c, id: id, done: done, class: blockClass(class), job: jobName(job)}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.tickets++
+	f.ticket = c.tickets
+	c.enqueueLocked(f)
+	return f
+}
+
+// Promote moves the fetch to a more urgent class, on that job's account. Any
+// other class changes nothing.
+func (f *Fetch) Promote(class pb.Class, job string) {
+	c := f.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if class = blockClass(class); class <= f.class {
+		return
+	}
+	f.class, f.job = class, jobName(job)
+	switch f.state {
+	case unasked:
+		f.item.Remove()
+		c.enqueueLocked(f)
+	case asked:
+		c.promoted = append(c.promoted, f)
+		signal(c.wake)
+	}
+}
+
+// Cancel gives the fetch up. A call of done that is already on its way still comes.
+func (f *Fetch) Cancel() {
+	c := f.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch f.state {
+	case unasked:
+		f.item.Remove()
+		f.state = ended
+	case asked:
+		c.endLocked(f)
+		c.cancelled = append(c.cancelled, f.ticket)
+		signal(c.wake)
+	}
+}
+
+func (c *Client) enqueueLocked(f *Fetch) {
+	f.state, f.item = unasked, c.unasked[f.class].Child(f.job, 1).Push(f)
+	if f.ticket%maxAsked == 0 {
+		for _, queue := range c.unasked {
+			queue.Prune()
+		}
+	}
+	signal(c.wake)
+}
+
+// endLocked frees the slot of an asked fetch.
+func (c *Client) endLocked(f *Fetch) {
+	delete(c.asked, f.ticket)
+	f.state = ended
+	c.slots[f.slot]--
+	if _, waiting := c.unasked[f.slot].Next(); waiting {
+		signal(c.wake)
+	}
+}
+
+// nextBatch returns what the source has yet to be told, or nil.
+func (c *Client) nextBatch() *pb.LinkAsks {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	batch := &pb.LinkAsks{Cancelled: c.cancelled, Backlog: c.backlog}
+	c.cancelled = nil
+	type group struct {
+		class     pb.Class
+		job       string
+		promotion bool
+	}
+	groups, room := map[group]*pb.LinkAsk{}, maxBatch
+	add := func(f *Fetch, promotion bool) *pb.LinkAsk {
+		key := group{f.class, f.job, promotion}
+		ask := groups[key]
+		if ask == nil {
+			ask = &pb.LinkAsk{Class: f.class, Job: f.job}
+			groups[key], batch.Asks = ask, append(batch.Asks, ask)
+		}
+		ask.Tickets = append(ask.Tickets, f.ticket)
+		room--
+		return ask
+	}
+	for ; len(c.promoted) > 0 && room > 0; c.promoted = c.promoted[1:] {
+		if f := c.promoted[0]; f.state == asked {
+			add(f, true)
+		}
+	}
+	for class := pb.Class(blockClasses - 1); class >= 0; class-- {
+		for room > 0 && c.slots[class] < c.quota {
+			f, ok := c.unasked[class].Next()
+			if !ok {
+				break
+			}
+			f.item.Flow().Charge(1)
+			f.item.Remove()
+			f.state, f.slot, c.asked[f.ticket] = asked, class, f
+			c.slots[class]++
+			ask := add(f, false)
+			ask.Ids = f.id.Append(ask.Ids)
+		}
+	}
+	if len(batch.Asks)+len(batch.Cancelled) == 0 && !c.backlogIsNewsLocked() {
+		return nil
+	}
+	c.toldBacklog = c.backlog
+	return batch
+}
+
+func blockClass(class pb.Class) pb.Class { return min(max(class, 0), blockClasses-1) }
+
+// jobName makes any name fit for a message and a metric's label.
+func jobName(job string) string { return strings.ToValidUTF8(job[:min(len(job), maxJobName)], "?") }
+
+// signal wakes the goroutine that waits on c, now or when it next looks.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,194 @@
+package link
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	retryDelay      = 100 * time.Millisecond
+	warningInterval = time.Minute
+)
+
+// run keeps a session open until ctx ends.
+func (c *Client) run(ctx context.Context) {
+	for warned := (time.Time{}); ; {
+		err := c.session(ctx)
+		waiting := c.forgetSession()
+		if !monitor.Sleep(ctx, retryDelay) {
+			return
+		}
+		sessionsLost.Inc()
+		if waiting && time.Since(warned) > warningInterval {
+			warned = time.Now()
+			slog.Warn("cold reads wait until the source answers; check the link, the source and destination.source", "error", err)
+		}
+	}
+}
+
+// forgetSession queues again, in their first order, the fetches that an ended
+// session left unanswered. It reports whether any fetch is waiting.
+func (c *Client) forgetSession() (waiting bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, ticket := range slices.Sorted(maps.Keys(c.asked)) {
+		f := c.asked[ticket]
+		c.endLocked(f)
+		c.enqueueLocked(f)
+	}
+	c.promoted, c.cancelled, c.toldBacklog = nil, nil, 0
+	for _, queue := range c.unasked {
+		_, ok := queue.Next()
+		waiting = waiting || ok
+	}
+	return waiting
+}
+
+// session runs until any of its calls fails. A connection that has died in
+// silence fails through the transport's keepalive.
+func (c *Client) session(ctx context.Context) error {
+	if err := c.resize(c.wantedLanes()); err != nil {
+		return err
+	}
+	calls, ctx := errgroup.WithContext(ctx)
+	id := rand.Uint64()
+	calls.Go(func() error {
+		stream, err := pb.NewLinkClient(c.express).Ask(ctx)
+		if err != nil {
+			return err
+		}
+		calls.Go(func() error { c.sendAsks(ctx, stream, id); return nil })
+		if _, err = stream.Recv(); err == nil {
+			err = fmt.Errorf("%w: a reply to requests", block.ErrDamaged)
+		}
+		return err
+	})
+	calls.Go(func() error {
+		for lanes := 0; ; {
+			for ; lanes < len(c.conns); lanes++ {
+				conn := c.conns[lanes]
+				calls.Go(func() error { return c.receive(ctx, conn, &pb.LinkReceipt{Session: id, Express: conn == c.express}) })
+			}
+			select {
+			case <-c.resized:
+			case <-ctx.Done():
+				return nil
+			}
+			if err := c.resize(max(lanes, c.wantedLanes())); err != nil {
+				return err
+			}
+		}
+	})
+	return calls.Wait()
+}
+
+func (c *Client) wantedLanes() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lanes
+}
+
+// resize opens or closes connections until there are n.
+func (c *Client) resize(n int) error {
+	for ; len(c.conns) > n; c.conns = c.conns[:len(c.conns)-1] {
+		_ = c.conns[len(c.conns)-1].Close()
+	}
+	for len(c.conns) < n {
+		conn, err := c.dial()
+		if err != nil {
+			return err
+		}
+		c.conns = append(c.conns, conn)
+	}
+	return nil
+}
+
+// sendAsks ends with its stream, whose Recv gives the reason.
+func (c *Client) sendAsks(ctx context.Context, stream pb.Link_AskClient, session uint64) {
+	for batch := (&pb.LinkAsks{Session: session}); stream.Send(batch) == nil; {
+		for batch = c.nextBatch(); batch == nil; batch = c.nextBatch() {
+			select {
+			case <-c.wake:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+// receive runs one lane.
+func (c *Client) receive(ctx context.Context, conn *grpc.ClientConn, join *pb.LinkReceipt) error {
+	stream, err := pb.NewLinkClient(conn).Carry(ctx, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	_ = stream.Send(join) // when a Send fails, Recv says why
+	for {
+		parcel, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		_ = stream.Send(&pb.LinkReceipt{})
+		c.heard.Store(new(time.Now()))
+		if err := c.deliver(parcel); err != nil {
+			return err
+		}
+	}
+}
+
+// deliver ends the fetches that a parcel answers. If any of it is damaged it
+// ends none, and the next session asks for them again.
+func (c *Client) deliver(parcel *pb.LinkParcel) error {
+	if len(parcel.Frames) != len(parcel.Tickets) {
+		return fmt.Errorf("%w: %d frames for %d tickets", block.ErrDamaged, len(parcel.Frames), len(parcel.Tickets))
+	}
+	for _, data := range parcel.Frames {
+		if _, rest, err := block.Parse(data); err != nil || len(rest) > 0 {
+			return fmt.Errorf("%w from the source", block.ErrDamaged)
+		}
+	}
+	fetches, err := c.claim(parcel)
+	for i, f := range fetches {
+		switch {
+		case f == nil:
+		case i < len(parcel.Frames):
+			f.done(parcel.Frames[i], nil)
+		case i < len(parcel.Frames)+len(parcel.Gone):
+			f.done(nil, ErrGone)
+		default:
+			f.done(nil, ErrSourceRead)
+		}
+	}
+	return err
+}
+
+// claim returns the fetch of each ticket in the parcel, or nil for one that has ended.
+func (c *Client) claim(parcel *pb.LinkParcel) ([]*Fetch, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, ticket := range parcel.Tickets {
+		if f, got := c.asked[ticket], block.Frame(parcel.Frames[i]).ID(); f != nil && f.id != got {
+			return nil, fmt.Errorf("%w: the source sent %v for %v", block.ErrDamaged, got, f.id)
+		}
+	}
+	tickets := slices.Concat(parcel.Tickets, parcel.Gone, parcel.Failed)
+	fetches := make([]*Fetch, len(tickets))
+	for i, ticket := range tickets {
+		if fetches[i] = c.asked[ticket]; fetches[i] != nil {
+			c.endLocked(fetches[i])
+		}
+	}
+	return fetches, nil
+}

@@ -1,0 +1,131 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+)
+
+const (
+	maxCachedFiles = 2048
+	maxReopens     = 64
+	fileIdleTime   = 2 * time.Second
+)
+
+// files keeps large files open between their blocks.
+type files struct {
+	open func(context.Context, tree.Stub) (driver.Reader, error)
+
+	mu     sync.Mutex
+	cached map[tree.Stub]*file
+}
+
+// file is closed when its last user has gone. The cache counts as one.
+type file struct {
+	once   sync.Once
+	reader driver.Reader
+	err    error
+
+	users atomic.Int32
+	used  time.Time // guarded by files.mu
+}
+
+func newFiles(open func(context.Context, tree.Stub) (driver.Reader, error)) *files {
+	return &files{open: open, cached: map[tree.Stub]*file{}}
+}
+
+// read fills p with a block. Only open can say that a version is gone: the
+// snapshot that a file was opened in may go while another has the same bytes.
+func (fs *files) read(ctx context.Context, id block.ID, p []byte) error {
+	for tries := 1; ; tries++ {
+		f := fs.acquire(id.Stub)
+		f.once.Do(func() { f.reader, f.err = fs.open(ctx, id.Stub) })
+		err := f.err
+		if err == nil {
+			err = readFull(f.reader, p, id.Offset())
+		}
+		if err != nil {
+			fs.forget(id.Stub, f)
+		}
+		fs.release(f)
+		switch released := errors.Is(err, driver.ErrGone); {
+		case err == nil || f.err != nil || !released && tries > 1:
+			return err
+		case tries == maxReopens:
+			return errors.New("the file opens, but its snapshot is gone at every read")
+		}
+	}
+}
+
+func readFull(reader driver.Reader, p []byte, offset int64) error {
+	n, err := reader.ReadAt(p, offset)
+	switch {
+	case n < len(p):
+		return cmp.Or(err, io.ErrUnexpectedEOF)
+	case errors.Is(err, io.EOF):
+		return nil
+	}
+	return err
+}
+
+func (fs *files) acquire(stub tree.Stub) *file {
+	f := &file{}
+	if stub.Size > block.Size {
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		if cached := fs.cached[stub]; cached != nil {
+			f = cached
+		} else if len(fs.cached) < maxCachedFiles {
+			fs.cached[stub] = f
+			f.users.Add(1)
+		}
+		f.used = time.Now()
+	}
+	f.users.Add(1)
+	return f
+}
+
+func (fs *files) release(f *file) {
+	if f.users.Add(-1) == 0 && f.err == nil {
+		_ = f.reader.Close() // nothing was written
+	}
+}
+
+// forget takes a file that the caller is using out of the cache.
+func (fs *files) forget(stub tree.Stub, f *file) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if fs.cached[stub] == f {
+		delete(fs.cached, stub)
+		f.users.Add(-1)
+	}
+}
+
+func (fs *files) closeIdle(since time.Time) {
+	fs.drop(func(f *file) bool { return f.used.Before(since) })
+}
+
+func (fs *files) closeAll() { fs.drop(func(*file) bool { return true }) }
+
+func (fs *files) drop(match func(*file) bool) {
+	var dropped []*file
+	fs.mu.Lock()
+	for stub, f := range fs.cached {
+		if match(f) {
+			delete(fs.cached, stub)
+			dropped = append(dropped, f)
+		}
+	}
+	fs.mu.Unlock()
+	for _, f := range dropped {
+		fs.release(f)
+	}
+}

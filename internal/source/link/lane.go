@@ -1,0 +1,169 @@
+package link
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
+)
+
+// parcelSize is the size at which a parcel takes no more replies.
+const parcelSize = 128 << 10
+
+// lane is one connection of a session. Server.mu guards it.
+type lane struct {
+	ctx     context.Context // its call's
+	sent    wire.Sent       // as last counted
+	express bool
+	wake    chan struct{}
+	outbox  []*parcel // not yet sent
+	unacked []*parcel
+	bytes   int64 // of both
+}
+
+// parcel is the replies that share one message and one receipt.
+type parcel struct {
+	replies replies
+	bytes   int64
+
+	sent        time.Time
+	link, store load // when it was sent
+}
+
+// Carry implements pb.LinkServer.
+func (s service) Carry(stream pb.Link_CarryServer) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	se, err := s.join(first.Session)
+	if err != nil {
+		return err
+	}
+	l := &lane{ctx: stream.Context(), express: first.Express, wake: make(chan struct{}, 1)}
+	return s.serve(se, func() error { return s.send(se, l, stream) }, func() error {
+		err := s.addLane(se, l)
+		for err == nil {
+			if _, err = stream.Recv(); err == nil {
+				err = s.acknowledge(se, l)
+			}
+		}
+		return err
+	})
+}
+
+func (s *Server) addLane(se *session, l *lane) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(se.lanes) == maxLanes {
+		return status.Errorf(codes.ResourceExhausted, "a store may have at most %d connections; run the same release at both sites", maxLanes)
+	}
+	se.lanes = append(se.lanes, l)
+	se.unpark()
+	s.dispatchLocked()
+	return nil
+}
+
+// chooseLane returns the lane on which a reply will arrive soonest, unless it can
+// join a parcel that has yet to leave. Among idle lanes it is always the first,
+// whose TCP window is then the likeliest to be open.
+func (se *session) chooseLane(express bool) *lane {
+	if l := se.filling; l != nil && l.express == express && l.open() != nil {
+		return l
+	}
+	var best *lane
+	for _, l := range se.lanes {
+		if (express || !l.express) && (best == nil || l.bytes < best.bytes) {
+			best = l
+		}
+	}
+	if best == nil {
+		best = se.lanes[0]
+	}
+	se.filling = best
+	return best
+}
+
+// open returns the unsent parcel that has room, if there is one.
+func (l *lane) open() *parcel {
+	if n := len(l.outbox); n > 0 && l.outbox[n-1].bytes < parcelSize {
+		return l.outbox[n-1]
+	}
+	return nil
+}
+
+func (l *lane) post(answer reply) {
+	p := l.open()
+	if p == nil {
+		p = &parcel{}
+		l.outbox = append(l.outbox, p)
+		signal(l.wake)
+	}
+	p.replies = append(p.replies, answer)
+	p.bytes += answer.size()
+	l.bytes += answer.size()
+}
+
+func (s *Server) send(se *session, l *lane, stream pb.Link_CarryServer) error {
+	for {
+		answers := s.takeParcel(se, l)
+		if answers == nil {
+			select {
+			case <-l.wake:
+				continue
+			case <-se.ctx.Done():
+				return errSessionEnded
+			}
+		}
+		if err := stream.SendMsg(answers); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) takeParcel(se *session, l *lane) replies {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(l.outbox) == 0 {
+		return nil
+	}
+	p := l.outbox[0]
+	l.outbox, l.unacked = l.outbox[1:], append(l.unacked, p)
+	p.sent, p.link, p.store = time.Now(), s.load, se.load
+	if se.unacked++; se.unacked == 1 {
+		se.heard = p.sent
+	}
+	answers := p.replies
+	p.replies = nil
+	return answers
+}
+
+func (s *Server) acknowledge(se *session, l *lane) error {
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if se.ctx.Err() != nil {
+		return errSessionEnded
+	}
+	if len(l.unacked) == 0 {
+		return status.Error(codes.InvalidArgument, "a receipt for no parcel; run the same release at both sites")
+	}
+	p := l.unacked[0]
+	l.unacked, l.bytes = l.unacked[1:], l.bytes-p.bytes
+	se.unacked--
+	se.heard = now
+	s.addLoadLocked(se, load{inFlight: -p.bytes})
+	s.setStalledLocked(se, false)
+	if trip := now.Sub(p.sent); !l.express || s.inFlight < minWindow {
+		// Beside other traffic, the express lane would hide a queue in their sockets.
+		s.window.observe(now, trip, p.link, s.load)
+		se.window.observe(now, trip, p.store, se.load)
+	}
+	se.unpark()
+	s.dispatchLocked()
+	return nil
+}

@@ -1,0 +1,80 @@
+package link
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	minWeight, maxWeight = 0.001, 1000
+	maxWeightedJobs      = 4096
+	// capBurst is how much unused time a cap makes up for, which covers late timers.
+	capBurst = 20 * time.Millisecond
+)
+
+// rateCap spaces out spending. Unlike a rate.Limiter it takes refunds of any
+// size, which compression makes the usual case.
+type rateCap struct {
+	rate int64     // bytes a second; zero: no cap
+	next time.Time // when spending may go on
+}
+
+func (c *rateCap) spend(now time.Time, bytes int64) {
+	if c.rate == 0 {
+		return
+	}
+	if earliest := now.Add(-capBurst); c.next.Before(earliest) {
+		c.next = earliest
+	}
+	c.next = c.next.Add(time.Duration(float64(bytes) / float64(c.rate) * float64(time.Second)))
+}
+
+// Limit implements pb.LinkServer.
+func (s service) Limit(_ context.Context, change *pb.LinkLimits) (*pb.LinkLimits, error) {
+	if change.GetLinkBytesPerSecond() < 0 || change.GetReadBytesPerSecond() < 0 {
+		return nil, status.Error(codes.InvalidArgument, "a rate can't be negative; use 0 for no cap")
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	weights := maps.Clone(s.weights)
+	for job, weight := range change.Weights {
+		if !(weight >= minWeight && weight <= maxWeight) {
+			return nil, status.Errorf(codes.InvalidArgument, "job %q can't have weight %v; give one from %v to %v", job, weight, minWeight, maxWeight)
+		}
+		if weights[jobName(job)] = weight; weight == 1 {
+			delete(weights, jobName(job))
+		}
+	}
+	if len(weights) > maxWeightedJobs {
+		return nil, status.Errorf(codes.InvalidArgument, "at most %d jobs can have weights; set those of ended jobs back to 1", maxWeightedJobs)
+	}
+	s.weights = weights
+	for share := range shareTree {
+		s.flow(share).Reweigh(func(job any) float64 { return s.weightLocked(job.(string)) })
+	}
+	if change.LinkBytesPerSecond != nil {
+		s.linkCap = rateCap{rate: *change.LinkBytesPerSecond}
+	}
+	if change.ReadBytesPerSecond != nil {
+		s.readCap = rateCap{rate: *change.ReadBytesPerSecond}
+	}
+	s.dispatchLocked()
+	return s.limitsLocked(), nil
+}
+
+func (s *Server) weightLocked(job string) float64 {
+	if weight, ok := s.weights[job]; ok {
+		return weight
+	}
+	return 1
+}
+
+func (s *Server) limitsLocked() *pb.LinkLimits {
+	return &pb.LinkLimits{LinkBytesPerSecond: new(s.linkCap.rate), ReadBytesPerSecond: new(s.readCap.rate), Weights: maps.Clone(s.weights)}
+}

@@ -1,0 +1,43 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"farsnap/internal/rpc/wire"
+)
+
+// lossy runs a window over a path with no buffer, which holds so many bytes and drops
+// the excess, and a part of the rest at random. It returns the parts used and lost.
+func lossy(w *window, holds, random float64, periods int) (used, lost float64) {
+	var all, again float64
+	for range periods {
+		sent := float64(w.limit())
+		dropped := sent - min(sent, holds)*(1-random)
+		w.noteLoss(wire.Sent{All: int64(3 * sent), Again: int64(3 * dropped)}, 3*w.base)
+		all, again = all+sent, again+dropped
+	}
+	return (all - again) / holds / float64(periods), again / all
+}
+
+func TestLossKeepsTheWindowNearWhatThePathHolds(t *testing.T) {
+	w := newWindow(linkSlack)
+	w.base, w.size = 60*time.Millisecond, maxWindow // Without a queue, delay never shrinks it.
+	for _, holds := range []float64{40 << 20, 4 << 20, 80 << 20} {
+		lossy(&w, holds, 0, 600)
+		used, lost := lossy(&w, holds, 0, 300)
+		assert.Greater(t, used, 0.9, holds)
+		assert.Less(t, lost, tolerableLoss, holds)
+	}
+}
+
+func TestRandomLossDoesNotCloseTheWindow(t *testing.T) {
+	w := newWindow(linkSlack)
+	w.base, w.size = 60*time.Millisecond, maxWindow
+	used, _ := lossy(&w, 40<<20, tolerableLoss/2, 1000)
+	assert.Greater(t, used, 0.9)
+	used, _ = lossy(&w, 40<<20, 2*tolerableLoss, 100)
+	assert.Greater(t, used, 0.3)
+}

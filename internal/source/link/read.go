@@ -1,0 +1,45 @@
+package link
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/mem"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/source/driver"
+)
+
+var readWarnings = rate.Sometimes{Interval: time.Second}
+
+// read reads and seals one block. It reads to the place of a frame's payload, so
+// that data which doesn't compress is never copied.
+func (s *Server) read(r *request) reply {
+	pool := mem.DefaultBufferPool()
+	buffer := pool.Get(block.HeaderSize + r.id.Len())
+	data := (*buffer)[block.HeaderSize:]
+	err := s.files.read(s.ctx, r.id, data)
+	if err == nil && looksRandom(data) {
+		*buffer = block.Seal((*buffer)[:0], r.id, data, block.Plain)
+		return reply{ticket: r.ticket, frame: mem.NewBuffer(buffer, pool)}
+	}
+	defer pool.Put(buffer)
+	switch {
+	case err == nil:
+		scratch := pool.Get(len(*buffer))
+		defer pool.Put(scratch)
+		return reply{ticket: r.ticket, frame: mem.Copy(s.sealer.seal((*scratch)[:0], r.id, data), pool)}
+	case errors.Is(err, driver.ErrGone):
+		return reply{ticket: r.ticket, err: ErrGone}
+	default:
+		if s.ctx.Err() == nil {
+			readErrors.Inc()
+			readWarnings.Do(func() {
+				slog.Error("can't read a block for a job; check the source's disk", "block", r.id, "error", err)
+			})
+		}
+		return reply{ticket: r.ticket, err: ErrSourceRead}
+	}
+}

@@ -1,0 +1,52 @@
+package link
+
+import (
+	"errors"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+)
+
+// framesField is the number of pb.LinkParcel's frames.
+const framesField = 2
+
+// reply is the answer to one ticket.
+type reply struct {
+	ticket uint64
+	frame  mem.Buffer
+	err    error
+}
+
+// size counts an error as a header, so that a flood of them also fills the window.
+func (r reply) size() int64 {
+	if r.err != nil {
+		return block.HeaderSize
+	}
+	return int64(r.frame.Len())
+}
+
+// replies is a pb.LinkParcel that is sent from its frames' own buffers.
+type replies []reply
+
+// Buffers implements wire.Encoded, and hands the frames over.
+func (rs replies) Buffers() mem.BufferSlice {
+	rest, encoded := &pb.LinkParcel{}, make(mem.BufferSlice, 0, 2*len(rs)+1)
+	for _, r := range rs {
+		switch {
+		case r.err == nil:
+			rest.Tickets = append(rest.Tickets, r.ticket)
+			header := protowire.AppendVarint(protowire.AppendTag(nil, framesField, protowire.BytesType), uint64(r.frame.Len()))
+			encoded = append(encoded, mem.SliceBuffer(header), r.frame)
+		case errors.Is(r.err, ErrGone):
+			rest.Gone = append(rest.Gone, r.ticket)
+		default:
+			rest.Failed = append(rest.Failed, r.ticket)
+		}
+	}
+	tickets, _ := proto.Marshal(rest) // only a string could fail
+	return append(encoded, mem.SliceBuffer(tickets))
+}

@@ -1,0 +1,183 @@
+package link
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	// maxJobs bounds the jobs that are reported by name. The rest count as one.
+	maxJobs     = 4096
+	otherJobs   = "(others)"
+	jobIdleTime = 10 * time.Minute
+)
+
+var classNames = [...]string{
+	pb.Class_CLASS_BACKGROUND: "background", pb.Class_CLASS_AHEAD: "ahead", pb.Class_CLASS_WAITED: "waited", pb.Class_CLASS_TREE: "tree",
+}
+
+var (
+	classBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "farsnap_link_bytes_total", Help: "Bytes sent, by class: raw, and on the wire.",
+	}, []string{"class", "form"})
+	jobBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "farsnap_link_job_bytes_total", Help: "Bytes sent, by the job's pin: raw, and on the wire.",
+	}, []string{"pin", "form"})
+	queuedRequests = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "farsnap_link_queued_requests", Help: "Blocks or tree segments waiting at the source.",
+	}, []string{"class"})
+	oldestWaiting = gauge("oldest_waiting_seconds", "Age of the oldest queued read that a reader waits for.")
+	roundTrip     = gauge("round_trip_seconds", "Smoothed round trip of a block, with queueing.")
+	sendRate      = gauge("bytes_per_second", "Bytes sent in the last second.")
+	windowBytes   = gauge("window_bytes", "Bytes that may be in flight.")
+	storeCount    = gauge("stores", "Stores connected to the source.")
+	readErrors    = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "farsnap_link_read_errors_total", Help: "Blocks that the source failed to read.",
+	})
+	sessionsLost = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "farsnap_link_sessions_lost_total", Help: "Times that this store lost or failed to reach the source.",
+	})
+)
+
+func gauge(name, help string) prometheus.Gauge {
+	return promauto.NewGauge(prometheus.GaugeOpts{Name: "farsnap_link_" + name, Help: help})
+}
+
+// account is one class's or job's use of the link.
+type account struct {
+	name                string
+	raw, wire           int64
+	queued, queuedBytes int64
+
+	// As of the last measurement.
+	measuredRaw, measuredWire int64
+	rate                      int64
+	active                    time.Time
+}
+
+// ledger has all accounts. Server.mu guards it.
+type ledger struct {
+	classes  [len(classNames)]account
+	jobs     map[string]*account
+	measured time.Time
+}
+
+func newLedger() ledger {
+	l := ledger{jobs: map[string]*account{}, measured: time.Now()}
+	for class, name := range classNames {
+		l.classes[class].name = name
+	}
+	return l
+}
+
+func (l *ledger) job(name string) *account {
+	if l.jobs[name] == nil && len(l.jobs) >= maxJobs {
+		name = otherJobs
+	}
+	if l.jobs[name] == nil {
+		l.jobs[name] = &account{name: name}
+	}
+	l.jobs[name].active = l.measured
+	return l.jobs[name]
+}
+
+// queue counts a request into the queue, or with a sign of -1 out of it.
+func (l *ledger) queue(r *request, sign int64) {
+	for _, a := range [...]*account{&l.classes[r.class], r.job} {
+		if a != nil {
+			a.queued += sign
+			a.queuedBytes += sign * r.cost
+		}
+	}
+}
+
+func (l *ledger) sent(r *request, raw, wire int64) {
+	for _, a := range [...]*account{&l.classes[r.class], r.job} {
+		if a != nil {
+			a.raw += raw
+			a.wire += wire
+		}
+	}
+}
+
+func (a *account) measure(now time.Time, elapsed time.Duration, bytes *prometheus.CounterVec) {
+	a.rate = int64(float64(a.wire-a.measuredWire) / elapsed.Seconds())
+	if a.wire > a.measuredWire || a.queued > 0 {
+		bytes.WithLabelValues(a.name, "raw").Add(float64(a.raw - a.measuredRaw))
+		bytes.WithLabelValues(a.name, "wire").Add(float64(a.wire - a.measuredWire))
+		a.measuredRaw, a.measuredWire, a.active = a.raw, a.wire, now
+	}
+}
+
+func (a *account) use() *pb.LinkUse {
+	return &pb.LinkUse{
+		Name: a.name, RawBytes: a.raw, WireBytes: a.wire, WireBytesPerSecond: a.rate,
+		QueuedRequests: a.queued, QueuedBytes: a.queuedBytes,
+	}
+}
+
+// measure brings the rates and the metrics up to date, and forgets idle jobs.
+func (s *Server) measure(now time.Time) {
+	s.mu.Lock()
+	l := &s.ledger
+	elapsed := now.Sub(l.measured)
+	l.measured = now
+	for class := range l.classes {
+		l.classes[class].measure(now, elapsed, classBytes)
+	}
+	for name, job := range l.jobs {
+		if job.measure(now, elapsed, jobBytes); now.Sub(job.active) > jobIdleTime {
+			delete(l.jobs, name)
+			jobBytes.DeleteLabelValues(name, "raw")
+			jobBytes.DeleteLabelValues(name, "wire")
+		}
+	}
+	s.mu.Unlock()
+
+	report := s.Report()
+	for _, class := range report.Classes {
+		queuedRequests.WithLabelValues(class.Name).Set(float64(class.QueuedRequests))
+	}
+	oldestWaiting.Set(float64(report.OldestWaitingMillis) / 1e3)
+	roundTrip.Set(float64(report.RoundTripMicros) / 1e6)
+	sendRate.Set(float64(report.BytesPerSecond))
+	windowBytes.Set(float64(report.WindowBytes))
+	storeCount.Set(float64(report.Stores))
+}
+
+// Report returns the scheduler's state.
+func (s *Server) Report() *pb.LinkReport {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	report := &pb.LinkReport{
+		Limits: s.limitsLocked(), Stores: int32(len(s.sessions)),
+		RoundTripMicros: s.window.smoothed.Microseconds(), BaseRoundTripMicros: s.window.base.Microseconds(),
+		WindowBytes: s.window.size, InFlightBytes: s.inFlight,
+	}
+	for _, se := range s.sessions {
+		report.Connections += int32(len(se.lanes))
+	}
+	for _, class := range slices.Backward(s.ledger.classes[:]) {
+		report.Classes = append(report.Classes, class.use())
+		report.BytesPerSecond += class.rate
+	}
+	for _, job := range s.ledger.jobs {
+		report.Jobs = append(report.Jobs, job.use())
+	}
+	slices.SortFunc(report.Jobs, func(a, b *pb.LinkUse) int {
+		return cmp.Or(cmp.Compare(b.WireBytesPerSecond, a.WireBytesPerSecond), cmp.Compare(b.WireBytes, a.WireBytes), cmp.Compare(a.Name, b.Name))
+	})
+	now := time.Now()
+	for _, sh := range [...]share{shareWaited, shareExpress} {
+		s.flow(sh).Fronts(func(r *request) {
+			report.OldestWaitingMillis = max(report.OldestWaitingMillis, now.Sub(r.since).Milliseconds())
+		})
+	}
+	return report
+}

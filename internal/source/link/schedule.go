@@ -1,0 +1,211 @@
+package link
+
+import (
+	"time"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/fair"
+	"farsnap/internal/rpc/pb"
+)
+
+// share is a division of the link. Each class is one, except that the small
+// files among waited reads have their own: there a wait is all of the cost.
+type share int
+
+const (
+	shareBackground       = share(pb.Class_CLASS_BACKGROUND)
+	shareAhead            = share(pb.Class_CLASS_AHEAD)
+	shareWaited           = share(pb.Class_CLASS_WAITED)
+	shareExpress    share = blockClasses
+	shareTree             = shareExpress + 1
+)
+
+// shareWeights are percentages, and so each share's floor when all are busy.
+var shareWeights = [...]float64{shareBackground: 15, shareAhead: 5, shareWaited: 35, shareExpress: 25, shareTree: 20}
+
+const (
+	// The credits are how far a flow that has been quiet may run ahead of busy
+	// ones. A job's covers the first reads of all its workers.
+	shareCredit, jobCredit, partCredit = 4 << 20, 32 << 20, 8 << 20
+	// streamArrears lets a job make up for the pause between one large file and the
+	// next, in which its read-ahead starts afresh.
+	streamArrears = 160 << 20
+	// smallFile is the size up to which a waited file goes express.
+	smallFile = 1 << 20
+	// fileHead is the start of a file, which doesn't queue behind its job's streams.
+	fileHead = 4 << 20
+
+	// These bound the reads that run at once. Express reads may use twice as
+	// much, so that a slow disk's backlog doesn't hold them up.
+	maxReads, maxReadBytes = 512, 64 << 20
+)
+
+// request is a block that a store has asked for, or a tree segment.
+type request struct {
+	class pb.Class
+	cost  int64 // in bytes on the wire, if it doesn't compress
+	since time.Time
+	item  fair.Item[*request]
+
+	granted chan struct{} // for the tree; the rest is for a block
+
+	session *session
+	ticket  uint64
+	id      block.ID
+	job     *account
+}
+
+func (r *request) share() share {
+	if r.class == pb.Class_CLASS_WAITED && r.id.Stub.Size <= smallFile {
+		return shareExpress
+	}
+	return share(r.class)
+}
+
+// part tells apart the flows of one job.
+type part struct {
+	session *session
+	head    bool
+}
+
+func (s *Server) flow(sh share) *fair.Flow[*request] {
+	flow := s.queue.Child(sh, shareWeights[sh])
+	if sh == shareAhead {
+		flow.SetArrears(streamArrears)
+	}
+	return flow
+}
+
+func (s *Server) enqueueBlockLocked(r *request, class pb.Class, job string) {
+	r.class, r.job = class, s.ledger.job(job)
+	jobFlow := s.flow(r.share()).Child(job, s.weightLocked(job))
+	s.enqueueLocked(r, jobFlow.Child(part{r.session, r.id.Offset() < fileHead}, 1))
+	r.session.requests[r.ticket] = r
+	s.queued++
+}
+
+func (s *Server) enqueueLocked(r *request, flow *fair.Flow[*request]) {
+	r.since, r.item = time.Now(), flow.Push(r)
+	s.ledger.queue(r, 1)
+}
+
+func (s *Server) dequeueLocked(r *request) {
+	r.item.Remove()
+	s.ledger.queue(r, -1)
+	if r.session != nil {
+		delete(r.session.requests, r.ticket)
+		s.queued--
+	}
+}
+
+// dispatchLocked starts all the work that may start now. Whatever frees room or
+// adds work calls it.
+func (s *Server) dispatchLocked() {
+	for now := time.Now(); s.ctx.Err() == nil; {
+		r, ok := s.queue.Next()
+		switch {
+		case !ok || s.cappedLocked(&s.linkCap, now):
+			return
+		case r.session == nil:
+			r.item.Flow().Charge(r.cost)
+			s.grantLocked(r, now)
+		case r.class != pb.Class_CLASS_WAITED && r.session.diskRoom() <= 0:
+			r.session.deferred.add(r.item.Flow())
+		case r.session.room() <= 0:
+			r.session.parked.add(r.item.Flow())
+		case s.inFlight >= s.window.limit():
+			return
+		case s.cappedLocked(&s.readCap, now) || !s.mayReadLocked(r):
+			// The disk is the limit, so the link is free for what needs less of it.
+			if r, ok = s.flow(shareTree).Next(); ok {
+				s.grantLocked(r, now)
+			} else if r, ok = s.flow(shareExpress).Next(); !ok || s.readCap.next.After(now) || !s.mayReadLocked(r) {
+				return
+			} else if r.session.room() <= 0 {
+				r.session.parked.add(r.item.Flow())
+			} else {
+				s.startLocked(r, now)
+			}
+		default:
+			s.startLocked(r, now)
+		}
+	}
+}
+
+// cappedLocked reports whether c allows nothing now, and if so dispatches when it does.
+func (s *Server) cappedLocked(c *rateCap, now time.Time) bool {
+	wait := c.next.Sub(now)
+	if wait > 0 {
+		s.capTimer.Reset(wait)
+	}
+	return wait > 0
+}
+
+func (s *Server) mayReadLocked(r *request) bool {
+	if r.share() == shareExpress {
+		return s.reads < 2*maxReads && s.readBytes < 2*maxReadBytes
+	}
+	return s.reads < maxReads && s.readBytes < maxReadBytes
+}
+
+// grantLocked lets a tree segment go. It travels on connections that the server
+// doesn't see, so the window feels it only as delay.
+func (s *Server) grantLocked(r *request, now time.Time) {
+	s.dequeueLocked(r)
+	s.linkCap.spend(now, r.cost)
+	s.ledger.sent(r, r.cost, r.cost)
+	close(r.granted)
+}
+
+func (s *Server) startLocked(r *request, now time.Time) {
+	r.item.Flow().Charge(r.cost)
+	s.dequeueLocked(r)
+	s.linkCap.spend(now, r.cost)
+	s.readCap.spend(now, int64(r.id.Len()))
+	s.addLoadLocked(r.session, load{inFlight: r.cost, reading: r.cost})
+	if s.reads++; s.reads >= rushReads {
+		s.rush.note(now)
+	}
+	s.readBytes += r.cost
+	s.readers.Go(func() { s.finish(r, s.read(r)) })
+}
+
+// outcome is a read that has ended.
+type outcome struct {
+	request *request
+	answer  reply
+}
+
+// finish settles an outcome, or leaves it to the reader that is settling others.
+// Hundreds of readers in line for the lock would pass it on one wake-up at a time.
+func (s *Server) finish(r *request, answer reply) {
+	s.outcomes <- outcome{r, answer}
+	for len(s.outcomes) > 0 && s.settling.CompareAndSwap(false, true) {
+		s.mu.Lock()
+		for range len(s.outcomes) {
+			o := <-s.outcomes
+			s.settleLocked(o.request, o.answer)
+		}
+		s.dispatchLocked()
+		s.mu.Unlock()
+		s.settling.Store(false)
+	}
+}
+
+// settleLocked accounts for a block at its true size, and hands it to a lane.
+func (s *Server) settleLocked(r *request, answer reply) {
+	s.reads--
+	s.readBytes -= r.cost
+	refund := answer.size() - r.cost
+	r.item.Flow().Charge(refund)
+	s.linkCap.spend(time.Now(), refund)
+	s.addLoadLocked(r.session, load{inFlight: refund, reading: -r.cost})
+	// An error that the server's own end caused is no answer.
+	if r.session.ctx.Err() == nil && s.ctx.Err() == nil {
+		if answer.err == nil {
+			s.ledger.sent(r, int64(r.id.Len()), answer.size())
+		}
+		r.session.chooseLane(r.share() == shareExpress).post(answer)
+		r.session.unpark()
+	}
+}

@@ -1,0 +1,181 @@
+package link
+
+import (
+	"context"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+)
+
+// desk is a server's queue with one store, served by hand.
+type desk struct {
+	*Server
+	t       *testing.T
+	session *session
+	tickets uint64
+}
+
+func newDesk(t *testing.T) *desk {
+	d := &desk{Server: NewServer(new(disk).Open, 0, 0), t: t}
+	d.linkCap.next = time.Now().Add(time.Hour)
+	d.session, _ = d.join(1)
+	return d
+}
+
+func (d *desk) ask(class pb.Class, job string, ids []block.ID) {
+	ask := &pb.LinkAsk{Class: class, Job: job, Ids: block.PackIDs(ids)}
+	for range ids {
+		d.tickets++
+		ask.Tickets = append(ask.Tickets, d.tickets)
+	}
+	require.NoError(d.t, d.apply(d.session, &pb.LinkAsks{Asks: []*pb.LinkAsk{ask}}))
+}
+
+// take returns how many of the next n turns go to each job.
+func (d *desk) take(n int) map[string]int {
+	turns := map[string]int{}
+	for range n {
+		r, _ := d.queue.Next()
+		r.item.Flow().Charge(r.cost)
+		d.dequeueLocked(r)
+		if r.job == nil {
+			turns["tree"]++
+		} else {
+			turns[r.job.name]++
+		}
+	}
+	return turns
+}
+
+func TestEveryClassKeepsItsFloor(t *testing.T) {
+	d := newDesk(t)
+	stream := fileBlocks(noise, 1, 1<<30)
+	d.ask(background, "background", stream)
+	d.ask(ahead, "ahead", stream)
+	d.ask(waited, "waited", stream)
+	d.ask(waited, "small", slices.Repeat(fileBlocks(noise, 2, block.Size), 4096))
+	for range 4096 {
+		d.enqueueLocked(&request{class: pb.Class_CLASS_TREE, cost: block.MaxFrameSize}, d.flow(shareTree))
+	}
+	d.take(200)
+	assert.InDeltaMapValues(t, map[string]int{"background": 150, "ahead": 50, "waited": 350, "small": 250, "tree": 200}, d.take(1000), 2)
+}
+
+func TestJobsShareByWeightAndNewcomersGoFirst(t *testing.T) {
+	d := newDesk(t)
+	d.ask(waited, "a", fileBlocks(noise, 1, 1<<30))
+	d.ask(waited, "b", fileBlocks(noise, 2, 1<<30))
+	assert.InDeltaMapValues(t, map[string]int{"a": 500, "b": 500}, d.take(1000), 1)
+	_, err := service{Server: d.Server}.Limit(t.Context(), &pb.LinkLimits{Weights: map[string]float64{"b": 3}})
+	require.NoError(t, err)
+	assert.InDeltaMapValues(t, map[string]int{"a": 250, "b": 750}, d.take(1000), 2)
+
+	for worker := range 5 {
+		d.ask(waited, "new", fileBlocks(noise, 3+worker, 1<<30)[:16])
+	}
+	assert.Equal(t, map[string]int{"new": 80}, d.take(80))
+	d.ask(waited, "a", fileBlocks(noise, 9, 1<<30)[:16])
+	d.take(4*16 + 4)
+	assert.Nil(t, d.session.requests[d.tickets], "a first read passes its own job's stream")
+}
+
+func TestAStreamMakesUpForAPauseThatANewcomerDidNotHave(t *testing.T) {
+	d := newDesk(t)
+	d.ask(ahead, "steady", fileBlocks(noise, 1, 2<<30))
+	d.ask(ahead, "paused", fileBlocks(noise, 2, 8<<20)[16:])
+	d.take(2000)
+	for job, credit := range map[string]int{"paused": jobCredit + streamArrears, "new": jobCredit} {
+		blocks := credit / block.Size
+		d.ask(ahead, job, fileBlocks(noise, 3, 1<<30)[:blocks+100])
+		assert.InDelta(t, 100, d.take(blocks + 200)["steady"], 2, job)
+		d.take(10)
+	}
+}
+
+func TestEffortFollowsTheDataAndTheCPU(t *testing.T) {
+	for _, n := range []int{sampleSize, 4096, block.Size} {
+		assert.True(t, looksRandom(corpus()[noise][:n]))
+		assert.False(t, looksRandom(corpus()[text][:n]))
+		assert.False(t, looksRandom(make([]byte, n)))
+	}
+	assert.False(t, looksRandom(slices.Concat(corpus()[noise][:200<<10], corpus()[text][:56<<10])))
+	assert.Equal(t, block.Thorough, effort(1<<20, 0))
+	assert.Equal(t, block.Fast, effort(1<<20, time.Second))
+	assert.Equal(t, block.Fast, effort(1<<30, 0))
+	assert.Equal(t, block.Plain, effort(1<<30, time.Second))
+}
+
+func TestACapAllowsItsRateAndTakesRefunds(t *testing.T) {
+	c, start := rateCap{rate: 1000}, time.Now()
+	now := start
+	for range 100 {
+		c.spend(now, 400)
+		c.spend(now, -300)
+		now = c.next
+	}
+	assert.InDelta(t, 10, now.Sub(start).Seconds(), 0.1)
+}
+
+func TestLimitChangesAllOrNothing(t *testing.T) {
+	r := newRig(t, nearby)
+	cfg := &config.Config{TLS: r.site.Files("source", pki.Source), Source: &config.Source{Listen: r.address}}
+	want := Limits{LinkRate: 5000, Weights: map[string]float64{"a=b": 4}}
+	got, err := Limit(t.Context(), cfg, Change{LinkRate: new(int64(5000)), Weights: []string{"a=b=4", "c=1"}})
+	require.NoError(t, err)
+	assert.Equal(t, want, got)
+	for _, bad := range []string{"c", "=2", "c=", "c=0", "c=-1", "c=NaN", "c=Inf"} {
+		_, err := Limit(t.Context(), cfg, Change{LinkRate: new(int64(1)), Weights: []string{"d=2", bad}})
+		assert.Error(t, err, bad)
+	}
+	got, err = Limit(t.Context(), cfg, Change{})
+	require.NoError(t, err)
+	assert.Equal(t, want, got)
+
+	_, err = pb.NewLinkClient(r.site.Dial(r.address, pki.Store, pki.Source)).Limit(t.Context(), &pb.LinkLimits{})
+	assert.Equal(t, codes.PermissionDenied, status.Code(err))
+	stream, err := pb.NewLinkClient(r.site.Dial(r.address, pki.Worker, pki.Source)).Ask(t.Context())
+	require.NoError(t, err)
+	_, err = stream.Recv()
+	assert.Equal(t, codes.PermissionDenied, status.Code(err))
+}
+
+func TestTheQueueIsBounded(t *testing.T) {
+	d := newDesk(t)
+	d.ask(background, "job", smallFiles(noise, blockClasses*maxAsked))
+	more := &pb.LinkAsk{Tickets: []uint64{math.MaxUint64}, Ids: block.PackIDs(smallFiles(noise, 1))}
+	assert.Equal(t, codes.ResourceExhausted, status.Code(d.apply(d.session, &pb.LinkAsks{Asks: []*pb.LinkAsk{more}})))
+}
+
+func FuzzAsks(f *testing.F) {
+	ids := block.PackIDs(smallFiles(noise, 2))
+	for _, ask := range []*pb.LinkAsk{
+		{Tickets: []uint64{1, 1}, Ids: ids}, {Tickets: []uint64{1}, Ids: ids}, {Tickets: []uint64{1}, Ids: ids[:39]},
+		{Tickets: []uint64{1, 2}, Ids: ids, Class: pb.Class_CLASS_TREE}, {Tickets: []uint64{1, 2}, Ids: ids, Class: -1},
+	} {
+		seed, err := proto.Marshal(&pb.LinkAsks{Asks: []*pb.LinkAsk{ask, {Tickets: []uint64{1, 7}, Class: waited}}})
+		require.NoError(f, err)
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		d, batch := newDesk(t), &pb.LinkAsks{}
+		defer d.capTimer.Stop()
+		if proto.Unmarshal(data, batch) == nil {
+			_ = d.apply(d.session, batch)
+		}
+		require.Len(t, d.session.requests, queued(d.Report()))
+		_ = d.serve(d.session, func() error { return context.Canceled })
+		require.Zero(t, queued(d.Report()))
+	})
+}

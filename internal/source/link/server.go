@@ -1,0 +1,150 @@
+package link
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/fair"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+	"farsnap/internal/source/driver"
+)
+
+const (
+	tick = 50 * time.Millisecond
+	// linkSlack and storeSlack are the queueing that the link's window and each
+	// store's aim for. A store's is looser, so that it binds only when the store
+	// or its own path is the bottleneck, and the fair queue decides otherwise.
+	linkSlack, storeSlack = 0.25, 0.75
+)
+
+// Server is the source's end of the link.
+type Server struct {
+	files   *files
+	sealer  *sealer
+	ctx     context.Context // ends with Run
+	cancel  context.CancelFunc
+	readers sync.WaitGroup
+
+	outcomes chan outcome // has room for all running reads
+	settling atomic.Bool
+	rush     rush
+
+	mu       sync.Mutex
+	sessions map[uint64]*session
+	queue    *fair.Flow[*request] // by share, then job, then store and part of file
+	queued   int                  // blocks in it
+	weights  map[string]float64
+	window   window
+	loss     lossMeter
+	load     // without that of stalled stores
+
+	reads            int
+	readBytes        int64
+	linkCap, readCap rateCap
+	capTimer         *time.Timer
+	ledger           ledger
+}
+
+// service keeps the gRPC methods out of Server's API.
+type service struct {
+	pb.UnimplementedLinkServer
+	*Server
+}
+
+// NewServer returns a server that reads files through open, which gives
+// driver.ErrGone if no held snapshot has the stub. The rates are caps in bytes a
+// second on the link and on reads; zero is none.
+func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), linkRate, readRate int64) *Server {
+	s := &Server{
+		files: newFiles(open), sealer: newSealer(), outcomes: make(chan outcome, 2*maxReads),
+		sessions: map[uint64]*session{}, weights: map[string]float64{},
+		queue:  fair.New[*request](shareCredit, jobCredit, partCredit),
+		window: newWindow(linkSlack), linkCap: rateCap{rate: linkRate}, readCap: rateCap{rate: readRate},
+		ledger: newLedger(),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.capTimer = time.AfterFunc(time.Hour, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.dispatchLocked()
+	})
+	return s
+}
+
+// Register adds the Link service.
+func (s *Server) Register(server *wire.Server) {
+	server.Register(&pb.Link_ServiceDesc, service{Server: s}, wire.Access{
+		"Ask": {pki.Store}, "Carry": {pki.Store}, "Limit": {pki.Source},
+	})
+}
+
+// Run does the server's housekeeping until ctx ends. It then ends all sessions,
+// waits for the running reads and closes all files.
+func (s *Server) Run(ctx context.Context) {
+	ticks, seconds, prunes := time.Tick(tick), time.Tick(time.Second), time.Tick(10*time.Second)
+	for {
+		select {
+		case now := <-ticks:
+			s.mu.Lock()
+			s.checkLossLocked(now)
+			for _, session := range s.sessions {
+				s.checkStallLocked(session, now)
+				session.usualInFlight += (session.inFlight - session.usualInFlight) / 4
+				session.unpark()
+			}
+			s.dispatchLocked()
+			s.mu.Unlock()
+		case now := <-seconds:
+			s.files.closeIdle(now.Add(-fileIdleTime))
+			s.measure(now)
+		case <-prunes:
+			s.mu.Lock()
+			s.queue.Prune()
+			s.mu.Unlock()
+		case <-ctx.Done():
+			s.mu.Lock()
+			s.cancel()
+			s.capTimer.Stop()
+			s.mu.Unlock()
+			s.readers.Wait()
+			s.CloseFiles()
+			return
+		}
+	}
+}
+
+// CloseFiles closes the cached files, so that a released snapshot's space is
+// freed. One that is being read is closed when the read ends.
+func (s *Server) CloseFiles() { s.files.closeAll() }
+
+// PaceTree waits until it is the tree's turn to send that many bytes.
+func (s *Server) PaceTree(ctx context.Context, bytes int) error {
+	r := &request{class: pb.Class_CLASS_TREE, cost: int64(bytes), granted: make(chan struct{})}
+	s.mu.Lock()
+	s.enqueueLocked(r, s.flow(shareTree))
+	s.dispatchLocked()
+	s.mu.Unlock()
+	select {
+	case <-r.granted:
+		return nil
+	case <-ctx.Done():
+	case <-s.ctx.Done():
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	select {
+	case <-r.granted:
+		return nil
+	default:
+		s.dequeueLocked(r)
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return s.ctx.Err()
+}

@@ -1,0 +1,158 @@
+// Package agent is the daemon that gives a worker's users views, and the client
+// through which they ask for them.
+//
+// A view is one FUSE mount, for one pin and one set of options. Each `mount`,
+// `run` or `shell` is a use of it, and it ends with its last use. Views and uses
+// are recorded on disk and package keeper holds their devices, so that the next
+// agent carries on with them.
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"sync"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+	"google.golang.org/grpc"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/dirlock"
+	"farsnap/internal/reader/neighbour"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
+	"farsnap/internal/worker/fusefs"
+	"farsnap/internal/worker/keeper"
+	"farsnap/internal/worker/local"
+	"farsnap/internal/worker/mounts"
+)
+
+// maxCallsPerConnection bounds the goroutines that one connection can start.
+const maxCallsPerConnection = 64
+
+// gcPercent keeps the heap within one and a half times the caches. They hold few
+// pointers, so collecting more often costs little.
+const gcPercent = 50
+
+// ballastBytes is heap that is never touched, and so takes no memory. It spares a
+// new agent most of the collections that it would make as its caches fill, each of
+// which empties the pools of decoders and buffers. The price is 32 MiB more garbage.
+const ballastBytes = 64 << 20
+
+var errNoSection = errors.New("the config has no [agent] section; use a worker's config")
+
+type agent struct {
+	*pinner
+	dirLock  io.Closer // held until the process exits
+	scratch  []config.Scratch
+	viewsDir string
+	entrance entrance
+	keeper   *keeper.Keeper
+	entries  fusefs.Entries
+	exit     context.CancelFunc
+
+	// mu guards the views and their uses. It is never held while waiting for the
+	// destination, or for a file system that a user chose.
+	mu       sync.Mutex
+	views    map[string]*mounted // by id
+	stopping bool
+}
+
+// Run serves until ctx ends or Stop is called. The process must then exit: the
+// mounts are served up to that moment, so that none sees an error, and afterwards
+// they wait for the next agent.
+func Run(ctx context.Context, cfg *config.Config) error {
+	if cfg.Agent == nil {
+		return errNoSection
+	}
+	if err := mounts.Check(); err != nil {
+		return err
+	}
+	debug.SetGCPercent(gcPercent)
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	a, err := start(cfg)
+	if err != nil {
+		return err
+	}
+	listener, err := local.Listen("unix", cfg.Agent.Socket, 0o666)
+	if err != nil {
+		return fmt.Errorf("agent.socket: %w; choose a path in a directory that exists", err)
+	}
+	ctx, a.exit = context.WithCancel(ctx)
+	defer a.exit()
+	if cfg.Agent.PeerListen != "" {
+		peers, err := wire.Listen("agent.peer_listen", cfg.Agent.PeerListen)
+		if err != nil {
+			return err
+		}
+		go func() {
+			if err := neighbour.Serve(ctx, a.site, peers, peers.Addr().String()); err != nil {
+				slog.Error("this worker no longer serves its neighbours", "error", err)
+			}
+		}()
+	}
+	server := grpc.NewServer(grpc.Creds(local.Credentials()), grpc.UnknownServiceHandler(a.forward),
+		grpc.MaxConcurrentStreams(maxCallsPerConnection), grpc.WaitForHandlers(true))
+	pb.RegisterAgentServer(server, service{agent: a})
+	pb.RegisterWarmerServer(server, &warmer{agent: a})
+	pb.RegisterSurveyorServer(server, &surveyor{site: a.site})
+	defer server.Stop()
+	context.AfterFunc(ctx, server.Stop)
+	if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
+		return fmt.Errorf("tell systemd that the agent is ready: %w", err)
+	}
+	if err := server.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func start(cfg *config.Config) (a *agent, err error) {
+	dir := cfg.Agent.Dir
+	// Users pass through it to the socket. What else lies in it is closed to them.
+	if err := os.MkdirAll(dir, 0o711); err != nil {
+		return nil, fmt.Errorf("agent.dir: %w; give a directory that root can write", err)
+	}
+	a = &agent{scratch: cfg.Agent.Scratch, views: map[string]*mounted{}}
+	if a.dirLock, err = dirlock.Take("agent.dir", dir); err != nil {
+		return nil, err
+	}
+	a.entrance.dir = dir
+	if err := removeEntrance(dir); err != nil {
+		return nil, err
+	}
+	if a.viewsDir, err = makeViewsDir(dir); err != nil {
+		return nil, err
+	}
+	records, err := loadRecords(a.viewsDir)
+	if err != nil {
+		return nil, err
+	}
+	if a.pinner, err = newPinner(cfg, filepath.Join(dir, "pins"), int64(cfg.Agent.CacheSize)); err != nil {
+		return nil, err
+	}
+	var devices map[string]*os.File
+	if a.keeper, devices, err = keeper.Connect(keeperSocket(dir)); err != nil {
+		return nil, err
+	}
+	a.resume(records, devices)
+	return a, mounts.Watch(a.reapUnmounted)
+}
+
+func keeperSocket(dir string) string { return filepath.Join(dir, "keeper.sock") }
+
+// makeViewsDir returns the directory of the master mounts and their records, as
+// the kernel's table of mounts spells it.
+func makeViewsDir(dir string) (string, error) {
+	path := filepath.Join(dir, "views")
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
+}

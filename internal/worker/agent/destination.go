@@ -1,0 +1,90 @@
+package agent
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"github.com/google/uuid"
+	"google.golang.org/grpc"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/local"
+)
+
+// Conn reaches the unary services of the destination's catalog nodes.
+type Conn struct {
+	grpc.ClientConnInterface
+	Close func()
+}
+
+// Destination connects with any config of the destination. With a worker's it goes
+// through the agent, so the user needs no key.
+func Destination(cfg *config.Config) (*Conn, error) {
+	if cfg.Agent != nil {
+		c, err := Dial(cfg)
+		if err != nil {
+			return nil, err
+		}
+		return &Conn{c.conn, c.Close}, nil
+	}
+	s, err := site.FromConfig(cfg)
+	if err != nil {
+		return nil, err
+	}
+	return &Conn{s, s.Close}, nil
+}
+
+// Pin pins the head under a name, also if the name has ended, or returns the live
+// pin of that name. It works with any config of the destination.
+func Pin(ctx context.Context, cfg *config.Config, name, subtree string) (*pb.Pin, error) {
+	request := &pb.ViewRequest{Pin: name, Subtree: []byte(subtree)}
+	if cfg.Agent != nil {
+		c, err := Dial(cfg)
+		if err != nil {
+			return nil, err
+		}
+		defer c.Close()
+		grant, err := c.agent.Pin(ctx, request)
+		return grant.GetView().GetPin(), Plain(err)
+	}
+	p, err := newPinner(cfg, "", 1<<20)
+	if err != nil {
+		return nil, err
+	}
+	defer p.site.Close()
+	defer p.leases.Close()
+	return p.pin(ctx, &local.Caller{UID: uint32(os.Getuid()), GIDs: []uint32{uint32(os.Getgid())}}, request)
+}
+
+// PinReport describes a pin to users and scripts.
+type PinReport struct {
+	ID       string `json:"id"`
+	Name     string `json:"name"`
+	Snapshot struct {
+		Number uint64    `json:"number"`
+		UUID   uuid.UUID `json:"uuid"`
+		Taken  time.Time `json:"taken"`
+	} `json:"snapshot"`
+	Subtree     string `json:"subtree"`
+	UID         uint32 `json:"uid"`
+	User        string `json:"user"`
+	Host        string `json:"host"`
+	AgeSeconds  int64  `json:"age_seconds"`
+	IdleSeconds int64  `json:"idle_seconds"` // since the last renewal
+	Hold        uint64 `json:"hold"`
+}
+
+// ReportPin converts a pin, which may be nil.
+func ReportPin(pin *pb.Pin) PinReport {
+	owner, snapshot := pin.GetOwner(), pin.GetSnapshot().Tree()
+	r := PinReport{
+		ID: pin.GetId(), Name: pin.GetName(), Subtree: string(pin.GetSubtree()),
+		UID: owner.GetUid(), User: owner.GetUser(), Host: owner.GetHost(),
+		AgeSeconds: max(time.Now().Unix()-pin.GetCreatedUnix(), 0), IdleSeconds: pin.GetIdleSeconds(), Hold: pin.GetHold(),
+	}
+	r.Snapshot.Number, r.Snapshot.UUID, r.Snapshot.Taken = snapshot.Number, snapshot.UUID, snapshot.Taken.UTC()
+	return r
+}

@@ -1,0 +1,54 @@
+package agent
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/local"
+)
+
+// forwarded lists the calls that any user may make with the worker's certificate.
+var forwarded = []string{
+	pb.Control_Head_FullMethodName,
+	pb.Control_Pins_FullMethodName,
+	pb.Control_Unpin_FullMethodName,
+	pb.Replica_Status_FullMethodName,
+	pb.Replica_Wait_FullMethodName,
+}
+
+// forward passes a unary call on to the destination. Only root may ask the catalog,
+// which checks no permissions.
+func (a *agent) forward(_ any, stream grpc.ServerStream) error {
+	ctx := stream.Context()
+	method, _ := grpc.MethodFromServerStream(stream)
+	caller := local.CallerOf(ctx)
+	toCatalog := strings.HasPrefix(method, "/"+pb.Catalog_ServiceDesc.ServiceName+"/")
+	if !slices.Contains(forwarded, method) && (!toCatalog || caller.UID != 0) {
+		return status.Errorf(codes.PermissionDenied, "the agent doesn't pass on %q for this user; run this as root with a node's config", method)
+	}
+	// An Empty keeps the fields that it doesn't know, so it stands for any message.
+	var request, reply any = &pb.Empty{}, &pb.Empty{}
+	if method == pb.Control_Unpin_FullMethodName {
+		request = &pb.UnpinRequest{}
+	}
+	if err := stream.RecvMsg(request); err != nil {
+		return err
+	}
+	if unpin, ok := request.(*pb.UnpinRequest); ok {
+		unpin.Caller = lease.OwnerOf(caller.UID)
+	}
+	if err := a.site.Invoke(ctx, method, request, reply); err != nil {
+		return err
+	}
+	if method == pb.Control_Unpin_FullMethodName {
+		// The views here would otherwise learn of it at their next renewal.
+		_ = a.leases.Renew(ctx)
+	}
+	return stream.SendMsg(reply)
+}

@@ -1,0 +1,48 @@
+package agent
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/testenv/frozen"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/local"
+)
+
+func TestFrozen(t *testing.T) {
+	sample := func() record {
+		owner, since := &pb.Owner{Uid: 1001, User: "alice", Host: "w1"}, time.Unix(1e9, 1).UTC()
+		return record{
+			Pin: &pb.Pin{
+				Id: "pin-id", Name: "job", Subtree: []byte("projects/\xff"), Owner: owner, CreatedUnix: 1e9, Hold: 4, Revision: 1 << 60,
+				Snapshot: &pb.Snapshot{Number: 3, Uuid: []byte("sixteen bytes.. "), DigestHi: 1<<64 - 1, DigestLo: 2, TakenUnixNanos: 5, Entries: 6},
+			},
+			Root:      &pb.EntryReply{Found: true, Parent: 2, Name: []byte("\xff"), Attr: []byte{0, 1, 2}},
+			Ways:      []*pb.EntryReply{{Found: true, Parent: 3, Name: []byte("scratch"), Attr: []byte{0, 4}}},
+			LookAhead: true, ReadTimeout: time.Minute,
+			Uses: []*use{
+				{ID: "mount-id", Owner: owner, Path: []byte("/data/\xff"), Since: since, Mount: 1 << 40},
+				{ID: "shell-id", Owner: owner, Path: []byte("/data"), Since: since, Process: local.Process{PID: 77, Started: 88}, Shell: true},
+			},
+		}
+	}
+	frozen.Format{
+		Write: func(t *testing.T, dir string) {
+			m := &mounted{master: filepath.Join(dir, "view-id"), record: sample()}
+			require.NoError(t, os.Mkdir(m.master, 0o700))
+			require.NoError(t, m.saveLocked())
+		},
+		Read: func(t *testing.T, dir string) error {
+			records, err := loadRecords(dir)
+			if err == nil {
+				require.Equal(t, map[string]*record{"view-id": new(sample())}, records)
+			}
+			return err
+		},
+		Supersede: frozen.StateFile("view-id"+recordSuffix, recordFormat),
+	}.Test(t)
+}

@@ -1,0 +1,57 @@
+package agent
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"farsnap/internal/base/durable"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	recordFormat = 1
+	recordSuffix = ".json"
+)
+
+// record is what the next agent needs to know of a view. It lies beside the master
+// mount, whose name is the view's id.
+type record struct {
+	Pin         *pb.Pin          `json:"pin"`
+	Root        *pb.EntryReply   `json:"root"`
+	Ways        []*pb.EntryReply `json:"ways,omitempty"` // to the scratch directories
+	LookAhead   bool             `json:"look_ahead"`
+	ReadTimeout time.Duration    `json:"read_timeout_nanos"`
+	Uses        []*use           `json:"uses"`
+}
+
+// loadRecords returns the records in dir by id. A master mount without one, which
+// a crash can leave, is listed as nil.
+func loadRecords(dir string) (map[string]*record, error) {
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	records := map[string]*record{}
+	for _, file := range files {
+		id, isRecord := strings.CutSuffix(file.Name(), recordSuffix)
+		if !isRecord && !file.IsDir() {
+			continue
+		}
+		r := &record{}
+		if err := durable.Load(filepath.Join(dir, id+recordSuffix), recordFormat, r); errors.Is(err, fs.ErrNotExist) {
+			r = nil
+		} else if err != nil {
+			return nil, err
+		}
+		records[id] = r
+	}
+	return records, nil
+}
+
+func (m *mounted) saveLocked() error {
+	return durable.Save(m.master+recordSuffix, recordFormat, &m.record)
+}

@@ -1,0 +1,52 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path"
+	"strings"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/pb"
+)
+
+// scratchWithin returns the scratch directories below subtree, relative to it.
+func scratchWithin(all []config.Scratch, subtree string) (within []config.Scratch) {
+	top := strings.TrimSuffix("/"+subtree, "/") + "/"
+	for _, s := range all {
+		if relative, below := strings.CutPrefix(path.Clean("/"+s.Path), top); below && relative != "" {
+			within = append(within, config.Scratch{Path: relative, From: s.From})
+		}
+	}
+	return within
+}
+
+// waysTo returns the directories that lead to the scratch paths, their own included.
+func waysTo(ctx context.Context, v *view.View, scratch []config.Scratch) (ways []tree.Entry, err error) {
+	for _, s := range scratch {
+		dir := v.Root()
+		for name := range strings.SplitSeq(s.Path, "/") {
+			dir, err = v.Lookup(ctx, dir.Ino, name)
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
+			if err != nil || !dir.IsDir() {
+				break
+			}
+			ways = append(ways, dir)
+		}
+	}
+	return ways, nil
+}
+
+// keepLocked lets m find those directories without the destination, after a restart too.
+func (m *mounted) keepLocked(ways []tree.Entry) {
+	for _, dir := range ways {
+		if m.fs.Know(dir) {
+			m.Ways = append(m.Ways, pb.FromEntry(&dir))
+		}
+	}
+}

@@ -1,0 +1,155 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/local"
+	"farsnap/internal/worker/mounts"
+)
+
+// service implements pb.AgentServer.
+type service struct {
+	pb.UnsafeAgentServer
+	*agent
+}
+
+func checkRequest(r *pb.ViewRequest) error {
+	if r.ReadTimeoutNanos < 0 {
+		return errors.New("the read timeout is negative")
+	}
+	if max(len(r.Path), len(r.Subtree)) > unix.PathMax {
+		return fmt.Errorf("a path is longer than %d bytes", unix.PathMax)
+	}
+	return nil
+}
+
+func (s service) Mount(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, error) {
+	caller := local.CallerOf(ctx)
+	dir := caller.Conn.Take()
+	defer dir.Close()
+	if err := cmp.Or(checkRequest(r), mayMountOn(dir, caller)); err != nil {
+		return nil, fmt.Errorf("mount on %q: %w", r.Path, err)
+	}
+	r.Shell = false
+	return s.grant(ctx, caller, r, dir)
+}
+
+func (s service) Unmount(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
+	caller := local.CallerOf(ctx)
+	dir := caller.Conn.Take()
+	defer dir.Close()
+	spot, table, err := inspect(dir)
+	if err != nil {
+		return nil, err
+	}
+	m, u := s.findUse(func(m *mounted, u *use) bool {
+		return spot.IsMountTop && u.Mount == spot.Mount && table.View(spot.Mount) == m.id
+	})
+	if u == nil {
+		return nil, errors.New("this agent has mounted no view there; give the path that `farsnap mount` was given")
+	}
+	if err := u.checkOwner(caller); err != nil {
+		return nil, err
+	}
+	// The use ends first, or the watch on the mounts would end it and leave this
+	// call nothing to wait for.
+	s.endUse(m, u)
+	if err := mounts.Detach(dir); err != nil && !errors.Is(err, unix.EINVAL) { // EINVAL: it went with its view
+		return nil, err
+	}
+	return &pb.Empty{}, nil
+}
+
+func (u *use) checkOwner(caller *local.Caller) error {
+	if caller.UID != 0 && caller.UID != u.Owner.Uid {
+		return fmt.Errorf("permission denied: that view is %q's, and only they or root may end it", u.Owner.User)
+	}
+	return nil
+}
+
+func (s service) Borrow(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, error) {
+	if err := checkRequest(r); err != nil {
+		return nil, err
+	}
+	caller := local.CallerOf(ctx)
+	if b := r.Borrower; b != nil {
+		if caller.UID != 0 {
+			return nil, errors.New("permission denied: only root may ask for a view for somebody else")
+		}
+		caller = &local.Caller{PID: int(b.Pid), UID: b.Uid, GIDs: b.Gids, Job: b.Job, Conn: caller.Conn}
+	}
+	site, err := s.site.Current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	grant, err := s.grant(ctx, caller, r, nil)
+	if err != nil {
+		return nil, err
+	}
+	grant.IdleLimitMillis = site.IdleLimitMillis
+	if caller.UID != 0 && r.Borrower == nil {
+		grant.Entrance = s.entrance.provide()
+	}
+	return grant, nil
+}
+
+func (s service) Return(ctx context.Context, r *pb.ReturnRequest) (*pb.AgentView, error) {
+	var report *pb.AgentView
+	m, u := s.findUse(func(m *mounted, u *use) bool {
+		if u.ID == r.Use && u.Process.PID != 0 {
+			report = m.reportLocked()
+		}
+		return report != nil
+	})
+	if u == nil {
+		return nil, errors.New("the view has already ended")
+	}
+	if err := u.checkOwner(local.CallerOf(ctx)); err != nil {
+		return nil, err
+	}
+	s.endUse(m, u)
+	return report, nil
+}
+
+func (s service) Pin(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, error) {
+	if err := checkRequest(r); err != nil {
+		return nil, err
+	}
+	pin, err := s.pin(ctx, local.CallerOf(ctx), r)
+	return &pb.ViewGrant{View: &pb.AgentView{Pin: pin}}, err
+}
+
+func (s service) Status(context.Context, *pb.Empty) (*pb.AgentStatus, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	status := &pb.AgentStatus{}
+	for _, id := range slices.Sorted(maps.Keys(s.views)) {
+		status.Views = append(status.Views, s.views[id].reportLocked())
+	}
+	return status, nil
+}
+
+func (s service) Stop(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
+	if local.CallerOf(ctx).UID != 0 {
+		return nil, errNotRoot
+	}
+	var ending sync.WaitGroup
+	s.mu.Lock()
+	s.stopping = true
+	for _, m := range s.views {
+		ending.Go(func() { s.endView(m) })
+	}
+	s.mu.Unlock()
+	ending.Wait()
+	s.exit()
+	return &pb.Empty{}, nil
+}

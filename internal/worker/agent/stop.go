@@ -1,0 +1,90 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/dirlock"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/keeper"
+	"farsnap/internal/worker/local"
+	"farsnap/internal/worker/mounts"
+)
+
+// stopPatience is how long a live agent gets to end its views and their pins.
+const stopPatience = 5 * time.Second
+
+var errNotRoot = errors.New("permission denied: only root may stop the agent")
+
+// Stop leaves none of an agent's processes or mounts, whether the agent is running,
+// stuck or dead. The pins of a dead one's views end when an agent next starts with
+// that directory, or lapse.
+func Stop(ctx context.Context, cfg *config.Config) error {
+	if cfg.Agent == nil {
+		return errNoSection
+	}
+	dir := cfg.Agent.Dir
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if os.Geteuid() != 0 {
+		return errNotRoot
+	}
+	if err := stopProcess(ctx, cfg); err != nil {
+		return fmt.Errorf("stop the agent's process: %w", err)
+	}
+	lock, err := dirlock.Take("agent.dir", dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	// Without the keeper, the mounts are dead in every namespace.
+	if err := errors.Join(keeper.Stop(keeperSocket(dir)), removeEntrance(dir), local.Unlink(cfg.Agent.Socket)); err != nil {
+		return err
+	}
+	viewsDir, err := makeViewsDir(dir)
+	if err != nil {
+		return err
+	}
+	files, err := os.ReadDir(viewsDir)
+	for _, file := range files {
+		if file.IsDir() {
+			err = errors.Join(err, mounts.Destroy(filepath.Join(viewsDir, file.Name()), file.Name()))
+		}
+	}
+	return err
+}
+
+func stopProcess(ctx context.Context, cfg *config.Config) error {
+	c, err := Dial(cfg)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ECONNREFUSED) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer c.Close()
+	peer, err := c.socket.Peer()
+	if err != nil {
+		return err
+	}
+	process, err := local.FindProcess(peer.PID)
+	if err != nil {
+		return nil // It has just exited.
+	}
+	patient, cancel := context.WithTimeout(ctx, stopPatience)
+	defer cancel()
+	_, _ = c.agent.Stop(patient, &pb.Empty{}) // It may exit before it replies.
+	if process.Wait(patient) == nil {
+		return nil
+	}
+	_ = unix.Kill(process.PID, unix.SIGKILL)
+	return process.Wait(ctx)
+}

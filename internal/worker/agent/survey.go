@@ -1,0 +1,22 @@
+package agent
+
+import (
+	"context"
+
+	"golang.org/x/sync/singleflight"
+
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+)
+
+// surveyor runs one survey at a time, however many users ask.
+type surveyor struct {
+	pb.UnimplementedSurveyorServer
+	site    *site.Site
+	running singleflight.Group
+}
+
+func (s *surveyor) Survey(ctx context.Context, _ *pb.Empty) (*pb.SiteSurvey, error) {
+	survey, _, _ := s.running.Do("", func() (any, error) { return s.site.Survey(context.WithoutCancel(ctx)), nil })
+	return survey.(*pb.SiteSurvey), nil
+}

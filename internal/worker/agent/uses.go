@@ -1,0 +1,256 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/fusefs"
+	"farsnap/internal/worker/local"
+	"farsnap/internal/worker/mounts"
+)
+
+const (
+	// maxUsesPerUser bounds the mounts and threads that an ordinary user can cost.
+	maxUsesPerUser = 256
+	// maxIdleCheckInterval is how soon a shell's view notices a new idle limit.
+	maxIdleCheckInterval = 10 * time.Second
+)
+
+var errViewEnded = errors.New("the view was ended while it was being set up; try again")
+
+// use is one `mount`, which ends with its Mount, or one `run` or `shell`, which
+// ends with its Process.
+type use struct {
+	ID      string        `json:"id"`
+	Owner   *pb.Owner     `json:"owner"`
+	Path    []byte        `json:"path"`
+	Since   time.Time     `json:"since"`
+	Mount   uint64        `json:"mount,omitzero"`
+	Process local.Process `json:"process,omitzero"`
+	Shell   bool          `json:"shell,omitzero"`
+
+	// unwatch is set once the use is complete, and is being watched for its end.
+	unwatch context.CancelFunc
+}
+
+func (u *use) end() {
+	if u.unwatch != nil {
+		u.unwatch()
+	}
+}
+
+// grant gives the caller a use of a view: on dir, or with dir nil as a mount that
+// the caller attaches.
+func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewRequest, dir *os.File) (_ *pb.ViewGrant, err error) {
+	u := &use{ID: uuid.NewString(), Owner: lease.OwnerOf(caller.UID), Path: r.Path, Since: time.Now(), Shell: r.Shell}
+	if dir == nil {
+		if u.Process, err = local.FindProcess(caller.PID); err != nil {
+			return nil, fmt.Errorf("the agent can't see the calling process (%w); run the agent in the machine's own PID namespace", err)
+		}
+	}
+	m, err := a.join(ctx, caller, r, u)
+	if err != nil {
+		return nil, err
+	}
+	if err = a.deliver(ctx, caller, m, u, dir); err != nil {
+		a.endUse(m, u)
+		return nil, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.views[m.id] == nil {
+		go m.unmount() // The copy may have been attached after the others were removed.
+		return nil, errViewEnded
+	}
+	a.watchLocked(m, u)
+	go a.reapUnmounted()
+	return &pb.ViewGrant{View: m.reportLocked(), Use: u.ID}, nil
+}
+
+// join adds u to the view that r asks for, which it mounts if nobody has.
+func (a *agent) join(ctx context.Context, caller *local.Caller, r *pb.ViewRequest, u *use) (*mounted, error) {
+	l, v, err := a.open(ctx, caller, r, false)
+	if err != nil {
+		return nil, err
+	}
+	ways, err := waysTo(ctx, v, scratchWithin(a.scratch, string(l.Pin().Subtree)))
+	if err != nil {
+		v.Close()
+		return nil, giveUp(ctx, l, err)
+	}
+	a.mu.Lock()
+	m := a.findLocked(l.Pin(), optionsOf(r))
+	if err = a.admitLocked(caller.UID); err == nil && m == nil {
+		m, err = a.mountLocked(l, v, optionsOf(r))
+	}
+	if err == nil {
+		m.Uses = append(m.Uses, u)
+		m.keepLocked(ways)
+	}
+	a.mu.Unlock()
+	switch {
+	case err != nil:
+		v.Close()
+		return nil, giveUp(ctx, l, err)
+	case m.lease != l:
+		v.Close()
+		_ = l.Release(ctx) // A shared pin has a name, so this only stops renewing.
+	}
+	return m, nil
+}
+
+func (a *agent) admitLocked(uid uint32) error {
+	if a.stopping {
+		return errors.New("the agent is stopping")
+	}
+	count := 0
+	for _, m := range a.views {
+		for _, u := range m.Uses {
+			if u.Owner.Uid == uid {
+				count++
+			}
+		}
+	}
+	if uid != 0 && count >= maxUsesPerUser {
+		return fmt.Errorf("you already have %d views on this machine; unmount some", count)
+	}
+	return nil
+}
+
+// deliver copies the master mount for u. The record comes first, so that no agent
+// ever finds a mount that it doesn't know.
+func (a *agent) deliver(ctx context.Context, caller *local.Caller, m *mounted, u *use, dir *os.File) error {
+	top := path.Join(m.master, fusefs.Top)
+	tree, err := mounts.Copy(ctx, top, scratchWithin(a.scratch, string(m.Pin.Subtree)), dir == nil && caller.UID != 0)
+	if err != nil {
+		return err
+	}
+	spot, err := mounts.Inspect(tree)
+	if err == nil {
+		a.mu.Lock()
+		if dir != nil {
+			u.Mount = spot.Mount
+		}
+		if err = errViewEnded; a.views[m.id] != nil {
+			err = m.saveLocked()
+		}
+		a.mu.Unlock()
+	}
+	if err == nil && dir == nil {
+		caller.Conn.Give(tree)
+		return nil
+	}
+	defer tree.Close()
+	if err != nil {
+		return err
+	}
+	return mounts.Attach(tree, dir)
+}
+
+// endUse ends a use, and the view with the last one. It does nothing a second time.
+func (a *agent) endUse(m *mounted, u *use) {
+	a.mu.Lock()
+	at := slices.Index(m.Uses, u)
+	last := at >= 0 && len(m.Uses) == 1 && a.dropLocked(m)
+	if at >= 0 && !last {
+		u.end()
+		m.Uses = slices.Delete(m.Uses, at, at+1)
+		if err := m.saveLocked(); err != nil {
+			slog.Warn("can't record the end of a use", "error", err)
+		}
+	}
+	a.mu.Unlock()
+	if last {
+		m.unmount()
+		m.release()
+	}
+}
+
+// findUse returns the first complete use that matches, or nils.
+func (a *agent) findUse(match func(*mounted, *use) bool) (*mounted, *use) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, m := range a.views {
+		for _, u := range m.Uses {
+			if u.unwatch != nil && match(m, u) {
+				return m, u
+			}
+		}
+	}
+	return nil, nil
+}
+
+// watchLocked ends u when its process exits or its shell has been idle too long.
+// reapUnmounted watches the uses that are mounts.
+func (a *agent) watchLocked(m *mounted, u *use) {
+	var ctx context.Context
+	ctx, u.unwatch = context.WithCancel(context.Background())
+	if u.Process.PID != 0 {
+		go func() {
+			if u.Process.Wait(ctx) == nil {
+				a.endUse(m, u)
+			}
+		}()
+	}
+	if u.Shell {
+		go func() {
+			if a.awaitIdle(ctx, m) == nil {
+				slog.Info("ending an idle shell's view", "pin", m.Pin.Name, "user", u.Owner.User)
+				a.endUse(m, u)
+			}
+		}()
+	}
+}
+
+// awaitIdle returns once the kernel has asked m nothing for the site's idle limit.
+func (a *agent) awaitIdle(ctx context.Context, m *mounted) error {
+	requests, since := m.fs.Requests(), time.Now()
+	for ctx.Err() == nil {
+		site, err := a.site.Current(ctx)
+		if err != nil {
+			return err
+		}
+		limit, interval := time.Duration(site.IdleLimitMillis)*time.Millisecond, maxIdleCheckInterval
+		if now := m.fs.Requests(); now != requests {
+			requests, since = now, time.Now()
+		}
+		if limit > 0 {
+			if time.Since(since) >= limit {
+				return nil
+			}
+			interval = min(interval, limit/4)
+		}
+		monitor.Sleep(ctx, interval)
+	}
+	return ctx.Err()
+}
+
+// reapUnmounted ends the uses whose mounts have gone.
+func (a *agent) reapUnmounted() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	table, err := mounts.Read()
+	if err != nil {
+		slog.Warn("can't read the table of mounts", "error", err)
+		return
+	}
+	for _, m := range a.views {
+		m.orphaned = !table.Shows(m.id, m.master)
+		for _, u := range m.Uses {
+			if u.unwatch != nil && u.Process.PID == 0 && table.View(u.Mount) != m.id {
+				go a.endUse(m, u)
+			}
+		}
+	}
+}

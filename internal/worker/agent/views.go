@@ -1,0 +1,176 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/fusefs"
+	"farsnap/internal/worker/mounts"
+)
+
+// mounted is a view with its FUSE mount.
+type mounted struct {
+	record
+	id, master string
+	lease      *lease.Lease
+	view       *view.View
+	fs         *fusefs.FS
+	// orphaned says that someone has unmounted the master, so it can't be copied.
+	orphaned bool
+}
+
+// findLocked returns the view that a request can share, or nil.
+func (a *agent) findLocked(pin *pb.Pin, options view.Options) *mounted {
+	for _, m := range a.views {
+		if m.Pin.Id == pin.Id && m.options() == options && !m.orphaned {
+			return m
+		}
+	}
+	return nil
+}
+
+func (r *record) options() view.Options {
+	return view.Options{LookAhead: r.LookAhead, ReadTimeout: r.ReadTimeout}
+}
+
+// mountLocked makes the master mount of v. If it succeeds, l and v are the mount's.
+func (a *agent) mountLocked(l *lease.Lease, v *view.View, options view.Options) (*mounted, error) {
+	root := v.Root()
+	m := a.newMounted(uuid.NewString(), record{
+		Pin: l.Pin(), Root: pb.FromEntry(&root), LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout,
+	})
+	device, err := mounts.Create(m.master, m.id)
+	if err == nil {
+		err = a.keeper.Keep(m.id, device)
+	}
+	if err != nil {
+		device.Close()
+		return nil, errors.Join(err, mounts.Destroy(m.master, m.id))
+	}
+	m.lease, m.view = l, v
+	a.serveLocked(m, device)
+	return m, nil
+}
+
+func (a *agent) newMounted(id string, r record) *mounted {
+	return &mounted{record: r, id: id, master: filepath.Join(a.viewsDir, id)}
+}
+
+func (a *agent) serveLocked(m *mounted, device *os.File) {
+	m.fs = fusefs.New(m.view, m.Pin.Snapshot.Tree(), &a.entries)
+	for _, way := range m.Ways {
+		if dir, err := way.Tree(); err == nil {
+			m.fs.Know(dir)
+		}
+	}
+	a.views[m.id] = m
+	go func() {
+		m.serve(device)
+		a.keeper.Forget(m.id)
+		device.Close()
+		m.view.Close()
+		a.endView(m) // in case the connection was aborted from outside
+	}()
+}
+
+// serve returns when the mount ends. A kernel that can't hand this agent's unanswered
+// requests to the next must fail them, or their processes would hang beyond SIGKILL.
+func (m *mounted) serve(device *os.File) {
+	if mounts.Version(mounts.Release()) < mounts.ResendingKernel {
+		if clone, err := mounts.Clone(device); err != nil {
+			slog.Warn("requests that are under way when this agent ends will hang", "view", m.id, "error", err)
+		} else {
+			defer clone.Close()
+			device = clone
+		}
+	}
+	m.fs.Serve(device)
+}
+
+// resume takes up the views of the last agent, without waiting for the destination.
+// It clears away those whose mounts have died, as they do in a reboot.
+func (a *agent) resume(records map[string]*record, devices map[string]*os.File) {
+	for id := range devices {
+		if _, known := records[id]; !known {
+			records[id] = nil
+		}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for id, r := range records {
+		m, device := a.newMounted(id, record{}), devices[id]
+		if r != nil {
+			m.record, m.lease = *r, a.leases.Resume(r.Pin)
+			if root, err := r.Root.Tree(); err == nil && device != nil && len(r.Uses) > 0 {
+				m.view = a.host.Reopen(m.lease, m.options(), root)
+				a.serveLocked(m, device)
+				for _, u := range m.Uses {
+					a.watchLocked(m, u)
+				}
+				continue
+			}
+		}
+		a.keeper.Forget(id)
+		device.Close()
+		m.unmount()
+		go m.release()
+	}
+}
+
+// endView ends a view and all its uses.
+func (a *agent) endView(m *mounted) {
+	a.mu.Lock()
+	live := a.dropLocked(m)
+	a.mu.Unlock()
+	if live {
+		m.unmount()
+		m.release()
+	}
+}
+
+// dropLocked forgets a view. If it reports that the view was live, the caller must
+// unmount and release it.
+func (a *agent) dropLocked(m *mounted) (live bool) {
+	live = a.views[m.id] != nil
+	delete(a.views, m.id)
+	for _, u := range m.Uses {
+		u.end()
+	}
+	m.Uses = nil
+	return live
+}
+
+func (m *mounted) unmount() {
+	if err := mounts.Destroy(m.master, m.id); err != nil {
+		slog.Warn("can't remove a view's mounts", "view", m.id, "error", err)
+	}
+}
+
+// release waits a few seconds at most for the destination.
+func (m *mounted) release() {
+	if m.lease != nil {
+		_ = m.lease.Release(context.Background()) // It fails only when its context ends.
+	}
+	if err := os.Remove(m.master + recordSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("can't remove a view's record", "error", err)
+	}
+}
+
+func (m *mounted) reportLocked() *pb.AgentView {
+	report := &pb.AgentView{Pin: m.Pin, ReadTimeoutNanos: int64(m.ReadTimeout)}
+	report.Stats, _ = json.Marshal(m.view.Stats())
+	for _, u := range m.Uses {
+		report.Uses = append(report.Uses, &pb.ViewUse{Owner: u.Owner, Path: u.Path, Pid: int32(u.Process.PID), SinceUnix: u.Since.Unix()})
+	}
+	return report
+}

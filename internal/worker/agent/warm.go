@@ -1,0 +1,191 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/local"
+	"farsnap/internal/worker/warm"
+)
+
+const (
+	// maxWarmsPerUser bounds the memory that one user's tasks take. More wait.
+	maxWarmsPerUser = 8
+	// warmCacheBytes gives each task its own listings, so that a long walk doesn't
+	// push out those of the jobs.
+	warmCacheBytes = 128 << 20
+)
+
+// warmer implements pb.WarmerServer.
+type warmer struct {
+	pb.UnsafeWarmerServer
+	agent *agent
+	turns sync.Map // *semaphore.Weighted by uid
+}
+
+func (w *warmer) Warm(stream pb.Warmer_WarmServer) error {
+	ctx := stream.Context()
+	caller := local.CallerOf(ctx)
+	order, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	if order.Verb == pb.WarmVerb_WARM_VERB_EVICT && caller.UID != 0 {
+		return errors.New("permission denied: the stores are shared by all users, so only root may evict")
+	}
+	stored, _ := w.turns.LoadOrStore(caller.UID, semaphore.NewWeighted(maxWarmsPerUser))
+	turn := stored.(*semaphore.Weighted)
+	if err := turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer turn.Release(1)
+	send := func(r warm.Report) error {
+		report, _ := json.Marshal(r)
+		return stream.Send(&pb.WarmProgress{Report: report})
+	}
+	report, err := w.agent.warm(ctx, caller, order, w.agent.leaseOf, func() ([]*pb.WarmTarget, error) {
+		part, err := stream.Recv()
+		return part.GetTargets(), err
+	}, func(r warm.Report) { _ = send(r) }) // The stream's end also ends ctx.
+	return errors.Join(err, send(report))
+}
+
+// leaseOf returns the lease of a mounted view, or nil.
+func (a *agent) leaseOf(id string) *lease.Lease {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if m := a.views[id]; m != nil {
+		return m.lease
+	}
+	return nil
+}
+
+// warm runs a task with the caller's permissions.
+func (p pinner) warm(ctx context.Context, caller *local.Caller, order *pb.WarmOrder, leaseOf func(string) *lease.Lease,
+	next func() ([]*pb.WarmTarget, error), progress func(warm.Report),
+) (warm.Report, error) {
+	p.host = view.NewHost(p.site, warmCacheBytes)
+	var views []*view.View
+	var taken *lease.Lease
+	defer func() {
+		for _, v := range views {
+			v.Close()
+		}
+		if taken != nil {
+			_ = taken.Release(context.WithoutCancel(ctx)) // It fails only when its context ends.
+		}
+	}()
+	open := func(ctx context.Context, id string) (v *view.View, err error) {
+		if id != "" {
+			v, err = p.openMounted(ctx, caller, leaseOf(id), order.Pin)
+		} else if err = p.checkLive(ctx, order.Pin); err == nil {
+			taken, v, err = p.open(ctx, caller, &pb.ViewRequest{Pin: order.Pin}, false)
+		}
+		if err == nil {
+			views = append(views, v)
+		}
+		return v, err
+	}
+	task := warm.Task{
+		Site: p.site, Verb: order.Verb, Open: open, Next: next, Progress: progress,
+		May: func(file *tree.Attr, access warm.Access) bool {
+			return caller.UID == 0 || may(file, caller, uint32(access))
+		},
+	}
+	return task.Run(ctx)
+}
+
+func (p *pinner) openMounted(ctx context.Context, caller *local.Caller, l *lease.Lease, pin string) (*view.View, error) {
+	switch {
+	case l == nil:
+		return nil, errors.New("a path lies in a view that this config's agent doesn't serve; use the config of the worker that mounted it")
+	case pin != "" && pin != l.Pin().Name:
+		return nil, fmt.Errorf("a path lies in a view of another pin than %q; leave out --pin, or start the path with a slash and the top of the tree", pin)
+	}
+	if err := mayReach(ctx, p.site.Catalog(), l.Pin(), caller); err != nil {
+		return nil, err
+	}
+	return p.host.Open(ctx, l, view.Options{})
+}
+
+// checkLive keeps a mistyped name from making a pin.
+func (p *pinner) checkLive(ctx context.Context, name string) error {
+	if name == "" {
+		return nil
+	}
+	reply, err := p.site.Control().Pins(ctx, &pb.Empty{})
+	if err == nil && !slices.ContainsFunc(reply.Pins, func(pin *pb.Pin) bool { return pin.Name == name }) {
+		err = fmt.Errorf("no live pin is named %q; make it with `farsnap pin`, or see `farsnap pins`", name)
+	}
+	return err
+}
+
+// Warm runs `warm`, `estimate` or `evict` with any config of the destination. With
+// an error it returns the last report that it got.
+func Warm(ctx context.Context, cfg *config.Config, order *pb.WarmOrder, targets *warm.Targets, progress func(warm.Report)) (warm.Report, error) {
+	if cfg.Agent != nil {
+		c, err := Dial(cfg)
+		if err != nil {
+			return warm.Report{}, err
+		}
+		defer c.Close()
+		return c.warm(ctx, order, targets, progress)
+	}
+	p, err := newPinner(cfg, "", 1<<20)
+	if err != nil {
+		return warm.Report{}, err
+	}
+	defer p.site.Close()
+	defer p.leases.Close()
+	// Whoever can read a node's key can read the whole tree, as root does.
+	return p.warm(ctx, &local.Caller{}, order, func(string) *lease.Lease { return nil }, targets.Next, progress)
+}
+
+func (c *Client) warm(ctx context.Context, order *pb.WarmOrder, targets *warm.Targets, progress func(warm.Report)) (r warm.Report, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stream, err := pb.NewWarmerClient(c.conn).Warm(ctx)
+	if err != nil {
+		return r, Plain(err)
+	}
+	go func() {
+		for stream.Send(order) == nil { // Recv tells why a Send has failed.
+			part, err := targets.Next()
+			if errors.Is(err, io.EOF) {
+				_ = stream.CloseSend()
+				return
+			} else if err != nil {
+				cancel(err)
+				return
+			}
+			order = &pb.WarmOrder{Targets: part}
+		}
+	}()
+	for {
+		reply, err := stream.Recv()
+		switch {
+		case errors.Is(err, io.EOF):
+			return r, nil
+		case err != nil && ctx.Err() != nil:
+			return r, context.Cause(ctx)
+		case err != nil:
+			return r, Plain(err)
+		}
+		if err := json.Unmarshal(reply.Report, &r); err != nil {
+			return r, err
+		}
+		progress(r)
+	}
+}

@@ -1,0 +1,206 @@
+package job
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/worker/helper"
+	"farsnap/internal/worker/mounts"
+)
+
+// The statuses that shells give for these cases.
+const (
+	statusNotExecutable = 126
+	statusNotFound      = 127
+)
+
+// entry is the order to the helper that shows a view and then becomes the command.
+// The helper may have a capability that its caller lacks, so no part of an entry is
+// trusted.
+type entry struct {
+	tree    *os.File
+	at, dir string
+	command []string
+
+	// What the start of a privileged program resets, in the kernel or in Go's runtime.
+	parent     int
+	stackLimit uint64
+	traceback  string
+}
+
+// entryFields is the number of arguments before the command.
+const entryFields = 6
+
+const tracebackVariable = "GOTRACEBACK"
+
+// helperCommand returns the command with which a copy of this program carries e out.
+func (e entry) helperCommand(program string) *exec.Cmd {
+	var stack unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_STACK, &stack) // It fails only for a bad resource.
+	args := []string{
+		strconv.Itoa(int(e.tree.Fd())), e.at, e.dir, strconv.Itoa(os.Getpid()), strconv.FormatUint(stack.Cur, 10), os.Getenv(tracebackVariable),
+	}
+	cmd := helper.Helper(helper.Entrance).Command(append(args, e.command...)...)
+	cmd.Path = program
+	return cmd
+}
+
+func parseEntry(args []string) (e entry, err error) {
+	if len(args) <= entryFields {
+		return e, errors.New("too few arguments")
+	}
+	fd, fdErr := strconv.ParseUint(args[0], 10, 31)
+	parent, parentErr := strconv.Atoi(args[3])
+	stackLimit, stackErr := strconv.ParseUint(args[4], 10, 64)
+	// A descriptor that is open already can't be of a mount in the namespace to come,
+	// which could be moved away to show what it hides.
+	_, openErr := unix.FcntlInt(uintptr(fd), unix.F_GETFD, 0)
+	if err := cmp.Or(fdErr, parentErr, stackErr, openErr); err != nil {
+		return e, err
+	}
+	return entry{os.NewFile(uintptr(fd), "view"), args[1], args[2], args[entryFields:], parent, stackLimit, args[5]}, nil
+}
+
+var _ = helper.Define(helper.Entrance, func(args []string) error {
+	e, err := parseEntry(args)
+	if err != nil {
+		return fmt.Errorf("%s: %w; only `farsnap run` starts it, so restart the agent if they are of different releases", helper.Entrance, err)
+	}
+	if err := e.restore(); err != nil {
+		return err
+	}
+	workingDir, _ := unix.Getwd()
+	if helper.MayRaise() {
+		err = e.show()
+	} else if !e.isShown() {
+		return e.retryInUserNamespace()
+	}
+	if e.tree.Close(); err != nil {
+		return fmt.Errorf("show the view at %q: %w", e.at, err)
+	}
+	// The user chose what the view hides, such as /etc, so no program may trust it.
+	if os.Geteuid() != 0 {
+		if err := helper.Renounce(); err != nil {
+			return err
+		}
+	}
+	if err := enter(cmp.Or(e.dir, workingDir), e.at); err != nil {
+		return err
+	}
+	return become(e.command)
+})
+
+func (e entry) restore() error {
+	var stack unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_STACK, &stack)
+	stack.Cur = min(e.stackLimit, stack.Max)
+	err := cmp.Or(unix.Setrlimit(unix.RLIMIT_STACK, &stack), unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0))
+	switch {
+	case err != nil:
+		return err
+	case os.Getppid() != e.parent:
+		return errors.New("`farsnap run` has ended")
+	case e.traceback == "":
+		return os.Unsetenv(tracebackVariable)
+	}
+	return os.Setenv(tracebackVariable, e.traceback)
+}
+
+// isShown reports whether this very view is in place, as it is for a job that joins
+// the pin of the shell that it is started from.
+func (e entry) isShown() bool {
+	wanted, treeErr := e.tree.Stat()
+	found, atErr := os.Stat(e.at)
+	return treeErr == nil && atErr == nil && os.SameFile(wanted, found)
+}
+
+// show moves this thread to a mount namespace of its own, with the view in it.
+func (e entry) show() error {
+	at, err := filepath.EvalSymlinks(e.at)
+	if err != nil {
+		return err
+	}
+	return helper.Raised(func() error { return e.attach(at) })
+}
+
+func (e entry) attach(at string) error {
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return mounts.NamespaceError(err)
+	}
+	// Mounts go on arriving from outside, and ours stays in here.
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
+		return mounts.NamespaceError(err)
+	}
+	// That holds only below the root, and after a chroot some paths lead out of it.
+	root, err := mounts.OpenDir("/")
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	fd, err := unix.Openat2(int(root.Fd()), at,
+		&unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_SYMLINKS})
+	if err != nil {
+		return err
+	}
+	dir := os.NewFile(uintptr(fd), at)
+	defer dir.Close()
+	return mounts.AttachView(e.tree, dir)
+}
+
+// retryInUserNamespace is for a caller whom the kernel grants no file capability.
+// Such a namespace can map only the caller: its owner may become any user in it.
+func (e entry) retryInUserNamespace() error {
+	fmt.Fprintln(os.Stderr, "farsnap: other users' files will show as nobody's, since this process may gain no privilege; "+
+		"for true owners, start outside of any other view, sandbox or debugger, or have root run `farsnap doctor`")
+	cmd := e.helperCommand(helper.Path)
+	uid, gid := os.Geteuid(), os.Getegid()
+	cmd.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags: unix.CLONE_NEWUSER, AmbientCaps: []uintptr{unix.CAP_SYS_ADMIN},
+		UidMappings: []syscall.SysProcIDMap{{ContainerID: uid, HostID: uid, Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{ContainerID: gid, HostID: gid, Size: 1}},
+	}
+	status, err := supervise(cmd, e.tree)
+	if err != nil {
+		return mounts.NamespaceError(err)
+	}
+	os.Exit(status)
+	return nil
+}
+
+// enter goes to dir afresh if the view now hides it. Staying in the hidden one would
+// make relative and absolute paths name two trees.
+func enter(dir, at string) error {
+	top, err := filepath.EvalSymlinks(at)
+	if err != nil {
+		return err
+	}
+	if dir != at && !strings.HasPrefix(dir+"/", top+"/") {
+		return nil
+	}
+	if err := os.Chdir(dir); err != nil {
+		return fmt.Errorf("the view hides the working directory: %w; start from another one", err)
+	}
+	return nil
+}
+
+// become returns only if the command can't be started.
+func become(command []string) error {
+	program, err := exec.LookPath(command[0])
+	if err == nil || errors.Is(err, exec.ErrDot) {
+		err = &fs.PathError{Op: "exec", Path: program, Err: syscall.Exec(program, command, os.Environ())}
+	}
+	if errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
+		return helper.ExitError{Err: err, Status: statusNotFound}
+	}
+	return helper.ExitError{Err: err, Status: statusNotExecutable}
+}

@@ -1,0 +1,135 @@
+// Package job runs a command with a view that nothing outside of it can see.
+//
+// The command is an ordinary child of the calling process, with its terminal,
+// limits and control group. It only has a mount namespace of its own. For an ordinary
+// user, a copy of this program that the agent provides makes that, and then becomes
+// the command, with no privilege and no way to gain one.
+package job
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/agent"
+	"farsnap/internal/worker/helper"
+	"farsnap/internal/worker/mounts"
+)
+
+const (
+	// returnPatience bounds the wait for a stuck agent, which ends the view by
+	// itself once it finds this process gone.
+	returnPatience = 5 * time.Second
+	// A stall is worth a word from this long, if it is this share of the job's time.
+	notableStall      = 2 * time.Second
+	notableStallShare = 0.1
+	// notableWaits tells many opens from one long read, which look-ahead can't help.
+	notableWaits = 10
+)
+
+// Job is a command whose view has been granted.
+type Job struct {
+	cfg   *config.Config
+	at    string
+	grant *pb.ViewGrant
+	tree  *os.File
+}
+
+// Prepare gets the view that r asks for, to be shown at r.Path. It must be followed
+// by Run. The view ends with this process at the latest.
+func Prepare(ctx context.Context, cfg *config.Config, r *pb.ViewRequest) (*Job, error) {
+	at, err := filepath.Abs(string(r.Path))
+	if err != nil {
+		return nil, err
+	}
+	dir, err := mounts.OpenDir(at)
+	if err != nil {
+		return nil, fmt.Errorf("--at: %w; give a directory that exists", err)
+	}
+	dir.Close()
+	if resolved, _ := filepath.EvalSymlinks(at); resolved == "/" {
+		return nil, fmt.Errorf("--at: a view can't replace the root directory; give one below it")
+	}
+	r.Path = []byte(at)
+	j := &Job{cfg: cfg, at: at}
+	// A view whose grant was lost ends with this process too.
+	return j, agent.CallPastRestart(ctx, cfg, func(c *agent.Client) (err error) {
+		j.grant, j.tree, err = c.Borrow(ctx, r)
+		return err
+	})
+}
+
+// Grant describes the view.
+func (j *Job) Grant() *pb.ViewGrant { return j.grant }
+
+// Run runs a command in dir, or in the working directory if that is empty, and then
+// ends the view. It returns the exit status as a shell would.
+func (j *Job) Run(command []string, dir string) (int, error) {
+	started := time.Now()
+	program := j.grant.Entrance
+	if unix.Access(program, unix.X_OK) != nil { // as in a container that was given only the socket
+		program = helper.Path
+	}
+	cmd := entry{tree: j.tree, at: j.at, dir: dir, command: command}.helperCommand(program)
+	cmd.Env = j.environment()
+	status, err := supervise(cmd, j.tree)
+	elapsed := time.Since(started)
+
+	ctx, cancel := context.WithTimeout(context.Background(), returnPatience)
+	defer cancel()
+	if client, dialErr := agent.Dial(j.cfg); dialErr == nil {
+		defer client.Close()
+		if report, returnErr := client.Return(ctx, j.grant.Use); returnErr == nil {
+			reportStall(os.Stderr, agent.ViewOf(j.grant.View).Stats, report.Stats, elapsed)
+		}
+	}
+	return status, err
+}
+
+// Variables tells a job which snapshot it has, and where.
+func Variables(cfg *config.Config, at string, granted *pb.Pin) map[string]string {
+	pin := agent.ReportPin(granted)
+	return map[string]string{
+		"FARSNAP_ROOT":           at,
+		"FARSNAP_SNAPSHOT":       strconv.FormatUint(pin.Snapshot.Number, 10),
+		"FARSNAP_SNAPSHOT_UUID":  pin.Snapshot.UUID.String(),
+		"FARSNAP_SNAPSHOT_TAKEN": pin.Snapshot.Taken.Format(time.RFC3339),
+		"FARSNAP_PIN":            pin.Name,
+		"FARSNAP_SUBTREE":        pin.Subtree,
+		"FARSNAP_CONFIG":         cfg.Path,
+	}
+}
+
+func (j *Job) environment() []string {
+	ours := Variables(j.cfg, j.at, j.grant.View.Pin)
+	env := slices.DeleteFunc(os.Environ(), func(setting string) bool {
+		name, _, _ := strings.Cut(setting, "=")
+		_, replaced := ours[name]
+		return replaced
+	})
+	for name, value := range ours {
+		env = append(env, name+"="+value)
+	}
+	return env
+}
+
+// reportStall names --look-ahead to a job that would have gained from it.
+func reportStall(w io.Writer, before, after view.Stats, elapsed time.Duration) {
+	// Parallel readers' waits overlap.
+	stall, waits := min(after.ColdWait-before.ColdWait, elapsed), after.ColdWaits-before.ColdWaits
+	if !after.LookAhead && waits >= notableWaits && stall >= notableStall && stall.Seconds() >= notableStallShare*elapsed.Seconds() {
+		fmt.Fprintf(w, "farsnap: this job stalled on %d cold opens and reads, for up to %v of its %v; --look-ahead fetches neighbouring files in advance\n",
+			waits, stall.Round(100*time.Millisecond), elapsed.Round(100*time.Millisecond))
+	}
+}

@@ -1,0 +1,210 @@
+package keeper
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"farsnap/internal/worker/local"
+	"farsnap/internal/worker/mounts"
+)
+
+// patience is how long the keeper may take to answer.
+const patience = 10 * time.Second
+
+var errNoKeeper = errors.New("no keeper is running")
+
+// Keeper is the agent's side. It stays connected until this process exits, which
+// is how the keeper learns that nothing reads the devices any more. It replaces
+// a keeper that dies.
+type Keeper struct {
+	socket string
+
+	mu      sync.Mutex
+	conn    *local.Conn
+	exited  <-chan struct{} // closed when conn breaks
+	answers <-chan struct{}
+	devices map[string]*os.File
+}
+
+// Connect joins the keeper at socket or starts one, and returns the devices that
+// it holds, by name. The caller must Forget each before closing it.
+func Connect(socket string) (*Keeper, map[string]*os.File, error) {
+	k := &Keeper{socket: socket}
+	conn, devices, err := dial(socket)
+	if errors.Is(err, errNoKeeper) {
+		conn, devices, err = start(socket)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	k.devices = maps.Clone(devices)
+	k.adopt(conn)
+	go k.supervise()
+	return k, devices, nil
+}
+
+// Keep returns once the keeper has a copy of device. It holds that until the
+// mount ends.
+func (k *Keeper) Keep(name string, device *os.File) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err := k.hand(name, device); err != nil {
+		return fmt.Errorf("hand the mount to the keeper process: %w; try again", err)
+	}
+	k.devices[name] = device
+	return nil
+}
+
+// Forget says that a device is about to be closed.
+func (k *Keeper) Forget(name string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	delete(k.devices, name)
+}
+
+// Stop ends the keeper at socket, if there is one. No agent may be connected.
+func Stop(socket string) error {
+	conn, devices, err := dial(socket)
+	if errors.Is(err, errNoKeeper) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer conn.Close()
+	for _, device := range devices {
+		device.Close()
+	}
+	_ = conn.SetDeadline(time.Now().Add(patience))
+	if err := send(conn, quit); err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, conn)
+	return err
+}
+
+func (k *Keeper) hand(name string, device *os.File) error {
+	if err := sendDevice(k.conn, name, int(device.Fd())); err != nil {
+		return err
+	}
+	select {
+	case <-k.answers:
+		return nil
+	case <-k.exited:
+		return errNoKeeper
+	case <-time.After(patience):
+		return os.ErrDeadlineExceeded
+	}
+}
+
+func (k *Keeper) adopt(conn *local.Conn) {
+	exited, answers := make(chan struct{}), make(chan struct{}, 1)
+	k.conn, k.exited, k.answers = conn, exited, answers
+	go func() {
+		defer close(exited)
+		defer conn.Close()
+		for {
+			if _, _, err := receive(conn); err != nil {
+				return
+			}
+			answers <- struct{}{}
+		}
+	}()
+}
+
+func (k *Keeper) supervise() {
+	for {
+		<-k.exited
+		slog.Warn("the keeper process has died; starting another")
+		if err := k.replace(); err != nil {
+			slog.Error("mounts won't outlive this agent until a keeper process runs", "error", err)
+			time.Sleep(time.Second)
+		}
+	}
+}
+
+func (k *Keeper) replace() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	conn, _, err := start(k.socket)
+	if err != nil {
+		return err
+	}
+	k.adopt(conn)
+	for name, device := range k.devices {
+		err = errors.Join(err, k.hand(name, device))
+	}
+	return err
+}
+
+func start(socket string) (*local.Conn, map[string]*os.File, error) {
+	listener, err := local.Listen("unixpacket", socket, 0o600)
+	if err != nil {
+		return nil, nil, err
+	}
+	file, err := listener.File()
+	listener.Close()
+	if err != nil {
+		return nil, nil, err
+	}
+	// The socket's path is there for whoever reads the list of processes.
+	cmd := process.Command(socket)
+	cmd.Dir, cmd.ExtraFiles, cmd.SysProcAttr = "/", []*os.File{file}, &syscall.SysProcAttr{Setsid: true}
+	cmd.Env = []string{"GOMAXPROCS=1"}
+	err = cmd.Start()
+	file.Close()
+	if err != nil {
+		return nil, nil, fmt.Errorf("start the keeper process: %w", err)
+	}
+	go func() { _ = cmd.Wait() }()
+	return dial(socket)
+}
+
+func dial(socket string) (*local.Conn, map[string]*os.File, error) {
+	conn, err := local.Dial("unixpacket", socket)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) {
+		return nil, nil, errNoKeeper
+	} else if err != nil {
+		return nil, nil, err
+	}
+	devices, err := collect(conn)
+	if err != nil {
+		conn.Close()
+		return nil, nil, fmt.Errorf("keeper process at %s: %w", socket, err)
+	}
+	return conn, devices, nil
+}
+
+func collect(conn *local.Conn) (map[string]*os.File, error) {
+	_ = conn.SetDeadline(time.Now().Add(patience))
+	message, _, err := receive(conn)
+	switch {
+	case errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET):
+		return nil, errNoKeeper // It was on its way out.
+	case err != nil:
+		return nil, err
+	case message != greeting:
+		return nil, fmt.Errorf("it speaks %q, not %q; run `farsnap agent --stop` with the release that started it", message, greeting)
+	}
+	devices := map[string]*os.File{}
+	for {
+		message, device, err := receive(conn)
+		if err != nil {
+			return nil, err
+		}
+		if message == ready {
+			return devices, conn.SetDeadline(time.Time{})
+		}
+		if devices[strings.TrimPrefix(message, devicePrefix)], err = mounts.Device(device); err != nil {
+			return nil, err
+		}
+	}
+}

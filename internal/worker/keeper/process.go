@@ -1,0 +1,155 @@
+// Package keeper lets mounts outlive the agent. A FUSE mount dies when the last
+// descriptor of its device closes, so a second process, the keeper, holds a copy
+// of each and hands them to the next agent. It serves nothing, and exits when it
+// has neither an agent nor a live mount.
+package keeper
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/worker/helper"
+	"farsnap/internal/worker/local"
+)
+
+// The messages, one to a packet. The keeper greets each agent with its version,
+// then sends every device that it has, then "ready".
+const (
+	greeting     = "keeper 1"
+	devicePrefix = "device " // then a name; the descriptor travels with it
+	ready        = "ready"   // also confirms each device from the agent
+	quit         = "quit"
+)
+
+const pruneInterval = time.Second
+
+var process = helper.Define("farsnap-keeper", func([]string) error {
+	listener, err := net.FileListener(os.NewFile(3, "listener"))
+	if err != nil {
+		return err
+	}
+	return (&store{devices: map[string]int{}}).serve(listener.(*net.UnixListener))
+})
+
+// store is the keeper's side.
+type store struct {
+	mu sync.Mutex
+	// The runtime would poll an os.File, and so wake this process at every request.
+	devices map[string]int
+}
+
+// serve talks to one agent at a time, so that none starts to serve before the
+// requests of the last have been put back.
+func (s *store) serve(listener *net.UnixListener) error {
+	go func() {
+		for range time.Tick(pruneInterval) {
+			s.prune()
+		}
+	}()
+	for {
+		_ = listener.SetDeadline(time.Now().Add(pruneInterval))
+		conn, err := listener.AcceptUnix()
+		if err == nil {
+			if s.talk(local.NewConn(conn)) == quit {
+				return nil
+			}
+			conn.Close()
+			s.requeue()
+		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
+			time.Sleep(pruneInterval) // Giving up would kill the mounts.
+		}
+		if s.prune() == 0 {
+			return nil
+		}
+	}
+}
+
+// talk returns the message that ended the conversation, if one did.
+func (s *store) talk(conn *local.Conn) string {
+	s.mu.Lock()
+	err := send(conn, greeting)
+	for name, device := range s.devices {
+		err = errors.Join(err, sendDevice(conn, name, device))
+	}
+	s.mu.Unlock()
+	for err == nil && send(conn, ready) == nil {
+		message, device, _ := receive(conn)
+		name, ok := strings.CutPrefix(message, devicePrefix)
+		if !ok || device == nil {
+			return message
+		}
+		err = s.add(name, device)
+	}
+	return ""
+}
+
+func (s *store) add(name string, device *os.File) error {
+	defer device.Close()
+	fd, err := duplicate(int(device.Fd()))
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.devices[name] = fd
+	}
+	return err
+}
+
+// requeue has the kernel take back the requests that a dead agent read and never
+// answered. Until then, their processes can't even be killed. Kernels before 6.9
+// refuse, and there the agent has the kernel fail them instead.
+func (s *store) requeue() {
+	notice, _ := binary.Append(nil, binary.NativeEndian,
+		fuse.OutHeader{Length: uint32(binary.Size(fuse.OutHeader{})), Status: -fuse.NOTIFY_RESEND})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, device := range s.devices {
+		_, _ = unix.Write(device, notice)
+	}
+}
+
+// prune drops the devices whose mounts have ended, and returns how many are left.
+func (s *store) prune() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.devices, func(_ string, device int) bool {
+		poll := []unix.PollFd{{Fd: int32(device)}}
+		_, _ = unix.Poll(poll, 0)
+		ended := poll[0].Revents&unix.POLLERR != 0
+		if ended {
+			unix.Close(device)
+		}
+		return ended
+	})
+	return len(s.devices)
+}
+
+func duplicate(fd int) (int, error) { return unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0) }
+
+func sendDevice(conn *local.Conn, name string, device int) error {
+	fd, err := duplicate(device)
+	if err != nil {
+		return err
+	}
+	conn.Give(os.NewFile(uintptr(fd), name))
+	return send(conn, devicePrefix+name)
+}
+
+func send(conn *local.Conn, message string) error {
+	_, err := conn.Write([]byte(message))
+	return err
+}
+
+func receive(conn *local.Conn) (message string, device *os.File, err error) {
+	packet := make([]byte, 256)
+	n, err := conn.Read(packet)
+	return string(packet[:n]), conn.Take(), err
+}

@@ -1,0 +1,67 @@
+package local
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/monitor"
+)
+
+// Process names a process until the machine restarts, though its id gets reused.
+type Process struct {
+	PID     int    `json:"pid"`
+	Started uint64 `json:"started_ticks"`
+}
+
+// FindProcess returns the process that has an id now.
+func FindProcess(pid int) (Process, error) {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return Process{}, err
+	}
+	stat, err := proc.Stat()
+	return Process{PID: pid, Started: stat.Starttime}, err
+}
+
+// Wait returns nil once all of the process's threads have exited, or ctx's error.
+func (p Process) Wait(ctx context.Context) error {
+	for {
+		err := p.wait(ctx)
+		if err == nil || errors.Is(err, unix.ESRCH) || errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		// A lack of descriptors says nothing about the process.
+		if monitor.Sleep(ctx, time.Second); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+func (p Process) wait(ctx context.Context) error {
+	if now, err := FindProcess(p.PID); err != nil || now != p {
+		return err
+	}
+	fd, err := unix.PidfdOpen(p.PID, 0)
+	if err != nil {
+		return err
+	}
+	err = unix.SetNonblock(fd, true)
+	file := os.NewFile(uintptr(fd), "pidfd")
+	defer file.Close()
+	raw, rawErr := file.SyscallConn()
+	if err = cmp.Or(err, rawErr); err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { file.Close() })()
+	return raw.Read(func(fd uintptr) bool {
+		n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+		return n > 0
+	})
+}

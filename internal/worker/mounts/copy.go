@@ -1,0 +1,119 @@
+package mounts
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/worker/helper"
+	"farsnap/internal/worker/local"
+)
+
+// Copy returns a mount of top, a directory of a master, that is attached nowhere.
+// Each of scratch is bound over its path, which is relative to top. A path that
+// isn't a directory there, or leads through a symbolic link, is left out.
+//
+// With lock set, whoever gets the copy can't lift nosuid and nodev, not even in a
+// user namespace of their own.
+func Copy(ctx context.Context, top string, scratch []config.Scratch, lock bool) (*os.File, error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("socketpair", err)
+	}
+	theirs := os.NewFile(uintptr(pair[1]), "socket")
+	defer theirs.Close()
+	conn, err := local.FileConn(os.NewFile(uintptr(pair[0]), "socket"))
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+
+	args := []string{top}
+	for _, s := range scratch {
+		args = append(args, s.Path, s.From)
+	}
+	var complaint strings.Builder
+	cmd := copier.Command(args...)
+	cmd.ExtraFiles, cmd.Stderr = []*os.File{theirs}, &complaint
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNS}
+	if lock {
+		// The kernel locks the flags of mounts that it copies to a new user namespace.
+		all := []syscall.SysProcIDMap{{Size: math.MaxUint32}}
+		cmd.SysProcAttr.Cloneflags |= unix.CLONE_NEWUSER
+		cmd.SysProcAttr.UidMappings, cmd.SysProcAttr.GidMappings = all, all
+	}
+	if err := cmd.Start(); err != nil {
+		return nil, NamespaceError(err)
+	}
+	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })()
+	if err := cmd.Wait(); err != nil {
+		return nil, fmt.Errorf("copy the view's mount (%w): %s", err, strings.TrimSpace(strings.TrimPrefix(complaint.String(), "farsnap:")))
+	}
+	_, err = conn.Read(make([]byte, 1))
+	return conn.Take(), err
+}
+
+// NamespaceError explains why a process with new namespaces didn't start.
+func NamespaceError(err error) error {
+	return fmt.Errorf("make a namespace for the view: %w; ordinary users need user namespaces "+
+		"(sysctl user.max_user_namespaces), or can use `farsnap mount`", err)
+}
+
+func copyTree(path string) (*os.File, error) {
+	fd, err := unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
+	if err != nil {
+		return nil, &os.PathError{Op: "bind", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(fd), path), nil
+}
+
+// copier makes the lookups that the agent must not. It runs in a mount namespace of
+// its own, and sends the copy on descriptor 3.
+var copier = helper.Define("farsnap-copy-mount", func(args []string) error {
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+		return os.NewSyscallError("make mounts private", err)
+	}
+	top, err := OpenDir(args[0])
+	if err != nil {
+		return err
+	}
+	for pair := args[1:]; len(pair) > 0; pair = pair[2:] {
+		if err := bindScratch(top, pair[0], pair[1]); err != nil {
+			return fmt.Errorf("%w; check agent.scratch in the agent's config", err)
+		}
+	}
+	tree, err := copyTree(args[0])
+	if err != nil {
+		return err
+	}
+	conn, err := local.FileConn(os.NewFile(3, "socket"))
+	if err != nil {
+		return err
+	}
+	conn.Give(tree)
+	_, err = conn.Write([]byte{0})
+	return err
+})
+
+func bindScratch(top *os.File, path, from string) error {
+	// The tree's links are written by the source's users.
+	fd, err := unix.Openat2(int(top.Fd()), path,
+		&unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS})
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
+		return nil
+	} else if err != nil {
+		return &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	tree, err := copyTree(from)
+	if err != nil {
+		return err
+	}
+	return Attach(tree, os.NewFile(uintptr(fd), path))
+}

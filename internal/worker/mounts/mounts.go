@@ -1,0 +1,195 @@
+// Package mounts makes, copies, finds and removes the kernel's mounts of views.
+//
+// Each view has one master mount, in a directory that only root can enter. Users
+// get copies of it. Nothing here makes this process send a request to a mount:
+// a process that waits on a mount which it serves can't be killed.
+package mounts
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/worker/local"
+)
+
+const (
+	fsType       = "fuse.farsnap"
+	sourcePrefix = "farsnap:" // then the view's id
+	devicePath   = "/dev/fuse"
+)
+
+// Check says what this process lacks to make mounts.
+func Check() error {
+	// fsopen needs the same privilege as mounting, and changes nothing.
+	fd, err := unix.Fsopen("fuse", unix.FSOPEN_CLOEXEC)
+	switch {
+	case errors.Is(err, unix.EPERM):
+		return errors.New("the agent isn't allowed to mount; run it as root, and give a container CAP_SYS_ADMIN")
+	case errors.Is(err, unix.ENOSYS):
+		return errors.New("this kernel is too old for the agent, which needs Linux 5.8 or later")
+	case err != nil:
+		return fmt.Errorf("this kernel offers no FUSE (%w); run `modprobe fuse`", err)
+	}
+	unix.Close(fd)
+	if fd, err = openDevice(); err != nil {
+		return err
+	}
+	return unix.Close(fd)
+}
+
+// openDevice avoids os.Open, which would have the runtime poll the device before it
+// has a mount. The kernel then reports an error, and never anything else.
+func openDevice() (int, error) {
+	fd, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return 0, fmt.Errorf("open %s: %w; run `modprobe fuse`, and give a container that device", devicePath, err)
+	}
+	return fd, nil
+}
+
+// Create makes the directory path and a view's master mount on it. It returns
+// the device, non-blocking, from which the mount's requests are to be read.
+func Create(path, view string) (*os.File, error) {
+	if err := os.Mkdir(path, 0o700); err != nil {
+		return nil, err
+	}
+	device, err := openDevice()
+	if err != nil {
+		return nil, err
+	}
+	options := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,allow_other,default_permissions",
+		device, unix.S_IFDIR, os.Geteuid(), os.Getegid())
+	err = unix.Mount(sourcePrefix+view, path, fsType, unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options)
+	if err == nil {
+		// Otherwise what is mounted within one copy would show in all the others.
+		err = unix.Mount("", path, "", unix.MS_PRIVATE, "")
+	}
+	if err != nil {
+		unix.Close(device)
+		return nil, fmt.Errorf("mount %s: %w", path, err)
+	}
+	return Device(os.NewFile(uintptr(device), devicePath))
+}
+
+// Device closes polled, a mount's device, and returns it as a file that the runtime
+// doesn't poll. The poller's thread would wake at each request, needed or not.
+func Device(polled *os.File) (*os.File, error) {
+	defer polled.Close()
+	// Package os polls whatever is non-blocking when it first sees it.
+	fd, err := unix.Open(os.DevNull, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: os.DevNull, Err: err}
+	}
+	device := os.NewFile(uintptr(fd), devicePath)
+	if err := unix.Dup3(int(polled.Fd()), fd, unix.O_CLOEXEC); err != nil {
+		device.Close()
+		return nil, os.NewSyscallError("dup3", err)
+	}
+	return device, nil
+}
+
+// Destroy ends the view whose master is at path, however busy it is. Calls on it
+// fail from now on, in every namespace, and those that were waiting too.
+func Destroy(path, view string) error {
+	table, err := Read()
+	if err != nil {
+		return err
+	}
+	for id, mount := range table {
+		if table.View(id) == view {
+			err = errors.Join(err, detachAt(mount.Mountpoint, id))
+		}
+	}
+	// This also takes the master out of the namespaces that were copied from ours.
+	if removeErr := os.Remove(path); !errors.Is(removeErr, fs.ErrNotExist) {
+		err = errors.Join(err, removeErr)
+	}
+	return err
+}
+
+// detachAt makes sure of the mount first, since its user can change where the
+// path leads.
+func detachAt(path string, id uint64) error {
+	dir, err := OpenDir(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if spot, err := Inspect(dir); err != nil || spot.Mount != id {
+		return err
+	}
+	return os.NewSyscallError("umount", unix.Unmount(local.PathOf(dir), unix.MNT_FORCE|unix.MNT_DETACH))
+}
+
+// Detach removes the mount whose top is dir. Files that are open in it stay open.
+func Detach(dir *os.File) error {
+	return os.NewSyscallError("umount", unix.Unmount(local.PathOf(dir), unix.MNT_DETACH))
+}
+
+// Attach puts a copy on a directory of this process's namespace.
+func Attach(tree, dir *os.File) error {
+	return os.NewSyscallError("move_mount",
+		unix.MoveMount(int(tree.Fd()), "", int(dir.Fd()), "", unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH))
+}
+
+// AttachView is Attach for a descriptor that may be of anything. The kernel tells a mount's
+// type only once it is attached, so after an error this thread's namespace must be given up.
+func AttachView(tree, dir *os.File) error {
+	list, err := os.Open("/proc/thread-self/mountinfo") // now, since the mount may cover /proc
+	if err != nil {
+		return err
+	}
+	defer list.Close()
+	spot, err := Inspect(tree)
+	if err != nil {
+		return err
+	}
+	if err := Attach(tree, dir); err != nil {
+		return err
+	}
+	table, err := tableOf(mountinfo.GetMountsFromReader(list, nil))
+	if err == nil && table.View(spot.Mount) == "" {
+		return errors.New("that mount is not a view; use `farsnap run`")
+	}
+	return err
+}
+
+// OpenDir gets a handle on a directory without asking its file system anything.
+func OpenDir(path string) (*os.File, error) {
+	fd, err := unix.Open(path, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(fd), path), nil
+}
+
+// Spot describes a file as a place to mount on.
+type Spot struct {
+	Mount      uint64 // the id of the mount that it lies in
+	IsDir      bool
+	IsMountTop bool
+	Owner      uint32
+}
+
+// Inspect describes f from what the kernel has cached.
+func Inspect(f *os.File) (Spot, error) {
+	var stat unix.Statx_t
+	err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE|unix.STATX_UID|unix.STATX_MNT_ID, &stat)
+	if err != nil {
+		return Spot{}, os.NewSyscallError("statx", err)
+	}
+	if stat.Mask&unix.STATX_MNT_ID == 0 {
+		return Spot{}, errors.New("this kernel doesn't identify mounts; the agent needs Linux 5.8 or later")
+	}
+	return Spot{
+		Mount: stat.Mnt_id, Owner: stat.Uid,
+		IsDir: stat.Mode&unix.S_IFMT == unix.S_IFDIR, IsMountTop: stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
+	}, nil
+}

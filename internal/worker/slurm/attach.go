@@ -1,0 +1,170 @@
+package slurm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/agent"
+	"farsnap/internal/worker/job"
+	"farsnap/internal/worker/mounts"
+)
+
+const (
+	retryInterval   = 500 * time.Millisecond
+	requeuePatience = 10 * time.Second
+)
+
+// Options are the administrator's choices for all jobs.
+type Options struct {
+	At           string // where jobs see the top of the tree
+	StartTimeout time.Duration
+	ReadTimeout  time.Duration
+}
+
+// outageError is a failure that may pass, as opposed to a refusal.
+type outageError struct{ error }
+
+// Attach reads the plug-in's description of a step, mounts the step's view in this
+// process's mount namespace, and writes the variables that the step should get. The
+// view lasts as long as the step. In an outage, a job whose script has yet to start
+// is requeued if Slurm allows it. For a prolog or an epilog, it writes or retires the
+// job's record.
+func Attach(ctx context.Context, cfg *config.Config, options Options, description io.Reader, variables io.Writer) error {
+	if !filepath.IsAbs(options.At) || filepath.Clean(options.At) == "/" {
+		return errors.New("--at must be an absolute path below /; correct it in plugstack.conf")
+	}
+	s, err := readStep(description)
+	if err != nil {
+		return err
+	}
+	if cfg.Agent == nil {
+		return errors.New("the config has no [agent] section; give a worker's config in plugstack.conf")
+	}
+	switch s.hook {
+	case "prolog":
+		return record{Pin: s.submitted}.save(cfg, s.job)
+	case "epilog":
+		return retire(cfg, s.job)
+	}
+	attempt, cancel := context.WithTimeout(ctx, options.StartTimeout)
+	defer cancel()
+	pin, tree, err := s.awaitView(attempt, cfg, options)
+	if errors.As(err, &outageError{}) {
+		next := "try again when `farsnap status` shows no problem"
+		if s.batch && s.requeue(ctx) == nil {
+			next = "the job has been requeued, unless it was cancelled"
+		}
+		return fmt.Errorf("no view after %v: %w; %s", options.StartTimeout, err, next)
+	} else if err != nil {
+		return err
+	}
+	defer tree.Close()
+	top := filepath.Join(options.At, string(pin.Subtree))
+	if err := show(tree, options.At, top); err != nil {
+		return fmt.Errorf("show the view: %w; the administrator should check that %q is a directory on this node", err, options.At)
+	}
+	for name, value := range job.Variables(cfg, top, pin) {
+		if _, err := fmt.Fprintf(variables, "%s=%s\x00", name, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitView tries until it gets a view or a refusal, or ctx ends.
+func (s *step) awaitView(ctx context.Context, cfg *config.Config, options Options) (*pb.Pin, *os.File, error) {
+	var outage error
+	for {
+		pin, tree, err := s.borrow(ctx, cfg, options)
+		if !errors.As(err, &outageError{}) {
+			return pin, tree, err
+		}
+		if outage == nil || ctx.Err() == nil { // An attempt that was cut short says less.
+			outage = err
+		}
+		if monitor.Sleep(ctx, retryInterval); ctx.Err() != nil {
+			return nil, nil, outage
+		}
+	}
+}
+
+func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) (*pb.Pin, *os.File, error) {
+	client, err := agent.Dial(cfg)
+	if err != nil {
+		return nil, nil, outageError{err}
+	}
+	defer client.Close()
+	r, err := s.record(ctx, cfg)
+	if err != nil {
+		return nil, nil, err
+	}
+	if asked := s.env[pinVariable]; asked != "" && asked != r.pinName() {
+		return nil, nil, fmt.Errorf("job %s runs on pin %q, and this step asks for %.140q; leave out --farsnap-pin, and unset %s",
+			s.job, r.pinName(), asked, pinVariable)
+	}
+	s.borrower.Job = r.Own
+	grant, tree, err := client.Borrow(ctx, &pb.ViewRequest{
+		Pin: r.pinName(), LookAhead: s.env[lookAheadVariable] == "1", ReadTimeoutNanos: int64(options.ReadTimeout),
+		Path: []byte(options.At), Borrower: s.borrower,
+	})
+	if err == nil {
+		return grant.View.Pin, tree, nil
+	}
+	// The agent has the same deadline, and may be the first to notice it.
+	if deadline, _ := ctx.Deadline(); time.Until(deadline) < retryInterval {
+		return nil, nil, outageError{errors.New("the agent or the destination didn't answer")}
+	}
+	// Only an agent that still answers has refused.
+	if _, silence := client.Views(ctx); silence != nil {
+		return nil, nil, outageError{err}
+	}
+	return nil, nil, err
+}
+
+// requeue fails for a job with --no-requeue. Without "incomplete", it would bring back
+// a job that was cancelled while it waited for its view.
+func (s *step) requeue(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requeuePatience)
+	defer cancel()
+	found, err := findJob(ctx, s.job)
+	if err == nil {
+		_, err = command(ctx, "scontrol", "requeue", "incomplete", found.handle)
+	}
+	if err == nil {
+		_ = postpone(ctx, found.handle) // Slurm refuses for a scrontab entry, and the job is requeued all the same.
+	}
+	return err
+}
+
+// show mounts tree at top. If that is below at, a read-only tmpfs gives it a way there.
+func show(tree *os.File, at, top string) error {
+	if top != filepath.Clean(at) {
+		const flags = unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOEXEC
+		unix.Umask(0o022)
+		if err := unix.Mount("farsnap", at, "tmpfs", flags, "mode=755"); err != nil {
+			return os.NewSyscallError("mount", err)
+		}
+		if err := os.MkdirAll(top, 0o755); err != nil {
+			return err
+		}
+		if err := unix.Mount("", at, "", flags|unix.MS_REMOUNT|unix.MS_RDONLY, ""); err != nil {
+			return os.NewSyscallError("mount", err)
+		}
+	}
+	dir, err := mounts.OpenDir(top)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return mounts.Attach(tree, dir)
+}

@@ -1,0 +1,226 @@
+package slurm_test
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/lab/labtest"
+	"farsnap/internal/worker/agent"
+)
+
+func TestJobsKeepTheirTrees(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "")
+
+	t.Run("overlapping jobs on two nodes", func(t *testing.T) {
+		// The second node joins only after there is a newer snapshot.
+		const script = `cat $DATA/version; GATE; srun cat $DATA/version; srun --export=NONE /bin/cat $DATA/version`
+		older := r.newest()
+		first := r.submit(t, script, "--nodes=2")
+		first.awaitLines(older)
+		newer := r.snapshot(t)
+		second := r.submit(t, script, "--nodes=2")
+		second.awaitLines(newer)
+		r.snapshot(t)
+
+		assert.Len(t, r.pins(t), 2)
+		assert.EqualValues(t, alice, r.pins(t)[first.pin].UID)
+		assert.Empty(t, ok(t, r.as(t, root, "ls", r.at)), "a view shows outside of its job")
+		assert.Equal(t, older, ok(t, r.as(t, alice, "srun", "--jobid="+first.id, "--overlap", "-N1", "-n1", "cat", r.at+"/version")))
+		first.open()
+		second.open()
+		first.awaitLines(older, older, older, older, older)
+		second.awaitLines(newer, newer, newer, newer, newer)
+		first.awaitRelease()
+		second.awaitRelease()
+	})
+	t.Run("requeued, for longer than a pin lasts unused", func(t *testing.T) {
+		tree := r.newest()
+		j := r.submit(t, `cat $DATA/version; case $SLURM_RESTART_COUNT in "") GATE;; 1) exit 99;; esac`)
+		j.awaitLines(tree)
+		ok(t, r.as(t, alice, "scontrol", "requeuehold", j.id))
+		r.snapshot(t)
+		time.Sleep(pinLifetime * 3 / 2)
+		ok(t, r.as(t, root, "scontrol", "release", j.id))
+		j.awaitLines(tree, tree, tree)
+		j.awaitState("COMPLETED")
+		j.awaitRelease()
+	})
+	t.Run("an array, one task at a time", func(t *testing.T) {
+		tree := r.newest()
+		j := r.submit(t, `srun cat $DATA/version; GATE`, "--array=1-4%1")
+		j.awaitLines(tree)
+		ok(t, r.as(t, alice, "scontrol", "hold", j.id+"_4"))
+		r.snapshot(t)
+		j.open()
+		j.awaitLines(tree, tree, tree)
+		r.awaitIdle(t)
+		assert.Len(t, r.pins(t), 1)
+		// No hook of Slurm's runs for a task that never started.
+		ok(t, r.as(t, alice, "scancel", j.id))
+		j.awaitRelease()
+	})
+	t.Run("a job that an array's task submits has its own pin", func(t *testing.T) {
+		older := r.newest()
+		j := r.submit(t, `cat $DATA/version; GATE; sbatch -Q -o log --open-mode=append --wrap 'srun cat $DATA/version' >/dev/null`, "--array=1")
+		j.awaitLines(older)
+		newer := r.snapshot(t)
+		j.open()
+		j.awaitLines(older, newer)
+	})
+	t.Run("a heterogeneous job", func(t *testing.T) {
+		tree := r.newest()
+		j := r.submit(t, `cat $DATA/version; GATE; srun --het-group=1 cat $DATA/version`, "-w", "worker-0", ":", "-w", "worker-1")
+		j.awaitLines(tree)
+		r.snapshot(t)
+		j.open()
+		j.awaitLines(tree, tree)
+		j.awaitRelease()
+	})
+	r.awaitIdle(t)
+	await(t, "the last views and pins to end", func() bool {
+		return len(r.pins(t))+len(r.views(t, "worker-0"))+len(r.views(t, "worker-1")) == 0
+	})
+}
+
+func TestFlagsAndUsers(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "")
+	srun := func(t *testing.T, uid uint32, args ...string) string { return ok(t, r.as(t, uid, "srun", args...)) }
+
+	t.Run("a named pin and look-ahead reach every step", func(t *testing.T) {
+		tree := r.newest()
+		ok(t, r.as(t, alice, "farsnap", "pin", "trial"))
+		r.snapshot(t)
+		j := r.submit(t, "#SBATCH --farsnap-look-ahead\necho $FARSNAP_PIN; srun --export=NONE /bin/cat $DATA/version; GATE",
+			"--nodes=2", "--farsnap-pin=trial")
+		j.awaitLines("trial", tree, tree)
+		views := r.views(t, "worker-0")
+		require.Len(t, views, 1)
+		assert.True(t, views[0].Stats.LookAhead)
+		assert.Equal(t, tree, srun(t, alice, "--jobid="+j.id, "--overlap", "-N1", "-n1", "cat", r.at+"/version"))
+		assert.Equal(t, tree, srun(t, alice, "--farsnap-pin=trial", "cat", r.at+"/version"))
+		assert.Equal(t, tree, ok(t, r.as(t, alice, "salloc", "-Q", "--farsnap-pin=trial", "srun", "cat", r.at+"/version")))
+		assert.Equal(t, r.newest(), srun(t, alice, "cat", r.at+"/version"))
+		j.open()
+		j.awaitState("COMPLETED")
+		await(t, "the jobs' own pins to end", func() bool { return len(r.pins(t)) == 1 })
+		assert.Contains(t, r.pins(t), "trial")
+	})
+	t.Run("from a shell, with its output in scratch space", func(t *testing.T) {
+		tree := r.newest()
+		shell := r.as(t, alice, "farsnap", "shell", "--at", r.at)
+		shell.Stdin = strings.NewReader(`cd project && sbatch --hold --parsable --farsnap-pin=$FARSNAP_PIN -o out/log --wrap 'cat version; cp version out/copy'`)
+		j := &job{rig: r, t: t, id: ok(t, shell), dir: r.scratch}
+		r.snapshot(t)
+		ok(t, r.as(t, alice, "scontrol", "release", j.id))
+		j.awaitState("COMPLETED")
+		j.awaitLines(tree)
+		assert.Equal(t, tree+"\n", read(r.scratch+"/copy"))
+		refused(t, r.as(t, alice, "srun", "touch", r.at+"/new"), "Read-only")
+	})
+	t.Run("a subtree keeps its path, and the permissions above it", func(t *testing.T) {
+		ok(t, r.as(t, bob, "farsnap", "pin", "inner", "--subtree", "private/inner"))
+		assert.Equal(t, r.newest()+"\nprivate", srun(t, bob, "--farsnap-pin=inner", "sh", "-c", `cat $DATA/private/inner/version; ls $DATA`))
+		refused(t, r.as(t, alice, "srun", "--farsnap-pin=inner", "true"), "permission denied")
+		refused(t, r.as(t, alice, "srun", "cat", r.at+"/private/inner/version"), "Permission denied")
+	})
+	t.Run("another user's job", func(t *testing.T) {
+		j := r.submit(t, `cat $DATA/version; GATE; srun cat $DATA/version`, "--hold")
+		refused(t, r.as(t, bob, "farsnap", "pin", j.pin), "permission denied")
+		ok(t, r.as(t, alice, "scontrol", "release", j.id))
+		j.awaitLines(r.newest())
+		refused(t, r.as(t, bob, "farsnap", "unpin", j.pin), "only that user")
+		refused(t, r.as(t, bob, "srun", "--farsnap-pin="+j.pin, "true"), "permission denied")
+		impostor := r.as(t, bob, "farsnap", "slurm", "attach", "--at", r.at)
+		impostor.Stdin = strings.NewReader(fmt.Sprintf("hook=step\x00job=%s\x00alloc=1\x00batch=1\x00pid=1\x00uid=%d\x00", j.id, alice))
+		refused(t, impostor, "permission denied")
+		j.open()
+		j.awaitLines(r.newest(), r.newest())
+	})
+	t.Run("a bad name fails the job and does nothing else", func(t *testing.T) {
+		for _, name := range []string{"--at=/etc", "$(touch " + r.scratch + "/ran)", "a\nuid=0", strings.Repeat("x", 900)} {
+			refused(t, r.as(t, alice, "srun", "--farsnap-pin="+name, "touch", r.scratch+"/ran"), "can't name a pin")
+		}
+		refused(t, r.as(t, alice, "sbatch", "--farsnap-pin=", "--wrap=true"), "farsnap-pin")
+		ok(t, r.as(t, alice, "farsnap", "pin", "over"))
+		ok(t, r.as(t, alice, "farsnap", "unpin", "over"))
+		j := r.submit(t, "touch "+r.scratch+"/ran", "--farsnap-pin=over")
+		j.awaitState("FAILED")
+		assert.Contains(t, j.log(), `pin "over" was ended`)
+		assert.NoFileExists(t, r.scratch+"/ran")
+	})
+	r.awaitIdle(t)
+}
+
+func TestWithJobContainers(t *testing.T) { withJobContainers(t, "") }
+
+// Slurm knows this setting from 24.05 on, and earlier releases ignore it.
+func TestWithPluginsInJobContainers(t *testing.T) {
+	withJobContainers(t, "SlurmdParameters=config_overrides,contain_spank\n")
+}
+
+func withJobContainers(t *testing.T, settings string) {
+	if !isolate(t) {
+		return
+	}
+	t.Setenv("TMPDIR", "/var/tmp") // Jobs get a /tmp of their own.
+	r := newRig(t, "JobContainerType=job_container/tmpfs\nPrologFlags=Contain\n"+settings)
+	assert.Equal(t, "v1\nv1", ok(t, r.as(t, alice, "srun", "--nodes=2", "--chdir="+r.at+"/project", "cat", "version")))
+	assert.Empty(t, ok(t, r.as(t, alice, "srun", "ls", "-A", "/tmp")), "the job has left its container")
+	j := r.submit(t, "cat $DATA/version", "--output="+r.at+"/project/out/log")
+	j.awaitState("COMPLETED")
+	assert.Equal(t, "v1\n", read(r.scratch+"/log"))
+	r.awaitIdle(t)
+}
+
+// privatePlugin gives each step a directory of its own, as sites do for /tmp.
+const privatePlugin = `#define _GNU_SOURCE
+#include <sched.h>
+#include <sys/mount.h>
+#include <slurm/spank.h>
+SPANK_PLUGIN(private, 1)
+int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
+{
+	return spank_remote(sp) == 1 && (unshare(CLONE_NEWNS) || mount("private", argv[0], "tmpfs", 0, ""));
+}
+`
+
+func TestWithALaterPluginThatMounts(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	dir, private := labtest.Dir(t), labtest.Dir(t)
+	write(t, dir+"/private.c", privatePlugin)
+	ok(t, exec.Command("cc", "-shared", "-fPIC", "-o", dir+"/private.so", dir+"/private.c"))
+	r := newRig(t, "")
+	for _, node := range []string{"worker-0", "worker-1"} { // Each step reads the file afresh.
+		path := filepath.Join(r.dir, node, "plugstack.conf")
+		write(t, path, fmt.Sprintf("%srequired %s/private.so %s\n", read(path), dir, private))
+	}
+	assert.Equal(t, "v1\ntmpfs", ok(t, r.as(t, alice, "srun", "sh", "-c", "cat $DATA/version; findmnt -no FSTYPE "+private+" || echo none")))
+	r.awaitIdle(t)
+}
+
+func (r *rig) views(t *testing.T, worker string) []agent.View {
+	cfg, err := config.Load(r.Config(worker))
+	require.NoError(t, err)
+	client, err := agent.Dial(cfg)
+	require.NoError(t, err)
+	defer client.Close()
+	views, err := client.Views(t.Context())
+	require.NoError(t, err)
+	return views
+}

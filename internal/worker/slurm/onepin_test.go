@@ -1,0 +1,160 @@
+package slurm_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/lab/labtest"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+)
+
+func TestNoStepChoosesItsTree(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRigWithLifetime(t, "", time.Hour) // Nothing renews its pins between jobs.
+	version := r.at + "/version"
+	// trial makes a pin on a snapshot that is no longer the newest.
+	trial := func(t *testing.T, name string) string {
+		defer r.snapshot(t)
+		ok(t, r.as(t, alice, "farsnap", "pin", name))
+		return r.newest()
+	}
+	// allocate returns a job that has run no step.
+	allocate := func(t *testing.T, flags ...string) string {
+		ok(t, r.as(t, alice, "salloc", append(flags, "-Q", "-N2", "--no-shell", "-J", t.Name())...))
+		id := ok(t, r.as(t, alice, "squeue", "--noheader", "--format=%i", "--name="+t.Name()))
+		t.Cleanup(func() { ok(t, r.as(t, alice, "scancel", id)) })
+		return id
+	}
+
+	t.Run("steps from outside get the pin of the allocation", func(t *testing.T) {
+		tree := trial(t, "a")
+		id := allocate(t, "--farsnap-pin=a")
+		for _, command := range [][]string{
+			{"srun", "--jobi=" + id},
+			{"srun", "--export=NONE", "--jobid", id},
+			{"env", "SLURM_JOB_ID=" + id, "srun"},
+			{"env", "SLURM_SPANK_FARSNAP_PIN=other", "SPANK_FARSNAP_PIN=other", "srun", "--jobid=" + id},
+			{"salloc", "-Q", "-N2", "srun", "--jobid=" + id},
+			{"srun", "--jobid=" + id, "--farsnap-pin=a"},
+		} {
+			assert.Equal(t, tree+"\n"+tree, ok(t, r.as(t, alice, command[0], append(command[1:], "-N2", "-n2", "/bin/cat", version)...)), command)
+		}
+	})
+	t.Run("and make its own if it named none", func(t *testing.T) {
+		trial(t, "b")
+		id, tree := allocate(t), r.newest()
+		refused(t, r.as(t, alice, "env", "SLURM_FARSNAP_PIN=b", "srun", "--jobid="+id, "true"), `this step asks for "b"`)
+		refused(t, r.as(t, alice, "srun", "--jobid="+id, "--farsnap-pin=b", "true"), `this step asks for "b"`)
+		for _, node := range []string{"worker-0", "worker-1"} {
+			assert.Equal(t, tree, ok(t, r.as(t, alice, "srun", "--jobid="+id, "-N1", "-w", node, "cat", version)))
+			r.snapshot(t)
+		}
+	})
+	t.Run("a script that drops its variables", func(t *testing.T) {
+		tree := trial(t, "c")
+		j := r.submit(t, `env -i SLURM_CONF=$SLURM_CONF /usr/bin/srun --jobid=$SLURM_JOB_ID /bin/cat $DATA/version`, "--farsnap-pin=c")
+		j.awaitLines(tree)
+	})
+	t.Run("a name that starts afresh under a job", func(t *testing.T) {
+		tree := trial(t, "d")
+		j := r.submit(t, `cat $DATA/version; GATE; srun -N1 -w worker-1 cat $DATA/version`, "--nodes=2", "--farsnap-pin=d")
+		j.awaitLines(tree)
+		ok(t, r.as(t, alice, "farsnap", "unpin", "d"))
+		ok(t, r.as(t, alice, "farsnap", "pin", "d"))
+		j.open()
+		j.awaitState("FAILED")
+		assert.Contains(t, j.log(), `the pin "d" that this job began on has ended`)
+		assert.NotContains(t, j.log(), r.newest()+"\n")
+	})
+	t.Run("a heterogeneous job names one pin", func(t *testing.T) {
+		tree := trial(t, "e")
+		refused(t, r.as(t, alice, "sbatch", "-n1", ":", "-n1", "--farsnap-pin=e", "--wrap=true"), "has one pin")
+		r.submit(t, `srun --het-group=1 cat $DATA/version`, "--farsnap-pin=e", "-w", "worker-0", ":", "-w", "worker-1").awaitLines(tree)
+	})
+	r.awaitIdle(t)
+	r.awaitForgotten(t)
+}
+
+func TestARequeuedJobKeepsANamedPinAlive(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "")
+	j := r.submit(t, `cat $DATA/version; [ -n "$SLURM_RESTART_COUNT" ] || GATE`, "--farsnap-pin=trial")
+	j.awaitLines("v1")
+	ok(t, r.as(t, alice, "scontrol", "requeuehold", j.id))
+	r.snapshot(t)
+	time.Sleep(pinLifetime * 3 / 2)
+	ok(t, r.as(t, root, "scontrol", "release", j.id))
+	j.awaitLines("v1", "v1")
+}
+
+// Without that flag, the prolog is told the pin of the first step to reach the node.
+func TestWithoutThePrologAtAllocation(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "#PrologFlags=Alloc\n")
+	refused(t, r.as(t, alice, "srun", "true"), "lacks PrologFlags=Alloc")
+	r.awaitIdle(t)
+}
+
+func TestEachScrontabRunHasItsOwnPin(t *testing.T) {
+	if _, err := exec.LookPath("scrontab"); err != nil {
+		t.Skip("Debian packages scrontab from release 13 on")
+	}
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "")
+	j := &job{rig: r, t: t, dir: labtest.Dir(t)}
+	require.NoError(t, os.Chmod(j.dir, 0o777))
+	entry := fmt.Sprintf("#SCRON -D %s -o log --open-mode=append\n* * * * * cat %s/version; echo $FARSNAP_PIN\n", j.dir, r.at)
+	install := r.as(t, root, "scrontab", "-")
+	install.Stdin = strings.NewReader("#SCRON --farsnap-pin=trial\n" + entry)
+	refused(t, install, "farsnap-pin")
+	install = r.as(t, root, "scrontab", "-")
+	install.Stdin = strings.NewReader(entry)
+	ok(t, install)
+	j.id = ok(t, r.as(t, root, "squeue", "--noheader", "--format=%i"))
+
+	var want []string
+	for run := range 2 {
+		j.pin = fmt.Sprintf("slurm/0/kestrel/%s.%d", j.id, run)
+		want = append(want, r.newest(), j.pin)
+		require.Eventually(t, func() bool { return strings.Contains(j.log(), j.pin) }, 2*time.Minute+soon, tick)
+		j.awaitLines(want...)
+		r.snapshot(t)
+		j.awaitRelease()
+		r.awaitForgotten(t)
+	}
+}
+
+// awaitForgotten returns once neither the destination nor a node knows of any job.
+func (r *rig) awaitForgotten(t *testing.T) {
+	for _, node := range []string{"worker-0", "worker-1"} {
+		cfg, err := config.Load(r.Config(node))
+		require.NoError(t, err)
+		s, err := site.FromConfig(cfg)
+		require.NoError(t, err)
+		await(t, "finished jobs to be forgotten", func() bool {
+			jobs, err := s.Control().Jobs(t.Context(), &pb.Empty{})
+			require.NoError(t, err)
+			records, _ := filepath.Glob(cfg.Agent.Dir + "/slurm/*.json")
+			return len(jobs.PinIds)+len(records) == 0
+		})
+		s.Close()
+	}
+}

@@ -1,0 +1,150 @@
+// Package slurm gives each Slurm job one pin, and each of its steps a view of it.
+//
+// Attach runs on a compute node whenever a step starts. It takes the pin's name from
+// Slurm's record of the job, never from the step, and the destination ties the job to
+// the pin that its first step got. Sweep ends the pins of jobs that have left the queue,
+// which an epilog can't do: none runs when a waiting job is cancelled.
+package slurm
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"farsnap/internal/worker/agent"
+)
+
+// queueFormat has squeue print its fields whole, each followed by a space.
+const queueFormat = "--Format=JobID: ,UserID: ,Cluster: ,ArrayJobID: ,ArrayTaskID: ,HetJobID: ,RestartCnt: ,State: "
+
+var (
+	clusterSetting = regexp.MustCompile(`(?m)^ClusterName\s*= (\S+)$`)
+	expirySetting  = regexp.MustCompile(`(?m)^AuthInfo\s*=.*\bcred_expire=(\d+)`)
+	// A run keeps its CrontabSpec, but not CronJob, when its crontab is replaced.
+	cronSetting = regexp.MustCompile(`(?m)^\s*(CronJob=Yes )?CrontabSpec=`)
+)
+
+// pinName names the pin of a job, or of the array or heterogeneous job that it leads.
+func pinName(uid uint32, cluster string, job uint64) string {
+	return fmt.Sprintf("%s%s/%d", agent.JobPinPrefix(uid), cluster, job)
+}
+
+// isJobPin reports whether that is the own pin of some job of the cluster, or of a run of one.
+func isJobPin(name, cluster string) bool {
+	var uid uint32
+	var job, run uint64
+	fields, _ := fmt.Sscanf(name, "slurm/%d/"+strings.ReplaceAll(cluster, "%", "%%")+"/%d.%d", &uid, &job, &run)
+	own := pinName(uid, cluster, job)
+	return fields >= 2 && (name == own || name == runPinName(own, run))
+}
+
+// runPinName names the pin of one run of a scrontab entry. Slurm keeps one job for
+// the entry, and counts each run as a restart.
+func runPinName(own string, restarts uint64) string { return fmt.Sprintf("%s.%d", own, restarts) }
+
+// queued is a job that hasn't finished.
+type queued struct {
+	pin string
+	// handle names this job alone to scontrol. The id of an array's last task is
+	// also the array's, and would stand for all of its tasks.
+	handle   string
+	restarts uint64
+	running  bool
+}
+
+// readQueue lists the jobs that haven't finished, by id.
+func readQueue(ctx context.Context, filter ...string) (map[string]queued, error) {
+	output, err := command(ctx, "squeue", append([]string{"--all", "--local", "--noheader", queueFormat}, filter...)...)
+	if err != nil {
+		return nil, err
+	}
+	return parseQueue(output)
+}
+
+func findJob(ctx context.Context, id string) (queued, error) {
+	queue, err := readQueue(ctx, "--jobs="+id)
+	job, listed := queue[id]
+	if err == nil && !listed {
+		err = fmt.Errorf("squeue doesn't list job %s", id)
+	}
+	return job, err
+}
+
+// parseQueue refuses the whole list for one odd line, since a job that is missing
+// from it loses its pin.
+func parseQueue(output string) (map[string]queued, error) {
+	queue := map[string]queued{}
+	for line := range strings.Lines(output) {
+		var uid uint32
+		var leader, restarts uint64
+		var id, cluster, task, heterogeneous, state string
+		if _, err := fmt.Sscan(line, &id, &uid, &cluster, &leader, &task, &heterogeneous, &restarts, &state); err != nil {
+			return nil, fmt.Errorf("squeue printed %.100q, which this release of farsnap can't read (%w); check that it supports your Slurm", line, err)
+		}
+		job := queued{handle: id, restarts: restarts, running: state == "RUNNING"}
+		if task != "N/A" {
+			job.handle = fmt.Sprintf("%d_%s", leader, task)
+		}
+		if first, err := strconv.ParseUint(heterogeneous, 10, 32); err == nil && first != 0 { // else it is "N/A"
+			leader = first
+		}
+		job.pin = pinName(uid, cluster, leader)
+		queue[id] = job
+	}
+	return queue, nil
+}
+
+// isCron asks scontrol, because squeue 22.05 has no field for it.
+func isCron(ctx context.Context, id string) (bool, error) {
+	output, err := command(ctx, "scontrol", "show", "job", id)
+	return cronSetting.MatchString(output), err
+}
+
+// postpone keeps a requeued job waiting until its nodes have forgotten its credential.
+// Slurm 22.05 would start it within a second of that, and can then lose its prolog and
+// drain the node.
+func postpone(ctx context.Context, handle string) error {
+	const marginSeconds = 10
+	output, err := command(ctx, "scontrol", "show", "config")
+	if err != nil {
+		return err
+	}
+	seconds := 120 // Slurm's default
+	if match := expirySetting.FindStringSubmatch(output); match != nil {
+		seconds, _ = strconv.Atoi(match[1])
+	}
+	_, err = command(ctx, "scontrol", "update", "JobId="+handle, fmt.Sprint("StartTime=now+", seconds+marginSeconds))
+	return err
+}
+
+func clusterName(ctx context.Context) (string, error) {
+	output, err := command(ctx, "scontrol", "show", "config")
+	if match := clusterSetting.FindStringSubmatch(output); match != nil {
+		return match[1], nil
+	} else if err == nil {
+		err = errors.New("`scontrol show config` printed no ClusterName; set it in slurm.conf")
+	}
+	return "", err
+}
+
+// command runs a Slurm client without the variables that would filter its output.
+func command(ctx context.Context, name string, args ...string) (string, error) {
+	var complaint bytes.Buffer
+	cmd := exec.CommandContext(ctx, name, args...)
+	cmd.Stderr = &complaint
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {
+		return strings.HasPrefix(setting, "SQUEUE_") || strings.HasPrefix(setting, "SLURM_CLUSTERS=")
+	})
+	output, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("%s failed (%w): %s", name, err, strings.Join(strings.Fields(complaint.String()), " "))
+	}
+	return string(output), nil
+}

@@ -1,0 +1,108 @@
+package slurm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
+)
+
+const (
+	recordFormat = 1
+	// Slurm can skip the prolog of a requeued job that comes back while the node still
+	// knows its credential, which is for minutes. So a record outlasts the epilog.
+	afterlife = time.Hour
+	// A record's file has one of these endings.
+	live, retired = ".json", ".retired"
+)
+
+// record is what Slurm's controller has said about a job, as the prolog left it on one of
+// the job's nodes. Nothing in it comes from a step.
+type record struct {
+	// Pin is the name that the job was submitted with, and may be empty. It is nil if
+	// the plug-in didn't see the job submitted, as with scrontab.
+	Pin *string `json:"pin,omitempty"`
+	// Own names the job's own pin, and stands for the job at the destination. The
+	// node's first step fills it in, so that later ones needn't ask the controller.
+	Own string `json:"own,omitempty"`
+}
+
+func recordPath(cfg *config.Config, job, ending string) string {
+	return filepath.Join(cfg.Agent.Dir, "slurm", job+ending)
+}
+
+func (r record) pinName() string {
+	if r.Pin != nil && *r.Pin != "" {
+		return *r.Pin
+	}
+	return r.Own
+}
+
+func (r record) save(cfg *config.Config, job string) error {
+	path := recordPath(cfg, job, live)
+	// This may be the first to make agent.dir, through which users must pass.
+	if err := os.MkdirAll(filepath.Dir(path), 0o711); err != nil {
+		return err
+	}
+	return durable.Save(path, recordFormat, r)
+}
+
+// retire is the epilog. It also removes the records that were retired long ago.
+func retire(cfg *config.Config, job string) error {
+	path := recordPath(cfg, job, live)
+	dir := filepath.Dir(path)
+	entries, _ := os.ReadDir(dir) // The next epilog tries again.
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && filepath.Ext(entry.Name()) == retired && time.Since(info.ModTime()) > afterlife {
+			_ = os.Remove(filepath.Join(dir, entry.Name()))
+		}
+	}
+	err := errors.Join(os.Chtimes(path, time.Time{}, time.Now()), os.Rename(path, recordPath(cfg, job, retired)))
+	if errors.Is(err, fs.ErrNotExist) { // The job was cancelled before its prolog.
+		return nil
+	}
+	return err
+}
+
+// record returns the whole record of the step's job.
+func (s *step) record(ctx context.Context, cfg *config.Config) (r record, err error) {
+	if !s.alloc { // The prolog was told what some step asked for, not what the job did.
+		return r, errors.New("slurm.conf lacks PrologFlags=Alloc; the administrator should add it and restart Slurm's daemons")
+	}
+	if err = durable.Load(recordPath(cfg, s.job, live), recordFormat, &r); errors.Is(err, fs.ErrNotExist) {
+		err = durable.Load(recordPath(cfg, s.job, retired), recordFormat, &r)
+		r.Own = "" // It may have been that of a scrontab entry's last run.
+	}
+	if err != nil {
+		return r, fmt.Errorf("the prolog left no record of the job (%w); submit it again, or see slurmd's log", err)
+	}
+	if r.Own != "" {
+		return r, nil
+	}
+	if r.Own, err = ownPin(ctx, s.job, r.Pin == nil); err != nil {
+		return r, outageError{err}
+	}
+	return r, r.save(cfg, s.job)
+}
+
+// ownPin asks the controller. SLURM_ARRAY_JOB_ID won't do: a job can inherit it from
+// its submitter.
+func ownPin(ctx context.Context, id string, mayBeCron bool) (string, error) {
+	job, err := findJob(ctx, id)
+	if err != nil || !mayBeCron {
+		return job.pin, err
+	}
+	if cron, err := isCron(ctx, id); err != nil || !cron {
+		return job.pin, err
+	}
+	if !job.running { // Its count of restarts may already be that of the next run.
+		return "", fmt.Errorf("job %s isn't running", id)
+	}
+	return runPinName(job.pin, job.restarts), nil
+}

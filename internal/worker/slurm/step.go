@@ -1,0 +1,71 @@
+package slurm
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"farsnap/internal/rpc/pb"
+)
+
+// The job's variables that the plug-in passes on. Users can set them to anything.
+const (
+	pinVariable       = "SLURM_FARSNAP_PIN"
+	lookAheadVariable = "SLURM_FARSNAP_LOOK_AHEAD"
+)
+
+// maxDescription has room for the most groups that Linux allows.
+const maxDescription = 2 << 20
+
+// step is one job step on this node. For the job's prolog or epilog, it has only
+// the first three fields.
+type step struct {
+	hook      string // "prolog", "step" or "epilog"
+	job       string
+	submitted *string      // as in record
+	alloc     bool         // PrologFlags has Alloc
+	batch     bool         // it runs the job's script
+	borrower  *pb.Borrower // the job's user, and the step's slurmstepd
+	env       map[string]string
+}
+
+// readStep reads the plug-in's description of a step.
+func readStep(r io.Reader) (*step, error) {
+	text, err := io.ReadAll(io.LimitReader(r, maxDescription+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > maxDescription {
+		return nil, errors.New("the job's SLURM_FARSNAP_ variables are too long; unset them")
+	}
+	s := &step{borrower: &pb.Borrower{}, env: map[string]string{}}
+	numbers := map[string]uint32{}
+	for item := range strings.SplitSeq(string(text), "\x00") {
+		name, value, _ := strings.Cut(item, "=")
+		if strings.HasPrefix(name, "SLURM_FARSNAP_") {
+			s.env[name] = value
+		} else if name == "hook" {
+			s.hook = value
+		} else if name == "submitted" {
+			s.submitted = &value
+		} else if number, err := strconv.ParseUint(value, 10, 32); err == nil && name == "gid" {
+			s.borrower.Gids = append(s.borrower.Gids, uint32(number))
+		} else if err == nil {
+			numbers[name] = uint32(number)
+		}
+	}
+	needed := []string{"job", "alloc", "batch", "pid", "uid"}
+	if s.hook == "prolog" || s.hook == "epilog" {
+		needed = needed[:1]
+	}
+	for _, name := range needed {
+		if _, given := numbers[name]; !given {
+			return nil, fmt.Errorf("the plug-in gave no %s; rebuild it from this release of farsnap", name)
+		}
+	}
+	s.job, s.alloc, s.batch = fmt.Sprint(numbers["job"]), numbers["alloc"] != 0, numbers["batch"] != 0
+	s.borrower.Pid, s.borrower.Uid = int32(numbers["pid"]), numbers["uid"]
+	return s, nil
+}

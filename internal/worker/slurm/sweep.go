@@ -1,0 +1,103 @@
+package slurm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"time"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+)
+
+// sweepPatience bounds one sweep. The next one takes up what is left.
+const sweepPatience = time.Minute
+
+// Sweep ends the pins of jobs that have left the queue, and renews those of jobs that
+// wait in it, at every interval until ctx ends. It keeps no state, so it catches up
+// after any outage, and several may run at once.
+func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) error {
+	if os.Geteuid() != 0 {
+		return errors.New("only root is sure to see every job; run this as root")
+	}
+	s, err := site.FromConfig(cfg)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	for ctx.Err() == nil {
+		if err := sweep(ctx, s); err != nil && ctx.Err() == nil {
+			slog.Warn("can't sweep the pins of Slurm jobs; trying again", "error", err)
+		}
+		monitor.Sleep(ctx, interval)
+	}
+	return nil
+}
+
+func sweep(ctx context.Context, s *site.Site) error {
+	ctx, cancel := context.WithTimeout(ctx, sweepPatience)
+	defer cancel()
+	current, err := s.Current(ctx)
+	if err != nil {
+		return err
+	}
+	// The queue is listed last. A job is in it before it gets a pin, so one that is
+	// missing from it has finished.
+	jobs, err := s.Control().Jobs(ctx, &pb.Empty{})
+	if err != nil {
+		return err
+	}
+	listed, err := s.Control().Pins(ctx, &pb.Empty{})
+	if err != nil {
+		return err
+	}
+	cluster, err := clusterName(ctx)
+	if err != nil {
+		return err
+	}
+	queue, err := readQueue(ctx)
+	if err != nil {
+		return err
+	}
+	unfinished, needed := map[string]bool{}, map[string]bool{} // jobs by their own pins' names; pins by id
+	for _, job := range queue {
+		for _, name := range []string{job.pin, runPinName(job.pin, job.restarts)} {
+			unfinished[name], needed[jobs.PinIds[name]] = true, true
+		}
+	}
+	over := func(name string) bool { return isJobPin(name, cluster) && !unfinished[name] }
+	shortestLife := min(current.PinLifetimeMillis, cmp.Or(current.IdleLimitMillis, current.PinLifetimeMillis))
+	var idle []*pb.Pin
+	var finished []string
+	for _, pin := range listed.Pins {
+		if over(pin.Name) {
+			finished = append(finished, pin.Id)
+		} else if (unfinished[pin.Name] || needed[pin.Id]) && pin.IdleSeconds*1000 >= shortestLife/4 {
+			idle = append(idle, pin)
+		}
+	}
+	if len(idle) > 0 {
+		if _, err := s.Control().Renew(ctx, &pb.RenewRequest{Pins: idle}); err != nil {
+			return err
+		}
+	}
+	root := lease.OwnerOf(0)
+	for _, id := range finished {
+		if _, err := s.Control().Unpin(ctx, &pb.UnpinRequest{Id: id, Caller: root}); err != nil {
+			return err
+		}
+	}
+	untie := &pb.UntieRequest{}
+	for name := range jobs.PinIds {
+		if over(name) {
+			untie.Jobs = append(untie.Jobs, name)
+		}
+	}
+	_, err = s.Control().Untie(ctx, untie)
+	return err
+}

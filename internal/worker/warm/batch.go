@@ -1,0 +1,97 @@
+package warm
+
+import (
+	"slices"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+)
+
+// The batches under way cover 384 MiB, five times what 10 Gb/s carries in 60 ms,
+// or 49,000 small files.
+const (
+	batchBytes  = 8 << 20
+	batchBlocks = 1024
+	batchesOut  = 48
+)
+
+// batch is some blocks of one job, each with its part of its file's bytes.
+type batch struct {
+	job    string
+	ids    []block.ID
+	bytes  []int64
+	total  int64
+	length int64 // of the blocks, holes included
+}
+
+// sum returns the bytes of some of the batch's blocks.
+func (b *batch) sum(some []block.ID) (total int64) {
+	wanted := make(map[block.ID]bool, len(some))
+	for _, id := range some {
+		wanted[id] = true
+	}
+	for i, id := range b.ids {
+		if wanted[id] {
+			total += b.bytes[i]
+		}
+	}
+	return total
+}
+
+// batcher does a warm. It cuts files into batches, and has the stores fetch each.
+type batcher struct {
+	*crew
+	site   *site.Site
+	totals *tally
+	next   batch
+}
+
+func (b *batcher) add(job string, files []file) error {
+	if job != b.next.job {
+		b.flush()
+	}
+	for _, f := range files {
+		b.addFile(job, f)
+	}
+	return b.ctx.Err()
+}
+
+func (b *batcher) addFile(job string, f file) {
+	for i := int64(0); i < block.Count(f.stub.Size) && b.ctx.Err() == nil; i++ {
+		id := block.ID{Stub: f.stub, Index: i}
+		share := f.share(id)
+		b.next = batch{job, append(b.next.ids, id), append(b.next.bytes, share), b.next.total + share, b.next.length + int64(id.Len())}
+		if len(b.next.ids) == batchBlocks || b.next.total >= batchBytes {
+			b.flush()
+		}
+	}
+}
+
+func (b *batcher) flush() {
+	if full := b.next; len(full.ids) > 0 {
+		b.next = batch{}
+		b.calls.Go(func() error { return b.do(&full) })
+	}
+}
+
+func (b *batcher) do(work *batch) error {
+	// Hydrated blocks are asked for too, so that the stores see who wants them.
+	fetched, err := b.site.Hydrate(b.ctx, site.Ask{Class: pb.Class_CLASS_BACKGROUND, Job: work.job}, work.ids)
+	if err != nil {
+		return err
+	}
+	// A block that was asked of a second store has been counted twice.
+	lacked := min(fetched.ColdBytes, work.length) * work.total / work.length
+	failed := work.sum(slices.Concat(fetched.Gone, fetched.Failed))
+	if failed == 0 { // Blocks of a sparse file may count for nothing, yet their loss must show.
+		failed = int64(len(fetched.Gone) + len(fetched.Failed))
+	}
+	b.totals.update(func(r *Report) {
+		r.DoneBytes += work.total
+		r.MissingBytes += max(lacked, failed)
+		r.WireBytes += fetched.PulledWireBytes
+		r.FailedBytes += failed
+	})
+	return nil
+}

@@ -1,0 +1,91 @@
+package warm
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	// assumedRate is 10 Gbit/s. An idle link doesn't show what it could carry.
+	assumedRate = 1_250_000_000
+	// statusWait bounds a question whose answer the task can do without.
+	statusWait = time.Second
+)
+
+// Estimate is a Report with the time that a warm would take.
+type Estimate struct {
+	Report
+	Rate        int64   `json:"bytes_per_second"`
+	WarmSeconds float64 `json:"warm_seconds"`
+}
+
+// Estimate times the missing bytes at a rate. Zero means the operator's lower cap
+// at the source, or 10 Gbit/s without one.
+func (r Report) Estimate(ctx context.Context, destination grpc.ClientConnInterface, rate int64) Estimate {
+	ctx, cancel := context.WithTimeout(ctx, statusWait)
+	defer cancel()
+	status, _ := pb.NewReplicaClient(destination).Status(ctx, &pb.Empty{}) // The result says which rate it used.
+	link := status.GetSource().GetLink()
+	if rate <= 0 {
+		for _, limit := range []int64{link.GetLimits().GetLinkBytesPerSecond(), link.GetLimits().GetReadBytesPerSecond()} {
+			if limit > 0 && (rate <= 0 || limit < rate) {
+				rate = limit
+			}
+		}
+	}
+	if rate <= 0 {
+		rate = assumedRate
+	}
+	e := Estimate{Report: r, Rate: rate}
+	if r.MissingBytes > 0 {
+		e.WarmSeconds = float64(r.MissingBytes)/float64(rate) + float64(link.GetBaseRoundTripMicros())/1e6
+	}
+	return e
+}
+
+// Print writes the estimate for people.
+func (e Estimate) Print(w io.Writer) {
+	e.printFound(w)
+	if e.MissingBytes == 0 {
+		fmt.Fprintln(w, "nothing is missing")
+		return
+	}
+	fmt.Fprintf(w, "%s is missing, about %v at %v\n", size(e.MissingBytes), span(e.WarmSeconds), config.Rate(e.Rate))
+}
+
+// measureRoom adds up what the stores can hold beside their evacuated data.
+func (t *Task) measureRoom(ctx context.Context, totals *tally) error {
+	current, err := t.Site.Current(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusWait)
+	defer cancel()
+	rooms := make([]int64, len(current.Stores))
+	var calls errgroup.Group
+	for i, store := range current.Stores {
+		calls.Go(func() error {
+			report, err := t.Site.Store(store.Address).Status(ctx, &pb.Empty{})
+			if !store.Retiring {
+				rooms[i] = report.GetCapacityBytes() - report.GetKeptBytes()
+			}
+			return err
+		})
+	}
+	// A store that is down holds nothing for now.
+	_ = calls.Wait()
+	var total, up int64
+	for _, room := range rooms {
+		total, up = total+room, up+min(max(room, 0), 1)
+	}
+	totals.update(func(r *Report) { r.RoomBytes = total / max(min(int64(current.Copies), up), 1) })
+	return nil
+}

@@ -1,0 +1,95 @@
+package warm
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/lru"
+	"farsnap/internal/worker/fusefs"
+	"farsnap/internal/worker/mounts"
+)
+
+// maxLocalPaths bounds the local paths whose kind a locator remembers.
+const maxLocalPaths = 4096
+
+// mount is a view, or a directory of one, as this process sees it.
+type mount struct{ view, root string }
+
+// locator tells paths in mounted views from paths within the tree.
+type locator struct {
+	mounts map[string]mount // by mount point
+	here   string           // empty if the working directory is gone
+	local  *lru.Cache[string, string]
+}
+
+func newLocator() (*locator, error) {
+	table, err := mounts.Read()
+	l := &locator{mounts: map[string]mount{}}
+	l.here, _ = unix.Getwd()
+	l.local = lru.New[string, string](maxLocalPaths)
+	for id, m := range table {
+		if view := table.View(id); view != "" && isVisible(m.Mountpoint, id) {
+			l.mounts[m.Mountpoint] = mount{view, strings.TrimPrefix(m.Root, "/"+fusefs.Top)}
+		}
+	}
+	return l, err
+}
+
+// isVisible reports whether no other mount hides this one.
+func isVisible(point string, id uint64) bool {
+	dir, err := mounts.OpenDir(point)
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	spot, err := mounts.Inspect(dir)
+	return err == nil && spot.Mount == id
+}
+
+// locate returns the view that a path leads into, and the path from that view's
+// top. Any other path is returned as it is, with no view.
+func (l *locator) locate(path string) (view, within string) {
+	at := l.here
+	if filepath.IsAbs(path) {
+		at = "/"
+	}
+	for names := split(path); at != "" && len(l.mounts) > 0; names = names[1:] {
+		// Once in a view, the rest is for the agent, which knows globs and permissions.
+		if m, inside, found := l.mountOf(at); found && (len(names) == 0 || names[0] != "..") {
+			return m.view, strings.Join(append(split(m.root+"/"+inside), names...), "/")
+		}
+		if len(names) == 0 {
+			break
+		}
+		at = l.resolve(filepath.Join(at, names[0]))
+	}
+	return "", path
+}
+
+// mountOf returns the innermost view around a path that has no symbolic links.
+func (l *locator) mountOf(path string) (m mount, inside string, found bool) {
+	for point := path; ; point = filepath.Dir(point) {
+		if m, found = l.mounts[point]; found || point == "/" {
+			return m, path[len(point):], found
+		}
+	}
+}
+
+// resolve follows a path's last name if that is a link. It returns "" for a path
+// that doesn't exist on this machine.
+func (l *locator) resolve(path string) string {
+	resolved, known := l.local.Get(path)
+	if known {
+		return resolved
+	}
+	if info, err := os.Lstat(path); err == nil && info.Mode()&os.ModeSymlink == 0 {
+		resolved = path
+	} else if err == nil {
+		resolved, _ = filepath.EvalSymlinks(path)
+	}
+	l.local.Add(path, resolved)
+	return resolved
+}

@@ -1,0 +1,179 @@
+package warm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/bmatcuk/doublestar/v4"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/view"
+)
+
+// maxLinks is how many symbolic links Linux follows in one path.
+const maxLinks = 40
+
+// deadEnd is why a path leads nowhere. It fails a plain path, and is passed over
+// among the matches of a glob.
+type deadEnd struct{ error }
+
+var errDenied = &deadEnd{errors.New("permission denied; ask its owner at the source")}
+
+// trail is an entry and the directories above it, from the view's top.
+type trail []*tree.Entry
+
+func (t trail) last() *tree.Entry { return t[len(t)-1] }
+
+func (t trail) with(e tree.Entry) trail { return append(slices.Clip(t), &e) }
+
+func split(path string) []string {
+	return slices.DeleteFunc(strings.Split(path, "/"), func(name string) bool { return name == "" || name == "." })
+}
+
+func mayList(may func(*tree.Attr, Access) bool, dir *tree.Attr) bool {
+	return may(dir, Read) && may(dir, Search)
+}
+
+// matcher finds what one path or glob names, as far as the user may look. A name
+// that exists is never taken for a pattern.
+type matcher struct {
+	view   *view.View
+	may    func(*tree.Attr, Access) bool
+	found  func(trail) error
+	denied func()
+
+	globbed bool // some name has been taken for a pattern
+}
+
+func (m *matcher) run(ctx context.Context, path string) error {
+	return m.match(ctx, trail{new(m.view.Root())}, split(path))
+}
+
+func (m *matcher) match(ctx context.Context, at trail, names []string) error {
+	if len(names) == 0 {
+		return m.found(at)
+	}
+	name, rest := names[0], names[1:]
+	next, err := m.step(ctx, at, name, new(int))
+	switch {
+	case err == nil:
+		return m.match(ctx, next, rest)
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	case !strings.ContainsAny(name, "*?[{") || !doublestar.ValidatePattern(name):
+		return m.missing(name)
+	}
+	if name == "**" {
+		return m.matchBelow(ctx, at, rest)
+	}
+	return m.list(ctx, at, func(e *tree.Entry) error {
+		if !doublestar.MatchUnvalidated(name, e.Name) {
+			return nil
+		}
+		return m.matchEntry(ctx, at, e, rest)
+	})
+}
+
+// matchBelow matches names here and in every directory below, never entering one
+// through a symbolic link.
+func (m *matcher) matchBelow(ctx context.Context, at trail, names []string) error {
+	for len(names) > 0 && names[0] == "**" {
+		names = names[1:]
+	}
+	if len(names) > 0 {
+		m.globbed = true
+		if err := m.match(ctx, at, names); !errors.As(err, new(*deadEnd)) && err != nil {
+			return err
+		}
+	}
+	return m.list(ctx, at, func(e *tree.Entry) error {
+		switch {
+		case e.IsDir():
+			return m.passOver(m.matchBelow(ctx, at.with(*e), names))
+		case len(names) == 0:
+			return m.matchEntry(ctx, at, e, nil)
+		}
+		return nil
+	})
+}
+
+func (m *matcher) matchEntry(ctx context.Context, at trail, e *tree.Entry, rest []string) error {
+	next, err := m.follow(ctx, at, *e, new(int))
+	if err == nil {
+		err = m.match(ctx, next, rest)
+	}
+	return m.passOver(err)
+}
+
+func (m *matcher) passOver(err error) error {
+	if errors.Is(err, errDenied) {
+		m.denied()
+	}
+	if errors.As(err, new(*deadEnd)) {
+		return nil
+	}
+	return err
+}
+
+func (m *matcher) list(ctx context.Context, at trail, each func(*tree.Entry) error) (failure error) {
+	if !mayList(m.may, &at.last().Attr) {
+		return errDenied
+	}
+	m.globbed = true
+	err := m.view.ReadDir(ctx, at.last().Ino, 0, func(e *tree.Entry) bool {
+		failure = cmp.Or(ctx.Err(), each(e))
+		return failure == nil
+	})
+	return cmp.Or(err, failure)
+}
+
+// step goes down one name, or up one. It gives fs.ErrNotExist only if that very
+// name is missing. links counts the symbolic links followed.
+func (m *matcher) step(ctx context.Context, at trail, name string, links *int) (trail, error) {
+	switch dir := at.last(); {
+	case !dir.IsDir():
+		return nil, &deadEnd{fmt.Errorf("%q isn't a directory; check the path", dir.Name)}
+	case !m.may(&dir.Attr, Search):
+		return nil, errDenied
+	case name == ".." && len(at) == 1:
+		return nil, &deadEnd{errors.New("it leads above the top of the snapshot; check the path")}
+	case name == "..":
+		return at[:len(at)-1], nil
+	}
+	e, err := m.view.Lookup(ctx, at.last().Ino, name)
+	if err != nil {
+		return nil, err
+	}
+	return m.follow(ctx, at, e, links)
+}
+
+// follow returns where an entry of the directory leads.
+func (m *matcher) follow(ctx context.Context, at trail, e tree.Entry, links *int) (_ trail, err error) {
+	switch {
+	case !e.IsSymlink():
+		return at.with(e), nil
+	case strings.HasPrefix(e.Target, "/"):
+		return nil, &deadEnd{fmt.Errorf("%q is a link to the absolute path %q; give that file's path within the tree", e.Name, e.Target)}
+	case *links == maxLinks:
+		return nil, &deadEnd{fmt.Errorf("%q is in a loop of symbolic links; check the path", e.Name)}
+	}
+	*links++
+	for _, name := range split(e.Target) {
+		if at, err = m.step(ctx, at, name, links); errors.Is(err, fs.ErrNotExist) {
+			return nil, m.missing(name)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return at, nil
+}
+
+func (m *matcher) missing(name string) error {
+	return &deadEnd{fmt.Errorf("snapshot %d has no %.300q there; give a path from the top of the tree, or one inside a mounted view",
+		m.view.Pin().Snapshot.GetNumber(), name)}
+}

@@ -1,0 +1,136 @@
+package warm
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"farsnap/internal/base/config"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+)
+
+// Report is what a task has found and done so far. Bytes are before compression,
+// and leave out holes.
+type Report struct {
+	// Files and Bytes are what the paths name. They grow until Counted.
+	Files   int64 `json:"files"`
+	Bytes   int64 `json:"bytes"`
+	Counted bool  `json:"counted"`
+	// Denied counts the files and directories that the user may not read.
+	Denied int64 `json:"denied"`
+
+	DoneBytes int64 `json:"done_bytes"`
+	// MissingBytes, of the done, were not hydrated beforehand.
+	MissingBytes int64 `json:"missing_bytes"`
+	// WireBytes crossed the link because of this task alone.
+	WireBytes int64 `json:"wire_bytes"`
+	// FailedBytes could not be had from the source.
+	FailedBytes int64 `json:"failed_bytes"`
+	// EvictedBytes were dropped. KeptBytes weren't, being kept for evacuated pins.
+	EvictedBytes int64 `json:"evicted_bytes"`
+	KeptBytes    int64 `json:"kept_bytes"`
+	// SilentStores didn't answer an estimate or an evict, which left them out.
+	SilentStores []string `json:"silent_stores,omitzero"`
+
+	// RoomBytes is what the stores that are up can hold.
+	RoomBytes     int64   `json:"room_bytes"`
+	ExceedsStores bool    `json:"exceeds_stores"`
+	Seconds       float64 `json:"seconds"`
+}
+
+// tally is a Report that several goroutines add to.
+type tally struct {
+	started time.Time
+	mu      sync.Mutex
+	sums    Report
+}
+
+func (t *tally) update(change func(*Report)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	change(&t.sums)
+}
+
+func (t *tally) deny() { t.update(func(r *Report) { r.Denied++ }) }
+
+func (t *tally) silent(store string) {
+	t.update(func(r *Report) {
+		if !slices.Contains(r.SilentStores, store) {
+			r.SilentStores = append(slices.Clip(r.SilentStores), store)
+		}
+	})
+}
+
+// found counts files, and returns their bytes.
+func (t *tally) found(files []file) (bytes int64) {
+	for _, f := range files {
+		bytes += f.bytes
+	}
+	t.update(func(r *Report) { r.Files, r.Bytes = r.Files+int64(len(files)), r.Bytes+bytes })
+	return bytes
+}
+
+func (t *tally) report() (r Report) {
+	t.update(func(sums *Report) { r = *sums })
+	r.Seconds = time.Since(t.started).Seconds()
+	r.ExceedsStores = r.RoomBytes > 0 && r.Bytes > r.RoomBytes
+	return r
+}
+
+func size(n int64) string { return config.Size(n).String() }
+
+// span rounds a number of seconds for people.
+func span(seconds float64) time.Duration {
+	d := time.Duration(min(seconds, 1e9) * float64(time.Second))
+	if d < 10*time.Second {
+		return d.Round(10 * time.Millisecond)
+	}
+	return d.Round(time.Second)
+}
+
+// PrintEvicted writes the result of an evict.
+func (r Report) PrintEvicted(w io.Writer) {
+	r.printFound(w)
+	fmt.Fprintf(w, "evicted %s\n", size(r.EvictedBytes))
+}
+
+// PrintWarmed writes the result of a warm.
+func (r Report) PrintWarmed(w io.Writer) {
+	r.printFound(w)
+	fmt.Fprintf(w, "fetched %s in %v (%s on the link); %s was already hydrated\n",
+		size(r.MissingBytes-r.FailedBytes), span(r.Seconds), size(r.WireBytes), size(r.DoneBytes-r.MissingBytes))
+}
+
+func (r Report) printFound(w io.Writer) {
+	fmt.Fprintf(w, "%s %s, %s: ", humanize.Comma(r.Files), english.PluralWord(int(r.Files), "file", ""), size(r.Bytes))
+}
+
+// Warnings returns what the user should know beside the result.
+func (r Report) Warnings() (lines []string) {
+	if r.ExceedsStores {
+		lines = append(lines, fmt.Sprintf("this is more than the stores hold (%s), so unless it compresses, its end pushes out its start; warm a part at a time",
+			size(r.RoomBytes)))
+	}
+	if r.Denied > 0 {
+		lines = append(lines, fmt.Sprintf("left out %d files or directories that you may not read", r.Denied))
+	}
+	if len(r.SilentStores) > 0 {
+		lines = append(lines, fmt.Sprintf("left out the stores %q, which didn't answer; see `farsnap status`", r.SilentStores))
+	}
+	if r.KeptBytes > 0 {
+		lines = append(lines, fmt.Sprintf("%s is still hydrated: it is kept for evacuated pins, or a job has read it again", size(r.KeptBytes)))
+	}
+	return lines
+}
+
+// Err reports contents that a warm couldn't get.
+func (r Report) Err() error {
+	if r.FailedBytes == 0 {
+		return nil
+	}
+	return fmt.Errorf("the source no longer holds or can't read %s of these files; `farsnap status` may say why", size(r.FailedBytes))
+}

@@ -1,0 +1,117 @@
+package warm
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"sync"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/view"
+)
+
+// file is a regular file of some view.
+type file struct {
+	stub  tree.Stub
+	bytes int64 // without its holes
+}
+
+func fileOf(e *tree.Attr) file {
+	f := file{stub: e.Stub(), bytes: e.Size}
+	// A short file may lie in its inode, and have no blocks to its name.
+	if e.Size > block.Size {
+		f.bytes = min(e.Size, e.Blocks*512)
+	}
+	return f
+}
+
+// share returns one block's part of the file's bytes. The tree doesn't say where the
+// holes are, so the blocks of a sparse file have equal parts.
+func (f *file) share(id block.ID) int64 {
+	if f.bytes == f.stub.Size {
+		return int64(id.Len())
+	}
+	blocks := block.Count(f.stub.Size)
+	if id.Index < f.bytes%blocks {
+		return f.bytes/blocks + 1
+	}
+	return f.bytes / blocks
+}
+
+// maxSeenWords bounds a seen at about 40 MB. That is 64 million files where inode
+// numbers are dense.
+const maxSeenWords = 1 << 20
+
+// seen is a sparse bitmap of inode numbers. When full it starts again, so that a file
+// may be counted twice. It is never fetched twice.
+type seen map[tree.Ino]uint64
+
+func (s seen) add(ino tree.Ino) (isNew bool) {
+	if len(s) >= maxSeenWords {
+		clear(s)
+	}
+	old, bit := s[ino/64], uint64(1)<<(ino%64)
+	s[ino/64] = old | bit
+	return old&bit == 0
+}
+
+// walker visits once each file that some selections name and the user may read.
+type walker struct {
+	may    func(*tree.Attr, Access) bool
+	denied func()
+
+	mu    sync.Mutex
+	visit func(job string, files []file) error // one call at a time
+	seen  map[string]seen                      // by job
+}
+
+func (w *walker) walk(ctx context.Context, part []selection) (err error) {
+	for _, s := range part {
+		if s.file != nil {
+			err = w.once(s.view, []file{*s.file})
+		} else {
+			m := matcher{view: s.view, may: w.may, denied: w.denied, found: func(at trail) error { return w.walkFrom(ctx, s.view, &at.last().Attr) }}
+			err = m.run(ctx, s.path)
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *walker) walkFrom(ctx context.Context, v *view.View, top *tree.Attr) error {
+	s := view.Sweeper{
+		Enter: func(dir *tree.Attr) bool { return mayList(w.may, dir) },
+		Visit: func(files iter.Seq[*tree.Attr]) error { return w.once(v, w.readable(files)) },
+	}
+	if top.IsDir() && s.Enter(top) {
+		return v.Sweep(ctx, top.Ino, s)
+	}
+	return s.Visit(slices.Values([]*tree.Attr{top}))
+}
+
+// readable returns the regular files that the user may read, and counts what is denied.
+func (w *walker) readable(all iter.Seq[*tree.Attr]) (files []file) {
+	for e := range all {
+		if e.IsRegular() && w.may(e, Read) {
+			files = append(files, fileOf(e))
+		} else if e.IsRegular() || e.IsDir() && !mayList(w.may, e) {
+			w.denied()
+		}
+	}
+	return files
+}
+
+func (w *walker) once(v *view.View, files []file) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	job := v.Pin().Job()
+	if w.seen[job] == nil {
+		w.seen[job] = seen{}
+	}
+	s := w.seen[job]
+	return w.visit(job, slices.DeleteFunc(files, func(f file) bool { return !s.add(f.stub.Ino) }))
+}
