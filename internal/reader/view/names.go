@@ -95,6 +95,13 @@ func (v *View) ReadDir(ctx context.Context, dir tree.Ino, offset int64, yield fu
 	}
 }
 
+// ReadNames is ReadDir for a caller that wants no attributes of regular files. Of
+// those it may rely only on the name, the inode number and the mode's type. Other
+// entries are whole. Offsets are the same as ReadDir's.
+func (v *View) ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error {
+	return v.ReadDir(ctx, dir, offset, yield)
+}
+
 // Walk calls visit with every entry below a directory, depth first, and with the
 // entry's path from that directory. visit returns whether to go into a directory.
 func (v *View) Walk(ctx context.Context, dir tree.Ino, visit func(path []byte, e *tree.Entry) (descend bool, err error)) error {
