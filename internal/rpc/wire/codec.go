@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"google.golang.org/grpc/encoding"
-	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -51,21 +49,33 @@ func (l *Lent) unmarshal(data mem.BufferSlice) error {
 	return proto.Unmarshal(others, l.Message)
 }
 
-// codec is gRPC's protobuf codec, with short cuts for Encoded and Lent messages.
-type codec struct{ encoding.CodecV2 }
+// codec is protobuf on this package's pool, with short cuts for Encoded and Lent messages.
+type codec struct{}
 
-func newCodec() codec { return codec{encoding.GetCodecV2(grpcproto.Name)} }
+func (codec) Name() string { return "proto" }
 
-func (c codec) Marshal(message any) (mem.BufferSlice, error) {
+func (codec) Marshal(message any) (mem.BufferSlice, error) {
 	if encoded, ok := message.(Encoded); ok {
 		return encoded.Buffers(), nil
 	}
-	return c.CodecV2.Marshal(message)
+	m := message.(proto.Message)
+	size, options := proto.Size(m), proto.MarshalOptions{UseCachedSize: true}
+	if mem.IsBelowBufferPoolingThreshold(size) {
+		data, err := options.Marshal(m)
+		return mem.BufferSlice{mem.SliceBuffer(data)}, err
+	}
+	buffer := buffers.Get(size)
+	if _, err := options.MarshalAppend((*buffer)[:0], m); err != nil {
+		return nil, err
+	}
+	return mem.BufferSlice{mem.NewBuffer(buffer, &buffers)}, nil
 }
 
-func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
+func (codec) Unmarshal(data mem.BufferSlice, message any) error {
 	if lent, ok := message.(*Lent); ok {
 		return lent.unmarshal(data)
 	}
-	return c.CodecV2.Unmarshal(data, message)
+	buffer := data.MaterializeToBuffer(&buffers)
+	defer buffer.Free()
+	return proto.Unmarshal(buffer.ReadOnlyData(), message.(proto.Message))
 }

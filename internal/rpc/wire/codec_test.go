@@ -21,7 +21,7 @@ func FuzzLentAgreesWithProtobuf(f *testing.F) {
 		lent := &Lent{Message: got, Field: 1}
 		defer lent.Release()
 		half := len(data) / 2
-		err := newCodec().Unmarshal(mem.BufferSlice{mem.SliceBuffer(data[:half]), mem.SliceBuffer(data[half:])}, lent)
+		err := codec{}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(data[:half]), mem.SliceBuffer(data[half:])}, lent)
 		require.Equal(t, proto.Unmarshal(data, want) == nil, err == nil)
 		got.Frames = lent.Bytes
 		require.True(t, err != nil || proto.Equal(want, got))

@@ -4,13 +4,15 @@ import (
 	"math/bits"
 	"sync"
 
-	"google.golang.org/grpc/experimental"
+	"google.golang.org/grpc/mem"
 )
 
-// gRPC's own pool zeroes a whole MiB for every message over 32 KiB.
-func init() { experimental.SetDefaultBufferPool(&buffers) }
-
+// buffers serves this package's connections alone. gRPC's default pool, which zeroes
+// a whole MiB for every message over 32 KiB, belongs to the program that imports us.
 var buffers pool
+
+// Buffers returns the pool behind this package's connections. Its buffers are not zeroed.
+func Buffers() mem.BufferPool { return &buffers }
 
 // pool is a mem.BufferPool whose buffers keep their old contents. Tier i holds
 // those of a little over 2^i bytes, so that a round size and its header fit.

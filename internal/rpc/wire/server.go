@@ -51,7 +51,7 @@ func (id *Identity) NewServer() *Server {
 		grpc.MaxConcurrentStreams(maxCallsPerConnection),
 		experimental.BufferPool(&buffers),
 		grpc.WaitForHandlers(true),
-		grpc.ForceServerCodecV2(newCodec()),
+		grpc.ForceServerCodecV2(codec{}),
 		grpc.UnaryInterceptor(func(ctx context.Context, req any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
 			if err := s.authorize(ctx, info.FullMethod); err != nil {
 				return nil, err

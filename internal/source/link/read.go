@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/driver"
 )
 
@@ -17,7 +18,7 @@ var readWarnings = rate.Sometimes{Interval: time.Second}
 // read reads and seals one block. It reads to the place of a frame's payload, so
 // that data which doesn't compress is never copied.
 func (s *Server) read(r *request) reply {
-	pool := mem.DefaultBufferPool()
+	pool := wire.Buffers()
 	buffer := pool.Get(block.HeaderSize + r.id.Len())
 	data := (*buffer)[block.HeaderSize:]
 	err := s.files.read(s.ctx, r.id, data)
