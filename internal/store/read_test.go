@@ -146,7 +146,7 @@ func TestHugeQueuesAreBoundedAndBlockNobody(t *testing.T) {
 			huge.Go(func() { _, _ = n.readFrom(ctx, class, "huge", ids) })
 		}
 	}
-	const perWindow = windowBytes * 2 / 3 / block.Size
+	const perWindow = (160 << 20) / block.Size
 	r.eventually("full windows", func() bool { return n.Report().Fetches == 2*perWindow })
 
 	// The same job's small read and another job's large one get to the source.

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// windowBytes bounds one window. A lone job gets two thirds of it, which is
+	// windowBytes bounds one window. A lone job gets 160 MiB of it, which is
 	// twice what 10 Gb/s carries in 60 ms, or 40,000 small files.
-	windowBytes = 240 << 20
+	windowBytes = 260 << 20
 	// smallBlock is the most that counts as a small read.
 	smallBlock = 64 << 10
 	leastCost  = 4 << 10
@@ -18,12 +18,13 @@ const (
 
 // window bounds the flights of one class and size, and so the memory that they
 // can fill if the disk is slower than the link. Nothing else waits behind it. A
-// job may have twice what is still free, so there is always room for another job,
-// and the real queue forms at the source.
+// user may have twice what is still free, and a job four times what its user may still
+// take. So there is always room for another of each, and the real queue forms at the source.
 type window struct {
 	bytes   int64
 	shares  map[holder]*share
-	waiting int // calls
+	users   map[holder]int64 // by holder.user
+	waiting int              // calls
 }
 
 // holder is a job, whose referrals from other stores count apart. A referral holds
@@ -36,8 +37,14 @@ type holder struct {
 
 func (c *call) holder() holder { return holder{c.job, c.referred} }
 
+func (h holder) user() holder {
+	user, _ := pb.SplitAccount(h.job)
+	return holder{user, h.referred}
+}
+
 // share is one holder's part of a window.
 type share struct {
+	user    holder
 	bytes   int64
 	waiting []*call
 }
@@ -56,35 +63,44 @@ func sizeOf(id block.ID) int {
 
 func cost(id block.ID) int64 { return max(int64(id.Len()), leastCost) }
 
-func (w *window) admits(sh *share) bool { return sh.bytes < 2*(windowBytes-w.bytes) }
+// room is positive while the job may take more.
+func (w *window) room(sh *share) int64 {
+	return 4*(2*(windowBytes-w.bytes)-w.users[sh.user]) - sh.bytes
+}
+
+func (w *window) charge(sh *share, bytes int64) {
+	sh.bytes += bytes
+	w.bytes += bytes
+	if w.users[sh.user] += bytes; w.users[sh.user] == 0 {
+		delete(w.users, sh.user)
+	}
+}
 
 // take charges a block to the call's job, or has the call wait its turn.
 func (w *window) take(c *call, id block.ID) bool {
 	sh := w.shares[c.holder()]
 	if sh == nil {
 		if w.shares == nil {
-			w.shares = map[holder]*share{}
+			w.shares, w.users = map[holder]*share{}, map[holder]int64{}
 		}
-		sh = &share{}
+		sh = &share{user: c.holder().user()}
 		w.shares[c.holder()] = sh
 	}
 	// Even a full window takes one referral for each job, or it might be waiting for itself.
-	if first := c.referred && sh.bytes == 0; !first && !w.admits(sh) {
+	if first := c.referred && sh.bytes == 0; !first && w.room(sh) <= 0 {
 		if !slices.Contains(sh.waiting, c) {
 			sh.waiting = append(sh.waiting, c)
 			w.waiting++
 		}
 		return false
 	}
-	sh.bytes += cost(id)
-	w.bytes += cost(id)
+	w.charge(sh, cost(id))
 	return true
 }
 
 func (w *window) give(h holder, id block.ID) {
 	sh := w.shares[h]
-	sh.bytes -= cost(id)
-	w.bytes -= cost(id)
+	w.charge(sh, -cost(id))
 	w.tidy(h, sh)
 }
 
@@ -104,19 +120,20 @@ func (w *window) tidy(h holder, sh *share) {
 	}
 }
 
-// wakeNext wakes the first call of the waiting job that has least, if it fits.
+// wakeNext wakes the first call of the waiting job that has most room, if it has any.
 func (w *window) wakeNext() {
 	if w.waiting == 0 {
 		return
 	}
-	var least *share
+	var next *share
+	var most int64
 	for _, sh := range w.shares {
-		if len(sh.waiting) > 0 && (least == nil || sh.bytes < least.bytes) {
-			least = sh
+		if len(sh.waiting) > 0 && w.room(sh) > most {
+			next, most = sh, w.room(sh)
 		}
 	}
-	if least != nil && w.admits(least) {
-		c := least.waiting[0]
+	if next != nil {
+		c := next.waiting[0]
 		w.forget(c)
 		c.poke()
 	}

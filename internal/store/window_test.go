@@ -56,13 +56,30 @@ func TestAFullWindowStillTakesOneReferralOfAJob(t *testing.T) {
 	id := files(1, block.Size)[0]
 	for job := 0; w.bytes < windowBytes; job++ {
 		for room := true; room; {
-			room = w.take(&call{job: fmt.Sprint(job)}, id)
+			room = w.take(&call{job: fmt.Sprint(job, ":job")}, id)
 		}
 	}
 	assert.False(t, w.take(&call{job: "new"}, id))
-	referral := &call{job: "0", referred: true}
+	referral := &call{job: "0:job", referred: true}
 	assert.True(t, w.take(referral, id))
 	assert.False(t, w.take(referral, id))
 	w.give(referral.holder(), id)
 	assert.True(t, w.take(referral, id))
+}
+
+func TestOneUsersManyJobsLeaveRoomInAWindowForAnother(t *testing.T) {
+	t.Parallel()
+	var w window
+	id := files(1, block.Size)[0]
+	fill := func(account string) (bytes int) {
+		for w.take(&call{job: account}, id) {
+			bytes += block.Size
+		}
+		return bytes
+	}
+	assert.InDelta(t, 160<<20, fill("1:0"), 1<<20)
+	for job := range 1000 {
+		fill(fmt.Sprint("1:", job))
+	}
+	assert.Greater(t, fill("2:job"), 50<<20)
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // Classes are the link's, most urgent first.
-var Classes = []string{"waited", "tree", "ahead", "background"}
+var Classes = []string{"waited", "tree", "look-ahead", "ahead", "background"}
 
 // Fact is one line of a report's summary.
 type Fact struct{ Name, Text string }

@@ -176,7 +176,7 @@ func (b *batcher) flush() {
 	if len(b.ids) == 0 {
 		return
 	}
-	finish, taken := b.view.hydrate(pb.Class_CLASS_BACKGROUND)(b.ids), b.taken
+	finish, taken := b.view.hydrate(pb.Class_CLASS_LOOK_AHEAD)(b.ids), b.taken
 	b.ids, b.taken, b.sent = nil, 0, true
 	if b.out == batchesOut {
 		b.awaitOne()

@@ -131,7 +131,7 @@ func (h *Host) Reopen(l *lease.Lease, options Options, root tree.Entry) *View {
 
 func (h *Host) newView(l *lease.Lease, options Options) *View {
 	pin := l.Pin()
-	v := &View{id: rand.Uint64(), host: h, lease: l, pin: pin, job: pin.Job(), version: pin.Snapshot.Tree().Version(), options: options}
+	v := &View{id: rand.Uint64(), host: h, lease: l, pin: pin, job: pin.Account(), version: pin.Snapshot.Tree().Version(), options: options}
 	v.ctx, v.cancel = context.WithCancelCause(context.Background())
 	v.walk.init()
 	v.files.init()

@@ -3,10 +3,12 @@
 // Each flow has a tag, the cost that it has been charged over its weight, and
 // among siblings with work the lowest tag goes first. A flow that was idle may
 // lag its siblings by a bounded credit, so one that has had little is served at
-// once, and one that has been away can't make up for all that it missed.
+// once, and one that has been away can't make up for all that it missed. Equal
+// tags go in order of arrival.
 package fair
 
 import (
+	"cmp"
 	"container/heap"
 	"container/list"
 )
@@ -16,15 +18,19 @@ type Flow[T any] struct {
 	parent  *Flow[T]
 	credits []int64 // of its children, their children and so on
 	arrears int64
+	turn    int64 // of its children
 	weight  float64
 	tag     float64
+	rank    float64 // the tag at the start of its turn, by which it is ordered
+	arrival uint64
 	index   int // in parent.ready, or -1
 	paused  bool
 	used    bool // since the last Prune
 
 	children map[any]*Flow[T]
-	ready    byTag[T]
-	clock    float64 // the highest tag at which a child was served
+	ready    byRank[T]
+	arrivals uint64
+	clock    float64 // the highest rank at which a child was served
 
 	items list.List
 }
@@ -45,7 +51,9 @@ func (f *Flow[T]) Child(key any, weight float64) *Flow[T] {
 		if f.children == nil {
 			f.children = map[any]*Flow[T]{}
 		}
-		child = &Flow[T]{parent: f, credits: f.credits[1:], index: -1, tag: f.clock - float64(f.credits[0])/weight}
+		f.arrivals++
+		tag := f.clock - f.lag(f.credits[0], weight)
+		child = &Flow[T]{parent: f, credits: f.credits[1:], index: -1, tag: tag, rank: tag, arrival: f.arrivals}
 		f.children[key] = child
 	}
 	child.weight, child.used = weight, true
@@ -56,11 +64,34 @@ func (f *Flow[T]) Child(key any, weight float64) *Flow[T] {
 // and make it up. A new child has only the credit.
 func (f *Flow[T]) SetArrears(cost int64) { f.arrears = cost }
 
-// Reweigh sets the weight of each child.
-func (f *Flow[T]) Reweigh(weight func(key any) float64) {
-	for key, child := range f.children {
-		child.weight = weight(key)
+// SetTurn lets a child keep its place until it has been charged that much times its
+// weight. Children that want less than a turn then finish one after another, in order
+// of arrival, where equal shares would finish them all at the end.
+func (f *Flow[T]) SetTurn(cost int64) { f.turn = cost }
+
+// lag returns how far a credit puts a child behind the clock. With turns that
+// is the same for any weight, or a heavy newcomer would queue behind later ones.
+func (f *Flow[T]) lag(credit int64, weight float64) float64 {
+	if f.turn > 0 {
+		return float64(credit)
 	}
+	return float64(credit) / weight
+}
+
+// Reweigh sets the weight of each child.
+func (f *Flow[T]) Reweigh(weight func(key any, child *Flow[T]) float64) {
+	for key, child := range f.children {
+		child.weight = weight(key, child)
+	}
+}
+
+// Heaviest returns the greatest weight of a child that has work to show, or the
+// flow's own if none has.
+func (f *Flow[T]) Heaviest() (weight float64) {
+	for _, child := range f.ready {
+		weight = max(weight, child.weight)
+	}
+	return cmp.Or(weight, f.weight)
 }
 
 // Push adds an item at the back of a flow that Child has returned since the last Prune.
@@ -94,9 +125,13 @@ func (f *Flow[T]) Next() (value T, ok bool) {
 func (f *Flow[T]) Charge(cost int64) {
 	for ; f.parent != nil; f = f.parent {
 		if cost > 0 {
-			f.parent.clock = max(f.parent.clock, f.tag)
+			f.parent.clock = max(f.parent.clock, f.rank)
 		}
 		f.tag += float64(cost) / f.weight
+		if had := f.tag - f.rank; had >= 0 && had < float64(f.parent.turn) {
+			continue
+		}
+		f.rank = f.tag
 		if f.index >= 0 {
 			heap.Fix(&f.parent.ready, f.index)
 		}
@@ -137,7 +172,8 @@ func (f *Flow[T]) update() {
 		case ready == (f.index >= 0):
 			return
 		case ready:
-			f.tag = max(f.tag, f.parent.clock-float64(f.parent.credits[0]+f.parent.arrears)/f.weight)
+			least := f.parent.clock - f.parent.lag(f.parent.credits[0]+f.parent.arrears, f.weight)
+			f.tag, f.rank = max(f.tag, least), max(f.rank, least)
 			heap.Push(&f.parent.ready, f)
 		default:
 			heap.Remove(&f.parent.ready, f.index)
@@ -145,23 +181,26 @@ func (f *Flow[T]) update() {
 	}
 }
 
-type byTag[T any] []*Flow[T]
+type byRank[T any] []*Flow[T]
 
-func (h byTag[T]) Len() int           { return len(h) }
-func (h byTag[T]) Less(i, j int) bool { return h[i].tag < h[j].tag }
+func (h byRank[T]) Len() int { return len(h) }
 
-func (h byTag[T]) Swap(i, j int) {
+func (h byRank[T]) Less(i, j int) bool {
+	return h[i].rank < h[j].rank || h[i].rank == h[j].rank && h[i].arrival < h[j].arrival
+}
+
+func (h byRank[T]) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
 	h[i].index, h[j].index = i, j
 }
 
-func (h *byTag[T]) Push(x any) {
+func (h *byRank[T]) Push(x any) {
 	f := x.(*Flow[T])
 	f.index = len(*h)
 	*h = append(*h, f)
 }
 
-func (h *byTag[T]) Pop() any {
+func (h *byRank[T]) Pop() any {
 	last := len(*h) - 1
 	f := (*h)[last]
 	(*h)[last], *h, f.index = nil, (*h)[:last], -1

@@ -39,7 +39,7 @@ func TestSharesFollowWeightsAtEveryLevel(t *testing.T) {
 	b.add("heavy", b.root.Child(2, 4).Child("heavy", 3))
 	assert.InDeltaMapValues(t, map[string]int{"alone": 200, "light": 200, "heavy": 600}, b.serve(1000), 1)
 
-	b.root.Child(2, 4).Reweigh(func(any) float64 { return 1 })
+	b.root.Child(2, 4).Reweigh(func(any, *Flow[string]) float64 { return 1 })
 	assert.InDeltaMapValues(t, map[string]int{"alone": 200, "light": 400, "heavy": 400}, b.serve(1000), 1)
 
 	b.items["alone"].Remove()
@@ -70,6 +70,21 @@ func TestEmptyingAFlowEarnsItNothing(t *testing.T) {
 		b.items["fitful"].Remove()
 	}
 	assert.InDelta(t, 500, served, 1)
+}
+
+func TestTurnsGoWholeAndInOrderOfArrival(t *testing.T) {
+	b := newBacklog(10)
+	b.root.SetTurn(10)
+	b.add("first", b.root.Child("first", 1))
+	b.add("heavy", b.root.Child("heavy", 4))
+	b.add("last", b.root.Child("last", 1))
+	for range 3 {
+		assert.Equal(t, map[string]int{"first": 10}, b.serve(10))
+		assert.Equal(t, map[string]int{"heavy": 40}, b.serve(40))
+		assert.Equal(t, map[string]int{"last": 10}, b.serve(10))
+	}
+	b.add("new", b.root.Child("new", 1))
+	assert.Equal(t, map[string]int{"new": 10}, b.serve(10))
 }
 
 func TestARefundIsServedAgain(t *testing.T) {

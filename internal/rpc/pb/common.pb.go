@@ -21,14 +21,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Class is a share of the link.
+// Class is a share of the link. Those of blocks run from the least urgent.
 type Class int32
 
 const (
-	Class_CLASS_BACKGROUND Class = 0 // look-ahead, warm, evacuation
-	Class_CLASS_AHEAD      Class = 1 // read-ahead within a file that a job is reading
-	Class_CLASS_WAITED     Class = 2 // a reader is blocked on it
-	Class_CLASS_TREE       Class = 3
+	Class_CLASS_BACKGROUND Class = 0 // warm, evacuation, and prefetch that no read is about to need
+	Class_CLASS_AHEAD      Class = 1 // a stream: a sequential run past its first 4 MiB, blocked or not
+	Class_CLASS_LOOK_AHEAD Class = 2 // files that a starting job is expected to open
+	Class_CLASS_WAITED     Class = 3 // any other read that a reader is blocked on, and the first 4 MiB of its run
+	Class_CLASS_TREE       Class = 4
 )
 
 // Enum value maps for Class.
@@ -36,14 +37,16 @@ var (
 	Class_name = map[int32]string{
 		0: "CLASS_BACKGROUND",
 		1: "CLASS_AHEAD",
-		2: "CLASS_WAITED",
-		3: "CLASS_TREE",
+		2: "CLASS_LOOK_AHEAD",
+		3: "CLASS_WAITED",
+		4: "CLASS_TREE",
 	}
 	Class_value = map[string]int32{
 		"CLASS_BACKGROUND": 0,
 		"CLASS_AHEAD":      1,
-		"CLASS_WAITED":     2,
-		"CLASS_TREE":       3,
+		"CLASS_LOOK_AHEAD": 2,
+		"CLASS_WAITED":     3,
+		"CLASS_TREE":       4,
 	}
 )
 
@@ -320,13 +323,14 @@ const file_common_proto_rawDesc = "" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\"5\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x16\n" +
-	"\x06remedy\x18\x02 \x01(\tR\x06remedy*P\n" +
+	"\x06remedy\x18\x02 \x01(\tR\x06remedy*f\n" +
 	"\x05Class\x12\x14\n" +
 	"\x10CLASS_BACKGROUND\x10\x00\x12\x0f\n" +
-	"\vCLASS_AHEAD\x10\x01\x12\x10\n" +
-	"\fCLASS_WAITED\x10\x02\x12\x0e\n" +
+	"\vCLASS_AHEAD\x10\x01\x12\x14\n" +
+	"\x10CLASS_LOOK_AHEAD\x10\x02\x12\x10\n" +
+	"\fCLASS_WAITED\x10\x03\x12\x0e\n" +
 	"\n" +
-	"CLASS_TREE\x10\x03B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"CLASS_TREE\x10\x04B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_common_proto_rawDescOnce sync.Once

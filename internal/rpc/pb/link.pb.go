@@ -92,11 +92,11 @@ func (x *LinkAsks) GetBacklog() int64 {
 }
 
 // LinkAsk requests blocks. Without `ids`, it moves tickets that are still queued
-// to its class and job.
+// to its class and account.
 type LinkAsk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Class         Class                  `protobuf:"varint,1,opt,name=class,proto3,enum=farsnap.v1.Class" json:"class,omitempty"`
-	Job           string                 `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"` // Pin.Account
 	Tickets       []uint64               `protobuf:"varint,3,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
 	Ids           []byte                 `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"` // block.PackIDs, one for each ticket
 	unknownFields protoimpl.UnknownFields
@@ -140,9 +140,9 @@ func (x *LinkAsk) GetClass() Class {
 	return Class_CLASS_BACKGROUND
 }
 
-func (x *LinkAsk) GetJob() string {
+func (x *LinkAsk) GetAccount() string {
 	if x != nil {
-		return x.Job
+		return x.Account
 	}
 	return ""
 }
@@ -349,7 +349,7 @@ func (x *LinkLimits) GetWeights() map[string]float64 {
 type LinkReport struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Limits              *LinkLimits            `protobuf:"bytes,1,opt,name=limits,proto3" json:"limits,omitempty"`
-	Classes             []*LinkUse             `protobuf:"bytes,2,rep,name=classes,proto3" json:"classes,omitempty"` // named "tree", "waited", "ahead", "background"
+	Classes             []*LinkUse             `protobuf:"bytes,2,rep,name=classes,proto3" json:"classes,omitempty"` // named "tree", "waited", "look-ahead", "ahead", "background"
 	Jobs                []*LinkUse             `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`       // those active in the last ten minutes, busiest first
 	Stores              int32                  `protobuf:"varint,4,opt,name=stores,proto3" json:"stores,omitempty"`
 	Connections         int32                  `protobuf:"varint,5,opt,name=connections,proto3" json:"connections,omitempty"`
@@ -566,10 +566,10 @@ const file_link_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x03(\x04R\tcancelled\x12'\n" +
 	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v1.LinkAskR\x04asks\x12\x18\n" +
-	"\abacklog\x18\x04 \x01(\x03R\abacklog\"p\n" +
+	"\abacklog\x18\x04 \x01(\x03R\abacklog\"x\n" +
 	"\aLinkAsk\x12'\n" +
-	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v1.ClassR\x05class\x12\x10\n" +
-	"\x03job\x18\x02 \x01(\tR\x03job\x12\x18\n" +
+	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v1.ClassR\x05class\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +
 	"\atickets\x18\x03 \x03(\x04R\atickets\x12\x10\n" +
 	"\x03ids\x18\x04 \x01(\fR\x03ids\"A\n" +
 	"\vLinkReceipt\x12\x18\n" +

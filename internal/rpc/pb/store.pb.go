@@ -25,7 +25,7 @@ type BlockRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Ids          []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // block.PackIDs; at most 8,192
 	Class        Class                  `protobuf:"varint,2,opt,name=class,proto3,enum=farsnap.v1.Class" json:"class,omitempty"`
-	Job          string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`                                        // the pin's name, or else its id; the link is shared by job
+	Job          string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`                                        // Pin.Account; the link is shared by user, then by job
 	HydratedOnly bool                   `protobuf:"varint,4,opt,name=hydrated_only,json=hydratedOnly,proto3" json:"hydrated_only,omitempty"` // fetch nothing; list what is lacking in `missing`
 	// Read only. Send what any store has of the blocks, and nothing about the rest.
 	// A neighbour does that anyway, and takes this as the word to use the stores' relays.

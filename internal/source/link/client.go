@@ -39,8 +39,8 @@ type Client struct {
 	lanes   int
 	quota   int // of slots, for each class
 	tickets uint64
-	// A fetch waits here, by class and job, for one of its class's slots. So the
-	// source's queue is bounded, and no class or job can shut another out of it.
+	// A fetch waits here, by class, user and job, for one of its class's slots. So the
+	// source's queue is bounded, and none of those can shut another out of it.
 	unasked   [blockClasses]*fair.Flow[*Fetch]
 	slots     [blockClasses]int
 	asked     map[uint64]*Fetch
@@ -83,7 +83,7 @@ func Dial(id *wire.Identity, address string, stores int) (*Client, error) {
 		cancel: cancel, wake: make(chan struct{}, 1), asked: map[uint64]*Fetch{}, resized: make(chan struct{}, 1),
 	}
 	for class := range c.unasked {
-		c.unasked[class] = fair.New[*Fetch](maxBatch)
+		c.unasked[class] = fair.New[*Fetch](maxBatch, maxBatch)
 	}
 	if err := c.resize(1); err != nil {
 		cancel()
@@ -188,7 +188,8 @@ func (f *Fetch) Cancel() {
 }
 
 func (c *Client) enqueueLocked(f *Fetch) {
-	f.state, f.item = unasked, c.unasked[f.class].Child(f.job, 1).Push(f)
+	user, job := pb.SplitAccount(f.job)
+	f.state, f.item = unasked, c.unasked[f.class].Child(user, 1).Child(job, 1).Push(f)
 	if f.ticket%maxAsked == 0 {
 		for _, queue := range c.unasked {
 			queue.Prune()
@@ -223,7 +224,7 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 		key := group{f.class, f.job, promotion}
 		ask := groups[key]
 		if ask == nil {
-			ask = &pb.LinkAsk{Class: f.class, Job: f.job}
+			ask = &pb.LinkAsk{Class: f.class, Account: f.job}
 			groups[key], batch.Asks = ask, append(batch.Asks, ask)
 		}
 		ask.Tickets = append(ask.Tickets, f.ticket)

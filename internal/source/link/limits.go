@@ -55,9 +55,7 @@ func (s service) Limit(_ context.Context, change *pb.LinkLimits) (*pb.LinkLimits
 		return nil, status.Errorf(codes.InvalidArgument, "at most %d jobs can have weights; set those of ended jobs back to 1", maxWeightedJobs)
 	}
 	s.weights = weights
-	for share := range shareTree {
-		s.flow(share).Reweigh(func(job any) float64 { return s.weightLocked(job.(string)) })
-	}
+	s.reweighLocked()
 	if change.LinkBytesPerSecond != nil {
 		s.linkCap = rateCap{rate: *change.LinkBytesPerSecond}
 	}

@@ -14,11 +14,11 @@ var (
 
 const (
 	// blockClasses counts the classes that a block may have, which come before the tree's.
-	blockClasses = 3
+	blockClasses = 4
 	// maxAsked bounds the requests of one class that a store has at the source.
 	maxAsked = 1 << 16
 	// maxLanes bounds the connections of one session.
 	maxLanes = 64
-	// maxJobName is the length at which a job's name is cut short.
-	maxJobName = 256
+	// maxJobName is the length at which a job's name or account is cut short.
+	maxJobName = 512
 )

@@ -40,8 +40,8 @@ func TestBlocksCrossOnceAndAreAccountedFor(t *testing.T) {
 	assert.Less(t, jobs["import"].WireBytes, jobs["import"].RawBytes*2/3)
 	assert.EqualValues(t, large, jobs["stream?"].RawBytes)
 	assert.EqualValues(t, large+21*block.HeaderSize, jobs["stream?"].WireBytes)
-	assert.Equal(t, "ahead", report.Classes[2].Name)
-	assert.EqualValues(t, large, report.Classes[2].RawBytes)
+	assert.Equal(t, "ahead", report.Classes[3].Name)
+	assert.EqualValues(t, large, report.Classes[3].RawBytes)
 	assert.Zero(t, queued(report))
 	assert.EqualValues(t, 2021, r.read.Load())
 	r.eventually(func(*pb.LinkReport) bool { return r.open.Load() == 0 })
@@ -148,7 +148,7 @@ func TestPromoteAndCancelReachTheQueue(t *testing.T) {
 		}
 	}
 	r.eventually(func(report *pb.LinkReport) bool {
-		return report.Classes[1].QueuedRequests == 10 && report.Classes[3].QueuedRequests == 30 && report.OldestWaitingMillis > 0
+		return report.Classes[1].QueuedRequests == 10 && report.Classes[4].QueuedRequests == 30 && report.OldestWaitingMillis > 0
 	})
 	assert.Len(t, r.server.Report().Jobs, 2)
 	b.left.Add(-60)

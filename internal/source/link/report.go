@@ -19,7 +19,8 @@ const (
 )
 
 var classNames = [...]string{
-	pb.Class_CLASS_BACKGROUND: "background", pb.Class_CLASS_AHEAD: "ahead", pb.Class_CLASS_WAITED: "waited", pb.Class_CLASS_TREE: "tree",
+	pb.Class_CLASS_BACKGROUND: "background", pb.Class_CLASS_AHEAD: "ahead", pb.Class_CLASS_LOOK_AHEAD: "look-ahead",
+	pb.Class_CLASS_WAITED: "waited", pb.Class_CLASS_TREE: "tree",
 }
 
 var (
@@ -174,9 +175,11 @@ func (s *Server) Report() *pb.LinkReport {
 		return cmp.Or(cmp.Compare(b.WireBytesPerSecond, a.WireBytesPerSecond), cmp.Compare(b.WireBytes, a.WireBytes), cmp.Compare(a.Name, b.Name))
 	})
 	now := time.Now()
-	for _, sh := range [...]share{shareWaited, shareExpress} {
+	for _, sh := range [...]share{shareWaited, shareExpress, shareStream} {
 		s.flow(sh).Fronts(func(r *request) {
-			report.OldestWaitingMillis = max(report.OldestWaitingMillis, now.Sub(r.since).Milliseconds())
+			if r.class == pb.Class_CLASS_WAITED {
+				report.OldestWaitingMillis = max(report.OldestWaitingMillis, now.Sub(r.since).Milliseconds())
+			}
 		})
 	}
 	return report

@@ -27,6 +27,7 @@ import (
 const (
 	background = pb.Class_CLASS_BACKGROUND
 	ahead      = pb.Class_CLASS_AHEAD
+	lookAhead  = pb.Class_CLASS_LOOK_AHEAD
 	waited     = pb.Class_CLASS_WAITED
 	patience   = 40 * time.Second
 )

@@ -3,100 +3,12 @@ package link
 import (
 	"time"
 
-	"farsnap/internal/model/block"
-	"farsnap/internal/rpc/fair"
 	"farsnap/internal/rpc/pb"
 )
 
-// share is a division of the link. Each class is one, except that the small
-// files among waited reads have their own: there a wait is all of the cost.
-type share int
-
-const (
-	shareBackground       = share(pb.Class_CLASS_BACKGROUND)
-	shareAhead            = share(pb.Class_CLASS_AHEAD)
-	shareWaited           = share(pb.Class_CLASS_WAITED)
-	shareExpress    share = blockClasses
-	shareTree             = shareExpress + 1
-)
-
-// shareWeights are percentages, and so each share's floor when all are busy.
-var shareWeights = [...]float64{shareBackground: 15, shareAhead: 5, shareWaited: 35, shareExpress: 25, shareTree: 20}
-
-const (
-	// The credits are how far a flow that has been quiet may run ahead of busy
-	// ones. A job's covers the first reads of all its workers.
-	shareCredit, jobCredit, partCredit = 4 << 20, 32 << 20, 8 << 20
-	// streamArrears lets a job make up for the pause between one large file and the
-	// next, in which its read-ahead starts afresh.
-	streamArrears = 160 << 20
-	// smallFile is the size up to which a waited file goes express.
-	smallFile = 1 << 20
-	// fileHead is the start of a file, which doesn't queue behind its job's streams.
-	fileHead = 4 << 20
-
-	// These bound the reads that run at once. Express reads may use twice as
-	// much, so that a slow disk's backlog doesn't hold them up.
-	maxReads, maxReadBytes = 512, 64 << 20
-)
-
-// request is a block that a store has asked for, or a tree segment.
-type request struct {
-	class pb.Class
-	cost  int64 // in bytes on the wire, if it doesn't compress
-	since time.Time
-	item  fair.Item[*request]
-
-	granted chan struct{} // for the tree; the rest is for a block
-
-	session *session
-	ticket  uint64
-	id      block.ID
-	job     *account
-}
-
-func (r *request) share() share {
-	if r.class == pb.Class_CLASS_WAITED && r.id.Stub.Size <= smallFile {
-		return shareExpress
-	}
-	return share(r.class)
-}
-
-// part tells apart the flows of one job.
-type part struct {
-	session *session
-	head    bool
-}
-
-func (s *Server) flow(sh share) *fair.Flow[*request] {
-	flow := s.queue.Child(sh, shareWeights[sh])
-	if sh == shareAhead {
-		flow.SetArrears(streamArrears)
-	}
-	return flow
-}
-
-func (s *Server) enqueueBlockLocked(r *request, class pb.Class, job string) {
-	r.class, r.job = class, s.ledger.job(job)
-	jobFlow := s.flow(r.share()).Child(job, s.weightLocked(job))
-	s.enqueueLocked(r, jobFlow.Child(part{r.session, r.id.Offset() < fileHead}, 1))
-	r.session.requests[r.ticket] = r
-	s.queued++
-}
-
-func (s *Server) enqueueLocked(r *request, flow *fair.Flow[*request]) {
-	r.since, r.item = time.Now(), flow.Push(r)
-	s.ledger.queue(r, 1)
-}
-
-func (s *Server) dequeueLocked(r *request) {
-	r.item.Remove()
-	s.ledger.queue(r, -1)
-	if r.session != nil {
-		delete(r.session.requests, r.ticket)
-		s.queued--
-	}
-}
+// These bound the reads that run at once. Express reads may use twice as
+// much, so that a slow disk's backlog doesn't hold them up.
+const maxReads, maxReadBytes = 512, 64 << 20
 
 // dispatchLocked starts all the work that may start now. Whatever frees room or
 // adds work calls it.
@@ -142,7 +54,7 @@ func (s *Server) cappedLocked(c *rateCap, now time.Time) bool {
 }
 
 func (s *Server) mayReadLocked(r *request) bool {
-	if r.share() == shareExpress {
+	if r.express() {
 		return s.reads < 2*maxReads && s.readBytes < 2*maxReadBytes
 	}
 	return s.reads < maxReads && s.readBytes < maxReadBytes
@@ -205,7 +117,7 @@ func (s *Server) settleLocked(r *request, answer reply) {
 		if answer.err == nil {
 			s.ledger.sent(r, int64(r.id.Len()), answer.size())
 		}
-		r.session.chooseLane(r.share() == shareExpress).post(answer)
+		r.session.chooseLane(r.express()).post(answer)
 		r.session.unpark()
 	}
 }

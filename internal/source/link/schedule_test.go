@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -35,7 +36,7 @@ func newDesk(t *testing.T) *desk {
 }
 
 func (d *desk) ask(class pb.Class, job string, ids []block.ID) {
-	ask := &pb.LinkAsk{Class: class, Job: job, Ids: block.PackIDs(ids)}
+	ask := &pb.LinkAsk{Class: class, Account: job, Ids: block.PackIDs(ids)}
 	for range ids {
 		d.tickets++
 		ask.Tickets = append(ask.Tickets, d.tickets)
@@ -64,31 +65,109 @@ func TestEveryClassKeepsItsFloor(t *testing.T) {
 	stream := fileBlocks(noise, 1, 1<<30)
 	d.ask(background, "background", stream)
 	d.ask(ahead, "ahead", stream)
+	d.ask(lookAhead, "look-ahead", stream)
 	d.ask(waited, "waited", stream)
 	d.ask(waited, "small", slices.Repeat(fileBlocks(noise, 2, block.Size), 4096))
 	for range 4096 {
-		d.enqueueLocked(&request{class: pb.Class_CLASS_TREE, cost: block.MaxFrameSize}, d.flow(shareTree))
+		d.enqueueLocked(&request{class: pb.Class_CLASS_TREE, cost: block.MaxFrameSize}, d.flow(shareTree), time.Now())
 	}
 	d.take(200)
-	assert.InDeltaMapValues(t, map[string]int{"background": 150, "ahead": 50, "waited": 350, "small": 250, "tree": 200}, d.take(1000), 2)
+	want := map[string]int{"background": 8, "ahead": 72, "look-ahead": 520, "waited": 2200, "small": 600, "tree": 600}
+	assert.InDeltaMapValues(t, want, d.take(4000), 2)
 }
 
-func TestJobsShareByWeightAndNewcomersGoFirst(t *testing.T) {
-	d := newDesk(t)
-	d.ask(waited, "a", fileBlocks(noise, 1, 1<<30))
-	d.ask(waited, "b", fileBlocks(noise, 2, 1<<30))
-	assert.InDeltaMapValues(t, map[string]int{"a": 500, "b": 500}, d.take(1000), 1)
-	_, err := service{Server: d.Server}.Limit(t.Context(), &pb.LinkLimits{Weights: map[string]float64{"b": 3}})
-	require.NoError(t, err)
-	assert.InDeltaMapValues(t, map[string]int{"a": 250, "b": 750}, d.take(1000), 2)
-
-	for worker := range 5 {
-		d.ask(waited, "new", fileBlocks(noise, 3+worker, 1<<30)[:16])
+func TestEachClassHasNearlyAllTheLinkBesideALowerOne(t *testing.T) {
+	for _, c := range []struct {
+		high, low pb.Class
+		percent   int
+	}{{waited, ahead, 95}, {waited, lookAhead, 80}, {lookAhead, ahead, 85}, {ahead, background, 88}} {
+		d := newDesk(t)
+		d.ask(c.low, "1:low", fileBlocks(noise, 1, 1<<30))
+		d.take(100)
+		d.ask(c.high, "2:high", fileBlocks(noise, 2, 1<<30))
+		turns := d.take(1000)
+		assert.GreaterOrEqual(t, turns["high"], 10*c.percent, c)
+		assert.Positive(t, turns["low"], c)
 	}
-	assert.Equal(t, map[string]int{"new": 80}, d.take(80))
-	d.ask(waited, "a", fileBlocks(noise, 9, 1<<30)[:16])
-	d.take(4*16 + 4)
-	assert.Nil(t, d.session.requests[d.tickets], "a first read passes its own job's stream")
+}
+
+func (d *desk) weigh(weights map[string]float64) {
+	_, err := service{Server: d.Server}.Limit(d.t.Context(), &pb.LinkLimits{Weights: weights})
+	require.NoError(d.t, err)
+}
+
+func TestJobsShareByWeight(t *testing.T) {
+	for _, accounts := range [][2]string{{"1:a", "1:b"}, {"1:a", "2:b"}} {
+		d := newDesk(t)
+		d.ask(ahead, accounts[0], fileBlocks(noise, 1, 1<<30))
+		d.ask(ahead, accounts[1], fileBlocks(noise, 2, 1<<30))
+		assert.InDeltaMapValues(t, map[string]int{"a": 500, "b": 500}, d.take(1000), 1)
+		d.weigh(map[string]float64{"b": 3})
+		assert.InDeltaMapValues(t, map[string]int{"a": 250, "b": 750}, d.take(1000), 2)
+		d.weigh(map[string]float64{"b": 0.25})
+		assert.InDeltaMapValues(t, map[string]int{"a": 800, "b": 200}, d.take(1000), 3)
+	}
+}
+
+func TestMorePinsGainAUserNothing(t *testing.T) {
+	for _, class := range []pb.Class{background, ahead, lookAhead, waited} {
+		d := newDesk(t)
+		d.ask(class, "1:modest", fileBlocks(noise, 1, 1<<30))
+		turns := 0
+		for pin := range 50 {
+			d.ask(class, fmt.Sprint("2:", pin), fileBlocks(noise, 2, 32<<20))
+			turns += d.take(40)["modest"]
+		}
+		assert.InDelta(t, 1000, turns, 2, class)
+	}
+}
+
+func TestStartingJobsFinishInOrderOfArrivalAndPassOlderOnes(t *testing.T) {
+	d := newDesk(t)
+	d.ask(waited, "1:old", fileBlocks(noise, 1, 1<<30))
+	d.take(1000)
+	for worker := range 5 {
+		for job := range 20 {
+			d.ask(waited, fmt.Sprint("1:", job), fileBlocks(noise, 10+5*job+worker, 1<<30)[:16])
+		}
+	}
+	for job := range 20 {
+		assert.Equal(t, map[string]int{fmt.Sprint(job): 80}, d.take(80))
+	}
+	d.ask(waited, "1:old", fileBlocks(noise, 9, 1<<30)[:16])
+	d.take(16 + 1)
+	assert.Nil(t, d.session.requests[d.tickets], "a first read passes its own job's other reads")
+}
+
+func TestWhatIsUrgentForTooLongRanksAsAStream(t *testing.T) {
+	for name, pins := range map[string]int{"one job": 1, "ever new pins": 100} {
+		d := newDesk(t)
+		d.ask(ahead, "1:stream", fileBlocks(noise, 1, 4<<30))
+		greedy := func() (streamed int) {
+			d.ask(waited, fmt.Sprint("2:", d.tickets/1024%uint64(pins)), fileBlocks(noise, 2, 256<<20))
+			for d.ledger.classes[waited].queued > 0 {
+				streamed += d.take(1)["stream"]
+			}
+			return streamed
+		}
+		assert.Less(t, greedy(), 50, name)
+		for range min(pins*jobAllowance, userAllowance) / (256 << 20) {
+			greedy()
+		}
+		assert.InDelta(t, 1024, greedy(), 2, name)
+		d.allowances.refill(time.Hour)
+		assert.Empty(t, d.allowances.jobs)
+		assert.Less(t, greedy(), 50, name)
+	}
+}
+
+func TestWithdrawnRequestsCostNoAllowance(t *testing.T) {
+	d := newDesk(t)
+	d.ask(lookAhead, "1:job", fileBlocks(noise, 1, 8<<30))
+	d.ask(waited, "1:job", fileBlocks(noise, 2, 4<<20))
+	assert.True(t, d.session.requests[d.tickets].urgent, "look-ahead leaves some for waited reads")
+	_ = d.serve(d.session, func() error { return context.Canceled })
+	assert.Equal(t, newAllowances(), d.allowances)
 }
 
 func TestAStreamMakesUpForAPauseThatANewcomerDidNotHave(t *testing.T) {

@@ -34,14 +34,15 @@ type Server struct {
 	settling atomic.Bool
 	rush     rush
 
-	mu       sync.Mutex
-	sessions map[uint64]*session
-	queue    *fair.Flow[*request] // by share, then job, then store and part of file
-	queued   int                  // blocks in it
-	weights  map[string]float64
-	window   window
-	loss     lossMeter
-	load     // without that of stalled stores
+	mu         sync.Mutex
+	sessions   map[uint64]*session
+	queue      *fair.Flow[*request]
+	queued     int // blocks in it
+	weights    map[string]float64
+	allowances allowances
+	window     window
+	loss       lossMeter
+	load       // without that of stalled stores
 
 	reads            int
 	readBytes        int64
@@ -63,7 +64,7 @@ func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), lin
 	s := &Server{
 		files: newFiles(open), sealer: newSealer(), outcomes: make(chan outcome, 2*maxReads),
 		sessions: map[uint64]*session{}, weights: map[string]float64{},
-		queue:  fair.New[*request](shareCredit, jobCredit, partCredit),
+		queue: fair.New[*request](shareCredit, userCredit, jobCredit, partCredit), allowances: newAllowances(),
 		window: newWindow(linkSlack), linkCap: rateCap{rate: linkRate}, readCap: rateCap{rate: readRate},
 		ledger: newLedger(),
 	}
@@ -102,6 +103,10 @@ func (s *Server) Run(ctx context.Context) {
 		case now := <-seconds:
 			s.files.closeIdle(now.Add(-fileIdleTime))
 			s.measure(now)
+			s.mu.Lock()
+			s.allowances.refill(time.Second)
+			s.reweighLocked()
+			s.mu.Unlock()
 		case <-prunes:
 			s.mu.Lock()
 			s.queue.Prune()
@@ -126,7 +131,7 @@ func (s *Server) CloseFiles() { s.files.closeAll() }
 func (s *Server) PaceTree(ctx context.Context, bytes int) error {
 	r := &request{class: pb.Class_CLASS_TREE, cost: int64(bytes), granted: make(chan struct{})}
 	s.mu.Lock()
-	s.enqueueLocked(r, s.flow(shareTree))
+	s.enqueueLocked(r, s.flow(shareTree), time.Now())
 	s.dispatchLocked()
 	s.mu.Unlock()
 	select {

@@ -87,7 +87,7 @@ func (s *Server) serve(se *session, loops ...func() error) error {
 		delete(s.sessions, se.id)
 		s.setStalledLocked(se, true)
 		for _, r := range se.requests {
-			s.dequeueLocked(r)
+			s.withdrawLocked(r)
 		}
 		s.dispatchLocked()
 	}
@@ -121,11 +121,12 @@ func (s *Server) apply(se *session, batch *pb.LinkAsks) error {
 		return errSessionEnded
 	}
 	defer s.dispatchLocked()
+	now := time.Now()
 	se.backlog = batch.Backlog
 	se.unpark()
 	for _, ticket := range batch.Cancelled {
 		if r := se.requests[ticket]; r != nil {
-			s.dequeueLocked(r)
+			s.withdrawLocked(r)
 		}
 	}
 	for _, ask := range batch.Asks {
@@ -136,17 +137,18 @@ func (s *Server) apply(se *session, batch *pb.LinkAsks) error {
 		if len(se.requests)+len(ids) > blockClasses*maxAsked || s.queued+len(ids) > maxQueued {
 			return status.Error(codes.ResourceExhausted, "the source's queue of blocks is full; ask again later")
 		}
-		job := jobName(ask.Job)
+		var o owner
+		o.user, o.job = pb.SplitAccount(jobName(ask.Account))
 		for i, ticket := range ask.Tickets {
 			r := se.requests[ticket]
 			if r != nil {
-				s.dequeueLocked(r)
+				s.withdrawLocked(r)
 			}
 			if len(ids) > 0 {
 				r = &request{session: se, ticket: ticket, id: ids[i], cost: int64(block.HeaderSize + ids[i].Len())}
 			}
 			if r != nil {
-				s.enqueueBlockLocked(r, ask.Class, job)
+				s.enqueueBlockLocked(r, ask.Class, o, now)
 			}
 		}
 	}

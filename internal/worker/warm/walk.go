@@ -108,7 +108,7 @@ func (w *walker) readable(all iter.Seq[*tree.Attr]) (files []file) {
 func (w *walker) once(v *view.View, files []file) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	job := v.Pin().Job()
+	job := v.Pin().Account()
 	if w.seen[job] == nil {
 		w.seen[job] = seen{}
 	}

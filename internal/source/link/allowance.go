@@ -1,0 +1,63 @@
+package link
+
+import (
+	"time"
+
+	"farsnap/internal/rpc/pb"
+)
+
+// Waited reads and look-ahead pass streams because a start is short. A job that reads
+// at random for hours, or a user who keeps making pins, would take the link in the
+// same way. So each job and user has an allowance, and beyond it ranks as a stream.
+const (
+	// A job's covers a large software environment, and a user's that and 3,000 first reads.
+	jobAllowance, userAllowance = 4 << 30, 16 << 30
+	// They come back at these bytes a second, so occasional cold reads are always urgent.
+	jobRefill, userRefill = 4 << 20, 32 << 20
+)
+
+// owner is who a request is charged to.
+type owner struct{ user, job string }
+
+// allowances has the bytes spent, for those who have spent any.
+type allowances struct {
+	jobs  map[owner]int64
+	users map[string]int64
+}
+
+func newAllowances() allowances { return allowances{map[owner]int64{}, map[string]int64{}} }
+
+// take charges for an urgent block, if the owner can afford it. Look-ahead leaves
+// the last quarter for what readers wait for.
+func (a allowances) take(o owner, class pb.Class, bytes int64) bool {
+	quarters := int64(4)
+	if class == pb.Class_CLASS_LOOK_AHEAD {
+		quarters = 3
+	}
+	job, user := a.jobs[o]+bytes, a.users[o.user]+bytes
+	if job > jobAllowance/4*quarters || user > userAllowance/4*quarters {
+		return false
+	}
+	a.jobs[o], a.users[o.user] = job, user
+	return true
+}
+
+func (a allowances) refund(o owner, bytes int64) {
+	repay(a.jobs, o, bytes)
+	repay(a.users, o.user, bytes)
+}
+
+func (a allowances) refill(elapsed time.Duration) {
+	for o := range a.jobs {
+		repay(a.jobs, o, int64(jobRefill*elapsed.Seconds()))
+	}
+	for user := range a.users {
+		repay(a.users, user, int64(userRefill*elapsed.Seconds()))
+	}
+}
+
+func repay[K comparable](spent map[K]int64, key K, bytes int64) {
+	if spent[key] -= bytes; spent[key] <= 0 {
+		delete(spent, key)
+	}
+}

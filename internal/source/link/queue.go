@@ -1,0 +1,140 @@
+package link
+
+import (
+	"time"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/fair"
+	"farsnap/internal/rpc/pb"
+)
+
+// The queue has four levels: share, user, job, and part of a job.
+
+// share is a division of the link. Each class is one, except that the small
+// files among waited reads have their own: there a wait is all of the cost.
+type share int
+
+const (
+	shareBackground       = share(pb.Class_CLASS_BACKGROUND)
+	shareStream           = share(pb.Class_CLASS_AHEAD)
+	shareLookAhead        = share(pb.Class_CLASS_LOOK_AHEAD)
+	shareWaited           = share(pb.Class_CLASS_WAITED)
+	shareExpress    share = blockClasses
+	shareTree             = shareExpress + 1
+)
+
+// shareWeights are percentages, and so each share's floor when all are busy. They
+// fall steeply, so that each kind of work has nearly all the link beside the next.
+var shareWeights = [...]float64{
+	shareWaited: 55, shareExpress: 15, shareTree: 15, shareLookAhead: 13, shareStream: 1.8, shareBackground: 0.2,
+}
+
+const (
+	// The credits are how far a flow that has been quiet may run ahead of busy
+	// ones. A job's covers the first reads of all its workers, and is also its turn.
+	shareCredit, userCredit, jobCredit, partCredit = 4 << 20, 32 << 20, 32 << 20, 8 << 20
+	// streamArrears lets a job make up for the pause between one large file and the
+	// next, in which its read-ahead starts afresh.
+	streamArrears = 160 << 20
+	// smallFile is the size up to which a waited file goes express.
+	smallFile = 1 << 20
+	// fileHead is the start of a file, which doesn't queue behind its job's streams.
+	fileHead = 4 << 20
+)
+
+// request is a block that a store has asked for, or a tree segment.
+type request struct {
+	class pb.Class
+	cost  int64 // in bytes on the wire, if it doesn't compress
+	since time.Time
+	item  fair.Item[*request]
+
+	granted chan struct{} // for the tree; the rest is for a block
+
+	session *session
+	ticket  uint64
+	id      block.ID
+	job     *account
+	owner   owner
+	urgent  bool // it ranks above streams, on its owner's allowance
+}
+
+func (r *request) express() bool {
+	return r.class == pb.Class_CLASS_WAITED && r.id.Stub.Size <= smallFile
+}
+
+func (r *request) share() share {
+	switch {
+	case !r.urgent:
+		return min(share(r.class), shareStream)
+	case r.express():
+		return shareExpress
+	}
+	return share(r.class)
+}
+
+// part tells apart the flows of one job.
+type part struct {
+	session *session
+	class   pb.Class
+	head    bool
+}
+
+func (s *Server) flow(sh share) *fair.Flow[*request] { return s.queue.Child(sh, shareWeights[sh]) }
+
+func (s *Server) jobFlowLocked(sh share, o owner) *fair.Flow[*request] {
+	weight, users := s.weightLocked(o.job), s.flow(sh)
+	user := users.Child(o.user, weight)
+	if len(s.weights) > 0 {
+		users.Child(o.user, max(weight, user.Heaviest()))
+	}
+	switch sh {
+	case shareStream:
+		users.SetArrears(streamArrears)
+		user.SetArrears(streamArrears)
+	case shareWaited:
+		user.SetTurn(jobCredit)
+	}
+	return user.Child(o.job, weight)
+}
+
+// reweighLocked gives each job its weight, and each user that of their heaviest job.
+// So a weight counts against other users too, and more jobs add nothing.
+func (s *Server) reweighLocked() {
+	for sh := range shareTree {
+		s.flow(sh).Reweigh(func(_ any, user *fair.Flow[*request]) float64 {
+			user.Reweigh(func(job any, _ *fair.Flow[*request]) float64 { return s.weightLocked(job.(string)) })
+			return user.Heaviest()
+		})
+	}
+}
+
+func (s *Server) enqueueBlockLocked(r *request, class pb.Class, o owner, now time.Time) {
+	r.class, r.owner, r.job = class, o, s.ledger.job(o.job)
+	r.urgent = class > pb.Class_CLASS_AHEAD && s.allowances.take(o, class, r.cost)
+	s.enqueueLocked(r, s.jobFlowLocked(r.share(), o).Child(part{r.session, class, r.id.Offset() < fileHead}, 1), now)
+	r.session.requests[r.ticket] = r
+	s.queued++
+}
+
+func (s *Server) enqueueLocked(r *request, flow *fair.Flow[*request], now time.Time) {
+	r.since, r.item = now, flow.Push(r)
+	s.ledger.queue(r, 1)
+}
+
+// withdrawLocked takes out a block that won't be sent from its place.
+func (s *Server) withdrawLocked(r *request) {
+	s.dequeueLocked(r)
+	if r.urgent {
+		s.allowances.refund(r.owner, r.cost)
+	}
+}
+
+func (s *Server) dequeueLocked(r *request) {
+	r.item.Remove()
+	s.ledger.queue(r, -1)
+	if r.session != nil {
+		delete(r.session.requests, r.ticket)
+		s.queued--
+	}
+}
