@@ -28,6 +28,7 @@ type Batch struct {
 	stored  *tableSet // has the base
 	number  uint64
 	mode    Mode
+	dirs    *dirChanges
 
 	mu     sync.Mutex
 	tables []string
@@ -95,6 +96,7 @@ func (c *Catalog) Begin(ctx context.Context, number uint64, mode Mode) (*Batch, 
 		b.Close()
 		return nil, err
 	}
+	b.dirs = c.dirChangesFor(base, number)
 	return b, nil
 }
 
@@ -152,6 +154,7 @@ func (b *Batch) Commit(ctx context.Context, s tree.Snapshot) error {
 		return b.catalog.check(err)
 	}
 	b.tables = nil
+	b.dirs.committed(s)
 	stored, err := decodeSnapshot(value)
 	b.catalog.editSnapshots(func(list []tree.Snapshot) []tree.Snapshot { return append(list, stored) })
 	return err

@@ -76,6 +76,8 @@ type Catalog struct {
 	mu        sync.Mutex
 	db        *database
 	snapshots []tree.Snapshot // a copy of the stored list; replaced, never altered
+
+	dirChanges *dirChanges // under mu too
 }
 
 func newCatalog(dir string, options Options) *Catalog {

@@ -131,6 +131,7 @@ func (w *writer) replace(key, old, value []byte) error {
 	if bytes.Equal(old, value) {
 		return nil
 	}
+	w.batch.dirs.note(key)
 	if len(old) > 0 {
 		w.removed.add(key, old)
 	}
