@@ -68,34 +68,35 @@ type lister struct {
 
 // list asks for runs of neighbouring directories, as a walk does, until it has made
 // enough calls.
-func (l lister) list(s tree.Snapshot, enough func(calls int) bool) (pages []*pb.Page, latencies string) {
+func (l lister) list(s tree.Snapshot, enough func(calls int) bool) (packs [][]byte, latencies string) {
 	var took []time.Duration
 	for len(took) == 0 || !enough(len(took)) {
 		run := l.dirs[rand.IntN(len(l.dirs)):]
-		request := &pb.ListRequest{Snapshot: pb.FromVersion(s.Version()), Dir: uint64(run[0]), Budget: 4096}
+		var starts []tree.PageStart
 		for _, dir := range run[:min(len(run), 256)] {
-			request.Then = append(request.Then, uint64(dir))
+			starts = append(starts, tree.PageStart{Dir: dir})
 		}
+		request := pb.NewListRequest(s.Version(), starts, tree.WithAttrs, 4096)
 		start := time.Now()
 		reply, err := l.service.List(ctx, request)
 		require.NoError(l.b, err)
-		took, pages = append(took, time.Since(start)), append(pages, reply.Pages...)
+		took, packs = append(took, time.Since(start)), append(packs, reply.Packs...)
 	}
 	slices.Sort(took)
-	return pages, fmt.Sprintf("a call takes %.1f ms at p50 and %.1f at p99", took[len(took)/2].Seconds()*1e3, took[len(took)*99/100].Seconds()*1e3)
+	return packs, fmt.Sprintf("a call takes %.1f ms at p50 and %.1f at p99", took[len(took)/2].Seconds()*1e3, took[len(took)*99/100].Seconds()*1e3)
 }
 
 func (l lister) report(what string, s tree.Snapshot) {
 	start := cpuSeconds(l.b)
-	pages, latencies := l.list(s, func(calls int) bool { return calls == 400 })
+	packs, latencies := l.list(s, func(calls int) bool { return calls == 400 })
 	listed, entries := cpuSeconds(l.b), 0
-	for _, p := range pages {
-		page, err := tree.ParsePage(tree.Ino(p.Dir), p.Rows)
-		require.NoError(l.b, err)
+	pages, err := tree.Unpack(packs...)
+	require.NoError(l.b, err)
+	for _, page := range pages {
 		entries += page.Len()
 	}
 	parsed := cpuSeconds(l.b)
-	_, err := l.service.Measure(ctx, &pb.MeasureRequest{Snapshot: pb.FromVersion(s.Version()), Dir: uint64(tree.Root)})
+	_, err = l.service.Measure(ctx, &pb.MeasureRequest{Snapshot: pb.FromVersion(s.Version()), Dir: uint64(tree.Root)})
 	require.NoError(l.b, err)
 	l.b.Logf("%s: %.0f ns of CPU an entry, %d entries a page; %s; the longest Measure takes %.0f ms of CPU",
 		what, (listed-start)*1e9/float64(entries), entries/len(pages), latencies, (cpuSeconds(l.b)-parsed)*1e3)

@@ -4,16 +4,8 @@ import (
 	"hash/maphash"
 	"sync"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"farsnap/internal/base/lru"
-	"farsnap/internal/model/tree"
 )
-
-var loads = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "farsnap_listing_loads_total", Help: "Pages and subtree sizes that were not cached, and were read from the catalog.",
-})
 
 const (
 	// itemOverhead is about what the cache spends on an item, beside its contents.
@@ -22,24 +14,17 @@ const (
 	shardCount = 64
 )
 
-// place names a page, or with an empty `after` a directory. What a snapshot has
-// there never changes, so nothing is ever invalidated.
-type place struct {
-	snapshot tree.Version
-	dir      tree.Ino
-	after    string
-}
-
-// cache keeps up to a number of bytes, and loads each item once however many ask.
-type cache[V any] struct {
+// cache keeps up to a number of bytes, and loads each item once however many ask. A key
+// never names two values, so nothing is invalidated.
+type cache[K comparable, V any] struct {
 	seed   maphash.Seed
-	shards [shardCount]shard[V]
+	shards [shardCount]shard[K, V]
 }
 
-type shard[V any] struct {
+type shard[K comparable, V any] struct {
 	mu      sync.Mutex
-	items   *lru.Sized[place, *item[V]]
-	loading map[place]*item[V]
+	items   *lru.Sized[K, *item[V]]
+	loading map[K]*item[V]
 	limit   int64
 }
 
@@ -50,22 +35,22 @@ type item[V any] struct {
 	err   error
 }
 
-func newCache[V any](limit int64) *cache[V] {
-	c := &cache[V]{seed: maphash.MakeSeed()}
+func newCache[K comparable, V any](limit int64) *cache[K, V] {
+	c := &cache[K, V]{seed: maphash.MakeSeed()}
 	for i := range c.shards {
-		items := lru.NewSized[place](func(it *item[V]) int64 { return it.size })
-		c.shards[i] = shard[V]{items: items, loading: map[place]*item[V]{}, limit: limit / shardCount}
+		items := lru.NewSized[K](func(it *item[V]) int64 { return it.size })
+		c.shards[i] = shard[K, V]{items: items, loading: map[K]*item[V]{}, limit: limit / shardCount}
 	}
 	return c
 }
 
 // get returns an item. A load reads only the local disk and takes no context, so
 // one caller's leaving can't fail the others. Errors aren't kept.
-func (c *cache[V]) get(key place, load func(place) (value V, size int, err error)) (V, error) {
+func (c *cache[K, V]) get(key K, load func(K) (value V, size int, err error)) (V, error) {
 	return c.shards[maphash.Comparable(c.seed, key)%shardCount].get(key, load)
 }
 
-func (c *shard[V]) get(key place, load func(place) (V, int, error)) (V, error) {
+func (c *shard[K, V]) get(key K, load func(K) (V, int, error)) (V, error) {
 	c.mu.Lock()
 	it, ok := c.items.Get(key)
 	if !ok {
@@ -82,10 +67,9 @@ func (c *shard[V]) get(key place, load func(place) (V, int, error)) (V, error) {
 	c.loading[key] = it
 	c.mu.Unlock()
 
-	loads.Inc()
 	var size int
 	it.value, size, it.err = load(key)
-	it.size = int64(size + len(key.after) + itemOverhead)
+	it.size = int64(size + itemOverhead)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -2,6 +2,10 @@ package listing
 
 import (
 	"context"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
@@ -9,112 +13,147 @@ import (
 )
 
 const (
-	maxBudget     = 32768
+	maxBudget = 32768
+	// maxReplyBytes counts pages before compression.
 	maxReplyBytes = 4 << 20
-	// pageOverhead is more than a page's other fields and framing take in a reply.
-	pageOverhead = 32
+	// pageOverhead is more than compression and framing can add to a page.
+	pageOverhead = 128
 )
 
-// page is a cached pb.Page, with what a walk needs to know of it.
+// pageKey has the version of the directory, not the snapshot: one page serves all
+// snapshots in which its directory is the same.
+type pageKey struct {
+	tree.PageStart
+	version tree.Version
+	detail  tree.Detail
+}
+
+// page is a cached page, with what a walk needs to know of it.
 type page struct {
-	message *pb.Page
+	id      uint64           // no other page has it
+	pack    []byte           // of a large page
+	encoded tree.EncodedPage // of a small one
+	size    int              // before compression
 	entries int
 	dirs    []tree.Ino
-	last    string // the name that the next page follows
+	next    string // the name that the next page follows, if there is one
 }
+
+var builders = sync.Pool{New: func() any { return new(tree.PageBuilder) }}
 
 // List implements pb.CatalogServer.
 func (s *Service) List(_ context.Context, req *pb.ListRequest) (*pb.ListReply, error) {
-	w := walk{
-		service: s, snapshot: req.GetSnapshot().Tree(), seen: map[tree.Ino]bool{},
-		entriesLeft: min(int(req.GetBudget()), maxBudget), bytesLeft: maxReplyBytes,
+	if len(req.GetStarts()) == 0 {
+		return nil, status.Error(codes.InvalidArgument, "name a page to list")
 	}
-	if err := s.require(w.snapshot); err != nil {
-		return nil, err
+	w := walk{
+		service: s, snapshot: req.GetSnapshot().Tree(), visited: make(map[tree.PageStart]bool, len(req.Starts)),
+		entriesLeft: min(max(int(req.GetBudget()), 1), maxBudget), bytesLeft: maxReplyBytes,
+	}
+	if req.GetNamesOnly() {
+		w.detail = tree.NamesOnly
+	}
+	if w.versions, w.err = s.catalog.DirVersions(w.snapshot); w.err != nil {
+		return nil, unavailable(w.err)
 	}
 	defer func() {
 		if w.reader != nil {
 			w.reader.Close()
 		}
 	}()
-	w.seen[tree.Ino(req.GetDir())] = true
-	w.visit(tree.Ino(req.GetDir()), string(req.GetAfter()))
-	for _, dir := range req.GetThen() {
-		w.enter(tree.Ino(dir))
+	for _, start := range req.Starts {
+		w.visited[start.Tree()] = false
 	}
-	for i := 0; i < len(w.unfinished) && !w.done(); i++ {
-		w.visit(tree.Ino(w.unfinished[i].message.Dir), w.unfinished[i].last)
+	for _, start := range req.Starts {
+		w.visit(start.Tree())
 	}
 	// The pages after the first are a favour, so an error only cuts them short.
 	if len(w.pages) == 0 {
 		return nil, unavailable(w.err)
 	}
-	return &pb.ListReply{Pages: w.pages}, nil
+	return &pb.ListReply{Packs: s.pack(w.pages)}, nil
 }
 
 // walk gathers the pages of one reply.
 type walk struct {
 	service  *Service
 	snapshot tree.Version
+	versions catalog.DirVersions
+	detail   tree.Detail
 	reader   *catalog.Reader // opened at the first page that isn't cached
-	rows     tree.PageBuilder
 
-	pages                  []*pb.Page
-	unfinished             []*page // those that entries follow
-	seen                   map[tree.Ino]bool
+	pages                  []*page
+	visited                map[tree.PageStart]bool // of the request's starts, which may lie below each other
 	entriesLeft, bytesLeft int
 	err                    error
 }
 
 func (w *walk) done() bool { return w.entriesLeft <= 0 || w.bytesLeft <= 0 || w.err != nil }
 
-// enter visits a directory's first page, if the reply has room.
-func (w *walk) enter(dir tree.Ino) {
-	if !w.done() && !w.seen[dir] {
-		w.seen[dir] = true
-		w.visit(dir, "")
+// visit adds a page, the rest of its directory, and then the directories below those,
+// while the reply has room.
+func (w *walk) visit(start tree.PageStart) {
+	first := len(w.pages)
+	for p := w.add(start); p != nil && p.next != ""; {
+		p = w.add(tree.PageStart{Dir: start.Dir, After: p.next})
+	}
+	for _, p := range w.pages[first:] {
+		for _, dir := range p.dirs {
+			w.visit(tree.PageStart{Dir: dir})
+		}
 	}
 }
 
-// visit adds a page, and then the directories below it.
-func (w *walk) visit(dir tree.Ino, after string) {
-	var p *page
-	if p, w.err = w.service.pages.get(place{w.snapshot, dir, after}, w.load); w.err != nil {
-		return
+// add returns nil if the page is in the reply already, doesn't fit or can't be read.
+func (w *walk) add(start tree.PageStart) (p *page) {
+	if w.done() {
+		return nil
 	}
-	if w.bytesLeft -= len(p.message.Rows) + len(after) + pageOverhead; w.bytesLeft <= 0 && len(w.pages) > 0 {
-		return
+	if visited, requested := w.visited[start]; visited {
+		return nil
+	} else if requested {
+		w.visited[start] = true
 	}
-	w.pages, w.entriesLeft = append(w.pages, p.message), w.entriesLeft-p.entries
-	if p.message.More {
-		w.unfinished = append(w.unfinished, p)
+	if p, w.err = w.service.pages.get(pageKey{start, w.versions.Of(start.Dir), w.detail}, w.load); w.err != nil {
+		return nil
 	}
-	for _, below := range p.dirs {
-		w.enter(below)
+	if w.bytesLeft -= p.size + pageOverhead; w.bytesLeft <= 0 && len(w.pages) > 0 {
+		return nil
 	}
+	w.pages, w.entriesLeft = append(w.pages, p), w.entriesLeft-p.entries
+	return p
 }
 
-func (w *walk) load(at place) (p *page, size int, err error) {
+func (w *walk) load(key pageKey) (p *page, size int, err error) {
+	loads.Inc()
 	if w.reader == nil {
 		if w.reader, err = w.service.catalog.At(w.snapshot); err != nil {
 			return nil, 0, err
 		}
 	}
-	p = &page{message: &pb.Page{Dir: uint64(at.dir), After: []byte(at.after)}}
-	rows := &w.rows
-	err = w.reader.List(at.dir, at.after, func(name []byte, a *tree.Attr) bool {
-		if p.message.More = rows.Full(); p.message.More {
+	b := builders.Get().(*tree.PageBuilder)
+	defer builders.Put(b)
+	b.Reset(key.PageStart, key.detail)
+	p = &page{id: w.service.pageIDs.Add(1)}
+	err = w.reader.List(key.Dir, key.After, func(name []byte, a *tree.Attr) bool {
+		if b.Full() {
+			p.next = b.Next().After
 			return false
 		}
-		if rows.Add(name, a); rows.Full() {
-			p.last = string(name)
-		}
-		if a.IsDir() {
+		if b.Add(name, a); a.IsDir() {
 			p.dirs = append(p.dirs, a.Ino)
 		}
 		return true
 	})
-	p.entries = rows.Len()
-	p.message.Rows = rows.Finish()
-	return p, cap(p.message.Rows) + 8*cap(p.dirs) + len(at.after) + len(p.last), err
+	if err != nil {
+		return nil, 0, err
+	}
+	encoded := b.Finish(p.next != "")
+	p.entries, p.size = b.Len(), encoded.Size()
+	if p.size >= largePage || p.next != "" {
+		p.pack = tree.Pack(encoded)
+	} else {
+		p.encoded = encoded
+	}
+	return p, cap(p.pack) + p.encoded.Size() + 8*cap(p.dirs) + len(key.After) + len(p.next), nil
 }

@@ -6,7 +6,10 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -18,6 +21,10 @@ import (
 	"farsnap/internal/rpc/wire"
 )
 
+var loads = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "farsnap_listing_loads_total", Help: "Pages and subtree sizes that were not cached, and were read from the catalog.",
+})
+
 // maxStubs bounds a DeadRequest.
 const maxStubs = 8192
 
@@ -25,14 +32,21 @@ const maxStubs = 8192
 type Service struct {
 	pb.UnimplementedCatalogServer
 	catalog  *catalog.Catalog
-	pages    *cache[*page]
-	measures *cache[*pb.MeasureReply]
+	pages    *cache[pageKey, *page]
+	packs    *cache[string, []byte] // of small pages, by their ids
+	measures *cache[subtree, *pb.MeasureReply]
+	pageIDs  atomic.Uint64
 }
 
 // New returns a service that caches up to cacheBytes of its answers.
 func New(c *catalog.Catalog, cacheBytes int64) *Service {
-	forMeasures := cacheBytes / 16
-	return &Service{catalog: c, pages: newCache[*page](cacheBytes - forMeasures), measures: newCache[*pb.MeasureReply](forMeasures)}
+	forPacks, forMeasures := cacheBytes/8, cacheBytes/64
+	return &Service{
+		catalog:  c,
+		pages:    newCache[pageKey, *page](cacheBytes - forPacks - forMeasures),
+		packs:    newCache[string, []byte](forPacks),
+		measures: newCache[subtree, *pb.MeasureReply](forMeasures),
+	}
 }
 
 // Register adds the service to a server.
@@ -46,14 +60,6 @@ func (s *Service) Register(server *wire.Server) {
 // unavailable sends the caller to another node, which may have the snapshot or a
 // better disk.
 func unavailable(err error) error { return status.Error(codes.Unavailable, err.Error()) }
-
-// require keeps the caches from answering for a snapshot that has been dropped.
-func (s *Service) require(v tree.Version) error {
-	if !s.catalog.Has(v) {
-		return status.Errorf(codes.Unavailable, "%v: %d", catalog.ErrNoSnapshot, v.Number)
-	}
-	return nil
-}
 
 // Lookup implements pb.CatalogServer.
 func (s *Service) Lookup(_ context.Context, req *pb.LookupRequest) (*pb.EntryReply, error) {

@@ -1,7 +1,9 @@
 package listing
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -17,6 +19,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
@@ -42,31 +45,164 @@ func serve(t testing.TB) (c *catalog.Catalog, worker, store pb.CatalogClient) {
 
 func version(s *catalogtest.State) *pb.Version { return pb.FromVersion(s.Snapshot.Version()) }
 
+func firstPages(dirs ...tree.Ino) (starts []tree.PageStart) {
+	for _, dir := range dirs {
+		starts = append(starts, tree.PageStart{Dir: dir})
+	}
+	return starts
+}
+
+func request(s *catalogtest.State, detail tree.Detail, budget int, dirs ...tree.Ino) *pb.ListRequest {
+	return pb.NewListRequest(s.Snapshot.Version(), firstPages(dirs...), detail, budget)
+}
+
+func unpack(t require.TestingT, reply *pb.ListReply, err error) []*tree.Page {
+	require.NoError(t, err)
+	pages, err := tree.Unpack(reply.Packs...)
+	require.NoError(t, err)
+	return pages
+}
+
+// checkTree compares one reply with all of a snapshot.
+func checkTree(t require.TestingT, s *catalogtest.State, detail tree.Detail, pages []*tree.Page) {
+	got, want := []tree.Entry{}, s.Entries()[1:]
+	for _, p := range pages {
+		for i := range p.Len() {
+			got = append(got, tree.Entry{})
+			p.Entry(i, &got[len(got)-1])
+		}
+		follows := p.Len() > 0 && slices.ContainsFunc(pages, func(next *tree.Page) bool { return next.PageStart == p.Next() })
+		require.Equal(t, follows, p.More)
+		require.True(t, p.Len() > 0 || p.After == "")
+	}
+	for i, e := range want {
+		if detail == tree.NamesOnly && e.IsRegular() {
+			want[i].Attr = tree.Attr{FileID: tree.FileID{Ino: e.Ino}, Mode: syscall.S_IFREG}
+		}
+	}
+	slices.SortFunc(got, func(a, b tree.Entry) int { return cmp.Or(cmp.Compare(a.Parent, b.Parent), cmp.Compare(a.Name, b.Name)) })
+	require.Equal(t, want, got)
+}
+
 func TestPagesHoldTheTree(t *testing.T) {
 	c, worker, _ := serve(t)
 	model := catalogtest.New(1)
 	model.Fill("exact", 2*tree.PageEntries)
 	model.Fill("over", tree.PageEntries+1)
 	s := model.Fold(t, c, catalog.Full)
-	for range 2 { // The second time, from the cache.
-		reply, err := worker.List(ctx, &pb.ListRequest{Snapshot: version(s), Dir: uint64(tree.Root), Budget: 1 << 30})
-		require.NoError(t, err)
-		var got []tree.Entry
-		for _, p := range reply.Pages {
-			page, err := tree.ParsePage(tree.Ino(p.Dir), p.Rows)
-			require.NoError(t, err)
-			for i := range page.Len() {
-				got = append(got, page.Entry(i))
-			}
-			follows := slices.ContainsFunc(reply.Pages, func(next *pb.Page) bool {
-				return next.Dir == p.Dir && page.Len() > 0 && string(next.After) == string(page.Name(page.Len()-1))
-			})
-			require.Equal(t, follows, p.More)
-			require.True(t, page.Len() > 0 || len(p.After) == 0)
-		}
-		slices.SortStableFunc(got, func(a, b tree.Entry) int { return int(a.Parent) - int(b.Parent) })
-		require.Equal(t, s.Entries()[1:], got)
+	for _, detail := range []tree.Detail{tree.WithAttrs, tree.NamesOnly, tree.WithAttrs, tree.NamesOnly} { // then from the cache
+		reply, err := worker.List(ctx, request(s, detail, 1<<30, tree.Root))
+		checkTree(t, s, detail, unpack(t, reply, err))
 	}
+	_, err := worker.List(ctx, request(s, tree.WithAttrs, 1))
+	assert.Equal(t, codes.InvalidArgument, status.Code(err))
+}
+
+// One service keeps its cache while the catalog goes through all that can happen to it.
+func TestCachedPagesAreRightInEverySnapshot(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c, err := catalog.Open("", catalog.Options{FS: vfs.NewMem()})
+		require.NoError(t, err)
+		defer c.Close()
+		service, model := New(c, 64<<20), catalogtest.New(rapid.Uint64().Draw(t, "seed"))
+		states := []*catalogtest.State{model.Fold(t, c, catalog.Full)}
+		check := func(t *rapid.T) {
+			for _, s := range states {
+				if rapid.IntRange(0, 3).Draw(t, "skip") == 0 {
+					continue
+				}
+				detail := rapid.SampledFrom([]tree.Detail{tree.WithAttrs, tree.NamesOnly}).Draw(t, "detail")
+				reply, err := service.List(ctx, request(s, detail, maxBudget, tree.Root))
+				if c.Has(s.Snapshot.Version()) {
+					checkTree(t, s, detail, unpack(t, reply, err))
+				} else {
+					require.Equal(t, codes.Unavailable, status.Code(err))
+				}
+			}
+		}
+		fold := func(mode catalog.Mode) func(*rapid.T) {
+			return func(t *rapid.T) {
+				model.Mutate(rapid.IntRange(0, 3).Draw(t, "changes"))
+				states = append(states, model.Fold(t, c, mode))
+			}
+		}
+		newest := func() *catalogtest.State {
+			return states[slices.IndexFunc(states, func(s *catalogtest.State) bool { return s.Snapshot.Version() == c.Newest().Version() })]
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"":     check,
+			"diff": fold(catalog.Changes), "diff 2": fold(catalog.Changes), "diff 3": fold(catalog.Changes), "diff 4": fold(catalog.Changes),
+			"scan": fold(catalog.Full),
+			"abandon": func(t *rapid.T) {
+				b, err := c.Begin(ctx, c.Newest().Number+rapid.Uint64Range(1, 3).Draw(t, "ahead"), catalog.Full)
+				require.NoError(t, err)
+				defer b.Close()
+				// It would have deleted everything.
+				require.NoError(t, b.Write(catalog.Range{}, func(func(key, value []byte) error) error { return nil }))
+			},
+			"reclaim": func(t *rapid.T) {
+				require.NoError(t, c.Reclaim(ctx, func(tree.Snapshot) bool { return rapid.Bool().Draw(t, "keep") }))
+			},
+			"roll back": func(t *rapid.T) {
+				require.NoError(t, c.Rollback(ctx, rapid.SampledFrom(c.Snapshots()).Draw(t, "to")))
+				model.Restore(newest())
+			},
+			"wipe": func(t *rapid.T) {
+				require.NoError(t, c.Wipe())
+				fold(catalog.Full)(t)
+			},
+		})
+	})
+}
+
+func TestANewSnapshotLoadsOnlyTheDirectoriesThatChanged(t *testing.T) {
+	c, _, _ := serve(t)
+	service, model := New(c, 64<<20), catalogtest.New(8)
+	var dirs []tree.Ino
+	for i := range 20 {
+		dirs = append(dirs, model.Fill(fmt.Sprint("dir", i), 2))
+	}
+	loaded := func(s *catalogtest.State) int {
+		before := service.pageIDs.Load()
+		reply, err := service.List(ctx, request(s, tree.WithAttrs, maxBudget, tree.Root))
+		checkTree(t, s, tree.WithAttrs, unpack(t, reply, err))
+		return int(service.pageIDs.Load() - before)
+	}
+	first := model.Fold(t, c, catalog.Full)
+	require.Greater(t, loaded(first), len(dirs))
+	for _, dir := range dirs[:5] {
+		model.Overwrite(dir + 1)
+		assert.Equal(t, 1, loaded(model.Fold(t, c, catalog.Changes)))
+		assert.Zero(t, loaded(first), "both sides stay cached")
+	}
+	for range 10 { // Nobody lists these, and they go before the next listing.
+		model.Overwrite(dirs[7] + 1)
+		model.Fold(t, c, catalog.Changes)
+		require.NoError(t, c.Reclaim(ctx, func(tree.Snapshot) bool { return false }))
+	}
+	assert.Equal(t, 1, loaded(model.Fold(t, c, catalog.Changes)))
+}
+
+func TestSmallPagesAreCompressedOnceForAll(t *testing.T) {
+	c, _, _ := serve(t)
+	service, model := New(c, 64<<20), catalogtest.New(9)
+	var dirs []tree.Ino
+	for i := range 2000 {
+		dirs = append(dirs, model.Fill(fmt.Sprint("dir", i), 10))
+	}
+	s := model.Fold(t, c, catalog.Full)
+	whole, err := service.List(ctx, request(s, tree.WithAttrs, maxBudget, dirs...))
+	require.NoError(t, err)
+	part, err := service.List(ctx, request(s, tree.WithAttrs, maxBudget, dirs[3:]...))
+	require.NoError(t, err)
+	require.Greater(t, len(part.Packs), 3)
+	shared := 0
+	for _, pack := range part.Packs {
+		if slices.ContainsFunc(whole.Packs, func(other []byte) bool { return &other[0] == &pack[0] }) {
+			shared++
+		}
+	}
+	assert.GreaterOrEqual(t, shared, len(part.Packs)-2, "all but the first runs are the very same bytes")
 }
 
 func TestListWalksDepthFirstWithinItsBudget(t *testing.T) {
@@ -76,16 +212,21 @@ func TestListWalksDepthFirstWithinItsBudget(t *testing.T) {
 	a, b := model.Add(top, "a", syscall.S_IFDIR), model.Add(top, "b", syscall.S_IFDIR)
 	deep, other := model.Add(a, "deep", syscall.S_IFDIR), model.Fill("other", 1)
 	s := model.Fold(t, c, catalog.Full)
-	all := []tree.Ino{top, a, deep, b, big, other, big}
-	for budget, pages := range map[int32]int{-1: 1, 2: 1, 3: 2, 4: 5, 1028: 6, 1029: 7} {
-		reply, err := worker.List(ctx, &pb.ListRequest{Snapshot: version(s), Dir: uint64(top), Then: []uint64{uint64(a), uint64(big), uint64(other)}, Budget: budget})
-		require.NoError(t, err)
+	all := []tree.Ino{top, a, deep, b, big, big, other}
+	for budget, pages := range map[int]int{-1: 1, 2: 1, 3: 2, 4: 5, 1028: 6, 1504: 7} {
+		reply, err := worker.List(ctx, request(s, tree.WithAttrs, budget, top, a, big, other))
 		var got []tree.Ino
-		for _, p := range reply.Pages {
-			got = append(got, tree.Ino(p.Dir))
+		for _, p := range unpack(t, reply, err) {
+			got = append(got, p.Dir)
 		}
-		assert.Equal(t, all[:pages], got, "budget %d", budget)
+		assert.ElementsMatch(t, all[:pages], got, "budget %d", budget)
 	}
+}
+
+func noise(n int) []byte {
+	b := make([]byte, n)
+	_, _ = rand.Read(b)
+	return b
 }
 
 func TestReplyStaysUnderItsByteLimit(t *testing.T) {
@@ -94,12 +235,11 @@ func TestReplyStaysUnderItsByteLimit(t *testing.T) {
 	dir := model.Fill("fat", 200)
 	for ino := dir + 1; ino <= dir+200; ino++ {
 		f := model.Files[ino]
-		f.Attr.Xattrs = []tree.Xattr{{Name: "user.big", Value: string(make([]byte, 60_000))}}
+		f.Attr.Xattrs = []tree.Xattr{{Name: "user.big", Value: string(noise(60_000))}}
 		model.Files[ino] = f
 	}
-	reply, err := worker.List(ctx, &pb.ListRequest{Snapshot: version(model.Fold(t, c, catalog.Full)), Dir: uint64(dir), Budget: 1000})
-	require.NoError(t, err)
-	assert.Greater(t, len(reply.Pages), 1)
+	reply, err := worker.List(ctx, request(model.Fold(t, c, catalog.Full), tree.WithAttrs, 1000, dir))
+	assert.Greater(t, len(unpack(t, reply, err)), 1)
 	assert.Less(t, proto.Size(reply), maxReplyBytes)
 }
 
@@ -152,7 +292,7 @@ func TestDroppedSnapshotIsUnavailableAndItsStubsDead(t *testing.T) {
 	future := block.ID{Stub: tree.Stub{Ino: dir + 1, Version: tree.Version{Number: 99}, Size: 1}}
 	ask := &pb.DeadRequest{Stubs: block.PackIDs([]block.ID{id(dir + 1), id(dir + 2), future})}
 	check := func(code codes.Code, dead ...block.ID) {
-		_, listErr := worker.List(ctx, &pb.ListRequest{Snapshot: version(old), Dir: uint64(dir)})
+		_, listErr := worker.List(ctx, request(old, tree.WithAttrs, 1, dir))
 		_, lookupErr := worker.Lookup(ctx, &pb.LookupRequest{Snapshot: version(old)})
 		_, statErr := worker.Stat(ctx, &pb.StatRequest{Snapshot: version(old), Ino: uint64(dir)})
 		_, measureErr := worker.Measure(ctx, &pb.MeasureRequest{Snapshot: version(old), Dir: uint64(dir)})
@@ -171,18 +311,18 @@ func TestDroppedSnapshotIsUnavailableAndItsStubsDead(t *testing.T) {
 }
 
 func TestCacheLoadsOnceAndKeepsItsBound(t *testing.T) {
-	c := newCache[tree.Ino](shardCount * 10 * (100 + itemOverhead))
+	c := newCache[tree.Ino, tree.Ino](shardCount * 10 * (100 + itemOverhead))
 	var count atomic.Int32
 	fault := errors.New("disk")
-	load := func(at place) (tree.Ino, int, error) { count.Add(1); return at.dir, 100, fault }
-	_, err := c.get(place{dir: 7}, load)
+	load := func(dir tree.Ino) (tree.Ino, int, error) { count.Add(1); return dir, 100, fault }
+	_, err := c.get(7, load)
 	require.ErrorIs(t, err, fault)
 	fault = nil
 	count.Store(0)
 	var callers sync.WaitGroup
 	for range 100 {
 		callers.Go(func() {
-			got, err := c.get(place{dir: 7}, load)
+			got, err := c.get(7, load)
 			assert.NoError(t, err)
 			assert.EqualValues(t, 7, got)
 		})
@@ -190,32 +330,9 @@ func TestCacheLoadsOnceAndKeepsItsBound(t *testing.T) {
 	callers.Wait()
 	assert.EqualValues(t, 1, count.Load())
 	for dir := range tree.Ino(10_000) {
-		_, _ = c.get(place{dir: dir}, load)
+		_, _ = c.get(dir, load)
 	}
 	for i := range c.shards {
 		assert.Equal(t, 10, c.shards[i].items.Len())
-	}
-}
-
-// BenchmarkList gathers and encodes a reply of 1,600 directories of ten entries.
-func BenchmarkList(b *testing.B) {
-	c, _, _ := serve(b)
-	model := catalogtest.New(7)
-	for i := range 1600 {
-		model.Fill(fmt.Sprint("dir", i), 10)
-	}
-	request := &pb.ListRequest{Snapshot: version(model.Fold(b, c, catalog.Full)), Dir: uint64(tree.Root), Budget: maxBudget}
-	for name, cacheBytes := range map[string]int64{"cached": 64 << 20, "uncached": 0} {
-		s := New(c, cacheBytes)
-		b.Run(name, func(b *testing.B) {
-			b.RunParallel(func(loop *testing.PB) {
-				for loop.Next() {
-					reply, err := s.List(ctx, request)
-					assert.NoError(b, err)
-					_, err = proto.Marshal(reply)
-					assert.NoError(b, err)
-				}
-			})
-		})
 	}
 }

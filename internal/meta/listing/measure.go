@@ -2,8 +2,10 @@ package listing
 
 import (
 	"context"
+	"fmt"
 	"math/bits"
 
+	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 )
@@ -11,11 +13,16 @@ import (
 // maxMeasured is the most entries that Measure counts.
 const maxMeasured = 262144
 
+type subtree struct {
+	snapshot tree.Version
+	dir      tree.Ino
+}
+
 // Measure implements pb.CatalogServer.
 func (s *Service) Measure(_ context.Context, req *pb.MeasureRequest) (*pb.MeasureReply, error) {
-	at := place{snapshot: req.GetSnapshot().Tree(), dir: tree.Ino(req.GetDir())}
-	if err := s.require(at.snapshot); err != nil {
-		return nil, err
+	at := subtree{snapshot: req.GetSnapshot().Tree(), dir: tree.Ino(req.GetDir())}
+	if !s.catalog.Has(at.snapshot) { // The cache mustn't answer for one that has been dropped.
+		return nil, unavailable(fmt.Errorf("%w: %d", catalog.ErrNoSnapshot, at.snapshot.Number))
 	}
 	reply, err := s.measures.get(at, s.measure)
 	if err != nil {
@@ -24,7 +31,8 @@ func (s *Service) Measure(_ context.Context, req *pb.MeasureRequest) (*pb.Measur
 	return reply, nil
 }
 
-func (s *Service) measure(at place) (*pb.MeasureReply, int, error) {
+func (s *Service) measure(at subtree) (*pb.MeasureReply, int, error) {
+	loads.Inc()
 	r, err := s.catalog.At(at.snapshot)
 	if err != nil {
 		return nil, 0, err

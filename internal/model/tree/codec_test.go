@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -39,57 +38,9 @@ func TestAttrRoundTripsAgainstAnyBase(t *testing.T) {
 	})
 }
 
-func TestPageFindsEveryEntryAndNoOther(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		attrs := rapid.SliceOfN(anyAttr(), 0, 20).Draw(t, "attrs")
-		var b PageBuilder
-		for i := range attrs {
-			b.Add(fmt.Appendf(nil, "\xff%02d", 2*i), &attrs[i])
-		}
-		p, err := ParsePage(9, b.Finish())
-		require.NoError(t, err)
-		require.Equal(t, len(attrs), p.Len())
-		for n := range 2 * len(attrs) {
-			name := fmt.Sprintf("\xff%02d", n)
-			i, found := p.Find(name)
-			require.Equal(t, n%2 == 0, found)
-			if found {
-				assert.Equal(t, Entry{Link{9, name}, attrs[n/2]}, p.Entry(i))
-			}
-		}
-	})
-}
-
-func TestPageRefusesNamesOutOfOrder(t *testing.T) {
-	var b PageBuilder
-	b.Add([]byte("b"), &Usual)
-	b.Add([]byte("a"), &Usual)
-	_, err := ParsePage(1, b.Finish())
-	assert.ErrorIs(t, err, ErrMalformed)
-}
-
 func TestDigestIgnoresOrderAndSeesBoundaries(t *testing.T) {
 	a, b := DigestOf([]byte("ab"), []byte("c")), DigestOf([]byte("a"), []byte("bc"))
 	assert.NotEqual(t, a, b)
 	assert.Equal(t, a.Add(b), b.Add(a))
 	assert.Equal(t, a, a.Add(b).Sub(b))
-}
-
-func FuzzParsePage(f *testing.F) {
-	var b PageBuilder
-	b.Add([]byte("a"), &Attr{Size: 5, Target: "x", Xattrs: []Xattr{{"user.a", "b"}}, Version: Version{1, 2}})
-	b.Add([]byte("b"), &Attr{Rdev: 3, Nlink: 2, Ctime: Time{-5, 1}})
-	f.Add(b.Finish())
-	f.Add([]byte("\x01a\x0c\x80\x04\x00\x00\x00\x00\x00\x00\x00\xff\xff\x7f"))
-	f.Fuzz(func(t *testing.T, rows []byte) {
-		p, err := ParsePage(1, rows)
-		if err != nil {
-			return
-		}
-		for i := range p.Len() {
-			at, found := p.Find(p.Entry(i).Name)
-			require.True(t, found)
-			require.Equal(t, i, at)
-		}
-	})
 }

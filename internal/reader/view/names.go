@@ -17,26 +17,27 @@ func (v *View) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entr
 	return e, err
 }
 
-func (v *View) lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
-	key, p, cached := v.host.pages.around(dirKey{v.version, dir}, name)
-	if !cached && key.after == "" {
-		var err error
-		if p, err = v.page(ctx, key); err != nil {
-			return tree.Entry{}, err
+func (v *View) lookup(ctx context.Context, dir tree.Ino, name string) (e tree.Entry, err error) {
+	key, p := v.host.pages.around(dirKey{v.version, dir}, name)
+	if p == nil && key.After != "" {
+		return v.lookupRemote(ctx, dir, name) // A long directory may not fit in the cache.
+	}
+	for ; err == nil; p, err = v.page(ctx, key.PageStart, tree.WithAttrs, false) {
+		if p == nil {
+			continue
 		}
-	} else if !cached {
-		return v.lookupRemote(ctx, dir, name)
+		switch i, found := p.Find(name); {
+		case !found && i == p.Len() && p.More:
+			return v.lookupRemote(ctx, dir, name)
+		case !found:
+			return e, fs.ErrNotExist
+		case !p.Bare(i):
+			e.Link = tree.Link{Parent: dir, Name: name}
+			p.Attr(i, &e.Attr)
+			return e, nil
+		}
 	}
-	i, found := p.Find(name)
-	switch {
-	case found:
-		e := tree.Entry{Link: tree.Link{Parent: dir, Name: name}}
-		p.Attr(i, &e.Attr)
-		return e, nil
-	case i == p.Len() && p.more:
-		return v.lookupRemote(ctx, dir, name)
-	}
-	return tree.Entry{}, fs.ErrNotExist
+	return e, err
 }
 
 func (v *View) lookupRemote(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
@@ -66,20 +67,30 @@ func (v *View) entry(ctx context.Context, ask func(context.Context) (*pb.EntryRe
 	return reply.Tree()
 }
 
-// ReadDir calls yield with a directory's entries in name order, from the one at
-// that offset, until it returns false. yield must copy an entry to keep it.
+// ReadDir calls yield with a directory's entries in name order, from the one at that
+// offset, until it returns false. yield must copy an entry to keep it. An entry's name
+// shares memory with up to a page of others.
 func (v *View) ReadDir(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error {
-	key := pageKey{dirKey: dirKey{v.version, dir}}
-	at := v.host.pages.seek(key.dirKey, func(m mark) bool { return m.offset > offset })
+	return v.readDir(ctx, dir, offset, tree.WithAttrs, yield)
+}
+
+// ReadNames is ReadDir for a caller that wants no attributes of regular files. Of
+// those it may rely only on the name, the inode number and the mode's type. Other
+// entries are whole. Offsets are the same as ReadDir's.
+func (v *View) ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error {
+	return v.readDir(ctx, dir, offset, tree.NamesOnly, yield)
+}
+
+func (v *View) readDir(ctx context.Context, dir tree.Ino, offset int64, detail tree.Detail, yield func(*tree.Entry) bool) error {
+	at := v.host.pages.seek(dirKey{v.version, dir}, offset)
 	var e tree.Entry
 	for {
-		key.after = at.after
-		p, err := v.page(ctx, key)
+		p, err := v.page(ctx, tree.PageStart{Dir: dir, After: at.after}, detail, true)
 		if err != nil {
 			return err
 		}
 		for i := max(offset-at.offset, 0); i < int64(p.Len()); i++ {
-			if e = p.Entry(int(i)); e.IsDir() {
+			if p.Entry(int(i), &e); e.IsDir() {
 				v.walk.saw(&e)
 			}
 			v.walk.used.Add(1)
@@ -87,19 +98,12 @@ func (v *View) ReadDir(ctx context.Context, dir tree.Ino, offset int64, yield fu
 				return nil
 			}
 		}
-		if !p.more {
+		if !p.More {
 			return nil
 		}
-		v.host.pages.passed(key, p)
-		at = mark{after: p.last(), offset: at.offset + int64(p.Len())}
+		v.host.pages.passed(v.version, p)
+		at = mark{after: p.Next().After, offset: at.offset + int64(p.Len())}
 	}
-}
-
-// ReadNames is ReadDir for a caller that wants no attributes of regular files. Of
-// those it may rely only on the name, the inode number and the mode's type. Other
-// entries are whole. Offsets are the same as ReadDir's.
-func (v *View) ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error {
-	return v.ReadDir(ctx, dir, offset, yield)
 }
 
 // Walk calls visit with every entry below a directory, depth first, and with the

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"slices"
 	"sort"
 	"sync"
 
@@ -17,18 +18,24 @@ type dirKey struct {
 }
 
 type pageKey struct {
-	dirKey
-	after string
+	version tree.Version
+	tree.PageStart
 }
 
-type page struct {
+type cachedPage struct {
 	*tree.Page
-	more bool // entries follow it
+	// open has, for each Detail, the subdirectories below which pages may be missing.
+	// It is nil until a search first comes here. What a search finds complete it takes
+	// out, so the next one neither looks there again nor asks for pages that have been
+	// used and evicted since.
+	open [2][]tree.Ino
 }
 
-func (p page) size() int64 { return int64(p.Size()) + 160 }
+func (p *cachedPage) size() int64 { return int64(p.Size()) + 200 }
 
-func (p page) last() string { return string(p.Name(p.Len() - 1)) }
+func (p *cachedPage) has(detail tree.Detail) bool {
+	return p.Detail == tree.WithAttrs || detail == tree.NamesOnly
+}
 
 // mark is where a page of a directory starts.
 type mark struct {
@@ -36,73 +43,202 @@ type mark struct {
 	offset int64
 }
 
-// pageCache holds listings. Pages always break at the same names, so the marks
-// of a long directory lead from a name or an offset straight to its page.
+// pageCache holds listings, one copy of each page. Pages always break at the same names,
+// so the marks of a long directory lead from a name or an offset straight to its page.
 type pageCache struct {
-	flights flights[pageKey]
-
-	mu       sync.Mutex
 	capacity int64
-	pages    *lru.Sized[pageKey, page]
-	marks    *lru.Cache[dirKey, []mark] // of the second and later pages, without gaps
+
+	mu    sync.Mutex
+	pages *lru.Sized[pageKey, *cachedPage]
+	marks *lru.Cache[dirKey, []mark] // of the second and later pages, without gaps
+	// asked has the pages that a call in flight names, and is closed when that ends. Its
+	// waiters then look again, and fetch for themselves if need be. So nobody fails
+	// because another was cancelled.
+	asked map[pageKey]chan struct{}
 }
 
 func newPageCache(capacity int64) *pageCache {
-	return &pageCache{capacity: capacity, pages: lru.NewSized[pageKey](page.size), marks: lru.New[dirKey, []mark](maxLongDirs)}
-}
-
-func (c *pageCache) get(key pageKey) (page, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.pages.Get(key)
-}
-
-// around returns the last known page of a directory that starts before name.
-func (c *pageCache) around(dir dirKey, name string) (key pageKey, p page, cached bool) {
-	key.dirKey = dir
-	if p, cached = c.get(key); !cached || p.more {
-		key.after = c.seek(dir, func(m mark) bool { return m.after >= name }).after
-		p, cached = c.get(key)
+	return &pageCache{
+		capacity: capacity, pages: lru.NewSized[pageKey]((*cachedPage).size),
+		marks: lru.New[dirKey, []mark](maxLongDirs), asked: map[pageKey]chan struct{}{},
 	}
-	return key, p, cached
 }
 
-func (c *pageCache) put(key pageKey, p page) {
+// get returns nil unless the page is cached with at least that detail.
+func (c *pageCache) get(key pageKey, detail tree.Detail) *tree.Page {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.pages.Add(key, p)
-	c.pages.Trim(c.capacity)
-	c.extend(key, p)
+	if p, cached := c.pages.Get(key); cached && p.has(detail) {
+		return p.Page
+	}
+	return nil
+}
+
+// around returns the last known page of a directory that starts before name, with any
+// detail. The page is nil if it isn't cached.
+func (c *pageCache) around(dir dirKey, name string) (pageKey, *tree.Page) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	key, p := c.aroundLocked(dir, name)
+	if p == nil {
+		return key, nil
+	}
+	return key, p.Page
+}
+
+func (c *pageCache) aroundLocked(dir dirKey, name string) (pageKey, *cachedPage) {
+	key := pageKey{dir.version, tree.PageStart{Dir: dir.dir}}
+	p, _ := c.pages.Get(key)
+	if p == nil || p.More {
+		key.After = c.seekLocked(dir, func(m mark) bool { return m.after >= name }).after
+		p, _ = c.pages.Get(key)
+	}
+	return key, p
 }
 
 // passed notes where the page after p starts.
-func (c *pageCache) passed(key pageKey, p page) {
+func (c *pageCache) passed(version tree.Version, p *tree.Page) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.extend(key, p)
+	c.extendLocked(version, p)
 }
 
-func (c *pageCache) extend(key pageKey, p page) {
-	if !p.more {
+func (c *pageCache) extendLocked(version tree.Version, p *tree.Page) {
+	if !p.More {
 		return
 	}
-	known, _ := c.marks.Get(key.dirKey)
+	dir := dirKey{version, p.Dir}
+	known, _ := c.marks.Get(dir)
 	var end mark
 	if len(known) > 0 {
 		end = known[len(known)-1]
 	}
-	if end.after == key.after {
-		c.marks.Add(key.dirKey, append(known, mark{after: p.last(), offset: end.offset + int64(p.Len())}))
+	if end.after == p.After {
+		c.marks.Add(dir, append(known, mark{after: p.Next().After, offset: end.offset + int64(p.Len())}))
 	}
 }
 
-// seek returns the last known mark of a directory that isn't past the target.
-func (c *pageCache) seek(key dirKey, past func(mark) bool) mark {
+// seek returns the last known mark of a directory that isn't past an offset.
+func (c *pageCache) seek(dir dirKey, offset int64) mark {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	known, _ := c.marks.Get(key)
+	return c.seekLocked(dir, func(m mark) bool { return m.offset > offset })
+}
+
+func (c *pageCache) seekLocked(dir dirKey, past func(mark) bool) mark {
+	known, _ := c.marks.Get(dir)
 	if i := sort.Search(len(known), func(i int) bool { return past(known[i]) }); i > 0 {
 		return known[i-1]
 	}
 	return mark{}
+}
+
+// listCall is one call for pages. Whoever gets one from begin must end it.
+type listCall struct {
+	cache   *pageCache
+	version tree.Version
+	detail  tree.Detail
+	starts  []tree.PageStart
+	room    int // for more starts
+	done    chan struct{}
+}
+
+// begin returns a page if it is cached. Otherwise it returns the end of a call that
+// asks for the page, or else a new call, which asks for nothing else yet.
+func (c *pageCache) begin(key pageKey, detail tree.Detail) (*tree.Page, <-chan struct{}, *listCall) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p, cached := c.pages.Get(key); cached && p.has(detail) {
+		return p.Page, nil, nil
+	}
+	if done := c.asked[key]; done != nil {
+		return nil, done, nil
+	}
+	call := &listCall{cache: c, version: key.version, detail: detail, done: make(chan struct{})}
+	call.ask(key)
+	return nil, nil, call
+}
+
+func (l *listCall) ask(key pageKey) {
+	l.starts, l.room, l.cache.asked[key] = append(l.starts, key.PageStart), l.room-1, l.done
+}
+
+// widen adds up to room missing pages, the nearest first. The path leads up from the
+// call's first directory, and the search stays below its last parent.
+func (l *listCall) widen(path []ancestor, room int) {
+	c := l.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l.room = room
+	l.search(tree.PageStart{Dir: l.starts[0].Dir}, 0)
+	for i, dir := range path {
+		if _, p := c.aroundLocked(dirKey{l.version, dir.Parent}, dir.Name); p != nil {
+			open := l.openOf(p)
+			if i == 0 && l.starts[0].After == "" && !slices.Contains(*open, dir.ino) {
+				// It was complete once and is wanted again, so its siblings may be too.
+				*open = nil
+				open = l.openOf(p)
+			}
+			// A walk goes on with the siblings that follow.
+			at := slices.Index(*open, dir.ino) + 1
+			*open = append((*open)[at:], (*open)[:at]...)
+			l.search(p.PageStart, 0)
+		}
+		l.search(tree.PageStart{Dir: dir.Parent}, 0)
+	}
+}
+
+func (l *listCall) openOf(p *cachedPage) *[]tree.Ino {
+	open := &p.open[l.detail]
+	if *open == nil {
+		*open = []tree.Ino{}
+		var a tree.Attr
+		for i := range p.Len() {
+			if p.Attr(i, &a); a.IsDir() {
+				*open = append(*open, a.Ino)
+			}
+		}
+	}
+	return open
+}
+
+// search asks for what is missing of a page, those after it and those below them. It
+// reports whether nothing is.
+func (l *listCall) search(start tree.PageStart, depth int) (complete bool) {
+	complete = true
+	for key := (pageKey{l.version, start}); l.room > 0 && depth < maxSearchDepth; {
+		p, cached := l.cache.pages.Peek(key)
+		if !cached || !p.has(l.detail) {
+			if l.cache.asked[key] == nil {
+				l.ask(key)
+			}
+			break
+		}
+		open := l.openOf(p)
+		*open = slices.DeleteFunc(*open, func(dir tree.Ino) bool { return l.search(tree.PageStart{Dir: dir}, depth+1) })
+		if complete = complete && len(*open) == 0; !p.More {
+			return complete
+		}
+		key.PageStart = p.Next()
+	}
+	return false
+}
+
+// end caches what the call brought, if anything, and wakes its waiters.
+func (l *listCall) end(pages []*tree.Page) {
+	c := l.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range pages {
+		key := pageKey{l.version, p.PageStart}
+		if old, cached := c.pages.Peek(key); !cached || !old.has(p.Detail) {
+			c.pages.Add(key, &cachedPage{Page: p})
+		}
+		c.extendLocked(l.version, p)
+	}
+	c.pages.Trim(c.capacity)
+	for _, start := range l.starts {
+		delete(c.asked, pageKey{l.version, start})
+	}
+	close(l.done)
 }

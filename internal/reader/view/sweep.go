@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"farsnap/internal/model/tree"
-	"farsnap/internal/rpc/pb"
 )
 
 const (
@@ -18,12 +17,6 @@ const (
 	// sweepDirs is the most directories that one call names.
 	sweepDirs = 512
 )
-
-// cursor is where a page starts.
-type cursor struct {
-	dir   tree.Ino
-	after string
-}
 
 // Sweeper says what to do with the files of a sweep. Both functions are called from
 // several goroutines at once.
@@ -40,14 +33,16 @@ func (v *View) Sweep(ctx context.Context, dir tree.Ino, s Sweeper) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
-		left []cursor
+		left []tree.PageStart
 		err  error
 	}
 	// A stack makes the sweep go down before it goes on, which keeps the stack short.
-	stack, outcomes := []cursor{{dir: dir}}, make(chan outcome)
+	stack, outcomes := []tree.PageStart{{Dir: dir}}, make(chan outcome)
 	for calls := 0; calls > 0 || len(stack) > 0 && err == nil; calls-- {
 		for ; calls < sweepCalls && len(stack) > 0 && err == nil; calls++ {
-			asked := popCursors(&stack, min(len(stack)/sweepCalls+1, sweepDirs))
+			rest := len(stack) - min(len(stack)/sweepCalls+1, sweepDirs)
+			asked := slices.Clone(stack[rest:])
+			stack = stack[:rest]
 			go func() {
 				left, err := v.sweepFrom(ctx, asked, s)
 				outcomes <- outcome{left, err}
@@ -61,48 +56,33 @@ func (v *View) Sweep(ctx context.Context, dir tree.Ino, s Sweeper) (err error) {
 	return err
 }
 
-// popCursors takes what one call can ask for: any page, and then first pages.
-func popCursors(stack *[]cursor, most int) (taken []cursor) {
-	for rest := *stack; len(rest) > 0 && len(taken) < most; rest = *stack {
-		top := rest[len(rest)-1]
-		if len(taken) > 0 && top.after != "" {
-			break
-		}
-		taken, *stack = append(taken, top), rest[:len(rest)-1]
-	}
-	return taken
-}
-
 // sweepFrom makes one call. It visits the pages that were asked for or that those lead
 // to, and returns the ones that the reply lacks.
-func (v *View) sweepFrom(ctx context.Context, asked []cursor, s Sweeper) (left []cursor, err error) {
-	sent, err := v.listFrom(ctx, asked)
-	if err != nil {
+func (v *View) sweepFrom(ctx context.Context, asked []tree.PageStart, s Sweeper) (left []tree.PageStart, err error) {
+	sent := map[tree.PageStart]*tree.Page{}
+	if err := v.wait(ctx, func(ctx context.Context) error {
+		pages, err := v.fetchPages(ctx, asked, tree.WithAttrs, sweepBudget)
+		for _, p := range pages {
+			sent[p.PageStart] = p
+		}
+		return err
+	}); err != nil {
 		return nil, err
 	}
-	wanted := map[cursor]bool{}
-	want := func(c cursor) { left, wanted[c] = append(left, c), true }
-	for _, c := range asked {
-		want(c)
-	}
-	var malformed error
 	err = s.Visit(func(yield func(*tree.Attr) bool) {
 		var file tree.Attr
-		for _, message := range sent { // each after the page that leads to it
-			at := cursorOf(message)
-			if !wanted[at] {
+		for todo := asked; len(todo) > 0; todo = todo[1:] {
+			p := sent[todo[0]]
+			if p == nil {
+				left = append(left, todo[0])
 				continue
 			}
-			delete(wanted, at)
-			var p page
-			if p, malformed = parsePage(message); malformed != nil {
-				return
-			} else if p.more {
-				want(cursor{at.dir, p.last()})
+			if p.More {
+				todo = append(todo, p.Next())
 			}
 			for row := range p.Len() {
 				if p.Attr(row, &file); file.IsDir() && s.Enter(&file) {
-					want(cursor{dir: file.Ino})
+					todo = append(todo, tree.PageStart{Dir: file.Ino})
 				}
 				if !yield(&file) {
 					return
@@ -110,23 +90,5 @@ func (v *View) sweepFrom(ctx context.Context, asked []cursor, s Sweeper) (left [
 			}
 		}
 	})
-	return slices.DeleteFunc(left, func(c cursor) bool { return !wanted[c] }), cmp.Or(err, malformed)
+	return left, err
 }
-
-func (v *View) listFrom(ctx context.Context, asked []cursor) (pages []*pb.Page, err error) {
-	request := &pb.ListRequest{Snapshot: pb.FromVersion(v.version), Dir: uint64(asked[0].dir), After: []byte(asked[0].after), Budget: sweepBudget}
-	for _, c := range asked[1:] {
-		request.Then = append(request.Then, uint64(c.dir))
-	}
-	err = v.wait(ctx, func(ctx context.Context) error {
-		reply, err := v.host.site.Catalog().List(ctx, request)
-		pages = reply.GetPages()
-		return err
-	})
-	if err == nil && (len(pages) == 0 || cursorOf(pages[0]) != asked[0]) {
-		err = tree.ErrMalformed
-	}
-	return pages, err
-}
-
-func cursorOf(p *pb.Page) cursor { return cursor{tree.Ino(p.Dir), string(p.After)} }

@@ -21,17 +21,16 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ListRequest asks for the page of `dir` that follows the name `after`. While
-// the reply has fewer than `budget` entries, the node adds what a depth-first
-// walk would ask for next: the first pages of the directories below that page,
-// then the same for each of `then`, and then further pages of all those.
+// ListRequest asks for the first of `starts`. While the reply has fewer than
+// `budget` entries, the node adds what a depth-first walk would list next: the
+// rest of that directory, the directories below it, and then the same for each
+// of the other starts.
 type ListRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      *Version               `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
-	After         []byte                 `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
-	Then          []uint64               `protobuf:"varint,4,rep,packed,name=then,proto3" json:"then,omitempty"`
-	Budget        int32                  `protobuf:"varint,5,opt,name=budget,proto3" json:"budget,omitempty"` // capped at 32,768; the reply also stays under 4 MiB
+	Starts        []*PageStart           `protobuf:"bytes,2,rep,name=starts,proto3" json:"starts,omitempty"`
+	Budget        int32                  `protobuf:"varint,3,opt,name=budget,proto3" json:"budget,omitempty"`                        // capped at 32,768; the reply also stays under 4 MiB
+	NamesOnly     bool                   `protobuf:"varint,4,opt,name=names_only,json=namesOnly,proto3" json:"names_only,omitempty"` // tree.NamesOnly
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,23 +72,9 @@ func (x *ListRequest) GetSnapshot() *Version {
 	return nil
 }
 
-func (x *ListRequest) GetDir() uint64 {
+func (x *ListRequest) GetStarts() []*PageStart {
 	if x != nil {
-		return x.Dir
-	}
-	return 0
-}
-
-func (x *ListRequest) GetAfter() []byte {
-	if x != nil {
-		return x.After
-	}
-	return nil
-}
-
-func (x *ListRequest) GetThen() []uint64 {
-	if x != nil {
-		return x.Then
+		return x.Starts
 	}
 	return nil
 }
@@ -101,16 +86,77 @@ func (x *ListRequest) GetBudget() int32 {
 	return 0
 }
 
+func (x *ListRequest) GetNamesOnly() bool {
+	if x != nil {
+		return x.NamesOnly
+	}
+	return false
+}
+
+// PageStart names a full run of a directory's entries: it starts right after
+// `after`, and ends when its tree.PageBuilder is full or the directory ends.
+type PageStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	After         []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PageStart) Reset() {
+	*x = PageStart{}
+	mi := &file_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PageStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PageStart) ProtoMessage() {}
+
+func (x *PageStart) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PageStart.ProtoReflect.Descriptor instead.
+func (*PageStart) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PageStart) GetDir() uint64 {
+	if x != nil {
+		return x.Dir
+	}
+	return 0
+}
+
+func (x *PageStart) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 type ListReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pages         []*Page                `protobuf:"bytes,1,rep,name=pages,proto3" json:"pages,omitempty"` // the first is the one asked for
+	Packs         [][]byte               `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"` // tree.Pack; a directory's full pages are in order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -122,7 +168,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -135,84 +181,14 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ListReply) GetPages() []*Page {
-	if x != nil {
-		return x.Pages
-	}
-	return nil
-}
-
-// Page is a full run of a directory's entries: it starts right after `after`,
-// and ends when its tree.PageBuilder is full or the directory ends.
-type Page struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
-	After         []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	Rows          []byte                 `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
-	More          bool                   `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"` // entries follow it
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Page) Reset() {
-	*x = Page{}
-	mi := &file_catalog_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Page) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Page) ProtoMessage() {}
-
-func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Page.ProtoReflect.Descriptor instead.
-func (*Page) Descriptor() ([]byte, []int) {
 	return file_catalog_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Page) GetDir() uint64 {
+func (x *ListReply) GetPacks() [][]byte {
 	if x != nil {
-		return x.Dir
-	}
-	return 0
-}
-
-func (x *Page) GetAfter() []byte {
-	if x != nil {
-		return x.After
+		return x.Packs
 	}
 	return nil
-}
-
-func (x *Page) GetRows() []byte {
-	if x != nil {
-		return x.Rows
-	}
-	return nil
-}
-
-func (x *Page) GetMore() bool {
-	if x != nil {
-		return x.More
-	}
-	return false
 }
 
 // LookupRequest asks for one name. Directory 0 and the empty name is the root.
@@ -625,20 +601,18 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\x92\x01\n" +
+	"farsnap.v1\x1a\fcommon.proto\"\xa4\x01\n" +
 	"\vListRequest\x12/\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v1.VersionR\bsnapshot\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\fR\x05after\x12\x12\n" +
-	"\x04then\x18\x04 \x03(\x04R\x04then\x12\x16\n" +
-	"\x06budget\x18\x05 \x01(\x05R\x06budget\"3\n" +
-	"\tListReply\x12&\n" +
-	"\x05pages\x18\x01 \x03(\v2\x10.farsnap.v1.PageR\x05pages\"V\n" +
-	"\x04Page\x12\x10\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v1.VersionR\bsnapshot\x12-\n" +
+	"\x06starts\x18\x02 \x03(\v2\x15.farsnap.v1.PageStartR\x06starts\x12\x16\n" +
+	"\x06budget\x18\x03 \x01(\x05R\x06budget\x12\x1d\n" +
+	"\n" +
+	"names_only\x18\x04 \x01(\bR\tnamesOnly\"3\n" +
+	"\tPageStart\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\fR\x05after\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rows\x12\x12\n" +
-	"\x04more\x18\x04 \x01(\bR\x04more\"f\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\"!\n" +
+	"\tListReply\x12\x14\n" +
+	"\x05packs\x18\x01 \x03(\fR\x05packs\"f\n" +
 	"\rLookupRequest\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v1.VersionR\bsnapshot\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -687,8 +661,8 @@ func file_catalog_proto_rawDescGZIP() []byte {
 var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_catalog_proto_goTypes = []any{
 	(*ListRequest)(nil),    // 0: farsnap.v1.ListRequest
-	(*ListReply)(nil),      // 1: farsnap.v1.ListReply
-	(*Page)(nil),           // 2: farsnap.v1.Page
+	(*PageStart)(nil),      // 1: farsnap.v1.PageStart
+	(*ListReply)(nil),      // 2: farsnap.v1.ListReply
 	(*LookupRequest)(nil),  // 3: farsnap.v1.LookupRequest
 	(*StatRequest)(nil),    // 4: farsnap.v1.StatRequest
 	(*EntryReply)(nil),     // 5: farsnap.v1.EntryReply
@@ -701,7 +675,7 @@ var file_catalog_proto_goTypes = []any{
 }
 var file_catalog_proto_depIdxs = []int32{
 	10, // 0: farsnap.v1.ListRequest.snapshot:type_name -> farsnap.v1.Version
-	2,  // 1: farsnap.v1.ListReply.pages:type_name -> farsnap.v1.Page
+	1,  // 1: farsnap.v1.ListRequest.starts:type_name -> farsnap.v1.PageStart
 	10, // 2: farsnap.v1.LookupRequest.snapshot:type_name -> farsnap.v1.Version
 	10, // 3: farsnap.v1.StatRequest.snapshot:type_name -> farsnap.v1.Version
 	10, // 4: farsnap.v1.MeasureRequest.snapshot:type_name -> farsnap.v1.Version
@@ -711,7 +685,7 @@ var file_catalog_proto_depIdxs = []int32{
 	4,  // 8: farsnap.v1.Catalog.Stat:input_type -> farsnap.v1.StatRequest
 	6,  // 9: farsnap.v1.Catalog.Measure:input_type -> farsnap.v1.MeasureRequest
 	8,  // 10: farsnap.v1.Catalog.Dead:input_type -> farsnap.v1.DeadRequest
-	1,  // 11: farsnap.v1.Catalog.List:output_type -> farsnap.v1.ListReply
+	2,  // 11: farsnap.v1.Catalog.List:output_type -> farsnap.v1.ListReply
 	5,  // 12: farsnap.v1.Catalog.Lookup:output_type -> farsnap.v1.EntryReply
 	5,  // 13: farsnap.v1.Catalog.Stat:output_type -> farsnap.v1.EntryReply
 	7,  // 14: farsnap.v1.Catalog.Measure:output_type -> farsnap.v1.MeasureReply

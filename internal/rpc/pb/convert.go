@@ -66,3 +66,17 @@ func (s *Stubs) Tree() []tree.Stub {
 	}
 	return stubs
 }
+
+// NewListRequest converts its arguments.
+func NewListRequest(snapshot tree.Version, starts []tree.PageStart, detail tree.Detail, budget int) *ListRequest {
+	request := &ListRequest{Snapshot: FromVersion(snapshot), Budget: int32(budget), NamesOnly: detail == tree.NamesOnly}
+	for _, start := range starts {
+		request.Starts = append(request.Starts, &PageStart{Dir: uint64(start.Dir), After: []byte(start.After)})
+	}
+	return request
+}
+
+// Tree converts s, which may be nil.
+func (s *PageStart) Tree() tree.PageStart {
+	return tree.PageStart{Dir: tree.Ino(s.GetDir()), After: string(s.GetAfter())}
+}
