@@ -47,7 +47,8 @@ const (
 // Options are the settings of an FS. The zero value shows the newest snapshot.
 type Options struct {
 	// Pin names a pin to make or join, so that several programs see one snapshot. A
-	// named pin outlives the FS, until `farsnap unpin`.
+	// named pin outlives the FS, until `farsnap unpin`. The name is the calling user's
+	// own, and @USER/NAME joins a pin that another has shared.
 	Pin string
 	// Subtree shows only that directory.
 	Subtree string

@@ -163,8 +163,8 @@ func TestWarmShowsAUserOnlyWhatTheyMayRead(t *testing.T) {
 	for _, glob := range []string{"*/secret", "**/secret", "**/known*"} {
 		assert.Contains(t, refusal(t, user("estimate", glob)), "nothing that you may see", glob)
 	}
-	s.Run("worker-0", "pin", "inside", "--subtree", "closed")
-	assert.Contains(t, refusal(t, user("estimate", "--pin", "inside", "/")), "permission denied")
+	s.Run("worker-0", "pin", "inside", "--share", "--subtree", "closed")
+	assert.Contains(t, refusal(t, user("estimate", "--pin", "@root/inside", "/")), "permission denied")
 	assert.Contains(t, refusal(t, user("evict", "open")), "only root")
 	assert.Zero(t, warmed(t, user("estimate", "open")).MissingBytes)
 }

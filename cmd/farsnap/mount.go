@@ -42,7 +42,7 @@ func init() {
 // into a request for one at a path.
 func viewFlags(cmd *cobra.Command) func(path string) *pb.ViewRequest {
 	flags := cmd.Flags()
-	pin := flags.String("pin", "", "join the pin of this `name`, or make it, so that all workers of a job see one tree")
+	pin := flags.String("pin", "", "join your pin of this `name`, or make it, so that all workers of a job see one tree; @USER/NAME joins a shared one")
 	subtree := flags.String("subtree", "", "show only this `directory` of the tree; fixed when the pin is made")
 	lookAhead := flags.Bool("look-ahead", false, "fetch files near those that the job opens, before it asks")
 	var readTimeout config.Duration

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
 )
 
@@ -14,11 +15,14 @@ func init() {
 		Use:   "pin NAME",
 		Short: "Pin the newest snapshot under a name, for jobs to join",
 		Long: `Pin the newest snapshot under a name, for jobs to join with --pin. A name that
-has ended starts afresh. A live one stays on its snapshot.`,
+has ended starts afresh. A live one stays on its snapshot.
+
+Each user has their own names. After --share, others can join with --pin @USER/NAME.`,
 		Example: "  farsnap pin job-42 --subtree projects/vision",
 		Args:    cobra.ExactArgs(1),
 	}
 	subtree := cmd.Flags().String("subtree", "", "pin only this `directory` of the tree")
+	share := cmd.Flags().Bool("share", false, "let every user join the pin; --share=false takes that back")
 	report := reports(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg, err := loadConfigOnceServed()
@@ -26,12 +30,21 @@ has ended starts afresh. A live one stays on its snapshot.`,
 			return err
 		}
 		defer sayIfWaiting(cmd)()
-		pin, err := agent.Pin(cmd.Context(), cfg, args[0], *subtree)
+		request := &pb.ViewRequest{Pin: args[0], Subtree: []byte(*subtree)}
+		if *share {
+			request.Sharing = pb.Sharing_SHARING_SHARED
+		} else if cmd.Flags().Changed("share") {
+			request.Sharing = pb.Sharing_SHARING_PRIVATE
+		}
+		pin, err := agent.Pin(cmd.Context(), cfg, request)
 		if err != nil {
 			return err
 		}
 		return report(agent.ReportPin(pin), func(w io.Writer) {
 			fmt.Fprintf(w, "%q pins snapshot %d\n", pin.Name, pin.Snapshot.GetNumber())
+			if pin.Shared() {
+				fmt.Fprintf(w, "any user can join it with --pin @%s/%s\n", pin.Owner.GetUser(), pin.Name)
+			}
 		})
 	}
 	root.AddCommand(cmd)

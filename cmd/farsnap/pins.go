@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"text/tabwriter"
 	"time"
 
@@ -46,10 +47,14 @@ func init() {
 func printPins(w io.Writer, pins []agent.PinReport) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "NAME\tSNAPSHOT\tOWNER\tAGE\tUNRENEWED\tSUBTREE\tID")
+	fmt.Fprintln(table, "NAME\tSNAPSHOT\tOWNER\tAGE\tUNRENEWED\tSUBTREE\tID\tSHARED")
 	for _, p := range pins {
-		fmt.Fprintf(table, "%q\t%d\t%q\t%v\t%v\t%q\t%s\n", p.Name, p.Snapshot.Number, p.User+"@"+p.Host,
-			time.Duration(p.AgeSeconds)*time.Second, time.Duration(p.IdleSeconds)*time.Second, "/"+p.Subtree, p.ID)
+		subtree := strconv.Quote("/" + p.Subtree)
+		if p.SubtreeHidden {
+			subtree = "(hidden)"
+		}
+		fmt.Fprintf(table, "%q\t%d\t%q\t%v\t%v\t%s\t%s\t%t\n", p.Name, p.Snapshot.Number, p.User+"@"+p.Host,
+			time.Duration(p.AgeSeconds)*time.Second, time.Duration(p.IdleSeconds)*time.Second, subtree, p.ID, p.Shared)
 	}
 }
 

@@ -1,10 +1,16 @@
 package main
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"os"
+	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
@@ -12,28 +18,84 @@ import (
 
 func init() {
 	cmd := &cobra.Command{
-		Use:   "unpin NAME",
-		Short: "End a pin, so that the source can let its snapshot go",
-		Long: `End a pin, so that the source can let its snapshot go. Only its owner or root
-may. A worker that asks for the name afterwards gets an error, until pin starts
-the name afresh.`,
-		Example: "  farsnap unpin job-42",
-		Args:    cobra.ExactArgs(1),
+		Use:   "unpin NAME... | --all",
+		Short: "End pins, so that the source can let their snapshots go",
+		Long: `End pins, so that the source can let their snapshots go. Only a pin's owner or
+root may, and root gives another user's as @USER/NAME. A worker that asks for the
+name afterwards gets an error, until pin starts the name afresh.`,
+		Example: "  farsnap unpin job-42\n  farsnap unpin --all --user ada --unrenewed 1h",
 	}
-	byID := cmd.Flags().Bool("id", false, "the argument is a pin's id, which no later pin of that name shares")
+	flags := cmd.Flags()
+	byID := flags.Bool("id", false, "the arguments are pins' ids, which no later pin of that name shares")
+	all := flags.Bool("all", false, "end all of your pins, those of running jobs too")
+	user := flags.String("user", "", "with --all, for root: end this `user`'s pins instead")
+	var unrenewed config.Duration
+	flags.Var(&unrenewed, "unrenewed", "with --all: only the pins that no job has used for this long")
+	cmd.Args = func(_ *cobra.Command, args []string) error {
+		switch {
+		case *all == (len(args) > 0):
+			return errors.New("give either the names of pins or --all")
+		case !*all && (*user != "" || unrenewed != 0):
+			return errors.New("--user and --unrenewed go with --all; give one pin of another user as @USER/NAME")
+		}
+		return nil
+	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		conn, err := dialDestination()
 		if err != nil {
 			return err
 		}
 		defer conn.Close()
-		request := &pb.UnpinRequest{Name: args[0], Caller: lease.OwnerOf(uint32(os.Getuid()))}
-		if *byID {
-			request.Id, request.Name = args[0], ""
-		}
 		defer sayIfWaiting(cmd)()
-		_, err = pb.NewControlClient(conn).Unpin(cmd.Context(), request)
-		return agent.Plain(err)
+		u := unpinner{pb.NewControlClient(conn), lease.OwnerOf(uint32(os.Getuid()))}
+		if *all {
+			count, err := u.all(cmd.Context(), *user, time.Duration(unrenewed))
+			if err == nil {
+				fmt.Fprintln(cmd.OutOrStdout(), "ended", english.Plural(count, "pin", ""))
+			}
+			return err
+		}
+		for _, arg := range args {
+			err = errors.Join(err, u.one(cmd.Context(), arg, *byID))
+		}
+		return err
 	}
 	root.AddCommand(cmd)
+}
+
+type unpinner struct {
+	control pb.ControlClient
+	caller  *pb.Owner
+}
+
+func (u unpinner) one(ctx context.Context, arg string, isID bool) (err error) {
+	request := &pb.UnpinRequest{Caller: u.caller}
+	if isID {
+		request.Id = arg
+	} else if request.Name, err = lease.ResolveName(arg); err != nil {
+		return err
+	}
+	_, err = u.control.Unpin(ctx, request)
+	return agent.Plain(err)
+}
+
+// all ends pins by id, so that a call which is repeated ends none that was made since.
+func (u unpinner) all(ctx context.Context, user string, unrenewed time.Duration) (count int, err error) {
+	uid := u.caller.Uid
+	if user != "" {
+		if uid, err = lease.LookupUser(user); err != nil {
+			return 0, err
+		}
+	}
+	listed, err := u.control.Pins(ctx, &pb.Empty{})
+	request := &pb.UnpinRequest{Caller: u.caller}
+	for _, pin := range listed.GetPins() {
+		if pin.Owner.GetUid() == uid && time.Duration(pin.IdleSeconds)*time.Second >= unrenewed {
+			request.Ids = append(request.Ids, pin.Id)
+		}
+	}
+	if len(request.Ids) > 0 {
+		_, err = u.control.Unpin(ctx, request)
+	}
+	return len(request.Ids), agent.Plain(err)
 }

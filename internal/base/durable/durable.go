@@ -50,7 +50,10 @@ func WriteFile(path string, text []byte, mode os.FileMode) error {
 
 // Load reads what Save wrote. A missing file is fs.ErrNotExist, and a format
 // other than the one given is refused.
-func Load(path string, format int, state any) error {
+func Load(path string, format int, state any) error { return LoadSince(path, format, format, state) }
+
+// LoadSince is Load for a state whose encoding is the same in formats oldest to format.
+func LoadSince(path string, oldest, format int, state any) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -59,7 +62,7 @@ func Load(path string, format int, state any) error {
 	if json.Unmarshal(text, &e) != nil || e.Checksum != e.sum() {
 		return fmt.Errorf("%s is %w; restore it or remove it", path, ErrDamaged)
 	}
-	if e.Format != format {
+	if e.Format < oldest || e.Format > format {
 		return fmt.Errorf("%s has format %d, and this release reads format %d; run the release that wrote it", path, e.Format, format)
 	}
 	return json.Unmarshal(e.State, state)

@@ -13,9 +13,8 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// With these limits, a list of all pins fits in one message.
+// With these limits and maxPins, a list of all pins fits in one message.
 const (
-	maxPins         = 10_000
 	maxSubtreeBytes = 1024
 	maxOwnerBytes   = 320
 )
@@ -61,7 +60,18 @@ func checkPin(id, name string, subtree []byte, owner *pb.Owner) error {
 	return checkID(id)
 }
 
-func checkJob(request *pb.PinRequest) error {
+func checkPinRequest(request *pb.PinRequest) error {
+	caller := request.Owner.GetUid()
+	_, name := pb.SplitName(request.Name, caller)
+	if err := checkPin(request.Id, name, request.Subtree, request.Owner); err != nil {
+		return err
+	}
+	if pb.Sharing_name[int32(request.Sharing)] == "" || name == "" && request.Sharing == pb.Sharing_SHARING_SHARED {
+		return invalid("only a pin with a name can be shared")
+	}
+	if uid, _ := pb.SplitName(name, 0); isSlurmName(name) && caller != 0 && !strings.HasPrefix(name, pb.SlurmPrefixOf(uid)) {
+		return invalid("the pin name %q is kept for Slurm's jobs; choose one that doesn't begin with %s", name, pb.SlurmPrefix)
+	}
 	if request.Job != "" && (request.Name == "" || !validName.MatchString(request.Job)) {
 		return invalid("%.140q can't be tied to a pin; give both the job and the pin a name in the form of a pin's", request.Job)
 	}
@@ -87,8 +97,13 @@ func checkUnpin(request *pb.UnpinRequest) error {
 	switch {
 	case request.Caller == nil:
 		return invalid("ending a pin needs the user who asks for it")
+	case len(request.Ids) > 2*maxPins:
+		return invalid("one call may end %d pins, and this one names %d", 2*maxPins, len(request.Ids))
+	case len(request.Ids) > 0:
+		return nil // One that is no id is the id of no pin.
 	case request.Id != "":
 		return checkID(request.Id)
 	}
-	return checkName(request.Name)
+	_, name := pb.SplitName(request.Name, request.Caller.Uid)
+	return checkName(name)
 }

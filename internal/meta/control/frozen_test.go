@@ -2,6 +2,7 @@ package control
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,15 +56,24 @@ func TestFrozen(t *testing.T) {
 			pin := state.Pins[0]
 			require.True(t, proto.Equal(pin, &pb.Pin{
 				Id: "live-id", Name: "live", Snapshot: pb.FromSnapshot(snapshot(1)), Subtree: []byte("projects/\xff"), Owner: alice,
-				Hold: 1, CreatedUnix: pin.CreatedUnix, Revision: pin.Revision,
+				Hold: 1, CreatedUnix: pin.CreatedUnix, Revision: pin.Revision, Sharing: pin.Sharing,
 			}), "%v", pin)
 			require.Greater(t, state.Revision, pin.Revision)
 			require.Equal(t, "live-id", n.pin("live").Id)
+			if siteWide := strings.HasSuffix(t.Name(), "/1.zip"); siteWide { // Bob's job may be running on it.
+				require.Equal(t, "live-id", n.mustPinAs(bob, "live", asItIs).Id)
+				require.Equal(t, "live-id", n.mustPinAs(bob, "@1001/live", asItIs).Id)
+				n.mustPinAs(alice, "live", private)
+				_, err = n.pinAs(bob, "live", asItIs)
+				requireRefusal(t, err, codes.FailedPrecondition, "is now its owner's")
+			}
+			_, err = n.pinAs(bob, "@1001/live", asItIs)
+			requireRefusal(t, err, codes.PermissionDenied, "isn't shared")
 			_, err = n.tryPin(&pb.PinRequest{Name: "ended"})
 			requireRefusal(t, err, codes.FailedPrecondition, "was ended")
 			_, err = retry(n.c.ctx, n.as(pki.Catalog).Dismiss, &pb.DismissRequest{Snapshot: 3})
 			requireRefusal(t, err, codes.FailedPrecondition, "the source has had snapshot 3")
-			agreed, err := retry(n.c.ctx, n.as(pki.Store).Enrol, &pb.Member{Name: "then", Address: nowhere})
+			agreed, err := retry(n.c.ctx, n.asStore("then").Enrol, &pb.Member{Name: "then", Address: nowhere})
 			require.NoError(t, err)
 			for _, site := range []*pb.Site{own.site, agreed} {
 				require.Equal(t, []string{"a"}, names(site.GetCatalogs()))

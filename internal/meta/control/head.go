@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -74,12 +76,21 @@ func (s service) Head(ctx context.Context, request *pb.HeadRequest) (*pb.HeadRep
 // await runs a transaction after each change until it is done. It also runs it
 // each second, to tell the caller if the majority is lost.
 func (n *Node) await(ctx context.Context, fn func(*quorum.Tx) (done bool, err error)) error {
+	return n.awaitWithin(ctx, semaphore.NewWeighted(1), fn)
+}
+
+// awaitWithin is await that holds one of slots during each transaction, but not between them.
+func (n *Node) awaitWithin(ctx context.Context, slots *semaphore.Weighted, fn func(*quorum.Tx) (done bool, err error)) error {
 	for {
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return err
+		}
 		changed, done := n.Changed(), false
 		err := n.member.Do(ctx, func(tx *quorum.Tx) (err error) {
 			done, err = fn(tx)
 			return err
 		})
+		slots.Release(1)
 		if done || err != nil {
 			return err
 		}

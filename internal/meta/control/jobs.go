@@ -29,22 +29,19 @@ func tiedPin(tx *quorum.Tx, id string, request *pb.PinRequest) (*pb.Pin, error) 
 	pin := getPin(tx, id)
 	if pin == nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "the pin %q that this job began on has ended; submit the job again", request.Name)
-	} else if pin.Name != request.Name {
+	} else if _, name := pb.SplitName(request.Name, 0); pin.Name != name {
 		return nil, status.Errorf(codes.FailedPrecondition, "job %s began on pin %q, not %q; submit it again", request.Job, pin.Name, request.Name)
 	}
 	return pin, nil
 }
 
 // tie writes nothing for a job that is tied already.
-func tie(tx *quorum.Tx, job string, pin *pb.Pin) error {
-	if idOfJob(tx, job) != "" {
+func tie(tx *quorum.Tx, request *pb.PinRequest, pin *pb.Pin) error {
+	if idOfJob(tx, request.Job) != "" {
 		return nil
 	}
-	if tx.Count(jobPrefix) >= maxJobs {
-		return status.Errorf(codes.ResourceExhausted, "the destination has %d jobs, which is the limit; check that `farsnap slurm sweep` is running", maxJobs)
-	}
-	tx.Put(jobPrefix+job, wrapperspb.String(pin.Id))
-	return nil
+	tx.Put(jobPrefix+request.Job, wrapperspb.String(pin.Id))
+	return admitJob(tx, request.Owner.GetUid())
 }
 
 func (s service) Jobs(ctx context.Context, _ *pb.Empty) (*pb.JobsReply, error) {

@@ -90,7 +90,7 @@ func (n *Node) keepTime(ctx context.Context) {
 			return // Lead calls again
 		}
 		next = now + tick(lifetime)
-		if err := cmp.Or(n.lapse(ctx, lifetime), n.forget(ctx, lifetime)); err != nil {
+		if err := cmp.Or(n.lapse(ctx, lifetime), n.forget(ctx, lifetime), n.trimNames(ctx, maxNames)); err != nil {
 			slog.Debug("pins will be swept at the next tick", "error", err)
 		}
 		pause(ctx, nil, tick(lifetime))
@@ -124,7 +124,7 @@ func (n *Node) lapse(ctx context.Context, lifetime time.Duration) error {
 	}
 }
 
-// forget drops the oldest records of ended pins, and with them their names.
+// forget drops the oldest records of ended pins, and with them the names that are common to all users.
 func (n *Node) forget(ctx context.Context, lifetime time.Duration) error {
 	type record struct {
 		id string
@@ -150,8 +150,8 @@ func (n *Node) forget(ctx context.Context, lifetime time.Duration) error {
 			for _, r := range records {
 				forgotten = max(forgotten, r.Revision)
 				tx.Delete(endedPrefix + r.id)
-				if r.Name != "" && idOfName(tx, r.Name) == r.id {
-					tx.Delete(namePrefix + r.Name)
+				if r.Name != "" && idAt(tx, commonNamePrefix+r.Name) == r.id {
+					tx.Delete(commonNamePrefix + r.Name)
 				}
 			}
 			putInt(tx, forgottenKey, forgotten)

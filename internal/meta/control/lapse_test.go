@@ -36,7 +36,8 @@ func TestUnrenewedPinLapsesAndIsForgotten(t *testing.T) {
 	require.NoError(t, settle(func() error { return n.forget(c.ctx, -lifetime) }))
 	require.Equal(t, ids(left), n.renew(left, kept), "a forgotten pin is not a lost one")
 	require.True(t, n.pins().Complete)
-	require.NotEqual(t, left.Id, n.pin("left").Id)
+	_, err = n.tryPin(&pb.PinRequest{Name: "left"})
+	requireRefusal(t, err, codes.FailedPrecondition, "ended long ago")
 }
 
 func TestShellPinsLapseAtTheIdleLimit(t *testing.T) {

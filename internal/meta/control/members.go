@@ -72,6 +72,9 @@ func (s service) Enrol(ctx context.Context, store *pb.Member) (*pb.Site, error) 
 	if _, _, err := net.SplitHostPort(store.Address); err != nil || store.Name == "" || proto.Size(store) > maxMemberBytes {
 		return nil, invalid("a store needs a node.name, and a node.advertise like host:port, of under %d bytes together", maxMemberBytes)
 	}
+	if err := mayActFor(ctx, store.Name); err != nil {
+		return nil, err
+	}
 	var site *pb.Site
 	err := s.n.await(ctx, func(tx *quorum.Tx) (bool, error) {
 		site = s.n.getSite(tx)
@@ -93,8 +96,17 @@ func (s service) Enrol(ctx context.Context, store *pb.Member) (*pb.Site, error) 
 	return site, err
 }
 
-// Retire takes a node out in both of its roles, or in neither. Only a catalog
-// node's certificate can retire a catalog node.
+// mayActFor confines a store's certificate to that store.
+func mayActFor(ctx context.Context, node string) error {
+	if name := certificateName(ctx); name != node && !pki.HasRole(wire.Caller(ctx), pki.Catalog) {
+		return status.Errorf(codes.PermissionDenied, "the certificate of store %q can't act for %q; "+
+			"use the one that has the node's name, or retire the node from a catalog node", name, node)
+	}
+	return nil
+}
+
+// Retire takes a node out in both of its roles, or in neither. A store's certificate
+// can retire only that store.
 func (s service) Retire(ctx context.Context, request *pb.RetireRequest) (*pb.Empty, error) {
 	retireStore := func(tx *quorum.Tx, wasCatalog bool) error {
 		site := s.n.storedSite(tx)
@@ -115,6 +127,9 @@ func (s service) Retire(ctx context.Context, request *pb.RetireRequest) (*pb.Emp
 	}
 	if pki.HasRole(wire.Caller(ctx), pki.Catalog) {
 		return &pb.Empty{}, s.n.member.Retire(ctx, request.Name, request.Gone, retireStore)
+	}
+	if err := mayActFor(ctx, request.Name); err != nil {
+		return nil, err
 	}
 	return &pb.Empty{}, s.n.member.Do(ctx, func(tx *quorum.Tx) error {
 		if slices.ContainsFunc(tx.Roster().Seats, func(seat *pb.Seat) bool { return seat.Name == request.Name }) {

@@ -21,9 +21,19 @@ import (
 	"farsnap/internal/rpc/wire"
 )
 
+// asStore calls with the certificate of a store of that name.
+func (n *testNode) asStore(name string) pb.ControlClient {
+	id, err := wire.LoadIdentity(n.c.site.Files(name, pki.Store))
+	require.NoError(n.c.t, err)
+	conn, err := id.Dial(n.cfg.Node.Listen, pki.Catalog)
+	require.NoError(n.c.t, err)
+	n.c.t.Cleanup(func() { _ = conn.Close() })
+	return pb.NewControlClient(conn)
+}
+
 func (n *testNode) enrol(name, address string) *pb.Site {
 	n.c.t.Helper()
-	site, err := retry(n.c.ctx, n.as(pki.Store).Enrol, &pb.Member{Name: name, Address: address})
+	site, err := retry(n.c.ctx, n.asStore(name).Enrol, &pb.Member{Name: name, Address: address})
 	require.NoError(n.c.t, err)
 	return site
 }
@@ -47,7 +57,7 @@ func TestNoMoreStoresEnrolThanTheSourceServes(t *testing.T) {
 	for i := range wire.MaxStores {
 		n.enrol(fmt.Sprint("s", i), "127.0.0.1:1")
 	}
-	_, err := retry(n.c.ctx, n.as(pki.Store).Enrol, &pb.Member{Name: "extra", Address: "127.0.0.1:1"})
+	_, err := retry(n.c.ctx, n.asStore("extra").Enrol, &pb.Member{Name: "extra", Address: "127.0.0.1:1"})
 	requireRefusal(t, err, codes.ResourceExhausted, "256 stores")
 	require.Len(t, n.enrol("s0", "127.0.0.1:2").Stores, 256, "a member may still move")
 }
@@ -79,7 +89,7 @@ func TestStoresEnrolAndRetire(t *testing.T) {
 	var said []string
 	require.NoError(t, AwaitRetired(c.ctx, operator, []string{"s2"}, func(line string) {
 		said = append(said, line)
-		_, err := retry(c.ctx, n.as(pki.Store).Retire, &pb.RetireRequest{Name: "s2", Gone: true})
+		_, err := retry(c.ctx, n.asStore("s2").Retire, &pb.RetireRequest{Name: "s2", Gone: true})
 		require.NoError(t, err)
 	}))
 	require.Len(t, said, 2)
@@ -138,7 +148,7 @@ func TestEveryCatalogNodeIsReplacedUnderAPin(t *testing.T) {
 		require.NoError(t, added.retire(old.cfg.Node.Name, false))
 		require.NoError(t, added.retire(old.cfg.Node.Name, false))
 
-		reply, err := worker.Control().Pin(c.ctx, &pb.PinRequest{Id: fmt.Sprint("late", i), Name: "job"})
+		reply, err := worker.Control().Pin(c.ctx, &pb.PinRequest{Id: fmt.Sprint("late", i), Name: "job", Owner: alice})
 		require.NoError(t, err)
 		require.Equal(t, pin.Id, reply.Pin.Id)
 	}
@@ -197,9 +207,9 @@ func TestUnknownFormatIsRefusedUntouched(t *testing.T) {
 		path := filepath.Join(n.cfg.Node.Dir, "control", name)
 		good, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NoError(t, durable.Save(path, 2, "from a later release"))
+		require.NoError(t, durable.Save(path, 99, "from a later release"))
 		_, _, err = serve(n.cfg)
-		require.ErrorContains(t, err, name+" has format 2")
+		require.ErrorContains(t, err, name+" has format 99")
 		require.NoError(t, os.WriteFile(path, good, 0o600))
 	}
 	c.start(n)

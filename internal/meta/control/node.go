@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"farsnap/internal/base/config"
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
@@ -28,9 +30,12 @@ const (
 	doubtKey     = quorum.Quiet + "doubt"
 	forgottenKey = quorum.Quiet + "forgotten"
 	renewPrefix  = quorum.Quiet + "renewed/"
-	namePrefix   = quorum.Quiet + "name/"
 	endedPrefix  = quorum.Quiet + "ended/"
 	jobPrefix    = quorum.Quiet + "job/"
+
+	commonNamePrefix = quorum.Quiet + "name/"
+	userNamePrefix   = quorum.Quiet + "username/"
+	ownedPrefix      = quorum.Quiet + "owned/"
 )
 
 // ErrConflict means that the state was not what the caller expected. Read it
@@ -43,6 +48,7 @@ type Node struct {
 	member   *quorum.Member
 	settings *config.Destination
 	site     *siteCopy
+	granting *semaphore.Weighted
 	cancel   context.CancelFunc
 	done     sync.WaitGroup
 }
@@ -59,7 +65,7 @@ func Start(ctx context.Context, cfg *config.Config, id *wire.Identity) (*Node, e
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{member: member, settings: cfg.Destination, site: site}
+	n := &Node{member: member, settings: cfg.Destination, site: site, granting: semaphore.NewWeighted(maxGranting)}
 	ctx, n.cancel = context.WithCancel(ctx)
 	n.done.Go(func() { n.followSite(ctx) })
 	n.done.Go(func() { n.Lead(ctx, n.keepTime) })
@@ -72,7 +78,8 @@ func (n *Node) Register(server *wire.Server) {
 	n.member.Register(server)
 	site := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
 	server.Register(&pb.Control_ServiceDesc, service{n: n}, wire.Access{
-		"Pin": site, "Renew": site, "Unpin": site, "Pins": site, "Jobs": site, "Untie": site, "Head": site, "WatchSite": site,
+		"Pin": site, "Renew": site, "Unpin": site, "Pins": site, "Head": site, "WatchSite": site,
+		"Jobs": {pki.Worker, pki.Catalog}, "Untie": {pki.Worker, pki.Catalog},
 		"Enrol": {pki.Store}, "Retire": {pki.Store, pki.Catalog}, "Dismiss": {pki.Catalog},
 	})
 }

@@ -5,14 +5,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 )
 
@@ -23,28 +24,39 @@ type service struct {
 }
 
 func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply, error) {
-	if err := cmp.Or(checkPin(request.Id, request.Name, request.Subtree, request.Owner), checkJob(request)); err != nil {
+	if err := checkPinRequest(request); err != nil {
 		return nil, err
 	}
+	onlyJoins := request.JoinOnly && request.Job == "" && request.Sharing == pb.Sharing_SHARING_UNSET
+	if storeOf(ctx) != "" && request.Name != "" && !onlyJoins {
+		return nil, errStore
+	}
 	var pin *pb.Pin
-	err := s.n.await(ctx, func(tx *quorum.Tx) (_ bool, err error) {
+	var reshared bool
+	err := s.n.awaitWithin(ctx, s.n.granting, func(tx *quorum.Tx) (_ bool, err error) {
 		if request.Name != "" && namesInDoubt(tx) {
 			return false, nil
 		}
 		if pin, err = findPin(tx, request); pin != nil {
-			join(tx, pin, request.Owner)
+			reshared, err = join(tx, pin, request)
 		} else if err == nil {
-			pin, err = s.n.newPin(tx, request, callerName(ctx))
+			pin, err = s.n.newPin(ctx, tx, request)
 		}
-		if pin != nil && request.Job != "" {
-			err = tie(tx, request.Job, pin)
+		if pin != nil && err == nil && request.Job != "" {
+			err = tie(tx, request, pin)
 		}
 		return pin != nil, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &pb.PinReply{Pin: pin, Created: pin.Id == request.Id}, nil
+	created := pin.Id == request.Id
+	if created {
+		logPin(ctx, "a pin was made", pin, request.Owner)
+	} else if reshared {
+		logPin(ctx, "a pin's sharing was changed", pin, request.Owner)
+	}
+	return &pb.PinReply{Pin: pin, Created: created}, nil
 }
 
 // findPin returns the live pin that a request repeats or joins, or nil if it may
@@ -53,8 +65,10 @@ func findPin(tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
 	if id := idOfJob(tx, request.Job); id != "" {
 		return tiedPin(tx, id, request)
 	}
+	caller := request.Owner.GetUid()
+	owner, name := pb.SplitName(request.Name, caller)
 	if pin := getPin(tx, request.Id); pin != nil {
-		if pin.Name != request.Name {
+		if pin.Name != name {
 			return nil, status.Errorf(codes.AlreadyExists, "pin id %s belongs to another pin; choose a random id for each", request.Id)
 		}
 		return pin, nil
@@ -62,51 +76,92 @@ func findPin(tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
 	if getEnded(tx, request.Id) != nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "pin %s has ended; start the job again", request.Id)
 	}
-	id := idOfName(tx, request.Name)
-	if id == "" {
-		return nil, nil
-	}
-	switch pin := getPin(tx, id); {
-	case pin != nil && len(request.Subtree) > 0 && !slices.Equal(request.Subtree, pin.Subtree):
-		return nil, status.Errorf(codes.FailedPrecondition, "pin %q shows %q, not %q; leave out --subtree to join it, or use another name",
-			pin.Name, cmp.Or(string(pin.Subtree), "."), request.Subtree)
-	case pin != nil || request.Afresh:
+	id, pin := findNamed(tx, request.Name, caller)
+	if pin != nil {
 		return pin, nil
 	}
-	how := "was ended"
-	if getEnded(tx, id).GetLapsed() {
-		how = "lapsed because nothing renewed it"
+	// Root may make the pin of another user's Slurm job, so that the job can be requeued.
+	mayMake := owner == caller || caller == 0 && isSlurmName(name)
+	switch {
+	case !mayMake:
+		return nil, status.Errorf(codes.PermissionDenied, "permission denied: uid %d has no live pin named %q, and only they can make it; see `farsnap pins`", owner, name)
+	case request.JoinOnly:
+		return nil, status.Errorf(codes.NotFound, "no live pin is named %q; make it with `farsnap pin`, or see `farsnap pins`", request.Name)
+	case id == "" || request.Afresh:
+		return nil, nil
 	}
 	return nil, status.Errorf(codes.FailedPrecondition, "pin %q %s; run `farsnap pin %s` to start it afresh on the newest snapshot",
-		request.Name, how, request.Name)
+		name, howItEnded(tx, id), name)
 }
 
-func join(tx *quorum.Tx, pin *pb.Pin, user *pb.Owner) {
+func howItEnded(tx *quorum.Tx, id string) string {
+	switch ended := getEnded(tx, id); {
+	case getPin(tx, id) != nil:
+		return "was open to all users, and is now its owner's"
+	case ended == nil:
+		return "ended long ago"
+	case ended.Lapsed:
+		return "lapsed because nothing renewed it"
+	}
+	return "was ended"
+}
+
+// join renews a pin for a caller who may use it, and reports whether its sharing has changed.
+func join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshared bool, err error) {
+	caller := request.Owner.GetUid()
+	owner, _ := pb.SplitName(pin.Name, pin.Owner.GetUid())
+	privileged, tied := caller == owner || caller == 0, idOfJob(tx, request.Job) == pin.Id
+	switch {
+	case !privileged && !pin.Shared() && !tied:
+		return false, status.Errorf(codes.PermissionDenied,
+			"permission denied: pin %q of user %q isn't shared; they can share it with `farsnap pin --share %[1]s`",
+			pin.Name, pin.Owner.GetUser())
+	case !privileged && request.Sharing != pb.Sharing_SHARING_UNSET:
+		return false, status.Errorf(codes.PermissionDenied, "pin %q belongs to %q; only that user or root can change who may join it",
+			pin.Name, pin.Owner.GetUser())
+	case len(request.Subtree) > 0 && !slices.Equal(request.Subtree, pin.Subtree):
+		shown := "another directory"
+		if privileged {
+			shown = strconv.Quote(cmp.Or(string(pin.Subtree), "."))
+		}
+		return false, status.Errorf(codes.FailedPrecondition, "pin %q shows %s, not %q; leave out --subtree to join it, or use another name",
+			pin.Name, shown, request.Subtree)
+	}
 	renew(tx, pin.Id)
-	if len(pin.Subtree) > 0 && !pin.JoinedByOther && user.GetUid() != pin.Owner.GetUid() {
+	if len(pin.Subtree) > 0 && !pin.JoinedByOther && caller != owner {
 		pin.JoinedByOther = true
 		tx.Put(pinPrefix+pin.Id, pin)
 	}
+	if reshared = request.Sharing != pb.Sharing_SHARING_UNSET && request.Sharing != pin.Sharing; reshared {
+		pin.Sharing = request.Sharing
+		addPin(tx, pin, true)
+	}
+	return reshared, nil
 }
 
 // newPin pins the head, or returns nil if the caller must wait for a newer one.
 // The transaction got the head, so it commits only if that is still the head.
-func (n *Node) newPin(tx *quorum.Tx, request *pb.PinRequest, caller string) (*pb.Pin, error) {
+func (n *Node) newPin(ctx context.Context, tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
 	head := getHead(tx)
 	if dismissed(tx, request.AtLeast) {
 		return nil, status.Errorf(codes.FailedPrecondition, "this worker remembers snapshot %d, which the operator has dismissed; "+
 			"run `farsnap agent --stop`, delete high-water.json from agent.dir, and start the agent", request.AtLeast)
 	}
-	if !n.witness(tx, request.AtLeast, caller, false) || head.Number == 0 || unvouched(tx) {
+	if !n.witness(tx, request.AtLeast, callerName(ctx), false) || head.Number == 0 || unvouched(tx) {
 		return nil, nil
 	}
-	if tx.Count(pinPrefix) >= maxPins {
-		return nil, status.Errorf(codes.ResourceExhausted,
-			"the destination has %d pins, which is the limit; end some that `farsnap pins` lists, or give a job's workers one --pin", maxPins)
+	uid, name := pb.SplitName(request.Name, request.Owner.GetUid())
+	if err := admitPin(tx, uid, request.Job != "" && request.Job == name); err != nil {
+		return nil, err
+	}
+	owner := request.Owner
+	if uid != owner.GetUid() {
+		owner = &pb.Owner{Uid: uid, User: fmt.Sprint(uid), Host: owner.GetHost()}
 	}
 	pin := &pb.Pin{
-		Id: request.Id, Name: request.Name, Snapshot: pb.FromSnapshot(head), Subtree: request.Subtree, Owner: request.Owner,
-		CreatedUnix: time.Now().Unix(), Hold: head.Number, Revision: tx.Revision(), Replaces: idOfName(tx, request.Name),
+		Id: request.Id, Name: name, Snapshot: pb.FromSnapshot(head), Subtree: request.Subtree, Owner: owner,
+		CreatedUnix: time.Now().Unix(), Hold: head.Number, Revision: tx.Revision(), Replaces: idOfName(tx, uid, name),
+		Sharing: cmp.Or(request.Sharing, pb.Sharing_SHARING_PRIVATE), Store: storeOf(ctx),
 	}
 	addPin(tx, pin, true)
 	return pin, nil
@@ -145,6 +200,7 @@ func (n *Node) renewPins(ctx context.Context, pins []*pb.Pin, seen uint64) (ende
 					renew(tx, pin.Id)
 				case hasEnded(tx, pin.Id, pin.Revision):
 					ended = append(ended, pin.Id)
+				case storeOf(ctx) != "" && pin.Name != "": // Taking it back could end another.
 				default:
 					takeBack(tx, pin)
 					seen, lost, changed[pin.Name] = max(seen, pin.Snapshot.Number), true, pin.Name != ""
@@ -155,43 +211,6 @@ func (n *Node) renewPins(ctx context.Context, pins []*pb.Pin, seen uint64) (ende
 		})
 	}
 	return ended, err
-}
-
-func (s service) Unpin(ctx context.Context, request *pb.UnpinRequest) (*pb.Empty, error) {
-	if err := checkUnpin(request); err != nil {
-		return nil, err
-	}
-	return &pb.Empty{}, s.n.member.Do(ctx, func(tx *quorum.Tx) error {
-		id := request.Id
-		if id == "" {
-			if id = idOfName(tx, request.Name); id == "" {
-				return status.Errorf(codes.NotFound, "there is no pin named %q; `farsnap pins` lists them", request.Name)
-			}
-		}
-		switch pin := getPin(tx, id); {
-		case pin == nil && getEnded(tx, id) == nil:
-			end(tx, &pb.Pin{Id: id}, false) // the call that makes it may still be on its way
-		case pin == nil:
-		case request.Caller.Uid != 0 && request.Caller.Uid != pin.Owner.GetUid():
-			return status.Errorf(codes.PermissionDenied, "pin %q belongs to %q (uid %d); only that user or root can end it",
-				pin.Job(), pin.Owner.GetUser(), pin.Owner.GetUid())
-		default:
-			end(tx, pin, false)
-			if request.Withdraw && !pin.JoinedByOther && idOfName(tx, pin.Name) == pin.Id {
-				restoreName(tx, pin)
-			}
-		}
-		return nil
-	})
-}
-
-// restoreName makes a pin's name as it was before the pin: ended, or never used.
-func restoreName(tx *quorum.Tx, pin *pb.Pin) {
-	if getEnded(tx, pin.Replaces) != nil {
-		tx.Put(namePrefix+pin.Name, wrapperspb.String(pin.Replaces))
-	} else {
-		tx.Delete(namePrefix + pin.Name)
-	}
 }
 
 func (s service) Pins(ctx context.Context, _ *pb.Empty) (*pb.PinsReply, error) {
@@ -221,27 +240,27 @@ func hasEnded(tx *quorum.Tx, id string, revision int64) bool {
 	return getEnded(tx, id) != nil || revision <= getInt(tx, forgottenKey)
 }
 
-// idOfName returns the id of the last pin of that name, live or ended, or "".
-func idOfName(tx *quorum.Tx, name string) string {
-	id := &wrapperspb.StringValue{}
-	tx.Get(namePrefix+name, id)
-	return id.Value
-}
-
 func addPin(tx *quorum.Tx, pin *pb.Pin, takeName bool) {
 	tx.Put(pinPrefix+pin.Id, pin)
 	putInt(tx, renewPrefix+pin.Id, int64(uptime(tx)))
+	tx.Put(ownedPrefixOf(pin.Owner.GetUid())+pin.Id, &pb.Empty{})
 	if pin.Name != "" && takeName {
-		tx.Put(namePrefix+pin.Name, wrapperspb.String(pin.Id))
+		setName(tx, pin)
 	}
 }
 
-func end(tx *quorum.Tx, pin *pb.Pin, lapsed bool) {
-	tx.Delete(pinPrefix + pin.Id)
-	tx.Delete(renewPrefix + pin.Id)
-	tx.Put(endedPrefix+pin.Id, &pb.EndedPin{Name: pin.Name, Revision: pin.Revision, UptimeNanos: int64(uptime(tx)), Lapsed: lapsed})
-}
+func certificateName(ctx context.Context) string { return wire.Caller(ctx).Subject.CommonName }
 
-func callerName(ctx context.Context) string {
-	return fmt.Sprintf("worker %q", wire.Caller(ctx).Subject.CommonName)
+func callerName(ctx context.Context) string { return fmt.Sprintf("worker %q", certificateName(ctx)) }
+
+// errStore confines a store to what `warm` and `evict` need when they are run there.
+var errStore = status.Error(codes.PermissionDenied,
+	"a store's certificate can't make or end users' pins; run this on a worker or a catalog node")
+
+// storeOf returns the caller's name if a store is all that it is, and otherwise "".
+func storeOf(ctx context.Context) string {
+	if caller := wire.Caller(ctx); pki.HasRole(caller, pki.Catalog) || pki.HasRole(caller, pki.Worker) {
+		return ""
+	}
+	return certificateName(ctx)
 }

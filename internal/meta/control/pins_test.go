@@ -76,7 +76,7 @@ func TestPublishIsACompareAndSwap(t *testing.T) {
 func TestLifeOfANamedPin(t *testing.T) {
 	t.Parallel()
 	n := newCluster(t, 1, time.Hour).nodes[0]
-	request := &pb.PinRequest{Name: "job", Subtree: []byte("projects/\xff")}
+	request := &pb.PinRequest{Name: "job", Subtree: []byte("projects/\xff"), Sharing: shared}
 	first, err := n.tryPin(request)
 	require.NoError(t, err)
 	require.True(t, first.Created)
@@ -87,7 +87,7 @@ func TestLifeOfANamedPin(t *testing.T) {
 	require.True(t, repeat.Created)
 	require.EqualValues(t, 1, repeat.Pin.Snapshot.Number)
 
-	joined, err := n.tryPin(&pb.PinRequest{Name: "job", Owner: bob, AtLeast: 2, Afresh: true})
+	joined, err := n.tryPin(&pb.PinRequest{Name: "@1001/job", Owner: bob, AtLeast: 2, Afresh: true})
 	require.NoError(t, err)
 	require.False(t, joined.Created)
 	first.Pin.JoinedByOther = true
@@ -95,7 +95,7 @@ func TestLifeOfANamedPin(t *testing.T) {
 	_, err = n.tryPin(&pb.PinRequest{Name: "job", Subtree: []byte("other")})
 	requireRefusal(t, err, codes.FailedPrecondition, "--subtree")
 
-	requireRefusal(t, n.unpin(&pb.UnpinRequest{Name: "job", Caller: bob}), codes.PermissionDenied, "alice")
+	requireRefusal(t, n.unpin(&pb.UnpinRequest{Name: "@1001/job", Caller: bob}), codes.PermissionDenied, "alice")
 	requireRefusal(t, n.unpin(&pb.UnpinRequest{Id: first.Pin.Id, Caller: bob}), codes.PermissionDenied, "alice")
 	requireRefusal(t, n.unpin(&pb.UnpinRequest{Name: "job"}), codes.InvalidArgument, "user")
 	requireRefusal(t, n.unpin(&pb.UnpinRequest{Name: "jbo", Caller: alice}), codes.NotFound, "farsnap pins")
@@ -113,7 +113,7 @@ func TestLifeOfANamedPin(t *testing.T) {
 
 	require.NoError(t, n.unpin(&pb.UnpinRequest{Id: first.Pin.Id, Name: "job", Caller: alice}), "late, for the first")
 	require.Equal(t, second.Pin.Id, n.pin("job").Id)
-	require.NoError(t, n.unpin(&pb.UnpinRequest{Name: "job", Caller: admin}))
+	require.NoError(t, n.unpin(&pb.UnpinRequest{Name: "@1001/job", Caller: admin}))
 	require.Empty(t, n.pins().Pins)
 	require.True(t, n.pins().Complete)
 }

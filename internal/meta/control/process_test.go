@@ -126,7 +126,7 @@ func TestPausedLeaderReturnsHarmlessly(t *testing.T) {
 	timePin(c, worker)
 	head, err := worker.Control().Head(c.ctx, &pb.HeadRequest{AtLeast: before.Snapshot.Number + 20})
 	require.NoError(t, err)
-	during, err := worker.Control().Pin(c.ctx, &pb.PinRequest{Id: "first", Name: "during"})
+	during, err := worker.Control().Pin(c.ctx, &pb.PinRequest{Id: "first", Name: "during", Owner: alice})
 	require.NoError(t, err)
 
 	// These wait in its socket, and are the first things that it sees.

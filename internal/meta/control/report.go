@@ -15,13 +15,15 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 	surveyed := make(chan *pb.ControlReport, 1)
 	go func() { surveyed <- n.member.Report(ctx) }()
 	var (
-		head    *pb.Snapshot
-		pins    int
-		restore *pb.Restore
-		now     time.Duration
+		head     *pb.Snapshot
+		pins     int
+		restore  *pb.Restore
+		now      time.Duration
+		refusals []*pb.Problem
 	)
 	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 		head, pins, restore, now = pb.FromSnapshot(getHead(tx)), tx.Count(pinPrefix), getRestore(tx), uptime(tx)
+		refusals = quotaProblems(tx)
 		return nil
 	})
 	report := <-surveyed
@@ -36,6 +38,7 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 		return report
 	}
 	report.Available, report.Head, report.Pins = true, head, int64(pins)
+	report.Problems = append(report.Problems, refusals...)
 	if restore.Seen > head.GetNumber() {
 		remedy := "let it reach the source; it catches up by itself"
 		if restore.Witness != theSource {

@@ -59,7 +59,7 @@ func namesInDoubt(tx *quorum.Tx) bool {
 func takeBack(tx *quorum.Tx, pin *pb.Pin) {
 	pin = proto.CloneOf(pin)
 	pin.Hold, pin.NextHold, pin.IdleSeconds = pin.Snapshot.Number, 0, 0 // where evacuation had got to is lost too
-	rival := getPin(tx, idOfName(tx, pin.Name))
+	rival := getPin(tx, lastOfName(tx, pin))
 	if rival == nil {
 		addPin(tx, pin, true)
 		return
@@ -84,7 +84,7 @@ func takeBack(tx *quorum.Tx, pin *pb.Pin) {
 // succeeds reports whether newer started its name afresh after older, or a pin later still, had ended.
 func succeeds(tx *quorum.Tx, newer, older *pb.Pin) bool {
 	replaced := getEnded(tx, newer.Replaces)
-	return newer.Replaces != "" && (replaced == nil || replaced.Revision >= older.Revision)
+	return newer.Replaces != "" && newer.Replaces != older.Replaces && (replaced == nil || replaced.Revision >= older.Revision)
 }
 
 // witness records what someone's memory shows of the destination: that snapshot

@@ -16,7 +16,7 @@ import (
 
 const (
 	pointerName = "member.json"
-	diskFormat  = 1 // of the pointer, and of the keys and values behind it
+	diskFormat  = 2 // of the pointer, and of the keys and values behind it
 	dirPrefix   = "etcd-"
 	damagedName = "damaged"
 	// minFreeBytes is checked before etcd starts, since it ends the process when it
@@ -38,7 +38,7 @@ type pointer struct {
 
 func openDisk(dir string) (*disk, error) {
 	d := &disk{dir: dir}
-	switch err := durable.Load(filepath.Join(dir, pointerName), diskFormat, &d.pointer); {
+	switch err := durable.LoadSince(filepath.Join(dir, pointerName), 1, diskFormat, &d.pointer); {
 	case errors.Is(err, durable.ErrDamaged):
 		slog.Warn("this node's control state is damaged, and counts as empty", "file", filepath.Join(dir, pointerName))
 	case err == nil || errors.Is(err, fs.ErrNotExist):

@@ -61,11 +61,14 @@ func (k *Keeper) Close() { k.cancel() }
 
 // Request says which pin to join or make.
 type Request struct {
-	Name    string // empty for a pin that ends with its lease
+	Name    string // NAME or @USER/NAME; empty for a pin that ends with its lease
 	Subtree string // a path within the tree
 	Owner   *pb.Owner
 	Afresh  bool   // a name that has ended may start again
 	Job     string // a scheduler's job, which gets only the pin that it first got
+
+	Sharing  pb.Sharing
+	JoinOnly bool // make no pin
 }
 
 // OwnerOf describes a user of this machine.
@@ -81,10 +84,14 @@ func OwnerOf(uid uint32) *pb.Owner {
 // Acquire joins the live pin of that name, or pins the head. It waits while the
 // destination can't grant one.
 func (k *Keeper) Acquire(ctx context.Context, r Request) (*Lease, error) {
+	name, err := ResolveName(r.Name)
+	if err != nil {
+		return nil, err
+	}
 	floor := k.highWater.get()
 	request := &pb.PinRequest{
-		Id: uuid.NewString(), Name: r.Name, Subtree: []byte(strings.TrimPrefix(path.Clean("/"+r.Subtree), "/")),
-		Owner: r.Owner, AtLeast: floor, Afresh: r.Afresh, Job: r.Job,
+		Id: uuid.NewString(), Name: name, Subtree: []byte(strings.TrimPrefix(path.Clean("/"+r.Subtree), "/")),
+		Owner: r.Owner, AtLeast: floor, Afresh: r.Afresh, Job: r.Job, Sharing: r.Sharing, JoinOnly: r.JoinOnly,
 	}
 	reply, err := k.site.Control().Pin(ctx, request)
 	if err != nil {

@@ -104,10 +104,10 @@ func TestWhoEndsAPin(t *testing.T) {
 	assert.Greater(t, r.acquire(k, "job").Pin().Snapshot.Number, maker.Pin().Snapshot.Number, "the name is free again")
 
 	// Another user may have a view of a subtree that its maker may not enter.
-	request := lease.Request{Name: "joined", Subtree: "private", Owner: lease.OwnerOf(4001)}
+	request := lease.Request{Name: "joined", Subtree: "private", Owner: lease.OwnerOf(4001), Sharing: pb.Sharing_SHARING_SHARED}
 	maker, err := k.Acquire(ctx, request)
 	require.NoError(t, err)
-	r.acquire(k, "joined")
+	r.acquire(k, "@4001/joined")
 	require.ErrorIs(t, maker.Abandon(ctx, useless), useless)
 	r.awaitEnd(maker)
 	_, err = k.Acquire(ctx, request)

@@ -27,9 +27,10 @@ type ViewRequest struct {
 	Subtree          []byte                 `protobuf:"bytes,2,opt,name=subtree,proto3" json:"subtree,omitempty"`
 	LookAhead        bool                   `protobuf:"varint,3,opt,name=look_ahead,json=lookAhead,proto3" json:"look_ahead,omitempty"`
 	ReadTimeoutNanos int64                  `protobuf:"varint,4,opt,name=read_timeout_nanos,json=readTimeoutNanos,proto3" json:"read_timeout_nanos,omitempty"`
-	Path             []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`         // where the view will show, for reports only
-	Shell            bool                   `protobuf:"varint,6,opt,name=shell,proto3" json:"shell,omitempty"`      // the site's idle limit applies
-	Borrower         *Borrower              `protobuf:"bytes,7,opt,name=borrower,proto3" json:"borrower,omitempty"` // for Borrow, by root only: whom to take for the caller
+	Path             []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`                                 // where the view will show, for reports only
+	Shell            bool                   `protobuf:"varint,6,opt,name=shell,proto3" json:"shell,omitempty"`                              // the site's idle limit applies
+	Borrower         *Borrower              `protobuf:"bytes,7,opt,name=borrower,proto3" json:"borrower,omitempty"`                         // for Borrow, by root only: whom to take for the caller
+	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v1.Sharing" json:"sharing,omitempty"` // for Pin
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -111,6 +112,13 @@ func (x *ViewRequest) GetBorrower() *Borrower {
 		return x.Borrower
 	}
 	return nil
+}
+
+func (x *ViewRequest) GetSharing() Sharing {
+	if x != nil {
+		return x.Sharing
+	}
+	return Sharing_SHARING_UNSET
 }
 
 // Borrower is a job for which a scheduler asks. The view lasts as long as the process.
@@ -482,7 +490,7 @@ var File_agent_proto protoreflect.FileDescriptor
 const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"\vagent.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\x1a\rcontrol.proto\"\xe2\x01\n" +
+	"farsnap.v1\x1a\fcommon.proto\x1a\rcontrol.proto\"\x91\x02\n" +
 	"\vViewRequest\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\tR\x03pin\x12\x18\n" +
 	"\asubtree\x18\x02 \x01(\fR\asubtree\x12\x1d\n" +
@@ -491,7 +499,8 @@ const file_agent_proto_rawDesc = "" +
 	"\x12read_timeout_nanos\x18\x04 \x01(\x03R\x10readTimeoutNanos\x12\x12\n" +
 	"\x04path\x18\x05 \x01(\fR\x04path\x12\x14\n" +
 	"\x05shell\x18\x06 \x01(\bR\x05shell\x120\n" +
-	"\bborrower\x18\a \x01(\v2\x14.farsnap.v1.BorrowerR\bborrower\"T\n" +
+	"\bborrower\x18\a \x01(\v2\x14.farsnap.v1.BorrowerR\bborrower\x12-\n" +
+	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v1.SharingR\asharing\"T\n" +
 	"\bBorrower\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
@@ -547,36 +556,38 @@ var file_agent_proto_goTypes = []any{
 	(*AgentStatus)(nil),   // 4: farsnap.v1.AgentStatus
 	(*AgentView)(nil),     // 5: farsnap.v1.AgentView
 	(*ViewUse)(nil),       // 6: farsnap.v1.ViewUse
-	(*Pin)(nil),           // 7: farsnap.v1.Pin
-	(*Owner)(nil),         // 8: farsnap.v1.Owner
-	(*Empty)(nil),         // 9: farsnap.v1.Empty
+	(Sharing)(0),          // 7: farsnap.v1.Sharing
+	(*Pin)(nil),           // 8: farsnap.v1.Pin
+	(*Owner)(nil),         // 9: farsnap.v1.Owner
+	(*Empty)(nil),         // 10: farsnap.v1.Empty
 }
 var file_agent_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v1.ViewRequest.borrower:type_name -> farsnap.v1.Borrower
-	5,  // 1: farsnap.v1.ViewGrant.view:type_name -> farsnap.v1.AgentView
-	5,  // 2: farsnap.v1.AgentStatus.views:type_name -> farsnap.v1.AgentView
-	7,  // 3: farsnap.v1.AgentView.pin:type_name -> farsnap.v1.Pin
-	6,  // 4: farsnap.v1.AgentView.uses:type_name -> farsnap.v1.ViewUse
-	8,  // 5: farsnap.v1.ViewUse.owner:type_name -> farsnap.v1.Owner
-	0,  // 6: farsnap.v1.Agent.Mount:input_type -> farsnap.v1.ViewRequest
-	9,  // 7: farsnap.v1.Agent.Unmount:input_type -> farsnap.v1.Empty
-	0,  // 8: farsnap.v1.Agent.Borrow:input_type -> farsnap.v1.ViewRequest
-	3,  // 9: farsnap.v1.Agent.Return:input_type -> farsnap.v1.ReturnRequest
-	0,  // 10: farsnap.v1.Agent.Pin:input_type -> farsnap.v1.ViewRequest
-	9,  // 11: farsnap.v1.Agent.Status:input_type -> farsnap.v1.Empty
-	9,  // 12: farsnap.v1.Agent.Stop:input_type -> farsnap.v1.Empty
-	2,  // 13: farsnap.v1.Agent.Mount:output_type -> farsnap.v1.ViewGrant
-	9,  // 14: farsnap.v1.Agent.Unmount:output_type -> farsnap.v1.Empty
-	2,  // 15: farsnap.v1.Agent.Borrow:output_type -> farsnap.v1.ViewGrant
-	5,  // 16: farsnap.v1.Agent.Return:output_type -> farsnap.v1.AgentView
-	2,  // 17: farsnap.v1.Agent.Pin:output_type -> farsnap.v1.ViewGrant
-	4,  // 18: farsnap.v1.Agent.Status:output_type -> farsnap.v1.AgentStatus
-	9,  // 19: farsnap.v1.Agent.Stop:output_type -> farsnap.v1.Empty
-	13, // [13:20] is the sub-list for method output_type
-	6,  // [6:13] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	7,  // 1: farsnap.v1.ViewRequest.sharing:type_name -> farsnap.v1.Sharing
+	5,  // 2: farsnap.v1.ViewGrant.view:type_name -> farsnap.v1.AgentView
+	5,  // 3: farsnap.v1.AgentStatus.views:type_name -> farsnap.v1.AgentView
+	8,  // 4: farsnap.v1.AgentView.pin:type_name -> farsnap.v1.Pin
+	6,  // 5: farsnap.v1.AgentView.uses:type_name -> farsnap.v1.ViewUse
+	9,  // 6: farsnap.v1.ViewUse.owner:type_name -> farsnap.v1.Owner
+	0,  // 7: farsnap.v1.Agent.Mount:input_type -> farsnap.v1.ViewRequest
+	10, // 8: farsnap.v1.Agent.Unmount:input_type -> farsnap.v1.Empty
+	0,  // 9: farsnap.v1.Agent.Borrow:input_type -> farsnap.v1.ViewRequest
+	3,  // 10: farsnap.v1.Agent.Return:input_type -> farsnap.v1.ReturnRequest
+	0,  // 11: farsnap.v1.Agent.Pin:input_type -> farsnap.v1.ViewRequest
+	10, // 12: farsnap.v1.Agent.Status:input_type -> farsnap.v1.Empty
+	10, // 13: farsnap.v1.Agent.Stop:input_type -> farsnap.v1.Empty
+	2,  // 14: farsnap.v1.Agent.Mount:output_type -> farsnap.v1.ViewGrant
+	10, // 15: farsnap.v1.Agent.Unmount:output_type -> farsnap.v1.Empty
+	2,  // 16: farsnap.v1.Agent.Borrow:output_type -> farsnap.v1.ViewGrant
+	5,  // 17: farsnap.v1.Agent.Return:output_type -> farsnap.v1.AgentView
+	2,  // 18: farsnap.v1.Agent.Pin:output_type -> farsnap.v1.ViewGrant
+	4,  // 19: farsnap.v1.Agent.Status:output_type -> farsnap.v1.AgentStatus
+	10, // 20: farsnap.v1.Agent.Stop:output_type -> farsnap.v1.Empty
+	14, // [14:21] is the sub-list for method output_type
+	7,  // [7:14] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }

@@ -253,9 +253,11 @@ func (x *Version) GetTag() uint64 {
 
 // Problem is something that an operator should mend.
 type Problem struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	What          string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"`
-	Remedy        string                 `protobuf:"bytes,2,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	What   string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"`
+	Remedy string                 `protobuf:"bytes,2,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// If `what` may name files of the tree: the same without them, for ordinary users.
+	Public        string `protobuf:"bytes,20,opt,name=public,proto3" json:"public,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +306,13 @@ func (x *Problem) GetRemedy() string {
 	return ""
 }
 
+func (x *Problem) GetPublic() string {
+	if x != nil {
+		return x.Public
+	}
+	return ""
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -320,10 +329,11 @@ const file_common_proto_rawDesc = "" +
 	"\aentries\x18\x06 \x01(\x03R\aentries\"3\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
-	"\x03tag\x18\x02 \x01(\x06R\x03tag\"5\n" +
+	"\x03tag\x18\x02 \x01(\x06R\x03tag\"M\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x16\n" +
-	"\x06remedy\x18\x02 \x01(\tR\x06remedy*f\n" +
+	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12\x16\n" +
+	"\x06public\x18\x14 \x01(\tR\x06public*f\n" +
 	"\x05Class\x12\x14\n" +
 	"\x10CLASS_BACKGROUND\x10\x00\x12\x0f\n" +
 	"\vCLASS_AHEAD\x10\x01\x12\x14\n" +

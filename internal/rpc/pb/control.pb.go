@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Sharing says who may join a named pin, besides its owner and root.
+type Sharing int32
+
+const (
+	// In a request: as it is, or private if the pin is new. In a pin: see Pin.SiteWide.
+	Sharing_SHARING_UNSET   Sharing = 0
+	Sharing_SHARING_PRIVATE Sharing = 1 // nobody
+	Sharing_SHARING_SHARED  Sharing = 2 // any user, by its full name
+)
+
+// Enum value maps for Sharing.
+var (
+	Sharing_name = map[int32]string{
+		0: "SHARING_UNSET",
+		1: "SHARING_PRIVATE",
+		2: "SHARING_SHARED",
+	}
+	Sharing_value = map[string]int32{
+		"SHARING_UNSET":   0,
+		"SHARING_PRIVATE": 1,
+		"SHARING_SHARED":  2,
+	}
+)
+
+func (x Sharing) Enum() *Sharing {
+	p := new(Sharing)
+	*p = x
+	return p
+}
+
+func (x Sharing) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Sharing) Descriptor() protoreflect.EnumDescriptor {
+	return file_control_proto_enumTypes[0].Descriptor()
+}
+
+func (Sharing) Type() protoreflect.EnumType {
+	return &file_control_proto_enumTypes[0]
+}
+
+func (x Sharing) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Sharing.Descriptor instead.
+func (Sharing) EnumDescriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{0}
+}
+
 type Pin struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`     // unique for ever
@@ -38,9 +89,12 @@ type Pin struct {
 	Revision int64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
 	// While the pin is being evacuated: the snapshot that its hold is moving to,
 	// which the source must keep too. Otherwise 0.
-	NextHold      uint64 `protobuf:"varint,10,opt,name=next_hold,json=nextHold,proto3" json:"next_hold,omitempty"`
-	Replaces      string `protobuf:"bytes,11,opt,name=replaces,proto3" json:"replaces,omitempty"`                                   // the id of the ended pin whose name it took
-	JoinedByOther bool   `protobuf:"varint,12,opt,name=joined_by_other,json=joinedByOther,proto3" json:"joined_by_other,omitempty"` // it has a subtree, and a user other than its owner has joined
+	NextHold      uint64  `protobuf:"varint,10,opt,name=next_hold,json=nextHold,proto3" json:"next_hold,omitempty"`
+	Replaces      string  `protobuf:"bytes,11,opt,name=replaces,proto3" json:"replaces,omitempty"`                                   // the id of the ended pin whose name it took
+	JoinedByOther bool    `protobuf:"varint,12,opt,name=joined_by_other,json=joinedByOther,proto3" json:"joined_by_other,omitempty"` // it has a subtree, and a user other than its owner has joined
+	Sharing       Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v1.Sharing" json:"sharing,omitempty"`
+	Store         string  `protobuf:"bytes,21,opt,name=store,proto3" json:"store,omitempty"`                                       // the store whose certificate made it, if one did
+	SubtreeHidden bool    `protobuf:"varint,22,opt,name=subtree_hidden,json=subtreeHidden,proto3" json:"subtree_hidden,omitempty"` // in a report for another user, which leaves the subtree out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +213,27 @@ func (x *Pin) GetJoinedByOther() bool {
 	return false
 }
 
+func (x *Pin) GetSharing() Sharing {
+	if x != nil {
+		return x.Sharing
+	}
+	return Sharing_SHARING_UNSET
+}
+
+func (x *Pin) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *Pin) GetSubtreeHidden() bool {
+	if x != nil {
+		return x.SubtreeHidden
+	}
+	return false
+}
+
 // Owner is a user, as the worker's agent saw them.
 type Owner struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -224,15 +299,17 @@ func (x *Owner) GetHost() string {
 // there is no head, or none as new as `at_least`.
 type PinRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // for the pin if this call makes it; a repeat finds it again
-	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`           // for the pin if this call makes it; a repeat finds it again
+	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`       // the owner's own, or @UID/NAME to join another user's
 	Subtree []byte                 `protobuf:"bytes,3,opt,name=subtree,proto3" json:"subtree,omitempty"` // when joining: empty, or the pin's own
 	Owner   *Owner                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	AtLeast uint64                 `protobuf:"varint,5,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"` // the caller's high-water mark; joining ignores it
 	Afresh  bool                   `protobuf:"varint,6,opt,name=afresh,proto3" json:"afresh,omitempty"`                  // an ended name may start again
 	// A scheduler's job, in the form of a pin's name. Its first call ties it to the pin,
 	// and later ones get that pin or an error, whatever has become of the name.
-	Job           string `protobuf:"bytes,7,opt,name=job,proto3" json:"job,omitempty"`
+	Job           string  `protobuf:"bytes,7,opt,name=job,proto3" json:"job,omitempty"`
+	Sharing       Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v1.Sharing" json:"sharing,omitempty"` // only the pin's owner or root may set it
+	JoinOnly      bool    `protobuf:"varint,21,opt,name=join_only,json=joinOnly,proto3" json:"join_only,omitempty"`       // make no pin
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +391,20 @@ func (x *PinRequest) GetJob() string {
 		return x.Job
 	}
 	return ""
+}
+
+func (x *PinRequest) GetSharing() Sharing {
+	if x != nil {
+		return x.Sharing
+	}
+	return Sharing_SHARING_UNSET
+}
+
+func (x *PinRequest) GetJoinOnly() bool {
+	if x != nil {
+		return x.JoinOnly
+	}
+	return false
 }
 
 type PinReply struct {
@@ -475,7 +566,8 @@ type UnpinRequest struct {
 	Caller *Owner                 `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
 	// The pin's maker could get no view of it. Its name goes back to what it was, unless
 	// another user has joined, who may have got one.
-	Withdraw      bool `protobuf:"varint,4,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
+	Withdraw      bool     `protobuf:"varint,4,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
+	Ids           []string `protobuf:"bytes,20,rep,name=ids,proto3" json:"ids,omitempty"` // many pins, in place of one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +628,13 @@ func (x *UnpinRequest) GetWithdraw() bool {
 		return x.Withdraw
 	}
 	return false
+}
+
+func (x *UnpinRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
 }
 
 type PinsReply struct {
@@ -1181,6 +1280,59 @@ func (x *CatalogHealth) GetState() string {
 	return ""
 }
 
+// NamedPin is the last pin that had a name.
+type NamedPin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // the pin's
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedPin) Reset() {
+	*x = NamedPin{}
+	mi := &file_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedPin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedPin) ProtoMessage() {}
+
+func (x *NamedPin) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedPin.ProtoReflect.Descriptor instead.
+func (*NamedPin) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *NamedPin) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *NamedPin) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // EndedPin is what is remembered of a pin for a while after its end.
 type EndedPin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1194,7 +1346,7 @@ type EndedPin struct {
 
 func (x *EndedPin) Reset() {
 	*x = EndedPin{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1358,7 @@ func (x *EndedPin) String() string {
 func (*EndedPin) ProtoMessage() {}
 
 func (x *EndedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1371,7 @@ func (x *EndedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPin.ProtoReflect.Descriptor instead.
 func (*EndedPin) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EndedPin) GetName() string {
@@ -1264,7 +1416,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1428,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1441,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Restore) GetSeen() uint64 {
@@ -1332,7 +1484,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\xf5\x02\n" +
+	"farsnap.v1\x1a\fcommon.proto\"\xe1\x03\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
@@ -1346,11 +1498,14 @@ const file_control_proto_rawDesc = "" +
 	"\tnext_hold\x18\n" +
 	" \x01(\x04R\bnextHold\x12\x1a\n" +
 	"\breplaces\x18\v \x01(\tR\breplaces\x12&\n" +
-	"\x0fjoined_by_other\x18\f \x01(\bR\rjoinedByOther\"A\n" +
+	"\x0fjoined_by_other\x18\f \x01(\bR\rjoinedByOther\x12-\n" +
+	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v1.SharingR\asharing\x12\x14\n" +
+	"\x05store\x18\x15 \x01(\tR\x05store\x12%\n" +
+	"\x0esubtree_hidden\x18\x16 \x01(\bR\rsubtreeHidden\"A\n" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"\xb8\x01\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"\x84\x02\n" +
 	"\n" +
 	"PinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -1359,7 +1514,9 @@ const file_control_proto_rawDesc = "" +
 	"\x05owner\x18\x04 \x01(\v2\x11.farsnap.v1.OwnerR\x05owner\x12\x19\n" +
 	"\bat_least\x18\x05 \x01(\x04R\aatLeast\x12\x16\n" +
 	"\x06afresh\x18\x06 \x01(\bR\x06afresh\x12\x10\n" +
-	"\x03job\x18\a \x01(\tR\x03job\"G\n" +
+	"\x03job\x18\a \x01(\tR\x03job\x12-\n" +
+	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v1.SharingR\asharing\x12\x1b\n" +
+	"\tjoin_only\x18\x15 \x01(\bR\bjoinOnly\"G\n" +
 	"\bPinReply\x12!\n" +
 	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v1.PinR\x03pin\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\"R\n" +
@@ -1369,12 +1526,13 @@ const file_control_proto_rawDesc = "" +
 	"high_water\x18\x02 \x01(\x04R\thighWater\"\"\n" +
 	"\n" +
 	"RenewReply\x12\x14\n" +
-	"\x05ended\x18\x01 \x03(\tR\x05ended\"y\n" +
+	"\x05ended\x18\x01 \x03(\tR\x05ended\"\x8b\x01\n" +
 	"\fUnpinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
 	"\x06caller\x18\x03 \x01(\v2\x11.farsnap.v1.OwnerR\x06caller\x12\x1a\n" +
-	"\bwithdraw\x18\x04 \x01(\bR\bwithdraw\"\x92\x01\n" +
+	"\bwithdraw\x18\x04 \x01(\bR\bwithdraw\x12\x10\n" +
+	"\x03ids\x18\x14 \x03(\tR\x03ids\"\x92\x01\n" +
 	"\tPinsReply\x12#\n" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v1.PinR\x04pins\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12(\n" +
@@ -1419,7 +1577,10 @@ const file_control_proto_rawDesc = "" +
 	"\rCatalogHealth\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\tR\x05state\"u\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\"6\n" +
+	"\bNamedPin\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"u\n" +
 	"\bEndedPin\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12!\n" +
@@ -1430,7 +1591,11 @@ const file_control_proto_rawDesc = "" +
 	"\awitness\x18\x02 \x01(\tR\awitness\x12,\n" +
 	"\x12until_uptime_nanos\x18\x03 \x01(\x03R\x10untilUptimeNanos\x12 \n" +
 	"\vshorthanded\x18\x04 \x01(\x03R\vshorthanded\x12\x1c\n" +
-	"\tdismissed\x18\x05 \x03(\x04R\tdismissed2\xd6\x04\n" +
+	"\tdismissed\x18\x05 \x03(\x04R\tdismissed*E\n" +
+	"\aSharing\x12\x11\n" +
+	"\rSHARING_UNSET\x10\x00\x12\x13\n" +
+	"\x0fSHARING_PRIVATE\x10\x01\x12\x12\n" +
+	"\x0eSHARING_SHARED\x10\x022\xd6\x04\n" +
 	"\aControl\x123\n" +
 	"\x03Pin\x12\x16.farsnap.v1.PinRequest\x1a\x14.farsnap.v1.PinReply\x129\n" +
 	"\x05Renew\x12\x18.farsnap.v1.RenewRequest\x1a\x16.farsnap.v1.RenewReply\x124\n" +
@@ -1456,76 +1621,81 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_control_proto_goTypes = []any{
-	(*Pin)(nil),            // 0: farsnap.v1.Pin
-	(*Owner)(nil),          // 1: farsnap.v1.Owner
-	(*PinRequest)(nil),     // 2: farsnap.v1.PinRequest
-	(*PinReply)(nil),       // 3: farsnap.v1.PinReply
-	(*RenewRequest)(nil),   // 4: farsnap.v1.RenewRequest
-	(*RenewReply)(nil),     // 5: farsnap.v1.RenewReply
-	(*UnpinRequest)(nil),   // 6: farsnap.v1.UnpinRequest
-	(*PinsReply)(nil),      // 7: farsnap.v1.PinsReply
-	(*JobsReply)(nil),      // 8: farsnap.v1.JobsReply
-	(*UntieRequest)(nil),   // 9: farsnap.v1.UntieRequest
-	(*HeadRequest)(nil),    // 10: farsnap.v1.HeadRequest
-	(*HeadReply)(nil),      // 11: farsnap.v1.HeadReply
-	(*Site)(nil),           // 12: farsnap.v1.Site
-	(*Member)(nil),         // 13: farsnap.v1.Member
-	(*RetireRequest)(nil),  // 14: farsnap.v1.RetireRequest
-	(*DismissRequest)(nil), // 15: farsnap.v1.DismissRequest
-	(*ControlReport)(nil),  // 16: farsnap.v1.ControlReport
-	(*CatalogHealth)(nil),  // 17: farsnap.v1.CatalogHealth
-	(*EndedPin)(nil),       // 18: farsnap.v1.EndedPin
-	(*Restore)(nil),        // 19: farsnap.v1.Restore
-	nil,                    // 20: farsnap.v1.JobsReply.PinIdsEntry
-	(*Snapshot)(nil),       // 21: farsnap.v1.Snapshot
-	(*Problem)(nil),        // 22: farsnap.v1.Problem
-	(*Empty)(nil),          // 23: farsnap.v1.Empty
+	(Sharing)(0),           // 0: farsnap.v1.Sharing
+	(*Pin)(nil),            // 1: farsnap.v1.Pin
+	(*Owner)(nil),          // 2: farsnap.v1.Owner
+	(*PinRequest)(nil),     // 3: farsnap.v1.PinRequest
+	(*PinReply)(nil),       // 4: farsnap.v1.PinReply
+	(*RenewRequest)(nil),   // 5: farsnap.v1.RenewRequest
+	(*RenewReply)(nil),     // 6: farsnap.v1.RenewReply
+	(*UnpinRequest)(nil),   // 7: farsnap.v1.UnpinRequest
+	(*PinsReply)(nil),      // 8: farsnap.v1.PinsReply
+	(*JobsReply)(nil),      // 9: farsnap.v1.JobsReply
+	(*UntieRequest)(nil),   // 10: farsnap.v1.UntieRequest
+	(*HeadRequest)(nil),    // 11: farsnap.v1.HeadRequest
+	(*HeadReply)(nil),      // 12: farsnap.v1.HeadReply
+	(*Site)(nil),           // 13: farsnap.v1.Site
+	(*Member)(nil),         // 14: farsnap.v1.Member
+	(*RetireRequest)(nil),  // 15: farsnap.v1.RetireRequest
+	(*DismissRequest)(nil), // 16: farsnap.v1.DismissRequest
+	(*ControlReport)(nil),  // 17: farsnap.v1.ControlReport
+	(*CatalogHealth)(nil),  // 18: farsnap.v1.CatalogHealth
+	(*NamedPin)(nil),       // 19: farsnap.v1.NamedPin
+	(*EndedPin)(nil),       // 20: farsnap.v1.EndedPin
+	(*Restore)(nil),        // 21: farsnap.v1.Restore
+	nil,                    // 22: farsnap.v1.JobsReply.PinIdsEntry
+	(*Snapshot)(nil),       // 23: farsnap.v1.Snapshot
+	(*Problem)(nil),        // 24: farsnap.v1.Problem
+	(*Empty)(nil),          // 25: farsnap.v1.Empty
 }
 var file_control_proto_depIdxs = []int32{
-	21, // 0: farsnap.v1.Pin.snapshot:type_name -> farsnap.v1.Snapshot
-	1,  // 1: farsnap.v1.Pin.owner:type_name -> farsnap.v1.Owner
-	1,  // 2: farsnap.v1.PinRequest.owner:type_name -> farsnap.v1.Owner
-	0,  // 3: farsnap.v1.PinReply.pin:type_name -> farsnap.v1.Pin
-	0,  // 4: farsnap.v1.RenewRequest.pins:type_name -> farsnap.v1.Pin
-	1,  // 5: farsnap.v1.UnpinRequest.caller:type_name -> farsnap.v1.Owner
-	0,  // 6: farsnap.v1.PinsReply.pins:type_name -> farsnap.v1.Pin
-	21, // 7: farsnap.v1.PinsReply.head:type_name -> farsnap.v1.Snapshot
-	20, // 8: farsnap.v1.JobsReply.pin_ids:type_name -> farsnap.v1.JobsReply.PinIdsEntry
-	21, // 9: farsnap.v1.HeadReply.head:type_name -> farsnap.v1.Snapshot
-	13, // 10: farsnap.v1.Site.catalogs:type_name -> farsnap.v1.Member
-	13, // 11: farsnap.v1.Site.stores:type_name -> farsnap.v1.Member
-	17, // 12: farsnap.v1.ControlReport.catalogs:type_name -> farsnap.v1.CatalogHealth
-	21, // 13: farsnap.v1.ControlReport.head:type_name -> farsnap.v1.Snapshot
-	22, // 14: farsnap.v1.ControlReport.problems:type_name -> farsnap.v1.Problem
-	2,  // 15: farsnap.v1.Control.Pin:input_type -> farsnap.v1.PinRequest
-	4,  // 16: farsnap.v1.Control.Renew:input_type -> farsnap.v1.RenewRequest
-	6,  // 17: farsnap.v1.Control.Unpin:input_type -> farsnap.v1.UnpinRequest
-	23, // 18: farsnap.v1.Control.Pins:input_type -> farsnap.v1.Empty
-	23, // 19: farsnap.v1.Control.Jobs:input_type -> farsnap.v1.Empty
-	9,  // 20: farsnap.v1.Control.Untie:input_type -> farsnap.v1.UntieRequest
-	10, // 21: farsnap.v1.Control.Head:input_type -> farsnap.v1.HeadRequest
-	23, // 22: farsnap.v1.Control.WatchSite:input_type -> farsnap.v1.Empty
-	13, // 23: farsnap.v1.Control.Enrol:input_type -> farsnap.v1.Member
-	14, // 24: farsnap.v1.Control.Retire:input_type -> farsnap.v1.RetireRequest
-	15, // 25: farsnap.v1.Control.Dismiss:input_type -> farsnap.v1.DismissRequest
-	3,  // 26: farsnap.v1.Control.Pin:output_type -> farsnap.v1.PinReply
-	5,  // 27: farsnap.v1.Control.Renew:output_type -> farsnap.v1.RenewReply
-	23, // 28: farsnap.v1.Control.Unpin:output_type -> farsnap.v1.Empty
-	7,  // 29: farsnap.v1.Control.Pins:output_type -> farsnap.v1.PinsReply
-	8,  // 30: farsnap.v1.Control.Jobs:output_type -> farsnap.v1.JobsReply
-	23, // 31: farsnap.v1.Control.Untie:output_type -> farsnap.v1.Empty
-	11, // 32: farsnap.v1.Control.Head:output_type -> farsnap.v1.HeadReply
-	12, // 33: farsnap.v1.Control.WatchSite:output_type -> farsnap.v1.Site
-	12, // 34: farsnap.v1.Control.Enrol:output_type -> farsnap.v1.Site
-	23, // 35: farsnap.v1.Control.Retire:output_type -> farsnap.v1.Empty
-	23, // 36: farsnap.v1.Control.Dismiss:output_type -> farsnap.v1.Empty
-	26, // [26:37] is the sub-list for method output_type
-	15, // [15:26] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	23, // 0: farsnap.v1.Pin.snapshot:type_name -> farsnap.v1.Snapshot
+	2,  // 1: farsnap.v1.Pin.owner:type_name -> farsnap.v1.Owner
+	0,  // 2: farsnap.v1.Pin.sharing:type_name -> farsnap.v1.Sharing
+	2,  // 3: farsnap.v1.PinRequest.owner:type_name -> farsnap.v1.Owner
+	0,  // 4: farsnap.v1.PinRequest.sharing:type_name -> farsnap.v1.Sharing
+	1,  // 5: farsnap.v1.PinReply.pin:type_name -> farsnap.v1.Pin
+	1,  // 6: farsnap.v1.RenewRequest.pins:type_name -> farsnap.v1.Pin
+	2,  // 7: farsnap.v1.UnpinRequest.caller:type_name -> farsnap.v1.Owner
+	1,  // 8: farsnap.v1.PinsReply.pins:type_name -> farsnap.v1.Pin
+	23, // 9: farsnap.v1.PinsReply.head:type_name -> farsnap.v1.Snapshot
+	22, // 10: farsnap.v1.JobsReply.pin_ids:type_name -> farsnap.v1.JobsReply.PinIdsEntry
+	23, // 11: farsnap.v1.HeadReply.head:type_name -> farsnap.v1.Snapshot
+	14, // 12: farsnap.v1.Site.catalogs:type_name -> farsnap.v1.Member
+	14, // 13: farsnap.v1.Site.stores:type_name -> farsnap.v1.Member
+	18, // 14: farsnap.v1.ControlReport.catalogs:type_name -> farsnap.v1.CatalogHealth
+	23, // 15: farsnap.v1.ControlReport.head:type_name -> farsnap.v1.Snapshot
+	24, // 16: farsnap.v1.ControlReport.problems:type_name -> farsnap.v1.Problem
+	3,  // 17: farsnap.v1.Control.Pin:input_type -> farsnap.v1.PinRequest
+	5,  // 18: farsnap.v1.Control.Renew:input_type -> farsnap.v1.RenewRequest
+	7,  // 19: farsnap.v1.Control.Unpin:input_type -> farsnap.v1.UnpinRequest
+	25, // 20: farsnap.v1.Control.Pins:input_type -> farsnap.v1.Empty
+	25, // 21: farsnap.v1.Control.Jobs:input_type -> farsnap.v1.Empty
+	10, // 22: farsnap.v1.Control.Untie:input_type -> farsnap.v1.UntieRequest
+	11, // 23: farsnap.v1.Control.Head:input_type -> farsnap.v1.HeadRequest
+	25, // 24: farsnap.v1.Control.WatchSite:input_type -> farsnap.v1.Empty
+	14, // 25: farsnap.v1.Control.Enrol:input_type -> farsnap.v1.Member
+	15, // 26: farsnap.v1.Control.Retire:input_type -> farsnap.v1.RetireRequest
+	16, // 27: farsnap.v1.Control.Dismiss:input_type -> farsnap.v1.DismissRequest
+	4,  // 28: farsnap.v1.Control.Pin:output_type -> farsnap.v1.PinReply
+	6,  // 29: farsnap.v1.Control.Renew:output_type -> farsnap.v1.RenewReply
+	25, // 30: farsnap.v1.Control.Unpin:output_type -> farsnap.v1.Empty
+	8,  // 31: farsnap.v1.Control.Pins:output_type -> farsnap.v1.PinsReply
+	9,  // 32: farsnap.v1.Control.Jobs:output_type -> farsnap.v1.JobsReply
+	25, // 33: farsnap.v1.Control.Untie:output_type -> farsnap.v1.Empty
+	12, // 34: farsnap.v1.Control.Head:output_type -> farsnap.v1.HeadReply
+	13, // 35: farsnap.v1.Control.WatchSite:output_type -> farsnap.v1.Site
+	13, // 36: farsnap.v1.Control.Enrol:output_type -> farsnap.v1.Site
+	25, // 37: farsnap.v1.Control.Retire:output_type -> farsnap.v1.Empty
+	25, // 38: farsnap.v1.Control.Dismiss:output_type -> farsnap.v1.Empty
+	28, // [28:39] is the sub-list for method output_type
+	17, // [17:28] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1539,13 +1709,14 @@ func file_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   21,
+			NumEnums:      1,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_control_proto_goTypes,
 		DependencyIndexes: file_control_proto_depIdxs,
+		EnumInfos:         file_control_proto_enumTypes,
 		MessageInfos:      file_control_proto_msgTypes,
 	}.Build()
 	File_control_proto = out.File

@@ -1,6 +1,66 @@
 package pb
 
-import "cmp"
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+)
 
-// Job returns the name by which the link and all reports know a pin's job.
+// Each user has their own pin names. NAME means the caller's, and the full name
+// @UID/NAME means that user's. A name that begins with slurm/UID/ always means UID's.
+
+// SlurmPrefix begins the names that are kept for the pins of Slurm jobs.
+const SlurmPrefix = "slurm/"
+
+// SlurmPrefixOf begins the names of the pins of one user's Slurm jobs.
+func SlurmPrefixOf(uid uint32) string { return fmt.Sprintf("%s%d/", SlurmPrefix, uid) }
+
+// FullName returns the name that means a user's pin to every caller.
+func FullName(uid uint32, name string) string { return fmt.Sprintf("@%d/%s", uid, name) }
+
+// SplitName returns whose pin a name or a full name means to a caller, and its name.
+func SplitName(full string, caller uint32) (uid uint32, name string) {
+	uid, name = caller, full
+	if owner, rest, found := cutUID(name, "@"); found {
+		uid, name = owner, rest
+	}
+	if owner, _, found := cutUID(name, SlurmPrefix); found {
+		uid = owner
+	}
+	return uid, name
+}
+
+func cutUID(name, prefix string) (uid uint32, rest string, found bool) {
+	after, prefixed := strings.CutPrefix(name, prefix)
+	digits, rest, _ := strings.Cut(after, "/")
+	number, err := strconv.ParseUint(digits, 10, 32)
+	return uint32(number), rest, prefixed && err == nil && rest != ""
+}
+
+// SiteWide reports whether the pin is from a release in which all users had the same
+// names. Anyone may join such a pin by its plain name for as long as it lives.
+func (p *Pin) SiteWide() bool {
+	return p.Sharing == Sharing_SHARING_UNSET && p.Name != "" && !strings.HasPrefix(p.Name, SlurmPrefix)
+}
+
+// Shared reports whether every user may join the pin.
+func (p *Pin) Shared() bool { return p.Sharing == Sharing_SHARING_SHARED || p.SiteWide() }
+
+// IsNamed reports whether a name or a full name means this pin to a caller.
+func (p *Pin) IsNamed(full string, caller uint32) bool {
+	uid, name := SplitName(full, caller)
+	owner, _ := SplitName(p.Name, p.Owner.GetUid())
+	return name == p.Name && (uid == owner || p.SiteWide() && full == name)
+}
+
+// NameFor returns the shortest name that means this pin to a caller.
+func (p *Pin) NameFor(caller uint32) string {
+	if p.Name == "" || p.IsNamed(p.Name, caller) {
+		return p.Name
+	}
+	return FullName(p.Owner.GetUid(), p.Name)
+}
+
+// Job returns the name by which reports know a pin's job. Two users' jobs may have the same.
 func (p *Pin) Job() string { return cmp.Or(p.Name, p.Id) }

@@ -39,8 +39,7 @@ func Destination(cfg *config.Config) (*Conn, error) {
 
 // Pin pins the head under a name, also if the name has ended, or returns the live
 // pin of that name. It works with any config of the destination.
-func Pin(ctx context.Context, cfg *config.Config, name, subtree string) (*pb.Pin, error) {
-	request := &pb.ViewRequest{Pin: name, Subtree: []byte(subtree)}
+func Pin(ctx context.Context, cfg *config.Config, request *pb.ViewRequest) (*pb.Pin, error) {
 	if cfg.Agent != nil {
 		c, err := Dial(cfg)
 		if err != nil {
@@ -68,20 +67,22 @@ type PinReport struct {
 		UUID   uuid.UUID `json:"uuid"`
 		Taken  time.Time `json:"taken"`
 	} `json:"snapshot"`
-	Subtree     string `json:"subtree"`
-	UID         uint32 `json:"uid"`
-	User        string `json:"user"`
-	Host        string `json:"host"`
-	AgeSeconds  int64  `json:"age_seconds"`
-	IdleSeconds int64  `json:"idle_seconds"` // since the last renewal
-	Hold        uint64 `json:"hold"`
+	Subtree       string `json:"subtree"`
+	SubtreeHidden bool   `json:"subtree_hidden,omitzero"` // it has one, which only its owner and root are told
+	Shared        bool   `json:"shared"`
+	UID           uint32 `json:"uid"`
+	User          string `json:"user"`
+	Host          string `json:"host"`
+	AgeSeconds    int64  `json:"age_seconds"`
+	IdleSeconds   int64  `json:"idle_seconds"` // since the last renewal
+	Hold          uint64 `json:"hold"`
 }
 
 // ReportPin converts a pin, which may be nil.
 func ReportPin(pin *pb.Pin) PinReport {
 	owner, snapshot := pin.GetOwner(), pin.GetSnapshot().Tree()
 	r := PinReport{
-		ID: pin.GetId(), Name: pin.GetName(), Subtree: string(pin.GetSubtree()),
+		ID: pin.GetId(), Name: pin.GetName(), Subtree: string(pin.GetSubtree()), SubtreeHidden: pin.GetSubtreeHidden(), Shared: pin != nil && pin.Shared(),
 		UID: owner.GetUid(), User: owner.GetUser(), Host: owner.GetHost(),
 		AgeSeconds: max(time.Now().Unix()-pin.GetCreatedUnix(), 0), IdleSeconds: pin.GetIdleSeconds(), Hold: pin.GetHold(),
 	}

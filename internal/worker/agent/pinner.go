@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"time"
 
@@ -39,34 +38,20 @@ func optionsOf(r *pb.ViewRequest) view.Options {
 	return view.Options{LookAhead: r.LookAhead, ReadTimeout: time.Duration(r.ReadTimeoutNanos)}
 }
 
-// JobPinPrefix begins the names of the pins of one user's Slurm jobs.
-func JobPinPrefix(uid uint32) string { return fmt.Sprintf("%s%d/", jobPins, uid) }
-
-const jobPins = "slurm/"
-
-// mayUseName keeps other users off the names of jobs' pins. Those are easy to guess,
-// and whoever made one first could choose the job's tree, or end it.
-func mayUseName(name string, caller *local.Caller) error {
-	if caller.UID != 0 && strings.HasPrefix(name, jobPins) && !strings.HasPrefix(name, JobPinPrefix(caller.UID)) {
-		return fmt.Errorf("permission denied: the pin name %q is kept for another user's Slurm job; choose one that doesn't begin with %s", name, jobPins)
-	}
-	return nil
+// leaseFor is what a caller's request asks of the destination.
+func leaseFor(caller *local.Caller, r *pb.ViewRequest) lease.Request {
+	return lease.Request{Name: r.Pin, Subtree: string(r.Subtree), Owner: lease.OwnerOf(caller.UID), Job: caller.Job, Sharing: r.Sharing}
 }
 
 // open joins or makes a pin, and opens it if the caller may see its top directory.
-func (p *pinner) open(ctx context.Context, caller *local.Caller, r *pb.ViewRequest, afresh bool) (*lease.Lease, *view.View, error) {
-	if err := mayUseName(r.Pin, caller); err != nil {
-		return nil, nil, err
-	}
-	l, err := p.leases.Acquire(ctx, lease.Request{
-		Name: r.Pin, Subtree: string(r.Subtree), Owner: lease.OwnerOf(caller.UID), Afresh: afresh, Job: caller.Job,
-	})
+func (p *pinner) open(ctx context.Context, caller *local.Caller, r lease.Request, options view.Options) (*lease.Lease, *view.View, error) {
+	l, err := p.leases.Acquire(ctx, r)
 	if err != nil {
 		return nil, nil, err
 	}
 	var v *view.View
 	if err = mayReach(ctx, p.site.Catalog(), l.Pin(), caller); err == nil {
-		v, err = p.host.Open(ctx, l, optionsOf(r))
+		v, err = p.host.Open(ctx, l, options)
 	}
 	if err != nil {
 		return nil, nil, giveUp(ctx, l, err)
@@ -77,7 +62,7 @@ func (p *pinner) open(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 // giveUp lets go of a lease that led to no view, and returns why. A job's pin always
 // stays, since its other nodes and its next attempt need it.
 func giveUp(ctx context.Context, l *lease.Lease, why error) error {
-	if strings.HasPrefix(l.Pin().Name, jobPins) {
+	if strings.HasPrefix(l.Pin().Name, pb.SlurmPrefix) {
 		return errors.Join(why, l.Release(context.WithoutCancel(ctx)))
 	}
 	return l.Abandon(ctx, why)
@@ -88,7 +73,9 @@ func (p *pinner) pin(ctx context.Context, caller *local.Caller, r *pb.ViewReques
 	if r.Pin == "" {
 		return nil, errors.New("a pin needs a name")
 	}
-	l, v, err := p.open(ctx, caller, r, true)
+	request := leaseFor(caller, r)
+	request.Afresh = true
+	l, v, err := p.open(ctx, caller, request, view.Options{})
 	if err != nil {
 		return nil, err
 	}

@@ -61,10 +61,14 @@ func TestMountAndPins(t *testing.T) {
 		assert.Empty(t, r.pins(t))
 	})
 	t.Run("one mount for each pin and set of options", func(t *testing.T) {
-		first, second := r.mount(t, alice, "--pin=shared"), r.mount(t, bob, "--pin=shared")
+		ok(t, r.farsnap(alice, "pin", "shared"))
+		refused(t, r.farsnap(bob, "mount", emptyDir(t, bob), "--pin=@4001/shared"), "isn't shared")
+		assert.Contains(t, ok(t, r.farsnap(alice, "pin", "--share", "shared")), "--pin @4001/shared")
+		assert.Equal(t, "@4001/shared", ok(t, r.farsnap(bob, "run", "--at", emptyDir(t, root), "--pin=@4001/shared", "printenv", "FARSNAP_PIN")))
+		first, second := r.mount(t, alice, "--pin=shared"), r.mount(t, bob, "--pin=@4001/shared")
 		require.Len(t, r.views(t), 1)
 		assert.Len(t, r.views(t)[0].Uses, 2)
-		third := r.mount(t, bob, "--pin=shared", "--read-timeout=5s")
+		third := r.mount(t, bob, "--pin=@4001/shared", "--read-timeout=5s")
 		assert.Len(t, r.views(t), 2)
 		ok(t, r.farsnap(alice, "unmount", first))
 		ok(t, r.farsnap(root, "unmount", third))
@@ -76,7 +80,7 @@ func TestMountAndPins(t *testing.T) {
 	})
 	t.Run("a straggler is refused until the name starts afresh", func(t *testing.T) {
 		ok(t, r.farsnap(alice, "pin", "job"))
-		refused(t, r.farsnap(bob, "unpin", "job"), "root")
+		refused(t, r.farsnap(bob, "unpin", "@4001/job"), "root")
 		first := r.pins(t)
 		ok(t, r.farsnap(alice, "unpin", "job"))
 		refused(t, r.farsnap(alice, "mount", emptyDir(t, alice), "--pin=job"), "farsnap pin")
@@ -95,7 +99,8 @@ func TestMountAndPins(t *testing.T) {
 			name := filepath.Dir(subtree)
 			view := r.mount(t, allowed, "--subtree", subtree, "--pin", name)
 			assert.Equal(t, "file", ok(t, as(allowed, exec.Command("ls", view))))
-			refused(t, r.farsnap(denied, "run", "--at", emptyDir(t, root), "--pin", name, "true"), "may not enter")
+			ok(t, r.farsnap(allowed, "pin", "--share", name))
+			refused(t, r.farsnap(denied, "run", "--at", emptyDir(t, root), "--pin", fmt.Sprintf("@%d/%s", allowed, name), "true"), "may not enter")
 			ok(t, r.farsnap(allowed, "unmount", view))
 			ok(t, r.farsnap(allowed, "unpin", name))
 		}
@@ -114,6 +119,21 @@ func TestMountAndPins(t *testing.T) {
 		mistype()
 		refused(t, r.farsnap(bob, "mount", emptyDir(t, bob), "--pin=typo"), "was ended")
 	})
+	t.Run("pins end in bulk", func(t *testing.T) {
+		for _, name := range []string{"a", "b", "c", "d"} {
+			for _, uid := range []uint32{root, alice, bob} {
+				ok(t, r.farsnap(uid, "pin", "bulk-"+name))
+			}
+		}
+		ok(t, r.farsnap(alice, "unpin", "bulk-a", "bulk-b"))
+		refused(t, r.farsnap(alice, "unpin", "--all", "--user", fmt.Sprint(bob)), "only that user or root")
+		refused(t, r.farsnap(alice, "unpin", "@no-such-user/bulk-a"), "no user")
+		assert.Equal(t, "ended 0 pins", ok(t, r.farsnap(alice, "unpin", "--all", "--unrenewed=1h")))
+		assert.Equal(t, "ended 2 pins", ok(t, r.farsnap(alice, "unpin", "--all")))
+		assert.Equal(t, "ended 4 pins", ok(t, r.farsnap(root, "unpin", "--all", "--user", fmt.Sprint(bob))))
+		ok(t, r.farsnap(root, "unpin", "@root/bulk-a"))
+		assert.Equal(t, "ended 3 pins", ok(t, r.farsnap(root, "unpin", "--all")))
+	})
 	t.Run("keys and state are out of reach", func(t *testing.T) {
 		cfg := r.config(t)
 		refused(t, as(alice, exec.Command("cat", cfg.TLS.Key)), "Permission denied")
@@ -130,7 +150,8 @@ func TestMountAndPins(t *testing.T) {
 		require.NoError(t, cfg.Save(cfg.Path))
 		r.restart(t)
 
-		at, view, other := emptyDir(t, root), r.mount(t, alice, "--pin=scratch"), r.mount(t, bob, "--pin=scratch")
+		ok(t, r.farsnap(alice, "pin", "--share", "scratch"))
+		at, view, other := emptyDir(t, root), r.mount(t, alice, "--pin=scratch"), r.mount(t, bob, "--pin=@4001/scratch")
 		ok(t, r.farsnap(bob, "unmount", other))
 		ok(t, as(alice, exec.Command("touch", view+"/project/out/1")))
 		ok(t, r.farsnap(alice, "run", "--at", at, "touch", at+"/project/out/2"))

@@ -80,7 +80,7 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 
 // join adds u to the view that r asks for, which it mounts if nobody has.
 func (a *agent) join(ctx context.Context, caller *local.Caller, r *pb.ViewRequest, u *use) (*mounted, error) {
-	l, v, err := a.open(ctx, caller, r, false)
+	l, v, err := a.open(ctx, caller, leaseFor(caller, r), optionsOf(r))
 	if err != nil {
 		return nil, err
 	}

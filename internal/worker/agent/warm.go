@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -90,8 +89,10 @@ func (p pinner) warm(ctx context.Context, caller *local.Caller, order *pb.WarmOr
 	open := func(ctx context.Context, id string) (v *view.View, err error) {
 		if id != "" {
 			v, err = p.openMounted(ctx, caller, leaseOf(id), order.Pin)
-		} else if err = p.checkLive(ctx, order.Pin); err == nil {
-			taken, v, err = p.open(ctx, caller, &pb.ViewRequest{Pin: order.Pin}, false)
+		} else {
+			// A mistyped name mustn't make a pin.
+			request := lease.Request{Name: order.Pin, Owner: lease.OwnerOf(caller.UID), JoinOnly: order.Pin != ""}
+			taken, v, err = p.open(ctx, caller, request, view.Options{})
 		}
 		if err == nil {
 			views = append(views, v)
@@ -108,28 +109,18 @@ func (p pinner) warm(ctx context.Context, caller *local.Caller, order *pb.WarmOr
 }
 
 func (p *pinner) openMounted(ctx context.Context, caller *local.Caller, l *lease.Lease, pin string) (*view.View, error) {
-	switch {
+	switch name, err := lease.ResolveName(pin); {
+	case err != nil:
+		return nil, err
 	case l == nil:
 		return nil, errors.New("a path lies in a view that this config's agent doesn't serve; use the config of the worker that mounted it")
-	case pin != "" && pin != l.Pin().Name:
+	case pin != "" && !l.Pin().IsNamed(name, caller.UID):
 		return nil, fmt.Errorf("a path lies in a view of another pin than %q; leave out --pin, or start the path with a slash and the top of the tree", pin)
 	}
 	if err := mayReach(ctx, p.site.Catalog(), l.Pin(), caller); err != nil {
 		return nil, err
 	}
 	return p.host.Open(ctx, l, view.Options{})
-}
-
-// checkLive keeps a mistyped name from making a pin.
-func (p *pinner) checkLive(ctx context.Context, name string) error {
-	if name == "" {
-		return nil
-	}
-	reply, err := p.site.Control().Pins(ctx, &pb.Empty{})
-	if err == nil && !slices.ContainsFunc(reply.Pins, func(pin *pb.Pin) bool { return pin.Name == name }) {
-		err = fmt.Errorf("no live pin is named %q; make it with `farsnap pin`, or see `farsnap pins`", name)
-	}
-	return err
 }
 
 // Warm runs `warm`, `estimate` or `evict` with any config of the destination. With

@@ -97,22 +97,22 @@ func (j *Job) Run(command []string, dir string) (int, error) {
 	return status, err
 }
 
-// Variables tells a job which snapshot it has, and where.
-func Variables(cfg *config.Config, at string, granted *pb.Pin) map[string]string {
+// Variables tells a user's job which snapshot it has, and where.
+func Variables(cfg *config.Config, at string, granted *pb.Pin, uid uint32) map[string]string {
 	pin := agent.ReportPin(granted)
 	return map[string]string{
 		"FARSNAP_ROOT":           at,
 		"FARSNAP_SNAPSHOT":       strconv.FormatUint(pin.Snapshot.Number, 10),
 		"FARSNAP_SNAPSHOT_UUID":  pin.Snapshot.UUID.String(),
 		"FARSNAP_SNAPSHOT_TAKEN": pin.Snapshot.Taken.Format(time.RFC3339),
-		"FARSNAP_PIN":            pin.Name,
+		"FARSNAP_PIN":            granted.NameFor(uid),
 		"FARSNAP_SUBTREE":        pin.Subtree,
 		"FARSNAP_CONFIG":         cfg.Path,
 	}
 }
 
 func (j *Job) environment() []string {
-	ours := Variables(j.cfg, j.at, j.grant.View.Pin)
+	ours := Variables(j.cfg, j.at, j.grant.View.Pin, uint32(os.Getuid()))
 	env := slices.DeleteFunc(os.Environ(), func(setting string) bool {
 		name, _, _ := strings.Cut(setting, "=")
 		_, replaced := ours[name]

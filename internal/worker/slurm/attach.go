@@ -13,6 +13,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
 	"farsnap/internal/worker/job"
@@ -73,7 +74,7 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 	if err := show(tree, options.At, top); err != nil {
 		return fmt.Errorf("show the view: %w; the administrator should check that %q is a directory on this node", err, options.At)
 	}
-	for name, value := range job.Variables(cfg, top, pin) {
+	for name, value := range job.Variables(cfg, top, pin, s.borrower.Uid) {
 		if _, err := fmt.Fprintf(variables, "%s=%s\x00", name, value); err != nil {
 			return err
 		}
@@ -108,7 +109,7 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) 
 	if err != nil {
 		return nil, nil, err
 	}
-	if asked := s.env[pinVariable]; asked != "" && asked != r.pinName() {
+	if asked := s.env[pinVariable]; asked != "" && !samePin(asked, r.pinName(), s.borrower.Uid) {
 		return nil, nil, fmt.Errorf("job %s runs on pin %q, and this step asks for %.140q; leave out --farsnap-pin, and unset %s",
 			s.job, r.pinName(), asked, pinVariable)
 	}
@@ -129,6 +130,17 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) 
 		return nil, nil, outageError{err}
 	}
 	return nil, nil, err
+}
+
+// samePin reports whether two names, however they are written, mean one pin to a user.
+func samePin(a, b string, user uint32) bool {
+	full := func(name string) string {
+		if resolved, err := lease.ResolveName(name); err == nil {
+			name = resolved
+		}
+		return pb.FullName(pb.SplitName(name, user))
+	}
+	return full(a) == full(b)
 }
 
 // requeue fails for a job with --no-requeue. Without "incomplete", it would bring back

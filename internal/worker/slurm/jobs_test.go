@@ -134,8 +134,17 @@ func TestFlagsAndUsers(t *testing.T) {
 	t.Run("a subtree keeps its path, and the permissions above it", func(t *testing.T) {
 		ok(t, r.as(t, bob, "farsnap", "pin", "inner", "--subtree", "private/inner"))
 		assert.Equal(t, r.newest()+"\nprivate", srun(t, bob, "--farsnap-pin=inner", "sh", "-c", `cat $DATA/private/inner/version; ls $DATA`))
-		refused(t, r.as(t, alice, "srun", "--farsnap-pin=inner", "true"), "permission denied")
+		refused(t, r.as(t, alice, "srun", "--farsnap-pin=@man/inner", "true"), "isn't shared")
+		ok(t, r.as(t, bob, "farsnap", "pin", "--share", "inner"))
+		refused(t, r.as(t, alice, "srun", "--farsnap-pin=@man/inner", "true"), "may not enter")
 		refused(t, r.as(t, alice, "srun", "cat", r.at+"/private/inner/version"), "Permission denied")
+	})
+	t.Run("a shared pin", func(t *testing.T) {
+		tree := r.newest()
+		ok(t, r.as(t, bob, "farsnap", "pin", "--share", "common"))
+		r.snapshot(t)
+		r.submit(t, `srun --farsnap-pin=$FARSNAP_PIN cat $DATA/version`, "--farsnap-pin=@man/common").awaitLines(tree)
+		r.submit(t, `cat $DATA/version`, "--farsnap-pin=common").awaitLines(r.newest())
 	})
 	t.Run("another user's job", func(t *testing.T) {
 		j := r.submit(t, `cat $DATA/version; GATE; srun cat $DATA/version`, "--hold")

@@ -18,7 +18,7 @@ import (
 	"strconv"
 	"strings"
 
-	"farsnap/internal/worker/agent"
+	"farsnap/internal/rpc/pb"
 )
 
 // queueFormat has squeue print its fields whole, each followed by a space.
@@ -33,7 +33,7 @@ var (
 
 // pinName names the pin of a job, or of the array or heterogeneous job that it leads.
 func pinName(uid uint32, cluster string, job uint64) string {
-	return fmt.Sprintf("%s%s/%d", agent.JobPinPrefix(uid), cluster, job)
+	return fmt.Sprintf("%s%s/%d", pb.SlurmPrefixOf(uid), cluster, job)
 }
 
 // isJobPin reports whether that is the own pin of some job of the cluster, or of a run of one.

@@ -1,0 +1,133 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"farsnap/internal/meta/quorum"
+	"farsnap/internal/rpc/pb"
+)
+
+// A name leads to the last pin that had it, live or ended. A user's name outlasts the
+// record of its pin, so that a job which asks for it however late gets an error, and
+// not a newer tree.
+//
+// Two kinds of name are the same to all users, and are forgotten with that record:
+// those of Slurm's jobs, whose numbers come round again, and those of site-wide pins.
+
+// maxNames bounds the names of all users together.
+const maxNames = 200_000
+
+func isSlurmName(name string) bool { return strings.HasPrefix(name, pb.SlurmPrefix) }
+
+func nameKey(uid uint32, name string) string {
+	if isSlurmName(name) {
+		return commonNamePrefix + name
+	}
+	return fmt.Sprintf("%s%d/%s", userNamePrefix, uid, name)
+}
+
+func idAt(tx *quorum.Tx, key string) string {
+	named := &pb.NamedPin{}
+	tx.Get(key, named)
+	return named.Id
+}
+
+// idOfName returns the id of the pin, live or ended, to which a user's name leads, or "".
+func idOfName(tx *quorum.Tx, uid uint32, name string) string {
+	if name == "" {
+		return ""
+	}
+	if id := idAt(tx, nameKey(uid, name)); id != "" {
+		return id
+	}
+	return idAt(tx, commonNamePrefix+name)
+}
+
+// lastOfName is idOfName for the name that a pin has.
+func lastOfName(tx *quorum.Tx, pin *pb.Pin) string { return idOfName(tx, pin.Owner.GetUid(), pin.Name) }
+
+// findNamed returns what a name or a full name means to a caller: the id that it leads
+// to, and that pin if it is live and the name still means it.
+func findNamed(tx *quorum.Tx, full string, caller uint32) (id string, live *pb.Pin) {
+	uid, name := pb.SplitName(full, caller)
+	id = idOfName(tx, uid, name)
+	if pin := getPin(tx, id); pin != nil && pin.IsNamed(full, caller) {
+		return id, pin
+	}
+	return id, nil
+}
+
+// setName makes a pin's name lead to it.
+func setName(tx *quorum.Tx, pin *pb.Pin) {
+	named := &pb.NamedPin{Id: pin.Id, Revision: pin.Revision}
+	tx.Put(nameKey(pin.Owner.GetUid(), pin.Name), named)
+	if pin.SiteWide() {
+		tx.Put(commonNamePrefix+pin.Name, named)
+	}
+}
+
+// restoreName makes a pin's name as it was before the pin: ended, or never used.
+func restoreName(tx *quorum.Tx, pin *pb.Pin) {
+	key := nameKey(pin.Owner.GetUid(), pin.Name)
+	if pin.Replaces == "" || isSlurmName(pin.Name) && getEnded(tx, pin.Replaces) == nil {
+		tx.Delete(key)
+	} else {
+		tx.Put(key, &pb.NamedPin{Id: pin.Replaces, Revision: pin.Revision})
+	}
+}
+
+// trimNames keeps the users' names to a limit. It forgets the oldest ended names of
+// whoever has the most, so that one user can't push out another's.
+func (n *Node) trimNames(ctx context.Context, limit int) error {
+	type entry struct {
+		key string
+		*pb.NamedPin
+	}
+	var excess int
+	var byUser map[string][]entry
+	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
+		byUser = map[string][]entry{}
+		if excess = tx.Count(userNamePrefix) - limit; excess <= 0 {
+			return nil
+		}
+		live := maps.Collect(quorum.List[pb.Pin](tx, pinPrefix))
+		for key, named := range quorum.List[pb.NamedPin](tx, userNamePrefix) {
+			if user, _, _ := strings.Cut(key, "/"); live[named.Id] == nil {
+				byUser[user] = append(byUser[user], entry{userNamePrefix + key, named})
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// An entry's rank is how many names its user has that are newer.
+	var all []entry
+	rank := map[string]int{}
+	for _, entries := range byUser {
+		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(b.Revision, a.Revision) })
+		for i, e := range entries {
+			all, rank[e.key] = append(all, e), i
+		}
+	}
+	slices.SortFunc(all, func(a, b entry) int { return cmp.Compare(rank[b.key], rank[a.key]) })
+	for entries := range slices.Chunk(all[:min(max(excess, 0), len(all))], batch) {
+		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
+			for _, e := range entries {
+				if idAt(tx, e.key) == e.Id { // or else it has started afresh since
+					tx.Delete(e.key)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

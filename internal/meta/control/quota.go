@@ -1,0 +1,94 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/meta/quorum"
+	"farsnap/internal/rpc/pb"
+)
+
+// A user gets a new pin only while they have fewer than are still free. So one user
+// alone can have half of the room, and each who fills up leaves half of what they found.
+// The room is larger for a Slurm job's own pin, and root may take every free pin.
+const (
+	maxPins   = 10_000 // lets a list of all pins fit in one message
+	slurmRoom = 9_500
+	usersRoom = 8_000
+
+	// maxGranting bounds a node's concurrent transactions that may make a pin. A commit
+	// isn't conditional on the counts, which would make a burst commit one pin at a time,
+	// so each of these can pass a limit by one.
+	maxGranting = 128
+)
+
+func withinShare(own, total, room int) bool { return own < room-total }
+
+func ownedPrefixOf(uid uint32) string { return fmt.Sprintf("%s%d/", ownedPrefix, uid) }
+
+// admitPin returns an error if a user may have no more pins.
+func admitPin(tx *quorum.Tx, uid uint32, forSlurm bool) error {
+	total, room := tx.Count(pinPrefix), usersRoom
+	if forSlurm {
+		room = slurmRoom
+	}
+	if total >= maxPins {
+		return status.Errorf(codes.ResourceExhausted,
+			"the destination has %d pins, which is the limit; root can end a user's with `farsnap unpin --all --user USER`", total)
+	}
+	if own := tx.Count(ownedPrefixOf(uid)); uid != 0 && !withinShare(own, total, room) {
+		return status.Errorf(codes.ResourceExhausted, "you have %d of the destination's %d pins, which is your limit; "+
+			"end some with `farsnap unpin --all --unrenewed 1h`, or give a job's workers one --pin", own, total)
+	}
+	return nil
+}
+
+// admitJob is admitPin for the ties of Slurm's jobs.
+func admitJob(tx *quorum.Tx, uid uint32) error {
+	if own, total := tx.Count(jobPrefix+pb.SlurmPrefixOf(uid)), tx.Count(jobPrefix); !withinShare(own, total, maxJobs) {
+		return status.Errorf(codes.ResourceExhausted, "you have %d of the destination's %d started jobs, which is your limit; "+
+			"let some finish, or check that `farsnap slurm sweep` is running", own, total)
+	}
+	return nil
+}
+
+// quotaProblems names the users who are refused new pins or jobs.
+func quotaProblems(tx *quorum.Tx) (problems []*pb.Problem) {
+	problem := func(remedy, format string, args ...any) {
+		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
+	}
+	// Below half of the room, everybody is within their share.
+	if pins := tx.Count(pinPrefix); pins >= usersRoom {
+		problem("see `farsnap pins`, and end some with `farsnap unpin --all --user USER`",
+			"the destination has %d pins, so users are refused new ones; Slurm's jobs are at %d, and root at %d", pins, slurmRoom, maxPins)
+	} else if pins >= usersRoom/2 {
+		owners := map[uint32]string{}
+		for _, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
+			owners[pin.Owner.GetUid()] = pin.Owner.GetUser()
+		}
+		for _, uid := range slices.Sorted(maps.Keys(owners)) {
+			if own := tx.Count(ownedPrefixOf(uid)); uid != 0 && !withinShare(own, pins, usersRoom) {
+				problem(fmt.Sprintf("end some with `farsnap unpin --all --user %d --unrenewed 1h`", uid),
+					"user %q has %d of %d pins, and is refused new ones", owners[uid], own, pins)
+			}
+		}
+	}
+	if jobs := tx.Count(jobPrefix); jobs >= maxJobs/2 {
+		counts := map[uint32]int{}
+		for job := range quorum.List[pb.NamedPin](tx, jobPrefix) {
+			uid, _ := pb.SplitName(job, 0)
+			counts[uid]++
+		}
+		for _, uid := range slices.Sorted(maps.Keys(counts)) {
+			if !withinShare(counts[uid], jobs, maxJobs) {
+				problem("check that `farsnap slurm sweep` is running, or let some of those jobs finish",
+					"uid %d has %d of %d started Slurm jobs, and is refused new ones", uid, counts[uid], jobs)
+			}
+		}
+	}
+	return problems
+}
