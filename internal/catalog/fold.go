@@ -105,11 +105,14 @@ func sortFiles(ctx context.Context, sorter *extsort.Sorter, produce func(driver.
 		}
 		return sorter.Add(func(buffer *extsort.Buffer) error {
 			into := recorder{buffer: buffer}
+			var f driver.File
 			for i := range files {
-				if err := checkFile(&files[i]); err != nil {
+				f = files[i]
+				if err := checkFile(&f); err != nil {
 					return err
 				}
-				record(&into, &files[i])
+				f.Attr.LimitXattrs(len(f.Links))
+				record(&into, &f)
 			}
 			return nil
 		})
@@ -134,14 +137,10 @@ func checkFile(f *driver.File) error {
 			return fmt.Errorf("the driver reported the name %q in directory %d for inode %d", l.Name, l.Parent, a.Ino)
 		}
 	}
-	size := len(a.Target)
 	for _, x := range a.Xattrs {
-		if size += len(x.Name) + len(x.Value) + 8; x.Name == "" {
+		if x.Name == "" {
 			return fmt.Errorf("the driver reported an extended attribute without a name for inode %d", a.Ino)
 		}
-	}
-	if size > maxValue {
-		return fmt.Errorf("inode %d has over %d MiB of extended attributes; remove some (`find -inum` finds it)", a.Ino, maxValue>>20)
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ import (
 //
 //	'c' snapshot key      -> a copy of the version that the snapshot wrote
 //	'g' first last        -> empty: those snapshots' changes lead to garbage
+//	'o' key               -> empty: the newest snapshot omits that name's xattrs
 //	's' snapshot          -> a complete snapshot
 //
 // Numbers are 8 bytes, big-endian.
@@ -30,12 +31,11 @@ const (
 
 	changesSpace   = 'c'
 	garbageSpace   = 'g'
+	omittedSpace   = 'o'
 	snapshotsSpace = 's'
 
 	suffixLen = 9
 	maxName   = 1024
-	// maxValue leaves room for an entry in every message that carries one.
-	maxValue = 3 << 20
 )
 
 // Present is the value of every record in the files keyspace.

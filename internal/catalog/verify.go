@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"reflect"
 	"sync"
 
 	"farsnap/internal/catalog/extsort"
@@ -99,6 +100,9 @@ func (c *Catalog) Compare(ctx context.Context, s tree.Snapshot, scan func(driver
 			}
 			m.Scanned = &is
 		}
+		if m.Stored != nil && m.Scanned != nil && agree(was, &is) {
+			return nil
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		return fn(m)
@@ -113,6 +117,15 @@ func (c *Catalog) Compare(ctx context.Context, s tree.Snapshot, scan func(driver
 		defer own.close()
 		return own.pairNames(ctx, r, s.Number, sorted, report)
 	})
+}
+
+// agree allows for what may differ with no change to the file: deduplication alters
+// its count of blocks, and an earlier release stored xattrs that are now omitted.
+func agree(stored tree.Attr, scanned *tree.Attr) bool {
+	if stored.Blocks = scanned.Blocks; scanned.XattrsOmitted() {
+		stored.LimitXattrs(int(stored.Nlink))
+	}
+	return reflect.DeepEqual(&stored, scanned)
 }
 
 // pairNames calls report for each name in r that a snapshot or sorted has, with both values.

@@ -27,6 +27,7 @@ type writer struct {
 	old   *cursor // nil in a seed
 
 	versions, changes *table
+	omitted           *table
 	size              int // of the records in those tables
 	added, removed    tally
 	unmatched         tree.Digest // its share of the batch's
@@ -34,7 +35,7 @@ type writer struct {
 }
 
 func (b *Batch) newWriter(r Range) (w *writer, err error) {
-	w = &writer{batch: b, keys: r, versions: b.newTable(), changes: b.newTable()}
+	w = &writer{batch: b, keys: r, versions: b.newTable(), changes: b.newTable(), omitted: b.newTable()}
 	if b.base.Number != 0 {
 		w.old, err = b.stored.newCursor()
 	}
@@ -144,6 +145,9 @@ func (w *writer) replace(key, old, value []byte) error {
 		}
 	}
 	w.size += len(key) + len(value)
+	if err := w.noteOmitted(key, old, value); err != nil {
+		return err
+	}
 	w.scratch = versioned(w.scratch[:0], key, w.batch.number)
 	if err := w.versions.set(w.scratch, value); err != nil || w.old == nil {
 		return err
@@ -154,7 +158,7 @@ func (w *writer) replace(key, old, value []byte) error {
 
 func (w *writer) endTables() error {
 	w.size = 0
-	return cmp.Or(w.versions.finish(), w.changes.finish())
+	return cmp.Or(w.versions.finish(), w.changes.finish(), w.omitted.finish())
 }
 
 func (w *writer) finish() error {
@@ -175,13 +179,17 @@ var spareTables = sync.Pool{New: func() any { return new(objstorage.MemObj) }}
 
 func (b *Batch) newTable() *table { return &table{batch: b} }
 
-func (t *table) set(key, value []byte) error {
+func (t *table) set(key, value []byte) error { return t.open().Set(key, value) }
+
+func (t *table) delete(key []byte) error { return t.open().Delete(key) }
+
+func (t *table) open() *sstable.Writer {
 	if t.writer == nil {
 		t.memory = spareTables.Get().(*objstorage.MemObj)
 		t.memory.Abort() // This empties it.
 		t.writer = sstable.NewWriter(t.memory, t.batch.db.tableOptions)
 	}
-	return t.writer.Set(key, value)
+	return t.writer
 }
 
 // finish syncs the table to disk, unless it is empty.

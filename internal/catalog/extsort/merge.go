@@ -42,7 +42,7 @@ func (s *Sorter) Merges() int {
 // good until fn returns. Merges may run at once.
 func (s *Sorter) Merge(lo, hi []byte, fn func(key, value []byte) error) error {
 	var heap []*runReader
-	var packed []byte
+	var packed, long []byte
 	for _, run := range s.runs {
 		start := sort.Search(len(run), func(i int) bool { return run[i].first >= string(lo) })
 		r := &runReader{sorter: s, blocks: run[max(start-1, 0):], packed: &packed}
@@ -64,6 +64,13 @@ func (s *Sorter) Merge(lo, hi []byte, fn func(key, value []byte) error) error {
 		r := heap[0]
 		if len(hi) > 0 && bytes.Compare(r.key, hi) >= 0 {
 			break
+		}
+		if r.aside {
+			var err error
+			if long, err = s.load(asideAt(r.value), long, &packed); err != nil {
+				return err
+			}
+			r.value = long
 		}
 		if err := fn(r.key, r.value); err != nil {
 			return err
@@ -100,6 +107,7 @@ func siftDown(heap []*runReader, i int) {
 type runReader struct {
 	head
 	key, value  []byte
+	aside       bool // value is the place of the real one
 	plain, rest []byte
 	packed      *[]byte // scratch space, shared within a merge
 	blocks      []block
@@ -122,29 +130,29 @@ func (r *runReader) next() bool {
 		if len(r.blocks) == 0 {
 			return false
 		}
-		if r.err = r.load(r.blocks[0]); r.err != nil {
+		if r.plain, r.err = r.sorter.load(r.blocks[0], r.plain, r.packed); r.err != nil {
 			return false
 		}
 		r.blocks, r.rest = r.blocks[1:], r.plain
 	}
-	r.key, r.value, r.rest = cut(r.rest)
+	r.key, r.value, r.rest, r.aside = cut(r.rest)
 	r.head = headOf(r.key)
 	return true
 }
 
-func (r *runReader) load(b block) (err error) {
-	r.sorter.GiveWay()
-	packed := slices.Grow((*r.packed)[:0], int(b.length))[:b.length]
-	*r.packed = packed
-	if _, err := r.sorter.file.ReadAt(packed, b.offset); err != nil {
-		return fmt.Errorf("read %s: %w", r.sorter.path, err)
+// load returns a block's bytes, in plain if they fit.
+func (s *Sorter) load(b block, plain []byte, scratch *[]byte) ([]byte, error) {
+	s.GiveWay()
+	packed := slices.Grow((*scratch)[:0], int(b.length))[:b.length]
+	*scratch = packed
+	if _, err := s.file.ReadAt(packed, b.offset); err != nil {
+		return nil, fmt.Errorf("read %s: %w", s.path, err)
 	}
 	if uint32(xxh3.Hash(packed)) != b.checksum {
-		return fmt.Errorf("%s reads back other bytes than were written; check its disk", r.sorter.path)
+		return nil, fmt.Errorf("%s reads back other bytes than were written; check its disk", s.path)
 	}
-	if r.plain == nil {
-		r.plain = make([]byte, blockBytes+blockBytes/8) // A block ends with the record that fills it.
+	if plain == nil {
+		plain = make([]byte, blockBytes+blockBytes/8) // A block ends with the record that fills it.
 	}
-	r.plain, err = s2.Decode(r.plain[:cap(r.plain)], packed)
-	return err
+	return s2.Decode(plain[:cap(plain)], packed)
 }

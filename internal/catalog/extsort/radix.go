@@ -38,7 +38,7 @@ func (b *Buffer) sort(slots []slot, depth int) {
 }
 
 func (b *Buffer) key(s slot) []byte {
-	key, _, _ := cut(b.data[s.offset:])
+	key, _, _, _ := cut(b.data[s.offset:])
 	return key
 }
 

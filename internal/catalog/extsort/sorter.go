@@ -55,15 +55,16 @@ func New(fs vfs.FS, path string, buffers, bufferBytes int) (*Sorter, error) {
 	}
 	s := &Sorter{GiveWay: func() {}, fs: fs, path: path, file: file, buffers: buffers, bufferBytes: bufferBytes, idle: make(chan *Buffer, buffers)}
 	for range buffers {
-		s.idle <- &Buffer{}
+		s.idle <- &Buffer{sorter: s}
 	}
 	return s, nil
 }
 
 // Buffer collects records.
 type Buffer struct {
-	data  []byte
-	index []slot
+	sorter *Sorter
+	data   []byte
+	index  []slot
 
 	plain, packed, unwritten []byte // scratch space for spills
 }
@@ -88,24 +89,56 @@ func headOf(key []byte) head {
 	return head{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])}
 }
 
-// Put adds a copy of a record.
+// Put adds a copy of a record. A failure to write shows in Add's result.
 func (b *Buffer) Put(key, value []byte) {
+	if len(b.data) >= 2*b.sorter.bufferBytes {
+		b.sorter.spill(b)
+	}
+	size := uint64(len(value)) << 1
+	if len(value) > blockBytes {
+		value = b.sorter.putAside(value)
+		size = uint64(len(value))<<1 | 1
+	}
 	start := len(b.data)
-	b.data = binary.AppendUvarint(binary.AppendUvarint(b.data, uint64(len(key))), uint64(len(value)))
+	b.data = binary.AppendUvarint(binary.AppendUvarint(b.data, uint64(len(key))), size)
 	b.data = append(append(b.data, key...), value...)
 	b.index = append(b.index, slot{headOf(key), uint32(start), uint32(len(b.data) - start)})
 }
 
 // cut parses the record at the start of data.
-func cut(data []byte) (key, value, rest []byte) {
+func cut(data []byte) (key, value, rest []byte, aside bool) {
 	keyLen, n := binary.Uvarint(data)
-	valueLen, m := binary.Uvarint(data[n:])
-	data = data[n+m:]
-	return data[:keyLen], data[keyLen : keyLen+valueLen], data[keyLen+valueLen:]
+	size, m := binary.Uvarint(data[n:])
+	data, end := data[n+m:], keyLen+size>>1
+	return data[:keyLen], data[keyLen:end], data[end:], size&1 == 1
 }
 
-// Add lends fill a buffer, for a modest number of records. It may be called
-// from many goroutines, and waits while every buffer is busy.
+// putAside writes a long value as a block of its own, and returns its place, which
+// stands for it in the run. A merge then holds one such value, and not one for each run.
+func (s *Sorter) putAside(value []byte) []byte {
+	packed := s2.Encode(nil, value)
+	offset, err := s.append(packed)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.err = cmp.Or(s.err, err)
+	order := binary.BigEndian
+	return order.AppendUint32(order.AppendUint32(order.AppendUint64(nil, uint64(offset)), uint32(len(packed))), uint32(xxh3.Hash(packed)))
+}
+
+// asideAt decodes what putAside returned.
+func asideAt(place []byte) block {
+	order := binary.BigEndian
+	return block{offset: int64(order.Uint64(place)), length: order.Uint32(place[8:]), checksum: order.Uint32(place[12:])}
+}
+
+func (s *Sorter) append(data []byte) (offset int64, err error) {
+	offset = s.size.Add(int64(len(data))) - int64(len(data))
+	_, err = s.file.WriteAt(data, offset)
+	return offset, err
+}
+
+// Add lends fill a buffer. It may be called from many goroutines, and waits while
+// every buffer is busy.
 func (s *Sorter) Add(fill func(*Buffer) error) error {
 	s.GiveWay()
 	b := <-s.idle
@@ -181,15 +214,15 @@ func (s *Sorter) write(b *Buffer) (run []block, err error) {
 		if len(plain) < blockBytes && !last {
 			continue
 		}
-		first, _, _ := cut(plain)
+		first, _, _, _ := cut(plain)
 		packed = s2.Encode(packed[:cap(packed)], plain)
 		run = append(run, block{string(first), int64(len(unwritten)), uint32(len(packed)), uint32(xxh3.Hash(packed))})
 		plain, unwritten = plain[:0], append(unwritten, packed...)
 		if len(unwritten) < writeBytes && !last {
 			continue
 		}
-		offset := s.size.Add(int64(len(unwritten))) - int64(len(unwritten))
-		if _, err := s.file.WriteAt(unwritten, offset); err != nil {
+		offset, err := s.append(unwritten)
+		if err != nil {
 			return nil, err
 		}
 		for unwritten = unwritten[:0]; written < len(run); written++ {

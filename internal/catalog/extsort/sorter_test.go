@@ -71,7 +71,7 @@ func TestBufferSortsAnyKeys(t *testing.T) {
 	// Few pieces make long shared prefixes, and keys that differ only in trailing zeros.
 	piece := rapid.SampledFrom([]string{"\x00", "\x01", "\xff", "abcdefgh", strings.Repeat("\x00", headBytes)})
 	rapid.Check(t, func(t *rapid.T) {
-		var b Buffer
+		b := Buffer{sorter: &Sorter{bufferBytes: 1 << 30}}
 		var want, got []string
 		prefix := strings.Repeat("p", rapid.IntRange(0, 3*headBytes).Draw(t, "prefix"))
 		for _, pieces := range rapid.SliceOfN(rapid.SliceOfN(piece, 0, 5), 10*leastRadixSlots, -1).Draw(t, "keys") {

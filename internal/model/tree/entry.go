@@ -35,7 +35,7 @@ type Attr struct {
 	Ctime    Time
 	Version  Version // of a regular file's contents; zero for other types
 	Target   string  // of a symbolic link
-	Xattrs   []Xattr // sorted by name
+	Xattrs   []Xattr // sorted by name; see XattrsOmitted
 }
 
 // IsDir reports whether a is a directory.

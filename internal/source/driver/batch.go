@@ -28,7 +28,7 @@ func (b *Batch) Add(f File) error {
 	b.files = append(b.files, f)
 	b.bytes += 192 + 64*len(f.Links) + len(f.Attr.Target)
 	for _, x := range f.Attr.Xattrs {
-		b.bytes += 64 + len(x.Value)
+		b.bytes += 64 + len(x.Name) + len(x.Value)
 	}
 	if b.bytes < batchBytes {
 		return nil

@@ -65,14 +65,17 @@ func may(file *tree.Attr, caller *local.Caller, bit uint32) bool {
 	if caller.UID == file.UID {
 		return owner
 	}
-	at := slices.IndexFunc(file.Xattrs, func(x tree.Xattr) bool { return x.Name == "system.posix_acl_access" })
-	if at < 0 || file.Mode&0o070 == 0 {
+	value, hasACL, err := file.Xattr("system.posix_acl_access")
+	if err != nil {
+		return false
+	}
+	if !hasACL || file.Mode&0o070 == 0 {
 		if slices.Contains(caller.GIDs, file.GID) {
 			return mask
 		}
 		return other
 	}
-	acl := []byte(file.Xattrs[at].Value)
+	acl := []byte(value)
 	if len(acl)%aclEntrySize != aclHeaderSize {
 		return false
 	}

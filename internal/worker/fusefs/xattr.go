@@ -14,12 +14,14 @@ func (f *FS) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, ou
 	if status := call.finish(err); !status.Ok() {
 		return 0, status
 	}
-	for _, x := range e.Xattrs {
-		if x.Name == name {
-			return fit(out, x.Value)
-		}
+	value, found, err := e.Xattr(name)
+	switch {
+	case err != nil:
+		return 0, fuse.EIO
+	case !found:
+		return 0, fuse.ENODATA
 	}
-	return 0, fuse.ENODATA
+	return fit(out, value)
 }
 
 // ListXAttr implements fuse.RawFileSystem. Like a local file system, it shows the
@@ -29,6 +31,9 @@ func (f *FS) ListXAttr(cancel <-chan struct{}, in *fuse.InHeader, out []byte) (u
 	e, err := f.entry(call, in.NodeId)
 	if status := call.finish(err); !status.Ok() {
 		return 0, status
+	}
+	if e.XattrsOmitted() {
+		return 0, fuse.EIO
 	}
 	var list strings.Builder
 	for _, x := range e.Xattrs {

@@ -7,13 +7,12 @@ import (
 	"io"
 	"os"
 	"path"
-	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 const (
@@ -145,41 +144,11 @@ func stat(dir *os.File, name string) (r record, device uint64, err error) {
 		r.birth = st.Btime.Sec*1e9 + int64(st.Btime.Nsec)
 	}
 	if r.IsSymlink() {
-		if r.Target, err = sized(func(b []byte) (int, error) { return unix.Readlinkat(fd, name, b) }); err != nil {
+		if r.Target, err = driver.ReadSized(func(b []byte) (int, error) { return unix.Readlinkat(fd, name, b) }); err != nil {
 			return r, 0, err
 		}
 	}
 	// The xattr calls take no directory, and a whole path may be too long.
-	r.Xattrs, err = xattrs(fmt.Sprintf("/proc/self/fd/%d/%s", fd, name))
+	r.Xattrs, err = driver.ReadXattrs(fmt.Sprintf("/proc/self/fd/%d/%s", fd, name))
 	return r, unix.Mkdev(st.Dev_major, st.Dev_minor), err
-}
-
-func xattrs(path string) (all []tree.Xattr, err error) {
-	names, err := sized(func(b []byte) (int, error) { return unix.Llistxattr(path, b) })
-	if errors.Is(err, unix.ENOTSUP) {
-		return nil, nil
-	}
-	for _, name := range slices.Sorted(strings.FieldsFuncSeq(names, func(c rune) bool { return c == 0 })) {
-		value, err := sized(func(b []byte) (int, error) { return unix.Lgetxattr(path, name, b) })
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, tree.Xattr{Name: name, Value: value})
-	}
-	return all, err
-}
-
-// sized calls get with a small buffer and, if that may have been too small, with
-// one as large as Linux lets an answer be.
-func sized(get func([]byte) (int, error)) (string, error) {
-	buf := make([]byte, 256)
-	n, err := get(buf)
-	if n == len(buf) || errors.Is(err, unix.ERANGE) {
-		buf = make([]byte, 64<<10)
-		n, err = get(buf)
-	}
-	if err != nil {
-		return "", err
-	}
-	return string(buf[:n]), nil
 }

@@ -1,0 +1,60 @@
+package driver
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/model/tree"
+)
+
+// ReadXattrs returns Attr.Xattrs for the file at path, not following a last symbolic
+// link. However many the file has, it reads and keeps a bounded amount.
+func ReadXattrs(path string) ([]tree.Xattr, error) {
+	var set tree.XattrSet
+	list, err := ReadSized(func(b []byte) (int, error) { return unix.Llistxattr(path, b) })
+	names := strings.FieldsFunc(list, func(c rune) bool { return c == 0 })
+	switch {
+	case errors.Is(err, unix.ENOTSUP):
+		return nil, nil
+	case errors.Is(err, unix.E2BIG): // Linux lists no more than 64 KiB of names.
+		set.Omit()
+		names = tree.AccessXattrs
+	case err != nil:
+		return nil, err
+	}
+	guessed := err != nil
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if !set.Wants(name) {
+			continue
+		}
+		value, err := ReadSized(func(b []byte) (int, error) { return unix.Lgetxattr(path, name, b) })
+		switch {
+		case err == nil:
+			set.Add(tree.Xattr{Name: name, Value: value})
+		case guessed && (errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP)):
+		case errors.Is(err, unix.E2BIG) && !slices.Contains(tree.AccessXattrs, name): // a value of over 64 KiB
+			set.Omit()
+		default:
+			return nil, err
+		}
+	}
+	return set.List(), nil
+}
+
+// ReadSized calls get with a small buffer and, if that may have been too small, with
+// one as large as Linux lets an answer be.
+func ReadSized(get func([]byte) (int, error)) (string, error) {
+	buf := make([]byte, 256)
+	n, err := get(buf)
+	if n == len(buf) || errors.Is(err, unix.ERANGE) {
+		buf = make([]byte, 64<<10)
+		n, err = get(buf)
+	}
+	if err != nil {
+		return "", err
+	}
+	return string(buf[:n]), nil
+}
