@@ -104,6 +104,7 @@ func (s *daemon) knownNamesLocked() []string {
 
 func (s *daemon) problemsLocked() []*pb.Problem {
 	problems := append(s.failures.List(), trouble.Expiry(s.id.Certificate())...)
+	problems = append(problems, s.bad.problems(s.readable.Load().snapshots)...)
 	add := func(remedy, format string, args ...any) {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}

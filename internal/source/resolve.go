@@ -36,6 +36,9 @@ func (s *daemon) openStub(ctx context.Context, stub tree.Stub) (driver.Reader, e
 		case damaged:
 			s.mu.Update(func() {}) // wakes the snapshot loop, which drops the catalog
 		case !r.strangers || !errors.Is(err, driver.ErrGone):
+			if ctx.Err() == nil {
+				s.noteUnreadable(stub, err)
+			}
 			return nil, err
 		}
 		if !s.mu.Await(ctx, func() bool { return s.readable.Load() != r }) {
@@ -48,6 +51,7 @@ func (s *daemon) openStub(ctx context.Context, stub tree.Stub) (driver.Reader, e
 // starts at its own number: if the first candidate lacks it, so do the rest.
 func (s *daemon) openAmong(ctx context.Context, held tree.History, stub tree.Stub) (driver.Reader, error) {
 	first := sort.Search(len(held), func(i int) bool { return held[i].Number >= stub.Version.Number })
+	gone := driver.ErrGone
 	for _, snapshot := range held[first:] {
 		file, err := s.openIn(ctx, snapshot, stub)
 		if errors.Is(err, errOtherVersion) {
@@ -56,8 +60,9 @@ func (s *daemon) openAmong(ctx context.Context, held tree.History, stub tree.Stu
 		if !errors.Is(err, driver.ErrGone) {
 			return file, err
 		}
+		gone = err
 	}
-	return nil, driver.ErrGone
+	return nil, gone
 }
 
 func (s *daemon) openIn(ctx context.Context, snapshot tree.Snapshot, stub tree.Stub) (driver.Reader, error) {
@@ -74,5 +79,9 @@ func (s *daemon) openIn(ctx context.Context, snapshot tree.Snapshot, stub tree.S
 	} else if err != nil {
 		return nil, err
 	}
-	return s.driver.Open(ctx, snapshot.UUID, driver.Ref{ID: entry.FileID, Path: func() (string, error) { return r.Path(stub.Ino) }})
+	file, err := s.driver.Open(ctx, snapshot.UUID, driver.Ref{ID: entry.FileID, Ctime: entry.Ctime, Path: func() (string, error) { return r.Path(stub.Ino) }})
+	if err != nil {
+		return nil, &readFailure{snapshot: snapshot, link: entry.Link, err: err}
+	}
+	return &watchedReader{file, s, stub, snapshot, entry.Link}, nil
 }

@@ -58,6 +58,7 @@ type daemon struct {
 	started              time.Time
 	scanned, changesRead atomic.Int64
 	failures             trouble.Log
+	bad                  badFiles
 
 	mu       monitor.Monitor
 	ledger   *pb.SourceLedger // replaced, never changed

@@ -33,7 +33,8 @@ type Snapshot struct {
 // File is the state of one inode in a snapshot.
 type File struct {
 	// Attr leaves Version zero: the source assigns it. The top directory has
-	// inode number tree.Root, and the one link {0, ""}.
+	// inode number tree.Root, and the one link {0, ""}. Xattrs come from ReadXattrs
+	// or a tree.XattrSet, which bound them.
 	Attr tree.Attr
 	// Links are all of the file's names. In Changes, none means that the inode
 	// number is no longer in use, and then only Attr.Ino is set.
@@ -50,6 +51,8 @@ type Emit func([]File) error
 // Ref says which file to open.
 type Ref struct {
 	ID tree.FileID
+	// Ctime is what Scan or Changes gave for it in that snapshot.
+	Ctime tree.Time
 	// Path works out one of the file's paths in that snapshot, relative to its
 	// top, for file systems that can't open by id.
 	Path func() (string, error)

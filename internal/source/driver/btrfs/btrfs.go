@@ -31,6 +31,8 @@ type Driver struct {
 	mu    sync.Mutex                           // orders listings of dir
 	names atomic.Pointer[map[uuid.UUID]string] // as of the last listing
 
+	settled bool // no write can land in a hold any more; only Take uses it
+
 	meter   meter
 	freeing freeing
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/driver/btrfs/btrfstest"
 	"farsnap/internal/source/driver/drivertest"
@@ -132,10 +133,11 @@ func TestMadeReadOnlyAgain(t *testing.T) {
 	t.Parallel()
 	fs := btrfstest.New(t, imageSize)
 	h := drivertest.New(t, childSubvolume(t, fs))
-	shell(t, fs.Subvolume, "seq 9999 >f")
+	shell(t, fs.Subvolume, "seq 9999 >f; seq 9999 >other")
 	s := h.Take()
 	path := h.Path(s.Snapshot)
 	h.Unlock(path)
+	require.Contains(t, h.Driver.Notes()[0], "made writable")
 	shell(t, path, "echo X | dd of=f conv=notrunc")
 	fs.Btrfs("property", "set", "-ts", path, "ro", "true")
 	require.ErrorIs(t, h.Read(s, "f"), driver.ErrGone)
@@ -143,7 +145,7 @@ func TestMadeReadOnlyAgain(t *testing.T) {
 	h.Restart(fs.Remount)
 	require.ErrorIs(t, h.Read(s, "f"), driver.ErrGone)
 	require.ErrorIs(t, h.Driver.Scan(t.Context(), s.UUID, nil), driver.ErrGone)
-	require.Contains(t, h.Driver.Notes()[0], "made writable or changed")
+	require.NoError(t, h.Read(s, "other"))
 }
 
 func TestFollowChooses(t *testing.T) {
@@ -194,7 +196,8 @@ func FuzzItems(f *testing.F) {
 			links, _ := appendLinks(nil, key{kind: kind}, data)
 			require.LessOrEqual(t, 10*len(links), len(data))
 		}
-		xattrs, _ := appendXattrs(nil, data)
-		require.LessOrEqual(t, entryBytes*len(xattrs), len(data))
+		var xattrs tree.XattrSet
+		_ = addXattrs(&xattrs, data)
+		require.LessOrEqual(t, entryBytes*len(xattrs.List()), len(data))
 	})
 }

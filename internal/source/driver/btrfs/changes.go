@@ -25,27 +25,33 @@ const (
 
 // Scan implements driver.Driver.
 func (d *Driver) Scan(ctx context.Context, id uuid.UUID, emit driver.Emit) error {
-	s, err := d.open(id)
+	s, err := d.find(id)
 	if err != nil {
 		return err
 	}
 	defer s.top.Close()
+	if err := s.check(); err != nil {
+		return err
+	}
 	err = compare(ctx, &snapshot{}, s, emit)
 	return cmp.Or(s.check(), err)
 }
 
 // Changes implements driver.Driver, in time proportional to the change.
 func (d *Driver) Changes(ctx context.Context, older, newer uuid.UUID, emit driver.Emit) error {
-	a, err := d.open(older)
+	a, err := d.find(older)
 	if err != nil {
 		return err
 	}
 	defer a.top.Close()
-	b, err := d.open(newer)
+	b, err := d.find(newer)
 	if err != nil {
 		return err
 	}
 	defer b.top.Close()
+	if err := checkAll(a, b); err != nil {
+		return err
+	}
 	// Transaction numbers tell what changed only along one subvolume's history.
 	if a.origin != b.origin {
 		return fmt.Errorf("%w: %s was rolled back or replaced", driver.ErrNoDiff, d.config.Subvolume)
@@ -54,7 +60,7 @@ func (d *Driver) Changes(ctx context.Context, older, newer uuid.UUID, emit drive
 		return fmt.Errorf("%w: %s is newer than %s", driver.ErrNoDiff, a.name, b.name)
 	}
 	err = compare(ctx, a, b, emit)
-	return cmp.Or(a.check(), b.check(), err)
+	return cmp.Or(checkAll(a, b), err)
 }
 
 // comparison finds what differs between two snapshots. For a scan, older is the
@@ -165,11 +171,11 @@ func (t *task) inodes(first, last uint64) error {
 }
 
 func (t *task) inode(p pair, object uint64) error {
-	is, err := t.newer.inode(p.newer, object)
+	is, err := inodeAt(p.newer, object)
 	if err != nil || !is.exists() {
 		return err
 	}
-	was, err := t.older.inode(p.older, object)
+	was, err := inodeAt(p.older, object)
 	if err != nil || was == is {
 		return err
 	}
@@ -180,7 +186,9 @@ func (t *task) inode(p pair, object uint64) error {
 	sameFile := was.exists() && was.generation() == is.generation()
 	switch {
 	case sameFile && is.is(unix.S_IFREG):
-		file.SameContents = was.size() == is.size() && sameExtents(p, object)
+		// Deduplication drops an extent before it adds the twin. The counts of bytes
+		// keep that gap from passing for a hole that the other snapshot has.
+		file.SameContents = was.size() == is.size() && was.allocated() == is.allocated() && sameExtents(p, object)
 	case sameFile && is.is(unix.S_IFDIR) && was.size() > bigDirectory:
 		err = t.bigEntries(object, is.size()-was.size())
 	case was.is(unix.S_IFDIR) || is.is(unix.S_IFDIR):

@@ -28,19 +28,19 @@ func ignoreOutdated(err error) error {
 // candidates samples the extents that may be kept by holds alone. Any other is in
 // the newest snapshot too.
 func (d *Driver) candidates(ctx context.Context, holds []hold) ([]extent, error) {
-	var intact []uuid.UUID
+	var present []uuid.UUID
 	for _, h := range holds {
-		if s, err := d.open(h.UUID); err == nil {
+		if s, err := d.find(h.UUID); err == nil {
 			s.top.Close()
-			intact = append(intact, h.UUID)
+			present = append(present, h.UUID)
 		}
 	}
 	known := d.meter.dropped
 	d.meter.dropped = map[[2]uuid.UUID]sample{}
 	var all sample
 	var failure error
-	for i := 1; i < len(intact); i++ {
-		step := [2]uuid.UUID{intact[i-1], intact[i]}
+	for i := 1; i < len(present); i++ {
+		step := [2]uuid.UUID{present[i-1], present[i]}
 		extents, ok := known[step]
 		if !ok {
 			var err error

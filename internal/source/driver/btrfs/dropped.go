@@ -17,12 +17,12 @@ import (
 
 // dropped samples the extents that older has where newer hasn't.
 func (d *Driver) dropped(ctx context.Context, older, newer uuid.UUID) (sample, error) {
-	a, err := d.open(older)
+	a, err := d.find(older)
 	if err != nil {
 		return nil, err
 	}
 	defer a.top.Close()
-	b, err := d.open(newer)
+	b, err := d.find(newer)
 	if err != nil {
 		return nil, err
 	}

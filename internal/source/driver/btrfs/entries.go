@@ -166,10 +166,10 @@ func (t *task) bury(removed []removal) error {
 // once, so the file is emitted for its first.
 func (t *task) buryOne(p pair, removed []removal) error {
 	object := removed[0].child
-	if is, err := t.newer.inode(p.newer, object); err != nil || is.exists() {
+	if is, err := inodeAt(p.newer, object); err != nil || is.exists() {
 		return err
 	}
-	was, err := t.older.inode(p.older, object)
+	was, err := inodeAt(p.older, object)
 	if err != nil {
 		return err
 	}

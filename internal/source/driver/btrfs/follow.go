@@ -1,10 +1,12 @@
 package btrfs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -39,7 +41,7 @@ func (d *Driver) adopt(live *os.File) (driver.Snapshot, error) {
 }
 
 // newestOfSite opens the newest match of the glob that is a read-only snapshot
-// taken straight from the live subvolume and unchanged since, unless a later
+// taken straight from the live subvolume and not edited since, unless a later
 // one has been adopted.
 func (d *Driver) newestOfSite(live *os.File) (newest *os.File, newestInfo subvolumeInfo, err error) {
 	liveInfo, err := infoOf(live)
@@ -54,17 +56,23 @@ func (d *Driver) newestOfSite(live *os.File) (newest *os.File, newestInfo subvol
 	if err != nil {
 		return nil, newestInfo, err
 	}
+	var candidates []candidate
 	for _, path := range paths {
 		top, err := openSubvolume(path)
 		if err != nil {
 			continue // pruned meanwhile, or no snapshot
 		}
 		info, err := infoOf(top)
-		if err == nil && info.parent == liveInfo.uuid && info.changed <= info.created && info.created > newestInfo.created && isReadOnly(top) {
-			newest, top, newestInfo = top, newest, info
+		top.Close()
+		if err == nil && info.parent == liveInfo.uuid {
+			candidates = append(candidates, candidate{path, info})
 		}
-		if top != nil {
-			top.Close()
+	}
+	// Newest first, since judging one that was deduplicated reads its tree.
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.info.created, a.info.created) })
+	for _, c := range candidates {
+		if newest, newestInfo = c.open(), c.info; newest != nil {
+			break
 		}
 	}
 	if newest == nil {
@@ -75,4 +83,25 @@ func (d *Driver) newestOfSite(live *os.File) (newest *os.File, newestInfo subvol
 		return nil, newestInfo, fmt.Errorf("%w: all that follow matches is older than a snapshot that was adopted already; take a newer one", driver.ErrNothingNew)
 	}
 	return newest, newestInfo, nil
+}
+
+// candidate is one of the site's snapshots of the live subvolume.
+type candidate struct {
+	path string
+	info subvolumeInfo
+}
+
+// open returns nil if the snapshot was edited, pruned or replaced.
+func (c candidate) open() *os.File {
+	top, err := openSubvolume(c.path)
+	if err != nil {
+		return nil
+	}
+	if info, err := infoOf(top); err == nil && info.uuid == c.info.uuid {
+		if intact, _ := unedited(top, info.created, info.createdAt()); intact {
+			return top
+		}
+	}
+	top.Close()
+	return nil
 }

@@ -15,6 +15,7 @@ const (
 	iocWrite = 1<<30 | 0x94<<8
 	iocRead  = 2<<30 | 0x94<<8
 
+	iocSync           = 0x94<<8 | 8
 	iocSubvolCreate   = iocWrite | 4096<<16 | 14
 	iocSnapDestroy    = iocWrite | 4096<<16 | 15
 	iocTreeSearch     = iocRead | iocWrite | 112<<16 | 17
@@ -125,6 +126,10 @@ func commit(f *os.File) error {
 	}
 	return ioctl(f, iocWaitSync, &transid)
 }
+
+// flush waits for all the file system's writes, direct ones included. Unlike syncfs, it
+// neither fails for another program's lost write nor marks that error as seen.
+func flush(f *os.File) error { return ioctl[struct{}](f, iocSync, nil) }
 
 // removeQuotaGroup removes the level-0 group of a deleted subvolume.
 func removeQuotaGroup(f *os.File, subvolume uint64) error {

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -48,6 +46,7 @@ type inodeItem [inodeBytes]byte
 func (i *inodeItem) generation() uint64 { return le.Uint64(i[0:]) }
 func (i *inodeItem) transid() uint64    { return le.Uint64(i[8:]) }
 func (i *inodeItem) size() int64        { return int64(le.Uint64(i[16:])) }
+func (i *inodeItem) allocated() uint64  { return le.Uint64(i[24:]) }
 func (i *inodeItem) nlink() uint32      { return le.Uint32(i[40:]) }
 func (i *inodeItem) mode() uint32       { return le.Uint32(i[52:]) }
 func (i *inodeItem) ctime() tree.Time   { return timeAt(i[124:]) }
@@ -66,7 +65,7 @@ func (i *inodeItem) attr(object, sectorSize uint64) tree.Attr {
 		FileID: tree.FileID{Ino: inoOf(object), Gen: i.generation()},
 		Mode:   i.mode(), UID: le.Uint32(i[44:]), GID: le.Uint32(i[48:]), Nlink: i.nlink(),
 		Size:   i.size(),
-		Blocks: int64((le.Uint64(i[24:]) + sectorSize - 1) &^ (sectorSize - 1) >> 9),
+		Blocks: int64((i.allocated() + sectorSize - 1) &^ (sectorSize - 1) >> 9),
 		Mtime:  timeAt(i[136:]), Ctime: i.ctime(),
 	}
 	if i.is(unix.S_IFCHR) || i.is(unix.S_IFBLK) {
@@ -123,16 +122,17 @@ func decodeEntry(data []byte) (e entry, rest []byte, err error) {
 	return entry{le.Uint64(data), data[8] == kindRoot, data[entryBytes:nameEnd], data[nameEnd:end]}, data[end:], nil
 }
 
-// appendXattrs decodes an XATTR_ITEM, which has all the names of one hash.
-func appendXattrs(xattrs []tree.Xattr, data []byte) ([]tree.Xattr, error) {
+// addXattrs decodes an XATTR_ITEM, which has all the names of one hash.
+func addXattrs(xattrs *tree.XattrSet, data []byte) error {
 	for len(data) > 0 {
 		e, rest, err := decodeEntry(data)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		xattrs, data = append(xattrs, tree.Xattr{Name: string(e.name), Value: string(e.value)}), rest
+		xattrs.Add(tree.Xattr{Name: string(e.name), Value: string(e.value)})
+		data = rest
 	}
-	return xattrs, nil
+	return nil
 }
 
 // placeholder returns the empty directory that stands for a nested subvolume.
@@ -147,9 +147,9 @@ func placeholder(k key, data, name []byte) driver.File {
 	}
 }
 
-// inode moves c to an object's inode item. The item is zero if there is no such
+// inodeAt moves c to an object's inode item. The item is zero if there is no such
 // file.
-func (s *snapshot) inode(c *cursor, object uint64) (item inodeItem, err error) {
+func inodeAt(c *cursor, object uint64) (item inodeItem, err error) {
 	if !c.at(key{object, kindInode, 0}) {
 		return item, c.err
 	}
@@ -158,9 +158,6 @@ func (s *snapshot) inode(c *cursor, object uint64) (item inodeItem, err error) {
 	}
 	if item = inodeItem(c.data); !item.exists() {
 		return inodeItem{}, nil
-	}
-	if item.transid() > s.transid {
-		return item, s.altered()
 	}
 	return item, nil
 }
@@ -191,13 +188,11 @@ func (s *snapshot) file(c *cursor, object uint64, item *inodeItem) (f driver.Fil
 	if f.Links, err = links(c, object); err != nil {
 		return f, err
 	}
-	if err := c.each(object, kindXattr, func() (err error) {
-		f.Attr.Xattrs, err = appendXattrs(f.Attr.Xattrs, c.data)
-		return err
-	}); err != nil {
+	var xattrs tree.XattrSet
+	if err := c.each(object, kindXattr, func() error { return addXattrs(&xattrs, c.data) }); err != nil {
 		return f, err
 	}
-	slices.SortFunc(f.Attr.Xattrs, func(a, b tree.Xattr) int { return strings.Compare(a.Name, b.Name) })
+	f.Attr.Xattrs = xattrs.List()
 	if item.is(unix.S_IFLNK) && c.at(key{object, kindExtent, 0}) {
 		if len(c.data) < inlineStart {
 			return f, errMalformed

@@ -6,8 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-
-	"farsnap/internal/source/driver"
 )
 
 // notedNames bounds how many nested subvolumes a note names.
@@ -35,8 +33,8 @@ func (d *Driver) Notes() []string {
 	}
 	for id := range *d.names.Load() {
 		if s, err := d.find(id); err == nil {
-			if errors.Is(s.check(), driver.ErrGone) {
-				notes = append(notes, fmt.Sprintf("Snapshot %s was made writable or changed, so nothing is read from it.", filepath.Join(d.dir.Name(), s.name)))
+			if !isReadOnly(s.top) {
+				notes = append(notes, fmt.Sprintf("Snapshot %s was made writable; a file that is changed in it can't be read any more.", filepath.Join(d.dir.Name(), s.name)))
 			}
 			s.top.Close()
 		}

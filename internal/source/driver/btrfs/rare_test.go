@@ -1,7 +1,6 @@
 package btrfs
 
 import (
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,7 +31,7 @@ func TestRareOperations(t *testing.T) {
 		in("btrfs filesystem defragment -czstd text"),
 		in("fallocate --punch-hole -o 8192 -l 4096 text"),
 		in("btrfs property set text compression zlib"),
-		func() { deduplicate(t, fs.Subvolume+"/plain", fs.Subvolume+"/twin") },
+		func() { fs.Deduplicate(fs.Subvolume+"/plain", fs.Subvolume+"/twin") },
 		in(overwrite + "of=twin"),
 		func() { // These two names have one CRC-32C, and so share an item.
 			require.NoError(t, unix.Setxattr(fs.Subvolume+"/plain", "user.edknxurb", []byte("1"), 0))
@@ -50,18 +49,6 @@ func TestRareOperations(t *testing.T) {
 		}
 		taken = append(taken, newer)
 	}
-}
-
-func deduplicate(t *testing.T, from, to string) {
-	a, err := os.Open(from)
-	require.NoError(t, err)
-	defer a.Close()
-	b, err := os.Open(to)
-	require.NoError(t, err)
-	defer b.Close()
-	request := unix.FileDedupeRange{Src_length: 1 << 20, Info: []unix.FileDedupeRangeInfo{{Dest_fd: int64(b.Fd())}}}
-	require.NoError(t, unix.IoctlFileDedupeRange(int(a.Fd()), &request))
-	require.Equal(t, request.Src_length, request.Info[0].Bytes_deduped)
 }
 
 // TestLogReplay has changes reach the tree from the fsync log, which btrfs writes by

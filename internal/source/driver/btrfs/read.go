@@ -17,9 +17,10 @@ import (
 const handleType = 0x4d
 
 // Open implements driver.Driver. It opens by handle and never asks for a path.
+// An edit to the snapshot costs only the files whose ctime it changed.
 func (d *Driver) Open(_ context.Context, id uuid.UUID, ref driver.Ref) (driver.Reader, error) {
 	// While the snapshot's top is open, its id can't pass to another subvolume.
-	s, err := d.open(id)
+	s, err := d.find(id)
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +29,7 @@ func (d *Driver) Open(_ context.Context, id uuid.UUID, ref driver.Ref) (driver.R
 	name := fmt.Sprintf("inode %d of %s", object, s.name)
 	c := newCursor(s.top, 0, key{object, kindInode, 0}, 0)
 	defer c.close()
-	item, err := s.inode(c, object)
+	item, err := inodeAt(c, object)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +43,7 @@ func (d *Driver) Open(_ context.Context, id uuid.UUID, ref driver.Ref) (driver.R
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", name, err)
 	}
-	return driver.NewReader(os.NewFile(uintptr(fd), name), item.size(), item.ctime())
+	return driver.NewReader(os.NewFile(uintptr(fd), name), item.size(), ref.Ctime)
 }
 
 func openByHandle(top *os.File, subvolume, object, generation uint64) (fd int, err error) {

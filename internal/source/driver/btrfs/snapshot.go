@@ -38,6 +38,7 @@ type hold struct {
 	id      uint64    // reused after a delete, so good only while the snapshot is open
 	origin  uuid.UUID // of the live subvolume
 	transid uint64    // in which the tree was copied from the live subvolume
+	copied  time.Time // when that was
 }
 
 // snapshot is an open hold. Close its top soon: that keeps its space in use.
@@ -45,19 +46,6 @@ type snapshot struct {
 	hold
 	top        *os.File
 	sectorSize uint64
-}
-
-func (h *hold) altered() error {
-	return fmt.Errorf("%w: snapshot %s was made writable or changed", driver.ErrGone, h.name)
-}
-
-// check reports whether the snapshot is still as it was taken.
-func (s *snapshot) check() error {
-	info, err := infoOf(s.top)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && (info.changed > s.transid || !isReadOnly(s.top)) {
-		return s.altered()
-	}
-	return err
 }
 
 // openName opens a subvolume that the driver made. Its error is ErrGone if the
@@ -80,11 +68,12 @@ func (d *Driver) openName(name string) (*snapshot, error) {
 		err = gone
 	}
 	taken, timeErr := time.Parse(timeLayout, parts[1])
-	s.hold = hold{driver.Snapshot{UUID: info.uuid, Taken: taken}, name, info.id, info.parent, info.created}
+	s.hold = hold{driver.Snapshot{UUID: info.uuid, Taken: taken}, name, info.id, info.parent, info.created, info.createdAt()}
 	var transidErr, originErr error
 	if parts[2] != "" {
 		s.transid, transidErr = strconv.ParseUint(parts[2], 10, 64)
 		s.origin, originErr = uuid.Parse(parts[3])
+		s.copied = taken
 	}
 	if errors.Join(timeErr, transidErr, originErr) != nil {
 		err = gone
@@ -127,7 +116,7 @@ func (d *Driver) holds() ([]hold, error) {
 	return holds, nil
 }
 
-// find opens a held snapshot, altered or not.
+// find opens a held snapshot, edited or not.
 func (d *Driver) find(id uuid.UUID) (*snapshot, error) {
 	name, ok := (*d.names.Load())[id]
 	if ok {
@@ -140,21 +129,35 @@ func (d *Driver) find(id uuid.UUID) (*snapshot, error) {
 	return nil, fmt.Errorf("%w: snapshot %s is not held", driver.ErrGone, id)
 }
 
-// open opens a held snapshot that is as it was taken.
-func (d *Driver) open(id uuid.UUID) (*snapshot, error) {
-	s, err := d.find(id)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.check(); err != nil {
-		s.top.Close()
-		return nil, err
-	}
-	return s, nil
-}
-
 // Take implements driver.Driver.
 func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
+	taken, err := d.take(ctx)
+	if err == nil || errors.Is(err, driver.ErrNothingNew) { // The source may then use an earlier run's.
+		err = cmp.Or(d.settle(), err)
+	}
+	return taken, err
+}
+
+// settle waits for the writes that may yet land inside the holds. Taking a snapshot
+// stops buffered writes from going in place, but not direct ones:
+//
+//  1. btrfs waits for the writes under way.
+//  2. A direct write to a nodatacow file finds its extent unshared, and is queued.
+//  3. The tree is copied, and the ioctl returns.
+//  4. The write lands in what is now the snapshot's extent too. No time or extent
+//     changes, so no later diff would show it.
+func (d *Driver) settle() error {
+	if d.settled {
+		return nil
+	}
+	if err := flush(d.dir); err != nil {
+		return fmt.Errorf("wait for the writes under way on %s: %w", d.config.Subvolume, err)
+	}
+	d.settled = true
+	return nil
+}
+
+func (d *Driver) take(ctx context.Context) (driver.Snapshot, error) {
 	if err := ctx.Err(); err != nil {
 		return driver.Snapshot{}, err
 	}
@@ -171,6 +174,7 @@ func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
 }
 
 func (d *Driver) create(name string, of *os.File) (driver.Snapshot, error) {
+	d.settled = false
 	if err := createSnapshot(d.dir, name, of); errors.Is(err, unix.ETXTBSY) {
 		return driver.Snapshot{}, fmt.Errorf("btrfs takes no snapshot of %s while a swap file in it is active; move that to a subvolume of its own", of.Name())
 	} else if err != nil {
@@ -187,7 +191,7 @@ func (d *Driver) create(name string, of *os.File) (driver.Snapshot, error) {
 	return holds[i].Snapshot, nil
 }
 
-// Held implements driver.Driver. It includes snapshots that were altered, so
+// Held implements driver.Driver. It includes snapshots that were edited, so
 // that they get released.
 func (d *Driver) Held(context.Context) ([]driver.Snapshot, error) {
 	holds, err := d.holds()

@@ -171,7 +171,8 @@ func (h *Harness) Changes(older, newer *Taken) map[tree.Ino]driver.File {
 
 // Ref refers to the file at a path.
 func (s *Taken) Ref(name string) driver.Ref {
-	return driver.Ref{ID: s.Files[s.Inos[name]].Attr.FileID, Path: func() (string, error) { return name, nil }}
+	a := s.Files[s.Inos[name]].Attr
+	return driver.Ref{ID: a.FileID, Ctime: a.Ctime, Path: func() (string, error) { return name, nil }}
 }
 
 // Read reads the file at a path. Wrong bytes fail the test, and an error doesn't.

@@ -60,6 +60,22 @@ func (f *FS) Btrfs(args ...string) {
 	require.NoError(f.t, run("btrfs", args...))
 }
 
+// Deduplicate makes a file share the extents of its twin. It may be in a read-only snapshot.
+func (f *FS) Deduplicate(twin, path string) {
+	f.t.Helper()
+	from, err := os.Open(twin)
+	require.NoError(f.t, err)
+	defer from.Close()
+	to, err := os.Open(path)
+	require.NoError(f.t, err)
+	defer to.Close()
+	info, err := to.Stat()
+	require.NoError(f.t, err)
+	request := unix.FileDedupeRange{Src_length: uint64(info.Size()), Info: []unix.FileDedupeRangeInfo{{Dest_fd: int64(to.Fd())}}}
+	require.NoError(f.t, unix.IoctlFileDedupeRange(int(from.Fd()), &request))
+	require.Equal(f.t, request.Src_length, request.Info[0].Bytes_deduped)
+}
+
 // Used is the file system's own figure, once it has freed all that was deleted.
 func (f *FS) Used() int64 {
 	f.t.Helper()

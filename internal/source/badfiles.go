@@ -1,0 +1,171 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"farsnap/internal/base/printable"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
+)
+
+const (
+	// maxUnreadable bounds the failed reads that are remembered, and tried again each round.
+	maxUnreadable = 64
+	// maxOmittedNames bounds the search for files with omitted xattrs.
+	maxOmittedNames = 100_000
+	// namedFiles is how many files one problem names.
+	namedFiles = 3
+)
+
+// badFiles has the files that give jobs errors though their snapshot is held, so that
+// the status names them. Its lock comes after daemon.mu.
+type badFiles struct {
+	mu         sync.Mutex
+	unreadable map[tree.Stub]*readFailure
+	omitted    []string // paths in the newest snapshot: one more than namedFiles at most
+}
+
+// readFailure is the driver's refusal of a file that the catalog says is there.
+type readFailure struct {
+	snapshot tree.Snapshot
+	link     tree.Link
+	offset   int64
+	err      error
+	path     string // set once it is recorded
+}
+
+func (f *readFailure) Error() string { return f.err.Error() }
+func (f *readFailure) Unwrap() error { return f.err }
+
+// watchedReader reports the errors of a damaged disk. After ErrGone its user opens the
+// stub again, which decides whether that is a failure.
+type watchedReader struct {
+	driver.Reader
+	daemon   *daemon
+	stub     tree.Stub
+	snapshot tree.Snapshot
+	link     tree.Link
+}
+
+func (r *watchedReader) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := r.Reader.ReadAt(p, offset)
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, driver.ErrGone) {
+		r.daemon.noteUnreadable(r.stub, &readFailure{snapshot: r.snapshot, link: r.link, offset: offset, err: err})
+	}
+	return n, err
+}
+
+// noteUnreadable records err if it is a readFailure.
+func (s *daemon) noteUnreadable(stub tree.Stub, err error) {
+	failure, ok := errors.AsType[*readFailure](err)
+	if !ok {
+		return
+	}
+	failure.path = s.pathsOf(failure.snapshot, []tree.Link{failure.link})[0]
+	s.bad.mu.Lock()
+	defer s.bad.mu.Unlock()
+	if s.bad.unreadable == nil {
+		s.bad.unreadable = map[tree.Stub]*readFailure{}
+	}
+	if len(s.bad.unreadable) < maxUnreadable {
+		s.bad.unreadable[stub] = failure
+	}
+}
+
+// reviewBadFiles forgets the files that read again or are no longer held, and lists
+// those whose xattrs the newest snapshot omits.
+func (s *daemon) reviewBadFiles(ctx context.Context) error {
+	s.bad.mu.Lock()
+	unreadable := maps.Clone(s.bad.unreadable)
+	s.bad.mu.Unlock()
+	for stub, failure := range unreadable {
+		if !s.stillFails(ctx, stub, failure.offset) {
+			s.bad.mu.Lock()
+			delete(s.bad.unreadable, stub)
+			s.bad.mu.Unlock()
+		}
+	}
+	omitted, err := s.findOmitted()
+	if err == nil {
+		s.bad.mu.Lock()
+		defer s.bad.mu.Unlock()
+		s.bad.omitted = omitted
+	}
+	return err
+}
+
+func (s *daemon) stillFails(ctx context.Context, stub tree.Stub, offset int64) bool {
+	file, err := s.openAmong(ctx, s.readable.Load().snapshots, stub)
+	if err != nil {
+		_, failed := errors.AsType[*readFailure](err)
+		return failed
+	}
+	defer file.Close()
+	data := make([]byte, min(block.Size, stub.Size-offset))
+	n, _ := file.ReadAt(data, offset)
+	return n < len(data)
+}
+
+func (s *daemon) findOmitted() ([]string, error) {
+	newest := s.catalog.Newest()
+	if newest.Number == 0 {
+		return nil, nil
+	}
+	r, err := s.catalog.At(newest.Version())
+	if err != nil {
+		return nil, err
+	}
+	var links []tree.Link
+	seen, names := map[tree.Ino]bool{}, 0
+	err = r.Omitted(func(e tree.Entry) bool {
+		if !seen[e.Ino] {
+			seen[e.Ino], links = true, append(links, e.Link)
+		}
+		names++
+		return len(links) <= namedFiles && names < maxOmittedNames
+	})
+	r.Close()
+	return s.pathsOf(newest, links), err
+}
+
+func (b *badFiles) problems(held tree.History) (problems []*pb.Problem) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	failures := slices.DeleteFunc(slices.Collect(maps.Values(b.unreadable)), func(f *readFailure) bool { return !held.Has(f.snapshot) })
+	if len(failures) > 0 {
+		slices.SortFunc(failures, func(a, b *readFailure) int { return strings.Compare(a.path, b.path) })
+		var paths []string
+		for _, f := range failures {
+			paths = append(paths, f.path)
+		}
+		const what = "the source can't read files of a snapshot that it holds, so jobs get errors for them"
+		problems = append(problems, &pb.Problem{
+			What:   printable.Line(fmt.Sprintf("%s: %s; in snapshot %d, %v", what, namePaths(paths), failures[0].snapshot.Number, failures[0].err)),
+			Remedy: "if the snapshot was changed, take another and restart those jobs; otherwise check the source's disks",
+		})
+	}
+	if len(b.omitted) > 0 {
+		const what = "some files' extended attributes are too large to replicate, so asking for them gives an error"
+		problems = append(problems, &pb.Problem{
+			What:   fmt.Sprintf("%s: %s", what, namePaths(b.omitted)),
+			Remedy: "at the source, remove some of their attributes or hard links: a file may have 4 KiB, and 3 MiB more shared among its names",
+		})
+	}
+	return problems
+}
+
+func namePaths(paths []string) string {
+	if len(paths) > namedFiles {
+		return quoteFew(paths[:namedFiles]) + " and others"
+	}
+	return quoteFew(paths)
+}
