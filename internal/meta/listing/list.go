@@ -148,12 +148,7 @@ func (w *walk) load(key pageKey) (p *page, size int, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	encoded := b.Finish(p.next != "")
-	p.entries, p.size = b.Len(), encoded.Size()
-	if p.size >= largePage || p.next != "" {
-		p.pack = tree.Pack(encoded)
-	} else {
-		p.encoded = encoded
-	}
+	p.entries = b.Len()
+	p.keep(b.Finish(p.next != ""))
 	return p, cap(p.pack) + p.encoded.Size() + 8*cap(p.dirs) + len(key.After) + len(p.next), nil
 }

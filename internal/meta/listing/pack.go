@@ -16,6 +16,15 @@ const (
 	maxRun   = 128 << 10
 )
 
+// keep gives p its contents. All pages that others follow count as large, and so stay in order.
+func (p *page) keep(encoded tree.EncodedPage) {
+	if p.size = encoded.Size(); p.size >= largePage || p.next != "" {
+		p.pack = tree.Pack(encoded)
+	} else {
+		p.encoded = encoded
+	}
+}
+
 // endsRun picks pages at random, in proportion to their size. The page itself decides,
 // so two replies that have the same stretch of pages cut it alike, wherever they began.
 func endsRun(p *page) bool { return int(rand.NewPCG(p.id, 0).Uint64()%usualRun) < p.size }

@@ -1,0 +1,243 @@
+package view_test
+
+import (
+	"flag"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/lab"
+	"farsnap/internal/lab/labtest"
+	"farsnap/internal/lab/synthetic"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/reader/view"
+)
+
+var listedFiles = flag.Int64("listed-files", 5_000_000, "files in BenchmarkListings' tree")
+
+// browser is a lab with a synthetic tree, for tests of listings alone.
+type browser struct {
+	testing.TB
+	truth synthetic.Tree
+	site  *site.Site
+	lease *lease.Lease
+}
+
+func browse(t testing.TB, files int64) *browser {
+	l := labtest.Up(t, lab.Options{Synthetic: &config.Synthetic{Files: files, Seed: 7}, Catalogs: 1, Stores: 1, Copies: 1})
+	model, err := synthetic.New(synthetic.Spec{Files: files, Seed: 7})
+	require.NoError(t, err)
+	b := &browser{TB: t, truth: model.At(0), site: l.Site()}
+	keeper, err := lease.NewKeeper(b.site, "")
+	require.NoError(t, err)
+	t.Cleanup(keeper.Close)
+	b.lease, err = keeper.Acquire(t.Context(), lease.Request{Owner: lease.OwnerOf(uint32(os.Getuid()))})
+	require.NoError(t, err)
+	return b
+}
+
+func (b *browser) open(cacheBytes int64) *view.View {
+	v, err := view.NewHost(b.site, cacheBytes).Open(b.Context(), b.lease, view.Options{})
+	require.NoError(b, err)
+	b.Cleanup(v.Close)
+	return v
+}
+
+func (b *browser) resolve(v *view.View, name string) (e tree.Entry, err error) {
+	e = v.Root()
+	for part := range strings.SplitSeq(name, "/") {
+		if e, err = v.Lookup(b.Context(), e.Ino, part); err != nil {
+			break
+		}
+	}
+	return e, err
+}
+
+// walk lists a subtree, one whole directory at a time and in no order among siblings.
+func (b *browser) walk(v *view.View, top string, detail tree.Detail, visit func(*tree.Entry)) (entries int64) {
+	e, err := b.resolve(v, top)
+	require.NoError(b, err)
+	list, random := v.ReadDir, rand.New(rand.NewPCG(1, 2))
+	if detail == tree.NamesOnly {
+		list = v.ReadNames
+	}
+	for todo := []tree.Ino{e.Ino}; len(todo) > 0; {
+		dir, rest := todo[len(todo)-1], len(todo)-1
+		todo = todo[:rest]
+		require.NoError(b, list(b.Context(), dir, 0, func(e *tree.Entry) bool {
+			if entries++; e.IsDir() {
+				todo = append(todo, e.Ino)
+			}
+			visit(e)
+			return true
+		}))
+		found := todo[rest:]
+		random.Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
+	}
+	return entries
+}
+
+// start looks up what a starting job does.
+func (b *browser) start(v *view.View, reads []synthetic.SharedRead) {
+	for _, read := range reads {
+		if _, err := b.resolve(v, read.Missing); err != fs.ErrNotExist { //nolint:errorlint // It is never wrapped.
+			b.Fatal(read.Missing, err)
+		}
+		if e, err := b.resolve(v, read.Path); err != nil || e.Size != read.File.Size {
+			b.Fatal(read.Path, err)
+		}
+	}
+}
+
+func (b *browser) below(top string) map[tree.Link]tree.Attr {
+	e, err := b.truth.Lookup(top)
+	require.NoError(b, err)
+	all := map[tree.Link]tree.Attr{}
+	for _, e := range b.truth.Walk(&e) {
+		all[e.Link] = e.Attr
+	}
+	return all
+}
+
+func TestListingsComeInBulkWithinABudget(t *testing.T) {
+	t.Parallel()
+	b := browse(t, 400_000)
+	truth := b.below("projects")
+
+	t.Run("a walk", func(t *testing.T) {
+		for detail, mostBytes := range map[tree.Detail]int64{tree.NamesOnly: 11, tree.WithAttrs: 23} {
+			for _, cacheBytes := range []int64{256 << 20, 16 << 20} { // The tree fits, or far from it.
+				v := b.open(cacheBytes)
+				entries := b.walk(v, "projects", detail, func(e *tree.Entry) {
+					want := truth[e.Link]
+					if e.Ino != want.Ino || e.Mode&syscall.S_IFMT != want.Mode&syscall.S_IFMT || e.Mtime != want.Mtime && (detail == tree.WithAttrs || !e.IsRegular()) {
+						t.Fatalf("listed %+v in place of %+v", e, want)
+					}
+				})
+				require.EqualValues(t, len(truth), entries)
+				got := v.ListStats()
+				t.Logf("%d entries: %+v", entries, got)
+				assert.Less(t, got.Calls, entries/2000)
+				assert.Less(t, got.Entries, 2*entries)
+				assert.Less(t, got.Bytes, mostBytes*got.Entries)
+			}
+		}
+	})
+
+	t.Run("shuffled lookups", func(t *testing.T) {
+		v, reads := b.open(256<<20), b.truth.SharedReads()
+		b.start(v, reads)
+		got := v.ListStats()
+		t.Logf("%d reads: %+v", len(reads), got)
+		assert.Less(t, got.Calls, int64(len(reads)/100))
+		assert.Less(t, got.Entries, int64(2*len(b.below(synthetic.SharedSet))))
+	})
+
+	t.Run("one path", func(t *testing.T) {
+		v := b.open(256 << 20)
+		_, err := b.resolve(v, b.truth.Slices()[0].Shares[0])
+		require.NoError(t, err)
+		assert.Less(t, v.ListStats().Entries, int64(4*tree.PageEntries))
+	})
+
+	t.Run("lookups all over", func(t *testing.T) {
+		v := b.open(32 << 20)
+		top, err := b.truth.Lookup("projects")
+		require.NoError(t, err)
+		var names []string
+		for name := range b.truth.Walk(&top) {
+			names = append(names, name)
+		}
+		random := rand.New(rand.NewPCG(3, 4))
+		for range 300 {
+			_, err := b.resolve(v, names[random.IntN(len(names))])
+			require.NoError(t, err)
+		}
+		got := v.ListStats()
+		t.Logf("%+v", got)
+		assert.Less(t, got.Entries, 200_000+got.Calls*(256+tree.PageEntries), "the credit, and then the least budget")
+	})
+
+	t.Run("a lookup after a listing of names", func(t *testing.T) {
+		v, share := b.open(256<<20), b.truth.Slices()[0].Shares[0]
+		var links []tree.Link
+		b.walk(v, share, tree.NamesOnly, func(e *tree.Entry) { links = append(links, e.Link) })
+		before := v.ListStats()
+		for _, l := range links {
+			_, err := v.Lookup(t.Context(), l.Parent, l.Name+"~")
+			require.ErrorIs(t, err, fs.ErrNotExist)
+		}
+		assert.Equal(t, before, v.ListStats(), "names tell what is absent")
+		for _, l := range links {
+			e, err := v.Lookup(t.Context(), l.Parent, l.Name)
+			require.NoError(t, err)
+			e.Version = tree.Version{}
+			require.Equal(t, truth[l], e.Attr)
+		}
+	})
+}
+
+// It isn't parallel, since it counts all of the process's allocations.
+func TestACachedLookupAllocatesNothing(t *testing.T) {
+	b := browse(t, 2000)
+	v, read := b.open(64<<20), b.truth.SharedReads()[0]
+	dir, err := b.resolve(v, path.Dir(read.Path))
+	require.NoError(t, err)
+	ctx := t.Context()
+	assert.Zero(t, testing.AllocsPerRun(1000, func() {
+		_, dirErr := v.Lookup(ctx, dir.Parent, dir.Name)
+		_, fileErr := v.Lookup(ctx, dir.Ino, path.Base(read.Path))
+		_, absentErr := v.Lookup(ctx, dir.Ino, "absent")
+		if dirErr != nil || fileErr != nil || absentErr == nil {
+			t.Fatal(dirErr, fileErr, absentErr)
+		}
+	}))
+}
+
+// BenchmarkListings has new workers take a burst's steps, without reading contents.
+// Its CPU time is the worker's.
+func BenchmarkListings(b *testing.B) {
+	lab := browse(b, *listedFiles)
+	slices, reads := lab.truth.Slices(), lab.truth.SharedReads()
+	measure := func(name string, work func(v *view.View, n int) (entries int64)) {
+		b.Run(name, func(b *testing.B) {
+			var sum view.ListStats
+			var entries int64
+			start := cpuNanos(b)
+			for n := 0; b.Loop(); n++ {
+				v := lab.open(1 << 30)
+				entries += work(v, n)
+				got := v.ListStats()
+				sum = view.ListStats{Calls: sum.Calls + got.Calls, Entries: sum.Entries + got.Entries, Bytes: sum.Bytes + got.Bytes}
+			}
+			b.ReportMetric(float64(entries)/float64(b.N), "entries/op")
+			b.ReportMetric(float64(sum.Calls)/float64(b.N), "calls/op")
+			b.ReportMetric(float64(sum.Entries)/float64(entries), "sent/entry")
+			b.ReportMetric(float64(sum.Bytes)/float64(entries), "bytes/entry")
+			b.ReportMetric(float64(cpuNanos(b)-start)/float64(entries), "cpu-ns/entry")
+		})
+	}
+	for name, detail := range map[string]tree.Detail{"names": tree.NamesOnly, "attrs": tree.WithAttrs} {
+		measure(name, func(v *view.View, n int) int64 {
+			return lab.walk(v, slices[n%len(slices)].Shares[n%synthetic.Shares], detail, func(*tree.Entry) {})
+		})
+	}
+	shared := int64(len(lab.below(synthetic.SharedSet)))
+	measure("shared", func(v *view.View, _ int) int64 { lab.start(v, reads); return shared })
+}
+
+func cpuNanos(b *testing.B) int64 {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage.Utime.Nano() + usage.Stime.Nano()
+}
