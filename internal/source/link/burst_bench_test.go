@@ -1,0 +1,211 @@
+package link_test
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"farsnap/client"
+	"farsnap/internal/base/config"
+	"farsnap/internal/lab"
+	"farsnap/internal/lab/labtest"
+	"farsnap/internal/lab/synthetic"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source"
+)
+
+// firstSeconds is a lab whose source has few cores, and no other process on them.
+type firstSeconds struct {
+	*lab.Cluster
+	b      *testing.B
+	site   *site.Site
+	source *source.Client
+	model  *synthetic.Model
+	first  tree.Version
+}
+
+const (
+	sourceCores = 4
+	linkRate    = 400_000_000
+)
+
+// onCores runs start, whose processes inherit the cores from `from` up to `to`.
+func onCores(b *testing.B, from, to int, start func()) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var all, some unix.CPUSet
+	require.NoError(b, unix.SchedGetaffinity(0, &all))
+	for core := from; core < to; core++ {
+		some.Set(core)
+	}
+	require.NoError(b, unix.SchedSetaffinity(0, &some))
+	defer func() { require.NoError(b, unix.SchedSetaffinity(0, &all)) }()
+	start()
+}
+
+func newFirstSeconds(b *testing.B) *firstSeconds {
+	stores, err := strconv.Atoi(cmp.Or(os.Getenv("STORES"), "56"))
+	require.NoError(b, err)
+	spec := synthetic.Spec{Files: 6_000_000, Seed: uint64(time.Now().UnixNano()) % 1e6}
+	f, ctx := &firstSeconds{b: b}, b.Context()
+	f.model, err = synthetic.New(spec)
+	require.NoError(b, err)
+	f.Cluster, err = lab.Create(labtest.Dir(b), lab.Options{
+		Synthetic: &config.Synthetic{Files: spec.Files, Seed: spec.Seed, Changes: []int64{3_000_000}},
+		RTT:       config.Duration(60 * time.Millisecond), Rate: linkRate, Catalogs: 1, Stores: stores, Copies: 1,
+		StoreCache: 64 << 20, Interval: config.Duration(time.Hour), Program: labtest.Program(b),
+	})
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, f.Down()) })
+	onCores(b, 0, sourceCores, func() { require.NoError(b, f.Start(ctx, lab.Source)) })
+	onCores(b, sourceCores, runtime.NumCPU(), func() { require.NoError(b, f.Start(ctx, lab.All)) })
+	require.NoError(b, f.AwaitSnapshot(ctx, 1))
+
+	pinned, err := client.Open(ctx, f.WorkerConfig(0), client.Options{})
+	require.NoError(b, err)
+	b.Cleanup(func() { _ = pinned.Close() })
+	cfg, err := config.Load(f.WorkerConfig(0))
+	require.NoError(b, err)
+	f.site, err = site.FromConfig(cfg)
+	require.NoError(b, err)
+	b.Cleanup(f.site.Close)
+	head, err := f.site.Control().Head(ctx, &pb.HeadRequest{AtLeast: 1})
+	require.NoError(b, err)
+	f.first = head.Head.Tree().Version()
+	cfg, err = config.Load(f.SourceConfig())
+	require.NoError(b, err)
+	f.source, err = source.Dial(cfg)
+	require.NoError(b, err)
+	b.Cleanup(func() { _ = f.source.Close() })
+	time.Sleep(3 * time.Second) // The stores connect, and learn of each other.
+	return f
+}
+
+// files returns the stubs of the files under a directory, the smallest first.
+func (f *firstSeconds) files(dir string) (stubs []tree.Stub) {
+	top, err := f.model.At(0).Lookup(dir)
+	require.NoError(f.b, err)
+	for _, e := range f.model.At(0).Walk(&top) {
+		if e.IsRegular() && e.Size > 0 {
+			stubs = append(stubs, tree.Stub{Ino: e.Ino, Version: f.first, Size: e.Size})
+		}
+	}
+	slices.SortFunc(stubs, func(a, b tree.Stub) int { return cmp.Or(cmp.Compare(a.Size, b.Size), cmp.Compare(a.Ino, b.Ino)) })
+	return slices.Compact(stubs)
+}
+
+func (f *firstSeconds) hydrate(class pb.Class, job string, ids []block.ID) error {
+	outcome, err := f.site.Hydrate(f.b.Context(), site.Ask{Class: class, Job: job}, ids)
+	if lacking := len(outcome.Gone) + len(outcome.Failed); lacking > 0 {
+		return fmt.Errorf("%d blocks can't be had", lacking)
+	}
+	return err
+}
+
+func (f *firstSeconds) diff() error {
+	snapshot, err := f.source.Snapshot(f.b.Context(), false)
+	if err == nil {
+		_, err = f.site.Control().Head(f.b.Context(), &pb.HeadRequest{AtLeast: snapshot.Number})
+	}
+	return err
+}
+
+func (f *firstSeconds) sourceCPU() float64 {
+	process, err := procfs.NewProc(f.PID(lab.Source))
+	require.NoError(f.b, err)
+	stat, err := process.Stat()
+	require.NoError(f.b, err)
+	return stat.CPUTime()
+}
+
+// timed runs the steps at once. It reports the time of each, and the source's CPU under the first name.
+func (f *firstSeconds) timed(name string, steps map[string]func() error) {
+	var all errgroup.Group
+	took, cpu, start := make(chan func(), len(steps)), f.sourceCPU(), time.Now()
+	for name, step := range steps {
+		all.Go(func() error {
+			err := step()
+			seconds := time.Since(start).Seconds()
+			took <- func() { f.b.ReportMetric(seconds, name+"-s") }
+			return err
+		})
+	}
+	require.NoError(f.b, all.Wait())
+	for range steps {
+		(<-took)()
+	}
+	f.b.ReportMetric(f.sourceCPU()-cpu, name+"-cpu-s")
+}
+
+// sharedSet returns what hydrates the shared set, as look-ahead with no budget would.
+func (f *firstSeconds) sharedSet() func() error {
+	var ids []block.ID
+	for _, file := range f.files(synthetic.SharedSet) {
+		ids = block.Span(ids, file, 0, 64<<20)
+	}
+	return func() error {
+		var batches errgroup.Group
+		for batch := range slices.Chunk(ids, 4096) {
+			batches.Go(func() error { return f.hydrate(pb.Class_CLASS_LOOK_AHEAD, "0:job", batch) })
+		}
+		before, _ := f.Link(f.b.Context(), lab.LinkStats)
+		err := batches.Wait()
+		after, _ := f.Link(f.b.Context(), lab.LinkStats)
+		f.b.ReportMetric(float64(after.BytesToDestination-before.BytesToDestination)/1e6, "wire-MB")
+		return err
+	}
+}
+
+// BenchmarkSharedSet has real stores hydrate the shared set from a source of four cores.
+func BenchmarkSharedSet(b *testing.B) {
+	f := newFirstSeconds(b)
+	f.timed("shared", map[string]func() error{"shared": f.sharedSet()})
+}
+
+// BenchmarkFirstSeconds does the same beside a diff of 3M entries, and then times such a diff alone.
+func BenchmarkFirstSeconds(b *testing.B) {
+	f := newFirstSeconds(b)
+	f.timed("both", map[string]func() error{"shared": f.sharedSet(), "diff": f.diff})
+	f.timed("diff-alone", map[string]func() error{"diff-alone": f.diff})
+}
+
+// BenchmarkFirstReads has 150 jobs ask for five times 4 MiB each, from an idle link.
+func BenchmarkFirstReads(b *testing.B) {
+	const jobs, workers, blocks = 150, 5, 16
+	f := newFirstSeconds(b)
+	e, err := f.model.At(0).Lookup(synthetic.BigRandom)
+	require.NoError(b, err)
+	file := tree.Stub{Ino: e.Ino, Version: f.first, Size: e.Size}
+	var all errgroup.Group
+	ready := make([]float64, jobs)
+	f.timed("reads", map[string]func() error{"reads": func() error {
+		start := time.Now()
+		for job := range ready {
+			time.Sleep(time.Millisecond)
+			all.Go(func() error {
+				from := int64(job) * workers * blocks * block.Size
+				err := f.hydrate(pb.Class_CLASS_WAITED, fmt.Sprint("0:", job), block.Span(nil, file, from, from+workers*blocks*block.Size))
+				ready[job] = time.Since(start).Seconds()
+				return err
+			})
+		}
+		return all.Wait()
+	}})
+	slices.Sort(ready)
+	b.ReportMetric(ready[0], "first-job-s")
+	b.ReportMetric(ready[jobs/2], "median-job-s")
+	b.ReportMetric(100.0*jobs*workers*blocks*block.Size/linkRate/ready[jobs-1], "%link")
+}
