@@ -25,7 +25,7 @@ const (
 type arrival struct {
 	id     block.ID
 	frame  block.Frame // nil if it isn't wanted, or isn't held
-	pulled int         // the frame's length, if it crossed the link for this call
+	pulled int         // its bytes on the link, if it crossed for this call
 	err    error
 }
 

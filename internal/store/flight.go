@@ -160,7 +160,7 @@ func (s *Store) end(f *flight, frame block.Frame, fromSource bool, err error) {
 	for i, c := range waiters {
 		a := arrival{id: f.id, frame: frame, err: err}
 		if fromSource && i == 0 && c == f.first {
-			a.pulled = len(frame)
+			a.pulled = f.fetch.WireBytes()
 		}
 		c.deliver(a)
 	}

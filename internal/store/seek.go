@@ -84,8 +84,11 @@ func (s *Store) seekHere(flights []*flight, class pb.Class) {
 
 func (s *Store) fetched(f *flight, frame block.Frame, err error) {
 	if err == nil {
+		s.flights.mu.Lock()
+		wireBytes := f.fetch.WireBytes()
+		s.flights.mu.Unlock()
 		s.counts.add(fetchedBytes, f.id.Len())
-		s.counts.add(fetchedWireBytes, len(frame))
+		s.counts.add(fetchedWireBytes, wireBytes)
 		s.land(f, frame, true)
 		return
 	}

@@ -5,8 +5,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
 )
@@ -33,6 +35,9 @@ const (
 	encodingRaw = iota
 	encodingZstd
 	encodingHole
+
+	// encodingS2 is for the link alone, and is never stored.
+	encodingS2 = 0x80
 )
 
 // Effort is how hard Seal tries to compress.
@@ -41,11 +46,14 @@ type Effort int
 // Efforts, from the cheapest.
 const (
 	Plain Effort = iota
+	// Light takes a third of Fast's time for 40% more bytes. Its frames must be
+	// sealed anew before they are stored.
+	Light
 	Fast
 	Thorough
 )
 
-// Frame is a block as the source sealed it. The same bytes cross the link, lie
+// Frame is a sealed block. Unless it is Light, the same bytes cross the link, lie
 // on a store's disk and reach the reader, so one checksum binds the stub, the
 // offset and the contents all the way. Only Seal and Parse make one.
 type Frame []byte
@@ -62,11 +70,8 @@ func Seal(dst []byte, id ID, data []byte, effort Effort) Frame {
 	if bytes.Equal(data, zeros[:len(data)]) {
 		encoding = encodingHole
 	} else if effort != Plain {
-		encoder := encoders[effort].Get().(*zstd.Encoder)
-		dst = encoder.EncodeAll(data, dst)
-		encoders[effort].Put(encoder)
-		if len(dst)-payloadAt < len(data)-len(data)/32 {
-			encoding = encodingZstd
+		if dst, encoding = compress(dst, data, effort); len(dst)-payloadAt >= len(data)-len(data)/32 {
+			encoding = encodingRaw
 		}
 	}
 	if encoding == encodingRaw {
@@ -77,6 +82,22 @@ func Seal(dst []byte, id ID, data []byte, effort Effort) Frame {
 	binary.BigEndian.PutUint64(f, xxh3.Hash(f[idAt:]))
 	return f
 }
+
+// SealRoom returns the room in which Seal needn't allocate, for a block of that length.
+func SealRoom(length int) int { return HeaderSize + s2.MaxEncodedLen(length) }
+
+func compress(dst, data []byte, effort Effort) (_ []byte, encoding int) {
+	if effort == Light {
+		dst = slices.Grow(dst, s2.MaxEncodedLen(len(data)))
+		return dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], data))], encodingS2
+	}
+	encoder := encoders[effort].Get().(*zstd.Encoder)
+	defer encoders[effort].Put(encoder)
+	return encoder.EncodeAll(data, dst), encodingZstd
+}
+
+// Light reports whether f has the encoding that Light gives.
+func (f Frame) Light() bool { return f[encodingAt] == encodingS2 }
 
 // Parse checks the frame at the start of src, and returns it and the bytes
 // after it. The frame shares src's memory. The caller still has to see that
@@ -111,7 +132,7 @@ func (f Frame) Digest() Digest {
 }
 
 // Compressed reports whether Contents has to decompress.
-func (f Frame) Compressed() bool { return f[encodingAt] == encodingZstd }
+func (f Frame) Compressed() bool { return f[encodingAt] == encodingZstd || f.Light() }
 
 // Contents returns the block's bytes, which the caller must not change. A
 // compressed block is unpacked into scratch, which must have room for
@@ -124,6 +145,15 @@ func (f Frame) Contents(scratch []byte) ([]byte, error) {
 		data = f[HeaderSize:]
 	case encodingHole:
 		data = zeros[:id.Len()]
+	case encodingS2:
+		// The length comes first, so that a false one allocates nothing.
+		if n, err := s2.DecodedLen(f[HeaderSize:]); err != nil || n != id.Len() {
+			return nil, fmt.Errorf("%w: %v has the wrong length", ErrDamaged, id)
+		}
+		var err error
+		if data, err = s2.Decode(scratch, f[HeaderSize:]); err != nil {
+			return nil, fmt.Errorf("%w: %v: %w", ErrDamaged, id, err)
+		}
 	case encodingZstd:
 		var err error
 		decoder := decoders.Get().(*zstd.Decoder)

@@ -28,15 +28,17 @@ func TestFramesRoundTripAndShrinkWhatTheyCan(t *testing.T) {
 		"byte":  {[]byte{1}, HeaderSize + 1},
 	} {
 		id := lastBlock(len(c.data))
-		sealed := Seal(nil, id, c.data, Fast)
-		assert.LessOrEqual(t, len(sealed), c.longest, name)
-		frame, rest, err := Parse(append(sealed, 5))
-		require.NoError(t, err, name)
-		assert.Equal(t, []byte{5}, rest, name)
-		assert.Equal(t, id, frame.ID(), name)
-		contents, err := frame.Contents(make([]byte, Size))
-		require.NoError(t, err, name)
-		assert.True(t, bytes.Equal(c.data, contents), name)
+		for _, effort := range []Effort{Light, Fast} {
+			sealed := Seal(nil, id, c.data, effort)
+			assert.LessOrEqual(t, len(sealed), c.longest, name)
+			frame, rest, err := Parse(append(sealed, 5))
+			require.NoError(t, err, name)
+			assert.Equal(t, []byte{5}, rest, name)
+			assert.Equal(t, id, frame.ID(), name)
+			contents, err := frame.Contents(make([]byte, Size))
+			require.NoError(t, err, name)
+			assert.True(t, bytes.Equal(c.data, contents), name)
+		}
 	}
 }
 
@@ -66,6 +68,7 @@ func TestIDsPastTheEndAreRefused(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(Seal(nil, lastBlock(800), bytes.Repeat([]byte("abcd"), 200), Fast)))
+	f.Add([]byte(Seal(nil, lastBlock(800), bytes.Repeat([]byte("abcd"), 200), Light)))
 	f.Add(PackIDs([]ID{lastBlock(1)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if ids, err := UnpackIDs(data); err == nil {

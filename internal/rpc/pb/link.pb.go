@@ -29,6 +29,7 @@ type LinkAsks struct {
 	Cancelled     []uint64               `protobuf:"varint,2,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
 	Asks          []*LinkAsk             `protobuf:"bytes,3,rep,name=asks,proto3" json:"asks,omitempty"`
 	Backlog       int64                  `protobuf:"varint,4,opt,name=backlog,proto3" json:"backlog,omitempty"` // bytes that have arrived, that nobody waits for, and that aren't on disk yet
+	Busy          bool                   `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`       // the store has no cores to spare for compressing what the source didn't
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +90,13 @@ func (x *LinkAsks) GetBacklog() int64 {
 		return x.Backlog
 	}
 	return 0
+}
+
+func (x *LinkAsks) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 // LinkAsk requests blocks. Without `ids`, it moves tickets that are still queued
@@ -561,12 +569,13 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\x85\x01\n" +
+	"farsnap.v1\x1a\fcommon.proto\"\x99\x01\n" +
 	"\bLinkAsks\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x03(\x04R\tcancelled\x12'\n" +
 	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v1.LinkAskR\x04asks\x12\x18\n" +
-	"\abacklog\x18\x04 \x01(\x03R\abacklog\"x\n" +
+	"\abacklog\x18\x04 \x01(\x03R\abacklog\x12\x12\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busy\"x\n" +
 	"\aLinkAsk\x12'\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v1.ClassR\x05class\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +

@@ -32,6 +32,7 @@ type Client struct {
 	running sync.WaitGroup
 	wake    chan struct{}
 	resized chan struct{}
+	cores   cores
 	// When the source was last heard, and when it last failed a ping.
 	heard, unheard atomic.Pointer[time.Time]
 
@@ -48,6 +49,8 @@ type Client struct {
 	cancelled []uint64
 
 	backlog, toldBacklog int64
+	resealing            int // bytes
+	busy, toldBusy       bool
 }
 
 // Fetch is a request for one block.
@@ -56,6 +59,8 @@ type Fetch struct {
 	id     block.ID
 	ticket uint64
 	done   func(block.Frame, error)
+	// wireBytes is set before done is called.
+	wireBytes int
 
 	// client.mu guards the rest.
 	class pb.Class
@@ -81,6 +86,7 @@ func Dial(id *wire.Identity, address string, stores int) (*Client, error) {
 	c := &Client{
 		dial:   func() (*grpc.ClientConn, error) { return id.Dial(address, pki.Source) },
 		cancel: cancel, wake: make(chan struct{}, 1), asked: map[uint64]*Fetch{}, resized: make(chan struct{}, 1),
+		cores: newCores(),
 	}
 	for class := range c.unasked {
 		c.unasked[class] = fair.New[*Fetch](maxBatch, maxBatch)
@@ -151,6 +157,9 @@ func (c *Client) Fetch(id block.ID, class pb.Class, job string, done func(block.
 	return f
 }
 
+// WireBytes returns what the frame took on the link, once done has been called with it.
+func (f *Fetch) WireBytes() int { return f.wireBytes }
+
 // Promote moves the fetch to a more urgent class, on that job's account. Any
 // other class changes nothing.
 func (f *Fetch) Promote(class pb.Class, job string) {
@@ -212,7 +221,7 @@ func (c *Client) endLocked(f *Fetch) {
 func (c *Client) nextBatch() *pb.LinkAsks {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	batch := &pb.LinkAsks{Cancelled: c.cancelled, Backlog: c.backlog}
+	batch := &pb.LinkAsks{Cancelled: c.cancelled, Backlog: c.backlog, Busy: c.busy}
 	c.cancelled = nil
 	type group struct {
 		class     pb.Class
@@ -250,10 +259,10 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 			ask.Ids = f.id.Append(ask.Ids)
 		}
 	}
-	if len(batch.Asks)+len(batch.Cancelled) == 0 && !c.backlogIsNewsLocked() {
+	if len(batch.Asks)+len(batch.Cancelled) == 0 && !c.backlogIsNewsLocked() && c.busy == c.toldBusy {
 		return nil
 	}
-	c.toldBacklog = c.backlog
+	c.toldBacklog, c.toldBusy = c.backlog, c.busy
 	return batch
 }
 

@@ -48,7 +48,7 @@ func (c *Client) forgetSession() (waiting bool) {
 		c.endLocked(f)
 		c.enqueueLocked(f)
 	}
-	c.promoted, c.cancelled, c.toldBacklog = nil, nil, 0
+	c.promoted, c.cancelled, c.toldBacklog, c.toldBusy = nil, nil, 0, false
 	for _, queue := range c.unasked {
 		_, ok := queue.Next()
 		waiting = waiting || ok
@@ -154,8 +154,13 @@ func (c *Client) deliver(parcel *pb.LinkParcel) error {
 	if len(parcel.Frames) != len(parcel.Tickets) {
 		return fmt.Errorf("%w: %d frames for %d tickets", block.ErrDamaged, len(parcel.Frames), len(parcel.Tickets))
 	}
-	for _, data := range parcel.Frames {
-		if _, rest, err := block.Parse(data); err != nil || len(rest) > 0 {
+	frames := make([]block.Frame, len(parcel.Frames))
+	for i, data := range parcel.Frames {
+		frame, rest, err := block.Parse(data)
+		if err == nil && frame.Light() {
+			frame, err = unpack(frame)
+		}
+		if frames[i] = frame; err != nil || len(rest) > 0 {
 			return fmt.Errorf("%w from the source", block.ErrDamaged)
 		}
 	}
@@ -164,7 +169,12 @@ func (c *Client) deliver(parcel *pb.LinkParcel) error {
 		switch {
 		case f == nil:
 		case i < len(parcel.Frames):
-			f.done(parcel.Frames[i], nil)
+			f.wireBytes = len(parcel.Frames[i])
+			if block.Frame(parcel.Frames[i]).Light() && f.id.Stub.Size <= sharedFile {
+				c.reseal(f, frames[i])
+			} else {
+				f.done(frames[i], nil)
+			}
 		case i < len(parcel.Frames)+len(parcel.Gone):
 			f.done(nil, ErrGone)
 		default:

@@ -45,8 +45,8 @@ const (
 // request is a block that a store has asked for, or a tree segment.
 type request struct {
 	class pb.Class
-	cost  int64 // in bytes on the wire, if it doesn't compress
-	since time.Time
+	cost  int64     // in bytes on the wire, if it doesn't compress
+	since time.Time // queued, and then started
 	item  fair.Item[*request]
 
 	granted chan struct{} // for the tree; the rest is for a block

@@ -18,6 +18,7 @@ var readWarnings = rate.Sometimes{Interval: time.Second}
 // read reads and seals one block. It reads to the place of a frame's payload, so
 // that data which doesn't compress is never copied.
 func (s *Server) read(r *request) reply {
+	waited := time.Since(r.since) // for a core to run on
 	pool := wire.Buffers()
 	buffer := pool.Get(block.HeaderSize + r.id.Len())
 	data := (*buffer)[block.HeaderSize:]
@@ -29,9 +30,14 @@ func (s *Server) read(r *request) reply {
 	defer pool.Put(buffer)
 	switch {
 	case err == nil:
-		scratch := pool.Get(len(*buffer))
+		if !r.express() || len(data) >= quickSeal {
+			waited += s.cores.take()
+			defer s.cores.give()
+		}
+		scratch := pool.Get(block.SealRoom(len(data)))
 		defer pool.Put(scratch)
-		return reply{ticket: r.ticket, frame: mem.Copy(s.sealer.seal((*scratch)[:0], r.id, data), pool)}
+		frame := block.Seal((*scratch)[:0], r.id, data, effort(r.id, waited, r.session.busy.Load()))
+		return reply{ticket: r.ticket, frame: mem.Copy(frame, pool)}
 	case errors.Is(err, driver.ErrGone):
 		return reply{ticket: r.ticket, err: ErrGone}
 	default:

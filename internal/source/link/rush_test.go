@@ -2,38 +2,26 @@ package link
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 )
 
-func TestOtherWorkGivesWayToTheStartOfARush(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var s Server
-		waited := func() float64 {
-			start := time.Now()
-			s.GiveWay()
-			return time.Since(start).Seconds()
+func TestOtherWorkGivesWayToARushButKeepsItsFloor(t *testing.T) {
+	var r rush
+	now := time.Now()
+	paused := func(reads int, d time.Duration) (sum time.Duration) {
+		for end := now.Add(d); now.Before(end); now = now.Add(time.Millisecond) {
+			r.reads = reads - 1
+			if r.begin(now); r.left(now) > 0 {
+				sum += time.Millisecond
+			}
 		}
-		rushFor := func(d time.Duration) {
-			go func() {
-				for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(time.Millisecond) {
-					s.rush.note(time.Now())
-				}
-			}()
-			synctest.Wait()
-		}
-		slack := 2 * rushLull.Seconds()
-		assert.Zero(t, waited())
-		rushFor(time.Second)
-		assert.InDelta(t, 1, waited(), slack)
-
-		time.Sleep(2 * rushGap)
-		rushFor(time.Minute)
-		assert.InDelta(t, maxRush.Seconds(), waited(), slack)
-		time.Sleep(time.Minute / 2)
-		assert.Zero(t, waited(), "during a stream")
-		time.Sleep(time.Minute)
-	})
+		return sum
+	}
+	assert.Zero(t, paused(rushReads-1, time.Minute))
+	assert.Equal(t, maxRush, paused(rushReads, maxRush))
+	assert.InEpsilon(t, time.Minute/(1+rushRecovery), paused(rushReads, time.Minute), 0.05)
+	assert.LessOrEqual(t, paused(1, time.Minute), rushLull)
+	assert.Equal(t, maxRush, paused(rushReads, maxRush))
 }

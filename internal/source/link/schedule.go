@@ -75,10 +75,12 @@ func (s *Server) startLocked(r *request, now time.Time) {
 	s.linkCap.spend(now, r.cost)
 	s.readCap.spend(now, int64(r.id.Len()))
 	s.addLoadLocked(r.session, load{inFlight: r.cost, reading: r.cost})
-	if s.reads++; s.reads >= rushReads {
-		s.rush.note(now)
+	if r.urgent {
+		s.rush.begin(now)
 	}
+	s.reads++
 	s.readBytes += r.cost
+	r.since = now
 	s.readers.Go(func() { s.finish(r, s.read(r)) })
 }
 
@@ -106,6 +108,9 @@ func (s *Server) finish(r *request, answer reply) {
 
 // settleLocked accounts for a block at its true size, and hands it to a lane.
 func (s *Server) settleLocked(r *request, answer reply) {
+	if r.urgent {
+		s.rush.end()
+	}
 	s.reads--
 	s.readBytes -= r.cost
 	refund := answer.size() - r.cost

@@ -190,10 +190,14 @@ func TestEffortFollowsTheDataAndTheCPU(t *testing.T) {
 		assert.False(t, looksRandom(make([]byte, n)))
 	}
 	assert.False(t, looksRandom(slices.Concat(corpus()[noise][:200<<10], corpus()[text][:56<<10])))
-	assert.Equal(t, block.Thorough, effort(1<<20, 0))
-	assert.Equal(t, block.Fast, effort(1<<20, time.Second))
-	assert.Equal(t, block.Fast, effort(1<<30, 0))
-	assert.Equal(t, block.Plain, effort(1<<30, time.Second))
+	small, shared, large := blockOf(text, 1, 4096, 0), blockOf(text, 1, 1<<20, 0), blockOf(text, 1, 1<<30, 0)
+	assert.Equal(t, block.Fast, effort(small, 0, false))
+	assert.Equal(t, block.Thorough, effort(shared, 0, false))
+	assert.Equal(t, block.Fast, effort(shared, time.Millisecond, false))
+	assert.Equal(t, block.Light, effort(shared, time.Second, false))
+	assert.Equal(t, block.Fast, effort(shared, time.Second, true))
+	assert.Equal(t, block.Fast, effort(large, 0, false))
+	assert.Equal(t, block.Light, effort(large, time.Second, true))
 }
 
 func TestACapAllowsItsRateAndTakesRefunds(t *testing.T) {

@@ -11,42 +11,43 @@ const (
 	// sharedFile is the size up to which a file may well be code or a library,
 	// which is sealed once and then sent to every worker.
 	sharedFile = 64 << 20
-	// quickSeal is the length below which a block isn't worth a place in line, nor
-	// the cache misses of a thorough search.
+	// quickSeal is the length below which a block isn't worth the cache misses of a
+	// thorough search, nor, if a reader waits for it, a place in line.
 	quickSeal = 32 << 10
 	// A block that waits this long for a core shows that there is none to spare,
 	// and then that compression is holding the link back.
-	busyWait, overloadedWait = 100 * time.Microsecond, 25 * time.Millisecond
+	busyWait, overloadedWait = 200 * time.Microsecond, 10 * time.Millisecond
 
 	sampleSize, samples = 512, 8
 )
 
-// sealer compresses as hard as the data deserves and the CPU allows.
-type sealer struct {
-	cores chan struct{} // leaves a quarter of them for sending and for the tree
-}
+// cores is the line in which blocks wait to be compressed.
+type cores chan struct{}
 
-func newSealer() *sealer {
-	return &sealer{cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4))}
-}
+// newCores leaves a quarter of them for the network and for the tree.
+func newCores() cores { return make(cores, max(1, runtime.GOMAXPROCS(0)*3/4)) }
 
-func (s *sealer) seal(dst []byte, id block.ID, data []byte) block.Frame {
-	if len(data) < quickSeal {
-		return block.Seal(dst, id, data, block.Fast)
-	}
+// take returns how long it waited.
+func (c cores) take() time.Duration {
 	start := time.Now()
-	s.cores <- struct{}{}
-	defer func() { <-s.cores }()
-	return block.Seal(dst, id, data, effort(id.Stub.Size, time.Since(start)))
+	c <- struct{}{}
+	return time.Since(start)
 }
+
+func (c cores) give() { <-c }
 
 // effort says how hard to compress a block that waited that long for a core.
-func effort(fileSize int64, waited time.Duration) block.Effort {
+//
+// Light frames drain the line, and the others fill it. So the mix settles where the
+// cores and the link are both full, and a link that is the limit gets no light frames.
+// A store leaves a large file's light frames uncompressed, which even a busy one can afford.
+func effort(id block.ID, waited time.Duration, storeIsBusy bool) block.Effort {
+	shared := id.Stub.Size <= sharedFile
 	switch {
-	case fileSize <= sharedFile && waited < busyWait:
+	case waited > overloadedWait && (!shared || !storeIsBusy):
+		return block.Light
+	case waited < busyWait && shared && id.Len() >= quickSeal:
 		return block.Thorough
-	case fileSize > sharedFile && waited > overloadedWait:
-		return block.Plain
 	}
 	return block.Fast
 }

@@ -25,7 +25,7 @@ const (
 // Server is the source's end of the link.
 type Server struct {
 	files   *files
-	sealer  *sealer
+	cores   cores
 	ctx     context.Context // ends with Run
 	cancel  context.CancelFunc
 	readers sync.WaitGroup
@@ -62,7 +62,7 @@ type service struct {
 // second on the link and on reads; zero is none.
 func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), linkRate, readRate int64) *Server {
 	s := &Server{
-		files: newFiles(open), sealer: newSealer(), outcomes: make(chan outcome, 2*maxReads),
+		files: newFiles(open), cores: newCores(), outcomes: make(chan outcome, 2*maxReads),
 		sessions: map[uint64]*session{}, weights: map[string]float64{},
 		queue: fair.New[*request](shareCredit, userCredit, jobCredit, partCredit), allowances: newAllowances(),
 		window: newWindow(linkSlack), linkCap: rateCap{rate: linkRate}, readCap: rateCap{rate: readRate},

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -41,8 +42,9 @@ type session struct {
 	parked   aside // for want of room
 	deferred aside // for want of room on its disk
 
-	backlog       int64 // as it last said
-	usualInFlight int64 // smoothed over a few ticks
+	backlog       int64       // as it last said
+	busy          atomic.Bool // the same; it needs no lock
+	usualInFlight int64       // smoothed over a few ticks
 
 	window window
 	load
@@ -123,6 +125,7 @@ func (s *Server) apply(se *session, batch *pb.LinkAsks) error {
 	defer s.dispatchLocked()
 	now := time.Now()
 	se.backlog = batch.Backlog
+	se.busy.Store(batch.Busy)
 	se.unpark()
 	for _, ticket := range batch.Cancelled {
 		if r := se.requests[ticket]; r != nil {

@@ -1,0 +1,51 @@
+package link
+
+import (
+	"slices"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/wire"
+)
+
+// busyBytes of contents waiting for each core make a store busy. They take about 70 ms.
+const busyBytes = 8 << 20
+
+// unpack returns a light frame as a plain one.
+func unpack(light block.Frame) (block.Frame, error) {
+	id := light.ID()
+	buffer := make([]byte, block.HeaderSize+id.Len())
+	data, err := light.Contents(buffer[block.HeaderSize:])
+	if err != nil {
+		return nil, err
+	}
+	return block.Seal(buffer[:0], id, data, block.Plain), nil
+}
+
+// reseal compresses a block that the source had no cores for, and ends its fetch. A
+// shared file is sent to every worker, so its size counts far more here than on the link.
+func (c *Client) reseal(f *Fetch, plain block.Frame) {
+	c.addResealing(len(plain))
+	c.running.Go(func() {
+		effort := effort(f.id, c.cores.take(), true)
+		scratch := wire.Buffers().Get(block.SealRoom(f.id.Len()))
+		data, _ := plain.Contents(nil) // A frame that unpack made has nothing left to fail.
+		frame := slices.Clone(block.Seal((*scratch)[:0], f.id, data, effort))
+		wire.Buffers().Put(scratch)
+		c.cores.give()
+		c.addResealing(-len(plain))
+		f.done(frame, nil)
+	})
+}
+
+func (c *Client) addResealing(bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.resealing += bytes
+	limit := busyBytes * cap(c.cores)
+	if c.busy {
+		limit /= 2
+	}
+	if c.busy = c.resealing > limit; c.busy != c.toldBusy {
+		signal(c.wake)
+	}
+}
