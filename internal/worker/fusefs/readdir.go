@@ -56,7 +56,11 @@ func (f *FS) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	bare, probe := f.beginListing(in)
 	files := 0
 	defer func() { f.browsing.listed(files, probe) }()
-	return call.finish(f.view.ReadDir(call, f.ino(in.NodeId), int64(out.Offset)-int64(len(dots)), func(e *tree.Entry) bool {
+	list := f.view.ReadDir
+	if bare {
+		list = f.view.ReadNames
+	}
+	return call.finish(list(call, f.ino(in.NodeId), int64(out.Offset)-int64(len(dots)), func(e *tree.Entry) bool {
 		slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: uint64(e.Ino)})
 		if slot == nil {
 			return false
