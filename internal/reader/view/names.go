@@ -89,16 +89,14 @@ func (v *View) readDir(ctx context.Context, dir tree.Ino, offset int64, detail t
 		if err != nil {
 			return err
 		}
-		for i := max(offset-at.offset, 0); i < int64(p.Len()); i++ {
+		listed, more := 0, true
+		for i := max(offset-at.offset, 0); more && i < int64(p.Len()); i++ {
 			if p.Entry(int(i), &e); e.IsDir() {
 				v.walk.saw(&e)
 			}
-			v.walk.used.Add(1)
-			if !yield(&e) {
-				return nil
-			}
+			listed, more = listed+1, yield(&e)
 		}
-		if !p.More {
+		if v.listed(dir, listed, detail); !more || !p.More {
 			return nil
 		}
 		v.host.pages.passed(v.version, p)

@@ -133,7 +133,7 @@ func (c *pageCache) seekLocked(dir dirKey, past func(mark) bool) mark {
 	return mark{}
 }
 
-// listCall is one call for pages. Whoever gets one from begin must end it.
+// listCall is one call for pages. Whoever gets one must end it.
 type listCall struct {
 	cache   *pageCache
 	version tree.Version
@@ -154,27 +154,33 @@ func (c *pageCache) begin(key pageKey, detail tree.Detail) (*tree.Page, <-chan s
 	if done := c.asked[key]; done != nil {
 		return nil, done, nil
 	}
-	call := &listCall{cache: c, version: key.version, detail: detail, done: make(chan struct{})}
+	call := c.newCall(key.version, detail)
 	call.ask(key)
 	return nil, nil, call
+}
+
+// newCall returns a call that asks for nothing yet.
+func (c *pageCache) newCall(version tree.Version, detail tree.Detail) *listCall {
+	return &listCall{cache: c, version: version, detail: detail, done: make(chan struct{})}
 }
 
 func (l *listCall) ask(key pageKey) {
 	l.starts, l.room, l.cache.asked[key] = append(l.starts, key.PageStart), l.room-1, l.done
 }
 
-// widen adds up to room missing pages, the nearest first. The path leads up from the
-// call's first directory, and the search stays below its last parent.
-func (l *listCall) widen(path []ancestor, room int) {
+// widen adds up to room missing pages, those nearest to a directory first. The path
+// leads up from there, and the search stays below its last parent.
+func (l *listCall) widen(from tree.Ino, path []ancestor, room int) {
 	c := l.cache
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l.room = room
-	l.search(tree.PageStart{Dir: l.starts[0].Dir}, 0)
+	missed := slices.Contains(l.starts, tree.PageStart{Dir: from})
+	l.search(tree.PageStart{Dir: from}, 0)
 	for i, dir := range path {
 		if _, p := c.aroundLocked(dirKey{l.version, dir.Parent}, dir.Name); p != nil {
 			open := l.openOf(p)
-			if i == 0 && l.starts[0].After == "" && !slices.Contains(*open, dir.ino) {
+			if i == 0 && missed && !slices.Contains(*open, dir.ino) {
 				// It was complete once and is wanted again, so its siblings may be too.
 				*open = nil
 				open = l.openOf(p)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"farsnap/internal/base/lru"
@@ -25,6 +24,9 @@ const (
 	maxListBudget = 32768
 	maxListCredit = 131072
 	listQuiet     = time.Second
+	// A job that lists with at least this budget doesn't wait for a miss: the next call
+	// starts when only half a budget of what has come is left.
+	prefetchFromBudget = 4096
 )
 
 const (
@@ -38,15 +40,15 @@ const (
 
 // walkState is what a view has learned from the job's browsing.
 type walkState struct {
-	used atomic.Int64 // entries listed since the last miss
-
-	mu     sync.Mutex
-	dirs   *lru.Cache[tree.Ino, tree.Link]
-	budget int
-	credit int
-	last   pageMiss
-	recent [recentMisses][]ancestor // the paths of the last misses, the newest first
-	stats  ListStats
+	mu          sync.Mutex
+	dirs        *lru.Cache[tree.Ino, tree.Link]
+	budget      int
+	credit      int
+	unused      int // entries that the last calls brought, less those listed since
+	prefetching bool
+	last        pageMiss
+	recent      [recentMisses][]ancestor // the paths of the last misses, the newest first
+	stats       ListStats
 }
 
 // ListStats counts a view's calls for pages, and what they brought.
@@ -59,7 +61,7 @@ func (v *View) ListStats() ListStats {
 	return v.walk.stats
 }
 
-// pageMiss is a page that the job waits for.
+// pageMiss is the occasion of a call: the job wants a page of dir, or soon one near it.
 type pageMiss struct {
 	dir     tree.Ino
 	detail  tree.Detail
@@ -93,7 +95,7 @@ func (w *walkState) linkOf(dir tree.Ino) (tree.Link, bool) {
 
 // plan returns the budget of the call for a miss, and the path from its directory up to
 // the smallest subtree that has the recent misses too.
-func (w *walkState) plan(m pageMiss) (budget int, path []ancestor) {
+func (w *walkState) plan(m pageMiss, mostBudget int) (budget int, path []ancestor) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for dir := m.dir; len(path) < maxSearchDepth; {
@@ -111,9 +113,9 @@ func (w *walkState) plan(m pageMiss) (budget int, path []ancestor) {
 	case quiet > 0:
 		w.budget = max(w.budget>>(2*min(quiet, 8)), minListBudget)
 	case !descending:
-		w.budget = min(4*w.budget, maxListBudget)
+		w.budget *= 4
 	}
-	w.credit = min(w.credit+2*int(min(w.used.Swap(0), maxListCredit)), maxListCredit)
+	w.budget = min(w.budget, mostBudget)
 
 	// The path ends below the first directory that all recent misses lie in.
 	climb := slices.IndexFunc(path, func(a ancestor) bool {
@@ -126,14 +128,32 @@ func (w *walkState) plan(m pageMiss) (budget int, path []ancestor) {
 	}
 	copy(w.recent[1:], w.recent[:])
 	w.last, w.recent[0] = m, path
-	return max(min(w.budget, w.credit), minListBudget), path[:climb]
+	return min(w.budget, max(w.credit, minListBudget)), path[:climb]
 }
 
 // brought charges a call's entries. The time that the call took doesn't count as quiet.
-func (w *walkState) brought(entries int, at time.Time) {
+func (w *walkState) brought(entries int, prefetched bool, at time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.credit, w.last.at = max(w.credit-entries, 0), at
+	if prefetched {
+		// One that found little isn't tried again at once.
+		w.unused, w.prefetching = max(w.unused, 0)+max(entries, w.budget*3/4), false
+	} else {
+		w.unused = entries
+	}
+}
+
+// listed credits entries that the job has listed. It reports whether the caller must
+// start a prefetch.
+func (w *walkState) listed(entries int, detail tree.Detail) (prefetch bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.credit, w.unused = min(w.credit+2*entries, maxListCredit), w.unused-entries
+	budget := min(w.budget, w.credit)
+	prefetch = !w.prefetching && w.last.listing && w.last.detail == detail && budget >= prefetchFromBudget && w.unused < budget/2
+	w.prefetching = w.prefetching || prefetch
+	return prefetch
 }
 
 func (w *walkState) count(packs [][]byte, pages []*tree.Page) {
@@ -154,7 +174,7 @@ func (v *View) page(ctx context.Context, start tree.PageStart, detail tree.Detai
 		return p, nil
 	}
 	var p *tree.Page
-	err := v.wait(ctx, func(ctx context.Context) (err error) {
+	err := v.wait(ctx, func(ctx context.Context) error {
 		for {
 			cached, other, call := v.host.pages.begin(pageKey{v.version, start}, detail)
 			switch {
@@ -162,7 +182,10 @@ func (v *View) page(ctx context.Context, start tree.PageStart, detail tree.Detai
 				p = cached
 				return nil
 			case call != nil:
-				p, err = v.list(ctx, call, listing)
+				pages, err := v.list(ctx, call, pageMiss{dir: start.Dir, listing: listing})
+				if err == nil {
+					p = pages[slices.IndexFunc(pages, func(p *tree.Page) bool { return p.PageStart == start })]
+				}
 				return err
 			}
 			select {
@@ -175,27 +198,33 @@ func (v *View) page(ctx context.Context, start tree.PageStart, detail tree.Detai
 	return p, err
 }
 
-// list makes a call, caches all that it brings, and returns its first page.
-func (v *View) list(ctx context.Context, call *listCall, listing bool) (*tree.Page, error) {
-	wanted := call.starts[0]
-	budget, path := v.walk.plan(pageMiss{wanted.Dir, call.detail, listing, time.Now()})
-	// What doesn't fit in the cache would be pushed out before its use.
-	budget = min(budget, int(v.host.pages.capacity/256))
-	call.widen(path, budget/8)
-	pages, err := v.fetchPages(ctx, call.starts, call.detail, budget)
-	call.end(pages)
-	if err != nil {
-		return nil, err
+// listed notes that the job has listed entries of a directory, and may start a prefetch.
+func (v *View) listed(dir tree.Ino, entries int, detail tree.Detail) {
+	if v.walk.listed(entries, detail) {
+		// After an error, the job's own miss asks again.
+		go func() {
+			_, _ = v.list(v.ctx, v.host.pages.newCall(v.version, detail), pageMiss{dir: dir, listing: true})
+		}()
 	}
-	var first *tree.Page
+}
+
+// list widens a call, makes it, and caches all that it brings. A call that asks for
+// nothing yet is a prefetch.
+func (v *View) list(ctx context.Context, call *listCall, m pageMiss) (pages []*tree.Page, err error) {
+	prefetch := len(call.starts) == 0
+	m.detail, m.at = call.detail, time.Now()
+	// What doesn't fit in the cache would be pushed out before its use.
+	budget, path := v.walk.plan(m, min(int(v.host.pages.capacity/256)+1, maxListBudget))
+	if call.widen(m.dir, path, budget/8); len(call.starts) > 0 {
+		pages, err = v.fetchPages(ctx, call.starts, call.detail, budget)
+	}
 	entries := 0
 	for _, p := range pages {
-		if entries += p.Len(); p.PageStart == wanted {
-			first = p
-		}
+		entries += p.Len()
 	}
-	v.walk.brought(entries, time.Now())
-	return first, nil
+	v.walk.brought(entries, prefetch, time.Now())
+	call.end(pages)
+	return pages, err
 }
 
 // fetchPages returns the page at the first start, among others.
