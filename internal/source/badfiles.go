@@ -150,6 +150,7 @@ func (b *badFiles) problems(held tree.History) (problems []*pb.Problem) {
 		const what = "the source can't read files of a snapshot that it holds, so jobs get errors for them"
 		problems = append(problems, &pb.Problem{
 			What:   printable.Line(fmt.Sprintf("%s: %s; in snapshot %d, %v", what, namePaths(paths), failures[0].snapshot.Number, failures[0].err)),
+			Public: what,
 			Remedy: "if the snapshot was changed, take another and restart those jobs; otherwise check the source's disks",
 		})
 	}
@@ -157,6 +158,7 @@ func (b *badFiles) problems(held tree.History) (problems []*pb.Problem) {
 		const what = "some files' extended attributes are too large to replicate, so asking for them gives an error"
 		problems = append(problems, &pb.Problem{
 			What:   fmt.Sprintf("%s: %s", what, namePaths(b.omitted)),
+			Public: what,
 			Remedy: "at the source, remove some of their attributes or hard links: a file may have 4 KiB, and 3 MiB more shared among its names",
 		})
 	}

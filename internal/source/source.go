@@ -129,6 +129,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	s.link.Register(server)
 	transfer.NewSender(s.catalog, s.link.PaceTree).Register(server, pki.Catalog)
 	verify.Register(server, s.catalog, s, pki.Source)
+	server.Register(&pb.Comparer_ServiceDesc, newComparer(s), wire.Access{"Compare": {pki.Store}})
 	operator, destination := []pki.Role{pki.Source}, []pki.Role{pki.Catalog}
 	server.Register(&pb.Source_ServiceDesc, s, wire.Access{
 		"Sync": destination, "Lend": destination, "Report": {pki.Source, pki.Catalog},

@@ -121,7 +121,7 @@ func TestVerifyRepairsFromTheSecondCopy(t *testing.T) {
 	t.Parallel()
 	r, n, ids := spoilOneOfTwoCopies(t)
 	audit := func() (last *pb.StoreAudit) {
-		stream, err := n.rpc.Verify(r.ctx, &pb.Empty{})
+		stream, err := n.rpc.Verify(r.ctx, &pb.StoreAuditRequest{})
 		require.NoError(t, err)
 		for next, err := stream.Recv(); err == nil; next, err = stream.Recv() {
 			last = next
@@ -270,7 +270,7 @@ func TestASlowVerifyCountsAllDamage(t *testing.T) {
 		require.NoError(t, check(ids[:280]))
 		time.Sleep(1500 * time.Millisecond) // The disk looks for work every second.
 		return check(ids[280:])
-	}, func(a *pb.StoreAudit) error { audit = a; return nil }))
+	}, nil, func(a *pb.StoreAudit) error { audit = a; return nil }))
 	assert.EqualValues(t, len(ids), audit.DamagedBlocks)
 	assert.EqualValues(t, len(ids), audit.RepairedBlocks)
 }

@@ -156,7 +156,7 @@ func (s *Store) scrubKept(ctx context.Context) {
 	for monitor.Sleep(ctx, s.timing.scrub) {
 		for claim := range s.disk.Claims() {
 			walk := func(fn func([]block.ID) error) error { return s.disk.Labelled(claim, 0, fn) }
-			_ = s.verify(ctx, walk, func(*pb.StoreAudit) error { return nil })
+			_ = s.verify(ctx, walk, nil, func(*pb.StoreAudit) error { return nil })
 		}
 	}
 }

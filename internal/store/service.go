@@ -161,8 +161,8 @@ func (v service) Keep(request *pb.KeepRequest, stream pb.Store_KeepServer) error
 	return err
 }
 
-func (v service) Verify(_ *pb.Empty, stream pb.Store_VerifyServer) error {
-	err := v.s.verify(stream.Context(), v.s.disk.Walk, stream.Send)
+func (v service) Verify(request *pb.StoreAuditRequest, stream pb.Store_VerifyServer) error {
+	err := v.s.verifyAll(stream.Context(), request, stream.Send)
 	if err == nil {
 		v.s.verifiedDamage.Store(v.s.disk.Stats().Damaged)
 	}

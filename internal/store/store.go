@@ -49,6 +49,7 @@ var usualTiming = timing{
 type Store struct {
 	id            *wire.Identity
 	name, address string
+	sourceAddress string
 	capacity      int64
 	firstRun      uint64
 	timing        timing
@@ -102,6 +103,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 		hot: newHotCache(int64(node.Store.CacheSize) - relayBytes), copies: make(chan freshBlock, maxQueuedCopies),
 	}
 	s.flights.byID, s.flights.wake = map[block.ID]*flight{}, make(chan struct{}, 1)
+	s.sourceAddress = cfg.Destination.Source
 	s.roster.Store(&roster{})
 	s.placed.Store(new(""))
 	s.keptChecked.Store(new(""))

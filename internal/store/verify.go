@@ -2,14 +2,20 @@ package store
 
 import (
 	"context"
+	"errors"
+	"io"
+	"log/slog"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
 )
 
 const (
@@ -17,14 +23,29 @@ const (
 	verifyRun     = 16 // neighbouring blocks for one reader
 )
 
-// verify reads the blocks that walk gives from the disk, and replaces the damaged.
-// It reports its totals after each page and at the end.
-func (s *Store) verify(ctx context.Context, walk func(func([]block.ID) error) error, report func(*pb.StoreAudit) error) error {
+// verifyAll serves Verify.
+func (s *Store) verifyAll(ctx context.Context, request *pb.StoreAuditRequest, report func(*pb.StoreAudit) error) error {
+	var source pb.ComparerClient
+	if request.Contents {
+		conn, err := s.id.Dial(s.sourceAddress, pki.Source)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		source = pb.NewComparerClient(conn)
+	}
+	return s.verify(ctx, s.disk.Walk, source, report)
+}
+
+// verify reads the blocks that walk gives from the disk, and replaces the damaged. Given
+// a source, it also replaces those that differ from it. It reports its totals after each
+// page and at the end.
+func (s *Store) verify(ctx context.Context, walk func(func([]block.ID) error) error, source pb.ComparerClient, report func(*pb.StoreAudit) error) error {
 	defer s.disk.PauseTidying()()
 	audit := &pb.StoreAudit{}
 	repairing := true
 	err := walk(func(ids []block.ID) error {
-		damaged := s.check(ids, audit)
+		damaged, sums := s.check(ids, audit, source != nil)
 		if audit.DamagedBlocks += int64(len(damaged)); len(damaged) > 0 && repairing {
 			attempt, cancel := context.WithTimeout(ctx, repairTimeout)
 			_, err := s.obtain(attempt, damaged, nil)
@@ -34,6 +55,11 @@ func (s *Store) verify(ctx context.Context, walk func(func([]block.ID) error) er
 				if _, ok := s.disk.Has(id); ok {
 					audit.RepairedBlocks++
 				}
+			}
+		}
+		if len(sums.Ids) > 0 {
+			if err := s.compare(ctx, source, sums, audit); err != nil {
+				return status.Errorf(codes.Aborted, "can't compare with the source: %s", status.Convert(err).Message())
 			}
 		}
 		if err := ctx.Err(); err != nil {
@@ -47,21 +73,33 @@ func (s *Store) verify(ctx context.Context, walk func(func([]block.ID) error) er
 	return report(audit)
 }
 
-func (s *Store) check(ids []block.ID, audit *pb.StoreAudit) (damaged []block.ID) {
+// check returns the damaged blocks and, if asked, the sums of the rest.
+func (s *Store) check(ids []block.ID, audit *pb.StoreAudit, summing bool) (damaged []block.ID, sums *pb.CompareRequest) {
+	sums = &pb.CompareRequest{}
 	var mu sync.Mutex
 	var readers errgroup.Group
 	readers.SetLimit(verifyReaders)
 	for run := range slices.Chunk(ids, verifyRun) {
 		readers.Go(func() error {
+			var scratch []byte
 			for _, id := range run {
 				if _, ok := s.disk.Has(id); !ok {
 					continue // evicted since it was listed
 				}
 				frame, _, ok := s.disk.Get(id)
+				var sum block.Sum // A frame that won't unpack keeps the zero one, and so differs.
+				if ok && summing {
+					scratch = slices.Grow(scratch, id.Len())
+					if data, err := frame.Contents(scratch); err == nil {
+						sum = block.SumOf(data)
+					}
+				}
 				mu.Lock()
 				audit.Blocks++
 				if audit.Bytes += int64(len(frame)); !ok {
 					damaged = append(damaged, id)
+				} else if summing {
+					sums.Ids, sums.Sums = id.Append(sums.Ids), append(sums.Sums, sum[:]...)
 				}
 				mu.Unlock()
 			}
@@ -69,5 +107,39 @@ func (s *Store) check(ids []block.ID, audit *pb.StoreAudit) (damaged []block.ID)
 		})
 	}
 	_ = readers.Wait()
-	return damaged
+	return damaged, sums
+}
+
+// compare takes the replacements from the source's answer, and not by the usual route,
+// on which another store's copy of the same wrong bytes would come first.
+func (s *Store) compare(ctx context.Context, source pb.ComparerClient, sums *pb.CompareRequest, audit *pb.StoreAudit) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := source.Compare(ctx, sums)
+	if err != nil {
+		return err
+	}
+	for {
+		reply, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		audit.NotHeldBlocks += reply.NotHeld
+		audit.UnreadableBlocks += reply.Unreadable
+		if len(reply.Frame) == 0 {
+			continue
+		}
+		frame, _, err := block.Parse(reply.Frame)
+		if err != nil {
+			return err
+		}
+		slog.Warn("a hydrated block differs from the source; replacing it", "block", frame.ID())
+		audit.DamagedBlocks++
+		audit.DifferingBlocks++
+		if s.disk.Replace(frame) == nil { // The status shows a failing disk.
+			audit.RepairedBlocks++
+		}
+	}
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/reader/site"
@@ -42,6 +44,9 @@ type Result struct {
 	Bytes          int64 `json:"bytes,omitzero"`
 	DamagedBlocks  int64 `json:"damaged_blocks,omitzero"`
 	RepairedBlocks int64 `json:"repaired_blocks,omitzero"`
+	// With --contents: the damaged that only the comparison showed, and those that it left out.
+	DifferingBlocks  int64 `json:"differing_blocks,omitzero"`
+	UncomparedBlocks int64 `json:"uncompared_blocks,omitzero"`
 }
 
 // Report is the audit of a site.
@@ -53,6 +58,8 @@ type Report struct {
 // Run audits the site that cfg belongs to, and tells progress how far it is.
 func Run(ctx context.Context, cfg *config.Config, request *pb.AuditRequest, progress *Progress) (report Report, err error) {
 	switch {
+	case cfg.Source != nil && request.Contents:
+		err = errors.New("--contents checks the stores; run it at the destination, with a node's or a worker's config")
 	case cfg.Source != nil:
 		report.Results, err = auditSource(ctx, cfg, request, progress)
 	case request.Listing:
@@ -90,7 +97,7 @@ func auditDestination(ctx context.Context, cfg *config.Config, request *pb.Audit
 	stores := make([]Result, len(members.Stores))
 	var running sync.WaitGroup
 	for i, m := range members.Stores {
-		running.Go(func() { stores[i] = auditStore(ctx, m.Name, s.Store(m.Address), progress) })
+		running.Go(func() { stores[i] = auditStore(ctx, m.Name, s.Store(m.Address), request.Contents, progress) })
 	}
 	for _, m := range members.Catalogs {
 		r := Result{Name: cmp.Or(m.Name, m.Address), Role: "catalog"}
@@ -143,18 +150,21 @@ func auditCatalog(ctx context.Context, r Result, conn grpc.ClientConnInterface, 
 	return r
 }
 
-func auditStore(ctx context.Context, name string, store pb.StoreClient, progress *Progress) Result {
+func auditStore(ctx context.Context, name string, store pb.StoreClient, contents bool, progress *Progress) Result {
 	r := Result{Name: name, Role: "store"}
 	var audit *pb.StoreAudit
 	before, err := store.Status(ctx, &pb.Empty{})
 	if err == nil {
-		stream, opening := store.Verify(ctx, &pb.Empty{})
+		stream, opening := store.Verify(ctx, &pb.StoreAuditRequest{Contents: contents})
 		audit, err = lastOf(stream, opening, func(a *pb.StoreAudit) { progress.store(name, a.Bytes, before.UsedBytes) })
 	}
 	r.Blocks, r.Bytes, r.DamagedBlocks, r.RepairedBlocks = audit.GetBlocks(), audit.GetBytes(), audit.GetDamagedBlocks(), audit.GetRepairedBlocks()
+	r.DifferingBlocks, r.UncomparedBlocks = audit.GetDifferingBlocks(), audit.GetNotHeldBlocks()+audit.GetUnreadableBlocks()
 	progress.store(name, r.Bytes, r.Bytes)
 	r.Detail = fmt.Sprintf("%s blocks, %s", humanize.Comma(r.Blocks), config.Size(r.Bytes))
 	switch lost := r.DamagedBlocks - r.RepairedBlocks; {
+	case status.Code(err) == codes.Aborted: // The store answers, and the source doesn't.
+		r.State, r.Detail = Unchecked, status.Convert(err).Message()
 	case err != nil:
 		r.State, r.Detail = Unchecked, site.WhyNot(ctx, err)
 	case lost > 0:
@@ -165,6 +175,18 @@ func auditStore(ctx context.Context, name string, store pb.StoreClient, progress
 		r.Detail += fmt.Sprintf("; %d damaged and replaced", r.DamagedBlocks)
 	default:
 		r.State = Sound
+	}
+	if r.DifferingBlocks > 0 {
+		r.Detail += fmt.Sprintf("; %d differed from the source, so jobs have read wrong bytes: restart the agents and the jobs, whose caches may have them, and verify again", r.DifferingBlocks)
+	}
+	if n := audit.GetNotHeldBlocks(); n > 0 {
+		r.Detail += fmt.Sprintf("; %d not compared, since the source no longer holds their versions", n)
+	}
+	if n := audit.GetUnreadableBlocks(); n > 0 {
+		r.Detail += fmt.Sprintf("; %d not compared, since the source can't read them: see `farsnap status`", n)
+		if r.State != Damaged {
+			r.State = Unchecked
+		}
 	}
 	return r
 }

@@ -9,7 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
@@ -160,6 +162,22 @@ func TestABlockThatNobodyHasAnyMoreIsLeftWrong(t *testing.T) {
 	assert.Contains(t, result.Detail, "1 could not be replaced")
 }
 
+// runSource replaces the lab's source with one whose driver is wrapped.
+func runSource(t *testing.T, l *labtest.Lab, wrap func(driver.Driver) driver.Driver) {
+	require.NoError(t, l.Stop(lab.Source))
+	cfg, err := config.Load(l.SourceConfig())
+	require.NoError(t, err)
+	ended := make(chan error)
+	go func() {
+		ended <- source.Run(t.Context(), cfg, func(dir string) (driver.Driver, error) {
+			d, err := synthetic.Open(*cfg.Source.Synthetic, dir)
+			return wrap(d), err
+		})
+	}()
+	t.Cleanup(func() { assert.NoError(t, <-ended) })
+	l.Run("store-0", "wait", "--snapshot", "2")
+}
+
 // forgetful loses the changes of some files from its diffs.
 type forgetful struct{ driver.Driver }
 
@@ -172,18 +190,7 @@ func (f forgetful) Changes(ctx context.Context, older, newer uuid.UUID, emit dri
 func TestAListingFindsWhatADiffMissed(t *testing.T) {
 	t.Parallel()
 	l := labtest.Up(t, lab.Options{Catalogs: 1, Stores: 1})
-	require.NoError(t, l.Stop(lab.Source))
-	cfg, err := config.Load(l.SourceConfig())
-	require.NoError(t, err)
-	ended := make(chan error)
-	go func() {
-		ended <- source.Run(t.Context(), cfg, func(dir string) (driver.Driver, error) {
-			d, err := synthetic.Open(*cfg.Source.Synthetic, dir)
-			return forgetful{d}, err
-		})
-	}()
-	t.Cleanup(func() { assert.NoError(t, <-ended) })
-	l.Run("store-0", "wait", "--snapshot", "2")
+	runSource(t, l, func(d driver.Driver) driver.Driver { return forgetful{d} })
 
 	require.Empty(t, notSound(audit(t, l, lab.Source, 0)), "the digest covers only what the driver reported")
 	result := audit(t, l, lab.Source, 0, "--listing")[lab.Source]
@@ -191,6 +198,64 @@ func TestAListingFindsWhatADiffMissed(t *testing.T) {
 	assert.Regexp(t, `snapshot 2 differs from the file system in \d+ names, such as \[".*/`, result.Detail)
 	assert.Empty(t, notSound(audit(t, l, lab.Source, 0, "--listing")))
 	l.Run("store-0", "wait", "--snapshot", "3")
+}
+
+// stale gives other bytes for some files, as a snapshot does before a late write lands.
+type stale struct {
+	driver.Driver
+	on *atomic.Bool
+}
+
+func (s stale) Open(ctx context.Context, id uuid.UUID, ref driver.Ref) (driver.Reader, error) {
+	r, err := s.Driver.Open(ctx, id, ref)
+	if err == nil && s.on.Load() && ref.ID.Ino%3 == 0 {
+		r = staleReader{r}
+	}
+	return r, err
+}
+
+type staleReader struct{ driver.Reader }
+
+func (r staleReader) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := r.Reader.ReadAt(p, offset)
+	p[0]++
+	return n, err
+}
+
+func TestContentsThatDifferFromTheSourceAreReplaced(t *testing.T) {
+	t.Parallel()
+	l := labtest.Up(t, lab.Options{Catalogs: 1, Stores: 2})
+	var wrong atomic.Bool
+	wrong.Store(true)
+	runSource(t, l, func(d driver.Driver) driver.Driver { return stale{d, &wrong} })
+	before := readSome(t, l)
+	wrong.Store(false)
+	require.Eventually(t, func() bool { // Until then, a second copy of wrong bytes may be on its way.
+		results := audit(t, l, "catalog-0", 0)
+		require.Empty(t, notSound(results), "the checksums are right")
+		return results["store-0"].Blocks == results["store-1"].Blocks && results["store-0"].Blocks >= int64(len(before))/2
+	}, time.Minute, 100*time.Millisecond)
+
+	results := audit(t, l, "catalog-0", 0, "--contents")
+	assert.Equal(t, map[string]string{"store-0": verify.Repaired, "store-1": verify.Repaired}, notSound(results))
+	assert.Contains(t, results["store-0"].Detail, "differed from the source")
+	moved := l.Moved(func() { assert.Empty(t, notSound(audit(t, l, "catalog-0", 0, "--contents"))) })
+	assert.Less(t, moved, results["store-0"].Bytes/4, "only hashes cross the link")
+
+	_, err := l.Link(t.Context(), lab.LinkCut)
+	require.NoError(t, err)
+	mended := readSome(t, l)
+	assert.NotEqual(t, before, mended)
+	assert.Contains(t, audit(t, l, "catalog-0", 3, "--contents")["store-0"].Detail, "can't compare with the source")
+	_, err = l.Link(t.Context(), lab.LinkHeal)
+	require.NoError(t, err)
+	for _, store := range []string{"store-0", "store-1"} {
+		require.NoError(t, l.Wipe(store))
+	}
+	for _, store := range []string{"store-0", "store-1"} {
+		require.NoError(t, l.Start(t.Context(), store))
+	}
+	assert.Equal(t, readSome(t, l), mended, "as if fetched afresh")
 }
 
 func TestItSaysWhereToRunIt(t *testing.T) {

@@ -132,7 +132,7 @@ func (r *rig) verifyStore(ctx context.Context) error {
 	if r.unverified == "" {
 		return nil
 	}
-	audit, err := r.stores[r.unverified].Verify(ctx, &pb.Empty{})
+	audit, err := r.stores[r.unverified].Verify(ctx, &pb.StoreAuditRequest{})
 	for err == nil {
 		_, err = audit.Recv()
 	}

@@ -210,17 +210,130 @@ func (x *StoreAnswer) GetError() string {
 	return ""
 }
 
+type CompareRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
+	Sums          []byte                 `protobuf:"bytes,2,opt,name=sums,proto3" json:"sums,omitempty"` // a block.Sum for each
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareRequest) Reset() {
+	*x = CompareRequest{}
+	mi := &file_status_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareRequest) ProtoMessage() {}
+
+func (x *CompareRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
+func (*CompareRequest) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CompareRequest) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *CompareRequest) GetSums() []byte {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
+type CompareReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Frame         []byte                 `protobuf:"bytes,1,opt,name=frame,proto3" json:"frame,omitempty"`
+	NotHeld       int64                  `protobuf:"varint,2,opt,name=not_held,json=notHeld,proto3" json:"not_held,omitempty"` // blocks of versions that no held snapshot has
+	Unreadable    int64                  `protobuf:"varint,3,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareReply) Reset() {
+	*x = CompareReply{}
+	mi := &file_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareReply) ProtoMessage() {}
+
+func (x *CompareReply) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareReply.ProtoReflect.Descriptor instead.
+func (*CompareReply) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CompareReply) GetFrame() []byte {
+	if x != nil {
+		return x.Frame
+	}
+	return nil
+}
+
+func (x *CompareReply) GetNotHeld() int64 {
+	if x != nil {
+		return x.NotHeld
+	}
+	return 0
+}
+
+func (x *CompareReply) GetUnreadable() int64 {
+	if x != nil {
+		return x.Unreadable
+	}
+	return 0
+}
+
 type AuditRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AllSnapshots  bool                   `protobuf:"varint,1,opt,name=all_snapshots,json=allSnapshots,proto3" json:"all_snapshots,omitempty"` // check every snapshot's digest, not only the newest's
 	Listing       bool                   `protobuf:"varint,2,opt,name=listing,proto3" json:"listing,omitempty"`                               // the source also compares its newest with the file system
+	Contents      bool                   `protobuf:"varint,3,opt,name=contents,proto3" json:"contents,omitempty"`                             // the stores also compare their blocks with the source's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +345,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +358,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{3}
+	return file_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AuditRequest) GetAllSnapshots() bool {
@@ -258,6 +371,13 @@ func (x *AuditRequest) GetAllSnapshots() bool {
 func (x *AuditRequest) GetListing() bool {
 	if x != nil {
 		return x.Listing
+	}
+	return false
+}
+
+func (x *AuditRequest) GetContents() bool {
+	if x != nil {
+		return x.Contents
 	}
 	return false
 }
@@ -277,7 +397,7 @@ type CatalogAudit struct {
 
 func (x *CatalogAudit) Reset() {
 	*x = CatalogAudit{}
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +409,7 @@ func (x *CatalogAudit) String() string {
 func (*CatalogAudit) ProtoMessage() {}
 
 func (x *CatalogAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +422,7 @@ func (x *CatalogAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogAudit.ProtoReflect.Descriptor instead.
 func (*CatalogAudit) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{4}
+	return file_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatalogAudit) GetStep() string {
@@ -373,10 +493,20 @@ const file_status_proto_rawDesc = "" +
 	"\vStoreAnswer\x12*\n" +
 	"\x06member\x18\x01 \x01(\v2\x12.farsnap.v1.MemberR\x06member\x12/\n" +
 	"\x06report\x18\x02 \x01(\v2\x17.farsnap.v1.StoreReportR\x06report\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"M\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"6\n" +
+	"\x0eCompareRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
+	"\x04sums\x18\x02 \x01(\fR\x04sums\"_\n" +
+	"\fCompareReply\x12\x14\n" +
+	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x19\n" +
+	"\bnot_held\x18\x02 \x01(\x03R\anotHeld\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\x03 \x01(\x03R\n" +
+	"unreadable\"i\n" +
 	"\fAuditRequest\x12#\n" +
 	"\rall_snapshots\x18\x01 \x01(\bR\fallSnapshots\x12\x18\n" +
-	"\alisting\x18\x02 \x01(\bR\alisting\"\xb8\x01\n" +
+	"\alisting\x18\x02 \x01(\bR\alisting\x12\x1a\n" +
+	"\bcontents\x18\x03 \x01(\bR\bcontents\"\xb8\x01\n" +
 	"\fCatalogAudit\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x03R\x04done\x12\x14\n" +
@@ -388,7 +518,9 @@ const file_status_proto_rawDesc = "" +
 	"\bSurveyor\x123\n" +
 	"\x06Survey\x12\x11.farsnap.v1.Empty\x1a\x16.farsnap.v1.SiteSurvey2H\n" +
 	"\aAuditor\x12=\n" +
-	"\x05Audit\x12\x18.farsnap.v1.AuditRequest\x1a\x18.farsnap.v1.CatalogAudit0\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x05Audit\x12\x18.farsnap.v1.AuditRequest\x1a\x18.farsnap.v1.CatalogAudit0\x012M\n" +
+	"\bComparer\x12A\n" +
+	"\aCompare\x12\x1a.farsnap.v1.CompareRequest\x1a\x18.farsnap.v1.CompareReply0\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_status_proto_rawDescOnce sync.Once
@@ -402,35 +534,39 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_status_proto_goTypes = []any{
-	(*SiteSurvey)(nil),    // 0: farsnap.v1.SiteSurvey
-	(*CatalogAnswer)(nil), // 1: farsnap.v1.CatalogAnswer
-	(*StoreAnswer)(nil),   // 2: farsnap.v1.StoreAnswer
-	(*AuditRequest)(nil),  // 3: farsnap.v1.AuditRequest
-	(*CatalogAudit)(nil),  // 4: farsnap.v1.CatalogAudit
-	(*Pin)(nil),           // 5: farsnap.v1.Pin
-	(*Problem)(nil),       // 6: farsnap.v1.Problem
-	(*Member)(nil),        // 7: farsnap.v1.Member
-	(*ReplicaReport)(nil), // 8: farsnap.v1.ReplicaReport
-	(*StoreReport)(nil),   // 9: farsnap.v1.StoreReport
-	(*Empty)(nil),         // 10: farsnap.v1.Empty
+	(*SiteSurvey)(nil),     // 0: farsnap.v1.SiteSurvey
+	(*CatalogAnswer)(nil),  // 1: farsnap.v1.CatalogAnswer
+	(*StoreAnswer)(nil),    // 2: farsnap.v1.StoreAnswer
+	(*CompareRequest)(nil), // 3: farsnap.v1.CompareRequest
+	(*CompareReply)(nil),   // 4: farsnap.v1.CompareReply
+	(*AuditRequest)(nil),   // 5: farsnap.v1.AuditRequest
+	(*CatalogAudit)(nil),   // 6: farsnap.v1.CatalogAudit
+	(*Pin)(nil),            // 7: farsnap.v1.Pin
+	(*Problem)(nil),        // 8: farsnap.v1.Problem
+	(*Member)(nil),         // 9: farsnap.v1.Member
+	(*ReplicaReport)(nil),  // 10: farsnap.v1.ReplicaReport
+	(*StoreReport)(nil),    // 11: farsnap.v1.StoreReport
+	(*Empty)(nil),          // 12: farsnap.v1.Empty
 }
 var file_status_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v1.SiteSurvey.catalogs:type_name -> farsnap.v1.CatalogAnswer
 	2,  // 1: farsnap.v1.SiteSurvey.stores:type_name -> farsnap.v1.StoreAnswer
-	5,  // 2: farsnap.v1.SiteSurvey.pins:type_name -> farsnap.v1.Pin
-	6,  // 3: farsnap.v1.SiteSurvey.problems:type_name -> farsnap.v1.Problem
-	7,  // 4: farsnap.v1.CatalogAnswer.member:type_name -> farsnap.v1.Member
-	8,  // 5: farsnap.v1.CatalogAnswer.report:type_name -> farsnap.v1.ReplicaReport
-	7,  // 6: farsnap.v1.StoreAnswer.member:type_name -> farsnap.v1.Member
-	9,  // 7: farsnap.v1.StoreAnswer.report:type_name -> farsnap.v1.StoreReport
-	10, // 8: farsnap.v1.Surveyor.Survey:input_type -> farsnap.v1.Empty
-	3,  // 9: farsnap.v1.Auditor.Audit:input_type -> farsnap.v1.AuditRequest
-	0,  // 10: farsnap.v1.Surveyor.Survey:output_type -> farsnap.v1.SiteSurvey
-	4,  // 11: farsnap.v1.Auditor.Audit:output_type -> farsnap.v1.CatalogAudit
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
+	7,  // 2: farsnap.v1.SiteSurvey.pins:type_name -> farsnap.v1.Pin
+	8,  // 3: farsnap.v1.SiteSurvey.problems:type_name -> farsnap.v1.Problem
+	9,  // 4: farsnap.v1.CatalogAnswer.member:type_name -> farsnap.v1.Member
+	10, // 5: farsnap.v1.CatalogAnswer.report:type_name -> farsnap.v1.ReplicaReport
+	9,  // 6: farsnap.v1.StoreAnswer.member:type_name -> farsnap.v1.Member
+	11, // 7: farsnap.v1.StoreAnswer.report:type_name -> farsnap.v1.StoreReport
+	12, // 8: farsnap.v1.Surveyor.Survey:input_type -> farsnap.v1.Empty
+	5,  // 9: farsnap.v1.Auditor.Audit:input_type -> farsnap.v1.AuditRequest
+	3,  // 10: farsnap.v1.Comparer.Compare:input_type -> farsnap.v1.CompareRequest
+	0,  // 11: farsnap.v1.Surveyor.Survey:output_type -> farsnap.v1.SiteSurvey
+	6,  // 12: farsnap.v1.Auditor.Audit:output_type -> farsnap.v1.CatalogAudit
+	4,  // 13: farsnap.v1.Comparer.Compare:output_type -> farsnap.v1.CompareReply
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -451,9 +587,9 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_status_proto_goTypes,
 		DependencyIndexes: file_status_proto_depIdxs,

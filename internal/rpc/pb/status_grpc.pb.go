@@ -236,3 +236,114 @@ var Auditor_ServiceDesc = grpc.ServiceDesc{
 	},
 	Metadata: "status.proto",
 }
+
+const (
+	Comparer_Compare_FullMethodName = "/farsnap.v1.Comparer/Compare"
+)
+
+// ComparerClient is the client API for Comparer service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Comparer checks hydrated contents against the source's file system, for a store.
+type ComparerClient interface {
+	// Compare sends the frame of each block that differs, and then the counts.
+	Compare(ctx context.Context, in *CompareRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CompareReply], error)
+}
+
+type comparerClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewComparerClient(cc grpc.ClientConnInterface) ComparerClient {
+	return &comparerClient{cc}
+}
+
+func (c *comparerClient) Compare(ctx context.Context, in *CompareRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CompareReply], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Comparer_ServiceDesc.Streams[0], Comparer_Compare_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CompareRequest, CompareReply]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Comparer_CompareClient = grpc.ServerStreamingClient[CompareReply]
+
+// ComparerServer is the server API for Comparer service.
+// All implementations must embed UnimplementedComparerServer
+// for forward compatibility.
+//
+// Comparer checks hydrated contents against the source's file system, for a store.
+type ComparerServer interface {
+	// Compare sends the frame of each block that differs, and then the counts.
+	Compare(*CompareRequest, grpc.ServerStreamingServer[CompareReply]) error
+	mustEmbedUnimplementedComparerServer()
+}
+
+// UnimplementedComparerServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedComparerServer struct{}
+
+func (UnimplementedComparerServer) Compare(*CompareRequest, grpc.ServerStreamingServer[CompareReply]) error {
+	return status.Error(codes.Unimplemented, "method Compare not implemented")
+}
+func (UnimplementedComparerServer) mustEmbedUnimplementedComparerServer() {}
+func (UnimplementedComparerServer) testEmbeddedByValue()                  {}
+
+// UnsafeComparerServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to ComparerServer will
+// result in compilation errors.
+type UnsafeComparerServer interface {
+	mustEmbedUnimplementedComparerServer()
+}
+
+func RegisterComparerServer(s grpc.ServiceRegistrar, srv ComparerServer) {
+	// If the following call panics, it indicates UnimplementedComparerServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Comparer_ServiceDesc, srv)
+}
+
+func _Comparer_Compare_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(CompareRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ComparerServer).Compare(m, &grpc.GenericServerStream[CompareRequest, CompareReply]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Comparer_CompareServer = grpc.ServerStreamingServer[CompareReply]
+
+// Comparer_ServiceDesc is the grpc.ServiceDesc for Comparer service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Comparer_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "farsnap.v1.Comparer",
+	HandlerType: (*ComparerServer)(nil),
+	Methods:     []grpc.MethodDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Compare",
+			Handler:       _Comparer_Compare_Handler,
+			ServerStreams: true,
+		},
+	},
+	Metadata: "status.proto",
+}

@@ -474,19 +474,66 @@ func (x *StoreGreeting) GetSettled() []uint64 {
 	return nil
 }
 
+type StoreAuditRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Contents      bool                   `protobuf:"varint,1,opt,name=contents,proto3" json:"contents,omitempty"` // also replace the frames that differ from the source's file
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreAuditRequest) Reset() {
+	*x = StoreAuditRequest{}
+	mi := &file_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreAuditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreAuditRequest) ProtoMessage() {}
+
+func (x *StoreAuditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreAuditRequest.ProtoReflect.Descriptor instead.
+func (*StoreAuditRequest) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StoreAuditRequest) GetContents() bool {
+	if x != nil {
+		return x.Contents
+	}
+	return false
+}
+
 type StoreAudit struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Blocks         int64                  `protobuf:"varint,1,opt,name=blocks,proto3" json:"blocks,omitempty"`
-	Bytes          int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"` // of good frames
-	DamagedBlocks  int64                  `protobuf:"varint,3,opt,name=damaged_blocks,json=damagedBlocks,proto3" json:"damaged_blocks,omitempty"`
-	RepairedBlocks int64                  `protobuf:"varint,4,opt,name=repaired_blocks,json=repairedBlocks,proto3" json:"repaired_blocks,omitempty"` // of the damaged; the rest are fetched when read
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Blocks           int64                  `protobuf:"varint,1,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	Bytes            int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"` // of good frames
+	DamagedBlocks    int64                  `protobuf:"varint,3,opt,name=damaged_blocks,json=damagedBlocks,proto3" json:"damaged_blocks,omitempty"`
+	RepairedBlocks   int64                  `protobuf:"varint,4,opt,name=repaired_blocks,json=repairedBlocks,proto3" json:"repaired_blocks,omitempty"`       // of the damaged; the rest are fetched when read
+	DifferingBlocks  int64                  `protobuf:"varint,5,opt,name=differing_blocks,json=differingBlocks,proto3" json:"differing_blocks,omitempty"`    // of the damaged: those with a good checksum, but not the source's bytes
+	NotHeldBlocks    int64                  `protobuf:"varint,6,opt,name=not_held_blocks,json=notHeldBlocks,proto3" json:"not_held_blocks,omitempty"`        // not compared: the source no longer has that version
+	UnreadableBlocks int64                  `protobuf:"varint,7,opt,name=unreadable_blocks,json=unreadableBlocks,proto3" json:"unreadable_blocks,omitempty"` // not compared: the source failed to read them
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreAudit) Reset() {
 	*x = StoreAudit{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +545,7 @@ func (x *StoreAudit) String() string {
 func (*StoreAudit) ProtoMessage() {}
 
 func (x *StoreAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +558,7 @@ func (x *StoreAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAudit.ProtoReflect.Descriptor instead.
 func (*StoreAudit) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreAudit) GetBlocks() int64 {
@@ -538,6 +585,27 @@ func (x *StoreAudit) GetDamagedBlocks() int64 {
 func (x *StoreAudit) GetRepairedBlocks() int64 {
 	if x != nil {
 		return x.RepairedBlocks
+	}
+	return 0
+}
+
+func (x *StoreAudit) GetDifferingBlocks() int64 {
+	if x != nil {
+		return x.DifferingBlocks
+	}
+	return 0
+}
+
+func (x *StoreAudit) GetNotHeldBlocks() int64 {
+	if x != nil {
+		return x.NotHeldBlocks
+	}
+	return 0
+}
+
+func (x *StoreAudit) GetUnreadableBlocks() int64 {
+	if x != nil {
+		return x.UnreadableBlocks
 	}
 	return 0
 }
@@ -571,7 +639,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +651,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +664,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreReport) GetName() string {
@@ -773,13 +841,18 @@ const file_store_proto_rawDesc = "" +
 	"\aif_room\x18\x02 \x01(\bR\x06ifRoom\";\n" +
 	"\rStoreGreeting\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asettled\x18\x02 \x03(\x06R\asettled\"\x8a\x01\n" +
+	"\asettled\x18\x02 \x03(\x06R\asettled\"/\n" +
+	"\x11StoreAuditRequest\x12\x1a\n" +
+	"\bcontents\x18\x01 \x01(\bR\bcontents\"\x8a\x02\n" +
 	"\n" +
 	"StoreAudit\x12\x16\n" +
 	"\x06blocks\x18\x01 \x01(\x03R\x06blocks\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12%\n" +
 	"\x0edamaged_blocks\x18\x03 \x01(\x03R\rdamagedBlocks\x12'\n" +
-	"\x0frepaired_blocks\x18\x04 \x01(\x03R\x0erepairedBlocks\"\xfb\x04\n" +
+	"\x0frepaired_blocks\x18\x04 \x01(\x03R\x0erepairedBlocks\x12)\n" +
+	"\x10differing_blocks\x18\x05 \x01(\x03R\x0fdifferingBlocks\x12&\n" +
+	"\x0fnot_held_blocks\x18\x06 \x01(\x03R\rnotHeldBlocks\x12+\n" +
+	"\x11unreadable_blocks\x18\a \x01(\x03R\x10unreadableBlocks\"\xfb\x04\n" +
 	"\vStoreReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -803,14 +876,14 @@ const file_store_proto_rawDesc = "" +
 	"\x12oldest_wait_millis\x18\x10 \x01(\x03R\x10oldestWaitMillis\x12\x1a\n" +
 	"\bretiring\x18\x11 \x01(\bR\bretiring\x12\x1c\n" +
 	"\trepairing\x18\x12 \x01(\bR\trepairing\x12/\n" +
-	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems2\xcf\x04\n" +
+	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems2\xdb\x04\n" +
 	"\x05Store\x12:\n" +
 	"\x04Read\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x12=\n" +
 	"\aHydrate\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x129\n" +
 	"\x05Evict\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply\x12D\n" +
 	"\bHoldings\x12\x1b.farsnap.v1.HoldingsRequest\x1a\x19.farsnap.v1.HoldingsReply0\x01\x129\n" +
-	"\x04Keep\x12\x17.farsnap.v1.KeepRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x125\n" +
-	"\x06Verify\x12\x11.farsnap.v1.Empty\x1a\x16.farsnap.v1.StoreAudit0\x01\x124\n" +
+	"\x04Keep\x12\x17.farsnap.v1.KeepRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x12A\n" +
+	"\x06Verify\x12\x1d.farsnap.v1.StoreAuditRequest\x1a\x16.farsnap.v1.StoreAudit0\x01\x124\n" +
 	"\x06Status\x12\x11.farsnap.v1.Empty\x1a\x17.farsnap.v1.StoreReport\x125\n" +
 	"\x05Greet\x12\x11.farsnap.v1.Empty\x1a\x19.farsnap.v1.StoreGreeting\x121\n" +
 	"\x03Put\x12\x17.farsnap.v1.StoreFrames\x1a\x11.farsnap.v1.Empty\x128\n" +
@@ -828,32 +901,33 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_store_proto_goTypes = []any{
-	(*BlockRequest)(nil),    // 0: farsnap.v1.BlockRequest
-	(*BlockReply)(nil),      // 1: farsnap.v1.BlockReply
-	(*HoldingsRequest)(nil), // 2: farsnap.v1.HoldingsRequest
-	(*HoldingsReply)(nil),   // 3: farsnap.v1.HoldingsReply
-	(*KeepRequest)(nil),     // 4: farsnap.v1.KeepRequest
-	(*StoreFrames)(nil),     // 5: farsnap.v1.StoreFrames
-	(*StoreGreeting)(nil),   // 6: farsnap.v1.StoreGreeting
-	(*StoreAudit)(nil),      // 7: farsnap.v1.StoreAudit
-	(*StoreReport)(nil),     // 8: farsnap.v1.StoreReport
-	(Class)(0),              // 9: farsnap.v1.Class
-	(*Problem)(nil),         // 10: farsnap.v1.Problem
-	(*Empty)(nil),           // 11: farsnap.v1.Empty
+	(*BlockRequest)(nil),      // 0: farsnap.v1.BlockRequest
+	(*BlockReply)(nil),        // 1: farsnap.v1.BlockReply
+	(*HoldingsRequest)(nil),   // 2: farsnap.v1.HoldingsRequest
+	(*HoldingsReply)(nil),     // 3: farsnap.v1.HoldingsReply
+	(*KeepRequest)(nil),       // 4: farsnap.v1.KeepRequest
+	(*StoreFrames)(nil),       // 5: farsnap.v1.StoreFrames
+	(*StoreGreeting)(nil),     // 6: farsnap.v1.StoreGreeting
+	(*StoreAuditRequest)(nil), // 7: farsnap.v1.StoreAuditRequest
+	(*StoreAudit)(nil),        // 8: farsnap.v1.StoreAudit
+	(*StoreReport)(nil),       // 9: farsnap.v1.StoreReport
+	(Class)(0),                // 10: farsnap.v1.Class
+	(*Problem)(nil),           // 11: farsnap.v1.Problem
+	(*Empty)(nil),             // 12: farsnap.v1.Empty
 }
 var file_store_proto_depIdxs = []int32{
-	9,  // 0: farsnap.v1.BlockRequest.class:type_name -> farsnap.v1.Class
-	10, // 1: farsnap.v1.StoreReport.problems:type_name -> farsnap.v1.Problem
+	10, // 0: farsnap.v1.BlockRequest.class:type_name -> farsnap.v1.Class
+	11, // 1: farsnap.v1.StoreReport.problems:type_name -> farsnap.v1.Problem
 	0,  // 2: farsnap.v1.Store.Read:input_type -> farsnap.v1.BlockRequest
 	0,  // 3: farsnap.v1.Store.Hydrate:input_type -> farsnap.v1.BlockRequest
 	0,  // 4: farsnap.v1.Store.Evict:input_type -> farsnap.v1.BlockRequest
 	2,  // 5: farsnap.v1.Store.Holdings:input_type -> farsnap.v1.HoldingsRequest
 	4,  // 6: farsnap.v1.Store.Keep:input_type -> farsnap.v1.KeepRequest
-	11, // 7: farsnap.v1.Store.Verify:input_type -> farsnap.v1.Empty
-	11, // 8: farsnap.v1.Store.Status:input_type -> farsnap.v1.Empty
-	11, // 9: farsnap.v1.Store.Greet:input_type -> farsnap.v1.Empty
+	7,  // 7: farsnap.v1.Store.Verify:input_type -> farsnap.v1.StoreAuditRequest
+	12, // 8: farsnap.v1.Store.Status:input_type -> farsnap.v1.Empty
+	12, // 9: farsnap.v1.Store.Greet:input_type -> farsnap.v1.Empty
 	5,  // 10: farsnap.v1.Store.Put:input_type -> farsnap.v1.StoreFrames
 	0,  // 11: farsnap.v1.Store.Drop:input_type -> farsnap.v1.BlockRequest
 	1,  // 12: farsnap.v1.Store.Read:output_type -> farsnap.v1.BlockReply
@@ -861,10 +935,10 @@ var file_store_proto_depIdxs = []int32{
 	1,  // 14: farsnap.v1.Store.Evict:output_type -> farsnap.v1.BlockReply
 	3,  // 15: farsnap.v1.Store.Holdings:output_type -> farsnap.v1.HoldingsReply
 	1,  // 16: farsnap.v1.Store.Keep:output_type -> farsnap.v1.BlockReply
-	7,  // 17: farsnap.v1.Store.Verify:output_type -> farsnap.v1.StoreAudit
-	8,  // 18: farsnap.v1.Store.Status:output_type -> farsnap.v1.StoreReport
+	8,  // 17: farsnap.v1.Store.Verify:output_type -> farsnap.v1.StoreAudit
+	9,  // 18: farsnap.v1.Store.Status:output_type -> farsnap.v1.StoreReport
 	6,  // 19: farsnap.v1.Store.Greet:output_type -> farsnap.v1.StoreGreeting
-	11, // 20: farsnap.v1.Store.Put:output_type -> farsnap.v1.Empty
+	12, // 20: farsnap.v1.Store.Put:output_type -> farsnap.v1.Empty
 	1,  // 21: farsnap.v1.Store.Drop:output_type -> farsnap.v1.BlockReply
 	12, // [12:22] is the sub-list for method output_type
 	2,  // [2:12] is the sub-list for method input_type
@@ -885,7 +959,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

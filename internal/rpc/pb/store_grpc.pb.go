@@ -60,7 +60,7 @@ type StoreClient interface {
 	Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BlockReply], error)
 	// Verify checks every frame on this store's disk, and replaces the damaged. It
 	// sends running totals.
-	Verify(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoreAudit], error)
+	Verify(ctx context.Context, in *StoreAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoreAudit], error)
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreReport, error)
 	// Greet shows that the store is alive.
 	Greet(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreGreeting, error)
@@ -164,13 +164,13 @@ func (c *storeClient) Keep(ctx context.Context, in *KeepRequest, opts ...grpc.Ca
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_KeepClient = grpc.ServerStreamingClient[BlockReply]
 
-func (c *storeClient) Verify(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoreAudit], error) {
+func (c *storeClient) Verify(ctx context.Context, in *StoreAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoreAudit], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Verify_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[Empty, StoreAudit]{ClientStream: stream}
+	x := &grpc.GenericClientStream[StoreAuditRequest, StoreAudit]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -252,7 +252,7 @@ type StoreServer interface {
 	Keep(*KeepRequest, grpc.ServerStreamingServer[BlockReply]) error
 	// Verify checks every frame on this store's disk, and replaces the damaged. It
 	// sends running totals.
-	Verify(*Empty, grpc.ServerStreamingServer[StoreAudit]) error
+	Verify(*StoreAuditRequest, grpc.ServerStreamingServer[StoreAudit]) error
 	Status(context.Context, *Empty) (*StoreReport, error)
 	// Greet shows that the store is alive.
 	Greet(context.Context, *Empty) (*StoreGreeting, error)
@@ -285,7 +285,7 @@ func (UnimplementedStoreServer) Holdings(*HoldingsRequest, grpc.ServerStreamingS
 func (UnimplementedStoreServer) Keep(*KeepRequest, grpc.ServerStreamingServer[BlockReply]) error {
 	return status.Error(codes.Unimplemented, "method Keep not implemented")
 }
-func (UnimplementedStoreServer) Verify(*Empty, grpc.ServerStreamingServer[StoreAudit]) error {
+func (UnimplementedStoreServer) Verify(*StoreAuditRequest, grpc.ServerStreamingServer[StoreAudit]) error {
 	return status.Error(codes.Unimplemented, "method Verify not implemented")
 }
 func (UnimplementedStoreServer) Status(context.Context, *Empty) (*StoreReport, error) {
@@ -384,11 +384,11 @@ func _Store_Keep_Handler(srv interface{}, stream grpc.ServerStream) error {
 type Store_KeepServer = grpc.ServerStreamingServer[BlockReply]
 
 func _Store_Verify_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(Empty)
+	m := new(StoreAuditRequest)
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(StoreServer).Verify(m, &grpc.GenericServerStream[Empty, StoreAudit]{ServerStream: stream})
+	return srv.(StoreServer).Verify(m, &grpc.GenericServerStream[StoreAuditRequest, StoreAudit]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.

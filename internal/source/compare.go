@@ -1,0 +1,119 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
+)
+
+// compareReaders bounds the reads of all stores' comparisons together.
+const compareReaders = 16
+
+// comparer serves `farsnap verify --contents`. Only hashes cross the link, and the
+// blocks that differ.
+type comparer struct {
+	pb.UnimplementedComparerServer
+	daemon  *daemon
+	readers chan struct{}
+	reads   *rate.Limiter // follows the link's cap on reads
+}
+
+func newComparer(s *daemon) *comparer {
+	return &comparer{daemon: s, readers: make(chan struct{}, compareReaders), reads: rate.NewLimiter(rate.Inf, block.Size)}
+}
+
+// Compare implements pb.ComparerServer.
+func (c *comparer) Compare(request *pb.CompareRequest, stream pb.Comparer_CompareServer) error {
+	ids, err := block.UnpackIDs(request.Ids)
+	if err != nil || len(request.Sums) != len(ids)*block.SumSize {
+		return status.Error(codes.InvalidArgument, "a comparison needs one sum for each block")
+	}
+	limit := rate.Inf
+	if capped := c.daemon.link.Report().Limits.GetReadBytesPerSecond(); capped > 0 {
+		limit = rate.Limit(capped)
+	}
+	c.reads.SetLimit(limit)
+
+	var mu sync.Mutex // for the stream and the totals
+	totals := &pb.CompareReply{}
+	group, ctx := errgroup.WithContext(stream.Context())
+	group.SetLimit(compareReaders)
+	for i, id := range ids {
+		group.Go(func() error {
+			frame, err := c.compare(ctx, id, block.Sum(request.Sums[i*block.SumSize:]))
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			_, unreadable := errors.AsType[*readFailure](err)
+			switch {
+			case errors.Is(err, driver.ErrGone) && !unreadable:
+				totals.NotHeld++
+			case err != nil:
+				totals.Unreadable++
+			case frame != nil:
+				return stream.Send(&pb.CompareReply{Frame: frame})
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return stream.Send(totals)
+}
+
+// compare returns the block's frame if its contents don't have that sum.
+func (c *comparer) compare(ctx context.Context, id block.ID, sum block.Sum) (block.Frame, error) {
+	select {
+	case c.readers <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	data, err := c.read(ctx, id)
+	<-c.readers
+	if err != nil || block.SumOf(data) == sum {
+		return nil, err
+	}
+	frame := block.Seal(nil, id, data, block.Fast)
+	return frame, c.daemon.link.PaceTree(ctx, len(frame))
+}
+
+func (c *comparer) read(ctx context.Context, id block.ID) ([]byte, error) {
+	c.daemon.link.GiveWay()
+	file, err := c.open(ctx, id.Stub)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := c.reads.WaitN(ctx, id.Len()); err != nil {
+		return nil, err
+	}
+	data := make([]byte, id.Len())
+	if n, err := file.ReadAt(data, id.Offset()); n < len(data) {
+		return nil, cmp.Or(err, io.ErrUnexpectedEOF)
+	}
+	return data, nil
+}
+
+// open prefers the newest snapshot. Jobs' reads go to the oldest that has the stub, so
+// whatever gave them wrong bytes may still be in that one's page cache.
+func (c *comparer) open(ctx context.Context, stub tree.Stub) (driver.Reader, error) {
+	if file, err := c.daemon.openIn(ctx, c.daemon.readable.Load().snapshots.Newest(), stub); err == nil {
+		return file, nil
+	}
+	return c.daemon.openStub(ctx, stub)
+}
