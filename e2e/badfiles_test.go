@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"os/exec"
@@ -139,4 +140,41 @@ func TestHugeXattrsCostOnlyTheirFiles(t *testing.T) {
 			require.NoError(t, err)
 		})
 	}
+}
+
+// A 32-bit program's listing ends with EOVERFLOW at the first larger inode number.
+func TestNestedSubvolumesHaveInodeNumbersOf32Bits(t *testing.T) {
+	s := newSite(t)
+	shell(t, `cd "$1"; seq 50 | xargs touch; for name in a b c; do btrfs subvolume create $name; done`, s.btrfs.Subvolume)
+	s.up()
+	view := s.mount("worker-0")
+	listed := func(dir string) map[string]uint64 {
+		fd, err := unix.Open(dir, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+		require.NoError(t, err)
+		defer unix.Close(fd)
+		inos, buf := map[string]uint64{}, make([]byte, 64<<10)
+		for {
+			n, err := unix.Getdents(fd, buf)
+			require.NoError(t, err)
+			if n == 0 {
+				return inos
+			}
+			for rest := buf[:n]; len(rest) > 0; rest = rest[binary.NativeEndian.Uint16(rest[16:]):] { // struct linux_dirent64
+				inos[unix.ByteSliceToString(rest[19:])] = binary.NativeEndian.Uint64(rest)
+			}
+		}
+	}
+	top := listed(view)
+	delete(top, "..")
+	require.Len(t, top, 54)
+	distinct := map[uint64]bool{}
+	for name, ino := range top {
+		var st unix.Stat_t
+		require.NoError(t, unix.Lstat(filepath.Join(view, name), &st))
+		assert.Equal(t, ino, st.Ino, name)
+		assert.Less(t, ino, uint64(1<<32), name)
+		distinct[ino] = true
+	}
+	assert.Len(t, distinct, len(top))
+	assert.Equal(t, map[string]uint64{".": top["a"], "..": top["."]}, listed(view+"/a"))
 }

@@ -16,6 +16,21 @@ type Ino uint64
 // empty name.
 const Root Ino = 1
 
+// FirstMadeUp begins the inode numbers that a driver makes up, by hashing, for empty
+// directories that have none of their own, such as btrfs's nested subvolumes.
+const FirstMadeUp Ino = 1 << 62
+
+// Shown returns the number that stat and readdir give. A 32-bit program's listing ends
+// at the first number that it can't hold, so a made-up one is folded into the top
+// sixteenth of 32 bits. Only those may then coincide, and rarely: btrfs itself shows
+// them all as 2.
+func (i Ino) Shown() uint64 {
+	if i >= FirstMadeUp {
+		return uint64(uint32(i) | 0xf<<28)
+	}
+	return uint64(i)
+}
+
 // FileID names a file for its whole life. Inode numbers are reused after a
 // delete; the generation tells the uses apart.
 type FileID struct {

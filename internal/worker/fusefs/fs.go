@@ -114,7 +114,7 @@ func (f *FS) introduce(e *tree.Entry, out *fuse.EntryOut) {
 func attrOf(a *tree.Attr) fuse.Attr {
 	major, minor := unix.Major(a.Rdev), unix.Minor(a.Rdev)
 	return fuse.Attr{
-		Ino: uint64(a.Ino), Size: uint64(a.Size), Blocks: uint64(a.Blocks), Mode: a.Mode, Nlink: a.Nlink,
+		Ino: a.Ino.Shown(), Size: uint64(a.Size), Blocks: uint64(a.Blocks), Mode: a.Mode, Nlink: a.Nlink,
 		Owner: fuse.Owner{Uid: a.UID, Gid: a.GID},
 		Rdev:  minor&0xff | major<<8 | minor&^0xff<<12, // the kernel's 32-bit form
 		// The kernel takes these seconds as signed.

@@ -45,9 +45,9 @@ func (f *FS) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 		if err != nil {
 			return call.finish(err)
 		}
-		dots[0].Ino, dots[1].Ino = uint64(dir.Ino), uint64(dir.Parent)
+		dots[0].Ino, dots[1].Ino = dir.Ino.Shown(), dir.Parent.Shown()
 		if in.NodeId == topNode {
-			dots[1].Ino = uint64(dir.Ino)
+			dots[1].Ino = dir.Ino.Shown()
 		}
 		for _, dot := range dots[in.Offset:] {
 			out.AddDirLookupEntry(dot)
@@ -61,7 +61,7 @@ func (f *FS) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 		list = f.view.ReadNames
 	}
 	return call.finish(list(call, f.ino(in.NodeId), int64(out.Offset)-int64(len(dots)), func(e *tree.Entry) bool {
-		slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: uint64(e.Ino)})
+		slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: e.Ino.Shown()})
 		if slot == nil {
 			return false
 		}

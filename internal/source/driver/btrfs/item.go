@@ -142,7 +142,7 @@ func addXattrs(xattrs *tree.XattrSet, data []byte) error {
 func placeholder(k key, data, name []byte) driver.File {
 	hash := xxh3.Hash(append(le.AppendUint64(le.AppendUint64(nil, k.object), k.offset), data...))
 	return driver.File{
-		Attr:  tree.Attr{FileID: tree.FileID{Ino: tree.Ino(1<<62 | hash>>2)}, Mode: unix.S_IFDIR | 0o755, Nlink: 1},
+		Attr:  tree.Attr{FileID: tree.FileID{Ino: tree.FirstMadeUp | tree.Ino(hash>>2)}, Mode: unix.S_IFDIR | 0o755, Nlink: 1},
 		Links: []tree.Link{{Parent: inoOf(k.object), Name: string(name)}},
 	}
 }
