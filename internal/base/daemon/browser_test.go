@@ -54,7 +54,7 @@ func TestThePageInABrowser(t *testing.T) {
 	require.Eventually(t, func() bool {
 		ino++
 		_, _ = s.Hydrate(t.Context(), site.Ask{Job: name}, []block.ID{{Stub: tree.Stub{Ino: ino, Version: tree.Version{Number: 1}, Size: 1}}})
-		return strings.Count(get(t, url), `d="M`) == 7
+		return strings.Count(get(t, url), `d="M`) == 8
 	}, 40*time.Second, 200*time.Millisecond, "every series gets a line")
 
 	document, err := html.Parse(strings.NewReader(browse(t, url, "--dump-dom")))

@@ -18,6 +18,7 @@ const parcelSize = 128 << 10
 type lane struct {
 	ctx     context.Context // its call's
 	sent    wire.Sent       // as last counted
+	used    bool            // since then
 	express bool
 	wake    chan struct{}
 	outbox  []*parcel // not yet sent
@@ -133,6 +134,7 @@ func (s *Server) takeParcel(se *session, l *lane) replies {
 	}
 	p := l.outbox[0]
 	l.outbox, l.unacked = l.outbox[1:], append(l.unacked, p)
+	l.used = true
 	p.sent, p.link, p.store = time.Now(), s.load, se.load
 	if se.unacked++; se.unacked == 1 {
 		se.heard = p.sent

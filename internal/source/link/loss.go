@@ -50,6 +50,10 @@ func (s *Server) checkLossLocked(now time.Time) {
 	}
 	for _, se := range s.sessions {
 		for _, l := range se.lanes {
+			if !l.used {
+				continue
+			}
+			l.used = len(l.unacked) > 0
 			if sent := wire.SentOn(l.ctx); sent.All > l.sent.All {
 				m.sent.All += sent.All - l.sent.All
 				m.sent.Again += sent.Again - l.sent.Again

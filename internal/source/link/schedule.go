@@ -81,7 +81,19 @@ func (s *Server) startLocked(r *request, now time.Time) {
 	s.reads++
 	s.readBytes += r.cost
 	r.since = now
-	s.readers.Go(func() { s.finish(r, s.read(r)) })
+	select {
+	case s.idleReaders <- r:
+	default:
+		s.readers.Go(func() { s.readFrom(r) })
+	}
+}
+
+// readFrom reads r, and then whatever it is handed. A new goroutine for each block
+// would grow its stack each time, to look the file up.
+func (s *Server) readFrom(r *request) {
+	for ; r != nil; r = <-s.idleReaders {
+		s.finish(r, s.read(r))
+	}
 }
 
 // outcome is a read that has ended.

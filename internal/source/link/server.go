@@ -24,11 +24,12 @@ const (
 
 // Server is the source's end of the link.
 type Server struct {
-	files   *files
-	cores   cores
-	ctx     context.Context // ends with Run
-	cancel  context.CancelFunc
-	readers sync.WaitGroup
+	files       *files
+	cores       cores
+	ctx         context.Context // ends with Run
+	cancel      context.CancelFunc
+	readers     sync.WaitGroup
+	idleReaders chan *request // closed with ctx, under mu
 
 	outcomes chan outcome // has room for all running reads
 	settling atomic.Bool
@@ -62,7 +63,7 @@ type service struct {
 // second on the link and on reads; zero is none.
 func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), linkRate, readRate int64) *Server {
 	s := &Server{
-		files: newFiles(open), cores: newCores(), outcomes: make(chan outcome, 2*maxReads),
+		files: newFiles(open), cores: newCores(), idleReaders: make(chan *request), outcomes: make(chan outcome, 2*maxReads),
 		sessions: map[uint64]*session{}, weights: map[string]float64{},
 		queue: fair.New[*request](shareCredit, userCredit, jobCredit, partCredit), allowances: newAllowances(),
 		window: newWindow(linkSlack), linkCap: rateCap{rate: linkRate}, readCap: rateCap{rate: readRate},
@@ -114,6 +115,7 @@ func (s *Server) Run(ctx context.Context) {
 		case <-ctx.Done():
 			s.mu.Lock()
 			s.cancel()
+			close(s.idleReaders)
 			s.capTimer.Stop()
 			s.mu.Unlock()
 			s.readers.Wait()

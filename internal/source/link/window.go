@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// firstWindow lies in the sockets, ahead of anything urgent, until it has crossed:
-	// under a second at 100 Mb/s. It doubles with each round trip on a faster link.
+	// under a second at 100 Mb/s. It triples with each round trip on a faster link.
 	firstWindow = 8 << 20
 	minWindow   = 1 << 20
 	maxWindow   = 2 << 30
@@ -34,8 +34,9 @@ func (l *load) add(change load) {
 // shows. A standing queue delays every parcel, while a busy CPU or one slow store
 // delays only some, so only a queue makes the window shrink.
 type window struct {
-	slack float64 // the queueing to aim for, as a part of the base round trip
-	size  int64
+	slack  float64 // the queueing to aim for, as a part of the base round trip
+	size   int64
+	filled bool // some parcel of a full window has met a queue, so growth is slower
 	// ceiling is set by loss. carried is the most bytes that have lately crossed in a round trip.
 	ceiling int64
 	carried float64
@@ -80,7 +81,11 @@ func (w *window) observe(now time.Time, trip time.Duration, then, present load) 
 
 	aim := max(time.Duration(w.slack*float64(w.base)), minQueueing)
 	gain := min(2, float64(w.base+aim)/float64(trip))
-	if trip < w.base+aim/4 {
+	w.filled = w.filled || trip > w.base+aim && then.inFlight-then.reading > w.size/2
+	switch {
+	case !w.filled && trip < w.base+aim/2:
+		gain = 3
+	case trip < w.base+aim/4:
 		gain = max(gain, 1.5) // no queue at all, so the path may take much more
 	}
 	// Reads need room too, but only as much as they take all the time.
@@ -93,6 +98,9 @@ func (w *window) observe(now time.Time, trip time.Duration, then, present load) 
 		length /= 2
 	}
 	if now.Sub(w.began) >= length {
+		if now.Sub(w.began) > probeInterval {
+			w.probed = now // A quiet time has drained the queue, and a probe would slow the burst that ends it.
+		}
 		w.endPeriod(now, w.quickest > w.base+aim*3/2)
 	}
 }

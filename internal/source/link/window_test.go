@@ -95,3 +95,12 @@ func TestALateTrickleLeavesTheWindowOpen(t *testing.T) {
 	}
 	assert.EqualValues(t, firstWindow, w.size)
 }
+
+func TestANewWindowFillsThePathWithinAFewRoundTrips(t *testing.T) {
+	for _, gigabits := range []float64{1, 3.2, 10, 40} {
+		p := newPath(gigabits * gigabit)
+		used, queueing := p.run(time.Second)
+		assert.Greater(t, used, 0.8, gigabits)
+		assert.Less(t, queueing, p.trip, gigabits)
+	}
+}
