@@ -29,3 +29,35 @@ compared, which is also what keeps a copy's unchanged files hydrated.
 
 The last row is the worst case, a tree written wholly in the ten minutes before its snapshot. The first of its two runs
 had about six times the load, so the ratio says little.
+
+## It trusted too much
+
+Aimed tests found four faults, all from taking a directory for a snapshot.
+
+**A mapped copy gave 4 MiB of old bytes and 12 of new.** A page that is already dirty takes writes with no fault, so the ctime
+stays. On CephFS an open file of a deleted snapshot reads as zeros, also with an unchanged `fstat`.
+
+| Way | Verdict |
+|---|---|
+| A read lease on each file at adoption, which fails while a writer has it open | Misses tmpfs, where a later mapping sets no ctime, and needs a delegation on NFS. Not built |
+| A checksum of each block at its first read | The first read can already be of new bytes. Not built |
+| Checksums of everything at adoption | Right, but reading a whole file system before the first offer ends the point of the product |
+| The same, only where the file system promises nothing | Chosen. Copies were read twice in each diff anyway, and now once |
+
+A read-only mount is no promise, so the test is `access(W_OK)` on a writable mount, or a read-only superblock. CephFS itself
+wasn't tried again; it is classed with the untrusted by its `f_type`.
+
+**A half-made copy was published.** Two walks a tick apart show only that a copy is still, and a stalled or killed one is. No quiet
+time would do. What a finished copy has is a top whose ctime is the newest and differs from its mtime: renames and the last
+`utimes` of `cp -a`, rsync and tar all leave that. A rename in the same tick as the last creation is told by the parent's ctime.
+What remains is a tool that sets the top's times early and stalls at just that moment.
+
+**It stayed on `auto-weekly-…0130` for ever.** No order of names is right for every site, and few file systems tell when a snapshot
+was made. So a name that wasn't there before is a candidate whatever it is, names only rank several such, and the walk has the last
+word: a tree's newest ctime never falls from one snapshot to the next, since even a deletion changes a directory.
+
+**Expired automounts looked changed.** `stat` of `.zfs/snapshot/NAME` shows the mount point, and of `NAME/.` the snapshot.
+
+**A lost `source.dir` lost the holds and the inode numbers.** Keeping the state beside the snapshots fails where they are read-only.
+The destination's catalog has the numbers, so the UUID only has to say which directory was meant, and a digest in it shows that the
+second walk found the same bytes. The lab's wipe had kept the driver's directory, which is why no test saw this.

@@ -93,6 +93,19 @@ func (r *Reader) Links(ino tree.Ino) (links []tree.Link, err error) {
 	return links, err
 }
 
+// Inos calls fn, in order and while it returns true, for the inode numbers in use
+// from first to last. fn mustn't use r.
+func (r *Reader) Inos(first, last tree.Ino, fn func(tree.Ino) bool) error {
+	var previous tree.Ino
+	keys := Range{numbered(nil, FilesSpace, first), numbered(nil, FilesSpace, last+1)}
+	return r.points.scan(keys, r.snapshot.Number, func(key, _ []byte) bool {
+		k, _ := ParseKey(key)
+		repeated := k.Ino == previous
+		previous = k.Ino
+		return repeated || fn(k.Ino)
+	})
+}
+
 func (r *Reader) firstLink(ino tree.Ino) (link tree.Link, err error) {
 	missing := fs.ErrNotExist
 	err = r.points.links(ino, r.snapshot.Number, func(l tree.Link) bool {

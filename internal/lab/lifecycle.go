@@ -121,8 +121,8 @@ func (c *Cluster) AwaitSnapshot(ctx context.Context, number uint64) error {
 	})
 }
 
-// Wipe kills who and empties their disks. A worker loses its mounts too. The
-// source keeps its driver's directory, which stands for the file system.
+// Wipe kills who and empties their disks. A worker loses its mounts too. A
+// synthetic source keeps its driver's directory, which stands for the file system.
 func (c *Cluster) Wipe(who string) error {
 	if err := c.Stop(who); err != nil {
 		return err
@@ -131,7 +131,7 @@ func (c *Cluster) Wipe(who string) error {
 	for _, name := range names {
 		entries, _ := os.ReadDir(c.Data(name))
 		for _, entry := range entries {
-			if name != Source || entry.Name() != "driver" {
+			if name != Source || entry.Name() != "driver" || c.Options.Synthetic == nil {
 				err = errors.Join(err, os.RemoveAll(filepath.Join(c.Data(name), entry.Name())))
 			}
 		}

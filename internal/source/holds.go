@@ -115,7 +115,7 @@ func (s *daemon) hasStrangersLocked() bool { return s.readable.Load().strangers 
 
 // refreshLocked follows every change to held, doubted or history.
 func (s *daemon) refreshLocked() {
-	r, unknown := &readable{}, s.heldSetLocked()
+	r, unknown := &readable{unsure: s.unsureLocked()}, s.heldSetLocked()
 	for _, snapshot := range s.history {
 		if unknown[snapshot.UUID] {
 			r.snapshots = append(r.snapshots, snapshot)

@@ -35,6 +35,8 @@ type ours struct {
 type theirs struct {
 	head    tree.Snapshot
 	catalog tree.History // of its leading node, which may lag or lead the head
+	// recognized has those that the source's catalog lacks, but that its driver once held.
+	recognized map[uuid.UUID]bool
 }
 
 // locate compares two histories by number, UUID and digest. If they have
@@ -44,13 +46,13 @@ func locate(o ours, t theirs) (standing, string) {
 	restored := o.ancestor && t.head.Number < o.history.Newest().Number
 	if o.history.Has(t.head) || restored || o.adopted.Same(t.head) && t.head.Number > 0 && !t.catalog.Has(t.head) {
 		// An offer that the source has forgotten may be about to become the head.
-		if newest.Number > t.head.Number && !o.history.Has(newest) && o.held[newest.UUID] {
+		if newest.Number > t.head.Number && !o.history.Has(newest) && (o.held[newest.UUID] || t.recognized[newest.UUID]) {
 			return behind, ""
 		}
 		return inStep, ""
 	}
 	related := o.acknowledged.Same(t.head) || slices.ContainsFunc(t.catalog.With(t.head), func(s tree.Snapshot) bool {
-		return o.history.Has(s) || o.held[s.UUID]
+		return o.history.Has(s) || o.held[s.UUID] || t.recognized[s.UUID]
 	})
 	switch {
 	case !related:

@@ -2,10 +2,13 @@ package source
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 
+	"github.com/google/uuid"
 	"google.golang.org/grpc"
 
 	"farsnap/internal/catalog/transfer"
@@ -13,6 +16,7 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/tunnel"
+	"farsnap/internal/source/driver"
 )
 
 // recovery is the task of replacing the source's catalog with a destination's.
@@ -24,16 +28,17 @@ type recovery struct {
 }
 
 func (s *daemon) beginRecoveryLocked(destination string, t theirs) {
-	if s.loop.recovery == nil {
+	begins := s.loop.recovery == nil
+	s.loop.recovery = &recovery{destination: destination, theirs: t}
+	if begins {
 		slog.Warn("the destination is ahead of the source's catalog; recovering the catalog from it",
 			"destination", destination, "head", t.head.Number)
 		s.doubtLocked(s.held)
 		if s.loop.interrupt != nil {
 			s.loop.interrupt()
 		}
-		s.mu.NotifyLocked()
+		s.refreshLocked()
 	}
-	s.loop.recovery = &recovery{destination: destination, theirs: t}
 }
 
 // recoverIfBehind reports whether there was a recovery to attempt. One that
@@ -47,6 +52,9 @@ func (s *daemon) recoverIfBehind(ctx context.Context) (bool, error) {
 	}
 	s.setActivity(recovering)
 	err := s.borrowCatalog(ctx, r)
+	if err == nil {
+		err = s.rehold(ctx)
+	}
 	s.mu.Update(func() {
 		if s.loop.recovery == nil {
 			err = nil // the destination was retired meanwhile
@@ -59,6 +67,7 @@ func (s *daemon) recoverIfBehind(ctx context.Context) (bool, error) {
 			s.loop.recovery = nil
 		}
 	})
+	s.mu.Update(s.refreshLocked)
 	if ctx.Err() == nil {
 		s.failures.Note("recover the catalog from the destination", "check that the destination is up; the source keeps trying", err)
 	}
@@ -90,6 +99,60 @@ func (s *daemon) borrowCatalog(ctx context.Context, r *recovery) error {
 		}
 	}
 	return nil
+}
+
+// recognize asks the driver about the snapshots that the catalog lacks.
+func (s *daemon) recognize(snapshots tree.History) map[uuid.UUID]bool {
+	reholder, ok := s.driver.(driver.Reholder)
+	if !ok {
+		return nil
+	}
+	recognized, known := map[uuid.UUID]bool{}, tree.History(s.catalog.Snapshots())
+	for _, snapshot := range snapshots {
+		recognized[snapshot.UUID] = !known.Has(snapshot) && reholder.Recognizes(snapshot.UUID)
+	}
+	return recognized
+}
+
+// unsureLocked reports whether the driver's record of its holds may have been lost
+// with the source's directory. Only a destination can tell.
+func (s *daemon) unsureLocked() bool {
+	_, forgetful := s.driver.(driver.Reholder)
+	return forgetful && (!s.loop.placed || s.loop.recovery != nil)
+}
+
+// rehold has the driver hold again the recovered snapshots that it has forgotten.
+func (s *daemon) rehold(ctx context.Context) error {
+	reholder, ok := s.driver.(driver.Reholder)
+	if !ok {
+		return nil
+	}
+	history := tree.History(s.catalog.Snapshots())
+	for _, snapshot := range history {
+		listing, err := s.catalog.At(snapshot.Version())
+		if err != nil {
+			return err
+		}
+		err = reholder.Rehold(ctx, driver.Snapshot{UUID: snapshot.UUID, Taken: snapshot.Taken}, listing)
+		listing.Close()
+		if errors.Is(err, driver.ErrGone) {
+			slog.Info("a recovered snapshot can't be held again", "snapshot", snapshot.Number, "why", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	// What the driver adopted after its loss has file ids of its own, and no destination has it.
+	if err := s.listHeld(ctx); err != nil {
+		return err
+	}
+	_, err := s.release(ctx, func(holds []*pb.Hold) ([]*pb.Hold, error) {
+		head := slices.IndexFunc(holds, func(h *pb.Hold) bool { return h.Uuid == history.Newest().UUID.String() })
+		if head < 0 {
+			return nil, nil
+		}
+		return slices.DeleteFunc(holds[head+1:], func(h *pb.Hold) bool { return h.Number > 0 || len(h.Destinations) > 0 }), nil
+	})
+	return err
 }
 
 // rewind goes back to the newest snapshot up to which the catalog has all of theirs.

@@ -13,6 +13,7 @@ import (
 	"farsnap/internal/base/printable"
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 const (
@@ -107,6 +108,11 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 	problems = append(problems, s.bad.problems(s.readable.Load().snapshots)...)
 	add := func(remedy, format string, args ...any) {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
+	}
+	if troubled, ok := s.driver.(driver.Troubled); ok {
+		for _, p := range troubled.Problems() {
+			problems = append(problems, &pb.Problem{What: printable.Line(p.What), Public: p.Public, Remedy: p.Remedy})
+		}
 	}
 	if s.loop.activity == waiting && time.Since(s.started) > patience {
 		which := "that its catalog doesn't know"

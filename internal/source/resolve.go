@@ -3,8 +3,11 @@ package source
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"sort"
+
+	"github.com/google/uuid"
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
@@ -15,6 +18,7 @@ import (
 type readable struct {
 	snapshots tree.History // held, and in the catalog
 	strangers bool         // others are held, which a recovery may yet explain
+	unsure    bool         // the driver may have forgotten holds, which a recovery would find
 }
 
 var errOtherVersion = errors.New("the snapshot lacks that version of the file")
@@ -35,7 +39,7 @@ func (s *daemon) openStub(ctx context.Context, stub tree.Stub) (driver.Reader, e
 			continue // a release or a recovery raced with the search
 		case damaged:
 			s.mu.Update(func() {}) // wakes the snapshot loop, which drops the catalog
-		case !r.strangers || !errors.Is(err, driver.ErrGone):
+		case !r.strangers && !r.unsure || !errors.Is(err, driver.ErrGone):
 			if ctx.Err() == nil {
 				s.noteUnreadable(stub, err)
 			}
@@ -63,6 +67,16 @@ func (s *daemon) openAmong(ctx context.Context, held tree.History, stub tree.Stu
 		gone = err
 	}
 	return nil, gone
+}
+
+// listing opens the catalog for the driver.
+func (s *daemon) listing(id uuid.UUID) (driver.Listing, error) {
+	for _, snapshot := range s.catalog.Snapshots() {
+		if snapshot.UUID == id {
+			return s.catalog.At(snapshot.Version())
+		}
+	}
+	return nil, fmt.Errorf("%w: the catalog lacks snapshot %s", driver.ErrGone, id)
 }
 
 func (s *daemon) openIn(ctx context.Context, snapshot tree.Snapshot, stub tree.Stub) (driver.Reader, error) {

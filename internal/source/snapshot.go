@@ -42,6 +42,7 @@ type loopState struct {
 	folding   uuid.UUID // taken, and not yet in the catalog
 	mustScan  bool      // the catalog differs from the file system, so no diff may build on it
 	recovery  *recovery
+	placed    bool               // a destination has called, and had nothing to recover from
 	interrupt context.CancelFunc // ends the round under way
 
 	// Rounds are counted, so that a request can wait for one that began after it.

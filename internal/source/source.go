@@ -113,6 +113,9 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 		return err
 	}
 	defer s.catalog.Close()
+	if user, ok := s.driver.(driver.CatalogUser); ok {
+		user.UseCatalog(s.listing)
+	}
 	return s.serve(ctx, listener)
 }
 

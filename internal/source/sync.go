@@ -49,6 +49,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		return nil, status.Errorf(codes.ResourceExhausted, "the source serves at most %d destinations; check destination.name", maxDestinations)
 	}
 	t := theirs{head: req.Head.Tree(), catalog: pb.History(req.Catalog)}
+	t.recognized = s.recognize(t.catalog)
 	s.mu.AwaitFor(ctx, pollLimit, func() bool {
 		if reply != nil && c.heard.After(began) {
 			return true // a later word has replaced this one
@@ -77,6 +78,10 @@ func (s *daemon) answerLocked(c *contact, req *pb.SyncRequest, t theirs) (*pb.Sy
 		}
 		c.inStep, c.conflict = where == inStep, conflict
 		s.mu.NotifyLocked()
+	}
+	if where != behind && !s.loop.placed {
+		s.loop.placed = true
+		s.refreshLocked()
 	}
 	switch where {
 	case diverged:

@@ -127,9 +127,9 @@ func commit(f *os.File) error {
 	return ioctl(f, iocWaitSync, &transid)
 }
 
-// flush waits for all the file system's writes, direct ones included. Unlike syncfs, it
+// Flush waits for all the file system's writes, direct ones included. Unlike syncfs, it
 // neither fails for another program's lost write nor marks that error as seen.
-func flush(f *os.File) error { return ioctl[struct{}](f, iocSync, nil) }
+func Flush(f *os.File) error { return ioctl[struct{}](f, iocSync, nil) }
 
 // removeQuotaGroup removes the level-0 group of a deleted subvolume.
 func removeQuotaGroup(f *os.File, subvolume uint64) error {

@@ -150,7 +150,7 @@ func (d *Driver) settle() error {
 	if d.settled {
 		return nil
 	}
-	if err := flush(d.dir); err != nil {
+	if err := Flush(d.dir); err != nil {
 		return fmt.Errorf("wait for the writes under way on %s: %w", d.config.Subvolume, err)
 	}
 	d.settled = true

@@ -77,7 +77,7 @@ func (d *Driver) next(r *reader) (err error) {
 func (d *Driver) merge(older, newer *hold, visit func(was, is held) error) error {
 	a, b := &reader{held: held{hold: older}}, &reader{held: held{hold: newer}}
 	for _, r := range []*reader{a, b} {
-		pull, stop := iter.Pull2(d.manifest(r.hold.UUID).files(0))
+		pull, stop := iter.Pull2(d.manifest(r.hold).files(0))
 		defer stop()
 		r.pull = pull
 		if err := d.next(r); err != nil {
@@ -132,7 +132,9 @@ func (d *Driver) compare(ctx context.Context, older, newer *hold, emit driver.Em
 			return add(driver.Deleted(was.Ino))
 		case was.record == nil || !is.IsRegular() || was.Size != is.Size || was.Mtime != is.Mtime:
 			return addIfChanged(was, is, false)
-		case is.Size == 0 || untouched(was, is):
+		case is.Size > 0 && older.Summed && newer.Summed:
+			return addIfChanged(was, is, d.sameSum(was, is))
+		case is.Size == 0 || !older.Summed && !newer.Summed && untouched(was, is):
 			return addIfChanged(was, is, true)
 		}
 		group.Go(func() error { return addIfChanged(was, is, d.sameBytes(ctx, was, is)) })
@@ -151,13 +153,20 @@ func untouched(was, is held) bool {
 		was.Ctime.Time().Before(was.hold.NewestCtime.Add(-doubtTime))
 }
 
+// sameSum compares two files' checksums. Any failure is a difference.
+func (d *Driver) sameSum(a, b held) bool {
+	x, _ := d.manifest(a.hold).fileSum(a.Ino)
+	y, _ := d.manifest(b.hold).fileSum(b.Ino)
+	return x != nil && bytes.Equal(x, y)
+}
+
 // sameBytes reads two files of one size. Any failure is a difference.
 func (d *Driver) sameBytes(ctx context.Context, a, b held) bool {
 	var files [2]driver.Reader
 	for i, r := range []held{a, b} {
-		path, err := d.manifest(r.hold.UUID).path(r.links[0])
+		path, err := d.manifest(r.hold).path(r.links[0])
 		if err == nil {
-			files[i], err = r.hold.open(path, r.record)
+			files[i], err = d.open(r.hold, path, r.record)
 		}
 		if err != nil {
 			return false

@@ -2,28 +2,33 @@
 // for plain copies. It assumes nothing of the file system but POSIX, so it walks
 // each snapshot in full when it adopts it, and keeps what it saw as a manifest.
 // Listings and diffs come from manifests, and a file is read only while it is as
-// its manifest says.
+// its manifest says. Where the file system doesn't keep a snapshot from changing, the
+// manifest has checksums of the contents too.
 package directory
 
 import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/durable"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
-// format is the version of the state file and of the manifests beside it.
-const format = 1
+// format is the version of the state file and of the manifests beside it. Format 1
+// lacks only fields and keys.
+const format = 2
 
 // Driver implements driver.Driver.
 type Driver struct {
@@ -35,6 +40,8 @@ type Driver struct {
 
 	mu    sync.Mutex
 	state state
+	// stalled is what the last Take found amiss. wentBack lasts until a snapshot is adopted.
+	stalled, wentBack *driver.Problem
 }
 
 // state is saved whenever it changes.
@@ -42,6 +49,13 @@ type state struct {
 	Holds   []hold   `json:"holds"`
 	Newest  []byte   `json:"newest"`   // the path last adopted
 	LastIno tree.Ino `json:"last_ino"` // given to any file
+	// Written is when the snapshot last adopted was last written to. None older follows it.
+	Written time.Time `json:"written,omitzero"`
+	// Seen has the matches that were there when one was last adopted or turned down,
+	// in order. Only the others can be newer.
+	Seen []uint64 `json:"seen,omitempty"`
+	// Follow is the pattern that those two go with.
+	Follow []byte `json:"follow,omitempty"`
 }
 
 type quietLogger struct{ pebble.Logger }
@@ -64,9 +78,9 @@ func Open(cfg config.Directory, stateDir string) (*Driver, error) {
 	if err := os.MkdirAll(stateDir, 0o700); err != nil {
 		return nil, err
 	}
-	d := &Driver{config: cfg, statePath: filepath.Join(stateDir, "directory.json"), state: state{LastIno: tree.Root}}
-	err := durable.Load(d.statePath, format, &d.state)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	d := &Driver{config: cfg, statePath: filepath.Join(stateDir, "directory.json")}
+	err := d.load()
+	if err != nil {
 		return nil, err
 	}
 	d.db, err = pebble.Open(filepath.Join(stateDir, "manifests"), &pebble.Options{
@@ -82,6 +96,30 @@ func Open(cfg config.Directory, stateDir string) (*Driver, error) {
 	return d, nil
 }
 
+func (d *Driver) load() error {
+	s := &d.state
+	if s.LastIno = tree.Root; durable.Load(d.statePath, 1, s) == nil {
+		for i := range s.Holds {
+			if s.Holds[i].Manifest = s.Holds[i].UUID; s.Holds[i].Ready {
+				s.Written = s.Holds[i].NewestCtime
+			}
+		}
+		if matches, _ := filepath.Match(d.config.Follow, string(s.Newest)); matches { // Open has checked the pattern.
+			s.Follow = []byte(d.config.Follow)
+		}
+		return nil
+	}
+	err := durable.Load(d.statePath, format, s)
+	if errors.Is(err, durable.ErrDamaged) {
+		// A destination can make good a lost state.
+		slog.Warn("the directory driver's state is damaged; starting without it", "path", d.statePath)
+		return os.RemoveAll(filepath.Join(filepath.Dir(d.statePath), "manifests"))
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
 // Close implements driver.Driver.
 func (d *Driver) Close() error { return d.db.Close() }
 
@@ -91,10 +129,19 @@ func (d *Driver) Notes() []string {
 	if len(d.config.Hold) == 0 {
 		notes = append(notes, "No hold command is set, so deleting a snapshot breaks the jobs that use it.")
 	}
-	if _, err := d.newestOfSite(); err != nil {
-		notes = append(notes, err.Error())
-	}
 	return notes
+}
+
+// Problems implements driver.Troubled.
+func (d *Driver) Problems() (problems []driver.Problem) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, p := range []*driver.Problem{d.stalled, d.wentBack} {
+		if p != nil {
+			problems = append(problems, *p)
+		}
+	}
+	return problems
 }
 
 func (d *Driver) current() state {

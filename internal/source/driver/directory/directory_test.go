@@ -20,6 +20,9 @@ import (
 	"farsnap/internal/source/driver/history"
 )
 
+// publish is the manual's recipe, but a tick of the clock after the test's last change.
+const publish = "sleep 0.02; cp -a data snaps/.new; mv snaps/.new %s"
+
 // site is a directory with the live tree in data, and snapshots in snaps.
 type site struct {
 	t        *testing.T
@@ -69,7 +72,7 @@ func (s *site) subject(command string) drivertest.Subject {
 // copying keeps to files so small that their block counts don't change at writeback.
 func copying(t *testing.T) (*site, *drivertest.Harness) {
 	s := newSite(t, t.TempDir())
-	return s, drivertest.New(t, s.subject("cp -a data %s"))
+	return s, drivertest.New(t, s.subject(publish))
 }
 
 func onBtrfs(t *testing.T) drivertest.Subject {
@@ -83,7 +86,7 @@ func onBtrfs(t *testing.T) drivertest.Subject {
 func TestContractOnCopies(t *testing.T) {
 	t.Parallel()
 	drivertest.Run(t, func(t *testing.T) drivertest.Subject {
-		return newSite(t, btrfstest.New(t, 2<<30).Mount).subject("cp -a data %s; sync -f .")
+		return newSite(t, btrfstest.New(t, 2<<30).Mount).subject(publish + "; sync -f .")
 	})
 }
 
@@ -144,7 +147,7 @@ func TestEditedCopy(t *testing.T) {
 	require.NoError(t, h.Read(a, "t/kept"))
 	require.Equal(t, a.Files, h.Scan(a), "the listing stays as it was taken")
 	b := h.Take()
-	require.False(t, h.Changes(a, b)[b.Inos["t/a/f"]].SameContents)
+	require.True(t, h.Changes(a, b)[b.Inos["t/a/f"]].SameContents, "the checksums are of what it held then")
 }
 
 func TestUnfinishedCopyIsNotAdopted(t *testing.T) {
@@ -164,34 +167,16 @@ func TestUnfinishedCopyIsNotAdopted(t *testing.T) {
 	require.ErrorIs(t, err, driver.ErrNothingNew)
 }
 
-func TestNewestByNameAndNeverOlder(t *testing.T) {
-	t.Parallel()
-	s, h := copying(t)
-	s.shell("mkdir snaps/9; ln -s 9 snaps/latest; touch snaps/notes data/f")
-	s.count = 9
-	ten := h.Take()
-	for _, step := range []func(){func() {}, func() { h.Release(ten); s.shell("rm -r snaps/10"); h.Restart(func() {}) }} {
-		step()
-		_, err := h.Driver.Take(t.Context())
-		require.ErrorIs(t, err, driver.ErrNothingNew)
-	}
-	require.DirExists(t, s.dir+"/snaps/9")
-	require.Contains(t, strings.Join(h.Driver.Notes(), ""), "must sort by age")
-
-	h.Restart(func() { s.config.Follow = s.dir + "/data" })
-	_, err := h.Driver.Take(t.Context())
-	require.NoError(t, err, "another pattern is another series")
-}
-
 func TestCommands(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, t.TempDir())
 	script := `echo "$0 $1 ${2##*/}" >>` + s.dir + `/log; test ! -e ` + s.dir + `/fail-$0 || { echo refused >&2; exit 3; }`
 	s.config.Hold, s.config.Release = []string{"sh", "-c", script, "hold", "$HOME;"}, []string{"sh", "-c", script, "release", "*"}
-	h := drivertest.New(t, s.subject("cp -a data %s"))
+	s.shell("touch data/f")
+	h := drivertest.New(t, s.subject(publish))
 	a := h.Take()
 
-	s.shell("touch fail-hold fail-release; mkdir snaps/2")
+	s.shell("touch fail-hold fail-release; cp -a data snaps/2")
 	_, err := h.Driver.Take(t.Context())
 	require.ErrorContains(t, err, `said "refused"`)
 	require.ErrorContains(t, h.Driver.Release(t.Context(), a.UUID), "exit status 3")

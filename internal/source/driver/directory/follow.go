@@ -1,44 +1,97 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
 	"farsnap/internal/source/driver"
 )
 
-var digits = regexp.MustCompile(`\d+`)
+var (
+	number = regexp.MustCompile(`\d+`)
+	// date is all from the first number that could be a year or a Unix time.
+	date = regexp.MustCompile(`(?s)\d{4}.*`)
+)
 
-// compareAge orders paths as text, but with numbers by value.
-func compareAge(a, b string) int {
-	pad := func(number string) string { return fmt.Sprintf("%020s", number) }
-	return strings.Compare(digits.ReplaceAllStringFunc(a, pad), digits.ReplaceAllStringFunc(b, pad))
+// match is a directory that follow matches.
+type match struct {
+	path string
+	// key differs, where that can be told, from that of an earlier directory of the same name.
+	key uint64
+	// What tells its age without a walk.
+	date    []string
+	birth   int64
+	numbers []string
 }
 
-// newestOfSite returns the last match, unless a later one has been adopted.
-func (d *Driver) newestOfSite() (string, error) {
-	paths, err := filepath.Glob(d.config.Follow)
-	if err != nil {
-		return "", err
+// compareAge is only a guess. A walk settles whether a match is newer than the last.
+func compareAge(a, b match) int {
+	return cmp.Or(slices.Compare(a.date, b.date), cmp.Compare(a.birth, b.birth), slices.Compare(a.numbers, b.numbers), cmp.Compare(a.path, b.path))
+}
+
+// numbersIn returns the numbers in text, padded so that they sort by value.
+func numbersIn(text string) []string {
+	all := number.FindAllString(text, -1)
+	for i := range all {
+		all[i] = fmt.Sprintf("%020s", all[i])
 	}
-	slices.SortFunc(paths, compareAge)
-	adopted := string(d.current().Newest)
-	samePattern, _ := filepath.Match(d.config.Follow, adopted) // Open has checked the pattern.
-	for _, path := range slices.Backward(paths) {
-		if samePattern && compareAge(path, adopted) < 0 {
-			return "", fmt.Errorf("%w: all that follow matches sorts before %q, which was adopted already; names must sort by age", driver.ErrNothingNew, adopted)
-		}
+	return all
+}
+
+// matches lists the site's snapshots, with the likely newest first. It mounts none.
+func (d *Driver) matches() (all []match) {
+	paths, _ := filepath.Glob(d.config.Follow) // Open has checked the pattern.
+	for _, path := range paths {
+		var st unix.Statx_t
+		err := unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &st)
 		// A link such as "latest" would come to mean another snapshot.
-		if info, err := os.Lstat(path); err == nil && info.IsDir() && !isHidden(d.config.Follow, path) {
-			return path, nil
+		if err != nil || st.Mode&unix.S_IFMT != unix.S_IFDIR || isHidden(d.config.Follow, path) {
+			continue
 		}
+		identity, birth := identify(path, &st)
+		name := strings.TrimPrefix(path, d.base())
+		all = append(all, match{
+			path: path, key: xxh3.Hash(fmt.Append(nil, path, identity)),
+			date: numbersIn(date.FindString(name)), birth: birth, numbers: numbersIn(name),
+		})
 	}
-	return "", fmt.Errorf("%w: follow = %q matches no directory", driver.ErrNothingNew, d.config.Follow)
+	slices.SortFunc(all, func(a, b match) int { return compareAge(b, a) })
+	return all
+}
+
+// identify returns what a directory keeps for life, and when it was made, if that is known.
+func identify(path string, st *unix.Statx_t) (identity [3]int64, birth int64) {
+	switch {
+	case under(path, ".zfs"): // An automount's other attributes depend on whether it is mounted.
+		return [3]int64{int64(st.Ino)}, 0
+	case isAutomount(path):
+		return identity, 0
+	case st.Mask&unix.STATX_BTIME != 0:
+		birth = st.Btime.Sec*1e9 + int64(st.Btime.Nsec)
+	}
+	identity = [3]int64{int64(st.Ino), birth}
+	// The tops of btrfs snapshots differ only in their fsid.
+	if fsys := new(unix.Statfs_t); unix.Statfs(path, fsys) == nil && fsys.Type == unix.BTRFS_SUPER_MAGIC {
+		identity[2] = int64(fsys.Fsid.Val[1])
+	}
+	return identity, birth
+}
+
+// base is where the pattern's wildcards start.
+func (d *Driver) base() string {
+	dir := d.config.Follow
+	for strings.ContainsAny(dir, `*?[\`) {
+		dir = filepath.Dir(dir)
+	}
+	return dir
 }
 
 // isHidden reports whether a shell's wildcard would pass over the path, as that
@@ -50,9 +103,5 @@ func isHidden(pattern, path string) bool {
 // Space implements driver.Driver. What snapshots cost isn't known.
 func (d *Driver) Space(context.Context) (driver.Space, error) {
 	// A snapshot may be a mount of its own, so ask where the pattern starts.
-	dir := d.config.Follow
-	for strings.ContainsAny(dir, `*?[\`) {
-		dir = filepath.Dir(dir)
-	}
-	return driver.SpaceOf(dir)
+	return driver.SpaceOf(d.base())
 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -26,22 +27,27 @@ func TestFrozen(t *testing.T) {
 		},
 	}
 	h := hold{
-		UUID: uuid.UUID{1, 2}, Taken: time.Unix(1e9, 2).UTC(), Path: []byte("/snapshots/\xff"), Ready: true,
+		UUID: uuid.UUID{1, 2}, Manifest: uuid.UUID{1, 2}, Taken: time.Unix(1e9, 2).UTC(), Path: []byte("/snapshots/\xff"), Ready: true,
 		Files: 3, TopInode: 100, TopCtime: tree.Time{Sec: 7, Nsec: 8}, NewestCtime: time.Unix(1e9, 1).UTC(),
 	}
-	sample := state{Holds: []hold{h}, Newest: h.Path, LastIno: 3}
 	cfg := config.Directory{Follow: "/snapshots/*"}
+	first := state{Holds: []hold{h}, Newest: h.Path, LastIno: 3, Written: h.NewestCtime, Follow: []byte(cfg.Follow)}
+	// Format 2 adds these, and the checksums.
+	h.Manifest, h.Summed = uuid.UUID{3, 4}, true
+	sample := first
+	sample.Holds, sample.Seen = []hold{h}, []uint64{5, 1 << 63}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			d, err := Open(cfg, dir)
 			require.NoError(t, err)
 			batch := d.db.NewIndexedBatch()
-			w := &recorder{next: manifest{d.db, batch, h.UUID}, previous: d.manifest(uuid.Nil), batch: batch, lastIno: tree.Root}
+			w := &recorder{next: manifest{d.db, batch, h.Manifest}, previous: d.manifest(&hold{}), batch: batch, lastIno: tree.Root}
 			for _, f := range files {
 				for _, l := range f.links {
 					require.NoError(t, w.add(l, new(*f.record)))
 				}
 			}
+			require.NoError(t, batch.Set(w.next.blockKey(3, 0), sumOf([]byte("hello")), nil))
 			require.NoError(t, batch.Commit(pebble.Sync))
 			require.NoError(t, d.db.Flush())
 			require.NoError(t, d.update(func(s *state) { *s = sample }))
@@ -52,8 +58,15 @@ func TestFrozen(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			require.Equal(t, sample, d.current())
-			m := d.manifest(h.UUID)
+			m := d.manifest(&d.current().Holds[0])
+			if filepath.Base(t.Name()) == "1.zip" {
+				require.Equal(t, first, d.current())
+			} else {
+				require.Equal(t, sample, d.current())
+				sum, err := m.get(m.blockKey(3, 0))
+				require.NoError(t, err)
+				require.Equal(t, sumOf([]byte("hello")), sum)
+			}
 			var got []file
 			for f, err := range m.files(0) {
 				require.NoError(t, err)

@@ -26,6 +26,10 @@ type hold struct {
 	UUID  uuid.UUID `json:"uuid"`
 	Taken time.Time `json:"taken"`
 	Path  []byte    `json:"path"`
+	// Manifest starts its keys. The UUID can't, since it depends on what the walk finds.
+	Manifest uuid.UUID `json:"manifest"`
+	// Summed says that the manifest has checksums of the contents.
+	Summed bool `json:"summed,omitempty"`
 	// Ready is false while the hold is being taken or released. One that a crash
 	// left so is released.
 	Ready bool `json:"ready"`
@@ -38,14 +42,11 @@ type hold struct {
 
 // check reports whether the snapshot's top is still the directory that was walked.
 func (h *hold) check() error {
-	var st unix.Stat_t
-	err := unix.Stat(string(h.Path), &st)
-	if isMissing(err) || err == nil && (st.Ino != h.TopInode || driver.TimeOf(st.Ctim) != h.TopCtime) {
+	st, err := statTop(string(h.Path))
+	if errors.Is(err, driver.ErrGone) || err == nil && (st.Ino != h.TopInode || driver.TimeOf(st.Ctim) != h.TopCtime) {
 		return fmt.Errorf("%w: %q was deleted or changed", driver.ErrGone, h.Path)
-	} else if err != nil {
-		return &fs.PathError{Op: "stat", Path: string(h.Path), Err: err}
 	}
-	return nil
+	return err
 }
 
 func isMissing(err error) bool {
@@ -97,68 +98,21 @@ func (d *Driver) Held(context.Context) (held []driver.Snapshot, err error) {
 	return held, err
 }
 
-// Take implements driver.Driver. It walks the whole snapshot.
-func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
-	if err := d.sweep(ctx, nil); err != nil {
-		return driver.Snapshot{}, err
-	}
-	path, err := d.newestOfSite()
-	if err != nil {
-		return driver.Snapshot{}, err
-	}
-	intact, gone, err := d.holds()
-	if err != nil {
-		return driver.Snapshot{}, err
-	}
-	var previous uuid.UUID
-	if n := len(intact); n > 0 {
-		if previous = intact[n-1].UUID; string(intact[n-1].Path) == path {
-			return driver.Snapshot{}, driver.ErrNothingNew
-		}
-	}
-	// With a new snapshot in sight, the missing ones aren't merely unmounted.
-	if err := d.sweep(ctx, gone); err != nil {
-		return driver.Snapshot{}, err
-	}
-	h := hold{UUID: uuid.New(), Taken: time.Now().UTC(), Path: []byte(path)}
-	if err := d.adopt(ctx, &h, previous); err != nil {
-		return driver.Snapshot{}, err
-	}
-	return driver.Snapshot{UUID: h.UUID, Taken: h.Taken}, nil
-}
-
-// adopt records the hold before it runs the command, so that none can leak. The
-// next Take clears up after a failure.
-func (d *Driver) adopt(ctx context.Context, h *hold, previous uuid.UUID) error {
-	if err := d.update(func(s *state) { s.Holds = append(s.Holds, *h) }); err != nil {
-		return err
-	}
-	if err := run(ctx, d.config.Hold, h); err != nil {
-		return err
-	}
-	lastIno, err := d.record(ctx, h, previous)
-	if err != nil {
-		return err
-	}
-	h.Ready = true
-	return d.update(func(s *state) { s.Holds[len(s.Holds)-1], s.Newest, s.LastIno = *h, h.Path, lastIno })
-}
-
 // sweep ends the holds given and those left unfinished. Their release commands
 // may fail, since nothing may be held.
 func (d *Driver) sweep(ctx context.Context, gone []hold) error {
 	d.releasing.Lock()
 	defer d.releasing.Unlock()
 	for _, h := range d.current().Holds {
-		if h.Ready && !slices.ContainsFunc(gone, func(g hold) bool { return g.UUID == h.UUID }) {
+		if h.Ready && !slices.ContainsFunc(gone, func(g hold) bool { return g.Manifest == h.Manifest }) {
 			continue
 		}
-		if err := run(ctx, d.config.Release, &h); ctx.Err() != nil {
+		if err := d.runAlone(ctx, d.config.Release, &h); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
 			slog.Warn("could not release a snapshot that may not be held", "error", err)
 		}
-		if err := d.forget(h.UUID); err != nil {
+		if err := d.forget(&h); err != nil {
 			return err
 		}
 	}
@@ -181,17 +135,29 @@ func (d *Driver) Release(ctx context.Context, id uuid.UUID) error {
 	if err := setReady(false); err != nil {
 		return err
 	}
-	if err := run(ctx, d.config.Release, h); err != nil && !errors.Is(h.check(), driver.ErrGone) {
+	if err := d.runAlone(ctx, d.config.Release, h); err != nil && !errors.Is(h.check(), driver.ErrGone) {
 		return errors.Join(err, setReady(true))
 	}
-	return d.forget(id)
+	return d.forget(h)
 }
 
-func (d *Driver) forget(id uuid.UUID) error {
-	if err := d.manifest(id).delete(); err != nil {
+func (d *Driver) forget(h *hold) error {
+	if err := d.manifest(h).delete(); err != nil {
 		return err
 	}
-	return d.update(func(s *state) { s.Holds = slices.DeleteFunc(s.Holds, func(h hold) bool { return h.UUID == id }) })
+	return d.update(func(s *state) {
+		s.Holds = slices.DeleteFunc(s.Holds, func(other hold) bool { return other.Manifest == h.Manifest })
+	})
+}
+
+// runAlone runs a hold or release command, unless another hold has the same directory.
+func (d *Driver) runAlone(ctx context.Context, command []string, h *hold) error {
+	for _, other := range d.current().Holds {
+		if other.Ready && other.Manifest != h.Manifest && bytes.Equal(other.Path, h.Path) && other.check() == nil {
+			return nil
+		}
+	}
+	return run(ctx, command, h)
 }
 
 func run(ctx context.Context, command []string, h *hold) error {

@@ -14,16 +14,17 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-// A manifest's keys are the snapshot's UUID, one of these, and a number.
+// A manifest's keys are its UUID, one of these, and a number.
 const (
 	byIno   = 'f' // ino: its record; ino, parent, name: one of its links
 	byInode = 'i' // the file system's inode number: ino
 	byName  = 'n' // parent, name: ino
+	sums    = 's' // ino: the checksum of its contents; ino, block number: that block's, unless it is all zeros
 )
 
 var (
 	be         = binary.BigEndian
-	errDamaged = errors.New("a manifest is damaged; stop the source and delete its driver directory")
+	errDamaged = errors.New("a manifest is damaged; stop the source and delete source.dir, which it then recovers from the destination")
 )
 
 // record is what a walk saw of a file. Its Ino is the driver's own, since the
@@ -56,7 +57,7 @@ type manifest struct {
 	id   uuid.UUID
 }
 
-func (d *Driver) manifest(id uuid.UUID) manifest { return manifest{d.db, d.db, id} }
+func (d *Driver) manifest(h *hold) manifest { return manifest{d.db, d.db, h.Manifest} }
 
 func (m manifest) key(kind byte, number uint64, name string) []byte {
 	return append(be.AppendUint64(append(slices.Clone(m.id[:]), kind), number), name...)
@@ -70,15 +71,24 @@ func (m manifest) delete() error {
 	return m.db.DeleteRange(m.id[:], m.key(0xff, 0, ""), pebble.Sync)
 }
 
-// lookup returns a file by any of the three keys, or nil.
-func (m manifest) lookup(kind byte, number uint64, name string) (*record, error) {
-	value, closer, err := m.from.Get(m.key(kind, number, name))
+// get returns a value, or nil.
+func (m manifest) get(key []byte) ([]byte, error) {
+	value, closer, err := m.from.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
 	defer closer.Close()
+	return slices.Clone(value), nil
+}
+
+// lookup returns a file by any of its three keys, or nil.
+func (m manifest) lookup(kind byte, number uint64, name string) (*record, error) {
+	value, err := m.get(m.key(kind, number, name))
+	if value == nil {
+		return nil, err
+	}
 	if kind == byIno {
 		return decodeRecord(value)
 	}
@@ -136,5 +146,5 @@ func (m manifest) path(l tree.Link) (string, error) {
 		dir, err := m.path(parent.links[0])
 		return dir + "/" + l.Name, err
 	}
-	return "", fmt.Errorf("%w: snapshot %s was released", driver.ErrGone, m.id)
+	return "", fmt.Errorf("%w: its snapshot was released", driver.ErrGone)
 }

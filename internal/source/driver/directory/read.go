@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -18,7 +19,7 @@ func (d *Driver) Open(_ context.Context, id uuid.UUID, ref driver.Ref) (driver.R
 	if err != nil {
 		return nil, err
 	}
-	r, err := d.manifest(id).lookup(byIno, uint64(ref.ID.Ino), "")
+	r, err := d.manifest(h).lookup(byIno, uint64(ref.ID.Ino), "")
 	if err != nil {
 		return nil, err
 	}
@@ -29,11 +30,48 @@ func (d *Driver) Open(_ context.Context, id uuid.UUID, ref driver.Ref) (driver.R
 	if err != nil {
 		return nil, err
 	}
-	return h.open(path, r)
+	return d.open(h, path, r)
+}
+
+func (d *Driver) open(h *hold, path string, r *record) (driver.Reader, error) {
+	f, err := h.open(path, r)
+	if err != nil {
+		return nil, err
+	}
+	if h.Summed && r.Size > 0 {
+		if sum, err := d.manifest(h).fileSum(r.Ino); sum == nil {
+			f.Close()
+			return nil, cmp.Or(err, errAltered(path))
+		}
+	}
+	checked, err := driver.NewReader(f, r.Size, r.Ctime)
+	if err != nil {
+		return nil, err
+	}
+	if h.Summed {
+		checked = &summedReader{checked, d.manifest(h), r, path}
+	}
+	return &heldReader{checked, d, h}, nil
+}
+
+// heldReader looks for the snapshot after each read. An open file outlives its
+// snapshot, and on some file systems then reads as zeros, with an unchanged fstat.
+type heldReader struct {
+	driver.Reader
+	driver *Driver
+	hold   *hold
+}
+
+func (r *heldReader) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := r.Reader.ReadAt(p, offset)
+	if _, err := r.driver.intact(r.hold.UUID); err != nil {
+		return 0, err
+	}
+	return n, err
 }
 
 // open opens a path of the snapshot, if it still leads to the file recorded.
-func (h *hold) open(path string, r *record) (driver.Reader, error) {
+func (h *hold) open(path string, r *record) (*os.File, error) {
 	gone := func() error { return fmt.Errorf("%w: %q in %q was deleted or replaced", driver.ErrGone, path, h.Path) }
 	isRecorded := func(info os.FileInfo) bool {
 		return info.Mode().IsRegular() && info.Sys().(*syscall.Stat_t).Ino == r.inode
@@ -58,7 +96,7 @@ func (h *hold) open(path string, r *record) (driver.Reader, error) {
 		f.Close()
 		return nil, gone()
 	}
-	return driver.NewReader(f, r.Size, r.Ctime)
+	return f, nil
 }
 
 // openDir costs system calls for each name on the way.

@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 const (
@@ -23,39 +24,84 @@ const (
 // recorder writes a manifest, and gives files their inode numbers.
 type recorder struct {
 	next, previous manifest
+	listing        driver.Listing // if set, it has the numbers
 	batch          *pebble.Batch
 	lastIno        tree.Ino
 	files          int64
 }
 
-// record walks h's snapshot, and returns the last inode number given out once
-// the manifest is durable.
-func (d *Driver) record(ctx context.Context, h *hold, previous uuid.UUID) (tree.Ino, error) {
+// findings is what a walk learnt besides the manifest.
+type findings struct {
+	lastIno tree.Ino
+	written time.Time   // the last change to the snapshot, leaving out a copy's renaming
+	digest  tree.Digest // of the names, numbers, sizes, times and checksums
+}
+
+// record walks h's snapshot, and returns once the manifest is durable. Inode numbers
+// come from the listing if there is one, and else from the previous hold.
+func (d *Driver) record(ctx context.Context, h *hold, previous *hold, listing driver.Listing) (found findings, err error) {
+	if _, err := statTop(string(h.Path)); err != nil {
+		return found, err
+	}
+	kind, err := kindOf(string(h.Path))
+	if err != nil {
+		return found, err
+	}
+	if err := awaitWrites(string(h.Path)); err != nil {
+		return found, err
+	}
 	batch := d.db.NewIndexedBatch()
 	defer batch.Close()
-	w := &recorder{next: manifest{d.db, batch, h.UUID}, previous: d.manifest(previous), batch: batch, lastIno: d.current().LastIno}
+	w := &recorder{next: manifest{d.db, batch, h.Manifest}, previous: d.manifest(previous), listing: listing, batch: batch, lastIno: d.current().LastIno}
 	var seen tree.Digest
-	err := walk(ctx, string(h.Path), func(l tree.Link, r *record) error {
+	var top record
+	err = walk(ctx, string(h.Path), func(l tree.Link, r *record) error {
+		written := r.Ctime.Time()
 		if l.Parent == 0 {
-			h.TopInode, h.TopCtime = r.inode, r.Ctime
+			if top = *r; kind == plainCopy && r.birth != 0 {
+				written = time.Unix(0, r.birth)
+			}
 		}
-		if r.Ctime.Time().After(h.NewestCtime) {
-			h.NewestCtime = r.Ctime.Time()
+		if kind == plainCopy && listing == nil {
+			if err := checkFinished(string(h.Path), &top, l, r); err != nil {
+				return err
+			}
 		}
+		h.NewestCtime, found.written = later(h.NewestCtime, r.Ctime.Time()), later(found.written, written)
 		seen = seen.Add(mark(l, r))
-		return w.add(l, r)
+		err := w.add(l, r)
+		found.digest = found.digest.Add(tree.DigestOf(be.AppendUint64(be.AppendUint64(nil, uint64(l.Parent)), uint64(r.Ino)), []byte(l.Name)))
+		return err
 	})
-	if err == nil && h.NewestCtime.After(h.Taken.Add(-coarseTick)) {
+	h.TopInode, h.TopCtime, h.Files, h.Summed = top.inode, top.Ctime, w.files, kind != snapshot
+	if err == nil && listing == nil && h.NewestCtime.After(h.Taken.Add(-coarseTick)) {
 		err = settle(ctx, h, seen)
 	}
-	if err != nil {
-		return 0, fmt.Errorf("walk %q: %w", h.Path, err)
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
 	}
-	if h.Files = w.files; h.NewestCtime.After(h.Taken) {
+	var contents tree.Digest
+	if err == nil && h.Summed {
+		contents, err = d.sumAll(ctx, h)
+	}
+	if err != nil {
+		return found, fmt.Errorf("walk %q: %w", h.Path, err)
+	}
+	if h.NewestCtime.After(h.Taken) {
 		h.NewestCtime = h.Taken
 	}
-	// The log entry makes the commit sync even if the batch has just been emptied.
-	return w.lastIno, errors.Join(batch.LogData(nil, nil), batch.Commit(pebble.Sync))
+	if found.written.After(h.Taken) {
+		found.written = h.Taken
+	}
+	found.lastIno, found.digest = w.lastIno, found.digest.Add(seen).Add(contents)
+	return found, d.db.LogData(nil, pebble.Sync)
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
 }
 
 func mark(l tree.Link, r *record) tree.Digest {
@@ -112,6 +158,15 @@ func (w *recorder) index(kind byte, number uint64, name string, ino tree.Ino) er
 func (w *recorder) number(l tree.Link, r *record) (tree.Ino, error) {
 	if l.Parent == 0 {
 		return tree.Root, nil
+	}
+	if w.listing != nil {
+		e, err := w.listing.Lookup(l.Parent, l.Name)
+		if errors.Is(err, fs.ErrNotExist) {
+			return 0, errChanging
+		}
+		// A copy's block counts change at writeback.
+		r.Blocks, w.lastIno = e.Blocks, max(w.lastIno, e.Ino)
+		return e.Ino, err
 	}
 	was, err := w.previous.lookup(byInode, r.inode, "")
 	if err == nil && (was == nil || was.birth != r.birth) {

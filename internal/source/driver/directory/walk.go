@@ -21,7 +21,7 @@ const (
 	parallelCalls = 16
 )
 
-var errChanging = errors.New("it changed while it was read; make a copy under a name that starts with a dot, and rename it when it is whole")
+var errChanging = errors.New("it changed while it was read")
 
 // visit takes one name of a file. For a directory, it sets the record's Ino.
 type visit func(tree.Link, *record) error

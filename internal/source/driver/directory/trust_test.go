@@ -1,0 +1,165 @@
+package directory
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/source/driver"
+	"farsnap/internal/source/driver/btrfs/btrfstest"
+	"farsnap/internal/source/driver/drivertest"
+)
+
+func requireNothingNew(t *testing.T, h *drivertest.Harness) {
+	t.Helper()
+	_, err := h.Driver.Take(t.Context())
+	require.ErrorIs(t, err, driver.ErrNothingNew)
+}
+
+// requireProblem requires that one problem or, for "", none.
+func requireProblem(t *testing.T, h *drivertest.Harness, want string) {
+	t.Helper()
+	problems := h.Driver.(driver.Troubled).Problems()
+	if want == "" {
+		require.Empty(t, problems)
+		return
+	}
+	require.Len(t, problems, 1)
+	require.Contains(t, problems[0].What, want)
+}
+
+// requireAdopts takes a snapshot, and requires that it is the one with that file.
+func requireAdopts(t *testing.T, h *drivertest.Harness, name string) {
+	t.Helper()
+	snapshot, err := h.Driver.Take(t.Context())
+	require.NoError(t, err)
+	for _, f := range h.Scan(&drivertest.Taken{Snapshot: snapshot}) {
+		if f.Links[0].Name == name {
+			return
+		}
+	}
+	t.Fatalf("the snapshot lacks %q", name)
+}
+
+// A page that is dirty already takes more writes with no fault, and so with no new ctime.
+func TestWritesThroughAMappingAreCaught(t *testing.T) {
+	t.Parallel()
+	const size = 1 << 20
+	s := newSite(t, t.TempDir())
+	h := drivertest.New(t, s.subject("mv snaps/.new %s"))
+	s.shell("mkdir snaps/.new; truncate -s 1M snaps/.new/f; touch -d @5 snaps/.new")
+	f, err := os.OpenFile(s.dir+"/snaps/.new/f", os.O_RDWR, 0)
+	require.NoError(t, err)
+	mapped, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	require.NoError(t, f.Close())
+	copy(mapped, bytes.Repeat([]byte("old "), size/4))
+	a := h.Take()
+	require.NoError(t, h.Read(a, "f"))
+
+	copy(mapped[size/2:], "new ")
+	require.NoError(t, unix.Munmap(mapped))
+	require.ErrorIs(t, h.Read(a, "f"), driver.ErrGone)
+	_, err = h.Driver.Open(t.Context(), a.UUID, a.Ref("f"))
+	require.ErrorIs(t, err, driver.ErrGone, "only a file that doesn't open is named in the status")
+
+	s.shell("cp -a snaps/1 snaps/.new")
+	b := h.Take()
+	require.False(t, h.Changes(a, b)[b.Inos["f"]].SameContents)
+}
+
+func TestAnOpenFileGoesWithItsSnapshot(t *testing.T) {
+	t.Parallel()
+	h := drivertest.New(t, onBtrfs(t))
+	require.NoError(t, os.WriteFile(h.Live+"/f", []byte("one"), 0o644))
+	a := h.Take()
+	r, err := h.Driver.Open(t.Context(), a.UUID, a.Ref("f"))
+	require.NoError(t, err)
+	defer r.Close()
+	h.Destroy(h.Path(a.Snapshot))
+	_, err = r.ReadAt(make([]byte, 1), 0)
+	require.ErrorIs(t, err, driver.ErrGone)
+}
+
+func TestACopyThatHasStalledIsNotAdopted(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]string{
+		"before its first file": "mkdir snaps/2",
+		"in the top":            "mkdir snaps/2; sleep 0.02; touch snaps/2/a",
+		"further down":          "mkdir -p snaps/2/d; touch -d @5 snaps/2; sleep 0.02; echo half >snaps/2/d/a",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, h := copying(t)
+			h.Take()
+			s.shell(script)
+			requireNothingNew(t, h)
+			requireProblem(t, h, "half made")
+			s.shell("touch snaps/2/last; touch -d @5 snaps/2")
+			requireAdopts(t, h, "last")
+			requireProblem(t, h, "")
+		})
+	}
+}
+
+func TestAWholeCopyIsAdoptedWhileTheNextIsMade(t *testing.T) {
+	t.Parallel()
+	s, h := copying(t)
+	s.shell("touch data/one; sleep 0.02; cp -a data snaps/1; mkdir snaps/2")
+	requireAdopts(t, h, "one")
+	s.shell("touch snaps/2/two; touch -d @5 snaps/2")
+	requireAdopts(t, h, "two")
+}
+
+func TestSnapshotsAreFollowedByAgeWhateverTheirNames(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, btrfstest.New(t, 2<<30).Mount)
+	h := drivertest.New(t, s.subject(""))
+	snapshot := func(name string) {
+		s.shell("sleep 0.02; touch data/" + name + "; btrfs subvolume snapshot -r data snaps/" + name)
+	}
+	requireNothingNew(t, h)
+	requireProblem(t, h, "matches no directory")
+
+	snapshot("auto-weekly-2027-01-03_0130")
+	snapshot("auto-15min-2027-01-03_0145")
+	s.shell("ln -s auto-weekly-2027-01-03_0130 snaps/latest; touch snaps/notes; btrfs subvolume snapshot -r data early")
+	requireAdopts(t, h, "auto-15min-2027-01-03_0145")
+	for _, name := range []string{"auto-hourly-2027-01-03_0200", "z", "a"} {
+		snapshot(name)
+		requireAdopts(t, h, name)
+		h.Restart(func() {})
+		requireNothingNew(t, h)
+		requireProblem(t, h, "")
+	}
+	s.shell("btrfs subvolume delete snaps/z; touch data/again")
+	snapshot("z")
+	requireAdopts(t, h, "again")
+
+	s.shell("btrfs subvolume delete snaps/z; btrfs subvolume snapshot -r early snaps/auto-2028")
+	for range 2 {
+		requireNothingNew(t, h)
+		requireProblem(t, h, "last written before")
+	}
+	snapshot("b")
+	requireAdopts(t, h, "b")
+	requireProblem(t, h, "")
+
+	h.Restart(func() { s.config.Follow = s.dir + "/earl*" })
+	requireAdopts(t, h, "auto-15min-2027-01-03_0145") // Another pattern is another series.
+}
+
+func TestOnlyWhatTheFileSystemKeepsStillIsTrusted(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, btrfstest.New(t, 2<<30).Mount)
+	s.shell("btrfs subvolume snapshot -r data ro; btrfs subvolume snapshot data rw; mkdir bound frozen; mount -o bind,ro rw bound; mount -t tmpfs -o ro none frozen")
+	defer s.shell("umount bound frozen")
+	for name, want := range map[string]kind{"ro": snapshot, "frozen": snapshot, "rw": plainCopy, "bound": plainCopy, "snaps": plainCopy} {
+		got, err := kindOf(s.dir + "/" + name)
+		require.NoError(t, err)
+		require.Equal(t, want, got, name)
+	}
+}
