@@ -10,7 +10,7 @@ const (
 	maxWindow   = 2 << 30
 	// minQueueing is the least queueing that a window aims for, on a short link.
 	minQueueing   = 10 * time.Millisecond
-	probeInterval = 10 * time.Second
+	probeInterval = 5 * time.Second
 	// maxShrinks is how often in a row a window shrinks before it doubts its base.
 	maxShrinks = 3
 )
