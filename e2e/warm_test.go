@@ -6,10 +6,10 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -148,11 +148,7 @@ func TestWarmShowsAUserOnlyWhatTheyMayRead(t *testing.T) {
 	}
 	shell(t, `cd "$1"; chmod 755 .; chmod 700 closed; chmod 711 unlisted; chmod 600 open/private; ln -s closed/secret link`, s.btrfs.Subvolume)
 	s.up()
-	user := func(args ...string) *exec.Cmd {
-		cmd := s.Command("worker-0", args...)
-		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 4242, Gid: 4242}}
-		return cmd
-	}
+	user := func(args ...string) *exec.Cmd { return s.as(4242, args...) }
 	all := warmed(t, user("warm", "/"))
 	assert.Equal(t, []int64{1, 1, 3}, []int64{all.Files, all.Bytes, all.Denied})
 	assert.EqualValues(t, 1, warmed(t, user("estimate", "**")).Bytes)
@@ -204,4 +200,21 @@ func TestAHugeWarmUpHoldsUpNobodyAndCanBeCancelled(t *testing.T) {
 	assert.Less(t, s.Moved(func() {
 		require.Eventually(t, func() bool { return movedInASecond() < rate/100 }, time.Minute, time.Millisecond)
 	}), int64(huge/3), "the queue was dropped")
+}
+
+func TestAGlobOverAVeryDeepTreeTakesLittleMemory(t *testing.T) {
+	s := newSite(t)
+	shell(t, `cd "$1"; python3 -c "
+import os
+for _ in range(30000):
+    os.mkdir('t'); os.chdir('t')
+open('f', 'w').write('deep')"`, s.btrfs.Subvolume)
+	s.up()
+	assert.EqualValues(t, 4, warmed(t, s.Command("worker-0", "estimate", "t/**/f")).Bytes)
+	agent, err := procfs.NewProc(s.PID("worker-0"))
+	require.NoError(t, err)
+	status, err := agent.NewStatus()
+	require.NoError(t, err)
+	t.Log("the agent's peak:", status.VmHWM>>20, "MiB")
+	assert.Less(t, status.VmHWM, uint64(512<<20))
 }

@@ -21,6 +21,9 @@ const (
 
 // Reporter makes reports as one machine sees things. It is safe for concurrent use.
 type Reporter struct {
+	// Reader is the uid whom reports are redacted for. An agent also does so for its caller.
+	Reader uint32
+
 	cfg    *config.Config
 	source *source.Client // at the source
 	site   *site.Site     // on a node
@@ -58,7 +61,7 @@ func (r *Reporter) Report(ctx context.Context) *Report {
 	case r.source != nil:
 		r.askSource(ctx, report)
 	case r.site != nil:
-		report.fromSurvey(r.site.Survey(ctx))
+		report.fromSurvey(pb.Redact(r.site.Survey(ctx), r.Reader))
 	default:
 		r.askAsWorker(ctx, report)
 	}
@@ -73,7 +76,7 @@ func (r *Reporter) askSource(ctx context.Context, report *Report) {
 		report.problem("start or restart `farsnap source`, and see its log", "no report from the source at %s: %v", r.cfg.Source.Listen, err)
 		return
 	}
-	report.fromSource(reply)
+	report.fromSource(pb.Redact(reply, r.Reader))
 }
 
 func (r *Reporter) askAsWorker(ctx context.Context, report *Report) {
@@ -85,7 +88,7 @@ func (r *Reporter) askAsWorker(ctx context.Context, report *Report) {
 	// A user who can read the worker's key can still learn the rest.
 	if s, err := site.FromConfig(r.cfg); err == nil {
 		defer s.Close()
-		report.fromSurvey(s.Survey(ctx))
+		report.fromSurvey(pb.Redact(s.Survey(ctx), r.Reader))
 	}
 }
 
@@ -101,7 +104,7 @@ func (r *Reporter) askAgent(ctx context.Context, report *Report) error {
 	if err != nil {
 		return agent.Plain(err)
 	}
-	for _, view := range own.Views {
+	for _, view := range pb.Redact(own, r.Reader).Views {
 		report.Views = append(report.Views, agent.ViewOf(view))
 	}
 	ctx, cancel = context.WithTimeout(ctx, surveyPatience)
@@ -110,6 +113,6 @@ func (r *Reporter) askAgent(ctx context.Context, report *Report) error {
 	if err != nil {
 		return agent.Plain(err)
 	}
-	report.fromSurvey(survey)
+	report.fromSurvey(pb.Redact(survey, r.Reader))
 	return nil
 }

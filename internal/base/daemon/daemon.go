@@ -16,6 +16,7 @@ import (
 	"farsnap/internal/admin/status/page"
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/dirlock"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 )
 
@@ -109,6 +110,7 @@ func serveHTTP(ctx context.Context, cfg *config.Config) (stop func(), err error)
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
+	reporter.Reader = pb.Anybody // The page has no login.
 	statusPage := page.New(ctx, reporter.Report)
 	// Were every store and worker to survey the site all day, that would be a load.
 	if roles := rolesOf(cfg); roles[source] || roles[catalog] {

@@ -1,25 +1,26 @@
 package agent
 
 import (
-	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/local"
 )
 
-// forwarded lists the calls that any user may make with the worker's certificate.
-var forwarded = []string{
-	pb.Control_Head_FullMethodName,
-	pb.Control_Pins_FullMethodName,
-	pb.Control_Unpin_FullMethodName,
-	pb.Replica_Status_FullMethodName,
-	pb.Replica_Wait_FullMethodName,
+// forwarded has the calls that any user may make with the worker's certificate, and
+// the types of their replies.
+var forwarded = map[string]proto.Message{
+	pb.Control_Head_FullMethodName:   &pb.HeadReply{},
+	pb.Control_Pins_FullMethodName:   &pb.PinsReply{},
+	pb.Control_Unpin_FullMethodName:  &pb.Empty{},
+	pb.Replica_Status_FullMethodName: &pb.ReplicaReport{},
+	pb.Replica_Wait_FullMethodName:   &pb.HeadReply{},
 }
 
 // forward passes a unary call on to the destination. Only root may ask the catalog,
@@ -29,11 +30,14 @@ func (a *agent) forward(_ any, stream grpc.ServerStream) error {
 	method, _ := grpc.MethodFromServerStream(stream)
 	caller := local.CallerOf(ctx)
 	toCatalog := strings.HasPrefix(method, "/"+pb.Catalog_ServiceDesc.ServiceName+"/")
-	if !slices.Contains(forwarded, method) && (!toCatalog || caller.UID != 0) {
+	if forwarded[method] == nil && (!toCatalog || caller.UID != 0) {
 		return status.Errorf(codes.PermissionDenied, "the agent doesn't pass on %q for this user; run this as root with a node's config", method)
 	}
 	// An Empty keeps the fields that it doesn't know, so it stands for any message.
-	var request, reply any = &pb.Empty{}, &pb.Empty{}
+	var request, reply proto.Message = &pb.Empty{}, &pb.Empty{}
+	if kind := forwarded[method]; kind != nil {
+		reply = proto.Clone(kind)
+	}
 	if method == pb.Control_Unpin_FullMethodName {
 		request = &pb.UnpinRequest{}
 	}
@@ -50,5 +54,5 @@ func (a *agent) forward(_ any, stream grpc.ServerStream) error {
 		// The views here would otherwise learn of it at their next renewal.
 		_ = a.leases.Renew(ctx)
 	}
-	return stream.SendMsg(reply)
+	return stream.SendMsg(pb.Redact(reply, caller.UID))
 }

@@ -43,20 +43,27 @@ func leaseFor(caller *local.Caller, r *pb.ViewRequest) lease.Request {
 	return lease.Request{Name: r.Pin, Subtree: string(r.Subtree), Owner: lease.OwnerOf(caller.UID), Job: caller.Job, Sharing: r.Sharing}
 }
 
+// opened is a pin with a view of it.
+type opened struct {
+	lease *lease.Lease
+	view  *view.View
+	above []*pb.EntryReply // as mayReach returns them
+}
+
 // open joins or makes a pin, and opens it if the caller may see its top directory.
-func (p *pinner) open(ctx context.Context, caller *local.Caller, r lease.Request, options view.Options) (*lease.Lease, *view.View, error) {
+func (p *pinner) open(ctx context.Context, caller *local.Caller, r lease.Request, options view.Options) (opened, error) {
 	l, err := p.leases.Acquire(ctx, r)
 	if err != nil {
-		return nil, nil, err
+		return opened{}, err
 	}
-	var v *view.View
-	if err = mayReach(ctx, p.site.Catalog(), l.Pin(), caller); err == nil {
-		v, err = p.host.Open(ctx, l, options)
+	o := opened{lease: l}
+	if o.above, err = mayReach(ctx, p.site.Catalog(), l.Pin(), caller); err == nil {
+		o.view, err = p.host.Open(ctx, l, options)
 	}
 	if err != nil {
-		return nil, nil, giveUp(ctx, l, err)
+		return opened{}, giveUp(ctx, l, err)
 	}
-	return l, v, nil
+	return o, nil
 }
 
 // giveUp lets go of a lease that led to no view, and returns why. A job's pin always
@@ -75,10 +82,10 @@ func (p *pinner) pin(ctx context.Context, caller *local.Caller, r *pb.ViewReques
 	}
 	request := leaseFor(caller, r)
 	request.Afresh = true
-	l, v, err := p.open(ctx, caller, request, view.Options{})
+	o, err := p.open(ctx, caller, request, view.Options{})
 	if err != nil {
 		return nil, err
 	}
-	v.Close()
-	return l.Pin(), l.Release(ctx)
+	o.view.Close()
+	return o.lease.Pin(), o.lease.Release(ctx)
 }

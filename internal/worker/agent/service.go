@@ -106,7 +106,7 @@ func (s service) Return(ctx context.Context, r *pb.ReturnRequest) (*pb.AgentView
 	var report *pb.AgentView
 	m, u := s.findUse(func(m *mounted, u *use) bool {
 		if u.ID == r.Use && u.Process.PID != 0 {
-			report = m.reportLocked()
+			report = m.reportLocked(local.CallerOf(ctx).UID)
 		}
 		return report != nil
 	})
@@ -128,12 +128,12 @@ func (s service) Pin(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, err
 	return &pb.ViewGrant{View: &pb.AgentView{Pin: pin}}, err
 }
 
-func (s service) Status(context.Context, *pb.Empty) (*pb.AgentStatus, error) {
+func (s service) Status(ctx context.Context, _ *pb.Empty) (*pb.AgentStatus, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status := &pb.AgentStatus{}
 	for _, id := range slices.Sorted(maps.Keys(s.views)) {
-		status.Views = append(status.Views, s.views[id].reportLocked())
+		status.Views = append(status.Views, s.views[id].reportLocked(local.CallerOf(ctx).UID))
 	}
 	return status, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/local"
 )
 
 // surveyor runs one survey at a time, however many users ask.
@@ -18,5 +19,5 @@ type surveyor struct {
 
 func (s *surveyor) Survey(ctx context.Context, _ *pb.Empty) (*pb.SiteSurvey, error) {
 	survey, _, _ := s.running.Do("", func() (any, error) { return s.site.Survey(context.WithoutCancel(ctx)), nil })
-	return survey.(*pb.SiteSurvey), nil
+	return pb.Redact(survey.(*pb.SiteSurvey), local.CallerOf(ctx).UID), nil
 }

@@ -75,15 +75,16 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 	}
 	a.watchLocked(m, u)
 	go a.reapUnmounted()
-	return &pb.ViewGrant{View: m.reportLocked(), Use: u.ID}, nil
+	return &pb.ViewGrant{View: m.reportLocked(caller.UID), Use: u.ID}, nil
 }
 
 // join adds u to the view that r asks for, which it mounts if nobody has.
 func (a *agent) join(ctx context.Context, caller *local.Caller, r *pb.ViewRequest, u *use) (*mounted, error) {
-	l, v, err := a.open(ctx, caller, leaseFor(caller, r), optionsOf(r))
+	o, err := a.open(ctx, caller, leaseFor(caller, r), optionsOf(r))
 	if err != nil {
 		return nil, err
 	}
+	l, v := o.lease, o.view
 	ways, err := waysTo(ctx, v, scratchWithin(a.scratch, string(l.Pin().Subtree)))
 	if err != nil {
 		v.Close()

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/uuid"
 
@@ -166,11 +167,16 @@ func (m *mounted) release() {
 	}
 }
 
-func (m *mounted) reportLocked() *pb.AgentView {
+// reportLocked describes the view to a user.
+func (m *mounted) reportLocked(uid uint32) *pb.AgentView {
 	report := &pb.AgentView{Pin: m.Pin, ReadTimeoutNanos: int64(m.ReadTimeout)}
 	report.Stats, _ = json.Marshal(m.view.Stats())
 	for _, u := range m.Uses {
 		report.Uses = append(report.Uses, &pb.ViewUse{Owner: u.Owner, Path: u.Path, Pid: int32(u.Process.PID), SinceUnix: u.Since.Unix()})
+	}
+	report = pb.Redact(report, uid)
+	if slices.ContainsFunc(m.Uses, func(u *use) bool { return u.Owner.Uid == uid }) {
+		report.Pin = m.Pin // They have passed mayReach.
 	}
 	return report
 }

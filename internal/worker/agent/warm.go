@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
@@ -92,7 +91,9 @@ func (p pinner) warm(ctx context.Context, caller *local.Caller, order *pb.WarmOr
 		} else {
 			// A mistyped name mustn't make a pin.
 			request := lease.Request{Name: order.Pin, Owner: lease.OwnerOf(caller.UID), JoinOnly: order.Pin != ""}
-			taken, v, err = p.open(ctx, caller, request, view.Options{})
+			var o opened
+			o, err = p.open(ctx, caller, request, view.Options{})
+			taken, v = o.lease, o.view
 		}
 		if err == nil {
 			views = append(views, v)
@@ -100,10 +101,7 @@ func (p pinner) warm(ctx context.Context, caller *local.Caller, order *pb.WarmOr
 		return v, err
 	}
 	task := warm.Task{
-		Site: p.site, Verb: order.Verb, Open: open, Next: next, Progress: progress,
-		May: func(file *tree.Attr, access warm.Access) bool {
-			return caller.UID == 0 || may(file, caller, uint32(access))
-		},
+		Site: p.site, Verb: order.Verb, Open: open, Next: next, Progress: progress, May: userOf(caller).May,
 	}
 	return task.Run(ctx)
 }
@@ -117,7 +115,7 @@ func (p *pinner) openMounted(ctx context.Context, caller *local.Caller, l *lease
 	case pin != "" && !l.Pin().IsNamed(name, caller.UID):
 		return nil, fmt.Errorf("a path lies in a view of another pin than %q; leave out --pin, or start the path with a slash and the top of the tree", pin)
 	}
-	if err := mayReach(ctx, p.site.Catalog(), l.Pin(), caller); err != nil {
+	if _, err := mayReach(ctx, p.site.Catalog(), l.Pin(), caller); err != nil {
 		return nil, err
 	}
 	return p.host.Open(ctx, l, view.Options{})

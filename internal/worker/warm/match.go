@@ -11,6 +11,7 @@ import (
 
 	"github.com/bmatcuk/doublestar/v4"
 
+	"farsnap/internal/model/access"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/view"
 )
@@ -24,37 +25,42 @@ type deadEnd struct{ error }
 
 var errDenied = &deadEnd{errors.New("permission denied; ask its owner at the source")}
 
-// trail is an entry and the directories above it, from the view's top.
-type trail []*tree.Entry
+// trail is an entry and the directories above it, up to the view's top. Trails share
+// those, so a chain of directories costs memory in proportion to its length.
+type trail struct {
+	tree.Entry
+	above *trail
+}
 
-func (t trail) last() *tree.Entry { return t[len(t)-1] }
-
-func (t trail) with(e tree.Entry) trail { return append(slices.Clip(t), &e) }
+func (t *trail) with(e tree.Entry) *trail {
+	e.Name = strings.Clone(e.Name) // so as not to keep its page
+	return &trail{e, t}
+}
 
 func split(path string) []string {
 	return slices.DeleteFunc(strings.Split(path, "/"), func(name string) bool { return name == "" || name == "." })
 }
 
-func mayList(may func(*tree.Attr, Access) bool, dir *tree.Attr) bool {
-	return may(dir, Read) && may(dir, Search)
+func mayList(may func(*tree.Attr, access.Bit) bool, dir *tree.Attr) bool {
+	return may(dir, access.Read) && may(dir, access.Search)
 }
 
 // matcher finds what one path or glob names, as far as the user may look. A name
 // that exists is never taken for a pattern.
 type matcher struct {
 	view   *view.View
-	may    func(*tree.Attr, Access) bool
-	found  func(trail) error
+	may    func(*tree.Attr, access.Bit) bool
+	found  func(*trail) error
 	denied func()
 
 	globbed bool // some name has been taken for a pattern
 }
 
 func (m *matcher) run(ctx context.Context, path string) error {
-	return m.match(ctx, trail{new(m.view.Root())}, split(path))
+	return m.match(ctx, &trail{Entry: m.view.Root()}, split(path))
 }
 
-func (m *matcher) match(ctx context.Context, at trail, names []string) error {
+func (m *matcher) match(ctx context.Context, at *trail, names []string) error {
 	if len(names) == 0 {
 		return m.found(at)
 	}
@@ -71,7 +77,7 @@ func (m *matcher) match(ctx context.Context, at trail, names []string) error {
 	if name == "**" {
 		return m.matchBelow(ctx, at, rest)
 	}
-	return m.list(ctx, at, func(e *tree.Entry) error {
+	return m.list(ctx, at, 0, func(e *tree.Entry) error {
 		if !doublestar.MatchUnvalidated(name, e.Name) {
 			return nil
 		}
@@ -80,29 +86,47 @@ func (m *matcher) match(ctx context.Context, at trail, names []string) error {
 }
 
 // matchBelow matches names here and in every directory below, never entering one
-// through a symbolic link.
-func (m *matcher) matchBelow(ctx context.Context, at trail, names []string) error {
+// through a symbolic link. It doesn't recurse, since a tree can be of any depth.
+func (m *matcher) matchBelow(ctx context.Context, top *trail, names []string) error {
 	for len(names) > 0 && names[0] == "**" {
 		names = names[1:]
 	}
-	if len(names) > 0 {
-		m.globbed = true
-		if err := m.match(ctx, at, names); !errors.As(err, new(*deadEnd)) && err != nil {
+	type level struct {
+		dir  *trail
+		done int64 // entries
+	}
+	m.globbed = true
+	for stack := []level{{dir: top}}; len(stack) > 0; {
+		at := &stack[len(stack)-1]
+		if at.done == 0 && len(names) > 0 {
+			if err := m.match(ctx, at.dir, names); !errors.As(err, new(*deadEnd)) && err != nil {
+				return err
+			}
+		}
+		var below *trail
+		err := m.list(ctx, at.dir, at.done, func(e *tree.Entry) error {
+			switch at.done++; {
+			case e.IsDir():
+				below = at.dir.with(*e)
+				return fs.SkipAll
+			case len(names) == 0:
+				return m.matchEntry(ctx, at.dir, e, nil)
+			}
+			return nil
+		})
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if below != nil {
+			stack = append(stack, level{dir: below})
+		} else if stack = stack[:len(stack)-1]; len(stack) == 0 || m.passOver(err) != nil {
 			return err
 		}
 	}
-	return m.list(ctx, at, func(e *tree.Entry) error {
-		switch {
-		case e.IsDir():
-			return m.passOver(m.matchBelow(ctx, at.with(*e), names))
-		case len(names) == 0:
-			return m.matchEntry(ctx, at, e, nil)
-		}
-		return nil
-	})
+	return nil
 }
 
-func (m *matcher) matchEntry(ctx context.Context, at trail, e *tree.Entry, rest []string) error {
+func (m *matcher) matchEntry(ctx context.Context, at *trail, e *tree.Entry, rest []string) error {
 	next, err := m.follow(ctx, at, *e, new(int))
 	if err == nil {
 		err = m.match(ctx, next, rest)
@@ -120,12 +144,12 @@ func (m *matcher) passOver(err error) error {
 	return err
 }
 
-func (m *matcher) list(ctx context.Context, at trail, each func(*tree.Entry) error) (failure error) {
-	if !mayList(m.may, &at.last().Attr) {
+func (m *matcher) list(ctx context.Context, at *trail, offset int64, each func(*tree.Entry) error) (failure error) {
+	if !mayList(m.may, &at.Attr) {
 		return errDenied
 	}
 	m.globbed = true
-	err := m.view.ReadDir(ctx, at.last().Ino, 0, func(e *tree.Entry) bool {
+	err := m.view.ReadDir(ctx, at.Ino, offset, func(e *tree.Entry) bool {
 		failure = cmp.Or(ctx.Err(), each(e))
 		return failure == nil
 	})
@@ -134,18 +158,18 @@ func (m *matcher) list(ctx context.Context, at trail, each func(*tree.Entry) err
 
 // step goes down one name, or up one. It gives fs.ErrNotExist only if that very
 // name is missing. links counts the symbolic links followed.
-func (m *matcher) step(ctx context.Context, at trail, name string, links *int) (trail, error) {
-	switch dir := at.last(); {
+func (m *matcher) step(ctx context.Context, at *trail, name string, links *int) (*trail, error) {
+	switch dir := &at.Entry; {
 	case !dir.IsDir():
 		return nil, &deadEnd{fmt.Errorf("%q isn't a directory; check the path", dir.Name)}
-	case !m.may(&dir.Attr, Search):
+	case !m.may(&dir.Attr, access.Search):
 		return nil, errDenied
-	case name == ".." && len(at) == 1:
+	case name == ".." && at.above == nil:
 		return nil, &deadEnd{errors.New("it leads above the top of the snapshot; check the path")}
 	case name == "..":
-		return at[:len(at)-1], nil
+		return at.above, nil
 	}
-	e, err := m.view.Lookup(ctx, at.last().Ino, name)
+	e, err := m.view.Lookup(ctx, at.Ino, name)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +177,7 @@ func (m *matcher) step(ctx context.Context, at trail, name string, links *int) (
 }
 
 // follow returns where an entry of the directory leads.
-func (m *matcher) follow(ctx context.Context, at trail, e tree.Entry, links *int) (_ trail, err error) {
+func (m *matcher) follow(ctx context.Context, at *trail, e tree.Entry, links *int) (_ *trail, err error) {
 	switch {
 	case !e.IsSymlink():
 		return at.with(e), nil

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/model/access"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
 )
@@ -72,14 +73,14 @@ func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarge
 	}
 	errFound := errors.New("found")
 	m := matcher{view: v, may: t.May, denied: func() {}}
-	m.found = func(at trail) error {
-		if e := at.last(); e.IsRegular() && !m.globbed {
-			if !t.May(&e.Attr, Read) {
+	m.found = func(at *trail) error {
+		if e := &at.Entry; e.IsRegular() && !m.globbed {
+			if !t.May(&e.Attr, access.Read) {
 				return errDenied
 			}
 			s.file = new(fileOf(&e.Attr))
 		}
-		if e := at.last(); e.IsDir() && !m.globbed && !mayList(t.May, &e.Attr) {
+		if e := &at.Entry; e.IsDir() && !m.globbed && !mayList(t.May, &e.Attr) {
 			return errDenied
 		}
 		return errFound

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"farsnap/internal/model/access"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/view"
@@ -59,7 +60,7 @@ func (s seen) add(ino tree.Ino) (isNew bool) {
 
 // walker visits once each file that some selections name and the user may read.
 type walker struct {
-	may    func(*tree.Attr, Access) bool
+	may    func(*tree.Attr, access.Bit) bool
 	denied func()
 
 	mu    sync.Mutex
@@ -72,7 +73,7 @@ func (w *walker) walk(ctx context.Context, part []selection) (err error) {
 		if s.file != nil {
 			err = w.once(s.view, []file{*s.file})
 		} else {
-			m := matcher{view: s.view, may: w.may, denied: w.denied, found: func(at trail) error { return w.walkFrom(ctx, s.view, &at.last().Attr) }}
+			m := matcher{view: s.view, may: w.may, denied: w.denied, found: func(at *trail) error { return w.walkFrom(ctx, s.view, &at.Attr) }}
 			err = m.run(ctx, s.path)
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
@@ -96,7 +97,7 @@ func (w *walker) walkFrom(ctx context.Context, v *view.View, top *tree.Attr) err
 // readable returns the regular files that the user may read, and counts what is denied.
 func (w *walker) readable(all iter.Seq[*tree.Attr]) (files []file) {
 	for e := range all {
-		if e.IsRegular() && w.may(e, Read) {
+		if e.IsRegular() && w.may(e, access.Read) {
 			files = append(files, fileOf(e))
 		} else if e.IsRegular() || e.IsDir() && !mayList(w.may, e) {
 			w.denied()

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"farsnap/internal/model/access"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
@@ -26,15 +27,6 @@ const (
 	reportInterval = 200 * time.Millisecond
 )
 
-// Access is a permission bit.
-type Access uint32
-
-// The permissions that a walk needs.
-const (
-	Search Access = 1
-	Read   Access = 4
-)
-
 // Task is one call of a verb.
 type Task struct {
 	Site *site.Site
@@ -43,7 +35,7 @@ type Task struct {
 	// called once for each id, and the views must stay open until Run returns.
 	Open func(ctx context.Context, id string) (*view.View, error)
 	// May says whether the user has a permission on a file.
-	May func(*tree.Attr, Access) bool
+	May func(*tree.Attr, access.Bit) bool
 	// Next returns more targets, or io.EOF.
 	Next func() ([]*pb.WarmTarget, error)
 	// Progress is called now and then, one call at a time.

@@ -1,4 +1,4 @@
-package agent
+package access
 
 import (
 	"encoding/binary"
@@ -13,11 +13,10 @@ import (
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver/history"
-	"farsnap/internal/worker/local"
 )
 
 // kernelMaySearch asks Linux, on a thread that then ends.
-func kernelMaySearch(dir *os.File, caller *local.Caller) bool {
+func kernelMaySearch(dir *os.File, caller User) bool {
 	answer := make(chan bool)
 	go func() {
 		runtime.LockOSThread()
@@ -51,8 +50,9 @@ func TestMaySearchAgreesWithLinux(t *testing.T) {
 		require.NoError(t, err)
 		defer dir.Close()
 		for range 10 {
-			caller := &local.Caller{UID: id(), GIDs: []uint32{id(), id()}}
-			require.Equal(t, kernelMaySearch(dir, caller), maySearch(&node.Attr, caller), "%+v", caller)
+			caller := User{UID: id(), GIDs: []uint32{id(), id()}}
+			require.Equal(t, kernelMaySearch(dir, caller), caller.May(&node.Attr, Search), "%+v", caller)
+			require.True(t, kernelMaySearch(dir, caller) || !OpenToAll(&node.Attr, Search), "%+v", caller)
 		}
 	})
 }
@@ -62,6 +62,6 @@ func FuzzMaySearch(f *testing.F) {
 	f.Add("\x02\x00\x00\x00\x02")
 	f.Fuzz(func(t *testing.T, acl string) {
 		dir := &tree.Attr{Mode: 0o760, Xattrs: []tree.Xattr{{Name: "system.posix_acl_access", Value: acl}}}
-		require.False(t, maySearch(dir, &local.Caller{UID: 7, GIDs: []uint32{7}}), "no ACL grants more than the mask")
+		require.False(t, User{UID: 7, GIDs: []uint32{7}}.May(dir, Search), "no ACL grants more than the mask")
 	})
 }

@@ -1,0 +1,85 @@
+// Package access decides what the source's permissions allow a user.
+package access
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"farsnap/internal/model/tree"
+)
+
+// Bit is one permission, as in the last digit of a mode.
+type Bit uint32
+
+// The permissions that matter in a tree that is read-only.
+const (
+	Search Bit = 1
+	Read   Bit = 4
+)
+
+// User is whom a permission is checked for.
+type User struct {
+	UID  uint32
+	GIDs []uint32 // the primary group and the supplementary ones
+}
+
+// The layout of system.posix_acl_access: a header, then entries of a tag,
+// permissions and an id, sorted by tag.
+const (
+	aclHeaderSize = 4
+	aclEntrySize  = 8
+
+	aclUser        = 0x02
+	aclOwningGroup = 0x04
+	aclGroup       = 0x08
+)
+
+// posixACL returns the ACL that Linux would consult for a file of that mode. One that
+// the snapshot has omitted is found, and empty.
+func posixACL(file *tree.Attr, mode uint32) (acl []byte, found bool) {
+	value, found, err := file.Xattr("system.posix_acl_access")
+	return []byte(value), (found || err != nil) && mode&0o070 != 0
+}
+
+// May decides as Linux does in a view whether the user has one permission on a file.
+func (u User) May(file *tree.Attr, permission Bit) bool {
+	if u.UID == 0 {
+		return true
+	}
+	mode, bit := Mode(file), uint32(permission)
+	// With an ACL, the mode's group bits are its mask.
+	owner, mask, other := mode&(bit<<6) != 0, mode&(bit<<3) != 0, mode&bit != 0
+	if u.UID == file.UID {
+		return owner
+	}
+	acl, found := posixACL(file, mode)
+	if !found {
+		if slices.Contains(u.GIDs, file.GID) {
+			return mask
+		}
+		return other
+	}
+	if len(acl)%aclEntrySize != aclHeaderSize {
+		return false
+	}
+	inGroup := false
+	for entry := range slices.Chunk(acl[aclHeaderSize:], aclEntrySize) {
+		tag, granted, id := binary.LittleEndian.Uint16(entry), uint32(entry[2])&bit != 0, binary.LittleEndian.Uint32(entry[4:])
+		switch {
+		case tag == aclUser && id == u.UID:
+			return granted && mask
+		case tag == aclOwningGroup && slices.Contains(u.GIDs, file.GID), tag == aclGroup && slices.Contains(u.GIDs, id):
+			if inGroup = true; granted {
+				return mask
+			}
+		}
+	}
+	return other && !inGroup
+}
+
+// OpenToAll reports whether every user is sure to have a permission on a file.
+func OpenToAll(file *tree.Attr, permission Bit) bool {
+	mode, all := Mode(file), uint32(permission)*0o111
+	_, hasACL := posixACL(file, mode)
+	return mode&all == all && !hasACL
+}
