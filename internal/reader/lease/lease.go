@@ -37,6 +37,8 @@ const (
 type Keeper struct {
 	site      *site.Site
 	highWater *highWater
+	unnamed   unnamedDir
+	inherited []string // the ids that it had at the start
 	ctx       context.Context
 	cancel    context.CancelFunc
 
@@ -51,6 +53,9 @@ func NewKeeper(s *site.Site, dir string) (*Keeper, error) {
 		return nil, err
 	}
 	k := &Keeper{site: s, highWater: mark, leases: map[*Lease]bool{}}
+	if k.unnamed, k.inherited, err = openUnnamedDir(dir); err != nil {
+		return nil, err
+	}
 	k.ctx, k.cancel = context.WithCancel(context.Background())
 	go k.renewAll()
 	return k, nil
@@ -93,6 +98,9 @@ func (k *Keeper) Acquire(ctx context.Context, r Request) (*Lease, error) {
 		Id: uuid.NewString(), Name: name, Subtree: []byte(strings.TrimPrefix(path.Clean("/"+r.Subtree), "/")),
 		Owner: r.Owner, AtLeast: floor, Afresh: r.Afresh, Job: r.Job, Sharing: r.Sharing, JoinOnly: r.JoinOnly,
 	}
+	if r.Name == "" {
+		k.unnamed.add(request.Id)
+	}
 	reply, err := k.site.Control().Pin(ctx, request)
 	if err != nil {
 		if ctx.Err() != nil {
@@ -102,6 +110,7 @@ func (k *Keeper) Acquire(ctx context.Context, r Request) (*Lease, error) {
 			}
 			return nil, fmt.Errorf("wait for a pin: %w", err)
 		}
+		k.unnamed.remove(request.Id)
 		return nil, errors.New(status.Convert(err).Message())
 	}
 	l := k.Resume(reply.Pin)
@@ -120,6 +129,9 @@ func (k *Keeper) Acquire(ctx context.Context, r Request) (*Lease, error) {
 
 // Resume takes up a pin that this worker had before a restart.
 func (k *Keeper) Resume(pin *pb.Pin) *Lease {
+	if pin.Name == "" {
+		k.unnamed.add(pin.Id)
+	}
 	l := &Lease{keeper: k, pin: pin}
 	l.live, l.end = context.WithCancel(context.Background())
 	k.mu.Lock()
@@ -175,7 +187,9 @@ func (k *Keeper) Renew(ctx context.Context) error {
 // unpin keeps trying for as long as the keeper is open. A lease ends a pin with a name
 // only if it is useless, and that mustn't cost the name.
 func (k *Keeper) unpin(id string, owner *pb.Owner) {
-	if _, err := k.site.Control().Unpin(k.ctx, &pb.UnpinRequest{Id: id, Caller: owner, Withdraw: true}); err != nil && k.ctx.Err() == nil {
+	if _, err := k.site.Control().Unpin(k.ctx, &pb.UnpinRequest{Id: id, Caller: owner, Withdraw: true}); err == nil {
+		k.unnamed.remove(id)
+	} else if k.ctx.Err() == nil {
 		slog.Warn("can't end a pin; it will lapse", "pin", id, "error", err)
 	}
 }

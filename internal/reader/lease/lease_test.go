@@ -157,7 +157,7 @@ func TestAWorkersFailedDiskEndsNoNamedPin(t *testing.T) {
 	r := up(t, 0)
 	dir := filepath.Join(t.TempDir(), "pins")
 	k := r.keeper(dir)
-	require.NoError(t, os.Remove(dir))
+	require.NoError(t, os.RemoveAll(dir))
 	_, err := k.Acquire(t.Context(), named("job"))
 	require.ErrorContains(t, err, "record the newest snapshot shown")
 	assert.True(t, r.live(r.acquire(r.keeper(""), "job")), "the job's other workers go on")

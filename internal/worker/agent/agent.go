@@ -142,6 +142,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 		return nil, err
 	}
 	a.resume(records, devices)
+	a.leases.EndOrphans()
 	return a, mounts.Watch(a.reapUnmounted)
 }
 

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -340,4 +341,24 @@ func TestAJobOutlastsACrashLoopOfTheAgent(t *testing.T) {
 	}
 	require.NoError(t, r.Resume(lab.Destination))
 	assert.Equal(t, 0, job.wait(t), "%s", &job.output)
+}
+
+func TestAnUnpinThatIsPendingOutlastsTheAgent(t *testing.T) {
+	r := newRig(t, numberedFiles(t))
+	ended, kept := r.mount(t, alice), r.mount(t, bob)
+	require.NoError(t, r.Kill("catalog-0"))
+	ok(t, r.farsnap(alice, "unmount", ended))
+	r.restart(t)
+	r.restart(t)
+	require.NoError(t, r.Start(t.Context(), "catalog-0"))
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(r.pins(t), func(p agent.PinReport) bool { return p.UID == alice })
+	}, soon, tick)
+	require.Len(t, r.pins(t), 1)
+	ok(t, exec.Command("cmp", kept+"/dir/0", r.source+"/dir/0"))
+	ok(t, r.farsnap(bob, "unmount", kept))
+	require.Eventually(t, func() bool {
+		left, err := os.ReadDir(r.config(t).Agent.Dir + "/pins/unnamed")
+		return err == nil && len(left) == 0
+	}, soon, tick)
 }
