@@ -191,9 +191,11 @@ func TestAnOrdinaryUserSeesViewsAndNamesStayText(t *testing.T) {
 	asNobody.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
 	text, err := asNobody.Output()
 	require.NoError(t, err)
-	for _, want := range []string{"all is well", `"plain".*a\\x1b\[2J.*stalled .* on 1 cold open.*--look-ahead`, `"eager".*went unread`, "store-0.*serving", "hit rate"} {
+	for _, want := range []string{"all is well", `"plain".*stalled .* on 1 cold open.*--look-ahead`, `"eager".*went unread`, "store-0.*serving", "hit rate"} {
 		assert.Regexp(t, want, string(text))
 	}
+	assert.NotContains(t, string(text), "[2J", "the path is another user's")
+	assert.Regexp(t, `"plain".*a\\x1b\[2J.*stalled`, l.Run("worker-0", "status"))
 
 	l.Run(lab.Source, "limit", "--weight", name+"=2")
 	for _, command := range [][]string{{"worker-0", "status"}, {"worker-0", "pins"}, {lab.Source, "holds"}, {lab.Source, "limit"}} {
