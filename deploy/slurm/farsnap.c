@@ -18,6 +18,7 @@
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -28,25 +29,34 @@ SPANK_PLUGIN(farsnap, 1)
 
 #define NAMESPACE "/proc/thread-self/ns/mnt"
 
+#define STEPD_FD 3 /* in the command */
+
+enum { PIN, SUBTREE, LOOK_AHEAD, FLAGS };
+
 extern slurm_conf_t slurm_conf;
 
+/* Slurm may start slurmstepd, or its tasks, in a PID namespace, so an id won't name it to the agent. */
+static int stepd_pidfd = -1;
 static pid_t stepd;
 static int original_namespace, view_namespace;
 static char failure[1024]; /* empty unless the command has failed, or the step has no view */
 
 /* Slurm passes SLURM_ variables on to every step, even with --export=NONE. */
-static int take_flag(int is_pin, const char *value, int remote)
+static int take_flag(int which, const char *value, int remote)
 {
+	static const char *variables[] = { "SLURM_FARSNAP_PIN", "SLURM_FARSNAP_SUBTREE", "SLURM_FARSNAP_LOOK_AHEAD" };
+
 	if (remote)
 		return 0;
-	if (is_pin)
-		return *value ? setenv("SLURM_FARSNAP_PIN", value, 1) : -1;
-	return setenv("SLURM_FARSNAP_LOOK_AHEAD", "1", 1);
+	if (which == LOOK_AHEAD)
+		value = "1";
+	return *value ? setenv(variables[which], value, 1) : -1;
 }
 
 static struct spank_option flags[] = {
-	{ "farsnap-pin", "NAME", "Run on the snapshot of this farsnap pin.", 1, 1, take_flag },
-	{ "farsnap-look-ahead", NULL, "Fetch small files before the job opens them.", 0, 0, take_flag },
+	{ "farsnap-pin", "NAME", "Run on the snapshot of this farsnap pin.", 1, PIN, take_flag },
+	{ "farsnap-subtree", "DIR", "Show and pin only this directory of the tree.", 1, SUBTREE, take_flag },
+	{ "farsnap-look-ahead", NULL, "Fetch small files before the job opens them.", 0, LOOK_AHEAD, take_flag },
 };
 
 static void describe(spank_t sp, const char *hook, int fd)
@@ -63,6 +73,7 @@ static void describe(spank_t sp, const char *hook, int fd)
 	if (spank_context() == S_CTX_JOB_SCRIPT) {
 		if (submitted)
 			dprintf(fd, "submitted=%s%c", submitted, 0);
+		dprintf(fd, "subtree=%s%c", getenv("SPANK_FARSNAP_SUBTREE") ?: "", 0);
 		return;
 	}
 	spank_get_item(sp, S_JOB_STEPID, &step);
@@ -72,6 +83,8 @@ static void describe(spank_t sp, const char *hook, int fd)
 	spank_get_item(sp, S_JOB_ENV, &env);
 	dprintf(fd, "alloc=%d%c", !!(slurm_conf.prolog_flags & PROLOG_FLAG_ALLOC), 0);
 	dprintf(fd, "batch=%d%cpid=%d%cuid=%u%cgid=%u%c", step == SLURM_BATCH_SCRIPT, 0, stepd, 0, uid, 0, gid, 0);
+	if (stepd_pidfd >= 0)
+		dprintf(fd, "pidfd=%d%c", STEPD_FD, 0);
 	while (count--)
 		dprintf(fd, "gid=%u%c", groups[count], 0);
 	for (; env && *env; env++)
@@ -93,6 +106,8 @@ static void run(spank_t sp, const char *hook, int argc, char **argv)
 	posix_spawn_file_actions_init(&files);
 	for (int i = 0; i < 3; i++)
 		posix_spawn_file_actions_adddup2(&files, fds[i] = memfd_create("farsnap", MFD_CLOEXEC), i);
+	if (stepd_pidfd >= 0)
+		posix_spawn_file_actions_adddup2(&files, stepd_pidfd, STEPD_FD);
 	describe(sp, hook, fds[0]);
 	errno = EINVAL;
 	if (!argc || lseek(fds[0], 0, SEEK_SET) || (errno = posix_spawn(&pid, command[0], &files, NULL, command, environ)))
@@ -147,14 +162,16 @@ static void link_container(spank_t sp, FILE *mounts, int root)
 {
 	struct mntent *entry;
 	uint32_t job = 0;
-	char holder[32], name[64];
+	char holder[32], name[64], self[16] = "";
 
+	if (readlink("/proc/self", self, sizeof(self) - 1) < 0) /* This /proc may be of an outer PID namespace. */
+		return;
 	spank_get_item(sp, S_JOB_ID, &job);
 	snprintf(holder, sizeof(holder), "/%u/.ns", job);
 	while (mounts && (entry = getmntent(mounts))) {
 		if (strcmp(entry->mnt_type, "nsfs") || !strstr(entry->mnt_dir, holder))
 			continue;
-		snprintf(name, sizeof(name), "/proc/%d/fd/%d", stepd, openat(root, entry->mnt_dir + 1, O_RDONLY | O_CLOEXEC));
+		snprintf(name, sizeof(name), "/proc/%s/fd/%d", self, openat(root, entry->mnt_dir + 1, O_RDONLY | O_CLOEXEC));
 		int link = open(name, O_PATH | O_NOFOLLOW | O_CLOEXEC);
 
 		snprintf(name, sizeof(name), "/proc/thread-self/fd/%d", link);
@@ -177,12 +194,15 @@ int slurm_spank_init(spank_t sp, int, char **)
 	/* It would accept the flags, but has no way to pass them on to its jobs. */
 	if (!strcmp(program_invocation_short_name, "scrontab"))
 		return 0;
-	spank_option_register(sp, &flags[0]);
-	spank_option_register(sp, &flags[1]);
+	for (int i = 0; i < FLAGS; i++)
+		spank_option_register(sp, &flags[i]);
 	return 0;
 }
 
-/* Puts the pin's name, even if empty, in the controller's record of the job or component. */
+/*
+ * Puts the pin's name, even if empty, and the subtree in the controller's record of the job
+ * or component. The name also goes in the job's environment, where the sweep looks for it.
+ */
 static int submit_pin(spank_t sp)
 {
 	static char *first;
@@ -193,7 +213,9 @@ static int submit_pin(spank_t sp)
 		return -1;
 	}
 	first = first ?: strdup(pin);
-	return spank_job_control_setenv(sp, "FARSNAP_PIN", pin, 1) ? -1 : 0;
+	if (setenv("SLURM_FARSNAP_PIN", "", 0) || spank_job_control_setenv(sp, "FARSNAP_PIN", pin, 1))
+		return -1;
+	return spank_job_control_setenv(sp, "FARSNAP_SUBTREE", getenv("SLURM_FARSNAP_SUBTREE") ?: "", 1) ? -1 : 0;
 }
 
 int slurm_spank_job_prolog(spank_t sp, int argc, char **argv)
@@ -221,6 +243,7 @@ int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
 	if (spank_remote(sp) != 1 || spank_get_item(sp, S_JOB_STEPID, &step) || step == SLURM_EXTERN_CONT)
 		return 0;
 	stepd = getpid();
+	stepd_pidfd = syscall(SYS_pidfd_open, stepd, 0);
 	original_namespace = open(NAMESPACE, O_RDONLY | O_CLOEXEC);
 	FILE *mounts = setmntent("/proc/thread-self/mounts", "re");
 	int root = open("/", O_PATH | O_CLOEXEC);

@@ -121,10 +121,10 @@ func (x *ViewRequest) GetSharing() Sharing {
 	return Sharing_SHARING_UNSET
 }
 
-// Borrower is a job for which a scheduler asks. The view lasts as long as the process.
+// Borrower is a job for which a scheduler asks. The view lasts as long as the process
+// whose pidfd comes with the call.
 type Borrower struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pid           int32                  `protobuf:"varint,1,opt,name=pid,proto3" json:"pid,omitempty"`
 	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
 	Gids          []uint32               `protobuf:"varint,3,rep,packed,name=gids,proto3" json:"gids,omitempty"`
 	Job           string                 `protobuf:"bytes,4,opt,name=job,proto3" json:"job,omitempty"` // as in PinRequest
@@ -160,13 +160,6 @@ func (x *Borrower) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Borrower.ProtoReflect.Descriptor instead.
 func (*Borrower) Descriptor() ([]byte, []int) {
 	return file_agent_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Borrower) GetPid() int32 {
-	if x != nil {
-		return x.Pid
-	}
-	return 0
 }
 
 func (x *Borrower) GetUid() uint32 {
@@ -500,9 +493,8 @@ const file_agent_proto_rawDesc = "" +
 	"\x04path\x18\x05 \x01(\fR\x04path\x12\x14\n" +
 	"\x05shell\x18\x06 \x01(\bR\x05shell\x120\n" +
 	"\bborrower\x18\a \x01(\v2\x14.farsnap.v1.BorrowerR\bborrower\x12-\n" +
-	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v1.SharingR\asharing\"T\n" +
+	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v1.SharingR\asharing\"B\n" +
 	"\bBorrower\x12\x10\n" +
-	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04gids\x18\x03 \x03(\rR\x04gids\x12\x10\n" +
 	"\x03job\x18\x04 \x01(\tR\x03job\"\x90\x01\n" +

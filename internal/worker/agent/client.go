@@ -115,6 +115,13 @@ func (c *Client) Borrow(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, 
 	return grant, tree, nil
 }
 
+// BorrowFor is Borrow by root for r.Borrower. The mount works until the process of a
+// pidfd ends. It closes that.
+func (c *Client) BorrowFor(ctx context.Context, pidfd *os.File, r *pb.ViewRequest) (*pb.ViewGrant, *os.File, error) {
+	c.socket.Give(pidfd)
+	return c.Borrow(ctx, r)
+}
+
 // Return ends a use that Borrow began, and reports on the view.
 func (c *Client) Return(ctx context.Context, use string) (View, error) {
 	report, err := c.agent.Return(ctx, &pb.ReturnRequest{Use: use})

@@ -85,7 +85,13 @@ func (s service) Borrow(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, 
 		if caller.UID != 0 {
 			return nil, errors.New("permission denied: only root may ask for a view for somebody else")
 		}
-		caller = &local.Caller{PID: int(b.Pid), UID: b.Uid, GIDs: b.Gids, Job: b.Job, Conn: caller.Conn}
+		pidfd := caller.Conn.Take()
+		defer pidfd.Close()
+		pid, err := local.PIDOf(pidfd)
+		if err != nil {
+			return nil, fmt.Errorf("the agent can't see the job's process (%w); run the agent in the machine's own PID namespace", err)
+		}
+		caller = &local.Caller{PID: pid, UID: b.Uid, GIDs: b.Gids, Job: b.Job, Conn: caller.Conn}
 	}
 	site, err := s.site.Current(ctx)
 	if err != nil {

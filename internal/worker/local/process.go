@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -28,6 +31,17 @@ func FindProcess(pid int) (Process, error) {
 	}
 	stat, err := proc.Stat()
 	return Process{PID: pid, Started: stat.Starttime}, err
+}
+
+var pidLine = regexp.MustCompile(`(?m)^Pid:\s*([1-9]\d*)$`)
+
+// PIDOf returns the id that the process of a pidfd has in this PID namespace.
+func PIDOf(pidfd *os.File) (int, error) {
+	info, err := os.ReadFile(fmt.Sprintf("/proc/self/fdinfo/%d", pidfd.Fd()))
+	if match := pidLine.FindSubmatch(info); match != nil {
+		return strconv.Atoi(string(match[1]))
+	}
+	return 0, cmp.Or(err, error(unix.ESRCH))
 }
 
 // Wait returns nil once all of the process's threads have exited, or ctx's error.

@@ -1,11 +1,13 @@
 package slurm
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"path/filepath"
 	"time"
 
@@ -53,7 +55,7 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 	}
 	switch s.hook {
 	case "prolog":
-		return record{Pin: s.submitted}.save(cfg, s.job)
+		return record{Pin: s.submitted, Subtree: []byte(s.subtree)}.save(cfg, s.job)
 	case "epilog":
 		return retire(cfg, s.job)
 	}
@@ -113,9 +115,17 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) 
 		return nil, nil, fmt.Errorf("job %s runs on pin %q, and this step asks for %.140q; leave out --farsnap-pin, and unset %s",
 			s.job, r.pinName(), asked, pinVariable)
 	}
+	if asked := s.env[subtreeVariable]; asked != "" && path.Clean("/"+asked) != path.Clean("/"+string(r.Subtree)) {
+		return nil, nil, fmt.Errorf("job %s wasn't submitted with the subtree %.300q that this step asks for; leave out --farsnap-subtree, and unset %s",
+			s.job, asked, subtreeVariable)
+	}
+	stepd, err := s.openStepd()
+	if err != nil {
+		return nil, nil, err
+	}
 	s.borrower.Job = r.Own
-	grant, tree, err := client.Borrow(ctx, &pb.ViewRequest{
-		Pin: r.pinName(), LookAhead: s.env[lookAheadVariable] == "1", ReadTimeoutNanos: int64(options.ReadTimeout),
+	grant, tree, err := client.BorrowFor(ctx, stepd, &pb.ViewRequest{
+		Pin: r.pinName(), Subtree: withinTree(r.Subtree, options.At), LookAhead: s.env[lookAheadVariable] == "1", ReadTimeoutNanos: int64(options.ReadTimeout),
 		Path: []byte(options.At), Borrower: s.borrower,
 	})
 	if err == nil {
@@ -130,6 +140,14 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) 
 		return nil, nil, outageError{err}
 	}
 	return nil, nil, err
+}
+
+// withinTree takes a subtree from the top of the tree, or by the path that jobs see it at.
+func withinTree(subtree []byte, at string) []byte {
+	if rest, found := bytes.CutPrefix(subtree, []byte(filepath.Clean(at))); found && (len(rest) == 0 || rest[0] == '/') {
+		return rest
+	}
+	return subtree
 }
 
 // samePin reports whether two names, however they are written, mean one pin to a user.

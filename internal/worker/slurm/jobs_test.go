@@ -139,6 +139,15 @@ func TestFlagsAndUsers(t *testing.T) {
 		refused(t, r.as(t, alice, "srun", "--farsnap-pin=@man/inner", "true"), "may not enter")
 		refused(t, r.as(t, alice, "srun", "cat", r.at+"/private/inner/version"), "Permission denied")
 	})
+	t.Run("a job's own pin on a subtree", func(t *testing.T) {
+		for _, subtree := range []string{"project", r.at + "/project/"} {
+			j := r.submit(t, `echo $FARSNAP_SUBTREE $(ls $DATA); srun --export=NONE /bin/cat $DATA/project/version`, "--farsnap-subtree="+subtree)
+			j.awaitLines("project project", r.newest())
+		}
+		refused(t, r.as(t, alice, "srun", "--farsnap-subtree=projcet", "true"), "no directory")
+		refused(t, r.as(t, alice, "srun", "--farsnap-subtree=private/inner", "true"), "may not enter")
+		refused(t, r.as(t, alice, "salloc", "-Q", "srun", "--farsnap-subtree=project", "true"), "wasn't submitted with the subtree")
+	})
 	t.Run("a shared pin", func(t *testing.T) {
 		tree := r.newest()
 		ok(t, r.as(t, bob, "farsnap", "pin", "--share", "common"))

@@ -2,9 +2,11 @@ package slurm_test
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/agent"
 )
 
 func TestNoStepChoosesItsTree(t *testing.T) {
@@ -99,6 +102,64 @@ func TestARequeuedJobKeepsANamedPinAlive(t *testing.T) {
 	time.Sleep(pinLifetime * 3 / 2)
 	ok(t, r.as(t, root, "scontrol", "release", j.id))
 	j.awaitLines("v1", "v1")
+}
+
+func TestAQueuedJobKeepsThePinThatItNamesAlive(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "")
+	for _, name := range []string{"plain", "bare", "array", "unwanted", "private"} {
+		ok(t, r.as(t, alice, "farsnap", "pin", name))
+	}
+	ok(t, r.as(t, root, "farsnap", "pin", "--share", "common"))
+	ok(t, r.as(t, bob, "farsnap", "pin", "interactive"))
+	script := "cat " + r.at + "/version"
+	jobs := []*job{
+		r.submit(t, "#SBATCH --farsnap-pin=plain\n"+script, "--hold"),
+		r.submit(t, "/bin/"+script, "--hold", "--export=NONE", "--farsnap-pin=bare"),
+		r.submit(t, script, "--hold", "--array=3", "--farsnap-pin=array"),
+		r.submit(t, script, "--hold", "--farsnap-pin=@root/common"),
+	}
+	r.submit(t, script, "--hold")
+	ok(t, r.as(t, bob, "sbatch", "--hold", "--farsnap-pin=@games/private", "--wrap=true"))
+	ok(t, r.as(t, bob, "farsnap", "pin", "interactive"))
+	var interactive strings.Builder
+	srun := r.as(t, bob, "srun", "-Q", "--hold", "-J", "interactive", "--farsnap-pin=interactive", "cat", r.at+"/version")
+	srun.Stdout = &interactive
+	require.NoError(t, srun.Start())
+	r.snapshot(t)
+	// When this one has lapsed, all that came before it would have.
+	ok(t, r.as(t, alice, "farsnap", "pin", "last"))
+	await(t, "the lapse of a pin that no job names", func() bool { return r.pins(t)["last"].ID == "" })
+	assert.ElementsMatch(t, []string{"plain", "bare", "array", "common", "interactive"}, slices.Collect(maps.Keys(r.pins(t))))
+
+	for _, j := range jobs {
+		ok(t, r.as(t, alice, "scontrol", "release", j.id))
+		j.awaitLines("v1")
+	}
+	ok(t, r.as(t, bob, "scontrol", "release", ok(t, r.as(t, bob, "squeue", "--noheader", "--format=%i", "--name=interactive"))))
+	require.NoError(t, srun.Wait())
+	assert.Equal(t, "v1\n", interactive.String())
+	await(t, "the lapse of all", func() bool { return len(r.pins(t)) == 0 })
+}
+
+func TestStepsInAPIDNamespace(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, ownPIDNamespace)
+	views := func() int {
+		var report struct{ Views []agent.View }
+		r.RunJSON(&report, "worker-0", "status")
+		return len(report.Views)
+	}
+	j := r.submit(t, `cat $DATA/version; GATE; srun cat $DATA/cold`, "-w", "worker-0")
+	j.awaitLines("v1")
+	assert.Equal(t, 1, views())
+	j.open()
+	j.awaitLines("v1", "v1")
+	await(t, "the end of the view", func() bool { return views() == 0 })
 }
 
 // Without that flag, the prolog is told the pin of the first step to reach the node.

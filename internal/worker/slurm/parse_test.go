@@ -18,10 +18,10 @@ func TestParseQueue(t *testing.T) {
 	queue, err := parseQueue(sampleQueue)
 	require.NoError(t, err)
 	assert.Equal(t, map[string]queued{
-		"7":  {"slurm/1000/kestrel/7", "7", 0, true},
-		"9":  {"slurm/1000/kestrel/8", "8_1", 1, false},
-		"8":  {"slurm/1000/kestrel/8", "8_2-4%1", 0, false},
-		"11": {"slurm/5/kestrel/10", "11", 2, true},
+		"7":  {"slurm/1000/kestrel/7", 1000, 7, "7", 0, true},
+		"9":  {"slurm/1000/kestrel/8", 1000, 8, "8_1", 1, false},
+		"8":  {"slurm/1000/kestrel/8", 1000, 8, "8_2-4%1", 0, false},
+		"11": {"slurm/5/kestrel/10", 5, 10, "11", 2, true},
 	}, queue)
 
 	_, err = parseQueue(sampleQueue + "12 1000 kes")

@@ -26,6 +26,7 @@ const queueFormat = "--Format=JobID: ,UserID: ,Cluster: ,ArrayJobID: ,ArrayTaskI
 
 var (
 	clusterSetting = regexp.MustCompile(`(?m)^ClusterName\s*= (\S+)$`)
+	stateSetting   = regexp.MustCompile(`(?m)^StateSaveLocation\s*= (.+)$`)
 	expirySetting  = regexp.MustCompile(`(?m)^AuthInfo\s*=.*\bcred_expire=(\d+)`)
 	// A run keeps its CrontabSpec, but not CronJob, when its crontab is replaced.
 	cronSetting = regexp.MustCompile(`(?m)^\s*(CronJob=Yes )?CrontabSpec=`)
@@ -51,7 +52,9 @@ func runPinName(own string, restarts uint64) string { return fmt.Sprintf("%s.%d"
 
 // queued is a job that hasn't finished.
 type queued struct {
-	pin string
+	pin    string
+	uid    uint32
+	leader uint64 // its own id, or that of its array or heterogeneous job
 	// handle names this job alone to scontrol. The id of an array's last task is
 	// also the array's, and would stand for all of its tasks.
 	handle   string
@@ -95,7 +98,7 @@ func parseQueue(output string) (map[string]queued, error) {
 		if first, err := strconv.ParseUint(heterogeneous, 10, 32); err == nil && first != 0 { // else it is "N/A"
 			leader = first
 		}
-		job.pin = pinName(uid, cluster, leader)
+		job.pin, job.uid, job.leader = pinName(uid, cluster, leader), uid, leader
 		queue[id] = job
 	}
 	return queue, nil
@@ -124,14 +127,17 @@ func postpone(ctx context.Context, handle string) error {
 	return err
 }
 
-func clusterName(ctx context.Context) (string, error) {
+// readConfig returns the cluster's name, and where its controller keeps the jobs.
+func readConfig(ctx context.Context) (cluster, stateDir string, err error) {
 	output, err := command(ctx, "scontrol", "show", "config")
-	if match := clusterSetting.FindStringSubmatch(output); match != nil {
-		return match[1], nil
-	} else if err == nil {
-		err = errors.New("`scontrol show config` printed no ClusterName; set it in slurm.conf")
+	if err != nil {
+		return "", "", err
 	}
-	return "", err
+	name, dir := clusterSetting.FindStringSubmatch(output), stateSetting.FindStringSubmatch(output)
+	if name == nil || dir == nil {
+		return "", "", errors.New("`scontrol show config` printed no ClusterName or no StateSaveLocation; set them in slurm.conf")
+	}
+	return name[1], dir[1], nil
 }
 
 // command runs a Slurm client without the variables that would filter its output.

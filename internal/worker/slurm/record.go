@@ -27,7 +27,8 @@ const (
 type record struct {
 	// Pin is the name that the job was submitted with, and may be empty. It is nil if
 	// the plug-in didn't see the job submitted, as with scrontab.
-	Pin *string `json:"pin,omitempty"`
+	Pin     *string `json:"pin,omitempty"`
+	Subtree []byte  `json:"subtree,omitempty"`
 	// Own names the job's own pin, and stands for the job at the destination. The
 	// node's first step fills it in, so that later ones needn't ask the controller.
 	Own string `json:"own,omitempty"`

@@ -100,6 +100,10 @@ type rig struct {
 	snapshots    int
 }
 
+// ownPIDNamespace, as a setting, puts each node's slurmd and steps in a PID namespace
+// that its agent isn't in.
+const ownPIDNamespace = "#ownPIDNamespace\n"
+
 // newRig adds settings to slurm.conf.
 func newRig(t *testing.T, settings string) *rig { return newRigWithLifetime(t, settings, pinLifetime) }
 
@@ -137,7 +141,11 @@ func newRigWithLifetime(t *testing.T, settings string, lifetime time.Duration) *
 	}
 	r.daemon(t, "slurmctld", "slurmctld", "-D")
 	for _, node := range nodes {
-		r.daemon(t, node, "slurmd", "-D", "-N", node, "-f", filepath.Join(r.dir, node, "slurm.conf"))
+		slurmd := []string{"slurmd", "-D", "-N", node, "-f", filepath.Join(r.dir, node, "slurm.conf")}
+		if strings.Contains(settings, ownPIDNamespace) {
+			slurmd = append([]string{"unshare", "--pid", "--mount-proc", "--kill-child", "sh", "-c", `"$@"; exit $?`, "sh"}, slurmd...)
+		}
+		r.daemon(t, node, slurmd[0], slurmd[1:]...)
 	}
 	t.Cleanup(func() {
 		if logs, _ := filepath.Glob(r.dir + "/*.log"); t.Failed() {

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"farsnap/internal/rpc/pb"
 )
@@ -13,6 +16,7 @@ import (
 // The job's variables that the plug-in passes on. Users can set them to anything.
 const (
 	pinVariable       = "SLURM_FARSNAP_PIN"
+	subtreeVariable   = "SLURM_FARSNAP_SUBTREE"
 	lookAheadVariable = "SLURM_FARSNAP_LOOK_AHEAD"
 )
 
@@ -20,15 +24,18 @@ const (
 const maxDescription = 2 << 20
 
 // step is one job step on this node. For the job's prolog or epilog, it has only
-// the first three fields.
+// the first four fields.
 type step struct {
 	hook      string // "prolog", "step" or "epilog"
 	job       string
 	submitted *string      // as in record
+	subtree   string       // likewise
 	alloc     bool         // PrologFlags has Alloc
 	batch     bool         // it runs the job's script
-	borrower  *pb.Borrower // the job's user, and the step's slurmstepd
-	env       map[string]string
+	borrower  *pb.Borrower // the job's user
+	// The step's slurmstepd is given by a descriptor, or else by its id in this PID namespace.
+	pid, pidfd int
+	env        map[string]string
 }
 
 // readStep reads the plug-in's description of a step.
@@ -50,6 +57,8 @@ func readStep(r io.Reader) (*step, error) {
 			s.hook = value
 		} else if name == "submitted" {
 			s.submitted = &value
+		} else if name == "subtree" {
+			s.subtree = value
 		} else if number, err := strconv.ParseUint(value, 10, 32); err == nil && name == "gid" {
 			s.borrower.Gids = append(s.borrower.Gids, uint32(number))
 		} else if err == nil {
@@ -66,6 +75,21 @@ func readStep(r io.Reader) (*step, error) {
 		}
 	}
 	s.job, s.alloc, s.batch = fmt.Sprint(numbers["job"]), numbers["alloc"] != 0, numbers["batch"] != 0
-	s.borrower.Pid, s.borrower.Uid = int32(numbers["pid"]), numbers["uid"]
+	s.pid, s.pidfd, s.borrower.Uid = int(numbers["pid"]), int(numbers["pidfd"]), numbers["uid"]
 	return s, nil
+}
+
+// openStepd returns a pidfd of the step's slurmstepd. Unlike an id, that means the same
+// process to the agent, whichever PID namespaces Slurm has made.
+func (s *step) openStepd() (_ *os.File, err error) {
+	var fd int
+	if s.pidfd != 0 {
+		fd, err = unix.FcntlInt(uintptr(s.pidfd), unix.F_DUPFD_CLOEXEC, 0)
+	} else {
+		fd, err = unix.PidfdOpen(s.pid, 0)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("find the step's slurmstepd: %w", err)
+	}
+	return os.NewFile(uintptr(fd), "slurmstepd"), nil
 }

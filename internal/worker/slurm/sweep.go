@@ -18,9 +18,9 @@ import (
 // sweepPatience bounds one sweep. The next one takes up what is left.
 const sweepPatience = time.Minute
 
-// Sweep ends the pins of jobs that have left the queue, and renews those of jobs that
-// wait in it, at every interval until ctx ends. It keeps no state, so it catches up
-// after any outage, and several may run at once.
+// Sweep ends the pins of jobs that have left the queue, and renews those that jobs
+// in it have or ask for, at every interval until ctx ends. It keeps no state but a
+// cache, so it catches up after any outage, and several may run at once.
 func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) error {
 	if os.Geteuid() != 0 {
 		return errors.New("only root is sure to see every job; run this as root")
@@ -30,8 +30,8 @@ func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) erro
 		return err
 	}
 	defer s.Close()
-	for ctx.Err() == nil {
-		if err := sweep(ctx, s); err != nil && ctx.Err() == nil {
+	for known := (wishes{}); ctx.Err() == nil; {
+		if err := sweep(ctx, s, known); err != nil && ctx.Err() == nil {
 			slog.Warn("can't sweep the pins of Slurm jobs; trying again", "error", err)
 		}
 		monitor.Sleep(ctx, interval)
@@ -39,7 +39,7 @@ func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) erro
 	return nil
 }
 
-func sweep(ctx context.Context, s *site.Site) error {
+func sweep(ctx context.Context, s *site.Site, known wishes) error {
 	ctx, cancel := context.WithTimeout(ctx, sweepPatience)
 	defer cancel()
 	current, err := s.Current(ctx)
@@ -56,7 +56,7 @@ func sweep(ctx context.Context, s *site.Site) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := clusterName(ctx)
+	cluster, stateDir, err := readConfig(ctx)
 	if err != nil {
 		return err
 	}
@@ -65,30 +65,37 @@ func sweep(ctx context.Context, s *site.Site) error {
 		return err
 	}
 	unfinished, needed := map[string]bool{}, map[string]bool{} // jobs by their own pins' names; pins by id
+	untied := map[string]queued{}
 	for _, job := range queue {
+		if jobs.PinIds[job.pin] == "" {
+			untied[job.pin] = job
+		}
 		for _, name := range []string{job.pin, runPinName(job.pin, job.restarts)} {
 			unfinished[name], needed[jobs.PinIds[name]] = true, true
 		}
 	}
 	over := func(name string) bool { return isJobPin(name, cluster) && !unfinished[name] }
 	shortestLife := min(current.PinLifetimeMillis, cmp.Or(current.IdleLimitMillis, current.PinLifetimeMillis))
-	var idle []*pb.Pin
-	var finished []string
+	renew, unpin := &pb.RenewRequest{}, &pb.UnpinRequest{Caller: lease.OwnerOf(0)}
+	var unused []*pb.Pin
 	for _, pin := range listed.Pins {
-		if over(pin.Name) {
-			finished = append(finished, pin.Id)
-		} else if (unfinished[pin.Name] || needed[pin.Id]) && pin.IdleSeconds*1000 >= shortestLife/4 {
-			idle = append(idle, pin)
+		switch {
+		case over(pin.Name):
+			unpin.Ids = append(unpin.Ids, pin.Id)
+		case pin.IdleSeconds*1000 < shortestLife/4:
+		case unfinished[pin.Name] || needed[pin.Id]:
+			renew.Pins = append(renew.Pins, pin)
+		case pin.Name != "":
+			unused = append(unused, pin)
 		}
 	}
-	if len(idle) > 0 {
-		if _, err := s.Control().Renew(ctx, &pb.RenewRequest{Pins: idle}); err != nil {
+	if renew.Pins = append(renew.Pins, known.wanted(ctx, stateDir, untied, unused)...); len(renew.Pins) > 0 {
+		if _, err := s.Control().Renew(ctx, renew); err != nil {
 			return err
 		}
 	}
-	root := lease.OwnerOf(0)
-	for _, id := range finished {
-		if _, err := s.Control().Unpin(ctx, &pb.UnpinRequest{Id: id, Caller: root}); err != nil {
+	if len(unpin.Ids) > 0 {
+		if _, err := s.Control().Unpin(ctx, unpin); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,80 @@
+package slurm
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/rpc/pb"
+)
+
+// wish is the pin that a job asks for, before its first step has tied it to one.
+type wish struct {
+	name string // empty for the job's own pin
+	// unknown means that it may be any pin that the job's user can join.
+	unknown bool
+}
+
+// wishes remembers what each job was submitted with, by the name of its own pin.
+type wishes map[string]wish
+
+// wanted returns those of pins that the jobs ask for, or may.
+func (known wishes) wanted(ctx context.Context, stateDir string, jobs map[string]queued, pins []*pb.Pin) (wanted []*pb.Pin) {
+	maps.DeleteFunc(known, func(own string, _ wish) bool { _, waiting := jobs[own]; return !waiting })
+	if len(pins) == 0 {
+		return nil
+	}
+	type asker struct {
+		uid  uint32
+		name string
+	}
+	byName, mayWantAny := map[string]map[asker]bool{}, map[uint32]bool{}
+	for own, job := range jobs {
+		w, read := known[own]
+		if !read {
+			w = readWish(ctx, stateDir, job)
+			known[own] = w
+		}
+		if _, plain := pb.SplitName(w.name, job.uid); w.unknown {
+			mayWantAny[job.uid] = true
+		} else if byName[plain] == nil {
+			byName[plain] = map[asker]bool{{job.uid, w.name}: true}
+		} else {
+			byName[plain][asker{job.uid, w.name}] = true
+		}
+	}
+	for _, pin := range pins {
+		owner := pin.Owner.GetUid()
+		want := mayWantAny[owner] || pin.Shared() && len(mayWantAny) > 0
+		for a := range byName[pin.Name] {
+			want = want || pin.IsNamed(a.name, a.uid) && (a.uid == owner || a.uid == 0 || pin.Shared())
+		}
+		if want {
+			wanted = append(wanted, pin)
+		}
+	}
+	return wanted
+}
+
+// readWish reads a batch job's environment from the controller's state, since no
+// command shows it. The file is a count of four bytes, then settings that each end with a
+// NUL. The plug-in always sets the variable, but `sbatch --export-file` drops it, and
+// `salloc` and `srun` leave no file.
+func readWish(ctx context.Context, stateDir string, job queued) wish {
+	text, _ := os.ReadFile(filepath.Join(stateDir, fmt.Sprintf("hash.%d/job.%d/environment", job.leader%10, job.leader)))
+	for setting := range bytes.SplitSeq(text[min(4, len(text)):], []byte{0}) {
+		if name, found := bytes.CutPrefix(setting, []byte(pinVariable+"=")); found {
+			resolved, err := lease.ResolveName(string(name[:min(len(name), maxNameBytes)]))
+			return wish{name: resolved, unknown: err != nil} // The nodes may know a user whom the controller doesn't.
+		}
+	}
+	cron, _ := isCron(ctx, fmt.Sprint(job.leader)) // It is always queued, and can name no pin.
+	return wish{unknown: !cron}
+}
+
+// maxNameBytes is more than any pin's full name has.
+const maxNameBytes = 512
