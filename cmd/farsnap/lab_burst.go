@@ -29,7 +29,9 @@ status 1.`,
 	options, flags := burstDefaults(), cmd.Flags()
 	planFlags(flags, &options.Plan)
 	flags.Lookup("seed").Usage += " (default: a new one)"
-	flags.Var((*count)(&options.Plan.Diff), "diff", "files that change in the snapshot shipped meanwhile; 0 ships none (default 6% of the files)")
+	setDiff, program := variantFlags(flags, &options.Plan), programFlag(flags)
+	flags.StringVar(&options.Plan.Env, "env", "", "the `directory` of the real variant's Python environment, with bin/python3")
+	script := flags.String("script", "", "the Python `code` that the real variant runs (default: import numpy, scipy, pandas, scikit-learn and matplotlib)")
 	flags.BoolVar(&options.LookAhead, "look-ahead", false, "have every job ask for look-ahead")
 	flags.IntVar(&options.Mounts, "mounts", 0, "workers that are kernel mounts, each with its own agent; the rest are library clients")
 	flags.IntVar(&options.Processes, "processes", 0, "to spread the library clients over (default: one for every two cores)")
@@ -46,7 +48,7 @@ status 1.`,
 	flags.StringVar(&options.Dir, "dir", "", "the `directory` in which to make the lab (default: the temporary one)")
 	flags.StringVar(&options.Btrfs, "btrfs", "", "write the tree to a new subvolume in this `directory`, and use that as the source")
 	flags.StringVar(&options.Cluster, "cluster", "", "use the running lab in this `directory`, with its files, seed and diff")
-	cmd.MarkFlagsOneRequired("files", "cluster")
+	cmd.MarkFlagsOneRequired("files", "cluster", "env")
 	for _, ownLab := range []string{"files", "seed", "rtt", "rate", "catalogs", "stores", "copies", "neighbours", "store-capacity", "btrfs"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", ownLab)
 	}
@@ -55,12 +57,21 @@ status 1.`,
 		if !flags.Changed("seed") {
 			options.Plan.Seed = uint64(rand.Uint32())
 		}
-		if !flags.Changed("diff") {
-			options.Plan.Diff = max(options.Plan.Files*6/100, 1)
+		setDiff()
+		if plan := &options.Plan; plan.Variant == workload.Real {
+			// It has no synthetic files, but every plan has a namespace.
+			plan.Files, plan.Script = 1000, cmp.Or(*script, workload.Imports)
+		} else if plan.Env != "" || *script != "" {
+			return usageError{errors.New("--env and --script need --variant real")}
 		}
+		found, err := lab.FindProgram(*program)
+		if err != nil {
+			return err
+		}
+		options.Lab.Program, options.Lab.Foreign = string(found), *program != ""
 		return runBurst(cmd, options, report)
 	}
-	cmd.AddCommand(newBurstWork(), newBurstMerge(), newBurstWrite(), &cobra.Command{
+	cmd.AddCommand(newBurstMachine(), newBurstAuthority(), newBurstWork(), newBurstMerge(), newBurstWrite(), &cobra.Command{
 		Use: burst.ChildVerb, Hidden: true,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return burst.Child(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
@@ -105,6 +116,29 @@ func namespaceFlags(flags *pflag.FlagSet, plan *workload.Plan) {
 func planFlags(flags *pflag.FlagSet, plan *workload.Plan) {
 	namespaceFlags(flags, plan)
 	flags.IntVar(&plan.Workers, "workers", 10, "in the whole burst, five to a job")
+	paceFlags(flags, plan)
+}
+
+// variantFlags returns what fills in the default diff, once the flags are read.
+func variantFlags(flags *pflag.FlagSet, plan *workload.Plan) (setDiff func()) {
+	flags.Var((*count)(&plan.Diff), "diff", "files that change in the snapshot shipped meanwhile; 0 ships none (default 6% of the files)")
+	flags.Var(&plan.Variant, "variant", "mixed, again, real, checkpoint, faults or shard (default: the plain burst)")
+	flags.Uint64Var(&plan.Draw, "draw", 0, "another `number` gives the jobs other slices and files of the same namespace")
+	plan.CheckpointSize, plan.OtherReads = 1e9, 1e6
+	flags.Var((*config.Size)(&plan.CheckpointSize), "checkpoint-size", "about that of the checkpoint variant's file")
+	flags.Var((*count)(&plan.OtherReads), "other-reads", "small files that are read between the again variant's bursts")
+	return func() {
+		if !flags.Changed("diff") {
+			plan.Diff = max(plan.Files*6/100, 1)
+		}
+	}
+}
+
+func programFlag(flags *pflag.FlagSet) *string {
+	return flags.String("program", "", "the farsnap `binary` to measure, of any release (default: this one)")
+}
+
+func paceFlags(flags *pflag.FlagSet, plan *workload.Plan) {
 	flags.IntVar(&plan.Threads, "threads", 1, "with which each worker reads the shared files")
 	flags.DurationVar(&plan.Spread, "spread", 0, "launch the jobs evenly over this time")
 }
@@ -143,7 +177,10 @@ so their clocks must agree.`,
 	flags.TextVar(&team.Snapshot, "snapshot", team.Snapshot, "the `UUID` of the snapshot at those paths; all zeros is the first")
 	flags.Var((*config.Size)(&team.Plan.MaxSize), "max-size", "that the tree was written with, if it came from write")
 	requireFlags(cmd, "files", "seed")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if team.Program, err = lab.FindProgram(""); err != nil {
+			return err
+		}
 		team.Count = cmp.Or(team.Count, team.Plan.Workers-team.First)
 		at := time.Now()
 		if *start != 0 {

@@ -79,7 +79,7 @@ func (c *Cluster) writeConfigs() error {
 	for name, cfg := range configs {
 		cfg.Status = &config.Status{Listen: c.statusAddress(name)}
 		// A process's kind is also its role.
-		if cfg.TLS, err = ca.Issue(certs, name, pki.Role(kindOf(name))); err != nil {
+		if cfg.TLS, err = ca.Issue(certs, name, pki.Role(KindOf(name))); err != nil {
 			return err
 		}
 		if err := cfg.Save(c.Config(name)); err != nil {

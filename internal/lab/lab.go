@@ -30,7 +30,7 @@ const labFormat = 1
 // Names of the processes that a lab has one of.
 const (
 	Source = "source"
-	link   = "link"
+	Link   = "link"
 )
 
 // Options describe a lab. Exactly one of Btrfs, Directory and Synthetic is set.
@@ -58,6 +58,9 @@ type Options struct {
 
 	// Program is the farsnap binary. The default is the running one.
 	Program string `json:"-"`
+	// Foreign says that Program may be of another release, whose protocol the lab
+	// doesn't speak. Start then returns once a process listens.
+	Foreign bool `json:"-"`
 }
 
 // Cluster is a lab on disk, whether or not its processes run.
@@ -68,6 +71,35 @@ type Cluster struct {
 	// a process that has been killed.
 	Host      string
 	FirstPort int
+
+	part []string // if not nil, the only processes
+}
+
+// Part returns one machine's part in a lab that spans several. The caller writes
+// the configs of its processes.
+func Part(dir string, program Program, names []string) (*Cluster, error) {
+	c := &Cluster{Dir: dir, Options: Options{Program: string(program), Foreign: true}, part: append([]string{}, names...)}
+	return c, c.makeDirs()
+}
+
+// Started returns the processes that have ever been started in dir.
+func Started(dir string) (names []string) {
+	files, _ := os.ReadDir(filepath.Join(dir, "run"))
+	for _, file := range files {
+		if name, ok := strings.CutSuffix(file.Name(), ".pid"); ok {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (c *Cluster) makeDirs() error {
+	for _, sub := range []string{"data", "logs", "run"} {
+		if err := os.MkdirAll(filepath.Join(c.Dir, sub), 0o755); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Up starts a new lab in dir, and returns once the first snapshot is applied.
@@ -104,10 +136,8 @@ func Create(dir string, options Options) (*Cluster, error) {
 		Dir: dir, Options: options, FirstPort: 20000 + rand.IntN(8000),
 		Host: fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250)),
 	}
-	for _, sub := range []string{"data", "logs", "run"} {
-		if err := os.MkdirAll(filepath.Join(dir, sub), 0o755); err != nil {
-			return nil, err
-		}
+	if err := c.makeDirs(); err != nil {
+		return nil, err
 	}
 	if err := c.writeConfigs(); err != nil {
 		return nil, err
@@ -134,6 +164,7 @@ func Open(dir string) (*Cluster, error) {
 // Groups of processes, which may stand where a name does.
 const (
 	Destination = "destination" // the catalog and store nodes
+	Workers     = "workers"
 	All         = "all"
 )
 
@@ -145,7 +176,8 @@ func numbered(kind string, n int) []string {
 	return names
 }
 
-func kindOf(name string) string {
+// KindOf returns a process's name without its number.
+func KindOf(name string) string {
 	kind, _, _ := strings.Cut(name, "-")
 	return kind
 }
@@ -153,8 +185,14 @@ func kindOf(name string) string {
 // Names returns the processes that who stands for.
 func (c *Cluster) Names(who string) ([]string, error) {
 	nodes := slices.Concat(numbered("catalog", c.Options.Catalogs), numbered("store", c.Options.Stores))
-	all := slices.Concat([]string{link, Source}, nodes, numbered("worker", c.Options.Workers))
+	all := slices.Concat([]string{Link, Source}, nodes, numbered("worker", c.Options.Workers))
+	if c.part != nil {
+		all = c.part
+		nodes = slices.DeleteFunc(slices.Clone(all), func(name string) bool { return name == Source || KindOf(name) == "worker" })
+	}
 	switch {
+	case who == Workers:
+		return slices.DeleteFunc(slices.Clone(all), func(name string) bool { return KindOf(name) != "worker" }), nil
 	case who == All:
 		return all, nil
 	case who == Destination:
@@ -162,7 +200,7 @@ func (c *Cluster) Names(who string) ([]string, error) {
 	case slices.Contains(all, who):
 		return []string{who}, nil
 	}
-	return nil, fmt.Errorf("this lab has no %q; name one of %s, or %s", who, strings.Join(all[1:], ", "), Destination)
+	return nil, fmt.Errorf("this lab has no %q; name one of %s, or %s", who, strings.Join(all[min(1, len(all)):], ", "), Destination)
 }
 
 // Config returns the path of a process's config.

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
 
+	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sync/errgroup"
 
 	"farsnap/internal/base/config"
@@ -71,11 +73,14 @@ func (c *Cluster) poll(ctx context.Context, names []string, try func(context.Con
 
 // pinger returns a call that succeeds if the process serves.
 func (c *Cluster) pinger(name string) (func(context.Context) error, error) {
-	if name == link {
+	if name == Link {
 		return func(ctx context.Context) error {
 			_, err := c.Link(ctx, LinkStats)
 			return err
 		}, nil
+	}
+	if c.Options.Foreign {
+		return c.dialer(name)
 	}
 	cfg, err := config.Load(c.Config(name))
 	if err != nil {
@@ -89,12 +94,35 @@ func (c *Cluster) pinger(name string) (func(context.Context) error, error) {
 	}
 	id, err := wire.LoadIdentity(cfg.TLS)
 	return func(ctx context.Context) error {
-		conn, err := id.Dial(address, pki.Role(kindOf(name)))
+		conn, err := id.Dial(address, pki.Role(KindOf(name)))
 		if err != nil {
 			return err
 		}
 		defer conn.Close()
 		return wire.Ping(ctx, conn)
+	}, err
+}
+
+// dialer returns a call that succeeds if the process listens. It ignores the config's
+// other keys, which may be of another release.
+func (c *Cluster) dialer(name string) (func(context.Context) error, error) {
+	var cfg struct {
+		Source, Node, Agent struct{ Listen, Socket string }
+	}
+	text, err := os.ReadFile(c.Config(name))
+	if err == nil {
+		err = toml.Unmarshal(text, &cfg)
+	}
+	network, address := "tcp", cmp.Or(cfg.Source.Listen, cfg.Node.Listen)
+	if address == "" {
+		network, address = "unix", cfg.Agent.Socket
+	}
+	return func(ctx context.Context) error {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
 	}, err
 }
 
@@ -189,7 +217,7 @@ func (c *Cluster) Stop(who string) error {
 	for _, name := range slices.Backward(names) {
 		group.Go(func() error {
 			err := c.Kill(name)
-			if kindOf(name) == "worker" {
+			if KindOf(name) == "worker" {
 				err = cmp.Or(err, c.stopAgent(name))
 			}
 			return err
@@ -199,13 +227,15 @@ func (c *Cluster) Stop(who string) error {
 }
 
 func (c *Cluster) stopAgent(name string) error {
-	cfg, err := config.Load(c.Config(name))
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), deathWait)
 	defer cancel()
-	if err := agent.Stop(ctx, cfg); err != nil {
+	cfg, err := config.Load(c.Config(name))
+	if c.Options.Foreign {
+		err = c.Program().Run(ctx, c.Config(name), nil, "agent", "--stop")
+	} else if err == nil {
+		err = agent.Stop(ctx, cfg)
+	}
+	if err != nil {
 		return fmt.Errorf("end the mounts of %s: %w", name, err)
 	}
 	return nil

@@ -51,16 +51,23 @@ func (c *Cluster) running() bool {
 	return slices.ContainsFunc(names, func(name string) bool { return c.PID(name) != 0 })
 }
 
+// Program returns the binary of the lab's processes.
+func (c *Cluster) Program() Program {
+	self, _ := os.Executable() // Without it, each start fails.
+	return Program(cmp.Or(c.Options.Program, self))
+}
+
+func (c *Cluster) spawned(name string) bool {
+	_, err := os.Stat(c.pidFile(name))
+	return err == nil
+}
+
 // spawn starts a process that outlives this one.
 func (c *Cluster) spawn(name string) error {
-	self, err := os.Executable()
-	if err != nil {
-		return err
-	}
 	args := map[string][]string{
-		link: {"lab", "link", c.Dir, "serve"}, Source: {"source"}, "catalog": {"node"}, "store": {"node"}, "worker": {"agent"},
-	}[kindOf(name)]
-	if name != link {
+		Link: {"lab", "link", c.Dir, "serve"}, Source: {"source"}, "catalog": {"node"}, "store": {"node"}, "worker": {"agent"},
+	}[KindOf(name)]
+	if name != Link {
 		args = append(args, "--config", c.Config(name))
 	}
 	log, err := os.OpenFile(c.Log(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -68,7 +75,7 @@ func (c *Cluster) spawn(name string) error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(cmp.Or(c.Options.Program, self), args...)
+	cmd := exec.Command(string(c.Program()), args...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = "/", log, log, &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {
 		return err
@@ -110,6 +117,11 @@ func (c *Cluster) Resume(who string) error { return c.Signal(who, syscall.SIGCON
 // Kill sends SIGKILL to who, and returns when they are gone.
 func (c *Cluster) Kill(who string) error {
 	return c.halt(who, syscall.SIGKILL, func(int) bool { return false })
+}
+
+// Terminate sends SIGTERM to who, and returns when they are gone.
+func (c *Cluster) Terminate(who string) error {
+	return c.halt(who, syscall.SIGTERM, func(int) bool { return false })
 }
 
 // halt sends a signal, and waits until each process is gone or halted.

@@ -15,7 +15,7 @@ import (
 // beyond that until its own workers are ready or `timeout` has passed. A result
 // may come with an error from cleaning up.
 func (t *Team) Work(ctx context.Context, start time.Time, stream, timeout time.Duration, progress io.Writer) (*workload.Result, error) {
-	crew, err := t.crew()
+	crew, err := t.Crew()
 	if err != nil {
 		return nil, err
 	}
@@ -26,7 +26,7 @@ func (t *Team) Work(ctx context.Context, start time.Time, stream, timeout time.D
 	defer stop()
 	go func() {
 		defer stop()
-		show := newTicker(progress, start)
+		show := NewTicker(progress, start)
 		for monitor.Sleep(ctx, pollInterval) {
 			p := crew.Progress()
 			show(p)
@@ -42,9 +42,9 @@ func (t *Team) Work(ctx context.Context, start time.Time, stream, timeout time.D
 // pollInterval is how often progress is taken.
 const pollInterval = 100 * time.Millisecond
 
-// newTicker returns what prints progress, once a second at first and ever more
+// NewTicker returns what prints progress, once a second at first and ever more
 // rarely.
-func newTicker(w io.Writer, start time.Time) func(workload.Progress) {
+func NewTicker(w io.Writer, start time.Time) func(workload.Progress) {
 	next := time.Second
 	return func(p workload.Progress) {
 		if now := time.Since(start); now >= next {

@@ -21,8 +21,6 @@ import (
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/lab/workload"
-	"farsnap/internal/reader/site"
-	"farsnap/internal/source"
 )
 
 // Options describe a burst on one machine.
@@ -51,10 +49,13 @@ type run struct {
 	Options
 	model   *synthetic.Model
 	cluster *lab.Cluster
-	source  *source.Client
-	site    *site.Site
-	scratch string // for mount points, and a lab of its own
-	report  Report
+	head    uint64 // the applied snapshot
+	leader  string // the catalog node that led before the round
+	// endFaults frees the workers that a round's faults hit.
+	endFaults func() error
+	scratch   string // for mount points, and a lab of its own
+	report    Report
+	used      Usages
 	// cleanups are run last first.
 	cleanups []func() error
 }
@@ -67,7 +68,7 @@ func (r *run) later(cleanup func() error) { r.cleanups = append(r.cleanups, clea
 // a report, also beside an error. A void or failed run is an error, and keeps the
 // logs of its lab.
 func Run(ctx context.Context, options Options) (_ *Report, err error) {
-	r := &run{Options: options}
+	r := &run{Options: options, used: Usages{}, endFaults: func() error { return nil }}
 	if err := r.check(); err != nil {
 		return nil, err
 	}
@@ -117,13 +118,21 @@ func (r *run) check() (err error) {
 	if r.model, err = r.Plan.Model(); err != nil {
 		return err
 	}
-	switch {
+	switch variant := r.Plan.Variant; {
 	case r.Mounts < 0 || r.Mounts > r.Plan.Workers:
 		return fmt.Errorf("%d of the workers can't be mounts; choose from 0 to %d", r.Mounts, r.Plan.Workers)
 	case r.Processes < 0 || r.Timeout <= 0:
 		return errors.New("--processes and --timeout must be above zero; leave them out for the defaults")
-	case r.Kill && (r.Lab.Catalogs < 3 || r.Lab.Stores < 2):
-		return errors.New("--kill would leave no site; have at least 3 catalog nodes and 2 stores")
+	case (r.Kill || variant == workload.Faults) && (r.Lab.Catalogs < 3 || r.Lab.Stores < 2):
+		return errors.New("killing two nodes would leave no site; have at least 3 catalog nodes and 2 stores")
+	case r.Mounts < r.Plan.Workers && (r.Lab.Foreign || variant == workload.Real || variant == workload.Faults):
+		return fmt.Errorf("--program, and the real and faults variants, need every worker to be a mount; give --mounts %d", r.Plan.Workers)
+	case variant == workload.Real && (r.Plan.Env == "" || r.Btrfs == ""):
+		return errors.New("the real variant needs a Python environment and a source; give --env and --btrfs")
+	case variant == workload.Again && (r.Btrfs != "" || r.Kill):
+		return errors.New("the again variant needs a synthetic source and a whole site; leave out --btrfs and --kill")
+	case r.Cluster != "" && (variant == workload.Again || variant == workload.Faults):
+		return fmt.Errorf("the %s variant needs a lab of its own; leave out --cluster", variant)
 	case r.Mounts > 0:
 		if err := CanMount(); err != nil {
 			return fmt.Errorf("can't mount (%w); run as root on a machine with FUSE, or leave out --mounts", err)
@@ -150,13 +159,39 @@ func fairCache(workers int) (config.Size, error) {
 }
 
 func (r *run) run(ctx context.Context) error {
-	r.say("%d workers on %d files, with seed %d.", r.Plan.Workers, r.Plan.Files, r.Plan.Seed)
+	if r.Plan.Variant != workload.Real {
+		r.say("%d workers on %d files, with seed %d.", r.Plan.Workers, r.Plan.Files, r.Plan.Seed)
+	}
 	if err := r.setUp(ctx); err != nil {
 		return err
 	}
+	var earlier []*workload.Report
+	for _, plan := range r.Plan.Rounds() {
+		if last := r.report.Report; last != nil {
+			r.say("That round's job p99 was %v.", last.ReadyP99)
+			earlier = append(earlier, last)
+		}
+		if err := r.prepare(ctx, &plan); err != nil {
+			return err
+		}
+		r.report.Earlier, r.report.DiffSeconds = earlier, nil
+		if err := r.round(ctx, plan); err != nil {
+			return err
+		}
+		r.head = max(r.head, plan.DiffSnapshot)
+	}
+	return nil
+}
+
+// round runs one burst, and fills in the report.
+func (r *run) round(ctx context.Context, plan workload.Plan) (err error) {
 	var workers children
-	defer func() { workers.stop() }()
-	for _, team := range r.teams() {
+	defer func() {
+		workers.stop()
+		err = errors.Join(err, r.endFaults())
+		workers.wait()
+	}()
+	for _, team := range r.teams(plan) {
 		c, err := startChild(team, r.Progress)
 		if err != nil {
 			return err
@@ -172,19 +207,18 @@ func (r *run) run(ctx context.Context) error {
 	}
 
 	start := time.Now()
-	for _, c := range workers {
-		c.tell(start)
-	}
+	workers.tell(start)
 	if r.Cluster != "" {
 		r.later(func() error { return r.unpin(start) })
 	}
 	limited, cancel := context.WithDeadline(ctx, start.Add(r.Timeout))
 	defer cancel()
 	shipped := make(chan error, 1)
-	go func() { shipped <- r.shipDiff(limited, start) }()
+	go func() { shipped <- r.shipDiff(limited, plan, start) }()
 	if err := r.watch(limited, workers, start); err != nil {
 		return err
 	}
+	used := r.usage()
 	results := workers.stop()
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -195,12 +229,12 @@ func (r *run) run(ctx context.Context) error {
 	if r.report.Err() != nil {
 		cancel() // The diff may be what went wrong.
 	}
-	return cmp.Or(r.report.Err(), <-shipped, r.measure(ctx, before))
+	return cmp.Or(r.report.Err(), <-shipped, r.measure(ctx, before, used))
 }
 
 // teams gives the mounts one process, and spreads the library clients evenly.
-func (r *run) teams() (teams []Team) {
-	team := Team{Plan: r.Plan, LookAhead: r.LookAhead, CacheSize: r.CacheSize}
+func (r *run) teams(plan workload.Plan) (teams []Team) {
+	team := Team{Plan: plan, Program: r.cluster.Program(), SiteConfig: r.nodeConfig(), LookAhead: r.LookAhead, CacheSize: r.CacheSize}
 	if r.Mounts > 0 {
 		mounts := team
 		mounts.Count, mounts.MountDir = r.Mounts, r.mountDir()

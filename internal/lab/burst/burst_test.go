@@ -152,3 +152,48 @@ func TestDemoCleansUpWhenInterrupted(t *testing.T) {
 		requireClean(t, dir)
 	}
 }
+
+func TestVariants(t *testing.T) {
+	testenv.NeedFUSE(t)
+	program := labtest.Program(t)
+	for flags, check := range map[string]func(*testing.T, burst.Report){
+		"mixed --workers 20 --mounts 10 --look-ahead": func(t *testing.T, r burst.Report) { require.Equal(t, 4, r.Jobs) },
+		"again --workers 10 --mounts 10 --look-ahead --other-reads 500 --program " + program: func(t *testing.T, r burst.Report) {
+			require.Equal(t, map[uint64]int{3: 1, 4: 1}, r.JobsBySnapshot)
+			require.Len(t, r.Earlier, 2)
+			require.Greater(t, r.Earlier[1].ReadBytes, int64(500*2000))
+			require.InEpsilon(t, 1200, r.DiffFiles, 0.1)
+		},
+		"checkpoint --workers 4 --mounts 3 --checkpoint-size 10MB": func(t *testing.T, r burst.Report) {
+			require.InEpsilon(t, 40e6, r.ReadBytes, 0.5)
+			require.Nil(t, r.DiffSeconds)
+		},
+		"faults --workers 25 --mounts 25 --look-ahead": func(t *testing.T, r burst.Report) {
+			require.Equal(t, []int{4, 2, 1, 1}, []int{r.Lost, len(r.Killed.Dead), len(r.Killed.Paused), len(r.Killed.Crawling)})
+		},
+		"shard --workers 32 --mounts 2": func(t *testing.T, r burst.Report) {
+			require.Equal(t, r.Earlier[0].ReadBytes, r.ReadBytes, "32 shards are the whole data set")
+			require.Positive(t, r.ReadBytes)
+		},
+	} {
+		t.Run(strings.Fields(flags)[0], func(t *testing.T) {
+			dir := labtest.Dir(t)
+			check(t, report(t, program, "lab burst --files 20k --seed 4 --rtt 20ms --rate 400Mbit --cache 32MiB --dir %s --variant %s", dir, flags))
+			requireClean(t, dir)
+		})
+	}
+}
+
+func TestRealVariantComparesWithTheLocalDisk(t *testing.T) {
+	testenv.NeedFUSE(t)
+	program, dir, disk, env := labtest.Program(t), labtest.Dir(t), btrfstest.New(t, 1<<30), t.TempDir()
+	// This interpreter is given "-sBc SCRIPT", and runs the script with the shell.
+	require.NoError(t, os.Mkdir(filepath.Join(env, "bin"), 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(env, "bin/python3"), []byte("#!/bin/sh\neval \"$2\"\n"), 0o755))
+	const command = "lab burst --variant real --workers 2 --mounts 2 --rtt 2ms --dir %s --btrfs %s --env %s --script %s"
+	r := report(t, program, command, dir, disk.Mount, env, "cksum<$PYTHONHOME/bin/python3")
+	require.Positive(t, r.LocalSeconds)
+	requireClean(t, dir)
+	_, err := farsnap(program, command, dir, disk.Mount, env, "echo${IFS}$PYTHONHOME")
+	require.ErrorContains(t, err, "void")
+}

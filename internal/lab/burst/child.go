@@ -19,9 +19,9 @@ import (
 // ChildVerb is the sub-verb of `lab burst` that calls Child.
 const ChildVerb = "child"
 
-// A child process reads its Team and then the start time, as JSON, and stops when
-// its input ends, as it does if the parent dies. It writes news: the first when it
-// is prepared, the last with its result.
+// A child process reads its Team and then the start time, as JSON, and after that
+// lists of lost workers. It stops when its input ends, as it does if the parent dies.
+// It writes news: the first when it is prepared, the last with its result.
 type news struct {
 	Progress workload.Progress
 	Result   *workload.Result
@@ -34,7 +34,7 @@ func Child(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err := decoder.Decode(&team); err != nil {
 		return err
 	}
-	crew, err := team.crew()
+	crew, err := team.Crew()
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,9 @@ func Child(ctx context.Context, in io.Reader, out io.Writer) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
-		_, _ = io.Copy(io.Discard, in)
+		for lost := []int(nil); decoder.Decode(&lost) == nil; {
+			crew.Lose(lost)
+		}
 		stop()
 	}()
 	var telling sync.WaitGroup
@@ -67,6 +69,7 @@ type child struct {
 	team     Team
 	input    io.WriteCloser
 	prepared chan struct{} // closed at the first news
+	reported chan struct{} // closed at the last
 	ended    chan struct{}
 
 	mu     sync.Mutex
@@ -81,7 +84,7 @@ func startChild(team Team, stderr io.Writer) (*child, error) {
 	cmd := exec.Command(self, "lab", "burst", ChildVerb)
 	// In a group of its own, it leaves Ctrl-C to the parent.
 	cmd.Stderr, cmd.SysProcAttr = stderr, &syscall.SysProcAttr{Setpgid: true}
-	c := &child{team: team, prepared: make(chan struct{}), ended: make(chan struct{})}
+	c := &child{team: team, prepared: make(chan struct{}), reported: make(chan struct{}), ended: make(chan struct{})}
 	if c.input, err = cmd.StdinPipe(); err != nil {
 		return nil, err
 	}
@@ -106,6 +109,7 @@ func startChild(team Team, stderr io.Writer) (*child, error) {
 func (c *child) listen(output io.Reader) {
 	prepared := sync.OnceFunc(func() { close(c.prepared) })
 	defer prepared()
+	defer close(c.reported)
 	for decoder := json.NewDecoder(output); ; prepared() {
 		var n news
 		if decoder.Decode(&n) != nil {
@@ -114,6 +118,9 @@ func (c *child) listen(output io.Reader) {
 		c.mu.Lock()
 		c.latest = n
 		c.mu.Unlock()
+		if n.Result != nil {
+			return
+		}
 	}
 }
 
@@ -141,13 +148,27 @@ func (cs children) progress() (sum workload.Progress) {
 	return sum
 }
 
-// stop ends them all, and returns the results of those that gave one.
+func (cs children) tell(value any) {
+	for _, c := range cs {
+		c.tell(value)
+	}
+}
+
+// wait returns when all have exited. One that is stuck in a dead agent's mount can't
+// exit until that mount is taken away.
+func (cs children) wait() {
+	for _, c := range cs {
+		<-c.ended
+	}
+}
+
+// stop tells them all to end, and returns the results of those that gave one.
 func (cs children) stop() (results []workload.Result) {
 	for _, c := range cs {
 		c.input.Close()
 	}
 	for _, c := range cs {
-		if <-c.ended; c.latest.Result != nil {
+		if <-c.reported; c.latest.Result != nil {
 			results = append(results, *c.latest.Result)
 		}
 	}

@@ -1,31 +1,22 @@
 package burst
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab/workload"
-	"farsnap/internal/rpc/pb"
 )
 
-// watch shows progress until every worker is ready or has failed, or ctx ends.
-// The peak is when a quarter of all reads of the shared set are done.
+// watch shows progress until every worker is ready or never will be, or ctx ends.
 func (r *run) watch(ctx context.Context, workers children, start time.Time) error {
-	show := newTicker(r.Progress, start)
-	peak := int64(len(r.model.At(0).SharedReads())) * int64(r.Plan.Workers) / 4
+	show, peak := NewTicker(r.Progress, start), Peak(r.Plan)
 	for monitor.Sleep(ctx, pollInterval) {
 		p := workers.progress()
 		show(p)
-		if r.Kill && r.report.Killed == nil && p.SharedFiles >= peak {
-			if err := r.killNodes(ctx, start); err != nil {
+		if (r.Kill || r.Plan.Variant == workload.Faults) && r.report.Killed == nil && p.SharedFiles >= peak {
+			if err := r.strike(ChooseVictims(r.Plan, r.leader, p.Front), workers, start); err != nil {
 				return err
 			}
 		}
@@ -37,38 +28,29 @@ func (r *run) watch(ctx context.Context, workers children, start time.Time) erro
 }
 
 // shipDiff has the source take a snapshot, and waits until it is applied.
-func (r *run) shipDiff(ctx context.Context, start time.Time) error {
-	if r.Plan.DiffSnapshot == 0 {
+func (r *run) shipDiff(ctx context.Context, plan workload.Plan, start time.Time) error {
+	if plan.DiffSnapshot == 0 {
 		return nil
 	}
-	snapshot, err := r.source.Snapshot(ctx, false)
-	if err == nil {
-		_, err = r.site.Control().Head(ctx, &pb.HeadRequest{AtLeast: snapshot.Number})
-	}
-	if err != nil {
+	if err := r.cluster.Program().Run(ctx, r.cluster.SourceConfig(), nil, "snapshot", "--wait"); err != nil {
 		return fmt.Errorf("the diff wasn't applied: %w", err)
 	}
 	r.report.DiffSeconds = since(start)
-	r.say("Snapshot %d is applied, %v after the start.", snapshot.Number, r.report.DiffSeconds)
+	r.say("Snapshot %d is applied, %v after the start.", plan.DiffSnapshot, r.report.DiffSeconds)
 	return nil
 }
 
-// killNodes kills a store and the catalog node that leads.
-func (r *run) killNodes(ctx context.Context, start time.Time) error {
-	replica, err := pb.NewReplicaClient(r.site).Status(ctx, &pb.Empty{})
-	if err != nil {
-		return err
-	}
-	victims := []string{"store-0", cmp.Or(replica.Control.GetLeader(), "catalog-0")}
-	r.report.Killed = &Killed{Nodes: victims, Seconds: *since(start), usage: map[string]workload.Usage{}}
-	for _, name := range victims {
-		r.report.Killed.usage[name] = usageOf(r.cluster.PID(name))
-		err = errors.Join(err, r.cluster.Kill(name))
-		if r.Cluster != "" {
+func (r *run) strike(victims Victims, workers children, start time.Time) (err error) {
+	r.used.Update(r.cluster)
+	r.report.Killed = &Killed{Victims: victims, Seconds: *since(start)}
+	workers.tell(victims.Workers())
+	r.endFaults, err = victims.Strike(r.cluster)
+	if r.Cluster != "" {
+		for _, name := range victims.Nodes {
 			r.later(func() error { return r.cluster.Start(context.Background(), name) })
 		}
 	}
-	r.say("Killed %s and %s.", victims[0], victims[1])
+	r.say("Killed %v.", r.report.Killed)
 	return err
 }
 
@@ -76,11 +58,16 @@ func (r *run) killNodes(ctx context.Context, start time.Time) error {
 func (r *run) unpin(start time.Time) error {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
+	var pins []struct{ Name string }
+	program, jobs := r.cluster.Program(), map[string]bool{}
 	for job := range r.Plan.Jobs() {
-		request := &pb.UnpinRequest{Name: workload.PinName(start, job), Caller: &pb.Owner{Uid: uint32(os.Getuid())}}
-		if _, err := r.site.Control().Unpin(ctx, request); err != nil && status.Code(err) != codes.NotFound {
-			return fmt.Errorf("unpin %s: %w", request.Name, err)
+		jobs[workload.PinName(start, job)] = true
+	}
+	err := program.Run(ctx, r.nodeConfig(), &pins, "pins")
+	for _, pin := range pins {
+		if err == nil && jobs[pin.Name] {
+			err = program.Run(ctx, r.nodeConfig(), nil, "unpin", pin.Name)
 		}
 	}
-	return nil
+	return err
 }

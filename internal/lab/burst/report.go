@@ -2,12 +2,12 @@ package burst
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"maps"
 	"path/filepath"
 	"strings"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/synthetic"
@@ -33,7 +33,12 @@ type Report struct {
 	SharedDistinct int64   `json:"shared_distinct_bytes_sent,omitzero"`
 	SharedRatio    float64 `json:"shared_sent_over_distinct,omitzero"`
 
+	// WorkerCPU is what one agent and its reader took, on average.
+	WorkerCPU float64 `json:"agent_and_reader_cpu_seconds,omitzero"`
+
 	Killed *Killed `json:"killed,omitempty"`
+	// Earlier has the rounds before this one.
+	Earlier []*workload.Report `json:"earlier_rounds,omitempty"`
 
 	Source        string  `json:"source"`
 	RTTSeconds    float64 `json:"rtt_seconds"`
@@ -45,18 +50,20 @@ type Report struct {
 
 // Killed says which nodes were killed, and how long after the start.
 type Killed struct {
-	Nodes   []string         `json:"nodes"`
+	Victims
 	Seconds workload.Seconds `json:"at_seconds"`
-	usage   map[string]workload.Usage
+}
+
+func (k *Killed) String() string {
+	text := fmt.Sprintf("%s after %v", strings.Join(k.Nodes, " and "), k.Seconds)
+	if len(k.Dead) > 0 {
+		text += fmt.Sprintf("; of the workers, %d died, %d paused and %d crawled", len(k.Dead), len(k.Paused), len(k.Crawling))
+	}
+	return text
 }
 
 func since(start time.Time) *workload.Seconds {
 	return new(workload.Seconds(time.Since(start).Seconds()))
-}
-
-func kindOf(name string) string {
-	kind, _, _ := strings.Cut(name, "-")
-	return kind
 }
 
 // counts are a lab's running totals.
@@ -70,15 +77,13 @@ func (r *run) count(ctx context.Context) (c counts, err error) {
 	if err != nil {
 		return c, err
 	}
-	report, err := r.source.Report(ctx)
+	status, err := r.cluster.Program().Status(ctx, r.cluster.SourceConfig())
 	if err != nil {
 		return c, err
 	}
-	c = counts{toDestination: link.BytesToDestination, toSource: link.BytesToSource, changes: report.ChangesRead}
-	for _, class := range report.Link.GetClasses() {
-		if class.Name == "tree" {
-			c.tree = class.WireBytes
-		}
+	c = counts{
+		toDestination: link.BytesToDestination, toSource: link.BytesToSource,
+		tree: status.Link.Classes["tree"].WireBytes, changes: status.Source.ChangesRead,
 	}
 	if r.Lab.Synthetic != nil {
 		c.shared, err = synthetic.ReadTraffic(filepath.Join(r.cluster.Data(lab.Source), "driver"))
@@ -87,21 +92,15 @@ func (r *run) count(ctx context.Context) (c counts, err error) {
 }
 
 // measure fills in the lab's part of the report.
-func (r *run) measure(ctx context.Context, before counts) error {
+func (r *run) measure(ctx context.Context, before counts, used Usages) error {
 	out := &r.report
 	out.Source, out.RTTSeconds, out.Rate = "synthetic", time.Duration(r.Lab.RTT).Seconds(), int64(r.Lab.Rate)
 	out.Stores, out.StoreCapacity, out.CacheSize = r.Lab.Stores, int64(r.Lab.StoreCapacity), int64(r.CacheSize)
 	if r.Lab.Btrfs != nil {
 		out.Source = "btrfs"
 	}
-	names, _ := r.cluster.Names(lab.All)
-	for _, name := range names {
-		usage, kind := usageOf(r.cluster.PID(name)), strings.Replace(kindOf(name), "worker", "agent", 1)
-		if out.Killed != nil {
-			usage = usage.Add(out.Killed.usage[name])
-		}
-		out.Usage[kind] = out.Usage[kind].Add(usage)
-	}
+	used.AddTo(out.Usage)
+	out.WorkerCPU = WorkerCPU(out.Report)
 
 	after, err := r.count(ctx)
 	if err != nil {
@@ -116,18 +115,10 @@ func (r *run) measure(ctx context.Context, before counts) error {
 	return nil
 }
 
-// usageOf returns zero for a process that has gone.
-func usageOf(pid int) workload.Usage {
-	p, err := procfs.NewProc(pid)
-	if err != nil {
-		return workload.Usage{}
-	}
-	stat, statErr := p.Stat()
-	status, statusErr := p.NewStatus()
-	if statErr != nil || statusErr != nil {
-		return workload.Usage{}
-	}
-	return workload.Usage{Processes: 1, PeakBytes: int64(status.VmHWM), CPUSeconds: stat.CPUTime()}
+// usage returns what the lab's processes have taken, the killed ones too.
+func (r *run) usage() Usages {
+	r.used.Update(r.cluster)
+	return maps.Clone(r.used)
 }
 
 // Print writes the report as text.
@@ -147,6 +138,12 @@ func (r *Report) Print(w io.Writer) {
 		row(w, "Shared set", "%s sent, %.3f times the distinct bytes", size(r.SharedBytes), r.SharedRatio)
 	}
 	if r.Killed != nil {
-		row(w, "Killed", "%s after %v", strings.Join(r.Killed.Nodes, " and "), r.Killed.Seconds)
+		row(w, "Killed", "%v", r.Killed)
+	}
+	if r.WorkerCPU > 0 {
+		row(w, "An agent and reader", "%.2f CPU seconds", r.WorkerCPU)
+	}
+	if r.Variant == workload.Again && len(r.Earlier) > 0 {
+		row(w, "The first burst, p99", "%v", r.Earlier[0].ReadyP99)
 	}
 }

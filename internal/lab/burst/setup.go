@@ -13,12 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/lab/workload"
-	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source"
 )
 
 const (
@@ -48,6 +45,7 @@ func (r *run) adopt() (err error) {
 	if r.cluster, err = lab.Open(r.Cluster); err != nil {
 		return err
 	}
+	r.cluster.Options.Program, r.cluster.Options.Foreign = r.Lab.Program, r.Lab.Foreign
 	r.Lab = r.cluster.Options
 	if r.Lab.Synthetic == nil {
 		return fmt.Errorf("the lab in %s has no synthetic source, so nothing could be checked; start one with --source synthetic:FILES", r.Cluster)
@@ -58,56 +56,96 @@ func (r *run) adopt() (err error) {
 	return nil
 }
 
-// setUp leaves a lab whose destination has the source's newest snapshot, and whose
-// next snapshot will be the diff.
-func (r *run) setUp(ctx context.Context) (err error) {
+// setUp leaves a lab whose destination has the source's newest snapshot.
+func (r *run) setUp(ctx context.Context) error {
 	if r.Cluster == "" {
 		if err := r.createLab(ctx); err != nil {
 			return err
 		}
 	}
-	cfg, err := config.Load(r.cluster.SourceConfig())
-	if err != nil {
-		return err
-	}
-	if r.source, err = source.Dial(cfg); err != nil {
-		return err
-	}
-	r.later(r.source.Close)
-	newest, err := r.awaitScan(ctx)
-	if err != nil {
-		return err
-	}
+	ctx, cancel := context.WithTimeoutCause(ctx, r.Timeout, errors.New("the first snapshot wasn't applied in time; see the logs, or raise --timeout"))
+	defer cancel()
+	start := time.Now()
 	if r.Cluster == "" {
-		err = r.seed(ctx, newest)
-	} else {
-		err = r.cluster.AwaitSnapshot(ctx, newest.Number)
+		if err := r.cluster.Start(ctx, lab.Source); err != nil {
+			return err
+		}
 	}
+	scanned, err := r.cluster.AwaitStatus(ctx, r.cluster.SourceConfig(), func(s *lab.Status) bool { return s.Source.Newest.Number > 0 })
 	if err != nil {
 		return err
 	}
-	if r.site, err = connect(r.cluster.WorkerConfig(0)); err != nil {
-		return err
+	r.head = scanned.Source.Newest.Number
+	if r.Cluster != "" {
+		return r.awaitSite(ctx)
 	}
-	r.later(func() error { r.site.Close(); return nil })
-	if r.Plan.Diff == 0 {
+	r.report.ScanSeconds = since(start)
+	r.say("The source scanned %d entries in %v.", scanned.Source.Newest.Entries, r.report.ScanSeconds)
+	return r.seed(ctx, scanned.Source.Newest.Entries)
+}
+
+// awaitSite returns once the head is applied and every node serves.
+func (r *run) awaitSite(ctx context.Context) error {
+	status, err := r.cluster.AwaitStatus(ctx, r.nodeConfig(), func(s *lab.Status) bool {
+		return s.Head.Number >= r.head && s.Serves(r.Lab.Catalogs, r.Lab.Stores)
+	})
+	r.leader = status.Leader()
+	return err
+}
+
+func (r *run) nodeConfig() string { return r.cluster.Config("catalog-0") }
+
+// prepare readies the lab for a round, and fills in that round's diff.
+func (r *run) prepare(ctx context.Context, plan *workload.Plan) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, r.Timeout, errors.New("the site didn't start in time; see the logs, or raise --timeout"))
+	defer cancel()
+	if r.Cluster == "" {
+		if err := r.freshen(ctx, plan.Variant == workload.Again); err != nil {
+			return err
+		}
+	}
+	if plan.Diff == 0 {
 		return nil
 	}
-	r.Plan.DiffSnapshot = newest.Number + 1
+	plan.DiffSnapshot = r.head + 1
 	if r.Cluster != "" {
-		r.Plan.Diff = 0 // The lab's own, of a size that its source will report.
+		plan.Diff = 0 // The lab's own, of a size that its source will report.
 	} else if r.Btrfs != "" {
-		r.say("Changing %d files on btrfs.", r.Plan.Diff)
-		return r.model.At(synthetic.Clock(0).After(r.Plan.Diff)).Update(r.Lab.Btrfs.Subvolume, r.model.At(0))
+		r.say("Changing %d files on btrfs.", plan.Diff)
+		return r.model.At(synthetic.Clock(0).After(plan.Diff)).Update(r.Lab.Btrfs.Subvolume, r.model.At(0))
 	}
 	return nil
 }
 
-// createLab starts all of a new lab but its catalog and store nodes.
+// freshen gives the lab new agents, and may restart the source and the nodes.
+func (r *run) freshen(ctx context.Context, restart bool) error {
+	if restart {
+		r.say("Restarting both sites.")
+		err := errors.Join(r.cluster.Terminate(lab.Destination), r.cluster.Terminate(lab.Source))
+		if err = errors.Join(err, r.cluster.Start(ctx, lab.Source), r.cluster.Start(ctx, lab.Destination)); err != nil {
+			return err
+		}
+		if r.head, err = AwaitSource(ctx, r.cluster, r.head); err != nil {
+			return err
+		}
+		if err := AwaitPins(ctx, r.cluster, r.nodeConfig()); err != nil {
+			return err
+		}
+	}
+	if err := r.cluster.Wipe(lab.Workers); err != nil {
+		return err
+	}
+	if err := r.cluster.Start(ctx, lab.Workers); err != nil {
+		return err
+	}
+	return r.awaitSite(ctx)
+}
+
+// createLab makes a new lab, and starts its link.
 func (r *run) createLab(ctx context.Context) (err error) {
 	r.Lab.Workers, r.Lab.AgentCache, r.Lab.Interval = r.Mounts, r.CacheSize, never
 	if r.Btrfs == "" {
-		r.Lab.Synthetic = &config.Synthetic{Files: r.Plan.Files, Seed: r.Plan.Seed, Changes: []int64{r.Plan.Diff}}
+		r.Lab.Synthetic = &config.Synthetic{Files: r.Plan.Files, Seed: r.Plan.Seed, Changes: Changes(r.Plan)}
 	} else if err := r.writeSubvolume(ctx); err != nil {
 		return err
 	}
@@ -116,13 +154,7 @@ func (r *run) createLab(ctx context.Context) (err error) {
 	}
 	r.Lab = r.cluster.Options
 	r.later(r.cluster.Down)
-	names, err := r.cluster.Names(lab.All)
-	for _, name := range names {
-		if kind := kindOf(name); err == nil && kind != "catalog" && kind != "store" {
-			err = r.cluster.Start(ctx, name)
-		}
-	}
-	return err
+	return r.cluster.Start(ctx, lab.Link)
 }
 
 func (r *run) writeSubvolume(ctx context.Context) error {
@@ -139,46 +171,28 @@ func (r *run) writeSubvolume(ctx context.Context) error {
 		return fmt.Errorf("make a subvolume in %s: %w %s; --btrfs needs btrfs-progs and a directory on btrfs", r.Btrfs, err, bytes.TrimSpace(out))
 	}
 	r.say("Writing the tree to btrfs.")
-	return r.model.At(0).Write(ctx, r.Lab.Btrfs.Subvolume)
-}
-
-// awaitScan returns the source's newest snapshot once it has one.
-func (r *run) awaitScan(ctx context.Context) (*pb.Snapshot, error) {
-	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
-	defer cancel()
-	for {
-		report, err := r.source.Report(ctx)
-		if err != nil {
-			return nil, err
+	if r.Plan.Variant == workload.Real {
+		if out, err := exec.CommandContext(ctx, "cp", "-a", "--", r.Plan.Env+"/.", r.Lab.Btrfs.Subvolume).CombinedOutput(); err != nil {
+			return fmt.Errorf("copy the environment: %w %s", err, bytes.TrimSpace(out))
 		}
-		if report.Newest.GetNumber() > 0 && (r.Cluster != "" || report.LastScan != nil) {
-			if scan := report.LastScan; scan != nil {
-				r.report.ScanSeconds = new(workload.Seconds(scan.TakeSeconds + scan.FoldSeconds))
-				r.say("The source scanned %d files in %v.", scan.Files, r.report.ScanSeconds)
-			}
-			return report.Newest, nil
-		}
-		if !monitor.Sleep(ctx, pollInterval) {
-			return nil, errors.New("the source didn't finish its first scan in time; see its log, or raise --timeout")
-		}
+		return nil
 	}
+	return r.model.At(0).Write(ctx, r.Lab.Btrfs.Subvolume)
 }
 
 // seed times an empty destination from the start of its processes to its first
 // applied snapshot.
-func (r *run) seed(ctx context.Context, first *pb.Snapshot) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, r.Timeout, errors.New("the first snapshot wasn't applied in time; see the logs, or raise --timeout"))
-	defer cancel()
+func (r *run) seed(ctx context.Context, entries int64) error {
 	start := time.Now()
 	if err := r.cluster.Start(ctx, lab.Destination); err != nil {
 		return err
 	}
-	if err := r.cluster.AwaitSnapshot(ctx, first.Number); err != nil {
+	if _, err := r.cluster.AwaitStatus(ctx, r.nodeConfig(), func(s *lab.Status) bool { return s.Serves(0, r.Lab.Stores) }); err != nil {
 		return err
 	}
 	r.report.SeedSeconds = since(start)
 	link, err := r.cluster.Link(ctx, lab.LinkStats)
-	r.report.TreeBytesPerEntry = float64(link.BytesToDestination) / float64(first.Entries)
+	r.report.TreeBytesPerEntry = float64(link.BytesToDestination) / float64(entries)
 	r.say("The empty destination was browsable after %v.", r.report.SeedSeconds)
 	return err
 }

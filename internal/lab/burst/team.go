@@ -1,20 +1,19 @@
 package burst
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/google/uuid"
 
 	"farsnap/client"
 	"farsnap/internal/base/config"
+	"farsnap/internal/lab"
 	"farsnap/internal/lab/workload"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
@@ -29,18 +28,24 @@ type Team struct {
 
 	// Configs has one file for each worker, or one for all. With MountDir the workers
 	// mount below it through those agents, and without they are library clients.
-	Configs   []string
-	MountDir  string
-	LookAhead bool
-	CacheSize config.Size // of each library client
+	Configs  []string
+	Program  lab.Program // for commands
+	MountDir string
+	// SiteConfig reaches the site without an agent, which a fault may hit. Without
+	// it, this process calls the site itself, so Program must be of the same release.
+	SiteConfig string
+	// KeepMounts is for agents that will be stopped anyway.
+	KeepMounts bool
+	LookAhead  bool
+	CacheSize  config.Size // of each library client
 
 	// Paths stands in for Configs: the trees are already there, and show Snapshot.
 	Paths    []string
 	Snapshot uuid.UUID
 }
 
-// crew checks the team, and prepares its workers.
-func (t *Team) crew() (*workload.Crew, error) {
+// Crew checks the team, and prepares its workers.
+func (t *Team) Crew() (*workload.Crew, error) {
 	places := len(t.Configs) + len(t.Paths)
 	switch {
 	case (len(t.Configs) == 0) == (len(t.Paths) == 0):
@@ -50,12 +55,14 @@ func (t *Team) crew() (*workload.Crew, error) {
 	case len(t.Paths) > 0 && t.Plan.DiffSnapshot != 0:
 		return nil, errors.New("a tree that is already mounted can't follow a diff; leave out --diff-snapshot")
 	}
-	for _, path := range t.Configs {
-		if _, err := config.Load(path); err != nil {
-			return nil, err
+	if t.Kind() == workload.Library {
+		for _, path := range t.Configs {
+			if _, err := config.Load(path); err != nil {
+				return nil, err
+			}
 		}
 	}
-	for _, path := range t.Paths {
+	for _, path := range slices.Concat(t.Configs, t.Paths) {
 		if _, err := os.Stat(path); err != nil {
 			return nil, err
 		}
@@ -83,7 +90,7 @@ func (t *Team) Join(ctx context.Context, worker int, pin string) (*workload.View
 	case workload.Mounts:
 		return t.mount(ctx, own(t.Configs), filepath.Join(t.MountDir, strconv.Itoa(worker)), pin)
 	}
-	fsys, err := client.Open(ctx, own(t.Configs), client.Options{Pin: pin, LookAhead: t.LookAhead, CacheSize: int64(t.CacheSize)})
+	fsys, err := client.Open(ctx, own(t.Configs), client.Options{Pin: pin, LookAhead: t.lookAhead(), CacheSize: int64(t.CacheSize)})
 	if err != nil {
 		return nil, err
 	}
@@ -95,62 +102,49 @@ func (t *Team) Join(ctx context.Context, worker int, pin string) (*workload.View
 
 // mount runs `farsnap mount`, as a job's script would.
 func (t *Team) mount(ctx context.Context, configPath, at, pin string) (*workload.View, error) {
-	self, err := os.Executable()
-	if err = errors.Join(err, os.MkdirAll(at, 0o755)); err != nil {
+	if err := os.MkdirAll(at, 0o755); err != nil {
 		return nil, err
 	}
-	out, err := exec.CommandContext(ctx, self, "mount", at, "--config", configPath, "--pin", pin,
-		"--look-ahead="+strconv.FormatBool(t.LookAhead), "--json").Output()
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		err = fmt.Errorf("mount: %w: %s", err, bytes.TrimSpace(exit.Stderr))
-	}
 	var pinned agent.PinReport
-	if err == nil {
-		err = json.Unmarshal(out, &pinned)
-	}
-	if err != nil {
+	if err := t.Program.Run(ctx, configPath, &pinned, "mount", at, "--pin", pin, "--look-ahead="+strconv.FormatBool(t.lookAhead())); err != nil {
 		return nil, err
 	}
 	return &workload.View{
 		FS: workload.Dir(at), Number: pinned.Snapshot.Number, UUID: pinned.Snapshot.UUID,
-		Close: func(ctx context.Context) (view.Stats, error) { return unmount(ctx, configPath, at, pinned.ID) },
+		Close: func(ctx context.Context) (view.Stats, error) { return t.unmount(ctx, configPath, at, pinned.ID) },
 	}, nil
 }
 
-func unmount(ctx context.Context, configPath, at, pinID string) (stats view.Stats, err error) {
-	cfg, err := config.Load(configPath)
-	if err != nil {
-		return stats, err
-	}
-	c, err := agent.Dial(cfg)
-	if err != nil {
-		return stats, err
-	}
-	defer c.Close()
-	views, err := c.Views(ctx)
-	for _, v := range views {
+func (t *Team) unmount(ctx context.Context, configPath, at, pinID string) (stats view.Stats, err error) {
+	var status struct{ Views []agent.View }
+	err = t.Program.Run(ctx, configPath, &status, "status")
+	for _, v := range status.Views {
 		if v.Pin.ID == pinID {
 			stats = v.Stats
 		}
 	}
-	return stats, errors.Join(err, c.Unmount(ctx, at), os.Remove(at))
+	if t.KeepMounts {
+		return stats, err
+	}
+	return stats, errors.Join(err, t.Program.Run(ctx, configPath, nil, "unmount", at), os.Remove(at))
 }
+
+func (t *Team) lookAhead() bool { return t.LookAhead && t.Plan.MayLookAhead() }
 
 // Await implements workload.Site.
 func (t *Team) Await(ctx context.Context, snapshot uint64) error {
-	s, err := connect(t.Configs[0])
+	if t.SiteConfig != "" {
+		return t.Program.Wait(ctx, t.SiteConfig, snapshot)
+	}
+	cfg, err := config.Load(t.Configs[0])
+	if err != nil {
+		return err
+	}
+	s, err := site.FromConfig(cfg)
 	if err != nil {
 		return err
 	}
 	defer s.Close()
 	_, err = s.Control().Head(ctx, &pb.HeadRequest{AtLeast: snapshot})
 	return err
-}
-
-func connect(configPath string) (*site.Site, error) {
-	cfg, err := config.Load(configPath)
-	if err != nil {
-		return nil, err
-	}
-	return site.FromConfig(cfg)
 }

@@ -67,6 +67,9 @@ func (c contents) run(scratch *[pageSize]byte, offset int64, limit int) []byte {
 	}
 }
 
+// IsRandom reports whether a regular file's bytes don't compress.
+func (e *Entry) IsRandom() bool { return !e.text && !e.sparse }
+
 // ReadAt implements io.ReaderAt for a regular file.
 func (e *Entry) ReadAt(p []byte, offset int64) (n int, err error) {
 	if left := max(e.Size-offset, 0); int64(len(p)) > left {

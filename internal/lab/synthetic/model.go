@@ -21,6 +21,8 @@ const (
 	Shares = 5
 	// SharedSet is the directory that is shaped like a Python environment.
 	SharedSet = "env"
+	// Scratch is the directory that holds the huge, flat ones.
+	Scratch = "scratch"
 	// BigRandom is an incompressible file of 8 GB that never changes, in namespaces
 	// of a million files or more.
 	BigRandom = "big/random.bin"
@@ -103,7 +105,7 @@ func New(spec Spec) (*Model, error) {
 	if spec.Files >= bigFromFiles {
 		m.add(root, path.Dir(BigText), bigArea, 1, nil)
 	}
-	m.addHugeDirectories(m.add(root, "scratch", dataArea, 0, nil))
+	m.addHugeDirectories(m.add(root, Scratch, dataArea, 0, nil))
 	m.addSlices(m.add(root, "projects", dataArea, 0, nil))
 	m.sharedRanks = newShuffle(hash(m.key, -1), 2*m.sharedCells)
 	m.turns = newShuffle(hash(m.key, -2), m.cells+m.dirs)

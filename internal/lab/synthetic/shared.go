@@ -9,6 +9,9 @@ import (
 // also end with the directory, which brings the share of all reads down to half.
 const stayPercent = 65
 
+// commonPercent is the part of the reads with which all programs begin.
+const commonPercent = 40
+
 // SharedRead is one step of a job's start.
 type SharedRead struct {
 	// Missing is a path that doesn't exist, which the job tries first, as an
@@ -23,7 +26,21 @@ type SharedRead struct {
 // all jobs read them. Every tree of a model has the same files in the same order,
 // under their paths in that tree. The order is made of short runs from one
 // directory, shuffled over the whole set.
-func (t Tree) SharedReads() []SharedRead {
+func (t Tree) SharedReads() []SharedRead { return slices.Concat(t.sharedRuns()...) }
+
+// ProgramReads is SharedReads for one of several programs. They begin alike, and
+// then each takes the remaining runs in an order of its own.
+func (t Tree) ProgramReads(program int) []SharedRead {
+	runs := t.sharedRuns()
+	own := runs
+	for common := int64(0); common < t.sharedCells*commonPercent/100; own = own[1:] {
+		common += int64(len(own[0]))
+	}
+	rand.New(rand.NewPCG(t.key, uint64(program)+1)).Shuffle(len(own), func(i, j int) { own[i], own[j] = own[j], own[i] })
+	return slices.Concat(runs...)
+}
+
+func (t Tree) sharedRuns() [][]SharedRead {
 	random := rand.New(rand.NewPCG(t.key, 0))
 	var runs [][]SharedRead
 	for number := int64(0); number < t.sharedCells; {
@@ -46,7 +63,7 @@ func (t Tree) SharedReads() []SharedRead {
 		}
 	}
 	random.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
-	return slices.Concat(runs...)
+	return runs
 }
 
 func (t Tree) sharedRead(h *home, number int64, inode int) SharedRead {

@@ -55,10 +55,15 @@ type View struct {
 
 // Crew is the workers of one process.
 type Crew struct {
-	plan    Plan
-	site    Site
-	model   *synthetic.Model
-	slices  []synthetic.Slice
+	plan   Plan
+	site   Site
+	model  *synthetic.Model
+	slices []synthetic.Slice
+	// programs has each job's program in the Mixed variant.
+	programs []int
+	// printed is what the Real variant's script prints on the local disk, in local.
+	printed []byte
+	local   time.Duration
 	workers []*worker
 	truths  sync.Map // synthetic.Tree to *truth
 
@@ -71,6 +76,9 @@ type Crew struct {
 type truth struct {
 	tree  synthetic.Tree
 	reads func() []synthetic.SharedRead
+
+	programs   [mixedPrograms]func() []synthetic.SharedRead
+	checkpoint func() file
 }
 
 // NewCrew prepares count of the plan's workers, from number first on.
@@ -86,7 +94,36 @@ func NewCrew(plan Plan, site Site, first, count int) (*Crew, error) {
 	for number := first; number < first+count; number++ {
 		c.workers = append(c.workers, &worker{crew: c, number: number, result: WorkerResult{Worker: number}})
 	}
-	return c, nil
+	return c, c.prepare()
+}
+
+// prepare works out, ahead of the run, what the workers on the first snapshot will
+// read. Otherwise they do so on the clock.
+func (c *Crew) prepare() (err error) {
+	switch first, _ := c.truthOf(&View{}); c.plan.Variant {
+	case Real:
+		c.printed, c.local, err = c.plan.runLocally()
+	case Checkpoint:
+		first.checkpoint()
+	case Mixed:
+		c.programs = c.plan.ranks(c.plan.random(1<<63), mixedPrograms)
+		for _, w := range c.workers {
+			first.programs[c.programs[w.number/jobWorkers]]()
+		}
+	default:
+		first.reads()
+	}
+	return err
+}
+
+// Lose notes that workers were killed or slowed on purpose. Their jobs have no time,
+// and their views are left open, since they may not answer.
+func (c *Crew) Lose(workers []int) {
+	for _, w := range c.workers {
+		if slices.Contains(workers, w.number) {
+			w.update(func(r *WorkerResult) { r.Lost = true })
+		}
+	}
 }
 
 func (c *Crew) truthOf(v *View) (_ *truth, err error) {
@@ -99,7 +136,12 @@ func (c *Crew) truthOf(v *View) (_ *truth, err error) {
 			return nil, err
 		}
 	}
-	t, _ := c.truths.LoadOrStore(tree, &truth{tree, sync.OnceValue(tree.SharedReads)})
+	fresh := &truth{tree: tree, reads: sync.OnceValue(tree.SharedReads)}
+	fresh.checkpoint = sync.OnceValue(func() file { return c.plan.checkpoint(tree) })
+	for program := range fresh.programs {
+		fresh.programs[program] = sync.OnceValue(func() []synthetic.SharedRead { return tree.ProgramReads(program) })
+	}
+	t, _ := c.truths.LoadOrStore(tree, fresh)
 	return t.(*truth), nil
 }
 
@@ -107,6 +149,7 @@ func (c *Crew) truthOf(v *View) (_ *truth, err error) {
 // from closing their views, and leaves the result valid.
 func (c *Crew) Run(ctx context.Context, start time.Time) (Result, error) {
 	c.start = start
+	before := OwnUsage()
 	c.diffApplied = sync.OnceValues(func() (time.Time, error) {
 		err := c.site.Await(ctx, c.plan.DiffSnapshot)
 		return time.Now(), err
@@ -117,6 +160,8 @@ func (c *Crew) Run(ctx context.Context, start time.Time) (Result, error) {
 	}
 	<-ctx.Done()
 	result := Result{Format: resultFormat, Plan: c.plan, Start: start, Stopped: time.Since(start).Seconds(), Kind: c.site.Kind()}
+	result.Usage, result.LocalSeconds = OwnUsage(), c.local.Seconds()
+	result.Usage.CPUSeconds -= before.CPUSeconds
 	stopped := make(chan struct{})
 	go func() {
 		working.Wait()
@@ -136,10 +181,19 @@ func (c *Crew) Run(ctx context.Context, start time.Time) (Result, error) {
 		closing.Go(func() { result.Workers[i], errs[i] = w.finish(ctx) })
 	}
 	closing.Wait()
-	var usage unix.Rusage
-	errs = append(errs, unix.Getrusage(unix.RUSAGE_SELF, &usage))
-	result.Usage = Usage{Processes: 1, PeakBytes: usage.Maxrss << 10, CPUSeconds: float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e9}
 	return result, errors.Join(errs...)
+}
+
+// OwnUsage returns what this process has taken so far, with the commands that it ran.
+func OwnUsage() Usage {
+	usage := Usage{Processes: 1}
+	for _, who := range []int{unix.RUSAGE_CHILDREN, unix.RUSAGE_SELF} {
+		var r unix.Rusage
+		_ = unix.Getrusage(who, &r) // It fails only for other arguments.
+		usage.PeakBytes = r.Maxrss << 10
+		usage.CPUSeconds += float64(r.Utime.Nano()+r.Stime.Nano()) / 1e9
+	}
+	return usage
 }
 
 func (w *worker) finish(ctx context.Context) (result WorkerResult, err error) {
@@ -148,7 +202,7 @@ func (w *worker) finish(ctx context.Context) (result WorkerResult, err error) {
 	result.Seconds = slices.Clone(result.Seconds)
 	w.mu.Unlock()
 	result.Listed, result.ReadBytes = w.listed.Load(), w.read.Load()
-	if v != nil && v.Close != nil {
+	if v != nil && v.Close != nil && !result.Lost {
 		var stats view.Stats
 		stats, err = v.Close(ctx)
 		result.LookAhead, result.LookAheadBytes, result.UnreadBytes = stats.LookAhead, stats.LookAheadBytes, stats.LookAheadUnreadBytes

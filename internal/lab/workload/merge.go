@@ -26,6 +26,8 @@ type Result struct {
 	Kind    string         `json:"kind"`
 	Usage   Usage          `json:"usage"`
 	Workers []WorkerResult `json:"workers"`
+	// LocalSeconds is what the Real variant's script takes on the local disk.
+	LocalSeconds float64 `json:"local_disk_seconds,omitempty"`
 }
 
 // WorkerResult is what one worker did.
@@ -37,6 +39,8 @@ type WorkerResult struct {
 	Seconds []float64 `json:"seconds"`
 	Failure string    `json:"failure,omitempty"`
 	Wrong   string    `json:"wrong,omitempty"`
+	// Lost says that the worker was killed or slowed on purpose, or its machine has gone.
+	Lost bool `json:"lost,omitempty"`
 
 	Listed         int64 `json:"listed_entries"`
 	ReadBytes      int64 `json:"read_bytes"`
@@ -56,7 +60,9 @@ func (r *Result) Err() error {
 }
 
 func (w *WorkerResult) failure() string {
-	if w.Failure == "" && len(w.Seconds) <= ready {
+	if w.Lost {
+		return ""
+	} else if w.Failure == "" && len(w.Seconds) <= ready {
 		return "it wasn't ready when the run ended"
 	}
 	return w.Failure
@@ -82,7 +88,8 @@ func ReadResults(paths []string) (results []Result, _ error) {
 }
 
 // Merge judges the results of one run. A worker that none of them has, or that
-// failed even after it was ready, makes its job infinitely late.
+// failed even after it was ready, makes its job infinitely late. A job that lost a
+// worker has no time.
 func Merge(results []Result) (*Report, error) {
 	if len(results) == 0 {
 		return nil, errors.New("no worker gave a result; see the workers' own messages")
@@ -98,6 +105,7 @@ func Merge(results []Result) (*Report, error) {
 			return nil, errors.New("the results are of different runs; give every machine the same flags but for its workers")
 		}
 		r.Usage[result.Kind] = r.Usage[result.Kind].Add(result.Usage)
+		r.LocalSeconds = max(r.LocalSeconds, Seconds(result.LocalSeconds))
 		for i, w := range result.Workers {
 			if w.Worker < 0 || w.Worker >= len(workers) || workers[w.Worker] != nil {
 				return nil, fmt.Errorf("worker %d is in the results twice or isn't in the plan; give each machine a range of its own", w.Worker)
@@ -107,9 +115,16 @@ func Merge(results []Result) (*Report, error) {
 		}
 	}
 	var fromLaunch, withWait []float64
+	r.FirstReady = Seconds(math.Inf(1))
 	firstStop := slices.MinFunc(results, func(a, b Result) int { return cmp.Compare(a.Stopped, b.Stopped) }).Stopped
 	for job := range r.Jobs {
-		launch, end := r.judge(job, workers[job*jobWorkers:min((job+1)*jobWorkers, len(workers))])
+		own := workers[job*jobWorkers : min((job+1)*jobWorkers, len(workers))]
+		launch, end := r.judge(job, own)
+		if slices.ContainsFunc(own, func(w *WorkerResult) bool { return w != nil && w.Lost }) {
+			r.LostJobs++
+			continue
+		}
+		r.FirstReady = min(r.FirstReady, Seconds(end))
 		r.StoppedEarly = r.StoppedEarly || end > firstStop && !math.IsInf(end, 1)
 		fromLaunch, withWait = append(fromLaunch, end-launch), append(withWait, end-plan.launch(job).Seconds())
 	}
@@ -118,7 +133,7 @@ func Merge(results []Result) (*Report, error) {
 	for step, into := range []*Times{&r.Steps.Join, &r.Steps.List, &r.Steps.Shared, &r.Steps.Large} {
 		var took []float64
 		for _, w := range workers {
-			if w != nil && len(w.Seconds) > step+1 {
+			if w != nil && !w.Lost && len(w.Seconds) > step+1 {
 				took = append(took, w.Seconds[step+1]-w.Seconds[step])
 			}
 		}
@@ -132,6 +147,9 @@ func (r *Report) count(kind string, w *WorkerResult) {
 		r.Clients++
 	} else {
 		r.Mounts++
+	}
+	if w.Lost {
+		r.Lost++
 	}
 	r.Listed += w.Listed
 	r.ReadBytes += w.ReadBytes
@@ -158,6 +176,7 @@ func (r *Report) judge(job int, workers []*WorkerResult) (launch, end float64) {
 		case w.Wrong != "":
 			r.Wrong++
 			r.WrongAnswers = addExample(r.WrongAnswers, number, w.Wrong)
+		case w.Lost:
 		case w.failure() != "":
 			r.Failed++
 			r.Failures = addExample(r.Failures, number, w.failure())

@@ -40,6 +40,18 @@ type Plan struct {
 	// snapshot's UUID says nothing, so its number decides on which side of the diff
 	// it is.
 	MaxSize int64 `json:"max_size_bytes"`
+
+	Variant Variant `json:"variant,omitempty"`
+	// Draw varies the jobs' choices on one namespace: slices, programs and files.
+	Draw uint64 `json:"draw,omitempty"`
+	// CheckpointSize is about the size of the Checkpoint variant's file.
+	CheckpointSize int64 `json:"checkpoint_bytes,omitempty"`
+	// OtherReads is how many small files are read between the Again variant's bursts.
+	OtherReads int64 `json:"other_reads,omitempty"`
+	// Env is the Real variant's Python environment on the local disk, and Script is
+	// what the workers run with it.
+	Env    string `json:"env,omitempty"`
+	Script string `json:"script,omitempty"`
 }
 
 // Model checks the plan and lays out its namespace.
@@ -74,20 +86,32 @@ func (p Plan) launch(job int) time.Duration {
 // such jobs, all that launch at once would pin the older side.
 func (p Plan) follows(job int) bool { return p.DiffSnapshot != 0 && job%followerEvery == 1 }
 
-// slices returns each job's slice. The k-th most popular has 1/k of the first
-// one's chance.
+// slices returns each job's slice.
 func (p Plan) slices(m *synthetic.Model) []synthetic.Slice {
 	all := m.Slices()
-	random := rand.New(rand.NewPCG(p.Seed, 0))
+	random := p.random(0)
 	byPopularity := random.Perm(len(all))
-	totals, total := make([]float64, len(all)), 0.0
+	chosen := make([]synthetic.Slice, p.Jobs())
+	for job, k := range p.ranks(random, len(all)) {
+		chosen[job] = all[byPopularity[k]]
+	}
+	return chosen
+}
+
+func (p Plan) random(stream uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(p.Seed+p.Draw<<32, stream))
+}
+
+// ranks draws one of n ranks for each job. The k-th has 1/k of the first one's chance.
+func (p Plan) ranks(random *rand.Rand, n int) []int {
+	totals, total := make([]float64, n), 0.0
 	for k := range totals {
 		total += 1 / float64(k+1)
 		totals[k] = total
 	}
-	chosen := make([]synthetic.Slice, p.Jobs())
+	chosen := make([]int, p.Jobs())
 	for job := range chosen {
-		chosen[job] = all[byPopularity[sort.SearchFloat64s(totals, random.Float64()*total)]]
+		chosen[job] = sort.SearchFloat64s(totals, random.Float64()*total)
 	}
 	return chosen
 }

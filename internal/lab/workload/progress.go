@@ -13,8 +13,12 @@ type Progress struct {
 	Passed [moments + 1]int
 	Failed int
 	Wrong  int
+	Lost   int
 
 	SharedFiles, ReadBytes int64
+	// Front is the worker that has read the most shared files, and FrontFiles how many.
+	Front      int
+	FrontFiles int64
 }
 
 // Progress may be called at any time.
@@ -24,13 +28,18 @@ func (c *Crew) Progress() (p Progress) {
 			switch {
 			case r.Wrong != "":
 				p.Wrong++
+			case r.Lost:
+				p.Lost++
 			case r.Failure != "":
 				p.Failed++
 			default:
 				p.Passed[len(r.Seconds)]++
 			}
 		})
-		p.SharedFiles += w.shared.Load()
+		shared := w.shared.Load()
+		if p.SharedFiles += shared; shared > p.FrontFiles {
+			p.Front, p.FrontFiles = w.number, shared
+		}
 		p.ReadBytes += w.read.Load()
 	}
 	return p
@@ -41,17 +50,25 @@ func (p Progress) Add(o Progress) Progress {
 	for i, n := range o.Passed {
 		p.Passed[i] += n
 	}
-	return Progress{p.Passed, p.Failed + o.Failed, p.Wrong + o.Wrong, p.SharedFiles + o.SharedFiles, p.ReadBytes + o.ReadBytes}
+	if o.FrontFiles > p.FrontFiles {
+		p.Front, p.FrontFiles = o.Front, o.FrontFiles
+	}
+	p.Failed, p.Wrong, p.Lost = p.Failed+o.Failed, p.Wrong+o.Wrong, p.Lost+o.Lost
+	p.SharedFiles, p.ReadBytes = p.SharedFiles+o.SharedFiles, p.ReadBytes+o.ReadBytes
+	return p
 }
 
 // Settled returns the number of workers that are ready or never will be.
-func (p Progress) Settled() int { return p.Passed[moments] + p.Failed + p.Wrong }
+func (p Progress) Settled() int { return p.Passed[moments] + p.Failed + p.Wrong + p.Lost }
 
 func (p Progress) String() string {
 	text := fmt.Sprintf("%d waiting, %d joining, %d listing, %d on shared files, %d starting streams, %d ready",
 		p.Passed[0], p.Passed[1], p.Passed[2], p.Passed[3], p.Passed[4], p.Passed[5])
 	if p.Failed+p.Wrong > 0 {
 		text += fmt.Sprintf(", %d failed, %d WRONG", p.Failed, p.Wrong)
+	}
+	if p.Lost > 0 {
+		text += fmt.Sprintf(", %d lost", p.Lost)
 	}
 	return text + fmt.Sprintf("; %s files, %s", humanize.Comma(p.SharedFiles), Bytes(p.ReadBytes))
 }

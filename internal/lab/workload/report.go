@@ -17,11 +17,20 @@ type Report struct {
 	ReadyP50 Seconds `json:"job_ready_p50_seconds"`
 	ReadyMax Seconds `json:"job_ready_max_seconds"`
 	// ReadyP99WithWait also charges jobs for the time that they waited for the diff.
-	ReadyP99WithWait Seconds  `json:"job_ready_p99_with_wait_seconds"`
-	Wrong            int      `json:"wrong"`
-	WrongAnswers     []string `json:"wrong_answers,omitempty"`
-	Failed           int      `json:"failed_workers"`
-	Failures         []string `json:"failures,omitempty"`
+	ReadyP99WithWait Seconds `json:"job_ready_p99_with_wait_seconds"`
+	// FirstReady is when the first job was ready, counted from the start.
+	FirstReady Seconds `json:"first_job_ready_seconds"`
+	// Lost workers were killed or slowed on purpose, or their machines went. The times
+	// leave out their jobs.
+	Lost     int `json:"lost_workers,omitempty"`
+	LostJobs int `json:"jobs_that_lost_a_worker,omitempty"`
+	// LocalSeconds is what the Real variant's script takes on the local disk.
+	LocalSeconds Seconds `json:"local_disk_seconds,omitempty"`
+
+	Wrong        int      `json:"wrong"`
+	WrongAnswers []string `json:"wrong_answers,omitempty"`
+	Failed       int      `json:"failed_workers"`
+	Failures     []string `json:"failures,omitempty"`
 	// StoppedEarly says that a process stopped streaming before the last job was
 	// ready, which made that job's start easier.
 	StoppedEarly bool `json:"streams_stopped_early"`
@@ -76,16 +85,19 @@ type Times struct {
 
 func (t Times) String() string { return fmt.Sprintf("p50 %v, p99 %v, max %v", t.P50, t.P99, t.Max) }
 
-// Usage is what some processes took of their machines, over their lives.
+// Usage is what some processes took of their machines.
 type Usage struct {
 	Processes  int     `json:"count"`
 	PeakBytes  int64   `json:"peak_memory_bytes"` // resident, of the largest
 	CPUSeconds float64 `json:"cpu_seconds"`       // of all
+	// InputBytes is what all their read calls returned. For an agent that is what came
+	// from the site and from other workers, and the kernel's short requests.
+	InputBytes int64 `json:"input_bytes,omitempty"`
 }
 
 // Add returns the usage of both.
 func (u Usage) Add(o Usage) Usage {
-	return Usage{u.Processes + o.Processes, max(u.PeakBytes, o.PeakBytes), u.CPUSeconds + o.CPUSeconds}
+	return Usage{u.Processes + o.Processes, max(u.PeakBytes, o.PeakBytes), u.CPUSeconds + o.CPUSeconds, u.InputBytes + o.InputBytes}
 }
 
 // Err says why the run is void or failed, if it is.
@@ -109,7 +121,16 @@ func Bytes(n int64) string { return humanize.Bytes(uint64(max(n, 0))) }
 
 // Print writes the report as text.
 func (r *Report) Print(w io.Writer) {
-	Row(w, "Job ready, p99", "%v (p50 %v, max %v)", r.ReadyP99, r.ReadyP50, r.ReadyMax)
+	Row(w, "Job ready, p99", "%v (p50 %v, max %v, the first %v)", r.ReadyP99, r.ReadyP50, r.ReadyMax, r.FirstReady)
+	if r.Variant != Plain {
+		Row(w, "Variant", "%s", r.Variant)
+	}
+	if r.Lost > 0 {
+		Row(w, "Lost workers", "%d; the times leave out their %d jobs", r.Lost, r.LostJobs)
+	}
+	if r.Variant == Real {
+		Row(w, "On the local disk", "%v", r.LocalSeconds)
+	}
 	if r.DiffSnapshot != 0 {
 		Row(w, "  with wait for diff", "%v", r.ReadyP99WithWait)
 	}
@@ -121,7 +142,9 @@ func (r *Report) Print(w io.Writer) {
 	if r.StoppedEarly {
 		Row(w, "Too easy", "a machine stopped streaming before the last job was ready; raise --stream")
 	}
-	Row(w, "Namespace", "%s files, seed %d", humanize.Comma(r.Files), r.Seed)
+	if r.Variant != Real {
+		Row(w, "Namespace", "%s files, seed %d", humanize.Comma(r.Files), r.Seed)
+	}
 	Row(w, "Workers", "%d kernel mounts, %d library clients; threads: %d", r.Mounts, r.Clients, r.Threads)
 	jobs := []string{fmt.Sprint(r.Jobs)}
 	for _, number := range slices.Sorted(maps.Keys(r.JobsBySnapshot)) {
@@ -129,13 +152,20 @@ func (r *Report) Print(w io.Writer) {
 	}
 	Row(w, "Jobs", "%s", strings.Join(jobs, "; "))
 	Row(w, "1. Join the pin", "%v", r.Steps.Join)
-	Row(w, "2. List a share", "%v", r.Steps.List)
-	Row(w, "3. Read shared files", "%v", r.Steps.Shared)
-	Row(w, "4. First 4 MiB", "%v", r.Steps.Large)
+	if r.Variant.HasSteps() {
+		Row(w, "2. List a share", "%v", r.Steps.List)
+		Row(w, "3. Read shared files", "%v", r.Steps.Shared)
+		Row(w, "4. First 4 MiB", "%v", r.Steps.Large)
+	} else {
+		Row(w, "2. Read", "%v", r.Steps.Large)
+	}
 	if r.LookAhead {
 		Row(w, "Look-ahead", "on; views asked for %s and left %s unread", Bytes(r.LookAheadBytes), Bytes(r.UnreadBytes))
 	} else {
 		Row(w, "Look-ahead", "off")
+	}
+	if in := r.Usage["agent"].InputBytes; in > 0 && r.Clients == 0 {
+		Row(w, "Agents took in", "%s, %.2f times the bytes read", Bytes(in), float64(in)/float64(r.ReadBytes))
 	}
 	for _, kind := range slices.Sorted(maps.Keys(r.Usage)) {
 		u := r.Usage[kind]

@@ -64,7 +64,9 @@ func (w *worker) mark() {
 func (w *worker) run(ctx context.Context) {
 	err := w.work(ctx)
 	w.update(func(r *WorkerResult) {
-		if answer, ok := errors.AsType[wrongAnswer](err); ok {
+		if r.Lost && ctx.Err() != nil {
+			return // Its mount may have been taken away, to free it.
+		} else if answer, ok := errors.AsType[wrongAnswer](err); ok {
 			r.Wrong = string(answer)
 		} else if err != nil && ctx.Err() == nil {
 			r.Failure = err.Error()
@@ -95,32 +97,56 @@ func (w *worker) work(ctx context.Context) error {
 	}
 	w.update(func(r *WorkerResult) { w.view, r.Snapshot = view, view.Number })
 	w.mark()
+	if c.plan.Variant == Real {
+		return w.instead(func() error { return w.runScript(ctx, view) })
+	}
 	truth, err := c.truthOf(view)
 	if err != nil {
 		return err
 	}
 	check := &checker{view: view, tree: truth.tree, read: &w.read}
 
-	large, err := w.list(ctx, check, c.slices[job].Shares[w.number%jobWorkers])
+	switch c.plan.Variant {
+	case Checkpoint:
+		return w.instead(func() error { return check.mapped(ctx, truth.checkpoint()) })
+	case Shard, firstEpoch, otherReads:
+		return w.instead(func() error { return w.readShard(ctx, check) })
+	}
+	reads, threads := truth.reads, c.plan.Threads
+	var shard *sample
+	if c.plan.Variant == Mixed {
+		program := c.programs[job]
+		if reads = truth.programs[program]; program%3 == 1 {
+			threads = mixedThreads
+		}
+		if job%2 == 1 {
+			shard = &sample{limit: shardFiles, random: c.plan.random(^uint64(w.number))}
+		}
+	}
+
+	large, err := w.list(ctx, check, c.slices[job].Shares[w.number%jobWorkers], shard)
 	if err != nil {
 		return err
 	}
 	w.mark()
-	if err := w.readShared(ctx, view, truth.reads()); err != nil {
+	if err := w.readShared(ctx, view, reads(), threads); err != nil {
 		return err
 	}
 	w.mark()
+	if shard != nil {
+		return w.load(ctx, check, large[0], shard.shuffled())
+	}
 	return w.stream(ctx, check, large)
 }
 
 // list walks a share, one directory at a time, and returns a random choice of its
-// large files in random order.
-func (w *worker) list(ctx context.Context, check *checker, share string) (large []file, err error) {
+// large files in random order. It offers the small ones to shard, unless nil.
+func (w *worker) list(ctx context.Context, check *checker, share string, shard *sample) ([]file, error) {
 	top, err := check.tree.Lookup(share)
 	if err != nil {
 		return nil, err
 	}
-	random, seen := rand.New(rand.NewPCG(w.crew.plan.Seed, uint64(w.number)+1)), 0
+	large := sample{limit: streamFiles, random: w.crew.plan.random(uint64(w.number) + 1)}
 	for todo := []file{{share, top}}; len(todo) > 0; {
 		dir, entries := todo[len(todo)-1], int64(0)
 		todo = todo[:len(todo)-1]
@@ -129,12 +155,9 @@ func (w *worker) list(ctx context.Context, check *checker, share string) (large 
 			if e.IsDir() {
 				todo = append(todo, file{dir.path + "/" + e.Name, *e})
 			} else if e.Size > readyBytes {
-				seen++
-				if len(large) < streamFiles {
-					large = append(large, file{dir.path + "/" + e.Name, *e})
-				} else if i := random.IntN(seen); i < streamFiles {
-					large[i] = file{dir.path + "/" + e.Name, *e}
-				}
+				large.offer(dir.path, e)
+			} else if shard != nil && e.IsRegular() {
+				shard.offer(dir.path, e)
 			}
 		})
 		if err = errors.Join(err, ctx.Err()); err != nil {
@@ -142,32 +165,60 @@ func (w *worker) list(ctx context.Context, check *checker, share string) (large 
 		}
 		w.listed.Add(entries)
 	}
-	if len(large) == 0 {
+	if len(large.files) == 0 {
 		return nil, fmt.Errorf("the model has no large file in %s", share)
 	}
-	random.Shuffle(len(large), func(i, j int) { large[i], large[j] = large[j], large[i] })
-	return large, nil
+	return large.shuffled(), nil
 }
 
-// readShared has each thread take the next file of the one order.
-func (w *worker) readShared(ctx context.Context, view *View, reads []synthetic.SharedRead) error {
+// sample is a random choice from the files that it is offered.
+type sample struct {
+	limit, seen int
+	random      *rand.Rand
+	files       []file
+}
+
+func (s *sample) offer(dir string, e *synthetic.Entry) {
+	s.seen++
+	if len(s.files) < s.limit {
+		s.files = append(s.files, file{dir + "/" + e.Name, *e})
+	} else if i := s.random.IntN(s.seen); i < s.limit {
+		s.files[i] = file{dir + "/" + e.Name, *e}
+	}
+}
+
+func (s *sample) shuffled() []file {
+	s.random.Shuffle(len(s.files), func(i, j int) { s.files[i], s.files[j] = s.files[j], s.files[i] })
+	return s.files
+}
+
+func (w *worker) readShared(ctx context.Context, view *View, reads []synthetic.SharedRead, threads int) error {
+	return w.inOrder(ctx, view, threads, len(reads), func(ctx context.Context, check *checker, i int) error {
+		read := &reads[i]
+		err := check.absent(read.Missing)
+		if err == nil && read.File == nil {
+			err = check.absent(read.Path)
+		} else if err == nil {
+			err = check.file(ctx, read.Path, read.File, nil)
+		}
+		if err == nil {
+			w.shared.Add(1)
+		}
+		return err
+	})
+}
+
+// inOrder has each thread take the next of n reads.
+func (w *worker) inOrder(ctx context.Context, view *View, threads, n int, read func(context.Context, *checker, int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var next atomic.Int64
-	for range w.crew.plan.Threads {
+	for range threads {
 		group.Go(func() error {
 			check := &checker{view: view, read: &w.read}
-			for i := next.Add(1); i <= int64(len(reads)); i = next.Add(1) {
-				read := &reads[i-1]
-				err := check.absent(read.Missing)
-				if err == nil && read.File == nil {
-					err = check.absent(read.Path)
-				} else if err == nil {
-					err = check.file(ctx, read.Path, read.File, nil)
-				}
-				if err != nil {
+			for i := next.Add(1); i <= int64(n); i = next.Add(1) {
+				if err := read(ctx, check, int(i-1)); err != nil {
 					return err
 				}
-				w.shared.Add(1)
 			}
 			return nil
 		})
