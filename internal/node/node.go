@@ -20,10 +20,9 @@ import (
 	"farsnap/internal/catalog"
 	"farsnap/internal/meta/control"
 	"farsnap/internal/meta/listing"
+	"farsnap/internal/meta/lists"
 	"farsnap/internal/meta/replica"
-	"farsnap/internal/meta/trail"
 	"farsnap/internal/model/block"
-	"farsnap/internal/reader/neighbour"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
@@ -100,14 +99,18 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		defer c.Close()
 		listing.New(c, cache/4).Register(server)
 		verify.Register(server, c, nil, pki.Catalog, pki.Store, pki.Worker)
-		trail.New().Register(server)
-		neighbour.NewDirectory().Register(server)
 
 		stores, err := site.Connect(id, cfg.Destination.Catalogs)
 		if err != nil {
 			return err
 		}
 		defer stores.Close()
+		readingLists := lists.New(stores.HomeLists())
+		readingLists.Register(server)
+		run = append(run, func(ctx context.Context) error {
+			readingLists.Run(ctx, filepath.Join(cfg.Node.Dir, "lists"))
+			return nil
+		})
 		r, err := replica.New(cfg, id, server, c, agreed, func(ctx context.Context, pinIDs []string, ids []block.ID) error {
 			return store.Keep(ctx, stores, pinIDs, ids)
 		})

@@ -13,13 +13,8 @@ import (
 	"farsnap/internal/store/disk"
 )
 
-const (
-	// diskPatience is how long what has been read waits for a fuller reply.
-	diskPatience = 20 * time.Millisecond
-
-	// popularSize is the least at which a reader has time to act on a file's popularity.
-	popularSize = 4 << 20
-)
+// diskPatience is how long what has been read waits for a fuller reply.
+const diskPatience = 20 * time.Millisecond
 
 // call is one request for blocks. One goroutine runs it, and only that one ever
 // waits for the caller.
@@ -120,9 +115,7 @@ func (c *call) answer(id block.ID, expected int) (found, slow bool) {
 		c.out.Fields().DoneBytes += int64(id.Len())
 		return true, slow
 	}
-	if e.hit() && id.Stub.Size >= popularSize && !slices.Contains(c.out.Rest.GetPopular(), uint64(id.Stub.Ino)) {
-		c.out.Fields().Popular = append(c.out.Fields().Popular, uint64(id.Stub.Ino))
-	}
+	e.hit()
 	c.out.Add(e.buffer, expected)
 	return true, slow
 }

@@ -91,12 +91,10 @@ func (h *hotCache) evictLocked() {
 	}
 }
 
-// hit reports whether the entry already had all the hits that are counted.
-func (e *hotEntry) hit() (popular bool) {
-	if popular = e.hits.Load() >= maxHits; !popular {
+func (e *hotEntry) hit() {
+	if e.hits.Load() < maxHits {
 		e.hits.Add(1)
 	}
-	return popular
 }
 
 func (e *hotEntry) use() disk.Use { return disk.Use{Job: e.job.Load(), Shared: e.shared.Load()} }

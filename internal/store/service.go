@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/model/block"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
@@ -25,11 +24,12 @@ type service struct {
 	s *Store
 }
 
-// Register adds the Store service to a server.
+// Register adds the Store and Feed services to a server.
 func (s *Store) Register(server *wire.Server) {
 	stores := []pki.Role{pki.Store}
 	nodes := []pki.Role{pki.Store, pki.Catalog}
 	all := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
+	s.feeds.Register(server)
 	server.Register(&pb.Store_ServiceDesc, service{s: s}, wire.Access{
 		"Read": all, "Hydrate": all, "Evict": all, "Holdings": all, "Verify": all, "Status": all,
 		"Keep": nodes, "Greet": stores, "Put": stores, "Drop": stores,
@@ -53,16 +53,6 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 	}
 	if request.Class < pb.Class_CLASS_BACKGROUND || request.Class > pb.Class_CLASS_WAITED || len(request.Job) > maxJobLength {
 		return status.Errorf(codes.InvalidArgument, "a request for blocks needs a class of reads, and a job name of at most %d bytes", maxJobLength)
-	}
-	if request.Relay && withFrames {
-		relay := v.s.relay.Read
-		if request.Digests {
-			relay = v.s.relay.Vouch
-		}
-		return relay(stream.Context(), site.Ask{Job: request.Job}, ids, func(r *pb.Reply) error {
-			v.s.counts.add(servedBytes, r.Bytes)
-			return stream.SendMsg(r)
-		})
 	}
 	c := v.s.newCall(request.Class, request.Job, func(r *pb.Reply) error { return stream.SendMsg(r) })
 	c.withFrames, c.hydratedOnly = withFrames, request.HydratedOnly

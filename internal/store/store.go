@@ -21,7 +21,7 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/model/block"
-	"farsnap/internal/reader/relay"
+	"farsnap/internal/reader/feed"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/link"
@@ -58,8 +58,8 @@ type Store struct {
 	link *link.Client
 	disk *disk.Disk
 	hot  *hotCache
-	// relay has frames of any owner's, which say nothing of this store's disk.
-	relay *relay.Relay
+	// feeds has packs of any owner's frames, which say nothing of this store's disk.
+	feeds *feed.Packs
 
 	roster   atomic.Pointer[roster]
 	flights  flights
@@ -97,10 +97,10 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 		return nil, fmt.Errorf("%s lacks [node.store] or [destination]; use the config of a store node", cfg.Path)
 	}
 	node := cfg.Node
-	relayBytes := int64(node.Store.CacheSize) / 4
+	packBytes := int64(node.Store.CacheSize) / 4
 	s := &Store{
 		id: id, name: node.Name, address: node.Advertise, capacity: int64(node.Store.Capacity), firstRun: rand.Uint64() | 1, timing: t,
-		hot: newHotCache(int64(node.Store.CacheSize) - relayBytes), copies: make(chan freshBlock, maxQueuedCopies),
+		hot: newHotCache(int64(node.Store.CacheSize) - packBytes), copies: make(chan freshBlock, maxQueuedCopies),
 	}
 	s.flights.byID, s.flights.wake = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.sourceAddress = cfg.Destination.Source
@@ -119,7 +119,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 		return nil, errors.Join(err, s.disk.Close())
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.relay = relay.New(s.ctx, s.site, relayBytes)
+	s.feeds = feed.NewRoot(s.ctx, s.site, feed.NewNetwork(s.site), s.address, packBytes, func(sent int) { s.counts.add(servedBytes, sent) })
 	return s, nil
 }
 

@@ -24,7 +24,6 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
-	"farsnap/internal/reader/neighbour"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
@@ -67,7 +66,7 @@ type storm struct {
 	proxy   func(target string, options wan.Options) string
 	scout   *view.View // prepares a run
 	workers []*view.View
-	sites   []*site.Site
+	hosts   []*view.Host
 	site    *site.Site // the last
 }
 
@@ -101,7 +100,7 @@ func newStorm(b *testing.B, links []wan.Options, workers int, cacheBytes int64) 
 	for range 1 + workers {
 		s.addWorker(cfg, cacheBytes)
 	}
-	s.scout, s.workers, s.sites = s.workers[0], s.workers[1:], s.sites[1:]
+	s.scout, s.workers, s.hosts = s.workers[0], s.workers[1:], s.hosts[1:]
 	return s
 }
 
@@ -127,22 +126,23 @@ func (s *storm) addWorker(cfg *config.Config, cacheBytes int64) {
 	s.site, err = site.FromConfig(cfg)
 	require.NoError(s, err)
 	s.Cleanup(s.site.Close)
-	s.sites = append(s.sites, s.site)
+	host := view.NewHost(s.site, cacheBytes)
+	s.hosts = append(s.hosts, host)
 	keeper, err := lease.NewKeeper(s.site, "")
 	require.NoError(s, err)
 	s.Cleanup(keeper.Close)
 	l, err := keeper.Acquire(s.Context(), lease.Request{Name: fmt.Sprint("job-", len(s.workers)/5), Owner: lease.OwnerOf(uint32(os.Getuid()))})
 	require.NoError(s, err)
-	v, err := view.NewHost(s.site, cacheBytes).Open(s.Context(), l, view.Options{LookAhead: true})
+	v, err := host.Open(s.Context(), l, view.Options{LookAhead: true})
 	require.NoError(s, err)
 	s.Cleanup(v.Close)
 	s.workers = append(s.workers, v)
 }
 
-// befriend makes the workers neighbours, each behind a proxy. The first has the link
+// befriend has the workers pass on feeds, each behind a proxy. The first has the link
 // `first`, and stops serving when quit is called.
 func (s *storm) befriend(first wan.Options) (quit func()) {
-	for i, worker := range slices.Backward(s.sites) {
+	for i, worker := range slices.Backward(s.hosts) {
 		listener, err := wire.Listen("listen", "127.0.0.1:0")
 		require.NoError(s, err)
 		link := wan.Options{Rate: machineRate}
@@ -153,9 +153,11 @@ func (s *storm) befriend(first wan.Options) (quit func()) {
 		var ctx context.Context
 		ctx, quit = context.WithCancel(s.Context())
 		s.Cleanup(quit)
-		go func() { _ = neighbour.Serve(ctx, worker, listener, address) }()
+		server := s.site.Identity().NewServer()
+		worker.Feeds().Offer(address, 2*checkpointBytes)
+		worker.Feeds().Register(server)
+		go func() { _ = server.Serve(ctx, listener) }()
 	}
-	time.Sleep(3 * time.Second) // The first to attend learn of the last on their second call.
 	return quit
 }
 
@@ -301,12 +303,12 @@ func BenchmarkOneBadStore(b *testing.B) {
 }
 
 // BenchmarkFanOut has all workers read the same hydrated data from two stores, with
-// and without neighbours. Run it with -benchtime 1x.
+// and without feeds through the workers. Run it with -benchtime 1x.
 func BenchmarkFanOut(b *testing.B) {
 	sound := wan.Options{Rate: machineRate}
 	for _, perStore := range []int{1, 2, 4, 8, 23, 92} {
 		for _, data := range []string{"shared", "checkpoint"} {
-			for _, design := range []string{"stores", "neighbours", "one-slow", "one-quits"} {
+			for _, design := range []string{"stores", "workers", "one-slow", "one-quits"} {
 				if perStore != 23 && strings.HasPrefix(design, "one-") {
 					continue
 				}
@@ -318,7 +320,7 @@ func BenchmarkFanOut(b *testing.B) {
 					}
 					s.hydrate(files)
 					switch design {
-					case "neighbours":
+					case "workers":
 						s.befriend(sound)
 					case "one-slow":
 						s.befriend(wan.Options{Rate: machineRate / 10})

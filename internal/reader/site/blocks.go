@@ -22,8 +22,6 @@ type Ask struct {
 	Job   string
 	// HydratedOnly fetches nothing, and reports what is lacking as Missing.
 	HydratedOnly bool
-	// Popular says that other workers read these blocks too, so a relay is asked first.
-	Popular bool
 }
 
 // Outcome sums up the stores' replies; pb.BlockReply explains the fields.
@@ -38,14 +36,7 @@ type Outcome struct {
 // error, every block has been delivered or is listed in the outcome.
 func (s *Site) Read(ctx context.Context, ask Ask, ids []block.ID, deliver func(block.Frame)) (Outcome, error) {
 	e := errand{site: s, ask: ask, deliver: deliver}
-	e.spread(ctx, e.askRelays(ctx, e.askNeighbours(ctx, ids)))
-	return e.outcome, e.err
-}
-
-// ReadStores is Read without the neighbours, for a relay.
-func (s *Site) ReadStores(ctx context.Context, ask Ask, ids []block.ID, deliver func(block.Frame)) (Outcome, error) {
-	e := errand{site: s, ask: ask, deliver: deliver}
-	e.run(ctx, e.askRelays(ctx, ids))
+	e.spread(ctx, ids)
 	return e.outcome, e.err
 }
 

@@ -6,10 +6,8 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"time"
 
 	"farsnap/internal/model/block"
-	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 )
@@ -65,11 +63,6 @@ type call struct {
 	among        []*peer // with which its pace is compared
 	withFrames   bool
 	hydratedOnly bool
-	relayed      bool
-	// collects, if set, gets the frames' digests in their place.
-	collects *digests
-	// demands, if set, is all that the peer is believed about.
-	demands *digests
 	// framesOnly ignores the rest of the replies: the owner has the last word.
 	framesOnly bool
 	// late is called once if the peer turns out to be slow, and never after run.
@@ -91,7 +84,7 @@ func (c *call) run(ctx context.Context, owed *debt, ids []block.ID) error {
 		defer c.to.reading.Add(-1)
 	}
 	request := &pb.BlockRequest{
-		Ids: block.PackIDs(ids), Class: c.ask.Class, Job: c.ask.Job, HydratedOnly: c.hydratedOnly, Relay: c.relayed, Digests: c.collects != nil,
+		Ids: block.PackIDs(ids), Class: c.ask.Class, Job: c.ask.Job, HydratedOnly: c.hydratedOnly,
 	}
 	stream, err := open(pb.NewStoreClient(c.to.conn), ctx, request)
 	reply := &pb.BlockReply{}
@@ -132,16 +125,10 @@ func (c *call) take(reply *pb.BlockReply, owed *debt) error {
 		if err != nil {
 			return err
 		}
-		if (c.demands == nil || c.demands.set[frame.Digest()]) && owed.settle(frame.ID()) {
+		if owed.settle(frame.ID()) {
 			c.deliver(frame)
 		}
 		rest = after
-	}
-	if c.collects != nil {
-		c.collects.add(reply.Digests)
-	}
-	for _, ino := range reply.Popular {
-		c.site.popular.Add(tree.Ino(ino), time.Now())
 	}
 	if c.framesOnly {
 		return nil

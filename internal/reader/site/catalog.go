@@ -27,9 +27,12 @@ func (s *Site) Invoke(ctx context.Context, method string, request, reply any, op
 	return s.invoke(ctx, s.spread, method, request, reply, options)
 }
 
-// Trail returns the trail service of the first catalog node that answers. It is of
-// use only if all workers ask the same one.
-func (s *Site) Trail() pb.TrailClient { return pb.NewTrailClient(firstCatalog{s}) }
+// HomeLists returns the reading lists of the first catalog node that answers, so that all
+// workers ask the same one.
+func (s *Site) HomeLists() pb.ListsClient { return pb.NewListsClient(firstCatalog{s}) }
+
+// Lists returns the reading lists of whichever catalog node answers.
+func (s *Site) Lists() pb.ListsClient { return pb.NewListsClient(s) }
 
 type firstCatalog struct{ *Site }
 

@@ -118,7 +118,7 @@ func (w *watch) heard(reply *pb.BlockReply) {
 	w.silent = 0
 	if w.cold = w.cold || reply.ColdBytes > 0; w.cold {
 		w.waited, w.excused = 0, pb.Heartbeat
-	} else if len(reply.Frames)+len(reply.Digests) > 0 {
+	} else if len(reply.Frames) > 0 {
 		waited := time.Since(w.last)
 		w.last, w.waited, w.excused = w.last.Add(waited), 0, 0
 		recent := time.Duration(c.site.wait.Load())

@@ -58,9 +58,11 @@ type peer struct {
 	// wait is how long its replies with blocks have lately taken; zero if unknown.
 	wait      atomic.Int64
 	slowUntil atomic.Pointer[time.Time]
-	relaying  atomic.Int32 // calls under way
-	reading   atomic.Int32 // calls for frames under way, relayed or not
+	reading   atomic.Int32 // calls for frames under way
 }
+
+func (p *peer) trusted() bool { return !p.suspect.Load() }
+func (p *peer) sound() bool   { return p.trusted() && !p.slow() }
 
 func (s *Site) peer(address string, role pki.Role) *peer {
 	s.mu.Lock()
@@ -151,7 +153,7 @@ func (s *Site) distrust(p *peer) {
 	socket := p.socket.Load()
 	go func() {
 		defer p.suspect.Store(false)
-		for s.ctx.Err() == nil && (s.layout.Load().has(p) || slices.Contains(s.neighbours.Load().peers, p)) {
+		for s.ctx.Err() == nil && s.layout.Load().has(p) {
 			monitor.Sleep(s.ctx, probeInterval)
 			ctx, cancel := context.WithTimeout(s.ctx, maxPatience) // A ping queues like the rest.
 			err := wire.Ping(ctx, p.conn)

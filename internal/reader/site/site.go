@@ -13,14 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
 	"farsnap/internal/model/place"
-	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
@@ -42,10 +41,6 @@ type Site struct {
 	// wait is how long replies with blocks have lately taken, from any peer.
 	wait atomic.Int64
 
-	pieces     *semaphore.Weighted // that stores are relaying
-	neighbours atomic.Pointer[neighbours]
-	popular    *lru.Cache[tree.Ino, time.Time] // when a store last said so
-
 	mu    sync.Mutex
 	peers map[peerKey]*peer
 }
@@ -56,7 +51,6 @@ type layout struct {
 	catalogs []*peer
 	stores   []*peer // those that own blocks, as ring numbers them
 	ring     place.Ring
-	shuffled []*peer // the stores, in the order in which this process takes them as relays
 	replaced chan struct{}
 }
 
@@ -66,11 +60,9 @@ func Connect(id *wire.Identity, catalogs []string) (*Site, error) {
 	if len(catalogs) == 0 {
 		return nil, errors.New("destination.catalogs is empty; list the addresses of the catalog nodes")
 	}
-	s := &Site{id: id, seeds: catalogs, spread: rand.IntN(1 << 20), peers: map[peerKey]*peer{}, pieces: semaphore.NewWeighted(piecesOut)}
+	s := &Site{id: id, seeds: catalogs, spread: rand.IntN(1 << 20), peers: map[peerKey]*peer{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.layout.Store(s.arrange(nil))
-	s.neighbours.Store(&neighbours{})
-	s.popular, _ = lru.New[tree.Ino, time.Time](maxPopular) // It fails only on its size.
 	go s.watch()
 	return s, nil
 }
@@ -101,6 +93,9 @@ func (s *Site) Close() {
 	}
 }
 
+// Context returns a context that ends at Close.
+func (s *Site) Context() context.Context { return s.ctx }
+
 // Identity returns the certificate with which s connects.
 func (s *Site) Identity() *wire.Identity { return s.id }
 
@@ -123,6 +118,19 @@ func (s *Site) Next(ctx context.Context, revision int64) (*pb.Site, error) {
 func (s *Site) Store(address string) pb.StoreClient {
 	return pb.NewStoreClient(s.peer(address, pki.Store).conn)
 }
+
+// Stores returns the addresses of the stores that own blocks, in the order in which the block ranks them.
+func (s *Site) Stores(id block.ID) []string {
+	l := s.layout.Load()
+	addresses := make([]string, 0, len(l.stores))
+	for _, i := range l.ring.Order(id) {
+		addresses = append(addresses, l.stores[i].address)
+	}
+	return addresses
+}
+
+// Conn returns the connection to one store, without failover.
+func (s *Site) Conn(address string) *grpc.ClientConn { return s.peer(address, pki.Store).conn }
 
 // Trouble says why catalog nodes aren't answering, or returns nil if the last
 // one asked did.
@@ -181,10 +189,7 @@ func (s *Site) arrange(site *pb.Site) *layout {
 			l.stores = append(l.stores, s.peer(m.Address, pki.Store))
 		}
 	}
-	l.ring, l.shuffled = place.NewRing(names), slices.Clone(l.stores)
-	rand.New(rand.NewPCG(uint64(s.spread), 0)).Shuffle(len(l.shuffled), func(i, j int) {
-		l.shuffled[i], l.shuffled[j] = l.shuffled[j], l.shuffled[i]
-	})
+	l.ring = place.NewRing(names)
 	return l
 }
 

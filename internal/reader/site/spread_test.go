@@ -63,7 +63,6 @@ func TestABadSecondHolderStopsNoStream(t *testing.T) {
 	}
 }
 
-// Relays and neighbours are asked before a stream spreads, and are left only if found slow.
 func TestOnlyASpreadingStreamAllowsLongerWaits(t *testing.T) {
 	t.Parallel()
 	var usual, other peer

@@ -41,6 +41,12 @@ func (f *flights[K]) end(key K) {
 	delete(f.done, key)
 }
 
+func (f *flights[K]) endAll(keys []K) {
+	for _, key := range keys {
+		f.end(key)
+	}
+}
+
 func await(ctx context.Context, done <-chan struct{}) error {
 	select {
 	case <-done:

@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
-	"slices"
 	"sync"
 	"time"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/prefetch"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 )
@@ -18,40 +18,52 @@ import (
 const maxDemand = 4 << 20
 
 // ReadAt fills p from a regular file. It returns fewer bytes only at the end of
-// the file, and none with an error.
+// the file, and none with an error. It may use all of p as scratch space.
 func (v *View) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
 	if offset < 0 || !file.IsRegular() {
 		return 0, fs.ErrInvalid
 	}
-	p = p[:max(min(int64(len(p)), file.Size-offset), 0)]
-	for done := 0; done < len(p); done += maxDemand {
-		r := demand{view: v, file: file, offset: offset + int64(done), into: p[done:min(done+maxDemand, len(p))]}
+	length := int(max(min(int64(len(p)), file.Size-offset), 0))
+	for done := 0; done < length; done += maxDemand {
+		r := demand{view: v, file: file.Stub(), dir: file.Parent, offset: offset + int64(done), into: p[done:min(done+maxDemand, length):len(p)]}
 		if err := r.run(ctx); err != nil {
 			return 0, err
 		}
 	}
-	return len(p), nil
+	return length, nil
 }
 
 // demand is a read that someone waits for.
 type demand struct {
 	view   *View
-	file   *tree.Entry
+	file   tree.Stub
+	dir    tree.Ino
 	offset int64
-	into   []byte
+	into   []byte // its spare capacity is the caller's too
 	class  pb.Class
+	first  bool // no read has touched its first block before
 }
 
+// run allocates nothing, and doesn't look at ctx, if the cache has all the blocks.
 func (r *demand) run(ctx context.Context) error {
-	v := r.view
+	v, end := r.view, r.offset+int64(len(r.into))
 	v.stats.read.Add(int64(len(r.into)))
-	v.budget.earn(len(r.into))
-	if v.regions.noteRead(r.file.Ino) {
-		v.step(ctx, r.file)
+	v.budget.Earn(int64(len(r.into)))
+	ids := block.Span(make([]block.ID, 0, maxDemand/block.Size+1), r.file, r.offset, end)
+	var listed bool
+	if r.first, listed = v.noteRead(ids, time.Now()); r.first {
+		v.fills.noteOpened(r.file.Ino)
 	}
-	r.class = v.readAhead(r.file.Stub(), r.offset, r.offset+int64(len(r.into)))
+	if !listed && r.file.Size > block.Size {
+		last := ids[len(ids)-1]
+		v.awaitList(ctx, last)
+		listed = v.onList(last)
+	}
+	if r.class = pb.Class_CLASS_WAITED; !listed {
+		r.class = v.readAhead(r.file, r.offset, end)
+	}
 	var lacking []block.ID
-	for _, id := range block.Span(make([]block.ID, 0, maxDemand/block.Size+1), r.file.Stub(), r.offset, r.offset+int64(len(r.into))) {
+	for _, id := range ids {
 		if found, err := r.fromCache(id); err != nil {
 			return err
 		} else if !found {
@@ -61,7 +73,15 @@ func (r *demand) run(ctx context.Context) error {
 	if len(lacking) == 0 {
 		return nil
 	}
-	return v.wait(ctx, func(ctx context.Context) (err error) {
+	return r.wait(ctx, lacking, listed || r.file.Size <= block.Size)
+}
+
+// wait has its own copy of the demand, so that run's stays on the stack.
+func (r demand) wait(ctx context.Context, lacking []block.ID, forList bool) error {
+	return r.view.wait(ctx, func(ctx context.Context) (err error) {
+		for i := 0; i < len(lacking) && forList; i++ {
+			r.view.awaitList(ctx, lacking[i])
+		}
 		for len(lacking) > 0 && err == nil {
 			lacking, err = r.obtain(ctx, lacking)
 		}
@@ -90,7 +110,7 @@ func (r *demand) obtain(ctx context.Context, ids []block.ID) (lacking []block.ID
 		started := time.Now()
 		if err := await(ctx, landings[i]); err != nil {
 			return nil, err
-		} else if r.view.files.isCold(r.file.Ino) {
+		} else if r.view.isCold(r.file.Ino) {
 			r.view.stats.coldNanos.Add(int64(time.Since(started)))
 		}
 		if found, err := r.fromCache(id); err != nil {
@@ -109,8 +129,8 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 	v, started := r.view, time.Now()
 	var once sync.Once
 	var damage error
-	outcome, err := v.fly(ctx, site.Ask{Class: r.class}, ids, func(frame block.Frame) {
-		v.host.blocks.put(frame, r.finishes(frame.ID()))
+	outcome, err := v.fly(ctx, site.Ask{Class: r.class, Job: v.job}, ids, func(frame block.Frame) {
+		v.keep(frame, nil, r.finishes(frame.ID()))
 		if err := r.fill(frame); err != nil {
 			once.Do(func() { damage = err })
 		}
@@ -126,38 +146,14 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 		return fmt.Errorf("%v: %w", ids[0], block.ErrDamaged)
 	}
 	v.stats.storeWaits.Add(1)
-	v.budget.charge(outcome.PulledWireBytes - int64(len(r.into)))
-	m := miss{dir: r.file.Parent, file: r.file.Stub(), waited: time.Since(started), cold: outcome.ColdBytes > 0}
-	m.crowd = v.trail.noteWait(m.cold)
-	if m.cold {
-		v.stats.waitedCold(m.waited)
-		v.waitedOnFile(m)
+	v.budget.Charge(outcome.PulledWireBytes - int64(len(r.into)))
+	m := prefetch.Miss{Dir: r.dir, Waited: time.Since(started), Cold: outcome.ColdBytes > 0}
+	if m.Cold {
+		v.stats.waitedCold(m.Waited)
+		v.waitedOnFile(r.file, m.Waited)
 	}
-	if newest, following := v.trail.following(); m.cold || !following {
-		v.regions.noteMiss(m)
-	} else if m.file.Version.Number > newest {
-		m.changedSince = newest
-		v.regions.noteMiss(m)
-	}
+	v.noteMiss(ids[0], m, r.first && r.offset == 0)
 	return nil
-}
-
-// fly reads blocks whose flights the caller has begun, and ends each as it lands.
-func (v *View) fly(ctx context.Context, ask site.Ask, ids []block.ID, deliver func(block.Frame)) (site.Outcome, error) {
-	flights := &v.host.blocks.flights
-	ask.Job, ask.Popular = v.job, ask.Popular || v.trail.amidHints()
-	outcome, err := v.host.site.Read(ctx, ask, ids, func(frame block.Frame) {
-		deliver(frame)
-		flights.end(frame.ID())
-	})
-	if err == nil {
-		ids = slices.Concat(outcome.Missing, outcome.Gone, outcome.Failed)
-	}
-	// After an error this may end another's flight, whose waiters then ask again.
-	for _, id := range ids {
-		flights.end(id)
-	}
-	return outcome, err
 }
 
 func (r *demand) fromCache(id block.ID) (found bool, err error) {

@@ -15,7 +15,7 @@ type Stats struct {
 	ColdWait  time.Duration `json:"cold_wait_nanos"`
 	// StoreWaits counts the reads that had to ask a store, cold or not.
 	StoreWaits int64 `json:"store_waits"`
-	// GuessedWireBytes crossed the link because of this view's guesses of any kind.
+	// GuessedWireBytes crossed the link because of this view's prefetches of any kind.
 	GuessedWireBytes int64 `json:"guessed_wire_bytes"`
 	// LookAhead is whether look-ahead is on, by the view's option or the site's.
 	LookAhead bool `json:"look_ahead"`
@@ -23,10 +23,34 @@ type Stats struct {
 	// LookAheadUnreadBytes the part in files that the job hasn't opened.
 	LookAheadBytes       int64 `json:"look_ahead_bytes"`
 	LookAheadUnreadBytes int64 `json:"look_ahead_unread_bytes"`
+	// SiteBytes came from stores and other workers, as they travelled.
+	SiteBytes int64 `json:"site_bytes"`
+	// ListWait is the time that reads waited for a reading list and its feed, added up.
+	ListWait time.Duration `json:"list_wait_nanos"`
+	// Prefetch has what each kind of prefetch brought into memory.
+	Prefetch PrefetchStats `json:"prefetch"`
 }
 
+// PrefetchStats has the kinds of prefetch.
+type PrefetchStats struct {
+	ReadAhead Prefetched `json:"read_ahead"`
+	FileFeed  Prefetched `json:"file_feed"`
+	List      Prefetched `json:"list"`
+	Region    Prefetched `json:"region"`
+}
+
+// Prefetched counts bytes before compression. Those fetched and not read were wasted.
+type Prefetched struct {
+	FetchedBytes int64 `json:"fetched_bytes"`
+	ReadBytes    int64 `json:"read_bytes"`
+}
+
+func (t *tally) total() Prefetched { return Prefetched{t.fetched.Load(), t.read.Load()} }
+
 type counters struct {
-	read, storeWaits, coldWaits, coldNanos, guessedWire atomic.Int64
+	read, storeWaits, coldWaits, coldNanos, guessedWire, site, listNanos atomic.Int64
+
+	readAhead, fileFeed, list, region tally
 }
 
 func (c *counters) waitedCold(d time.Duration) {
@@ -36,10 +60,14 @@ func (c *counters) waitedCold(d time.Duration) {
 
 // Stats returns the view's counters.
 func (v *View) Stats() Stats {
-	asked, unread := v.regions.lookedAhead()
+	v.fills.Lock()
+	asked, unread := v.fills.asked, v.fills.unread
+	v.fills.Unlock()
 	return Stats{
 		ReadBytes: v.stats.read.Load(), ColdWaits: v.stats.coldWaits.Load(), ColdWait: time.Duration(v.stats.coldNanos.Load()),
 		StoreWaits: v.stats.storeWaits.Load(), GuessedWireBytes: v.stats.guessedWire.Load(),
 		LookAhead: v.looksAhead(), LookAheadBytes: asked, LookAheadUnreadBytes: unread,
+		SiteBytes: v.stats.site.Load(), ListWait: time.Duration(v.stats.listNanos.Load()),
+		Prefetch: PrefetchStats{v.stats.readAhead.total(), v.stats.fileFeed.total(), v.stats.list.total(), v.stats.region.total()},
 	}
 }

@@ -31,9 +31,6 @@ type unpacker struct {
 	rooms []room
 }
 
-// spareRooms are for blocks that are read whole.
-var spareRooms = sync.Pool{New: func() any { return new(room) }}
-
 func newUnpacker(cacheBytes int64) *unpacker {
 	return &unpacker{seed: maphash.MakeSeed(), rooms: make([]room, min(max(cacheBytes/16/block.Size, 1), maxUnpacked))}
 }
@@ -41,16 +38,23 @@ func newUnpacker(cacheBytes int64) *unpacker {
 // copyOut copies the frame's contents from skip on, as far as into has space.
 // streaming says that unpackAhead may have been there first.
 func (u *unpacker) copyOut(into []byte, frame block.Frame, skip int64, streaming bool) error {
-	var r *room
-	if id := frame.ID(); !frame.Compressed() || !streaming && skip == 0 && len(into) >= id.Len() {
-		r = spareRooms.Get().(*room)
-		defer spareRooms.Put(r)
-		defer func() { r.contents = nil }() // It may be the frame's own memory.
-	} else {
-		r = u.roomOf(id)
-		r.Lock()
-		defer r.Unlock()
+	id := frame.ID()
+	if !frame.Compressed() || !streaming && skip == 0 && len(into) >= id.Len() {
+		// A decoder is faster with room to spare, and may scribble there. Only a file's last
+		// block has no other behind it.
+		scratch := into[:0:min(len(into), id.Len())]
+		if id.Offset()+int64(id.Len()) == id.Stub.Size {
+			scratch = into[:0]
+		}
+		contents, err := frame.Contents(scratch)
+		if err == nil && &contents[skip] != &into[0] {
+			copy(into, contents[skip:])
+		}
+		return err
 	}
+	r := u.roomOf(id)
+	r.Lock()
+	defer r.Unlock()
 	err := r.hold(frame)
 	if err == nil {
 		copy(into, r.contents[skip:])
@@ -82,7 +86,7 @@ func (h *Host) unpackAhead(id block.ID) {
 		return
 	}
 	id.Index += int64(lead)
-	frame, found := h.blocks.get(id, false)
+	frame, found := h.blocks.peek(id)
 	if !found || !frame.Compressed() {
 		return
 	}

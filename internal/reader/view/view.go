@@ -1,5 +1,5 @@
 // Package view shows one pinned snapshot by inode number. It caches listings and
-// contents, merges requests, and guesses what a job will read next.
+// contents, merges requests, and prefetches what a job will read next.
 //
 // A call answers for the view's snapshot, or waits, or fails. An unreachable
 // node never looks like a missing name or the end of a file.
@@ -15,10 +15,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/feed"
 	"farsnap/internal/reader/lease"
+	"farsnap/internal/reader/prefetch"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 )
@@ -39,27 +40,42 @@ const (
 	staleGrace = 2 * time.Second
 	// maxListingBytes bounds the listings' part of a host's cache.
 	maxListingBytes = 128 << 20
-	// maxGuesses bounds the calls in flight that nobody waits for yet.
-	maxGuesses = 256
 )
+
+// Site is what views need of a site.Site. The simulator has its own.
+type Site interface {
+	feed.Site
+	Catalog() pb.CatalogClient
+	Lists() pb.ListsClient
+	Latest() *pb.Site
+	Hydrate(context.Context, site.Ask, []block.ID) (site.Outcome, error)
+}
 
 // Host holds what the views of one worker share.
 type Host struct {
-	site     *site.Site
+	site     Site
+	feeds    *feed.Worker
 	pages    *pageCache
 	blocks   *blockCache
 	unpacker *unpacker
-	guesses  *semaphore.Weighted
 }
 
 // NewHost returns a host whose caches take up to about cacheBytes of memory.
 func NewHost(s *site.Site, cacheBytes int64) *Host {
+	return NewHostOn(s, feed.NewWorker(s.Context(), s, feed.NewNetwork(s)), cacheBytes)
+}
+
+// NewHostOn is NewHost on any site.
+func NewHostOn(s Site, feeds *feed.Worker, cacheBytes int64) *Host {
 	listingBytes := min(cacheBytes/4, maxListingBytes)
 	return &Host{
-		site: s, pages: newPageCache(listingBytes), blocks: newBlockCache(cacheBytes - listingBytes),
-		unpacker: newUnpacker(cacheBytes), guesses: semaphore.NewWeighted(maxGuesses),
+		site: s, feeds: feeds, pages: newPageCache(listingBytes), blocks: newBlockCache(cacheBytes - listingBytes),
+		unpacker: newUnpacker(cacheBytes),
 	}
 }
+
+// Feeds returns the host's part in feeds.
+func (h *Host) Feeds() *feed.Worker { return h.feeds }
 
 // Options are a view's settings.
 type Options struct {
@@ -81,17 +97,17 @@ type View struct {
 	options Options
 	root    tree.Entry
 
-	// ctx ends on Close, or with ErrStale when the pin does. Guesses run under it.
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	guessing sync.WaitGroup
+	// ctx ends on Close, or with ErrStale when the pin does. Prefetches run under it.
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	background sync.WaitGroup
 
-	walk    walkState
-	files   fileStates
-	regions regions
-	trail   trailState
-	budget  budget
-	stats   counters
+	walk   walkState
+	files  readingAhead
+	fills  filling
+	follow following
+	budget prefetch.Budget
+	stats  counters
 }
 
 // untimed marks the context of Open's own lookups.
@@ -134,12 +150,11 @@ func (h *Host) newView(l *lease.Lease, options Options) *View {
 	v := &View{id: rand.Uint64(), host: h, lease: l, pin: pin, job: pin.Account(), version: pin.Snapshot.Tree().Version(), options: options}
 	v.ctx, v.cancel = context.WithCancelCause(context.Background())
 	v.walk.init()
-	v.files.init()
-	v.regions.init()
-	v.budget.init()
-	v.guessing.Go(v.plan)
-	v.guessing.Go(v.followTrail)
-	v.guessing.Go(func() {
+	v.files.Files, v.files.fetch = prefetch.NewFiles(h.blocks.capacity), v.fetchAheadLocked
+	v.fills.Regions, v.fills.misses, v.fills.lookedAhead = prefetch.NewRegions(), make(chan prefetch.Miss, maxQueuedMisses), map[tree.Ino]lookedAhead{}
+	v.follow.Follower = prefetch.NewFollower(h.blocks.capacity)
+	v.background.Go(v.planFills)
+	v.background.Go(func() {
 		select {
 		case <-l.Ended():
 			v.cancel(ErrStale)
@@ -149,10 +164,10 @@ func (h *Host) newView(l *lease.Lease, options Options) *View {
 	return v
 }
 
-// Close stops the view's guessing. No call may be running or follow.
+// Close stops the view's prefetching. No call may be running or follow.
 func (v *View) Close() {
 	v.cancel(fs.ErrClosed)
-	v.guessing.Wait()
+	v.background.Wait()
 }
 
 // Pin returns the view's pin, which the caller must not change.

@@ -9,7 +9,7 @@ import (
 	"farsnap/internal/model/block"
 )
 
-// Terms of a call for blocks, which readers, stores and neighbours share.
+// Terms of a call for blocks, which readers and stores share.
 const (
 	// MaxCallBlocks is the most blocks in one BlockRequest.
 	MaxCallBlocks = 8192
@@ -30,7 +30,3 @@ func RequestedIDs(packed []byte) ([]block.ID, error) {
 	}
 	return ids, nil
 }
-
-// MaxTurns is how many views may look ahead in one directory. Their budgets add up,
-// but each repeats the others' walk and calls.
-const MaxTurns = 4

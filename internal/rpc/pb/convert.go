@@ -48,25 +48,6 @@ func (r *EntryReply) Tree() (tree.Entry, error) {
 	return e, err
 }
 
-// FromStubs converts a list.
-func FromStubs(stubs []tree.Stub) *Stubs {
-	n := len(stubs)
-	s := &Stubs{Inos: make([]uint64, n), Sizes: make([]int64, n), Numbers: make([]uint64, n), Tags: make([]uint64, n)}
-	for i, stub := range stubs {
-		s.Inos[i], s.Sizes[i], s.Numbers[i], s.Tags[i] = uint64(stub.Ino), stub.Size, stub.Version.Number, stub.Version.Tag
-	}
-	return s
-}
-
-// Tree converts s, which may be nil, as far as its shortest column goes.
-func (s *Stubs) Tree() []tree.Stub {
-	stubs := make([]tree.Stub, min(len(s.GetInos()), len(s.GetSizes()), len(s.GetNumbers()), len(s.GetTags())))
-	for i := range stubs {
-		stubs[i] = tree.Stub{Ino: tree.Ino(s.Inos[i]), Size: s.Sizes[i], Version: tree.Version{Number: s.Numbers[i], Tag: s.Tags[i]}}
-	}
-	return stubs
-}
-
 // NewListRequest converts its arguments.
 func NewListRequest(snapshot tree.Version, starts []tree.PageStart, detail tree.Detail, budget int) *ListRequest {
 	request := &ListRequest{Snapshot: FromVersion(snapshot), Budget: int32(budget), NamesOnly: detail == tree.NamesOnly}

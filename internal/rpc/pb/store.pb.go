@@ -22,15 +22,11 @@ const (
 )
 
 type BlockRequest struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Ids          []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // block.PackIDs; at most 8,192
-	Class        Class                  `protobuf:"varint,2,opt,name=class,proto3,enum=farsnap.v1.Class" json:"class,omitempty"`
-	Job          string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`                                        // Pin.Account; the link is shared by user, then by job
-	HydratedOnly bool                   `protobuf:"varint,4,opt,name=hydrated_only,json=hydratedOnly,proto3" json:"hydrated_only,omitempty"` // fetch nothing; list what is lacking in `missing`
-	// Read only. Send what any store has of the blocks, and nothing about the rest.
-	// A neighbour does that anyway, and takes this as the word to use the stores' relays.
-	Relay         bool `protobuf:"varint,5,opt,name=relay,proto3" json:"relay,omitempty"`
-	Digests       bool `protobuf:"varint,6,opt,name=digests,proto3" json:"digests,omitempty"` // with relay: send each frame's digest in its place
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // block.PackIDs; at most 8,192
+	Class         Class                  `protobuf:"varint,2,opt,name=class,proto3,enum=farsnap.v1.Class" json:"class,omitempty"`
+	Job           string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`                                        // Pin.Account; the link is shared by user, then by job
+	HydratedOnly  bool                   `protobuf:"varint,4,opt,name=hydrated_only,json=hydratedOnly,proto3" json:"hydrated_only,omitempty"` // fetch nothing; list what is lacking in `missing`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,20 +89,6 @@ func (x *BlockRequest) GetHydratedOnly() bool {
 	return false
 }
 
-func (x *BlockRequest) GetRelay() bool {
-	if x != nil {
-		return x.Relay
-	}
-	return false
-}
-
-func (x *BlockRequest) GetDigests() bool {
-	if x != nil {
-		return x.Digests
-	}
-	return false
-}
-
 // BlockReply reports on some of a request's blocks.
 type BlockReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -120,10 +102,7 @@ type BlockReply struct {
 	PulledBytes     int64 `protobuf:"varint,6,opt,name=pulled_bytes,json=pulledBytes,proto3" json:"pulled_bytes,omitempty"`
 	PulledWireBytes int64 `protobuf:"varint,7,opt,name=pulled_wire_bytes,json=pulledWireBytes,proto3" json:"pulled_wire_bytes,omitempty"`
 	// The length of the blocks that were not yet hydrated when the call came.
-	ColdBytes int64 `protobuf:"varint,8,opt,name=cold_bytes,json=coldBytes,proto3" json:"cold_bytes,omitempty"`
-	// Inodes of large files that several callers have just read from this store.
-	Popular       []uint64 `protobuf:"varint,9,rep,packed,name=popular,proto3" json:"popular,omitempty"`
-	Digests       []byte   `protobuf:"bytes,10,opt,name=digests,proto3" json:"digests,omitempty"` // each a block.Digest
+	ColdBytes     int64 `protobuf:"varint,8,opt,name=cold_bytes,json=coldBytes,proto3" json:"cold_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,20 +191,6 @@ func (x *BlockReply) GetColdBytes() int64 {
 		return x.ColdBytes
 	}
 	return 0
-}
-
-func (x *BlockReply) GetPopular() []uint64 {
-	if x != nil {
-		return x.Popular
-	}
-	return nil
-}
-
-func (x *BlockReply) GetDigests() []byte {
-	if x != nil {
-		return x.Digests
-	}
-	return nil
 }
 
 type HoldingsRequest struct {
@@ -805,14 +770,12 @@ var File_store_proto protoreflect.FileDescriptor
 const file_store_proto_rawDesc = "" +
 	"\n" +
 	"\vstore.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\xb0\x01\n" +
+	"farsnap.v1\x1a\fcommon.proto\"\x80\x01\n" +
 	"\fBlockRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v1.ClassR\x05class\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\x12#\n" +
-	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\x12\x14\n" +
-	"\x05relay\x18\x05 \x01(\bR\x05relay\x12\x18\n" +
-	"\adigests\x18\x06 \x01(\bR\adigests\"\xab\x02\n" +
+	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\"\xf7\x01\n" +
 	"\n" +
 	"BlockReply\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x18\n" +
@@ -824,10 +787,7 @@ const file_store_proto_rawDesc = "" +
 	"\fpulled_bytes\x18\x06 \x01(\x03R\vpulledBytes\x12*\n" +
 	"\x11pulled_wire_bytes\x18\a \x01(\x03R\x0fpulledWireBytes\x12\x1d\n" +
 	"\n" +
-	"cold_bytes\x18\b \x01(\x03R\tcoldBytes\x12\x18\n" +
-	"\apopular\x18\t \x03(\x04R\apopular\x12\x18\n" +
-	"\adigests\x18\n" +
-	" \x01(\fR\adigests\"2\n" +
+	"cold_bytes\x18\b \x01(\x03R\tcoldBytes\"2\n" +
 	"\x0fHoldingsRequest\x12\x1f\n" +
 	"\vinode_steps\x18\x01 \x03(\x04R\n" +
 	"inodeSteps\"!\n" +

@@ -24,7 +24,6 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/dirlock"
-	"farsnap/internal/reader/neighbour"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/worker/fusefs"
@@ -91,9 +90,12 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		if err != nil {
 			return err
 		}
+		feeds := a.site.Identity().NewServer()
+		a.host.Feeds().Offer(peers.Addr().String(), int64(cfg.Agent.CacheSize)/2)
+		a.host.Feeds().Register(feeds)
 		go func() {
-			if err := neighbour.Serve(ctx, a.site, peers, peers.Addr().String()); err != nil {
-				slog.Error("this worker no longer serves its neighbours", "error", err)
+			if err := feeds.Serve(ctx, peers); err != nil {
+				slog.Error("this worker no longer passes on feeds", "error", err)
 			}
 		}()
 	}

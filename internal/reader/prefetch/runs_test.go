@@ -1,4 +1,4 @@
-package view
+package prefetch
 
 import (
 	"testing"
@@ -22,7 +22,7 @@ func readRun(s *fileState, start, length int64) (first reach, furthest int64) {
 	return first, furthest
 }
 
-func TestAFilesOpeningIsOneUrgentGuess(t *testing.T) {
+func TestAFilesOpeningIsOneUrgentPrefetch(t *testing.T) {
 	var s fileState
 	for i := range int64(4) {
 		first, _ := readRun(&s, (i+1)<<30, kernelRead)

@@ -1,15 +1,8 @@
-package view
+package prefetch
 
 import (
 	"slices"
-	"sync"
 	"time"
-
-	"farsnap/internal/base/lru"
-	"farsnap/internal/model/block"
-	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/site"
-	"farsnap/internal/rpc/pb"
 )
 
 // Read-ahead has two windows. The near one brings blocks from the stores into
@@ -28,20 +21,20 @@ const (
 	maxTracked = 4096    // files
 )
 
-// maxGuessedOffset keeps the windows' ends from overflowing in a sparse file of 8 EiB.
-const maxGuessedOffset = 1 << 62
+// maxOffset keeps the windows' ends from overflowing in a sparse file of 8 EiB.
+const maxOffset = 1 << 62
 
-// A wait for the source is worth the bytes that a guess could have brought in
+// A wait for the source is worth the bytes that a prefetch could have brought in
 // that time. Long waits mean a busy link, which would have brought no more.
 const (
-	guessRate      = 1 << 30 // bytes a second
+	linkRate       = 1 << 30 // bytes a second
 	maxWorthwhile  = 100 * time.Millisecond
 	wholeFileStep  = 256 << 20
 	wholeFileWaits = 2 // one wait may be a look at the header
 )
 
 func worth(waited time.Duration) int64 {
-	return int64(min(waited, maxWorthwhile).Seconds() * guessRate)
+	return int64(min(waited, maxWorthwhile).Seconds() * linkRate)
 }
 
 // run is a sequence of reads that follow one another. near and far are where the
@@ -52,7 +45,7 @@ type run struct {
 	likely int64
 }
 
-// reach is how far each kind of guess should go.
+// reach is how far each kind of prefetch should go.
 type reach struct{ urgent, near, far int64 }
 
 // reach widens the windows with the run's length. nearLimit bounds those in memory.
@@ -95,30 +88,6 @@ type fileState struct {
 	fetched int64 // how far a fetch of the whole file has come
 }
 
-// fileStates tracks the files of several blocks that are being read.
-type fileStates struct {
-	mu     sync.Mutex
-	states *lru.Cache[tree.Ino, *fileState]
-}
-
-func (f *fileStates) init() { f.states = lru.New[tree.Ino, *fileState](maxTracked) }
-
-func (f *fileStates) getLocked(ino tree.Ino) *fileState {
-	state, found := f.states.Get(ino)
-	if !found {
-		state = &fileState{}
-		f.states.Add(ino, state)
-	}
-	return state
-}
-
-func (f *fileStates) isCold(ino tree.Ino) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	state, found := f.states.Peek(ino)
-	return found && state.cold
-}
-
 // extend returns the run that the read continues or starts.
 func (s *fileState) extend(start, end int64) *run {
 	r := run{start: start}
@@ -151,55 +120,9 @@ func (s *fileState) likelyEnd(start int64) int64 {
 	return start + median + min(median/8, runSlack)
 }
 
-// nearLimit is a small part of the cache, but holds an opening if it can. The rest of
-// one would queue behind the job's streams.
-func (v *View) nearLimit() int64 {
-	capacity := v.host.blocks.capacity
-	return max(min(maxNear, capacity/8), min(opening, capacity/4*3))
-}
-
-// readAhead notes a read and moves its run's windows. It returns the read's class.
-func (v *View) readAhead(file tree.Stub, start, end int64) pb.Class {
-	if file.Size <= block.Size || end > maxGuessedOffset {
-		return pb.Class_CLASS_WAITED
-	}
-	v.files.mu.Lock()
-	defer v.files.mu.Unlock()
-	state := v.files.getLocked(file.Ino)
-	r := state.extend(start, end)
-	to, next := r.reach(r.end-r.start == end-start, v.nearLimit()), block.Count(r.end)*block.Size
-	r.near = v.advance(file, max(r.near, next), to.urgent, 1, v.bring(site.Ask{Class: pb.Class_CLASS_WAITED}))
-	r.near = v.advance(file, max(r.near, next), to.near, r.step(to.near, nearStep), v.bring(site.Ask{Class: pb.Class_CLASS_AHEAD}))
-	if state.cold {
-		r.far = v.advance(file, max(r.far, r.near, next), to.far, r.step(to.far, (to.far-r.end)/8), v.hydrate(pb.Class_CLASS_AHEAD))
-	}
-	if start < r.start+opening {
-		return pb.Class_CLASS_WAITED
-	}
-	return pb.Class_CLASS_AHEAD
-}
-
 // noteWait counts time once, however many readers spent it waiting.
 func (s *fileState) noteWait(now time.Time, waited time.Duration) {
 	fresh := float64(min(waited, now.Sub(s.waited))) / float64(max(waited, 1))
 	s.earned += int64(fresh * float64(worth(waited)))
 	s.cold, s.waits, s.waited = true, s.waits+1, now
-}
-
-// waitedOnFile fetches all of a file once its readers have waited as long as that
-// would take, as far as the budget goes. It starts only if the budget covers half of
-// the file, since a lesser part saves few waits and leaves nothing for other guesses.
-func (v *View) waitedOnFile(m miss) {
-	if m.file.Size <= block.Size {
-		return
-	}
-	v.files.mu.Lock()
-	defer v.files.mu.Unlock()
-	state := v.files.getLocked(m.file.Ino)
-	state.noteWait(time.Now(), m.waited)
-	if state.waits >= wholeFileWaits && state.earned >= m.file.Size {
-		if spare := v.budget.spare(); 2*spare >= m.file.Size || state.fetched > 0 {
-			state.fetched = v.advance(m.file, state.fetched, state.fetched+min(spare, wholeFileStep), 1, v.hydrate(pb.Class_CLASS_BACKGROUND))
-		}
-	}
 }

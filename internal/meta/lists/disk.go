@@ -1,0 +1,122 @@
+package lists
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"farsnap/internal/base/durable"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+)
+
+const (
+	format       = 1
+	fileName     = "%016x.json"
+	saveInterval = 5 * time.Second
+	// recutAfter is how long a list must be unused before it gets full segments. Until then
+	// latecomers want the packs that the workers already have.
+	recutAfter = 2 * time.Minute
+)
+
+// savedList is the state in a list's file, whose modification time is the list's last use.
+type savedList struct {
+	User    uint32    `json:"user"`
+	Created time.Time `json:"created"`
+	Blocks  []byte    `json:"blocks"` // block.PackIDs
+}
+
+// Run loads the lists in dir, and keeps it up to date until ctx ends. A list that can't be
+// read or written is learned again.
+func (s *Service) Run(ctx context.Context, dir string) {
+	if err := s.load(dir); err != nil {
+		slog.Warn("some reading lists can't be read, so jobs will learn them again", "error", err)
+	}
+	for since, running := time.Now(), true; running; {
+		running = monitor.Sleep(ctx, saveInterval)
+		started := time.Now()
+		if err := s.save(dir, since, !running); err != nil {
+			slog.Warn("reading lists can't be saved, so a restart will lose them", "error", err)
+		}
+		since = started
+	}
+}
+
+func (s *Service) load(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if failed := s.loadList(dir, entry); failed != nil {
+			err = errors.Join(err, failed, os.Remove(filepath.Join(dir, entry.Name())))
+		}
+	}
+	return err
+}
+
+func (s *Service) loadList(dir string, entry fs.DirEntry) error {
+	var id uint64
+	if _, err := fmt.Sscanf(entry.Name(), fileName, &id); err != nil {
+		return fmt.Errorf("%s is no list: %w", entry.Name(), err)
+	}
+	var saved savedList
+	info, err := entry.Info()
+	if err = errors.Join(err, durable.Load(filepath.Join(dir, entry.Name()), format, &saved)); err != nil {
+		return err
+	}
+	blocks, err := block.UnpackIDs(saved.Blocks)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lists.lists[id] == nil {
+		l := s.lists.add(id, saved.User, saved.Created)
+		s.lists.keep(l)
+		s.lists.extend(l, blocks)
+		l.cut()
+		l.used, l.saved = info.ModTime(), len(blocks)
+		s.lists.trim()
+	}
+	return nil
+}
+
+// save writes the kept lists that have grown, once they have stopped growing or this is the last time.
+func (s *Service) save(dir string, usedSince time.Time, last bool) (err error) {
+	path := func(id uint64) string { return filepath.Join(dir, fmt.Sprintf(fileName, id)) }
+	var writes []func() error
+	s.mu.Lock()
+	now := time.Now()
+	for _, id := range s.lists.dropped {
+		writes = append(writes, func() error { return os.RemoveAll(path(id)) })
+	}
+	s.lists.dropped = nil
+	for id, l := range s.lists.lists {
+		if l.ragged && now.Sub(l.used) > recutAfter {
+			l.ends, l.ragged = nil, false
+			l.cut()
+		}
+		switch blocks := l.blocks; {
+		case l.kept && l.saved < len(blocks) && (last || l.liveFor(now) == 0):
+			l.saved = len(blocks)
+			saved := savedList{User: l.user, Created: l.created}
+			writes = append(writes, func() error {
+				saved.Blocks = block.PackIDs(blocks)
+				return durable.Save(path(id), format, saved)
+			})
+		case l.saved > 0 && l.used.After(usedSince):
+			writes = append(writes, func() error { return os.Chtimes(path(id), now, now) })
+		}
+	}
+	s.mu.Unlock()
+	for _, write := range writes {
+		err = errors.Join(err, write())
+	}
+	return err
+}

@@ -1,0 +1,178 @@
+package lists
+
+import (
+	"slices"
+	"time"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+)
+
+const (
+	// Kept lists and lists on trial each have room for so many blocks, at about 80 bytes.
+	// The rooms are apart, so that loaders, whose lists nobody follows, flush no kept one.
+	keptRoom  = 2 << 20
+	trialRoom = 1 << 20
+	// listCost is what a list counts beside its blocks.
+	listCost = 64
+
+	// A list is indexed by its first blocks and then by one in indexEvery, which any run of
+	// strays includes.
+	indexedStart = 8
+	indexEvery   = list.Strays / 2
+	// maxPlaces bounds the index's entries for one mark. Every program reads libc.
+	maxPlaces = 32
+	// searchLength is how much of a path's end is looked for.
+	searchLength = 2 * list.Strays
+)
+
+type place struct {
+	list *readingList
+	at   int
+}
+
+// library has the lists, and finds them by their blocks. It is guarded by Service.mu.
+type library struct {
+	lists       map[uint64]*readingList
+	index       map[list.Mark][]place
+	kept, trial room
+	dropped     []uint64 // lists that are still on disk
+}
+
+// room bounds the blocks of some lists.
+type room struct {
+	limit, used int
+	byUser      map[uint32]int
+}
+
+func newLibrary() library {
+	return library{
+		lists: map[uint64]*readingList{}, index: map[list.Mark][]place{},
+		kept: room{limit: keptRoom, byUser: map[uint32]int{}}, trial: room{limit: trialRoom, byUser: map[uint32]int{}},
+	}
+}
+
+func (b *library) roomOf(l *readingList) *room {
+	if l.kept {
+		return &b.kept
+	}
+	return &b.trial
+}
+
+func (b *library) charge(l *readingList, blocks int) {
+	r := b.roomOf(l)
+	r.used += blocks
+	if r.byUser[l.user] += blocks; r.byUser[l.user] == 0 {
+		delete(r.byUser, l.user)
+	}
+}
+
+func (b *library) add(id uint64, user uint32, now time.Time) *readingList {
+	l := &readingList{id: id, user: user, created: now, used: now, fronts: map[uint64]front{}}
+	b.lists[id] = l
+	b.charge(l, listCost)
+	return l
+}
+
+func indexed(at int) bool { return at < indexedStart || at%indexEvery == 0 }
+
+// extend appends blocks, which the caller then cuts into segments.
+func (b *library) extend(l *readingList, ids []block.ID) {
+	for _, id := range ids {
+		mark := list.MarkOf(id)
+		if indexed(len(l.marks)) {
+			places := b.index[mark]
+			if len(places) == maxPlaces {
+				oldestOnTrial := max(slices.IndexFunc(places, func(p place) bool { return !p.list.kept }), 0)
+				places = slices.Delete(places, oldestOnTrial, oldestOnTrial+1)
+			}
+			b.index[mark] = append(places, place{l, len(l.marks)})
+		}
+		l.blocks, l.marks = append(l.blocks, id), append(l.marks, mark)
+	}
+	b.charge(l, len(ids))
+	l.notify()
+}
+
+func (b *library) keep(l *readingList) {
+	size := listCost + len(l.blocks)
+	b.charge(l, -size)
+	l.kept = true
+	b.charge(l, size)
+}
+
+func (b *library) drop(l *readingList) {
+	for at, mark := range l.marks {
+		if !indexed(at) {
+			continue
+		}
+		if b.index[mark] = slices.DeleteFunc(b.index[mark], func(p place) bool { return p.list == l }); len(b.index[mark]) == 0 {
+			delete(b.index, mark)
+		}
+	}
+	delete(b.lists, l.id)
+	b.charge(l, -listCost-len(l.blocks))
+	if l.kept {
+		b.dropped = append(b.dropped, l.id)
+	}
+	l.notify()
+}
+
+// trim frees an eighth of each room that is full. The user who has the most there loses
+// lists, least recently used first.
+func (b *library) trim() {
+	for _, r := range []*room{&b.kept, &b.trial} {
+		if r.used <= r.limit {
+			continue
+		}
+		byUser := map[uint32][]*readingList{}
+		for _, l := range b.lists {
+			if b.roomOf(l) == r {
+				byUser[l.user] = append(byUser[l.user], l)
+			}
+		}
+		for _, lists := range byUser {
+			slices.SortFunc(lists, func(x, y *readingList) int { return x.used.Compare(y.used) })
+		}
+		for r.used > r.limit/8*7 {
+			user := r.heaviest()
+			b.drop(byUser[user][0])
+			byUser[user] = byUser[user][1:]
+		}
+	}
+}
+
+func (r *room) heaviest() (heaviest uint32) {
+	for user, used := range r.byUser {
+		if used > r.byUser[heaviest] {
+			heaviest = user
+		}
+	}
+	return heaviest
+}
+
+// search returns the list that shares the most with a path's end, if that is at least half.
+// Of equals it prefers one that is being extended, then a kept one, then the newest.
+func (b *library) search(path []block.ID, avoid []uint64, now time.Time) (best *readingList, cursor int) {
+	path = path[max(len(path)-searchLength, 0):]
+	bestScore := 0
+	for _, id := range path {
+		for _, p := range b.index[list.MarkOf(id)] {
+			t := p.list.trace(path, p.at)
+			if 2*t.matched < len(path) || t.strays >= list.Strays || slices.Contains(avoid, p.list.id) {
+				continue
+			}
+			score := 4 * t.matched
+			if p.list.liveFor(now) > 0 {
+				score += 2
+			}
+			if p.list.kept {
+				score++
+			}
+			if score > bestScore || score == bestScore && p.list.created.After(best.created) {
+				best, cursor, bestScore = p.list, p.at, score
+			}
+		}
+	}
+	return best, cursor
+}

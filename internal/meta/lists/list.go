@@ -1,0 +1,190 @@
+package lists
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	// maxLength is where a list ends. The program's next blocks start another.
+	maxLength = 1 << 18
+	// Up to racingFronts jobs race along a list. Others join them, up to maxFronts, if no
+	// front is their user's, so that no user sets another's pace.
+	racingFronts = 3
+	maxFronts    = 8
+	// A front that falls this far behind does better as a follower.
+	maxFrontLag = 4096
+	// crowdLifetime is the pause in arrivals after which a crowd is counted afresh.
+	crowdLifetime = 30 * time.Second
+	// replyBlocks ends a reply of Follow, after the segment that reaches it.
+	replyBlocks = 4096
+)
+
+// front is a view that extends a list.
+type front struct {
+	job       string
+	user      uint32
+	lookAhead bool
+	reported  time.Time
+}
+
+// readingList is guarded by Service.mu.
+type readingList struct {
+	id      uint64
+	user    uint32
+	blocks  []block.ID
+	marks   []list.Mark
+	ends    []int // of the segments
+	created time.Time
+	used    time.Time
+	kept    bool // a second view has followed it
+	saved   int  // its length on disk
+	ragged  bool // reports have cut some segments short
+
+	fronts     map[uint64]front // by view
+	cold       time.Time        // when a front last said that it had waited for the source
+	grew       time.Time
+	copying    bool          // from the home node
+	changed    chan struct{} // nil while nobody waits
+	arrival    time.Time     // the latest
+	crowd      int32
+	aheadCrowd int32 // the part with look-ahead
+}
+
+func (l *readingList) notify() {
+	if l.changed != nil {
+		close(l.changed)
+		l.changed = nil
+	}
+}
+
+// liveFor returns how long the list stays live if no front reports again.
+func (l *readingList) liveFor(now time.Time) (left time.Duration) {
+	if l.copying {
+		return maxWait
+	}
+	for _, f := range l.fronts {
+		left = max(left, list.FrontLease-now.Sub(f.reported))
+	}
+	return left
+}
+
+// find returns the position of a mark within reach of the cursor, or -1.
+func (l *readingList) find(mark list.Mark, cursor int) int {
+	from := max(cursor-list.Reach, 0)
+	if i := slices.Index(l.marks[from:min(cursor+list.Reach, len(l.marks))], mark); i >= 0 {
+		return from + i
+	}
+	return -1
+}
+
+// trace is how a path lies along a list.
+type trace struct {
+	cursor  int        // after the furthest block that it shares with the list
+	matched int        // blocks
+	strays  int        // blocks at its end that the list lacks there
+	beyond  []block.ID // what it read around and after the list's last block, if it got there
+}
+
+func (l *readingList) trace(path []block.ID, cursor int) trace {
+	t := trace{cursor: cursor}
+	var unmatched []block.ID
+	for _, id := range path {
+		at := l.find(list.MarkOf(id), t.cursor)
+		if at < 0 {
+			t.strays, unmatched = t.strays+1, append(unmatched, id)
+			continue
+		}
+		t.cursor, t.matched, t.strays = max(t.cursor, at+1), t.matched+1, 0
+		if len(l.marks)-at > list.Reach {
+			unmatched = unmatched[:0]
+		}
+	}
+	if t.cursor == len(l.marks) && len(l.marks) < maxLength {
+		t.beyond = unmatched
+	}
+	return t
+}
+
+// cut divides the blocks after the last segment.
+func (l *readingList) cut() {
+	start, bytes := 0, 0
+	if len(l.ends) > 0 {
+		start = l.ends[len(l.ends)-1]
+	}
+	for end := start + 1; end <= len(l.blocks); end++ {
+		bytes += l.blocks[end-1].Len()
+		if bytes >= list.SegmentBytes || end-start == list.SegmentBlocks || end == len(l.blocks) {
+			l.ends, start, bytes = append(l.ends, end), end, 0
+		}
+	}
+}
+
+// arrive counts a view into the crowd.
+func (l *readingList) arrive(lookAhead bool, now time.Time) {
+	if now.Sub(l.arrival) > crowdLifetime && l.liveFor(now) == 0 {
+		l.crowd, l.aheadCrowd = 0, 0
+	}
+	l.arrival, l.crowd = now, l.crowd+1
+	if lookAhead {
+		l.aheadCrowd++
+	}
+}
+
+// lead decides whether a view that has just reported is a front. One that extended the
+// list always is: the one furthest ahead counts.
+func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time.Time) bool {
+	_, was := l.fronts[r.View]
+	maps.DeleteFunc(l.fronts, func(view uint64, f front) bool { return view == r.View || now.Sub(f.reported) > list.FrontLease })
+	var sameJob, sameUser, lookingAhead bool
+	for _, f := range l.fronts {
+		sameJob, sameUser, lookingAhead = sameJob || f.job == r.Job, sameUser || f.user == r.User, lookingAhead || f.lookAhead
+	}
+	wanted := len(l.fronts) < racingFronts && !sameJob || len(l.fronts) < maxFronts && !sameUser || r.LookAhead && !lookingAhead
+	// On a list that nobody is extending, a view near the end needs the last segments.
+	lag := len(l.marks) - cursor
+	near := lag == 0 || lag < list.Reach && len(l.fronts) > 0
+	if !(extended || was && lag < maxFrontLag || wanted && near) {
+		return false
+	}
+	l.fronts[r.View] = front{job: r.Job, user: r.User, lookAhead: r.LookAhead, reported: now}
+	if r.Cold {
+		l.cold = now
+	}
+	return true
+}
+
+// segments returns those from the one that has a position on.
+func (l *readingList) segments(from int, withBlocks bool, now time.Time) *pb.FollowReply {
+	first, _ := slices.BinarySearch(l.ends, from+1)
+	start := 0
+	if first > 0 {
+		start = l.ends[first-1]
+	}
+	reply := &pb.FollowReply{From: int64(start), Live: l.liveFor(now) > 0, Cold: now.Sub(l.cold) < list.FrontLease, User: l.user}
+	at := start
+	for _, end := range l.ends[first:] {
+		if reply.More = at-start >= replyBlocks; reply.More {
+			break
+		}
+		bytes := 0
+		for _, id := range l.blocks[at:end] {
+			bytes += id.Len()
+		}
+		reply.Lengths, reply.Bytes, at = append(reply.Lengths, int32(end-at)), append(reply.Bytes, int32(bytes)), end
+	}
+	if withBlocks {
+		reply.Blocks = block.PackIDs(l.blocks[start:at])
+		return reply
+	}
+	reply.Marks = make([]uint32, at-start)
+	for i, mark := range l.marks[start:at] {
+		reply.Marks[i] = uint32(mark)
+	}
+	return reply
+}

@@ -1,0 +1,124 @@
+package lists
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/base/lru"
+	"farsnap/internal/model/list"
+	"farsnap/internal/rpc/pb"
+)
+
+// Workers are seated in their order of arrival. The first take a feed from the stores. Each
+// of the others gets a few parents from a stretch of earlier seats, and asks the one that
+// serves it fastest, so faster machines end up sending more.
+const (
+	seatsPerStore = 4
+	parents       = 4
+	// Each level has 4/3 as many workers as the one above, so a parent sends 4/3 of what it
+	// receives. Wider trees are shallower, but load their upper machines more.
+	growthOver, growthUnder = 4, 3
+	// Up to directReaders workers, or one for each store, read a file without a feed.
+	directReaders = 8
+
+	// seatLifetime is how long a worker is given new children. Its packs go soon after.
+	seatLifetime = time.Minute
+	maxSeats     = 1 << 16
+	maxFeeds     = 1 << 14
+)
+
+type seat struct {
+	address string
+	rank    int64 // its time of arrival
+}
+
+type audience struct {
+	seats    []seat
+	arrivals int
+	latest   time.Time
+}
+
+type tracker struct {
+	mu    *sync.Mutex
+	feeds *lru.Cache[list.Feed, *audience]
+}
+
+func newTracker() tracker { return tracker{new(sync.Mutex), lru.New[list.Feed, *audience](maxFeeds)} }
+
+// Join implements pb.ListsServer.
+func (s *Service) Join(ctx context.Context, r *pb.JoinRequest) (*pb.JoinReply, error) {
+	feed, err := r.Feed.Feed()
+	if err != nil {
+		return nil, err
+	}
+	address := r.Address
+	if address != "" {
+		given, err := netip.ParseAddrPort(address)
+		if err != nil || given.Addr().Zone() != "" {
+			return nil, status.Error(codes.InvalidArgument, "a worker's address must be an IP address without a zone, and a port; check agent.peer_listen")
+		}
+		if caller, known := peer.FromContext(ctx); known && given.Addr().IsUnspecified() {
+			given = netip.AddrPortFrom(caller.Addr.(*net.TCPAddr).AddrPort().Addr().Unmap(), given.Port())
+		}
+		address = given.String()
+	}
+	return s.tracker.join(feed, address, max(int(r.Stores), 1), time.Now()), nil
+}
+
+func (t tracker) join(feed list.Feed, address string, stores int, now time.Time) *pb.JoinReply {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	a, known := t.feeds.Get(feed)
+	if !known || now.Sub(a.latest) > seatLifetime {
+		a = &audience{}
+		t.feeds.Add(feed, a)
+	}
+	a.arrivals, a.latest = a.arrivals+1, now
+	if feed.List == 0 && a.arrivals <= max(directReaders, stores) {
+		return &pb.JoinReply{Direct: true}
+	}
+	for len(a.seats) > 0 && (a.seats[0].rank < now.Add(-seatLifetime).UnixNano() || len(a.seats) >= maxSeats) {
+		a.seats = a.seats[1:]
+	}
+	reply := &pb.JoinReply{Rank: now.UnixNano(), Seat: int32(a.arrivals)}
+	if len(a.seats) > 0 {
+		reply.Rank = max(reply.Rank, a.seats[len(a.seats)-1].rank+1)
+	}
+	if roots := seatsPerStore * stores; len(a.seats) >= roots {
+		reply.Parents = a.parentsOfNext(roots, address)
+	}
+	if address != "" {
+		a.seats = append(a.seats, seat{address, reply.Rank})
+	}
+	return reply
+}
+
+// parentsOfNext takes one seat from each quarter of a stretch as long as the first level,
+// which moves on as workers arrive. Random picks would give some twice the children of others.
+func (a *audience) parentsOfNext(roots int, address string) (chosen []string) {
+	next, step := len(a.seats), max(roots/parents, 1)
+	start := (next - roots) * growthUnder / growthOver
+	if address == "" {
+		start = rand.IntN(next - roots + 1) // It takes no seat, so the stretch wouldn't move.
+	}
+	for i := range parents {
+		// The stretch is centred on start, and folds back at the first seat.
+		at := start + (i-parents/2)*step + rand.IntN(min(step, 8))
+		if at < 0 {
+			at = -1 - at
+		}
+		if parent := a.seats[min(at, next-1)].address; parent != address && !slices.Contains(chosen, parent) {
+			chosen = append(chosen, parent)
+		}
+	}
+	return chosen
+}

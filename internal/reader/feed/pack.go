@@ -1,0 +1,87 @@
+package feed
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+)
+
+// A pack is a segment's frames, signed by the store that gathered them:
+//
+//	frames | certificate | signature | their two lengths (2 each)
+//
+// The signature covers the segment's name and the frames. So a pack can pass through any
+// worker, and its reader needs no call to check it. Frames name their own blocks, so even
+// the wrong pack could give no wrong byte.
+const (
+	trailerSize = 4
+	maxPackSize = 2*list.SegmentBytes + list.SegmentBlocks*block.HeaderSize
+)
+
+var errBadPack = errors.New("a damaged pack")
+
+// Pack is immutable.
+type Pack struct {
+	// Frames lack the blocks that weren't hydrated. They share one piece of memory, of Size bytes.
+	Frames []block.Frame
+	bytes  []byte
+}
+
+// Size returns the pack's length on the wire and in memory.
+func (p *Pack) Size() int64 { return int64(cap(p.bytes)) }
+
+func digest(segment list.Segment, frames []byte) (sum [sha256.Size]byte) {
+	name := block.ID{Stub: segment.File}.Append([]byte("farsnap pack 1\x00"))
+	for _, n := range []uint64{segment.List, uint64(segment.From), uint64(segment.To)} {
+		name = binary.BigEndian.AppendUint64(name, n)
+	}
+	h := sha256.New()
+	h.Write(name)
+	h.Write(frames)
+	h.Sum(sum[:0])
+	return sum
+}
+
+// seal makes a pack of frames that lie end to end.
+func seal(network Network, segment list.Segment, frames []byte) (*Pack, error) {
+	certificate, signature, err := network.Sign(digest(segment, frames))
+	if err != nil {
+		return nil, err
+	}
+	bytes := make([]byte, 0, len(frames)+len(certificate)+len(signature)+trailerSize)
+	bytes = append(append(append(bytes, frames...), certificate...), signature...)
+	bytes = binary.BigEndian.AppendUint16(bytes, uint16(len(certificate)))
+	return split(binary.BigEndian.AppendUint16(bytes, uint16(len(signature))), len(frames))
+}
+
+// open checks a pack that has come from another machine.
+func open(network Network, segment list.Segment, bytes []byte) (*Pack, error) {
+	end := len(bytes) - trailerSize
+	if end < 0 {
+		return nil, errBadPack
+	}
+	signatureAt := end - int(binary.BigEndian.Uint16(bytes[end+2:]))
+	certificateAt := signatureAt - int(binary.BigEndian.Uint16(bytes[end:]))
+	if certificateAt < 0 {
+		return nil, errBadPack
+	}
+	if err := network.Verify(digest(segment, bytes[:certificateAt]), bytes[certificateAt:signatureAt], bytes[signatureAt:end]); err != nil {
+		return nil, errors.Join(errBadPack, err)
+	}
+	return split(bytes, certificateAt)
+}
+
+func split(bytes []byte, length int) (*Pack, error) {
+	p := &Pack{bytes: bytes}
+	for rest := bytes[:length]; len(rest) > 0; {
+		frame, after, err := block.Parse(rest)
+		if err != nil {
+			return nil, err
+		}
+		p.Frames, rest = append(p.Frames, frame), after
+	}
+	return p, nil
+}

@@ -1,0 +1,88 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	// The stores form a tree for each segment, in the order in which it ranks them. The first
+	// gathers the frames from their owners, so each owner sends a frame once.
+	storeChildren = 4
+	// coldWait is how long a pack waits for blocks that are crossing the link. It is shorter
+	// than minStall, so that children stay.
+	coldWait = time.Second
+)
+
+// root is a store's part in feeds.
+type root struct {
+	site    Site
+	network Network
+	address string
+}
+
+// NewRoot returns the packs of the store that serves at address, which works until ctx
+// ends. It calls sent with the length of each pack that it sends.
+func NewRoot(ctx context.Context, s Site, network Network, address string, capacity int64, sent func(bytes int)) *Packs {
+	p := newPacks(ctx, capacity, root{s, network, address}.fetch)
+	p.sent = sent
+	return p
+}
+
+func (r root) fetch(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
+	order := r.site.Stores(block.ID{Stub: tree.Stub{Ino: segment.File.Ino + tree.Ino(segment.List)}, Index: segment.From})
+	if at := slices.Index(order, r.address); at > 0 {
+		above := newParents(r.network, 0, stores(order[(at-1)/storeChildren:][:1]), nil)
+		if pack, err := above.fetch(ctx, segment, job); err == nil {
+			return pack, nil
+		}
+	}
+	return r.gather(ctx, segment, job)
+}
+
+// gather reads a segment's frames from their owners. It brings a cold block across the link
+// only if a job has just opened its file.
+func (r root) gather(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
+	var ids []block.ID
+	ask := site.Ask{Class: pb.Class_CLASS_AHEAD, Job: job}
+	if segment.List == 0 {
+		ids = segment.FileBlocks()
+	} else {
+		reply, err := r.site.HomeLists().Blocks(ctx, pb.FromSegment(segment))
+		if err != nil {
+			return nil, err
+		}
+		if ids, err = block.UnpackIDs(reply.Blocks); err != nil {
+			return nil, err
+		}
+		ids, _ = block.Cut(ids, list.SegmentBytes)
+		ask.Class, ask.HydratedOnly = pb.Class_CLASS_WAITED, !reply.Fresh
+	}
+	// A file's pack waits for all its blocks, which its readers need next. A list's leaves
+	// out the cold ones, so that nothing waits long behind them.
+	if segment.List != 0 && !ask.HydratedOnly {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, coldWait)
+		defer cancel()
+	}
+	var mu sync.Mutex
+	var frames []byte
+	_, err := r.site.Read(ctx, ask, ids, func(frame block.Frame) {
+		mu.Lock()
+		defer mu.Unlock()
+		frames = append(frames, frame...)
+	})
+	if err != nil && (segment.List == 0 || !errors.Is(ctx.Err(), context.DeadlineExceeded)) {
+		return nil, err
+	}
+	return seal(r.network, segment, frames)
+}

@@ -1,0 +1,177 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"farsnap/internal/base/lru"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+)
+
+const (
+	// maxSends bounds what a worker sends to a multiple of what it receives.
+	maxSends = 4
+	// A worker leaves a feed that its own jobs haven't used for membership. From then on its
+	// machine does nothing for it.
+	membership = time.Minute
+	maxJoined  = 1024
+	// A worker has rootStores stores as parents if it has no others, and else in reserve.
+	rootStores  = 2
+	joinTimeout = 5 * time.Second
+)
+
+var servedBytes = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "farsnap_neighbour_served_bytes_total", Help: "Bytes of feeds that this worker passed on to other workers.",
+})
+
+// Site is what feeds need of a site.Site.
+type Site interface {
+	HomeLists() pb.ListsClient
+	Stores(block.ID) []string
+	Read(context.Context, site.Ask, []block.ID, func(block.Frame)) (site.Outcome, error)
+}
+
+// member is a worker's place in one feed.
+type member struct {
+	joined  chan struct{} // closed when parents is set
+	parents *parents      // nil for a file that is best read directly
+	used    time.Time     // guarded by Worker.mu
+}
+
+// Worker is a worker's part in feeds. It is safe for concurrent use.
+type Worker struct {
+	*Packs
+	site    Site
+	network Network
+	address atomic.Pointer[string]
+
+	mu      sync.Mutex
+	members *lru.Cache[list.Feed, *member]
+}
+
+// NewWorker returns a worker that takes feeds until ctx ends, and passes none on.
+func NewWorker(ctx context.Context, s Site, network Network) *Worker {
+	w := &Worker{site: s, network: network, members: lru.New[list.Feed, *member](maxJoined)}
+	w.address.Store(new(""))
+	w.Packs = newPacks(ctx, 0, w.fetch)
+	w.maySend, w.sent = w.mayPassOn, func(bytes int) { servedBytes.Add(float64(bytes)) }
+	return w
+}
+
+// Offer has the worker hold up to so many bytes of packs for others, who reach its Packs at address.
+func (w *Worker) Offer(address string, bytes int64) {
+	w.Packs.mu.Lock()
+	defer w.Packs.mu.Unlock()
+	w.capacity = bytes
+	w.address.Store(&address)
+}
+
+// Get returns a segment's pack.
+func (w *Worker) Get(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
+	w.join(segment.Feed)
+	return w.Packs.Get(ctx, segment, job)
+}
+
+// Popular reports whether so many workers read a file that it is best taken as a feed. It
+// doesn't wait, so it says no until the home node has answered.
+func (w *Worker) Popular(feed list.Feed) bool { return w.join(feed).hasParents() }
+
+func (m *member) hasParents() bool {
+	if m == nil {
+		return false
+	}
+	select {
+	case <-m.joined:
+		return m.parents != nil
+	default:
+		return false
+	}
+}
+
+func (w *Worker) member(feed list.Feed) *member {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if m, found := w.members.Peek(feed); found && time.Since(m.used) < membership {
+		return m
+	}
+	return nil
+}
+
+func (w *Worker) join(feed list.Feed) *member {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	m, found := w.members.Get(feed)
+	if !found || time.Since(m.used) >= membership {
+		m = &member{joined: make(chan struct{})}
+		w.members.Add(feed, m)
+		go func() {
+			defer close(m.joined)
+			m.parents = w.findParents(feed)
+		}()
+	}
+	m.used = time.Now()
+	return m
+}
+
+func (w *Worker) findParents(feed list.Feed) *parents {
+	all := w.site.Stores(block.ID{})
+	ctx, cancel := context.WithTimeout(w.ctx, joinTimeout)
+	defer cancel()
+	request := &pb.JoinRequest{Feed: pb.FromSegment(list.Segment{Feed: feed}), Address: *w.address.Load(), Stores: int32(len(all))}
+	reply, err := w.site.HomeLists().Join(ctx, request)
+	if err != nil {
+		reply = &pb.JoinReply{Direct: feed.List == 0, Seat: int32(time.Now().Nanosecond())}
+	}
+	if reply.Direct || len(all) == 0 {
+		return nil
+	}
+	// Seats go round the stores, and each round pairs them differently.
+	seat := int(uint32(reply.Seat))
+	first := seat % len(all)
+	rest := slices.Concat(all[first+1:], all[:first])
+	round := seat / len(all) % max(len(rest), 1)
+	order := stores(slices.Concat(all[first:first+1], rest[round:], rest[:round]))
+	order = order[:min(len(order), 2*rootStores)]
+	near := min(len(order), rootStores)
+	if len(reply.Parents) == 0 {
+		return newParents(w.network, reply.Rank, order[:near], order[near:])
+	}
+	var workers []Peer
+	for _, address := range reply.Parents {
+		workers = append(workers, Peer{address, pki.Worker})
+	}
+	return newParents(w.network, reply.Rank, workers, order[:near])
+}
+
+func (w *Worker) fetch(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
+	m := w.member(segment.Feed)
+	if m != nil {
+		<-m.joined
+	}
+	if !m.hasParents() {
+		return nil, errBusy
+	}
+	return m.parents.fetch(ctx, segment, job)
+}
+
+// mayPassOn refuses a child that doesn't rank after this worker. That can follow a restart:
+//
+//	A joins. B joins, and gets A as a parent.
+//	A restarts, joins again, and gets B as a parent.
+//	Each would now wait for the other.
+//
+// A child can ask before its parent has heard its own rank. It has then joined later.
+func (w *Worker) mayPassOn(segment list.Segment, rank int64, sends int) bool {
+	m := w.member(segment.Feed)
+	return m != nil && sends < maxSends && (!m.hasParents() || m.parents.rank < rank)
+}

@@ -1,0 +1,105 @@
+// Package prefetch decides what a view fetches before it is read. It does no I/O and reads no
+// clock: each decision follows from what the view has read and how earlier prefetches fared.
+//
+//	Files     read-ahead, within one file
+//	Follower  the next segments of a reading list
+//	Regions   the files of a subtree: look-ahead, and the bulk that a list's front needs
+//	Budget    what those may spend
+//
+// Only Budget is safe for concurrent use.
+package prefetch
+
+import "sync"
+
+const (
+	// linkOpening leaves room, within 256 MiB, for the link's own framing.
+	linkOpening = 240 << 20
+	// siteOpening leaves room, within 16 MiB, for a segment of a wrong list.
+	siteOpening = 8 << 20
+	// maxSiteBalance keeps a long stream from paying for a flood of small files.
+	maxSiteBalance = 1 << 30
+	// A front prefetches for its followers, and spends the openings of so many of them.
+	maxLinkCrowd, maxSiteCrowd = 8, 64
+	// readAheadReserve is the part of the link's balance that only read-ahead may spend, so
+	// that a wrong guess about other files can't slow a stream.
+	readAheadReserve = 16 << 20
+)
+
+// Purse is one of a budget's balances.
+type Purse int
+
+const (
+	// ReadAhead is all of the link's balance: twice the bytes read, plus 256 MiB.
+	ReadAhead Purse = iota
+	// Link is that balance, less a reserve for read-ahead.
+	Link
+	// Site is for files that the stores have and the job hasn't opened: the bytes read, plus 8 MiB.
+	Site
+)
+
+// Budget counts bytes as they travel. A prefetch takes its full length in advance, and gets
+// back what compression saved and what didn't travel for its sake. The zero value is a new view's.
+type Budget struct {
+	mu         sync.Mutex
+	link, site int64 // apart from the openings
+	crowd      int64 // views beside this one
+}
+
+// Earn credits bytes that the job has read.
+func (b *Budget) Earn(read int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.link, b.site = b.link+2*read, min(b.site+read-read/8, maxSiteBalance)
+}
+
+// Lead notes that the view is a front for so many views, itself included.
+func (b *Budget) Lead(crowd int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.crowd = max(b.crowd, crowd-1)
+}
+
+// Charge counts what a read pulled over the link beyond the bytes that it wanted. That was
+// no choice, so it leaves no debt.
+func (b *Budget) Charge(n int64) { b.Take(ReadAhead, max(n, 0)) }
+
+// Take takes up to n bytes, and returns how many it got.
+func (b *Budget) Take(p Purse, n int64) int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	n = min(n, b.spareLocked(p))
+	*b.balance(p) -= n
+	return n
+}
+
+// Refund gives back part of what Take took.
+func (b *Budget) Refund(p Purse, n int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	*b.balance(p) += n
+}
+
+// Spare returns what Take could give.
+func (b *Budget) Spare(p Purse) int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.spareLocked(p)
+}
+
+func (b *Budget) balance(p Purse) *int64 {
+	if p == Site {
+		return &b.site
+	}
+	return &b.link
+}
+
+func (b *Budget) spareLocked(p Purse) int64 {
+	opening := linkOpening * min(1+b.crowd, maxLinkCrowd)
+	switch p {
+	case Site:
+		opening = siteOpening * min(1+b.crowd, maxSiteCrowd)
+	case Link:
+		opening -= readAheadReserve
+	}
+	return max(*b.balance(p)+opening, 0)
+}

@@ -1,0 +1,175 @@
+package prefetch
+
+import (
+	"time"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+)
+
+const (
+	// maxSeen bounds the blocks that are remembered as read. They are forgotten all at once.
+	maxSeen = 1 << 19
+	// A block of a file over smallFile goes on a list only if a small file follows within maxHeld
+	// blocks. Nothing else tells a library from the start of a job's own data.
+	smallFile = 1 << 20
+	maxHeld   = 256
+	// A list that led nowhere doubles the strays after which the view looks for another.
+	maxBackOff = 8
+
+	// A read that the list may be about to bring waits for it: up to packWait if its pack is on
+	// its way, and up to frontWait, or largeWait for a large file, if a front has yet to report it.
+	packWait  = 3 * time.Second
+	frontWait = 1500 * time.Millisecond
+	largeWait = 250 * time.Millisecond
+	// placeWait is for the answer to a report.
+	placeWait = 500 * time.Millisecond
+	// nearEnd is how close to the end of what it knows a view must be to wait for more.
+	nearEnd = 2 * list.Strays
+	// Waits for a front that isn't itself waiting for the source use up a credit, which each hit
+	// tops up by what a call would have cost. So a slow front sets nobody's pace for long.
+	firstCredit   = 2 * time.Second
+	creditPerView = 10 * time.Millisecond
+	creditPerHit  = 2 * time.Millisecond
+	maxCredit     = 10 * time.Second
+)
+
+// Follower is a view's place among the reading lists. The view is a front, which reports what
+// it reads; or it follows a list, whose packs it fetches a window ahead; or it is between lists.
+type Follower struct {
+	seen map[list.Mark]struct{}
+	path []block.ID // read since the last hit, and not yet placed on a list
+	held []block.ID // of large files, since the last small one
+	// heldSince is when the first of those was read. They are dropped if they become too many.
+	heldSince time.Time
+	tooMany   bool
+	lastSmall time.Time
+
+	list, home uint64
+	crowd      int64
+	backOff    int
+	avoid      []uint64 // stale lists
+	credit     time.Duration
+	reports    reports
+	window     window
+}
+
+// NewFollower returns the place of a view that has read nothing, and has a cache of that size.
+func NewFollower(cacheBytes int64) *Follower {
+	return &Follower{seen: map[list.Mark]struct{}{}, credit: firstCredit, window: window{limit: min(maxWindow, cacheBytes/2)}}
+}
+
+// Read notes that the job reads a block. It reports whether that is the first time, and
+// whether the block is next on the list.
+func (f *Follower) Read(id block.ID, now time.Time) (first, listed bool) {
+	mark := list.MarkOf(id)
+	if _, seen := f.seen[mark]; seen {
+		return false, f.window.has(mark)
+	} else if len(f.seen) >= maxSeen {
+		clear(f.seen)
+	}
+	f.seen[mark] = struct{}{}
+	switch {
+	case f.hit(id):
+		f.path, f.held, f.heldSince, f.tooMany = f.path[:0], f.held[:0], time.Time{}, false
+		return true, true
+	case id.Stub.Size > smallFile:
+		if f.heldSince.IsZero() {
+			f.heldSince = now
+		}
+		if f.tooMany = f.tooMany || len(f.held) == maxHeld; !f.tooMany {
+			f.held = append(f.held, id)
+		}
+	default:
+		if len(f.path) >= 4*list.MaxPath {
+			f.path = f.path[:0] // The home node is away.
+		}
+		if !f.tooMany {
+			f.path = append(f.path, f.held...)
+		}
+		f.path, f.held, f.heldSince, f.tooMany = append(f.path, id), f.held[:0], time.Time{}, false
+		f.lastSmall, f.reports.offered = now, false
+	}
+	return true, false
+}
+
+func (f *Follower) hit(id block.ID) bool {
+	if !f.window.advance(id) {
+		return false
+	}
+	f.credit = min(f.credit+creditPerHit, maxCredit)
+	return true
+}
+
+// Seen reports whether the job has read a block.
+func (f *Follower) Seen(id block.ID) bool {
+	_, seen := f.seen[list.MarkOf(id)]
+	return seen
+}
+
+// Listed reports whether a block is on the list, near the view's place.
+func (f *Follower) Listed(id block.ID) bool { return f.window.has(list.MarkOf(id)) }
+
+// Patience returns how long in all a read that began at `began` should wait for the list to
+// bring a block that isn't in the cache. Zero means that it should ask a store.
+func (f *Follower) Patience(id block.ID, began time.Time) time.Duration {
+	w := &f.window
+	if s := w.segmentOf(list.MarkOf(id)); s != nil && s.landed {
+		return 0
+	} else if s != nil {
+		return packWait
+	}
+	var patience time.Duration
+	switch {
+	case f.reports.front || f.backOff > 0 && w.hits < list.Strays:
+	case f.list != 0 && w.end-w.cursor < nearEnd && (w.live || !w.complete):
+		if patience = frontWait; !w.cold {
+			patience = min(patience, f.credit)
+		}
+	case f.reports.sent != nil || f.lost():
+		patience = placeWait
+	}
+	if id.Stub.Size > smallFile {
+		patience = min(patience, f.heldSince.Add(largeWait).Sub(began))
+	}
+	return max(patience, 0)
+}
+
+// Waited notes a wait for the list, and whether the read then gave up.
+func (f *Follower) Waited(id block.ID, waited time.Duration, gaveUp bool) {
+	if s := f.window.segmentOf(list.MarkOf(id)); s != nil && gaveUp {
+		s.landed = true // Its other blocks aren't waited for.
+	} else if !f.window.cold && f.window.live && f.window.end-f.window.cursor < nearEnd {
+		f.credit = max(f.credit-waited, 0)
+	}
+}
+
+// Cold reports whether the list's fronts are waiting for the source.
+func (f *Follower) Cold() bool { return f.window.live && f.window.cold }
+
+// Missed completes the miss of a read that had to ask a store.
+func (f *Follower) Missed(id block.ID, m Miss) Miss {
+	w := &f.window
+	f.reports.cold = f.reports.cold || m.Cold
+	switch m.Crowd = 1; {
+	case f.reports.front:
+		m.Crowd = f.crowd
+	case f.list != 0 && (w.live || w.hits >= list.Strays) && len(f.path) < list.Strays:
+		if m.Following = true; w.newest > 0 && id.Stub.Version.Number > w.newest {
+			m.Since = w.newest
+		}
+		// While fronts are at work, filling is theirs.
+		m.Cold = m.Cold && (m.Since > 0 || !w.live || w.hits >= maxHeld)
+	}
+	if w.has(list.MarkOf(id)) {
+		if w.missed++; w.missed >= staleMisses && staleShare*w.missed > w.hits {
+			f.leaveStale()
+		}
+	}
+	return m
+}
+
+// Loading reports whether the view is reading along a list together with so many others.
+func (f *Follower) Loading(crowd int64) bool {
+	return !f.reports.front && f.list != 0 && f.crowd >= crowd && len(f.path) < list.Strays
+}

@@ -1,0 +1,114 @@
+package prefetch
+
+import (
+	"slices"
+	"time"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	// A front reports every minGap, plus gapPerView for each follower, who all hear of each
+	// report, up to maxGap. Without followers it reports after a tenth of the time that it has led.
+	minGap     = 20 * time.Millisecond
+	gapPerView = 100 * time.Microsecond
+	maxGap     = list.FrontLease / 4
+	maxLoneGap = 5 * time.Second
+	// A front keeps its list live for so long after its last small file.
+	frontLinger = frontWait
+	// retryGap follows a report that failed.
+	retryGap = time.Second
+	maxAvoid = 8
+)
+
+// reports is what a view has told the home node.
+type reports struct {
+	front   bool
+	since   time.Time  // when it became one
+	next    time.Time  // the earliest for another report
+	sent    []block.ID // the path of the report that is under way, if one is
+	cold    bool       // the view has waited for the source since then
+	offered bool       // it has offered to extend the list with its path
+}
+
+// lost reports whether a view that is no front should look for a list.
+func (f *Follower) lost() bool {
+	w := &f.window
+	atEnd := f.list == 0 || w.cursor == w.end && w.complete && !w.live
+	return len(f.path) > 0 && atEnd && f.backOff == 0 && !f.reports.offered || len(f.path) >= list.Strays<<f.backOff
+}
+
+// NextReport returns when the next report is due, if one is to come without further reads.
+func (f *Follower) NextReport(now time.Time) (at time.Time, due bool) {
+	r := &f.reports
+	if r.front {
+		return r.next, r.sent == nil && (len(f.path) > 0 && !r.offered || f.crowd > 1 && now.Sub(f.lastSmall) < frontLinger)
+	}
+	return r.next, r.sent == nil && f.lost()
+}
+
+// Report returns the policy's part of a report. Placed must follow.
+func (f *Follower) Report() *pb.PathReport {
+	r := &f.reports
+	if !r.front {
+		f.path = slices.Delete(f.path, 0, max(len(f.path)-list.MaxPath, 0))
+	}
+	n := min(len(f.path), list.MaxPath)
+	r.sent, f.path = append([]block.ID{}, f.path[:n]...), slices.Delete(f.path, 0, n)
+	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold, Avoid: slices.Clone(f.avoid)}
+	r.cold, r.offered = false, len(f.path) == 0
+	return report
+}
+
+// Placed takes the answer to a report, which is nil after an error.
+func (f *Follower) Placed(place *pb.ListPlace, now time.Time) {
+	r, w := &f.reports, &f.window
+	sent := r.sent
+	r.sent = nil
+	if place == nil {
+		f.path, r.next, f.backOff = append(sent, f.path...), now.Add(retryGap), max(f.backOff, 1)
+		return
+	}
+	f.path = append(sent[len(sent)-min(max(int(place.Unplaced), 0), len(sent)):], f.path...)
+	stays := place.List == f.list && !place.Front && !r.front && w.covers(place.Cursor)
+	if !stays && !r.front && f.list != 0 && w.hits < list.Strays && w.cursor < w.end {
+		f.backOff = min(f.backOff+1, maxBackOff)
+	} else if w.hits >= list.Strays || place.Front {
+		f.backOff = 0
+	}
+	if place.List != f.list {
+		f.credit = min(f.credit+time.Duration(place.Crowd)*creditPerView, maxCredit)
+	}
+	if place.Front && !r.front {
+		r.since = now
+	}
+	f.list, f.home, f.crowd, r.front, r.next = place.List, place.Home, int64(place.Crowd), place.Front, now
+	if stays {
+		w.cursor, w.complete = place.Cursor, false
+	} else {
+		w.reset(place.Cursor)
+	}
+	switch {
+	case r.front && f.crowd > 1:
+		r.next = now.Add(min(minGap+time.Duration(f.crowd)*gapPerView, maxGap))
+	case r.front && len(f.path) < list.MaxPath:
+		r.next = now.Add(min(max(minGap, now.Sub(r.since)/10), maxLoneGap))
+	}
+}
+
+// Crowd returns how many views a front leads, itself included, and 1 for any other view.
+func (f *Follower) Crowd() int64 {
+	if f.reports.front {
+		return max(f.crowd, 1)
+	}
+	return 1
+}
+
+// leaveStale has the view start a list in place of one that no longer brings its files.
+func (f *Follower) leaveStale() {
+	f.avoid = append(f.avoid[max(len(f.avoid)+1-maxAvoid, 0):], f.list)
+	f.list, f.reports.offered = 0, false
+	f.window.reset(0)
+}

@@ -1,0 +1,168 @@
+package view
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/prefetch"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	// maxAhead bounds a view's calls for read-ahead. Each view has its own, so that one whose
+	// calls are stuck behind the link stops no other's.
+	maxAhead = 128
+	// feedFile is the shortest file whose streams may be worth a feed.
+	feedFile = 32 << 20
+	// filePackWait is how long reads wait for a pack of a file before they ask the stores.
+	filePackWait = 5 * time.Second
+)
+
+var classes = [...]pb.Class{
+	prefetch.Opening: pb.Class_CLASS_WAITED, prefetch.Near: pb.Class_CLASS_AHEAD,
+	prefetch.Far: pb.Class_CLASS_AHEAD, prefetch.Rest: pb.Class_CLASS_BACKGROUND,
+}
+
+// readingAhead carries out what prefetch.Files decides.
+type readingAhead struct {
+	sync.Mutex
+	*prefetch.Files
+	fetch prefetch.Fetcher // View.fetchAheadLocked, bound once
+	calls int
+}
+
+// readAhead notes a read, and returns its class.
+func (v *View) readAhead(file tree.Stub, start, end int64) pb.Class {
+	if file.Size <= block.Size {
+		return pb.Class_CLASS_WAITED
+	}
+	v.files.Lock()
+	defer v.files.Unlock()
+	if v.files.Read(file, start, end, v.files.fetch) {
+		return pb.Class_CLASS_AHEAD
+	}
+	return pb.Class_CLASS_WAITED
+}
+
+func (v *View) waitedOnFile(file tree.Stub, waited time.Duration) {
+	v.files.Lock()
+	defer v.files.Unlock()
+	v.files.Waited(file, time.Now(), waited, v.budget.Spare(prefetch.Link), v.files.fetch)
+}
+
+func (v *View) isCold(ino tree.Ino) bool {
+	v.files.Lock()
+	defer v.files.Unlock()
+	return v.files.Cold(ino)
+}
+
+// fetchAheadLocked implements prefetch.Fetcher. The flights of blocks that come into memory
+// begin at once, so that the next read waits for them. A prefetch that fails is dropped: its
+// reader will meet the error.
+func (v *View) fetchAheadLocked(urgency prefetch.Urgency, ids []block.ID) int {
+	file := ids[0].Stub
+	if v.files.calls >= maxAhead {
+		return 0
+	} else if urgency == prefetch.Near && file.Size >= feedFile && v.host.feeds.Popular(list.Feed{File: file}) {
+		return v.feedAheadLocked(ids)
+	}
+	taken := v.budget.Take(prefetch.ReadAhead, int64(len(ids))*block.Size)
+	ids = ids[:taken/block.Size]
+	count, ask := len(ids), site.Ask{Class: classes[urgency], Job: v.job}
+	if urgency <= prefetch.Near {
+		ids = v.beginFlights(ids)
+	}
+	if len(ids) == 0 {
+		v.budget.Refund(prefetch.ReadAhead, taken)
+		return count
+	}
+	v.goAheadLocked(file.Ino, func() (cold bool) {
+		var outcome site.Outcome
+		if urgency <= prefetch.Near {
+			outcome, _ = v.fly(v.ctx, ask, ids, func(frame block.Frame) { v.keep(frame, &v.stats.readAhead, false) })
+		} else {
+			outcome, _ = v.host.site.Hydrate(v.ctx, ask, ids)
+		}
+		v.budget.Refund(prefetch.ReadAhead, taken-outcome.PulledWireBytes)
+		v.stats.guessedWire.Add(outcome.PulledWireBytes)
+		return outcome.ColdBytes > 0
+	})
+	return count
+}
+
+// beginFlights returns the blocks that are neither cached nor on their way.
+func (v *View) beginFlights(ids []block.ID) []block.ID {
+	cache := v.host.blocks
+	return slices.DeleteFunc(ids, func(id block.ID) bool { return cache.has(id) || cache.flights.begin(id) != nil })
+}
+
+func (v *View) goAheadLocked(ino tree.Ino, call func() (cold bool)) {
+	v.files.calls++
+	go func() {
+		cold := call()
+		v.files.Lock()
+		defer v.files.Unlock()
+		if v.files.calls--; cold {
+			v.files.FoundCold(ino)
+		}
+	}()
+}
+
+// feedAheadLocked takes the segments that have the blocks from a popular file's feed. That spends
+// no budget: the file's first readers, who have no feed, bring it across the link.
+func (v *View) feedAheadLocked(ids []block.ID) int {
+	first, last := ids[0], ids[len(ids)-1]
+	next := first
+	for next.Index <= last.Index {
+		segment := list.FileSegment(next)
+		if flying := v.beginFlights(segment.FileBlocks()[next.Index-segment.From:]); len(flying) > 0 {
+			v.goAheadLocked(first.Stub.Ino, func() bool {
+				end := sync.OnceFunc(func() { v.host.blocks.flights.endAll(flying) })
+				defer end()
+				defer time.AfterFunc(filePackWait, end).Stop()
+				_, _ = v.takePack(segment, &v.stats.fileFeed)
+				return false
+			})
+		}
+		next.Index = segment.To
+	}
+	return int(next.Index - first.Index)
+}
+
+// takePack brings a segment's pack into the cache.
+func (v *View) takePack(segment list.Segment, t *tally) ([]block.Frame, error) {
+	pack, err := v.host.feeds.Get(v.ctx, segment, v.job)
+	if err != nil {
+		return nil, err
+	}
+	v.stats.site.Add(pack.Size())
+	v.host.blocks.put(pack.Frames, pack.Size(), t, false)
+	return pack.Frames, nil
+}
+
+// keep caches a copy of a frame that a store has sent.
+func (v *View) keep(frame block.Frame, t *tally, finished bool) {
+	v.stats.site.Add(int64(len(frame)))
+	v.host.blocks.put([]block.Frame{bytes.Clone(frame)}, int64(len(frame)), t, finished)
+}
+
+// fly reads blocks whose flights the caller has begun, and ends each as it lands.
+func (v *View) fly(ctx context.Context, ask site.Ask, ids []block.ID, deliver func(block.Frame)) (site.Outcome, error) {
+	flights := &v.host.blocks.flights
+	outcome, err := v.host.site.Read(ctx, ask, ids, func(frame block.Frame) {
+		deliver(frame)
+		flights.end(frame.ID())
+	})
+	if err == nil {
+		ids = slices.Concat(outcome.Missing, outcome.Gone, outcome.Failed)
+	}
+	flights.endAll(ids) // After an error this may end another's flight, whose waiters then ask again.
+	return outcome, err
+}

@@ -1,0 +1,138 @@
+package view
+
+import (
+	"context"
+	"time"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/reader/prefetch"
+	"farsnap/internal/rpc/pb"
+)
+
+// listTimeout bounds a call about a list. It lets one reach the next catalog node when the first is silent.
+const listTimeout = 5 * time.Second
+
+// following carries out what a prefetch.Follower decides.
+type following struct {
+	monitor.Monitor // guards all of it, and wakes the reads that wait for the list
+	*prefetch.Follower
+	reportDue *time.Timer // nil unless a report is scheduled
+}
+
+// noteRead tells the policy of a read's blocks. It reports whether that is the first read of the
+// first block, and whether the last is on the view's list.
+func (v *View) noteRead(ids []block.ID, now time.Time) (first, listed bool) {
+	f := &v.follow
+	f.Lock()
+	defer f.Unlock()
+	changed := false
+	for i, id := range ids {
+		var fresh bool
+		fresh, listed = f.Read(id, now)
+		first, changed = first || fresh && i == 0, changed || fresh
+	}
+	if changed {
+		v.actOnListLocked(now)
+	}
+	return first, listed
+}
+
+func (v *View) onList(id block.ID) bool {
+	v.follow.Lock()
+	defer v.follow.Unlock()
+	return v.follow.Listed(id)
+}
+
+// actOnListLocked starts the calls that are due.
+func (v *View) actOnListLocked(now time.Time) {
+	f := &v.follow
+	if v.ctx.Err() != nil {
+		return
+	}
+	for order, ok := f.NextPack(); ok; order, ok = f.NextPack() {
+		go v.fetchPack(order)
+	}
+	if f.HasQuestion() {
+		go v.askList(f.Question())
+	}
+	if at, due := f.NextReport(now); due && f.reportDue == nil {
+		f.reportDue = time.AfterFunc(at.Sub(now), v.report)
+	}
+}
+
+// updateList applies the result of a call.
+func (v *View) updateList(change func(now time.Time)) {
+	v.follow.Update(func() {
+		now := time.Now()
+		change(now)
+		v.actOnListLocked(now)
+	})
+}
+
+func (v *View) report() {
+	f := &v.follow
+	var report *pb.PathReport
+	v.updateList(func(now time.Time) {
+		f.reportDue = nil
+		if at, due := f.NextReport(now); due && !at.After(now) {
+			report = f.Report()
+		}
+	})
+	if report == nil {
+		return
+	}
+	report.View, report.Job, report.User, report.LookAhead = v.id, v.job, v.pin.Owner.GetUid(), v.looksAhead()
+	ctx, cancel := context.WithTimeout(v.ctx, listTimeout)
+	defer cancel()
+	place, _ := v.host.site.HomeLists().Report(ctx, report)
+	v.updateList(func(now time.Time) {
+		f.Placed(place, now)
+		v.budget.Lead(f.Crowd())
+	})
+}
+
+func (v *View) askList(q prefetch.Question) {
+	lists := v.host.site.Lists()
+	if q.Home {
+		lists = v.host.site.HomeLists()
+	}
+	ctx, cancel := context.WithTimeout(v.ctx, listTimeout)
+	defer cancel()
+	reply, _ := lists.Follow(ctx, q.FollowRequest)
+	v.updateList(func(time.Time) { v.follow.Answered(q, reply) })
+}
+
+func (v *View) fetchPack(order prefetch.PackOrder) {
+	frames, err := v.takePack(order.Segment, &v.stats.list)
+	v.updateList(func(time.Time) { v.follow.Landed(order, frames, err) })
+}
+
+// awaitList waits while the view's list may be about to bring a block.
+func (v *View) awaitList(ctx context.Context, id block.ID) {
+	f, began := &v.follow, time.Now()
+	patience := func() time.Duration {
+		if v.host.blocks.has(id) {
+			return 0
+		} else if timeout := v.options.ReadTimeout; timeout > 0 {
+			return min(f.Patience(id, began), timeout/4)
+		}
+		return f.Patience(id, began)
+	}
+	f.Lock()
+	defer f.Unlock()
+	limit := patience()
+	if limit == 0 {
+		return
+	}
+	for ; time.Since(began) < limit && ctx.Err() == nil; limit = patience() {
+		f.Unlock()
+		f.AwaitFor(ctx, limit-time.Since(began), func() bool { return patience() != limit })
+		f.Lock()
+	}
+	waited := time.Since(began)
+	f.Waited(id, waited, limit > 0 && ctx.Err() == nil)
+	if v.stats.listNanos.Add(int64(waited)); f.Cold() {
+		v.stats.waitedCold(waited)
+	}
+}
