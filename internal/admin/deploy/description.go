@@ -138,8 +138,14 @@ func (n node) config() *config.Node {
 	return c
 }
 
+// feedAddress is where a worker passes on feeds, unless its entry says otherwise or "off".
+const feedAddress = ":7410"
+
 func (w worker) config() *config.Agent {
 	w.Dir = cmp.Or(w.Dir, stateDir+"/agent")
+	if w.PeerListen = cmp.Or(w.PeerListen, feedAddress); w.PeerListen == "off" {
+		w.PeerListen = ""
+	}
 	return &w.Agent
 }
 

@@ -53,11 +53,11 @@ func (s *Service) takeCopy(l *readingList, reply *pb.FollowReply) *pb.FollowRequ
 				l.ends, l.ragged = append(l.ends, end), true
 			}
 		}
-		if reply.Cold {
+		if l.setReading(reply.Reading); reply.Cold {
 			l.cold = time.Now()
 		}
 		if s.lists.trim(); reply.More || reply.Live {
-			return &pb.FollowRequest{List: l.id, From: int64(len(l.blocks)), Copy: true, Proved: l.kept}
+			return &pb.FollowRequest{List: l.id, From: int64(len(l.blocks)), Copy: true, Proved: l.kept, Reading: l.reading}
 		}
 	}
 	l.copying, s.copies = false, s.copies-1

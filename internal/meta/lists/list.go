@@ -18,7 +18,7 @@ const (
 	racingFronts = 3
 	maxFronts    = 8
 	// A front that falls this far behind does better as a follower.
-	maxFrontLag = 4096
+	maxFrontLag = 2048
 	// crowdLifetime is the pause in arrivals after which a crowd is counted afresh.
 	crowdLifetime = 30 * time.Second
 	// replyBlocks ends a reply of Follow, after the segment that reaches it.
@@ -49,6 +49,7 @@ type readingList struct {
 	fronts     map[uint64]front // by view
 	cold       time.Time        // when a front last said that it had waited for the source
 	grew       time.Time
+	reading    uint64        // as in pb.PathReport
 	copying    bool          // from the home node
 	changed    chan struct{} // nil while nobody waits
 	arrival    time.Time     // the latest
@@ -60,6 +61,13 @@ func (l *readingList) notify() {
 	if l.changed != nil {
 		close(l.changed)
 		l.changed = nil
+	}
+}
+
+func (l *readingList) setReading(file uint64) {
+	if l.reading != file {
+		l.reading = file
+		l.notify()
 	}
 }
 
@@ -156,6 +164,9 @@ func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time
 	if r.Cold {
 		l.cold = now
 	}
+	if lag == 0 && (extended || l.reading == 0 || len(l.fronts) == 1) {
+		l.setReading(r.Reading)
+	}
 	return true
 }
 
@@ -166,7 +177,7 @@ func (l *readingList) segments(from int, withBlocks bool, now time.Time) *pb.Fol
 	if first > 0 {
 		start = l.ends[first-1]
 	}
-	reply := &pb.FollowReply{From: int64(start), Live: l.liveFor(now) > 0, Cold: now.Sub(l.cold) < list.FrontLease, User: l.user}
+	reply := &pb.FollowReply{From: int64(start), Live: l.liveFor(now) > 0, Cold: now.Sub(l.cold) < list.FrontLease, User: l.user, Reading: l.reading}
 	at := start
 	for _, end := range l.ends[first:] {
 		if reply.More = at-start >= replyBlocks; reply.More {

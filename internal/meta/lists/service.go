@@ -137,7 +137,7 @@ func (s *Service) Follow(ctx context.Context, r *pb.FollowRequest) (*pb.FollowRe
 		if r.Copy && l.copying {
 			wait = 0 // Two nodes that each take the other for home must not wait for each other.
 		}
-		if int(r.From) < len(l.blocks) || wait <= 0 || ctx.Err() != nil {
+		if int(r.From) < len(l.blocks) || r.Reading != l.reading || wait <= 0 || ctx.Err() != nil {
 			reply := l.segments(int(r.From), r.Copy, now)
 			reply.Node, reply.Live = s.id, reply.Live && !(r.Copy && l.copying)
 			return reply, nil

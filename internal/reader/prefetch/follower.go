@@ -18,7 +18,8 @@ const (
 	maxBackOff = 8
 
 	// A read that the list may be about to bring waits for it: up to packWait if its pack is on
-	// its way, and up to frontWait, or largeWait for a large file, if a front has yet to report it.
+	// its way, and up to frontWait if a front has yet to report it. For a large file that no
+	// front is known to be reading, which may be the job's own, it waits largeWait.
 	packWait  = 3 * time.Second
 	frontWait = 1500 * time.Millisecond
 	largeWait = 250 * time.Millisecond
@@ -93,6 +94,14 @@ func (f *Follower) Read(id block.ID, now time.Time) (first, listed bool) {
 	return true, false
 }
 
+// reading returns the inode of the large file that the job is reading, if that may go on a list.
+func (f *Follower) reading() uint64 {
+	if len(f.held) == 0 || f.tooMany {
+		return 0
+	}
+	return uint64(f.held[len(f.held)-1].Stub.Ino)
+}
+
 func (f *Follower) hit(id block.ID) bool {
 	if !f.window.advance(id) {
 		return false
@@ -129,7 +138,11 @@ func (f *Follower) Patience(id block.ID, began time.Time) time.Duration {
 	case f.reports.sent != nil || f.lost():
 		patience = placeWait
 	}
-	if id.Stub.Size > smallFile {
+	switch {
+	case id.Stub.Size <= smallFile || w.reading == uint64(id.Stub.Ino):
+	case w.reading != 0 && w.cursor == w.end:
+		patience = 0 // Each has gone on to its own data.
+	default:
 		patience = min(patience, f.heldSince.Add(largeWait).Sub(began))
 	}
 	return max(patience, 0)

@@ -17,7 +17,7 @@ const (
 	maxGap     = list.FrontLease / 4
 	maxLoneGap = 5 * time.Second
 	// A front keeps its list live for so long after its last small file.
-	frontLinger = frontWait
+	frontLinger = 2 * frontWait
 	// retryGap follows a report that failed.
 	retryGap = time.Second
 	maxAvoid = 8
@@ -27,6 +27,8 @@ const (
 type reports struct {
 	front   bool
 	since   time.Time  // when it became one
+	last    time.Time  // when the last report was answered
+	reading uint64     // as in that report
 	next    time.Time  // the earliest for another report
 	sent    []block.ID // the path of the report that is under way, if one is
 	cold    bool       // the view has waited for the source since then
@@ -43,10 +45,15 @@ func (f *Follower) lost() bool {
 // NextReport returns when the next report is due, if one is to come without further reads.
 func (f *Follower) NextReport(now time.Time) (at time.Time, due bool) {
 	r := &f.reports
-	if r.front {
-		return r.next, r.sent == nil && (len(f.path) > 0 && !r.offered || f.crowd > 1 && now.Sub(f.lastSmall) < frontLinger)
+	switch {
+	case r.sent != nil:
+		return at, false
+	case !r.front:
+		return r.next, f.lost()
+	case len(f.path) > 0 && !r.offered || f.crowd > 1 && r.reading != f.reading():
+		return r.next, true
 	}
-	return r.next, r.sent == nil && f.lost()
+	return r.last.Add(maxGap), f.crowd > 1 && now.Sub(f.lastSmall) < frontLinger // A heartbeat.
 }
 
 // Report returns the policy's part of a report. Placed must follow.
@@ -57,8 +64,8 @@ func (f *Follower) Report() *pb.PathReport {
 	}
 	n := min(len(f.path), list.MaxPath)
 	r.sent, f.path = append([]block.ID{}, f.path[:n]...), slices.Delete(f.path, 0, n)
-	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold, Avoid: slices.Clone(f.avoid)}
-	r.cold, r.offered = false, len(f.path) == 0
+	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold, Avoid: slices.Clone(f.avoid), Reading: f.reading()}
+	r.cold, r.offered, r.reading = false, len(f.path) == 0, report.Reading
 	return report
 }
 
@@ -66,7 +73,7 @@ func (f *Follower) Report() *pb.PathReport {
 func (f *Follower) Placed(place *pb.ListPlace, now time.Time) {
 	r, w := &f.reports, &f.window
 	sent := r.sent
-	r.sent = nil
+	r.sent, r.last = nil, now
 	if place == nil {
 		f.path, r.next, f.backOff = append(sent, f.path...), now.Add(retryGap), max(f.backOff, 1)
 		return

@@ -47,7 +47,8 @@ type window struct {
 	missed         int64  // hits that the packs lacked
 	newest         uint64 // snapshot, among the contents of the packs
 	live, cold     bool
-	complete       bool // the catalog node knew no more
+	reading        uint64 // the large file that the front is reading, if any
+	complete       bool   // the catalog node knew no more
 	asking, proved bool
 }
 
@@ -123,7 +124,7 @@ func (f *Follower) Question() Question {
 	}
 	// The home node must hear once that the list is worth keeping.
 	proved := w.hits >= provenHits
-	q := Question{&pb.FollowRequest{List: f.list, From: from, Home: f.home, Proved: proved}, proved && !w.proved, w.epoch}
+	q := Question{&pb.FollowRequest{List: f.list, From: from, Home: f.home, Proved: proved, Reading: w.reading}, proved && !w.proved, w.epoch}
 	w.asking, w.proved = true, proved
 	return q
 }
@@ -135,6 +136,7 @@ func (f *Follower) Answered(q Question, reply *pb.FollowReply) {
 		return
 	}
 	w.asking, w.live, w.cold, w.complete = false, reply.GetLive(), reply.GetCold(), !reply.GetMore()
+	w.reading = reply.GetReading()
 	from, marks := reply.GetFrom(), reply.GetMarks()
 	for i, length := range reply.GetLengths() {
 		if length <= 0 || int(length) > len(marks) || i >= len(reply.Bytes) {

@@ -17,7 +17,8 @@ const listTimeout = 5 * time.Second
 type following struct {
 	monitor.Monitor // guards all of it, and wakes the reads that wait for the list
 	*prefetch.Follower
-	reportDue *time.Timer // nil unless a report is scheduled
+	reportDue *time.Timer
+	reportAt  time.Time // zero unless that is running
 }
 
 // noteRead tells the policy of a read's blocks. It reports whether that is the first read of the
@@ -56,8 +57,11 @@ func (v *View) actOnListLocked(now time.Time) {
 	if f.HasQuestion() {
 		go v.askList(f.Question())
 	}
-	if at, due := f.NextReport(now); due && f.reportDue == nil {
-		f.reportDue = time.AfterFunc(at.Sub(now), v.report)
+	if at, due := f.NextReport(now); due && (f.reportAt.IsZero() || f.reportAt.After(at) && f.reportAt.After(now)) {
+		if f.reportDue != nil {
+			f.reportDue.Stop()
+		}
+		f.reportAt, f.reportDue = now.Add(max(at.Sub(now), 0)), time.AfterFunc(at.Sub(now), v.report)
 	}
 }
 
@@ -74,7 +78,7 @@ func (v *View) report() {
 	f := &v.follow
 	var report *pb.PathReport
 	v.updateList(func(now time.Time) {
-		f.reportDue = nil
+		f.reportAt = time.Time{}
 		if at, due := f.NextReport(now); due && !at.After(now) {
 			report = f.Report()
 		}

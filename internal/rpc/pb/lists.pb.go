@@ -91,16 +91,19 @@ func (x *Segment) GetTo() int64 {
 }
 
 type PathReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	View          uint64                 `protobuf:"fixed64,1,opt,name=view,proto3" json:"view,omitempty"` // random
-	Job           string                 `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
-	User          uint32                 `protobuf:"varint,3,opt,name=user,proto3" json:"user,omitempty"`
-	LookAhead     bool                   `protobuf:"varint,4,opt,name=look_ahead,json=lookAhead,proto3" json:"look_ahead,omitempty"`
-	List          uint64                 `protobuf:"fixed64,5,opt,name=list,proto3" json:"list,omitempty"` // where the view was before the path, if anywhere
-	Cursor        int64                  `protobuf:"varint,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Path          []byte                 `protobuf:"bytes,7,opt,name=path,proto3" json:"path,omitempty"`            // block.PackIDs, in the order read; at most 4,096
-	Cold          bool                   `protobuf:"varint,8,opt,name=cold,proto3" json:"cold,omitempty"`           // it has waited for the source since its last report
-	Avoid         []uint64               `protobuf:"fixed64,9,rep,packed,name=avoid,proto3" json:"avoid,omitempty"` // lists that it has found stale
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	View      uint64                 `protobuf:"fixed64,1,opt,name=view,proto3" json:"view,omitempty"` // random
+	Job       string                 `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	User      uint32                 `protobuf:"varint,3,opt,name=user,proto3" json:"user,omitempty"`
+	LookAhead bool                   `protobuf:"varint,4,opt,name=look_ahead,json=lookAhead,proto3" json:"look_ahead,omitempty"`
+	List      uint64                 `protobuf:"fixed64,5,opt,name=list,proto3" json:"list,omitempty"` // where the view was before the path, if anywhere
+	Cursor    int64                  `protobuf:"varint,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Path      []byte                 `protobuf:"bytes,7,opt,name=path,proto3" json:"path,omitempty"`            // block.PackIDs, in the order read; at most 4,096
+	Cold      bool                   `protobuf:"varint,8,opt,name=cold,proto3" json:"cold,omitempty"`           // it has waited for the source since its last report
+	Avoid     []uint64               `protobuf:"fixed64,9,rep,packed,name=avoid,proto3" json:"avoid,omitempty"` // lists that it has found stale
+	// The inode of a large file that it is reading after the path. That goes on the list only
+	// if a small file follows, but others who want it should wait.
+	Reading       uint64 `protobuf:"varint,10,opt,name=reading,proto3" json:"reading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +201,13 @@ func (x *PathReport) GetAvoid() []uint64 {
 	return nil
 }
 
+func (x *PathReport) GetReading() uint64 {
+	if x != nil {
+		return x.Reading
+	}
+	return 0
+}
+
 type ListPlace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	List          uint64                 `protobuf:"fixed64,1,opt,name=list,proto3" json:"list,omitempty"`
@@ -286,9 +296,10 @@ type FollowRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	List          uint64                 `protobuf:"fixed64,1,opt,name=list,proto3" json:"list,omitempty"`
 	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	Home          uint64                 `protobuf:"fixed64,3,opt,name=home,proto3" json:"home,omitempty"`    // from ListPlace
-	Proved        bool                   `protobuf:"varint,4,opt,name=proved,proto3" json:"proved,omitempty"` // the view has read on along the list, which is therefore kept
-	Copy          bool                   `protobuf:"varint,5,opt,name=copy,proto3" json:"copy,omitempty"`     // the caller is a catalog node, and wants blocks in place of marks
+	Home          uint64                 `protobuf:"fixed64,3,opt,name=home,proto3" json:"home,omitempty"`      // from ListPlace
+	Proved        bool                   `protobuf:"varint,4,opt,name=proved,proto3" json:"proved,omitempty"`   // the view has read on along the list, which is therefore kept
+	Copy          bool                   `protobuf:"varint,5,opt,name=copy,proto3" json:"copy,omitempty"`       // the caller is a catalog node, and wants blocks in place of marks
+	Reading       uint64                 `protobuf:"varint,6,opt,name=reading,proto3" json:"reading,omitempty"` // as last heard; a change ends the wait
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +369,13 @@ func (x *FollowRequest) GetCopy() bool {
 	return false
 }
 
+func (x *FollowRequest) GetReading() uint64 {
+	if x != nil {
+		return x.Reading
+	}
+	return 0
+}
+
 type FollowReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`              // where the first segment starts; not after the request's
@@ -370,6 +388,7 @@ type FollowReply struct {
 	Cold          bool                   `protobuf:"varint,8,opt,name=cold,proto3" json:"cold,omitempty"`              // and has lately waited for the source
 	User          uint32                 `protobuf:"varint,9,opt,name=user,proto3" json:"user,omitempty"`              // who started the list
 	Node          uint64                 `protobuf:"fixed64,10,opt,name=node,proto3" json:"node,omitempty"`            // the process that answered
+	Reading       uint64                 `protobuf:"varint,11,opt,name=reading,proto3" json:"reading,omitempty"`       // as in the report of a front at the end
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +489,13 @@ func (x *FollowReply) GetUser() uint32 {
 func (x *FollowReply) GetNode() uint64 {
 	if x != nil {
 		return x.Node
+	}
+	return 0
+}
+
+func (x *FollowReply) GetReading() uint64 {
+	if x != nil {
+		return x.Reading
 	}
 	return 0
 }
@@ -762,7 +788,7 @@ const file_lists_proto_rawDesc = "" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\x03R\x02to\"\xcf\x01\n" +
+	"\x02to\x18\x04 \x01(\x03R\x02to\"\xe9\x01\n" +
 	"\n" +
 	"PathReport\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x06R\x04view\x12\x10\n" +
@@ -774,20 +800,23 @@ const file_lists_proto_rawDesc = "" +
 	"\x06cursor\x18\x06 \x01(\x03R\x06cursor\x12\x12\n" +
 	"\x04path\x18\a \x01(\fR\x04path\x12\x12\n" +
 	"\x04cold\x18\b \x01(\bR\x04cold\x12\x14\n" +
-	"\x05avoid\x18\t \x03(\x06R\x05avoid\"\x93\x01\n" +
+	"\x05avoid\x18\t \x03(\x06R\x05avoid\x12\x18\n" +
+	"\areading\x18\n" +
+	" \x01(\x04R\areading\"\x93\x01\n" +
 	"\tListPlace\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x03R\x06cursor\x12\x14\n" +
 	"\x05front\x18\x03 \x01(\bR\x05front\x12\x1a\n" +
 	"\bunplaced\x18\x04 \x01(\x05R\bunplaced\x12\x14\n" +
 	"\x05crowd\x18\x05 \x01(\x05R\x05crowd\x12\x12\n" +
-	"\x04home\x18\x06 \x01(\x06R\x04home\"w\n" +
+	"\x04home\x18\x06 \x01(\x06R\x04home\"\x91\x01\n" +
 	"\rFollowRequest\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\x06R\x04home\x12\x16\n" +
 	"\x06proved\x18\x04 \x01(\bR\x06proved\x12\x12\n" +
-	"\x04copy\x18\x05 \x01(\bR\x04copy\"\xe3\x01\n" +
+	"\x04copy\x18\x05 \x01(\bR\x04copy\x12\x18\n" +
+	"\areading\x18\x06 \x01(\x04R\areading\"\xfd\x01\n" +
 	"\vFollowReply\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\alengths\x18\x02 \x03(\x05R\alengths\x12\x14\n" +
@@ -799,7 +828,8 @@ const file_lists_proto_rawDesc = "" +
 	"\x04cold\x18\b \x01(\bR\x04cold\x12\x12\n" +
 	"\x04user\x18\t \x01(\rR\x04user\x12\x12\n" +
 	"\x04node\x18\n" +
-	" \x01(\x06R\x04node\"=\n" +
+	" \x01(\x06R\x04node\x12\x18\n" +
+	"\areading\x18\v \x01(\x04R\areading\"=\n" +
 	"\rSegmentBlocks\x12\x16\n" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"h\n" +
