@@ -141,6 +141,35 @@ func TestLinkDown(t *testing.T) {
 	})
 }
 
+func TestAbandonedReadAheadHoldsUpNoHydratedFile(t *testing.T) {
+	const cold = 1100 // more than the kernel has slots for
+	r := newRig(t, func(top string) {
+		for i := range cold {
+			write(t, fmt.Sprint(mkdir(t, top+"/cold", 0o755, root), "/", i), 0o644, root, noise(byte(i), 100))
+		}
+		write(t, top+"/hydrated", 0o644, root, noise(1, fileSize))
+	})
+	ok(t, exec.Command("cat", r.mount(t, root)+"/hydrated"))
+	r.restart(t) // Only the store has it now.
+	view := r.mount(t, root)
+	r.link(t, lab.LinkCut)
+	var advised atomic.Int32
+	go func() {
+		for i := range cold {
+			if fd, err := unix.Open(fmt.Sprint(view, "/cold/", i), unix.O_CLOEXEC, 0); err == nil {
+				if unix.Fadvise(fd, 0, 0, unix.FADV_WILLNEED) == nil {
+					advised.Add(1)
+				}
+				unix.Close(fd)
+			}
+		}
+	}()
+	require.Eventually(t, func() bool { return advised.Load() == cold }, soon, tick)
+	assert.Equal(t, 0, start(t, exec.Command("cmp", view+"/hydrated", r.source+"/hydrated")).wait(t))
+	r.link(t, lab.LinkHeal)
+	ok(t, exec.Command("diff", "-r", view+"/cold", r.source+"/cold"))
+}
+
 // keepers returns the ids of the worker's keeper processes.
 func (r *rig) keepers() (pids []int) {
 	paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")

@@ -3,18 +3,16 @@ package fusefs
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"os"
-	"strconv"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/view"
 )
 
@@ -29,42 +27,58 @@ var (
 	logFailure = rate.Sometimes{Interval: time.Second}
 )
 
-// call is the context of one request. It ends if the mount does, or if the thread
+// refusal is an errno that is the right answer. Any other error is a failure to answer,
+// even if it wraps an errno.
+type refusal unix.Errno
+
+func (r refusal) Error() string { return unix.Errno(r).Error() }
+
+// call is one request, and its context. It ends if the mount does, or if the thread
 // behind the request gets a fatal signal. Other signals don't end it: programs
 // don't expect EINTR from files, and in a page fault it would become SIGBUS.
 //
-// Most requests never wait. One that may calls Done first, and only then does it
-// get a goroutine to watch it and a worker to stand in for its own.
+// Most requests never wait, and a worker uses one call for all of those. One that may wait
+// calls Done first. Only then does it join the waiting calls, and get a worker to stand in
+// for its own. Such a call isn't used again.
 type call struct {
-	context.Context // the mount's
-	interrupted     <-chan struct{}
-	thread          uint32
-	beforeWait      func()
+	server      *server
+	in          fuse.ReadIn // only the header, but for reads and listings
+	entry       tree.Entry  // here to spare an allocation
+	interrupted atomic.Bool
 
-	mu       sync.Mutex
-	watched  context.Context
-	cancel   context.CancelCauseFunc
-	finished bool
+	mu      sync.Mutex
+	running bool
+	wait    context.Context // nil before Done
+	cancel  context.CancelCauseFunc
 }
 
-func (f *FS) begin(interrupted <-chan struct{}, in *fuse.InHeader) *call {
-	return &call{Context: f.live, interrupted: interrupted, thread: in.Pid, beforeWait: f.beforeWait}
+func (c *call) begin(in *fuse.ReadIn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.in, c.running = *in, true
 }
 
 func (c *call) Done() <-chan struct{} {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.watched == nil {
-		c.watched, c.cancel = context.WithCancelCause(c.Context)
-		if c.finished {
-			c.cancel(errFinished)
-		} else {
-			c.beforeWait()
-			go c.watch()
-		}
+	if c.wait == nil && !c.running {
+		return finished.Done()
 	}
-	return c.watched.Done()
+	if c.wait == nil {
+		c.wait, c.cancel = context.WithCancelCause(c.server.fs.live)
+		c.server.waiting.add(c)
+		c.server.ensureIdle()
+	}
+	return c.wait.Done()
 }
+
+var finished = func() context.Context {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	cancel(errFinished)
+	return ctx
+}()
+
+func (*call) Deadline() (time.Time, bool) { return time.Time{}, false }
 
 func (c *call) Err() error { return c.current().Err() }
 
@@ -74,21 +88,26 @@ func (c *call) Value(key any) any { return c.current().Value(key) }
 func (c *call) current() context.Context {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.watched == nil {
-		return c.Context
+	switch {
+	case c.wait != nil:
+		return c.wait
+	case c.running:
+		return c.server.fs.live
 	}
-	return c.watched
+	return finished
 }
 
-func (c *call) watch() {
-	select {
-	case <-c.watched.Done():
-		return
-	case <-c.interrupted:
-	}
-	for !dying(c.thread) {
+func (c *call) waited() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.wait != nil
+}
+
+// endIfKilled watches the thread of a waiting call that has been interrupted.
+func (c *call) endIfKilled() {
+	for !thread(c.in.Pid).dying() {
 		select {
-		case <-c.watched.Done():
+		case <-c.wait.Done():
 			return
 		case <-time.After(signalCheckInterval):
 		}
@@ -96,46 +115,37 @@ func (c *call) watch() {
 	c.cancel(errKilled)
 }
 
-// finish ends the call. It is the one place where errors become errnos. None
-// becomes ENOENT: failing to find out doesn't show that a name is absent.
-func (c *call) finish(err error) fuse.Status {
+// finish ends the call.
+func (c *call) finish(err error) unix.Errno {
+	errno := c.errno(err)
+	if errno == unix.EIO && c.Err() == nil {
+		failedRequests.Inc()
+		logFailure.Do(func() { slog.Warn("a request on a mount failed with EIO", "pid", c.in.Pid, "error", err) })
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.finished = true
-	killed := false
-	if c.watched != nil {
+	c.running = false
+	if c.wait != nil {
+		c.server.waiting.remove(c)
 		c.cancel(errFinished)
-		killed = errors.Is(context.Cause(c.watched), errKilled)
 	}
-	switch {
-	case err == nil:
-		return fuse.OK
-	case killed:
-		return fuse.EINTR
-	case errors.Is(err, view.ErrStale):
-		return fuse.Status(unix.ESTALE)
-	}
-	if c.Context.Err() == nil {
-		failedRequests.Inc()
-		logFailure.Do(func() { slog.Warn("a request on a mount failed with EIO", "pid", c.thread, "error", err) })
-	}
-	return fuse.EIO
+	return errno
 }
 
-// dying reports whether a thread has a fatal signal to take, or can't be seen.
-func dying(thread uint32) bool {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-	if err != nil {
-		return true
+// errno is the one place where errors become errnos. No failure becomes ENOENT: failing
+// to find out doesn't show that a name is absent.
+func (c *call) errno(err error) unix.Errno {
+	if err == nil {
+		return 0
 	}
-	signals := func(field string) uint64 {
-		_, rest, _ := strings.Cut(string(status), "\n"+field+":\t")
-		hex, _, _ := strings.Cut(rest, "\n")
-		set, _ := strconv.ParseUint(hex, 16, 64)
-		return set
+	if refused, ok := errors.AsType[refusal](err); ok {
+		return unix.Errno(refused)
 	}
-	// Unless they are caught, all signals but these end a process.
-	const harmless = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGCONT-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1) |
-		1<<(unix.SIGSTOP-1) | 1<<(unix.SIGTSTP-1) | 1<<(unix.SIGTTIN-1) | 1<<(unix.SIGTTOU-1)
-	return (signals("SigPnd")|signals("ShdPnd"))&^(signals("SigBlk")|signals("SigIgn")|signals("SigCgt")|harmless) != 0
+	switch cause := context.Cause(c.current()); {
+	case errors.Is(cause, errKilled), errors.Is(cause, errShed):
+		return unix.EINTR
+	case errors.Is(err, view.ErrStale):
+		return unix.ESTALE
+	}
+	return unix.EIO
 }

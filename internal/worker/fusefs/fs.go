@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/view"
 )
 
 const (
@@ -51,11 +50,20 @@ var (
 	reads     = operations.WithLabelValues("read")
 )
 
+// View is what a mount needs of a view.View. A method must call its context's Done before
+// it waits, and may keep neither that context nor an entry.
+type View interface {
+	Root() tree.Entry
+	Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error)
+	Stat(ctx context.Context, ino tree.Ino) (tree.Entry, error)
+	ReadDir(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error
+	ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error
+	ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error)
+}
+
 // FS serves one mount.
 type FS struct {
-	fuse.RawFileSystem // answers ENOSYS, after which the kernel stops asking
-
-	view     *view.View
+	view     View
 	root     tree.Entry
 	snapshot tree.Snapshot
 	entries  entryCache
@@ -64,16 +72,14 @@ type FS struct {
 	known    sync.Map // of tree.Link to tree.Entry
 	device   *os.File
 	requests atomic.Int64
-	// beforeWait keeps the mount served while a request waits.
-	beforeWait func()
 
 	live context.Context // ends with the mount
 	end  context.CancelFunc
 }
 
 // New returns the file system of a view of snapshot.
-func New(v *view.View, snapshot tree.Snapshot, entries *Entries) *FS {
-	f := &FS{RawFileSystem: fuse.NewDefaultRawFileSystem(), view: v, root: v.Root(), snapshot: snapshot, entries: entries.forMount()}
+func New(v View, snapshot tree.Snapshot, entries *Entries) *FS {
+	f := &FS{view: v, root: v.Root(), snapshot: snapshot, entries: entries.forMount()}
 	f.live, f.end = context.WithCancel(context.Background())
 	return f
 }
@@ -88,27 +94,25 @@ func (f *FS) ino(node uint64) tree.Ino {
 	return tree.Ino(node)
 }
 
-// entry finds a node that the kernel knows.
-func (f *FS) entry(ctx context.Context, node uint64) (e tree.Entry, err error) {
-	switch node {
-	case fuse.FUSE_ROOT_ID:
-		return mountRoot, nil
-	case topNode:
-		return f.root, nil
+// find gets the entry of a node.
+func (f *FS) find(ctx context.Context, node uint64, e *tree.Entry) (err error) {
+	switch {
+	case node == fuse.FUSE_ROOT_ID:
+		*e = mountRoot
+	case node == topNode:
+		*e = f.root
+	case !f.entries.get(tree.Ino(node), e):
+		if *e, err = f.view.Stat(ctx, tree.Ino(node)); err == nil {
+			f.entries.put(e)
+		}
 	}
-	if f.entries.get(tree.Ino(node), &e) {
-		return e, nil
-	}
-	if e, err = f.view.Stat(ctx, tree.Ino(node)); err == nil {
-		f.entries.put(&e)
-	}
-	return e, err
+	return err
 }
 
-// introduce tells the kernel of an entry.
-func (f *FS) introduce(e *tree.Entry, out *fuse.EntryOut) {
+// introduce returns what tells the kernel of an entry.
+func (f *FS) introduce(e *tree.Entry) fuse.EntryOut {
 	f.entries.put(e)
-	*out = fuse.EntryOut{NodeId: uint64(e.Ino), Generation: e.Gen, EntryValid: forever, AttrValid: forever, Attr: attrOf(&e.Attr)}
+	return fuse.EntryOut{NodeId: uint64(e.Ino), Generation: e.Gen, EntryValid: forever, AttrValid: forever, Attr: attrOf(&e.Attr)}
 }
 
 func attrOf(a *tree.Attr) fuse.Attr {
@@ -124,34 +128,32 @@ func attrOf(a *tree.Attr) fuse.Attr {
 	}
 }
 
-// Lookup implements fuse.RawFileSystem.
-func (f *FS) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+func (f *FS) lookup(c *call, name string, out []byte) (n int, err error) {
 	lookups.Inc()
-	if len(name) > unix.NAME_MAX {
-		return fuse.Status(unix.ENAMETOOLONG)
+	switch {
+	case len(name) > unix.NAME_MAX:
+		return 0, refusal(unix.ENAMETOOLONG)
+	case c.in.NodeId == fuse.FUSE_ROOT_ID && name == Top:
+		top := f.introduce(&f.root)
+		top.NodeId = topNode
+		return put(out, top), nil
+	case c.in.NodeId == fuse.FUSE_ROOT_ID:
+		return 0, refusal(unix.ENOENT)
 	}
-	if in.NodeId == fuse.FUSE_ROOT_ID {
-		if name != Top {
-			return fuse.ENOENT
-		}
-		f.introduce(&f.root, out)
-		out.NodeId = topNode
-		return fuse.OK
-	}
-	call := f.begin(cancel, in)
-	e, err := f.lookup(call, tree.Link{Parent: f.ino(in.NodeId), Name: name})
+	c.entry, err = f.child(c, tree.Link{Parent: f.ino(c.in.NodeId), Name: name})
 	if errors.Is(err, fs.ErrNotExist) {
 		// Unlike ENOENT, node 0 lets the kernel remember the absence.
-		*out, err = fuse.EntryOut{EntryValid: forever}, nil
-	} else if err == nil {
-		if f.introduce(&e, out); e.IsRegular() {
-			f.touched()
-		}
+		return put(out, fuse.EntryOut{EntryValid: forever}), nil
+	} else if err != nil {
+		return 0, err
 	}
-	return call.finish(err)
+	if c.entry.IsRegular() {
+		f.touched()
+	}
+	return put(out, f.introduce(&c.entry)), nil
 }
 
-func (f *FS) lookup(ctx context.Context, name tree.Link) (tree.Entry, error) {
+func (f *FS) child(ctx context.Context, name tree.Link) (tree.Entry, error) {
 	e, err := f.view.Lookup(ctx, name.Parent, name.Name)
 	if err != nil {
 		if known, found := f.known.Load(name); found {
@@ -169,30 +171,18 @@ func (f *FS) Know(e tree.Entry) bool {
 	return !old
 }
 
-// GetAttr implements fuse.RawFileSystem.
-func (f *FS) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+func (f *FS) getAttr(c *call, out []byte) (int, error) {
 	getattrs.Inc()
-	call := f.begin(cancel, &in.InHeader)
-	e, err := f.entry(call, in.NodeId)
-	*out = fuse.AttrOut{AttrValid: forever, Attr: attrOf(&e.Attr)}
-	return call.finish(err)
+	err := f.find(c, c.in.NodeId, &c.entry)
+	return put(out, fuse.AttrOut{AttrValid: forever, Attr: attrOf(&c.entry.Attr)}), err
 }
 
-// Readlink implements fuse.RawFileSystem.
-func (f *FS) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
-	call := f.begin(cancel, in)
-	e, err := f.entry(call, in.NodeId)
-	return []byte(e.Target), call.finish(err)
+func (f *FS) readlink(c *call, out []byte) (int, error) {
+	err := f.find(c, c.in.NodeId, &c.entry)
+	return copy(out, c.entry.Target), err
 }
 
-// StatFs implements fuse.RawFileSystem. The tree's size in bytes isn't known.
-func (f *FS) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	*out = fuse.StatfsOut{Files: uint64(f.snapshot.Entries), Bsize: 4096, Frsize: 4096, NameLen: unix.NAME_MAX}
-	return fuse.OK
+// statFs gives no size, which isn't known.
+func (f *FS) statFs() fuse.StatfsOut {
+	return fuse.StatfsOut{Files: uint64(f.snapshot.Entries), Bsize: 4096, Frsize: 4096, NameLen: unix.NAME_MAX}
 }
-
-// Open tells the kernel to open files without asking.
-func (*FS) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.ENOSYS }
-
-// Flush tells the kernel to close files without asking.
-func (*FS) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }

@@ -5,44 +5,39 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
-// Read implements fuse.RawFileSystem.
-func (f *FS) Read(cancel <-chan struct{}, in *fuse.ReadIn, out []byte) (fuse.ReadResult, fuse.Status) {
+func (f *FS) read(c *call, out []byte) (int, error) {
 	reads.Inc()
-	call := f.begin(cancel, &in.InHeader)
-	var ctx context.Context = call
-	waited := f.failures.waited(in)
-	var who reader
+	waited := f.failures.waited(&c.in)
 	if len(waited) > 0 {
-		who = readerOn(in.Pid)
+		c.Done() // Finding the reader can take a while.
+		if who := readerOn(thread(c.in.Pid)); slices.Contains(waited, who) {
+			defer f.failures.back(c, who)
+			ctx, stop := context.WithTimeout(c, retryTimeout)
+			defer stop()
+			return f.readAll(ctx, c, out)
+		}
 	}
-	retry := slices.Contains(waited, who)
-	if retry {
-		defer f.failures.back(in, who, cancel)
-		var stop context.CancelFunc
-		ctx, stop = context.WithTimeout(call, retryPatience)
-		defer stop()
+	n, err := f.readAll(c, c, out)
+	if c.errno(err) == unix.EIO {
+		f.failures.add(c, waited)
 	}
-	n, err := f.read(ctx, in, out)
-	status := call.finish(err)
-	if status == fuse.EIO && !retry {
-		f.failures.add(in, waited, cancel)
-	}
-	return fuse.ReadResultData(out[:n]), status
+	return n, err
 }
 
-func (f *FS) read(ctx context.Context, in *fuse.ReadIn, out []byte) (int, error) {
-	file, err := f.entry(ctx, in.NodeId)
-	if err != nil {
+// readAll fills out, up to the end of the file.
+func (f *FS) readAll(ctx context.Context, c *call, out []byte) (int, error) {
+	file := &c.entry
+	if err := f.find(ctx, c.in.NodeId, file); err != nil {
 		return 0, err
 	}
-	want := int(min(int64(len(out)), file.Size-int64(in.Offset)))
+	want := int(min(int64(len(out)), file.Size-int64(c.in.Offset)))
 	if want <= 0 {
 		return 0, nil
 	}
-	n, err := f.view.ReadAt(ctx, &file, out[:want], int64(in.Offset))
+	n, err := f.view.ReadAt(ctx, file, out[:want], int64(c.in.Offset))
 	if err == nil && n != want {
 		// The kernel would take a short reply for the end of the file.
 		err = fmt.Errorf("got %d of %d bytes of inode %d", n, want, file.Ino)

@@ -32,36 +32,35 @@ type browsing struct {
 	bareDirs []uint64
 }
 
-// ReadDirPlus implements fuse.RawFileSystem. Offsets 0 and 1 are "." and "..".
-func (f *FS) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+// readDir answers READDIRPLUS. Offsets 0 and 1 are "." and "..".
+func (f *FS) readDir(c *call, room []byte) (int, error) {
 	readdirs.Inc()
+	in := &c.in
 	if in.NodeId == fuse.FUSE_ROOT_ID {
-		return fuse.OK // Tools that scan the disk have no business in the view.
+		return 0, nil // Tools that scan the disk have no business in the view.
 	}
-	call := f.begin(cancel, &in.InHeader)
+	out := fuse.NewDirEntryList(room, in.Offset)
 	dots := [...]fuse.DirEntry{{Name: ".", Mode: unix.S_IFDIR}, {Name: "..", Mode: unix.S_IFDIR}}
 	if in.Offset < uint64(len(dots)) {
-		dir, err := f.entry(call, in.NodeId)
-		if err != nil {
-			return call.finish(err)
+		dir := &c.entry
+		if err := f.find(c, in.NodeId, dir); err != nil {
+			return 0, err
 		}
-		dots[0].Ino, dots[1].Ino = dir.Ino.Shown(), dir.Parent.Shown()
+		dots[0].Ino, dots[1].Ino = uint64(dir.Ino.Shown()), uint64(dir.Parent.Shown())
 		if in.NodeId == topNode {
-			dots[1].Ino = dir.Ino.Shown()
+			dots[1].Ino = uint64(dir.Ino.Shown())
 		}
 		for _, dot := range dots[in.Offset:] {
 			out.AddDirLookupEntry(dot)
 		}
 	}
 	bare, probe := f.beginListing(in)
-	files := 0
-	defer func() { f.browsing.listed(files, probe) }()
-	list := f.view.ReadDir
+	list, files := f.view.ReadDir, 0
 	if bare {
 		list = f.view.ReadNames
 	}
-	return call.finish(list(call, f.ino(in.NodeId), int64(out.Offset)-int64(len(dots)), func(e *tree.Entry) bool {
-		slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: e.Ino.Shown()})
+	err := list(c, f.ino(in.NodeId), int64(out.Offset)-int64(len(dots)), func(e *tree.Entry) bool {
+		slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: uint64(e.Ino.Shown())})
 		if slot == nil {
 			return false
 		}
@@ -70,9 +69,11 @@ func (f *FS) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 				return true
 			}
 		}
-		f.introduce(e, slot)
+		*slot = f.introduce(e)
 		return true
-	}))
+	})
+	f.browsing.listed(files, probe)
+	return len(out.Bytes()), err
 }
 
 // beginListing says whether all files of this reply are to be bare, or the first.

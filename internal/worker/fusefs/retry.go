@@ -3,7 +3,6 @@ package fusefs
 import (
 	"fmt"
 	"os"
-	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -25,8 +24,8 @@ const (
 	// faultWindow is that for a fault that starts afresh. The signal may have been Go's
 	// scheduler, and every other busy goroutine then has its turn first.
 	faultWindow = 10 * time.Second
-	// retryPatience is enough for data that has arrived since.
-	retryPatience = 2 * time.Millisecond
+	// retryTimeout is enough for data that has arrived since.
+	retryTimeout = 2 * time.Millisecond
 )
 
 // A reader is a process and the place in it that waits: the stack pointer, the
@@ -34,23 +33,20 @@ const (
 // on a thread and move between threads.
 type reader struct{ process, place string }
 
-var processLine = regexp.MustCompile(`(?m)^Tgid:.*`)
-
 // readerOn returns the reader that waits on a thread. If the kernel won't show the
 // place, the thread stands for it, so that it still gets its SIGBUS.
-func readerOn(thread uint32) reader {
-	dir := fmt.Sprint("/proc/", thread)
-	place, err := os.ReadFile(dir + "/syscall")
+func readerOn(t thread) reader {
+	place, err := t.read("syscall")
 	// A request can get here before its thread has gone to sleep.
-	for began := time.Now(); string(place) == "running\n" && time.Since(began) < retryWindow; {
-		time.Sleep(retryPatience / 10)
-		place, err = os.ReadFile(dir + "/syscall")
+	for began := time.Now(); place == "running\n" && time.Since(began) < retryWindow; {
+		time.Sleep(retryTimeout / 10)
+		place, err = t.read("syscall")
 	}
-	status, statusErr := os.ReadFile(dir + "/status")
+	status, statusErr := t.read("status")
 	if err != nil || statusErr != nil {
-		return reader{place: dir}
+		return reader{place: fmt.Sprint("thread ", t)}
 	}
-	return reader{process: string(processLine.Find(status)), place: string(place)}
+	return reader{process: field(status, "Tgid"), place: place}
 }
 
 // faulting reports whether the reader waits in a page fault, and not in a system call.
@@ -85,15 +81,16 @@ func (f *failures) waited(in *fuse.ReadIn) (readers []reader) {
 }
 
 // add notes a failure. The readers that had waited before it have queued behind it.
-func (f *failures) add(in *fuse.ReadIn, queued []reader, interrupted <-chan struct{}) {
+func (f *failures) add(c *call, queued []reader) {
+	in := &c.in
 	if int(in.Size) > os.Getpagesize() {
 		return
 	}
 	for _, r := range queued {
 		f.expect(in, r, retryWindow)
 	}
-	if signalled(interrupted) { // Read-ahead never is, so the thread did wait.
-		if r := readerOn(in.Pid); r.faulting() {
+	if c.interrupted.Load() { // Read-ahead never is, so the thread did wait.
+		if r := readerOn(thread(in.Pid)); r.faulting() {
 			f.expect(in, r, faultWindow)
 		} else {
 			f.expect(in, r, retryWindow)
@@ -113,19 +110,11 @@ func (f *failures) expect(in *fuse.ReadIn, r reader, within time.Duration) {
 }
 
 // back notes that a reader has come back. Without another signal, its last try follows at once.
-func (f *failures) back(in *fuse.ReadIn, r reader, interrupted <-chan struct{}) {
+func (f *failures) back(c *call, r reader) {
+	in := &c.in
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if key, until := (failure{in.NodeId, in.Offset, r}), time.Now().Add(retryWindow); until.Before(f.until[key]) && !signalled(interrupted) {
+	if key, until := (failure{in.NodeId, in.Offset, r}), time.Now().Add(retryWindow); until.Before(f.until[key]) && !c.interrupted.Load() {
 		f.until[key] = until
-	}
-}
-
-func signalled(interrupted <-chan struct{}) bool {
-	select {
-	case <-interrupted:
-		return true
-	default:
-		return false
 	}
 }

@@ -1,12 +1,12 @@
 package fusefs
 
 import (
-	"log/slog"
 	"math/bits"
 	"os"
-	"slices"
+	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -15,64 +15,28 @@ import (
 )
 
 const (
-	// maxRead is the longest read that the kernel may ask for. It does so only for a
-	// program that asks as much: its read-ahead stays at usualRead, since more would
-	// make each fault in a mapping pull more across the link.
-	maxRead   = 1 << 20
-	usualRead = 128 << 10
-	// replyOverhead is room for the fixed part of any reply.
-	replyOverhead = 4 << 10
-	// maxBackground is how many read-ahead requests may wait at once. Past it, reads
-	// of cached files queue behind stalled ones. Each has a worker, as does each
-	// thread that is blocked on the mount, and that bounds the workers.
-	maxBackground = 1024
 	// maxIdle bounds the workers that wait for a request.
 	maxIdle = 8
 	// parallelSigns is how many of the last eight requests must look parallel.
 	parallelSigns = 4
-
-	// A read-only mount gets no long requests. The kernel wants room for 8 KiB, and
-	// for a write of the size that INIT agreed on.
-	requestSize = 8 << 10
-	maxWrite    = 4 << 10
-
-	opRead        = 15
-	opInit        = 26
-	opInterrupt   = 36
-	opReadDirPlus = 44
+	// yieldInterval is under the runtime's time slice of 10 ms. A goroutine that only makes
+	// system calls overruns that, and the runtime's monitor thread then takes its processor
+	// and wakes every 20 µs for a while, which costs a fifth of the agent's time.
+	yieldInterval = 5 * time.Millisecond
 )
 
-// buffers is one worker's memory.
-type buffers struct {
-	request request
-	reply   [usualRead + replyOverhead]byte
-}
-
-var bufferPool = sync.Pool{New: func() any {
-	// The kernel can't fault a page in for a process that is being killed, and then
-	// fails the request with EIO instead of leaving it for the next agent.
-	b := new(buffers)
-	for i := 0; i < requestSize; i += 1024 {
-		b.request.bytes[i] = 1
-	}
-	return b
-}}
-
-// longReply is borrowed by a worker that needs one, until it ends.
-type longReply [maxRead + replyOverhead]byte
-
-var longReplyPool = sync.Pool{New: func() any { return new(longReply) }}
-
-// server carries requests between the device and go-fuse. go-fuse's own loop
-// can't take up a connection that is past INIT, and wakes a second thread for each
-// request, which costs more than most answers do.
+// server carries requests from the device to the file system. A worker is a goroutine
+// that blocks in read(2), answers, and reads again, so a request costs two system calls
+// and wakes one thread. The runtime's poller would add three calls, and often a thread.
 //
-// Here one worker answers a job that asks for one thing at a time. It brings in
-// another only when it has to wait, or when requests come in parallel.
+// One worker answers a job that asks for one thing at a time. It brings in another only
+// when it has to wait, or when requests come in parallel. Each waiting request keeps its
+// worker, so the job's threads and maxBackground bound the workers.
 type server struct {
-	fs       *FS
-	protocol *fuse.ProtocolServer
-	inbox    inbox
+	fs      *FS
+	device  syscall.RawConn
+	waiting waiting
+	load    load
 
 	workers    sync.WaitGroup
 	idle       atomic.Int32
@@ -81,24 +45,16 @@ type server struct {
 }
 
 // Serve answers the requests of a mount until that ends. The mount may be new, or
-// one that another process was serving. The device is one from package mounts.
+// one that another process was serving.
 func (f *FS) Serve(device *os.File) {
 	raw, err := device.SyscallConn()
 	if err != nil {
 		return // It has been closed.
 	}
-	s := &server{fs: f, inbox: inbox{device: raw}, protocol: fuse.NewProtocolServer(f, &fuse.MountOptions{
-		Name:                     "farsnap",
-		MaxWrite:                 maxRead,
-		MaxBackground:            maxBackground,
-		EnableAcl:                true,
-		EnableSymlinkCaching:     true,
-		ExplicitDataCacheControl: true,
-		// A file system that can stack counts against the depth that overlayfs may use.
-		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
-		Logger:               slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-	})}
-	f.device, f.beforeWait = device, s.ensureIdle
+	// An older agent leaves the device non-blocking.
+	_ = raw.Control(func(fd uintptr) { _ = unix.SetNonblock(int(fd), false) })
+	f.device = device
+	s := &server{fs: f, device: raw}
 	s.ensureIdle()
 	s.workers.Wait()
 }
@@ -106,77 +62,74 @@ func (f *FS) Serve(device *os.File) {
 // ensureIdle sees to it that a worker is free for the next request.
 func (s *server) ensureIdle() {
 	if s.idle.CompareAndSwap(0, 1) {
-		s.workers.Go(s.work)
+		s.workers.Go(func() {
+			if s.device.Control(s.work) != nil {
+				s.fs.end()
+			}
+		})
 	}
 }
 
 // work answers requests until the mount ends or enough other workers are idle.
-func (s *server) work() {
+func (s *server) work(device uintptr) {
 	b := bufferPool.Get().(*buffers)
-	defer bufferPool.Put(b)
-	b.request.attach(s.inbox.device)
-	// Only the header is there in every request.
-	in := (*fuse.ReadIn)(unsafe.Pointer(&b.request.bytes))
-	reply := b.reply[:]
-	for s.inbox.next(&b.request) {
+	defer b.release()
+	c, yielded := &call{server: s}, time.Now()
+	for {
+		if time.Since(yielded) > yieldInterval {
+			runtime.Gosched()
+			yielded = time.Now()
+		}
+		size, err := unix.Read(int(device), b.request[:])
+		if err == unix.ENODEV || err == unix.EPERM || err == nil && size == 0 { //nolint:errorlint // a bare errno
+			s.fs.end()
+			return
+		} else if err != nil {
+			continue // The error is that of one request, which the kernel has failed.
+		}
 		s.idle.Add(-1)
+		s.fs.requests.Add(1)
 		wantedIdle := int32(1)
-		if s.parallel(in) {
+		if s.parallel(as[fuse.ReadIn](b.request[:])) {
 			s.ensureIdle()
 			wantedIdle = maxIdle
 		}
-		if (in.Opcode == opRead || in.Opcode == opReadDirPlus) && in.Size > usualRead && len(reply) < len(longReply{}) {
-			long := longReplyPool.Get().(*longReply)
-			defer longReplyPool.Put(long)
-			reply = long[:]
+		reply := s.answer(c, b, size)
+		if c.waited() {
+			c = &call{server: s} // Others may still hold the old one.
 		}
-		s.answer(b.request.bytes[:b.request.size], reply)
-		if s.idle.Load() >= wantedIdle {
+		// This comes before the reply, or the job's next request would find no worker idle.
+		stay := s.idle.Load() < wantedIdle
+		if stay {
+			s.idle.Add(1)
+		}
+		send(device, reply)
+		if !stay {
 			return
 		}
-		s.idle.Add(1)
+		if wantedIdle == 1 {
+			s.linger(device)
+		}
 	}
-	s.fs.end()
 }
 
+var expStream = os.Getenv("X_STREAM") != ""
+
 // parallel guesses whether more requests will come before this one is answered. The
-// signs are a request from another thread than the last, and one from within a file,
-// where the kernel reads ahead. A serial job shows them now and then too.
+// sign is a request from another thread than the last. A serial job shows it now and then too.
 func (s *server) parallel(in *fuse.ReadIn) bool {
 	signs := s.signs.Load() << 1
-	if s.lastThread.Swap(in.Pid) != in.Pid || in.Opcode == opRead && in.Offset > 0 {
+	if s.lastThread.Swap(in.Pid) != in.Pid || expStream && in.Opcode == opRead && in.Offset > 0 {
 		signs++
 	}
 	s.signs.Store(signs)
 	return bits.OnesCount8(uint8(signs)) >= parallelSigns
 }
 
-// answer makes the reply in a buffer and sends it.
-func (s *server) answer(request, reply []byte) {
-	s.fs.requests.Add(1)
-	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
-	size, _ := s.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
-	if size == 0 {
-		return // None is due.
+// send writes a reply, if one is due. That never blocks, so the runtime needn't know.
+// It fails if the kernel no longer waits for the reply.
+func send(device uintptr, reply []byte) {
+	if len(reply) > 0 {
+		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, device, uintptr(unsafe.Pointer(&reply[0])), uintptr(len(reply)))
 	}
-	if header.Opcode == opInit {
-		// go-fuse ties the size of writes to that of reads.
-		(*fuse.InitOut)(unsafe.Pointer(&reply[unsafe.Sizeof(fuse.OutHeader{})])).MaxWrite = maxWrite
-	}
-	if header.Opcode == opInterrupt {
-		// Its request wasn't found, and this reply has the kernel send it again, ahead of
-		// all else. Without a pause that would leave no turn for any other request.
-		again := slices.Clone(reply[:size])
-		time.AfterFunc(signalCheckInterval, func() { s.send(again) })
-		return
-	}
-	s.send(reply[:size])
-}
-
-// send makes a raw system call, for the same reason as a read does.
-func (s *server) send(reply []byte) {
-	_ = s.inbox.device.Control(func(fd uintptr) {
-		// It fails if the kernel no longer waits for the reply.
-		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&reply[0])), uintptr(len(reply)))
-	})
 }

@@ -2,144 +2,126 @@ package fusefs
 
 import (
 	"context"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"farsnap/internal/base/testenv"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/worker/mounts"
 )
 
-const patience = 20 * time.Second
-
-// emptyMount is a mount without a view, whose own root can be asked for names.
-type emptyMount struct {
-	t      *testing.T
-	path   string
-	device *os.File
-}
-
-// newEmptyMount returns a mount that is past INIT, and that nothing serves.
-func newEmptyMount(t *testing.T) *emptyMount {
-	testenv.NeedFUSE(t)
-	m := &emptyMount{t: t, path: filepath.Join(t.TempDir(), "master")}
-	var err error
-	m.device, err = mounts.Create(m.path, t.Name())
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		require.NoError(t, mounts.Destroy(m.path, t.Name()))
-		m.device.Close()
-	})
-	_, stop := m.serve()
-	require.Contains(t, m.await(m.stat("first")), "No such file")
-	stop()
-	return m
-}
-
-func (m *emptyMount) serve() (f *FS, stop func()) {
-	fd, err := unix.FcntlInt(m.device.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-	require.NoError(m.t, err)
-	device, err := mounts.Device(os.NewFile(uintptr(fd), "device"))
-	require.NoError(m.t, err)
-	done := make(chan struct{})
-	f = &FS{RawFileSystem: fuse.NewDefaultRawFileSystem()}
-	f.live, f.end = context.WithCancel(context.Background())
-	go func() { f.Serve(device); close(done) }()
-	return f, func() {
-		device.Close()
-		// A sleeping worker learns of that at the next request, which it leaves unread.
-		l := m.stat("last")
-		<-done
-		require.NoError(m.t, l.Process.Kill())
-		m.await(l)
-	}
-}
-
-// lookup is a process that looks for a name.
-type lookup struct {
-	*exec.Cmd
-	output chan string
-}
-
-func (m *emptyMount) stat(name string) lookup {
-	l := lookup{exec.Command("stat", filepath.Join(m.path, name)), make(chan string, 1)}
-	r, w, err := os.Pipe()
-	require.NoError(m.t, err)
-	defer w.Close()
-	l.Stderr, l.Env = w, []string{"LC_ALL=C"}
-	require.NoError(m.t, l.Start())
-	go func() {
-		defer r.Close()
-		_ = l.Wait()
-		text := make([]byte, 1024)
-		n, _ := r.Read(text)
-		l.output <- string(text[:n])
-	}()
-	return l
-}
-
-func (m *emptyMount) await(l lookup) string {
-	select {
-	case output := <-l.output:
-		return output
-	case <-time.After(patience):
-		require.FailNow(m.t, "a lookup hangs")
-		return ""
-	}
-}
-
-// swallow reads a request that it never answers.
-func swallow(t *testing.T, device *os.File) {
-	require.Eventually(t, func() bool {
-		_, err := device.Read(make([]byte, requestSize))
-		return err == nil
-	}, patience, time.Millisecond)
+// statBesideTop starts a process that asks the mount's own root for a name.
+func (r *rig) statBesideTop(name string) *process {
+	return r.start("stat", filepath.Join(r.top, "..", name))
 }
 
 func TestInterruptOfAnUnknownRequestHoldsUpNothing(t *testing.T) {
-	m := newEmptyMount(t)
-	lost := m.stat("lost")
-	swallow(t, m.device)
-	f, stop := m.serve()
-	defer stop()
+	r := newRig(t, newFakeView())
+	r.take(r.device, true) // INIT
+	lost := r.statBesideTop("lost")
+	r.take(r.device, false)
+	go r.fs.Serve(r.device)
 	began := time.Now()
 	require.NoError(t, lost.Process.Kill())
-	require.Eventually(t, func() bool { return f.Requests() > 3 }, patience, time.Millisecond)
-	require.Contains(t, m.await(m.stat("other")), "No such file")
-	require.Less(t, f.Requests(), 10+int64(time.Since(began)/signalCheckInterval))
+	require.Eventually(t, func() bool { return r.fs.Requests() > 3 }, soon, tick)
+	require.Contains(t, r.await(r.statBesideTop("other")), "No such file")
+	require.Less(t, r.fs.Requests(), 10+int64(time.Since(began)/signalCheckInterval))
 }
 
 func TestClosingACloneFailsOnlyItsRequests(t *testing.T) {
-	m := newEmptyMount(t)
-	clone, err := mounts.Clone(m.device)
+	r := newRig(t, newFakeView())
+	r.take(r.device, true) // INIT
+	clone, err := mounts.Clone(r.device)
 	require.NoError(t, err)
-	lost := m.stat("lost")
-	swallow(t, clone)
-	later := m.stat("later")
+	lost := r.statBesideTop("lost")
+	r.take(clone, false)
+	later := r.statBesideTop("later")
 	require.NoError(t, clone.Close())
-	require.Contains(t, m.await(lost), "connection abort")
-	_, stop := m.serve()
-	defer stop()
-	require.Contains(t, m.await(later), "No such file")
+	require.Contains(t, r.await(lost), "connection abort")
+	go r.fs.Serve(r.device)
+	require.Contains(t, r.await(later), "No such file")
+}
+
+func TestServeTakesUpANonBlockingDevice(t *testing.T) {
+	r := newRig(t, newFakeView())
+	require.NoError(t, unix.SetNonblock(int(r.device.Fd()), true))
+	go r.fs.Serve(r.device)
+	require.NoError(t, unix.Stat(r.top, new(unix.Stat_t)))
+	flags, err := unix.FcntlInt(r.device.Fd(), unix.F_GETFL, 0)
+	require.NoError(t, err)
+	assert.Zero(t, flags&unix.O_NONBLOCK, "the worker would spin")
+}
+
+func TestServeEndsWithTheMount(t *testing.T) {
+	v := newFakeView()
+	v.before = func(ctx context.Context, _ string) error { return v.stall(ctx) }
+	r, ended := newRig(t, v), make(chan struct{})
+	go func() {
+		r.fs.Serve(r.device)
+		close(ended)
+	}()
+	waiter := r.start("stat", r.top+"/slow")
+	v.awaitWaiting(t, 1)
+	require.NoError(t, mounts.Destroy(filepath.Dir(r.top), t.Name()))
+	assert.Contains(t, r.await(waiter), "abort")
+	select {
+	case <-ended:
+	case <-time.After(soon):
+		require.FailNow(t, "Serve didn't return")
+	}
+}
+
+func TestAFileCostsThreeRequestsOnce(t *testing.T) {
+	v := newFakeView()
+	v.add(tree.Root, "first", unix.S_IFREG, 1)
+	v.add(tree.Root, "file", unix.S_IFREG, 10_000)
+	r := mount(t, v)
+	_, err := r.readFile("first") // The kernel learns what not to ask.
+	require.NoError(t, err)
+	before := r.fs.Requests()
+	for range 2 {
+		_, err = r.readFile("absent")
+		require.ErrorIs(t, err, unix.ENOENT)
+		data, err := r.readFile("file")
+		require.NoError(t, err)
+		require.Len(t, data, 10_000)
+		assert.EqualValues(t, 3, r.fs.Requests()-before)
+	}
+}
+
+func TestACachedReadAllocatesNothing(t *testing.T) {
+	f := New(cachedView{newFakeView()}, tree.Snapshot{}, new(Entries))
+	f.entries.put(&tree.Entry{Attr: tree.Attr{FileID: tree.FileID{Ino: 2}, Mode: unix.S_IFREG, Size: 5000}})
+	s, b := &server{fs: f}, new(buffers)
+	c, in := &call{server: s}, fuse.ReadIn{Size: 8192}
+	in.Opcode, in.NodeId = opRead, 2
+	size := put(b.request[:], in)
+	var reply []byte
+	assert.Zero(t, testing.AllocsPerRun(100, func() { reply = s.answer(c, b, size) }))
+	assert.Len(t, reply, 16+5000)
+}
+
+type cachedView struct{ *fakeView }
+
+func (cachedView) ReadAt(_ context.Context, _ *tree.Entry, p []byte, _ int64) (int, error) {
+	return len(p), nil
 }
 
 func TestParallel(t *testing.T) {
-	after := func(requests int, thread func(i int) int, offset uint64) (parallel bool) {
+	after := func(requests int, thread func(i int) int) (parallel bool) {
 		var s server
 		for i := range requests {
-			in := fuse.ReadIn{Offset: offset}
-			in.Opcode, in.Pid = opRead, uint32(1+thread(i))
+			var in fuse.ReadIn
+			in.Pid = uint32(1 + thread(i))
 			parallel = s.parallel(&in) || parallel
 		}
 		return parallel
 	}
-	require.False(t, after(100, func(i int) int { return i / 10 }, 0), "a goroutine that changes threads")
-	require.True(t, after(parallelSigns, func(i int) int { return i % 2 }, 0), "two threads")
-	require.True(t, after(parallelSigns, func(int) int { return 0 }, usualRead), "a stream")
+	require.False(t, after(100, func(i int) int { return i / 10 }), "a goroutine that changes threads")
+	require.True(t, after(parallelSigns, func(i int) int { return i % 2 }), "two threads")
 }

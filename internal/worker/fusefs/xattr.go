@@ -4,49 +4,49 @@ import (
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
-// GetXAttr implements fuse.RawFileSystem. The kernel also gets ACLs this way.
-func (f *FS) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, out []byte) (uint32, fuse.Status) {
+// getXAttr is also how the kernel gets ACLs.
+func (f *FS) getXAttr(c *call, name string, room uint32, out []byte) (int, error) {
 	getxattrs.Inc()
-	call := f.begin(cancel, in)
-	e, err := f.entry(call, in.NodeId)
-	if status := call.finish(err); !status.Ok() {
-		return 0, status
+	if err := f.find(c, c.in.NodeId, &c.entry); err != nil {
+		return 0, err
 	}
-	value, found, err := e.Xattr(name)
+	value, found, err := c.entry.Xattr(name)
 	switch {
 	case err != nil:
-		return 0, fuse.EIO
+		return 0, refusal(unix.EIO)
 	case !found:
-		return 0, fuse.ENODATA
+		return 0, refusal(unix.ENODATA)
 	}
-	return fit(out, value)
+	return fit(value, room, out)
 }
 
-// ListXAttr implements fuse.RawFileSystem. Like a local file system, it shows the
-// trusted names only to root.
-func (f *FS) ListXAttr(cancel <-chan struct{}, in *fuse.InHeader, out []byte) (uint32, fuse.Status) {
-	call := f.begin(cancel, in)
-	e, err := f.entry(call, in.NodeId)
-	if status := call.finish(err); !status.Ok() {
-		return 0, status
+// listXAttr shows the trusted names only to root, like a local file system.
+func (f *FS) listXAttr(c *call, room uint32, out []byte) (int, error) {
+	if err := f.find(c, c.in.NodeId, &c.entry); err != nil {
+		return 0, err
 	}
-	if e.XattrsOmitted() {
-		return 0, fuse.EIO
+	if c.entry.XattrsOmitted() {
+		return 0, refusal(unix.EIO)
 	}
 	var list strings.Builder
-	for _, x := range e.Xattrs {
-		if in.Uid == 0 || !strings.HasPrefix(x.Name, "trusted.") {
+	for _, x := range c.entry.Xattrs {
+		if !strings.HasPrefix(x.Name, "trusted.") || thread(c.in.Pid).isRoot() {
 			list.WriteString(x.Name + "\x00")
 		}
 	}
-	return fit(out, list.String())
+	return fit(list.String(), room, out)
 }
 
-func fit(out []byte, value string) (uint32, fuse.Status) {
-	if copy(out, value) < len(value) {
-		return uint32(len(value)), fuse.ERANGE
+// fit answers with a value, or with its size if the caller gave no room.
+func fit(value string, room uint32, out []byte) (int, error) {
+	switch {
+	case room == 0:
+		return put(out, fuse.GetXAttrOut{Size: uint32(len(value))}), nil
+	case len(value) > int(room):
+		return 0, refusal(unix.ERANGE)
 	}
-	return uint32(len(value)), fuse.OK
+	return copy(out, value), nil
 }

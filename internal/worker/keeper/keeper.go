@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"farsnap/internal/worker/local"
-	"farsnap/internal/worker/mounts"
 )
 
 // patience is how long the keeper may take to answer.
@@ -203,8 +202,6 @@ func collect(conn *local.Conn) (map[string]*os.File, error) {
 		if message == ready {
 			return devices, conn.SetDeadline(time.Time{})
 		}
-		if devices[strings.TrimPrefix(message, devicePrefix)], err = mounts.Device(device); err != nil {
-			return nil, err
-		}
+		devices[strings.TrimPrefix(message, devicePrefix)] = device
 	}
 }

@@ -43,5 +43,5 @@ func Clone(device *os.File) (*os.File, error) {
 		unix.Close(fd)
 		return nil, fmt.Errorf("clone %s: %w", devicePath, err)
 	}
-	return Device(os.NewFile(uintptr(fd), devicePath))
+	return os.NewFile(uintptr(fd), devicePath), nil
 }

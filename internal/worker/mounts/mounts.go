@@ -42,10 +42,10 @@ func Check() error {
 	return unix.Close(fd)
 }
 
-// openDevice avoids os.Open, which would have the runtime poll the device before it
-// has a mount. The kernel then reports an error, and never anything else.
+// openDevice avoids os.Open, which would have the runtime poll the device. The poller's
+// thread would then wake at each request.
 func openDevice() (int, error) {
-	fd, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+	fd, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, fmt.Errorf("open %s: %w; run `modprobe fuse`, and give a container that device", devicePath, err)
 	}
@@ -53,7 +53,7 @@ func openDevice() (int, error) {
 }
 
 // Create makes the directory path and a view's master mount on it. It returns
-// the device, non-blocking, from which the mount's requests are to be read.
+// the device from which the mount's requests are to be read.
 func Create(path, view string) (*os.File, error) {
 	if err := os.Mkdir(path, 0o700); err != nil {
 		return nil, err
@@ -73,24 +73,7 @@ func Create(path, view string) (*os.File, error) {
 		unix.Close(device)
 		return nil, fmt.Errorf("mount %s: %w", path, err)
 	}
-	return Device(os.NewFile(uintptr(device), devicePath))
-}
-
-// Device closes polled, a mount's device, and returns it as a file that the runtime
-// doesn't poll. The poller's thread would wake at each request, needed or not.
-func Device(polled *os.File) (*os.File, error) {
-	defer polled.Close()
-	// Package os polls whatever is non-blocking when it first sees it.
-	fd, err := unix.Open(os.DevNull, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil, &fs.PathError{Op: "open", Path: os.DevNull, Err: err}
-	}
-	device := os.NewFile(uintptr(fd), devicePath)
-	if err := unix.Dup3(int(polled.Fd()), fd, unix.O_CLOEXEC); err != nil {
-		device.Close()
-		return nil, os.NewSyscallError("dup3", err)
-	}
-	return device, nil
+	return os.NewFile(uintptr(device), devicePath), nil
 }
 
 // Destroy ends the view whose master is at path, however busy it is. Calls on it

@@ -1,0 +1,60 @@
+package fusefs
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// thread is the id of the thread behind a request. /proc tells what the request doesn't.
+type thread uint32
+
+func (t thread) read(file string) (string, error) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", t, file))
+	return string(text), err
+}
+
+// field returns the value of a line in a thread's status.
+func field(status, name string) string {
+	_, rest, _ := strings.Cut(status, "\n"+name+":\t")
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
+}
+
+// dying reports whether the thread has a fatal signal to take, or can't be seen.
+func (t thread) dying() bool {
+	status, err := t.read("status")
+	if err != nil {
+		return true
+	}
+	signals := func(name string) uint64 {
+		set, _ := strconv.ParseUint(field(status, name), 16, 64)
+		return set
+	}
+	// Unless they are caught, all signals but these end a process.
+	const harmless = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGCONT-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1) |
+		1<<(unix.SIGSTOP-1) | 1<<(unix.SIGTSTP-1) | 1<<(unix.SIGTTIN-1) | 1<<(unix.SIGTTOU-1)
+	return (signals("SigPnd")|signals("ShdPnd"))&^(signals("SigBlk")|signals("SigIgn")|signals("SigCgt")|harmless) != 0
+}
+
+// outsideFUSE reports whether the thread surely waits for no answer: it has ended, or sleeps
+// in another part of the kernel. The place is "0" if the thread runs, or the kernel won't say.
+func (t thread) outsideFUSE() bool {
+	status, err := t.read("status")
+	if errors.Is(err, fs.ErrNotExist) || strings.HasPrefix(field(status, "State"), "Z") {
+		return true
+	}
+	place, _ := t.read("wchan")
+	return len(place) > 1 && place != "request_wait_answer" && !strings.Contains(place, "fuse")
+}
+
+// isRoot reports whether the thread opens files as root.
+func (t thread) isRoot() bool {
+	status, _ := t.read("status")
+	return strings.HasSuffix(field(status, "Uid"), "\t0")
+}
