@@ -130,15 +130,45 @@ func TestWhatWarmTakesAPathToMean(t *testing.T) {
 		assert.Contains(t, refusal(t, estimate("/", strings.Fields(args)...)), message, args)
 	}
 	listed := s.Command("worker-0", "warm", "--from", "-")
-	listed.Stdin = strings.NewReader("top.py\r\n\r\na/typo\r\n")
-	assert.Contains(t, refusal(t, listed), `line 3 of the list: "a/typo"`)
+	listed.Stdin = strings.NewReader("a/*.c\r\n\r\na/typo\r\ntop.py\r\n")
+	assert.Regexp(t, `(?s)line 1 .*line 3 of the list: "a/typo".*1 file, 64 B.*left out 2 lines`, refusal(t, listed))
 	listed = estimate("/", "--from", "-")
 	listed.Stdin = strings.NewReader(strings.Repeat("top.py\x00", 20_000) + "odd\n\xff\x00")
-	assert.EqualValues(t, 64+32, warmed(t, listed).MissingBytes, "the bad list fetched nothing")
+	assert.EqualValues(t, 32, warmed(t, listed).MissingBytes, "the good line was fetched")
 
 	var pins []json.RawMessage
 	s.RunJSON(&pins, "worker-0", "pins")
 	assert.Len(t, pins, 3, "only the two named pins and the mount's are left")
+}
+
+func TestWarmFollowsLinksAndTakesTheSourcesPaths(t *testing.T) {
+	s := newSite(t)
+	for i, name := range []string{"hub/blobs/1", "hub/blobs/2", "hub/blobs/3", "classes/cat/x", "other"} {
+		s.write(name, 1<<i)
+	}
+	shell(t, `cd "$1"; mkdir -p hub/model/deep subset broken; ln -s ../classes/cat subset/cat; ln -s gone broken/link; cd hub/model
+		ln -s ../blobs/1 one; ln -s one again; ln -s "$1/hub/blobs/2" two; ln -s ../../blobs/3 deep/three
+		ln -s loop loop; ln -s /etc/passwd outside; ln -s "$1/other" other`, s.btrfs.Subvolume)
+	s.up()
+	s.Run("worker-0", "pin", "hub", "--subtree", "hub")
+	run := func(args string) *exec.Cmd { return s.Command("worker-0", strings.Fields(args)...) }
+	require.Eventually(t, func() bool { return run("estimate "+s.live("other")).Run() == nil }, time.Minute, 100*time.Millisecond)
+
+	model := warmed(t, run("warm hub/model"))
+	assert.Equal(t, []int64{4, 1 + 2 + 4 + 16, 2}, []int64{model.Files, model.MissingBytes, model.UnfollowedLinks})
+	assert.Zero(t, warmed(t, run("evict hub/model")).Bytes)
+	for args, bytes := range map[string]int64{
+		"--pin hub /hub/model": 7, "subset": 8, s.live("hub/blobs/*"): 7, s.live(""): 31, "--pin hub " + s.live("hub/model/two"): 2,
+		"--source-path /net/data/ /net/data/classes": 8,
+	} {
+		assert.Equal(t, bytes, warmed(t, run("estimate "+args)).Bytes, args)
+	}
+	assert.Zero(t, warmed(t, run("estimate hub/blobs")).MissingBytes)
+	assert.Contains(t, refusal(t, run("warm broken")), "found only symbolic links")
+	mixed, err := run("estimate hub").CombinedOutput()
+	require.NoError(t, err)
+	assert.Contains(t, string(mixed), "left out 7 symbolic links; 'DIR/**'")
+	assert.Contains(t, refusal(t, run("estimate /net/data/classes")), "--source-path")
 }
 
 func TestWarmShowsAUserOnlyWhatTheyMayRead(t *testing.T) {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/base/config"
@@ -28,7 +30,7 @@ func init() {
 		}
 		defer conn.Close()
 		estimate := result.Estimate(cmd.Context(), conn, int64(rate))
-		return report(estimate, estimate.Print)
+		return errors.Join(report(estimate, estimate.Print), result.Err())
 	}
 	root.AddCommand(cmd)
 }

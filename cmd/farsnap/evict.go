@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/rpc/pb"
@@ -19,7 +21,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		return report(result, result.PrintEvicted)
+		return errors.Join(report(result, result.PrintEvicted), result.Err())
 	}
 	root.AddCommand(cmd)
 }

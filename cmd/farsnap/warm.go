@@ -17,7 +17,7 @@ const pathsHelp = `
 
 A PATH is a file, a directory or a glob, in which ** crosses directories. One that
 lies in a mounted view means that view's snapshot. Any other is from the top of
-the tree, in the newest snapshot or that of --pin.`
+the tree, or else as the source has it, in the newest snapshot or that of --pin.`
 
 func init() {
 	cmd := &cobra.Command{
@@ -43,6 +43,7 @@ func init() {
 func takesPaths(cmd *cobra.Command, verb pb.WarmVerb) func(args []string) (warm.Report, error) {
 	pin := cmd.Flags().String("pin", "", "use the snapshot of the live pin of this `name` (default: the newest)")
 	from := cmd.Flags().String("from", "", "read paths from this `file`, one to a line or NUL-separated; - is standard input")
+	sourcePath := cmd.Flags().String("source-path", "", "the `directory` at which the source has the tree (default: what the source says)")
 	cmd.Args = func(_ *cobra.Command, args []string) error {
 		if len(args) == 0 && *from == "" {
 			return errors.New("give at least one path, or a list with --from")
@@ -71,7 +72,7 @@ func takesPaths(cmd *cobra.Command, verb pb.WarmVerb) func(args []string) (warm.
 		}
 		var meter warm.Meter
 		stop := progress.Show(cmd.ErrOrStderr(), meter.Line)
-		result, err = agent.Warm(cmd.Context(), cfg, &pb.WarmOrder{Verb: verb, Pin: *pin}, targets, meter.Note)
+		result, err = agent.Warm(cmd.Context(), cfg, &pb.WarmOrder{Verb: verb, Pin: *pin, SourcePath: []byte(*sourcePath)}, targets, meter.Note)
 		stop()
 		for _, warning := range result.Warnings() {
 			cmd.PrintErrln("farsnap:", warning)

@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -75,7 +76,7 @@ func (s *daemon) Report(context.Context, *pb.Empty) (*pb.SourceReport, error) {
 		FilesScanned:   s.scanned.Load(), ChangesRead: s.changesRead.Load(), LastScan: s.loop.lastScan, LastFold: s.loop.lastFold,
 		HeldSnapshots: int64(len(s.held)), HeldBytes: space.Held, FreeBytes: space.Free, TotalBytes: space.Total,
 		HoldBudgetBytes: int64(s.cfg.HoldBudget), FreeFloorBytes: int64(s.cfg.FreeFloor), SecondsUntilFull: secondsUntilFull(s.space.trend),
-		Link: link, Notes: notes, Problems: s.problemsLocked(), Holds: s.holdsLocked(),
+		Link: link, Notes: notes, Problems: s.problemsLocked(), Holds: s.holdsLocked(), TreePath: []byte(treePath(s.cfg)),
 	}
 	for _, name := range s.knownNamesLocked() {
 		d := s.ledger.Destinations[name]
@@ -90,6 +91,21 @@ func (s *daemon) Report(context.Context, *pb.Empty) (*pb.SourceReport, error) {
 	}
 	return report, nil
 }
+
+// treePath returns where the live tree lies, or "" if the config doesn't show that.
+func treePath(cfg *config.Source) string {
+	switch {
+	case cfg.Btrfs != nil:
+		return cfg.Btrfs.Subvolume
+	case cfg.Directory != nil: // ZFS, CephFS and others show snapshots in a hidden directory of the tree.
+		if match := snapshotsWithin.FindStringSubmatch(cfg.Directory.Follow); match != nil {
+			return match[1] + match[2]
+		}
+	}
+	return ""
+}
+
+var snapshotsWithin = regexp.MustCompile(`^(.*)/\.(?:zfs/snapshot|snap|snapshots?)/[^/]+(.*)$`)
 
 // knownNamesLocked adds to the destinations those that are calling in vain.
 func (s *daemon) knownNamesLocked() []string {

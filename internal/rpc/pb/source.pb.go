@@ -825,7 +825,8 @@ type SourceReport struct {
 	Link             *LinkReport `protobuf:"bytes,16,opt,name=link,proto3" json:"link,omitempty"`
 	Notes            []string    `protobuf:"bytes,17,rep,name=notes,proto3" json:"notes,omitempty"` // the driver's
 	Problems         []*Problem  `protobuf:"bytes,18,rep,name=problems,proto3" json:"problems,omitempty"`
-	Holds            []*Hold     `protobuf:"bytes,19,rep,name=holds,proto3" json:"holds,omitempty"` // oldest first
+	Holds            []*Hold     `protobuf:"bytes,19,rep,name=holds,proto3" json:"holds,omitempty"`                       // oldest first
+	TreePath         []byte      `protobuf:"bytes,50,opt,name=tree_path,json=treePath,proto3" json:"tree_path,omitempty"` // where the live tree lies, if the source knows
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -989,6 +990,13 @@ func (x *SourceReport) GetProblems() []*Problem {
 func (x *SourceReport) GetHolds() []*Hold {
 	if x != nil {
 		return x.Holds
+	}
+	return nil
+}
+
+func (x *SourceReport) GetTreePath() []byte {
+	if x != nil {
+		return x.TreePath
 	}
 	return nil
 }
@@ -1349,7 +1357,7 @@ const file_source_proto_rawDesc = "" +
 	"\areasons\x18\x05 \x03(\tR\areasons\x12%\n" +
 	"\x04pins\x18\x06 \x03(\v2\x11.farsnap.v1.ClaimR\x04pins\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x03R\x05bytes\x12'\n" +
-	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"\x9b\x06\n" +
+	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"\xb8\x06\n" +
 	"\fSourceReport\x12,\n" +
 	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\x06newest\x12\x1a\n" +
 	"\bactivity\x18\x02 \x01(\tR\bactivity\x12'\n" +
@@ -1373,7 +1381,8 @@ const file_source_proto_rawDesc = "" +
 	"\x04link\x18\x10 \x01(\v2\x16.farsnap.v1.LinkReportR\x04link\x12\x14\n" +
 	"\x05notes\x18\x11 \x03(\tR\x05notes\x12/\n" +
 	"\bproblems\x18\x12 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems\x12&\n" +
-	"\x05holds\x18\x13 \x03(\v2\x10.farsnap.v1.HoldR\x05holds\"\x84\x01\n" +
+	"\x05holds\x18\x13 \x03(\v2\x10.farsnap.v1.HoldR\x05holds\x12\x1b\n" +
+	"\ttree_path\x182 \x01(\fR\btreePath\"\x84\x01\n" +
 	"\n" +
 	"FoldReport\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +

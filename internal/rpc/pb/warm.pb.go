@@ -77,6 +77,7 @@ type WarmOrder struct {
 	Verb          WarmVerb               `protobuf:"varint,1,opt,name=verb,proto3,enum=farsnap.v1.WarmVerb" json:"verb,omitempty"`
 	Pin           string                 `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"` // the name of a live pin; empty for the head
 	Targets       []*WarmTarget          `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty"`
+	SourcePath    []byte                 `protobuf:"bytes,4,opt,name=source_path,json=sourcePath,proto3" json:"source_path,omitempty"` // where the tree lies at the source; empty for what the source says
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +129,13 @@ func (x *WarmOrder) GetPin() string {
 func (x *WarmOrder) GetTargets() []*WarmTarget {
 	if x != nil {
 		return x.Targets
+	}
+	return nil
+}
+
+func (x *WarmOrder) GetSourcePath() []byte {
+	if x != nil {
+		return x.SourcePath
 	}
 	return nil
 }
@@ -243,11 +251,13 @@ const file_warm_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"warm.proto\x12\n" +
-	"farsnap.v1\"y\n" +
+	"farsnap.v1\"\x9a\x01\n" +
 	"\tWarmOrder\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.farsnap.v1.WarmVerbR\x04verb\x12\x10\n" +
 	"\x03pin\x18\x02 \x01(\tR\x03pin\x120\n" +
-	"\atargets\x18\x03 \x03(\v2\x16.farsnap.v1.WarmTargetR\atargets\"H\n" +
+	"\atargets\x18\x03 \x03(\v2\x16.farsnap.v1.WarmTargetR\atargets\x12\x1f\n" +
+	"\vsource_path\x18\x04 \x01(\fR\n" +
+	"sourcePath\"H\n" +
 	"\n" +
 	"WarmTarget\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\tR\x04view\x12\x12\n" +

@@ -101,7 +101,7 @@ func (p pinner) warm(ctx context.Context, caller *local.Caller, order *pb.WarmOr
 		return v, err
 	}
 	task := warm.Task{
-		Site: p.site, Verb: order.Verb, Open: open, Next: next, Progress: progress, May: userOf(caller).May,
+		Site: p.site, Verb: order.Verb, Open: open, Next: next, Progress: progress, May: userOf(caller).May, SourcePath: string(order.SourcePath),
 	}
 	return task.Run(ctx)
 }

@@ -52,6 +52,8 @@ type matcher struct {
 	may    func(*tree.Attr, access.Bit) bool
 	found  func(*trail) error
 	denied func()
+	// sourcePath is where the tree lies at the source, for links to absolute paths.
+	sourcePath func() string
 
 	globbed bool // some name has been taken for a pattern
 }
@@ -181,13 +183,19 @@ func (m *matcher) follow(ctx context.Context, at *trail, e tree.Entry, links *in
 	switch {
 	case !e.IsSymlink():
 		return at.with(e), nil
-	case strings.HasPrefix(e.Target, "/"):
-		return nil, &deadEnd{fmt.Errorf("%q is a link to the absolute path %q; give that file's path within the tree", e.Name, e.Target)}
 	case *links == maxLinks:
 		return nil, &deadEnd{fmt.Errorf("%q is in a loop of symbolic links; check the path", e.Name)}
 	}
 	*links++
-	for _, name := range split(e.Target) {
+	target := e.Target
+	if strings.HasPrefix(target, "/") {
+		within, inTree := cutSourcePath(target, m.sourcePath)
+		if target, err = withinPin(within, m.view.Pin()); !inTree || err != nil {
+			return nil, &deadEnd{fmt.Errorf("%q is a link to the absolute path %q, which isn't in this view; give that file's path within the tree", e.Name, e.Target)}
+		}
+		at = &trail{Entry: m.view.Root()}
+	}
+	for _, name := range split(target) {
 		if at, err = m.step(ctx, at, name, links); errors.Is(err, fs.ErrNotExist) {
 			return nil, m.missing(name)
 		} else if err != nil {
@@ -198,6 +206,7 @@ func (m *matcher) follow(ctx context.Context, at *trail, e tree.Entry, links *in
 }
 
 func (m *matcher) missing(name string) error {
-	return &deadEnd{fmt.Errorf("snapshot %d has no %.300q there; give a path from the top of the tree, or one inside a mounted view",
+	return &deadEnd{fmt.Errorf("snapshot %d has no %.300q there; "+
+		"give a path from the top of the tree or inside a mounted view, or say where the source has the tree with --source-path",
 		m.view.Pin().Snapshot.GetNumber(), name)}
 }

@@ -1,6 +1,7 @@
 package warm
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -22,6 +23,11 @@ type Report struct {
 	Counted bool  `json:"counted"`
 	// Denied counts the files and directories that the user may not read.
 	Denied int64 `json:"denied"`
+	// UnfollowedLinks counts the symbolic links below directories that were left out.
+	UnfollowedLinks int64 `json:"unfollowed_links"`
+	// BadLines counts the lines of a list that name nothing, and FirstBadLines says why.
+	BadLines      int64    `json:"bad_lines"`
+	FirstBadLines []string `json:"first_bad_lines,omitzero"`
 
 	DoneBytes int64 `json:"done_bytes"`
 	// MissingBytes, of the done, were not hydrated beforehand.
@@ -56,6 +62,19 @@ func (t *tally) update(change func(*Report)) {
 }
 
 func (t *tally) deny() { t.update(func(r *Report) { r.Denied++ }) }
+
+func (t *tally) unfollowed(links int64) {
+	t.update(func(r *Report) { r.UnfollowedLinks += links })
+}
+
+func (t *tally) badLine(why string) {
+	const named = 10
+	t.update(func(r *Report) {
+		if r.BadLines++; r.BadLines <= named {
+			r.FirstBadLines = append(slices.Clip(r.FirstBadLines), why)
+		}
+	})
+}
 
 func (t *tally) silent(store string) {
 	t.update(func(r *Report) {
@@ -111,6 +130,11 @@ func (r Report) printFound(w io.Writer) {
 
 // Warnings returns what the user should know beside the result.
 func (r Report) Warnings() (lines []string) {
+	lines = slices.Clone(r.FirstBadLines)
+	if r.UnfollowedLinks > 0 {
+		lines = append(lines, fmt.Sprintf("left out %s; 'DIR/**' follows all below DIR that lead to something in the tree",
+			english.Plural(int(r.UnfollowedLinks), "symbolic link", "")))
+	}
 	if r.ExceedsStores {
 		lines = append(lines, fmt.Sprintf("this is more than the stores hold (%s), so unless it compresses, its end pushes out its start; warm a part at a time",
 			size(r.RoomBytes)))
@@ -127,10 +151,15 @@ func (r Report) Warnings() (lines []string) {
 	return lines
 }
 
-// Err reports contents that a warm couldn't get.
+// Err reports a task that ended, but didn't do all that it was asked to.
 func (r Report) Err() error {
-	if r.FailedBytes == 0 {
-		return nil
+	switch {
+	case r.FailedBytes > 0:
+		return fmt.Errorf("the source no longer holds or can't read %s of these files; `farsnap status` may say why", size(r.FailedBytes))
+	case r.BadLines > 0:
+		return fmt.Errorf("left out %s of the list", english.Plural(int(r.BadLines), "line", ""))
+	case r.Files == 0 && r.UnfollowedLinks > 0:
+		return errors.New("found only symbolic links that lead to no file")
 	}
-	return fmt.Errorf("the source no longer holds or can't read %s of these files; `farsnap status` may say why", size(r.FailedBytes))
+	return nil
 }

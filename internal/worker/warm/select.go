@@ -26,9 +26,9 @@ type selection struct {
 	file *file
 }
 
-// selectAll checks every target, so that a mistake in one stops the task before it
-// has done anything to the others. It reports the first that is bad.
-func (t *Task) selectAll(ctx context.Context, views map[string]*view.View, targets []*pb.WarmTarget) ([]selection, error) {
+// selectAll checks every target, so that a mistake in an argument stops the task before
+// it has done anything to the others. A line of a list that names nothing is left out.
+func (t *Task) selectAll(ctx context.Context, views map[string]*view.View, targets []*pb.WarmTarget, totals *tally) ([]selection, error) {
 	if len(targets) > maxPartTargets {
 		return nil, fmt.Errorf("a part of the list has more than %d paths", maxPartTargets)
 	}
@@ -51,28 +51,50 @@ func (t *Task) selectAll(ctx context.Context, views map[string]*view.View, targe
 		})
 	}
 	_ = lookups.Wait()
-	i := slices.IndexFunc(failures, func(err error) bool { return err != nil })
-	switch {
-	case i < 0:
-		return part, nil
-	case targets[i].Line > 0:
-		return nil, fmt.Errorf("line %d of the list: %.300q: %w", targets[i].Line, targets[i].Path, failures[i])
-	}
-	return nil, fmt.Errorf("%.300q: %w", targets[i].Path, failures[i])
-}
-
-func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarget) (s selection, err error) {
-	if len(target.Path) > unix.PathMax {
-		return s, fmt.Errorf("it is longer than %d bytes; give one path to a line", unix.PathMax)
-	}
-	s = selection{view: v, path: string(target.Path)}
-	if target.View == "" {
-		if s.path, err = withinPin(s.path, v.Pin()); err != nil {
-			return s, err
+	var good []selection
+	for i, err := range failures {
+		switch target := targets[i]; {
+		case err == nil:
+			good = append(good, part[i])
+		case target.Line > 0 && errors.As(err, new(*deadEnd)):
+			totals.badLine(fmt.Sprintf("line %d of the list: %.300q: %v", target.Line, target.Path, err))
+		default:
+			return nil, fmt.Errorf("%.300q: %w", target.Path, err)
 		}
 	}
+	return good, nil
+}
+
+// selectOne takes a path for one at the source only if the tree has nothing there.
+func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarget) (selection, error) {
+	path := string(target.Path)
+	if len(path) > unix.PathMax {
+		return selection{}, &deadEnd{fmt.Errorf("it is longer than %d bytes; give one path to a line", unix.PathMax)}
+	}
+	if target.View != "" {
+		return t.selectInView(ctx, v, path)
+	}
+	s, err := t.selectInTree(ctx, v, path)
+	if errors.As(err, new(*deadEnd)) {
+		if within, found := cutSourcePath(path, t.sourcePath); found {
+			return t.selectInTree(ctx, v, within)
+		}
+	}
+	return s, err
+}
+
+func (t *Task) selectInTree(ctx context.Context, v *view.View, path string) (selection, error) {
+	path, err := withinPin(path, v.Pin())
+	if err != nil {
+		return selection{}, &deadEnd{err}
+	}
+	return t.selectInView(ctx, v, path)
+}
+
+func (t *Task) selectInView(ctx context.Context, v *view.View, path string) (selection, error) {
+	s := selection{view: v, path: path}
 	errFound := errors.New("found")
-	m := matcher{view: v, may: t.May, denied: func() {}}
+	m := matcher{view: v, may: t.May, denied: func() {}, sourcePath: t.sourcePath}
 	m.found = func(at *trail) error {
 		if e := &at.Entry; e.IsRegular() && !m.globbed {
 			if !t.May(&e.Attr, access.Read) {
@@ -89,7 +111,7 @@ func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarge
 	case errors.Is(err, errFound):
 		return s, nil
 	case err == nil:
-		return s, fmt.Errorf("nothing that you may see in snapshot %d matches it; check the pattern", v.Pin().Snapshot.GetNumber())
+		return s, &deadEnd{fmt.Errorf("nothing that you may see in snapshot %d matches it; check the pattern", v.Pin().Snapshot.GetNumber())}
 	default:
 		return s, err
 	}

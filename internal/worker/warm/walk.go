@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/block"
@@ -60,8 +61,12 @@ func (s seen) add(ino tree.Ino) (isNew bool) {
 
 // walker visits once each file that some selections name and the user may read.
 type walker struct {
-	may    func(*tree.Attr, access.Bit) bool
-	denied func()
+	may        func(*tree.Attr, access.Bit) bool
+	denied     func()
+	sourcePath func() string
+	// unfollowed counts the symbolic links that are left out. It is nil for an evict, which
+	// never follows those below a directory.
+	unfollowed func(links int64)
 
 	mu    sync.Mutex
 	visit func(job string, files []file) error // one call at a time
@@ -73,8 +78,7 @@ func (w *walker) walk(ctx context.Context, part []selection) (err error) {
 		if s.file != nil {
 			err = w.once(s.view, []file{*s.file})
 		} else {
-			m := matcher{view: s.view, may: w.may, denied: w.denied, found: func(at *trail) error { return w.walkFrom(ctx, s.view, &at.Attr) }}
-			err = m.run(ctx, s.path)
+			err = w.walkPath(ctx, s)
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
@@ -83,10 +87,38 @@ func (w *walker) walk(ctx context.Context, part []selection) (err error) {
 	return nil
 }
 
-func (w *walker) walkFrom(ctx context.Context, v *view.View, top *tree.Attr) error {
+// contents counts what lies below a directory.
+type contents struct{ files, links atomic.Int64 }
+
+// walkPath follows the symbolic links below a directory only if they are all that it has.
+// In others they may lead to far more than the user meant.
+func (w *walker) walkPath(ctx context.Context, s selection) error {
+	m := matcher{view: s.view, may: w.may, denied: w.denied, sourcePath: w.sourcePath}
+	m.found = func(at *trail) error {
+		var below, linked contents
+		if err := w.walkFrom(ctx, s.view, &at.Attr, &below); err != nil || w.unfollowed == nil || below.links.Load() == 0 {
+			return err
+		}
+		if below.files.Load() > 0 {
+			w.unfollowed(below.links.Load())
+			return nil
+		}
+		ends, followed := m, int64(0)
+		ends.found = func(end *trail) error {
+			followed++
+			return w.walkFrom(ctx, s.view, &end.Attr, &linked)
+		}
+		err := ends.matchBelow(ctx, at, nil)
+		w.unfollowed(max(below.links.Load()-followed, 0) + linked.links.Load())
+		return err
+	}
+	return m.run(ctx, s.path)
+}
+
+func (w *walker) walkFrom(ctx context.Context, v *view.View, top *tree.Attr, sum *contents) error {
 	s := view.Sweeper{
 		Enter: func(dir *tree.Attr) bool { return mayList(w.may, dir) },
-		Visit: func(files iter.Seq[*tree.Attr]) error { return w.once(v, w.readable(files)) },
+		Visit: func(files iter.Seq[*tree.Attr]) error { return w.once(v, w.readable(files, sum)) },
 	}
 	if top.IsDir() && s.Enter(top) {
 		return v.Sweep(ctx, top.Ino, s)
@@ -95,14 +127,18 @@ func (w *walker) walkFrom(ctx context.Context, v *view.View, top *tree.Attr) err
 }
 
 // readable returns the regular files that the user may read, and counts what is denied.
-func (w *walker) readable(all iter.Seq[*tree.Attr]) (files []file) {
+func (w *walker) readable(all iter.Seq[*tree.Attr], sum *contents) (files []file) {
 	for e := range all {
-		if e.IsRegular() && w.may(e, access.Read) {
+		switch {
+		case e.IsRegular() && w.may(e, access.Read):
 			files = append(files, fileOf(e))
-		} else if e.IsRegular() || e.IsDir() && !mayList(w.may, e) {
+		case e.IsRegular() || e.IsDir() && !mayList(w.may, e):
 			w.denied()
+		case e.IsSymlink():
+			sum.links.Add(1)
 		}
 	}
+	sum.files.Add(int64(len(files)))
 	return files
 }
 

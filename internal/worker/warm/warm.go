@@ -40,12 +40,17 @@ type Task struct {
 	Next func() ([]*pb.WarmTarget, error)
 	// Progress is called now and then, one call at a time.
 	Progress func(Report)
+	// SourcePath is where the tree lies at the source. By default the source says.
+	SourcePath string
+
+	sourcePath func() string
 }
 
 // Run does the task. Ending ctx also cancels the fetches that nobody else wants.
 func (t *Task) Run(ctx context.Context) (Report, error) {
 	totals := &tally{started: time.Now()}
 	group, ctx := errgroup.WithContext(ctx)
+	t.sourcePath = askSourcePath(ctx, t.Site, t.SourcePath)
 	parts := make(chan []selection, maxQueuedParts)
 	group.Go(func() error { return t.count(ctx, totals, parts) })
 	group.Go(func() error { return t.work(ctx, totals, parts) })
@@ -69,10 +74,11 @@ func (t *Task) Run(ctx context.Context) (Report, error) {
 func (t *Task) count(ctx context.Context, totals *tally, parts chan<- []selection) error {
 	defer close(parts)
 	views := map[string]*view.View{}
-	counter := walker{may: t.May, seen: map[string]seen{}, denied: totals.deny, visit: func(_ string, files []file) error {
+	counter := walker{may: t.May, sourcePath: t.sourcePath, seen: map[string]seen{}, denied: totals.deny, unfollowed: totals.unfollowed}
+	counter.visit = func(_ string, files []file) error {
 		totals.found(files)
 		return nil
-	}}
+	}
 	for {
 		targets, err := t.next(ctx)
 		if errors.Is(err, io.EOF) {
@@ -81,7 +87,7 @@ func (t *Task) count(ctx context.Context, totals *tally, parts chan<- []selectio
 		} else if err != nil {
 			return err
 		}
-		part, err := t.selectAll(ctx, views, targets)
+		part, err := t.selectAll(ctx, views, targets, totals)
 		if err != nil {
 			return err
 		}
@@ -125,15 +131,18 @@ type crew struct {
 func (t *Task) work(ctx context.Context, totals *tally, parts <-chan []selection) error {
 	c := &crew{}
 	c.calls, c.ctx = errgroup.WithContext(ctx)
-	worker := walker{may: t.May, seen: map[string]seen{}}
+	worker := walker{may: t.May, sourcePath: t.sourcePath, seen: map[string]seen{}}
 	var flush func()
 	if t.Verb == pb.WarmVerb_WARM_VERB_WARM {
 		b := &batcher{crew: c, site: t.Site, totals: totals}
-		worker.visit, worker.denied, flush = b.add, func() {}, b.flush
+		worker.visit, worker.denied, worker.unfollowed, flush = b.add, func() {}, func(int64) {}, b.flush
 		c.calls.SetLimit(batchesOut)
 	} else {
 		a := &auditor{crew: c, site: t.Site, totals: totals, evicting: t.Verb == pb.WarmVerb_WARM_VERB_EVICT}
 		worker.visit, worker.denied, flush = a.add, totals.deny, a.flush
+		if !a.evicting {
+			worker.unfollowed = totals.unfollowed
+		}
 		c.calls.SetLimit(auditsOut)
 	}
 	for part := range parts {
