@@ -25,7 +25,7 @@ const (
 	minStall    = 15 * heartbeatInterval
 	stallFactor = 4
 	// It is then avoided for firstBackOff, and twice as long each time in a row.
-	firstBackOff = time.Second
+	firstBackOff = 4 * time.Second
 	maxBackOff   = 30 * time.Second
 	// untried is the time for a pack that is assumed of a parent that has sent none.
 	untried = 10 * time.Millisecond
@@ -38,6 +38,7 @@ type parent struct {
 	Peer
 	calls   int           // under way
 	took    time.Duration // for a pack, lately; zero if unknown
+	lost    time.Duration // on its last failure, which counts against it until it is tried again
 	signs   int           // of life, on any call
 	backOff time.Duration
 	avoided time.Time // until
@@ -93,12 +94,18 @@ func (ps *parents) fetch(ctx context.Context, segment list.Segment, job string) 
 	return pack, err
 }
 
+func (ps *parents) allAvoided() bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return !slices.ContainsFunc(ps.usual, func(p *parent) bool { return time.Now().After(p.avoided) })
+}
+
 // choose returns the parent that should be quickest with one more pack.
 func (ps *parents) choose(tried []*parent) (best *parent) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	now := time.Now()
-	wait := func(p *parent) time.Duration { return time.Duration(p.calls+1) * max(p.took, untried) }
+	wait := func(p *parent) time.Duration { return time.Duration(p.calls+1)*max(p.took, untried) + p.lost }
 	for _, evenAvoided := range []bool{false, true} {
 		for _, among := range [][]*parent{ps.usual, ps.reserve} {
 			for _, p := range among {
@@ -160,19 +167,20 @@ func (ps *parents) judge(p *parent, took time.Duration, err error) {
 	switch p.calls--; {
 	case status.Code(err) == codes.ResourceExhausted:
 		p.took += untried // It has sent its share of that pack.
+	case status.Code(err) == codes.NotFound: // The fault lies further up.
 	case err != nil:
 		if now := time.Now(); now.After(p.avoided) {
 			p.backOff = min(max(2*p.backOff, firstBackOff), maxBackOff)
-			p.avoided, p.took = now.Add(p.backOff), max(p.took, took)
+			p.avoided, p.lost = now.Add(p.backOff), took
 		}
 	case p.took == 0:
-		p.took = took
+		p.took, p.lost = took, 0
 	default:
-		p.took, p.backOff = p.took+(took-p.took)/4, 0
+		p.took, p.backOff, p.lost = p.took+(took-p.took)/4, 0, 0
 		// One bad moment mustn't keep a parent from ever being tried again.
 		for _, other := range ps.usual {
-			if other.calls == 0 && other.took > p.took {
-				other.took -= (other.took - p.took) / 16
+			if other.calls == 0 {
+				other.took, other.lost = other.took-max(other.took-p.took, 0)/16, other.lost-other.lost/16
 			}
 		}
 	}

@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
@@ -28,22 +31,27 @@ type root struct {
 	site    Site
 	network Network
 	address string
+	others  sync.Map // address -> *parents, of that one store
 }
 
 // NewRoot returns the packs of the store that serves at address, which works until ctx
 // ends. It calls sent with the length of each pack that it sends.
 func NewRoot(ctx context.Context, s Site, network Network, address string, capacity int64, sent func(bytes int)) *Packs {
-	p := newPacks(ctx, capacity, root{s, network, address}.fetch)
+	p := newPacks(ctx, capacity, (&root{site: s, network: network, address: address}).fetch)
 	p.sent = sent
 	return p
 }
 
-func (r root) fetch(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
+// fetch asks the stores above this one, from the nearest, and gathers the pack itself if none will do.
+func (r *root) fetch(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
 	order := r.site.Stores(block.ID{Stub: tree.Stub{Ino: segment.File.Ino + tree.Ino(segment.List)}, Index: segment.From})
-	if at := slices.Index(order, r.address); at > 0 {
-		above := newParents(r.network, 0, stores(order[(at-1)/storeChildren:][:1]), nil)
-		if pack, err := above.fetch(ctx, segment, job); err == nil {
-			return pack, nil
+	for at := slices.Index(order, r.address); at > 0; {
+		at = (at - 1) / storeChildren
+		known, _ := r.others.LoadOrStore(order[at], newParents(r.network, 0, stores(order[at:at+1]), nil))
+		if above := known.(*parents); !above.allAvoided() {
+			if pack, err := above.fetch(ctx, segment, job); err == nil || status.Code(err) == codes.NotFound {
+				return pack, err
+			}
 		}
 	}
 	return r.gather(ctx, segment, job)
@@ -51,7 +59,7 @@ func (r root) fetch(ctx context.Context, segment list.Segment, job string) (*Pac
 
 // gather reads a segment's frames from their owners. It brings a cold block across the link
 // only if a job has just opened its file.
-func (r root) gather(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
+func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
 	var ids []block.ID
 	ask := site.Ask{Class: pb.Class_CLASS_AHEAD, Job: job}
 	if segment.List == 0 {

@@ -1,0 +1,75 @@
+package client_test
+
+import (
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/client"
+	"farsnap/internal/lab/synthetic"
+)
+
+func TestALoaderTakesLittleMoreThanItsShard(t *testing.T) {
+	s := up(t, 1_000_000)
+	first, truth := s.open(client.Options{LookAhead: true})
+	reads := truth.SharedReads()
+	readShared(t, first, truth, len(reads))
+	rand.New(rand.NewPCG(1, 2)).Shuffle(len(reads), func(i, j int) { reads[i], reads[j] = reads[j], reads[i] })
+	loader, _ := s.open(client.Options{})
+	for _, read := range reads[:len(reads)/8] {
+		data, err := loader.ReadFile(read.Path)
+		require.NoError(t, err)
+		require.True(t, read.File.Has(data, 0), read.Path)
+	}
+	stats := loader.Stats()
+	assert.Less(t, stats.SiteBytes, 2*stats.ReadBytes+16<<20)
+	assert.Positive(t, stats.Prefetch.Region.ReadBytes, "what the budget allows is still prefetched")
+}
+
+func TestAReadingListOutlivesARestart(t *testing.T) {
+	s := up(t, 250_000)
+	run := func(options client.Options) client.Stats {
+		fsys, truth := s.open(options)
+		readShared(t, fsys, truth, len(truth.SharedReads()))
+		return fsys.Stats()
+	}
+	run(client.Options{LookAhead: true})
+	run(client.Options{})
+	require.NoError(t, s.Stop("catalog-0"))
+	require.NoError(t, s.Start(t.Context(), "catalog-0"))
+	stats := run(client.Options{})
+	assert.Greater(t, stats.Prefetch.List.ReadBytes, stats.ReadBytes/10*8)
+	assert.Less(t, stats.Prefetch.List.FetchedBytes, stats.ReadBytes/10*11)
+}
+
+func TestTheManyReadersOfALargeFileTakeItAsAFeed(t *testing.T) {
+	s := up(t, 1_000_000)
+	var readers sync.WaitGroup
+	var views []*client.FS
+	for range 10 {
+		fsys, truth := s.open(client.Options{CacheSize: 64 << 20})
+		want, err := truth.Lookup(synthetic.BigText)
+		require.NoError(t, err)
+		file, err := fsys.Open(synthetic.BigText)
+		require.NoError(t, err)
+		views = append(views, fsys)
+		readers.Go(func() {
+			p := make([]byte, 300_000)
+			for offset := int64(0); offset < 60<<20; offset += int64(len(p)) {
+				_, err := file.(readerAt).ReadAt(p, offset)
+				assert.True(t, err == nil && want.Has(p, offset), "at %d: %v", offset, err)
+			}
+		})
+	}
+	readers.Wait()
+	fed := 0
+	for _, fsys := range views {
+		if fsys.Stats().Prefetch.FileFeed.ReadBytes > 0 {
+			fed++
+		}
+	}
+	assert.Equal(t, 2, fed, "all but the first eight")
+}

@@ -1,0 +1,275 @@
+package lists
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+// files returns one block of each of n files, from an inode number on.
+func files(first, n int) (ids []block.ID) {
+	for i := range n {
+		ids = append(ids, block.ID{Stub: tree.Stub{Ino: tree.Ino(first + i), Version: tree.Version{Number: 1}, Size: 50_000}})
+	}
+	return ids
+}
+
+func shuffled(ids []block.ID, seed uint64) []block.ID {
+	ids = slices.Clone(ids)
+	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	return ids
+}
+
+// reader is a view that reports.
+type reader struct {
+	t *testing.T
+	s *Service
+	*pb.PathReport
+}
+
+func newReader(t *testing.T, s *Service, job string, user uint32) *reader {
+	return &reader{t, s, &pb.PathReport{View: rand.Uint64(), Job: job, User: user}}
+}
+
+func (r *reader) read(ids []block.ID) (place *pb.ListPlace) {
+	for len(ids) > 0 || place == nil {
+		n := min(len(ids), list.MaxPath)
+		r.Path, ids = block.PackIDs(ids[:n]), ids[n:]
+		var err error
+		place, err = r.s.Report(r.t.Context(), r.PathReport)
+		require.NoError(r.t, err)
+		r.List, r.Cursor = place.List, place.Cursor
+	}
+	return place
+}
+
+func follow(t *testing.T, s *Service, request *pb.FollowRequest) *pb.FollowReply {
+	if request.Home == 0 {
+		request.Home = s.id
+	}
+	reply, err := s.Follow(t.Context(), request)
+	require.NoError(t, err)
+	return reply
+}
+
+// learn records a list, has a second view prove it, and returns its id.
+func learn(t *testing.T, s *Service, ids []block.ID, user uint32) uint64 {
+	id := newReader(t, s, "first", user).read(ids).List
+	follow(t, s, &pb.FollowRequest{List: id, Proved: true})
+	return id
+}
+
+func TestAViewFindsAListByAnyRunOfItsFiles(t *testing.T) {
+	s, order := New(nil), files(100, 3000)
+	id := learn(t, s, order, 0)
+	for _, at := range []int{0, 1, 777, 2990} {
+		place := newReader(t, s, "second", 0).read(shuffled(order[at:at+list.Strays], 1))
+		assert.Equal(t, id, place.List)
+		assert.EqualValues(t, at+list.Strays, place.Cursor)
+	}
+	assert.NotEqual(t, id, newReader(t, s, "loader", 0).read(shuffled(order, 2)[:list.Strays]).List, "the same files in another order")
+
+	avoiding := newReader(t, s, "second", 0)
+	avoiding.Avoid = []uint64{id}
+	assert.NotEqual(t, id, avoiding.read(order[:1]).List)
+}
+
+func TestProgramsWithOnePrefixEachGetAList(t *testing.T) {
+	s, prefix, rest := New(nil), files(100, 400), files(1000, 20_000)
+	var fronts []*reader
+	for program := range 3 {
+		fronts = append(fronts, newReader(t, s, fmt.Sprint(program), 0))
+		require.True(t, fronts[program].read(prefix).Front)
+	}
+	lists := map[uint64]bool{}
+	for at := 0; at < 2000; at += 50 {
+		for program, front := range fronts {
+			require.True(t, front.read(shuffled(rest, uint64(program))[at:at+50]).Front)
+		}
+	}
+	for program, front := range fronts {
+		own := shuffled(rest, uint64(program))[:2000]
+		blocks := s.lists.lists[front.List].blocks
+		assert.Equal(t, own[50:], blocks[len(blocks)-1950:], "no other program's files are among them")
+		second := newReader(t, s, "second", 0)
+		second.read(prefix)
+		assert.Equal(t, front.List, second.read(own[:list.Strays]).List)
+		lists[front.List] = true
+	}
+	assert.Len(t, lists, 3)
+}
+
+func TestFrontsRaceAndTheRestFollow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, order := New(nil), files(100, 5000)
+		var fronts []*reader
+		for job := range 10 {
+			for range 2 {
+				if r := newReader(t, s, fmt.Sprint(job), 0); r.read(order[:1]).Front {
+					fronts = append(fronts, r)
+				}
+			}
+		}
+		require.Len(t, fronts, racingFronts)
+		assert.True(t, newReader(t, s, "other user's", 1).read(order[:1]).Front)
+		ahead := newReader(t, s, "with look-ahead", 0)
+		ahead.LookAhead = true
+		assert.Equal(t, &pb.ListPlace{List: fronts[0].List, Cursor: 1, Front: true, Crowd: 1, Home: s.id}, ahead.read(order[:1]))
+
+		fronts[0].read(order[1:100])
+		fronts[1].read(order[1:300])
+		assert.True(t, fronts[0].read(order[100:200]).Front)
+		fronts[1].read(order[300:])
+		assert.Equal(t, order, s.lists.lists[fronts[0].List].blocks)
+		assert.False(t, fronts[2].read(order[1:10]).Front, "it has fallen far behind")
+
+		started := time.Now()
+		assert.False(t, follow(t, s, &pb.FollowRequest{List: fronts[0].List, From: 5000}).Live)
+		assert.Equal(t, list.FrontLease, time.Since(started), "silent fronts are waited for only so long")
+	})
+}
+
+func TestFollowersHearOfAReportAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, order := New(nil), files(100, 200)
+		front := newReader(t, s, "first", 0)
+		id := front.read(order[:1]).List
+		time.AfterFunc(time.Millisecond, func() { front.read(order[1:]) })
+		time.AfterFunc(2*time.Millisecond, func() { front.Reading = 7; front.read(nil) })
+		started := time.Now()
+		reply := follow(t, s, &pb.FollowRequest{List: id, From: 1})
+		assert.Equal(t, []int32{84, 84, 31}, reply.Lengths)
+		assert.EqualValues(t, list.MarkOf(order[1]), reply.Marks[0])
+		assert.EqualValues(t, 7, follow(t, s, &pb.FollowRequest{List: id, From: 200}).Reading)
+		assert.Equal(t, 2*time.Millisecond, time.Since(started))
+	})
+}
+
+func TestNeitherLoadersNorOneUserFlushOthersLists(t *testing.T) {
+	s := New(nil)
+	s.lists.kept.limit, s.lists.trial.limit = 20_000, 20_000
+	kept, onTrial := learn(t, s, files(100, 3000), 1), newReader(t, s, "first run", 2).read(files(5000, 3000)).List
+	for i := range 50 {
+		newReader(t, s, "loader", 1).read(files(10_000*(i+1), 2000))
+		learn(t, s, files(10_000*(i+100), 2000), 3)
+	}
+	assert.Contains(t, s.lists.lists, kept)
+	assert.Contains(t, s.lists.lists, onTrial)
+	assert.LessOrEqual(t, s.lists.kept.used, 20_000)
+	assert.LessOrEqual(t, s.lists.trial.used, 20_000)
+	for _, l := range s.lists.lists {
+		s.lists.drop(l)
+	}
+	assert.Empty(t, s.lists.index)
+	assert.Empty(t, s.lists.kept.byUser)
+}
+
+func TestOnlyFollowedListsOutliveARestart(t *testing.T) {
+	dir, before, order := t.TempDir(), New(nil), files(100, 1000)
+	front := newReader(t, before, "first", 5)
+	for piece := range slices.Chunk(order, 3) {
+		front.read(piece)
+	}
+	follow(t, before, &pb.FollowRequest{List: front.List, Proved: true})
+	damaged := learn(t, before, files(5000, 100), 5)
+	newReader(t, before, "loader", 5).read(files(9000, 100))
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	before.Run(ended, dir)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, fmt.Sprintf(fileName, damaged)), []byte("{"), 0o600))
+
+	after := New(nil)
+	after.Run(ended, dir)
+	require.Len(t, after.lists.lists, 1)
+	assert.Equal(t, front.List, newReader(t, after, "second", 6).read(order[:1]).List)
+	assert.Len(t, follow(t, after, &pb.FollowRequest{List: front.List}).Lengths, 12, "in full segments")
+	names, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	assert.Len(t, names, 1)
+}
+
+// home is a client of one service, which can be replaced.
+type home struct {
+	pb.ListsClient
+	s *Service
+}
+
+func (h *home) Follow(ctx context.Context, r *pb.FollowRequest, _ ...grpc.CallOption) (*pb.FollowReply, error) {
+	return h.s.Follow(ctx, r)
+}
+
+func TestAnotherNodeServesAListAndCarriesOnWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, order := New(nil), files(100, 9000)
+		link := &home{s: first}
+		second, front := New(link), newReader(t, first, "first", 4)
+		id := front.read(order[:6000]).List
+		request := &pb.FollowRequest{List: id, Home: first.id}
+		assert.Equal(t, follow(t, first, request).Marks, follow(t, second, request).Marks)
+		synctest.Wait()
+		time.AfterFunc(time.Millisecond, func() { front.read(order[6000:7000]) })
+		assert.Len(t, follow(t, second, &pb.FollowRequest{List: id, From: 6000, Home: first.id}).Marks, 1000)
+		time.Sleep(2 * maxWait)
+
+		link.s, front.s = second, second
+		assert.Equal(t, id, front.read(order[7000:]).List)
+		assert.Len(t, follow(t, second, &pb.FollowRequest{List: id, From: 7000, Home: first.id}).Marks, 2000)
+		synctest.Wait()
+		assert.Equal(t, order, second.lists.lists[id].blocks)
+		assert.EqualValues(t, 4, second.lists.lists[id].user)
+
+		_, err := second.Follow(t.Context(), &pb.FollowRequest{List: 12345, Home: first.id})
+		assert.Equal(t, codes.NotFound, status.Code(err))
+		assert.Len(t, second.lists.lists, 1)
+	})
+}
+
+func TestParentsComeEarlierAndShareTheChildren(t *testing.T) {
+	for _, size := range []struct{ workers, stores, depth int }{{60, 3, 8}, {1500, 56, 8}, {10_000, 256, 10}, {10_000, 56, 16}} {
+		tracker, now := newTracker(), time.Now()
+		depth, rank, children := map[string]int{}, map[string]int64{}, map[string]int{}
+		roots := 0
+		for i := range size.workers {
+			address := fmt.Sprint(i)
+			reply := tracker.join(list.Feed{List: 1}, address, size.stores, now)
+			if rank[address] = reply.Rank; len(reply.Parents) == 0 {
+				roots++
+			}
+			for _, parent := range reply.Parents {
+				require.Less(t, rank[parent], reply.Rank)
+				depth[address] += 1000/len(reply.Parents) + depth[parent]/len(reply.Parents)
+				children[parent]++
+			}
+			require.LessOrEqual(t, depth[address]/1000, size.depth, "the mean number of workers above it")
+		}
+		assert.Equal(t, seatsPerStore*size.stores, roots)
+		for parent, n := range children {
+			require.LessOrEqual(t, n, 4*parents, "%s of %v", parent, size)
+		}
+	}
+}
+
+func TestAFileGetsAFeedOnlyOnceItIsPopular(t *testing.T) {
+	tracker, now, feed := newTracker(), time.Now(), list.Feed{File: files(1, 1)[0].Stub}
+	for i := range directReaders + 1 {
+		assert.Equal(t, i < directReaders, tracker.join(feed, fmt.Sprint(i), 3, now).Direct)
+	}
+	assert.True(t, tracker.join(feed, "late", 3, now.Add(2*seatLifetime)).Direct)
+}

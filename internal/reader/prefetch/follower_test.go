@@ -1,0 +1,237 @@
+package prefetch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	smallSize = 64 << 10
+	perPack   = list.SegmentBytes / smallSize
+)
+
+var start = time.Unix(1_800_000_000, 0)
+
+func small(n int) block.ID {
+	return block.ID{Stub: tree.Stub{Ino: tree.Ino(100 + n), Version: tree.Version{Number: 1}, Size: smallSize}}
+}
+
+func large(ino tree.Ino, index int64) block.ID {
+	return block.ID{Stub: tree.Stub{Ino: ino, Size: 1 << 30}, Index: index}
+}
+
+// script plays the catalog node and the feed for a follower of the list small(0), small(1)...
+type script struct {
+	*testing.T
+	*Follower
+	length int // of the list
+	live   bool
+	asked  int // blocks, in packs
+	out    []PackOrder
+}
+
+// join has a view read the list's first file, and learn its place.
+func join(t *testing.T, length int, live bool) *script {
+	s := &script{T: t, Follower: NewFollower(1 << 30), length: length, live: live}
+	s.Read(small(0), start)
+	require.Equal(t, placeWait, s.Patience(small(0), start))
+	s.report(&pb.ListPlace{List: 7, Cursor: 1, Crowd: 100})
+	s.answer()
+	return s
+}
+
+func (s *script) report(place *pb.ListPlace) []block.ID {
+	_, due := s.NextReport(start)
+	require.True(s, due)
+	path, err := block.UnpackIDs(s.Report().Path)
+	require.NoError(s, err)
+	s.Placed(place, start)
+	return path
+}
+
+func (s *script) answer() {
+	if s.HasQuestion() {
+		q := s.Question()
+		reply := &pb.FollowReply{From: q.From, Live: s.live}
+		for at := int(q.From); at < s.length; at += perPack {
+			n := min(perPack, s.length-at)
+			reply.Lengths, reply.Bytes = append(reply.Lengths, int32(n)), append(reply.Bytes, int32(n*smallSize))
+			for i := range n {
+				reply.Marks = append(reply.Marks, uint32(list.MarkOf(small(at+i))))
+			}
+		}
+		s.Answered(q, reply)
+	}
+	for order, ok := s.NextPack(); ok; order, ok = s.NextPack() {
+		s.asked, s.out = int(order.To), append(s.out, order)
+	}
+}
+
+func (s *script) land(whole bool) {
+	for len(s.out) > 0 {
+		order := s.out[0]
+		var frames []block.Frame
+		for at := order.From; at < order.To && whole; at++ {
+			frames = append(frames, block.Seal(nil, small(int(at)), nil, block.Plain))
+		}
+		s.out = s.out[1:]
+		s.Landed(order, frames, nil)
+		s.answer()
+	}
+}
+
+func (s *script) readOn(from, to int) {
+	for at := from; at < to; at++ {
+		_, listed := s.Read(small(at), start)
+		require.True(s, listed, at)
+		s.answer()
+		s.land(true)
+	}
+}
+
+func (s *script) reportDue() bool {
+	_, due := s.NextReport(start)
+	return due
+}
+
+func TestTheWindowGrowsWithTheHitsUpToItsLimit(t *testing.T) {
+	s := join(t, 10_000, false)
+	assert.Equal(t, perPack, s.asked, "one file in common is worth one pack")
+	assert.Equal(t, packWait, s.Patience(small(0), start))
+	s.land(true)
+	assert.Zero(t, s.Patience(small(0), start))
+	s.readOn(1, 100)
+	assert.InDelta(t, 400, s.asked, perPack)
+	s.readOn(100, 5000)
+	assert.InDelta(t, 5000+maxWindow/smallSize, s.asked, perPack)
+	assert.Less(t, len(s.window.positions), 5000+2*keptBehind, "what lies behind is forgotten")
+	assert.False(t, s.reportDue(), "a follower has nothing to say")
+}
+
+func TestTheHomeNodeHearsOnceThatAListHasProvedItself(t *testing.T) {
+	s := join(t, 100, false)
+	s.readOn(1, provenHits)
+	s.Read(small(provenHits), start)
+	require.True(t, s.HasQuestion())
+	q := s.Question()
+	assert.True(t, q.Home && q.Proved)
+	s.Answered(q, &pb.FollowReply{From: q.From})
+	assert.False(t, s.HasQuestion())
+}
+
+func TestAViewLeavesAListAfterARunOfStrays(t *testing.T) {
+	s := join(t, 10_000, false)
+	s.readOn(1, 100)
+	for round := range 5 {
+		for i := range list.Strays - 1 {
+			s.Read(small(20_000+10*round+i), start)
+			assert.Zero(t, s.Patience(small(20_000+10*round+i), start), "a stray doesn't wait")
+		}
+		s.readOn(100+round, 101+round)
+	}
+	require.False(t, s.reportDue())
+	for i := range list.Strays {
+		s.Read(small(1000+100*i), start) // On the list, but out of reach.
+	}
+	assert.Len(t, s.report(&pb.ListPlace{List: 8, Cursor: 8, Front: true}), list.Strays)
+	_, ok := s.NextPack()
+	assert.False(t, ok)
+}
+
+func TestListsThatLeadNowhereAreLookedForLessOften(t *testing.T) {
+	s := join(t, 10_000, false)
+	var reports int
+	for i := range 2000 {
+		if s.Read(small(20_000+i), start); s.reportDue() {
+			s.report(&pb.ListPlace{List: uint64(100 + i), Cursor: 1})
+			s.answer()
+			reports++
+		}
+	}
+	assert.LessOrEqual(t, reports, 8)
+}
+
+func TestAFollowerWaitsForTheFrontOnlyWhileThatPays(t *testing.T) {
+	s := join(t, 50, true)
+	s.readOn(1, 50)
+	s.Read(small(50), start)
+	assert.False(t, s.reportDue())
+	var waited time.Duration
+	for patience := frontWait; patience > 0; patience = s.Patience(small(50), start) {
+		s.Waited(small(50), patience, true)
+		waited += patience
+		require.Less(t, waited, maxCredit)
+	}
+	s.window.cold = true
+	assert.Equal(t, frontWait, s.Patience(small(50), start), "it would wait for the source too")
+
+	s.live = false
+	s.answer()
+	assert.Equal(t, []block.ID{small(50)}, s.report(&pb.ListPlace{List: 7, Cursor: 51, Front: true, Crowd: 100}), "it takes over from a silent front")
+	assert.EqualValues(t, 100, s.Crowd())
+}
+
+func TestAFollowerWaitsForTheFrontsLargeFileButNotItsOwn(t *testing.T) {
+	s := join(t, 50, true)
+	s.readOn(1, 50)
+	s.Read(large(5, 0), start)
+	assert.Equal(t, largeWait, s.Patience(large(5, 0), start))
+	s.window.reading = 5
+	assert.Equal(t, frontWait, s.Patience(large(5, 0), start))
+	s.window.reading = 6
+	assert.Zero(t, s.Patience(large(5, 0), start))
+}
+
+func TestAFrontReportsLibrariesButNotItsOwnData(t *testing.T) {
+	s := &script{T: t, Follower: NewFollower(1 << 30)}
+	leading := &pb.ListPlace{List: 7, Front: true, Crowd: 1}
+	s.Read(small(0), start)
+	s.report(leading)
+	s.Read(large(5, 0), start)
+	s.Read(large(5, 1), start)
+	assert.False(t, s.reportDue())
+	s.Read(small(1), start)
+	assert.Equal(t, []block.ID{large(5, 0), large(5, 1), small(1)}, s.report(leading))
+	for i := range int64(maxHeld + 1) {
+		s.Read(large(6, i), start)
+	}
+	s.Read(small(2), start)
+	s.Read(small(1), start)
+	assert.Equal(t, []block.ID{small(2)}, s.report(&pb.ListPlace{List: 7, Front: true, Crowd: 2}))
+	at, due := s.NextReport(start)
+	assert.True(t, due && at.Sub(start) < list.FrontLease, "it sends heartbeats for its follower")
+	_, due = s.NextReport(start.Add(frontLinger))
+	assert.False(t, due)
+}
+
+func TestAListWhoseFilesWereEvictedIsReplaced(t *testing.T) {
+	s := join(t, 10_000, false)
+	s.land(false)
+	s.Read(small(1), start)
+	require.True(t, s.reportDue())
+	assert.Equal(t, []uint64{7}, s.Report().Avoid)
+}
+
+func TestAChangedFileIsNewerThanTheList(t *testing.T) {
+	s := join(t, 10_000, false)
+	s.readOn(1, 100)
+	for at := 100; !slices.Contains(s.avoid, 7); at++ {
+		changed := small(at)
+		changed.Stub.Version.Number = 2
+		_, listed := s.Read(changed, start)
+		require.True(t, listed, "it keeps its place")
+		require.Equal(t, Miss{Cold: true, Crowd: 1, Following: true, Since: 1}, s.Missed(changed, Miss{Cold: true}))
+		s.answer()
+		s.land(true)
+		require.Less(t, at, 100+staleMisses, "a list of such files is replaced")
+	}
+}

@@ -1,0 +1,129 @@
+package prefetch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+// The tree: home holds env, whose 40,000 files of 32 KiB lie in directories of ten, from firstDir on.
+const home, env, firstDir tree.Ino = 2, 3, 100
+
+var (
+	cold = Miss{Cold: true, Waited: 60 * time.Millisecond, Crowd: 1}
+	warm = Miss{Waited: time.Millisecond, Crowd: 1}
+)
+
+// missesUntilFill waits for one file in each directory, and returns how many it took for env to be filled.
+func missesUntilFill(rs *Regions, m Miss, spare int64, hits func(misses int) int64) (int, Fill) {
+	for n := 1; n <= 4000; n++ {
+		around := []tree.Ino{firstDir + tree.Ino(n), env, home}
+		for _, dir := range rs.Credit(m, around) {
+			files := map[tree.Ino]int64{env: 40_000, home: 40_001}[dir]
+			rs.Measured(dir, &pb.MeasureReply{Files: []int64{15: max(files, 10)}, Bytes: []int64{15: max(files, 10) << 15}})
+		}
+		if fill, chosen := rs.Choose(m, around, spare, hits(n)); chosen && fill.Dir < firstDir {
+			return n, fill
+		} else if chosen {
+			rs.Filled(fill.Dir, true)
+		}
+	}
+	return 0, Fill{}
+}
+
+func noHits(int) int64 { return 0 }
+
+func TestARegionIsFilledOnceItsWaitsHaveCostAsMuch(t *testing.T) {
+	front, changed := cold, cold
+	front.Crowd, changed.Following, changed.Since = 1500, true, 4
+	for name, c := range map[string]struct {
+		miss   Miss
+		spare  int64
+		misses int
+		fill   Fill
+	}{
+		"cold":           {cold, 1 << 30, 22, Fill{Dir: env}},
+		"for a crowd":    {front, 1 << 30, minMisses, Fill{Dir: env}},
+		"hydrated":       {warm, 1 << 30, 1329, Fill{Dir: env}},
+		"small budget":   {warm, 8 << 20, 111, Fill{Dir: env}},
+		"no budget":      {cold, 0, 0, Fill{}},
+		"changed files":  {changed, 1 << 30, minMisses, Fill{Dir: env, Since: 4}},
+		"behind a front": {Miss{Cold: true, Waited: time.Hour, Crowd: 1, Following: true}, 1 << 30, 13, Fill{Dir: env, HydrateOnly: true}},
+	} {
+		misses, fill := missesUntilFill(NewRegions(), c.miss, c.spare, noHits)
+		assert.Equal(t, c.misses, misses, name)
+		assert.Equal(t, c.fill, fill, name)
+	}
+}
+
+func TestFillingStopsWhereItGoesUnread(t *testing.T) {
+	again := func(brought bool, hits func(int) int64) int {
+		rs := NewRegions()
+		missesUntilFill(rs, warm, 8<<20, noHits)
+		during, _ := missesUntilFill(rs, warm, 8<<20, hits)
+		assert.Zero(t, during, "a fill is under way")
+		rs.Filled(env, brought)
+		misses, _ := missesUntilFill(rs, warm, 8<<20, hits)
+		return misses
+	}
+	assert.Equal(t, 111, again(true, func(misses int) int64 { return int64(misses) }))
+	assert.Zero(t, again(true, func(misses int) int64 { return int64(misses) / 32 }))
+	assert.Equal(t, 221, again(false, noHits), "one that found nothing hydrated doubles the price")
+}
+
+func TestOnlySomeMissesSayAnythingOfTheirNeighbours(t *testing.T) {
+	file := small(1).Stub
+	assert.False(t, cold.Counts(file, false), "only look-ahead brings unopened files")
+	assert.True(t, cold.Counts(file, true))
+	assert.True(t, warm.Counts(file, false))
+	assert.False(t, cold.Counts(large(1, 0).Stub, true))
+	assert.False(t, Miss{Following: true}.Counts(file, true))
+}
+
+func TestAFillTakesSmallFilesFirstAndOnlyTheStartOfLargeOnes(t *testing.T) {
+	middling := tree.Stub{Ino: 9, Size: fileStart + 1}
+	ids := Order([]tree.Stub{large(5, 0).Stub, middling, small(1).Stub, middling})
+	want := block.Span(block.Span([]block.ID{small(1)}, middling, 0, fileStart), large(5, 0).Stub, 0, fileStart)
+	assert.Equal(t, append(want, block.ID{Stub: middling, Index: 4}), ids)
+}
+
+func TestBudgets(t *testing.T) {
+	var b Budget
+	assert.EqualValues(t, 224<<20, b.Take(Link, 1<<40))
+	assert.EqualValues(t, 16<<20, b.Take(ReadAhead, 1<<40), "a stream has a reserve")
+	assert.EqualValues(t, 8<<20, b.Take(Site, 1<<40))
+	b.Charge(1 << 30)
+	b.Earn(800)
+	assert.EqualValues(t, 1600, b.Spare(ReadAhead))
+	assert.EqualValues(t, 700, b.Spare(Site))
+	b.Lead(1500)
+	assert.EqualValues(t, 1600+7*240<<20, b.Spare(ReadAhead))
+	assert.EqualValues(t, 700+63*8<<20, b.Spare(Site))
+}
+
+func TestEachWindowOfAFileHasItsTime(t *testing.T) {
+	files, file, fetched := NewFiles(1<<30), large(5, 0).Stub, map[Urgency]int{}
+	fetch := func(u Urgency, ids []block.ID) int { fetched[u] += len(ids); return len(ids) }
+	stream := func(from, to int64) {
+		for at := from; at < to; at += block.Size {
+			assert.Equal(t, at >= opening, files.Read(file, at, at+block.Size, fetch))
+		}
+	}
+	stream(0, 32<<20)
+	assert.Equal(t, map[Urgency]int{Opening: 15, Near: 176}, fetched)
+	files.FoundCold(file.Ino)
+	stream(32<<20, 33<<20)
+	assert.Greater(t, fetched[Far], 400)
+
+	for i := range 20 {
+		files.Waited(file, start.Add(time.Duration(i)*time.Second), 60*time.Millisecond, 100<<20, fetch)
+	}
+	assert.Zero(t, fetched[Rest], "the budget covers too little of it")
+	files.Waited(file, start.Add(time.Minute), 60*time.Millisecond, 600<<20, fetch)
+	assert.Equal(t, wholeFileStep/block.Size, fetched[Rest])
+}
