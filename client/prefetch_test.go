@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -38,7 +40,11 @@ func TestAReadingListOutlivesARestart(t *testing.T) {
 	}
 	run(client.Options{LookAhead: true})
 	run(client.Options{})
-	require.NoError(t, s.Stop("catalog-0"))
+	require.Eventually(t, func() bool {
+		saved, _ := filepath.Glob(filepath.Join(s.Data("catalog-0"), "lists", "*.json"))
+		return len(saved) > 0
+	}, time.Minute, 10*time.Millisecond)
+	require.NoError(t, s.Kill("catalog-0"))
 	require.NoError(t, s.Start(t.Context(), "catalog-0"))
 	stats := run(client.Options{})
 	assert.Greater(t, stats.Prefetch.List.ReadBytes, stats.ReadBytes/10*8)

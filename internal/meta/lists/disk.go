@@ -18,7 +18,7 @@ import (
 const (
 	format       = 1
 	fileName     = "%016x.json"
-	saveInterval = 5 * time.Second
+	saveInterval = time.Second
 	// recutAfter is how long a list must be unused before it gets full segments. Until then
 	// latecomers want the packs that the workers already have.
 	recutAfter = 2 * time.Minute
