@@ -21,7 +21,8 @@ It returns when the nodes can be switched off: a store first hands its data to
 the others, and goes on doing so if you stop waiting.
 
 With --dead you vouch that their disks are lost for good. Nothing is handed over,
-and catalog nodes that have no majority without them go on from what they have.`,
+and catalog nodes that have no majority without them go on from what they have.
+A node that still answers is refused.`,
 		Example: "  farsnap retire store-7\n  farsnap retire --dead catalog-0 catalog-1",
 		Args:    cobra.MinimumNArgs(1),
 	}

@@ -1,10 +1,13 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/status"
@@ -12,6 +15,8 @@ import (
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 )
+
+const probeTimeout = 2 * time.Second
 
 // Retire is the operator's side of the call of that name.
 func Retire(ctx context.Context, s *site.Site, names []string, dead bool) error {
@@ -22,6 +27,11 @@ func Retire(ctx context.Context, s *site.Site, names []string, dead bool) error 
 	for _, name := range names {
 		if member(current, name) == nil {
 			return fmt.Errorf("the site has no node named %q; `farsnap status` lists them", name)
+		}
+	}
+	if dead {
+		if err := requireSilent(ctx, s, current, names); err != nil {
+			return err
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -39,22 +49,78 @@ func Retire(ctx context.Context, s *site.Site, names []string, dead bool) error 
 	return group.Wait()
 }
 
-// AwaitRetired returns when the site no longer lists the nodes.
-func AwaitRetired(ctx context.Context, s *site.Site, names []string, progress func(string)) error {
-	for _, name := range names {
-		current, err := s.Current(ctx)
-		for told := false; err == nil && member(current, name) != nil; current, err = s.Next(ctx, current.Revision) {
-			if member(current, name).Retiring && !told {
-				progress(fmt.Sprintf("%q is handing its data over; if it is dead, use --dead", name))
-				told = true
-			}
+// requireSilent refuses to give up a node that answers under its name, in either role.
+func requireSilent(ctx context.Context, s *site.Site, current *pb.Site, names []string) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var probes errgroup.Group
+	probe := func(members []*pb.Member, nameAt func(address string) string) {
+		for _, m := range members {
+			probes.Go(func() error {
+				if slices.Contains(names, m.Name) && nameAt(m.Address) == m.Name {
+					return fmt.Errorf("%q answers at %s, so it isn't dead; leave out --dead, or stop it first", m.Name, m.Address)
+				}
+				return nil
+			})
 		}
-		if err != nil {
-			return err
+	}
+	probe(current.Stores, func(address string) string {
+		report, _ := s.Store(address).Status(ctx, &pb.Empty{})
+		return report.GetName()
+	})
+	probe(current.Catalogs, func(address string) string {
+		standing, _ := pb.NewQuorumClient(s.CatalogNode(address)).Survey(ctx, &pb.Empty{})
+		return standing.GetSeat().GetName()
+	})
+	return probes.Wait()
+}
+
+// AwaitRetired returns when the site no longer lists the nodes. Meanwhile it says
+// what holds them up, each thing once.
+func AwaitRetired(ctx context.Context, s *site.Site, names []string, progress func(string)) error {
+	said := map[string]bool{}
+	for _, name := range names {
+		for {
+			current, err := s.Current(ctx)
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				return err
+			}
+			m := member(current, name)
+			if m == nil {
+				break
+			}
+			for _, line := range handOverNews(ctx, s, m) {
+				if !said[line] {
+					said[line] = true
+					progress(line)
+				}
+			}
+			wait, cancel := context.WithTimeout(ctx, time.Second)
+			_, _ = s.Next(wait, current.Revision)
+			cancel()
 		}
 		progress(fmt.Sprintf("%q is retired; stop it, and remove it from destination.catalogs if it is there", name))
 	}
 	return nil
+}
+
+func handOverNews(ctx context.Context, s *site.Site, m *pb.Member) []string {
+	if !m.Retiring {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	report, err := s.Store(m.Address).Status(ctx, &pb.Empty{})
+	if err != nil {
+		return []string{fmt.Sprintf("%q doesn't answer, so it can't hand its data over; start it, or use --dead if its disk is lost", m.Name)}
+	}
+	news := []string{fmt.Sprintf("%q is handing its data over", m.Name)}
+	for _, problem := range report.Problems {
+		if strings.Contains(problem.What, " can't ") { // The others have counts and times, which change at each look.
+			news = append(news, problem.What+"; "+problem.Remedy)
+		}
+	}
+	return news
 }
 
 func member(site *pb.Site, name string) *pb.Member {

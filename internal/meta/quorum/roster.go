@@ -84,6 +84,9 @@ func retire(roster *pb.Roster, node *pb.Seat) {
 func (m *Member) Retire(ctx context.Context, name string, lost bool, also func(tx *Tx, known bool) error) (err error) {
 	s := m.survey(ctx, false)
 	node := seated(s.roster().GetSeats(), name)
+	if lost && node != nil && s.at(node).GetSeat().GetName() == name {
+		return status.Errorf(codes.FailedPrecondition, "catalog node %q answers, so it isn't dead; leave out --dead, or stop it first", name)
+	}
 	if lost && node != nil && s.at(node) == nil {
 		m.mu.Lock()
 		if !slices.Contains(m.givenUp, name) {
