@@ -27,6 +27,7 @@ import (
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/store"
+	"farsnap/internal/store/witness"
 )
 
 // storeMemory covers all that a store can hold beside its cache: six full windows
@@ -80,6 +81,13 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	}
 
 	server := id.NewServer()
+	if cfg.Node.Store != nil {
+		w, err := witness.Open(cfg.Node.Dir)
+		if err != nil {
+			return err
+		}
+		w.Register(server)
+	}
 	run := []func(context.Context) error{func(ctx context.Context) error { return server.Serve(ctx, listener) }}
 	if cfg.Node.Catalog != nil {
 		// Control has the node's other port, and so comes first.
@@ -111,8 +119,8 @@ func Run(ctx context.Context, cfg *config.Config) error {
 			readingLists.Run(ctx, filepath.Join(cfg.Node.Dir, "lists"))
 			return nil
 		})
-		r, err := replica.New(cfg, id, server, c, agreed, func(ctx context.Context, pinIDs []string, ids []block.ID) error {
-			return store.Keep(ctx, stores, pinIDs, ids)
+		r, err := replica.New(cfg, id, server, c, agreed, func(ctx context.Context, uid uint32, pinIDs []string, ids []block.ID) (int, error) {
+			return store.Keep(ctx, stores, uid, pinIDs, ids)
 		})
 		if err != nil {
 			return err

@@ -76,7 +76,7 @@ func TestRetiringHandsOverAndLeaves(t *testing.T) {
 	r := newRig(t, 3, 1)
 	cached, kept := mixed(), mixed()
 	r.read("job", cached)
-	require.NoError(t, Keep(r.ctx, r.worker, []string{r.pin()}, kept))
+	require.NoError(t, r.keepFor(0, kept, r.pin()))
 	r.wan.Cut()
 	r.nodes[0].retire()
 	r.settle()

@@ -18,6 +18,7 @@ import (
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/link"
+	"farsnap/internal/store/disk"
 )
 
 const (
@@ -29,26 +30,31 @@ const (
 	keepRetry    = 500 * time.Millisecond
 )
 
-// ErrNoRoom reports that the stores can't keep more evacuated data.
-var ErrNoRoom = errors.New("evacuated data has filled its share of the stores; add a store, raise node.store.capacity or end old pins")
+var (
+	// ErrNoRoom reports that the stores can't keep more evacuated data.
+	ErrNoRoom = errors.New("the stores lack room: evacuated data has filled its share of them; add a store, raise node.store.capacity or end old pins")
+	// ErrUserShare reports that they can, but not for this user.
+	ErrUserShare = errors.New("that user's evacuated data has filled its share of the stores; end their old pins, or add a store")
+)
 
 var errTooFew = errors.New("too few stores can be reached")
 
-// Keep returns nil once each block is in two synced copies on different stores,
-// or one if the site has one store, which stay while any of the pins lives. A
-// block that neither the source nor any store has is passed over. Keep waits for
-// stores that are down, and is safe to repeat.
-func Keep(ctx context.Context, s *site.Site, pins []string, ids []block.ID) error {
+// Keep returns once each block is in two synced copies on different stores, or one
+// if the site has one store, which stay while any of that user's pins lives. It counts
+// the blocks that neither the source nor any store has, and passes over them. Keep waits
+// for stores that are down, and is safe to repeat.
+func Keep(ctx context.Context, s *site.Site, uid uint32, pins []string, ids []block.ID) (lost int, err error) {
 	for {
 		current, err := s.Current(ctx)
 		if err != nil {
-			return err
+			return 0, err
 		}
-		if _, err = newKeeper(s, current, pins).keep(ctx, ids); !errors.Is(err, errTooFew) {
-			return err
+		gone, err := newKeeper(s, current, append(slices.Clip(pins), disk.UserLine(uid))).keep(ctx, ids)
+		if !errors.Is(err, errTooFew) {
+			return len(gone), err
 		}
 		if !monitor.Sleep(ctx, keepRetry) {
-			return fmt.Errorf("%w (%w)", context.Cause(ctx), err)
+			return 0, fmt.Errorf("%w (%w)", context.Cause(ctx), err)
 		}
 	}
 }
@@ -58,11 +64,13 @@ func Keep(ctx context.Context, s *site.Site, pins []string, ids []block.ID) erro
 type keeper struct {
 	site   *site.Site
 	pins   []string
+	repair bool // see pb.KeepRequest
 	stores []*pb.Member
 	ring   place.Ring
 
-	mu      sync.Mutex
-	silence map[int]error // why a store is passed over
+	mu        sync.Mutex
+	silence   map[int]error // why a store is passed over
+	overShare bool          // some store has room, but not for this user
 }
 
 func newKeeper(s *site.Site, current *pb.Site, pins []string) *keeper {
@@ -77,16 +85,16 @@ func newKeeper(s *site.Site, current *pb.Site, pins []string) *keeper {
 	return k
 }
 
-// keep returns how many of the blocks exist nowhere.
-func (k *keeper) keep(ctx context.Context, ids []block.ID) (gone int, err error) {
+// keep returns the blocks that exist nowhere.
+func (k *keeper) keep(ctx context.Context, ids []block.ID) (gone []block.ID, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(keepCalls)
 	for batch := range slices.Chunk(ids, keepBatch) {
 		group.Go(func() error {
-			n, err := k.keepBatch(ctx, batch)
+			some, err := k.keepBatch(ctx, batch)
 			k.mu.Lock()
 			defer k.mu.Unlock()
-			gone += n
+			gone = append(gone, some...)
 			return err
 		})
 	}
@@ -100,7 +108,7 @@ type placing struct {
 	lacks   int // copies
 }
 
-func (k *keeper) keepBatch(ctx context.Context, ids []block.ID) (gone int, err error) {
+func (k *keeper) keepBatch(ctx context.Context, ids []block.ID) (gone []block.ID, err error) {
 	open := map[block.ID]*placing{}
 	for _, id := range ids {
 		open[id] = &placing{untried: k.ring.Order(id), lacks: min(keptCopies, max(len(k.stores), 1))}
@@ -109,7 +117,7 @@ func (k *keeper) keepBatch(ctx context.Context, ids []block.ID) (gone int, err e
 		shares := map[int][]block.ID{}
 		for id, p := range open {
 			if len(p.untried) < p.lacks {
-				return 0, k.shortage()
+				return nil, k.shortage()
 			}
 			for _, store := range p.untried[:p.lacks] {
 				shares[store] = append(shares[store], id)
@@ -125,7 +133,7 @@ func (k *keeper) keepBatch(ctx context.Context, ids []block.ID) (gone int, err e
 				for _, id := range lost {
 					if open[id] != nil {
 						delete(open, id)
-						gone++
+						gone = append(gone, id)
 					}
 				}
 				for _, id := range share {
@@ -139,7 +147,7 @@ func (k *keeper) keepBatch(ctx context.Context, ids []block.ID) (gone int, err e
 			})
 		}
 		if err := calls.Wait(); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
 	return gone, nil
@@ -154,6 +162,9 @@ func (k *keeper) shortage() error {
 	}
 	for store, err := range k.silence {
 		return fmt.Errorf("%w: store %q: %w", errTooFew, k.stores[store].Name, err)
+	}
+	if k.overShare {
+		return ErrUserShare
 	}
 	return ErrNoRoom
 }
@@ -171,7 +182,7 @@ func (k *keeper) call(parent context.Context, store int, ids []block.ID) (gone [
 	silence := time.AfterFunc(keepPatience, cancel)
 	defer silence.Stop()
 	var packed []byte
-	stream, err := k.site.Store(k.stores[store].Address).Keep(ctx, &pb.KeepRequest{Ids: block.PackIDs(ids), Pins: k.pins})
+	stream, err := k.site.Store(k.stores[store].Address).Keep(ctx, &pb.KeepRequest{Ids: block.PackIDs(ids), Pins: k.pins, Repair: k.repair})
 	if err == nil {
 		err = receive(stream, func(reply *pb.BlockReply) error {
 			silence.Reset(keepPatience)
@@ -189,6 +200,10 @@ func (k *keeper) call(parent context.Context, store int, ids []block.ID) (gone [
 		return nil, false, context.Cause(parent)
 	case errors.Is(err, link.ErrSourceRead) || code == codes.InvalidArgument || code == codes.PermissionDenied:
 		return nil, false, err
+	case code == codes.OutOfRange:
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.overShare = true
 	case code != codes.ResourceExhausted:
 		k.mu.Lock()
 		defer k.mu.Unlock()

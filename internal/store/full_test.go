@@ -123,7 +123,7 @@ func TestAFullStoreMakesRoomForKeptBlocksFromAnother(t *testing.T) {
 	ids := files(100, 40_000)
 	r.read("job", ids)
 	r.awaitTwoCopies(ids)
-	require.NoError(t, Keep(r.ctx, r.worker, []string{r.pin()}, ids))
+	require.NoError(t, r.keepFor(0, ids, r.pin()))
 	r.wan.Cut()
 	r.nodes[0].wipe()
 	r.awaitTwoCopies(ids)

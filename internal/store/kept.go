@@ -22,10 +22,16 @@ import (
 // the repair of the rest.
 const repairTimeout = time.Minute
 
+var errUnheard = errors.New("another store can't get the blocks from this one")
+
 // keep hydrates and labels blocks on this store.
-func (s *Store) keep(ctx context.Context, claim disk.Claim, ids []block.ID, send func(*pb.Reply) error) error {
+func (s *Store) keep(ctx context.Context, claim disk.Claim, repair bool, ids []block.ID, send func(*pb.Reply) error) error {
+	label := s.disk.LabelWithinShare
+	if repair {
+		label = s.disk.Label
+	}
 	for {
-		missing, err := s.disk.Label(claim, ids)
+		missing, err := label(claim, ids)
 		if err != nil {
 			return err
 		}
@@ -72,6 +78,9 @@ func (s *Store) repairKept(ctx context.Context) {
 			if now != state || labels != checked[claim].labels && labels == earlier[claim] {
 				s.keptDue.Store(true)
 				lost, err := s.keepAgain(ctx, r, claim, checked[claim].labels)
+				if (lost > 0 || err != nil) && s.hasEnded(ctx, claim) {
+					lost, err = 0, nil // The other stores were only quicker to free its blocks.
+				}
 				if checked[claim] = (checkedClaim{labels, checked[claim].lost + lost}); err != nil {
 					failure = err
 				}
@@ -108,7 +117,8 @@ func (s *Store) keptState(r *roster) string {
 // keepAgain repeats Keep for what is labelled here with a claim, but for the first
 // skip labels, and returns how many of the blocks exist nowhere.
 func (s *Store) keepAgain(ctx context.Context, r *roster, claim disk.Claim, skip int) (lost int, failure error) {
-	k := newKeeper(s.site, r.site, claim.Pins())
+	k := newKeeper(s.site, r.site, claim.Lines())
+	k.repair = true
 	for i, m := range k.stores {
 		if slices.ContainsFunc(r.others(), func(p *peer) bool { return p.name == m.Name && p.lost(0) }) {
 			k.silence[i] = errors.New("it doesn't answer")
@@ -118,9 +128,15 @@ func (s *Store) keepAgain(ctx context.Context, r *roster, claim disk.Claim, skip
 		attempt, cancel := context.WithTimeout(ctx, repairTimeout)
 		defer cancel()
 		gone, err := k.keep(attempt, ids)
-		if lost += gone; err != nil {
-			failure = err
+		for _, id := range gone {
+			// Another store calls a block gone after asking all but one silent store, which may be this one.
+			if _, has := s.disk.Has(id); has {
+				err = cmp.Or(err, errUnheard)
+			} else {
+				lost++
+			}
 		}
+		failure = cmp.Or(err, failure)
 		return ctx.Err()
 	})
 	return lost, cmp.Or(err, failure)
@@ -134,21 +150,39 @@ func (s *Store) releaseKept(ctx context.Context) {
 		if len(claims) == 0 {
 			continue
 		}
-		reply, err := s.site.Control().Pins(ctx, &pb.Empty{})
-		if err != nil || !reply.Complete {
+		ended, known := s.endedClaims(ctx, slices.Collect(maps.Keys(claims)))
+		if !known {
 			continue
 		}
-		live := map[string]bool{}
-		for _, pin := range reply.Pins {
-			live[pin.Id] = true
-		}
-		for claim := range claims {
-			if !slices.ContainsFunc(claim.Pins(), func(id string) bool { return live[id] }) {
-				err = errors.Join(err, s.disk.Release(claim))
-			}
+		var err error
+		for _, claim := range ended {
+			err = errors.Join(err, s.disk.Release(claim))
 		}
 		s.setTrouble(ctx, "free evacuated data", "check this store's disk", err)
 	}
+}
+
+// endedClaims returns those whose pins have all ended, if the catalog nodes can tell.
+func (s *Store) endedClaims(ctx context.Context, claims []disk.Claim) (ended []disk.Claim, known bool) {
+	reply, err := s.site.Control().Pins(ctx, &pb.Empty{})
+	// Wiped catalog nodes look like a new site without pins, until the source gives them a head.
+	if err != nil || !reply.Complete || reply.Head.GetNumber() == 0 {
+		return nil, false
+	}
+	live := map[string]bool{}
+	for _, pin := range reply.Pins {
+		live[pin.Id] = true
+	}
+	return slices.DeleteFunc(claims, func(claim disk.Claim) bool {
+		return slices.ContainsFunc(claim.Pins(), func(id string) bool { return live[id] })
+	}), true
+}
+
+func (s *Store) hasEnded(ctx context.Context, claim disk.Claim) bool {
+	ctx, cancel := context.WithTimeout(ctx, s.timing.keptLost)
+	defer cancel()
+	ended, _ := s.endedClaims(ctx, []disk.Claim{claim})
+	return len(ended) > 0
 }
 
 // scrubKept finds damage to a kept frame before its other copy is damaged too.

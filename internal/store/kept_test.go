@@ -2,10 +2,13 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
@@ -29,9 +32,14 @@ func (r *rig) unpin(id string) {
 	require.NoError(r, err)
 }
 
+func (r *rig) keepFor(uid uint32, ids []block.ID, pins ...string) error {
+	_, err := Keep(r.ctx, r.worker, uid, pins, ids)
+	return err
+}
+
 // evacuate keeps the blocks, and then the source loses them.
 func (r *rig) evacuate(ids []block.ID, pins ...string) {
-	require.NoError(r, Keep(r.ctx, r.worker, pins, ids))
+	require.NoError(r, r.keepFor(0, ids, pins...))
 	assert.GreaterOrEqual(r, r.copiesOf(ids), min(2, len(r.nodes)))
 	r.doom(ids, driver.ErrGone)
 }
@@ -40,7 +48,7 @@ func (r *rig) keptBytes() int64 { return r.total((*pb.StoreReport).GetKeptBytes)
 
 func TestKeptBlocksLastAsLongAsTheLastPin(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, 1, func(r *rig) { r.capacity = 12 << 20 })
+	r := newRig(t, 3, 1, func(r *rig) { r.capacity = 16 << 20 })
 	a, b, c, ids, marker := r.pin(), r.pin(), r.pin(), mixed(), files(1, 10)
 	r.evacuate(ids, a, b)
 	r.evacuate(ids, c)
@@ -142,7 +150,7 @@ func TestKeepRefusesPastItsShare(t *testing.T) {
 	r := newRig(t, 2, 1, func(r *rig) { r.capacity = 8 << 20 })
 	pin, first := r.pin(), files(1, 2<<20)
 	r.evacuate(first, pin)
-	require.ErrorIs(t, Keep(r.ctx, r.worker, []string{pin}, files(1, 12<<20)), ErrNoRoom)
+	require.ErrorIs(t, r.keepFor(0, files(1, 12<<20), pin), ErrNoRoom)
 	for _, n := range r.nodes {
 		assert.LessOrEqual(t, n.Report().KeptBytes, n.Report().KeptLimitBytes)
 	}
@@ -155,7 +163,7 @@ func TestKeptCopyThatWasLostEarlyIsRepaired(t *testing.T) {
 	claim, err := disk.NewClaim([]string{r.pin()})
 	require.NoError(t, err)
 	for range 3 { // The claim grows after it has been checked.
-		require.NoError(t, r.nodes[0].keep(r.ctx, claim, mixed(), nil))
+		require.NoError(t, r.nodes[0].keep(r.ctx, claim, false, mixed(), nil))
 		r.eventually("the other copy", func() bool { return r.nodes[1].Report().KeptBytes == r.nodes[0].Report().KeptBytes })
 	}
 }
@@ -167,10 +175,53 @@ func TestKeepWaitsForASecondStore(t *testing.T) {
 	r.doom(gone, driver.ErrGone)
 	r.nodes[1].kill()
 	done := make(chan error, 1)
-	go func() { done <- Keep(r.ctx, r.worker, pins, slices.Concat(ids, gone)) }()
+	go func() { done <- r.keepFor(0, slices.Concat(ids, gone), pins...) }()
 	r.eventually("the first copy", func() bool { return r.keptBytes() > 0 })
 	assert.Empty(t, done)
 	r.nodes[1].start()
 	require.NoError(t, <-done)
 	assert.Equal(t, 2, r.copiesOf(ids))
+}
+
+func TestOneUserLeavesRoomForTheNext(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1, func(r *rig) { r.capacity = 16 << 20 })
+	hog, other, first := r.pin(), r.pin(), files(1, 3<<20)
+	for range 3 {
+		require.NoError(t, r.keepFor(1001, first, r.pin(), hog), "blocks that a user's pins share count once")
+	}
+	var err error
+	for err == nil {
+		err = r.keepFor(1001, files(1, 100_000), hog)
+	}
+	require.ErrorIs(t, err, ErrUserShare)
+	require.NoError(t, r.keepFor(1002, files(1, 1<<20), other))
+
+	// The first user is now over what the second has left, and still gets both copies back.
+	r.nodes[0].wipe()
+	r.nodes[0].start()
+	r.eventually("the repair", func() bool { return r.nodes[0].Report().KeptBytes == r.nodes[1].Report().KeptBytes })
+
+	r.unpin(hog)
+	r.eventually("the user's share to be freed", func() bool { return r.keepFor(1001, files(1, 100_000), other) == nil })
+}
+
+// One store has freed an ended pin's blocks, and another finds its own copies damaged before it has.
+func TestBlocksOfAnEndedPinAreNotReportedLost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1, func(r *rig) { r.timing.release = time.Hour })
+	ended, live := r.pin(), r.pin()
+	r.evacuate(files(20, 10_000), ended)
+	r.evacuate(files(3, 10_000), live)
+	r.unpin(ended)
+	r.nodes[0].wipe()
+	r.nodes[1].kill()
+	r.nodes[1].spoil("*.seg")
+	r.nodes[0].start()
+	r.nodes[1].start()
+	r.eventually("the true loss", func() bool {
+		problems := fmt.Sprint(r.nodes[1].Report().Problems)
+		assert.NotContains(t, problems, ended)
+		return strings.Contains(problems, live)
+	})
 }

@@ -144,9 +144,11 @@ func (v service) Keep(request *pb.KeepRequest, stream pb.Store_KeepServer) error
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	err = v.s.keep(stream.Context(), claim, ids, func(r *pb.Reply) error { return stream.SendMsg(r) })
+	err = v.s.keep(stream.Context(), claim, request.Repair, ids, func(r *pb.Reply) error { return stream.SendMsg(r) })
 	if errors.Is(err, disk.ErrKeptShare) {
 		return status.Errorf(codes.ResourceExhausted, "store %q: %v", v.s.name, err)
+	} else if errors.Is(err, disk.ErrUserShare) {
+		return status.Errorf(codes.OutOfRange, "store %q: %v", v.s.name, err)
 	}
 	return err
 }

@@ -50,6 +50,7 @@ func TestFrozen(t *testing.T) {
 			n := nodeIn(t, dir)
 			n.c.start(n)
 			defer n.stop()
+			n.addStores(2) // With the one that is listed, they are a majority.
 			state := n.pins()
 			require.True(t, snapshot(2).Same(state.Head.Tree()))
 			require.Len(t, state.Pins, 1)

@@ -30,7 +30,7 @@ func (n *Node) State(ctx context.Context) (State, error) {
 		roster, restore, now := tx.Roster(), getRestore(tx), uptime(tx)
 		state = State{
 			Head: getHead(tx), Catalogs: catalogs(roster), Revision: tx.Revision(),
-			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh(),
+			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh() && !unvouched(tx),
 		}
 		for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
 			pin.IdleSeconds = int64((now - renewed(tx, id)) / time.Second)
@@ -42,21 +42,41 @@ func (n *Node) State(ctx context.Context) (State, error) {
 }
 
 // Publish makes next the head if old still is, and otherwise fails with
-// ErrConflict. It succeeds if next is the head already.
+// ErrConflict. It succeeds if next is the head already. It only proposes the
+// snapshot and waits: the leader tells the stores, and then moves the head.
 func (n *Node) Publish(ctx context.Context, old, next tree.Snapshot) error {
-	return n.member.Do(ctx, func(tx *quorum.Tx) error {
-		switch head := getHead(tx); {
-		case head.Same(next):
+	proposed := false
+	return n.await(ctx, func(tx *quorum.Tx) (bool, error) {
+		switch head, waiting := getHead(tx), getNext(tx); {
+		case head.Same(next) || proposed && head.Number > next.Number:
+			return true, nil
 		case !head.Same(old) || next.Number <= head.Number:
-			return fmt.Errorf("publish snapshot %d after %d: the head is %d: %w", next.Number, old.Number, head.Number, ErrConflict)
-		case stoppedLong(tx):
-			return fmt.Errorf("publish snapshot %d: the head is yet to be pinned after a long stop: %w", next.Number, ErrConflict)
+			return false, fmt.Errorf("publish snapshot %d after %d: the head is %d: %w", next.Number, old.Number, head.Number, ErrConflict)
+		case waiting.Number == 0:
+			tx.Put(nextKey, pb.FromSnapshot(next))
+		case !waiting.Same(next):
+			return false, fmt.Errorf("publish snapshot %d: %d is about to be the head: %w", next.Number, waiting.Number, ErrConflict)
 		default:
-			tx.Put(headKey, pb.FromSnapshot(next))
-			pinNextInDoubt(tx, next)
+			proposed = true
 		}
-		return nil
+		return false, nil
 	})
+}
+
+// advanceHead publishes the proposed snapshot, if it has that number. After a long
+// stop the old head must be pinned first.
+func advanceHead(tx *quorum.Tx, number uint64) {
+	if next := getNext(tx); next.Number == number && !stoppedLong(tx) {
+		tx.Put(headKey, pb.FromSnapshot(next))
+		tx.Delete(nextKey)
+		pinNextInDoubt(tx, next)
+	}
+}
+
+func getNext(tx *quorum.Tx) tree.Snapshot {
+	next := &pb.Snapshot{}
+	tx.Get(nextKey, next)
+	return next.Tree()
 }
 
 func getHead(tx *quorum.Tx) tree.Snapshot {

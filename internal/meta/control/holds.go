@@ -36,7 +36,7 @@ func (n *Node) BeginMove(ctx context.Context, pins []*pb.Pin) (moving []*pb.Pin,
 // EndMove takes what BeginMove returned. The pins that have arrived get their next
 // hold as their hold, and the others give it up. A pin whose holds have changed
 // since is left alone: the source may have released what they were.
-func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived func(*pb.Pin) bool) error {
+func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, outcome func(*pb.Pin) (arrived, lostFiles bool)) error {
 	for some := range slices.Chunk(moving, batch) {
 		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 			for _, begun := range some {
@@ -44,8 +44,16 @@ func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived func(*pb.P
 				if pin == nil || pin.Hold != begun.Hold || pin.NextHold != begun.NextHold {
 					continue
 				}
-				if arrived(begun) {
-					pin.Hold = pin.NextHold
+				switch arrived, lostFiles := outcome(begun); {
+				case !arrived:
+				case pin.Hold > pin.Snapshot.GetNumber():
+					pin.Hold, pin.LostFiles = pin.NextHold, pin.LostFiles || lostFiles
+				case lostFiles && !pin.LostFiles:
+					// The source may only have lost sight of the snapshot, so the pin goes on
+					// claiming it. It moves if the source finds it, and asks again.
+					pin.LostFiles = true
+				default:
+					pin.Hold, pin.LostFiles = pin.NextHold, lostFiles
 				}
 				pin.NextHold = 0
 				tx.Put(pinPrefix+pin.Id, pin)

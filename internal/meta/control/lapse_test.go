@@ -114,6 +114,7 @@ func restoredCluster(t *testing.T, lifetime time.Duration, wiped bool) (*cluster
 	c.start(c.nodes...)
 	if wiped {
 		c.nodes[0].publish(0, 1)
+		c.nodes[0].addStores(1)
 	}
 	return c, pin
 }

@@ -32,6 +32,7 @@ func (n *Node) storedSite(tx *quorum.Tx) *pb.Site {
 func (n *Node) getSite(tx *quorum.Tx) *pb.Site {
 	site, roster := n.storedSite(tx), tx.Roster()
 	site.Catalogs, site.Revision = catalogs(roster), max(site.Revision, roster.Revision)
+	site.Epoch = tx.Founded().UnixMicro()
 	return site
 }
 

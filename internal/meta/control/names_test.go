@@ -29,6 +29,7 @@ func TestAfterARestoreANameWaitsForTheAgents(t *testing.T) {
 			c.start(n)
 			require.NoError(t, settle(func() error { return n.Hear(c.ctx, 1, nil) }))
 			n.publish(head, 2)
+			n.addStores(1)
 
 			ctx, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)
 			defer cancel()

@@ -24,7 +24,11 @@ const (
 	siteKey      = "site"
 	restoreKey   = "restore"
 	heardKey     = "heard"
+	vouchedKey   = "vouched"
+	agreedKey    = "agreed"
+	nextKey      = "next"
 	pinPrefix    = "pin/"
+	recalledKey  = quorum.Quiet + "recalled"
 	uptimeKey    = quorum.Quiet + "uptime"
 	aliveKey     = quorum.Quiet + "alive"
 	doubtKey     = quorum.Quiet + "doubt"
@@ -45,6 +49,7 @@ var ErrConflict = errors.New("the destination's state has changed")
 // Node is a catalog node's access to the state. Its calls that need a majority
 // give up after quorum.Patience, with the gRPC code UNAVAILABLE.
 type Node struct {
+	id       *wire.Identity
 	member   *quorum.Member
 	settings *config.Destination
 	site     *siteCopy
@@ -65,11 +70,12 @@ func Start(ctx context.Context, cfg *config.Config, id *wire.Identity) (*Node, e
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{member: member, settings: cfg.Destination, site: site, granting: semaphore.NewWeighted(maxGranting)}
+	n := &Node{id: id, member: member, settings: cfg.Destination, site: site, granting: semaphore.NewWeighted(maxGranting)}
 	ctx, n.cancel = context.WithCancel(ctx)
 	n.done.Go(func() { n.followSite(ctx) })
 	n.done.Go(func() { n.Lead(ctx, n.keepTime) })
 	n.done.Go(func() { n.Lead(ctx, n.keepAlive) })
+	n.done.Go(func() { n.Lead(ctx, n.tendWitnesses) })
 	return n, nil
 }
 

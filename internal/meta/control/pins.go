@@ -34,7 +34,7 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 	var pin *pb.Pin
 	var reshared bool
 	err := s.n.awaitWithin(ctx, s.n.granting, func(tx *quorum.Tx) (_ bool, err error) {
-		if request.Name != "" && namesInDoubt(tx) {
+		if request.Name != "" && unvouched(tx) {
 			return false, nil
 		}
 		if pin, err = findPin(tx, request); pin != nil {

@@ -237,7 +237,7 @@ func TestMovingAHold(t *testing.T) {
 		return moving
 	}
 	end := func(moving []*pb.Pin, arrived bool) {
-		require.NoError(t, settle(func() error { return n.EndMove(c.ctx, moving, func(*pb.Pin) bool { return arrived }) }))
+		require.NoError(t, settle(func() error { return n.EndMove(c.ctx, moving, func(*pb.Pin) (bool, bool) { return arrived, false }) }))
 	}
 	holds := func() []uint64 { now := n.pins().Pins[0]; return []uint64{now.Hold, now.NextHold} }
 	require.Empty(t, begin(), "it is on the head")

@@ -19,10 +19,19 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 		pins     int
 		restore  *pb.Restore
 		now      time.Duration
+		waiting  bool
+		lossy    []string // jobs
 		refusals []*pb.Problem
 	)
 	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 		head, pins, restore, now = pb.FromSnapshot(getHead(tx)), tx.Count(pinPrefix), getRestore(tx), uptime(tx)
+		waiting = unvouched(tx) && !tx.Young() && time.Since(tx.Founded()) > 2*witnessTimeout
+		lossy = nil
+		for _, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
+			if pin.LostFiles && pin.Hold > pin.Snapshot.GetNumber() { // The source names the others.
+				lossy = append(lossy, pin.Job())
+			}
+		}
 		refusals = quotaProblems(tx)
 		return nil
 	})
@@ -39,10 +48,18 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 	}
 	report.Available, report.Head, report.Pins = true, head, int64(pins)
 	report.Problems = append(report.Problems, refusals...)
+	if len(lossy) > 0 {
+		problem(fmt.Sprintf("%d pins, such as %q, have lost files: their holds were broken before the stores had them", len(lossy), lossy[0]),
+			"restart those jobs on new pins if they fail, and end the old ones")
+	}
+	if waiting {
+		problem("the catalog nodes have all restarted, and too few stores answer to show whether from old disks; new jobs wait",
+			"start the stores, or run `farsnap retire --dead` on those whose disks are lost")
+	}
 	if restore.Seen > head.GetNumber() {
 		remedy := "let it reach the source; it catches up by itself"
 		if restore.Witness != theSource {
-			remedy += fmt.Sprintf("; if that worker's number is from another site, run `farsnap dismiss %d` on a catalog node", restore.Seen)
+			remedy += fmt.Sprintf("; if that number is from another site, run `farsnap dismiss %d` on a catalog node", restore.Seen)
 		}
 		problem(fmt.Sprintf("the destination is back at snapshot %d, and %s has seen %d; new pins wait", head.GetNumber(), restore.Witness, restore.Seen),
 			remedy)

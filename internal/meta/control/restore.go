@@ -2,13 +2,15 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
@@ -33,32 +35,118 @@ func (n *Node) Hear(ctx context.Context, number uint64, pin *pb.PinMark) error {
 	})
 }
 
-// unvouched reports that the head may be an old one, and that a source which has
-// answered before may be just about to show it.
-func unvouched(tx *quorum.Tx) bool {
-	if !tx.Fresh() {
-		return false
-	}
-	heard := getInt(tx, heardKey)
-	return heard != 0 && heard != tx.Founded().UnixMicro()
+// SourceAgrees records that the head has reached all that the source had offered
+// when it first answered in this epoch, and so all that can have been shown before.
+func (n *Node) SourceAgrees(ctx context.Context) error {
+	return n.member.Do(ctx, func(tx *quorum.Tx) error {
+		putInt(tx, agreedKey, tx.Founded().UnixMicro())
+		return nil
+	})
 }
 
-// namesInDoubt reports that a name may belong to a lost pin which an agent is just
-// about to hand back. A state that no source has answered, as after a wipe, gets no
-// head before the source has shown the restore. A node that rejoins the others later is Young too.
-func namesInDoubt(tx *quorum.Tx) bool {
-	if !tx.Young() || time.Since(tx.Founded()) > time.Minute {
-		return false
+// unvouched reports that the state may be an old one, whose witnesses are yet to be
+// heard. Wiped nodes look like a new site, but get no head before the source has
+// shown the loss.
+func unvouched(tx *quorum.Tx) bool {
+	return getInt(tx, vouchedKey) != tx.Founded().UnixMicro() && getInt(tx, heardKey) != 0 &&
+		(tx.Roster().Refounded || getRestore(tx).UntilUptimeNanos != 0)
+}
+
+// vouch ends the doubt about this epoch once agents have had a moment to call, and
+// most stores have been heard: any majority includes one that knew the newest head.
+// The source breaks a tie. A wiped state lists no store until the first has enrolled.
+func vouch(tx *quorum.Tx, recalled, stores int) {
+	epoch := tx.Founded().UnixMicro()
+	if getInt(tx, vouchedKey) == epoch || tx.Young() || getNext(tx).Number != 0 {
+		return
 	}
-	return getRestore(tx).UntilUptimeNanos != 0 || tx.Fresh() && getInt(tx, heardKey) != 0
+	tieBroken := recalled > 0 && 2*recalled == stores && getInt(tx, agreedKey) == epoch
+	if 2*recalled > stores || tieBroken || stores == 0 && tx.Roster().Refounded {
+		putInt(tx, vouchedKey, epoch)
+	}
+}
+
+// takeIn treats a store's copy from an earlier epoch as it would an agent's word,
+// but renews nothing. A copy that is older than one taken in before has only pins
+// that the newer has too, or that have ended.
+func (n *Node) takeIn(ctx context.Context, store string, record *pb.WitnessRecord) error {
+	who, news := fmt.Sprintf("store %q", store), false
+	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
+		ours := tx.Founded().UnixMicro() <= record.Revision && record.Revision <= tx.Revision()
+		news = !ours && record.Revision > getInt(tx, recalledKey) && !dismissed(tx, record.Head)
+		if !ours && record.Head > getNext(tx).Number {
+			n.witness(tx, record.Head, who, false)
+		}
+		return nil
+	})
+	if err != nil || !news {
+		return err
+	}
+	for pins := range slices.Chunk(record.Pins, batch) {
+		if err := checkRenewal(pins); err != nil {
+			return err
+		}
+		if err := n.member.Do(ctx, func(tx *quorum.Tx) error { n.putBack(tx, pins, who); return nil }); err != nil {
+			return err
+		}
+	}
+	if err := n.tieAgain(ctx, record.Jobs); err != nil {
+		return err
+	}
+	return n.member.Do(ctx, func(tx *quorum.Tx) error {
+		putInt(tx, recalledKey, max(getInt(tx, recalledKey), min(record.Revision, tx.Revision())))
+		return nil
+	})
+}
+
+// putBack adds the lost ones among a store's pins. A store's word ends no pin: one
+// whose name a newer pin has is left to its agents, and an older pin that had the name lapses.
+func (n *Node) putBack(tx *quorum.Tx, pins []*pb.Pin, who string) {
+	lost := false
+	for _, pin := range pins {
+		if getPin(tx, pin.Id) != nil || hasEnded(tx, pin.Id, pin.Revision) {
+			continue
+		}
+		lost = true
+		if rival := getPin(tx, lastOfName(tx, pin)); rival.GetRevision() < pin.Revision {
+			addPin(tx, atOwnHold(pin), true)
+		}
+	}
+	n.witness(tx, 0, who, lost)
+}
+
+// atOwnHold returns a lost pin as it was made. If it has been evacuated since, the
+// source no longer has that hold, and asks for the evacuation to be repeated.
+func atOwnHold(pin *pb.Pin) *pb.Pin {
+	pin = proto.CloneOf(pin)
+	pin.Hold, pin.NextHold, pin.IdleSeconds = pin.Snapshot.Number, 0, 0
+	return pin
+}
+
+// tieAgain puts back the ties of jobs that have none: to live pins, and after a restore
+// to ended ones too. Slurm's sweep removes those whose jobs have finished.
+func (n *Node) tieAgain(ctx context.Context, pinIDs map[string]string) error {
+	for jobs := range slices.Chunk(slices.Collect(maps.Keys(pinIDs)), batch) {
+		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
+			for _, job := range jobs {
+				if idOfJob(tx, job) == "" && (getPin(tx, pinIDs[job]) != nil || getRestore(tx).UntilUptimeNanos != 0) {
+					tx.Put(jobPrefix+job, wrapperspb.String(pinIDs[job]))
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // takeBack adds a pin that the destination has lost. If another has its name, only
 // one tree stays under it. The older pin goes if it had ended before the newer was made.
 // Otherwise the newer was made only for want of it, and goes unless it has the same snapshot.
 func takeBack(tx *quorum.Tx, pin *pb.Pin) {
-	pin = proto.CloneOf(pin)
-	pin.Hold, pin.NextHold, pin.IdleSeconds = pin.Snapshot.Number, 0, 0 // where evacuation had got to is lost too
+	pin = atOwnHold(pin)
 	rival := getPin(tx, lastOfName(tx, pin))
 	if rival == nil {
 		addPin(tx, pin, true)

@@ -21,9 +21,9 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// Keep returns nil once the stores keep each block for those pins in two synced
-// copies, or have found it gone for good.
-type Keep func(ctx context.Context, pinIDs []string, ids []block.ID) error
+// Keep returns once the stores keep each block for those pins of one user in two
+// synced copies, or have found it lost for good.
+type Keep func(ctx context.Context, uid uint32, pinIDs []string, ids []block.ID) (lost int, err error)
 
 // Evacuator keeps no state, so a Move that is interrupted can be repeated by any
 // catalog node.
@@ -38,10 +38,11 @@ type route struct {
 	snapshot tree.Version
 	subtree  string
 	from, to uint64 // holds
+	uid      uint32 // whose share of the stores it takes
 }
 
 func routeOf(pin *pb.Pin) route {
-	return route{pin.Snapshot.Tree().Version(), string(pin.Subtree), pin.Hold, pin.NextHold}
+	return route{pin.Snapshot.Tree().Version(), string(pin.Subtree), pin.Hold, pin.NextHold, pin.Owner.GetUid()}
 }
 
 // slice is what some pins can reach.
@@ -58,11 +59,13 @@ func (e *Evacuator) Move(ctx context.Context, pins []*pb.Pin) map[uint64]error {
 	failures := map[uint64]error{}
 	moving, err := e.Control.BeginMove(ctx, pins)
 	if err == nil {
-		lost := e.keepAll(ctx, moving)
-		for r, err := range lost {
-			failures[r.from] = fmt.Errorf("subtree %q of snapshot %d: %w", "/"+r.subtree, r.snapshot.Number, err)
+		failed, lossy := e.keepAll(ctx, moving)
+		for r, err := range failed {
+			failures[r.from] = fmt.Errorf("a pin of uid %d on snapshot %d: %w", r.uid, r.snapshot.Number, err)
 		}
-		err = e.Control.EndMove(ctx, moving, func(pin *pb.Pin) bool { return lost[routeOf(pin)] == nil })
+		err = e.Control.EndMove(ctx, moving, func(pin *pb.Pin) (arrived, lostFiles bool) {
+			return failed[routeOf(pin)] == nil, lossy[routeOf(pin)]
+		})
 	}
 	if err != nil {
 		for _, pin := range pins {
@@ -72,9 +75,10 @@ func (e *Evacuator) Move(ctx context.Context, pins []*pb.Pin) map[uint64]error {
 	return failures
 }
 
-// keepAll keeps what the pins would lose by their moves, and returns the failures.
-func (e *Evacuator) keepAll(ctx context.Context, pins []*pb.Pin) map[route]error {
-	groups, failures := map[route][]string{}, map[route]error{}
+// keepAll keeps what the pins would lose by their moves, and returns the failures
+// and the routes that had lost some blocks already.
+func (e *Evacuator) keepAll(ctx context.Context, pins []*pb.Pin) (failures map[route]error, lossy map[route]bool) {
+	groups, failures, lossy := map[route][]string{}, map[route]error{}, map[route]bool{}
 	for _, pin := range pins {
 		groups[routeOf(pin)] = append(groups[routeOf(pin)], pin.Id)
 	}
@@ -97,8 +101,9 @@ func (e *Evacuator) keepAll(ctx context.Context, pins []*pb.Pin) map[route]error
 		if err := cmp.Or(s.err, err); err != nil {
 			failures[s.route] = err
 		}
+		lossy[s.route] = s.lost > 0
 	}
-	return failures
+	return failures, lossy
 }
 
 func (e *Evacuator) topOf(r route) (tree.Ino, error) {

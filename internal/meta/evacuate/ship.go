@@ -25,6 +25,7 @@ type shipment struct {
 	shipped int
 	result  chan error // of the batch under way, or nil
 	err     error
+	lost    int // blocks; the batch under way adds to it
 }
 
 // sound reports whether no batch is known to have failed.
@@ -69,7 +70,9 @@ func (out *shipper) ship(ctx context.Context, s *slice) {
 	result := make(chan error, 1)
 	s.result, s.shipped = result, s.shipped+len(batch)
 	out.calls.Go(func() error {
-		result <- out.keep(ctx, s.pinIDs, batch)
+		lost, err := out.keep(ctx, s.uid, s.pinIDs, batch)
+		s.lost += lost
+		result <- err
 		return nil
 	})
 }

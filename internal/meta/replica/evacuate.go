@@ -77,14 +77,14 @@ func (r *Replica) evacuate(ctx context.Context) {
 }
 
 // keepWhilePinned lets `unpin` end a long evacuation.
-func (r *Replica) keepWhilePinned(ctx context.Context, pinIDs []string, ids []block.ID) error {
+func (r *Replica) keepWhilePinned(ctx context.Context, uid uint32, pinIDs []string, ids []block.ID) (lost int, err error) {
 	r.mu.Lock()
 	pins := r.state.Pins
 	r.mu.Unlock()
 	if !slices.ContainsFunc(pins, func(pin *pb.Pin) bool { return slices.Contains(pinIDs, pin.Id) }) {
-		return errPinsEnded
+		return 0, errPinsEnded
 	}
-	return r.keep(ctx, pinIDs, ids)
+	return r.keep(ctx, uid, pinIDs, ids)
 }
 
 func (r *Replica) unusedLocked(hold uint64) bool {
@@ -92,7 +92,7 @@ func (r *Replica) unusedLocked(hold uint64) bool {
 }
 
 // toEvacuateLocked returns the pins of the next round: those on the holds that
-// the source wants back, and those whose evacuation has begun.
+// the source wants back or no longer has, and those whose evacuation has begun.
 func (r *Replica) toEvacuateLocked(failed map[uint64]rest) (pins []*pb.Pin) {
 	// Another source would answer that all is gone, and the hold would move for nothing.
 	if r.orders == nil || r.orders.reply.Conflict != nil || !r.history.Has(r.state.Head) {
@@ -107,7 +107,8 @@ func (r *Replica) toEvacuateLocked(failed map[uint64]rest) (pins []*pb.Pin) {
 		named = nil
 	}
 	for _, pin := range r.state.Pins {
-		due := pin.Hold > pin.Snapshot.GetNumber() || pin.NextHold != 0 || slices.Contains(named, pin.Hold)
+		due := pin.Hold > pin.Snapshot.GetNumber() || pin.NextHold != 0 ||
+			slices.Contains(named, pin.Hold) || slices.Contains(r.orders.reply.Rescue, pin.Hold) && !pin.LostFiles
 		if due && pin.Hold < r.state.Head.Number && failed[pin.Hold].over() {
 			pins = append(pins, pin)
 		}

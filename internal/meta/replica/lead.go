@@ -54,6 +54,8 @@ func (r *Replica) sync(ctx context.Context) {
 	client := pb.NewSourceClient(r.source.calls())
 	term, checked := rand.Uint64(), false
 	var last *pb.SyncReply
+	var offered uint64 // the newest snapshot that the source had given out when it first answered
+	agreed := false
 	for r.mu.Await(ctx, func() bool { return r.state != nil }) {
 		r.mu.Lock()
 		state, history := r.state, r.history
@@ -82,6 +84,10 @@ func (r *Replica) sync(ctx context.Context) {
 		r.mu.Update(func() {
 			r.orders = &orders{reply: reply, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path)}
 		})
+		if !agreed && reply.Conflict == nil && !reply.Lend {
+			offered = cmp.Or(offered, max(reply.Offer.GetNumber(), reply.Acknowledged))
+			agreed = state.Head.Number >= offered && r.control.SourceAgrees(ctx) == nil
+		}
 	}
 }
 
@@ -104,7 +110,7 @@ func (r *Replica) word(state *control.State, history tree.History) *pb.SyncReque
 		if pin.Revision > newest.GetRevision() {
 			newest = &pb.PinMark{Id: pin.Id, Revision: pin.Revision}
 		}
-		claim := &pb.Claim{Job: pin.Job(), User: pin.Owner.GetUser(), Snapshot: pin.Snapshot.GetNumber()}
+		claim := &pb.Claim{Job: pin.Job(), User: pin.Owner.GetUser(), Snapshot: pin.Snapshot.GetNumber(), LostFiles: pin.LostFiles}
 		for _, hold := range []uint64{pin.Hold, pin.NextHold} {
 			needs[hold] = &pb.Need{Hold: hold, Pins: append(needs[hold].GetPins(), claim)}
 		}

@@ -7,19 +7,20 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"os/user"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 )
@@ -27,6 +28,9 @@ import (
 const (
 	// Renewals also bring word that a pin has ended, so they come at least this often.
 	renewInterval = 30 * time.Second
+	// A call that has waited for slowCall may be waiting for a snapshot that has gone
+	// with its pin. While there is one, renewals come every slowInterval.
+	slowCall, slowInterval = time.Second, 3 * time.Second
 	// askInterval is the least time between the renewals that Over causes.
 	askInterval = 5 * time.Second
 	// answerWait is how long Release and Over wait for the destination.
@@ -42,8 +46,9 @@ type Keeper struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 
-	mu     sync.Mutex
-	leases map[*Lease]bool
+	mu        monitor.Monitor
+	leases    map[*Lease]bool
+	slowCalls int
 }
 
 // NewKeeper keeps its high-water mark in dir, or only in memory if dir is empty.
@@ -140,36 +145,54 @@ func (k *Keeper) Resume(pin *pb.Pin) *Lease {
 	return l
 }
 
+// renewAll also calls at the start of each epoch, with or without pins: the catalog
+// nodes may have been restored, and wait only a few seconds for what this worker knows.
 func (k *Keeper) renewAll() {
+	var told int64 // the epoch
 	for k.ctx.Err() == nil {
 		current, err := k.site.Current(k.ctx)
 		if err != nil {
 			return
 		}
-		interval := renewInterval
-		if current.PinLifetimeMillis > 0 {
-			interval = min(interval, time.Duration(current.PinLifetimeMillis)*time.Millisecond/4)
-		}
-		if err := k.Renew(k.ctx); err != nil && k.ctx.Err() == nil {
+		if err := k.renew(k.ctx, current.Epoch != told); err == nil {
+			told = current.Epoch
+		} else if k.ctx.Err() == nil {
 			slog.Warn("can't renew pins", "error", err)
 		}
-		// The site changes when the destination restarts, perhaps from old disks that
-		// lack these pins, and it gives workers only a few seconds to reassert them.
-		ctx, cancel := context.WithTimeout(k.ctx, interval)
-		_, _ = k.site.Next(ctx, current.Revision)
-		cancel()
+		k.awaitRenewal(current)
+	}
+}
+
+// awaitRenewal returns after the interval, at a new epoch, or soon while calls are slow.
+// The interval varies, so that workers which started together drift apart.
+func (k *Keeper) awaitRenewal(current *pb.Site) {
+	interval := renewInterval
+	if current.PinLifetimeMillis > 0 {
+		interval = min(interval, time.Duration(current.PinLifetimeMillis)*time.Millisecond/4)
+	}
+	ctx, cancel := context.WithTimeout(k.ctx, interval-rand.N(interval/4+1))
+	defer cancel()
+	go func() {
+		defer cancel()
+		monitor.Sleep(ctx, slowInterval)
+		k.mu.Await(ctx, func() bool { return k.slowCalls > 0 })
+	}()
+	for site := current; site != nil && site.Epoch == current.Epoch; {
+		site, _ = k.site.Next(ctx, site.Revision) // It is nil once ctx has ended.
 	}
 }
 
 // Renew renews every pin now, and learns which have ended.
-func (k *Keeper) Renew(ctx context.Context) error {
+func (k *Keeper) Renew(ctx context.Context) error { return k.renew(ctx, false) }
+
+func (k *Keeper) renew(ctx context.Context, tellMark bool) error {
 	request := &pb.RenewRequest{HighWater: k.highWater.get()}
 	k.mu.Lock()
 	for l := range k.leases {
 		request.Pins = append(request.Pins, l.pin)
 	}
 	k.mu.Unlock()
-	if len(request.Pins) == 0 {
+	if len(request.Pins) == 0 && (!tellMark || request.HighWater == 0) {
 		return nil
 	}
 	reply, err := k.site.Control().Renew(ctx, request)
@@ -209,6 +232,18 @@ func (l *Lease) Pin() *pb.Pin { return l.pin }
 
 // Ended is closed once the destination has said that the pin is over.
 func (l *Lease) Ended() <-chan struct{} { return l.live.Done() }
+
+// Waiting marks a call to the destination under this lease, until done. If the call
+// is slow because the pin has ended, Ended shows that within seconds.
+func (l *Lease) Waiting() (done func()) {
+	k := l.keeper
+	slow := time.AfterFunc(slowCall, func() { k.mu.Update(func() { k.slowCalls++ }) })
+	return func() {
+		if !slow.Stop() {
+			k.mu.Update(func() { k.slowCalls-- })
+		}
+	}
+}
 
 // Over reports whether the pin has ended, without waiting for the next renewal: it
 // asks the destination, unless it did so a moment ago.

@@ -187,6 +187,7 @@ func (v *View) wait(ctx context.Context, call func(context.Context) error) error
 	defer context.AfterFunc(v.ctx, func() {
 		time.AfterFunc(staleGrace, func() { cancel(context.Cause(v.ctx)) })
 	})()
+	defer v.lease.Waiting()()
 	err := call(ctx)
 	switch {
 	case err == nil:

@@ -90,6 +90,7 @@ type Pin struct {
 	// While the pin is being evacuated: the snapshot that its hold is moving to,
 	// which the source must keep too. Otherwise 0.
 	NextHold      uint64  `protobuf:"varint,10,opt,name=next_hold,json=nextHold,proto3" json:"next_hold,omitempty"`
+	LostFiles     bool    `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"`               // an evacuation has found that neither the source nor a store has some of its blocks
 	Replaces      string  `protobuf:"bytes,11,opt,name=replaces,proto3" json:"replaces,omitempty"`                                   // the id of the ended pin whose name it took
 	JoinedByOther bool    `protobuf:"varint,12,opt,name=joined_by_other,json=joinedByOther,proto3" json:"joined_by_other,omitempty"` // it has a subtree, and a user other than its owner has joined
 	Sharing       Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v1.Sharing" json:"sharing,omitempty"`
@@ -197,6 +198,13 @@ func (x *Pin) GetNextHold() uint64 {
 		return x.NextHold
 	}
 	return 0
+}
+
+func (x *Pin) GetLostFiles() bool {
+	if x != nil {
+		return x.LostFiles
+	}
+	return false
 }
 
 func (x *Pin) GetReplaces() string {
@@ -893,6 +901,7 @@ type Site struct {
 	LookAhead         bool                   `protobuf:"varint,5,opt,name=look_ahead,json=lookAhead,proto3" json:"look_ahead,omitempty"`
 	PinLifetimeMillis int64                  `protobuf:"varint,6,opt,name=pin_lifetime_millis,json=pinLifetimeMillis,proto3" json:"pin_lifetime_millis,omitempty"`
 	IdleLimitMillis   int64                  `protobuf:"varint,7,opt,name=idle_limit_millis,json=idleLimitMillis,proto3" json:"idle_limit_millis,omitempty"`
+	Epoch             int64                  `protobuf:"varint,30,opt,name=epoch,proto3" json:"epoch,omitempty"` // changes when the catalog nodes have all restarted, perhaps from old disks
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -972,6 +981,13 @@ func (x *Site) GetPinLifetimeMillis() int64 {
 func (x *Site) GetIdleLimitMillis() int64 {
 	if x != nil {
 		return x.IdleLimitMillis
+	}
+	return 0
+}
+
+func (x *Site) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1484,7 +1500,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\xe1\x03\n" +
+	"farsnap.v1\x1a\fcommon.proto\"\x80\x04\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
@@ -1496,7 +1512,9 @@ const file_control_proto_rawDesc = "" +
 	"\x04hold\x18\b \x01(\x04R\x04hold\x12\x1a\n" +
 	"\brevision\x18\t \x01(\x03R\brevision\x12\x1b\n" +
 	"\tnext_hold\x18\n" +
-	" \x01(\x04R\bnextHold\x12\x1a\n" +
+	" \x01(\x04R\bnextHold\x12\x1d\n" +
+	"\n" +
+	"lost_files\x18\x1e \x01(\bR\tlostFiles\x12\x1a\n" +
 	"\breplaces\x18\v \x01(\tR\breplaces\x12&\n" +
 	"\x0fjoined_by_other\x18\f \x01(\bR\rjoinedByOther\x12-\n" +
 	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v1.SharingR\asharing\x12\x14\n" +
@@ -1548,7 +1566,7 @@ const file_control_proto_rawDesc = "" +
 	"\vHeadRequest\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"5\n" +
 	"\tHeadReply\x12(\n" +
-	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\x04head\"\x91\x02\n" +
+	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\x04head\"\xa7\x02\n" +
 	"\x04Site\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12.\n" +
 	"\bcatalogs\x18\x02 \x03(\v2\x12.farsnap.v1.MemberR\bcatalogs\x12*\n" +
@@ -1557,7 +1575,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"look_ahead\x18\x05 \x01(\bR\tlookAhead\x12.\n" +
 	"\x13pin_lifetime_millis\x18\x06 \x01(\x03R\x11pinLifetimeMillis\x12*\n" +
-	"\x11idle_limit_millis\x18\a \x01(\x03R\x0fidleLimitMillis\"R\n" +
+	"\x11idle_limit_millis\x18\a \x01(\x03R\x0fidleLimitMillis\x12\x14\n" +
+	"\x05epoch\x18\x1e \x01(\x03R\x05epoch\"R\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +

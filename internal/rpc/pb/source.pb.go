@@ -252,7 +252,8 @@ type Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"` // the pin's name, or else its id
 	User          string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	Snapshot      uint64                 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // below the hold once the pin is evacuated
+	Snapshot      uint64                 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                     // below the hold once the pin is evacuated
+	LostFiles     bool                   `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"` // see Pin
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +309,13 @@ func (x *Claim) GetSnapshot() uint64 {
 	return 0
 }
 
+func (x *Claim) GetLostFiles() bool {
+	if x != nil {
+		return x.LostFiles
+	}
+	return false
+}
+
 type SyncReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// To be applied next. It stays the same until it is acknowledged.
@@ -322,6 +330,9 @@ type SyncReply struct {
 	// first, and how many of them would bring it back under.
 	Evacuate      []uint64 `protobuf:"varint,5,rep,packed,name=evacuate,proto3" json:"evacuate,omitempty"`
 	EvacuateCount uint32   `protobuf:"varint,8,opt,name=evacuate_count,json=evacuateCount,proto3" json:"evacuate_count,omitempty"`
+	// Holds that the source no longer has. Their pins may have been evacuated before a
+	// restore, and must be again, whatever the budget.
+	Rescue        []uint64 `protobuf:"varint,30,rep,packed,name=rescue,proto3" json:"rescue,omitempty"`
 	Lend          bool     `protobuf:"varint,6,opt,name=lend,proto3" json:"lend,omitempty"`                           // the source waits for calls to Lend
 	Conflict      *Problem `protobuf:"bytes,7,opt,name=conflict,proto3" json:"conflict,omitempty"`                    // replication has stopped
 	NewestPin     *PinMark `protobuf:"bytes,9,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"` // the last that the source heard of; absent once it is checked
@@ -399,6 +410,13 @@ func (x *SyncReply) GetEvacuateCount() uint32 {
 		return x.EvacuateCount
 	}
 	return 0
+}
+
+func (x *SyncReply) GetRescue() []uint64 {
+	if x != nil {
+		return x.Rescue
+	}
+	return nil
 }
 
 func (x *SyncReply) GetLend() bool {
@@ -1316,18 +1334,21 @@ const file_source_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"A\n" +
 	"\x04Need\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\x04R\x04hold\x12%\n" +
-	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v1.ClaimR\x04pins\"I\n" +
+	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v1.ClaimR\x04pins\"h\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xe4\x02\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1d\n" +
+	"\n" +
+	"lost_files\x18\x1e \x01(\bR\tlostFiles\"\xfc\x02\n" +
 	"\tSyncReply\x12*\n" +
 	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\x05offer\x12(\n" +
 	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v1.SnapshotR\x04path\x12!\n" +
 	"\fbase_unknown\x18\x03 \x01(\bR\vbaseUnknown\x12\"\n" +
 	"\facknowledged\x18\x04 \x01(\x04R\facknowledged\x12\x1a\n" +
 	"\bevacuate\x18\x05 \x03(\x04R\bevacuate\x12%\n" +
-	"\x0eevacuate_count\x18\b \x01(\rR\revacuateCount\x12\x12\n" +
+	"\x0eevacuate_count\x18\b \x01(\rR\revacuateCount\x12\x16\n" +
+	"\x06rescue\x18\x1e \x03(\x04R\x06rescue\x12\x12\n" +
 	"\x04lend\x18\x06 \x01(\bR\x04lend\x12/\n" +
 	"\bconflict\x18\a \x01(\v2\x13.farsnap.v1.ProblemR\bconflict\x122\n" +
 	"\n" +

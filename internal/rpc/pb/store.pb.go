@@ -283,8 +283,9 @@ func (x *HoldingsReply) GetIds() []byte {
 
 type KeepRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`   // block.PackIDs; at most 8,192
-	Pins          []string               `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"` // ids
+	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`        // block.PackIDs; at most 8,192
+	Pins          []string               `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`      // the lines of a disk.Claim: ids, and their user
+	Repair        bool                   `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"` // the blocks are kept already, so the user's share doesn't limit this copy
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +332,13 @@ func (x *KeepRequest) GetPins() []string {
 		return x.Pins
 	}
 	return nil
+}
+
+func (x *KeepRequest) GetRepair() bool {
+	if x != nil {
+		return x.Repair
+	}
+	return false
 }
 
 type StoreFrames struct {
@@ -792,10 +800,11 @@ const file_store_proto_rawDesc = "" +
 	"\vinode_steps\x18\x01 \x03(\x04R\n" +
 	"inodeSteps\"!\n" +
 	"\rHoldingsReply\x12\x10\n" +
-	"\x03ids\x18\x01 \x01(\fR\x03ids\"3\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"K\n" +
 	"\vKeepRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
-	"\x04pins\x18\x02 \x03(\tR\x04pins\">\n" +
+	"\x04pins\x18\x02 \x03(\tR\x04pins\x12\x16\n" +
+	"\x06repair\x18\x03 \x01(\bR\x06repair\">\n" +
 	"\vStoreFrames\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x17\n" +
 	"\aif_room\x18\x02 \x01(\bR\x06ifRoom\";\n" +

@@ -56,7 +56,8 @@ type StoreClient interface {
 	Holdings(ctx context.Context, in *HoldingsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[HoldingsReply], error)
 	// Keep is Hydrate, and then a durable promise by this store to have the blocks
 	// while any of the pins lives. It doesn't cover those listed as gone or failed.
-	// RESOURCE_EXHAUSTED means that kept data would pass its share of the store.
+	// RESOURCE_EXHAUSTED means that kept data would pass its share of the store, and
+	// OUT_OF_RANGE that the user's would pass theirs.
 	Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BlockReply], error)
 	// Verify checks every frame on this store's disk, and replaces the damaged. It
 	// sends running totals.
@@ -248,7 +249,8 @@ type StoreServer interface {
 	Holdings(*HoldingsRequest, grpc.ServerStreamingServer[HoldingsReply]) error
 	// Keep is Hydrate, and then a durable promise by this store to have the blocks
 	// while any of the pins lives. It doesn't cover those listed as gone or failed.
-	// RESOURCE_EXHAUSTED means that kept data would pass its share of the store.
+	// RESOURCE_EXHAUSTED means that kept data would pass its share of the store, and
+	// OUT_OF_RANGE that the user's would pass theirs.
 	Keep(*KeepRequest, grpc.ServerStreamingServer[BlockReply]) error
 	// Verify checks every frame on this store's disk, and replaces the damaged. It
 	// sends running totals.

@@ -18,11 +18,12 @@ import (
 // moment. So a segment's or a label's key, written last, vouches for the keys
 // that came from it.
 const (
-	blockPrefix   = 'b' // ID -> location
-	claimPrefix   = 'c' // ID, claim -> nothing
-	keptBytesKey  = 'k' // -> the size of all labelled frames
-	labelPrefix   = 'l' // name -> a copy of the label file
-	segmentPrefix = 's' // salt -> segmentState; present once all rows are indexed
+	blockPrefix     = 'b' // ID -> location
+	claimPrefix     = 'c' // ID, claim -> nothing
+	keptBytesKey    = 'k' // -> the size of all labelled frames
+	labelPrefix     = 'l' // name -> a copy of the label file
+	userBytesPrefix = 'u' // user -> the size of the frames that they have labelled
+	segmentPrefix   = 's' // salt -> segmentState; present once all rows are indexed
 
 	indexDir       = "index"
 	indexCacheSize = 128 << 20

@@ -14,11 +14,20 @@ import (
 	"farsnap/internal/model/block"
 )
 
-// keptPercent is the share of the capacity that labelled frames may fill.
-const keptPercent = 40
+const (
+	// keptPercent is the share of the capacity that labelled frames may fill.
+	keptPercent = 40
+	// userPercent is how much one user may take of the part of that which other users
+	// have left. So there is always room for the next.
+	userPercent = 75
+)
 
-// ErrKeptShare reports that more kept frames would pass their share.
-var ErrKeptShare = errors.New("kept data would pass its share of the capacity")
+var (
+	// ErrKeptShare reports that more kept frames would pass their share.
+	ErrKeptShare = errors.New("kept data would pass its share of the capacity")
+	// ErrUserShare reports that they would fit, but leave too little for other users.
+	ErrUserShare = errors.New("one user's kept data would pass their share")
+)
 
 // claims lists the label files.
 type claims struct {
@@ -58,7 +67,7 @@ func (d *Disk) keptLimit() int64 { return d.opts.Capacity / 100 * keptPercent }
 func (d *Disk) kept(id block.ID) (kept bool) {
 	err := d.view(func(x *index) error {
 		if d.claims.bytes.Load() > 0 {
-			_, kept = x.claimsOn(id, nil)
+			kept = x.claimsOn(id, nil).others
 		}
 		return nil
 	})
@@ -68,6 +77,15 @@ func (d *Disk) kept(id block.ID) (kept bool) {
 // Label durably marks blocks as kept for a claim, after checking their frames.
 // It returns those that it doesn't have.
 func (d *Disk) Label(claim Claim, ids []block.ID) (missing []block.ID, err error) {
+	return d.label(claim, ids, 100)
+}
+
+// LabelWithinShare is Label that also holds the claim's user to their share.
+func (d *Disk) LabelWithinShare(claim Claim, ids []block.ID) (missing []block.ID, err error) {
+	return d.label(claim, ids, userPercent)
+}
+
+func (d *Disk) label(claim Claim, ids []block.ID, percent int64) (missing []block.ID, err error) {
 	d.keepMu.Lock()
 	defer d.keepMu.Unlock()
 	l, hash, added, seen := &label{claim: claim}, claim.hash(), int64(0), map[block.ID]bool{}
@@ -76,11 +94,11 @@ func (d *Disk) Label(claim Claim, ids []block.ID) (missing []block.ID, err error
 			continue
 		}
 		seen[id] = true
-		var this, others bool
-		if err := d.view(func(x *index) error { this, others = x.claimsOn(id, hash); return nil }); err != nil {
+		var on labelling
+		if err := d.view(func(x *index) error { on = x.claimsOn(id, hash); return nil }); err != nil {
 			return nil, err
 		}
-		if _, ok := d.Has(id); ok && this {
+		if _, ok := d.Has(id); ok && on.this {
 			continue
 		}
 		frame, _, ok := d.Get(id)
@@ -89,15 +107,23 @@ func (d *Disk) Label(claim Claim, ids []block.ID) (missing []block.ID, err error
 			continue
 		}
 		l.ids, l.lengths = append(l.ids, id), append(l.lengths, uint32(len(frame)))
-		if !this && !others {
+		if !on.this && !on.others {
 			added += keptCost(uint32(len(frame)))
 		}
 	}
 	if len(l.ids) == 0 {
 		return missing, nil
 	}
-	if added > 0 && d.claims.bytes.Load()+added > d.keptLimit() {
+	var own int64
+	if err := d.view(func(x *index) error { own = x.number(userKey(hash)); return nil }); err != nil {
+		return nil, err
+	}
+	switch free := d.keptLimit() - d.claims.bytes.Load(); {
+	case added == 0:
+	case added > free:
 		return nil, ErrKeptShare
+	case (own+added)*100 > (own+free)*percent:
+		return nil, ErrUserShare
 	}
 	name, data := l.encode()
 	if len(data) > maxLabelSize {
@@ -180,26 +206,35 @@ func (d *Disk) indexLabel(x *index, l *label) {
 	d.claims.add(l.claim, name, len(data))
 }
 
-// relabel adds or removes a label's keys, in one batch with the new total.
+// relabel adds or removes a label's keys, in one batch with the new totals.
 func (d *Disk) relabel(x *index, l *label, add bool, also func(*pebble.Batch)) {
-	total := x.number([]byte{keptBytesKey})
 	hash := l.claim.hash()
+	total, own := x.number([]byte{keptBytesKey}), x.number(userKey(hash))
 	x.write(func(b *pebble.Batch) {
 		for i, id := range l.ids {
-			this, others := x.claimsOn(id, hash)
-			cost := keptCost(l.lengths[i])
-			if others {
-				cost = 0
-			}
-			if add && !this {
-				total += cost
+			on, cost := x.claimsOn(id, hash), keptCost(l.lengths[i])
+			switch {
+			case on.this == add:
+				continue
+			case add:
 				_ = b.Set(claimKey(id, hash), nil, nil)
-			} else if !add && this {
-				total -= cost
+			default:
+				cost = -cost
 				_ = b.Delete(claimKey(id, hash), nil)
+			}
+			if !on.others {
+				total += cost
+			}
+			if !on.sameUser {
+				own += cost
 			}
 		}
 		_ = b.Set([]byte{keptBytesKey}, binary.AppendVarint(nil, total), nil)
+		if own > 0 {
+			_ = b.Set(userKey(hash), binary.AppendVarint(nil, own), nil)
+		} else {
+			_ = b.Delete(userKey(hash), nil)
+		}
 		also(b)
 	})
 	if x.err() == nil {

@@ -14,7 +14,7 @@ import (
 
 // A label file says that some blocks are kept for some pins:
 //
-//	length of the pins (4) | pin ids, sorted, a line each | rows
+//	length of the pins (4) | pin ids and their user, sorted, a line each | rows
 //	row: ID (40) | length of the frame (4)
 //
 // Its name is the hash of its contents.
@@ -42,12 +42,37 @@ func NewClaim(pins []string) (Claim, error) {
 	return Claim(strings.Join(pins, "\n")), nil
 }
 
-// Pins returns the pin ids.
-func (c Claim) Pins() []string { return strings.Split(string(c), "\n") }
+// userPrefix begins the line of a claim that names its user. No pin id has a colon.
+const userPrefix = "uid:"
 
+// UserLine, given to NewClaim among the pin ids, charges the claim to that user.
+func UserLine(uid uint32) string { return fmt.Sprint(userPrefix, uid) }
+
+// Lines returns what NewClaim was given.
+func (c Claim) Lines() []string { return strings.Split(string(c), "\n") }
+
+// Pins returns the pin ids.
+func (c Claim) Pins() []string {
+	return slices.DeleteFunc(c.Lines(), func(line string) bool { return strings.HasPrefix(line, userPrefix) })
+}
+
+// hash is 16 bytes. If the claim has a user, the first userHashSize depend on that alone.
 func (c Claim) hash() []byte {
 	sum := xxh3.HashString128(string(c)).Bytes()
+	for _, line := range c.Lines() {
+		if strings.HasPrefix(line, userPrefix) {
+			binary.BigEndian.PutUint64(sum[:], xxh3.HashString(line))
+		}
+	}
 	return sum[:]
+}
+
+const userHashSize = 8
+
+// userKey holds the size of the frames that a claim's user has labelled. A claim without
+// a user counts as a user of its own.
+func userKey(claimHash []byte) []byte {
+	return append([]byte{userBytesPrefix}, claimHash[:userHashSize]...)
 }
 
 func (l *label) encode() (name string, data []byte) {
@@ -87,15 +112,23 @@ func claimKey(id block.ID, claimHash []byte) []byte {
 	return append(id.Append([]byte{claimPrefix}), claimHash...)
 }
 
-// claimsOn tells whether a block is labelled with that claim, and with others.
-func (x *index) claimsOn(id block.ID, claimHash []byte) (this, others bool) {
+// labelling says with which claims a block is labelled, as seen from one claim.
+type labelling struct {
+	this, others bool
+	sameUser     bool // one of the others has this one's user
+}
+
+func (x *index) claimsOn(id block.ID, claimHash []byte) (l labelling) {
 	from := claimKey(id, nil)
 	_ = x.scan(from, claimKey(id, bytes.Repeat([]byte{0xff}, 17)), func(key, _ []byte) bool {
-		same := bytes.Equal(key[len(from):], claimHash)
-		this, others = this || same, others || !same
+		if hash := key[len(from):]; bytes.Equal(hash, claimHash) {
+			l.this = true
+		} else {
+			l.others, l.sameUser = true, l.sameUser || bytes.HasPrefix(claimHash, hash[:userHashSize])
+		}
 		return true
 	})
-	return this, others
+	return l
 }
 
 func (x *index) label(name string) (l *label) {
