@@ -156,5 +156,74 @@ func TestBothSitesWarnOfANearlyFullSource(t *testing.T) {
 	shell(t, `fallocate -l "$1" "$2/ballast"; btrfs filesystem sync "$2"`, fmt.Sprint(space.Free-space.Total/30), s.btrfs.Mount)
 	for _, as := range []string{"source", "worker-0"} {
 		s.awaitStatus(as, "is nearly full")
+		s.awaitStatus(as, "holds aren't the cause")
 	}
+}
+
+// Jobs pin more than the file system can hold, and no budget is set.
+func TestPinsDoNotFillTheSourceByDefault(t *testing.T) {
+	const size = 64 << 20
+	t.Parallel()
+	testenv.NeedFUSE(t)
+	s := &site{t: t, btrfs: btrfstest.New(t, 768<<20, "commit=3")}
+	s.Lab = labtest.Up(t, lab.Options{Btrfs: new(s.btrfs.Config()), Catalogs: 1, Stores: 2, Workers: 1})
+	free := func() int64 {
+		s.btrfs.Used()
+		space, err := driver.SpaceOf(s.btrfs.Mount)
+		require.NoError(t, err)
+		return space.Free
+	}
+	var contents [][]byte
+	for i := range 14 {
+		require.Eventually(t, func() bool { return free() > 3*size }, time.Minute, 200*time.Millisecond, "the source is full after %d jobs", i)
+		contents = append(contents, s.write("job/file", 1<<20))
+		s.write("other/file", size)
+		s.snapshot()
+		s.Run("worker-0", "pin", fmt.Sprint("job-", i), "--subtree", "job")
+		if i == 2 {
+			assert.Equal(t, []uint64{2, 3, 4}, s.held(), "there is room for these")
+		}
+	}
+	s.awaitStatus("source", "all is well")
+
+	s.link(lab.LinkCut)
+	held := s.held()
+	shell(t, `fallocate -l "$1" "$2/ballast"; btrfs filesystem sync "$2"`, fmt.Sprint(free()-size), s.btrfs.Mount)
+	s.awaitStatus("source", "holds are filling the source")
+	assert.Equal(t, held, s.held())
+	s.link(lab.LinkHeal)
+	for i, want := range contents {
+		s.requireFile(s.mount("worker-0", "--pin", fmt.Sprint("job-", i))+"/file", want)
+	}
+}
+
+func TestRetiringSaysWhatHoldsItUp(t *testing.T) {
+	s := newSite(t)
+	s.write("file", 8<<20)
+	s.Lab = labtest.Up(t, lab.Options{Btrfs: new(s.btrfs.Config()), Catalogs: 1, Stores: 3, StoreCapacity: 64 << 20, Workers: 1, HoldBudget: 1 << 20})
+	s.reconfigure("store-2", func(cfg *config.Config) { cfg.Node.Store.Capacity = 8 << 20 })
+	s.Run("worker-0", "pin", "old")
+	s.write("file", 1)
+	s.snapshot()
+	s.awaitHeld(func(held []uint64) bool { return !slices.Contains(held, 1) })
+
+	for _, node := range []string{"store-0", "catalog-0"} {
+		output, err := s.Command("catalog-0", "retire", "--dead", node).CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), "isn't dead")
+	}
+
+	log, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	require.NoError(t, err)
+	defer log.Close()
+	retire := s.Command("catalog-0", "retire", "store-0")
+	retire.Stdout = log
+	require.NoError(t, retire.Start())
+	defer retire.Process.Kill() //nolint:errcheck // It has ended, unless the test failed.
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		output, _ := os.ReadFile(log.Name())
+		assert.Contains(t, string(output), "the stores lack room")
+	}, time.Minute, 200*time.Millisecond)
+	s.reconfigure("store-2", func(cfg *config.Config) { cfg.Node.Store.Capacity = 64 << 20 })
+	require.NoError(t, retire.Wait())
 }

@@ -98,7 +98,7 @@ func newLabUp() *cobra.Command {
 	flags.IntVar(&options.Copies, "copies", 2, "copies of hydrated contents: 1 or 2")
 	flags.Var(&options.StoreCapacity, "store-capacity", "of each store (default: 30 GB in all, or half of the free disk)")
 	flags.Var(&options.Interval, "interval", "between snapshots (default 5m)")
-	flags.Var(&options.HoldBudget, "hold-budget", "space that held snapshots may take at the source (default: no limit)")
+	flags.Var(&options.HoldBudget, "hold-budget", "space that held snapshots may take at the source (default: half of what the live tree leaves)")
 	flags.Var(&options.PinLifetime, "pin-lifetime", "of a pin that nobody renews (default 24h)")
 	flags.BoolVar(&options.Neighbours, "neighbours", false, "have the agents pass popular contents to each other")
 	flags.BoolVar(&options.LookAhead, "look-ahead", false, "turn look-ahead on for the site")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -66,6 +67,10 @@ func (s *daemon) holdsLocked() []*pb.Hold {
 			snapshot, _ := s.history.Numbered(need.Hold)
 			claim(snapshot.UUID, reasonPinned, name, need.Pins...)
 		}
+		_, toRescue := s.unheldLocked(d)
+		for _, need := range toRescue {
+			claim(standIn(known.snapshots, need).UUID, reasonPinned, name, need.Pins...)
+		}
 	}
 	for id := range s.doubted {
 		claim(id, reasonUnconfirmed, "")
@@ -125,7 +130,9 @@ func (s *daemon) refreshLocked() {
 	for id := range unknown {
 		r.strangers = r.strangers || s.doubted[id]
 	}
-	s.readable.Store(r)
+	if before := s.readable.Swap(r); before != nil {
+		s.noteBrokenLocked(before.snapshots)
+	}
 	s.mu.NotifyLocked()
 }
 
@@ -189,11 +196,12 @@ func (s *daemon) release(ctx context.Context, choose func([]*pb.Hold) ([]*pb.Hol
 		s.mu.Unlock()
 		return nil, err
 	}
-	going := map[uuid.UUID]bool{}
+	going, bytes := map[uuid.UUID]bool{}, int64(0)
 	for _, h := range chosen {
 		going[uuid.MustParse(h.Uuid)] = true
-		s.space.coming += max(h.Bytes, 0)
+		bytes += max(h.Bytes, 0)
 	}
+	s.space.coming += bytes
 	s.held = slices.DeleteFunc(slices.Clone(s.held), func(h driver.Snapshot) bool { return going[h.UUID] })
 	s.space.stale = true
 	s.space.releases++
@@ -209,6 +217,7 @@ func (s *daemon) release(ctx context.Context, choose func([]*pb.Hold) ([]*pb.Hol
 		}
 		slog.Debug("released", "uuid", id)
 	}
+	s.mu.Update(func() { s.space.released = append(s.space.released, release{time.Now(), bytes}) })
 	return chosen, nil
 }
 
@@ -217,15 +226,4 @@ func (s *daemon) releaseUnwanted(ctx context.Context) error {
 		return slices.DeleteFunc(holds, func(h *pb.Hold) bool { return !unwanted(h) }), nil
 	})
 	return err
-}
-
-// lostLocked returns a destination's needs whose snapshots are no longer held.
-func (s *daemon) lostLocked(d *pb.DestinationLedger) (lost []*pb.Need) {
-	held := s.readable.Load().snapshots
-	for _, need := range d.GetNeeds() {
-		if _, found := held.Numbered(need.Hold); !found && !s.hasStrangersLocked() {
-			lost = append(lost, need)
-		}
-	}
-	return lost
 }

@@ -78,10 +78,13 @@ func TestChooseOffer(t *testing.T) {
 
 func TestSecondsUntilFull(t *testing.T) {
 	start := time.Now()
-	trend := func(span time.Duration, from, to int64) []freeSample {
-		return []freeSample{{start, from}, {start.Add(span), to}}
+	trend := func(span time.Duration, from, to int64) (samples []freeSample) {
+		for i := range int64(101) {
+			samples = append(samples, freeSample{start.Add(span / 100 * time.Duration(i)), (from + (to-from)*i/100) << 20})
+		}
+		return samples
 	}
-	assert.EqualValues(t, 5400, secondsUntilFull(trend(10*time.Minute, 1000, 900)))
+	assert.InDelta(t, 5400, secondsUntilFull(trend(10*time.Minute, 1000, 900)), 1)
 	assert.EqualValues(t, -1, secondsUntilFull(trend(10*time.Minute, 900, 1000)))
 	assert.EqualValues(t, -1, secondsUntilFull(trend(time.Second, 1000, 900)))
 	assert.EqualValues(t, -1, secondsUntilFull(nil))

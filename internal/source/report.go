@@ -38,7 +38,7 @@ var (
 	freeBytes     = gauge("free_bytes", "Free space of the source's file system.")
 	totalBytes    = gauge("total_bytes", "Size of the source's file system.")
 	interval      = gauge("interval_seconds", "The configured time between snapshots.")
-	untilFull     = gauge("seconds_until_full", "Time left at the last hour's rate of filling, or -1.")
+	untilFull     = gauge("seconds_until_full", "Time left at the recent steady rate of filling, or -1.")
 	problemCount  = gauge("problems", "Problems that farsnap status shows for the source.")
 )
 
@@ -57,7 +57,7 @@ func (s *daemon) exportLocked() {
 	freeBytes.Set(float64(s.space.last.Free))
 	totalBytes.Set(float64(s.space.last.Total))
 	interval.Set(time.Duration(s.cfg.Interval).Seconds())
-	untilFull.Set(float64(secondsUntilFull(s.space.trend)))
+	untilFull.Set(float64(s.space.secondsLeft))
 	problemCount.Set(float64(len(s.problemsLocked())))
 }
 
@@ -75,7 +75,7 @@ func (s *daemon) Report(context.Context, *pb.Empty) (*pb.SourceReport, error) {
 		IntervalMillis: time.Duration(s.cfg.Interval).Milliseconds(),
 		FilesScanned:   s.scanned.Load(), ChangesRead: s.changesRead.Load(), LastScan: s.loop.lastScan, LastFold: s.loop.lastFold,
 		HeldSnapshots: int64(len(s.held)), HeldBytes: space.Held, FreeBytes: space.Free, TotalBytes: space.Total,
-		HoldBudgetBytes: int64(s.cfg.HoldBudget), FreeFloorBytes: int64(s.cfg.FreeFloor), SecondsUntilFull: secondsUntilFull(s.space.trend),
+		HoldBudgetBytes: int64(s.cfg.HoldBudget), FreeFloorBytes: int64(s.cfg.FreeFloor), SecondsUntilFull: s.space.secondsLeft,
 		Link: link, Notes: notes, Problems: s.problemsLocked(), Holds: s.holdsLocked(), TreePath: []byte(treePath(s.cfg)),
 	}
 	for _, name := range s.knownNamesLocked() {
@@ -151,26 +151,62 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 			add(fmt.Sprintf("check the link and its catalog nodes; if it is gone for good, run `farsnap holds retire %s`", name),
 				"destination %q has been silent for %s, and its holds stay", name, silence.Round(time.Minute))
 		}
-		for _, need := range s.lostLocked(s.ledger.Destinations[name]) {
+		broken, toRescue := s.unheldLocked(s.ledger.Destinations[name])
+		for _, need := range broken {
 			add("restart those jobs on a new pin if they fail",
 				"snapshot %d is no longer held: jobs %s get errors for files that have changed since and weren't hydrated", need.Hold, jobsOf(need.Pins))
 		}
+		for _, need := range toRescue {
+			add("keep the link up; the destination says if any files are lost",
+				"snapshot %d was released earlier, and the destination has yet to check that its stores have the files of jobs %s", need.Hold, jobsOf(need.Pins))
+		}
+	}
+	return append(problems, s.spaceProblemsLocked()...)
+}
+
+func (s *daemon) spaceProblemsLocked() (problems []*pb.Problem) {
+	add := func(remedy, format string, args ...any) {
+		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
 	space := s.space.last
-	const freeSome = "see `farsnap holds`; end old pins, set source.hold_budget, or run `farsnap holds break`"
-	if left := secondsUntilFull(s.space.trend); left >= 0 && left < int64(warnAhead.Seconds()) {
-		add(freeSome, "the source's file system will be full in about %s: %s is free", (time.Duration(left) * time.Second).Round(time.Minute), config.Size(space.Free))
+	held, budget := s.budgetLocked()
+	freeSome := "farsnap's holds aren't the cause; delete files or the site's own snapshots, or add space"
+	if s.holdsMatterLocked() {
+		freeSome = "see `farsnap holds`; end old pins, lower source.hold_budget, or run `farsnap holds break`"
+	}
+	if left := s.space.secondsLeft; left >= 0 && left < int64(warnAhead.Seconds()) {
+		add(freeSome, "the source's file system will be full in about %s: %s is free",
+			max(time.Duration(left)*time.Second, time.Minute).Round(time.Minute), config.Size(space.Free))
 	} else if space.Free < space.Total/warnFraction {
 		add(freeSome, "the source's file system is nearly full: %s of %s is free", config.Size(space.Free), config.Size(space.Total))
 	}
-	if s.cfg.HoldBudget > 0 && time.Since(s.space.accounted) > silenceLimit {
-		add("watch free space instead, or set source.free_floor",
-			"source.hold_budget has no effect while the file system doesn't say what holds cost")
-	} else if s.overBudgetLocked() {
-		add("the destination evacuates its oldest pins while the link is up; otherwise end pins, or run `farsnap holds break`",
-			"holds take %s, over the budget of %s", config.Size(space.Held), s.cfg.HoldBudget)
+
+	const evacuating = "the destination evacuates its oldest pins while the link is up, and until then the holds stay; " +
+		"to have the space sooner, end pins or run `farsnap holds break`"
+	switch {
+	case s.cfg.HoldBudget > 0 && time.Since(s.space.accounted) > silenceLimit:
+		add("remove it, and the source goes by free space", "source.hold_budget has no effect while the file system doesn't say what holds cost")
+	case held <= budget:
+	case s.cfg.HoldBudget > 0:
+		add(evacuating, "holds take %s, over the budget of %s", config.Size(held), s.cfg.HoldBudget)
+	case s.holdsMatterLocked():
+		add(evacuating, "holds are filling the source's file system: they take up to %s, and %s is free", config.Size(held), config.Size(space.Free))
 	}
 	return problems
+}
+
+// holdsMatterLocked reports whether there are holds that could be given up, and that
+// may cost a good part of the space that the live tree leaves. A head that the destination
+// is about to leave isn't one.
+func (s *daemon) holdsMatterLocked() bool {
+	lasting := func(h *pb.Hold) bool {
+		silent := slices.ContainsFunc(h.Destinations, func(name string) bool {
+			return s.contacts[name] == nil || time.Since(s.contacts[name].heard) > 2*pollLimit
+		})
+		return !slices.Contains(h.Reasons, reasonNewest) && (silent || len(h.Pins) > 0 || slices.Contains(h.Reasons, reasonUnconfirmed))
+	}
+	space := s.space.last
+	return (space.Held < 0 || space.Held > space.Free/10) && slices.ContainsFunc(s.holdsLocked(), lasting)
 }
 
 // jobsOf names the first few jobs, for a message.

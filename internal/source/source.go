@@ -67,6 +67,7 @@ type daemon struct {
 	history  tree.History     // the catalog's snapshots
 	held     []driver.Snapshot
 	doubted  map[uuid.UUID]bool // held until every destination gives its word
+	broken   map[uint64]bool    // gone, since the daemon started, while a destination needed them
 	audited  uuid.UUID          // held while `farsnap verify` lists it
 	noted    uuid.UUID          // the last offer that the driver was told of
 	contacts map[string]*contact
@@ -124,7 +125,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	if err := s.loadRoll(); err != nil {
 		return err
 	}
-	s.space = spaceState{last: driver.Space{Held: -1}, stale: true, accounted: s.started}
+	s.space = spaceState{last: driver.Space{Held: -1}, stale: true, accounted: s.started, secondsLeft: -1}
 	if err := s.listHeld(ctx); err != nil {
 		return err
 	}

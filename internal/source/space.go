@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -13,13 +14,7 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-const (
-	measureInterval = 2 * time.Second
-	// trendWindow is how far back the rate of filling looks, and minTrend the least
-	// that it needs to see.
-	trendWindow = time.Hour
-	minTrend    = time.Minute
-)
+const measureInterval = 2 * time.Second
 
 type spaceState struct {
 	last      driver.Space
@@ -32,12 +27,20 @@ type spaceState struct {
 	// earlier releases to show, and the most that the later ones can free.
 	lowSince time.Time
 	coming   int64
-	trend    []freeSample // one for each measureInterval of the trendWindow at most
+
+	trend       []freeSample // one for each measureInterval of the trendWindow at most
+	secondsLeft int64        // until the file system is full, or -1
+	// mostFree is the most free space that has been seen while each snapshot was held.
+	mostFree map[uuid.UUID]int64
+	// released has the releases that last.Free doesn't show yet, and pending is the most
+	// that they can free.
+	released []release
+	pending  int64
 }
 
-type freeSample struct {
-	at   time.Time
-	free int64
+type release struct {
+	at    time.Time
+	bytes int64
 }
 
 // retentionLoop releases what is no longer wanted as soon as that is so, and
@@ -70,69 +73,41 @@ func (s *daemon) tidy(ctx context.Context) error {
 
 func (s *daemon) measure(ctx context.Context) error {
 	s.mu.Lock()
-	releases := s.space.releases
+	releases, began := s.space.releases, time.Now()
 	s.mu.Unlock()
 	space, err := s.driver.Space(ctx)
 	if err != nil {
 		return err
 	}
-	now := time.Now()
 	s.mu.Update(func() {
-		s.space.last, s.space.stale = space, releases != s.space.releases
-		if space.Held >= 0 {
-			s.space.accounted = now
-		}
-		s.space.trend = slices.DeleteFunc(s.space.trend, func(old freeSample) bool { return now.Sub(old.at) > trendWindow })
-		if n := len(s.space.trend); n == 0 || now.Sub(s.space.trend[n-1].at) >= measureInterval {
-			s.space.trend = append(s.space.trend, freeSample{now, space.Free})
-		}
+		s.space.stale = releases != s.space.releases
+		s.space.note(space, s.held, began)
 		s.exportLocked()
 	})
 	return nil
 }
 
-// secondsUntilFull extends the trend to no free space, or returns -1.
-func secondsUntilFull(trend []freeSample) int64 {
-	if len(trend) == 0 {
-		return -1
+// note takes in a measurement that began at that time.
+func (st *spaceState) note(space driver.Space, held []driver.Snapshot, began time.Time) {
+	now := time.Now()
+	if st.last = space; space.Held >= 0 {
+		st.accounted = now
 	}
-	first, last := trend[0], trend[len(trend)-1]
-	span := last.at.Sub(first.at)
-	if span < minTrend || last.free >= first.free {
-		return -1
+	st.trend = slices.DeleteFunc(st.trend, func(old freeSample) bool { return now.Sub(old.at) > trendWindow })
+	if n := len(st.trend); n == 0 || now.Sub(st.trend[n-1].at) >= measureInterval {
+		st.trend = append(st.trend, freeSample{now, space.Free})
 	}
-	const century = 100 * 365 * 24 * 3600
-	return int64(min(float64(last.free)/float64(first.free-last.free)*span.Seconds(), century))
-}
+	st.secondsLeft = secondsUntilFull(st.trend)
 
-func (s *daemon) overBudgetLocked() bool {
-	return s.cfg.HoldBudget > 0 && s.space.last.Held > int64(s.cfg.HoldBudget)
-}
-
-// toEvacuateLocked names a destination's pinned snapshots below its head, and says
-// how many of them must go. A busy source always has a release under way, so this
-// doesn't wait for new figures: it takes the least that the holds can still cost.
-func (s *daemon) toEvacuateLocked(d *pb.DestinationLedger) (holds []uint64, count uint32) {
-	if !s.overBudgetLocked() {
-		return nil, 0
+	mostFree := make(map[uuid.UUID]int64, len(held))
+	for _, h := range held {
+		mostFree[h.UUID] = max(st.mostFree[h.UUID], space.Free)
 	}
-	staying := map[uuid.UUID]bool{}
-	for i, h := range s.holdsLocked() {
-		staying[s.held[i].UUID] = !unwanted(h)
+	st.mostFree, st.pending = mostFree, 0
+	st.released = slices.DeleteFunc(st.released, func(r release) bool { return r.at.Before(cmp.Or(space.Freeing, began)) })
+	for _, r := range st.released {
+		st.pending += r.bytes
 	}
-	space := s.space.last.Only(staying)
-	excess := space.Held - int64(s.cfg.HoldBudget)
-	for _, need := range d.Needs {
-		snapshot, _ := s.history.Numbered(need.Hold)
-		own := slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return pin.Snapshot == need.Hold })
-		if own && staying[snapshot.UUID] && need.Hold < d.Acknowledged.GetNumber() {
-			if holds = append(holds, need.Hold); excess > 0 {
-				count++
-			}
-		}
-		excess -= space.Snapshots[snapshot.UUID].Last
-	}
-	return holds, count
 }
 
 // mustBreak reports whether free space is below the floor, and will stay so when

@@ -96,7 +96,13 @@ func (s *daemon) answerLocked(c *contact, req *pb.SyncRequest, t theirs) (*pb.Sy
 	}
 	d := s.ledger.Destinations[name]
 	evacuate, count := s.toEvacuateLocked(d)
+	var rescue []uint64
+	_, toRescue := s.unheldLocked(d)
+	for _, need := range toRescue {
+		rescue = append(rescue, need.Hold)
+	}
 	return &pb.SyncReply{
+		Rescue:        rescue,
 		Offer:         d.Offer,
 		Path:          pb.FromHistory(s.pathLocked(d, req)),
 		BaseUnknown:   !s.history.Has(t.catalog.Newest()),

@@ -74,7 +74,7 @@ type Source struct {
 
 	HeldSnapshots    int64 `json:"held_snapshots"`
 	HeldBytes        int64 `json:"held_bytes"`        // -1 if unknown
-	HoldBudgetBytes  int64 `json:"hold_budget_bytes"` // 0 for none
+	HoldBudgetBytes  int64 `json:"hold_budget_bytes"` // 0 if none is set
 	FreeBytes        int64 `json:"free_bytes"`
 	TotalBytes       int64 `json:"total_bytes"`
 	SecondsUntilFull int64 `json:"seconds_until_full"` // -1 if it isn't filling

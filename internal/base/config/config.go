@@ -30,7 +30,7 @@ type Source struct {
 	Interval   Duration `toml:"interval,omitempty"`
 	LinkRate   Rate     `toml:"link_rate,omitempty"`   // zero: no cap
 	ReadRate   Rate     `toml:"read_rate,omitempty"`   // zero: no cap
-	HoldBudget Size     `toml:"hold_budget,omitempty"` // zero: none
+	HoldBudget Size     `toml:"hold_budget,omitempty"` // zero: the source works it out
 	FreeFloor  Size     `toml:"free_floor,omitempty"`  // zero: none
 
 	Btrfs     *Btrfs     `toml:"btrfs,omitempty"`

@@ -177,7 +177,8 @@ func (d *Driver) Space(context.Context) (driver.Space, error) {
 	}
 	clocks = append(clocks, s.Clock)
 
-	space := driver.Space{Total: 2 * size, Snapshots: map[uuid.UUID]driver.SnapshotSpace{}}
+	room := 100 * size // so that only a budget starts evacuation
+	space := driver.Space{Total: size + room, Snapshots: map[uuid.UUID]driver.SnapshotSpace{}}
 	for i, h := range s.Held {
 		last := lost(clocks[i], clocks[i+1])
 		space.Held += last
@@ -187,7 +188,7 @@ func (d *Driver) Space(context.Context) (driver.Space, error) {
 		}
 		space.Snapshots[h.UUID] = driver.SnapshotSpace{Referenced: lost(clocks[i], s.Clock), Exclusive: max(exclusive, 0), Last: last}
 	}
-	space.Free = max(size-space.Held, 0)
+	space.Free = max(room-space.Held, 0)
 	return space, nil
 }
 

@@ -1,0 +1,138 @@
+package source
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	// The rate of filling is taken over trendWindow, and over a quarter of that, and so on
+	// down to minTrend. Each is believed for trendReach times its own length.
+	trendWindow = time.Hour
+	minTrend    = time.Minute
+	trendReach  = 24
+
+	// evacuationRate is the most, in bytes a second, that the default budget expects of
+	// the link: evacuation has its lowest class, and jobs may be using the rest.
+	evacuationRate = 50e6
+	// freeingTime allows for a file system that frees a released snapshot in the background.
+	freeingTime = 2 * time.Minute
+)
+
+type freeSample struct {
+	at   time.Time
+	free int64
+}
+
+// secondsUntilFull extends a steady fall of free space to none, or returns -1.
+func secondsUntilFull(trend []freeSample) int64 {
+	if len(trend) == 0 {
+		return -1
+	}
+	const century = 100 * 365 * 24 * 3600
+	last, soonest := trend[len(trend)-1], int64(-1)
+	span := last.at.Sub(trend[0].at)
+	for window := span; window >= minTrend; window /= 4 {
+		rate := steadyFall(trend, window)
+		if rate <= 0 {
+			continue
+		}
+		left := min(float64(last.free)/rate, century)
+		believed := left <= trendReach*window.Seconds() || window > trendWindow-minTrend
+		if believed && (soonest < 0 || int64(left) < soonest) {
+			soonest = int64(left)
+		}
+	}
+	return soonest
+}
+
+// steadyFall returns the bytes a second by which free space fell in at least three
+// quarters of the last window. One large write lies in two of them at most.
+func steadyFall(trend []freeSample, window time.Duration) float64 {
+	end := trend[len(trend)-1].at
+	freeAt := func(quartersAgo int) int64 {
+		at := end.Add(-window / 4 * time.Duration(quartersAgo))
+		i, _ := slices.BinarySearchFunc(trend, at, func(s freeSample, at time.Time) int { return s.at.Compare(at) })
+		return trend[i].free
+	}
+	var falls [4]int64
+	for i := range falls {
+		falls[i] = freeAt(i+1) - freeAt(i)
+	}
+	slices.Sort(falls[:])
+	// Space that was freed in the fourth counts too.
+	return min(float64(falls[1]), float64(freeAt(4)-freeAt(0))/4) / (window / 4).Seconds()
+}
+
+// defaultBudget is what holds may take of room, the space that the live tree leaves.
+// That is half, which is in time for any link that can keep up with the overwriting. It
+// is less when the rest will be gone before so much can cross, but at least a tenth:
+// smaller holds aren't what is filling the file system.
+func defaultBudget(room, secondsLeft int64, lead time.Duration, bytesPerSecond float64) int64 {
+	if secondsLeft < 0 {
+		return room / 2
+	}
+	inTime := (float64(secondsLeft) - lead.Seconds()) * bytesPerSecond
+	return max(int64(min(inTime, float64(room/2))), room/10)
+}
+
+// budgetLocked returns what the holds cost, and what they may.
+func (s *daemon) budgetLocked() (held, budget int64) {
+	st := &s.space
+	if s.cfg.HoldBudget > 0 {
+		return st.last.Held, int64(s.cfg.HoldBudget)
+	}
+	if held = st.last.Held; held < 0 {
+		held = st.grownSinceOldestHold()
+	}
+	rate := float64(evacuationRate)
+	for _, limit := range []float64{float64(s.cfg.LinkRate), float64(s.cfg.ReadRate)} {
+		rate = min(rate, cmp.Or(limit/2, rate))
+	}
+	room := max(st.last.Free+st.pending-int64(s.cfg.FreeFloor), 0) + max(held, 0)
+	return held, defaultBudget(room, st.secondsLeft, 2*time.Duration(s.cfg.Interval)+freeingTime, rate)
+}
+
+// grownSinceOldestHold stands in for the holds' cost where the file system doesn't say
+// it. If new data is the cause instead, an evacuation finds little to pull.
+func (st *spaceState) grownSinceOldestHold() (grown int64) {
+	for _, free := range st.mostFree {
+		grown = max(grown, free-st.last.Free)
+	}
+	return grown
+}
+
+// toEvacuateLocked names a destination's pinned snapshots below its head, and says
+// how many of them must go. A busy source always has a release under way, so this
+// doesn't wait for new figures: it takes the least that the holds can still cost.
+func (s *daemon) toEvacuateLocked(d *pb.DestinationLedger) (holds []uint64, count uint32) {
+	held, budget := s.budgetLocked()
+	if held <= budget {
+		return nil, 0
+	}
+	staying := map[uuid.UUID]bool{}
+	for i, h := range s.holdsLocked() {
+		staying[s.held[i].UUID] = !unwanted(h)
+	}
+	space := s.space.last.Only(staying)
+	excess := space.Held - budget
+	for _, need := range d.GetNeeds() {
+		snapshot, _ := s.history.Numbered(need.Hold)
+		if s.space.last.Held < 0 {
+			excess = s.space.mostFree[snapshot.UUID] - space.Free - budget
+		}
+		own := slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return pin.Snapshot == need.Hold })
+		if own && staying[snapshot.UUID] && need.Hold < d.Acknowledged.GetNumber() {
+			if holds = append(holds, need.Hold); excess > 0 {
+				count++
+			}
+		}
+		excess -= space.Snapshots[snapshot.UUID].Last
+	}
+	return holds, count
+}

@@ -1,0 +1,120 @@
+package source
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
+)
+
+const gb = 1e9
+
+func TestOnlyASteadyFallIsExtended(t *testing.T) {
+	step := func(at, length time.Duration) func(time.Duration) float64 {
+		return func(now time.Duration) float64 { return 100*gb - 50*gb*min(max(float64(now-at)/float64(length), 0), 1) }
+	}
+	for name, c := range map[string]struct {
+		span time.Duration
+		free func(now time.Duration) float64
+		want time.Duration // 0 for "not filling"
+	}{
+		"one write after the start":     {2 * time.Minute, step(40*time.Second, 10*time.Second), 0},
+		"one write across two parts":    {time.Hour, step(29*time.Minute, 2*time.Minute), 0},
+		"a minute says little of a day": {time.Minute, func(now time.Duration) float64 { return 100*gb - now.Hours()*10*gb }, 0},
+		"a steady hour":                 {time.Hour, func(now time.Duration) float64 { return 100*gb - now.Hours()*2*gb }, 49 * time.Hour},
+		"a write every ten minutes": {time.Hour, func(now time.Duration) float64 {
+			return 100*gb - now.Truncate(10*time.Minute).Hours()*20*gb
+		}, 6 * time.Hour},
+		"a flood after a quiet hour": {time.Hour, step(55*time.Minute, 5*time.Minute), 5 * time.Minute},
+		"written and freed in turn": {time.Hour, func(now time.Duration) float64 {
+			return 100*gb - (now%time.Hour).Hours()*50*gb
+		}, 0},
+	} {
+		var trend []freeSample
+		for now := time.Duration(0); now <= c.span; now += measureInterval {
+			trend = append(trend, freeSample{time.Unix(0, 0).Add(now), int64(c.free(now))})
+		}
+		if left := secondsUntilFull(trend); c.want == 0 {
+			assert.EqualValues(t, -1, left, name)
+		} else {
+			assert.InEpsilon(t, c.want.Seconds(), left, 0.05, name)
+		}
+	}
+}
+
+func TestTheDefaultBudgetLeavesTimeToEvacuate(t *testing.T) {
+	const room, lead, rate = 1000 * gb, 10 * time.Minute, 0.1 * gb
+	assert.EqualValues(t, 500*gb, defaultBudget(room, -1, lead, rate))
+	assert.EqualValues(t, 500*gb, defaultBudget(room, 86400, lead, rate))
+	assert.EqualValues(t, 300*gb, defaultBudget(room, 3600, lead, rate))
+	assert.EqualValues(t, 100*gb, defaultBudget(room, 60, lead, rate), "smaller holds aren't the cause")
+}
+
+// pinnedSource has a pin on each of snapshots 1 to 3, and the head 4.
+func pinnedSource() (*daemon, *pb.DestinationLedger) {
+	d := &pb.DestinationLedger{}
+	s := &daemon{
+		cfg: &config.Source{}, ledger: &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{"there": d}},
+		contacts: map[string]*contact{"there": {heard: time.Now()}},
+	}
+	for number := uint64(1); number <= 4; number++ {
+		snapshot := tree.Snapshot{Number: number, UUID: uuid.New()}
+		s.history, s.held, d.Acknowledged = append(s.history, snapshot), append(s.held, driver.Snapshot{UUID: snapshot.UUID}), pb.FromSnapshot(snapshot)
+		if number < 4 {
+			d.Needs = append(d.Needs, &pb.Need{Hold: number, Pins: []*pb.Claim{{Job: fmt.Sprint("job-", number), Snapshot: number}}})
+		}
+	}
+	s.mu.Update(s.refreshLocked)
+	return s, d
+}
+
+func (s *daemon) measureAs(free, each int64) {
+	space := driver.Space{Total: 1000 * gb, Free: free, Snapshots: map[uuid.UUID]driver.SnapshotSpace{}}
+	for _, h := range s.held[:len(s.held)-1] {
+		space.Held += each
+		space.Snapshots[h.UUID] = driver.SnapshotSpace{Referenced: each, Exclusive: each, Last: each}
+	}
+	s.space.note(space, s.held, time.Now())
+}
+
+func TestByDefaultOnlyHoldsThatFillTheSourceAreEvacuated(t *testing.T) {
+	s, d := pinnedSource()
+	due := func() uint32 { _, count := s.toEvacuateLocked(d); return count }
+	s.measureAs(400*gb, 100*gb)
+	assert.Zero(t, due())
+	assert.Empty(t, s.spaceProblemsLocked())
+
+	s.measureAs(250*gb, 100*gb)
+	assert.EqualValues(t, 1, due())
+	assert.Contains(t, fmt.Sprint(s.spaceProblemsLocked()), "holds are filling")
+
+	s.space.released = []release{{time.Now().Add(time.Hour), 100 * gb}}
+	s.measureAs(250*gb, 100*gb)
+	assert.Zero(t, due(), "enough is being freed")
+
+	s.space.released = nil
+	s.measureAs(40*gb, 1*gb)
+	assert.Zero(t, due(), "the live tree is what fills it")
+	require.Len(t, s.spaceProblemsLocked(), 1)
+	assert.NotContains(t, s.spaceProblemsLocked()[0].Remedy, "pins")
+}
+
+func TestWithoutFiguresEvacuationGoesByFreeSpace(t *testing.T) {
+	s, d := pinnedSource()
+	for held, free := range []int64{400 * gb, 300 * gb, 250 * gb} {
+		s.space.note(driver.Space{Total: 1000 * gb, Free: free, Held: -1}, s.held[:held+1], time.Now())
+	}
+	_, count := s.toEvacuateLocked(d)
+	assert.Zero(t, count)
+	s.space.note(driver.Space{Total: 1000 * gb, Free: 150 * gb, Held: -1}, s.held, time.Now())
+	holds, count := s.toEvacuateLocked(d)
+	assert.Equal(t, []uint64{1}, holds[:count])
+}
