@@ -53,6 +53,7 @@ func (s *Service) takeCopy(l *readingList, reply *pb.FollowReply) *pb.FollowRequ
 				l.ends, l.ragged = append(l.ends, end), true
 			}
 		}
+		l.crowd = reply.Crowd
 		if l.setReading(reply.Reading); reply.Cold {
 			l.cold = time.Now()
 		}

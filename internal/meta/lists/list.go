@@ -177,7 +177,7 @@ func (l *readingList) segments(from int, withBlocks bool, now time.Time) *pb.Fol
 	if first > 0 {
 		start = l.ends[first-1]
 	}
-	reply := &pb.FollowReply{From: int64(start), Live: l.liveFor(now) > 0, Cold: now.Sub(l.cold) < list.FrontLease, User: l.user, Reading: l.reading}
+	reply := &pb.FollowReply{From: int64(start), Live: l.liveFor(now) > 0, Cold: now.Sub(l.cold) < list.FrontLease, User: l.user, Reading: l.reading, Crowd: l.crowd}
 	at := start
 	for _, end := range l.ends[first:] {
 		if reply.More = at-start >= replyBlocks; reply.More {

@@ -48,6 +48,7 @@ type Follower struct {
 
 	list, home uint64
 	crowd      int64
+	joined     time.Time // when it first found a list
 	backOff    int
 	avoid      []uint64 // stale lists
 	credit     time.Duration
@@ -180,9 +181,4 @@ func (f *Follower) Missed(id block.ID, m Miss) Miss {
 		}
 	}
 	return m
-}
-
-// Loading reports whether the view is reading along a list together with so many others.
-func (f *Follower) Loading(crowd int64) bool {
-	return !f.reports.front && f.list != 0 && f.crowd >= crowd && len(f.path) < list.Strays
 }

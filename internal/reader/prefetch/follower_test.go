@@ -1,6 +1,7 @@
 package prefetch
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -234,4 +235,20 @@ func TestAChangedFileIsNewerThanTheList(t *testing.T) {
 		s.land(true)
 		require.Less(t, at, 100+staleMisses, "a list of such files is replaced")
 	}
+}
+
+func TestOnlyACrowdThatIsLoadingTakesTurns(t *testing.T) {
+	s := join(t, 100, false)
+	turns := map[int]bool{}
+	for job := range 300 {
+		turns[s.Turn(fmt.Sprint(job), start)] = true
+	}
+	assert.Len(t, turns, LastTurn+1)
+	require.Positive(t, s.Turn("job", start))
+	assert.Zero(t, s.Turn("job", start.Add(turnLifetime+1)))
+	s.crowd = turnCrowd - 1
+	assert.Zero(t, s.Turn("job", start))
+	s.crowd = turnCrowd
+	s.readOn(1, 100)
+	assert.Zero(t, s.Turn("job", start))
 }

@@ -88,6 +88,9 @@ func (f *Follower) Placed(place *pb.ListPlace, now time.Time) {
 	if place.List != f.list {
 		f.credit = min(f.credit+time.Duration(place.Crowd)*creditPerView, maxCredit)
 	}
+	if f.joined.IsZero() {
+		f.joined = now
+	}
 	if place.Front && !r.front {
 		r.since = now
 	}

@@ -136,7 +136,7 @@ func (f *Follower) Answered(q Question, reply *pb.FollowReply) {
 		return
 	}
 	w.asking, w.live, w.cold, w.complete = false, reply.GetLive(), reply.GetCold(), !reply.GetMore()
-	w.reading = reply.GetReading()
+	w.reading, f.crowd = reply.GetReading(), max(f.crowd, int64(reply.GetCrowd()))
 	from, marks := reply.GetFrom(), reply.GetMarks()
 	for i, length := range reply.GetLengths() {
 		if length <= 0 || int(length) > len(marks) || i >= len(reply.Bytes) {

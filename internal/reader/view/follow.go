@@ -45,6 +45,13 @@ func (v *View) onList(id block.ID) bool {
 	return v.follow.Listed(id)
 }
 
+// Turn returns the view's priority on its machine, from 0 down to prefetch.LastTurn.
+func (v *View) Turn() int {
+	v.follow.Lock()
+	defer v.follow.Unlock()
+	return v.follow.Turn(v.job, time.Now())
+}
+
 // actOnListLocked starts the calls that are due.
 func (v *View) actOnListLocked(now time.Time) {
 	f := &v.follow

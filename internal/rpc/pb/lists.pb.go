@@ -388,6 +388,7 @@ type FollowReply struct {
 	Cold          bool                   `protobuf:"varint,8,opt,name=cold,proto3" json:"cold,omitempty"`              // and has lately waited for the source
 	User          uint32                 `protobuf:"varint,9,opt,name=user,proto3" json:"user,omitempty"`              // who started the list
 	Node          uint64                 `protobuf:"fixed64,10,opt,name=node,proto3" json:"node,omitempty"`            // the process that answered
+	Crowd         int32                  `protobuf:"varint,12,opt,name=crowd,proto3" json:"crowd,omitempty"`           // views that have lately come to the list
 	Reading       uint64                 `protobuf:"varint,11,opt,name=reading,proto3" json:"reading,omitempty"`       // as in the report of a front at the end
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -489,6 +490,13 @@ func (x *FollowReply) GetUser() uint32 {
 func (x *FollowReply) GetNode() uint64 {
 	if x != nil {
 		return x.Node
+	}
+	return 0
+}
+
+func (x *FollowReply) GetCrowd() int32 {
+	if x != nil {
+		return x.Crowd
 	}
 	return 0
 }
@@ -816,7 +824,7 @@ const file_lists_proto_rawDesc = "" +
 	"\x04home\x18\x03 \x01(\x06R\x04home\x12\x16\n" +
 	"\x06proved\x18\x04 \x01(\bR\x06proved\x12\x12\n" +
 	"\x04copy\x18\x05 \x01(\bR\x04copy\x12\x18\n" +
-	"\areading\x18\x06 \x01(\x04R\areading\"\xfd\x01\n" +
+	"\areading\x18\x06 \x01(\x04R\areading\"\x93\x02\n" +
 	"\vFollowReply\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\alengths\x18\x02 \x03(\x05R\alengths\x12\x14\n" +
@@ -828,7 +836,8 @@ const file_lists_proto_rawDesc = "" +
 	"\x04cold\x18\b \x01(\bR\x04cold\x12\x12\n" +
 	"\x04user\x18\t \x01(\rR\x04user\x12\x12\n" +
 	"\x04node\x18\n" +
-	" \x01(\x06R\x04node\x12\x18\n" +
+	" \x01(\x06R\x04node\x12\x14\n" +
+	"\x05crowd\x18\f \x01(\x05R\x05crowd\x12\x18\n" +
 	"\areading\x18\v \x01(\x04R\areading\"=\n" +
 	"\rSegmentBlocks\x12\x16\n" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12\x14\n" +

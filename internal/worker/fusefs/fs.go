@@ -59,6 +59,7 @@ type View interface {
 	ReadDir(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error
 	ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error
 	ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error)
+	Turn() int
 }
 
 // FS serves one mount.

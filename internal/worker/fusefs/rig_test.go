@@ -35,6 +35,7 @@ type fakeView struct {
 	before func(ctx context.Context, name string) error
 	short  bool // reads lack their last byte
 
+	turn    atomic.Int32
 	waiting atomic.Int32
 	healed  chan struct{}
 }
@@ -117,6 +118,8 @@ func (v *fakeView) ReadAt(ctx context.Context, file *tree.Entry, p []byte, _ int
 	}
 	return copy(p, bytes.Repeat([]byte{byte(file.Ino)}, len(p))), nil
 }
+
+func (v *fakeView) Turn() int { return int(v.turn.Load()) }
 
 // rig is a mount of a fakeView, served by the test's own process. So the test must reach it
 // with package unix: package os would have the runtime poll its files, and could deadlock.

@@ -75,9 +75,12 @@ func (s *server) work(device uintptr) {
 	b := bufferPool.Get().(*buffers)
 	defer b.release()
 	c, yielded := &call{server: s}, time.Now()
+	var t turn
+	defer t.take(0)
 	for {
 		if time.Since(yielded) > yieldInterval {
 			runtime.Gosched()
+			t.take(s.fs.view.Turn())
 			yielded = time.Now()
 		}
 		size, err := unix.Read(int(device), b.request[:])
