@@ -68,7 +68,7 @@ func (r *run) later(cleanup func() error) { r.cleanups = append(r.cleanups, clea
 // a report, also beside an error. A void or failed run is an error, and keeps the
 // logs of its lab.
 func Run(ctx context.Context, options Options) (_ *Report, err error) {
-	r := &run{Options: options, used: Usages{}, endFaults: func() error { return nil }}
+	r := &run{Options: options, endFaults: func() error { return nil }}
 	if err := r.check(); err != nil {
 		return nil, err
 	}
@@ -185,6 +185,7 @@ func (r *run) run(ctx context.Context) error {
 
 // round runs one burst, and fills in the report.
 func (r *run) round(ctx context.Context, plan workload.Plan) (err error) {
+	r.used = Usages{}
 	var workers children
 	defer func() {
 		workers.stop()

@@ -41,7 +41,7 @@ func (r *run) shipDiff(ctx context.Context, plan workload.Plan, start time.Time)
 }
 
 func (r *run) strike(victims Victims, workers children, start time.Time) (err error) {
-	r.used.Update(r.cluster)
+	r.used.Update(FindProcesses(r.cluster))
 	r.report.Killed = &Killed{Victims: victims, Seconds: *since(start)}
 	workers.tell(victims.Workers())
 	r.endFaults, err = victims.Strike(r.cluster)

@@ -117,7 +117,7 @@ func (r *run) measure(ctx context.Context, before counts, used Usages) error {
 
 // usage returns what the lab's processes have taken, the killed ones too.
 func (r *run) usage() Usages {
-	r.used.Update(r.cluster)
+	r.used.Update(FindProcesses(r.cluster))
 	return maps.Clone(r.used)
 }
 

@@ -1,6 +1,7 @@
 package burst
 
 import (
+	"maps"
 	"strings"
 
 	"github.com/prometheus/procfs"
@@ -12,36 +13,47 @@ import (
 // Usages has what each of a lab's processes has taken since it started, by name.
 type Usages map[string]workload.Usage
 
-// Update measures the processes that run, and keeps the last figures of the others.
-// A process's CPU time includes that of its children, such as an agent's helpers.
-func (u Usages) Update(cluster *lab.Cluster) {
+// Processes maps process ids to names in a lab. A child has its parent's name.
+type Processes map[int]string
+
+// FindProcesses returns the lab's processes with their children, such as an agent's
+// helpers. It looks at every process of the machine.
+func FindProcesses(cluster *lab.Cluster) Processes {
 	names, _ := cluster.Names(lab.All)
-	byPID := map[int]string{}
+	own := Processes{}
 	for _, name := range names {
 		if pid := cluster.PID(name); pid != 0 {
-			byPID[pid] = name
+			own[pid] = name
 		}
 	}
-	fresh := Usages{}
+	found := maps.Clone(own)
 	all, _ := procfs.AllProcs()
 	for _, p := range all {
-		stat, err := p.Stat()
-		if err != nil {
-			continue // It has just gone.
+		if stat, err := p.Stat(); err == nil && own[stat.PPID] != "" {
+			found[p.PID] = own[stat.PPID]
 		}
-		usage := workload.Usage{CPUSeconds: stat.CPUTime()}
-		name, own := byPID[stat.PID]
-		if own {
-			status, _ := p.NewStatus()
-			io, _ := p.IO()
-			usage.Processes, usage.PeakBytes, usage.InputBytes = 1, int64(status.VmHWM), int64(io.RChar)
-		} else if name, own = byPID[stat.PPID]; !own {
+	}
+	return found
+}
+
+// Update measures the processes. For a name that has lost one, it keeps the last figures.
+func (u Usages) Update(processes Processes) {
+	fresh := Usages{}
+	for pid, name := range processes {
+		p, err := procfs.NewProc(pid)
+		if err != nil {
 			continue
 		}
-		fresh[name] = fresh[name].Add(usage)
+		// One that goes just now has zeros.
+		stat, _ := p.Stat()
+		status, _ := p.NewStatus()
+		io, _ := p.IO()
+		fresh[name] = fresh[name].Add(workload.Usage{PeakBytes: int64(status.VmHWM), CPUSeconds: stat.CPUTime(), InputBytes: int64(io.RChar)})
 	}
 	for name, usage := range fresh {
-		u[name] = usage
+		if usage.Processes = 1; usage.CPUSeconds >= u[name].CPUSeconds {
+			u[name] = usage
+		}
 	}
 }
 

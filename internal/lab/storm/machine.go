@@ -88,7 +88,7 @@ func (m *machine) steps(ctx context.Context) error {
 	if err := m.clear(); err != nil {
 		return err
 	}
-	if !hasTree(m.role) {
+	if !hasTree(m.role) || welcome.SeedID == "" {
 		go func() { _, _ = m.touched() }() // The first round asks again.
 	}
 	if m.role == source && m.emulatesLink() {

@@ -2,6 +2,7 @@ package storm
 
 import (
 	"context"
+	"errors"
 	"os"
 	"runtime"
 	"slices"
@@ -14,7 +15,7 @@ import (
 const (
 	// maxTouched is more than any role uses in a burst.
 	maxTouched = 14 << 30
-	touchStep  = 32 << 20
+	touchStep  = 8 << 20
 )
 
 // touchMemory writes to most of the free memory and frees it again, for at most limit.
@@ -39,7 +40,10 @@ func touchMemory(ctx context.Context, limit time.Duration) (float64, error) {
 	for range runtime.GOMAXPROCS(0) {
 		touching.Go(func() {
 			for piece := range pieces {
-				_ = unix.Madvise(piece, unix.MADV_POPULATE_WRITE) // What it misses is merely cold.
+				// MADV_POPULATE_WRITE would hold a lock that starting a process needs.
+				for i, page := 0, os.Getpagesize(); i < len(piece); i += page {
+					piece[i] = 1
+				}
 			}
 		})
 	}
@@ -53,5 +57,6 @@ func touchMemory(ctx context.Context, limit time.Duration) (float64, error) {
 	}
 	close(pieces)
 	touching.Wait()
-	return float64(touched) / float64(size), unix.Munmap(memory)
+	// The second call resets the peak memory that the report gives for this process.
+	return float64(touched) / float64(size), errors.Join(unix.Munmap(memory), os.WriteFile("/proc/self/clear_refs", []byte("5"), 0))
 }

@@ -49,8 +49,9 @@ type meter struct {
 	cluster *lab.Cluster
 	proc    procfs.FS
 	// device has the machine's address. A tunnel's bytes would count twice on all devices.
-	device string
-	used   burst.Usages
+	device    string
+	used      burst.Usages
+	processes burst.Processes
 }
 
 func newMeter(cluster *lab.Cluster, local net.Addr) (*meter, error) {
@@ -81,7 +82,7 @@ func newMeter(cluster *lab.Cluster, local net.Addr) (*meter, error) {
 func (m *meter) totals() Sample {
 	stat, _ := m.proc.Stat()
 	devices, _ := m.proc.NetDev()
-	m.used.Update(m.cluster)
+	m.used.Update(m.processes)
 	var daemons float64
 	for _, usage := range m.used {
 		daemons += usage.CPUSeconds
@@ -97,11 +98,15 @@ func (m *meter) totals() Sample {
 // run returns a sample for each second from start until ctx ends, and what each process
 // took in that time. The last sample is of part of a second.
 func (m *meter) run(ctx context.Context, start time.Time) (samples []Sample, used burst.Usages) {
+	m.processes = burst.FindProcesses(m.cluster)
 	monitor.Sleep(ctx, time.Until(start))
 	last := m.totals()
 	before := maps.Clone(m.used)
 	for more := true; more; {
 		more = monitor.Sleep(ctx, time.Until(start.Add(time.Duration(len(samples)+1)*time.Second)))
+		if !more || len(samples) == 2 { // By then, a mount has started any helpers.
+			m.processes = burst.FindProcesses(m.cluster)
+		}
 		now := m.totals()
 		samples, last = append(samples, now.plus(-1, last)), now
 	}
