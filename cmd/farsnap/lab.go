@@ -93,6 +93,7 @@ func newLabUp() *cobra.Command {
 	flags.Var(&options.RTT, "rtt", "the link's round trip")
 	flags.Var(&options.Rate, "rate", "the link's rate each way")
 	flags.IntVar(&options.Catalogs, "catalogs", 3, "catalog nodes: 1, 3 or 5")
+	flags.IntVar(&options.Mirrors, "mirrors", 0, "further catalog nodes, which serve listings and don't vote")
 	flags.IntVar(&options.Stores, "stores", 3, "store nodes")
 	flags.IntVar(&options.Workers, "workers", 2, "workers, each with an agent; none for a user who can't mount")
 	flags.IntVar(&options.Copies, "copies", 2, "copies of hydrated contents: 1 or 2")

@@ -58,6 +58,11 @@ func (c *Cluster) writeConfigs() error {
 		site.Catalogs = append(site.Catalogs, node.Listen)
 		configs[name] = &config.Config{Destination: site, Node: node}
 	}
+	for i, name := range numbered("catalog", o.Catalogs+o.Mirrors)[o.Catalogs:] {
+		port := storePorts + o.Stores + max(o.Workers, 1) + i
+		node := &config.Node{Name: name, Listen: c.address(port), Dir: c.Data(name), Catalog: &config.Catalog{Mirror: true}}
+		configs[name] = &config.Config{Destination: site, Node: node}
+	}
 	for i, name := range numbered("store", o.Stores) {
 		node := &config.Node{Name: name, Listen: c.address(storePorts + i), Dir: c.Data(name), Store: &config.Store{Capacity: o.StoreCapacity, CacheSize: o.StoreCache}}
 		configs[name] = &config.Config{Destination: site, Node: node}

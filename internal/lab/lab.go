@@ -44,6 +44,7 @@ type Options struct {
 	Rate config.Rate
 
 	Catalogs, Stores int // default 3
+	Mirrors          int // further catalog nodes, numbered after those that vote
 	Workers          int // agents; a lab without any still has worker-0.toml
 	Copies           int
 	StoreCapacity    config.Size // of each; default: a share of the free disk, 30 GB in all at most
@@ -129,8 +130,8 @@ func Create(dir string, options Options) (*Cluster, error) {
 		return nil, fmt.Errorf("%s already holds data; choose another directory, or end its lab with `farsnap lab down`", dir)
 	}
 	options.Catalogs, options.Stores = cmp.Or(options.Catalogs, 3), cmp.Or(options.Stores, 3)
-	if !slices.Contains([]int{1, 3, 5}, options.Catalogs) || options.Stores < 0 || options.Workers < 0 {
-		return nil, errors.New("a lab has 1, 3 or 5 catalog nodes, at least one store, and any number of workers; check those flags")
+	if !slices.Contains([]int{1, 3, 5}, options.Catalogs) || options.Mirrors < 0 || options.Stores < 0 || options.Workers < 0 {
+		return nil, errors.New("a lab has 1, 3 or 5 catalog nodes, at least one store, and any number of mirrors and workers; check those flags")
 	}
 	c := &Cluster{
 		Dir: dir, Options: options, FirstPort: 20000 + rand.IntN(8000),
@@ -184,7 +185,7 @@ func KindOf(name string) string {
 
 // Names returns the processes that who stands for.
 func (c *Cluster) Names(who string) ([]string, error) {
-	nodes := slices.Concat(numbered("catalog", c.Options.Catalogs), numbered("store", c.Options.Stores))
+	nodes := slices.Concat(numbered("catalog", c.Options.Catalogs+c.Options.Mirrors), numbered("store", c.Options.Stores))
 	all := slices.Concat([]string{Link, Source}, nodes, numbered("worker", c.Options.Workers))
 	if c.part != nil {
 		all = c.part

@@ -144,6 +144,8 @@ func (c *Cluster) AwaitSnapshot(ctx context.Context, number uint64) error {
 			return err
 		} else if len(s.Latest().GetStores()) < c.Options.Stores {
 			return errors.New("a store hasn't joined yet")
+		} else if len(s.Latest().GetMirrors()) < c.Options.Mirrors {
+			return errors.New("a mirror hasn't joined yet")
 		}
 		return nil
 	})

@@ -90,13 +90,15 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	}
 	run := []func(context.Context) error{func(ctx context.Context) error { return server.Serve(ctx, listener) }}
 	if cfg.Node.Catalog != nil {
-		// Control has the node's other port, and so comes first.
-		agreed, err := control.Start(ctx, cfg, id)
-		if err != nil {
-			return err
+		var agreed *control.Node
+		if !cfg.Node.Catalog.Mirror {
+			// Control has the node's other port, and so comes first.
+			if agreed, err = control.Start(ctx, cfg, id); err != nil {
+				return err
+			}
+			defer agreed.Close()
+			agreed.Register(server)
 		}
-		defer agreed.Close()
-		agreed.Register(server)
 
 		// A quarter of the cache holds encoded pages, and the rest Pebble's blocks.
 		cache := int64(cfg.Node.Catalog.CacheSize)
@@ -119,10 +121,13 @@ func Run(ctx context.Context, cfg *config.Config) error {
 			readingLists.Run(ctx, filepath.Join(cfg.Node.Dir, "lists"))
 			return nil
 		})
-		r, err := replica.New(cfg, id, server, c, agreed, func(ctx context.Context, uid uint32, pinIDs []string, ids []block.ID) (int, error) {
+		keep := func(ctx context.Context, uid uint32, pinIDs []string, ids []block.ID) (int, error) {
 			return store.Keep(ctx, stores, uid, pinIDs, ids)
-		})
-		if err != nil {
+		}
+		var r *replica.Replica
+		if agreed == nil {
+			r = replica.NewMirror(cfg, id, server, c, stores)
+		} else if r, err = replica.New(cfg, id, server, c, agreed, keep); err != nil {
 			return err
 		}
 		run = append(run, func(ctx context.Context) error { r.Run(ctx); return nil })

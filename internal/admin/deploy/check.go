@@ -9,6 +9,8 @@ import (
 	"farsnap/internal/base/config"
 )
 
+const maxVoters = 5
+
 // validName suits a directory, a certificate and a shell.
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
@@ -43,13 +45,13 @@ func (d *description) checkNodes() error {
 		if err := config.CheckReachable(fmt.Sprintf("the address of node %q", n.Name), addresses[0]); err != nil {
 			return err
 		}
-		if n.Catalog {
+		if n.Catalog && !n.Mirror {
 			catalogs++
 			addresses = append(addresses, nextPort(addresses[0]))
 		}
 		if n.Store != 0 {
 			stores++
-		} else if !n.Catalog {
+		} else if !n.Catalog && !n.Mirror {
 			return fmt.Errorf(`node %q has no role; add catalog = true, store = "2 TiB" or both`, n.Name)
 		}
 		for _, address := range addresses {
@@ -58,6 +60,9 @@ func (d *description) checkNodes() error {
 			}
 			users[address] = n.Name
 		}
+	}
+	if catalogs > maxVoters+1 { // One more is there while it replaces another.
+		return fmt.Errorf("%d catalog nodes would vote, and more than %d only slow each other; give the rest mirror = true", catalogs, maxVoters)
 	}
 	if catalogs == 0 || stores == 0 {
 		return errors.New(`the destination needs a [[node]] with catalog = true, and one with a store such as store = "2 TiB"`)

@@ -88,6 +88,25 @@ func TestGrowingADeploymentKeepsWhatIsThere(t *testing.T) {
 	assert.ErrorContains(t, err, "has machines but no CA")
 }
 
+func TestAtMostFiveVoteAndTheRestAreMirrors(t *testing.T) {
+	more := func(key string) string {
+		text := chosen
+		for _, name := range []string{"a", "b", "c", "d"} {
+			text += "[[node]]\nname = '" + name + "'\naddress = '" + name + "'\n" + key + " = true\n"
+		}
+		return text
+	}
+	_, err := describe(t, more("catalog"))
+	require.ErrorContains(t, err, "mirror = true")
+	dir := t.TempDir()
+	_, err = write(t, dir, more("mirror"), false)
+	require.NoError(t, err)
+	mirror := install(t, dir, "a")
+	assert.True(t, mirror.Node.Catalog.Mirror)
+	assert.Len(t, mirror.Destination.Catalogs, 3)
+	assert.Equal(t, []pki.Role{pki.Catalog}, pki.Roles(identity(t, dir, "a").Certificate()))
+}
+
 func TestRevokingReachesEveryCertificateOfAName(t *testing.T) {
 	dir := t.TempDir()
 	_, err := write(t, dir, chosen, false)

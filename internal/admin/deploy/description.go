@@ -52,6 +52,7 @@ type node struct {
 	Listen       string      `toml:"listen"`
 	Dir          string      `toml:"dir"`
 	Catalog      bool        `toml:"catalog"`
+	Mirror       bool        `toml:"mirror"`
 	CatalogCache config.Size `toml:"catalog_cache"`
 	Store        config.Size `toml:"store"`
 	StoreCache   config.Size `toml:"store_cache"`
@@ -109,7 +110,7 @@ func (d *description) machines(lookAhead bool) []machine {
 	}
 	for _, n := range d.Nodes {
 		c := &config.Config{Destination: site, Node: n.config()}
-		if n.Catalog {
+		if n.Catalog && !n.Mirror {
 			site.Catalogs = append(site.Catalogs, c.Node.Advertise)
 		}
 		if n.Worker {
@@ -129,7 +130,9 @@ func (d *description) machines(lookAhead bool) []machine {
 func (n node) config() *config.Node {
 	c := &config.Node{Name: n.Name, Advertise: withPort(n.Address), Dir: cmp.Or(n.Dir, stateDir+"/node")}
 	c.Listen = cmp.Or(n.Listen, listenFor(c.Advertise))
-	if n.Catalog {
+	if n.Mirror {
+		c.Catalog = &config.Catalog{Mirror: true, CacheSize: n.CatalogCache}
+	} else if n.Catalog {
 		c.Catalog = &config.Catalog{PeerListen: nextPort(c.Listen), PeerAdvertise: nextPort(c.Advertise), CacheSize: n.CatalogCache}
 	}
 	if n.Store != 0 {

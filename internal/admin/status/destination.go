@@ -34,6 +34,7 @@ func (r *Report) fromSurvey(survey *pb.SiteSurvey) {
 		r.addReplication(reports)
 	}
 	r.addCatalogs(survey.Catalogs, best)
+	r.addMirrors(survey.Mirrors)
 	r.addStores(survey.Stores)
 	r.addProblems(survey.Problems)
 }
@@ -97,6 +98,19 @@ func (r *Report) addCatalogs(answers []*pb.CatalogAnswer, best *pb.ReplicaReport
 		} else if stateOf(best, node) != Unreachable { // or else the best has listed the problem
 			r.problem("start `farsnap node` there, or check the network and the certificates",
 				"the catalog node at %s doesn't answer this machine: %s", node.Address, a.Error)
+		}
+		r.Nodes = append(r.Nodes, node)
+	}
+}
+
+func (r *Report) addMirrors(answers []*pb.CatalogAnswer) {
+	for _, a := range answers {
+		node := Node{Name: a.Member.Name, Role: "catalog", Address: a.Member.Address, State: Unreachable}
+		if own := a.Report.GetCatalogs(); len(own) > 0 {
+			node.Newest, node.State = own[0].Newest, "mirror"
+		} else {
+			r.problem("start `farsnap node` there, or run `farsnap retire "+node.Name+"`; meanwhile the other catalog nodes serve its listings",
+				"mirror %q at %s doesn't answer: %s", node.Name, node.Address, a.Error)
 		}
 		r.Nodes = append(r.Nodes, node)
 	}

@@ -99,7 +99,7 @@ func auditDestination(ctx context.Context, cfg *config.Config, request *pb.Audit
 	for i, m := range members.Stores {
 		running.Go(func() { stores[i] = auditStore(ctx, m.Name, s.Store(m.Address), request.Contents, progress) })
 	}
-	for _, m := range members.Catalogs {
+	for _, m := range slices.Concat(members.Catalogs, members.Mirrors) {
 		r := Result{Name: cmp.Or(m.Name, m.Address), Role: "catalog"}
 		catalogs = append(catalogs, auditCatalog(ctx, r, s.CatalogNode(m.Address), request, progress))
 	}

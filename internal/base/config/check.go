@@ -130,6 +130,8 @@ func (n *Node) check(k *checker) {
 	k.that(n.Catalog != nil || n.Store != nil, "[node] has no role; add [node.catalog], [node.store] or both")
 	if n.Catalog != nil {
 		k.unit("node.catalog.cache_size", n.Catalog.CacheSize)
+	}
+	if n.Catalog != nil && !n.Catalog.Mirror {
 		k.address("node.catalog.peer_listen", n.Catalog.PeerListen)
 		k.reachable("node.catalog.peer_advertise", n.Catalog.PeerAdvertise)
 	}

@@ -95,7 +95,8 @@ type Node struct {
 
 // Catalog configures the catalog role.
 type Catalog struct {
-	PeerListen    string `toml:"peer_listen"`              // for etcd's own traffic
+	Mirror        bool   `toml:"mirror,omitempty"`         // serve listings, without a vote
+	PeerListen    string `toml:"peer_listen,omitempty"`    // for etcd's own traffic
 	PeerAdvertise string `toml:"peer_advertise,omitempty"` // default: PeerListen
 	CacheSize     Size   `toml:"cache_size,omitempty"`
 }

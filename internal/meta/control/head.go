@@ -15,8 +15,9 @@ import (
 // State is the destination at one revision.
 type State struct {
 	Head     tree.Snapshot
-	Pins     []*pb.Pin // by id
-	Catalogs []*pb.Member
+	Pins     []*pb.Pin    // by id
+	Catalogs []*pb.Member // those that vote
+	Mirrors  []*pb.Member
 	Revision int64
 	// Complete says whether absence from Pins proves that a pin has ended. Nothing
 	// may be released or reclaimed without it.
@@ -29,7 +30,7 @@ func (n *Node) State(ctx context.Context) (State, error) {
 	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 		roster, restore, now := tx.Roster(), getRestore(tx), uptime(tx)
 		state = State{
-			Head: getHead(tx), Catalogs: catalogs(roster), Revision: tx.Revision(),
+			Head: getHead(tx), Catalogs: catalogs(roster), Mirrors: n.getSite(tx).Mirrors, Revision: tx.Revision(),
 			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh() && !unvouched(tx),
 		}
 		for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {

@@ -33,6 +33,7 @@ func (n *Node) getSite(tx *quorum.Tx) *pb.Site {
 	site, roster := n.storedSite(tx), tx.Roster()
 	site.Catalogs, site.Revision = catalogs(roster), max(site.Revision, roster.Revision)
 	site.Epoch = tx.Founded().UnixMicro()
+	site.Mirrors = mirrorsOf(site)
 	return site
 }
 
@@ -127,7 +128,10 @@ func (s service) Retire(ctx context.Context, request *pb.RetireRequest) (*pb.Emp
 		return nil
 	}
 	if pki.HasRole(wire.Caller(ctx), pki.Catalog) {
-		return &pb.Empty{}, s.n.member.Retire(ctx, request.Name, request.Gone, retireStore)
+		return &pb.Empty{}, s.n.member.Retire(ctx, request.Name, request.Gone, func(tx *quorum.Tx, voted bool) error {
+			mirrored := s.n.retireMirror(tx, request.Name)
+			return retireStore(tx, voted || mirrored)
+		})
 	}
 	if err := mayActFor(ctx, request.Name); err != nil {
 		return nil, err

@@ -86,7 +86,7 @@ func (n *Node) Register(server *wire.Server) {
 	server.Register(&pb.Control_ServiceDesc, service{n: n}, wire.Access{
 		"Pin": site, "Renew": site, "Unpin": site, "Pins": site, "Head": site, "WatchSite": site,
 		"Jobs": {pki.Worker, pki.Catalog}, "Untie": {pki.Worker, pki.Catalog},
-		"Enrol": {pki.Store}, "Retire": {pki.Store, pki.Catalog}, "Dismiss": {pki.Catalog},
+		"Enrol": {pki.Store}, "Retire": {pki.Store, pki.Catalog}, "Dismiss": {pki.Catalog}, "EnrolMirror": {pki.Catalog},
 	})
 }
 

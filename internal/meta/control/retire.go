@@ -124,7 +124,7 @@ func handOverNews(ctx context.Context, s *site.Site, m *pb.Member) []string {
 }
 
 func member(site *pb.Site, name string) *pb.Member {
-	for _, m := range slices.Concat(site.Stores, site.Catalogs) {
+	for _, m := range slices.Concat(site.Stores, site.Catalogs, site.Mirrors) {
 		if m.Name == name {
 			return m
 		}

@@ -59,6 +59,9 @@ func (r *Replica) nextStepLocked() step {
 		return step{}
 	}
 	o := outlook{self: r.cfg.Node.Name, own: r.history, wanted: r.wantedLocked(live), neighbours: live, sourcePath: r.orders.path()}
+	if r.mirrored != nil {
+		o.neighbours = asSuppliers(live, o.self)
+	}
 	if r.orders != nil {
 		o.baseUnknown = r.orders.reply.BaseUnknown && r.orders.newest.Same(r.history.Newest())
 	}

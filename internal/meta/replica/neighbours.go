@@ -55,7 +55,8 @@ func (r *Replica) Holdings(ctx context.Context, last *pb.NodeHoldings) (*pb.Node
 	return now, ctx.Err()
 }
 
-// watchMembers keeps one watcher for each of the other catalog nodes.
+// watchMembers keeps one watcher for each of the other catalog nodes. Mirrors are
+// watched for their problems, and for the snapshots from which they will need a diff.
 func (r *Replica) watchMembers(ctx context.Context) {
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
@@ -63,7 +64,7 @@ func (r *Replica) watchMembers(ctx context.Context) {
 		if r.state == nil {
 			return false
 		}
-		members := r.state.Catalogs
+		members := slices.Concat(r.state.Catalogs, r.state.Mirrors)
 		for name, n := range r.neighbours {
 			if !slices.ContainsFunc(members, func(m *pb.Member) bool { return m.Name == name && m.Address == n.address }) {
 				n.stop()
@@ -113,7 +114,7 @@ func (r *Replica) watchNeighbour(ctx context.Context, n *neighbour) {
 	}
 }
 
-// liveLocked returns the holdings of the neighbours that are up, in name order.
+// liveLocked returns the holdings of the voters that are up, in name order.
 // It reports false until every member has been asked, since till then a snapshot
 // might cross the WAN, or be skipped, though a neighbour has it.
 func (r *Replica) liveLocked() (live []holdings, known bool) {

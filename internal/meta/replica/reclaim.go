@@ -49,11 +49,17 @@ func (r *Replica) reclaim(ctx context.Context) {
 // that one which was away can take a diff.
 func (r *Replica) keepLocked() func(tree.Snapshot) bool {
 	live, known := r.liveLocked()
+	if r.mirrored != nil {
+		return mirrorKeeps(r.wantedLocked(live))
+	}
 	if !known || !r.state.Complete || r.orders.lend() {
 		return nil
 	}
 	from, spared := r.state.Head.Number, r.wantedLocked(live).With(r.history.Newest())
 	for _, n := range r.neighbours {
+		if !n.asked {
+			return nil
+		}
 		spared = spared.With(n.snapshots.Newest())
 	}
 	// A round of evacuation goes through the trees of all its pins, and would fail for all.

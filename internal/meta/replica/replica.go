@@ -20,6 +20,7 @@ import (
 	"farsnap/internal/meta/control"
 	"farsnap/internal/meta/evacuate"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
@@ -38,7 +39,8 @@ type Replica struct {
 	cfg      *config.Config
 	id       *wire.Identity
 	catalog  *catalog.Catalog
-	control  *control.Node
+	control  *control.Node // nil on a mirror, as keep and source are
+	mirrored *site.Site    // on a mirror only
 	keep     evacuate.Keep
 	receiver *transfer.Receiver
 	source   *remote
@@ -96,8 +98,14 @@ func New(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.
 	if err != nil {
 		return nil, err
 	}
+	r := newReplica(cfg, id, server, c)
+	r.control, r.keep, r.source = node, keep, source
+	return r, nil
+}
+
+func newReplica(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.Catalog) *Replica {
 	r := &Replica{
-		cfg: cfg, id: id, catalog: c, control: node, keep: keep, source: source,
+		cfg: cfg, id: id, catalog: c,
 		receiver: transfer.NewReceiver(c, filepath.Join(cfg.Node.Dir, "incoming")),
 		history:  c.Snapshots(), neighbours: map[string]*neighbour{},
 	}
@@ -106,11 +114,15 @@ func New(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.
 	sender.Register(server, pki.Catalog, pki.Source)
 	anyone := []pki.Role{pki.Catalog, pki.Store, pki.Worker}
 	server.Register(&pb.Replica_ServiceDesc, r, wire.Access{"Holdings": {pki.Catalog}, "Status": anyone, "Wait": anyone})
-	return r, nil
+	return r
 }
 
 // Run replicates until ctx ends.
 func (r *Replica) Run(ctx context.Context) {
+	if r.mirrored != nil {
+		together(ctx, r.watchSite, r.watchMembers, r.follow, r.reclaim)
+		return
+	}
 	defer r.source.close()
 	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.follow, r.reclaim,
 		func(ctx context.Context) { r.control.Lead(ctx, r.lead) })

@@ -142,7 +142,11 @@ func (r *Replica) lagLocked() time.Duration {
 
 // Status implements pb.ReplicaServer.
 func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, error) {
-	control, progress := r.control.Report(ctx), r.receiver.Progress()
+	control := &pb.ControlReport{}
+	if r.mirrored == nil {
+		control = r.control.Report(ctx)
+	}
+	progress := r.receiver.Progress()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	report := &pb.ReplicaReport{

@@ -41,6 +41,9 @@ func WaitFor(ctx context.Context, conn grpc.ClientConnInterface, number uint64, 
 
 // Wait implements pb.ReplicaServer.
 func (r *Replica) Wait(ctx context.Context, req *pb.HeadRequest) (*pb.HeadReply, error) {
+	if r.mirrored != nil {
+		return nil, status.Error(codes.Unavailable, "a mirror doesn't know the head; ask a catalog node that votes")
+	}
 	number := req.AtLeast
 	for number == 0 {
 		report, _ := r.askForReport(ctx)

@@ -43,7 +43,7 @@ func (f firstCatalog) Invoke(ctx context.Context, method string, request, reply 
 func (s *Site) invoke(ctx context.Context, spread int, method string, request, reply any, options []grpc.CallOption) error {
 	for allowed := patience; ; {
 		timeouts := 0
-		for _, p := range s.layout.Load().preferred(spread) {
+		for _, p := range s.layout.Load().preferred(spread, method) {
 			started := time.Now()
 			attempt, cancel := context.WithTimeout(ctx, allowed)
 			err := p.conn.Invoke(attempt, method, request, reply, options...)
@@ -72,7 +72,7 @@ func (s *Site) invoke(ctx context.Context, spread int, method string, request, r
 
 // NewStream opens a stream on one catalog node. A stream doesn't fail over.
 func (s *Site) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (stream grpc.ClientStream, err error) {
-	for _, p := range s.layout.Load().preferred(s.spread) {
+	for _, p := range s.layout.Load().preferred(s.spread, method) {
 		if stream, err = p.conn.NewStream(ctx, desc, method, options...); err == nil {
 			break
 		}
@@ -80,11 +80,16 @@ func (s *Site) NewStream(ctx context.Context, desc *grpc.StreamDesc, method stri
 	return stream, err
 }
 
-// preferred returns the catalog nodes in the order in which to try them.
-func (l *layout) preferred(spread int) []*peer {
-	trusted, suspects := make([]*peer, 0, len(l.catalogs)), []*peer(nil)
-	for i := range l.catalogs {
-		if p := l.catalogs[(spread+i)%len(l.catalogs)]; p.suspect.Load() {
+// preferred returns the catalog nodes that serve a method, in the order in which to try them.
+func (l *layout) preferred(spread int, method string) []*peer {
+	nodes := l.catalogs
+	switch method {
+	case pb.Catalog_List_FullMethodName, pb.Catalog_Lookup_FullMethodName, pb.Catalog_Stat_FullMethodName, pb.Catalog_Measure_FullMethodName:
+		nodes = l.listers
+	}
+	trusted, suspects := make([]*peer, 0, len(nodes)), []*peer(nil)
+	for i := range nodes {
+		if p := nodes[(spread+i)%len(nodes)]; p.suspect.Load() {
 			suspects = append(suspects, p)
 		} else {
 			trusted = append(trusted, p)
@@ -94,5 +99,5 @@ func (l *layout) preferred(spread int) []*peer {
 }
 
 func (l *layout) has(p *peer) bool {
-	return slices.Contains(l.catalogs, p) || slices.Contains(l.stores, p)
+	return slices.Contains(l.listers, p) || slices.Contains(l.stores, p)
 }

@@ -48,8 +48,9 @@ type Site struct {
 // layout is one immutable state of the site.
 type layout struct {
 	site     *pb.Site // nil until a catalog node has answered
-	catalogs []*peer
-	stores   []*peer // those that own blocks, as ring numbers them
+	catalogs []*peer  // those that vote
+	listers  []*peer  // those and the mirrors
+	stores   []*peer  // those that own blocks, as ring numbers them
 	ring     place.Ring
 	replaced chan struct{}
 }
@@ -181,6 +182,10 @@ func (s *Site) arrange(site *pb.Site) *layout {
 	}
 	for _, address := range addresses {
 		l.catalogs = append(l.catalogs, s.peer(address, pki.Catalog))
+	}
+	l.listers = slices.Clone(l.catalogs)
+	for _, m := range site.GetMirrors() {
+		l.listers = append(l.listers, s.peer(m.Address, pki.Catalog))
 	}
 	var names []string
 	for _, m := range site.GetStores() {

@@ -40,6 +40,17 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 			answer.Error = WhyNot(ctx, err)
 		})
 	}
+	for _, m := range members.Mirrors {
+		answer := &pb.CatalogAnswer{Member: m}
+		survey.Mirrors = append(survey.Mirrors, answer)
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+			defer cancel()
+			var err error
+			answer.Report, err = pb.NewReplicaClient(s.CatalogNode(m.Address)).Status(ctx, &pb.Empty{})
+			answer.Error = WhyNot(ctx, err)
+		})
+	}
 
 	reports, cancel := context.WithTimeout(ctx, reportPatience)
 	defer cancel()

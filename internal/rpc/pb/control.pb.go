@@ -895,7 +895,8 @@ func (x *HeadReply) GetHead() *Snapshot {
 type Site struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Revision          int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // rises with each change
-	Catalogs          []*Member              `protobuf:"bytes,2,rep,name=catalogs,proto3" json:"catalogs,omitempty"`
+	Catalogs          []*Member              `protobuf:"bytes,2,rep,name=catalogs,proto3" json:"catalogs,omitempty"`  // those that vote
+	Mirrors           []*Member              `protobuf:"bytes,40,rep,name=mirrors,proto3" json:"mirrors,omitempty"`   // catalog nodes that only serve listings
 	Stores            []*Member              `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
 	Copies            int32                  `protobuf:"varint,4,opt,name=copies,proto3" json:"copies,omitempty"`
 	LookAhead         bool                   `protobuf:"varint,5,opt,name=look_ahead,json=lookAhead,proto3" json:"look_ahead,omitempty"`
@@ -946,6 +947,13 @@ func (x *Site) GetRevision() int64 {
 func (x *Site) GetCatalogs() []*Member {
 	if x != nil {
 		return x.Catalogs
+	}
+	return nil
+}
+
+func (x *Site) GetMirrors() []*Member {
+	if x != nil {
+		return x.Mirrors
 	}
 	return nil
 }
@@ -1566,10 +1574,11 @@ const file_control_proto_rawDesc = "" +
 	"\vHeadRequest\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"5\n" +
 	"\tHeadReply\x12(\n" +
-	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\x04head\"\xa7\x02\n" +
+	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\x04head\"\xd5\x02\n" +
 	"\x04Site\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12.\n" +
-	"\bcatalogs\x18\x02 \x03(\v2\x12.farsnap.v1.MemberR\bcatalogs\x12*\n" +
+	"\bcatalogs\x18\x02 \x03(\v2\x12.farsnap.v1.MemberR\bcatalogs\x12,\n" +
+	"\amirrors\x18( \x03(\v2\x12.farsnap.v1.MemberR\amirrors\x12*\n" +
 	"\x06stores\x18\x03 \x03(\v2\x12.farsnap.v1.MemberR\x06stores\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\x05R\x06copies\x12\x1d\n" +
 	"\n" +
@@ -1614,7 +1623,7 @@ const file_control_proto_rawDesc = "" +
 	"\aSharing\x12\x11\n" +
 	"\rSHARING_UNSET\x10\x00\x12\x13\n" +
 	"\x0fSHARING_PRIVATE\x10\x01\x12\x12\n" +
-	"\x0eSHARING_SHARED\x10\x022\xd6\x04\n" +
+	"\x0eSHARING_SHARED\x10\x022\x8c\x05\n" +
 	"\aControl\x123\n" +
 	"\x03Pin\x12\x16.farsnap.v1.PinRequest\x1a\x14.farsnap.v1.PinReply\x129\n" +
 	"\x05Renew\x12\x18.farsnap.v1.RenewRequest\x1a\x16.farsnap.v1.RenewReply\x124\n" +
@@ -1624,7 +1633,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05Untie\x12\x18.farsnap.v1.UntieRequest\x1a\x11.farsnap.v1.Empty\x126\n" +
 	"\x04Head\x12\x17.farsnap.v1.HeadRequest\x1a\x15.farsnap.v1.HeadReply\x122\n" +
 	"\tWatchSite\x12\x11.farsnap.v1.Empty\x1a\x10.farsnap.v1.Site0\x01\x12-\n" +
-	"\x05Enrol\x12\x12.farsnap.v1.Member\x1a\x10.farsnap.v1.Site\x126\n" +
+	"\x05Enrol\x12\x12.farsnap.v1.Member\x1a\x10.farsnap.v1.Site\x124\n" +
+	"\vEnrolMirror\x12\x12.farsnap.v1.Member\x1a\x11.farsnap.v1.Empty\x126\n" +
 	"\x06Retire\x12\x19.farsnap.v1.RetireRequest\x1a\x11.farsnap.v1.Empty\x128\n" +
 	"\aDismiss\x12\x1a.farsnap.v1.DismissRequest\x1a\x11.farsnap.v1.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
@@ -1684,37 +1694,40 @@ var file_control_proto_depIdxs = []int32{
 	22, // 10: farsnap.v1.JobsReply.pin_ids:type_name -> farsnap.v1.JobsReply.PinIdsEntry
 	23, // 11: farsnap.v1.HeadReply.head:type_name -> farsnap.v1.Snapshot
 	14, // 12: farsnap.v1.Site.catalogs:type_name -> farsnap.v1.Member
-	14, // 13: farsnap.v1.Site.stores:type_name -> farsnap.v1.Member
-	18, // 14: farsnap.v1.ControlReport.catalogs:type_name -> farsnap.v1.CatalogHealth
-	23, // 15: farsnap.v1.ControlReport.head:type_name -> farsnap.v1.Snapshot
-	24, // 16: farsnap.v1.ControlReport.problems:type_name -> farsnap.v1.Problem
-	3,  // 17: farsnap.v1.Control.Pin:input_type -> farsnap.v1.PinRequest
-	5,  // 18: farsnap.v1.Control.Renew:input_type -> farsnap.v1.RenewRequest
-	7,  // 19: farsnap.v1.Control.Unpin:input_type -> farsnap.v1.UnpinRequest
-	25, // 20: farsnap.v1.Control.Pins:input_type -> farsnap.v1.Empty
-	25, // 21: farsnap.v1.Control.Jobs:input_type -> farsnap.v1.Empty
-	10, // 22: farsnap.v1.Control.Untie:input_type -> farsnap.v1.UntieRequest
-	11, // 23: farsnap.v1.Control.Head:input_type -> farsnap.v1.HeadRequest
-	25, // 24: farsnap.v1.Control.WatchSite:input_type -> farsnap.v1.Empty
-	14, // 25: farsnap.v1.Control.Enrol:input_type -> farsnap.v1.Member
-	15, // 26: farsnap.v1.Control.Retire:input_type -> farsnap.v1.RetireRequest
-	16, // 27: farsnap.v1.Control.Dismiss:input_type -> farsnap.v1.DismissRequest
-	4,  // 28: farsnap.v1.Control.Pin:output_type -> farsnap.v1.PinReply
-	6,  // 29: farsnap.v1.Control.Renew:output_type -> farsnap.v1.RenewReply
-	25, // 30: farsnap.v1.Control.Unpin:output_type -> farsnap.v1.Empty
-	8,  // 31: farsnap.v1.Control.Pins:output_type -> farsnap.v1.PinsReply
-	9,  // 32: farsnap.v1.Control.Jobs:output_type -> farsnap.v1.JobsReply
-	25, // 33: farsnap.v1.Control.Untie:output_type -> farsnap.v1.Empty
-	12, // 34: farsnap.v1.Control.Head:output_type -> farsnap.v1.HeadReply
-	13, // 35: farsnap.v1.Control.WatchSite:output_type -> farsnap.v1.Site
-	13, // 36: farsnap.v1.Control.Enrol:output_type -> farsnap.v1.Site
-	25, // 37: farsnap.v1.Control.Retire:output_type -> farsnap.v1.Empty
-	25, // 38: farsnap.v1.Control.Dismiss:output_type -> farsnap.v1.Empty
-	28, // [28:39] is the sub-list for method output_type
-	17, // [17:28] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 13: farsnap.v1.Site.mirrors:type_name -> farsnap.v1.Member
+	14, // 14: farsnap.v1.Site.stores:type_name -> farsnap.v1.Member
+	18, // 15: farsnap.v1.ControlReport.catalogs:type_name -> farsnap.v1.CatalogHealth
+	23, // 16: farsnap.v1.ControlReport.head:type_name -> farsnap.v1.Snapshot
+	24, // 17: farsnap.v1.ControlReport.problems:type_name -> farsnap.v1.Problem
+	3,  // 18: farsnap.v1.Control.Pin:input_type -> farsnap.v1.PinRequest
+	5,  // 19: farsnap.v1.Control.Renew:input_type -> farsnap.v1.RenewRequest
+	7,  // 20: farsnap.v1.Control.Unpin:input_type -> farsnap.v1.UnpinRequest
+	25, // 21: farsnap.v1.Control.Pins:input_type -> farsnap.v1.Empty
+	25, // 22: farsnap.v1.Control.Jobs:input_type -> farsnap.v1.Empty
+	10, // 23: farsnap.v1.Control.Untie:input_type -> farsnap.v1.UntieRequest
+	11, // 24: farsnap.v1.Control.Head:input_type -> farsnap.v1.HeadRequest
+	25, // 25: farsnap.v1.Control.WatchSite:input_type -> farsnap.v1.Empty
+	14, // 26: farsnap.v1.Control.Enrol:input_type -> farsnap.v1.Member
+	14, // 27: farsnap.v1.Control.EnrolMirror:input_type -> farsnap.v1.Member
+	15, // 28: farsnap.v1.Control.Retire:input_type -> farsnap.v1.RetireRequest
+	16, // 29: farsnap.v1.Control.Dismiss:input_type -> farsnap.v1.DismissRequest
+	4,  // 30: farsnap.v1.Control.Pin:output_type -> farsnap.v1.PinReply
+	6,  // 31: farsnap.v1.Control.Renew:output_type -> farsnap.v1.RenewReply
+	25, // 32: farsnap.v1.Control.Unpin:output_type -> farsnap.v1.Empty
+	8,  // 33: farsnap.v1.Control.Pins:output_type -> farsnap.v1.PinsReply
+	9,  // 34: farsnap.v1.Control.Jobs:output_type -> farsnap.v1.JobsReply
+	25, // 35: farsnap.v1.Control.Untie:output_type -> farsnap.v1.Empty
+	12, // 36: farsnap.v1.Control.Head:output_type -> farsnap.v1.HeadReply
+	13, // 37: farsnap.v1.Control.WatchSite:output_type -> farsnap.v1.Site
+	13, // 38: farsnap.v1.Control.Enrol:output_type -> farsnap.v1.Site
+	25, // 39: farsnap.v1.Control.EnrolMirror:output_type -> farsnap.v1.Empty
+	25, // 40: farsnap.v1.Control.Retire:output_type -> farsnap.v1.Empty
+	25, // 41: farsnap.v1.Control.Dismiss:output_type -> farsnap.v1.Empty
+	30, // [30:42] is the sub-list for method output_type
+	18, // [18:30] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -19,17 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Control_Pin_FullMethodName       = "/farsnap.v1.Control/Pin"
-	Control_Renew_FullMethodName     = "/farsnap.v1.Control/Renew"
-	Control_Unpin_FullMethodName     = "/farsnap.v1.Control/Unpin"
-	Control_Pins_FullMethodName      = "/farsnap.v1.Control/Pins"
-	Control_Jobs_FullMethodName      = "/farsnap.v1.Control/Jobs"
-	Control_Untie_FullMethodName     = "/farsnap.v1.Control/Untie"
-	Control_Head_FullMethodName      = "/farsnap.v1.Control/Head"
-	Control_WatchSite_FullMethodName = "/farsnap.v1.Control/WatchSite"
-	Control_Enrol_FullMethodName     = "/farsnap.v1.Control/Enrol"
-	Control_Retire_FullMethodName    = "/farsnap.v1.Control/Retire"
-	Control_Dismiss_FullMethodName   = "/farsnap.v1.Control/Dismiss"
+	Control_Pin_FullMethodName         = "/farsnap.v1.Control/Pin"
+	Control_Renew_FullMethodName       = "/farsnap.v1.Control/Renew"
+	Control_Unpin_FullMethodName       = "/farsnap.v1.Control/Unpin"
+	Control_Pins_FullMethodName        = "/farsnap.v1.Control/Pins"
+	Control_Jobs_FullMethodName        = "/farsnap.v1.Control/Jobs"
+	Control_Untie_FullMethodName       = "/farsnap.v1.Control/Untie"
+	Control_Head_FullMethodName        = "/farsnap.v1.Control/Head"
+	Control_WatchSite_FullMethodName   = "/farsnap.v1.Control/WatchSite"
+	Control_Enrol_FullMethodName       = "/farsnap.v1.Control/Enrol"
+	Control_EnrolMirror_FullMethodName = "/farsnap.v1.Control/EnrolMirror"
+	Control_Retire_FullMethodName      = "/farsnap.v1.Control/Retire"
+	Control_Dismiss_FullMethodName     = "/farsnap.v1.Control/Dismiss"
 )
 
 // ControlClient is the client API for Control service.
@@ -56,6 +57,8 @@ type ControlClient interface {
 	WatchSite(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Site], error)
 	// Enrol adds a store to the site, or updates its address.
 	Enrol(ctx context.Context, in *Member, opts ...grpc.CallOption) (*Site, error)
+	// EnrolMirror adds a mirror to the site, or updates its address.
+	EnrolMirror(ctx context.Context, in *Member, opts ...grpc.CallOption) (*Empty, error)
 	// Retire takes a node out of the site.
 	Retire(ctx context.Context, in *RetireRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Dismiss is the operator's word that a worker's high-water mark is false.
@@ -169,6 +172,16 @@ func (c *controlClient) Enrol(ctx context.Context, in *Member, opts ...grpc.Call
 	return out, nil
 }
 
+func (c *controlClient) EnrolMirror(ctx context.Context, in *Member, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Control_EnrolMirror_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) Retire(ctx context.Context, in *RetireRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -213,6 +226,8 @@ type ControlServer interface {
 	WatchSite(*Empty, grpc.ServerStreamingServer[Site]) error
 	// Enrol adds a store to the site, or updates its address.
 	Enrol(context.Context, *Member) (*Site, error)
+	// EnrolMirror adds a mirror to the site, or updates its address.
+	EnrolMirror(context.Context, *Member) (*Empty, error)
 	// Retire takes a node out of the site.
 	Retire(context.Context, *RetireRequest) (*Empty, error)
 	// Dismiss is the operator's word that a worker's high-water mark is false.
@@ -253,6 +268,9 @@ func (UnimplementedControlServer) WatchSite(*Empty, grpc.ServerStreamingServer[S
 }
 func (UnimplementedControlServer) Enrol(context.Context, *Member) (*Site, error) {
 	return nil, status.Error(codes.Unimplemented, "method Enrol not implemented")
+}
+func (UnimplementedControlServer) EnrolMirror(context.Context, *Member) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method EnrolMirror not implemented")
 }
 func (UnimplementedControlServer) Retire(context.Context, *RetireRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Retire not implemented")
@@ -436,6 +454,24 @@ func _Control_Enrol_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_EnrolMirror_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Member)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).EnrolMirror(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_EnrolMirror_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).EnrolMirror(ctx, req.(*Member))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_Retire_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RetireRequest)
 	if err := dec(in); err != nil {
@@ -510,6 +546,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Enrol",
 			Handler:    _Control_Enrol_Handler,
+		},
+		{
+			MethodName: "EnrolMirror",
+			Handler:    _Control_EnrolMirror_Handler,
 		},
 		{
 			MethodName: "Retire",

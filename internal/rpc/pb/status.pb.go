@@ -25,6 +25,7 @@ const (
 type SiteSurvey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Catalogs      []*CatalogAnswer       `protobuf:"bytes,1,rep,name=catalogs,proto3" json:"catalogs,omitempty"`
+	Mirrors       []*CatalogAnswer       `protobuf:"bytes,40,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
 	Stores        []*StoreAnswer         `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
 	Pins          []*Pin                 `protobuf:"bytes,3,rep,name=pins,proto3" json:"pins,omitempty"`         // none without a majority
 	Problems      []*Problem             `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"` // of the machine that asked
@@ -65,6 +66,13 @@ func (*SiteSurvey) Descriptor() ([]byte, []int) {
 func (x *SiteSurvey) GetCatalogs() []*CatalogAnswer {
 	if x != nil {
 		return x.Catalogs
+	}
+	return nil
+}
+
+func (x *SiteSurvey) GetMirrors() []*CatalogAnswer {
+	if x != nil {
+		return x.Mirrors
 	}
 	return nil
 }
@@ -479,10 +487,11 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\x1a\rcontrol.proto\x1a\rreplica.proto\x1a\vstore.proto\"\xca\x01\n" +
+	"farsnap.v1\x1a\fcommon.proto\x1a\rcontrol.proto\x1a\rreplica.proto\x1a\vstore.proto\"\xff\x01\n" +
 	"\n" +
 	"SiteSurvey\x125\n" +
-	"\bcatalogs\x18\x01 \x03(\v2\x19.farsnap.v1.CatalogAnswerR\bcatalogs\x12/\n" +
+	"\bcatalogs\x18\x01 \x03(\v2\x19.farsnap.v1.CatalogAnswerR\bcatalogs\x123\n" +
+	"\amirrors\x18( \x03(\v2\x19.farsnap.v1.CatalogAnswerR\amirrors\x12/\n" +
 	"\x06stores\x18\x02 \x03(\v2\x17.farsnap.v1.StoreAnswerR\x06stores\x12#\n" +
 	"\x04pins\x18\x03 \x03(\v2\x0f.farsnap.v1.PinR\x04pins\x12/\n" +
 	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems\"\x84\x01\n" +
@@ -552,24 +561,25 @@ var file_status_proto_goTypes = []any{
 }
 var file_status_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v1.SiteSurvey.catalogs:type_name -> farsnap.v1.CatalogAnswer
-	2,  // 1: farsnap.v1.SiteSurvey.stores:type_name -> farsnap.v1.StoreAnswer
-	7,  // 2: farsnap.v1.SiteSurvey.pins:type_name -> farsnap.v1.Pin
-	8,  // 3: farsnap.v1.SiteSurvey.problems:type_name -> farsnap.v1.Problem
-	9,  // 4: farsnap.v1.CatalogAnswer.member:type_name -> farsnap.v1.Member
-	10, // 5: farsnap.v1.CatalogAnswer.report:type_name -> farsnap.v1.ReplicaReport
-	9,  // 6: farsnap.v1.StoreAnswer.member:type_name -> farsnap.v1.Member
-	11, // 7: farsnap.v1.StoreAnswer.report:type_name -> farsnap.v1.StoreReport
-	12, // 8: farsnap.v1.Surveyor.Survey:input_type -> farsnap.v1.Empty
-	5,  // 9: farsnap.v1.Auditor.Audit:input_type -> farsnap.v1.AuditRequest
-	3,  // 10: farsnap.v1.Comparer.Compare:input_type -> farsnap.v1.CompareRequest
-	0,  // 11: farsnap.v1.Surveyor.Survey:output_type -> farsnap.v1.SiteSurvey
-	6,  // 12: farsnap.v1.Auditor.Audit:output_type -> farsnap.v1.CatalogAudit
-	4,  // 13: farsnap.v1.Comparer.Compare:output_type -> farsnap.v1.CompareReply
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	1,  // 1: farsnap.v1.SiteSurvey.mirrors:type_name -> farsnap.v1.CatalogAnswer
+	2,  // 2: farsnap.v1.SiteSurvey.stores:type_name -> farsnap.v1.StoreAnswer
+	7,  // 3: farsnap.v1.SiteSurvey.pins:type_name -> farsnap.v1.Pin
+	8,  // 4: farsnap.v1.SiteSurvey.problems:type_name -> farsnap.v1.Problem
+	9,  // 5: farsnap.v1.CatalogAnswer.member:type_name -> farsnap.v1.Member
+	10, // 6: farsnap.v1.CatalogAnswer.report:type_name -> farsnap.v1.ReplicaReport
+	9,  // 7: farsnap.v1.StoreAnswer.member:type_name -> farsnap.v1.Member
+	11, // 8: farsnap.v1.StoreAnswer.report:type_name -> farsnap.v1.StoreReport
+	12, // 9: farsnap.v1.Surveyor.Survey:input_type -> farsnap.v1.Empty
+	5,  // 10: farsnap.v1.Auditor.Audit:input_type -> farsnap.v1.AuditRequest
+	3,  // 11: farsnap.v1.Comparer.Compare:input_type -> farsnap.v1.CompareRequest
+	0,  // 12: farsnap.v1.Surveyor.Survey:output_type -> farsnap.v1.SiteSurvey
+	6,  // 13: farsnap.v1.Auditor.Audit:output_type -> farsnap.v1.CatalogAudit
+	4,  // 14: farsnap.v1.Comparer.Compare:output_type -> farsnap.v1.CompareReply
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
