@@ -32,7 +32,7 @@ the report.`,
 	flags.StringVar(&o.Prefix, "prefix", "", "what makes a machine's `name` or address when its number is added")
 	flags.IntVar(&o.Port, "port", 7400, "the first of each machine's ports; it needs five, and one for each mount")
 	flags.IntVar(&o.Source, "source", 0, "the source's machine, which also coordinates")
-	flags.Var(&o.Catalogs, "catalogs", "the catalog nodes' machines, such as 1-3")
+	flags.Var(&o.Catalogs, "catalogs", "the catalog nodes' machines, such as 1-3; those after the fifth are mirrors")
 	flags.Var(&o.Stores, "stores", "the stores' machines, such as 4-17,65-106")
 	flags.Var(&o.Workers, "worker-machines", "the workers' machines")
 	flags.IntVar(&o.Mounts, "mounts", 8, "on each worker machine, each with its own agent")

@@ -87,7 +87,7 @@ func (r *run) setUp(ctx context.Context) error {
 // awaitSite returns once the head is applied and every node serves.
 func (r *run) awaitSite(ctx context.Context) error {
 	status, err := r.cluster.AwaitStatus(ctx, r.nodeConfig(), func(s *lab.Status) bool {
-		return s.Head.Number >= r.head && s.Serves(r.Lab.Catalogs, r.Lab.Stores)
+		return s.Head.Number >= r.head && s.Serves(r.Lab.Catalogs+r.Lab.Mirrors, r.Lab.Stores)
 	})
 	r.leader = status.Leader()
 	return err

@@ -35,10 +35,13 @@ func (m *machine) names() (names []string) {
 	return []string{fmt.Sprint(m.role, "-", m.rank)}
 }
 
+// maxVoters is how many of the catalog nodes vote. The rest are mirrors.
+const maxVoters = 5
+
 // config returns that of this machine's i-th process, without its certificates.
 func (m *machine) config(name string, i int) table {
 	var catalogs []string
-	for _, machine := range m.Catalogs {
+	for _, machine := range m.Catalogs[:min(len(m.Catalogs), maxVoters)] {
 		catalogs = append(catalogs, m.address(machine, daemonPort))
 	}
 	dir := m.cluster.Data(name)
@@ -56,7 +59,9 @@ func (m *machine) config(name string, i int) table {
 		return table{"destination": table{"catalogs": catalogs}, "agent": agent}
 	}
 	node := table{"name": name, "listen": m.listen(daemonPort), "advertise": m.address(m.Index, daemonPort), "dir": dir}
-	if m.role == catalog {
+	if m.role == catalog && m.rank >= maxVoters {
+		node["catalog"] = table{"mirror": true}
+	} else if m.role == catalog {
 		node["catalog"] = table{"peer_listen": m.listen(consensusPort), "peer_advertise": m.address(m.Index, consensusPort)}
 	} else {
 		node["store"] = table{"capacity": m.StoreCapacity}

@@ -51,6 +51,28 @@ func (n *testNode) awaitCatalogs(want ...string) {
 	n.c.eventually(func(t *assert.CollectT) { assert.Equal(t, want, names(n.Site().GetCatalogs())) })
 }
 
+func TestAMirrorIsListedOnceAndNeverAsAVoter(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, time.Hour)
+	n, control := c.nodes[0], c.connect(pki.Catalog).Control()
+	enrol := func(name, address string) codes.Code {
+		_, err := control.EnrolMirror(c.ctx, &pb.Member{Name: name, Address: address})
+		return status.Code(err)
+	}
+	require.Equal(t, codes.OK, enrol("b", "127.0.0.1:1"))
+	require.Equal(t, codes.OK, enrol("b", "127.0.0.1:2"), "it has moved")
+	require.Equal(t, codes.OK, enrol("c", "127.0.0.1:3"))
+	require.Equal(t, codes.OK, enrol("aa", "127.0.0.1:3"), "it has been renamed")
+	assert.Equal(t, codes.InvalidArgument, enrol("d", "no port"))
+	assert.Equal(t, codes.FailedPrecondition, enrol(n.cfg.Node.Name, "127.0.0.1:4"))
+	assert.Equal(t, codes.FailedPrecondition, enrol("d", n.cfg.Node.Advertise))
+	_, err := n.asStore("b").Retire(c.ctx, &pb.RetireRequest{Name: "b"})
+	require.Error(t, err, "a store's certificate has no say over a mirror")
+	c.eventually(func(t *assert.CollectT) { assert.Equal(t, []string{"aa", "b"}, names(n.Site().GetMirrors())) })
+	assert.Equal(t, "127.0.0.1:2", n.Site().Mirrors[1].Address)
+	assert.Len(t, n.Site().Catalogs, 1)
+}
+
 func TestNoMoreStoresEnrolThanTheSourceServes(t *testing.T) {
 	t.Parallel()
 	n := newCluster(t, 1, time.Hour).nodes[0]
