@@ -49,6 +49,7 @@ func up(t *testing.T) *rig {
 		require.NoError(t, os.WriteFile(filepath.Join(top, "long", nameOf(2*i)), nil, 0o644))
 	}
 	require.NoError(t, os.Link(filepath.Join(top, "sub/dir/file"), filepath.Join(top, "link")))
+	r.finish(top)
 	r.Lab = labtest.Up(t, lab.Options{Directory: &config.Directory{Follow: r.source + "/snapshot-*"}, Catalogs: 1, Stores: 1, Copies: 1})
 	r.site = r.Site()
 	var err error
@@ -66,9 +67,15 @@ func (r *rig) write(name, contents string) (top string) {
 	return top
 }
 
+// finish ends a copy as `cp -a` does, so that the source adopts it.
+func (r *rig) finish(top string) string {
+	require.NoError(r.t, os.Chtimes(top, time.Unix(1, 0), time.Unix(1, 0)))
+	return top
+}
+
 // advance has a newer snapshot applied, which has only sub/dir/file.
 func (r *rig) advance(contents string) {
-	require.NoError(r.t, os.Rename(r.write("next", contents), filepath.Join(r.source, "snapshot-2")))
+	require.NoError(r.t, os.Rename(r.finish(r.write("next", contents)), filepath.Join(r.source, "snapshot-2")))
 	r.Run(lab.Source, "snapshot", "--wait")
 }
 
