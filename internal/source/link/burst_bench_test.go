@@ -123,18 +123,22 @@ func (f *firstSeconds) diff() error {
 	return err
 }
 
-func (f *firstSeconds) sourceCPU() float64 {
-	process, err := procfs.NewProc(f.PID(lab.Source))
-	require.NoError(f.b, err)
-	stat, err := process.Stat()
-	require.NoError(f.b, err)
-	return stat.CPUTime()
+// cpuOf returns the CPU seconds that some of a lab's processes have used.
+func cpuOf(b *testing.B, c *lab.Cluster, names ...string) (seconds float64) {
+	for _, name := range names {
+		process, err := procfs.NewProc(c.PID(name))
+		require.NoError(b, err)
+		stat, err := process.Stat()
+		require.NoError(b, err)
+		seconds += stat.CPUTime()
+	}
+	return seconds
 }
 
 // timed runs the steps at once. It reports the time of each, and the source's CPU under the first name.
 func (f *firstSeconds) timed(name string, steps map[string]func() error) {
 	var all errgroup.Group
-	took, cpu, start := make(chan func(), len(steps)), f.sourceCPU(), time.Now()
+	took, cpu, start := make(chan func(), len(steps)), cpuOf(f.b, f.Cluster, lab.Source), time.Now()
 	for name, step := range steps {
 		all.Go(func() error {
 			err := step()
@@ -147,7 +151,7 @@ func (f *firstSeconds) timed(name string, steps map[string]func() error) {
 	for range steps {
 		(<-took)()
 	}
-	f.b.ReportMetric(f.sourceCPU()-cpu, name+"-cpu-s")
+	f.b.ReportMetric(cpuOf(f.b, f.Cluster, lab.Source)-cpu, name+"-cpu-s")
 }
 
 // sharedSet returns what hydrates the shared set, as look-ahead with no budget would.
@@ -175,11 +179,16 @@ func BenchmarkSharedSet(b *testing.B) {
 	f.timed("shared", map[string]func() error{"shared": f.sharedSet()})
 }
 
-// BenchmarkFirstSeconds does the same beside a diff of 3M entries, and then times such a diff alone.
+// BenchmarkDiffAlone ships a diff of 3M entries from that source.
+func BenchmarkDiffAlone(b *testing.B) {
+	f := newFirstSeconds(b)
+	f.timed("diff", map[string]func() error{"diff": f.diff})
+}
+
+// BenchmarkFirstSeconds does both at once.
 func BenchmarkFirstSeconds(b *testing.B) {
 	f := newFirstSeconds(b)
 	f.timed("both", map[string]func() error{"shared": f.sharedSet(), "diff": f.diff})
-	f.timed("diff-alone", map[string]func() error{"diff-alone": f.diff})
 }
 
 // BenchmarkFirstReads has 150 jobs ask for five times 4 MiB each, from an idle link.
