@@ -32,15 +32,18 @@ type Access map[string][]pki.Role
 type Server struct {
 	grpc   *grpc.Server
 	hangUp context.CancelFunc
-	access Access // by full method name
+	access Access                             // by full method name
+	direct map[string]func(*serverCall) error // the same
 }
 
 // NewServer returns a server that so far answers only Ping.
 func (id *Identity) NewServer() *Server {
 	lifetime, hangUp := context.WithCancel(context.Background())
-	s := &Server{access: Access{}, hangUp: hangUp}
+	s := &Server{access: Access{}, hangUp: hangUp, direct: map[string]func(*serverCall) error{}}
+	config := id.serverTLS()
+	config.NextProtos = []string{directProtocol}
 	s.grpc = grpc.NewServer(
-		grpc.Creds(id.newCredentials(lifetime, id.serverTLS())),
+		grpc.Creds(dispatcher{id.newCredentials(lifetime, config), s}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * pingInterval, Timeout: 2 * pingTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingInterval / 2, PermitWithoutStream: true}),
 		grpc.StaticStreamWindowSize(windowSize),
@@ -74,6 +77,7 @@ func (id *Identity) NewServer() *Server {
 // Register adds a service. All calls come before Serve.
 func (s *Server) Register(service *grpc.ServiceDesc, impl any, access Access) {
 	s.grpc.RegisterService(service, impl)
+	s.registerDirect(service, impl)
 	for method, roles := range access {
 		s.access["/"+service.ServiceName+"/"+method] = roles
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/credentials"
 )
 
@@ -127,6 +128,16 @@ func (s *socket) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// hungUp reports whether the peer has closed a connection that nobody is reading.
+func (s *socket) hungUp() bool {
+	closed := true
+	_ = s.raw.Control(func(fd uintptr) {
+		n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+		closed = n != 0 || err != nil
+	})
+	return closed
+}
+
 // readReady takes what has arrived, and reports false if it has to wait.
 func (s *socket) readReady(fd uintptr) bool {
 	in := buffers.Get(bufferSize)
@@ -166,7 +177,7 @@ func (s *socket) gather(bytes int) {
 	defer s.writing.Unlock()
 	if s.out == nil {
 		const recordOverhead = 32
-		s.out = buffers.Get(bytes + (1+bytes>>14)*recordOverhead)
+		s.out = buffers.Get(bytes + (4+bytes>>14)*recordOverhead)
 		*s.out = (*s.out)[:0]
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"os"
 	"strconv"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -66,7 +65,7 @@ func serve(t testing.TB) (site *wiretest.Site, address string, stop func()) {
 	return site, address, stop
 }
 
-func read(ctx context.Context, conn *grpc.ClientConn, size int, use func([]byte)) error {
+func read(ctx context.Context, conn grpc.ClientConnInterface, size int, use func([]byte)) error {
 	stream, err := pb.NewStoreClient(conn).Read(ctx, &pb.BlockRequest{Job: strconv.Itoa(size)})
 	reply := wire.Lent{Message: &pb.BlockReply{}, Field: 1}
 	defer reply.Release()
@@ -180,11 +179,6 @@ func TestAServerStopsThoughAHandshakeHangs(t *testing.T) {
 
 // BenchmarkRead reports the CPU of both ends, over 64 connections.
 func BenchmarkRead(b *testing.B) {
-	cpu := func() time.Duration {
-		var usage syscall.Rusage
-		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
 	for _, size := range []int{4 << 10, 256 << 10, 1 << 20} {
 		b.Run(strconv.Itoa(size), func(b *testing.B) {
 			site, address, _ := serve(b)
@@ -195,7 +189,7 @@ func BenchmarkRead(b *testing.B) {
 			}
 			const calls = 10
 			b.SetBytes(int64(size * calls * len(conns)))
-			before := cpu()
+			before := cpuTime(b)
 			for b.Loop() {
 				var all sync.WaitGroup
 				for _, conn := range conns {
@@ -207,7 +201,7 @@ func BenchmarkRead(b *testing.B) {
 				}
 				all.Wait()
 			}
-			b.ReportMetric(float64((cpu()-before).Microseconds())/float64(b.N*calls*len(conns)), "cpu-µs/call")
+			b.ReportMetric(float64((cpuTime(b)-before).Microseconds())/float64(b.N*calls*len(conns)), "cpu-µs/call")
 		})
 	}
 }

@@ -1,0 +1,164 @@
+package wire
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+// A direct connection carries one gRPC call at a time, without HTTP/2. That cuts
+// every message into pieces of 16 KiB and passes each between goroutines, which costs
+// more than the cipher. It shares the server's port, certificates and Access.
+//
+// Each way it is a run of records:
+//
+//	kind (1) | length (4) | body
+//
+// TCP is the flow control, and closing the connection cancels the call.
+const directProtocol = "farsnap-direct"
+
+const (
+	kindCall      = iota // from the client; the body is the method
+	kindMessage          // either way
+	kindCloseSend        // from the client
+	kindStatus           // from the server, to end the call; a byte of code, then the message
+	kindHeartbeat        // either way, during a call
+
+	recordHeaderSize = 5
+)
+
+const (
+	directHeartbeat = 5 * time.Second
+	directSilence   = 20 * time.Second
+	// directIdle is how long a client keeps an unused connection. It is well within directSilence.
+	directIdle = 5 * time.Second
+	// writeSize is what one system call sends. It stays in a core's cache meanwhile.
+	writeSize = 288 << 10
+)
+
+// records is either end of a direct connection. One goroutine at a time may read.
+type records struct {
+	conn     secured
+	extended time.Time // when the read deadline last moved
+
+	writing sync.Mutex
+	out     *bufio.Writer // joins small buffers into one TLS record
+}
+
+func newRecords(conn secured) *records {
+	return &records{conn: conn, out: bufio.NewWriterSize(conn.Conn, 16<<10)}
+}
+
+// Read fails only after a silence, however long a record takes.
+func (r *records) Read(p []byte) (int, error) {
+	if now := time.Now(); now.Sub(r.extended) > time.Second {
+		r.extended = now
+		_ = r.conn.SetReadDeadline(now.Add(directSilence)) // A closed connection fails below.
+	}
+	return r.conn.Read(p)
+}
+
+// read returns the next record that isn't a heartbeat. The caller frees the body.
+func (r *records) read() (kind byte, body mem.Buffer, err error) {
+	var header [recordHeaderSize]byte
+	for {
+		if _, err := io.ReadFull(r, header[:]); err != nil {
+			return 0, nil, err
+		}
+		length := binary.BigEndian.Uint32(header[1:])
+		if length > MaxMessageSize {
+			return 0, nil, fmt.Errorf("a message of %d bytes is over the limit of %d", length, MaxMessageSize)
+		}
+		buffer := buffers.Get(int(length))
+		if _, err := io.ReadFull(r, *buffer); err != nil {
+			return 0, nil, err
+		}
+		if header[0] != kindHeartbeat {
+			return header[0], mem.NewBuffer(buffer, &buffers), nil
+		}
+		buffers.Put(buffer)
+	}
+}
+
+// write sends nothing once ctx has ended, so that a call's late record can't fall
+// among those of the next.
+func (r *records) write(ctx context.Context, kind byte, body ...mem.Buffer) error {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	left := mem.BufferSlice(body).Len()
+	r.conn.socket.gather(min(recordHeaderSize+left, writeSize))
+	_, _ = r.out.Write(binary.BigEndian.AppendUint32(append(r.out.AvailableBuffer(), kind), uint32(left))) // Flush repeats an error.
+	room := writeSize - recordHeaderSize
+	for _, buffer := range body {
+		for rest := buffer.ReadOnlyData(); len(rest) > 0; {
+			if room == 0 {
+				if err := r.flush(); err != nil {
+					return err
+				}
+				room = writeSize
+				r.conn.socket.gather(min(left, room))
+			}
+			n := min(len(rest), room)
+			_, _ = r.out.Write(rest[:n])
+			rest, room, left = rest[n:], room-n, left-n
+		}
+	}
+	return r.flush()
+}
+
+func (r *records) flush() error { return errors.Join(r.out.Flush(), r.conn.socket.flush()) }
+
+// encode returns a message's buffers, which the caller frees.
+func encode(message any) (mem.BufferSlice, error) {
+	data, err := codec{}.Marshal(message)
+	if err != nil {
+		return nil, status.Error(codes.Internal, err.Error())
+	}
+	if data.Len() > MaxMessageSize {
+		defer data.Free()
+		return nil, status.Errorf(codes.ResourceExhausted, "a message of %d bytes is over the limit of %d", data.Len(), MaxMessageSize)
+	}
+	return data, nil
+}
+
+// decode frees the body.
+func decode(body mem.Buffer, message any) error {
+	defer body.Free()
+	if err := (codec{}).Unmarshal(mem.BufferSlice{body}, message); err != nil {
+		return status.Error(codes.Internal, err.Error())
+	}
+	return nil
+}
+
+// beat sends heartbeats until ctx ends. If one can't be sent it calls failed.
+func (r *records) beat(ctx context.Context, failed func()) {
+	time.AfterFunc(directHeartbeat, func() {
+		if r.write(ctx, kindHeartbeat) == nil {
+			r.beat(ctx, failed)
+		} else {
+			failed()
+		}
+	})
+}
+
+// noMetadata is the part of gRPC's streams that direct calls lack.
+type noMetadata struct{}
+
+func (noMetadata) Header() (metadata.MD, error) { return nil, nil }
+func (noMetadata) Trailer() metadata.MD         { return nil }
+func (noMetadata) SetHeader(metadata.MD) error  { return nil }
+func (noMetadata) SendHeader(metadata.MD) error { return nil }
+func (noMetadata) SetTrailer(metadata.MD)       {}
