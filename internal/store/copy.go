@@ -2,15 +2,16 @@ package store
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 	copyBatch       = 1024
 	copyLinger      = 20 * time.Millisecond
 	putBytes        = 2 << 20
+	// directBytes are worth a connection of their own. Among many stores, few shares are so large.
+	directBytes = putBytes
 	// While there are reads, copying rests this many times as long as it works.
 	restFactor = 3
 )
@@ -121,17 +124,26 @@ func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, ifRoom fu
 	for len(lacking) > 0 && err == nil {
 		sparing := ifRoom()
 		started := time.Now()
-		var frames [][]byte
+		var frames mem.BufferSlice
 		for size := 0; len(lacking) > 0 && size < putBytes; lacking = lacking[1:] {
 			frame := s.peek(lacking[0])
-			frames, size = append(frames, frame), size+len(frame)
+			frames, size = append(frames, mem.SliceBuffer(frame)), size+len(frame)
 		}
-		_, err = p.client.Put(ctx, &pb.StoreFrames{Frames: slices.Concat(frames...), IfRoom: sparing})
+		err = p.put(ctx, frames, sparing)
 		if s.reading.Load() > 0 {
 			monitor.Sleep(ctx, restFactor*time.Since(started))
 		}
 	}
 	return err
+}
+
+func (p *peer) put(ctx context.Context, frames mem.BufferSlice, ifRoom bool) error {
+	if frames.Len() < directBytes {
+		_, err := p.client.Put(ctx, &pb.StoreFrames{Frames: frames.Materialize(), IfRoom: ifRoom})
+		return err
+	}
+	request := wire.Gathered{Message: &pb.StoreFrames{IfRoom: ifRoom}, Field: pb.FramesField, Pieces: frames}
+	return p.direct.Invoke(ctx, pb.Store_Put_FullMethodName, request, &pb.Empty{})
 }
 
 // peek returns a frame, or nil, without making it any more likely to stay.

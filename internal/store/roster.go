@@ -11,6 +11,8 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/place"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
 )
 
 // earlierOwners is how many stores that may still hold blocks from before a
@@ -35,6 +37,7 @@ type member struct {
 type peer struct {
 	name, address string
 	client        pb.StoreClient
+	direct        *wire.Direct
 	dismiss       context.CancelFunc
 
 	run     atomic.Uint64 // as last greeted; zero before that
@@ -222,7 +225,7 @@ func (s *Store) arrange(ctx context.Context, site *pb.Site, tasks *sync.WaitGrou
 			r.retiring = r.retiring || m.Retiring // A lagging catalog node can't undo it.
 		} else {
 			ctx, dismiss := context.WithCancel(ctx)
-			p = &peer{name: m.Name, address: m.Address, client: s.site.Store(m.Address), dismiss: dismiss}
+			p = &peer{name: m.Name, address: m.Address, client: s.site.Store(m.Address), direct: s.id.Direct(m.Address, pki.Store), dismiss: dismiss}
 			p.setUp(ctx, true)
 			tasks.Go(func() { s.greet(ctx, p) })
 		}

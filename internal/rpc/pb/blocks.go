@@ -13,7 +13,7 @@ import (
 const (
 	// MaxCallBlocks is the most blocks in one BlockRequest.
 	MaxCallBlocks = 8192
-	// FramesField is the number of BlockReply's frames.
+	// FramesField is the number of the frames in BlockReply and StoreFrames.
 	FramesField = 1
 	// Heartbeat is the longest that a server is silent while a call waits.
 	Heartbeat = 500 * time.Millisecond

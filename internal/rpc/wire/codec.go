@@ -12,6 +12,20 @@ type Encoded interface {
 	Buffers() mem.BufferSlice
 }
 
+// Gathered sends a message with one field of bytes that lies in pieces.
+type Gathered struct {
+	Message proto.Message // the other fields, which hold no invalid string
+	Field   protowire.Number
+	Pieces  mem.BufferSlice
+}
+
+// Buffers implements Encoded. Protobuf allows fields in any order.
+func (g Gathered) Buffers() mem.BufferSlice {
+	header, _ := proto.Marshal(g.Message)
+	header = protowire.AppendVarint(protowire.AppendTag(header, g.Field, protowire.BytesType), uint64(g.Pieces.Len()))
+	return append(mem.BufferSlice{mem.SliceBuffer(header)}, g.Pieces...)
+}
+
 // Lent receives a message, except that one field of bytes is left in a pooled
 // buffer and not copied out.
 type Lent struct {

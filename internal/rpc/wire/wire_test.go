@@ -22,7 +22,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
@@ -36,21 +35,13 @@ var noise = func() []byte {
 	return b
 }()
 
-// frames is a BlockReply that is sent from where it lies.
-type frames []byte
-
-func (f frames) Buffers() mem.BufferSlice {
-	header := protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.BytesType), uint64(len(f)))
-	return mem.BufferSlice{mem.SliceBuffer(header), mem.SliceBuffer(f)}
-}
-
 // store answers Read with as many bytes of noise as the job's name says, and
 // Evict with what it was sent.
 type store struct{ pb.UnimplementedStoreServer }
 
 func (store) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error {
 	size, _ := strconv.Atoi(request.Job)
-	return stream.SendMsg(frames(noise[:size]))
+	return stream.SendMsg(wire.Gathered{Message: &pb.BlockReply{}, Field: 1, Pieces: mem.BufferSlice{mem.SliceBuffer(noise[:size])}})
 }
 
 func (store) Evict(_ context.Context, request *pb.BlockRequest) (*pb.BlockReply, error) {
@@ -80,9 +71,16 @@ func read(ctx context.Context, conn grpc.ClientConnInterface, size int, use func
 	return err
 }
 
-func TestMessagesOfEverySizeCrossIntact(t *testing.T) {
+// bothWays runs a test over HTTP/2 and over direct connections.
+func bothWays(t *testing.T, test func(*testing.T, grpc.ClientConnInterface)) {
 	site, address, _ := serve(t)
-	conn := site.Dial(address, pki.Worker, pki.Store)
+	t.Run("gRPC", func(t *testing.T) { test(t, site.Dial(address, pki.Worker, pki.Store)) })
+	t.Run("direct", func(t *testing.T) { test(t, site.Identity(pki.Worker).Direct(address, pki.Store)) })
+}
+
+func TestMessagesOfEverySizeCrossIntact(t *testing.T) { bothWays(t, testEverySize) }
+
+func testEverySize(t *testing.T, conn grpc.ClientConnInterface) {
 	var all sync.WaitGroup
 	for range 8 {
 		all.Go(func() {
@@ -122,7 +120,7 @@ func TestOnlyTheRightCertificatesGetAnything(t *testing.T) {
 	}
 	other := wiretest.NewSite(t)
 	for name, c := range map[string]struct {
-		conn *grpc.ClientConn
+		conn grpc.ClientConnInterface
 		want codes.Code
 	}{
 		"a worker":                   {presenting(certificate(site)), codes.OK},
@@ -132,6 +130,11 @@ func TestOnlyTheRightCertificatesGetAnything(t *testing.T) {
 		"another CA's server":        {other.Dial(address, pki.Worker, pki.Store), codes.Unavailable},
 		"a client of the wrong role": {site.Dial(address, pki.Catalog, pki.Store), codes.PermissionDenied},
 		"a server of the wrong role": {site.Dial(address, pki.Worker, pki.Source), codes.Unavailable},
+
+		"direct: a worker":                   {site.Identity(pki.Worker).Direct(address, pki.Store), codes.OK},
+		"direct: another CA":                 {other.Identity(pki.Worker).Direct(address, pki.Store), codes.Unavailable},
+		"direct: a client of the wrong role": {site.Identity(pki.Catalog).Direct(address, pki.Store), codes.PermissionDenied},
+		"direct: a server of the wrong role": {site.Identity(pki.Worker).Direct(address, pki.Source), codes.Unavailable},
 	} {
 		stream, err := pb.NewStoreClient(c.conn).Read(t.Context(), &pb.BlockRequest{Job: "1"})
 		if err == nil {
@@ -143,18 +146,18 @@ func TestOnlyTheRightCertificatesGetAnything(t *testing.T) {
 	}
 }
 
-func TestOversizedMessagesAreRefusedEitherWay(t *testing.T) {
-	site, address, _ := serve(t)
-	conn := site.Dial(address, pki.Worker, pki.Store)
+func TestOversizedMessagesAreRefusedEitherWay(t *testing.T) { bothWays(t, testOversized) }
+
+func testOversized(t *testing.T, conn grpc.ClientConnInterface) {
 	_, err := pb.NewStoreClient(conn).Evict(t.Context(), &pb.BlockRequest{Ids: noise})
 	assert.Equal(t, codes.ResourceExhausted, status.Code(err))
 	assert.Equal(t, codes.ResourceExhausted, status.Code(read(t.Context(), conn, len(noise), nil)))
-	assert.NoError(t, wire.Ping(t.Context(), conn))
+	assert.NoError(t, read(t.Context(), conn, 1, func([]byte) {}))
 }
 
-func TestUnknownAndUnlistedMethodsAreExplained(t *testing.T) {
-	site, address, _ := serve(t)
-	conn := site.Dial(address, pki.Worker, pki.Store)
+func TestUnknownAndUnlistedMethodsAreExplained(t *testing.T) { bothWays(t, testUnknownMethods) }
+
+func testUnknownMethods(t *testing.T, conn grpc.ClientConnInterface) {
 	for _, method := range []string{"/farsnap.v2.Store/Evict", pb.Store_Hydrate_FullMethodName} {
 		err := conn.Invoke(t.Context(), method, &pb.BlockRequest{}, &pb.BlockReply{})
 		assert.Equal(t, codes.Unimplemented, status.Code(err))

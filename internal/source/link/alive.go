@@ -24,7 +24,7 @@ func (c *Client) Answers(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, pingPatience)
 	defer cancel()
-	if wire.Ping(ctx, c.express) != nil {
+	if wire.Ping(ctx, c.conn) != nil {
 		c.unheard.Store(new(time.Now()))
 		return false
 	}

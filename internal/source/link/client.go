@@ -25,9 +25,8 @@ const backlogStep = 4 << 20
 
 // Client is one store's end of the link.
 type Client struct {
-	dial    func() (*grpc.ClientConn, error)
-	conns   []*grpc.ClientConn // run's own
-	express *grpc.ClientConn   // the first of them, which lasts
+	conn    *grpc.ClientConn // for requests
+	direct  *wire.Direct     // for the lanes
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 	wake    chan struct{}
@@ -82,20 +81,19 @@ const (
 // stores, or 0 if that isn't known yet. It connects in the background, and again
 // whenever it has to.
 func Dial(id *wire.Identity, address string, stores int) (*Client, error) {
+	conn, err := id.Dial(address, pki.Source)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Client{
-		dial:   func() (*grpc.ClientConn, error) { return id.Dial(address, pki.Source) },
+		conn: conn, direct: id.Direct(address, pki.Source),
 		cancel: cancel, wake: make(chan struct{}, 1), asked: map[uint64]*Fetch{}, resized: make(chan struct{}, 1),
 		cores: newCores(),
 	}
 	for class := range c.unasked {
 		c.unasked[class] = fair.New[*Fetch](maxBatch, maxBatch)
 	}
-	if err := c.resize(1); err != nil {
-		cancel()
-		return nil, err
-	}
-	c.express = c.conns[0]
 	c.SetStores(stores)
 	c.running.Go(func() { c.run(ctx) })
 	return c, nil
@@ -138,7 +136,7 @@ func (c *Client) backlogIsNewsLocked() bool {
 func (c *Client) Close() error {
 	c.cancel()
 	c.running.Wait()
-	return c.resize(0)
+	return c.conn.Close()
 }
 
 // Fetch asks for a block, and goes on asking through cuts and restarts. It never

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
@@ -59,60 +58,41 @@ func (c *Client) forgetSession() (waiting bool) {
 // session runs until any of its calls fails. A connection that has died in
 // silence fails through the transport's keepalive.
 func (c *Client) session(ctx context.Context) error {
-	if err := c.resize(c.wantedLanes()); err != nil {
-		return err
-	}
 	calls, ctx := errgroup.WithContext(ctx)
 	id := rand.Uint64()
 	calls.Go(func() error {
-		stream, err := pb.NewLinkClient(c.express).Ask(ctx)
+		stream, err := pb.NewLinkClient(c.conn).Ask(ctx)
 		if err != nil {
 			return err
 		}
 		calls.Go(func() error { c.sendAsks(ctx, stream, id); return nil })
+		calls.Go(func() error { c.openLanes(ctx, calls, id); return nil })
 		if _, err = stream.Recv(); err == nil {
 			err = fmt.Errorf("%w: a reply to requests", block.ErrDamaged)
 		}
 		return err
 	})
-	calls.Go(func() error {
-		for lanes := 0; ; {
-			for ; lanes < len(c.conns); lanes++ {
-				conn := c.conns[lanes]
-				calls.Go(func() error { return c.receive(ctx, conn, &pb.LinkReceipt{Session: id, Express: conn == c.express}) })
-			}
-			select {
-			case <-c.resized:
-			case <-ctx.Done():
-				return nil
-			}
-			if err := c.resize(max(lanes, c.wantedLanes())); err != nil {
-				return err
-			}
-		}
-	})
 	return calls.Wait()
+}
+
+// openLanes adds lanes whenever more are wanted. The first is the express lane.
+func (c *Client) openLanes(ctx context.Context, calls *errgroup.Group, session uint64) {
+	for lanes := 0; ctx.Err() == nil; {
+		for ; lanes < c.wantedLanes(); lanes++ {
+			join := &pb.LinkReceipt{Session: session, Express: lanes == 0}
+			calls.Go(func() error { return c.receive(ctx, join) })
+		}
+		select {
+		case <-c.resized:
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (c *Client) wantedLanes() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.lanes
-}
-
-// resize opens or closes connections until there are n.
-func (c *Client) resize(n int) error {
-	for ; len(c.conns) > n; c.conns = c.conns[:len(c.conns)-1] {
-		_ = c.conns[len(c.conns)-1].Close()
-	}
-	for len(c.conns) < n {
-		conn, err := c.dial()
-		if err != nil {
-			return err
-		}
-		c.conns = append(c.conns, conn)
-	}
-	return nil
 }
 
 // sendAsks ends with its stream, whose Recv gives the reason.
@@ -129,8 +109,8 @@ func (c *Client) sendAsks(ctx context.Context, stream pb.Link_AskClient, session
 }
 
 // receive runs one lane.
-func (c *Client) receive(ctx context.Context, conn *grpc.ClientConn, join *pb.LinkReceipt) error {
-	stream, err := pb.NewLinkClient(conn).Carry(ctx, grpc.WaitForReady(true))
+func (c *Client) receive(ctx context.Context, join *pb.LinkReceipt) error {
+	stream, err := pb.NewLinkClient(c.direct).Carry(ctx)
 	if err != nil {
 		return err
 	}
