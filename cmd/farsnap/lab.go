@@ -101,7 +101,7 @@ func newLabUp() *cobra.Command {
 	flags.Var(&options.Interval, "interval", "between snapshots (default 5m)")
 	flags.Var(&options.HoldBudget, "hold-budget", "space that held snapshots may take at the source (default: half of what the live tree leaves)")
 	flags.Var(&options.PinLifetime, "pin-lifetime", "of a pin that nobody renews (default 24h)")
-	flags.BoolVar(&options.Neighbours, "neighbours", false, "have the agents pass popular contents to each other")
+	flags.BoolVar(&options.Neighbours, "neighbours", true, "have the agents pass popular contents to each other")
 	flags.BoolVar(&options.LookAhead, "look-ahead", false, "turn look-ahead on for the site")
 	report := reports(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -44,7 +44,7 @@ status 1.`,
 	flags.IntVar(&options.Lab.Mirrors, "mirrors", 0, "further catalog nodes, which serve listings and don't vote")
 	flags.IntVar(&options.Lab.Stores, "stores", options.Lab.Stores, "store nodes")
 	flags.IntVar(&options.Lab.Copies, "copies", options.Lab.Copies, "copies of hydrated contents: 1 or 2")
-	flags.BoolVar(&options.Lab.Neighbours, "neighbours", false, "have the mounts' agents pass popular contents to each other")
+	flags.BoolVar(&options.Lab.Neighbours, "neighbours", options.Lab.Neighbours, "have the mounts' agents pass popular contents to each other")
 	flags.Var(&options.Lab.StoreCapacity, "store-capacity", "of each store (default: 30 GB in all, or half of the free disk)")
 	flags.StringVar(&options.Dir, "dir", "", "the `directory` in which to make the lab (default: the temporary one)")
 	flags.StringVar(&options.Btrfs, "btrfs", "", "write the tree to a new subvolume in this `directory`, and use that as the source")
@@ -84,7 +84,7 @@ status 1.`,
 func burstDefaults() *burst.Options {
 	return &burst.Options{
 		Timeout: time.Hour,
-		Lab:     lab.Options{RTT: config.Duration(60 * time.Millisecond), Rate: 10e9 / 8, Catalogs: 3, Stores: 3, Copies: 2},
+		Lab:     lab.Options{RTT: config.Duration(60 * time.Millisecond), Rate: 10e9 / 8, Catalogs: 3, Stores: 3, Copies: 2, Neighbours: true},
 	}
 }
 

@@ -157,7 +157,10 @@ func TestVariants(t *testing.T) {
 	testenv.NeedFUSE(t)
 	program := labtest.Program(t)
 	for flags, check := range map[string]func(*testing.T, burst.Report){
-		"mixed --workers 20 --mounts 10 --look-ahead": func(t *testing.T, r burst.Report) { require.Equal(t, 4, r.Jobs) },
+		"mixed --workers 20 --mounts 10 --look-ahead": func(t *testing.T, r burst.Report) {
+			require.Positive(t, r.SiteRatio)
+			require.Positive(t, r.Prefetch.ReadAhead.ReadBytes+r.Prefetch.FileFeed.ReadBytes)
+		},
 		"again --workers 10 --mounts 10 --look-ahead --other-reads 500 --program " + program: func(t *testing.T, r burst.Report) {
 			require.Equal(t, map[uint64]int{3: 1, 4: 1}, r.JobsBySnapshot)
 			require.Len(t, r.Earlier, 2)

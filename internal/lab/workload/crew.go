@@ -206,6 +206,7 @@ func (w *worker) finish(ctx context.Context) (result WorkerResult, err error) {
 		var stats view.Stats
 		stats, err = v.Close(ctx)
 		result.LookAhead, result.LookAheadBytes, result.UnreadBytes = stats.LookAhead, stats.LookAheadBytes, stats.LookAheadUnreadBytes
+		result.Traffic = Traffic{SiteBytes: stats.SiteBytes, Prefetch: stats.Prefetch}
 	}
 	return result, err
 }

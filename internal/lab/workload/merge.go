@@ -47,6 +47,7 @@ type WorkerResult struct {
 	LookAhead      bool  `json:"look_ahead,omitempty"`
 	LookAheadBytes int64 `json:"look_ahead_bytes,omitempty"`
 	UnreadBytes    int64 `json:"look_ahead_unread_bytes,omitempty"`
+	Traffic
 }
 
 // Err says what went wrong with the first worker that isn't ready, if any.
@@ -114,6 +115,7 @@ func Merge(results []Result) (*Report, error) {
 			r.count(result.Kind, &w)
 		}
 	}
+	r.SiteRatio = float64(r.SiteBytes) / float64(max(r.ReadBytes, 1))
 	var fromLaunch, withWait []float64
 	r.FirstReady = Seconds(math.Inf(1))
 	firstStop := slices.MinFunc(results, func(a, b Result) int { return cmp.Compare(a.Stopped, b.Stopped) }).Stopped
@@ -156,6 +158,7 @@ func (r *Report) count(kind string, w *WorkerResult) {
 	r.LookAhead = r.LookAhead || w.LookAhead
 	r.LookAheadBytes += w.LookAheadBytes
 	r.UnreadBytes += w.UnreadBytes
+	r.Traffic.add(w.Traffic)
 }
 
 // judge returns when a job's first worker launched and when its last was ready.

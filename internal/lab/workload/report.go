@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+
+	"farsnap/internal/reader/view"
 )
 
 // Report is the outcome of a run.
@@ -54,8 +56,31 @@ type Report struct {
 	// The look-ahead counts are added up over views, which may have asked for the same bytes.
 	LookAheadBytes int64 `json:"look_ahead_bytes"`
 	UnreadBytes    int64 `json:"look_ahead_unread_bytes"`
+	Traffic
+	SiteRatio float64 `json:"site_bytes_over_read,omitzero"`
 	// Usage is by kind of process.
 	Usage map[string]Usage `json:"processes"`
+}
+
+// Traffic is what views took in. A program that doesn't count it leaves zeros.
+type Traffic struct {
+	// SiteBytes came from stores and other workers, compressed.
+	SiteBytes int64              `json:"site_bytes,omitzero"`
+	Prefetch  view.PrefetchStats `json:"prefetch,omitzero"`
+}
+
+func (t *Traffic) kinds() map[string]*view.Prefetched {
+	p := &t.Prefetch
+	return map[string]*view.Prefetched{"read-ahead": &p.ReadAhead, "file feed": &p.FileFeed, "list": &p.List, "region": &p.Region}
+}
+
+func (t *Traffic) add(o Traffic) {
+	t.SiteBytes += o.SiteBytes
+	sums := t.kinds()
+	for name, kind := range o.kinds() {
+		sums[name].FetchedBytes += kind.FetchedBytes
+		sums[name].ReadBytes += kind.ReadBytes
+	}
 }
 
 // Seconds is a time that may be infinite, which JSON shows as null.
@@ -163,6 +188,16 @@ func (r *Report) Print(w io.Writer) {
 		Row(w, "Look-ahead", "on; views asked for %s and left %s unread", Bytes(r.LookAheadBytes), Bytes(r.UnreadBytes))
 	} else {
 		Row(w, "Look-ahead", "off")
+	}
+	if r.SiteBytes > 0 {
+		Row(w, "From the site", "%s, %.2f times the bytes read", Bytes(r.SiteBytes), r.SiteRatio)
+	}
+	kinds := r.kinds()
+	for _, name := range slices.Sorted(maps.Keys(kinds)) {
+		if k := kinds[name]; k.FetchedBytes > 0 {
+			Row(w, "Prefetch: "+name, "%s; %.0f%% was read, and %s wasted",
+				Bytes(k.FetchedBytes), 100*float64(k.ReadBytes)/float64(k.FetchedBytes), Bytes(k.FetchedBytes-k.ReadBytes))
+		}
 	}
 	if in := r.Usage["agent"].InputBytes; in > 0 && r.Clients == 0 {
 		Row(w, "Agents took in", "%s, %.2f times the bytes read", Bytes(in), float64(in)/float64(r.ReadBytes))
