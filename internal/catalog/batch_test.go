@@ -144,3 +144,29 @@ func TestReclaimInParts(t *testing.T) {
 	require.EqualValues(t, 2*second.Snapshot.Entries+2, c.StoredKeys())
 	require.NoError(t, c.Verify(ctx, second.Snapshot))
 }
+
+// Evacuation goes by a later snapshot's list than a pin does, so they must be one list.
+func TestHolesStayWithTheirStub(t *testing.T) {
+	t.Parallel()
+	c := open(t, vfs.NewMem())
+	defer c.Close()
+	first, second := tree.HolesAt(tree.Range{End: 1 << 20}), tree.HolesAt(tree.Range{End: 2 << 20})
+	top := driver.File{Attr: tree.Attr{FileID: tree.FileID{Ino: tree.Root}, Mode: syscall.S_IFDIR}, Links: []tree.Link{{}}}
+	for i, step := range []struct {
+		same           bool
+		reported, want tree.Holes
+	}{{false, "", ""}, {true, first, ""}, {false, first, first}, {true, second, first}, {true, "", first}, {false, second, second}} {
+		f := driver.File{
+			Attr:  tree.Attr{FileID: tree.FileID{Ino: 2}, Mode: syscall.S_IFREG, Size: 3 << 20, Holes: step.reported},
+			Links: []tree.Link{{Parent: tree.Root, Name: fmt.Sprint(i / 2)}}, SameContents: step.same,
+		}
+		s, err := c.Fold(ctx, tree.Snapshot{Number: uint64(i + 1)}, catalog.Changes, func(emit driver.Emit) error { return emit([]driver.File{top, f}) })
+		require.NoError(t, err)
+		r, err := c.At(s.Version())
+		require.NoError(t, err)
+		e, err := r.Stat(2)
+		r.Close()
+		require.NoError(t, err)
+		require.Equal(t, step.want, e.Holes, i)
+	}
+}

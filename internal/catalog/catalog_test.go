@@ -16,10 +16,10 @@ import (
 
 func TestUnknownFormatIsLeftAlone(t *testing.T) {
 	disk := vfs.NewMem()
-	require.NoError(t, disk.MkdirAll("catalog/v2", 0o700))
+	require.NoError(t, disk.MkdirAll("catalog/v3", 0o700))
 	before := disk.String()
 	_, err := catalog.Open("catalog", catalog.Options{FS: disk})
-	require.ErrorContains(t, err, "format v2")
+	require.ErrorContains(t, err, "format v3")
 	require.NotErrorIs(t, err, catalog.ErrCorrupt)
 	require.Equal(t, before, disk.String())
 }
@@ -117,7 +117,7 @@ func TestStorageLevelsOff(t *testing.T) {
 		require.LessOrEqual(t, int64(c.StoredKeys()), 2*newest.Snapshot.Entries+2*200+3)
 	}
 	pinned.Check(t, c)
-	names, err := disk.List("catalog/v1")
+	names, err := disk.List("catalog/v2")
 	require.NoError(t, err)
 	t.Logf("%d files", len(names))
 	require.Less(t, len(names), 500, "tables must not pile up with the snapshots")

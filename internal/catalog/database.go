@@ -23,7 +23,10 @@ import (
 
 const (
 	// formatDir holds the database. Its name is the version of the format.
-	formatDir = "v1"
+	formatDir = "v2"
+	// olderFormatDir differs only in having no holes and no omitted xattrs, which its
+	// release would misread.
+	olderFormatDir = "v1"
 	// scratchDir holds sort spills and tables not yet ingested. Open empties it.
 	scratchDir = "scratch"
 )
@@ -44,14 +47,28 @@ func CheckFormat(disk vfs.FS, dir string) error {
 		return err
 	}
 	for _, name := range names {
-		if anyFormatDir.MatchString(name) && name != formatDir {
-			return fmt.Errorf("%s has format %s, and this release reads only %s; run the release that wrote it", dir, name, formatDir)
+		if anyFormatDir.MatchString(name) && name != formatDir && name != olderFormatDir {
+			return fmt.Errorf("%s has format %s, and this release reads only up to %s; run the release that wrote it", dir, name, formatDir)
 		}
 	}
 	return nil
 }
 
+// upgrade gives a database of the older format the current name.
+func (c *Catalog) upgrade() error {
+	err := c.fs.Rename(c.fs.PathJoin(c.dir, olderFormatDir), c.fs.PathJoin(c.dir, formatDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return durable.SyncDirWith(c.fs.OpenDir, c.dir)
+}
+
 func (c *Catalog) openDatabase() (*database, error) {
+	if err := c.upgrade(); err != nil {
+		return nil, err
+	}
 	options := c.pebbleOptions()
 	options.Cache = newBlockCache(c.options.CacheSize)
 	defer options.Cache.Unref()

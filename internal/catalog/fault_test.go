@@ -108,14 +108,14 @@ func TestFlippedBitsAreNeverAnswers(t *testing.T) {
 	model.Mutate(30)
 	states = append(states, model.Fold(t, c, catalog.Changes))
 	require.NoError(t, c.Close())
-	names, err := disk.List("catalog/v1")
+	names, err := disk.List("catalog/v2")
 	require.NoError(t, err)
 	slices.Sort(names)
 
 	random, noticed := rand.New(rand.NewPCG(2, 2)), 0
 	for round := range 60 * len(names) {
 		damaged := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random})
-		name := "catalog/v1/" + names[round%len(names)]
+		name := "catalog/v2/" + names[round%len(names)]
 		if round < len(names) && strings.HasSuffix(name, ".sst") {
 			require.NoError(t, damaged.Remove(name))
 		} else {

@@ -20,7 +20,7 @@ import (
 
 // sampleHistory has every kind of attribute, a hard link, a rewrite, a rename and a
 // deletion. It returns three snapshots, and what a driver would emit for each.
-func sampleHistory() (states []*catalogtest.State, changes [][]driver.File) {
+func sampleHistory(format int) (states []*catalogtest.State, changes [][]driver.File) {
 	in := func(parent tree.Ino, name string) tree.Link { return tree.Link{Parent: parent, Name: name} }
 	file := func(ino tree.Ino, a tree.Attr, links ...tree.Link) driver.File {
 		a.FileID, a.Nlink = tree.FileID{Ino: ino, Gen: uint64(ino) + 7}, uint32(len(links))
@@ -45,6 +45,12 @@ func sampleHistory() (states []*catalogtest.State, changes [][]driver.File) {
 	}, {
 		file(6, tree.Attr{Mode: syscall.S_IFREG | 0o644}, in(2, "plain")),
 	}}
+	if format >= 2 {
+		changes[0] = append(changes[0], file(7, tree.Attr{
+			Mode: syscall.S_IFREG | 0o644, Size: 1 << 46, Holes: tree.HolesAt(tree.Range{End: 1 << 20}, tree.Range{Start: 2 << 20, End: 1 << 46}),
+			Xattrs: []tree.Xattr{{Name: tree.OmittedXattr, Value: "all"}},
+		}, in(2, "sparse")))
+	}
 	files := map[tree.Ino]driver.File{}
 	for i, changed := range changes {
 		s := tree.Snapshot{Number: uint64(i + 1), UUID: uuid.UUID{3: 9, 15: byte(i)}, Taken: time.Unix(int64(i+1), 5)}
@@ -64,10 +70,10 @@ func sampleHistory() (states []*catalogtest.State, changes [][]driver.File) {
 }
 
 func TestFrozen(t *testing.T) {
-	states, changes := sampleHistory()
 	options := catalog.Options{CacheSize: 1 << 20}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
+			states, changes := sampleHistory(2)
 			c, err := catalog.Open(dir, options)
 			require.NoError(t, err)
 			for i, mode := range []catalog.Mode{catalog.Full, catalog.Changes, catalog.Changes} {
@@ -78,6 +84,11 @@ func TestFrozen(t *testing.T) {
 			require.NoError(t, c.Close())
 		},
 		Read: func(t *testing.T, dir string) error {
+			format := 2
+			if _, err := os.Stat(filepath.Join(dir, "v1")); err == nil {
+				format = 1
+			}
+			states, _ := sampleHistory(format)
 			c, err := catalog.OpenOrEmpty(dir, options)
 			if err != nil {
 				return err
@@ -90,6 +101,12 @@ func TestFrozen(t *testing.T) {
 				require.Equal(t, state.Snapshot, listed[i])
 				state.Check(t, c)
 			}
+			r, err := c.At(listed[1].Version())
+			require.NoError(t, err)
+			omitted := 0
+			require.NoError(t, r.Omitted(func(tree.Entry) bool { omitted++; return true }))
+			r.Close()
+			require.Equal(t, format-1, omitted)
 			records := states[0].Records()
 			require.NoError(t, c.Diff(ctx, listed[0], listed[1], catalog.Range{}, func(key, value []byte) bool {
 				if records[string(key)] = string(value); len(value) == 0 {
@@ -101,7 +118,7 @@ func TestFrozen(t *testing.T) {
 			return nil
 		},
 		Supersede: func(t *testing.T, dir string) {
-			require.NoError(t, os.Rename(filepath.Join(dir, "v1"), filepath.Join(dir, "v2")))
+			require.NoError(t, os.Rename(filepath.Join(dir, "v2"), filepath.Join(dir, "v3")))
 		},
 	}.Test(t)
 }

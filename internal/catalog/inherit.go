@@ -150,7 +150,7 @@ func (h *heir) inherited(n *changedName) ([]byte, error) {
 		return nil, h.writer.batch.catalog.check(err)
 	}
 	if was.IsRegular() && was.FileID == is.FileID && was.Size == is.Size {
-		is.Version = was.Version
+		is.Version, is.Holes = was.Version, was.Holes
 	}
 	h.encoded = tree.AppendAttr(h.encoded[:0], &is, &tree.Usual)
 	return h.encoded, nil

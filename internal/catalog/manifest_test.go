@@ -32,7 +32,7 @@ func TestADamagedManifestShowsOnlyWholeSnapshots(t *testing.T) {
 	}
 	// Pebble deletes replaced tables some time later, so they may all still be there.
 	replaced := t.TempDir()
-	tables, err := filepath.Glob(filepath.Join(dir, "v1", "*.sst"))
+	tables, err := filepath.Glob(filepath.Join(dir, "v2", "*.sst"))
 	require.NoError(t, err)
 	for _, table := range tables {
 		// A compaction may have replaced and deleted it since the listing.
@@ -47,9 +47,9 @@ func TestADamagedManifestShowsOnlyWholeSnapshots(t *testing.T) {
 	}
 	require.NoError(t, c.Close())
 	for _, table := range tables {
-		require.NoError(t, os.Rename(table, filepath.Join(dir, "v1", filepath.Base(table))))
+		require.NoError(t, os.Rename(table, filepath.Join(dir, "v2", filepath.Base(table))))
 	}
-	found, err := filepath.Glob(filepath.Join(dir, "v1", "MANIFEST-*"))
+	found, err := filepath.Glob(filepath.Join(dir, "v2", "MANIFEST-*"))
 	require.NoError(t, err)
 	require.Len(t, found, 1)
 	manifest, err := os.ReadFile(found[0])
@@ -60,7 +60,7 @@ func TestADamagedManifestShowsOnlyWholeSnapshots(t *testing.T) {
 		damaged := t.TempDir()
 		require.NoError(t, os.CopyFS(damaged, os.DirFS(dir)))
 		manifest[offset] ^= 4
-		require.NoError(t, os.WriteFile(filepath.Join(damaged, "v1", filepath.Base(found[0])), manifest, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(damaged, "v2", filepath.Base(found[0])), manifest, 0o600))
 		manifest[offset] ^= 4
 		c, err := catalog.Open(damaged, options)
 		if err != nil {
@@ -130,11 +130,11 @@ func TestTheManifestStopsGrowing(t *testing.T) {
 }
 
 func manifests(t *testing.T, disk vfs.FS) (paths []string) {
-	names, err := disk.List("catalog/v1")
+	names, err := disk.List("catalog/v2")
 	require.NoError(t, err)
 	for _, name := range names {
 		if strings.HasPrefix(name, "MANIFEST-") {
-			paths = append(paths, "catalog/v1/"+name)
+			paths = append(paths, "catalog/v2/"+name)
 		}
 	}
 	return paths

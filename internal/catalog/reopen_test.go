@@ -27,7 +27,7 @@ func TestADamagedFileNeverStopsAStart(t *testing.T) {
 	require.NoError(t, err)
 	state := catalogtest.New(6).Fold(t, c, catalog.Full)
 	require.NoError(t, c.Close())
-	files, err := os.ReadDir(filepath.Join(whole, "v1"))
+	files, err := os.ReadDir(filepath.Join(whole, "v2"))
 	require.NoError(t, err)
 
 	for name, harm := range map[string]func([]byte) []byte{
@@ -40,7 +40,7 @@ func TestADamagedFileNeverStopsAStart(t *testing.T) {
 			t.Run(file.Name()+" "+name, func(t *testing.T) {
 				dir := t.TempDir()
 				require.NoError(t, os.CopyFS(dir, os.DirFS(whole)))
-				path := filepath.Join(dir, "v1", file.Name())
+				path := filepath.Join(dir, "v2", file.Name())
 				data, err := os.ReadFile(path)
 				require.NoError(t, err)
 				require.NoError(t, os.Remove(path))

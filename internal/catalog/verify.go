@@ -120,9 +120,10 @@ func (c *Catalog) Compare(ctx context.Context, s tree.Snapshot, scan func(driver
 }
 
 // agree allows for what may differ with no change to the file: deduplication alters
-// its count of blocks, and an earlier release stored xattrs that are now omitted.
+// its count of blocks and its holes, and an earlier release stored no holes, and xattrs
+// that are now omitted.
 func agree(stored tree.Attr, scanned *tree.Attr) bool {
-	if stored.Blocks = scanned.Blocks; scanned.XattrsOmitted() {
+	if stored.Blocks, stored.Holes = scanned.Blocks, scanned.Holes; scanned.XattrsOmitted() {
 		stored.LimitXattrs(int(stored.Nlink))
 	}
 	return reflect.DeepEqual(&stored, scanned)

@@ -80,7 +80,7 @@ func flip(t *testing.T, l *labtest.Lab, name, pattern string) {
 }
 
 const (
-	tables   = "catalog/v1/*.sst"
+	tables   = "catalog/v2/*.sst"
 	segments = "store/*.seg"
 )
 

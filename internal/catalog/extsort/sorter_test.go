@@ -1,6 +1,7 @@
 package extsort
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -85,4 +86,34 @@ func TestBufferSortsAnyKeys(t *testing.T) {
 		slices.Sort(want)
 		require.Equal(t, want, got)
 	})
+}
+
+func TestMemoryDoesNotGrowWithLongValuesOrOneLongAdd(t *testing.T) {
+	const bufferBytes = 64 << 10
+	s, err := New(vfs.NewMem(), "spill", 1, bufferBytes)
+	require.NoError(t, err)
+	defer s.Close()
+	value := func(key []byte) []byte { return bytes.Repeat(key, []int{1, 2000, 100_000}[key[2]%3]) }
+	require.NoError(t, s.Add(func(b *Buffer) error {
+		for _, i := range rand.Perm(300) {
+			key := fmt.Appendf(nil, "%03d", i)
+			b.Put(key, value(key))
+			require.Less(t, len(b.data), 3*bufferBytes)
+		}
+		return nil
+	}))
+	require.NoError(t, s.Finish())
+	for _, b := range slices.Concat(s.runs...) {
+		plain, err := s.load(b, nil, new([]byte))
+		require.NoError(t, err)
+		require.Less(t, len(plain), 3*blockBytes, "what a merge holds of each run")
+	}
+	count := 0
+	require.NoError(t, s.Merge(nil, nil, func(key, got []byte) error {
+		require.Equal(t, fmt.Sprintf("%03d", count), string(key))
+		require.True(t, bytes.Equal(value(key), got))
+		count++
+		return nil
+	}))
+	require.Equal(t, 300, count)
 }

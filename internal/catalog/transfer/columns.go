@@ -28,7 +28,7 @@ const (
 	kindFile
 	kindNameGone
 	kindAttr
-	kindRare // attributes with a link target, xattrs or a device number
+	kindRare // attributes with a link target, xattrs, holes or a device number
 )
 
 // The first deltaFields of an entry's fields are coded against the entry before. The
@@ -128,7 +128,7 @@ func (c *columns) add(key, value []byte) {
 
 func (c *columns) addAttr(value []byte) {
 	a := &c.attr
-	if _, err := tree.DecodeAttr(value, a, &tree.Usual); err != nil || a.Target != "" || len(a.Xattrs) > 0 || a.Rdev != 0 {
+	if _, err := tree.DecodeAttr(value, a, &tree.Usual); err != nil || a.Target != "" || len(a.Xattrs) > 0 || a.Holes != "" || a.Rdev != 0 {
 		c.put(colKind, kindRare)
 		c.put(colRare, uint64(len(value)))
 		c.data[colRare] = append(c.data[colRare], value...)

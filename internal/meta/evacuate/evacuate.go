@@ -144,7 +144,7 @@ func (e *Evacuator) search(ctx context.Context, all []*slice, stops tree.History
 			found, err := finder.Find(file.Ino, file.Version.Number)
 			for _, i := range found {
 				if s := all[i]; s.from <= older.Number && newer.Number <= s.to {
-					out.add(ctx, s, file.Stub())
+					out.add(ctx, s, &file.Attr)
 				}
 			}
 			return err

@@ -50,12 +50,12 @@ func newShipper(keep Keep, slices int) *shipper {
 	return out
 }
 
-func (out *shipper) add(ctx context.Context, s *slice, stub tree.Stub) {
-	for i := range block.Count(stub.Size) {
+func (out *shipper) add(ctx context.Context, s *slice, file *tree.Attr) {
+	for id := range block.Data(file.Stub(), file.Holes) {
 		if !s.sound() {
 			return
 		}
-		if s.batch = append(s.batch, block.ID{Stub: stub, Index: i}); len(s.batch) >= min(firstBatchBlocks+s.shipped, out.limit) {
+		if s.batch = append(s.batch, id); len(s.batch) >= min(firstBatchBlocks+s.shipped, out.limit) {
 			out.ship(ctx, s)
 		}
 	}

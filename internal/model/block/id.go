@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 
 	"farsnap/internal/model/tree"
 )
@@ -35,6 +36,33 @@ func Span(dst []ID, file tree.Stub, from, to int64) []ID {
 		dst = append(dst, ID{Stub: file, Index: i})
 	}
 	return dst
+}
+
+// Runs yields the first and past-the-end index of each run of a file's blocks that
+// don't lie wholly in one of its holes.
+func Runs(file tree.Stub, holes tree.Holes) iter.Seq2[int64, int64] {
+	return func(yield func(first, end int64) bool) {
+		var end int64
+		for data := range holes.Data(tree.Range{End: file.Size}) {
+			first := max(end, data.Start/Size)
+			if end = Count(data.End); !yield(first, end) {
+				return
+			}
+		}
+	}
+}
+
+// Data yields the blocks of those runs.
+func Data(file tree.Stub, holes tree.Holes) iter.Seq[ID] {
+	return func(yield func(ID) bool) {
+		for first, end := range Runs(file, holes) {
+			for i := first; i < end; i++ {
+				if !yield(ID{Stub: file, Index: i}) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Cut splits ids after the block with which their length reaches n bytes.

@@ -22,6 +22,7 @@ const (
 	hasRdev
 	hasTarget
 	hasXattrs
+	hasHoles
 	allFields = 1<<iota - 1
 )
 
@@ -44,7 +45,8 @@ func AppendAttr(dst []byte, a, base *Attr) []byte {
 		bit(a.Blocks != usualBlocks(a.Size), hasBlocks) |
 		bit(a.Rdev != 0, hasRdev) |
 		bit(a.Target != "", hasTarget) |
-		bit(len(a.Xattrs) > 0, hasXattrs)
+		bit(len(a.Xattrs) > 0, hasXattrs) |
+		bit(a.Holes != "", hasHoles)
 	dst = binary.AppendUvarint(dst, mask)
 	dst = binary.AppendVarint(dst, int64(a.Ino-base.Ino))
 	dst = binary.AppendUvarint(dst, uint64(a.Size))
@@ -84,6 +86,9 @@ func AppendAttr(dst []byte, a, base *Attr) []byte {
 		for _, x := range a.Xattrs {
 			dst = appendString(appendString(dst, x.Name), x.Value)
 		}
+	}
+	if mask&hasHoles != 0 {
+		dst = appendString(dst, string(a.Holes))
 	}
 	return dst
 }
@@ -133,6 +138,9 @@ func DecodeAttr(src []byte, a, base *Attr) (rest []byte, err error) {
 			r.failed = r.failed || x.Name == ""
 			a.Xattrs = append(a.Xattrs, x)
 		}
+	}
+	if mask&hasHoles != 0 {
+		a.Holes = Holes(r.bytes())
 	}
 	if r.failed || mask > allFields || a.Size < 0 {
 		return nil, ErrMalformed

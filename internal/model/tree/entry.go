@@ -34,6 +34,7 @@ type Attr struct {
 	Mtime    Time
 	Ctime    Time
 	Version  Version // of a regular file's contents; zero for other types
+	Holes    Holes   // of those contents
 	Target   string  // of a symbolic link
 	Xattrs   []Xattr // sorted by name; see XattrsOmitted
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // PageEntries is the most entries in a page. A page also ends once its names, link
-// targets and xattrs pass PageBytes. So pages of either Detail end at the same names.
+// targets, holes and xattrs pass PageBytes. So pages of either Detail end at the same names.
 const (
 	PageEntries = 1024
 	PageBytes   = 512 << 10
@@ -86,7 +86,7 @@ func (b *PageBuilder) Add(name []byte, a *Attr) {
 	}
 	b.lastName, b.lastIno = append(b.lastName[:0], name...), a.Ino
 	b.count++
-	b.size += len(name) + len(a.Target)
+	b.size += len(name) + len(a.Target) + len(a.Holes)
 	for _, x := range a.Xattrs {
 		b.size += len(x.Name) + len(x.Value)
 	}

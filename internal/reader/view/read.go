@@ -22,6 +22,8 @@ const maxDemand = 4 << 20
 func (v *View) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
 	if offset < 0 || !file.IsRegular() {
 		return 0, fs.ErrInvalid
+	} else if file.Holes != "" {
+		return v.readSparse(ctx, file, p, offset)
 	}
 	length := int(max(min(int64(len(p)), file.Size-offset), 0))
 	for done := 0; done < length; done += maxDemand {

@@ -34,7 +34,7 @@ type Snapshot struct {
 type File struct {
 	// Attr leaves Version zero: the source assigns it. The top directory has
 	// inode number tree.Root, and the one link {0, ""}. Xattrs come from ReadXattrs
-	// or a tree.XattrSet, which bound them.
+	// or a tree.XattrSet, which bound them. Holes are optional: see WithHoles.
 	Attr tree.Attr
 	// Links are all of the file's names. In Changes, none means that the inode
 	// number is no longer in use, and then only Attr.Ino is set.

@@ -58,8 +58,10 @@ func (b *batcher) add(job string, files []file) error {
 }
 
 func (b *batcher) addFile(job string, f file) {
-	for i := int64(0); i < block.Count(f.stub.Size) && b.ctx.Err() == nil; i++ {
-		id := block.ID{Stub: f.stub, Index: i}
+	for id := range block.Data(f.stub, f.holes) {
+		if b.ctx.Err() != nil {
+			return
+		}
 		share := f.share(id)
 		b.next = batch{job, append(b.next.ids, id), append(b.next.bytes, share), b.next.total + share, b.next.length + int64(id.Len())}
 		if len(b.next.ids) == batchBlocks || b.next.total >= batchBytes {

@@ -17,26 +17,38 @@ import (
 // file is a regular file of some view.
 type file struct {
 	stub  tree.Stub
+	holes tree.Holes
 	bytes int64 // without its holes
 }
 
 func fileOf(e *tree.Attr) file {
-	f := file{stub: e.Stub(), bytes: e.Size}
+	f := file{stub: e.Stub(), holes: e.Holes, bytes: e.Size}
 	// A short file may lie in its inode, and have no blocks to its name.
 	if e.Size > block.Size {
 		f.bytes = min(e.Size, e.Blocks*512)
 	}
+	if _, hasData := e.SeekData(0); !hasData { // It may have reserved space.
+		f.bytes = 0
+	}
 	return f
 }
 
-// share returns one block's part of the file's bytes. The tree doesn't say where the
-// holes are, so the blocks of a sparse file have equal parts.
+// share returns one block's part of the file's bytes. The tree doesn't list every
+// hole, so a sparse file's blocks outside those listed have equal parts.
 func (f *file) share(id block.ID) int64 {
-	if f.bytes == f.stub.Size {
+	if f.bytes == f.stub.Size && f.holes == "" {
 		return int64(id.Len())
 	}
-	blocks := block.Count(f.stub.Size)
-	if id.Index < f.bytes%blocks {
+	blocks, rank := int64(0), int64(-1)
+	for first, end := range block.Runs(f.stub, f.holes) {
+		if first <= id.Index && id.Index < end {
+			rank = blocks + id.Index - first
+		}
+		blocks += end - first
+	}
+	if rank < 0 {
+		return 0
+	} else if rank < f.bytes%blocks {
 		return f.bytes/blocks + 1
 	}
 	return f.bytes / blocks

@@ -33,7 +33,7 @@ func (d *Driver) Scan(ctx context.Context, id uuid.UUID, emit driver.Emit) error
 	if err := s.check(); err != nil {
 		return err
 	}
-	err = compare(ctx, &snapshot{}, s, emit)
+	err = compare(ctx, &snapshot{}, s, s.withHoles(emit))
 	return cmp.Or(s.check(), err)
 }
 
@@ -59,7 +59,7 @@ func (d *Driver) Changes(ctx context.Context, older, newer uuid.UUID, emit drive
 	if a.transid > b.transid {
 		return fmt.Errorf("%w: %s is newer than %s", driver.ErrNoDiff, a.name, b.name)
 	}
-	err = compare(ctx, a, b, emit)
+	err = compare(ctx, a, b, b.withHoles(emit))
 	return cmp.Or(checkAll(a, b), err)
 }
 

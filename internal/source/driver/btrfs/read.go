@@ -25,6 +25,18 @@ func (d *Driver) Open(_ context.Context, id uuid.UUID, ref driver.Ref) (driver.R
 		return nil, err
 	}
 	defer s.top.Close()
+	return s.open(ref)
+}
+
+// withHoles asks lseek. The gaps between extent items would be cheaper, but a search of
+// the tree can see one that deduplication is about to fill.
+func (s *snapshot) withHoles(emit driver.Emit) driver.Emit {
+	return driver.WithHoles(emit, func(f *driver.File) (driver.Reader, error) {
+		return s.open(driver.Ref{ID: f.Attr.FileID, Ctime: f.Attr.Ctime})
+	})
+}
+
+func (s *snapshot) open(ref driver.Ref) (driver.Reader, error) {
 	object := uint64(ref.ID.Ino)
 	name := fmt.Sprintf("inode %d of %s", object, s.name)
 	c := newCursor(s.top, 0, key{object, kindInode, 0}, 0)

@@ -2,6 +2,7 @@
 package drivertest
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"path"
@@ -103,7 +104,32 @@ func (h *Harness) Take() *Taken {
 	visit(0, ".")
 	require.Equal(h.t, names, len(got), "some names are repeated or have no path from the top")
 	require.NoError(h.t, s.Truth.Compare(got))
+	for ino, f := range s.Files {
+		if f.Attr.Holes != "" {
+			h.requireZeros(s, s.paths[ino], &f.Attr)
+		}
+	}
 	return s
+}
+
+// requireZeros reads a file's holes: all of a short one, and both ends of a long one.
+func (h *Harness) requireZeros(s *Taken, name string, a *tree.Attr) {
+	const most = 4 << 20
+	r, err := h.Driver.Open(h.t.Context(), s.UUID, s.Ref(name))
+	require.NoError(h.t, err)
+	defer r.Close()
+	for start, ok := a.SeekHole(0); ok && start < a.Size; {
+		end, more := a.SeekData(start)
+		if !more {
+			end = a.Size
+		}
+		data := make([]byte, min(end-start, most))
+		for _, offset := range []int64{start, end - int64(len(data))} {
+			n, _ := r.ReadAt(data, offset)
+			require.Equal(h.t, len(data), bytes.Count(data[:n], []byte{0}), "%q has data in the hole at %d", name, start)
+		}
+		start, ok = a.SeekHole(end)
+	}
 }
 
 // collect gathers what a call emits.

@@ -132,7 +132,7 @@ func Sum(r io.ReaderAt, size int64) (uint64, error) {
 }
 
 // Compare describes the first path at which got differs from t. Inode numbers
-// may differ, but the same paths must share them.
+// may differ, but the same paths must share them. Holes don't count.
 func (t Tree) Compare(got Tree) error {
 	forward, backward := map[tree.Ino]tree.Ino{}, map[tree.Ino]tree.Ino{}
 	for _, name := range slices.Sorted(maps.Keys(t)) {
@@ -149,7 +149,7 @@ func (t Tree) Compare(got Tree) error {
 				return fmt.Errorf("%q is a hard link to the wrong files", name)
 			}
 		}
-		if is.FileID = want.FileID; !reflect.DeepEqual(is, want) {
+		if is.FileID, is.Holes = want.FileID, want.Holes; !reflect.DeepEqual(is, want) {
 			return fmt.Errorf("%q is\n%+v, not\n%+v", name, is, want)
 		}
 	}
