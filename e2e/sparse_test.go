@@ -59,5 +59,14 @@ func TestHolesCostNothing(t *testing.T) {
 		requireAt(offset-before, slices.Concat(make([]byte, before), data, make([]byte, island)))
 	}
 	requireAt(50<<40, make([]byte, island))
+
+	// cp finds the data with SEEK_DATA and SEEK_HOLE.
+	shell(t, `timeout 60 cp "$1" "$2"`, view+"/sparse", s.live("copy"))
+	old, err = os.Open(s.live("copy"))
+	require.NoError(t, err)
+	defer old.Close()
+	for offset, data := range islands {
+		requireAt(offset-1, slices.Concat([]byte{0}, data, make([]byte, island)))
+	}
 	assert.Zero(t, warmed(t, s.Command("worker-0", "warm", "--pin", "old", "sparse")).MissingBytes)
 }

@@ -28,6 +28,7 @@ const (
 	opIoctl       = 39
 	opBatchForget = 42
 	opReadDirPlus = 44
+	opLseek       = 46
 )
 
 const (
@@ -171,6 +172,8 @@ func (f *FS) dispatch(c *call, request, out []byte) (n int, err error) {
 		return f.getAttr(c, out)
 	case opReadlink:
 		return f.readlink(c, out)
+	case opLseek:
+		return f.seek(c, as[fuse.LseekIn](request), out)
 	case opStatFs:
 		return put(out, f.statFs()), nil
 	case opIoctl:
