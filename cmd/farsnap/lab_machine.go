@@ -51,7 +51,7 @@ the report.`,
 	seeder := flags.String("seed-with", "", "the `binary` that seeds the tree; later releases can share an earlier one's (default: --program)")
 	flags.BoolVar(&o.Reseed, "reseed", false, "seed the tree even if its disks are saved")
 	flags.BoolVar(&o.SeedOnly, "seed-only", false, "only seed the tree, which needs no stores or workers")
-	flags.DurationVar(&o.Touch, "touch", 20*time.Second, "spend at most this long on touching free memory beforehand")
+	flags.DurationVar(&o.Touch, "touch", 20*time.Second, "spend at most this long on filling the page cache beforehand")
 	flags.BoolVar(&o.Floor, "floor", false, "measure the network again; the first run on these machines always does")
 	flags.BoolVar(&o.Profile, "profile", false, "profile each role's first machine with perf")
 	flags.DurationVar(&o.Wait, "wait", 30*time.Second, "for a machine that is absent or silent")

@@ -76,7 +76,10 @@ func (c *Cluster) spawn(name string) error {
 	}
 	defer log.Close()
 	cmd := exec.Command(string(c.Program()), args...)
-	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = "/", log, log, &syscall.SysProcAttr{Setsid: true}
+	// Linux may share cores equally among sessions, whatever their threads' nice values. Agents
+	// stay in one, so that their jobs take turns as the views of one agent do.
+	agent := KindOf(name) == "worker"
+	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = "/", log, log, &syscall.SysProcAttr{Setsid: !agent, Setpgid: agent}
 	if err := cmd.Start(); err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ type machine struct {
 	cluster *lab.Cluster
 	member  *member
 	head    uint64 // the applied snapshot, or the one that this round applies
-	// touched waits for touchMemory.
+	// touched waits for fillPageCache.
 	touched func() (float64, error)
 	// troubled says that this machine's logs belong in the report.
 	troubled bool
@@ -84,7 +84,7 @@ func (m *machine) steps(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.touched = sync.OnceValues(func() (float64, error) { return touchMemory(ctx, m.Touch) })
+	m.touched = sync.OnceValues(func() (float64, error) { return fillPageCache(ctx, m.Dir, m.Touch) })
 	if err := m.clear(); err != nil {
 		return err
 	}

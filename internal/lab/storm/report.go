@@ -64,7 +64,7 @@ type Second struct {
 type Machine struct {
 	Host string `json:"host"`
 	Role string `json:"role"`
-	// Touched is the share of its free memory that it touched beforehand.
+	// Touched is the share of its free memory that it filled with page cache beforehand.
 	Touched float64  `json:"memory_touched"`
 	Total   Sample   `json:"total"`
 	Samples []Sample `json:"seconds"`
@@ -250,7 +250,7 @@ func (r *Report) printSlowest(w io.Writer) {
 	busiest := map[string]Machine{}
 	for _, m := range r.Machines {
 		s := m.Total
-		load[m.Host] = fmt.Sprintf("%s: %d%% busy, %d%% stolen, %s in, %s out, %.0f%% of memory touched",
+		load[m.Host] = fmt.Sprintf("%s: %d%% busy, %d%% stolen, %s in, %s out, %.0f%% of memory filled",
 			m.Host, s.percent(s.User+s.System), s.percent(s.Steal), workload.Bytes(s.In), workload.Bytes(s.Out), 100*m.Touched)
 		if most, ok := busiest[m.Role]; !ok || s.percent(s.Idle) < most.Total.percent(most.Total.Idle) {
 			busiest[m.Role] = m

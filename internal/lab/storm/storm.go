@@ -46,7 +46,7 @@ type Options struct {
 	Reseed   bool // even if its disks are saved
 	SeedOnly bool
 
-	Touch    time.Duration // the most to spend on touching free memory
+	Touch    time.Duration // the most to spend on filling the page cache
 	Floor    bool          // measure the network, even if its figures are saved
 	Profile  bool
 	Wait     time.Duration // for a machine that is absent or silent
