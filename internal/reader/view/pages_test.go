@@ -2,14 +2,22 @@ package view_test
 
 import (
 	"flag"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path"
+	"runtime"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -23,21 +31,22 @@ import (
 	"farsnap/internal/reader/view"
 )
 
-var listedFiles = flag.Int64("listed-files", 5_000_000, "files in BenchmarkListings' tree")
+var listedFiles = flag.Int64("listed-files", 5_000_000, "files in the tree that the benchmarks list")
 
 // browser is a lab with a synthetic tree, for tests of listings alone.
 type browser struct {
 	testing.TB
+	lab   *labtest.Lab
 	truth synthetic.Tree
 	site  *site.Site
 	lease *lease.Lease
 }
 
-func browse(t testing.TB, files int64) *browser {
-	l := labtest.Up(t, lab.Options{Synthetic: &config.Synthetic{Files: files, Seed: 7}, Catalogs: 1, Stores: 1, Copies: 1})
+func browse(t testing.TB, files int64, catalogs int) *browser {
+	l := labtest.Up(t, lab.Options{Synthetic: &config.Synthetic{Files: files, Seed: 7}, Catalogs: catalogs, Stores: 1, Copies: 1})
 	model, err := synthetic.New(synthetic.Spec{Files: files, Seed: 7})
 	require.NoError(t, err)
-	b := &browser{TB: t, truth: model.At(0), site: l.Site()}
+	b := &browser{TB: t, lab: l, truth: model.At(0), site: l.Site()}
 	keeper, err := lease.NewKeeper(b.site, "")
 	require.NoError(t, err)
 	t.Cleanup(keeper.Close)
@@ -74,13 +83,15 @@ func (b *browser) walk(v *view.View, top string, detail tree.Detail, visit func(
 	for todo := []tree.Ino{e.Ino}; len(todo) > 0; {
 		dir, rest := todo[len(todo)-1], len(todo)-1
 		todo = todo[:rest]
-		require.NoError(b, list(b.Context(), dir, 0, func(e *tree.Entry) bool {
+		if err := list(b.Context(), dir, 0, func(e *tree.Entry) bool {
 			if entries++; e.IsDir() {
 				todo = append(todo, e.Ino)
 			}
 			visit(e)
 			return true
-		}))
+		}); err != nil {
+			b.Error(err)
+		}
 		found := todo[rest:]
 		random.Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
 	}
@@ -111,7 +122,7 @@ func (b *browser) below(top string) map[tree.Link]tree.Attr {
 
 func TestListingsComeInBulkWithinABudget(t *testing.T) {
 	t.Parallel()
-	b := browse(t, 400_000)
+	b := browse(t, 400_000, 1)
 	truth := b.below("projects")
 
 	t.Run("a walk", func(t *testing.T) {
@@ -189,7 +200,7 @@ func TestListingsComeInBulkWithinABudget(t *testing.T) {
 
 // It isn't parallel, since it counts all of the process's allocations.
 func TestACachedLookupAllocatesNothing(t *testing.T) {
-	b := browse(t, 2000)
+	b := browse(t, 2000, 1)
 	v, read := b.open(64<<20), b.truth.SharedReads()[0]
 	dir, err := b.resolve(v, path.Dir(read.Path))
 	require.NoError(t, err)
@@ -207,8 +218,8 @@ func TestACachedLookupAllocatesNothing(t *testing.T) {
 // BenchmarkListings has new workers take a burst's steps, without reading contents.
 // Its CPU time is the worker's.
 func BenchmarkListings(b *testing.B) {
-	lab := browse(b, *listedFiles)
-	slices, reads := lab.truth.Slices(), lab.truth.SharedReads()
+	lab := browse(b, *listedFiles, 1)
+	all, reads := lab.truth.Slices(), lab.truth.SharedReads()
 	measure := func(name string, work func(v *view.View, n int) (entries int64)) {
 		b.Run(name, func(b *testing.B) {
 			var sum view.ListStats
@@ -229,11 +240,77 @@ func BenchmarkListings(b *testing.B) {
 	}
 	for name, detail := range map[string]tree.Detail{"names": tree.NamesOnly, "attrs": tree.WithAttrs} {
 		measure(name, func(v *view.View, n int) int64 {
-			return lab.walk(v, slices[n%len(slices)].Shares[n%synthetic.Shares], detail, func(*tree.Entry) {})
+			return lab.walk(v, all[n%len(all)].Shares[n%synthetic.Shares], detail, func(*tree.Entry) {})
 		})
 	}
 	shared := int64(len(lab.below(synthetic.SharedSet)))
 	measure("shared", func(v *view.View, _ int) int64 { lab.start(v, reads); return shared })
+}
+
+// BenchmarkCrowdOfListings has 1,500 workers list their shares at once, from three nodes
+// that have 8 cores each. Run it with -benchtime 1x -listed-files 50000000.
+func BenchmarkCrowdOfListings(b *testing.B) {
+	const workers, catalogs = 1500, 3
+	if runtime.NumCPU() < 32 {
+		b.Skip("it needs 32 cores")
+	}
+	lab := browse(b, *listedFiles, catalogs)
+	var nodes []procfs.Proc
+	for i := range catalogs {
+		node, err := procfs.NewProc(lab.lab.PID(fmt.Sprint("catalog-", i)))
+		require.NoError(b, err)
+		require.NoError(b, exec.Command("taskset", "-apc", fmt.Sprint(8*i, "-", 8*i+7), fmt.Sprint(node.PID)).Run())
+		nodes = append(nodes, node)
+	}
+	spent := make([]float64, catalogs)
+	// busiest returns the most CPU time that a node has taken since the last call.
+	busiest := func() (seconds float64) {
+		for i, node := range nodes {
+			stat, err := node.Stat()
+			require.NoError(b, err)
+			seconds, spent[i] = max(seconds, stat.CPUTime()-spent[i]), stat.CPUTime()
+		}
+		return seconds
+	}
+	all, random := lab.truth.Slices(), rand.New(rand.NewPCG(5, 6))
+	popularity := rand.NewZipf(random, 1.001, 1, uint64(len(all)-1))
+	var shares []string
+	var sites []*site.Site
+	for range workers / synthetic.Shares {
+		for _, share := range all[popularity.Uint64()].Shares {
+			shares, sites = append(shares, share), append(sites, lab.lab.Site())
+		}
+	}
+	time.Sleep(5 * time.Second) // for the last node to finish its seed, and the runtimes to notice their cores
+	for _, name := range []string{"cold", "again"} {
+		b.Run(name, func(b *testing.B) {
+			var entries, calls, bytes atomic.Int64
+			var running sync.WaitGroup
+			busiest()
+			seconds, start := make([]float64, workers), time.Now()
+			for i := range workers {
+				running.Go(func() {
+					v, err := view.NewHost(sites[i], 512<<20).Open(b.Context(), lab.lease, view.Options{})
+					if !assert.NoError(b, err) {
+						return
+					}
+					defer v.Close()
+					entries.Add(lab.walk(v, shares[i], tree.NamesOnly, func(*tree.Entry) {}))
+					seconds[i] = time.Since(start).Seconds()
+					calls.Add(v.ListStats().Calls)
+					bytes.Add(v.ListStats().Bytes)
+				})
+			}
+			running.Wait()
+			slices.Sort(seconds)
+			b.ReportMetric(seconds[workers/2], "p50-s")
+			b.ReportMetric(seconds[workers*99/100], "p99-s")
+			b.ReportMetric(busiest(), "node-cpu-s")
+			b.ReportMetric(float64(entries.Load())/1e6, "M-entries")
+			b.ReportMetric(float64(bytes.Load())/1e6, "MB")
+			b.ReportMetric(float64(calls.Load())/workers, "calls/worker")
+		})
+	}
 }
 
 func cpuNanos(b *testing.B) int64 {
