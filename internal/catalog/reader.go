@@ -61,7 +61,12 @@ func (r *Reader) Lookup(dir tree.Ino, name string) (tree.Entry, error) {
 
 // List calls fn, in name order and while it returns true, for the entries of dir
 // that follow the name `after`. Its arguments are good until it returns.
-func (r *Reader) List(dir tree.Ino, after string, fn func(name []byte, a *tree.Attr) bool) (err error) {
+func (r *Reader) List(dir tree.Ino, after string, fn func(name []byte, a *tree.Attr) bool) error {
+	return r.ListDetail(dir, after, tree.WithAttrs, fn)
+}
+
+// ListDetail is List, but may leave out what a listing with that detail doesn't need.
+func (r *Reader) ListDetail(dir tree.Ino, after string, detail tree.Detail, fn func(name []byte, a *tree.Attr) bool) (err error) {
 	cur := r.lists
 	if r.lists = nil; cur == nil {
 		if cur, err = r.points.clone(); err != nil {
@@ -78,6 +83,9 @@ func (r *Reader) List(dir tree.Ino, after string, fn func(name []byte, a *tree.A
 	names := Range{pastVersions(nil, nameKey(nil, tree.Link{Parent: dir, Name: after})), numbered(nil, NamesSpace, dir+1)}
 	var a tree.Attr
 	scanErr := cur.scan(names, r.snapshot.Number, func(key, value []byte) bool {
+		if detail == tree.NamesOnly && tree.DecodePlainFile(value, &a) {
+			return fn(key[9:], &a)
+		}
 		err = decodeAttr(value, &a)
 		return err == nil && fn(key[9:], &a)
 	})

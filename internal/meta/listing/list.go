@@ -135,7 +135,7 @@ func (w *walk) load(key pageKey) (p *page, size int, err error) {
 	defer builders.Put(b)
 	b.Reset(key.PageStart, key.detail)
 	p = &page{id: w.service.pageIDs.Add(1)}
-	err = w.reader.List(key.Dir, key.After, func(name []byte, a *tree.Attr) bool {
+	err = w.reader.ListDetail(key.Dir, key.After, key.detail, func(name []byte, a *tree.Attr) bool {
 		if b.Full() {
 			p.next = b.Next().After
 			return false

@@ -25,6 +25,19 @@ const (
 	NamesOnly
 )
 
+// DecodePlainFile is a short cut for NamesOnly pages. If an Attr that was encoded against
+// Usual has the usual mode and no field of variable length, it sets a to the inode number
+// and the type. Otherwise it reports false.
+func DecodePlainFile(src []byte, a *Attr) bool {
+	const others = allFields &^ (hasGen | hasOwner | hasCtime | hasVersion | hasNlink | hasBlocks)
+	r := reader{buf: src}
+	if r.uvarint()&others != 0 {
+		return false
+	}
+	*a = Attr{FileID: FileID{Ino: Ino(r.varint())}, Mode: syscall.S_IFREG}
+	return !r.failed
+}
+
 // PageStart names the page of a directory that follows a name. The first page
 // follows the empty name.
 type PageStart struct {

@@ -54,6 +54,29 @@ func TestPagesFindEveryEntryAndNoOther(t *testing.T) {
 	})
 }
 
+func TestThePlainShortCutGivesTheSamePage(t *testing.T) {
+	page := func(a *Attr) (EncodedPage, int) {
+		var b PageBuilder
+		b.Reset(PageStart{}, NamesOnly)
+		b.Add([]byte("a"), a)
+		return b.Finish(false), b.size
+	}
+	var short Attr
+	require.True(t, DecodePlainFile(AppendAttr(nil, &Usual, &Usual), &short))
+	rapid.Check(t, func(t *rapid.T) {
+		a := anyAttr().Draw(t, "attr")
+		if rapid.Bool().Draw(t, "usual") {
+			a.Mode, a.Rdev = Usual.Mode, 0
+		}
+		if DecodePlainFile(AppendAttr(nil, &a, &Usual), &short) {
+			want, wantSize := page(&a)
+			got, size := page(&short)
+			require.Equal(t, want, got)
+			require.Equal(t, wantSize, size)
+		}
+	})
+}
+
 func TestPagesOfEitherDetailEndAtTheSameName(t *testing.T) {
 	fat := Usual
 	fat.Xattrs = []Xattr{{"user.a", string(make([]byte, 60_000))}}
