@@ -3,6 +3,7 @@ package listing
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -18,6 +19,8 @@ const (
 	maxReplyBytes = 4 << 20
 	// pageOverhead is more than compression and framing can add to a page.
 	pageOverhead = 128
+	// popularFrom is about how many times a page can be sent for the cost of loading it.
+	popularFrom = 12
 )
 
 // pageKey has the version of the directory, not the snapshot: one page serves all
@@ -37,6 +40,7 @@ type page struct {
 	entries int
 	dirs    []tree.Ino
 	next    string // the name that the next page follows, if there is one
+	sent    atomic.Int64
 }
 
 var builders = sync.Pool{New: func() any { return new(tree.PageBuilder) }}
@@ -71,7 +75,7 @@ func (s *Service) List(_ context.Context, req *pb.ListRequest) (*pb.ListReply, e
 	if len(w.pages) == 0 {
 		return nil, unavailable(w.err)
 	}
-	return &pb.ListReply{Packs: s.pack(w.pages)}, nil
+	return &pb.ListReply{Packs: s.pack(w.pages), Popular: w.pages[0].sent.Load() > popularFrom}, nil
 }
 
 // walk gathers the pages of one reply.
@@ -120,6 +124,7 @@ func (w *walk) add(start tree.PageStart) (p *page) {
 	if w.bytesLeft -= p.size + pageOverhead; w.bytesLeft <= 0 && len(w.pages) > 0 {
 		return nil
 	}
+	p.sent.Add(1)
 	w.pages, w.entriesLeft = append(w.pages, p), w.entriesLeft-p.entries
 	return p
 }

@@ -2,6 +2,7 @@ package site
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,12 +20,25 @@ func (s *Site) Control() pb.ControlClient { return pb.NewControlClient(s) }
 // Catalog returns the listing service of whichever catalog node answers.
 func (s *Site) Catalog() pb.CatalogClient { return pb.NewCatalogClient(s) }
 
+// Affinity is an option of a call. All processes that give the same key ask the same
+// catalog node first. Zero leaves each to its own choice.
+type Affinity struct {
+	grpc.EmptyCallOption
+	Key uint64
+}
+
 // Invoke makes a unary call on a catalog node, and repeats it on others until one
 // gives an answer that isn't UNAVAILABLE. The call must be safe to repeat. The
 // time allowed for an attempt doubles when no node has met it, so a slow call
 // finishes too.
 func (s *Site) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	return s.invoke(ctx, s.spread, method, request, reply, options)
+	spread := s.spread
+	for _, option := range options {
+		if a, ok := option.(Affinity); ok && a.Key != 0 {
+			spread = int(rand.NewPCG(a.Key, 0).Uint64() >> 40)
+		}
+	}
+	return s.invoke(ctx, spread, method, request, reply, options)
 }
 
 // HomeLists returns the reading lists of the first catalog node that answers, so that all

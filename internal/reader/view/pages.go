@@ -9,6 +9,7 @@ import (
 
 	"farsnap/internal/base/lru"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -41,7 +42,8 @@ const (
 // walkState is what a view has learned from the job's browsing.
 type walkState struct {
 	mu          sync.Mutex
-	dirs        *lru.Cache[tree.Ino, tree.Link]
+	dirs        *lru.Cache[tree.Ino, *knownDir]
+	popular     tree.Ino // the top of a walk that many others make too
 	budget      int
 	credit      int
 	unused      int // entries that the last calls brought, less those listed since
@@ -69,6 +71,11 @@ type pageMiss struct {
 	at      time.Time
 }
 
+type knownDir struct {
+	tree.Link
+	listed bool
+}
+
 // ancestor is a directory on the way up to the root.
 type ancestor struct {
 	ino tree.Ino
@@ -76,34 +83,54 @@ type ancestor struct {
 }
 
 func (w *walkState) init() {
-	w.dirs, w.budget, w.credit = lru.New[tree.Ino, tree.Link](maxKnownDirs), minListBudget, maxListCredit
+	w.dirs, w.budget, w.credit = lru.New[tree.Ino, *knownDir](maxKnownDirs), minListBudget, maxListCredit
 }
 
 func (w *walkState) saw(dir *tree.Entry) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if _, known := w.dirs.Get(dir.Ino); !known {
-		w.dirs.Add(dir.Ino, tree.Link{Parent: dir.Parent, Name: strings.Clone(dir.Name)})
+		w.dirs.Add(dir.Ino, &knownDir{Link: tree.Link{Parent: dir.Parent, Name: strings.Clone(dir.Name)}})
 	}
 }
 
 func (w *walkState) linkOf(dir tree.Ino) (tree.Link, bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.dirs.Get(dir)
+	if d, known := w.dirs.Get(dir); known {
+		return d.Link, true
+	}
+	return tree.Link{}, false
 }
 
-// plan returns the budget of the call for a miss, and the path from its directory up to
-// the smallest subtree that has the recent misses too.
-func (w *walkState) plan(m pageMiss, mostBudget int) (budget int, path []ancestor) {
+// listPlan shapes the call for a miss.
+type listPlan struct {
+	budget int
+	// path leads from the miss up to the smallest subtree that has the recent misses too.
+	path []ancestor
+	// top is the highest directory from which the job has listed its way down to the miss.
+	// It picks the catalog node, so that one node's cache serves all who make that walk.
+	// It is zero for lookups and popular walks, which the workers spread over all nodes.
+	top tree.Ino
+}
+
+func (w *walkState) plan(m pageMiss, mostBudget int) listPlan {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	var path []ancestor
+	var top tree.Ino
 	for dir := m.dir; len(path) < maxSearchDepth; {
-		link, known := w.dirs.Get(dir)
+		d, known := w.dirs.Get(dir)
 		if !known {
 			break
 		}
-		path, dir = append(path, ancestor{dir, link}), link.Parent
+		if m.listing && (dir == m.dir || d.listed && top == path[len(path)-1].ino) {
+			top = dir
+		}
+		path, dir = append(path, ancestor{dir, d.Link}), d.Parent
+	}
+	if top == w.popular {
+		top = 0
 	}
 	// Following one path down is no sign of wanting more.
 	descending := !m.listing && slices.ContainsFunc(path, func(a ancestor) bool { return a.Parent == w.last.dir })
@@ -128,7 +155,7 @@ func (w *walkState) plan(m pageMiss, mostBudget int) (budget int, path []ancesto
 	}
 	copy(w.recent[1:], w.recent[:])
 	w.last, w.recent[0] = m, path
-	return min(w.budget, max(w.credit, minListBudget)), path[:climb]
+	return listPlan{min(w.budget, max(w.credit, minListBudget)), path[:climb], top}
 }
 
 // brought charges a call's entries. The time that the call took doesn't count as quiet.
@@ -146,9 +173,12 @@ func (w *walkState) brought(entries int, prefetched bool, at time.Time) {
 
 // listed credits entries that the job has listed. It reports whether the caller must
 // start a prefetch.
-func (w *walkState) listed(entries int, detail tree.Detail) (prefetch bool) {
+func (w *walkState) listed(dir tree.Ino, entries int, detail tree.Detail) (prefetch bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if d, known := w.dirs.Peek(dir); known {
+		d.listed = true
+	}
 	w.credit, w.unused = min(w.credit+2*entries, maxListCredit), w.unused-entries
 	budget := min(w.budget, w.credit)
 	prefetch = !w.prefetching && w.last.listing && w.last.detail == detail && budget >= prefetchFromBudget && w.unused < budget/2
@@ -156,11 +186,14 @@ func (w *walkState) listed(entries int, detail tree.Detail) (prefetch bool) {
 	return prefetch
 }
 
-func (w *walkState) count(packs [][]byte, pages []*tree.Page) {
+func (w *walkState) received(plan listPlan, reply *pb.ListReply, pages []*tree.Page) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if reply.Popular && plan.top != 0 {
+		w.popular = plan.top
+	}
 	w.stats.Calls++
-	for _, pack := range packs {
+	for _, pack := range reply.Packs {
 		w.stats.Bytes += int64(len(pack))
 	}
 	for _, p := range pages {
@@ -200,7 +233,7 @@ func (v *View) page(ctx context.Context, start tree.PageStart, detail tree.Detai
 
 // listed notes that the job has listed entries of a directory, and may start a prefetch.
 func (v *View) listed(dir tree.Ino, entries int, detail tree.Detail) {
-	if v.walk.listed(entries, detail) {
+	if v.walk.listed(dir, entries, detail) {
 		// After an error, the job's own miss asks again.
 		go func() {
 			_, _ = v.list(v.ctx, v.host.pages.newCall(v.version, detail), pageMiss{dir: dir, listing: true})
@@ -214,9 +247,9 @@ func (v *View) list(ctx context.Context, call *listCall, m pageMiss) (pages []*t
 	prefetch := len(call.starts) == 0
 	m.detail, m.at = call.detail, time.Now()
 	// What doesn't fit in the cache would be pushed out before its use.
-	budget, path := v.walk.plan(m, min(int(v.host.pages.capacity/256)+1, maxListBudget))
-	if call.widen(m.dir, path, budget/8); len(call.starts) > 0 {
-		pages, err = v.fetchPages(ctx, call.starts, call.detail, budget)
+	plan := v.walk.plan(m, min(int(v.host.pages.capacity/256)+1, maxListBudget))
+	if call.widen(m.dir, plan.path, plan.budget/8); len(call.starts) > 0 {
+		pages, err = v.fetchPages(ctx, call.starts, call.detail, plan)
 	}
 	entries := 0
 	for _, p := range pages {
@@ -228,8 +261,9 @@ func (v *View) list(ctx context.Context, call *listCall, m pageMiss) (pages []*t
 }
 
 // fetchPages returns the page at the first start, among others.
-func (v *View) fetchPages(ctx context.Context, starts []tree.PageStart, detail tree.Detail, budget int) ([]*tree.Page, error) {
-	reply, err := v.host.site.Catalog().List(ctx, pb.NewListRequest(v.version, starts, detail, budget))
+func (v *View) fetchPages(ctx context.Context, starts []tree.PageStart, detail tree.Detail, plan listPlan) ([]*tree.Page, error) {
+	request := pb.NewListRequest(v.version, starts, detail, plan.budget)
+	reply, err := v.host.site.Catalog().List(ctx, request, site.Affinity{Key: uint64(plan.top)})
 	if err != nil {
 		return nil, err
 	}
@@ -237,7 +271,7 @@ func (v *View) fetchPages(ctx context.Context, starts []tree.PageStart, detail t
 	if err != nil {
 		return nil, err
 	}
-	v.walk.count(reply.Packs, pages)
+	v.walk.received(plan, reply, pages)
 	complete := slices.ContainsFunc(pages, func(p *tree.Page) bool { return p.PageStart == starts[0] })
 	if !complete || detail == tree.WithAttrs && slices.ContainsFunc(pages, func(p *tree.Page) bool { return p.Detail != detail }) {
 		return nil, tree.ErrMalformed

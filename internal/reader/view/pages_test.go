@@ -1,10 +1,13 @@
 package view_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"os/exec"
 	"path"
@@ -29,6 +32,7 @@ import (
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/pb"
 )
 
 var listedFiles = flag.Int64("listed-files", 5_000_000, "files in the tree that the benchmarks list")
@@ -196,6 +200,43 @@ func TestListingsComeInBulkWithinABudget(t *testing.T) {
 			require.Equal(t, truth[l], e.Attr)
 		}
 	})
+}
+
+func TestOneNodeServesAWalkUntilItIsPopular(t *testing.T) {
+	t.Parallel()
+	b := browse(t, 100_000, 3)
+	// loaded returns how many pages each node has read from its catalog, in rising order.
+	loaded := func() (pages []int) {
+		for i := range 3 {
+			response, err := http.Get(b.lab.StatusURL(fmt.Sprint("catalog-", i)) + "metrics") //nolint:noctx // The lab is local.
+			require.NoError(t, err)
+			text, err := io.ReadAll(response.Body)
+			require.NoError(t, errors.Join(err, response.Body.Close()))
+			_, rest, _ := strings.Cut(string(text), "\nfarsnap_listing_loads_total ")
+			pages = append(pages, 0)
+			_, err = fmt.Sscan(rest, &pages[i])
+			require.NoError(t, err)
+		}
+		return slices.Sorted(slices.Values(pages))
+	}
+	for i := range 3 { // A node that lags would send its workers to another.
+		node := pb.NewCatalogClient(b.site.CatalogNode(b.site.Members(t.Context()).Catalogs[i].Address))
+		require.Eventually(t, func() bool {
+			_, err := node.Lookup(t.Context(), &pb.LookupRequest{Snapshot: pb.FromVersion(b.lease.Pin().Snapshot.Tree().Version())})
+			return err == nil
+		}, time.Minute, 10*time.Millisecond)
+	}
+	walk := func(workers int) {
+		for range workers {
+			b.site = b.lab.Site()
+			b.walk(b.open(64<<20), "projects", tree.NamesOnly, func(*tree.Entry) {})
+		}
+	}
+	walk(8)
+	few := loaded()
+	require.Less(t, few[1], few[2]/10)
+	walk(60) // Each then picks one of three at random.
+	assert.Greater(t, loaded()[0], few[2]/2)
 }
 
 // It isn't parallel, since it counts all of the process's allocations.

@@ -148,8 +148,11 @@ func (x *PageStart) GetAfter() []byte {
 }
 
 type ListReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Packs         [][]byte               `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"` // tree.Pack; a directory's full pages are in order
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Packs [][]byte               `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"` // tree.Pack; a directory's full pages are in order
+	// Many have asked for the first page. Workers that walk one subtree ask the same
+	// node, so that only it reads the catalog; this tells them to spread out.
+	Popular       bool `protobuf:"varint,2,opt,name=popular,proto3" json:"popular,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +192,13 @@ func (x *ListReply) GetPacks() [][]byte {
 		return x.Packs
 	}
 	return nil
+}
+
+func (x *ListReply) GetPopular() bool {
+	if x != nil {
+		return x.Popular
+	}
+	return false
 }
 
 // LookupRequest asks for one name. Directory 0 and the empty name is the root.
@@ -610,9 +620,10 @@ const file_catalog_proto_rawDesc = "" +
 	"names_only\x18\x04 \x01(\bR\tnamesOnly\"3\n" +
 	"\tPageStart\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\fR\x05after\"!\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\";\n" +
 	"\tListReply\x12\x14\n" +
-	"\x05packs\x18\x01 \x03(\fR\x05packs\"f\n" +
+	"\x05packs\x18\x01 \x03(\fR\x05packs\x12\x18\n" +
+	"\apopular\x18\x02 \x01(\bR\apopular\"f\n" +
 	"\rLookupRequest\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v1.VersionR\bsnapshot\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
