@@ -100,14 +100,14 @@ func Run(ctx context.Context, cfg *config.Config) error {
 			agreed.Register(server)
 		}
 
-		// A quarter of the cache holds encoded pages, and the rest Pebble's blocks.
+		// Half of the cache holds encoded pages, and the rest Pebble's blocks.
 		cache := int64(cfg.Node.Catalog.CacheSize)
-		c, err := catalog.OpenOrEmpty(catalogDir, catalog.Options{CacheSize: cache - cache/4})
+		c, err := catalog.OpenOrEmpty(catalogDir, catalog.Options{CacheSize: cache / 2})
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		listing.New(c, cache/4).Register(server)
+		listing.New(c, cache/2).Register(server)
 		verify.Register(server, c, nil, pki.Catalog, pki.Store, pki.Worker)
 
 		stores, err := site.Connect(id, cfg.Destination.Catalogs)
