@@ -47,7 +47,22 @@ func newCache[K comparable, V any](limit int64) *cache[K, V] {
 // get returns an item. A load reads only the local disk and takes no context, so
 // one caller's leaving can't fail the others. Errors aren't kept.
 func (c *cache[K, V]) get(key K, load func(K) (value V, size int, err error)) (V, error) {
-	return c.shards[maphash.Comparable(c.seed, key)%shardCount].get(key, load)
+	return c.shard(key).get(key, load)
+}
+
+// cached returns an item if it is there, without waiting for a load.
+func (c *cache[K, V]) cached(key K) (value V, ok bool) {
+	shard := c.shard(key)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	if it, ok := shard.items.Get(key); ok {
+		return it.value, true
+	}
+	return value, false
+}
+
+func (c *cache[K, V]) shard(key K) *shard[K, V] {
+	return &c.shards[maphash.Comparable(c.seed, key)%shardCount]
 }
 
 func (c *shard[K, V]) get(key K, load func(K) (V, int, error)) (V, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -21,6 +22,9 @@ const (
 	pageOverhead = 128
 	// popularFrom is about how many times a page can be sent for the cost of loading it.
 	popularFrom = 12
+	// A call that has more than smallBudget left waits up to maxAdmission for its turn to load.
+	smallBudget  = 1024
+	maxAdmission = time.Second
 )
 
 // pageKey has the version of the directory, not the snapshot: one page serves all
@@ -60,11 +64,7 @@ func (s *Service) List(_ context.Context, req *pb.ListRequest) (*pb.ListReply, e
 	if w.versions, w.err = s.catalog.DirVersions(w.snapshot); w.err != nil {
 		return nil, unavailable(w.err)
 	}
-	defer func() {
-		if w.reader != nil {
-			w.reader.Close()
-		}
-	}()
+	defer w.close()
 	for _, start := range req.Starts {
 		w.visited[start.Tree()] = false
 	}
@@ -85,11 +85,38 @@ type walk struct {
 	versions catalog.DirVersions
 	detail   tree.Detail
 	reader   *catalog.Reader // opened at the first page that isn't cached
+	admitted bool
 
 	pages                  []*page
 	visited                map[tree.PageStart]bool // of the request's starts, which may lie below each other
 	entriesLeft, bytesLeft int
 	err                    error
+}
+
+func (w *walk) close() {
+	if w.reader != nil {
+		w.reader.Close()
+	}
+	if w.admitted {
+		<-w.service.loading
+	}
+}
+
+// admit has large calls load a few at a time, in order of arrival. Hundreds at once would
+// all finish late, and pins and heartbeats would queue behind them for a core. A call whose
+// turn doesn't come soon is cut short, so that its caller doesn't take the node for dead.
+//
+// It comes before a load is begun or joined, so no load ever waits for admission.
+func (w *walk) admit() {
+	if w.admitted || w.entriesLeft <= smallBudget {
+		return
+	}
+	select {
+	case w.service.loading <- struct{}{}:
+		w.admitted = true
+	case <-time.After(maxAdmission):
+		w.entriesLeft = smallBudget
+	}
 }
 
 func (w *walk) done() bool { return w.entriesLeft <= 0 || w.bytesLeft <= 0 || w.err != nil }
@@ -109,7 +136,7 @@ func (w *walk) visit(start tree.PageStart) {
 }
 
 // add returns nil if the page is in the reply already, doesn't fit or can't be read.
-func (w *walk) add(start tree.PageStart) (p *page) {
+func (w *walk) add(start tree.PageStart) *page {
 	if w.done() {
 		return nil
 	}
@@ -118,8 +145,13 @@ func (w *walk) add(start tree.PageStart) (p *page) {
 	} else if requested {
 		w.visited[start] = true
 	}
-	if p, w.err = w.service.pages.get(pageKey{start, w.versions.Of(start.Dir), w.detail}, w.load); w.err != nil {
-		return nil
+	key := pageKey{start, w.versions.Of(start.Dir), w.detail}
+	p, cached := w.service.pages.cached(key)
+	if !cached {
+		w.admit()
+		if p, w.err = w.service.pages.get(key, w.load); w.err != nil {
+			return nil
+		}
 	}
 	if w.bytesLeft -= p.size + pageOverhead; w.bytesLeft <= 0 && len(w.pages) > 0 {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -36,6 +37,7 @@ type Service struct {
 	packs    *cache[string, []byte] // of small pages, by their ids
 	measures *cache[subtree, *pb.MeasureReply]
 	pageIDs  atomic.Uint64
+	loading  chan struct{} // see walk.admit
 }
 
 // New returns a service that caches up to cacheBytes of its answers.
@@ -46,6 +48,7 @@ func New(c *catalog.Catalog, cacheBytes int64) *Service {
 		pages:    newCache[pageKey, *page](cacheBytes - forPacks - forMeasures),
 		packs:    newCache[string, []byte](forPacks),
 		measures: newCache[subtree, *pb.MeasureReply](forMeasures),
+		loading:  make(chan struct{}, 2*runtime.GOMAXPROCS(0)), // Some wait for the disk.
 	}
 }
 

@@ -205,6 +205,26 @@ func TestSmallPagesAreCompressedOnceForAll(t *testing.T) {
 	assert.GreaterOrEqual(t, shared, len(part.Packs)-2, "all but the first runs are the very same bytes")
 }
 
+func TestABusyNodeCutsColdCallsShort(t *testing.T) {
+	c, _, _ := serve(t)
+	service, model := New(c, 64<<20), catalogtest.New(10)
+	warm, cold := model.Fill("warm", 3*tree.PageEntries), model.Fill("cold", 3*tree.PageEntries)
+	s := model.Fold(t, c, catalog.Full)
+	pages := func(dir tree.Ino) int {
+		reply, err := service.List(ctx, request(s, tree.WithAttrs, maxBudget, dir))
+		return len(unpack(t, reply, err))
+	}
+	require.Equal(t, 3, pages(warm))
+	require.Empty(t, service.loading)
+	for range cap(service.loading) {
+		service.loading <- struct{}{}
+	}
+	assert.Equal(t, 3, pages(warm))
+	assert.Equal(t, 1, pages(cold))
+	<-service.loading
+	assert.Equal(t, 3, pages(cold))
+}
+
 func TestListWalksDepthFirstWithinItsBudget(t *testing.T) {
 	c, worker, _ := serve(t)
 	model := catalogtest.New(2)
