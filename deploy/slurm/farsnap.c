@@ -40,6 +40,7 @@ static int stepd_pidfd = -1;
 static pid_t stepd;
 static int original_namespace, view_namespace;
 static char failure[1024]; /* empty unless the command has failed, or the step has no view */
+static char warnings[1024]; /* what the command said when it succeeded */
 
 /* Slurm passes SLURM_ variables on to every step, even with --export=NONE. */
 static int take_flag(int which, const char *value, int remote)
@@ -116,6 +117,8 @@ static void run(spank_t sp, const char *hook, int argc, char **argv)
 		TEMP_FAILURE_RETRY(waitpid(pid, &status, 0));
 	if (status && pread(fds[2], failure, sizeof(failure) - 1, 0) <= 0)
 		strcpy(failure, "farsnap: the command in plugstack.conf failed and said nothing");
+	if (!status && pread(fds[2], warnings, sizeof(warnings) - 1, 0) < 0)
+		*warnings = 0;
 	failure[strcspn(failure, "\n")] = 0;
 
 	ssize_t size = status ? 0 : pread(fds[1], reply, sizeof(reply) - 1, 0);
@@ -284,8 +287,12 @@ int slurm_spank_task_init_privileged(spank_t sp, int argc, char **argv)
 }
 
 /* Exiting here fails only the task, whose stderr is the job's by now. */
-int slurm_spank_task_init(spank_t, int, char **)
+int slurm_spank_task_init(spank_t sp, int, char **)
 {
+	uint32_t task = 0;
+
+	if (spank_get_item(sp, S_TASK_GLOBAL_ID, &task) || !task)
+		dprintf(STDERR_FILENO, "%s", warnings);
 	if (*failure) {
 		dprintf(STDERR_FILENO, "%s\n", failure);
 		_exit(1);

@@ -33,7 +33,7 @@ func Dial(cfg *config.Config) (*Client, error) {
 		return nil, err
 	}
 	explain := func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		switch err := call(ctx, method, req, reply, conn, options...); {
+		switch err := call(wire.SayWhoAsks(ctx), method, req, reply, conn, options...); {
 		case err == nil:
 			return nil
 		case ctx.Err() != nil:

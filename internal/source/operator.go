@@ -11,6 +11,7 @@ import (
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
 )
 
 // Take implements pb.SourceServer.
@@ -88,7 +89,7 @@ func (s *daemon) Break(ctx context.Context, req *pb.BreakRequest) (*pb.HoldsRepl
 		return reply.Holds, err
 	})
 	for _, h := range broken {
-		slog.Warn("the operator broke a hold", "snapshot", h.Number, "uuid", h.Uuid, "jobs", jobsOf(h.Pins))
+		slog.Warn("the operator broke a hold", "snapshot", h.Number, "uuid", h.Uuid, "jobs", jobsOf(h.Pins), "by", wire.Asker(ctx))
 	}
 	return reply, err
 }
@@ -147,6 +148,9 @@ func (s *daemon) Forget(ctx context.Context, req *pb.DestinationRequest) (*pb.Ho
 		}
 		return freed, nil
 	})
+	if err == nil {
+		slog.Warn("the operator retired a destination", "destination", req.Name, "holds", len(freed), "by", wire.Asker(ctx))
+	}
 	return &pb.HoldsReply{Holds: freed}, err
 }
 

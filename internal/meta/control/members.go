@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"net"
 	"slices"
 	"time"
@@ -109,7 +110,12 @@ func mayActFor(ctx context.Context, node string) error {
 
 // Retire takes a node out in both of its roles, or in neither. A store's certificate
 // can retire only that store.
-func (s service) Retire(ctx context.Context, request *pb.RetireRequest) (*pb.Empty, error) {
+func (s service) Retire(ctx context.Context, request *pb.RetireRequest) (_ *pb.Empty, err error) {
+	defer func() {
+		if err == nil {
+			slog.Info("a node was retired", "node", request.Name, "gone", request.Gone, "by", wire.Asker(ctx), "certificate", certificateName(ctx))
+		}
+	}()
 	retireStore := func(tx *quorum.Tx, wasCatalog bool) error {
 		site := s.n.storedSite(tx)
 		i, listed := findStore(site, request.Name)

@@ -14,6 +14,7 @@ import (
 
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
 )
 
 const probeTimeout = 2 * time.Second
@@ -40,7 +41,7 @@ func Retire(ctx context.Context, s *site.Site, names []string, dead bool) error 
 	}
 	for _, name := range names {
 		group.Go(func() error {
-			if _, err := s.Control().Retire(ctx, &pb.RetireRequest{Name: name, Gone: dead}); err != nil {
+			if _, err := s.Control().Retire(wire.SayWhoAsks(ctx), &pb.RetireRequest{Name: name, Gone: dead}); err != nil {
 				return errors.New(status.Convert(err).Message())
 			}
 			return nil

@@ -189,7 +189,8 @@ type ViewGrant struct {
 	Use             string                 `protobuf:"bytes,2,opt,name=use,proto3" json:"use,omitempty"` // the id of the caller's use of it
 	IdleLimitMillis int64                  `protobuf:"varint,3,opt,name=idle_limit_millis,json=idleLimitMillis,proto3" json:"idle_limit_millis,omitempty"`
 	// For Borrow by an ordinary user: a program that may make a mount namespace.
-	Entrance      string `protobuf:"bytes,4,opt,name=entrance,proto3" json:"entrance,omitempty"`
+	Entrance      string   `protobuf:"bytes,4,opt,name=entrance,proto3" json:"entrance,omitempty"`
+	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"` // for the user
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +251,13 @@ func (x *ViewGrant) GetEntrance() string {
 		return x.Entrance
 	}
 	return ""
+}
+
+func (x *ViewGrant) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 type ReturnRequest struct {
@@ -497,12 +505,13 @@ const file_agent_proto_rawDesc = "" +
 	"\bBorrower\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04gids\x18\x03 \x03(\rR\x04gids\x12\x10\n" +
-	"\x03job\x18\x04 \x01(\tR\x03job\"\x90\x01\n" +
+	"\x03job\x18\x04 \x01(\tR\x03job\"\xac\x01\n" +
 	"\tViewGrant\x12)\n" +
 	"\x04view\x18\x01 \x01(\v2\x15.farsnap.v1.AgentViewR\x04view\x12\x10\n" +
 	"\x03use\x18\x02 \x01(\tR\x03use\x12*\n" +
 	"\x11idle_limit_millis\x18\x03 \x01(\x03R\x0fidleLimitMillis\x12\x1a\n" +
-	"\bentrance\x18\x04 \x01(\tR\bentrance\"!\n" +
+	"\bentrance\x18\x04 \x01(\tR\bentrance\x12\x1a\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"!\n" +
 	"\rReturnRequest\x12\x10\n" +
 	"\x03use\x18\x01 \x01(\tR\x03use\":\n" +
 	"\vAgentStatus\x12+\n" +

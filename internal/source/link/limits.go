@@ -2,13 +2,16 @@ package link
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
 )
 
 const (
@@ -36,7 +39,7 @@ func (c *rateCap) spend(now time.Time, bytes int64) {
 }
 
 // Limit implements pb.LinkServer.
-func (s service) Limit(_ context.Context, change *pb.LinkLimits) (*pb.LinkLimits, error) {
+func (s service) Limit(ctx context.Context, change *pb.LinkLimits) (*pb.LinkLimits, error) {
 	if change.GetLinkBytesPerSecond() < 0 || change.GetReadBytesPerSecond() < 0 {
 		return nil, status.Error(codes.InvalidArgument, "a rate can't be negative; use 0 for no cap")
 	}
@@ -61,6 +64,9 @@ func (s service) Limit(_ context.Context, change *pb.LinkLimits) (*pb.LinkLimits
 	}
 	if change.ReadBytesPerSecond != nil {
 		s.readCap = rateCap{rate: *change.ReadBytesPerSecond}
+	}
+	if proto.Size(change) > 0 {
+		slog.Info("the link's limits were changed", "change", change.String(), "by", wire.Asker(ctx))
 	}
 	s.dispatchLocked()
 	return s.limitsLocked(), nil

@@ -58,7 +58,7 @@ func Limit(ctx context.Context, cfg *config.Config, change Change) (Limits, erro
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, limitTimeout)
 	defer cancel()
-	reply, err := pb.NewLinkClient(conn).Limit(ctx, request)
+	reply, err := pb.NewLinkClient(conn).Limit(wire.SayWhoAsks(ctx), request)
 	switch answer := status.Convert(err); answer.Code() {
 	case codes.OK:
 	case codes.Unavailable, codes.DeadlineExceeded:

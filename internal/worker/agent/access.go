@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"farsnap/internal/model/access"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/local"
@@ -50,6 +51,32 @@ func mayReach(ctx context.Context, catalog pb.CatalogClient, pin *pb.Pin, caller
 		request.Dir = uint64(dir.Ino)
 	}
 	return closed, nil
+}
+
+// guard keeps a `mount` of a subtree, which the whole machine can see, closed to the
+// users who couldn't reach that directory at the source.
+type guard struct {
+	// Mounter has passed mayReach, and is admitted without the groups that a container drops.
+	Mounter uint32           `json:"mounter"`
+	Above   []*pb.EntryReply `json:"above"`
+}
+
+// admits returns the check for fusefs.FS.Guard.
+func (g *guard) admits() func(access.User) bool {
+	dirs := make([]tree.Entry, len(g.Above))
+	for i, above := range g.Above {
+		if dir, err := above.Tree(); err == nil { // or else it has no permissions
+			dirs[i] = dir
+		}
+	}
+	return func(user access.User) bool {
+		return user.UID == g.Mounter || !slices.ContainsFunc(dirs, func(dir tree.Entry) bool { return !user.May(&dir.Attr, access.Search) })
+	}
+}
+
+// same compares the guards of two views of one pin. Either may be nil.
+func (g *guard) same(other *guard) bool {
+	return g == other || g != nil && other != nil && g.Mounter == other.Mounter
 }
 
 // kernelFileSystems have directories that belong to users but that others rely on.

@@ -76,7 +76,15 @@ func (c *Client) Mount(ctx context.Context, r *pb.ViewRequest) (*pb.Pin, error) 
 	}
 	r.Path = []byte(path)
 	grant, err := c.agent.Mount(ctx, r)
+	printWarnings(grant)
 	return grant.GetView().GetPin(), Plain(err)
+}
+
+// printWarnings tells the user on standard error what their view lacks.
+func printWarnings(grant *pb.ViewGrant) {
+	for _, warning := range grant.GetWarnings() {
+		fmt.Fprintln(os.Stderr, "farsnap:", warning)
+	}
 }
 
 // Unmount takes away the view at path. With the view's last mount, calls on its
@@ -112,6 +120,7 @@ func (c *Client) Borrow(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, 
 	if tree == nil {
 		return nil, nil, errors.New("the view's mount didn't arrive from the agent; try again")
 	}
+	printWarnings(grant)
 	return grant, tree, nil
 }
 

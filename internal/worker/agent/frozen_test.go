@@ -3,6 +3,7 @@ package agent
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,16 +31,22 @@ func TestFrozen(t *testing.T) {
 			},
 		}
 	}
+	guarded := &guard{Mounter: 1001, Above: []*pb.EntryReply{{Found: true, Parent: 1, Name: []byte("projects"), Attr: []byte{0, 5}}}}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			m := &mounted{master: filepath.Join(dir, "view-id"), record: sample()}
+			m.Guard = guarded
 			require.NoError(t, os.Mkdir(m.master, 0o700))
 			require.NoError(t, m.saveLocked())
 		},
 		Read: func(t *testing.T, dir string) error {
 			records, err := loadRecords(dir)
 			if err == nil {
-				require.Equal(t, map[string]*record{"view-id": new(sample())}, records)
+				want := sample()
+				if !strings.HasSuffix(t.Name(), "/1.zip") {
+					want.Guard = guarded
+				}
+				require.Equal(t, map[string]*record{"view-id": &want}, records)
 			}
 			return err
 		},

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	recordFormat = 1
+	recordFormat = 2
 	recordSuffix = ".json"
 )
 
@@ -23,6 +23,7 @@ type record struct {
 	Pin         *pb.Pin          `json:"pin"`
 	Root        *pb.EntryReply   `json:"root"`
 	Ways        []*pb.EntryReply `json:"ways,omitempty"` // to the scratch directories
+	Guard       *guard           `json:"guard,omitempty"`
 	LookAhead   bool             `json:"look_ahead"`
 	ReadTimeout time.Duration    `json:"read_timeout_nanos"`
 	Uses        []*use           `json:"uses"`
@@ -42,7 +43,7 @@ func loadRecords(dir string) (map[string]*record, error) {
 			continue
 		}
 		r := &record{}
-		if err := durable.Load(filepath.Join(dir, id+recordSuffix), recordFormat, r); errors.Is(err, fs.ErrNotExist) {
+		if err := durable.LoadSince(filepath.Join(dir, id+recordSuffix), 1, recordFormat, r); errors.Is(err, fs.ErrNotExist) {
 			r = nil
 		} else if err != nil {
 			return nil, err

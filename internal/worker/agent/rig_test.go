@@ -53,6 +53,7 @@ func newRig(t *testing.T, fill func(top string)) *rig {
 	source := filepath.Join(labtest.Dir(t), "snapshot-1")
 	mkdir(t, source, 0o755, root)
 	fill(source)
+	require.NoError(t, os.Chtimes(source, time.Time{}, time.Unix(1e9, 0))) // as cp -a finishes a copy
 	return &rig{source: source, Lab: labtest.Up(t, lab.Options{
 		Directory: &config.Directory{Follow: filepath.Join(filepath.Dir(source), "snapshot-*")},
 		RTT:       config.Duration(2 * time.Millisecond), Rate: 1 << 30, Catalogs: 1, Stores: 1, Workers: 1,

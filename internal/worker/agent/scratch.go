@@ -24,22 +24,24 @@ func scratchWithin(all []config.Scratch, subtree string) (within []config.Scratc
 	return within
 }
 
-// waysTo returns the directories that lead to the scratch paths, their own included.
-func waysTo(ctx context.Context, v *view.View, scratch []config.Scratch) (ways []tree.Entry, err error) {
+// waysTo returns the directories that lead to the scratch paths, their own included,
+// and the paths that lead to no directory.
+func waysTo(ctx context.Context, v *view.View, scratch []config.Scratch) (ways []tree.Entry, lacking []string, err error) {
 	for _, s := range scratch {
 		dir := v.Root()
 		for name := range strings.SplitSeq(s.Path, "/") {
 			dir, err = v.Lookup(ctx, dir.Ino, name)
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return nil, err
+				return nil, nil, err
 			}
 			if err != nil || !dir.IsDir() {
+				lacking = append(lacking, s.Path)
 				break
 			}
 			ways = append(ways, dir)
 		}
 	}
-	return ways, nil
+	return ways, lacking, nil
 }
 
 // keepLocked lets m find those directories without the destination, after a restart too.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/worker/helper"
 )
@@ -106,6 +107,23 @@ func TestMountAndPins(t *testing.T) {
 		}
 		assert.Empty(t, r.pins(t))
 	})
+	t.Run("also for others who come upon a mount", func(t *testing.T) {
+		const carol = 4003
+		for subtree, users := range map[string][3]uint32{"home/open": {alice, alice, bob}, "team/open": {root, bob, carol}} {
+			view, allowed, denied := r.mount(t, users[0], "--subtree", subtree), users[1], users[2]
+			for range 2 {
+				ok(t, as(allowed, exec.Command("cat", view+"/file"))) // This fills the kernel's caches.
+				ok(t, exec.Command("cat", view+"/file"))
+				refused(t, as(denied, exec.Command("cat", view+"/file")), "Permission denied")
+				refused(t, as(denied, exec.Command("ls", view)), "Permission denied")
+				r.restart(t)
+			}
+			ok(t, r.farsnap(users[0], "unmount", view))
+		}
+		view := r.mount(t, alice, "--subtree", "project")
+		assert.Equal(t, "out", ok(t, as(carol, exec.Command("ls", view))))
+		ok(t, r.farsnap(alice, "unmount", view))
+	})
 	t.Run("a mistyped subtree leaves the name as it was", func(t *testing.T) {
 		mistype := func() {
 			refused(t, r.farsnap(bob, "pin", "typo", "--subtree=absent"), "no directory")
@@ -134,6 +152,19 @@ func TestMountAndPins(t *testing.T) {
 		ok(t, r.farsnap(root, "unpin", "@root/bulk-a"))
 		assert.Equal(t, "ended 3 pins", ok(t, r.farsnap(root, "unpin", "--all")))
 	})
+	t.Run("the log says who asked", func(t *testing.T) {
+		ok(t, r.farsnap(alice, "pin", "logged"))
+		ok(t, r.farsnap(root, "unpin", "@4001/logged"))
+		r.Run(lab.Source, "limit", "--weight", "logged=2")
+		for daemon, line := range map[string]string{
+			"catalog-0": `(?s)"a pin was made" \S+ name=logged [^\n]*by_uid=4001.*"a pin was ended" \S+ name=logged [^\n]*by=root`,
+			lab.Source:  `limits were changed.*logged.*by="uid 0 on`,
+		} {
+			log, err := os.ReadFile(r.Log(daemon))
+			require.NoError(t, err)
+			assert.Regexp(t, line, string(log))
+		}
+	})
 	t.Run("keys and state are out of reach", func(t *testing.T) {
 		cfg := r.config(t)
 		refused(t, as(alice, exec.Command("cat", cfg.TLS.Key)), "Permission denied")
@@ -158,6 +189,9 @@ func TestMountAndPins(t *testing.T) {
 		ok(t, r.farsnap(root, "run", "--at", at, "--subtree=project", "touch", at+"/out/3"))
 		assert.Equal(t, []string{"1", "2", "3"}, strings.Fields(ok(t, exec.Command("ls", scratch))))
 		assert.Len(t, mountsBelow(t, view), 2)
+		said, err := r.farsnap(alice, "run", "--at", at, "true").CombinedOutput()
+		require.NoError(t, err)
+		assert.Regexp(t, `^farsnap: .*"link" is left out.*\nfarsnap: .*"absent" is left out.*\n$`, string(said))
 		ok(t, r.farsnap(alice, "unmount", view))
 		assert.Empty(t, mountsBelow(t, view))
 	})

@@ -40,6 +40,7 @@ type use struct {
 	Process local.Process `json:"process,omitzero"`
 	Shell   bool          `json:"shell,omitzero"`
 
+	lacking []string // the scratch directories that the snapshot has no place for
 	// unwatch is set once the use is complete, and is being watched for its end.
 	unwatch context.CancelFunc
 }
@@ -75,7 +76,12 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 	}
 	a.watchLocked(m, u)
 	go a.reapUnmounted()
-	return &pb.ViewGrant{View: m.reportLocked(caller.UID), Use: u.ID}, nil
+	grant := &pb.ViewGrant{View: m.reportLocked(caller.UID), Use: u.ID}
+	for _, path := range u.lacking {
+		grant.Warnings = append(grant.Warnings, fmt.Sprintf("the scratch directory %q is left out, since snapshot %d has no directory there; make one at the source",
+			path, m.Pin.Snapshot.GetNumber()))
+	}
+	return grant, nil
 }
 
 // join adds u to the view that r asks for, which it mounts if nobody has.
@@ -85,15 +91,20 @@ func (a *agent) join(ctx context.Context, caller *local.Caller, r *pb.ViewReques
 		return nil, err
 	}
 	l, v := o.lease, o.view
-	ways, err := waysTo(ctx, v, scratchWithin(a.scratch, string(l.Pin().Subtree)))
+	var g *guard
+	if u.Process.PID == 0 && len(o.above) > 0 { // Any other use is in a namespace of the caller's.
+		g = &guard{Mounter: caller.UID, Above: o.above}
+	}
+	ways, lacking, err := waysTo(ctx, v, scratchWithin(a.scratch, string(l.Pin().Subtree)))
 	if err != nil {
 		v.Close()
 		return nil, giveUp(ctx, l, err)
 	}
 	a.mu.Lock()
-	m := a.findLocked(l.Pin(), optionsOf(r))
+	m := a.findLocked(l.Pin(), optionsOf(r), g)
+	u.lacking = lacking
 	if err = a.admitLocked(caller.UID); err == nil && m == nil {
-		m, err = a.mountLocked(l, v, optionsOf(r))
+		m, err = a.mountLocked(l, v, optionsOf(r), g)
 	}
 	if err == nil {
 		m.Uses = append(m.Uses, u)

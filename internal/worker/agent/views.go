@@ -31,9 +31,9 @@ type mounted struct {
 }
 
 // findLocked returns the view that a request can share, or nil.
-func (a *agent) findLocked(pin *pb.Pin, options view.Options) *mounted {
+func (a *agent) findLocked(pin *pb.Pin, options view.Options, g *guard) *mounted {
 	for _, m := range a.views {
-		if m.Pin.Id == pin.Id && m.options() == options && !m.orphaned {
+		if m.Pin.Id == pin.Id && m.options() == options && m.Guard.same(g) && !m.orphaned {
 			return m
 		}
 	}
@@ -45,10 +45,10 @@ func (r *record) options() view.Options {
 }
 
 // mountLocked makes the master mount of v. If it succeeds, l and v are the mount's.
-func (a *agent) mountLocked(l *lease.Lease, v *view.View, options view.Options) (*mounted, error) {
+func (a *agent) mountLocked(l *lease.Lease, v *view.View, options view.Options, g *guard) (*mounted, error) {
 	root := v.Root()
 	m := a.newMounted(uuid.NewString(), record{
-		Pin: l.Pin(), Root: pb.FromEntry(&root), LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout,
+		Pin: l.Pin(), Root: pb.FromEntry(&root), LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout, Guard: g,
 	})
 	device, err := mounts.Create(m.master, m.id)
 	if err == nil {
@@ -69,6 +69,9 @@ func (a *agent) newMounted(id string, r record) *mounted {
 
 func (a *agent) serveLocked(m *mounted, device *os.File) {
 	m.fs = fusefs.New(m.view, m.Pin.Snapshot.Tree(), &a.entries)
+	if m.Guard != nil {
+		m.fs.Guard(m.Guard.admits())
+	}
 	for _, way := range m.Ways {
 		if dir, err := way.Tree(); err == nil {
 			m.fs.Know(dir)

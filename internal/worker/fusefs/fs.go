@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/model/access"
 	"farsnap/internal/model/tree"
 )
 
@@ -70,7 +71,8 @@ type FS struct {
 	entries  entryCache
 	failures failures
 	browsing browsing
-	known    sync.Map // of tree.Link to tree.Entry
+	admit    func(access.User) bool // nil without a guard
+	known    sync.Map               // of tree.Link to tree.Entry
 	device   *os.File
 	requests atomic.Int64
 
@@ -119,7 +121,7 @@ func (f *FS) introduce(e *tree.Entry) fuse.EntryOut {
 func attrOf(a *tree.Attr) fuse.Attr {
 	major, minor := unix.Major(a.Rdev), unix.Minor(a.Rdev)
 	return fuse.Attr{
-		Ino: a.Ino.Shown(), Size: uint64(a.Size), Blocks: uint64(a.Blocks), Mode: a.Mode, Nlink: a.Nlink,
+		Ino: a.Ino.Shown(), Size: uint64(a.Size), Blocks: uint64(a.Blocks), Mode: access.Mode(a), Nlink: a.Nlink,
 		Owner: fuse.Owner{Uid: a.UID, Gid: a.GID},
 		Rdev:  minor&0xff | major<<8 | minor&^0xff<<12, // the kernel's 32-bit form
 		// The kernel takes these seconds as signed.
@@ -136,7 +138,7 @@ func (f *FS) lookup(c *call, name string, out []byte) (n int, err error) {
 		return 0, refusal(unix.ENAMETOOLONG)
 	case c.in.NodeId == fuse.FUSE_ROOT_ID && name == Top:
 		top := f.introduce(&f.root)
-		top.NodeId = topNode
+		top.NodeId, top.AttrValid = topNode, f.attrValid(topNode)
 		return put(out, top), nil
 	case c.in.NodeId == fuse.FUSE_ROOT_ID:
 		return 0, refusal(unix.ENOENT)
@@ -174,8 +176,11 @@ func (f *FS) Know(e tree.Entry) bool {
 
 func (f *FS) getAttr(c *call, out []byte) (int, error) {
 	getattrs.Inc()
+	if f.keepsOut(c) {
+		return 0, refusal(unix.EACCES)
+	}
 	err := f.find(c, c.in.NodeId, &c.entry)
-	return put(out, fuse.AttrOut{AttrValid: forever, Attr: attrOf(&c.entry.Attr)}), err
+	return put(out, fuse.AttrOut{AttrValid: f.attrValid(c.in.NodeId), Attr: attrOf(&c.entry.Attr)}), err
 }
 
 func (f *FS) readlink(c *call, out []byte) (int, error) {

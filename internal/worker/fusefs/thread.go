@@ -55,6 +55,6 @@ func (t thread) outsideFUSE() bool {
 
 // isRoot reports whether the thread opens files as root.
 func (t thread) isRoot() bool {
-	status, _ := t.read("status")
-	return strings.HasSuffix(field(status, "Uid"), "\t0")
+	user, known := t.user()
+	return known && user.UID == 0
 }

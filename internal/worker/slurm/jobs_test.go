@@ -2,6 +2,7 @@ package slurm_test
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -179,6 +180,15 @@ func TestFlagsAndUsers(t *testing.T) {
 		j.awaitState("FAILED")
 		assert.Contains(t, j.log(), `pin "over" was ended`)
 		assert.NoFileExists(t, r.scratch+"/ran")
+	})
+	t.Run("a scratch directory that the snapshot lacks is named once", func(t *testing.T) {
+		require.NoError(t, os.Mkdir(r.sources+"/next", 0o755))
+		time.Sleep(50 * time.Millisecond) // A copy is adopted once it is older than a clock tick.
+		require.NoError(t, os.Rename(r.sources+"/next", r.sources+"/snapshot-999"))
+		ok(t, r.Command("source", "snapshot", "--wait"))
+		output, err := r.as(t, alice, "srun", "-n3", "true").CombinedOutput()
+		require.NoError(t, err)
+		assert.Equal(t, 1, strings.Count(string(output), `"project/out" is left out`), "%s", output)
 	})
 	r.awaitIdle(t)
 }
