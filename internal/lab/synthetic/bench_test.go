@@ -32,6 +32,14 @@ func BenchmarkChanges3M(b *testing.B) {
 	}
 }
 
+func BenchmarkRead(b *testing.B) {
+	e, data := lookup(b, newModel(b, Spec{Files: fullFiles}).At(0), BigRandom), make([]byte, 256<<10)
+	b.SetBytes(int64(len(data)))
+	for b.Loop() {
+		_, _ = e.ReadAt(data, 0)
+	}
+}
+
 func BenchmarkCheck(b *testing.B) {
 	tr := newModel(b, Spec{Files: fullFiles}).At(0)
 	for _, name := range []string{BigRandom, BigText} {

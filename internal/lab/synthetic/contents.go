@@ -40,11 +40,30 @@ func (c contents) storedPages(size int64) int64 {
 
 var zeros [pageSize]byte
 
-// run returns the bytes from offset on, at least one and at most limit, either
-// in scratch or in memory that must not be changed. It writes only to scratch,
-// and the race detector would make it the slowest part of any test that reads.
+// stride is how many random bytes are made at a time.
+const stride = 32
+
+// fillRandom makes the bytes at an offset in a page. Both that and len(p) are multiples
+// of stride. The race detector would make this the slowest part of any test that reads.
 //
 //go:norace
+func (c contents) fillRandom(p []byte, page int64, from int) {
+	x := hash(c.key, page) + uint64(from/8)*golden
+	next := func() uint64 {
+		x += golden
+		high, low := bits.Mul64(x, x^0xe7037ed1a0b428db)
+		return high ^ low
+	}
+	for ; len(p) >= stride; p = p[stride:] {
+		binary.LittleEndian.PutUint64(p, next())
+		binary.LittleEndian.PutUint64(p[8:], next())
+		binary.LittleEndian.PutUint64(p[16:], next())
+		binary.LittleEndian.PutUint64(p[24:], next())
+	}
+}
+
+// run returns the bytes from offset on, at least one and at most limit, either
+// in scratch or in memory that must not be changed.
 func (c contents) run(scratch *[pageSize]byte, offset int64, limit int) []byte {
 	page, from := offset/pageSize, int(offset%pageSize)
 	to := min(from+limit, pageSize)
@@ -52,12 +71,7 @@ func (c contents) run(scratch *[pageSize]byte, offset int64, limit int) []byte {
 	case c.isHole(offset):
 		return zeros[from:to]
 	case !c.text:
-		x := hash(c.key, page) + uint64(from/8)*golden
-		for rest := scratch[from&^7 : (to+7)&^7]; len(rest) >= 8; rest = rest[8:] {
-			x += golden
-			high, low := bits.Mul64(x, x^0xe7037ed1a0b428db)
-			binary.LittleEndian.PutUint64(rest, high^low)
-		}
+		c.fillRandom(scratch[from&^(stride-1):(to+stride-1)&^(stride-1)], page, from&^(stride-1))
 		return scratch[from:to]
 	case from < markSize:
 		binary.LittleEndian.PutUint64(scratch[:], hash(c.key, page)&0x3f3f3f3f3f3f3f3f+0x3030303030303030)
@@ -77,7 +91,12 @@ func (e *Entry) ReadAt(p []byte, offset int64) (n int, err error) {
 	}
 	var scratch [pageSize]byte
 	for n < len(p) {
-		n += copy(p[n:], e.run(&scratch, offset+int64(n), len(p)-n))
+		if at := offset + int64(n); e.IsRandom() && at%pageSize == 0 && len(p)-n >= pageSize {
+			e.fillRandom(p[n:][:pageSize], at/pageSize, 0)
+			n += pageSize
+		} else {
+			n += copy(p[n:], e.run(&scratch, at, len(p)-n))
+		}
 	}
 	return n, err
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -149,6 +151,9 @@ func (c *Crew) truthOf(v *View) (_ *truth, err error) {
 // from closing their views, and leaves the result valid.
 func (c *Crew) Run(ctx context.Context, start time.Time) (Result, error) {
 	c.start = start
+	if c.site.Kind() != Library {
+		defer c.tuneRuntime()()
+	}
 	before := OwnUsage()
 	c.diffApplied = sync.OnceValues(func() (time.Time, error) {
 		err := c.site.Await(ctx, c.plan.DiffSnapshot)
@@ -182,6 +187,23 @@ func (c *Crew) Run(ctx context.Context, start time.Time) (Result, error) {
 	}
 	closing.Wait()
 	return result, errors.Join(errs...)
+}
+
+// tuneRuntime suits the process to readers that spend their time in system calls. With
+// no idle P, Go takes one from a thread that has blocked for 20 µs and wakes another
+// thread for it, and its monitor polls at that pace. A C program pays for neither.
+func (c *Crew) tuneRuntime() (undo func()) {
+	threads := c.plan.Threads
+	if c.plan.Variant == Mixed {
+		threads = max(threads, mixedThreads)
+	}
+	const spare, most = 4, 512
+	procs := runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), min(len(c.workers)*threads+spare, most)))
+	percent := debug.SetGCPercent(400)
+	return func() {
+		runtime.GOMAXPROCS(procs)
+		debug.SetGCPercent(percent)
+	}
 }
 
 // OwnUsage returns what this process has taken so far, with the commands that it ran.
