@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -42,19 +40,9 @@ type checker struct {
 	tree synthetic.Tree
 	read *atomic.Int64 // bytes
 
-	yielded time.Time
-	buffer  [smallBuffer]byte
+	buffer [smallBuffer]byte
 	// expected maps the hash of each name yet to be listed to its fingerprint.
 	expected map[uint64]uint64
-}
-
-// yield is called between system calls. Go's monitor takes a goroutine that hasn't
-// yielded for 10 ms for a hog, and then polls every 20 µs for a while.
-func (c *checker) yield() {
-	if time.Since(c.yielded) > 4*time.Millisecond {
-		runtime.Gosched()
-		c.yielded = time.Now()
-	}
 }
 
 // open opens a path that exists.
@@ -93,7 +81,6 @@ func (c *checker) file(ctx context.Context, path string, want *synthetic.Entry, 
 		buffer = borrowed[:]
 	}
 	for offset := int64(0); ctx.Err() == nil; {
-		c.yield()
 		n, err := f.Read(buffer)
 		end := offset + int64(n)
 		switch {
@@ -142,7 +129,6 @@ func (c *checker) list(path string, dir *synthetic.Entry, visit func(*synthetic.
 		return wrong(path, "isn't a directory")
 	}
 	for err == nil {
-		c.yield()
 		var entries []fs.DirEntry
 		entries, err = lister.ReadDir(listChunk)
 		for _, e := range entries {
