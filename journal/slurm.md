@@ -49,10 +49,10 @@ Borrowing as root without naming the user would skip the check of the directorie
 - A worker that timed out used to end the named pin that its call might have made. The name would then have stayed
   ended, and the requeued job would have failed for good.
 
-## Not solved
+## Not solved at first
 
 `squeue` in 22.05 shows neither a job's SPANK options nor its environment, so the sweep can't renew a pin that a
-waiting job merely names. Renewing all pins of any user with a waiting job would defeat the idle limit.
+waiting job merely names. Renewing all pins of any user with a waiting job would defeat the idle limit. [Users](users.md#a-queued-jobs-pin) has the way out.
 
 ## Who decides a job's pin
 
