@@ -83,7 +83,7 @@ func TestHugeXattrsCostOnlyTheirFiles(t *testing.T) {
 			setXattrs(t, s.live("values"), 300, 4, 15_000)
 			setXattrs(t, s.live("names"), 350, 200, 1)
 			setXattrs(t, s.live("carried"), 200, 4, 15_000)
-			setXattrs(t, s.live("links/0"), 4, 4, 15_000)
+			setXattrs(t, s.live("links/0"), 200, 4, 15_000)
 			for dir, links := range map[string]int{"links": 65_000, "acl": 1000} {
 				for i := 1; i < links; i++ {
 					require.NoError(t, os.Link(s.live(dir+"/0"), s.live(fmt.Sprint(dir, "/", i))))

@@ -18,6 +18,7 @@ on the product, such as 64 MiB, would still let a thousand files of 160 KB fill 
 Reading the sorter showed a fourth way. A merge holds one block of each run, and a block ends with the record that fills it. So 2,000 files with 3 MiB each would
 have taken 2 GB in each of a dozen merges. Values of over 16 KiB are now written aside and read one at a time, and a buffer spills within one file.
 
-With all of these in one tree, the source peaked at 275 MB on btrfs and 655 MB under `directory`, which reads the xattrs once for each name.
+The `directory` driver meets a file once for each name, so my first fix would still have read 3 MB for each of 65,000 links, and held 1,024 of those at once. A walk now remembers
+the files whose xattrs it omitted. With that file and the others in one tree, the source peaked at 277 MB on btrfs and 395 MB under `directory`.
 
 `status` must name such files after a restart too, when no diff mentions them. So the catalog keeps an index of their names, written in the same ingest as the snapshot.

@@ -74,7 +74,7 @@ func (s *XattrSet) Wants(name string) bool {
 func (s *XattrSet) Omit() {
 	if s.omitted == "" {
 		s.omitted = omittedSome
-		s.kept = slices.DeleteFunc(s.kept, func(x Xattr) bool { return !s.Wants(x.Name) })
+		s.kept = slices.Clone(slices.DeleteFunc(s.kept, func(x Xattr) bool { return !s.Wants(x.Name) })) // frees the room of the rest
 		s.size = xattrsSize(s.kept)
 	}
 }

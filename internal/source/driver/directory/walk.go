@@ -7,18 +7,23 @@ import (
 	"io"
 	"os"
 	"path"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/lru"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
 
 const (
-	namesAtOnce = 1024
+	// namesAtOnce bounds the records in memory, each of which may have 3 MiB of xattrs.
+	namesAtOnce = 128
 	// parallelCalls hides a network file system's round trips.
 	parallelCalls = 16
+	// maxOmitted is how many files a walk remembers the omitted xattrs of.
+	maxOmitted = 4096
 )
 
 var errChanging = errors.New("it changed while it was read")
@@ -39,7 +44,8 @@ func walk(ctx context.Context, top string, visit visit) error {
 	if err != nil {
 		return err
 	}
-	r, device, err := stat(dir, ".")
+	w := walker{root: root, visit: visit, omitted: lru.New[fileKey, []tree.Xattr](maxOmitted)}
+	r, device, err := w.stat(dir, ".")
 	dir.Close()
 	if err != nil {
 		return err
@@ -47,7 +53,7 @@ func walk(ctx context.Context, top string, visit visit) error {
 	if err := visit(tree.Link{}, &r); err != nil {
 		return err
 	}
-	w := walker{root: root, device: device, visit: visit, pending: []unread{{".", r.Ino, r.Ctime}}}
+	w.device, w.pending = device, []unread{{".", r.Ino, r.Ctime}}
 	for n := 1; n > 0; n = len(w.pending) {
 		next := w.pending[n-1]
 		w.pending = w.pending[:n-1]
@@ -63,6 +69,9 @@ type walker struct {
 	device  uint64
 	visit   visit
 	pending []unread
+
+	mu      sync.Mutex
+	omitted *lru.Cache[fileKey, []tree.Xattr]
 }
 
 type unread struct {
@@ -86,7 +95,7 @@ func (w *walker) read(ctx context.Context, u unread) error {
 			return err
 		}
 	}
-	after, _, err := stat(dir, ".")
+	after, _, err := w.stat(dir, ".")
 	if err == nil && after.Ctime != u.ctime {
 		err = errChanging
 	}
@@ -99,7 +108,7 @@ func (w *walker) visitAll(dir *os.File, u unread, names []string) error {
 	for first := range min(parallelCalls, len(names)) {
 		group.Go(func() (err error) {
 			for i := first; i < len(names) && err == nil; i += parallelCalls {
-				records[i], devices[i], err = stat(dir, names[i])
+				records[i], devices[i], err = w.stat(dir, names[i])
 			}
 			return err
 		})
@@ -124,7 +133,7 @@ func (w *walker) visitAll(dir *os.File, u unread, names []string) error {
 }
 
 // stat reads all of a file but its contents, and returns its device.
-func stat(dir *os.File, name string) (r record, device uint64, err error) {
+func (w *walker) stat(dir *os.File, name string) (r record, device uint64, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("%q: %w", name, err)
@@ -148,7 +157,35 @@ func stat(dir *os.File, name string) (r record, device uint64, err error) {
 			return r, 0, err
 		}
 	}
+	device = unix.Mkdev(st.Dev_major, st.Dev_minor)
 	// The xattr calls take no directory, and a whole path may be too long.
-	r.Xattrs, err = driver.ReadXattrs(fmt.Sprintf("/proc/self/fd/%d/%s", fd, name))
-	return r, unix.Mkdev(st.Dev_major, st.Dev_minor), err
+	return r, device, w.readXattrs(fmt.Sprintf("/proc/self/fd/%d/%s", fd, name), device, &r)
+}
+
+type fileKey struct {
+	device, inode uint64
+	ctime         tree.Time
+}
+
+// readXattrs doesn't read 3 MiB again for each of 65,000 hard links, only to omit them.
+func (w *walker) readXattrs(path string, device uint64, r *record) (err error) {
+	if r.IsDir() || r.Nlink <= 1 {
+		r.Xattrs, err = driver.ReadXattrs(path)
+		return err
+	}
+	key := fileKey{device, r.inode, r.Ctime}
+	var known bool
+	w.mu.Lock()
+	r.Xattrs, known = w.omitted.Get(key)
+	w.mu.Unlock()
+	if known {
+		return nil
+	}
+	r.Xattrs, err = driver.ReadXattrs(path)
+	if r.LimitXattrs(int(r.Nlink)); r.XattrsOmitted() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.omitted.Add(key, r.Xattrs)
+	}
+	return err
 }
