@@ -46,9 +46,9 @@ func (f *FS) readDir(c *call, room []byte) (int, error) {
 		if err := f.find(c, in.NodeId, dir); err != nil {
 			return 0, err
 		}
-		dots[0].Ino, dots[1].Ino = uint64(dir.Ino.Shown()), uint64(dir.Parent.Shown())
+		dots[0].Ino, dots[1].Ino = dir.Ino.Shown(), dir.Parent.Shown()
 		if in.NodeId == topNode {
-			dots[1].Ino = uint64(dir.Ino.Shown())
+			dots[1].Ino = dir.Ino.Shown()
 		}
 		for _, dot := range dots[in.Offset:] {
 			out.AddDirLookupEntry(dot)
@@ -60,7 +60,7 @@ func (f *FS) readDir(c *call, room []byte) (int, error) {
 		list = f.view.ReadNames
 	}
 	err := list(c, f.ino(in.NodeId), int64(out.Offset)-int64(len(dots)), func(e *tree.Entry) bool {
-		slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: uint64(e.Ino.Shown())})
+		slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: e.Ino.Shown()})
 		if slot == nil {
 			return false
 		}
