@@ -15,15 +15,20 @@ import (
 func (s *Store) watchFlights(ctx context.Context) {
 	ticker := time.NewTicker(s.timing.tick)
 	defer ticker.Stop()
-	for {
+	stall := stalledTicks * s.timing.tick
+	for last := time.Now(); ; {
 		var due []*flight
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.flights.wake:
-			due = s.flights.take(0)
-		case <-ticker.C:
-			due = s.flights.take(stalledTicks * s.timing.tick)
+			due = s.flights.take(0, false)
+		case now := <-ticker.C:
+			// Each round is a call to every store, and in a burst all stores have flights
+			// in the source's queue. So while the link delivers, rounds are few.
+			if busy := s.link.DeliveredWithin(stall); !busy || now.Sub(last) >= stall {
+				due, last = s.flights.take(stall, busy), now
+			}
 		}
 		if len(due) > 0 {
 			s.spawn(func() { s.askAll(due) })
@@ -32,8 +37,9 @@ func (s *Store) watchFlights(ctx context.Context) {
 }
 
 // take returns the flights that have just been refused. Given a stall, it adds
-// those that are due to be asked about again, which is ever more seldom.
-func (fs *flights) take(stall time.Duration) (due []*flight) {
+// those that are due to be asked about again, which is ever more seldom. Behind a busy
+// link, one round that found nothing is enough for a long while.
+func (fs *flights) take(stall time.Duration, busy bool) (due []*flight) {
 	now := time.Now()
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
@@ -52,7 +58,8 @@ func (fs *flights) take(stall time.Duration) (due []*flight) {
 	}
 	for _, f := range fs.byID {
 		wait := stall
-		if f.class != pb.Class_CLASS_WAITED && !f.unsure && f.refusal == nil {
+		queued := busy && f.askedAt.After(f.since)
+		if (f.class != pb.Class_CLASS_WAITED || queued) && !f.unsure && f.refusal == nil {
 			wait = 15 * stall
 		}
 		if now.Sub(f.askedAt) >= min(max(wait, now.Sub(f.since)/4), 4*wait) {

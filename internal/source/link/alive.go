@@ -15,9 +15,15 @@ const (
 	silentFor = 5 * time.Second
 )
 
+// DeliveredWithin reports whether any reply has come from the source in that time.
+func (c *Client) DeliveredWithin(d time.Duration) bool {
+	delivered := c.delivered.Load()
+	return delivered != nil && time.Since(*delivered) < d
+}
+
 // Answers reports whether the source can be reached just now. It may wait for a ping.
 func (c *Client) Answers(ctx context.Context) bool {
-	if heard := c.heard.Load(); heard != nil && time.Since(*heard) < freshFor {
+	if heard := c.heard.Load(); c.DeliveredWithin(freshFor) || heard != nil && time.Since(*heard) < freshFor {
 		return true
 	} else if failed := c.unheard.Load(); failed != nil && time.Since(*failed) < silentFor {
 		return false

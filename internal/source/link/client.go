@@ -32,8 +32,8 @@ type Client struct {
 	wake    chan struct{}
 	resized chan struct{}
 	cores   cores
-	// When the source was last heard, and when it last failed a ping.
-	heard, unheard atomic.Pointer[time.Time]
+	// When the source last sent a reply, answered a ping, and failed to answer one.
+	delivered, heard, unheard atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	lanes   int

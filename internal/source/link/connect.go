@@ -121,7 +121,7 @@ func (c *Client) receive(ctx context.Context, join *pb.LinkReceipt) error {
 			return err
 		}
 		_ = stream.Send(&pb.LinkReceipt{})
-		c.heard.Store(new(time.Now()))
+		c.delivered.Store(new(time.Now()))
 		if err := c.deliver(parcel); err != nil {
 			return err
 		}
