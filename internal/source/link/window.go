@@ -36,7 +36,7 @@ func (l *load) add(change load) {
 type window struct {
 	slack  float64 // the queueing to aim for, as a part of the base round trip
 	size   int64
-	filled bool // some parcel of a full window has met a queue, so growth is slower
+	filled bool // more than a trickle has met a queue, so growth is slower
 	// ceiling is set by loss. carried is the most bytes that have lately crossed in a round trip.
 	ceiling int64
 	carried float64
@@ -81,7 +81,7 @@ func (w *window) observe(now time.Time, trip time.Duration, then, present load) 
 
 	aim := max(time.Duration(w.slack*float64(w.base)), minQueueing)
 	gain := min(2, float64(w.base+aim)/float64(trip))
-	w.filled = w.filled || trip > w.base+aim && then.inFlight-then.reading > w.size/2
+	w.filled = w.filled || trip > w.base+aim && then.inFlight-then.reading > firstWindow/2
 	switch {
 	case !w.filled && trip < w.base+aim/2:
 		gain = 3

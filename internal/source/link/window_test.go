@@ -100,6 +100,7 @@ func TestANewWindowFillsThePathWithinAFewRoundTrips(t *testing.T) {
 	for _, gigabits := range []float64{1, 3.2, 10, 40} {
 		p := newPath(gigabits * gigabit)
 		used, queueing := p.run(time.Second)
+		t.Logf("%v Gb/s: %.1f%% used, %v of queueing", gigabits, 100*used, queueing)
 		assert.Greater(t, used, 0.8, gigabits)
 		assert.Less(t, queueing, p.trip, gigabits)
 	}
