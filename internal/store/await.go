@@ -11,7 +11,7 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source/link"
+	"farsnap/internal/store/link"
 )
 
 // Frames that have arrived are held for a reader up to these bounds. One that

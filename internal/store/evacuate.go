@@ -17,8 +17,8 @@ import (
 	"farsnap/internal/model/place"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source/link"
 	"farsnap/internal/store/disk"
+	"farsnap/internal/store/link"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source/link"
+	"farsnap/internal/store/link"
 )
 
 // flights are the blocks that are on their way to this store's disk.

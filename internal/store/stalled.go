@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source/link"
+	"farsnap/internal/store/link"
 )
 
 // watchFlights puts to all stores the flights that the source has refused, and

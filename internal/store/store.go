@@ -24,8 +24,8 @@ import (
 	"farsnap/internal/reader/feed"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/wire"
-	"farsnap/internal/source/link"
 	"farsnap/internal/store/disk"
+	"farsnap/internal/store/link"
 )
 
 // timing holds the intervals of background work, which tests shorten.

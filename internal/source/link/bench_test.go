@@ -16,6 +16,7 @@ import (
 	"farsnap/internal/lab/wan"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	storelink "farsnap/internal/store/link"
 )
 
 const gigabit = 125_000_000
@@ -25,7 +26,7 @@ type bench struct {
 	*rig
 	b       *testing.B
 	rate    int64
-	clients []*Client
+	clients []*storelink.Client
 	files   atomic.Int64
 }
 
@@ -35,7 +36,7 @@ func newBench(b *testing.B, rate int64, stores int) *bench {
 	connections := 0
 	for range stores {
 		r.clients = append(r.clients, r.dial(r.wan.Addr(), stores))
-		connections += r.clients[0].lanes
+		connections += 1 + min(40, max(8, 128/stores))
 	}
 	corpus()
 	r.eventually(func(report *pb.LinkReport) bool { return int(report.Connections) == connections })
@@ -43,7 +44,7 @@ func newBench(b *testing.B, rate int64, stores int) *bench {
 }
 
 // owner spreads files in stripes of 8 MiB.
-func (r *bench) owner(id block.ID) *Client {
+func (r *bench) owner(id block.ID) *storelink.Client {
 	return r.clients[(int(id.Stub.Ino)+int(id.Index/32))%len(r.clients)]
 }
 
@@ -64,7 +65,7 @@ func (r *bench) timeFetch(class pb.Class, job string, ids []block.ID) time.Durat
 }
 
 // stream keeps that many blocks of an endless file requested, and counts the bytes that come.
-func (r *bench) stream(c func(block.ID) *Client, class pb.Class, job string, depth int) *atomic.Int64 {
+func (r *bench) stream(c func(block.ID) *storelink.Client, class pb.Class, job string, depth int) *atomic.Int64 {
 	var index, got atomic.Int64
 	ino := int(r.files.Add(1))
 	var next func(block.Frame, error)
@@ -254,7 +255,7 @@ func BenchmarkSlowStore(b *testing.B) {
 	require.NoError(b, err)
 	defer path.Close()
 	slow := r.dial(path.Addr(), 4)
-	r.stream(func(block.ID) *Client { return slow }, waited, "job", 1024)
+	r.stream(func(block.ID) *storelink.Client { return slow }, waited, "job", 1024)
 	time.Sleep(time.Second)
 	r.stream(r.owner, ahead, "job", 1024)
 	for b.Loop() {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 )
@@ -102,7 +103,7 @@ func (l *lane) post(answer reply) {
 	if p == nil {
 		p = &parcel{}
 		l.outbox = append(l.outbox, p)
-		signal(l.wake)
+		monitor.Signal(l.wake)
 	}
 	p.replies = append(p.replies, answer)
 	p.bytes += answer.size()

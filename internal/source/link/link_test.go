@@ -19,6 +19,7 @@ import (
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/rpc/wire/wiretest"
 	"farsnap/internal/source/driver"
+	storelink "farsnap/internal/store/link"
 )
 
 var nearby = wan.Options{RTT: 4 * time.Millisecond}
@@ -50,7 +51,7 @@ func TestBlocksCrossOnceAndAreAccountedFor(t *testing.T) {
 func TestOnlyTheSourcesOwnErrorsEndAFetch(t *testing.T) {
 	r := newRig(t, nearby)
 	c := r.store()
-	for kind, want := range map[int]error{gone: ErrGone, unreadable: ErrSourceRead, short: ErrSourceRead} {
+	for kind, want := range map[int]error{gone: storelink.ErrGone, unreadable: storelink.ErrSourceRead, short: storelink.ErrSourceRead} {
 		got := make(chan error)
 		c.Fetch(blockOf(kind, 1, 1<<20, 2), waited, "job", func(frame block.Frame, err error) {
 			assert.Nil(t, frame)
@@ -106,24 +107,6 @@ func TestConnectionsFollowTheSizeOfTheSite(t *testing.T) {
 	r.eventually(func(report *pb.LinkReport) bool { return report.Connections == 9 })
 }
 
-func TestASilentConnectionIsGivenUp(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, nearby)
-	c := r.store()
-	fetchAll(t, c, waited, "job", smallFiles(text, 1)).wait()
-	r.wan.Cut()
-	b := fetchAll(t, c, waited, "job", smallFiles(noise, 1))
-	for _, state := range []fetchState{asked, unasked} {
-		r.eventually(func(*pb.LinkReport) bool {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			return b.fetches[0].state == state
-		})
-	}
-	r.wan.Heal()
-	b.wait()
-}
-
 // hold stops the server from starting anything until release is called.
 func (r *rig) hold() (release func()) {
 	r.server.mu.Lock()
@@ -161,10 +144,11 @@ func TestAHugeWarmUpDoesNotShutOthersOut(t *testing.T) {
 	r := newRig(t, nearby)
 	release := r.hold()
 	c := r.store()
-	warm := fetchAll(t, c, background, "warm", smallFiles(noise, c.quota+500))
-	r.eventually(func(report *pb.LinkReport) bool { return queued(report) == c.quota })
-	warm.fetches[c.quota+499].Promote(waited, "reader")
-	r.eventually(func(report *pb.LinkReport) bool { return queued(report) == c.quota+1 })
+	const quota = 4 * pb.MaxAsked / 64 // of one store among 64
+	warm := fetchAll(t, c, background, "warm", smallFiles(noise, quota+500))
+	r.eventually(func(report *pb.LinkReport) bool { return queued(report) == quota })
+	warm.fetches[quota+499].Promote(waited, "reader")
+	r.eventually(func(report *pb.LinkReport) bool { return queued(report) == quota+1 })
 	release()
 	warm.wait()
 }
@@ -222,7 +206,7 @@ func TestABackloggedStoreGetsOnlyWaitedBlocks(t *testing.T) {
 	r.eventually(func(report *pb.LinkReport) bool { return queued(report) == 10 })
 	stream.fetches[9].Promote(waited, "job")
 	r.eventually(func(*pb.LinkReport) bool { return stream.left.Load() == 9 })
-	store.AddBacklog(-maxBacklog - backlogStep)
+	store.AddBacklog(-maxBacklog * 5 / 4)
 	stream.wait()
 }
 

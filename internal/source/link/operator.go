@@ -42,7 +42,7 @@ func Limit(ctx context.Context, cfg *config.Config, change Change) (Limits, erro
 		if at < 1 || err != nil {
 			return Limits{}, fmt.Errorf("%q is not a job and a weight; write it like train-7=4", text)
 		}
-		request.Weights[jobName(text[:at])] = weight
+		request.Weights[pb.LinkName(text[:at])] = weight
 	}
 	if cfg.Source == nil {
 		return Limits{}, fmt.Errorf("%s has no [source] section; run this at the source, with its config", cfg.Path)

@@ -19,7 +19,7 @@ const (
 	shareStream           = share(pb.Class_CLASS_AHEAD)
 	shareLookAhead        = share(pb.Class_CLASS_LOOK_AHEAD)
 	shareWaited           = share(pb.Class_CLASS_WAITED)
-	shareExpress    share = blockClasses
+	shareExpress    share = pb.BlockClasses
 	shareTree             = shareExpress + 1
 )
 

@@ -30,16 +30,16 @@ func (s *Server) read(r *request) reply {
 	defer pool.Put(buffer)
 	switch {
 	case err == nil:
-		if !r.express() || len(data) >= quickSeal {
-			waited += s.cores.take()
-			defer s.cores.give()
+		if !r.express() || len(data) >= block.QuickSeal {
+			waited += s.cores.Take()
+			defer s.cores.Give()
 		}
 		scratch := pool.Get(block.SealRoom(len(data)))
 		defer pool.Put(scratch)
-		frame := block.Seal((*scratch)[:0], r.id, data, effort(r.id, waited, r.session.busy.Load()))
+		frame := block.Seal((*scratch)[:0], r.id, data, block.EffortFor(r.id, waited, r.session.busy.Load()))
 		return reply{ticket: r.ticket, frame: mem.Copy(frame, pool)}
 	case errors.Is(err, driver.ErrGone):
-		return reply{ticket: r.ticket, err: ErrGone}
+		return reply{ticket: r.ticket, err: err}
 	default:
 		if s.ctx.Err() == nil {
 			readErrors.Inc()
@@ -47,6 +47,6 @@ func (s *Server) read(r *request) reply {
 				slog.Error("can't read a block for a job; check the source's disk", "block", r.id, "error", err)
 			})
 		}
-		return reply{ticket: r.ticket, err: ErrSourceRead}
+		return reply{ticket: r.ticket, err: err}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 // framesField is the number of pb.LinkParcel's frames.
@@ -41,7 +42,7 @@ func (rs replies) Buffers() mem.BufferSlice {
 			rest.Tickets = append(rest.Tickets, r.ticket)
 			header := protowire.AppendVarint(protowire.AppendTag(nil, framesField, protowire.BytesType), uint64(r.frame.Len()))
 			encoded = append(encoded, mem.SliceBuffer(header), r.frame)
-		case errors.Is(r.err, ErrGone):
+		case errors.Is(r.err, driver.ErrGone):
 			rest.Gone = append(rest.Gone, r.ticket)
 		default:
 			rest.Failed = append(rest.Failed, r.ticket)

@@ -41,9 +41,6 @@ var (
 	readErrors    = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "farsnap_link_read_errors_total", Help: "Blocks that the source failed to read.",
 	})
-	sessionsLost = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "farsnap_link_sessions_lost_total", Help: "Times that this store lost or failed to reach the source.",
-	})
 )
 
 func gauge(name, help string) prometheus.Gauge {

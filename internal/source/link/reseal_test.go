@@ -1,6 +1,8 @@
 package link
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,39 +11,40 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	storelink "farsnap/internal/store/link"
 )
 
 // occupy takes all the cores until release is called.
-func occupy(c cores) (release func()) {
+func occupy(c block.Cores) (release func()) {
 	for range cap(c) {
-		c.take()
+		c.Take()
 	}
 	return func() {
 		for range cap(c) {
-			c.give()
+			c.Give()
 		}
 	}
 }
 
 // fetchFromBusySource returns a block that has waited for the source's cores.
-func (r *rig) fetchFromBusySource(c *Client, id block.ID) (*Fetch, chan block.Frame) {
+func (r *rig) fetchFromBusySource(c *storelink.Client, id block.ID) (*storelink.Fetch, chan block.Frame) {
 	release, got, reads := occupy(r.server.cores), make(chan block.Frame, 1), r.read.Load()
 	f := c.Fetch(id, lookAhead, "job", func(frame block.Frame, _ error) { got <- frame })
 	r.eventually(func(*pb.LinkReport) bool { return r.read.Load() > reads })
-	time.Sleep(20 * overloadedWait)
+	time.Sleep(20 * block.OverloadedWait)
 	release()
 	return f, got
 }
 
 func TestAStoreCompressesWhatABusySourceDidNot(t *testing.T) {
 	r := newRig(t, nearby)
-	for _, size := range []int64{4096, sharedFile, sharedFile + 1} {
+	for _, size := range []int64{4096, block.SharedFile, block.SharedFile + 1} {
 		id := blockOf(text, 1, size, 0)
 		f, got := r.fetchFromBusySource(r.store(), id)
 		frame := <-got
 		assert.Equal(t, len(block.Seal(nil, id, contents(id), block.Light)), f.WireBytes())
 		assert.False(t, frame.Light(), "a light frame is never stored")
-		assert.Equal(t, size <= sharedFile, len(frame) < f.WireBytes())
+		assert.Equal(t, size <= block.SharedFile, len(frame) < f.WireBytes())
 		_, _, err := block.Parse(frame)
 		require.NoError(t, err)
 		data, err := frame.Contents(make([]byte, block.Size))
@@ -53,22 +56,18 @@ func TestAStoreCompressesWhatABusySourceDidNot(t *testing.T) {
 func TestABusyStoreIsLeftNoCompressing(t *testing.T) {
 	r := newRig(t, nearby)
 	c := r.store()
-	becomes := func(busy bool) {
-		r.eventually(func(*pb.LinkReport) bool {
-			r.server.mu.Lock()
-			defer r.server.mu.Unlock()
-			for _, se := range r.server.sessions {
-				return se.busy.Load() == busy
-			}
-			return false
-		})
-	}
-	c.addResealing(busyBytes*cap(c.cores) + 1)
-	becomes(true)
-	f, got := r.fetchFromBusySource(c, blockOf(text, 1, 1<<20, 0))
+	fetchAll(t, c, waited, "job", smallFiles(text, 1)).wait()
+	release, reads := occupy(r.server.cores), r.read.Load()
+	got := make(chan block.Frame, 1)
+	f := c.Fetch(blockOf(text, 1, 1<<20, 0), lookAhead, "job", func(frame block.Frame, _ error) { got <- frame })
+	r.eventually(func(*pb.LinkReport) bool { return r.read.Load() > reads })
+	r.server.mu.Lock()
+	sessions := slices.Collect(maps.Values(r.server.sessions))
+	r.server.mu.Unlock()
+	require.NoError(t, r.server.apply(sessions[0], &pb.LinkAsks{Busy: true}))
+	time.Sleep(20 * block.OverloadedWait)
+	release()
 	frame := <-got
 	assert.Len(t, frame, f.WireBytes())
 	assert.True(t, frame.Compressed())
-	c.addResealing(-busyBytes * cap(c.cores))
-	becomes(false)
 }

@@ -22,6 +22,7 @@ import (
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/rpc/wire/wiretest"
 	"farsnap/internal/source/driver"
+	storelink "farsnap/internal/store/link"
 )
 
 const (
@@ -147,15 +148,15 @@ func (r *rig) start() {
 	r.stop = func() { cancel(); running.Wait() }
 }
 
-func (r *rig) dial(address string, stores int) *Client {
-	c, err := Dial(r.site.Identity(pki.Store), address, stores)
+func (r *rig) dial(address string, stores int) *storelink.Client {
+	c, err := storelink.Dial(r.site.Identity(pki.Store), address, stores)
 	require.NoError(r, err)
 	r.Cleanup(func() { _ = c.Close() })
 	return c
 }
 
 // store returns a client with few connections.
-func (r *rig) store() *Client { return r.dial(r.wan.Addr(), 64) }
+func (r *rig) store() *storelink.Client { return r.dial(r.wan.Addr(), 64) }
 
 func (r *rig) limit(change *pb.LinkLimits) {
 	_, err := service{Server: r.server}.Limit(context.Background(), change)
@@ -177,11 +178,11 @@ func queued(report *pb.LinkReport) (n int) {
 // batch is fetches whose contents are checked as they arrive.
 type batch struct {
 	testing.TB
-	fetches []*Fetch
+	fetches []*storelink.Fetch
 	left    atomic.Int64
 }
 
-func fetchAll(t testing.TB, c *Client, class pb.Class, job string, ids []block.ID) *batch {
+func fetchAll(t testing.TB, c *storelink.Client, class pb.Class, job string, ids []block.ID) *batch {
 	b := &batch{TB: t}
 	b.left.Store(int64(len(ids)))
 	for _, id := range ids {

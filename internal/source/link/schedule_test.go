@@ -183,21 +183,13 @@ func TestAStreamMakesUpForAPauseThatANewcomerDidNotHave(t *testing.T) {
 	}
 }
 
-func TestEffortFollowsTheDataAndTheCPU(t *testing.T) {
+func TestNoiseIsRecognised(t *testing.T) {
 	for _, n := range []int{sampleSize, 4096, block.Size} {
 		assert.True(t, looksRandom(corpus()[noise][:n]))
 		assert.False(t, looksRandom(corpus()[text][:n]))
 		assert.False(t, looksRandom(make([]byte, n)))
 	}
 	assert.False(t, looksRandom(slices.Concat(corpus()[noise][:200<<10], corpus()[text][:56<<10])))
-	small, shared, large := blockOf(text, 1, 4096, 0), blockOf(text, 1, 1<<20, 0), blockOf(text, 1, 1<<30, 0)
-	assert.Equal(t, block.Fast, effort(small, 0, false))
-	assert.Equal(t, block.Thorough, effort(shared, 0, false))
-	assert.Equal(t, block.Fast, effort(shared, time.Millisecond, false))
-	assert.Equal(t, block.Light, effort(shared, time.Second, false))
-	assert.Equal(t, block.Fast, effort(shared, time.Second, true))
-	assert.Equal(t, block.Fast, effort(large, 0, false))
-	assert.Equal(t, block.Light, effort(large, time.Second, true))
 }
 
 func TestACapAllowsItsRateAndTakesRefunds(t *testing.T) {
@@ -236,7 +228,7 @@ func TestLimitChangesAllOrNothing(t *testing.T) {
 
 func TestTheQueueIsBounded(t *testing.T) {
 	d := newDesk(t)
-	d.ask(background, "job", smallFiles(noise, blockClasses*maxAsked))
+	d.ask(background, "job", smallFiles(noise, pb.BlockClasses*pb.MaxAsked))
 	more := &pb.LinkAsk{Tickets: []uint64{math.MaxUint64}, Ids: block.PackIDs(smallFiles(noise, 1))}
 	assert.Equal(t, codes.ResourceExhausted, status.Code(d.apply(d.session, &pb.LinkAsks{Asks: []*pb.LinkAsk{more}})))
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/fair"
 	"farsnap/internal/rpc/pb"
@@ -25,7 +26,7 @@ const (
 // Server is the source's end of the link.
 type Server struct {
 	files       *files
-	cores       cores
+	cores       block.Cores
 	ctx         context.Context // ends with Run
 	cancel      context.CancelFunc
 	readers     sync.WaitGroup
@@ -63,7 +64,7 @@ type service struct {
 // second on the link and on reads; zero is none.
 func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), linkRate, readRate int64) *Server {
 	s := &Server{
-		files: newFiles(open), cores: newCores(), idleReaders: make(chan *request), outcomes: make(chan outcome, 2*maxReads),
+		files: newFiles(open), cores: block.NewCores(), idleReaders: make(chan *request), outcomes: make(chan outcome, 2*maxReads),
 		sessions: map[uint64]*session{}, weights: map[string]float64{},
 		queue: fair.New[*request](shareCredit, userCredit, jobCredit, partCredit), allowances: newAllowances(),
 		window: newWindow(linkSlack), linkCap: rateCap{rate: linkRate}, readCap: rateCap{rate: readRate},

@@ -134,14 +134,14 @@ func (s *Server) apply(se *session, batch *pb.LinkAsks) error {
 	}
 	for _, ask := range batch.Asks {
 		ids, err := block.UnpackIDs(ask.Ids)
-		if err != nil || len(ids) > 0 && len(ids) != len(ask.Tickets) || ask.Class != blockClass(ask.Class) {
+		if err != nil || len(ids) > 0 && len(ids) != len(ask.Tickets) || ask.Class != pb.BlockClass(ask.Class) {
 			return status.Error(codes.InvalidArgument, "malformed request for blocks; run the same release at both sites")
 		}
-		if len(se.requests)+len(ids) > blockClasses*maxAsked || s.queued+len(ids) > maxQueued {
+		if len(se.requests)+len(ids) > pb.BlockClasses*pb.MaxAsked || s.queued+len(ids) > maxQueued {
 			return status.Error(codes.ResourceExhausted, "the source's queue of blocks is full; ask again later")
 		}
 		var o owner
-		o.user, o.job = pb.SplitAccount(jobName(ask.Account))
+		o.user, o.job = pb.SplitAccount(pb.LinkName(ask.Account))
 		for i, ticket := range ask.Tickets {
 			r := se.requests[ticket]
 			if r != nil {

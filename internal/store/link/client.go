@@ -2,13 +2,13 @@ package link
 
 import (
 	"context"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/fair"
 	"farsnap/internal/rpc/pb"
@@ -31,7 +31,7 @@ type Client struct {
 	running sync.WaitGroup
 	wake    chan struct{}
 	resized chan struct{}
-	cores   cores
+	cores   block.Cores
 	// When the source last sent a reply, answered a ping, and failed to answer one.
 	delivered, heard, unheard atomic.Pointer[time.Time]
 
@@ -41,8 +41,8 @@ type Client struct {
 	tickets uint64
 	// A fetch waits here, by class, user and job, for one of its class's slots. So the
 	// source's queue is bounded, and none of those can shut another out of it.
-	unasked   [blockClasses]*fair.Flow[*Fetch]
-	slots     [blockClasses]int
+	unasked   [pb.BlockClasses]*fair.Flow[*Fetch]
+	slots     [pb.BlockClasses]int
 	asked     map[uint64]*Fetch
 	promoted  []*Fetch
 	cancelled []uint64
@@ -89,7 +89,7 @@ func Dial(id *wire.Identity, address string, stores int) (*Client, error) {
 	c := &Client{
 		conn: conn, direct: id.Direct(address, pki.Source),
 		cancel: cancel, wake: make(chan struct{}, 1), asked: map[uint64]*Fetch{}, resized: make(chan struct{}, 1),
-		cores: newCores(),
+		cores: block.NewCores(),
 	}
 	for class := range c.unasked {
 		c.unasked[class] = fair.New[*Fetch](maxBatch, maxBatch)
@@ -103,17 +103,17 @@ func Dial(id *wire.Identity, address string, stores int) (*Client, error) {
 // added at once. Spare ones go with the session, so that no block is sent twice.
 func (c *Client) SetStores(stores int) {
 	if stores <= 0 {
-		stores = maxSessions
+		stores = wire.MaxStores
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.quota = min(maxAsked, max(4*maxAsked/stores, maxBatch))
-	signal(c.wake)
+	c.quota = min(pb.MaxAsked, max(4*pb.MaxAsked/stores, maxBatch))
+	monitor.Signal(c.wake)
 	// At 60 ms, 10 Gb/s takes about 30 connections. Among many stores each gets
 	// several times its even share, since demand is never even. One more is the
 	// express lane.
 	c.lanes = 1 + min(40, max(8, 128/stores))
-	signal(c.resized)
+	monitor.Signal(c.resized)
 }
 
 // AddBacklog counts bytes that have arrived and wait for the disk, or with a negative
@@ -123,7 +123,7 @@ func (c *Client) AddBacklog(bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.backlog += int64(bytes); c.backlogIsNewsLocked() {
-		signal(c.wake)
+		monitor.Signal(c.wake)
 	}
 }
 
@@ -146,7 +146,7 @@ func (c *Client) Close() error {
 // is its to keep, or with ErrGone or ErrSourceRead. Calls come from several
 // goroutines with no lock held. While they block, the source sends this store less.
 func (c *Client) Fetch(id block.ID, class pb.Class, job string, done func(block.Frame, error)) *Fetch {
-	f := &Fetch{client: c, id: id, done: done, class: blockClass(class), job: jobName(job)}
+	f := &Fetch{client: c, id: id, done: done, class: pb.BlockClass(class), job: pb.LinkName(job)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.tickets++
@@ -164,17 +164,17 @@ func (f *Fetch) Promote(class pb.Class, job string) {
 	c := f.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if class = blockClass(class); class <= f.class {
+	if class = pb.BlockClass(class); class <= f.class {
 		return
 	}
-	f.class, f.job = class, jobName(job)
+	f.class, f.job = class, pb.LinkName(job)
 	switch f.state {
 	case unasked:
 		f.item.Remove()
 		c.enqueueLocked(f)
 	case asked:
 		c.promoted = append(c.promoted, f)
-		signal(c.wake)
+		monitor.Signal(c.wake)
 	}
 }
 
@@ -190,19 +190,19 @@ func (f *Fetch) Cancel() {
 	case asked:
 		c.endLocked(f)
 		c.cancelled = append(c.cancelled, f.ticket)
-		signal(c.wake)
+		monitor.Signal(c.wake)
 	}
 }
 
 func (c *Client) enqueueLocked(f *Fetch) {
 	user, job := pb.SplitAccount(f.job)
 	f.state, f.item = unasked, c.unasked[f.class].Child(user, 1).Child(job, 1).Push(f)
-	if f.ticket%maxAsked == 0 {
+	if f.ticket%pb.MaxAsked == 0 {
 		for _, queue := range c.unasked {
 			queue.Prune()
 		}
 	}
-	signal(c.wake)
+	monitor.Signal(c.wake)
 }
 
 // endLocked frees the slot of an asked fetch.
@@ -211,7 +211,7 @@ func (c *Client) endLocked(f *Fetch) {
 	f.state = ended
 	c.slots[f.slot]--
 	if _, waiting := c.unasked[f.slot].Next(); waiting {
-		signal(c.wake)
+		monitor.Signal(c.wake)
 	}
 }
 
@@ -243,7 +243,7 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 			add(f, true)
 		}
 	}
-	for class := pb.Class(blockClasses - 1); class >= 0; class-- {
+	for class := pb.Class(pb.BlockClasses - 1); class >= 0; class-- {
 		for room > 0 && c.slots[class] < c.quota {
 			f, ok := c.unasked[class].Next()
 			if !ok {
@@ -262,17 +262,4 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 	}
 	c.toldBacklog, c.toldBusy = c.backlog, c.busy
 	return batch
-}
-
-func blockClass(class pb.Class) pb.Class { return min(max(class, 0), blockClasses-1) }
-
-// jobName makes any name fit for a message and a metric's label.
-func jobName(job string) string { return strings.ToValidUTF8(job[:min(len(job), maxJobName)], "?") }
-
-// signal wakes the goroutine that waits on c, now or when it next looks.
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

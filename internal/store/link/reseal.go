@@ -3,6 +3,7 @@ package link
 import (
 	"slices"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/wire"
 )
@@ -26,12 +27,12 @@ func unpack(light block.Frame) (block.Frame, error) {
 func (c *Client) reseal(f *Fetch, plain block.Frame) {
 	c.addResealing(len(plain))
 	c.running.Go(func() {
-		effort := effort(f.id, c.cores.take(), true)
+		effort := block.EffortFor(f.id, c.cores.Take(), true)
 		scratch := wire.Buffers().Get(block.SealRoom(f.id.Len()))
 		data, _ := plain.Contents(nil) // A frame that unpack made has nothing left to fail.
 		frame := slices.Clone(block.Seal((*scratch)[:0], f.id, data, effort))
 		wire.Buffers().Put(scratch)
-		c.cores.give()
+		c.cores.Give()
 		c.addResealing(-len(plain))
 		f.done(frame, nil)
 	})
@@ -46,6 +47,6 @@ func (c *Client) addResealing(bytes int) {
 		limit /= 2
 	}
 	if c.busy = c.resealing > limit; c.busy != c.toldBusy {
-		signal(c.wake)
+		monitor.Signal(c.wake)
 	}
 }

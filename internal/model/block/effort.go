@@ -1,0 +1,51 @@
+package block
+
+import (
+	"runtime"
+	"time"
+)
+
+const (
+	// SharedFile is the size up to which a file may well be code or a library,
+	// which is sealed once and then sent to every worker.
+	SharedFile = 64 << 20
+	// QuickSeal is the length below which a block isn't worth the cache misses of a
+	// thorough search, nor, if a reader waits for it, a place in line.
+	QuickSeal = 32 << 10
+	// A block that waits busyWait for a core shows that there is none to spare.
+	busyWait = 200 * time.Microsecond
+	// OverloadedWait shows that compression is holding the link back.
+	OverloadedWait = 10 * time.Millisecond
+)
+
+// Cores is the line in which blocks wait to be compressed.
+type Cores chan struct{}
+
+// NewCores leaves a quarter of them for the network and for the tree.
+func NewCores() Cores { return make(Cores, max(1, runtime.GOMAXPROCS(0)*3/4)) }
+
+// Take returns how long it waited.
+func (c Cores) Take() time.Duration {
+	start := time.Now()
+	c <- struct{}{}
+	return time.Since(start)
+}
+
+// Give ends what Take began.
+func (c Cores) Give() { <-c }
+
+// EffortFor says how hard to compress a block that waited that long for a core.
+//
+// Light frames drain the line, and the others fill it. So the mix settles where the
+// cores and the link are both full, and a link that is the limit gets no light frames.
+// A store leaves a large file's light frames uncompressed, which even a busy one can afford.
+func EffortFor(id ID, waited time.Duration, storeIsBusy bool) Effort {
+	shared := id.Stub.Size <= SharedFile
+	switch {
+	case waited > OverloadedWait && (!shared || !storeIsBusy):
+		return Light
+	case waited < busyWait && shared && id.Len() >= QuickSeal:
+		return Thorough
+	}
+	return Fast
+}

@@ -1,0 +1,19 @@
+package pb
+
+import "strings"
+
+// Terms of the link, which both of its ends keep to.
+const (
+	// BlockClasses counts the classes that a block may have, which come before the tree's.
+	BlockClasses = 4
+	// MaxAsked bounds the requests of one class that a store has at the source.
+	MaxAsked = 1 << 16
+
+	maxLinkName = 512
+)
+
+// BlockClass returns the nearest class that a block may have.
+func BlockClass(class Class) Class { return min(max(class, 0), BlockClasses-1) }
+
+// LinkName makes any job's name or account fit for a message and a metric's label.
+func LinkName(job string) string { return strings.ToValidUTF8(job[:min(len(job), maxLinkName)], "?") }

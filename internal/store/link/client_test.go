@@ -1,0 +1,64 @@
+package link
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/lab/wan"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire/wiretest"
+	"farsnap/internal/source/driver"
+	sourcelink "farsnap/internal/source/link"
+)
+
+// The tests of both ends together are with the source's.
+
+func TestASilentConnectionIsGivenUp(t *testing.T) {
+	site := wiretest.NewSite(t)
+	server := site.Identity(pki.Source).NewServer()
+	sourcelink.NewServer(func(context.Context, tree.Stub) (driver.Reader, error) { return nil, driver.ErrGone }, 0, 0).Register(server)
+	address, _ := site.Serve(server)
+	path, err := wan.Listen("127.0.0.1:0", address, wan.Options{RTT: 4 * time.Millisecond})
+	require.NoError(t, err)
+	defer path.Close()
+	c, err := Dial(site.Identity(pki.Store), path.Addr(), 64)
+	require.NoError(t, err)
+	defer c.Close()
+	answers := make(chan error, 1)
+	fetch := func() *Fetch {
+		return c.Fetch(block.ID{Stub: tree.Stub{Size: 1}}, pb.Class_CLASS_WAITED, "job", func(_ block.Frame, err error) { answers <- err })
+	}
+
+	fetch()
+	assert.Equal(t, ErrGone, <-answers)
+	path.Cut()
+	f := fetch()
+	for _, state := range []fetchState{asked, unasked} {
+		require.Eventually(t, func() bool {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return f.state == state
+		}, 40*time.Second, time.Millisecond)
+	}
+	path.Heal()
+	assert.Equal(t, ErrGone, <-answers)
+}
+
+func TestTheSourceIsToldWhenResealingFallsBehindAndCatchesUp(t *testing.T) {
+	c := &Client{cores: make(block.Cores, 2)}
+	c.addResealing(2 * busyBytes)
+	assert.Nil(t, c.nextBatch())
+	c.addResealing(1)
+	assert.True(t, c.nextBatch().GetBusy())
+	c.addResealing(-busyBytes)
+	assert.Nil(t, c.nextBatch())
+	c.addResealing(-1)
+	assert.False(t, c.nextBatch().Busy)
+}

@@ -1,0 +1,21 @@
+// Package link is a store's end of the WAN. It asks the source for blocks, takes them
+// over many long-lived connections, and asks again after any failure. Package
+// source/link is the other end.
+package link
+
+import (
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// The errors that end a fetch. Any other trouble only delays it.
+var (
+	ErrGone       = errors.New("the source no longer holds this version of the file")
+	ErrSourceRead = errors.New("the source could not read the file; see its log")
+)
+
+var sessionsLost = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "farsnap_link_sessions_lost_total", Help: "Times that this store lost or failed to reach the source.",
+})
