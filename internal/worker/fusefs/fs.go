@@ -97,6 +97,13 @@ func (f *FS) ino(node uint64) tree.Ino {
 	return tree.Ino(node)
 }
 
+func (f *FS) node(ino tree.Ino) uint64 {
+	if ino == f.root.Ino {
+		return topNode
+	}
+	return uint64(ino)
+}
+
 // find gets the entry of a node.
 func (f *FS) find(ctx context.Context, node uint64, e *tree.Entry) (err error) {
 	switch {
@@ -142,6 +149,8 @@ func (f *FS) lookup(c *call, name string, out []byte) (n int, err error) {
 		return put(out, top), nil
 	case c.in.NodeId == fuse.FUSE_ROOT_ID:
 		return 0, refusal(unix.ENOENT)
+	case name == "." || name == "..":
+		return f.lookupHandle(c, name, out)
 	}
 	c.entry, err = f.child(c, tree.Link{Parent: f.ino(c.in.NodeId), Name: name})
 	if errors.Is(err, fs.ErrNotExist) {
@@ -188,7 +197,9 @@ func (f *FS) readlink(c *call, out []byte) (int, error) {
 	return copy(out, c.entry.Target), err
 }
 
-// statFs gives no size, which isn't known.
+// statFs counts a block for each of the snapshot's entries. Nothing sums the tree's bytes,
+// and disk tools pass over a file system of no size.
 func (f *FS) statFs() fuse.StatfsOut {
-	return fuse.StatfsOut{Files: uint64(f.snapshot.Entries), Bsize: 4096, Frsize: 4096, NameLen: unix.NAME_MAX}
+	entries := uint64(f.snapshot.Entries)
+	return fuse.StatfsOut{Blocks: entries, Files: entries, Bsize: 4096, Frsize: 4096, NameLen: unix.NAME_MAX}
 }

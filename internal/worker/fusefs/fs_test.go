@@ -3,6 +3,7 @@ package fusefs
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -103,4 +104,14 @@ func TestOnlyRootSeesTrustedNames(t *testing.T) {
 		listed <- string(list[:max(n, 0)])
 	}()
 	assert.Equal(t, "user.b\x00", <-listed)
+}
+
+func TestDiskToolsListTheView(t *testing.T) {
+	v := newFakeView()
+	v.add(tree.Root, "file", unix.S_IFREG, 1)
+	r := mount(t, v)
+	var stat unix.Statfs_t
+	require.NoError(t, unix.Statfs(r.top, &stat))
+	assert.Equal(t, []uint64{2, 0, 2}, []uint64{stat.Blocks, stat.Bfree, stat.Files})
+	assert.Contains(t, r.await(r.start("df", "--type=fuse.farsnap")), filepath.Dir(r.top))
 }

@@ -48,19 +48,23 @@ const (
 
 	// bodyOffset starts a reply's body on a page, since the kernel copies it page by page.
 	bodyOffset = 4 << 10
+	// spareRoom follows the longest body, for the view's decoder.
+	spareRoom = 4 << 10
 
+	// With CAP_ALLOW_IDMAP, no request names its user or group.
 	capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_MAX_PAGES | fuse.CAP_READDIRPLUS | fuse.CAP_PARALLEL_DIROPS |
-		fuse.CAP_POSIX_ACL | fuse.CAP_CACHE_SYMLINKS | fuse.CAP_EXPLICIT_INVAL_DATA | fuse.CAP_INIT_EXT
+		fuse.CAP_POSIX_ACL | fuse.CAP_CACHE_SYMLINKS | fuse.CAP_EXPLICIT_INVAL_DATA | fuse.CAP_EXPORT_SUPPORT |
+		fuse.CAP_INIT_EXT | fuse.CAP_ALLOW_IDMAP
 )
 
 // buffers is one worker's memory.
 type buffers struct {
 	request [requestSize]byte
-	reply   [bodyOffset + usualRead]byte
+	reply   [bodyOffset + usualRead + spareRoom]byte
 	long    *longReply // borrowed at the first need
 }
 
-type longReply [bodyOffset + maxRead]byte
+type longReply [bodyOffset + maxRead + spareRoom]byte
 
 var (
 	bufferPool = sync.Pool{New: func() any {

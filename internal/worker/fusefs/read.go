@@ -37,7 +37,10 @@ func (f *FS) readAll(ctx context.Context, c *call, out []byte) (int, error) {
 	if want <= 0 {
 		return 0, nil
 	}
-	n, err := f.view.ReadAt(ctx, file, out[:want], int64(c.in.Offset))
+	if int64(c.in.Offset)+int64(want) == file.Size {
+		out = out[:cap(out)] // A decoder is faster with room to spare.
+	}
+	n, err := f.view.ReadAt(ctx, file, out, int64(c.in.Offset))
 	if err == nil && n != want {
 		// The kernel would take a short reply for the end of the file.
 		err = fmt.Errorf("got %d of %d bytes of inode %d", n, want, file.Ino)

@@ -109,7 +109,8 @@ func (v *fakeView) ReadNames(ctx context.Context, dir tree.Ino, offset int64, yi
 	return v.ReadDir(ctx, dir, offset, yield)
 }
 
-func (v *fakeView) ReadAt(ctx context.Context, file *tree.Entry, p []byte, _ int64) (int, error) {
+func (v *fakeView) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
+	p = p[:min(int64(len(p)), file.Size-offset)]
 	if err := v.before(ctx, "read "+v.entries[file.Ino].Name); err != nil {
 		return 0, err
 	}

@@ -108,8 +108,8 @@ func TestACachedReadAllocatesNothing(t *testing.T) {
 
 type cachedView struct{ *fakeView }
 
-func (cachedView) ReadAt(_ context.Context, _ *tree.Entry, p []byte, _ int64) (int, error) {
-	return len(p), nil
+func (cachedView) ReadAt(_ context.Context, file *tree.Entry, _ []byte, _ int64) (int, error) {
+	return int(file.Size), nil
 }
 
 func TestParallel(t *testing.T) {
