@@ -19,7 +19,6 @@ record goes. The names need a bound too, and a Bloom filter would in time refuse
 Slurm's own names are still forgotten, because job numbers come round again.
 
 I first made the job's name on the link unique too, and took it out again: the link had begun to share by user and then by job.
-Two users' pins of one name still share one row of link figures in `status`.
 
 ## Limits
 

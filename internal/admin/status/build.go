@@ -57,7 +57,7 @@ func (r *Report) fromSource(s *pb.SourceReport) {
 	r.addProblems(s.Problems)
 	for _, hold := range s.Holds {
 		for _, pin := range hold.Pins {
-			r.Jobs = append(r.Jobs, Job{Name: pin.Job, User: pin.User, Snapshot: pin.Snapshot})
+			r.Jobs = append(r.Jobs, Job{uid: pin.Uid, Name: pin.Job, User: pin.User, Snapshot: pin.Snapshot})
 		}
 	}
 	r.addSource(s, 0)
@@ -98,12 +98,13 @@ func (r *Report) addLink(l *pb.LinkReport) {
 	for _, class := range l.GetClasses() {
 		r.Link.Classes[class.Name] = use(class)
 	}
-	places := map[string]int{}
+	type key struct{ uid, name string }
+	places := map[key]int{}
 	for i, job := range r.Jobs {
-		places[job.Name] = i
+		places[key{fmt.Sprint(job.uid), job.Name}] = i
 	}
 	for _, job := range l.GetJobs() {
-		if i, pinned := places[job.Name]; pinned {
+		if i, pinned := places[key{job.Uid, job.Name}]; pinned {
 			r.Jobs[i].Link = use(job)
 		} else {
 			r.Jobs = append(r.Jobs, Job{Name: job.Name, Link: use(job)})

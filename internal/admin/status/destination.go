@@ -26,7 +26,7 @@ func (r *Report) fromSurvey(survey *pb.SiteSurvey) {
 		return cmp.Or(cmp.Compare(authority(b), authority(a)), cmp.Compare(b.Head.GetNumber(), a.Head.GetNumber()))
 	})
 	for _, pin := range survey.Pins {
-		r.Jobs = append(r.Jobs, Job{Name: pin.Job(), User: pin.Owner.GetUser(), Snapshot: pin.Snapshot.GetNumber()})
+		r.Jobs = append(r.Jobs, Job{uid: pin.Owner.GetUid(), Name: pin.Job(), User: pin.Owner.GetUser(), Snapshot: pin.Snapshot.GetNumber()})
 	}
 	var best *pb.ReplicaReport
 	if len(reports) > 0 {

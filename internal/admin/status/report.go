@@ -131,6 +131,8 @@ type Node struct {
 
 // Job is a pin, or something that has lately used the link.
 type Job struct {
+	uid uint32 // tells two users' pins of one name apart
+
 	Name     string `json:"name"` // the pin's name, or else its id
 	User     string `json:"user"`
 	Snapshot uint64 `json:"snapshot"` // 0 if no pin of it is known

@@ -95,3 +95,16 @@ func TestTextHasNoControlCharactersAndFitsAScreen(t *testing.T) {
 	assert.Contains(t, text.String(), "and 290 more")
 	assert.Contains(t, text.String(), "full in about 1h30m")
 }
+
+func TestTwoUsersJobsOfOneNameKeepTheirFigures(t *testing.T) {
+	r := newReport()
+	r.fromSource(&pb.SourceReport{
+		Holds: []*pb.Hold{{Pins: []*pb.Claim{{Job: "trial", User: "alice", Uid: 1}, {Job: "trial", User: "bob", Uid: 2}}}},
+		Link:  &pb.LinkReport{Jobs: []*pb.LinkUse{{Name: "trial", Uid: "1", WireBytes: 10}, {Name: "trial", Uid: "2", WireBytes: 20}}},
+	})
+	sent := map[string]int64{}
+	for _, job := range r.Jobs {
+		sent[job.User] = job.Link.WireBytes
+	}
+	assert.Equal(t, map[string]int64{"alice": 10, "bob": 20}, sent)
+}

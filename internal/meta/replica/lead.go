@@ -110,7 +110,7 @@ func (r *Replica) word(state *control.State, history tree.History) *pb.SyncReque
 		if pin.Revision > newest.GetRevision() {
 			newest = &pb.PinMark{Id: pin.Id, Revision: pin.Revision}
 		}
-		claim := &pb.Claim{Job: pin.Job(), User: pin.Owner.GetUser(), Snapshot: pin.Snapshot.GetNumber(), LostFiles: pin.LostFiles}
+		claim := &pb.Claim{Job: pin.Job(), User: pin.Owner.GetUser(), Uid: pin.Owner.GetUid(), Snapshot: pin.Snapshot.GetNumber(), LostFiles: pin.LostFiles}
 		for _, hold := range []uint64{pin.Hold, pin.NextHold} {
 			needs[hold] = &pb.Need{Hold: hold, Pins: append(needs[hold].GetPins(), claim)}
 		}

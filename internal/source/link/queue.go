@@ -110,7 +110,7 @@ func (s *Server) reweighLocked() {
 }
 
 func (s *Server) enqueueBlockLocked(r *request, class pb.Class, o owner, now time.Time) {
-	r.class, r.owner, r.job = class, o, s.ledger.job(o.job)
+	r.class, r.owner, r.job = class, o, s.ledger.job(o)
 	r.urgent = class > pb.Class_CLASS_AHEAD && s.allowances.take(o, class, r.cost)
 	s.enqueueLocked(r, s.jobFlowLocked(r.share(), o).Child(part{r.session, class, r.id.Offset() < fileHead}, 1), now)
 	r.session.requests[r.ticket] = r

@@ -49,7 +49,7 @@ func gauge(name, help string) prometheus.Gauge {
 
 // account is one class's or job's use of the link.
 type account struct {
-	name                string
+	name, user          string
 	raw, wire           int64
 	queued, queuedBytes int64
 
@@ -62,27 +62,27 @@ type account struct {
 // ledger has all accounts. Server.mu guards it.
 type ledger struct {
 	classes  [len(classNames)]account
-	jobs     map[string]*account
+	jobs     map[owner]*account
 	measured time.Time
 }
 
 func newLedger() ledger {
-	l := ledger{jobs: map[string]*account{}, measured: time.Now()}
+	l := ledger{jobs: map[owner]*account{}, measured: time.Now()}
 	for class, name := range classNames {
 		l.classes[class].name = name
 	}
 	return l
 }
 
-func (l *ledger) job(name string) *account {
-	if l.jobs[name] == nil && len(l.jobs) >= maxJobs {
-		name = otherJobs
+func (l *ledger) job(o owner) *account {
+	if l.jobs[o] == nil && len(l.jobs) >= maxJobs {
+		o = owner{job: otherJobs}
 	}
-	if l.jobs[name] == nil {
-		l.jobs[name] = &account{name: name}
+	if l.jobs[o] == nil {
+		l.jobs[o] = &account{name: o.job, user: o.user}
 	}
-	l.jobs[name].active = l.measured
-	return l.jobs[name]
+	l.jobs[o].active = l.measured
+	return l.jobs[o]
 }
 
 // queue counts a request into the queue, or with a sign of -1 out of it.
@@ -115,7 +115,7 @@ func (a *account) measure(now time.Time, elapsed time.Duration, bytes *prometheu
 
 func (a *account) use() *pb.LinkUse {
 	return &pb.LinkUse{
-		Name: a.name, RawBytes: a.raw, WireBytes: a.wire, WireBytesPerSecond: a.rate,
+		Name: a.name, Uid: a.user, RawBytes: a.raw, WireBytes: a.wire, WireBytesPerSecond: a.rate,
 		QueuedRequests: a.queued, QueuedBytes: a.queuedBytes,
 	}
 }
@@ -129,11 +129,11 @@ func (s *Server) measure(now time.Time) {
 	for class := range l.classes {
 		l.classes[class].measure(now, elapsed, classBytes)
 	}
-	for name, job := range l.jobs {
+	for o, job := range l.jobs {
 		if job.measure(now, elapsed, jobBytes); now.Sub(job.active) > jobIdleTime {
-			delete(l.jobs, name)
-			jobBytes.DeleteLabelValues(name, "raw")
-			jobBytes.DeleteLabelValues(name, "wire")
+			delete(l.jobs, o)
+			jobBytes.DeleteLabelValues(o.job, "raw")
+			jobBytes.DeleteLabelValues(o.job, "wire")
 		}
 	}
 	s.mu.Unlock()
