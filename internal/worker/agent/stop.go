@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/dirlock"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/keeper"
 	"farsnap/internal/worker/local"
@@ -41,7 +43,7 @@ func Stop(ctx context.Context, cfg *config.Config) error {
 	if err := stopProcess(ctx, cfg); err != nil {
 		return fmt.Errorf("stop the agent's process: %w", err)
 	}
-	lock, err := dirlock.Take("agent.dir", dir)
+	lock, err := awaitLock(ctx, dir)
 	if err != nil {
 		return err
 	}
@@ -61,6 +63,17 @@ func Stop(ctx context.Context, cfg *config.Config) error {
 		}
 	}
 	return err
+}
+
+// awaitLock allows for an agent that is dying, whose socket can close before its lock is free.
+func awaitLock(ctx context.Context, dir string) (io.Closer, error) {
+	ctx, cancel := context.WithTimeout(ctx, stopPatience)
+	defer cancel()
+	for {
+		if lock, err := dirlock.Take("agent.dir", dir); err == nil || !monitor.Sleep(ctx, 10*time.Millisecond) {
+			return lock, err
+		}
+	}
 }
 
 func stopProcess(ctx context.Context, cfg *config.Config) error {
