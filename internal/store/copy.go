@@ -127,7 +127,7 @@ func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, ifRoom fu
 		var frames mem.BufferSlice
 		for size := 0; len(lacking) > 0 && size < putBytes; lacking = lacking[1:] {
 			frame := s.peek(lacking[0])
-			frames, size = append(frames, mem.SliceBuffer(frame)), size+len(frame)
+			frames, size = append(frames, frame), size+frame.Len()
 		}
 		err = p.put(ctx, frames, sparing)
 		if s.reading.Load() > 0 {
@@ -137,20 +137,29 @@ func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, ifRoom fu
 	return err
 }
 
+// put frees the frames.
 func (p *peer) put(ctx context.Context, frames mem.BufferSlice, ifRoom bool) error {
-	if frames.Len() < directBytes {
-		_, err := p.client.Put(ctx, &pb.StoreFrames{Frames: frames.Materialize(), IfRoom: ifRoom})
+	client := p.client
+	if frames.Len() >= directBytes {
+		client = p.direct
+	}
+	stream, err := client.Put(ctx)
+	if err != nil {
 		return err
 	}
-	request := wire.Gathered{Message: &pb.StoreFrames{IfRoom: ifRoom}, Field: pb.FramesField, Pieces: frames}
-	return p.direct.Invoke(ctx, pb.Store_Put_FullMethodName, request, &pb.Empty{})
+	// When a send fails, the reply says why.
+	_ = stream.SendMsg(wire.Gathered{Message: &pb.StoreFrames{IfRoom: ifRoom}, Field: pb.FramesField, Pieces: frames})
+	_, err = stream.CloseAndRecv()
+	return err
 }
 
-// peek returns a frame, or nil, without making it any more likely to stay.
-func (s *Store) peek(id block.ID) block.Frame {
+// peek returns a frame, or an empty buffer, without making it any more likely to stay.
+func (s *Store) peek(id block.ID) mem.Buffer {
 	if e := s.hot.peek(id); e != nil {
-		return e.frame
+		return e.buffer
 	}
-	frame, _, _ := s.disk.Get(id)
-	return frame
+	buffer := wire.Buffers().Get(block.HeaderSize + id.Len())
+	frame, _, _ := s.disk.GetInto(*buffer, id)
+	*buffer = append((*buffer)[:0], frame...) // It is there already, unless it was too long.
+	return mem.NewBuffer(buffer, wire.Buffers())
 }

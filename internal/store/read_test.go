@@ -215,9 +215,11 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		_, err = stream.Recv()
 		assert.Equal(t, codes.InvalidArgument, status.Code(err), name)
 	}
-	_, err := rpc.Put(r.ctx, &pb.StoreFrames{})
+	put, err := rpc.Put(r.ctx)
+	require.NoError(t, err)
+	_, err = put.CloseAndRecv()
 	assert.Equal(t, codes.PermissionDenied, status.Code(err), "a worker can't supply contents")
 	frame := block.Seal(nil, files(1, 3)[0], []byte("abc"), block.Plain)
-	_, err = service{s: r.nodes[0].Store}.Put(r.ctx, &pb.StoreFrames{Frames: frame[:len(frame)-1]})
+	err = service{s: r.nodes[0].Store}.put(&pb.StoreFrames{Frames: frame[:len(frame)-1]})
 	assert.Equal(t, codes.InvalidArgument, status.Code(err))
 }

@@ -12,7 +12,6 @@ import (
 	"farsnap/internal/model/place"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
-	"farsnap/internal/rpc/wire"
 )
 
 // earlierOwners is how many stores that may still hold blocks from before a
@@ -37,7 +36,7 @@ type member struct {
 type peer struct {
 	name, address string
 	client        pb.StoreClient
-	direct        *wire.Direct
+	direct        pb.StoreClient
 	dismiss       context.CancelFunc
 
 	run     atomic.Uint64 // as last greeted; zero before that
@@ -225,7 +224,7 @@ func (s *Store) arrange(ctx context.Context, site *pb.Site, tasks *sync.WaitGrou
 			r.retiring = r.retiring || m.Retiring // A lagging catalog node can't undo it.
 		} else {
 			ctx, dismiss := context.WithCancel(ctx)
-			p = &peer{name: m.Name, address: m.Address, client: s.site.Store(m.Address), direct: s.id.Direct(m.Address, pki.Store), dismiss: dismiss}
+			p = &peer{name: m.Name, address: m.Address, client: s.site.Store(m.Address), direct: pb.NewStoreClient(s.id.Direct(m.Address, pki.Store)), dismiss: dismiss}
 			p.setUp(ctx, true)
 			tasks.Go(func() { s.greet(ctx, p) })
 		}

@@ -96,10 +96,25 @@ func (v service) Drop(_ context.Context, request *pb.BlockRequest) (*pb.BlockRep
 	return dropped, err
 }
 
-func (v service) Put(_ context.Context, request *pb.StoreFrames) (*pb.Empty, error) {
+func (v service) Put(stream pb.Store_PutServer) error {
+	request := &pb.StoreFrames{}
+	lent := &wire.Lent{Message: request, Field: pb.FramesField}
+	defer lent.Release()
+	if err := stream.RecvMsg(lent); err != nil {
+		return err
+	}
+	request.Frames = lent.Bytes
+	if err := v.put(request); err != nil {
+		return err
+	}
+	return stream.SendAndClose(&pb.Empty{})
+}
+
+// put keeps none of the request's memory.
+func (v service) put(request *pb.StoreFrames) error {
 	frames, err := parseFrames(request.Frames)
 	if err != nil || len(frames) > pb.MaxCallBlocks {
-		return nil, status.Error(codes.InvalidArgument, "the copies are damaged or too many")
+		return status.Error(codes.InvalidArgument, "the copies are damaged or too many")
 	}
 	results := make(chan error, len(frames))
 	done := func(err error) { results <- err }
@@ -120,7 +135,7 @@ func (v service) Put(_ context.Context, request *pb.StoreFrames) (*pb.Empty, err
 		}
 	}
 	v.s.counts.add(peerBytes, len(request.Frames))
-	return &pb.Empty{}, err
+	return err
 }
 
 // parseFrames returns the frames up to the first that is damaged.

@@ -845,7 +845,7 @@ const file_store_proto_rawDesc = "" +
 	"\x12oldest_wait_millis\x18\x10 \x01(\x03R\x10oldestWaitMillis\x12\x1a\n" +
 	"\bretiring\x18\x11 \x01(\bR\bretiring\x12\x1c\n" +
 	"\trepairing\x18\x12 \x01(\bR\trepairing\x12/\n" +
-	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems2\xdb\x04\n" +
+	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems2\xdd\x04\n" +
 	"\x05Store\x12:\n" +
 	"\x04Read\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x12=\n" +
 	"\aHydrate\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x129\n" +
@@ -854,8 +854,8 @@ const file_store_proto_rawDesc = "" +
 	"\x04Keep\x12\x17.farsnap.v1.KeepRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x12A\n" +
 	"\x06Verify\x12\x1d.farsnap.v1.StoreAuditRequest\x1a\x16.farsnap.v1.StoreAudit0\x01\x124\n" +
 	"\x06Status\x12\x11.farsnap.v1.Empty\x1a\x17.farsnap.v1.StoreReport\x125\n" +
-	"\x05Greet\x12\x11.farsnap.v1.Empty\x1a\x19.farsnap.v1.StoreGreeting\x121\n" +
-	"\x03Put\x12\x17.farsnap.v1.StoreFrames\x1a\x11.farsnap.v1.Empty\x128\n" +
+	"\x05Greet\x12\x11.farsnap.v1.Empty\x1a\x19.farsnap.v1.StoreGreeting\x123\n" +
+	"\x03Put\x12\x17.farsnap.v1.StoreFrames\x1a\x11.farsnap.v1.Empty(\x01\x128\n" +
 	"\x04Drop\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (

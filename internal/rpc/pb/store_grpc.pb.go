@@ -65,8 +65,9 @@ type StoreClient interface {
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreReport, error)
 	// Greet shows that the store is alive.
 	Greet(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreGreeting, error)
-	// Put takes second copies, and returns when they are synced.
-	Put(ctx context.Context, in *StoreFrames, opts ...grpc.CallOption) (*Empty, error)
+	// Put takes second copies, and returns when they are synced. It takes one message,
+	// and is a stream so that the server can choose where the frames land.
+	Put(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreFrames, Empty], error)
 	// Drop is Evict on this store alone.
 	Drop(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (*BlockReply, error)
 }
@@ -204,15 +205,18 @@ func (c *storeClient) Greet(ctx context.Context, in *Empty, opts ...grpc.CallOpt
 	return out, nil
 }
 
-func (c *storeClient) Put(ctx context.Context, in *StoreFrames, opts ...grpc.CallOption) (*Empty, error) {
+func (c *storeClient) Put(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreFrames, Empty], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
-	err := c.cc.Invoke(ctx, Store_Put_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[5], Store_Put_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[StoreFrames, Empty]{ClientStream: stream}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_PutClient = grpc.ClientStreamingClient[StoreFrames, Empty]
 
 func (c *storeClient) Drop(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (*BlockReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -258,8 +262,9 @@ type StoreServer interface {
 	Status(context.Context, *Empty) (*StoreReport, error)
 	// Greet shows that the store is alive.
 	Greet(context.Context, *Empty) (*StoreGreeting, error)
-	// Put takes second copies, and returns when they are synced.
-	Put(context.Context, *StoreFrames) (*Empty, error)
+	// Put takes second copies, and returns when they are synced. It takes one message,
+	// and is a stream so that the server can choose where the frames land.
+	Put(grpc.ClientStreamingServer[StoreFrames, Empty]) error
 	// Drop is Evict on this store alone.
 	Drop(context.Context, *BlockRequest) (*BlockReply, error)
 	mustEmbedUnimplementedStoreServer()
@@ -296,8 +301,8 @@ func (UnimplementedStoreServer) Status(context.Context, *Empty) (*StoreReport, e
 func (UnimplementedStoreServer) Greet(context.Context, *Empty) (*StoreGreeting, error) {
 	return nil, status.Error(codes.Unimplemented, "method Greet not implemented")
 }
-func (UnimplementedStoreServer) Put(context.Context, *StoreFrames) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method Put not implemented")
+func (UnimplementedStoreServer) Put(grpc.ClientStreamingServer[StoreFrames, Empty]) error {
+	return status.Error(codes.Unimplemented, "method Put not implemented")
 }
 func (UnimplementedStoreServer) Drop(context.Context, *BlockRequest) (*BlockReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drop not implemented")
@@ -432,23 +437,12 @@ func _Store_Greet_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Store_Put_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(StoreFrames)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(StoreServer).Put(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Store_Put_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(StoreServer).Put(ctx, req.(*StoreFrames))
-	}
-	return interceptor(ctx, in, info, handler)
+func _Store_Put_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(StoreServer).Put(&grpc.GenericServerStream[StoreFrames, Empty]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_PutServer = grpc.ClientStreamingServer[StoreFrames, Empty]
 
 func _Store_Drop_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BlockRequest)
@@ -488,10 +482,6 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Store_Greet_Handler,
 		},
 		{
-			MethodName: "Put",
-			Handler:    _Store_Put_Handler,
-		},
-		{
 			MethodName: "Drop",
 			Handler:    _Store_Drop_Handler,
 		},
@@ -521,6 +511,11 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Verify",
 			Handler:       _Store_Verify_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "Put",
+			Handler:       _Store_Put_Handler,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "store.proto",

@@ -19,13 +19,16 @@ func (d *Disk) Has(id block.ID) (Use, bool) {
 }
 
 // Get returns a checked frame. One that is damaged is dropped, and is missing.
-func (d *Disk) Get(id block.ID) (block.Frame, Use, bool) {
+func (d *Disk) Get(id block.ID) (block.Frame, Use, bool) { return d.GetInto(nil, id) }
+
+// GetInto is Get, with the frame in buf if that has room.
+func (d *Disk) GetInto(buf []byte, id block.ID) (block.Frame, Use, bool) {
 	for {
 		at, seg, ok := d.locate(id)
 		if !ok {
 			return nil, Use{}, false
 		}
-		frame, err := d.read(seg, id, at)
+		frame, err := d.read(buf, seg, id, at)
 		if err == nil {
 			return frame, at.use, true
 		}

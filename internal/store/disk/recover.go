@@ -125,7 +125,7 @@ func (d *Disk) indexSegment(x *index, seg *segment) {
 			at := seg.locationOf(r, old.use)
 			if d.space.segment(old.salt) != nil && !old.samePlace(at) {
 				// One of two copies may be the damaged one that the other replaced.
-				if _, err := persist(func() (block.Frame, error) { return d.read(seg, r.id, at) }); err != nil {
+				if _, err := persist(func() (block.Frame, error) { return d.read(nil, seg, r.id, at) }); err != nil {
 					state.dead += saltSize + int64(r.length)
 					continue
 				}

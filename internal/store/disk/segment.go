@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -73,7 +74,7 @@ func (s *segment) locationOf(r row, use Use) location {
 	return location{salt: s.salt, offset: r.offset, length: r.length, use: use}
 }
 
-func (d *Disk) read(seg *segment, id block.ID, at location) (block.Frame, error) {
+func (d *Disk) read(buf []byte, seg *segment, id block.ID, at location) (block.Frame, error) {
 	d.reads <- struct{}{}
 	defer func() { <-d.reads }()
 	f, err := d.opts.FS.Open(d.path(seg.name()))
@@ -81,7 +82,8 @@ func (d *Disk) read(seg *segment, id block.ID, at location) (block.Frame, error)
 		return nil, err
 	}
 	defer f.Close()
-	buf := make([]byte, min(at.length, block.MaxFrameSize))
+	length := int(min(at.length, block.MaxFrameSize))
+	buf = slices.Grow(buf[:0], length)[:length]
 	n, err := f.ReadAt(buf, int64(at.offset))
 	if n < len(buf) {
 		n, err = f.ReadAt(buf, int64(at.offset)) // One passing error shouldn't cost the frame.

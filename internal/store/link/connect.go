@@ -150,7 +150,7 @@ func (c *Client) deliver(parcel *pb.LinkParcel) error {
 		case f == nil:
 		case i < len(parcel.Frames):
 			f.wireBytes = len(parcel.Frames[i])
-			if block.Frame(parcel.Frames[i]).Light() && f.id.Stub.Size <= block.SharedFile {
+			if block.Frame(parcel.Frames[i]).Light() && resealed(f.id) {
 				c.reseal(f, frames[i])
 			} else {
 				f.done(frames[i], nil)

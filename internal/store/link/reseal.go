@@ -11,10 +11,15 @@ import (
 // busyBytes of contents waiting for each core make a store busy. They take about 70 ms.
 const busyBytes = 8 << 20
 
-// unpack returns a light frame as a plain one.
+// unpack returns a light frame as a plain one. One that is to be resealed lies in a pooled buffer.
 func unpack(light block.Frame) (block.Frame, error) {
 	id := light.ID()
-	buffer := make([]byte, block.HeaderSize+id.Len())
+	var buffer []byte
+	if resealed(id) {
+		buffer = *wire.Buffers().Get(block.HeaderSize + id.Len())
+	} else {
+		buffer = make([]byte, block.HeaderSize+id.Len())
+	}
 	data, err := light.Contents(buffer[block.HeaderSize:])
 	if err != nil {
 		return nil, err
@@ -22,18 +27,22 @@ func unpack(light block.Frame) (block.Frame, error) {
 	return block.Seal(buffer[:0], id, data, block.Plain), nil
 }
 
-// reseal compresses a block that the source had no cores for, and ends its fetch. A
-// shared file is sent to every worker, so its size counts far more here than on the link.
-func (c *Client) reseal(f *Fetch, plain block.Frame) {
-	c.addResealing(len(plain))
+// resealed reports whether a light frame is worth compressing again. A shared file is
+// sent to every worker, so its size counts far more here than on the link.
+func resealed(id block.ID) bool { return id.Stub.Size <= block.SharedFile }
+
+// reseal compresses a block that the source had no cores for, and ends its fetch.
+func (c *Client) reseal(f *Fetch, plain []byte) {
+	c.addResealing(f.id.Len())
 	c.running.Go(func() {
 		effort := block.EffortFor(f.id, c.cores.Take(), true)
 		scratch := wire.Buffers().Get(block.SealRoom(f.id.Len()))
-		data, _ := plain.Contents(nil) // A frame that unpack made has nothing left to fail.
+		data, _ := block.Frame(plain).Contents(nil) // A frame that unpack made has nothing left to fail.
 		frame := slices.Clone(block.Seal((*scratch)[:0], f.id, data, effort))
 		wire.Buffers().Put(scratch)
+		wire.Buffers().Put(&plain)
 		c.cores.Give()
-		c.addResealing(-len(plain))
+		c.addResealing(-f.id.Len())
 		f.done(frame, nil)
 	})
 }
