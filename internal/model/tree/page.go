@@ -234,10 +234,10 @@ func (p *Page) Bare(i int) bool { return p.before(i).rowEnd == p.index[i].rowEnd
 
 // Attr decodes the attributes of entry i into a.
 func (p *Page) Attr(i int, a *Attr) {
-	switch start, end := p.before(i).rowEnd, p.index[i].rowEnd; {
-	case start == end:
+	switch start, end := p.before(i).rowEnd, p.index[i].rowEnd; start {
+	case end:
 		*a = Attr{FileID: FileID{Ino: p.index[i].ino}, Mode: syscall.S_IFREG}
-	case start == 0:
+	case 0:
 		*a = p.base
 	default:
 		_, _ = DecodeAttr(p.rows[start:end], a, &p.base) // The parser has decoded this row once.

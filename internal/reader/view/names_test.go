@@ -114,12 +114,13 @@ func read(ctx context.Context, v *view.View, file tree.Entry) (string, error) {
 
 // probe lists a few entries of the long directory from an offset, and looks up the
 // names around there.
-func probe(t *testing.T, v *view.View, dir tree.Ino, offset int) {
+func probe(t *testing.T, v *view.View, dir tree.Ino, offset int, namesOnly bool) {
 	for n := 2*offset - 1; n <= 2*offset+1; n++ {
 		e, err := v.Lookup(t.Context(), dir, nameOf(n))
 		if n%2 == 0 && offset < longDir {
 			assert.NoError(t, err)
 			assert.Equal(t, tree.Link{Parent: dir, Name: nameOf(n)}, e.Link)
+			assert.NotZero(t, e.Mtime)
 		} else {
 			assert.ErrorIs(t, err, fs.ErrNotExist, n)
 		}
@@ -128,7 +129,12 @@ func probe(t *testing.T, v *view.View, dir tree.Ino, offset int) {
 	for i := offset; i < min(offset+3, longDir); i++ {
 		want = append(want, nameOf(2*i))
 	}
-	assert.NoError(t, v.ReadDir(t.Context(), dir, int64(offset), func(e *tree.Entry) bool {
+	list := v.ReadDir
+	if namesOnly {
+		list = v.ReadNames
+	}
+	assert.NoError(t, list(t.Context(), dir, int64(offset), func(e *tree.Entry) bool {
+		assert.True(t, namesOnly || e.Mtime != tree.Time{})
 		got = append(got, e.Name)
 		return len(got) < 3
 	}))
@@ -145,7 +151,7 @@ func TestALongDirectoryFromAnyOffsetWithAnyCache(t *testing.T) {
 			readers.Go(func() {
 				random := rand.New(rand.NewPCG(seed, 0))
 				for range 20 {
-					probe(t, v, dir, max(random.IntN(4)*tree.PageEntries+random.IntN(5)-2, 0))
+					probe(t, v, dir, max(random.IntN(4)*tree.PageEntries+random.IntN(5)-2, 0), random.IntN(2) == 0)
 				}
 			})
 		}
