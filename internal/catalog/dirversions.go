@@ -67,10 +67,10 @@ const (
 // directories share buckets by a hash. A bucket holds the ages of its last changes,
 // the newest in its lowest bits.
 //
-// A change is noted before its snapshot is committed. So if the newest age of a bucket
-// that isn't past snapshot S is A, its directories are the same in every snapshot from
-// A to S. A needless note, from another directory or an abandoned batch, only splits
-// such a run.
+// A change is noted before its snapshot is committed, and no note for a later batch has
+// an age as low as that snapshot's. So if the last age in a bucket that isn't past
+// snapshot S is A, its directories are the same in every snapshot from A to S. A needless
+// note, from another directory or an abandoned batch, only splits such a run.
 type dirChanges struct {
 	base    tree.Version
 	tag     uint64 // random: after a rollback, numbers name other trees
@@ -79,7 +79,7 @@ type dirChanges struct {
 
 	// These belong to the open batch.
 	tip   tree.Version // the last snapshot committed
-	begun uint64       // the highest number of any batch
+	begun uint64       // its own number
 }
 
 // dirChangesFor returns where a batch must note its changes: nowhere in a seed.
@@ -91,8 +91,8 @@ func (c *Catalog) dirChangesFor(base tree.Snapshot, number uint64) *dirChanges {
 	switch {
 	case base.Number == 0 || number-base.Number >= forgotten:
 		d = nil
-	case d == nil || d.tip != base.Version() || number < d.begun || number-d.base.Number >= forgotten || shift < d.shift-1:
-		// Snapshots were taken back, ages would fall or overflow, or the tree has outgrown the buckets.
+	case d == nil || d.tip != base.Version() || number-d.base.Number >= forgotten || shift < d.shift-1:
+		// Snapshots were taken back, ages would overflow, or the tree has outgrown the buckets.
 		d = &dirChanges{base: base.Version(), tag: rand.Uint64(), buckets: make([]atomic.Uint64, 1<<(64-shift)), shift: shift, tip: base.Version()}
 		fallthrough
 	default:
