@@ -29,6 +29,9 @@ A named pin that a Slurm job makes counts as the user's, or `sbatch` in a loop w
 A counter in each transaction would be exact, but a user's burst would commit one pin at a time. The counts stay outside the comparison, and
 each node runs 128 such transactions at once, which bounds the overshoot.
 
+Names, counts, that bound and a log line for each pin together slowed a burst of 1,500 calls for 300 pins from 192 to 224 ms. Those are medians of
+five alternating runs on a busy 32-core machine; the ranges were 181 to 223 and 191 to 328 ms.
+
 ## A mounted subtree
 
 | Option | Verdict |
