@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -35,7 +36,7 @@ type Floor struct {
 }
 
 // serveFloor sends bytes to whoever connects, until it hangs up.
-func serveFloor(address string) (stop func() error, _ error) {
+func serveFloor(address string) (io.Closer, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
@@ -56,7 +57,7 @@ func serveFloor(address string) (stop func() error, _ error) {
 			}()
 		}
 	}()
-	return listener.Close, nil
+	return listener, nil
 }
 
 // measureFloor returns the bytes a second that this machine receives.

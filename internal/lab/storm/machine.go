@@ -385,11 +385,11 @@ func (m *machine) finish(ctx context.Context) error {
 	if err := m.cluster.Stop(lab.All); err != nil {
 		return err
 	}
-	stopServing, err := serveFloor(m.listen(floorPort))
+	server, err := serveFloor(m.listen(floorPort))
 	if err != nil {
 		return err
 	}
-	defer stopServing()
+	defer server.Close()
 	last, err := m.member.pass(ctx, arrival{Step: down, Files: files})
 	if err != nil || !last.Floor {
 		return err

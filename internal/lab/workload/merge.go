@@ -158,7 +158,7 @@ func (r *Report) count(kind string, w *WorkerResult) {
 	r.LookAhead = r.LookAhead || w.LookAhead
 	r.LookAheadBytes += w.LookAheadBytes
 	r.UnreadBytes += w.UnreadBytes
-	r.Traffic.add(w.Traffic)
+	r.add(w.Traffic)
 }
 
 // judge returns when a job's first worker launched and when its last was ready.
