@@ -268,9 +268,14 @@ func TestMovingAHold(t *testing.T) {
 }
 
 func BenchmarkBurstOf1500(b *testing.B) {
-	c := newCluster(b, 3, time.Hour)
-	for round := 0; b.Loop(); round++ {
-		burst(b, c, fmt.Sprint(round, "-"), 300)
+	for _, stores := range []int{0, 16, 256} {
+		b.Run(fmt.Sprint(stores, " stores"), func(b *testing.B) {
+			c := newCluster(b, 3, time.Hour)
+			c.nodes[0].addStores(stores)
+			for round := 0; b.Loop(); round++ {
+				burst(b, c, fmt.Sprint(round, "-"), 300)
+			}
+		})
 	}
 }
 

@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -66,22 +65,23 @@ func vouch(tx *quorum.Tx, recalled, stores int) {
 	}
 }
 
-// takeIn treats a store's copy from an earlier epoch as it would an agent's word,
-// but renews nothing. A copy that is older than one taken in before has only pins
-// that the newer has too, or that have ended.
-func (n *Node) takeIn(ctx context.Context, store string, record *pb.WitnessRecord) error {
-	who, news := fmt.Sprintf("store %q", store), false
-	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
-		ours := tx.Founded().UnixMicro() <= record.Revision && record.Revision <= tx.Revision()
-		news = !ours && record.Revision > getInt(tx, recalledKey) && !dismissed(tx, record.Head)
-		if !ours && record.Head > getNext(tx).Number {
+// hearStore takes the head of a store's copy as evidence, and reports whether its pins
+// may be too. A copy that is older than one taken in before has only pins that the newer
+// has too, or that have ended.
+func (n *Node) hearStore(ctx context.Context, who string, record *pb.WitnessRecord) (news bool, err error) {
+	err = n.member.Do(ctx, func(tx *quorum.Tx) error {
+		thisEpoch := tx.Founded().UnixMicro() <= record.Revision && record.Revision <= tx.Revision()
+		news = !thisEpoch && record.Revision > getInt(tx, recalledKey) && !dismissed(tx, record.Head)
+		if !thisEpoch && record.Head > getNext(tx).Number {
 			n.witness(tx, record.Head, who, false)
 		}
 		return nil
 	})
-	if err != nil || !news {
-		return err
-	}
+	return news, err
+}
+
+// takeIn puts back what a store's copy has and the state has lost. It renews nothing.
+func (n *Node) takeIn(ctx context.Context, who string, record *pb.WitnessRecord) error {
 	for pins := range slices.Chunk(record.Pins, batch) {
 		if err := checkRenewal(pins); err != nil {
 			return err

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -43,10 +44,11 @@ var errRefounded = errors.New("the cluster has been founded again")
 
 // witnesses is one leader's contact with the stores, within one epoch.
 type witnesses struct {
-	n       *Node
-	sending *semaphore.Weighted
-	reread  chan struct{}
-	tasks   sync.WaitGroup
+	n         *Node
+	sending   *semaphore.Weighted
+	reread    chan struct{}
+	tasks     sync.WaitGroup
+	recalling sync.Mutex
 
 	mu      monitor.Monitor
 	founded time.Time
@@ -74,8 +76,13 @@ func (n *Node) tendWitnesses(ctx context.Context) {
 	defer w.tasks.Wait()
 	defer cancel()
 	w.tasks.Go(func() { w.publish(ctx) })
-	for changed := n.Changed(); w.read(ctx) == nil; changed = n.Changed() {
-		monitor.Sleep(ctx, followInterval)
+	for {
+		changed, began := n.Changed(), time.Now()
+		if w.read(ctx) != nil {
+			return // Lead calls again.
+		}
+		// A read goes through all pins, and mustn't take much from a burst that is making them.
+		monitor.Sleep(ctx, min(max(followInterval, 4*time.Since(began)), witnessRetry))
 		select {
 		case <-changed:
 		case <-w.reread:
@@ -180,13 +187,8 @@ func (w *witnesses) tend(ctx context.Context, m *pb.Member, s *witness) {
 
 // update takes in what a store has, and then sends it each change, until that fails.
 func (w *witnesses) update(ctx context.Context, client pb.WitnessClient, name string, s *witness) error {
-	call, cancel := context.WithTimeout(ctx, witnessTimeout)
-	has, err := client.Recall(call, &pb.Empty{})
-	cancel()
+	has, err := w.recall(ctx, client, name)
 	if err != nil {
-		return err
-	}
-	if err := w.n.takeIn(ctx, name, has); err != nil {
 		return err
 	}
 	// Only a record that is read from now on may replace the store's.
@@ -214,6 +216,31 @@ func (w *witnesses) update(ctx context.Context, client pb.WitnessClient, name st
 		w.mu.Update(func() { s.head, s.failing = has.Head, false })
 	}
 	return ctx.Err()
+}
+
+// recall takes in a store's copy, and returns its revision and head. Stores' pins are
+// read one at a time, and only if they are newer than the last, so few are read at all.
+func (w *witnesses) recall(ctx context.Context, client pb.WitnessClient, name string) (*pb.WitnessRecord, error) {
+	who := fmt.Sprintf("store %q", name)
+	ask := func(whole bool) (*pb.WitnessRecord, error) {
+		ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+		defer cancel()
+		return client.Recall(ctx, &pb.RecallRequest{Whole: whole})
+	}
+	has, err := ask(false)
+	if err != nil {
+		return nil, err
+	}
+	w.recalling.Lock()
+	defer w.recalling.Unlock()
+	if news, err := w.n.hearStore(ctx, who, has); err != nil || !news {
+		return has, err
+	}
+	whole, err := ask(true)
+	if err != nil {
+		return nil, err
+	}
+	return has, w.n.takeIn(ctx, who, whole)
 }
 
 func (w *witnesses) send(ctx context.Context, client pb.WitnessClient, request *pb.ReplaceRequest, size int64) error {

@@ -32,7 +32,7 @@ func (s *testStore) Replace(ctx context.Context, request *pb.ReplaceRequest) (*p
 }
 
 func (s *testStore) record() *pb.WitnessRecord {
-	record, _ := s.Recall(context.Background(), &pb.Empty{})
+	record, _ := s.Recall(context.Background(), &pb.RecallRequest{Whole: true})
 	return record
 }
 
@@ -101,4 +101,36 @@ func TestAStoresWordEndsNoPin(t *testing.T) {
 	n.enrol(store.name, store.address)
 	c.eventually(func(t *assert.CollectT) { assert.ElementsMatch(t, ids(free, newcomer), ids(n.pins().Pins...)) })
 	require.False(t, n.pins().Complete, "the other's snapshot stays until its agents have called")
+}
+
+// BenchmarkWitnesses times a new head, and the first pin after a restore, with the most stores and nearly the most pins.
+func BenchmarkWitnesses(b *testing.B) {
+	const pins = 9_000
+	c := newCluster(b, 1, time.Hour)
+	n := c.nodes[0]
+	stores := n.addStores(wire.MaxStores)
+	require.NoError(b, settle(func() error { return n.Hear(c.ctx, 1, nil) }))
+	n.stop()
+	restore := n.backUp()
+	c.start(n)
+	inParallel(b, pins, 200, func(i int) error {
+		_, err := n.tryPin(&pb.PinRequest{Name: fmt.Sprint("job-", i), Owner: admin})
+		return err
+	})
+	began := time.Now()
+	n.publish(1, 2)
+	published := time.Since(began)
+	c.eventually(func(t *assert.CollectT) { assert.Equal(t, pins, len(stores[0].record().Pins)) })
+	var restored time.Duration
+	for b.Loop() {
+		restore()
+		began = time.Now()
+		c.start(n)
+		_, err := n.tryPin(&pb.PinRequest{Name: "job-0", Owner: admin})
+		require.NoError(b, err)
+		restored = time.Since(began)
+		require.Len(b, n.pins().Pins, pins)
+	}
+	b.ReportMetric(published.Seconds(), "publish-s")
+	b.ReportMetric(restored.Seconds(), "restore-s")
 }

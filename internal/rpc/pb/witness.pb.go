@@ -21,6 +21,50 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RecallRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Whole         bool                   `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"` // otherwise only the revision and the head
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallRequest) Reset() {
+	*x = RecallRequest{}
+	mi := &file_witness_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallRequest) ProtoMessage() {}
+
+func (x *RecallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
+func (*RecallRequest) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *RecallRequest) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 type WitnessRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`                                                                  // of the state that it was read from
@@ -33,7 +77,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_witness_proto_msgTypes[0]
+	mi := &file_witness_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +89,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[0]
+	mi := &file_witness_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +102,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{0}
+	return file_witness_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *WitnessRecord) GetRevision() int64 {
@@ -99,7 +143,7 @@ type ReplaceRequest struct {
 
 func (x *ReplaceRequest) Reset() {
 	*x = ReplaceRequest{}
-	mi := &file_witness_proto_msgTypes[1]
+	mi := &file_witness_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +155,7 @@ func (x *ReplaceRequest) String() string {
 func (*ReplaceRequest) ProtoMessage() {}
 
 func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[1]
+	mi := &file_witness_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +168,7 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{1}
+	return file_witness_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplaceRequest) GetReplaces() int64 {
@@ -146,7 +190,9 @@ var File_witness_proto protoreflect.FileDescriptor
 const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"\rwitness.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\x1a\rcontrol.proto\"\xd6\x01\n" +
+	"farsnap.v1\x1a\fcommon.proto\x1a\rcontrol.proto\"%\n" +
+	"\rRecallRequest\x12\x14\n" +
+	"\x05whole\x18\x01 \x01(\bR\x05whole\"\xd6\x01\n" +
 	"\rWitnessRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12#\n" +
@@ -157,9 +203,9 @@ const file_witness_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
 	"\x0eReplaceRequest\x12\x1a\n" +
 	"\breplaces\x18\x01 \x01(\x03R\breplaces\x121\n" +
-	"\x06record\x18\x02 \x01(\v2\x19.farsnap.v1.WitnessRecordR\x06record2{\n" +
-	"\aWitness\x126\n" +
-	"\x06Recall\x12\x11.farsnap.v1.Empty\x1a\x19.farsnap.v1.WitnessRecord\x128\n" +
+	"\x06record\x18\x02 \x01(\v2\x19.farsnap.v1.WitnessRecordR\x06record2\x83\x01\n" +
+	"\aWitness\x12>\n" +
+	"\x06Recall\x12\x19.farsnap.v1.RecallRequest\x1a\x19.farsnap.v1.WitnessRecord\x128\n" +
 	"\aReplace\x12\x1a.farsnap.v1.ReplaceRequest\x1a\x11.farsnap.v1.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
@@ -174,22 +220,23 @@ func file_witness_proto_rawDescGZIP() []byte {
 	return file_witness_proto_rawDescData
 }
 
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_witness_proto_goTypes = []any{
-	(*WitnessRecord)(nil),  // 0: farsnap.v1.WitnessRecord
-	(*ReplaceRequest)(nil), // 1: farsnap.v1.ReplaceRequest
-	nil,                    // 2: farsnap.v1.WitnessRecord.JobsEntry
-	(*Pin)(nil),            // 3: farsnap.v1.Pin
-	(*Empty)(nil),          // 4: farsnap.v1.Empty
+	(*RecallRequest)(nil),  // 0: farsnap.v1.RecallRequest
+	(*WitnessRecord)(nil),  // 1: farsnap.v1.WitnessRecord
+	(*ReplaceRequest)(nil), // 2: farsnap.v1.ReplaceRequest
+	nil,                    // 3: farsnap.v1.WitnessRecord.JobsEntry
+	(*Pin)(nil),            // 4: farsnap.v1.Pin
+	(*Empty)(nil),          // 5: farsnap.v1.Empty
 }
 var file_witness_proto_depIdxs = []int32{
-	3, // 0: farsnap.v1.WitnessRecord.pins:type_name -> farsnap.v1.Pin
-	2, // 1: farsnap.v1.WitnessRecord.jobs:type_name -> farsnap.v1.WitnessRecord.JobsEntry
-	0, // 2: farsnap.v1.ReplaceRequest.record:type_name -> farsnap.v1.WitnessRecord
-	4, // 3: farsnap.v1.Witness.Recall:input_type -> farsnap.v1.Empty
-	1, // 4: farsnap.v1.Witness.Replace:input_type -> farsnap.v1.ReplaceRequest
-	0, // 5: farsnap.v1.Witness.Recall:output_type -> farsnap.v1.WitnessRecord
-	4, // 6: farsnap.v1.Witness.Replace:output_type -> farsnap.v1.Empty
+	4, // 0: farsnap.v1.WitnessRecord.pins:type_name -> farsnap.v1.Pin
+	3, // 1: farsnap.v1.WitnessRecord.jobs:type_name -> farsnap.v1.WitnessRecord.JobsEntry
+	1, // 2: farsnap.v1.ReplaceRequest.record:type_name -> farsnap.v1.WitnessRecord
+	0, // 3: farsnap.v1.Witness.Recall:input_type -> farsnap.v1.RecallRequest
+	2, // 4: farsnap.v1.Witness.Replace:input_type -> farsnap.v1.ReplaceRequest
+	1, // 5: farsnap.v1.Witness.Recall:output_type -> farsnap.v1.WitnessRecord
+	5, // 6: farsnap.v1.Witness.Replace:output_type -> farsnap.v1.Empty
 	5, // [5:7] is the sub-list for method output_type
 	3, // [3:5] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -210,7 +257,7 @@ func file_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

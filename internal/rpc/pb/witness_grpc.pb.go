@@ -31,7 +31,7 @@ const (
 // tell that they were all restored from old disks. The leading catalog node calls it.
 type WitnessClient interface {
 	// Recall returns the copy, which is empty on a new disk.
-	Recall(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*WitnessRecord, error)
+	Recall(ctx context.Context, in *RecallRequest, opts ...grpc.CallOption) (*WitnessRecord, error)
 	// Replace returns once the new copy is synced. It fails with ABORTED unless the
 	// caller has seen the one that it replaces.
 	Replace(ctx context.Context, in *ReplaceRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -45,7 +45,7 @@ func NewWitnessClient(cc grpc.ClientConnInterface) WitnessClient {
 	return &witnessClient{cc}
 }
 
-func (c *witnessClient) Recall(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*WitnessRecord, error) {
+func (c *witnessClient) Recall(ctx context.Context, in *RecallRequest, opts ...grpc.CallOption) (*WitnessRecord, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WitnessRecord)
 	err := c.cc.Invoke(ctx, Witness_Recall_FullMethodName, in, out, cOpts...)
@@ -73,7 +73,7 @@ func (c *witnessClient) Replace(ctx context.Context, in *ReplaceRequest, opts ..
 // tell that they were all restored from old disks. The leading catalog node calls it.
 type WitnessServer interface {
 	// Recall returns the copy, which is empty on a new disk.
-	Recall(context.Context, *Empty) (*WitnessRecord, error)
+	Recall(context.Context, *RecallRequest) (*WitnessRecord, error)
 	// Replace returns once the new copy is synced. It fails with ABORTED unless the
 	// caller has seen the one that it replaces.
 	Replace(context.Context, *ReplaceRequest) (*Empty, error)
@@ -87,7 +87,7 @@ type WitnessServer interface {
 // pointer dereference when methods are called.
 type UnimplementedWitnessServer struct{}
 
-func (UnimplementedWitnessServer) Recall(context.Context, *Empty) (*WitnessRecord, error) {
+func (UnimplementedWitnessServer) Recall(context.Context, *RecallRequest) (*WitnessRecord, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recall not implemented")
 }
 func (UnimplementedWitnessServer) Replace(context.Context, *ReplaceRequest) (*Empty, error) {
@@ -115,7 +115,7 @@ func RegisterWitnessServer(s grpc.ServiceRegistrar, srv WitnessServer) {
 }
 
 func _Witness_Recall_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(RecallRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -127,7 +127,7 @@ func _Witness_Recall_Handler(srv interface{}, ctx context.Context, dec func(inte
 		FullMethod: Witness_Recall_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(WitnessServer).Recall(ctx, req.(*Empty))
+		return srv.(WitnessServer).Recall(ctx, req.(*RecallRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -52,9 +52,12 @@ func (s *Service) Register(server *wire.Server) {
 }
 
 // Recall implements pb.WitnessServer.
-func (s *Service) Recall(context.Context, *pb.Empty) (*pb.WitnessRecord, error) {
+func (s *Service) Recall(_ context.Context, request *pb.RecallRequest) (*pb.WitnessRecord, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !request.Whole {
+		return &pb.WitnessRecord{Revision: s.record.Revision, Head: s.record.Head}, nil
+	}
 	return s.record, nil
 }
 

@@ -49,7 +49,7 @@ func TestOnlyACopyThatWasSeenIsReplaced(t *testing.T) {
 	require.NoError(t, err)
 	_, err = s.Replace(t.Context(), &pb.ReplaceRequest{Record: &pb.WitnessRecord{Revision: 1 << 60}})
 	require.Equal(t, codes.Aborted, status.Code(err))
-	record, err := s.Recall(t.Context(), &pb.Empty{})
+	record, err := s.Recall(t.Context(), &pb.RecallRequest{})
 	require.NoError(t, err)
 	require.EqualValues(t, 7, record.Head)
 }
