@@ -28,8 +28,9 @@ import (
 
 const (
 	// formatFile is empty: its name carries the version.
-	formatFile   = formatPrefix + "1"
-	formatPrefix = "format-"
+	// Format 1 is the same, but for labels that name a user.
+	formatFile, oldFormatFile = formatPrefix + "2", formatPrefix + "1"
+	formatPrefix              = "format-"
 
 	// MinCapacity leaves room for a few frames in each open segment.
 	MinCapacity = 8 << 20
@@ -106,8 +107,8 @@ func CheckFormat(fs vfs.FS, dir string) error {
 		return fmt.Errorf("node.dir: %w", err)
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, formatPrefix) && name != formatFile {
-			return fmt.Errorf("%s is in %q, and this release reads only %q; run the release that wrote it", dir, name, formatFile)
+		if strings.HasPrefix(name, formatPrefix) && name != formatFile && name != oldFormatFile {
+			return fmt.Errorf("%s is in %q, and this release reads up to %q; run the release that wrote it", dir, name, formatFile)
 		}
 	}
 	return nil
@@ -126,7 +127,10 @@ func (d *Disk) claimDir() (err error) {
 		return fmt.Errorf("lock %s: %w; give each node a node.dir of its own", d.dir, err)
 	}
 	if _, err := fs.Stat(d.path(formatFile)); err != nil {
-		if err := errors.Join(d.writeFile(formatFile, nil), d.syncDir(fs.PathDir(d.dir))); err != nil {
+		if err = fs.Rename(d.path(oldFormatFile), d.path(formatFile)); err != nil {
+			err = d.writeFile(formatFile, nil)
+		}
+		if err := errors.Join(err, d.syncDir(d.dir), d.syncDir(fs.PathDir(d.dir))); err != nil {
 			return errors.Join(fmt.Errorf("node.dir: %w", err), d.lock.Close())
 		}
 	}

@@ -367,9 +367,9 @@ func TestUnknownFormatAndSecondProcessAreRefused(t *testing.T) {
 	require.NoError(t, d.Close())
 
 	dir = t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "format-2"), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "format-3"), nil, 0o600))
 	_, err = Open(dir, opts)
-	require.ErrorContains(t, err, `"format-2"`)
+	require.ErrorContains(t, err, `"format-3"`)
 	assert.Len(t, glob(t, dir, "*"), 1)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,7 +17,12 @@ import (
 
 // The sample has a frame of each encoding, and a label.
 func TestFrozen(t *testing.T) {
-	const claim Claim = "pin-a\npin-b"
+	claimOf := func(t *testing.T) Claim {
+		if strings.HasSuffix(t.Name(), "/1.zip") {
+			return "pin-a\npin-b"
+		}
+		return "pin-a\npin-b\nuid:1001"
+	}
 	stub := tree.Stub{Ino: 7, Version: tree.Version{Number: 3, Tag: 1<<63 + 5}, Size: 2*block.Size + 5}
 	ids := []block.ID{{Stub: stub}, {Stub: stub, Index: 1}, {Stub: stub, Index: 2}}
 	data := [][]byte{bytes.Repeat([]byte("farsnap "), block.Size/8), make([]byte, block.Size), []byte("plain")}
@@ -33,7 +39,7 @@ func TestFrozen(t *testing.T) {
 			require.True(t, bytes.Equal(data[i], contents))
 			require.Equal(t, Use{Job: job}, use)
 		}
-		require.Equal(t, map[Claim]int{claim: 1}, d.Claims())
+		require.Equal(t, map[Claim]int{claimOf(t): 1}, d.Claims())
 		require.Empty(t, d.Remove(ids[:2]))
 		require.Zero(t, d.Stats().Damaged)
 		return d.Close()
@@ -44,7 +50,7 @@ func TestFrozen(t *testing.T) {
 			for i, id := range ids {
 				require.NoError(t, d.carry[probation].append([]write{{frame: block.Seal(nil, id, data[i], block.Fast), use: Use{Job: 42}}}))
 			}
-			mustLabel(t, d, claim, ids[:2])
+			mustLabel(t, d, claimOf(t), ids[:2])
 			require.NoError(t, d.Close())
 		},
 		// By the index, then by the segment's table, then by a scan.
@@ -63,7 +69,7 @@ func TestFrozen(t *testing.T) {
 			return nil
 		},
 		Supersede: func(t *testing.T, dir string) {
-			require.NoError(t, os.Rename(filepath.Join(dir, formatFile), filepath.Join(dir, formatPrefix+"2")))
+			require.NoError(t, os.Rename(filepath.Join(dir, formatFile), filepath.Join(dir, formatPrefix+"3")))
 		},
 	}.Test(t)
 }
