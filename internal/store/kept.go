@@ -22,7 +22,7 @@ import (
 // the repair of the rest.
 const repairTimeout = time.Minute
 
-var errUnheard = errors.New("another store can't get the blocks from this one")
+var errUnheard = errors.New("some blocks may be only on a store that others can't reach")
 
 // keep hydrates and labels blocks on this store.
 func (s *Store) keep(ctx context.Context, claim disk.Claim, repair bool, ids []block.ID, send func(*pb.Reply) error) error {
@@ -129,8 +129,9 @@ func (s *Store) keepAgain(ctx context.Context, r *roster, claim disk.Claim, skip
 		defer cancel()
 		gone, err := k.keep(attempt, ids)
 		for _, id := range gone {
-			// Another store calls a block gone after asking all but one silent store, which may be this one.
-			if _, has := s.disk.Has(id); has {
+			// A store calls a block gone after asking all but one silent store, which may
+			// be this one, or have the last copy.
+			if _, has := s.disk.Has(id); has || len(k.silence) > 0 {
 				err = cmp.Or(err, errUnheard)
 			} else {
 				lost++

@@ -225,3 +225,22 @@ func TestBlocksOfAnEndedPinAreNotReportedLost(t *testing.T) {
 		return strings.Contains(problems, live)
 	})
 }
+
+func TestBlocksOnAStoreThatIsDownAreNotReportedLost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1)
+	ids, down, damaged := files(1, 10_000), r.nodes[0], r.nodes[1]
+	r.evacuate(ids, r.pin())
+	down.kill()
+	damaged.kill()
+	damaged.spoil("*.seg")
+	damaged.start()
+	r.eventually("the repair to fail", func() bool {
+		problems := fmt.Sprint(damaged.Report().Problems)
+		assert.NotContains(t, problems, "are lost")
+		return strings.Contains(problems, "only on a store")
+	})
+	down.start()
+	r.awaitTwoCopies(ids)
+	r.read("job", ids)
+}

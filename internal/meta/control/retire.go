@@ -50,7 +50,7 @@ func Retire(ctx context.Context, s *site.Site, names []string, dead bool) error 
 	return group.Wait()
 }
 
-// requireSilent refuses to give up a node that answers under its name, in either role.
+// requireSilent refuses to give up a node that answers under its name, in any role.
 func requireSilent(ctx context.Context, s *site.Site, current *pb.Site, names []string) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -72,6 +72,10 @@ func requireSilent(ctx context.Context, s *site.Site, current *pb.Site, names []
 	probe(current.Catalogs, func(address string) string {
 		standing, _ := pb.NewQuorumClient(s.CatalogNode(address)).Survey(ctx, &pb.Empty{})
 		return standing.GetSeat().GetName()
+	})
+	probe(current.Mirrors, func(address string) string {
+		report, _ := pb.NewReplicaClient(s.CatalogNode(address)).Status(ctx, &pb.Empty{})
+		return report.GetNode()
 	})
 	return probes.Wait()
 }

@@ -45,7 +45,7 @@ func NewClaim(pins []string) (Claim, error) {
 // userPrefix begins the line of a claim that names its user. No pin id has a colon.
 const userPrefix = "uid:"
 
-// UserLine, given to NewClaim among the pin ids, charges the claim to that user.
+// UserLine returns the line that, among the pin ids of NewClaim, charges a claim to that user.
 func UserLine(uid uint32) string { return fmt.Sprint(userPrefix, uid) }
 
 // Lines returns what NewClaim was given.
