@@ -235,6 +235,8 @@ func TestBlocksOnAStoreThatIsDownAreNotReportedLost(t *testing.T) {
 	damaged.kill()
 	damaged.spoil("*.seg")
 	damaged.start()
+	_, _, sound := damaged.disk.Get(ids[0]) // The store finds the damage.
+	require.False(t, sound)
 	r.eventually("the repair to fail", func() bool {
 		problems := fmt.Sprint(damaged.Report().Problems)
 		assert.NotContains(t, problems, "are lost")
