@@ -160,7 +160,7 @@ func (s *Store) obtain(ctx context.Context, ids []block.ID, send func(*pb.Reply)
 		}
 		return send(r)
 	})
-	c.job, c.own = ownJob, true
+	c.job, c.own = pb.StoresAccount, true
 	for _, id := range ids {
 		s.hot.forget(id) // Only the disk counts here.
 	}
@@ -169,6 +169,3 @@ func (s *Store) obtain(ctx context.Context, ids []block.ID, send func(*pb.Reply)
 	}
 	return block.UnpackIDs(packed)
 }
-
-// ownJob is the name under which evacuation and repair share the link.
-const ownJob = "(stores)"

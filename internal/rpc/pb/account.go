@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// StoresAccount is charged with the stores' own requests, for evacuation and repair.
+const StoresAccount = "(stores)"
+
 // Account returns what a pin's requests for blocks are charged to: its owner and its job.
 func (p *Pin) Account() string { return fmt.Sprintf("%d:%s", p.Owner.GetUid(), p.Job()) }
 

@@ -11,7 +11,8 @@ import (
 // The queue has four levels: share, user, job, and part of a job.
 
 // share is a division of the link. Each class is one, except that the small
-// files among waited reads have their own: there a wait is all of the cost.
+// files among waited reads have their own: there a wait is all of the cost. So has the
+// stores' own work, since evacuation is what keeps the source from filling.
 type share int
 
 const (
@@ -20,13 +21,16 @@ const (
 	shareLookAhead        = share(pb.Class_CLASS_LOOK_AHEAD)
 	shareWaited           = share(pb.Class_CLASS_WAITED)
 	shareExpress    share = pb.BlockClasses
-	shareTree             = shareExpress + 1
+	shareStores           = shareExpress + 1
+	shareTree             = shareStores + 1
 )
 
 // shareWeights are percentages, and so each share's floor when all are busy. They
 // fall steeply, so that each kind of work has nearly all the link beside the next.
+// The stores' share is seldom in use, and comes on top.
 var shareWeights = [...]float64{
 	shareWaited: 55, shareExpress: 15, shareTree: 15, shareLookAhead: 13, shareStream: 1.8, shareBackground: 0.2,
+	shareStores: 15,
 }
 
 const (
@@ -65,6 +69,8 @@ func (r *request) express() bool {
 
 func (r *request) share() share {
 	switch {
+	case !r.urgent && r.owner.user == "" && r.owner.job == pb.StoresAccount:
+		return shareStores
 	case !r.urgent:
 		return min(share(r.class), shareStream)
 	case r.express():

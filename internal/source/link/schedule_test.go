@@ -91,6 +91,17 @@ func TestEachClassHasNearlyAllTheLinkBesideALowerOne(t *testing.T) {
 	}
 }
 
+// Evacuation is what keeps the source from filling, so no load of jobs may starve it.
+func TestEvacuationKeepsItsFloorBesideAnyClass(t *testing.T) {
+	d := newDesk(t)
+	d.ask(background, pb.StoresAccount, fileBlocks(noise, 1, 1<<30))
+	for i, class := range []pb.Class{background, ahead, lookAhead, waited} {
+		d.ask(class, fmt.Sprint(i, ":job"), fileBlocks(noise, 2+i, 1<<30))
+		d.take(100)
+		assert.GreaterOrEqual(t, d.take(500)[pb.StoresAccount], 75, class)
+	}
+}
+
 func (d *desk) weigh(weights map[string]float64) {
 	_, err := service{Server: d.Server}.Limit(d.t.Context(), &pb.LinkLimits{Weights: weights})
 	require.NoError(d.t, err)
