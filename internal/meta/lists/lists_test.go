@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/model/block"
@@ -272,4 +274,21 @@ func TestAFileGetsAFeedOnlyOnceItIsPopular(t *testing.T) {
 		assert.Equal(t, i < directReaders, tracker.join(feed, fmt.Sprint(i), 3, now).Direct)
 	}
 	assert.True(t, tracker.join(feed, "late", 3, now.Add(2*seatLifetime)).Direct)
+}
+
+func TestAWorkerOnAllInterfacesIsListedWhereItCallsFrom(t *testing.T) {
+	s, feed := New(nil), list.Feed{List: 1}
+	ctx := peer.NewContext(t.Context(), &peer.Peer{Addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 9), Port: 50000}})
+	join := func(address string) (*pb.JoinReply, error) {
+		return s.Join(ctx, &pb.JoinRequest{Feed: pb.FromSegment(list.Segment{Feed: feed}), Address: address, Stores: 1})
+	}
+	for range seatsPerStore {
+		_, err := join("[::]:7410")
+		require.NoError(t, err)
+	}
+	reply, err := join("")
+	require.NoError(t, err)
+	assert.Equal(t, []string{"127.0.0.9:7410"}, reply.Parents)
+	_, err = join("no port")
+	assert.ErrorContains(t, err, "agent.peer_listen")
 }
