@@ -230,7 +230,7 @@ func TestJobsGoOnWithOneCatalogNodeAndOneStoreDead(t *testing.T) {
 	}
 }
 
-// Each pause earns the store more of a reader's patience.
+// A timeout that grew with each pause would fail this.
 func TestAStoreThatDiesAfterSeveralPausesStallsJobsBriefly(t *testing.T) {
 	const pauses, files, promisedStall = 3, 20, 5 * time.Second
 	s := newSite(t)

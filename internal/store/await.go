@@ -33,9 +33,8 @@ type arrival struct {
 func (c *call) await(ctx context.Context) error {
 	beat := time.NewTicker(pb.Heartbeat)
 	defer beat.Stop()
-	stall := stalledTicks * c.s.timing.tick
-	moved, rest := time.Now(), stall
-	for due := c.out.Bytes > 0; c.unfinished(); {
+	// The first reply says at once that blocks are cold, so that the reader doesn't hedge.
+	for due := true; c.unfinished(); {
 		if due {
 			if err := c.flush(); err != nil {
 				return err
@@ -45,14 +44,8 @@ func (c *call) await(ctx context.Context) error {
 		case <-ctx.Done():
 			return status.FromContextError(ctx.Err()).Err()
 		case <-beat.C:
-			if due = true; c.withFrames && time.Since(moved) >= rest {
-				if err := c.borrow(ctx, rest > stall); err != nil {
-					return err
-				}
-				moved, rest = time.Now(), min(2*rest, maxBorrowRest*stall)
-			}
+			due = true
 		case <-c.wake:
-			moved = time.Now()
 			if err := c.collect(); err != nil {
 				return err
 			}
@@ -132,12 +125,7 @@ func (c *call) deliver(a arrival) {
 	c.poke()
 }
 
-func (c *call) poke() {
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
-}
+func (c *call) poke() { signal(c.wake) }
 
 func (c *call) hasLeft() bool {
 	c.mu.Lock()
@@ -147,7 +135,7 @@ func (c *call) hasLeft() bool {
 
 // join puts as many cold blocks into flights as there is room for.
 func (c *call) join() {
-	if len(c.cold[0])+len(c.cold[1]) == 0 {
+	if !c.unjoined() {
 		return
 	}
 	if c.wake == nil {

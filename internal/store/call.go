@@ -13,8 +13,8 @@ import (
 	"farsnap/internal/store/disk"
 )
 
-// diskPatience is how long what has been read waits for a fuller reply.
-const diskPatience = 20 * time.Millisecond
+// replyLinger is how long what has been read waits for a fuller reply.
+const replyLinger = 20 * time.Millisecond
 
 // call is one request for blocks. One goroutine runs it, and only that one ever
 // waits for the caller.
@@ -25,16 +25,20 @@ type call struct {
 	jobHash      uint32 // zero for the stores' own calls, which say nothing of use
 	withFrames   bool
 	hydratedOnly bool
-	referred     bool                  // another store is asking
+	forwarded    bool                  // another store is asking
 	own          bool                  // the blocks are wanted on this disk
 	send         func(*pb.Reply) error // may not keep the reply itself
 
 	out     pb.Reply
-	flushed time.Time         // zero until the call has done something slow
-	cold    [sizes][]block.ID // not hydrated, and not yet in a flight
+	flushed time.Time // zero until the call has done something slow
 	joined  []*flight
 	pending int // joined, and not yet arrived
 	wake    chan struct{}
+
+	// These are guarded by flights.mu. Only the call's goroutine changes cold, so it reads that freely.
+	cold   [kinds][]block.ID   // not on this disk, and not yet in a flight
+	found  []map[block.ID]bool // what search has found on other stores
+	search searchTimer
 
 	mu      sync.Mutex
 	arrived []arrival
@@ -128,15 +132,24 @@ func (c *call) note(id block.ID, use disk.Use) (_ disk.Use, changed bool) {
 	return c.s.disk.Note(id, c.jobHash), true
 }
 
-func (c *call) miss(id block.ID) { c.cold[sizeOf(id)] = append(c.cold[sizeOf(id)], id) }
+func (c *call) miss(id block.ID) {
+	c.s.flights.mu.Lock()
+	defer c.s.flights.mu.Unlock()
+	c.cold[kindOf(id)] = append(c.cold[kindOf(id)], id)
+}
 
-func (c *call) unfinished() bool { return c.pending+len(c.cold[0])+len(c.cold[1]) > 0 }
+// unjoined reports whether some blocks have yet to join a flight.
+func (c *call) unjoined() bool {
+	return len(c.cold[small])+len(c.cold[large])+len(c.cold[elsewhere]) > 0
+}
+
+func (c *call) unfinished() bool { return c.pending > 0 || c.unjoined() }
 
 func (c *call) overdue() bool {
 	if c.flushed.IsZero() {
 		c.flushed = time.Now()
 	}
-	return time.Since(c.flushed) > diskPatience
+	return time.Since(c.flushed) > replyLinger
 }
 
 func (c *call) flush() error {

@@ -55,7 +55,7 @@ func TestNewOwnersAskEarlierOnes(t *testing.T) {
 		return !slices.ContainsFunc(r.nodes, func(n *node) bool {
 			roster := n.roster.Load()
 			return len(roster.members) < 6 || n != r.nodes[0] && slices.ContainsFunc(roster.others(), func(p *peer) bool {
-				return p.slow.Load() || p.name != r.nodes[0].name && !p.settled.Load()
+				return p.lost(0) || p.name != r.nodes[0].name && !p.settled.Load()
 			})
 		})
 	})

@@ -163,13 +163,13 @@ func TestFailingDiskGivesErrorsAndRecovers(t *testing.T) {
 
 // impostor answers for a store with frames that are cut, damaged, repeated and
 // not those asked for.
-type impostor struct{ pb.UnimplementedStoreServer }
-
-func (impostor) Greet(context.Context, *pb.Empty) (*pb.StoreGreeting, error) {
-	return &pb.StoreGreeting{Run: 1}, nil
+type impostor struct {
+	pb.UnimplementedStoreServer
+	asked *atomic.Bool
 }
 
-func (impostor) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error {
+func (i impostor) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error {
+	i.asked.Store(true)
 	ids, _ := block.UnpackIDs(request.Ids)
 	seal := func(id block.ID) block.Frame { return block.Seal(nil, id, contents(id), block.Plain) }
 	good, flipped := seal(ids[0]), seal(ids[len(ids)-1])
@@ -182,11 +182,14 @@ func TestBadRepliesFromAStoreAreIgnored(t *testing.T) {
 	r := newRig(t, 2, 2)
 	n, other := r.nodes[0], r.nodes[1]
 	other.kill()
+	r.settle()
+	var asked atomic.Bool
 	t.Cleanup(r.serve(other.cfg, func(server *wire.Server) {
-		server.Register(&pb.Store_ServiceDesc, impostor{}, wire.Access{"Greet": {pki.Store}, "Read": {pki.Store}})
+		server.Register(&pb.Store_ServiceDesc, impostor{asked: &asked}, wire.Access{"Read": {pki.Store}})
 	}))
-	r.eventually("the impostor", func() bool { return n.roster.Load().others()[0].run.Load() == 1 })
+	r.eventually("the impostor", func() bool { return !n.roster.Load().others()[0].lost(0) })
 	n.mustServe(t, files(100, 900))
+	assert.True(t, asked.Load())
 }
 
 func TestPausedStoreIsAskedOnce(t *testing.T) {
@@ -198,7 +201,7 @@ func TestPausedStoreIsAskedOnce(t *testing.T) {
 	require.NoError(t, err)
 	defer silent.Close()
 	n.mustServe(t, files(40, 10))
-	assert.True(t, n.roster.Load().others()[0].slow.Load(), "later fetches leave it out")
+	assert.True(t, n.roster.Load().others()[0].lost(0), "later fetches leave it out")
 }
 
 func TestPassOverAHugeSliceSparesSharedFiles(t *testing.T) {

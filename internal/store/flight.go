@@ -11,15 +11,21 @@ import (
 	"farsnap/internal/store/link"
 )
 
-// flights are the blocks that are on their way to this store's disk.
+// flights are the blocks that are on their way to this store's disk. These always hold:
+//
+//   - A block has at most one flight, and so at most one fetch from the source.
+//   - A flight is charged to one window from its start to its end. Joining one is free.
+//   - Whoever sets decided ends the flight. Each waiter that hasn't left then gets one arrival.
+//   - A frame from the source is synced before any waiter gets it, and before the flight leaves
+//     byID. So a call that starts a flight and then looks at the disk again can't fetch twice.
+//   - Nothing waits for the network, the disk or a caller while it holds mu.
 type flights struct {
-	held atomic.Int64  // bytes of frames that have arrived for calls
-	wake chan struct{} // says that refused isn't empty
+	held    atomic.Int64  // bytes of frames that have arrived for calls
+	refused chan struct{} // says that the source has refused a flight
 
 	mu      sync.Mutex
 	byID    map[block.ID]*flight
 	windows windows
-	refused []*flight // by the source, since watchFlights last looked
 }
 
 // flight belongs to all of its waiters, and is given up only when the last has gone.
@@ -40,12 +46,10 @@ type flight struct {
 	waiting int
 	needed  bool // on this disk, whichever other store has it
 
-	fetch     *link.Fetch
-	referrals []*referral
-	refusal   error // the source's answer, while other stores are yet to give theirs
-	unsure    bool  // a likely holder hasn't answered
-	asking    bool
-	askedAt   time.Time
+	fetch   *link.Fetch
+	pulls   []*pull
+	refusal error // the source's answer, while other stores are yet to give theirs
+	search  searchTimer
 }
 
 // join moves the call's cold blocks into flights, as far as the windows allow.
@@ -54,14 +58,15 @@ func (s *Store) join(c *call) {
 	now, merges := time.Now(), 0
 	fs := &s.flights
 	fs.mu.Lock()
-	for size, cold := range c.cold {
-		w := &fs.windows[c.class][size]
+	c.sortFoundLocked()
+	for kind, cold := range c.cold {
+		w := &fs.windows[c.class][kind]
 		for ; len(cold) > 0; cold = cold[1:] {
 			f := fs.byID[cold[0]]
 			if f != nil {
 				merges++
 			} else if w.take(c, cold[0]) {
-				f = &flight{id: cold[0], first: c, window: w, class: c.class, job: c.job, since: now, askedAt: now}
+				f = &flight{id: cold[0], first: c, window: w, class: c.class, job: c.job, since: now}
 				fs.byID[f.id] = f
 				started = append(started, f)
 			} else {
@@ -71,7 +76,7 @@ func (s *Store) join(c *call) {
 				promoted = append(promoted, f)
 			}
 		}
-		if c.cold[size] = cold; len(cold) == 0 {
+		if c.cold[kind] = cold; len(cold) == 0 {
 			w.forget(c)
 		}
 		w.wakeNext()
@@ -137,7 +142,7 @@ func (fs *flights) removeLocked(f *flight) {
 	if f.fetch != nil {
 		f.fetch.Cancel()
 	}
-	for _, r := range f.referrals {
+	for _, r := range f.pulls {
 		if r.flights--; r.flights == 0 {
 			r.cancel()
 		}

@@ -94,7 +94,7 @@ func TestLastWaiterLeavingEndsTheFetch(t *testing.T) {
 	ids := files(50, 5000)
 	ctx, leave := context.WithCancel(r.ctx)
 	go func() { _, _ = r.nodes[0].readFrom(ctx, waited, "job", ids) }()
-	r.eventually("fetches and referrals", func() bool { return r.total((*pb.StoreReport).GetFetches) > 50 })
+	r.eventually("fetches on both stores", func() bool { return r.total((*pb.StoreReport).GetFetches) > 50 })
 	leave()
 	r.eventually("no fetches", func() bool { return r.total((*pb.StoreReport).GetFetches) == 0 })
 	r.wan.Heal()

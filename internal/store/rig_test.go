@@ -295,7 +295,7 @@ func (r *rig) settle() {
 			return roster.site.GetRevision() != want.GetRevision() || !n.listed() || n.uncopied.Load() > 0 || n.Report().Repairing ||
 				slices.ContainsFunc(r.nodes, func(o *node) bool {
 					return slices.ContainsFunc(roster.others(), func(p *peer) bool {
-						return p.name == o.name && (p.slow.Load() != (o.stop == nil) || o.stop != nil && p.run.Load() != o.run())
+						return p.name == o.name && (p.lost(0) != (o.stop == nil) || o.stop != nil && p.run.Load() != o.run())
 					})
 				})
 		})

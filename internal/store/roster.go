@@ -10,6 +10,7 @@ import (
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/place"
+	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 )
@@ -37,18 +38,15 @@ type peer struct {
 	name, address string
 	client        pb.StoreClient
 	direct        pb.StoreClient
-	dismiss       context.CancelFunc
+	health        *site.Peer
 
-	run     atomic.Uint64 // as last greeted; zero before that
+	run     atomic.Uint64 // as last heard; zero before that
 	settled atomic.Bool   // it has offered this store all that it should
-	slow    atomic.Bool   // it has been silent since its last greeting
 	offered atomic.Uint64 // the run that has been offered all that it should have
 	owed    atomic.Bool   // a second copy has failed to reach it since
 
-	mu        sync.Mutex
-	up        context.Context // ends when a greeting fails
-	down      context.CancelFunc
-	downSince time.Time
+	told    atomic.Pointer[news] // nil if it is due a heartbeat anyway
+	telling atomic.Bool
 }
 
 func (r *roster) known() bool { return r.site != nil }
@@ -99,12 +97,6 @@ func (r *roster) likely(id block.ID) (peers []*peer) {
 	return peers
 }
 
-// anywhere stands in for likely when every other store is to be asked.
-func (r *roster) anywhere() func(block.ID) []*peer {
-	others := r.others()
-	return func(block.ID) []*peer { return others }
-}
-
 // holders returns the other stores that should have a block.
 func (r *roster) holders(id block.ID, lostAfter time.Duration) (peers []*peer) {
 	copies := max(r.site.GetCopies(), 1)
@@ -124,54 +116,12 @@ func (r *roster) holders(id block.ID, lostAfter time.Duration) (peers []*peer) {
 }
 
 // whileUp returns a context that also ends when the store is found to be down.
-func (p *peer) whileUp(ctx context.Context) (context.Context, context.CancelFunc) {
-	p.mu.Lock()
-	up := p.up
-	p.mu.Unlock()
-	ctx, cancel := context.WithCancel(ctx)
-	stop := context.AfterFunc(up, cancel)
-	return ctx, func() {
-		stop()
-		cancel()
-	}
+func (p *peer) whileUp(ctx context.Context) (_ context.Context, done func()) {
+	return p.health.WhileUp(ctx)
 }
 
 // lost reports whether the store has been down for at least that long.
-func (p *peer) lost(after time.Duration) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return !p.downSince.IsZero() && time.Since(p.downSince) >= after
-}
-
-func (p *peer) setUp(ctx context.Context, up bool) {
-	p.slow.Store(!up)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !up && p.downSince.IsZero() {
-		p.downSince = time.Now()
-		p.down()
-	} else if up && (p.up == nil || !p.downSince.IsZero()) {
-		p.downSince = time.Time{}
-		p.up, p.down = context.WithCancel(ctx)
-	}
-}
-
-// run is never zero, and changes whenever this store may have lost blocks that it
-// didn't mean to: at a restart, and on damage. The others then offer theirs again.
-func (s *Store) run() uint64 { return s.firstRun + 2*uint64(s.disk.Stats().Damaged) }
-
-// greet follows another store's health until ctx ends.
-func (s *Store) greet(ctx context.Context, p *peer) {
-	for ok := true; ok; ok = monitor.Sleep(ctx, s.timing.tick) {
-		attempt, cancel := context.WithTimeout(ctx, referralPatience)
-		greeting, err := p.client.Greet(attempt, &pb.Empty{})
-		cancel()
-		if p.setUp(ctx, err == nil); err == nil {
-			p.run.Store(greeting.Run)
-			p.settled.Store(slices.Contains(greeting.Settled, s.run()))
-		}
-	}
-}
+func (p *peer) lost(after time.Duration) bool { return p.health.DownFor(after) }
 
 // followSite keeps the roster current, and this store on it.
 func (s *Store) followSite(ctx context.Context) {
@@ -184,7 +134,7 @@ func (s *Store) followSite(ctx context.Context) {
 			return
 		}
 		revision = site.Revision
-		s.roster.Store(s.arrange(ctx, site, &tasks))
+		s.roster.Store(s.arrange(site))
 		s.link.SetStores(len(site.Stores))
 		if !s.listed() && enrolling.CompareAndSwap(false, true) {
 			tasks.Go(func() {
@@ -211,27 +161,23 @@ func (s *Store) enrol(ctx context.Context) {
 	}
 }
 
-func (s *Store) arrange(ctx context.Context, site *pb.Site, tasks *sync.WaitGroup) *roster {
+func (s *Store) arrange(site *pb.Site) *roster {
 	old := s.roster.Load()
-	r, gone := &roster{site: site, retiring: old.retiring}, old.others()
+	r, known := &roster{site: site, retiring: old.retiring}, old.others()
 	var names []string
 	for _, m := range site.Stores {
 		var p *peer
-		if i := slices.IndexFunc(gone, func(p *peer) bool { return p.name == m.Name && p.address == m.Address }); i >= 0 {
-			p = gone[i]
-			gone = slices.Delete(gone, i, i+1)
+		if i := slices.IndexFunc(known, func(p *peer) bool { return p.name == m.Name && p.address == m.Address }); i >= 0 {
+			p = known[i]
 		} else if m.Name == s.name {
 			r.retiring = r.retiring || m.Retiring // A lagging catalog node can't undo it.
 		} else {
-			ctx, dismiss := context.WithCancel(ctx)
-			p = &peer{name: m.Name, address: m.Address, client: s.site.Store(m.Address), direct: pb.NewStoreClient(s.id.Direct(m.Address, pki.Store)), dismiss: dismiss}
-			p.setUp(ctx, true)
-			tasks.Go(func() { s.greet(ctx, p) })
+			p = &peer{
+				name: m.Name, address: m.Address,
+				client: s.site.Store(m.Address), direct: pb.NewStoreClient(s.id.Direct(m.Address, pki.Store)), health: s.site.StorePeer(m.Address),
+			}
 		}
 		names, r.members = append(names, m.Name), append(r.members, member{p, m.Retiring})
-	}
-	for _, p := range gone {
-		p.dismiss()
 	}
 	r.ring = place.NewRing(names)
 	return r

@@ -13,29 +13,28 @@ import (
 )
 
 const (
-	// askPatience is how long a silent store can delay a fetch that a reader is
-	// blocked on. It is then left out of those until it answers a greeting.
-	askPatience = 250 * time.Millisecond
-	// referralPatience is for calls that are worth waiting for. They have heartbeats.
-	referralPatience = 4 * pb.Heartbeat
-	// A flight that has waited this many ticks is put to all stores.
-	stalledTicks = 4
+	// sourceHedge is how long a second holder that is up can delay a fetch that a reader is
+	// blocked on. What it has and this store lacks was evicted or damaged here.
+	sourceHedge = 250 * time.Millisecond
+	// peerTimeout is for the other calls to a store that is up, in case its disk hangs.
+	peerTimeout = 10 * time.Second
 )
 
-// referral is a call to the owner of some flights' blocks, which ends with the last
-// of them.
-type referral struct {
+// pull is a call to another store for some flights' blocks. It ends with the last of them.
+type pull struct {
 	flights int // guarded by flights.mu
 	cancel  context.CancelFunc
 }
 
-// seek sets flights going. A block whose owner is another store, and alive, is
-// asked of that store, so that there is one fetch. Referrals go only up a block's
-// order, which is the same everywhere, so they can't form a cycle.
+// seek sets flights going. The route of a block that this store lacks:
+//
+//  1. If a store before this one in the block's order is up, forward the request to it, so that
+//     there is one fetch. The order is the same everywhere, so forwarding can't form a cycle.
+//  2. Ask the stores that are likely to hold a copy for what they have.
+//  3. Fetch it from the source. If that refuses or can't be reached, search does the rest.
+//
+// A step that is slow goes on beside the next, and the first frame lands.
 func (s *Store) seek(all []*flight, class pb.Class, job string) {
-	if len(all) == 0 {
-		return
-	}
 	r := s.roster.Load()
 	byOwner := map[*peer][]*flight{}
 	for _, f := range all {
@@ -45,129 +44,112 @@ func (s *Store) seek(all []*flight, class pb.Class, job string) {
 	for owner, flights := range byOwner {
 		s.spawn(func() {
 			if owner != nil {
-				s.refer(owner, flights, class, job)
+				s.pull(owner, flights, &pb.BlockRequest{Class: class, Job: job}, peerTimeout)
 			}
-			s.seekHere(undecided(flights), class)
+			s.pullCopies(undecided(flights), class)
+			s.fetch(flights)
 		})
 	}
 }
 
-func (s *Store) refer(owner *peer, flights []*flight, class pb.Class, job string) {
-	ctx, cancel := context.WithCancel(s.ctx)
-	defer cancel()
-	r := &referral{cancel: cancel}
-	s.flights.mu.Lock()
-	flights = undecided(flights)
+func (s *Store) pullCopies(flights []*flight, class pb.Class) {
+	r, byHolder := s.roster.Load(), map[*peer][]*flight{}
 	for _, f := range flights {
-		f.referrals = append(f.referrals, r)
-		if f.class > class {
-			class, job = f.class, f.job
+		for _, p := range r.likely(f.id) {
+			byHolder[p] = append(byHolder[p], f)
 		}
 	}
-	r.flights = len(flights)
-	s.flights.mu.Unlock()
-	_ = s.readPeer(ctx, owner, flights, &pb.BlockRequest{Class: class, Job: job}, referralPatience)
+	var calls sync.WaitGroup
+	for p, flights := range byHolder {
+		// A store that is still handing over may have the only copies of very many.
+		timeout := peerTimeout
+		if class == pb.Class_CLASS_WAITED && p.settled.Load() {
+			timeout = sourceHedge
+		}
+		calls.Go(func() { s.pull(p, flights, &pb.BlockRequest{HydratedOnly: true}, timeout) })
+	}
+	calls.Wait()
 }
 
-// seekHere asks the likely holders, and then the source.
-func (s *Store) seekHere(flights []*flight, class pb.Class) {
-	silent := s.ask(flights, s.roster.Load().likely, class == pb.Class_CLASS_WAITED)
+func (s *Store) fetch(flights []*flight) {
 	s.flights.mu.Lock()
 	defer s.flights.mu.Unlock()
-	for _, f := range undecided(flights) {
-		if f.fetch == nil {
-			f.unsure = len(silent[f]) > 0
+	for _, f := range flights {
+		if f.fetch == nil && !f.decided.Load() {
 			f.fetch = s.link.Fetch(f.id, f.class, f.job, func(frame block.Frame, err error) { s.fetched(f, frame, err) })
 		}
 	}
 }
 
 func (s *Store) fetched(f *flight, frame block.Frame, err error) {
-	if err == nil {
-		s.flights.mu.Lock()
-		wireBytes := f.fetch.WireBytes()
+	s.flights.mu.Lock()
+	if err != nil {
+		f.refusal, f.search = err, searchTimer{}
 		s.flights.mu.Unlock()
-		s.counts.add(fetchedBytes, f.id.Len())
-		s.counts.add(fetchedWireBytes, wireBytes)
-		s.land(f, frame, true)
+		signal(s.flights.refused)
 		return
 	}
+	wireBytes := f.fetch.WireBytes()
+	s.flights.mu.Unlock()
+	s.counts.add(fetchedBytes, f.id.Len())
+	s.counts.add(fetchedWireBytes, wireBytes)
+	s.land(f, frame, true)
+}
+
+// pull lands the frames that one store sends. It returns when the call ends, or goes on without
+// a reply for the timeout. The request is a template.
+func (s *Store) pull(p *peer, flights []*flight, request *pb.BlockRequest, timeout time.Duration) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	call := &pull{cancel: cancel}
 	s.flights.mu.Lock()
-	defer s.flights.mu.Unlock()
-	f.refusal = err
-	s.flights.refused = append(s.flights.refused, f)
-	select {
-	case s.flights.wake <- struct{}{}:
-	default:
-	}
-}
-
-// ask takes what the chosen stores have of the flights' blocks, and returns, for
-// each flight, those that didn't answer.
-func (s *Store) ask(flights []*flight, choose func(block.ID) []*peer, hurried bool) map[*flight][]*peer {
-	byPeer := map[*peer][]*flight{}
+	flights = undecided(flights)
 	for _, f := range flights {
-		for _, p := range choose(f.id) {
-			byPeer[p] = append(byPeer[p], f)
+		f.pulls = append(f.pulls, call)
+		if !request.HydratedOnly && f.class > request.Class {
+			request.Class, request.Job = f.class, f.job
 		}
 	}
-	silent := map[*flight][]*peer{}
-	var mu sync.Mutex
-	var calls sync.WaitGroup
-	for p, flights := range byPeer {
-		// A store that is still handing over may have the only copies of very many.
-		patience := referralPatience
-		if hurried && p.settled.Load() {
-			patience = askPatience
-		}
-		calls.Go(func() {
-			if hurried && p.slow.Load() || s.readPeer(s.ctx, p, flights, &pb.BlockRequest{HydratedOnly: true}, patience) != nil {
-				mu.Lock()
-				defer mu.Unlock()
-				for _, f := range flights {
-					silent[f] = append(silent[f], p)
-				}
+	call.flights = len(flights)
+	s.flights.mu.Unlock()
+
+	silence := time.NewTimer(timeout)
+	defer silence.Stop()
+	s.spawn(func() {
+		defer cancel()
+		ctx, done := p.whileUp(ctx)
+		defer done()
+		for chunk := range slices.Chunk(flights, pb.MaxCallBlocks) {
+			if s.landFrom(ctx, p, chunk, request, func() { silence.Reset(peerTimeout) }) != nil {
+				return
 			}
-		})
+		}
+	})
+	select {
+	case <-ctx.Done():
+	case <-silence.C:
 	}
-	calls.Wait()
-	return silent
 }
 
-// readPeer lands the frames that one store sends. The request is a template.
-func (s *Store) readPeer(ctx context.Context, p *peer, flights []*flight, request *pb.BlockRequest, patience time.Duration) error {
-	ctx, cancel := p.whileUp(ctx)
-	defer cancel()
-	silence := time.AfterFunc(patience, func() {
-		p.slow.Store(true)
-		cancel()
-	})
-	defer silence.Stop()
-	for chunk := range slices.Chunk(flights, pb.MaxCallBlocks) {
-		byID, ids := make(map[block.ID]*flight, len(chunk)), make([]byte, 0, len(chunk)*block.IDSize)
-		for _, f := range chunk {
-			byID[f.id], ids = f, f.id.Append(ids)
-		}
-		stream, err := p.client.Read(ctx, &pb.BlockRequest{Ids: ids, Class: request.Class, Job: request.Job, HydratedOnly: request.HydratedOnly})
-		if err != nil {
-			return err
-		}
-		err = receive(stream, func(reply *pb.BlockReply) error {
-			silence.Reset(referralPatience)
-			s.counts.add(peerBytes, len(reply.Frames))
-			frames, err := parseFrames(reply.Frames)
-			for _, frame := range frames {
-				if f := byID[frame.ID()]; f != nil {
-					s.land(f, slices.Clone(frame), false)
-				}
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
+func (s *Store) landFrom(ctx context.Context, p *peer, flights []*flight, request *pb.BlockRequest, heard func()) error {
+	byID, ids := make(map[block.ID]*flight, len(flights)), make([]byte, 0, len(flights)*block.IDSize)
+	for _, f := range flights {
+		byID[f.id], ids = f, f.id.Append(ids)
 	}
-	return nil
+	stream, err := p.client.Read(ctx, &pb.BlockRequest{Ids: ids, Class: request.Class, Job: request.Job, HydratedOnly: request.HydratedOnly})
+	if err != nil {
+		return err
+	}
+	return receive(stream, func(reply *pb.BlockReply) error {
+		heard()
+		s.counts.add(peerBytes, len(reply.Frames))
+		frames, err := parseFrames(reply.Frames)
+		for _, frame := range frames {
+			if f := byID[frame.ID()]; f != nil {
+				s.land(f, slices.Clone(frame), false)
+			}
+		}
+		return err
+	})
 }
 
 // receive gives fn each reply of a stream, to its end.
@@ -187,4 +169,12 @@ func receive(stream pb.Store_ReadClient, fn func(*pb.BlockReply) error) error {
 
 func undecided(flights []*flight) []*flight {
 	return slices.DeleteFunc(slices.Clone(flights), func(f *flight) bool { return f.decided.Load() })
+}
+
+// signal wakes the goroutine that waits on c, now or when it next looks.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }

@@ -32,7 +32,7 @@ func (s *Store) Register(server *wire.Server) {
 	s.feeds.Register(server)
 	server.Register(&pb.Store_ServiceDesc, service{s: s}, wire.Access{
 		"Read": all, "Hydrate": all, "Evict": all, "Holdings": all, "Verify": all, "Status": all,
-		"Keep": nodes, "Greet": stores, "Put": stores, "Drop": stores,
+		"Keep": nodes, "Heartbeat": stores, "Put": stores, "Drop": stores,
 	})
 }
 
@@ -56,7 +56,7 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 	}
 	c := v.s.newCall(request.Class, request.Job, func(r *pb.Reply) error { return stream.SendMsg(r) })
 	c.withFrames, c.hydratedOnly = withFrames, request.HydratedOnly
-	c.referred = pki.HasRole(wire.Caller(stream.Context()), pki.Store)
+	c.forwarded = pki.HasRole(wire.Caller(stream.Context()), pki.Store)
 	return c.run(stream.Context(), ids)
 }
 
@@ -178,14 +178,4 @@ func (v service) Verify(request *pb.StoreAuditRequest, stream pb.Store_VerifySer
 
 func (v service) Status(context.Context, *pb.Empty) (*pb.StoreReport, error) {
 	return v.s.Report(), nil
-}
-
-func (v service) Greet(context.Context, *pb.Empty) (*pb.StoreGreeting, error) {
-	greeting := &pb.StoreGreeting{Run: v.s.run()}
-	for _, p := range v.s.roster.Load().others() {
-		if run := p.offered.Load(); run != 0 && !p.owed.Load() {
-			greeting.Settled = append(greeting.Settled, run)
-		}
-	}
-	return greeting, nil
 }

@@ -30,7 +30,7 @@ import (
 
 // timing holds the intervals of background work, which tests shorten.
 type timing struct {
-	tick time.Duration // of greetings, and of looking for work
+	tick time.Duration // of heartbeats, and of looking for work
 	// A store that is silent for this long is lost, and its kept blocks or its
 	// second copies are made again. Copies wait out a reboot.
 	keptLost, copiesLost time.Duration
@@ -102,7 +102,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 		id: id, name: node.Name, address: node.Advertise, capacity: int64(node.Store.Capacity), firstRun: rand.Uint64() | 1, timing: t,
 		hot: newHotCache(int64(node.Store.CacheSize) - packBytes), copies: make(chan freshBlock, maxQueuedCopies),
 	}
-	s.flights.byID, s.flights.wake = map[block.ID]*flight{}, make(chan struct{}, 1)
+	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.sourceAddress = cfg.Destination.Source
 	s.roster.Store(&roster{})
 	s.placed.Store(new(""))
@@ -127,7 +127,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 func (s *Store) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
-		s.followSite, s.watchFlights, s.repairCopies, s.repairKept, s.releaseKept, s.scrubKept, s.reclaim, s.publishMetrics,
+		s.followSite, s.sendHeartbeats, s.search, s.repairCopies, s.repairKept, s.releaseKept, s.scrubKept, s.reclaim, s.publishMetrics,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"slices"
 
 	"farsnap/internal/model/block"
@@ -16,10 +17,14 @@ const (
 	leastCost  = 4 << 10
 )
 
-// window bounds the flights of one class and size, and so the memory that they
+// window bounds the flights of one class and kind, and so the memory that they
 // can fill if the disk is slower than the link. Nothing else waits behind it. A
 // user may have twice what is still free, and a job four times what its user may still
 // take. So there is always room for another of each, and the real queue forms at the source.
+//
+// These hold under flights.mu: bytes is the sum of the shares, and of the users; a share exists only
+// while it has bytes or a waiting call; and whoever frees room calls wakeNext, as does the call that
+// it wakes, so no call sleeps while its job has room.
 type window struct {
 	bytes   int64
 	shares  map[holder]*share
@@ -27,19 +32,19 @@ type window struct {
 	waiting int              // calls
 }
 
-// holder is a job, whose referrals from other stores count apart. A referral holds
+// holder is a job, whose requests that other stores forward count apart. Such a request holds
 // room at its sender while it waits for room here, so in one share two stores could
 // each fill up with blocks that wait for the other.
 type holder struct {
-	job      string
-	referred bool
+	job       string
+	forwarded bool
 }
 
-func (c *call) holder() holder { return holder{c.job, c.referred} }
+func (c *call) holder() holder { return holder{c.job, c.forwarded} }
 
 func (h holder) user() holder {
 	user, _ := pb.SplitAccount(h.job)
-	return holder{user, h.referred}
+	return holder{user, h.forwarded}
 }
 
 // share is one holder's part of a window.
@@ -49,16 +54,39 @@ type share struct {
 	waiting []*call
 }
 
-// sizes is how many windows a class has: one for small reads, one for the rest.
-const sizes = 2
+// A class has a window for each kind of block.
+const (
+	small = iota
+	large
+	// elsewhere is for blocks that waited for room, and turned out to be on another store. It drains without the link.
+	elsewhere
+	kinds
+)
 
-type windows [pb.Class_CLASS_WAITED + 1][sizes]window
+type windows [pb.Class_CLASS_WAITED + 1][kinds]window
 
-func sizeOf(id block.ID) int {
+func kindOf(id block.ID) int {
 	if id.Len() <= smallBlock {
-		return 0
+		return small
 	}
-	return 1
+	return large
+}
+
+// waiting yields the calls that wait for room, once for each window.
+func (ws *windows) waiting() iter.Seq[*call] {
+	return func(yield func(*call) bool) {
+		for class := range ws {
+			for kind := range elsewhere {
+				for _, sh := range ws[class][kind].shares {
+					for _, c := range sh.waiting {
+						if !yield(c) {
+							return
+						}
+					}
+				}
+			}
+		}
+	}
 }
 
 func cost(id block.ID) int64 { return max(int64(id.Len()), leastCost) }
@@ -86,8 +114,8 @@ func (w *window) take(c *call, id block.ID) bool {
 		sh = &share{user: c.holder().user()}
 		w.shares[c.holder()] = sh
 	}
-	// Even a full window takes one referral for each job, or it might be waiting for itself.
-	if first := c.referred && sh.bytes == 0; !first && w.room(sh) <= 0 {
+	// Even a full window takes one forwarded block for each job, or it might be waiting for itself.
+	if first := c.forwarded && sh.bytes == 0; !first && w.room(sh) <= 0 {
 		if !slices.Contains(sh.waiting, c) {
 			sh.waiting = append(sh.waiting, c)
 			w.waiting++

@@ -17,11 +17,11 @@ func (n *node) awaitQueue(calls int) {
 	n.r.eventually("a full window", func() bool {
 		n.flights.mu.Lock()
 		defer n.flights.mu.Unlock()
-		return n.flights.windows[waited][1].waiting >= calls
+		return n.flights.windows[waited][large].waiting >= calls
 	})
 }
 
-func TestStoresWhoseWindowsAreFullOfReferralsStillFetch(t *testing.T) {
+func TestStoresWhoseWindowsAreFullOfForwardedBlocksStillFetch(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2, 1)
 	ownedBy := func(n *node) []block.ID { return r.ordered(files(1, 2*windowBytes), n) }
@@ -50,7 +50,7 @@ func TestStoresWhoseWindowsAreFullOfReferralsStillFetch(t *testing.T) {
 	assert.Positive(t, r.nodes[0].Report().FetchedBytes)
 }
 
-func TestAFullWindowStillTakesOneReferralOfAJob(t *testing.T) {
+func TestAFullWindowStillTakesOneForwardedBlockOfAJob(t *testing.T) {
 	t.Parallel()
 	var w window
 	id := files(1, block.Size)[0]
@@ -60,11 +60,11 @@ func TestAFullWindowStillTakesOneReferralOfAJob(t *testing.T) {
 		}
 	}
 	assert.False(t, w.take(&call{job: "new"}, id))
-	referral := &call{job: "0:job", referred: true}
-	assert.True(t, w.take(referral, id))
-	assert.False(t, w.take(referral, id))
-	w.give(referral.holder(), id)
-	assert.True(t, w.take(referral, id))
+	forwarded := &call{job: "0:job", forwarded: true}
+	assert.True(t, w.take(forwarded, id))
+	assert.False(t, w.take(forwarded, id))
+	w.give(forwarded.holder(), id)
+	assert.True(t, w.take(forwarded, id))
 }
 
 func TestOneUsersManyJobsLeaveRoomInAWindowForAnother(t *testing.T) {

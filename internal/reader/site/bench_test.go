@@ -239,7 +239,7 @@ func (s *storm) run(files []file) float64 {
 	link, err := s.Link(s.Context(), lab.LinkStats)
 	require.NoError(s, err)
 	served, cpu, started := s.sum((*pb.StoreReport).GetServedBytes), cpuTime(), time.Now()
-	slow := site.SlowPeers()
+	hedges := site.Hedges()
 	seconds := make([]float64, len(s.workers))
 	var group errgroup.Group
 	for i, v := range s.workers {
@@ -257,7 +257,7 @@ func (s *storm) run(files []file) float64 {
 	require.NoError(s, group.Wait())
 	slices.Sort(seconds)
 	s.ReportMetric(0, "ns/op")
-	s.ReportMetric((site.SlowPeers()-slow)/float64(len(seconds)), "slow/worker")
+	s.ReportMetric((site.Hedges()-hedges)/float64(len(seconds)), "hedges/worker")
 	s.ReportMetric(seconds[len(seconds)/2], "median-s")
 	s.ReportMetric(seconds[len(seconds)-1], "slowest-s")
 	s.ReportMetric((cpuTime()-cpu).Seconds()/float64(len(seconds)), "cpu-s/worker")

@@ -1,136 +1,121 @@
 package site
 
 import (
-	"context"
 	"errors"
 	"io"
-	"slices"
-	"sync"
+	"sync/atomic"
+	"time"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 )
 
-// debt is some blocks that several calls may race for. Each is settled once.
-type debt struct {
-	ids []block.ID
-
-	mu   sync.Mutex
-	owed map[block.ID]bool
-}
-
-func newDebt(ids []block.ID) *debt {
-	d := &debt{ids: ids, owed: make(map[block.ID]bool, len(ids))}
-	for _, id := range ids {
-		d.owed[id] = true
-	}
-	return d
-}
-
-// settle reports whether the block was still owed.
-func (d *debt) settle(id block.ID) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	owed := d.owed[id]
-	delete(d.owed, id)
-	return owed
-}
-
-func (d *debt) left() []block.ID { return d.among(d.ids) }
-
-// among returns those of ids that are still owed.
-func (d *debt) among(ids []block.ID) []block.ID {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if len(d.owed) == 0 {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool { return !d.owed[id] })
-}
-
-// settled returns those of ids that are no longer owed.
-func (d *debt) settled(ids []block.ID) []block.ID {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool { return d.owed[id] })
-}
-
-// call is one request for blocks, within an errand.
+// call asks one store for some blocks of a batch.
 type call struct {
-	*errand
-	to           *peer
-	among        []*peer // with which its pace is compared
-	withFrames   bool
-	hydratedOnly bool
-	// framesOnly ignores the rest of the replies: the owner has the last word.
-	framesOnly bool
-	// late is called once if the peer turns out to be slow, and never after run.
-	late func()
+	*batch
+	to  *Peer
+	ids []block.ID
+	// second takes only the frames that the store has, and doesn't name the job.
+	second bool
+	// The detector calls onLate once if a hedge is due, and onStuck on every tick while the store is
+	// down or the call makes no progress. Neither ends the call.
+	onLate, onStuck func()
+
+	delivered []block.ID   // by a second holder
+	idle      atomic.Int64 // ticks since the last progress
+	cold      atomic.Bool  // the store has said that it waits for the link
+	late      bool
+	ended     atomic.Bool
 }
 
-func (c *call) run(ctx context.Context, owed *debt, ids []block.ID) error {
-	if len(ids) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	w := c.watch(cancel)
-	defer w.stop()
+func (c *call) hasEnded() bool { return c.ended.Load() }
+
+func (c *call) run() error {
+	defer c.endIfSettled()
+	defer c.ended.Store(true)
+	defer c.to.watch(c.onTick).stop()
 	open := pb.StoreClient.Hydrate
-	if c.withFrames {
+	if c.deliver != nil {
 		open = pb.StoreClient.Read
+		c.site.hedges.earn()
 		c.to.reading.Add(1)
 		defer c.to.reading.Add(-1)
 	}
-	request := &pb.BlockRequest{
-		Ids: block.PackIDs(ids), Class: c.ask.Class, Job: c.ask.Job, HydratedOnly: c.hydratedOnly,
+	request := &pb.BlockRequest{Ids: block.PackIDs(c.ids), Class: c.ask.Class, Job: c.ask.Job, HydratedOnly: c.ask.HydratedOnly}
+	if c.second {
+		request.Job, request.HydratedOnly = "", true
 	}
-	stream, err := open(pb.NewStoreClient(c.to.conn), ctx, request)
+	last := time.Now()
+	stream, err := open(pb.NewStoreClient(c.to.conn), c.ctx, request)
 	reply := &pb.BlockReply{}
 	lent := &wire.Lent{Message: reply, Field: pb.FramesField}
 	for err == nil {
 		if err = stream.RecvMsg(lent); err == nil {
 			reply.Frames = lent.Bytes
-			w.heard(reply)
-			err = c.take(reply, owed)
+			last = c.noteProgress(reply, last)
+			err = c.take(reply)
 		}
 		lent.Release()
 	}
-	if errors.Is(err, io.EOF) && (!c.withFrames || c.framesOnly || len(owed.among(ids)) == 0) {
-		return nil
+	if !errors.Is(err, io.EOF) {
+		return err
 	}
-	return err
+	if c.deliver == nil {
+		for _, id := range c.ids {
+			c.settle(id)
+		}
+	}
+	return nil
 }
 
-// try takes the frames that a peer other than the owner will give, and reports whether
-// the call ended well. With impatient, it leaves a peer that turns out to be slow.
-func (c *call) try(ctx context.Context, owed *debt, ids []block.ID, impatient bool) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if c.framesOnly = true; impatient {
-		c.late = cancel
+// noteProgress returns the time of the latest reply that was timed. Once a store waits for the
+// link, its heartbeats are progress, and its replies say nothing of its load.
+func (c *call) noteProgress(reply *pb.BlockReply, last time.Time) time.Time {
+	if c.cold.Load() || c.deliver == nil {
+		c.idle.Store(0)
+		return last
+	} else if len(reply.Frames)+len(reply.Missing) == 0 && reply.ColdBytes == 0 {
+		return last
 	}
-	err := c.run(ctx, owed, ids)
-	if err != nil && ctx.Err() == nil {
-		c.site.distrust(c.to)
+	c.idle.Store(0)
+	c.cold.Store(reply.ColdBytes > 0)
+	latency := time.Since(last)
+	c.to.latency.add(latency, 4)
+	c.site.latency.add(latency, 16)
+	return last.Add(latency)
+}
+
+func (c *call) onTick() {
+	idle, delay := time.Duration(c.idle.Add(1))*tick, c.site.hedgeDelay()
+	if c.deliver != nil && !c.cold.Load() && idle > delay {
+		// A call that loses to its hedge gives no sample.
+		c.to.latency.nanos.Store(int64(max(c.to.latency.get(), idle)))
+		if !c.late {
+			c.late = true
+			c.onLate()
+		}
 	}
-	return err == nil
+	if !c.to.up() || idle > stuckSlack+hedgeFactor*delay {
+		c.onStuck()
+	}
 }
 
 // take handles one reply.
-func (c *call) take(reply *pb.BlockReply, owed *debt) error {
-	for rest := reply.Frames; len(rest) > 0 && c.withFrames; {
+func (c *call) take(reply *pb.BlockReply) error {
+	for rest := reply.Frames; len(rest) > 0 && c.deliver != nil; {
 		frame, after, err := block.Parse(rest)
 		if err != nil {
 			return err
 		}
-		if owed.settle(frame.ID()) {
-			c.deliver(frame)
+		if c.settle(frame.ID()) {
+			if c.deliver(frame); c.second {
+				c.delivered = append(c.delivered, frame.ID())
+			}
 		}
 		rest = after
 	}
-	if c.framesOnly {
+	if c.second {
 		return nil
 	}
 	c.mu.Lock()
@@ -139,13 +124,13 @@ func (c *call) take(reply *pb.BlockReply, owed *debt) error {
 	o.ColdBytes += reply.ColdBytes
 	o.PulledBytes += reply.PulledBytes
 	o.PulledWireBytes += reply.PulledWireBytes
-	return errors.Join(settle(&o.Missing, reply.Missing, owed), settle(&o.Gone, reply.Gone, owed), settle(&o.Failed, reply.Failed, owed))
+	return errors.Join(c.settleInto(&o.Missing, reply.Missing), c.settleInto(&o.Gone, reply.Gone), c.settleInto(&o.Failed, reply.Failed))
 }
 
-func settle(list *[]block.ID, packed []byte, owed *debt) error {
+func (c *call) settleInto(list *[]block.ID, packed []byte) error {
 	ids, err := block.UnpackIDs(packed)
 	for _, id := range ids {
-		if owed.settle(id) {
+		if c.settle(id) {
 			*list = append(*list, id)
 		}
 	}

@@ -3,7 +3,6 @@ package site
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -13,6 +12,9 @@ import (
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
 )
+
+// catalogTimeout is how long a catalog node that is up has at first, since it may be cut off from the others.
+const catalogTimeout = 2 * time.Second
 
 // Control returns the control service of whichever catalog node answers.
 func (s *Site) Control() pb.ControlClient { return pb.NewControlClient(s) }
@@ -55,12 +57,19 @@ func (f firstCatalog) Invoke(ctx context.Context, method string, request, reply 
 }
 
 func (s *Site) invoke(ctx context.Context, spread int, method string, request, reply any, options []grpc.CallOption) error {
-	for allowed := patience; ; {
+	for allowed := catalogTimeout; ; {
 		timeouts := 0
 		for _, p := range s.layout.Load().preferred(spread, method) {
-			started := time.Now()
+			started, wasUp := time.Now(), p.up()
 			attempt, cancel := context.WithTimeout(ctx, allowed)
+			w := p.watch(func() {
+				// Once a whole round has timed out, the site is crowded, and only the timeout ends an attempt.
+				if wasUp && !p.up() && allowed == catalogTimeout {
+					cancel()
+				}
+			})
 			err := p.conn.Invoke(attempt, method, request, reply, options...)
+			w.stop()
 			cancel()
 			code := status.Code(err)
 			switch {
@@ -75,7 +84,6 @@ func (s *Site) invoke(ctx context.Context, spread int, method string, request, r
 			if code == codes.Unavailable {
 				s.noteTrouble(p, err)
 			}
-			s.distrust(p)
 		}
 		if timeouts > 0 {
 			allowed = min(2*allowed, time.Hour)
@@ -95,23 +103,19 @@ func (s *Site) NewStream(ctx context.Context, desc *grpc.StreamDesc, method stri
 }
 
 // preferred returns the catalog nodes that serve a method, in the order in which to try them.
-func (l *layout) preferred(spread int, method string) []*peer {
+func (l *layout) preferred(spread int, method string) []*Peer {
 	nodes := l.catalogs
 	switch method {
 	case pb.Catalog_List_FullMethodName, pb.Catalog_Lookup_FullMethodName, pb.Catalog_Stat_FullMethodName, pb.Catalog_Measure_FullMethodName:
 		nodes = l.listers
 	}
-	trusted, suspects := make([]*peer, 0, len(nodes)), []*peer(nil)
+	up, down := make([]*Peer, 0, len(nodes)), []*Peer(nil)
 	for i := range nodes {
-		if p := nodes[(spread+i)%len(nodes)]; p.suspect.Load() {
-			suspects = append(suspects, p)
+		if p := nodes[(spread+i)%len(nodes)]; !p.up() {
+			down = append(down, p)
 		} else {
-			trusted = append(trusted, p)
+			up = append(up, p)
 		}
 	}
-	return append(trusted, suspects...)
-}
-
-func (l *layout) has(p *peer) bool {
-	return slices.Contains(l.listers, p) || slices.Contains(l.stores, p)
+	return append(up, down...)
 }

@@ -2,75 +2,67 @@ package site
 
 import (
 	"context"
-	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 )
 
-// patience is how long a node may be silent before the next is asked. A busy
-// node that is passed over costs only some repeated work.
-const patience = 2 * time.Second
-
-// On a crowded site, patience with a call for blocks grows up to maxPatience. It
-// doubles for pardonFor each time that a suspect proves to have been alive. That ends
-// once half of a few other stores answer a ping promptly and it doesn't, since there is
-// then no crowd to blame.
+// The failure detector. A node is down from when it refuses a connection, or sends no byte for
+// silenceTimeout while calls wait for it, until it answers a ping.
+//
+// Bytes are counted at the socket, so a node that is busy, or waits for the link, is up however
+// long a reply takes. Time is counted in ticks, so a stall of this process isn't held against it.
+// The timeout needn't grow on a crowded site, because a request for blocks is never given up for
+// silence: a wrong verdict costs one more request, and the first answer counts.
 const (
-	maxPatience = 8 * patience
-	pardonFor   = time.Minute
-	jurors      = 4
-	promptPing  = patience / 4
+	tick = 100 * time.Millisecond
+	// pingAfter spares the pings of calls that have heartbeats.
+	pingAfter      = pb.Heartbeat + 2*tick
+	silenceTimeout = 3 * pb.Heartbeat
 )
-
-type pardon struct {
-	patience time.Duration
-	given    time.Time
-}
-
-// probeInterval is the wait between pings of a suspect node.
-const probeInterval = 250 * time.Millisecond
 
 type peerKey struct {
 	address string
 	role    pki.Role
 }
 
-// peer is the connection to one role of one node.
-type peer struct {
-	address string
-	conn    *grpc.ClientConn
-	socket  atomic.Pointer[net.TCPConn] // the latest under conn
-	// suspect keeps calls away from the node until it answers a ping, so that a
-	// dead node delays a process once and not on every call.
-	suspect  atomic.Bool
-	pardon   atomic.Pointer[pardon]
-	reviewed atomic.Bool // its pardon is being, or has just been
-	// wait is how long its replies with blocks have lately taken; zero if unknown.
-	wait      atomic.Int64
-	slowUntil atomic.Pointer[time.Time]
-	reading   atomic.Int32 // calls for frames under way
+// Peer is the connection to one role of one node, and what this process knows of its health.
+type Peer struct {
+	site      *Site
+	address   string
+	conn      *grpc.ClientConn
+	socket    atomic.Pointer[net.TCPConn] // the latest under conn
+	downSince atomic.Pointer[time.Time]   // nil while it is up
+	pinging   atomic.Bool
+
+	latency average      // of its replies that didn't wait for the link
+	reading atomic.Int32 // calls for frames under way
+
+	// These belong to the detector's goroutine.
+	received uint64
+	silence  time.Duration
 }
 
-func (p *peer) trusted() bool { return !p.suspect.Load() }
-func (p *peer) sound() bool   { return p.trusted() && !p.slow() }
+// StorePeer returns the store at an address.
+func (s *Site) StorePeer(address string) *Peer { return s.peer(address, pki.Store) }
 
-func (s *Site) peer(address string, role pki.Role) *peer {
+func (s *Site) peer(address string, role pki.Role) *Peer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	key := peerKey{address, role}
 	p := s.peers[key]
 	if p == nil {
-		p = &peer{address: address}
+		p = &Peer{site: s, address: address}
 		var err error
 		if p.conn, err = s.id.Dial(address, role, grpc.WithContextDialer(p.dial)); err != nil {
 			panic(err) // Dial fails only on its options, which are constants here.
@@ -80,7 +72,7 @@ func (s *Site) peer(address string, role pki.Role) *peer {
 	return p
 }
 
-func (p *peer) dial(ctx context.Context, _ string) (net.Conn, error) {
+func (p *Peer) dial(ctx context.Context, _ string) (net.Conn, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", p.address)
 	if err == nil {
 		p.socket.Store(conn.(*net.TCPConn))
@@ -88,83 +80,132 @@ func (p *peer) dial(ctx context.Context, _ string) (net.Conn, error) {
 	return conn, err
 }
 
-// sentWithin reports whether any byte has come from the peer that lately. From a
-// crowded store, one reply can take longer than any patience.
-func (p *peer) sentWithin(d time.Duration) (sent bool) {
-	socket := p.socket.Load()
-	if socket == nil {
-		return false
-	}
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-			sent = err == nil && time.Duration(info.Last_data_recv)*time.Millisecond < d
-		})
-	}
-	return sent
+func (p *Peer) up() bool { return p.downSince.Load() == nil }
+
+// DownFor reports whether the node has been down for at least that long.
+func (p *Peer) DownFor(d time.Duration) bool {
+	since := p.downSince.Load()
+	return since != nil && time.Since(*since) >= d
 }
 
-func (p *peer) patience() time.Duration {
-	if pardon := p.pardon.Load(); pardon != nil && time.Since(pardon.given) < pardonFor {
-		return pardon.patience
+// WhileUp returns the context for a call to the node, which ends once the node is down. The
+// detector listens to the node until done is called.
+func (p *Peer) WhileUp(ctx context.Context) (_ context.Context, done func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	if !p.up() {
+		cancel()
+		return ctx, cancel
 	}
-	return patience
-}
-
-// review withdraws the pardon of a silent peer, unless the site is crowded now. It
-// doesn't wait.
-func (s *Site) review(p *peer) {
-	if !p.reviewed.CompareAndSwap(false, true) {
-		return
-	}
-	go func() {
-		defer p.reviewed.Store(false)
-		if s.aloneSilent(p) {
-			p.pardon.Store(nil)
-		}
-		monitor.Sleep(s.ctx, promptPing)
-	}()
-}
-
-func (s *Site) aloneSilent(p *peer) bool {
-	others := slices.DeleteFunc(slices.Clone(s.layout.Load().stores), func(other *peer) bool { return other == p })
-	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	others = others[:min(len(others), jurors)]
-	ctx, cancel := context.WithTimeout(s.ctx, promptPing)
-	defer cancel()
-	var prompt atomic.Int64
-	var pings sync.WaitGroup
-	for _, other := range others {
-		pings.Go(func() {
-			if wire.Ping(ctx, other.conn) == nil {
-				prompt.Add(1)
-			}
-		})
-	}
-	silent := wire.Ping(ctx, p.conn) != nil
-	pings.Wait()
-	return silent && prompt.Load() > 0 && 2*int(prompt.Load()) >= len(others)
-}
-
-func (s *Site) distrust(p *peer) {
-	if !p.suspect.CompareAndSwap(false, true) {
-		return
-	}
-	socket := p.socket.Load()
-	go func() {
-		defer p.suspect.Store(false)
-		for s.ctx.Err() == nil && s.layout.Load().has(p) {
-			monitor.Sleep(s.ctx, probeInterval)
-			ctx, cancel := context.WithTimeout(s.ctx, maxPatience) // A ping queues like the rest.
-			err := wire.Ping(ctx, p.conn)
+	w := p.watch(func() {
+		if !p.up() {
 			cancel()
-			if err == nil {
-				// One that needed a new connection was gone, not slow.
-				if p.socket.Load() == socket {
-					p.pardon.Store(&pardon{min(2*p.patience(), maxPatience), time.Now()})
-				}
+		}
+	})
+	return ctx, func() {
+		w.stop()
+		cancel()
+	}
+}
+
+func (p *Peer) markDown() {
+	p.downSince.CompareAndSwap(nil, new(time.Now()))
+	p.ping()
+}
+
+// ping keeps one ping under way until the node answers. It doesn't wait.
+func (p *Peer) ping() {
+	if !p.pinging.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		for wire.Ping(p.site.ctx, p.conn, grpc.WaitForReady(true)) != nil {
+			if !monitor.Sleep(p.site.ctx, retryPause) {
 				return
 			}
 		}
+		// In this order, a markDown in between either starts another ping or is undone.
+		p.pinging.Store(false)
+		p.downSince.Store(nil)
 	}()
+}
+
+// listen accounts for one tick in which some call has waited for the node.
+func (p *Peer) listen() {
+	p.silence += tick
+	if received := p.bytesReceived(); received != p.received && received != 0 {
+		p.received, p.silence = received, 0
+	}
+	if p.silence >= silenceTimeout {
+		p.markDown()
+	} else if p.silence >= pingAfter {
+		p.ping()
+	}
+}
+
+func (p *Peer) bytesReceived() (bytes uint64) {
+	socket := p.socket.Load()
+	if socket == nil {
+		return 0
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				bytes = info.Bytes_received
+			}
+		})
+	}
+	return bytes
+}
+
+// detector has the one timer of all calls under way. Its goroutine runs only while there are some.
+type detector struct {
+	mu      sync.Mutex
+	watches map[*watch]struct{}
+	running bool
+}
+
+// watch is a call that waits for a node.
+type watch struct {
+	peer   *Peer
+	onTick func() // mustn't block; never called after stop
+}
+
+func (p *Peer) watch(onTick func()) *watch {
+	w, d := &watch{p, onTick}, &p.site.detector
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.watches[w] = struct{}{}
+	if !d.running {
+		d.running = true
+		go d.run()
+	}
+	return w
+}
+
+func (w *watch) stop() {
+	d := &w.peer.site.detector
+	d.mu.Lock()
+	delete(d.watches, w)
+	d.mu.Unlock()
+	if w.peer.conn.GetState() == connectivity.TransientFailure {
+		w.peer.markDown()
+	}
+}
+
+func (d *detector) run() {
+	listened := map[*Peer]bool{}
+	for running := true; running; clear(listened) {
+		time.Sleep(tick)
+		d.mu.Lock()
+		for w := range d.watches {
+			if !listened[w.peer] {
+				listened[w.peer] = true
+				w.peer.listen()
+			}
+			w.onTick()
+		}
+		running = len(d.watches) > 0
+		d.running = running
+		d.mu.Unlock()
+	}
 }

@@ -38,19 +38,21 @@ type Site struct {
 	layout atomic.Pointer[layout]
 	// trouble is why the last attempt on a catalog node failed, until one succeeds.
 	trouble atomic.Pointer[error]
-	// wait is how long replies with blocks have lately taken, from any peer.
-	wait atomic.Int64
+
+	detector detector
+	latency  average // as in Peer, of all stores
+	hedges   hedgeBudget
 
 	mu    sync.Mutex
-	peers map[peerKey]*peer
+	peers map[peerKey]*Peer
 }
 
 // layout is one immutable state of the site.
 type layout struct {
 	site     *pb.Site // nil until a catalog node has answered
-	catalogs []*peer  // those that vote
-	listers  []*peer  // those and the mirrors
-	stores   []*peer  // those that own blocks, as ring numbers them
+	catalogs []*Peer  // those that vote
+	listers  []*Peer  // those and the mirrors
+	stores   []*Peer  // those that own blocks, as ring numbers them
 	ring     place.Ring
 	replaced chan struct{}
 }
@@ -61,7 +63,8 @@ func Connect(id *wire.Identity, catalogs []string) (*Site, error) {
 	if len(catalogs) == 0 {
 		return nil, errors.New("destination.catalogs is empty; list the addresses of the catalog nodes")
 	}
-	s := &Site{id: id, seeds: catalogs, spread: rand.IntN(1 << 20), peers: map[peerKey]*peer{}}
+	s := &Site{id: id, seeds: catalogs, spread: rand.IntN(1 << 20), peers: map[peerKey]*Peer{}}
+	s.detector.watches = map[*watch]struct{}{}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.layout.Store(s.arrange(nil))
 	go s.watch()
@@ -142,7 +145,7 @@ func (s *Site) Trouble() error {
 	return nil
 }
 
-func (s *Site) noteTrouble(p *peer, err error) {
+func (s *Site) noteTrouble(p *Peer, err error) {
 	err = fmt.Errorf("catalog node %s: %s", p.address, status.Convert(err).Message())
 	s.trouble.Store(&err)
 }
@@ -214,10 +217,10 @@ func (s *Site) watch() {
 	}
 }
 
-func (s *Site) follow(p *peer) error {
+func (s *Site) follow(p *Peer) error {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	silence := time.AfterFunc(patience, cancel)
+	silence := time.AfterFunc(catalogTimeout, cancel)
 	defer silence.Stop()
 	stream, err := pb.NewControlClient(p.conn).WatchSite(ctx, &pb.Empty{})
 	for err == nil {

@@ -15,12 +15,12 @@ import (
 )
 
 const (
-	// surveyPatience is how long a node has for what it knows by itself.
-	surveyPatience = 1500 * time.Millisecond
-	// reportPatience lets a catalog node find out that there is no majority.
-	reportPatience = 2500 * time.Millisecond
-	// stragglerPatience is how much longer than the first the other catalog nodes have.
-	stragglerPatience = 500 * time.Millisecond
+	// surveyTimeout is how long a node has for what it knows by itself.
+	surveyTimeout = 1500 * time.Millisecond
+	// reportTimeout lets a catalog node find out that there is no majority.
+	reportTimeout = 2500 * time.Millisecond
+	// stragglerTimeout is how much longer than the first the other catalog nodes have.
+	stragglerTimeout = 500 * time.Millisecond
 )
 
 // Survey asks every node how it is, once. It takes a few seconds at most, whoever
@@ -33,7 +33,7 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 		answer := &pb.StoreAnswer{Member: m}
 		survey.Stores = append(survey.Stores, answer)
 		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 			defer cancel()
 			var err error
 			answer.Report, err = s.Store(m.Address).Status(ctx, &pb.Empty{})
@@ -44,7 +44,7 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 		answer := &pb.CatalogAnswer{Member: m}
 		survey.Mirrors = append(survey.Mirrors, answer)
 		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 			defer cancel()
 			var err error
 			answer.Report, err = pb.NewReplicaClient(s.CatalogNode(m.Address)).Status(ctx, &pb.Empty{})
@@ -52,7 +52,7 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 		})
 	}
 
-	reports, cancel := context.WithTimeout(ctx, reportPatience)
+	reports, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	var first sync.Once
 	for _, m := range members.Catalogs {
@@ -66,8 +66,8 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 				return
 			}
 			first.Do(func() {
-				time.AfterFunc(stragglerPatience, cancel)
-				ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+				time.AfterFunc(stragglerTimeout, cancel)
+				ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 				defer cancel()
 				reply, _ := pb.NewControlClient(conn).Pins(ctx, &pb.Empty{}) // The report still has their count.
 				survey.Pins = reply.GetPins()
@@ -89,7 +89,7 @@ func (s *Site) Members(ctx context.Context) *pb.Site {
 	if site := s.Latest(); site != nil {
 		return site
 	}
-	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	answers := make(chan *pb.Site, len(s.seeds))
 	configured := &pb.Site{}

@@ -393,30 +393,32 @@ func (x *StoreFrames) GetIfRoom() bool {
 	return false
 }
 
-type StoreGreeting struct {
+type StoreHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// New at each start, since the disk may then be empty or old, and after damage.
-	Run uint64 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
-	// The runs of the stores that have been offered all that they should have.
-	Settled       []uint64 `protobuf:"fixed64,2,rep,packed,name=settled,proto3" json:"settled,omitempty"`
+	Run uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	// The run of the called store that has been offered all that it should have, or 0.
+	OfferedRun    uint64   `protobuf:"fixed64,3,opt,name=offered_run,json=offeredRun,proto3" json:"offered_run,omitempty"`
+	Down          []string `protobuf:"bytes,4,rep,name=down,proto3" json:"down,omitempty"` // the stores that the caller finds down
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StoreGreeting) Reset() {
-	*x = StoreGreeting{}
+func (x *StoreHeartbeat) Reset() {
+	*x = StoreHeartbeat{}
 	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StoreGreeting) String() string {
+func (x *StoreHeartbeat) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StoreGreeting) ProtoMessage() {}
+func (*StoreHeartbeat) ProtoMessage() {}
 
-func (x *StoreGreeting) ProtoReflect() protoreflect.Message {
+func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
 	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -428,21 +430,35 @@ func (x *StoreGreeting) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StoreGreeting.ProtoReflect.Descriptor instead.
-func (*StoreGreeting) Descriptor() ([]byte, []int) {
+// Deprecated: Use StoreHeartbeat.ProtoReflect.Descriptor instead.
+func (*StoreHeartbeat) Descriptor() ([]byte, []int) {
 	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *StoreGreeting) GetRun() uint64 {
+func (x *StoreHeartbeat) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StoreHeartbeat) GetRun() uint64 {
 	if x != nil {
 		return x.Run
 	}
 	return 0
 }
 
-func (x *StoreGreeting) GetSettled() []uint64 {
+func (x *StoreHeartbeat) GetOfferedRun() uint64 {
 	if x != nil {
-		return x.Settled
+		return x.OfferedRun
+	}
+	return 0
+}
+
+func (x *StoreHeartbeat) GetDown() []string {
+	if x != nil {
+		return x.Down
 	}
 	return nil
 }
@@ -807,10 +823,13 @@ const file_store_proto_rawDesc = "" +
 	"\x06repair\x18\x03 \x01(\bR\x06repair\">\n" +
 	"\vStoreFrames\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x17\n" +
-	"\aif_room\x18\x02 \x01(\bR\x06ifRoom\";\n" +
-	"\rStoreGreeting\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asettled\x18\x02 \x03(\x06R\asettled\"/\n" +
+	"\aif_room\x18\x02 \x01(\bR\x06ifRoom\"k\n" +
+	"\x0eStoreHeartbeat\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1f\n" +
+	"\voffered_run\x18\x03 \x01(\x06R\n" +
+	"offeredRun\x12\x12\n" +
+	"\x04down\x18\x04 \x03(\tR\x04down\"/\n" +
 	"\x11StoreAuditRequest\x12\x1a\n" +
 	"\bcontents\x18\x01 \x01(\bR\bcontents\"\x8a\x02\n" +
 	"\n" +
@@ -845,7 +864,7 @@ const file_store_proto_rawDesc = "" +
 	"\x12oldest_wait_millis\x18\x10 \x01(\x03R\x10oldestWaitMillis\x12\x1a\n" +
 	"\bretiring\x18\x11 \x01(\bR\bretiring\x12\x1c\n" +
 	"\trepairing\x18\x12 \x01(\bR\trepairing\x12/\n" +
-	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems2\xdd\x04\n" +
+	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems2\xe2\x04\n" +
 	"\x05Store\x12:\n" +
 	"\x04Read\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x12=\n" +
 	"\aHydrate\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x129\n" +
@@ -853,8 +872,8 @@ const file_store_proto_rawDesc = "" +
 	"\bHoldings\x12\x1b.farsnap.v1.HoldingsRequest\x1a\x19.farsnap.v1.HoldingsReply0\x01\x129\n" +
 	"\x04Keep\x12\x17.farsnap.v1.KeepRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x12A\n" +
 	"\x06Verify\x12\x1d.farsnap.v1.StoreAuditRequest\x1a\x16.farsnap.v1.StoreAudit0\x01\x124\n" +
-	"\x06Status\x12\x11.farsnap.v1.Empty\x1a\x17.farsnap.v1.StoreReport\x125\n" +
-	"\x05Greet\x12\x11.farsnap.v1.Empty\x1a\x19.farsnap.v1.StoreGreeting\x123\n" +
+	"\x06Status\x12\x11.farsnap.v1.Empty\x1a\x17.farsnap.v1.StoreReport\x12:\n" +
+	"\tHeartbeat\x12\x1a.farsnap.v1.StoreHeartbeat\x1a\x11.farsnap.v1.Empty\x123\n" +
 	"\x03Put\x12\x17.farsnap.v1.StoreFrames\x1a\x11.farsnap.v1.Empty(\x01\x128\n" +
 	"\x04Drop\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
@@ -878,7 +897,7 @@ var file_store_proto_goTypes = []any{
 	(*HoldingsReply)(nil),     // 3: farsnap.v1.HoldingsReply
 	(*KeepRequest)(nil),       // 4: farsnap.v1.KeepRequest
 	(*StoreFrames)(nil),       // 5: farsnap.v1.StoreFrames
-	(*StoreGreeting)(nil),     // 6: farsnap.v1.StoreGreeting
+	(*StoreHeartbeat)(nil),    // 6: farsnap.v1.StoreHeartbeat
 	(*StoreAuditRequest)(nil), // 7: farsnap.v1.StoreAuditRequest
 	(*StoreAudit)(nil),        // 8: farsnap.v1.StoreAudit
 	(*StoreReport)(nil),       // 9: farsnap.v1.StoreReport
@@ -896,7 +915,7 @@ var file_store_proto_depIdxs = []int32{
 	4,  // 6: farsnap.v1.Store.Keep:input_type -> farsnap.v1.KeepRequest
 	7,  // 7: farsnap.v1.Store.Verify:input_type -> farsnap.v1.StoreAuditRequest
 	12, // 8: farsnap.v1.Store.Status:input_type -> farsnap.v1.Empty
-	12, // 9: farsnap.v1.Store.Greet:input_type -> farsnap.v1.Empty
+	6,  // 9: farsnap.v1.Store.Heartbeat:input_type -> farsnap.v1.StoreHeartbeat
 	5,  // 10: farsnap.v1.Store.Put:input_type -> farsnap.v1.StoreFrames
 	0,  // 11: farsnap.v1.Store.Drop:input_type -> farsnap.v1.BlockRequest
 	1,  // 12: farsnap.v1.Store.Read:output_type -> farsnap.v1.BlockReply
@@ -906,7 +925,7 @@ var file_store_proto_depIdxs = []int32{
 	1,  // 16: farsnap.v1.Store.Keep:output_type -> farsnap.v1.BlockReply
 	8,  // 17: farsnap.v1.Store.Verify:output_type -> farsnap.v1.StoreAudit
 	9,  // 18: farsnap.v1.Store.Status:output_type -> farsnap.v1.StoreReport
-	6,  // 19: farsnap.v1.Store.Greet:output_type -> farsnap.v1.StoreGreeting
+	12, // 19: farsnap.v1.Store.Heartbeat:output_type -> farsnap.v1.Empty
 	12, // 20: farsnap.v1.Store.Put:output_type -> farsnap.v1.Empty
 	1,  // 21: farsnap.v1.Store.Drop:output_type -> farsnap.v1.BlockReply
 	12, // [12:22] is the sub-list for method output_type

@@ -19,16 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Store_Read_FullMethodName     = "/farsnap.v1.Store/Read"
-	Store_Hydrate_FullMethodName  = "/farsnap.v1.Store/Hydrate"
-	Store_Evict_FullMethodName    = "/farsnap.v1.Store/Evict"
-	Store_Holdings_FullMethodName = "/farsnap.v1.Store/Holdings"
-	Store_Keep_FullMethodName     = "/farsnap.v1.Store/Keep"
-	Store_Verify_FullMethodName   = "/farsnap.v1.Store/Verify"
-	Store_Status_FullMethodName   = "/farsnap.v1.Store/Status"
-	Store_Greet_FullMethodName    = "/farsnap.v1.Store/Greet"
-	Store_Put_FullMethodName      = "/farsnap.v1.Store/Put"
-	Store_Drop_FullMethodName     = "/farsnap.v1.Store/Drop"
+	Store_Read_FullMethodName      = "/farsnap.v1.Store/Read"
+	Store_Hydrate_FullMethodName   = "/farsnap.v1.Store/Hydrate"
+	Store_Evict_FullMethodName     = "/farsnap.v1.Store/Evict"
+	Store_Holdings_FullMethodName  = "/farsnap.v1.Store/Holdings"
+	Store_Keep_FullMethodName      = "/farsnap.v1.Store/Keep"
+	Store_Verify_FullMethodName    = "/farsnap.v1.Store/Verify"
+	Store_Status_FullMethodName    = "/farsnap.v1.Store/Status"
+	Store_Heartbeat_FullMethodName = "/farsnap.v1.Store/Heartbeat"
+	Store_Put_FullMethodName       = "/farsnap.v1.Store/Put"
+	Store_Drop_FullMethodName      = "/farsnap.v1.Store/Drop"
 )
 
 // StoreClient is the client API for Store service.
@@ -39,8 +39,9 @@ const (
 // asked for, owner or not: a caller that can't reach the owner asks the next in
 // the block's order.
 //
-// While a call has nothing to say it sends an empty reply every half second, so
-// that a caller can tell a slow link from a dead store.
+// A call that has to wait says at once how much is cold. It then sends a reply
+// every half second, if only an empty one, so that a caller can tell a slow link
+// from a stuck store.
 type StoreClient interface {
 	// Read sends the frames of the blocks, in any order, each as soon as it is
 	// hydrated.
@@ -63,8 +64,9 @@ type StoreClient interface {
 	// sends running totals.
 	Verify(ctx context.Context, in *StoreAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoreAudit], error)
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreReport, error)
-	// Greet shows that the store is alive.
-	Greet(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreGreeting, error)
+	// Heartbeat gives the caller's state. FAILED_PRECONDITION means that the store
+	// doesn't know the caller yet.
+	Heartbeat(ctx context.Context, in *StoreHeartbeat, opts ...grpc.CallOption) (*Empty, error)
 	// Put takes second copies, and returns when they are synced. It takes one message,
 	// and is a stream so that the server can choose where the frames land.
 	Put(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreFrames, Empty], error)
@@ -195,10 +197,10 @@ func (c *storeClient) Status(ctx context.Context, in *Empty, opts ...grpc.CallOp
 	return out, nil
 }
 
-func (c *storeClient) Greet(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreGreeting, error) {
+func (c *storeClient) Heartbeat(ctx context.Context, in *StoreHeartbeat, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(StoreGreeting)
-	err := c.cc.Invoke(ctx, Store_Greet_FullMethodName, in, out, cOpts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Store_Heartbeat_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -236,8 +238,9 @@ func (c *storeClient) Drop(ctx context.Context, in *BlockRequest, opts ...grpc.C
 // asked for, owner or not: a caller that can't reach the owner asks the next in
 // the block's order.
 //
-// While a call has nothing to say it sends an empty reply every half second, so
-// that a caller can tell a slow link from a dead store.
+// A call that has to wait says at once how much is cold. It then sends a reply
+// every half second, if only an empty one, so that a caller can tell a slow link
+// from a stuck store.
 type StoreServer interface {
 	// Read sends the frames of the blocks, in any order, each as soon as it is
 	// hydrated.
@@ -260,8 +263,9 @@ type StoreServer interface {
 	// sends running totals.
 	Verify(*StoreAuditRequest, grpc.ServerStreamingServer[StoreAudit]) error
 	Status(context.Context, *Empty) (*StoreReport, error)
-	// Greet shows that the store is alive.
-	Greet(context.Context, *Empty) (*StoreGreeting, error)
+	// Heartbeat gives the caller's state. FAILED_PRECONDITION means that the store
+	// doesn't know the caller yet.
+	Heartbeat(context.Context, *StoreHeartbeat) (*Empty, error)
 	// Put takes second copies, and returns when they are synced. It takes one message,
 	// and is a stream so that the server can choose where the frames land.
 	Put(grpc.ClientStreamingServer[StoreFrames, Empty]) error
@@ -298,8 +302,8 @@ func (UnimplementedStoreServer) Verify(*StoreAuditRequest, grpc.ServerStreamingS
 func (UnimplementedStoreServer) Status(context.Context, *Empty) (*StoreReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
 }
-func (UnimplementedStoreServer) Greet(context.Context, *Empty) (*StoreGreeting, error) {
-	return nil, status.Error(codes.Unimplemented, "method Greet not implemented")
+func (UnimplementedStoreServer) Heartbeat(context.Context, *StoreHeartbeat) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Heartbeat not implemented")
 }
 func (UnimplementedStoreServer) Put(grpc.ClientStreamingServer[StoreFrames, Empty]) error {
 	return status.Error(codes.Unimplemented, "method Put not implemented")
@@ -419,20 +423,20 @@ func _Store_Status_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Store_Greet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+func _Store_Heartbeat_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StoreHeartbeat)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(StoreServer).Greet(ctx, in)
+		return srv.(StoreServer).Heartbeat(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Store_Greet_FullMethodName,
+		FullMethod: Store_Heartbeat_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(StoreServer).Greet(ctx, req.(*Empty))
+		return srv.(StoreServer).Heartbeat(ctx, req.(*StoreHeartbeat))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -478,8 +482,8 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Store_Status_Handler,
 		},
 		{
-			MethodName: "Greet",
-			Handler:    _Store_Greet_Handler,
+			MethodName: "Heartbeat",
+			Handler:    _Store_Heartbeat_Handler,
 		},
 		{
 			MethodName: "Drop",

@@ -46,7 +46,7 @@ func (id *Identity) Dial(address string, server pki.Role, extra ...grpc.DialOpti
 }
 
 // Ping makes one round trip to a daemon.
-func Ping(ctx context.Context, conn grpc.ClientConnInterface) error {
-	_, err := grpc_health_v1.NewHealthClient(conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+func Ping(ctx context.Context, conn grpc.ClientConnInterface, options ...grpc.CallOption) error {
+	_, err := grpc_health_v1.NewHealthClient(conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, options...)
 	return err
 }

@@ -3,8 +3,11 @@ package site
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,14 +27,16 @@ import (
 type script struct {
 	// crawls keeps store 0 alive, but never sending a frame.
 	crawls bool
-	// dies has store 0 say nothing, after it has earned all the patience there is.
+	// dies has store 0 say nothing.
 	dies  bool
 	delay time.Duration // of every store's frames
 	// uncopied leaves each block with its owner alone, and cold with nobody.
 	uncopied, cold bool
-	// unfetchable has store 0 taken for slow, and never finish a Hydrate, as when one of its
-	// blocks is cold and the link is cut.
+	// unfetchable has store 0 taken for slow, and wait for ever for the first block of each call
+	// that may fetch, as when that one is cold and the link is cut.
 	unfetchable bool
+	// link is how long every store waits for cold blocks.
+	link time.Duration
 	// busy is how long the replies so far, all store 1's, are taken to have taken.
 	busy    time.Duration
 	oneCopy bool
@@ -39,10 +44,9 @@ type script struct {
 	site     *Site
 	mu       sync.Mutex
 	asked    map[block.ID]int
-	hydrated map[block.ID]bool  // by a call to the owner
 	relieved map[block.ID]bool  // sent by another store than the owner
 	jobs     map[int][]block.ID // by store, the blocks asked for with a job's name
-	strays   int                // blocks that a store had to get, though their owner hadn't
+	strays   int                // blocks that another store than the owner was asked to fetch
 }
 
 type scriptedStore struct {
@@ -68,8 +72,12 @@ func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer
 		if !has && request.HydratedOnly {
 			reply.Missing = id.Append(reply.Missing)
 			continue
-		} else if !has && !owner && !s.hydrated[id] {
+		} else if !has && !owner {
 			s.strays++
+		}
+		if s.unfetchable && s.number == 0 && !request.HydratedOnly && id == ids[0] {
+			reply.ColdBytes++
+			continue
 		}
 		if !owner {
 			s.relieved[id] = true
@@ -78,15 +86,19 @@ func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer
 	}
 	s.mu.Unlock()
 	monitor.Sleep(stream.Context(), s.delay)
-	return stream.Send(reply)
-}
-
-func (s scriptedStore) Hydrate(request *pb.BlockRequest, stream pb.Store_HydrateServer) error {
-	for s.unfetchable {
-		if err := stream.Send(&pb.BlockReply{}); err != nil || !monitor.Sleep(stream.Context(), pb.Heartbeat) {
+	for waited := time.Duration(0); waited < s.link; waited += pb.Heartbeat {
+		if err := stream.Send(&pb.BlockReply{ColdBytes: 1}); err != nil || !monitor.Sleep(stream.Context(), pb.Heartbeat) {
 			return err
 		}
 	}
+	err := stream.Send(reply)
+	for err == nil && reply.ColdBytes > 0 && monitor.Sleep(stream.Context(), pb.Heartbeat) {
+		err = stream.Send(&pb.BlockReply{})
+	}
+	return err
+}
+
+func (s scriptedStore) Hydrate(request *pb.BlockRequest, stream pb.Store_HydrateServer) error {
 	if s.cold && request.HydratedOnly {
 		return stream.Send(&pb.BlockReply{Missing: request.Ids})
 	}
@@ -94,9 +106,6 @@ func (s scriptedStore) Hydrate(request *pb.BlockRequest, stream pb.Store_Hydrate
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.noteJobLocked(request.Job, ids)
-	for _, id := range ids {
-		s.hydrated[id] = true
-	}
 	return nil
 }
 
@@ -106,13 +115,13 @@ func (s scriptedStore) noteJobLocked(job string, ids []block.ID) {
 	}
 }
 
-// read reads 200 blocks from four stores, and counts each one's deliveries.
-func (s *script) read(t *testing.T, ask Ask) (Outcome, map[block.ID]int) {
+// start returns 200 blocks of a site of four stores.
+func (s *script) start(t *testing.T) (ids []block.ID) {
 	ca, members := wiretest.NewSite(t), &pb.Site{Copies: 2}
 	if s.oneCopy {
 		members.Copies = 1
 	}
-	s.asked, s.hydrated = map[block.ID]int{}, map[block.ID]bool{}
+	s.asked = map[block.ID]int{}
 	s.relieved, s.jobs = map[block.ID]bool{}, map[int][]block.ID{}
 	var err error
 	nobody, _ := ca.Serve(ca.Identity(pki.Catalog).NewServer())
@@ -126,25 +135,26 @@ func (s *script) read(t *testing.T, ask Ask) (Outcome, map[block.ID]int) {
 		if s.dies && i == 0 {
 			silent, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
-			defer silent.Close()
+			t.Cleanup(func() { _ = silent.Close() })
 			address = silent.Addr().String()
 		}
 		members.Stores = append(members.Stores, &pb.Member{Name: fmt.Sprint(i), Address: address})
 	}
 	s.site.layout.Store(s.site.arrange(members))
-	s.site.layout.Load().stores[1].wait.Store(int64(s.busy))
-	s.site.wait.Store(int64(s.busy))
+	s.site.layout.Load().stores[1].latency.add(s.busy, 1)
+	s.site.latency.add(s.busy, 1)
 	if s.unfetchable {
-		s.site.layout.Load().stores[0].slowUntil.Store(new(time.Now().Add(time.Hour)))
+		s.site.layout.Load().stores[0].latency.add(time.Hour, 1)
 	}
-	if s.dies {
-		s.site.layout.Load().stores[0].pardon.Store(&pardon{maxPatience, time.Now()})
-	}
-
-	var ids []block.ID
 	for i := range 200 {
 		ids = append(ids, block.ID{Stub: tree.Stub{Ino: tree.Ino(i + 1), Version: tree.Version{Number: 1}, Size: 1}})
 	}
+	return ids
+}
+
+// read counts each block's deliveries.
+func (s *script) read(t *testing.T, ask Ask) (Outcome, map[block.ID]int) {
+	ids := s.start(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
 	defer cancel()
 	var mu sync.Mutex
@@ -165,31 +175,59 @@ func assertAllOnce(t *testing.T, counts map[block.ID]int) {
 	}
 }
 
-func TestCrawlingStoreIsReadRound(t *testing.T) {
+func TestACrawlingStoreIsHedged(t *testing.T) {
 	t.Parallel()
 	s := &script{crawls: true}
-	_, delivered := s.read(t, Ask{HydratedOnly: true})
+	_, delivered := s.read(t, Ask{})
 	assertAllOnce(t, delivered)
-}
-
-func TestOnlyTheOwnerHydratesOnADetour(t *testing.T) {
-	t.Parallel()
-	for _, s := range []*script{{crawls: true, uncopied: true}, {crawls: true, cold: true}} {
-		_, delivered := s.read(t, Ask{})
-		assertAllOnce(t, delivered)
-		assert.NotEmpty(t, s.hydrated)
-		assert.Zero(t, s.strays)
+	for store, ids := range s.jobs {
+		for _, id := range ids {
+			assert.Equal(t, store, s.site.layout.Load().ring.Order(id)[0], "no store had to stand in")
+		}
 	}
 }
 
-func TestADetourDoesNotHoldHydratedBlocksBehindColdOnes(t *testing.T) {
+// The next store forwards such requests; store.TestStandInsShareTheOwnersFetch shows that they cause one fetch.
+func TestAStuckOwnerIsReplacedForBlocksWithoutASecondCopy(t *testing.T) {
 	t.Parallel()
-	s := &script{uncopied: true, unfetchable: true}
-	_, delivered := s.read(t, Ask{})
-	assertAllOnce(t, delivered)
+	for name, s := range map[string]*script{
+		"uncopied": {crawls: true, uncopied: true}, "cold": {crawls: true, cold: true}, "one copy": {crawls: true, oneCopy: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, delivered := s.read(t, Ask{})
+			assertAllOnce(t, delivered)
+		})
+	}
 }
 
-func TestDetourFetchesNothingForHydratedOnly(t *testing.T) {
+func TestAHedgeFetchesNothing(t *testing.T) {
+	t.Parallel()
+	s := &script{cold: true, delay: time.Second}
+	ids := s.start(t)
+	s.site.latency.add(time.Millisecond, 1)
+	_, err := s.site.Read(t.Context(), Ask{}, ids, func(block.Frame) {})
+	require.NoError(t, err)
+	assert.Equal(t, 2, slices.Max(slices.Collect(maps.Values(s.asked))))
+	assert.Zero(t, s.strays)
+}
+
+func TestASlowOwnerDoesNotHoldHydratedBlocksBehindColdOnes(t *testing.T) {
+	t.Parallel()
+	s := &script{uncopied: true, unfetchable: true}
+	ids := s.start(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+	defer cancel()
+	var delivered atomic.Int64
+	_, err := s.site.Read(ctx, Ask{}, ids, func(block.Frame) {
+		if delivered.Add(1) == int64(len(ids)-4) { // The owner gets at most four calls, with one cold block each.
+			cancel()
+		}
+	})
+	assert.ErrorIs(t, err, context.Canceled)
+}
+
+func TestHydratedOnlyFetchesNothingPastAStuckOwner(t *testing.T) {
 	t.Parallel()
 	s := &script{crawls: true, cold: true}
 	outcome, delivered := s.read(t, Ask{HydratedOnly: true})
@@ -197,11 +235,20 @@ func TestDetourFetchesNothingForHydratedOnly(t *testing.T) {
 	assert.Len(t, outcome.Missing, 200)
 }
 
-func TestStoresThatOutlastPatienceStillAnswer(t *testing.T) {
+func TestStoresThatOutlastTheTimeoutStillAnswer(t *testing.T) {
 	t.Parallel()
-	s := &script{delay: patience * 3 / 2}
+	s := &script{delay: 2 * silenceTimeout, cold: true}
 	_, delivered := s.read(t, Ask{})
 	assertAllOnce(t, delivered)
+	assert.Zero(t, s.strays, "they answer pings")
+}
+
+func TestABusyLinkIsNoFailure(t *testing.T) {
+	t.Parallel()
+	s := &script{cold: true, link: 2 * stuckSlack, busy: 100 * time.Millisecond}
+	_, delivered := s.read(t, Ask{})
+	assertAllOnce(t, delivered)
+	assertAllOnce(t, s.asked)
 }
 
 func TestNothingIsAskedTwiceWhenAllStoresAreBusy(t *testing.T) {

@@ -35,7 +35,7 @@ func TestABusyOwnerIsRelievedAndStillHearsOfTheJob(t *testing.T) {
 func TestOnlyStreamsRelieveAndOnlyBusyOwners(t *testing.T) {
 	t.Parallel()
 	for s, ask := range map[*script]Ask{
-		{busy: busyWait - 1}:               streamAsk,
+		{busy: streamLatency - 1}:          streamAsk,
 		{busy: time.Second}:                {Class: pb.Class_CLASS_WAITED},
 		{busy: time.Second, oneCopy: true}: streamAsk,
 	} {
@@ -63,26 +63,27 @@ func TestABadSecondHolderStopsNoStream(t *testing.T) {
 	}
 }
 
-func TestOnlyASpreadingStreamAllowsLongerWaits(t *testing.T) {
+func TestHedgesAreBounded(t *testing.T) {
 	t.Parallel()
-	var usual, other peer
-	usual.wait.Store(int64(time.Second))
-	c := call{errand: &errand{site: &Site{}, ask: streamAsk}, to: &other, among: []*peer{&usual, &other}}
-	assert.True(t, c.outOfLine(10*time.Second))
-	c.spreading = true
-	assert.False(t, c.outOfLine(10*time.Second))
-	assert.True(t, c.outOfLine(20*time.Second))
+	var budget hedgeBudget
+	hedges := 0
+	for range 8000 {
+		if budget.earn(); budget.take() {
+			hedges++
+		}
+	}
+	assert.InDelta(t, 8000/hedgeEvery, hedges, hedgeBurst+1)
 }
 
 func TestTheLotFavoursTheLessBusyHolderAndStarvesNeither(t *testing.T) {
 	t.Parallel()
-	var owner, second peer
-	owner.wait.Store(int64(time.Second))
-	second.wait.Store(int64(time.Second))
+	var owner, second Peer
+	owner.latency.add(time.Second, 1)
+	second.latency.add(time.Second, 1)
 	owner.reading.Store(2)
 	relieved := 0
 	for range 10_000 {
-		if second.relieves(&owner) {
+		if second.lessLoadedThan(&owner) {
 			relieved++
 		}
 	}

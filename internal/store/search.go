@@ -1,0 +1,219 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store/link"
+)
+
+const (
+	// searchCallsPerTick bounds a store's searches on average, however many stores and readers there are.
+	searchCallsPerTick = 8
+	// A block is searched for again after half its age, within these many ticks.
+	minSearchTicks, maxWaitedSearchTicks, maxSearchTicks = 2, 16, 240
+	// A source that answers pings, but has sent this store nothing for so many ticks, counts as unreachable.
+	hungSourceTicks = 60
+)
+
+// searchTimer says when to search for a flight's block or a call's blocks. Zero is at once.
+type searchTimer struct{ first, next time.Time }
+
+// due also sets the next time, if this is one.
+func (t *searchTimer) due(now time.Time, tick time.Duration, urgent bool) bool {
+	if now.Before(t.next) {
+		return false
+	} else if t.first.IsZero() {
+		t.first = now
+	}
+	most := maxSearchTicks * tick
+	if urgent {
+		most = maxWaitedSearchTicks * tick
+	}
+	t.next = now.Add(min(max(now.Sub(t.first)/2, minSearchTicks*tick), most))
+	return true
+}
+
+// round is one search, for all that is due.
+type round struct {
+	flights []*flight
+	calls   []*call
+	// The blocks to ask every store about, and those to ask only their likely holders about.
+	everywhere, likely map[block.ID]bool
+}
+
+// search finds the hydrated blocks that seek doesn't:
+//
+//   - Those that the source refuses, or can't be asked for, may be on any store: an evacuated
+//     block, or one that a stand-in fetched. A link that is only busy starts no such search.
+//   - Those that wait for room in a window have no flight yet, and mustn't wait behind cold ones.
+func (s *Store) search(ctx context.Context) {
+	ticker := time.NewTicker(s.timing.tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.flights.refused:
+		case <-ticker.C:
+		}
+		calls := s.runRound(ctx, s.flights.due(s.timing.tick, s.sourceUnreachable(ctx)))
+		monitor.Sleep(ctx, time.Duration(calls)*s.timing.tick/searchCallsPerTick)
+	}
+}
+
+func (s *Store) sourceUnreachable(ctx context.Context) bool {
+	tick := s.timing.tick
+	if s.link.DeliveredWithin(tick) {
+		return false
+	}
+	waited := s.flights.oldestFetch()
+	return waited > hungSourceTicks*tick && !s.link.DeliveredWithin(hungSourceTicks*tick) || waited > tick && !s.link.Answers(ctx)
+}
+
+// oldestFetch returns the age of the oldest flight that waits for the source.
+func (fs *flights) oldestFetch() (oldest time.Duration) {
+	now := time.Now()
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for _, f := range fs.byID {
+		if f.fetch != nil && f.refusal == nil {
+			oldest = max(oldest, now.Sub(f.since))
+		}
+	}
+	return oldest
+}
+
+func (fs *flights) due(tick time.Duration, unreachable bool) *round {
+	r, now := &round{everywhere: map[block.ID]bool{}, likely: map[block.ID]bool{}}, time.Now()
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for _, f := range fs.byID {
+		refused := f.refusal != nil
+		if (refused || unreachable && f.fetch != nil) && f.search.due(now, tick, refused || f.class == pb.Class_CLASS_WAITED) {
+			r.flights, r.everywhere[f.id] = append(r.flights, f), true
+		}
+	}
+	wanted := r.likely
+	if unreachable {
+		wanted = r.everywhere
+	}
+	for c := range fs.windows.waiting() {
+		if (unreachable || c.search.first.IsZero()) && c.search.due(now, tick, c.class == pb.Class_CLASS_WAITED) {
+			r.calls = append(r.calls, c)
+			for _, id := range slices.Concat(c.cold[:elsewhere]...) {
+				wanted[id] = true
+			}
+		}
+	}
+	return r
+}
+
+// runRound returns how many stores it has asked.
+func (s *Store) runRound(ctx context.Context, r *round) int {
+	if len(r.everywhere)+len(r.likely) == 0 {
+		return 0
+	}
+	// A refusal that comes during the round is judged by the next.
+	refusals := map[*flight]error{}
+	s.flights.mu.Lock()
+	for _, f := range r.flights {
+		if f.refusal != nil {
+			refusals[f] = f.refusal
+		}
+	}
+	s.flights.mu.Unlock()
+
+	roster, asks := s.roster.Load(), map[*peer][]block.ID{}
+	if ids := slices.Clip(slices.Collect(maps.Keys(r.everywhere))); len(ids) > 0 {
+		for _, p := range roster.others() {
+			asks[p] = ids
+		}
+	}
+	for id := range r.likely {
+		for _, p := range roster.likely(id) {
+			asks[p] = append(asks[p], id)
+		}
+	}
+	var mu sync.Mutex
+	var silent []*peer
+	found := map[block.ID]bool{}
+	var calls sync.WaitGroup
+	for p, ids := range asks {
+		calls.Go(func() {
+			has, err := p.has(ctx, ids)
+			s.takeFound(r, p, has)
+			mu.Lock()
+			defer mu.Unlock()
+			if maps.Copy(found, has); err != nil {
+				silent = append(silent, p)
+			}
+		})
+	}
+	calls.Wait()
+
+	// One lost store can't have the only copy of a kept block.
+	conclusive := roster.known() && (len(silent) == 0 || len(silent) == 1 && silent[0].lost(s.timing.keptLost))
+	for f, refusal := range refusals {
+		if !found[f.id] && (conclusive || !errors.Is(refusal, link.ErrGone)) && f.decided.CompareAndSwap(false, true) {
+			s.end(f, nil, false, refusal)
+		}
+	}
+	return len(asks)
+}
+
+// has returns those of the blocks that are on the store's disk, as far as it has answered.
+func (p *peer) has(ctx context.Context, ids []block.ID) (map[block.ID]bool, error) {
+	has := map[block.ID]bool{}
+	for chunk := range slices.Chunk(ids, pb.MaxCallBlocks) {
+		ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+		lacking, err := p.lacks(ctx, chunk)
+		if cancel(); err != nil {
+			return has, err
+		}
+		for _, id := range chunk {
+			has[id] = true
+		}
+		for _, id := range lacking {
+			delete(has, id)
+		}
+	}
+	return has, nil
+}
+
+// takeFound gets the round's flights what a store has, and tells its calls. It doesn't wait.
+func (s *Store) takeFound(r *round, p *peer, has map[block.ID]bool) {
+	if len(has) == 0 {
+		return
+	}
+	flights := slices.DeleteFunc(slices.Clone(r.flights), func(f *flight) bool { return !has[f.id] })
+	s.spawn(func() { s.pull(p, flights, &pb.BlockRequest{HydratedOnly: true}, peerTimeout) })
+	s.flights.mu.Lock()
+	defer s.flights.mu.Unlock()
+	for _, c := range r.calls {
+		c.found = append(c.found, has)
+		c.poke()
+	}
+}
+
+// sortFoundLocked moves the cold blocks that other stores turn out to have to their own window.
+func (c *call) sortFoundLocked() {
+	for _, has := range c.found {
+		for kind := range elsewhere {
+			c.cold[kind] = slices.DeleteFunc(c.cold[kind], func(id block.ID) bool {
+				if has[id] {
+					c.cold[elsewhere] = append(c.cold[elsewhere], id)
+				}
+				return has[id]
+			})
+		}
+	}
+	c.found = nil
+}
