@@ -80,7 +80,7 @@ func newLabLink() *cobra.Command {
 func newLabUp() *cobra.Command {
 	options := lab.Options{RTT: config.Duration(60 * time.Millisecond), Rate: 10e9 / 8}
 	cmd := &cobra.Command{
-		Use:     "up DIR --source btrfs:SUBVOLUME|directory:GLOB|synthetic:FILES",
+		Use:     "up DIR --source btrfs:SUBVOLUME|zfs:DATASET|directory:GLOB|synthetic:FILES",
 		Short:   "Start both sites, and return when the first snapshot is applied",
 		Example: "  farsnap lab up /tmp/lab --source synthetic:1M\n  farsnap run --config /tmp/lab/worker-0.toml --at /mnt -- ls /mnt",
 		Args:    cobra.ExactArgs(1),
@@ -89,7 +89,7 @@ func newLabUp() *cobra.Command {
 	source := flags.String("source", "", "the file system to replicate")
 	seed := flags.Uint64("seed", 0, "of a synthetic source (default: a new one)")
 	changes := flags.Int64Slice("changes", nil, "entries that each snapshot of a synthetic source changes; the last figure repeats")
-	follow := flags.String("follow", "", "with a btrfs source, adopt the snapshots that match this absolute `glob` instead of taking any")
+	follow := flags.String("follow", "", "adopt the snapshots that match this `glob`, of absolute paths on btrfs and of names on ZFS, instead of taking any")
 	flags.Var(&options.RTT, "rtt", "the link's round trip")
 	flags.Var(&options.Rate, "rate", "the link's rate each way")
 	flags.IntVar(&options.Catalogs, "catalogs", 3, "catalog nodes: 1, 3 or 5")
@@ -115,8 +115,10 @@ func newLabUp() *cobra.Command {
 		}
 		if options.Btrfs != nil {
 			options.Btrfs.Follow = *follow
+		} else if options.ZFS != nil {
+			options.ZFS.Follow = *follow
 		} else if *follow != "" {
-			return usageError{errors.New("--follow needs a btrfs source")}
+			return usageError{errors.New("--follow needs a btrfs or zfs source")}
 		}
 		if options.Stores < 1 {
 			return usageError{errors.New("a lab needs at least one store; check --stores")}

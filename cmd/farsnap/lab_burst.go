@@ -48,11 +48,13 @@ status 1.`,
 	flags.Var(&options.Lab.StoreCapacity, "store-capacity", "of each store (default: 30 GB in all, or half of the free disk)")
 	flags.StringVar(&options.Dir, "dir", "", "the `directory` in which to make the lab (default: the temporary one)")
 	flags.StringVar(&options.Btrfs, "btrfs", "", "write the tree to a new subvolume in this `directory`, and use that as the source")
+	flags.StringVar(&options.ZFS, "zfs", "", "write the tree to a new child of this `dataset`, and use that as the source")
 	flags.StringVar(&options.Cluster, "cluster", "", "use the running lab in this `directory`, with its files, seed and diff")
 	cmd.MarkFlagsOneRequired("files", "cluster", "env")
-	for _, ownLab := range []string{"files", "seed", "rtt", "rate", "catalogs", "stores", "copies", "neighbours", "store-capacity", "btrfs"} {
+	for _, ownLab := range []string{"files", "seed", "rtt", "rate", "catalogs", "stores", "copies", "neighbours", "store-capacity", "btrfs", "zfs"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", ownLab)
 	}
+	cmd.MarkFlagsMutuallyExclusive("btrfs", "zfs")
 	report := reports(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !flags.Changed("seed") {

@@ -29,7 +29,7 @@ directory then stays. Without root, mounts and some faults are left out.`,
 	}
 	var o check.Options
 	flags := cmd.Flags()
-	source := flags.String("source", "synthetic", "synthetic, or btrfs on a loop device")
+	source := flags.String("source", "synthetic", "synthetic, btrfs on a loop device, or zfs in a pool on a file")
 	quiet := flags.Bool("quiet", false, "don't print each fault")
 	flags.Uint64Var(&o.Seed, "seed", 0, "of the tree, the faults and the clients (default: a new one)")
 	flags.DurationVar(&o.For, "for", 2*time.Minute, "how long faults go on; each kind comes at least once")
@@ -38,8 +38,8 @@ directory then stays. Without root, mounts and some faults are left out.`,
 	flags.StringVar(&o.Parent, "dir", os.TempDir(), "where to make the run's directory")
 	report := reports(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if o.Btrfs = *source == "btrfs"; !o.Btrfs && *source != "synthetic" {
-			return usageError{fmt.Errorf("--source %q is unknown; say synthetic or btrfs", *source)}
+		if o.Btrfs, o.ZFS = *source == "btrfs", *source == "zfs"; !o.Btrfs && !o.ZFS && *source != "synthetic" {
+			return usageError{fmt.Errorf("--source %q is unknown; say synthetic, btrfs or zfs", *source)}
 		} else if o.Rate <= 0 {
 			return usageError{fmt.Errorf("--rate %d would check nothing; give a number above zero", o.Rate)}
 		} else if o.Program, err = os.Executable(); err != nil {

@@ -10,7 +10,7 @@ import (
 
 func TestALabRefusesAnotherSourcesFlags(t *testing.T) {
 	for flags, message := range map[string]string{
-		"--source synthetic:1000 --follow /a/*": "--follow needs a btrfs source",
+		"--source synthetic:1000 --follow /a/*": "--follow needs a btrfs or zfs source",
 		"--source btrfs:/a --changes 10":        "need a synthetic source",
 		"--source directory:/a/* --seed 7":      "need a synthetic source",
 	} {

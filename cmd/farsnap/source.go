@@ -15,6 +15,7 @@ import (
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/driver/btrfs"
 	"farsnap/internal/source/driver/directory"
+	"farsnap/internal/source/driver/zfs"
 )
 
 // sourceGCPercent suits a heap that is mostly sort buffers and caches. They hold few
@@ -51,12 +52,14 @@ func openDriver(cfg *config.Source, stateDir string) (driver.Driver, error) {
 	switch {
 	case cfg.Btrfs != nil:
 		return btrfs.Open(*cfg.Btrfs)
+	case cfg.ZFS != nil:
+		return zfs.Open(*cfg.ZFS)
 	case cfg.Directory != nil:
 		return directory.Open(*cfg.Directory, stateDir)
 	case cfg.Synthetic != nil:
 		return synthetic.Open(*cfg.Synthetic, stateDir)
 	}
-	return nil, errors.New("the config names no file system; add a [source.btrfs] or [source.directory] section")
+	return nil, errors.New("the config names no file system; add a [source.btrfs], [source.zfs] or [source.directory] section")
 }
 
 // atSource makes a verb's RunE out of a function that talks to the source daemon.

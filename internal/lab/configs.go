@@ -51,7 +51,7 @@ func (c *Cluster) writeConfigs() error {
 	site := &config.Destination{Source: c.address(linkPort), Copies: o.Copies, LookAhead: o.LookAhead, PinLifetime: o.PinLifetime}
 	configs := map[string]*config.Config{Source: {Source: &config.Source{
 		Listen: c.address(sourcePort), Dir: c.Data(Source), Interval: o.Interval, HoldBudget: o.HoldBudget,
-		Btrfs: o.Btrfs, Directory: o.Directory, Synthetic: o.Synthetic,
+		Btrfs: o.Btrfs, ZFS: o.ZFS, Directory: o.Directory, Synthetic: o.Synthetic,
 	}}}
 	for i, name := range numbered("catalog", o.Catalogs) {
 		node := &config.Node{Name: name, Listen: c.address(catalogPorts + i), Dir: c.Data(name), Catalog: &config.Catalog{PeerListen: c.address(peerPorts + i)}}

@@ -33,10 +33,11 @@ const (
 	Link   = "link"
 )
 
-// Options describe a lab. Exactly one of Btrfs, Directory and Synthetic is set.
+// Options describe a lab. Exactly one of Btrfs, ZFS, Directory and Synthetic is set.
 // RTT and Rate have no defaults; other zero values mean the product's own.
 type Options struct {
 	Btrfs     *config.Btrfs
+	ZFS       *config.ZFS
 	Directory *config.Directory
 	Synthetic *config.Synthetic
 

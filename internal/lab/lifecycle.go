@@ -21,7 +21,9 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
+	"farsnap/internal/source/driver"
 	"farsnap/internal/source/driver/btrfs"
+	"farsnap/internal/source/driver/zfs"
 	"farsnap/internal/worker/agent"
 )
 
@@ -181,12 +183,7 @@ func (c *Cluster) Down() error {
 	return os.RemoveAll(filepath.Join(c.Dir, "data"))
 }
 
-func (c *Cluster) releaseHolds() error {
-	// The catalog is made after the driver has opened.
-	if _, err := os.Stat(filepath.Join(c.Data(Source), "catalog")); err != nil || c.Options.Btrfs == nil {
-		return nil
-	}
-	d, err := btrfs.Open(*c.Options.Btrfs)
+func releaseAll(d driver.Driver, err error) error {
 	if err != nil {
 		return err
 	}
@@ -195,6 +192,18 @@ func (c *Cluster) releaseHolds() error {
 	for _, snapshot := range held {
 		err = errors.Join(err, d.Release(context.Background(), snapshot.UUID))
 	}
+	return err
+}
+
+func (c *Cluster) releaseHolds() error {
+	// The catalog is made after the driver has opened.
+	if _, err := os.Stat(filepath.Join(c.Data(Source), "catalog")); err != nil || c.Options.Btrfs == nil && c.Options.ZFS == nil {
+		return nil
+	}
+	if c.Options.ZFS != nil {
+		return releaseAll(zfs.Open(*c.Options.ZFS))
+	}
+	err := releaseAll(btrfs.Open(*c.Options.Btrfs))
 	if err != nil || c.Options.Btrfs.Snapshots != "" {
 		return err
 	}

@@ -20,7 +20,7 @@ func ParseCount(text string) (int64, error) {
 	return int64(n), nil
 }
 
-// SetSource reads btrfs:SUBVOLUME, directory:GLOB or synthetic:FILES. The seed is
+// SetSource reads btrfs:SUBVOLUME, zfs:DATASET, directory:GLOB or synthetic:FILES. The seed is
 // for the last, and zero picks one.
 func (o *Options) SetSource(text string, seed uint64) (err error) {
 	kind, argument, _ := strings.Cut(text, ":")
@@ -28,6 +28,8 @@ func (o *Options) SetSource(text string, seed uint64) (err error) {
 	case kind == "btrfs" && argument != "":
 		o.Btrfs = &config.Btrfs{}
 		o.Btrfs.Subvolume, err = filepath.Abs(argument)
+	case kind == "zfs" && argument != "":
+		o.ZFS = &config.ZFS{Dataset: argument}
 	case kind == "directory" && argument != "":
 		o.Directory = &config.Directory{}
 		o.Directory.Follow, err = filepath.Abs(argument)
@@ -38,7 +40,7 @@ func (o *Options) SetSource(text string, seed uint64) (err error) {
 		o.Synthetic = &config.Synthetic{Seed: seed}
 		o.Synthetic.Files, err = ParseCount(argument)
 	default:
-		err = fmt.Errorf("--source %q names no source; give btrfs:SUBVOLUME, directory:GLOB or synthetic:FILES", text)
+		err = fmt.Errorf("--source %q names no source; give btrfs:SUBVOLUME, zfs:DATASET, directory:GLOB or synthetic:FILES", text)
 	}
 	return err
 }

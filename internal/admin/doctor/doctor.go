@@ -46,7 +46,7 @@ func Examine(ctx context.Context, cfg *config.Config) *Report {
 	r := &Report{}
 	id := r.certificate(cfg)
 	if s := cfg.Source; s != nil {
-		r.fileSystem(s)
+		r.fileSystem(ctx, s)
 		r.directory("source.dir", s.Dir, 0)
 		r.port(ctx, id, "source.listen", s.Listen, pki.Source)
 	}

@@ -79,7 +79,7 @@ func TestNestedSubvolumesAreReportedBesideARunningSource(t *testing.T) {
 	fs.Btrfs("subvolume", "create", filepath.Join(fs.Subvolume, "inner"))
 	check := func(cfg config.Btrfs) *Report {
 		r := &Report{}
-		r.fileSystem(&config.Source{Btrfs: &cfg})
+		r.fileSystem(t.Context(), &config.Source{Btrfs: &cfg})
 		return r
 	}
 	assertFinds(t, check(fs.Config()), Warning, `(1: "inner")`)

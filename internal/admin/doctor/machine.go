@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -12,13 +13,14 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/source/driver/btrfs"
+	"farsnap/internal/source/driver/zfs"
 	"farsnap/internal/worker/mounts"
 )
 
 // leastFree is too little space for any daemon to go on with for long.
 const leastFree = 1 << 30
 
-func (r *Report) fileSystem(s *config.Source) {
+func (r *Report) fileSystem(ctx context.Context, s *config.Source) {
 	const check = "file system"
 	if s.Btrfs != nil {
 		notes, err := btrfs.Inspect(*s.Btrfs)
@@ -27,6 +29,17 @@ func (r *Report) fileSystem(s *config.Source) {
 			return
 		}
 		r.ok(check, "%s is a btrfs subvolume that this user can snapshot", s.Btrfs.Subvolume)
+		for _, note := range notes {
+			r.explained(check, Warning, note)
+		}
+	}
+	if s.ZFS != nil {
+		notes, err := zfs.Inspect(ctx, *s.ZFS)
+		if err != nil {
+			r.explained(check, Failure, err.Error())
+			return
+		}
+		r.ok(check, "%s is a dataset of an OpenZFS that farsnap knows", s.ZFS.Dataset)
 		for _, note := range notes {
 			r.explained(check, Warning, note)
 		}

@@ -112,6 +112,10 @@ func (s *Source) check(k *checker) {
 		drivers++
 		k.set("source.btrfs.subvolume", s.Btrfs.Subvolume, "the subvolume to replicate")
 	}
+	if s.ZFS != nil {
+		drivers++
+		k.set("source.zfs.dataset", s.ZFS.Dataset, "the dataset to replicate, such as \"tank/data\"")
+	}
 	if s.Directory != nil {
 		drivers++
 		k.set("source.directory.follow", s.Directory.Follow, "a glob of the snapshots' directories")
@@ -119,7 +123,7 @@ func (s *Source) check(k *checker) {
 	if s.Synthetic != nil {
 		drivers++
 	}
-	k.that(drivers == 1, "[source] has %d drivers; give it one of [source.btrfs], [source.directory] and [source.synthetic]", drivers)
+	k.that(drivers == 1, "[source] has %d drivers; give it one of [source.btrfs], [source.zfs], [source.directory] and [source.synthetic]", drivers)
 }
 
 func (n *Node) check(k *checker) {

@@ -34,6 +34,7 @@ type Source struct {
 	FreeFloor  Size     `toml:"free_floor,omitempty"`  // zero: none
 
 	Btrfs     *Btrfs     `toml:"btrfs,omitempty"`
+	ZFS       *ZFS       `toml:"zfs,omitempty"`
 	Directory *Directory `toml:"directory,omitempty"`
 	Synthetic *Synthetic `toml:"synthetic,omitempty"`
 }
@@ -45,6 +46,14 @@ type Btrfs struct {
 	// the subvolume.
 	Snapshots string `toml:"snapshots,omitempty"`
 	// Follow is a glob of the site's own snapshots, to adopt instead of taking any.
+	Follow string `toml:"follow,omitempty"`
+}
+
+// ZFS configures the zfs driver.
+type ZFS struct {
+	// Dataset is the top of the tree, which has its children too.
+	Dataset string `toml:"dataset"`
+	// Follow is a glob of the names of the site's own snapshots, to adopt instead of taking any.
 	Follow string `toml:"follow,omitempty"`
 }
 

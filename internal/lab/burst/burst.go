@@ -40,6 +40,7 @@ type Options struct {
 	Lab     lab.Options
 	Dir     string // in which to make the lab's directory; "": the system's temporary one
 	Btrfs   string // a directory on btrfs in which to write the source's tree
+	ZFS     string // or a dataset
 
 	Progress io.Writer
 }
@@ -54,11 +55,15 @@ type run struct {
 	// endFaults frees the workers that a round's faults hit.
 	endFaults func() error
 	scratch   string // for mount points, and a lab of its own
+	live      string // where a source that isn't synthetic has its tree
 	report    Report
 	used      Usages
 	// cleanups are run last first.
 	cleanups []func() error
 }
+
+// written reports whether the source is a real file system.
+func (r *run) written() bool { return r.Btrfs != "" || r.ZFS != "" }
 
 func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Progress, format+"\n", args...) }
 
@@ -112,7 +117,7 @@ func (r *run) check() (err error) {
 		if err := r.adopt(); err != nil {
 			return err
 		}
-	} else if r.Btrfs != "" {
+	} else if r.written() {
 		r.Plan.MaxSize = writtenSize
 	}
 	if r.model, err = r.Plan.Model(); err != nil {
@@ -127,9 +132,9 @@ func (r *run) check() (err error) {
 		return errors.New("killing two nodes would leave no site; have at least 3 catalog nodes and 2 stores")
 	case r.Mounts < r.Plan.Workers && (r.Lab.Foreign || variant == workload.Real || variant == workload.Faults):
 		return fmt.Errorf("--program, and the real and faults variants, need every worker to be a mount; give --mounts %d", r.Plan.Workers)
-	case variant == workload.Real && (r.Plan.Env == "" || r.Btrfs == ""):
+	case variant == workload.Real && (r.Plan.Env == "" || !r.written()):
 		return errors.New("the real variant needs a Python environment and a source; give --env and --btrfs")
-	case variant == workload.Again && (r.Btrfs != "" || r.Kill):
+	case variant == workload.Again && (r.written() || r.Kill):
 		return errors.New("the again variant needs a synthetic source and a whole site; leave out --btrfs and --kill")
 	case r.Cluster != "" && (variant == workload.Again || variant == workload.Faults):
 		return fmt.Errorf("the %s variant needs a lab of its own; leave out --cluster", variant)

@@ -98,6 +98,8 @@ func (r *run) measure(ctx context.Context, before counts, used Usages) error {
 	out.Stores, out.StoreCapacity, out.CacheSize = r.Lab.Stores, int64(r.Lab.StoreCapacity), int64(r.CacheSize)
 	if r.Lab.Btrfs != nil {
 		out.Source = "btrfs"
+	} else if r.Lab.ZFS != nil {
+		out.Source = "zfs"
 	}
 	used.AddTo(out.Usage)
 	out.WorkerCPU = WorkerCPU(out.Report)

@@ -14,6 +14,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
+	"farsnap/internal/lab/loopdisk"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/lab/workload"
 )
@@ -110,9 +111,9 @@ func (r *run) prepare(ctx context.Context, plan *workload.Plan) error {
 	plan.DiffSnapshot = r.head + 1
 	if r.Cluster != "" {
 		plan.Diff = 0 // The lab's own, of a size that its source will report.
-	} else if r.Btrfs != "" {
-		r.say("Changing %d files on btrfs.", plan.Diff)
-		return r.model.At(synthetic.Clock(0).After(plan.Diff)).Update(r.Lab.Btrfs.Subvolume, r.model.At(0))
+	} else if r.written() {
+		r.say("Changing %d files in %s.", plan.Diff, r.live)
+		return r.model.At(synthetic.Clock(0).After(plan.Diff)).Update(r.live, r.model.At(0))
 	}
 	return nil
 }
@@ -144,9 +145,9 @@ func (r *run) freshen(ctx context.Context, restart bool) error {
 // createLab makes a new lab, and starts its link.
 func (r *run) createLab(ctx context.Context) (err error) {
 	r.Lab.Workers, r.Lab.AgentCache, r.Lab.Interval = r.Mounts, r.CacheSize, never
-	if r.Btrfs == "" {
+	if !r.written() {
 		r.Lab.Synthetic = &config.Synthetic{Files: r.Plan.Files, Seed: r.Plan.Seed, Changes: Changes(r.Plan)}
-	} else if err := r.writeSubvolume(ctx); err != nil {
+	} else if err := r.writeTree(ctx); err != nil {
 		return err
 	}
 	if r.cluster, err = lab.Create(filepath.Join(r.scratch, "lab"), r.Lab); err != nil {
@@ -157,7 +158,7 @@ func (r *run) createLab(ctx context.Context) (err error) {
 	return r.cluster.Start(ctx, lab.Link)
 }
 
-func (r *run) writeSubvolume(ctx context.Context) error {
+func (r *run) makeSubvolume(ctx context.Context) error {
 	dir, err := filepath.Abs(r.Btrfs)
 	if err == nil {
 		dir, err = os.MkdirTemp(dir, "farsnap-burst-")
@@ -170,14 +171,39 @@ func (r *run) writeSubvolume(ctx context.Context) error {
 	if out, err := exec.CommandContext(ctx, "btrfs", "subvolume", "create", r.Lab.Btrfs.Subvolume).CombinedOutput(); err != nil {
 		return fmt.Errorf("make a subvolume in %s: %w %s; --btrfs needs btrfs-progs and a directory on btrfs", r.Btrfs, err, bytes.TrimSpace(out))
 	}
-	r.say("Writing the tree to btrfs.")
+	r.live = r.Lab.Btrfs.Subvolume
+	return nil
+}
+
+func (r *run) makeDataset(context.Context) error {
+	r.Lab.ZFS, r.live = &config.ZFS{Dataset: r.ZFS + "/" + filepath.Base(r.scratch)}, filepath.Join(r.scratch, "tree")
+	live, err := filepath.Abs(r.live)
+	if err == nil {
+		err = loopdisk.Run("zfs", "create", "-o", "mountpoint="+live, r.Lab.ZFS.Dataset)
+	}
+	if err == nil {
+		dataset := r.Lab.ZFS.Dataset
+		r.later(func() error { return loopdisk.Run("zfs", "destroy", "-r", dataset) })
+	}
+	return err
+}
+
+func (r *run) writeTree(ctx context.Context) error {
+	prepare := r.makeSubvolume
+	if r.ZFS != "" {
+		prepare = r.makeDataset
+	}
+	if err := prepare(ctx); err != nil {
+		return err
+	}
+	r.say("Writing the tree to %s.", r.live)
 	if r.Plan.Variant == workload.Real {
-		if out, err := exec.CommandContext(ctx, "cp", "-a", "--", r.Plan.Env+"/.", r.Lab.Btrfs.Subvolume).CombinedOutput(); err != nil {
+		if out, err := exec.CommandContext(ctx, "cp", "-a", "--", r.Plan.Env+"/.", r.live).CombinedOutput(); err != nil {
 			return fmt.Errorf("copy the environment: %w %s", err, bytes.TrimSpace(out))
 		}
 		return nil
 	}
-	return r.model.At(0).Write(ctx, r.Lab.Btrfs.Subvolume)
+	return r.model.At(0).Write(ctx, r.live)
 }
 
 // seed times an empty destination from the start of its processes to its first

@@ -42,34 +42,44 @@ func (r *rig) startBtrfs() (*config.Btrfs, error) {
 	if err := errors.Join(loopdisk.Run("btrfs", "subvolume", "create", cfg.Subvolume), os.Mkdir(surveys, 0o755)); err != nil {
 		return nil, err
 	}
-	if err := os.Mkdir(filepath.Join(cfg.Subvolume, "bulk"), 0o755); err != nil {
+	if err := r.populate(cfg.Subvolume); err != nil {
 		return nil, err
-	}
-	for i := range bulkFiles {
-		data := make([]byte, bulkSize)
-		_, _ = rand.Read(data) // never fails
-		if err := os.WriteFile(filepath.Join(cfg.Subvolume, "bulk", fmt.Sprint(i)), data, 0o644); err != nil {
-			return nil, err
-		}
-	}
-	for i, name := range []string{smallTree, "projects"} {
-		dir := filepath.Join(cfg.Subvolume, name)
-		mutator := history.NewMutator(dir, 2*r.options.Seed+uint64(i))
-		if err := os.Mkdir(dir, 0o755); err != nil {
-			return nil, err
-		} else if _, err := mutator.Mutate(firstMutations); err != nil {
-			return nil, err
-		}
-		r.background(func(ctx context.Context) (err error) {
-			for err == nil && monitor.Sleep(ctx, mutatePause) {
-				_, err = mutator.Mutate(laterMutations)
-			}
-			return err
-		})
 	}
 	r.truth = surveyedTruth(surveys)
 	r.background(func(ctx context.Context) error { return r.surveyAll(ctx, cfg.Snapshots, surveys) })
 	return cfg, nil
+}
+
+// populate fills the live tree, and keeps changing it.
+func (r *rig) populate(live string) error {
+	if err := os.MkdirAll(filepath.Join(live, "bulk"), 0o755); err != nil {
+		return err
+	}
+	for i := range bulkFiles {
+		data := make([]byte, bulkSize)
+		_, _ = rand.Read(data) // never fails
+		if err := os.WriteFile(filepath.Join(live, "bulk", fmt.Sprint(i)), data, 0o644); err != nil {
+			return err
+		}
+	}
+	for i, name := range []string{smallTree, "projects"} {
+		dir := filepath.Join(live, name)
+		mutator := history.NewMutator(dir, 2*r.options.Seed+uint64(i))
+		if err := os.MkdirAll(dir, 0o755); err != nil {
+			return err
+		} else if _, err := mutator.Mutate(firstMutations); err != nil {
+			return err
+		}
+		r.background(func(ctx context.Context) (err error) {
+			for err == nil && monitor.Sleep(ctx, mutatePause) {
+				r.liveUse.RLock()
+				_, err = mutator.Mutate(laterMutations)
+				r.liveUse.RUnlock()
+			}
+			return err
+		})
+	}
+	return nil
 }
 
 // surveyAll writes a record for each snapshot that appears in dir. A survey ends

@@ -16,6 +16,7 @@ import (
 const (
 	kill       = "kill"
 	wipeWorker = "wipe-worker"
+	movePool   = "move-pool"
 	fullDisk   = "full-disk"
 )
 
@@ -62,6 +63,7 @@ var faults = []fault{
 	{name: "old-disk", targets: withDisks, extra: 1, lossy: true, do: (*rig).oldDisk},
 	{name: "flip-bits", targets: withDisks, extra: 1, lossy: true, do: (*rig).flipBits},
 	{name: wipeWorker, targets: []string{"worker"}, needs: mounts, do: (*rig).wipe},
+	{name: movePool, targets: []string{lab.Source}, extra: 1, lossy: true, do: (*rig).movePool},
 	{name: "break-holds", targets: []string{"the source's holds"}, alone: true, do: (*rig).breakHolds},
 	{name: "eviction", targets: []string{"store"}, alone: true, do: (*rig).shrinkStore},
 	{name: "evacuation", targets: []string{lab.Source}, alone: true, do: (*rig).evacuate},
@@ -85,6 +87,7 @@ func (r *rig) chooseFaults() (deck []fault, err error) {
 	for _, f := range faults {
 		switch why, limited := r.leftOut[f.needs]; {
 		case len(r.options.Faults) > 0 && !slices.Contains(r.options.Faults, f.name):
+		case f.name == movePool && !r.options.ZFS:
 		case limited:
 			r.leftOut[f.name] = why
 		default:

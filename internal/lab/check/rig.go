@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,7 +55,9 @@ type rig struct {
 	diary     *os.File
 	record    *recorder
 	truth     Truth
-	surveying atomic.Int32 // btrfs snapshots
+	surveying atomic.Int32 // snapshots
+	pool      string       // of a ZFS source
+	liveUse   sync.RWMutex // keeps the rig out of a pool while it moves
 	undos     []func() error
 
 	lab     *lab.Cluster
@@ -130,7 +133,7 @@ func (r *rig) build(ctx context.Context) (err error) {
 	} else if err := r.lab.AwaitSnapshot(ctx, 1); err != nil {
 		return err
 	}
-	if r.options.Btrfs {
+	if r.options.Btrfs || r.options.ZFS {
 		r.background(r.takeSnapshots)
 	}
 	r.mayEnd = map[string]bool{}
@@ -167,6 +170,9 @@ func (r *rig) createLab() (err error) {
 	if r.options.Btrfs {
 		o.Interval = config.Duration(24 * time.Hour) // see takeSnapshots
 		o.Btrfs, err = r.startBtrfs()
+	} else if r.options.ZFS {
+		o.Interval = config.Duration(24 * time.Hour)
+		o.ZFS, err = r.startZFS()
 	} else {
 		o.Synthetic = &config.Synthetic{Files: syntheticFiles, Seed: r.options.Seed, Changes: []int64{syntheticChanges}}
 		r.truth, err = SyntheticTruth(syntheticFiles, r.options.Seed)

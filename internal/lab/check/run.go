@@ -14,8 +14,9 @@ import (
 
 // Options describe a run.
 type Options struct {
-	Seed  uint64
-	Btrfs bool // or else the source is synthetic
+	Seed uint64
+	// The source is synthetic unless one of these is set.
+	Btrfs, ZFS bool
 	// For is how long faults go on. A run lasts until it has had each kind once.
 	For    time.Duration
 	Faults []string // kinds; none means all

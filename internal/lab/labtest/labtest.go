@@ -74,7 +74,7 @@ type Lab struct {
 // A data race in one of its processes fails the test.
 func Up(t testing.TB, options lab.Options) *Lab {
 	t.Helper()
-	if options.Btrfs == nil && options.Directory == nil && options.Synthetic == nil {
+	if options.Btrfs == nil && options.ZFS == nil && options.Directory == nil && options.Synthetic == nil {
 		options.Synthetic = &config.Synthetic{Files: 2000, Seed: 1}
 	}
 	dir := Dir(t)

@@ -45,6 +45,8 @@ type page struct {
 	dirs    []tree.Ino
 	next    string // the name that the next page follows, if there is one
 	sent    atomic.Int64
+	// unreadable stands for a directory that the source couldn't read. No reply has it.
+	unreadable bool
 }
 
 var builders = sync.Pool{New: func() any { return new(tree.PageBuilder) }}
@@ -68,8 +70,10 @@ func (s *Service) List(_ context.Context, req *pb.ListRequest) (*pb.ListReply, e
 	for _, start := range req.Starts {
 		w.visited[start.Tree()] = false
 	}
-	for _, start := range req.Starts {
-		w.visit(start.Tree())
+	for i, start := range req.Starts {
+		if w.visit(start.Tree()); i == 0 && len(w.pages) == 0 && w.err == nil {
+			return nil, errUnreadable
+		}
 	}
 	// The pages after the first are a favour, so an error only cuts them short.
 	if len(w.pages) == 0 {
@@ -153,6 +157,9 @@ func (w *walk) add(start tree.PageStart) *page {
 			return nil
 		}
 	}
+	if p.unreadable {
+		return nil
+	}
 	if w.bytesLeft -= p.size + pageOverhead; w.bytesLeft <= 0 && len(w.pages) > 0 {
 		return nil
 	}
@@ -182,6 +189,9 @@ func (w *walk) load(key pageKey) (p *page, size int, err error) {
 		}
 		return true
 	})
+	if err == nil && b.Len() == 0 {
+		p.unreadable, err = isUnreadable(w.reader, key.Dir)
+	}
 	if err != nil {
 		return nil, 0, err
 	}

@@ -3,6 +3,7 @@
 package listing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -64,10 +65,28 @@ func (s *Service) Register(server *wire.Server) {
 // better disk.
 func unavailable(err error) error { return status.Error(codes.Unavailable, err.Error()) }
 
+var errUnreadable = status.Error(codes.DataLoss, "the source couldn't read this directory; see `farsnap status`")
+
+// isUnreadable tells why a directory has no names.
+func isUnreadable(r *catalog.Reader, dir tree.Ino) (bool, error) {
+	e, err := r.Stat(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return len(e.Xattrs) > 0 && e.Xattrs[0].Name == tree.UnreadableXattr, err
+}
+
 // Lookup implements pb.CatalogServer.
 func (s *Service) Lookup(_ context.Context, req *pb.LookupRequest) (*pb.EntryReply, error) {
 	return s.entry(req.GetSnapshot(), func(r *catalog.Reader) (tree.Entry, error) {
-		return r.Lookup(tree.Ino(req.GetDir()), string(req.GetName()))
+		dir := tree.Ino(req.GetDir())
+		e, err := r.Lookup(dir, string(req.GetName()))
+		if errors.Is(err, fs.ErrNotExist) {
+			if unreadable, failed := isUnreadable(r, dir); unreadable || failed != nil {
+				err = cmp.Or(failed, errUnreadable)
+			}
+		}
+		return e, err
 	})
 }
 
@@ -85,6 +104,8 @@ func (s *Service) entry(snapshot *pb.Version, find func(*catalog.Reader) (tree.E
 	switch e, err := find(r); {
 	case errors.Is(err, fs.ErrNotExist):
 		return &pb.EntryReply{}, nil
+	case errors.Is(err, errUnreadable):
+		return nil, err
 	case err != nil:
 		return nil, unavailable(err)
 	default:

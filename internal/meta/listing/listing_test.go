@@ -356,3 +356,25 @@ func TestCacheLoadsOnceAndKeepsItsBound(t *testing.T) {
 		assert.Equal(t, 10, c.shards[i].items.Len())
 	}
 }
+
+func TestADirectoryThatTheSourceCouldNotReadIsNotEmpty(t *testing.T) {
+	c, worker, _ := serve(t)
+	m := catalogtest.New(1)
+	locked, empty := m.Add(tree.Root, "locked", syscall.S_IFDIR), m.Add(tree.Root, "empty", syscall.S_IFDIR)
+	m.SetXattrs(locked, tree.Xattr{Name: tree.UnreadableXattr})
+	m.SetXattrs(empty)
+	s := m.Fold(t, c, catalog.Full)
+
+	_, err := worker.List(ctx, request(s, tree.WithAttrs, 100, locked, empty))
+	assert.Equal(t, codes.DataLoss, status.Code(err))
+	_, err = worker.Lookup(ctx, &pb.LookupRequest{Snapshot: version(s), Dir: uint64(locked), Name: []byte("f")})
+	assert.Equal(t, codes.DataLoss, status.Code(err))
+	_, err = worker.Lookup(ctx, &pb.LookupRequest{Snapshot: version(s), Dir: uint64(empty), Name: []byte("f")})
+	assert.NoError(t, err)
+	reply, err := worker.List(ctx, request(s, tree.WithAttrs, 100, tree.Root, locked))
+	var dirs []tree.Ino
+	for _, p := range unpack(t, reply, err) {
+		dirs = append(dirs, p.Dir)
+	}
+	assert.Equal(t, []tree.Ino{tree.Root, empty}, dirs)
+}

@@ -19,6 +19,10 @@ const (
 	OmittedXattr = "farsnap.omitted"
 	omittedSome  = "some"
 	omittedAll   = "all"
+
+	// UnreadableXattr is the only xattr of a directory that stands for one which the source
+	// can't read. Listing it, or looking up a name in it, is an error.
+	UnreadableXattr = "farsnap.unreadable"
 )
 
 // AccessXattrs decide who may use a file, so they are the last to be omitted.

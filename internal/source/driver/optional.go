@@ -15,6 +15,8 @@ type Listing interface {
 	// List calls fn, in name order and while it returns true, for the entries of dir
 	// that follow the name `after`. Its arguments are good until it returns.
 	List(dir tree.Ino, after string, fn func(name []byte, a *tree.Attr) bool) error
+	// Stat returns one of the entries of an inode.
+	Stat(ino tree.Ino) (tree.Entry, error)
 	// Links returns all the names of an inode: none if it isn't in use.
 	Links(ino tree.Ino) ([]tree.Link, error)
 	// Inos calls fn, in order and while it returns true, for the inode numbers in use

@@ -3,6 +3,7 @@ package driver
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -13,8 +14,17 @@ import (
 // ReadXattrs returns Attr.Xattrs for the file at path, not following a last symbolic
 // link. However many the file has, it reads and keeps a bounded amount.
 func ReadXattrs(path string) ([]tree.Xattr, error) {
+	return readXattrs(path, unix.Llistxattr, unix.Lgetxattr)
+}
+
+// ReadXattrsOf is ReadXattrs for an open file, which may have O_PATH.
+func ReadXattrsOf(fd int) ([]tree.Xattr, error) {
+	return readXattrs("/proc/self/fd/"+strconv.Itoa(fd), unix.Listxattr, unix.Getxattr)
+}
+
+func readXattrs(path string, listNames func(string, []byte) (int, error), get func(string, string, []byte) (int, error)) ([]tree.Xattr, error) {
 	var set tree.XattrSet
-	list, err := ReadSized(func(b []byte) (int, error) { return unix.Llistxattr(path, b) })
+	list, err := ReadSized(func(b []byte) (int, error) { return listNames(path, b) })
 	names := strings.FieldsFunc(list, func(c rune) bool { return c == 0 })
 	switch {
 	case errors.Is(err, unix.ENOTSUP):
@@ -30,7 +40,7 @@ func ReadXattrs(path string) ([]tree.Xattr, error) {
 		if !set.Wants(name) {
 			continue
 		}
-		value, err := ReadSized(func(b []byte) (int, error) { return unix.Lgetxattr(path, name, b) })
+		value, err := ReadSized(func(b []byte) (int, error) { return get(path, name, b) })
 		switch {
 		case err == nil:
 			set.Add(tree.Xattr{Name: name, Value: value})

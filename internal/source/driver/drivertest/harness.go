@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/model/tree"
@@ -33,10 +34,14 @@ type Subject struct {
 	// Live is the directory that snapshots are taken of, if the suite may change it
 	// with system calls. It starts empty.
 	Live string
+	// Fill, if set, is that of the history.Mutator that changes it. A slow machine wants less.
+	Fill int
 	// Path is where the snapshot just taken shows, if root can tamper with it there.
-	// Unlock makes that path writable, if it isn't, and Destroy deletes it.
+	// Unlock makes that path writable, if it isn't, and Destroy deletes it. ReadOnly says
+	// that nothing can make it writable.
 	Path            func(driver.Snapshot) string
 	Unlock, Destroy func(path string)
+	ReadOnly        bool
 }
 
 // Harness drives a Subject and checks each answer against the truth.
@@ -45,6 +50,8 @@ type Harness struct {
 	Driver driver.Driver
 	t      *testing.T
 	seed   uint64 // of the last random changes
+	// listings stands for the catalog. It has a *listing for the UUID of each snapshot until Release.
+	listings sync.Map
 }
 
 // Taken is a snapshot whose listing has been checked.
@@ -58,7 +65,8 @@ type Taken struct {
 
 // New opens the subject's driver until the test ends.
 func New(t *testing.T, s Subject) *Harness {
-	h := &Harness{Subject: s, Driver: s.Open(), t: t}
+	h := &Harness{Subject: s, t: t}
+	h.open()
 	t.Cleanup(func() { require.NoError(t, h.Driver.Close()) })
 	return h
 }
@@ -67,7 +75,19 @@ func New(t *testing.T, s Subject) *Harness {
 func (h *Harness) Restart(between func()) {
 	require.NoError(h.t, h.Driver.Close())
 	between()
+	h.open()
+}
+
+func (h *Harness) open() {
 	h.Driver = h.Open()
+	if user, ok := h.Driver.(driver.CatalogUser); ok {
+		user.UseCatalog(func(id uuid.UUID) (driver.Listing, error) {
+			if l, ok := h.listings.Load(id); ok {
+				return l.(*listing), nil
+			}
+			return nil, driver.ErrGone
+		})
+	}
 }
 
 // Take takes a snapshot and checks its listing.
@@ -109,6 +129,7 @@ func (h *Harness) Take() *Taken {
 			h.requireZeros(s, s.paths[ino], &f.Attr)
 		}
 	}
+	h.listings.Store(s.UUID, newListing(s.Files, children))
 	return s
 }
 
@@ -228,4 +249,5 @@ func (h *Harness) ReadAll(s *Taken) {
 func (h *Harness) Release(s *Taken) {
 	h.t.Helper()
 	require.NoError(h.t, h.Driver.Release(h.t.Context(), s.UUID))
+	h.listings.Delete(s.UUID)
 }

@@ -1,12 +1,14 @@
 package drivertest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,7 +41,10 @@ func Run(t *testing.T, subject func(*testing.T) Subject) {
 		run(map[string]func(*Harness){"histories": histories, "live tree": liveTree})
 	}
 	if s.Path != nil {
-		run(map[string]func(*Harness){"edited by hand": edited, "deleted by hand": deleted})
+		run(map[string]func(*Harness){"deleted by hand": deleted})
+	}
+	if s.Path != nil && !s.ReadOnly {
+		run(map[string]func(*Harness){"edited by hand": edited})
 	}
 }
 
@@ -49,7 +54,9 @@ func (h *Harness) take(n int) (taken []*Taken) {
 	for range n {
 		if h.Live != "" {
 			h.seed++
-			_, err := history.NewMutator(h.Live, h.seed).Mutate(60)
+			mutator := history.NewMutator(h.Live, h.seed)
+			mutator.Fill = cmp.Or(h.Fill, mutator.Fill)
+			_, err := mutator.Mutate(60)
 			require.NoError(h.t, err)
 		}
 		taken = append(taken, h.Take())
@@ -236,8 +243,9 @@ func allAtOnce(h *Harness) {
 	} {
 		group.Go(func() (err error) {
 			for err == nil && running.Err() == nil {
+				began := time.Now()
 				err = call()
-				time.Sleep(time.Millisecond)
+				time.Sleep(time.Millisecond + 2*time.Since(began)) // One slow CPU must have time for the rest.
 			}
 			return err
 		})
@@ -258,8 +266,10 @@ func liveTree(h *Harness) {
 	entries, err := os.ReadDir(h.Live)
 	require.NoError(h.t, err)
 	for _, e := range entries {
+		// A mount point stays, emptied.
 		if !strings.HasPrefix(e.Name(), ".farsnap") {
-			require.NoError(h.t, os.RemoveAll(h.Live+"/"+e.Name()))
+			err := os.RemoveAll(h.Live + "/" + e.Name())
+			require.True(h.t, err == nil || errors.Is(err, syscall.EBUSY), err)
 		}
 	}
 	require.Equal(h.t, s[1].Files, h.Scan(s[1]))

@@ -18,6 +18,9 @@ const maxPath = 1200
 // same changes. It must be the tree's only writer, and run as root for owners
 // and device nodes to vary.
 type Mutator struct {
+	// Fill is the most files that one operation makes.
+	Fill int
+
 	top  string
 	rand *rand.Rand
 	// The paths by type, as of the last listing, with the files and directories made
@@ -27,7 +30,7 @@ type Mutator struct {
 
 // NewMutator returns a Mutator for the tree at top.
 func NewMutator(top string, seed uint64) *Mutator {
-	return &Mutator{top: top, rand: rand.New(rand.NewPCG(seed, 0))}
+	return &Mutator{Fill: 2000, top: top, rand: rand.New(rand.NewPCG(seed, 0))}
 }
 
 // errNothing is an operation's answer when the tree has nothing for it to act on.
@@ -38,6 +41,7 @@ var errNothing = errors.New("nothing to act on")
 var refusals = []error{
 	errNothing, unix.EEXIST, unix.ENOENT, unix.ENOTDIR, unix.EISDIR, unix.ENOTEMPTY, unix.EINVAL, unix.ELOOP,
 	unix.EPERM, unix.EACCES, unix.ENOTSUP, unix.ENOTTY, unix.EXDEV, unix.ENODATA, unix.EMLINK, unix.ENAMETOOLONG,
+	unix.EBUSY, unix.EAGAIN,
 }
 
 // Mutate tries n random operations, and returns the names of those that worked.

@@ -224,7 +224,7 @@ func (m *Mutator) setACL() error {
 func (m *Mutator) fill() error {
 	dir := m.newPath()
 	err := m.mkdir(dir)
-	for i := range 500 + m.rand.IntN(1500) {
+	for i := range m.Fill/4 + m.rand.IntN(m.Fill*3/4) {
 		if err != nil {
 			break
 		}

@@ -1,0 +1,276 @@
+package zfs
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+)
+
+// readNames finds the names that came and went, and emits the new files.
+func (c *comparison) readNames(w *worker) error {
+	err := c.each(w, &c.emptied, filesAtOnce, func(w *worker, dir tree.Ino) error {
+		_, err := c.loseAll(w, dir)
+		return err
+	})
+	if err == nil {
+		err = c.markMovedGrafts(w)
+	}
+	if err == nil {
+		err = c.each(w, &c.stale, 1, c.relist)
+	}
+	if err != nil {
+		return err
+	}
+	if old, err := c.isOld(w, tree.Root); old || err != nil {
+		return err
+	}
+	return c.addGraft(w, tree.Link{}, tree.Root)
+}
+
+func (c *comparison) edit(ino tree.Ino, change func(*edit)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.edits[ino] == nil {
+		c.edits[ino] = &edit{}
+	}
+	change(c.edits[ino])
+}
+
+func (c *comparison) lose(ino tree.Ino, l tree.Link) {
+	c.edit(ino, func(e *edit) { e.lost = append(e.lost, l) })
+}
+
+// loseAll takes a directory's names from the files that outlive it, and returns those.
+func (c *comparison) loseAll(w *worker, dir tree.Ino) (inos []tree.Ino, err error) {
+	err = w.older.List(dir, "", func(text []byte, a *tree.Attr) bool {
+		if !c.gone.has(a.Ino) {
+			c.lose(a.Ino, tree.Link{Parent: dir, Name: string(text)})
+			inos = append(inos, a.Ino)
+		}
+		return true
+	})
+	return inos, err
+}
+
+// gain gives a name to an old file, and reports whether it is one.
+func (c *comparison) gain(w *worker, ino tree.Ino, l tree.Link) (bool, error) {
+	old, err := c.isOld(w, ino)
+	if old {
+		c.edit(ino, func(e *edit) { e.gained = append(e.gained, l) })
+	}
+	return old, err
+}
+
+// openDir is open in the newer snapshot.
+type openDir struct {
+	volume
+	tree.FileID
+	fd int
+}
+
+func (c *comparison) inDirectory(id tree.FileID, use func(openDir) error) error {
+	v, err := c.volumeOf(id.Ino)
+	if err != nil {
+		return err
+	}
+	fd, err := v.open(id, unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return fmt.Errorf("open the directory that is object %d of %s: %w", v.object(id.Ino), v.name, err)
+	}
+	defer unix.Close(fd)
+	return use(openDir{v, id, fd})
+}
+
+// eachChunk gives a directory's names, but for those under a graft.
+func (c *comparison) eachChunk(w *worker, dir openDir, use func([]name) error) error {
+	for {
+		names, err := dir.readNames(dir.fd, w.buffer)
+		if len(names) == 0 {
+			return err
+		}
+		c.driver.counts.add(namesListed, len(names))
+		if err := use(slices.DeleteFunc(names, func(n name) bool { return c.grafts.names[dir.Ino][n.text] != 0 })); err != nil {
+			return err
+		}
+	}
+}
+
+// relist compares an old directory's names with the catalog's.
+func (c *comparison) relist(w *worker, ino tree.Ino) error {
+	if old, err := c.isOld(w, ino); !old {
+		return err
+	}
+	was, err := w.older.Stat(ino)
+	if err != nil {
+		return err
+	}
+	var names []name
+	hidden := false
+	err = c.inDirectory(was.FileID, func(dir openDir) (err error) {
+		if hidden, err = c.grafts.hide(dir); hidden || err != nil {
+			return err
+		}
+		return c.eachChunk(w, dir, func(chunk []name) error {
+			names = append(names, chunk...)
+			return c.ctx.Err()
+		})
+	})
+	if hidden || err != nil {
+		return err
+	}
+	for text, graft := range c.grafts.names[ino] {
+		names = append(names, name{text, graft})
+	}
+	slices.SortFunc(names, func(a, b name) int { return strings.Compare(a.text, b.text) })
+	fresh := names[:0]
+	err = w.older.List(ino, "", func(text []byte, a *tree.Attr) bool {
+		for len(names) > 0 && names[0].text < string(text) {
+			fresh, names = append(fresh, names[0]), names[1:]
+		}
+		switch {
+		case c.gone.has(a.Ino):
+		case len(names) > 0 && names[0] == name{string(text), a.Ino}:
+			names = names[1:]
+		default:
+			c.lose(a.Ino, tree.Link{Parent: ino, Name: string(text)})
+		}
+		return true
+	})
+	for chunk := range slices.Chunk(append(fresh, names...), filesAtOnce) {
+		if err == nil {
+			err = c.do(w, func(w *worker) error { return c.addNames(w, was.FileID, chunk) })
+		}
+	}
+	return err
+}
+
+// addNames takes some new names of a directory, and all below those that are new directories.
+func (c *comparison) addNames(w *worker, id tree.FileID, names []name) error {
+	var below []tree.FileID
+	var grafts []name
+	err := c.inDirectory(id, func(dir openDir) error {
+		for _, n := range names {
+			if c.grafts.names[id.Ino][n.text] != 0 {
+				grafts = append(grafts, n)
+			} else if added, err := c.addName(w, dir, n); err != nil {
+				return err
+			} else if added.IsDir() {
+				below = append(below, added.FileID)
+			}
+		}
+		return nil
+	})
+	for _, n := range grafts {
+		if err == nil {
+			err = c.addGraft(w, tree.Link{Parent: id.Ino, Name: n.text}, n.ino)
+		}
+	}
+	for _, id := range below {
+		if err == nil {
+			err = c.do(w, func(w *worker) error { return c.addDirectory(w, id) })
+		}
+	}
+	return err
+}
+
+// addDirectory takes all of a new directory.
+func (c *comparison) addDirectory(w *worker, id tree.FileID) error {
+	// The last chunk waits for the directory to close, so that a deep chain keeps none open.
+	var last []name
+	err := c.inDirectory(id, func(dir openDir) error {
+		return c.eachChunk(w, dir, func(chunk []name) (err error) {
+			if full := last; len(full) > 0 {
+				err = c.do(w, func(w *worker) error { return c.addNames(w, id, full) })
+			}
+			last = chunk
+			return err
+		})
+	})
+	for text, graft := range c.grafts.names[id.Ino] {
+		last = append(last, name{text, graft})
+	}
+	if err != nil || len(last) == 0 {
+		return err
+	}
+	return c.addNames(w, id, last)
+}
+
+// addName returns the file's attributes if it is new.
+func (c *comparison) addName(w *worker, dir openDir, n name) (tree.Attr, error) {
+	l := tree.Link{Parent: dir.Ino, Name: n.text}
+	if old, err := c.gain(w, n.ino, l); old || err != nil {
+		return tree.Attr{}, err
+	}
+	c.mu.Lock()
+	f := c.partial[n.ino]
+	c.mu.Unlock()
+	if f == nil {
+		c.driver.counts.add(filesRead, 1)
+		a, err := dir.statAt(dir.fd, n.text, n.ino)
+		if err != nil {
+			return a, err
+		} else if a.IsDir() || a.Nlink == 1 {
+			return a, c.add(w, a, l)
+		}
+		f = &driver.File{Attr: a}
+	}
+	c.mu.Lock()
+	if c.partial[n.ino] == nil {
+		c.partial[n.ino] = f
+		c.added.add(n.ino)
+	}
+	f = c.partial[n.ino]
+	f.Links = append(f.Links, l)
+	whole := len(f.Links) == int(f.Attr.Nlink)
+	if whole {
+		delete(c.partial, n.ino)
+	}
+	c.mu.Unlock()
+	if !whole {
+		return tree.Attr{}, nil
+	}
+	return tree.Attr{}, w.batch.Add(*f)
+}
+
+// add emits a new file that has one name.
+func (c *comparison) add(w *worker, a tree.Attr, l tree.Link) error {
+	if c.older != nil {
+		c.added.add(a.Ino)
+	}
+	return w.batch.Add(driver.File{Attr: a, Links: []tree.Link{l}})
+}
+
+// dropHidden deletes the files that are still there, but have no name left that isn't under
+// a mount point.
+func (c *comparison) dropHidden(w *worker) error {
+	var pending []tree.Ino
+	for ino, e := range c.edits {
+		if len(e.gained) == 0 {
+			pending = append(pending, ino)
+		}
+	}
+	for n := len(pending); n > 0; n = len(pending) {
+		ino := pending[n-1]
+		pending = pending[:n-1]
+		if c.gone.has(ino) {
+			continue
+		}
+		if links, err := c.linksOf(w, ino); err != nil {
+			return err
+		} else if len(links) > 0 {
+			continue
+		}
+		c.gone.add(ino)
+		below, err := c.loseAll(w, ino)
+		if err != nil {
+			return err
+		}
+		pending = append(pending, below...)
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package zfs
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/source/driver"
+)
+
+const (
+	// Measuring rests for measureRest times as long as it took, and at least minRest.
+	measureRest = 10
+	minRest     = 2 * time.Second
+)
+
+// Space implements driver.Driver. Its size and free space are the dataset's, so a quota counts.
+func (d *Driver) Space(ctx context.Context) (driver.Space, error) {
+	began := time.Now()
+	d.mu.Lock()
+	freeing, going := d.freeing, len(d.going) > 0
+	d.mu.Unlock()
+	freed := false
+	if !freeing.IsZero() && !going {
+		out, err := run(ctx, "zpool", "get", "-Hp", "-o", "value", "freeing", d.pool)
+		if err != nil {
+			return driver.Space{}, err
+		}
+		freed = strings.TrimSpace(out) == "0"
+	}
+	rows, err := list(ctx, "used,available", d.config.Dataset)
+	if err != nil {
+		return driver.Space{}, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if freed && d.lastRelease.Before(began) {
+		d.freeing = time.Time{}
+	}
+	staying := map[uuid.UUID]bool{}
+	for _, h := range d.holds {
+		staying[h.id] = true
+	}
+	space := d.cost.Only(staying)
+	space.Free, space.Freeing = int64(rows[0].number("available")), d.freeing
+	space.Total = space.Free + int64(rows[0].number("used"))
+	return space, nil
+}
+
+func (d *Driver) measureLoop(ctx context.Context) {
+	for rest := time.Duration(0); monitor.Sleep(ctx, rest); {
+		began := time.Now()
+		// A failure is mostly a snapshot that went meanwhile. The source tells if figures never come.
+		if cost, err := d.measure(ctx); err == nil {
+			d.mu.Lock()
+			d.cost = cost
+			d.mu.Unlock()
+		}
+		rest = max(measureRest*time.Since(began), minRest)
+	}
+}
+
+// measure asks ZFS what destroying the held snapshots would free. Any other snapshot keeps
+// what it shares with them, so it asks about each run that no other interrupts.
+func (d *Driver) measure(ctx context.Context) (driver.Space, error) {
+	cost := driver.Space{Snapshots: map[uuid.UUID]driver.SnapshotSpace{}}
+	holders, datasets := map[uint64]uuid.UUID{}, map[string]bool{}
+	for _, held := range d.current() {
+		h, err := d.resolve(ctx, held.id)
+		if err != nil {
+			return cost, err
+		}
+		cost.Snapshots[h.id] = driver.SnapshotSpace{}
+		for _, m := range h.members {
+			holders[m.guid], datasets[datasetOf(m.name)] = h.id, true
+		}
+	}
+	if len(datasets) == 0 {
+		return cost, nil
+	}
+	rows, err := list(ctx, "name,guid", append([]string{"-t", "snapshot", "-d", "1", "-s", "createtxg"}, slices.Collect(maps.Keys(datasets))...)...)
+	if err != nil {
+		return cost, err
+	}
+	slices.SortStableFunc(rows, func(a, b row) int { return strings.Compare(datasetOf(a["name"]), datasetOf(b["name"])) })
+	for len(rows) > 0 {
+		var names []string
+		var ids []uuid.UUID
+		for _, r := range rows {
+			id, held := holders[r.number("guid")]
+			if !held || datasetOf(r["name"]) != datasetOf(rows[0]["name"]) {
+				break
+			}
+			names, ids = append(names, r["name"]), append(ids, id)
+		}
+		if err := d.measureRun(ctx, names, ids, &cost); err != nil {
+			return cost, err
+		}
+		rows = rows[max(len(names), 1):]
+	}
+	return cost, nil
+}
+
+// measureRun adds the cost of consecutive snapshots of one dataset.
+func (d *Driver) measureRun(ctx context.Context, names []string, ids []uuid.UUID, cost *driver.Space) (err error) {
+	frees := func(run []string) int64 {
+		if len(run) == 0 || err != nil {
+			return 0
+		}
+		answer, failed := d.device.run(iocSpaceSnaps, run[len(run)-1], nvlist{"firstsnap": run[0]})
+		if err = cmp.Or(failed, ctx.Err()); err != nil {
+			err = fmt.Errorf("measure %s: %w", run[0], err)
+			return 0
+		}
+		return int64(native.Uint64(answer["used"]))
+	}
+	all, before := frees(names), int64(0)
+	cost.Held += all
+	for i := 0; i < len(names) && all > 0; i++ {
+		s, through := cost.Snapshots[ids[i]], frees(names[:i+1])
+		// The newest grows while it is measured, so the figures needn't agree.
+		exclusive := frees(names[i : i+1])
+		s.Exclusive += exclusive
+		s.Referenced += max(all-before-frees(names[i+1:]), exclusive)
+		s.Last += max(through-before, exclusive)
+		cost.Snapshots[ids[i]], before = s, through
+	}
+	return err
+}

@@ -1,0 +1,348 @@
+package zfs
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+	"farsnap/internal/source/driver/directory"
+	"farsnap/internal/source/driver/drivertest"
+	"farsnap/internal/source/driver/history"
+)
+
+func TestUncheckedVersionsAreRefused(t *testing.T) {
+	for _, version := range []string{"2.1.11-1+deb12u1\n", "2.2.2-0ubuntu9", "2.3.9-1", "2.4.0"} {
+		require.NoError(t, checkVersion(version))
+	}
+	for _, version := range []string{"", "0.8.6-1", "2.0.7", "2.4.99-1", "2.5.0", "2.10.1", "3.1.1"} {
+		require.ErrorContains(t, checkVersion(version), "hasn't been checked", version)
+	}
+}
+
+func TestOpenRefusesWhatIsNoName(t *testing.T) {
+	for _, cfg := range []config.ZFS{{Dataset: "/tank/data"}, {Dataset: "tank/data/"}, {Dataset: "tank@a"}, {Dataset: "-r"}} {
+		_, err := Open(cfg)
+		require.ErrorContains(t, err, "not a dataset's name")
+	}
+	for _, follow := range []string{"tank@auto*", "/tank/.zfs/snapshot/*", "["} {
+		_, err := Open(config.ZFS{Dataset: "tank", Follow: follow})
+		require.ErrorContains(t, err, "only what follows the @")
+	}
+}
+
+// The tags are all that the driver stores, so this one must read the same for good.
+func TestFrozenTag(t *testing.T) {
+	const tag = "farsnap:0123abcd:v1:01a2b3c4d5e67f00800102030405060a:3:7:mu:/a%20b/%FF:c"
+	d := &Driver{owner: "0123abcd"}
+	h, m, err := d.parseTag(tag)
+	require.NoError(t, err)
+	require.Equal(t, "01a2b3c4-d5e6-7f00-8001-02030405060a", h.id.String())
+	require.Equal(t, time.UnixMilli(0x01a2b3c4d5e6).UTC(), h.snapshot().Taken)
+	require.True(t, h.made && h.count == 3)
+	require.Equal(t, &member{number: 7, path: "a b/\xff:c"}, m)
+
+	for _, other := range []string{"zrepl_STEP_J_a", "farsnap", strings.Replace(tag, "0123", "9999", 1)} {
+		h, _, err = d.parseTag(other)
+		require.True(t, h == nil && err == nil, other)
+	}
+	_, _, err = d.parseTag(strings.Replace(tag, "v1", "v2", 1))
+	require.ErrorContains(t, err, "run the release that wrote it")
+	const mostForZFS = 255
+	longest := &member{number: 1<<numberBits - 1, path: strings.Repeat("x", maxPath-1)}
+	require.LessOrEqual(t, len(d.tag(&hold{count: 1 << numberBits}, longest)), mostForZFS)
+}
+
+func TestArrange(t *testing.T) {
+	paths := func(mounted map[string][]string, lines ...string) map[string]string {
+		var rows []row
+		for _, line := range lines {
+			f := append(strings.Fields(line), "on", "-")
+			rows = append(rows, row{"name": f[0], "mountpoint": f[1], "canmount": f[2], excludeProperty: strings.Replace(f[3], "on", "-", 1)})
+		}
+		got := map[string]string{}
+		for _, ds := range arrange(rows, mounted).datasets {
+			got[ds.name] = ds.path
+		}
+		return got
+	}
+	require.Equal(t, map[string]string{"t": "", "t/a": "a", "t/a/legacy": "a/legacy", "t/group/b": "group/b", "t/moved": "x/y", "t/twin2": "twin", "t/live": "now/here"},
+		paths(map[string][]string{"t": {"/t"}, "t/twin2": {"/t/twin"}, "t/live": {"/bound", "/t/now/here"}, "t/fstab": {"/srv"}},
+			"t /t", "t/a /t/a", "t/a/legacy legacy", "t/group /t/group off", "t/group/b /t/group/b", "t/moved /t/x/y", "t/live /t/was/there",
+			"t/twin1 /t/twin", "t/twin2 /t/twin", "t/top /t", "t/away /tx", "t/away/legacy legacy", "t/fstab legacy", "t/none none", "t/out /t/out on yes"))
+	require.Equal(t, map[string]string{"t": "", "t/a": "a", "t/a/b": "a/b"}, paths(nil, "t none", "t/a none", "t/a/b /elsewhere"))
+	require.Equal(t, map[string]string{"t": "", "t/a": "usr"}, paths(nil, "t /", "t/a /usr"))
+}
+
+// regular returns the paths of the regular files among some changes, each with whether it kept its contents.
+func regular(changes map[tree.Ino]driver.File, newer *drivertest.Taken) map[string]bool {
+	files := map[string]bool{}
+	for name, ino := range newer.Inos {
+		if f, ok := changes[ino]; ok && f.Attr.IsRegular() {
+			files[name] = f.SameContents
+		}
+	}
+	return files
+}
+
+// follower checks each snapshot against the last.
+type follower struct {
+	*site
+	h    *drivertest.Harness
+	last *drivertest.Taken
+}
+
+func follow(s *site, script string) *follower {
+	s.shell(script)
+	h := s.harness()
+	return &follower{s, h, h.Take()}
+}
+
+// step returns the regular files that the script changed.
+func (f *follower) step(script string) map[string]bool {
+	f.t.Helper()
+	f.shell(script)
+	older := f.last
+	f.last = f.h.Take()
+	return regular(f.h.Changes(older, f.last), f.last)
+}
+
+func TestOnlyWritesChangeContents(t *testing.T) {
+	t.Parallel()
+	f := follow(newSite(t, newPool(t), "-o compression=off"),
+		"for f in moved chmod touch big1 written big2 late; do head -c 6000000 /dev/urandom >$f; done; truncate -s 9M touch; mkdir d; echo >d/still")
+	require.Equal(t, map[string]bool{"d/moved": true, "chmod": true, "touch": true, "big1": false, "written": false, "big2": false, "late": false},
+		f.step("mv moved d; chmod 600 chmod; touch touch; for f in big1 big2; do head -c 7000000 /dev/urandom >$f; done;"+
+			"for f in written late; do echo x | dd of=$f conv=notrunc bs=1 seek=5999990; done"))
+	require.NotEmpty(t, f.last.Files[f.last.Inos["d/moved"]].Links)
+	require.Less(t, f.driver.counts[streamBytes].Load(), int64(12<<20), "the stream skips most of what it doesn't need")
+	require.Empty(t, f.step("mv d e"))
+}
+
+func TestChildrenComeAndGo(t *testing.T) {
+	t.Parallel()
+	f := follow(newSite(t, newPool(t), ""), "mkdir -p old/sub dir; echo a >old/sub/hidden; echo b >old/linked; ln old/linked outside; zfs create -V 1M $D/volume")
+	first := f.last
+	require.Equal(t, map[string]bool{"a/f": false, "a/b/g": false}, f.step("zfs create $D/a; zfs create $D/a/b; echo one >a/f; echo two >a/b/g"))
+	withChildren := f.last
+	require.Empty(t, f.step("zfs rename $D/a $D/c"), "a rename keeps the contents")
+	require.Empty(t, f.step("zfs set mountpoint=/$D/dir/deep/b $D/c/b"))
+	require.Empty(t, f.step("mv dir renamed"), "a mount moves with its directory")
+	f.shell("mv renamed dir")
+	// A mount hides what is under it, even what changes there.
+	require.Equal(t, map[string]bool{"outside": true}, f.step("echo more >>old/sub/hidden; mkdir old/sub/new; mv old/sub old/moved; zfs create $D/old"))
+	f.hidden = []string{f.config.Dataset + "/old"}
+	require.Equal(t, map[string]bool{"outside": true, "old/linked": true, "old/moved/hidden": false}, f.step("zfs set farsnap:exclude=on $D/old"))
+	require.Contains(t, strings.Join(f.driver.Notes(), ""), "/old")
+	f.h.Restart(func() {})
+	require.Empty(t, f.step("zfs rename $D/c $P/away; zfs umount $P/away/b"))
+	f.h.Changes(first, f.last)
+	f.h.Changes(withChildren, f.last)
+	f.h.Restart(func() {})
+	f.h.ReadAll(withChildren)
+	require.Equal(t, withChildren.Files, f.h.Scan(withChildren))
+
+	// Once the holds that have it are gone, so are the snapshots, and nothing keeps it.
+	held, err := f.driver.Held(t.Context())
+	require.NoError(t, err)
+	for _, s := range held[:len(held)-1] {
+		require.NoError(t, f.driver.Release(t.Context(), s.UUID))
+	}
+	require.Eventually(t, func() bool { return len(f.snapshots()) == 1 }, hang, time.Second)
+	require.Empty(t, f.step("zfs destroy -r $P/away"))
+}
+
+func TestAChildThatIsDestroyedOrRolledBackByForce(t *testing.T) {
+	t.Parallel()
+	f := follow(newSite(t, newPool(t), ""), "zfs create $D/a; zfs create $D/b; echo top >f; echo one >a/f; echo one >b/f; zfs snapshot $D/b@saved; echo two >b/f")
+	before := f.last
+	f.force("$D/a@" + f.nameOf(before.Snapshot) + " $D/b@" + f.nameOf(before.Snapshot))
+	require.Equal(t, map[string]bool{"a/f": false, "b/f": false},
+		f.step("zfs destroy -r $D/a; zfs create $D/a; echo new >a/f; zfs rollback -r $D/b@saved"), "the top isn't listed again")
+	require.NoError(t, f.h.Read(before, "f"))
+	require.ErrorIs(t, f.h.Read(before, "a/f"), driver.ErrGone)
+	require.ErrorIs(t, f.h.Read(before, "b/f"), driver.ErrGone)
+	require.Len(t, f.driver.Problems(), 1)
+	f.h.Release(before)
+	require.Empty(t, f.driver.Problems())
+
+	// A rollback to a hold leaves that one to compare with.
+	kept := f.last
+	f.step("echo later >f")
+	f.force("$D@" + f.nameOf(f.last.Snapshot))
+	f.shell("zfs rollback -r $D@" + f.nameOf(kept.Snapshot))
+	newest := f.h.Take()
+	require.ErrorIs(t, f.driver.Changes(t.Context(), f.last.UUID, newest.UUID, nil), driver.ErrGone)
+	require.Empty(t, regular(f.h.Changes(kept, newest), newest))
+}
+
+func TestALockedChildIsNoEmptyDirectory(t *testing.T) {
+	t.Parallel()
+	f := follow(newSite(t, newPool(t), ""), "zfs create "+encrypted(t)+" $D/secret; zfs create $D/secret/inner; echo one >secret/inner/f; zfs create -o canmount=off $D/a; zfs create $D/a/b")
+	open := f.last
+	f.h.Restart(func() { f.shell("zfs umount $D/secret; zfs unload-key $D/secret; zfs umount $D/a/b; rm -r a") })
+	err := f.h.Read(open, "secret/inner/f")
+	require.ErrorIs(t, err, errLocked)
+	require.NotErrorIs(t, err, driver.ErrGone)
+
+	// What is made up has no truth in any snapshot.
+	truth, madeUp := f.h.Truth, history.Node{Attr: tree.Attr{Mode: 0o40755, Nlink: 2}}
+	f.h.Truth = func(s driver.Snapshot) history.Tree {
+		all := truth(s)
+		all["a"], all["a/b"] = madeUp, open.Truth["a/b"]
+		madeUp.Xattrs = []tree.Xattr{{Name: tree.UnreadableXattr}}
+		all["secret"], madeUp.Xattrs = madeUp, nil
+		return all
+	}
+	f.step("")
+	require.Len(t, f.driver.Problems(), 1)
+	require.Contains(t, f.driver.Problems()[0].What, "/secret can't be read: its encryption key isn't loaded")
+	f.step("touch x")
+
+	f.h.Truth = truth
+	require.Equal(t, map[string]bool{"secret/inner/f": false}, f.step("zfs load-key $D/secret; for d in secret secret/inner a/b; do zfs mount $D/$d; done"))
+	require.Empty(t, f.driver.Problems())
+	f.h.ReadAll(open)
+}
+
+func TestItDestroysOnlyWhatItMade(t *testing.T) {
+	t.Parallel()
+	f := follow(newSite(t, newPool(t), ""), "echo one >f; zfs snapshot $D@site")
+	renamed, name := f.last, f.nameOf(f.last.Snapshot)
+	f.step("zfs send -p --holds $D@" + name + " | zfs receive -u $P/copy; zfs rename $D@" + name + " $D@keep")
+	f.h.ReadAll(renamed)
+	ours := "@farsnap-" + f.driver.owner + "-"
+	// One is a crash's leftover, and the other only has such a name.
+	f.h.Restart(func() {
+		f.shell("zfs snapshot -o farsnap:made-by=" + f.driver.owner + " $D" + ours + "1; zfs snapshot $D" + ours + "2")
+	})
+	_, err := Open(f.config)
+	require.ErrorContains(t, err, "another farsnap source")
+	f.h.ReadAll(renamed)
+	second := f.last
+	r, err := f.driver.Open(t.Context(), second.UUID, second.Ref("f"))
+	require.NoError(t, err)
+	f.step("")
+	f.h.Release(renamed)
+	f.h.Release(second)
+	f.h.RequireHeld(f.last)
+	require.NoError(t, r.Close())
+	want := []string{f.pool + "/copy@" + name}
+	for _, name := range []string{"@site", "@keep", ours + "2", "@" + f.nameOf(f.last.Snapshot)} {
+		want = append(want, f.config.Dataset+name)
+	}
+	slices.Sort(want)
+	require.Eventually(t, func() bool { return slices.Equal(want, slices.Sorted(slices.Values(f.snapshots()))) }, hang, time.Second)
+	f.h.Restart(func() {})
+	f.step("")
+	require.Contains(t, f.snapshots(), f.pool+"/copy@"+name)
+}
+
+func TestFollowingNeedsOneAtomicSnapshot(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newPool(t), "")
+	s.config.Follow = "auto*"
+	s.shell("zfs create $D/a")
+	h := s.harness()
+	take := func(script string) error {
+		s.shell(script)
+		_, err := h.Driver.Take(t.Context())
+		return err
+	}
+	require.ErrorIs(t, take("zfs snapshot -r $D@manual"), driver.ErrNothingNew)
+	require.Contains(t, s.driver.Problems()[0].What, "no snapshot matches")
+	require.ErrorContains(t, take("zfs snapshot $D@auto1"), "taken together")
+	require.ErrorContains(t, take("zfs snapshot $D/a@auto1"), "taken together")
+	require.NoError(t, take("zfs snapshot -r $D@auto2; zfs create $D/later"))
+	require.Empty(t, s.driver.Problems())
+	require.ErrorIs(t, take("zfs rename -r $D@auto2 @auto9; zfs rename -r $D@manual @auto10"), driver.ErrNothingNew)
+	held, err := h.Driver.Held(t.Context())
+	require.NoError(t, err)
+	require.Len(t, held, 1)
+	require.NoError(t, h.Driver.Release(t.Context(), held[0].UUID))
+	require.Len(t, s.snapshots(), 6)
+	s.shell("zfs destroy -r $D@auto9")
+}
+
+func TestHeldSpaceIsWhatZFSWouldFree(t *testing.T) {
+	t.Parallel()
+	const mib = 1 << 20
+	write := func(names string) string { return "for f in " + names + "; do head -c 1048576 /dev/urandom >$f; done" }
+	f := follow(newSite(t, newPool(t), ""), "zfs create $D/c; "+write("kept")+"; zfs snapshot $D@site; "+write("alone shared c/shared"))
+	a := f.last
+	f.step(write("alone"))
+	b := f.last
+	f.step(write("kept shared c/shared"))
+	var space driver.Space
+	require.Eventually(t, func() bool {
+		space, _ = f.driver.Space(t.Context())
+		return len(space.Snapshots) == 3
+	}, hang, time.Second)
+	inMiB := func(s driver.SnapshotSpace) [3]int64 {
+		return [3]int64{s.Referenced / mib, s.Exclusive / mib, s.Last / mib}
+	}
+	require.Equal(t, [3]int64{3, 1, 1}, inMiB(space.Snapshots[a.UUID]))
+	require.Equal(t, [3]int64{2, 0, 2}, inMiB(space.Snapshots[b.UUID]))
+	require.EqualValues(t, 3, space.Held/mib)
+	f.h.Release(a)
+	f.h.Release(b)
+	require.Eventually(t, func() bool {
+		space, _ = f.driver.Space(t.Context())
+		require.Less(t, space.Held, int64(mib))
+		return space.Freeing.IsZero()
+	}, hang, time.Second)
+}
+
+func TestAReadWaitsForItsPool(t *testing.T) {
+	t.Parallel()
+	f := follow(newSite(t, newPool(t), ""), "zfs create $D/a; echo one >a/f")
+	require.NoError(t, f.driver.NoteDestinations([]string{"kestrel"}))
+	require.Eventually(t, func() bool { return f.shell("cd /; zpool export $P 2>/dev/null && echo done || true") == "done" }, hang, time.Second)
+	_, err := f.driver.Held(t.Context())
+	require.ErrorIs(t, err, errPoolAway, "no hold counts as lost")
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err = f.driver.Open(ctx, f.last.UUID, f.last.Ref("a/f"))
+	require.Error(t, ctx.Err(), "it gave up early: %v", err)
+	f.shell("zpool import -d /tmp/$P.disks $P")
+	f.h.ReadAll(f.last)
+
+	f.h.Restart(func() {
+		f.shell("cd /; zfs rename $D $P/renamed")
+		f.config.Dataset = f.pool + "/renamed"
+	})
+	require.Empty(t, f.step(""))
+	names, err := f.driver.Destinations()
+	require.NoError(t, err)
+	require.Equal(t, []string{"kestrel"}, names)
+}
+
+// After a reboot, or five idle minutes, nothing is mounted under .zfs/snapshot.
+func TestTheDirectoryDriverOutlivesAutomounts(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newPool(t), "")
+	state, n := t.TempDir(), 0
+	h := drivertest.New(t, drivertest.Subject{
+		Open: func() driver.Driver {
+			d, err := directory.Open(config.Directory{Follow: s.live() + "/.zfs/snapshot/*"}, state)
+			require.NoError(t, err)
+			return d
+		},
+		Advance: func() { n++; s.shell(fmt.Sprintf("echo %d >f; sleep 1; zfs snapshot $D@%[1]d", n)) },
+		Truth:   func(driver.Snapshot) history.Tree { return s.truth(fmt.Sprint(n)) },
+	})
+	s.hidden = []string{s.config.Dataset + "@1", s.config.Dataset + "@2", s.config.Dataset + "@3"}
+	a, b := h.Take(), h.Take()
+	h.Restart(func() { s.shell("umount -l .zfs/snapshot/1 .zfs/snapshot/2") })
+	h.RequireHeld(a, b)
+	s.shell("umount -l .zfs/snapshot/1 .zfs/snapshot/2")
+	h.Changes(b, h.Take())
+	h.ReadAll(a)
+}
