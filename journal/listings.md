@@ -84,6 +84,16 @@ attributes of the whole share.
 Without affinity, more nodes mostly repeat each other's work. With it alone, 1,500 workers that list one tree would all ask one node. So a
 node says when a page has been sent a dozen times, which is about what a load costs, and those workers then spread out.
 
+`BenchmarkCrowdOfListings` has 1,500 views list 43M entries of a 30M tree from three nodes. In two alternating runs each, the nodes loaded
+560,000 and 586,000 pages without affinity, and 427,000 and 424,000 with it. That is a quarter less, where the model promised two fifths:
+popular shares are still loaded everywhere.
+
+With a quarter of the default cache, one node that served 28M entries of the 50M tree was as cold the second time as the first: 18.6 and
+18.2 CPU-seconds. Pages now get half.
+
+Large cold calls take turns, two for each core. That is by reasoning, not measurement: 500 runnable calls on 8 cores would put 0.6 s
+before each step of a pin or a heartbeat, and a call that takes 2 s is repeated on another node, which is cold too.
+
 ## Mirrors
 
 An etcd learner would have given a mirror the pins, but every learner is fed by the leader, and each restart here is a new member. A

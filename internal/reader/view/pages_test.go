@@ -202,23 +202,24 @@ func TestListingsComeInBulkWithinABudget(t *testing.T) {
 	})
 }
 
+// loaded returns how many pages each node has read from its catalog, in rising order.
+func (b *browser) loaded() (pages []int) {
+	for i := range b.lab.Options.Catalogs {
+		response, err := http.Get(b.lab.StatusURL(fmt.Sprint("catalog-", i)) + "metrics") //nolint:noctx // The lab is local.
+		require.NoError(b, err)
+		text, err := io.ReadAll(response.Body)
+		require.NoError(b, errors.Join(err, response.Body.Close()))
+		_, rest, _ := strings.Cut(string(text), "\nfarsnap_listing_loads_total ")
+		pages = append(pages, 0)
+		_, err = fmt.Sscan(rest, &pages[i])
+		require.NoError(b, err)
+	}
+	return slices.Sorted(slices.Values(pages))
+}
+
 func TestOneNodeServesAWalkUntilItIsPopular(t *testing.T) {
 	t.Parallel()
 	b := browse(t, 100_000, 3)
-	// loaded returns how many pages each node has read from its catalog, in rising order.
-	loaded := func() (pages []int) {
-		for i := range 3 {
-			response, err := http.Get(b.lab.StatusURL(fmt.Sprint("catalog-", i)) + "metrics") //nolint:noctx // The lab is local.
-			require.NoError(t, err)
-			text, err := io.ReadAll(response.Body)
-			require.NoError(t, errors.Join(err, response.Body.Close()))
-			_, rest, _ := strings.Cut(string(text), "\nfarsnap_listing_loads_total ")
-			pages = append(pages, 0)
-			_, err = fmt.Sscan(rest, &pages[i])
-			require.NoError(t, err)
-		}
-		return slices.Sorted(slices.Values(pages))
-	}
 	for i := range 3 { // A node that lags would send its workers to another.
 		node := pb.NewCatalogClient(b.site.CatalogNode(b.site.Members(t.Context()).Catalogs[i].Address))
 		require.Eventually(t, func() bool {
@@ -233,10 +234,10 @@ func TestOneNodeServesAWalkUntilItIsPopular(t *testing.T) {
 		}
 	}
 	walk(8)
-	few := loaded()
+	few := b.loaded()
 	require.Less(t, few[1], few[2]/10)
 	walk(60) // Each then picks one of three at random.
-	assert.Greater(t, loaded()[0], few[2]/2)
+	assert.Greater(t, b.loaded()[0], few[2]/2)
 }
 
 // It isn't parallel, since it counts all of the process's allocations.
@@ -323,6 +324,7 @@ func BenchmarkCrowdOfListings(b *testing.B) {
 		}
 	}
 	time.Sleep(5 * time.Second) // for the last node to finish its seed, and the runtimes to notice their cores
+	defer func() { b.Logf("pages that each node has loaded: %v", lab.loaded()) }()
 	for _, name := range []string{"cold", "again"} {
 		b.Run(name, func(b *testing.B) {
 			var entries, calls, bytes atomic.Int64
