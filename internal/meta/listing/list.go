@@ -45,8 +45,6 @@ type page struct {
 	dirs    []tree.Ino
 	next    string // the name that the next page follows, if there is one
 	sent    atomic.Int64
-	// unreadable stands for a directory that the source couldn't read. No reply has it.
-	unreadable bool
 }
 
 var builders = sync.Pool{New: func() any { return new(tree.PageBuilder) }}
@@ -157,8 +155,13 @@ func (w *walk) add(start tree.PageStart) *page {
 			return nil
 		}
 	}
-	if p.unreadable {
-		return nil
+	if p.entries == 0 {
+		// A directory that the source couldn't read has no names either, and no reply has it.
+		// Only its own entry tells, which its version doesn't cover.
+		var unreadable bool
+		if unreadable, w.err = w.service.unreadable.get(subtree{w.snapshot, start.Dir}, w.loadUnreadable); unreadable || w.err != nil {
+			return nil
+		}
 	}
 	if w.bytesLeft -= p.size + pageOverhead; w.bytesLeft <= 0 && len(w.pages) > 0 {
 		return nil
@@ -168,12 +171,24 @@ func (w *walk) add(start tree.PageStart) *page {
 	return p
 }
 
+func (w *walk) open() (err error) {
+	if w.reader == nil {
+		w.reader, err = w.service.catalog.At(w.snapshot)
+	}
+	return err
+}
+
+func (w *walk) loadUnreadable(at subtree) (unreadable bool, size int, err error) {
+	if err = w.open(); err == nil {
+		unreadable, err = isUnreadable(w.reader, at.dir)
+	}
+	return unreadable, 0, err
+}
+
 func (w *walk) load(key pageKey) (p *page, size int, err error) {
 	loads.Inc()
-	if w.reader == nil {
-		if w.reader, err = w.service.catalog.At(w.snapshot); err != nil {
-			return nil, 0, err
-		}
+	if err := w.open(); err != nil {
+		return nil, 0, err
 	}
 	b := builders.Get().(*tree.PageBuilder)
 	defer builders.Put(b)
@@ -189,9 +204,6 @@ func (w *walk) load(key pageKey) (p *page, size int, err error) {
 		}
 		return true
 	})
-	if err == nil && b.Len() == 0 {
-		p.unreadable, err = isUnreadable(w.reader, key.Dir)
-	}
 	if err != nil {
 		return nil, 0, err
 	}

@@ -183,6 +183,22 @@ func TestANewSnapshotLoadsOnlyTheDirectoriesThatChanged(t *testing.T) {
 	assert.Equal(t, 1, loaded(model.Fold(t, c, catalog.Changes)))
 }
 
+// That a directory is unreadable is in its own entry, and its version covers only those below.
+func TestAnEmptyDirectoryIsUnreadableOnlyInTheSnapshotsThatSaySo(t *testing.T) {
+	c, _, _ := serve(t)
+	service, model := New(c, 64<<20), catalogtest.New(11)
+	dir := model.Fill("dir", 0)
+	before := model.Fold(t, c, catalog.Full)
+	model.SetXattrs(dir, tree.Xattr{Name: tree.UnreadableXattr})
+	during := model.Fold(t, c, catalog.Changes)
+	model.SetXattrs(dir)
+	after := model.Fold(t, c, catalog.Changes)
+	for s, want := range map[*catalogtest.State]codes.Code{before: codes.OK, during: codes.DataLoss, after: codes.OK} {
+		_, err := service.List(ctx, request(s, tree.WithAttrs, 1, dir))
+		assert.Equal(t, want, status.Code(err), "snapshot %d", s.Snapshot.Number)
+	}
+}
+
 func TestSmallPagesAreCompressedOnceForAll(t *testing.T) {
 	c, _, _ := serve(t)
 	service, model := New(c, 64<<20), catalogtest.New(9)
