@@ -196,6 +196,9 @@ func (m *Mutator) reflink() error {
 			return errNothing
 		}
 		return m.withFile(func(to *os.File, toSize int64) error {
+			if fs := new(unix.Statfs_t); unix.Fstatfs(int(to.Fd()), fs) == nil && fs.Type == zfsMagic {
+				return cloneWhole(from, to)
+			}
 			start := m.rand.Int64N(fromSize / page)
 			return unix.IoctlFileCloneRange(int(to.Fd()), &unix.FileCloneRange{
 				Src_fd: int64(from.Fd()), Src_offset: uint64(start * page),
@@ -204,6 +207,19 @@ func (m *Mutator) reflink() error {
 			})
 		})
 	})
+}
+
+const zfsMagic = 0x2fc12fc1
+
+// cloneWhole suits ZFS, which shares only whole records. OpenZFS 2.3.9 can deadlock on its own
+// range lock when it clones a file into itself.
+func cloneWhole(from, to *os.File) error {
+	a, errA := from.Stat()
+	b, errB := to.Stat()
+	if errA != nil || errB != nil || os.SameFile(a, b) {
+		return errors.Join(errA, errB, errNothing)
+	}
+	return unix.IoctlFileClone(int(to.Fd()), int(from.Fd()))
 }
 
 // setACL lets one more user read, in the kernel's encoding of a POSIX ACL.
