@@ -2,7 +2,6 @@ package block
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -118,18 +117,6 @@ func Parse(src []byte) (f Frame, rest []byte, err error) {
 
 // ID returns the block that f holds.
 func (f Frame) ID() ID { return decodeID(f[idAt:]) }
-
-// DigestSize is the length of a Digest.
-const DigestSize = 16
-
-// Digest names a frame's bytes. Unlike the checksum, it can't be matched on purpose.
-type Digest [DigestSize]byte
-
-// Digest returns the first half of f's SHA-256.
-func (f Frame) Digest() Digest {
-	sum := sha256.Sum256(f)
-	return Digest(sum[:DigestSize])
-}
 
 // Compressed reports whether Contents has to decompress.
 func (f Frame) Compressed() bool { return f[encodingAt] == encodingZstd || f.Light() }

@@ -3,19 +3,15 @@ package feed
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/encoding"
-	grpcproto "google.golang.org/grpc/encoding/proto"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
 
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
@@ -26,8 +22,10 @@ const (
 	heartbeatInterval = 100 * time.Millisecond
 	// pieceSize is how much a child receives between signs of life.
 	pieceSize = 256 << 10
-	// A connection to another worker is closed after idleConnection without a call.
-	idleConnection = time.Minute
+	// maxPeers bounds the machines whose connections are kept. An idle one closes by itself.
+	maxPeers = 1024
+	// The fields of a pb.PackPiece.
+	bytesField, lengthField = 1, 2
 )
 
 // Peer is a machine that serves packs.
@@ -45,64 +43,44 @@ type Network interface {
 	Verify(digest [sha256.Size]byte, certificate, signature []byte) error
 }
 
+// network gives each call a connection of its own, which costs a quarter less CPU than HTTP/2.
 type network struct {
 	*wire.Identity
 	*wire.Verifier
-	site *site.Site
-
-	mu      sync.Mutex
-	workers map[string]*workerConn
-}
-
-type workerConn struct {
-	*grpc.ClientConn
-	idle *time.Timer
+	peers *lru.Cache[Peer, *wire.Direct]
 }
 
 // NewNetwork returns the network of a site's machines.
-func NewNetwork(s *site.Site) Network {
-	return &network{Identity: s.Identity(), Verifier: s.Identity().NewVerifier(pki.Store), site: s, workers: map[string]*workerConn{}}
-}
-
-func (n *network) conn(to Peer) (grpc.ClientConnInterface, error) {
-	if to.Role == pki.Store {
-		return n.site.Conn(to.Address), nil
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if c := n.workers[to.Address]; c != nil && c.idle.Reset(idleConnection) {
-		return c, nil
-	}
-	conn, err := n.Dial(to.Address, pki.Worker)
-	if err != nil {
-		return nil, err
-	}
-	c := &workerConn{ClientConn: conn}
-	c.idle = time.AfterFunc(idleConnection, func() {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		if n.workers[to.Address] == c {
-			delete(n.workers, to.Address)
-		}
-		_ = conn.Close()
-	})
-	n.workers[to.Address] = c
-	return c, nil
+func NewNetwork(id *wire.Identity) Network {
+	peers, _ := lru.New[Peer, *wire.Direct](maxPeers) // It fails only on its size.
+	return &network{id, id.NewVerifier(pki.Store), peers}
 }
 
 func (n *network) Fetch(ctx context.Context, from Peer, request *pb.PackRequest, heard func()) ([]byte, error) {
-	conn, err := n.conn(from)
-	if err != nil {
-		return nil, err
+	conn, known := n.peers.Get(from)
+	if !known {
+		conn = n.Direct(from.Address, from.Role)
+		n.peers.Add(from, conn)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := pb.NewFeedClient(conn).Get(ctx, request, grpc.ForceCodecV2(assembling{encoding.GetCodecV2(grpcproto.Name)}))
-	var pack assembly
-	for err == nil {
-		if err = stream.RecvMsg(&pack); err == nil {
-			heard()
+	stream, err := pb.NewFeedClient(conn).Get(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	var pack []byte
+	var rest pb.PackPiece
+	lent := &wire.Lent{Message: &rest, Field: bytesField}
+	defer lent.Release()
+	for err = stream.RecvMsg(lent); err == nil; err = stream.RecvMsg(lent) {
+		if pack == nil && rest.Length > 0 && rest.Length <= maxPackSize {
+			pack = make([]byte, 0, rest.Length)
 		}
+		if len(lent.Bytes) > cap(pack)-len(pack) {
+			return nil, errBadPack
+		}
+		pack = append(pack, lent.Bytes...)
+		heard()
 	}
 	if !errors.Is(err, io.EOF) {
 		return nil, err
@@ -110,34 +88,18 @@ func (n *network) Fetch(ctx context.Context, from Peer, request *pb.PackRequest,
 	return pack, nil
 }
 
-// assembly is a pack that is arriving. Its capacity is the pack's length, once that is known.
-type assembly []byte
-
-// assembling is a codec that copies each piece straight to its place in an assembly.
-type assembling struct{ encoding.CodecV2 }
-
-func (assembling) Unmarshal(piece mem.BufferSlice, into any) error {
-	pack := into.(*assembly)
-	switch n := piece.Len(); {
-	case n == 0:
-	case *pack == nil && n == 4:
-		length := binary.BigEndian.Uint32(piece.Materialize())
-		if length > maxPackSize {
-			return errBadPack
-		}
-		*pack = make(assembly, 0, length)
-	case n <= cap(*pack)-len(*pack):
-		*pack = (*pack)[:len(*pack)+piece.CopyTo((*pack)[len(*pack):cap(*pack)])]
-	default:
-		return errBadPack
-	}
-	return nil
+// piece is a pb.PackPiece whose bytes stay where they are.
+type piece struct {
+	bytes  []byte
+	length int
 }
 
-// piece is a wire.Encoded message.
-type piece []byte
-
-func (p piece) Buffers() mem.BufferSlice { return mem.BufferSlice{mem.SliceBuffer(p)} }
+// Buffers implements wire.Encoded.
+func (p piece) Buffers() mem.BufferSlice {
+	header := protowire.AppendVarint(protowire.AppendTag(nil, lengthField, protowire.VarintType), uint64(p.length))
+	header = protowire.AppendVarint(protowire.AppendTag(header, bytesField, protowire.BytesType), uint64(len(p.bytes)))
+	return mem.BufferSlice{mem.SliceBuffer(header), mem.SliceBuffer(p.bytes)}
+}
 
 type service struct {
 	pb.UnimplementedFeedServer
@@ -150,13 +112,10 @@ func (p *Packs) Register(server *wire.Server) {
 }
 
 func (s service) Get(request *pb.PackRequest, stream pb.Feed_GetServer) error {
-	bytes, err := s.packs.Answer(stream.Context(), request, func() error { return stream.SendMsg(piece(nil)) })
-	if err == nil {
-		err = stream.SendMsg(piece(binary.BigEndian.AppendUint32(nil, uint32(len(bytes)))))
-	}
+	bytes, err := s.packs.Answer(stream.Context(), request, func() error { return stream.SendMsg(piece{}) })
 	for part := range slices.Chunk(bytes, pieceSize) {
 		if err == nil {
-			err = stream.SendMsg(piece(part))
+			err = stream.SendMsg(piece{part, len(bytes)})
 		}
 	}
 	return err

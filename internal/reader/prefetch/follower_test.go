@@ -47,6 +47,9 @@ func join(t *testing.T, length int, live bool) *script {
 	require.Equal(t, placeWait, s.Patience(small(0), start))
 	s.report(&pb.ListPlace{List: 7, Cursor: 1, Crowd: 100})
 	s.answer()
+	require.Zero(t, s.asked, "the cache may have it all")
+	s.Lacks()
+	s.answer()
 	return s
 }
 

@@ -95,6 +95,7 @@ func (f *Follower) Placed(place *pb.ListPlace, now time.Time) {
 		r.since = now
 	}
 	f.list, f.home, f.crowd, r.front, r.next = place.List, place.Home, int64(place.Crowd), place.Front, now
+	w.wanted = w.wanted && !place.Front // A front has a region in its cache.
 	if stays {
 		w.cursor, w.complete = place.Cursor, false
 	} else {

@@ -50,10 +50,11 @@ type window struct {
 	reading        uint64 // the large file that the front is reading, if any
 	complete       bool   // the catalog node knew no more
 	asking, proved bool
+	wanted         bool // the cache has lacked a block, so it doesn't have them all from an earlier job
 }
 
 func (w *window) reset(cursor int64) {
-	*w = window{limit: w.limit, epoch: w.epoch + 1, cursor: cursor, end: cursor}
+	*w = window{limit: w.limit, wanted: w.wanted, epoch: w.epoch + 1, cursor: cursor, end: cursor}
 }
 
 func (w *window) covers(position int64) bool {
@@ -177,10 +178,16 @@ type PackOrder struct {
 	epoch   int
 }
 
+// Lacks notes that the cache lacks a block that the job reads. Until it does, no pack is fetched.
+func (f *Follower) Lacks() { f.window.wanted = true }
+
 // NextPack returns a pack that the window now has room for. Landed must follow.
 func (f *Follower) NextPack() (order PackOrder, ok bool) {
 	w := &f.window
-	if w.asked == len(w.segments) || w.out == maxPacksOut {
+	for ; w.asked < len(w.segments) && w.segments[w.asked].to < w.cursor-list.Strays; w.asked++ {
+		w.segments[w.asked].landed = true // The job has passed it.
+	}
+	if !w.wanted || w.asked == len(w.segments) || w.out == maxPacksOut {
 		return order, false
 	}
 	s := w.segments[w.asked]

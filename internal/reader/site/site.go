@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/config"
@@ -132,9 +131,6 @@ func (s *Site) Stores(id block.ID) []string {
 	}
 	return addresses
 }
-
-// Conn returns the connection to one store, without failover.
-func (s *Site) Conn(address string) *grpc.ClientConn { return s.peer(address, pki.Store).conn }
 
 // Trouble says why catalog nodes aren't answering, or returns nil if the last
 // one asked did.

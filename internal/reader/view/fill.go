@@ -17,7 +17,7 @@ import (
 const (
 	batchBytes  = 32 << 20
 	batchBlocks = 4096
-	batchesOut  = 8 // at once, of one fill
+	batchesOut  = 16 // at once, of one fill
 
 	maxQueuedMisses = 1024
 	maxDepth        = 256

@@ -136,6 +136,8 @@ func (v *View) awaitList(ctx context.Context, id block.ID) {
 	if limit == 0 {
 		return
 	}
+	f.Lacks()
+	v.actOnListLocked(began)
 	for ; time.Since(began) < limit && ctx.Err() == nil; limit = patience() {
 		f.Unlock()
 		f.AwaitFor(ctx, limit-time.Since(began), func() bool { return patience() != limit })

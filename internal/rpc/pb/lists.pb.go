@@ -752,6 +752,8 @@ func (x *PackRequest) GetJob() string {
 
 type PackPiece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         []byte                 `protobuf:"bytes,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Length        int32                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"` // of the whole pack
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +786,20 @@ func (x *PackPiece) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PackPiece.ProtoReflect.Descriptor instead.
 func (*PackPiece) Descriptor() ([]byte, []int) {
 	return file_lists_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PackPiece) GetBytes() []byte {
+	if x != nil {
+		return x.Bytes
+	}
+	return nil
+}
+
+func (x *PackPiece) GetLength() int32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
 }
 
 var File_lists_proto protoreflect.FileDescriptor
@@ -854,8 +870,10 @@ const file_lists_proto_rawDesc = "" +
 	"\vPackRequest\x12-\n" +
 	"\asegment\x18\x01 \x01(\v2\x13.farsnap.v1.SegmentR\asegment\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x03R\x04rank\x12\x10\n" +
-	"\x03job\x18\x03 \x01(\tR\x03job\"\v\n" +
-	"\tPackPiece2\xf0\x01\n" +
+	"\x03job\x18\x03 \x01(\tR\x03job\"9\n" +
+	"\tPackPiece\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\fR\x05bytes\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x05R\x06length2\xf0\x01\n" +
 	"\x05Lists\x127\n" +
 	"\x06Report\x12\x16.farsnap.v1.PathReport\x1a\x15.farsnap.v1.ListPlace\x12<\n" +
 	"\x06Follow\x12\x19.farsnap.v1.FollowRequest\x1a\x17.farsnap.v1.FollowReply\x128\n" +

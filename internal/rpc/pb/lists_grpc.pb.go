@@ -264,8 +264,8 @@ const (
 //
 // Feed passes on packs. Stores and workers serve it.
 type FeedClient interface {
-	// Get sends a segment's pack, and takes it from further up if it has to. The replies
-	// are plain bytes: empty heartbeats, the pack's length in 4 bytes, and then its pieces.
+	// Get sends a segment's pack, and takes it from further up if it has to. While it
+	// waits it sends empty pieces.
 	Get(ctx context.Context, in *PackRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[PackPiece], error)
 }
 
@@ -302,8 +302,8 @@ type Feed_GetClient = grpc.ServerStreamingClient[PackPiece]
 //
 // Feed passes on packs. Stores and workers serve it.
 type FeedServer interface {
-	// Get sends a segment's pack, and takes it from further up if it has to. The replies
-	// are plain bytes: empty heartbeats, the pack's length in 4 bytes, and then its pieces.
+	// Get sends a segment's pack, and takes it from further up if it has to. While it
+	// waits it sends empty pieces.
 	Get(*PackRequest, grpc.ServerStreamingServer[PackPiece]) error
 	mustEmbedUnimplementedFeedServer()
 }
