@@ -9,6 +9,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
 	"github.com/zeebo/xxh3"
 )
 
@@ -37,6 +38,8 @@ const (
 
 	// encodingS2 is for the link alone, and is never stored.
 	encodingS2 = 0x80
+	// encodingLZ4 is for feeds alone, and is never stored.
+	encodingLZ4 = 0x81
 )
 
 // Effort is how hard Seal tries to compress.
@@ -50,6 +53,9 @@ const (
 	Light
 	Fast
 	Thorough
+	// ForMany takes the longest, and its frames unpack in a quarter of the time, for a fifth
+	// more bytes. They are never stored.
+	ForMany
 )
 
 // Frame is a sealed block. Unless it is Light, the same bytes cross the link, lie
@@ -90,6 +96,13 @@ func compress(dst, data []byte, effort Effort) (_ []byte, encoding int) {
 		dst = slices.Grow(dst, s2.MaxEncodedLen(len(data)))
 		return dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], data))], encodingS2
 	}
+	if effort == ForMany {
+		compressor := lz4Compressors.Get().(*lz4.CompressorHC)
+		defer lz4Compressors.Put(compressor)
+		dst = slices.Grow(dst, lz4.CompressBlockBound(len(data)))
+		n, _ := compressor.CompressBlock(data, dst[len(dst):cap(dst)]) // It can't fail with that room.
+		return dst[:len(dst)+n], encodingLZ4
+	}
 	encoder := encoders[effort].Get().(*zstd.Encoder)
 	defer encoders[effort].Put(encoder)
 	return encoder.EncodeAll(data, dst), encodingZstd
@@ -119,7 +132,7 @@ func Parse(src []byte) (f Frame, rest []byte, err error) {
 func (f Frame) ID() ID { return decodeID(f[idAt:]) }
 
 // Compressed reports whether Contents has to decompress.
-func (f Frame) Compressed() bool { return f[encodingAt] == encodingZstd || f.Light() }
+func (f Frame) Compressed() bool { return f[encodingAt] != encodingRaw && f[encodingAt] != encodingHole }
 
 // Contents returns the block's bytes, which the caller must not change. A
 // compressed block is unpacked into scratch, which must have room for
@@ -141,6 +154,13 @@ func (f Frame) Contents(scratch []byte) ([]byte, error) {
 		if data, err = s2.Decode(scratch, f[HeaderSize:]); err != nil {
 			return nil, fmt.Errorf("%w: %v: %w", ErrDamaged, id, err)
 		}
+	case encodingLZ4:
+		scratch = slices.Grow(scratch[:0], id.Len())
+		n, err := lz4.UncompressBlock(f[HeaderSize:], scratch[:cap(scratch)])
+		if err != nil {
+			return nil, fmt.Errorf("%w: %v: %w", ErrDamaged, id, err)
+		}
+		data = scratch[:n]
 	case encodingZstd:
 		var err error
 		decoder := decoders.Get().(*zstd.Decoder)
@@ -165,6 +185,11 @@ func encoderPool(level zstd.EncoderLevel) *sync.Pool {
 			zstd.WithWindowSize(Size), zstd.WithEncoderConcurrency(1)))
 	}}
 }
+
+var lz4Compressors = sync.Pool{New: func() any { return &lz4.CompressorHC{Level: lz4Depth} }}
+
+// lz4Depth is how many earlier matches are tried.
+const lz4Depth = 16
 
 var decoders = sync.Pool{New: func() any {
 	return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(Size)))

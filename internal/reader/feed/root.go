@@ -15,6 +15,7 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
 )
 
 const (
@@ -85,6 +86,9 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 	var mu sync.Mutex
 	var frames []byte
 	_, err := r.site.Read(ctx, ask, ids, func(frame block.Frame) {
+		if segment.List != 0 {
+			frame = forMany(frame)
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		frames = append(frames, frame...)
@@ -93,4 +97,19 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 		return nil, err
 	}
 	return seal(r.network, segment, frames)
+}
+
+// forMany seals a frame anew, so that a crowd of loading jobs spends less on unpacking it. A
+// large file's readers are short of network, not of cores, so its frames stay as they are.
+func forMany(frame block.Frame) block.Frame {
+	if !frame.Compressed() {
+		return frame
+	}
+	scratch := wire.Buffers().Get(block.ScratchSize)
+	defer wire.Buffers().Put(scratch)
+	contents, err := frame.Contents(*scratch)
+	if err != nil {
+		return frame // Its reader will meet the error.
+	}
+	return block.Seal(nil, frame.ID(), contents, block.ForMany)
 }
