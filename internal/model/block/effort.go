@@ -7,13 +7,10 @@ import (
 
 const (
 	// SharedFile is the size up to which a file may well be code or a library,
-	// which is sealed once and then sent to every worker.
+	// which is sealed once and then read often.
 	SharedFile = 64 << 20
-	// QuickSeal is the length below which a block isn't worth the cache misses of a
-	// thorough search, nor, if a reader waits for it, a place in line.
+	// QuickSeal is the length below which a block that a reader waits for isn't worth a place in line.
 	QuickSeal = 32 << 10
-	// A block that waits busyWait for a core shows that there is none to spare.
-	busyWait = 200 * time.Microsecond
 	// OverloadedWait shows that compression is holding the link back.
 	OverloadedWait = 10 * time.Millisecond
 )
@@ -40,12 +37,8 @@ func (c Cores) Give() { <-c }
 // cores and the link are both full, and a link that is the limit gets no light frames.
 // A store leaves a large file's light frames uncompressed, which even a busy one can afford.
 func EffortFor(id ID, waited time.Duration, storeIsBusy bool) Effort {
-	shared := id.Stub.Size <= SharedFile
-	switch {
-	case waited > OverloadedWait && (!shared || !storeIsBusy):
+	if waited > OverloadedWait && (id.Stub.Size > SharedFile || !storeIsBusy) {
 		return Light
-	case waited < busyWait && shared && id.Len() >= QuickSeal:
-		return Thorough
 	}
 	return Fast
 }

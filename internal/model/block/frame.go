@@ -52,7 +52,6 @@ const (
 	// sealed anew before they are stored.
 	Light
 	Fast
-	Thorough
 	// ForMany takes the longest, and its frames unpack in a quarter of the time, for a fifth
 	// more bytes. They are never stored.
 	ForMany
@@ -103,8 +102,8 @@ func compress(dst, data []byte, effort Effort) (_ []byte, encoding int) {
 		n, _ := compressor.CompressBlock(data, dst[len(dst):cap(dst)]) // It can't fail with that room.
 		return dst[:len(dst)+n], encodingLZ4
 	}
-	encoder := encoders[effort].Get().(*zstd.Encoder)
-	defer encoders[effort].Put(encoder)
+	encoder := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
 	return encoder.EncodeAll(data, dst), encodingZstd
 }
 
@@ -177,14 +176,10 @@ func (f Frame) Contents(scratch []byte) ([]byte, error) {
 
 // encoders are pooled singly, so that a core finds its last one's tables in its
 // cache. One shared Encoder rotates its states, which halves the speed of small blocks.
-var encoders = [...]*sync.Pool{Fast: encoderPool(zstd.SpeedFastest), Thorough: encoderPool(zstd.SpeedDefault)}
-
-func encoderPool(level zstd.EncoderLevel) *sync.Pool {
-	return &sync.Pool{New: func() any {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(Size), zstd.WithEncoderConcurrency(1)))
-	}}
-}
+var encoders = sync.Pool{New: func() any {
+	return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+		zstd.WithWindowSize(Size), zstd.WithEncoderConcurrency(1)))
+}}
 
 var lz4Compressors = sync.Pool{New: func() any { return &lz4.CompressorHC{Level: lz4Depth} }}
 

@@ -24,12 +24,12 @@ func TestFramesRoundTripAndShrinkWhatTheyCan(t *testing.T) {
 		longest int
 	}{
 		"hole":  {make([]byte, Size), HeaderSize},
-		"text":  {bytes.Repeat([]byte("snapshot"), Size/8), 1000},
+		"text":  {bytes.Repeat([]byte("snapshot"), Size/8), Size / 200},
 		"noise": {noise, MaxFrameSize},
 		"byte":  {[]byte{1}, HeaderSize + 1},
 	} {
 		id := lastBlock(len(c.data))
-		for _, effort := range []Effort{Light, Fast} {
+		for _, effort := range []Effort{Light, Fast, ForMany} {
 			sealed := Seal(nil, id, c.data, effort)
 			assert.LessOrEqual(t, len(sealed), c.longest, name)
 			frame, rest, err := Parse(append(sealed, 5))
@@ -86,8 +86,7 @@ func FuzzParse(f *testing.F) {
 func TestEffortFollowsTheFileAndTheCores(t *testing.T) {
 	small, shared, large := ID{Stub: tree.Stub{Size: 4096}}, ID{Stub: tree.Stub{Size: 1 << 20}}, ID{Stub: tree.Stub{Size: 1 << 30}}
 	assert.Equal(t, Fast, EffortFor(small, 0, false))
-	assert.Equal(t, Thorough, EffortFor(shared, 0, false))
-	assert.Equal(t, Fast, EffortFor(shared, time.Millisecond, false))
+	assert.Equal(t, Fast, EffortFor(shared, 0, false))
 	assert.Equal(t, Light, EffortFor(shared, time.Second, false))
 	assert.Equal(t, Fast, EffortFor(shared, time.Second, true))
 	assert.Equal(t, Fast, EffortFor(large, 0, false))

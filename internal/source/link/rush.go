@@ -7,7 +7,7 @@ import (
 
 const (
 	// rushReads running at once show that the source's cores or disk limit the link.
-	rushReads = 32
+	rushReads = 8
 	// A rush is over after rushLull.
 	rushLull = 20 * time.Millisecond
 	// Other work gives way for maxRush at most, and earns a second's pause back in
