@@ -13,10 +13,12 @@ import (
 const (
 	// maxLength is where a list ends. The program's next blocks start another.
 	maxLength = 1 << 18
-	// Up to racingFronts jobs race along a list. Others join them, up to maxFronts, if no
-	// front is their user's, so that no user sets another's pace.
-	racingFronts = 3
-	maxFronts    = 8
+	// One job for each viewsPerFront, up to racingFronts, race along a list. Each takes the whole
+	// region from the stores. Others join them, up to maxFronts, if no front is their user's, so
+	// that no user sets another's pace.
+	racingFronts  = 3
+	viewsPerFront = 16
+	maxFronts     = 8
 	// A front that falls this far behind does better as a follower.
 	maxFrontLag = 2048
 	// crowdLifetime is the pause in arrivals after which a crowd is counted afresh.
@@ -138,9 +140,13 @@ func (l *readingList) arrive(lookAhead bool, now time.Time) {
 	if now.Sub(l.arrival) > crowdLifetime && l.liveFor(now) == 0 {
 		l.crowd, l.aheadCrowd = 0, 0
 	}
-	l.arrival, l.crowd = now, l.crowd+1
-	if lookAhead {
-		l.aheadCrowd++
+	l.arrival = now
+	l.count(lookAhead, 1)
+}
+
+func (l *readingList) count(lookAhead bool, views int32) {
+	if l.crowd = max(l.crowd+views, 0); lookAhead {
+		l.aheadCrowd = max(l.aheadCrowd+views, 0)
 	}
 }
 
@@ -153,7 +159,7 @@ func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time
 	for _, f := range l.fronts {
 		sameJob, sameUser, lookingAhead = sameJob || f.job == r.Job, sameUser || f.user == r.User, lookingAhead || f.lookAhead
 	}
-	wanted := len(l.fronts) < racingFronts && !sameJob || len(l.fronts) < maxFronts && !sameUser || r.LookAhead && !lookingAhead
+	wanted := len(l.fronts) < min(racingFronts, 1+int(l.crowd)/viewsPerFront) && !sameJob || len(l.fronts) < maxFronts && !sameUser || r.LookAhead && !lookingAhead
 	// On a list that nobody is extending, a view near the end needs the last segments.
 	lag := len(l.marks) - cursor
 	near := lag == 0 || lag < list.Reach && len(l.fronts) > 0

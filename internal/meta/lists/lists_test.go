@@ -98,7 +98,7 @@ func TestProgramsWithOnePrefixEachGetAList(t *testing.T) {
 	var fronts []*reader
 	for program := range 3 {
 		fronts = append(fronts, newReader(t, s, fmt.Sprint(program), 0))
-		require.True(t, fronts[program].read(prefix).Front)
+		fronts[program].read(prefix)
 	}
 	lists := map[uint64]bool{}
 	for at := 0; at < 2000; at += 50 {
@@ -122,7 +122,7 @@ func TestFrontsRaceAndTheRestFollow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, order := New(nil), files(100, 5000)
 		var fronts []*reader
-		for job := range 10 {
+		for job := range 30 {
 			for range 2 {
 				if r := newReader(t, s, fmt.Sprint(job), 0); r.read(order[:1]).Front {
 					fronts = append(fronts, r)
@@ -291,4 +291,16 @@ func TestAWorkerOnAllInterfacesIsListedWhereItCallsFrom(t *testing.T) {
 	assert.Equal(t, []string{"127.0.0.9:7410"}, reply.Parents)
 	_, err = join("no port")
 	assert.ErrorContains(t, err, "agent.peer_listen")
+}
+
+func TestFeedsShareTheSeatsAtTheStores(t *testing.T) {
+	tracker, now, roots := newTracker(), time.Now(), 0
+	for feed := range uint64(30) {
+		for i := range 300 {
+			if reply := tracker.join(list.Feed{List: 1 + feed}, fmt.Sprint(i), 56, now); len(reply.Parents) == 0 {
+				roots++
+			}
+		}
+	}
+	assert.LessOrEqual(t, roots, seatsPerStore*(2*56+30))
 }

@@ -44,7 +44,7 @@ type Service struct {
 	lists  library
 	copies int
 
-	tracker tracker
+	tracker *tracker
 }
 
 // New returns a service without lists. home reaches the home node, which may be this one.
@@ -80,6 +80,9 @@ func (s *Service) Report(_ context.Context, r *pb.PathReport) (*pb.ListPlace, er
 	}
 	if l.used = now; l.id != r.List {
 		l.arrive(r.LookAhead, now)
+		if left := s.lists.lists[r.List]; left != nil {
+			left.count(r.LookAhead, -1)
+		}
 	}
 	reply := &pb.ListPlace{List: l.id, Cursor: int64(t.cursor), Unplaced: int32(t.strays), Crowd: l.crowd, Home: s.id}
 	if reply.Front = l.lead(r, t.cursor, len(t.beyond) > 0, now); r.LookAhead {
@@ -174,5 +177,5 @@ func (s *Service) Blocks(_ context.Context, m *pb.Segment) (*pb.SegmentBlocks, e
 		return nil, errNoList
 	}
 	fresh := time.Since(l.grew) < freshFor && int(segment.To) > len(l.blocks)-list.Reach
-	return &pb.SegmentBlocks{Blocks: block.PackIDs(l.blocks[segment.From:segment.To]), Fresh: fresh}, nil
+	return &pb.SegmentBlocks{Blocks: block.PackIDs(l.blocks[segment.From:segment.To]), Fresh: fresh, Crowd: l.crowd}, nil
 }

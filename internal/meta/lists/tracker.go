@@ -2,6 +2,7 @@ package lists
 
 import (
 	"context"
+	"math/bits"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -22,6 +23,8 @@ import (
 // of the others gets a few parents from a stretch of earlier seats, and asks the one that
 // serves it fastest, so faster machines end up sending more.
 const (
+	// The stores have seatsPerStore each for one feed. Each further feed at the same time gets
+	// half as many as the last, so that all together get twice that, and one store's at least.
 	seatsPerStore = 4
 	parents       = 4
 	// Each level has 4/3 as many workers as the one above, so a parent sends 4/3 of what it
@@ -32,27 +35,33 @@ const (
 
 	// seatLifetime is how long a worker is given new children. Its packs go soon after.
 	seatLifetime = time.Minute
-	maxSeats     = 1 << 16
-	maxFeeds     = 1 << 14
+	// feedLength is how long a feed is taken to load the stores.
+	feedLength = 20 * time.Second
+	maxSeats   = 1 << 16
+	maxFeeds   = 1 << 14
 )
 
 type seat struct {
 	address string
 	rank    int64 // its time of arrival
+	level   int32
 }
 
 type audience struct {
 	seats    []seat
+	roots    int // seats at the stores; zero until it has a feed
 	arrivals int
+	fed      int // the arrivals that were given the feed
 	latest   time.Time
 }
 
 type tracker struct {
-	mu    *sync.Mutex
-	feeds *lru.Cache[list.Feed, *audience]
+	mu     sync.Mutex
+	feeds  *lru.Cache[list.Feed, *audience]
+	recent []time.Time // when the latest feeds began
 }
 
-func newTracker() tracker { return tracker{new(sync.Mutex), lru.New[list.Feed, *audience](maxFeeds)} }
+func newTracker() *tracker { return &tracker{feeds: lru.New[list.Feed, *audience](maxFeeds)} }
 
 // Join implements pb.ListsServer.
 func (s *Service) Join(ctx context.Context, r *pb.JoinRequest) (*pb.JoinReply, error) {
@@ -74,7 +83,7 @@ func (s *Service) Join(ctx context.Context, r *pb.JoinRequest) (*pb.JoinReply, e
 	return s.tracker.join(feed, address, max(int(r.Stores), 1), time.Now()), nil
 }
 
-func (t tracker) join(feed list.Feed, address string, stores int, now time.Time) *pb.JoinReply {
+func (t *tracker) join(feed list.Feed, address string, stores int, now time.Time) *pb.JoinReply {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	a, known := t.feeds.Get(feed)
@@ -89,22 +98,29 @@ func (t tracker) join(feed list.Feed, address string, stores int, now time.Time)
 	for len(a.seats) > 0 && (a.seats[0].rank < now.Add(-seatLifetime).UnixNano() || len(a.seats) >= maxSeats) {
 		a.seats = a.seats[1:]
 	}
-	reply := &pb.JoinReply{Rank: now.UnixNano(), Seat: int32(a.arrivals)}
+	if a.roots == 0 {
+		t.recent = slices.DeleteFunc(t.recent, func(began time.Time) bool { return now.Sub(began) > feedLength })
+		a.roots = seatsPerStore * max(stores>>len(t.recent), 1)
+		t.recent = append(t.recent[max(len(t.recent)-bits.UintSize, 0):], now)
+	}
+	// A small crowd takes each pack from the store that gathers it, and no other store handles it.
+	reply := &pb.JoinReply{Rank: now.UnixNano(), Store: uint32(a.fed / seatsPerStore)}
+	a.fed++
 	if len(a.seats) > 0 {
 		reply.Rank = max(reply.Rank, a.seats[len(a.seats)-1].rank+1)
 	}
-	if roots := seatsPerStore * stores; len(a.seats) >= roots {
-		reply.Parents = a.parentsOfNext(roots, address)
+	if len(a.seats) >= a.roots {
+		reply.Parents, reply.Level = a.parentsOfNext(a.roots, address)
 	}
 	if address != "" {
-		a.seats = append(a.seats, seat{address, reply.Rank})
+		a.seats = append(a.seats, seat{address, reply.Rank, reply.Level})
 	}
 	return reply
 }
 
 // parentsOfNext takes one seat from each quarter of a stretch as long as the first level,
 // which moves on as workers arrive. Random picks would give some twice the children of others.
-func (a *audience) parentsOfNext(roots int, address string) (chosen []string) {
+func (a *audience) parentsOfNext(roots int, address string) (chosen []string, level int32) {
 	next, step := len(a.seats), max(roots/parents, 1)
 	start := (next - roots) * growthUnder / growthOver
 	if address == "" {
@@ -116,9 +132,9 @@ func (a *audience) parentsOfNext(roots int, address string) (chosen []string) {
 		if at < 0 {
 			at = -1 - at
 		}
-		if parent := a.seats[min(at, next-1)].address; parent != address && !slices.Contains(chosen, parent) {
-			chosen = append(chosen, parent)
+		if parent := a.seats[min(at, next-1)]; parent.address != address && !slices.Contains(chosen, parent.address) {
+			chosen, level = append(chosen, parent.address), max(level, parent.level+1)
 		}
 	}
-	return chosen
+	return chosen, level
 }

@@ -131,7 +131,9 @@ func Parse(src []byte) (f Frame, rest []byte, err error) {
 func (f Frame) ID() ID { return decodeID(f[idAt:]) }
 
 // Compressed reports whether Contents has to decompress.
-func (f Frame) Compressed() bool { return f[encodingAt] != encodingRaw && f[encodingAt] != encodingHole }
+func (f Frame) Compressed() bool {
+	return f[encodingAt] != encodingRaw && f[encodingAt] != encodingHole
+}
 
 // Contents returns the block's bytes, which the caller must not change. A
 // compressed block is unpacked into scratch, which must have room for

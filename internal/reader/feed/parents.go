@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,20 +11,23 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/base/lru"
 	"farsnap/internal/model/list"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 )
 
-// A parent is judged beside the others, so nothing is asked twice when all are equally
-// busy, or when the child itself is.
+// A parent is judged by the time that packs lately take from any, so nothing is asked twice
+// when all are equally busy, or when the child itself is.
 const (
-	// A parent is left after minSilence without a sign of life, plus the time that a pack
-	// lately takes from the fastest.
+	// A parent is left after minSilence without a sign of life, plus that time.
 	minSilence = 3 * heartbeatInterval
 	// One that shows life but brings no pack is left after minStall, plus stallFactor such times.
-	minStall    = 15 * heartbeatInterval
-	stallFactor = 4
+	// Each level down adds stallPerLevel, so that the fault's own child leaves first, and those
+	// below it stay.
+	minStall, maxStall = 12 * heartbeatInterval, 30 * heartbeatInterval
+	stallPerLevel      = 2 * heartbeatInterval
+	stallFactor        = 4
 	// It is then avoided for firstBackOff, and twice as long each time in a row.
 	firstBackOff = 4 * time.Second
 	maxBackOff   = 30 * time.Second
@@ -44,46 +48,45 @@ type parent struct {
 	avoided time.Time // until
 }
 
-// parents are the machines from which one feed comes. It is safe for concurrent use.
+// wait is in proportion to how long one more pack would take.
+func (p *parent) wait() time.Duration { return time.Duration(p.calls+1)*max(p.took, untried) + p.lost }
+
+// route is whom to ask for a pack.
+type route struct {
+	rank    int64    // the asker's
+	level   int      // the machines between it and the top of the tree
+	workers []string // the quickest is asked first
+	stores  []string // in order, after the workers
+	// last says that nobody else will bring the pack, so that even a parent that is being avoided is asked.
+	last bool
+}
+
+// parents is what a machine knows of those from which it takes packs. It is safe for concurrent use.
 type parents struct {
 	network Network
-	rank    int64
 
-	mu      sync.Mutex
-	usual   []*parent
-	reserve []*parent // for when none of those will do
+	mu    sync.Mutex
+	known *lru.Cache[Peer, *parent]
+	took  time.Duration // for a pack, lately
 }
 
-func newParents(network Network, rank int64, usual, reserve []Peer) *parents {
-	wrap := func(peers []Peer) (wrapped []*parent) {
-		for _, peer := range peers {
-			wrapped = append(wrapped, &parent{Peer: peer})
-		}
-		return wrapped
-	}
-	return &parents{network: network, rank: rank, usual: wrap(usual), reserve: wrap(reserve)}
-}
-
-func stores(addresses []string) (peers []Peer) {
-	for _, address := range addresses {
-		peers = append(peers, Peer{address, pki.Store})
-	}
-	return peers
+func newParents(network Network) *parents {
+	return &parents{network: network, known: lru.New[Peer, *parent](maxPeers)}
 }
 
 // fetch asks one parent after another, each at most once.
-func (ps *parents) fetch(ctx context.Context, segment list.Segment, job string) (pack *Pack, err error) {
-	request := &pb.PackRequest{Segment: pb.FromSegment(segment), Rank: ps.rank, Job: job}
+func (ps *parents) fetch(ctx context.Context, r route, segment list.Segment, job string) (pack *Pack, err error) {
+	request := &pb.PackRequest{Segment: pb.FromSegment(segment), Rank: r.rank, Job: job}
 	var tried []*parent
 	for err = errSlowParent; err != nil && ctx.Err() == nil; {
-		p := ps.choose(tried)
+		p := ps.choose(r, tried)
 		if p == nil {
 			break
 		}
 		tried = append(tried, p)
 		started := time.Now()
 		var bytes []byte
-		if bytes, err = ps.ask(ctx, p, request); err == nil {
+		if bytes, err = ps.ask(ctx, p, request, min(minStall+time.Duration(r.level)*stallPerLevel, maxStall)); err == nil {
 			pack, err = open(ps.network, segment, bytes)
 		}
 		ps.judge(p, time.Since(started), err)
@@ -94,37 +97,44 @@ func (ps *parents) fetch(ctx context.Context, segment list.Segment, job string) 
 	return pack, err
 }
 
-func (ps *parents) allAvoided() bool {
+func (ps *parents) choose(r route, tried []*parent) *parent {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	return !slices.ContainsFunc(ps.usual, func(p *parent) bool { return time.Now().After(p.avoided) })
-}
-
-// choose returns the parent that should be quickest with one more pack.
-func (ps *parents) choose(tried []*parent) (best *parent) {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	now := time.Now()
-	wait := func(p *parent) time.Duration { return time.Duration(p.calls+1)*max(p.took, untried) + p.lost }
-	for _, evenAvoided := range []bool{false, true} {
-		for _, among := range [][]*parent{ps.usual, ps.reserve} {
-			for _, p := range among {
-				if !slices.Contains(tried, p) && (evenAvoided || now.After(p.avoided)) && (best == nil || wait(p) < wait(best)) {
-					best = p
-				}
-			}
-			if best != nil {
-				best.calls++
-				return best
-			}
+	workers := ps.findLocked(r.workers, pki.Worker)
+	for _, p := range workers {
+		if p.calls == 0 { // One bad moment mustn't keep a parent from ever being tried again.
+			p.took, p.lost = p.took-max(p.took-ps.took, 0)/16, p.lost-p.lost/16
 		}
 	}
-	return nil
+	slices.SortStableFunc(workers, func(a, b *parent) int { return cmp.Compare(a.wait(), b.wait()) })
+	left := slices.DeleteFunc(append(workers, ps.findLocked(r.stores, pki.Store)...), func(p *parent) bool { return slices.Contains(tried, p) })
+	now := time.Now()
+	at := slices.IndexFunc(left, func(p *parent) bool { return now.After(p.avoided) })
+	if at < 0 && r.last {
+		at = len(left) - 1
+	}
+	if at < 0 {
+		return nil
+	}
+	left[at].calls++
+	return left[at]
+}
+
+func (ps *parents) findLocked(addresses []string, role pki.Role) (found []*parent) {
+	for _, address := range addresses {
+		p, known := ps.known.Get(Peer{address, role})
+		if !known {
+			p = &parent{Peer: Peer{address, role}}
+			ps.known.Add(p.Peer, p)
+		}
+		found = append(found, p)
+	}
+	return found
 }
 
 // ask fetches from one parent, and gives up if it is silent or slow. Time is counted in
 // ticks, so that a stall of this process isn't held against the parent.
-func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest) ([]byte, error) {
+func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, stall time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var silent, waited time.Duration
@@ -137,7 +147,7 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest) 
 		if silent, waited = silent+heartbeatInterval, waited+heartbeatInterval; p.signs != signs {
 			silent, signs = 0, p.signs
 		}
-		if usual := ps.fastestLocked(); silent > minSilence+usual || waited > minStall+stallFactor*usual {
+		if silent > minSilence+ps.took || waited > stall+stallFactor*ps.took {
 			cancel(errSlowParent)
 		} else if ctx.Err() == nil {
 			tick.Reset(heartbeatInterval)
@@ -152,36 +162,19 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest) 
 	})
 }
 
-func (ps *parents) fastestLocked() (fastest time.Duration) {
-	for _, p := range ps.usual {
-		if p.took > 0 && (fastest == 0 || p.took < fastest) {
-			fastest = p.took
-		}
-	}
-	return fastest
-}
-
 func (ps *parents) judge(p *parent, took time.Duration, err error) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	switch p.calls--; {
+	case err == nil:
+		p.took, p.backOff, p.lost = cmp.Or(p.took, took), 0, 0
+		p.took += (took - p.took) / 4
+		ps.took += (took - ps.took) / 16
 	case status.Code(err) == codes.ResourceExhausted:
-		p.took += untried // It has sent its share of that pack.
+		p.lost += untried // It has sent its share of that pack.
 	case status.Code(err) == codes.NotFound: // The fault lies further up.
-	case err != nil:
-		if now := time.Now(); now.After(p.avoided) {
-			p.backOff = min(max(2*p.backOff, firstBackOff), maxBackOff)
-			p.avoided, p.lost = now.Add(p.backOff), took
-		}
-	case p.took == 0:
-		p.took, p.lost = took, 0
-	default:
-		p.took, p.backOff, p.lost = p.took+(took-p.took)/4, 0, 0
-		// One bad moment mustn't keep a parent from ever being tried again.
-		for _, other := range ps.usual {
-			if other.calls == 0 {
-				other.took, other.lost = other.took-max(other.took-p.took, 0)/16, other.lost-other.lost/16
-			}
-		}
+	case time.Now().After(p.avoided):
+		p.backOff = min(max(2*p.backOff, firstBackOff), maxBackOff)
+		p.avoided, p.lost = time.Now().Add(p.backOff), took
 	}
 }

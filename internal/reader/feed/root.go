@@ -25,6 +25,8 @@ const (
 	// coldWait is how long a pack waits for blocks that are crossing the link. It is shorter
 	// than minStall, so that children stay.
 	coldWait = time.Second
+	// Sealing a frame anew costs a store what 15 readers then save, and stores are fewer.
+	resealCrowd = 48
 )
 
 // root is a store's part in feeds.
@@ -32,28 +34,38 @@ type root struct {
 	site    Site
 	network Network
 	address string
-	others  sync.Map // address -> *parents, of that one store
+	parents *parents
 }
 
 // NewRoot returns the packs of the store that serves at address, which works until ctx
 // ends. It calls sent with the length of each pack that it sends.
 func NewRoot(ctx context.Context, s Site, network Network, address string, capacity int64, sent func(bytes int)) *Packs {
-	p := newPacks(ctx, capacity, (&root{site: s, network: network, address: address}).fetch)
+	p := newPacks(ctx, capacity, (&root{s, network, address, newParents(network)}).fetch)
 	p.sent = sent
 	return p
 }
 
+// storeOrder returns the stores in the order of a segment's tree.
+func storeOrder(s Site, segment list.Segment) []string {
+	return s.Stores(block.ID{Stub: tree.Stub{Ino: segment.File.Ino + tree.Ino(segment.List)}, Index: segment.From})
+}
+
+// above returns the stores on the way from one position in a tree to its top.
+func above(order []string, at int) (stores []string) {
+	for at > 0 {
+		at = (at - 1) / storeChildren
+		stores = append(stores, order[at])
+	}
+	return stores
+}
+
 // fetch asks the stores above this one, from the nearest, and gathers the pack itself if none will do.
 func (r *root) fetch(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
-	order := r.site.Stores(block.ID{Stub: tree.Stub{Ino: segment.File.Ino + tree.Ino(segment.List)}, Index: segment.From})
-	for at := slices.Index(order, r.address); at > 0; {
-		at = (at - 1) / storeChildren
-		known, _ := r.others.LoadOrStore(order[at], newParents(r.network, 0, stores(order[at:at+1]), nil))
-		if above := known.(*parents); !above.allAvoided() {
-			if pack, err := above.fetch(ctx, segment, job); err == nil || status.Code(err) == codes.NotFound {
-				return pack, err
-			}
-		}
+	order := storeOrder(r.site, segment)
+	stores := above(order, slices.Index(order, r.address))
+	pack, err := r.parents.fetch(ctx, route{level: len(stores) - 1, stores: stores}, segment, job)
+	if err == nil || status.Code(err) == codes.NotFound {
+		return pack, err
 	}
 	return r.gather(ctx, segment, job)
 }
@@ -62,6 +74,7 @@ func (r *root) fetch(ctx context.Context, segment list.Segment, job string) (*Pa
 // only if a job has just opened its file.
 func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
 	var ids []block.ID
+	var crowd int32
 	ask := site.Ask{Class: pb.Class_CLASS_AHEAD, Job: job}
 	if segment.List == 0 {
 		ids = segment.FileBlocks()
@@ -74,7 +87,7 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 			return nil, err
 		}
 		ids, _ = block.Cut(ids, list.SegmentBytes)
-		ask.Class, ask.HydratedOnly = pb.Class_CLASS_WAITED, !reply.Fresh
+		ask.Class, ask.HydratedOnly, crowd = pb.Class_CLASS_WAITED, !reply.Fresh, reply.Crowd
 	}
 	// A file's pack waits for all its blocks, which its readers need next. A list's leaves
 	// out the cold ones, so that nothing waits long behind them.
@@ -86,7 +99,7 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 	var mu sync.Mutex
 	var frames []byte
 	_, err := r.site.Read(ctx, ask, ids, func(frame block.Frame) {
-		if segment.List != 0 {
+		if crowd >= resealCrowd {
 			frame = forMany(frame)
 		}
 		mu.Lock()

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,6 @@ import (
 	"farsnap/internal/model/list"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/rpc/pki"
 )
 
 const (
@@ -23,10 +23,8 @@ const (
 	maxSends = 4
 	// A worker leaves a feed that its own jobs haven't used for membership. From then on its
 	// machine does nothing for it.
-	membership = time.Minute
-	maxJoined  = 1024
-	// A worker has rootStores stores as parents if it has no others, and else in reserve.
-	rootStores  = 2
+	membership  = time.Minute
+	maxJoined   = 1024
 	joinTimeout = 5 * time.Second
 )
 
@@ -43,16 +41,16 @@ type Site interface {
 
 // member is a worker's place in one feed.
 type member struct {
-	joined  chan struct{} // closed when parents is set
-	parents *parents      // nil for a file that is best read directly
-	used    time.Time     // guarded by Worker.mu
+	joined chan struct{} // closed when place is set
+	place  *pb.JoinReply
+	used   time.Time // guarded by Worker.mu
 }
 
 // Worker is a worker's part in feeds. It is safe for concurrent use.
 type Worker struct {
 	*Packs
 	site    Site
-	network Network
+	parents *parents
 	address atomic.Pointer[string]
 
 	mu      sync.Mutex
@@ -61,7 +59,7 @@ type Worker struct {
 
 // NewWorker returns a worker that takes feeds until ctx ends, and passes none on.
 func NewWorker(ctx context.Context, s Site, network Network) *Worker {
-	w := &Worker{site: s, network: network, members: lru.New[list.Feed, *member](maxJoined)}
+	w := &Worker{site: s, parents: newParents(network), members: lru.New[list.Feed, *member](maxJoined)}
 	w.address.Store(new(""))
 	w.Packs = newPacks(ctx, 0, w.fetch)
 	w.maySend, w.sent = w.mayPassOn, func(bytes int) { servedBytes.Add(float64(bytes)) }
@@ -92,7 +90,7 @@ func (m *member) hasParents() bool {
 	}
 	select {
 	case <-m.joined:
-		return m.parents != nil
+		return !m.place.Direct
 	default:
 		return false
 	}
@@ -116,41 +114,22 @@ func (w *Worker) join(feed list.Feed) *member {
 		w.members.Add(feed, m)
 		go func() {
 			defer close(m.joined)
-			m.parents = w.findParents(feed)
+			m.place = w.findPlace(feed)
 		}()
 	}
 	m.used = time.Now()
 	return m
 }
 
-func (w *Worker) findParents(feed list.Feed) *parents {
-	all := w.site.Stores(block.ID{})
+func (w *Worker) findPlace(feed list.Feed) *pb.JoinReply {
 	ctx, cancel := context.WithTimeout(w.ctx, joinTimeout)
 	defer cancel()
-	request := &pb.JoinRequest{Feed: pb.FromSegment(list.Segment{Feed: feed}), Address: *w.address.Load(), Stores: int32(len(all))}
-	reply, err := w.site.HomeLists().Join(ctx, request)
+	request := &pb.JoinRequest{Feed: pb.FromSegment(list.Segment{Feed: feed}), Address: *w.address.Load(), Stores: int32(len(w.site.Stores(block.ID{})))}
+	place, err := w.site.HomeLists().Join(ctx, request)
 	if err != nil {
-		reply = &pb.JoinReply{Direct: feed.List == 0, Seat: int32(time.Now().Nanosecond())}
+		return &pb.JoinReply{Direct: feed.List == 0, Store: rand.Uint32()}
 	}
-	if reply.Direct || len(all) == 0 {
-		return nil
-	}
-	// Seats go round the stores, and each round pairs them differently.
-	seat := int(uint32(reply.Seat))
-	first := seat % len(all)
-	rest := slices.Concat(all[first+1:], all[:first])
-	round := seat / len(all) % max(len(rest), 1)
-	order := stores(slices.Concat(all[first:first+1], rest[round:], rest[:round]))
-	order = order[:min(len(order), 2*rootStores)]
-	near := min(len(order), rootStores)
-	if len(reply.Parents) == 0 {
-		return newParents(w.network, reply.Rank, order[:near], order[near:])
-	}
-	var workers []Peer
-	for _, address := range reply.Parents {
-		workers = append(workers, Peer{address, pki.Worker})
-	}
-	return newParents(w.network, reply.Rank, workers, order[:near])
+	return place
 }
 
 func (w *Worker) fetch(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
@@ -158,10 +137,15 @@ func (w *Worker) fetch(ctx context.Context, segment list.Segment, job string) (*
 	if m != nil {
 		<-m.joined
 	}
-	if !m.hasParents() {
+	order := storeOrder(w.site, segment)
+	if !m.hasParents() || len(order) == 0 {
 		return nil, errBusy
 	}
-	return m.parents.fetch(ctx, segment, job)
+	// The next store in the order stands in for its own.
+	at := int(m.place.Store % uint32(len(order)))
+	stores := slices.Compact([]string{order[at], order[(at+1)%len(order)]})
+	level := len(above(order, at)) + 1 + int(m.place.Level)
+	return w.parents.fetch(ctx, route{rank: m.place.Rank, level: level, workers: m.place.Parents, stores: stores, last: true}, segment, job)
 }
 
 // mayPassOn refuses a child that doesn't rank after this worker. That can follow a restart:
@@ -173,5 +157,5 @@ func (w *Worker) fetch(ctx context.Context, segment list.Segment, job string) (*
 // A child can ask before its parent has heard its own rank. It has then joined later.
 func (w *Worker) mayPassOn(segment list.Segment, rank int64, sends int) bool {
 	m := w.member(segment.Feed)
-	return m != nil && sends < maxSends && (!m.hasParents() || m.parents.rank < rank)
+	return m != nil && sends < maxSends && (!m.hasParents() || m.place.Rank < rank)
 }

@@ -51,6 +51,7 @@ type Follower struct {
 	joined     time.Time // when it first found a list
 	backOff    int
 	avoid      []uint64 // stale lists
+	waiting    int      // reads that wait for the list, and so are no strays yet
 	credit     time.Duration
 	reports    reports
 	window     window
@@ -149,8 +150,13 @@ func (f *Follower) Patience(id block.ID, began time.Time) time.Duration {
 	return max(patience, 0)
 }
 
+// Waits notes that a read begins to wait for the list. Until one does, the cache may have all of
+// it from an earlier job, and no pack is fetched. Waited must follow.
+func (f *Follower) Waits() { f.waiting, f.window.wanted = f.waiting+1, true }
+
 // Waited notes a wait for the list, and whether the read then gave up.
 func (f *Follower) Waited(id block.ID, waited time.Duration, gaveUp bool) {
+	f.waiting--
 	if s := f.window.segmentOf(list.MarkOf(id)); s != nil && gaveUp {
 		s.landed = true // Its other blocks aren't waited for.
 	} else if !f.window.cold && f.window.live && f.window.end-f.window.cursor < nearEnd {

@@ -48,7 +48,8 @@ func join(t *testing.T, length int, live bool) *script {
 	s.report(&pb.ListPlace{List: 7, Cursor: 1, Crowd: 100})
 	s.answer()
 	require.Zero(t, s.asked, "the cache may have it all")
-	s.Lacks()
+	s.Waits()
+	s.Waited(small(0), 0, false)
 	s.answer()
 	return s
 }
@@ -171,6 +172,7 @@ func TestAFollowerWaitsForTheFrontOnlyWhileThatPays(t *testing.T) {
 	assert.False(t, s.reportDue())
 	var waited time.Duration
 	for patience := frontWait; patience > 0; patience = s.Patience(small(50), start) {
+		s.Waits()
 		s.Waited(small(50), patience, true)
 		waited += patience
 		require.Less(t, waited, maxCredit)
@@ -254,4 +256,18 @@ func TestOnlyACrowdThatIsLoadingTakesTurns(t *testing.T) {
 	s.crowd = turnCrowd
 	s.readOn(1, 100)
 	assert.Zero(t, s.Turn("job", start))
+}
+
+func TestThreadsThatWaitForTheFrontHaveNotLeftItsList(t *testing.T) {
+	s := join(t, 50, true)
+	s.readOn(1, 50)
+	for thread := range 32 {
+		s.Read(small(50+thread), start)
+		require.False(t, s.reportDue())
+		s.Waits()
+	}
+	s.length = 100
+	s.answer()
+	assert.EqualValues(t, 82, s.window.cursor)
+	assert.Empty(t, s.path)
 }

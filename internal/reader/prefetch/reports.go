@@ -39,7 +39,7 @@ type reports struct {
 func (f *Follower) lost() bool {
 	w := &f.window
 	atEnd := f.list == 0 || w.cursor == w.end && w.complete && !w.live
-	return len(f.path) > 0 && atEnd && f.backOff == 0 && !f.reports.offered || len(f.path) >= list.Strays<<f.backOff
+	return len(f.path) > 0 && atEnd && f.backOff == 0 && !f.reports.offered || len(f.path)-f.waiting >= list.Strays<<f.backOff
 }
 
 // NextReport returns when the next report is due, if one is to come without further reads.

@@ -178,9 +178,6 @@ type PackOrder struct {
 	epoch   int
 }
 
-// Lacks notes that the cache lacks a block that the job reads. Until it does, no pack is fetched.
-func (f *Follower) Lacks() { f.window.wanted = true }
-
 // NextPack returns a pack that the window now has room for. Landed must follow.
 func (f *Follower) NextPack() (order PackOrder, ok bool) {
 	w := &f.window

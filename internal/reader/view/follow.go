@@ -136,7 +136,7 @@ func (v *View) awaitList(ctx context.Context, id block.ID) {
 	if limit == 0 {
 		return
 	}
-	f.Lacks()
+	f.Waits()
 	v.actOnListLocked(began)
 	for ; time.Since(began) < limit && ctx.Err() == nil; limit = patience() {
 		f.Unlock()

@@ -512,6 +512,7 @@ type SegmentBlocks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Blocks        []byte                 `protobuf:"bytes,1,opt,name=blocks,proto3" json:"blocks,omitempty"` // block.PackIDs
 	Fresh         bool                   `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`  // a job has only just opened them, so they may be on their way
+	Crowd         int32                  `protobuf:"varint,3,opt,name=crowd,proto3" json:"crowd,omitempty"`  // as in FollowReply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +559,13 @@ func (x *SegmentBlocks) GetFresh() bool {
 		return x.Fresh
 	}
 	return false
+}
+
+func (x *SegmentBlocks) GetCrowd() int32 {
+	if x != nil {
+		return x.Crowd
+	}
+	return 0
 }
 
 type JoinRequest struct {
@@ -623,11 +631,14 @@ func (x *JoinRequest) GetStores() int32 {
 }
 
 type JoinReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Direct        bool                   `protobuf:"varint,1,opt,name=direct,proto3" json:"direct,omitempty"`  // so few want the file that the stores serve it best
-	Parents       []string               `protobuf:"bytes,2,rep,name=parents,proto3" json:"parents,omitempty"` // workers; without any, stores are the parents
-	Seat          int32                  `protobuf:"varint,3,opt,name=seat,proto3" json:"seat,omitempty"`      // among those whose parents are stores
-	Rank          int64                  `protobuf:"varint,4,opt,name=rank,proto3" json:"rank,omitempty"`      // higher than that of any parent
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Direct  bool                   `protobuf:"varint,1,opt,name=direct,proto3" json:"direct,omitempty"`  // so few want the file that the stores serve it best
+	Parents []string               `protobuf:"bytes,2,rep,name=parents,proto3" json:"parents,omitempty"` // workers
+	// The store that it asks if there are none, or none will do: a position in each segment's
+	// order of the stores, modulo their number.
+	Store         uint32 `protobuf:"varint,3,opt,name=store,proto3" json:"store,omitempty"`
+	Rank          int64  `protobuf:"varint,4,opt,name=rank,proto3" json:"rank,omitempty"`   // higher than that of any parent
+	Level         int32  `protobuf:"varint,5,opt,name=level,proto3" json:"level,omitempty"` // the most workers that lie between it and a store
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,9 +687,9 @@ func (x *JoinReply) GetParents() []string {
 	return nil
 }
 
-func (x *JoinReply) GetSeat() int32 {
+func (x *JoinReply) GetStore() uint32 {
 	if x != nil {
-		return x.Seat
+		return x.Store
 	}
 	return 0
 }
@@ -686,6 +697,13 @@ func (x *JoinReply) GetSeat() int32 {
 func (x *JoinReply) GetRank() int64 {
 	if x != nil {
 		return x.Rank
+	}
+	return 0
+}
+
+func (x *JoinReply) GetLevel() int32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -854,19 +872,21 @@ const file_lists_proto_rawDesc = "" +
 	"\x04node\x18\n" +
 	" \x01(\x06R\x04node\x12\x14\n" +
 	"\x05crowd\x18\f \x01(\x05R\x05crowd\x12\x18\n" +
-	"\areading\x18\v \x01(\x04R\areading\"=\n" +
+	"\areading\x18\v \x01(\x04R\areading\"S\n" +
 	"\rSegmentBlocks\x12\x16\n" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12\x14\n" +
-	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"h\n" +
+	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x14\n" +
+	"\x05crowd\x18\x03 \x01(\x05R\x05crowd\"h\n" +
 	"\vJoinRequest\x12'\n" +
 	"\x04feed\x18\x01 \x01(\v2\x13.farsnap.v1.SegmentR\x04feed\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06stores\x18\x03 \x01(\x05R\x06stores\"e\n" +
+	"\x06stores\x18\x03 \x01(\x05R\x06stores\"}\n" +
 	"\tJoinReply\x12\x16\n" +
 	"\x06direct\x18\x01 \x01(\bR\x06direct\x12\x18\n" +
-	"\aparents\x18\x02 \x03(\tR\aparents\x12\x12\n" +
-	"\x04seat\x18\x03 \x01(\x05R\x04seat\x12\x12\n" +
-	"\x04rank\x18\x04 \x01(\x03R\x04rank\"b\n" +
+	"\aparents\x18\x02 \x03(\tR\aparents\x12\x14\n" +
+	"\x05store\x18\x03 \x01(\rR\x05store\x12\x12\n" +
+	"\x04rank\x18\x04 \x01(\x03R\x04rank\x12\x14\n" +
+	"\x05level\x18\x05 \x01(\x05R\x05level\"b\n" +
 	"\vPackRequest\x12-\n" +
 	"\asegment\x18\x01 \x01(\v2\x13.farsnap.v1.SegmentR\asegment\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x03R\x04rank\x12\x10\n" +
