@@ -115,7 +115,9 @@ func (l *readingList) trace(path []block.ID, cursor int) trace {
 			unmatched = unmatched[:0]
 		}
 	}
-	if t.cursor == len(l.marks) && len(l.marks) < maxLength {
+	// Parallel readers may have taken the last blocks much earlier, or not yet. Without matches
+	// to show that it is the same program, two that had parted would go on sharing one list.
+	if len(l.marks)-t.cursor <= min(t.matched/2, 2*list.Strays) && len(l.marks) < maxLength {
 		t.beyond = unmatched
 	}
 	return t

@@ -304,3 +304,12 @@ func TestFeedsShareTheSeatsAtTheStores(t *testing.T) {
 	}
 	assert.LessOrEqual(t, roots, seatsPerStore*(2*56+30))
 }
+
+func TestAFrontMayHaveReadTheLastBlockLongBefore(t *testing.T) {
+	s, order := New(nil), files(100, 1000)
+	first, second := newReader(t, s, "first", 0), newReader(t, s, "second", 0)
+	second.List = first.read(order[:1]).List
+	first.read(slices.Concat(order[1:100], order[101:400], order[100:101]))
+	assert.Equal(t, first.List, second.read(order).List)
+	assert.Len(t, s.lists.lists[first.List].blocks, 1000)
+}

@@ -271,3 +271,13 @@ func TestThreadsThatWaitForTheFrontHaveNotLeftItsList(t *testing.T) {
 	assert.EqualValues(t, 82, s.window.cursor)
 	assert.Empty(t, s.path)
 }
+
+func TestAViewThatReadsNoMoreStopsFollowing(t *testing.T) {
+	s := join(t, 50, true)
+	s.readOn(1, 50)
+	for ; s.length < 1000; s.length++ {
+		s.answer()
+		s.land(true)
+	}
+	assert.LessOrEqual(t, s.asked, 50+maxIdleQuestions)
+}

@@ -19,6 +19,8 @@ const (
 	minMisses = 3
 	// storeWaitWorth is the bytes that a store could send in the time of one call.
 	storeWaitWorth = 1 << 20
+	// A longer wait shows busy stores, which would be so many times slower than the link.
+	busyStores = 4
 	// A front's wait counts once for each view that it holds up, up to maxCrowd.
 	maxCrowd = 32
 	// fileCost is what handling one more file is worth, in bytes.
@@ -27,11 +29,12 @@ const (
 	// those that aren't large.
 	fileStart  = 1 << 20
 	wholeBelow = 64 << 20
-	// A region isn't filled again if, since its last fill, fewer than one read in
-	// minHitShare found its file prefetched.
-	minHitShare = 8
-	maxRounds   = 20
-	maxRegions  = 16384
+	// A region costs unreadPenalty times as much if, since its last fill, fewer than one read
+	// in minHitShare found its file prefetched.
+	minHitShare   = 8
+	unreadPenalty = 16
+	maxRounds     = 20
+	maxRegions    = 16384
 )
 
 // Miss is a file's first read, which had to ask a store.
@@ -72,7 +75,7 @@ type region struct {
 	// rounds counts the fills in a row that brought next to nothing. Each doubles the price of the next.
 	rounds  int
 	filling bool
-	filled  bool
+	filled  bool  // with more than its changed files
 	hits    int64 // the view's, when its last fill began
 }
 
@@ -100,9 +103,9 @@ func (rs *Regions) Credit(m Miss, around []tree.Ino) (unmeasured []tree.Ino) {
 	if rs.anyFilling(around) {
 		return nil
 	}
-	gain := int64(storeWaitWorth)
-	if m.Cold || m.Since > 0 {
-		gain = max(gain, worth(m.Waited))
+	gain := max(storeWaitWorth, worth(m.Waited))
+	if !m.Cold && m.Since == 0 {
+		gain = max(storeWaitWorth, gain/busyStores)
 	}
 	for _, dir := range around {
 		r := rs.region(dir)
@@ -142,15 +145,19 @@ func (rs *Regions) Choose(m Miss, around []tree.Ino, spare, hits int64) (fill Fi
 	}
 	for _, dir := range slices.Backward(rs.candidates(around)) {
 		r := rs.region(dir)
-		if r.size == nil || r.filled && minHitShare*(hits-r.hits) < int64(r.misses) && r.rounds == 0 {
+		if r.size == nil {
 			continue
 		}
 		files, bytes := r.contents()
 		if m.Since > 0 {
 			bytes = 0 // Changed files are taken to be few, so the price is that of the walk.
 		}
-		if r.earned*min(m.Crowd, maxCrowd)>>r.rounds >= files*fileCost+min(bytes, 4*spare) {
-			r.filling, r.hits = true, hits
+		price := files*fileCost + min(bytes, 4*spare)
+		if r.filled && r.rounds == 0 && minHitShare*(hits-r.hits) < int64(r.misses) {
+			price *= unreadPenalty
+		}
+		if r.earned*min(m.Crowd, maxCrowd)>>r.rounds >= price {
+			r.filling, r.filled, r.hits = true, m.Since == 0, hits
 			return Fill{Dir: dir, Since: m.Since, HydrateOnly: m.Following && m.Since == 0}, true
 		}
 	}
@@ -168,7 +175,7 @@ func (r *region) contents() (files, bytes int64) {
 // Filled notes the end of a fill, and whether it brought much of what it asked for into memory.
 func (rs *Regions) Filled(dir tree.Ino, brought bool) {
 	r := rs.region(dir)
-	r.filling, r.filled, r.misses, r.earned = false, true, 0, 0
+	r.filling, r.misses, r.earned = false, 0, 0
 	if r.rounds = min(r.rounds+1, maxRounds); brought {
 		r.rounds = 0
 	}

@@ -50,6 +50,7 @@ func TestARegionIsFilledOnceItsWaitsHaveCostAsMuch(t *testing.T) {
 		"cold":           {cold, 1 << 30, 22, Fill{Dir: env}},
 		"for a crowd":    {front, 1 << 30, minMisses, Fill{Dir: env}},
 		"hydrated":       {warm, 1 << 30, 1329, Fill{Dir: env}},
+		"busy stores":    {Miss{Waited: 40 * time.Millisecond, Crowd: 1}, 1 << 30, 130, Fill{Dir: env}},
 		"small budget":   {warm, 8 << 20, 111, Fill{Dir: env}},
 		"no budget":      {cold, 0, 0, Fill{}},
 		"changed files":  {changed, 1 << 30, minMisses, Fill{Dir: env, Since: 4}},
@@ -61,7 +62,7 @@ func TestARegionIsFilledOnceItsWaitsHaveCostAsMuch(t *testing.T) {
 	}
 }
 
-func TestFillingStopsWhereItGoesUnread(t *testing.T) {
+func TestFillingBacksOffWhereItGoesUnread(t *testing.T) {
 	again := func(brought bool, hits func(int) int64) int {
 		rs := NewRegions()
 		missesUntilFill(rs, warm, 8<<20, noHits)
@@ -72,7 +73,7 @@ func TestFillingStopsWhereItGoesUnread(t *testing.T) {
 		return misses
 	}
 	assert.Equal(t, 111, again(true, func(misses int) int64 { return int64(misses) }))
-	assert.Zero(t, again(true, func(misses int) int64 { return int64(misses) / 32 }))
+	assert.Equal(t, 1762, again(true, func(misses int) int64 { return int64(misses) / 32 }))
 	assert.Equal(t, 221, again(false, noHits), "one that found nothing hydrated doubles the price")
 }
 

@@ -19,6 +19,8 @@ const (
 	// remembers keptBehind, for parallel readers.
 	knownAhead = 3072
 	keptBehind = 4 * list.Reach
+	// It asks so many times without a hit.
+	maxIdleQuestions = 8
 	// After provenHits the list is worth keeping.
 	provenHits = 2 * list.Strays
 	// A list is stale once it has failed to bring staleMisses blocks, and one in staleShare.
@@ -50,6 +52,7 @@ type window struct {
 	reading        uint64 // the large file that the front is reading, if any
 	complete       bool   // the catalog node knew no more
 	asking, proved bool
+	questions      int  // since the last hit
 	wanted         bool // the cache has lacked a block, so it doesn't have them all from an earlier job
 }
 
@@ -88,6 +91,7 @@ func (w *window) advance(id block.ID) bool {
 	if !near {
 		return false
 	}
+	w.questions = 0
 	w.cursor, w.hits, w.hitBytes = max(w.cursor, at+1), w.hits+1, w.hitBytes+int64(id.Len())
 	for ; w.asked > 0 && w.segments[0].to < w.cursor-keptBehind; w.asked-- {
 		passed := w.segments[0]
@@ -112,7 +116,8 @@ type Question struct {
 // HasQuestion reports whether the view should learn more of its list.
 func (f *Follower) HasQuestion() bool {
 	w := &f.window
-	return f.list != 0 && !f.reports.front && !w.asking &&
+	idle := w.questions >= maxIdleQuestions && f.waiting == 0 // The job has gone on to other things.
+	return f.list != 0 && !f.reports.front && !w.asking && !idle &&
 		((w.live || !w.complete) && w.end-w.cursor < knownAhead || w.hits >= provenHits && !w.proved)
 }
 
@@ -126,7 +131,7 @@ func (f *Follower) Question() Question {
 	// The home node must hear once that the list is worth keeping.
 	proved := w.hits >= provenHits
 	q := Question{&pb.FollowRequest{List: f.list, From: from, Home: f.home, Proved: proved, Reading: w.reading}, proved && !w.proved, w.epoch}
-	w.asking, w.proved = true, proved
+	w.asking, w.proved, w.questions = true, proved, w.questions+1
 	return q
 }
 
