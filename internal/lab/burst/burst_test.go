@@ -171,7 +171,7 @@ func TestVariants(t *testing.T) {
 			require.InEpsilon(t, 40e6, r.ReadBytes, 0.5)
 			require.Nil(t, r.DiffSeconds)
 		},
-		"faults --workers 25 --mounts 25 --look-ahead": func(t *testing.T, r burst.Report) {
+		"faults --timeout 3m --workers 25 --mounts 25 --look-ahead": func(t *testing.T, r burst.Report) {
 			require.Equal(t, []int{4, 2, 1, 1}, []int{r.Lost, len(r.Killed.Dead), len(r.Killed.Paused), len(r.Killed.Crawling)})
 		},
 		"shard --workers 32 --mounts 2": func(t *testing.T, r burst.Report) {

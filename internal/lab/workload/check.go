@@ -54,6 +54,15 @@ func (c *checker) open(path string) (fs.File, error) {
 	return f, err
 }
 
+// touch opens and closes a path that exists.
+func (c *checker) touch(path string) error {
+	f, err := c.open(path)
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
 // absent opens a path that doesn't exist.
 func (c *checker) absent(path string) error {
 	f, err := c.view.FS.Open(path)

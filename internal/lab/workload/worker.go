@@ -193,9 +193,19 @@ func (s *sample) shuffled() []file {
 }
 
 func (w *worker) readShared(ctx context.Context, view *View, reads []synthetic.SharedRead, threads int) error {
+	// A mount's first close waits for its agent, which tells the kernel not to ask again.
+	// So the first file is closed once before it is read. Otherwise:
+	//
+	//	a reader waits in its first file, and its agent is killed
+	//	this process starts a command, which closes its copy of that descriptor
+	//	the command waits for the dead agent, and never runs
+	var flushed sync.Once
 	return w.inOrder(ctx, view, threads, len(reads), func(ctx context.Context, check *checker, i int) error {
 		read := &reads[i]
 		err := check.absent(read.Missing)
+		if err == nil && read.File != nil && w.crew.plan.Variant == Faults {
+			flushed.Do(func() { err = check.touch(read.Path) })
+		}
 		if err == nil && read.File == nil {
 			err = check.absent(read.Path)
 		} else if err == nil {

@@ -214,3 +214,43 @@ func FuzzMerge(f *testing.F) {
 		}
 	})
 }
+
+// recorder notes the calls on regular files.
+type recorder struct {
+	Dir
+	calls *[]string
+}
+
+type recorded struct {
+	fs.File
+	calls *[]string
+}
+
+func (r recorder) Open(name string) (fs.File, error) {
+	f, err := r.Dir.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return recorded{f, r.calls}, nil
+}
+
+func (r recorded) Read(p []byte) (int, error) {
+	*r.calls = append(*r.calls, "read")
+	return r.File.Read(p)
+}
+
+func (r recorded) Close() error {
+	*r.calls = append(*r.calls, "close")
+	return r.File.Close()
+}
+
+func TestUnderFaultsAFileIsClosedBeforeAnyIsRead(t *testing.T) {
+	plan := Plan{Files: 1000, Seed: 1, Workers: 1, Threads: 1, MaxSize: readyBytes + 1, Variant: Faults}
+	crew, err := NewCrew(plan, nil, 0, 1)
+	require.NoError(t, err)
+	top, tree := t.TempDir(), crew.model.At(0)
+	require.NoError(t, tree.Write(t.Context(), top))
+	var calls []string
+	require.NoError(t, crew.workers[0].readShared(t.Context(), &View{FS: recorder{Dir(top), &calls}}, tree.SharedReads(), 1))
+	require.Equal(t, []string{"close", "read"}, calls[:2])
+}
