@@ -21,6 +21,8 @@ const (
 	maxFronts     = 8
 	// A front that falls this far behind does better as a follower.
 	maxFrontLag = 2048
+	// challengeInterval is about what a new front needs to take a region.
+	challengeInterval = 2 * time.Second
 	// crowdLifetime is the pause in arrivals after which a crowd is counted afresh.
 	crowdLifetime = 30 * time.Second
 	// replyBlocks ends a reply of Follow, after the segment that reaches it.
@@ -50,6 +52,7 @@ type readingList struct {
 
 	fronts     map[uint64]front // by view
 	cold       time.Time        // when a front last said that it had waited for the source
+	challenged time.Time        // when a follower last became a front beside live ones
 	grew       time.Time
 	reading    uint64        // as in pb.PathReport
 	copying    bool          // from the home node
@@ -152,10 +155,27 @@ func (l *readingList) count(lookAhead bool, views int32) {
 	}
 }
 
+// lacks reports whether a front's cursor lies a little past the end, as it does when this node
+// has taken over from a home node that it hadn't caught up with.
+func (l *readingList) lacks(cursor int64) bool {
+	return cursor > int64(len(l.marks)) && cursor <= int64(len(l.marks)+list.MaxPath)
+}
+
+// mayExtend decides whether a view may add blocks, which makes it a front. Followers that find
+// the fronts slow all offer at once, and one is enough.
+func (l *readingList) mayExtend(r *pb.PathReport, blocks int, now time.Time) bool {
+	if r.Front || blocks >= list.Strays || l.liveFor(now) == 0 {
+		return true
+	} else if now.Sub(l.challenged) < challengeInterval {
+		return false
+	}
+	l.challenged = now
+	return true
+}
+
 // lead decides whether a view that has just reported is a front. One that extended the
 // list always is: the one furthest ahead counts.
 func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time.Time) bool {
-	_, was := l.fronts[r.View]
 	maps.DeleteFunc(l.fronts, func(view uint64, f front) bool { return view == r.View || now.Sub(f.reported) > list.FrontLease })
 	var sameJob, sameUser, lookingAhead bool
 	for _, f := range l.fronts {
@@ -165,7 +185,7 @@ func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time
 	// On a list that nobody is extending, a view near the end needs the last segments.
 	lag := len(l.marks) - cursor
 	near := lag == 0 || lag < list.Reach && len(l.fronts) > 0
-	if !(extended || was && lag < maxFrontLag || wanted && near) {
+	if stays := r.Front && r.List == l.id && lag < maxFrontLag; !extended && !stays && (!wanted || !near) {
 		return false
 	}
 	l.fronts[r.View] = front{job: r.Job, user: r.User, lookAhead: r.LookAhead, reported: now}

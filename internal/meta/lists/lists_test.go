@@ -57,7 +57,7 @@ func (r *reader) read(ids []block.ID) (place *pb.ListPlace) {
 		var err error
 		place, err = r.s.Report(r.t.Context(), r.PathReport)
 		require.NoError(r.t, err)
-		r.List, r.Cursor = place.List, place.Cursor
+		r.List, r.Cursor, r.Front = place.List, place.Cursor, place.Front
 	}
 	return place
 }
@@ -312,4 +312,24 @@ func TestAFrontMayHaveReadTheLastBlockLongBefore(t *testing.T) {
 	first.read(slices.Concat(order[1:100], order[101:400], order[100:101]))
 	assert.Equal(t, first.List, second.read(order).List)
 	assert.Len(t, s.lists.lists[first.List].blocks, 1000)
+}
+
+func TestOneFollowerAtATimeChallengesSlowFronts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, order := New(nil), files(100, 10)
+		front, first, second := newReader(t, s, "job", 0), newReader(t, s, "job", 0), newReader(t, s, "job", 0)
+		for _, r := range []*reader{front, first, second} {
+			r.read(order[:1])
+		}
+		assert.True(t, first.read(order[1:2]).Front)
+		assert.Equal(t, &pb.ListPlace{List: front.List, Cursor: 2, Unplaced: 1, Crowd: 3, Home: s.id}, second.read(order[1:3]))
+	})
+}
+
+func TestAFrontRepeatsWhatANewHomeNodeLacks(t *testing.T) {
+	s, order := New(nil), files(100, 1000)
+	front := newReader(t, s, "job", 0)
+	id := front.read(order[:700]).List
+	front.Cursor = 900
+	assert.Equal(t, &pb.ListPlace{List: id, Cursor: 700, Front: true, Unplaced: 300, Crowd: 1, Home: s.id}, front.read(order[900:]))
 }

@@ -69,9 +69,16 @@ func (s *Service) Report(_ context.Context, r *pb.PathReport) (*pb.ListPlace, er
 	defer s.mu.Unlock()
 	defer s.lists.trim()
 	now := time.Now()
+	if own := s.lists.lists[r.List]; own != nil && r.Front && own.lacks(r.Cursor) {
+		unplaced := int(r.Cursor) - len(own.marks) + len(path)
+		return &pb.ListPlace{List: own.id, Cursor: int64(len(own.marks)), Front: true, Unplaced: int32(unplaced), Crowd: own.crowd, Home: s.id}, nil
+	}
 	l, t := s.place(r, path, now)
 	if l == nil {
 		return &pb.ListPlace{Home: s.id}, nil
+	}
+	if len(t.beyond) > 0 && !l.mayExtend(r, len(t.beyond), now) {
+		t.beyond = nil
 	}
 	if len(t.beyond) > 0 {
 		s.lists.extend(l, t.beyond)
@@ -97,8 +104,7 @@ func (s *Service) place(r *pb.PathReport, path []block.ID, now time.Time) (*read
 	var onOwn trace
 	if own != nil && r.Cursor <= int64(len(own.marks)) && !slices.Contains(r.Avoid, own.id) {
 		onOwn = own.trace(path, int(r.Cursor))
-		_, isFront := own.fronts[r.View]
-		if onOwn.strays < list.Strays || isFront && len(onOwn.beyond) > 0 {
+		if onOwn.strays < list.Strays || r.Front && len(onOwn.beyond) > 0 {
 			return own, onOwn
 		}
 		path = path[len(path)-onOwn.strays:]

@@ -28,11 +28,10 @@ const (
 	// nearEnd is how close to the end of what it knows a view must be to wait for more.
 	nearEnd = 2 * list.Strays
 	// Waits for a front that isn't itself waiting for the source use up a credit, which each hit
-	// tops up by what a call would have cost. So a slow front sets nobody's pace for long.
-	firstCredit   = 2 * time.Second
-	creditPerView = 10 * time.Millisecond
-	creditPerHit  = 2 * time.Millisecond
-	maxCredit     = 10 * time.Second
+	// tops up by about what a read takes. When it runs out, the view offers to be a front. So a
+	// slow front sets nobody's pace for long.
+	maxCredit    = time.Second
+	creditPerHit = 200 * time.Microsecond
 )
 
 // Follower is a view's place among the reading lists. The view is a front, which reports what
@@ -59,7 +58,7 @@ type Follower struct {
 
 // NewFollower returns the place of a view that has read nothing, and has a cache of that size.
 func NewFollower(cacheBytes int64) *Follower {
-	return &Follower{seen: map[list.Mark]struct{}{}, credit: firstCredit, window: window{limit: min(maxWindow, cacheBytes/2)}}
+	return &Follower{seen: map[list.Mark]struct{}{}, credit: maxCredit, window: window{limit: min(maxWindow, cacheBytes/2)}}
 }
 
 // Read notes that the job reads a block. It reports whether that is the first time, and
@@ -134,9 +133,7 @@ func (f *Follower) Patience(id block.ID, began time.Time) time.Duration {
 	switch {
 	case f.reports.front || f.backOff > 0 && w.hits < list.Strays:
 	case f.list != 0 && w.end-w.cursor < nearEnd && (w.live || !w.complete):
-		if patience = frontWait; !w.cold {
-			patience = min(patience, f.credit)
-		}
+		patience = frontWait
 	case f.reports.sent != nil || f.lost():
 		patience = placeWait
 	}
@@ -160,7 +157,7 @@ func (f *Follower) Waited(id block.ID, waited time.Duration, gaveUp bool) {
 	if s := f.window.segmentOf(list.MarkOf(id)); s != nil && gaveUp {
 		s.landed = true // Its other blocks aren't waited for.
 	} else if !f.window.cold && f.window.live && f.window.end-f.window.cursor < nearEnd {
-		f.credit = max(f.credit-waited, 0)
+		f.credit = max(f.credit-waited, -maxCredit)
 	}
 }
 

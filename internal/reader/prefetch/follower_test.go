@@ -170,20 +170,27 @@ func TestAFollowerWaitsForTheFrontOnlyWhileThatPays(t *testing.T) {
 	s.readOn(1, 50)
 	s.Read(small(50), start)
 	assert.False(t, s.reportDue())
-	var waited time.Duration
-	for patience := frontWait; patience > 0; patience = s.Patience(small(50), start) {
+	assert.Equal(t, frontWait, s.Patience(small(50), start))
+	waitLong := func(cold bool) {
+		s.window.cold = cold
 		s.Waits()
-		s.Waited(small(50), patience, true)
-		waited += patience
-		require.Less(t, waited, maxCredit)
+		s.Waited(small(50), frontWait, false)
 	}
-	s.window.cold = true
-	assert.Equal(t, frontWait, s.Patience(small(50), start), "it would wait for the source too")
+	waitLong(true)
+	assert.False(t, s.reportDue(), "it would wait for the source too")
+	waitLong(false)
+	s.report(&pb.ListPlace{List: 7, Cursor: 50, Unplaced: 1, Crowd: 100})
+	assert.False(t, s.reportDue(), "another's offer was taken")
 
 	s.live = false
+	s.Read(small(51), start)
 	s.answer()
-	assert.Equal(t, []block.ID{small(50)}, s.report(&pb.ListPlace{List: 7, Cursor: 51, Front: true, Crowd: 100}), "it takes over from a silent front")
+	assert.Equal(t, []block.ID{small(50), small(51)}, s.report(&pb.ListPlace{List: 7, Cursor: 52, Front: true, Crowd: 100}), "it takes over from a silent front")
 	assert.EqualValues(t, 100, s.Crowd())
+
+	s.Read(small(52), start)
+	s.report(&pb.ListPlace{List: 7, Cursor: 51, Front: true, Unplaced: 2})
+	assert.Equal(t, []block.ID{small(51), small(52)}, s.report(nil), "a new home node lacked one")
 }
 
 func TestAFollowerWaitsForTheFrontsLargeFileButNotItsOwn(t *testing.T) {

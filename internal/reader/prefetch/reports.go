@@ -31,6 +31,7 @@ type reports struct {
 	reading uint64     // as in that report
 	next    time.Time  // the earliest for another report
 	sent    []block.ID // the path of the report that is under way, if one is
+	placed  []block.ID // the latest that a front has reported
 	cold    bool       // the view has waited for the source since then
 	offered bool       // it has offered to extend the list with its path
 }
@@ -38,7 +39,7 @@ type reports struct {
 // lost reports whether a view that is no front should look for a list.
 func (f *Follower) lost() bool {
 	w := &f.window
-	atEnd := f.list == 0 || w.cursor == w.end && w.complete && !w.live
+	atEnd := f.list == 0 || w.cursor == w.end && w.complete && (!w.live || f.credit < 0)
 	return len(f.path) > 0 && atEnd && f.backOff == 0 && !f.reports.offered || len(f.path)-f.waiting >= list.Strays<<f.backOff
 }
 
@@ -64,7 +65,7 @@ func (f *Follower) Report() *pb.PathReport {
 	}
 	n := min(len(f.path), list.MaxPath)
 	r.sent, f.path = append([]block.ID{}, f.path[:n]...), slices.Delete(f.path, 0, n)
-	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold, Avoid: slices.Clone(f.avoid), Reading: f.reading()}
+	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold, Avoid: slices.Clone(f.avoid), Reading: f.reading(), Front: r.front}
 	r.cold, r.offered, r.reading = false, len(f.path) == 0, report.Reading
 	return report
 }
@@ -72,25 +73,30 @@ func (f *Follower) Report() *pb.PathReport {
 // Placed takes the answer to a report, which is nil after an error.
 func (f *Follower) Placed(place *pb.ListPlace, now time.Time) {
 	r, w := &f.reports, &f.window
-	sent := r.sent
+	sent, reported := r.sent, len(r.sent)
 	r.sent, r.last = nil, now
 	if place == nil {
 		f.path, r.next, f.backOff = append(sent, f.path...), now.Add(retryGap), max(f.backOff, 1)
 		return
 	}
-	f.path = append(sent[len(sent)-min(max(int(place.Unplaced), 0), len(sent)):], f.path...)
+	// A new home node may lack the end of what the last one had placed.
+	sent = append(r.placed, sent...)
+	placed := len(sent) - min(max(int(place.Unplaced), 0), len(sent))
+	f.path, r.placed = slices.Concat(sent[placed:], f.path), nil
+	if place.Front {
+		r.placed = sent[max(placed-list.MaxPath, 0):placed]
+	}
 	stays := place.List == f.list && !place.Front && !r.front && w.covers(place.Cursor)
 	if !stays && !r.front && f.list != 0 && w.hits < list.Strays && w.cursor < w.end {
 		f.backOff = min(f.backOff+1, maxBackOff)
 	} else if w.hits >= list.Strays || place.Front {
 		f.backOff = 0
 	}
-	if place.List != f.list {
-		f.credit = min(f.credit+time.Duration(place.Crowd)*creditPerView, maxCredit)
-	}
+	f.credit = maxCredit
 	if f.joined.IsZero() {
 		f.joined = now
 	}
+	r.offered = r.offered && int(place.Unplaced) <= reported
 	if place.Front && !r.front {
 		r.since = now
 	}

@@ -104,6 +104,7 @@ type PathReport struct {
 	// The inode of a large file that it is reading after the path. That goes on the list only
 	// if a small file follows, but others who want it should wait.
 	Reading       uint64 `protobuf:"varint,10,opt,name=reading,proto3" json:"reading,omitempty"`
+	Front         bool   `protobuf:"varint,11,opt,name=front,proto3" json:"front,omitempty"` // as it was last told
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,12 +209,19 @@ func (x *PathReport) GetReading() uint64 {
 	return 0
 }
 
+func (x *PathReport) GetFront() bool {
+	if x != nil {
+		return x.Front
+	}
+	return false
+}
+
 type ListPlace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	List          uint64                 `protobuf:"fixed64,1,opt,name=list,proto3" json:"list,omitempty"`
 	Cursor        int64                  `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`     // the position after the path
 	Front         bool                   `protobuf:"varint,3,opt,name=front,proto3" json:"front,omitempty"`       // the view is to go on reporting
-	Unplaced      int32                  `protobuf:"varint,4,opt,name=unplaced,proto3" json:"unplaced,omitempty"` // blocks at the path's end that are to be reported again
+	Unplaced      int32                  `protobuf:"varint,4,opt,name=unplaced,proto3" json:"unplaced,omitempty"` // the last blocks, of this path and those before, that are to be reported again
 	Crowd         int32                  `protobuf:"varint,5,opt,name=crowd,proto3" json:"crowd,omitempty"`       // views that have lately come to the list, with look-ahead if this one has it
 	Home          uint64                 `protobuf:"fixed64,6,opt,name=home,proto3" json:"home,omitempty"`        // the process that answered
 	unknownFields protoimpl.UnknownFields
@@ -830,7 +838,7 @@ const file_lists_proto_rawDesc = "" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\x03R\x02to\"\xe9\x01\n" +
+	"\x02to\x18\x04 \x01(\x03R\x02to\"\xff\x01\n" +
 	"\n" +
 	"PathReport\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x06R\x04view\x12\x10\n" +
@@ -844,7 +852,8 @@ const file_lists_proto_rawDesc = "" +
 	"\x04cold\x18\b \x01(\bR\x04cold\x12\x14\n" +
 	"\x05avoid\x18\t \x03(\x06R\x05avoid\x12\x18\n" +
 	"\areading\x18\n" +
-	" \x01(\x04R\areading\"\x93\x01\n" +
+	" \x01(\x04R\areading\x12\x14\n" +
+	"\x05front\x18\v \x01(\bR\x05front\"\x93\x01\n" +
 	"\tListPlace\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x03R\x06cursor\x12\x14\n" +
