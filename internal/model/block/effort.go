@@ -11,8 +11,9 @@ const (
 	SharedFile = 64 << 20
 	// QuickSeal is the length below which a block that a reader waits for isn't worth a place in line.
 	QuickSeal = 32 << 10
-	// OverloadedWait shows that compression is holding the link back.
-	OverloadedWait = 10 * time.Millisecond
+	// OverloadedWait shows that compression is holding the link back. It is about one
+	// block's time, so that the network's goroutines still find a core.
+	OverloadedWait = 2 * time.Millisecond
 )
 
 // Cores is the line in which blocks wait to be compressed.

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math"
 	"time"
 
 	"farsnap/internal/rpc/wire"
@@ -18,6 +19,9 @@ const (
 	lossSample = 4 << 20
 	// The ceiling falls by the first factor with loss, and rises by the second without.
 	lossFall, lossRise = 0.85, 1.04
+	// After lossRecovery periods it is back where loss began. If there is none there now,
+	// the loss was a passing one, and each further period rises faster.
+	lossRecovery = 4
 )
 
 // noteLoss takes what TCP has sent in a period. Random loss doesn't lessen as the
@@ -31,8 +35,10 @@ func (w *window) noteLoss(sent wire.Sent, period time.Duration) {
 	w.carried = max(carried, w.carried*memory)
 	if float64(sent.Again) > tolerableLoss*float64(sent.All) {
 		w.ceiling = int64(max(min(lossFall*float64(w.ceiling), 1.25*w.carried), w.carried/2, minWindow))
+		w.lossless = 0
 	} else if w.ceiling < maxWindow {
-		w.ceiling = int64(lossRise * float64(w.ceiling))
+		w.lossless++
+		w.ceiling = int64(math.Pow(lossRise, float64(max(1, w.lossless-lossRecovery))) * float64(w.ceiling))
 	}
 }
 

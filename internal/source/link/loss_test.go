@@ -41,3 +41,15 @@ func TestRandomLossDoesNotCloseTheWindow(t *testing.T) {
 	used, _ = lossy(&w, 40<<20, 2*tolerableLoss, 100)
 	assert.Greater(t, used, 0.3)
 }
+
+func TestPassingLossEarlyInABurstIsSoonForgotten(t *testing.T) {
+	const trip = 60 * time.Millisecond
+	w := newWindow(linkSlack)
+	w.base, w.size = trip, 64<<20
+	w.noteLoss(wire.Sent{All: 12 << 20, Again: 1 << 20}, 3*trip)
+	assert.Less(t, w.limit(), int64(8<<20))
+	for range 3 * time.Second / (3 * trip) {
+		w.noteLoss(wire.Sent{All: 3 * w.limit()}, 3*trip)
+	}
+	assert.EqualValues(t, w.size, w.limit())
+}

@@ -38,16 +38,20 @@ type window struct {
 	size   int64
 	filled bool // more than a trickle has met a queue, so growth is slower
 	// ceiling is set by loss. carried is the most bytes that have lately crossed in a round trip.
-	ceiling int64
-	carried float64
+	ceiling  int64
+	carried  float64
+	lossless int // periods in a row
+	// reading is what reads take all the time. It isn't on the wire, so it is on top of the ceiling.
+	reading int64
 
 	base     time.Duration // the round trip without queueing
 	smoothed time.Duration
 	// A probe halves the window for a moment, to drain the queue and measure the
 	// base afresh. Otherwise a longer route would look like a queue for ever.
-	probing bool
-	probed  time.Time
-	shrinks int
+	probing  bool
+	probed   time.Time
+	refilled time.Time // when the queue is back after it
+	shrinks  int
 
 	// The present period.
 	began    time.Time
@@ -62,9 +66,9 @@ func newWindow(slack float64) window {
 // limit returns how many bytes may be in flight.
 func (w *window) limit() int64 {
 	if w.probing {
-		return min(w.size/2, w.ceiling)
+		return min(w.size/2, w.ceiling+w.reading)
 	}
-	return min(w.size, w.ceiling)
+	return min(w.size, w.ceiling+w.reading)
 }
 
 // observe takes the round trip of a parcel, and the load when it was sent and now.
@@ -81,15 +85,16 @@ func (w *window) observe(now time.Time, trip time.Duration, then, present load) 
 
 	aim := max(time.Duration(w.slack*float64(w.base)), minQueueing)
 	gain := min(2, float64(w.base+aim)/float64(trip))
-	w.filled = w.filled || trip > w.base+aim && then.inFlight-then.reading > firstWindow/2
+	w.filled = w.filled || trip > w.base+aim*3/2 && then.inFlight-then.reading > firstWindow/2
 	switch {
-	case !w.filled && trip < w.base+aim/2:
+	case !w.filled && trip < w.base+aim*3/4:
 		gain = 3
-	case trip < w.base+aim/4:
+	case trip < w.base+aim/4 && !w.probing && now.After(w.refilled): // A probe's gap says nothing new.
 		gain = max(gain, 1.5) // no queue at all, so the path may take much more
 	}
 	// Reads need room too, but only as much as they take all the time.
-	shown := int64(gain*float64(then.inFlight-then.reading)) + min(then.reading, present.reading)
+	w.reading = min(then.reading, present.reading)
+	shown := int64(gain*float64(then.inFlight-then.reading)) + w.reading
 	w.best = min(maxWindow, max(w.best, shown))
 	w.size = max(w.size, w.best)
 
@@ -109,6 +114,7 @@ func (w *window) endPeriod(now time.Time, queued bool) {
 	switch {
 	case w.probing:
 		w.base, w.probed, w.shrinks = w.quickest, now, 0
+		w.refilled = now.Add(4 * w.base)
 	case queued && w.best > minWindow/8: // a trickle's delay is no queue of its own
 		w.size = max(w.best, minWindow)
 		w.shrinks++
