@@ -57,8 +57,16 @@ The stores are in the catalog nodes' process, so these include their JSON and th
 `BenchmarkWitnesses`, one run on a busy 32-core machine, with 256 stores and 9,000 pins: a new head took 0.9 s, and after a restore that
 had lost every pin the first was joined again in 5.1 s, of which 5 are the wait for agents.
 
-A pin's transaction reads one more key and waits for no store. `BenchmarkBurstOf1500` makes 300 pins from 1,500 calls. On that machine its
-runs varied from 0.2 to 2.7 s before and after the change, which shows nothing.
+A pin's transaction reads one more key and waits for no store. `BenchmarkBurstOf1500` makes 300 pins from 1,500 calls. Four runs each in turn, on that machine:
+
+| | A burst | CPU of ten bursts and their set-up |
+|---|---|---|
+| Before | 213 to 296 ms | 28 to 33 s |
+| After, no store | 197 to 309 ms | 22 to 29 s |
+| After, 16 stores | 193 to 431 ms | 23 to 37 s |
+
+That is no difference that the machine can show; under heavier load all of them took up to 2.7 s. With 256 stores in the one process a burst
+was slower in each of six runs, by 1.1 to 6 times. It hasn't been timed on a quiet machine, or with the stores elsewhere.
 
 The price is paid after a restart of all catalog nodes: a pin without a name now waits the five seconds too, where the source's answer used
 to end them. That answer was no proof, since the source may have been restored as well.
