@@ -58,7 +58,10 @@ The table is in memory only, as the cache is. `TestCachedPagesAreRightInEverySna
 abandoned batches, reclaiming, rollbacks and wipes, and compares every listing with a model. Of six faults that we put in on purpose, it
 caught five within four histories. The sixth removed a guard against falling snapshot numbers, which on a second look wasn't needed.
 
-It gains little in the benchmark, whose diff changes 6% of the files evenly and so touches most directories. It is for the usual
+The test missed a real fault. Whether an empty directory is one that the source couldn't read is in the directory's own entry, which its version
+doesn't cover, and was at first cached with the page. Nothing but a directory's entries may be kept under its version.
+
+Versions gain little in the benchmark, whose diff changes 6% of the files evenly and so touches most directories. They are for the usual
 five minutes.
 
 ## What a call brings
@@ -105,6 +108,9 @@ therefore use the voters for the length of one more transfer. Only voters say wh
 
 ## Not done
 
+- Starting a walk's next call early, and skipping a plain file's attributes, weren't timed by themselves: the shared machine's noise is
+  larger than either. By the profiles, the first should save up to 1 µs of the 15 that `find -ls` takes for an entry, and the second a
+  tenth of a cold entry.
 - A node's cost for a cached page is mostly its cache's hashing and pointers. Caching whole runs by subtree would remove it.
 - A worker doesn't share pages between its views of different snapshots.
 - Lookups in a long directory that the job hasn't listed still cost a call each.
