@@ -71,7 +71,7 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 		case found:
 			hit++
 		case c.hydratedOnly:
-			c.out.Fields().Missing = id.Append(c.out.Fields().Missing)
+			c.lack(id)
 		default:
 			missed++
 			c.miss(id)
@@ -132,10 +132,18 @@ func (c *call) note(id block.ID, use disk.Use) (_ disk.Use, changed bool) {
 	return c.s.disk.Note(id, c.jobHash), true
 }
 
+func (c *call) lack(id block.ID) {
+	reply := c.out.Fields()
+	if len(reply.Missing) == 0 && c.withFrames {
+		reply.StandsIn = c.s.roster.Load().above(id) == nil
+	}
+	reply.Missing = id.Append(reply.Missing)
+}
+
 func (c *call) miss(id block.ID) {
 	c.s.flights.mu.Lock()
 	defer c.s.flights.mu.Unlock()
-	c.cold[kindOf(id)] = append(c.cold[kindOf(id)], id)
+	c.cold[kindOf(id)], c.search = append(c.cold[kindOf(id)], id), searchTimer{}
 }
 
 // unjoined reports whether some blocks have yet to join a flight.

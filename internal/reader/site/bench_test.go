@@ -5,10 +5,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -297,6 +300,56 @@ func BenchmarkOneBadStore(b *testing.B) {
 					time.AfterFunc(2*time.Second, func() { _ = c.fault(s.Cluster, "store-0") })
 				}
 				s.run(files)
+			})
+		}
+	}
+}
+
+// BenchmarkStall reads hydrated blocks from four stores, whose links are idle or full. One store
+// pauses three times, and then for good or dies. It reports the longest read before the first pause,
+// and after. Run it with -benchtime 1x.
+func BenchmarkStall(b *testing.B) {
+	for load, readers := range map[string]int{"calm": 1, "crowded": 32} {
+		for how, fault := range map[string]func(*lab.Cluster, string) error{"paused": (*lab.Cluster).Pause, "killed": (*lab.Cluster).Kill} {
+			b.Run(load+"/"+how, func(b *testing.B) {
+				s := newStorm(b, soundBut(wan.Options{Rate: machineRate}, 4), 1, smallCache)
+				f := s.file(synthetic.BigRandom)
+				s.hydrate([]file{f})
+				ids := block.Span(nil, f.entry.Stub(), 0, f.length)
+				var mu sync.Mutex
+				var longest time.Duration
+				report := func(name string) {
+					mu.Lock()
+					defer mu.Unlock()
+					b.ReportMetric(longest.Seconds(), name)
+				}
+				var done atomic.Bool
+				var group errgroup.Group
+				for range readers {
+					group.Go(func() (err error) {
+						for err == nil && !done.Load() {
+							began := time.Now()
+							_, err = s.site.Read(b.Context(), site.Ask{Class: pb.Class_CLASS_WAITED}, ids[rand.N(len(ids)):][:1], func(block.Frame) {})
+							mu.Lock()
+							longest = max(longest, time.Since(began))
+							mu.Unlock()
+						}
+						return err
+					})
+				}
+				time.Sleep(3 * time.Second)
+				report("sound-s")
+				for range 3 {
+					require.NoError(b, s.Pause("store-0"))
+					time.Sleep(3 * time.Second)
+					require.NoError(b, s.Resume("store-0"))
+					time.Sleep(time.Second)
+				}
+				require.NoError(b, fault(s.Cluster, "store-0"))
+				time.Sleep(5 * time.Second)
+				done.Store(true)
+				require.NoError(b, group.Wait())
+				report("longest-s")
 			})
 		}
 	}

@@ -18,14 +18,13 @@ type call struct {
 	ids []block.ID
 	// second takes only the frames that the store has, and doesn't name the job.
 	second bool
-	// The detector calls onLate once if a hedge is due, and onStuck on every tick while the store is
-	// down or the call makes no progress. Neither ends the call.
-	onLate, onStuck func()
+	// The detector calls hedge, if there is one, at most once, and failOver on every tick while the owner
+	// is down or stuck. Neither ends the call. A second holder that stands in fails over too.
+	hedge, failOver func()
 
 	delivered []block.ID   // by a second holder
 	idle      atomic.Int64 // ticks since the last progress
 	cold      atomic.Bool  // the store has said that it waits for the link
-	late      bool
 	ended     atomic.Bool
 }
 
@@ -88,16 +87,21 @@ func (c *call) noteProgress(reply *pb.BlockReply, last time.Time) time.Time {
 
 func (c *call) onTick() {
 	idle, delay := time.Duration(c.idle.Add(1))*tick, c.site.hedgeDelay()
-	if c.deliver != nil && !c.cold.Load() && idle > delay {
-		// A call that loses to its hedge gives no sample.
-		c.to.latency.nanos.Store(int64(max(c.to.latency.get(), idle)))
-		if !c.late {
-			c.late = true
-			c.onLate()
-		}
+	failed := !c.to.up() || idle > stuckSlack+hedgeFactor*delay
+	if failed && !c.second {
+		c.failOver()
+		return
 	}
-	if !c.to.up() || idle > stuckSlack+hedgeFactor*delay {
-		c.onStuck()
+	late := idle > delay && !c.cold.Load()
+	if late && c.deliver != nil { // A call that loses to its hedge would give no sample.
+		c.to.latency.nanos.Store(int64(max(c.to.latency.get(), idle)))
+	}
+	// The budget is for stores that are busy. One that has fallen silent is doing no work to repeat.
+	silent := c.to.silence >= pingAfter && idle >= hedgeSlack
+	if c.hedge != nil && (failed || silent || late && c.site.hedges.take()) {
+		hedgesSent.Inc()
+		c.hedge()
+		c.hedge = nil
 	}
 }
 
@@ -116,6 +120,9 @@ func (c *call) take(reply *pb.BlockReply) error {
 		rest = after
 	}
 	if c.second {
+		if reply.StandsIn {
+			c.failOver()
+		}
 		return nil
 	}
 	c.mu.Lock()

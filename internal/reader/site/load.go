@@ -30,7 +30,7 @@ const (
 )
 
 var hedgesSent = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "farsnap_hedges_total", Help: "Calls to a store that were late, and were repeated to the holders of the second copies.",
+	Name: "farsnap_hedges_total", Help: "Calls to a store that were late, and were repeated to the other holders.",
 })
 
 // average is a moving one, and zero before the first sample. Of samples that race, one may be lost.
@@ -67,7 +67,6 @@ func (h *hedgeBudget) take() bool {
 		return false
 	}
 	h.owed.Add(hedgeEvery)
-	hedgesSent.Inc()
 	return true
 }
 

@@ -68,7 +68,8 @@ type batch struct {
 //  1. Ask its owner, which is the first store in its order that is up. If the holder of the
 //     second copy is less loaded, ask that first.
 //  2. If the one asked is late, hedge: ask the other holder too.
-//  3. If the owner fails, is down or is stuck, the next store in the order is the owner.
+//  3. If the owner fails, is down or is stuck, the next store in the order is the owner. The second
+//     holder's word that it is down is enough, so that not every reader has to wait to find out.
 //
 // Only an owner is asked to fetch; a second holder sends what it has. A store that is wrongly
 // taken for the owner forwards the request, so a cold block still crosses the link once.
@@ -86,7 +87,7 @@ func (r *request) run(ctx context.Context, ids []block.ID) (Outcome, error) {
 			b := r.newBatch(ctx, ids)
 			if first.second {
 				toOwners := b.once(func() { b.askOwners(ids, nil) })
-				b.askSecond(first.Peer, ids, toOwners)
+				b.askSecond(first.Peer, ids, toOwners, toOwners)
 				toOwners()
 			} else {
 				b.askOwner(first.Peer, ids, nil)
@@ -112,27 +113,23 @@ func (b *batch) askOwner(p *Peer, ids []block.ID, tried []*call) {
 	}
 	c := &call{batch: b, to: p, ids: ids}
 	tried = append(slices.Clip(tried), c)
-	c.onLate = func() { b.hedge(ids, tried) }
-	c.onStuck = b.once(func() { b.askOwners(ids, tried) })
+	c.failOver = b.once(func() { b.askOwners(ids, tried) })
+	if l := b.site.layout.Load(); b.hasCopies(l) {
+		c.hedge = b.once(func() {
+			each(split(b.unsettled(ids), l.owner(tried)), func(p *Peer, ids []block.ID) { b.askSecond(p, ids, nil, c.failOver) })
+		})
+	}
 	switch err := c.run(); status.Code(err) {
 	case codes.PermissionDenied, codes.InvalidArgument, codes.Unimplemented:
 		b.fail(err)
 	default:
-		c.onStuck() // for whatever it has left unsettled
+		c.failOver() // for whatever it has left unsettled
 	}
 }
 
-func (b *batch) hedge(ids []block.ID, tried []*call) {
-	if l := b.site.layout.Load(); b.hasCopies(l) && b.site.hedges.take() {
-		b.calls.Go(func() {
-			each(split(b.unsettled(ids), l.owner(tried)), func(p *Peer, ids []block.ID) { b.askSecond(p, ids, func() {}) })
-		})
-	}
-}
-
-func (b *batch) askSecond(p *Peer, ids []block.ID, onLate func()) {
+func (b *batch) askSecond(p *Peer, ids []block.ID, hedge, failOver func()) {
 	if p != nil {
-		c := &call{batch: b, to: p, ids: ids, second: true, onLate: onLate, onStuck: onLate}
+		c := &call{batch: b, to: p, ids: ids, second: true, hedge: hedge, failOver: failOver}
 		_ = c.run() // The owner has the last word.
 		b.tellOwners(c.delivered)
 	}
@@ -150,7 +147,7 @@ func (b *batch) tellOwners(ids []block.ID) {
 			defer done()
 			note := &request{site: b.site, ask: Ask{Job: b.ask.Job, HydratedOnly: true}}
 			c := &call{batch: note.newBatch(ctx, ids), to: p, ids: ids}
-			c.onLate, c.onStuck = func() {}, c.cancel
+			c.failOver = c.cancel
 			_ = c.run()
 		}()
 	}

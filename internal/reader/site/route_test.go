@@ -35,6 +35,8 @@ type script struct {
 	// unfetchable has store 0 taken for slow, and wait for ever for the first block of each call
 	// that may fetch, as when that one is cold and the link is cut.
 	unfetchable bool
+	// standsIn has the other stores say that they find store 0 down.
+	standsIn bool
 	// link is how long every store waits for cold blocks.
 	link time.Duration
 	// busy is how long the replies so far, all store 1's, are taken to have taken.
@@ -70,7 +72,7 @@ func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer
 		owner := s.site.layout.Load().ring.Order(id)[0] == s.number
 		has := !s.cold && (owner || !s.uncopied)
 		if !has && request.HydratedOnly {
-			reply.Missing = id.Append(reply.Missing)
+			reply.Missing, reply.StandsIn = id.Append(reply.Missing), s.standsIn
 			continue
 		} else if !has && !owner {
 			s.strays++
@@ -199,6 +201,17 @@ func TestAStuckOwnerIsReplacedForBlocksWithoutASecondCopy(t *testing.T) {
 			assertAllOnce(t, delivered)
 		})
 	}
+}
+
+func TestASecondHoldersWordReplacesTheOwnerBeforeItIsStuck(t *testing.T) {
+	t.Parallel()
+	s := &script{crawls: true, cold: true, standsIn: true}
+	ids := s.start(t)
+	var ticks atomic.Int64
+	defer s.site.layout.Load().stores[0].watch(func() { ticks.Add(1) }).stop()
+	_, err := s.site.Read(t.Context(), Ask{}, ids, func(block.Frame) {})
+	require.NoError(t, err)
+	assert.Less(t, time.Duration(ticks.Load())*tick, stuckSlack)
 }
 
 func TestAHedgeFetchesNothing(t *testing.T) {

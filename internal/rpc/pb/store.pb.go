@@ -102,7 +102,9 @@ type BlockReply struct {
 	PulledBytes     int64 `protobuf:"varint,6,opt,name=pulled_bytes,json=pulledBytes,proto3" json:"pulled_bytes,omitempty"`
 	PulledWireBytes int64 `protobuf:"varint,7,opt,name=pulled_wire_bytes,json=pulledWireBytes,proto3" json:"pulled_wire_bytes,omitempty"`
 	// The length of the blocks that were not yet hydrated when the call came.
-	ColdBytes     int64 `protobuf:"varint,8,opt,name=cold_bytes,json=coldBytes,proto3" json:"cold_bytes,omitempty"`
+	ColdBytes int64 `protobuf:"varint,8,opt,name=cold_bytes,json=coldBytes,proto3" json:"cold_bytes,omitempty"`
+	// Read, with missing: this store finds all those before it in the first missing block's order down.
+	StandsIn      bool `protobuf:"varint,9,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +193,13 @@ func (x *BlockReply) GetColdBytes() int64 {
 		return x.ColdBytes
 	}
 	return 0
+}
+
+func (x *BlockReply) GetStandsIn() bool {
+	if x != nil {
+		return x.StandsIn
+	}
+	return false
 }
 
 type HoldingsRequest struct {
@@ -799,7 +808,7 @@ const file_store_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v1.ClassR\x05class\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\x12#\n" +
-	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\"\xf7\x01\n" +
+	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\"\x94\x02\n" +
 	"\n" +
 	"BlockReply\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x18\n" +
@@ -811,7 +820,8 @@ const file_store_proto_rawDesc = "" +
 	"\fpulled_bytes\x18\x06 \x01(\x03R\vpulledBytes\x12*\n" +
 	"\x11pulled_wire_bytes\x18\a \x01(\x03R\x0fpulledWireBytes\x12\x1d\n" +
 	"\n" +
-	"cold_bytes\x18\b \x01(\x03R\tcoldBytes\"2\n" +
+	"cold_bytes\x18\b \x01(\x03R\tcoldBytes\x12\x1b\n" +
+	"\tstands_in\x18\t \x01(\bR\bstandsIn\"2\n" +
 	"\x0fHoldingsRequest\x12\x1f\n" +
 	"\vinode_steps\x18\x01 \x03(\x04R\n" +
 	"inodeSteps\"!\n" +

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+// counted is a store that has nothing, and counts the searches and heartbeats that reach it.
+type counted struct {
+	pb.UnimplementedStoreServer
+	sought               block.ID
+	searches, heartbeats atomic.Int64
+}
+
+func (c *counted) Heartbeat(context.Context, *pb.StoreHeartbeat) (*pb.Empty, error) {
+	c.heartbeats.Add(1)
+	return &pb.Empty{}, nil
+}
+
+func (c *counted) Hydrate(request *pb.BlockRequest, stream pb.Store_HydrateServer) error {
+	if ids, _ := block.UnpackIDs(request.Ids); slices.Contains(ids, c.sought) {
+		c.searches.Add(1)
+	}
+	return stream.Send(&pb.BlockReply{Missing: request.Ids})
+}
+
+// countAllButTheFirst replaces those stores, which share one count.
+func (r *rig) countAllButTheFirst(sought block.ID) *counted {
+	c := &counted{sought: sought}
+	for _, n := range r.nodes[1:] {
+		n.kill()
+	}
+	r.settle()
+	for _, n := range r.nodes[1:] {
+		r.Cleanup(r.serve(n.cfg, func(server *wire.Server) {
+			server.Register(&pb.Store_ServiceDesc, c, wire.Access{"Heartbeat": {pki.Store}, "Hydrate": {pki.Store}})
+		}))
+	}
+	r.eventually("them to be up", func() bool {
+		return !slices.ContainsFunc(r.nodes[0].roster.Load().others(), func(p *peer) bool { return p.lost(0) || p.told.Load() == nil })
+	})
+	return c
+}
+
+func TestAStoreSendsOneHeartbeatATickHoweverManyStoresThereAre(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 8, 2)
+	c := r.countAllButTheFirst(block.ID{})
+	before, began := c.heartbeats.Load(), time.Now()
+	r.eventually("heartbeats", func() bool { return c.heartbeats.Load()-before >= 100 })
+	assert.Greater(t, time.Since(began), 80*r.timing.tick)
+}
+
+func TestEveryStoreLearnsOfADeathThatNoReadMeets(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 8, 2)
+	r.nodes[0].kill()
+	r.settle()
+	n := r.nodes[1]
+	stream, err := n.rpc.Read(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(r.ordered(files(2000, 1), r.nodes[0], n)), HydratedOnly: true})
+	require.NoError(t, err)
+	reply, err := stream.Recv()
+	require.NoError(t, err)
+	assert.True(t, reply.StandsIn)
+}
+
+func TestOnlyAnUnreachableSourceStartsASearch(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4, 1, func(r *rig) { r.timing.tick = time.Second / 10 })
+	slow := files(1, 100)
+	c, n := r.countAllButTheFirst(slow[0]), r.nodes[0]
+	defer r.stall(slow)()
+	defer r.background(func(ctx context.Context) { _, _ = n.readFrom(ctx, waited, "job", slow) })()
+	// The link delivers other blocks meanwhile, as a busy one does.
+	for n.flights.oldestFetch() < (hungSourceTicks+10)*r.timing.tick {
+		n.mustServe(t, r.ordered(files(100, 1), n)[:1])
+	}
+	assert.Zero(t, c.searches.Load())
+	r.wan.Cut()
+	r.eventually("a search", func() bool { return c.searches.Load() >= 3 })
+}
+
+func TestASecondCopyDoesNotWaitForRoomBehindABusyLink(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 2, func(r *rig) { r.timing.tick = time.Second / 2 })
+	n, ids, cold := r.nodes[0], files(2, 4<<20), files(1, 2*windowBytes)
+	r.nodes[1].plant(ids)
+	defer r.stall(cold)()
+	defer r.background(func(ctx context.Context) { _, _ = n.readFrom(ctx, waited, "job", cold) })()
+	n.awaitQueue(1)
+	ctx, cancel := context.WithTimeout(r.ctx, hang/2) // before the source counts as hung
+	defer cancel()
+	got, err := n.readFrom(ctx, waited, "job", ids)
+	require.NoError(t, err)
+	assert.Equal(t, len(ids), got)
+}
