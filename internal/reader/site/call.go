@@ -97,7 +97,7 @@ func (c *call) onTick() {
 		c.to.latency.nanos.Store(int64(max(c.to.latency.get(), idle)))
 	}
 	// The budget is for stores that are busy. One that has fallen silent is doing no work to repeat.
-	silent := c.to.silence >= pingAfter && idle >= hedgeSlack
+	silent := c.to.silence >= hedgeSilence && idle >= hedgeSlack
 	if c.hedge != nil && (failed || silent || late && c.site.hedges.take()) {
 		hedgesSent.Inc()
 		c.hedge()

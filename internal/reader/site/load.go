@@ -17,6 +17,8 @@ const (
 	// So nothing is asked twice when all are equally busy, or when the reader itself is.
 	hedgeFactor = 4
 	hedgeSlack  = 2 * tick
+	// hedgeSilence makes any call late: the store has missed a heartbeat, and not answered a ping.
+	hedgeSilence = pingAfter + 3*tick
 	// One call in hedgeEvery may be hedged, after a burst of hedgeBurst.
 	hedgeEvery = 8
 	hedgeBurst = 16
