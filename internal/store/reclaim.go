@@ -15,7 +15,7 @@ import (
 // that a large store doesn't keep the catalog nodes busy.
 const reclaimRest = 50
 
-// reclaim drops the contents that no live snapshot has.
+// reclaim drops the contents that no live snapshot has, and that no live file could reuse.
 func (s *Store) reclaim(ctx context.Context) {
 	for rest := s.timing.reclaim; monitor.Sleep(ctx, rest); {
 		var worked time.Duration
@@ -41,10 +41,28 @@ func (s *Store) dropDead(ctx context.Context, ids []block.ID) error {
 	if files, err = block.UnpackIDs(reply.Stubs); err != nil {
 		return err
 	}
-	dead := map[tree.Stub]bool{}
-	for _, id := range files {
-		dead[id.Stub] = true
+	successors, err := block.UnpackIDs(reply.Successors)
+	if err != nil {
+		return err
 	}
-	s.disk.Remove(slices.DeleteFunc(ids, func(id block.ID) bool { return !dead[id.Stub] }))
+	newest, dead := map[tree.Ino]tree.Stub{}, map[tree.Stub][]block.ID{}
+	for _, id := range successors {
+		newest[id.Stub.Ino] = id.Stub
+	}
+	for _, id := range files {
+		dead[id.Stub] = []block.ID{}
+	}
+	for _, id := range ids {
+		if dead[id.Stub] != nil {
+			dead[id.Stub] = append(dead[id.Stub], id)
+		}
+	}
+	for file, blocks := range dead {
+		useless, err := s.outdone(ctx, file, blocks, newest[file.Ino])
+		if err != nil {
+			return err
+		}
+		s.disk.Remove(useless)
+	}
 	return nil
 }

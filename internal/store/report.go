@@ -27,6 +27,7 @@ const (
 	merged
 	fetchedBytes
 	fetchedWireBytes
+	reusedBytes
 	peerBytes
 	servedBytes
 	evictedBytes
@@ -40,6 +41,7 @@ var counters = [countKinds]prometheus.Counter{
 	merged:           counter("merged_total", "Misses that joined a fetch under way."),
 	fetchedBytes:     counter("fetched_bytes_total", "Contents fetched from the source, before compression."),
 	fetchedWireBytes: counter("fetched_wire_bytes_total", "Frames fetched from the source."),
+	reusedBytes:      counter("reused_bytes_total", "Contents taken from another version of their file, on the source's word."),
 	peerBytes:        counter("peer_bytes_total", "Frames received from other stores."),
 	servedBytes:      counter("served_bytes_total", "Frames sent to readers."),
 	evictedBytes:     counter("evicted_bytes_total", "Frames evicted to make room."),

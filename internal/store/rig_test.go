@@ -53,8 +53,13 @@ var noise = sync.OnceValue(func() []byte {
 	return data
 })
 
+// edits has, for a block.ID, a number that makes its contents differ from its file's other versions'.
+var edits sync.Map
+
 func contents(id block.ID) []byte {
-	return noise()[(int64(id.Stub.Ino)*7919+id.Index*104729)%(3<<20):][:id.Len()]
+	value, _ := edits.Load(id)
+	edit, _ := value.(int64)
+	return noise()[(int64(id.Stub.Ino)*7919+id.Index*104729+edit)%(3<<20):][:id.Len()]
 }
 
 var lastIno atomic.Uint64
@@ -377,13 +382,20 @@ func drain(stream pb.Store_ReadClient) (got int, err error) {
 // deadList stands in for a catalog node's word on which files are dead.
 type deadList struct {
 	pb.UnimplementedCatalogServer
-	dead sync.Map // tree.Stub
+	dead sync.Map // tree.Stub -> the stub that has its inode number now, or true
 }
 
 func (l *deadList) Dead(_ context.Context, request *pb.DeadRequest) (*pb.DeadReply, error) {
 	ids, err := block.UnpackIDs(request.Stubs)
-	return &pb.DeadReply{Stubs: block.PackIDs(slices.DeleteFunc(ids, func(id block.ID) bool {
-		_, dead := l.dead.Load(id.Stub)
-		return !dead
-	}))}, err
+	reply := &pb.DeadReply{}
+	for _, id := range ids {
+		fate, dead := l.dead.Load(id.Stub)
+		if dead {
+			reply.Stubs = id.Append(reply.Stubs)
+		}
+		if successor, ok := fate.(tree.Stub); ok {
+			reply.Successors = block.ID{Stub: successor}.Append(reply.Successors)
+		}
+	}
+	return reply, err
 }

@@ -31,7 +31,8 @@ type pull struct {
 //  1. If a store before this one in the block's order is up, forward the request to it, so that
 //     there is one fetch. The order is the same everywhere, so forwarding can't form a cycle.
 //  2. Ask the stores that are likely to hold a copy for what they have.
-//  3. Fetch it from the source. If that refuses or can't be reached, search does the rest.
+//  3. Fetch it from the source, or reuse another version's. If the source refuses or can't be
+//     reached, search does the rest.
 //
 // A step that is slow goes on beside the next, and the first frame lands.
 func (s *Store) seek(all []*flight, class pb.Class, job string) {
@@ -47,7 +48,7 @@ func (s *Store) seek(all []*flight, class pb.Class, job string) {
 				s.pull(owner, flights, &pb.BlockRequest{Class: class, Job: job}, peerTimeout)
 			}
 			s.pullCopies(undecided(flights), class)
-			s.fetch(flights)
+			s.fetchOrReuse(flights, class)
 		})
 	}
 }
@@ -71,12 +72,13 @@ func (s *Store) pullCopies(flights []*flight, class pb.Class) {
 	calls.Wait()
 }
 
-func (s *Store) fetch(flights []*flight) {
+// fetch asks the source. A candidate is for one flight.
+func (s *Store) fetch(candidate *block.Candidate, flights ...*flight) {
 	s.flights.mu.Lock()
 	defer s.flights.mu.Unlock()
 	for _, f := range flights {
 		if f.fetch == nil && !f.decided.Load() {
-			f.fetch = s.link.Fetch(f.id, f.class, f.job, func(frame block.Frame, err error) { s.fetched(f, frame, err) })
+			f.fetch = s.link.FetchUnless(candidate, f.id, f.class, f.job, func(frame block.Frame, err error) { s.fetched(f, frame, err) })
 		}
 	}
 }
@@ -91,7 +93,11 @@ func (s *Store) fetched(f *flight, frame block.Frame, err error) {
 	}
 	wireBytes := f.fetch.WireBytes()
 	s.flights.mu.Unlock()
-	s.counts.add(fetchedBytes, f.id.Len())
+	if wireBytes == 0 {
+		s.counts.add(reusedBytes, f.id.Len())
+	} else {
+		s.counts.add(fetchedBytes, f.id.Len())
+	}
 	s.counts.add(fetchedWireBytes, wireBytes)
 	s.land(f, frame, true)
 }

@@ -19,8 +19,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/lru"
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/feed"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/wire"
@@ -63,6 +65,7 @@ type Store struct {
 
 	roster   atomic.Pointer[roster]
 	flights  flights
+	versions versionCache
 	copies   chan freshBlock // fetched from the source, and not yet offered to others
 	uncopied atomic.Int64    // blocks in copies, or taken from it and still being sent
 	late     atomic.Int64    // batches of those that have waited for timing.copyLate
@@ -103,6 +106,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 		hot: newHotCache(int64(node.Store.CacheSize) - packBytes), copies: make(chan freshBlock, maxQueuedCopies),
 	}
 	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
+	s.versions.byStub = lru.New[tree.Stub, cachedVersions](versionsCached)
 	s.sourceAddress = cfg.Destination.Source
 	s.roster.Store(&roster{})
 	s.placed.Store(new(""))

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io/fs"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -133,10 +134,38 @@ func (s *Service) Dead(_ context.Context, req *pb.DeadRequest) (*pb.DeadReply, e
 		return nil, unavailable(err)
 	}
 	reply := &pb.DeadReply{Newest: pb.FromSnapshot(newest)}
+	var large []tree.Ino
 	for i, id := range ids {
 		if !live[i] && id.Stub.Version.Number <= newest.Number {
 			reply.Stubs = id.Append(reply.Stubs)
+			if id.Stub.Size > block.Size {
+				large = append(large, id.Stub.Ino)
+			}
 		}
 	}
+	if reply.Successors, err = s.largeFiles(newest, slices.Compact(large)); err != nil {
+		return nil, unavailable(err)
+	}
 	return reply, nil
+}
+
+// largeFiles packs the first block of each of those inodes that is a file of several blocks.
+func (s *Service) largeFiles(in tree.Snapshot, inodes []tree.Ino) (packed []byte, err error) {
+	if len(inodes) == 0 {
+		return nil, nil
+	}
+	r, err := s.catalog.At(in.Version())
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	for _, ino := range inodes {
+		e, err := r.Stat(ino)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		} else if e.IsRegular() && e.Size > block.Size {
+			packed = block.ID{Stub: e.Stub()}.Append(packed)
+		}
+	}
+	return packed, nil
 }

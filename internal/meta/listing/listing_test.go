@@ -346,6 +346,26 @@ func TestDroppedSnapshotIsUnavailableAndItsStubsDead(t *testing.T) {
 	assert.Equal(t, codes.PermissionDenied, status.Code(err))
 }
 
+func TestDeadNamesTheLargeFilesThatLiveOn(t *testing.T) {
+	c, _, store := serve(t)
+	model := catalogtest.New(6)
+	dir := model.Fill("files", 2)
+	for ino, size := range map[tree.Ino]int64{dir + 1: 9 * block.Size, dir + 2: 9} {
+		f := model.Files[ino]
+		f.Attr.Size = size
+		model.Files[ino] = f
+	}
+	now := model.Fold(t, c, catalog.Full).Files[dir+1].Attr
+	var dead []block.ID
+	for _, ino := range []tree.Ino{dir, dir + 1, dir + 2, dir + 99} {
+		dead = append(dead, block.ID{Stub: tree.Stub{Ino: ino, Size: 8 * block.Size}})
+	}
+	reply, err := store.Dead(ctx, &pb.DeadRequest{Stubs: block.PackIDs(dead)})
+	require.NoError(t, err)
+	assert.Equal(t, block.PackIDs(dead), reply.Stubs)
+	assert.Equal(t, block.ID{Stub: now.Stub()}.Append(nil), reply.Successors)
+}
+
 func TestCacheLoadsOnceAndKeepsItsBound(t *testing.T) {
 	c := newCache[tree.Ino, tree.Ino](shardCount * 10 * (100 + itemOverhead))
 	var count atomic.Int32

@@ -555,9 +555,11 @@ func (x *DeadRequest) GetStubs() []byte {
 // DeadReply never has a stub that is newer than the node's newest snapshot, so a
 // node that lags only answers with fewer.
 type DeadReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stubs         []byte                 `protobuf:"bytes,1,opt,name=stubs,proto3" json:"stubs,omitempty"` // those of the request's ids that are dead
-	Newest        *Snapshot              `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stubs  []byte                 `protobuf:"bytes,1,opt,name=stubs,proto3" json:"stubs,omitempty"` // those of the request's ids that are dead
+	Newest *Snapshot              `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`
+	// block.PackIDs: block 0 of each file in `newest` that has a dead stub's inode number, where both have several blocks.
+	Successors    []byte `protobuf:"bytes,3,opt,name=successors,proto3" json:"successors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +608,13 @@ func (x *DeadReply) GetNewest() *Snapshot {
 	return nil
 }
 
+func (x *DeadReply) GetSuccessors() []byte {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
 var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
@@ -646,10 +655,13 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05files\x18\x03 \x03(\x03R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x04 \x03(\x03R\x05bytes\"#\n" +
 	"\vDeadRequest\x12\x14\n" +
-	"\x05stubs\x18\x01 \x01(\fR\x05stubs\"O\n" +
+	"\x05stubs\x18\x01 \x01(\fR\x05stubs\"o\n" +
 	"\tDeadReply\x12\x14\n" +
 	"\x05stubs\x18\x01 \x01(\fR\x05stubs\x12,\n" +
-	"\x06newest\x18\x02 \x01(\v2\x14.farsnap.v1.SnapshotR\x06newest2\xb0\x02\n" +
+	"\x06newest\x18\x02 \x01(\v2\x14.farsnap.v1.SnapshotR\x06newest\x12\x1e\n" +
+	"\n" +
+	"successors\x18\x03 \x01(\fR\n" +
+	"successors2\xb0\x02\n" +
 	"\aCatalog\x126\n" +
 	"\x04List\x12\x17.farsnap.v1.ListRequest\x1a\x15.farsnap.v1.ListReply\x12;\n" +
 	"\x06Lookup\x12\x19.farsnap.v1.LookupRequest\x1a\x16.farsnap.v1.EntryReply\x127\n" +

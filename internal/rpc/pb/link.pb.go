@@ -106,7 +106,8 @@ type LinkAsk struct {
 	Class         Class                  `protobuf:"varint,1,opt,name=class,proto3,enum=farsnap.v1.Class" json:"class,omitempty"`
 	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"` // Pin.Account
 	Tickets       []uint64               `protobuf:"varint,3,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
-	Ids           []byte                 `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"` // block.PackIDs, one for each ticket
+	Ids           []byte                 `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`          // block.PackIDs, one for each ticket
+	Digests       []byte                 `protobuf:"bytes,20,opt,name=digests,proto3" json:"digests,omitempty"` // none, or for each id the block.Digest of what the store could use in its place
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +166,13 @@ func (x *LinkAsk) GetTickets() []uint64 {
 func (x *LinkAsk) GetIds() []byte {
 	if x != nil {
 		return x.Ids
+	}
+	return nil
+}
+
+func (x *LinkAsk) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
 	}
 	return nil
 }
@@ -230,6 +238,7 @@ type LinkParcel struct {
 	Frames        [][]byte               `protobuf:"bytes,2,rep,name=frames,proto3" json:"frames,omitempty"`         // one for each of `tickets`
 	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`     // no held snapshot has the block
 	Failed        []uint64               `protobuf:"varint,4,rep,packed,name=failed,proto3" json:"failed,omitempty"` // the source's disk gave an error
+	Same          []uint64               `protobuf:"varint,20,rep,packed,name=same,proto3" json:"same,omitempty"`    // the block has the digest that came with the request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +297,13 @@ func (x *LinkParcel) GetGone() []uint64 {
 func (x *LinkParcel) GetFailed() []uint64 {
 	if x != nil {
 		return x.Failed
+	}
+	return nil
+}
+
+func (x *LinkParcel) GetSame() []uint64 {
+	if x != nil {
+		return x.Same
 	}
 	return nil
 }
@@ -583,21 +599,23 @@ const file_link_proto_rawDesc = "" +
 	"\tcancelled\x18\x02 \x03(\x04R\tcancelled\x12'\n" +
 	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v1.LinkAskR\x04asks\x12\x18\n" +
 	"\abacklog\x18\x04 \x01(\x03R\abacklog\x12\x12\n" +
-	"\x04busy\x18\x05 \x01(\bR\x04busy\"x\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busy\"\x92\x01\n" +
 	"\aLinkAsk\x12'\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v1.ClassR\x05class\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +
 	"\atickets\x18\x03 \x03(\x04R\atickets\x12\x10\n" +
-	"\x03ids\x18\x04 \x01(\fR\x03ids\"A\n" +
+	"\x03ids\x18\x04 \x01(\fR\x03ids\x12\x18\n" +
+	"\adigests\x18\x14 \x01(\fR\adigests\"A\n" +
 	"\vLinkReceipt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
-	"\aexpress\x18\x02 \x01(\bR\aexpress\"j\n" +
+	"\aexpress\x18\x02 \x01(\bR\aexpress\"~\n" +
 	"\n" +
 	"LinkParcel\x12\x18\n" +
 	"\atickets\x18\x01 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06frames\x18\x02 \x03(\fR\x06frames\x12\x12\n" +
 	"\x04gone\x18\x03 \x03(\x04R\x04gone\x12\x16\n" +
-	"\x06failed\x18\x04 \x03(\x04R\x06failed\"\xab\x02\n" +
+	"\x06failed\x18\x04 \x03(\x04R\x06failed\x12\x12\n" +
+	"\x04same\x18\x14 \x03(\x04R\x04same\"\xab\x02\n" +
 	"\n" +
 	"LinkLimits\x126\n" +
 	"\x15link_bytes_per_second\x18\x01 \x01(\x03H\x00R\x12linkBytesPerSecond\x88\x01\x01\x126\n" +

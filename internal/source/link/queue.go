@@ -58,6 +58,7 @@ type request struct {
 	session *session
 	ticket  uint64
 	id      block.ID
+	digest  *block.Digest // of what the store has already, if anything
 	job     *account
 	owner   owner
 	urgent  bool // it ranks above streams, on its owner's allowance

@@ -23,6 +23,10 @@ func (s *Server) read(r *request) reply {
 	buffer := pool.Get(block.HeaderSize + r.id.Len())
 	data := (*buffer)[block.HeaderSize:]
 	err := s.files.read(s.ctx, r.id, data)
+	if err == nil && r.digest != nil && block.DigestOf(data) == *r.digest {
+		pool.Put(buffer)
+		return reply{ticket: r.ticket, err: errSame}
+	}
 	if err == nil && looksRandom(data) {
 		*buffer = block.Seal((*buffer)[:0], r.id, data, block.Plain)
 		return reply{ticket: r.ticket, frame: mem.NewBuffer(buffer, pool)}

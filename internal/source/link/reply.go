@@ -15,6 +15,9 @@ import (
 // framesField is the number of pb.LinkParcel's frames.
 const framesField = 2
 
+// errSame stands in for a frame whose contents the store has already.
+var errSame = errors.New("the block has the request's digest")
+
 // reply is the answer to one ticket.
 type reply struct {
 	ticket uint64
@@ -44,6 +47,8 @@ func (rs replies) Buffers() mem.BufferSlice {
 			encoded = append(encoded, mem.SliceBuffer(header), r.frame)
 		case errors.Is(r.err, driver.ErrGone):
 			rest.Gone = append(rest.Gone, r.ticket)
+		case errors.Is(r.err, errSame):
+			rest.Same = append(rest.Same, r.ticket)
 		default:
 			rest.Failed = append(rest.Failed, r.ticket)
 		}

@@ -134,7 +134,8 @@ func (s *Server) apply(se *session, batch *pb.LinkAsks) error {
 	}
 	for _, ask := range batch.Asks {
 		ids, err := block.UnpackIDs(ask.Ids)
-		if err != nil || len(ids) > 0 && len(ids) != len(ask.Tickets) || ask.Class != pb.BlockClass(ask.Class) {
+		digestsFit := len(ask.Digests) == 0 || len(ask.Digests) == len(ids)*block.DigestSize
+		if err != nil || !digestsFit || len(ids) > 0 && len(ids) != len(ask.Tickets) || ask.Class != pb.BlockClass(ask.Class) {
 			return status.Error(codes.InvalidArgument, "malformed request for blocks; run the same release at both sites")
 		}
 		if len(se.requests)+len(ids) > pb.BlockClasses*pb.MaxAsked || s.queued+len(ids) > maxQueued {
@@ -149,6 +150,9 @@ func (s *Server) apply(se *session, batch *pb.LinkAsks) error {
 			}
 			if len(ids) > 0 {
 				r = &request{session: se, ticket: ticket, id: ids[i], cost: int64(block.HeaderSize + ids[i].Len())}
+				if len(ask.Digests) > 0 {
+					r.digest = (*block.Digest)(ask.Digests[i*block.DigestSize:])
+				}
 			}
 			if r != nil {
 				s.enqueueBlockLocked(r, ask.Class, o, now)

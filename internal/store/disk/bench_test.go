@@ -73,3 +73,15 @@ func BenchmarkUrgentWrite(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkVersions is what a cold read of a large file pays to learn that it has no other version here.
+func BenchmarkVersions(b *testing.B) {
+	d := mustOpen(b, vfs.Default, b.TempDir(), 1<<30)
+	defer d.Close()
+	ids := fresh(200_000, 10)
+	require.NoError(b, put(d, Bulk, ids))
+	require.NoError(b, d.index.db.Flush())
+	for i := 0; b.Loop(); i++ {
+		require.Len(b, d.Versions(ids[i*7919%len(ids)].Stub.Ino), 1)
+	}
+}

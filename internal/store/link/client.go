@@ -58,6 +58,8 @@ type Fetch struct {
 	id     block.ID
 	ticket uint64
 	done   func(block.Frame, error)
+	// candidate, if there is one, is the answer when the source has the same digest.
+	candidate *block.Candidate
 	// wireBytes is set before done is called.
 	wireBytes int
 
@@ -146,7 +148,12 @@ func (c *Client) Close() error {
 // is its to keep, or with ErrGone or ErrSourceRead. Calls come from several
 // goroutines with no lock held. While they block, the source sends this store less.
 func (c *Client) Fetch(id block.ID, class pb.Class, job string, done func(block.Frame, error)) *Fetch {
-	f := &Fetch{client: c, id: id, done: done, class: pb.BlockClass(class), job: pb.LinkName(job)}
+	return c.FetchUnless(nil, id, class, job, done)
+}
+
+// FetchUnless is Fetch, but if the candidate is right, done gets that and nothing is sent.
+func (c *Client) FetchUnless(candidate *block.Candidate, id block.ID, class pb.Class, job string, done func(block.Frame, error)) *Fetch {
+	f := &Fetch{client: c, id: id, done: done, candidate: candidate, class: pb.BlockClass(class), job: pb.LinkName(job)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.tickets++
@@ -156,6 +163,7 @@ func (c *Client) Fetch(id block.ID, class pb.Class, job string, done func(block.
 }
 
 // WireBytes returns what the frame took on the link, once done has been called with it.
+// That is zero for a candidate.
 func (f *Fetch) WireBytes() int { return f.wireBytes }
 
 // Promote moves the fetch to a more urgent class, on that job's account. Any
@@ -225,10 +233,11 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 		class     pb.Class
 		job       string
 		promotion bool
+		digests   bool
 	}
 	groups, room := map[group]*pb.LinkAsk{}, maxBatch
 	add := func(f *Fetch, promotion bool) *pb.LinkAsk {
-		key := group{f.class, f.job, promotion}
+		key := group{f.class, f.job, promotion, f.candidate != nil}
 		ask := groups[key]
 		if ask == nil {
 			ask = &pb.LinkAsk{Class: f.class, Account: f.job}
@@ -255,6 +264,9 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 			c.slots[class]++
 			ask := add(f, false)
 			ask.Ids = f.id.Append(ask.Ids)
+			if f.candidate != nil {
+				ask.Digests = append(ask.Digests, f.candidate.Digest[:]...)
+			}
 		}
 	}
 	if len(batch.Asks)+len(batch.Cancelled) == 0 && !c.backlogIsNewsLocked() && c.busy == c.toldBusy {

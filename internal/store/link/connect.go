@@ -155,7 +155,9 @@ func (c *Client) deliver(parcel *pb.LinkParcel) error {
 			} else {
 				f.done(frames[i], nil)
 			}
-		case i < len(parcel.Frames)+len(parcel.Gone):
+		case i < len(parcel.Frames)+len(parcel.Same):
+			f.done(f.candidate.Confirmed(), nil)
+		case i < len(parcel.Frames)+len(parcel.Same)+len(parcel.Gone):
 			f.done(nil, ErrGone)
 		default:
 			f.done(nil, ErrSourceRead)
@@ -173,7 +175,12 @@ func (c *Client) claim(parcel *pb.LinkParcel) ([]*Fetch, error) {
 			return nil, fmt.Errorf("%w: the source sent %v for %v", block.ErrDamaged, got, f.id)
 		}
 	}
-	tickets := slices.Concat(parcel.Tickets, parcel.Gone, parcel.Failed)
+	for _, ticket := range parcel.Same {
+		if f := c.asked[ticket]; f != nil && f.candidate == nil {
+			return nil, fmt.Errorf("%w: the source confirmed no digest for %v", block.ErrDamaged, f.id)
+		}
+	}
+	tickets := slices.Concat(parcel.Tickets, parcel.Same, parcel.Gone, parcel.Failed)
 	fetches := make([]*Fetch, len(tickets))
 	for i, ticket := range tickets {
 		if fetches[i] = c.asked[ticket]; fetches[i] != nil {
