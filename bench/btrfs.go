@@ -11,9 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// btrfsTree ships a real subvolume of 200,000 empty files, and then 1,000 renames.
-func btrfsTree(r *run, name string) {
-	const dirs, each = 1000, 200
+// newSubvolume returns an empty one, at the top of a new file system.
+func (r *run) newSubvolume() string {
 	top := r.newDir()
 	r.output("truncate", "--size=4G", r.path("image"))
 	r.output("mkfs.btrfs", "-m", "single", r.path("image"))
@@ -21,6 +20,14 @@ func btrfsTree(r *run, name string) {
 	r.laterRun("umount", "--lazy", top)
 	live := filepath.Join(top, "live")
 	r.output("btrfs", "subvolume", "create", live)
+	return live
+}
+
+// btrfsTree ships a real subvolume of 200,000 empty files, and then 1,000 renames.
+func btrfsTree(r *run, name string) {
+	const dirs, each = 1000, 200
+	live := r.newSubvolume()
+	top := filepath.Dir(live)
 	var path string
 	var renamed []string
 	for d := range dirs {

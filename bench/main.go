@@ -22,7 +22,7 @@ import (
 
 var (
 	program = flag.String("farsnap", "farsnap", "the `binary` to measure")
-	pyenv   = flag.String("env", "", "a Python `environment` with numpy, scipy, pandas, scikit-learn and matplotlib")
+	pyenv   = flag.String("env", "", "a Python `environment` with numpy, scipy, pandas, scikit-learn and matplotlib, or with what formats.py imports")
 	image   = flag.String("image", "", "the `file` in which the subvolume row keeps its btrfs image between runs")
 )
 
@@ -41,6 +41,8 @@ var rows = map[string]struct {
 	"parts":     {bigFiles(4), "5M"},
 	"streams":   {streams, "5M"},
 	"scattered": {scattered, "5M"},
+	"format":    {format, "parquet"},
+	"edits":     {edits, "3m"},
 	"names":     {names, "1M"},
 	"walk":      {walk, "1M"},
 	"tree":      {treeSpeed, "50M"},
