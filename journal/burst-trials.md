@@ -31,7 +31,7 @@ The lab drives the program by its commands and JSON alone, and writes configs as
 - Faults hung in a test. A command closes its copies of the readers' descriptors as it starts, and a mount's first close waits for
   the agent's answer to FLUSH. If that agent had been killed, the command never ran. Each reader now closes its first file once before reading it.
 - The first Shard variant read a cold data set, and 0640bcf's link carried 0.9 times the bytes read. Its waste is in gathering what is already hydrated,
-  so the variant now hydrates the data set first, and counts what agents take in. That gives 18 times.
+  so the variant now hydrates the data set first, and counts what agents take in. That gives 14 to 18 times.
 
 ## The cost of the readers and of the synthetic source
 
@@ -60,7 +60,17 @@ look-ahead, and a new seed for each run. No answer was wrong, and no worker fail
 | Faults | 22.3, 22.6, 18.3 | 21.0, 21.6, 17.7 | 7.9, 7.9, 6.9 | 0.40 |
 | Mixed | 52.1, 39.5, 40.5 | 19.5, 15.4, 15.0 | 14.8, 11.1, 11.4 | 0.72 |
 | Checkpoint | 24.2, 20.0, 19.1 | 23.2, 18.5, 17.5 | 7.4, 5.5, 5.3 | 1.00 |
+| Again, on another such machine | 19.9, 19.1, 21.3 | 18.2, 17.9, 18.0 | 8.0, 7.7, 7.9 | 0.42 |
 
 \* The machine's first run, on fresh memory. Its host also withheld CPU in the first round, and in the second of Plain and Faults.
 
-Mixed takes twice the plain burst, where the target is 1.5 times.
+Mixed takes twice the plain burst, where the target is 1.5 times. Again's first bursts took 21.8, 21.0 and 22.5 s, so stores that are
+already hydrated save it under 2 s.
+
+These ran on a machine with a load of 100 to 400 on its 32 cores, so **their times are no baseline**. The ratio of bytes is a count.
+
+| Variant | 0640bcf |
+|---|---|
+| Real, one mount; the local disk | 9.3, 9.1, 7.9 s; 3.0, 3.3, 2.4 s |
+| Real, 20 mounts | 22.6, 16.5, 27.1 s |
+| Shard, with 5 mounts, 1M files and default settings: taken in, over the 18 MB that each reads | 14.4, 15.1, 14.4 |
