@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,7 +30,7 @@ directory then stays. Without root, mounts and some faults are left out.`,
 	}
 	var o check.Options
 	flags := cmd.Flags()
-	source := flags.String("source", "synthetic", "synthetic, btrfs on a loop device, or zfs in a pool on a file")
+	flags.StringVar(&o.Source, "source", "synthetic", "synthetic; or btrfs or directory, on a loop device; or zfs, in a pool on a file")
 	quiet := flags.Bool("quiet", false, "don't print each fault")
 	flags.Uint64Var(&o.Seed, "seed", 0, "of the tree, the faults and the clients (default: a new one)")
 	flags.DurationVar(&o.For, "for", 2*time.Minute, "how long faults go on; each kind comes at least once")
@@ -38,8 +39,8 @@ directory then stays. Without root, mounts and some faults are left out.`,
 	flags.StringVar(&o.Parent, "dir", os.TempDir(), "where to make the run's directory")
 	report := reports(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if o.Btrfs, o.ZFS = *source == "btrfs", *source == "zfs"; !o.Btrfs && !o.ZFS && *source != "synthetic" {
-			return usageError{fmt.Errorf("--source %q is unknown; say synthetic, btrfs or zfs", *source)}
+		if !slices.Contains(check.Sources, o.Source) {
+			return usageError{fmt.Errorf("--source %q is unknown; say synthetic, btrfs, directory or zfs", o.Source)}
 		} else if o.Rate <= 0 {
 			return usageError{fmt.Errorf("--rate %d would check nothing; give a number above zero", o.Rate)}
 		} else if o.Program, err = os.Executable(); err != nil {
@@ -54,7 +55,7 @@ directory then stays. Without root, mounts and some faults are left out.`,
 		result, err := check.Run(cmd.Context(), o)
 		return reportVerdict(report, result, err)
 	}
-	cmd.AddCommand(newCheckRecord(), newCheckJudge())
+	cmd.AddCommand(newCheckRecord(), newCheckJudge(), newCheckCrowd())
 	labCommand.AddCommand(cmd)
 }
 
@@ -101,6 +102,22 @@ the time is up: each client must then read a new view within two minutes.`,
 			o.Seed = rand.Uint64()
 		}
 		return check.Record(ctx, cfg, o, args[0])
+	}
+	return cmd
+}
+
+// newCheckCrowd is the process that `lab check` starts for each burst.
+func newCheckCrowd() *cobra.Command {
+	cmd := &cobra.Command{Use: "crowd LAB FILE", Hidden: true, Args: cobra.ExactArgs(2)}
+	var o check.Crowd
+	cmd.Flags().Uint64Var(&o.Program, "program", 0, "which order the crowd reads")
+	cmd.Flags().BoolVar(&o.LookAhead, "look-ahead", false, "for all of its views")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		cluster, err := lab.Open(args[0])
+		if err != nil {
+			return err
+		}
+		return o.Run(cmd.Context(), cluster, args[1], cmd.OutOrStdout())
 	}
 	return cmd
 }

@@ -24,67 +24,80 @@ func (r *rig) newProbe() *walker {
 	return &walker{record: r.record, rand: rand.New(rand.NewPCG(r.rand.Uint64(), 0)), pace: rate.NewLimiter(rate.Inf, 0)}
 }
 
-// blackout reads some files, and at once takes the link and the power from the
-// whole destination. A new client must then read them again, with the link down,
-// and another must get a new pin and browse it.
-func (r *rig) blackout(ctx context.Context, who string) (heal func() error, err error) {
-	pin := fmt.Sprintf("blackout-%d", time.Now().UnixNano())
-	w := r.newProbe()
-	visit := func(v *viewEntry, do func()) {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		v.Client, v.Timeout = "probe", probeTimeout
-		s, closeView := openView(ctx, r.worker, r.record, v)
-		defer closeView()
-		if s != nil {
-			w.enter(v.ID, s)
-			do()
-		}
+// visit opens a view, and has w use it.
+func (r *rig) visit(ctx context.Context, w *walker, v *viewEntry, do func()) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	v.Client, v.Timeout = "probe", probeTimeout
+	s, closeView := openView(ctx, r.worker, r.record, v)
+	defer closeView()
+	if s != nil {
+		w.enter(v.ID, s)
+		do()
+		w.flush()
 	}
-	// Eviction before the power loss is the one excuse for losing hydrated data, so the stores get room.
+}
+
+// readThenCut reads some files under a pin, and cuts the link. It returns those reads, which
+// must now succeed again, or none if a store has evicted meanwhile. Healing ends the pin.
+func (r *rig) readThenCut(ctx context.Context, pin string) (reads []question, heal func() error, err error) {
+	// Eviction is the one excuse for losing hydrated data, so the stores get room.
 	if err := r.resize(ctx, 3*storeCapacity, r.named("store")...); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	before := r.evicted(ctx)
-	var reads []question
-	visit(&viewEntry{Pin: pin}, func() {
+	before, w := r.evicted(ctx), r.newProbe()
+	r.visit(ctx, w, &viewEntry{Pin: pin}, func() {
 		for range probeWalks {
 			if q, answered := w.walk(); answered {
 				reads = append(reads, q)
 			}
 		}
-		w.flush()
 	})
 	healLink, err := r.cutLink(ctx)
-	evicted := r.evicted(ctx) != before
+	if r.evicted(ctx) != before {
+		reads = nil
+	}
+	return reads, func() error {
+		r.unpin(ctx, pin)
+		return errors.Join(healLink(), r.resize(ctx, storeCapacity, r.named("store")...))
+	}, err
+}
+
+// reread repeats reads in a new view. The fault is void without any.
+func (r *rig) reread(ctx context.Context, v *viewEntry, reads []question) error {
+	if len(reads) == 0 {
+		return void(errors.New("nothing was read, or a store evicted meanwhile"))
+	}
+	w := r.newProbe()
+	r.visit(ctx, w, v, func() {
+		for i := 0; i < len(reads) && w.failures == 0; i++ {
+			w.ask(reads[i])
+		}
+	})
+	return nil
+}
+
+// blackout reads some files, and at once takes the link and the power from the
+// whole destination. A new client must then read them again, with the link down,
+// and another must get a new pin and browse it.
+func (r *rig) blackout(ctx context.Context, who string) (func() error, error) {
+	pin := fmt.Sprintf("blackout-%d", time.Now().UnixNano())
+	reads, heal, err := r.readThenCut(ctx, pin)
 	if err = errors.Join(err, r.powerOff(who)); err == nil {
 		err = r.start(ctx, lab.All)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if !evicted {
-		visit(&viewEntry{Pin: pin, Hydrated: true}, func() {
-			for i := 0; i < len(reads) && w.failures == 0; i++ {
-				w.ask(reads[i])
-			}
-			w.flush()
-		})
-	}
-	visit(&viewEntry{Offline: true}, func() {
-		w.browsing = true
+	err = r.reread(ctx, &viewEntry{Pin: pin, Hydrated: true}, reads)
+	w := r.newProbe()
+	w.browsing = true
+	r.visit(ctx, w, &viewEntry{Offline: true}, func() {
 		for i := 0; i < probeWalks && w.failures == 0; i++ {
 			w.walk()
 		}
-		w.flush()
 	})
-	if evicted || len(reads) == 0 {
-		err = void(errors.New("nothing was read, or a store evicted meanwhile"))
-	}
-	return func() error {
-		r.unpin(ctx, pin)
-		return errors.Join(healLink(), r.resize(ctx, storeCapacity, r.named("store")...))
-	}, err
+	return heal, err
 }
 
 // evicted returns how much the stores have evicted since they started.

@@ -2,7 +2,7 @@ package check
 
 import (
 	"context"
-	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -16,70 +16,18 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
-	"farsnap/internal/lab/loopdisk"
-	"farsnap/internal/source/driver/history"
 )
 
-const (
-	btrfsSize = 8 << 30 // sparse
-	// These files overfill a tiny store.
-	bulkFiles, bulkSize = 16, 1 << 20
-	// Each of two trees gets so many operations at first, and then a few at a time.
-	firstMutations, laterMutations = 600, 2
-	mutatePause, surveyPause       = 400 * time.Millisecond, 20 * time.Millisecond
-)
+const surveyPause = 20 * time.Millisecond
 
-// startBtrfs makes a subvolume that keeps changing, and surveys each snapshot that
-// the source takes of it.
+// startBtrfs surveys each snapshot that the source takes of a changing subvolume.
 func (r *rig) startBtrfs() (*config.Btrfs, error) {
-	top, surveys := filepath.Join(r.dir, "btrfs"), filepath.Join(r.dir, "truth")
-	cfg := &config.Btrfs{Subvolume: filepath.Join(top, "live"), Snapshots: filepath.Join(top, "snapshots")}
-	disk, err := loopdisk.New(loopdisk.Btrfs, top+".img", top, btrfsSize)
-	if err != nil {
+	if err := r.startLiveTree(); err != nil {
 		return nil, err
 	}
-	r.undo(disk.Unmount)
-	if err := errors.Join(loopdisk.Run("btrfs", "subvolume", "create", cfg.Subvolume), os.Mkdir(surveys, 0o755)); err != nil {
-		return nil, err
-	}
-	if err := r.populate(cfg.Subvolume); err != nil {
-		return nil, err
-	}
-	r.truth = surveyedTruth(surveys)
-	r.background(func(ctx context.Context) error { return r.surveyAll(ctx, cfg.Snapshots, surveys) })
+	cfg := &config.Btrfs{Subvolume: r.live, Snapshots: r.besideLive("snapshots")}
+	r.background(func(ctx context.Context) error { return r.surveyAll(ctx, cfg.Snapshots, r.surveys()) })
 	return cfg, nil
-}
-
-// populate fills the live tree, and keeps changing it.
-func (r *rig) populate(live string) error {
-	if err := os.MkdirAll(filepath.Join(live, "bulk"), 0o755); err != nil {
-		return err
-	}
-	for i := range bulkFiles {
-		data := make([]byte, bulkSize)
-		_, _ = rand.Read(data) // never fails
-		if err := os.WriteFile(filepath.Join(live, "bulk", fmt.Sprint(i)), data, 0o644); err != nil {
-			return err
-		}
-	}
-	for i, name := range []string{smallTree, "projects"} {
-		dir := filepath.Join(live, name)
-		mutator := history.NewMutator(dir, 2*r.options.Seed+uint64(i))
-		if err := os.MkdirAll(dir, 0o755); err != nil {
-			return err
-		} else if _, err := mutator.Mutate(firstMutations); err != nil {
-			return err
-		}
-		r.background(func(ctx context.Context) (err error) {
-			for err == nil && monitor.Sleep(ctx, mutatePause) {
-				r.liveUse.RLock()
-				_, err = mutator.Mutate(laterMutations)
-				r.liveUse.RUnlock()
-			}
-			return err
-		})
-	}
-	return nil
 }
 
 // surveyAll writes a record for each snapshot that appears in dir. A survey ends
@@ -98,7 +46,7 @@ func (r *rig) surveyAll(ctx context.Context, dir, surveys string) error {
 				r.surveying.Add(1)
 				group.Go(func() error {
 					defer r.surveying.Add(-1)
-					return surveyOne(top, id, surveys)
+					return surveyOne(top, filepath.Join(surveys, hex.EncodeToString(id[:])), id)
 				})
 			}
 		}
@@ -121,8 +69,8 @@ func (r *rig) takeSnapshots(ctx context.Context) error {
 }
 
 // surveyOne goes through ordinary system calls, which the driver doesn't.
-func surveyOne(top string, id uuid.UUID, surveys string) error {
-	record, err := newRecorder(filepath.Join(surveys, id.String()))
+func surveyOne(top, to string, id uuid.UUID) error {
+	record, err := newRecorder(to)
 	if err != nil {
 		return err
 	}

@@ -24,11 +24,12 @@ const (
 	// jobPeriod is how long a named pin is used. Its name comes from the clock, so
 	// clients on any machine meet without talking.
 	jobPeriod = 20 * time.Second
-	// smallTree is a subtree of both sources that has no large files.
+	// smallTree is a subtree of every source that has no large files.
 	smallTree   = "env"
 	threads     = 4 // of a client
 	readTimeout = 2 * time.Second
 	lastWalks   = 25 // of each thread, in a client's last view
+	streamOdds  = 24 // against a thread's reading a stream in a job
 )
 
 // Clients describes the clients of one worker.
@@ -125,11 +126,15 @@ func (c *reader) job(ctx context.Context, v *viewEntry, more func(walks int) boo
 	}
 	var walking sync.WaitGroup
 	for _, w := range c.walkers {
+		streams := c.rand.IntN(streamOdds) == 0
 		walking.Go(func() {
 			w.enter(v.ID, s)
 			defer w.flush()
 			for walks := 0; more(walks); walks++ {
-				w.walk()
+				if w.walk(); streams && w.large.size > 0 {
+					streams = false
+					c.record.used(v, byStream, w.stream(w.large.path, streamSize))
+				}
 			}
 		})
 	}

@@ -16,8 +16,10 @@ import (
 )
 
 // spared reports whether a name in a process's directory is beyond faults. The
-// driver's directory stands for the source's file system.
-func spared(name string) bool { return name == "driver" || name == "lost+found" }
+// synthetic driver's directory stands for the source's file system.
+func (r *rig) spared(name string) bool {
+	return name == "driver" && r.options.Source == syntheticSource || name == "lost+found"
+}
 
 // powerOff kills who, and drops what they hadn't synced if they have loop disks.
 func (r *rig) powerOff(who string) error {
@@ -45,12 +47,12 @@ func (r *rig) wipe(_ context.Context, who string) (func() error, error) {
 func (r *rig) backup(who string) string { return filepath.Join(r.dir, "backups", who) }
 
 // copyDisk copies a stopped process's directory, but for what is spared.
-func copyDisk(to, from string) error {
+func (r *rig) copyDisk(to, from string) error {
 	entries, err := os.ReadDir(from)
 	err = errors.Join(err, os.MkdirAll(to, 0o700))
 	for _, e := range entries {
 		source, target := filepath.Join(from, e.Name()), filepath.Join(to, e.Name())
-		if spared(e.Name()) {
+		if r.spared(e.Name()) {
 			continue
 		} else if e.IsDir() {
 			err = errors.Join(err, os.CopyFS(target, os.DirFS(source)))
@@ -79,7 +81,7 @@ func (r *rig) sync(who string) error {
 func (r *rig) oldDisk(_ context.Context, who string) (func() error, error) {
 	old, next := r.backup(who), r.backup(who)+".next"
 	return nil, errors.Join(
-		r.kill(who), copyDisk(next, r.lab.Data(who)), r.lab.Wipe(who), copyDisk(r.lab.Data(who), old),
+		r.kill(who), r.copyDisk(next, r.lab.Data(who)), r.lab.Wipe(who), r.copyDisk(r.lab.Data(who), old),
 		r.sync(who), os.RemoveAll(old), os.Rename(next, old))
 }
 
@@ -94,7 +96,7 @@ func (r *rig) flipBits(_ context.Context, who string) (func() error, error) {
 	}
 	var files []string
 	_ = filepath.WalkDir(r.lab.Data(who), func(path string, e fs.DirEntry, err error) error {
-		if err == nil && spared(e.Name()) {
+		if err == nil && r.spared(e.Name()) {
 			return fs.SkipDir
 		} else if err == nil && e.Type().IsRegular() {
 			files = append(files, path)

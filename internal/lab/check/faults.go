@@ -18,6 +18,7 @@ const (
 	wipeWorker = "wipe-worker"
 	movePool   = "move-pool"
 	fullDisk   = "full-disk"
+	wipeSite   = "wipe-catalogs"
 )
 
 const tinyStore = 8 << 20
@@ -34,10 +35,14 @@ type fault struct {
 	needs string // a key of rig.leftOut
 	lossy bool   // it destroys confirmed data on one node
 	alone bool   // it needs a sound lab
+	crowd bool   // it starts one
+	real  bool   // it changes the source's tree, which a synthetic source doesn't have
 }
 
 // excludes keeps a round within what farsnap promises to survive.
-func (f fault) excludes(other fault) bool { return f.alone || other.alone || f.lossy && other.lossy }
+func (f fault) excludes(other fault) bool {
+	return f.alone || other.alone || f.lossy && other.lossy || f.crowd && other.crowd
+}
 
 var (
 	withDisks = []string{lab.Source, "catalog", "store"}
@@ -68,6 +73,15 @@ var faults = []fault{
 	{name: "eviction", targets: []string{"store"}, alone: true, do: (*rig).shrinkStore},
 	{name: "evacuation", targets: []string{lab.Source}, alone: true, do: (*rig).evacuate},
 	{name: "blackout", targets: []string{lab.Destination}, alone: true, do: (*rig).blackout},
+	{name: "restore-catalogs", targets: []string{"all catalog nodes"}, alone: true, do: (*rig).restoreCatalogs},
+	{name: wipeSite, targets: []string{"all catalog nodes"}, alone: true, do: (*rig).wipeCatalogs},
+	{name: "burst", targets: []string{"a crowd"}, extra: 5, crowd: true, do: (*rig).burst},
+	{name: "bad-front", targets: []string{"a crowd"}, extra: 2, needs: mounts, alone: true, crowd: true, do: (*rig).badFront},
+	{name: "bad-parent", targets: []string{"a crowd"}, extra: 2, needs: mounts, alone: true, crowd: true, do: (*rig).badParent},
+	{name: "all-pins", targets: []string{"a user"}, alone: true, do: (*rig).takeAllPins},
+	{name: "others-pin", targets: []string{"a user"}, alone: true, do: (*rig).takeOthersPin},
+	{name: "huge-xattrs", targets: []string{"a user"}, real: true, alone: true, do: (*rig).hugeXattrs},
+	{name: "abandoned-reads", targets: []string{"a user"}, alone: true, do: (*rig).abandonReads},
 }
 
 // FaultNames lists the kinds of fault.
@@ -87,17 +101,18 @@ func (r *rig) chooseFaults() (deck []fault, err error) {
 	for _, f := range faults {
 		switch why, limited := r.leftOut[f.needs]; {
 		case len(r.options.Faults) > 0 && !slices.Contains(r.options.Faults, f.name):
-		case f.name == movePool && !r.options.ZFS:
+		case f.name == movePool && r.options.Source != zfsSource:
+		case f.real && r.options.Source == syntheticSource:
 		case limited:
 			r.leftOut[f.name] = why
 		default:
 			deck = append(deck, f)
 		}
 	}
-	if why, limited := r.leftOut[loopDisks]; limited && r.options.Btrfs {
-		return nil, fmt.Errorf("the btrfs source is on a loop device: %s; or use --source synthetic", why)
+	if why, limited := r.leftOut[loopDisks]; limited && r.options.Source != syntheticSource {
+		return nil, fmt.Errorf("the %s source is on a loop device: %s; or use --source synthetic", r.options.Source, why)
 	} else if len(deck) == 0 {
-		return nil, errors.New("none of those faults can be had here; run as root, or choose others")
+		return nil, errors.New("none of those faults can be had here; run as root, or choose other faults or another source")
 	}
 	return deck, nil
 }

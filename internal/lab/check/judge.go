@@ -42,7 +42,7 @@ type trial struct {
 // Judge holds records against the truth. Their machines' clocks differ by skew at
 // most.
 func Judge(paths []string, truth Truth, skew time.Duration) (*Report, error) {
-	t := &trial{skew: skew, events: map[eventKind][]*event{}, report: Report{Faults: map[string]int{}, Excused: map[string]int{}}}
+	t := &trial{skew: skew, events: map[eventKind][]*event{}, report: Report{Faults: map[string]int{}, Excused: map[string]int{}, Paths: map[string]int64{}}}
 	for _, path := range paths {
 		if err := t.hear(path, truth); err != nil {
 			return nil, err
@@ -63,6 +63,9 @@ func Judge(paths []string, truth Truth, skew time.Duration) (*Report, error) {
 			r.LongestFaults = append(r.LongestFaults,
 				fmt.Sprintf("%s of %s, %.1f to %.1f s", f.What, f.Who, f.At.Sub(began).Seconds(), f.Until.Sub(began).Seconds()))
 		}
+	}
+	for _, e := range t.events[pathUsed] {
+		r.Paths[e.What] += int64(e.Number)
 	}
 	r.Snapshots, r.FailedCalls = len(t.snapshots()), len(t.failures)
 	r.Passed = true
@@ -175,6 +178,9 @@ func (t *trial) snapshots() map[uint64]*viewEntry {
 func (v *viewEntry) statOf(q question) question {
 	return question{Verb: stat, Path: path.Join(v.Subtree, q.Path)}
 }
+
+// isProbe reports whether v is one that no fault excuses, and that has a check of its own.
+func (v *viewEntry) isProbe() bool { return v.Hydrated || v.Offline || v.Bystander }
 
 func (v *viewEntry) String() string {
 	kind := "library"

@@ -134,6 +134,18 @@ func (s *sample) stall(healed time.Time) {
 	s.note(event{Kind: faultDone, What: "pause", At: epoch, Until: healed})
 }
 
+// wipeCatalogs adds that fault, and someone's starting over.
+func (s *sample) wipeCatalogs(start event) {
+	start.Kind = startedOver
+	s.note(start)
+	s.note(event{Kind: faultDone, What: wipeSite, At: second(4), Until: second(8)})
+}
+
+func (s *sample) use(planned, used string, bytes uint64) {
+	s.note(event{Kind: pathPlanned, What: planned})
+	s.note(event{Kind: pathUsed, What: used, Number: bytes})
+}
+
 func (s *sample) note(e event) { s.events = append(s.events, e) }
 
 func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
@@ -160,6 +172,28 @@ func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
 		{"an error before then", "pinned-stays", func(s *sample) { s.views[0].Period = second(-14); s.fail(read) }},
 		{"an acknowledged snapshot is lost", "applied-stays", func(s *sample) { s.note(event{Kind: applied, At: second(5), Number: 3}) }},
 		{"a second seed", "no-starting-over", func(s *sample) { s.note(event{Kind: startedOver}) }},
+		{"a second seed of wiped catalog nodes", "", func(s *sample) { s.wipeCatalogs(event{Who: "catalog-0", At: second(6)}) }},
+		{"a scan beside wiped catalog nodes", "no-starting-over", func(s *sample) { s.wipeCatalogs(event{Who: "source", At: second(6)}) }},
+		{"a seed long after they were wiped", "no-starting-over", func(s *sample) { s.wipeCatalogs(event{Who: "catalog-0", At: second(40)}) }},
+		{"an error after they were wiped", "pinned-stays", func(s *sample) { s.wipeCatalogs(event{Who: "catalog-0", At: second(6)}); s.fail(read) }},
+		{"a crowd waits for a bad parent", "hints-only", func(s *sample) { s.note(event{Kind: heldUp}) }},
+		{"a crowd gets other bytes", "right-bytes", func(s *sample) { s.views[0].Crowd = true; s.first(read).Answer.Sum++ }},
+		{"an error beside a bad parent", "pinned-stays", func(s *sample) {
+			s.views[0].Crowd = true
+			s.fail(read)
+			s.note(event{Kind: faultDone, What: "bad-parent", Who: "worker-0", At: second(4), Until: second(6)})
+		}},
+		{"a user ends another's pin", "users-apart", func(s *sample) { s.note(event{Kind: intruded}) }},
+		{"a hydrated read times out beside abandoned ones", "users-apart", func(s *sample) {
+			s.views[0].Bystander, s.views[0].Timeout = true, time.Second
+			s.fail(read).Millis = 1000
+		}},
+		{"no view beside abandoned reads", "users-apart", func(s *sample) { v := s.addView(0); v.Bystander, v.Err = true, "timed out" }},
+		{"a feed was used", "", func(s *sample) { s.use(byWorkers, byWorkers, leastBytes) }},
+		{"a feed was hardly used", "enough-load", func(s *sample) { s.use(byWorkers, byWorkers, leastBytes-1) }},
+		{"lists were used only without look-ahead", "enough-load", func(s *sample) {
+			s.use(pathOf(byList, &viewEntry{LookAhead: true}), pathOf(byList, &viewEntry{}), leastBytes)
+		}},
 		{"a hydrated file is lost", "hydrated-stays", func(s *sample) { s.views[0].Hydrated = true; s.fail(read) }},
 		{"no listing with the link cut", "browses-offline", func(s *sample) { s.views[0].Offline = true; s.fail(list) }},
 		{"no new pin with the link cut", "browses-offline", func(s *sample) { v := s.addView(0); v.Offline, v.Err = true, "timed out" }},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -46,22 +47,28 @@ func (r *rig) startClients() error {
 		if r.lab.Options.Workers > 0 {
 			cfg, mounts = r.lab.WorkerConfig(i), 2
 		}
-		log, err := os.Create(r.lab.Log("clients-of-" + name))
-		if err != nil {
-			return err
-		}
-		defer log.Close()
-		cmd := exec.Command(r.options.Program, "lab", "check", "record", filepath.Join(r.dir, name+".record"), "--config", cfg, "--name", name,
+		cmd, err := r.startHelper("clients-of-"+name, nil, "record", filepath.Join(r.dir, name+".record"), "--config", cfg, "--name", name,
 			"--for=0", fmt.Sprint("--mounts=", mounts), "--library=2", fmt.Sprint("--rate=", r.options.Rate), fmt.Sprint("--seed=", r.rand.Uint64()))
-		cmd.Env = append(os.Environ(), "TMPDIR="+filepath.Join(r.dir, "run")) // for the mount points
-		cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Setpgid: true}
-		if err := cmd.Start(); err != nil {
+		if err != nil {
 			return err
 		}
 		c.byWorker[name] = cmd.Process
 		go func() { c.ended <- cmd.Wait() }()
 	}
 	return nil
+}
+
+// startHelper starts a verb of `lab check`, with a log of that name.
+func (r *rig) startHelper(name string, stdout io.Writer, args ...string) (*exec.Cmd, error) {
+	log, err := os.Create(r.lab.Log(name))
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	cmd := exec.Command(r.options.Program, append([]string{"lab", "check"}, args...)...)
+	cmd.Env = append(os.Environ(), "TMPDIR="+filepath.Join(r.dir, "run")) // for the mount points
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = stdout, log, &syscall.SysProcAttr{Setpgid: true}
+	return cmd, cmd.Start()
 }
 
 // finishClients has the clients open their last views, and waits for them.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/client"
+	"farsnap/internal/lab"
 )
 
 // afterFault is how long after a fault has healed its errors may still arrive.
@@ -18,10 +19,11 @@ const afterFault = 15 * time.Second
 const (
 	leastCalls     = 500 // of each kind
 	leastSnapshots = 3
+	leastBytes     = 1 << 20 // by each path
 )
 
 // labOnly has the checks that rest on the lab's own record.
-var labOnly = []string{"applied-stays", "no-starting-over", "hydrated-stays", "browses-offline", "no-crash", "no-leak"}
+var labOnly = []string{"applied-stays", "no-starting-over", "hydrated-stays", "browses-offline", "hints-only", "users-apart", "no-crash", "no-leak"}
 
 // canTest reports whether the records could show that a promise was broken.
 func (t *trial) canTest(name string) bool {
@@ -40,7 +42,7 @@ var promises = []struct {
 	{"one-tree-a-job", "all views of a named pin show one snapshot", (*trial).oneTreeAJob},
 	{"never-backwards", "no new pin is older than a snapshot shown before", (*trial).neverBackwards},
 	{"applied-stays", "no new pin is older than an acknowledged snapshot", (*trial).appliedStays},
-	{"no-starting-over", "the tree is scanned and sent whole only once", func(t *trial) findings { return t.noted(startedOver) }},
+	{"no-starting-over", "the tree is scanned and sent whole only once", (*trial).noStartingOver},
 	{"hydrated-stays", "what was read still reads after a restart with the link cut", func(t *trial) findings {
 		return t.faultless(func(v *viewEntry) bool { return v.Hydrated })
 	}},
@@ -49,6 +51,12 @@ var promises = []struct {
 	}},
 	{"pinned-stays", "a live pin's calls fail only where a fault allows it", (*trial).pinnedStays},
 	{"jobs-start", "a view opens or waits, unless its pin was ended or its agent is dead", (*trial).jobsStart},
+	{"hints-only", "a crowd finishes without its front or a parent", func(t *trial) findings { return t.noted(heldUp) }},
+	{"users-apart", "no user stops another, or joins or ends another's private pin", func(t *trial) findings {
+		f := t.noted(intruded)
+		f.join(t.faultless(func(v *viewEntry) bool { return v.Bystander }))
+		return f
+	}},
 	{"no-crash", "no daemon ends by itself on a sound disk", func(t *trial) findings { return t.noted(crashed) }},
 	{"recovers", "everything works again once the faults have healed", (*trial).recovers},
 	{"no-leak", "holds, pins and kept data end with the jobs", func(t *trial) findings { return t.noted(leaked) }},
@@ -59,6 +67,19 @@ var promises = []struct {
 func (t *trial) noted(kind eventKind) (f findings) {
 	for _, e := range t.events[kind] {
 		f.add("%s %s: %s", clock(e.At), e.Who, e.What)
+	}
+	return f
+}
+
+// noStartingOver lets the tree cross again only for catalog nodes that have all been wiped.
+func (t *trial) noStartingOver() (f findings) {
+	for _, e := range t.events[startedOver] {
+		wiped := slices.ContainsFunc(t.events[faultDone], func(fault *event) bool {
+			return fault.What == wipeSite && fault.At.Before(e.At) && e.At.Before(fault.Until.Add(afterFault))
+		})
+		if !wiped || lab.KindOf(e.Who) != "catalog" {
+			f.add("%s %s: %s", clock(e.At), e.Who, e.What)
+		}
 	}
 	return f
 }
@@ -142,7 +163,7 @@ func (t *trial) appliedStays() findings {
 func (t *trial) faultless(chosen func(*viewEntry) bool) (f findings) {
 	for _, v := range t.views {
 		if chosen(v) && v.Err != "" {
-			f.add("pin %q didn't open after the restart: %s", v.Pin, v.Err)
+			f.add("pin %q didn't open: %s", v.Pin, v.Err)
 		}
 	}
 	for _, c := range t.failures {
@@ -156,7 +177,7 @@ func (t *trial) faultless(chosen func(*viewEntry) bool) (f findings) {
 func (t *trial) pinnedStays() (f findings) {
 	for _, c := range t.failures {
 		switch why := t.excuse(c); {
-		case c.view.Hydrated || c.view.Offline:
+		case c.view.isProbe():
 		case why != "":
 			t.report.Excused[why]++
 		default:
@@ -166,10 +187,10 @@ func (t *trial) pinnedStays() (f findings) {
 	return f
 }
 
-// mustOpen reports whether jobsStart judges v. The blackout's views have their own
+// mustOpen reports whether jobsStart judges v. Probes have their own
 // checks, and only a lab knows when a mount's agent was dead.
 func (t *trial) mustOpen(v *viewEntry) bool {
-	return !v.Hydrated && !v.Offline && (!v.Mount || t.inLab())
+	return !v.isProbe() && (!v.Mount || t.inLab())
 }
 
 // unpinned reports whether anyone may have ended v's pin by then.
@@ -275,6 +296,9 @@ func (t *trial) enoughLoad() (f findings) {
 	need("judged calls", r.Checked, 9*r.Unjudged)
 	for _, e := range t.events[faultPlanned] {
 		need("faults of kind "+e.What, int64(r.Faults[e.What]), 1)
+	}
+	for _, e := range t.events[pathPlanned] {
+		need("bytes by "+e.What, r.Paths[e.What], leastBytes)
 	}
 	return f
 }

@@ -42,6 +42,10 @@ type viewEntry struct {
 	Hydrated bool
 	// Offline says that it was opened and browsed with the link cut.
 	Offline bool
+	// Bystander says that it read what it had read before, beside another's abandoned reads.
+	Bystander bool
+	// Crowd says that it read one order with many others.
+	Crowd bool
 
 	Began, Opened time.Time
 	Number        uint64 // zero if the attempt failed
@@ -71,9 +75,11 @@ const (
 	clientFinished eventKind = "client finished" // Who opened a last view, and all of its calls were answered
 	recordEnded    eventKind = "record ended"
 	unpinAsked     eventKind = "unpin asked" // Who is the pin's name
+	pathUsed       eventKind = "path used"   // Number bytes came to Who by the way What
 
 	// From the lab.
 	faultPlanned eventKind = "fault planned" // What; a run without one is too light
+	pathPlanned  eventKind = "path planned"  // What; a run that doesn't use it is too light
 	faultDone    eventKind = "fault"         // What, on Who, from At until Until
 	applied      eventKind = "applied"       // the source had the acknowledgement of Number
 	holdBroken   eventKind = "hold broken"   // up to Number
@@ -81,6 +87,8 @@ const (
 	crashed      eventKind = "crashed"       // Who ended by itself, saying What
 	stuck        eventKind = "stuck"         // the lab didn't recover: What
 	leaked       eventKind = "leaked"        // What outlasted all jobs
+	heldUp       eventKind = "held up"       // Who, a bad member of a crowd, kept others waiting: What
+	intruded     eventKind = "intruded"      // Who, a user, did What to another
 )
 
 type event struct {

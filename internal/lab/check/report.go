@@ -54,6 +54,9 @@ type Report struct {
 	WithLookAhead int64 `json:"calls_with_look_ahead"`
 	Named         int64 `json:"calls_under_named_pins"`
 	Reread        int64 `json:"reads_after_blackouts"`
+	InCrowds      int64 `json:"calls_in_crowds"`
+	// Paths has the bytes that came by each way of reading ahead.
+	Paths map[string]int64 `json:"bytes_by_path"`
 
 	FailedCalls   int            `json:"failed_calls"`
 	Excused       map[string]int `json:"excused_calls"` // by reason
@@ -88,12 +91,16 @@ func (r *Report) count(v *viewEntry, c *call) {
 	add(&r.WithLookAhead, v.LookAhead)
 	add(&r.Named, v.Pin != "")
 	add(&r.Reread, v.Hydrated)
+	add(&r.InCrowds, v.Crowd)
 }
 
 // Print writes the report as text.
 func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "Checked %s calls (%s through mounts) and %s of contents, on %d snapshots. %d calls failed, and the longest took %.1f s.\n",
 		humanize.Comma(r.Checked), humanize.Comma(r.ThroughMounts), humanize.Bytes(uint64(r.ReadBytes)), r.Snapshots, r.FailedCalls, r.LongestWait)
+	for _, path := range slices.Sorted(maps.Keys(r.Paths)) {
+		fmt.Fprintf(w, "%10s came by %s.\n", humanize.Bytes(uint64(r.Paths[path])), path)
+	}
 	if len(r.Excused) > 0 {
 		fmt.Fprintf(w, "Failures that a fault allowed: %s.\n", tally(r.Excused))
 	}

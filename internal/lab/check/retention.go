@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path"
 	"slices"
 	"time"
@@ -35,24 +34,35 @@ type oldJob struct {
 	subject subject
 	// Regular files that the head has overwritten or deleted, and others.
 	changed, others []string
-	end             func()
+	closeView       func()
 }
 
 // startOldJob returns once the head lacks some of a new pin's contents.
 func (r *rig) startOldJob(ctx context.Context, subtree string) (*oldJob, error) {
 	j := &oldJob{rig: r, view: &viewEntry{Client: "probe", Pin: fmt.Sprint("old-", time.Now().UnixNano()), Subtree: subtree, Timeout: patience}}
-	opening, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	s, closeView := openView(opening, r.worker, r.record, j.view)
-	if s == nil {
-		return nil, unwell{errors.New(j.view.Err)}
+	if err := j.open(ctx); err != nil {
+		return nil, err
 	}
-	j.subject, j.end = s, func() { closeView(); r.unpin(ctx, j.view.Pin) }
 	if err := r.await(ctx, patience, j.findChanged); err != nil {
-		j.end()
+		j.end(ctx)
 		return nil, void(err)
 	}
 	return j, nil
+}
+
+// open gives the job a new view of its pin.
+func (j *oldJob) open(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if j.subject, j.closeView = openView(ctx, j.worker, j.record, j.view); j.subject == nil {
+		return unwell{errors.New(j.view.Err)}
+	}
+	return nil
+}
+
+func (j *oldJob) end(ctx context.Context) {
+	j.closeView()
+	j.unpin(ctx, j.view.Pin)
 }
 
 // findChanged sorts the job's files anew, and fails if the head has changed too few.
@@ -98,11 +108,8 @@ func addContents(paths map[tree.Stub]string, s subject, dir string) error {
 // readCold evicts the job's files and then reads some, so that only a hold or an
 // evacuated copy can answer. It returns how many reads failed.
 func (j *oldJob) readCold(ctx context.Context) (failures int, err error) {
-	evicting, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	evict := exec.CommandContext(evicting, j.options.Program, "evict", "/", "--pin", j.view.Pin, "--config", j.lab.Config("store-0"))
-	if output, err := evict.CombinedOutput(); err != nil {
-		return 0, unwell{fmt.Errorf("evict: %w: %s", err, output)}
+	if err := j.evict(ctx, j.view.Pin, "/"); err != nil {
+		return 0, err
 	}
 	w := j.newProbe()
 	w.enter(j.view.ID, j.subject)
@@ -114,6 +121,16 @@ func (j *oldJob) readCold(ctx context.Context) (failures int, err error) {
 	}
 	j.say("read %d changed files of snapshot %d and some others; %d failed", min(len(j.changed), oldJobReads), j.view.Number, w.failures)
 	return w.failures, nil
+}
+
+// evict takes a pin's files at or below a path from the stores, but for evacuated ones.
+func (r *rig) evict(ctx context.Context, pin, path string) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := lab.Program(r.options.Program).Run(ctx, r.lab.Config("catalog-0"), nil, "evict", path, "--pin", pin); err != nil {
+		return unwell{err}
+	}
+	return nil
 }
 
 // unpin ends a probe's pin, which otherwise lapses.
@@ -134,7 +151,7 @@ func (r *rig) breakHolds(ctx context.Context, _ string) (func() error, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer job.end()
+	defer job.end(ctx)
 	e := event{Kind: holdBroken, At: time.Now()}
 	reply, err := r.source.Break(ctx, &pb.BreakRequest{All: r.rand.IntN(3) > 0 || !r.done["break-holds"]})
 	if len(reply.GetHolds()) == 0 {
@@ -151,35 +168,50 @@ func (r *rig) breakHolds(ctx context.Context, _ string) (func() error, error) {
 	return nil, err
 }
 
-// evacuate puts the source over its budget, and returns once a pin of its own has
-// been evacuated. Healing reads under that pin. The budget goes at the first restart
-// of the source after budgetTime.
+// evacuate returns once a pin of its own has been evacuated. Healing reads under that pin.
 func (r *rig) evacuate(ctx context.Context, _ string) (func() error, error) {
-	job, err := r.startOldJob(ctx, smallTree) // Large files would overfill the stores' share.
+	job, err := r.startJobToEvacuate(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := r.setBudget(ctx, tinyBudget); err != nil {
-		job.end()
-		return nil, err
-	}
-	r.budgetEnds = time.Now().Add(budgetTime)
-	read := func() error {
-		defer job.end()
-		// Files that have changed since the evacuation must last too.
-		if err := r.await(ctx, patience, job.findChanged); err != nil {
-			return unwell{err}
+	return func() error { return job.finish(ctx) }, job.evacuate(ctx)
+}
+
+// startJobToEvacuate pins a subtree without large files, which would overfill the stores' share.
+func (r *rig) startJobToEvacuate(ctx context.Context) (*oldJob, error) {
+	if r.options.Source == directorySource { // Free space must fall after the pin is made.
+		if err := r.setBallast(false); err != nil {
+			return nil, err
 		}
-		_, err := job.readCold(ctx)
+	}
+	return r.startOldJob(ctx, smallTree)
+}
+
+// evacuate puts the source over its budget, and waits until the job's hold has moved. The
+// budget goes at the first restart of the source after budgetTime.
+func (j *oldJob) evacuate(ctx context.Context) error {
+	if err := j.setBudget(ctx, tinyBudget); err != nil {
 		return err
 	}
-	return read, void(r.await(ctx, patience, func(ctx context.Context) error {
-		reply, err := r.site.Control().Pins(ctx, &pb.Empty{})
-		if err == nil && slices.ContainsFunc(reply.Pins, func(pin *pb.Pin) bool { return pin.Hold == job.view.Number }) {
-			err = fmt.Errorf("snapshot %d wasn't evacuated: %s", job.view.Number, r.catalogProblems(ctx))
+	j.budgetEnds = time.Now().Add(budgetTime)
+	return void(j.await(ctx, patience, func(ctx context.Context) error {
+		reply, err := j.site.Control().Pins(ctx, &pb.Empty{})
+		if err == nil && slices.ContainsFunc(reply.Pins, func(pin *pb.Pin) bool { return pin.Hold == j.view.Number }) {
+			err = fmt.Errorf("snapshot %d wasn't evacuated: %s", j.view.Number, j.catalogProblems(ctx))
 		}
 		return err
 	}))
+}
+
+// finish reads under an evacuated pin, and ends it.
+func (j *oldJob) finish(ctx context.Context) error {
+	defer j.end(ctx)
+	// Files that have changed since the evacuation must last too.
+	if err := j.await(ctx, patience, j.findChanged); err != nil {
+		return unwell{err}
+	}
+	_, err := j.readCold(ctx)
+	return err
 }
 
 func (r *rig) catalogProblems(ctx context.Context) (problems []*pb.Problem) {
@@ -190,7 +222,11 @@ func (r *rig) catalogProblems(ctx context.Context) (problems []*pb.Problem) {
 	return problems
 }
 
+// setBudget takes zero for the default.
 func (r *rig) setBudget(ctx context.Context, budget config.Size) error {
+	if r.options.Source == directorySource {
+		return r.setBallast(budget > 0)
+	}
 	return r.restartWith(ctx, lab.Source, func(cfg *config.Config) { cfg.Source.HoldBudget = budget })
 }
 
@@ -198,6 +234,8 @@ func (r *rig) endBudget() error {
 	if r.budgetEnds.IsZero() || time.Now().Before(r.budgetEnds) {
 		return nil
 	}
-	r.budgetEnds = time.Time{}
+	if r.budgetEnds = (time.Time{}); r.options.Source == directorySource {
+		return r.setBallast(false)
+	}
 	return r.configure(lab.Source, func(cfg *config.Config) { cfg.Source.HoldBudget = 0 })
 }

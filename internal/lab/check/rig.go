@@ -28,6 +28,7 @@ import (
 const (
 	syntheticFiles, syntheticChanges = 2000, 60
 
+	// workers have clients throughout. Further agents serve only crowds.
 	workers       = 2
 	interval      = time.Second
 	roundTrip     = 10 * time.Millisecond
@@ -59,11 +60,15 @@ type rig struct {
 	pool      string       // of a ZFS source
 	liveUse   sync.RWMutex // keeps the rig out of a pool while it moves
 	undos     []func() error
+	live      string // the tree of a source that isn't synthetic
 
 	lab     *lab.Cluster
 	network *relay.Network
 	disks   map[string]*loopdisk.Disk
 	clients clientProcesses
+	crowd   *crowdProcess // the last
+	crowds  int
+	spoiled uint64 // members of crowds
 
 	// The checker's own connections, which no partition cuts.
 	worker   *config.Config
@@ -133,7 +138,7 @@ func (r *rig) build(ctx context.Context) (err error) {
 	} else if err := r.lab.AwaitSnapshot(ctx, 1); err != nil {
 		return err
 	}
-	if r.options.Btrfs || r.options.ZFS {
+	if r.options.Source == btrfsSource || r.options.Source == zfsSource {
 		r.background(r.takeSnapshots)
 	}
 	r.mayEnd = map[string]bool{}
@@ -149,7 +154,7 @@ func (r *rig) build(ctx context.Context) (err error) {
 		return err
 	}
 	for _, name := range r.nodes() {
-		err = errors.Join(err, copyDisk(r.backup(name), r.lab.Data(name)))
+		err = errors.Join(err, r.copyDisk(r.backup(name), r.lab.Data(name)))
 	}
 	return errors.Join(err, r.start(ctx, lab.All), r.startClients())
 }
@@ -165,17 +170,20 @@ func (r *rig) createLab() (err error) {
 		StoreCapacity: storeCapacity, StoreCache: 8 << 20, AgentCache: 32 << 20, Program: r.options.Program,
 	}
 	if r.leftOut[mounts] == "" {
-		o.Workers = workers
+		o.Workers, o.Neighbours = workers+crowdAgents, true
 	}
-	if r.options.Btrfs {
+	switch r.options.Source {
+	case btrfsSource:
 		o.Interval = config.Duration(24 * time.Hour) // see takeSnapshots
 		o.Btrfs, err = r.startBtrfs()
-	} else if r.options.ZFS {
+	case zfsSource:
 		o.Interval = config.Duration(24 * time.Hour)
 		o.ZFS, err = r.startZFS()
-	} else {
-		o.Synthetic = &config.Synthetic{Files: syntheticFiles, Seed: r.options.Seed, Changes: []int64{syntheticChanges}}
-		r.truth, err = SyntheticTruth(syntheticFiles, r.options.Seed)
+	case directorySource:
+		o.Directory, err = r.startDirectory()
+	default:
+		o.Synthetic = &config.Synthetic{Files: syntheticFiles, Seed: treeSeed(r.options.Seed), Changes: []int64{syntheticChanges}}
+		r.truth, err = SyntheticTruth(syntheticFiles, o.Synthetic.Seed)
 	}
 	if err == nil {
 		r.lab, err = lab.Create(r.dir, o)

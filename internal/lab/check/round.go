@@ -29,6 +29,10 @@ func (r *rig) round(ctx context.Context, faults []fault) (err error) {
 	if r.rand.IntN(3) == 0 || careful {
 		err = r.settle(ctx)
 	}
+	// The last crowd can finish only while nothing is broken.
+	if err == nil && slices.ContainsFunc(faults, func(f fault) bool { return f.crowd }) {
+		err = r.awaitCrowd(ctx)
+	}
 	taken, targets := map[string]bool{}, make([]string, len(faults))
 	for i, f := range faults {
 		targets[i] = r.pick(f.targets, taken)
@@ -98,9 +102,12 @@ func (r *rig) upTo(d time.Duration) time.Duration { return time.Duration(r.rand.
 func (r *rig) pick(kinds []string, taken map[string]bool) string {
 	var free []string
 	for _, kind := range kinds {
-		if names := r.named(kind); len(names) > 0 {
+		switch names := r.named(kind); {
+		case kind == "worker":
+			free = append(free, names[:min(workers, len(names))]...)
+		case len(names) > 0:
 			free = append(free, names...)
-		} else if kind != "worker" {
+		default:
 			free = append(free, kind)
 		}
 	}

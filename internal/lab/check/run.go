@@ -12,11 +12,21 @@ import (
 	"time"
 )
 
+// The kinds of source. The directory driver follows snapshots of btrfs that the checker makes.
+const (
+	syntheticSource = "synthetic"
+	btrfsSource     = "btrfs"
+	directorySource = "directory"
+	zfsSource       = "zfs"
+)
+
+// Sources lists the kinds of source.
+var Sources = []string{syntheticSource, btrfsSource, directorySource, zfsSource}
+
 // Options describe a run.
 type Options struct {
-	Seed uint64
-	// The source is synthetic unless one of these is set.
-	Btrfs, ZFS bool
+	Seed   uint64
+	Source string // one of Sources
 	// For is how long faults go on. A run lasts until it has had each kind once.
 	For    time.Duration
 	Faults []string // kinds; none means all
@@ -70,9 +80,12 @@ func (r *rig) exercise(ctx context.Context, deck []fault) error {
 	for _, f := range deck {
 		r.record.note(event{Kind: faultPlanned, What: f.name})
 	}
+	for _, path := range r.plannedPaths(deck) {
+		r.record.note(event{Kind: pathPlanned, What: path})
+	}
 	err := r.inflict(ctx, deck)
 	if err == nil {
-		err = errors.Join(r.settle(ctx), r.settleStores(ctx))
+		err = errors.Join(r.settle(ctx), r.settleStores(ctx), r.awaitCrowd(ctx))
 	}
 	if errors.As(err, new(unwell)) && ctx.Err() == nil {
 		r.record.note(event{Kind: stuck, Who: "the lab", What: err.Error()})
@@ -121,6 +134,14 @@ func (r *rig) inflict(ctx context.Context, deck []fault) error {
 			continue
 		} else if err := r.round(ctx, []fault{f}); err != nil {
 			return err
+		}
+	}
+	// Crowds must have come with look-ahead and without, and faults may have kept some from their feeds.
+	if i := slices.IndexFunc(deck, func(f fault) bool { return f.crowd }); i >= 0 {
+		for range 2 {
+			if err := r.round(ctx, deck[i:i+1]); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

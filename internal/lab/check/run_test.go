@@ -20,16 +20,16 @@ import (
 
 func TestEveryPromiseHoldsThroughEachKindOfFault(t *testing.T) {
 	t.Parallel()
-	for seed, source := range []string{"synthetic", "btrfs"} {
+	for seed, source := range []string{"synthetic", "btrfs", "directory"} {
 		t.Run(source, func(t *testing.T) {
 			t.Parallel()
-			if source == "btrfs" {
+			if source != "synthetic" {
 				testenv.NeedRoot(t)
 				testenv.NeedPrograms(t, "mkfs.btrfs", "btrfs")
 			}
 			// Not the test's own directory, so that a failure's evidence stays.
 			report, err := check.Run(t.Context(), check.Options{
-				Seed: uint64(seed + 1), Btrfs: source == "btrfs", Rate: 200, Parent: os.TempDir(), Program: labtest.Program(t), Progress: t.Output(),
+				Seed: uint64(seed + 1), Source: source, Rate: 200, Parent: os.TempDir(), Program: labtest.Program(t), Progress: t.Output(),
 			})
 			require.NoError(t, err)
 			var text strings.Builder

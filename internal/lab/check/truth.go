@@ -1,11 +1,14 @@
 package check
 
 import (
+	"encoding/hex"
 	"errors"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/google/uuid"
@@ -39,6 +42,28 @@ func SyntheticTruth(files int64, seed uint64) (Truth, error) {
 			return a
 		}, err
 	}, nil
+}
+
+// treeSeed returns the first seed from that one on whose small tree has a few files for crowds
+// to stream. Some have none.
+func treeSeed(seed uint64) uint64 {
+	const least = 3
+	for ; ; seed++ {
+		m, _ := synthetic.New(synthetic.Spec{Files: syntheticFiles, Seed: seed}) // fails only on a bad size
+		t := m.At(0)
+		if top, _ := t.Lookup("."); countPopular(t, &top) >= least {
+			return seed
+		}
+	}
+}
+
+func countPopular(t synthetic.Tree, dir *synthetic.Entry) (n int) {
+	for e := range t.List(dir) {
+		if n += countPopular(t, e); e.Size >= popularSize {
+			n++
+		}
+	}
+	return n
 }
 
 // model is a synthetic snapshot.
@@ -93,6 +118,10 @@ func survey(s subject) (*calls, error) {
 		return r, err
 	}
 	visit = func(name string) error {
+		if name == hostileTree { // Nobody asks for its attributes, which no view shows whole.
+			_, err := put(question{Verb: read, Path: hostileFile})
+			return err
+		}
 		r, err := put(question{Verb: stat, Path: name})
 		if r.attr.IsDir() {
 			r, err = put(question{Verb: list, Path: name})
@@ -113,19 +142,23 @@ func survey(s subject) (*calls, error) {
 }
 
 // surveyedTruth reads the records in dir, one for each snapshot. That of a
-// snapshot which went too soon has no calls.
+// snapshot which went too soon has no calls. Each is named by the start of its
+// snapshot's UUID, in hexadecimal.
 func surveyedTruth(dir string) Truth {
 	return func(snapshot uuid.UUID) (func(question) answer, error) {
 		known := map[question]answer{}
-		_, err := readRecord(filepath.Join(dir, snapshot.String()), func(e *entry) error {
+		records, _ := os.ReadDir(dir)
+		i := slices.IndexFunc(records, func(e fs.DirEntry) bool { return strings.HasPrefix(hex.EncodeToString(snapshot[:]), e.Name()) })
+		if i < 0 {
+			return nil, errors.New("it never appeared in the source's file system")
+		}
+		_, err := readRecord(filepath.Join(dir, records[i].Name()), func(e *entry) error {
 			for _, c := range e.Calls.Calls {
 				known[c.Question] = c.Answer
 			}
 			return nil
 		})
-		if errors.Is(err, os.ErrNotExist) {
-			return nil, errors.New("it never appeared in the source's file system")
-		} else if err == nil && len(known) == 0 {
+		if err == nil && len(known) == 0 {
 			err = errUnsurveyed
 		}
 		return func(q question) answer { return known[q] }, err

@@ -85,6 +85,21 @@ func openMount(ctx context.Context, cfg *config.Config, v *viewEntry) (subject, 
 	return directory(fmt.Sprintf("/proc/self/fd/%d", top.Fd())), func() { top.Close(); unmount() }, err
 }
 
+// statsOf returns the counters of an open view. A mount must be its agent's only one.
+func statsOf(ctx context.Context, cfg *config.Config, s subject) (stats client.Stats) {
+	if l, ok := s.(library); ok {
+		return l.fs.Stats()
+	}
+	_ = withAgent(cfg, func(c *agent.Client) error { // A dead agent has lost them.
+		views, err := c.Views(ctx)
+		if len(views) == 1 {
+			stats = views[0].Stats
+		}
+		return err
+	})
+	return stats
+}
+
 func withAgent(cfg *config.Config, do func(*agent.Client) error) error {
 	c, err := agent.Dial(cfg)
 	if err != nil {

@@ -17,6 +17,8 @@ const (
 	// Of a large file a walker reads only so many pieces and the last, so that
 	// clients meet at the same blocks.
 	firstPieces = 6
+	// A stream is well past the start of a run, which a view fetches at once.
+	streamSize = 12 << 20
 	// A walker remembers this many directories, and so many names of each.
 	maxListings, maxChildren = 4096, 4096
 )
@@ -35,11 +37,18 @@ type walker struct {
 	batch    calls
 	listings map[string][]child
 	failures int
+	large    file // the last that it met in this view
+}
+
+// file is a regular file of a view.
+type file struct {
+	path string
+	size int64
 }
 
 // enter starts on a new view. The caller flushes when it has done.
 func (w *walker) enter(view uuid.UUID, s subject) {
-	w.subject, w.batch, w.failures = s, calls{View: view}, 0
+	w.subject, w.batch, w.failures, w.large = s, calls{View: view}, 0, file{}
 	w.former, w.listings = w.listings, map[string][]child{}
 }
 
@@ -91,8 +100,14 @@ func (w *walker) walk() (question, bool) {
 			return question{}, false
 		}
 		at = path.Join(at, children[w.rand.IntN(len(children))].name)
+		if at == hostileTree {
+			return question{}, false
+		}
 		switch r := w.ask(question{Verb: stat, Path: at}); {
 		case r.attr.IsRegular() && !w.browsing:
+			if r.attr.Size >= streamSize {
+				w.large = file{at, r.attr.Size}
+			}
 			last := r.attr.Size / pieceSize
 			q := question{read, at, w.rand.Int64N(min(last, firstPieces) + 1)}
 			if q.Piece == firstPieces {
@@ -103,4 +118,12 @@ func (w *walker) walk() (question, bool) {
 			return question{}, false
 		}
 	}
+}
+
+// stream reads the first so many bytes of a file in order, and returns how many it got.
+func (w *walker) stream(path string, size int64) (got int64) {
+	for piece := int64(0); piece*pieceSize < size && got == piece*pieceSize; piece++ {
+		got += w.ask(question{read, path, piece}).Length
+	}
+	return got
 }

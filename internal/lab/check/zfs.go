@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
@@ -32,8 +31,8 @@ func (r *rig) liveZFS() string   { return filepath.Join(r.dir, "live") }
 // startZFS is startBtrfs for a pool of the run's own.
 func (r *rig) startZFS() (*config.ZFS, error) {
 	r.pool = filepath.Base(r.dir)
-	image, surveys := filepath.Join(r.poolDisks(), "image"), filepath.Join(r.dir, "truth")
-	err := errors.Join(os.Mkdir(r.poolDisks(), 0o700), os.Mkdir(surveys, 0o755), os.WriteFile(image, nil, 0o600), os.Truncate(image, poolSize))
+	image := filepath.Join(r.poolDisks(), "image")
+	err := errors.Join(os.Mkdir(r.poolDisks(), 0o700), os.WriteFile(image, nil, 0o600), os.Truncate(image, poolSize))
 	if err == nil {
 		err = loopdisk.Run("zpool", "create", "-o", "cachefile=none", "-O", "acltype=posix", "-m", r.liveZFS(), r.pool, image)
 	}
@@ -49,10 +48,9 @@ func (r *rig) startZFS() (*config.ZFS, error) {
 	if err := r.populate(r.liveZFS()); err != nil {
 		return nil, err
 	}
-	r.truth = surveyedTruth(surveys)
 	r.background(func(ctx context.Context) (err error) {
 		for seen := map[string]bool{}; err == nil && monitor.Sleep(ctx, surveyPause); {
-			err = r.surveyZFS(seen, surveys)
+			err = r.surveyZFS(seen, r.surveys())
 		}
 		return err
 	})
@@ -76,7 +74,7 @@ func (r *rig) surveyZFS(seen map[string]bool, surveys string) (err error) {
 			continue
 		}
 		seen[e.Name()] = true
-		record, err := newRecorder(filepath.Join(surveys, uuid.MustParse(string(id[1])).String()))
+		record, err := newRecorder(filepath.Join(surveys, string(id[1])))
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
@@ -21,6 +22,16 @@ import (
 const placeBytes, digestBytes = 5, 6
 
 func place(m match) []byte { return be.AppendUint64(nil, m.key)[:placeBytes] }
+
+// Places returns, by path, how the UUIDs of the directories that follow matches would start.
+// It lets a checker tell which directory a snapshot was.
+func Places(follow string) map[string][]byte {
+	places := map[string][]byte{}
+	for _, m := range (&Driver{config: config.Directory{Follow: follow}}).matches() {
+		places[m.path] = place(m)
+	}
+	return places
+}
 
 func uuidPrefix(m match, digest tree.Digest) []byte {
 	return append(place(m), be.AppendUint64(nil, digest.Hi)[:digestBytes]...)

@@ -1,0 +1,180 @@
+package check
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"farsnap/internal/base/monitor"
+)
+
+// A crawling process runs for a moment, and then stands for a little less than the silence
+// after which a child leaves its parent.
+const crawlRun, crawlStop = 5 * time.Millisecond, 250 * time.Millisecond
+
+// crowdProcess is a running Crowd, with what it has said.
+type crowdProcess struct {
+	monitor.Monitor
+	said  []string
+	ended bool
+}
+
+// startCrowd turns look-ahead on for every second crowd.
+func (r *rig) startCrowd(program uint64) error {
+	r.crowds++
+	name, lookAhead := fmt.Sprint("crowd-", r.crowds), r.crowds%2 == 0
+	r.say("  %s reads order %d; look-ahead: %v", name, program, lookAhead)
+	served := r.served()
+	lines, out := io.Pipe()
+	cmd, err := r.startHelper(name, out, "crowd", r.dir, filepath.Join(r.dir, name+".record"),
+		fmt.Sprint("--program=", program), fmt.Sprint("--look-ahead=", lookAhead))
+	if err != nil {
+		return err
+	}
+	r.undo(func() error { _ = cmd.Process.Kill(); return nil }) // It may have ended.
+	c := &crowdProcess{}
+	r.crowd = c
+	go func() {
+		if err := cmd.Wait(); err != nil {
+			r.record.note(event{Kind: crashed, Who: name, What: err.Error()})
+		}
+		out.Close()
+	}()
+	go func() {
+		for scanner := bufio.NewScanner(lines); scanner.Scan(); {
+			c.Update(func() { c.said = append(c.said, scanner.Text()) })
+		}
+		for who, bytes := range r.served() {
+			r.record.note(event{Kind: pathUsed, Who: who, What: byWorkers, Number: uint64(max(bytes-served[who], 0))})
+		}
+		c.Update(func() { c.ended = true })
+	}()
+	return nil
+}
+
+// awaitCrowd waits until the last crowd has ended.
+func (r *rig) awaitCrowd(ctx context.Context) error {
+	if c := r.crowd; c != nil && !c.AwaitFor(ctx, patience, func() bool { return c.ended }) {
+		return unwell{fmt.Errorf("crowd-%d didn't end within %v", r.crowds, patience)}
+	}
+	return nil
+}
+
+// burst starts a crowd, which runs on through this round's faults and the next. It has one of
+// a few programs, so that some crowds find a list that an earlier one left on an older snapshot.
+func (r *rig) burst(ctx context.Context, _ string) (func() error, error) {
+	const programs, startTime = 3, 3 * time.Second
+	if err := r.startCrowd(r.rand.Uint64N(programs)); err != nil {
+		return nil, err
+	}
+	r.awaitFollowers(ctx, startTime) // An earlier fault of this round may hold them up.
+	return nil, nil
+}
+
+func (r *rig) awaitFollowers(ctx context.Context, limit time.Duration) bool {
+	c := r.crowd
+	return c.AwaitFor(ctx, limit, func() bool { return slices.Contains(c.said, crowdFollows) })
+}
+
+// badFront spoils the agent that leads a new program, as the others start to follow it.
+func (r *rig) badFront(ctx context.Context, _ string) (func() error, error) {
+	if err := r.startNewProgram(ctx); err != nil {
+		return nil, err
+	}
+	agents, _ := crowdMembers(r.lab)
+	return r.spoilMember(ctx, agents[crowdFront])
+}
+
+// badParent spoils an agent as soon as it is seen to feed another.
+func (r *rig) badParent(ctx context.Context, _ string) (func() error, error) {
+	before := r.served()
+	if err := r.startNewProgram(ctx); err != nil {
+		return nil, err
+	}
+	for c := r.crowd; ctx.Err() == nil; {
+		for who, bytes := range r.served() {
+			if bytes > before[who] {
+				return r.spoilMember(ctx, who)
+			}
+		}
+		if c.AwaitFor(ctx, surveyPause, func() bool { return len(c.said) > 1 }) {
+			break
+		}
+	}
+	return nil, void(errors.New("no worker fed another"))
+}
+
+func (r *rig) startNewProgram(ctx context.Context) error {
+	if err := r.startCrowd(r.rand.Uint64()); err != nil {
+		return err
+	} else if !r.awaitFollowers(ctx, patience) {
+		return unwell{fmt.Errorf("crowd-%d didn't start within %v", r.crowds, patience)}
+	}
+	return nil
+}
+
+// spoilMember kills, pauses or slows an agent, and leaves it so until the rest of its crowd has finished.
+func (r *rig) spoilMember(ctx context.Context, who string) (heal func() error, err error) {
+	// In turn, so that three faults have all three.
+	r.spoiled++
+	how := []string{"killed", "paused", "crawling"}[(r.options.Seed+r.spoiled)%3]
+	switch heal = func() error { return r.lab.Resume(who) }; how {
+	case "killed":
+		err = r.kill(who)
+	case "paused":
+		err = r.lab.Pause(who)
+	default:
+		defer r.crawl(ctx, who)()
+	}
+	agents, libraries := crowdMembers(r.lab)
+	c, began, waiting := r.crowd, time.Now(), slices.Concat(agents, libraries)
+	if err == nil && !c.AwaitFor(ctx, patience, func() bool {
+		waiting = slices.DeleteFunc(waiting, func(name string) bool { return name == who || slices.Contains(c.said, name) })
+		return len(waiting) == 0
+	}) {
+		r.record.note(event{Kind: heldUp, Who: who, What: fmt.Sprintf("it was %s, and %v hadn't finished after %v", how, waiting, patience)})
+	}
+	r.say("  %s is %s; the others took %.1f s", who, how, time.Since(began).Seconds())
+	return heal, err
+}
+
+// crawl lets a process run only now and then, until stop is called.
+func (r *rig) crawl(ctx context.Context, who string) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var crawling sync.WaitGroup
+	crawling.Go(func() {
+		for r.lab.Pause(who) == nil && monitor.Sleep(ctx, crawlStop) && r.lab.Resume(who) == nil {
+			time.Sleep(crawlRun)
+		}
+	})
+	return func() { cancel(); crawling.Wait() }
+}
+
+// served returns how many bytes each of the crowd's agents has passed on since it started.
+func (r *rig) served() map[string]int64 {
+	const metric = "\nfarsnap_neighbour_served_bytes_total "
+	agents, _ := crowdMembers(r.lab)
+	served, web := map[string]int64{}, http.Client{Timeout: time.Second}
+	for _, who := range agents {
+		reply, err := web.Get(r.lab.StatusURL(who) + "metrics")
+		if err != nil {
+			continue // It is down.
+		}
+		page, _ := io.ReadAll(reply.Body)
+		reply.Body.Close()
+		_, rest, _ := strings.Cut(string(page), metric)
+		line, _, _ := strings.Cut(rest, "\n")
+		bytes, _ := strconv.ParseFloat(line, 64)
+		served[who] = int64(bytes)
+	}
+	return served
+}

@@ -1,0 +1,164 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/time/rate"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/lab"
+)
+
+const (
+	// The first twelve workers of a feed take it from the three stores, and the first eight readers
+	// of a file need none. Only those after them have workers for parents.
+	crowdAgents, crowdLibraries = 14, 10
+	// With agents, fewer of the library's clients fill a crowd.
+	crowdLibrariesBesideAgents = 4
+
+	crowdFiles    = 300
+	crowdFileSize = 1 << 20  // at most
+	popularSize   = 34 << 20 // a little more than the shortest file that gets a feed
+	// crowdPace makes a burst last for seconds, so that faults meet it.
+	crowdPace = 120 // reads a second
+	// The front reads so many files before the others start.
+	headStart = 30
+)
+
+// What a crowd prints, besides the name of each member that has finished.
+const (
+	crowdFollows = "following"
+	// crowdFront is the member that starts first: the first agent, if there are any.
+	crowdFront = 0
+)
+
+// Crowd describes a burst: many views at once, each on its own pin, that read the same small
+// files in one order and then stream one large file. It runs in a process of its own, since
+// a mount whose agent is paused can hold up all of a Go program.
+type Crowd struct {
+	Program   uint64 // chooses the order
+	LookAhead bool
+}
+
+// crowdMembers returns the names of a lab's crowd. An agent's is its worker's.
+func crowdMembers(c *lab.Cluster) (agents, libraries []string) {
+	all, _ := c.Names(lab.Workers)
+	agents = all[min(workers, len(all)):]
+	count := crowdLibraries
+	if len(agents) > 0 {
+		count = crowdLibrariesBesideAgents
+	}
+	for i := range count {
+		libraries = append(libraries, fmt.Sprint("library-", i))
+	}
+	return agents, libraries
+}
+
+// Run writes a record of the burst to a new file, and its progress to out.
+func (o Crowd) Run(ctx context.Context, c *lab.Cluster, path string, out io.Writer) error {
+	agents, libraries := crowdMembers(c)
+	names, configs := slices.Concat(agents, libraries), map[string]*config.Config{}
+	for i, name := range names {
+		file := c.WorkerConfig(0)
+		if i < len(agents) {
+			file = c.Config(name)
+		}
+		var err error
+		if configs[name], err = config.Load(file); err != nil {
+			return err
+		}
+	}
+	record, err := newRecorder(path)
+	if err != nil {
+		return err
+	}
+	var running, planning sync.WaitGroup
+	led := make(chan struct{})
+	planning.Add(len(names))
+	for i, name := range names {
+		running.Go(func() {
+			v := &viewEntry{Client: name + "/crowd", Mount: i < len(agents), LookAhead: o.LookAhead, Crowd: true}
+			s, closeView := openView(ctx, configs[name], record, v)
+			defer closeView()
+			w := &walker{record: record, pace: rate.NewLimiter(rate.Inf, 0)}
+			var p plan
+			if w.enter(v.ID, s); s != nil {
+				p = o.plan(w)
+			}
+			planning.Done()
+			planning.Wait()
+			w.pace = rate.NewLimiter(crowdPace, 1)
+			if i == crowdFront {
+				p.readSmall(w, headStart)
+				fmt.Fprintln(out, crowdFollows)
+				close(led)
+			}
+			<-led
+			p.readSmall(w, crowdFiles)
+			record.used(v, byStream, w.stream(p.popular.path, min(p.popular.size, popularSize)))
+			w.flush()
+			if fmt.Fprintln(out, name); s != nil {
+				stats := statsOf(ctx, configs[name], s).Prefetch
+				record.used(v, byList, stats.List.ReadBytes)
+				record.used(v, byFileFeed, stats.FileFeed.ReadBytes)
+			}
+		})
+	}
+	running.Wait()
+	return record.close()
+}
+
+// plan is what a member of a crowd reads. It depends only on the tree and the program, so
+// members on different snapshots have nearly the same.
+type plan struct {
+	small   []file
+	popular file
+}
+
+func (o Crowd) plan(w *walker) (p plan) {
+	for _, f := range w.files(".") {
+		switch {
+		case f.size <= crowdFileSize:
+			p.small = append(p.small, f)
+		case f.size >= popularSize && (p.popular.size == 0 || f.path < p.popular.path):
+			p.popular = f
+		}
+	}
+	slices.SortFunc(p.small, func(a, b file) int {
+		return cmp.Compare(xxh3.HashStringSeed(a.path, o.Program), xxh3.HashStringSeed(b.path, o.Program))
+	})
+	p.small = p.small[:min(len(p.small), crowdFiles)]
+	return p
+}
+
+// readSmall reads the next n small files, whole.
+func (p *plan) readSmall(w *walker, n int) {
+	n = min(n, len(p.small))
+	for _, f := range p.small[:n] {
+		w.stream(f.path, f.size)
+	}
+	p.small = p.small[n:]
+}
+
+// files returns the regular files below dir that aren't empty.
+func (w *walker) files(dir string) (found []file) {
+	for _, c := range w.ask(question{Verb: list, Path: dir}).children {
+		switch at := path.Join(dir, c.name); {
+		case at == hostileTree:
+		case c.kind.IsDir():
+			found = append(found, w.files(at)...)
+		case c.kind.IsRegular():
+			if size := w.ask(question{Verb: stat, Path: at}).attr.Size; size > 0 {
+				found = append(found, file{at, size})
+			}
+		}
+	}
+	return found
+}

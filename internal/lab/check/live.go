@@ -1,0 +1,80 @@
+package check
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/lab/loopdisk"
+	"farsnap/internal/source/driver/history"
+)
+
+const (
+	btrfsSize = 8 << 30 // sparse
+	// These files overfill a tiny store. One more is long enough to be popular.
+	bulkFiles, bulkSize = 16, 1 << 20
+	// Each of two trees gets so many operations at first, and then a few at a time.
+	firstMutations, laterMutations = 600, 2
+	mutatePause                    = 400 * time.Millisecond
+)
+
+// besideLive returns a path in the live tree's file system.
+func (r *rig) besideLive(name string) string { return filepath.Join(r.dir, "btrfs", name) }
+
+// surveys returns the directory that has the truth of each real snapshot.
+func (r *rig) surveys() string { return filepath.Join(r.dir, "truth") }
+
+// startLiveTree makes a btrfs subvolume that keeps changing.
+func (r *rig) startLiveTree() error {
+	disk, err := loopdisk.New(loopdisk.Btrfs, r.besideLive(".")+".img", r.besideLive("."), btrfsSize)
+	if err != nil {
+		return err
+	}
+	r.undo(disk.Unmount)
+	if err := loopdisk.Run("btrfs", "subvolume", "create", r.besideLive("live")); err != nil {
+		return err
+	}
+	return r.populate(r.besideLive("live"))
+}
+
+// populate fills the live tree, and keeps changing it. Its truth is what surveys find.
+func (r *rig) populate(live string) error {
+	r.live, r.truth = live, surveyedTruth(r.surveys())
+	bulk := filepath.Join(live, "bulk")
+	if err := errors.Join(os.Mkdir(r.surveys(), 0o755), os.MkdirAll(bulk, 0o755)); err != nil {
+		return err
+	}
+	for i := range bulkFiles + 1 {
+		data := make([]byte, bulkSize)
+		if i == bulkFiles {
+			data = make([]byte, popularSize)
+		}
+		_, _ = rand.Read(data) // never fails
+		if err := os.WriteFile(filepath.Join(bulk, fmt.Sprint(i)), data, 0o644); err != nil {
+			return err
+		}
+	}
+	for i, name := range []string{smallTree, "projects"} {
+		dir := filepath.Join(r.live, name)
+		mutator := history.NewMutator(dir, 2*r.options.Seed+uint64(i))
+		if err := os.MkdirAll(dir, 0o755); err != nil {
+			return err
+		} else if _, err := mutator.Mutate(firstMutations); err != nil {
+			return err
+		}
+		r.background(func(ctx context.Context) (err error) {
+			for err == nil && monitor.Sleep(ctx, mutatePause) {
+				r.liveUse.RLock()
+				_, err = mutator.Mutate(laterMutations)
+				r.liveUse.RUnlock()
+			}
+			return err
+		})
+	}
+	return nil
+}
