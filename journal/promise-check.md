@@ -153,7 +153,7 @@ loses its record in just that way. Without a lab, such pins are now judged by th
 
 ## On separate machines
 
-These two runs had eight virtual machines and three stores of 6 GiB; [the manual](../docs/promises.md#on-separate-machines) has a later one. The judge can't see
+These two runs had eight virtual machines and three stores of 6 GiB; [a later section](#the-last-run-on-separate-machines) has a later one. The judge can't see
 the daemons there, so a scratch build polled the source and the nodes as the lab does, and judged the records again by the lab's
 stricter rules for named pins. They passed those too. A view that failed to open had gone unnoticed outside the lab; the
 library's are now judged.
@@ -330,7 +330,7 @@ It doesn't account for all of the 32 s in seed 10633, or the 25 s in seed 9712. 
 ## The check at feaba12
 
 The promises were compared again with the brief, the invariants and the manual. Two had a test but no row in the manual's table, and now have one.
-Nine runs with new seeds ran once each, side by side, and all passed; [the manual](../docs/promises.md#the-long-run) has the figures.
+Nine runs with new seeds ran once each, side by side, and all passed; [a later section](#the-long-run) has the figures.
 
 | With windows of 1 MiB | Seed 10632, at 6b1c445 | Seed 10732, at feaba12 |
 |---|---|---|
@@ -366,3 +366,105 @@ A throwaway test had two stores with the usual windows and the link up. Each job
 Evacuation and repair are one job, so they can't do this alone. Readers would have to pass over both owners at once, while the stores still reach each other. No run showed it,
 and no answer would be wrong. Going by the code, it lasts until one of the jobs' calls ends. An empty referred share now takes one block even in a full window, which costs a block of memory for
 each job. With that, all eight cases above fetched within a second.
+
+## Runs before release 0.1.0
+
+These had 14 checks, and the read path of that release.
+
+### The last run on separate machines
+
+Ten virtual machines (AMD EPYC) ran commit fb1dd3d for 11 minutes. The source had 4 cores and was 60 ms away. Six of 4 cores were stores
+of 2 GB, which the load kept full, and three of those were also catalog nodes. The tree had 300,000 files (seed 752327635), and 6,000 changed every 2 s.
+
+Three workers of 8 cores ran 36 recorded clients. Every 10 s, 18 of those read the shared files in one order, and so used
+trails and relays. Six kept one view throughout. `lab burst work` added 18 mounts every 30 s, and each worker kept starting short jobs with `farsnap run`.
+
+There were 26 power losses, which dropped unsynced writes, 10 partitions (3 one-way), 5 pauses, two killed agents and a destroyed
+node, which was then replaced by an empty one. Three times all six nodes lost power and came back with the link cut, once with the source.
+
+The judge checked 4,669,676 calls on 158 snapshots, and passed every check that it can make. It excused 250 timeouts and 23 calls under ended pins.
+The 22 bursts had no wrong answer and no failed worker, and none of 2,639 short jobs failed. The rest was checked beside it, with
+[a scratch build](#under-a-burst-with-full-stores) of the clients:
+
+| Promise | How | Result |
+|---|---|---|
+| `applied-stays` | 228 acknowledgements, polled at the source, against 1,880 attempts to open a view | Held |
+| `no-starting-over` | The source's and the nodes' reports, polled | One scan, and one seed across the link |
+| `browses-offline` | A new pin and a walk of the whole tree after each blackout | Every entry was right. The pin took up to 4.2 s from the restart |
+| `hydrated-stays`, with the link cut first | A pin's blocks on all disks, listed before and after, and then read | Twice none was gone, and all 131,456 read |
+| The same, with the power lost under full load | The same, and files fetched until the power went | All 538 from the last 5 s read. Of 52,746 listed blocks 34 were gone; the stores were evicting until the power went, and evicted nothing after |
+| `no-crash` | Exit statuses and logs | No daemon ended by itself |
+| `no-leak` | `status` and `pins`, 90 s after the last job, which was the pin lifetime | No pin, and one hold |
+| A catalog node and a store are dead | The leader's machine was cut off for 25 s. Later it was paused twice, restarted and destroyed | Calls stalled for 4.0 s at most, and views opened in 2.5 s. Only views with a 2 s read timeout had errors |
+| The majority is lost | A second such machine was then cut off for 25 s | Running jobs went on, after stalls of up to 6.1 s. New ones waited |
+
+These have changed since fb1dd3d, and their promises were checked only on one machine, in the runs below:
+
+- Streams read from both holders, and a lone view gathers after look-ahead.
+- A reader with neighbours waits for a slow store's digests.
+- Stores ask all others from behind a full window, hand over only copies first when retiring, and report more repairs.
+- Blocks that one store refers to another have their own share of its window (b434618).
+- Even a full window takes one referred block for each job (759bbe0).
+- On btrfs, `status` says when `follow` matches only older snapshots (0c166f3). The runs don't use `follow`, so only its test covers this.
+- The source looks up a diff's former names in one pass. Bulk reads of a catalog leave its cache sooner, and segments are compressed with a smaller window.
+
+In an earlier run, a deployment on seven virtual machines followed the manual, with the Debian package, a btrfs source of 64,030 entries and
+no systemd. Every daemon was then upgraded and restarted under jobs that checked their files' hashes. Three long jobs read 2,835 files without an error, and none
+took over 1.3 s.
+
+### The long run
+
+These seven ran once each at commit feaba12, with `GOMAXPROCS=4`, on 24 cores of a 32-core AMD EPYC machine. Nine checks ran at once, at load
+averages of up to about 310. Each view has look-ahead on or off at random.
+
+```sh
+farsnap lab check --source S --seed N --for 13m30s
+# seeds 10704 and 10713 add:
+#   --faults kill,pause,partition,one-way,link-cut,power-loss,full-disk,wipe-worker
+```
+
+| Source | Seed | Faults | Checked calls | Longest call | It waited through |
+|---|---|---|---|---|---|
+| synthetic | 10701 | 284 | 3,744,922 | 25 s | A long round with a killed store and the source on an old disk |
+| synthetic | 10702 | 249 | 3,951,897 | 32 s | A blackout of 33 s |
+| synthetic | 10703 | 224 | 4,198,909 | 30 s | A long round without the source, and at once a short one |
+| synthetic | 10704 | 562 | 2,306,909 | 26 s | A long round with its agent paused |
+| **synthetic** | | **1,319** | **14.2 million** | | |
+| btrfs | 10711 | 232 | 5,174,988 | 24 s | A long round with its agent killed |
+| btrfs | 10712 | 245 | 4,861,910 | 32 s | A blackout of 35 s |
+| btrfs | 10713 | 457 | 3,168,193 | 26 s | A long round without the source |
+| **btrfs** | | **934** | **13.2 million** | | |
+
+Each run passed all 14 checks. Of the calls, 47,306 failed, each for an allowed reason, and 36,284 of those on destroyed workers.
+None waited over 2.8 s once the faults had healed. All 29 evacuations finished. Five broken holds cost no read, and weren't counted as faults.
+
+### With streams, bursts and retiring stores
+
+The synthetic runs were beside the long run, at feaba12, and the btrfs run was at 6b1c445. They used [a scratch build](#reaching-the-newer-code) of the checker. It has five stores, and retires and
+empties one under other faults. Its clients also read up to 48 MB of a large file in order, and on a synthetic source the whole shared set.
+
+| Source, seed | Also | Faults | Stores retired | Checked calls | Bytes | Blocks from second holders |
+|---|---|---|---|---|---|---|
+| synthetic, 10731 | 300,000 files, and every 30th diff changes 100,000. Neighbours. 20 bursts of 10 library clients | 258 | 18 | 1,164,856 | 81 GB | 21,709 |
+| synthetic, 10732 | Every kind of fault. Stores' windows of 1 MiB, not 240, so that they fill | 153 | 12 | 1,372,080 | 129 GB | 15,674 |
+| btrfs, 10633 | Every kind of fault. Three files of 12 MiB; 6 minutes | 122 | 10 | 910,627 | 25 GB | 2,197 |
+
+All three passed all 14 checks, and the bursts had no wrong answer and no failed worker. Seven of the stores were retired with the link cut, and what had
+been read just before still read. All four evacuations of seed 10732 finished, in 7 to 33 s.
+Under the bursts, a retirement took up to 26 s and a wait for repairs under 20 s.
+
+A call under a pin that has just been ended can wait long. The longest in seed 10633 was such a `stat`, of 32 s.
+
+### Shorter runs at 759bbe0
+
+Six runs cover the change that lets a full window take one referred block for each job. They were shorter than [the long run](#the-long-run), with `--for 8m`.
+They ran once each, side by side, on 18 cores of the same machine, at load averages of up to about 420. Each passed all 14 checks.
+
+| Run | Seeds | Faults | Checked calls | Longest call | Longest wait after healing |
+|---|---|---|---|---|---|
+| synthetic | 10801, 10802 | 268 | 4,074,565 | 24 s | 2.1 s |
+| btrfs | 10811, 10812 | 255 | 4,726,321 | 26 s | 0.5 s |
+| As seed 10731, with 12 bursts | 10831 | 126 | 608,471 | 7.5 s | 7.5 s |
+| As seed 10732, with windows of 1 MiB | 10832 | 117 | 764,703 | 19 s | 11 s |
+
+No burst failed. In seed 10832, 1,031 of 5,726 referred blocks entered a window that was full. With the usual windows, in seed 10831, none of 4,096 did.

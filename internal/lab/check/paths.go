@@ -1,7 +1,5 @@
 package check
 
-import "slices"
-
 // The ways by which bytes reach a reader. A run that never used one says nothing about it.
 const (
 	byStream   = "streams"
@@ -29,9 +27,9 @@ func (r *recorder) used(v *viewEntry, way string, bytes int64) {
 	}
 }
 
-// plannedPaths returns those that a run with these faults must use.
-func (r *rig) plannedPaths(deck []fault) (paths []string) {
-	if !slices.ContainsFunc(deck, func(f fault) bool { return f.crowd }) {
+// plannedPaths returns those that the run must use.
+func (r *rig) plannedPaths() (paths []string) {
+	if !r.hasCrowds {
 		return nil
 	}
 	views := []*viewEntry{{}, {LookAhead: true}}

@@ -62,13 +62,14 @@ type rig struct {
 	undos     []func() error
 	live      string // the tree of a source that isn't synthetic
 
-	lab     *lab.Cluster
-	network *relay.Network
-	disks   map[string]*loopdisk.Disk
-	clients clientProcesses
-	crowd   *crowdProcess // the last
-	crowds  int
-	spoiled uint64 // members of crowds
+	lab       *lab.Cluster
+	network   *relay.Network
+	disks     map[string]*loopdisk.Disk
+	clients   clientProcesses
+	crowd     *crowdProcess // the last
+	crowds    int
+	hasCrowds bool   // among the run's faults
+	spoiled   uint64 // members of crowds
 
 	// The checker's own connections, which no partition cuts.
 	worker   *config.Config
@@ -170,7 +171,9 @@ func (r *rig) createLab() (err error) {
 		StoreCapacity: storeCapacity, StoreCache: 8 << 20, AgentCache: 32 << 20, Program: r.options.Program,
 	}
 	if r.leftOut[mounts] == "" {
-		o.Workers, o.Neighbours = workers+crowdAgents, true
+		if o.Workers, o.Neighbours = workers, true; r.hasCrowds {
+			o.Workers += crowdAgents
+		}
 	}
 	switch r.options.Source {
 	case btrfsSource:

@@ -46,6 +46,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.hasCrowds = slices.ContainsFunc(deck, func(f fault) bool { return f.crowd })
 	if r.dir, err = os.MkdirTemp(o.Parent, "farsnap-check-"); err != nil {
 		return nil, fmt.Errorf("%w; choose another --dir", err)
 	}
@@ -80,7 +81,7 @@ func (r *rig) exercise(ctx context.Context, deck []fault) error {
 	for _, f := range deck {
 		r.record.note(event{Kind: faultPlanned, What: f.name})
 	}
-	for _, path := range r.plannedPaths(deck) {
+	for _, path := range r.plannedPaths() {
 		r.record.note(event{Kind: pathPlanned, What: path})
 	}
 	err := r.inflict(ctx, deck)
