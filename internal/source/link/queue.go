@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"farsnap/internal/model/block"
@@ -32,6 +33,13 @@ var shareWeights = [...]float64{
 	shareWaited: 55, shareExpress: 15, shareTree: 15, shareLookAhead: 13, shareStream: 1.8, shareBackground: 0.2,
 	shareStores: 15,
 }
+
+// Streams can do with so low a floor only because a burst of starts is short. Allowances don't
+// end one that many users keep up, or one user on a slow link. So a longer one raises the floor.
+const (
+	longestStart     = 30 * time.Second
+	agedStreamWeight = 25
+)
 
 const (
 	// The credits are how far a flow that has been quiet may run ahead of busy
@@ -87,7 +95,24 @@ type part struct {
 	head    bool
 }
 
-func (s *Server) flow(sh share) *fair.Flow[*request] { return s.queue.Child(sh, shareWeights[sh]) }
+func (s *Server) flow(sh share) *fair.Flow[*request] {
+	if sh == shareStream && s.squeezed > longestStart {
+		return s.queue.Child(sh, agedStreamWeight)
+	}
+	return s.queue.Child(sh, shareWeights[sh])
+}
+
+// ageStreamsLocked counts the time for which streams have queued behind other work, and
+// forgets it at the same rate.
+func (s *Server) ageStreamsLocked(elapsed time.Duration) {
+	queued := func(sh share) bool { _, ok := s.flow(sh).Next(); return ok }
+	if queued(shareStream) && slices.ContainsFunc([]share{shareWaited, shareExpress, shareLookAhead, shareStores}, queued) {
+		s.squeezed = min(s.squeezed+elapsed, 2*longestStart)
+	} else {
+		s.squeezed = max(s.squeezed-elapsed, 0)
+	}
+	s.flow(shareStream) // sets its weight
+}
 
 func (s *Server) jobFlowLocked(sh share, o owner) *fair.Flow[*request] {
 	weight, users := s.weightLocked(o.job), s.flow(sh)

@@ -102,6 +102,26 @@ func TestEvacuationKeepsItsFloorBesideAnyClass(t *testing.T) {
 	}
 }
 
+func TestStartsThatNeverEndDoNotStarveStreams(t *testing.T) {
+	d := newDesk(t)
+	d.ask(ahead, "1:stream", fileBlocks(noise, 1, 1<<30))
+	d.ask(waited, "2:start", fileBlocks(noise, 2, 256<<20))
+	after := func(elapsed time.Duration) (streamed int) {
+		d.ageStreamsLocked(elapsed)
+		d.take(100)
+		return d.take(200)["stream"]
+	}
+	assert.Less(t, after(longestStart), 10)
+	assert.Greater(t, after(time.Second), 55)
+
+	for d.ledger.classes[waited].queued > 0 {
+		d.take(1)
+	}
+	d.ageStreamsLocked(2 * longestStart)
+	d.ask(waited, "3:start", fileBlocks(noise, 3, 256<<20))
+	assert.Less(t, after(time.Second), 10, "the next burst has the link again")
+}
+
 func (d *desk) weigh(weights map[string]float64) {
 	_, err := service{Server: d.Server}.Limit(d.t.Context(), &pb.LinkLimits{Weights: weights})
 	require.NoError(d.t, err)

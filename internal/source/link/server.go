@@ -42,6 +42,7 @@ type Server struct {
 	queued     int // blocks in it
 	weights    map[string]float64
 	allowances allowances
+	squeezed   time.Duration // see ageStreamsLocked
 	window     window
 	loss       lossMeter
 	load       // without that of stalled stores
@@ -107,6 +108,7 @@ func (s *Server) Run(ctx context.Context) {
 			s.measure(now)
 			s.mu.Lock()
 			s.allowances.refill(time.Second)
+			s.ageStreamsLocked(time.Second)
 			s.reweighLocked()
 			s.mu.Unlock()
 		case <-prunes:
