@@ -27,7 +27,7 @@ const (
 	packLifetime = time.Minute
 	// flightTimeout bounds all tries for one pack.
 	flightTimeout = 20 * time.Second
-	maxFlights    = 128
+	maxFlights    = 192
 	packOverhead  = 1 << 10
 )
 

@@ -13,11 +13,11 @@ const (
 	// The window of packs starts at one segment, and grows with the hits, up to maxWindow bytes
 	// before compression.
 	windowPerHit = 64 << 10
-	maxWindow    = 96 << 20
-	maxPacksOut  = 8
+	maxWindow    = 192 << 20
+	maxPacksOut  = 32
 	// The view asks for more of the list when it knows fewer than knownAhead blocks, and
 	// remembers keptBehind, for parallel readers.
-	knownAhead = 3072
+	knownAhead = 6144
 	keptBehind = 4 * list.Reach
 	// It asks so many times without a hit.
 	maxIdleQuestions = 8
