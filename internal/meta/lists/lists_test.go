@@ -250,7 +250,7 @@ func TestParentsComeEarlierAndShareTheChildren(t *testing.T) {
 		roots := 0
 		for i := range size.workers {
 			address := fmt.Sprint(i)
-			reply := tracker.join(list.Feed{List: 1}, address, size.stores, now)
+			reply := tracker.join(list.Feed{List: 1}, 0, address, size.stores, now)
 			if rank[address] = reply.Rank; len(reply.Parents) == 0 {
 				roots++
 			}
@@ -271,9 +271,9 @@ func TestParentsComeEarlierAndShareTheChildren(t *testing.T) {
 func TestAFileGetsAFeedOnlyOnceItIsPopular(t *testing.T) {
 	tracker, now, feed := newTracker(), time.Now(), list.Feed{File: files(1, 1)[0].Stub}
 	for i := range directReaders + 1 {
-		assert.Equal(t, i < directReaders, tracker.join(feed, fmt.Sprint(i), 3, now).Direct)
+		assert.Equal(t, i < directReaders, tracker.join(feed, 0, fmt.Sprint(i), 3, now).Direct)
 	}
-	assert.True(t, tracker.join(feed, "late", 3, now.Add(2*seatLifetime)).Direct)
+	assert.True(t, tracker.join(feed, 0, "late", 3, now.Add(2*seatLifetime)).Direct)
 }
 
 func TestAWorkerOnAllInterfacesIsListedWhereItCallsFrom(t *testing.T) {
@@ -297,7 +297,7 @@ func TestFeedsShareTheSeatsAtTheStores(t *testing.T) {
 	tracker, now, roots := newTracker(), time.Now(), 0
 	for feed := range uint64(30) {
 		for i := range 300 {
-			if reply := tracker.join(list.Feed{List: 1 + feed}, fmt.Sprint(i), 56, now); len(reply.Parents) == 0 {
+			if reply := tracker.join(list.Feed{List: 1 + feed}, 0, fmt.Sprint(i), 56, now); len(reply.Parents) == 0 {
 				roots++
 			}
 		}
@@ -332,4 +332,19 @@ func TestAFrontRepeatsWhatANewHomeNodeLacks(t *testing.T) {
 	id := front.read(order[:700]).List
 	front.Cursor = 900
 	assert.Equal(t, &pb.ListPlace{List: id, Cursor: 700, Front: true, Unplaced: 300, Crowd: 1, Home: s.id}, front.read(order[900:]))
+}
+
+func TestAWorkersParentsAreOfItsOwnWave(t *testing.T) {
+	tracker, now := newTracker(), time.Now()
+	var roots [list.Waves]int
+	for i := range 1500 {
+		reply := tracker.join(list.Feed{List: 1}, i%list.Waves, fmt.Sprint(i%list.Waves, ":", i), 56, now)
+		if len(reply.Parents) == 0 {
+			roots[i%list.Waves]++
+		}
+		for _, parent := range reply.Parents {
+			require.Equal(t, fmt.Sprint(i%list.Waves), parent[:1])
+		}
+	}
+	assert.Equal(t, [...]int{224, 56, 56, 56}, roots)
 }

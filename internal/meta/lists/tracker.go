@@ -22,6 +22,10 @@ import (
 // Workers are seated in their order of arrival. The first take a feed from the stores. Each
 // of the others gets a few parents from a stretch of earlier seats, and asks the one that
 // serves it fastest, so faster machines end up sending more.
+//
+// Each wave of jobs has its own tree. In one tree, a late job's worker would fetch the whole feed
+// at once for an early child, and every machine's network would be full while the first wave
+// loads. The first wave has most of the seats at the stores, and the others a quarter as many.
 const (
 	// The stores have seatsPerStore each for one feed. Each further feed at the same time gets
 	// half as many as the last, so that all together get twice that, and one store's at least.
@@ -47,11 +51,14 @@ type seat struct {
 	level   int32
 }
 
+// wave has the seats of one tree.
+type wave []seat
+
 type audience struct {
-	seats    []seat
+	waves    [list.Waves]wave
 	roots    int // seats at the stores; zero until it has a feed
 	arrivals int
-	fed      int // the arrivals that were given the feed
+	fed      int // the arrivals that have stores as parents
 	latest   time.Time
 }
 
@@ -80,10 +87,10 @@ func (s *Service) Join(ctx context.Context, r *pb.JoinRequest) (*pb.JoinReply, e
 		}
 		address = given.String()
 	}
-	return s.tracker.join(feed, address, max(int(r.Stores), 1), time.Now()), nil
+	return s.tracker.join(feed, int(uint32(r.Wave)%list.Waves), address, max(int(r.Stores), 1), time.Now()), nil
 }
 
-func (t *tracker) join(feed list.Feed, address string, stores int, now time.Time) *pb.JoinReply {
+func (t *tracker) join(feed list.Feed, number int, address string, stores int, now time.Time) *pb.JoinReply {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	a, known := t.feeds.Get(feed)
@@ -95,33 +102,40 @@ func (t *tracker) join(feed list.Feed, address string, stores int, now time.Time
 	if feed.List == 0 && a.arrivals <= max(directReaders, stores) {
 		return &pb.JoinReply{Direct: true}
 	}
-	for len(a.seats) > 0 && (a.seats[0].rank < now.Add(-seatLifetime).UnixNano() || len(a.seats) >= maxSeats) {
-		a.seats = a.seats[1:]
+	seats := a.waves[number]
+	for len(seats) > 0 && (seats[0].rank < now.Add(-seatLifetime).UnixNano() || len(seats) >= maxSeats) {
+		seats = seats[1:]
 	}
 	if a.roots == 0 {
 		t.recent = slices.DeleteFunc(t.recent, func(began time.Time) bool { return now.Sub(began) > feedLength })
 		a.roots = seatsPerStore * max(stores>>len(t.recent), 1)
 		t.recent = append(t.recent[max(len(t.recent)-bits.UintSize, 0):], now)
 	}
-	// A small crowd takes each pack from the store that gathers it, and no other store handles it.
-	reply := &pb.JoinReply{Rank: now.UnixNano(), Store: uint32(a.fed / seatsPerStore)}
-	a.fed++
-	if len(a.seats) > 0 {
-		reply.Rank = max(reply.Rank, a.seats[len(a.seats)-1].rank+1)
+	roots := a.roots
+	if number > 0 {
+		roots = max(roots/list.Waves, seatsPerStore)
 	}
-	if len(a.seats) >= a.roots {
-		reply.Parents, reply.Level = a.parentsOfNext(a.roots, address)
+	reply := &pb.JoinReply{Rank: now.UnixNano(), Store: rand.Uint32()}
+	if len(seats) > 0 {
+		reply.Rank = max(reply.Rank, seats[len(seats)-1].rank+1)
 	}
-	if address != "" {
-		a.seats = append(a.seats, seat{address, reply.Rank, reply.Level})
+	if len(seats) >= roots {
+		reply.Parents, reply.Level = seats.parentsOfNext(roots, address)
+	} else {
+		// A small crowd takes each pack from the store that gathers it, and no other store handles it.
+		reply.Store = uint32(a.fed / seatsPerStore)
+		a.fed++
+	}
+	if a.waves[number] = seats; address != "" {
+		a.waves[number] = append(seats, seat{address, reply.Rank, reply.Level})
 	}
 	return reply
 }
 
 // parentsOfNext takes one seat from each quarter of a stretch as long as the first level,
 // which moves on as workers arrive. Random picks would give some twice the children of others.
-func (a *audience) parentsOfNext(roots int, address string) (chosen []string, level int32) {
-	next, step := len(a.seats), max(roots/parents, 1)
+func (w wave) parentsOfNext(roots int, address string) (chosen []string, level int32) {
+	next, step := len(w), max(roots/parents, 1)
 	start := (next - roots) * growthUnder / growthOver
 	if address == "" {
 		start = rand.IntN(next - roots + 1) // It takes no seat, so the stretch wouldn't move.
@@ -132,7 +146,7 @@ func (a *audience) parentsOfNext(roots int, address string) (chosen []string, le
 		if at < 0 {
 			at = -1 - at
 		}
-		if parent := a.seats[min(at, next-1)]; parent.address != address && !slices.Contains(chosen, parent.address) {
+		if parent := w[min(at, next-1)]; parent.address != address && !slices.Contains(chosen, parent.address) {
 			chosen, level = append(chosen, parent.address), max(level, parent.level+1)
 		}
 	}

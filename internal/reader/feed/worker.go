@@ -76,13 +76,13 @@ func (w *Worker) Offer(address string, bytes int64) {
 
 // Get returns a segment's pack.
 func (w *Worker) Get(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
-	w.join(segment.Feed)
+	w.join(segment.Feed, list.WaveOf(job))
 	return w.Packs.Get(ctx, segment, job)
 }
 
 // Popular reports whether so many workers read a file that it is best taken as a feed. It
 // doesn't wait, so it says no until the home node has answered.
-func (w *Worker) Popular(feed list.Feed) bool { return w.join(feed).hasParents() }
+func (w *Worker) Popular(feed list.Feed) bool { return w.join(feed, 0).hasParents() }
 
 func (m *member) hasParents() bool {
 	if m == nil {
@@ -105,7 +105,7 @@ func (w *Worker) member(feed list.Feed) *member {
 	return nil
 }
 
-func (w *Worker) join(feed list.Feed) *member {
+func (w *Worker) join(feed list.Feed, wave int) *member {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	m, found := w.members.Get(feed)
@@ -114,17 +114,17 @@ func (w *Worker) join(feed list.Feed) *member {
 		w.members.Add(feed, m)
 		go func() {
 			defer close(m.joined)
-			m.place = w.findPlace(feed)
+			m.place = w.findPlace(feed, wave)
 		}()
 	}
 	m.used = time.Now()
 	return m
 }
 
-func (w *Worker) findPlace(feed list.Feed) *pb.JoinReply {
+func (w *Worker) findPlace(feed list.Feed, wave int) *pb.JoinReply {
 	ctx, cancel := context.WithTimeout(w.ctx, joinTimeout)
 	defer cancel()
-	request := &pb.JoinRequest{Feed: pb.FromSegment(list.Segment{Feed: feed}), Address: *w.address.Load(), Stores: int32(len(w.site.Stores(block.ID{})))}
+	request := &pb.JoinRequest{Feed: pb.FromSegment(list.Segment{Feed: feed}), Wave: int32(wave), Address: *w.address.Load(), Stores: int32(len(w.site.Stores(block.ID{})))}
 	place, err := w.site.HomeLists().Join(ctx, request)
 	if err != nil {
 		return &pb.JoinReply{Direct: feed.List == 0, Store: rand.Uint32()}

@@ -37,6 +37,7 @@ const (
 // Follower is a view's place among the reading lists. The view is a front, which reports what
 // it reads; or it follows a list, whose packs it fetches a window ahead; or it is between lists.
 type Follower struct {
+	job  string
 	seen map[list.Mark]struct{}
 	path []block.ID // read since the last hit, and not yet placed on a list
 	held []block.ID // of large files, since the last small one
@@ -56,9 +57,13 @@ type Follower struct {
 	window     window
 }
 
-// NewFollower returns the place of a view that has read nothing, and has a cache of that size.
-func NewFollower(cacheBytes int64) *Follower {
-	return &Follower{seen: map[list.Mark]struct{}{}, credit: maxCredit, window: window{limit: min(maxWindow, cacheBytes/2)}}
+// NewFollower returns the place of a job's view that has read nothing, and has a cache of that size.
+func NewFollower(job string, cacheBytes int64) *Follower {
+	limit := min(firstWaveWindow, cacheBytes/2)
+	if list.WaveOf(job) > 0 {
+		limit = min(limit, laterWindow)
+	}
+	return &Follower{job: job, seen: map[list.Mark]struct{}{}, credit: maxCredit, window: window{limit: limit}}
 }
 
 // Read notes that the job reads a block. It reports whether that is the first time, and

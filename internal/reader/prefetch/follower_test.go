@@ -42,7 +42,7 @@ type script struct {
 
 // join has a view read the list's first file, and learn its place.
 func join(t *testing.T, length int, live bool) *script {
-	s := &script{T: t, Follower: NewFollower(1 << 30), length: length, live: live}
+	s := &script{T: t, Follower: NewFollower("job", 1<<30), length: length, live: live}
 	s.Read(small(0), start)
 	require.Equal(t, placeWait, s.Patience(small(0), start))
 	s.report(&pb.ListPlace{List: 7, Cursor: 1, Crowd: 100})
@@ -117,8 +117,8 @@ func TestTheWindowGrowsWithTheHitsUpToItsLimit(t *testing.T) {
 	s.readOn(1, 100)
 	assert.InDelta(t, 400, s.asked, perPack)
 	s.readOn(100, 5000)
-	assert.InDelta(t, 5000+maxWindow/smallSize, s.asked, perPack)
-	assert.Less(t, len(s.window.positions), 5000+2*keptBehind, "what lies behind is forgotten")
+	assert.InDelta(t, 5000+laterWindow/smallSize, s.asked, perPack)
+	assert.Less(t, len(s.window.positions), knownAhead+2*keptBehind, "what lies behind is forgotten")
 	assert.False(t, s.reportDue(), "a follower has nothing to say")
 }
 
@@ -205,7 +205,7 @@ func TestAFollowerWaitsForTheFrontsLargeFileButNotItsOwn(t *testing.T) {
 }
 
 func TestAFrontReportsLibrariesButNotItsOwnData(t *testing.T) {
-	s := &script{T: t, Follower: NewFollower(1 << 30)}
+	s := &script{T: t, Follower: NewFollower("job", 1<<30)}
 	leading := &pb.ListPlace{List: 7, Front: true, Crowd: 1}
 	s.Read(small(0), start)
 	s.report(leading)
@@ -253,16 +253,16 @@ func TestOnlyACrowdThatIsLoadingTakesTurns(t *testing.T) {
 	s := join(t, 100, false)
 	turns := map[int]bool{}
 	for job := range 300 {
-		turns[s.Turn(fmt.Sprint(job), start)] = true
+		turns[list.TurnOf(fmt.Sprint(job))] = true
 	}
-	assert.Len(t, turns, LastTurn+1)
-	require.Positive(t, s.Turn("job", start))
-	assert.Zero(t, s.Turn("job", start.Add(turnLifetime+1)))
+	assert.Len(t, turns, list.LastTurn+1)
+	require.Positive(t, s.Turn(start))
+	assert.Zero(t, s.Turn(start.Add(turnLifetime+1)))
 	s.crowd = turnCrowd - 1
-	assert.Zero(t, s.Turn("job", start))
+	assert.Zero(t, s.Turn(start))
 	s.crowd = turnCrowd
 	s.readOn(1, 100)
-	assert.Zero(t, s.Turn("job", start))
+	assert.Zero(t, s.Turn(start))
 }
 
 func TestThreadsThatWaitForTheFrontHaveNotLeftItsList(t *testing.T) {

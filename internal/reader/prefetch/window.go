@@ -10,11 +10,13 @@ import (
 )
 
 const (
-	// The window of packs starts at one segment, and grows with the hits, up to maxWindow bytes
-	// before compression.
-	windowPerHit = 64 << 10
-	maxWindow    = 192 << 20
-	maxPacksOut  = 32
+	// The window of packs starts at one segment, and grows with the hits, up to so many bytes
+	// before compression. The first wave waits for each pack to be made and to come down its tree,
+	// which takes up to a second. What the others fetch early takes the network from it.
+	windowPerHit    = 64 << 10
+	firstWaveWindow = 192 << 20
+	laterWindow     = 80 << 20
+	maxPacksOut     = 32
 	// The view asks for more of the list when it knows fewer than knownAhead blocks, and
 	// remembers keptBehind, for parallel readers.
 	knownAhead = 6144

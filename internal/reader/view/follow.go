@@ -45,11 +45,11 @@ func (v *View) onList(id block.ID) bool {
 	return v.follow.Listed(id)
 }
 
-// Turn returns the view's priority on its machine, from 0 down to prefetch.LastTurn.
+// Turn returns the view's priority on its machine, from 0 down to list.LastTurn.
 func (v *View) Turn() int {
 	v.follow.Lock()
 	defer v.follow.Unlock()
-	return v.follow.Turn(v.job, time.Now())
+	return v.follow.Turn(time.Now())
 }
 
 // actOnListLocked starts the calls that are due.

@@ -152,7 +152,7 @@ func (h *Host) newView(l *lease.Lease, options Options) *View {
 	v.walk.init()
 	v.files.Files, v.files.fetch = prefetch.NewFiles(h.blocks.capacity), v.fetchAheadLocked
 	v.fills.Regions, v.fills.misses, v.fills.lookedAhead = prefetch.NewRegions(), make(chan prefetch.Miss, maxQueuedMisses), map[tree.Ino]lookedAhead{}
-	v.follow.Follower = prefetch.NewFollower(h.blocks.capacity)
+	v.follow.Follower = prefetch.NewFollower(v.job, h.blocks.capacity)
 	v.background.Go(v.planFills)
 	v.background.Go(func() {
 		select {

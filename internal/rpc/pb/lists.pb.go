@@ -583,6 +583,7 @@ type JoinRequest struct {
 	// unspecified address stands for the one that the call comes from.
 	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Stores        int32  `protobuf:"varint,3,opt,name=stores,proto3" json:"stores,omitempty"` // in the site
+	Wave          int32  `protobuf:"varint,4,opt,name=wave,proto3" json:"wave,omitempty"`     // list.WaveOf its job; zero for a file
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +635,13 @@ func (x *JoinRequest) GetAddress() string {
 func (x *JoinRequest) GetStores() int32 {
 	if x != nil {
 		return x.Stores
+	}
+	return 0
+}
+
+func (x *JoinRequest) GetWave() int32 {
+	if x != nil {
+		return x.Wave
 	}
 	return 0
 }
@@ -885,11 +893,12 @@ const file_lists_proto_rawDesc = "" +
 	"\rSegmentBlocks\x12\x16\n" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x14\n" +
-	"\x05crowd\x18\x03 \x01(\x05R\x05crowd\"h\n" +
+	"\x05crowd\x18\x03 \x01(\x05R\x05crowd\"|\n" +
 	"\vJoinRequest\x12'\n" +
 	"\x04feed\x18\x01 \x01(\v2\x13.farsnap.v1.SegmentR\x04feed\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06stores\x18\x03 \x01(\x05R\x06stores\"}\n" +
+	"\x06stores\x18\x03 \x01(\x05R\x06stores\x12\x12\n" +
+	"\x04wave\x18\x04 \x01(\x05R\x04wave\"}\n" +
 	"\tJoinReply\x12\x16\n" +
 	"\x06direct\x18\x01 \x01(\bR\x06direct\x12\x18\n" +
 	"\aparents\x18\x02 \x03(\tR\aparents\x12\x14\n" +
