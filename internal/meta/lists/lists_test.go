@@ -244,7 +244,7 @@ func TestAnotherNodeServesAListAndCarriesOnWithIt(t *testing.T) {
 }
 
 func TestParentsComeEarlierAndShareTheChildren(t *testing.T) {
-	for _, size := range []struct{ workers, stores, depth int }{{60, 3, 8}, {1500, 56, 8}, {10_000, 256, 10}, {10_000, 56, 16}} {
+	for _, size := range []struct{ workers, stores, depth int }{{60, 3, 8}, {375, 56, 4}, {2500, 256, 6}, {10_000, 56, 20}} {
 		tracker, now := newTracker(), time.Now()
 		depth, rank, children := map[string]int{}, map[string]int64{}, map[string]int{}
 		roots := 0
@@ -282,7 +282,7 @@ func TestAWorkerOnAllInterfacesIsListedWhereItCallsFrom(t *testing.T) {
 	join := func(address string) (*pb.JoinReply, error) {
 		return s.Join(ctx, &pb.JoinRequest{Feed: pb.FromSegment(list.Segment{Feed: feed}), Address: address, Stores: 1})
 	}
-	for range seatsPerStore {
+	for range minRoots {
 		_, err := join("[::]:7410")
 		require.NoError(t, err)
 	}
@@ -302,7 +302,7 @@ func TestFeedsShareTheSeatsAtTheStores(t *testing.T) {
 			}
 		}
 	}
-	assert.LessOrEqual(t, roots, seatsPerStore*(2*56+30))
+	assert.LessOrEqual(t, roots, 2*seatsPerStore*56+30*minRoots)
 }
 
 func TestAFrontMayHaveReadTheLastBlockLongBefore(t *testing.T) {
@@ -346,5 +346,5 @@ func TestAWorkersParentsAreOfItsOwnWave(t *testing.T) {
 			require.Equal(t, fmt.Sprint(i%list.Waves), parent[:1])
 		}
 	}
-	assert.Equal(t, [...]int{224, 56, 56, 56}, roots)
+	assert.Equal(t, [...]int{112, 28, 28, 28}, roots)
 }

@@ -28,8 +28,10 @@ import (
 // loads. The first wave has most of the seats at the stores, and the others a quarter as many.
 const (
 	// The stores have seatsPerStore each for one feed. Each further feed at the same time gets
-	// half as many as the last, so that all together get twice that, and one store's at least.
-	seatsPerStore = 4
+	// half as many as the last, so that all together get twice that, and minRoots at least. More would
+	// slow the stores, which make the packs and take in the link.
+	seatsPerStore = 2
+	minRoots      = parents
 	parents       = 4
 	// Each level has 4/3 as many workers as the one above, so a parent sends 4/3 of what it
 	// receives. Wider trees are shallower, but load their upper machines more.
@@ -108,12 +110,12 @@ func (t *tracker) join(feed list.Feed, number int, address string, stores int, n
 	}
 	if a.roots == 0 {
 		t.recent = slices.DeleteFunc(t.recent, func(began time.Time) bool { return now.Sub(began) > feedLength })
-		a.roots = seatsPerStore * max(stores>>len(t.recent), 1)
+		a.roots = max(seatsPerStore*stores>>len(t.recent), minRoots)
 		t.recent = append(t.recent[max(len(t.recent)-bits.UintSize, 0):], now)
 	}
 	roots := a.roots
 	if number > 0 {
-		roots = max(roots/list.Waves, seatsPerStore)
+		roots = max(roots/list.Waves, minRoots)
 	}
 	reply := &pb.JoinReply{Rank: now.UnixNano(), Store: rand.Uint32()}
 	if len(seats) > 0 {
@@ -122,7 +124,7 @@ func (t *tracker) join(feed list.Feed, number int, address string, stores int, n
 	if len(seats) >= roots {
 		reply.Parents, reply.Level = seats.parentsOfNext(roots, address)
 	} else {
-		// A small crowd takes each pack from the store that gathers it, and no other store handles it.
+		// A small crowd takes each pack from the top of its tree, and no other store handles it.
 		reply.Store = uint32(a.fed / seatsPerStore)
 		a.fed++
 	}

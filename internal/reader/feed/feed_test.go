@@ -97,9 +97,10 @@ func (w *world) Stores(id block.ID) (order []string) {
 
 func (w *world) Read(ctx context.Context, ask site.Ask, ids []block.ID, deliver func(block.Frame)) (site.Outcome, error) {
 	waits := false
+	var outcome site.Outcome
 	for _, id := range ids {
 		if w.cold != nil && w.cold(id) {
-			waits = !ask.HydratedOnly
+			waits, outcome.Missing = !ask.HydratedOnly, append(outcome.Missing, id)
 			continue
 		}
 		w.read.Add(1)
@@ -108,7 +109,7 @@ func (w *world) Read(ctx context.Context, ask site.Ask, ids []block.ID, deliver 
 	if waits {
 		<-ctx.Done()
 	}
-	return site.Outcome{}, ctx.Err()
+	return outcome, ctx.Err()
 }
 
 func (w *world) Sign(digest [sha256.Size]byte) (certificate, signature []byte, err error) {

@@ -27,10 +27,12 @@ const (
 	// below it stay.
 	minStall, maxStall = 12 * heartbeatInterval, 30 * heartbeatInterval
 	stallPerLevel      = 2 * heartbeatInterval
-	stallFactor        = 4
+	stallFactor        = 2
 	// It is then avoided for firstBackOff, and twice as long each time in a row.
 	firstBackOff = 4 * time.Second
 	maxBackOff   = 30 * time.Second
+	// A store is passed over while its packs take slowFactor times that time, plus minSilence.
+	slowFactor = 2
 	// untried is the time for a pack that is assumed of a parent that has sent none.
 	untried = 10 * time.Millisecond
 )
@@ -101,15 +103,17 @@ func (ps *parents) choose(r route, tried []*parent) *parent {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	workers := ps.findLocked(r.workers, pki.Worker)
-	for _, p := range workers {
+	slices.SortStableFunc(workers, func(a, b *parent) int { return cmp.Compare(a.wait(), b.wait()) })
+	left := slices.DeleteFunc(append(workers, ps.findLocked(r.stores, pki.Store)...), func(p *parent) bool { return slices.Contains(tried, p) })
+	for _, p := range left {
 		if p.calls == 0 { // One bad moment mustn't keep a parent from ever being tried again.
 			p.took, p.lost = p.took-max(p.took-ps.took, 0)/16, p.lost-p.lost/16
 		}
 	}
-	slices.SortStableFunc(workers, func(a, b *parent) int { return cmp.Compare(a.wait(), b.wait()) })
-	left := slices.DeleteFunc(append(workers, ps.findLocked(r.stores, pki.Store)...), func(p *parent) bool { return slices.Contains(tried, p) })
 	now := time.Now()
-	at := slices.IndexFunc(left, func(p *parent) bool { return now.After(p.avoided) })
+	at := slices.IndexFunc(left, func(p *parent) bool {
+		return now.After(p.avoided) && (p.Role == pki.Worker || p.took < minSilence+slowFactor*ps.took)
+	})
 	if at < 0 && r.last {
 		at = len(left) - 1
 	}

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -50,11 +49,15 @@ func storeOrder(s Site, segment list.Segment) []string {
 	return s.Stores(block.ID{Stub: tree.Stub{Ino: segment.File.Ino + tree.Ino(segment.List)}, Index: segment.From})
 }
 
-// above returns the stores on the way from one position in a tree to its top.
+// above returns the stores on the way from one position in a tree to its top, and then
+// the second store, which stands in for the top.
 func above(order []string, at int) (stores []string) {
-	for at > 0 {
-		at = (at - 1) / storeChildren
-		stores = append(stores, order[at])
+	for up := at; up > 0; {
+		up = (up - 1) / storeChildren
+		stores = append(stores, order[up])
+	}
+	if at > 1 && !slices.Contains(stores, order[1]) {
+		stores = append(stores, order[1])
 	}
 	return stores
 }
@@ -73,41 +76,41 @@ func (r *root) fetch(ctx context.Context, segment list.Segment, job string) (*Pa
 // gather reads a segment's frames from their owners. It brings a cold block across the link
 // only if a job has just opened its file.
 func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
-	var ids []block.ID
-	var crowd int32
-	ask := site.Ask{Class: pb.Class_CLASS_AHEAD, Job: job}
-	if segment.List == 0 {
-		ids = segment.FileBlocks()
-	} else {
-		reply, err := r.site.HomeLists().Blocks(ctx, pb.FromSegment(segment))
-		if err != nil {
-			return nil, err
-		}
-		if ids, err = block.UnpackIDs(reply.Blocks); err != nil {
-			return nil, err
-		}
-		ids, _ = block.Cut(ids, list.SegmentBytes)
-		ask.Class, ask.HydratedOnly, crowd = pb.Class_CLASS_WAITED, !reply.Fresh, reply.Crowd
-	}
-	// A file's pack waits for all its blocks, which its readers need next. A list's leaves
-	// out the cold ones, so that nothing waits long behind them.
-	if segment.List != 0 && !ask.HydratedOnly {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, coldWait)
-		defer cancel()
-	}
 	var mu sync.Mutex
 	var frames []byte
-	_, err := r.site.Read(ctx, ask, ids, func(frame block.Frame) {
+	var crowd int32
+	add := func(frame block.Frame) {
 		if crowd >= resealCrowd {
 			frame = forMany(frame)
 		}
 		mu.Lock()
 		defer mu.Unlock()
 		frames = append(frames, frame...)
-	})
-	if err != nil && (segment.List == 0 || !errors.Is(ctx.Err(), context.DeadlineExceeded)) {
+	}
+	if segment.List == 0 { // A file's pack waits for all its blocks, which its readers need next.
+		if _, err := r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_AHEAD, Job: job}, segment.FileBlocks(), add); err != nil {
+			return nil, err
+		}
+		return seal(r.network, segment, frames)
+	}
+	reply, err := r.site.HomeLists().Blocks(ctx, pb.FromSegment(segment))
+	if err != nil {
 		return nil, err
+	}
+	ids, err := block.UnpackIDs(reply.Blocks)
+	if err != nil {
+		return nil, err
+	}
+	crowd = reply.Crowd
+	ids, _ = block.Cut(ids, list.SegmentBytes)
+	outcome, err := r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_WAITED, Job: job, HydratedOnly: true}, ids, add)
+	if err != nil {
+		return nil, err
+	}
+	if reply.Fresh && len(outcome.Missing) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, coldWait)
+		defer cancel()
+		_, _ = r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_WAITED, Job: job}, outcome.Missing, add) // What is late is left out.
 	}
 	return seal(r.network, segment, frames)
 }
