@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
@@ -45,8 +46,9 @@ func digest(segment list.Segment, frames []byte) (sum [sha256.Size]byte) {
 	return sum
 }
 
-// seal makes a pack of frames that lie end to end.
-func seal(network Network, segment list.Segment, frames []byte) (*Pack, error) {
+// seal makes a pack.
+func seal(network Network, segment list.Segment, each []block.Frame) (*Pack, error) {
+	frames := slices.Concat(each...)
 	certificate, signature, err := network.Sign(digest(segment, frames))
 	if err != nil {
 		return nil, err

@@ -2,10 +2,12 @@ package feed
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -30,16 +32,17 @@ const (
 
 // root is a store's part in feeds.
 type root struct {
-	site    Site
-	network Network
-	address string
-	parents *parents
+	site      Site
+	network   Network
+	address   string
+	parents   *parents
+	resealing *semaphore.Weighted // half of the cores
 }
 
 // NewRoot returns the packs of the store that serves at address, which works until ctx
 // ends. It calls sent with the length of each pack that it sends.
 func NewRoot(ctx context.Context, s Site, network Network, address string, capacity int64, sent func(bytes int)) *Packs {
-	p := newPacks(ctx, capacity, (&root{s, network, address, newParents(network)}).fetch)
+	p := newPacks(ctx, capacity, (&root{s, network, address, newParents(network), semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)}).fetch)
 	p.sent = sent
 	return p
 }
@@ -77,15 +80,11 @@ func (r *root) fetch(ctx context.Context, segment list.Segment, job string) (*Pa
 // only if a job has just opened its file.
 func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
 	var mu sync.Mutex
-	var frames []byte
-	var crowd int32
+	var frames []block.Frame
 	add := func(frame block.Frame) {
-		if crowd >= resealCrowd {
-			frame = forMany(frame)
-		}
 		mu.Lock()
 		defer mu.Unlock()
-		frames = append(frames, frame...)
+		frames = append(frames, slices.Clone(frame))
 	}
 	if segment.List == 0 { // A file's pack waits for all its blocks, which its readers need next.
 		if _, err := r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_AHEAD, Job: job}, segment.FileBlocks(), add); err != nil {
@@ -101,7 +100,6 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 	if err != nil {
 		return nil, err
 	}
-	crowd = reply.Crowd
 	ids, _ = block.Cut(ids, list.SegmentBytes)
 	outcome, err := r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_WAITED, Job: job, HydratedOnly: true}, ids, add)
 	if err != nil {
@@ -111,6 +109,13 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 		ctx, cancel := context.WithTimeout(ctx, coldWait)
 		defer cancel()
 		_, _ = r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_WAITED, Job: job}, outcome.Missing, add) // What is late is left out.
+	}
+	// Every follower waits for every pack, so a store that is behind doesn't add to its queue.
+	if reply.Crowd >= resealCrowd && r.resealing.TryAcquire(1) {
+		for i := range frames {
+			frames[i] = forMany(frames[i])
+		}
+		r.resealing.Release(1)
 	}
 	return seal(r.network, segment, frames)
 }
