@@ -22,12 +22,10 @@ import (
 const (
 	// A parent is left after minSilence without a sign of life, plus that time.
 	minSilence = 3 * heartbeatInterval
-	// One that shows life but brings no pack is left after minStall, plus stallFactor such times.
-	// Each level down adds stallPerLevel, so that the fault's own child leaves first, and those
-	// below it stay.
-	minStall, maxStall = 12 * heartbeatInterval, 30 * heartbeatInterval
-	stallPerLevel      = 2 * heartbeatInterval
-	stallFactor        = 2
+	// One that shows life but brings no pack is left after minStall, plus that time. Each level
+	// down adds half as much again, so that the fault's own child leaves first, and those below it stay.
+	minStall = 4 * heartbeatInterval
+	maxLevel = 8
 	// It is then avoided for firstBackOff, and twice as long each time in a row.
 	firstBackOff = 4 * time.Second
 	maxBackOff   = 30 * time.Second
@@ -76,19 +74,23 @@ func newParents(network Network) *parents {
 	return &parents{network: network, known: lru.New[Peer, *parent](maxPeers)}
 }
 
-// fetch asks one parent after another, each at most once.
+// fetch asks one parent after another, each at most twice.
 func (ps *parents) fetch(ctx context.Context, r route, segment list.Segment, job string) (pack *Pack, err error) {
 	request := &pb.PackRequest{Segment: pb.FromSegment(segment), Rank: r.rank, Job: job}
 	var tried []*parent
+	again := false
 	for err = errSlowParent; err != nil && ctx.Err() == nil; {
 		p := ps.choose(r, tried)
-		if p == nil {
+		if p == nil && r.last && !again && status.Code(err) != codes.Unavailable {
+			tried, again = nil, true // The first may have waited for a fault further up, which has passed.
+			continue
+		} else if p == nil {
 			break
 		}
 		tried = append(tried, p)
 		started := time.Now()
 		var bytes []byte
-		if bytes, err = ps.ask(ctx, p, request, min(minStall+time.Duration(r.level)*stallPerLevel, maxStall)); err == nil {
+		if bytes, err = ps.ask(ctx, p, request, r.level); err == nil {
 			pack, err = open(ps.network, segment, bytes)
 		}
 		ps.judge(p, time.Since(started), err)
@@ -105,14 +107,14 @@ func (ps *parents) choose(r route, tried []*parent) *parent {
 	workers := ps.findLocked(r.workers, pki.Worker)
 	slices.SortStableFunc(workers, func(a, b *parent) int { return cmp.Compare(a.wait(), b.wait()) })
 	left := slices.DeleteFunc(append(workers, ps.findLocked(r.stores, pki.Store)...), func(p *parent) bool { return slices.Contains(tried, p) })
+	now := time.Now()
 	for _, p := range left {
-		if p.calls == 0 { // One bad moment mustn't keep a parent from ever being tried again.
+		if p.calls == 0 && now.After(p.avoided) { // One bad moment mustn't keep a parent from ever being tried again.
 			p.took, p.lost = p.took-max(p.took-ps.took, 0)/16, p.lost-p.lost/16
 		}
 	}
-	now := time.Now()
 	at := slices.IndexFunc(left, func(p *parent) bool {
-		return now.After(p.avoided) && (p.Role == pki.Worker || p.took < minSilence+slowFactor*ps.took)
+		return now.After(p.avoided) && (p.Role == pki.Worker || p.took+p.lost < minSilence+slowFactor*ps.took)
 	})
 	if at < 0 && r.last {
 		at = len(left) - 1
@@ -138,7 +140,7 @@ func (ps *parents) findLocked(addresses []string, role pki.Role) (found []*paren
 
 // ask fetches from one parent, and gives up if it is silent or slow. Time is counted in
 // ticks, so that a stall of this process isn't held against the parent.
-func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, stall time.Duration) ([]byte, error) {
+func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, level int) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var silent, waited time.Duration
@@ -151,7 +153,11 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 		if silent, waited = silent+heartbeatInterval, waited+heartbeatInterval; p.signs != signs {
 			silent, signs = 0, p.signs
 		}
-		if silent > minSilence+ps.took || waited > stall+stallFactor*ps.took {
+		stall := (minStall + ps.took) * time.Duration(2+min(level, maxLevel)) / 2
+		if request.Segment.List == 0 {
+			stall += coldWait // A file's pack waits for the link.
+		}
+		if silent > minSilence+ps.took || waited > stall {
 			cancel(errSlowParent)
 		} else if ctx.Err() == nil {
 			tick.Reset(heartbeatInterval)
@@ -173,7 +179,7 @@ func (ps *parents) judge(p *parent, took time.Duration, err error) {
 	case err == nil:
 		p.took, p.backOff, p.lost = cmp.Or(p.took, took), 0, 0
 		p.took += (took - p.took) / 4
-		ps.took += (took - ps.took) / 16
+		ps.took += (min(took, 2*ps.took+minSilence) - ps.took) / 16 // A fault further up says little of the rest.
 	case status.Code(err) == codes.ResourceExhausted:
 		p.lost += untried // It has sent its share of that pack.
 	case status.Code(err) == codes.NotFound: // The fault lies further up.

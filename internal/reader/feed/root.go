@@ -23,8 +23,7 @@ const (
 	// The stores form a tree for each segment, in the order in which it ranks them. The first
 	// gathers the frames from their owners, so each owner sends a frame once.
 	storeChildren = 4
-	// coldWait is how long a pack waits for blocks that are crossing the link. It is shorter
-	// than minStall, so that children stay.
+	// coldWait is how long a pack waits for blocks that are crossing the link.
 	coldWait = time.Second
 	// Sealing a frame anew costs a store what 15 readers then save, and stores are fewer.
 	resealCrowd = 48
@@ -52,6 +51,14 @@ func storeOrder(s Site, segment list.Segment) []string {
 	return s.Stores(block.ID{Stub: tree.Stub{Ino: segment.File.Ino + tree.Ino(segment.List)}, Index: segment.From})
 }
 
+// depth returns the number of stores above a position in a tree.
+func depth(at int) (stores int) {
+	for ; at > 0; at = (at - 1) / storeChildren {
+		stores++
+	}
+	return stores
+}
+
 // above returns the stores on the way from one position in a tree to its top, and then
 // the second store, which stands in for the top.
 func above(order []string, at int) (stores []string) {
@@ -68,8 +75,8 @@ func above(order []string, at int) (stores []string) {
 // fetch asks the stores above this one, from the nearest, and gathers the pack itself if none will do.
 func (r *root) fetch(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
 	order := storeOrder(r.site, segment)
-	stores := above(order, slices.Index(order, r.address))
-	pack, err := r.parents.fetch(ctx, route{level: len(stores) - 1, stores: stores}, segment, job)
+	at := slices.Index(order, r.address)
+	pack, err := r.parents.fetch(ctx, route{level: depth(at) - 1, stores: above(order, at)}, segment, job)
 	if err == nil || status.Code(err) == codes.NotFound {
 		return pack, err
 	}

@@ -144,7 +144,7 @@ func (w *Worker) fetch(ctx context.Context, segment list.Segment, job string) (*
 	// The next store in the order stands in for its own.
 	at := int(m.place.Store % uint32(len(order)))
 	stores := slices.Compact([]string{order[at], order[(at+1)%len(order)]})
-	level := len(above(order, at)) + 1 + int(m.place.Level)
+	level := depth(at) + 1 + int(m.place.Level)
 	return w.parents.fetch(ctx, route{rank: m.place.Rank, level: level, workers: m.place.Parents, stores: stores, last: true}, segment, job)
 }
 
