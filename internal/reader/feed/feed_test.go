@@ -34,7 +34,7 @@ const (
 var popular = tree.Stub{Ino: 5, Size: segments * list.SegmentBytes}
 
 // fault changes what a machine sends.
-type fault func(ctx context.Context, pack []byte, heard func()) ([]byte, error)
+type fault func(ctx context.Context, pack []byte, heard func(bool)) ([]byte, error)
 
 // world is stores and workers whose every call takes one hop.
 type world struct {
@@ -123,12 +123,12 @@ func (w *world) Verify(digest [sha256.Size]byte, _, signature []byte) error {
 	return nil
 }
 
-func (w *world) Fetch(ctx context.Context, from Peer, request *pb.PackRequest, heard func()) ([]byte, error) {
+func (w *world) Fetch(ctx context.Context, from Peer, request *pb.PackRequest, heard func(bool)) ([]byte, error) {
 	monitor.Sleep(ctx, hop)
 	bad := w.faults[from.Address]
 	pack, err := w.servers[from.Address].Answer(ctx, request, func() error {
 		if bad == nil {
-			heard()
+			heard(false)
 		}
 		return nil
 	})
@@ -190,25 +190,25 @@ func TestABadParentCostsAMoment(t *testing.T) {
 		fault fault
 		costs time.Duration
 	}{
-		"dead": {func(context.Context, []byte, func()) ([]byte, error) { return nil, errors.New("refused") }, 300 * time.Millisecond},
-		"paused": {func(ctx context.Context, _ []byte, _ func()) ([]byte, error) {
+		"dead": {func(context.Context, []byte, func(bool)) ([]byte, error) { return nil, errors.New("refused") }, 300 * time.Millisecond},
+		"paused": {func(ctx context.Context, _ []byte, _ func(bool)) ([]byte, error) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}, time.Second},
-		"crawling": {func(ctx context.Context, _ []byte, heard func()) ([]byte, error) {
+		"crawling": {func(ctx context.Context, _ []byte, heard func(bool)) ([]byte, error) {
 			for monitor.Sleep(ctx, hop) {
-				heard()
+				heard(true)
 			}
 			return nil, ctx.Err()
 		}, 2500 * time.Millisecond},
-		"changed bytes": {func(_ context.Context, pack []byte, _ func()) ([]byte, error) {
+		"changed bytes": {func(_ context.Context, pack []byte, _ func(bool)) ([]byte, error) {
 			other := block.Frame(pack).ID()
 			other.Stub.Ino++
 			copy(pack, block.Seal(nil, other, nil, block.Plain))
 			return pack, nil
 		}, 300 * time.Millisecond},
-		"cut short": {func(_ context.Context, pack []byte, _ func()) ([]byte, error) { return pack[:3], nil }, 300 * time.Millisecond},
-		"another pack": {func(context.Context, []byte, func()) ([]byte, error) {
+		"cut short": {func(_ context.Context, pack []byte, _ func(bool)) ([]byte, error) { return pack[:3], nil }, 300 * time.Millisecond},
+		"another pack": {func(context.Context, []byte, func(bool)) ([]byte, error) {
 			pack, err := seal(&world{}, list.Segment{Feed: list.Feed{List: 1}, To: 1}, nil)
 			return pack.bytes, err
 		}, 300 * time.Millisecond},

@@ -36,8 +36,9 @@ type Peer struct {
 
 // Network is what feeds need of the machines around them. The simulator has its own.
 type Network interface {
-	// Fetch returns a pack's bytes, unchecked, and calls heard at each sign of life.
-	Fetch(ctx context.Context, from Peer, request *pb.PackRequest, heard func()) ([]byte, error)
+	// Fetch returns a pack's bytes, unchecked, and calls heard at each sign of life, with whether
+	// the pack has begun to come.
+	Fetch(ctx context.Context, from Peer, request *pb.PackRequest, heard func(bool)) ([]byte, error)
 	// Sign is for stores, and Verify accepts only what a store has signed.
 	Sign(digest [sha256.Size]byte) (certificate, signature []byte, err error)
 	Verify(digest [sha256.Size]byte, certificate, signature []byte) error
@@ -56,7 +57,7 @@ func NewNetwork(id *wire.Identity) Network {
 	return &network{id, id.NewVerifier(pki.Store), peers}
 }
 
-func (n *network) Fetch(ctx context.Context, from Peer, request *pb.PackRequest, heard func()) ([]byte, error) {
+func (n *network) Fetch(ctx context.Context, from Peer, request *pb.PackRequest, heard func(bool)) ([]byte, error) {
 	conn, known := n.peers.Get(from)
 	if !known {
 		conn = n.Direct(from.Address, from.Role)
@@ -80,7 +81,7 @@ func (n *network) Fetch(ctx context.Context, from Peer, request *pb.PackRequest,
 			return nil, errBadPack
 		}
 		pack = append(pack, lent.Bytes...)
-		heard()
+		heard(pack != nil)
 	}
 	if !errors.Is(err, io.EOF) {
 		return nil, err

@@ -165,10 +165,12 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 	})
 	ps.mu.Unlock()
 	defer tick.Stop()
-	return ps.network.Fetch(ctx, p.Peer, request, func() {
+	return ps.network.Fetch(ctx, p.Peer, request, func(sending bool) {
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
-		p.signs++
+		if p.signs++; sending && level > 0 { // Nothing further up excuses it now.
+			level, waited = 0, 0
+		}
 	})
 }
 
