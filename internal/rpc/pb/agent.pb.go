@@ -30,7 +30,7 @@ type ViewRequest struct {
 	Path             []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`                                 // where the view will show, for reports only
 	Shell            bool                   `protobuf:"varint,6,opt,name=shell,proto3" json:"shell,omitempty"`                              // the site's idle limit applies
 	Borrower         *Borrower              `protobuf:"bytes,7,opt,name=borrower,proto3" json:"borrower,omitempty"`                         // for Borrow, by root only: whom to take for the caller
-	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v1.Sharing" json:"sharing,omitempty"` // for Pin
+	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"` // for Pin
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -491,7 +491,7 @@ var File_agent_proto protoreflect.FileDescriptor
 const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"\vagent.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\x1a\rcontrol.proto\"\x91\x02\n" +
+	"farsnap.v2\x1a\fcommon.proto\x1a\rcontrol.proto\"\x91\x02\n" +
 	"\vViewRequest\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\tR\x03pin\x12\x18\n" +
 	"\asubtree\x18\x02 \x01(\fR\asubtree\x12\x1d\n" +
@@ -500,14 +500,14 @@ const file_agent_proto_rawDesc = "" +
 	"\x12read_timeout_nanos\x18\x04 \x01(\x03R\x10readTimeoutNanos\x12\x12\n" +
 	"\x04path\x18\x05 \x01(\fR\x04path\x12\x14\n" +
 	"\x05shell\x18\x06 \x01(\bR\x05shell\x120\n" +
-	"\bborrower\x18\a \x01(\v2\x14.farsnap.v1.BorrowerR\bborrower\x12-\n" +
-	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v1.SharingR\asharing\"B\n" +
+	"\bborrower\x18\a \x01(\v2\x14.farsnap.v2.BorrowerR\bborrower\x12-\n" +
+	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\"B\n" +
 	"\bBorrower\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04gids\x18\x03 \x03(\rR\x04gids\x12\x10\n" +
 	"\x03job\x18\x04 \x01(\tR\x03job\"\xac\x01\n" +
 	"\tViewGrant\x12)\n" +
-	"\x04view\x18\x01 \x01(\v2\x15.farsnap.v1.AgentViewR\x04view\x12\x10\n" +
+	"\x04view\x18\x01 \x01(\v2\x15.farsnap.v2.AgentViewR\x04view\x12\x10\n" +
 	"\x03use\x18\x02 \x01(\tR\x03use\x12*\n" +
 	"\x11idle_limit_millis\x18\x03 \x01(\x03R\x0fidleLimitMillis\x12\x1a\n" +
 	"\bentrance\x18\x04 \x01(\tR\bentrance\x12\x1a\n" +
@@ -515,26 +515,26 @@ const file_agent_proto_rawDesc = "" +
 	"\rReturnRequest\x12\x10\n" +
 	"\x03use\x18\x01 \x01(\tR\x03use\":\n" +
 	"\vAgentStatus\x12+\n" +
-	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v1.AgentViewR\x05views\"\x9b\x01\n" +
+	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v2.AgentViewR\x05views\"\x9b\x01\n" +
 	"\tAgentView\x12!\n" +
-	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v1.PinR\x03pin\x12,\n" +
+	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v2.PinR\x03pin\x12,\n" +
 	"\x12read_timeout_nanos\x18\x02 \x01(\x03R\x10readTimeoutNanos\x12\x14\n" +
 	"\x05stats\x18\x03 \x01(\fR\x05stats\x12'\n" +
-	"\x04uses\x18\x04 \x03(\v2\x13.farsnap.v1.ViewUseR\x04uses\"w\n" +
+	"\x04uses\x18\x04 \x03(\v2\x13.farsnap.v2.ViewUseR\x04uses\"w\n" +
 	"\aViewUse\x12'\n" +
-	"\x05owner\x18\x01 \x01(\v2\x11.farsnap.v1.OwnerR\x05owner\x12\x12\n" +
+	"\x05owner\x18\x01 \x01(\v2\x11.farsnap.v2.OwnerR\x05owner\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\x05R\x03pid\x12\x1d\n" +
 	"\n" +
 	"since_unix\x18\x04 \x01(\x03R\tsinceUnix2\x82\x03\n" +
 	"\x05Agent\x127\n" +
-	"\x05Mount\x12\x17.farsnap.v1.ViewRequest\x1a\x15.farsnap.v1.ViewGrant\x12/\n" +
-	"\aUnmount\x12\x11.farsnap.v1.Empty\x1a\x11.farsnap.v1.Empty\x128\n" +
-	"\x06Borrow\x12\x17.farsnap.v1.ViewRequest\x1a\x15.farsnap.v1.ViewGrant\x12:\n" +
-	"\x06Return\x12\x19.farsnap.v1.ReturnRequest\x1a\x15.farsnap.v1.AgentView\x125\n" +
-	"\x03Pin\x12\x17.farsnap.v1.ViewRequest\x1a\x15.farsnap.v1.ViewGrant\x124\n" +
-	"\x06Status\x12\x11.farsnap.v1.Empty\x1a\x17.farsnap.v1.AgentStatus\x12,\n" +
-	"\x04Stop\x12\x11.farsnap.v1.Empty\x1a\x11.farsnap.v1.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x05Mount\x12\x17.farsnap.v2.ViewRequest\x1a\x15.farsnap.v2.ViewGrant\x12/\n" +
+	"\aUnmount\x12\x11.farsnap.v2.Empty\x1a\x11.farsnap.v2.Empty\x128\n" +
+	"\x06Borrow\x12\x17.farsnap.v2.ViewRequest\x1a\x15.farsnap.v2.ViewGrant\x12:\n" +
+	"\x06Return\x12\x19.farsnap.v2.ReturnRequest\x1a\x15.farsnap.v2.AgentView\x125\n" +
+	"\x03Pin\x12\x17.farsnap.v2.ViewRequest\x1a\x15.farsnap.v2.ViewGrant\x124\n" +
+	"\x06Status\x12\x11.farsnap.v2.Empty\x1a\x17.farsnap.v2.AgentStatus\x12,\n" +
+	"\x04Stop\x12\x11.farsnap.v2.Empty\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_agent_proto_rawDescOnce sync.Once
@@ -550,40 +550,40 @@ func file_agent_proto_rawDescGZIP() []byte {
 
 var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_agent_proto_goTypes = []any{
-	(*ViewRequest)(nil),   // 0: farsnap.v1.ViewRequest
-	(*Borrower)(nil),      // 1: farsnap.v1.Borrower
-	(*ViewGrant)(nil),     // 2: farsnap.v1.ViewGrant
-	(*ReturnRequest)(nil), // 3: farsnap.v1.ReturnRequest
-	(*AgentStatus)(nil),   // 4: farsnap.v1.AgentStatus
-	(*AgentView)(nil),     // 5: farsnap.v1.AgentView
-	(*ViewUse)(nil),       // 6: farsnap.v1.ViewUse
-	(Sharing)(0),          // 7: farsnap.v1.Sharing
-	(*Pin)(nil),           // 8: farsnap.v1.Pin
-	(*Owner)(nil),         // 9: farsnap.v1.Owner
-	(*Empty)(nil),         // 10: farsnap.v1.Empty
+	(*ViewRequest)(nil),   // 0: farsnap.v2.ViewRequest
+	(*Borrower)(nil),      // 1: farsnap.v2.Borrower
+	(*ViewGrant)(nil),     // 2: farsnap.v2.ViewGrant
+	(*ReturnRequest)(nil), // 3: farsnap.v2.ReturnRequest
+	(*AgentStatus)(nil),   // 4: farsnap.v2.AgentStatus
+	(*AgentView)(nil),     // 5: farsnap.v2.AgentView
+	(*ViewUse)(nil),       // 6: farsnap.v2.ViewUse
+	(Sharing)(0),          // 7: farsnap.v2.Sharing
+	(*Pin)(nil),           // 8: farsnap.v2.Pin
+	(*Owner)(nil),         // 9: farsnap.v2.Owner
+	(*Empty)(nil),         // 10: farsnap.v2.Empty
 }
 var file_agent_proto_depIdxs = []int32{
-	1,  // 0: farsnap.v1.ViewRequest.borrower:type_name -> farsnap.v1.Borrower
-	7,  // 1: farsnap.v1.ViewRequest.sharing:type_name -> farsnap.v1.Sharing
-	5,  // 2: farsnap.v1.ViewGrant.view:type_name -> farsnap.v1.AgentView
-	5,  // 3: farsnap.v1.AgentStatus.views:type_name -> farsnap.v1.AgentView
-	8,  // 4: farsnap.v1.AgentView.pin:type_name -> farsnap.v1.Pin
-	6,  // 5: farsnap.v1.AgentView.uses:type_name -> farsnap.v1.ViewUse
-	9,  // 6: farsnap.v1.ViewUse.owner:type_name -> farsnap.v1.Owner
-	0,  // 7: farsnap.v1.Agent.Mount:input_type -> farsnap.v1.ViewRequest
-	10, // 8: farsnap.v1.Agent.Unmount:input_type -> farsnap.v1.Empty
-	0,  // 9: farsnap.v1.Agent.Borrow:input_type -> farsnap.v1.ViewRequest
-	3,  // 10: farsnap.v1.Agent.Return:input_type -> farsnap.v1.ReturnRequest
-	0,  // 11: farsnap.v1.Agent.Pin:input_type -> farsnap.v1.ViewRequest
-	10, // 12: farsnap.v1.Agent.Status:input_type -> farsnap.v1.Empty
-	10, // 13: farsnap.v1.Agent.Stop:input_type -> farsnap.v1.Empty
-	2,  // 14: farsnap.v1.Agent.Mount:output_type -> farsnap.v1.ViewGrant
-	10, // 15: farsnap.v1.Agent.Unmount:output_type -> farsnap.v1.Empty
-	2,  // 16: farsnap.v1.Agent.Borrow:output_type -> farsnap.v1.ViewGrant
-	5,  // 17: farsnap.v1.Agent.Return:output_type -> farsnap.v1.AgentView
-	2,  // 18: farsnap.v1.Agent.Pin:output_type -> farsnap.v1.ViewGrant
-	4,  // 19: farsnap.v1.Agent.Status:output_type -> farsnap.v1.AgentStatus
-	10, // 20: farsnap.v1.Agent.Stop:output_type -> farsnap.v1.Empty
+	1,  // 0: farsnap.v2.ViewRequest.borrower:type_name -> farsnap.v2.Borrower
+	7,  // 1: farsnap.v2.ViewRequest.sharing:type_name -> farsnap.v2.Sharing
+	5,  // 2: farsnap.v2.ViewGrant.view:type_name -> farsnap.v2.AgentView
+	5,  // 3: farsnap.v2.AgentStatus.views:type_name -> farsnap.v2.AgentView
+	8,  // 4: farsnap.v2.AgentView.pin:type_name -> farsnap.v2.Pin
+	6,  // 5: farsnap.v2.AgentView.uses:type_name -> farsnap.v2.ViewUse
+	9,  // 6: farsnap.v2.ViewUse.owner:type_name -> farsnap.v2.Owner
+	0,  // 7: farsnap.v2.Agent.Mount:input_type -> farsnap.v2.ViewRequest
+	10, // 8: farsnap.v2.Agent.Unmount:input_type -> farsnap.v2.Empty
+	0,  // 9: farsnap.v2.Agent.Borrow:input_type -> farsnap.v2.ViewRequest
+	3,  // 10: farsnap.v2.Agent.Return:input_type -> farsnap.v2.ReturnRequest
+	0,  // 11: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
+	10, // 12: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
+	10, // 13: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
+	2,  // 14: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
+	10, // 15: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
+	2,  // 16: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
+	5,  // 17: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
+	2,  // 18: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
+	4,  // 19: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
+	10, // 20: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
 	14, // [14:21] is the sub-list for method output_type
 	7,  // [7:14] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name

@@ -19,13 +19,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Agent_Mount_FullMethodName   = "/farsnap.v1.Agent/Mount"
-	Agent_Unmount_FullMethodName = "/farsnap.v1.Agent/Unmount"
-	Agent_Borrow_FullMethodName  = "/farsnap.v1.Agent/Borrow"
-	Agent_Return_FullMethodName  = "/farsnap.v1.Agent/Return"
-	Agent_Pin_FullMethodName     = "/farsnap.v1.Agent/Pin"
-	Agent_Status_FullMethodName  = "/farsnap.v1.Agent/Status"
-	Agent_Stop_FullMethodName    = "/farsnap.v1.Agent/Stop"
+	Agent_Mount_FullMethodName   = "/farsnap.v2.Agent/Mount"
+	Agent_Unmount_FullMethodName = "/farsnap.v2.Agent/Unmount"
+	Agent_Borrow_FullMethodName  = "/farsnap.v2.Agent/Borrow"
+	Agent_Return_FullMethodName  = "/farsnap.v2.Agent/Return"
+	Agent_Pin_FullMethodName     = "/farsnap.v2.Agent/Pin"
+	Agent_Status_FullMethodName  = "/farsnap.v2.Agent/Status"
+	Agent_Stop_FullMethodName    = "/farsnap.v2.Agent/Stop"
 )
 
 // AgentClient is the client API for Agent service.
@@ -336,7 +336,7 @@ func _Agent_Stop_Handler(srv interface{}, ctx context.Context, dec func(interfac
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Agent_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Agent",
+	ServiceName: "farsnap.v2.Agent",
 	HandlerType: (*AgentServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{

@@ -620,10 +620,10 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\xa4\x01\n" +
+	"farsnap.v2\x1a\fcommon.proto\"\xa4\x01\n" +
 	"\vListRequest\x12/\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v1.VersionR\bsnapshot\x12-\n" +
-	"\x06starts\x18\x02 \x03(\v2\x15.farsnap.v1.PageStartR\x06starts\x12\x16\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v2.VersionR\bsnapshot\x12-\n" +
+	"\x06starts\x18\x02 \x03(\v2\x15.farsnap.v2.PageStartR\x06starts\x12\x16\n" +
 	"\x06budget\x18\x03 \x01(\x05R\x06budget\x12\x1d\n" +
 	"\n" +
 	"names_only\x18\x04 \x01(\bR\tnamesOnly\"3\n" +
@@ -634,11 +634,11 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05packs\x18\x01 \x03(\fR\x05packs\x12\x18\n" +
 	"\apopular\x18\x02 \x01(\bR\apopular\"f\n" +
 	"\rLookupRequest\x12/\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v1.VersionR\bsnapshot\x12\x10\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v2.VersionR\bsnapshot\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\"P\n" +
 	"\vStatRequest\x12/\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v1.VersionR\bsnapshot\x12\x10\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v2.VersionR\bsnapshot\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\"b\n" +
 	"\n" +
 	"EntryReply\x12\x14\n" +
@@ -647,7 +647,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x12\n" +
 	"\x04attr\x18\x04 \x01(\fR\x04attr\"S\n" +
 	"\x0eMeasureRequest\x12/\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v1.VersionR\bsnapshot\x12\x10\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v2.VersionR\bsnapshot\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\"q\n" +
 	"\fMeasureReply\x12\x1b\n" +
 	"\ttoo_large\x18\x01 \x01(\bR\btooLarge\x12\x18\n" +
@@ -658,16 +658,16 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05stubs\x18\x01 \x01(\fR\x05stubs\"o\n" +
 	"\tDeadReply\x12\x14\n" +
 	"\x05stubs\x18\x01 \x01(\fR\x05stubs\x12,\n" +
-	"\x06newest\x18\x02 \x01(\v2\x14.farsnap.v1.SnapshotR\x06newest\x12\x1e\n" +
+	"\x06newest\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x06newest\x12\x1e\n" +
 	"\n" +
 	"successors\x18\x03 \x01(\fR\n" +
 	"successors2\xb0\x02\n" +
 	"\aCatalog\x126\n" +
-	"\x04List\x12\x17.farsnap.v1.ListRequest\x1a\x15.farsnap.v1.ListReply\x12;\n" +
-	"\x06Lookup\x12\x19.farsnap.v1.LookupRequest\x1a\x16.farsnap.v1.EntryReply\x127\n" +
-	"\x04Stat\x12\x17.farsnap.v1.StatRequest\x1a\x16.farsnap.v1.EntryReply\x12?\n" +
-	"\aMeasure\x12\x1a.farsnap.v1.MeasureRequest\x1a\x18.farsnap.v1.MeasureReply\x126\n" +
-	"\x04Dead\x12\x17.farsnap.v1.DeadRequest\x1a\x15.farsnap.v1.DeadReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04List\x12\x17.farsnap.v2.ListRequest\x1a\x15.farsnap.v2.ListReply\x12;\n" +
+	"\x06Lookup\x12\x19.farsnap.v2.LookupRequest\x1a\x16.farsnap.v2.EntryReply\x127\n" +
+	"\x04Stat\x12\x17.farsnap.v2.StatRequest\x1a\x16.farsnap.v2.EntryReply\x12?\n" +
+	"\aMeasure\x12\x1a.farsnap.v2.MeasureRequest\x1a\x18.farsnap.v2.MeasureReply\x126\n" +
+	"\x04Dead\x12\x17.farsnap.v2.DeadRequest\x1a\x15.farsnap.v2.DeadReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_catalog_proto_rawDescOnce sync.Once
@@ -683,36 +683,36 @@ func file_catalog_proto_rawDescGZIP() []byte {
 
 var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_catalog_proto_goTypes = []any{
-	(*ListRequest)(nil),    // 0: farsnap.v1.ListRequest
-	(*PageStart)(nil),      // 1: farsnap.v1.PageStart
-	(*ListReply)(nil),      // 2: farsnap.v1.ListReply
-	(*LookupRequest)(nil),  // 3: farsnap.v1.LookupRequest
-	(*StatRequest)(nil),    // 4: farsnap.v1.StatRequest
-	(*EntryReply)(nil),     // 5: farsnap.v1.EntryReply
-	(*MeasureRequest)(nil), // 6: farsnap.v1.MeasureRequest
-	(*MeasureReply)(nil),   // 7: farsnap.v1.MeasureReply
-	(*DeadRequest)(nil),    // 8: farsnap.v1.DeadRequest
-	(*DeadReply)(nil),      // 9: farsnap.v1.DeadReply
-	(*Version)(nil),        // 10: farsnap.v1.Version
-	(*Snapshot)(nil),       // 11: farsnap.v1.Snapshot
+	(*ListRequest)(nil),    // 0: farsnap.v2.ListRequest
+	(*PageStart)(nil),      // 1: farsnap.v2.PageStart
+	(*ListReply)(nil),      // 2: farsnap.v2.ListReply
+	(*LookupRequest)(nil),  // 3: farsnap.v2.LookupRequest
+	(*StatRequest)(nil),    // 4: farsnap.v2.StatRequest
+	(*EntryReply)(nil),     // 5: farsnap.v2.EntryReply
+	(*MeasureRequest)(nil), // 6: farsnap.v2.MeasureRequest
+	(*MeasureReply)(nil),   // 7: farsnap.v2.MeasureReply
+	(*DeadRequest)(nil),    // 8: farsnap.v2.DeadRequest
+	(*DeadReply)(nil),      // 9: farsnap.v2.DeadReply
+	(*Version)(nil),        // 10: farsnap.v2.Version
+	(*Snapshot)(nil),       // 11: farsnap.v2.Snapshot
 }
 var file_catalog_proto_depIdxs = []int32{
-	10, // 0: farsnap.v1.ListRequest.snapshot:type_name -> farsnap.v1.Version
-	1,  // 1: farsnap.v1.ListRequest.starts:type_name -> farsnap.v1.PageStart
-	10, // 2: farsnap.v1.LookupRequest.snapshot:type_name -> farsnap.v1.Version
-	10, // 3: farsnap.v1.StatRequest.snapshot:type_name -> farsnap.v1.Version
-	10, // 4: farsnap.v1.MeasureRequest.snapshot:type_name -> farsnap.v1.Version
-	11, // 5: farsnap.v1.DeadReply.newest:type_name -> farsnap.v1.Snapshot
-	0,  // 6: farsnap.v1.Catalog.List:input_type -> farsnap.v1.ListRequest
-	3,  // 7: farsnap.v1.Catalog.Lookup:input_type -> farsnap.v1.LookupRequest
-	4,  // 8: farsnap.v1.Catalog.Stat:input_type -> farsnap.v1.StatRequest
-	6,  // 9: farsnap.v1.Catalog.Measure:input_type -> farsnap.v1.MeasureRequest
-	8,  // 10: farsnap.v1.Catalog.Dead:input_type -> farsnap.v1.DeadRequest
-	2,  // 11: farsnap.v1.Catalog.List:output_type -> farsnap.v1.ListReply
-	5,  // 12: farsnap.v1.Catalog.Lookup:output_type -> farsnap.v1.EntryReply
-	5,  // 13: farsnap.v1.Catalog.Stat:output_type -> farsnap.v1.EntryReply
-	7,  // 14: farsnap.v1.Catalog.Measure:output_type -> farsnap.v1.MeasureReply
-	9,  // 15: farsnap.v1.Catalog.Dead:output_type -> farsnap.v1.DeadReply
+	10, // 0: farsnap.v2.ListRequest.snapshot:type_name -> farsnap.v2.Version
+	1,  // 1: farsnap.v2.ListRequest.starts:type_name -> farsnap.v2.PageStart
+	10, // 2: farsnap.v2.LookupRequest.snapshot:type_name -> farsnap.v2.Version
+	10, // 3: farsnap.v2.StatRequest.snapshot:type_name -> farsnap.v2.Version
+	10, // 4: farsnap.v2.MeasureRequest.snapshot:type_name -> farsnap.v2.Version
+	11, // 5: farsnap.v2.DeadReply.newest:type_name -> farsnap.v2.Snapshot
+	0,  // 6: farsnap.v2.Catalog.List:input_type -> farsnap.v2.ListRequest
+	3,  // 7: farsnap.v2.Catalog.Lookup:input_type -> farsnap.v2.LookupRequest
+	4,  // 8: farsnap.v2.Catalog.Stat:input_type -> farsnap.v2.StatRequest
+	6,  // 9: farsnap.v2.Catalog.Measure:input_type -> farsnap.v2.MeasureRequest
+	8,  // 10: farsnap.v2.Catalog.Dead:input_type -> farsnap.v2.DeadRequest
+	2,  // 11: farsnap.v2.Catalog.List:output_type -> farsnap.v2.ListReply
+	5,  // 12: farsnap.v2.Catalog.Lookup:output_type -> farsnap.v2.EntryReply
+	5,  // 13: farsnap.v2.Catalog.Stat:output_type -> farsnap.v2.EntryReply
+	7,  // 14: farsnap.v2.Catalog.Measure:output_type -> farsnap.v2.MeasureReply
+	9,  // 15: farsnap.v2.Catalog.Dead:output_type -> farsnap.v2.DeadReply
 	11, // [11:16] is the sub-list for method output_type
 	6,  // [6:11] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name

@@ -19,11 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Catalog_List_FullMethodName    = "/farsnap.v1.Catalog/List"
-	Catalog_Lookup_FullMethodName  = "/farsnap.v1.Catalog/Lookup"
-	Catalog_Stat_FullMethodName    = "/farsnap.v1.Catalog/Stat"
-	Catalog_Measure_FullMethodName = "/farsnap.v1.Catalog/Measure"
-	Catalog_Dead_FullMethodName    = "/farsnap.v1.Catalog/Dead"
+	Catalog_List_FullMethodName    = "/farsnap.v2.Catalog/List"
+	Catalog_Lookup_FullMethodName  = "/farsnap.v2.Catalog/Lookup"
+	Catalog_Stat_FullMethodName    = "/farsnap.v2.Catalog/Stat"
+	Catalog_Measure_FullMethodName = "/farsnap.v2.Catalog/Measure"
+	Catalog_Dead_FullMethodName    = "/farsnap.v2.Catalog/Dead"
 )
 
 // CatalogClient is the client API for Catalog service.
@@ -256,7 +256,7 @@ func _Catalog_Dead_Handler(srv interface{}, ctx context.Context, dec func(interf
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Catalog_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Catalog",
+	ServiceName: "farsnap.v2.Catalog",
 	HandlerType: (*CatalogServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{

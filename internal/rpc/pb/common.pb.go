@@ -318,7 +318,7 @@ var File_common_proto protoreflect.FileDescriptor
 const file_common_proto_rawDesc = "" +
 	"\n" +
 	"\fcommon.proto\x12\n" +
-	"farsnap.v1\"\a\n" +
+	"farsnap.v2\"\a\n" +
 	"\x05Empty\"\xb4\x01\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
@@ -357,11 +357,11 @@ func file_common_proto_rawDescGZIP() []byte {
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_common_proto_goTypes = []any{
-	(Class)(0),       // 0: farsnap.v1.Class
-	(*Empty)(nil),    // 1: farsnap.v1.Empty
-	(*Snapshot)(nil), // 2: farsnap.v1.Snapshot
-	(*Version)(nil),  // 3: farsnap.v1.Version
-	(*Problem)(nil),  // 4: farsnap.v1.Problem
+	(Class)(0),       // 0: farsnap.v2.Class
+	(*Empty)(nil),    // 1: farsnap.v2.Empty
+	(*Snapshot)(nil), // 2: farsnap.v2.Snapshot
+	(*Version)(nil),  // 3: farsnap.v2.Version
+	(*Problem)(nil),  // 4: farsnap.v2.Problem
 }
 var file_common_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type

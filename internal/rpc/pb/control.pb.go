@@ -93,7 +93,7 @@ type Pin struct {
 	LostFiles     bool    `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"`               // an evacuation has found that neither the source nor a store has some of its blocks
 	Replaces      string  `protobuf:"bytes,11,opt,name=replaces,proto3" json:"replaces,omitempty"`                                   // the id of the ended pin whose name it took
 	JoinedByOther bool    `protobuf:"varint,12,opt,name=joined_by_other,json=joinedByOther,proto3" json:"joined_by_other,omitempty"` // it has a subtree, and a user other than its owner has joined
-	Sharing       Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v1.Sharing" json:"sharing,omitempty"`
+	Sharing       Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"`
 	Store         string  `protobuf:"bytes,21,opt,name=store,proto3" json:"store,omitempty"`                                       // the store whose certificate made it, if one did
 	SubtreeHidden bool    `protobuf:"varint,22,opt,name=subtree_hidden,json=subtreeHidden,proto3" json:"subtree_hidden,omitempty"` // in a report for another user, which leaves the subtree out
 	unknownFields protoimpl.UnknownFields
@@ -316,7 +316,7 @@ type PinRequest struct {
 	// A scheduler's job, in the form of a pin's name. Its first call ties it to the pin,
 	// and later ones get that pin or an error, whatever has become of the name.
 	Job           string  `protobuf:"bytes,7,opt,name=job,proto3" json:"job,omitempty"`
-	Sharing       Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v1.Sharing" json:"sharing,omitempty"` // only the pin's owner or root may set it
+	Sharing       Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"` // only the pin's owner or root may set it
 	JoinOnly      bool    `protobuf:"varint,21,opt,name=join_only,json=joinOnly,proto3" json:"join_only,omitempty"`       // make no pin
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1508,13 +1508,13 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\x80\x04\n" +
+	"farsnap.v2\x1a\fcommon.proto\"\x80\x04\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
-	"\bsnapshot\x18\x03 \x01(\v2\x14.farsnap.v1.SnapshotR\bsnapshot\x12\x18\n" +
+	"\bsnapshot\x18\x03 \x01(\v2\x14.farsnap.v2.SnapshotR\bsnapshot\x12\x18\n" +
 	"\asubtree\x18\x04 \x01(\fR\asubtree\x12'\n" +
-	"\x05owner\x18\x05 \x01(\v2\x11.farsnap.v1.OwnerR\x05owner\x12!\n" +
+	"\x05owner\x18\x05 \x01(\v2\x11.farsnap.v2.OwnerR\x05owner\x12!\n" +
 	"\fcreated_unix\x18\x06 \x01(\x03R\vcreatedUnix\x12!\n" +
 	"\fidle_seconds\x18\a \x01(\x03R\vidleSeconds\x12\x12\n" +
 	"\x04hold\x18\b \x01(\x04R\x04hold\x12\x1a\n" +
@@ -1525,7 +1525,7 @@ const file_control_proto_rawDesc = "" +
 	"lost_files\x18\x1e \x01(\bR\tlostFiles\x12\x1a\n" +
 	"\breplaces\x18\v \x01(\tR\breplaces\x12&\n" +
 	"\x0fjoined_by_other\x18\f \x01(\bR\rjoinedByOther\x12-\n" +
-	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v1.SharingR\asharing\x12\x14\n" +
+	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\x14\n" +
 	"\x05store\x18\x15 \x01(\tR\x05store\x12%\n" +
 	"\x0esubtree_hidden\x18\x16 \x01(\bR\rsubtreeHidden\"A\n" +
 	"\x05Owner\x12\x10\n" +
@@ -1537,17 +1537,17 @@ const file_control_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\asubtree\x18\x03 \x01(\fR\asubtree\x12'\n" +
-	"\x05owner\x18\x04 \x01(\v2\x11.farsnap.v1.OwnerR\x05owner\x12\x19\n" +
+	"\x05owner\x18\x04 \x01(\v2\x11.farsnap.v2.OwnerR\x05owner\x12\x19\n" +
 	"\bat_least\x18\x05 \x01(\x04R\aatLeast\x12\x16\n" +
 	"\x06afresh\x18\x06 \x01(\bR\x06afresh\x12\x10\n" +
 	"\x03job\x18\a \x01(\tR\x03job\x12-\n" +
-	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v1.SharingR\asharing\x12\x1b\n" +
+	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\x1b\n" +
 	"\tjoin_only\x18\x15 \x01(\bR\bjoinOnly\"G\n" +
 	"\bPinReply\x12!\n" +
-	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v1.PinR\x03pin\x12\x18\n" +
+	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v2.PinR\x03pin\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\"R\n" +
 	"\fRenewRequest\x12#\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v1.PinR\x04pins\x12\x1d\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x12\x1d\n" +
 	"\n" +
 	"high_water\x18\x02 \x01(\x04R\thighWater\"\"\n" +
 	"\n" +
@@ -1556,16 +1556,16 @@ const file_control_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
-	"\x06caller\x18\x03 \x01(\v2\x11.farsnap.v1.OwnerR\x06caller\x12\x1a\n" +
+	"\x06caller\x18\x03 \x01(\v2\x11.farsnap.v2.OwnerR\x06caller\x12\x1a\n" +
 	"\bwithdraw\x18\x04 \x01(\bR\bwithdraw\x12\x10\n" +
 	"\x03ids\x18\x14 \x03(\tR\x03ids\"\x92\x01\n" +
 	"\tPinsReply\x12#\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v1.PinR\x04pins\x12\x1a\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12(\n" +
-	"\x04head\x18\x03 \x01(\v2\x14.farsnap.v1.SnapshotR\x04head\x12\x1a\n" +
+	"\x04head\x18\x03 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12\x1a\n" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"\x82\x01\n" +
 	"\tJobsReply\x12:\n" +
-	"\apin_ids\x18\x01 \x03(\v2!.farsnap.v1.JobsReply.PinIdsEntryR\x06pinIds\x1a9\n" +
+	"\apin_ids\x18\x01 \x03(\v2!.farsnap.v2.JobsReply.PinIdsEntryR\x06pinIds\x1a9\n" +
 	"\vPinIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\"\n" +
@@ -1574,12 +1574,12 @@ const file_control_proto_rawDesc = "" +
 	"\vHeadRequest\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"5\n" +
 	"\tHeadReply\x12(\n" +
-	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\x04head\"\xd5\x02\n" +
+	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\"\xd5\x02\n" +
 	"\x04Site\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12.\n" +
-	"\bcatalogs\x18\x02 \x03(\v2\x12.farsnap.v1.MemberR\bcatalogs\x12,\n" +
-	"\amirrors\x18( \x03(\v2\x12.farsnap.v1.MemberR\amirrors\x12*\n" +
-	"\x06stores\x18\x03 \x03(\v2\x12.farsnap.v1.MemberR\x06stores\x12\x16\n" +
+	"\bcatalogs\x18\x02 \x03(\v2\x12.farsnap.v2.MemberR\bcatalogs\x12,\n" +
+	"\amirrors\x18( \x03(\v2\x12.farsnap.v2.MemberR\amirrors\x12*\n" +
+	"\x06stores\x18\x03 \x03(\v2\x12.farsnap.v2.MemberR\x06stores\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\x05R\x06copies\x12\x1d\n" +
 	"\n" +
 	"look_ahead\x18\x05 \x01(\bR\tlookAhead\x12.\n" +
@@ -1597,11 +1597,11 @@ const file_control_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\"\xeb\x01\n" +
 	"\rControlReport\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x125\n" +
-	"\bcatalogs\x18\x02 \x03(\v2\x19.farsnap.v1.CatalogHealthR\bcatalogs\x12\x1c\n" +
+	"\bcatalogs\x18\x02 \x03(\v2\x19.farsnap.v2.CatalogHealthR\bcatalogs\x12\x1c\n" +
 	"\tavailable\x18\x03 \x01(\bR\tavailable\x12(\n" +
-	"\x04head\x18\x04 \x01(\v2\x14.farsnap.v1.SnapshotR\x04head\x12\x12\n" +
+	"\x04head\x18\x04 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12\x12\n" +
 	"\x04pins\x18\x05 \x01(\x03R\x04pins\x12/\n" +
-	"\bproblems\x18\x06 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems\"S\n" +
+	"\bproblems\x18\x06 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\"S\n" +
 	"\rCatalogHealth\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1625,18 +1625,18 @@ const file_control_proto_rawDesc = "" +
 	"\x0fSHARING_PRIVATE\x10\x01\x12\x12\n" +
 	"\x0eSHARING_SHARED\x10\x022\x8c\x05\n" +
 	"\aControl\x123\n" +
-	"\x03Pin\x12\x16.farsnap.v1.PinRequest\x1a\x14.farsnap.v1.PinReply\x129\n" +
-	"\x05Renew\x12\x18.farsnap.v1.RenewRequest\x1a\x16.farsnap.v1.RenewReply\x124\n" +
-	"\x05Unpin\x12\x18.farsnap.v1.UnpinRequest\x1a\x11.farsnap.v1.Empty\x120\n" +
-	"\x04Pins\x12\x11.farsnap.v1.Empty\x1a\x15.farsnap.v1.PinsReply\x120\n" +
-	"\x04Jobs\x12\x11.farsnap.v1.Empty\x1a\x15.farsnap.v1.JobsReply\x124\n" +
-	"\x05Untie\x12\x18.farsnap.v1.UntieRequest\x1a\x11.farsnap.v1.Empty\x126\n" +
-	"\x04Head\x12\x17.farsnap.v1.HeadRequest\x1a\x15.farsnap.v1.HeadReply\x122\n" +
-	"\tWatchSite\x12\x11.farsnap.v1.Empty\x1a\x10.farsnap.v1.Site0\x01\x12-\n" +
-	"\x05Enrol\x12\x12.farsnap.v1.Member\x1a\x10.farsnap.v1.Site\x124\n" +
-	"\vEnrolMirror\x12\x12.farsnap.v1.Member\x1a\x11.farsnap.v1.Empty\x126\n" +
-	"\x06Retire\x12\x19.farsnap.v1.RetireRequest\x1a\x11.farsnap.v1.Empty\x128\n" +
-	"\aDismiss\x12\x1a.farsnap.v1.DismissRequest\x1a\x11.farsnap.v1.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x03Pin\x12\x16.farsnap.v2.PinRequest\x1a\x14.farsnap.v2.PinReply\x129\n" +
+	"\x05Renew\x12\x18.farsnap.v2.RenewRequest\x1a\x16.farsnap.v2.RenewReply\x124\n" +
+	"\x05Unpin\x12\x18.farsnap.v2.UnpinRequest\x1a\x11.farsnap.v2.Empty\x120\n" +
+	"\x04Pins\x12\x11.farsnap.v2.Empty\x1a\x15.farsnap.v2.PinsReply\x120\n" +
+	"\x04Jobs\x12\x11.farsnap.v2.Empty\x1a\x15.farsnap.v2.JobsReply\x124\n" +
+	"\x05Untie\x12\x18.farsnap.v2.UntieRequest\x1a\x11.farsnap.v2.Empty\x126\n" +
+	"\x04Head\x12\x17.farsnap.v2.HeadRequest\x1a\x15.farsnap.v2.HeadReply\x122\n" +
+	"\tWatchSite\x12\x11.farsnap.v2.Empty\x1a\x10.farsnap.v2.Site0\x01\x12-\n" +
+	"\x05Enrol\x12\x12.farsnap.v2.Member\x1a\x10.farsnap.v2.Site\x124\n" +
+	"\vEnrolMirror\x12\x12.farsnap.v2.Member\x1a\x11.farsnap.v2.Empty\x126\n" +
+	"\x06Retire\x12\x19.farsnap.v2.RetireRequest\x1a\x11.farsnap.v2.Empty\x128\n" +
+	"\aDismiss\x12\x1a.farsnap.v2.DismissRequest\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -1653,76 +1653,76 @@ func file_control_proto_rawDescGZIP() []byte {
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_control_proto_goTypes = []any{
-	(Sharing)(0),           // 0: farsnap.v1.Sharing
-	(*Pin)(nil),            // 1: farsnap.v1.Pin
-	(*Owner)(nil),          // 2: farsnap.v1.Owner
-	(*PinRequest)(nil),     // 3: farsnap.v1.PinRequest
-	(*PinReply)(nil),       // 4: farsnap.v1.PinReply
-	(*RenewRequest)(nil),   // 5: farsnap.v1.RenewRequest
-	(*RenewReply)(nil),     // 6: farsnap.v1.RenewReply
-	(*UnpinRequest)(nil),   // 7: farsnap.v1.UnpinRequest
-	(*PinsReply)(nil),      // 8: farsnap.v1.PinsReply
-	(*JobsReply)(nil),      // 9: farsnap.v1.JobsReply
-	(*UntieRequest)(nil),   // 10: farsnap.v1.UntieRequest
-	(*HeadRequest)(nil),    // 11: farsnap.v1.HeadRequest
-	(*HeadReply)(nil),      // 12: farsnap.v1.HeadReply
-	(*Site)(nil),           // 13: farsnap.v1.Site
-	(*Member)(nil),         // 14: farsnap.v1.Member
-	(*RetireRequest)(nil),  // 15: farsnap.v1.RetireRequest
-	(*DismissRequest)(nil), // 16: farsnap.v1.DismissRequest
-	(*ControlReport)(nil),  // 17: farsnap.v1.ControlReport
-	(*CatalogHealth)(nil),  // 18: farsnap.v1.CatalogHealth
-	(*NamedPin)(nil),       // 19: farsnap.v1.NamedPin
-	(*EndedPin)(nil),       // 20: farsnap.v1.EndedPin
-	(*Restore)(nil),        // 21: farsnap.v1.Restore
-	nil,                    // 22: farsnap.v1.JobsReply.PinIdsEntry
-	(*Snapshot)(nil),       // 23: farsnap.v1.Snapshot
-	(*Problem)(nil),        // 24: farsnap.v1.Problem
-	(*Empty)(nil),          // 25: farsnap.v1.Empty
+	(Sharing)(0),           // 0: farsnap.v2.Sharing
+	(*Pin)(nil),            // 1: farsnap.v2.Pin
+	(*Owner)(nil),          // 2: farsnap.v2.Owner
+	(*PinRequest)(nil),     // 3: farsnap.v2.PinRequest
+	(*PinReply)(nil),       // 4: farsnap.v2.PinReply
+	(*RenewRequest)(nil),   // 5: farsnap.v2.RenewRequest
+	(*RenewReply)(nil),     // 6: farsnap.v2.RenewReply
+	(*UnpinRequest)(nil),   // 7: farsnap.v2.UnpinRequest
+	(*PinsReply)(nil),      // 8: farsnap.v2.PinsReply
+	(*JobsReply)(nil),      // 9: farsnap.v2.JobsReply
+	(*UntieRequest)(nil),   // 10: farsnap.v2.UntieRequest
+	(*HeadRequest)(nil),    // 11: farsnap.v2.HeadRequest
+	(*HeadReply)(nil),      // 12: farsnap.v2.HeadReply
+	(*Site)(nil),           // 13: farsnap.v2.Site
+	(*Member)(nil),         // 14: farsnap.v2.Member
+	(*RetireRequest)(nil),  // 15: farsnap.v2.RetireRequest
+	(*DismissRequest)(nil), // 16: farsnap.v2.DismissRequest
+	(*ControlReport)(nil),  // 17: farsnap.v2.ControlReport
+	(*CatalogHealth)(nil),  // 18: farsnap.v2.CatalogHealth
+	(*NamedPin)(nil),       // 19: farsnap.v2.NamedPin
+	(*EndedPin)(nil),       // 20: farsnap.v2.EndedPin
+	(*Restore)(nil),        // 21: farsnap.v2.Restore
+	nil,                    // 22: farsnap.v2.JobsReply.PinIdsEntry
+	(*Snapshot)(nil),       // 23: farsnap.v2.Snapshot
+	(*Problem)(nil),        // 24: farsnap.v2.Problem
+	(*Empty)(nil),          // 25: farsnap.v2.Empty
 }
 var file_control_proto_depIdxs = []int32{
-	23, // 0: farsnap.v1.Pin.snapshot:type_name -> farsnap.v1.Snapshot
-	2,  // 1: farsnap.v1.Pin.owner:type_name -> farsnap.v1.Owner
-	0,  // 2: farsnap.v1.Pin.sharing:type_name -> farsnap.v1.Sharing
-	2,  // 3: farsnap.v1.PinRequest.owner:type_name -> farsnap.v1.Owner
-	0,  // 4: farsnap.v1.PinRequest.sharing:type_name -> farsnap.v1.Sharing
-	1,  // 5: farsnap.v1.PinReply.pin:type_name -> farsnap.v1.Pin
-	1,  // 6: farsnap.v1.RenewRequest.pins:type_name -> farsnap.v1.Pin
-	2,  // 7: farsnap.v1.UnpinRequest.caller:type_name -> farsnap.v1.Owner
-	1,  // 8: farsnap.v1.PinsReply.pins:type_name -> farsnap.v1.Pin
-	23, // 9: farsnap.v1.PinsReply.head:type_name -> farsnap.v1.Snapshot
-	22, // 10: farsnap.v1.JobsReply.pin_ids:type_name -> farsnap.v1.JobsReply.PinIdsEntry
-	23, // 11: farsnap.v1.HeadReply.head:type_name -> farsnap.v1.Snapshot
-	14, // 12: farsnap.v1.Site.catalogs:type_name -> farsnap.v1.Member
-	14, // 13: farsnap.v1.Site.mirrors:type_name -> farsnap.v1.Member
-	14, // 14: farsnap.v1.Site.stores:type_name -> farsnap.v1.Member
-	18, // 15: farsnap.v1.ControlReport.catalogs:type_name -> farsnap.v1.CatalogHealth
-	23, // 16: farsnap.v1.ControlReport.head:type_name -> farsnap.v1.Snapshot
-	24, // 17: farsnap.v1.ControlReport.problems:type_name -> farsnap.v1.Problem
-	3,  // 18: farsnap.v1.Control.Pin:input_type -> farsnap.v1.PinRequest
-	5,  // 19: farsnap.v1.Control.Renew:input_type -> farsnap.v1.RenewRequest
-	7,  // 20: farsnap.v1.Control.Unpin:input_type -> farsnap.v1.UnpinRequest
-	25, // 21: farsnap.v1.Control.Pins:input_type -> farsnap.v1.Empty
-	25, // 22: farsnap.v1.Control.Jobs:input_type -> farsnap.v1.Empty
-	10, // 23: farsnap.v1.Control.Untie:input_type -> farsnap.v1.UntieRequest
-	11, // 24: farsnap.v1.Control.Head:input_type -> farsnap.v1.HeadRequest
-	25, // 25: farsnap.v1.Control.WatchSite:input_type -> farsnap.v1.Empty
-	14, // 26: farsnap.v1.Control.Enrol:input_type -> farsnap.v1.Member
-	14, // 27: farsnap.v1.Control.EnrolMirror:input_type -> farsnap.v1.Member
-	15, // 28: farsnap.v1.Control.Retire:input_type -> farsnap.v1.RetireRequest
-	16, // 29: farsnap.v1.Control.Dismiss:input_type -> farsnap.v1.DismissRequest
-	4,  // 30: farsnap.v1.Control.Pin:output_type -> farsnap.v1.PinReply
-	6,  // 31: farsnap.v1.Control.Renew:output_type -> farsnap.v1.RenewReply
-	25, // 32: farsnap.v1.Control.Unpin:output_type -> farsnap.v1.Empty
-	8,  // 33: farsnap.v1.Control.Pins:output_type -> farsnap.v1.PinsReply
-	9,  // 34: farsnap.v1.Control.Jobs:output_type -> farsnap.v1.JobsReply
-	25, // 35: farsnap.v1.Control.Untie:output_type -> farsnap.v1.Empty
-	12, // 36: farsnap.v1.Control.Head:output_type -> farsnap.v1.HeadReply
-	13, // 37: farsnap.v1.Control.WatchSite:output_type -> farsnap.v1.Site
-	13, // 38: farsnap.v1.Control.Enrol:output_type -> farsnap.v1.Site
-	25, // 39: farsnap.v1.Control.EnrolMirror:output_type -> farsnap.v1.Empty
-	25, // 40: farsnap.v1.Control.Retire:output_type -> farsnap.v1.Empty
-	25, // 41: farsnap.v1.Control.Dismiss:output_type -> farsnap.v1.Empty
+	23, // 0: farsnap.v2.Pin.snapshot:type_name -> farsnap.v2.Snapshot
+	2,  // 1: farsnap.v2.Pin.owner:type_name -> farsnap.v2.Owner
+	0,  // 2: farsnap.v2.Pin.sharing:type_name -> farsnap.v2.Sharing
+	2,  // 3: farsnap.v2.PinRequest.owner:type_name -> farsnap.v2.Owner
+	0,  // 4: farsnap.v2.PinRequest.sharing:type_name -> farsnap.v2.Sharing
+	1,  // 5: farsnap.v2.PinReply.pin:type_name -> farsnap.v2.Pin
+	1,  // 6: farsnap.v2.RenewRequest.pins:type_name -> farsnap.v2.Pin
+	2,  // 7: farsnap.v2.UnpinRequest.caller:type_name -> farsnap.v2.Owner
+	1,  // 8: farsnap.v2.PinsReply.pins:type_name -> farsnap.v2.Pin
+	23, // 9: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
+	22, // 10: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
+	23, // 11: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
+	14, // 12: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
+	14, // 13: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
+	14, // 14: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
+	18, // 15: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
+	23, // 16: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
+	24, // 17: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
+	3,  // 18: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
+	5,  // 19: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
+	7,  // 20: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
+	25, // 21: farsnap.v2.Control.Pins:input_type -> farsnap.v2.Empty
+	25, // 22: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
+	10, // 23: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
+	11, // 24: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
+	25, // 25: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
+	14, // 26: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
+	14, // 27: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
+	15, // 28: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
+	16, // 29: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
+	4,  // 30: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
+	6,  // 31: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
+	25, // 32: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.Empty
+	8,  // 33: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
+	9,  // 34: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
+	25, // 35: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
+	12, // 36: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
+	13, // 37: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
+	13, // 38: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
+	25, // 39: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
+	25, // 40: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
+	25, // 41: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
 	30, // [30:42] is the sub-list for method output_type
 	18, // [18:30] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name

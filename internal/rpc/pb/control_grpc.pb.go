@@ -19,18 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Control_Pin_FullMethodName         = "/farsnap.v1.Control/Pin"
-	Control_Renew_FullMethodName       = "/farsnap.v1.Control/Renew"
-	Control_Unpin_FullMethodName       = "/farsnap.v1.Control/Unpin"
-	Control_Pins_FullMethodName        = "/farsnap.v1.Control/Pins"
-	Control_Jobs_FullMethodName        = "/farsnap.v1.Control/Jobs"
-	Control_Untie_FullMethodName       = "/farsnap.v1.Control/Untie"
-	Control_Head_FullMethodName        = "/farsnap.v1.Control/Head"
-	Control_WatchSite_FullMethodName   = "/farsnap.v1.Control/WatchSite"
-	Control_Enrol_FullMethodName       = "/farsnap.v1.Control/Enrol"
-	Control_EnrolMirror_FullMethodName = "/farsnap.v1.Control/EnrolMirror"
-	Control_Retire_FullMethodName      = "/farsnap.v1.Control/Retire"
-	Control_Dismiss_FullMethodName     = "/farsnap.v1.Control/Dismiss"
+	Control_Pin_FullMethodName         = "/farsnap.v2.Control/Pin"
+	Control_Renew_FullMethodName       = "/farsnap.v2.Control/Renew"
+	Control_Unpin_FullMethodName       = "/farsnap.v2.Control/Unpin"
+	Control_Pins_FullMethodName        = "/farsnap.v2.Control/Pins"
+	Control_Jobs_FullMethodName        = "/farsnap.v2.Control/Jobs"
+	Control_Untie_FullMethodName       = "/farsnap.v2.Control/Untie"
+	Control_Head_FullMethodName        = "/farsnap.v2.Control/Head"
+	Control_WatchSite_FullMethodName   = "/farsnap.v2.Control/WatchSite"
+	Control_Enrol_FullMethodName       = "/farsnap.v2.Control/Enrol"
+	Control_EnrolMirror_FullMethodName = "/farsnap.v2.Control/EnrolMirror"
+	Control_Retire_FullMethodName      = "/farsnap.v2.Control/Retire"
+	Control_Dismiss_FullMethodName     = "/farsnap.v2.Control/Dismiss"
 )
 
 // ControlClient is the client API for Control service.
@@ -512,7 +512,7 @@ func _Control_Dismiss_Handler(srv interface{}, ctx context.Context, dec func(int
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Control_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Control",
+	ServiceName: "farsnap.v2.Control",
 	HandlerType: (*ControlServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{

@@ -1,7 +1,7 @@
 // Package pb is the protocol: the .proto files, the code generated from them,
 // and conversions to and from package tree.
 //
-// The protocol's version is the "v1" in its package name. A peer that speaks
+// The protocol's version is the "v2" in its package name. A peer that speaks
 // another is refused by name.
 package pb
 

@@ -103,7 +103,7 @@ func (x *LinkAsks) GetBusy() bool {
 // to its class and account.
 type LinkAsk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Class         Class                  `protobuf:"varint,1,opt,name=class,proto3,enum=farsnap.v1.Class" json:"class,omitempty"`
+	Class         Class                  `protobuf:"varint,1,opt,name=class,proto3,enum=farsnap.v2.Class" json:"class,omitempty"`
 	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"` // Pin.Account
 	Tickets       []uint64               `protobuf:"varint,3,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
 	Ids           []byte                 `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`          // block.PackIDs, one for each ticket
@@ -593,15 +593,15 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\x99\x01\n" +
+	"farsnap.v2\x1a\fcommon.proto\"\x99\x01\n" +
 	"\bLinkAsks\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x03(\x04R\tcancelled\x12'\n" +
-	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v1.LinkAskR\x04asks\x12\x18\n" +
+	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v2.LinkAskR\x04asks\x12\x18\n" +
 	"\abacklog\x18\x04 \x01(\x03R\abacklog\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\"\x92\x01\n" +
 	"\aLinkAsk\x12'\n" +
-	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v1.ClassR\x05class\x12\x18\n" +
+	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v2.ClassR\x05class\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +
 	"\atickets\x18\x03 \x03(\x04R\atickets\x12\x10\n" +
 	"\x03ids\x18\x04 \x01(\fR\x03ids\x12\x18\n" +
@@ -620,7 +620,7 @@ const file_link_proto_rawDesc = "" +
 	"LinkLimits\x126\n" +
 	"\x15link_bytes_per_second\x18\x01 \x01(\x03H\x00R\x12linkBytesPerSecond\x88\x01\x01\x126\n" +
 	"\x15read_bytes_per_second\x18\x02 \x01(\x03H\x01R\x12readBytesPerSecond\x88\x01\x01\x12=\n" +
-	"\aweights\x18\x03 \x03(\v2#.farsnap.v1.LinkLimits.WeightsEntryR\aweights\x1a:\n" +
+	"\aweights\x18\x03 \x03(\v2#.farsnap.v2.LinkLimits.WeightsEntryR\aweights\x1a:\n" +
 	"\fWeightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x18\n" +
@@ -628,9 +628,9 @@ const file_link_proto_rawDesc = "" +
 	"\x16_read_bytes_per_second\"\xd8\x03\n" +
 	"\n" +
 	"LinkReport\x12.\n" +
-	"\x06limits\x18\x01 \x01(\v2\x16.farsnap.v1.LinkLimitsR\x06limits\x12-\n" +
-	"\aclasses\x18\x02 \x03(\v2\x13.farsnap.v1.LinkUseR\aclasses\x12'\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x13.farsnap.v1.LinkUseR\x04jobs\x12\x16\n" +
+	"\x06limits\x18\x01 \x01(\v2\x16.farsnap.v2.LinkLimitsR\x06limits\x12-\n" +
+	"\aclasses\x18\x02 \x03(\v2\x13.farsnap.v2.LinkUseR\aclasses\x12'\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x13.farsnap.v2.LinkUseR\x04jobs\x12\x16\n" +
 	"\x06stores\x18\x04 \x01(\x05R\x06stores\x12 \n" +
 	"\vconnections\x18\x05 \x01(\x05R\vconnections\x12(\n" +
 	"\x10bytes_per_second\x18\x06 \x01(\x03R\x0ebytesPerSecond\x12*\n" +
@@ -650,9 +650,9 @@ const file_link_proto_rawDesc = "" +
 	"\fqueued_bytes\x18\x06 \x01(\x03R\vqueuedBytes\x12\x10\n" +
 	"\x03uid\x18\x14 \x01(\tR\x03uid2\xb1\x01\n" +
 	"\x04Link\x122\n" +
-	"\x03Ask\x12\x14.farsnap.v1.LinkAsks\x1a\x11.farsnap.v1.Empty(\x010\x01\x12<\n" +
-	"\x05Carry\x12\x17.farsnap.v1.LinkReceipt\x1a\x16.farsnap.v1.LinkParcel(\x010\x01\x127\n" +
-	"\x05Limit\x12\x16.farsnap.v1.LinkLimits\x1a\x16.farsnap.v1.LinkLimitsB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x03Ask\x12\x14.farsnap.v2.LinkAsks\x1a\x11.farsnap.v2.Empty(\x010\x01\x12<\n" +
+	"\x05Carry\x12\x17.farsnap.v2.LinkReceipt\x1a\x16.farsnap.v2.LinkParcel(\x010\x01\x127\n" +
+	"\x05Limit\x12\x16.farsnap.v2.LinkLimits\x1a\x16.farsnap.v2.LinkLimitsB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_link_proto_rawDescOnce sync.Once
@@ -668,30 +668,30 @@ func file_link_proto_rawDescGZIP() []byte {
 
 var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_link_proto_goTypes = []any{
-	(*LinkAsks)(nil),    // 0: farsnap.v1.LinkAsks
-	(*LinkAsk)(nil),     // 1: farsnap.v1.LinkAsk
-	(*LinkReceipt)(nil), // 2: farsnap.v1.LinkReceipt
-	(*LinkParcel)(nil),  // 3: farsnap.v1.LinkParcel
-	(*LinkLimits)(nil),  // 4: farsnap.v1.LinkLimits
-	(*LinkReport)(nil),  // 5: farsnap.v1.LinkReport
-	(*LinkUse)(nil),     // 6: farsnap.v1.LinkUse
-	nil,                 // 7: farsnap.v1.LinkLimits.WeightsEntry
-	(Class)(0),          // 8: farsnap.v1.Class
-	(*Empty)(nil),       // 9: farsnap.v1.Empty
+	(*LinkAsks)(nil),    // 0: farsnap.v2.LinkAsks
+	(*LinkAsk)(nil),     // 1: farsnap.v2.LinkAsk
+	(*LinkReceipt)(nil), // 2: farsnap.v2.LinkReceipt
+	(*LinkParcel)(nil),  // 3: farsnap.v2.LinkParcel
+	(*LinkLimits)(nil),  // 4: farsnap.v2.LinkLimits
+	(*LinkReport)(nil),  // 5: farsnap.v2.LinkReport
+	(*LinkUse)(nil),     // 6: farsnap.v2.LinkUse
+	nil,                 // 7: farsnap.v2.LinkLimits.WeightsEntry
+	(Class)(0),          // 8: farsnap.v2.Class
+	(*Empty)(nil),       // 9: farsnap.v2.Empty
 }
 var file_link_proto_depIdxs = []int32{
-	1, // 0: farsnap.v1.LinkAsks.asks:type_name -> farsnap.v1.LinkAsk
-	8, // 1: farsnap.v1.LinkAsk.class:type_name -> farsnap.v1.Class
-	7, // 2: farsnap.v1.LinkLimits.weights:type_name -> farsnap.v1.LinkLimits.WeightsEntry
-	4, // 3: farsnap.v1.LinkReport.limits:type_name -> farsnap.v1.LinkLimits
-	6, // 4: farsnap.v1.LinkReport.classes:type_name -> farsnap.v1.LinkUse
-	6, // 5: farsnap.v1.LinkReport.jobs:type_name -> farsnap.v1.LinkUse
-	0, // 6: farsnap.v1.Link.Ask:input_type -> farsnap.v1.LinkAsks
-	2, // 7: farsnap.v1.Link.Carry:input_type -> farsnap.v1.LinkReceipt
-	4, // 8: farsnap.v1.Link.Limit:input_type -> farsnap.v1.LinkLimits
-	9, // 9: farsnap.v1.Link.Ask:output_type -> farsnap.v1.Empty
-	3, // 10: farsnap.v1.Link.Carry:output_type -> farsnap.v1.LinkParcel
-	4, // 11: farsnap.v1.Link.Limit:output_type -> farsnap.v1.LinkLimits
+	1, // 0: farsnap.v2.LinkAsks.asks:type_name -> farsnap.v2.LinkAsk
+	8, // 1: farsnap.v2.LinkAsk.class:type_name -> farsnap.v2.Class
+	7, // 2: farsnap.v2.LinkLimits.weights:type_name -> farsnap.v2.LinkLimits.WeightsEntry
+	4, // 3: farsnap.v2.LinkReport.limits:type_name -> farsnap.v2.LinkLimits
+	6, // 4: farsnap.v2.LinkReport.classes:type_name -> farsnap.v2.LinkUse
+	6, // 5: farsnap.v2.LinkReport.jobs:type_name -> farsnap.v2.LinkUse
+	0, // 6: farsnap.v2.Link.Ask:input_type -> farsnap.v2.LinkAsks
+	2, // 7: farsnap.v2.Link.Carry:input_type -> farsnap.v2.LinkReceipt
+	4, // 8: farsnap.v2.Link.Limit:input_type -> farsnap.v2.LinkLimits
+	9, // 9: farsnap.v2.Link.Ask:output_type -> farsnap.v2.Empty
+	3, // 10: farsnap.v2.Link.Carry:output_type -> farsnap.v2.LinkParcel
+	4, // 11: farsnap.v2.Link.Limit:output_type -> farsnap.v2.LinkLimits
 	9, // [9:12] is the sub-list for method output_type
 	6, // [6:9] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name

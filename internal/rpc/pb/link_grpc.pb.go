@@ -19,9 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Link_Ask_FullMethodName   = "/farsnap.v1.Link/Ask"
-	Link_Carry_FullMethodName = "/farsnap.v1.Link/Carry"
-	Link_Limit_FullMethodName = "/farsnap.v1.Link/Limit"
+	Link_Ask_FullMethodName   = "/farsnap.v2.Link/Ask"
+	Link_Carry_FullMethodName = "/farsnap.v2.Link/Carry"
+	Link_Limit_FullMethodName = "/farsnap.v2.Link/Limit"
 )
 
 // LinkClient is the client API for Link service.
@@ -170,7 +170,7 @@ func _Link_Limit_Handler(srv interface{}, ctx context.Context, dec func(interfac
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Link_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Link",
+	ServiceName: "farsnap.v2.Link",
 	HandlerType: (*LinkServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{

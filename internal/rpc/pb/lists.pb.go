@@ -841,7 +841,7 @@ var File_lists_proto protoreflect.FileDescriptor
 const file_lists_proto_rawDesc = "" +
 	"\n" +
 	"\vlists.proto\x12\n" +
-	"farsnap.v1\"U\n" +
+	"farsnap.v2\"U\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x12\n" +
@@ -895,7 +895,7 @@ const file_lists_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x14\n" +
 	"\x05crowd\x18\x03 \x01(\x05R\x05crowd\"|\n" +
 	"\vJoinRequest\x12'\n" +
-	"\x04feed\x18\x01 \x01(\v2\x13.farsnap.v1.SegmentR\x04feed\x12\x18\n" +
+	"\x04feed\x18\x01 \x01(\v2\x13.farsnap.v2.SegmentR\x04feed\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06stores\x18\x03 \x01(\x05R\x06stores\x12\x12\n" +
 	"\x04wave\x18\x04 \x01(\x05R\x04wave\"}\n" +
@@ -906,19 +906,19 @@ const file_lists_proto_rawDesc = "" +
 	"\x04rank\x18\x04 \x01(\x03R\x04rank\x12\x14\n" +
 	"\x05level\x18\x05 \x01(\x05R\x05level\"b\n" +
 	"\vPackRequest\x12-\n" +
-	"\asegment\x18\x01 \x01(\v2\x13.farsnap.v1.SegmentR\asegment\x12\x12\n" +
+	"\asegment\x18\x01 \x01(\v2\x13.farsnap.v2.SegmentR\asegment\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x03R\x04rank\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\"9\n" +
 	"\tPackPiece\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\fR\x05bytes\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x05R\x06length2\xf0\x01\n" +
 	"\x05Lists\x127\n" +
-	"\x06Report\x12\x16.farsnap.v1.PathReport\x1a\x15.farsnap.v1.ListPlace\x12<\n" +
-	"\x06Follow\x12\x19.farsnap.v1.FollowRequest\x1a\x17.farsnap.v1.FollowReply\x128\n" +
-	"\x06Blocks\x12\x13.farsnap.v1.Segment\x1a\x19.farsnap.v1.SegmentBlocks\x126\n" +
-	"\x04Join\x12\x17.farsnap.v1.JoinRequest\x1a\x15.farsnap.v1.JoinReply2?\n" +
+	"\x06Report\x12\x16.farsnap.v2.PathReport\x1a\x15.farsnap.v2.ListPlace\x12<\n" +
+	"\x06Follow\x12\x19.farsnap.v2.FollowRequest\x1a\x17.farsnap.v2.FollowReply\x128\n" +
+	"\x06Blocks\x12\x13.farsnap.v2.Segment\x1a\x19.farsnap.v2.SegmentBlocks\x126\n" +
+	"\x04Join\x12\x17.farsnap.v2.JoinRequest\x1a\x15.farsnap.v2.JoinReply2?\n" +
 	"\x04Feed\x127\n" +
-	"\x03Get\x12\x17.farsnap.v1.PackRequest\x1a\x15.farsnap.v1.PackPiece0\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x03Get\x12\x17.farsnap.v2.PackRequest\x1a\x15.farsnap.v2.PackPiece0\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_lists_proto_rawDescOnce sync.Once
@@ -934,30 +934,30 @@ func file_lists_proto_rawDescGZIP() []byte {
 
 var file_lists_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_lists_proto_goTypes = []any{
-	(*Segment)(nil),       // 0: farsnap.v1.Segment
-	(*PathReport)(nil),    // 1: farsnap.v1.PathReport
-	(*ListPlace)(nil),     // 2: farsnap.v1.ListPlace
-	(*FollowRequest)(nil), // 3: farsnap.v1.FollowRequest
-	(*FollowReply)(nil),   // 4: farsnap.v1.FollowReply
-	(*SegmentBlocks)(nil), // 5: farsnap.v1.SegmentBlocks
-	(*JoinRequest)(nil),   // 6: farsnap.v1.JoinRequest
-	(*JoinReply)(nil),     // 7: farsnap.v1.JoinReply
-	(*PackRequest)(nil),   // 8: farsnap.v1.PackRequest
-	(*PackPiece)(nil),     // 9: farsnap.v1.PackPiece
+	(*Segment)(nil),       // 0: farsnap.v2.Segment
+	(*PathReport)(nil),    // 1: farsnap.v2.PathReport
+	(*ListPlace)(nil),     // 2: farsnap.v2.ListPlace
+	(*FollowRequest)(nil), // 3: farsnap.v2.FollowRequest
+	(*FollowReply)(nil),   // 4: farsnap.v2.FollowReply
+	(*SegmentBlocks)(nil), // 5: farsnap.v2.SegmentBlocks
+	(*JoinRequest)(nil),   // 6: farsnap.v2.JoinRequest
+	(*JoinReply)(nil),     // 7: farsnap.v2.JoinReply
+	(*PackRequest)(nil),   // 8: farsnap.v2.PackRequest
+	(*PackPiece)(nil),     // 9: farsnap.v2.PackPiece
 }
 var file_lists_proto_depIdxs = []int32{
-	0, // 0: farsnap.v1.JoinRequest.feed:type_name -> farsnap.v1.Segment
-	0, // 1: farsnap.v1.PackRequest.segment:type_name -> farsnap.v1.Segment
-	1, // 2: farsnap.v1.Lists.Report:input_type -> farsnap.v1.PathReport
-	3, // 3: farsnap.v1.Lists.Follow:input_type -> farsnap.v1.FollowRequest
-	0, // 4: farsnap.v1.Lists.Blocks:input_type -> farsnap.v1.Segment
-	6, // 5: farsnap.v1.Lists.Join:input_type -> farsnap.v1.JoinRequest
-	8, // 6: farsnap.v1.Feed.Get:input_type -> farsnap.v1.PackRequest
-	2, // 7: farsnap.v1.Lists.Report:output_type -> farsnap.v1.ListPlace
-	4, // 8: farsnap.v1.Lists.Follow:output_type -> farsnap.v1.FollowReply
-	5, // 9: farsnap.v1.Lists.Blocks:output_type -> farsnap.v1.SegmentBlocks
-	7, // 10: farsnap.v1.Lists.Join:output_type -> farsnap.v1.JoinReply
-	9, // 11: farsnap.v1.Feed.Get:output_type -> farsnap.v1.PackPiece
+	0, // 0: farsnap.v2.JoinRequest.feed:type_name -> farsnap.v2.Segment
+	0, // 1: farsnap.v2.PackRequest.segment:type_name -> farsnap.v2.Segment
+	1, // 2: farsnap.v2.Lists.Report:input_type -> farsnap.v2.PathReport
+	3, // 3: farsnap.v2.Lists.Follow:input_type -> farsnap.v2.FollowRequest
+	0, // 4: farsnap.v2.Lists.Blocks:input_type -> farsnap.v2.Segment
+	6, // 5: farsnap.v2.Lists.Join:input_type -> farsnap.v2.JoinRequest
+	8, // 6: farsnap.v2.Feed.Get:input_type -> farsnap.v2.PackRequest
+	2, // 7: farsnap.v2.Lists.Report:output_type -> farsnap.v2.ListPlace
+	4, // 8: farsnap.v2.Lists.Follow:output_type -> farsnap.v2.FollowReply
+	5, // 9: farsnap.v2.Lists.Blocks:output_type -> farsnap.v2.SegmentBlocks
+	7, // 10: farsnap.v2.Lists.Join:output_type -> farsnap.v2.JoinReply
+	9, // 11: farsnap.v2.Feed.Get:output_type -> farsnap.v2.PackPiece
 	7, // [7:12] is the sub-list for method output_type
 	2, // [2:7] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name

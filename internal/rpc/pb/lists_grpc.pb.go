@@ -19,10 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Lists_Report_FullMethodName = "/farsnap.v1.Lists/Report"
-	Lists_Follow_FullMethodName = "/farsnap.v1.Lists/Follow"
-	Lists_Blocks_FullMethodName = "/farsnap.v1.Lists/Blocks"
-	Lists_Join_FullMethodName   = "/farsnap.v1.Lists/Join"
+	Lists_Report_FullMethodName = "/farsnap.v2.Lists/Report"
+	Lists_Follow_FullMethodName = "/farsnap.v2.Lists/Follow"
+	Lists_Blocks_FullMethodName = "/farsnap.v2.Lists/Blocks"
+	Lists_Join_FullMethodName   = "/farsnap.v2.Lists/Join"
 )
 
 // ListsClient is the client API for Lists service.
@@ -230,7 +230,7 @@ func _Lists_Join_Handler(srv interface{}, ctx context.Context, dec func(interfac
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Lists_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Lists",
+	ServiceName: "farsnap.v2.Lists",
 	HandlerType: (*ListsServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -255,7 +255,7 @@ var Lists_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Feed_Get_FullMethodName = "/farsnap.v1.Feed/Get"
+	Feed_Get_FullMethodName = "/farsnap.v2.Feed/Get"
 )
 
 // FeedClient is the client API for Feed service.
@@ -354,7 +354,7 @@ type Feed_GetServer = grpc.ServerStreamingServer[PackPiece]
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Feed_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Feed",
+	ServiceName: "farsnap.v2.Feed",
 	HandlerType: (*FeedServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{

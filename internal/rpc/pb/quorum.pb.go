@@ -209,7 +209,7 @@ func (x *Roster) GetRefounded() bool {
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seat  *Seat                  `protobuf:"bytes,1,opt,name=seat,proto3" json:"seat,omitempty"`
-	Phase Standing_Phase         `protobuf:"varint,2,opt,name=phase,proto3,enum=farsnap.v1.Standing_Phase" json:"phase,omitempty"`
+	Phase Standing_Phase         `protobuf:"varint,2,opt,name=phase,proto3,enum=farsnap.v2.Standing_Phase" json:"phase,omitempty"`
 	// Of the running member, or else of the disk. Zero is an empty disk.
 	Epoch  int64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Roster *Roster `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
@@ -487,21 +487,21 @@ var File_quorum_proto protoreflect.FileDescriptor
 const file_quorum_proto_rawDesc = "" +
 	"\n" +
 	"\fquorum.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"4\n" +
+	"farsnap.v2\x1a\fcommon.proto\"4\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb8\x01\n" +
 	"\x06Roster\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12&\n" +
-	"\x05seats\x18\x02 \x03(\v2\x10.farsnap.v1.SeatR\x05seats\x12*\n" +
-	"\aretired\x18\x03 \x03(\v2\x10.farsnap.v1.SeatR\aretired\x12 \n" +
+	"\x05seats\x18\x02 \x03(\v2\x10.farsnap.v2.SeatR\x05seats\x12*\n" +
+	"\aretired\x18\x03 \x03(\v2\x10.farsnap.v2.SeatR\aretired\x12 \n" +
 	"\vshorthanded\x18\x04 \x01(\x03R\vshorthanded\x12\x1c\n" +
 	"\trefounded\x18\x05 \x01(\bR\trefounded\"\xf6\x02\n" +
 	"\bStanding\x12$\n" +
-	"\x04seat\x18\x01 \x01(\v2\x10.farsnap.v1.SeatR\x04seat\x120\n" +
-	"\x05phase\x18\x02 \x01(\x0e2\x1a.farsnap.v1.Standing.PhaseR\x05phase\x12\x14\n" +
+	"\x04seat\x18\x01 \x01(\v2\x10.farsnap.v2.SeatR\x04seat\x120\n" +
+	"\x05phase\x18\x02 \x01(\x0e2\x1a.farsnap.v2.Standing.PhaseR\x05phase\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x03R\x05epoch\x12*\n" +
-	"\x06roster\x18\x04 \x01(\v2\x12.farsnap.v1.RosterR\x06roster\x12\x12\n" +
+	"\x06roster\x18\x04 \x01(\v2\x12.farsnap.v2.RosterR\x06roster\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tmember_id\x18\a \x01(\x04R\bmemberId\x12\x18\n" +
@@ -513,24 +513,24 @@ const file_quorum_proto_rawDesc = "" +
 	"\rPHASE_RUNNING\x10\x02\x12\x11\n" +
 	"\rPHASE_SERVING\x10\x03\"\x82\x01\n" +
 	"\fAdmitRequest\x12$\n" +
-	"\x04seat\x18\x01 \x01(\v2\x10.farsnap.v1.SeatR\x04seat\x12\x1b\n" +
+	"\x04seat\x18\x01 \x01(\v2\x10.farsnap.v2.SeatR\x04seat\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\x12\x19\n" +
 	"\bpeer_url\x18\x03 \x01(\tR\apeerUrl\x12\x14\n" +
 	"\x05empty\x18\x04 \x01(\bR\x05empty\"\xa2\x01\n" +
 	"\n" +
 	"AdmitReply\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12A\n" +
-	"\tpeer_urls\x18\x02 \x03(\v2$.farsnap.v1.AdmitReply.PeerUrlsEntryR\bpeerUrls\x1a;\n" +
+	"\tpeer_urls\x18\x02 \x03(\v2$.farsnap.v2.AdmitReply.PeerUrlsEntryR\bpeerUrls\x1a;\n" +
 	"\rPeerUrlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"-\n" +
 	"\x0eConfirmRequest\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId2\xe8\x01\n" +
 	"\x06Quorum\x121\n" +
-	"\x06Survey\x12\x11.farsnap.v1.Empty\x1a\x14.farsnap.v1.Standing\x129\n" +
-	"\x05Admit\x12\x18.farsnap.v1.AdmitRequest\x1a\x16.farsnap.v1.AdmitReply\x126\n" +
-	"\aPromote\x12\x18.farsnap.v1.AdmitRequest\x1a\x11.farsnap.v1.Empty\x128\n" +
-	"\aConfirm\x12\x1a.farsnap.v1.ConfirmRequest\x1a\x11.farsnap.v1.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x06Survey\x12\x11.farsnap.v2.Empty\x1a\x14.farsnap.v2.Standing\x129\n" +
+	"\x05Admit\x12\x18.farsnap.v2.AdmitRequest\x1a\x16.farsnap.v2.AdmitReply\x126\n" +
+	"\aPromote\x12\x18.farsnap.v2.AdmitRequest\x1a\x11.farsnap.v2.Empty\x128\n" +
+	"\aConfirm\x12\x1a.farsnap.v2.ConfirmRequest\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_quorum_proto_rawDescOnce sync.Once
@@ -547,32 +547,32 @@ func file_quorum_proto_rawDescGZIP() []byte {
 var file_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_quorum_proto_goTypes = []any{
-	(Standing_Phase)(0),    // 0: farsnap.v1.Standing.Phase
-	(*Seat)(nil),           // 1: farsnap.v1.Seat
-	(*Roster)(nil),         // 2: farsnap.v1.Roster
-	(*Standing)(nil),       // 3: farsnap.v1.Standing
-	(*AdmitRequest)(nil),   // 4: farsnap.v1.AdmitRequest
-	(*AdmitReply)(nil),     // 5: farsnap.v1.AdmitReply
-	(*ConfirmRequest)(nil), // 6: farsnap.v1.ConfirmRequest
-	nil,                    // 7: farsnap.v1.AdmitReply.PeerUrlsEntry
-	(*Empty)(nil),          // 8: farsnap.v1.Empty
+	(Standing_Phase)(0),    // 0: farsnap.v2.Standing.Phase
+	(*Seat)(nil),           // 1: farsnap.v2.Seat
+	(*Roster)(nil),         // 2: farsnap.v2.Roster
+	(*Standing)(nil),       // 3: farsnap.v2.Standing
+	(*AdmitRequest)(nil),   // 4: farsnap.v2.AdmitRequest
+	(*AdmitReply)(nil),     // 5: farsnap.v2.AdmitReply
+	(*ConfirmRequest)(nil), // 6: farsnap.v2.ConfirmRequest
+	nil,                    // 7: farsnap.v2.AdmitReply.PeerUrlsEntry
+	(*Empty)(nil),          // 8: farsnap.v2.Empty
 }
 var file_quorum_proto_depIdxs = []int32{
-	1,  // 0: farsnap.v1.Roster.seats:type_name -> farsnap.v1.Seat
-	1,  // 1: farsnap.v1.Roster.retired:type_name -> farsnap.v1.Seat
-	1,  // 2: farsnap.v1.Standing.seat:type_name -> farsnap.v1.Seat
-	0,  // 3: farsnap.v1.Standing.phase:type_name -> farsnap.v1.Standing.Phase
-	2,  // 4: farsnap.v1.Standing.roster:type_name -> farsnap.v1.Roster
-	1,  // 5: farsnap.v1.AdmitRequest.seat:type_name -> farsnap.v1.Seat
-	7,  // 6: farsnap.v1.AdmitReply.peer_urls:type_name -> farsnap.v1.AdmitReply.PeerUrlsEntry
-	8,  // 7: farsnap.v1.Quorum.Survey:input_type -> farsnap.v1.Empty
-	4,  // 8: farsnap.v1.Quorum.Admit:input_type -> farsnap.v1.AdmitRequest
-	4,  // 9: farsnap.v1.Quorum.Promote:input_type -> farsnap.v1.AdmitRequest
-	6,  // 10: farsnap.v1.Quorum.Confirm:input_type -> farsnap.v1.ConfirmRequest
-	3,  // 11: farsnap.v1.Quorum.Survey:output_type -> farsnap.v1.Standing
-	5,  // 12: farsnap.v1.Quorum.Admit:output_type -> farsnap.v1.AdmitReply
-	8,  // 13: farsnap.v1.Quorum.Promote:output_type -> farsnap.v1.Empty
-	8,  // 14: farsnap.v1.Quorum.Confirm:output_type -> farsnap.v1.Empty
+	1,  // 0: farsnap.v2.Roster.seats:type_name -> farsnap.v2.Seat
+	1,  // 1: farsnap.v2.Roster.retired:type_name -> farsnap.v2.Seat
+	1,  // 2: farsnap.v2.Standing.seat:type_name -> farsnap.v2.Seat
+	0,  // 3: farsnap.v2.Standing.phase:type_name -> farsnap.v2.Standing.Phase
+	2,  // 4: farsnap.v2.Standing.roster:type_name -> farsnap.v2.Roster
+	1,  // 5: farsnap.v2.AdmitRequest.seat:type_name -> farsnap.v2.Seat
+	7,  // 6: farsnap.v2.AdmitReply.peer_urls:type_name -> farsnap.v2.AdmitReply.PeerUrlsEntry
+	8,  // 7: farsnap.v2.Quorum.Survey:input_type -> farsnap.v2.Empty
+	4,  // 8: farsnap.v2.Quorum.Admit:input_type -> farsnap.v2.AdmitRequest
+	4,  // 9: farsnap.v2.Quorum.Promote:input_type -> farsnap.v2.AdmitRequest
+	6,  // 10: farsnap.v2.Quorum.Confirm:input_type -> farsnap.v2.ConfirmRequest
+	3,  // 11: farsnap.v2.Quorum.Survey:output_type -> farsnap.v2.Standing
+	5,  // 12: farsnap.v2.Quorum.Admit:output_type -> farsnap.v2.AdmitReply
+	8,  // 13: farsnap.v2.Quorum.Promote:output_type -> farsnap.v2.Empty
+	8,  // 14: farsnap.v2.Quorum.Confirm:output_type -> farsnap.v2.Empty
 	11, // [11:15] is the sub-list for method output_type
 	7,  // [7:11] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name

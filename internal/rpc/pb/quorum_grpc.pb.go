@@ -19,10 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Quorum_Survey_FullMethodName  = "/farsnap.v1.Quorum/Survey"
-	Quorum_Admit_FullMethodName   = "/farsnap.v1.Quorum/Admit"
-	Quorum_Promote_FullMethodName = "/farsnap.v1.Quorum/Promote"
-	Quorum_Confirm_FullMethodName = "/farsnap.v1.Quorum/Confirm"
+	Quorum_Survey_FullMethodName  = "/farsnap.v2.Quorum/Survey"
+	Quorum_Admit_FullMethodName   = "/farsnap.v2.Quorum/Admit"
+	Quorum_Promote_FullMethodName = "/farsnap.v2.Quorum/Promote"
+	Quorum_Confirm_FullMethodName = "/farsnap.v2.Quorum/Confirm"
 )
 
 // QuorumClient is the client API for Quorum service.
@@ -222,7 +222,7 @@ func _Quorum_Confirm_Handler(srv interface{}, ctx context.Context, dec func(inte
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Quorum_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Quorum",
+	ServiceName: "farsnap.v2.Quorum",
 	HandlerType: (*QuorumServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{

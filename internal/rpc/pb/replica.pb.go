@@ -403,27 +403,27 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\x1a\rcontrol.proto\x1a\fsource.proto\"\xd5\x01\n" +
+	"farsnap.v2\x1a\fcommon.proto\x1a\rcontrol.proto\x1a\fsource.proto\"\xd5\x01\n" +
 	"\fNodeHoldings\x122\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x14.farsnap.v1.SnapshotR\tsnapshots\x12,\n" +
-	"\x06wanted\x18\x02 \x03(\v2\x14.farsnap.v1.SnapshotR\x06wanted\x122\n" +
-	"\treceiving\x18\x03 \x01(\v2\x14.farsnap.v1.SnapshotR\treceiving\x12/\n" +
-	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems\"\xb2\x04\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x14.farsnap.v2.SnapshotR\tsnapshots\x12,\n" +
+	"\x06wanted\x18\x02 \x03(\v2\x14.farsnap.v2.SnapshotR\x06wanted\x122\n" +
+	"\treceiving\x18\x03 \x01(\v2\x14.farsnap.v2.SnapshotR\treceiving\x12/\n" +
+	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\"\xb2\x04\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12(\n" +
-	"\x04head\x18\x03 \x01(\v2\x14.farsnap.v1.SnapshotR\x04head\x12\x1f\n" +
+	"\x04head\x18\x03 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12\x1f\n" +
 	"\vlag_seconds\x18\x04 \x01(\x01R\n" +
 	"lagSeconds\x129\n" +
-	"\bcatalogs\x18\x05 \x03(\v2\x1d.farsnap.v1.CatalogNodeReportR\bcatalogs\x126\n" +
-	"\btransfer\x18\x06 \x01(\v2\x1a.farsnap.v1.TransferReportR\btransfer\x12?\n" +
-	"\rlast_transfer\x18\a \x01(\v2\x1a.farsnap.v1.TransferReportR\flastTransfer\x12.\n" +
-	"\x04seed\x18\b \x01(\v2\x1a.farsnap.v1.TransferReportR\x04seed\x120\n" +
-	"\x06source\x18\t \x01(\v2\x18.farsnap.v1.SourceReportR\x06source\x12,\n" +
+	"\bcatalogs\x18\x05 \x03(\v2\x1d.farsnap.v2.CatalogNodeReportR\bcatalogs\x126\n" +
+	"\btransfer\x18\x06 \x01(\v2\x1a.farsnap.v2.TransferReportR\btransfer\x12?\n" +
+	"\rlast_transfer\x18\a \x01(\v2\x1a.farsnap.v2.TransferReportR\flastTransfer\x12.\n" +
+	"\x04seed\x18\b \x01(\v2\x1a.farsnap.v2.TransferReportR\x04seed\x120\n" +
+	"\x06source\x18\t \x01(\v2\x18.farsnap.v2.SourceReportR\x06source\x12,\n" +
 	"\x12source_age_seconds\x18\n" +
 	" \x01(\x01R\x10sourceAgeSeconds\x12/\n" +
-	"\bproblems\x18\v \x03(\v2\x13.farsnap.v1.ProblemR\bproblems\x123\n" +
-	"\acontrol\x18\f \x01(\v2\x19.farsnap.v1.ControlReportR\acontrol\"\x95\x01\n" +
+	"\bproblems\x18\v \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x123\n" +
+	"\acontrol\x18\f \x01(\v2\x19.farsnap.v2.ControlReportR\acontrol\"\x95\x01\n" +
 	"\x11CatalogNodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -440,9 +440,9 @@ const file_replica_proto_rawDesc = "" +
 	"\rtotal_records\x18\a \x01(\x03R\ftotalRecords\x12\x18\n" +
 	"\aseconds\x18\b \x01(\x01R\aseconds2\xb9\x01\n" +
 	"\aReplica\x12>\n" +
-	"\bHoldings\x12\x18.farsnap.v1.NodeHoldings\x1a\x18.farsnap.v1.NodeHoldings\x126\n" +
-	"\x06Status\x12\x11.farsnap.v1.Empty\x1a\x19.farsnap.v1.ReplicaReport\x126\n" +
-	"\x04Wait\x12\x17.farsnap.v1.HeadRequest\x1a\x15.farsnap.v1.HeadReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\bHoldings\x12\x18.farsnap.v2.NodeHoldings\x1a\x18.farsnap.v2.NodeHoldings\x126\n" +
+	"\x06Status\x12\x11.farsnap.v2.Empty\x1a\x19.farsnap.v2.ReplicaReport\x126\n" +
+	"\x04Wait\x12\x17.farsnap.v2.HeadRequest\x1a\x15.farsnap.v2.HeadReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_replica_proto_rawDescOnce sync.Once
@@ -458,37 +458,37 @@ func file_replica_proto_rawDescGZIP() []byte {
 
 var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_replica_proto_goTypes = []any{
-	(*NodeHoldings)(nil),      // 0: farsnap.v1.NodeHoldings
-	(*ReplicaReport)(nil),     // 1: farsnap.v1.ReplicaReport
-	(*CatalogNodeReport)(nil), // 2: farsnap.v1.CatalogNodeReport
-	(*TransferReport)(nil),    // 3: farsnap.v1.TransferReport
-	(*Snapshot)(nil),          // 4: farsnap.v1.Snapshot
-	(*Problem)(nil),           // 5: farsnap.v1.Problem
-	(*SourceReport)(nil),      // 6: farsnap.v1.SourceReport
-	(*ControlReport)(nil),     // 7: farsnap.v1.ControlReport
-	(*Empty)(nil),             // 8: farsnap.v1.Empty
-	(*HeadRequest)(nil),       // 9: farsnap.v1.HeadRequest
-	(*HeadReply)(nil),         // 10: farsnap.v1.HeadReply
+	(*NodeHoldings)(nil),      // 0: farsnap.v2.NodeHoldings
+	(*ReplicaReport)(nil),     // 1: farsnap.v2.ReplicaReport
+	(*CatalogNodeReport)(nil), // 2: farsnap.v2.CatalogNodeReport
+	(*TransferReport)(nil),    // 3: farsnap.v2.TransferReport
+	(*Snapshot)(nil),          // 4: farsnap.v2.Snapshot
+	(*Problem)(nil),           // 5: farsnap.v2.Problem
+	(*SourceReport)(nil),      // 6: farsnap.v2.SourceReport
+	(*ControlReport)(nil),     // 7: farsnap.v2.ControlReport
+	(*Empty)(nil),             // 8: farsnap.v2.Empty
+	(*HeadRequest)(nil),       // 9: farsnap.v2.HeadRequest
+	(*HeadReply)(nil),         // 10: farsnap.v2.HeadReply
 }
 var file_replica_proto_depIdxs = []int32{
-	4,  // 0: farsnap.v1.NodeHoldings.snapshots:type_name -> farsnap.v1.Snapshot
-	4,  // 1: farsnap.v1.NodeHoldings.wanted:type_name -> farsnap.v1.Snapshot
-	4,  // 2: farsnap.v1.NodeHoldings.receiving:type_name -> farsnap.v1.Snapshot
-	5,  // 3: farsnap.v1.NodeHoldings.problems:type_name -> farsnap.v1.Problem
-	4,  // 4: farsnap.v1.ReplicaReport.head:type_name -> farsnap.v1.Snapshot
-	2,  // 5: farsnap.v1.ReplicaReport.catalogs:type_name -> farsnap.v1.CatalogNodeReport
-	3,  // 6: farsnap.v1.ReplicaReport.transfer:type_name -> farsnap.v1.TransferReport
-	3,  // 7: farsnap.v1.ReplicaReport.last_transfer:type_name -> farsnap.v1.TransferReport
-	3,  // 8: farsnap.v1.ReplicaReport.seed:type_name -> farsnap.v1.TransferReport
-	6,  // 9: farsnap.v1.ReplicaReport.source:type_name -> farsnap.v1.SourceReport
-	5,  // 10: farsnap.v1.ReplicaReport.problems:type_name -> farsnap.v1.Problem
-	7,  // 11: farsnap.v1.ReplicaReport.control:type_name -> farsnap.v1.ControlReport
-	0,  // 12: farsnap.v1.Replica.Holdings:input_type -> farsnap.v1.NodeHoldings
-	8,  // 13: farsnap.v1.Replica.Status:input_type -> farsnap.v1.Empty
-	9,  // 14: farsnap.v1.Replica.Wait:input_type -> farsnap.v1.HeadRequest
-	0,  // 15: farsnap.v1.Replica.Holdings:output_type -> farsnap.v1.NodeHoldings
-	1,  // 16: farsnap.v1.Replica.Status:output_type -> farsnap.v1.ReplicaReport
-	10, // 17: farsnap.v1.Replica.Wait:output_type -> farsnap.v1.HeadReply
+	4,  // 0: farsnap.v2.NodeHoldings.snapshots:type_name -> farsnap.v2.Snapshot
+	4,  // 1: farsnap.v2.NodeHoldings.wanted:type_name -> farsnap.v2.Snapshot
+	4,  // 2: farsnap.v2.NodeHoldings.receiving:type_name -> farsnap.v2.Snapshot
+	5,  // 3: farsnap.v2.NodeHoldings.problems:type_name -> farsnap.v2.Problem
+	4,  // 4: farsnap.v2.ReplicaReport.head:type_name -> farsnap.v2.Snapshot
+	2,  // 5: farsnap.v2.ReplicaReport.catalogs:type_name -> farsnap.v2.CatalogNodeReport
+	3,  // 6: farsnap.v2.ReplicaReport.transfer:type_name -> farsnap.v2.TransferReport
+	3,  // 7: farsnap.v2.ReplicaReport.last_transfer:type_name -> farsnap.v2.TransferReport
+	3,  // 8: farsnap.v2.ReplicaReport.seed:type_name -> farsnap.v2.TransferReport
+	6,  // 9: farsnap.v2.ReplicaReport.source:type_name -> farsnap.v2.SourceReport
+	5,  // 10: farsnap.v2.ReplicaReport.problems:type_name -> farsnap.v2.Problem
+	7,  // 11: farsnap.v2.ReplicaReport.control:type_name -> farsnap.v2.ControlReport
+	0,  // 12: farsnap.v2.Replica.Holdings:input_type -> farsnap.v2.NodeHoldings
+	8,  // 13: farsnap.v2.Replica.Status:input_type -> farsnap.v2.Empty
+	9,  // 14: farsnap.v2.Replica.Wait:input_type -> farsnap.v2.HeadRequest
+	0,  // 15: farsnap.v2.Replica.Holdings:output_type -> farsnap.v2.NodeHoldings
+	1,  // 16: farsnap.v2.Replica.Status:output_type -> farsnap.v2.ReplicaReport
+	10, // 17: farsnap.v2.Replica.Wait:output_type -> farsnap.v2.HeadReply
 	15, // [15:18] is the sub-list for method output_type
 	12, // [12:15] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name

@@ -19,9 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Replica_Holdings_FullMethodName = "/farsnap.v1.Replica/Holdings"
-	Replica_Status_FullMethodName   = "/farsnap.v1.Replica/Status"
-	Replica_Wait_FullMethodName     = "/farsnap.v1.Replica/Wait"
+	Replica_Holdings_FullMethodName = "/farsnap.v2.Replica/Holdings"
+	Replica_Status_FullMethodName   = "/farsnap.v2.Replica/Status"
+	Replica_Wait_FullMethodName     = "/farsnap.v2.Replica/Wait"
 )
 
 // ReplicaClient is the client API for Replica service.
@@ -190,7 +190,7 @@ func _Replica_Wait_Handler(srv interface{}, ctx context.Context, dec func(interf
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Replica_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Replica",
+	ServiceName: "farsnap.v2.Replica",
 	HandlerType: (*ReplicaServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{

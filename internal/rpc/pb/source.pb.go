@@ -1322,19 +1322,19 @@ var File_source_proto protoreflect.FileDescriptor
 const file_source_proto_rawDesc = "" +
 	"\n" +
 	"\fsource.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\x1a\n" +
+	"farsnap.v2\x1a\fcommon.proto\x1a\n" +
 	"link.proto\"\x85\x03\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
-	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v1.SnapshotR\x04head\x12&\n" +
-	"\x05needs\x18\x03 \x03(\v2\x10.farsnap.v1.NeedR\x05needs\x12\x1a\n" +
+	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12&\n" +
+	"\x05needs\x18\x03 \x03(\v2\x10.farsnap.v2.NeedR\x05needs\x12\x1a\n" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x12.\n" +
-	"\acatalog\x18\x05 \x03(\v2\x14.farsnap.v1.SnapshotR\acatalog\x12)\n" +
-	"\x04last\x18\x06 \x01(\v2\x15.farsnap.v1.SyncReplyR\x04last\x12\x12\n" +
+	"\acatalog\x18\x05 \x03(\v2\x14.farsnap.v2.SnapshotR\acatalog\x12)\n" +
+	"\x04last\x18\x06 \x01(\v2\x15.farsnap.v2.SyncReplyR\x04last\x12\x12\n" +
 	"\x04term\x18\a \x01(\x06R\x04term\x12)\n" +
-	"\x05stuck\x18\b \x01(\v2\x13.farsnap.v1.ProblemR\x05stuck\x122\n" +
+	"\x05stuck\x18\b \x01(\v2\x13.farsnap.v2.ProblemR\x05stuck\x122\n" +
 	"\n" +
-	"newest_pin\x18\t \x01(\v2\x13.farsnap.v1.PinMarkR\tnewestPin\x12\x18\n" +
+	"newest_pin\x18\t \x01(\v2\x13.farsnap.v2.PinMarkR\tnewestPin\x12\x18\n" +
 	"\achecked\x18\n" +
 	" \x01(\bR\achecked\"5\n" +
 	"\aPinMark\x12\x0e\n" +
@@ -1342,7 +1342,7 @@ const file_source_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"A\n" +
 	"\x04Need\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\x04R\x04hold\x12%\n" +
-	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v1.ClaimR\x04pins\"z\n" +
+	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\"z\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x10\n" +
@@ -1351,24 +1351,24 @@ const file_source_proto_rawDesc = "" +
 	"\n" +
 	"lost_files\x18\x1e \x01(\bR\tlostFiles\"\xfc\x02\n" +
 	"\tSyncReply\x12*\n" +
-	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\x05offer\x12(\n" +
-	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v1.SnapshotR\x04path\x12!\n" +
+	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12(\n" +
+	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v2.SnapshotR\x04path\x12!\n" +
 	"\fbase_unknown\x18\x03 \x01(\bR\vbaseUnknown\x12\"\n" +
 	"\facknowledged\x18\x04 \x01(\x04R\facknowledged\x12\x1a\n" +
 	"\bevacuate\x18\x05 \x03(\x04R\bevacuate\x12%\n" +
 	"\x0eevacuate_count\x18\b \x01(\rR\revacuateCount\x12\x16\n" +
 	"\x06rescue\x18\x1e \x03(\x04R\x06rescue\x12\x12\n" +
 	"\x04lend\x18\x06 \x01(\bR\x04lend\x12/\n" +
-	"\bconflict\x18\a \x01(\v2\x13.farsnap.v1.ProblemR\bconflict\x122\n" +
+	"\bconflict\x18\a \x01(\v2\x13.farsnap.v2.ProblemR\bconflict\x122\n" +
 	"\n" +
-	"newest_pin\x18\t \x01(\v2\x13.farsnap.v1.PinMarkR\tnewestPin\" \n" +
+	"newest_pin\x18\t \x01(\v2\x13.farsnap.v2.PinMarkR\tnewestPin\" \n" +
 	"\n" +
 	"TunnelData\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"!\n" +
 	"\vTakeRequest\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\bR\x04wait\"=\n" +
 	"\tTakeReply\x120\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\bsnapshot\"(\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\bsnapshot\"(\n" +
 	"\x12DestinationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"W\n" +
 	"\fBreakRequest\x12\x1c\n" +
@@ -1377,7 +1377,7 @@ const file_source_proto_rawDesc = "" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"4\n" +
 	"\n" +
 	"HoldsReply\x12&\n" +
-	"\x05holds\x18\x01 \x03(\v2\x10.farsnap.v1.HoldR\x05holds\"\xf5\x01\n" +
+	"\x05holds\x18\x01 \x03(\v2\x10.farsnap.v2.HoldR\x05holds\"\xf5\x01\n" +
 	"\x04Hold\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04uuid\x18\x02 \x01(\tR\x04uuid\x12\x1d\n" +
@@ -1385,18 +1385,18 @@ const file_source_proto_rawDesc = "" +
 	"taken_unix\x18\x03 \x01(\x03R\ttakenUnix\x12\"\n" +
 	"\fdestinations\x18\x04 \x03(\tR\fdestinations\x12\x18\n" +
 	"\areasons\x18\x05 \x03(\tR\areasons\x12%\n" +
-	"\x04pins\x18\x06 \x03(\v2\x11.farsnap.v1.ClaimR\x04pins\x12\x14\n" +
+	"\x04pins\x18\x06 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x03R\x05bytes\x12'\n" +
 	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"\xb8\x06\n" +
 	"\fSourceReport\x12,\n" +
-	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\x06newest\x12\x1a\n" +
+	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x06newest\x12\x1a\n" +
 	"\bactivity\x18\x02 \x01(\tR\bactivity\x12'\n" +
 	"\x0finterval_millis\x18\x03 \x01(\x03R\x0eintervalMillis\x12A\n" +
-	"\fdestinations\x18\x04 \x03(\v2\x1d.farsnap.v1.DestinationReportR\fdestinations\x12#\n" +
+	"\fdestinations\x18\x04 \x03(\v2\x1d.farsnap.v2.DestinationReportR\fdestinations\x12#\n" +
 	"\rfiles_scanned\x18\x05 \x01(\x03R\ffilesScanned\x12!\n" +
 	"\fchanges_read\x18\x06 \x01(\x03R\vchangesRead\x123\n" +
-	"\tlast_scan\x18\a \x01(\v2\x16.farsnap.v1.FoldReportR\blastScan\x123\n" +
-	"\tlast_fold\x18\b \x01(\v2\x16.farsnap.v1.FoldReportR\blastFold\x12%\n" +
+	"\tlast_scan\x18\a \x01(\v2\x16.farsnap.v2.FoldReportR\blastScan\x123\n" +
+	"\tlast_fold\x18\b \x01(\v2\x16.farsnap.v2.FoldReportR\blastFold\x12%\n" +
 	"\x0eheld_snapshots\x18\t \x01(\x03R\rheldSnapshots\x12\x1d\n" +
 	"\n" +
 	"held_bytes\x18\n" +
@@ -1408,10 +1408,10 @@ const file_source_proto_rawDesc = "" +
 	"\x11hold_budget_bytes\x18\r \x01(\x03R\x0fholdBudgetBytes\x12(\n" +
 	"\x10free_floor_bytes\x18\x0e \x01(\x03R\x0efreeFloorBytes\x12,\n" +
 	"\x12seconds_until_full\x18\x0f \x01(\x03R\x10secondsUntilFull\x12*\n" +
-	"\x04link\x18\x10 \x01(\v2\x16.farsnap.v1.LinkReportR\x04link\x12\x14\n" +
+	"\x04link\x18\x10 \x01(\v2\x16.farsnap.v2.LinkReportR\x04link\x12\x14\n" +
 	"\x05notes\x18\x11 \x03(\tR\x05notes\x12/\n" +
-	"\bproblems\x18\x12 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems\x12&\n" +
-	"\x05holds\x18\x13 \x03(\v2\x10.farsnap.v1.HoldR\x05holds\x12\x1b\n" +
+	"\bproblems\x18\x12 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x12&\n" +
+	"\x05holds\x18\x13 \x03(\v2\x10.farsnap.v2.HoldR\x05holds\x12\x1b\n" +
 	"\ttree_path\x182 \x01(\fR\btreePath\"\x84\x01\n" +
 	"\n" +
 	"FoldReport\x12\x1a\n" +
@@ -1421,34 +1421,34 @@ const file_source_proto_rawDesc = "" +
 	"\ffold_seconds\x18\x04 \x01(\x01R\vfoldSeconds\"\xfe\x01\n" +
 	"\x11DestinationReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x128\n" +
-	"\facknowledged\x18\x02 \x01(\v2\x14.farsnap.v1.SnapshotR\facknowledged\x12*\n" +
-	"\x05offer\x18\x03 \x01(\v2\x14.farsnap.v1.SnapshotR\x05offer\x12%\n" +
+	"\facknowledged\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\facknowledged\x12*\n" +
+	"\x05offer\x18\x03 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12%\n" +
 	"\x0esilent_seconds\x18\x04 \x01(\x03R\rsilentSeconds\x12\x17\n" +
 	"\ain_step\x18\x05 \x01(\bR\x06inStep\x12/\n" +
-	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v1.ProblemR\bconflict\"\xd8\x01\n" +
+	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v2.ProblemR\bconflict\"\xd8\x01\n" +
 	"\fSourceLedger\x12N\n" +
-	"\fdestinations\x18\x01 \x03(\v2*.farsnap.v1.SourceLedger.DestinationsEntryR\fdestinations\x12\x18\n" +
+	"\fdestinations\x18\x01 \x03(\v2*.farsnap.v2.SourceLedger.DestinationsEntryR\fdestinations\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x1a^\n" +
 	"\x11DestinationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v1.DestinationLedgerR\x05value:\x028\x01\"\x9f\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v2.DestinationLedgerR\x05value:\x028\x01\"\x9f\x02\n" +
 	"\x11DestinationLedger\x128\n" +
-	"\facknowledged\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\facknowledged\x12*\n" +
-	"\x05offer\x18\x02 \x01(\v2\x14.farsnap.v1.SnapshotR\x05offer\x12&\n" +
-	"\x05needs\x18\x03 \x03(\v2\x10.farsnap.v1.NeedR\x05needs\x12\x18\n" +
+	"\facknowledged\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\facknowledged\x12*\n" +
+	"\x05offer\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12&\n" +
+	"\x05needs\x18\x03 \x03(\v2\x10.farsnap.v2.NeedR\x05needs\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x12.\n" +
-	"\aadopted\x18\x05 \x01(\v2\x14.farsnap.v1.SnapshotR\aadopted\x122\n" +
+	"\aadopted\x18\x05 \x01(\v2\x14.farsnap.v2.SnapshotR\aadopted\x122\n" +
 	"\n" +
-	"newest_pin\x18\x06 \x01(\v2\x13.farsnap.v1.PinMarkR\tnewestPin2\xdb\x03\n" +
+	"newest_pin\x18\x06 \x01(\v2\x13.farsnap.v2.PinMarkR\tnewestPin2\xdb\x03\n" +
 	"\x06Source\x126\n" +
-	"\x04Sync\x12\x17.farsnap.v1.SyncRequest\x1a\x15.farsnap.v1.SyncReply\x12:\n" +
-	"\x04Lend\x12\x16.farsnap.v1.TunnelData\x1a\x16.farsnap.v1.TunnelData(\x010\x01\x125\n" +
-	"\x06Report\x12\x11.farsnap.v1.Empty\x1a\x18.farsnap.v1.SourceReport\x126\n" +
-	"\x04Take\x12\x17.farsnap.v1.TakeRequest\x1a\x15.farsnap.v1.TakeReply\x122\n" +
-	"\x05Holds\x12\x11.farsnap.v1.Empty\x1a\x16.farsnap.v1.HoldsReply\x129\n" +
-	"\x05Break\x12\x18.farsnap.v1.BreakRequest\x1a\x16.farsnap.v1.HoldsReply\x12@\n" +
-	"\x06Forget\x12\x1e.farsnap.v1.DestinationRequest\x1a\x16.farsnap.v1.HoldsReply\x12=\n" +
-	"\bTakeOver\x12\x1e.farsnap.v1.DestinationRequest\x1a\x11.farsnap.v1.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04Sync\x12\x17.farsnap.v2.SyncRequest\x1a\x15.farsnap.v2.SyncReply\x12:\n" +
+	"\x04Lend\x12\x16.farsnap.v2.TunnelData\x1a\x16.farsnap.v2.TunnelData(\x010\x01\x125\n" +
+	"\x06Report\x12\x11.farsnap.v2.Empty\x1a\x18.farsnap.v2.SourceReport\x126\n" +
+	"\x04Take\x12\x17.farsnap.v2.TakeRequest\x1a\x15.farsnap.v2.TakeReply\x122\n" +
+	"\x05Holds\x12\x11.farsnap.v2.Empty\x1a\x16.farsnap.v2.HoldsReply\x129\n" +
+	"\x05Break\x12\x18.farsnap.v2.BreakRequest\x1a\x16.farsnap.v2.HoldsReply\x12@\n" +
+	"\x06Forget\x12\x1e.farsnap.v2.DestinationRequest\x1a\x16.farsnap.v2.HoldsReply\x12=\n" +
+	"\bTakeOver\x12\x1e.farsnap.v2.DestinationRequest\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_source_proto_rawDescOnce sync.Once
@@ -1464,77 +1464,77 @@ func file_source_proto_rawDescGZIP() []byte {
 
 var file_source_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_source_proto_goTypes = []any{
-	(*SyncRequest)(nil),        // 0: farsnap.v1.SyncRequest
-	(*PinMark)(nil),            // 1: farsnap.v1.PinMark
-	(*Need)(nil),               // 2: farsnap.v1.Need
-	(*Claim)(nil),              // 3: farsnap.v1.Claim
-	(*SyncReply)(nil),          // 4: farsnap.v1.SyncReply
-	(*TunnelData)(nil),         // 5: farsnap.v1.TunnelData
-	(*TakeRequest)(nil),        // 6: farsnap.v1.TakeRequest
-	(*TakeReply)(nil),          // 7: farsnap.v1.TakeReply
-	(*DestinationRequest)(nil), // 8: farsnap.v1.DestinationRequest
-	(*BreakRequest)(nil),       // 9: farsnap.v1.BreakRequest
-	(*HoldsReply)(nil),         // 10: farsnap.v1.HoldsReply
-	(*Hold)(nil),               // 11: farsnap.v1.Hold
-	(*SourceReport)(nil),       // 12: farsnap.v1.SourceReport
-	(*FoldReport)(nil),         // 13: farsnap.v1.FoldReport
-	(*DestinationReport)(nil),  // 14: farsnap.v1.DestinationReport
-	(*SourceLedger)(nil),       // 15: farsnap.v1.SourceLedger
-	(*DestinationLedger)(nil),  // 16: farsnap.v1.DestinationLedger
-	nil,                        // 17: farsnap.v1.SourceLedger.DestinationsEntry
-	(*Snapshot)(nil),           // 18: farsnap.v1.Snapshot
-	(*Problem)(nil),            // 19: farsnap.v1.Problem
-	(*LinkReport)(nil),         // 20: farsnap.v1.LinkReport
-	(*Empty)(nil),              // 21: farsnap.v1.Empty
+	(*SyncRequest)(nil),        // 0: farsnap.v2.SyncRequest
+	(*PinMark)(nil),            // 1: farsnap.v2.PinMark
+	(*Need)(nil),               // 2: farsnap.v2.Need
+	(*Claim)(nil),              // 3: farsnap.v2.Claim
+	(*SyncReply)(nil),          // 4: farsnap.v2.SyncReply
+	(*TunnelData)(nil),         // 5: farsnap.v2.TunnelData
+	(*TakeRequest)(nil),        // 6: farsnap.v2.TakeRequest
+	(*TakeReply)(nil),          // 7: farsnap.v2.TakeReply
+	(*DestinationRequest)(nil), // 8: farsnap.v2.DestinationRequest
+	(*BreakRequest)(nil),       // 9: farsnap.v2.BreakRequest
+	(*HoldsReply)(nil),         // 10: farsnap.v2.HoldsReply
+	(*Hold)(nil),               // 11: farsnap.v2.Hold
+	(*SourceReport)(nil),       // 12: farsnap.v2.SourceReport
+	(*FoldReport)(nil),         // 13: farsnap.v2.FoldReport
+	(*DestinationReport)(nil),  // 14: farsnap.v2.DestinationReport
+	(*SourceLedger)(nil),       // 15: farsnap.v2.SourceLedger
+	(*DestinationLedger)(nil),  // 16: farsnap.v2.DestinationLedger
+	nil,                        // 17: farsnap.v2.SourceLedger.DestinationsEntry
+	(*Snapshot)(nil),           // 18: farsnap.v2.Snapshot
+	(*Problem)(nil),            // 19: farsnap.v2.Problem
+	(*LinkReport)(nil),         // 20: farsnap.v2.LinkReport
+	(*Empty)(nil),              // 21: farsnap.v2.Empty
 }
 var file_source_proto_depIdxs = []int32{
-	18, // 0: farsnap.v1.SyncRequest.head:type_name -> farsnap.v1.Snapshot
-	2,  // 1: farsnap.v1.SyncRequest.needs:type_name -> farsnap.v1.Need
-	18, // 2: farsnap.v1.SyncRequest.catalog:type_name -> farsnap.v1.Snapshot
-	4,  // 3: farsnap.v1.SyncRequest.last:type_name -> farsnap.v1.SyncReply
-	19, // 4: farsnap.v1.SyncRequest.stuck:type_name -> farsnap.v1.Problem
-	1,  // 5: farsnap.v1.SyncRequest.newest_pin:type_name -> farsnap.v1.PinMark
-	3,  // 6: farsnap.v1.Need.pins:type_name -> farsnap.v1.Claim
-	18, // 7: farsnap.v1.SyncReply.offer:type_name -> farsnap.v1.Snapshot
-	18, // 8: farsnap.v1.SyncReply.path:type_name -> farsnap.v1.Snapshot
-	19, // 9: farsnap.v1.SyncReply.conflict:type_name -> farsnap.v1.Problem
-	1,  // 10: farsnap.v1.SyncReply.newest_pin:type_name -> farsnap.v1.PinMark
-	18, // 11: farsnap.v1.TakeReply.snapshot:type_name -> farsnap.v1.Snapshot
-	11, // 12: farsnap.v1.HoldsReply.holds:type_name -> farsnap.v1.Hold
-	3,  // 13: farsnap.v1.Hold.pins:type_name -> farsnap.v1.Claim
-	18, // 14: farsnap.v1.SourceReport.newest:type_name -> farsnap.v1.Snapshot
-	14, // 15: farsnap.v1.SourceReport.destinations:type_name -> farsnap.v1.DestinationReport
-	13, // 16: farsnap.v1.SourceReport.last_scan:type_name -> farsnap.v1.FoldReport
-	13, // 17: farsnap.v1.SourceReport.last_fold:type_name -> farsnap.v1.FoldReport
-	20, // 18: farsnap.v1.SourceReport.link:type_name -> farsnap.v1.LinkReport
-	19, // 19: farsnap.v1.SourceReport.problems:type_name -> farsnap.v1.Problem
-	11, // 20: farsnap.v1.SourceReport.holds:type_name -> farsnap.v1.Hold
-	18, // 21: farsnap.v1.DestinationReport.acknowledged:type_name -> farsnap.v1.Snapshot
-	18, // 22: farsnap.v1.DestinationReport.offer:type_name -> farsnap.v1.Snapshot
-	19, // 23: farsnap.v1.DestinationReport.conflict:type_name -> farsnap.v1.Problem
-	17, // 24: farsnap.v1.SourceLedger.destinations:type_name -> farsnap.v1.SourceLedger.DestinationsEntry
-	18, // 25: farsnap.v1.DestinationLedger.acknowledged:type_name -> farsnap.v1.Snapshot
-	18, // 26: farsnap.v1.DestinationLedger.offer:type_name -> farsnap.v1.Snapshot
-	2,  // 27: farsnap.v1.DestinationLedger.needs:type_name -> farsnap.v1.Need
-	18, // 28: farsnap.v1.DestinationLedger.adopted:type_name -> farsnap.v1.Snapshot
-	1,  // 29: farsnap.v1.DestinationLedger.newest_pin:type_name -> farsnap.v1.PinMark
-	16, // 30: farsnap.v1.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v1.DestinationLedger
-	0,  // 31: farsnap.v1.Source.Sync:input_type -> farsnap.v1.SyncRequest
-	5,  // 32: farsnap.v1.Source.Lend:input_type -> farsnap.v1.TunnelData
-	21, // 33: farsnap.v1.Source.Report:input_type -> farsnap.v1.Empty
-	6,  // 34: farsnap.v1.Source.Take:input_type -> farsnap.v1.TakeRequest
-	21, // 35: farsnap.v1.Source.Holds:input_type -> farsnap.v1.Empty
-	9,  // 36: farsnap.v1.Source.Break:input_type -> farsnap.v1.BreakRequest
-	8,  // 37: farsnap.v1.Source.Forget:input_type -> farsnap.v1.DestinationRequest
-	8,  // 38: farsnap.v1.Source.TakeOver:input_type -> farsnap.v1.DestinationRequest
-	4,  // 39: farsnap.v1.Source.Sync:output_type -> farsnap.v1.SyncReply
-	5,  // 40: farsnap.v1.Source.Lend:output_type -> farsnap.v1.TunnelData
-	12, // 41: farsnap.v1.Source.Report:output_type -> farsnap.v1.SourceReport
-	7,  // 42: farsnap.v1.Source.Take:output_type -> farsnap.v1.TakeReply
-	10, // 43: farsnap.v1.Source.Holds:output_type -> farsnap.v1.HoldsReply
-	10, // 44: farsnap.v1.Source.Break:output_type -> farsnap.v1.HoldsReply
-	10, // 45: farsnap.v1.Source.Forget:output_type -> farsnap.v1.HoldsReply
-	21, // 46: farsnap.v1.Source.TakeOver:output_type -> farsnap.v1.Empty
+	18, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
+	2,  // 1: farsnap.v2.SyncRequest.needs:type_name -> farsnap.v2.Need
+	18, // 2: farsnap.v2.SyncRequest.catalog:type_name -> farsnap.v2.Snapshot
+	4,  // 3: farsnap.v2.SyncRequest.last:type_name -> farsnap.v2.SyncReply
+	19, // 4: farsnap.v2.SyncRequest.stuck:type_name -> farsnap.v2.Problem
+	1,  // 5: farsnap.v2.SyncRequest.newest_pin:type_name -> farsnap.v2.PinMark
+	3,  // 6: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
+	18, // 7: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
+	18, // 8: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
+	19, // 9: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
+	1,  // 10: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
+	18, // 11: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
+	11, // 12: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
+	3,  // 13: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
+	18, // 14: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
+	14, // 15: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
+	13, // 16: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
+	13, // 17: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
+	20, // 18: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
+	19, // 19: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
+	11, // 20: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
+	18, // 21: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
+	18, // 22: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
+	19, // 23: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
+	17, // 24: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
+	18, // 25: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
+	18, // 26: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
+	2,  // 27: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
+	18, // 28: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
+	1,  // 29: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
+	16, // 30: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
+	0,  // 31: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
+	5,  // 32: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
+	21, // 33: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
+	6,  // 34: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
+	21, // 35: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
+	9,  // 36: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
+	8,  // 37: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
+	8,  // 38: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
+	4,  // 39: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
+	5,  // 40: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
+	12, // 41: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
+	7,  // 42: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
+	10, // 43: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
+	10, // 44: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
+	10, // 45: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
+	21, // 46: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
 	39, // [39:47] is the sub-list for method output_type
 	31, // [31:39] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name

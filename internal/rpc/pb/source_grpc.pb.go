@@ -19,14 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Source_Sync_FullMethodName     = "/farsnap.v1.Source/Sync"
-	Source_Lend_FullMethodName     = "/farsnap.v1.Source/Lend"
-	Source_Report_FullMethodName   = "/farsnap.v1.Source/Report"
-	Source_Take_FullMethodName     = "/farsnap.v1.Source/Take"
-	Source_Holds_FullMethodName    = "/farsnap.v1.Source/Holds"
-	Source_Break_FullMethodName    = "/farsnap.v1.Source/Break"
-	Source_Forget_FullMethodName   = "/farsnap.v1.Source/Forget"
-	Source_TakeOver_FullMethodName = "/farsnap.v1.Source/TakeOver"
+	Source_Sync_FullMethodName     = "/farsnap.v2.Source/Sync"
+	Source_Lend_FullMethodName     = "/farsnap.v2.Source/Lend"
+	Source_Report_FullMethodName   = "/farsnap.v2.Source/Report"
+	Source_Take_FullMethodName     = "/farsnap.v2.Source/Take"
+	Source_Holds_FullMethodName    = "/farsnap.v2.Source/Holds"
+	Source_Break_FullMethodName    = "/farsnap.v2.Source/Break"
+	Source_Forget_FullMethodName   = "/farsnap.v2.Source/Forget"
+	Source_TakeOver_FullMethodName = "/farsnap.v2.Source/TakeOver"
 )
 
 // SourceClient is the client API for Source service.
@@ -358,7 +358,7 @@ func _Source_TakeOver_Handler(srv interface{}, ctx context.Context, dec func(int
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Source_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Source",
+	ServiceName: "farsnap.v2.Source",
 	HandlerType: (*SourceServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{

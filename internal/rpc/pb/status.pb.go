@@ -487,21 +487,21 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\x1a\rcontrol.proto\x1a\rreplica.proto\x1a\vstore.proto\"\xff\x01\n" +
+	"farsnap.v2\x1a\fcommon.proto\x1a\rcontrol.proto\x1a\rreplica.proto\x1a\vstore.proto\"\xff\x01\n" +
 	"\n" +
 	"SiteSurvey\x125\n" +
-	"\bcatalogs\x18\x01 \x03(\v2\x19.farsnap.v1.CatalogAnswerR\bcatalogs\x123\n" +
-	"\amirrors\x18( \x03(\v2\x19.farsnap.v1.CatalogAnswerR\amirrors\x12/\n" +
-	"\x06stores\x18\x02 \x03(\v2\x17.farsnap.v1.StoreAnswerR\x06stores\x12#\n" +
-	"\x04pins\x18\x03 \x03(\v2\x0f.farsnap.v1.PinR\x04pins\x12/\n" +
-	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems\"\x84\x01\n" +
+	"\bcatalogs\x18\x01 \x03(\v2\x19.farsnap.v2.CatalogAnswerR\bcatalogs\x123\n" +
+	"\amirrors\x18( \x03(\v2\x19.farsnap.v2.CatalogAnswerR\amirrors\x12/\n" +
+	"\x06stores\x18\x02 \x03(\v2\x17.farsnap.v2.StoreAnswerR\x06stores\x12#\n" +
+	"\x04pins\x18\x03 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x12/\n" +
+	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\"\x84\x01\n" +
 	"\rCatalogAnswer\x12*\n" +
-	"\x06member\x18\x01 \x01(\v2\x12.farsnap.v1.MemberR\x06member\x121\n" +
-	"\x06report\x18\x02 \x01(\v2\x19.farsnap.v1.ReplicaReportR\x06report\x12\x14\n" +
+	"\x06member\x18\x01 \x01(\v2\x12.farsnap.v2.MemberR\x06member\x121\n" +
+	"\x06report\x18\x02 \x01(\v2\x19.farsnap.v2.ReplicaReportR\x06report\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\"\x80\x01\n" +
 	"\vStoreAnswer\x12*\n" +
-	"\x06member\x18\x01 \x01(\v2\x12.farsnap.v1.MemberR\x06member\x12/\n" +
-	"\x06report\x18\x02 \x01(\v2\x17.farsnap.v1.StoreReportR\x06report\x12\x14\n" +
+	"\x06member\x18\x01 \x01(\v2\x12.farsnap.v2.MemberR\x06member\x12/\n" +
+	"\x06report\x18\x02 \x01(\v2\x17.farsnap.v2.StoreReportR\x06report\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\"6\n" +
 	"\x0eCompareRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
@@ -525,11 +525,11 @@ const file_status_proto_rawDesc = "" +
 	"\x06damage\x18\x06 \x01(\tR\x06damage\x12\x1a\n" +
 	"\brepaired\x18\a \x01(\bR\brepaired2?\n" +
 	"\bSurveyor\x123\n" +
-	"\x06Survey\x12\x11.farsnap.v1.Empty\x1a\x16.farsnap.v1.SiteSurvey2H\n" +
+	"\x06Survey\x12\x11.farsnap.v2.Empty\x1a\x16.farsnap.v2.SiteSurvey2H\n" +
 	"\aAuditor\x12=\n" +
-	"\x05Audit\x12\x18.farsnap.v1.AuditRequest\x1a\x18.farsnap.v1.CatalogAudit0\x012M\n" +
+	"\x05Audit\x12\x18.farsnap.v2.AuditRequest\x1a\x18.farsnap.v2.CatalogAudit0\x012M\n" +
 	"\bComparer\x12A\n" +
-	"\aCompare\x12\x1a.farsnap.v1.CompareRequest\x1a\x18.farsnap.v1.CompareReply0\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\aCompare\x12\x1a.farsnap.v2.CompareRequest\x1a\x18.farsnap.v2.CompareReply0\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_status_proto_rawDescOnce sync.Once
@@ -545,36 +545,36 @@ func file_status_proto_rawDescGZIP() []byte {
 
 var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_status_proto_goTypes = []any{
-	(*SiteSurvey)(nil),     // 0: farsnap.v1.SiteSurvey
-	(*CatalogAnswer)(nil),  // 1: farsnap.v1.CatalogAnswer
-	(*StoreAnswer)(nil),    // 2: farsnap.v1.StoreAnswer
-	(*CompareRequest)(nil), // 3: farsnap.v1.CompareRequest
-	(*CompareReply)(nil),   // 4: farsnap.v1.CompareReply
-	(*AuditRequest)(nil),   // 5: farsnap.v1.AuditRequest
-	(*CatalogAudit)(nil),   // 6: farsnap.v1.CatalogAudit
-	(*Pin)(nil),            // 7: farsnap.v1.Pin
-	(*Problem)(nil),        // 8: farsnap.v1.Problem
-	(*Member)(nil),         // 9: farsnap.v1.Member
-	(*ReplicaReport)(nil),  // 10: farsnap.v1.ReplicaReport
-	(*StoreReport)(nil),    // 11: farsnap.v1.StoreReport
-	(*Empty)(nil),          // 12: farsnap.v1.Empty
+	(*SiteSurvey)(nil),     // 0: farsnap.v2.SiteSurvey
+	(*CatalogAnswer)(nil),  // 1: farsnap.v2.CatalogAnswer
+	(*StoreAnswer)(nil),    // 2: farsnap.v2.StoreAnswer
+	(*CompareRequest)(nil), // 3: farsnap.v2.CompareRequest
+	(*CompareReply)(nil),   // 4: farsnap.v2.CompareReply
+	(*AuditRequest)(nil),   // 5: farsnap.v2.AuditRequest
+	(*CatalogAudit)(nil),   // 6: farsnap.v2.CatalogAudit
+	(*Pin)(nil),            // 7: farsnap.v2.Pin
+	(*Problem)(nil),        // 8: farsnap.v2.Problem
+	(*Member)(nil),         // 9: farsnap.v2.Member
+	(*ReplicaReport)(nil),  // 10: farsnap.v2.ReplicaReport
+	(*StoreReport)(nil),    // 11: farsnap.v2.StoreReport
+	(*Empty)(nil),          // 12: farsnap.v2.Empty
 }
 var file_status_proto_depIdxs = []int32{
-	1,  // 0: farsnap.v1.SiteSurvey.catalogs:type_name -> farsnap.v1.CatalogAnswer
-	1,  // 1: farsnap.v1.SiteSurvey.mirrors:type_name -> farsnap.v1.CatalogAnswer
-	2,  // 2: farsnap.v1.SiteSurvey.stores:type_name -> farsnap.v1.StoreAnswer
-	7,  // 3: farsnap.v1.SiteSurvey.pins:type_name -> farsnap.v1.Pin
-	8,  // 4: farsnap.v1.SiteSurvey.problems:type_name -> farsnap.v1.Problem
-	9,  // 5: farsnap.v1.CatalogAnswer.member:type_name -> farsnap.v1.Member
-	10, // 6: farsnap.v1.CatalogAnswer.report:type_name -> farsnap.v1.ReplicaReport
-	9,  // 7: farsnap.v1.StoreAnswer.member:type_name -> farsnap.v1.Member
-	11, // 8: farsnap.v1.StoreAnswer.report:type_name -> farsnap.v1.StoreReport
-	12, // 9: farsnap.v1.Surveyor.Survey:input_type -> farsnap.v1.Empty
-	5,  // 10: farsnap.v1.Auditor.Audit:input_type -> farsnap.v1.AuditRequest
-	3,  // 11: farsnap.v1.Comparer.Compare:input_type -> farsnap.v1.CompareRequest
-	0,  // 12: farsnap.v1.Surveyor.Survey:output_type -> farsnap.v1.SiteSurvey
-	6,  // 13: farsnap.v1.Auditor.Audit:output_type -> farsnap.v1.CatalogAudit
-	4,  // 14: farsnap.v1.Comparer.Compare:output_type -> farsnap.v1.CompareReply
+	1,  // 0: farsnap.v2.SiteSurvey.catalogs:type_name -> farsnap.v2.CatalogAnswer
+	1,  // 1: farsnap.v2.SiteSurvey.mirrors:type_name -> farsnap.v2.CatalogAnswer
+	2,  // 2: farsnap.v2.SiteSurvey.stores:type_name -> farsnap.v2.StoreAnswer
+	7,  // 3: farsnap.v2.SiteSurvey.pins:type_name -> farsnap.v2.Pin
+	8,  // 4: farsnap.v2.SiteSurvey.problems:type_name -> farsnap.v2.Problem
+	9,  // 5: farsnap.v2.CatalogAnswer.member:type_name -> farsnap.v2.Member
+	10, // 6: farsnap.v2.CatalogAnswer.report:type_name -> farsnap.v2.ReplicaReport
+	9,  // 7: farsnap.v2.StoreAnswer.member:type_name -> farsnap.v2.Member
+	11, // 8: farsnap.v2.StoreAnswer.report:type_name -> farsnap.v2.StoreReport
+	12, // 9: farsnap.v2.Surveyor.Survey:input_type -> farsnap.v2.Empty
+	5,  // 10: farsnap.v2.Auditor.Audit:input_type -> farsnap.v2.AuditRequest
+	3,  // 11: farsnap.v2.Comparer.Compare:input_type -> farsnap.v2.CompareRequest
+	0,  // 12: farsnap.v2.Surveyor.Survey:output_type -> farsnap.v2.SiteSurvey
+	6,  // 13: farsnap.v2.Auditor.Audit:output_type -> farsnap.v2.CatalogAudit
+	4,  // 14: farsnap.v2.Comparer.Compare:output_type -> farsnap.v2.CompareReply
 	12, // [12:15] is the sub-list for method output_type
 	9,  // [9:12] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name

@@ -19,7 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Surveyor_Survey_FullMethodName = "/farsnap.v1.Surveyor/Survey"
+	Surveyor_Survey_FullMethodName = "/farsnap.v2.Surveyor/Survey"
 )
 
 // SurveyorClient is the client API for Surveyor service.
@@ -114,7 +114,7 @@ func _Surveyor_Survey_Handler(srv interface{}, ctx context.Context, dec func(int
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Surveyor_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Surveyor",
+	ServiceName: "farsnap.v2.Surveyor",
 	HandlerType: (*SurveyorServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -127,7 +127,7 @@ var Surveyor_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Auditor_Audit_FullMethodName = "/farsnap.v1.Auditor/Audit"
+	Auditor_Audit_FullMethodName = "/farsnap.v2.Auditor/Audit"
 )
 
 // AuditorClient is the client API for Auditor service.
@@ -224,7 +224,7 @@ type Auditor_AuditServer = grpc.ServerStreamingServer[CatalogAudit]
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Auditor_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Auditor",
+	ServiceName: "farsnap.v2.Auditor",
 	HandlerType: (*AuditorServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{
@@ -238,7 +238,7 @@ var Auditor_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Comparer_Compare_FullMethodName = "/farsnap.v1.Comparer/Compare"
+	Comparer_Compare_FullMethodName = "/farsnap.v2.Comparer/Compare"
 )
 
 // ComparerClient is the client API for Comparer service.
@@ -335,7 +335,7 @@ type Comparer_CompareServer = grpc.ServerStreamingServer[CompareReply]
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Comparer_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Comparer",
+	ServiceName: "farsnap.v2.Comparer",
 	HandlerType: (*ComparerServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{

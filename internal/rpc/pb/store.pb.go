@@ -24,7 +24,7 @@ const (
 type BlockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // block.PackIDs; at most 8,192
-	Class         Class                  `protobuf:"varint,2,opt,name=class,proto3,enum=farsnap.v1.Class" json:"class,omitempty"`
+	Class         Class                  `protobuf:"varint,2,opt,name=class,proto3,enum=farsnap.v2.Class" json:"class,omitempty"`
 	Job           string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`                                        // Pin.Account; the link is shared by user, then by job
 	HydratedOnly  bool                   `protobuf:"varint,4,opt,name=hydrated_only,json=hydratedOnly,proto3" json:"hydrated_only,omitempty"` // fetch nothing; list what is lacking in `missing`
 	unknownFields protoimpl.UnknownFields
@@ -803,10 +803,10 @@ var File_store_proto protoreflect.FileDescriptor
 const file_store_proto_rawDesc = "" +
 	"\n" +
 	"\vstore.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\x80\x01\n" +
+	"farsnap.v2\x1a\fcommon.proto\"\x80\x01\n" +
 	"\fBlockRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
-	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v1.ClassR\x05class\x12\x10\n" +
+	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v2.ClassR\x05class\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\x12#\n" +
 	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\"\x94\x02\n" +
 	"\n" +
@@ -874,18 +874,18 @@ const file_store_proto_rawDesc = "" +
 	"\x12oldest_wait_millis\x18\x10 \x01(\x03R\x10oldestWaitMillis\x12\x1a\n" +
 	"\bretiring\x18\x11 \x01(\bR\bretiring\x12\x1c\n" +
 	"\trepairing\x18\x12 \x01(\bR\trepairing\x12/\n" +
-	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v1.ProblemR\bproblems2\xe2\x04\n" +
+	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems2\xe2\x04\n" +
 	"\x05Store\x12:\n" +
-	"\x04Read\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x12=\n" +
-	"\aHydrate\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x129\n" +
-	"\x05Evict\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReply\x12D\n" +
-	"\bHoldings\x12\x1b.farsnap.v1.HoldingsRequest\x1a\x19.farsnap.v1.HoldingsReply0\x01\x129\n" +
-	"\x04Keep\x12\x17.farsnap.v1.KeepRequest\x1a\x16.farsnap.v1.BlockReply0\x01\x12A\n" +
-	"\x06Verify\x12\x1d.farsnap.v1.StoreAuditRequest\x1a\x16.farsnap.v1.StoreAudit0\x01\x124\n" +
-	"\x06Status\x12\x11.farsnap.v1.Empty\x1a\x17.farsnap.v1.StoreReport\x12:\n" +
-	"\tHeartbeat\x12\x1a.farsnap.v1.StoreHeartbeat\x1a\x11.farsnap.v1.Empty\x123\n" +
-	"\x03Put\x12\x17.farsnap.v1.StoreFrames\x1a\x11.farsnap.v1.Empty(\x01\x128\n" +
-	"\x04Drop\x12\x18.farsnap.v1.BlockRequest\x1a\x16.farsnap.v1.BlockReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04Read\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x12=\n" +
+	"\aHydrate\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x129\n" +
+	"\x05Evict\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply\x12D\n" +
+	"\bHoldings\x12\x1b.farsnap.v2.HoldingsRequest\x1a\x19.farsnap.v2.HoldingsReply0\x01\x129\n" +
+	"\x04Keep\x12\x17.farsnap.v2.KeepRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x12A\n" +
+	"\x06Verify\x12\x1d.farsnap.v2.StoreAuditRequest\x1a\x16.farsnap.v2.StoreAudit0\x01\x124\n" +
+	"\x06Status\x12\x11.farsnap.v2.Empty\x1a\x17.farsnap.v2.StoreReport\x12:\n" +
+	"\tHeartbeat\x12\x1a.farsnap.v2.StoreHeartbeat\x1a\x11.farsnap.v2.Empty\x123\n" +
+	"\x03Put\x12\x17.farsnap.v2.StoreFrames\x1a\x11.farsnap.v2.Empty(\x01\x128\n" +
+	"\x04Drop\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_store_proto_rawDescOnce sync.Once
@@ -901,43 +901,43 @@ func file_store_proto_rawDescGZIP() []byte {
 
 var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_store_proto_goTypes = []any{
-	(*BlockRequest)(nil),      // 0: farsnap.v1.BlockRequest
-	(*BlockReply)(nil),        // 1: farsnap.v1.BlockReply
-	(*HoldingsRequest)(nil),   // 2: farsnap.v1.HoldingsRequest
-	(*HoldingsReply)(nil),     // 3: farsnap.v1.HoldingsReply
-	(*KeepRequest)(nil),       // 4: farsnap.v1.KeepRequest
-	(*StoreFrames)(nil),       // 5: farsnap.v1.StoreFrames
-	(*StoreHeartbeat)(nil),    // 6: farsnap.v1.StoreHeartbeat
-	(*StoreAuditRequest)(nil), // 7: farsnap.v1.StoreAuditRequest
-	(*StoreAudit)(nil),        // 8: farsnap.v1.StoreAudit
-	(*StoreReport)(nil),       // 9: farsnap.v1.StoreReport
-	(Class)(0),                // 10: farsnap.v1.Class
-	(*Problem)(nil),           // 11: farsnap.v1.Problem
-	(*Empty)(nil),             // 12: farsnap.v1.Empty
+	(*BlockRequest)(nil),      // 0: farsnap.v2.BlockRequest
+	(*BlockReply)(nil),        // 1: farsnap.v2.BlockReply
+	(*HoldingsRequest)(nil),   // 2: farsnap.v2.HoldingsRequest
+	(*HoldingsReply)(nil),     // 3: farsnap.v2.HoldingsReply
+	(*KeepRequest)(nil),       // 4: farsnap.v2.KeepRequest
+	(*StoreFrames)(nil),       // 5: farsnap.v2.StoreFrames
+	(*StoreHeartbeat)(nil),    // 6: farsnap.v2.StoreHeartbeat
+	(*StoreAuditRequest)(nil), // 7: farsnap.v2.StoreAuditRequest
+	(*StoreAudit)(nil),        // 8: farsnap.v2.StoreAudit
+	(*StoreReport)(nil),       // 9: farsnap.v2.StoreReport
+	(Class)(0),                // 10: farsnap.v2.Class
+	(*Problem)(nil),           // 11: farsnap.v2.Problem
+	(*Empty)(nil),             // 12: farsnap.v2.Empty
 }
 var file_store_proto_depIdxs = []int32{
-	10, // 0: farsnap.v1.BlockRequest.class:type_name -> farsnap.v1.Class
-	11, // 1: farsnap.v1.StoreReport.problems:type_name -> farsnap.v1.Problem
-	0,  // 2: farsnap.v1.Store.Read:input_type -> farsnap.v1.BlockRequest
-	0,  // 3: farsnap.v1.Store.Hydrate:input_type -> farsnap.v1.BlockRequest
-	0,  // 4: farsnap.v1.Store.Evict:input_type -> farsnap.v1.BlockRequest
-	2,  // 5: farsnap.v1.Store.Holdings:input_type -> farsnap.v1.HoldingsRequest
-	4,  // 6: farsnap.v1.Store.Keep:input_type -> farsnap.v1.KeepRequest
-	7,  // 7: farsnap.v1.Store.Verify:input_type -> farsnap.v1.StoreAuditRequest
-	12, // 8: farsnap.v1.Store.Status:input_type -> farsnap.v1.Empty
-	6,  // 9: farsnap.v1.Store.Heartbeat:input_type -> farsnap.v1.StoreHeartbeat
-	5,  // 10: farsnap.v1.Store.Put:input_type -> farsnap.v1.StoreFrames
-	0,  // 11: farsnap.v1.Store.Drop:input_type -> farsnap.v1.BlockRequest
-	1,  // 12: farsnap.v1.Store.Read:output_type -> farsnap.v1.BlockReply
-	1,  // 13: farsnap.v1.Store.Hydrate:output_type -> farsnap.v1.BlockReply
-	1,  // 14: farsnap.v1.Store.Evict:output_type -> farsnap.v1.BlockReply
-	3,  // 15: farsnap.v1.Store.Holdings:output_type -> farsnap.v1.HoldingsReply
-	1,  // 16: farsnap.v1.Store.Keep:output_type -> farsnap.v1.BlockReply
-	8,  // 17: farsnap.v1.Store.Verify:output_type -> farsnap.v1.StoreAudit
-	9,  // 18: farsnap.v1.Store.Status:output_type -> farsnap.v1.StoreReport
-	12, // 19: farsnap.v1.Store.Heartbeat:output_type -> farsnap.v1.Empty
-	12, // 20: farsnap.v1.Store.Put:output_type -> farsnap.v1.Empty
-	1,  // 21: farsnap.v1.Store.Drop:output_type -> farsnap.v1.BlockReply
+	10, // 0: farsnap.v2.BlockRequest.class:type_name -> farsnap.v2.Class
+	11, // 1: farsnap.v2.StoreReport.problems:type_name -> farsnap.v2.Problem
+	0,  // 2: farsnap.v2.Store.Read:input_type -> farsnap.v2.BlockRequest
+	0,  // 3: farsnap.v2.Store.Hydrate:input_type -> farsnap.v2.BlockRequest
+	0,  // 4: farsnap.v2.Store.Evict:input_type -> farsnap.v2.BlockRequest
+	2,  // 5: farsnap.v2.Store.Holdings:input_type -> farsnap.v2.HoldingsRequest
+	4,  // 6: farsnap.v2.Store.Keep:input_type -> farsnap.v2.KeepRequest
+	7,  // 7: farsnap.v2.Store.Verify:input_type -> farsnap.v2.StoreAuditRequest
+	12, // 8: farsnap.v2.Store.Status:input_type -> farsnap.v2.Empty
+	6,  // 9: farsnap.v2.Store.Heartbeat:input_type -> farsnap.v2.StoreHeartbeat
+	5,  // 10: farsnap.v2.Store.Put:input_type -> farsnap.v2.StoreFrames
+	0,  // 11: farsnap.v2.Store.Drop:input_type -> farsnap.v2.BlockRequest
+	1,  // 12: farsnap.v2.Store.Read:output_type -> farsnap.v2.BlockReply
+	1,  // 13: farsnap.v2.Store.Hydrate:output_type -> farsnap.v2.BlockReply
+	1,  // 14: farsnap.v2.Store.Evict:output_type -> farsnap.v2.BlockReply
+	3,  // 15: farsnap.v2.Store.Holdings:output_type -> farsnap.v2.HoldingsReply
+	1,  // 16: farsnap.v2.Store.Keep:output_type -> farsnap.v2.BlockReply
+	8,  // 17: farsnap.v2.Store.Verify:output_type -> farsnap.v2.StoreAudit
+	9,  // 18: farsnap.v2.Store.Status:output_type -> farsnap.v2.StoreReport
+	12, // 19: farsnap.v2.Store.Heartbeat:output_type -> farsnap.v2.Empty
+	12, // 20: farsnap.v2.Store.Put:output_type -> farsnap.v2.Empty
+	1,  // 21: farsnap.v2.Store.Drop:output_type -> farsnap.v2.BlockReply
 	12, // [12:22] is the sub-list for method output_type
 	2,  // [2:12] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name

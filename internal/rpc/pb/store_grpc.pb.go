@@ -19,16 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Store_Read_FullMethodName      = "/farsnap.v1.Store/Read"
-	Store_Hydrate_FullMethodName   = "/farsnap.v1.Store/Hydrate"
-	Store_Evict_FullMethodName     = "/farsnap.v1.Store/Evict"
-	Store_Holdings_FullMethodName  = "/farsnap.v1.Store/Holdings"
-	Store_Keep_FullMethodName      = "/farsnap.v1.Store/Keep"
-	Store_Verify_FullMethodName    = "/farsnap.v1.Store/Verify"
-	Store_Status_FullMethodName    = "/farsnap.v1.Store/Status"
-	Store_Heartbeat_FullMethodName = "/farsnap.v1.Store/Heartbeat"
-	Store_Put_FullMethodName       = "/farsnap.v1.Store/Put"
-	Store_Drop_FullMethodName      = "/farsnap.v1.Store/Drop"
+	Store_Read_FullMethodName      = "/farsnap.v2.Store/Read"
+	Store_Hydrate_FullMethodName   = "/farsnap.v2.Store/Hydrate"
+	Store_Evict_FullMethodName     = "/farsnap.v2.Store/Evict"
+	Store_Holdings_FullMethodName  = "/farsnap.v2.Store/Holdings"
+	Store_Keep_FullMethodName      = "/farsnap.v2.Store/Keep"
+	Store_Verify_FullMethodName    = "/farsnap.v2.Store/Verify"
+	Store_Status_FullMethodName    = "/farsnap.v2.Store/Status"
+	Store_Heartbeat_FullMethodName = "/farsnap.v2.Store/Heartbeat"
+	Store_Put_FullMethodName       = "/farsnap.v2.Store/Put"
+	Store_Drop_FullMethodName      = "/farsnap.v2.Store/Drop"
 )
 
 // StoreClient is the client API for Store service.
@@ -470,7 +470,7 @@ func _Store_Drop_Handler(srv interface{}, ctx context.Context, dec func(interfac
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Store_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Store",
+	ServiceName: "farsnap.v2.Store",
 	HandlerType: (*StoreServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{

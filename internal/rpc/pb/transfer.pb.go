@@ -141,16 +141,16 @@ var File_transfer_proto protoreflect.FileDescriptor
 const file_transfer_proto_rawDesc = "" +
 	"\n" +
 	"\x0etransfer.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\"\x80\x01\n" +
+	"farsnap.v2\x1a\fcommon.proto\"\x80\x01\n" +
 	"\x0eSegmentRequest\x12(\n" +
-	"\x04from\x18\x01 \x01(\v2\x14.farsnap.v1.SnapshotR\x04from\x12$\n" +
-	"\x02to\x18\x02 \x01(\v2\x14.farsnap.v1.SnapshotR\x02to\x12\x0e\n" +
+	"\x04from\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x04from\x12$\n" +
+	"\x02to\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x02to\x12\x0e\n" +
 	"\x02lo\x18\x03 \x01(\fR\x02lo\x12\x0e\n" +
 	"\x02hi\x18\x04 \x01(\fR\x02hi\"(\n" +
 	"\fSegmentReply\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment2K\n" +
 	"\bTransfer\x12?\n" +
-	"\aSegment\x12\x1a.farsnap.v1.SegmentRequest\x1a\x18.farsnap.v1.SegmentReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\aSegment\x12\x1a.farsnap.v2.SegmentRequest\x1a\x18.farsnap.v2.SegmentReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_transfer_proto_rawDescOnce sync.Once
@@ -166,15 +166,15 @@ func file_transfer_proto_rawDescGZIP() []byte {
 
 var file_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_transfer_proto_goTypes = []any{
-	(*SegmentRequest)(nil), // 0: farsnap.v1.SegmentRequest
-	(*SegmentReply)(nil),   // 1: farsnap.v1.SegmentReply
-	(*Snapshot)(nil),       // 2: farsnap.v1.Snapshot
+	(*SegmentRequest)(nil), // 0: farsnap.v2.SegmentRequest
+	(*SegmentReply)(nil),   // 1: farsnap.v2.SegmentReply
+	(*Snapshot)(nil),       // 2: farsnap.v2.Snapshot
 }
 var file_transfer_proto_depIdxs = []int32{
-	2, // 0: farsnap.v1.SegmentRequest.from:type_name -> farsnap.v1.Snapshot
-	2, // 1: farsnap.v1.SegmentRequest.to:type_name -> farsnap.v1.Snapshot
-	0, // 2: farsnap.v1.Transfer.Segment:input_type -> farsnap.v1.SegmentRequest
-	1, // 3: farsnap.v1.Transfer.Segment:output_type -> farsnap.v1.SegmentReply
+	2, // 0: farsnap.v2.SegmentRequest.from:type_name -> farsnap.v2.Snapshot
+	2, // 1: farsnap.v2.SegmentRequest.to:type_name -> farsnap.v2.Snapshot
+	0, // 2: farsnap.v2.Transfer.Segment:input_type -> farsnap.v2.SegmentRequest
+	1, // 3: farsnap.v2.Transfer.Segment:output_type -> farsnap.v2.SegmentReply
 	3, // [3:4] is the sub-list for method output_type
 	2, // [2:3] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name

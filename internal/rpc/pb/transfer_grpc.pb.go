@@ -19,7 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Transfer_Segment_FullMethodName = "/farsnap.v1.Transfer/Segment"
+	Transfer_Segment_FullMethodName = "/farsnap.v2.Transfer/Segment"
 )
 
 // TransferClient is the client API for Transfer service.
@@ -120,7 +120,7 @@ func _Transfer_Segment_Handler(srv interface{}, ctx context.Context, dec func(in
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Transfer_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Transfer",
+	ServiceName: "farsnap.v2.Transfer",
 	HandlerType: (*TransferServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{

@@ -74,7 +74,7 @@ func (WarmVerb) EnumDescriptor() ([]byte, []int) {
 // targets.
 type WarmOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Verb          WarmVerb               `protobuf:"varint,1,opt,name=verb,proto3,enum=farsnap.v1.WarmVerb" json:"verb,omitempty"`
+	Verb          WarmVerb               `protobuf:"varint,1,opt,name=verb,proto3,enum=farsnap.v2.WarmVerb" json:"verb,omitempty"`
 	Pin           string                 `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"` // the name of a live pin; empty for the head
 	Targets       []*WarmTarget          `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty"`
 	SourcePath    []byte                 `protobuf:"bytes,4,opt,name=source_path,json=sourcePath,proto3" json:"source_path,omitempty"` // where the tree lies at the source; empty for what the source says
@@ -251,11 +251,11 @@ const file_warm_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"warm.proto\x12\n" +
-	"farsnap.v1\"\x9a\x01\n" +
+	"farsnap.v2\"\x9a\x01\n" +
 	"\tWarmOrder\x12(\n" +
-	"\x04verb\x18\x01 \x01(\x0e2\x14.farsnap.v1.WarmVerbR\x04verb\x12\x10\n" +
+	"\x04verb\x18\x01 \x01(\x0e2\x14.farsnap.v2.WarmVerbR\x04verb\x12\x10\n" +
 	"\x03pin\x18\x02 \x01(\tR\x03pin\x120\n" +
-	"\atargets\x18\x03 \x03(\v2\x16.farsnap.v1.WarmTargetR\atargets\x12\x1f\n" +
+	"\atargets\x18\x03 \x03(\v2\x16.farsnap.v2.WarmTargetR\atargets\x12\x1f\n" +
 	"\vsource_path\x18\x04 \x01(\fR\n" +
 	"sourcePath\"H\n" +
 	"\n" +
@@ -270,7 +270,7 @@ const file_warm_proto_rawDesc = "" +
 	"\x0eWARM_VERB_WARM\x10\x01\x12\x13\n" +
 	"\x0fWARM_VERB_EVICT\x10\x022E\n" +
 	"\x06Warmer\x12;\n" +
-	"\x04Warm\x12\x15.farsnap.v1.WarmOrder\x1a\x18.farsnap.v1.WarmProgress(\x010\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04Warm\x12\x15.farsnap.v2.WarmOrder\x1a\x18.farsnap.v2.WarmProgress(\x010\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_warm_proto_rawDescOnce sync.Once
@@ -287,16 +287,16 @@ func file_warm_proto_rawDescGZIP() []byte {
 var file_warm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_warm_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_warm_proto_goTypes = []any{
-	(WarmVerb)(0),        // 0: farsnap.v1.WarmVerb
-	(*WarmOrder)(nil),    // 1: farsnap.v1.WarmOrder
-	(*WarmTarget)(nil),   // 2: farsnap.v1.WarmTarget
-	(*WarmProgress)(nil), // 3: farsnap.v1.WarmProgress
+	(WarmVerb)(0),        // 0: farsnap.v2.WarmVerb
+	(*WarmOrder)(nil),    // 1: farsnap.v2.WarmOrder
+	(*WarmTarget)(nil),   // 2: farsnap.v2.WarmTarget
+	(*WarmProgress)(nil), // 3: farsnap.v2.WarmProgress
 }
 var file_warm_proto_depIdxs = []int32{
-	0, // 0: farsnap.v1.WarmOrder.verb:type_name -> farsnap.v1.WarmVerb
-	2, // 1: farsnap.v1.WarmOrder.targets:type_name -> farsnap.v1.WarmTarget
-	1, // 2: farsnap.v1.Warmer.Warm:input_type -> farsnap.v1.WarmOrder
-	3, // 3: farsnap.v1.Warmer.Warm:output_type -> farsnap.v1.WarmProgress
+	0, // 0: farsnap.v2.WarmOrder.verb:type_name -> farsnap.v2.WarmVerb
+	2, // 1: farsnap.v2.WarmOrder.targets:type_name -> farsnap.v2.WarmTarget
+	1, // 2: farsnap.v2.Warmer.Warm:input_type -> farsnap.v2.WarmOrder
+	3, // 3: farsnap.v2.Warmer.Warm:output_type -> farsnap.v2.WarmProgress
 	3, // [3:4] is the sub-list for method output_type
 	2, // [2:3] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name

@@ -19,7 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Warmer_Warm_FullMethodName = "/farsnap.v1.Warmer/Warm"
+	Warmer_Warm_FullMethodName = "/farsnap.v2.Warmer/Warm"
 )
 
 // WarmerClient is the client API for Warmer service.
@@ -108,7 +108,7 @@ type Warmer_WarmServer = grpc.BidiStreamingServer[WarmOrder, WarmProgress]
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Warmer_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Warmer",
+	ServiceName: "farsnap.v2.Warmer",
 	HandlerType: (*WarmerServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{

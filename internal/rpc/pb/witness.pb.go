@@ -190,23 +190,23 @@ var File_witness_proto protoreflect.FileDescriptor
 const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"\rwitness.proto\x12\n" +
-	"farsnap.v1\x1a\fcommon.proto\x1a\rcontrol.proto\"%\n" +
+	"farsnap.v2\x1a\fcommon.proto\x1a\rcontrol.proto\"%\n" +
 	"\rRecallRequest\x12\x14\n" +
 	"\x05whole\x18\x01 \x01(\bR\x05whole\"\xd6\x01\n" +
 	"\rWitnessRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12#\n" +
-	"\x04pins\x18\x03 \x03(\v2\x0f.farsnap.v1.PinR\x04pins\x127\n" +
-	"\x04jobs\x18\x04 \x03(\v2#.farsnap.v1.WitnessRecord.JobsEntryR\x04jobs\x1a7\n" +
+	"\x04pins\x18\x03 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x127\n" +
+	"\x04jobs\x18\x04 \x03(\v2#.farsnap.v2.WitnessRecord.JobsEntryR\x04jobs\x1a7\n" +
 	"\tJobsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
 	"\x0eReplaceRequest\x12\x1a\n" +
 	"\breplaces\x18\x01 \x01(\x03R\breplaces\x121\n" +
-	"\x06record\x18\x02 \x01(\v2\x19.farsnap.v1.WitnessRecordR\x06record2\x83\x01\n" +
+	"\x06record\x18\x02 \x01(\v2\x19.farsnap.v2.WitnessRecordR\x06record2\x83\x01\n" +
 	"\aWitness\x12>\n" +
-	"\x06Recall\x12\x19.farsnap.v1.RecallRequest\x1a\x19.farsnap.v1.WitnessRecord\x128\n" +
-	"\aReplace\x12\x1a.farsnap.v1.ReplaceRequest\x1a\x11.farsnap.v1.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x06Recall\x12\x19.farsnap.v2.RecallRequest\x1a\x19.farsnap.v2.WitnessRecord\x128\n" +
+	"\aReplace\x12\x1a.farsnap.v2.ReplaceRequest\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_witness_proto_rawDescOnce sync.Once
@@ -222,21 +222,21 @@ func file_witness_proto_rawDescGZIP() []byte {
 
 var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_witness_proto_goTypes = []any{
-	(*RecallRequest)(nil),  // 0: farsnap.v1.RecallRequest
-	(*WitnessRecord)(nil),  // 1: farsnap.v1.WitnessRecord
-	(*ReplaceRequest)(nil), // 2: farsnap.v1.ReplaceRequest
-	nil,                    // 3: farsnap.v1.WitnessRecord.JobsEntry
-	(*Pin)(nil),            // 4: farsnap.v1.Pin
-	(*Empty)(nil),          // 5: farsnap.v1.Empty
+	(*RecallRequest)(nil),  // 0: farsnap.v2.RecallRequest
+	(*WitnessRecord)(nil),  // 1: farsnap.v2.WitnessRecord
+	(*ReplaceRequest)(nil), // 2: farsnap.v2.ReplaceRequest
+	nil,                    // 3: farsnap.v2.WitnessRecord.JobsEntry
+	(*Pin)(nil),            // 4: farsnap.v2.Pin
+	(*Empty)(nil),          // 5: farsnap.v2.Empty
 }
 var file_witness_proto_depIdxs = []int32{
-	4, // 0: farsnap.v1.WitnessRecord.pins:type_name -> farsnap.v1.Pin
-	3, // 1: farsnap.v1.WitnessRecord.jobs:type_name -> farsnap.v1.WitnessRecord.JobsEntry
-	1, // 2: farsnap.v1.ReplaceRequest.record:type_name -> farsnap.v1.WitnessRecord
-	0, // 3: farsnap.v1.Witness.Recall:input_type -> farsnap.v1.RecallRequest
-	2, // 4: farsnap.v1.Witness.Replace:input_type -> farsnap.v1.ReplaceRequest
-	1, // 5: farsnap.v1.Witness.Recall:output_type -> farsnap.v1.WitnessRecord
-	5, // 6: farsnap.v1.Witness.Replace:output_type -> farsnap.v1.Empty
+	4, // 0: farsnap.v2.WitnessRecord.pins:type_name -> farsnap.v2.Pin
+	3, // 1: farsnap.v2.WitnessRecord.jobs:type_name -> farsnap.v2.WitnessRecord.JobsEntry
+	1, // 2: farsnap.v2.ReplaceRequest.record:type_name -> farsnap.v2.WitnessRecord
+	0, // 3: farsnap.v2.Witness.Recall:input_type -> farsnap.v2.RecallRequest
+	2, // 4: farsnap.v2.Witness.Replace:input_type -> farsnap.v2.ReplaceRequest
+	1, // 5: farsnap.v2.Witness.Recall:output_type -> farsnap.v2.WitnessRecord
+	5, // 6: farsnap.v2.Witness.Replace:output_type -> farsnap.v2.Empty
 	5, // [5:7] is the sub-list for method output_type
 	3, // [3:5] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name

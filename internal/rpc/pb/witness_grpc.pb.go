@@ -19,8 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Witness_Recall_FullMethodName  = "/farsnap.v1.Witness/Recall"
-	Witness_Replace_FullMethodName = "/farsnap.v1.Witness/Replace"
+	Witness_Recall_FullMethodName  = "/farsnap.v2.Witness/Recall"
+	Witness_Replace_FullMethodName = "/farsnap.v2.Witness/Replace"
 )
 
 // WitnessClient is the client API for Witness service.
@@ -154,7 +154,7 @@ func _Witness_Replace_Handler(srv interface{}, ctx context.Context, dec func(int
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Witness_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v1.Witness",
+	ServiceName: "farsnap.v2.Witness",
 	HandlerType: (*WitnessServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{

@@ -98,7 +98,7 @@ func (s *Server) authorize(ctx context.Context, method string) error {
 	roles, known := s.access[method]
 	if !known {
 		return status.Errorf(codes.Unimplemented,
-			"this daemon speaks protocol v1 and doesn't serve %q; check its address, and that both ends run the same release", method)
+			"this daemon speaks protocol v2 and doesn't serve %q; check its address, and that both ends run the same release", method)
 	}
 	if cert := Caller(ctx); !pki.HasRole(cert, roles...) {
 		return status.Errorf(codes.PermissionDenied, "%s needs a certificate with one of the roles %v, and that of %q has %v",

@@ -161,7 +161,7 @@ func testUnknownMethods(t *testing.T, conn grpc.ClientConnInterface) {
 	for _, method := range []string{"/farsnap.v2.Store/Evict", pb.Store_Hydrate_FullMethodName} {
 		err := conn.Invoke(t.Context(), method, &pb.BlockRequest{}, &pb.BlockReply{})
 		assert.Equal(t, codes.Unimplemented, status.Code(err))
-		assert.ErrorContains(t, err, "speaks protocol v1")
+		assert.ErrorContains(t, err, "speaks protocol v2")
 	}
 }
 
