@@ -53,9 +53,11 @@ func (s *Service) load(dir string) error {
 	}
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
-		if failed := s.loadList(dir, entry); failed != nil {
-			err = errors.Join(err, failed, os.Remove(filepath.Join(dir, entry.Name())))
+		failed := s.loadList(dir, entry)
+		if errors.Is(failed, durable.ErrDamaged) { // A later release's list stays.
+			failed = errors.Join(failed, os.Remove(filepath.Join(dir, entry.Name())))
 		}
+		err = errors.Join(err, failed)
 	}
 	return err
 }
@@ -63,7 +65,7 @@ func (s *Service) load(dir string) error {
 func (s *Service) loadList(dir string, entry fs.DirEntry) error {
 	var id uint64
 	if _, err := fmt.Sscanf(entry.Name(), fileName, &id); err != nil {
-		return fmt.Errorf("%s is no list: %w", entry.Name(), err)
+		return fmt.Errorf("%s is %w", entry.Name(), durable.ErrDamaged) // as by a crash while it was written
 	}
 	var saved savedList
 	info, err := entry.Info()
