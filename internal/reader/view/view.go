@@ -51,6 +51,14 @@ type Site interface {
 	Hydrate(context.Context, site.Ask, []block.ID) (site.Outcome, error)
 }
 
+// Lease is what a view needs of a lease.Lease. The simulator has its own.
+type Lease interface {
+	Pin() *pb.Pin
+	Ended() <-chan struct{}
+	Waiting() (done func())
+	Over(context.Context) bool
+}
+
 // Host holds what the views of one worker share.
 type Host struct {
 	site     Site
@@ -90,7 +98,7 @@ type Options struct {
 type View struct {
 	id      uint64 // random
 	host    *Host
-	lease   *lease.Lease
+	lease   Lease
 	pin     *pb.Pin
 	job     string
 	version tree.Version
@@ -115,7 +123,7 @@ type untimed struct{}
 
 // Open shows the snapshot, or the subtree of it, that the lease pins. Like the wait
 // for a pin, it isn't bounded by the read timeout.
-func (h *Host) Open(ctx context.Context, l *lease.Lease, options Options) (*View, error) {
+func (h *Host) Open(ctx context.Context, l Lease, options Options) (*View, error) {
 	v := h.newView(l, options)
 	ctx = context.WithValue(ctx, untimed{}, true)
 	root, err := v.lookupRemote(ctx, 0, "")
@@ -139,13 +147,13 @@ func (h *Host) Open(ctx context.Context, l *lease.Lease, options Options) (*View
 
 // Reopen is Open without a call to the destination, given the view's Root from
 // before a restart.
-func (h *Host) Reopen(l *lease.Lease, options Options, root tree.Entry) *View {
+func (h *Host) Reopen(l Lease, options Options, root tree.Entry) *View {
 	v := h.newView(l, options)
 	v.root = root
 	return v
 }
 
-func (h *Host) newView(l *lease.Lease, options Options) *View {
+func (h *Host) newView(l Lease, options Options) *View {
 	pin := l.Pin()
 	v := &View{id: rand.Uint64(), host: h, lease: l, pin: pin, job: pin.Account(), version: pin.Snapshot.Tree().Version(), options: options}
 	v.ctx, v.cancel = context.WithCancelCause(context.Background())

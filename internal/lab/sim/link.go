@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/link"
+)
+
+// crossing is a block that has been asked of the source.
+type crossing struct {
+	ticket uint64
+	store  int
+	class  pb.Class
+	sent   bool
+	landed chan struct{}
+}
+
+// wan sends blocks in the source's own order, at a fixed rate. It stands for the stores' disks too:
+// what has landed is hydrated for good.
+type wan struct {
+	files *namespace
+	pipe  line // seconds
+	rate  float64
+	asked chan struct{}
+
+	mu     sync.Mutex
+	order  *link.Order
+	blocks map[block.ID]*crossing
+	shared int64 // bytes sent
+	own    int64
+}
+
+func newWAN(files *namespace, rate float64) *wan {
+	return &wan{
+		files: files, pipe: line{rate: 1}, rate: rate, asked: make(chan struct{}, 1),
+		order: link.NewOrder(), blocks: map[block.ID]*crossing{},
+	}
+}
+
+// want returns a block's crossing, or nil if it is cold and mayn't be fetched. pulled says that it crosses for this ask.
+func (w *wan) want(store int, id block.ID, ask site.Ask) (c *crossing, pulled bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	c = w.blocks[id]
+	switch {
+	case c != nil && c.hydrated():
+		return c, false
+	case ask.HydratedOnly:
+		return nil, false
+	case c == nil:
+		c, pulled = &crossing{ticket: uint64(len(w.blocks)), store: store, landed: make(chan struct{})}, true
+		w.blocks[id] = c
+	case c.sent || ask.Class <= c.class:
+		return c, false
+	}
+	c.class = ask.Class
+	w.order.Ask(c.store, c.ticket, id, ask.Class, ask.Job)
+	monitor.Signal(w.asked)
+	return c, pulled
+}
+
+func (c *crossing) hydrated() bool {
+	select {
+	case <-c.landed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (w *wan) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		id, c := w.next()
+		if c == nil {
+			select {
+			case <-w.asked:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		sent := w.pipe.join(max(float64(storedLength(id))/w.rate, sourceTimePerBlock*w.files.standsFor(id.Stub)))
+		time.AfterFunc(onTick(sent.Add(coldDelay)), func() { close(c.landed) })
+		sleepUntil(ctx, sent.Add(-4*tick))
+	}
+}
+
+func (w *wan) next() (block.ID, *crossing) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	id, ok := w.order.Next(storedLength)
+	if !ok {
+		return id, nil
+	}
+	if w.blocks[id].sent = true; id.Stub.Ino < dataDir {
+		w.shared += storedLength(id)
+	} else {
+		w.own += storedLength(id)
+	}
+	return id, w.blocks[id]
+}

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var scenario = flag.String("scenario", "", `a Scenario as JSON, for TestScenario to play; {} is the full storm`)
+
+func play(t *testing.T, s Scenario) (result *Result) {
+	synctest.Test(t, func(t *testing.T) {
+		var err error
+		result, err = Run(t.Context(), s)
+		require.NoError(t, err)
+	})
+	return result
+}
+
+// TestScenario is the simulator's command: only a test can have virtual time.
+func TestScenario(t *testing.T) {
+	if *scenario == "" {
+		t.Skip("give -scenario")
+	}
+	var s Scenario
+	decoder := json.NewDecoder(strings.NewReader(*scenario))
+	decoder.DisallowUnknownFields()
+	require.NoError(t, decoder.Decode(&s))
+	fmt.Print(play(t, s))
+}
+
+// small is a burst with a twentieth of the shared set, whose workers come at about the same time.
+func small(workers, stores int) Scenario {
+	return Scenario{Seed: 1, Workers: workers, Stores: stores, Files: 250_000, Coarse: 4, Listing: 0.3, Diff: 1, SharedOnly: true, Timeout: 60}
+}
+
+func TestNoNodesLoadGrowsWithTheSiteButTheCatalogNodes(t *testing.T) {
+	few, many := play(t, small(48, 3)), play(t, small(192, 12))
+	t.Logf("\n%v%v", few, many)
+	for workers, r := range map[int64]*Result{48: few, 192: many} {
+		assert.Less(t, r.LinkShared, r.SharedBytes, "the region crosses once, compressed")
+		assert.Less(t, r.StoreWaits, 1000+2*workers, "only fronts ask the stores for files")
+		assert.Greater(t, r.ListBytes, r.ReadByViews/10*8)
+		assert.Less(t, r.SiteBytes, r.ReadByViews/2)
+		assert.Less(t, r.Store.Most.Out, 6*r.SharedBytes)
+		assert.Less(t, r.Worker.Most.Out, 2*r.SharedBytes)
+		assert.Less(t, r.Worker.Mean.Made, int64(200))
+		assert.LessOrEqual(t, r.CatalogCalls["Join"], 2*workers)
+		assert.Less(t, r.CatalogCalls["Report"], 400+4*workers)
+		assert.Less(t, r.CatalogCalls["Blocks"], int64(300), "one store gathers each pack")
+	}
+	assert.Less(t, many.Store.Mean.Served, few.Store.Mean.Served*13/10)
+	assert.Less(t, many.Store.Mean.Out, few.Store.Mean.Out*13/10)
+	assert.Less(t, many.Worker.Most.Peers, int64(12+3+24), "the stores, the catalog nodes, and a few workers")
+	assert.Less(t, many.Shared.P99, 1.3*few.Shared.P99)
+}
+
+func TestFaultsCostTheOtherJobsAMoment(t *testing.T) {
+	usual := play(t, small(50, 3)).Shared.Max
+	for name, strike := range map[string]func(*Scenario){
+		"workers":     func(s *Scenario) { s.Die, s.Pause, s.Crawl, s.FrontsDie = true, true, true, true },
+		"home dies":   func(s *Scenario) { s.HomeDies, s.StoreDies = true, true },
+		"home pauses": func(s *Scenario) { s.HomePauses = true },
+	} {
+		s := small(50, 3)
+		strike(&s)
+		r := play(t, s)
+		t.Logf("%s, against %.1f:\n%v", name, usual, r)
+		assert.Less(t, r.Shared.Max, usual+3, name)
+	}
+}
+
+func TestEachOfManyProgramsGetsAList(t *testing.T) {
+	s := small(50, 3)
+	s.Mixed, s.SharedOnly = true, false
+	r := play(t, s)
+	t.Logf("\n%v", r)
+	assert.Less(t, r.Ready.Max, s.Timeout)
+	assert.Less(t, r.LinkShared, r.SharedBytes)
+	assert.Greater(t, r.ListBytes, 50*r.SharedBytes/3)
+}
+
+func TestAPopularFileLeavesAStoreAFewTimes(t *testing.T) {
+	r := play(t, Scenario{Workers: 64, Stores: 4, Files: 100_000, CheckpointMB: 80, Listing: 0.3})
+	t.Logf("\n%v", r)
+	// Each store has one direct reader, four workers and a store below it, and 16 who read the file's start.
+	assert.Less(t, r.Store.Mean.Out, 10*r.SharedBytes)
+	assert.Less(t, r.LinkOwn, r.SharedBytes+1e6)
+	assert.Less(t, r.Shared.Max, 60.0)
+}
+
+func TestCoresAreSharedByWeightAndNoneIdles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, start := cores{count: 2}, time.Now()
+		heavy, light, lighter := c.start(1, 100, 1), c.start(1.5, 3, 1), c.start(1.5, 1, 1)
+		for _, task := range []struct {
+			done <-chan struct{}
+			at   float64
+		}{{heavy, 1}, {light, 1.75}, {lighter, 2.25}} {
+			<-task.done
+			assert.InDelta(t, task.at, time.Since(start).Seconds(), 0.001)
+		}
+	})
+}
