@@ -134,8 +134,23 @@ func (t *tracker) join(feed list.Feed, number int, address string, stores int, n
 	return reply
 }
 
-// parentsOfNext gives each seat two children, in order. A child whose parent fails asks a store.
-func (w wave) parentsOfNext(roots int, _ string) (chosen []string, level int32) {
-	parent := w[(len(w)-roots)/2]
-	return []string{parent.address}, parent.level + 1
+// parentsOfNext takes one seat from each quarter of a stretch as long as the first level,
+// which moves on as workers arrive. Random picks would give some twice the children of others.
+func (w wave) parentsOfNext(roots int, address string) (chosen []string, level int32) {
+	next, step := len(w), max(roots/parents, 1)
+	start := (next - roots) * growthUnder / growthOver
+	if address == "" {
+		start = rand.IntN(next - roots + 1) // It takes no seat, so the stretch wouldn't move.
+	}
+	for i := range parents {
+		// The stretch is centred on start, and folds back at the first seat.
+		at := start + (i-parents/2)*step + rand.IntN(min(step, 8))
+		if at < 0 {
+			at = -1 - at
+		}
+		if parent := w[min(at, next-1)]; parent.address != address && !slices.Contains(chosen, parent.address) {
+			chosen, level = append(chosen, parent.address), max(level, parent.level+1)
+		}
+	}
+	return chosen, level
 }
