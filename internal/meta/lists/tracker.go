@@ -67,13 +67,10 @@ type audience struct {
 type tracker struct {
 	mu     sync.Mutex
 	feeds  *lru.Cache[list.Feed, *audience]
-	swarms *lru.Cache[list.Segment, *swarm]
 	recent []time.Time // when the latest feeds began
 }
 
-func newTracker() *tracker {
-	return &tracker{feeds: lru.New[list.Feed, *audience](maxFeeds), swarms: lru.New[list.Segment, *swarm](maxFeeds)}
-}
+func newTracker() *tracker { return &tracker{feeds: lru.New[list.Feed, *audience](maxFeeds)} }
 
 // Join implements pb.ListsServer.
 func (s *Service) Join(ctx context.Context, r *pb.JoinRequest) (*pb.JoinReply, error) {
@@ -91,9 +88,6 @@ func (s *Service) Join(ctx context.Context, r *pb.JoinRequest) (*pb.JoinReply, e
 			given = netip.AddrPortFrom(caller.Addr.(*net.TCPAddr).AddrPort().Addr().Unmap(), given.Port())
 		}
 		address = given.String()
-	}
-	if r.Feed.To > 0 {
-		return s.tracker.joinSwarm(list.Segment{Feed: feed, From: r.Feed.From, To: r.Feed.To}, address, max(int(r.Stores), 1)), nil
 	}
 	return s.tracker.join(feed, int(uint32(r.Wave)%list.Waves), address, max(int(r.Stores), 1), time.Now()), nil
 }
@@ -136,47 +130,6 @@ func (t *tracker) join(feed list.Feed, number int, address string, stores int, n
 	}
 	if a.waves[number] = seats; address != "" {
 		a.waves[number] = append(seats, seat{address, reply.Rank, reply.Level})
-	}
-	return reply
-}
-
-// swarm has the workers that have asked for one pack.
-type swarm struct {
-	asked   int
-	holders []holder // that may have more children
-}
-
-type holder struct {
-	seat
-	children int
-}
-
-// joinSwarm picks a parent for one pack among all who asked for it earlier, and a second in case that fails.
-func (t *tracker) joinSwarm(segment list.Segment, address string, stores int) *pb.JoinReply {
-	const maxChildren = 3
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s, known := t.swarms.Get(segment)
-	if !known {
-		s = &swarm{}
-		t.swarms.Add(segment, s)
-	}
-	roots := seatsPerStore * stores
-	if a, known := t.feeds.Get(segment.Feed); known && a.roots > 0 {
-		roots = a.roots
-	}
-	roots += roots * (list.Waves - 1) / list.Waves // as many as all the waves have
-	reply := &pb.JoinReply{Store: uint32(s.asked / seatsPerStore)}
-	if s.asked++; s.asked > roots && len(s.holders) > 0 {
-		at := rand.IntN(len(s.holders))
-		h := &s.holders[at]
-		reply.Parents, reply.Level = slices.Compact([]string{h.address, s.holders[rand.IntN(len(s.holders))].address}), h.level+1
-		if h.children++; h.children == maxChildren {
-			*h, s.holders = s.holders[len(s.holders)-1], s.holders[:len(s.holders)-1]
-		}
-	}
-	if address != "" {
-		s.holders = append(s.holders, holder{seat: seat{address: address, level: reply.Level}})
 	}
 	return reply
 }

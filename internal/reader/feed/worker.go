@@ -141,11 +141,6 @@ func (w *Worker) fetch(ctx context.Context, segment list.Segment, job string) (*
 	if !m.hasParents() || len(order) == 0 {
 		return nil, errBusy
 	}
-	place, err := w.site.HomeLists().Join(ctx, &pb.JoinRequest{Feed: pb.FromSegment(segment), Address: *w.address.Load(), Stores: int32(len(order))})
-	if err != nil {
-		return nil, err
-	}
-	m = &member{place: place}
 	// The next store in the order stands in for its own.
 	at := int(m.place.Store % uint32(len(order)))
 	stores := slices.Compact([]string{order[at], order[(at+1)%len(order)]})
@@ -160,7 +155,7 @@ func (w *Worker) fetch(ctx context.Context, segment list.Segment, job string) (*
 //	Each would now wait for the other.
 //
 // A child can ask before its parent has heard its own rank. It has then joined later.
-func (w *Worker) mayPassOn(segment list.Segment, _ int64, sends int) bool {
+func (w *Worker) mayPassOn(segment list.Segment, rank int64, sends int) bool {
 	m := w.member(segment.Feed)
-	return m != nil && sends < maxSends
+	return m != nil && sends < maxSends && (!m.hasParents() || m.place.Rank < rank)
 }
