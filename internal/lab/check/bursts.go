@@ -12,9 +12,13 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/agent"
 )
 
 // A crawling process runs for a moment, and then stands for a little less than the silence
@@ -40,11 +44,12 @@ func (r *rig) startCrowd(program uint64) error {
 	if err != nil {
 		return err
 	}
-	r.undo(func() error { _ = cmd.Process.Kill(); return nil }) // It may have ended.
+	var dismantled atomic.Bool
+	r.undo(func() error { dismantled.Store(true); _ = cmd.Process.Kill(); return nil }) // It may have ended.
 	c := &crowdProcess{}
 	r.crowd = c
 	go func() {
-		if err := cmd.Wait(); err != nil {
+		if err := cmd.Wait(); err != nil && !dismantled.Load() {
 			r.record.note(event{Kind: crashed, Who: name, What: err.Error()})
 		}
 		out.Close()
@@ -124,6 +129,7 @@ func (r *rig) startNewProgram(ctx context.Context) error {
 
 // spoilMember kills, pauses or slows an agent, and leaves it so until the rest of its crowd has finished.
 func (r *rig) spoilMember(ctx context.Context, who string) (heal func() error, err error) {
+	defer r.renewFor(ctx, who)()
 	// In turn, so that three faults have all three.
 	r.spoiled++
 	how := []string{"killed", "paused", "crawling"}[(r.options.Seed+r.spoiled)%3]
@@ -147,16 +153,39 @@ func (r *rig) spoilMember(ctx context.Context, who string) (heal func() error, e
 	return heal, err
 }
 
+// renewFor keeps an agent's pins from lapsing until stop is called, as its job's other workers
+// would. The rest of its crowd may take longer than a pin's lifetime.
+func (r *rig) renewFor(ctx context.Context, who string) (stop func()) {
+	var views []agent.View
+	if cfg, err := config.Load(r.lab.Config(who)); err == nil {
+		// Without them, a lapse shows as failed calls.
+		_ = withAgent(cfg, func(c *agent.Client) (err error) { views, err = c.Views(ctx); return err })
+	}
+	return goUntilStopped(ctx, func(ctx context.Context) {
+		for monitor.Sleep(ctx, pinLifetime/4) {
+			reply, _ := r.site.Control().Pins(ctx, &pb.Empty{})
+			pins := slices.DeleteFunc(reply.GetPins(), func(pin *pb.Pin) bool {
+				return !slices.ContainsFunc(views, func(v agent.View) bool { return v.Pin.ID == pin.Id })
+			})
+			_, _ = r.site.Control().Renew(ctx, &pb.RenewRequest{Pins: pins}) // likewise
+		}
+	})
+}
+
+func goUntilStopped(ctx context.Context, task func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { task(ctx) })
+	return func() { cancel(); running.Wait() }
+}
+
 // crawl lets a process run only now and then, until stop is called.
 func (r *rig) crawl(ctx context.Context, who string) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var crawling sync.WaitGroup
-	crawling.Go(func() {
+	return goUntilStopped(ctx, func(ctx context.Context) {
 		for r.lab.Pause(who) == nil && monitor.Sleep(ctx, crawlStop) && r.lab.Resume(who) == nil {
 			time.Sleep(crawlRun)
 		}
 	})
-	return func() { cancel(); crawling.Wait() }
 }
 
 // served returns how many bytes each of the crowd's agents has passed on since it started.
