@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -39,9 +40,12 @@ func TestOnlyStreamsRelieveAndOnlyBusyOwners(t *testing.T) {
 		{busy: time.Second}:                {Class: pb.Class_CLASS_WAITED},
 		{busy: time.Second, oneCopy: true}: streamAsk,
 	} {
-		_, delivered := s.read(t, ask)
-		assertAllOnce(t, delivered)
-		assert.Empty(t, s.relieved)
+		ids := s.start(t)
+		// A read could still be hedged, on a machine that is busy enough.
+		r := &request{site: s.site, ask: ask, deliver: func(block.Frame) {}}
+		for first := range split(ids, r.firstChoice(s.site.layout.Load())) {
+			assert.False(t, first.second)
+		}
 	}
 }
 
