@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -77,10 +76,13 @@ func (s *server) work(device uintptr) {
 	c, yielded := &call{server: s}, time.Now()
 	var t turn
 	defer t.take(0)
+	place := colocation{server: s}
+	defer place.end()
 	for {
 		if time.Since(yielded) > yieldInterval {
 			runtime.Gosched()
 			t.take(s.fs.view.Turn())
+			place.review()
 			yielded = time.Now()
 		}
 		size, err := unix.Read(int(device), b.request[:])
@@ -92,8 +94,10 @@ func (s *server) work(device uintptr) {
 		}
 		s.idle.Add(-1)
 		s.fs.requests.Add(1)
-		wantedIdle := int32(1)
-		if s.parallel(as[fuse.ReadIn](b.request[:])) {
+		in, wantedIdle := as[fuse.ReadIn](b.request[:]), int32(1)
+		place.count(in.Opcode == opRead && in.Offset > 0)
+		if s.parallel(in) {
+			place.end()
 			s.ensureIdle()
 			wantedIdle = maxIdle
 		}
@@ -129,10 +133,9 @@ func (s *server) parallel(in *fuse.ReadIn) bool {
 	return bits.OnesCount8(uint8(signs)) >= parallelSigns
 }
 
-// send writes a reply, if one is due. That never blocks, so the runtime needn't know.
-// It fails if the kernel no longer waits for the reply.
+// send writes a reply, if one is due. It fails if the kernel no longer waits for the reply.
 func send(device uintptr, reply []byte) {
 	if len(reply) > 0 {
-		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, device, uintptr(unsafe.Pointer(&reply[0])), uintptr(len(reply)))
+		_, _ = unix.Write(int(device), reply)
 	}
 }
