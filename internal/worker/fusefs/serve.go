@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"errors"
 	"math/bits"
 	"os"
 	"runtime"
@@ -86,7 +87,7 @@ func (s *server) work(device uintptr) {
 			yielded = time.Now()
 		}
 		size, err := unix.Read(int(device), b.request[:])
-		if err == unix.ENODEV || err == unix.EPERM || err == nil && size == 0 { //nolint:errorlint // a bare errno
+		if errors.Is(err, unix.ENODEV) || errors.Is(err, unix.EPERM) {
 			s.fs.end()
 			return
 		} else if err != nil {
