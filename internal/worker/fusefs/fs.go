@@ -75,7 +75,6 @@ type FS struct {
 	known    sync.Map               // of tree.Link to tree.Entry
 	device   *os.File
 	requests atomic.Int64
-	quiet    func() bool // whether the machine has cores to spare
 
 	live context.Context // ends with the mount
 	end  context.CancelFunc
@@ -83,7 +82,7 @@ type FS struct {
 
 // New returns the file system of a view of snapshot.
 func New(v View, snapshot tree.Snapshot, entries *Entries) *FS {
-	f := &FS{view: v, root: v.Root(), snapshot: snapshot, entries: entries.forMount(), quiet: new(machineLoad).quiet}
+	f := &FS{view: v, root: v.Root(), snapshot: snapshot, entries: entries.forMount()}
 	f.live, f.end = context.WithCancel(context.Background())
 	return f
 }

@@ -36,7 +36,6 @@ type server struct {
 	fs      *FS
 	device  syscall.RawConn
 	waiting waiting
-	load    load
 
 	workers    sync.WaitGroup
 	idle       atomic.Int32
@@ -77,13 +76,10 @@ func (s *server) work(device uintptr) {
 	c, yielded := &call{server: s}, time.Now()
 	var t turn
 	defer t.take(0)
-	place := colocation{server: s}
-	defer place.end()
 	for {
 		if time.Since(yielded) > yieldInterval {
 			runtime.Gosched()
 			t.take(s.fs.view.Turn())
-			place.review()
 			yielded = time.Now()
 		}
 		size, err := unix.Read(int(device), b.request[:])
@@ -95,10 +91,8 @@ func (s *server) work(device uintptr) {
 		}
 		s.idle.Add(-1)
 		s.fs.requests.Add(1)
-		in, wantedIdle := as[fuse.ReadIn](b.request[:]), int32(1)
-		place.count(in.Opcode == opRead && in.Offset > 0)
-		if s.parallel(in) {
-			place.end()
+		wantedIdle := int32(1)
+		if s.parallel(as[fuse.ReadIn](b.request[:])) {
 			s.ensureIdle()
 			wantedIdle = maxIdle
 		}
@@ -115,19 +109,14 @@ func (s *server) work(device uintptr) {
 		if !stay {
 			return
 		}
-		if wantedIdle == 1 {
-			s.linger(device)
-		}
 	}
 }
-
-var expStream = os.Getenv("X_STREAM") != ""
 
 // parallel guesses whether more requests will come before this one is answered. The
 // sign is a request from another thread than the last. A serial job shows it now and then too.
 func (s *server) parallel(in *fuse.ReadIn) bool {
 	signs := s.signs.Load() << 1
-	if s.lastThread.Swap(in.Pid) != in.Pid || expStream && in.Opcode == opRead && in.Offset > 0 {
+	if s.lastThread.Swap(in.Pid) != in.Pid {
 		signs++
 	}
 	s.signs.Store(signs)

@@ -58,15 +58,3 @@ func (t thread) isRoot() bool {
 	user, known := t.user()
 	return known && user.UID == 0
 }
-
-// core returns the core that the thread last ran on.
-func (t thread) core() (core int, known bool) {
-	const processor = 39 - 3                          // proc_pid_stat(5) counts from 1, and has two fields up to the name's end
-	stat, _ := t.read(fmt.Sprintf("task/%d/stat", t)) // The process's own would sum over its threads.
-	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
-	if len(fields) <= processor {
-		return 0, false
-	}
-	core, err := strconv.Atoi(fields[processor])
-	return core, err == nil
-}
