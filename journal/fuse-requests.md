@@ -1,5 +1,7 @@
 # What a file costs through a mount
 
+This is the history up to the first release. `lean-mount.md` has the loop that replaced the one below.
+
 A burst opens 20,000 small files one after another on each worker, so the kernel's requests per file, and
 the CPU per request, decide how soon a job is ready. All runs here were on a shared 32-core virtual machine
 with load averages from 20 to 600. Counts and CPU ratios repeated; rates varied by a factor of two.
