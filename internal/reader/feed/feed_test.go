@@ -266,3 +266,18 @@ func TestAListsPackLeavesOutColdBlocks(t *testing.T) {
 		assert.Equal(t, hop, get(2), "nobody has, so nothing crosses the link")
 	})
 }
+
+// Giving up would fail all who wait below, and each would then ask the same busy store for each block.
+func TestAWorkerStaysWithItsLastParentWhileThatShowsLife(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, 1)
+		w.faults["store-0"] = func(ctx context.Context, pack []byte, heard func(bool)) ([]byte, error) {
+			for until := time.Now().Add(3 * time.Second); time.Now().Before(until) && monitor.Sleep(ctx, hop); {
+				heard(true)
+			}
+			return pack, ctx.Err()
+		}
+		_, err := w.workers[0].Get(t.Context(), list.FileSegment(block.ID{Stub: popular}), "job")
+		assert.NoError(t, err)
+	})
+}

@@ -90,7 +90,8 @@ func (ps *parents) fetch(ctx context.Context, r route, segment list.Segment, job
 		tried = append(tried, p)
 		started := time.Now()
 		var bytes []byte
-		if bytes, err = ps.ask(ctx, p, request, r.level); err == nil {
+		only := again && len(tried) == len(r.workers)+len(r.stores)
+		if bytes, err = ps.ask(ctx, p, request, r.level, only); err == nil {
 			pack, err = open(ps.network, segment, bytes)
 		}
 		ps.judge(p, time.Since(started), err)
@@ -138,9 +139,9 @@ func (ps *parents) findLocked(addresses []string, role pki.Role) (found []*paren
 	return found
 }
 
-// ask fetches from one parent, and gives up if it is silent or slow. Time is counted in
-// ticks, so that a stall of this process isn't held against the parent.
-func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, level int) ([]byte, error) {
+// ask fetches from one parent, and gives up if it is silent, or slow and not the only one left.
+// Time is counted in ticks, so that a stall of this process isn't held against the parent.
+func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, level int, only bool) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var silent, waited time.Duration
@@ -157,7 +158,7 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 		if request.Segment.List == 0 {
 			stall += coldWait // A file's pack waits for the link.
 		}
-		if silent > minSilence+ps.took || waited > stall {
+		if silent > minSilence+ps.took || waited > stall && !only {
 			cancel(errSlowParent)
 		} else if ctx.Err() == nil {
 			tick.Reset(heartbeatInterval)
