@@ -82,7 +82,7 @@ helped. We built both winners, and kept neither.
 |---|---|---|---|
 | Files/s, one mount | 3,400 to 5,100 | 3,600 to 4,000 | 4,400 to 4,500; 2,700 under a profiler |
 | `find` with `stat`, entries/s | 82,000 to 95,000 | 95,000 to 109,000 | 100,000 to 119,000 |
-| A burst of 5 mounts, five runs: p99 | 7.4 to 8.1 s | 8.3 to 9.9 s | 7.8 s, and 14.1 s in a run that waited for its host |
+| A burst of 5 mounts, five runs: p99 | 7.4 to 8.1 s | 8.3 to 9.9 s | 7.8 s, and 14.1 s in the machine's first burst |
 | There, CPU of an agent and its reader | 5.5 to 6.0 s | 6.4 to 8.1 s | 5.9 s; 11.9 s |
 
 **Lingering** polled the device for 200 µs after each reply, while three cores in four were idle. We expected the C server's gain. We don't
@@ -94,6 +94,6 @@ the reader every 2 ms, and undid it all when requests paused or the machine got 
 before. But the reader changed cores 690 times a second, twice as often as without, and the watchdog cost 7% of the agent. Only binding the
 reader too would hold it, and a job's affinity isn't ours to change.
 
-So `find` meets its target of 70,000 entries/s, and serial reads miss theirs. Even on one core, a view that took 20 µs for files of 14 KB
+So `find` meets its target of 70,000 entries/s, and serial reads miss theirs. Even sharing a core of a busy machine with its reader, a view that took 20 µs for files of 14 KB
 gave 10,500 files/s at best. The design study's ways past that are io_uring, which hung after a restart of the daemon and needs a module
 parameter, and a process that pushes pages ahead of the reader, which can't be killed behind a stalled read. Neither was built here.
