@@ -35,6 +35,7 @@ type script struct {
 	// unfetchable has store 0 taken for slow, and wait for ever for the first block of each call
 	// that may fetch, as when that one is cold and the link is cut.
 	unfetchable bool
+	withheld    sync.Map // those blocks
 	// standsIn has the other stores say that they find store 0 down.
 	standsIn bool
 	// link is how long every store waits for cold blocks.
@@ -79,6 +80,7 @@ func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer
 		}
 		if s.unfetchable && s.number == 0 && !request.HydratedOnly && id == ids[0] {
 			reply.ColdBytes++
+			s.withheld.Store(id, true)
 			continue
 		}
 		if !owner {
@@ -229,15 +231,17 @@ func TestASlowOwnerDoesNotHoldHydratedBlocksBehindColdOnes(t *testing.T) {
 	t.Parallel()
 	s := &script{uncopied: true, unfetchable: true}
 	ids := s.start(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
-	defer cancel()
-	var delivered atomic.Int64
-	_, err := s.site.Read(ctx, Ask{}, ids, func(block.Frame) {
-		if delivered.Add(1) == int64(len(ids)-4) { // The owner gets at most four calls, with one cold block each.
-			cancel()
-		}
-	})
-	assert.ErrorIs(t, err, context.Canceled)
+	var delivered sync.Map
+	go func() {
+		_, _ = s.site.Read(t.Context(), Ask{}, ids, func(f block.Frame) { delivered.Store(f.ID(), true) })
+	}()
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(ids, func(id block.ID) bool {
+			_, has := delivered.Load(id)
+			_, cold := s.withheld.Load(id)
+			return !has && !cold
+		})
+	}, 45*time.Second, 10*time.Millisecond, "all but the cold blocks arrive")
 }
 
 func TestHydratedOnlyFetchesNothingPastAStuckOwner(t *testing.T) {
