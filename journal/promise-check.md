@@ -367,6 +367,57 @@ Evacuation and repair are one job, so they can't do this alone. Readers would ha
 and no answer would be wrong. Going by the code, it lasts until one of the jobs' calls ends. An empty referred share now takes one block even in a full window, which costs a block of memory for
 each job. With that, all eight cases above fetched within a second.
 
+## Crowds, lost catalog nodes and hostile users
+
+Reading lists, feeds, witnesses and users' limits were all outside the check's load, and so was the `directory` driver.
+
+**A crowd needs 14 agents.** The first twelve workers of a feed take it from the three stores, and the first eight readers of a file get no
+feed. With fewer, every run would pass without one byte going from worker to worker. So a run now counts the bytes of each path, from the views'
+counters and the agents' metrics, and fails without them. That rule fired on the first run: the seed's tree had no file of 32 MiB. The tree's
+seed is now the first that has three. A crowd is a process for each burst, not steady load, which would have cost most of a core.
+
+**The directory source** follows btrfs snapshots with random names, which the checker prunes unless the hold command has marked them. It has no
+`hold_budget`, so the fault takes five eighths of the free space, which also exercises the default budget.
+
+| Change, in a scratch copy | Check that failed |
+|---|---|
+| Anyone may end any pin; one user may have all pins | `users-apart`, once for each |
+| The stores' pins aren't taken back | `one-tree-a-job`, after the wipe and after the restore |
+| No worker is given workers as parents | `enough-load` |
+| A child never leaves a silent parent, and reads wait for packs for ever | **None**, in three rounds |
+
+So `hints-only` is weak. Its two minutes are longer than a connection's own 20 s of silence, and the crowds took under 10 s, so no child can have been
+waiting for the spoiled parent just then. It shows that a bad parent causes no error or wrong byte; `feed.TestABadParentCostsAMoment` is what bounds the delay.
+
+### What it found
+
+- **Evacuation starved.** It went as `background`, whose floor had fallen from 15% to 0.2%. On a full link of 30 MB/s, 11 MiB took 55 s while the
+  holds grew to 3.8 GiB. Every check passed; only the log showed it. It now has a share of its own.
+- **Streams starved** (synthetic, seed 20111). A crowd took four minutes for 34 MiB of a cold file, and one read waited 60 s with nothing broken.
+  The first guess was the parent that had just been killed. But streams had a weight of 1.8 against look-ahead's 13 and evacuation's 15, a whole crowd
+  shares that as one job, and the allowance that should end look-ahead's priority comes back at 32 MiB/s, which is more than that link carries.
+  Scaling allowances to the link would have changed every burst on a capped one. So streams' weight rises to 25 after 30 s behind starts, longer than a burst should last.
+  The same round then took 85 s, at a load average of 330. That is still slow, and the cost to a burst of over 30 s wasn't measured.
+- **A fault of the check's own.** Both times, the killed agent stayed dead for longer than the lab's pin lifetime. Its pin lapsed, and each later read took
+  2 s to give `ESTALE`. The checker now renews that pin. No limit changed.
+- **A rolling upgrade from 0.1.0 gives `EIO`**: an old agent's listing fails at a new catalog node, while `status` says that all is well. With the agents
+  stopped first, a site with named, ended and evacuated pins, holds, mounts, an open file and two running jobs came through whole, on btrfs and `directory`
+  (that one without evacuation), and read with the link cut.
+
+### Tests that changed with the code
+
+| Test | Verdict |
+|---|---|
+| `TestEveryClassKeepsItsFloor` | Weaker where it mattered: the two faults above. Each now has a test |
+| `TestAWorkerOnAllInterfacesIsListedWhereItCallsFrom` | Deleted, though `init` now relies on just that. It is back |
+| `TestMadeReadOnlyAgain` | Keeps every `ErrGone`. The note that it lost is replaced by `status` naming the file, which an `e2e` test checks |
+| `TestEditedCopy`, `TestNewestByNameAndNeverOlder` | They follow checksums, and following by age; the other cases moved |
+| The pin-name tests | As strict or stricter: an ended name now never comes back |
+| The stores' fault tests | Only signatures and sizes changed. Stores of 16 MiB are still overfilled twice by the scan |
+| `TestASlowOwnerDoesNotHoldHydratedBlocksBehindColdOnes` | It let any four blocks be missing. Now only the cold ones may |
+| The tests of growing timeouts | Gone with the mechanism; `TestEarlierPausesDoNotLengthenTheTimeout` and `TestCallsOutliveAWrongVerdict` hold their promises |
+| Relays, neighbours and trails | Their promises are in the tests of feeds and lists |
+
 ## Runs before release 0.1.0
 
 These had 14 checks, and the read path of that release.
