@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -83,7 +84,7 @@ func (r *rig) surveyZFS(seen map[string]bool, surveys string) (err error) {
 		defer os.Remove(top)
 		defer func() { _ = unix.Unmount(top, unix.MNT_DETACH) }() // with its children, if it was mounted
 		for _, child := range zfsTree {
-			failed = errors.Join(failed, unix.Mount(r.pool+child+"@"+e.Name(), top+child, "zfs", unix.MS_RDONLY, ""))
+			failed = errors.Join(failed, mountSnapshot(r.pool+child+"@"+e.Name(), top+child))
 		}
 		if failed == nil {
 			mounted[top] = record
@@ -96,6 +97,16 @@ func (r *rig) surveyZFS(seen map[string]bool, surveys string) (err error) {
 		record.add(entry{Calls: all})
 		if failed = errors.Join(failed, record.close()); failed != nil {
 			err = fmt.Errorf("survey a snapshot: %w", failed)
+		}
+	}
+	return err
+}
+
+// mountSnapshot waits while the source is mounting or unmounting the same one.
+func mountSnapshot(name, at string) (err error) {
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(surveyPause) {
+		if err = unix.Mount(name, at, "zfs", unix.MS_RDONLY, ""); !errors.Is(err, unix.EBUSY) {
+			break
 		}
 	}
 	return err

@@ -37,15 +37,19 @@ func farsnap(t *testing.T, args ...string) string {
 	return string(out)
 }
 
+func showLogs(t *testing.T, labs string) {
+	if t.Failed() {
+		t.Log(shell(t, "tail -n 15 "+labs+"/logs/* || true"))
+	}
+}
+
 func TestASiteRunsFromZFS(t *testing.T) {
 	needSites(t)
 	s, dir := newSite(t, newPool(t), ""), t.TempDir()
 	s.shell("zfs create $D/a; zfs create " + encrypted(t) + " $D/secret; echo one >a/cold; echo warm >a/warm; touch secret/f; zfs umount $D/secret; zfs unload-key $D/secret")
 	farsnap(t, "lab", "up", dir, "--source", "zfs:"+s.config.Dataset, "--catalogs=1", "--stores=1", "--copies=1", "--workers=1", "--rtt=2ms", "--interval=1h", "--store-capacity=256MiB")
 	t.Cleanup(func() {
-		if logs, _ := exec.Command("sh", "-c", "tail -n 20 "+dir+"/logs/*").Output(); t.Failed() {
-			t.Log(string(logs))
-		}
+		showLogs(t, dir)
 		shell(t, "farsnap lab down "+dir)
 		require.Empty(t, s.snapshots())
 	})
@@ -105,5 +109,6 @@ func TestABurstRunsFromZFS(t *testing.T) {
 
 func TestThePromisesHoldOnZFS(t *testing.T) {
 	needSites(t)
+	defer showLogs(t, "/tmp/farsnap-check-*")
 	t.Log(farsnap(t, "lab", "check", "--source=zfs", "--faults=kill,move-pool,link-cut,old-disk", "--rate=20", "--for", checkFor.String()))
 }

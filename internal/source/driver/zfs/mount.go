@@ -10,9 +10,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// idleTime is short because a mounted snapshot keeps the operator from destroying it,
-// unloading its key or exporting its pool.
-const idleTime = 3 * time.Second
+const (
+	// idleTime is short because a mounted snapshot keeps the operator from destroying it,
+	// unloading its key or exporting its pool.
+	idleTime = 3 * time.Second
+	// ZFS answers EBUSY while another mount of the same snapshot is being made or taken down.
+	busyPause, busyLimit = 20 * time.Millisecond, time.Minute
+)
 
 // mounts has the snapshots in use. They are mounted nowhere: no path leads to them, they
 // never expire, and they end with the process.
@@ -100,6 +104,10 @@ func (mounted *mount) make(d device, m *member) error {
 		return err
 	}
 	fd, err := mountNowhere(m.name)
+	for began := time.Now(); errors.Is(err, unix.EBUSY) && time.Since(began) < busyLimit; {
+		time.Sleep(busyPause)
+		fd, err = mountNowhere(m.name)
+	}
 	if err == nil {
 		mounted.top = os.NewFile(uintptr(fd), m.name)
 		mounted.root, mounted.gen, err = identify(fd)

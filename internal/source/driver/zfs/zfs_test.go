@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/model/tree"
@@ -345,4 +346,20 @@ func TestTheDirectoryDriverOutlivesAutomounts(t *testing.T) {
 	s.shell("umount -l .zfs/snapshot/1 .zfs/snapshot/2")
 	h.Changes(b, h.Take())
 	h.ReadAll(a)
+}
+
+func TestASnapshotMountsWhileOthersMountIt(t *testing.T) {
+	t.Parallel()
+	f := follow(newSite(t, newPool(t), ""), "echo one >f")
+	name := f.config.Dataset + "@" + f.nameOf(f.last.Snapshot)
+	defer race(t, func() error {
+		if fd, err := mountNowhere(name); err == nil {
+			return unix.Close(fd)
+		}
+		return nil
+	})()
+	for range 100 {
+		f.driver.mounts.close(func(*mount) bool { return true })
+		require.NoError(t, f.h.Read(f.last, "f"))
+	}
 }
