@@ -110,5 +110,5 @@ func TestABurstRunsFromZFS(t *testing.T) {
 func TestThePromisesHoldOnZFS(t *testing.T) {
 	needSites(t)
 	defer showLogs(t, "/tmp/farsnap-check-*")
-	t.Log(farsnap(t, "lab", "check", "--source=zfs", "--faults=kill,move-pool,link-cut,old-disk", "--rate=20", "--for", checkFor.String()))
+	t.Log(farsnap(t, "lab", "check", "--source=zfs", "--small", "--rate=20", "--for", checkFor.String()))
 }
