@@ -103,13 +103,15 @@ func (r *rig) chooseFaults() (deck []fault, err error) {
 		case len(r.options.Faults) > 0 && !slices.Contains(r.options.Faults, f.name):
 		case f.name == movePool && r.options.Source != zfsSource:
 		case f.real && r.options.Source == syntheticSource:
+		case r.options.Small && !slices.Contains([]string{kill, "pause", "link-cut", movePool}, f.name):
+			r.leftOut[f.name] = "needs a full lab"
 		case limited:
 			r.leftOut[f.name] = why
 		default:
 			deck = append(deck, f)
 		}
 	}
-	if why, limited := r.leftOut[loopDisks]; limited && r.options.Source != syntheticSource {
+	if why, limited := r.leftOut[loopDisks]; limited && r.options.Source != syntheticSource && r.options.Source != zfsSource {
 		return nil, fmt.Errorf("the %s source is on a loop device: %s; or use --source synthetic", r.options.Source, why)
 	} else if len(deck) == 0 {
 		return nil, errors.New("none of those faults can be had here; run as root, or choose other faults or another source")

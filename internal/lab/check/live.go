@@ -20,6 +20,7 @@ const (
 	bulkFiles, bulkSize = 16, 1 << 20
 	// Each of two trees gets so many operations at first, and then a few at a time.
 	firstMutations, laterMutations = 600, 2
+	smallShare                     = 15
 	mutatePause                    = 400 * time.Millisecond
 )
 
@@ -42,6 +43,14 @@ func (r *rig) startLiveTree() error {
 	return r.populate(r.besideLive("live"))
 }
 
+// paced lengthens a pause of the rig's own on a slow machine.
+func (r *rig) paced(pause time.Duration) time.Duration {
+	if r.options.Small {
+		return smallShare * pause
+	}
+	return pause
+}
+
 // populate fills the live tree, and keeps changing it. Its truth is what surveys find.
 func (r *rig) populate(live string) error {
 	r.live, r.truth = live, surveyedTruth(r.surveys())
@@ -50,6 +59,9 @@ func (r *rig) populate(live string) error {
 		return err
 	}
 	for i := range bulkFiles + 1 {
+		if r.options.Small && i > 1 {
+			break
+		}
 		data := make([]byte, bulkSize)
 		if i == bulkFiles {
 			data = make([]byte, popularSize)
@@ -62,13 +74,17 @@ func (r *rig) populate(live string) error {
 	for i, name := range []string{smallTree, "projects"} {
 		dir := filepath.Join(r.live, name)
 		mutator := history.NewMutator(dir, 2*r.options.Seed+uint64(i))
+		first := firstMutations
+		if r.options.Small {
+			first, mutator.Fill = firstMutations/smallShare, mutator.Fill/smallShare
+		}
 		if err := os.MkdirAll(dir, 0o755); err != nil {
 			return err
-		} else if _, err := mutator.Mutate(firstMutations); err != nil {
+		} else if _, err := mutator.Mutate(first); err != nil {
 			return err
 		}
 		r.background(func(ctx context.Context) (err error) {
-			for err == nil && monitor.Sleep(ctx, mutatePause) {
+			for err == nil && monitor.Sleep(ctx, r.paced(mutatePause)) {
 				r.liveUse.RLock()
 				_, err = mutator.Mutate(laterMutations)
 				r.liveUse.RUnlock()

@@ -42,7 +42,7 @@ func (r *rig) startClients() error {
 	defer c.mu.Unlock()
 	c.byWorker, c.ended = map[string]*os.Process{}, make(chan error, workers)
 	r.undo(func() error { c.signal(os.Kill); return nil })
-	for i := range workers {
+	for i := range r.workers() {
 		name, cfg, mounts := fmt.Sprintf("worker-%d", i), r.lab.WorkerConfig(0), 0
 		if r.lab.Options.Workers > 0 {
 			cfg, mounts = r.lab.WorkerConfig(i), 2
@@ -76,7 +76,7 @@ func (r *rig) finishClients(ctx context.Context) error {
 	r.clients.signal(syscall.SIGTERM)
 	ctx, cancel := context.WithTimeout(ctx, patience+attemptTime)
 	defer cancel()
-	for range workers {
+	for range r.workers() {
 		select {
 		case err := <-r.clients.ended:
 			if err != nil {

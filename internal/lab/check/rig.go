@@ -165,15 +165,25 @@ func (r *rig) nodes() []string {
 	return slices.Concat([]string{lab.Source}, r.named("catalog"), r.named("store"))
 }
 
+func (r *rig) workers() int {
+	if r.options.Small {
+		return 1
+	}
+	return workers
+}
+
 func (r *rig) createLab() (err error) {
 	o := lab.Options{
 		RTT: config.Duration(roundTrip), Rate: linkRate, Interval: config.Duration(interval), PinLifetime: config.Duration(pinLifetime),
 		StoreCapacity: storeCapacity, StoreCache: 8 << 20, AgentCache: 32 << 20, Program: r.options.Program,
 	}
 	if r.leftOut[mounts] == "" {
-		if o.Workers, o.Neighbours = workers, true; r.hasCrowds {
+		if o.Workers, o.Neighbours = r.workers(), true; r.hasCrowds {
 			o.Workers += crowdAgents
 		}
+	}
+	if r.options.Small {
+		o.Catalogs, o.Stores, o.Copies = 1, 1, 1
 	}
 	switch r.options.Source {
 	case btrfsSource:

@@ -27,6 +27,8 @@ var Sources = []string{syntheticSource, btrfsSource, directorySource, zfsSource}
 type Options struct {
 	Seed   uint64
 	Source string // one of Sources
+	// Small is for a slow machine: one node of each kind, a small tree, and only the faults that those survive.
+	Small bool
 	// For is how long faults go on. A run lasts until it has had each kind once.
 	For    time.Duration
 	Faults []string // kinds; none means all

@@ -50,7 +50,7 @@ func (r *rig) startZFS() (*config.ZFS, error) {
 		return nil, err
 	}
 	r.background(func(ctx context.Context) (err error) {
-		for seen := map[string]bool{}; err == nil && monitor.Sleep(ctx, surveyPause); {
+		for seen := map[string]bool{}; err == nil && monitor.Sleep(ctx, r.paced(surveyPause)); {
 			err = r.surveyZFS(seen, r.surveys())
 		}
 		return err
