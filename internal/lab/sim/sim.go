@@ -49,6 +49,9 @@ type Scenario struct {
 	Spread   float64 // over which jobs launch
 	Timeout  float64
 
+	// Slow is the part of the stores and of the workers' machines that have half the cores and network.
+	Slow float64
+
 	// SharedOnly has workers stop once they have the shared files.
 	SharedOnly bool
 	// Mixed is the benchmark's variant.
@@ -136,11 +139,16 @@ func newWorld(ctx context.Context, s Scenario, files *namespace) *world {
 		files: files, frame: hole, wan: newWAN(files, s.LinkMBps*1e6), byAddress: map[string]*node{},
 		listCalls: map[string]int64{}, fronts: map[*node]bool{}, padded: map[*byte][]byte{},
 	}
+	random := rand.New(rand.NewPCG(s.Seed, 4))
 	newMachine := func(count, cpuPerByte float64) *machine {
-		return &machine{cpu: cores{count: count}, calls: line{rate: count}, nic: line{rate: machineRate}, cpuPerByte: cpuPerByte}
+		rate := machineRate
+		if random.Float64() < s.Slow {
+			count, rate = count/2, rate/2
+		}
+		return &machine{cpu: cores{count: count}, nic: line{rate: rate}, cpuPerByte: cpuPerByte}
 	}
 	for i := range catalogNodes {
-		n := &node{process: newProcess(ctx, newMachine(catalogCores, 0)), world: w, number: i}
+		n := &node{process: newProcess(ctx, &machine{calls: line{rate: catalogCores}, nic: line{rate: machineRate}}), world: w, number: i}
 		n.lists, w.catalogs = lists.New(n.HomeLists()), append(w.catalogs, n)
 	}
 	var names []string
