@@ -214,6 +214,18 @@ func TestAViewThatLeavesAListWastesLittle(t *testing.T) {
 	})
 }
 
+func TestAViewThatBeginsWithAFileOfItsOwnStillFindsTheList(t *testing.T) {
+	withRig(t, Scenario{Workers: 2, Files: 5e5}, func(r rig) {
+		files := r.workers[0].plan.files
+		r.readAll(0, files)
+		r.settled(0)
+		r.read(1, ownFile(1, 0, 100), 0, 100)
+		r.readAll(1, files)
+		stats, _ := r.settled(1)
+		assert.Greater(t, stats.Prefetch.List.ReadBytes, stats.ReadBytes/2)
+	})
+}
+
 func TestAFillHasOnlySoManyBatchesOut(t *testing.T) {
 	withRig(t, Scenario{Workers: 8, Coarse: 50, LinkMBps: 10}, func(r rig) {
 		var readers sync.WaitGroup

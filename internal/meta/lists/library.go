@@ -24,6 +24,10 @@ const (
 	maxPlaces = 32
 	// searchLength is how much of a path's end is looked for.
 	searchLength = 2 * list.Strays
+	// A front repeats another list if that has its last repeatedFiles in order, and repeatedLead
+	// blocks more. Fewer files would be a directory or a library that many programs read.
+	repeatedFiles, maxRepeatedBlocks = 32, 1024
+	repeatedLead                     = 2 * list.Reach
 )
 
 type place struct {
@@ -175,4 +179,32 @@ func (b *library) search(path []block.ID, avoid []uint64, now time.Time) (best *
 		}
 	}
 	return best, cursor
+}
+
+// repeatedBy returns the list that a front is only repeating on its own, and its place there. That
+// follows a first file that is the job's alone, or a change of home node:
+//
+//	The home node dies. The next has yet to hear of the list's last blocks.
+//	A follower reports one of those. It is on no list, so the follower starts one.
+//	The fronts catch the new node up, and the others follow them.
+func (b *library) repeatedBy(own *readingList, added []block.ID, avoid []uint64, now time.Time) (*readingList, trace) {
+	path := slices.Concat(own.blocks[max(len(own.blocks)-maxRepeatedBlocks, 0):], added)
+	from, files := len(path), 0
+	for ; from > 0 && files < repeatedFiles; from-- {
+		if path[from-1].Index == 0 {
+			files++
+		}
+	}
+	if files < repeatedFiles {
+		return nil, trace{}
+	}
+	path = path[from:]
+	l, cursor := b.search(path[:searchLength], append(slices.Clone(avoid), own.id), now)
+	if l == nil {
+		return nil, trace{}
+	}
+	if t := l.trace(path, cursor); len(path)-t.matched < list.Strays/2 && len(l.marks)-t.cursor >= repeatedLead {
+		return l, t
+	}
+	return nil, trace{}
 }

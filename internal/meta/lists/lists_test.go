@@ -348,3 +348,21 @@ func TestAWorkersParentsAreOfItsOwnWave(t *testing.T) {
 	}
 	assert.Equal(t, [...]int{112, 28, 28, 28}, roots)
 }
+
+func TestAFrontThatOnlyRepeatsAListJoinsIt(t *testing.T) {
+	s, order := New(nil), files(100, 3000)
+	id := learn(t, s, order, 0)
+	alone := newReader(t, s, "second", 0)
+	require.True(t, alone.read(files(9000, 1)).Front)
+	for at := 500; at < 500+repeatedFiles-list.Strays; at++ {
+		require.NotEqual(t, id, alone.read(order[at:at+1]).List, "many programs read one directory alike")
+	}
+	place := alone.read(order[500+repeatedFiles-list.Strays : 600])
+	assert.Equal(t, id, place.List)
+	assert.EqualValues(t, 600, place.Cursor)
+	assert.False(t, place.Front)
+
+	level := newReader(t, s, "third", 0)
+	level.read(files(9001, 1))
+	assert.NotEqual(t, id, level.read(order[2900:2990]).List, "the list has little more to bring")
+}

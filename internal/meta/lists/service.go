@@ -104,6 +104,12 @@ func (s *Service) place(r *pb.PathReport, path []block.ID, now time.Time) (*read
 	var onOwn trace
 	if own != nil && r.Cursor <= int64(len(own.marks)) && !slices.Contains(r.Avoid, own.id) {
 		onOwn = own.trace(path, int(r.Cursor))
+		if r.Front && len(onOwn.beyond) > 0 {
+			if l, t := s.lists.repeatedBy(own, onOwn.beyond, r.Avoid, now); l != nil {
+				delete(own.fronts, r.View)
+				return l, t
+			}
+		}
 		if onOwn.strays < list.Strays || r.Front && len(onOwn.beyond) > 0 {
 			return own, onOwn
 		}
