@@ -404,6 +404,16 @@ waiting for the spoiled parent just then. It shows that a bad parent causes no e
   stopped first, a site with named, ended and evacuated pins, holds, mounts, an open file and two running jobs came through whole, on btrfs and `directory`
   (that one without evacuation), and read with the link cut.
 
+### The runs
+
+Each had `--for 8m`, on a 32-core machine at load averages of 90 to 400. Faults that need a round to themselves take most of that time, so there are fewer than before.
+
+| Source | Seed | Faults | Checked calls | Longest wait after healing | Result |
+|---|---|---|---|---|---|
+| btrfs | 20112 | 86 | 5,599,764 | 3.0 s | Passed |
+| directory | 20113 | 41 | 3,426,043 | 6.1 s | Passed |
+| synthetic | 20111 | 32 | 3,916,532 | 34 s | Failed twice as above, and passed after both fixes |
+
 ### Tests that changed with the code
 
 | Test | Verdict |
