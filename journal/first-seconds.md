@@ -52,7 +52,7 @@ Shared set beside the diff, three runs each. The last two rows are from another 
 | The same again | 3.1, 3.2 and 4.4 s | 614 to 642 MB | 9.7, 9.9 and 12.0 s |
 | After 2 ms, and a window that doesn't shrink while reads fill it | 2.9, 3.1 and 3.4 s | 664 to 678 MB | 9.5, 10.1 and 10.3 s |
 
-The diff alone took 8.8 s in one run, in a third sitting. It pauses for at most 3 s, now only for urgent reads, and from a budget: before, any
+The final design, in one later run: the shared set in 3.1 s and the diff in 9.9 s, against 6.9 s alone. The diff pauses for at most 3 s, now only for urgent reads, and from a budget: before, any
 rush began a new 3 s after a gap of one second, and a trickle could use up the pause before the burst came.
 
 Wrong guess: that the window was shrinking because a busy source looks like a queue. Its trace rose by 4% a period, which is the

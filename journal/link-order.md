@@ -17,8 +17,8 @@ a factor of 4 to 9. The figures are counts of turns in `schedule_test.go`, which
 | Look-ahead; streams | 75% | 88% |
 | A stream; `warm` | 25% | 90% |
 
-Swapping the two lowest weights had been tried, and gave a stream only 47%. The stream's 90% is of the queue; it wasn't measured
-again through a mount.
+Swapping the two lowest weights had been tried, and gave a stream only 47%. Through a mount at 400 Mb/s, `dd` kept 93% of its rate beside a `warm`
+(42.8 of 45.8 MB/s), and 25% with 0640bcf; one run each.
 
 Wrong guess: that evacuation could stay with `warm`, at the bottom. On a busy link 11 MiB of it then took 55 s while holds grew, so the
 stores' own work has a share of its own.

@@ -40,7 +40,11 @@ func (l *lane) take(limit int) (batch []write) {
 		}
 		l.queues[p] = q
 	}
-	move(Bulk, limit-limit/bulkFloor)
+	// A tiny store's batch holds one whole block, and the floor would leave none for readers.
+	if bulk, waited := l.queues[Bulk], l.queues[Waited]; len(bulk) > 0 && len(waited) > 0 &&
+		limit/bulkFloor+2*saltSize+len(bulk[0].frame)+len(waited[0].frame) <= limit {
+		move(Bulk, limit-limit/bulkFloor)
+	}
 	for p := range Spare + 1 {
 		move(p, 0)
 	}
