@@ -20,7 +20,10 @@ contents:
   - {src: dist/completion.bash, dst: /usr/share/bash-completion/completions/farsnap}
   - {src: dist/completion.zsh, dst: /usr/share/zsh/vendor-completions/_farsnap}
   - {src: dist/completion.fish, dst: /usr/share/fish/vendor_completions.d/farsnap.fish}
-  - {src: docs, dst: /usr/share/doc/farsnap, type: tree}
+  # Laid out as in the repository, so that their links work.
+  - {src: docs, dst: /usr/share/doc/farsnap/docs, type: tree}
+  - {src: journal, dst: /usr/share/doc/farsnap/journal, type: tree}
+  - {src: README.md, dst: /usr/share/doc/farsnap/README.md}
   - {src: CHANGELOG.md, dst: /usr/share/doc/farsnap/CHANGELOG.md}
   - {src: deploy/prometheus/farsnap.rules.yml, dst: /usr/share/farsnap/prometheus/farsnap.rules.yml}
   - {src: deploy/slurm, dst: /usr/share/farsnap/slurm, type: tree}
