@@ -65,3 +65,18 @@ a five-minute interval. Key ranges could share it out, at the expense of listing
 
 The profile also showed stores checking all of a pin's kept blocks again each time it gained any, which grows with the square
 of a job's length. They now check the new labels, and all of them only after a store has come, gone or found damage.
+
+## Long runs of retention and evacuation
+
+These figures were in the manual. They are of the code as it was when they were taken.
+
+On one 32-core machine that other work was loading, with real processes:
+
+| Run | Result | Command |
+|---|---|---|
+| An outage of 72 snapshots on btrfs, each overwriting all of a 3 MiB tree, with the source killed nine times | 4 holds at most; 219 MiB written, and the file system grew by 9.1 MiB | `go test -v -run OutageOnBtrfs ./internal/source` |
+| 300 jobs pinned across 100 snapshots on btrfs, then 100 more, with nodes killed throughout and a store wiped at the end | Back under the budget with 20 holds; every job read all of its slice rightly | `go test -v -run EvacuationOnBtrfs ./internal/source -pinned-snapshots 100` |
+| 12,000 snapshots on btrfs, each overwriting 1% of 20,000 files, with five jobs alive | Sampled every 250: the file system used 89 to 106 MiB, a catalog node 34 MiB, its catalog 1.7 to 2.4 MiB and the store 0.1 to 1.1 MiB. `source.dir` took 6 to 12 MiB once its history was full, after 550 snapshots. A listing took 11 to 74 ms as the machine's load varied. In a run of 2,000 on a quiet machine it took 38 ms at first, and 19 to 28 ms from 500 on | `go test -run '^$' -bench ManySnapshots -benchtime 1x -timeout 70m ./e2e -snapshots 12000` |
+| 300 jobs on 100 snapshots of 5 million synthetic files, cut to 1,000 bytes each; both sites in one process | All were evacuated in 67 s, and then moved past a snapshot of a million changes in 32 s | `go test -run '^$' -bench Evacuation -benchtime 1x -timeout 30m ./internal/node` |
+| 200 interruptions of a transfer, on a synthetic source | Every job read rightly, and only the head stayed held | `go test ./internal/node -run RandomInterruptions -interruptions 200` |
+| A job reads three times the stores' 64 MiB | No error; files that one other job had read or warmed stayed hydrated | `go test -run ThreeTimes ./e2e` |

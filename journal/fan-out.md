@@ -93,3 +93,25 @@ answer in 0.5 s. The stalls are then 2.1 s each. The silent store is pinged too.
 
 At 92 workers a store, run side by side at a load average of 180, the shared set took 171 s and 2,623 MB a store without this, and 166 s and
 2,584 MB with it. A store that dies while most others are that crowded can still cost 16 s.
+
+## What neighbours gained
+
+Feeds have since replaced neighbours, and this benchmark went with them.
+
+Seconds until the slowest worker has read data that two stores hold:
+
+| Workers a store | 20 MB of small files: stores alone | With neighbours | 32 MiB of one file: stores alone | With neighbours |
+|---|---|---|---|---|
+| 2 | 4.1 | 2.7 | 4.9 | 5.1 |
+| 23 | 36.9 | 4.3 | 71.5 | 19.6 |
+| 92 | 165 | 14.8 | not run | 55.2 |
+
+Here the stores' links are the only limit. Workers that are short of CPU gain less, or lose.
+
+### How these were measured
+
+```sh
+go test -run '^$' -bench 'FanOut' -benchtime 1x -timeout 1h ./internal/reader/site
+```
+
+Each figure in the tables is one run on an 8-core AMD EPYC virtual machine, with what every store and worker sends capped at 16 MB/s.

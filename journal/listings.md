@@ -114,3 +114,55 @@ therefore use the voters for the length of one more transfer. Only voters say wh
 - A node's cost for a cached page is mostly its cache's hashing and pointers. Caching whole runs by subtree would remove it.
 - A worker doesn't share pages between its views of different snapshots.
 - Lookups in a long directory that the job hasn't listed still cost a call each.
+
+## One huge directory
+
+Measured on a busy 32-core AMD EPYC machine, before pages were compressed.
+
+Fifty clients list one btrfs directory of 10 million entries at once. Through the library, beside 5,000 reads of the starts of large
+files, they took 3.5 minutes; through one mount (`ls -f`), 3.7. No catalog node passed 790 MB of memory, no store 120 MB and no agent
+290 MB. The source's first scan took 1.3 GB. `go test ./e2e -v -timeout 1h -run HugeDirectory -huge-entries 10000000` runs the
+library's case.
+
+## The rules as built
+
+The manual leaves these sizes and constants out.
+
+| Detail | Who gets it | Bytes an entry: the benchmark's tree; a Debian `/usr` |
+|---|---|---|
+| All attributes | Lookups, `ls -l`, `du` and the Go client | 20; 8.9 |
+| Of regular files, only names and inode numbers | A mount whose job touches none of what it lists | 8.7; 5.4 |
+
+A node compresses each page once for all who ask, and small pages in runs. Calls that miss the same page share one read.
+
+### What one call brings
+
+Beside the page that the job waits for, a call brings missing pages near it, within the smallest subtree that has the job's last
+three misses.
+
+| Rule | Effect |
+|---|---|
+| The budget starts at 256 entries, and grows fourfold at each miss within a second of the last, up to 32,768 | A walk of 35,000 entries takes 9 calls. Shuffled lookups in 4,000 directories take 7 or 8 |
+| It shrinks fourfold for each quiet second, and doesn't grow while lookups only descend one path | `stat` of one file brings little else |
+| Calls spend a credit of 131,072 entries, and each entry that the job lists earns two back | Lookups all over a huge tree soon bring only 256 entries beside their own page |
+| A job that lists with a budget of 4,096 or more gets its next call started early | A walk seldom waits |
+
+### A catalog node's cache
+
+Half of `node.catalog.cache_size` holds pages, at about 25 bytes an entry. A page is kept under its directory's version, so it
+serves every snapshot in which that directory is the same. Changing any entry of a directory, even its attributes, makes all of
+its pages cold. The cache starts empty after a restart. `farsnap_listing_loads_total` counts the misses.
+
+Workers that walk the same subtree ask the same node, so that only one reads it. Once a dozen have, the rest spread over all nodes.
+A node runs two large cold calls for each core. Others wait up to a second, and then get a short reply.
+
+## A node's cost for an entry
+
+With the pages described above.
+
+On a shared 32-core AMD EPYC machine, from `go test ./internal/meta/listing -run '^$' -bench .`:
+
+| A node's CPU for an entry | Names only | All attributes |
+|---|---|---|
+| Cached | 50 to 70 ns | 40 to 60 ns |
+| Cold | 660 to 930 ns | 880 to 1,200 ns |

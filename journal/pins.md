@@ -56,3 +56,18 @@ can't be told from a restart. That doesn't cover an agent that is cut off, so a 
 Keeping the newer pin would end the workers that have run longest, and always keeping the older would undo `farsnap pin NAME`. Each pin
 already records the one whose name it took, which tells a successor from a pin that was made in ignorance. Holding names back for the whole
 grace was not built: it would stop every new named job for a day.
+
+## Times of pins and elections
+
+These figures were in the manual. They are of the code as it was when they were taken.
+
+Three catalog nodes on 14 cores of an AMD EPYC machine that other work also used (load average near 40), at 4882d1a, 10
+runs each, from `go test ./internal/meta/control -run - -bench . -benchtime 10x`:
+
+| | |
+|---|---|
+| 1,500 calls make or join 300 pins at once | 0.21 s (mean) |
+| 1,500 renewals at once | 0.09 s (mean) |
+| Wait for a new pin after the leader is killed | 2.2 s (median), 2.5 s (worst) |
+| The same after it is paused | 2.6 s, 3.8 s |
+| The same after all are killed and started, before the wait for witnesses | 0.4 s, 0.5 s |

@@ -72,3 +72,16 @@ We expected cold reads from a slow owner to suffer, since it used to pass each b
 
 The last step is longer because jobs reach the link sooner and closer together, we suppose. The shared set crossed once in all four. We didn't separate
 what the heartbeats saved from what the searches did.
+
+## Stalls before this route
+
+Measured on a busy 32-core AMD EPYC machine, over an emulated link of 60 ms, before the route above.
+
+One catalog node and one store of three each stop while a job reads cold files through a mount. These are the worst of three
+runs, one for each pair, from `go test ./e2e -v -run JobsGoOn`. No call failed.
+
+| | Killed | Silent |
+|---|---|---|
+| The running job's longest stall | 0.08 s | 2.1 s |
+| A new job's start, 36 cold files later, when any election is over | 0.21 s | 2.1 s |
+| The longest stall after a second catalog node stops | 0.11 s | 0.08 s |

@@ -42,3 +42,21 @@ A full scan gives every file a new content version, which is slow and certainly 
 One binary registers every package's metrics, so a store would export `farsnap_replica_source_up 0`.
 Filtering by prefix at the HTTP handler was less code than passing a registry to each package, and
 keeps the rules free of joins. A test checks that each metric in a rule comes from its own role alone.
+
+## How long each verb took in 0.1.0
+
+These figures were in the manual. They are of the code as it was when they were taken.
+
+Seconds in a lab with `synthetic:1000` and `synthetic:50M`, at 60 ms, with `--changes 100`. These are single runs on 18
+cores of a 32-core machine whose other cores were busy.
+
+| Verb | 1,000 files | 50M files |
+|---|---|---|
+| `status`, `doctor`, `pin`, `pins`, `unpin`, `mount`, `unmount`, `wait`, `holds`, `limit` | 0.04 to 0.12 | 0.04 to 0.11 |
+| `run`, `shell` | 0.11, 0.13 | 0.10, 0.11 |
+| `snapshot --wait` | 0.21 | 0.23 |
+| `estimate`, `warm`, `evict` of `env` (at 50M: 40,000 files, 1.4 GB) | 0.07, 0.18, 0.07 | 0.14, 2.2, 0.58 |
+| `estimate /`, `evict /` (at 50M: 102 TiB) | 0.07, 0.06 | 10.4, 10.0 |
+| `verify`, `verify --listing` | 0.06, 0.06 | 7.4, 10.7 |
+
+The last two rows visit every file.

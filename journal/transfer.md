@@ -31,3 +31,19 @@ Sending the `f` keyspace, which a node could derive, spares every node an extern
 A reply is gathered from cached pages, thousands of them for a tree of small directories. With one lock on the cache, eight callers got a reply of 1,600
 pages every 1.3 to 1.6 ms (`BenchmarkList`). With 64 shards they got one every 0.5 to 0.6 ms. On one core such a reply took 0.7 ms from the cache and
 9.9 ms from Pebble. Caching whole replies has not been tried.
+
+## A killed seed, and a long outage
+
+Measured on a busy 32-core AMD EPYC machine, over an emulated link of 60 ms.
+
+One side is killed at 90% of a seed of 50 million files. This is one run, at 7b6247e, of
+`go test ./e2e -run - -bench KilledSeed -seed-files 50000000`.
+
+| Killed | Extra bytes on the link |
+|---|---|
+| The source | 0.01% |
+| All catalog nodes and stores | 1.43% |
+
+The link is cut for 72 btrfs snapshots, each of which overwrites the same 1,000 of 20,000 files
+(`go test ./e2e -v -run After72`). One such snapshot takes 2.8 kB of tree and the whole resync 3.4 kB, not counting the
+handshakes of new connections. The source's count of scanned files doesn't move.
