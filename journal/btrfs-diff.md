@@ -79,3 +79,23 @@ its last transaction. It gave no error in a scrub of most of it, nor in the scan
 
 Two runs hung, each straight after one of the baseline. I blamed the first on a `du` that had strayed into the image. In fact the baseline's lab leaves the driver's directory
 behind, whose mark says that the last snapshot was adopted. The next source rightly refused the older seed, but `status` said that all was well and gave no cause. It now does (0c166f3).
+
+## Listings and diffs of three million files
+
+These figures were in the manual. They are of the code as it was when they were taken.
+
+Three million files, on a loop image, on 14 cores of an AMD EPYC that other work also used; one run, at 4882d1a. Cold is after a
+remount. In an earlier run the process peaked at 160 MB.
+
+| | Cold | Warm |
+|---|---|---|
+| Full listing | 9.4 s | 1.8 s |
+| Diff: all of them created | 8.7 s | 2.4 s |
+| Diff: 285,000 overwritten, scattered | 3.0 s | 0.91 s |
+| Diff: 1,000 overwritten, scattered | 0.54 s | 0.17 s |
+| Diff: a million deleted | 5.7 s | 0.93 s |
+| Diff: the directory above them all renamed | 0.05 s | 0.01 s |
+
+```sh
+sudo go test ./internal/source/driver/btrfs -run '^$' -bench History -benchtime 1x -files 3000000
+```

@@ -58,3 +58,28 @@ with turns the lag is the same for all.
 
 Waiting in order has a price at the stores: most flights now wait over 2 s, and each was put to all other stores twice a second, again and again.
 While the link delivers, a flight is now put to them once, in rounds 2 s apart.
+
+## The rules as built
+
+The manual leaves these constants out.
+
+- Within a class, users share equally, by bytes on the wire, however many pins they have. A user's jobs divide that share.
+  A job is a pin, and its user is the pin's owner.
+- A user's jobs take turns of 32 MiB at large `waited` files, in order of arrival. So in a burst they become ready one
+  after another, not all at the end.
+- A user or job that has been quiet goes first for up to 32 MiB. A stream that pauses between two files makes up for 160 MiB more.
+- Within a job, the first 4 MiB of a file don't queue behind the rest of other files.
+- A block that a reader starts to wait for moves up to that reader's class.
+- A slow or paused store gets only what it takes. Its requests stay queued and hold up no other store.
+- A store writes waited blocks first. It is sent others only while under 48 MiB of them wait for its
+  disk, so classes and weights also hold when the disk is slower than the link.
+- While 8 or more `waited` or `look-ahead` reads run at once at the source, its work on a new snapshot pauses, so that a burst's
+  shared files get its cores and disk first. It pauses for 3 s at a stretch, and for a quarter of the time in the long run.
+
+`waited` and `look-ahead` pass streams only within an allowance. Beyond it they share the streams' weight, and keep their
+names in reports. Look-ahead may use three quarters of each allowance.
+
+| Allowance, before compression | At once | Comes back at |
+|---|---|---|
+| A job's | 4 GiB | 4 MiB/s |
+| A user's | 16 GiB | 32 MiB/s |

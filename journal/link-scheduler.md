@@ -57,3 +57,51 @@ One round trip and the transfer would be about 0.13 s. It takes longer, and the 
 The mutex profile showed 83% of the waiting in finishing reads. The last step was ahead by 13 to 26% in
 three of five paired runs and level in two; the load of the machine moved the figures more. zstd is
 half of the CPU that remains, 67 µs a file.
+
+## The link alone, measured
+
+With the order in [link-order.md](link-order.md).
+
+Each is one run on a quiet AMD EPYC of 32 cores, at 60 ms, with 1 ms for each read.
+Performance has whole reads through a mount.
+
+```
+go test -run '^$' -bench . -benchtime 1x ./internal/source/link
+go test -run '^$' -bench . ./internal/lab/wan ./internal/rpc/wire
+```
+
+| The link alone, in one process, at 10 Gb/s | Result |
+|---|---|
+| One small file, median | 62 ms |
+| The same on a full link, p99 | 92 ms |
+| 40,000 files of 4 KiB at once | 0.36 s |
+| 8 GB of noise, to 1, 3 or 64 stores | 96% of the link |
+| 8 GB of text | 244% of the link |
+| Four streams weighted 1 to 4 | 99% of the link; shares within 0.1% |
+| The same into simulated disks that take half of the link's rate | 50% of the link; shares within 0.1% |
+| 1,500 first reads of 4 MiB beside 50 streams | p50 2.6 s, p99 5.0 s (5.0 s of transfer) |
+| 100 MB of tree during that | 0.29 s to be granted |
+| The emulator: error in a round trip; rate | 0.6 ms; 9.8 Gb/s, start-up included |
+
+| A source on four cores and 56 stores, at 400 MB/s | Result |
+|---|---|
+| The shared set, 1.4 GB, beside a diff of 3M entries | Hydrated in 3.1 s |
+| That diff; the same alone | 9.9 s; 6.9 s |
+| 375 first reads from an idle link | 95% of the link |
+
+| CPU seconds for a GB of one cold stream, with two copies | Source | Stores | Library client | Emulator |
+|---|---|---|---|---|
+| Noise | 2.5 | 9.0 | 3.1 | 2.9 |
+| Text | 7.8 | 6.3 | 2.8 | 1.5 |
+
+## Connections as built
+
+The manual leaves most of this out.
+
+Each store keeps one connection for requests and 9 to 41 for blocks, fewer on a site with more stores. One of those is
+kept for small waited files. Blocks travel over TLS without HTTP/2, on the source's one port. With Linux's `cubic`, set `net.ipv4.tcp_slow_start_after_idle=0` at the source, or
+TCP starts slowly again after each pause.
+
+After a cut, a source restart or a damaged reply, a store asks again for what it lacks, and reads
+wait meanwhile. A silent connection is given up after 20 s. The link itself never fails a read: only
+a version that the source no longer holds does, or an error from its disk.

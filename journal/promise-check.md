@@ -529,3 +529,71 @@ They ran once each, side by side, on 18 cores of the same machine, at load avera
 | As seed 10732, with windows of 1 MiB | 10832 | 117 | 764,703 | 19 s | 11 s |
 
 No burst failed. In seed 10832, 1,031 of 5,726 referred blocks entered a window that was full. With the usual windows, in seed 10831, none of 4,096 did.
+
+## What each fault does
+
+The manual only names the kinds.
+
+A round has up to six faults at once, and lasts up to 4 s. One in 25 lasts 23 s, which outlasts the keepalives. Only one
+node loses confirmed data at a time, and its copies are restored before the next.
+
+| Kind | What happens |
+|---|---|
+| `kill`, `pause` | `SIGKILL` or `SIGSTOP` to the source, a node or an agent |
+| `partition`, `one-way` | Relays hold back what a machine sends, or is sent, or both. On healing it arrives late, or its connection ends |
+| `link-cut` | The emulated link passes nothing |
+| `power-loss` | A node's ext4 is stopped without flushing its data or journal |
+| `full-disk` | A file takes all of its free space |
+| `wipe`, `old-disk` | A node or the source comes back with an empty disk, or with one from earlier in the run |
+| `flip-bits` | Up to eight bits flip in its files, while it runs or not. It is then restarted, and a store is verified |
+| `wipe-worker` | An agent loses its mounts and its directory, and its pins are left to lapse |
+| `move-pool` | Only on ZFS: the source is killed and its directory emptied, and its pool is exported and imported |
+| `burst` | A crowd of 14 mounts and four library clients, each on its own pin, reads 300 small files in one order and then 34 MiB of one file. Every second crowd has look-ahead |
+
+Each of the rest has a round to itself.
+
+| Kind | What happens |
+|---|---|
+| `bad-front`, `bad-parent` | The agent that leads a crowd, or one that is seen to feed another, is killed, paused or made to crawl |
+| `break-holds` | `farsnap holds break`, for the oldest hold or for all. An old pin's files are then evicted and read; the fault counts only if a read fails |
+| `eviction` | A store restarts with 8 MiB; the fault counts once it has evicted |
+| `evacuation` | The source gets a budget that nothing fits, or under `directory` loses most of its free space, for 25 s or more. Once an old pin is evacuated, its files are evicted and read |
+| `restore-catalogs`, `wipe-catalogs` | After such an evacuation, all catalog nodes go back to before the pin, or are emptied. The link may be cut, and the pin may have no view. It is then joined by name and read |
+| `blackout` | Files are read, the link is cut, all catalog nodes and stores lose power, and a new client reads the same files. Another browses a new pin |
+| `all-pins` | A user makes pins until refused, and leaves them to lapse. Another must get one |
+| `others-pin` | A user takes a name before another does, and then tries to join, share and end the other's pin |
+| `huge-xattrs` | Not on a synthetic source: a file with 101 names gets 4.7 MiB of xattrs. A snapshot with it must arrive, and it must read |
+| `abandoned-reads` | With the link cut, a job gives up 3,000 cold reads, and leaves as many in a mount's read-ahead. Another must read hydrated files on that worker |
+
+## When each check fails
+
+The manual gives only the promises.
+
+| Check | Promise | It fails if |
+|---|---|---|
+| `one-snapshot` | A view is exactly one snapshot of the source, and never changes | A listing, an attribute or a "no such file" differs from that snapshot's; or one number names two snapshots |
+| `right-bytes` | A read gives that snapshot's bytes, or waits, or fails, whoever passed them on | A read's length or bytes differ |
+| `one-tree-a-job` | All workers of a job see one tree | Two views of a named pin differ in snapshot |
+| `never-backwards` | Nobody gets an older snapshot after a newer, while a witness is left | A pin is older than a view that any client had opened before the pin was asked for. Joining a live pin is allowed |
+| `applied-stays` | An acknowledged snapshot is never lost | A pin is older than what the source had already had acknowledged |
+| `no-starting-over` | Replication resumes after a crash | The source scans in full again, or the whole tree crosses again though not all catalog nodes were wiped |
+| `hydrated-stays` | Hydrated contents survive restarts, and read without the source | A file that was read just before a blackout doesn't read after it, with the link still cut |
+| `browses-offline` | Browsing and new jobs go on without the source | After a blackout, with the link still cut, a new pin doesn't open, or a listing or `stat` fails |
+| `pinned-stays` | A live pin stays readable, through evacuation and the loss of all catalog nodes | A call fails without one of the reasons below |
+| `jobs-start` | A new view opens, or waits | One fails, though nobody ended its pin and its agent wasn't killed |
+| `hints-only` | A reading list or a feed can cost only time | The rest of a crowd doesn't finish in two minutes while its front or a parent stays dead, paused or crawling |
+| `users-apart` | No user stops another, or joins or ends another's private pin | One of the users' faults has that effect |
+| `no-crash` | One node's fault stops no other | A daemon ends by itself, unless its own disk is full or damaged |
+| `recovers` | No operator is needed | Two minutes after healing, a catalog node lacks a new snapshot or doesn't vote, a store is still repairing, a call still waits, or a client can't read a new view |
+| `no-leak` | Retention ends with the jobs | A pin lifetime and two minutes after the last job, there is still a pin or more than three holds. Or, in two more minutes, a catalog node is never down to five trees, or a store still has evacuated data or more than its capacity |
+| `enough-load` | The run meant something | It lacks 500 calls of each kind, three snapshots, or a kind of fault; or over a tenth of the calls couldn't be judged. Or under 1 MiB came from other workers, or by streams, lists or a file's feed to mounts or the library, with look-ahead or without |
+
+A call may fail, though never answer wrongly, only for these reasons. The report counts each.
+
+| Reason | Which calls |
+|---|---|
+| `read-timeout` | Those of a view with `--read-timeout` that waited so long, and say so or give `EIO` |
+| `unpinned` | Those of a named pin, once someone has asked to end it |
+| `broken-hold` | Reads of a snapshot no newer than a hold that the operator broke, of files that the run's last snapshot has changed |
+| `wipe-worker` | Those through the mounts of a worker that was destroyed |
+| `full-disk` | Reads while a store's file system is full, and for 15 s after |
