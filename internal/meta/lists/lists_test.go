@@ -366,3 +366,17 @@ func TestAFrontThatOnlyRepeatsAListJoinsIt(t *testing.T) {
 	level.read(files(9001, 1))
 	assert.NotEqual(t, id, level.read(order[2900:2990]).List, "the list has little more to bring")
 }
+
+func TestAFrontThatIsBehindOnAnotherListFollowsThat(t *testing.T) {
+	s, order := New(nil), files(100, 3000)
+	stray := newReader(t, s, "second", 0)
+	require.True(t, stray.read(order[500:501]).Front)
+	crowd := newReader(t, s, "first", 0)
+	crowd.Avoid = []uint64{stray.List}
+	crowd.read(order)
+	for at := 501; stray.Front; at++ {
+		require.Less(t, at, 501+searchLength)
+		stray.read(order[at : at+1])
+	}
+	assert.Equal(t, []any{crowd.List, int64(500 + searchLength)}, []any{stray.List, stray.Cursor})
+}
