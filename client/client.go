@@ -7,7 +7,8 @@
 //	data, err := fs.ReadFile(fsys, "projects/atlas/index.json")
 //
 // The program needs a worker's key, and so can read every file: owners and modes
-// are reported but not enforced.
+// are reported but not enforced. A snapshot that is far behind, and reads that wait
+// for a failed node, are logged through log/slog.
 package client
 
 import (
@@ -15,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"sync"
 	"time"
@@ -37,6 +39,8 @@ var (
 	ErrTimeout = view.ErrTimeout
 	// ErrGone means that the operator has given up the contents at the source.
 	ErrGone = view.ErrGone
+	// ErrTooOld means that Open could give only a snapshot older than Options.MaxAge.
+	ErrTooOld = lease.ErrTooOld
 )
 
 const (
@@ -56,6 +60,8 @@ type Options struct {
 	LookAhead bool
 	// ReadTimeout, unless zero, bounds each wait for a listing or for contents.
 	ReadTimeout time.Duration
+	// MaxAge, unless zero, refuses a snapshot that was taken longer ago.
+	MaxAge time.Duration
 	// CacheSize is in bytes of memory. The default is 256 MiB.
 	CacheSize int64
 }
@@ -85,8 +91,8 @@ type FS struct {
 // Open pins a snapshot at the site that a worker's config file names. It waits,
 // for as long as ctx lasts, while the site can't grant a pin.
 func Open(ctx context.Context, configPath string, options Options) (*FS, error) {
-	if options.CacheSize < 0 || options.ReadTimeout < 0 {
-		return nil, errors.New("client.Options has a negative CacheSize or ReadTimeout; leave it zero for the default")
+	if options.CacheSize < 0 || options.ReadTimeout < 0 || options.MaxAge < 0 {
+		return nil, errors.New("client.Options has a negative CacheSize, ReadTimeout or MaxAge; leave it zero for the default")
 	}
 	cfg, err := config.Load(configPath)
 	if err != nil {
@@ -103,7 +109,9 @@ func Open(ctx context.Context, configPath string, options Options) (*FS, error) 
 		f.site.Close()
 		return nil, err
 	}
-	f.lease, err = f.keeper.Acquire(ctx, lease.Request{Name: options.Pin, Subtree: options.Subtree, Owner: lease.OwnerOf(uint32(os.Getuid()))})
+	f.lease, err = f.keeper.Acquire(ctx, lease.Request{
+		Name: options.Pin, Subtree: options.Subtree, Owner: lease.OwnerOf(uint32(os.Getuid())), MaxAge: options.MaxAge,
+	})
 	if err == nil {
 		host := view.NewHost(f.site, cmp.Or(options.CacheSize, defaultCacheSize))
 		if f.view, err = host.Open(ctx, f.lease, view.Options{LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout}); err != nil {
@@ -114,6 +122,9 @@ func Open(ctx context.Context, configPath string, options Options) (*FS, error) 
 		f.keeper.Close()
 		f.site.Close()
 		return nil, err
+	}
+	if behind := f.lease.Behind(); behind != "" {
+		slog.Warn("the snapshot is far behind", "how", behind)
 	}
 	f.ctx, f.cancel = context.WithCancelCause(context.Background())
 	return f, nil

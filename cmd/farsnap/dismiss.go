@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
 	"farsnap/internal/worker/agent"
 )
 
@@ -34,7 +35,7 @@ this on a catalog node. "farsnap status" names the worker and the number.`,
 			ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
 			defer cancel()
 			defer sayIfWaiting(cmd)()
-			_, err = s.Control().Dismiss(ctx, &pb.DismissRequest{Snapshot: number})
+			_, err = s.Control().Dismiss(wire.SayWhoAsks(ctx), &pb.DismissRequest{Snapshot: number})
 			return agent.Plain(err)
 		},
 	})

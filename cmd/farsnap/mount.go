@@ -47,11 +47,19 @@ func viewFlags(cmd *cobra.Command) func(path string) *pb.ViewRequest {
 	lookAhead := flags.Bool("look-ahead", false, "fetch files near those that the job opens, before it asks")
 	var readTimeout config.Duration
 	flags.Var(&readTimeout, "read-timeout", "fail a read with EIO after waiting this long; 0s waits for ever")
+	maxAge := maxAgeFlag(cmd)
 	return func(path string) *pb.ViewRequest {
 		return &pb.ViewRequest{
 			Pin: *pin, Subtree: []byte(*subtree), LookAhead: *lookAhead, ReadTimeoutNanos: int64(readTimeout), Path: []byte(path),
+			MaxAgeNanos: int64(*maxAge),
 		}
 	}
+}
+
+func maxAgeFlag(cmd *cobra.Command) *config.Duration {
+	var maxAge config.Duration
+	cmd.Flags().Var(&maxAge, "max-age", "refuse a snapshot that was taken longer ago than this")
+	return &maxAge
 }
 
 func dialAgent() (*agent.Client, error) {
@@ -65,6 +73,10 @@ func dialAgent() (*agent.Client, error) {
 // sayIfWaiting explains a long silence, unless done is called first.
 func sayIfWaiting(cmd *cobra.Command) (done func() bool) {
 	return time.AfterFunc(5*time.Second, func() {
-		cmd.PrintErrln("farsnap: still waiting for the destination; `farsnap status` may say why")
+		why := "`farsnap status` may say why"
+		if cfg, err := loadConfig(); err == nil && cfg.Agent != nil {
+			why = agent.WhyWaiting(cmd.Context(), cfg)
+		}
+		cmd.PrintErrln("farsnap: still waiting for the destination:", why)
 	}).Stop
 }

@@ -23,14 +23,14 @@ Each user has their own names. After --share, others can join with --pin @USER/N
 	}
 	subtree := cmd.Flags().String("subtree", "", "pin only this `directory` of the tree")
 	share := cmd.Flags().Bool("share", false, "let every user join the pin; --share=false takes that back")
-	report := reports(cmd)
+	maxAge, report := maxAgeFlag(cmd), reports(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg, err := loadConfigOnceServed()
 		if err != nil {
 			return err
 		}
 		defer sayIfWaiting(cmd)()
-		request := &pb.ViewRequest{Pin: args[0], Subtree: []byte(*subtree)}
+		request := &pb.ViewRequest{Pin: args[0], Subtree: []byte(*subtree), MaxAgeNanos: int64(*maxAge)}
 		if *share {
 			request.Sharing = pb.Sharing_SHARING_SHARED
 		} else if cmd.Flags().Changed("share") {

@@ -52,6 +52,7 @@ func slurmSweepCommand() *cobra.Command {
 		if err := daemon.SetUpLog(); err != nil {
 			return err
 		}
+		defer daemon.IgnoreHangUps()()
 		return slurm.Sweep(cmd.Context(), cfg, *interval)
 	}
 	return cmd

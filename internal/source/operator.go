@@ -168,6 +168,9 @@ func (s *daemon) TakeOver(ctx context.Context, req *pb.DestinationRequest) (_ *p
 			c.takeOver = !c.inStep
 		}
 	})
+	if err == nil {
+		slog.Warn("the operator took over a destination", "destination", req.Name, "by", wire.Asker(ctx))
+	}
 	if err == nil && !s.mu.Await(ctx, func() bool { return c.inStep }) {
 		err = ctx.Err()
 	}

@@ -6,10 +6,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store/link"
 )
+
+var sourceWaits = promauto.NewHistogram(prometheus.HistogramOpts{
+	Name: "farsnap_store_source_wait_seconds", Help: "Waits for a block from the source that a reader was blocked on.", Buckets: pb.WaitBuckets,
+})
 
 // flights are the blocks that are on their way to this store's disk. These always hold:
 //
@@ -156,9 +163,12 @@ func (s *Store) end(f *flight, frame block.Frame, fromSource bool, err error) {
 	fs.mu.Lock()
 	fs.removeLocked(f)
 	f.window.wakeNext()
-	waiters, other := f.waiters, f.other
+	waiters, other, class, since := f.waiters, f.other, f.class, f.since
 	f.waiters = nil
 	fs.mu.Unlock()
+	if fromSource && class == pb.Class_CLASS_WAITED {
+		sourceWaits.Observe(time.Since(since).Seconds())
+	}
 	if other != 0 && err == nil {
 		s.disk.Note(f.id, other)
 	}

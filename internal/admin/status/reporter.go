@@ -106,6 +106,9 @@ func (r *Reporter) askAgent(ctx context.Context, report *Report) error {
 	}
 	for _, view := range pb.Redact(own, r.Reader).Views {
 		report.Views = append(report.Views, agent.ViewOf(view))
+		if stall := view.Stall; stall != nil {
+			report.problem(stall.Remedy, "a view on this worker is waiting: %s", stall.What)
+		}
 	}
 	ctx, cancel = context.WithTimeout(ctx, surveyPatience)
 	defer cancel()

@@ -73,6 +73,31 @@ func TestLoadNamesTheFault(t *testing.T) {
 	}
 }
 
+func TestAValueOfTheWrongKindIsToldTheRightOne(t *testing.T) {
+	for text, want := range map[string]string{
+		"[destination]\nlook_ahead = \"yes\"":    ":2: destination.look_ahead must be true or false, without quotes",
+		"[destination]\nlook_ahead = 1":          ":2: destination.look_ahead must be true or false",
+		"[destination]\nlook_ahead = yes":        "a switch is true or false",
+		"[destination]\nlook_ahead = True":       "a switch is true or false",
+		"destination = {look_ahead = 'yes'}":     ":1: destination.look_ahead must be true or false",
+		"[destination]\ncopies = \"2\"":          ":2: destination.copies must be a whole number",
+		"[destination]\ncopies = 2.0":            ":2: destination.copies must be a whole number",
+		"[destination]\ncatalogs = \"a:1, b:1\"": ":2: destination.catalogs must be a list of texts",
+		"[destination]\ncatalogs = [7400]":       ":2: destination.catalogs must be a list of texts",
+		"[source]\nlisten = 7400":                ":2: source.listen must be text",
+		"[source]\ninterval = [5]":               ":2: source.interval must be a duration",
+		"[source]\nbtrfs = \"/tank\"":            ":2: source.btrfs must be a section, headed [source.btrfs]",
+		"[source.synthetic]\nseed = -1":          ":2: source.synthetic.seed must be a whole number from 0",
+		"[[agent]]":                              ":1: agent must be a section, headed [agent]",
+		"[agent.dir]":                            ":1: agent.dir must be text",
+		"[agent]\nscratch = \"/scratch\"":        ":2: agent.scratch must be sections, each headed [[agent.scratch]]",
+		"[[agent.scratch]]\npath = 1":            ":2: agent.scratch.path must be text",
+	} {
+		_, err := load(t, text+"\n")
+		assert.ErrorContains(t, err, want, text)
+	}
+}
+
 func TestRatesTellBitsFromBytes(t *testing.T) {
 	for text, want := range map[string]Rate{
 		"10Gbit": 1.25e9, "10 Gb/s": 1.25e9, "10Gbps": 1.25e9, "10 gbit/s": 1.25e9, "2.5 Gbits/s": 312.5e6,

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -68,15 +69,19 @@ func Decode(path string, into any) error {
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := bad.Position()
+		var before string // on its line
 		if lines := strings.Split(string(text), "\n"); line <= len(lines) && column <= len(lines[line-1]) {
+			before = lines[line-1][:column-1]
 			// The library would name only the character's first byte.
 			if r, _ := utf8.DecodeRuneInString(lines[line-1][column-1:]); r >= utf8.RuneSelf && r != utf8.RuneError {
 				return fmt.Errorf("%s:%d: %#U can't stand there; retype the line with plain spaces and straight quotes", path, line, r)
 			}
 		}
 		message := strings.TrimPrefix(bad.Error(), "toml: ")
-		if !strings.Contains(message, "; write it") { // as the units do
-			message += "; correct that line (in TOML, text goes in straight double quotes)"
+		if wrongType.MatchString(message) {
+			message = expected(reflect.TypeOf(into), fullKey(bad.Key(), before))
+		} else if !strings.Contains(message, "; write it") { // as the units do
+			message += "; correct that line (in TOML, text goes in straight double quotes, and a switch is true or false)"
 		}
 		return fmt.Errorf("%s:%d: %s", path, line, message)
 	}

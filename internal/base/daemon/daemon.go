@@ -10,6 +10,8 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"farsnap/internal/admin/status"
@@ -35,6 +37,7 @@ func Run(ctx context.Context, kind Kind, cfg *config.Config, serve func(context.
 	if err := SetUpLog(); err != nil {
 		return err
 	}
+	defer IgnoreHangUps()()
 	if own := kind.sections(cfg); cfg.Status != nil && len(rolesOf(own)) > 0 {
 		stop, err := serveHTTP(ctx, own)
 		if err != nil {
@@ -42,7 +45,24 @@ func Run(ctx context.Context, kind Kind, cfg *config.Config, serve func(context.
 		}
 		defer stop()
 	}
+	defer context.AfterFunc(ctx, func() { slog.Info("stopping", "why", context.Cause(ctx)) })()
 	return serve(ctx, cfg)
+}
+
+// IgnoreHangUps keeps SIGHUP, which operators and log rotators send to mean "reload",
+// from ending the process, until stop is called.
+func IgnoreHangUps() (stop func()) {
+	hangUps := make(chan os.Signal, 1)
+	signal.Notify(hangUps, syscall.SIGHUP)
+	go func() {
+		for range hangUps {
+			slog.Warn("SIGHUP is ignored; certificates are read again by themselves, and the config at the next start")
+		}
+	}()
+	return func() {
+		signal.Stop(hangUps)
+		close(hangUps)
+	}
 }
 
 // sections returns cfg without those of the other daemons.

@@ -9,6 +9,7 @@ import (
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/feed"
+	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
 )
@@ -53,7 +54,7 @@ func (w *worker) Pin() *pb.Pin {
 }
 
 func (w *worker) Ended() <-chan struct{}    { return w.ctx.Done() }
-func (w *worker) Waiting() func()           { return func() {} }
+func (w *worker) Waiting(lease.Wait) func() { return func() {} }
 func (w *worker) Over(context.Context) bool { return false }
 
 // run takes the benchmark's steps. A worker that fails is never ready.

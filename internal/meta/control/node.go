@@ -7,6 +7,7 @@ import (
 	"errors"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -54,6 +55,8 @@ type Node struct {
 	settings *config.Destination
 	site     *siteCopy
 	granting *semaphore.Weighted
+	source   atomic.Pointer[pb.SourceNews]
+	workers  workers
 	cancel   context.CancelFunc
 	done     sync.WaitGroup
 }
@@ -85,7 +88,7 @@ func (n *Node) Register(server *wire.Server) {
 	site := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
 	server.Register(&pb.Control_ServiceDesc, service{n: n}, wire.Access{
 		"Pin": site, "Renew": site, "Unpin": site, "Pins": site, "Head": site, "WatchSite": site,
-		"Jobs": {pki.Worker, pki.Catalog}, "Untie": {pki.Worker, pki.Catalog},
+		"Jobs": {pki.Worker, pki.Catalog}, "Untie": {pki.Worker, pki.Catalog}, "Workers": {pki.Store, pki.Catalog},
 		"Enrol": {pki.Store}, "Retire": {pki.Store, pki.Catalog}, "Dismiss": {pki.Catalog}, "EnrolMirror": {pki.Catalog},
 	})
 }

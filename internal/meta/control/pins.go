@@ -56,7 +56,7 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 	} else if reshared {
 		logPin(ctx, "a pin's sharing was changed", pin, request.Owner)
 	}
-	return &pb.PinReply{Pin: pin, Created: created}, nil
+	return &pb.PinReply{Pin: pin, Created: created, Source: s.n.source.Load()}, nil
 }
 
 // findPin returns the live pin that a request repeats or joins, or nil if it may
@@ -127,6 +127,11 @@ func join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshared bool, er
 		return false, status.Errorf(codes.FailedPrecondition, "pin %q shows %s, not %q; leave out --subtree to join it, or use another name",
 			pin.Name, shown, request.Subtree)
 	}
+	if !tied && pin.Id != request.Id { // A repeat gets the first call's answer.
+		if err := checkAge(request, pin.Snapshot, "a pin stays on its snapshot, so use a new name, or allow more"); err != nil {
+			return false, err
+		}
+	}
 	renew(tx, pin.Id)
 	if len(pin.Subtree) > 0 && !pin.JoinedByOther && caller != owner {
 		pin.JoinedByOther = true
@@ -150,6 +155,9 @@ func (n *Node) newPin(ctx context.Context, tx *quorum.Tx, request *pb.PinRequest
 	if !n.witness(tx, request.AtLeast, callerName(ctx), false) || head.Number == 0 || unvouched(tx) {
 		return nil, nil
 	}
+	if err := checkAge(request, pb.FromSnapshot(head), "the destination has none newer, and `farsnap status` shows why"); err != nil {
+		return nil, err
+	}
 	uid, name := pb.SplitName(request.Name, request.Owner.GetUid())
 	if err := admitPin(tx, uid, request.Job != "" && request.Job == name); err != nil {
 		return nil, err
@@ -171,7 +179,7 @@ func (s service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Renew
 	if err := checkRenewal(request.Pins); err != nil {
 		return nil, err
 	}
-	reply := &pb.RenewReply{}
+	reply := &pb.RenewReply{Source: s.n.source.Load()}
 	for pins, first := request.Pins, true; first || len(pins) > 0; first = false {
 		some := pins[:min(batch, len(pins))]
 		pins = pins[len(some):]

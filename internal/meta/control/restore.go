@@ -13,6 +13,7 @@ import (
 
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
 )
 
 const (
@@ -199,7 +200,7 @@ func dismissed(tx *quorum.Tx, mark uint64) bool {
 // Dismiss leaves the grace running. Any true evidence that the false mark has
 // hidden comes again with the next renewal or word from the source.
 func (s service) Dismiss(ctx context.Context, request *pb.DismissRequest) (*pb.Empty, error) {
-	return &pb.Empty{}, s.n.member.Do(ctx, func(tx *quorum.Tx) error {
+	err := s.n.member.Do(ctx, func(tx *quorum.Tx) error {
 		switch restore := getRestore(tx); {
 		case restore.Seen == request.Snapshot && restore.Witness == theSource:
 			return status.Errorf(codes.FailedPrecondition, "the source has had snapshot %d acknowledged; let the destination catch up with it", restore.Seen)
@@ -213,6 +214,10 @@ func (s service) Dismiss(ctx context.Context, request *pb.DismissRequest) (*pb.E
 		}
 		return nil
 	})
+	if err == nil {
+		slog.Warn("the operator dismissed a snapshot", "snapshot", request.Snapshot, "by", wire.Asker(ctx), "certificate", certificateName(ctx))
+	}
+	return &pb.Empty{}, err
 }
 
 // startGrace gives agents as long to reassert their pins as they have to renew

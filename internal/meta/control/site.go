@@ -81,6 +81,7 @@ func (n *Node) followSite(ctx context.Context) {
 }
 
 func (s service) WatchSite(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.Site]) error {
+	defer s.n.workers.add(stream.Context())()
 	var sent *pb.Site
 	for waited := false; ; waited = true {
 		switch site, changed := s.n.site.get(); {

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/monitor"
@@ -46,9 +47,10 @@ type Keeper struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 
-	mu        monitor.Monitor
-	leases    map[*Lease]bool
-	slowCalls int
+	mu     monitor.Monitor
+	leases map[*Lease]bool
+	slow   map[*wait]bool // the calls that have waited for slowCall
+	source *pb.SourceNews // from the last renewal
 }
 
 // NewKeeper keeps its high-water mark in dir, or only in memory if dir is empty.
@@ -57,12 +59,13 @@ func NewKeeper(s *site.Site, dir string) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
-	k := &Keeper{site: s, highWater: mark, leases: map[*Lease]bool{}}
+	k := &Keeper{site: s, highWater: mark, leases: map[*Lease]bool{}, slow: map[*wait]bool{}}
 	if k.unnamed, k.inherited, err = openUnnamedDir(dir); err != nil {
 		return nil, err
 	}
 	k.ctx, k.cancel = context.WithCancel(context.Background())
 	go k.renewAll()
+	go k.logStalls()
 	return k, nil
 }
 
@@ -78,8 +81,12 @@ type Request struct {
 	Job     string // a scheduler's job, which gets only the pin that it first got
 
 	Sharing  pb.Sharing
-	JoinOnly bool // make no pin
+	JoinOnly bool          // make no pin
+	MaxAge   time.Duration // of the snapshot; zero for any
 }
+
+// ErrTooOld reports a snapshot that is older than Request.MaxAge.
+var ErrTooOld = errors.New("the snapshot is too old")
 
 // OwnerOf describes a user of this machine.
 func OwnerOf(uid uint32) *pb.Owner {
@@ -102,11 +109,14 @@ func (k *Keeper) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	request := &pb.PinRequest{
 		Id: uuid.NewString(), Name: name, Subtree: []byte(strings.TrimPrefix(path.Clean("/"+r.Subtree), "/")),
 		Owner: r.Owner, AtLeast: floor, Afresh: r.Afresh, Job: r.Job, Sharing: r.Sharing, JoinOnly: r.JoinOnly,
+		MaxAgeNanos: int64(r.MaxAge),
 	}
 	if r.Name == "" {
 		k.unnamed.add(request.Id)
 	}
+	asked := time.Now()
 	reply, err := k.site.Control().Pin(ctx, request)
+	waitsOf[ForPin].Observe(time.Since(asked).Seconds())
 	if err != nil {
 		if ctx.Err() != nil {
 			// The pin may have been made all the same. Others may have joined a named one.
@@ -116,10 +126,13 @@ func (k *Keeper) Acquire(ctx context.Context, r Request) (*Lease, error) {
 			return nil, fmt.Errorf("wait for a pin: %w", err)
 		}
 		k.unnamed.remove(request.Id)
+		if status.Code(err) == codes.OutOfRange {
+			return nil, fmt.Errorf("%w: %s", ErrTooOld, status.Convert(err).Message())
+		}
 		return nil, errors.New(status.Convert(err).Message())
 	}
 	l := k.Resume(reply.Pin)
-	l.made = reply.Pin.Id == request.Id
+	l.made, l.behind = reply.Pin.Id == request.Id, behind(reply, time.Now())
 	number := reply.Pin.Snapshot.GetNumber()
 	if l.made && number < floor {
 		err = Useless{fmt.Errorf("the destination offered snapshot %d after this worker has shown %d; let it catch up, and try again", number, floor)}
@@ -175,7 +188,7 @@ func (k *Keeper) awaitRenewal(current *pb.Site) {
 	go func() {
 		defer cancel()
 		monitor.Sleep(ctx, slowInterval)
-		k.mu.Await(ctx, func() bool { return k.slowCalls > 0 })
+		k.mu.Await(ctx, func() bool { return len(k.slow) > 0 })
 	}()
 	for site := current; site != nil && site.Epoch == current.Epoch; {
 		site, _ = k.site.Next(ctx, site.Revision) // It is nil once ctx has ended.
@@ -198,6 +211,7 @@ func (k *Keeper) renew(ctx context.Context, tellMark bool) error {
 	reply, err := k.site.Control().Renew(ctx, request)
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.source = reply.GetSource()
 	for l := range k.leases {
 		if slices.Contains(reply.GetEnded(), l.pin.Id) {
 			l.end()
@@ -222,6 +236,7 @@ type Lease struct {
 	keeper *Keeper
 	pin    *pb.Pin
 	made   bool // Acquire made the pin
+	behind string
 	live   context.Context
 	end    context.CancelFunc
 	asked  atomic.Pointer[time.Time] // by Over
@@ -232,18 +247,6 @@ func (l *Lease) Pin() *pb.Pin { return l.pin }
 
 // Ended is closed once the destination has said that the pin is over.
 func (l *Lease) Ended() <-chan struct{} { return l.live.Done() }
-
-// Waiting marks a call to the destination under this lease, until done. If the call
-// is slow because the pin has ended, Ended shows that within seconds.
-func (l *Lease) Waiting() (done func()) {
-	k := l.keeper
-	slow := time.AfterFunc(slowCall, func() { k.mu.Update(func() { k.slowCalls++ }) })
-	return func() {
-		if !slow.Stop() {
-			k.mu.Update(func() { k.slowCalls-- })
-		}
-	}
-}
 
 // Over reports whether the pin has ended, without waiting for the next renewal: it
 // asks the destination, unless it did so a moment ago.

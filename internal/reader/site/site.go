@@ -218,7 +218,7 @@ func (s *Site) follow(p *Peer) error {
 	defer cancel()
 	silence := time.AfterFunc(catalogTimeout, cancel)
 	defer silence.Stop()
-	stream, err := pb.NewControlClient(p.conn).WatchSite(ctx, &pb.Empty{})
+	stream, err := pb.NewControlClient(p.conn).WatchSite(wire.Introduce(ctx), &pb.Empty{})
 	for err == nil {
 		var site *pb.Site
 		if site, err = stream.Recv(); err == nil {

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -55,7 +56,7 @@ func (v *View) Stat(ctx context.Context, ino tree.Ino) (tree.Entry, error) {
 
 func (v *View) entry(ctx context.Context, ask func(context.Context) (*pb.EntryReply, error)) (tree.Entry, error) {
 	var reply *pb.EntryReply
-	if err := v.wait(ctx, func(ctx context.Context) (err error) {
+	if err := v.wait(ctx, lease.ForListing, func(ctx context.Context) (err error) {
 		reply, err = ask(ctx)
 		return err
 	}); err != nil {

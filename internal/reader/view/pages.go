@@ -9,6 +9,7 @@ import (
 
 	"farsnap/internal/base/lru"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 )
@@ -207,7 +208,7 @@ func (v *View) page(ctx context.Context, start tree.PageStart, detail tree.Detai
 		return p, nil
 	}
 	var p *tree.Page
-	err := v.wait(ctx, func(ctx context.Context) error {
+	err := v.wait(ctx, lease.ForListing, func(ctx context.Context) error {
 		for {
 			cached, other, call := v.host.pages.begin(pageKey{v.version, start}, detail)
 			switch {

@@ -9,6 +9,7 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/prefetch"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
@@ -80,7 +81,7 @@ func (r *demand) run(ctx context.Context) error {
 
 // wait has its own copy of the demand, so that run's stays on the stack.
 func (r demand) wait(ctx context.Context, lacking []block.ID, forList bool) error {
-	return r.view.wait(ctx, func(ctx context.Context) (err error) {
+	return r.view.wait(ctx, lease.ForContents, func(ctx context.Context) (err error) {
 		for i := 0; i < len(lacking) && forList; i++ {
 			r.view.awaitList(ctx, lacking[i])
 		}

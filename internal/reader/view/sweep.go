@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
 )
 
 const (
@@ -60,7 +61,7 @@ func (v *View) Sweep(ctx context.Context, dir tree.Ino, s Sweeper) (err error) {
 // to, and returns the ones that the reply lacks.
 func (v *View) sweepFrom(ctx context.Context, asked []tree.PageStart, s Sweeper) (left []tree.PageStart, err error) {
 	sent := map[tree.PageStart]*tree.Page{}
-	if err := v.wait(ctx, func(ctx context.Context) error {
+	if err := v.wait(ctx, lease.ForSweep, func(ctx context.Context) error {
 		pages, err := v.fetchPages(ctx, asked, tree.WithAttrs, listPlan{budget: sweepBudget})
 		for _, p := range pages {
 			sent[p.PageStart] = p

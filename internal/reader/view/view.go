@@ -55,7 +55,7 @@ type Site interface {
 type Lease interface {
 	Pin() *pb.Pin
 	Ended() <-chan struct{}
-	Waiting() (done func())
+	Waiting(lease.Wait) (done func())
 	Over(context.Context) bool
 }
 
@@ -186,7 +186,7 @@ func (v *View) Root() tree.Entry { return v.root }
 
 // wait runs a call to the destination within the view's limits, and says which
 // of them cut it short.
-func (v *View) wait(ctx context.Context, call func(context.Context) error) error {
+func (v *View) wait(ctx context.Context, what lease.Wait, call func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if timeout := v.options.ReadTimeout; timeout > 0 && ctx.Value(untimed{}) == nil {
@@ -195,7 +195,7 @@ func (v *View) wait(ctx context.Context, call func(context.Context) error) error
 	defer context.AfterFunc(v.ctx, func() {
 		time.AfterFunc(staleGrace, func() { cancel(context.Cause(v.ctx)) })
 	})()
-	defer v.lease.Waiting()()
+	defer v.lease.Waiting(what)()
 	err := call(ctx)
 	switch {
 	case err == nil:

@@ -27,10 +27,11 @@ type ViewRequest struct {
 	Subtree          []byte                 `protobuf:"bytes,2,opt,name=subtree,proto3" json:"subtree,omitempty"`
 	LookAhead        bool                   `protobuf:"varint,3,opt,name=look_ahead,json=lookAhead,proto3" json:"look_ahead,omitempty"`
 	ReadTimeoutNanos int64                  `protobuf:"varint,4,opt,name=read_timeout_nanos,json=readTimeoutNanos,proto3" json:"read_timeout_nanos,omitempty"`
-	Path             []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`                                 // where the view will show, for reports only
-	Shell            bool                   `protobuf:"varint,6,opt,name=shell,proto3" json:"shell,omitempty"`                              // the site's idle limit applies
-	Borrower         *Borrower              `protobuf:"bytes,7,opt,name=borrower,proto3" json:"borrower,omitempty"`                         // for Borrow, by root only: whom to take for the caller
-	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"` // for Pin
+	Path             []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`                                      // where the view will show, for reports only
+	Shell            bool                   `protobuf:"varint,6,opt,name=shell,proto3" json:"shell,omitempty"`                                   // the site's idle limit applies
+	Borrower         *Borrower              `protobuf:"bytes,7,opt,name=borrower,proto3" json:"borrower,omitempty"`                              // for Borrow, by root only: whom to take for the caller
+	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"`      // for Pin
+	MaxAgeNanos      int64                  `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"` // as in PinRequest
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -119,6 +120,13 @@ func (x *ViewRequest) GetSharing() Sharing {
 		return x.Sharing
 	}
 	return Sharing_SHARING_UNSET
+}
+
+func (x *ViewRequest) GetMaxAgeNanos() int64 {
+	if x != nil {
+		return x.MaxAgeNanos
+	}
+	return 0
 }
 
 // Borrower is a job for which a scheduler asks. The view lasts as long as the process
@@ -307,6 +315,7 @@ func (x *ReturnRequest) GetUse() string {
 type AgentStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Views         []*AgentView           `protobuf:"bytes,1,rep,name=views,proto3" json:"views,omitempty"`
+	NoCatalog     bool                   `protobuf:"varint,50,opt,name=no_catalog,json=noCatalog,proto3" json:"no_catalog,omitempty"` // no catalog node answers this agent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +357,13 @@ func (x *AgentStatus) GetViews() []*AgentView {
 	return nil
 }
 
+func (x *AgentStatus) GetNoCatalog() bool {
+	if x != nil {
+		return x.NoCatalog
+	}
+	return false
+}
+
 // AgentView is one FUSE mount: one pin with one set of options.
 type AgentView struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -355,6 +371,7 @@ type AgentView struct {
 	ReadTimeoutNanos int64                  `protobuf:"varint,2,opt,name=read_timeout_nanos,json=readTimeoutNanos,proto3" json:"read_timeout_nanos,omitempty"`
 	Stats            []byte                 `protobuf:"bytes,3,opt,name=stats,proto3" json:"stats,omitempty"` // view.Stats as JSON, since this agent started
 	Uses             []*ViewUse             `protobuf:"bytes,4,rep,name=uses,proto3" json:"uses,omitempty"`
+	Stall            *Problem               `protobuf:"bytes,50,opt,name=stall,proto3" json:"stall,omitempty"` // why its calls are waiting, if some have waited long
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -413,6 +430,13 @@ func (x *AgentView) GetStats() []byte {
 func (x *AgentView) GetUses() []*ViewUse {
 	if x != nil {
 		return x.Uses
+	}
+	return nil
+}
+
+func (x *AgentView) GetStall() *Problem {
+	if x != nil {
+		return x.Stall
 	}
 	return nil
 }
@@ -491,7 +515,7 @@ var File_agent_proto protoreflect.FileDescriptor
 const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"\vagent.proto\x12\n" +
-	"farsnap.v2\x1a\fcommon.proto\x1a\rcontrol.proto\"\x91\x02\n" +
+	"farsnap.v2\x1a\fcommon.proto\x1a\rcontrol.proto\"\xb5\x02\n" +
 	"\vViewRequest\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\tR\x03pin\x12\x18\n" +
 	"\asubtree\x18\x02 \x01(\fR\asubtree\x12\x1d\n" +
@@ -501,7 +525,8 @@ const file_agent_proto_rawDesc = "" +
 	"\x04path\x18\x05 \x01(\fR\x04path\x12\x14\n" +
 	"\x05shell\x18\x06 \x01(\bR\x05shell\x120\n" +
 	"\bborrower\x18\a \x01(\v2\x14.farsnap.v2.BorrowerR\bborrower\x12-\n" +
-	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\"B\n" +
+	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\"\n" +
+	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\"B\n" +
 	"\bBorrower\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04gids\x18\x03 \x03(\rR\x04gids\x12\x10\n" +
@@ -513,25 +538,29 @@ const file_agent_proto_rawDesc = "" +
 	"\bentrance\x18\x04 \x01(\tR\bentrance\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"!\n" +
 	"\rReturnRequest\x12\x10\n" +
-	"\x03use\x18\x01 \x01(\tR\x03use\":\n" +
+	"\x03use\x18\x01 \x01(\tR\x03use\"Y\n" +
 	"\vAgentStatus\x12+\n" +
-	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v2.AgentViewR\x05views\"\x9b\x01\n" +
+	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v2.AgentViewR\x05views\x12\x1d\n" +
+	"\n" +
+	"no_catalog\x182 \x01(\bR\tnoCatalog\"\xc6\x01\n" +
 	"\tAgentView\x12!\n" +
 	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v2.PinR\x03pin\x12,\n" +
 	"\x12read_timeout_nanos\x18\x02 \x01(\x03R\x10readTimeoutNanos\x12\x14\n" +
 	"\x05stats\x18\x03 \x01(\fR\x05stats\x12'\n" +
-	"\x04uses\x18\x04 \x03(\v2\x13.farsnap.v2.ViewUseR\x04uses\"w\n" +
+	"\x04uses\x18\x04 \x03(\v2\x13.farsnap.v2.ViewUseR\x04uses\x12)\n" +
+	"\x05stall\x182 \x01(\v2\x13.farsnap.v2.ProblemR\x05stall\"w\n" +
 	"\aViewUse\x12'\n" +
 	"\x05owner\x18\x01 \x01(\v2\x11.farsnap.v2.OwnerR\x05owner\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\x05R\x03pid\x12\x1d\n" +
 	"\n" +
-	"since_unix\x18\x04 \x01(\x03R\tsinceUnix2\x82\x03\n" +
+	"since_unix\x18\x04 \x01(\x03R\tsinceUnix2\xbf\x03\n" +
 	"\x05Agent\x127\n" +
 	"\x05Mount\x12\x17.farsnap.v2.ViewRequest\x1a\x15.farsnap.v2.ViewGrant\x12/\n" +
 	"\aUnmount\x12\x11.farsnap.v2.Empty\x1a\x11.farsnap.v2.Empty\x128\n" +
 	"\x06Borrow\x12\x17.farsnap.v2.ViewRequest\x1a\x15.farsnap.v2.ViewGrant\x12:\n" +
-	"\x06Return\x12\x19.farsnap.v2.ReturnRequest\x1a\x15.farsnap.v2.AgentView\x125\n" +
+	"\x06Return\x12\x19.farsnap.v2.ReturnRequest\x1a\x15.farsnap.v2.AgentView\x12;\n" +
+	"\aInspect\x12\x19.farsnap.v2.ReturnRequest\x1a\x15.farsnap.v2.AgentView\x125\n" +
 	"\x03Pin\x12\x17.farsnap.v2.ViewRequest\x1a\x15.farsnap.v2.ViewGrant\x124\n" +
 	"\x06Status\x12\x11.farsnap.v2.Empty\x1a\x17.farsnap.v2.AgentStatus\x12,\n" +
 	"\x04Stop\x12\x11.farsnap.v2.Empty\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
@@ -559,8 +588,9 @@ var file_agent_proto_goTypes = []any{
 	(*ViewUse)(nil),       // 6: farsnap.v2.ViewUse
 	(Sharing)(0),          // 7: farsnap.v2.Sharing
 	(*Pin)(nil),           // 8: farsnap.v2.Pin
-	(*Owner)(nil),         // 9: farsnap.v2.Owner
-	(*Empty)(nil),         // 10: farsnap.v2.Empty
+	(*Problem)(nil),       // 9: farsnap.v2.Problem
+	(*Owner)(nil),         // 10: farsnap.v2.Owner
+	(*Empty)(nil),         // 11: farsnap.v2.Empty
 }
 var file_agent_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v2.ViewRequest.borrower:type_name -> farsnap.v2.Borrower
@@ -569,26 +599,29 @@ var file_agent_proto_depIdxs = []int32{
 	5,  // 3: farsnap.v2.AgentStatus.views:type_name -> farsnap.v2.AgentView
 	8,  // 4: farsnap.v2.AgentView.pin:type_name -> farsnap.v2.Pin
 	6,  // 5: farsnap.v2.AgentView.uses:type_name -> farsnap.v2.ViewUse
-	9,  // 6: farsnap.v2.ViewUse.owner:type_name -> farsnap.v2.Owner
-	0,  // 7: farsnap.v2.Agent.Mount:input_type -> farsnap.v2.ViewRequest
-	10, // 8: farsnap.v2.Agent.Unmount:input_type -> farsnap.v2.Empty
-	0,  // 9: farsnap.v2.Agent.Borrow:input_type -> farsnap.v2.ViewRequest
-	3,  // 10: farsnap.v2.Agent.Return:input_type -> farsnap.v2.ReturnRequest
-	0,  // 11: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
-	10, // 12: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
-	10, // 13: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
-	2,  // 14: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
-	10, // 15: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
-	2,  // 16: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
-	5,  // 17: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
-	2,  // 18: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
-	4,  // 19: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
-	10, // 20: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	9,  // 6: farsnap.v2.AgentView.stall:type_name -> farsnap.v2.Problem
+	10, // 7: farsnap.v2.ViewUse.owner:type_name -> farsnap.v2.Owner
+	0,  // 8: farsnap.v2.Agent.Mount:input_type -> farsnap.v2.ViewRequest
+	11, // 9: farsnap.v2.Agent.Unmount:input_type -> farsnap.v2.Empty
+	0,  // 10: farsnap.v2.Agent.Borrow:input_type -> farsnap.v2.ViewRequest
+	3,  // 11: farsnap.v2.Agent.Return:input_type -> farsnap.v2.ReturnRequest
+	3,  // 12: farsnap.v2.Agent.Inspect:input_type -> farsnap.v2.ReturnRequest
+	0,  // 13: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
+	11, // 14: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
+	11, // 15: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
+	2,  // 16: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
+	11, // 17: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
+	2,  // 18: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
+	5,  // 19: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
+	5,  // 20: farsnap.v2.Agent.Inspect:output_type -> farsnap.v2.AgentView
+	2,  // 21: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
+	4,  // 22: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
+	11, // 23: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }

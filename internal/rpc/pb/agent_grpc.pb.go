@@ -23,6 +23,7 @@ const (
 	Agent_Unmount_FullMethodName = "/farsnap.v2.Agent/Unmount"
 	Agent_Borrow_FullMethodName  = "/farsnap.v2.Agent/Borrow"
 	Agent_Return_FullMethodName  = "/farsnap.v2.Agent/Return"
+	Agent_Inspect_FullMethodName = "/farsnap.v2.Agent/Inspect"
 	Agent_Pin_FullMethodName     = "/farsnap.v2.Agent/Pin"
 	Agent_Status_FullMethodName  = "/farsnap.v2.Agent/Status"
 	Agent_Stop_FullMethodName    = "/farsnap.v2.Agent/Stop"
@@ -46,6 +47,8 @@ type AgentClient interface {
 	// or until the calling process ends.
 	Borrow(ctx context.Context, in *ViewRequest, opts ...grpc.CallOption) (*ViewGrant, error)
 	Return(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (*AgentView, error)
+	// Inspect reports on the view of a use, or answers NOT_FOUND once that has ended.
+	Inspect(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (*AgentView, error)
 	// Pin makes a named pin, also if the name has ended. It mounts nothing.
 	Pin(ctx context.Context, in *ViewRequest, opts ...grpc.CallOption) (*ViewGrant, error)
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*AgentStatus, error)
@@ -101,6 +104,16 @@ func (c *agentClient) Return(ctx context.Context, in *ReturnRequest, opts ...grp
 	return out, nil
 }
 
+func (c *agentClient) Inspect(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (*AgentView, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AgentView)
+	err := c.cc.Invoke(ctx, Agent_Inspect_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *agentClient) Pin(ctx context.Context, in *ViewRequest, opts ...grpc.CallOption) (*ViewGrant, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ViewGrant)
@@ -149,6 +162,8 @@ type AgentServer interface {
 	// or until the calling process ends.
 	Borrow(context.Context, *ViewRequest) (*ViewGrant, error)
 	Return(context.Context, *ReturnRequest) (*AgentView, error)
+	// Inspect reports on the view of a use, or answers NOT_FOUND once that has ended.
+	Inspect(context.Context, *ReturnRequest) (*AgentView, error)
 	// Pin makes a named pin, also if the name has ended. It mounts nothing.
 	Pin(context.Context, *ViewRequest) (*ViewGrant, error)
 	Status(context.Context, *Empty) (*AgentStatus, error)
@@ -175,6 +190,9 @@ func (UnimplementedAgentServer) Borrow(context.Context, *ViewRequest) (*ViewGran
 }
 func (UnimplementedAgentServer) Return(context.Context, *ReturnRequest) (*AgentView, error) {
 	return nil, status.Error(codes.Unimplemented, "method Return not implemented")
+}
+func (UnimplementedAgentServer) Inspect(context.Context, *ReturnRequest) (*AgentView, error) {
+	return nil, status.Error(codes.Unimplemented, "method Inspect not implemented")
 }
 func (UnimplementedAgentServer) Pin(context.Context, *ViewRequest) (*ViewGrant, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pin not implemented")
@@ -278,6 +296,24 @@ func _Agent_Return_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Agent_Inspect_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReturnRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AgentServer).Inspect(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Agent_Inspect_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AgentServer).Inspect(ctx, req.(*ReturnRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Agent_Pin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ViewRequest)
 	if err := dec(in); err != nil {
@@ -354,6 +390,10 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Return",
 			Handler:    _Agent_Return_Handler,
+		},
+		{
+			MethodName: "Inspect",
+			Handler:    _Agent_Inspect_Handler,
 		},
 		{
 			MethodName: "Pin",

@@ -315,9 +315,11 @@ type PinRequest struct {
 	Afresh  bool                   `protobuf:"varint,6,opt,name=afresh,proto3" json:"afresh,omitempty"`                  // an ended name may start again
 	// A scheduler's job, in the form of a pin's name. Its first call ties it to the pin,
 	// and later ones get that pin or an error, whatever has become of the name.
-	Job           string  `protobuf:"bytes,7,opt,name=job,proto3" json:"job,omitempty"`
-	Sharing       Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"` // only the pin's owner or root may set it
-	JoinOnly      bool    `protobuf:"varint,21,opt,name=join_only,json=joinOnly,proto3" json:"join_only,omitempty"`       // make no pin
+	Job      string  `protobuf:"bytes,7,opt,name=job,proto3" json:"job,omitempty"`
+	Sharing  Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"` // only the pin's owner or root may set it
+	JoinOnly bool    `protobuf:"varint,21,opt,name=join_only,json=joinOnly,proto3" json:"join_only,omitempty"`       // make no pin
+	// Unless zero, an older snapshot is refused with OUT_OF_RANGE. A tied job keeps its pin.
+	MaxAgeNanos   int64 `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,10 +417,18 @@ func (x *PinRequest) GetJoinOnly() bool {
 	return false
 }
 
+func (x *PinRequest) GetMaxAgeNanos() int64 {
+	if x != nil {
+		return x.MaxAgeNanos
+	}
+	return 0
+}
+
 type PinReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pin           *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
 	Created       bool                   `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	Source        *SourceNews            `protobuf:"bytes,50,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +477,195 @@ func (x *PinReply) GetCreated() bool {
 	return false
 }
 
+func (x *PinReply) GetSource() *SourceNews {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+// SourceNews is what a catalog node last heard of the source. Workers can't dial it.
+type SourceNews struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Newest        *Snapshot              `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`
+	Unreachable   bool                   `protobuf:"varint,2,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceNews) Reset() {
+	*x = SourceNews{}
+	mi := &file_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceNews) ProtoMessage() {}
+
+func (x *SourceNews) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceNews.ProtoReflect.Descriptor instead.
+func (*SourceNews) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SourceNews) GetNewest() *Snapshot {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
+func (x *SourceNews) GetUnreachable() bool {
+	if x != nil {
+		return x.Unreachable
+	}
+	return false
+}
+
+type WorkersReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workers       []*Worker              `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkersReply) Reset() {
+	*x = WorkersReply{}
+	mi := &file_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkersReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkersReply) ProtoMessage() {}
+
+func (x *WorkersReply) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkersReply.ProtoReflect.Descriptor instead.
+func (*WorkersReply) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WorkersReply) GetWorkers() []*Worker {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+// Worker is an agent or a library client. The first three fields are its own word.
+type Worker struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Program       string                 `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
+	Release       string                 `protobuf:"bytes,3,opt,name=release,proto3" json:"release,omitempty"`
+	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"` // from which it connects
+	Certificate   string                 `protobuf:"bytes,5,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	SinceUnix     int64                  `protobuf:"varint,6,opt,name=since_unix,json=sinceUnix,proto3" json:"since_unix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Worker) Reset() {
+	*x = Worker{}
+	mi := &file_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Worker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Worker) ProtoMessage() {}
+
+func (x *Worker) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Worker.ProtoReflect.Descriptor instead.
+func (*Worker) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Worker) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Worker) GetProgram() string {
+	if x != nil {
+		return x.Program
+	}
+	return ""
+}
+
+func (x *Worker) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Worker) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Worker) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
+}
+
+func (x *Worker) GetSinceUnix() int64 {
+	if x != nil {
+		return x.SinceUnix
+	}
+	return 0
+}
+
 // RenewRequest carries whole pins, so that a destination restored from old
 // disks can take back those that it has forgotten.
 type RenewRequest struct {
@@ -479,7 +678,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +690,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +703,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{4}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RenewRequest) GetPins() []*Pin {
@@ -524,13 +723,14 @@ func (x *RenewRequest) GetHighWater() uint64 {
 type RenewReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ended         []string               `protobuf:"bytes,1,rep,name=ended,proto3" json:"ended,omitempty"` // ids
+	Source        *SourceNews            `protobuf:"bytes,50,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +742,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,12 +755,19 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RenewReply) GetEnded() []string {
 	if x != nil {
 		return x.Ended
+	}
+	return nil
+}
+
+func (x *RenewReply) GetSource() *SourceNews {
+	if x != nil {
+		return x.Source
 	}
 	return nil
 }
@@ -582,7 +789,7 @@ type UnpinRequest struct {
 
 func (x *UnpinRequest) Reset() {
 	*x = UnpinRequest{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +801,7 @@ func (x *UnpinRequest) String() string {
 func (*UnpinRequest) ProtoMessage() {}
 
 func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +814,7 @@ func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinRequest.ProtoReflect.Descriptor instead.
 func (*UnpinRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UnpinRequest) GetId() string {
@@ -659,7 +866,7 @@ type PinsReply struct {
 
 func (x *PinsReply) Reset() {
 	*x = PinsReply{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +878,7 @@ func (x *PinsReply) String() string {
 func (*PinsReply) ProtoMessage() {}
 
 func (x *PinsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +891,7 @@ func (x *PinsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinsReply.ProtoReflect.Descriptor instead.
 func (*PinsReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PinsReply) GetPins() []*Pin {
@@ -724,7 +931,7 @@ type JobsReply struct {
 
 func (x *JobsReply) Reset() {
 	*x = JobsReply{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +943,7 @@ func (x *JobsReply) String() string {
 func (*JobsReply) ProtoMessage() {}
 
 func (x *JobsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +956,7 @@ func (x *JobsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsReply.ProtoReflect.Descriptor instead.
 func (*JobsReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JobsReply) GetPinIds() map[string]string {
@@ -768,7 +975,7 @@ type UntieRequest struct {
 
 func (x *UntieRequest) Reset() {
 	*x = UntieRequest{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +987,7 @@ func (x *UntieRequest) String() string {
 func (*UntieRequest) ProtoMessage() {}
 
 func (x *UntieRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +1000,7 @@ func (x *UntieRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UntieRequest.ProtoReflect.Descriptor instead.
 func (*UntieRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UntieRequest) GetJobs() []string {
@@ -812,7 +1019,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1031,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1044,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeadRequest) GetAtLeast() uint64 {
@@ -856,7 +1063,7 @@ type HeadReply struct {
 
 func (x *HeadReply) Reset() {
 	*x = HeadReply{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1075,7 @@ func (x *HeadReply) String() string {
 func (*HeadReply) ProtoMessage() {}
 
 func (x *HeadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1088,7 @@ func (x *HeadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadReply.ProtoReflect.Descriptor instead.
 func (*HeadReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeadReply) GetHead() *Snapshot {
@@ -909,7 +1116,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1128,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1141,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Site) GetRevision() int64 {
@@ -1012,7 +1219,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1231,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1244,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Member) GetName() string {
@@ -1073,7 +1280,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1292,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1305,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetireRequest) GetName() string {
@@ -1124,7 +1331,7 @@ type DismissRequest struct {
 
 func (x *DismissRequest) Reset() {
 	*x = DismissRequest{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1343,7 @@ func (x *DismissRequest) String() string {
 func (*DismissRequest) ProtoMessage() {}
 
 func (x *DismissRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1356,7 @@ func (x *DismissRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissRequest.ProtoReflect.Descriptor instead.
 func (*DismissRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DismissRequest) GetSnapshot() uint64 {
@@ -1174,7 +1381,7 @@ type ControlReport struct {
 
 func (x *ControlReport) Reset() {
 	*x = ControlReport{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1393,7 @@ func (x *ControlReport) String() string {
 func (*ControlReport) ProtoMessage() {}
 
 func (x *ControlReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1406,7 @@ func (x *ControlReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlReport.ProtoReflect.Descriptor instead.
 func (*ControlReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ControlReport) GetLeader() string {
@@ -1255,7 +1462,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1474,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1487,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CatalogHealth) GetName() string {
@@ -1315,7 +1522,7 @@ type NamedPin struct {
 
 func (x *NamedPin) Reset() {
 	*x = NamedPin{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1534,7 @@ func (x *NamedPin) String() string {
 func (*NamedPin) ProtoMessage() {}
 
 func (x *NamedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1547,7 @@ func (x *NamedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedPin.ProtoReflect.Descriptor instead.
 func (*NamedPin) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NamedPin) GetId() string {
@@ -1370,7 +1577,7 @@ type EndedPin struct {
 
 func (x *EndedPin) Reset() {
 	*x = EndedPin{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1589,7 @@ func (x *EndedPin) String() string {
 func (*EndedPin) ProtoMessage() {}
 
 func (x *EndedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1602,7 @@ func (x *EndedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPin.ProtoReflect.Descriptor instead.
 func (*EndedPin) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EndedPin) GetName() string {
@@ -1440,7 +1647,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1659,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1672,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Restore) GetSeen() uint64 {
@@ -1531,7 +1738,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"\x84\x02\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"\xa8\x02\n" +
 	"\n" +
 	"PinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -1542,17 +1749,34 @@ const file_control_proto_rawDesc = "" +
 	"\x06afresh\x18\x06 \x01(\bR\x06afresh\x12\x10\n" +
 	"\x03job\x18\a \x01(\tR\x03job\x12-\n" +
 	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\x1b\n" +
-	"\tjoin_only\x18\x15 \x01(\bR\bjoinOnly\"G\n" +
+	"\tjoin_only\x18\x15 \x01(\bR\bjoinOnly\x12\"\n" +
+	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\"w\n" +
 	"\bPinReply\x12!\n" +
 	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v2.PinR\x03pin\x12\x18\n" +
-	"\acreated\x18\x02 \x01(\bR\acreated\"R\n" +
+	"\acreated\x18\x02 \x01(\bR\acreated\x12.\n" +
+	"\x06source\x182 \x01(\v2\x16.farsnap.v2.SourceNewsR\x06source\"\\\n" +
+	"\n" +
+	"SourceNews\x12,\n" +
+	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x06newest\x12 \n" +
+	"\vunreachable\x18\x02 \x01(\bR\vunreachable\"<\n" +
+	"\fWorkersReply\x12,\n" +
+	"\aworkers\x18\x01 \x03(\v2\x12.farsnap.v2.WorkerR\aworkers\"\xab\x01\n" +
+	"\x06Worker\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
+	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x18\n" +
+	"\arelease\x18\x03 \x01(\tR\arelease\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12 \n" +
+	"\vcertificate\x18\x05 \x01(\tR\vcertificate\x12\x1d\n" +
+	"\n" +
+	"since_unix\x18\x06 \x01(\x03R\tsinceUnix\"R\n" +
 	"\fRenewRequest\x12#\n" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x12\x1d\n" +
 	"\n" +
-	"high_water\x18\x02 \x01(\x04R\thighWater\"\"\n" +
+	"high_water\x18\x02 \x01(\x04R\thighWater\"R\n" +
 	"\n" +
 	"RenewReply\x12\x14\n" +
-	"\x05ended\x18\x01 \x03(\tR\x05ended\"\x8b\x01\n" +
+	"\x05ended\x18\x01 \x03(\tR\x05ended\x12.\n" +
+	"\x06source\x182 \x01(\v2\x16.farsnap.v2.SourceNewsR\x06source\"\x8b\x01\n" +
 	"\fUnpinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -1623,7 +1847,7 @@ const file_control_proto_rawDesc = "" +
 	"\aSharing\x12\x11\n" +
 	"\rSHARING_UNSET\x10\x00\x12\x13\n" +
 	"\x0fSHARING_PRIVATE\x10\x01\x12\x12\n" +
-	"\x0eSHARING_SHARED\x10\x022\x8c\x05\n" +
+	"\x0eSHARING_SHARED\x10\x022\xc4\x05\n" +
 	"\aControl\x123\n" +
 	"\x03Pin\x12\x16.farsnap.v2.PinRequest\x1a\x14.farsnap.v2.PinReply\x129\n" +
 	"\x05Renew\x12\x18.farsnap.v2.RenewRequest\x1a\x16.farsnap.v2.RenewReply\x124\n" +
@@ -1636,7 +1860,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05Enrol\x12\x12.farsnap.v2.Member\x1a\x10.farsnap.v2.Site\x124\n" +
 	"\vEnrolMirror\x12\x12.farsnap.v2.Member\x1a\x11.farsnap.v2.Empty\x126\n" +
 	"\x06Retire\x12\x19.farsnap.v2.RetireRequest\x1a\x11.farsnap.v2.Empty\x128\n" +
-	"\aDismiss\x12\x1a.farsnap.v2.DismissRequest\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\aDismiss\x12\x1a.farsnap.v2.DismissRequest\x1a\x11.farsnap.v2.Empty\x126\n" +
+	"\aWorkers\x12\x11.farsnap.v2.Empty\x1a\x18.farsnap.v2.WorkersReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -1651,83 +1876,92 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_control_proto_goTypes = []any{
 	(Sharing)(0),           // 0: farsnap.v2.Sharing
 	(*Pin)(nil),            // 1: farsnap.v2.Pin
 	(*Owner)(nil),          // 2: farsnap.v2.Owner
 	(*PinRequest)(nil),     // 3: farsnap.v2.PinRequest
 	(*PinReply)(nil),       // 4: farsnap.v2.PinReply
-	(*RenewRequest)(nil),   // 5: farsnap.v2.RenewRequest
-	(*RenewReply)(nil),     // 6: farsnap.v2.RenewReply
-	(*UnpinRequest)(nil),   // 7: farsnap.v2.UnpinRequest
-	(*PinsReply)(nil),      // 8: farsnap.v2.PinsReply
-	(*JobsReply)(nil),      // 9: farsnap.v2.JobsReply
-	(*UntieRequest)(nil),   // 10: farsnap.v2.UntieRequest
-	(*HeadRequest)(nil),    // 11: farsnap.v2.HeadRequest
-	(*HeadReply)(nil),      // 12: farsnap.v2.HeadReply
-	(*Site)(nil),           // 13: farsnap.v2.Site
-	(*Member)(nil),         // 14: farsnap.v2.Member
-	(*RetireRequest)(nil),  // 15: farsnap.v2.RetireRequest
-	(*DismissRequest)(nil), // 16: farsnap.v2.DismissRequest
-	(*ControlReport)(nil),  // 17: farsnap.v2.ControlReport
-	(*CatalogHealth)(nil),  // 18: farsnap.v2.CatalogHealth
-	(*NamedPin)(nil),       // 19: farsnap.v2.NamedPin
-	(*EndedPin)(nil),       // 20: farsnap.v2.EndedPin
-	(*Restore)(nil),        // 21: farsnap.v2.Restore
-	nil,                    // 22: farsnap.v2.JobsReply.PinIdsEntry
-	(*Snapshot)(nil),       // 23: farsnap.v2.Snapshot
-	(*Problem)(nil),        // 24: farsnap.v2.Problem
-	(*Empty)(nil),          // 25: farsnap.v2.Empty
+	(*SourceNews)(nil),     // 5: farsnap.v2.SourceNews
+	(*WorkersReply)(nil),   // 6: farsnap.v2.WorkersReply
+	(*Worker)(nil),         // 7: farsnap.v2.Worker
+	(*RenewRequest)(nil),   // 8: farsnap.v2.RenewRequest
+	(*RenewReply)(nil),     // 9: farsnap.v2.RenewReply
+	(*UnpinRequest)(nil),   // 10: farsnap.v2.UnpinRequest
+	(*PinsReply)(nil),      // 11: farsnap.v2.PinsReply
+	(*JobsReply)(nil),      // 12: farsnap.v2.JobsReply
+	(*UntieRequest)(nil),   // 13: farsnap.v2.UntieRequest
+	(*HeadRequest)(nil),    // 14: farsnap.v2.HeadRequest
+	(*HeadReply)(nil),      // 15: farsnap.v2.HeadReply
+	(*Site)(nil),           // 16: farsnap.v2.Site
+	(*Member)(nil),         // 17: farsnap.v2.Member
+	(*RetireRequest)(nil),  // 18: farsnap.v2.RetireRequest
+	(*DismissRequest)(nil), // 19: farsnap.v2.DismissRequest
+	(*ControlReport)(nil),  // 20: farsnap.v2.ControlReport
+	(*CatalogHealth)(nil),  // 21: farsnap.v2.CatalogHealth
+	(*NamedPin)(nil),       // 22: farsnap.v2.NamedPin
+	(*EndedPin)(nil),       // 23: farsnap.v2.EndedPin
+	(*Restore)(nil),        // 24: farsnap.v2.Restore
+	nil,                    // 25: farsnap.v2.JobsReply.PinIdsEntry
+	(*Snapshot)(nil),       // 26: farsnap.v2.Snapshot
+	(*Problem)(nil),        // 27: farsnap.v2.Problem
+	(*Empty)(nil),          // 28: farsnap.v2.Empty
 }
 var file_control_proto_depIdxs = []int32{
-	23, // 0: farsnap.v2.Pin.snapshot:type_name -> farsnap.v2.Snapshot
+	26, // 0: farsnap.v2.Pin.snapshot:type_name -> farsnap.v2.Snapshot
 	2,  // 1: farsnap.v2.Pin.owner:type_name -> farsnap.v2.Owner
 	0,  // 2: farsnap.v2.Pin.sharing:type_name -> farsnap.v2.Sharing
 	2,  // 3: farsnap.v2.PinRequest.owner:type_name -> farsnap.v2.Owner
 	0,  // 4: farsnap.v2.PinRequest.sharing:type_name -> farsnap.v2.Sharing
 	1,  // 5: farsnap.v2.PinReply.pin:type_name -> farsnap.v2.Pin
-	1,  // 6: farsnap.v2.RenewRequest.pins:type_name -> farsnap.v2.Pin
-	2,  // 7: farsnap.v2.UnpinRequest.caller:type_name -> farsnap.v2.Owner
-	1,  // 8: farsnap.v2.PinsReply.pins:type_name -> farsnap.v2.Pin
-	23, // 9: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
-	22, // 10: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
-	23, // 11: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
-	14, // 12: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
-	14, // 13: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
-	14, // 14: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
-	18, // 15: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
-	23, // 16: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
-	24, // 17: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
-	3,  // 18: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
-	5,  // 19: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
-	7,  // 20: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
-	25, // 21: farsnap.v2.Control.Pins:input_type -> farsnap.v2.Empty
-	25, // 22: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
-	10, // 23: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
-	11, // 24: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
-	25, // 25: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
-	14, // 26: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
-	14, // 27: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
-	15, // 28: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
-	16, // 29: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
-	4,  // 30: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
-	6,  // 31: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
-	25, // 32: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.Empty
-	8,  // 33: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
-	9,  // 34: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
-	25, // 35: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
-	12, // 36: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
-	13, // 37: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
-	13, // 38: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
-	25, // 39: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
-	25, // 40: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
-	25, // 41: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
-	30, // [30:42] is the sub-list for method output_type
-	18, // [18:30] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 6: farsnap.v2.PinReply.source:type_name -> farsnap.v2.SourceNews
+	26, // 7: farsnap.v2.SourceNews.newest:type_name -> farsnap.v2.Snapshot
+	7,  // 8: farsnap.v2.WorkersReply.workers:type_name -> farsnap.v2.Worker
+	1,  // 9: farsnap.v2.RenewRequest.pins:type_name -> farsnap.v2.Pin
+	5,  // 10: farsnap.v2.RenewReply.source:type_name -> farsnap.v2.SourceNews
+	2,  // 11: farsnap.v2.UnpinRequest.caller:type_name -> farsnap.v2.Owner
+	1,  // 12: farsnap.v2.PinsReply.pins:type_name -> farsnap.v2.Pin
+	26, // 13: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
+	25, // 14: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
+	26, // 15: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
+	17, // 16: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
+	17, // 17: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
+	17, // 18: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
+	21, // 19: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
+	26, // 20: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
+	27, // 21: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
+	3,  // 22: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
+	8,  // 23: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
+	10, // 24: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
+	28, // 25: farsnap.v2.Control.Pins:input_type -> farsnap.v2.Empty
+	28, // 26: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
+	13, // 27: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
+	14, // 28: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
+	28, // 29: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
+	17, // 30: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
+	17, // 31: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
+	18, // 32: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
+	19, // 33: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
+	28, // 34: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
+	4,  // 35: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
+	9,  // 36: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
+	28, // 37: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.Empty
+	11, // 38: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
+	12, // 39: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
+	28, // 40: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
+	15, // 41: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
+	16, // 42: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
+	16, // 43: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
+	28, // 44: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
+	28, // 45: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
+	28, // 46: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
+	6,  // 47: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
+	35, // [35:48] is the sub-list for method output_type
+	22, // [22:35] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1742,7 +1976,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,7 @@ const (
 	Control_EnrolMirror_FullMethodName = "/farsnap.v2.Control/EnrolMirror"
 	Control_Retire_FullMethodName      = "/farsnap.v2.Control/Retire"
 	Control_Dismiss_FullMethodName     = "/farsnap.v2.Control/Dismiss"
+	Control_Workers_FullMethodName     = "/farsnap.v2.Control/Workers"
 )
 
 // ControlClient is the client API for Control service.
@@ -63,6 +64,8 @@ type ControlClient interface {
 	Retire(ctx context.Context, in *RetireRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Dismiss is the operator's word that a worker's high-water mark is false.
 	Dismiss(ctx context.Context, in *DismissRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Workers lists those whose WatchSite this node serves.
+	Workers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*WorkersReply, error)
 }
 
 type controlClient struct {
@@ -202,6 +205,16 @@ func (c *controlClient) Dismiss(ctx context.Context, in *DismissRequest, opts ..
 	return out, nil
 }
 
+func (c *controlClient) Workers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*WorkersReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WorkersReply)
+	err := c.cc.Invoke(ctx, Control_Workers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlServer is the server API for Control service.
 // All implementations must embed UnimplementedControlServer
 // for forward compatibility.
@@ -232,6 +245,8 @@ type ControlServer interface {
 	Retire(context.Context, *RetireRequest) (*Empty, error)
 	// Dismiss is the operator's word that a worker's high-water mark is false.
 	Dismiss(context.Context, *DismissRequest) (*Empty, error)
+	// Workers lists those whose WatchSite this node serves.
+	Workers(context.Context, *Empty) (*WorkersReply, error)
 	mustEmbedUnimplementedControlServer()
 }
 
@@ -277,6 +292,9 @@ func (UnimplementedControlServer) Retire(context.Context, *RetireRequest) (*Empt
 }
 func (UnimplementedControlServer) Dismiss(context.Context, *DismissRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Dismiss not implemented")
+}
+func (UnimplementedControlServer) Workers(context.Context, *Empty) (*WorkersReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Workers not implemented")
 }
 func (UnimplementedControlServer) mustEmbedUnimplementedControlServer() {}
 func (UnimplementedControlServer) testEmbeddedByValue()                 {}
@@ -508,6 +526,24 @@ func _Control_Dismiss_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_Workers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).Workers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_Workers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).Workers(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Control_ServiceDesc is the grpc.ServiceDesc for Control service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -558,6 +594,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Dismiss",
 			Handler:    _Control_Dismiss_Handler,
+		},
+		{
+			MethodName: "Workers",
+			Handler:    _Control_Workers_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

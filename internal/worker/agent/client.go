@@ -137,6 +137,35 @@ func (c *Client) Return(ctx context.Context, use string) (View, error) {
 	return ViewOf(report), Plain(err)
 }
 
+// Inspect reports on the view of a use, or returns nil if that has ended.
+func (c *Client) Inspect(ctx context.Context, use string) (*pb.AgentView, error) {
+	report, err := c.agent.Inspect(ctx, &pb.ReturnRequest{Use: use})
+	if status.Code(err) == codes.NotFound {
+		return nil, nil
+	}
+	return report, Plain(err)
+}
+
+// WhyWaiting says why a call through the agent has no answer yet, and what would help. It
+// asks no other machine, since a whole burst may be waiting too.
+func WhyWaiting(ctx context.Context, cfg *config.Config) string {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	var reply *pb.AgentStatus
+	c, err := Dial(cfg)
+	if err == nil {
+		defer c.Close()
+		reply, err = c.agent.Status(ctx, &pb.Empty{})
+	}
+	switch {
+	case err != nil:
+		return "this worker's agent doesn't answer; root can restart `farsnap agent`"
+	case reply.NoCatalog:
+		return "no catalog node answers; the wait ends when the operator has started them, or mended the network"
+	}
+	return "the catalog nodes are busy, or lack a majority or a new enough snapshot; `farsnap status` says which"
+}
+
 // Views lists the agent's views.
 func (c *Client) Views(ctx context.Context) ([]View, error) {
 	reply, err := c.agent.Status(ctx, &pb.Empty{})

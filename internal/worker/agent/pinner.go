@@ -40,7 +40,9 @@ func optionsOf(r *pb.ViewRequest) view.Options {
 
 // leaseFor is what a caller's request asks of the destination.
 func leaseFor(caller *local.Caller, r *pb.ViewRequest) lease.Request {
-	return lease.Request{Name: r.Pin, Subtree: string(r.Subtree), Owner: lease.OwnerOf(caller.UID), Job: caller.Job, Sharing: r.Sharing}
+	return lease.Request{
+		Name: r.Pin, Subtree: string(r.Subtree), Owner: lease.OwnerOf(caller.UID), Job: caller.Job, Sharing: r.Sharing, MaxAge: time.Duration(r.MaxAgeNanos),
+	}
 }
 
 // opened is a pin with a view of it.

@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/local"
@@ -126,6 +128,20 @@ func (s service) Return(ctx context.Context, r *pb.ReturnRequest) (*pb.AgentView
 	return report, nil
 }
 
+func (s service) Inspect(ctx context.Context, r *pb.ReturnRequest) (*pb.AgentView, error) {
+	var report *pb.AgentView
+	s.findUse(func(m *mounted, u *use) bool {
+		if u.ID == r.Use {
+			report = m.reportLocked(local.CallerOf(ctx).UID)
+		}
+		return report != nil
+	})
+	if report == nil {
+		return nil, status.Error(codes.NotFound, "the view has ended")
+	}
+	return report, nil
+}
+
 func (s service) Pin(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, error) {
 	if err := checkRequest(r); err != nil {
 		return nil, err
@@ -137,11 +153,12 @@ func (s service) Pin(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, err
 func (s service) Status(ctx context.Context, _ *pb.Empty) (*pb.AgentStatus, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status := &pb.AgentStatus{}
+	catalogUp, _ := s.site.Answering()
+	reply := &pb.AgentStatus{NoCatalog: !catalogUp}
 	for _, id := range slices.Sorted(maps.Keys(s.views)) {
-		status.Views = append(status.Views, s.views[id].reportLocked(local.CallerOf(ctx).UID))
+		reply.Views = append(reply.Views, s.views[id].reportLocked(local.CallerOf(ctx).UID))
 	}
-	return status, nil
+	return reply, nil
 }
 
 func (s service) Stop(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {

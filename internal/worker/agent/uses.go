@@ -40,6 +40,7 @@ type use struct {
 	Process local.Process `json:"process,omitzero"`
 	Shell   bool          `json:"shell,omitzero"`
 
+	behind  string   // as Lease.Behind
 	lacking []string // the scratch directories that the snapshot has no place for
 	// unwatch is set once the use is complete, and is being watched for its end.
 	unwatch context.CancelFunc
@@ -77,6 +78,9 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 	a.watchLocked(m, u)
 	go a.reapUnmounted()
 	grant := &pb.ViewGrant{View: m.reportLocked(caller.UID), Use: u.ID}
+	if u.behind != "" {
+		grant.Warnings = append(grant.Warnings, u.behind)
+	}
 	for _, path := range u.lacking {
 		grant.Warnings = append(grant.Warnings, fmt.Sprintf("the scratch directory %q is left out, since snapshot %d has no directory there; make one at the source",
 			path, m.Pin.Snapshot.GetNumber()))
@@ -102,7 +106,7 @@ func (a *agent) join(ctx context.Context, caller *local.Caller, r *pb.ViewReques
 	}
 	a.mu.Lock()
 	m := a.findLocked(l.Pin(), optionsOf(r), g)
-	u.lacking = lacking
+	u.lacking, u.behind = lacking, l.Behind()
 	if err = a.admitLocked(caller.UID); err == nil && m == nil {
 		m, err = a.mountLocked(l, v, optionsOf(r), g)
 	}

@@ -172,7 +172,7 @@ func (m *mounted) release() {
 
 // reportLocked describes the view to a user.
 func (m *mounted) reportLocked(uid uint32) *pb.AgentView {
-	report := &pb.AgentView{Pin: m.Pin, ReadTimeoutNanos: int64(m.ReadTimeout)}
+	report := &pb.AgentView{Pin: m.Pin, ReadTimeoutNanos: int64(m.ReadTimeout), Stall: m.lease.Stall()}
 	report.Stats, _ = json.Marshal(m.view.Stats())
 	for _, u := range m.Uses {
 		report.Uses = append(report.Uses, &pb.ViewUse{Owner: u.Owner, Path: u.Path, Pid: int32(u.Process.PID), SinceUnix: u.Since.Unix()})

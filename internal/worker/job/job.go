@@ -9,18 +9,18 @@ package job
 import (
 	"context"
 	"fmt"
-	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
 	"farsnap/internal/worker/helper"
@@ -31,11 +31,6 @@ const (
 	// returnPatience bounds the wait for a stuck agent, which ends the view by
 	// itself once it finds this process gone.
 	returnPatience = 5 * time.Second
-	// A stall is worth a word from this long, if it is this share of the job's time.
-	notableStall      = 2 * time.Second
-	notableStallShare = 0.1
-	// notableWaits tells many opens from one long read, which look-ahead can't help.
-	notableWaits = 10
 )
 
 // Job is a command whose view has been granted.
@@ -76,22 +71,29 @@ func (j *Job) Grant() *pb.ViewGrant { return j.grant }
 // Run runs a command in dir, or in the working directory if that is empty, and then
 // ends the view. It returns the exit status as a shell would.
 func (j *Job) Run(command []string, dir string) (int, error) {
-	started := time.Now()
 	program := j.grant.Entrance
 	if unix.Access(program, unix.X_OK) != nil { // as in a container that was given only the socket
 		program = helper.Path
 	}
 	cmd := entry{tree: j.tree, at: j.at, dir: dir, command: command}.helperCommand(program)
 	cmd.Env = j.environment()
+	// A word to a stderr that nobody reads any more mustn't end the job.
+	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)
+	watcher := NewWatcher(os.Stderr, "--look-ahead", agent.ViewOf(j.grant.View).Stats)
+	running, stop := context.WithCancel(context.Background())
+	var watching sync.WaitGroup
+	watching.Go(func() { watcher.Run(running, j.cfg, j.grant.Use) })
 	status, err := supervise(cmd, j.tree)
-	elapsed := time.Since(started)
+	elapsed := time.Since(watcher.started)
+	stop()
+	watching.Wait()
 
 	ctx, cancel := context.WithTimeout(context.Background(), returnPatience)
 	defer cancel()
 	if client, dialErr := agent.Dial(j.cfg); dialErr == nil {
 		defer client.Close()
 		if report, returnErr := client.Return(ctx, j.grant.Use); returnErr == nil {
-			reportStall(os.Stderr, agent.ViewOf(j.grant.View).Stats, report.Stats, elapsed)
+			watcher.noteCold(report.Stats, elapsed)
 		}
 	}
 	return status, err
@@ -122,14 +124,4 @@ func (j *Job) environment() []string {
 		env = append(env, name+"="+value)
 	}
 	return env
-}
-
-// reportStall names --look-ahead to a job that would have gained from it.
-func reportStall(w io.Writer, before, after view.Stats, elapsed time.Duration) {
-	// Parallel readers' waits overlap.
-	stall, waits := min(after.ColdWait-before.ColdWait, elapsed), after.ColdWaits-before.ColdWaits
-	if !after.LookAhead && waits >= notableWaits && stall >= notableStall && stall.Seconds() >= notableStallShare*elapsed.Seconds() {
-		fmt.Fprintf(w, "farsnap: this job stalled on %d cold opens and reads, for up to %v of its %v; --look-ahead fetches neighbouring files in advance\n",
-			waits, stall.Round(100*time.Millisecond), elapsed.Round(100*time.Millisecond))
-	}
 }

@@ -13,7 +13,7 @@ import (
 func TestOnlyASubstantialStallIsReported(t *testing.T) {
 	report := func(before, after view.Stats, elapsed time.Duration) string {
 		var text strings.Builder
-		reportStall(&text, before, after, elapsed)
+		NewWatcher(&text, "--look-ahead", before).noteCold(after, elapsed)
 		return text.String()
 	}
 	stalled := view.Stats{ColdWaits: 500, ColdWait: 30 * time.Second}

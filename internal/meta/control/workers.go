@@ -1,0 +1,88 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/peer"
+
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+// workers are the agents and library clients that follow the site through this node.
+// Each follows it through one node at a time, so listing them costs them nothing.
+type workers struct {
+	mu  sync.Mutex
+	all map[*pb.Worker]bool
+}
+
+// add lists the caller, if it is a worker, until remove is called.
+func (ws *workers) add(ctx context.Context) (remove func()) {
+	if !pki.HasRole(wire.Caller(ctx), pki.Worker) {
+		return func() {}
+	}
+	self := wire.Introduction(ctx)
+	w := &pb.Worker{Host: self.Host, Program: self.Program, Release: self.Release, Certificate: certificateName(ctx), SinceUnix: time.Now().Unix()}
+	if p, ok := peer.FromContext(ctx); ok {
+		w.Address, _, _ = net.SplitHostPort(p.Addr.String())
+	}
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if ws.all == nil {
+		ws.all = map[*pb.Worker]bool{}
+	}
+	ws.all[w] = true
+	return func() {
+		ws.mu.Lock()
+		defer ws.mu.Unlock()
+		delete(ws.all, w)
+	}
+}
+
+func (s service) Workers(context.Context, *pb.Empty) (*pb.WorkersReply, error) {
+	ws := &s.n.workers
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	return &pb.WorkersReply{Workers: slices.Collect(maps.Keys(ws.all))}, nil
+}
+
+// workersTimeout is for a node that answers from memory.
+const workersTimeout = 2 * time.Second
+
+// ListWorkers asks every catalog node, and sorts by host. The list lacks the workers of
+// the nodes that failures has an error for. It is nil if no node answered.
+func ListWorkers(ctx context.Context, s *site.Site) (all []*pb.Worker, failures []error) {
+	members := s.Members(ctx).Catalogs
+	ctx, cancel := context.WithTimeout(ctx, workersTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	all = []*pb.Worker{}
+	for _, m := range members {
+		calls.Go(func() {
+			reply, err := pb.NewControlClient(s.CatalogNode(m.Address)).Workers(ctx, &pb.Empty{})
+			mu.Lock()
+			defer mu.Unlock()
+			if all = append(all, reply.GetWorkers()...); err != nil {
+				failures = append(failures, fmt.Errorf("catalog node %s: %s", m.Address, site.WhyNot(ctx, err)))
+			}
+		})
+	}
+	calls.Wait()
+	if len(failures) == len(members) {
+		return nil, failures
+	}
+	slices.SortFunc(all, func(a, b *pb.Worker) int {
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.SinceUnix, b.SinceUnix))
+	})
+	return all, failures
+}

@@ -1,0 +1,106 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/agent"
+)
+
+const (
+	// watchInterval is the time between questions to the local agent, which asks nobody else.
+	watchInterval = 2 * time.Second
+	// agentAway outlasts an agent's restart.
+	agentAway = 5 * time.Second
+	// repeatAfter keeps a stall that comes and goes from filling the job's log.
+	repeatAfter = 5 * time.Minute
+	// Cold reads are worth a word from this long, if that is this share of the job's time.
+	notableCold      = 2 * time.Second
+	notableColdShare = 0.1
+	// notableWaits tells many opens from one long read, which look-ahead can't help.
+	notableWaits = 10
+)
+
+var noAgent = &pb.Problem{
+	What:   "this worker's agent doesn't answer",
+	Remedy: "whatever the kernel hasn't cached waits until root starts `farsnap agent`",
+}
+
+// Watcher tells a job why it waits, and what would help. It isn't safe for concurrent use.
+type Watcher struct {
+	out     io.Writer
+	flag    string // that turns look-ahead on
+	started time.Time
+	before  view.Stats // the view may be shared, and older than the job
+
+	hinted bool
+	told   map[string]time.Time // by cause
+	open   bool                 // the job has been told of a stall, and not of its end
+}
+
+// NewWatcher takes the view's counters at the job's start.
+func NewWatcher(out io.Writer, lookAheadFlag string, before view.Stats) *Watcher {
+	return &Watcher{out: out, flag: lookAheadFlag, started: time.Now(), before: before, told: map[string]time.Time{}}
+}
+
+// Run watches a use of a view until ctx ends.
+func (w *Watcher) Run(ctx context.Context, cfg *config.Config, use string) {
+	for heard := time.Now(); monitor.Sleep(ctx, watchInterval); {
+		report, err := inspect(ctx, cfg, use)
+		switch now := time.Now(); {
+		case ctx.Err() != nil:
+		case err == nil && report == nil, errors.Is(err, fs.ErrNotExist): // `agent --stop` leaves no socket, and no view.
+			return
+		case err == nil:
+			heard = now
+			w.noteStall(report.Stall, now)
+			w.noteCold(agent.ViewOf(report).Stats, now.Sub(w.started))
+		case now.Sub(heard) >= agentAway:
+			w.noteStall(noAgent, now)
+		}
+	}
+}
+
+func inspect(ctx context.Context, cfg *config.Config, use string) (*pb.AgentView, error) {
+	ctx, cancel := context.WithTimeout(ctx, agentAway)
+	defer cancel()
+	client, err := agent.Dial(cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	return client.Inspect(ctx, use)
+}
+
+func (w *Watcher) noteStall(cause *pb.Problem, now time.Time) {
+	if cause == nil && w.open {
+		w.open = false
+		fmt.Fprintln(w.out, "farsnap: this job is no longer waiting")
+	} else if cause != nil && now.Sub(w.told[cause.What]) >= repeatAfter {
+		w.open, w.told[cause.What] = true, now
+		verb := "is"
+		if cause == noAgent { // Only the agent would know.
+			verb = "may be"
+		}
+		fmt.Fprintf(w.out, "farsnap: this job %s waiting: %s; %s\n", verb, cause.What, cause.Remedy)
+	}
+}
+
+// noteCold names look-ahead, once, to a job that would gain from it.
+func (w *Watcher) noteCold(now view.Stats, elapsed time.Duration) {
+	// Parallel readers' waits overlap.
+	cold, waits := min(now.ColdWait-w.before.ColdWait, elapsed), now.ColdWaits-w.before.ColdWaits
+	if !w.hinted && !now.LookAhead && waits >= notableWaits && cold >= notableCold && cold.Seconds() >= notableColdShare*elapsed.Seconds() {
+		w.hinted = true
+		fmt.Fprintf(w.out, "farsnap: this job stalled on %d cold opens and reads, for up to %v of its %v; %s fetches neighbouring files in advance\n",
+			waits, cold.Round(100*time.Millisecond), elapsed.Round(100*time.Millisecond), w.flag)
+	}
+}
