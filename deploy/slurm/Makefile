@@ -2,5 +2,6 @@
 OUT ?= farsnap.so
 CFLAGS ?= -O2
 
+# nodelete: a thread of the plug-in may outlast its unloading.
 $(OUT): farsnap.c
-	$(CC) -std=gnu2x -Wall -Wextra -Werror $(CPPFLAGS) $(CFLAGS) -shared -fPIC -o $@ farsnap.c
+	$(CC) -std=gnu2x -Wall -Wextra -Werror $(CPPFLAGS) $(CFLAGS) -pthread -shared -fPIC -Wl,-z,nodelete -o $@ farsnap.c

@@ -10,7 +10,9 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <mntent.h>
+#include <pthread.h>
 #include <sched.h>
+#include <signal.h>
 #include <spawn.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -30,14 +32,16 @@ SPANK_PLUGIN(farsnap, 1)
 #define NAMESPACE "/proc/thread-self/ns/mnt"
 
 #define STEPD_FD 3 /* in the command */
+#define ADVICE_FD 4
 
-enum { PIN, SUBTREE, LOOK_AHEAD, FLAGS };
+enum { PIN, SUBTREE, LOOK_AHEAD, MAX_AGE, FLAGS };
 
 extern slurm_conf_t slurm_conf;
 
 /* Slurm may start slurmstepd, or its tasks, in a PID namespace, so an id won't name it to the agent. */
 static int stepd_pidfd = -1;
 static pid_t stepd;
+static int advice = -1; /* the pipe to which the agent writes why the step waits, until the command has passed it on */
 static int original_namespace, view_namespace;
 static char failure[1024]; /* empty unless the command has failed, or the step has no view */
 static char warnings[1024]; /* what the command said when it succeeded */
@@ -45,7 +49,7 @@ static char warnings[1024]; /* what the command said when it succeeded */
 /* Slurm passes SLURM_ variables on to every step, even with --export=NONE. */
 static int take_flag(int which, const char *value, int remote)
 {
-	static const char *variables[] = { "SLURM_FARSNAP_PIN", "SLURM_FARSNAP_SUBTREE", "SLURM_FARSNAP_LOOK_AHEAD" };
+	static const char *variables[] = { "SLURM_FARSNAP_PIN", "SLURM_FARSNAP_SUBTREE", "SLURM_FARSNAP_LOOK_AHEAD", "SLURM_FARSNAP_MAX_AGE" };
 
 	if (remote)
 		return 0;
@@ -58,6 +62,7 @@ static struct spank_option flags[] = {
 	{ "farsnap-pin", "NAME", "Run on the snapshot of this farsnap pin.", 1, PIN, take_flag },
 	{ "farsnap-subtree", "DIR", "Show and pin only this directory of the tree.", 1, SUBTREE, take_flag },
 	{ "farsnap-look-ahead", NULL, "Fetch small files before the job opens them.", 0, LOOK_AHEAD, take_flag },
+	{ "farsnap-max-age", "DURATION", "Refuse a snapshot that is older than this, such as 30m.", 1, MAX_AGE, take_flag },
 };
 
 static void describe(spank_t sp, const char *hook, int fd)
@@ -86,6 +91,8 @@ static void describe(spank_t sp, const char *hook, int fd)
 	dprintf(fd, "batch=%d%cpid=%d%cuid=%u%cgid=%u%c", step == SLURM_BATCH_SCRIPT, 0, stepd, 0, uid, 0, gid, 0);
 	if (stepd_pidfd >= 0)
 		dprintf(fd, "pidfd=%d%c", STEPD_FD, 0);
+	if (advice >= 0)
+		dprintf(fd, "advice=%d%c", ADVICE_FD, 0);
 	while (count--)
 		dprintf(fd, "gid=%u%c", groups[count], 0);
 	for (; env && *env; env++)
@@ -109,6 +116,8 @@ static void run(spank_t sp, const char *hook, int argc, char **argv)
 		posix_spawn_file_actions_adddup2(&files, fds[i] = memfd_create("farsnap", MFD_CLOEXEC), i);
 	if (stepd_pidfd >= 0)
 		posix_spawn_file_actions_adddup2(&files, stepd_pidfd, STEPD_FD);
+	if (advice >= 0)
+		posix_spawn_file_actions_adddup2(&files, advice, ADVICE_FD);
 	describe(sp, hook, fds[0]);
 	errno = EINVAL;
 	if (!argc || lseek(fds[0], 0, SEEK_SET) || (errno = posix_spawn(&pid, command[0], &files, NULL, command, environ)))
@@ -138,6 +147,39 @@ static void attach(spank_t sp, int argc, char **argv)
 		snprintf(failure, sizeof(failure), "farsnap: can't make the step's namespace: %m");
 	else
 		run(sp, "step", argc, argv);
+}
+
+/* Once tasks run, slurmstepd's stderr is that of its first. The agent mustn't hold that, or the step couldn't end. */
+static void *relay_advice(void *pipe)
+{
+	char text[1024];
+	ssize_t size;
+
+	while ((size = TEMP_FAILURE_RETRY(read((long)pipe, text, sizeof(text)))) > 0)
+		(void)!write(STDERR_FILENO, text, size);
+	close((long)pipe);
+	return NULL;
+}
+
+/* This comes before the step's namespace, so that the thread shares nothing with it. */
+static void open_advice(void)
+{
+	int ends[2];
+	sigset_t all, old;
+	pthread_t relay;
+
+	if (pipe2(ends, O_CLOEXEC))
+		return;
+	sigfillset(&all);
+	pthread_sigmask(SIG_SETMASK, &all, &old);
+	if (pthread_create(&relay, NULL, relay_advice, (void *)(long)ends[0])) {
+		close(ends[0]);
+	} else {
+		pthread_detach(relay);
+		advice = fcntl(ends[1], F_DUPFD_CLOEXEC, ADVICE_FD + 1); /* clear of those that run() fills */
+	}
+	pthread_sigmask(SIG_SETMASK, &old, NULL);
+	close(ends[1]);
 }
 
 static int is_in(int namespace)
@@ -251,7 +293,10 @@ int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
 	FILE *mounts = setmntent("/proc/thread-self/mounts", "re");
 	int root = open("/", O_PATH | O_CLOEXEC);
 
+	open_advice();
 	attach(sp, argc, argv);
+	close(advice);
+	advice = -1;
 	if (!is_in(original_namespace)) /* even without a view, since a task must start to say why */
 		link_container(sp, mounts, root);
 	endmntent(mounts);

@@ -554,13 +554,14 @@ const file_agent_proto_rawDesc = "" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\x05R\x03pid\x12\x1d\n" +
 	"\n" +
-	"since_unix\x18\x04 \x01(\x03R\tsinceUnix2\xbf\x03\n" +
+	"since_unix\x18\x04 \x01(\x03R\tsinceUnix2\xf7\x03\n" +
 	"\x05Agent\x127\n" +
 	"\x05Mount\x12\x17.farsnap.v2.ViewRequest\x1a\x15.farsnap.v2.ViewGrant\x12/\n" +
 	"\aUnmount\x12\x11.farsnap.v2.Empty\x1a\x11.farsnap.v2.Empty\x128\n" +
 	"\x06Borrow\x12\x17.farsnap.v2.ViewRequest\x1a\x15.farsnap.v2.ViewGrant\x12:\n" +
 	"\x06Return\x12\x19.farsnap.v2.ReturnRequest\x1a\x15.farsnap.v2.AgentView\x12;\n" +
-	"\aInspect\x12\x19.farsnap.v2.ReturnRequest\x1a\x15.farsnap.v2.AgentView\x125\n" +
+	"\aInspect\x12\x19.farsnap.v2.ReturnRequest\x1a\x15.farsnap.v2.AgentView\x126\n" +
+	"\x06Advise\x12\x19.farsnap.v2.ReturnRequest\x1a\x11.farsnap.v2.Empty\x125\n" +
 	"\x03Pin\x12\x17.farsnap.v2.ViewRequest\x1a\x15.farsnap.v2.ViewGrant\x124\n" +
 	"\x06Status\x12\x11.farsnap.v2.Empty\x1a\x17.farsnap.v2.AgentStatus\x12,\n" +
 	"\x04Stop\x12\x11.farsnap.v2.Empty\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
@@ -606,19 +607,21 @@ var file_agent_proto_depIdxs = []int32{
 	0,  // 10: farsnap.v2.Agent.Borrow:input_type -> farsnap.v2.ViewRequest
 	3,  // 11: farsnap.v2.Agent.Return:input_type -> farsnap.v2.ReturnRequest
 	3,  // 12: farsnap.v2.Agent.Inspect:input_type -> farsnap.v2.ReturnRequest
-	0,  // 13: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
-	11, // 14: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
-	11, // 15: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
-	2,  // 16: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
-	11, // 17: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
-	2,  // 18: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
-	5,  // 19: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
-	5,  // 20: farsnap.v2.Agent.Inspect:output_type -> farsnap.v2.AgentView
-	2,  // 21: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
-	4,  // 22: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
-	11, // 23: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
+	3,  // 13: farsnap.v2.Agent.Advise:input_type -> farsnap.v2.ReturnRequest
+	0,  // 14: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
+	11, // 15: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
+	11, // 16: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
+	2,  // 17: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
+	11, // 18: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
+	2,  // 19: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
+	5,  // 20: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
+	5,  // 21: farsnap.v2.Agent.Inspect:output_type -> farsnap.v2.AgentView
+	11, // 22: farsnap.v2.Agent.Advise:output_type -> farsnap.v2.Empty
+	2,  // 23: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
+	4,  // 24: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
+	11, // 25: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
+	17, // [17:26] is the sub-list for method output_type
+	8,  // [8:17] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

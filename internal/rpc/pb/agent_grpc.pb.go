@@ -24,6 +24,7 @@ const (
 	Agent_Borrow_FullMethodName  = "/farsnap.v2.Agent/Borrow"
 	Agent_Return_FullMethodName  = "/farsnap.v2.Agent/Return"
 	Agent_Inspect_FullMethodName = "/farsnap.v2.Agent/Inspect"
+	Agent_Advise_FullMethodName  = "/farsnap.v2.Agent/Advise"
 	Agent_Pin_FullMethodName     = "/farsnap.v2.Agent/Pin"
 	Agent_Status_FullMethodName  = "/farsnap.v2.Agent/Status"
 	Agent_Stop_FullMethodName    = "/farsnap.v2.Agent/Stop"
@@ -49,6 +50,8 @@ type AgentClient interface {
 	Return(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (*AgentView, error)
 	// Inspect reports on the view of a use, or answers NOT_FOUND once that has ended.
 	Inspect(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (*AgentView, error)
+	// Advise writes why the view of a use waits to the pipe that comes with the call. Only root may.
+	Advise(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Pin makes a named pin, also if the name has ended. It mounts nothing.
 	Pin(ctx context.Context, in *ViewRequest, opts ...grpc.CallOption) (*ViewGrant, error)
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*AgentStatus, error)
@@ -114,6 +117,16 @@ func (c *agentClient) Inspect(ctx context.Context, in *ReturnRequest, opts ...gr
 	return out, nil
 }
 
+func (c *agentClient) Advise(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Agent_Advise_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *agentClient) Pin(ctx context.Context, in *ViewRequest, opts ...grpc.CallOption) (*ViewGrant, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ViewGrant)
@@ -164,6 +177,8 @@ type AgentServer interface {
 	Return(context.Context, *ReturnRequest) (*AgentView, error)
 	// Inspect reports on the view of a use, or answers NOT_FOUND once that has ended.
 	Inspect(context.Context, *ReturnRequest) (*AgentView, error)
+	// Advise writes why the view of a use waits to the pipe that comes with the call. Only root may.
+	Advise(context.Context, *ReturnRequest) (*Empty, error)
 	// Pin makes a named pin, also if the name has ended. It mounts nothing.
 	Pin(context.Context, *ViewRequest) (*ViewGrant, error)
 	Status(context.Context, *Empty) (*AgentStatus, error)
@@ -193,6 +208,9 @@ func (UnimplementedAgentServer) Return(context.Context, *ReturnRequest) (*AgentV
 }
 func (UnimplementedAgentServer) Inspect(context.Context, *ReturnRequest) (*AgentView, error) {
 	return nil, status.Error(codes.Unimplemented, "method Inspect not implemented")
+}
+func (UnimplementedAgentServer) Advise(context.Context, *ReturnRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Advise not implemented")
 }
 func (UnimplementedAgentServer) Pin(context.Context, *ViewRequest) (*ViewGrant, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pin not implemented")
@@ -314,6 +332,24 @@ func _Agent_Inspect_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Agent_Advise_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReturnRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AgentServer).Advise(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Agent_Advise_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AgentServer).Advise(ctx, req.(*ReturnRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Agent_Pin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ViewRequest)
 	if err := dec(in); err != nil {
@@ -394,6 +430,10 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Inspect",
 			Handler:    _Agent_Inspect_Handler,
+		},
+		{
+			MethodName: "Advise",
+			Handler:    _Agent_Advise_Handler,
 		},
 		{
 			MethodName: "Pin",

@@ -137,15 +137,6 @@ func (c *Client) Return(ctx context.Context, use string) (View, error) {
 	return ViewOf(report), Plain(err)
 }
 
-// Inspect reports on the view of a use, or returns nil if that has ended.
-func (c *Client) Inspect(ctx context.Context, use string) (*pb.AgentView, error) {
-	report, err := c.agent.Inspect(ctx, &pb.ReturnRequest{Use: use})
-	if status.Code(err) == codes.NotFound {
-		return nil, nil
-	}
-	return report, Plain(err)
-}
-
 // WhyWaiting says why a call through the agent has no answer yet, and what would help. It
 // asks no other machine, since a whole burst may be waiting too.
 func WhyWaiting(ctx context.Context, cfg *config.Config) string {

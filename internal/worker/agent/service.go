@@ -10,8 +10,6 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/local"
@@ -125,20 +123,6 @@ func (s service) Return(ctx context.Context, r *pb.ReturnRequest) (*pb.AgentView
 		return nil, err
 	}
 	s.endUse(m, u)
-	return report, nil
-}
-
-func (s service) Inspect(ctx context.Context, r *pb.ReturnRequest) (*pb.AgentView, error) {
-	var report *pb.AgentView
-	s.findUse(func(m *mounted, u *use) bool {
-		if u.ID == r.Use {
-			report = m.reportLocked(local.CallerOf(ctx).UID)
-		}
-		return report != nil
-	})
-	if report == nil {
-		return nil, status.Error(codes.NotFound, "the view has ended")
-	}
 	return report, nil
 }
 

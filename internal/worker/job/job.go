@@ -22,6 +22,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/advice"
 	"farsnap/internal/worker/agent"
 	"farsnap/internal/worker/helper"
 	"farsnap/internal/worker/mounts"
@@ -79,12 +80,13 @@ func (j *Job) Run(command []string, dir string) (int, error) {
 	cmd.Env = j.environment()
 	// A word to a stderr that nobody reads any more mustn't end the job.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)
-	watcher := NewWatcher(os.Stderr, "--look-ahead", agent.ViewOf(j.grant.View).Stats)
+	watcher := advice.NewWatcher(os.Stderr, "--look-ahead", j.grant.View)
 	running, stop := context.WithCancel(context.Background())
 	var watching sync.WaitGroup
-	watching.Go(func() { watcher.Run(running, j.cfg, j.grant.Use) })
+	watching.Go(func() {
+		watcher.Run(running, func(ctx context.Context) (*pb.AgentView, error) { return agent.Inspect(ctx, j.cfg, j.grant.Use) })
+	})
 	status, err := supervise(cmd, j.tree)
-	elapsed := time.Since(watcher.started)
 	stop()
 	watching.Wait()
 
@@ -93,7 +95,7 @@ func (j *Job) Run(command []string, dir string) (int, error) {
 	if client, dialErr := agent.Dial(j.cfg); dialErr == nil {
 		defer client.Close()
 		if report, returnErr := client.Return(ctx, j.grant.Use); returnErr == nil {
-			watcher.noteCold(report.Stats, elapsed)
+			watcher.Finish(report.Stats)
 		}
 	}
 	return status, err

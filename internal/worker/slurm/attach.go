@@ -119,6 +119,12 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) 
 		return nil, nil, fmt.Errorf("job %s wasn't submitted with the subtree %.300q that this step asks for; leave out --farsnap-subtree, and unset %s",
 			s.job, asked, subtreeVariable)
 	}
+	var maxAge config.Duration
+	if asked := s.env[maxAgeVariable]; asked != "" {
+		if err := maxAge.Set(asked[:min(len(asked), maxNameBytes)]); err != nil {
+			return nil, nil, fmt.Errorf("--farsnap-max-age: %w", err)
+		}
+	}
 	stepd, err := s.openStepd()
 	if err != nil {
 		return nil, nil, err
@@ -126,9 +132,12 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) 
 	s.borrower.Job = r.Own
 	grant, tree, err := client.BorrowFor(ctx, stepd, &pb.ViewRequest{
 		Pin: r.pinName(), Subtree: withinTree(r.Subtree, options.At), LookAhead: s.env[lookAheadVariable] == "1", ReadTimeoutNanos: int64(options.ReadTimeout),
-		Path: []byte(options.At), Borrower: s.borrower,
+		Path: []byte(options.At), Borrower: s.borrower, MaxAgeNanos: int64(maxAge),
 	})
 	if err == nil {
+		if s.adviceFD != 0 {
+			_ = client.Advise(ctx, grant.Use, os.NewFile(uintptr(s.adviceFD), "advice")) // The step can run without.
+		}
 		return grant.View.Pin, tree, nil
 	}
 	// The agent has the same deadline, and may be the first to notice it.

@@ -79,3 +79,24 @@ func outage(t *testing.T, victims []string, endReader func(*job)) {
 	assert.Equal(t, 1, strings.Count(array.log(), "task 2 v1"), array.log())
 	r.awaitIdle(t)
 }
+
+func TestAStepIsToldWhyItWaits(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "")
+	refused(t, r.as(t, alice, "srun", "--farsnap-max-age=1ms", "true"), "the snapshot is too old")
+	refused(t, r.as(t, alice, "srun", "--farsnap-max-age=soon", "true"), "is not a duration")
+	// The job's pin has been accepted, so its later steps get it at any age.
+	const read = `until cat $DATA/cold >/dev/null 2>&1; do :; done`
+	j := r.submit(t, `srun --farsnap-max-age=1ms echo started; GATE; `+read+`; echo finished`, "--farsnap-max-age=1h")
+	j.awaitLines("started")
+	require.NoError(t, r.Kill("source"))
+	j.open()
+	await(t, "the cause", func() bool {
+		return strings.Contains(j.log(), "farsnap: this job is waiting: the source doesn't answer")
+	})
+	require.NoError(t, r.Start(t.Context(), "source"))
+	j.awaitState("COMPLETED")
+	assert.Contains(t, j.log(), "finished\n")
+}

@@ -17,6 +17,7 @@ import (
 const (
 	pinVariable       = "SLURM_FARSNAP_PIN"
 	subtreeVariable   = "SLURM_FARSNAP_SUBTREE"
+	maxAgeVariable    = "SLURM_FARSNAP_MAX_AGE"
 	lookAheadVariable = "SLURM_FARSNAP_LOOK_AHEAD"
 )
 
@@ -35,6 +36,7 @@ type step struct {
 	borrower  *pb.Borrower // the job's user
 	// The step's slurmstepd is given by a descriptor, or else by its id in this PID namespace.
 	pid, pidfd int
+	adviceFD   int // a pipe to the step's stderr, if not 0
 	env        map[string]string
 }
 
@@ -76,6 +78,7 @@ func readStep(r io.Reader) (*step, error) {
 	}
 	s.job, s.alloc, s.batch = fmt.Sprint(numbers["job"]), numbers["alloc"] != 0, numbers["batch"] != 0
 	s.pid, s.pidfd, s.borrower.Uid = int(numbers["pid"]), int(numbers["pidfd"]), numbers["uid"]
+	s.adviceFD = int(numbers["advice"])
 	return s, nil
 }
 

@@ -1,18 +1,16 @@
-package job
+// Package advice tells a running job why it waits, and what would help.
+package advice
 
 import (
 	"context"
-	"errors"
+	"encoding/json"
 	"fmt"
 	"io"
-	"io/fs"
 	"time"
 
-	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/worker/agent"
 )
 
 const (
@@ -34,7 +32,7 @@ var noAgent = &pb.Problem{
 	Remedy: "whatever the kernel hasn't cached waits until root starts `farsnap agent`",
 }
 
-// Watcher tells a job why it waits, and what would help. It isn't safe for concurrent use.
+// Watcher advises one job. It isn't safe for concurrent use.
 type Watcher struct {
 	out     io.Writer
 	flag    string // that turns look-ahead on
@@ -46,38 +44,37 @@ type Watcher struct {
 	open   bool                 // the job has been told of a stall, and not of its end
 }
 
-// NewWatcher takes the view's counters at the job's start.
-func NewWatcher(out io.Writer, lookAheadFlag string, before view.Stats) *Watcher {
-	return &Watcher{out: out, flag: lookAheadFlag, started: time.Now(), before: before, told: map[string]time.Time{}}
+// NewWatcher takes the view's report from the job's start.
+func NewWatcher(out io.Writer, lookAheadFlag string, first *pb.AgentView) *Watcher {
+	return &Watcher{out: out, flag: lookAheadFlag, started: time.Now(), before: statsOf(first), told: map[string]time.Time{}}
 }
 
-// Run watches a use of a view until ctx ends.
-func (w *Watcher) Run(ctx context.Context, cfg *config.Config, use string) {
+func statsOf(report *pb.AgentView) (stats view.Stats) {
+	_ = json.Unmarshal(report.GetStats(), &stats) // Without them, the counters are zero.
+	return stats
+}
+
+// Finish takes the view's counters at the job's end, after Run has returned.
+func (w *Watcher) Finish(last view.Stats) { w.noteCold(last, time.Since(w.started)) }
+
+// Run watches until ctx ends, or inspect returns neither a report nor an error.
+func (w *Watcher) Run(ctx context.Context, inspect func(context.Context) (*pb.AgentView, error)) {
 	for heard := time.Now(); monitor.Sleep(ctx, watchInterval); {
-		report, err := inspect(ctx, cfg, use)
+		attempt, cancel := context.WithTimeout(ctx, agentAway)
+		report, err := inspect(attempt)
+		cancel()
 		switch now := time.Now(); {
 		case ctx.Err() != nil:
-		case err == nil && report == nil, errors.Is(err, fs.ErrNotExist): // `agent --stop` leaves no socket, and no view.
+		case err == nil && report == nil:
 			return
 		case err == nil:
 			heard = now
 			w.noteStall(report.Stall, now)
-			w.noteCold(agent.ViewOf(report).Stats, now.Sub(w.started))
+			w.noteCold(statsOf(report), now.Sub(w.started))
 		case now.Sub(heard) >= agentAway:
 			w.noteStall(noAgent, now)
 		}
 	}
-}
-
-func inspect(ctx context.Context, cfg *config.Config, use string) (*pb.AgentView, error) {
-	ctx, cancel := context.WithTimeout(ctx, agentAway)
-	defer cancel()
-	client, err := agent.Dial(cfg)
-	if err != nil {
-		return nil, err
-	}
-	defer client.Close()
-	return client.Inspect(ctx, use)
 }
 
 func (w *Watcher) noteStall(cause *pb.Problem, now time.Time) {
