@@ -37,6 +37,13 @@ func (l *line) join(work float64) time.Time {
 	return l.free
 }
 
+// leave takes back work that won't be done.
+func (l *line) leave(work float64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.free = l.free.Add(-seconds(work / l.rate))
+}
+
 func later(a, b time.Time) time.Time {
 	if a.After(b) {
 		return a
@@ -66,6 +73,16 @@ func (c *cores) start(work, weight, most float64) <-chan struct{} {
 	t := &task{left: work, weight: weight, most: most, done: make(chan struct{})}
 	c.update(t)
 	return t.done
+}
+
+// stop ends a task early.
+func (c *cores) stop(done <-chan struct{}) {
+	c.mu.Lock()
+	if i := slices.IndexFunc(c.tasks, func(t *task) bool { return t.done == done }); i >= 0 {
+		c.tasks = slices.Delete(c.tasks, i, i+1)
+	}
+	c.mu.Unlock()
+	c.update(nil)
 }
 
 func (c *cores) update(added *task) {
@@ -238,17 +255,18 @@ func (p *process) send(ctx context.Context, to *process, bytes int64, heard func
 	to.count(p, Load{In: bytes})
 	n := float64(bytes)
 	sent, received := p.work(cpuPerCall+n*p.cpuPerByte, 1), to.work(cpuPerCall+n*to.cpuPerByte, 1)
-	arrival := later(p.nic.join(n), to.nic.join(n))
+	started, arrival := time.Now(), later(p.nic.join(n), to.nic.join(n))
 	if bytes <= shortMessage {
 		arrival = time.Now()
 	}
 	beat := time.NewTicker(piecePeriod)
 	defer beat.Stop()
 	for _, done := range []<-chan struct{}{sent, received} {
-		for done != nil {
+		for done != nil && ctx.Err() == nil {
 			select {
 			case <-done:
 				done = nil
+			case <-ctx.Done():
 			case <-beat.C:
 				p.show(heard)
 			}
@@ -257,7 +275,15 @@ func (p *process) send(ctx context.Context, to *process, bytes int64, heard func
 	for time.Until(arrival) > piecePeriod && monitor.Sleep(ctx, piecePeriod) {
 		p.show(heard)
 	}
-	sleepUntil(ctx, arrival)
+	if !sleepUntil(ctx, arrival) {
+		p.cpu.stop(sent)
+		to.cpu.stop(received)
+		if left := time.Until(arrival); left > 0 { // Connections share a network, so part has been sent.
+			unsent := n * float64(left) / float64(arrival.Sub(started))
+			p.nic.leave(unsent)
+			to.nic.leave(unsent)
+		}
+	}
 	if err := p.awake(ctx); err != nil {
 		return err
 	}
