@@ -78,7 +78,7 @@ func newParents(network Network) *parents {
 func (ps *parents) fetch(ctx context.Context, r route, segment list.Segment, job string) (pack *Pack, err error) {
 	request := &pb.PackRequest{Segment: pb.FromSegment(segment), Rank: r.rank, Job: job}
 	var tried []*parent
-	again, stalls := false, 0
+	again := false
 	for err = errSlowParent; err != nil && ctx.Err() == nil; {
 		p := ps.choose(r, tried)
 		if p == nil && r.last && !again && status.Code(err) != codes.Unavailable {
@@ -91,10 +91,8 @@ func (ps *parents) fetch(ctx context.Context, r route, segment list.Segment, job
 		started := time.Now()
 		var bytes []byte
 		only := again && len(tried) == len(r.workers)+len(r.stores)
-		if bytes, err = ps.ask(ctx, p, request, r.level, stalls, only); err == nil {
+		if bytes, err = ps.ask(ctx, p, request, r.level, only); err == nil {
 			pack, err = open(ps.network, segment, bytes)
-		} else if time.Since(started) > minStall {
-			stalls++
 		}
 		ps.judge(p, time.Since(started), err)
 		if p.Role == pki.Store && status.Code(err) == codes.NotFound {
@@ -143,7 +141,7 @@ func (ps *parents) findLocked(addresses []string, role pki.Role) (found []*paren
 
 // ask fetches from one parent, and gives up if it is silent, or slow and not the only one left.
 // Time is counted in ticks, so that a stall of this process isn't held against the parent.
-func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, level, stalls int, only bool) ([]byte, error) {
+func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, level int, only bool) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var silent, waited time.Duration
@@ -160,7 +158,7 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 		if request.Segment.List == 0 {
 			stall += coldWait // A file's pack waits for the link.
 		}
-		if silent > minSilence+ps.took || waited > stall<<(2*min(stalls, 3)) && !only {
+		if silent > minSilence+ps.took || waited > stall && !only {
 			cancel(errSlowParent)
 		} else if ctx.Err() == nil {
 			tick.Reset(heartbeatInterval)
@@ -180,9 +178,6 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 func (ps *parents) judge(p *parent, took time.Duration, err error) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	if err != nil && took > minStall {
-		ps.took += (min(took, 2*ps.took+minSilence) - ps.took) / 16
-	}
 	switch p.calls--; {
 	case err == nil:
 		p.took, p.backOff, p.lost = cmp.Or(p.took, took), 0, 0
