@@ -32,3 +32,12 @@ The reader had 100 ms to come back. But Go's signal is its scheduler's, and the 
 thread, the fault hadn't come after 20 s of a 300 ms timeout. A reader in a page fault now has 10 s, until it first comes back without a new signal.
 A program that survives its `SIGBUS` and tries again thus waits afresh, unless a signal met the fault's very last try; the agent can't tell that
 try from the first.
+
+## The exception in full
+
+The manual has the short form.
+
+`--read-timeout` has one exception. If a read timed out with a signal pending, and the same process asks for that page
+again within 100 ms, from the same instruction and stack address, it counts as the same read and fails at once. In a mapping,
+where a signal restarts the read, the first such return may take 10 s. Where the
+agent may not read `/proc/TID/syscall` (`kernel.yama.ptrace_scope=3`), so does any such read by the same thread.
