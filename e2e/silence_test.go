@@ -218,3 +218,19 @@ func TestDaemonsLogSignalsAndWhoAsked(t *testing.T) {
 		awaitText(t, s.Log("source"), line+who)
 	}
 }
+
+func TestLabUpSaysWhatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	top, dir, program := labtest.Dir(t), labtest.Dir(t), labtest.Program(t)
+	require.NoError(t, os.MkdirAll(top+"/copy/dir", 0o755))
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	defer log.Close()
+	up := exec.CommandContext(t.Context(), program, "lab", "up", dir, "--source", "directory:"+top+"/later-*", "--workers", "0", "--interval", "1s")
+	up.Stderr = log
+	require.NoError(t, up.Start())
+	t.Cleanup(func() { labtest.Output(t, exec.Command(program, "lab", "down", dir)) })
+	awaitText(t, log.Name(), "still waiting for the first snapshot: .*follow")
+	require.NoError(t, os.Rename(top+"/copy", top+"/later-1"))
+	require.NoError(t, up.Wait())
+}

@@ -9,7 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"farsnap/internal/admin/status"
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/printable"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/burst"
 )
@@ -128,6 +130,7 @@ func newLabUp() *cobra.Command {
 			options.Workers = 0
 		}
 		started := time.Now()
+		defer time.AfterFunc(10*time.Second, func() { sayWhyNoSnapshot(cmd, args[0]) }).Stop()
 		c, err := lab.Up(cmd.Context(), args[0], options)
 		if err != nil {
 			return err
@@ -139,4 +142,20 @@ func newLabUp() *cobra.Command {
 		})
 	}
 	return cmd
+}
+
+// sayWhyNoSnapshot prints the problems of a lab's source. A long first scan is none.
+func sayWhyNoSnapshot(cmd *cobra.Command, dir string) {
+	cfg, err := config.Load((&lab.Cluster{Dir: dir}).SourceConfig())
+	if err != nil {
+		return
+	}
+	reporter, err := status.Connect(cfg)
+	if err != nil {
+		return
+	}
+	defer reporter.Close()
+	for _, p := range reporter.Report(cmd.Context()).Problems {
+		cmd.PrintErrln("farsnap: still waiting for the first snapshot:", printable.Line(p.What+"; "+p.Remedy))
+	}
 }

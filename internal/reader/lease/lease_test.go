@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -161,4 +162,19 @@ func TestAWorkersFailedDiskEndsNoNamedPin(t *testing.T) {
 	_, err := k.Acquire(t.Context(), named("job"))
 	require.ErrorContains(t, err, "record the newest snapshot shown")
 	assert.True(t, r.live(r.acquire(r.keeper(""), "job")), "the job's other workers go on")
+}
+
+func TestAPinComesWithNewsOfTheSource(t *testing.T) {
+	r := up(t, 0)
+	awaitAnHourLater := func(want string) {
+		require.EventuallyWithT(t, func(c *assert.CollectT) {
+			reply, err := r.site.Control().Pin(t.Context(), &pb.PinRequest{Id: uuid.NewString(), Name: "job", Owner: lease.OwnerOf(1000)})
+			require.NoError(c, err)
+			assert.NotZero(c, reply.Source.GetNewest().GetNumber())
+			assert.Regexp(c, want, lease.BehindAt(reply, time.Now().Add(time.Hour)))
+		}, time.Minute, 100*time.Millisecond)
+	}
+	awaitAnHourLater("^$")
+	require.NoError(t, r.Kill(lab.Source))
+	awaitAnHourLater("old, and the source doesn't answer")
 }
