@@ -140,7 +140,7 @@ func TestScatteredReadsFetchTheWholeFileIfTheBudgetCoversIt(t *testing.T) {
 
 func TestLookAheadStaysWithinItsBudget(t *testing.T) {
 	withRig(t, Scenario{Workers: 1, Coarse: 50}, func(r rig) {
-		r.readAll(0, r.workers[0].plan.files[:40])
+		r.readAll(0, r.workers[0].files[:40])
 		stats, link := r.settled(0)
 		assert.Greater(t, link, int64(200<<20))
 		assert.Less(t, link, 256<<20+2*stats.ReadBytes)
@@ -151,7 +151,7 @@ func TestAFillBeyondTheCacheGoesOnAsFarAsTheStores(t *testing.T) {
 	withRig(t, Scenario{Workers: 1, Files: 5e5}, func(r rig) {
 		r.solid()
 		r.setCache(0, 16<<20)
-		r.readAll(0, r.workers[0].plan.files[:20])
+		r.readAll(0, r.workers[0].files[:20])
 		stats, link := r.settled(0)
 		assert.Less(t, stats.Prefetch.Region.FetchedBytes, int64(14<<20))
 		assert.Greater(t, link, int64(30<<20))
@@ -160,7 +160,7 @@ func TestAFillBeyondTheCacheGoesOnAsFarAsTheStores(t *testing.T) {
 
 func TestWithoutLookAheadOnlyOpenedFilesCross(t *testing.T) {
 	withRig(t, Scenario{Workers: 2, Files: 5e5, NoLookAhead: true}, func(r rig) {
-		files := r.workers[0].plan.files[:200]
+		files := r.workers[0].files[:200]
 		r.readAll(0, files)
 		// In another order no list helps, so the second view fills the region from the stores.
 		rand.New(rand.NewPCG(1, 2)).Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
@@ -181,7 +181,7 @@ func TestAFillFromTheStoresStaysWithinItsBudget(t *testing.T) {
 	withRig(t, Scenario{Workers: 1, Files: 3e5, NoLookAhead: true}, func(r rig) {
 		r.solid()
 		r.hydrate()
-		r.readAll(0, r.workers[0].plan.files[:200])
+		r.readAll(0, r.workers[0].files[:200])
 		stats, _ := r.settled(0)
 		assert.Positive(t, stats.Prefetch.Region.ReadBytes)
 		assert.Less(t, stats.SiteBytes, 2*stats.ReadBytes+16<<20)
@@ -192,7 +192,7 @@ func TestAFrontSpendsItsFollowersBudgets(t *testing.T) {
 	withRig(t, Scenario{Workers: 4, Coarse: 50}, func(r rig) {
 		var readers sync.WaitGroup
 		for i, w := range r.workers {
-			readers.Go(func() { r.readAll(i, w.plan.files[:40]) })
+			readers.Go(func() { r.readAll(i, w.files[:40]) })
 		}
 		readers.Wait()
 		_, link := r.settled(0)
@@ -202,7 +202,7 @@ func TestAFrontSpendsItsFollowersBudgets(t *testing.T) {
 
 func TestAViewThatLeavesAListWastesLittle(t *testing.T) {
 	withRig(t, Scenario{Workers: 3, Files: 2e6, Coarse: 16}, func(r rig) {
-		files := r.workers[0].plan.files
+		files := r.workers[0].files
 		r.readAll(0, files)
 		r.settled(0)
 		for worker, most := range map[int]struct{ files, wasted int }{1: {10, 16 << 20}, 2: {len(files) / 2, 100 << 20}} {
@@ -216,7 +216,7 @@ func TestAViewThatLeavesAListWastesLittle(t *testing.T) {
 
 func TestAViewThatBeginsWithAFileOfItsOwnStillFindsTheList(t *testing.T) {
 	withRig(t, Scenario{Workers: 2, Files: 5e5}, func(r rig) {
-		files := r.workers[0].plan.files
+		files := r.workers[0].files
 		r.readAll(0, files)
 		r.settled(0)
 		r.read(1, ownFile(1, 0, 100), 0, 100)
@@ -231,7 +231,7 @@ func TestAFillHasOnlySoManyBatchesOut(t *testing.T) {
 		var readers sync.WaitGroup
 		for i, w := range r.workers {
 			r.setCache(i, 8<<30)
-			readers.Go(func() { r.readAll(i, w.plan.files[:20]) })
+			readers.Go(func() { r.readAll(i, w.files[:20]) })
 		}
 		defer readers.Wait()
 		// No batch can land so soon on this link.

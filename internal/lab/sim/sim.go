@@ -102,7 +102,8 @@ func Run(ctx context.Context, s Scenario) (*Result, error) {
 	for _, w := range b.workers {
 		b.running.Go(w.run)
 	}
-	for !b.over() && monitor.Sleep(b.ctx, 50*time.Millisecond) {
+	for !b.over() && b.ctx.Err() == nil {
+		monitor.Sleep(b.ctx, 50*time.Millisecond)
 	}
 	return b.result(), nil
 }

@@ -173,7 +173,7 @@ func (s *Service) Follow(ctx context.Context, r *pb.FollowRequest) (*pb.FollowRe
 		}
 		if int(r.From) < len(l.blocks) || r.Reading != l.reading || wait <= 0 || ctx.Err() != nil {
 			reply := l.segments(int(r.From), r.Copy, now)
-			reply.Node, reply.Live = s.id, reply.Live && !(r.Copy && l.copying)
+			reply.Node, reply.Live = s.id, reply.Live && (!r.Copy || !l.copying)
 			return reply, nil
 		}
 		s.awaitChange(ctx, l, wait)
