@@ -375,8 +375,8 @@ func TestAFrontThatIsBehindOnAnotherListFollowsThat(t *testing.T) {
 	crowd.Avoid = []uint64{stray.List}
 	crowd.read(order)
 	for at := 501; stray.Front; at++ {
-		require.Less(t, at, 501+searchLength)
+		require.Less(t, at, 501+repeatedFiles)
 		stray.read(order[at : at+1])
 	}
-	assert.Equal(t, []any{crowd.List, int64(500 + searchLength)}, []any{stray.List, stray.Cursor})
+	assert.Equal(t, []any{crowd.List, int64(500 + repeatedFiles)}, []any{stray.List, stray.Cursor})
 }

@@ -110,10 +110,6 @@ func (s *Service) place(r *pb.PathReport, path []block.ID, now time.Time) (*read
 				return l, t
 			}
 		}
-		if other, t := s.furtherAlong(own, onOwn, r, now); other != nil {
-			delete(own.fronts, r.View)
-			return other, t
-		}
 		if onOwn.strays < list.Strays || r.Front && len(onOwn.beyond) > 0 {
 			return own, onOwn
 		}
@@ -130,21 +126,6 @@ func (s *Service) place(r *pb.PathReport, path []block.ID, now time.Time) (*read
 		return own, onOwn
 	}
 	return s.lists.add(rand.Uint64()|1, r.User, now), trace{beyond: path}
-}
-
-// furtherAlong returns another list that already has what a front is adding to its own, and much
-// more. A view that starts a list by mishap, as when the home node changes, so returns to the crowd.
-func (s *Service) furtherAlong(own *readingList, onOwn trace, r *pb.PathReport, now time.Time) (*readingList, trace) {
-	path := slices.Concat(own.blocks[max(len(own.blocks)-searchLength, 0):], onOwn.beyond[max(len(onOwn.beyond)-searchLength, 0):])
-	if len(onOwn.beyond) == 0 || len(path) < searchLength {
-		return nil, trace{}
-	}
-	if other, cursor := s.lists.search(path, append(slices.Clip(r.Avoid), own.id), now); other != nil {
-		if t := other.trace(path[len(path)-searchLength:], cursor); t.strays == 0 && len(other.marks)-t.cursor > 2*list.Reach {
-			return other, t
-		}
-	}
-	return nil, trace{}
 }
 
 // Follow implements pb.ListsServer.
