@@ -380,3 +380,15 @@ func TestAFrontThatIsBehindOnAnotherListFollowsThat(t *testing.T) {
 	}
 	assert.Equal(t, []any{crowd.List, int64(500 + repeatedFiles)}, []any{stray.List, stray.Cursor})
 }
+
+func TestWavesDoNotMultiplyTheSeatsOfManyFeeds(t *testing.T) {
+	tracker, now, roots := newTracker(), time.Now(), 0
+	for feed := range uint64(30) {
+		for i := range 300 {
+			if reply := tracker.join(list.Feed{List: 1 + feed}, i%list.Waves, fmt.Sprint(i), 56, now); len(reply.Parents) == 0 {
+				roots++
+			}
+		}
+	}
+	assert.LessOrEqual(t, roots, 3*seatsPerStore*56+30*minRoots)
+}

@@ -57,8 +57,11 @@ type seat struct {
 type wave []seat
 
 type audience struct {
-	waves    [list.Waves]wave
-	roots    int // seats at the stores; zero until it has a feed
+	waves [list.Waves]wave
+	roots int // seats at the stores; zero until it has a feed
+	// A feed that began beside another has one tree. With a tree for each wave, 30 programs would
+	// have 16 seats each, however few the stores.
+	oneTree  bool
 	arrivals int
 	fed      int // the arrivals that have stores as parents
 	latest   time.Time
@@ -104,14 +107,18 @@ func (t *tracker) join(feed list.Feed, number int, address string, stores int, n
 	if feed.List == 0 && a.arrivals <= max(directReaders, stores) {
 		return &pb.JoinReply{Direct: true}
 	}
-	seats := a.waves[number]
-	for len(seats) > 0 && (seats[0].rank < now.Add(-seatLifetime).UnixNano() || len(seats) >= maxSeats) {
-		seats = seats[1:]
-	}
 	if a.roots == 0 {
 		t.recent = slices.DeleteFunc(t.recent, func(began time.Time) bool { return now.Sub(began) > feedLength })
 		a.roots = max(seatsPerStore*stores>>len(t.recent), minRoots)
+		a.oneTree = len(t.recent) > 0
 		t.recent = append(t.recent[max(len(t.recent)-bits.UintSize, 0):], now)
+	}
+	if a.oneTree {
+		number = 0
+	}
+	seats := a.waves[number]
+	for len(seats) > 0 && (seats[0].rank < now.Add(-seatLifetime).UnixNano() || len(seats) >= maxSeats) {
+		seats = seats[1:]
 	}
 	roots := a.roots
 	if number > 0 {
