@@ -26,7 +26,7 @@ come in packs weigh nothing in a cache, so a front's fill always fits. `Coarse` 
 use 25 or 50, which leaves a few thousand files, so the policy's counts of blocks reach further than they really do.
 
 A seed fixes the files, jobs, timing and victims. It doesn't fix the order of goroutines within an instant, so seeding the real code's
-random picks would have gained nothing, and they are left alone. One seed repeats within about 1 s on the plain burst, and Mixed varies by several.
+random picks would have gained nothing, and they are left alone. Two seeds differ by about 1 s on the plain burst, and by 6 to 8 s in Mixed.
 
 Wrong guess: that a bubble's timers are cheap. Each `Timer.Reset` makes the runtime scan all of them, which took 37% of the time.
 
