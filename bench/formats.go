@@ -70,7 +70,7 @@ func edits(r *run, pause string) {
 		elapsed, wire := s.cost(func() { expect(sum(mount, "data", buffer) == want, "the file has wrong bytes") })
 		r.report(figure+"_wire_mb", wire/1e6)
 		r.report(figure+"_seconds", elapsed)
-		worker := s.cluster.WorkerConfig(0)
+		worker := s.cluster.WorkerConfig((s.mounts - 1) % s.cluster.Options.Workers)
 		r.output(*program, "unmount", mount, "--config", worker)
 		r.output(*program, "unpin", fmt.Sprint("job-", s.mounts-1), "--config", worker)
 	}

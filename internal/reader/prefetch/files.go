@@ -1,6 +1,8 @@
 package prefetch
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"farsnap/internal/base/lru"
@@ -22,19 +24,50 @@ const (
 	Rest
 )
 
-// Fetcher starts to fetch some blocks of one file, and returns how many of the first it took on.
+const (
+	// maxLeftOpenings is how many files in a row may be left after their headers, before
+	// openings too need credit.
+	maxLeftOpenings = 3
+	// unlimited is the credit of a prefetch that is likely to be read.
+	unlimited = math.MaxInt64
+)
+
+// Fetcher starts to fetch some blocks of one file, and returns how many of the first it took
+// on. More than it was given means that it went on past the last. It may change the slice.
 type Fetcher func(Urgency, []block.ID) int
 
+// File is one that is being read.
+type File struct {
+	tree.Stub
+	Holes     tree.Holes // whose blocks are never asked for
+	LookAhead bool       // is on
+}
+
 // Files decides on read-ahead, for the files of several blocks that are being read.
+//
+//	A file's first 4 MiB              when a read starts at 0
+//	A part, to its likely end         when earlier parts came as far
+//	Windows that widen with the run   otherwise, on credit
+//	The rest of a file                when its readers keep waiting, on credit
 type Files struct {
 	states    *lru.Cache[tree.Ino, *fileState]
 	nearLimit int64
+
+	reads        int64
+	parts        parts
+	ledger       ledger
+	leftOpenings int
+	// Of the files that readers have waited for more than once: their length, and how much was read.
+	waitedSize, waitedRead int64
 }
 
-// NewFiles returns the policy for a cache of that size. A run's near window is a small part
+// NewFiles returns the policy for a cache of that size. A run's near stretch is a small part
 // of it, but holds an opening if it can: the rest of one would queue behind the job's streams.
 func NewFiles(cacheBytes int64) *Files {
-	return &Files{lru.New[tree.Ino, *fileState](maxTracked), max(min(maxNear, cacheBytes/8), min(opening, cacheBytes/4*3))}
+	return &Files{
+		states: lru.New[tree.Ino, *fileState](maxTracked), ledger: newLedger(),
+		nearLimit: max(min(maxNear, cacheBytes/8), min(opening, cacheBytes/4*3)),
+	}
 }
 
 func (f *Files) state(ino tree.Ino) *fileState {
@@ -55,42 +88,164 @@ func (f *Files) Cold(ino tree.Ino) bool {
 // FoundCold notes that read-ahead had to cross the link.
 func (f *Files) FoundCold(ino tree.Ino) { f.state(ino).cold = true }
 
+// wantedWhole reports whether look-ahead would fetch all of the file anyway.
+func (f File) wantedWhole() bool { return f.LookAhead && f.Size <= block.SharedFile }
+
 // Read notes a read and moves its run's windows. It reports whether the run has become a stream.
-func (f *Files) Read(file tree.Stub, start, end int64, fetch Fetcher) (stream bool) {
+func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	if file.Size <= block.Size || end > maxOffset {
 		return false
 	}
 	state := f.state(file.Ino)
-	r := state.extend(start, end)
-	to, next := r.reach(r.end-r.start == end-start, f.nearLimit), block.Count(r.end)*block.Size
-	r.near = advance(file, max(r.near, next), to.urgent, 1, Opening, fetch)
-	r.near = advance(file, max(r.near, next), to.near, r.step(to.near, nearStep), Near, fetch)
+	r := f.note(file, state, start, end)
+	to, likely, known := r.widening(f.nearLimit), int64(0), false
+	if !r.head {
+		likely, known = f.parts.likelyEnd(r)
+	}
+	step, farStep := int64(nearStep), (to.far-r.end)/8
+	if known {
+		// A run's likely end is worth a call, however little is left.
+		if to = r.upTo(likely, f.nearLimit); to.near == likely {
+			step = 1
+		}
+		if to.far == likely {
+			farStep = 1
+		}
+	}
+	advance := func(from, to, step int64, urgency Urgency) int64 {
+		credit := f.ledger.credit
+		if known || file.wantedWhole() || urgency == Opening && r.head && f.leftOpenings < maxLeftOpenings {
+			credit = unlimited
+		}
+		return f.advance(stretch{file, r.backward, max(from, blockEnd(r.end)), to}, step, credit, urgency, fetch)
+	}
+	r.near = advance(r.near, to.urgent, 1, Opening)
+	r.near = advance(r.near, to.near, step, Near)
 	if state.cold {
-		r.far = advance(file, max(r.far, r.near, next), to.far, r.step(to.far, (to.far-r.end)/8), Far, fetch)
+		r.far = advance(max(r.far, r.near), to.far, farStep, Far)
+	}
+	if r.backward {
+		start = -end
 	}
 	return start >= r.start+opening
 }
 
+// note returns the read's run, and learns from it.
+func (f *Files) note(file File, state *fileState, start, end int64) *run {
+	f.reads++
+	r := state.extend(start, end, f.reads)
+	fresh := f.ledger.read(file.Stub, start, end)
+	if state.read += fresh; state.waits >= wholeFileWaits {
+		f.waitedRead += fresh
+	}
+	// The kernel reads up to twice past the end of a part, so two reads of each earn nothing.
+	if r.head || r.reads > 2 {
+		f.ledger.credit += end - start
+	}
+	switch {
+	case r.head && end >= min(file.Size, opening):
+		f.leftOpenings = 0
+	case !r.head && r.reads == 1:
+		f.parts.add(r)
+		if len(state.runs) == 2 && state.runs[0].head && start > opening {
+			f.leftOpenings++
+		}
+	}
+	state.indexed = state.indexed || !r.head && end == file.Size && r.length() < opening
+	return r
+}
+
 // Waited notes a read that waited for the source. All of a file is fetched once its readers have
-// waited as long as that would take, as far as the spare budget goes. That starts only if the
-// budget covers half of the file, since a lesser part saves few waits and leaves nothing for others.
-func (f *Files) Waited(file tree.Stub, now time.Time, waited time.Duration, spare int64, fetch Fetcher) {
+// waited as long as that would take, as far as the spare budget and the credit go.
+func (f *Files) Waited(file File, now time.Time, waited time.Duration, spare int64, fetch Fetcher) {
 	if file.Size <= block.Size {
 		return
 	}
 	state := f.state(file.Ino)
-	state.noteWait(now, waited)
-	if state.waits >= wholeFileWaits && state.earned >= file.Size && (2*spare >= file.Size || state.fetched > 0) {
-		state.fetched = advance(file, state.fetched, state.fetched+min(spare, wholeFileStep), 1, Rest, fetch)
+	if state.noteWait(now, waited); state.waits == wholeFileWaits {
+		f.waitedSize, f.waitedRead = f.waitedSize+file.Size, f.waitedRead+state.read
+	}
+	if state.waits < wholeFileWaits || state.earned < file.Size {
+		return
+	}
+	credit := f.restCredit(file, state)
+	// A lesser part would save few waits, and leave nothing for others.
+	if state.fetched > 0 || 2*spare >= file.Size && credit >= (file.Size-state.read)/4 {
+		to := state.fetched + min(spare, wholeFileStep)
+		state.fetched = f.advance(stretch{file, false, state.fetched, to}, 1, credit, Rest, fetch)
 	}
 }
 
-// advance fetches the blocks from a block boundary up to `to`, if that is a step worth a
-// call. It returns where the next step starts.
-func advance(file tree.Stub, from, to, step int64, urgency Urgency, fetch Fetcher) int64 {
-	to = block.Count(min(to, file.Size)) * block.Size
-	if to-from < step && (to < file.Size || to <= from) {
-		return from
+// restCredit returns what the rest of a file may cost. That is only what reads have earned,
+// and nothing for a job that reads less than half of this file and of its others.
+func (f *Files) restCredit(file File, state *fileState) int64 {
+	othersSize, othersRead := f.waitedSize-file.Size, f.waitedRead-state.read
+	switch {
+	case file.wantedWhole():
+		return unlimited
+	case 2*state.read < file.Size && 2*othersRead < othersSize:
+		return 0
 	}
-	return from + int64(fetch(urgency, block.Span(nil, file, from, to)))*block.Size
+	return max(f.ledger.credit-firstCredit, 0)
+}
+
+// stretch is some of a file in a run's offsets, from a block boundary.
+type stretch struct {
+	file     File
+	backward bool
+	from, to int64
+}
+
+// blockEnd rounds up to a block boundary, whatever the sign.
+func blockEnd(offset int64) int64 { return (offset + block.Size - 1) &^ (block.Size - 1) }
+
+// limit returns where the file ends.
+func (s stretch) limit() int64 {
+	if s.backward {
+		return 0
+	}
+	return blockEnd(min(s.file.Size, maxOffset))
+}
+
+// blocks returns, in the order of reading, those that aren't all hole.
+func (s stretch) blocks() (ids []block.ID) {
+	within := tree.Range{Start: s.from, End: s.to}
+	if s.backward {
+		within = tree.Range{Start: -s.to, End: -s.from}
+	}
+	for data := range s.file.Holes.Data(within) {
+		ids = block.Span(ids, s.file.Stub, data.Start, data.End)
+	}
+	if ids = slices.Compact(ids); s.backward {
+		slices.Reverse(ids)
+	}
+	return ids
+}
+
+// start returns where the run will come to a block.
+func (s stretch) start(id block.ID) int64 {
+	if s.backward {
+		return -id.Offset() - block.Size
+	}
+	return id.Offset()
+}
+
+// advance fetches a stretch's blocks as far as the credit goes, if that is a step worth a call.
+// It returns where the next step starts.
+func (f *Files) advance(s stretch, step, credit int64, urgency Urgency, fetch Fetcher) int64 {
+	s.to = min(blockEnd(s.to), s.limit())
+	if s.to <= s.from || s.to-s.from < step && s.to < s.limit() {
+		return s.from
+	}
+	all := s.blocks()
+	ids, taken := f.ledger.affordable(all, credit), 0
+	// What the credit cuts short may be a smaller step, but not one block for each read.
+	if len(ids) > 0 && (len(ids) == len(all) || int64(len(ids))*block.Size >= min(step, nearStep)) {
+		taken = fetch(urgency, slices.Clone(ids))
+		f.ledger.charge(ids[:min(taken, len(ids))])
+	}
+	if taken < len(all) {
+		return s.start(all[taken])
+	}
+	return s.to + int64(taken-len(all))*block.Size
 }

@@ -17,11 +17,13 @@ const (
 	maxFar     = 256 << 20
 	runSlack   = 1 << 20 // the kernel's own read-ahead comes out of order
 	maxRuns    = 16      // of one file
-	minRuns    = 2       // before their length says anything of the next
+	maxParts   = 64      // of a view's history
+	minParts   = 2       // before their length says anything of the next
 	maxTracked = 4096    // files
 )
 
 // maxOffset keeps the windows' ends from overflowing in a sparse file of 8 EiB.
+// It is a multiple of the block size.
 const maxOffset = 1 << 62
 
 // A wait for the source is worth the bytes that a prefetch could have brought in
@@ -41,83 +43,115 @@ func worth(waited time.Duration) int64 {
 // windows end.
 type run struct {
 	start, end, near, far int64
-	// likely is where the run will end if it is like the file's earlier ones.
-	likely int64
+	// A backward run's offsets are negated, so that it too reads upwards. A memcpy
+	// from a mapping goes backwards for some alignments.
+	backward bool
+	// A head begins its file, and is taken for a read of all of it. Any other run is a part.
+	head        bool
+	reads       int
+	first, last int64 // the view's count of reads at those of this run
+}
+
+func (r *run) length() int64 { return r.end - r.start }
+
+func (r *run) continuedBy(start int64) bool {
+	return start >= max(r.start, r.end-maxNear) && start <= r.end+min(r.length(), runSlack)
 }
 
 // reach is how far each kind of prefetch should go.
 type reach struct{ urgent, near, far int64 }
 
-// reach widens the windows with the run's length. nearLimit bounds those in memory.
-func (r *run) reach(isFirstRead bool, nearLimit int64) (to reach) {
-	length := r.end - r.start
-	opened := r.start + min(opening, nearLimit)
+// widening returns windows that grow with the run's length. nearLimit bounds those in memory.
+func (r *run) widening(nearLimit int64) (to reach) {
+	length, opened := r.length(), r.start+min(opening, nearLimit)
+	to = reach{r.start, r.start, r.start}
 	switch {
-	case r.start == 0:
+	case r.head:
 		to.urgent = opened
-	case !isFirstRead: // One read in the middle of a file is no pattern.
+	case r.reads == 1 || r.backward && r.reads == 2:
+		// One read in the middle of a file is no pattern, and two may only have been swapped.
+		return to
+	default:
 		to.urgent = min(opened, r.end+2*length)
 	}
-	if length >= opening/2 && to.urgent > 0 {
+	if length >= opening/2 {
 		to.near = r.end + min(2*length, nearLimit)
 	}
-	if to.near > 0 && length >= opening {
+	if length >= opening {
 		to.far = r.end + min(4*length, maxFar)
-	}
-	if r.end <= r.likely {
-		// It gets there in one round trip instead of several, and doesn't overshoot.
-		to = reach{min(r.likely, opened), min(r.likely, r.end+nearLimit), min(r.likely, to.far)}
 	}
 	return to
 }
 
-// step returns the least that is worth a call. A run's likely end is worth any.
-func (r *run) step(to, usual int64) int64 {
-	if to == r.likely {
-		return 1
+// upTo returns windows that get to the run's likely end in one round trip, and no further.
+func (r *run) upTo(likely, nearLimit int64) reach {
+	to := r.widening(nearLimit)
+	return reach{min(likely, r.start+min(opening, nearLimit)), min(likely, r.end+nearLimit), min(likely, to.far)}
+}
+
+// parts are a view's latest runs but for heads, oldest first. The columns, rows or tensors
+// that a job reads tend to be alike, within a file and from one to the next.
+type parts []*run
+
+func (p *parts) add(r *run) { *p = append(slices.Delete(*p, 0, len(*p)/maxParts), r) }
+
+// likelyEnd returns how far two in three went, of the earlier parts that came as far as this
+// one. So footers and index entries say nothing of a run that is already longer than they were.
+func (p parts) likelyEnd(r *run) (end int64, ok bool) {
+	lengths := make([]int64, 0, maxParts)
+	for _, earlier := range p {
+		length := earlier.length()
+		if length < r.length() {
+			length += min(length/8, runSlack)
+		}
+		// One that has been read since this began may be far from its end.
+		if earlier.last < r.first && length >= r.length() {
+			lengths = append(lengths, length)
+		}
 	}
-	return max(usual, 1)
+	if len(lengths) < minParts {
+		return 0, false
+	}
+	slices.Sort(lengths)
+	return r.start + lengths[(len(lengths)-1)/3], true
 }
 
 type fileState struct {
-	runs    []run // the latest last
-	cold    bool  // some of it wasn't hydrated
+	runs    []*run // the latest last
+	indexed bool   // a part has reached its end, where Parquet, zip and others keep an index
+	cold    bool   // some of it wasn't hydrated
+	read    int64  // the length of the blocks that reads have touched
 	waits   int
 	waited  time.Time // until when
 	earned  int64
 	fetched int64 // how far a fetch of the whole file has come
 }
 
-// extend returns the run that the read continues or starts.
-func (s *fileState) extend(start, end int64) *run {
-	r := run{start: start}
-	if i := slices.IndexFunc(s.runs, func(r run) bool {
-		return start >= max(r.start, r.end-maxNear) && start <= r.end+min(r.end-r.start, runSlack)
-	}); i >= 0 {
-		r = s.runs[i]
-		s.runs = slices.Delete(s.runs, i, i+1)
-	} else {
-		r.likely = s.likelyEnd(start)
+// extend returns the run that the read continues or starts. now is the view's count of reads.
+func (s *fileState) extend(start, end, now int64) *run {
+	forward := slices.IndexFunc(s.runs, func(r *run) bool { return !r.backward && r.continuedBy(start) })
+	backward := slices.IndexFunc(s.runs, func(r *run) bool {
+		return start > 0 && !r.backward && r.reads == 1 && r.start == end || r.backward && r.continuedBy(-end)
+	})
+	var r *run
+	switch {
+	case forward >= 0 && forward > backward:
+		r = s.runs[forward]
+		s.runs = slices.Delete(s.runs, forward, forward+1)
+	case backward >= 0:
+		if r = s.runs[backward]; !r.backward {
+			r.start, r.end, r.near, r.far, r.backward = -r.end, -r.start, -r.end, -r.end, true
+		}
+		end = -start
+		s.runs = slices.Delete(s.runs, backward, backward+1)
+	default:
+		r = &run{start: start, head: start == 0 && !s.indexed, first: now}
 		s.runs = slices.Delete(s.runs, 0, len(s.runs)/maxRuns)
 	}
-	r.end = max(r.end, end)
+	r.end, r.last = max(r.end, end), now
+	r.reads++
 	s.runs = append(s.runs, r)
-	return &s.runs[len(s.runs)-1]
-}
-
-// likelyEnd goes by the median length of the earlier runs, since the rows, tensors
-// or columns of one file tend to be alike. It returns zero if it can't say.
-func (s *fileState) likelyEnd(start int64) int64 {
-	if start == 0 || len(s.runs) < minRuns {
-		return 0
-	}
-	lengths := make([]int64, 0, maxRuns)
-	for _, r := range s.runs {
-		lengths = append(lengths, r.end-r.start)
-	}
-	slices.Sort(lengths)
-	median := lengths[(len(lengths)-1)/2]
-	return start + median + min(median/8, runSlack)
+	return r
 }
 
 // noteWait counts time once, however many readers spent it waiting.

@@ -39,22 +39,23 @@ type readingAhead struct {
 }
 
 // readAhead notes a read, and returns its class.
-func (v *View) readAhead(file tree.Stub, start, end int64) pb.Class {
+func (v *View) readAhead(file tree.Stub, holes tree.Holes, start, end int64) pb.Class {
 	if file.Size <= block.Size {
 		return pb.Class_CLASS_WAITED
 	}
 	v.files.Lock()
 	defer v.files.Unlock()
-	if v.files.Read(file, start, end, v.files.fetch) {
+	if v.files.Read(prefetch.File{Stub: file, Holes: holes, LookAhead: v.looksAhead()}, start, end, v.files.fetch) {
 		return pb.Class_CLASS_AHEAD
 	}
 	return pb.Class_CLASS_WAITED
 }
 
-func (v *View) waitedOnFile(file tree.Stub, waited time.Duration) {
+func (v *View) waitedOnFile(file tree.Stub, holes tree.Holes, waited time.Duration) {
 	v.files.Lock()
 	defer v.files.Unlock()
-	v.files.Waited(file, time.Now(), waited, v.budget.Spare(prefetch.Link), v.files.fetch)
+	waitedOn := prefetch.File{Stub: file, Holes: holes, LookAhead: v.looksAhead()}
+	v.files.Waited(waitedOn, time.Now(), waited, v.budget.Spare(prefetch.Link), v.files.fetch)
 }
 
 func (v *View) isCold(ino tree.Ino) bool {
@@ -67,10 +68,10 @@ func (v *View) isCold(ino tree.Ino) bool {
 // begin at once, so that the next read waits for them. A prefetch that fails is dropped: its
 // reader will meet the error.
 func (v *View) fetchAheadLocked(urgency prefetch.Urgency, ids []block.ID) int {
-	file := ids[0].Stub
+	file, rising := ids[0].Stub, ids[0].Index <= ids[len(ids)-1].Index
 	if v.files.calls >= maxAhead {
 		return 0
-	} else if urgency == prefetch.Near && file.Size >= feedFile && v.host.feeds.Popular(list.Feed{File: file}) {
+	} else if urgency == prefetch.Near && rising && file.Size >= feedFile && v.host.feeds.Popular(list.Feed{File: file}) {
 		return v.feedAheadLocked(ids)
 	}
 	taken := v.budget.Take(prefetch.ReadAhead, int64(len(ids))*block.Size)
@@ -133,7 +134,7 @@ func (v *View) feedAheadLocked(ids []block.ID) int {
 		}
 		next.Index = segment.To
 	}
-	return int(next.Index - first.Index)
+	return len(ids) + int(next.Index-last.Index-1)
 }
 
 // takePack brings a segment's pack into the cache.

@@ -26,9 +26,14 @@ func (v *View) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset in
 	} else if file.Holes != "" {
 		return v.readSparse(ctx, file, p, offset)
 	}
+	return v.readData(ctx, file, p, offset)
+}
+
+// readData is ReadAt for a range that has no holes.
+func (v *View) readData(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
 	length := int(max(min(int64(len(p)), file.Size-offset), 0))
 	for done := 0; done < length; done += maxDemand {
-		r := demand{view: v, file: file.Stub(), dir: file.Parent, offset: offset + int64(done), into: p[done:min(done+maxDemand, length):len(p)]}
+		r := demand{view: v, file: file.Stub(), holes: file.Holes, dir: file.Parent, offset: offset + int64(done), into: p[done:min(done+maxDemand, length):len(p)]}
 		if err := r.run(ctx); err != nil {
 			return 0, err
 		}
@@ -40,6 +45,7 @@ func (v *View) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset in
 type demand struct {
 	view   *View
 	file   tree.Stub
+	holes  tree.Holes
 	dir    tree.Ino
 	offset int64
 	into   []byte // its spare capacity is the caller's too
@@ -63,7 +69,7 @@ func (r *demand) run(ctx context.Context) error {
 		listed = v.onList(last)
 	}
 	if r.class = pb.Class_CLASS_WAITED; !listed {
-		r.class = v.readAhead(r.file, r.offset, end)
+		r.class = v.readAhead(r.file, r.holes, r.offset, end)
 	}
 	var lacking []block.ID
 	for _, id := range ids {
@@ -153,7 +159,7 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 	m := prefetch.Miss{Dir: r.dir, Waited: time.Since(started), Cold: outcome.ColdBytes > 0}
 	if m.Cold {
 		v.stats.waitedCold(m.Waited)
-		v.waitedOnFile(r.file, m.Waited)
+		v.waitedOnFile(r.file, r.holes, m.Waited)
 	}
 	v.noteMiss(ids[0], m, r.first && r.offset == 0)
 	return nil
