@@ -26,7 +26,7 @@ const (
 
 const (
 	// maxLeftOpenings is how many files in a row may be left after their headers, before
-	// openings too need credit.
+	// a read at 0 is taken for a part like any other.
 	maxLeftOpenings = 3
 	// unlimited is the credit of a prefetch that is likely to be read.
 	unlimited = math.MaxInt64
@@ -114,7 +114,7 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	}
 	advance := func(from, to, step int64, urgency Urgency) int64 {
 		credit := f.ledger.credit
-		if known || file.wantedWhole() || urgency == Opening && r.head && f.leftOpenings < maxLeftOpenings {
+		if known || file.wantedWhole() || urgency == Opening && r.head {
 			credit = unlimited
 		}
 		return f.advance(stretch{file, r.backward, max(from, blockEnd(r.end)), to}, step, credit, urgency, fetch)
@@ -133,7 +133,7 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 // note returns the read's run, and learns from it.
 func (f *Files) note(file File, state *fileState, start, end int64) *run {
 	f.reads++
-	r := state.extend(start, end, f.reads)
+	r := state.extend(start, end, f.reads, f.leftOpenings < maxLeftOpenings || file.LookAhead || file.Size <= opening)
 	fresh := f.ledger.read(file.Stub, start, end)
 	if state.read += fresh; state.waits >= wholeFileWaits {
 		f.waitedRead += fresh
@@ -143,7 +143,7 @@ func (f *Files) note(file File, state *fileState, start, end int64) *run {
 		f.ledger.credit += end - start
 	}
 	switch {
-	case r.head && end >= min(file.Size, opening):
+	case r.start == 0 && end >= opening:
 		f.leftOpenings = 0
 	case !r.head && r.reads == 1:
 		f.parts.add(r)

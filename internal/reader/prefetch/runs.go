@@ -11,15 +11,17 @@ import (
 const (
 	// opening is the start of a sequential run. It is asked for at once and as
 	// urgent; the rest of the run is a stream, which wants rate more than latency.
-	opening    = 4 << 20
-	maxNear    = 16 << 20
-	nearStep   = 1 << 20
-	maxFar     = 256 << 20
-	runSlack   = 1 << 20 // the kernel's own read-ahead comes out of order
-	maxRuns    = 16      // of one file
-	maxParts   = 64      // of a view's history
-	minParts   = 2       // before their length says anything of the next
-	maxTracked = 4096    // files
+	opening     = 4 << 20
+	maxNear     = 16 << 20
+	nearStep    = 1 << 20
+	maxFar      = 256 << 20
+	shortWindow = 1 << 20
+	longPart    = 16 << 20
+	runSlack    = 1 << 20 // the kernel's own read-ahead comes out of order
+	maxRuns     = 16      // of one file
+	maxParts    = 64      // of a view's history
+	minParts    = 2       // before their length says anything of the next
+	maxTracked  = 4096    // files
 )
 
 // maxOffset keeps the windows' ends from overflowing in a sparse file of 8 EiB.
@@ -62,31 +64,33 @@ func (r *run) continuedBy(start int64) bool {
 type reach struct{ urgent, near, far int64 }
 
 // widening returns windows that grow with the run's length. nearLimit bounds those in memory.
-func (r *run) widening(nearLimit int64) (to reach) {
+func (r *run) widening(nearLimit int64) reach {
 	length, opened := r.length(), r.start+min(opening, nearLimit)
-	to = reach{r.start, r.start, r.start}
 	switch {
 	case r.head:
-		to.urgent = opened
+		to := reach{opened, r.start, r.start}
+		if length >= opening/2 {
+			to.near = r.end + min(2*length, nearLimit)
+		}
+		if length >= opening {
+			to.far = r.end + min(4*length, maxFar)
+		}
+		return to
 	case r.reads == 1 || r.backward && r.reads == 2:
 		// One read in the middle of a file is no pattern, and two may only have been swapped.
-		return to
-	default:
-		to.urgent = min(opened, r.end+2*length)
+		return reach{r.start, r.start, r.start}
 	}
-	if length >= opening/2 {
-		to.near = r.end + min(2*length, nearLimit)
-	}
-	if length >= opening {
-		to.far = r.end + min(4*length, maxFar)
-	}
-	return to
+	// A part loses its whole window when it ends. So that is half of its length, but for
+	// a short part, which risks little, and for a long one, which is a stream.
+	window := min(max(min(2*length, shortWindow), length/2, 4*(length-longPart)), maxFar)
+	return reach{min(opened, r.end+window), r.end + min(window, nearLimit), r.end + window}
 }
 
 // upTo returns windows that get to the run's likely end in one round trip, and no further.
 func (r *run) upTo(likely, nearLimit int64) reach {
-	to := r.widening(nearLimit)
-	return reach{min(likely, r.start+min(opening, nearLimit)), min(likely, r.end+nearLimit), min(likely, to.far)}
+	return reach{
+		min(likely, r.start+min(opening, nearLimit)), min(likely, r.end+nearLimit), min(likely, r.end+min(4*r.length(), maxFar)),
+	}
 }
 
 // parts are a view's latest runs but for heads, oldest first. The columns, rows or tensors
@@ -113,7 +117,10 @@ func (p parts) likelyEnd(r *run) (end int64, ok bool) {
 		return 0, false
 	}
 	slices.Sort(lengths)
-	return r.start + lengths[(len(lengths)-1)/3], true
+	// It is worth a little more to cover all that were much the same.
+	usual := lengths[(len(lengths)-1)/3]
+	alike, _ := slices.BinarySearch(lengths, usual+min(usual/4, runSlack)+1)
+	return r.start + lengths[alike-1], true
 }
 
 type fileState struct {
@@ -128,7 +135,7 @@ type fileState struct {
 }
 
 // extend returns the run that the read continues or starts. now is the view's count of reads.
-func (s *fileState) extend(start, end, now int64) *run {
+func (s *fileState) extend(start, end, now int64, trustHeads bool) *run {
 	forward := slices.IndexFunc(s.runs, func(r *run) bool { return !r.backward && r.continuedBy(start) })
 	backward := slices.IndexFunc(s.runs, func(r *run) bool {
 		return start > 0 && !r.backward && r.reads == 1 && r.start == end || r.backward && r.continuedBy(-end)
@@ -145,7 +152,7 @@ func (s *fileState) extend(start, end, now int64) *run {
 		end = -start
 		s.runs = slices.Delete(s.runs, backward, backward+1)
 	default:
-		r = &run{start: start, head: start == 0 && !s.indexed, first: now}
+		r = &run{start: start, head: start == 0 && trustHeads && !s.indexed, first: now}
 		s.runs = slices.Delete(s.runs, 0, len(s.runs)/maxRuns)
 	}
 	r.end, r.last = max(r.end, end), now
