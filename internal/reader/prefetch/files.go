@@ -98,11 +98,10 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	}
 	state := f.state(file.Ino)
 	r := f.note(file, state, start, end)
-	likely, longest, known := int64(0), int64(0), false
+	to, likely, known := r.widening(f.nearLimit), int64(0), false
 	if !r.head {
-		likely, longest, known = f.parts.likelyEnd(r)
+		likely, known = f.parts.likelyEnd(r)
 	}
-	to := r.widening(f.nearLimit, 2*longest)
 	step, farStep := int64(nearStep), (to.far-r.end)/8
 	if known {
 		// A run's likely end is worth a call, however little is left.

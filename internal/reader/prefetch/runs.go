@@ -16,7 +16,7 @@ const (
 	nearStep    = 1 << 20
 	maxFar      = 256 << 20
 	shortWindow = 1 << 20
-	longPart = 4 << 20
+	longPart    = 16 << 20
 	runSlack    = 1 << 20 // the kernel's own read-ahead comes out of order
 	maxRuns     = 16      // of one file
 	maxParts    = 64      // of a view's history
@@ -64,7 +64,7 @@ func (r *run) continuedBy(start int64) bool {
 type reach struct{ urgent, near, far int64 }
 
 // widening returns windows that grow with the run's length. nearLimit bounds those in memory.
-func (r *run) widening(nearLimit, longestPart int64) reach {
+func (r *run) widening(nearLimit int64) reach {
 	length, opened := r.length(), r.start+min(opening, nearLimit)
 	switch {
 	case r.head:
@@ -82,7 +82,7 @@ func (r *run) widening(nearLimit, longestPart int64) reach {
 	}
 	// A part loses its whole window when it ends. So that is half of its length, but for
 	// a short part, which risks little, and for a long one, which is a stream.
-	window := min(max(min(2*length, shortWindow), length/2, 4*(length-longestPart-longPart)), maxFar)
+	window := min(max(min(2*length, shortWindow), length/2, 4*(length-longPart)), maxFar)
 	return reach{min(opened, r.end+window), r.end + min(window, nearLimit), r.end + window}
 }
 
@@ -101,28 +101,26 @@ func (p *parts) add(r *run) { *p = append(slices.Delete(*p, 0, len(*p)/maxParts)
 
 // likelyEnd returns how far two in three went, of the earlier parts that came as far as this
 // one. So footers and index entries say nothing of a run that is already longer than they were.
-func (p parts) likelyEnd(r *run) (end, longest int64, ok bool) {
+func (p parts) likelyEnd(r *run) (end int64, ok bool) {
 	lengths := make([]int64, 0, maxParts)
 	for _, earlier := range p {
 		length := earlier.length()
 		if length < r.length() {
 			length += min(length/8, runSlack)
 		}
-		if earlier.last >= r.first {
-			continue // It has been read since this one began, and may be far from its end.
-		}
-		if longest = max(longest, length); length >= r.length() {
+		// One that has been read since this began may be far from its end.
+		if earlier.last < r.first && length >= r.length() {
 			lengths = append(lengths, length)
 		}
 	}
 	if len(lengths) < minParts {
-		return 0, longest, false
+		return 0, false
 	}
 	slices.Sort(lengths)
 	// It is worth a little more to cover all that were much the same.
 	usual := lengths[(len(lengths)-1)/3]
 	alike, _ := slices.BinarySearch(lengths, usual+min(usual/4, runSlack)+1)
-	return r.start + lengths[alike-1], longest, true
+	return r.start + lengths[alike-1], true
 }
 
 type fileState struct {
