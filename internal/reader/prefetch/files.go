@@ -2,7 +2,6 @@ package prefetch
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"farsnap/internal/base/lru"
@@ -28,6 +27,8 @@ const (
 	// maxLeftOpenings is how many files in a row may be left after their headers, before
 	// a read at 0 is taken for a part like any other.
 	maxLeftOpenings = 3
+	// likelyCredit is what the start of a part with a likely end may always cost.
+	likelyCredit = 1 << 20
 	// unlimited is the credit of a prefetch that is likely to be read.
 	unlimited = math.MaxInt64
 )
@@ -39,14 +40,15 @@ type Fetcher func(Urgency, []block.ID) int
 // File is one that is being read.
 type File struct {
 	tree.Stub
-	Holes     tree.Holes // whose blocks are never asked for
-	LookAhead bool       // is on
+	Holes tree.Holes // whose blocks are never asked for
+	// Eager says that much of it is likely to be wanted, in any order. It needs no credit.
+	Eager bool
 }
 
 // Files decides on read-ahead, for the files of several blocks that are being read.
 //
 //	A file's first 4 MiB              when a read starts at 0
-//	A part, to its likely end         when earlier parts came as far
+//	A part, to its likely end         when earlier parts came as far, on credit
 //	Windows that widen with the run   otherwise, on credit
 //	The rest of a file                when its readers keep waiting, on credit
 type Files struct {
@@ -88,9 +90,6 @@ func (f *Files) Cold(ino tree.Ino) bool {
 // FoundCold notes that read-ahead had to cross the link.
 func (f *Files) FoundCold(ino tree.Ino) { f.state(ino).cold = true }
 
-// wantedWhole reports whether look-ahead would fetch all of the file anyway.
-func (f File) wantedWhole() bool { return f.LookAhead && f.Size <= block.SharedFile }
-
 // Read notes a read and moves its run's windows. It reports whether the run has become a stream.
 func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	if file.Size <= block.Size || end > maxOffset {
@@ -114,8 +113,10 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	}
 	advance := func(from, to, step int64, urgency Urgency) int64 {
 		credit := f.ledger.credit
-		if known || file.wantedWhole() || urgency == Opening && r.head {
+		if file.Eager || urgency == Opening && r.head {
 			credit = unlimited
+		} else if known && r.reads == 1 {
+			credit = max(credit, likelyCredit)
 		}
 		return f.advance(stretch{file, r.backward, max(from, blockEnd(r.end)), to}, step, credit, urgency, fetch)
 	}
@@ -130,12 +131,20 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	return start >= r.start+opening
 }
 
+// ReadListed notes a read that needs no read-ahead, so that its run goes on at full width
+// where the list ends.
+func (f *Files) ReadListed(file File, start, end int64) {
+	if end <= maxOffset {
+		f.note(file, f.state(file.Ino), start, end)
+	}
+}
+
 // note returns the read's run, and learns from it.
 func (f *Files) note(file File, state *fileState, start, end int64) *run {
 	f.reads++
-	r := state.extend(start, end, f.reads, f.leftOpenings < maxLeftOpenings || file.LookAhead || file.Size <= opening)
+	r := state.extend(start, end, f.reads, f.leftOpenings < maxLeftOpenings || file.Eager || file.Size <= opening)
 	fresh := f.ledger.read(file.Stub, start, end)
-	if state.read += fresh; state.waits >= wholeFileWaits {
+	if state.read += fresh; state.waits >= wholeFileWaits && !file.Eager {
 		f.waitedRead += fresh
 	}
 	// The kernel reads up to twice past the end of a part, so two reads of each earn nothing.
@@ -147,7 +156,7 @@ func (f *Files) note(file File, state *fileState, start, end int64) *run {
 		f.leftOpenings = 0
 	case !r.head && r.reads == 1:
 		f.parts.add(r)
-		if len(state.runs) == 2 && state.runs[0].head && start > opening {
+		if len(state.runs) == 2 && state.runs[0].head && start > opening && !file.Eager {
 			f.leftOpenings++
 		}
 	}
@@ -162,7 +171,7 @@ func (f *Files) Waited(file File, now time.Time, waited time.Duration, spare int
 		return
 	}
 	state := f.state(file.Ino)
-	if state.noteWait(now, waited); state.waits == wholeFileWaits {
+	if state.noteWait(now, waited); state.waits == wholeFileWaits && !file.Eager {
 		f.waitedSize, f.waitedRead = f.waitedSize+file.Size, f.waitedRead+state.read
 	}
 	if state.waits < wholeFileWaits || state.earned < file.Size {
@@ -181,71 +190,10 @@ func (f *Files) Waited(file File, now time.Time, waited time.Duration, spare int
 func (f *Files) restCredit(file File, state *fileState) int64 {
 	othersSize, othersRead := f.waitedSize-file.Size, f.waitedRead-state.read
 	switch {
-	case file.wantedWhole():
+	case file.Eager:
 		return unlimited
 	case 2*state.read < file.Size && 2*othersRead < othersSize:
 		return 0
 	}
 	return max(f.ledger.credit-firstCredit, 0)
-}
-
-// stretch is some of a file in a run's offsets, from a block boundary.
-type stretch struct {
-	file     File
-	backward bool
-	from, to int64
-}
-
-// blockEnd rounds up to a block boundary, whatever the sign.
-func blockEnd(offset int64) int64 { return (offset + block.Size - 1) &^ (block.Size - 1) }
-
-// limit returns where the file ends.
-func (s stretch) limit() int64 {
-	if s.backward {
-		return 0
-	}
-	return blockEnd(min(s.file.Size, maxOffset))
-}
-
-// blocks returns, in the order of reading, those that aren't all hole.
-func (s stretch) blocks() (ids []block.ID) {
-	within := tree.Range{Start: s.from, End: s.to}
-	if s.backward {
-		within = tree.Range{Start: -s.to, End: -s.from}
-	}
-	for data := range s.file.Holes.Data(within) {
-		ids = block.Span(ids, s.file.Stub, data.Start, data.End)
-	}
-	if ids = slices.Compact(ids); s.backward {
-		slices.Reverse(ids)
-	}
-	return ids
-}
-
-// start returns where the run will come to a block.
-func (s stretch) start(id block.ID) int64 {
-	if s.backward {
-		return -id.Offset() - block.Size
-	}
-	return id.Offset()
-}
-
-// advance fetches a stretch's blocks as far as the credit goes, if that is a step worth a call.
-// It returns where the next step starts.
-func (f *Files) advance(s stretch, step, credit int64, urgency Urgency, fetch Fetcher) int64 {
-	s.to = min(blockEnd(s.to), s.limit())
-	if s.to <= s.from || s.to-s.from < step && s.to < s.limit() {
-		return s.from
-	}
-	all := s.blocks()
-	ids, taken := f.ledger.affordable(all, credit), 0
-	// What the credit cuts short may be a smaller step, but not one block for each read.
-	if len(ids) > 0 && (len(ids) == len(all) || int64(len(ids))*block.Size >= min(step, nearStep)) {
-		taken = fetch(urgency, slices.Clone(ids))
-		f.ledger.charge(ids[:min(taken, len(ids))])
-	}
-	if taken < len(all) {
-		return s.start(all[taken])
-	}
-	return s.to + int64(taken-len(all))*block.Size
 }

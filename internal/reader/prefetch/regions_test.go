@@ -106,25 +106,3 @@ func TestBudgets(t *testing.T) {
 	assert.EqualValues(t, 1600+7*240<<20, b.Spare(ReadAhead))
 	assert.EqualValues(t, 700+63*8<<20, b.Spare(Site))
 }
-
-func TestEachWindowOfAFileHasItsTime(t *testing.T) {
-	files, file, fetched := NewFiles(1<<30), large(5, 0).Stub, map[Urgency]int{}
-	fetch := func(u Urgency, ids []block.ID) int { fetched[u] += len(ids); return len(ids) }
-	stream := func(from, to int64) {
-		for at := from; at < to; at += block.Size {
-			assert.Equal(t, at >= opening, files.Read(file, at, at+block.Size, fetch))
-		}
-	}
-	stream(0, 32<<20)
-	assert.Equal(t, map[Urgency]int{Opening: 15, Near: 176}, fetched)
-	files.FoundCold(file.Ino)
-	stream(32<<20, 33<<20)
-	assert.Greater(t, fetched[Far], 400)
-
-	for i := range 20 {
-		files.Waited(file, start.Add(time.Duration(i)*time.Second), 60*time.Millisecond, 100<<20, fetch)
-	}
-	assert.Zero(t, fetched[Rest], "the budget covers too little of it")
-	files.Waited(file, start.Add(time.Minute), 60*time.Millisecond, 600<<20, fetch)
-	assert.Equal(t, wholeFileStep/block.Size, fetched[Rest])
-}

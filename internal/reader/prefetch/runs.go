@@ -11,18 +11,20 @@ import (
 const (
 	// opening is the start of a sequential run. It is asked for at once and as
 	// urgent; the rest of the run is a stream, which wants rate more than latency.
-	opening     = 4 << 20
-	maxNear     = 16 << 20
-	nearStep    = 1 << 20
-	maxFar      = 256 << 20
-	shortWindow = 1 << 20
-	longPart    = 16 << 20
-	runSlack    = 1 << 20 // the kernel's own read-ahead comes out of order
-	maxRuns     = 16      // of one file
-	maxParts    = 64      // of a view's history
-	minParts    = 2       // before their length says anything of the next
-	maxTracked  = 4096    // files
+	opening    = 4 << 20
+	maxNear    = 16 << 20
+	nearStep   = 1 << 20
+	maxFar     = 256 << 20
+	runSlack   = 1 << 20 // the kernel's own read-ahead comes out of order
+	maxRuns    = 16      // of one file
+	maxParts   = 64      // of a view's history
+	minParts   = 2       // before their length says anything of the next
+	maxTracked = 4096    // files
 )
+
+// A part loses its whole window when it ends, so that is half of its length. A short part
+// risks little with shortWindow, and one past longPart widens as a stream does.
+const shortWindow, longPart = 1 << 20, 16 << 20
 
 // maxOffset keeps the windows' ends from overflowing in a sparse file of 8 EiB.
 // It is a multiple of the block size.
@@ -80,8 +82,6 @@ func (r *run) widening(nearLimit int64) reach {
 		// One read in the middle of a file is no pattern, and two may only have been swapped.
 		return reach{r.start, r.start, r.start}
 	}
-	// A part loses its whole window when it ends. So that is half of its length, but for
-	// a short part, which risks little, and for a long one, which is a stream.
 	window := min(max(min(2*length, shortWindow), length/2, 4*(length-longPart)), maxFar)
 	return reach{min(opened, r.end+window), r.end + min(window, nearLimit), r.end + window}
 }

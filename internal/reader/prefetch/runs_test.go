@@ -1,56 +1,239 @@
 package prefetch
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
 )
 
-const kernelRead = 128 << 10
+const (
+	kernelRead = 128 << 10
+	trip       = 60 * time.Millisecond
+)
 
-// readRun reads as the kernel does, and returns the reach after the first read and
-// the furthest of all.
-func readRun(s *fileState, start, length int64) (first reach, furthest int64) {
-	for at := start; at < start+length; at += kernelRead {
-		to := s.extend(at, at+kernelRead).reach(at == start, maxNear)
-		if at == start {
-			first = to
-		}
-		furthest = max(furthest, to.urgent, to.near, to.far)
-	}
-	return first, furthest
+// job reads cold files through a policy, one read at a time.
+type job struct {
+	*Files
+	now     time.Time
+	spare   int64
+	asked   map[block.ID]time.Time // and when it arrives
+	touched map[block.ID]bool
+	calls   map[Urgency][]int // the blocks of each
+	bytes   int64
+	trips   int // that it has waited
 }
+
+func newJob() *job {
+	return &job{
+		Files: NewFiles(1 << 30), now: time.Now(), spare: 1 << 40,
+		asked: map[block.ID]time.Time{}, touched: map[block.ID]bool{}, calls: map[Urgency][]int{},
+	}
+}
+
+func fileOf(ino int, size int64) File { return File{Stub: tree.Stub{Ino: tree.Ino(ino), Size: size}} }
+
+func (j *job) ask(id block.ID) (isNew bool) {
+	if _, asked := j.asked[id]; asked {
+		return false
+	}
+	j.asked[id] = j.now.Add(trip)
+	return true
+}
+
+func (j *job) fetch(u Urgency, ids []block.ID) int {
+	j.calls[u] = append(j.calls[u], len(ids))
+	for _, id := range ids {
+		j.ask(id)
+	}
+	return len(ids)
+}
+
+func (j *job) readOnce(file File, start, end int64) (stream bool) {
+	stream = j.Read(file, start, end, j.fetch)
+	j.bytes += end - start
+	cold, waits := false, false
+	for _, id := range block.Span(nil, file.Stub, start, end) {
+		cold = j.ask(id) || cold
+		j.touched[id], waits = true, waits || j.asked[id].After(j.now)
+	}
+	if waits {
+		j.now, j.trips = j.now.Add(trip), j.trips+1
+		j.FoundCold(file.Ino)
+	}
+	if cold {
+		j.Waited(file, j.now, trip, j.spare, j.fetch)
+	}
+	return stream
+}
+
+// read returns the round trips that it took.
+func (j *job) read(file File, start, length int64) int {
+	before := j.trips
+	for at := start; at < start+length; at += kernelRead {
+		j.readOnce(file, at, min(at+kernelRead, start+length))
+	}
+	return j.trips - before
+}
+
+func (j *job) unread() int64 { return int64(len(j.asked)-len(j.touched)) * block.Size }
 
 func TestAFilesOpeningIsOneUrgentPrefetch(t *testing.T) {
-	var s fileState
-	for i := range int64(4) {
-		first, _ := readRun(&s, (i+1)<<30, kernelRead)
-		assert.Less(t, first.urgent, (i+1)<<30+2*kernelRead, "a lone read brings little more")
+	j := newJob()
+	j.ledger.credit = 0
+	for ino := range 100 {
+		j.readOnce(fileOf(ino, 1<<30), 0, kernelRead)
 	}
-	first, furthest := readRun(&s, 0, 100<<20)
-	assert.Equal(t, reach{urgent: opening}, first)
-	assert.EqualValues(t, 100<<20+maxFar, furthest)
+	assert.Len(t, j.calls[Opening], 100, "with no credit, and however many are open")
+	assert.Equal(t, opening/block.Size-1, j.calls[Opening][99])
+	assert.Len(t, j.calls, 1)
 }
 
-func TestARunIsTakenToBeLikeTheLastOnes(t *testing.T) {
-	const piece, start = 8 << 20, 1 << 40
-	var s fileState
-	for i := range int64(2 * maxRuns) {
-		readRun(&s, (i+1)<<30, piece)
+func TestAStreamWidensAndLosesNoMoreThanItRead(t *testing.T) {
+	j, file := newJob(), fileOf(1, 1<<40)
+	for at := int64(0); at < 1<<30; at += kernelRead {
+		assert.Equal(t, at >= opening, j.readOnce(file, at, at+kernelRead))
+		if !assert.LessOrEqual(t, j.unread(), j.bytes+firstCredit) {
+			return
+		}
 	}
-	assert.Len(t, s.runs, maxRuns)
-	first, furthest := readRun(&s, start, piece)
-	assert.EqualValues(t, start+opening, first.urgent)
-	assert.GreaterOrEqual(t, first.near, int64(start+piece), "one round trip brings it all")
-	assert.LessOrEqual(t, furthest, int64(start+piece+runSlack))
+	assert.InDelta(t, maxFar, j.unread(), maxFar/8)
+	assert.LessOrEqual(t, j.trips, 9)
+}
 
-	_, furthest = readRun(&s, 2*start, 100<<20)
-	assert.EqualValues(t, 2*start+100<<20+maxFar, furthest, "a longer run is a stream again")
+func TestARunGoesOnWhereItsListEnds(t *testing.T) {
+	j, file := newJob(), fileOf(1, 1<<30)
+	j.ReadListed(file, 0, block.Size)
+	assert.Equal(t, 1, j.read(file, block.Size, opening-block.Size))
+}
+
+func TestStreamsSideBySideDoNotHoldEachOtherBack(t *testing.T) {
+	j, file := newJob(), fileOf(1, 1<<40)
+	for at := int64(0); at < 256<<20; at += kernelRead {
+		for part := range int64(4) {
+			j.readOnce(file, (part+1)<<32+at, (part+1)<<32+at+kernelRead)
+		}
+	}
+	assert.Greater(t, j.unread(), int64(3*maxFar))
+}
+
+func TestALoneReadBringsNothingMore(t *testing.T) {
+	j := newJob()
+	for i := range int64(100) {
+		j.read(fileOf(1, 1<<30), (i+1)<<23, kernelRead)
+	}
+	assert.Zero(t, j.unread())
+}
+
+func TestAColumnIsTakenToBeLikeThoseOfOtherFiles(t *testing.T) {
+	const size, column = 20 << 20, 2 << 20
+	for _, offset := range []int64{0, 6 << 20} {
+		j := newJob()
+		for ino := range 40 {
+			file := fileOf(ino, size)
+			j.read(file, size-64<<10, 64<<10)
+			if trips := j.read(file, offset, column); ino >= minParts {
+				assert.LessOrEqual(t, trips, 1)
+			}
+		}
+		assert.LessOrEqual(t, j.unread(), int64(4<<20))
+		assert.Empty(t, j.calls[Rest])
+	}
+}
+
+func TestALongerPartIsAStreamAgain(t *testing.T) {
+	const piece = 8 << 20
+	j, file := newJob(), fileOf(1, 1<<50)
+	for i := range int64(2 * maxParts) {
+		j.read(file, (i+1)<<30, piece)
+	}
+	assert.Len(t, j.parts, maxParts)
+	assert.Len(t, j.state(file.Ino).runs, maxRuns)
+	before := j.unread()
+	assert.Equal(t, 1, j.read(file, 1<<40, piece))
+	assert.Equal(t, before, j.unread())
+	j.read(file, 1<<41, 100<<20)
+	assert.InDelta(t, maxFar, j.unread()-before, maxFar/8)
+}
+
+func TestPartsOfAnyLengthsLoseLessThanTheyRead(t *testing.T) {
+	for seed := range uint64(50) {
+		random, j := rand.New(rand.NewPCG(seed, 0)), newJob()
+		for i := range int64(40) {
+			j.read(fileOf(random.IntN(4), 1<<40), (i+1)<<30, 1+random.Int64N(1<<(16+random.IntN(10))))
+		}
+		assert.LessOrEqual(t, j.unread(), j.bytes+firstCredit, "seed %d", seed)
+	}
+}
+
+func TestOpeningsStopWhileFilesAreLeftAfterTheirHeaders(t *testing.T) {
+	j := newJob()
+	for ino := range 40 {
+		j.read(fileOf(ino, 40<<20), 0, 16<<10)
+		j.read(fileOf(ino, 40<<20), 20<<20, 100<<10)
+	}
+	assert.Less(t, j.unread(), int64((maxLeftOpenings+1)*opening))
+	j.read(fileOf(100, 40<<20), 0, 40<<20)
+	assert.Equal(t, 1, j.read(fileOf(101, 40<<20), 0, opening))
+}
+
+func TestABackwardCopyIsReadAhead(t *testing.T) {
+	const step = 68 << 10
+	j, file := newJob(), fileOf(1, 64<<20+5)
+	for end := file.Size; end > 0; end -= step {
+		j.readOnce(file, max(end-step, 0), end)
+	}
+	assert.Less(t, j.trips, 16)
+	assert.Len(t, j.asked, int(block.Count(file.Size)))
+}
+
+func TestTheRestComesOnceMuchOfAFileIsRead(t *testing.T) {
+	const pieces, piece = 200, 4 << 20
+	order := rand.New(rand.NewPCG(1, 0)).Perm(pieces)
+	readSome := func(j *job, ino int, order []int) (trips int) {
+		for _, i := range order {
+			trips += j.read(fileOf(ino, pieces*piece), int64(i)*piece, piece)
+		}
+		return trips
+	}
+	j := newJob()
+	readSome(j, 1, order[:pieces/8])
+	assert.Empty(t, j.calls[Rest])
+	readSome(j, 1, order[pieces/8:pieces*2/3])
+	assert.NotEmpty(t, j.calls[Rest])
+	assert.Less(t, readSome(j, 1, order[pieces*2/3:]), pieces/50)
+	assert.Less(t, readSome(j, 2, order), pieces/8, "the next file of the kind comes sooner")
+
+	j = newJob()
+	j.spare = 100 << 20
+	readSome(j, 1, order)
+	assert.Empty(t, j.calls[Rest], "the budget covers too little of it")
+}
+
+func TestAnEagerFileComesWholeWithoutCredit(t *testing.T) {
+	j, file := newJob(), fileOf(1, 60<<20)
+	file.Eager = true
+	j.read(file, 50<<20, 4096)
+	j.read(file, 20<<20, 4096)
+	assert.Len(t, j.asked, 240)
+	assert.EqualValues(t, firstCredit, j.ledger.credit)
+}
+
+func TestNoBlockOfAHoleIsAskedFor(t *testing.T) {
+	j, file := newJob(), fileOf(1, 1<<30)
+	file.Holes, file.Eager = tree.HolesAt(tree.Range{Start: 1<<20 + 5, End: 3 << 20}, tree.Range{Start: 9 << 20, End: 900 << 20}), true
+	for data := range file.Holes.Data(tree.Range{End: file.Size}) {
+		j.read(file, data.Start, data.Len())
+	}
+	assert.Zero(t, j.unread())
+	assert.NotEmpty(t, j.calls[Far])
 }
 
 func TestWaitsThatOverlapCountOnce(t *testing.T) {
-	const trip = 60 * time.Millisecond
 	var s fileState
 	now := time.Now()
 	for range 30 {

@@ -38,24 +38,31 @@ type readingAhead struct {
 	calls int
 }
 
-// readAhead notes a read, and returns its class.
-func (v *View) readAhead(file tree.Stub, holes tree.Holes, start, end int64) pb.Class {
+// describe calls a file eager if look-ahead would fetch it anyway.
+func (v *View) describe(file *tree.Entry) prefetch.File {
+	eager := file.Size > block.Size && file.Size <= block.SharedFile && v.looksAhead()
+	return prefetch.File{Stub: file.Stub(), Holes: file.Holes, Eager: eager}
+}
+
+// readAhead notes a read, and returns its class. A reading list fetches ahead of one that is listed.
+func (v *View) readAhead(file prefetch.File, start, end int64, listed bool) pb.Class {
 	if file.Size <= block.Size {
 		return pb.Class_CLASS_WAITED
 	}
 	v.files.Lock()
 	defer v.files.Unlock()
-	if v.files.Read(prefetch.File{Stub: file, Holes: holes, LookAhead: v.looksAhead()}, start, end, v.files.fetch) {
+	if listed {
+		v.files.ReadListed(file, start, end)
+	} else if v.files.Read(file, start, end, v.files.fetch) {
 		return pb.Class_CLASS_AHEAD
 	}
 	return pb.Class_CLASS_WAITED
 }
 
-func (v *View) waitedOnFile(file tree.Stub, holes tree.Holes, waited time.Duration) {
+func (v *View) waitedOnFile(file prefetch.File, waited time.Duration) {
 	v.files.Lock()
 	defer v.files.Unlock()
-	waitedOn := prefetch.File{Stub: file, Holes: holes, LookAhead: v.looksAhead()}
-	v.files.Waited(waitedOn, time.Now(), waited, v.budget.Spare(prefetch.Link), v.files.fetch)
+	v.files.Waited(file, time.Now(), waited, v.budget.Spare(prefetch.Link), v.files.fetch)
 }
 
 func (v *View) isCold(ino tree.Ino) bool {

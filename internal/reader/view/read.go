@@ -33,7 +33,7 @@ func (v *View) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset in
 func (v *View) readData(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
 	length := int(max(min(int64(len(p)), file.Size-offset), 0))
 	for done := 0; done < length; done += maxDemand {
-		r := demand{view: v, file: file.Stub(), holes: file.Holes, dir: file.Parent, offset: offset + int64(done), into: p[done:min(done+maxDemand, length):len(p)]}
+		r := demand{view: v, file: v.describe(file), dir: file.Parent, offset: offset + int64(done), into: p[done:min(done+maxDemand, length):len(p)]}
 		if err := r.run(ctx); err != nil {
 			return 0, err
 		}
@@ -44,8 +44,7 @@ func (v *View) readData(ctx context.Context, file *tree.Entry, p []byte, offset 
 // demand is a read that someone waits for.
 type demand struct {
 	view   *View
-	file   tree.Stub
-	holes  tree.Holes
+	file   prefetch.File
 	dir    tree.Ino
 	offset int64
 	into   []byte // its spare capacity is the caller's too
@@ -58,7 +57,7 @@ func (r *demand) run(ctx context.Context) error {
 	v, end := r.view, r.offset+int64(len(r.into))
 	v.stats.read.Add(int64(len(r.into)))
 	v.budget.Earn(int64(len(r.into)))
-	ids := block.Span(make([]block.ID, 0, maxDemand/block.Size+1), r.file, r.offset, end)
+	ids := block.Span(make([]block.ID, 0, maxDemand/block.Size+1), r.file.Stub, r.offset, end)
 	var listed bool
 	if r.first, listed = v.noteRead(ids, time.Now()); r.first {
 		v.fills.noteOpened(r.file.Ino)
@@ -68,9 +67,7 @@ func (r *demand) run(ctx context.Context) error {
 		v.awaitList(ctx, last)
 		listed = v.onList(last)
 	}
-	if r.class = pb.Class_CLASS_WAITED; !listed {
-		r.class = v.readAhead(r.file, r.holes, r.offset, end)
-	}
+	r.class = v.readAhead(r.file, r.offset, end, listed)
 	var lacking []block.ID
 	for _, id := range ids {
 		if found, err := r.fromCache(id); err != nil {
@@ -159,7 +156,7 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 	m := prefetch.Miss{Dir: r.dir, Waited: time.Since(started), Cold: outcome.ColdBytes > 0}
 	if m.Cold {
 		v.stats.waitedCold(m.Waited)
-		v.waitedOnFile(r.file, r.holes, m.Waited)
+		v.waitedOnFile(r.file, m.Waited)
 	}
 	v.noteMiss(ids[0], m, r.first && r.offset == 0)
 	return nil
