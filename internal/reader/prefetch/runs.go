@@ -53,6 +53,7 @@ type run struct {
 	// A head begins its file, and is taken for a read of all of it. Any other run is a part.
 	head        bool
 	reads       int
+	firstLength int64 // of its first read
 	first, last int64 // the view's count of reads at those of this run
 }
 
@@ -109,7 +110,10 @@ func (p parts) likelyEnd(r *run) (end int64, ok bool) {
 			length += min(length/8, runSlack)
 		}
 		// One that has been read since this began may be far from its end.
-		if earlier.last < r.first && length >= r.length() {
+		ended := earlier.last < r.first
+		// A read of an index node isn't the start of a row, which came in one large read.
+		beganAlike := r.reads > 1 || earlier.firstLength <= 4*r.firstLength
+		if ended && beganAlike && length >= r.length() {
 			lengths = append(lengths, length)
 		}
 	}
@@ -152,7 +156,7 @@ func (s *fileState) extend(start, end, now int64, trustHeads bool) *run {
 		end = -start
 		s.runs = slices.Delete(s.runs, backward, backward+1)
 	default:
-		r = &run{start: start, head: start == 0 && trustHeads && !s.indexed, first: now}
+		r = &run{start: start, head: start == 0 && trustHeads && !s.indexed, firstLength: end - start, first: now}
 		s.runs = slices.Delete(s.runs, 0, len(s.runs)/maxRuns)
 	}
 	r.end, r.last = max(r.end, end), now
