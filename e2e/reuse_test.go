@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 )
@@ -78,4 +79,19 @@ func TestEvacuationReusesTheNewerVersion(t *testing.T) {
 	assert.Less(t, moved, int64(3<<20))
 	s.link(lab.LinkCut)
 	s.requireFile(oldView+"/data", old)
+}
+
+func TestAPatchCrossesAloneBetweenPlainCopies(t *testing.T) {
+	s := newSite(t)
+	publish := func(name string) { shell(t, `cp -a "$1" "$2"`, s.btrfs.Subvolume, s.btrfs.Mount+"/"+name) }
+	old := s.write("data", 24<<20)
+	publish("copy-1")
+	s.Lab = labtest.Up(t, lab.Options{Directory: &config.Directory{Follow: s.btrfs.Mount + "/copy-*"}, Catalogs: 1, Workers: 1})
+	s.requireFile(s.mount("worker-0", "--pin", "old")+"/data", old)
+
+	patched := s.writeAt("data", 5<<20, 1<<20)
+	publish("copy-2")
+	s.snapshot()
+	view := s.mount("worker-0", "--pin", "new")
+	assert.Less(t, s.Moved(func() { s.requireFile(view+"/data", patched) }), int64(2<<20))
 }
