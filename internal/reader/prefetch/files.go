@@ -98,7 +98,9 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	state := f.state(file.Ino)
 	r := f.note(file, state, start, end)
 	to, likely, known := r.widening(f.nearLimit), int64(0), false
-	if !r.head {
+	if !r.head && r.end <= r.copyEnd {
+		likely, known = r.copyEnd, true
+	} else if !r.head {
 		likely, known = f.parts.likelyEnd(r)
 	}
 	step, farStep := int64(nearStep), (to.far-r.end)/8
@@ -143,6 +145,7 @@ func (f *Files) ReadListed(file File, start, end int64) {
 func (f *Files) note(file File, state *fileState, start, end int64) *run {
 	f.reads++
 	r := state.extend(start, end, f.reads, f.leftOpenings < maxLeftOpenings || file.Eager || file.Size <= opening)
+	state.noteCopy()
 	fresh := f.ledger.read(file.Stub, start, end)
 	if state.read += fresh; state.waits >= wholeFileWaits && !file.Eager {
 		f.waitedRead += fresh

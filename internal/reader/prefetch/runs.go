@@ -1,6 +1,7 @@
 package prefetch
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -15,11 +16,12 @@ const (
 	maxNear    = 16 << 20
 	nearStep   = 1 << 20
 	maxFar     = 256 << 20
-	runSlack   = 1 << 20 // the kernel's own read-ahead comes out of order
-	maxRuns    = 16      // of one file
-	maxParts   = 64      // of a view's history
-	minParts   = 2       // before their length says anything of the next
-	maxTracked = 4096    // files
+	runSlack   = 1 << 20   // the kernel's own read-ahead comes out of order
+	faultRead  = 128 << 10 // what a fault in a mapping reads
+	maxRuns    = 16        // of one file
+	maxParts   = 64        // of a view's history
+	minParts   = 2         // before their length says anything of the next
+	maxTracked = 4096      // files
 )
 
 // A part loses its whole window when it ends, so that is half of its length. A short part
@@ -53,6 +55,7 @@ type run struct {
 	// A head begins its file, and is taken for a read of all of it. Any other run is a part.
 	head        bool
 	reads       int
+	copyEnd     int64 // where it ends if it is a memcpy; see noteCopy
 	firstLength int64 // of its first read
 	first, last int64 // the view's count of reads at those of this run
 }
@@ -156,13 +159,33 @@ func (s *fileState) extend(start, end, now int64, trustHeads bool) *run {
 		end = -start
 		s.runs = slices.Delete(s.runs, backward, backward+1)
 	default:
-		r = &run{start: start, head: start == 0 && trustHeads && !s.indexed, firstLength: end - start, first: now}
+		r = &run{start: start, head: start == 0 && trustHeads && !s.indexed, firstLength: end - start, first: now, copyEnd: math.MinInt64}
 		s.runs = slices.Delete(s.runs, 0, len(s.runs)/maxRuns)
 	}
 	r.end, r.last = max(r.end, end), now
 	r.reads++
 	s.runs = append(s.runs, r)
 	return r
+}
+
+// noteCopy looks at the latest run's second read. A memcpy loads both ends of its source
+// before the rest, so one from a mapping shows as a fault at each end, and then a run
+// from one towards the other.
+func (s *fileState) noteCopy() {
+	n := len(s.runs)
+	if n < 2 || s.runs[n-1].reads != 2 {
+		return
+	}
+	r, other := s.runs[n-1], s.runs[n-2]
+	end := other.start
+	if r.backward {
+		end = -other.end
+	}
+	faults := other.reads == 1 && max(r.firstLength, other.firstLength) <= faultRead
+	together := max(r.first, other.first) == r.last-1 && min(r.first, other.first) == r.last-2
+	if faults && together && end > r.end {
+		r.copyEnd = end
+	}
 }
 
 // noteWait counts time once, however many readers spent it waiting.
