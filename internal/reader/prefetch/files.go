@@ -98,9 +98,7 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	state := f.state(file.Ino)
 	r := f.note(file, state, start, end)
 	to, likely, known := r.widening(f.nearLimit), int64(0), false
-	if !r.head && r.end <= r.copyEnd {
-		likely, known = r.copyEnd, true
-	} else if !r.head {
+	if !r.head {
 		likely, known = f.parts.likelyEnd(r)
 	}
 	step, farStep := int64(nearStep), (to.far-r.end)/8

@@ -55,7 +55,7 @@ type run struct {
 	// A head begins its file, and is taken for a read of all of it. Any other run is a part.
 	head        bool
 	reads       int
-	copyEnd     int64 // where it ends if it is a memcpy; see noteCopy
+	copyEnd     int64 // where it ends, if noteCopy has taken it for a memcpy
 	firstLength int64 // of its first read
 	first, last int64 // the view's count of reads at those of this run
 }
@@ -105,6 +105,7 @@ func (p *parts) add(r *run) { *p = append(slices.Delete(*p, 0, len(*p)/maxParts)
 
 // likelyEnd returns how far two in three went, of the earlier parts that came as far as this
 // one. So footers and index entries say nothing of a run that is already longer than they were.
+// A memcpy goes at least to its other end.
 func (p parts) likelyEnd(r *run) (end int64, ok bool) {
 	lengths := make([]int64, 0, maxParts)
 	for _, earlier := range p {
@@ -121,13 +122,13 @@ func (p parts) likelyEnd(r *run) (end int64, ok bool) {
 		}
 	}
 	if len(lengths) < minParts {
-		return 0, false
+		return r.copyEnd, r.copyEnd >= r.end
 	}
 	slices.Sort(lengths)
 	// It is worth a little more to cover all that were much the same.
 	usual := lengths[(len(lengths)-1)/3]
 	alike, _ := slices.BinarySearch(lengths, usual+min(usual/4, runSlack)+1)
-	return r.start + lengths[alike-1], true
+	return max(r.start+lengths[alike-1], r.copyEnd), true
 }
 
 type fileState struct {

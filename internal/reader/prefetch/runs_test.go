@@ -145,6 +145,15 @@ func TestAColumnIsTakenToBeLikeThoseOfOtherFiles(t *testing.T) {
 	}
 }
 
+func TestAnIndexReadIsNotTakenForARow(t *testing.T) {
+	j, file := newJob(), fileOf(1, 1<<40)
+	for i := range int64(10) {
+		j.readOnce(file, (i+1)<<30, (i+1)<<30+1<<20)
+	}
+	j.readOnce(file, 1<<39, 1<<39+4096)
+	assert.Zero(t, j.unread())
+}
+
 func TestALongerPartIsAStreamAgain(t *testing.T) {
 	const piece = 8 << 20
 	j, file := newJob(), fileOf(1, 1<<50)
@@ -189,6 +198,24 @@ func TestABackwardCopyIsReadAhead(t *testing.T) {
 	}
 	assert.Less(t, j.trips, 16)
 	assert.Len(t, j.asked, int(block.Count(file.Size)))
+}
+
+func TestAMemcpyIsFetchedBetweenItsFirstTwoFaults(t *testing.T) {
+	const start, end = 100 << 20, 110 << 20
+	for _, backward := range []bool{false, true} {
+		j, file := newJob(), fileOf(1, 1<<30)
+		j.read(file, start, kernelRead)
+		j.read(file, end-kernelRead, kernelRead)
+		for done := int64(kernelRead); done < end-start-kernelRead; done += kernelRead {
+			at := start + done
+			if backward {
+				at = end - done - kernelRead
+			}
+			j.read(file, at, kernelRead)
+		}
+		assert.Equal(t, 3, j.trips)
+		assert.Zero(t, j.unread())
+	}
 }
 
 func TestTheRestComesOnceMuchOfAFileIsRead(t *testing.T) {
