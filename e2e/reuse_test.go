@@ -15,11 +15,11 @@ import (
 	"farsnap/internal/lab/labtest"
 )
 
-// writeAt puts random bytes in a live file, and returns all that it then holds.
-func (s *site) writeAt(name string, offset, length int64) []byte {
+// writeAt puts a MiB of random bytes in a live file, and returns all that it then holds.
+func (s *site) writeAt(name string, offset int64) []byte {
 	file, err := os.OpenFile(s.live(name), os.O_WRONLY, 0)
 	require.NoError(s.t, err)
-	data := make([]byte, length)
+	data := make([]byte, 1<<20)
 	_, _ = rand.Read(data)
 	_, err = file.WriteAt(data, offset)
 	require.NoError(s.t, err)
@@ -30,7 +30,7 @@ func (s *site) writeAt(name string, offset, length int64) []byte {
 }
 
 func TestAppendsAndPatchesCrossAlone(t *testing.T) {
-	const size, edit, little = 48<<20 + 777, 1 << 20, 2 << 20
+	const size, little = 48<<20 + 777, 2 << 20
 	s := newSite(t)
 	want := s.write("data", size)
 	s.up()
@@ -42,11 +42,11 @@ func TestAppendsAndPatchesCrossAlone(t *testing.T) {
 		return s.Moved(func() { s.requireFile(view+"/"+name, want) })
 	}
 	assert.Greater(t, crossing("data", want), int64(size))
-	assert.Less(t, crossing("data", s.writeAt("data", size, edit)), int64(little), "an append")
+	assert.Less(t, crossing("data", s.writeAt("data", size)), int64(little), "an append")
 
 	// A patch that keeps the size and the mtime.
 	shell(t, `touch -r "$1" "$2"`, s.live("data"), s.live("stamp"))
-	want = s.writeAt("data", 20<<20+5, edit)
+	want = s.writeAt("data", 20<<20+5)
 	shell(t, `touch -r "$2" "$1"`, s.live("data"), s.live("stamp"))
 	assert.Less(t, crossing("data", want), int64(little), "a patch")
 
@@ -57,7 +57,7 @@ func TestAppendsAndPatchesCrossAlone(t *testing.T) {
 
 	require.NoError(t, os.Rename(s.live("data"), s.live("moved")))
 	other := s.write("data", len(want))
-	assert.Less(t, crossing("moved", s.writeAt("moved", 0, edit)), int64(little), "a rename and a patch")
+	assert.Less(t, crossing("moved", s.writeAt("moved", 0)), int64(little), "a rename and a patch")
 	assert.Greater(t, crossing("data", other), int64(len(other)), "another file under the old name")
 }
 
@@ -67,7 +67,7 @@ func TestEvacuationReusesTheNewerVersion(t *testing.T) {
 	old := s.write("data", size)
 	s.Lab = labtest.Up(t, lab.Options{Btrfs: new(s.btrfs.Config()), Catalogs: 1, Stores: 2, Workers: 1, HoldBudget: 8 << 20})
 	oldView := s.mount("worker-0", "--pin", "old", "--read-timeout", "20s")
-	patched := s.writeAt("data", 5<<20, 1<<20)
+	patched := s.writeAt("data", 5<<20)
 	s.snapshot()
 	s.requireFile(s.mount("worker-0", "--pin", "new")+"/data", patched)
 
@@ -89,7 +89,7 @@ func TestAPatchCrossesAloneBetweenPlainCopies(t *testing.T) {
 	s.Lab = labtest.Up(t, lab.Options{Directory: &config.Directory{Follow: s.btrfs.Mount + "/copy-*"}, Catalogs: 1, Workers: 1})
 	s.requireFile(s.mount("worker-0", "--pin", "old")+"/data", old)
 
-	patched := s.writeAt("data", 5<<20, 1<<20)
+	patched := s.writeAt("data", 5<<20)
 	publish("copy-2")
 	s.snapshot()
 	view := s.mount("worker-0", "--pin", "new")

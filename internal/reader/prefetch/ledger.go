@@ -27,7 +27,7 @@ type wordKey struct {
 }
 
 // word has a bit for each of 64 blocks.
-type word struct{ prefetched, read uint64 }
+type word struct{ paid, read uint64 }
 
 func newLedger() ledger { return ledger{firstCredit, lru.New[wordKey, *word](maxLedgerWords)} }
 
@@ -50,7 +50,7 @@ func (l *ledger) read(file tree.Stub, start, end int64) (fresh int64) {
 		}
 		w.read |= bit
 		fresh += int64(id.Len())
-		if w.prefetched&bit != 0 {
+		if w.paid&bit != 0 {
 			l.credit += int64(id.Len())
 		}
 	}
@@ -60,7 +60,7 @@ func (l *ledger) read(file tree.Stub, start, end int64) (fresh int64) {
 // affordable returns the first of the blocks, as many as that much credit pays for.
 func (l *ledger) affordable(ids []block.ID, credit int64) []block.ID {
 	for i, id := range ids {
-		if w, bit := l.find(id); (w.prefetched|w.read)&bit == 0 {
+		if w, bit := l.find(id); (w.paid|w.read)&bit == 0 {
 			if credit -= int64(id.Len()); credit < 0 {
 				return ids[:i]
 			}
@@ -69,12 +69,13 @@ func (l *ledger) affordable(ids []block.ID, credit int64) []block.ID {
 	return ids
 }
 
-// charge leaves no debt, which would hold back a later stream.
+// charge leaves no debt, which would hold back a later stream. A block that it can't
+// pay for brings no refund either.
 func (l *ledger) charge(ids []block.ID) {
 	for _, id := range ids {
-		if w, bit := l.find(id); (w.prefetched|w.read)&bit == 0 {
-			w.prefetched |= bit
-			l.credit = max(l.credit-int64(id.Len()), 0)
+		if w, bit := l.find(id); (w.paid|w.read)&bit == 0 && l.credit >= int64(id.Len()) {
+			w.paid |= bit
+			l.credit -= int64(id.Len())
 		}
 	}
 }

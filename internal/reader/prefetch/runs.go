@@ -170,20 +170,20 @@ func (s *fileState) extend(start, end, now int64, trustHeads bool) *run {
 }
 
 // noteCopy looks at the latest run's second read. A memcpy loads both ends of its source
-// before the rest, so one from a mapping shows as a fault at each end, and then a run
-// from one towards the other.
+// before the rest, so one from a mapping shows as a fault at its start, one at its end, and
+// then a run from one towards the other.
 func (s *fileState) noteCopy() {
 	n := len(s.runs)
 	if n < 2 || s.runs[n-1].reads != 2 {
 		return
 	}
 	r, other := s.runs[n-1], s.runs[n-2]
-	end := other.start
+	low, high, end := r, other, other.start
 	if r.backward {
-		end = -other.end
+		low, high, end = other, r, -other.end
 	}
 	faults := other.reads == 1 && max(r.firstLength, other.firstLength) <= faultRead
-	together := max(r.first, other.first) == r.last-1 && min(r.first, other.first) == r.last-2
+	together := low.first == r.last-2 && high.first == r.last-1
 	if faults && together && end > r.end {
 		r.copyEnd = end
 	}
