@@ -148,8 +148,21 @@ func (s *fileState) extend(start, end, now int64, trustHeads bool) *run {
 	backward := slices.IndexFunc(s.runs, func(r *run) bool {
 		return start > 0 && !r.backward && r.reads == 1 && r.start == end || r.backward && r.continuedBy(-end)
 	})
+	head := start == 0 && trustHeads && !s.indexed
 	var r *run
 	switch {
+	case head && (forward < 0 || !s.runs[forward].head):
+		r = &run{head: true, first: now, copyEnd: math.MinInt64}
+		// The reads that follow this one may have overtaken it.
+		s.runs = slices.DeleteFunc(s.runs, func(later *run) bool {
+			top := max(later.end, -later.start)
+			overtook := later.reads <= 2 && top <= end+2*runSlack
+			if overtook {
+				r.end = max(r.end, top)
+			}
+			return overtook
+		})
+		s.runs = slices.Delete(s.runs, 0, len(s.runs)/maxRuns)
 	case forward >= 0 && forward > backward:
 		r = s.runs[forward]
 		s.runs = slices.Delete(s.runs, forward, forward+1)
@@ -160,7 +173,7 @@ func (s *fileState) extend(start, end, now int64, trustHeads bool) *run {
 		end = -start
 		s.runs = slices.Delete(s.runs, backward, backward+1)
 	default:
-		r = &run{start: start, head: start == 0 && trustHeads && !s.indexed, firstLength: end - start, first: now, copyEnd: math.MinInt64}
+		r = &run{start: start, firstLength: end - start, first: now, copyEnd: math.MinInt64}
 		s.runs = slices.Delete(s.runs, 0, len(s.runs)/maxRuns)
 	}
 	r.end, r.last = max(r.end, end), now

@@ -105,6 +105,18 @@ func TestAStreamWidensAndLosesNoMoreThanItRead(t *testing.T) {
 	assert.LessOrEqual(t, j.trips, 9)
 }
 
+func TestAStreamWhoseFirstReadsComeOutOfOrderIsStillOne(t *testing.T) {
+	for _, order := range [][]int64{{1, 0, 2}, {2, 1, 0}, {1, 2, 0}, {2, 0, 1}} {
+		j, file := newJob(), fileOf(1, 1<<30)
+		for _, i := range order {
+			j.readOnce(file, i*kernelRead, (i+1)*kernelRead)
+		}
+		assert.Len(t, j.asked, opening/block.Size, "%v", order)
+		j.read(file, 3*kernelRead, 8<<20)
+		assert.Greater(t, j.unread(), int64(24<<20), "%v", order)
+	}
+}
+
 func TestARunGoesOnWhereItsListEnds(t *testing.T) {
 	j, file := newJob(), fileOf(1, 1<<30)
 	j.ReadListed(file, 0, block.Size)
