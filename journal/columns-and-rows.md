@@ -1,0 +1,60 @@
+# Read-ahead for columns, rows and tensors
+
+One column of 40 Parquet files moved 519 MB for 79. The target was twice the bytes read plus 32 MiB, and no slower. `bench format` runs pyarrow 25,
+h5py 3.16, zarr 3.4, safetensors 0.8 and Python's tarfile on a mount, with shapes drawn from a seed.
+
+## Where the bytes went
+
+I recorded the reads that reached the view for seed 1, and replayed them through the policy alone. That gave the link's bytes within 3%.
+
+- The rest of a file was the most: 300 of Parquet's 400 wasted MB. Two waits "earned" a file of 20 MB, and the budget began at 240 MiB.
+- Windows of four times a run's length were lost at each run's end. Lengths were learned for each file, and a Parquet file has one run.
+- Some can't be helped here. The kernel reads up to 2 MiB past a long read, and blocks are 256 KiB: 39 MB of Zarr chunks touched 99 MB.
+
+## Designs
+
+Link MB on seed 1. The first two columns of results are from a mount, the others from the replay.
+
+| | Read | Limit | Before | A | B | C | Kept |
+|---|---|---|---|---|---|---|---|
+| parquet | 79 | 192 | 519 | 152 | 145 | 145 | 145 |
+| parquet-large | 81 | 195 | 486 | 213 | 143 | 165 | 143 |
+| hdf5-ranges | 37 | 108 | 107 | 89 | 67 | 69 | 67 |
+| zarr-shards | 39 | 112 | 433 | 132 | 106 | 106 | 106 |
+| tar-some | 51 | 136 | 339 | 175 | 127 | 142 | 127 |
+| tensors-some | 54 | 141 | 243 | 134 | 83 | 89 | 63 |
+
+- **A** (c88b177): lengths are learned across the view's files, from runs that came as far as this one. Unread blocks cost credit, which reads earn.
+  Backward runs are followed. Credit alone wasn't enough: the policy can't tell the kernel's overshoot from the program's reads, and it earns too.
+- **B** (41b346e): a part's window is half of its length.
+- **C** (f0c00b7, removed): fast widening once a part is far longer than the earlier ones. It saved a stream from mid-file 0.15 s.
+- **Kept** (171fcf2): B, and a memcpy's two first faults give its length (8bc92de). In the replay that took shuffled tensors from 8.6 to 7.7 s.
+
+Wrong guesses: that likely parts needed no credit (random lengths broke the bound); that a footer couldn't pass for a memcpy's end (it did, until their
+order counted); and that shared libraries could be told by name (a mount doesn't keep the names of open files).
+
+## On new data
+
+Before and after in turn, on a quiet 32-core machine, with three new seeds and no warm-up. The first eight rows ran side by side, as did the next two.
+
+| | MB read | Link MB before | After | Seconds before | After |
+|---|---|---|---|---|---|
+| parquet | 72, 90, 115 | 426, 444, 512 | 117, 137, 159 | 10.6, 10.2, 7.0 | 6.0, 6.0, 6.2 |
+| parquet-dataset | 72, 90, 115 | 455, 479, 534 | 141, 159, 180 | 3.4, 2.8, 2.8 | 1.8, 1.7, 1.8 |
+| parquet-groups | 76, 88, 117 | 481, 503, 565 | 169, 199, 208 | 5.2, 5.0, 5.4 | 3.1, 3.1, 3.3 |
+| hdf5-rows | 28, 19, 16 | 107, 100, 77 | 79, 71, 54 | 8.0, 8.4, 9.1 | 6.9, 7.5, 8.2 |
+| zarr-shards | 36, 38, 39 | 316, 298, 329 | 52, 66, 73 | 4.1, 4.2, 6.2 | 2.6, 3.3, 5.3 |
+| tar-some | 61, 105, 77 | 257, 450, 286 | 115, 186, 144 | 8.1, 7.5, 7.5 | **9.6, 9.5, 9.4** |
+| tensors-some | 70, 104, 96 | 224, 383, 338 | 121, 159, 151 | 2.1, 2.5, 3.3 | 1.7, 2.6, 3.0 |
+| tensors-shuffled | All | | | 6.3, 8.0, 13.9 | 7.4, 7.8, 11.6 |
+| tensors-all | All | | | 1.7, 2.0, 5.1 | 1.8, 2.7, 3.3 |
+| tar-all | All | | | 2.0, 1.6, 1.7 | 1.8, 1.8, 1.8 |
+| The Checkpoint burst, 10 mounts, p99 | | | | 5.5, 3.7, 3.6 | 3.8, 3.8, 3.9 |
+
+## Misses and costs
+
+- Members of a tar file are 18 to 26% slower. The old overshoot happened to bring the headers that follow, each of which is now a round trip.
+- HDF5 rows moved 74 MB for a limit of 73 on seed 771, and 71 for 71.5 above. On 771, whole blocks alone come to 64 MB.
+- In the replay, a view's first stream from mid-file takes 0.3 s longer, one that follows a footer 0.4 s, and a checkpoint loaded in layer order 0.1 to 0.7 s.
+  A cold scientific import without look-ahead takes 1.9 s longer, of 160, since libraries no longer come whole.
+- The credit is for each view, so a job on five workers has five.
