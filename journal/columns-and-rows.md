@@ -58,3 +58,37 @@ Before and after in turn, on a quiet 32-core machine, with three new seeds and n
 - In the replay, a view's first stream from mid-file takes 0.3 s longer, one that follows a footer 0.4 s, and a checkpoint loaded in layer order 0.1 to 0.7 s.
   A cold scientific import without look-ahead takes 1.9 s longer, of 160, since libraries no longer come whole.
 - The credit is for each view, so a job on five workers has five.
+
+## The rules and budgets as built, and five readers
+
+The manual has the short form.
+
+A job that reads parts of large files moves about twice what it reads, plus 32 MiB a view, or less. It needs no setting.
+
+- A run that starts in the middle of a file, or after a read of the file's footer, is a part. A view fetches it in one round trip, as far as
+  two in three of its earlier parts went. One that goes further gets a window of half its length, and past 16 MiB widens as a stream does.
+- Once three files in a row were left after their headers, a read at offset 0 is a part too, until one goes on for 4 MiB.
+- The link carries whole blocks of 256 KiB, and the kernel reads up to 2 MiB past a long `read`. So many reads of under about 300 KB move more than twice their bytes.
+- A library that reads its rows one at a time waits a round trip for each. If the job will come to most of a file, `warm` it.
+
+`bench format:WORKLOAD` reads from 800 MB of cold files with the format's own library. Three seeds, on 32 AMD EPYC cores at 60 ms:
+
+| Workload | MB read | MB on the link | Seconds |
+|---|---|---|---|
+| `parquet`: one column of 40 files, in turn | 72, 90, 115 | 117, 137, 159 | 6.0 to 6.2 |
+| `hdf5-rows`: 70 scattered reads | 28, 19, 16 | 79, 71, 54 | 6.9 to 8.2 |
+| `zarr-shards`: one chunk in 20 | 36, 38, 39 | 52, 66, 73 | 2.6 to 5.3 |
+| `tar-some`: one member in 10 | 61, 105, 77 | 115, 186, 144 | 9.4 to 9.6 |
+| `tensors-some`: one mapped tensor in 10 | 70, 104, 96 | 121, 159, 151 | 1.7 to 3.0 |
+
+### Budgets
+
+| A view's prefetching takes at most | Of |
+|---|---|
+| Twice the bytes that it has read, plus 256 MiB | The link. Bytes count compressed, and only if nobody else had asked for them |
+| The bytes that it has read, plus 24 MiB, in blocks that stay unread | Read-ahead and the rest of a file. A file's first 4 MiB and a part's first MiB may pass this, and look-ahead lifts it for files up to 64 MiB |
+| The bytes that it has read, plus 16 MiB | The stores, for files that it doesn't open. Look-ahead lifts this |
+
+So a loader that reads its own shard takes about twice that shard at most. A list's front prefetches for its followers, and
+may also spend their allowances: the 256 MiB of up to 8 views, or half the 16 MiB of up to 64. A subtree whose last fill went
+unread must be waited for 16 times as long before the next.

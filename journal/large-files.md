@@ -65,3 +65,13 @@ With one copy the new code isn't entered. Evacuated data wasn't measured; it is 
   must hear of the job, or it wouldn't protect shared data from eviction.
 - A store that answers but crawls holds a stream for up to four times as long before it is read round. A silent one is left after 2 s, as before.
   At first the longer allowance also covered relays and neighbours, which draw no lots; 0b6b0a9 ended that.
+
+## The rule as built
+
+The manual leaves these constants out.
+
+Past its first 4 MiB, a sequential read takes each stripe from either of its two holders, once the owner's replies take 10 ms or more.
+The reader draws a lot that favours the holder with fewer of its calls and a shorter latency. Other reads draw that lot only if the owner is usually late.
+
+What the second holder lacks comes from the owner, one round trip later. The owner still hears of the job, so eviction is
+unchanged. A file that is read this way can be in the memory of both holders, and read from both disks. Performance has the rates.

@@ -85,3 +85,44 @@ runs, one for each pair, from `go test ./e2e -v -run JobsGoOn`. No call failed.
 | The running job's longest stall | 0.08 s | 2.1 s |
 | A new job's start, 36 cold files later, when any election is over | 0.21 s | 2.1 s |
 | The longest stall after a second catalog node stops | 0.11 s | 0.08 s |
+
+## Late, down and stuck, as built
+
+The manual leaves these constants out.
+
+| Term | Meaning |
+|---|---|
+| Late | No reply for 0.2 s plus four times the stores' usual latency, or no byte from the store for 1 s. One call in eight may be hedged for the first reason. `farsnap_hedges_total` counts both |
+| Down | The store refuses connections, or sends no byte for 1.5 s while calls wait, though it is pinged. It is up again when it answers. A reader also takes the second holder's word for it, one request at a time |
+| Stuck | The store is up, but a call has made no progress for 5 s plus four times the wait for a hedge, as with a hung disk |
+
+A call that waits for the link has a heartbeat every 0.5 s, and is never late or stuck. Readers pass over a catalog node that is down in the same way.
+
+Stores judge each other by the same rule. Each sends one heartbeat every 0.5 s, to a store chosen at random, and names those that it finds down.
+The receiver then calls them itself. A store calls all the others only when it starts, or has news of its copies for them.
+
+## Reads beside a bad store
+
+With the route above.
+
+With one of four stores paused three times, and then paused for good or killed, the longest read of a hydrated block took:
+
+| The stores' links are | Before the first pause | With the faults |
+|---|---|---|
+| Idle | 0.02 to 0.03 s | 0.2 to 0.3 s |
+| Full | 0.5 to 0.6 s | 0.9 to 1.2 s |
+
+Seconds until the slowest of 48 workers has read 1,500 small files from 8 stores, without feeds between workers:
+
+| One store is | Hydrated | Cold, with look-ahead |
+|---|---|---|
+| Sound | 11.4 | 15.5 |
+| At a tenth of the rate | 13.7 | 24.1 |
+| 400 ms away | 15.3 | 23.8 |
+| Paused | 12.6 | 18.6 |
+
+Both tables are from a busy 32-core AMD EPYC machine, with what each store sends capped at 16 MB/s. The second has one run for each figure.
+
+```sh
+go test -run '^$' -bench 'Stall|OneBadStore' -benchtime 1x -timeout 1h ./internal/reader/site
+```

@@ -32,3 +32,25 @@ The first version gave a likely holder 250 ms and then went to the source. At a 
 detector, the test that adds five stores fetched 82 of 336 blocks again, though the earlier owner was alive. Now only
 fetches that a reader is blocked on have that limit, and others wait 2 s. On a starved site a waited block can still
 cross twice.
+
+## A store's search, as built
+
+The manual leaves these constants out.
+
+A store answers from the first of these that has the block:
+
+1. Its memory.
+2. Its disk. A damaged frame counts as missing.
+3. The block's owner, if that is another store and is up.
+4. The other stores that are likely to have it: the holders of its copies, retiring stores, and stores that haven't
+   finished handing over to this one. One that is slow delays a blocked reader by 250 ms, or by up to 10 s if it is still handing over.
+5. The source, which sends it unless the site has the same bytes in another version.
+
+All callers that want a missing block share one fetch, which takes the most urgent of their classes and is cancelled
+when the last has gone. Nobody is answered before the frame is synced to disk, so what was read once survives a restart
+or a power cut. A store serves from its disk even while no catalog node and no source answers.
+
+A block that the source no longer has, or can't be asked for, may be on any store, so the store then searches all the others. It does so
+when the source refuses the block, doesn't answer a ping within 2 s, or has sent this store nothing for 30 s. A link that is only busy starts
+no search. A read that waits for room for frames on their way gets what the likely stores have without waiting for the link.
+A store makes at most 16 calls a second for these searches on average, so among 64 stores one can wait 4 s for its turn.
