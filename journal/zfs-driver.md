@@ -4,14 +4,14 @@
 
 Sites keep petabytes on ZFS, not btrfs, and a walk of 800 million files takes four to seven hours. A prototype had shown a diff
 that was right in 196 cases, on one dataset. It left open children, holds, failover and memory. Everything here ran under QEMU's
-software emulation, on a 32-core machine with a load of 80 to 170, so only the counts mean much.
+software emulation, on a 32-core machine with a load of 30 to 400, so only the counts mean much.
 
 ## Finding changes
 
 | Way | Verdict |
 |---|---|
 | `zfs diff` | In the prototype's trial it failed 31 of 196 times, missed a mapped write and a hard link, and took over 40 s for one directory of 50,000 |
-| Changed objects, then ctime | The ctime lies. See the count under Figures |
+| Changed objects, then ctime | The ctime lies. In 1,270 histories, a comparison found a file changed under the same ctime 455 times |
 | Parse a whole send stream | Reads all new data, which is what the product exists to avoid |
 | Changed objects, read again by handle, and a send stream only for those in doubt | Chosen, as in the prototype |
 
@@ -54,6 +54,12 @@ from being exported, and no automount can expire under it.
   snapshot is being made or taken down. The driver now waits.
 - Histories hung on 2.3.9, and I suspected the racing writers. The kernel's stack showed the mutator cloning a range of a small file into that
   file, which deadlocks on ZFS's own range lock. On ZFS it now clones whole files, and different ones.
-- With several CPUs, QEMU 7.2 ran a stale `int3` while the guest kernel patched itself, and the guest panicked, in 2 of about 12 boots. The tests
+- With several CPUs, QEMU 7.2 ran a stale `int3` while the guest kernel patched itself, and the guest panicked, twice. The tests
   default to one CPU. The runs of whole sites used QEMU 10.
 - Over half of a history's time went to starting `zfs`. With `norandmaps`, QEMU reuses its translations: four histories took 23 s, not 39.
+- Six histories ended with `EIO` from `getxattr` in the walk, all with `xattr=dir`. ZFS empties an ACL's hidden file before it writes it, and calls an empty
+  one an I/O error. That would have failed the whole snapshot, so such a file's xattrs now count as omitted. A test that races ACLs against snapshots
+  reaches the case. The walk makes the same exception, and the histories in CI use `xattr=sa`, where an ACL is set in one transaction.
+- The full lab check, with three catalog nodes and three stores, never got through under emulation on that machine: its two-minute waits ran out. In the one
+  run that reached a verdict, `recovers` and `enough-load` failed for that reason, and the other checks held. `--small` came of it.
+- A one-second limit on reading a finished command's output failed on the starved machine, and was removed.

@@ -88,9 +88,12 @@ func (s *XattrSet) shrink(limit int) {
 		s.Omit()
 	}
 	if s.size > limit {
-		*s = XattrSet{omitted: omittedAll}
+		s.OmitAll()
 	}
 }
+
+// OmitAll gives up the AccessXattrs too, so that every check of permissions refuses.
+func (s *XattrSet) OmitAll() { *s = XattrSet{omitted: omittedAll} }
 
 // List returns the value for Attr.Xattrs, and ends the set's use.
 func (s *XattrSet) List() []Xattr {

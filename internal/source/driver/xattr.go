@@ -47,6 +47,9 @@ func readXattrs(path string, listNames func(string, []byte) (int, error), get fu
 		case guessed && (errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP)):
 		case errors.Is(err, unix.E2BIG) && !slices.Contains(tree.AccessXattrs, name): // a value of over 64 KiB
 			set.Omit()
+		case errors.Is(err, unix.EIO) && strings.HasPrefix(name, "system.posix_acl_"):
+			// ZFS with xattr=dir empties an ACL before it writes it, and a snapshot can come between.
+			set.OmitAll()
 		default:
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package zfs
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -362,4 +363,34 @@ func TestASnapshotMountsWhileOthersMountIt(t *testing.T) {
 		f.driver.mounts.close(func(*mount) bool { return true })
 		require.NoError(t, f.h.Read(f.last, "f"))
 	}
+}
+
+// ZFS answers EIO for an ACL that the snapshot caught between being emptied and written.
+func TestAHalfWrittenACLCostsOnlyItsFile(t *testing.T) {
+	t.Parallel()
+	if *histories < 100 {
+		t.Skip("it takes luck, so it goes with -histories 100 or more")
+	}
+	const name, acl = "system.posix_acl_access", "\x02\x00\x00\x00" + "\x01\x00\x06\x00\xff\xff\xff\xff" + "\x02\x00\x04\x00\x07\x00\x00\x00" +
+		"\x04\x00\x04\x00\xff\xff\xff\xff" + "\x10\x00\x04\x00\xff\xff\xff\xff" + "\x20\x00\x04\x00\xff\xff\xff\xff"
+	f := follow(newSite(t, newPool(t), "-o xattr=dir"), "touch 0 1 2 3 4 5 6 7")
+	var setters []func() error
+	for i := range 8 {
+		setters = append(setters, func() (err error) {
+			for n := 0; n < 20 && err == nil; n++ {
+				err = unix.Setxattr(fmt.Sprint(f.live(), "/", i), name, []byte(acl), 0)
+			}
+			return err
+		})
+	}
+	torn := func() bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(f.last.Files)), func(file driver.File) bool { return file.Attr.XattrsOmitted() })
+	}
+	for try := 0; !torn(); try++ {
+		require.Less(t, try, 100, "no snapshot caught one")
+		stop := race(t, setters...)
+		func() { defer stop(); f.step("") }()
+	}
+	f.step("")
+	require.False(t, torn())
 }
