@@ -21,13 +21,14 @@ const (
 
 var version = tree.Version{Number: 1}
 
-// namespace is the benchmark's shared set. It is immutable.
+// namespace is the benchmark's shared set. Only programs changes, before a burst starts.
 type namespace struct {
 	model    synthetic.Tree
 	coarse   map[tree.Ino]int64 // how many more of the benchmark's files one stands for
 	entries  map[tree.Ino]*tree.Entry
 	children map[tree.Ino][]*tree.Entry
 	pages    map[tree.PageStart]page
+	programs map[int][]*tree.Entry
 }
 
 type page struct {
@@ -36,13 +37,24 @@ type page struct {
 	next    []tree.PageStart
 }
 
+// namespaces spares a process that plays many scenarios much of its time.
+var namespaces = map[Scenario]*namespace{}
+
+func namespaceOf(s Scenario) (n *namespace, err error) {
+	key := Scenario{Files: s.Files, Seed: s.Seed, Coarse: s.Coarse}
+	if namespaces[key] == nil {
+		namespaces[key], err = newNamespace(key)
+	}
+	return namespaces[key], err
+}
+
 func newNamespace(s Scenario) (*namespace, error) {
 	model, err := synthetic.New(synthetic.Spec{Files: s.Files, Seed: s.Seed})
 	if err != nil {
 		return nil, err
 	}
 	n := &namespace{
-		model: model.At(0), coarse: map[tree.Ino]int64{},
+		model: model.At(0), coarse: map[tree.Ino]int64{}, programs: map[int][]*tree.Entry{},
 		entries: map[tree.Ino]*tree.Entry{}, children: map[tree.Ino][]*tree.Entry{}, pages: map[tree.PageStart]page{},
 	}
 	top, err := n.model.Lookup(synthetic.SharedSet)
@@ -93,14 +105,16 @@ func (n *namespace) paginate(dir tree.Ino) {
 	}
 }
 
-// files returns the reads that the namespace has kept.
-func (n *namespace) files(reads []synthetic.SharedRead) (files []*tree.Entry) {
-	for _, read := range reads {
-		if e := n.entries[read.File.Ino]; e != nil {
-			files = append(files, e)
+// program returns the files that a program reads, in its order.
+func (n *namespace) program(number int) []*tree.Entry {
+	if n.programs[number] == nil {
+		for _, read := range n.model.ProgramReads(number) {
+			if e := n.entries[read.File.Ino]; e != nil {
+				n.programs[number] = append(n.programs[number], e)
+			}
 		}
 	}
-	return files
+	return n.programs[number]
 }
 
 // standsFor returns how many of the benchmark's files one stands for.

@@ -111,7 +111,7 @@ func Run(ctx context.Context, s Scenario) (*Result, error) {
 // newBurst returns a running site, whose workers have their views and haven't started.
 func newBurst(ctx context.Context, s Scenario) (*burst, error) {
 	s.setDefaults()
-	files, err := newNamespace(s)
+	files, err := namespaceOf(s)
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +178,6 @@ func agentAddress(i int) string {
 // hire draws each job's program and timing.
 func (b *burst) hire() {
 	random := rand.New(rand.NewPCG(b.Seed, 2))
-	programs := map[int][]*tree.Entry{}
 	jobs := (b.Workers + jobWorkers - 1) / jobWorkers
 	for job := range jobs {
 		p := plan{name: fmt.Sprintf("burst-%d-%d", b.Seed, job), threads: 1, launch: seconds(b.Spread * float64(job) / float64(jobs))}
@@ -193,10 +192,7 @@ func (b *burst) hire() {
 				p.threads = mixedThreads
 			}
 		}
-		if programs[program] == nil {
-			programs[program] = b.files.files(b.files.model.ProgramReads(program))
-		}
-		if p.files = programs[program]; b.CheckpointMB > 0 {
+		if p.files = b.files.program(program); b.CheckpointMB > 0 {
 			p.files, p.launch = []*tree.Entry{ownFile(0, 0, b.CheckpointMB*1e6)}, 0
 		}
 		listing := b.Listing * math.Exp(listingSpread*random.NormFloat64())

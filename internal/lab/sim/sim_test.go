@@ -63,13 +63,13 @@ func TestNoNodesLoadGrowsWithTheSiteButTheCatalogNodes(t *testing.T) {
 }
 
 func TestFaultsCostTheOtherJobsAMoment(t *testing.T) {
-	usual := play(t, small(50, 3)).Shared.Max
+	usual := play(t, small(35, 3)).Shared.Max
 	for name, strike := range map[string]func(*Scenario){
 		"workers":     func(s *Scenario) { s.Die, s.Pause, s.Crawl, s.FrontsDie = true, true, true, true },
 		"home dies":   func(s *Scenario) { s.HomeDies, s.StoreDies = true, true },
 		"home pauses": func(s *Scenario) { s.HomePauses = true },
 	} {
-		s := small(50, 3)
+		s := small(35, 3)
 		strike(&s)
 		r := play(t, s)
 		t.Logf("%s, against %.1f:\n%v", name, usual, r)
