@@ -201,7 +201,7 @@ func TestAFrontSpendsItsFollowersBudgets(t *testing.T) {
 }
 
 func TestAViewThatLeavesAListWastesLittle(t *testing.T) {
-	withRig(t, Scenario{Workers: 3, Coarse: 50}, func(r rig) {
+	withRig(t, Scenario{Workers: 3, Files: 2e6, Coarse: 16}, func(r rig) {
 		files := r.workers[0].files
 		r.readAll(0, files)
 		r.settled(0)

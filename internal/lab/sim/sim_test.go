@@ -36,9 +36,9 @@ func TestScenario(t *testing.T) {
 	fmt.Print(play(t, s))
 }
 
-// small is a burst with a twentieth of the shared set, whose workers come at about the same time.
+// small is a burst with a fortieth of the shared set, whose workers come at about the same time.
 func small(workers, stores int) Scenario {
-	return Scenario{Seed: 1, Workers: workers, Stores: stores, Files: 250_000, Coarse: 4, Listing: 0.3, Diff: 1, SharedOnly: true, Timeout: 60}
+	return Scenario{Seed: 1, Workers: workers, Stores: stores, Files: 125_000, Coarse: 4, Listing: 0.3, Diff: 1, SharedOnly: true, Timeout: 60}
 }
 
 func TestNoNodesLoadGrowsWithTheSiteButTheCatalogNodes(t *testing.T) {
@@ -88,7 +88,7 @@ func TestEachOfManyProgramsGetsAList(t *testing.T) {
 }
 
 func TestAPopularFileLeavesAStoreAFewTimes(t *testing.T) {
-	r := play(t, Scenario{Workers: 64, Stores: 4, Files: 100_000, CheckpointMB: 80, Listing: 0.3})
+	r := play(t, Scenario{Workers: 48, Stores: 3, Files: 100_000, CheckpointMB: 80, Listing: 0.3})
 	t.Logf("\n%v", r)
 	// Each store has one direct reader, four workers and a store below it, and 16 who read the file's start.
 	assert.Less(t, r.Store.Mean.Out, 10*r.SharedBytes)
