@@ -117,11 +117,14 @@ gave up 21,000 to 30,000 packs, and its p99 was 41 to 45 s. Timeouts that grow f
 gave 36 to 42 s. Each of them made a crawling parent cost more than `TestABadParentCostsAMoment` allows, so none is kept. At first this looked like a
 collapse to 65 s, because the model charged a pack that was given up in full.
 
+**Also open:** since read-ahead has a credit, reading all 400 blocks of a cold file of 100 MiB in random order waits for the source 363 times, against 367 with the
+rule for the rest of a file turned off. Likely parts may be spending the credit; that was not confirmed.
+
 By reading, not shown in a run: a store's 192 flights are shared by all users, and a file's pack holds one for up to 20 s while the link is busy.
 
 ## Mutations
 
-Each of these 65 changes fails a test. Ten did not at first, and the view's part had no cheap tests at all; `sim/policy_test.go`, `prefetch/limits_test.go` and
+Each of these 65 changes failed a test, on read-ahead as it was before `columns-and-rows.md`. Ten did not at first, and the view's part had no cheap tests at all; `sim/policy_test.go`, `prefetch/limits_test.go` and
 `view/blockcache_test.go` were added.
 
 | Part | Turned off, or its limit lifted | Seen by the tests of |

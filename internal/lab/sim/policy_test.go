@@ -133,7 +133,7 @@ func TestScatteredReadsFetchTheWholeFileIfTheBudgetCoversIt(t *testing.T) {
 			stats, _ := r.settled(worker)
 			return stats
 		}
-		assert.Less(t, scatter(0, 100<<20).ColdWaits, int64(30))
+		assert.Less(t, scatter(0, block.SharedFile).ColdWaits, int64(30), "look-ahead takes a library whole")
 		assert.Less(t, scatter(1, 1<<30).GuessedWireBytes, int64(8<<20))
 	})
 }
