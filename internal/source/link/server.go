@@ -20,7 +20,7 @@ const (
 	// linkSlack and storeSlack are the queueing that the link's window and each
 	// store's aim for. A store's is looser, so that it binds only when the store
 	// or its own path is the bottleneck, and the fair queue decides otherwise.
-	linkSlack, storeSlack = 1.0, 2.0
+	linkSlack, storeSlack = 1.0 / 6, 0.75
 )
 
 // Server is the source's end of the link.
