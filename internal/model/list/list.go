@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// A segment of a list ends once it has SegmentBytes of contents or SegmentBlocks blocks.
-	SegmentBytes  = 4 << 20
+	// SegmentBytes of contents end a segment of a list.
+	SegmentBytes = 4 << 20
+	// SegmentBlocks blocks end one too.
 	SegmentBlocks = 512
 	// FileSegmentBlocks is the length of a file's segments, which start at its multiples.
 	FileSegmentBlocks = SegmentBytes / block.Size
