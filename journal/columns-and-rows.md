@@ -59,6 +59,16 @@ Before and after in turn, on a quiet 32-core machine, with three new seeds and n
   A cold scientific import without look-ahead takes 1.9 s longer, of 160, since libraries no longer come whole.
 - The credit is for each view, so a job on five workers has five.
 
+## Reads at random
+
+Lone reads earn no credit, so a file that was read at random never came whole: in the simulator, all 400 blocks of a cold 100 MiB file in shuffled order
+waited 363 times. The rest now needs no credit after 20 round trips, and one for each 5 MiB, if a quarter as many runs began below the read before them.
+Waits for a fifth of the blocks do too, for readers side by side. The shuffled read waits 26 times, and 100 reads of 100 bytes wait 27.
+With 24 round trips and 4 MiB they waited 33 and 31 times, since several waits pass while the rest arrives.
+
+The cost is that such a reader moves the whole file, limited only by the link's budget. A column is spared because it is read upwards or at once.
+The format rows were not measured again. By their shapes they should stay clear of the rule: the small files have few parts, and 800 MB takes 152 round trips and 400 MB of spare budget.
+
 ## The rules and budgets as built, and five readers
 
 The manual has the short form.

@@ -133,8 +133,19 @@ func TestScatteredReadsFetchTheWholeFileIfTheBudgetCoversIt(t *testing.T) {
 			stats, _ := r.settled(worker)
 			return stats
 		}
-		assert.Less(t, scatter(0, block.SharedFile).ColdWaits, int64(30), "look-ahead takes a library whole")
+		assert.Less(t, scatter(0, 100<<20).ColdWaits, int64(30))
 		assert.Less(t, scatter(1, 1<<30).GuessedWireBytes, int64(8<<20))
+	})
+}
+
+func TestAShuffledReadOfAWholeFileSoonStopsWaiting(t *testing.T) {
+	withRig(t, Scenario{Workers: 1, Files: 1e5}, func(r rig) {
+		const blocks = 400
+		for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(blocks) {
+			r.read(0, ownFile(0, 0, blocks*block.Size), int64(i)*block.Size, int64(i+1)*block.Size)
+		}
+		stats, _ := r.settled(0)
+		assert.Less(t, stats.ColdWaits, int64(30))
 	})
 }
 

@@ -50,7 +50,7 @@ type File struct {
 //	A file's first 4 MiB              when a read starts at 0
 //	A part, to its likely end         when earlier parts came as far, on credit
 //	Windows that widen with the run   otherwise, on credit
-//	The rest of a file                when its readers keep waiting, on credit
+//	The rest of a file                when its readers keep waiting, on credit unless they read at random
 type Files struct {
 	states    *lru.Cache[tree.Ino, *fileState]
 	nearLimit int64
@@ -178,6 +178,8 @@ func (f *Files) Waited(file File, now time.Time, waited time.Duration, spare int
 	if state.waits < wholeFileWaits || state.earned < file.Size {
 		return
 	}
+	// Lone reads earn no credit, however much of the file they come to.
+	file.Eager = file.Eager || state.scattered(file.Size)
 	credit := f.restCredit(file, state)
 	// A lesser part would save few waits, and leave nothing for others.
 	if state.fetched > 0 || 2*spare >= file.Size && credit >= (file.Size-state.read)/4 {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"farsnap/internal/model/block"
 )
 
 // Read-ahead has two windows. The near one brings blocks from the stores into
@@ -40,6 +42,9 @@ const (
 	wholeFileStep  = 256 << 20
 	wholeFileWaits = 2 // one wait may be a look at the header
 )
+
+// A file is read at random once it has cost minScatter round trips, and one for each scatterGap.
+const minScatter, scatterGap = 20, 5 << 20
 
 func worth(waited time.Duration) int64 {
 	return int64(min(waited, maxWorthwhile).Seconds() * linkRate)
@@ -137,6 +142,9 @@ type fileState struct {
 	cold    bool   // some of it wasn't hydrated
 	read    int64  // the length of the blocks that reads have touched
 	waits   int
+	trips   int       // waits that overlapped no earlier one
+	latest  int64     // where the latest read started
+	returns int       // runs that started below the read before them
 	waited  time.Time // until when
 	earned  int64
 	fetched int64 // how far a fetch of the whole file has come
@@ -173,10 +181,13 @@ func (s *fileState) extend(start, end, now int64, trustHeads bool) *run {
 		end = -start
 		s.runs = slices.Delete(s.runs, backward, backward+1)
 	default:
+		if start < s.latest {
+			s.returns++
+		}
 		r = &run{start: start, firstLength: end - start, first: now, copyEnd: math.MinInt64}
 		s.runs = slices.Delete(s.runs, 0, len(s.runs)/maxRuns)
 	}
-	r.end, r.last = max(r.end, end), now
+	r.end, r.last, s.latest = max(r.end, end), now, start
 	r.reads++
 	s.runs = append(s.runs, r)
 	return r
@@ -206,5 +217,15 @@ func (s *fileState) noteCopy() {
 func (s *fileState) noteWait(now time.Time, waited time.Duration) {
 	fresh := float64(min(waited, now.Sub(s.waited))) / float64(max(waited, 1))
 	s.earned += int64(fresh * float64(worth(waited)))
+	if fresh == 1 {
+		s.trips++
+	}
 	s.cold, s.waits, s.waited = true, s.waits+1, now
+}
+
+// scattered reports whether readers have waited for a fifth of the file's blocks, or keep waiting
+// as they jump to and fro in it. A column's parts are read upwards or all at once, so they are neither.
+func (s *fileState) scattered(size int64) bool {
+	atRandom := int64(s.trips) >= max(minScatter, size/scatterGap) && 4*s.returns >= s.trips
+	return atRandom || int64(s.waits) >= max(minScatter, block.Count(size)/5)
 }

@@ -93,11 +93,44 @@ func TestAFilesOpeningIsOneUrgentPrefetch(t *testing.T) {
 	assert.Len(t, j.calls, 1)
 }
 
+func TestLoneReadsDoNotShortenAFilesOpening(t *testing.T) {
+	j, file := newJob(), fileOf(1, 1<<40)
+	for i := range int64(4) {
+		j.read(file, (i+1)<<30, kernelRead)
+	}
+	j.read(file, 0, kernelRead)
+	assert.Equal(t, map[Urgency][]int{Opening: {opening/block.Size - 1}}, j.calls)
+}
+
+func TestEachWindowOfAFileHasItsTime(t *testing.T) {
+	files, file, fetched := NewFiles(1<<30), fileOf(1, 1<<30), map[Urgency]int{}
+	fetch := func(u Urgency, ids []block.ID) int { fetched[u] += len(ids); return len(ids) }
+	stream := func(from, to int64) {
+		for at := from; at < to; at += block.Size {
+			assert.Equal(t, at >= opening, files.Read(file, at, at+block.Size, fetch))
+		}
+	}
+	stream(0, 32<<20)
+	assert.Equal(t, map[Urgency]int{Opening: 15, Near: 176}, fetched, "a hydrated file has no far window")
+	files.FoundCold(file.Ino)
+	stream(32<<20, 33<<20)
+	assert.InDelta(t, (33<<20+firstCredit-maxNear)/block.Size, fetched[Far], nearStep/block.Size, "as far as the credit goes")
+
+	file.Eager = true // So only the budget limits the rest.
+	now := time.Now()
+	for i := range 20 {
+		files.Waited(file, now.Add(time.Duration(i)*time.Second), trip, 100<<20, fetch)
+	}
+	assert.Zero(t, fetched[Rest], "the budget covers too little of it")
+	files.Waited(file, now.Add(time.Minute), trip, 600<<20, fetch)
+	assert.Equal(t, wholeFileStep/block.Size, fetched[Rest])
+}
+
 func TestAStreamWidensAndLosesNoMoreThanItRead(t *testing.T) {
 	j, file := newJob(), fileOf(1, 1<<40)
 	for at := int64(0); at < 1<<30; at += kernelRead {
 		assert.Equal(t, at >= opening, j.readOnce(file, at, at+kernelRead))
-		if !assert.LessOrEqual(t, j.unread(), j.bytes+firstCredit) {
+		if !assert.LessOrEqual(t, j.unread(), min(j.bytes+firstCredit, maxFar)) {
 			return
 		}
 	}
@@ -175,10 +208,13 @@ func TestALongerPartIsAStreamAgain(t *testing.T) {
 	assert.Len(t, j.parts, maxParts)
 	assert.Len(t, j.state(file.Ino).runs, maxRuns)
 	before := j.unread()
+	clear(j.calls)
 	assert.Equal(t, 1, j.read(file, 1<<40, piece))
+	assert.Equal(t, map[Urgency][]int{Opening: {opening/block.Size - 1}, Near: {(piece - opening) / block.Size}}, j.calls)
 	assert.Equal(t, before, j.unread())
 	j.read(file, 1<<41, 100<<20)
 	assert.InDelta(t, maxFar, j.unread()-before, maxFar/8)
+	assert.LessOrEqual(t, j.unread()-before, int64(maxFar))
 }
 
 func TestPartsOfAnyLengthsLoseLessThanTheyRead(t *testing.T) {
@@ -251,6 +287,36 @@ func TestTheRestComesOnceMuchOfAFileIsRead(t *testing.T) {
 	j.spare = 100 << 20
 	readSome(j, 1, order)
 	assert.Empty(t, j.calls[Rest], "the budget covers too little of it")
+}
+
+func TestTheRestComesForReadsAtRandomButNotForAColumn(t *testing.T) {
+	const groups, group = 50, 2 << 20
+	file := fileOf(1, groups*group)
+	for seed := range uint64(50) {
+		j := newJob()
+		for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(groups) {
+			j.read(file, int64(i)*group+block.Size, 100)
+		}
+		assert.Less(t, j.trips, 30, "seed %d", seed)
+		assert.EqualValues(t, firstCredit, j.ledger.credit)
+	}
+
+	j := newJob()
+	for i := range int64(groups) {
+		j.read(file, i*group+block.Size, kernelRead)
+	}
+	assert.Zero(t, j.unread())
+}
+
+func TestTheRestComesOnceReadersSideBySideHaveWaitedForAFifth(t *testing.T) {
+	const blocks = 400
+	j, file := newJob(), fileOf(1, blocks*block.Size)
+	for n, i := range rand.New(rand.NewPCG(1, 0)).Perm(blocks)[:blocks/5] {
+		assert.Empty(t, j.calls[Rest])
+		j.Read(file, int64(i)*block.Size, int64(i)*block.Size+100, j.fetch)
+		j.Waited(file, j.now.Add(time.Duration(n/16)*trip), trip, j.spare, j.fetch)
+	}
+	assert.Len(t, j.asked, blocks)
 }
 
 func TestAnEagerFileComesWholeWithoutCredit(t *testing.T) {
