@@ -109,6 +109,9 @@ func TestTheFloorBreaksJustEnoughHoldsOfABusySource(t *testing.T) {
 	floor := space.Free + size*3/2
 	s.reconfigure(lab.Source, func(cfg *config.Config) {
 		cfg.Source.FreeFloor, cfg.Source.Interval = config.Size(floor), config.Duration(300*time.Millisecond)
+		// The default budget counts only the room above the floor, so it would have snapshot 4
+		// evacuated once the link heals. With this one, only the floor can take a hold.
+		cfg.Source.HoldBudget = config.Size(space.Total)
 	})
 	require.Eventually(t, func() bool {
 		space, err := driver.SpaceOf(s.btrfs.Mount)
