@@ -95,6 +95,7 @@ func (s *Server) Run(ctx context.Context) {
 		select {
 		case now := <-ticks:
 			s.mu.Lock()
+			s.trialTickLocked()
 			s.checkLossLocked(now)
 			for _, session := range s.sessions {
 				s.checkStallLocked(session, now)

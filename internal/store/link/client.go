@@ -2,6 +2,8 @@ package link
 
 import (
 	"context"
+	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -115,6 +117,9 @@ func (c *Client) SetStores(stores int) {
 	// several times its even share, since demand is never even. One more is the
 	// express lane.
 	c.lanes = 1 + min(40, max(8, 128/stores))
+	if n, err := strconv.Atoi(os.Getenv("X_LANES")); err == nil {
+		c.lanes = n
+	}
 	monitor.Signal(c.resized)
 }
 
