@@ -33,7 +33,7 @@ const (
 	fullFiles          = 50_000_000 // from here on, slices have their full size
 	bigFromFiles       = 1_000_000
 	bigSize            = 8_000_000_000
-	fullSharedCells    = 400
+	fullSharedCells    = 20_000
 )
 
 // Spec determines a namespace and all of its history.

@@ -158,7 +158,6 @@ func (s *Server) acknowledge(se *session, l *lane) error {
 	p := l.unacked[0]
 	l.unacked, l.bytes = l.unacked[1:], l.bytes-p.bytes
 	se.unacked--
-	trial.acked, trial.trip, trial.trips = trial.acked+p.bytes, trial.trip+now.Sub(p.sent).Milliseconds(), trial.trips+1
 	se.heard = now
 	s.addLoadLocked(se, load{inFlight: -p.bytes})
 	s.setStalledLocked(se, false)

@@ -28,14 +28,6 @@ const (
 // ceiling falls, so it stays above half of what the path has lately carried.
 func (w *window) noteLoss(sent wire.Sent, period time.Duration) {
 	carried := float64(sent.All-sent.Again) * float64(w.base) / float64(period)
-	trial.all, trial.again, trial.periods = trial.all+sent.All, trial.again+sent.Again, trial.periods+1
-	tolerableLoss, heavyLoss := tolerableLoss, heavyLoss
-	if float64(sent.Again) > heavyLoss*float64(sent.All) {
-		trial.heavy++
-	}
-	if trialTolerance > 0 {
-		tolerableLoss, heavyLoss = trialTolerance, 2*trialTolerance
-	}
 	memory := 0.998
 	if float64(sent.Again) > heavyLoss*float64(sent.All) {
 		memory = lossFall
@@ -43,9 +35,6 @@ func (w *window) noteLoss(sent wire.Sent, period time.Duration) {
 	w.carried = max(carried, w.carried*memory)
 	if float64(sent.Again) > tolerableLoss*float64(sent.All) {
 		w.ceiling = int64(max(min(lossFall*float64(w.ceiling), 1.25*w.carried), w.carried/2, minWindow))
-		if trialFloor > 0 && float64(sent.Again) < trialFloor*float64(sent.All) {
-			w.ceiling = max(w.ceiling, int64(w.carried*min(2, float64(w.smoothed)/float64(w.base))))
-		}
 		w.lossless = 0
 	} else if w.ceiling < maxWindow {
 		w.lossless++

@@ -95,7 +95,6 @@ func (s *Server) Run(ctx context.Context) {
 		select {
 		case now := <-ticks:
 			s.mu.Lock()
-			s.trialTickLocked()
 			s.checkLossLocked(now)
 			for _, session := range s.sessions {
 				s.checkStallLocked(session, now)

@@ -65,11 +65,6 @@ func newWindow(slack float64) window {
 
 // limit returns how many bytes may be in flight.
 func (w *window) limit() int64 {
-	if w.slack == linkSlack && trialWindow > 0 {
-		return trialWindow
-	} else if w.slack == storeSlack && trialStoreWindow > 0 {
-		return trialStoreWindow
-	}
 	if w.probing {
 		return min(w.size/2, w.ceiling+w.reading)
 	}

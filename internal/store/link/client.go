@@ -2,8 +2,6 @@ package link
 
 import (
 	"context"
-	"os"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -117,9 +115,6 @@ func (c *Client) SetStores(stores int) {
 	// several times its even share, since demand is never even. One more is the
 	// express lane.
 	c.lanes = 1 + min(40, max(8, 128/stores))
-	if n, err := strconv.Atoi(os.Getenv("X_LANES")); err == nil {
-		c.lanes = n
-	}
 	monitor.Signal(c.resized)
 }
 
