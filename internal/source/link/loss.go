@@ -22,19 +22,26 @@ const (
 	// After lossRecovery periods it is back where loss began. If there is none there now,
 	// the loss was a passing one, and each further period rises faster.
 	lossRecovery = 4
+	// maxStretch is the most base round trips' worth of bytes that light loss leaves in flight.
+	maxStretch = 2
 )
 
 // noteLoss takes what TCP has sent in a period. Random loss doesn't lessen as the
-// ceiling falls, so it stays above half of what the path has lately carried.
+// ceiling falls, so it stays above half of what the path has lately carried. Busy machines
+// stretch the round trip, and the same rate then needs more in flight: only heavy loss takes that away.
 func (w *window) noteLoss(sent wire.Sent, period time.Duration) {
 	carried := float64(sent.All-sent.Again) * float64(w.base) / float64(period)
+	heavy := float64(sent.Again) > heavyLoss*float64(sent.All)
 	memory := 0.998
-	if float64(sent.Again) > heavyLoss*float64(sent.All) {
+	if heavy {
 		memory = lossFall
 	}
 	w.carried = max(carried, w.carried*memory)
 	if float64(sent.Again) > tolerableLoss*float64(sent.All) {
 		w.ceiling = int64(max(min(lossFall*float64(w.ceiling), 1.25*w.carried), w.carried/2, minWindow))
+		if !heavy {
+			w.ceiling = max(w.ceiling, int64(w.carried*min(maxStretch, float64(w.smoothed)/float64(w.base))))
+		}
 		w.lossless = 0
 	} else if w.ceiling < maxWindow {
 		w.lossless++
