@@ -3,7 +3,6 @@ package labtest
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -35,6 +34,9 @@ const raceReport = "WARNING: DATA RACE"
 // suits no test that bounds the daemons' memory or needs them to keep a pace.
 var DetectRaces bool
 
+// raceOptions keeps each command from lingering for a second.
+var raceOptions = "atexit_sleep_ms=0 " + os.Getenv("GORACE")
+
 var plainBinary, racingBinary = binary(false), binary(true)
 
 // binary builds farsnap once. The go command keeps what it runs in its build cache, so
@@ -51,8 +53,7 @@ func labProgram(t testing.TB) string {
 	if !DetectRaces || !slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		return Program(t)
 	}
-	// Otherwise each command would linger for a second.
-	require.NoError(t, os.Setenv("GORACE", cmp.Or(os.Getenv("GORACE"), "atexit_sleep_ms=0")))
+	require.NoError(t, os.Setenv("GORACE", raceOptions))
 	return install(t, racingBinary)
 }
 
