@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -153,8 +154,12 @@ func TestFollowersHearOfAReportAtOnce(t *testing.T) {
 		s, order := New(nil), files(100, 200)
 		front := newReader(t, s, "first", 0)
 		id := front.read(order[:1]).List
-		time.AfterFunc(time.Millisecond, func() { front.read(order[1:]) })
-		time.AfterFunc(2*time.Millisecond, func() { front.Reading = 7; front.read(nil) })
+		time.AfterFunc(time.Millisecond, func() {
+			front.read(order[1:])
+			time.Sleep(time.Millisecond)
+			front.Reading = 7
+			front.read(nil)
+		})
 		started := time.Now()
 		reply := follow(t, s, &pb.FollowRequest{List: id, From: 1})
 		assert.Equal(t, []int32{84, 84, 31}, reply.Lengths)
@@ -210,17 +215,18 @@ func TestOnlyFollowedListsOutliveARestart(t *testing.T) {
 // home is a client of one service, which can be replaced.
 type home struct {
 	pb.ListsClient
-	s *Service
+	s atomic.Pointer[Service]
 }
 
 func (h *home) Follow(ctx context.Context, r *pb.FollowRequest, _ ...grpc.CallOption) (*pb.FollowReply, error) {
-	return h.s.Follow(ctx, r)
+	return h.s.Load().Follow(ctx, r)
 }
 
 func TestAnotherNodeServesAListAndCarriesOnWithIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, order := New(nil), files(100, 9000)
-		link := &home{s: first}
+		link := &home{}
+		link.s.Store(first)
 		second, front := New(link), newReader(t, first, "first", 4)
 		id := front.read(order[:6000]).List
 		request := &pb.FollowRequest{List: id, Home: first.id}
@@ -229,8 +235,10 @@ func TestAnotherNodeServesAListAndCarriesOnWithIt(t *testing.T) {
 		time.AfterFunc(time.Millisecond, func() { front.read(order[6000:7000]) })
 		assert.Len(t, follow(t, second, &pb.FollowRequest{List: id, From: 6000, Home: first.id}).Marks, 1000)
 		time.Sleep(2 * maxWait)
+		synctest.Wait()
 
-		link.s, front.s = second, second
+		link.s.Store(second)
+		front.s = second
 		assert.Equal(t, id, front.read(order[7000:]).List)
 		assert.Len(t, follow(t, second, &pb.FollowRequest{List: id, From: 7000, Home: first.id}).Marks, 2000)
 		synctest.Wait()

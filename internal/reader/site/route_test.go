@@ -223,6 +223,8 @@ func TestAHedgeFetchesNothing(t *testing.T) {
 	s.site.latency.add(time.Millisecond, 1)
 	_, err := s.site.Read(t.Context(), Ask{}, ids, func(block.Frame) {})
 	require.NoError(t, err)
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	assert.Equal(t, 2, slices.Max(slices.Collect(maps.Values(s.asked))))
 	assert.Zero(t, s.strays)
 }

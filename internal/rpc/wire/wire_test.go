@@ -158,7 +158,7 @@ func testOversized(t *testing.T, conn grpc.ClientConnInterface) {
 func TestUnknownAndUnlistedMethodsAreExplained(t *testing.T) { bothWays(t, testUnknownMethods) }
 
 func testUnknownMethods(t *testing.T, conn grpc.ClientConnInterface) {
-	for _, method := range []string{"/farsnap.v2.Store/Evict", pb.Store_Hydrate_FullMethodName} {
+	for _, method := range []string{"/farsnap.v1.Store/Evict", pb.Store_Hydrate_FullMethodName} {
 		err := conn.Invoke(t.Context(), method, &pb.BlockRequest{}, &pb.BlockReply{})
 		assert.Equal(t, codes.Unimplemented, status.Code(err))
 		assert.ErrorContains(t, err, "speaks protocol v2")
