@@ -33,6 +33,8 @@ const (
 	seatsPerStore = 2
 	minRoots      = parents
 	parents       = 4
+	// maxChildren is three times a seat's mean, which chance would now and then exceed in a large tree.
+	maxChildren = 4 * parents
 	// Each level has 4/3 as many workers as the one above, so a parent sends 4/3 of what it
 	// receives. Wider trees are shallower, but load their upper machines more.
 	growthOver, growthUnder = 4, 3
@@ -51,6 +53,8 @@ type seat struct {
 	address string
 	rank    int64 // its time of arrival
 	level   int32
+	// children counts those that took a seat themselves.
+	children int32
 }
 
 // wave has the seats of one tree.
@@ -136,7 +140,7 @@ func (t *tracker) join(feed list.Feed, number int, address string, stores int, n
 		a.fed++
 	}
 	if a.waves[number] = seats; address != "" {
-		a.waves[number] = append(seats, seat{address, reply.Rank, reply.Level})
+		a.waves[number] = append(seats, seat{address: address, rank: reply.Rank, level: reply.Level})
 	}
 	return reply
 }
@@ -155,8 +159,14 @@ func (w wave) parentsOfNext(roots int, address string) (chosen []string, level i
 		if at < 0 {
 			at = -1 - at
 		}
-		if parent := w[min(at, next-1)]; parent.address != address && !slices.Contains(chosen, parent.address) {
+		for at < next-1 && w[at].children >= maxChildren {
+			at++
+		}
+		if parent := &w[min(at, next-1)]; parent.address != address && !slices.Contains(chosen, parent.address) {
 			chosen, level = append(chosen, parent.address), max(level, parent.level+1)
+			if address != "" {
+				parent.children++
+			}
 		}
 	}
 	return chosen, level
