@@ -62,7 +62,7 @@ of mount options, with remounts, racing writers, and balances before and during 
 ## Fifty million files
 
 The first two runs had 18 cores of a busy machine. The scattered diff took 44 s in one and 75 s in the other, against
-a target of 60. On 12 cores of a busy machine it later took 47 s, and [with all 32](../docs/performance.md#on-real-btrfs) 25 to 39 s. The baseline is only a little slower, since the same ioctl bounds both. A change to one file in 17 rewrites nearly every leaf of inodes, 12 GB here, and the bench reads them all from the disk. The search ioctl can
+a target of 60. On 12 cores of a busy machine it later took 47 s, and [with all 32](first-release-figures.md#on-real-btrfs) 25 to 39 s. The baseline is only a little slower, since the same ioctl bounds both. A change to one file in 17 rewrites nearly every leaf of inodes, 12 GB here, and the bench reads them all from the disk. The search ioctl can
 skip old leaves but not old items, so it copies out every item of each. In a profile of the whole faster run, the source spent 58% of its CPU time in that ioctl:
 39% copying items and 17% finding and reading leaves. Writing the catalog was 15%, and measuring held space, which runs beside the diffs, 11%.
 

@@ -75,7 +75,7 @@ in three runs each. That build also had the two changes [below](#why-it-still-is
 | Bulk reads, collecting at 40% growth in both (caedf6f) | 1.2 to 1.3; 1.7 | 0.5 to 0.7; 0.9 | 144 to 160 |
 
 The source keeps that setting, which cost it nothing. A node's heap is now so small during a seed that it was collected all the time, so nodes have a limit
-instead: their cache and 1.5 GiB. [The current figures](../docs/performance.md#the-tree) are with that.
+instead: their cache and 1.5 GiB. [The release's figures](first-release-figures.md#the-tree) are with that.
 
 The first scan took 1.2 GB on a tiny tree because each of 16 sort buffers grew to its full size, and was cleared, after its first 256 KiB. They now grow by
 sixteens and are touched only when filled: a source of 30,000 files peaks at 77 MiB.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-On one source, folds slowed from 4.7 to 11.7 s over 14 diffs of 3M changes. The target is 10 s from snapshot to applied, and [the manual's figures](../docs/performance.md#the-tree) are for a
+On one source, folds slowed from 4.7 to 11.7 s over 14 diffs of 3M changes. The target is 10 s from snapshot to applied, and [the manual's figures](first-release-figures.md#the-tree) are for a
 catalog's first large diff.
 
 This reproduces it at a fifth of the size, with the same 6% of the files changing:

@@ -34,3 +34,6 @@ Not done: a block that is stuck in a connection isn't sent again on another, and
 With only four stores the cost is larger. Streams ran at 240 to 390 MB/s with the ceiling, and the source had sent 450 to
 680 MB/s without it, repeats included. One cold reader got about 50 MB/s for each of its first few stores. That suggests
 bursts that overflow a small buffer on the way to each store, which pacing would cure and a window can't. [It wasn't so](link-limits.md): the network gave each pair of machines about 80 MB/s.
+
+
+Light loss now leaves room for the measured round trip. [The storm](storm.md#why-isnt-the-link-full) has the trials.

@@ -1,6 +1,6 @@
 # Measuring the peers
 
-The figures are in docs/performance.md. `bench` drives farsnap by its commands, so it can time `baseline` too.
+The figures are in `first-release-figures.md`. `bench` drives farsnap by its commands, so it can time `baseline` too.
 
 - With default settings farsnap and SeaweedFS both pay about a round trip a file, and import alike. The large gain is
   look-ahead's and `warm`'s. Once it has its copy, rsync imports twice as fast as a farsnap mount.
