@@ -145,6 +145,12 @@ func (s *script) start(t *testing.T) (ids []block.ID) {
 		members.Stores = append(members.Stores, &pb.Member{Name: fmt.Sprint(i), Address: address})
 	}
 	s.site.layout.Store(s.site.arrange(members))
+	// A slow handshake would make a call late, whatever the script says.
+	for i, p := range s.site.layout.Load().stores {
+		if !s.dies || i > 0 {
+			require.NoError(t, wire.Ping(t.Context(), p.conn))
+		}
+	}
 	s.site.layout.Load().stores[1].latency.add(s.busy, 1)
 	s.site.latency.add(s.busy, 1)
 	if s.unfetchable {
