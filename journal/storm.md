@@ -21,7 +21,7 @@ One seed, so one tree and diff, and a new draw of the jobs' files for each run. 
 | df1fb6f | 47.5 | 35.3 | 20.6 | 7.9 | 13.7 | 7.35 | 950 |
 
 An earlier sitting had bad hosts: 40% of the source's cycles were stolen, and the link gave 188 MB/s. A build with tracing took 68.9 s there, with
-a median of 43.7, and one worker wasn't ready after 80 s. Since then a sitting begins with a test for stolen cycles.
+a median of 43.7, and one worker wasn't ready after 80 s. The sitting in the table began with a test for stolen cycles, and found none. The last one, below, had no such test.
 
 The quarter storm, on acb2715 with the link capped at 800 Mb/s, took 33.4 s, with a median of 25.1. Faults took 34.0, 36.9 and 38.6 s there, with medians of 26.6, 29.9 and 30.9.
 Checkpoint took 47.5 s. Each worker machine takes in 8 GB for that and passes about as much on, which its tunnel does in 40 to 50 s.
