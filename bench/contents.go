@@ -185,7 +185,7 @@ func scattered(r *run, files string) {
 				group.Go(func() error { return attempt(func() { read(i, &count) }) })
 			}
 			check(group.Wait())
-			monitor.Sleep(r.ctx, time.Second) // for what was guessed and is still on its way
+			monitor.Sleep(r.ctx, time.Second) // for what was prefetched and is still on its way
 		})
 		r.report(figure+"_read_mb", float64(count.Load())/1e6)
 		r.report(figure+"_wire_mb", wire/1e6)

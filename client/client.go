@@ -73,13 +73,13 @@ type Snapshot struct {
 	Taken  time.Time
 }
 
-// Stats is what an FS has read, waited for and guessed.
+// Stats is what an FS has read, waited for and prefetched.
 type Stats = view.Stats
 
 // FS shows one snapshot, which never changes. It is safe for concurrent use.
 type FS struct {
 	site   *site.Site
-	keeper *lease.Keeper
+	leases *lease.Manager
 	lease  *lease.Lease
 	view   *view.View
 	dirs   *lru.Cache[string, tree.Ino] // by path
@@ -105,11 +105,11 @@ func Open(ctx context.Context, configPath string, options Options) (*FS, error) 
 	if f.site, err = site.FromConfig(cfg); err != nil {
 		return nil, err
 	}
-	if f.keeper, err = lease.NewKeeper(f.site, ""); err != nil {
+	if f.leases, err = lease.NewManager(f.site, ""); err != nil {
 		f.site.Close()
 		return nil, err
 	}
-	f.lease, err = f.keeper.Acquire(ctx, lease.Request{
+	f.lease, err = f.leases.Acquire(ctx, lease.Request{
 		Name: options.Pin, Subtree: options.Subtree, Owner: lease.OwnerOf(uint32(os.Getuid())), MaxAge: options.MaxAge,
 	})
 	if err == nil {
@@ -119,7 +119,7 @@ func Open(ctx context.Context, configPath string, options Options) (*FS, error) 
 		}
 	}
 	if err != nil {
-		f.keeper.Close()
+		f.leases.Close()
 		f.site.Close()
 		return nil, err
 	}
@@ -136,7 +136,7 @@ func (f *FS) Close() (err error) {
 		f.cancel(fs.ErrClosed)
 		f.view.Close()
 		err = f.lease.Release(context.Background())
-		f.keeper.Close()
+		f.leases.Close()
 		f.site.Close()
 	})
 	return err

@@ -128,25 +128,25 @@ func (f *FS) find(name string, follow bool) (tree.Entry, error) {
 // its end is followed too.
 func (f *FS) descend(rest string, follow bool) (tree.Entry, error) {
 	var shallow [12]tree.Entry
-	trail, links := append(shallow[:0], f.view.Root()), 0
+	chain, links := append(shallow[:0], f.view.Root()), 0
 	for rest != "" {
 		var name string
 		name, rest, _ = strings.Cut(rest, "/")
-		switch at := &trail[len(trail)-1]; {
+		switch at := &chain[len(chain)-1]; {
 		case !at.IsDir():
 			return tree.Entry{}, syscall.ENOTDIR
 		case name == "" || name == ".":
-		case name == ".." && len(trail) == 1:
+		case name == ".." && len(chain) == 1:
 			return tree.Entry{}, errOutside
 		case name == "..":
-			trail = trail[:len(trail)-1]
+			chain = chain[:len(chain)-1]
 		default:
 			e, err := f.view.Lookup(f.ctx, at.Ino, name)
 			switch {
 			case err != nil:
 				return tree.Entry{}, err
 			case !e.IsSymlink() || rest == "" && !follow:
-				trail = append(trail, e)
+				chain = append(chain, e)
 			case path.IsAbs(e.Target):
 				return tree.Entry{}, errOutside
 			case links == maxSymlinks:
@@ -156,5 +156,5 @@ func (f *FS) descend(rest string, follow bool) (tree.Entry, error) {
 			}
 		}
 	}
-	return trail[len(trail)-1], nil
+	return chain[len(chain)-1], nil
 }

@@ -72,7 +72,7 @@ func TestARequestWaitsForARecoveryRatherThanScan(t *testing.T) {
 	c.source.wipe()
 	start(c.source)
 	c.report()
-	ctx, cancel := context.WithTimeout(c.ctx, 8*time.Second) // longer than the source's patience
+	ctx, cancel := context.WithTimeout(c.ctx, 8*time.Second) // longer than the source waits for a destination
 	defer cancel()
 	_, err := c.operator.Snapshot(ctx, false)
 	require.Error(t, err)

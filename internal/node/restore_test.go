@@ -44,8 +44,8 @@ func wipeAll(daemons ...*daemon) {
 }
 
 // agent renews pins, and remembers what it has shown, as a worker's agent does.
-func (c *cluster) agent() *lease.Keeper {
-	k, err := lease.NewKeeper(c.site, c.t.TempDir())
+func (c *cluster) agent() *lease.Manager {
+	k, err := lease.NewManager(c.site, c.t.TempDir())
 	require.NoError(c.t, err)
 	c.t.Cleanup(k.Close)
 	return k

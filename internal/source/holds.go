@@ -114,9 +114,9 @@ func (s *daemon) settleDoubtsLocked() {
 	}
 }
 
-// hasStrangersLocked reports whether a snapshot in doubt is unknown to the
+// hasUnknownHoldsLocked reports whether a snapshot in doubt is unknown to the
 // catalog, as when the catalog is older than the holds.
-func (s *daemon) hasStrangersLocked() bool { return s.readable.Load().strangers }
+func (s *daemon) hasUnknownHoldsLocked() bool { return s.readable.Load().unknownHolds }
 
 // refreshLocked follows every change to held, doubted or history.
 func (s *daemon) refreshLocked() {
@@ -128,7 +128,7 @@ func (s *daemon) refreshLocked() {
 		}
 	}
 	for id := range unknown {
-		r.strangers = r.strangers || s.doubted[id]
+		r.unknownHolds = r.unknownHolds || s.doubted[id]
 	}
 	if before := s.readable.Swap(r); before != nil {
 		s.noteBrokenLocked(before.snapshots)

@@ -25,7 +25,7 @@ func TestLocate(t *testing.T) {
 		{name: "new destination", history: "1", want: inStep},
 		{name: "after an outage", history: "1 2 3 9", head: "2", catalog: "1 2", want: inStep},
 		{name: "leader lacks the head", history: "1 2 3", head: "3", catalog: "1", want: inStep},
-		{name: "leader has a stranger that isn't held", history: "1 2", head: "1", catalog: "1 2'", want: inStep},
+		{name: "leader has an unknown snapshot that isn't held", history: "1 2", head: "1", catalog: "1 2'", want: inStep},
 		{name: "forgotten offer", history: "1", held: "1 2", head: "1", catalog: "1 2", want: behind},
 		{name: "forgotten seed", held: "1", catalog: "1", want: behind},
 		{name: "no state", held: "7 9", head: "9", catalog: "7 9", want: behind},

@@ -38,7 +38,7 @@ func (s *daemon) unheldLocked(d *pb.DestinationLedger) (broken, toRescue []*pb.N
 	known := s.readable.Load()
 	for _, need := range d.GetNeeds() {
 		switch _, found := known.snapshots.Numbered(need.Hold); {
-		case found || known.strangers || known.unsure:
+		case found || known.unknownHolds || known.unsure:
 		case s.broken[need.Hold] || !slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return !pin.LostFiles }):
 			broken = append(broken, need)
 		default:

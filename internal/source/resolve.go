@@ -16,9 +16,9 @@ import (
 
 // readable is an immutable summary of what is held.
 type readable struct {
-	snapshots tree.History // held, and in the catalog
-	strangers bool         // others are held, which a recovery may yet explain
-	unsure    bool         // the driver may have forgotten holds, which a recovery would find
+	snapshots    tree.History // held, and in the catalog
+	unknownHolds bool         // others are held, which a recovery may yet explain
+	unsure       bool         // the driver may have forgotten holds, which a recovery would find
 }
 
 var errOtherVersion = errors.New("the snapshot lacks that version of the file")
@@ -39,7 +39,7 @@ func (s *daemon) openStub(ctx context.Context, stub tree.Stub) (driver.Reader, e
 			continue // a release or a recovery raced with the search
 		case damaged:
 			s.mu.Update(func() {}) // wakes the snapshot loop, which drops the catalog
-		case !r.strangers && !r.unsure || !errors.Is(err, driver.ErrGone):
+		case !r.unknownHolds && !r.unsure || !errors.Is(err, driver.ErrGone):
 			if ctx.Err() == nil {
 				s.noteUnreadable(stub, err)
 			}

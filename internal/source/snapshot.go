@@ -19,10 +19,10 @@ import (
 )
 
 const (
-	// patience is how long a source that may have lost its place waits for a
+	// destinationWait is how long a source that may have lost its place waits for a
 	// destination before it numbers a snapshot.
-	patience   = 5 * time.Second
-	retryDelay = 30 * time.Second
+	destinationWait = 5 * time.Second
+	retryDelay      = 30 * time.Second
 )
 
 // What the snapshot loop is doing.
@@ -83,13 +83,13 @@ func (s *daemon) snapshotLoop(ctx context.Context) {
 // snapshot, unless a destination has called and has nothing to recover from.
 func (s *daemon) awaitPlace(ctx context.Context) {
 	placed := func() bool {
-		return !s.hasStrangersLocked() || s.loop.recovery != nil ||
+		return !s.hasUnknownHoldsLocked() || s.loop.recovery != nil ||
 			slices.ContainsFunc(slices.Collect(maps.Values(s.contacts)), func(c *contact) bool {
 				return c.inStep || c.conflict != nil && s.loop.requested
 			})
 	}
 	s.setActivity(waiting)
-	s.mu.AwaitFor(ctx, patience, placed)
+	s.mu.AwaitFor(ctx, destinationWait, placed)
 	s.mu.Await(ctx, func() bool { return placed() || s.heldSetLocked()[s.history.Newest().UUID] })
 	s.mu.Await(ctx, func() bool { return !s.crowdedLocked() || s.loop.requested })
 }

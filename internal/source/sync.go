@@ -151,7 +151,7 @@ func (s *daemon) hearLocked(c *contact, req *pb.SyncRequest, t theirs) error {
 	// A word from below the last acknowledgement comes from a deposed leader or a
 	// restored destination, and releases nothing.
 	current := t.head.Number >= s.ledger.Destinations[req.Destination].GetAcknowledged().GetNumber()
-	complete := current && req.Complete && !s.needsStrangerLocked(req.Needs)
+	complete := current && req.Complete && !s.needsUnknownHoldLocked(req.Needs)
 	if !complete && (!c.incomplete || c.term != req.Term) {
 		// The pins that it has forgotten are on what is held now. Heads to come are
 		// its own doing, so later words do account for them.
@@ -179,12 +179,12 @@ func (s *daemon) hearLocked(c *contact, req *pb.SyncRequest, t theirs) error {
 	return s.noteOfferLocked(s.ledger.Destinations[req.Destination].Offer.Tree())
 }
 
-// needsStrangerLocked reports whether a need might mean a held snapshot whose
+// needsUnknownHoldLocked reports whether a need might mean a held snapshot whose
 // number the source has forgotten.
-func (s *daemon) needsStrangerLocked(needs []*pb.Need) bool {
+func (s *daemon) needsUnknownHoldLocked(needs []*pb.Need) bool {
 	return slices.ContainsFunc(needs, func(need *pb.Need) bool {
 		_, known := s.history.Numbered(need.Hold)
-		return !known && s.hasStrangersLocked()
+		return !known && s.hasUnknownHoldsLocked()
 	})
 }
 

@@ -25,9 +25,9 @@ const (
 	keptCopies = 2
 	keepBatch  = 1024
 	keepCalls  = 4
-	// keepPatience allows for a store that is busy checking a batch's frames.
-	keepPatience = 20 * time.Second
-	keepRetry    = 500 * time.Millisecond
+	// keepTimeout allows for a store that is busy checking a batch's frames.
+	keepTimeout = 20 * time.Second
+	keepRetry   = 500 * time.Millisecond
 )
 
 var (
@@ -49,7 +49,7 @@ func Keep(ctx context.Context, s *site.Site, uid uint32, pins []string, ids []bl
 		if err != nil {
 			return 0, err
 		}
-		gone, err := newKeeper(s, current, append(slices.Clip(pins), disk.UserLine(uid))).keep(ctx, ids)
+		gone, err := newPlacer(s, current, append(slices.Clip(pins), disk.UserLine(uid))).keep(ctx, ids)
 		if !errors.Is(err, errTooFew) {
 			return len(gone), err
 		}
@@ -59,9 +59,9 @@ func Keep(ctx context.Context, s *site.Site, uid uint32, pins []string, ids []bl
 	}
 }
 
-// keeper makes one attempt to place kept blocks, each on the first stores in its
+// placer makes one attempt to place kept blocks, each on the first stores in its
 // order that will take it.
-type keeper struct {
+type placer struct {
 	site   *site.Site
 	pins   []string
 	repair bool // see pb.KeepRequest
@@ -73,8 +73,8 @@ type keeper struct {
 	overShare bool          // some store has room, but not for this user
 }
 
-func newKeeper(s *site.Site, current *pb.Site, pins []string) *keeper {
-	k := &keeper{site: s, pins: pins, silence: map[int]error{}}
+func newPlacer(s *site.Site, current *pb.Site, pins []string) *placer {
+	k := &placer{site: s, pins: pins, silence: map[int]error{}}
 	var names []string
 	for _, m := range current.Stores {
 		if !m.Retiring {
@@ -86,7 +86,7 @@ func newKeeper(s *site.Site, current *pb.Site, pins []string) *keeper {
 }
 
 // keep returns the blocks that exist nowhere.
-func (k *keeper) keep(ctx context.Context, ids []block.ID) (gone []block.ID, err error) {
+func (k *placer) keep(ctx context.Context, ids []block.ID) (gone []block.ID, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(keepCalls)
 	for batch := range slices.Chunk(ids, keepBatch) {
@@ -108,7 +108,7 @@ type placing struct {
 	lacks   int // copies
 }
 
-func (k *keeper) keepBatch(ctx context.Context, ids []block.ID) (gone []block.ID, err error) {
+func (k *placer) keepBatch(ctx context.Context, ids []block.ID) (gone []block.ID, err error) {
 	open := map[block.ID]*placing{}
 	for _, id := range ids {
 		open[id] = &placing{untried: k.ring.Order(id), lacks: min(keptCopies, max(len(k.stores), 1))}
@@ -154,7 +154,7 @@ func (k *keeper) keepBatch(ctx context.Context, ids []block.ID) (gone []block.ID
 }
 
 // shortage says why the stores didn't suffice.
-func (k *keeper) shortage() error {
+func (k *placer) shortage() error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if len(k.stores) == 0 {
@@ -170,7 +170,7 @@ func (k *keeper) shortage() error {
 }
 
 // call asks one store. An error is one that no other store would spare us.
-func (k *keeper) call(parent context.Context, store int, ids []block.ID) (gone []block.ID, took bool, err error) {
+func (k *placer) call(parent context.Context, store int, ids []block.ID) (gone []block.ID, took bool, err error) {
 	k.mu.Lock()
 	skip := k.silence[store] != nil
 	k.mu.Unlock()
@@ -179,13 +179,13 @@ func (k *keeper) call(parent context.Context, store int, ids []block.ID) (gone [
 	}
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	silence := time.AfterFunc(keepPatience, cancel)
+	silence := time.AfterFunc(keepTimeout, cancel)
 	defer silence.Stop()
 	var packed []byte
 	stream, err := k.site.Store(k.stores[store].Address).Keep(ctx, &pb.KeepRequest{Ids: block.PackIDs(ids), Pins: k.pins, Repair: k.repair})
 	if err == nil {
 		err = receive(stream, func(reply *pb.BlockReply) error {
-			silence.Reset(keepPatience)
+			silence.Reset(keepTimeout)
 			if packed = append(packed, reply.Gone...); len(reply.Failed) > 0 {
 				return link.ErrSourceRead
 			}

@@ -117,7 +117,7 @@ func (s *Store) keptState(r *roster) string {
 // keepAgain repeats Keep for what is labelled here with a claim, but for the first
 // skip labels, and returns how many of the blocks exist nowhere.
 func (s *Store) keepAgain(ctx context.Context, r *roster, claim disk.Claim, skip int) (lost int, failure error) {
-	k := newKeeper(s.site, r.site, claim.Lines())
+	k := newPlacer(s.site, r.site, claim.Lines())
 	k.repair = true
 	for i, m := range k.stores {
 		if slices.ContainsFunc(r.others(), func(p *peer) bool { return p.name == m.Name && p.lost(0) }) {

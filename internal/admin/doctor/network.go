@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	patience = 5 * time.Second
+	checkTimeout = 5 * time.Second
 	// maxClockOffset matters to the lag and ages that are shown, never to safety.
 	maxClockOffset = 2 * time.Second
 )
@@ -35,7 +35,7 @@ func (r *Report) port(ctx context.Context, id *wire.Identity, key, address strin
 		return
 	}
 	if id != nil {
-		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: patience}, Config: id.ClientTLS(role)}
+		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: checkTimeout}, Config: id.ClientTLS(role)}
 		if conn, err := dialer.DialContext(ctx, "tcp", address); err == nil {
 			defer conn.Close()
 			if conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Subject.CommonName == id.Certificate().Subject.CommonName {
@@ -54,7 +54,7 @@ func (r *Report) statusPort(address string) {
 		r.ok("port", "status.listen: %s is free", address)
 		return
 	}
-	client := http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true}}
+	client := http.Client{Timeout: checkTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 	if reply, err := client.Get("http://" + address + "/metrics"); err == nil {
 		defer reply.Body.Close()
 		if text, _ := io.ReadAll(io.LimitReader(reply.Body, 1<<20)); strings.Contains(string(text), "farsnap_") {
@@ -102,7 +102,7 @@ func storesOf(ctx context.Context, id *wire.Identity, catalogs []string) (probes
 		return nil
 	}
 	defer s.Close()
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	current, _ := s.Current(ctx)
 	for _, store := range current.GetStores() {
@@ -112,7 +112,7 @@ func storesOf(ctx context.Context, id *wire.Identity, catalogs []string) (probes
 }
 
 func runAll(ctx context.Context, id *wire.Identity, probes []probe) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	var all sync.WaitGroup
 	for i := range probes {

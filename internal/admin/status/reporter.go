@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// localPatience is for a daemon on this machine.
-	localPatience = 2 * time.Second
-	// surveyPatience outlasts the slowest survey.
-	surveyPatience = 6 * time.Second
+	// localTimeout is for a daemon on this machine.
+	localTimeout = 2 * time.Second
+	// surveyTimeout outlasts the slowest survey.
+	surveyTimeout = 6 * time.Second
 )
 
 // Reporter makes reports as one machine sees things. It is safe for concurrent use.
@@ -69,7 +69,7 @@ func (r *Reporter) Report(ctx context.Context) *Report {
 }
 
 func (r *Reporter) askSource(ctx context.Context, report *Report) {
-	ctx, cancel := context.WithTimeout(ctx, localPatience)
+	ctx, cancel := context.WithTimeout(ctx, localTimeout)
 	defer cancel()
 	reply, err := r.source.Report(ctx)
 	if err != nil {
@@ -98,7 +98,7 @@ func (r *Reporter) askAgent(ctx context.Context, report *Report) error {
 		return err
 	}
 	defer conn.Close()
-	local, cancel := context.WithTimeout(ctx, localPatience)
+	local, cancel := context.WithTimeout(ctx, localTimeout)
 	defer cancel()
 	own, err := pb.NewAgentClient(conn).Status(local, &pb.Empty{})
 	if err != nil {
@@ -110,7 +110,7 @@ func (r *Reporter) askAgent(ctx context.Context, report *Report) error {
 			report.problem(stall.Remedy, "a view on this worker is waiting: %s", stall.What)
 		}
 	}
-	ctx, cancel = context.WithTimeout(ctx, surveyPatience)
+	ctx, cancel = context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	survey, err := pb.NewSurveyorClient(conn).Survey(ctx, &pb.Empty{})
 	if err != nil {

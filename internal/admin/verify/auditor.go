@@ -28,9 +28,9 @@ const (
 	stepRepair  = "repair"
 )
 
-// repairPatience is how long a repair may stand still. Its supplier is then taken
+// repairTimeout is how long a repair may stand still. Its supplier is then taken
 // to be out of reach; the daemon goes on trying.
-const repairPatience = 15 * time.Second
+const repairTimeout = 15 * time.Second
 
 // Source is what the source daemon adds to an audit.
 type Source interface {
@@ -167,7 +167,7 @@ func (a *audit) checkDigests(ctx context.Context, snapshots []tree.Snapshot) (ch
 // awaitReplacement waits until the daemon has dropped the damaged catalog and
 // fetched one as new, for as long as it is seen to be at work.
 func (a *audit) awaitReplacement(ctx context.Context, newest tree.Snapshot) bool {
-	for moved := time.Now(); time.Since(moved) < repairPatience && monitor.Sleep(ctx, 100*time.Millisecond); {
+	for moved := time.Now(); time.Since(moved) < repairTimeout && monitor.Sleep(ctx, 100*time.Millisecond); {
 		switch {
 		case a.catalog.Damage() != nil:
 		case a.catalog.Newest().Number >= newest.Number:

@@ -15,7 +15,7 @@ import (
 // beyond that until its own workers are ready or `timeout` has passed. A result
 // may come with an error from cleaning up.
 func (t *Team) Work(ctx context.Context, start time.Time, stream, timeout time.Duration, progress io.Writer) (*workload.Result, error) {
-	crew, err := t.Crew()
+	group, err := t.Group()
 	if err != nil {
 		return nil, err
 	}
@@ -28,14 +28,14 @@ func (t *Team) Work(ctx context.Context, start time.Time, stream, timeout time.D
 		defer stop()
 		show := NewTicker(progress, start)
 		for monitor.Sleep(ctx, pollInterval) {
-			p := crew.Progress()
+			p := group.Progress()
 			show(p)
 			if p.Settled() == t.Count && time.Since(start) >= stream {
 				return
 			}
 		}
 	}()
-	result, err := crew.Run(ctx, start)
+	result, err := group.Run(ctx, start)
 	return &result, err
 }
 

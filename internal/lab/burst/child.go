@@ -34,7 +34,7 @@ func Child(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err := decoder.Decode(&team); err != nil {
 		return err
 	}
-	crew, err := team.Crew()
+	group, err := team.Group()
 	if err != nil {
 		return err
 	}
@@ -49,19 +49,19 @@ func Child(ctx context.Context, in io.Reader, out io.Writer) error {
 	defer stop()
 	go func() {
 		for lost := []int(nil); decoder.Decode(&lost) == nil; {
-			crew.Lose(lost)
+			group.Lose(lost)
 		}
 		stop()
 	}()
 	var telling sync.WaitGroup
 	telling.Go(func() {
 		for monitor.Sleep(ctx, pollInterval) {
-			_ = encoder.Encode(news{Progress: crew.Progress()}) // Without a parent, the input ends too.
+			_ = encoder.Encode(news{Progress: group.Progress()}) // Without a parent, the input ends too.
 		}
 	})
-	result, err := crew.Run(ctx, start)
+	result, err := group.Run(ctx, start)
 	telling.Wait()
-	return errors.Join(err, encoder.Encode(news{crew.Progress(), &result}))
+	return errors.Join(err, encoder.Encode(news{group.Progress(), &result}))
 }
 
 // child is the parent's end.

@@ -44,8 +44,8 @@ type Team struct {
 	Snapshot uuid.UUID
 }
 
-// Crew checks the team, and prepares its workers.
-func (t *Team) Crew() (*workload.Crew, error) {
+// Group checks the team, and prepares its workers.
+func (t *Team) Group() (*workload.Group, error) {
 	places := len(t.Configs) + len(t.Paths)
 	switch {
 	case (len(t.Configs) == 0) == (len(t.Paths) == 0):
@@ -67,7 +67,7 @@ func (t *Team) Crew() (*workload.Crew, error) {
 			return nil, err
 		}
 	}
-	return workload.NewCrew(t.Plan, t, t.First, t.Count)
+	return workload.NewGroup(t.Plan, t, t.First, t.Count)
 }
 
 // Kind implements workload.Site.

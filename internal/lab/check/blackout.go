@@ -26,7 +26,7 @@ func (r *rig) newProbe() *walker {
 
 // visit opens a view, and has w use it.
 func (r *rig) visit(ctx context.Context, w *walker, v *viewEntry, do func()) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, healTimeout)
 	defer cancel()
 	v.Client, v.Timeout = "probe", probeTimeout
 	s, closeView := openView(ctx, r.worker, r.record, v)

@@ -68,8 +68,8 @@ func (r *rig) startCrowd(program uint64) error {
 
 // awaitCrowd waits until the last crowd has ended.
 func (r *rig) awaitCrowd(ctx context.Context) error {
-	if c := r.crowd; c != nil && !c.AwaitFor(ctx, patience, func() bool { return c.ended }) {
-		return unwell{fmt.Errorf("crowd-%d didn't end within %v", r.crowds, patience)}
+	if c := r.crowd; c != nil && !c.AwaitFor(ctx, healTimeout, func() bool { return c.ended }) {
+		return notRecovered{fmt.Errorf("crowd-%d didn't end within %v", r.crowds, healTimeout)}
 	}
 	return nil
 }
@@ -121,8 +121,8 @@ func (r *rig) badParent(ctx context.Context, _ string) (func() error, error) {
 func (r *rig) startNewProgram(ctx context.Context) error {
 	if err := r.startCrowd(r.rand.Uint64()); err != nil {
 		return err
-	} else if !r.awaitFollowers(ctx, patience) {
-		return unwell{fmt.Errorf("crowd-%d didn't start within %v", r.crowds, patience)}
+	} else if !r.awaitFollowers(ctx, healTimeout) {
+		return notRecovered{fmt.Errorf("crowd-%d didn't start within %v", r.crowds, healTimeout)}
 	}
 	return nil
 }
@@ -143,11 +143,11 @@ func (r *rig) spoilMember(ctx context.Context, who string) (heal func() error, e
 	}
 	agents, libraries := crowdMembers(r.lab)
 	c, began, waiting := r.crowd, time.Now(), slices.Concat(agents, libraries)
-	if err == nil && !c.AwaitFor(ctx, patience, func() bool {
+	if err == nil && !c.AwaitFor(ctx, healTimeout, func() bool {
 		waiting = slices.DeleteFunc(waiting, func(name string) bool { return name == who || slices.Contains(c.said, name) })
 		return len(waiting) == 0
 	}) {
-		r.record.note(event{Kind: heldUp, Who: who, What: fmt.Sprintf("it was %s, and %v hadn't finished after %v", how, waiting, patience)})
+		r.record.note(event{Kind: heldUp, Who: who, What: fmt.Sprintf("it was %s, and %v hadn't finished after %v", how, waiting, healTimeout)})
 	}
 	r.say("  %s is %s; the others took %.1f s", who, how, time.Since(began).Seconds())
 	return heal, err

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// patience is how long anything may take once all faults have healed.
-	patience = 2 * time.Minute
+	// healTimeout is how long anything may take once all faults have healed.
+	healTimeout = 2 * time.Minute
 	// jobPeriod is how long a named pin is used. Its name comes from the clock, so
 	// clients on any machine meet without talking.
 	jobPeriod = 20 * time.Second
@@ -68,7 +68,7 @@ func Record(ctx context.Context, cfg *config.Config, o Clients, path string) err
 	}
 	go func() { running.Wait(); giveUp() }()
 	<-ctx.Done()
-	monitor.Sleep(limit, patience) // A thread that is stuck in a mount can't be interrupted.
+	monitor.Sleep(limit, healTimeout) // A thread that is stuck in a mount can't be interrupted.
 	return record.close()
 }
 

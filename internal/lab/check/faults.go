@@ -167,7 +167,7 @@ func (r *rig) shrinkStore(ctx context.Context, who string) (func() error, error)
 	if err := r.resize(ctx, tinyStore, who); err != nil {
 		return nil, err
 	}
-	err := r.await(ctx, patience/2, func(ctx context.Context) error {
+	err := r.await(ctx, healTimeout/2, func(ctx context.Context) error {
 		report, err := r.stores[who].Status(ctx, &pb.Empty{})
 		if err == nil && report.EvictedBytes == 0 {
 			err = errors.New("nothing was evicted")

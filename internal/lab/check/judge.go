@@ -34,9 +34,9 @@ type trial struct {
 	// unfinished has the clients of whole records that never finished.
 	unfinished []string
 	// wrong has the answers that differ from the truth, by verb.
-	wrong     [verbs]findings
-	strangers findings // views of no snapshot of the source
-	report    Report
+	wrong        [verbs]findings
+	unknownViews findings // views of no snapshot of the source
+	report       Report
 }
 
 // Judge holds records against the truth. Their machines' clocks differ by skew at
@@ -95,7 +95,7 @@ func (t *trial) hear(record string, truth Truth) error {
 			var err error
 			if answers, err = truth(v.Snapshot); err != nil {
 				if answers = nil; !errors.Is(err, errUnsurveyed) {
-					t.strangers.add("%s, which isn't the source's: %v", v, err)
+					t.unknownViews.add("%s, which isn't the source's: %v", v, err)
 				}
 			}
 			truths.Add(v.Snapshot, answers)

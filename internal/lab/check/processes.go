@@ -74,7 +74,7 @@ func (r *rig) startHelper(name string, stdout io.Writer, args ...string) (*exec.
 // finishClients has the clients open their last views, and waits for them.
 func (r *rig) finishClients(ctx context.Context) error {
 	r.clients.signal(syscall.SIGTERM)
-	ctx, cancel := context.WithTimeout(ctx, patience+attemptTime)
+	ctx, cancel := context.WithTimeout(ctx, healTimeout+attemptTime)
 	defer cancel()
 	for range r.workers() {
 		select {

@@ -85,7 +85,7 @@ func (t *trial) noStartingOver() (f findings) {
 }
 
 func (t *trial) oneSnapshot() (f findings) {
-	f.join(t.strangers, t.wrong[stat], t.wrong[list])
+	f.join(t.unknownViews, t.wrong[stat], t.wrong[list])
 	first := t.snapshots()
 	for _, v := range t.views {
 		if other := first[v.Number]; other != nil && other.Snapshot != v.Snapshot {
@@ -262,12 +262,12 @@ func (t *trial) recovers() findings {
 	for _, c := range t.slow {
 		wait := t.sinceFault(time.Unix(0, c.At), time.Duration(c.Millis)*time.Millisecond)
 		t.report.LongestAfter = max(t.report.LongestAfter, wait.Seconds())
-		if wait > patience && t.inLab() {
+		if wait > healTimeout && t.inLab() {
 			f.add("%s: %s waited %v with no fault", c.view, c.Question, wait)
 		}
 	}
 	for _, name := range t.unfinished {
-		f.add("%s couldn't open and read a last view within %v", name, patience)
+		f.add("%s couldn't open and read a last view within %v", name, healTimeout)
 	}
 	if len(t.events[clientFinished]) == 0 {
 		f.add("no client lasted until the end")

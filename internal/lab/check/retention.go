@@ -39,11 +39,11 @@ type oldJob struct {
 
 // startOldJob returns once the head lacks some of a new pin's contents.
 func (r *rig) startOldJob(ctx context.Context, subtree string) (*oldJob, error) {
-	j := &oldJob{rig: r, view: &viewEntry{Client: "probe", Pin: fmt.Sprint("old-", time.Now().UnixNano()), Subtree: subtree, Timeout: patience}}
+	j := &oldJob{rig: r, view: &viewEntry{Client: "probe", Pin: fmt.Sprint("old-", time.Now().UnixNano()), Subtree: subtree, Timeout: healTimeout}}
 	if err := j.open(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.await(ctx, patience, j.findChanged); err != nil {
+	if err := r.await(ctx, healTimeout, j.findChanged); err != nil {
 		j.end(ctx)
 		return nil, void(err)
 	}
@@ -52,10 +52,10 @@ func (r *rig) startOldJob(ctx context.Context, subtree string) (*oldJob, error) 
 
 // open gives the job a new view of its pin.
 func (j *oldJob) open(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, healTimeout)
 	defer cancel()
 	if j.subject, j.closeView = openView(ctx, j.worker, j.record, j.view); j.subject == nil {
-		return unwell{errors.New(j.view.Err)}
+		return notRecovered{errors.New(j.view.Err)}
 	}
 	return nil
 }
@@ -67,7 +67,7 @@ func (j *oldJob) end(ctx context.Context) {
 
 // findChanged sorts the job's files anew, and fails if the head has changed too few.
 func (j *oldJob) findChanged(ctx context.Context) error {
-	head, closeHead, err := openLibrary(ctx, j.worker, &viewEntry{Subtree: j.view.Subtree, Timeout: patience})
+	head, closeHead, err := openLibrary(ctx, j.worker, &viewEntry{Subtree: j.view.Subtree, Timeout: healTimeout})
 	if err != nil {
 		return err
 	}
@@ -125,10 +125,10 @@ func (j *oldJob) readCold(ctx context.Context) (failures int, err error) {
 
 // evict takes a pin's files at or below a path from the stores, but for evacuated ones.
 func (r *rig) evict(ctx context.Context, pin, path string) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, healTimeout)
 	defer cancel()
 	if err := lab.Program(r.options.Program).Run(ctx, r.lab.Config("catalog-0"), nil, "evict", path, "--pin", pin); err != nil {
-		return unwell{err}
+		return notRecovered{err}
 	}
 	return nil
 }
@@ -194,7 +194,7 @@ func (j *oldJob) evacuate(ctx context.Context) error {
 		return err
 	}
 	j.budgetEnds = time.Now().Add(budgetTime)
-	return void(j.await(ctx, patience, func(ctx context.Context) error {
+	return void(j.await(ctx, healTimeout, func(ctx context.Context) error {
 		reply, err := j.site.Control().Pins(ctx, &pb.Empty{})
 		if err == nil && slices.ContainsFunc(reply.Pins, func(pin *pb.Pin) bool { return pin.Hold == j.view.Number }) {
 			err = fmt.Errorf("snapshot %d wasn't evacuated: %s", j.view.Number, j.catalogProblems(ctx))
@@ -207,8 +207,8 @@ func (j *oldJob) evacuate(ctx context.Context) error {
 func (j *oldJob) finish(ctx context.Context) error {
 	defer j.end(ctx)
 	// Files that have changed since the evacuation must last too.
-	if err := j.await(ctx, patience, j.findChanged); err != nil {
-		return unwell{err}
+	if err := j.await(ctx, healTimeout, j.findChanged); err != nil {
+		return notRecovered{err}
 	}
 	_, err := j.readCold(ctx)
 	return err

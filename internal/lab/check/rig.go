@@ -53,7 +53,7 @@ type rig struct {
 	rand      *rand.Rand
 	leftOut   map[string]string
 	dir       string
-	diary     *os.File
+	faultLog  *os.File
 	record    *recorder
 	truth     Truth
 	surveying atomic.Int32 // snapshots
@@ -118,10 +118,10 @@ func (r *rig) background(task func(context.Context) error) {
 
 // build leaves a sound lab, a backup of each disk, and running clients.
 func (r *rig) build(ctx context.Context) (err error) {
-	if r.diary, err = os.Create(filepath.Join(r.dir, "faults.log")); err != nil {
+	if r.faultLog, err = os.Create(filepath.Join(r.dir, "faults.log")); err != nil {
 		return err
 	}
-	r.undo(r.diary.Close)
+	r.undo(r.faultLog.Close)
 	if r.record, err = newRecorder(filepath.Join(r.dir, "lab.record")); err != nil {
 		return err
 	}
@@ -132,7 +132,7 @@ func (r *rig) build(ctx context.Context) (err error) {
 		}
 	}
 	r.undo(func() error { return r.lab.Stop(lab.All) })
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, healTimeout)
 	defer cancel()
 	if err := r.lab.Start(ctx, lab.All); err != nil {
 		return err

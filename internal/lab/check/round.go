@@ -135,7 +135,7 @@ func (r *rig) kill(who string) error {
 
 // start starts what isn't running. Like a service manager, it tries a few times.
 func (r *rig) start(ctx context.Context, who string) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, healTimeout)
 	defer cancel()
 	for range 3 {
 		if err = r.lab.Start(ctx, who); err == nil {
@@ -144,7 +144,7 @@ func (r *rig) start(ctx context.Context, who string) (err error) {
 		r.say("start %s: %v", who, err)
 		r.noteCrashes()
 	}
-	return unwell{err}
+	return notRecovered{err}
 }
 
 func (r *rig) noteCrashes() {

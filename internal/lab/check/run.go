@@ -76,8 +76,8 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	return report, os.RemoveAll(r.dir)
 }
 
-// unwell is the lab's failure to recover. Any other error is the checker's own.
-type unwell struct{ error }
+// notRecovered is the lab's failure to recover. Any other error is the checker's own.
+type notRecovered struct{ error }
 
 func (r *rig) exercise(ctx context.Context, deck []fault) error {
 	for _, f := range deck {
@@ -90,7 +90,7 @@ func (r *rig) exercise(ctx context.Context, deck []fault) error {
 	if err == nil {
 		err = errors.Join(r.settle(ctx), r.settleStores(ctx), r.awaitCrowd(ctx))
 	}
-	if errors.As(err, new(unwell)) && ctx.Err() == nil {
+	if errors.As(err, new(notRecovered)) && ctx.Err() == nil {
 		r.record.note(event{Kind: stuck, Who: "the lab", What: err.Error()})
 		return nil
 	} else if err != nil {
@@ -100,7 +100,7 @@ func (r *rig) exercise(ctx context.Context, deck []fault) error {
 	if err := r.finishClients(ctx); err != nil {
 		return err
 	}
-	if err = r.await(ctx, patience+pinLifetime, r.released); err == nil {
+	if err = r.await(ctx, healTimeout+pinLifetime, r.released); err == nil {
 		err = r.awaitReclaiming(ctx)
 	}
 	if err != nil {
@@ -152,5 +152,5 @@ func (r *rig) inflict(ctx context.Context, deck []fault) error {
 
 func (r *rig) say(format string, args ...any) {
 	line := fmt.Sprintf("%s %s\n", clock(time.Now()), fmt.Sprintf(format, args...))
-	_, _ = io.WriteString(io.MultiWriter(r.diary, r.options.Progress), line) // The record has what counts.
+	_, _ = io.WriteString(io.MultiWriter(r.faultLog, r.options.Progress), line) // The record has what counts.
 }

@@ -52,7 +52,7 @@ func (r *rig) pinAs(ctx context.Context, user *pb.Owner, name string, sharing pb
 // left to lapse, so that other faults meet them.
 func (r *rig) takeAllPins(ctx context.Context, _ string) (func() error, error) {
 	const callers = 64
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, healTimeout)
 	defer cancel()
 	var taking errgroup.Group
 	var taken atomic.Int64
@@ -78,7 +78,7 @@ func (r *rig) takeAllPins(ctx context.Context, _ string) (func() error, error) {
 // takeOthersPin has one user take a name before another does, and then try every way to join,
 // share or end the other's pin.
 func (r *rig) takeOthersPin(ctx context.Context, _ string) (func() error, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, healTimeout)
 	defer cancel()
 	name := fmt.Sprint("job-", time.Now().UnixNano())
 	squatted, err := r.pinAs(ctx, intruder, name, pb.Sharing_SHARING_SHARED)
@@ -127,7 +127,7 @@ func (r *rig) hugeXattrs(ctx context.Context, _ string) (func() error, error) {
 		return nil, err
 	}
 	w := r.newProbe()
-	if err := r.await(ctx, patience, func(ctx context.Context) error {
+	if err := r.await(ctx, healTimeout, func(ctx context.Context) error {
 		err := errors.New("no snapshot has all of the file")
 		r.visit(ctx, w, &viewEntry{}, func() {
 			if _, missing := w.subject.stat(fmt.Sprint(hostileFile, links-1)); missing == nil {
@@ -159,7 +159,7 @@ func (r *rig) abandonReads(ctx context.Context, _ string) (func() error, error) 
 	reads = slices.DeleteFunc(reads, func(q question) bool { return slices.Contains(files, file{q.Path, cold.size}) }) // by any name
 
 	// The intruder's views aren't recorded, since nobody waits for their answers.
-	opening, cancel := context.WithTimeout(ctx, patience)
+	opening, cancel := context.WithTimeout(ctx, healTimeout)
 	defer cancel()
 	s, closeLibrary, err := openLibrary(opening, r.worker, &viewEntry{Timeout: abandonAfter, Pin: pin + "-intruder"})
 	defer r.unpin(ctx, pin+"-intruder")

@@ -70,7 +70,7 @@ func (r *rig) await(ctx context.Context, limit time.Duration, try func(context.C
 // settle waits until a new snapshot is on every catalog node, and all of them vote.
 func (r *rig) settle(ctx context.Context) error {
 	var fresh uint64
-	err := r.await(ctx, patience, func(attempt context.Context) error {
+	err := r.await(ctx, healTimeout, func(attempt context.Context) error {
 		r.noteCrashes()
 		if err := r.start(ctx, lab.All); err != nil {
 			return err
@@ -90,15 +90,15 @@ func (r *rig) settle(ctx context.Context) error {
 		return r.catalogsSound(attempt, fresh)
 	})
 	if err != nil {
-		return unwell{err}
+		return notRecovered{err}
 	}
 	return nil
 }
 
 // settleStores waits until the stores have restored their copies.
 func (r *rig) settleStores(ctx context.Context) error {
-	if err := r.await(ctx, patience, func(ctx context.Context) error { return errors.Join(r.verifyStore(ctx), r.storesSound(ctx)) }); err != nil {
-		return unwell{err}
+	if err := r.await(ctx, healTimeout, func(ctx context.Context) error { return errors.Join(r.verifyStore(ctx), r.storesSound(ctx)) }); err != nil {
+		return notRecovered{err}
 	}
 	return nil
 }
@@ -148,7 +148,7 @@ func (r *rig) released(ctx context.Context) error {
 // together.
 func (r *rig) awaitReclaiming(ctx context.Context) error {
 	untidy := maps.Clone(r.catalogs)
-	return r.await(ctx, patience, func(ctx context.Context) (failures error) {
+	return r.await(ctx, healTimeout, func(ctx context.Context) (failures error) {
 		for name, node := range untidy {
 			if report, err := node.Status(ctx, &pb.Empty{}); err != nil || report.Catalogs[0].Snapshots > idleTrees {
 				failures = errors.Join(failures, err, fmt.Errorf("%s keeps too many trees: %v", name, report.GetCatalogs()))

@@ -104,7 +104,7 @@ func (r *rig) surveyZFS(seen map[string]bool, surveys string) (err error) {
 
 // mountSnapshot waits while the source is mounting or unmounting the same one.
 func mountSnapshot(name, at string) (err error) {
-	for began := time.Now(); time.Since(began) < patience; time.Sleep(surveyPause) {
+	for began := time.Now(); time.Since(began) < healTimeout; time.Sleep(surveyPause) {
 		if err = unix.Mount(name, at, "zfs", unix.MS_RDONLY, ""); !errors.Is(err, unix.EBUSY) {
 			break
 		}

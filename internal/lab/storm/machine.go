@@ -231,14 +231,14 @@ func (m *machine) start(ctx context.Context) error {
 	return m.cluster.Start(ctx, lab.Workers)
 }
 
-func (m *machine) crew(plan workload.Plan) (*workload.Crew, error) {
+func (m *machine) group(plan workload.Plan) (*workload.Group, error) {
 	team := &burst.Team{Plan: plan, Program: m.Program, MountDir: filepath.Join(m.Dir, "mounts"), KeepMounts: true, LookAhead: m.LookAhead}
 	team.SiteConfig = m.cluster.Config(siteConfig)
 	team.First, team.Count = m.workersOn(m.Index)
 	for _, name := range m.names() {
 		team.Configs = append(team.Configs, m.cluster.Config(name))
 	}
-	return team.Crew()
+	return team.Group()
 }
 
 // round runs one burst, and reports it.
@@ -254,12 +254,12 @@ func (m *machine) round(ctx context.Context, plan workload.Plan) (err error) {
 	if r.Touched, err = m.touched(); err != nil {
 		return err
 	}
-	var crew *workload.Crew
+	var group *workload.Group
 	if m.role == worker {
-		if crew, err = m.crew(plan); err != nil {
+		if group, err = m.group(plan); err != nil {
 			return err
 		}
-		m.member.show(crew.Progress)
+		m.member.show(group.Progress)
 		defer m.member.show(nil)
 	}
 	meter, err := newMeter(m.cluster, m.member.LocalAddr())
@@ -289,15 +289,15 @@ func (m *machine) round(ctx context.Context, plan workload.Plan) (err error) {
 	if m.Profile && m.rank == 0 {
 		working.Go(func() { profileErr = m.profile(during, start) })
 	}
-	if crew != nil {
+	if group != nil {
 		working.Go(func() {
 			r.Workers = new(workload.Result)
-			*r.Workers, workErr = crew.Run(during, start)
+			*r.Workers, workErr = group.Run(during, start)
 		})
 	} else if m.role == source && plan.DiffSnapshot != 0 {
 		working.Go(func() { r.DiffSeconds, workErr = m.shipDiff(ctx, start) })
 	}
-	endFaults, hit, err := m.watch(ctx, crew)
+	endFaults, hit, err := m.watch(ctx, group)
 	stop()
 	working.Wait()
 	for _, name := range m.names() {
@@ -322,15 +322,15 @@ func (m *machine) round(ctx context.Context, plan workload.Plan) (err error) {
 }
 
 // watch returns when the burst is over. It names the processes that the faults killed.
-func (m *machine) watch(ctx context.Context, crew *workload.Crew) (endFaults func() error, killed []string, _ error) {
+func (m *machine) watch(ctx context.Context, group *workload.Group) (endFaults func() error, killed []string, _ error) {
 	endFaults = func() error { return nil }
 	for {
 		word, err := m.member.next(ctx)
 		if err != nil || word.Victims == nil {
 			return endFaults, killed, err
 		}
-		if crew != nil {
-			crew.Lose(word.Victims.Workers())
+		if group != nil {
+			group.Lose(word.Victims.Workers())
 		}
 		killed = word.Victims.Nodes
 		for _, worker := range word.Victims.Dead {

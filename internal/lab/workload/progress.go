@@ -22,7 +22,7 @@ type Progress struct {
 }
 
 // Progress may be called at any time.
-func (c *Crew) Progress() (p Progress) {
+func (c *Group) Progress() (p Progress) {
 	for _, w := range c.workers {
 		w.update(func(r *WorkerResult) {
 			switch {
@@ -45,7 +45,7 @@ func (c *Crew) Progress() (p Progress) {
 	return p
 }
 
-// Add returns the progress of both crews.
+// Add returns the progress of both groups.
 func (p Progress) Add(o Progress) Progress {
 	for i, n := range o.Passed {
 		p.Passed[i] += n

@@ -135,7 +135,7 @@ func (w *worker) readFiles(ctx context.Context, view *View, files []file, thread
 // readShard reads small files in random order. Like a loader with an index, it lists
 // nothing.
 func (w *worker) readShard(ctx context.Context, check *checker) error {
-	plan, all := w.crew.plan, w.crew.model.Slices()
+	plan, all := w.group.plan, w.group.model.Slices()
 	chosen := sample{limit: math.MaxInt, random: plan.random(^uint64(w.number))}
 	var shares []string
 	var mine func(*synthetic.Entry) bool
@@ -248,9 +248,9 @@ func (w *worker) runScript(ctx context.Context, view *View) error {
 	if !isMount {
 		return errors.New("only a mount can run Python")
 	}
-	printed, err := w.crew.plan.python(ctx, string(home))
-	if err == nil && !bytes.Equal(printed, w.crew.printed) {
-		return wrong("bin/python3", "printed %.200q, and on the local disk %.200q", printed, w.crew.printed)
+	printed, err := w.group.plan.python(ctx, string(home))
+	if err == nil && !bytes.Equal(printed, w.group.printed) {
+		return wrong("bin/python3", "printed %.200q, and on the local disk %.200q", printed, w.group.printed)
 	}
 	return err
 }

@@ -39,7 +39,7 @@ type file struct {
 }
 
 type worker struct {
-	crew   *Crew
+	group  *Group
 	number int
 	read   atomic.Int64 // bytes
 	shared atomic.Int64 // files
@@ -57,7 +57,7 @@ func (w *worker) update(change func(*WorkerResult)) {
 }
 
 func (w *worker) mark() {
-	w.update(func(r *WorkerResult) { r.Seconds = append(r.Seconds, time.Since(w.crew.start).Seconds()) })
+	w.update(func(r *WorkerResult) { r.Seconds = append(r.Seconds, time.Since(w.group.start).Seconds()) })
 }
 
 // run works until ctx ends, which is no failure in itself.
@@ -75,7 +75,7 @@ func (w *worker) run(ctx context.Context) {
 }
 
 func (w *worker) work(ctx context.Context) error {
-	c, job := w.crew, w.number/jobWorkers
+	c, job := w.group, w.number/jobWorkers
 	launch := c.start.Add(c.plan.launch(job))
 	if !monitor.Sleep(ctx, time.Until(launch)) {
 		return ctx.Err()
@@ -146,7 +146,7 @@ func (w *worker) list(ctx context.Context, check *checker, share string, shard *
 	if err != nil {
 		return nil, err
 	}
-	large := sample{limit: streamFiles, random: w.crew.plan.random(uint64(w.number) + 1)}
+	large := sample{limit: streamFiles, random: w.group.plan.random(uint64(w.number) + 1)}
 	for todo := []file{{share, top}}; len(todo) > 0; {
 		dir, entries := todo[len(todo)-1], int64(0)
 		todo = todo[:len(todo)-1]
@@ -203,7 +203,7 @@ func (w *worker) readShared(ctx context.Context, view *View, reads []synthetic.S
 	return w.inOrder(ctx, view, threads, len(reads), func(ctx context.Context, check *checker, i int) error {
 		read := &reads[i]
 		err := check.absent(read.Missing)
-		if err == nil && read.File != nil && w.crew.plan.Variant == Faults {
+		if err == nil && read.File != nil && w.group.plan.Variant == Faults {
 			flushed.Do(func() { err = check.touch(read.Path) })
 		}
 		if err == nil && read.File == nil {

@@ -24,16 +24,16 @@ func (*fixed) Await(context.Context, uint64) error                { return nil }
 func (f *fixed) Join(context.Context, int, string) (*View, error) { return (*View)(f), nil }
 
 func run(t *testing.T, plan Plan, view View) *Report {
-	crew, err := NewCrew(plan, (*fixed)(&view), 0, plan.Workers)
+	group, err := NewGroup(plan, (*fixed)(&view), 0, plan.Workers)
 	require.NoError(t, err)
 	ctx, stop := context.WithCancel(t.Context())
 	go func() {
-		for ctx.Err() == nil && crew.Progress().Settled() < plan.Workers {
+		for ctx.Err() == nil && group.Progress().Settled() < plan.Workers {
 			time.Sleep(time.Millisecond)
 		}
 		stop()
 	}()
-	result, err := crew.Run(ctx, time.Now())
+	result, err := group.Run(ctx, time.Now())
 	require.NoError(t, err)
 	report, err := Merge([]Result{result})
 	require.NoError(t, err)
@@ -246,11 +246,11 @@ func (r recorded) Close() error {
 
 func TestUnderFaultsAFileIsClosedBeforeAnyIsRead(t *testing.T) {
 	plan := Plan{Files: 1000, Seed: 1, Workers: 1, Threads: 1, MaxSize: readyBytes + 1, Variant: Faults}
-	crew, err := NewCrew(plan, nil, 0, 1)
+	group, err := NewGroup(plan, nil, 0, 1)
 	require.NoError(t, err)
-	top, tree := t.TempDir(), crew.model.At(0)
+	top, tree := t.TempDir(), group.model.At(0)
 	require.NoError(t, tree.Write(t.Context(), top))
 	var calls []string
-	require.NoError(t, crew.workers[0].readShared(t.Context(), &View{FS: recorder{Dir(top), &calls}}, tree.SharedReads(), 1))
+	require.NoError(t, group.workers[0].readShared(t.Context(), &View{FS: recorder{Dir(top), &calls}}, tree.SharedReads(), 1))
 	require.Equal(t, []string{"close", "read"}, calls[:2])
 }

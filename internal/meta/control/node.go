@@ -48,7 +48,7 @@ const (
 var ErrConflict = errors.New("the destination's state has changed")
 
 // Node is a catalog node's access to the state. Its calls that need a majority
-// give up after quorum.Patience, with the gRPC code UNAVAILABLE.
+// give up after quorum.CallTimeout, with the gRPC code UNAVAILABLE.
 type Node struct {
 	id       *wire.Identity
 	member   *quorum.Member

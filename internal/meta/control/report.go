@@ -10,7 +10,7 @@ import (
 )
 
 // Report is this node's part of `farsnap status`. Without a majority it takes
-// quorum.Patience, and says what to start.
+// quorum.CallTimeout, and says what to start.
 func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 	surveyed := make(chan *pb.ControlReport, 1)
 	go func() { surveyed <- n.member.Report(ctx) }()

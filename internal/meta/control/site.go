@@ -92,7 +92,7 @@ func (s service) WatchSite(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.Sit
 				return err
 			}
 			sent = site
-		case !pause(stream.Context(), changed, quorum.Patience):
+		case !pause(stream.Context(), changed, quorum.CallTimeout):
 			return stream.Context().Err()
 		}
 	}

@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	// A follower calls an election after 1.5 to 3 s of silence: as patient with a
-	// busy leader as a failover within 5 s allows.
+	// A follower calls an election after 1.5 to 3 s of silence: it waits as long for
+	// a busy leader as a failover within 5 s allows.
 	heartbeatMillis = 100
 	electionTicks   = 15
 

@@ -68,7 +68,7 @@ func (m *Member) join(ctx context.Context, leaderAddress string, held *saved) (e
 // notices that its leader is gone, so it asks.
 func (e *etcd) catchUp(leader pb.QuorumClient) error {
 	for start := time.Now(); time.Since(start) < catchUpTimeout && monitor.Sleep(e.ctx, retryDelay); {
-		if e.Lead() == 0 && time.Since(start) < Patience {
+		if e.Lead() == 0 && time.Since(start) < CallTimeout {
 			continue // a read now would be dropped, and retried only much later
 		}
 		ctx, cancel := context.WithTimeout(e.ctx, surveyTimeout)

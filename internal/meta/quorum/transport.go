@@ -37,24 +37,24 @@ func (m *Member) servePeers(listener net.Listener) {
 			}
 		}),
 	}
-	go func() { _ = m.peers.Serve(m.id.Secure(impatientListener{listener})) }()
+	go func() { _ = m.peers.Serve(m.id.Secure(deadlineListener{listener})) }()
 }
 
-// impatientListener's connections give up on a write that a paused peer doesn't
+// deadlineListener's connections give up on a write that a paused peer doesn't
 // take, as raft's long-lived streams expect.
-type impatientListener struct{ net.Listener }
+type deadlineListener struct{ net.Listener }
 
-type impatientConn struct{ net.Conn }
+type deadlineConn struct{ net.Conn }
 
-func (l impatientListener) Accept() (net.Conn, error) {
+func (l deadlineListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return impatientConn{conn}, nil
+	return deadlineConn{conn}, nil
 }
 
-func (c impatientConn) Write(p []byte) (int, error) {
+func (c deadlineConn) Write(p []byte) (int, error) {
 	if err := c.SetWriteDeadline(time.Now().Add(rafthttp.DefaultConnWriteTimeout)); err != nil {
 		return 0, err
 	}

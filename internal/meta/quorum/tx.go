@@ -22,9 +22,9 @@ import (
 // Quiet begins the keys whose changes don't close Changed.
 const Quiet = "~"
 
-// Patience is how long a call waits for a majority. It is a little shorter than a
+// CallTimeout is how long a call waits for a majority. It is a little shorter than a
 // caller's, so that the caller hears the reason.
-const Patience = 1800 * time.Millisecond
+const CallTimeout = 1800 * time.Millisecond
 
 const (
 	retryDelay = 10 * time.Millisecond
@@ -53,7 +53,7 @@ type Tx struct {
 // drops the writes. fn must be safe to run after its own writes have committed.
 // After a nil result, what fn read and wrote is on a majority of the nodes' disks.
 func (m *Member) Do(ctx context.Context, fn func(*Tx) error) error {
-	limited, cancel := context.WithTimeout(ctx, Patience)
+	limited, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	for {
 		changed := m.Changed()

@@ -95,20 +95,20 @@ func (r *Replica) unusedLocked(hold uint64) bool {
 // the source wants back or no longer has, and those whose evacuation has begun.
 func (r *Replica) toEvacuateLocked(failed map[uint64]rest) (pins []*pb.Pin) {
 	// Another source would answer that all is gone, and the hold would move for nothing.
-	if r.orders == nil || r.orders.reply.Conflict != nil || !r.history.Has(r.state.Head) {
+	if r.lastSync == nil || r.lastSync.reply.Conflict != nil || !r.history.Has(r.state.Head) {
 		return nil
 	}
-	named := slices.DeleteFunc(slices.Clone(r.orders.reply.Evacuate), func(hold uint64) bool {
+	named := slices.DeleteFunc(slices.Clone(r.lastSync.reply.Evacuate), func(hold uint64) bool {
 		return !failed[hold].over() && failed[hold].length >= stubbornRest
 	})
-	named = named[:min(len(named), int(r.orders.reply.EvacuateCount))]
+	named = named[:min(len(named), int(r.lastSync.reply.EvacuateCount))]
 	// The source's choice counts only if it knew which of those have gone.
 	if slices.ContainsFunc(named, r.unusedLocked) {
 		named = nil
 	}
 	for _, pin := range r.state.Pins {
 		due := pin.Hold > pin.Snapshot.GetNumber() || pin.NextHold != 0 ||
-			slices.Contains(named, pin.Hold) || slices.Contains(r.orders.reply.Rescue, pin.Hold) && !pin.LostFiles
+			slices.Contains(named, pin.Hold) || slices.Contains(r.lastSync.reply.Rescue, pin.Hold) && !pin.LostFiles
 		if due && pin.Hold < r.state.Head.Number && failed[pin.Hold].over() {
 			pins = append(pins, pin)
 		}

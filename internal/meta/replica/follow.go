@@ -29,7 +29,7 @@ func (r *Replica) ownWantsLocked() tree.History {
 			wanted = append(wanted, r.numberedLocked(pin.NextHold))
 		}
 	}
-	return tree.History(wanted).With(r.orders.path()...)
+	return tree.History(wanted).With(r.lastSync.path()...)
 }
 
 // numberedLocked finds the snapshot behind a hold, which a pin gives only by number.
@@ -58,12 +58,12 @@ func (r *Replica) nextStepLocked() step {
 	if !known {
 		return step{}
 	}
-	o := outlook{self: r.cfg.Node.Name, own: r.history, wanted: r.wantedLocked(live), neighbours: live, sourcePath: r.orders.path()}
+	o := planInput{self: r.cfg.Node.Name, own: r.history, wanted: r.wantedLocked(live), neighbours: live, sourcePath: r.lastSync.path()}
 	if r.mirrored != nil {
 		o.neighbours = asSuppliers(live, o.self)
 	}
-	if r.orders != nil {
-		o.baseUnknown = r.orders.reply.BaseUnknown && r.orders.newest.Same(r.history.Newest())
+	if r.lastSync != nil {
+		o.baseUnknown = r.lastSync.reply.BaseUnknown && r.lastSync.newest.Same(r.history.Newest())
 	}
 	return o.next()
 }
@@ -120,7 +120,7 @@ func (r *Replica) dropDamaged(damage error) error {
 	live, known := r.liveLocked()
 	head := r.headLocked()
 	supplied := slices.ContainsFunc(live, func(n holdings) bool { return n.snapshots.Has(head) }) ||
-		r.orders != nil && r.orders.path().Has(head) && len(r.linkFailure.List()) == 0
+		r.lastSync != nil && r.lastSync.path().Has(head) && len(r.linkFailure.List()) == 0
 	if !known || !supplied {
 		r.mu.Unlock()
 		return fmt.Errorf("%w; no other node has the head, and the source is out of reach", damage)
@@ -134,7 +134,7 @@ func (r *Replica) dropDamaged(damage error) error {
 
 func (r *Replica) fetch(ctx context.Context, s step) error {
 	r.mu.Lock()
-	from, lost := r.source, func() bool { return !r.orders.path().Has(s.fetch) }
+	from, lost := r.source, func() bool { return !r.lastSync.path().Has(s.fetch) }
 	if n := r.neighbours[s.sender]; n != nil {
 		from, lost = n.remote, func() bool { return !n.up }
 	} else if s.sender != "" {

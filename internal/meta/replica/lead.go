@@ -18,33 +18,33 @@ import (
 )
 
 const (
-	// syncPatience is well over the length of the source's long poll.
-	syncPatience = 15 * time.Second
+	// syncTimeout is well over the length of the source's long poll.
+	syncTimeout = 15 * time.Second
 	// leastCall is well over a round trip, so that a stream of new pins can't keep
 	// every answer from arriving.
 	leastCall = 500 * time.Millisecond
 )
 
-// orders is the source's answer, with what it was an answer to.
-type orders struct {
+// syncResult is the source's answer, with what it was an answer to.
+type syncResult struct {
 	reply     *pb.SyncReply
 	state     *control.State
 	newest    tree.Snapshot
 	snapshots tree.History // reply.Path
 }
 
-func (o *orders) path() tree.History {
+func (o *syncResult) path() tree.History {
 	if o == nil {
 		return nil
 	}
 	return o.snapshots
 }
 
-func (o *orders) lend() bool { return o != nil && o.reply.Lend }
+func (o *syncResult) lend() bool { return o != nil && o.reply.Lend }
 
 func (r *Replica) lead(ctx context.Context) {
 	r.mu.Update(func() { r.leading = true })
-	defer r.mu.Update(func() { r.leading, r.orders = false, nil })
+	defer r.mu.Update(func() { r.leading, r.lastSync = false, nil })
 	together(ctx, r.sync, r.publish, r.lend, r.evacuate)
 }
 
@@ -60,15 +60,15 @@ func (r *Replica) sync(ctx context.Context) {
 		r.mu.Lock()
 		state, history := r.state, r.history
 		r.mu.Unlock()
-		word := r.word(state, history)
-		request := proto.CloneOf(word)
+		sent := r.syncRequest(state, history)
+		request := proto.CloneOf(sent)
 		request.Last, request.Term, request.Checked = last, term, checked
 
 		call, cancel := context.WithCancel(ctx)
 		go func() {
 			defer cancel()
 			r.mu.AwaitFor(call, leastCall, func() bool { return !r.state.Head.Same(state.Head) })
-			r.mu.Await(call, func() bool { return !proto.Equal(word, r.word(r.state, r.history)) })
+			r.mu.Await(call, func() bool { return !proto.Equal(sent, r.syncRequest(r.state, r.history)) })
 		}()
 		reply, err := r.ask(call, client, request)
 		replaced := call.Err() != nil
@@ -82,7 +82,7 @@ func (r *Replica) sync(ctx context.Context) {
 		last, checked = reply, true
 		r.source.connect()
 		r.mu.Update(func() {
-			r.orders = &orders{reply: reply, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path)}
+			r.lastSync = &syncResult{reply: reply, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path)}
 		})
 		if !agreed && reply.Conflict == nil && !reply.Lend {
 			offered = cmp.Or(offered, max(reply.Offer.GetNumber(), reply.Acknowledged))
@@ -94,7 +94,7 @@ func (r *Replica) sync(ctx context.Context) {
 // ask tells control that the destination was restored before anything can act
 // on the reply.
 func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.SyncRequest) (*pb.SyncReply, error) {
-	call, cancel := context.WithTimeout(ctx, syncPatience)
+	call, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	reply, err := client.Sync(call, request)
 	if err == nil && (!request.Checked || reply.Acknowledged > request.Head.GetNumber()) {
@@ -103,7 +103,7 @@ func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.S
 	return reply, err
 }
 
-func (r *Replica) word(state *control.State, history tree.History) *pb.SyncRequest {
+func (r *Replica) syncRequest(state *control.State, history tree.History) *pb.SyncRequest {
 	needs := map[uint64]*pb.Need{}
 	var newest *pb.PinMark
 	for _, pin := range state.Pins {
@@ -131,11 +131,11 @@ func (r *Replica) word(state *control.State, history tree.History) *pb.SyncReque
 func (r *Replica) publish(ctx context.Context) {
 	var head, offer tree.Snapshot
 	for r.mu.Await(ctx, func() bool {
-		if r.orders == nil {
+		if r.lastSync == nil {
 			return false
 		}
-		head, offer = r.state.Head, r.orders.reply.Offer.Tree()
-		return head.Same(r.orders.state.Head) && offer.Number > head.Number && r.majorityHasLocked(offer)
+		head, offer = r.state.Head, r.lastSync.reply.Offer.Tree()
+		return head.Same(r.lastSync.state.Head) && offer.Number > head.Number && r.majorityHasLocked(offer)
 	}) {
 		if err := r.control.Publish(ctx, head, offer); err != nil && !errors.Is(err, control.ErrConflict) {
 			monitor.Sleep(ctx, retryDelay)

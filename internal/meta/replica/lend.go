@@ -14,7 +14,7 @@ import (
 // The source's own TLS runs through them, so they give it no more than its
 // certificate does.
 func (r *Replica) lend(ctx context.Context) {
-	asked := func() bool { return r.orders.lend() }
+	asked := func() bool { return r.lastSync.lend() }
 	for r.mu.Await(ctx, asked) {
 		ctx, cancel := r.until(ctx, func() bool { return !asked() })
 		var tunnels sync.WaitGroup

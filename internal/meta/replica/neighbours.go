@@ -17,8 +17,8 @@ import (
 
 const (
 	heartbeat = time.Second
-	// neighbourPatience is how long a neighbour may be silent and count as up.
-	neighbourPatience = 3 * time.Second
+	// neighbourTimeout is how long a neighbour may be silent and count as up.
+	neighbourTimeout = 3 * time.Second
 )
 
 // neighbour is another catalog node.
@@ -96,7 +96,7 @@ func (r *Replica) watchNeighbour(ctx context.Context, n *neighbour) {
 	// No node's holdings are these, so that the first answer comes at once.
 	unknown := &pb.NodeHoldings{Receiving: &pb.Snapshot{}}
 	for last := unknown; ctx.Err() == nil; {
-		call, cancel := context.WithTimeout(ctx, neighbourPatience)
+		call, cancel := context.WithTimeout(ctx, neighbourTimeout)
 		now, err := client.Holdings(call, last)
 		cancel()
 		r.mu.Update(func() {

@@ -6,8 +6,8 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-// outlook is all that decides a node's next step.
-type outlook struct {
+// planInput is all that decides a node's next step.
+type planInput struct {
 	self       string
 	own        tree.History
 	wanted     tree.History
@@ -30,7 +30,7 @@ type step struct {
 
 // next works through the wanted snapshots in order. It passes over one that
 // nobody can supply, so that a lost pin doesn't stop replication.
-func (o outlook) next() step {
+func (o planInput) next() step {
 	newest := o.own.Newest()
 	for _, want := range o.wanted {
 		if o.own.Has(want) {
@@ -51,7 +51,7 @@ func (o outlook) next() step {
 
 // supplier prefers a neighbour's diff, then a neighbour's whole tree. Failing those,
 // the leader uses the WAN, and the others take what it is receiving as it arrives.
-func (o outlook) supplier(want, base tree.Snapshot) (step, bool) {
+func (o planInput) supplier(want, base tree.Snapshot) (step, bool) {
 	for _, whole := range []bool{false, true} {
 		for _, n := range o.neighbours {
 			if n.snapshots.Has(want) && (whole || n.snapshots.Has(base)) {
@@ -71,7 +71,7 @@ func (o outlook) supplier(want, base tree.Snapshot) (step, bool) {
 }
 
 // coming reports whether the leader wants a snapshot and hasn't passed it by.
-func (o outlook) coming(want tree.Snapshot) bool {
+func (o planInput) coming(want tree.Snapshot) bool {
 	return slices.ContainsFunc(o.neighbours, func(n holdings) bool {
 		return n.wanted.Has(want) && n.snapshots.Newest().Number < want.Number
 	})
@@ -81,7 +81,7 @@ func (o outlook) coming(want tree.Snapshot) bool {
 // an offer that was withdrawn. To drop anything wanted it needs one neighbour with
 // all that it has itself: with less, two nodes could each rely on the other. Nodes
 // that lack the same snapshot go back in turn.
-func (o outlook) mayRewind(want tree.Snapshot, fromSource bool) bool {
+func (o planInput) mayRewind(want tree.Snapshot, fromSource bool) bool {
 	useful := slices.DeleteFunc(slices.Clone(o.own), func(s tree.Snapshot) bool { return !o.wanted.Has(s) })
 	if useful.Newest().Number < want.Number {
 		return true

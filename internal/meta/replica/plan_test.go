@@ -38,7 +38,7 @@ func TestNextStep(t *testing.T) {
 		{name: "never back from the only head", own: "5", wanted: "3 5", source: "3 5"},
 		{name: "back from a withdrawn offer", own: "4 5'", wanted: "4 5", source: "4 5", want: step{fetch: snapshot("5"), rewind: true}},
 	} {
-		o := outlook{self: "b", own: history(c.own), wanted: history(c.wanted), neighbours: c.neighbours, sourcePath: history(c.source)}
+		o := planInput{self: "b", own: history(c.own), wanted: history(c.wanted), neighbours: c.neighbours, sourcePath: history(c.source)}
 		assert.Equal(t, c.want, o.next(), c.name)
 	}
 }
@@ -69,7 +69,7 @@ func TestNodesNeverLoseAWantedSnapshotAndCatchUpWithACompleteOne(t *testing.T) {
 				if round < 20 && rapid.Bool().Draw(t, "idle") {
 					continue
 				}
-				s := outlook{self: n.name, own: n.snapshots, wanted: wanted, neighbours: slices.Delete(slices.Clone(view), i, i+1)}.next()
+				s := planInput{self: n.name, own: n.snapshots, wanted: wanted, neighbours: slices.Delete(slices.Clone(view), i, i+1)}.next()
 				if s.rewind {
 					nodes[i].snapshots = slices.DeleteFunc(slices.Clone(n.snapshots), func(own tree.Snapshot) bool { return own.Number >= s.fetch.Number })
 				} else {

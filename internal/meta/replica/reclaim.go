@@ -52,7 +52,7 @@ func (r *Replica) keepLocked() func(tree.Snapshot) bool {
 	if r.mirrored != nil {
 		return mirrorKeeps(r.wantedLocked(live))
 	}
-	if !known || !r.state.Complete || r.orders.lend() {
+	if !known || !r.state.Complete || r.lastSync.lend() {
 		return nil
 	}
 	from, spared := r.state.Head.Number, r.wantedLocked(live).With(r.history.Newest())

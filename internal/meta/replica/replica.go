@@ -53,8 +53,8 @@ type Replica struct {
 	state      *control.State // the last read; nil before the first
 	neighbours map[string]*neighbour
 	leading    bool
-	orders     *orders   // nil unless leading
-	moving     []*pb.Pin // of the evacuation under way, though some may have ended
+	lastSync   *syncResult // nil unless leading
+	moving     []*pb.Pin   // of the evacuation under way, though some may have ended
 	transfers  transfers
 	report     sourceReport
 }

@@ -20,7 +20,7 @@ import (
 
 const (
 	reportInterval = time.Second
-	reportPatience = 5 * time.Second
+	reportTimeout  = 5 * time.Second
 )
 
 var (
@@ -115,7 +115,7 @@ func (r *Replica) watchSource(ctx context.Context) {
 }
 
 func (r *Replica) askForReport(ctx context.Context) (*pb.SourceReport, error) {
-	ctx, cancel := context.WithTimeout(ctx, reportPatience)
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	asked := time.Now()
 	report, err := pb.NewSourceClient(r.source.calls()).Report(ctx, &pb.Empty{})

@@ -47,7 +47,7 @@ func (r Ring) Best(id block.ID, usable func(store int) bool) int {
 	return best
 }
 
-// Order returns all stores in the block's order: its owner, the keeper of its
+// Order returns all stores in the block's order: its owner, the holder of its
 // second copy, and those who stand in for them.
 func (r Ring) Order(id block.ID) []int {
 	key := stripeKey(id)

@@ -38,8 +38,8 @@ const (
 	answerWait = 3 * time.Second
 )
 
-// Keeper is safe for concurrent use.
-type Keeper struct {
+// Manager is safe for concurrent use.
+type Manager struct {
 	site      *site.Site
 	highWater *highWater
 	unnamed   unnamedDir
@@ -53,24 +53,24 @@ type Keeper struct {
 	source *pb.SourceNews // from the last renewal
 }
 
-// NewKeeper keeps its high-water mark in dir, or only in memory if dir is empty.
-func NewKeeper(s *site.Site, dir string) (*Keeper, error) {
+// NewManager keeps its high-water mark in dir, or only in memory if dir is empty.
+func NewManager(s *site.Site, dir string) (*Manager, error) {
 	mark, err := openHighWater(dir)
 	if err != nil {
 		return nil, err
 	}
-	k := &Keeper{site: s, highWater: mark, leases: map[*Lease]bool{}, slow: map[*wait]bool{}}
-	if k.unnamed, k.inherited, err = openUnnamedDir(dir); err != nil {
+	m := &Manager{site: s, highWater: mark, leases: map[*Lease]bool{}, slow: map[*wait]bool{}}
+	if m.unnamed, m.inherited, err = openUnnamedDir(dir); err != nil {
 		return nil, err
 	}
-	k.ctx, k.cancel = context.WithCancel(context.Background())
-	go k.renewAll()
-	go k.logStalls()
-	return k, nil
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	go m.renewAll()
+	go m.logStalls()
+	return m, nil
 }
 
 // Close stops renewing. It ends no pin.
-func (k *Keeper) Close() { k.cancel() }
+func (m *Manager) Close() { m.cancel() }
 
 // Request says which pin to join or make.
 type Request struct {
@@ -100,44 +100,44 @@ func OwnerOf(uid uint32) *pb.Owner {
 
 // Acquire joins the live pin of that name, or pins the head. It waits while the
 // destination can't grant one.
-func (k *Keeper) Acquire(ctx context.Context, r Request) (*Lease, error) {
+func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	name, err := ResolveName(r.Name)
 	if err != nil {
 		return nil, err
 	}
-	floor := k.highWater.get()
+	floor := m.highWater.get()
 	request := &pb.PinRequest{
 		Id: uuid.NewString(), Name: name, Subtree: []byte(strings.TrimPrefix(path.Clean("/"+r.Subtree), "/")),
 		Owner: r.Owner, AtLeast: floor, Afresh: r.Afresh, Job: r.Job, Sharing: r.Sharing, JoinOnly: r.JoinOnly,
 		MaxAgeNanos: int64(r.MaxAge),
 	}
 	if r.Name == "" {
-		k.unnamed.add(request.Id)
+		m.unnamed.add(request.Id)
 	}
 	asked := time.Now()
-	reply, err := k.site.Control().Pin(ctx, request)
+	reply, err := m.site.Control().Pin(ctx, request)
 	waitsOf[ForPin].Observe(time.Since(asked).Seconds())
 	if err != nil {
 		if ctx.Err() != nil {
 			// The pin may have been made all the same. Others may have joined a named one.
 			if r.Name == "" {
-				go k.unpin(request.Id, r.Owner)
+				go m.unpin(request.Id, r.Owner)
 			}
 			return nil, fmt.Errorf("wait for a pin: %w", err)
 		}
-		k.unnamed.remove(request.Id)
+		m.unnamed.remove(request.Id)
 		if status.Code(err) == codes.OutOfRange {
 			return nil, fmt.Errorf("%w: %s", ErrTooOld, status.Convert(err).Message())
 		}
 		return nil, errors.New(status.Convert(err).Message())
 	}
-	l := k.Resume(reply.Pin)
+	l := m.Resume(reply.Pin)
 	l.made, l.behind = reply.Pin.Id == request.Id, behind(reply, time.Now())
 	number := reply.Pin.Snapshot.GetNumber()
 	if l.made && number < floor {
 		err = Useless{fmt.Errorf("the destination offered snapshot %d after this worker has shown %d; let it catch up, and try again", number, floor)}
 	} else {
-		err = k.highWater.raise(number)
+		err = m.highWater.raise(number)
 	}
 	if err != nil {
 		return nil, l.Abandon(ctx, err)
@@ -146,100 +146,100 @@ func (k *Keeper) Acquire(ctx context.Context, r Request) (*Lease, error) {
 }
 
 // Resume takes up a pin that this worker had before a restart.
-func (k *Keeper) Resume(pin *pb.Pin) *Lease {
+func (m *Manager) Resume(pin *pb.Pin) *Lease {
 	if pin.Name == "" {
-		k.unnamed.add(pin.Id)
+		m.unnamed.add(pin.Id)
 	}
-	l := &Lease{keeper: k, pin: pin}
+	l := &Lease{manager: m, pin: pin}
 	l.live, l.end = context.WithCancel(context.Background())
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.leases[l] = true
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.leases[l] = true
 	return l
 }
 
 // renewAll also calls at the start of each epoch, with or without pins: the catalog
 // nodes may have been restored, and wait only a few seconds for what this worker knows.
-func (k *Keeper) renewAll() {
+func (m *Manager) renewAll() {
 	var told int64 // the epoch
-	for k.ctx.Err() == nil {
-		current, err := k.site.Current(k.ctx)
+	for m.ctx.Err() == nil {
+		current, err := m.site.Current(m.ctx)
 		if err != nil {
 			return
 		}
-		if err := k.renew(k.ctx, current.Epoch != told); err == nil {
+		if err := m.renew(m.ctx, current.Epoch != told); err == nil {
 			told = current.Epoch
-		} else if k.ctx.Err() == nil {
+		} else if m.ctx.Err() == nil {
 			slog.Warn("can't renew pins", "error", err)
 		}
-		k.awaitRenewal(current)
+		m.awaitRenewal(current)
 	}
 }
 
 // awaitRenewal returns after the interval, at a new epoch, or soon while calls are slow.
 // The interval varies, so that workers which started together drift apart.
-func (k *Keeper) awaitRenewal(current *pb.Site) {
+func (m *Manager) awaitRenewal(current *pb.Site) {
 	interval := renewInterval
 	if current.PinLifetimeMillis > 0 {
 		interval = min(interval, time.Duration(current.PinLifetimeMillis)*time.Millisecond/4)
 	}
-	ctx, cancel := context.WithTimeout(k.ctx, interval-rand.N(interval/4+1))
+	ctx, cancel := context.WithTimeout(m.ctx, interval-rand.N(interval/4+1))
 	defer cancel()
 	go func() {
 		defer cancel()
 		monitor.Sleep(ctx, slowInterval)
-		k.mu.Await(ctx, func() bool { return len(k.slow) > 0 })
+		m.mu.Await(ctx, func() bool { return len(m.slow) > 0 })
 	}()
 	for site := current; site != nil && site.Epoch == current.Epoch; {
-		site, _ = k.site.Next(ctx, site.Revision) // It is nil once ctx has ended.
+		site, _ = m.site.Next(ctx, site.Revision) // It is nil once ctx has ended.
 	}
 }
 
 // Renew renews every pin now, and learns which have ended.
-func (k *Keeper) Renew(ctx context.Context) error { return k.renew(ctx, false) }
+func (m *Manager) Renew(ctx context.Context) error { return m.renew(ctx, false) }
 
-func (k *Keeper) renew(ctx context.Context, tellMark bool) error {
-	request := &pb.RenewRequest{HighWater: k.highWater.get()}
-	k.mu.Lock()
-	for l := range k.leases {
+func (m *Manager) renew(ctx context.Context, tellMark bool) error {
+	request := &pb.RenewRequest{HighWater: m.highWater.get()}
+	m.mu.Lock()
+	for l := range m.leases {
 		request.Pins = append(request.Pins, l.pin)
 	}
-	k.mu.Unlock()
+	m.mu.Unlock()
 	if len(request.Pins) == 0 && (!tellMark || request.HighWater == 0) {
 		return nil
 	}
-	reply, err := k.site.Control().Renew(ctx, request)
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.source = reply.GetSource()
-	for l := range k.leases {
+	reply, err := m.site.Control().Renew(ctx, request)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.source = reply.GetSource()
+	for l := range m.leases {
 		if slices.Contains(reply.GetEnded(), l.pin.Id) {
 			l.end()
-			delete(k.leases, l)
+			delete(m.leases, l)
 		}
 	}
 	return err
 }
 
-// unpin keeps trying for as long as the keeper is open. A lease ends a pin with a name
+// unpin keeps trying for as long as the manager is open. A lease ends a pin with a name
 // only if it is useless, and that mustn't cost the name.
-func (k *Keeper) unpin(id string, owner *pb.Owner) {
-	if _, err := k.site.Control().Unpin(k.ctx, &pb.UnpinRequest{Id: id, Caller: owner, Withdraw: true}); err == nil {
-		k.unnamed.remove(id)
-	} else if k.ctx.Err() == nil {
+func (m *Manager) unpin(id string, owner *pb.Owner) {
+	if _, err := m.site.Control().Unpin(m.ctx, &pb.UnpinRequest{Id: id, Caller: owner, Withdraw: true}); err == nil {
+		m.unnamed.remove(id)
+	} else if m.ctx.Err() == nil {
 		slog.Warn("can't end a pin; it will lapse", "pin", id, "error", err)
 	}
 }
 
-// Lease is one use of a pin. The keeper renews the pin until Release.
+// Lease is one use of a pin. The manager renews the pin until Release.
 type Lease struct {
-	keeper *Keeper
-	pin    *pb.Pin
-	made   bool // Acquire made the pin
-	behind string
-	live   context.Context
-	end    context.CancelFunc
-	asked  atomic.Pointer[time.Time] // by Over
+	manager *Manager
+	pin     *pb.Pin
+	made    bool // Acquire made the pin
+	behind  string
+	live    context.Context
+	end     context.CancelFunc
+	asked   atomic.Pointer[time.Time] // by Over
 }
 
 // Pin returns the pin, which the caller must not change.
@@ -254,14 +254,14 @@ func (l *Lease) Over(ctx context.Context) bool {
 	if asked := l.asked.Load(); l.live.Err() == nil && (asked == nil || time.Since(*asked) > askInterval) {
 		ctx, cancel := context.WithTimeout(ctx, answerWait)
 		defer cancel()
-		_ = l.keeper.Renew(ctx) // Without an answer, the pin counts as live.
+		_ = l.manager.Renew(ctx) // Without an answer, the pin counts as live.
 		l.asked.Store(new(time.Now()))
 	}
 	return l.live.Err() != nil
 }
 
 // Release stops renewing, and ends a pin that has no name. If the destination is
-// slow to answer, the keeper goes on trying after Release has returned.
+// slow to answer, the manager goes on trying after Release has returned.
 func (l *Lease) Release(ctx context.Context) error { return l.release(ctx, l.pin.Name == "") }
 
 // Useless wraps an error that lies in the pin itself, such as a subtree that its
@@ -279,17 +279,17 @@ func (l *Lease) Abandon(ctx context.Context, why error) error {
 }
 
 func (l *Lease) release(ctx context.Context, unpin bool) error {
-	k := l.keeper
-	k.mu.Lock()
-	delete(k.leases, l)
-	k.mu.Unlock()
+	m := l.manager
+	m.mu.Lock()
+	delete(m.leases, l)
+	m.mu.Unlock()
 	if !unpin {
 		return nil
 	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		k.unpin(l.pin.Id, l.pin.Owner)
+		m.unpin(l.pin.Id, l.pin.Owner)
 	}()
 	select {
 	case <-done:

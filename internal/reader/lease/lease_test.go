@@ -35,17 +35,17 @@ func up(t *testing.T, pinLifetime time.Duration) *rig {
 	return &rig{Lab: l, t: t, site: l.Site()}
 }
 
-func (r *rig) keeper(dir string) *lease.Keeper {
-	k, err := lease.NewKeeper(r.site, dir)
+func (r *rig) manager(dir string) *lease.Manager {
+	m, err := lease.NewManager(r.site, dir)
 	require.NoError(r.t, err)
-	r.t.Cleanup(k.Close)
-	return k
+	r.t.Cleanup(m.Close)
+	return m
 }
 
 func named(name string) lease.Request { return lease.Request{Name: name, Owner: lease.OwnerOf(1000)} }
 
-func (r *rig) acquire(k *lease.Keeper, name string) *lease.Lease {
-	l, err := k.Acquire(r.t.Context(), named(name))
+func (r *rig) acquire(m *lease.Manager, name string) *lease.Lease {
+	l, err := m.Acquire(r.t.Context(), named(name))
 	require.NoError(r.t, err)
 	return l
 }
@@ -76,20 +76,20 @@ func ended(l *lease.Lease) bool {
 
 func TestWhoEndsAPin(t *testing.T) {
 	r := up(t, 0)
-	k, ctx := r.keeper(""), t.Context()
-	nameless := r.acquire(k, "")
+	m, ctx := r.manager(""), t.Context()
+	nameless := r.acquire(m, "")
 	require.True(t, r.live(nameless))
 	require.NoError(t, nameless.Release(ctx))
 	r.awaitEnd(nameless)
 
-	maker := r.acquire(k, "job")
+	maker := r.acquire(m, "job")
 	r.Run(lab.Source, "snapshot", "--wait")
-	released, undone, staying := r.acquire(k, "job"), r.acquire(k, "job"), r.acquire(k, "job")
+	released, undone, staying := r.acquire(m, "job"), r.acquire(m, "job"), r.acquire(m, "job")
 	assert.Equal(t, maker.Pin().Id, staying.Pin().Id)
 	require.NoError(t, released.Release(ctx))
 	useless := lease.Useless{Err: errors.New("no such subtree")}
 	require.ErrorIs(t, undone.Abandon(ctx, useless), useless)
-	require.NoError(t, k.Renew(ctx))
+	require.NoError(t, m.Renew(ctx))
 	require.True(t, r.live(maker), "those who only joined don't end it")
 	require.False(t, ended(staying))
 
@@ -98,26 +98,26 @@ func TestWhoEndsAPin(t *testing.T) {
 	assert.True(t, staying.Over(ctx))
 	assert.True(t, ended(staying))
 
-	gaveUp := r.acquire(k, "slow")
+	gaveUp := r.acquire(m, "slow")
 	require.ErrorIs(t, gaveUp.Abandon(ctx, context.Canceled), context.Canceled)
 	require.True(t, r.live(gaveUp), "a maker that gives up leaves its pin to the other workers")
 
-	assert.Greater(t, r.acquire(k, "job").Pin().Snapshot.Number, maker.Pin().Snapshot.Number, "the name is free again")
+	assert.Greater(t, r.acquire(m, "job").Pin().Snapshot.Number, maker.Pin().Snapshot.Number, "the name is free again")
 
 	// Another user may have a view of a subtree that its maker may not enter.
 	request := lease.Request{Name: "joined", Subtree: "private", Owner: lease.OwnerOf(4001), Sharing: pb.Sharing_SHARING_SHARED}
-	maker, err := k.Acquire(ctx, request)
+	maker, err := m.Acquire(ctx, request)
 	require.NoError(t, err)
-	r.acquire(k, "@4001/joined")
+	r.acquire(m, "@4001/joined")
 	require.ErrorIs(t, maker.Abandon(ctx, useless), useless)
 	r.awaitEnd(maker)
-	_, err = k.Acquire(ctx, request)
+	_, err = m.Acquire(ctx, request)
 	require.ErrorContains(t, err, `pin "joined" was ended`)
 }
 
 func TestOnlyPinsWithALeaseAreRenewed(t *testing.T) {
 	r := up(t, 8*time.Second)
-	before, after := r.keeper(""), r.keeper("")
+	before, after := r.manager(""), r.manager("")
 	resumed := after.Resume(r.acquire(before, "resumed").Pin())
 	before.Close()
 	kept, dropped := r.acquire(after, "kept"), r.acquire(after, "dropped")
@@ -127,11 +127,11 @@ func TestOnlyPinsWithALeaseAreRenewed(t *testing.T) {
 	assert.True(t, r.live(resumed))
 }
 
-func TestTheHighWaterMarkOutlivesTheKeeper(t *testing.T) {
+func TestTheHighWaterMarkOutlivesTheManager(t *testing.T) {
 	r := up(t, 0)
 	dir := filepath.Join(t.TempDir(), "pins")
 	path := filepath.Join(dir, "high-water.json")
-	old := r.acquire(r.keeper(dir), "old")
+	old := r.acquire(r.manager(dir), "old")
 	var mark struct {
 		Snapshot uint64 `json:"snapshot"`
 	}
@@ -140,28 +140,28 @@ func TestTheHighWaterMarkOutlivesTheKeeper(t *testing.T) {
 
 	mark.Snapshot++
 	require.NoError(t, durable.Save(path, 1, mark))
-	k := r.keeper(dir)
-	assert.Equal(t, old.Pin().Id, r.acquire(k, "old").Pin().Id, "joining is always allowed")
+	m := r.manager(dir)
+	assert.Equal(t, old.Pin().Id, r.acquire(m, "old").Pin().Id, "joining is always allowed")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	_, err := k.Acquire(ctx, named(""))
+	_, err := m.Acquire(ctx, named(""))
 	require.Error(t, err)
 	r.Run(lab.Source, "snapshot", "--wait")
-	assert.Equal(t, mark.Snapshot, r.acquire(k, "").Pin().Snapshot.Number)
+	assert.Equal(t, mark.Snapshot, r.acquire(m, "").Pin().Snapshot.Number)
 
 	require.NoError(t, os.WriteFile(path, []byte("{"), 0o600))
-	_, err = lease.NewKeeper(r.site, dir)
+	_, err = lease.NewManager(r.site, dir)
 	assert.ErrorIs(t, err, durable.ErrDamaged)
 }
 
 func TestAWorkersFailedDiskEndsNoNamedPin(t *testing.T) {
 	r := up(t, 0)
 	dir := filepath.Join(t.TempDir(), "pins")
-	k := r.keeper(dir)
+	m := r.manager(dir)
 	require.NoError(t, os.RemoveAll(dir))
-	_, err := k.Acquire(t.Context(), named("job"))
+	_, err := m.Acquire(t.Context(), named("job"))
 	require.ErrorContains(t, err, "record the newest snapshot shown")
-	assert.True(t, r.live(r.acquire(r.keeper(""), "job")), "the job's other workers go on")
+	assert.True(t, r.live(r.acquire(r.manager(""), "job")), "the job's other workers go on")
 }
 
 func TestAPinComesWithNewsOfTheSource(t *testing.T) {

@@ -46,31 +46,31 @@ type wait struct {
 	lease *Lease
 	what  Wait
 	since time.Time
-	over  bool // guarded by Keeper.mu
+	over  bool // guarded by Manager.mu
 }
 
 // Waiting marks a call to the destination under this lease, until done. If the call
 // is slow because the pin has ended, Ended shows that within seconds. Stall gives other causes.
 func (l *Lease) Waiting(what Wait) (done func()) {
-	k, w := l.keeper, &wait{lease: l, what: what, since: time.Now()}
+	m, w := l.manager, &wait{lease: l, what: what, since: time.Now()}
 	slow := time.AfterFunc(slowCall, func() {
-		k.mu.Update(func() {
+		m.mu.Update(func() {
 			if !w.over {
-				k.slow[w] = true
+				m.slow[w] = true
 			}
 		})
 	})
 	return func() {
 		waitsOf[what].Observe(time.Since(w.since).Seconds())
 		if !slow.Stop() {
-			k.mu.Update(func() { w.over = true; delete(k.slow, w) })
+			m.mu.Update(func() { w.over = true; delete(m.slow, w) })
 		}
 	}
 }
 
 // Stall says why calls under this lease are waiting, or returns nil if none has waited
 // long. It asks nobody, so a site in trouble gets no more load. A cause always has the same words.
-func (l *Lease) Stall() *pb.Problem { return l.keeper.stall(l) }
+func (l *Lease) Stall() *pb.Problem { return l.manager.stall(l) }
 
 var (
 	noCatalog = &pb.Problem{
@@ -96,19 +96,19 @@ var (
 )
 
 // stall takes nil for all leases.
-func (k *Keeper) stall(l *Lease) *pb.Problem {
+func (m *Manager) stall(l *Lease) *pb.Problem {
 	var longest [len(waitsOf)]time.Duration
-	k.mu.Lock()
-	for w := range k.slow {
+	m.mu.Lock()
+	for w := range m.slow {
 		if l == nil || w.lease == l {
 			longest[w.what] = max(longest[w.what], time.Since(w.since))
 		}
 	}
-	sourceSilent := k.source.GetUnreachable()
-	k.mu.Unlock()
-	catalogUp, storeUp := k.site.Answering()
+	sourceSilent := m.source.GetUnreachable()
+	m.mu.Unlock()
+	catalogUp, storeUp := m.site.Answering()
 	switch listing, contents := longest[ForListing], longest[ForContents]; {
-	case listing >= stallAfter && !catalogUp, contents >= stallAfter && k.site.Latest() == nil:
+	case listing >= stallAfter && !catalogUp, contents >= stallAfter && m.site.Latest() == nil:
 		return noCatalog
 	case contents >= stallAfter && !storeUp:
 		return noStore
@@ -123,10 +123,10 @@ func (k *Keeper) stall(l *Lease) *pb.Problem {
 }
 
 // logStalls is for those who have no job's stderr: the agent's mounts, and library clients.
-func (k *Keeper) logStalls() {
+func (m *Manager) logStalls() {
 	var logged *pb.Problem
-	for k.mu.Await(k.ctx, func() bool { return len(k.slow) > 0 || logged != nil }) && monitor.Sleep(k.ctx, time.Second) {
-		cause := k.stall(nil)
+	for m.mu.Await(m.ctx, func() bool { return len(m.slow) > 0 || logged != nil }) && monitor.Sleep(m.ctx, time.Second) {
+		cause := m.stall(nil)
 		if cause == slowCatalog || cause == slowContents {
 			continue // Nothing has failed.
 		}

@@ -10,8 +10,8 @@ import (
 
 // unnamedDir has an empty file for each unnamed pin, from before the pin is asked for
 // until its end is confirmed. Nobody else could end such a pin, so the files let the
-// next keeper do so. They aren't synced: a pin that a power cut loses track of lapses.
-// It is empty for a keeper without a directory.
+// next manager do so. They aren't synced: a pin that a power cut loses track of lapses.
+// It is empty for a manager without a directory.
 type unnamedDir string
 
 func openUnnamedDir(parent string) (dir unnamedDir, ids []string, err error) {
@@ -47,19 +47,19 @@ func (d unnamedDir) remove(id string) {
 	}
 }
 
-// EndOrphans ends, in the background, the unnamed pins that an earlier keeper of the
+// EndOrphans ends, in the background, the unnamed pins that an earlier manager of the
 // directory left behind. Call it once, after resuming those that are still in use.
-func (k *Keeper) EndOrphans() {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+func (m *Manager) EndOrphans() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	resumed := map[string]bool{}
-	for l := range k.leases {
+	for l := range m.leases {
 		resumed[l.pin.Id] = true
 	}
 	go func() {
-		for _, id := range k.inherited {
+		for _, id := range m.inherited {
 			if !resumed[id] {
-				k.unpin(id, OwnerOf(0))
+				m.unpin(id, OwnerOf(0))
 			}
 		}
 	}()

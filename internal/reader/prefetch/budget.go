@@ -21,16 +21,16 @@ const (
 	// A front prefetches for its followers, and spends the openings of so many of them.
 	maxLinkCrowd, maxSiteCrowd = 8, 64
 	// readAheadReserve is the part of the link's balance that only read-ahead may spend, so
-	// that a wrong guess about other files can't slow a stream.
+	// that a useless prefetch of other files can't slow a stream.
 	readAheadReserve = 16 << 20
 )
 
-// Purse is one of a budget's balances.
-type Purse int
+// Account is one of a budget's balances.
+type Account int
 
 const (
 	// ReadAhead is all of the link's balance: twice the bytes read, plus 256 MiB.
-	ReadAhead Purse = iota
+	ReadAhead Account = iota
 	// Link is that balance, less a reserve for read-ahead.
 	Link
 	// Site is for files that the stores have and the job hasn't opened: the bytes read, plus 8 MiB.
@@ -64,7 +64,7 @@ func (b *Budget) Lead(crowd int64) {
 func (b *Budget) Charge(n int64) { b.Take(ReadAhead, max(n, 0)) }
 
 // Take takes up to n bytes, and returns how many it got.
-func (b *Budget) Take(p Purse, n int64) int64 {
+func (b *Budget) Take(p Account, n int64) int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	n = min(n, b.spareLocked(p))
@@ -73,27 +73,27 @@ func (b *Budget) Take(p Purse, n int64) int64 {
 }
 
 // Refund gives back part of what Take took.
-func (b *Budget) Refund(p Purse, n int64) {
+func (b *Budget) Refund(p Account, n int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	*b.balance(p) += n
 }
 
 // Spare returns what Take could give.
-func (b *Budget) Spare(p Purse) int64 {
+func (b *Budget) Spare(p Account) int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.spareLocked(p)
 }
 
-func (b *Budget) balance(p Purse) *int64 {
+func (b *Budget) balance(p Account) *int64 {
 	if p == Site {
 		return &b.site
 	}
 	return &b.link
 }
 
-func (b *Budget) spareLocked(p Purse) int64 {
+func (b *Budget) spareLocked(p Account) int64 {
 	opening := linkOpening * min(1+b.crowd, maxLinkCrowd)
 	switch p {
 	case Site:

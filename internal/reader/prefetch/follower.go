@@ -125,31 +125,31 @@ func (f *Follower) Seen(id block.ID) bool {
 // Listed reports whether a block is on the list, near the view's place.
 func (f *Follower) Listed(id block.ID) bool { return f.window.has(list.MarkOf(id)) }
 
-// Patience returns how long in all a read that began at `began` should wait for the list to
+// WaitLimit returns how long in all a read that began at `began` should wait for the list to
 // bring a block that isn't in the cache. Zero means that it should ask a store.
-func (f *Follower) Patience(id block.ID, began time.Time) time.Duration {
+func (f *Follower) WaitLimit(id block.ID, began time.Time) time.Duration {
 	w := &f.window
 	if s := w.segmentOf(list.MarkOf(id)); s != nil && s.landed {
 		return 0
 	} else if s != nil {
 		return packWait
 	}
-	var patience time.Duration
+	var limit time.Duration
 	switch {
 	case f.reports.front || f.backOff > 0 && w.hits < list.Strays:
 	case f.list != 0 && w.end-w.cursor < nearEnd && (w.live || !w.complete):
-		patience = frontWait
+		limit = frontWait
 	case f.reports.sent != nil || f.lost():
-		patience = placeWait
+		limit = placeWait
 	}
 	switch {
 	case id.Stub.Size <= smallFile || w.reading == uint64(id.Stub.Ino):
 	case w.reading != 0 && w.cursor == w.end:
-		patience = 0 // Each has gone on to its own data.
+		limit = 0 // Each has gone on to its own data.
 	default:
-		patience = min(patience, f.heldSince.Add(largeWait).Sub(began))
+		limit = min(limit, f.heldSince.Add(largeWait).Sub(began))
 	}
-	return max(patience, 0)
+	return max(limit, 0)
 }
 
 // Waits notes that a read begins to wait for the list. Until one does, the cache may have all of

@@ -44,7 +44,7 @@ type script struct {
 func join(t *testing.T, length int, live bool) *script {
 	s := &script{T: t, Follower: NewFollower("job", 1<<30), length: length, live: live}
 	s.Read(small(0), start)
-	require.Equal(t, placeWait, s.Patience(small(0), start))
+	require.Equal(t, placeWait, s.WaitLimit(small(0), start))
 	s.report(&pb.ListPlace{List: 7, Cursor: 1, Crowd: 100})
 	s.answer()
 	require.Zero(t, s.asked, "the cache may have it all")
@@ -111,9 +111,9 @@ func (s *script) reportDue() bool {
 func TestTheWindowGrowsWithTheHitsUpToItsLimit(t *testing.T) {
 	s := join(t, 10_000, false)
 	assert.Equal(t, perPack, s.asked, "one file in common is worth one pack")
-	assert.Equal(t, packWait, s.Patience(small(0), start))
+	assert.Equal(t, packWait, s.WaitLimit(small(0), start))
 	s.land(true)
-	assert.Zero(t, s.Patience(small(0), start))
+	assert.Zero(t, s.WaitLimit(small(0), start))
 	s.readOn(1, 100)
 	assert.InDelta(t, 400, s.asked, perPack)
 	s.readOn(100, 5000)
@@ -139,7 +139,7 @@ func TestAViewLeavesAListAfterARunOfStrays(t *testing.T) {
 	for round := range 5 {
 		for i := range list.Strays - 1 {
 			s.Read(small(20_000+10*round+i), start)
-			assert.Zero(t, s.Patience(small(20_000+10*round+i), start), "a stray doesn't wait")
+			assert.Zero(t, s.WaitLimit(small(20_000+10*round+i), start), "a stray doesn't wait")
 		}
 		s.readOn(100+round, 101+round)
 	}
@@ -170,7 +170,7 @@ func TestAFollowerWaitsForTheFrontOnlyWhileThatPays(t *testing.T) {
 	s.readOn(1, 50)
 	s.Read(small(50), start)
 	assert.False(t, s.reportDue())
-	assert.Equal(t, frontWait, s.Patience(small(50), start))
+	assert.Equal(t, frontWait, s.WaitLimit(small(50), start))
 	waitLong := func(cold bool) {
 		s.window.cold = cold
 		s.Waits()
@@ -197,11 +197,11 @@ func TestAFollowerWaitsForTheFrontsLargeFileButNotItsOwn(t *testing.T) {
 	s := join(t, 50, true)
 	s.readOn(1, 50)
 	s.Read(large(5, 0), start)
-	assert.Equal(t, largeWait, s.Patience(large(5, 0), start))
+	assert.Equal(t, largeWait, s.WaitLimit(large(5, 0), start))
 	s.window.reading = 5
-	assert.Equal(t, frontWait, s.Patience(large(5, 0), start))
+	assert.Equal(t, frontWait, s.WaitLimit(large(5, 0), start))
 	s.window.reading = 6
-	assert.Zero(t, s.Patience(large(5, 0), start))
+	assert.Zero(t, s.WaitLimit(large(5, 0), start))
 }
 
 func TestAFrontReportsLibrariesButNotItsOwnData(t *testing.T) {

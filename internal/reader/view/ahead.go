@@ -99,7 +99,7 @@ func (v *View) fetchAheadLocked(urgency prefetch.Urgency, ids []block.ID) int {
 			outcome, _ = v.host.site.Hydrate(v.ctx, ask, ids)
 		}
 		v.budget.Refund(prefetch.ReadAhead, taken-outcome.PulledWireBytes)
-		v.stats.guessedWire.Add(outcome.PulledWireBytes)
+		v.stats.prefetchedWire.Add(outcome.PulledWireBytes)
 		return outcome.ColdBytes > 0
 	})
 	return count

@@ -88,12 +88,12 @@ func (v *View) planFills() {
 				break
 			}
 		}
-		b := &batcher{view: v, purse: prefetch.Site, ended: make(chan struct{}, batchesOut)}
+		b := &batcher{view: v, account: prefetch.Site, ended: make(chan struct{}, batchesOut)}
 		if v.looksAhead() {
-			b.purse = prefetch.Link
+			b.account = prefetch.Link
 		}
 		f.Lock()
-		fill, chosen := f.Choose(m, around, v.budget.Spare(b.purse), v.stats.region.readBlocks.Load())
+		fill, chosen := f.Choose(m, around, v.budget.Spare(b.account), v.stats.region.readBlocks.Load())
 		f.Unlock()
 		if chosen {
 			v.background.Go(func() {
@@ -129,8 +129,8 @@ func (v *View) ancestors(dir tree.Ino) []tree.Ino {
 // the cache has room. After that, look-ahead goes on as far as the stores.
 type batcher struct {
 	view     *View
-	purse    prefetch.Purse // Link with look-ahead
-	out      int            // batches under way
+	account  prefetch.Account // Link with look-ahead
+	out      int              // batches under way
 	ended    chan struct{}
 	reserved atomic.Int64 // of the cache, for those
 	asked    int64        // blocks
@@ -147,7 +147,7 @@ func (b *batcher) run(fill prefetch.Fill) bool {
 			capacity := v.host.blocks.capacity
 			room = min(capacity/8*7-v.host.blocks.unreadBytes()-b.reserved.Load(), capacity/4)
 		}
-		spare := v.budget.Spare(b.purse)
+		spare := v.budget.Spare(b.account)
 		switch limit := min(batchBytes, room, spare); {
 		case b.out == batchesOut || b.out > 0 && limit < min(batchBytes, v.host.blocks.capacity/4):
 			b.awaitOne() // Compression gives back most of the room and of the budget.
@@ -156,7 +156,7 @@ func (b *batcher) run(fill prefetch.Fill) bool {
 			batch, _ = block.Cut(ids[:min(len(ids), batchBlocks)], int(limit)-block.Size+1)
 			b.send(batch, hydrateOnly)
 			ids = ids[len(batch):]
-		case spare >= block.Size && b.purse == prefetch.Link:
+		case spare >= block.Size && b.account == prefetch.Link:
 			hydrateOnly, ids = true, slices.DeleteFunc(ids, v.fills.hasLookedAhead)
 		default:
 			ids = nil
@@ -198,11 +198,11 @@ func (b *batcher) send(ids []block.ID, hydrateOnly bool) {
 	for _, id := range ids {
 		length += int64(id.Len())
 	}
-	ask := site.Ask{Class: pb.Class_CLASS_LOOK_AHEAD, Job: v.job, HydratedOnly: b.purse == prefetch.Site}
+	ask := site.Ask{Class: pb.Class_CLASS_LOOK_AHEAD, Job: v.job, HydratedOnly: b.account == prefetch.Site}
 	if !ask.HydratedOnly {
 		v.fills.noteLookAhead(ids)
 	}
-	taken := v.budget.Take(b.purse, length)
+	taken := v.budget.Take(b.account, length)
 	b.reserved.Add(length)
 	b.out, b.asked = b.out+1, b.asked+int64(len(ids))
 	go func() {
@@ -218,10 +218,10 @@ func (b *batcher) send(ids []block.ID, hydrateOnly bool) {
 			})
 		}
 		spent := outcome.PulledWireBytes
-		if v.stats.guessedWire.Add(spent); b.purse == prefetch.Site {
+		if v.stats.prefetchedWire.Add(spent); b.account == prefetch.Site {
 			spent = received.Load()
 		}
-		v.budget.Refund(b.purse, taken-spent)
+		v.budget.Refund(b.account, taken-spent)
 		b.reserved.Add(-length)
 		b.ended <- struct{}{}
 	}()

@@ -122,25 +122,25 @@ func (v *View) fetchPack(order prefetch.PackOrder) {
 // awaitList waits while the view's list may be about to bring a block.
 func (v *View) awaitList(ctx context.Context, id block.ID) {
 	f, began := &v.follow, time.Now()
-	patience := func() time.Duration {
+	waitLimit := func() time.Duration {
 		if v.host.blocks.has(id) {
 			return 0
 		} else if timeout := v.options.ReadTimeout; timeout > 0 {
-			return min(f.Patience(id, began), timeout/4)
+			return min(f.WaitLimit(id, began), timeout/4)
 		}
-		return f.Patience(id, began)
+		return f.WaitLimit(id, began)
 	}
 	f.Lock()
 	defer f.Unlock()
-	limit := patience()
+	limit := waitLimit()
 	if limit == 0 {
 		return
 	}
 	f.Waits()
 	v.actOnListLocked(began)
-	for ; time.Since(began) < limit && ctx.Err() == nil; limit = patience() {
+	for ; time.Since(began) < limit && ctx.Err() == nil; limit = waitLimit() {
 		f.Unlock()
-		f.AwaitFor(ctx, limit-time.Since(began), func() bool { return patience() != limit })
+		f.AwaitFor(ctx, limit-time.Since(began), func() bool { return waitLimit() != limit })
 		f.Lock()
 	}
 	waited := time.Since(began)

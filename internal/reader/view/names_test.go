@@ -36,7 +36,7 @@ type rig struct {
 	*labtest.Lab
 	t      *testing.T
 	site   *site.Site
-	keeper *lease.Keeper
+	leases *lease.Manager
 	source string
 }
 
@@ -53,9 +53,9 @@ func up(t *testing.T) *rig {
 	r.Lab = labtest.Up(t, lab.Options{Directory: &config.Directory{Follow: r.source + "/snapshot-*"}, Catalogs: 1, Stores: 1, Copies: 1})
 	r.site = r.Site()
 	var err error
-	r.keeper, err = lease.NewKeeper(r.site, "")
+	r.leases, err = lease.NewManager(r.site, "")
 	require.NoError(t, err)
-	t.Cleanup(r.keeper.Close)
+	t.Cleanup(r.leases.Close)
 	return r
 }
 
@@ -81,7 +81,7 @@ func (r *rig) advance(contents string) {
 
 func (r *rig) tryOpen(h *view.Host, request lease.Request, options view.Options) (*view.View, error) {
 	request.Owner = lease.OwnerOf(uint32(os.Getuid()))
-	l, err := r.keeper.Acquire(r.t.Context(), request)
+	l, err := r.leases.Acquire(r.t.Context(), request)
 	require.NoError(r.t, err)
 	v, err := h.Open(r.t.Context(), l, options)
 	if err == nil {
@@ -195,7 +195,7 @@ func TestAWaitForAListingEndsForItsOwnCallerAlone(t *testing.T) {
 	r := up(t)
 	host := view.NewHost(r.site, 64<<20)
 	patient := r.open(host, lease.Request{Name: "job"})
-	l := r.keeper.Resume(patient.Pin())
+	l := r.leases.Resume(patient.Pin())
 	hasty := host.Reopen(l, view.Options{ReadTimeout: 200 * time.Millisecond}, patient.Root())
 	defer hasty.Close()
 	require.NoError(t, r.Pause("catalog-0"))

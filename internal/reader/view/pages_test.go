@@ -51,10 +51,10 @@ func browse(t testing.TB, files int64, catalogs int) *browser {
 	model, err := synthetic.New(synthetic.Spec{Files: files, Seed: 7})
 	require.NoError(t, err)
 	b := &browser{TB: t, lab: l, truth: model.At(0), site: l.Site()}
-	keeper, err := lease.NewKeeper(b.site, "")
+	leases, err := lease.NewManager(b.site, "")
 	require.NoError(t, err)
-	t.Cleanup(keeper.Close)
-	b.lease, err = keeper.Acquire(t.Context(), lease.Request{Owner: lease.OwnerOf(uint32(os.Getuid()))})
+	t.Cleanup(leases.Close)
+	b.lease, err = leases.Acquire(t.Context(), lease.Request{Owner: lease.OwnerOf(uint32(os.Getuid()))})
 	require.NoError(t, err)
 	return b
 }

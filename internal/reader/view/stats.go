@@ -48,7 +48,7 @@ type Prefetched struct {
 func (t *tally) total() Prefetched { return Prefetched{t.fetched.Load(), t.read.Load()} }
 
 type counters struct {
-	read, storeWaits, coldWaits, coldNanos, guessedWire, site, listNanos atomic.Int64
+	read, storeWaits, coldWaits, coldNanos, prefetchedWire, site, listNanos atomic.Int64
 
 	readAhead, fileFeed, list, region tally
 }
@@ -65,7 +65,7 @@ func (v *View) Stats() Stats {
 	v.fills.Unlock()
 	return Stats{
 		ReadBytes: v.stats.read.Load(), ColdWaits: v.stats.coldWaits.Load(), ColdWait: time.Duration(v.stats.coldNanos.Load()),
-		StoreWaits: v.stats.storeWaits.Load(), GuessedWireBytes: v.stats.guessedWire.Load(),
+		StoreWaits: v.stats.storeWaits.Load(), GuessedWireBytes: v.stats.prefetchedWire.Load(),
 		LookAhead: v.looksAhead(), LookAheadBytes: asked, LookAheadUnreadBytes: unread,
 		SiteBytes: v.stats.site.Load(), ListWait: time.Duration(v.stats.listNanos.Load()),
 		Prefetch: PrefetchStats{v.stats.readAhead.total(), v.stats.fileFeed.total(), v.stats.list.total(), v.stats.region.total()},

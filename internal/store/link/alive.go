@@ -9,8 +9,8 @@ import (
 
 const (
 	// Word from the source shows for so long that it can be reached.
-	freshFor     = time.Second
-	pingPatience = 2 * time.Second
+	freshFor    = time.Second
+	pingTimeout = 2 * time.Second
 	// silentFor is how long a failed ping spares the next callers that wait.
 	silentFor = 5 * time.Second
 )
@@ -28,7 +28,7 @@ func (c *Client) Answers(ctx context.Context) bool {
 	} else if failed := c.unheard.Load(); failed != nil && time.Since(*failed) < silentFor {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, pingPatience)
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
 	if wire.Ping(ctx, c.conn) != nil {
 		c.unheard.Store(new(time.Now()))

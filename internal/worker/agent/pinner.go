@@ -17,7 +17,7 @@ import (
 // pinner takes pins and opens views of them for users.
 type pinner struct {
 	site   *site.Site
-	leases *lease.Keeper
+	leases *lease.Manager
 	host   *view.Host
 }
 
@@ -26,7 +26,7 @@ func newPinner(cfg *config.Config, stateDir string, cacheBytes int64) (*pinner, 
 	if err != nil {
 		return nil, err
 	}
-	leases, err := lease.NewKeeper(s, stateDir)
+	leases, err := lease.NewManager(s, stateDir)
 	if err != nil {
 		s.Close()
 		return nil, err

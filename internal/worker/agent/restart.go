@@ -11,8 +11,8 @@ import (
 	"farsnap/internal/base/monitor"
 )
 
-// restartPatience is how long a command waits for an agent that has ended to be back.
-const restartPatience = 5 * time.Second
+// restartTimeout is how long a command waits for an agent that has ended to be back.
+const restartTimeout = 5 * time.Second
 
 // AwaitRestart waits a few seconds at most while the socket has no agent behind it, so
 // that a restart fails no job. Stop leaves no socket.
@@ -23,7 +23,7 @@ func AwaitRestart(ctx context.Context, cfg *config.Config) {
 }
 
 func dialPastRestart(ctx context.Context, cfg *config.Config) (*Client, error) {
-	ctx, cancel := context.WithTimeout(ctx, restartPatience)
+	ctx, cancel := context.WithTimeout(ctx, restartTimeout)
 	defer cancel()
 	for {
 		if c, err := Dial(cfg); !errors.Is(err, unix.ECONNREFUSED) || !monitor.Sleep(ctx, 20*time.Millisecond) {

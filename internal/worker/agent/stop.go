@@ -21,8 +21,8 @@ import (
 	"farsnap/internal/worker/mounts"
 )
 
-// stopPatience is how long a live agent gets to end its views and their pins.
-const stopPatience = 5 * time.Second
+// stopTimeout is how long a live agent gets to end its views and their pins.
+const stopTimeout = 5 * time.Second
 
 var errNotRoot = errors.New("permission denied: only root may stop the agent")
 
@@ -67,7 +67,7 @@ func Stop(ctx context.Context, cfg *config.Config) error {
 
 // awaitLock allows for an agent that is dying, whose socket can close before its lock is free.
 func awaitLock(ctx context.Context, dir string) (io.Closer, error) {
-	ctx, cancel := context.WithTimeout(ctx, stopPatience)
+	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
 	defer cancel()
 	for {
 		if lock, err := dirlock.Take("agent.dir", dir); err == nil || !monitor.Sleep(ctx, 10*time.Millisecond) {
@@ -92,7 +92,7 @@ func stopProcess(ctx context.Context, cfg *config.Config) error {
 	if err != nil {
 		return nil // It has just exited.
 	}
-	patient, cancel := context.WithTimeout(ctx, stopPatience)
+	patient, cancel := context.WithTimeout(ctx, stopTimeout)
 	defer cancel()
 	_, _ = c.agent.Stop(patient, &pb.Empty{}) // It may exit before it replies.
 	if process.Wait(patient) == nil {

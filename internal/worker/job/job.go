@@ -29,9 +29,9 @@ import (
 )
 
 const (
-	// returnPatience bounds the wait for a stuck agent, which ends the view by
+	// returnTimeout bounds the wait for a stuck agent, which ends the view by
 	// itself once it finds this process gone.
-	returnPatience = 5 * time.Second
+	returnTimeout = 5 * time.Second
 )
 
 // Job is a command whose view has been granted.
@@ -90,7 +90,7 @@ func (j *Job) Run(command []string, dir string) (int, error) {
 	stop()
 	watching.Wait()
 
-	ctx, cancel := context.WithTimeout(context.Background(), returnPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), returnTimeout)
 	defer cancel()
 	if client, dialErr := agent.Dial(j.cfg); dialErr == nil {
 		defer client.Close()

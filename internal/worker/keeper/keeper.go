@@ -16,8 +16,8 @@ import (
 	"farsnap/internal/worker/local"
 )
 
-// patience is how long the keeper may take to answer.
-const patience = 10 * time.Second
+// answerTimeout is how long the keeper may take to answer.
+const answerTimeout = 10 * time.Second
 
 var errNoKeeper = errors.New("no keeper is running")
 
@@ -82,7 +82,7 @@ func Stop(socket string) error {
 	for _, device := range devices {
 		device.Close()
 	}
-	_ = conn.SetDeadline(time.Now().Add(patience))
+	_ = conn.SetDeadline(time.Now().Add(answerTimeout))
 	if err := send(conn, quit); err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func (k *Keeper) hand(name string, device *os.File) error {
 		return nil
 	case <-k.exited:
 		return errNoKeeper
-	case <-time.After(patience):
+	case <-time.After(answerTimeout):
 		return os.ErrDeadlineExceeded
 	}
 }
@@ -183,7 +183,7 @@ func dial(socket string) (*local.Conn, map[string]*os.File, error) {
 }
 
 func collect(conn *local.Conn) (map[string]*os.File, error) {
-	_ = conn.SetDeadline(time.Now().Add(patience))
+	_ = conn.SetDeadline(time.Now().Add(answerTimeout))
 	message, _, err := receive(conn)
 	switch {
 	case errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET):

@@ -39,9 +39,9 @@ func Copy(ctx context.Context, top string, scratch []config.Scratch, lock bool) 
 	for _, s := range scratch {
 		args = append(args, s.Path, s.From)
 	}
-	var complaint strings.Builder
+	var stderr strings.Builder
 	cmd := copier.Command(args...)
-	cmd.ExtraFiles, cmd.Stderr = []*os.File{theirs}, &complaint
+	cmd.ExtraFiles, cmd.Stderr = []*os.File{theirs}, &stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNS}
 	if lock {
 		// The kernel locks the flags of mounts that it copies to a new user namespace.
@@ -54,7 +54,7 @@ func Copy(ctx context.Context, top string, scratch []config.Scratch, lock bool) 
 	}
 	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })()
 	if err := cmd.Wait(); err != nil {
-		return nil, fmt.Errorf("copy the view's mount (%w): %s", err, strings.TrimSpace(strings.TrimPrefix(complaint.String(), "farsnap:")))
+		return nil, fmt.Errorf("copy the view's mount (%w): %s", err, strings.TrimSpace(strings.TrimPrefix(stderr.String(), "farsnap:")))
 	}
 	_, err = conn.Read(make([]byte, 1))
 	return conn.Take(), err

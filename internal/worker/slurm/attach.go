@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	retryInterval   = 500 * time.Millisecond
-	requeuePatience = 10 * time.Second
+	retryInterval  = 500 * time.Millisecond
+	requeueTimeout = 10 * time.Second
 )
 
 // Options are the administrator's choices for all jobs.
@@ -173,7 +173,7 @@ func samePin(a, b string, user uint32) bool {
 // requeue fails for a job with --no-requeue. Without "incomplete", it would bring back
 // a job that was cancelled while it waited for its view.
 func (s *step) requeue(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, requeuePatience)
+	ctx, cancel := context.WithTimeout(ctx, requeueTimeout)
 	defer cancel()
 	found, err := findJob(ctx, s.job)
 	if err == nil {

@@ -142,15 +142,15 @@ func readConfig(ctx context.Context) (cluster, stateDir string, err error) {
 
 // command runs a Slurm client without the variables that would filter its output.
 func command(ctx context.Context, name string, args ...string) (string, error) {
-	var complaint bytes.Buffer
+	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, name, args...)
-	cmd.Stderr = &complaint
+	cmd.Stderr = &stderr
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {
 		return strings.HasPrefix(setting, "SQUEUE_") || strings.HasPrefix(setting, "SLURM_CLUSTERS=")
 	})
 	output, err := cmd.Output()
 	if err != nil {
-		return "", fmt.Errorf("%s failed (%w): %s", name, err, strings.Join(strings.Fields(complaint.String()), " "))
+		return "", fmt.Errorf("%s failed (%w): %s", name, err, strings.Join(strings.Fields(stderr.String()), " "))
 	}
 	return string(output), nil
 }

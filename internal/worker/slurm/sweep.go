@@ -15,8 +15,8 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// sweepPatience bounds one sweep. The next one takes up what is left.
-const sweepPatience = time.Minute
+// sweepTimeout bounds one sweep. The next one takes up what is left.
+const sweepTimeout = time.Minute
 
 // Sweep ends the pins of jobs that have left the queue, and renews those that jobs
 // in it have or ask for, at every interval until ctx ends. It keeps no state but a
@@ -30,7 +30,7 @@ func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) erro
 		return err
 	}
 	defer s.Close()
-	for known := (wishes{}); ctx.Err() == nil; {
+	for known := (submissions{}); ctx.Err() == nil; {
 		if err := sweep(ctx, s, known); err != nil && ctx.Err() == nil {
 			slog.Warn("can't sweep the pins of Slurm jobs; trying again", "error", err)
 		}
@@ -39,8 +39,8 @@ func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) erro
 	return nil
 }
 
-func sweep(ctx context.Context, s *site.Site, known wishes) error {
-	ctx, cancel := context.WithTimeout(ctx, sweepPatience)
+func sweep(ctx context.Context, s *site.Site, known submissions) error {
+	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
 	current, err := s.Current(ctx)
 	if err != nil {

@@ -12,19 +12,19 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// wish is the pin that a job asks for, before its first step has tied it to one.
-type wish struct {
+// submission is the pin that a job asks for, before its first step has tied it to one.
+type submission struct {
 	name string // empty for the job's own pin
 	// unknown means that it may be any pin that the job's user can join.
 	unknown bool
 }
 
-// wishes remembers what each job was submitted with, by the name of its own pin.
-type wishes map[string]wish
+// submissions remembers what each job was submitted with, by the name of its own pin.
+type submissions map[string]submission
 
 // wanted returns those of pins that the jobs ask for, or may.
-func (known wishes) wanted(ctx context.Context, stateDir string, jobs map[string]queued, pins []*pb.Pin) (wanted []*pb.Pin) {
-	maps.DeleteFunc(known, func(own string, _ wish) bool { _, waiting := jobs[own]; return !waiting })
+func (known submissions) wanted(ctx context.Context, stateDir string, jobs map[string]queued, pins []*pb.Pin) (wanted []*pb.Pin) {
+	maps.DeleteFunc(known, func(own string, _ submission) bool { _, waiting := jobs[own]; return !waiting })
 	if len(pins) == 0 {
 		return nil
 	}
@@ -36,7 +36,7 @@ func (known wishes) wanted(ctx context.Context, stateDir string, jobs map[string
 	for own, job := range jobs {
 		w, read := known[own]
 		if !read {
-			w = readWish(ctx, stateDir, job)
+			w = readSubmission(ctx, stateDir, job)
 			known[own] = w
 		}
 		if _, plain := pb.SplitName(w.name, job.uid); w.unknown {
@@ -60,20 +60,20 @@ func (known wishes) wanted(ctx context.Context, stateDir string, jobs map[string
 	return wanted
 }
 
-// readWish reads a batch job's environment from the controller's state, since no
+// readSubmission reads a batch job's environment from the controller's state, since no
 // command shows it. The file is a count of four bytes, then settings that each end with a
 // NUL. The plug-in always sets the variable, but `sbatch --export-file` drops it, and
 // `salloc` and `srun` leave no file.
-func readWish(ctx context.Context, stateDir string, job queued) wish {
+func readSubmission(ctx context.Context, stateDir string, job queued) submission {
 	text, _ := os.ReadFile(filepath.Join(stateDir, fmt.Sprintf("hash.%d/job.%d/environment", job.leader%10, job.leader)))
 	for setting := range bytes.SplitSeq(text[min(4, len(text)):], []byte{0}) {
 		if name, found := bytes.CutPrefix(setting, []byte(pinVariable+"=")); found {
 			resolved, err := lease.ResolveName(string(name[:min(len(name), maxNameBytes)]))
-			return wish{name: resolved, unknown: err != nil} // The nodes may know a user whom the controller doesn't.
+			return submission{name: resolved, unknown: err != nil} // The nodes may know a user whom the controller doesn't.
 		}
 	}
 	cron, _ := isCron(ctx, fmt.Sprint(job.leader)) // It is always queued, and can name no pin.
-	return wish{unknown: !cron}
+	return submission{unknown: !cron}
 }
 
 // maxNameBytes is more than any pin's full name has.

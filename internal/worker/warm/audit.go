@@ -25,7 +25,7 @@ const (
 // auditor does an estimate or an evict. It names files to the stores, which name the
 // blocks that they have. So the size of a file costs nothing, only what is hydrated.
 type auditor struct {
-	*crew
+	*callPool
 	site     *site.Site
 	totals   *tally
 	evicting bool
@@ -57,17 +57,17 @@ func (a *auditor) do(files []file) error {
 	slices.SortFunc(files, func(x, y file) int { return cmp.Compare(x.stub.Ino, y.stub.Ino) })
 
 	var held, kept int64
-	var doomed []block.ID
+	var evictable []block.ID
 	err := a.holdings(files, func(f *file, id block.ID) (err error) {
 		if held += f.share(id); a.evicting {
-			if doomed = append(doomed, id); len(doomed) == evictBlocks {
-				doomed, err = doomed[:0], a.evict(doomed)
+			if evictable = append(evictable, id); len(evictable) == evictBlocks {
+				evictable, err = evictable[:0], a.evict(evictable)
 			}
 		}
 		return err
 	})
-	if err == nil && len(doomed) > 0 {
-		err = a.evict(doomed)
+	if err == nil && len(evictable) > 0 {
+		err = a.evict(evictable)
 	}
 	if err == nil && a.evicting && held > 0 {
 		err = a.holdings(files, func(f *file, id block.ID) error {

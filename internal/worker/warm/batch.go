@@ -41,7 +41,7 @@ func (b *batch) sum(some []block.ID) (total int64) {
 
 // batcher does a warm. It cuts files into batches, and has the stores fetch each.
 type batcher struct {
-	*crew
+	*callPool
 	site   *site.Site
 	totals *tally
 	next   batch

@@ -16,8 +16,8 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// storePatience is how long a store may be silent before the task leaves it out.
-const storePatience = 5 * time.Second
+// storeTimeout is how long a store may be silent before the task leaves it out.
+const storeTimeout = 5 * time.Second
 
 // holder is one store's list of blocks, as far as it has arrived.
 type holder struct {
@@ -32,7 +32,7 @@ type holder struct {
 func (h *holder) head() []byte {
 	for len(h.ids) < block.IDSize && h.err == nil {
 		var reply *pb.HoldingsReply
-		silence := time.AfterFunc(storePatience, h.cancel)
+		silence := time.AfterFunc(storeTimeout, h.cancel)
 		reply, h.err = h.stream.Recv()
 		silence.Stop()
 		h.ids = reply.GetIds()
@@ -92,7 +92,7 @@ func (a *auditor) ask(ctx context.Context, files []file) (holders []*holder, err
 		h := &holder{name: store.Name, cancel: cancel}
 		holders = append(holders, h)
 		calls.Go(func() {
-			silence := time.AfterFunc(storePatience, cancel)
+			silence := time.AfterFunc(storeTimeout, cancel)
 			h.stream, h.err = a.site.Store(store.Address).Holdings(ctx, request)
 			silence.Stop()
 			h.head()

@@ -25,16 +25,16 @@ type deadEnd struct{ error }
 
 var errDenied = &deadEnd{errors.New("permission denied; ask its owner at the source")}
 
-// trail is an entry and the directories above it, up to the view's top. Trails share
+// chain is an entry and the directories above it, up to the view's top. Chains share
 // those, so a chain of directories costs memory in proportion to its length.
-type trail struct {
+type chain struct {
 	tree.Entry
-	above *trail
+	above *chain
 }
 
-func (t *trail) with(e tree.Entry) *trail {
+func (t *chain) with(e tree.Entry) *chain {
 	e.Name = strings.Clone(e.Name) // so as not to keep its page
-	return &trail{e, t}
+	return &chain{e, t}
 }
 
 func split(path string) []string {
@@ -50,7 +50,7 @@ func mayList(may func(*tree.Attr, access.Bit) bool, dir *tree.Attr) bool {
 type matcher struct {
 	view   *view.View
 	may    func(*tree.Attr, access.Bit) bool
-	found  func(*trail) error
+	found  func(*chain) error
 	denied func()
 	// sourcePath is where the tree lies at the source, for links to absolute paths.
 	sourcePath func() string
@@ -59,10 +59,10 @@ type matcher struct {
 }
 
 func (m *matcher) run(ctx context.Context, path string) error {
-	return m.match(ctx, &trail{Entry: m.view.Root()}, split(path))
+	return m.match(ctx, &chain{Entry: m.view.Root()}, split(path))
 }
 
-func (m *matcher) match(ctx context.Context, at *trail, names []string) error {
+func (m *matcher) match(ctx context.Context, at *chain, names []string) error {
 	if len(names) == 0 {
 		return m.found(at)
 	}
@@ -89,12 +89,12 @@ func (m *matcher) match(ctx context.Context, at *trail, names []string) error {
 
 // matchBelow matches names here and in every directory below, never entering one
 // through a symbolic link. It doesn't recurse, since a tree can be of any depth.
-func (m *matcher) matchBelow(ctx context.Context, top *trail, names []string) error {
+func (m *matcher) matchBelow(ctx context.Context, top *chain, names []string) error {
 	for len(names) > 0 && names[0] == "**" {
 		names = names[1:]
 	}
 	type level struct {
-		dir  *trail
+		dir  *chain
 		done int64 // entries
 	}
 	m.globbed = true
@@ -105,7 +105,7 @@ func (m *matcher) matchBelow(ctx context.Context, top *trail, names []string) er
 				return err
 			}
 		}
-		var below *trail
+		var below *chain
 		err := m.list(ctx, at.dir, at.done, func(e *tree.Entry) error {
 			switch at.done++; {
 			case e.IsDir():
@@ -128,7 +128,7 @@ func (m *matcher) matchBelow(ctx context.Context, top *trail, names []string) er
 	return nil
 }
 
-func (m *matcher) matchEntry(ctx context.Context, at *trail, e *tree.Entry, rest []string) error {
+func (m *matcher) matchEntry(ctx context.Context, at *chain, e *tree.Entry, rest []string) error {
 	next, err := m.follow(ctx, at, *e, new(int))
 	if err == nil {
 		err = m.match(ctx, next, rest)
@@ -146,7 +146,7 @@ func (m *matcher) passOver(err error) error {
 	return err
 }
 
-func (m *matcher) list(ctx context.Context, at *trail, offset int64, each func(*tree.Entry) error) (failure error) {
+func (m *matcher) list(ctx context.Context, at *chain, offset int64, each func(*tree.Entry) error) (failure error) {
 	if !mayList(m.may, &at.Attr) {
 		return errDenied
 	}
@@ -160,7 +160,7 @@ func (m *matcher) list(ctx context.Context, at *trail, offset int64, each func(*
 
 // step goes down one name, or up one. It gives fs.ErrNotExist only if that very
 // name is missing. links counts the symbolic links followed.
-func (m *matcher) step(ctx context.Context, at *trail, name string, links *int) (*trail, error) {
+func (m *matcher) step(ctx context.Context, at *chain, name string, links *int) (*chain, error) {
 	switch dir := &at.Entry; {
 	case !dir.IsDir():
 		return nil, &deadEnd{fmt.Errorf("%q isn't a directory; check the path", dir.Name)}
@@ -179,7 +179,7 @@ func (m *matcher) step(ctx context.Context, at *trail, name string, links *int) 
 }
 
 // follow returns where an entry of the directory leads.
-func (m *matcher) follow(ctx context.Context, at *trail, e tree.Entry, links *int) (_ *trail, err error) {
+func (m *matcher) follow(ctx context.Context, at *chain, e tree.Entry, links *int) (_ *chain, err error) {
 	switch {
 	case !e.IsSymlink():
 		return at.with(e), nil
@@ -193,7 +193,7 @@ func (m *matcher) follow(ctx context.Context, at *trail, e tree.Entry, links *in
 		if target, err = withinPin(within, m.view.Pin()); !inTree || err != nil {
 			return nil, &deadEnd{fmt.Errorf("%q is a link to the absolute path %q, which isn't in this view; give that file's path within the tree", e.Name, e.Target)}
 		}
-		at = &trail{Entry: m.view.Root()}
+		at = &chain{Entry: m.view.Root()}
 	}
 	for _, name := range split(target) {
 		if at, err = m.step(ctx, at, name, links); errors.Is(err, fs.ErrNotExist) {

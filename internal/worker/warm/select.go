@@ -95,7 +95,7 @@ func (t *Task) selectInView(ctx context.Context, v *view.View, path string) (sel
 	s := selection{view: v, path: path}
 	errFound := errors.New("found")
 	m := matcher{view: v, may: t.May, denied: func() {}, sourcePath: t.sourcePath}
-	m.found = func(at *trail) error {
+	m.found = func(at *chain) error {
 		if e := &at.Entry; e.IsRegular() && !m.globbed {
 			if !t.May(&e.Attr, access.Read) {
 				return errDenied

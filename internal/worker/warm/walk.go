@@ -106,7 +106,7 @@ type contents struct{ files, links atomic.Int64 }
 // In others they may lead to far more than the user meant.
 func (w *walker) walkPath(ctx context.Context, s selection) error {
 	m := matcher{view: s.view, may: w.may, denied: w.denied, sourcePath: w.sourcePath}
-	m.found = func(at *trail) error {
+	m.found = func(at *chain) error {
 		var below, linked contents
 		if err := w.walkFrom(ctx, s.view, &at.Attr, &below); err != nil || w.unfollowed == nil || below.links.Load() == 0 {
 			return err
@@ -116,7 +116,7 @@ func (w *walker) walkPath(ctx context.Context, s selection) error {
 			return nil
 		}
 		ends, followed := m, int64(0)
-		ends.found = func(end *trail) error {
+		ends.found = func(end *chain) error {
 			followed++
 			return w.walkFrom(ctx, s.view, &end.Attr, &linked)
 		}

@@ -122,23 +122,23 @@ func (t *Task) next(ctx context.Context) ([]*pb.WarmTarget, error) {
 	}
 }
 
-// crew makes a task's calls to the stores, a bounded number at a time.
-type crew struct {
+// callPool makes a task's calls to the stores, a bounded number at a time.
+type callPool struct {
 	ctx   context.Context
 	calls *errgroup.Group
 }
 
 func (t *Task) work(ctx context.Context, totals *tally, parts <-chan []selection) error {
-	c := &crew{}
+	c := &callPool{}
 	c.calls, c.ctx = errgroup.WithContext(ctx)
 	worker := walker{may: t.May, sourcePath: t.sourcePath, seen: map[string]seen{}}
 	var flush func()
 	if t.Verb == pb.WarmVerb_WARM_VERB_WARM {
-		b := &batcher{crew: c, site: t.Site, totals: totals}
+		b := &batcher{callPool: c, site: t.Site, totals: totals}
 		worker.visit, worker.denied, worker.unfollowed, flush = b.add, func() {}, func(int64) {}, b.flush
 		c.calls.SetLimit(batchesOut)
 	} else {
-		a := &auditor{crew: c, site: t.Site, totals: totals, evicting: t.Verb == pb.WarmVerb_WARM_VERB_EVICT}
+		a := &auditor{callPool: c, site: t.Site, totals: totals, evicting: t.Verb == pb.WarmVerb_WARM_VERB_EVICT}
 		worker.visit, worker.denied, flush = a.add, totals.deny, a.flush
 		if !a.evicting {
 			worker.unfollowed = totals.unfollowed

@@ -33,7 +33,7 @@ const (
 	Paths   = "paths" // trees that something else has mounted
 )
 
-// Site is the system under test, as a crew's workers reach it.
+// Site is the system under test, as a group's workers reach it.
 type Site interface {
 	Kind() string
 	// Join gives a worker, by its number in the plan, a view of the named pin.
@@ -55,8 +55,8 @@ type View struct {
 	Close func(context.Context) (view.Stats, error)
 }
 
-// Crew is the workers of one process.
-type Crew struct {
+// Group is the workers of one process.
+type Group struct {
 	plan   Plan
 	site   Site
 	model  *synthetic.Model
@@ -83,8 +83,8 @@ type truth struct {
 	checkpoint func() file
 }
 
-// NewCrew prepares count of the plan's workers, from number first on.
-func NewCrew(plan Plan, site Site, first, count int) (*Crew, error) {
+// NewGroup prepares count of the plan's workers, from number first on.
+func NewGroup(plan Plan, site Site, first, count int) (*Group, error) {
 	model, err := plan.Model()
 	if err != nil {
 		return nil, err
@@ -92,16 +92,16 @@ func NewCrew(plan Plan, site Site, first, count int) (*Crew, error) {
 	if first < 0 || count < 1 || count > plan.Workers-first {
 		return nil, fmt.Errorf("a burst of %d workers has no %d workers from number %d; they count from 0", plan.Workers, count, first)
 	}
-	c := &Crew{plan: plan, site: site, model: model, slices: plan.slices(model)}
+	c := &Group{plan: plan, site: site, model: model, slices: plan.slices(model)}
 	for number := first; number < first+count; number++ {
-		c.workers = append(c.workers, &worker{crew: c, number: number, result: WorkerResult{Worker: number}})
+		c.workers = append(c.workers, &worker{group: c, number: number, result: WorkerResult{Worker: number}})
 	}
 	return c, c.prepare()
 }
 
 // prepare works out, ahead of the run, what the workers on the first snapshot will
 // read. Otherwise they do so on the clock.
-func (c *Crew) prepare() (err error) {
+func (c *Group) prepare() (err error) {
 	switch first, _ := c.truthOf(&View{}); c.plan.Variant {
 	case Real:
 		c.printed, c.local, err = c.plan.runLocally()
@@ -120,7 +120,7 @@ func (c *Crew) prepare() (err error) {
 
 // Lose notes that workers were killed or slowed on purpose. Their jobs have no time,
 // and their views are left open, since they may not answer.
-func (c *Crew) Lose(workers []int) {
+func (c *Group) Lose(workers []int) {
 	for _, w := range c.workers {
 		if slices.Contains(workers, w.number) {
 			w.update(func(r *WorkerResult) { r.Lost = true })
@@ -128,7 +128,7 @@ func (c *Crew) Lose(workers []int) {
 	}
 }
 
-func (c *Crew) truthOf(v *View) (_ *truth, err error) {
+func (c *Group) truthOf(v *View) (_ *truth, err error) {
 	tree := c.model.At(0)
 	switch {
 	case c.plan.MaxSize != 0 && c.plan.DiffSnapshot != 0 && v.Number >= c.plan.DiffSnapshot:
@@ -149,7 +149,7 @@ func (c *Crew) truthOf(v *View) (_ *truth, err error) {
 
 // Run launches the workers at start, and stops them when ctx ends. The error is
 // from closing their views, and leaves the result valid.
-func (c *Crew) Run(ctx context.Context, start time.Time) (Result, error) {
+func (c *Group) Run(ctx context.Context, start time.Time) (Result, error) {
 	c.start = start
 	if c.site.Kind() != Library {
 		defer c.tuneRuntime()()
@@ -192,7 +192,7 @@ func (c *Crew) Run(ctx context.Context, start time.Time) (Result, error) {
 // tuneRuntime suits the process to readers that spend their time in system calls. With
 // no idle P, Go takes one from a thread that has blocked for 20 µs and wakes another
 // thread for it, and its monitor polls at that pace. A C program pays for neither.
-func (c *Crew) tuneRuntime() (undo func()) {
+func (c *Group) tuneRuntime() (undo func()) {
 	threads := c.plan.Threads
 	if c.plan.Variant == Mixed {
 		threads = max(threads, mixedThreads)
