@@ -101,7 +101,8 @@ func (r *run) makeImage(image string, files int) (device string) {
 			group.SetLimit(8)
 			for _, d := range part {
 				picked := d.draw(share(d))
-				if visited += len(picked); len(picked) == 0 {
+				visited += len(picked)
+				if len(picked) == 0 {
 					continue
 				}
 				group.Go(func() error {

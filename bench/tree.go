@@ -30,7 +30,8 @@ func (s *site) find(top string) float64 {
 	var entries float64
 	for line := range bytes.SplitSeq(bytes.TrimSuffix(out, []byte{0}), []byte{0}) {
 		size, path, _ := bytes.Cut(line[2:], []byte(" "))
-		if got += xxh3.Hash(bytes.TrimPrefix(path, []byte("./"))); line[0] != 'd' {
+		got += xxh3.Hash(bytes.TrimPrefix(path, []byte("./")))
+		if line[0] != 'd' {
 			got += must(strconv.ParseUint(string(size), 10, 64))
 		}
 		entries++
@@ -38,7 +39,8 @@ func (s *site) find(top string) float64 {
 	tree := must(s.model.Snapshot(snapshot))
 	dir := must(tree.Lookup(top))
 	for path, e := range tree.Walk(&dir) {
-		if want += xxh3.HashString(path); !e.IsDir() {
+		want += xxh3.HashString(path)
+		if !e.IsDir() {
 			want += uint64(e.Size)
 		}
 	}

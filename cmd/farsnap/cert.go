@@ -61,7 +61,8 @@ func certVerb(cmd *cobra.Command, do func(*deploy.Deployment, ...string) ([]depl
 				}
 				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", c.Name, rolesText(c.Roles), c.Expires.Format(time.DateOnly), state, c.Dir)
 			}
-			if _ = table.Flush(); next != "" {
+			_ = table.Flush()
+			if next != "" {
 				fmt.Fprintf(w, "\n%s\n", next)
 			}
 		})

@@ -50,7 +50,8 @@ directory then stays. Without root, mounts and some faults are left out.`,
 		if o.Seed == 0 {
 			o.Seed = uint64(rand.Uint32())
 		}
-		if o.Progress = cmd.ErrOrStderr(); *quiet {
+		o.Progress = cmd.ErrOrStderr()
+		if *quiet {
 			o.Progress = io.Discard
 		}
 		result, err := check.Run(cmd.Context(), o)

@@ -28,7 +28,8 @@ func init() {
 		defer client.Close()
 		done := sayIfWaiting(cmd)
 		pin, err := client.Mount(cmd.Context(), request(args[0]))
-		if done(); err != nil {
+		done()
+		if err != nil {
 			return err
 		}
 		return report(agent.ReportPin(pin), func(w io.Writer) {

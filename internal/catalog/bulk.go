@@ -55,7 +55,8 @@ func (c *Catalog) newTableSet() (*tableSet, error) {
 			slices.Reverse(layers)
 			return &tableSet{view: view, layers: append(layers, levels[1:]...), options: db.options}, nil
 		}
-		if view.close(); err != nil {
+		view.close()
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -149,7 +150,8 @@ type bulkReader struct {
 // iteratorAt returns the iterator for a move to key, and the key at which it ends, if
 // any. Check err before using it.
 func (b *bulkReader) iteratorAt(key []byte) (it *pebble.Iterator, end []byte) {
-	if b.moves++; !b.open.has(key) {
+	b.moves++
+	if !b.open.has(key) {
 		if !b.near.has(key) {
 			b.near, b.moves, b.usual = b.set.windowAt(key), 1, (b.usual+b.moves)/2
 		}

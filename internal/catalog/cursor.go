@@ -72,7 +72,8 @@ func (c *cursor) seekTo(key, limit []byte) bool {
 	for bytes.Compare(key, limit) < 0 {
 		var end []byte
 		if c.bulk != nil {
-			if c.it, end = c.bulk.iteratorAt(key); c.bulk.err != nil {
+			c.it, end = c.bulk.iteratorAt(key)
+			if c.bulk.err != nil {
 				return false
 			}
 		}

@@ -103,7 +103,8 @@ func (c *cursor) eachChange(ctx context.Context, snapshots span, r Range, fn fun
 				return err
 			}
 		}
-		if r.Lo = rest; rest == nil {
+		r.Lo = rest
+		if rest == nil {
 			return nil
 		}
 	}

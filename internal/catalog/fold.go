@@ -158,7 +158,8 @@ type recorder struct {
 // that had the old names.
 func (r *recorder) file(f *driver.File, contents tree.Version, old map[tree.Link]bool) {
 	a := f.Attr
-	if a.Version = (tree.Version{}); a.IsRegular() {
+	a.Version = (tree.Version{})
+	if a.IsRegular() {
 		a.Version = contents
 	}
 	r.value = append(tree.AppendAttr(r.value[:0], &a, &tree.Usual), r.formerly...)

@@ -66,7 +66,8 @@ func (h *heir) put(key, value []byte) error {
 			h.renamed = append(h.renamed, len(h.names))
 		}
 	}
-	if h.names = append(h.names, n); len(h.data) < inheritBytes {
+	h.names = append(h.names, n)
+	if len(h.data) < inheritBytes {
 		return nil
 	}
 	return h.flush()
@@ -119,7 +120,8 @@ func (h *heir) lookUp() (err error) {
 	for i := range h.names {
 		n := &h.names[i]
 		getFormer(n.key)
-		if n.old = get(n.key); bytes.Equal(n.formerly, n.key) {
+		n.old = get(n.key)
+		if bytes.Equal(n.formerly, n.key) {
 			n.former = n.old
 		}
 	}

@@ -68,7 +68,8 @@ func (r *Reader) List(dir tree.Ino, after string, fn func(name []byte, a *tree.A
 // ListDetail is List, but may leave out what a listing with that detail doesn't need.
 func (r *Reader) ListDetail(dir tree.Ino, after string, detail tree.Detail, fn func(name []byte, a *tree.Attr) bool) (err error) {
 	cur := r.lists
-	if r.lists = nil; cur == nil {
+	r.lists = nil
+	if cur == nil {
 		if cur, err = r.points.clone(); err != nil {
 			return err
 		}

@@ -113,11 +113,13 @@ func (r *resolver) flush() error {
 			for _, l := range c.oldLinks {
 				old[l] = true
 			}
-			if into.formerly = into.formerly[:0]; c.SameContents && c.Attr.IsRegular() && len(c.oldLinks) > 0 {
+			into.formerly = into.formerly[:0]
+			if c.SameContents && c.Attr.IsRegular() && len(c.oldLinks) > 0 {
 				into.formerly = nameKey(into.formerly, c.oldLinks[0])
 			}
 			into.file(&c.File, r.fresh, old)
-			if clear(old); len(c.oldLinks) > 8 {
+			clear(old)
+			if len(c.oldLinks) > 8 {
 				old = map[tree.Link]bool{} // A grown map stays slow to range over.
 			}
 		}

@@ -123,7 +123,8 @@ func (c *Catalog) Compare(ctx context.Context, s tree.Snapshot, scan func(driver
 // its count of blocks and its holes, and an earlier release stored no holes, and xattrs
 // that are now omitted.
 func agree(stored tree.Attr, scanned *tree.Attr) bool {
-	if stored.Blocks, stored.Holes = scanned.Blocks, scanned.Holes; scanned.XattrsOmitted() {
+	stored.Blocks, stored.Holes = scanned.Blocks, scanned.Holes
+	if scanned.XattrsOmitted() {
 		stored.LimitXattrs(int(stored.Nlink))
 	}
 	return reflect.DeepEqual(&stored, scanned)

@@ -199,7 +199,8 @@ func (t *table) finish() error {
 	}
 	defer spareTables.Put(t.memory)
 	err := t.writer.Close()
-	if t.writer = nil; err != nil {
+	t.writer = nil
+	if err != nil {
 		return err
 	}
 	b := t.batch

@@ -128,7 +128,8 @@ func (s *daemon) toEvacuateLocked(d *pb.DestinationLedger) (holds []uint64, coun
 		}
 		own := slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return pin.Snapshot == need.Hold })
 		if own && staying[snapshot.UUID] && need.Hold < d.Acknowledged.GetNumber() {
-			if holds = append(holds, need.Hold); excess > 0 {
+			holds = append(holds, need.Hold)
+			if excess > 0 {
 				count++
 			}
 		}

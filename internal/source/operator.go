@@ -83,7 +83,8 @@ func (s *daemon) Break(ctx context.Context, req *pb.BreakRequest) (*pb.HoldsRepl
 	_ = s.tidy(ctx) // the retention loop reports its failures, which mustn't stop this
 	reply := &pb.HoldsReply{}
 	broken, err := s.release(ctx, func(holds []*pb.Hold) (_ []*pb.Hold, err error) {
-		if reply.Holds, err = chooseBreak(holds, req); req.DryRun {
+		reply.Holds, err = chooseBreak(holds, req)
+		if req.DryRun {
 			return nil, err
 		}
 		return reply.Holds, err

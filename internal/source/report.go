@@ -140,7 +140,8 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 	for _, name := range s.knownNamesLocked() {
 		heard := s.started
 		if c := s.contacts[name]; c != nil {
-			if heard = c.heard; c.conflict != nil {
+			heard = c.heard
+			if c.conflict != nil {
 				problems = append(problems, c.conflict)
 			}
 			if c.stuck != nil {

@@ -90,7 +90,8 @@ func (s *daemon) measure(ctx context.Context) error {
 // note takes in a measurement that began at that time.
 func (st *spaceState) note(space driver.Space, held []driver.Snapshot, began time.Time) {
 	now := time.Now()
-	if st.last = space; space.Held >= 0 {
+	st.last = space
+	if space.Held >= 0 {
 		st.accounted = now
 	}
 	st.trend = slices.DeleteFunc(st.trend, func(old freeSample) bool { return now.Sub(old.at) > trendWindow })

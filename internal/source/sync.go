@@ -161,7 +161,8 @@ func (s *daemon) hearLocked(c *contact, req *pb.SyncRequest, t theirs) error {
 	if current {
 		// Releasing doesn't wait for the disk, which may be full until it happens.
 		s.useLocked(amend(s.ledger, req.Destination, func(d *pb.DestinationLedger) {
-			if d.Acknowledged, d.Needs = req.Head, req.Needs; req.Checked {
+			d.Acknowledged, d.Needs = req.Head, req.Needs
+			if req.Checked {
 				d.NewestPin = req.NewestPin
 			}
 		}))

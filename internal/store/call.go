@@ -84,7 +84,8 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 			}
 		}
 	}
-	if c.join(); c.unfinished() {
+	c.join()
+	if c.unfinished() {
 		if err := c.await(ctx); err != nil {
 			return err
 		}

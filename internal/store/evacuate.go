@@ -186,7 +186,8 @@ func (k *placer) call(parent context.Context, store int, ids []block.ID) (gone [
 	if err == nil {
 		err = receive(stream, func(reply *pb.BlockReply) error {
 			silence.Reset(keepTimeout)
-			if packed = append(packed, reply.Gone...); len(reply.Failed) > 0 {
+			packed = append(packed, reply.Gone...)
+			if len(reply.Failed) > 0 {
 				return link.ErrSourceRead
 			}
 			return nil

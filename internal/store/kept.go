@@ -81,7 +81,8 @@ func (s *Store) repairKept(ctx context.Context) {
 				if (lost > 0 || err != nil) && s.hasEnded(ctx, claim) {
 					lost, err = 0, nil // The other stores were only quicker to free its blocks.
 				}
-				if checked[claim] = (checkedClaim{labels, checked[claim].lost + lost}); err != nil {
+				checked[claim] = (checkedClaim{labels, checked[claim].lost + lost})
+				if err != nil {
 					failure = err
 				}
 			}
@@ -93,7 +94,8 @@ func (s *Store) repairKept(ctx context.Context) {
 		s.setTrouble(ctx, "find all evacuated data", "restart those jobs on new pins", loss)
 		s.setTrouble(ctx, "restore the second copy of evacuated data", "start the stores that are down, or add one", failure)
 		s.keptDue.Store(failure != nil)
-		if earlier, quiet, rest = claims, time.Now(), s.timing.tick; failure != nil {
+		earlier, quiet, rest = claims, time.Now(), s.timing.tick
+		if failure != nil {
 			now, rest = "", s.timing.keptLost
 		}
 		s.keptChecked.Store(&now)

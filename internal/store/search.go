@@ -152,7 +152,8 @@ func (s *Store) runRound(ctx context.Context, r *round) int {
 			s.takeFound(r, p, has)
 			mu.Lock()
 			defer mu.Unlock()
-			if maps.Copy(found, has); err != nil {
+			maps.Copy(found, has)
+			if err != nil {
 				silent = append(silent, p)
 			}
 		})
@@ -175,7 +176,8 @@ func (p *peer) has(ctx context.Context, ids []block.ID) (map[block.ID]bool, erro
 	for chunk := range slices.Chunk(ids, pb.MaxCallBlocks) {
 		ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 		lacking, err := p.lacks(ctx, chunk)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return has, err
 		}
 		for _, id := range chunk {

@@ -46,7 +46,8 @@ func (s *Store) verify(ctx context.Context, walk func(func([]block.ID) error) er
 	repairing := true
 	err := walk(func(ids []block.ID) error {
 		damaged, sums := s.check(ids, audit, source != nil)
-		if audit.DamagedBlocks += int64(len(damaged)); len(damaged) > 0 && repairing {
+		audit.DamagedBlocks += int64(len(damaged))
+		if len(damaged) > 0 && repairing {
 			attempt, cancel := context.WithTimeout(ctx, repairTimeout)
 			_, err := s.obtain(attempt, damaged, nil)
 			cancel()
@@ -96,7 +97,8 @@ func (s *Store) check(ids []block.ID, audit *pb.StoreAudit, summing bool) (damag
 				}
 				mu.Lock()
 				audit.Blocks++
-				if audit.Bytes += int64(len(frame)); !ok {
+				audit.Bytes += int64(len(frame))
+				if !ok {
 					damaged = append(damaged, id)
 				} else if summing {
 					sums.Ids, sums.Sums = id.Append(sums.Ids), append(sums.Sums, sum[:]...)

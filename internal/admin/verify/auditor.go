@@ -103,7 +103,8 @@ func (a *audit) all(ctx context.Context) error {
 	err := a.check(ctx)
 	if errors.Is(err, catalog.ErrCorrupt) {
 		a.mu.Update(func() { a.state.Damage = printable.Line(err.Error()) })
-		if a.step(stepRepair); !a.awaitReplacement(ctx, newest) {
+		a.step(stepRepair)
+		if !a.awaitReplacement(ctx, newest) {
 			return nil
 		}
 		if err = a.check(ctx); errors.Is(err, catalog.ErrCorrupt) {

@@ -45,7 +45,8 @@ func (r *Rate) UnmarshalText(text []byte) error {
 	if parts == nil || caselessRate.Match(text) || parts[1] != nil && size.UnmarshalText(parts[1]) != nil {
 		return fmt.Errorf("%q is not a rate; write it like \"10Gbit\" or \"200 MB/s\"", text)
 	}
-	if *r = Rate(size); string(parts[2]) != "B" {
+	*r = Rate(size)
+	if string(parts[2]) != "B" {
 		*r /= 8
 	}
 	return nil

@@ -112,7 +112,8 @@ func (m *Model) create(ino tree.Ino, l tree.Link, kind uint32) {
 func (m *Model) set(f driver.File, links ...tree.Link) {
 	ino := f.Attr.Ino
 	f.Links, f.Attr.Nlink = links, uint32(len(links))
-	if m.Files[ino] = f; len(links) == 0 {
+	m.Files[ino] = f
+	if len(links) == 0 {
 		delete(m.Files, ino)
 	}
 	if _, ok := m.touched[ino]; !ok {

@@ -165,7 +165,8 @@ func (c *columns) each(fn func(key, value []byte) error) (count int, err error) 
 		switch kind := c.take(colKind); kind {
 		case kindFile, kindFileGone:
 			c.key.Space = catalog.FilesSpace
-			if c.key.Ino += tree.Ino(c.take(colKeyIno)); kind == kindFile {
+			c.key.Ino += tree.Ino(c.take(colKeyIno))
+			if kind == kindFile {
 				value = catalog.Present
 			}
 		case kindNameGone:

@@ -168,7 +168,8 @@ func (cs children) stop() (results []workload.Result) {
 		c.input.Close()
 	}
 	for _, c := range cs {
-		if <-c.reported; c.latest.Result != nil {
+		<-c.reported
+		if c.latest.Result != nil {
 			results = append(results, *c.latest.Result)
 		}
 	}

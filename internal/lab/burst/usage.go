@@ -51,7 +51,8 @@ func (u Usages) Update(processes Processes) {
 		fresh[name] = fresh[name].Add(workload.Usage{PeakBytes: int64(status.VmHWM), CPUSeconds: stat.CPUTime(), InputBytes: int64(io.RChar)})
 	}
 	for name, usage := range fresh {
-		if usage.Processes = 1; usage.CPUSeconds >= u[name].CPUSeconds {
+		usage.Processes = 1
+		if usage.CPUSeconds >= u[name].CPUSeconds {
 			u[name] = usage
 		}
 	}

@@ -131,7 +131,8 @@ func (c *reader) job(ctx context.Context, v *viewEntry, more func(walks int) boo
 			w.enter(v.ID, s)
 			defer w.flush()
 			for walks := 0; more(walks); walks++ {
-				if w.walk(); streams && w.large.size > 0 {
+				w.walk()
+				if streams && w.large.size > 0 {
 					streams = false
 					c.record.used(v, byStream, w.stream(w.large.path, streamSize))
 				}

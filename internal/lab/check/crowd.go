@@ -89,7 +89,8 @@ func (o Crowd) Run(ctx context.Context, c *lab.Cluster, path string, out io.Writ
 			defer closeView()
 			w := &walker{record: record, pace: rate.NewLimiter(rate.Inf, 0)}
 			var p plan
-			if w.enter(v.ID, s); s != nil {
+			w.enter(v.ID, s)
+			if s != nil {
 				p = o.plan(w)
 			}
 			planning.Done()
@@ -104,7 +105,8 @@ func (o Crowd) Run(ctx context.Context, c *lab.Cluster, path string, out io.Writ
 			p.readSmall(w, crowdFiles)
 			record.used(v, byStream, w.stream(p.popular.path, min(p.popular.size, popularSize)))
 			w.flush()
-			if fmt.Fprintln(out, name); s != nil {
+			fmt.Fprintln(out, name)
+			if s != nil {
 				stats := statsOf(ctx, configs[name], s).Prefetch
 				record.used(v, byList, stats.List.ReadBytes)
 				record.used(v, byFileFeed, stats.FileFeed.ReadBytes)

@@ -89,7 +89,8 @@ func (r *rig) oldDisk(_ context.Context, who string) (func() error, error) {
 // Healing restarts it, and has a store verify its disk, so that no damage lies
 // hidden until the other copy is lost.
 func (r *rig) flipBits(_ context.Context, who string) (func() error, error) {
-	if r.mayEnd[who] = true; r.rand.IntN(2) == 0 {
+	r.mayEnd[who] = true
+	if r.rand.IntN(2) == 0 {
 		if err := r.kill(who); err != nil {
 			return nil, err
 		}

@@ -94,7 +94,8 @@ func (t *trial) hear(record string, truth Truth) error {
 		if !known {
 			var err error
 			if answers, err = truth(v.Snapshot); err != nil {
-				if answers = nil; !errors.Is(err, errUnsurveyed) {
+				answers = nil
+				if !errors.Is(err, errUnsurveyed) {
 					t.unknownViews.add("%s, which isn't the source's: %v", v, err)
 				}
 			}

@@ -19,7 +19,8 @@ type findings struct {
 }
 
 func (f *findings) add(format string, args ...any) {
-	if f.count++; len(f.examples) < maxExamples {
+	f.count++
+	if len(f.examples) < maxExamples {
 		f.examples = append(f.examples, fmt.Sprintf(format, args...))
 	}
 }

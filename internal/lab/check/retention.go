@@ -234,7 +234,8 @@ func (r *rig) endBudget() error {
 	if r.budgetEnds.IsZero() || time.Now().Before(r.budgetEnds) {
 		return nil
 	}
-	if r.budgetEnds = (time.Time{}); r.options.Source == directorySource {
+	r.budgetEnds = (time.Time{})
+	if r.options.Source == directorySource {
 		return r.setBallast(false)
 	}
 	return r.configure(lab.Source, func(cfg *config.Config) { cfg.Source.HoldBudget = 0 })

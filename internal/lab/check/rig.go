@@ -178,7 +178,8 @@ func (r *rig) createLab() (err error) {
 		StoreCapacity: storeCapacity, StoreCache: 8 << 20, AgentCache: 32 << 20, Program: r.options.Program,
 	}
 	if r.leftOut[mounts] == "" {
-		if o.Workers, o.Neighbours = r.workers(), true; r.hasCrowds {
+		o.Workers, o.Neighbours = r.workers(), true
+		if r.hasCrowds {
 			o.Workers += crowdAgents
 		}
 	}
@@ -306,7 +307,8 @@ func (r *rig) dial(name string, cfg *config.Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if r.undo(conn.Close); role == pki.Store {
+	r.undo(conn.Close)
+	if role == pki.Store {
 		r.stores[name] = pb.NewStoreClient(conn)
 	} else {
 		r.catalogs[name] = pb.NewReplicaClient(conn)

@@ -36,7 +36,8 @@ func (r *rig) round(ctx context.Context, faults []fault) (err error) {
 	taken, targets := map[string]bool{}, make([]string, len(faults))
 	for i, f := range faults {
 		targets[i] = r.pick(f.targets, taken)
-		if taken[targets[i]] = true; err == nil && f.lossy && r.stores[targets[i]] != nil {
+		taken[targets[i]] = true
+		if err == nil && f.lossy && r.stores[targets[i]] != nil {
 			err = r.settleStores(ctx)
 		}
 	}

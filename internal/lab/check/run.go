@@ -58,7 +58,8 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	if err = r.build(ctx); err == nil {
 		err = r.exercise(ctx, deck)
 	}
-	if err = errors.Join(err, r.dismantle()); ctx.Err() != nil {
+	err = errors.Join(err, r.dismantle())
+	if ctx.Err() != nil {
 		return nil, errors.Join(errors.New("interrupted"), os.RemoveAll(r.dir))
 	} else if err != nil {
 		return nil, fmt.Errorf("%w; the logs are in %s", err, r.dir)

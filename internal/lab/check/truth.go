@@ -59,7 +59,8 @@ func treeSeed(seed uint64) uint64 {
 
 func countPopular(t synthetic.Tree, dir *synthetic.Entry) (n int) {
 	for e := range t.List(dir) {
-		if n += countPopular(t, e); e.Size >= popularSize {
+		n += countPopular(t, e)
+		if e.Size >= popularSize {
 			n++
 		}
 	}

@@ -148,7 +148,8 @@ func (r *rig) abandonReads(ctx context.Context, _ string) (func() error, error) 
 	pin := fmt.Sprint("abandon-", time.Now().UnixNano())
 	var files []file
 	w := r.newProbe()
-	if r.visit(ctx, w, &viewEntry{Pin: pin}, func() { files = w.files(".") }); len(files) == 0 {
+	r.visit(ctx, w, &viewEntry{Pin: pin}, func() { files = w.files(".") })
+	if len(files) == 0 {
 		return nil, void(errors.New("no file could be listed"))
 	}
 	cold := slices.MaxFunc(files, func(a, b file) int { return cmp.Compare(a.size, b.size) })
@@ -173,7 +174,8 @@ func (r *rig) abandonReads(ctx context.Context, _ string) (func() error, error) 
 			timedOut.Add(1)
 		}
 	})
-	if r.say("  gave up %d reads", timedOut.Load()); timedOut.Load() < abandonedReads/2 {
+	r.say("  gave up %d reads", timedOut.Load())
+	if timedOut.Load() < abandonedReads/2 {
 		return heal, void(errors.New("too few reads were cold"))
 	}
 	if r.leftOut[mounts] == "" {

@@ -31,7 +31,8 @@ func openView(ctx context.Context, cfg *config.Config, record *recorder, v *view
 	}
 	v.ID, v.Began = uuid.New(), time.Now()
 	s, closeView, err := open(ctx, cfg, v)
-	if v.Opened = time.Now(); err != nil {
+	v.Opened = time.Now()
+	if err != nil {
 		s, v.Number, v.Err = nil, 0, err.Error()
 	}
 	record.add(entry{View: v})

@@ -87,7 +87,8 @@ func (d *Disk) RestorePower() error {
 			return err
 		}
 		for d.mount() != nil {
-			if time.Sleep(50 * time.Millisecond); time.Now().After(deadline) {
+			time.Sleep(50 * time.Millisecond)
+			if time.Now().After(deadline) {
 				return d.mount()
 			}
 		}

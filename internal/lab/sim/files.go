@@ -66,7 +66,8 @@ func newNamespace(s Scenario) (*namespace, error) {
 	random := rand.New(rand.NewPCG(s.Seed, 1))
 	for _, found := range n.model.Walk(&top) {
 		e := found.Entry
-		if e.Version, e.Holes = version, ""; e.IsRegular() && e.Size < maxCoarse {
+		e.Version, e.Holes = version, ""
+		if e.IsRegular() && e.Size < maxCoarse {
 			times := min(int64(s.Coarse), maxCoarse/max(e.Size, 1))
 			if random.Int64N(times) > 0 {
 				continue
@@ -90,7 +91,8 @@ func (n *namespace) paginate(dir tree.Ino) {
 		var b tree.PageBuilder
 		var p page
 		for b.Reset(start, tree.WithAttrs); len(left) > 0 && !b.Full(); left = left[1:] {
-			if b.Add([]byte(left[0].Name), &left[0].Attr); left[0].IsDir() {
+			b.Add([]byte(left[0].Name), &left[0].Attr)
+			if left[0].IsDir() {
 				p.next = append(p.next, tree.PageStart{Dir: left[0].Ino})
 			}
 		}
@@ -127,7 +129,8 @@ func (n *namespace) measure(dir tree.Ino) *pb.MeasureReply {
 	size := &pb.MeasureReply{Files: make([]int64, 64), Bytes: make([]int64, 64)}
 	for todo := []tree.Ino{dir}; len(todo) > 0; todo = todo[1:] {
 		for _, e := range n.children[todo[0]] {
-			if size.Entries++; e.IsDir() {
+			size.Entries++
+			if e.IsDir() {
 				todo = append(todo, e.Ino)
 			} else if i := bits.Len64(uint64(e.Size)); e.IsRegular() {
 				size.Files[i], size.Bytes[i] = size.Files[i]+1, size.Bytes[i]+e.Size

@@ -97,7 +97,8 @@ func (w *wan) next() (block.ID, *crossing) {
 	if !ok {
 		return id, nil
 	}
-	if w.blocks[id].sent = true; id.Stub.Ino < dataDir {
+	w.blocks[id].sent = true
+	if id.Stub.Ino < dataDir {
 		w.shared += storedLength(id)
 	} else {
 		w.own += storedLength(id)

@@ -90,7 +90,8 @@ func (c *cores) update(added *task) {
 	defer c.mu.Unlock()
 	now := time.Now()
 	elapsed := now.Sub(c.at).Seconds()
-	if c.at = now; added != nil {
+	c.at = now
+	if added != nil {
 		c.tasks, added.left, c.surplus = append(c.tasks, added), added.left-c.surplus, 0
 	}
 	c.tasks = slices.DeleteFunc(c.tasks, func(t *task) bool {

@@ -68,13 +68,15 @@ func (b *burst) times(of func(*worker) int64) Times {
 		}
 		slowest := 0.0
 		for _, w := range job {
-			if slowest = max(slowest, time.Duration(of(w)).Seconds()); of(w) == 0 {
+			slowest = max(slowest, time.Duration(of(w)).Seconds())
+			if of(w) == 0 {
 				slowest = math.Inf(1)
 			}
 		}
 		jobs = append(jobs, slowest)
 	}
-	if slices.Sort(jobs); len(jobs) == 0 {
+	slices.Sort(jobs)
+	if len(jobs) == 0 {
 		return Times{}
 	}
 	at := func(part float64) float64 { return jobs[int(math.Ceil(part*float64(len(jobs))))-1] }

@@ -192,7 +192,8 @@ func (b *burst) hire() {
 				p.threads = mixedThreads
 			}
 		}
-		if p.files = b.files.program(program); b.CheckpointMB > 0 {
+		p.files = b.files.program(program)
+		if b.CheckpointMB > 0 {
 			p.files, p.launch = []*tree.Entry{ownFile(0, 0, b.CheckpointMB*1e6)}, 0
 		}
 		listing := b.Listing * math.Exp(listingSpread*random.NormFloat64())

@@ -101,7 +101,8 @@ func (n *node) Read(ctx context.Context, ask site.Ask, ids []block.ID, deliver f
 			total.PulledWireBytes += o.PulledWireBytes
 		})
 	}
-	if calls.Wait(); n.is(dead) {
+	calls.Wait()
+	if n.is(dead) {
 		return total, errRefused
 	}
 	if n.resealing != nil && ask.HydratedOnly {
@@ -136,7 +137,8 @@ func (n *node) readFrom(ctx context.Context, store *node, ask site.Ask, ids []bl
 			o.Missing = append(o.Missing, id)
 			continue
 		}
-		if crossings[id], left = c, append(left, id); !c.hydrated() {
+		crossings[id], left = c, append(left, id)
+		if !c.hydrated() {
 			o.ColdBytes += int64(id.Len())
 		}
 		if pulled {

@@ -162,7 +162,8 @@ func (b *barrier) serve(c *conn) {
 		case b.events <- event{a, first.Machine, c}:
 		case <-ctx.Done():
 		}
-		if a = (arrival{}); ended {
+		a = (arrival{})
+		if ended {
 			return
 		} else if err := c.decoder.Decode(&a); err != nil {
 			a.Error, ended = "it went away or fell silent: "+err.Error(), true

@@ -225,7 +225,8 @@ func (m *machine) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if m.head = site.Head; m.role == catalog && m.rank == 0 {
+	m.head = site.Head
+	if m.role == catalog && m.rank == 0 {
 		return burst.AwaitPins(ctx, m.cluster, m.ownConfig())
 	}
 	return m.cluster.Start(ctx, lab.Workers)

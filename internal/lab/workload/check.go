@@ -101,7 +101,8 @@ func (c *checker) file(ctx context.Context, path string, want *synthetic.Entry, 
 			return wrong(path, "ends after %d of its %d bytes", end, want.Size)
 		}
 		c.read.Add(int64(n))
-		if offset = end; progress != nil {
+		offset = end
+		if progress != nil {
 			progress(offset)
 		}
 		if errors.Is(err, io.EOF) {

@@ -37,7 +37,8 @@ func (c *Group) Progress() (p Progress) {
 			}
 		})
 		shared := w.shared.Load()
-		if p.SharedFiles += shared; shared > p.FrontFiles {
+		p.SharedFiles += shared
+		if shared > p.FrontFiles {
 			p.Front, p.FrontFiles = w.number, shared
 		}
 		p.ReadBytes += w.read.Load()

@@ -116,7 +116,8 @@ func (w *worker) work(ctx context.Context) error {
 	var shard *sample
 	if c.plan.Variant == Mixed {
 		program := c.programs[job]
-		if reads = truth.programs[program]; program%3 == 1 {
+		reads = truth.programs[program]
+		if program%3 == 1 {
 			threads = mixedThreads
 		}
 		if job%2 == 1 {

@@ -42,7 +42,8 @@ func (n *Node) getSite(tx *quorum.Tx) *pb.Site {
 func (n *Node) editSite(tx *quorum.Tx, edit func(*pb.Site)) {
 	site := n.storedSite(tx)
 	before := proto.CloneOf(site)
-	if edit(site); site.Revision == 0 || !proto.Equal(site, before) {
+	edit(site)
+	if site.Revision == 0 || !proto.Equal(site, before) {
 		tx.Roster() // so that no change of the roster takes the same revision
 		site.Revision = tx.Revision() + 1
 		tx.Put(siteKey, site)

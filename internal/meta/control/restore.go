@@ -165,7 +165,8 @@ func takeBack(tx *quorum.Tx, pin *pb.Pin) {
 	}
 	slog.Warn("after a restore two pins have one name; ending one, so its views go stale", "name", pin.Name,
 		"kept_snapshot", winner.Snapshot.Number, "ended_snapshot", loser.Snapshot.Number, "ended_id", loser.Id)
-	if end(tx, loser, false); winner == pin {
+	end(tx, loser, false)
+	if winner == pin {
 		addPin(tx, pin, true)
 	}
 }

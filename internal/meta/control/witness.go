@@ -124,7 +124,8 @@ func (w *witnesses) read(ctx context.Context) error {
 		return err
 	}
 	w.mu.Update(func() {
-		if w.readAt, w.next = began, next; !sameRecord(w.record, record) {
+		w.readAt, w.next = began, next
+		if !sameRecord(w.record, record) {
 			w.record, w.size = record, int64(proto.Size(record))
 		}
 		w.followLocked(ctx, members)

@@ -72,7 +72,8 @@ func ListWorkers(ctx context.Context, s *site.Site) (all []*pb.Worker, failures 
 			reply, err := pb.NewControlClient(s.CatalogNode(m.Address)).Workers(ctx, &pb.Empty{})
 			mu.Lock()
 			defer mu.Unlock()
-			if all = append(all, reply.GetWorkers()...); err != nil {
+			all = append(all, reply.GetWorkers()...)
+			if err != nil {
 				failures = append(failures, fmt.Errorf("catalog node %s: %s", m.Address, site.WhyNot(ctx, err)))
 			}
 		})

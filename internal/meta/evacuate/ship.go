@@ -64,7 +64,8 @@ func (out *shipper) add(ctx context.Context, s *slice, file *tree.Attr) {
 func (out *shipper) ship(ctx context.Context, s *slice) {
 	batch := s.batch
 	s.batch = nil
-	if s.await(); len(batch) == 0 || !s.sound() {
+	s.await()
+	if len(batch) == 0 || !s.sound() {
 		return
 	}
 	result := make(chan error, 1)

@@ -69,7 +69,8 @@ func (s *Service) List(_ context.Context, req *pb.ListRequest) (*pb.ListReply, e
 		w.visited[start.Tree()] = false
 	}
 	for i, start := range req.Starts {
-		if w.visit(start.Tree()); i == 0 && len(w.pages) == 0 && w.err == nil {
+		w.visit(start.Tree())
+		if i == 0 && len(w.pages) == 0 && w.err == nil {
 			return nil, errUnreadable
 		}
 	}
@@ -199,7 +200,8 @@ func (w *walk) load(key pageKey) (p *page, size int, err error) {
 			p.next = b.Next().After
 			return false
 		}
-		if b.Add(name, a); a.IsDir() {
+		b.Add(name, a)
+		if a.IsDir() {
 			p.dirs = append(p.dirs, a.Ino)
 		}
 		return true

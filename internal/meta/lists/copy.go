@@ -54,15 +54,18 @@ func (s *Service) takeCopy(l *readingList, reply *pb.FollowReply) *pb.FollowRequ
 			}
 		}
 		l.crowd = reply.Crowd
-		if l.setReading(reply.Reading); reply.Cold {
+		l.setReading(reply.Reading)
+		if reply.Cold {
 			l.cold = time.Now()
 		}
-		if s.lists.trim(); reply.More || reply.Live {
+		s.lists.trim()
+		if reply.More || reply.Live {
 			return &pb.FollowRequest{List: l.id, From: int64(len(l.blocks)), Copy: true, Proved: l.kept, Reading: l.reading}
 		}
 	}
 	l.copying, s.copies = false, s.copies-1
-	if l.notify(); len(l.blocks) == 0 && s.lists.lists[l.id] == l {
+	l.notify()
+	if len(l.blocks) == 0 && s.lists.lists[l.id] == l {
 		s.lists.drop(l)
 	}
 	return nil

@@ -150,7 +150,8 @@ func (l *readingList) arrive(lookAhead bool, now time.Time) {
 }
 
 func (l *readingList) count(lookAhead bool, views int32) {
-	if l.crowd = max(l.crowd+views, 0); lookAhead {
+	l.crowd = max(l.crowd+views, 0)
+	if lookAhead {
 		l.aheadCrowd = max(l.aheadCrowd+views, 0)
 	}
 }

@@ -85,14 +85,16 @@ func (s *Service) Report(_ context.Context, r *pb.PathReport) (*pb.ListPlace, er
 		l.cut()
 		l.grew, l.ragged, t.cursor, t.strays = now, true, len(l.blocks), 0
 	}
-	if l.used = now; l.id != r.List {
+	l.used = now
+	if l.id != r.List {
 		l.arrive(r.LookAhead, now)
 		if left := s.lists.lists[r.List]; left != nil {
 			left.count(r.LookAhead, -1)
 		}
 	}
 	reply := &pb.ListPlace{List: l.id, Cursor: int64(t.cursor), Unplaced: int32(t.strays), Crowd: l.crowd, Home: s.id}
-	if reply.Front = l.lead(r, t.cursor, len(t.beyond) > 0, now); r.LookAhead {
+	reply.Front = l.lead(r, t.cursor, len(t.beyond) > 0, now)
+	if r.LookAhead {
 		reply.Crowd = l.aheadCrowd
 	}
 	return reply, nil
@@ -144,7 +146,8 @@ func (s *Service) Follow(ctx context.Context, r *pb.FollowRequest) (*pb.FollowRe
 		if l == nil {
 			return nil, errNoList
 		}
-		if l.used = now; r.Proved && !l.kept {
+		l.used = now
+		if r.Proved && !l.kept {
 			s.lists.keep(l)
 			s.lists.trim()
 		}

@@ -139,7 +139,8 @@ func (t *tracker) join(feed list.Feed, number int, address string, stores int, n
 		reply.Store = uint32(a.fed / seatsPerStore)
 		a.fed++
 	}
-	if a.waves[number] = seats; address != "" {
+	a.waves[number] = seats
+	if address != "" {
 		a.waves[number] = append(seats, seat{address: address, rank: reply.Rank, level: reply.Level})
 	}
 	return reply

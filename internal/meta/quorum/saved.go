@@ -112,11 +112,13 @@ func (s *saved) load(path string) (applied uint64, err error) {
 			// Since the last compaction the history is whole, which shows a lost record.
 			if at := mvcc.BytesToBucketKey(key).Revision; at.Main > compacted {
 				follows := at == mvcc.Revision{Main: last.Main, Sub: last.Sub + 1} || at == mvcc.Revision{Main: last.Main + 1}
-				if last = at; !follows || mvcc.IsTombstone(key) && s.values[string(kv.Key)] == nil {
+				last = at
+				if !follows || mvcc.IsTombstone(key) && s.values[string(kv.Key)] == nil {
 					return fmt.Errorf("the history is %w at revision %d", durable.ErrDamaged, at.Main)
 				}
 			}
-			if s.values[string(kv.Key)] = kv.Value; mvcc.IsTombstone(key) {
+			s.values[string(kv.Key)] = kv.Value
+			if mvcc.IsTombstone(key) {
 				delete(s.values, string(kv.Key))
 			}
 			return nil

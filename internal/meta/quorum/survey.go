@@ -89,7 +89,8 @@ func (m *Member) survey(ctx context.Context, leaderSuffices bool) *survey {
 		if heard = a.standing; proto.Equal(heard.GetSeat(), m.seat) {
 			heard = self // under another spelling of its address
 		}
-		if s.answers[a.address] = heard; leaderSuffices && heard.GetLeading() {
+		s.answers[a.address] = heard
+		if leaderSuffices && heard.GetLeading() {
 			cancel()
 		}
 	}

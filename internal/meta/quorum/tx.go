@@ -158,7 +158,8 @@ func List[T any, M interface {
 	return func(yield func(string, M) bool) {
 		for _, kv := range tx.scan(prefix, prefix+"\xff", false).KVs {
 			message := M(new(T))
-			if tx.decode(string(kv.Key), kv.Value, message); !yield(string(kv.Key[len(prefix):]), message) {
+			tx.decode(string(kv.Key), kv.Value, message)
+			if !yield(string(kv.Key[len(prefix):]), message) {
 				return
 			}
 		}

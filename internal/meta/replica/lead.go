@@ -74,7 +74,8 @@ func (r *Replica) sync(ctx context.Context) {
 		replaced := call.Err() != nil
 		cancel()
 		if err != nil {
-			if last = nil; !replaced {
+			last = nil
+			if !replaced {
 				monitor.Sleep(ctx, retryDelay)
 			}
 			continue

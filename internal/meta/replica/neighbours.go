@@ -78,7 +78,8 @@ func (r *Replica) watchMembers(ctx context.Context) {
 				continue
 			}
 			conns, err := dial(r.id, m.Address, pki.Catalog, neighbourConnections)
-			if r.failures.Note("dial catalog node "+m.Name, "mend its node.advertise", err); err != nil {
+			r.failures.Note("dial catalog node "+m.Name, "mend its node.advertise", err)
+			if err != nil {
 				continue
 			}
 			ctx, stop := context.WithCancel(ctx)
@@ -105,7 +106,8 @@ func (r *Replica) watchNeighbour(ctx context.Context, n *neighbour) {
 				n.problems = now.Problems
 			}
 		})
-		if last = now; err != nil {
+		last = now
+		if err != nil {
 			last = unknown
 			monitor.Sleep(ctx, retryDelay)
 		} else {

@@ -96,7 +96,8 @@ func (r *Replica) watchSource(ctx context.Context) {
 		}
 		r.linkFailure.Note("reach the source at "+r.cfg.Destination.Source,
 			"check the link, the source daemon and destination.source; meanwhile jobs see the head, and wait for files that aren't hydrated", err)
-		if sourceUp.Set(1); err != nil {
+		sourceUp.Set(1)
+		if err != nil {
 			sourceUp.Set(0)
 		}
 		r.mu.Lock()

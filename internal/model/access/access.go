@@ -69,7 +69,8 @@ func (u User) May(file *tree.Attr, permission Bit) bool {
 		case tag == aclUser && id == u.UID:
 			return granted && mask
 		case tag == aclOwningGroup && slices.Contains(u.GIDs, file.GID), tag == aclGroup && slices.Contains(u.GIDs, id):
-			if inGroup = true; granted {
+			inGroup = true
+			if granted {
 				return mask
 			}
 		}

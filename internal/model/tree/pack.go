@@ -82,7 +82,8 @@ func (d *pageParser) parse(pages []*Page, columns []byte) ([]*Page, error) {
 		if err != nil {
 			return nil, err
 		}
-		if pages = append(pages, p); len(d.names.buf)+len(d.rows.buf) == 0 {
+		pages = append(pages, p)
+		if len(d.names.buf)+len(d.rows.buf) == 0 {
 			return pages, nil
 		}
 	}

@@ -145,7 +145,8 @@ func (f *Files) note(file File, state *fileState, start, end int64) *run {
 	r := state.extend(start, end, f.reads, f.leftOpenings < maxLeftOpenings || file.Eager || file.Size <= opening)
 	state.noteCopy()
 	fresh := f.ledger.read(file.Stub, start, end)
-	if state.read += fresh; state.waits >= wholeFileWaits && !file.Eager {
+	state.read += fresh
+	if state.waits >= wholeFileWaits && !file.Eager {
 		f.waitedRead += fresh
 	}
 	// The kernel reads up to twice past the end of a part, so two reads of each earn nothing.
@@ -172,7 +173,8 @@ func (f *Files) Waited(file File, now time.Time, waited time.Duration, spare int
 		return
 	}
 	state := f.state(file.Ino)
-	if state.noteWait(now, waited); state.waits == wholeFileWaits && !file.Eager {
+	state.noteWait(now, waited)
+	if state.waits == wholeFileWaits && !file.Eager {
 		f.waitedSize, f.waitedRead = f.waitedSize+file.Size, f.waitedRead+state.read
 	}
 	if state.waits < wholeFileWaits || state.earned < file.Size {

@@ -177,7 +177,8 @@ func (f *Follower) Missed(id block.ID, m Miss) Miss {
 	case f.reports.front:
 		m.Crowd = f.crowd
 	case f.list != 0 && (w.live || w.hits >= list.Strays) && len(f.path) < list.Strays:
-		if m.Following = true; w.newest > 0 && id.Stub.Version.Number > w.newest {
+		m.Following = true
+		if w.newest > 0 && id.Stub.Version.Number > w.newest {
 			m.Since = w.newest
 		}
 		// While fronts are at work, filling is theirs.

@@ -176,7 +176,8 @@ func (r *region) contents() (files, bytes int64) {
 func (rs *Regions) Filled(dir tree.Ino, brought bool) {
 	r := rs.region(dir)
 	r.filling, r.misses, r.earned = false, 0, 0
-	if r.rounds = min(r.rounds+1, maxRounds); brought {
+	r.rounds = min(r.rounds+1, maxRounds)
+	if brought {
 		r.rounds = 0
 	}
 }

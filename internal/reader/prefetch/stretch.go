@@ -34,7 +34,8 @@ func (s stretch) blocks() (ids []block.ID) {
 	for data := range s.file.Holes.Data(within) {
 		ids = block.Span(ids, s.file.Stub, data.Start, data.End)
 	}
-	if ids = slices.Compact(ids); s.backward {
+	ids = slices.Compact(ids)
+	if s.backward {
 		slices.Reverse(ids)
 	}
 	return ids

@@ -113,7 +113,8 @@ func (c *call) take(reply *pb.BlockReply) error {
 			return err
 		}
 		if c.settle(frame.ID()) {
-			if c.deliver(frame); c.second {
+			c.deliver(frame)
+			if c.second {
 				c.delivered = append(c.delivered, frame.ID())
 			}
 		}

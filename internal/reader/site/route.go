@@ -228,7 +228,8 @@ func (b *batch) wait() {
 func (b *batch) fail(err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.cancel(); b.err == nil {
+	b.cancel()
+	if b.err == nil {
 		b.err = err
 	}
 }

@@ -62,7 +62,8 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 			conn := s.CatalogNode(m.Address)
 			var err error
 			answer.Report, err = pb.NewReplicaClient(conn).Status(reports, &pb.Empty{})
-			if answer.Error = WhyNot(reports, err); !answer.Report.GetControl().GetAvailable() {
+			answer.Error = WhyNot(reports, err)
+			if !answer.Report.GetControl().GetAvailable() {
 				return
 			}
 			first.Do(func() {

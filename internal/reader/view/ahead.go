@@ -117,7 +117,8 @@ func (v *View) goAheadLocked(ino tree.Ino, call func() (cold bool)) {
 		cold := call()
 		v.files.Lock()
 		defer v.files.Unlock()
-		if v.files.calls--; cold {
+		v.files.calls--
+		if cold {
 			v.files.FoundCold(ino)
 		}
 	}()

@@ -50,7 +50,8 @@ func (c *chunk) moveTo(q *queue) {
 		c.queue.Remove(c.element)
 		c.queue.bytes -= c.bytes
 	}
-	if c.queue = q; q != nil {
+	c.queue = q
+	if q != nil {
 		c.element = q.PushBack(c)
 		q.bytes += c.bytes
 	}
@@ -99,7 +100,8 @@ func (c *blockCache) get(id block.ID, finished bool) (block.Frame, bool) {
 		t.read.Add(int64(id.Len()))
 		t.readBlocks.Add(1)
 	}
-	if s.touched = true; s.chunk.queue == &c.read {
+	s.touched = true
+	if s.chunk.queue == &c.read {
 		c.read.MoveToBack(s.chunk.element)
 	} else if finished {
 		c.finishLocked(s)
@@ -139,7 +141,8 @@ func (c *blockCache) put(frames []block.Frame, bytes int64, t *tally, finished b
 	added := &chunk{slots: make([]slot, len(frames)), bytes: bytes + slotCost*int64(len(frames)), unread: len(frames), added: time.Now(), tally: t}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if added.moveTo(&c.unread); finished || len(frames) == 0 {
+	added.moveTo(&c.unread)
+	if finished || len(frames) == 0 {
 		added.moveTo(&c.read)
 	}
 	for i, frame := range frames {
@@ -148,7 +151,8 @@ func (c *blockCache) put(frames []block.Frame, bytes int64, t *tally, finished b
 		if old := c.index[id]; old != nil {
 			c.finishLocked(old)
 		}
-		if c.index[id] = &added.slots[i]; t != nil {
+		c.index[id] = &added.slots[i]
+		if t != nil {
 			t.fetched.Add(int64(id.Len()))
 		}
 	}

@@ -218,7 +218,8 @@ func (b *batcher) send(ids []block.ID, hydrateOnly bool) {
 			})
 		}
 		spent := outcome.PulledWireBytes
-		if v.stats.prefetchedWire.Add(spent); b.account == prefetch.Site {
+		v.stats.prefetchedWire.Add(spent)
+		if b.account == prefetch.Site {
 			spent = received.Load()
 		}
 		v.budget.Refund(b.account, taken-spent)
@@ -244,7 +245,8 @@ func (f *filling) noteLookAhead(ids []block.ID) {
 		more := max(id.Offset()+int64(id.Len())-int64(file.bytes), 0)
 		file.bytes += uint32(more)
 		f.lookedAhead[id.Stub.Ino] = file
-		if f.asked += more; !file.read {
+		f.asked += more
+		if !file.read {
 			f.unread += more
 		}
 	}

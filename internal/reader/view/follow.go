@@ -145,7 +145,8 @@ func (v *View) awaitList(ctx context.Context, id block.ID) {
 	}
 	waited := time.Since(began)
 	f.Waited(id, waited, limit > 0 && ctx.Err() == nil)
-	if v.stats.listNanos.Add(int64(waited)); f.Cold() {
+	v.stats.listNanos.Add(int64(waited))
+	if f.Cold() {
 		v.stats.waitedCold(waited)
 	}
 }

@@ -92,12 +92,14 @@ func (v *View) readDir(ctx context.Context, dir tree.Ino, offset int64, detail t
 		}
 		listed, more := 0, true
 		for i := max(offset-at.offset, 0); more && i < int64(p.Len()); i++ {
-			if p.Entry(int(i), &e); e.IsDir() {
+			p.Entry(int(i), &e)
+			if e.IsDir() {
 				v.walk.saw(&e)
 			}
 			listed, more = listed+1, yield(&e)
 		}
-		if v.listed(dir, listed, detail); !more || !p.More {
+		v.listed(dir, listed, detail)
+		if !more || !p.More {
 			return nil
 		}
 		v.host.pages.passed(v.version, p)

@@ -200,7 +200,8 @@ func (l *listCall) openOf(p *cachedPage) *[]tree.Ino {
 		*open = []tree.Ino{}
 		var a tree.Attr
 		for i := range p.Len() {
-			if p.Attr(i, &a); a.IsDir() {
+			p.Attr(i, &a)
+			if a.IsDir() {
 				*open = append(*open, a.Ino)
 			}
 		}
@@ -222,7 +223,8 @@ func (l *listCall) search(start tree.PageStart, depth int) (complete bool) {
 		}
 		open := l.openOf(p)
 		*open = slices.DeleteFunc(*open, func(dir tree.Ino) bool { return l.search(tree.PageStart{Dir: dir}, depth+1) })
-		if complete = complete && len(*open) == 0; !p.More {
+		complete = complete && len(*open) == 0
+		if !p.More {
 			return complete
 		}
 		key.PageStart = p.Next()

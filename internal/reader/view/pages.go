@@ -249,7 +249,8 @@ func (v *View) list(ctx context.Context, call *listCall, m pageMiss) (pages []*t
 	m.detail, m.at = call.detail, time.Now()
 	// What doesn't fit in the cache would be pushed out before its use.
 	plan := v.walk.plan(m, min(int(v.host.pages.capacity/256)+1, maxListBudget))
-	if call.widen(m.dir, plan.path, plan.budget/8); len(call.starts) > 0 {
+	call.widen(m.dir, plan.path, plan.budget/8)
+	if len(call.starts) > 0 {
 		pages, err = v.fetchPages(ctx, call.starts, call.detail, plan)
 	}
 	entries := 0

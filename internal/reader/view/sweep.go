@@ -82,7 +82,8 @@ func (v *View) sweepFrom(ctx context.Context, asked []tree.PageStart, s Sweeper)
 				todo = append(todo, p.Next())
 			}
 			for row := range p.Len() {
-				if p.Attr(row, &file); file.IsDir() && s.Enter(&file) {
+				p.Attr(row, &file)
+				if file.IsDir() && s.Enter(&file) {
 					todo = append(todo, tree.PageStart{Dir: file.Ino})
 				}
 				if !yield(&file) {

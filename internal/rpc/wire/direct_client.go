@@ -74,7 +74,8 @@ func (d *Direct) takeIdle() *records {
 	defer d.mu.Unlock()
 	for len(d.idle) > 0 {
 		last := d.idle[len(d.idle)-1]
-		if d.idle = d.idle[:len(d.idle)-1]; !last.expiry.Stop() {
+		d.idle = d.idle[:len(d.idle)-1]
+		if !last.expiry.Stop() {
 			continue
 		}
 		if !last.conn.socket.hungUp() {
@@ -179,7 +180,8 @@ func (c *clientCall) RecvMsg(message any) error {
 	} else if errors.Is(err, io.EOF) && c.oneReply {
 		err = status.Error(codes.Internal, "the call ended without a reply")
 	}
-	if c.ended = err; err != nil {
+	c.ended = err
+	if err != nil {
 		c.cancel()
 	}
 	return err

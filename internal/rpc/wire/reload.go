@@ -46,7 +46,8 @@ func (id *Identity) Follow(ctx context.Context) {
 			listErr, pairErr := id.loadRevoked(), id.loadPair()
 			failures.Note("reload the revocation list", remedy, listErr)
 			failures.Note("reload the certificate", remedy, pairErr)
-			if loaded = ""; listErr == nil && pairErr == nil {
+			loaded = ""
+			if listErr == nil && pairErr == nil {
 				loaded = current
 			}
 		}

@@ -50,7 +50,8 @@ func (s service) Limit(ctx context.Context, change *pb.LinkLimits) (*pb.LinkLimi
 		if !(weight >= minWeight && weight <= maxWeight) {
 			return nil, status.Errorf(codes.InvalidArgument, "job %q can't have weight %v; give one from %v to %v", job, weight, minWeight, maxWeight)
 		}
-		if weights[pb.LinkName(job)] = weight; weight == 1 {
+		weights[pb.LinkName(job)] = weight
+		if weight == 1 {
 			delete(weights, pb.LinkName(job))
 		}
 	}

@@ -130,7 +130,8 @@ func (s *Server) measure(now time.Time) {
 		l.classes[class].measure(now, elapsed, classBytes)
 	}
 	for o, job := range l.jobs {
-		if job.measure(now, elapsed, jobBytes); now.Sub(job.active) > jobIdleTime {
+		job.measure(now, elapsed, jobBytes)
+		if now.Sub(job.active) > jobIdleTime {
 			delete(l.jobs, o)
 			jobBytes.DeleteLabelValues(o.job, "raw")
 			jobBytes.DeleteLabelValues(o.job, "wire")

@@ -36,7 +36,8 @@ func (d *Disk) Holdings(inodes []tree.Ino, fn func([]block.ID) error) error {
 // holdings returns one page from a key on, and the inodes that it hasn't passed.
 func (d *Disk) holdings(x *index, inodes []tree.Ino, from []byte) (page []block.ID, left []tree.Ino) {
 	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: from})
-	if x.fail(err); err != nil {
+	x.fail(err)
+	if err != nil {
 		return nil, nil
 	}
 	defer func() { x.fail(it.Close()) }()

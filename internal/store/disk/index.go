@@ -182,7 +182,8 @@ func (x *index) delete(key []byte)     { x.write(func(b *pebble.Batch) { _ = b.D
 func (x *index) write(fill func(*pebble.Batch)) {
 	b := x.db.NewBatch()
 	defer b.Close()
-	if fill(b); x.err() == nil {
+	fill(b)
+	if x.err() == nil {
 		x.fail(b.Commit(pebble.NoSync))
 	}
 }

@@ -29,7 +29,8 @@ func (d *Disk) watched(l *lane, batch []write, run func() error) {
 		}
 	})
 	err := run()
-	if close(over); watch.Stop() {
+	close(over)
+	if watch.Stop() {
 		answer(batch, err)
 	}
 }

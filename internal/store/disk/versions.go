@@ -18,7 +18,8 @@ func (d *Disk) Versions(ino tree.Ino) (stubs []tree.Stub) {
 	_ = d.view(func(x *index) error { // They are only hints.
 		stubs = nil
 		it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
-		if x.fail(err); err != nil {
+		x.fail(err)
+		if err != nil {
 			return err
 		}
 		for ok := it.First(); ok; {

@@ -124,7 +124,8 @@ func (c *Client) SetStores(stores int) {
 func (c *Client) AddBacklog(bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.backlog += int64(bytes); c.backlogIsNewsLocked() {
+	c.backlog += int64(bytes)
+	if c.backlogIsNewsLocked() {
 		monitor.Signal(c.wake)
 	}
 }

@@ -140,7 +140,8 @@ func (c *Client) deliver(parcel *pb.LinkParcel) error {
 		if err == nil && frame.Light() {
 			frame, err = unpack(frame)
 		}
-		if frames[i] = frame; err != nil || len(rest) > 0 {
+		frames[i] = frame
+		if err != nil || len(rest) > 0 {
 			return fmt.Errorf("%w from the source", block.ErrDamaged)
 		}
 	}

@@ -158,7 +158,8 @@ func (a *agent) deliver(ctx context.Context, caller *local.Caller, m *mounted, u
 		if dir != nil {
 			u.Mount = spot.Mount
 		}
-		if err = errViewEnded; a.views[m.id] != nil {
+		err = errViewEnded
+		if a.views[m.id] != nil {
 			err = m.saveLocked()
 		}
 		a.mu.Unlock()

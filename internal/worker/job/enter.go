@@ -85,7 +85,8 @@ var _ = helper.Define(helper.Entrance, func(args []string) error {
 	} else if !e.isShown() {
 		return e.retryInUserNamespace()
 	}
-	if e.tree.Close(); err != nil {
+	e.tree.Close()
+	if err != nil {
 		return fmt.Errorf("show the view at %q: %w", e.at, err)
 	}
 	// The user chose what the view hides, such as /etc, so no program may trust it.

@@ -52,7 +52,8 @@ func (p Process) Wait(ctx context.Context) error {
 			return nil
 		}
 		// A lack of descriptors says nothing about the process.
-		if monitor.Sleep(ctx, time.Second); ctx.Err() != nil {
+		monitor.Sleep(ctx, time.Second)
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}

@@ -95,7 +95,8 @@ func (s *step) awaitView(ctx context.Context, cfg *config.Config, options Option
 		if outage == nil || ctx.Err() == nil { // An attempt that was cut short says less.
 			outage = err
 		}
-		if monitor.Sleep(ctx, retryInterval); ctx.Err() != nil {
+		monitor.Sleep(ctx, retryInterval)
+		if ctx.Err() != nil {
 			return nil, nil, outage
 		}
 	}

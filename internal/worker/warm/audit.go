@@ -59,7 +59,8 @@ func (a *auditor) do(files []file) error {
 	var held, kept int64
 	var evictable []block.ID
 	err := a.holdings(files, func(f *file, id block.ID) (err error) {
-		if held += f.share(id); a.evicting {
+		held += f.share(id)
+		if a.evicting {
 			if evictable = append(evictable, id); len(evictable) == evictBlocks {
 				evictable, err = evictable[:0], a.evict(evictable)
 			}
@@ -93,7 +94,8 @@ func (a *auditor) evict(ids []block.ID) error {
 	for _, store := range stores {
 		ctx, cancel := context.WithTimeout(a.ctx, evictWait)
 		_, err = a.site.Store(store.Address).Evict(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids)})
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return nil
 		}
 	}

@@ -94,7 +94,8 @@ func thaw(t *testing.T, path string) (dir string) {
 func contents(t *testing.T, dir string) map[string][]byte {
 	all := map[string][]byte{}
 	require.NoError(t, fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		if all[name] = nil; err == nil && !entry.IsDir() {
+		all[name] = nil
+		if err == nil && !entry.IsDir() {
 			all[name], err = os.ReadFile(filepath.Join(dir, name))
 		}
 		return err

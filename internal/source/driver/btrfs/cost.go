@@ -90,7 +90,8 @@ func (d *Driver) charge(ctx context.Context, holds []hold, extents []extent) (he
 		}
 		for _, id := range holders {
 			cost := costs[id]
-			if cost.Referenced += e.size; len(holders) == 1 {
+			cost.Referenced += e.size
+			if len(holders) == 1 {
 				cost.Exclusive += e.size
 			}
 			if id == r.held[e.holder] {

@@ -79,7 +79,8 @@ func (f *finder) file(file *driver.File, gone bool) error {
 			f.leaf()
 		case f.older.key.kind == kindInode:
 			f.leaf()
-			if k = (key{object, kindExtent, 0}); file.SameContents {
+			k = (key{object, kindExtent, 0})
+			if file.SameContents {
 				return nil
 			}
 		}
@@ -117,7 +118,8 @@ func (f *finder) leaf() {
 	id := xxh3.Hash(le.AppendUint64(le.AppendUint64(le.AppendUint64(nil, k.object), k.offset<<8|uint64(k.kind)), f.holder))
 	f.found.add(extent{address: id, size: int64(f.leafSize), holder: f.holder, leaf: true, written: written})
 	for left := f.leafSize * 3 / 4; left > 0 && f.ahead.written == written; {
-		if left -= itemHeader + len(f.ahead.data); !f.ahead.seek(f.ahead.key.after()) {
+		left -= itemHeader + len(f.ahead.data)
+		if !f.ahead.seek(f.ahead.key.after()) {
 			return
 		}
 	}

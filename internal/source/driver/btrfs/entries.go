@@ -47,7 +47,8 @@ func (t *task) entries(p pair, dir uint64, s span) (growth int64, err error) {
 		if inOlder && inNewer {
 			inOlder, inNewer = !p.newer.key.less(p.older.key), !p.older.key.less(p.newer.key)
 		}
-		if k = p.newer.key.after(); inOlder {
+		k = p.newer.key.after()
+		if inOlder {
 			k = p.older.key.after()
 		}
 		if inOlder && inNewer && bytes.Equal(p.older.data, p.newer.data) {

@@ -51,7 +51,8 @@ func (s *sample) trim() {
 
 // weighted returns the extents, each with the size of all that it stands for.
 func (s sample) weighted() []extent {
-	if s.trim(); len(s) <= sampleSize {
+	s.trim()
+	if len(s) <= sampleSize {
 		return s
 	}
 	for i := range sampleSize {

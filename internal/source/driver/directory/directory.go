@@ -98,9 +98,11 @@ func Open(cfg config.Directory, stateDir string) (*Driver, error) {
 
 func (d *Driver) load() error {
 	s := &d.state
-	if s.LastIno = tree.Root; durable.Load(d.statePath, 1, s) == nil {
+	s.LastIno = tree.Root
+	if durable.Load(d.statePath, 1, s) == nil {
 		for i := range s.Holds {
-			if s.Holds[i].Manifest = s.Holds[i].UUID; s.Holds[i].Ready {
+			s.Holds[i].Manifest = s.Holds[i].UUID
+			if s.Holds[i].Ready {
 				s.Written = s.Holds[i].NewestCtime
 			}
 		}

@@ -58,7 +58,8 @@ func (d *Driver) record(ctx context.Context, h *hold, previous *hold, listing dr
 	err = walk(ctx, string(h.Path), func(l tree.Link, r *record) error {
 		written := r.Ctime.Time()
 		if l.Parent == 0 {
-			if top = *r; kind == plainCopy && r.birth != 0 {
+			top = *r
+			if kind == plainCopy && r.birth != 0 {
 				written = time.Unix(0, r.birth)
 			}
 		}

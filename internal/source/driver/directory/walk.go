@@ -182,7 +182,8 @@ func (w *walker) readXattrs(path string, device uint64, r *record) (err error) {
 		return nil
 	}
 	r.Xattrs, err = driver.ReadXattrs(path)
-	if r.LimitXattrs(int(r.Nlink)); r.XattrsOmitted() {
+	r.LimitXattrs(int(r.Nlink))
+	if r.XattrsOmitted() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.omitted.Add(key, r.Xattrs)

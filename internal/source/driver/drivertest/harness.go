@@ -195,7 +195,8 @@ func (h *Harness) Changes(older, newer *Taken) map[tree.Ino]driver.File {
 	applied := maps.Clone(older.Files)
 	for ino, f := range changes {
 		f.SameContents = false
-		if applied[ino] = f; len(f.Links) == 0 {
+		applied[ino] = f
+		if len(f.Links) == 0 {
 			require.Equal(h.t, driver.Deleted(ino), f)
 			delete(applied, ino)
 		}

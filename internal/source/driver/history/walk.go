@@ -152,7 +152,8 @@ func (t Tree) Compare(got Tree) error {
 				return fmt.Errorf("%q is a hard link to the wrong files", name)
 			}
 		}
-		if is.FileID, is.Holes = want.FileID, want.Holes; !reflect.DeepEqual(is, want) {
+		is.FileID, is.Holes = want.FileID, want.Holes
+		if !reflect.DeepEqual(is, want) {
 			return fmt.Errorf("%q is\n%+v, not\n%+v", name, is, want)
 		}
 	}

@@ -94,7 +94,8 @@ func (d *Driver) compare(ctx context.Context, older *hold, id uuid.UUID, emit dr
 				return err
 			}
 		}
-		if c.all = append(c.all, w); i > 0 {
+		c.all = append(c.all, w)
+		if i > 0 {
 			c.idle <- w
 		}
 	}

@@ -295,7 +295,8 @@ func (d *Driver) Release(ctx context.Context, id uuid.UUID) error {
 	d.mu.Lock()
 	d.holds = slices.DeleteFunc(slices.Clone(d.holds), func(other *hold) bool { return other == h })
 	d.going = append(d.going, h)
-	if d.lastRelease = time.Now(); d.freeing.IsZero() {
+	d.lastRelease = time.Now()
+	if d.freeing.IsZero() {
 		d.freeing = d.lastRelease
 	}
 	d.mu.Unlock()

@@ -122,7 +122,8 @@ func (c *comparison) bury(w *worker, ino tree.Ino) error {
 		c.stale.add(l.Parent)
 	}
 	was, err := w.older.Lookup(links[0].Parent, links[0].Name)
-	if c.gone.add(ino); was.IsDir() {
+	c.gone.add(ino)
+	if was.IsDir() {
 		c.emptied.add(ino)
 	}
 	return err
@@ -143,7 +144,8 @@ func (c *comparison) checkFile(w *worker, v volume, ino tree.Ino, inDoubt *inoSe
 		return c.bury(w, ino)
 	}
 	c.survived.add(ino)
-	if was.Version, was.Holes = (tree.Version{}), ""; !reflect.DeepEqual(is, was.Attr) {
+	was.Version, was.Holes = (tree.Version{}), ""
+	if !reflect.DeepEqual(is, was.Attr) {
 		c.changed.add(ino)
 	}
 	switch {
