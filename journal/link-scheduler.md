@@ -10,14 +10,14 @@ shared 32-core machine. None is from real TCP between machines.
 ## The design
 
 One window for the link and a looser one for each store, both sized from receipts (`window.go`). A
-parcel with B bytes on the wire that took t shows that B × goal / t would take the goal, which is the
-base round trip plus a quarter. The window is the most that any parcel of a period shows.
+batch with B bytes on the wire that took t shows that B × goal / t would take the goal, which is the
+base round trip plus a quarter. The window is the most that any batch of a period shows.
 
 These were reasoned against and not built:
 
 - A configured rate. There is none by default, and the real link may be slower than it.
 - The mean delay, as in Vegas. CPU jitter would read as a queue and shrink the window round after round.
-  A real queue delays every parcel, so the luckiest one is the signal. In `window_test.go`'s simulated
+  A real queue delays every batch, so the luckiest one is the signal. In `window_test.go`'s simulated
   path, 30 ms of mean jitter leaves 99.6% of the link in use.
 - One window only. A paused store would hold all of it.
 
@@ -29,7 +29,7 @@ These were reasoned against and not built:
 | Bytes on the wire, plus lasting reads (72ce1f0) | 153 ms | 116 | 105 | 119 | 98 to 99% |
 
 The wrong guess was that reads could simply count as part of the path. At the start of a burst the
-first parcel meets no queue while the whole window is being read, so it vouches for bytes that never
+first batch meets no queue while the whole window is being read, so it vouches for bytes that never
 crossed, and the window grew by half after every probe.
 
 With half or more of the machine's CPU taken by other work, the second row became 294, 148, 190 and 131 ms, with

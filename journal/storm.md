@@ -58,7 +58,7 @@ those are the tunnel's own small ones. Ours are 60 KB each.
 
 A rig for this phase alone costs a quarter as much: the source, 56 stores, and 720 mounts on 24 machines, with a shared set of 400 files. Builds 77b8985 and 3550ece
 trace why nothing more is sent. It was the link's window at nearly every tick, held by the ceiling at 22 to 60 MB, with thousands of blocks queued. The ceiling counts
-in base round trips of 60 ms, but on these machines a parcel takes 90 to 130. Plain TCP got 415 MB/s there, and 369 a minute later. One run for each figure:
+in base round trips of 60 ms, but on these machines a batch takes 90 to 130. Plain TCP got 415 MB/s there, and 369 a minute later. One run for each figure:
 
 | Window | MB/s while blocks queue | Sent again | First 4 MiB, p99 | Job p99 |
 |---|---|---|---|---|

@@ -177,7 +177,7 @@ func (x *LinkAsk) GetDigests() []byte {
 	return nil
 }
 
-// LinkReceipt acknowledges the oldest unacknowledged parcel of its call. The
+// LinkReceipt acknowledges the oldest unacknowledged batch of its call. The
 // first acknowledges nothing, and joins the call to a session.
 type LinkReceipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -231,8 +231,8 @@ func (x *LinkReceipt) GetExpress() bool {
 	return false
 }
 
-// LinkParcel answers tickets.
-type LinkParcel struct {
+// LinkReplies answers tickets.
+type LinkReplies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tickets       []uint64               `protobuf:"varint,1,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
 	Frames        [][]byte               `protobuf:"bytes,2,rep,name=frames,proto3" json:"frames,omitempty"`         // one for each of `tickets`
@@ -243,20 +243,20 @@ type LinkParcel struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LinkParcel) Reset() {
-	*x = LinkParcel{}
+func (x *LinkReplies) Reset() {
+	*x = LinkReplies{}
 	mi := &file_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LinkParcel) String() string {
+func (x *LinkReplies) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LinkParcel) ProtoMessage() {}
+func (*LinkReplies) ProtoMessage() {}
 
-func (x *LinkParcel) ProtoReflect() protoreflect.Message {
+func (x *LinkReplies) ProtoReflect() protoreflect.Message {
 	mi := &file_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -268,40 +268,40 @@ func (x *LinkParcel) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LinkParcel.ProtoReflect.Descriptor instead.
-func (*LinkParcel) Descriptor() ([]byte, []int) {
+// Deprecated: Use LinkReplies.ProtoReflect.Descriptor instead.
+func (*LinkReplies) Descriptor() ([]byte, []int) {
 	return file_link_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *LinkParcel) GetTickets() []uint64 {
+func (x *LinkReplies) GetTickets() []uint64 {
 	if x != nil {
 		return x.Tickets
 	}
 	return nil
 }
 
-func (x *LinkParcel) GetFrames() [][]byte {
+func (x *LinkReplies) GetFrames() [][]byte {
 	if x != nil {
 		return x.Frames
 	}
 	return nil
 }
 
-func (x *LinkParcel) GetGone() []uint64 {
+func (x *LinkReplies) GetGone() []uint64 {
 	if x != nil {
 		return x.Gone
 	}
 	return nil
 }
 
-func (x *LinkParcel) GetFailed() []uint64 {
+func (x *LinkReplies) GetFailed() []uint64 {
 	if x != nil {
 		return x.Failed
 	}
 	return nil
 }
 
-func (x *LinkParcel) GetSame() []uint64 {
+func (x *LinkReplies) GetSame() []uint64 {
 	if x != nil {
 		return x.Same
 	}
@@ -608,9 +608,8 @@ const file_link_proto_rawDesc = "" +
 	"\adigests\x18\x14 \x01(\fR\adigests\"A\n" +
 	"\vLinkReceipt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
-	"\aexpress\x18\x02 \x01(\bR\aexpress\"~\n" +
-	"\n" +
-	"LinkParcel\x12\x18\n" +
+	"\aexpress\x18\x02 \x01(\bR\aexpress\"\x7f\n" +
+	"\vLinkReplies\x12\x18\n" +
 	"\atickets\x18\x01 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06frames\x18\x02 \x03(\fR\x06frames\x12\x12\n" +
 	"\x04gone\x18\x03 \x03(\x04R\x04gone\x12\x16\n" +
@@ -648,10 +647,10 @@ const file_link_proto_rawDesc = "" +
 	"\x15wire_bytes_per_second\x18\x04 \x01(\x03R\x12wireBytesPerSecond\x12'\n" +
 	"\x0fqueued_requests\x18\x05 \x01(\x03R\x0equeuedRequests\x12!\n" +
 	"\fqueued_bytes\x18\x06 \x01(\x03R\vqueuedBytes\x12\x10\n" +
-	"\x03uid\x18\x14 \x01(\tR\x03uid2\xb1\x01\n" +
+	"\x03uid\x18\x14 \x01(\tR\x03uid2\xb2\x01\n" +
 	"\x04Link\x122\n" +
-	"\x03Ask\x12\x14.farsnap.v2.LinkAsks\x1a\x11.farsnap.v2.Empty(\x010\x01\x12<\n" +
-	"\x05Carry\x12\x17.farsnap.v2.LinkReceipt\x1a\x16.farsnap.v2.LinkParcel(\x010\x01\x127\n" +
+	"\x03Ask\x12\x14.farsnap.v2.LinkAsks\x1a\x11.farsnap.v2.Empty(\x010\x01\x12=\n" +
+	"\x05Carry\x12\x17.farsnap.v2.LinkReceipt\x1a\x17.farsnap.v2.LinkReplies(\x010\x01\x127\n" +
 	"\x05Limit\x12\x16.farsnap.v2.LinkLimits\x1a\x16.farsnap.v2.LinkLimitsB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
@@ -671,7 +670,7 @@ var file_link_proto_goTypes = []any{
 	(*LinkAsks)(nil),    // 0: farsnap.v2.LinkAsks
 	(*LinkAsk)(nil),     // 1: farsnap.v2.LinkAsk
 	(*LinkReceipt)(nil), // 2: farsnap.v2.LinkReceipt
-	(*LinkParcel)(nil),  // 3: farsnap.v2.LinkParcel
+	(*LinkReplies)(nil), // 3: farsnap.v2.LinkReplies
 	(*LinkLimits)(nil),  // 4: farsnap.v2.LinkLimits
 	(*LinkReport)(nil),  // 5: farsnap.v2.LinkReport
 	(*LinkUse)(nil),     // 6: farsnap.v2.LinkUse
@@ -690,7 +689,7 @@ var file_link_proto_depIdxs = []int32{
 	2, // 7: farsnap.v2.Link.Carry:input_type -> farsnap.v2.LinkReceipt
 	4, // 8: farsnap.v2.Link.Limit:input_type -> farsnap.v2.LinkLimits
 	9, // 9: farsnap.v2.Link.Ask:output_type -> farsnap.v2.Empty
-	3, // 10: farsnap.v2.Link.Carry:output_type -> farsnap.v2.LinkParcel
+	3, // 10: farsnap.v2.Link.Carry:output_type -> farsnap.v2.LinkReplies
 	4, // 11: farsnap.v2.Link.Limit:output_type -> farsnap.v2.LinkLimits
 	9, // [9:12] is the sub-list for method output_type
 	6, // [6:9] is the sub-list for method input_type

@@ -33,7 +33,7 @@ const (
 // of them ends, so does the session, and the store asks again in a new one.
 type LinkClient interface {
 	Ask(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LinkAsks, Empty], error)
-	Carry(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LinkReceipt, LinkParcel], error)
+	Carry(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LinkReceipt, LinkReplies], error)
 	// Limit changes the settings that it is given, and returns them all.
 	Limit(ctx context.Context, in *LinkLimits, opts ...grpc.CallOption) (*LinkLimits, error)
 }
@@ -59,18 +59,18 @@ func (c *linkClient) Ask(ctx context.Context, opts ...grpc.CallOption) (grpc.Bid
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Link_AskClient = grpc.BidiStreamingClient[LinkAsks, Empty]
 
-func (c *linkClient) Carry(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LinkReceipt, LinkParcel], error) {
+func (c *linkClient) Carry(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LinkReceipt, LinkReplies], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Link_ServiceDesc.Streams[1], Link_Carry_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[LinkReceipt, LinkParcel]{ClientStream: stream}
+	x := &grpc.GenericClientStream[LinkReceipt, LinkReplies]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Link_CarryClient = grpc.BidiStreamingClient[LinkReceipt, LinkParcel]
+type Link_CarryClient = grpc.BidiStreamingClient[LinkReceipt, LinkReplies]
 
 func (c *linkClient) Limit(ctx context.Context, in *LinkLimits, opts ...grpc.CallOption) (*LinkLimits, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -91,7 +91,7 @@ func (c *linkClient) Limit(ctx context.Context, in *LinkLimits, opts ...grpc.Cal
 // of them ends, so does the session, and the store asks again in a new one.
 type LinkServer interface {
 	Ask(grpc.BidiStreamingServer[LinkAsks, Empty]) error
-	Carry(grpc.BidiStreamingServer[LinkReceipt, LinkParcel]) error
+	Carry(grpc.BidiStreamingServer[LinkReceipt, LinkReplies]) error
 	// Limit changes the settings that it is given, and returns them all.
 	Limit(context.Context, *LinkLimits) (*LinkLimits, error)
 	mustEmbedUnimplementedLinkServer()
@@ -107,7 +107,7 @@ type UnimplementedLinkServer struct{}
 func (UnimplementedLinkServer) Ask(grpc.BidiStreamingServer[LinkAsks, Empty]) error {
 	return status.Error(codes.Unimplemented, "method Ask not implemented")
 }
-func (UnimplementedLinkServer) Carry(grpc.BidiStreamingServer[LinkReceipt, LinkParcel]) error {
+func (UnimplementedLinkServer) Carry(grpc.BidiStreamingServer[LinkReceipt, LinkReplies]) error {
 	return status.Error(codes.Unimplemented, "method Carry not implemented")
 }
 func (UnimplementedLinkServer) Limit(context.Context, *LinkLimits) (*LinkLimits, error) {
@@ -142,11 +142,11 @@ func _Link_Ask_Handler(srv interface{}, stream grpc.ServerStream) error {
 type Link_AskServer = grpc.BidiStreamingServer[LinkAsks, Empty]
 
 func _Link_Carry_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(LinkServer).Carry(&grpc.GenericServerStream[LinkReceipt, LinkParcel]{ServerStream: stream})
+	return srv.(LinkServer).Carry(&grpc.GenericServerStream[LinkReceipt, LinkReplies]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Link_CarryServer = grpc.BidiStreamingServer[LinkReceipt, LinkParcel]
+type Link_CarryServer = grpc.BidiStreamingServer[LinkReceipt, LinkReplies]
 
 func _Link_Limit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LinkLimits)

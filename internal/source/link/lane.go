@@ -12,8 +12,8 @@ import (
 	"farsnap/internal/rpc/wire"
 )
 
-// parcelSize is the size at which a parcel takes no more replies.
-const parcelSize = 128 << 10
+// batchSize is the size at which a batch takes no more replies.
+const batchSize = 128 << 10
 
 // lane is one connection of a session. Server.mu guards it.
 type lane struct {
@@ -22,13 +22,13 @@ type lane struct {
 	used    bool            // since then
 	express bool
 	wake    chan struct{}
-	outbox  []*parcel // not yet sent
-	unacked []*parcel
+	outbox  []*replyBatch // not yet sent
+	unacked []*replyBatch
 	bytes   int64 // of both
 }
 
-// parcel is the replies that share one message and one receipt.
-type parcel struct {
+// replyBatch is the replies that share one message and one receipt.
+type replyBatch struct {
 	replies replies
 	bytes   int64
 
@@ -71,7 +71,7 @@ func (s *Server) addLane(se *session, l *lane) error {
 }
 
 // chooseLane returns the lane on which a reply will arrive soonest, unless it can
-// join a parcel that has yet to leave. Among idle lanes it is always the first,
+// join a batch that has yet to leave. Among idle lanes it is always the first,
 // whose TCP window is then the likeliest to be open.
 func (se *session) chooseLane(express bool) *lane {
 	if l := se.filling; l != nil && l.express == express && l.open() != nil {
@@ -90,9 +90,9 @@ func (se *session) chooseLane(express bool) *lane {
 	return best
 }
 
-// open returns the unsent parcel that has room, if there is one.
-func (l *lane) open() *parcel {
-	if n := len(l.outbox); n > 0 && l.outbox[n-1].bytes < parcelSize {
+// open returns the unsent batch that has room, if there is one.
+func (l *lane) open() *replyBatch {
+	if n := len(l.outbox); n > 0 && l.outbox[n-1].bytes < batchSize {
 		return l.outbox[n-1]
 	}
 	return nil
@@ -101,7 +101,7 @@ func (l *lane) open() *parcel {
 func (l *lane) post(answer reply) {
 	p := l.open()
 	if p == nil {
-		p = &parcel{}
+		p = &replyBatch{}
 		l.outbox = append(l.outbox, p)
 		monitor.Signal(l.wake)
 	}
@@ -112,7 +112,7 @@ func (l *lane) post(answer reply) {
 
 func (s *Server) send(se *session, l *lane, stream pb.Link_CarryServer) error {
 	for {
-		answers := s.takeParcel(se, l)
+		answers := s.takeBatch(se, l)
 		if answers == nil {
 			select {
 			case <-l.wake:
@@ -127,7 +127,7 @@ func (s *Server) send(se *session, l *lane, stream pb.Link_CarryServer) error {
 	}
 }
 
-func (s *Server) takeParcel(se *session, l *lane) replies {
+func (s *Server) takeBatch(se *session, l *lane) replies {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(l.outbox) == 0 {
@@ -153,7 +153,7 @@ func (s *Server) acknowledge(se *session, l *lane) error {
 		return errSessionEnded
 	}
 	if len(l.unacked) == 0 {
-		return status.Error(codes.InvalidArgument, "a receipt for no parcel; run the same release at both sites")
+		return status.Error(codes.InvalidArgument, "a receipt for no batch; run the same release at both sites")
 	}
 	p := l.unacked[0]
 	l.unacked, l.bytes = l.unacked[1:], l.bytes-p.bytes

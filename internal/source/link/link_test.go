@@ -263,10 +263,10 @@ func TestTheTreeIsPacedByTheLinkCapAlone(t *testing.T) {
 	b.wait()
 }
 
-// liar is a source that spoils its first parcels, one way each.
+// liar is a source that spoils its first batches, one way each.
 type liar struct {
 	pb.LinkServer
-	lies chan func(*pb.LinkParcel)
+	lies chan func(*pb.LinkReplies)
 }
 
 type lyingStream struct {
@@ -279,27 +279,27 @@ func (l liar) Carry(stream pb.Link_CarryServer) error {
 }
 
 func (s lyingStream) SendMsg(message any) error {
-	parcel := &pb.LinkParcel{}
-	if err := proto.Unmarshal(message.(replies).Buffers().Materialize(), parcel); err != nil {
+	batch := &pb.LinkReplies{}
+	if err := proto.Unmarshal(message.(replies).Buffers().Materialize(), batch); err != nil {
 		return err
 	}
 	select {
 	case lie := <-s.lies:
-		lie(parcel)
+		lie(batch)
 	default:
 	}
-	return s.Send(parcel)
+	return s.Send(batch)
 }
 
 func TestDamagedRepliesAreFetchedAgain(t *testing.T) {
 	other := blockOf(noise, 9, 4096, 0)
-	lies := make(chan func(*pb.LinkParcel), 6)
-	lies <- func(p *pb.LinkParcel) { p.Frames[0][100] ^= 1 }
-	lies <- func(p *pb.LinkParcel) { p.Frames[0] = p.Frames[0][:1000] }
-	lies <- func(p *pb.LinkParcel) { p.Frames[0] = append(p.Frames[0], 0) }
-	lies <- func(p *pb.LinkParcel) { p.Frames[0] = block.Seal(nil, other, contents(other), block.Plain) }
-	lies <- func(p *pb.LinkParcel) { p.Frames = nil }
-	lies <- func(p *pb.LinkParcel) { p.Tickets, p.Frames = slices.Repeat(p.Tickets, 2), slices.Repeat(p.Frames, 2) }
+	lies := make(chan func(*pb.LinkReplies), 6)
+	lies <- func(p *pb.LinkReplies) { p.Frames[0][100] ^= 1 }
+	lies <- func(p *pb.LinkReplies) { p.Frames[0] = p.Frames[0][:1000] }
+	lies <- func(p *pb.LinkReplies) { p.Frames[0] = append(p.Frames[0], 0) }
+	lies <- func(p *pb.LinkReplies) { p.Frames[0] = block.Seal(nil, other, contents(other), block.Plain) }
+	lies <- func(p *pb.LinkReplies) { p.Frames = nil }
+	lies <- func(p *pb.LinkReplies) { p.Tickets, p.Frames = slices.Repeat(p.Tickets, 2), slices.Repeat(p.Frames, 2) }
 
 	r := &rig{TB: t, disk: &disk{}, site: wiretest.NewSite(t)}
 	server := r.site.Identity(pki.Source).NewServer()

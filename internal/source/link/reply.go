@@ -12,7 +12,7 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-// framesField is the number of pb.LinkParcel's frames.
+// framesField is the number of the frames field in pb.LinkReplies.
 const framesField = 2
 
 // errSame stands in for a frame whose contents the store has already.
@@ -33,12 +33,12 @@ func (r reply) size() int64 {
 	return int64(r.frame.Len())
 }
 
-// replies is a pb.LinkParcel that is sent from its frames' own buffers.
+// replies is a pb.LinkReplies that is sent from its frames' own buffers.
 type replies []reply
 
 // Buffers implements wire.Encoded, and hands the frames over.
 func (rs replies) Buffers() mem.BufferSlice {
-	rest, encoded := &pb.LinkParcel{}, make(mem.BufferSlice, 0, 2*len(rs)+1)
+	rest, encoded := &pb.LinkReplies{}, make(mem.BufferSlice, 0, 2*len(rs)+1)
 	for _, r := range rs {
 		switch {
 		case r.err == nil:

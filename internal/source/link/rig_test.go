@@ -30,7 +30,7 @@ const (
 	ahead      = pb.Class_CLASS_AHEAD
 	lookAhead  = pb.Class_CLASS_LOOK_AHEAD
 	waited     = pb.Class_CLASS_WAITED
-	patience   = 40 * time.Second
+	waitLimit  = 40 * time.Second
 )
 
 // The version number of a test file says what it holds.
@@ -165,7 +165,7 @@ func (r *rig) limit(change *pb.LinkLimits) {
 
 func (r *rig) eventually(condition func(*pb.LinkReport) bool) {
 	r.Helper()
-	require.Eventually(r, func() bool { return condition(r.server.Report()) }, patience, time.Millisecond)
+	require.Eventually(r, func() bool { return condition(r.server.Report()) }, waitLimit, time.Millisecond)
 }
 
 func queued(report *pb.LinkReport) (n int) {
@@ -200,6 +200,6 @@ func fetchAll(t testing.TB, c *storelink.Client, class pb.Class, job string, ids
 
 func (b *batch) wait() {
 	b.Helper()
-	require.Eventually(b, func() bool { return b.left.Load() <= 0 }, patience, time.Millisecond)
+	require.Eventually(b, func() bool { return b.left.Load() <= 0 }, waitLimit, time.Millisecond)
 	require.Zero(b, b.left.Load())
 }

@@ -48,8 +48,8 @@ type session struct {
 
 	window window
 	load
-	unacked int       // parcels
-	heard   time.Time // the last receipt, or the first parcel after a quiet time
+	unacked int       // batches
+	heard   time.Time // the last receipt, or the first batch after a quiet time
 	// A stalled store gets nothing more, and its bytes leave the link's window.
 	stalled bool
 }

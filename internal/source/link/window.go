@@ -29,9 +29,9 @@ func (l *load) add(change load) {
 // window works out how many bytes must be in flight to keep a path full with a
 // short queue before it.
 //
-// A parcel that had B bytes on the wire with it, and took t, shows that B*goal/t
-// would take the goal. The window is the most that any parcel of a period
-// shows. A standing queue delays every parcel, while a busy CPU or one slow store
+// A batch that had B bytes on the wire with it, and took t, shows that B*goal/t
+// would take the goal. The window is the most that any batch of a period
+// shows. A standing queue delays every batch, while a busy CPU or one slow store
 // delays only some, so only a queue makes the window shrink.
 type window struct {
 	slack  float64 // the queueing to aim for, as a part of the base round trip
@@ -71,7 +71,7 @@ func (w *window) limit() int64 {
 	return min(w.size, w.ceiling+w.reading)
 }
 
-// observe takes the round trip of a parcel, and the load when it was sent and now.
+// observe takes the round trip of a batch, and the load when it was sent and now.
 func (w *window) observe(now time.Time, trip time.Duration, then, present load) {
 	trip = max(trip, time.Microsecond)
 	if w.base == 0 {

@@ -97,7 +97,11 @@ func (c *Client) wantedLanes() int {
 
 // sendAsks ends with its stream, whose Recv gives the reason.
 func (c *Client) sendAsks(ctx context.Context, stream pb.Link_AskClient, session uint64) {
-	for batch := (&pb.LinkAsks{Session: session}); stream.Send(batch) == nil; {
+	batch := &pb.LinkAsks{Session: session}
+	for {
+		if err := stream.Send(batch); err != nil {
+			return
+		}
 		for batch = c.nextBatch(); batch == nil; batch = c.nextBatch() {
 			select {
 			case <-c.wake:
@@ -116,26 +120,26 @@ func (c *Client) receive(ctx context.Context, join *pb.LinkReceipt) error {
 	}
 	_ = stream.Send(join) // when a Send fails, Recv says why
 	for {
-		parcel, err := stream.Recv()
+		batch, err := stream.Recv()
 		if err != nil {
 			return err
 		}
 		_ = stream.Send(&pb.LinkReceipt{})
 		c.delivered.Store(new(time.Now()))
-		if err := c.deliver(parcel); err != nil {
+		if err := c.deliver(batch); err != nil {
 			return err
 		}
 	}
 }
 
-// deliver ends the fetches that a parcel answers. If any of it is damaged it
+// deliver ends the fetches that a batch answers. If any of it is damaged it
 // ends none, and the next session asks for them again.
-func (c *Client) deliver(parcel *pb.LinkParcel) error {
-	if len(parcel.Frames) != len(parcel.Tickets) {
-		return fmt.Errorf("%w: %d frames for %d tickets", block.ErrDamaged, len(parcel.Frames), len(parcel.Tickets))
+func (c *Client) deliver(batch *pb.LinkReplies) error {
+	if len(batch.Frames) != len(batch.Tickets) {
+		return fmt.Errorf("%w: %d frames for %d tickets", block.ErrDamaged, len(batch.Frames), len(batch.Tickets))
 	}
-	frames := make([]block.Frame, len(parcel.Frames))
-	for i, data := range parcel.Frames {
+	frames := make([]block.Frame, len(batch.Frames))
+	for i, data := range batch.Frames {
 		frame, rest, err := block.Parse(data)
 		if err == nil && frame.Light() {
 			frame, err = unpack(frame)
@@ -145,20 +149,20 @@ func (c *Client) deliver(parcel *pb.LinkParcel) error {
 			return fmt.Errorf("%w from the source", block.ErrDamaged)
 		}
 	}
-	fetches, err := c.claim(parcel)
+	fetches, err := c.claim(batch)
 	for i, f := range fetches {
 		switch {
 		case f == nil:
-		case i < len(parcel.Frames):
-			f.wireBytes = len(parcel.Frames[i])
-			if block.Frame(parcel.Frames[i]).Light() && resealed(f.id) {
+		case i < len(batch.Frames):
+			f.wireBytes = len(batch.Frames[i])
+			if block.Frame(batch.Frames[i]).Light() && resealed(f.id) {
 				c.reseal(f, frames[i])
 			} else {
 				f.done(frames[i], nil)
 			}
-		case i < len(parcel.Frames)+len(parcel.Same):
+		case i < len(batch.Frames)+len(batch.Same):
 			f.done(f.candidate.Confirmed(), nil)
-		case i < len(parcel.Frames)+len(parcel.Same)+len(parcel.Gone):
+		case i < len(batch.Frames)+len(batch.Same)+len(batch.Gone):
 			f.done(nil, ErrGone)
 		default:
 			f.done(nil, ErrSourceRead)
@@ -167,21 +171,21 @@ func (c *Client) deliver(parcel *pb.LinkParcel) error {
 	return err
 }
 
-// claim returns the fetch of each ticket in the parcel, or nil for one that has ended.
-func (c *Client) claim(parcel *pb.LinkParcel) ([]*Fetch, error) {
+// claim returns the fetch of each ticket in the batch, or nil for one that has ended.
+func (c *Client) claim(batch *pb.LinkReplies) ([]*Fetch, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for i, ticket := range parcel.Tickets {
-		if f, got := c.asked[ticket], block.Frame(parcel.Frames[i]).ID(); f != nil && f.id != got {
+	for i, ticket := range batch.Tickets {
+		if f, got := c.asked[ticket], block.Frame(batch.Frames[i]).ID(); f != nil && f.id != got {
 			return nil, fmt.Errorf("%w: the source sent %v for %v", block.ErrDamaged, got, f.id)
 		}
 	}
-	for _, ticket := range parcel.Same {
+	for _, ticket := range batch.Same {
 		if f := c.asked[ticket]; f != nil && f.candidate == nil {
 			return nil, fmt.Errorf("%w: the source confirmed no digest for %v", block.ErrDamaged, f.id)
 		}
 	}
-	tickets := slices.Concat(parcel.Tickets, parcel.Same, parcel.Gone, parcel.Failed)
+	tickets := slices.Concat(batch.Tickets, batch.Same, batch.Gone, batch.Failed)
 	fetches := make([]*Fetch, len(tickets))
 	for i, ticket := range tickets {
 		if fetches[i] = c.asked[ticket]; fetches[i] != nil {
