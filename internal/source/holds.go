@@ -14,6 +14,25 @@ import (
 	"farsnap/internal/source/driver"
 )
 
+// A hold is a snapshot that the driver keeps. These always hold:
+//
+//   - A snapshot is held before it is folded, and so before it is offered.
+//   - holdsLocked alone says why each is held. One that has a reason goes only by
+//     `holds break` or source.free_floor.
+//   - A destination's reasons change only by its own Sync, or by `holds retire`. A Sync
+//     from below its last acknowledgement changes none, and nor do time and silence.
+//   - While pins may be unaccounted for, after a restart here or a restore there, what is
+//     held is doubted. It stays so until every destination has sent a complete list.
+//   - A hold is chosen and leaves s.held in one step under mu, before the driver releases it.
+//
+// A pin that the source has yet to hear of is safe, because one Sync carries the head and
+// the pins of one revision:
+//
+//	destination: a job pins 7, the head
+//	destination: the head moves to 8
+//	destination: Sync says "head 8, and a pin needs 7"
+//	source:      7 loses the reason "head" and gains "pinned" in one step
+
 // Why a snapshot is held.
 const (
 	reasonNewest      = "newest"
@@ -88,7 +107,7 @@ func (s *daemon) heldSetLocked() map[uuid.UUID]bool {
 	return set
 }
 
-// doubtLocked keeps snapshots until every destination has given a new word.
+// doubtLocked keeps snapshots until every destination has listed its pins again.
 func (s *daemon) doubtLocked(snapshots []driver.Snapshot) {
 	if len(snapshots) == 0 {
 		return

@@ -148,13 +148,13 @@ func (s *daemon) standingLocked(name string, t theirs) (standing, *pb.Problem) {
 // hearLocked records an acknowledgement and, if the last offer is finished, the
 // next one.
 func (s *daemon) hearLocked(c *contact, req *pb.SyncRequest, t theirs) error {
-	// A word from below the last acknowledgement comes from a deposed leader or a
+	// A Sync from below the last acknowledgement comes from a deposed leader or a
 	// restored destination, and releases nothing.
 	current := t.head.Number >= s.ledger.Destinations[req.Destination].GetAcknowledged().GetNumber()
 	complete := current && req.Complete && !s.needsUnknownHoldLocked(req.Needs)
 	if !complete && (!c.incomplete || c.term != req.Term) {
 		// The pins that it has forgotten are on what is held now. Heads to come are
-		// its own doing, so later words do account for them.
+		// its own doing, so later calls do account for them.
 		s.doubtLocked(s.held)
 	}
 	c.incomplete, c.term = !complete, req.Term

@@ -26,6 +26,13 @@ var sourceWaits = promauto.NewHistogram(prometheus.HistogramOpts{
 //   - A frame from the source is synced before any waiter gets it, and before the flight leaves
 //     byID. So a call that starts a flight and then looks at the disk again can't fetch twice.
 //   - Nothing waits for the network, the disk or a caller while it holds mu.
+//
+// The second look at the disk is for this race:
+//
+//	call B:   misses the block on disk
+//	flight A: syncs the frame, and leaves byID
+//	call B:   finds no flight, and starts one
+//	call B:   looks again, finds the frame, and ends its flight without a fetch
 type flights struct {
 	held    atomic.Int64  // bytes of frames that have arrived for calls
 	refused chan struct{} // says that the source has refused a flight

@@ -155,9 +155,10 @@ func (s *Store) listed() bool {
 }
 
 func (s *Store) enrol(ctx context.Context) {
-	for ok := true; ok && !s.listed(); ok = monitor.Sleep(ctx, s.timing.tick) {
+	for ctx.Err() == nil && !s.listed() {
 		_, err := s.site.Control().Enrol(ctx, &pb.Member{Name: s.name, Address: s.address})
 		s.setTrouble(ctx, "enrol", "check node.name and this node's certificate", err)
+		monitor.Sleep(ctx, s.timing.tick)
 	}
 }
 

@@ -28,7 +28,11 @@ func stoppedLong(tx *quorum.Tx) bool {
 
 // keepAlive is the leader's record of when the state was last in use.
 func (n *Node) keepAlive(ctx context.Context) {
-	for n.member.Do(ctx, noteAlive) == nil && pause(ctx, nil, aliveInterval) { //nolint:revive // the condition is the work
+	for ctx.Err() == nil {
+		if err := n.member.Do(ctx, noteAlive); err != nil {
+			return
+		}
+		pause(ctx, nil, aliveInterval)
 	}
 }
 

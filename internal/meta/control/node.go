@@ -123,10 +123,14 @@ func (n *Node) Lead(ctx context.Context, fn func(context.Context)) {
 
 // awaitLeading reports whether ctx outlasted the wait.
 func (n *Node) awaitLeading(ctx context.Context, leading bool) bool {
-	for changed := n.Changed(); n.member.Leading() != leading && pause(ctx, changed, time.Second); {
-		changed = n.Changed()
+	for ctx.Err() == nil {
+		changed := n.Changed() // before the test, so that no change is missed
+		if n.member.Leading() == leading {
+			return true
+		}
+		pause(ctx, changed, time.Second)
 	}
-	return ctx.Err() == nil
+	return false
 }
 
 // pause waits for wake, but at most limit, and reports whether ctx outlasted it.

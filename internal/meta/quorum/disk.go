@@ -109,7 +109,8 @@ func (d *disk) read() (*saved, error) {
 		return nil, err // it says nothing of the contents, and may pass
 	case err != nil:
 		slog.Warn("this node's control state is damaged, and counts as empty", "kept", aside, "error", err)
-		if _, err := os.Stat(dir); err == nil && os.RemoveAll(aside) == nil {
+		if _, err := os.Stat(dir); err == nil {
+			_ = os.RemoveAll(aside)
 			_ = os.Rename(dir, aside)
 		}
 		d.pointer = pointer{}

@@ -23,22 +23,25 @@ func (v *View) lookup(ctx context.Context, dir tree.Ino, name string) (e tree.En
 	if p == nil && key.After != "" {
 		return v.lookupRemote(ctx, dir, name) // A long directory may not fit in the cache.
 	}
-	for ; err == nil; p, err = v.page(ctx, key.PageStart, tree.WithAttrs, false) {
-		if p == nil {
-			continue
+	for {
+		if p != nil {
+			switch i, found := p.Find(name); {
+			case !found && i == p.Len() && p.More:
+				return v.lookupRemote(ctx, dir, name)
+			case !found:
+				return e, fs.ErrNotExist
+			case !p.Bare(i):
+				e.Link = tree.Link{Parent: dir, Name: name}
+				p.Attr(i, &e.Attr)
+				return e, nil
+			}
 		}
-		switch i, found := p.Find(name); {
-		case !found && i == p.Len() && p.More:
-			return v.lookupRemote(ctx, dir, name)
-		case !found:
-			return e, fs.ErrNotExist
-		case !p.Bare(i):
-			e.Link = tree.Link{Parent: dir, Name: name}
-			p.Attr(i, &e.Attr)
-			return e, nil
+		// The page isn't cached, or is cached without attributes.
+		p, err = v.page(ctx, key.PageStart, tree.WithAttrs, false)
+		if err != nil {
+			return e, err
 		}
 	}
-	return e, err
 }
 
 func (v *View) lookupRemote(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {

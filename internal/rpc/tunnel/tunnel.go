@@ -40,7 +40,10 @@ func Join(stream Stream, conn net.Conn) {
 	buf := make([]byte, chunkSize)
 	for {
 		n, err := conn.Read(buf)
-		if err != nil || stream.Send(&pb.TunnelData{Data: bytes.Clone(buf[:n])}) != nil {
+		if err != nil {
+			return
+		}
+		if err := stream.Send(&pb.TunnelData{Data: bytes.Clone(buf[:n])}); err != nil {
 			return
 		}
 	}

@@ -81,7 +81,10 @@ func (s *store) talk(conn *local.Conn) string {
 		err = errors.Join(err, sendDevice(conn, name, device))
 	}
 	s.mu.Unlock()
-	for err == nil && send(conn, ready) == nil {
+	for err == nil {
+		if err := send(conn, ready); err != nil {
+			break
+		}
 		message, device, _ := receive(conn)
 		name, ok := strings.CutPrefix(message, devicePrefix)
 		if !ok || device == nil {

@@ -64,8 +64,10 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 	pin, tree, err := s.awaitView(attempt, cfg, options)
 	if errors.As(err, &outageError{}) {
 		next := "try again when `farsnap status` shows no problem"
-		if s.batch && s.requeue(ctx) == nil {
-			next = "the job has been requeued, unless it was cancelled"
+		if s.batch {
+			if err := s.requeue(ctx); err == nil {
+				next = "the job has been requeued, unless it was cancelled"
+			}
 		}
 		return fmt.Errorf("no view after %v: %w; %s", options.StartTimeout, err, next)
 	} else if err != nil {

@@ -121,7 +121,13 @@ func (m *matcher) matchBelow(ctx context.Context, top *chain, names []string) er
 		}
 		if below != nil {
 			stack = append(stack, level{dir: below})
-		} else if stack = stack[:len(stack)-1]; len(stack) == 0 || m.passOver(err) != nil {
+			continue
+		}
+		stack = stack[:len(stack)-1]
+		if len(stack) == 0 {
+			return err
+		}
+		if m.passOver(err) != nil {
 			return err
 		}
 	}
