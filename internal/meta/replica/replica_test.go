@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/meta/control"
+	"farsnap/internal/model/tree/treetest"
+	"farsnap/internal/rpc/pb"
+)
+
+// leader returns node a of voters a, b and c, which are all up and have those snapshots.
+func leader(head, a, b, c string, pins ...*pb.Pin) *Replica {
+	r := &Replica{
+		cfg:     &config.Config{Node: &config.Node{Name: "a"}, Destination: &config.Destination{}},
+		history: treetest.History(a), neighbours: map[string]*neighbour{}, lastSync: &syncResult{reply: &pb.SyncReply{}},
+		state: &control.State{
+			Head: treetest.Snapshot(head), Pins: pins, Complete: true, Catalogs: []*pb.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}},
+		},
+	}
+	r.addNeighbour("b", b)
+	r.addNeighbour("c", c)
+	return r
+}
+
+func (r *Replica) addNeighbour(name, snapshots string) {
+	r.neighbours[name] = &neighbour{holdings: holdings{name: name, snapshots: treetest.History(snapshots)}, asked: true, up: true}
+}
+
+func pinOn(snapshot string, hold, nextHold uint64) *pb.Pin {
+	return &pb.Pin{Id: snapshot, Snapshot: pb.FromSnapshot(treetest.Snapshot(snapshot)), Hold: hold, NextHold: nextHold}
+}
+
+func TestOnlyLiveVotersWithTheSameSnapshotMakeAMajority(t *testing.T) {
+	offer := treetest.Snapshot("2")
+	assert.True(t, leader("1", "1 2", "1 2", "1").majorityHasLocked(offer))
+	assert.True(t, leader("1", "1", "1 2", "1 2").majorityHasLocked(offer), "the leader needn't be among them")
+	assert.False(t, leader("1", "1 2", "1 2'", "1").majorityHasLocked(offer), "another snapshot of that number")
+
+	r := leader("1", "1 2", "1 2", "1")
+	r.neighbours["b"].up = false
+	assert.False(t, r.majorityHasLocked(offer), "a node that is down may have lost its disk")
+	r.addNeighbour("mirror", "1 2")
+	assert.False(t, r.majorityHasLocked(offer), "a mirror has no vote")
+}
+
+func TestTheSourceIsToldBothHoldsOfAMovingPin(t *testing.T) {
+	r := leader("9", "", "", "", pinOn("3", 3, 0), pinOn("2", 3, 9), pinOn("5", 5, 0))
+	needs := map[uint64][]uint64{}
+	for _, need := range r.syncRequest(r.state, r.history).Needs {
+		for _, claim := range need.Pins {
+			needs[need.Hold] = append(needs[need.Hold], claim.Snapshot)
+		}
+	}
+	assert.Equal(t, map[uint64][]uint64{3: {3, 2}, 5: {5}, 9: {2}}, needs)
+}
+
+func TestWhichTreesAreKept(t *testing.T) {
+	build := func() *Replica { return leader("8", "1 2 3 4 5 6 7 8 9", "8", "5", pinOn("2", 4, 7)) }
+	kept := func(r *Replica) (numbers []uint64) {
+		keep := r.keepLocked()
+		require.NotNil(t, keep)
+		for _, s := range r.history {
+			if keep(s) {
+				numbers = append(numbers, s.Number)
+			}
+		}
+		return numbers
+	}
+	r := build()
+	assert.Equal(t, []uint64{2, 4, 5, 7, 8, 9}, kept(r), "a pin's tree and holds, a lagging node's newest, the head and the offer")
+	r.moving = []*pb.Pin{pinOn("1", 3, 0)}
+	assert.Equal(t, []uint64{1, 2, 3, 4, 5, 7, 8, 9}, kept(r), "and those of a pin that ended during its evacuation")
+
+	for why, change := range map[string]func(*Replica){
+		"pins may be missing":          func(r *Replica) { r.state.Complete = false },
+		"the source is copying":        func(r *Replica) { r.lastSync.reply.Lend = true },
+		"a voter is yet to be asked":   func(r *Replica) { r.neighbours["c"].asked = false },
+		"a mirror is yet to be asked":  func(r *Replica) { r.neighbours["mirror"] = &neighbour{} },
+		"the state is yet to be known": func(r *Replica) { r.state = nil },
+	} {
+		r := build()
+		change(r)
+		assert.Nil(t, r.keepLocked(), "nothing may go while %s", why)
+	}
+}
+
+func TestWhichPinsAreEvacuated(t *testing.T) {
+	// Neither ends during the test, since it begins in an hour.
+	briefly, long := rest{time.Now().Add(time.Hour), time.Second}, rest{time.Now().Add(time.Hour), stubbornRest}
+	oldest := &pb.SyncReply{Evacuate: []uint64{2, 3}, EvacuateCount: 1}
+	for _, c := range []struct {
+		name   string
+		reply  *pb.SyncReply
+		failed map[uint64]rest
+		extra  *pb.Pin
+		want   []string
+	}{
+		{name: "none unasked", reply: &pb.SyncReply{}},
+		{name: "as many holds as the source wants back", reply: oldest, want: []string{"2"}},
+		{name: "one that the source has lost", reply: &pb.SyncReply{Rescue: []uint64{3}}, want: []string{"3"}},
+		{name: "never the head's", reply: &pb.SyncReply{Rescue: []uint64{9}}},
+		{name: "one that has moved before, unasked", reply: &pb.SyncReply{}, extra: pinOn("1", 5, 0), want: []string{"1"}},
+		{name: "one whose move was interrupted", reply: &pb.SyncReply{}, extra: pinOn("4", 4, 8), want: []string{"4"}},
+		{name: "later holds wait out a brief failure", reply: oldest, failed: map[uint64]rest{2: briefly}},
+		{name: "but not a lasting one", reply: oldest, failed: map[uint64]rest{2: long}, want: []string{"3"}},
+		{name: "none by an outdated choice", reply: &pb.SyncReply{Evacuate: []uint64{1, 2}, EvacuateCount: 2}},
+		{name: "none for another source", reply: &pb.SyncReply{Rescue: []uint64{2}, Conflict: &pb.Problem{}}, extra: pinOn("1", 5, 0)},
+	} {
+		r := leader("9", "9", "9", "9", pinOn("2", 2, 0), pinOn("3", 3, 0), pinOn("9", 9, 0))
+		r.lastSync.reply = c.reply
+		if c.extra != nil {
+			r.state.Pins = append(r.state.Pins, c.extra)
+		}
+		var got []string
+		for _, pin := range r.toEvacuateLocked(c.failed) {
+			got = append(got, pin.Id)
+		}
+		assert.Equal(t, c.want, got, c.name)
+	}
+}

@@ -1,0 +1,99 @@
+package warm_test
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/lab"
+	"farsnap/internal/lab/labtest"
+	"farsnap/internal/model/access"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/warm"
+)
+
+// runner starts a site, and returns a function that runs a verb there for a user who owns nothing.
+// The files' sizes are powers of ten, so a sum says which were counted.
+func runner(t *testing.T) func(pb.WarmVerb, ...*pb.WarmTarget) (warm.Report, error) {
+	source := t.TempDir()
+	top := filepath.Join(source, "snapshot-1")
+	for _, dir := range []string{"", "data", "data/deep", "links"} {
+		require.NoError(t, os.Mkdir(filepath.Join(top, dir), 0o755))
+	}
+	for name, size := range map[string]int{"data/a.tar": 1, "data/deep/b.tar": 10, "data/c.txt": 100, "other": 1000, "data/secret": 10_000} {
+		require.NoError(t, os.WriteFile(filepath.Join(top, name), make([]byte, size), 0o644))
+	}
+	require.NoError(t, os.Chmod(filepath.Join(top, "data/secret"), 0o600))
+	for name, target := range map[string]string{"links/relative": "../data/a.tar", "links/absolute": "/tank/other", "data/out": "../other"} {
+		require.NoError(t, os.Symlink(target, filepath.Join(top, name)))
+	}
+	require.NoError(t, os.Chtimes(top, time.Unix(1, 0), time.Unix(1, 0))) // as a finished copy has
+
+	site := labtest.Up(t, lab.Options{Directory: &config.Directory{Follow: source + "/snapshot-*"}, Catalogs: 1, Stores: 1, Copies: 1}).Site()
+	leases, err := lease.NewManager(site, "")
+	require.NoError(t, err)
+	t.Cleanup(leases.Close)
+	pin, err := leases.Acquire(t.Context(), lease.Request{Owner: lease.OwnerOf(uint32(os.Getuid()))})
+	require.NoError(t, err)
+	v, err := view.NewHost(site, 16<<20).Open(t.Context(), pin, view.Options{})
+	require.NoError(t, err)
+	t.Cleanup(v.Close)
+
+	return func(verb pb.WarmVerb, targets ...*pb.WarmTarget) (warm.Report, error) {
+		task := warm.Task{
+			Site: site, Verb: verb, SourcePath: "/tank", Progress: func(warm.Report) {},
+			Open: func(context.Context, string) (*view.View, error) { return v, nil },
+			May:  func(file *tree.Attr, bit access.Bit) bool { return file.Mode&uint32(bit) != 0 },
+			Next: func() (part []*pb.WarmTarget, err error) {
+				if targets == nil {
+					return nil, io.EOF
+				}
+				part, targets = targets, nil
+				return part, nil
+			},
+		}
+		return task.Run(t.Context())
+	}
+}
+
+func argument(path string) *pb.WarmTarget { return &pb.WarmTarget{Path: []byte(path)} }
+
+func TestTheVerbs(t *testing.T) {
+	t.Parallel()
+	run := runner(t)
+	must := func(verb pb.WarmVerb, targets ...*pb.WarmTarget) warm.Report {
+		report, err := run(verb, targets...)
+		require.NoError(t, err)
+		return report
+	}
+	const estimate, hydrate, evict = pb.WarmVerb_WARM_VERB_ESTIMATE, pb.WarmVerb_WARM_VERB_WARM, pb.WarmVerb_WARM_VERB_EVICT
+
+	for path, bytes := range map[string]int64{"data": 111, "/tank/data/deep": 10, "data/**/*.tar": 11, "links": 1001, "data/**": 1111} {
+		assert.Equal(t, bytes, must(estimate, argument(path)).Bytes, path)
+	}
+	report := must(estimate, argument("data"), argument("data/a.tar"))
+	assert.EqualValues(t, 3, report.Files, "a file that is named twice counts once")
+	assert.EqualValues(t, 1, report.Denied)
+	assert.EqualValues(t, 1, report.UnfollowedLinks)
+
+	_, err := run(hydrate, argument("other"), argument("missing"))
+	require.ErrorContains(t, err, `"missing"`)
+	assert.EqualValues(t, 1111, must(estimate, argument("/")).MissingBytes, "a bad argument stops all, and an estimate fetches nothing")
+
+	report = must(hydrate, &pb.WarmTarget{Path: []byte("missing"), Line: 1}, &pb.WarmTarget{Path: []byte("data"), Line: 2})
+	assert.EqualValues(t, 1, report.BadLines)
+	assert.EqualValues(t, 1000, must(estimate, argument("/")).MissingBytes, "a bad line of a list stops no other")
+
+	assert.EqualValues(t, 10, must(evict, argument("data/deep")).EvictedBytes)
+	assert.EqualValues(t, 1010, must(estimate, argument("/")).MissingBytes)
+}
