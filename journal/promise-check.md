@@ -598,7 +598,7 @@ A call may fail, though never answer wrongly, only for these reasons. The report
 | `wipe-worker` | Those through the mounts of a worker that was destroyed |
 | `full-disk` | Reads while a store's file system is full, and for 15 s after |
 
-## An open failure: a needless scan after an old disk
+## A needless scan after an old disk
 
 At 02f498d, runs of 7 minutes on the synthetic, btrfs and directory drivers passed: 160 faults and 12.9M calls. At 0dd020b, runs of 4 minutes passed on
 the first two. The directory driver's (seed 3017798697) broke `no-starting-over` once. Every other promise held in it.
@@ -607,5 +607,4 @@ The fault `old-disk` gave the source back its catalog of snapshot 2, when the de
 began a full scan 0.25 s after it started. 0.13 s later the destination connected, and the source began to recover its catalog from it. So the scan races
 the first word from a destination. At 800M files it would waste hours of the source's disks, if it ran to its end.
 
-**It isn't fixed.** The likely fix is that a source which finds its held snapshots gone first hears from its known destinations, and scans only if none is ahead.
-The test should start such a source with the link cut, which makes the race certain.
+A source now hears from a destination before any scan: see [its recovery](source-recovery.md#no-scan-before-a-destinations-word).

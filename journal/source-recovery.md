@@ -79,3 +79,21 @@ still sees four holds at most.
 With its directory gone, the source waited only for destinations that were calling, and a silent one lost its holds. The list is now kept
 where the holds are, so the two can't be lost apart. Having each destination remember the others would miss one that was added while it was
 down, and keeping everything until an operator speaks would end recovery without one. Neither was built.
+
+## No scan before a destination's word
+
+The promise check [caught a source on an old disk scanning](promise-check.md#a-needless-scan-after-an-old-disk), 0.13 s before the destination called. The source waited only if it
+found holds that its catalog didn't know. We had taken that for the sign of every old disk, but the directory driver's record of its holds is restored with the catalog,
+so the two agree. A scan after a rollback, or after a diff that found its base gone, didn't wait at all.
+
+The wait now stands before the scan itself, and before the snapshot too if the newest is gone, since the directory driver walks a snapshot to take it.
+
+| Way | Verdict |
+|---|---|
+| Scan, and let the recovery interrupt | What it did. With the link down it wastes hours of the site's disks, and nobody can use the result until the link is back |
+| Wait a few seconds | The same, with the link down. Kept only for a directory driver with no state, which looks just like a first start |
+| Wait for every known destination | One that is gone for good would stop the others |
+| Wait for one, and 15 s for the rest | Chosen. When a scan is really needed, it now begins at the end of an outage, not during it, if the source restarted in that outage |
+
+A scan that `farsnap verify` orders doesn't wait, since no destination could spare it. A diff still goes on alone after five seconds: it is cheap, its UUID tells it from
+the destination's snapshot of that number, and it is offered only to a destination that is in step.

@@ -2,8 +2,10 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/meta/replica"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
 )
 
 func TestTheSourceRecoversItsPlace(t *testing.T) {
@@ -72,7 +75,7 @@ func TestARequestWaitsForARecoveryRatherThanScan(t *testing.T) {
 	c.source.wipe()
 	start(c.source)
 	c.report()
-	ctx, cancel := context.WithTimeout(c.ctx, 8*time.Second) // longer than the source waits for a destination
+	ctx, cancel := context.WithTimeout(c.ctx, 8*time.Second) // longer than the source waits for a call
 	defer cancel()
 	_, err := c.operator.Snapshot(ctx, false)
 	require.Error(t, err)
@@ -80,6 +83,60 @@ func TestARequestWaitsForARecoveryRatherThanScan(t *testing.T) {
 	c.link.Heal()
 	assert.Greater(t, c.snapshot().Number, head.Number)
 	assert.Zero(t, c.report().FilesScanned)
+}
+
+// restartWithoutABase restarts the source with the link cut, and returns once it says that it waits.
+func (c *cluster) restartWithoutABase(lose func()) {
+	c.link.Cut()
+	stop(c.source)
+	lose()
+	start(c.source)
+	var report *pb.SourceReport
+	c.eventually(func(t *assert.CollectT) {
+		report = c.report()
+		assert.True(t, report.FilesScanned > 0 || strings.Contains(fmt.Sprint(report.Problems), "may spare it a full scan"))
+	})
+	require.Zero(c.t, report.FilesScanned)
+}
+
+func TestASourceThatMustScanFirstHearsFromADestination(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(c *cluster, head uuid.UUID){
+		"no holds": func(c *cluster, head uuid.UUID) { c.fs.deleteByHand(head) },
+		"no diff":  func(c *cluster, _ uuid.UUID) { c.fs.rolledBack.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := up(t, options{})
+			head := c.snapshot()
+			c.awaitHeld(head.UUID)
+			c.restartWithoutABase(func() { lose(c, head.UUID) })
+			c.link.Heal()
+			c.awaitHead(head.Number + 1)
+			c.pin("fresh").readAll()
+		})
+	}
+}
+
+func TestADestinationThatIsGoneDelaysAScanOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	head := c.awaitHead(1)
+	_, err := pb.NewSourceClient(c.ca.Dial(c.source.cfg.Source.Listen, pki.Catalog, pki.Source)).Sync(c.ctx, &pb.SyncRequest{Destination: "gone"})
+	require.NoError(t, err)
+	c.restartWithoutABase(func() { c.fs.deleteByHand(head.UUID) })
+	c.link.Heal()
+	c.awaitHead(head.Number + 1)
+}
+
+func TestRetiringTheLastDestinationLetsAScanBegin(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	head := c.awaitHead(1)
+	c.restartWithoutABase(func() { c.fs.deleteByHand(head.UUID) })
+	_, err := c.operator.Forget(c.ctx, &pb.DestinationRequest{Name: destinationName})
+	require.NoError(t, err)
+	assert.Greater(t, c.take(false).Number, head.Number)
 }
 
 // The restored source numbers snapshots that the destination knows as others.

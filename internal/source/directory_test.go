@@ -14,28 +14,81 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
+	"farsnap/internal/rpc/pb"
 )
+
+// copies is a site that follows plain copies of a directory.
+type copies struct {
+	*ashford
+	dir string
+}
+
+func newCopies(t *testing.T) *copies {
+	c := &copies{ashford: &ashford{t: t}, dir: t.TempDir()}
+	// Numbers that are carried from copy to copy differ from those of a first walk.
+	c.shell("mkdir data copies holds; echo same >data/same; touch data/a data/b data/c")
+	c.publish("1")
+	// Like `zfs hold`, the command fails on a snapshot that is held.
+	command := func(verb string) []string { return []string{"sh", "-c", verb + " " + c.dir + `/holds/"${0##*/}"`} }
+	c.Lab = labtest.Up(t, lab.Options{
+		Directory: &config.Directory{Follow: c.dir + "/copies/*", Hold: command("mkdir"), Release: command("rmdir")},
+		Catalogs:  1, Stores: 1, Interval: config.Duration(time.Hour),
+	})
+	return c
+}
+
+func (c *copies) shell(script string) string {
+	out, err := exec.Command("sh", "-ec", "cd $0; "+script, c.dir).CombinedOutput()
+	require.NoError(c.t, err, "%s", out)
+	return string(out)
+}
+
+func (c *copies) publish(name string) {
+	c.shell("echo " + name + " >data/changing; sleep 0.02; cp -a data copies/.new; mv copies/.new copies/" + name)
+}
+
+// backUp copies the source's directory, and returns what starts the source on that copy.
+func (c *copies) backUp() (restore func()) {
+	old := c.t.TempDir()
+	require.NoError(c.t, c.Pause(lab.Source))
+	require.NoError(c.t, os.CopyFS(old, os.DirFS(c.Data(lab.Source))))
+	require.NoError(c.t, c.Resume(lab.Source))
+	return func() {
+		require.NoError(c.t, c.Wipe(lab.Source))
+		require.NoError(c.t, os.CopyFS(c.Data(lab.Source), os.DirFS(old)))
+		require.NoError(c.t, c.Start(c.t.Context(), lab.Source))
+	}
+}
+
+// The driver's record of its holds is as old as the catalog, so nothing looks amiss but that they are gone.
+func TestADirectorySourceOnAnOldDiskWaitsRatherThanScan(t *testing.T) {
+	t.Parallel()
+	a := newCopies(t)
+	restore := a.backUp()
+	a.publish("2")
+	a.Run(lab.Source, "snapshot", "--wait")
+	a.shell("rm -r copies/1")
+	a.link(lab.LinkCut)
+	restore()
+	var report *pb.SourceReport
+	for report = a.report(); len(report.Problems) == 0 && report.FilesScanned == 0; report = a.report() {
+		time.Sleep(50 * time.Millisecond)
+	}
+	require.Contains(t, fmt.Sprint(report.Problems), "may spare it a full scan")
+
+	a.link(lab.LinkHeal)
+	a.publish("3")
+	a.Run(lab.Source, "snapshot", "--wait")
+	report = a.report()
+	require.Zero(t, report.FilesScanned)
+	require.EqualValues(t, 3, report.Newest.Number)
+	require.Empty(t, report.Problems)
+}
 
 func TestADirectorySourceGoesOnAfterLosingItsState(t *testing.T) {
 	t.Parallel()
-	dir := t.TempDir()
-	shell := func(script string) string {
-		out, err := exec.Command("sh", "-ec", "cd $0; "+script, dir).CombinedOutput()
-		require.NoError(t, err, "%s", out)
-		return string(out)
-	}
-	publish := func(name string) {
-		shell("echo " + name + " >data/changing; sleep 0.02; cp -a data copies/.new; mv copies/.new copies/" + name)
-	}
-	// Numbers that are carried from copy to copy differ from those of a first walk.
-	shell("mkdir data copies holds; echo same >data/same; touch data/a data/b data/c")
-	publish("1")
-	// Like `zfs hold`, the command fails on a snapshot that is held.
-	command := func(verb string) []string { return []string{"sh", "-c", verb + " " + dir + `/holds/"${0##*/}"`} }
-	a := &ashford{t: t, Lab: labtest.Up(t, lab.Options{
-		Directory: &config.Directory{Follow: dir + "/copies/*", Hold: command("mkdir"), Release: command("rmdir")},
-		Catalogs:  1, Stores: 1, Interval: config.Duration(time.Hour),
-	})}
+	a := newCopies(t)
+	shell, publish := a.shell, a.publish
 	open := func(pin string) *client.FS {
 		view, err := client.Open(t.Context(), a.WorkerConfig(0), client.Options{Pin: pin, ReadTimeout: hang})
 		require.NoError(t, err)
@@ -57,10 +110,7 @@ func TestADirectorySourceGoesOnAfterLosingItsState(t *testing.T) {
 	reads(first, "same", "same")
 	shell("rm data/a data/b data/c; touch data/z")
 	second := advance("2")
-	old := t.TempDir()
-	require.NoError(t, a.Pause(lab.Source))
-	require.NoError(t, os.CopyFS(old, os.DirFS(a.Data(lab.Source))))
-	require.NoError(t, a.Resume(lab.Source))
+	restore := a.backUp()
 
 	// Alone, the source adopts and scans a copy that the destination has never seen.
 	a.link(lab.LinkCut)
@@ -73,9 +123,7 @@ func TestADirectorySourceGoesOnAfterLosingItsState(t *testing.T) {
 	third := advance("4")
 	fourth := advance("5")
 
-	require.NoError(t, a.Wipe(lab.Source))
-	require.NoError(t, os.CopyFS(a.Data(lab.Source), os.DirFS(old)))
-	require.NoError(t, a.Start(t.Context(), lab.Source))
+	restore()
 	reads(third, "changing", "4")
 
 	a.restart(a.Wipe, lab.Source)

@@ -130,12 +130,8 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 			problems = append(problems, &pb.Problem{What: printable.Line(p.What), Public: p.Public, Remedy: p.Remedy})
 		}
 	}
-	if s.loop.activity == waiting && time.Since(s.started) > destinationWait {
-		which := "that its catalog doesn't know"
-		if !s.hasUnknownHoldsLocked() {
-			which = "from several restarts, which only the destination can release"
-		}
-		add("start the destination or mend the link, and it recovers from there", "the source holds snapshots %s, and takes no more for now", which)
+	if s.loop.awaited != nil {
+		problems = append(problems, s.loop.awaited())
 	}
 	for _, name := range s.knownNamesLocked() {
 		heard := s.started

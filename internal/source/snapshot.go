@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,12 +17,7 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-const (
-	// destinationWait is how long a source that may have lost its place waits for a
-	// destination before it numbers a snapshot.
-	destinationWait = 5 * time.Second
-	retryDelay      = 30 * time.Second
-)
+const retryDelay = 30 * time.Second
 
 // What the snapshot loop is doing.
 const (
@@ -38,9 +32,10 @@ const (
 // loopState belongs to the one goroutine that writes the catalog.
 type loopState struct {
 	activity  string
-	requested bool      // by the operator, since the last round began
-	folding   uuid.UUID // taken, and not yet in the catalog
-	mustScan  bool      // the catalog differs from the file system, so no diff may build on it
+	awaited   func() *pb.Problem // what it waits for, if it may wait long; called under the lock
+	requested bool               // by the operator, since the last round began
+	folding   uuid.UUID          // taken, and not yet in the catalog
+	mustScan  bool               // the catalog differs from the file system, so no diff may build on it
 	recovery  *recovery
 	placed    bool               // a destination has called, and had nothing to recover from
 	interrupt context.CancelFunc // ends the round under way
@@ -75,23 +70,6 @@ func (s *daemon) snapshotLoop(ctx context.Context) {
 			s.awaitPlace(ctx)
 		}
 	}
-}
-
-// awaitPlace gives a destination the chance to explain held snapshots that the
-// catalog doesn't know. If going on alone would take a full scan, which recovery
-// would throw away, it waits for as long as that takes. So does a request for a
-// snapshot, unless a destination has called and has nothing to recover from.
-func (s *daemon) awaitPlace(ctx context.Context) {
-	placed := func() bool {
-		return !s.hasUnknownHoldsLocked() || s.loop.recovery != nil ||
-			slices.ContainsFunc(slices.Collect(maps.Values(s.contacts)), func(c *contact) bool {
-				return c.inStep || c.conflict != nil && s.loop.requested
-			})
-	}
-	s.setActivity(waiting)
-	s.mu.AwaitFor(ctx, destinationWait, placed)
-	s.mu.Await(ctx, func() bool { return placed() || s.heldSetLocked()[s.history.Newest().UUID] })
-	s.mu.Await(ctx, func() bool { return !s.crowdedLocked() || s.loop.requested })
 }
 
 func (s *daemon) setActivity(activity string) { s.mu.Update(func() { s.loop.activity = activity }) }
@@ -134,7 +112,7 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 	s.mu.Lock()
 	base := s.history.Newest()
 	next := tree.Snapshot{Number: max(base.Number, s.ledger.Highest) + 1, UUID: taken.UUID, Taken: taken.Taken}
-	mustScan := s.loop.mustScan
+	mustScan, ordered := s.loop.mustScan, s.loop.mustScan
 	s.mu.Unlock()
 
 	report := &pb.FoldReport{Snapshot: next.Number, TakeSeconds: time.Since(began).Seconds()}
@@ -154,6 +132,9 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 		if mustScan = errors.Is(err, driver.ErrNoDiff); !mustScan && !errors.Is(err, driver.ErrGone) {
 			return err
 		}
+	}
+	if !ordered && !s.awaitScan(ctx) {
+		return ctx.Err()
 	}
 	if base.Number > 0 {
 		slog.Warn("every held snapshot is gone, or the last was rolled back or failed verification; scanning in full", "last", base.Number)

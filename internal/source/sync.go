@@ -24,9 +24,10 @@ const (
 type contact struct {
 	heard      time.Time
 	inStep     bool
-	confirmed  bool   // it has given a complete word since the last doubt
-	incomplete bool   // its last word was not complete
-	term       uint64 // of its last word
+	since      time.Time // when inStep or conflict last changed
+	confirmed  bool      // it has given a complete word since the last doubt
+	incomplete bool      // its last word was not complete
+	term       uint64    // of its last word
 	conflict   *pb.Problem
 	stuck      *pb.Problem // see pb.SyncRequest
 	takeOver   bool        // the operator has said to continue its history
@@ -76,7 +77,7 @@ func (s *daemon) answerLocked(c *contact, req *pb.SyncRequest, t theirs) (*pb.Sy
 		if conflict != nil {
 			slog.Error("replication has stopped", "why", conflict.What, "remedy", conflict.Remedy)
 		}
-		c.inStep, c.conflict = where == inStep, conflict
+		c.inStep, c.conflict, c.since = where == inStep, conflict, time.Now()
 		s.mu.NotifyLocked()
 	}
 	if where != behind && !s.loop.placed {
