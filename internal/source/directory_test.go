@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"farsnap/client"
@@ -106,6 +107,13 @@ func TestADirectorySourceGoesOnAfterLosingItsState(t *testing.T) {
 		a.Run(lab.Source, "snapshot", "--wait")
 		return open(name)
 	}
+	// A hold that is due for release when the state is lost, and that no destination has a tree for, is nobody's.
+	awaitHolds := func(want ...string) {
+		t.Helper()
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			assert.Equal(t, want, strings.Fields(shell("ls holds")))
+		}, hang, 20*time.Millisecond)
+	}
 	first := open("1")
 	reads(first, "same", "same")
 	shell("rm data/a data/b data/c; touch data/z")
@@ -122,9 +130,12 @@ func TestADirectorySourceGoesOnAfterLosingItsState(t *testing.T) {
 	reads(first, "changing", "1")
 	third := advance("4")
 	fourth := advance("5")
+	awaitHolds("1", "2", "4", "5")
 
 	restore()
 	reads(third, "changing", "4")
+	a.Run(lab.Source, "snapshot") // ends after the recovery
+	awaitHolds("1", "2", "4", "5")
 
 	a.restart(a.Wipe, lab.Source)
 	reads(second, "changing", "2")
@@ -133,8 +144,7 @@ func TestADirectorySourceGoesOnAfterLosingItsState(t *testing.T) {
 	reads(last, "changing", "6")
 	require.Zero(t, a.report().FilesScanned)
 	require.Empty(t, a.report().Problems)
-	a.holds() // releases what is due
-	require.Equal(t, []string{"1", "2", "4", "5", "6"}, strings.Fields(shell("ls holds")))
+	awaitHolds("1", "2", "4", "5", "6")
 	a.link(lab.LinkCut)
 	reads(last, "same", "same")
 
