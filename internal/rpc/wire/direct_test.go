@@ -4,12 +4,15 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
@@ -92,10 +95,28 @@ func TestADirectCallEndsAtBothEndsWhenEitherLeaves(t *testing.T) {
 	assert.Equal(t, codes.Unavailable, <-other)
 }
 
+// interruptOften sends the calling goroutine the signal by which Go preempts, until the test ends.
+func interruptOften(t *testing.T) {
+	runtime.LockOSThread()
+	pid, thread := unix.Getpid(), unix.Gettid()
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for t.Context().Err() == nil {
+			_ = unix.Tgkill(pid, thread, unix.SIGURG)
+			_ = unix.Nanosleep(&unix.Timespec{Nsec: 1000}, nil)
+		}
+	})
+	t.Cleanup(func() {
+		sender.Wait()
+		runtime.UnlockOSThread()
+	})
+}
+
 func TestDirectCallsInTurnShareAConnection(t *testing.T) {
 	r := newDirectRig(t)
 	client, addresses := r.client(r.address), map[string]bool{}
-	for range 100 {
+	interruptOften(t)
+	for range 1000 {
 		ctx, cancel := context.WithCancel(t.Context())
 		reply, err := client.Evict(ctx, &pb.BlockRequest{})
 		cancel()

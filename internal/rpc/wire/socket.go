@@ -132,7 +132,11 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) hungUp() bool {
 	closed := true
 	_ = s.raw.Control(func(fd uintptr) {
-		n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+		poll := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
+		n, err := unix.Poll(poll, 0)
+		for err == syscall.EINTR { // Even one that doesn't wait yields to a signal, such as the scheduler's.
+			n, err = unix.Poll(poll, 0)
+		}
 		closed = n != 0 || err != nil
 	})
 	return closed
