@@ -111,7 +111,11 @@ func TestEachDaemonWarnsOfItsOwnCertificate(t *testing.T) {
 func TestItReportsWhateverIsDown(t *testing.T) {
 	t.Parallel()
 	l := labtest.Up(t, lab.Options{Stores: 2})
-	await(t, l, "store-0", func(t *assert.CollectT, r *status.Report) { assert.NotNil(t, r.Link) })
+	await(t, l, "store-0", func(t *assert.CollectT, r *status.Report) {
+		assert.NotNil(t, r.Link)
+		// A store that has yet to offer its blocks to one that then stops would go on copying.
+		assert.Equal(t, []string{"serving", "serving"}, []string{states(r)["store-0"], states(r)["store-1"]})
+	})
 	require.NoError(t, l.Pause("catalog-0"))
 	require.NoError(t, l.Kill("catalog-1"))
 	require.NoError(t, l.Pause("store-1"))

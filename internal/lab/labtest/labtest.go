@@ -9,8 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
-	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -20,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/lab"
 	"farsnap/internal/reader/site"
 )
@@ -49,8 +48,7 @@ func binary(race bool) func() ([]byte, error) {
 
 // labProgram is Program, with the race detector as DetectRaces says.
 func labProgram(t testing.TB) string {
-	build, _ := debug.ReadBuildInfo()
-	if !DetectRaces || !slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if !DetectRaces || !testenv.Racing() {
 		return Program(t)
 	}
 	require.NoError(t, os.Setenv("GORACE", raceOptions))

@@ -5,12 +5,12 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/feed"
@@ -28,7 +28,7 @@ type rig struct {
 }
 
 func withRig(t *testing.T, s Scenario, test func(rig)) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
 		s.Stores, s.Timeout = 1, 3600
 		b, err := newBurst(t.Context(), s)
 		require.NoError(t, err)

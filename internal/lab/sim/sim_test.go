@@ -6,17 +6,18 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/testenv"
 )
 
 var scenario = flag.String("scenario", "", `a Scenario as JSON, for TestScenario to play; {} is the full storm`)
 
 func play(t *testing.T, s Scenario) (result *Result) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
 		var err error
 		result, err = Run(t.Context(), s)
 		require.NoError(t, err)
@@ -97,7 +98,7 @@ func TestAPopularFileLeavesAStoreAFewTimes(t *testing.T) {
 }
 
 func TestCoresAreSharedByWeightAndNoneIdles(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
 		c, start := cores{count: 2}, time.Now()
 		heavy, light, lighter := c.start(1, 100, 1), c.start(1.5, 3, 1), c.start(1.5, 1, 1)
 		for _, task := range []struct {

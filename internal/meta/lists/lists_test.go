@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
@@ -120,7 +121,7 @@ func TestProgramsWithOnePrefixEachGetAList(t *testing.T) {
 }
 
 func TestFrontsRaceAndTheRestFollow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
 		s, order := New(nil), files(100, 5000)
 		var fronts []*reader
 		for job := range 30 {
@@ -150,7 +151,7 @@ func TestFrontsRaceAndTheRestFollow(t *testing.T) {
 }
 
 func TestFollowersHearOfAReportAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
 		s, order := New(nil), files(100, 200)
 		front := newReader(t, s, "first", 0)
 		id := front.read(order[:1]).List
@@ -223,7 +224,7 @@ func (h *home) Follow(ctx context.Context, r *pb.FollowRequest, _ ...grpc.CallOp
 }
 
 func TestAnotherNodeServesAListAndCarriesOnWithIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
 		first, order := New(nil), files(100, 9000)
 		link := &home{}
 		link.s.Store(first)
@@ -323,7 +324,7 @@ func TestAFrontMayHaveReadTheLastBlockLongBefore(t *testing.T) {
 }
 
 func TestOneFollowerAtATimeChallengesSlowFronts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
 		s, order := New(nil), files(100, 10)
 		front, first, second := newReader(t, s, "job", 0), newReader(t, s, "job", 0), newReader(t, s, "job", 0)
 		for _, r := range []*reader{front, first, second} {

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/meta/lists"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
@@ -171,7 +172,7 @@ func idsOf(pack *Pack) (ids []block.ID) {
 }
 
 func TestNoMachinesLoadGrowsWithTheWorkers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
 		w := newWorld(t, 6, 300)
 		w.run()
 		assert.Equal(t, block.Count(popular.Size), w.read.Load(), "owners send each block once")
@@ -214,7 +215,7 @@ func TestABadParentCostsAMoment(t *testing.T) {
 		}, 300 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testenv.Synctest(t, func(t *testing.T) {
 				usual, w := newWorld(t, 4, 100).run(), newWorld(t, 4, 100)
 				for _, address := range []string{workerAddress(0), workerAddress(9), workerAddress(40), "store-1"} {
 					w.faults[address] = c.fault
@@ -227,7 +228,7 @@ func TestABadParentCostsAMoment(t *testing.T) {
 }
 
 func TestAWorkerDoesOnlySoMuchForOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
 		worker, segment := newWorld(t, 2, 1).workers[0], list.FileSegment(block.ID{Stub: popular})
 		ask := func(segment list.Segment, rank int64) error {
 			_, err := worker.Answer(t.Context(), &pb.PackRequest{Segment: pb.FromSegment(segment), Rank: rank}, func() error { return nil })
@@ -249,7 +250,7 @@ func TestAWorkerDoesOnlySoMuchForOthers(t *testing.T) {
 }
 
 func TestAListsPackLeavesOutColdBlocks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
 		w, ids := newWorld(t, 1, 1), block.Span(nil, popular, 0, 4*block.Size)
 		w.cold = func(id block.ID) bool { return id.Index%2 == 1 }
 		place, err := w.lists.Report(t.Context(), &pb.PathReport{Path: block.PackIDs(ids)})
@@ -269,7 +270,7 @@ func TestAListsPackLeavesOutColdBlocks(t *testing.T) {
 
 // Giving up would fail all who wait below, and each would then ask the same busy store for each block.
 func TestAWorkerStaysWithItsLastParentWhileThatShowsLife(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
 		w := newWorld(t, 1, 1)
 		w.faults["store-0"] = func(ctx context.Context, pack []byte, heard func(bool)) ([]byte, error) {
 			for until := time.Now().Add(3 * time.Second); time.Now().Before(until) && monitor.Sleep(ctx, hop); {

@@ -41,8 +41,8 @@ type Peer struct {
 	site      *Site
 	address   string
 	conn      *grpc.ClientConn
-	socket    atomic.Pointer[net.TCPConn] // the latest under conn
-	downSince atomic.Pointer[time.Time]   // nil while it is up
+	counter   atomic.Pointer[func() uint64] // of the latest socket under conn
+	downSince atomic.Pointer[time.Time]     // nil while it is up
 	pinging   atomic.Bool
 
 	latency average      // of its replies that didn't wait for the link
@@ -73,11 +73,31 @@ func (s *Site) peer(address string, role pki.Role) *Peer {
 }
 
 func (p *Peer) dial(ctx context.Context, _ string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", p.address)
+	conn, received, err := p.site.dial(ctx, p.address)
 	if err == nil {
-		p.socket.Store(conn.(*net.TCPConn))
+		p.counter.Store(&received)
 	}
 	return conn, err
+}
+
+// dialer returns a connection, and a function that counts the bytes that have arrived on it.
+type dialer func(ctx context.Context, address string) (conn net.Conn, received func() uint64, err error)
+
+func dialTCP(ctx context.Context, address string) (net.Conn, func() uint64, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, nil, err
+	}
+	return conn, func() (bytes uint64) {
+		if raw, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) {
+				if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+					bytes = info.Bytes_received
+				}
+			})
+		}
+		return bytes
+	}, nil
 }
 
 func (p *Peer) up() bool { return p.downSince.Load() == nil }
@@ -142,19 +162,11 @@ func (p *Peer) listen() {
 	}
 }
 
-func (p *Peer) bytesReceived() (bytes uint64) {
-	socket := p.socket.Load()
-	if socket == nil {
-		return 0
+func (p *Peer) bytesReceived() uint64 {
+	if count := p.counter.Load(); count != nil {
+		return (*count)()
 	}
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				bytes = info.Bytes_received
-			}
-		})
-	}
-	return bytes
+	return 0
 }
 
 // detector has the one timer of all calls under way. Its goroutine runs only while there are some.

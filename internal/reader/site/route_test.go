@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,7 +19,6 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
-	"farsnap/internal/rpc/wire/wiretest"
 )
 
 // A real store can't be made to crawl on cue, so these are scripted.
@@ -45,6 +43,7 @@ type script struct {
 	oneCopy bool
 
 	site     *Site
+	hosts    []*host
 	mu       sync.Mutex
 	asked    map[block.ID]int
 	relieved map[block.ID]bool  // sent by another store than the owner
@@ -120,37 +119,24 @@ func (s scriptedStore) noteJobLocked(job string, ids []block.ID) {
 }
 
 // start returns 200 blocks of a site of four stores.
-func (s *script) start(t *testing.T) (ids []block.ID) {
-	ca, members := wiretest.NewSite(t), &pb.Site{Copies: 2}
+func (s *script) start(n *network) (ids []block.ID) {
+	members := &pb.Site{Copies: 2}
 	if s.oneCopy {
 		members.Copies = 1
 	}
 	s.asked = map[block.ID]int{}
 	s.relieved, s.jobs = map[block.ID]bool{}, map[int][]block.ID{}
-	var err error
-	nobody, _ := ca.Serve(ca.Identity(pki.Catalog).NewServer())
-	s.site, err = Connect(ca.Identity(pki.Worker), []string{nobody})
-	require.NoError(t, err)
-	t.Cleanup(s.site.Close)
+	s.site = n.connect("nobody")
 	for i := range 4 {
-		server := ca.Identity(pki.Store).NewServer()
+		server := n.ca.Identity(pki.Store).NewServer()
 		server.Register(&pb.Store_ServiceDesc, scriptedStore{script: s, number: i}, wire.Access{"Read": {pki.Worker}, "Hydrate": {pki.Worker}})
-		address, _ := ca.Serve(server)
-		if s.dies && i == 0 {
-			silent, err := net.Listen("tcp", "127.0.0.1:0")
-			require.NoError(t, err)
-			t.Cleanup(func() { _ = silent.Close() })
-			address = silent.Addr().String()
-		}
-		members.Stores = append(members.Stores, &pb.Member{Name: fmt.Sprint(i), Address: address})
+		s.hosts = append(s.hosts, n.serve(server))
+		members.Stores = append(members.Stores, &pb.Member{Name: fmt.Sprint(i), Address: s.hosts[i].address})
+	}
+	if s.dies {
+		s.hosts[0].pause()
 	}
 	s.site.layout.Store(s.site.arrange(members))
-	// A slow handshake would make a call late, whatever the script says.
-	for i, p := range s.site.layout.Load().stores {
-		if !s.dies || i > 0 {
-			require.NoError(t, wire.Ping(t.Context(), p.conn))
-		}
-	}
 	s.site.layout.Load().stores[1].latency.add(s.busy, 1)
 	s.site.latency.add(s.busy, 1)
 	if s.unfetchable {
@@ -163,9 +149,9 @@ func (s *script) start(t *testing.T) (ids []block.ID) {
 }
 
 // read counts each block's deliveries.
-func (s *script) read(t *testing.T, ask Ask) (Outcome, map[block.ID]int) {
-	ids := s.start(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+func (s *script) read(n *network, ask Ask) (Outcome, map[block.ID]int) {
+	ids := s.start(n)
+	ctx, cancel := context.WithTimeout(n.t.Context(), 45*time.Second)
 	defer cancel()
 	var mu sync.Mutex
 	delivered := map[block.ID]int{}
@@ -174,7 +160,7 @@ func (s *script) read(t *testing.T, ask Ask) (Outcome, map[block.ID]int) {
 		defer mu.Unlock()
 		delivered[frame.ID()]++
 	})
-	require.NoError(t, err)
+	require.NoError(n.t, err)
 	return outcome, delivered
 }
 
@@ -187,14 +173,16 @@ func assertAllOnce(t *testing.T, counts map[block.ID]int) {
 
 func TestACrawlingStoreIsHedged(t *testing.T) {
 	t.Parallel()
-	s := &script{crawls: true}
-	_, delivered := s.read(t, Ask{})
-	assertAllOnce(t, delivered)
-	for store, ids := range s.jobs {
-		for _, id := range ids {
-			assert.Equal(t, store, s.site.layout.Load().ring.Order(id)[0], "no store had to stand in")
+	simulate(t, func(t *testing.T, n *network) {
+		s := &script{crawls: true}
+		_, delivered := s.read(n, Ask{})
+		assertAllOnce(t, delivered)
+		for store, ids := range s.jobs {
+			for _, id := range ids {
+				assert.Equal(t, store, s.site.layout.Load().ring.Order(id)[0], "no store had to stand in")
+			}
 		}
-	}
+	})
 }
 
 // The next store forwards such requests; store.TestStandInsShareTheOwnersFetch shows that they cause one fetch.
@@ -204,82 +192,97 @@ func TestAStuckOwnerIsReplacedForBlocksWithoutASecondCopy(t *testing.T) {
 		"uncopied": {crawls: true, uncopied: true}, "cold": {crawls: true, cold: true}, "one copy": {crawls: true, oneCopy: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			_, delivered := s.read(t, Ask{})
-			assertAllOnce(t, delivered)
+			simulate(t, func(t *testing.T, n *network) {
+				_, delivered := s.read(n, Ask{})
+				assertAllOnce(t, delivered)
+			})
 		})
 	}
 }
 
 func TestASecondHoldersWordReplacesTheOwnerBeforeItIsStuck(t *testing.T) {
 	t.Parallel()
-	s := &script{crawls: true, cold: true, standsIn: true}
-	ids := s.start(t)
-	var ticks atomic.Int64
-	defer s.site.layout.Load().stores[0].watch(func() { ticks.Add(1) }).stop()
-	_, err := s.site.Read(t.Context(), Ask{}, ids, func(block.Frame) {})
-	require.NoError(t, err)
-	assert.Less(t, time.Duration(ticks.Load())*tick, stuckSlack)
+	simulate(t, func(t *testing.T, n *network) {
+		s := &script{crawls: true, cold: true, standsIn: true}
+		ids := s.start(n)
+		var ticks atomic.Int64
+		defer s.site.layout.Load().stores[0].watch(func() { ticks.Add(1) }).stop()
+		_, err := s.site.Read(t.Context(), Ask{}, ids, func(block.Frame) {})
+		require.NoError(t, err)
+		assert.Less(t, time.Duration(ticks.Load())*tick, stuckSlack)
+	})
 }
 
 func TestAHedgeFetchesNothing(t *testing.T) {
 	t.Parallel()
-	s := &script{cold: true, delay: time.Second}
-	ids := s.start(t)
-	s.site.latency.add(time.Millisecond, 1)
-	_, err := s.site.Read(t.Context(), Ask{}, ids, func(block.Frame) {})
-	require.NoError(t, err)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	assert.Equal(t, 2, slices.Max(slices.Collect(maps.Values(s.asked))))
-	assert.Zero(t, s.strays)
+	simulate(t, func(t *testing.T, n *network) {
+		s := &script{cold: true, delay: time.Second}
+		ids := s.start(n)
+		s.site.latency.add(time.Millisecond, 1)
+		_, err := s.site.Read(t.Context(), Ask{}, ids, func(block.Frame) {})
+		require.NoError(t, err)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		assert.Equal(t, 2, slices.Max(slices.Collect(maps.Values(s.asked))))
+		assert.Zero(t, s.strays)
+	})
 }
 
 func TestASlowOwnerDoesNotHoldHydratedBlocksBehindColdOnes(t *testing.T) {
 	t.Parallel()
-	s := &script{uncopied: true, unfetchable: true}
-	ids := s.start(t)
-	var delivered sync.Map
-	go func() {
-		_, _ = s.site.Read(t.Context(), Ask{}, ids, func(f block.Frame) { delivered.Store(f.ID(), true) })
-	}()
-	require.Eventually(t, func() bool {
-		return !slices.ContainsFunc(ids, func(id block.ID) bool {
-			_, has := delivered.Load(id)
-			_, cold := s.withheld.Load(id)
-			return !has && !cold
-		})
-	}, 45*time.Second, 10*time.Millisecond, "all but the cold blocks arrive")
+	simulate(t, func(t *testing.T, n *network) {
+		s := &script{uncopied: true, unfetchable: true}
+		ids := s.start(n)
+		var delivered sync.Map
+		go func() {
+			_, _ = s.site.Read(t.Context(), Ask{}, ids, func(f block.Frame) { delivered.Store(f.ID(), true) })
+		}()
+		require.Eventually(t, func() bool {
+			return !slices.ContainsFunc(ids, func(id block.ID) bool {
+				_, has := delivered.Load(id)
+				_, cold := s.withheld.Load(id)
+				return !has && !cold
+			})
+		}, 45*time.Second, 10*time.Millisecond, "all but the cold blocks arrive")
+	})
 }
 
 func TestHydratedOnlyFetchesNothingPastAStuckOwner(t *testing.T) {
 	t.Parallel()
-	s := &script{crawls: true, cold: true}
-	outcome, delivered := s.read(t, Ask{HydratedOnly: true})
-	assert.Empty(t, delivered)
-	assert.Len(t, outcome.Missing, 200)
+	simulate(t, func(t *testing.T, n *network) {
+		s := &script{crawls: true, cold: true}
+		outcome, delivered := s.read(n, Ask{HydratedOnly: true})
+		assert.Empty(t, delivered)
+		assert.Len(t, outcome.Missing, 200)
+	})
 }
 
 func TestStoresThatOutlastTheTimeoutStillAnswer(t *testing.T) {
 	t.Parallel()
-	s := &script{delay: 2 * silenceTimeout, cold: true}
-	_, delivered := s.read(t, Ask{})
-	assertAllOnce(t, delivered)
-	assert.Zero(t, s.strays, "they answer pings")
+	simulate(t, func(t *testing.T, n *network) {
+		s := &script{delay: 2 * silenceTimeout, cold: true}
+		_, delivered := s.read(n, Ask{})
+		assertAllOnce(t, delivered)
+		assert.Zero(t, s.strays, "they answer pings")
+	})
 }
 
 func TestABusyLinkIsNoFailure(t *testing.T) {
 	t.Parallel()
-	s := &script{cold: true, link: 2 * stuckSlack, busy: 100 * time.Millisecond}
-	_, delivered := s.read(t, Ask{})
-	assertAllOnce(t, delivered)
-	assertAllOnce(t, s.asked)
+	simulate(t, func(t *testing.T, n *network) {
+		s := &script{cold: true, link: 2 * stuckSlack, busy: 100 * time.Millisecond}
+		_, delivered := s.read(n, Ask{})
+		assertAllOnce(t, delivered)
+		assertAllOnce(t, s.asked)
+	})
 }
 
 func TestNothingIsAskedTwiceWhenAllStoresAreBusy(t *testing.T) {
 	t.Parallel()
-	s := &script{delay: time.Second}
-	_, delivered := s.read(t, Ask{HydratedOnly: true})
-	assertAllOnce(t, delivered)
-	assertAllOnce(t, s.asked)
+	simulate(t, func(t *testing.T, n *network) {
+		s := &script{delay: time.Second}
+		_, delivered := s.read(n, Ask{HydratedOnly: true})
+		assertAllOnce(t, delivered)
+		assertAllOnce(t, s.asked)
+	})
 }

@@ -30,6 +30,7 @@ const retryPause = 100 * time.Millisecond
 // Site is safe for concurrent use.
 type Site struct {
 	id     *wire.Identity
+	dial   dialer
 	seeds  []string
 	spread int // which catalog node this process prefers
 	ctx    context.Context
@@ -59,10 +60,14 @@ type layout struct {
 // Connect starts to follow the site of those catalog nodes. It doesn't wait for
 // them.
 func Connect(id *wire.Identity, catalogs []string) (*Site, error) {
+	return connect(id, catalogs, dialTCP)
+}
+
+func connect(id *wire.Identity, catalogs []string, dial dialer) (*Site, error) {
 	if len(catalogs) == 0 {
 		return nil, errors.New("destination.catalogs is empty; list the addresses of the catalog nodes")
 	}
-	s := &Site{id: id, seeds: catalogs, spread: rand.IntN(1 << 20), peers: map[peerKey]*Peer{}}
+	s := &Site{id: id, dial: dial, seeds: catalogs, spread: rand.IntN(1 << 20), peers: map[peerKey]*Peer{}}
 	s.detector.watches = map[*watch]struct{}{}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.layout.Store(s.arrange(nil))

@@ -1,6 +1,8 @@
 package view_test
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -23,12 +25,14 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/feed"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
@@ -217,26 +221,53 @@ func (b *browser) loaded() (pages []int) {
 	return slices.Sorted(slices.Values(pages))
 }
 
+// steadySite sends a call to the node that its affinity picks, and waits for that node however
+// busy the machine is. A real site would turn to the next after a timeout; its own tests cover the picking.
+type steadySite struct {
+	*site.Site
+	nodes []grpc.ClientConnInterface
+	own   uint64 // the key of calls that have none
+}
+
+func (s steadySite) Catalog() pb.CatalogClient { return pb.NewCatalogClient(s) }
+
+func (s steadySite) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	key := s.own
+	for _, option := range options {
+		if a, ok := option.(site.Affinity); ok {
+			key = cmp.Or(a.Key, key)
+		}
+	}
+	return s.nodes[key%uint64(len(s.nodes))].Invoke(ctx, method, request, reply)
+}
+
 func TestOneNodeServesAWalkUntilItIsPopular(t *testing.T) {
 	t.Parallel()
 	b := browse(t, 100_000, 3)
-	for i := range 3 { // A node that lags would send its workers to another.
-		node := pb.NewCatalogClient(b.site.CatalogNode(b.site.Members(t.Context()).Catalogs[i].Address))
+	var nodes []grpc.ClientConnInterface
+	require.Eventually(t, func() bool { return len(b.site.Latest().GetCatalogs()) == 3 }, time.Minute, 10*time.Millisecond)
+	for _, m := range b.site.Latest().Catalogs {
+		node := b.site.CatalogNode(m.Address)
 		require.Eventually(t, func() bool {
-			_, err := node.Lookup(t.Context(), &pb.LookupRequest{Snapshot: pb.FromVersion(b.lease.Pin().Snapshot.Tree().Version())})
+			_, err := pb.NewCatalogClient(node).Lookup(t.Context(), &pb.LookupRequest{Snapshot: pb.FromVersion(b.lease.Pin().Snapshot.Tree().Version())})
 			return err == nil
-		}, time.Minute, 10*time.Millisecond)
+		}, time.Minute, 10*time.Millisecond, "the node has the snapshot")
+		nodes = append(nodes, node)
 	}
-	walk := func(workers int) {
-		for range workers {
-			b.site = b.lab.Site()
-			b.walk(b.open(64<<20), "projects", tree.NamesOnly, func(*tree.Entry) {})
+	walk := func(workers uint64) {
+		for worker := range workers {
+			s := steadySite{b.site, nodes, worker}
+			host := view.NewHostOn(s, feed.NewWorker(t.Context(), s, feed.NewNetwork(s.Identity())), 64<<20)
+			v, err := host.Open(t.Context(), b.lease, view.Options{})
+			require.NoError(t, err)
+			b.walk(v, "projects", tree.NamesOnly, func(*tree.Entry) {})
+			v.Close()
 		}
 	}
 	walk(8)
 	few := b.loaded()
 	require.Less(t, few[1], few[2]/10)
-	walk(60) // Each then picks one of three at random.
+	walk(12)
 	assert.Greater(t, b.loaded()[0], few[2]/2)
 }
 

@@ -4,13 +4,13 @@ import (
 	"context"
 	"net/http/httptest"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/admin/status"
+	"farsnap/internal/base/testenv"
 )
 
 func reportAt(seconds, sent, hits, misses int64) *status.Report {
@@ -33,7 +33,7 @@ func TestALineBreaksWhereNothingIsKnown(t *testing.T) {
 }
 
 func TestVisitorsShareReportsAndHistoryIsBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
 		asked := 0
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()

@@ -1,0 +1,55 @@
+package site
+
+import (
+	"context"
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+// numberedCatalog lists nothing but its own number.
+type numberedCatalog struct {
+	pb.UnimplementedCatalogServer
+	number byte
+}
+
+func (c numberedCatalog) List(context.Context, *pb.ListRequest) (*pb.ListReply, error) {
+	return &pb.ListReply{Packs: [][]byte{{c.number}}}, nil
+}
+
+func TestWorkersAgreeOnAKeysNodeAndSpreadWithoutOne(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T, n *network) {
+		var addresses []string
+		for number := range byte(3) {
+			server := n.ca.Identity(pki.Catalog).NewServer()
+			server.Register(&pb.Catalog_ServiceDesc, numberedCatalog{number: number}, wire.Access{"List": {pki.Worker}})
+			addresses = append(addresses, n.serve(server).address)
+		}
+		asked := make([]map[byte]bool, 20) // by key
+		for key := range asked {
+			asked[key] = map[byte]bool{}
+		}
+		for range 60 { // They leave a node out once in ten billion times.
+			worker := n.connect(addresses...)
+			for key := range asked {
+				reply, err := worker.Catalog().List(t.Context(), &pb.ListRequest{}, Affinity{Key: uint64(key)})
+				require.NoError(t, err)
+				asked[key][reply.Packs[0][0]] = true
+			}
+		}
+		assert.Len(t, asked[0], 3)
+		used := map[byte]bool{}
+		for _, nodes := range asked[1:] {
+			assert.Len(t, nodes, 1)
+			maps.Copy(used, nodes)
+		}
+		assert.Len(t, used, 3)
+	})
+}
