@@ -44,13 +44,14 @@ func (t thread) dying() bool {
 
 // outsideFUSE reports whether the thread surely waits for no answer: it has ended, or sleeps
 // in another part of the kernel. The place is "0" if the thread runs, or the kernel won't say.
+// A compiler may give a function's name a suffix.
 func (t thread) outsideFUSE() bool {
 	status, err := t.read("status")
 	if errors.Is(err, fs.ErrNotExist) || strings.HasPrefix(field(status, "State"), "Z") {
 		return true
 	}
 	place, _ := t.read("wchan")
-	return len(place) > 1 && place != "request_wait_answer" && !strings.Contains(place, "fuse")
+	return len(place) > 1 && !strings.HasPrefix(place, "request_wait_answer") && !strings.Contains(place, "fuse")
 }
 
 // isRoot reports whether the thread opens files as root.

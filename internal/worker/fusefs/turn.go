@@ -23,6 +23,11 @@ func (t *turn) take(next int) {
 		return
 	} else if *t == 0 {
 		runtime.LockOSThread()
+		// Any thread may become nicer, but the way back takes CAP_SYS_NICE, as this step does.
+		if unix.Setpriority(unix.PRIO_PROCESS, 0, processNice-1) != nil {
+			runtime.UnlockOSThread()
+			return
+		}
 	}
 	if unix.Setpriority(unix.PRIO_PROCESS, 0, processNice+next) == nil {
 		*t = turn(next)

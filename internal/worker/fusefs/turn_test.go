@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"testing"
 
@@ -28,4 +29,19 @@ func TestAJobsThreadIsNicerUntilItsTurnLapses(t *testing.T) {
 			return int(nice.Load()) == min(processNice+turn, 19)
 		}, soon, tick)
 	}
+}
+
+// A container's root often lacks CAP_SYS_NICE, and can then only make a thread nicer.
+func TestAThreadTakesNoTurnThatItCannotEnd(t *testing.T) {
+	runtime.LockOSThread() // The thread ends with the test, and so does its loss.
+	header, sets := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+	require.NoError(t, unix.Capget(&header, &sets[0]))
+	sets[0].Effective &^= 1 << unix.CAP_SYS_NICE
+	require.NoError(t, unix.Capset(&header, &sets[0]))
+	var own turn
+	own.take(7)
+	own.take(0)
+	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	require.NoError(t, err)
+	require.Equal(t, processNice, 20-priority)
 }

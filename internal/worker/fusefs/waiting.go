@@ -74,20 +74,22 @@ func (w *waiting) interrupt(id uint64) bool {
 //
 // A request doesn't say whether it is read-ahead, and failing any other read would reach the
 // program. But a thread stays in FUSE until such a read is answered. So a read is read-ahead
-// if its thread has made a later request, or is elsewhere.
+// if its thread is elsewhere, or has two later requests. One is not enough: read-ahead that
+// was held back for want of a slot is numbered late, though a thread has only one such.
 func (w *waiting) shed() {
 	for reads := w.crowd(); reads != nil; reads = w.crowd() {
-		latest := map[uint32]*call{}
+		later := map[uint32]int{}
 		for _, r := range reads {
-			latest[r.in.Pid] = r.call
+			later[r.in.Pid]++
 		}
 		excess := len(reads) - maxStalledReads
 		for _, r := range reads {
 			if excess <= 0 || time.Since(r.since) < stallTime {
 				break
 			}
+			later[r.in.Pid]--
 			// The threads of other PID namespaces all have id 0.
-			if r.in.Pid != 0 && (latest[r.in.Pid] != r.call || thread(r.in.Pid).outsideFUSE()) {
+			if r.in.Pid != 0 && (later[r.in.Pid] >= 2 || thread(r.in.Pid).outsideFUSE()) {
 				r.cancel(errShed)
 				excess--
 			}

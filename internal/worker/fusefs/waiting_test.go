@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -92,6 +93,36 @@ func TestStalledReadAheadLeavesSlotsFree(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Racing threads can pass maxBackground, and the kernel numbers their read-ahead only once a slot is free:
+//
+//	thread: read-ahead, held back    a read that it waits for, numbered n
+//	agent:                                                                 frees a slot
+//	kernel:                                                                numbers the read-ahead n+2
+func TestAReadThatOvertookItsThreadsReadAheadIsNotShed(t *testing.T) {
+	var w waiting
+	w.calls = map[uint64]waiter{}
+	add := func(pid uint32) *call {
+		c := &call{}
+		c.in.Opcode, c.in.Pid, c.in.Unique = opRead, pid, uint64(2*len(w.calls))
+		c.wait, c.cancel = context.WithCancelCause(t.Context())
+		context.AfterFunc(c.wait, func() { w.remove(c) })
+		w.calls[c.in.Unique] = waiter{c, time.Now().Add(-stallTime)}
+		return c
+	}
+	// The thread that looks at these is running, so it can't be said to be outside of FUSE.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	readAhead, awaited := add(uint32(unix.Gettid())), add(uint32(unix.Gettid()))
+	add(uint32(unix.Gettid()))
+	const ended = 1 << 30 // above any thread's id
+	for len(w.calls) < maxBackground {
+		add(ended)
+	}
+	w.shed()
+	assert.ErrorIs(t, context.Cause(readAhead.wait), errShed)
+	assert.NoError(t, context.Cause(awaited.wait))
 }
 
 func TestOnlyAFatalSignalEndsAWait(t *testing.T) {
