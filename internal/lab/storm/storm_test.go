@@ -122,7 +122,7 @@ func TestFaults(t *testing.T) {
 
 func TestAMissingMachineIsNamed(t *testing.T) {
 	o := options(t)
-	o.Wait = 2 * time.Second
+	o.Wait = 10 * time.Second // The others must all arrive within it.
 	r, errs := play(t, o, func(o *Options) context.Context {
 		if o.Index == 6 || o.Index == 7 {
 			return nil

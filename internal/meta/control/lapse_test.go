@@ -1,7 +1,9 @@
 package control
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,6 +121,15 @@ func restoredCluster(t *testing.T, lifetime time.Duration, wiped bool) (*cluster
 	return c, pin
 }
 
+// askForUnknown asks for a pin on a snapshot past the head, and returns once the node has noted that.
+func (n *testNode) askForUnknown(number uint64) {
+	n.c.t.Helper()
+	for !strings.Contains(n.Report(n.c.ctx).String(), fmt.Sprint("has seen ", number)) {
+		require.NoError(n.c.t, n.c.ctx.Err())
+		n.requireWaits(&pb.PinRequest{AtLeast: number})
+	}
+}
+
 func TestRestoredDestination(t *testing.T) {
 	t.Parallel()
 	const lifetime = 7 * time.Second
@@ -130,7 +141,7 @@ func TestRestoredDestination(t *testing.T) {
 			_, err := retry(n.c.ctx, n.rpc.Renew, &pb.RenewRequest{HighWater: 2})
 			require.NoError(n.c.t, err)
 		},
-		"by a new pin": func(n *testNode, _ *pb.Pin) { n.requireWaits(&pb.PinRequest{AtLeast: 2}) },
+		"by a new pin": func(n *testNode, _ *pb.Pin) { n.askForUnknown(2) },
 		"by a renewal": func(n *testNode, pin *pb.Pin) { require.Empty(n.c.t, n.renew(pin)) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -179,7 +190,7 @@ func TestAFalseMarkCanBeDismissed(t *testing.T) {
 		return err
 	}
 	n.publish(1, 5)
-	n.requireWaits(&pb.PinRequest{AtLeast: 900})
+	n.askForUnknown(900)
 	n.requireWaits(&pb.PinRequest{Name: "blocked"})
 	require.Contains(t, n.Report(c.ctx).String(), "farsnap dismiss 900")
 	require.Error(t, dismiss(pki.Worker, 900))

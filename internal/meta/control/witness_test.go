@@ -54,13 +54,18 @@ func TestMostStoresKnowAHeadBeforeItIsPublished(t *testing.T) {
 	n := newCluster(t, 1, time.Hour).nodes[0]
 	stores := n.addStores(3)
 	stores[0].stalled.Store(true)
-	for head := uint64(2); head < 20; head++ {
-		n.publish(head-1, head)
-		require.Equal(t, []uint64{head, head}, []uint64{stores[1].record().Head, stores[2].record().Head})
+	head := uint64(1)
+	for prompt := 0; prompt < 18; head++ {
+		began := time.Now()
+		n.publish(head, head+1)
+		if time.Since(began) < publishWait { // After that, it goes on without a store whose disk is slow.
+			require.Equal(t, []uint64{head + 1, head + 1}, []uint64{stores[1].record().Head, stores[2].record().Head})
+			prompt++
+		}
 	}
 	stores[1].stalled.Store(true)
 	stores[2].stalled.Store(true)
-	n.publish(19, 20) // Silent stores don't stop replication.
+	n.publish(head, head+1) // Silent stores don't stop replication.
 }
 
 // The nodes stop when one store knows of a snapshot that isn't the head yet.

@@ -2,7 +2,10 @@ package link
 
 import (
 	"maps"
+	"regexp"
+	"runtime/pprof"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,12 +29,24 @@ func occupy(c block.Cores) (release func()) {
 	}
 }
 
+// awaitOverload returns once a block has waited too long for a core. It sees all goroutines, so its tests
+// aren't parallel.
+func (r *rig) awaitOverload() {
+	r.eventually(func(*pb.LinkReport) bool {
+		var stacks strings.Builder
+		_ = pprof.Lookup("goroutine").WriteTo(&stacks, 2)
+		return waitsForCore.MatchString(stacks.String())
+	})
+	time.Sleep(2 * block.OverloadedWait)
+}
+
+var waitsForCore = regexp.MustCompile(`\[chan send.*\n.*block\.Cores\.Take\(`)
+
 // fetchFromBusySource returns a block that has waited for the source's cores.
 func (r *rig) fetchFromBusySource(c *storelink.Client, id block.ID) (*storelink.Fetch, chan block.Frame) {
-	release, got, reads := occupy(r.server.cores), make(chan block.Frame, 1), r.read.Load()
+	release, got := occupy(r.server.cores), make(chan block.Frame, 1)
 	f := c.Fetch(id, lookAhead, "job", func(frame block.Frame, _ error) { got <- frame })
-	r.eventually(func(*pb.LinkReport) bool { return r.read.Load() > reads })
-	time.Sleep(20 * block.OverloadedWait)
+	r.awaitOverload()
 	release()
 	return f, got
 }
@@ -57,15 +72,14 @@ func TestABusyStoreIsLeftNoCompressing(t *testing.T) {
 	r := newRig(t, nearby)
 	c := r.store()
 	fetchAll(t, c, waited, "job", smallFiles(text, 1)).wait()
-	release, reads := occupy(r.server.cores), r.read.Load()
+	release := occupy(r.server.cores)
 	got := make(chan block.Frame, 1)
 	f := c.Fetch(blockOf(text, 1, 1<<20, 0), lookAhead, "job", func(frame block.Frame, _ error) { got <- frame })
-	r.eventually(func(*pb.LinkReport) bool { return r.read.Load() > reads })
+	r.awaitOverload()
 	r.server.mu.Lock()
 	sessions := slices.Collect(maps.Values(r.server.sessions))
 	r.server.mu.Unlock()
 	require.NoError(t, r.server.apply(sessions[0], &pb.LinkAsks{Busy: true}))
-	time.Sleep(20 * block.OverloadedWait)
 	release()
 	frame := <-got
 	assert.Len(t, frame, f.WireBytes())

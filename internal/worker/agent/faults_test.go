@@ -71,7 +71,7 @@ func TestLinkDown(t *testing.T) {
 		assert.Len(t, bytes.Fields([]byte(ok(t, exec.Command("ls", view+"/dir")))), files)
 	})
 	t.Run("each reader of a page waits its whole timeout, in turn", func(t *testing.T) {
-		const timeout, readers = time.Second, 2
+		const timeout, readers = 4 * time.Second, 2 // The bound below leaves a busy machine most of one timeout.
 		file, err := os.Open(r.mount(t, root, "--read-timeout", timeout.String()) + "/dir/8")
 		require.NoError(t, err)
 		defer file.Close()

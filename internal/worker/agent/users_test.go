@@ -311,7 +311,7 @@ func TestRun(t *testing.T) {
 	t.Run("an idle shell loses its view", func(t *testing.T) {
 		node, err := config.Load(r.Config("catalog-0"))
 		require.NoError(t, err)
-		node.Destination.IdleLimit = config.Duration(time.Second)
+		node.Destination.IdleLimit = config.Duration(4 * time.Second)
 		require.NoError(t, node.Save(node.Path))
 		require.NoError(t, r.Kill("catalog-0"))
 		require.NoError(t, r.Start(t.Context(), "catalog-0"))
@@ -319,7 +319,7 @@ func TestRun(t *testing.T) {
 		// New names keep the view in use for longer than the limit.
 		shell := r.farsnap(alice, "shell", "--at", at)
 		shell.Env = append(shell.Env, "SHELL=/bin/sh")
-		shell.Stdin = strings.NewReader(`for i in $(seq 40); do test -e $i; sleep 0.05; done; cat hello; exec sleep 100`)
+		shell.Stdin = strings.NewReader(`for i in $(seq 40); do test -e $i; sleep 0.2; done; cat hello; exec sleep 100`)
 		b := start(t, shell)
 		require.Eventually(t, func() bool { return len(r.views(t)) == 1 }, soon, tick)
 		require.Eventually(t, func() bool { return len(r.views(t)) == 0 }, soon, tick)
