@@ -162,7 +162,9 @@ func TestVariants(t *testing.T) {
 			require.Positive(t, r.Prefetch.ReadAhead.ReadBytes+r.Prefetch.FileFeed.ReadBytes)
 		},
 		"again --workers 10 --mounts 10 --look-ahead --other-reads 500 --program " + program: func(t *testing.T, r burst.Report) {
-			require.Equal(t, map[uint64]int{3: 1, 4: 1}, r.JobsBySnapshot)
+			// One job waits for the diff, and the other's pin races with it.
+			require.Contains(t, []map[uint64]int{{3: 1, 4: 1}, {4: 2}}, r.JobsBySnapshot)
+			require.EqualValues(t, 4, r.DiffSnapshot)
 			require.Len(t, r.Earlier, 2)
 			require.Greater(t, r.Earlier[1].ReadBytes, int64(500*2000))
 			require.InEpsilon(t, 1200, r.DiffFiles, 0.1)

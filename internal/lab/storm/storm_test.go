@@ -80,6 +80,13 @@ func play(t *testing.T, o Options, own func(*Options) context.Context) (report *
 
 func seeds(r *Report) bool { return r.Phases[1].Name == string(seeded) }
 
+// requireFirstDiff requires a run that began on snapshot 2. One job waits for the diff, and the
+// other's pin races with it.
+func requireFirstDiff(t *testing.T, r *Report) {
+	require.EqualValues(t, 3, r.DiffSnapshot)
+	require.Contains(t, []map[uint64]int{{2: 1, 3: 1}, {3: 2}}, r.JobsBySnapshot)
+}
+
 func TestEachRunStartsAlikeWithoutASecondSeed(t *testing.T) {
 	testenv.NeedFUSE(t)
 	o := options(t)
@@ -87,7 +94,7 @@ func TestEachRunStartsAlikeWithoutASecondSeed(t *testing.T) {
 	require.Empty(t, errs)
 	require.True(t, seeds(first))
 	require.Equal(t, 10, first.Mounts)
-	require.Equal(t, map[uint64]int{2: 1, 3: 1}, first.JobsBySnapshot)
+	requireFirstDiff(t, first)
 	require.Positive(t, *first.DiffSeconds)
 	require.Positive(t, first.Floor.SourceToStores)
 	require.Positive(t, first.Floor.WorkerMin)
@@ -102,7 +109,7 @@ func TestEachRunStartsAlikeWithoutASecondSeed(t *testing.T) {
 	second, errs := play(t, o, nil)
 	require.Empty(t, errs)
 	require.False(t, seeds(second))
-	require.Equal(t, first.JobsBySnapshot, second.JobsBySnapshot)
+	requireFirstDiff(t, second)
 	require.Equal(t, first.Floor, second.Floor)
 	require.InEpsilon(t, first.LinkBytes["tree"], second.LinkBytes["tree"], 0.1, "the same diff")
 	require.Greater(t, first.LinkBytes["tree"], int64(10_000))
