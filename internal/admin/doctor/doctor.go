@@ -63,6 +63,9 @@ func Examine(ctx context.Context, cfg *config.Config) *Report {
 	}
 	if cfg.Agent != nil {
 		r.worker(cfg)
+		if cfg.Agent.PeerListen != "" {
+			r.port(ctx, id, "agent.peer_listen", cfg.Agent.PeerListen, pki.Worker)
+		}
 	}
 	if cfg.Status != nil {
 		r.statusPort(cfg.Status.Listen)

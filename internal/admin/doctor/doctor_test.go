@@ -58,6 +58,16 @@ func TestANodesFaultsAreFound(t *testing.T) {
 	assert.Equal(t, 5, r.Failures)
 }
 
+func TestAWorkersPortIsChecked(t *testing.T) {
+	site := wiretest.NewSite(t)
+	own, _ := site.Serve(site.Identity(pki.Worker).NewServer())
+	taken, _ := site.Serve(site.Identity(pki.Store).NewServer())
+	cfg := &config.Config{TLS: site.Files("worker", pki.Worker), Agent: &config.Agent{Dir: t.TempDir(), PeerListen: own}}
+	assertFinds(t, Examine(t.Context(), cfg), OK, "agent.peer_listen: this machine's daemon is running")
+	cfg.Agent.PeerListen = taken
+	assertFinds(t, Examine(t.Context(), cfg), Failure, "agent.peer_listen")
+}
+
 func TestClocksKernelsAndRoutesAreJudged(t *testing.T) {
 	r, cert := &Report{}, wiretest.NewSite(t).Identity(pki.Source).Certificate()
 	cert.NotAfter = time.Now().Add(30 * 24 * time.Hour)
