@@ -199,6 +199,9 @@ func become(command []string) error {
 	program, err := exec.LookPath(command[0])
 	if err == nil || errors.Is(err, exec.ErrDot) {
 		err = &fs.PathError{Op: "exec", Path: program, Err: syscall.Exec(program, command, os.Environ())}
+		if errors.Is(err, fs.ErrNotExist) { // LookPath has found the program itself.
+			err = fmt.Errorf("%w: the program is there, but its interpreter isn't; a conda or venv environment needs --at to be the tree's path at the source", err)
+		}
 	}
 	if errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
 		return helper.ExitError{Err: err, Status: statusNotFound}
