@@ -204,7 +204,7 @@ func TestAFalseMarkCanBeDismissed(t *testing.T) {
 		assert.True(t, n.pins().Complete)
 	})
 	_, err := n.tryPin(&pb.PinRequest{AtLeast: 900})
-	requireRefusal(t, err, codes.FailedPrecondition, "high-water.json")
+	requireRefusal(t, err, codes.FailedPrecondition, "pins/high-water.json")
 	require.EqualValues(t, 5, n.pin("free").Snapshot.Number)
 
 	require.NoError(t, settle(func() error { return n.Hear(c.ctx, 7, nil) }))

@@ -150,7 +150,7 @@ func (n *Node) newPin(ctx context.Context, tx *quorum.Tx, request *pb.PinRequest
 	head := getHead(tx)
 	if dismissed(tx, request.AtLeast) {
 		return nil, status.Errorf(codes.FailedPrecondition, "this worker remembers snapshot %d, which the operator has dismissed; "+
-			"run `farsnap agent --stop`, delete high-water.json from agent.dir, and start the agent", request.AtLeast)
+			"stop the agent, delete pins/high-water.json from agent.dir, and start it again", request.AtLeast)
 	}
 	if !n.witness(tx, request.AtLeast, callerName(ctx), false) || head.Number == 0 || unvouched(tx) {
 		return nil, nil
