@@ -97,3 +97,29 @@ The wait now stands before the scan itself, and before the snapshot too if the n
 
 A scan that `farsnap verify` orders doesn't wait, since no destination could spare it. A diff still goes on alone after five seconds: it is cheap, its UUID tells it from
 the destination's snapshot of that number, and it is offered only to a destination that is in step.
+
+## Several destinations
+
+Looking for other ways to number a snapshot too early, we found that recovery worked for one destination only. The source took the catalog of the first that called.
+A second with another head was then refused for good, since each has only its own head and pinned trees, and a takeover for it stopped the first. One with the same
+head but an older pin was accepted, and by our reading its reads of changed files then waited for a recovery that never came. The only test of it had a made-up second destination.
+
+| Way | Verdict |
+|---|---|
+| Recover from the one that is furthest ahead, and send the others the whole tree | Their pinned trees stay unknown to the source, so their jobs can't read |
+| Put a missing tree into the middle of the catalog | The catalog only appends, and each record's lifetime depends on that |
+| Rebuild from the union of their trees, in order | Chosen. The ordinary pull does it, with a whole tree wherever no lender has two in a row |
+
+A recovery waits 15 s for the destinations that the source knows, and a later one starts another, in which those in step lend too. That costs them their cold reads
+for as long as it takes. A lender that goes silent is left out of the next attempt, where it used to hold up all the others until it was retired.
+
+Two histories fit unless a number names two snapshots, or a higher number was taken earlier, which would show a destination an older tree after a newer. The source then
+skips past the stopped destination's numbers, so the two fit as soon as the other has moved on. A fork can leave a tree without a version between two that have it,
+so the search for a stub no longer ends at the first tree that lacks it.
+
+## Snapshots that 0.1.0 adopted
+
+The directory driver finds a snapshot again by the hashes in its UUID, which those of 0.1.0 lack. We looked for a sound way to find them by their listing, and left it.
+Two of a site's snapshots can agree in every name, size and ctime and differ in bytes, when one was taken in the middle of a write. If the right one has been deleted, nothing
+tells its twin from it, and wrong bytes are worse than `EIO`. The gap needs `source.dir` to be lost while a pin from before the upgrade lives, and costs that pin only the
+files that have changed since and aren't hydrated.

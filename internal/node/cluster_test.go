@@ -96,6 +96,7 @@ func plan(t testing.TB, o options) *cluster {
 		TLS:    c.ca.Files("source", pki.Source),
 		Source: &config.Source{Listen: c.address(), Dir: filepath.Join(t.TempDir(), "source"), Interval: config.Duration(time.Hour)},
 	}
+	cfg.SetDefaults()
 	c.source = c.add(cfg, cfg.Source.Dir, func(ctx context.Context) error {
 		return source.Run(ctx, cfg, func(string) (driver.Driver, error) { return c.fs, nil })
 	})
@@ -103,11 +104,26 @@ func plan(t testing.TB, o options) *cluster {
 	c.operator, err = source.Dial(cfg)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = c.operator.Close() })
-	c.link, err = wan.Listen(c.address(), cfg.Source.Listen, wan.Options{RTT: o.rtt, Rate: o.rate})
+	c.planDestination(destinationName, o)
+	return c
+}
+
+// another returns a view of the same source with a second destination, which is running.
+func (c *cluster) another(name string) *cluster {
+	other := &cluster{t: c.t, ctx: c.ctx, ca: c.ca, host: c.host, ports: c.ports + 100, fs: c.fs, source: c.source, operator: c.operator}
+	other.planDestination(name, options{})
+	other.startDestination()
+	return other
+}
+
+func (c *cluster) planDestination(name string, o options) {
+	t := c.t
+	var err error
+	c.link, err = wan.Listen(c.address(), c.source.cfg.Source.Listen, wan.Options{RTT: o.rtt, Rate: o.rate})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = c.link.Close() })
 
-	destination := &config.Destination{Name: destinationName, Source: c.link.Addr(), PinLifetime: config.Duration(o.pinLifetime)}
+	destination := &config.Destination{Name: name, Source: c.link.Addr(), PinLifetime: config.Duration(o.pinLifetime)}
 	for i := range max(o.catalogs, 1) {
 		n := c.addNode(destination, fmt.Sprint("catalog-", i), pki.Catalog)
 		n.cfg.Node.Catalog = &config.Catalog{PeerListen: c.address(), CacheSize: 16 << 20}
@@ -119,7 +135,7 @@ func plan(t testing.TB, o options) *cluster {
 		n.cfg.Node.Store = &config.Store{Capacity: cmp.Or(o.capacity, 1<<30), CacheSize: 16 << 20}
 		c.stores = append(c.stores, n)
 	}
-	for _, d := range append(c.destination(), c.source) {
+	for _, d := range c.destination() {
 		d.cfg.SetDefaults()
 	}
 	c.worker = &config.Config{TLS: c.ca.Files("worker", pki.Worker), Destination: destination, Path: filepath.Join(t.TempDir(), "worker.toml")}
@@ -127,7 +143,6 @@ func plan(t testing.TB, o options) *cluster {
 	c.site, err = site.FromConfig(c.worker)
 	require.NoError(t, err)
 	t.Cleanup(c.site.Close)
-	return c
 }
 
 // up returns a running cluster whose head is snapshot 1.
@@ -138,8 +153,12 @@ func up(t testing.TB, o options) *cluster {
 }
 
 func (c *cluster) startAll() {
-	start(c.destination()...)
 	start(c.source)
+	c.startDestination()
+}
+
+func (c *cluster) startDestination() {
+	start(c.destination()...)
 	c.awaitHead(1)
 	c.eventually(func(t *assert.CollectT) { assert.Len(t, c.site.Latest().GetStores(), len(c.stores)) })
 }

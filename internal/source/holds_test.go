@@ -14,13 +14,14 @@ import (
 )
 
 // The source has lost its ledger, and has recovered the catalog of one destination.
+// The other has another snapshot of the same number.
 func TestADestinationThatIsRefusedStillKeepsItsHolds(t *testing.T) {
-	theirHead, head := tree.Snapshot{Number: 1, UUID: uuid.New()}, tree.Snapshot{Number: 2, UUID: uuid.New()}
+	theirHead, head := tree.Snapshot{Number: 2, UUID: uuid.New()}, tree.Snapshot{Number: 2, UUID: uuid.New()}
 	s := &daemon{
 		cfg: &config.Source{Dir: t.TempDir()}, history: tree.History{head},
 		ledger:  &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{"first": {Adopted: pb.FromSnapshot(head)}}},
 		held:    []driver.Snapshot{{UUID: theirHead.UUID}, {UUID: head.UUID}},
-		doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{"first": {heard: time.Now(), inStep: true}},
+		doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{"first": {heard: time.Now(), inStep: true, theirs: theirs{head: head}}},
 	}
 	s.mu.Update(func() { s.doubtLocked(s.held) })
 	call := func(name string, head tree.Snapshot) *pb.SyncReply {

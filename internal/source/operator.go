@@ -25,7 +25,7 @@ func (s *daemon) Take(ctx context.Context, req *pb.TakeRequest) (*pb.TakeReply, 
 			return nil, err
 		}
 		s.mu.Lock()
-		stands := s.history.Has(snapshot) && s.loop.recovery == nil
+		stands := s.history.Has(snapshot) && !s.loop.recovering
 		s.mu.Unlock()
 		if stands { // unless a recovery has replaced the history that it was in
 			return &pb.TakeReply{Snapshot: pb.FromSnapshot(snapshot)}, nil
@@ -137,9 +137,10 @@ func (s *daemon) Forget(ctx context.Context, req *pb.DestinationRequest) (*pb.Ho
 		if err != nil {
 			return nil, err
 		}
-		if r := s.loop.recovery; r != nil && r.destination == req.Name {
-			s.loop.recovery = nil
+		if c := s.contacts[req.Name]; c != nil {
+			c.inStep, c.lends = false, false
 		}
+		s.loop.recovering = s.loop.recovering && len(s.lendersLocked()) > 0
 		s.settleDoubtsLocked()
 		var freed []*pb.Hold
 		for i, h := range s.holdsLocked() {

@@ -25,7 +25,7 @@ const (
 func (s *daemon) awaitPlace(ctx context.Context) {
 	s.setActivity(waiting)
 	s.mu.AwaitFor(ctx, callTimeout, func() bool {
-		return !s.hasUnknownHoldsLocked() && !s.unsureLocked() || s.loop.recovery != nil || !s.firstAnswerLocked().IsZero()
+		return !s.hasUnknownHoldsLocked() && !s.unsureLocked() || s.loop.recovering || !s.firstAnswerLocked().IsZero()
 	})
 	s.mu.Lock()
 	hasBase := s.heldSetLocked()[s.history.Newest().UUID]
@@ -50,10 +50,10 @@ func (s *daemon) awaitScan(ctx context.Context) bool {
 		first = s.firstAnswerLocked()
 		// Holds that the catalog doesn't know show that there may be a destination.
 		alone := len(s.destinationsLocked()) == 0 && !s.hasUnknownHoldsLocked()
-		return alone || s.loop.recovery != nil || !first.IsZero()
+		return alone || s.loop.recovering || !first.IsZero()
 	}, s.scanProblemLocked)
 	s.mu.AwaitFor(ctx, time.Until(first.Add(stragglerTimeout)), func() bool {
-		return s.loop.recovery != nil || len(s.unheardLocked()) == 0
+		return s.loop.recovering || len(s.unheardLocked()) == 0
 	})
 	return ctx.Err() == nil
 }
@@ -105,6 +105,6 @@ func (s *daemon) firstAnswerLocked() (first time.Time) {
 func (s *daemon) unheardLocked() []string {
 	return slices.DeleteFunc(s.destinationsLocked(), func(name string) bool {
 		c := s.contacts[name]
-		return c != nil && (c.inStep || c.conflict != nil)
+		return c != nil && (c.inStep || c.lends || c.conflict != nil)
 	})
 }

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -49,6 +50,10 @@ func locate(o ours, t theirs) (standing, string) {
 		if newest.Number > t.head.Number && !o.history.Has(newest) && (o.held[newest.UUID] || t.recognized[newest.UUID]) {
 			return behind, ""
 		}
+		// After a recovery from another destination, this one's pins may be on trees that only it has.
+		if t.catalog.Has(t.head) && slices.ContainsFunc(t.catalog, func(s tree.Snapshot) bool { return o.held[s.UUID] && !o.history.Has(s) }) {
+			return behind, ""
+		}
 		return inStep, ""
 	}
 	related := o.acknowledged.Same(t.head) || slices.ContainsFunc(t.catalog.With(t.head), func(s tree.Snapshot) bool {
@@ -62,6 +67,23 @@ func locate(o ours, t theirs) (standing, string) {
 		return diverged, fmt.Sprintf("neither the source nor its leading catalog node has the tree of its head, %s", describe(t.head))
 	}
 	return behind, ""
+}
+
+// fit reports whether one catalog can have two destinations' trees, and serve both from the
+// newest. A source that went on alone from an old disk may have made that impossible: it
+// gave a number twice, or a lower number to a later snapshot.
+func fit(a, b theirs, held map[uuid.UUID]bool) bool {
+	for _, x := range a.catalog.With(a.head) {
+		for _, y := range b.catalog.With(b.head) {
+			if x.Number == y.Number && !x.Same(y) || cmp.Compare(x.Number, y.Number)*x.Taken.Compare(y.Taken) < 0 {
+				return false
+			}
+		}
+	}
+	newest := a.catalog.With(b.catalog...).Newest()
+	// A head that isn't held may be another source's, and mustn't pass to one that has a tree of its own.
+	needsNot := func(t theirs) bool { return len(t.catalog) == 0 || t.catalog.Has(newest) }
+	return held[newest.UUID] || a.recognized[newest.UUID] || b.recognized[newest.UUID] || needsNot(a) && needsNot(b)
 }
 
 func describe(s tree.Snapshot) string { return fmt.Sprintf("%d (%s)", s.Number, s.UUID) }

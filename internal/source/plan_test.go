@@ -27,6 +27,7 @@ func TestLocate(t *testing.T) {
 		{name: "leader lacks the head", history: "1 2 3", head: "3", catalog: "1", want: inStep},
 		{name: "leader has an unknown snapshot that isn't held", history: "1 2", head: "1", catalog: "1 2'", want: inStep},
 		{name: "forgotten offer", history: "1", held: "1 2", head: "1", catalog: "1 2", want: behind},
+		{name: "a pin on a forgotten tree", history: "3", held: "1 3", head: "3", catalog: "1 3", want: behind},
 		{name: "forgotten seed", held: "1", catalog: "1", want: behind},
 		{name: "no state", held: "7 9", head: "9", catalog: "7 9", want: behind},
 		{name: "old state that went on alone", history: "1 2' 3'", held: "3 3'", head: "3", catalog: "3", want: behind},
@@ -48,6 +49,36 @@ func TestLocate(t *testing.T) {
 		got, why := locate(o, theirs{head: treetest.Snapshot(c.head), catalog: treetest.History(c.catalog)})
 		assert.Equal(t, c.want, got, c.name)
 		assert.Equal(t, c.want == diverged, why != "", c.name)
+	}
+}
+
+func TestFit(t *testing.T) {
+	// One with a prime was taken after all those without.
+	reports := func(names string) theirs {
+		catalog := treetest.History(names)
+		for i, name := range strings.Fields(names) {
+			catalog[i].Taken = time.Unix(int64(catalog[i].Number)+100*int64(strings.Count(name, "'")), 0)
+		}
+		return theirs{head: catalog.Newest(), catalog: catalog}
+	}
+	for _, c := range []struct {
+		name, a, b, held string
+		want             bool
+	}{
+		{name: "one lags", a: "1 5", b: "2 3", held: "5", want: true},
+		{name: "one head, and no holds", a: "1 5", b: "5", want: true},
+		{name: "a new destination", a: "5", want: true},
+		{name: "a number given twice", a: "3 5", b: "3' 6'", held: "6'"},
+		{name: "an older tree would follow a newer", a: "5", b: "4'", held: "5 4'"},
+		{name: "a fork that has passed the other", a: "5", b: "6'", held: "6'", want: true},
+		{name: "the newest may be another source's", a: "5", b: "6'", held: "5"},
+	} {
+		held := map[uuid.UUID]bool{}
+		for _, s := range treetest.History(c.held) {
+			held[s.UUID] = true
+		}
+		assert.Equal(t, c.want, fit(reports(c.a), reports(c.b), held), c.name)
+		assert.Equal(t, c.want, fit(reports(c.b), reports(c.a), held), c.name)
 	}
 }
 

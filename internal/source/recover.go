@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/google/uuid"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"farsnap/internal/catalog/transfer"
 	"farsnap/internal/model/tree"
@@ -19,53 +23,84 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-// recovery is the task of replacing the source's catalog with a destination's.
-// The stubs that the destination has then mean the same at both sites, and the
-// next snapshot is an ordinary diff on top of its head.
-type recovery struct {
-	destination string
-	theirs      // as last reported
+// A recovery replaces the source's catalog with the trees that its destinations lend it.
+// Their stubs then mean the same at all sites, and the next snapshot is an ordinary diff
+// on top of the newest head.
+
+// lender is a destination as a recovery found it.
+type lender struct {
+	name    string
+	tunnels chan net.Conn
+	theirs
 }
 
-func (s *daemon) beginRecoveryLocked(destination string, t theirs) {
-	begins := s.loop.recovery == nil
-	s.loop.recovery = &recovery{destination: destination, theirs: t}
-	if begins {
-		slog.Warn("the destination is ahead of the source's catalog; recovering the catalog from it",
-			"destination", destination, "head", t.head.Number)
-		s.doubtLocked(s.held)
-		if s.loop.interrupt != nil {
-			s.loop.interrupt()
-		}
-		s.refreshLocked()
+// beginRecoveryLocked has the destinations that are in step lend too, or the catalog would
+// lose their trees. Those that don't fit are left out, which takes a takeover.
+func (s *daemon) beginRecoveryLocked(name string, c *contact) {
+	for _, other := range s.contacts {
+		other.lends = other == c || (other.inStep || other.lends) && fit(c.theirs, other.theirs, s.heldSetLocked())
 	}
+	if s.loop.recovering {
+		return
+	}
+	slog.Warn("the destination is ahead of the source's catalog; recovering the catalog from it",
+		"destination", name, "head", c.head.Number)
+	s.loop.recovering, s.loop.recoveryBegan = true, time.Now()
+	s.doubtLocked(s.held)
+	if s.loop.interrupt != nil {
+		s.loop.interrupt()
+	}
+	s.refreshLocked()
+}
+
+// lendersLocked leaves out those that have gone silent, unless all have.
+func (s *daemon) lendersLocked() []lender {
+	var calling, silent []lender
+	for _, name := range slices.Sorted(maps.Keys(s.contacts)) {
+		if c := s.contacts[name]; c.lends && c.calling() {
+			calling = append(calling, lender{name, c.tunnels, c.theirs})
+		} else if c.lends {
+			silent = append(silent, lender{name, c.tunnels, c.theirs})
+		}
+	}
+	if len(calling) == 0 {
+		return silent
+	}
+	return calling
 }
 
 // recoverIfBehind reports whether there was a recovery to attempt. One that
 // fails stays due, and resumes where it stopped.
 func (s *daemon) recoverIfBehind(ctx context.Context) (bool, error) {
 	s.mu.Lock()
-	r := s.loop.recovery
+	due, began := s.loop.recovering, s.loop.recoveryBegan
 	s.mu.Unlock()
-	if r == nil {
+	if !due {
 		return false, nil
 	}
 	s.setActivity(recovering)
-	err := s.borrowCatalog(ctx, r)
+	s.mu.AwaitFor(ctx, time.Until(began.Add(stragglerTimeout)), func() bool { return len(s.unheardLocked()) == 0 })
+	s.mu.Lock()
+	lenders := s.lendersLocked()
+	s.mu.Unlock()
+	if len(lenders) == 0 {
+		return false, nil // They were retired meanwhile, which ended the recovery.
+	}
+	err := s.borrowCatalog(ctx, lenders)
 	if err == nil {
 		err = s.rehold(ctx)
 	}
 	s.mu.Update(func() {
-		if s.loop.recovery == nil {
-			err = nil // the destination was retired meanwhile
+		if !s.loop.recovering {
+			err = nil // likewise
 			return
 		}
-		if err == nil {
-			err = s.recordLocked(r.destination, func(d *pb.DestinationLedger) { d.Adopted = pb.FromSnapshot(r.head) })
+		for _, l := range lenders {
+			if err == nil {
+				err = s.recordLocked(l.name, func(d *pb.DestinationLedger) { d.Adopted = pb.FromSnapshot(l.head) })
+			}
 		}
-		if err == nil {
-			s.loop.recovery = nil
-		}
+		s.loop.recovering = err != nil
 	})
 	s.mu.Update(s.refreshLocked)
 	if ctx.Err() == nil {
@@ -74,25 +109,36 @@ func (s *daemon) recoverIfBehind(ctx context.Context) (bool, error) {
 	return true, err
 }
 
-func (s *daemon) borrowCatalog(ctx context.Context, r *recovery) error {
-	if err := s.dropCatalog(func() error { return s.rewind(ctx, r.catalog) }); err != nil {
+func (s *daemon) borrowCatalog(ctx context.Context, lenders []lender) error {
+	var all tree.History
+	for _, l := range lenders {
+		all = all.With(l.catalog...)
+	}
+	if err := s.dropCatalog(func() error { return s.rewind(ctx, all) }); err != nil {
 		return err
 	}
-	conns := make([]*grpc.ClientConn, tunnel.Count)
-	for i := range conns {
-		conn, err := s.id.Dial(r.destination, pki.Catalog, grpc.WithContextDialer(s.dialTunnel))
-		if err != nil {
-			return err
-		}
-		defer conn.Close()
-		conns[i] = conn
-	}
 	receiver := transfer.NewReceiver(s.catalog, filepath.Join(s.cfg.Dir, "incoming"))
-	for _, snapshot := range r.catalog {
-		if snapshot.Number <= s.catalog.Newest().Number {
+	conns := map[string][]*grpc.ClientConn{}
+	for _, snapshot := range all {
+		base := s.catalog.Newest()
+		if snapshot.Number <= base.Number {
 			continue
 		}
-		err := receiver.Pull(ctx, conns, snapshot)
+		pull := receiver.Pull
+		i := slices.IndexFunc(lenders, func(l lender) bool { return l.catalog.Has(snapshot) && l.catalog.Has(base) })
+		if i < 0 {
+			pull, i = receiver.PullWhole, slices.IndexFunc(lenders, func(l lender) bool { return l.catalog.Has(snapshot) })
+		}
+		from := lenders[i]
+		for len(conns[from.name]) < tunnel.Count {
+			conn, err := s.id.Dial(from.name, pki.Catalog, grpc.WithContextDialer(from.dial))
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			conns[from.name] = append(conns[from.name], conn)
+		}
+		err := pull(ctx, conns[from.name], snapshot)
 		s.reloadHistory()
 		if err != nil {
 			return err
@@ -118,7 +164,7 @@ func (s *daemon) recognize(snapshots tree.History) map[uuid.UUID]bool {
 // with the source's directory. Only a destination can tell.
 func (s *daemon) unsureLocked() bool {
 	_, forgetful := s.driver.(driver.Reholder)
-	return forgetful && (!s.loop.placed || s.loop.recovery != nil)
+	return forgetful && (!s.loop.placed || s.loop.recovering)
 }
 
 // rehold has the driver hold again the recovered snapshots that it has forgotten.
@@ -185,9 +231,9 @@ func (s *daemon) dropCatalog(drop func() error) error {
 	return drop()
 }
 
-func (s *daemon) dialTunnel(ctx context.Context, _ string) (net.Conn, error) {
+func (l lender) dial(ctx context.Context, _ string) (net.Conn, error) {
 	select {
-	case conn := <-s.tunnels:
+	case conn := <-l.tunnels:
 		return conn, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -196,9 +242,16 @@ func (s *daemon) dialTunnel(ctx context.Context, _ string) (net.Conn, error) {
 
 // Lend implements pb.SourceServer.
 func (s *daemon) Lend(stream pb.Source_LendServer) error {
+	name := tunnel.Lender(stream.Context())
+	s.mu.Lock()
+	c := s.contacts[name]
+	s.mu.Unlock()
+	if c == nil {
+		return status.Errorf(codes.FailedPrecondition, "the source hasn't asked destination %q for its catalog", name)
+	}
 	near, far := net.Pipe()
 	select {
-	case s.tunnels <- near:
+	case c.tunnels <- near:
 		tunnel.Join(stream, far)
 	case <-stream.Context().Done():
 	}

@@ -51,15 +51,15 @@ func (s *daemon) openStub(ctx context.Context, stub tree.Stub) (driver.Reader, e
 	}
 }
 
-// openAmong relies on a version living in an unbroken run of snapshots that
-// starts at its own number: if the first candidate lacks it, so do the rest.
+// openAmong looks in the snapshots from the version's own number on. The first nearly always
+// decides, but one from a destination's forked history may lie between two that have it.
 func (s *daemon) openAmong(ctx context.Context, held tree.History, stub tree.Stub) (driver.Reader, error) {
 	first := sort.Search(len(held), func(i int) bool { return held[i].Number >= stub.Version.Number })
 	gone := driver.ErrGone
 	for _, snapshot := range held[first:] {
 		file, err := s.openIn(ctx, snapshot, stub)
 		if errors.Is(err, errOtherVersion) {
-			break
+			continue
 		}
 		if !errors.Is(err, driver.ErrGone) {
 			return file, err

@@ -36,9 +36,12 @@ type loopState struct {
 	requested bool               // by the operator, since the last round began
 	folding   uuid.UUID          // taken, and not yet in the catalog
 	mustScan  bool               // the catalog differs from the file system, so no diff may build on it
-	recovery  *recovery
 	placed    bool               // a destination has called, and had nothing to recover from
 	interrupt context.CancelFunc // ends the round under way
+
+	recovering    bool // a recovery is due, or under way
+	recoveryBegan time.Time
+	forked        uint64 // the highest number at a destination that doesn't fit, which the next must pass
 
 	// Rounds are counted, so that a request can wait for one that began after it.
 	begun, ended uint64
@@ -62,7 +65,7 @@ func (s *daemon) snapshotLoop(ctx context.Context) {
 			due = time.Now().Add(min(time.Duration(s.cfg.Interval), retryDelay))
 		}
 		s.mu.AwaitFor(ctx, time.Until(due), func() bool {
-			return s.loop.requested || s.loop.recovery != nil || s.catalog.Damage() != nil
+			return s.loop.requested || s.loop.recovering || s.catalog.Damage() != nil
 		})
 		if s.catalog.Damage() != nil {
 			slog.Error("the catalog is corrupt; dropping it, to recover it from the destination", "error", s.catalog.Damage())
@@ -81,7 +84,7 @@ func (s *daemon) round(ctx context.Context) error {
 	s.mu.Update(func() {
 		s.loop.begun++
 		s.loop.requested, s.loop.interrupt, s.loop.activity = false, cancel, taking
-		if s.loop.recovery != nil {
+		if s.loop.recovering {
 			cancel()
 		}
 	})
@@ -111,7 +114,7 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 	}
 	s.mu.Lock()
 	base := s.history.Newest()
-	next := tree.Snapshot{Number: max(base.Number, s.ledger.Highest) + 1, UUID: taken.UUID, Taken: taken.Taken}
+	next := tree.Snapshot{Number: max(base.Number, s.ledger.Highest, s.loop.forked) + 1, UUID: taken.UUID, Taken: taken.Taken}
 	mustScan, ordered := s.loop.mustScan, s.loop.mustScan
 	s.mu.Unlock()
 

@@ -47,7 +47,6 @@ type daemon struct {
 	driver  driver.Driver
 	catalog *catalog.Catalog
 	link    *link.Server
-	tunnels chan net.Conn // from Lend to the recovery that dials
 
 	// holding serialises the driver's Take, Held and Release with the updates to
 	// held. It comes before mu.
@@ -98,7 +97,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	defer lock.Close()
 
 	s := &daemon{
-		cfg: cfg.Source, id: id, started: time.Now(), tunnels: make(chan net.Conn),
+		cfg: cfg.Source, id: id, started: time.Now(),
 		doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{},
 	}
 	if s.ledger, err = loadLedger(s.cfg.Dir); err != nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
+	"net"
 	"slices"
 	"time"
 
@@ -22,9 +24,12 @@ const (
 
 // contact is what the source has learnt of a destination since it started.
 type contact struct {
+	theirs                   // as last reported
+	tunnels    chan net.Conn // from Lend to the recovery that dials
+	lends      bool          // it is part of the recovery, or was and hasn't called since
 	heard      time.Time
 	inStep     bool
-	since      time.Time // when inStep or conflict last changed
+	since      time.Time // when its standing last changed
 	confirmed  bool      // it has given a complete word since the last doubt
 	incomplete bool      // its last word was not complete
 	term       uint64    // of its last word
@@ -33,13 +38,15 @@ type contact struct {
 	takeOver   bool        // the operator has said to continue its history
 }
 
+func (c *contact) calling() bool { return time.Since(c.heard) < stragglerTimeout }
+
 // Sync implements pb.SourceServer.
 func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncReply, err error) {
 	var c *contact
 	began := time.Now()
 	s.mu.Update(func() {
 		if c = s.contacts[req.Destination]; c == nil && len(s.contacts) < maxDestinations {
-			c = &contact{}
+			c = &contact{tunnels: make(chan net.Conn)}
 			s.contacts[req.Destination] = c
 		}
 		if c != nil {
@@ -69,15 +76,16 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 // answerLocked acts on a destination's word. Doing so twice changes nothing.
 func (s *daemon) answerLocked(c *contact, req *pb.SyncRequest, t theirs) (*pb.SyncReply, error) {
 	name := req.Destination
-	where, conflict := s.standingLocked(name, t)
+	c.theirs = t
+	where, conflict := s.standingLocked(name, c)
 	if where == diverged && c.takeOver {
 		where, conflict = behind, nil
 	}
-	if c.inStep != (where == inStep) || !proto.Equal(c.conflict, conflict) {
+	if c.inStep != (where == inStep) || c.lends != (where == behind) || !proto.Equal(c.conflict, conflict) {
 		if conflict != nil {
 			slog.Error("replication has stopped", "why", conflict.What, "remedy", conflict.Remedy)
 		}
-		c.inStep, c.conflict, c.since = where == inStep, conflict, time.Now()
+		c.inStep, c.lends, c.conflict, c.since = where == inStep, where == behind, conflict, time.Now()
 		s.mu.NotifyLocked()
 	}
 	if where != behind && !s.loop.placed {
@@ -88,7 +96,7 @@ func (s *daemon) answerLocked(c *contact, req *pb.SyncRequest, t theirs) (*pb.Sy
 	case diverged:
 		return &pb.SyncReply{Conflict: conflict}, nil
 	case behind:
-		s.beginRecoveryLocked(name, t)
+		s.beginRecoveryLocked(name, c)
 		return &pb.SyncReply{Lend: true}, nil
 	}
 	c.takeOver = false
@@ -113,26 +121,33 @@ func (s *daemon) answerLocked(c *contact, req *pb.SyncRequest, t theirs) (*pb.Sy
 	}, nil
 }
 
-func (s *daemon) standingLocked(name string, t theirs) (standing, *pb.Problem) {
-	d := s.ledger.Destinations[name]
+func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem) {
+	d, t, held := s.ledger.Destinations[name], c.theirs, s.heldSetLocked()
 	if d.GetRetired() {
 		return diverged, &pb.Problem{
 			What:   fmt.Sprintf("destination %q was retired at the source", name),
 			Remedy: fmt.Sprintf("shut it down, or run `farsnap takeover %s` at the source to replicate to it again", name),
 		}
 	}
-	if r := s.loop.recovery; r != nil && r.destination == name {
+	if s.loop.recovering && c.lends {
 		return behind, nil
 	}
 	where, why := locate(ours{
-		history: s.history, held: s.heldSetLocked(),
+		history: s.history, held: held,
 		acknowledged: d.GetAcknowledged().Tree(), adopted: d.GetAdopted().Tree(),
 		ancestor: !s.history.Has(t.head) && s.isAncestor(t.head),
 	}, t)
-	if where == behind {
-		for _, other := range s.destinationsLocked() {
-			if c := s.contacts[other]; other != name && c != nil && (c.inStep || s.loop.recovery != nil) {
-				where, why = diverged, fmt.Sprintf("its history is not that of destination %q", other)
+	if where == inStep && s.loop.recovering {
+		where = behind // The catalog is about to lose whatever no lender has.
+	}
+	for _, otherName := range slices.Sorted(maps.Keys(s.contacts)) {
+		other := s.contacts[otherName]
+		if where == behind && other != c && (other.inStep || other.lends && other.calling()) && !fit(t, other.theirs, held) {
+			s.loop.forked = max(s.loop.forked, t.catalog.With(t.head).Newest().Number)
+			return diverged, &pb.Problem{
+				What: fmt.Sprintf("replication to %q has stopped: its history is not that of destination %q", name, otherName),
+				Remedy: fmt.Sprintf("it resumes once %q has a new snapshot, and has no pin on one that it got while the source's catalog was old; "+
+					"`farsnap takeover %s` at the source stops that destination instead", otherName, name),
 			}
 		}
 	}

@@ -33,7 +33,7 @@ func (r *Replica) lend(ctx context.Context) {
 func (r *Replica) lendOnce(ctx context.Context, client pb.SourceClient) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := client.Lend(ctx)
+	stream, err := client.Lend(tunnel.AsLender(ctx, r.cfg.Destination.Name))
 	if err != nil {
 		return
 	}

@@ -4,7 +4,11 @@ package tunnel
 
 import (
 	"bytes"
+	"context"
 	"net"
+	"strings"
+
+	"google.golang.org/grpc/metadata"
 
 	"farsnap/internal/rpc/pb"
 )
@@ -14,6 +18,18 @@ import (
 const Count = 8
 
 const chunkSize = 256 << 10
+
+const lenderKey = "lender-bin"
+
+// AsLender returns the context for a destination's calls to Lend.
+func AsLender(ctx context.Context, destination string) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, lenderKey, destination)
+}
+
+// Lender returns the destination behind a call to Lend.
+func Lender(ctx context.Context) string {
+	return strings.Join(metadata.ValueFromIncomingContext(ctx, lenderKey), "")
+}
 
 // Stream is either end of a call to Source.Lend.
 type Stream interface {
