@@ -27,6 +27,21 @@ func anchors(page []byte) (names []string) {
 	return names
 }
 
+// The architecture page sends readers to functions, as in `Catalog.Fold` (`catalog/fold.go`).
+func TestTheArchitecturesFunctionsAreWhereItSays(t *testing.T) {
+	page, err := os.ReadFile("../../docs/architecture.md")
+	require.NoError(t, err)
+	places := regexp.MustCompile("`(?:\\w+\\.)?(\\w+)`\\s\\(`([\\w/]+\\.go)`\\)").FindAllStringSubmatch(string(page), -1)
+	require.NotEmpty(t, places)
+	for _, place := range places {
+		code, err := os.ReadFile("../../internal/" + place[2])
+		if assert.NoError(t, err) {
+			declared := regexp.MustCompile(`(?m)^func (\(.*?\) )?` + place[1] + `\(`).Match(code)
+			assert.True(t, declared, "%s has no function %s", place[2], place[1])
+		}
+	}
+}
+
 func TestTheManualsLinksWork(t *testing.T) {
 	top := os.DirFS("../..")
 	for _, pattern := range []string{"*.md", "docs/*.md", "docs/formats/*.md"} {

@@ -1,5 +1,9 @@
 // Package listing serves a catalog's snapshots to workers and stores, as the
 // pb.Catalog service.
+//
+// The unit is a compressed page of up to tree.PageEntries entries. Half of
+// node.catalog.cache_size holds pages, at about 25 bytes an entry, and a page serves every
+// snapshot in which its directory is the same.
 package listing
 
 import (

@@ -3,7 +3,9 @@
 //
 // A view finds a list by what it has just read. Where a program leaves a list, its first
 // view starts another, and its other views find that one in the same way. A few views, the
-// fronts, race to extend a list; the rest follow.
+// fronts, race to extend a list; the rest follow. Reports go
+// to the first catalog node that answers. Followers ask any, so the others have copies when it
+// fails. A large file is listed only if a small one soon follows, so a job's own data isn't.
 package lists
 
 import (

@@ -1,6 +1,11 @@
 // Package view shows one pinned snapshot by inode number. It caches listings and
 // contents, merges requests, and prefetches what a job will read next.
 //
+// Listings come in pages, which also answer lookups, even of names that don't exist. A call
+// brings nearby pages too, more of them as misses come faster, so a walk takes few calls
+// and one stat brings little else. A job that lists many files and touches none gets only
+// names and types, which halves the bytes and saves the kernel an inode for each.
+//
 // A call answers for the view's snapshot, or waits, or fails. An unreachable
 // node never looks like a missing name or the end of a file.
 package view
