@@ -114,7 +114,12 @@ func newCheckCrowd() *cobra.Command {
 	var o check.Crowd
 	cmd.Flags().Uint64Var(&o.Program, "program", 0, "which order the crowd reads")
 	cmd.Flags().BoolVar(&o.LookAhead, "look-ahead", false, "for all of its views")
+	cmd.Flags().StringVar(&o.Pin, "pin", "", "for all of its views")
+	late := cmd.Flags().Bool("late", false, "hold some members back until standard input ends")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *late {
+			o.Late = cmd.InOrStdin()
+		}
 		cluster, err := lab.Open(args[0])
 		if err != nil {
 			return err

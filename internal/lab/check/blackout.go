@@ -42,7 +42,7 @@ func (r *rig) visit(ctx context.Context, w *walker, v *viewEntry, do func()) {
 // must now succeed again, or none if a store has evicted meanwhile. Healing ends the pin.
 func (r *rig) readThenCut(ctx context.Context, pin string) (reads []question, heal func() error, err error) {
 	// Eviction is the one excuse for losing hydrated data, so the stores get room.
-	if err := r.resize(ctx, 3*storeCapacity, r.named("store")...); err != nil {
+	if err := r.resize(ctx, roomyStore, r.named("store")...); err != nil {
 		return nil, nil, err
 	}
 	before, w := r.evicted(ctx), r.newProbe()

@@ -6,17 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/lab"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
 )
@@ -28,25 +26,31 @@ const crawlRun, crawlStop = 5 * time.Millisecond, 250 * time.Millisecond
 // crowdProcess is a running Crowd, with what it has said.
 type crowdProcess struct {
 	monitor.Monitor
+	late  io.Closer // lets its latecomers start
 	said  []string
 	ended bool
 }
 
 // startCrowd turns look-ahead on for every second crowd.
-func (r *rig) startCrowd(program uint64) error {
+func (r *rig) startCrowd(program uint64, flags ...string) error {
 	r.crowds++
 	name, lookAhead := fmt.Sprint("crowd-", r.crowds), r.crowds%2 == 0
 	r.say("  %s reads order %d; look-ahead: %v", name, program, lookAhead)
 	served := r.served()
 	lines, out := io.Pipe()
-	cmd, err := r.startHelper(name, out, "crowd", r.dir, filepath.Join(r.dir, name+".record"),
-		fmt.Sprint("--program=", program), fmt.Sprint("--look-ahead=", lookAhead))
+	cmd := r.helper(append([]string{"crowd", r.dir, filepath.Join(r.dir, name+".record"),
+		fmt.Sprint("--program=", program), fmt.Sprint("--look-ahead=", lookAhead)}, flags...)...)
+	cmd.Stdout = out
+	late, err := cmd.StdinPipe()
+	if err == nil {
+		err = r.startHelper(name, cmd)
+	}
 	if err != nil {
 		return err
 	}
 	var dismantled atomic.Bool
 	r.undo(func() error { dismantled.Store(true); _ = cmd.Process.Kill(); return nil }) // It may have ended.
-	c := &crowdProcess{}
+	c := &crowdProcess{late: late}
 	r.crowd = c
 	go func() {
 		if err := cmd.Wait(); err != nil && !dismantled.Load() {
@@ -127,30 +131,56 @@ func (r *rig) startNewProgram(ctx context.Context) error {
 	return nil
 }
 
-// spoilMember kills, pauses or slows an agent, and leaves it so until the rest of its crowd has finished.
-func (r *rig) spoilMember(ctx context.Context, who string) (heal func() error, err error) {
-	defer r.renewFor(ctx, who)()
+// spoil kills, pauses or slows agents. A crawl lasts until stop is called.
+func (r *rig) spoil(ctx context.Context, agents ...string) (how string, stop func(), heal func() error, err error) {
 	// In turn, so that three faults have all three.
 	r.spoiled++
-	how := []string{"killed", "paused", "crawling"}[(r.options.Seed+r.spoiled)%3]
-	switch heal = func() error { return r.lab.Resume(who) }; how {
-	case "killed":
-		err = r.kill(who)
-	case "paused":
-		err = r.lab.Pause(who)
-	default:
-		defer r.crawl(ctx, who)()
+	how = []string{"killed", "paused", "crawling"}[(r.options.Seed+r.spoiled)%3]
+	var stops []func()
+	for _, who := range agents {
+		switch how {
+		case "killed":
+			err = errors.Join(err, r.kill(who))
+		case "paused":
+			err = errors.Join(err, r.lab.Pause(who))
+		default:
+			stops = append(stops, r.crawl(ctx, who))
+		}
+	}
+	stop = func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}
+	return how, stop, func() error { return r.lab.Resume(lab.Workers) }, err
+}
+
+// spoilMember spoils an agent, and leaves it so until the rest of its crowd has finished.
+func (r *rig) spoilMember(ctx context.Context, who string) (func() error, error) {
+	defer r.renewFor(ctx, who)()
+	how, stop, heal, err := r.spoil(ctx, who)
+	defer stop()
+	if err != nil {
+		return nil, err
 	}
 	agents, libraries := crowdMembers(r.lab)
-	c, began, waiting := r.crowd, time.Now(), slices.Concat(agents, libraries)
-	if err == nil && !c.AwaitFor(ctx, healTimeout, func() bool {
-		waiting = slices.DeleteFunc(waiting, func(name string) bool { return name == who || slices.Contains(c.said, name) })
-		return len(waiting) == 0
-	}) {
-		r.record.note(event{Kind: heldUp, Who: who, What: fmt.Sprintf("it was %s, and %v hadn't finished after %v", how, waiting, healTimeout)})
+	began := time.Now()
+	if err := r.awaitMembers(ctx, slices.DeleteFunc(slices.Concat(agents, libraries), func(name string) bool { return name == who })); err != nil {
+		r.record.note(event{Kind: heldUp, Who: who, What: fmt.Sprintf("it was %s, and %v", how, err)})
 	}
 	r.say("  %s is %s; the others took %.1f s", who, how, time.Since(began).Seconds())
-	return heal, err
+	return heal, nil
+}
+
+// awaitMembers waits until those of the last crowd have read everything.
+func (r *rig) awaitMembers(ctx context.Context, waiting []string) error {
+	if c := r.crowd; !c.AwaitFor(ctx, healTimeout, func() bool {
+		waiting = slices.DeleteFunc(waiting, func(name string) bool { return slices.Contains(c.said, name) })
+		return len(waiting) == 0
+	}) {
+		return fmt.Errorf("%v hadn't finished after %v", waiting, healTimeout)
+	}
+	return nil
 }
 
 // renewFor keeps an agent's pins from lapsing until stop is called, as its job's other workers
@@ -190,20 +220,6 @@ func (r *rig) crawl(ctx context.Context, who string) (stop func()) {
 
 // served returns how many bytes each of the crowd's agents has passed on since it started.
 func (r *rig) served() map[string]int64 {
-	const metric = "\nfarsnap_neighbour_served_bytes_total "
 	agents, _ := crowdMembers(r.lab)
-	served, web := map[string]int64{}, http.Client{Timeout: time.Second}
-	for _, who := range agents {
-		reply, err := web.Get(r.lab.StatusURL(who) + "metrics")
-		if err != nil {
-			continue // It is down.
-		}
-		page, _ := io.ReadAll(reply.Body)
-		reply.Body.Close()
-		_, rest, _ := strings.Cut(string(page), metric)
-		line, _, _ := strings.Cut(rest, "\n")
-		bytes, _ := strconv.ParseFloat(line, 64)
-		served[who] = int64(bytes)
-	}
-	return served
+	return r.counters("farsnap_neighbour_served_bytes_total", agents)
 }

@@ -30,11 +30,14 @@ const (
 	crowdPace = 120 // reads a second
 	// The front reads so many files before the others start.
 	headStart = 30
+	// In a crowd with latecomers, so many agents finish first. They have every seat near the top of each feed.
+	earlyAgents = 12
 )
 
 // What a crowd prints, besides the name of each member that has finished.
 const (
 	crowdFollows = "following"
+	crowdParents = "parents have finished"
 	// crowdFront is the member that starts first: the first agent, if there are any.
 	crowdFront = 0
 )
@@ -45,6 +48,9 @@ const (
 type Crowd struct {
 	Program   uint64 // chooses the order
 	LookAhead bool
+	Pin       string // for all members, or else each has its own
+	// Late, if not nil, holds back all but the first agents until it ends.
+	Late io.Reader
 }
 
 // crowdMembers returns the names of a lab's crowd. An agent's is its worker's.
@@ -64,6 +70,9 @@ func crowdMembers(c *lab.Cluster) (agents, libraries []string) {
 // Run writes a record of the burst to a new file, and its progress to out.
 func (o Crowd) Run(ctx context.Context, c *lab.Cluster, path string, out io.Writer) error {
 	agents, libraries := crowdMembers(c)
+	if o.Late != nil && len(agents) <= earlyAgents {
+		return fmt.Errorf("latecomers need over %d agents; start a lab with more workers", earlyAgents)
+	}
 	names, configs := slices.Concat(agents, libraries), map[string]*config.Config{}
 	for i, name := range names {
 		file := c.WorkerConfig(0)
@@ -79,12 +88,24 @@ func (o Crowd) Run(ctx context.Context, c *lab.Cluster, path string, out io.Writ
 	if err != nil {
 		return err
 	}
-	var running, planning sync.WaitGroup
-	led := make(chan struct{})
+	var running, planning, early sync.WaitGroup
+	led, released := make(chan struct{}), make(chan struct{})
+	if o.Late != nil {
+		early.Add(earlyAgents)
+		go func() {
+			early.Wait()
+			fmt.Fprintln(out, crowdParents)
+			_, _ = io.Copy(io.Discard, o.Late) // An error ends it too.
+			close(released)
+		}()
+	}
 	planning.Add(len(names))
 	for i, name := range names {
 		running.Go(func() {
-			v := &viewEntry{Client: name + "/crowd", Mount: i < len(agents), LookAhead: o.LookAhead, Crowd: true}
+			v := &viewEntry{Client: name + "/crowd", Mount: i < len(agents), LookAhead: o.LookAhead, Pin: o.Pin, Crowd: true}
+			if v.Late = o.Late != nil && i >= earlyAgents; o.Late != nil && !v.Late {
+				defer early.Done()
+			}
 			s, closeView := openView(ctx, configs[name], record, v)
 			defer closeView()
 			w := &walker{record: record, pace: rate.NewLimiter(rate.Inf, 0)}
@@ -101,7 +122,9 @@ func (o Crowd) Run(ctx context.Context, c *lab.Cluster, path string, out io.Writ
 				fmt.Fprintln(out, crowdFollows)
 				close(led)
 			}
-			<-led
+			if <-led; v.Late {
+				<-released
+			}
 			p.readSmall(w, crowdFiles)
 			record.used(v, byStream, w.stream(p.popular.path, min(p.popular.size, popularSize)))
 			w.flush()

@@ -19,9 +19,11 @@ const (
 	movePool   = "move-pool"
 	fullDisk   = "full-disk"
 	wipeSite   = "wipe-catalogs"
+	badParents = "bad-parents"
 )
 
-const tinyStore = 8 << 20
+// A tiny store soon evicts, and a roomy one seldom does.
+const tinyStore, roomyStore = 8 << 20, 3 * storeCapacity
 
 // errVoid is a fault that did no harm, and so doesn't count.
 var errVoid = errors.New("that fault doesn't count")
@@ -75,9 +77,13 @@ var faults = []fault{
 	{name: "blackout", targets: []string{lab.Destination}, alone: true, do: (*rig).blackout},
 	{name: "restore-catalogs", targets: []string{"all catalog nodes"}, alone: true, do: (*rig).restoreCatalogs},
 	{name: wipeSite, targets: []string{"all catalog nodes"}, alone: true, do: (*rig).wipeCatalogs},
+	{name: "retire", targets: []string{"store"}, alone: true, do: (*rig).retire},
+	{name: "outage", targets: []string{"store"}, alone: true, do: (*rig).outage},
 	{name: "burst", targets: []string{"a crowd"}, extra: 5, crowd: true, do: (*rig).burst},
 	{name: "bad-front", targets: []string{"a crowd"}, extra: 2, needs: mounts, alone: true, crowd: true, do: (*rig).badFront},
 	{name: "bad-parent", targets: []string{"a crowd"}, extra: 2, needs: mounts, alone: true, crowd: true, do: (*rig).badParent},
+	{name: badParents, targets: []string{"a crowd"}, needs: mounts, alone: true, crowd: true, do: (*rig).spoilParents},
+	{name: "wrong-lists", targets: []string{"a crowd"}, alone: true, crowd: true, do: (*rig).falsifyLists},
 	{name: "all-pins", targets: []string{"a user"}, alone: true, do: (*rig).takeAllPins},
 	{name: "others-pin", targets: []string{"a user"}, alone: true, do: (*rig).takeOthersPin},
 	{name: "huge-xattrs", targets: []string{"a user"}, real: true, alone: true, do: (*rig).hugeXattrs},

@@ -134,6 +134,12 @@ func (s *sample) stall(healed time.Time) {
 	s.note(event{Kind: faultDone, What: "pause", At: epoch, Until: healed})
 }
 
+func (s *sample) waitBehindParents(wait time.Duration) {
+	c := s.first(read)
+	s.views[0].Late, c.Millis, c.At = true, wait.Milliseconds(), second(30).UnixNano()
+	s.note(event{Kind: faultDone, What: badParents, At: epoch, Until: second(31)})
+}
+
 // wipeCatalogs adds that fault, and someone's starting over.
 func (s *sample) wipeCatalogs(start event) {
 	start.Kind = startedOver
@@ -177,6 +183,9 @@ func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
 		{"a seed long after they were wiped", "no-starting-over", func(s *sample) { s.wipeCatalogs(event{Who: "catalog-0", At: second(40)}) }},
 		{"an error after they were wiped", "pinned-stays", func(s *sample) { s.wipeCatalogs(event{Who: "catalog-0", At: second(6)}); s.fail(read) }},
 		{"a crowd waits for a bad parent", "hints-only", func(s *sample) { s.note(event{Kind: heldUp}) }},
+		{"a latecomer waits for its parents", "hints-only", func(s *sample) { s.waitBehindParents(parentsDelay + time.Second) }},
+		{"a latecomer leaves its parents in time", "", func(s *sample) { s.waitBehindParents(parentsDelay) }},
+		{"status overlooks a dead store", "true-status", func(s *sample) { s.note(event{Kind: misreported}) }},
 		{"a crowd gets other bytes", "right-bytes", func(s *sample) { s.views[0].Crowd = true; s.first(read).Answer.Sum++ }},
 		{"an error beside a bad parent", "pinned-stays", func(s *sample) {
 			s.views[0].Crowd = true

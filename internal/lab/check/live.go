@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -18,6 +19,8 @@ const (
 	btrfsSize = 8 << 30 // sparse
 	// These files overfill a tiny store. One more is long enough to be popular.
 	bulkFiles, bulkSize = 16, 1 << 20
+	// These are long enough for a store to reuse the blocks that a patch leaves alone.
+	patchedFiles, patchedSize = 2, 3 << 19
 	// Each of two trees gets so many operations at first, and then a few at a time.
 	firstMutations, laterMutations = 600, 2
 	smallShare                     = 15
@@ -71,6 +74,11 @@ func (r *rig) populate(live string) error {
 			return err
 		}
 	}
+	if !r.options.Small {
+		if err := r.startPatching(bulk); err != nil {
+			return err
+		}
+	}
 	for i, name := range []string{smallTree, "projects"} {
 		dir := filepath.Join(r.live, name)
 		mutator := history.NewMutator(dir, 2*r.options.Seed+uint64(i))
@@ -92,5 +100,34 @@ func (r *rig) populate(live string) error {
 			return err
 		})
 	}
+	return nil
+}
+
+// startPatching makes files in dir, and keeps overwriting a few bytes of them.
+func (r *rig) startPatching(dir string) error {
+	random := mathrand.New(mathrand.NewPCG(r.options.Seed, 1))
+	write := func(file int, offset int64, length int) error {
+		r.liveUse.RLock()
+		defer r.liveUse.RUnlock()
+		f, err := os.OpenFile(filepath.Join(dir, fmt.Sprint("patched-", file)), os.O_WRONLY|os.O_CREATE, 0o644)
+		if err != nil {
+			return err
+		}
+		data := make([]byte, length)
+		_, _ = rand.Read(data) // never fails
+		_, err = f.WriteAt(data, offset)
+		return errors.Join(err, f.Close())
+	}
+	for i := range patchedFiles {
+		if err := write(i, 0, patchedSize); err != nil {
+			return err
+		}
+	}
+	r.background(func(ctx context.Context) (err error) {
+		for err == nil && monitor.Sleep(ctx, interval) {
+			err = write(random.IntN(patchedFiles), random.Int64N(patchedSize), 1+random.IntN(8))
+		}
+		return err
+	})
 	return nil
 }

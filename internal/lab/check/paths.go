@@ -1,11 +1,23 @@
 package check
 
+import (
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"farsnap/internal/base/monitor"
+)
+
 // The ways by which bytes reach a reader. A run that never used one says nothing about it.
 const (
 	byStream   = "streams"
 	byList     = "reading lists"
 	byFileFeed = "a popular file's feed"
 	byWorkers  = "other workers"
+	byReuse    = "reuse of a patched file's blocks"
 )
 
 // pathOf names a way together with the kind of view that it served.
@@ -29,8 +41,11 @@ func (r *recorder) used(v *viewEntry, way string, bytes int64) {
 
 // plannedPaths returns those that the run must use.
 func (r *rig) plannedPaths() (paths []string) {
+	if r.options.Source != syntheticSource && !r.options.Small {
+		paths = append(paths, byReuse)
+	}
 	if !r.hasCrowds {
-		return nil
+		return paths
 	}
 	views := []*viewEntry{{}, {LookAhead: true}}
 	if r.leftOut[mounts] == "" {
@@ -40,4 +55,37 @@ func (r *rig) plannedPaths() (paths []string) {
 		paths = append(paths, pathOf(byStream, v), pathOf(byList, v), pathOf(byFileFeed, v))
 	}
 	return paths
+}
+
+// watchReuse records what the stores reuse, but for the last seconds of one that dies.
+func (r *rig) watchReuse(ctx context.Context) error {
+	const pause = 2 * time.Second
+	for last := map[string]int64{}; monitor.Sleep(ctx, pause); {
+		for who, bytes := range r.counters("farsnap_store_reused_bytes_total", r.named("store")) {
+			if bytes > last[who] {
+				r.record.note(event{Kind: pathUsed, Who: who, What: byReuse, Number: uint64(bytes - last[who])})
+			}
+			last[who] = bytes
+		}
+	}
+	return nil
+}
+
+// counters returns a metric of each of those processes that answers.
+func (r *rig) counters(metric string, processes []string) map[string]int64 {
+	values, web := map[string]int64{}, http.Client{Timeout: time.Second}
+	for _, who := range processes {
+		reply, err := web.Get(r.lab.StatusURL(who) + "metrics")
+		if err != nil {
+			continue // It is down.
+		}
+		page, _ := io.ReadAll(reply.Body)
+		reply.Body.Close()
+		_, rest, _ := strings.Cut(string(page), "\n"+metric+" ")
+		line, _, _ := strings.Cut(rest, "\n")
+		if value, err := strconv.ParseFloat(line, 64); err == nil {
+			values[who] = int64(value)
+		}
+	}
+	return values
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -47,9 +46,9 @@ func (r *rig) startClients() error {
 		if r.lab.Options.Workers > 0 {
 			cfg, mounts = r.lab.WorkerConfig(i), 2
 		}
-		cmd, err := r.startHelper("clients-of-"+name, nil, "record", filepath.Join(r.dir, name+".record"), "--config", cfg, "--name", name,
+		cmd := r.helper("record", filepath.Join(r.dir, name+".record"), "--config", cfg, "--name", name,
 			"--for=0", fmt.Sprint("--mounts=", mounts), "--library=2", fmt.Sprint("--rate=", r.options.Rate), fmt.Sprint("--seed=", r.rand.Uint64()))
-		if err != nil {
+		if err := r.startHelper("clients-of-"+name, cmd); err != nil {
 			return err
 		}
 		c.byWorker[name] = cmd.Process
@@ -58,17 +57,23 @@ func (r *rig) startClients() error {
 	return nil
 }
 
-// startHelper starts a verb of `lab check`, with a log of that name.
-func (r *rig) startHelper(name string, stdout io.Writer, args ...string) (*exec.Cmd, error) {
-	log, err := os.Create(r.lab.Log(name))
-	if err != nil {
-		return nil, err
-	}
-	defer log.Close()
+// helper returns a verb of `lab check`.
+func (r *rig) helper(args ...string) *exec.Cmd {
 	cmd := exec.Command(r.options.Program, append([]string{"lab", "check"}, args...)...)
 	cmd.Env = append(os.Environ(), "TMPDIR="+filepath.Join(r.dir, "run")) // for the mount points
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = stdout, log, &syscall.SysProcAttr{Setpgid: true}
-	return cmd, cmd.Start()
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	return cmd
+}
+
+// startHelper starts one, with a log of that name.
+func (r *rig) startHelper(name string, cmd *exec.Cmd) error {
+	log, err := os.Create(r.lab.Log(name))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd.Stderr = log
+	return cmd.Start()
 }
 
 // finishClients has the clients open their last views, and waits for them.

@@ -15,6 +15,10 @@ import (
 // afterFault is how long after a fault has healed its errors may still arrive.
 const afterFault = 15 * time.Second
 
+// parentsDelay is the most that bad parents may delay one read of hydrated contents. It is less than
+// the 20 s after which a connection gives up by itself, and many times what leaving them all should take.
+const parentsDelay = 15 * time.Second
+
 // What a run must reach to mean anything.
 const (
 	leastCalls     = 500 // of each kind
@@ -23,7 +27,7 @@ const (
 )
 
 // labOnly has the checks that rest on the lab's own record.
-var labOnly = []string{"applied-stays", "no-starting-over", "hydrated-stays", "browses-offline", "hints-only", "users-apart", "no-crash", "no-leak"}
+var labOnly = []string{"applied-stays", "no-starting-over", "hydrated-stays", "browses-offline", "hints-only", "users-apart", "true-status", "no-crash", "no-leak"}
 
 // canTest reports whether the records could show that a promise was broken.
 func (t *trial) canTest(name string) bool {
@@ -51,12 +55,13 @@ var promises = []struct {
 	}},
 	{"pinned-stays", "a live pin's calls fail only where a fault allows it", (*trial).pinnedStays},
 	{"jobs-start", "a view opens or waits, unless its pin was ended or its agent is dead", (*trial).jobsStart},
-	{"hints-only", "a crowd finishes without its front or a parent", func(t *trial) findings { return t.noted(heldUp) }},
+	{"hints-only", "a bad front, parent or reading list costs a crowd only a little time", (*trial).hintsOnly},
 	{"users-apart", "no user stops another, or joins or ends another's private pin", func(t *trial) findings {
 		f := t.noted(intruded)
 		f.join(t.faultless(func(v *viewEntry) bool { return v.Bystander }))
 		return f
 	}},
+	{"true-status", "status names what is down, and nothing once all is well", func(t *trial) findings { return t.noted(misreported) }},
 	{"no-crash", "no daemon ends by itself on a sound disk", func(t *trial) findings { return t.noted(crashed) }},
 	{"recovers", "everything works again once the faults have healed", (*trial).recovers},
 	{"no-leak", "holds, pins and kept data end with the jobs", func(t *trial) findings { return t.noted(leaked) }},
@@ -79,6 +84,19 @@ func (t *trial) noStartingOver() (f findings) {
 		})
 		if !wiped || lab.KindOf(e.Who) != "catalog" {
 			f.add("%s %s: %s", clock(e.At), e.Who, e.What)
+		}
+	}
+	return f
+}
+
+func (t *trial) hintsOnly() findings {
+	f := t.noted(heldUp)
+	for _, c := range t.slow {
+		wait, at := time.Duration(c.Millis)*time.Millisecond, time.Unix(0, c.At)
+		if c.view.Late && wait > parentsDelay && slices.ContainsFunc(t.events[faultDone], func(e *event) bool {
+			return e.What == badParents && e.At.Before(at) && at.Before(e.Until)
+		}) {
+			f.add("%s: %s waited %v behind bad parents", c.view, c.Question, wait)
 		}
 	}
 	return f

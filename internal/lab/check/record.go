@@ -46,6 +46,8 @@ type viewEntry struct {
 	Bystander bool
 	// Crowd says that it read one order with many others.
 	Crowd bool
+	// Late says that it read only what others of its crowd had finished, whose agents were then spoiled.
+	Late bool
 
 	Began, Opened time.Time
 	Number        uint64 // zero if the attempt failed
@@ -89,6 +91,7 @@ const (
 	leaked       eventKind = "leaked"        // What outlasted all jobs
 	heldUp       eventKind = "held up"       // Who, a bad member of a crowd, kept others waiting: What
 	intruded     eventKind = "intruded"      // Who, a user, did What to another
+	misreported  eventKind = "misreported"   // status said What, which was untrue
 )
 
 type event struct {

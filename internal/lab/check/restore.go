@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 
 	"farsnap/internal/lab"
@@ -64,5 +65,61 @@ func (r *rig) eachCatalog(do func(who string) error) (err error) {
 	for _, who := range r.named("catalog") {
 		err = errors.Join(err, do(who))
 	}
+	return err
+}
+
+// retire replaces every catalog node in turn under an evacuated pin, and then retires a store. That
+// one and another lose their disks at once, so the third must have all. Healing reads under the pin.
+func (r *rig) retire(ctx context.Context, store string) (func() error, error) {
+	stores := r.named("store")
+	if err := r.resize(ctx, roomyStore, stores...); err != nil {
+		return nil, err
+	}
+	shrink := func() error { return r.resize(ctx, storeCapacity, stores...) }
+	job, err := r.startJobToEvacuate(ctx)
+	if err != nil {
+		return shrink, err
+	} else if err := job.evacuate(ctx); err != nil {
+		job.end(ctx)
+		return shrink, err
+	}
+	for _, who := range r.named("catalog") {
+		if err := r.retireNode(ctx, who, r.rand.IntN(2) == 0); err != nil {
+			return nil, err
+		} else if err := r.settle(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.settleStores(ctx); err != nil {
+		return nil, err
+	} else if err := r.retireNode(ctx, store, false); err != nil {
+		return nil, err
+	}
+	_, err = r.wipe(ctx, r.pick([]string{"store"}, map[string]bool{store: true}))
+	return func() error {
+		if err := r.settle(ctx); err != nil {
+			return err
+		} else if err := r.settleStores(ctx); err != nil {
+			return err
+		}
+		return errors.Join(job.finish(ctx), shrink())
+	}, err
+}
+
+// retireNode runs `farsnap retire`, and leaves the node stopped with an empty disk.
+func (r *rig) retireNode(ctx context.Context, who string, dead bool) error {
+	r.say("  retire %s; it is dead: %v", who, dead)
+	args := []string{"retire", who, fmt.Sprint("--dead=", dead)}
+	if r.mayEnd[who] = true; dead {
+		if err := r.kill(who); err != nil {
+			return err
+		}
+	}
+	limit, cancel := context.WithTimeout(ctx, healTimeout)
+	defer cancel()
+	if err := r.lab.Program().Run(limit, r.lab.Config(r.pick([]string{"catalog"}, map[string]bool{who: true})), nil, args...); err != nil {
+		return notRecovered{err}
+	}
+	_, err := r.wipe(ctx, who)
 	return err
 }

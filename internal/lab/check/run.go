@@ -107,6 +107,7 @@ func (r *rig) exercise(ctx context.Context, deck []fault) error {
 	if err != nil {
 		r.record.note(event{Kind: leaked, Who: "the lab", What: err.Error()})
 	}
+	r.awaitCleanStatus(ctx)
 	r.noteCrashes()
 	return nil
 }
