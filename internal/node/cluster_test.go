@@ -60,6 +60,7 @@ type cluster struct {
 
 type options struct {
 	catalogs    int
+	stores      int
 	files       int64
 	changes     int64
 	history     []int64       // the changes of each snapshot, if they differ
@@ -130,7 +131,7 @@ func (c *cluster) planDestination(name string, o options) {
 		destination.Catalogs = append(destination.Catalogs, n.cfg.Node.Listen)
 		c.catalogs = append(c.catalogs, n)
 	}
-	for i := range 2 {
+	for i := range cmp.Or(o.stores, 2) {
 		n := c.addNode(destination, fmt.Sprint("store-", i), pki.Store)
 		n.cfg.Node.Store = &config.Store{Capacity: cmp.Or(o.capacity, 1<<30), CacheSize: 16 << 20}
 		c.stores = append(c.stores, n)

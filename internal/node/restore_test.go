@@ -112,6 +112,36 @@ func TestAnEvacuatedPinOutlivesARestore(t *testing.T) {
 	}
 }
 
+// Wiped catalog nodes list only the stores that have enrolled since, and that isn't all that may have a block.
+func TestEvacuatedFilesWaitForStoresThatWipedCatalogNodesDoNotList(t *testing.T) {
+	t.Parallel()
+	c := plan(t, options{stores: 3})
+	c.fs.maxSize, c.source.cfg.Source.HoldBudget = 1000, 1
+	c.startAll()
+	job := c.pin("long")
+	c.awaitWitnessed(c.pins().Pins[0].Id)
+	c.awaitHeld(c.snapshot().UUID)
+	stop(c.stores...)
+	wipeAll(c.catalogs...)
+	start(c.catalogs[0], c.stores[0])
+	c.eventually(func(t *assert.CollectT) { assert.NotEmpty(t, c.pins().Pins) })
+
+	// Only the two absent stores have about a third of the evacuated files.
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		job.readAll()
+	}()
+	c.eventually(func(t *assert.CollectT) {
+		report, err := c.site.Store(c.stores[0].cfg.Node.Listen).Status(c.ctx, &pb.Empty{})
+		assert.NoError(t, err)
+		assert.Greater(t, report.GetOldestWaitMillis(), int64(3000))
+	})
+	start(c.stores[1:]...)
+	<-ended
+	require.False(t, c.pins().Pins[0].LostFiles)
+}
+
 // Until the source answers, wiped catalog nodes look like a new site, which has no pins.
 func TestStoresKeepEvacuatedDataWhileWipedCatalogNodesAreCutOff(t *testing.T) {
 	t.Parallel()

@@ -25,6 +25,7 @@ type roster struct {
 	site     *pb.Site
 	members  []member // as ring numbers them
 	ring     place.Ring
+	unlisted []unlistedPeer
 	retiring bool // this store is
 }
 
@@ -142,6 +143,7 @@ func (s *Store) followSite(ctx context.Context) {
 				s.enrol(ctx)
 			})
 		}
+		s.known.save()
 	}
 }
 
@@ -173,13 +175,20 @@ func (s *Store) arrange(site *pb.Site) *roster {
 		} else if m.Name == s.name {
 			r.retiring = r.retiring || m.Retiring // A lagging catalog node can't undo it.
 		} else {
-			p = &peer{
-				name: m.Name, address: m.Address,
-				client: s.site.Store(m.Address), direct: pb.NewStoreClient(s.id.Direct(m.Address, pki.Store)), health: s.site.StorePeer(m.Address),
-			}
+			p = s.newPeer(m.Name, m.Address)
 		}
 		names, r.members = append(names, m.Name), append(r.members, member{p, m.Retiring})
 	}
 	r.ring = place.NewRing(names)
+	for _, u := range s.known.update(site, s.name, time.Now()) {
+		r.unlisted = append(r.unlisted, unlistedPeer{s.newPeer(u.Name, u.Address), u.Until})
+	}
 	return r
+}
+
+func (s *Store) newPeer(name, address string) *peer {
+	return &peer{
+		name: name, address: address,
+		client: s.site.Store(address), direct: pb.NewStoreClient(s.id.Direct(address, pki.Store)), health: s.site.StorePeer(address),
+	}
 }

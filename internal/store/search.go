@@ -133,7 +133,7 @@ func (s *Store) runRound(ctx context.Context, r *round) int {
 
 	roster, asks := s.roster.Load(), map[*peer][]block.ID{}
 	if ids := slices.Clip(slices.Collect(maps.Keys(r.everywhere))); len(ids) > 0 {
-		for _, p := range roster.others() {
+		for _, p := range roster.searched() {
 			asks[p] = ids
 		}
 	}

@@ -7,6 +7,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,6 +65,7 @@ type Store struct {
 	feeds *feed.Packs
 
 	roster   atomic.Pointer[roster]
+	known    *knownStores // for followSite
 	flights  flights
 	versions versionCache
 	copies   chan freshBlock // fetched from the source, and not yet offered to others
@@ -91,7 +93,10 @@ func Open(cfg *config.Config, id *wire.Identity) (*Store, error) {
 }
 
 // CheckFormat refuses a store that another release wrote, as Open does, and changes nothing.
-func CheckFormat(node *config.Node) error { return disk.CheckFormat(vfs.Default, diskDir(node)) }
+func CheckFormat(node *config.Node) error {
+	_, err := loadKnownStores(node)
+	return cmp.Or(err, disk.CheckFormat(vfs.Default, diskDir(node)))
+}
 
 func diskDir(node *config.Node) string { return filepath.Join(node.Dir, "store") }
 
@@ -111,6 +116,9 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	s.roster.Store(&roster{})
 	s.placed.Store(new(""))
 	s.keptChecked.Store(new(""))
+	if s.known, err = loadKnownStores(node); err != nil {
+		return nil, err
+	}
 	s.disk, err = disk.Open(diskDir(node), disk.Options{Capacity: s.capacity, FS: fs, Displaced: s.hot.forget})
 	if err != nil {
 		return nil, err
