@@ -4,9 +4,12 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"farsnap/internal/base/x"
+	"golang.org/x/sys/unix"
 	"io"
 	"slices"
 	"time"
+	"unsafe"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/grpc/mem"
@@ -76,6 +79,12 @@ func (n *network) Fetch(ctx context.Context, from Peer, request *pb.PackRequest,
 	for err = stream.RecvMsg(lent); err == nil; err = stream.RecvMsg(lent) {
 		if pack == nil && rest.Length > 0 && rest.Length <= maxPackSize {
 			pack = make([]byte, 0, rest.Length)
+			if len := int(rest.Length); x.On("populate") && len > 32<<10 {
+				_ = unix.Madvise(pack[:len], unix.MADV_POPULATE_WRITE)
+			} else if x.On("huge") && len > 32<<10 {
+				at := uintptr(unsafe.Pointer(unsafe.SliceData(pack)))
+				unix.Syscall(unix.SYS_MADVISE, at&^(2<<20-1), uintptr(len)+4<<20, unix.MADV_HUGEPAGE)
+			}
 		}
 		if len(lent.Bytes) > cap(pack)-len(pack) {
 			return nil, errBadPack

@@ -1,6 +1,7 @@
 package prefetch
 
 import (
+	"farsnap/internal/base/x"
 	"time"
 
 	"farsnap/internal/model/list"
@@ -18,7 +19,7 @@ const (
 func (f *Follower) Turn(now time.Time) int {
 	w := &f.window
 	loading := !f.reports.front && f.list != 0 && len(f.path) < list.Strays && (w.cursor < w.end || w.live)
-	if !loading || f.crowd < turnCrowd || now.Sub(f.joined) > turnLifetime {
+	if !loading || int(f.crowd) < x.Int("turns", turnCrowd) || now.Sub(f.joined) > turnLifetime {
 		return 0
 	}
 	return list.TurnOf(f.job)

@@ -10,6 +10,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"farsnap/internal/base/x"
 	"fmt"
 	"io"
 	"log/slog"
@@ -73,7 +74,15 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	if err := mounts.Check(); err != nil {
 		return err
 	}
-	debug.SetGCPercent(gcPercent)
+	debug.SetGCPercent(x.Int("gc", gcPercent))
+	if n := x.Int("procs", 0); n > 0 {
+		runtime.GOMAXPROCS(n)
+	}
+	if us := x.Int("slack", 0); us > 0 {
+		d, _ := os.Open("/proc/self/task")
+		names, _ := d.Readdirnames(2)
+		_ = os.WriteFile("/proc/"+names[1]+"/timerslack_ns", fmt.Append(nil, us*1000), 0)
+	}
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	a, err := start(cfg)
 	if err != nil {

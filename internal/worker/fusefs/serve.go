@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"errors"
+	"farsnap/internal/base/x"
 	"math/bits"
 	"os"
 	"runtime"
@@ -78,7 +79,9 @@ func (s *server) work(device uintptr) {
 	defer t.take(0)
 	for {
 		if time.Since(yielded) > yieldInterval {
-			runtime.Gosched()
+			if !x.On("noyield") {
+				runtime.Gosched()
+			}
 			t.take(s.fs.view.Turn())
 			yielded = time.Now()
 		}
