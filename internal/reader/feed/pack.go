@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"github.com/zeebo/blake3"
 	"slices"
 
 	"farsnap/internal/model/block"
@@ -39,7 +40,7 @@ func digest(segment list.Segment, frames []byte) (sum [sha256.Size]byte) {
 	for _, n := range []uint64{segment.List, uint64(segment.From), uint64(segment.To)} {
 		name = binary.BigEndian.AppendUint64(name, n)
 	}
-	h := sha256.New()
+	h := blake3.New()
 	h.Write(name)
 	h.Write(frames)
 	h.Sum(sum[:0])

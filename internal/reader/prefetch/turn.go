@@ -22,5 +22,8 @@ func (f *Follower) Turn(now time.Time) int {
 	if !loading || int(f.crowd) < x.Int("turns", turnCrowd) || now.Sub(f.joined) > turnLifetime {
 		return 0
 	}
+	if x.On("same") {
+		return -15 + 20
+	}
 	return list.TurnOf(f.job)
 }

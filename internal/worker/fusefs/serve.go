@@ -77,15 +77,34 @@ func (s *server) work(device uintptr) {
 	c, yielded := &call{server: s}, time.Now()
 	var t turn
 	defer t.take(0)
+	block, interval := x.On("block"), time.Duration(x.Int("every", 5))*time.Millisecond
+	var bound binding
+	defer bound.follow(0)
 	for {
-		if time.Since(yielded) > yieldInterval {
+		if time.Since(yielded) > interval {
 			if !x.On("noyield") {
 				runtime.Gosched()
 			}
-			t.take(s.fs.view.Turn())
+			next := s.fs.view.Turn()
+			if next == 0 {
+				bound.follow(0)
+			}
+			t.take(next)
+			if x.On("bind") && t != 0 {
+				bound.follow(thread(s.lastThread.Load()))
+			}
 			yielded = time.Now()
 		}
-		size, err := unix.Read(int(device), b.request[:])
+		var size int
+		var err error
+		if block {
+			var errno unix.Errno
+			if size, errno = receive(device, b); errno != 0 {
+				err = errno
+			}
+		} else {
+			size, err = unix.Read(int(device), b.request[:])
+		}
 		if errors.Is(err, unix.ENODEV) || errors.Is(err, unix.EPERM) {
 			s.fs.end()
 			return

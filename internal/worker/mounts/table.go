@@ -1,8 +1,10 @@
 package mounts
 
 import (
+	"farsnap/internal/base/x"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
@@ -50,6 +52,7 @@ func Watch(changed func()) error {
 	go func() {
 		for {
 			changed()
+			time.Sleep(time.Duration(x.Int("pause", 0)) * time.Millisecond)
 			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLPRI}}, -1)
 		}
 	}()
