@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"path"
 	"slices"
@@ -186,11 +185,11 @@ func (n *node) receive(ctx context.Context, store *node, ids []block.ID, bytes i
 	return nil
 }
 
-func (n *node) Sign([sha256.Size]byte) (certificate, signature []byte, err error) {
+func (n *node) Sign([32]byte) (certificate, signature []byte, err error) {
 	return nil, nil, nil
 }
 
-func (n *node) Verify([sha256.Size]byte, []byte, []byte) error { return nil }
+func (n *node) Verify([32]byte, []byte, []byte) error { return nil }
 
 func (n *node) Fetch(ctx context.Context, from feed.Peer, request *pb.PackRequest, heard func(bool)) ([]byte, error) {
 	parent := n.world.byAddress[from.Address]

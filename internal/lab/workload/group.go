@@ -14,6 +14,7 @@ import (
 	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/goruntime"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/reader/view"
 )
@@ -199,6 +200,9 @@ func (c *Group) tuneRuntime() (undo func()) {
 	}
 	const spare, most = 4, 512
 	procs := runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), min(len(c.workers)*threads+spare, most)))
+	if len(c.workers)*threads+spare <= most {
+		goruntime.SlowMonitor()
+	}
 	percent := debug.SetGCPercent(400)
 	return func() {
 		runtime.GOMAXPROCS(procs)

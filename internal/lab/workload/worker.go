@@ -3,7 +3,6 @@ package workload
 import (
 	"context"
 	"errors"
-	"farsnap/internal/base/x"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -244,9 +243,6 @@ func (w *worker) stream(ctx context.Context, check *checker, large []file) error
 		err := check.file(ctx, large[i].path, &large[i].want, func(offset int64) {
 			if offset >= readyBytes {
 				markReady()
-				if x.On("nostream") {
-					<-ctx.Done()
-				}
 			}
 		})
 		if err != nil {

@@ -2,14 +2,10 @@ package feed
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"farsnap/internal/base/x"
-	"golang.org/x/sys/unix"
 	"io"
 	"slices"
 	"time"
-	"unsafe"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/grpc/mem"
@@ -43,8 +39,8 @@ type Network interface {
 	// the pack has begun to come.
 	Fetch(ctx context.Context, from Peer, request *pb.PackRequest, heard func(bool)) ([]byte, error)
 	// Sign is for stores, and Verify accepts only what a store has signed.
-	Sign(digest [sha256.Size]byte) (certificate, signature []byte, err error)
-	Verify(digest [sha256.Size]byte, certificate, signature []byte) error
+	Sign(digest [32]byte) (certificate, signature []byte, err error)
+	Verify(digest [32]byte, certificate, signature []byte) error
 }
 
 // network gives each call a connection of its own, which costs a quarter less CPU than HTTP/2.
@@ -79,12 +75,6 @@ func (n *network) Fetch(ctx context.Context, from Peer, request *pb.PackRequest,
 	for err = stream.RecvMsg(lent); err == nil; err = stream.RecvMsg(lent) {
 		if pack == nil && rest.Length > 0 && rest.Length <= maxPackSize {
 			pack = make([]byte, 0, rest.Length)
-			if len := int(rest.Length); x.On("populate") && len > 32<<10 {
-				_ = unix.Madvise(pack[:len], unix.MADV_POPULATE_WRITE)
-			} else if x.On("huge") && len > 32<<10 {
-				at := uintptr(unsafe.Pointer(unsafe.SliceData(pack)))
-				unix.Syscall(unix.SYS_MADVISE, at&^(2<<20-1), uintptr(len)+4<<20, unix.MADV_HUGEPAGE)
-			}
 		}
 		if len(lent.Bytes) > cap(pack)-len(pack) {
 			return nil, errBadPack

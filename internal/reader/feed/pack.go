@@ -1,11 +1,11 @@
 package feed
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"github.com/zeebo/blake3"
 	"slices"
+
+	"github.com/zeebo/blake3"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
@@ -35,14 +35,15 @@ type Pack struct {
 // Size returns the pack's length on the wire and in memory.
 func (p *Pack) Size() int64 { return int64(cap(p.bytes)) }
 
-func digest(segment list.Segment, frames []byte) (sum [sha256.Size]byte) {
-	name := block.ID{Stub: segment.File}.Append([]byte("farsnap pack 1\x00"))
+// digest is BLAKE3, which takes a third of the time of SHA-256. Every follower hashes every pack.
+func digest(segment list.Segment, frames []byte) (sum [32]byte) {
+	name := block.ID{Stub: segment.File}.Append([]byte("farsnap pack 2\x00"))
 	for _, n := range []uint64{segment.List, uint64(segment.From), uint64(segment.To)} {
 		name = binary.BigEndian.AppendUint64(name, n)
 	}
 	h := blake3.New()
-	h.Write(name)
-	h.Write(frames)
+	_, _ = h.Write(name) // It never fails.
+	_, _ = h.Write(frames)
 	h.Sum(sum[:0])
 	return sum
 }

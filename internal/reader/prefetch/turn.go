@@ -1,15 +1,15 @@
 package prefetch
 
 import (
-	"farsnap/internal/base/x"
 	"time"
 
 	"farsnap/internal/model/list"
 )
 
 const (
-	// turnCrowd is the fewest views that take turns.
-	turnCrowd = 32
+	// turnCrowd is the fewest views that take turns. A smaller crowd's first reads all cross the link
+	// in half a second, so there is nothing to overlap, and early jobs' streams would delay late jobs.
+	turnCrowd = 128
 	// A job waits for its turn for turnLifetime at most.
 	turnLifetime = 20 * time.Second
 )
@@ -19,11 +19,8 @@ const (
 func (f *Follower) Turn(now time.Time) int {
 	w := &f.window
 	loading := !f.reports.front && f.list != 0 && len(f.path) < list.Strays && (w.cursor < w.end || w.live)
-	if !loading || int(f.crowd) < x.Int("turns", turnCrowd) || now.Sub(f.joined) > turnLifetime {
+	if !loading || f.crowd < turnCrowd || now.Sub(f.joined) > turnLifetime {
 		return 0
-	}
-	if x.On("same") {
-		return -15 + 20
 	}
 	return list.TurnOf(f.job)
 }

@@ -4,7 +4,6 @@ import (
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"slices"
@@ -19,7 +18,7 @@ var ErrSignature = errors.New("bad signature")
 
 // Sign returns this process's certificate, and its signature of a digest. What was
 // digested must begin with words that say what it is for.
-func (id *Identity) Sign(digest [sha256.Size]byte) (certificate, signature []byte, err error) {
+func (id *Identity) Sign(digest [32]byte) (certificate, signature []byte, err error) {
 	pair := id.pair.Load()
 	signature, err = pair.PrivateKey.(crypto.Signer).Sign(rand.Reader, digest[:], crypto.SHA256)
 	return pair.Leaf.Raw, signature, err
@@ -39,7 +38,7 @@ func (id *Identity) NewVerifier(role pki.Role) *Verifier {
 }
 
 // Verify checks what Sign returned.
-func (v *Verifier) Verify(digest [sha256.Size]byte, certificate, signature []byte) error {
+func (v *Verifier) Verify(digest [32]byte, certificate, signature []byte) error {
 	signer, known := v.signers.Get(string(certificate))
 	if !known {
 		var err error

@@ -10,7 +10,6 @@ package agent
 import (
 	"context"
 	"errors"
-	"farsnap/internal/base/x"
 	"fmt"
 	"io"
 	"log/slog"
@@ -25,6 +24,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/dirlock"
+	"farsnap/internal/base/goruntime"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/worker/fusefs"
@@ -74,20 +74,13 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	if err := mounts.Check(); err != nil {
 		return err
 	}
-	debug.SetGCPercent(x.Int("gc", gcPercent))
-	if n := x.Int("procs", 0); n > 0 {
-		runtime.GOMAXPROCS(n)
-	}
-	if us := x.Int("slack", 0); us > 0 {
-		d, _ := os.Open("/proc/self/task")
-		names, _ := d.Readdirnames(2)
-		_ = os.WriteFile("/proc/"+names[1]+"/timerslack_ns", fmt.Append(nil, us*1000), 0)
-	}
+	debug.SetGCPercent(gcPercent)
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	a, err := start(cfg)
 	if err != nil {
 		return err
 	}
+	goruntime.SlowMonitor() // The keeper has started, and so doesn't inherit that.
 	listener, err := local.Listen("unix", cfg.Agent.Socket, 0o666)
 	if err != nil {
 		return fmt.Errorf("agent.socket: %w; choose a path in a directory that exists", err)

@@ -263,7 +263,6 @@ func (a *agent) reapUnmounted() {
 		return
 	}
 	for _, m := range a.views {
-		m.orphaned = !table.Shows(m.id, m.master)
 		for _, u := range m.Uses {
 			if u.unwatch != nil && u.Process.PID == 0 && table.View(u.Mount) != m.id {
 				go a.endUse(m, u)

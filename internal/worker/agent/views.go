@@ -26,18 +26,22 @@ type mounted struct {
 	lease      *lease.Lease
 	view       *view.View
 	fs         *fusefs.FS
-	// orphaned says that someone has unmounted the master, so it can't be copied.
-	orphaned bool
 }
 
 // findLocked returns the view that a request can share, or nil.
 func (a *agent) findLocked(pin *pb.Pin, options view.Options, g *guard) *mounted {
 	for _, m := range a.views {
-		if m.Pin.Id == pin.Id && m.options() == options && m.Guard.same(g) && !m.orphaned {
+		if m.Pin.Id == pin.Id && m.options() == options && m.Guard.same(g) && m.hasMaster() {
 			return m
 		}
 	}
 	return nil
+}
+
+// hasMaster is false once someone has unmounted the master, which then can't be copied.
+func (m *mounted) hasMaster() bool {
+	table, err := mounts.Read()
+	return err == nil && table.Shows(m.id, m.master)
 }
 
 func (r *record) options() view.Options {

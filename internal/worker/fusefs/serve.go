@@ -1,11 +1,8 @@
 package fusefs
 
 import (
-	"errors"
-	"farsnap/internal/base/x"
 	"math/bits"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,6 +10,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/goruntime"
 )
 
 const (
@@ -20,10 +19,8 @@ const (
 	maxIdle = 8
 	// parallelSigns is how many of the last eight requests must look parallel.
 	parallelSigns = 4
-	// yieldInterval is under the runtime's time slice of 10 ms. A goroutine that only makes
-	// system calls overruns that, and the runtime's monitor thread then takes its processor
-	// and wakes every 20 µs for a while, which costs a fifth of the agent's time.
-	yieldInterval = 5 * time.Millisecond
+	// turnInterval is how often a worker asks for its job's turn.
+	turnInterval = 5 * time.Millisecond
 )
 
 // server carries requests from the device to the file system. A worker is a goroutine
@@ -74,41 +71,19 @@ func (s *server) ensureIdle() {
 func (s *server) work(device uintptr) {
 	b := bufferPool.Get().(*buffers)
 	defer b.release()
-	c, yielded := &call{server: s}, time.Now()
+	c, asked := &call{server: s}, time.Now()
 	var t turn
 	defer t.take(0)
-	block, interval := x.On("block"), time.Duration(x.Int("every", 5))*time.Millisecond
-	var bound binding
-	defer bound.follow(0)
 	for {
-		if time.Since(yielded) > interval {
-			if !x.On("noyield") {
-				runtime.Gosched()
-			}
-			next := s.fs.view.Turn()
-			if next == 0 {
-				bound.follow(0)
-			}
-			t.take(next)
-			if x.On("bind") && t != 0 {
-				bound.follow(thread(s.lastThread.Load()))
-			}
-			yielded = time.Now()
+		if time.Since(asked) > turnInterval {
+			t.take(s.fs.view.Turn())
+			asked = time.Now()
 		}
-		var size int
-		var err error
-		if block {
-			var errno unix.Errno
-			if size, errno = receive(device, b); errno != 0 {
-				err = errno
-			}
-		} else {
-			size, err = unix.Read(int(device), b.request[:])
-		}
-		if errors.Is(err, unix.ENODEV) || errors.Is(err, unix.EPERM) {
+		size, errno := goruntime.Read(device, b.request[:])
+		if errno == unix.ENODEV || errno == unix.EPERM {
 			s.fs.end()
 			return
-		} else if err != nil {
+		} else if errno != 0 {
 			continue // The error is that of one request, which the kernel has failed.
 		}
 		s.idle.Add(-1)

@@ -1,7 +1,6 @@
 package fusefs
 
 import (
-	"farsnap/internal/base/x"
 	"runtime"
 
 	"golang.org/x/sys/unix"
@@ -29,13 +28,6 @@ func (t *turn) take(next int) {
 			runtime.UnlockOSThread()
 			return
 		}
-	}
-	if x.On("batch") {
-		attr := unix.SchedAttr{Nice: int32(processNice + next)}
-		if next != 0 {
-			attr.Policy = unix.SCHED_BATCH
-		}
-		_ = unix.SchedSetAttr(0, &attr, 0)
 	}
 	if unix.Setpriority(unix.PRIO_PROCESS, 0, processNice+next) == nil {
 		*t = turn(next)

@@ -1,7 +1,6 @@
 package mounts
 
 import (
-	"farsnap/internal/base/x"
 	"os"
 	"strings"
 	"time"
@@ -42,8 +41,11 @@ func (t Table) Shows(view, path string) bool {
 	return false
 }
 
+// watchInterval keeps a machine whose mounts change all the time from reading its long table for each.
+const watchInterval = 250 * time.Millisecond
+
 // Watch calls changed now and after each change of the table, for as long as the
-// process lives.
+// process lives. Changes that come within watchInterval of a call share the next.
 func Watch(changed func()) error {
 	fd, err := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
@@ -52,7 +54,7 @@ func Watch(changed func()) error {
 	go func() {
 		for {
 			changed()
-			time.Sleep(time.Duration(x.Int("pause", 0)) * time.Millisecond)
+			time.Sleep(watchInterval)
 			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLPRI}}, -1)
 		}
 	}()
