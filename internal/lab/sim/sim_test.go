@@ -43,7 +43,9 @@ func small(workers, stores int) Scenario {
 }
 
 func TestNoNodesLoadGrowsWithTheSiteButTheCatalogNodes(t *testing.T) {
-	few, many := play(t, small(48, 3)), play(t, small(192, 12))
+	a, b := small(48, 3), small(192, 12)
+	a.EqualShares, b.EqualShares = true, true // Only the larger crowd would take turns.
+	few, many := play(t, a), play(t, b)
 	t.Logf("\n%v%v", few, many)
 	for workers, r := range map[int64]*Result{48: few, 192: many} {
 		assert.Less(t, r.LinkShared, r.SharedBytes, "the region crosses once, compressed")

@@ -256,6 +256,7 @@ func TestOnlyACrowdThatIsLoadingTakesTurns(t *testing.T) {
 		turns[list.TurnOf(fmt.Sprint(job))] = true
 	}
 	assert.Len(t, turns, list.LastTurn+1)
+	s.crowd = turnCrowd
 	require.Positive(t, s.Turn(start))
 	assert.Zero(t, s.Turn(start.Add(turnLifetime+1)))
 	s.crowd = turnCrowd - 1
