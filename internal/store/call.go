@@ -39,6 +39,7 @@ type call struct {
 	cold   [kinds][]block.ID   // not on this disk, and not yet in a flight
 	found  []map[block.ID]bool // what search has found on other stores
 	search searchTimer
+	ticket uint64 // rises with the time at which it first wanted room
 
 	mu      sync.Mutex
 	arrived []arrival

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
@@ -51,7 +53,7 @@ func (h holder) user() holder {
 type share struct {
 	user    holder
 	bytes   int64
-	waiting []*call
+	waiting []*call // sorted byNeed
 }
 
 // A class has a window for each kind of block.
@@ -115,15 +117,35 @@ func (w *window) take(c *call, id block.ID) bool {
 		w.shares[c.holder()] = sh
 	}
 	// Even a full window takes one forwarded block for each job, or it might be waiting for itself.
-	if first := c.forwarded && sh.bytes == 0; !first && w.room(sh) <= 0 {
-		if !slices.Contains(sh.waiting, c) {
-			sh.waiting = append(sh.waiting, c)
-			w.waiting++
-		}
-		return false
+	first := c.forwarded && sh.bytes == 0
+	if c.ticket == 0 {
+		c.ticket = tickets.Add(1)
 	}
-	w.charge(sh, cost(id))
-	return true
+	at, waits := slices.BinarySearchFunc(sh.waiting, c, byNeed)
+	if first || at == 0 && w.room(sh) > 0 {
+		w.charge(sh, cost(id))
+		return true
+	}
+	if !waits {
+		sh.waiting = slices.Insert(sh.waiting, at, c)
+		w.waiting++
+	}
+	return false
+}
+
+var tickets atomic.Uint64
+
+// byNeed orders a job's calls as its reader will need their blocks: those for frames before those
+// that only hydrate, and then the oldest first. If they took turns, the block that the reader
+// waits for would share the job's part of a full link with all of its read-ahead.
+func byNeed(a, b *call) int {
+	switch {
+	case a.withFrames == b.withFrames:
+		return cmp.Compare(a.ticket, b.ticket)
+	case a.withFrames:
+		return -1
+	}
+	return 1
 }
 
 func (w *window) give(h holder, id block.ID) {

@@ -83,3 +83,32 @@ func TestOneUsersManyJobsLeaveRoomInAWindowForAnother(t *testing.T) {
 	}
 	assert.Greater(t, fill("2:job"), 50<<20)
 }
+
+func TestAJobsCallsGetRoomInTheOrderOfNeed(t *testing.T) {
+	t.Parallel()
+	var w window
+	id := files(1, block.Size)[0]
+	newCall := func(withFrames bool) *call {
+		return &call{job: "job", withFrames: withFrames, wake: make(chan struct{}, 1)}
+	}
+	far, further, near := newCall(false), newCall(false), newCall(true)
+	for room := true; room; {
+		room = w.take(far, id)
+	}
+	assert.False(t, w.take(further, id))
+	assert.False(t, w.take(near, id))
+	for i, next := range []*call{near, far, far, further} {
+		w.give(next.holder(), id)
+		assert.False(t, w.take(further, id) && next != further, "turn %d", i)
+		if next == further {
+			break
+		}
+		w.wakeNext()
+		assert.Len(t, next.wake, 1, "turn %d", i)
+		<-next.wake
+		assert.True(t, w.take(next, id))
+		if i == 1 { // It has another block.
+			assert.False(t, w.take(next, id))
+		}
+	}
+}
