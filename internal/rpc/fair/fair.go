@@ -74,6 +74,8 @@ func (f *Flow[T]) SetTurn(cost int64) { f.turn = cost }
 func (f *Flow[T]) lag(credit int64, weight float64) float64 {
 	if f.turn > 0 {
 		return float64(credit)
+	} else if f.arrears > 0 {
+		credit = credit * 8 / int64(max(len(f.ready), 8))
 	}
 	return float64(credit) / weight
 }
