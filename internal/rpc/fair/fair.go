@@ -19,6 +19,7 @@ type Flow[T any] struct {
 	credits []int64 // of its children, their children and so on
 	arrears int64
 	turn    int64 // of its children
+	longest int64 // wait of a child, as the cost of what passes it
 	weight  float64
 	tag     float64
 	rank    float64 // the tag at the start of its turn, by which it is ordered
@@ -31,6 +32,13 @@ type Flow[T any] struct {
 	ready    byRank[T]
 	arrivals uint64
 	clock    float64 // the highest rank at which a child was served
+
+	// A flow with a longest wait also keeps its ready children in line, by when they were last served.
+	line      list.List
+	served    int64 // the cost of all, without refunds
+	outOfTurn bool  // the last child to be served was overdue
+	inLine    *list.Element
+	since     int64 // the parent's served when this flow got in line
 
 	items list.List
 }
@@ -69,13 +77,26 @@ func (f *Flow[T]) SetArrears(cost int64) { f.arrears = cost }
 // of arrival, where equal shares would finish them all at the end.
 func (f *Flow[T]) SetTurn(cost int64) { f.turn = cost }
 
+// SetLongestWait lets a child go out of turn once that much has passed it, at every second turn
+// at most. Credits bound what each newcomer takes, but not what an endless run of them does.
+// It must be called before any child has work.
+func (f *Flow[T]) SetLongestWait(cost int64) { f.longest = cost }
+
+// overdue returns the child that goes out of turn, if any.
+func (f *Flow[T]) overdue() *Flow[T] {
+	if front := f.line.Front(); front != nil && !f.outOfTurn {
+		if child := front.Value.(*Flow[T]); f.served-child.since > f.longest {
+			return child
+		}
+	}
+	return nil
+}
+
 // lag returns how far a credit puts a child behind the clock. With turns that
 // is the same for any weight, or a heavy newcomer would queue behind later ones.
 func (f *Flow[T]) lag(credit int64, weight float64) float64 {
 	if f.turn > 0 {
 		return float64(credit)
-	} else if f.arrears > 0 {
-		credit = credit * 8 / int64(max(len(f.ready), 8))
 	}
 	return float64(credit) / weight
 }
@@ -115,7 +136,7 @@ func (i Item[T]) Flow() *Flow[T] { return i.flow }
 // Next returns the item below f whose turn it is, and leaves it in place.
 func (f *Flow[T]) Next() (value T, ok bool) {
 	for len(f.ready) > 0 {
-		f = f.ready[0]
+		f = cmp.Or(f.overdue(), f.ready[0])
 	}
 	if f.items.Len() == 0 {
 		return value, false
@@ -127,7 +148,7 @@ func (f *Flow[T]) Next() (value T, ok bool) {
 func (f *Flow[T]) Charge(cost int64) {
 	for ; f.parent != nil; f = f.parent {
 		if cost > 0 {
-			f.parent.clock = max(f.parent.clock, f.rank)
+			f.parent.serve(f, cost)
 		}
 		f.tag += float64(cost) / f.weight
 		if had := f.tag - f.rank; had >= 0 && had < float64(f.parent.turn) {
@@ -137,6 +158,18 @@ func (f *Flow[T]) Charge(cost int64) {
 		if f.index >= 0 {
 			heap.Fix(&f.parent.ready, f.index)
 		}
+	}
+}
+
+func (f *Flow[T]) serve(child *Flow[T], cost int64) {
+	f.outOfTurn = f.overdue() == child
+	if !f.outOfTurn { // A light child's rank may be far ahead of the others'.
+		f.clock = max(f.clock, child.rank)
+	}
+	f.served += cost
+	if child.inLine != nil {
+		child.since = f.served
+		f.line.MoveToBack(child.inLine)
 	}
 }
 
@@ -177,8 +210,15 @@ func (f *Flow[T]) update() {
 			least := f.parent.clock - f.parent.lag(f.parent.credits[0]+f.parent.arrears, f.weight)
 			f.tag, f.rank = max(f.tag, least), max(f.rank, least)
 			heap.Push(&f.parent.ready, f)
+			if f.parent.longest > 0 {
+				f.inLine, f.since = f.parent.line.PushBack(f), f.parent.served
+			}
 		default:
 			heap.Remove(&f.parent.ready, f.index)
+			if f.inLine != nil {
+				f.parent.line.Remove(f.inLine)
+				f.inLine = nil
+			}
 		}
 	}
 }

@@ -48,6 +48,12 @@ const (
 	// streamArrears lets a job make up for the pause between one large file and the
 	// next, in which its read-ahead starts afresh.
 	streamArrears = 160 << 20
+	// streamWait is how much may pass a stream before it has a block. So among hundreds,
+	// each gets half of an equal share, whatever newcomers do with their credits.
+	streamWait = 32 << 20
+	// A stream's blocks go in the file's order once they queue for sortAfter. A shorter queue
+	// isn't worth the search. Blocks that are over runGap apart may be different readers'.
+	sortAfter, runGap = time.Second, 32
 	// smallFile is the size up to which a waited file goes express.
 	smallFile = 1 << 20
 	// fileHead is the start of a file, which doesn't queue behind its job's streams.
@@ -124,6 +130,8 @@ func (s *Server) jobFlowLocked(sh share, o owner) *fair.Flow[*request] {
 	case shareStream:
 		users.SetArrears(streamArrears)
 		user.SetArrears(streamArrears)
+		users.SetLongestWait(streamWait)
+		user.SetLongestWait(streamWait)
 	case shareWaited:
 		user.SetTurn(jobCredit)
 	}
@@ -147,6 +155,28 @@ func (s *Server) enqueueBlockLocked(r *request, class pb.Class, o owner, now tim
 	s.enqueueLocked(r, s.jobFlowLocked(r.share(), o).Child(part{r.session, class, r.id.Offset() < fileHead}, 1), now)
 	r.session.requests[r.ticket] = r
 	s.queued++
+	if class == pb.Class_CLASS_AHEAD {
+		s.streamed[r.id] = r
+	}
+}
+
+// earliestLocked returns the block that takes r's turn: the first of the run that its job has
+// queued. Requests come through many stores in no order, and on a full link a reader would
+// otherwise wait for much of its read-ahead before the block that it needs.
+func (s *Server) earliestLocked(r *request, now time.Time) *request {
+	if r.class != pb.Class_CLASS_AHEAD || now.Sub(r.since) < sortAfter {
+		return r
+	}
+	for id, last := r.id, r.id.Index; id.Index > 0 && last-id.Index < runGap; {
+		id.Index--
+		if earlier := s.streamed[id]; earlier != nil && earlier.owner == r.owner {
+			last = id.Index
+			if earlier.session.room() > 0 && earlier.session.diskRoom() > 0 {
+				r = earlier
+			}
+		}
+	}
+	return r
 }
 
 func (s *Server) enqueueLocked(r *request, flow *fair.Flow[*request], now time.Time) {
@@ -168,5 +198,8 @@ func (s *Server) dequeueLocked(r *request) {
 	if r.session != nil {
 		delete(r.session.requests, r.ticket)
 		s.queued--
+		if s.streamed[r.id] == r {
+			delete(s.streamed, r.id)
+		}
 	}
 }

@@ -39,7 +39,7 @@ func (s *Server) dispatchLocked() {
 				s.startLocked(r, now)
 			}
 		default:
-			s.startLocked(r, now)
+			s.startLocked(s.earliestLocked(r, now), now)
 		}
 	}
 }

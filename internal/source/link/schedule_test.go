@@ -285,3 +285,38 @@ func FuzzAsks(f *testing.F) {
 		require.Zero(t, queued(d.Report()))
 	})
 }
+
+func TestNewcomersWithoutEndStarveNoStream(t *testing.T) {
+	const streams, turns = 300, 6000
+	d := newDesk(t)
+	for job := range streams {
+		d.ask(ahead, fmt.Sprint("old-", job), fileBlocks(noise, 1+job, 50<<20)[16:])
+	}
+	d.take(streams * (jobCredit/block.Size + 1))
+	served := map[string]int{}
+	for newcomer := range turns / 100 {
+		d.ask(ahead, fmt.Sprint("new-", newcomer), fileBlocks(noise, 1000+newcomer, 29<<20)[16:])
+		for job, n := range d.take(100) {
+			served[job] += n
+		}
+	}
+	for job := range streams {
+		require.GreaterOrEqual(t, served[fmt.Sprint("old-", job)], turns/streams/2-1)
+	}
+}
+
+func TestAQueuedStreamGoesInTheFilesOrder(t *testing.T) {
+	d := newDesk(t)
+	d.session.lanes = []*lane{{}} // so that it has room
+	blocks := fileBlocks(noise, 1, 100<<20)
+	d.ask(ahead, "job", slices.Concat(blocks[140:150], blocks[100:120], blocks[20:30]))
+	d.ask(ahead, "other", blocks[99:100])
+	front := d.streamed[blocks[140]]
+	assert.Same(t, front, d.earliestLocked(front, front.since), "a short queue isn't searched")
+	for _, want := range slices.Concat(blocks[100:120], blocks[140:141]) {
+		r := d.earliestLocked(front, front.since.Add(sortAfter))
+		require.Equal(t, want, r.id)
+		d.dequeueLocked(r)
+	}
+	assert.Len(t, d.streamed, 9+10+1)
+}
