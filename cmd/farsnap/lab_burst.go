@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,6 +38,7 @@ status 1.`,
 	flags.IntVar(&options.Processes, "processes", 0, "to spread the library clients over (default: one for every two cores)")
 	flags.Var(&options.CacheSize, "cache", "of each worker (default: an equal part of a quarter of the free memory, 256 MiB at most)")
 	flags.BoolVar(&options.Kill, "kill", false, "kill a store and the leading catalog node at the peak")
+	fault := flags.String("fault", "", "the faults variant's only one, as HARM:ROLE with kill, pause, slow or cut, and "+strings.Join(burst.Roles, ", "))
 	flags.DurationVar(&options.Timeout, "timeout", options.Timeout, "after which workers that aren't ready have failed")
 	flags.Var(&options.Lab.RTT, "rtt", "the link's round trip")
 	flags.Var(&options.Lab.Rate, "rate", "the link's rate each way")
@@ -70,6 +72,11 @@ status 1.`,
 		found, err := lab.FindProgram(*program)
 		if err != nil {
 			return err
+		}
+		if *fault != "" {
+			if options.Fault, err = lab.ParseFault(*fault, burst.Roles); err != nil {
+				return usageError{err}
+			}
 		}
 		options.Lab.Program, options.Lab.Foreign = string(found), *program != ""
 		return runBurst(cmd, options, report)

@@ -54,17 +54,18 @@ func (c *Cluster) writeConfigs() error {
 		Btrfs: o.Btrfs, ZFS: o.ZFS, Directory: o.Directory, Synthetic: o.Synthetic,
 	}}}
 	for i, name := range numbered("catalog", o.Catalogs) {
-		node := &config.Node{Name: name, Listen: c.address(catalogPorts + i), Dir: c.Data(name), Catalog: &config.Catalog{PeerListen: c.address(peerPorts + i)}}
+		node := &config.Node{Name: name, Listen: c.address(catalogPorts + i), Dir: c.Data(name), Catalog: &config.Catalog{PeerListen: c.address(peerPorts + i), CacheSize: o.CatalogCache}}
 		site.Catalogs = append(site.Catalogs, node.Listen)
 		configs[name] = &config.Config{Destination: site, Node: node}
 	}
 	for i, name := range numbered("catalog", o.Catalogs+o.Mirrors)[o.Catalogs:] {
 		port := storePorts + o.Stores + max(o.Workers, 1) + i
-		node := &config.Node{Name: name, Listen: c.address(port), Dir: c.Data(name), Catalog: &config.Catalog{Mirror: true}}
+		node := &config.Node{Name: name, Listen: c.address(port), Dir: c.Data(name), Catalog: &config.Catalog{Mirror: true, CacheSize: o.CatalogCache}}
 		configs[name] = &config.Config{Destination: site, Node: node}
 	}
 	for i, name := range numbered("store", o.Stores) {
-		node := &config.Node{Name: name, Listen: c.address(storePorts + i), Dir: c.Data(name), Store: &config.Store{Capacity: o.StoreCapacity, CacheSize: o.StoreCache}}
+		node := &config.Node{Name: name, Listen: c.address(storePorts + i), Dir: c.Data(name)}
+		node.Store = &config.Store{Capacity: o.StoreCapacity, CacheSize: o.StoreCache, ReclaimInterval: o.ReclaimInterval}
 		configs[name] = &config.Config{Destination: site, Node: node}
 	}
 	for i, name := range numbered("worker", max(o.Workers, 1)) {

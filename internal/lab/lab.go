@@ -50,13 +50,16 @@ type Options struct {
 	Copies           int
 	StoreCapacity    config.Size // of each; default: a share of the free disk, 30 GB in all at most
 	StoreCache       config.Size
+	CatalogCache     config.Size
 	AgentCache       config.Size
 
-	Interval    config.Duration
-	HoldBudget  config.Size
-	PinLifetime config.Duration
-	LookAhead   bool
-	Neighbours  bool // agents pass popular contents to each other
+	Interval        config.Duration
+	HoldBudget      config.Size
+	PinLifetime     config.Duration
+	ReclaimInterval config.Duration
+	LookAhead       bool
+	Neighbours      bool // agents pass popular contents to each other
+	Cuttable        bool // each process has a cgroup, for CutOff
 
 	// Program is the farsnap binary. The default is the running one.
 	Program string `json:"-"`
@@ -73,6 +76,7 @@ type Cluster struct {
 	// a process that has been killed.
 	Host      string
 	FirstPort int
+	Cgroup    string `json:",omitempty"` // the directory that has those of its processes
 
 	part []string // if not nil, the only processes
 }
@@ -137,6 +141,11 @@ func Create(dir string, options Options) (*Cluster, error) {
 	c := &Cluster{
 		Dir: dir, Options: options, FirstPort: 20000 + rand.IntN(8000),
 		Host: fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250)),
+	}
+	if options.Cuttable {
+		if c.Cgroup, err = newCgroup(c.Host); err != nil {
+			return nil, err
+		}
 	}
 	if err := c.makeDirs(); err != nil {
 		return nil, err

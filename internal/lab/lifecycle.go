@@ -180,7 +180,7 @@ func (c *Cluster) Down() error {
 	if err := c.releaseHolds(); err != nil {
 		return fmt.Errorf("release the lab's snapshots: %w", err)
 	}
-	return os.RemoveAll(filepath.Join(c.Dir, "data"))
+	return errors.Join(os.RemoveAll(filepath.Join(c.Dir, "data")), c.removeCgroups())
 }
 
 func releaseAll(d driver.Driver, err error) error {

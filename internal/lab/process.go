@@ -80,6 +80,14 @@ func (c *Cluster) spawn(name string) error {
 	// stay in one, so that their jobs take turns as the views of one agent do.
 	agent := KindOf(name) == "worker"
 	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = "/", log, log, &syscall.SysProcAttr{Setsid: !agent, Setpgid: agent}
+	if c.Cgroup != "" {
+		cgroup, err := c.openCgroup(name)
+		if err != nil {
+			return err
+		}
+		defer cgroup.Close()
+		cmd.SysProcAttr.UseCgroupFD, cmd.SysProcAttr.CgroupFD = true, int(cgroup.Fd())
+	}
 	if err := cmd.Start(); err != nil {
 		return err
 	}

@@ -62,7 +62,9 @@ func (s *Store) dropDead(ctx context.Context, ids []block.ID) error {
 		if err != nil {
 			return err
 		}
-		s.disk.Remove(useless)
+		for _, id := range s.disk.Remove(useless) {
+			s.counts.add(reclaimedBytes, id.Len())
+		}
 	}
 	return nil
 }

@@ -31,6 +31,7 @@ const (
 	peerBytes
 	servedBytes
 	evictedBytes
+	reclaimedBytes
 	damaged
 	countKinds
 )
@@ -45,6 +46,7 @@ var counters = [countKinds]prometheus.Counter{
 	peerBytes:        counter("peer_bytes_total", "Frames received from other stores."),
 	servedBytes:      counter("served_bytes_total", "Frames sent to readers."),
 	evictedBytes:     counter("evicted_bytes_total", "Frames evicted to make room."),
+	reclaimedBytes:   counter("reclaimed_bytes_total", "Contents dropped because no live snapshot has them."),
 	damaged:          counter("damaged_total", "Frames, labels and indexes found damaged on the disk."),
 }
 

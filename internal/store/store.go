@@ -105,6 +105,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 		return nil, fmt.Errorf("%s lacks [node.store] or [destination]; use the config of a store node", cfg.Path)
 	}
 	node := cfg.Node
+	t.reclaim = cmp.Or(time.Duration(node.Store.ReclaimInterval), t.reclaim)
 	packBytes := int64(node.Store.CacheSize) / 8 * 3
 	s := &Store{
 		id: id, name: node.Name, address: node.Advertise, capacity: int64(node.Store.Capacity), firstRun: rand.Uint64() | 1, timing: t,

@@ -142,6 +142,7 @@ func (n *Node) check(k *checker) {
 	if n.Store != nil {
 		k.unit("node.store.capacity", n.Store.Capacity)
 		k.unit("node.store.cache_size", n.Store.CacheSize)
+		k.unit("node.store.reclaim_interval", n.Store.ReclaimInterval)
 		k.that(n.Store.Capacity > 0, `node.store.capacity is missing; set it to the disk space that the store may use, such as "2 TiB"`)
 	}
 }

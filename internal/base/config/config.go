@@ -74,6 +74,8 @@ type Synthetic struct {
 	// Changes is how many entries each snapshot after the first changes. The last
 	// figure repeats.
 	Changes []int64 `toml:"changes,omitempty"`
+	// Appends makes a write in place add to a file's end, and leave its other bytes.
+	Appends bool `toml:"appends,omitempty"`
 }
 
 // Destination is what the machines of the remote site share.
@@ -114,6 +116,8 @@ type Catalog struct {
 type Store struct {
 	Capacity  Size `toml:"capacity"`
 	CacheSize Size `toml:"cache_size,omitempty"` // in memory
+	// ReclaimInterval is the least time between searches for dead contents. Zero means a minute.
+	ReclaimInterval Duration `toml:"reclaim_interval,omitempty"`
 }
 
 // Agent configures a worker's agent.

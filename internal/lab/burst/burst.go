@@ -32,7 +32,9 @@ type Options struct {
 	Processes int         // for library clients; zero: one for every two cores
 	CacheSize config.Size // of each worker; zero: an equal part of a quarter of the free memory
 	Kill      bool        // a store and a catalog node, at the peak
-	Timeout   time.Duration
+	// Fault, if set, stands in for those of the Faults variant.
+	Fault   lab.Fault
+	Timeout time.Duration
 
 	// Cluster is the directory of a running lab with a synthetic source, whose files,
 	// seed and diff then replace the plan's. Without one, the rest describes a new lab.
@@ -132,6 +134,8 @@ func (r *run) check() (err error) {
 		return errors.New("killing two nodes would leave no site; have at least 3 catalog nodes and 2 stores")
 	case r.Mounts < r.Plan.Workers && (r.Lab.Foreign || variant == workload.Real || variant == workload.Faults):
 		return fmt.Errorf("--program, and the real and faults variants, need every worker to be a mount; give --mounts %d", r.Plan.Workers)
+	case r.Fault != lab.Fault{} && variant != workload.Faults:
+		return errors.New("--fault needs --variant faults")
 	case variant == workload.Real && (r.Plan.Env == "" || !r.written()):
 		return errors.New("the real variant needs a Python environment and a source; give --env and --btrfs")
 	case variant == workload.Again && (r.written() || r.Kill):
@@ -235,7 +239,10 @@ func (r *run) round(ctx context.Context, plan workload.Plan) (err error) {
 	if r.report.Err() != nil {
 		cancel() // The diff may be what went wrong.
 	}
-	return cmp.Or(r.report.Err(), <-shipped, r.measure(ctx, before, used))
+	if r.Fault.Role == lab.Source { // The counts come from it.
+		err = r.endFaults()
+	}
+	return cmp.Or(r.report.Err(), err, <-shipped, r.measure(ctx, before, used))
 }
 
 // teams gives the mounts one process, and spreads the library clients evenly.

@@ -202,3 +202,18 @@ func TestRealVariantComparesWithTheLocalDisk(t *testing.T) {
 	_, err := farsnap(program, command, dir, disk.Mount, env, "echo${IFS}$PYTHONHOME")
 	require.ErrorContains(t, err, "void")
 }
+
+func TestABurstOutlivesOneFault(t *testing.T) {
+	testenv.NeedFUSE(t)
+	program := labtest.Program(t)
+	for fault, lost := range map[string]int{"cut:home": 0, "pause:parent": 1, "kill:source": 0} {
+		t.Run(fault, func(t *testing.T) {
+			dir := labtest.Dir(t)
+			r := report(t, program, "lab burst --files 20k --workers 6 --mounts 6 --stores 2 --rtt 20ms --rate 400Mbit --variant faults --fault %s --dir %s", fault, dir)
+			require.NotEmpty(t, r.Killed.Fault)
+			require.Equal(t, lost, r.Lost)
+			require.Positive(t, r.Longest.Seconds)
+			requireClean(t, dir)
+		})
+	}
+}

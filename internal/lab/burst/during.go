@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/lab"
 	"farsnap/internal/lab/workload"
 )
 
@@ -16,7 +17,7 @@ func (r *run) watch(ctx context.Context, workers children, start time.Time) erro
 		p := workers.progress()
 		show(p)
 		if (r.Kill || r.Plan.Variant == workload.Faults) && r.report.Killed == nil && p.SharedFiles >= peak {
-			if err := r.strike(ChooseVictims(r.Plan, r.leader, p.Front), workers, start); err != nil {
+			if err := r.strike(ctx, p.Front, workers, start); err != nil {
 				return err
 			}
 		}
@@ -32,7 +33,11 @@ func (r *run) shipDiff(ctx context.Context, plan workload.Plan, start time.Time)
 	if plan.DiffSnapshot == 0 {
 		return nil
 	}
-	if err := r.cluster.Program().Run(ctx, r.cluster.SourceConfig(), nil, "snapshot", "--wait"); err != nil {
+	err := r.cluster.Program().Run(ctx, r.cluster.SourceConfig(), nil, "snapshot", "--wait")
+	if err != nil && r.Fault.Role == lab.Source { // It takes a snapshot when it starts again.
+		err = r.cluster.Program().Wait(ctx, r.nodeConfig(), plan.DiffSnapshot)
+	}
+	if err != nil {
 		return fmt.Errorf("the diff wasn't applied: %w", err)
 	}
 	r.report.DiffSeconds = since(start)
@@ -40,8 +45,12 @@ func (r *run) shipDiff(ctx context.Context, plan workload.Plan, start time.Time)
 	return nil
 }
 
-func (r *run) strike(victims Victims, workers children, start time.Time) (err error) {
+func (r *run) strike(ctx context.Context, front int, workers children, start time.Time) (err error) {
 	r.used.Update(FindProcesses(r.cluster))
+	if r.Fault != (lab.Fault{}) {
+		return r.strikeOne(ctx, front, workers, start)
+	}
+	victims := ChooseVictims(r.Plan, r.leader, front)
 	r.report.Killed = &Killed{Victims: victims, Seconds: *since(start)}
 	workers.tell(victims.Workers())
 	r.endFaults, err = victims.Strike(r.cluster)

@@ -1,22 +1,16 @@
 package burst
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
-	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/workload"
 )
-
-// A crawling agent runs for crawlRun, and is stopped for crawlStop.
-const crawlRun, crawlStop = 10 * time.Millisecond, 90 * time.Millisecond
 
 // Victims are the nodes that are killed at a burst's peak, and the workers whose agents
 // are hit.
@@ -71,25 +65,13 @@ func (v Victims) Strike(cluster *lab.Cluster) (end func() error, err error) {
 	}
 	err = errors.Join(signal(own(v.Dead, slices.Clone(v.Nodes)...), syscall.SIGKILL), signal(own(v.Paused), syscall.SIGSTOP))
 
-	ctx, stop := context.WithCancel(context.Background())
-	var crawling sync.WaitGroup
-	var crawlErr error
-	if names := own(v.Crawling); len(names) > 0 {
-		crawling.Go(func() {
-			for crawlErr == nil && monitor.Sleep(ctx, crawlRun) {
-				crawlErr = signal(names, syscall.SIGSTOP)
-				monitor.Sleep(ctx, crawlStop)
-				crawlErr = errors.Join(crawlErr, signal(names, syscall.SIGCONT))
-			}
-		})
-	}
+	endCrawl := cluster.Crawl(own(v.Crawling)...)
 	return sync.OnceValue(func() error {
-		stop()
-		crawling.Wait()
+		err := endCrawl()
 		for _, name := range own(v.Workers()) {
-			crawlErr = errors.Join(crawlErr, cluster.Stop(name))
+			err = errors.Join(err, cluster.Stop(name))
 		}
-		return crawlErr
+		return err
 	}), err
 }
 

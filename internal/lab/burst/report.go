@@ -52,9 +52,14 @@ type Report struct {
 type Killed struct {
 	Victims
 	Seconds workload.Seconds `json:"at_seconds"`
+	// Fault says what stood in for those of the variant, if anything.
+	Fault string `json:"fault,omitempty"`
 }
 
 func (k *Killed) String() string {
+	if k.Fault != "" {
+		return fmt.Sprintf("%s after %v", k.Fault, k.Seconds)
+	}
 	text := fmt.Sprintf("%s after %v", strings.Join(k.Nodes, " and "), k.Seconds)
 	if len(k.Dead) > 0 {
 		text += fmt.Sprintf("; of the workers, %d died, %d paused and %d crawled", len(k.Dead), len(k.Paused), len(k.Crawling))

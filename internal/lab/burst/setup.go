@@ -53,7 +53,7 @@ func (r *run) adopt() (err error) {
 	} else if r.Mounts > r.Lab.Workers {
 		return fmt.Errorf("%d mounts need an agent each, and the lab has %d; start one with more --workers", r.Mounts, r.Lab.Workers)
 	}
-	r.Plan.Files, r.Plan.Seed = r.Lab.Synthetic.Files, r.Lab.Synthetic.Seed
+	r.Plan.Files, r.Plan.Seed, r.Plan.Appends = r.Lab.Synthetic.Files, r.Lab.Synthetic.Seed, r.Lab.Synthetic.Appends
 	return nil
 }
 
@@ -145,6 +145,7 @@ func (r *run) freshen(ctx context.Context, restart bool) error {
 // createLab makes a new lab, and starts its link.
 func (r *run) createLab(ctx context.Context) (err error) {
 	r.Lab.Workers, r.Lab.AgentCache, r.Lab.Interval = r.Mounts, r.CacheSize, never
+	r.Lab.Cuttable = r.Fault.NeedsCgroup()
 	if !r.written() {
 		r.Lab.Synthetic = &config.Synthetic{Files: r.Plan.Files, Seed: r.Plan.Seed, Changes: Changes(r.Plan)}
 	} else if err := r.writeTree(ctx); err != nil {

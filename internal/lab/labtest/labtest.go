@@ -77,7 +77,9 @@ func Up(t testing.TB, options lab.Options) *Lab {
 		options.Synthetic = &config.Synthetic{Files: 2000, Seed: 1}
 	}
 	dir := Dir(t)
-	options.Program = labProgram(t)
+	if options.Program == "" {
+		options.Program = labProgram(t)
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), commandTime)
 	defer cancel()
 	t.Cleanup(func() { judgeLogs(t, dir) })

@@ -136,7 +136,10 @@ func (t Tree) setFile(e *Entry, h *home, c *cell, i int) {
 			e.Xattrs = []tree.Xattr{{Name: "user.checksum", Value: strconv.FormatUint(stamp, 16)}}
 		}
 	}
-	if n.stamped > 0 {
+	if t.spec.Appends {
+		e.key = hash(^fixed, n.born)
+		e.Size += (n.stamped - n.born) * (e.Size/256 + 1)
+	} else if n.stamped > 0 {
 		e.Size += int64(stamp>>32) % (e.Size/8 + 64)
 	}
 	if t.spec.MaxSize > 0 {

@@ -34,7 +34,7 @@ var _ driver.Driver = (*Driver)(nil)
 // Open returns a driver that keeps its holds in stateDir. Without cfg.Changes,
 // each snapshot changes 1% of the files.
 func Open(cfg config.Synthetic, stateDir string) (*Driver, error) {
-	model, err := New(Spec{Files: cfg.Files, Seed: cfg.Seed})
+	model, err := New(Spec{Files: cfg.Files, Seed: cfg.Seed, Appends: cfg.Appends})
 	if err != nil {
 		return nil, err
 	}

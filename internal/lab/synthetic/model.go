@@ -45,6 +45,8 @@ type Spec struct {
 	// MaxSize cuts longer files short, so that a tree fits on a real disk. Zero
 	// means no limit.
 	MaxSize int64
+	// Appends makes a write in place add to a file's end, and leave its other bytes.
+	Appends bool
 }
 
 // Slice is the input of one job.

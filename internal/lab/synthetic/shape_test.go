@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
 
@@ -194,4 +195,22 @@ func TestWrittenTreeFollowsTheModel(t *testing.T) {
 		slices.Sort(got)
 		require.Equal(t, want, got)
 	}
+}
+
+func TestAppendsLeaveTheOtherBytes(t *testing.T) {
+	m := newModel(t, Spec{Files: 4000, Seed: 1, Appends: true, MaxSize: 1 << 20})
+	older, newer, grown := m.At(2000), m.At(5000), 0
+	before := map[tree.FileID]Entry{}
+	for _, e := range older.Walk(lookup(t, older, ".")) {
+		before[e.FileID] = *e
+	}
+	for path, e := range newer.Walk(lookup(t, newer, ".")) {
+		if was, found := before[e.FileID]; found && e.IsRegular() && e.Size != was.Size {
+			old := make([]byte, was.Size)
+			_, _ = was.ReadAt(old, 0)
+			require.True(t, e.Has(old, 0), path)
+			grown++
+		}
+	}
+	require.Greater(t, grown, 100)
 }

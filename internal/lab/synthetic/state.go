@@ -27,6 +27,8 @@ type state struct {
 	Taken int    `json:"taken"` // snapshots so far
 	Clock Clock  `json:"clock"` // of the latest
 	Held  []held `json:"held"`  // oldest first
+
+	Appends bool `json:"appends,omitempty"`
 }
 
 type held struct {
@@ -39,13 +41,15 @@ func (d *Driver) load(dir string) error {
 	d.path = filepath.Join(dir, stateFile)
 	s := &d.state
 	if err := durable.Load(d.path, stateFormat, s); errors.Is(err, fs.ErrNotExist) {
-		*s = state{Files: spec.Files, Seed: spec.Seed}
+		*s = state{Files: spec.Files, Seed: spec.Seed, Appends: spec.Appends}
 		return os.MkdirAll(dir, 0o700)
 	} else if err != nil {
 		return err
 	}
 	if s.Files != spec.Files || s.Seed != spec.Seed {
 		return fmt.Errorf("%s is for %d files and seed %d; put those back in the config, or use a new directory", d.path, s.Files, s.Seed)
+	} else if s.Appends != spec.Appends {
+		return fmt.Errorf("%s is for appends = %v; put that back in the config, or use a new directory", d.path, s.Appends)
 	}
 	return nil
 }

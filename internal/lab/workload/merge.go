@@ -30,6 +30,14 @@ type Result struct {
 	LocalSeconds float64 `json:"local_disk_seconds,omitempty"`
 }
 
+// Wait is the time that a worker spent on a file.
+type Wait struct {
+	Worker  int     `json:"worker"`
+	Path    string  `json:"path"`
+	Began   Seconds `json:"began_seconds"` // after the start
+	Seconds Seconds `json:"seconds"`
+}
+
 // WorkerResult is what one worker did.
 type WorkerResult struct {
 	Worker   int    `json:"worker"`
@@ -41,6 +49,8 @@ type WorkerResult struct {
 	Wrong   string    `json:"wrong,omitempty"`
 	// Lost says that the worker was killed or slowed on purpose, or its machine has gone.
 	Lost bool `json:"lost,omitempty"`
+	// Longest is its slowest read of a shared file, with the failed lookup before it.
+	Longest Wait `json:"longest_shared_read,omitzero"`
 
 	Listed         int64 `json:"listed_entries"`
 	ReadBytes      int64 `json:"read_bytes"`
@@ -152,6 +162,8 @@ func (r *Report) count(kind string, w *WorkerResult) {
 	}
 	if w.Lost {
 		r.Lost++
+	} else if w.Longest.Seconds > r.Longest.Seconds {
+		r.Longest = w.Longest
 	}
 	r.Listed += w.Listed
 	r.ReadBytes += w.ReadBytes

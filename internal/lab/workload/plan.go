@@ -40,6 +40,8 @@ type Plan struct {
 	// snapshot's UUID says nothing, so its number decides on which side of the diff
 	// it is.
 	MaxSize int64 `json:"max_size_bytes"`
+	// Appends is the synthetic source's setting of that name.
+	Appends bool `json:"appends,omitempty"`
 
 	Variant Variant `json:"variant,omitempty"`
 	// Draw varies the jobs' choices on one namespace: slices, programs and files.
@@ -66,7 +68,7 @@ func (p Plan) Model() (*synthetic.Model, error) {
 	case p.MaxSize != 0 && p.MaxSize <= readyBytes:
 		return nil, errors.New("workers need files of more than 4 MiB; allow a larger size")
 	}
-	return synthetic.New(synthetic.Spec{Files: p.Files, Seed: p.Seed, MaxSize: p.MaxSize})
+	return synthetic.New(synthetic.Spec{Files: p.Files, Seed: p.Seed, MaxSize: p.MaxSize, Appends: p.Appends})
 }
 
 // Jobs returns the number of jobs.

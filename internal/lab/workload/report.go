@@ -51,6 +51,9 @@ type Report struct {
 		Shared Times `json:"shared_set"`
 		Large  Times `json:"first_4_mib"`
 	} `json:"steps"`
+	// Longest is the slowest read of a shared file, by a worker that wasn't lost.
+	Longest Wait `json:"longest_shared_read,omitzero"`
+
 	Listed    int64 `json:"listed_entries"`
 	ReadBytes int64 `json:"read_bytes"`
 	// The look-ahead counts are added up over views, which may have asked for the same bytes.
@@ -180,6 +183,7 @@ func (r *Report) Print(w io.Writer) {
 	if r.Variant.HasSteps() {
 		Row(w, "2. List a share", "%v", r.Steps.List)
 		Row(w, "3. Read shared files", "%v", r.Steps.Shared)
+		Row(w, "   the longest read", "%v, by worker %d from %v on", r.Longest.Seconds, r.Longest.Worker, r.Longest.Began)
 		Row(w, "4. First 4 MiB", "%v", r.Steps.Large)
 	} else {
 		Row(w, "2. Read", "%v", r.Steps.Large)

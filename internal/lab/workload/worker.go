@@ -203,6 +203,7 @@ func (w *worker) readShared(ctx context.Context, view *View, reads []synthetic.S
 	var flushed sync.Once
 	return w.inOrder(ctx, view, threads, len(reads), func(ctx context.Context, check *checker, i int) error {
 		read := &reads[i]
+		defer w.noteWait(read.Path, time.Now())
 		err := check.absent(read.Missing)
 		if err == nil && read.File != nil && w.group.plan.Variant == Faults {
 			flushed.Do(func() { err = check.touch(read.Path) })
@@ -216,6 +217,15 @@ func (w *worker) readShared(ctx context.Context, view *View, reads []synthetic.S
 			w.shared.Add(1)
 		}
 		return err
+	})
+}
+
+func (w *worker) noteWait(path string, began time.Time) {
+	took := Seconds(time.Since(began).Seconds())
+	w.update(func(r *WorkerResult) {
+		if took > r.Longest.Seconds {
+			r.Longest = Wait{w.number, path, Seconds(began.Sub(w.group.start).Seconds()), took}
+		}
 	})
 }
 
