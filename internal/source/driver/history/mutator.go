@@ -21,8 +21,10 @@ type Mutator struct {
 	// Fill is the most files that one operation makes.
 	Fill int
 
-	top  string
-	rand *rand.Rand
+	top        string
+	rand       *rand.Rand
+	operations []operation
+	sizes      []int64 // the bounds from which size draws
 	// The paths by type, as of the last listing, with the files and directories made
 	// since.
 	dirs, files, others []string
@@ -30,7 +32,9 @@ type Mutator struct {
 
 // NewMutator returns a Mutator for the tree at top.
 func NewMutator(top string, seed uint64) *Mutator {
-	return &Mutator{Fill: 2000, top: top, rand: rand.New(rand.NewPCG(seed, 0))}
+	// These sizes are ones that btrfs keeps inline, in one extent and in several.
+	sizes := []int64{1, 100, 2000, 5000, 5000, 70_000, 70_000, 600_000}
+	return &Mutator{Fill: 2000, top: top, rand: rand.New(rand.NewPCG(seed, 0)), operations: operations, sizes: sizes}
 }
 
 // errNothing is an operation's answer when the tree has nothing for it to act on.
@@ -67,7 +71,7 @@ func (m *Mutator) Mutate(n int) (done []string, err error) {
 
 func (m *Mutator) pick() operation {
 	for {
-		if op := operations[m.rand.IntN(len(operations))]; m.rand.IntN(maxWeight) < op.weight {
+		if op := m.operations[m.rand.IntN(len(m.operations))]; m.rand.IntN(maxWeight) < op.weight {
 			return op
 		}
 	}
@@ -145,9 +149,8 @@ func (m *Mutator) newPath() string {
 	return dir + "/" + name
 }
 
-// size draws sizes that btrfs keeps inline, in one extent and in several.
 func (m *Mutator) size() int64 {
-	return m.rand.Int64N([]int64{1, 100, 2000, 5000, 5000, 70_000, 70_000, 600_000}[m.rand.IntN(8)])
+	return m.rand.Int64N(m.sizes[m.rand.IntN(len(m.sizes))])
 }
 
 // data draws n bytes, which half of the time compress.
