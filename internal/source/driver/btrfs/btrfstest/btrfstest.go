@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -100,7 +101,18 @@ func (f *FS) Remount() {
 	require.NoError(f.t, err)
 	// This detaches the copies in mount namespaces that were made meanwhile.
 	require.NoError(f.t, os.Remove(f.Mount))
+	// One of those may be in use for a moment yet, and a mount would then join the old superblock.
+	require.Eventually(f.t, func() bool { return !f.attached() }, time.Minute, 10*time.Millisecond, "the file system is still in use")
 	require.NoError(f.t, f.mount())
+}
+
+// attached reports whether a loop device has the image, or one that Crash has replaced.
+func (f *FS) attached() bool {
+	paths, _ := filepath.Glob("/sys/block/loop*/loop/backing_file")
+	return slices.ContainsFunc(paths, func(path string) bool {
+		image, _ := os.ReadFile(path)
+		return strings.HasPrefix(string(image), f.image)
+	})
 }
 
 // Crash is Remount after a loss of power: only what had reached the image is there.
