@@ -22,6 +22,9 @@ import (
 // the repair of the rest.
 const repairTimeout = time.Minute
 
+// pinsTimeout is how long a report of lost blocks waits for word that their pins have ended.
+const pinsTimeout = 10 * time.Second
+
 var errUnheard = errors.New("some blocks may be only on a store that others can't reach")
 
 // keep hydrates and labels blocks on this store.
@@ -182,7 +185,7 @@ func (s *Store) endedClaims(ctx context.Context, claims []disk.Claim) (ended []d
 }
 
 func (s *Store) hasEnded(ctx context.Context, claim disk.Claim) bool {
-	ctx, cancel := context.WithTimeout(ctx, s.timing.keptLost)
+	ctx, cancel := context.WithTimeout(ctx, pinsTimeout)
 	defer cancel()
 	ended, _ := s.endedClaims(ctx, []disk.Claim{claim})
 	return len(ended) > 0
