@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/lab/labtest"
@@ -205,6 +206,8 @@ func withJobContainers(t *testing.T, settings string) {
 		return
 	}
 	t.Setenv("TMPDIR", "/var/tmp") // Jobs get a /tmp of their own.
+	// They get a /dev/shm too, and Slurm can't unmount the machine's while anything is mounted below it.
+	require.NoError(t, unix.Mount("shm", "/dev/shm", "tmpfs", 0, ""))
 	r := newRig(t, "JobContainerType=job_container/tmpfs\nPrologFlags=Contain\n"+settings)
 	assert.Equal(t, "v1\nv1", ok(t, r.as(t, alice, "srun", "--nodes=2", "--chdir="+r.at+"/project", "cat", "version")))
 	assert.Empty(t, ok(t, r.as(t, alice, "srun", "ls", "-A", "/tmp")), "the job has left its container")
