@@ -84,7 +84,7 @@ type daemon struct {
 func plan(t testing.TB, o options) *cluster {
 	clusters <- struct{}{}
 	t.Cleanup(func() { <-clusters })
-	ctx, cancel := context.WithTimeout(context.Background(), o.limit+2*hang+time.Duration(*interruptions)*5*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), o.limit+6*hang+time.Duration(*interruptions)*5*time.Second)
 	t.Cleanup(cancel)
 	// With a loopback address of its own, nothing takes a stopped daemon's port.
 	c := &cluster{t: t, ctx: ctx, ca: wiretest.NewSite(t), host: fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(256), 1+rand.N(250))}

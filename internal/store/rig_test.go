@@ -148,7 +148,7 @@ type node struct {
 }
 
 func newRig(t testing.TB, stores, copies int, adjust ...func(*rig)) *rig {
-	ctx, cancel := context.WithTimeout(context.Background(), 2*hang)
+	ctx, cancel := context.WithTimeout(context.Background(), 10*hang)
 	t.Cleanup(cancel)
 	r := &rig{TB: t, ctx: ctx, ca: wiretest.NewSite(t), capacity: 2 << 30, cache: 64 << 20, timing: testTiming}
 	for _, fn := range adjust {

@@ -26,7 +26,7 @@ import (
 )
 
 // Nothing here is a speed limit: it only ends a test that hangs.
-const hang = 40 * time.Second
+const hang = 2 * time.Minute
 
 var (
 	alice = &pb.Owner{Uid: 1001, User: "alice", Host: "w1"}
