@@ -88,6 +88,7 @@ the time is up: each client must then read a new view within two minutes.`,
 	flags.StringVar(&o.Name, "name", host, "of this worker, in the verdict")
 	flags.IntVar(&o.Mounts, "mounts", 2, "clients that use mounts, which need the agent and root")
 	flags.IntVar(&o.Library, "library", 2, "clients that use the library")
+	flags.BoolVar(&o.Crowd, "crowd", false, "join a burst with all other such clients every 20 s, instead of walking at random")
 	flags.IntVar(&o.Rate, "rate", defaultCheckRate, "calls a second of each client, at most")
 	flags.Uint64Var(&o.Seed, "seed", 0, "of the clients' choices (default: a new one)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

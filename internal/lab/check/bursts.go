@@ -78,10 +78,9 @@ func (r *rig) awaitCrowd(ctx context.Context) error {
 	return nil
 }
 
-// burst starts a crowd, which runs on through this round's faults and the next. It has one of
-// a few programs, so that some crowds find a list that an earlier one left on an older snapshot.
+// burst starts a crowd, which runs on through this round's faults and the next.
 func (r *rig) burst(ctx context.Context, _ string) (func() error, error) {
-	const programs, startTime = 3, 3 * time.Second
+	const startTime = 3 * time.Second
 	if err := r.startCrowd(r.rand.Uint64N(programs)); err != nil {
 		return nil, err
 	}

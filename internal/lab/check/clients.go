@@ -38,6 +38,8 @@ type Clients struct {
 	Mounts, Library int    // how many of each kind
 	Rate            int    // calls a second of each, at most
 	Seed            uint64
+	// Crowd has them take part in bursts, with those of all other workers, instead of walking at random.
+	Crowd bool
 }
 
 // Record runs clients until ctx ends, and writes a record of them to a new file.
@@ -64,7 +66,11 @@ func Record(ctx context.Context, cfg *config.Config, o Clients, path string) err
 		for range threads {
 			c.walkers = append(c.walkers, &walker{record: record, pace: pace, rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0))})
 		}
-		running.Go(func() { c.run(ctx, limit) })
+		jobs := c.walkAtRandom
+		if o.Crowd {
+			jobs = c.joinBursts
+		}
+		running.Go(func() { c.run(ctx, limit, jobs) })
 	}
 	go func() { running.Wait(); giveUp() }()
 	<-ctx.Done()
@@ -83,9 +89,19 @@ type reader struct {
 	walkers []*walker
 }
 
-// run starts jobs until ctx ends. Only limit interrupts one.
-func (c *reader) run(ctx, limit context.Context) {
+// run has jobs going until ctx ends, and then one more. Only limit interrupts one.
+func (c *reader) run(ctx, limit context.Context, jobs func(ctx, limit context.Context)) {
 	c.record.note(event{Kind: clientStarted, Who: c.name})
+	jobs(ctx, limit)
+	for limit.Err() == nil {
+		if c.job(limit, &viewEntry{}, func(walks int) bool { return walks < lastWalks }) {
+			c.record.note(event{Kind: clientFinished, Who: c.name})
+			return
+		}
+	}
+}
+
+func (c *reader) walkAtRandom(ctx, limit context.Context) {
 	for jobs := c.rand.IntN(4); ctx.Err() == nil; jobs++ {
 		v := &viewEntry{LookAhead: c.rand.IntN(2) == 0}
 		end := time.Now().Add(time.Second + time.Duration(c.rand.Int64N(int64(4*time.Second))))
@@ -104,12 +120,6 @@ func (c *reader) run(ctx, limit context.Context) {
 			c.record.note(event{Kind: unpinAsked, Who: v.Pin})
 			// Another client may have been first.
 			_, _ = c.site.Control().Unpin(limit, &pb.UnpinRequest{Name: v.Pin, Caller: lease.OwnerOf(uint32(os.Getuid()))})
-		}
-	}
-	for limit.Err() == nil {
-		if c.job(limit, &viewEntry{}, func(walks int) bool { return walks < lastWalks }) {
-			c.record.note(event{Kind: clientFinished, Who: c.name})
-			return
 		}
 	}
 }

@@ -8,11 +8,13 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/time/rate"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab"
 )
 
@@ -30,6 +32,10 @@ const (
 	crowdPace = 120 // reads a second
 	// The front reads so many files before the others start.
 	headStart = 30
+	// Crowds run so many programs, so that some find a list that an earlier one left on an older snapshot.
+	programs = 3
+	// burstPeriod is the time between bursts where no lab starts them.
+	burstPeriod = 20 * time.Second
 	// In a crowd with latecomers, so many agents finish first. They have every seat near the top of each feed.
 	earlyAgents = 12
 )
@@ -112,7 +118,7 @@ func (o Crowd) Run(ctx context.Context, c *lab.Cluster, path string, out io.Writ
 			var p plan
 			w.enter(v.ID, s)
 			if s != nil {
-				p = o.plan(w)
+				p = o.plan(w.files("."))
 			}
 			planning.Done()
 			planning.Wait()
@@ -126,18 +132,49 @@ func (o Crowd) Run(ctx context.Context, c *lab.Cluster, path string, out io.Writ
 				<-released
 			}
 			p.readSmall(w, crowdFiles)
-			record.used(v, byStream, w.stream(p.popular.path, min(p.popular.size, popularSize)))
-			w.flush()
+			p.streamPopular(w, v)
 			fmt.Fprintln(out, name)
-			if s != nil {
-				stats := statsOf(ctx, configs[name], s).Prefetch
-				record.used(v, byList, stats.List.ReadBytes)
-				record.used(v, byFileFeed, stats.FileFeed.ReadBytes)
-			}
+			record.usedHints(ctx, configs[name], v, s)
 		})
 	}
 	running.Wait()
 	return record.close()
+}
+
+// joinBursts starts a job whenever the clock reaches a burstPeriod, so that the clients of
+// all machines form a crowd without talking.
+func (c *reader) joinBursts(ctx, limit context.Context) {
+	for {
+		start := time.Now().Truncate(burstPeriod).Add(burstPeriod)
+		if !monitor.Sleep(ctx, time.Until(start)) {
+			return
+		}
+		burst := uint64(start.UnixNano() / int64(burstPeriod))
+		c.joinBurst(limit, Crowd{Program: burst % programs, LookAhead: burst%2 == 0})
+	}
+}
+
+// joinBurst lists only as much as it needs, since the tree may be large.
+func (c *reader) joinBurst(ctx context.Context, o Crowd) {
+	v := &viewEntry{Client: c.name, Mount: c.mount, LookAhead: o.LookAhead, Crowd: true}
+	s, closeView := openView(ctx, c.cfg, c.record, v)
+	defer closeView()
+	if s == nil {
+		return
+	}
+	w := c.walkers[0]
+	w.enter(v.ID, s)
+	files := w.files(smallTree)
+	w.eachFile(".", func(f file) bool {
+		if f.size >= popularSize {
+			files = append(files, f)
+		}
+		return f.size < popularSize
+	})
+	p := o.plan(files)
+	p.readSmall(w, crowdFiles)
+	p.streamPopular(w, v)
+	c.record.usedHints(ctx, c.cfg, v, s)
 }
 
 // plan is what a member of a crowd reads. It depends only on the tree and the program, so
@@ -147,8 +184,8 @@ type plan struct {
 	popular file
 }
 
-func (o Crowd) plan(w *walker) (p plan) {
-	for _, f := range w.files(".") {
+func (o Crowd) plan(files []file) (p plan) {
+	for _, f := range files {
 		switch {
 		case f.size <= crowdFileSize:
 			p.small = append(p.small, f)
@@ -172,18 +209,31 @@ func (p *plan) readSmall(w *walker, n int) {
 	p.small = p.small[n:]
 }
 
+func (p *plan) streamPopular(w *walker, v *viewEntry) {
+	w.record.used(v, byStream, w.stream(p.popular.path, min(p.popular.size, popularSize)))
+	w.flush()
+}
+
 // files returns the regular files below dir that aren't empty.
 func (w *walker) files(dir string) (found []file) {
+	w.eachFile(dir, func(f file) bool { found = append(found, f); return true })
+	return found
+}
+
+// eachFile reports whether visit wanted more of those.
+func (w *walker) eachFile(dir string, visit func(file) (more bool)) bool {
 	for _, c := range w.ask(question{Verb: list, Path: dir}).children {
 		switch at := path.Join(dir, c.name); {
 		case at == hostileTree:
 		case c.kind.IsDir():
-			found = append(found, w.files(at)...)
+			if !w.eachFile(at, visit) {
+				return false
+			}
 		case c.kind.IsRegular():
-			if size := w.ask(question{Verb: stat, Path: at}).attr.Size; size > 0 {
-				found = append(found, file{at, size})
+			if size := w.ask(question{Verb: stat, Path: at}).attr.Size; size > 0 && !visit(file{at, size}) {
+				return false
 			}
 		}
 	}
-	return found
+	return true
 }

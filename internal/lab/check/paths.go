@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
 )
 
@@ -36,6 +37,15 @@ func pathOf(way string, v *viewEntry) string {
 func (r *recorder) used(v *viewEntry, way string, bytes int64) {
 	if bytes > 0 {
 		r.note(event{Kind: pathUsed, Who: v.Client, What: pathOf(way, v), Number: uint64(bytes)})
+	}
+}
+
+// usedHints records what lists and feeds brought to a view, if it opened.
+func (r *recorder) usedHints(ctx context.Context, cfg *config.Config, v *viewEntry, s subject) {
+	if s != nil {
+		stats := statsOf(ctx, cfg, s).Prefetch
+		r.used(v, byList, stats.List.ReadBytes)
+		r.used(v, byFileFeed, stats.FileFeed.ReadBytes)
 	}
 }
 
