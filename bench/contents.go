@@ -89,6 +89,7 @@ func bigFiles(parts int64) func(*run, string) {
 		for _, big := range [][2]string{{"random", synthetic.BigRandom}, {"text", synthetic.BigText}} {
 			f := s.file(big[1])
 			var readers errgroup.Group
+			before := s.cpu()
 			elapsed := seconds(func() {
 				for i := range parts {
 					from, to := f.Size*i/parts, f.Size*(i+1)/parts
@@ -97,6 +98,9 @@ func bigFiles(parts int64) func(*run, string) {
 				check(readers.Wait())
 			})
 			r.report(big[0]+"_percent_of_link", 100*float64(f.Size)/elapsed/linkRate)
+			for i, after := range s.cpu() {
+				r.report(big[0]+"_"+streamRoles[i]+"_cpu_s_per_gb", (after-before[i])/float64(f.Size)*1e9)
+			}
 		}
 	}
 }

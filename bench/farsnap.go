@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/google/uuid"
+	"github.com/prometheus/procfs"
 
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/synthetic"
@@ -68,6 +70,19 @@ func (s *site) cost(fn func()) (elapsed, bytes float64) {
 
 func (s *site) received() float64 {
 	return float64(must(s.cluster.Link(s.ctx, lab.LinkStats)).BytesToDestination)
+}
+
+// streamRoles are the kinds of process that a cold stream passes through.
+var streamRoles = [...]string{lab.Source, lab.Link, "store", "worker"}
+
+// cpu returns the seconds that each of streamRoles has used.
+func (s *site) cpu() (seconds [len(streamRoles)]float64) {
+	for _, name := range must(s.cluster.Names(lab.All)) {
+		if i := slices.Index(streamRoles[:], lab.KindOf(name)); i >= 0 {
+			seconds[i] += must(must(procfs.NewProc(s.cluster.PID(name))).Stat()).CPUTime()
+		}
+	}
+	return seconds
 }
 
 // peakMiB returns the most resident memory that a process has had.
