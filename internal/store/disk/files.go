@@ -3,6 +3,8 @@ package disk
 import (
 	"errors"
 	"io"
+	"os"
+	"runtime"
 	"syscall"
 	"unsafe"
 
@@ -14,6 +16,8 @@ import (
 
 // alignment is what O_DIRECT asks of buffers, offsets and lengths.
 const alignment = 4096
+
+const hugePage = 2 << 20
 
 const tempSuffix = ".tmp"
 
@@ -62,6 +66,20 @@ func alignedBuffer(n int) []byte {
 	buf := make([]byte, alignUp(n)+alignment)
 	skip := int(-uintptr(unsafe.Pointer(&buf[0])) % alignment)
 	return buf[skip:skip]
+}
+
+// hugeBuffer returns an empty buffer of one huge page, which lasts as long as its owner. A direct
+// write from it is one segment of one request. From small pages it is 512 segments, and a
+// device takes only 128 or so in a request.
+func hugeBuffer[T any](owner *T) ([]byte, error) {
+	mapping, err := unix.Mmap(-1, 0, 2*hugePage, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return nil, os.NewSyscallError("mmap", err)
+	}
+	runtime.AddCleanup(owner, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
+	page := mapping[-uintptr(unsafe.Pointer(&mapping[0]))%hugePage:][:hugePage:hugePage]
+	_ = unix.Madvise(page, unix.MADV_HUGEPAGE) // Small pages are only slower.
+	return page[:0], nil
 }
 
 func alignUp(n int) int { return (n + alignment - 1) &^ (alignment - 1) }

@@ -31,7 +31,7 @@ const (
 
 	// A batch is one write and one sync. Larger ones are no faster, and hold up
 	// urgent writes in the device's queue.
-	maxBatchBytes = 2 << 20
+	maxBatchBytes = hugePage
 	maxBatchRows  = 1024
 	// Bulk writes get one part in bulkFloor of each batch, however many waited ones there are.
 	bulkFloor = 8
@@ -88,6 +88,7 @@ func (d *Disk) startWriters() {
 		l.filled.L, d.lanes[i] = &l.mu, l
 		for range count {
 			w := add(probation)
+			w.urgent = Priority(i) == Urgent
 			d.running.Go(func() { w.serve(l) })
 		}
 	}
@@ -97,8 +98,9 @@ func (d *Disk) batchLimit() int { return int(min(maxBatchBytes, d.space.segmentS
 
 // writer appends to a segment of its own, since appends to one file take turns.
 type writer struct {
-	d    *Disk
-	pool pool
+	d      *Disk
+	pool   pool
+	urgent bool // its batches are mostly of a few pages
 
 	mu     sync.Mutex
 	seg    *segment // nil between segments
@@ -173,7 +175,9 @@ func (w *writer) append(batch []write) error {
 		}
 	}
 	if w.buf == nil {
-		w.buf = alignedBuffer(w.d.batchLimit())
+		if err := w.allocateLocked(); err != nil {
+			return err
+		}
 	}
 	buf, rows := w.buf, w.rows
 	for _, wr := range batch {
@@ -203,6 +207,15 @@ func (w *writer) append(batch []write) error {
 	})
 	w.rows = rows
 	return nil
+}
+
+func (w *writer) allocateLocked() (err error) {
+	if limit := w.d.batchLimit(); w.urgent || limit < hugePage {
+		w.buf = alignedBuffer(limit)
+		return nil
+	}
+	w.buf, err = hugeBuffer(w)
+	return err
 }
 
 func (w *writer) writeLocked(buf []byte) error {
