@@ -341,8 +341,8 @@ func TestUrgentWritePassesStuckBulkWrites(t *testing.T) {
 
 func TestWaitedWritesGoFirstAndBulkKeepsItsFloor(t *testing.T) {
 	t.Parallel()
-	var l lane
 	frame := frameOf(fresh(1, 4096)[0])
+	l := newLane(8 * (saltSize + len(frame)))
 	for _, p := range []Priority{Spare, Bulk, Waited} {
 		for range 14 {
 			l.push(write{frame: frame, use: Use{Job: uint32(p)}}, p)
@@ -350,7 +350,7 @@ func TestWaitedWritesGoFirstAndBulkKeepsItsFloor(t *testing.T) {
 	}
 	for _, want := range []map[Priority]int{{Waited: 7, Bulk: 1}, {Waited: 7, Bulk: 1}, {Bulk: 8}, {Bulk: 4, Spare: 4}} {
 		got := map[Priority]int{}
-		for _, w := range l.take(8 * (saltSize + len(frame))) {
+		for _, w := range l.take() {
 			got[Priority(w.use.Job)]++
 		}
 		assert.Equal(t, want, got)

@@ -5,32 +5,56 @@ import (
 	"sync"
 )
 
-// lane is the queue of a group of writers.
+// lane is the queue of a group of writers. While one of them is at work, writes that nobody
+// waits for gather until they fill a batch, since a batch costs much the same at any size.
 type lane struct {
-	mu     sync.Mutex
-	filled sync.Cond
-	queues [Spare + 1][]write
-	closed bool
+	limit int // of a batch's records, in bytes
+
+	mu      sync.Mutex
+	filled  sync.Cond
+	queues  [Spare + 1][]write
+	bytes   int // of the queued records
+	writing int // batches that have been taken and not finished
+	closed  bool
+}
+
+func newLane(limit int) *lane {
+	l := &lane{limit: limit}
+	l.filled.L = &l.mu
+	return l
 }
 
 func (l *lane) push(w write, p Priority) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.closed {
-		l.queues[p] = append(l.queues[p], w)
-		l.filled.Signal()
+		l.queues[p], l.bytes = append(l.queues[p], w), l.bytes+saltSize+len(w.frame)
+		l.wakeLocked()
 	}
 	return !l.closed
 }
 
-// take waits for writes, and returns at most limit bytes of records. It returns
-// none once the lane is closed and empty.
-func (l *lane) take(limit int) (batch []write) {
+// dueLocked reports whether an idle writer should take a batch.
+func (l *lane) dueLocked() bool {
+	waited, others := len(l.queues[Urgent])+len(l.queues[Waited]), len(l.queues[Bulk])+len(l.queues[Spare])
+	return waited > 0 || others > 0 && l.writing == 0 || l.bytes >= l.limit || others >= maxBatchRows
+}
+
+func (l *lane) wakeLocked() {
+	if l.dueLocked() {
+		l.filled.Signal()
+	}
+}
+
+// take waits until a batch is due. It returns none once the lane is closed and empty.
+// Its caller must call finish, and then take again.
+func (l *lane) take() (batch []write) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for !slices.ContainsFunc(l.queues[:], func(q []write) bool { return len(q) > 0 }) && !l.closed {
+	for !l.dueLocked() && !l.closed {
 		l.filled.Wait()
 	}
+	limit := l.limit
 	move := func(p Priority, until int) {
 		q := l.queues[p]
 		for len(q) > 0 && len(batch) < maxBatchRows && limit > until && saltSize+len(q[0].frame) <= limit {
@@ -48,7 +72,16 @@ func (l *lane) take(limit int) (batch []write) {
 	for p := range Spare + 1 {
 		move(p, 0)
 	}
+	l.bytes -= l.limit - limit
+	l.writing++
+	l.wakeLocked()
 	return batch
+}
+
+func (l *lane) finish() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.writing--
 }
 
 func (l *lane) close() {
@@ -62,5 +95,6 @@ func (l *lane) drain() []write {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer clear(l.queues[:])
+	l.bytes = 0
 	return slices.Concat(l.queues[:]...)
 }

@@ -84,8 +84,8 @@ func (d *Disk) startWriters() {
 		d.carry[p] = add(p)
 	}
 	for i, count := range []int{urgentWriters, bulkWriters} {
-		l := &lane{}
-		l.filled.L, d.lanes[i] = &l.mu, l
+		l := newLane(d.batchLimit())
+		d.lanes[i] = l
 		for range count {
 			w := add(probation)
 			w.urgent = Priority(i) == Urgent
@@ -112,7 +112,7 @@ type writer struct {
 
 func (w *writer) serve(l *lane) {
 	for {
-		batch := l.take(w.d.batchLimit())
+		batch := l.take()
 		if len(batch) == 0 {
 			return
 		}
@@ -126,6 +126,7 @@ func (w *writer) serve(l *lane) {
 			}
 			return err
 		})
+		l.finish()
 	}
 }
 
