@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -51,7 +52,8 @@ func (b batchingTLS) secure(conn net.Conn, handshake func(net.Conn) (net.Conn, c
 			return nil, nil, err
 		}
 		s = &socket{Conn: guarded, raw: raw}
-		s.tryRead, s.forget = s.readReady, context.AfterFunc(b.lifetime, func() { _ = tcp.Close() })
+		s.tryRead, s.tryWrite = s.readReady, s.writeReady
+		s.forget = context.AfterFunc(b.lifetime, func() { _ = tcp.Close() })
 		below = s
 	}
 	above, info, err := handshake(below)
@@ -102,8 +104,11 @@ type socket struct {
 
 	// writing keeps records in order when TLS answers its peer in the midst of a
 	// Write. Only this connection's writers wait for it, as they would for the socket.
-	writing sync.Mutex
-	out     *[]byte
+	writing  sync.Mutex
+	out      *[]byte
+	tryWrite func(fd uintptr) bool // writeReady, bound once
+	unsent   []byte
+	writeErr error
 }
 
 func (s *socket) Close() error {
@@ -145,9 +150,9 @@ func (s *socket) hungUp() bool {
 // readReady takes what has arrived, and reports false if it has to wait.
 func (s *socket) readReady(fd uintptr) bool {
 	in := buffers.Get(bufferSize)
-	n, err := syscall.Read(int(fd), *in)
+	n, err := readSocket(int(fd), *in)
 	for err == syscall.EINTR {
-		n, err = syscall.Read(int(fd), *in)
+		n, err = readSocket(int(fd), *in)
 	}
 	if n > 0 {
 		s.in, s.unread = in, (*in)[:n]
@@ -169,10 +174,35 @@ func (s *socket) Write(p []byte) (int, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if s.out == nil {
-		return s.Conn.Write(p)
+		return s.sendLocked(p)
 	}
 	*s.out = append(*s.out, p...)
 	return len(p), nil
+}
+
+func (s *socket) sendLocked(p []byte) (int, error) {
+	s.unsent, s.writeErr = p, nil
+	err := s.raw.Write(s.tryWrite)
+	n := len(p) - len(s.unsent)
+	s.unsent = nil
+	return n, cmp.Or(err, s.writeErr)
+}
+
+// writeReady sends what the socket takes, and reports false if it has to wait.
+func (s *socket) writeReady(fd uintptr) bool {
+	for len(s.unsent) > 0 {
+		switch n, err := writeSocket(int(fd), s.unsent); err {
+		case nil:
+			s.unsent = s.unsent[n:]
+		case syscall.EINTR:
+		case syscall.EAGAIN:
+			return false
+		default:
+			s.writeErr = os.NewSyscallError("write", err)
+			return true
+		}
+	}
+	return true
 }
 
 // gather holds back the records of that many bytes until flush.
@@ -192,7 +222,7 @@ func (s *socket) flush() error {
 	if s.out == nil {
 		return nil
 	}
-	_, err := s.Conn.Write(*s.out)
+	_, err := s.sendLocked(*s.out)
 	buffers.Put(s.out)
 	s.out = nil
 	return err
