@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
@@ -45,13 +47,21 @@ func (c *call) run() error {
 	if c.second {
 		request.Job, request.HydratedOnly = "", true
 	}
+	conn, direct := grpc.ClientConnInterface(c.to.conn), c.deliver != nil && c.to.streams.take(c.ask.Class, c.ids)
+	if direct {
+		defer c.to.streams.give()
+		conn = c.to.streams.direct
+	}
 	last := time.Now()
-	stream, err := open(pb.NewStoreClient(c.to.conn), c.ctx, request)
+	stream, err := open(pb.NewStoreClient(conn), c.ctx, request)
 	reply := &pb.BlockReply{}
 	lent := &wire.Lent{Message: reply, Field: pb.FramesField}
 	for err == nil {
 		if err = stream.RecvMsg(lent); err == nil {
 			reply.Frames = lent.Bytes
+			if direct {
+				c.to.streams.received.Add(1 + uint64(len(reply.Frames)))
+			}
 			last = c.noteProgress(reply, last)
 			err = c.take(reply)
 		}

@@ -48,6 +48,8 @@ type Peer struct {
 	latency average      // of its replies that didn't wait for the link
 	reading atomic.Int32 // calls for frames under way
 
+	streams streams
+
 	// These belong to the detector's goroutine.
 	received uint64
 	silence  time.Duration
@@ -63,6 +65,7 @@ func (s *Site) peer(address string, role pki.Role) *Peer {
 	p := s.peers[key]
 	if p == nil {
 		p = &Peer{site: s, address: address}
+		p.streams.init(s, address, role)
 		var err error
 		if p.conn, err = s.id.Dial(address, role, grpc.WithContextDialer(p.dial)); err != nil {
 			panic(err) // Dial fails only on its options, which are constants here.
@@ -164,7 +167,7 @@ func (p *Peer) listen() {
 
 func (p *Peer) bytesReceived() uint64 {
 	if count := p.counter.Load(); count != nil {
-		return (*count)()
+		return (*count)() + p.streams.received.Load()
 	}
 	return 0
 }

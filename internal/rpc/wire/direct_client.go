@@ -40,9 +40,14 @@ type idleConn struct {
 // Direct returns a client of the server with that role. It connects for each call
 // that finds no unused connection, and a call fails at once if it can't.
 func (id *Identity) Direct(address string, server pki.Role) *Direct {
+	return id.DirectUntil(context.Background(), address, server)
+}
+
+// DirectUntil is Direct, but its connections close when ctx ends.
+func (id *Identity) DirectUntil(ctx context.Context, address string, server pki.Role) *Direct {
 	config := id.ClientTLS(server)
 	config.NextProtos = []string{directProtocol}
-	return &Direct{address: address, server: server, credentials: id.newCredentials(context.Background(), config)}
+	return &Direct{address: address, server: server, credentials: id.newCredentials(ctx, config)}
 }
 
 func (d *Direct) connect(ctx context.Context) (*records, error) {

@@ -1,0 +1,56 @@
+package site
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+const (
+	// sharedRate is how many bytes a second of streams a store sends over its one HTTP/2 connection.
+	// Only what is beyond that is worth connections of its own. So those are bounded by the
+	// machines' bandwidth, and don't grow as workers times stores.
+	sharedRate  = 8 << 20
+	sharedBurst = 16 << 20
+	// maxDirect bounds the direct calls to one store.
+	maxDirect = 8
+)
+
+// streams moves the calls of fast streams to direct connections, which cost both ends less CPU.
+type streams struct {
+	direct   *wire.Direct
+	shared   *rate.Limiter
+	calls    atomic.Int32
+	received atomic.Uint64 // by those calls, for the failure detector
+}
+
+func (s *streams) init(site *Site, address string, role pki.Role) {
+	s.direct, s.shared = site.id.DirectUntil(site.ctx, address, role), rate.NewLimiter(sharedRate, sharedBurst)
+}
+
+// take reports whether a read of those blocks should be a direct call. If so, give must follow it.
+func (s *streams) take(class pb.Class, ids []block.ID) bool {
+	if class != pb.Class_CLASS_AHEAD {
+		return false
+	}
+	bytes := 0
+	for _, id := range ids {
+		bytes += id.Len()
+	}
+	if s.shared.AllowN(time.Now(), bytes) {
+		return false
+	}
+	if s.calls.Add(1) > maxDirect {
+		s.give()
+		return false
+	}
+	return true
+}
+
+func (s *streams) give() { s.calls.Add(-1) }
