@@ -110,6 +110,8 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 		if to.far == likely {
 			farStep = 1
 		}
+	} else if to.near-r.end == maxNear {
+		step, to.near = longStep, to.near&^(nearStep-1)
 	}
 	advance := func(from, to, step int64, urgency Urgency) int64 {
 		credit := f.ledger.credit

@@ -26,6 +26,10 @@ const (
 	maxTracked = 4096      // files
 )
 
+// A full near window moves by longStep, to a multiple of nearStep. A store has that much of a
+// large file in a row, so a stream makes one call to each for a step.
+const longStep = 4 << 20
+
 // A part loses its whole window when it ends, so that is half of its length. A short part
 // risks little with shortWindow, and one past longPart widens as a stream does.
 const shortWindow, longPart = 1 << 20, 16 << 20

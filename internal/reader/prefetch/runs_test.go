@@ -111,10 +111,10 @@ func TestEachWindowOfAFileHasItsTime(t *testing.T) {
 		}
 	}
 	stream(0, 32<<20)
-	assert.Equal(t, map[Urgency]int{Opening: 15, Near: 176}, fetched, "a hydrated file has no far window")
+	assert.Equal(t, map[Urgency]int{Opening: 15, Near: 172}, fetched, "a hydrated file has no far window")
 	files.FoundCold(file.Ino)
 	stream(32<<20, 33<<20)
-	assert.InDelta(t, (33<<20+firstCredit-maxNear)/block.Size, fetched[Far], nearStep/block.Size, "as far as the credit goes")
+	assert.InDelta(t, (33<<20+firstCredit-maxNear)/block.Size, fetched[Far], longStep/block.Size/2, "as far as the credit goes")
 
 	file.Eager = true // So only the budget limits the rest.
 	now := time.Now()
@@ -136,6 +136,21 @@ func TestAStreamWidensAndLosesNoMoreThanItRead(t *testing.T) {
 	}
 	assert.InDelta(t, maxFar, j.unread(), maxFar/8)
 	assert.LessOrEqual(t, j.trips, 9)
+}
+
+func TestALongStreamAsksForWholeStripes(t *testing.T) {
+	j, file := newJob(), fileOf(1, 1<<30)
+	j.read(file, 0, 64<<20)
+	for at := int64(64 << 20); at < 128<<20; at += kernelRead {
+		j.Read(file, at, at+kernelRead, func(u Urgency, ids []block.ID) int {
+			if u == Near {
+				assert.Zero(t, ids[0].Offset()%nearStep)
+				assert.Len(t, ids, longStep/block.Size)
+			}
+			return j.fetch(u, ids)
+		})
+	}
+	assert.Greater(t, len(j.calls[Near]), 64<<20/longStep)
 }
 
 func TestAStreamWhoseFirstReadsComeOutOfOrderIsStillOne(t *testing.T) {
