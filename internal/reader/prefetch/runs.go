@@ -30,9 +30,9 @@ const (
 // large file in a row, so a stream makes one call to each for a step.
 const longStep = 4 << 20
 
-// A part loses its whole window when it ends, so that is half of its length. A short part
-// risks little with shortWindow, and one past longPart widens as a stream does.
-const shortWindow, longPart = 1 << 20, 16 << 20
+// A part loses its whole window when it ends, so that is its length up to shortWindow, and
+// then half of its length. One past longPart widens as a stream does.
+const shortWindow, longPart = 4 << 20, 16 << 20
 
 // maxOffset keeps the windows' ends from overflowing in a sparse file of 8 EiB.
 // It is a multiple of the block size.
@@ -95,7 +95,7 @@ func (r *run) widening(nearLimit int64) reach {
 		// One read in the middle of a file is no pattern, and two may only have been swapped.
 		return reach{r.start, r.start, r.start}
 	}
-	window := min(max(min(2*length, shortWindow), length/2, 4*(length-longPart)), maxFar)
+	window := min(max(min(length, shortWindow), length/2, 4*(length-longPart)), maxFar)
 	return reach{min(opened, r.end+window), r.end + min(window, nearLimit), r.end + window}
 }
 
@@ -119,8 +119,8 @@ func (p parts) likelyEnd(r *run) (end int64, ok bool) {
 	lengths := make([]int64, 0, maxParts)
 	for _, earlier := range p {
 		length := earlier.length()
-		if length < r.length() {
-			length += min(length/8, runSlack)
+		if length < r.length() { // One that was nearly as long says that this one ends here.
+			length = min(length+min(length/8, runSlack), r.length())
 		}
 		// One that has been read since this began may be far from its end.
 		ended := earlier.last < r.first

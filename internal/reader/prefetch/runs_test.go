@@ -205,6 +205,17 @@ func TestAColumnIsTakenToBeLikeThoseOfOtherFiles(t *testing.T) {
 	}
 }
 
+func TestARowALittleLongerThanTheOthersBringsNothingMore(t *testing.T) {
+	const row = 2 << 20
+	j, file := newJob(), fileOf(1, 1<<40)
+	for i := range int64(minParts) {
+		j.read(file, (i+1)<<30, row)
+	}
+	before := j.unread()
+	j.read(file, 1<<39+kernelRead, row+4096)
+	assert.Equal(t, before, j.unread())
+}
+
 func TestAnIndexReadIsNotTakenForARow(t *testing.T) {
 	j, file := newJob(), fileOf(1, 1<<40)
 	for i := range int64(10) {
