@@ -165,9 +165,17 @@ func newBurstWork() *cobra.Command {
 		Short: "Run one machine's workers of a burst, and print their result as JSON",
 		Long: `Run one machine's workers of a burst against a running site with a synthetic
 source, and print their result as JSON for merge. Machines don't talk to each other,
-so their clocks must agree.`,
+so their clocks must agree.
+
+For the example, give the source [source.synthetic] with files = 50_000_000, seed = 7
+and changes = [3_000_000], and an interval longer than the run. Each config needs a
+running agent. At the start time, run "farsnap snapshot --wait" at the source: its
+number is the --diff-snapshot. Then merge all the files. The report has only the
+workers' side, and streams_stopped_early says if --stream was too short. The pins,
+named burst-*, stay until they lapse.`,
 		Example: `  farsnap lab burst work --files 50M --seed 7 --workers 1500 --first 32 --count 2 \
-    --configs a.toml,b.toml --mount-dir /mnt/burst --start 1800000000 > 32.json`,
+    --configs a.toml,b.toml --mount-dir /mnt/burst --look-ahead \
+    --start 1800000000 --stream 60s --diff-snapshot 2 > 32.json`,
 		Args: cobra.NoArgs,
 	}
 	var team burst.Team

@@ -4,6 +4,15 @@
 //
 // A seed fixes the files, the jobs, their timing and the victims. It doesn't fix the order in which
 // goroutines run within an instant, or the real code's random picks, so runs differ a little.
+//
+// It runs as a test, and the keys of -scenario are the fields of Scenario. The first of these
+// takes 40 CPU-seconds, and the second 3 minutes and 6 GB:
+//
+//	go test ./internal/lab/sim -run TestScenario -v -args -scenario '{"Workers":376,"Stores":14,"LinkMBps":90,"Coarse":25}'
+//	go test ./internal/lab/sim -run TestScenario -v -args -scenario '{"Workers":10000,"Stores":256,"Files":1250000,"Coarse":25,"SharedOnly":true}'
+//
+// It prints the jobs' times, and each role's calls, peers and bytes. Its p99 runs somewhat
+// short: see journal/simulator.md.
 package sim
 
 import (

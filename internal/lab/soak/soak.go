@@ -1,6 +1,10 @@
 // Package soak keeps a lab's link full with streams for a long time, through stores that are
 // too small for them, while the source changes and machines fail. It reports what the jobs
 // and the daemons saw in each period, so that a drift or a leak shows.
+//
+// A job pins the head, lists a share of a slice as in a burst, and streams its large files at
+// up to three times an equal share of the link. After two periods another takes its place.
+// Snapshots include appends. A fault lasts a sixth of its period.
 package soak
 
 import (

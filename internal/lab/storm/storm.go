@@ -2,6 +2,12 @@
 // runs Play with the same options, and finds its role by its number. Each takes the
 // same fixed steps, with a barrier after each. The source's machine also coordinates:
 // it holds the barriers, sets the start time and writes the report.
+//
+// The first run seeds the catalogs and saves their disks, and ends by measuring the network.
+// Every run starts from a copy of those disks, read into the page cache. Each machine first
+// fills its free memory with page cache, since a virtual machine gets fresh memory slowly.
+// A machine that is missing at the start is an error, unless --tolerate allows it. One that
+// goes later loses its workers, and the exit status is 1.
 package storm
 
 import (

@@ -6,6 +6,23 @@
 // areas, each a subtree. An area's files come in cells of two, which its
 // directories take in runs. A snapshot is a count of events, and each event
 // moves one cell or directory a step along a fixed cycle of changes.
+//
+// At 50M files the areas are:
+//
+//	projects/*/*/part-N  slices of 50,000 to 1,000,000 files; directory sizes follow a power law
+//	scratch/tmpN         flat directories of 260,000 to 600,000 files, which no job lists
+//	env                  20,000 shared files of 700 MB, among as many that aren't read; 4 KB at
+//	                     p50 and 347 KB at p99, compressing 2.8 to 1; it shrinks below 5M files
+//	big                  two files of 8 GB, one random and one text
+//
+// Outside env and big, 80% of files are near 4 KB, 17% near 150 KB, 2.8% near 10 MB and 0.2%
+// near 1 GB, and nine in ten don't compress. A few are links, sparse or empty. A read takes
+// 1 ms. A diff is scattered evenly, and creates, deletes, overwrites, renames, swaps names,
+// reuses inode numbers and moves directories. On a real file system, files are cut to 5 MiB.
+//
+// The model has limits. No file changes twice before all have, and a directory's mtime doesn't
+// follow its entries. Text comes from one 1 MiB corpus, which would flatter a system that
+// compresses across files.
 package synthetic
 
 import (

@@ -3,6 +3,26 @@
 // to stream, through any fs.FS, and checks every answer against the synthetic
 // model. Workers need no contact with each other: a Plan determines what each
 // does, and Merge turns their results into a Report.
+//
+// The k-th most popular slice has 1/k of the first one's chance, and is listed one directory
+// at a time. All workers read the shared set in one shuffled order, in which half of the files
+// follow one in the same directory, with a failed lookup before each. So that jobs pin both
+// sides of the diff, one job in 20 launches only once it is applied, and is timed from then.
+// A failed worker makes its job infinitely late. Below 100 jobs, p99 is the slowest job.
+//
+// The variants differ like this, and the last three have no diff and no other steps:
+//
+//	mixed       30 programs of uneven popularity share their first 40%, and every third has
+//	            8 threads. Once ready, every other job reads 4,096 small files at random.
+//	again       The burst that counts follows an earlier one, a million other small reads,
+//	            and a restart of all daemons.
+//	faults      A quarter of the way in, a store, the leading catalog node and the agent
+//	            furthest ahead are killed. Of other agents, 1% each are killed, paused and
+//	            slowed tenfold. Jobs that lose a worker aren't timed.
+//	checkpoint  Every worker maps and reads one incompressible file of 1 GB.
+//	real        Every worker imports numpy, scipy, pandas, scikit-learn and matplotlib.
+//	shard       Each worker reads a random 1/32 of a hydrated slice's small files. The figure
+//	            is bytes taken in over bytes read.
 package workload
 
 import (

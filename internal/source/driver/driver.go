@@ -1,5 +1,10 @@
 // Package driver is the contract between the source and a file system that has
 // snapshots. Package drivertest holds every implementation to it.
+//
+// To write one, implement Driver and whatever suits from optional.go. Add a config section
+// and a case in cmd/farsnap/source.go, and pass drivertest.Run. That checks listings, diffs,
+// bytes and holds against a Truth that doesn't ask the driver, such as history.Walk. Given a
+// live tree, it also tries random and known hard histories, and tampers with snapshots.
 package driver
 
 import (

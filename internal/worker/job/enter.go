@@ -90,6 +90,7 @@ var _ = helper.Define(helper.Entrance, func(args []string) error {
 		return fmt.Errorf("show the view at %q: %w", e.at, err)
 	}
 	// The user chose what the view hides, such as /etc, so no program may trust it.
+	// This is the protection, and not the check of the mount's type, which a user can imitate.
 	if os.Geteuid() != 0 {
 		if err := helper.Renounce(); err != nil {
 			return err
