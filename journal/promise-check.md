@@ -202,7 +202,7 @@ The blackout no longer excuses a loss by eviction after the restart; see [full-s
 
 ## Under a burst, with full stores
 
-The promises were listed afresh from the brief and the manual, and then compared with the checks. Every one had a check or a test, but two
+The promises were listed afresh from the requirements and the manual, and then compared with the checks. Every one had a check or a test, but two
 combinations had neither. The lab's clients walk at random on three stores, so they hardly use trails or relays. And its blackout gives the stores room
 and rereads whole answers, so it never meets a file that is partly hydrated because of eviction.
 
@@ -329,7 +329,7 @@ It doesn't account for all of the 32 s in seed 10633, or the 25 s in seed 9712. 
 
 ## The check at feaba12
 
-The promises were compared again with the brief, the invariants and the manual. Two had a test but no row in the manual's table, and now have one.
+The promises were compared again with the requirements, the invariants and the manual. Two had a test but no row in the manual's table, and now have one.
 Nine runs with new seeds ran once each, side by side, and all passed; [a later section](#the-long-run) has the figures.
 
 | With windows of 1 MiB | Seed 10632, at 6b1c445 | Seed 10732, at feaba12 |

@@ -15,7 +15,8 @@ type Stats struct {
 	ColdWait  time.Duration `json:"cold_wait_nanos"`
 	// StoreWaits counts the reads that had to ask a store, cold or not.
 	StoreWaits int64 `json:"store_waits"`
-	// GuessedWireBytes crossed the link because of this view's prefetches of any kind.
+	// GuessedWireBytes crossed the link because of this view's prefetches of any kind. Its name is
+	// part of package client and of the JSON.
 	GuessedWireBytes int64 `json:"guessed_wire_bytes"`
 	// LookAhead is whether look-ahead is on, by the view's option or the site's.
 	LookAhead bool `json:"look_ahead"`

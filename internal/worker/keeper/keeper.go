@@ -190,8 +190,8 @@ func collect(conn *local.Conn) (map[string]*os.File, error) {
 		return nil, errNoKeeper // It was on its way out.
 	case err != nil:
 		return nil, err
-	case message != greeting:
-		return nil, fmt.Errorf("it speaks %q, not %q; run `farsnap agent --stop` with the release that started it", message, greeting)
+	case message != versionMessage:
+		return nil, fmt.Errorf("it speaks %q, not %q; run `farsnap agent --stop` with the release that started it", message, versionMessage)
 	}
 	devices := map[string]*os.File{}
 	for {

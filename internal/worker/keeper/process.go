@@ -21,13 +21,13 @@ import (
 	"farsnap/internal/worker/local"
 )
 
-// The messages, one to a packet. The keeper greets each agent with its version,
+// The messages, one to a packet. The keeper first sends each agent its version,
 // then sends every device that it has, then "ready".
 const (
-	greeting     = "keeper 1"
-	devicePrefix = "device " // then a name; the descriptor travels with it
-	ready        = "ready"   // also confirms each device from the agent
-	quit         = "quit"
+	versionMessage = "keeper 1"
+	devicePrefix   = "device " // then a name; the descriptor travels with it
+	ready          = "ready"   // also confirms each device from the agent
+	quit           = "quit"
 )
 
 const pruneInterval = time.Second
@@ -76,7 +76,7 @@ func (s *store) serve(listener *net.UnixListener) error {
 // talk returns the message that ended the conversation, if one did.
 func (s *store) talk(conn *local.Conn) string {
 	s.mu.Lock()
-	err := send(conn, greeting)
+	err := send(conn, versionMessage)
 	for name, device := range s.devices {
 		err = errors.Join(err, sendDevice(conn, name, device))
 	}

@@ -29,7 +29,7 @@ const filesAtOnce = 256
 // A scan is the same with nothing older. Memory goes to a few bits for each changed file,
 // to the names of those renamed or linked, and to one changed directory for each worker.
 type comparison struct {
-	crew
+	workerGroup
 	driver       *Driver
 	older, newer *hold // older is nil in a scan
 	grafts       grafts

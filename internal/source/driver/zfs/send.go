@@ -155,9 +155,12 @@ func (d *Driver) readStream(in *bufio.Reader, from, to uint64, wanted []uint64, 
 					return nil, err
 				}
 			}
-			if enough, err := visit(r); err != nil {
+			enough, err := visit(r)
+			if err != nil {
 				return nil, err
-			} else if wasted = 0; enough {
+			}
+			wasted = 0
+			if enough {
 				wanted = wanted[1:]
 			}
 		}

@@ -17,8 +17,8 @@ type worker struct {
 	buffer []byte
 }
 
-// crew runs tasks on a few workers. It has no queue: with none idle, a task runs in its caller.
-type crew struct {
+// workerGroup runs tasks on a few workers. It has no queue: with none idle, a task runs in its caller.
+type workerGroup struct {
 	ctx     context.Context
 	fail    context.CancelCauseFunc
 	all     []*worker // the first is the caller's
@@ -27,7 +27,7 @@ type crew struct {
 }
 
 // do runs task, and now on w if no other worker is idle. Any task's error ends ctx, and comes from wait.
-func (c *crew) do(w *worker, task func(*worker) error) error {
+func (c *workerGroup) do(w *worker, task func(*worker) error) error {
 	if c.ctx.Err() != nil {
 		return context.Cause(c.ctx)
 	}
@@ -46,7 +46,7 @@ func (c *crew) do(w *worker, task func(*worker) error) error {
 }
 
 // wait ends a step, whose own error is err.
-func (c *crew) wait(err error) error {
+func (c *workerGroup) wait(err error) error {
 	if err != nil {
 		c.fail(err)
 	}
