@@ -112,6 +112,7 @@ func TestDiskToolsListTheView(t *testing.T) {
 	r := mount(t, v)
 	var stat unix.Statfs_t
 	require.NoError(t, unix.Statfs(r.top, &stat))
-	assert.Equal(t, []uint64{2, 0, 2}, []uint64{stat.Blocks, stat.Bfree, stat.Files})
-	assert.Contains(t, r.await(r.start("df", "--type=fuse.farsnap")), filepath.Dir(r.top))
+	assert.Equal(t, []uint64{2, 0, 2}, []uint64{stat.Blocks, stat.Bfree, stat.Files}, "df hides a mount without blocks")
+	// Without a path, df would wait for any other test's stalled mount.
+	assert.Contains(t, r.await(r.start("df", "--output=fstype,target", r.top)), "fuse.farsnap "+filepath.Dir(r.top))
 }
