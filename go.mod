@@ -42,8 +42,6 @@ require github.com/pierrec/lz4/v4 v4.1.34
 
 require github.com/zeebo/blake3 v0.3.0
 
-require github.com/maypok86/otter/v2 v2.4.0
-
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect
 	github.com/RaduBerinde/axisds v0.1.0 // indirect
