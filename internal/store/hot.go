@@ -24,6 +24,7 @@ const (
 //
 // New entries pass through a short queue, so that streams don't displace what
 // many workers read. The main queue gives an entry another lap for each hit.
+// Libraries did worse: see journal/library-caches.md.
 type hotCache struct {
 	entries sync.Map // block.ID -> *hotEntry
 	limit   int64
