@@ -159,7 +159,7 @@ func (s *Store) landFrom(ctx context.Context, p *peer, flights []*flight, reques
 }
 
 // receive gives fn each reply of a stream, to its end.
-func receive(stream pb.Store_ReadClient, fn func(*pb.BlockReply) error) error {
+func receive[Reply any](stream interface{ Recv() (*Reply, error) }, fn func(*Reply) error) error {
 	for {
 		reply, err := stream.Recv()
 		if errors.Is(err, io.EOF) {

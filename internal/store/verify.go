@@ -2,8 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
-	"io"
 	"log/slog"
 	"slices"
 	"sync"
@@ -121,17 +119,11 @@ func (s *Store) compare(ctx context.Context, source pb.ComparerClient, sums *pb.
 	if err != nil {
 		return err
 	}
-	for {
-		reply, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
+	return receive(stream, func(reply *pb.CompareReply) error {
 		audit.NotHeldBlocks += reply.NotHeld
 		audit.UnreadableBlocks += reply.Unreadable
 		if len(reply.Frame) == 0 {
-			continue
+			return nil
 		}
 		frame, _, err := block.Parse(reply.Frame)
 		if err != nil {
@@ -143,5 +135,6 @@ func (s *Store) compare(ctx context.Context, source pb.ComparerClient, sums *pb.
 		if s.disk.Replace(frame) == nil { // The status shows a failing disk.
 			audit.RepairedBlocks++
 		}
-	}
+		return nil
+	})
 }

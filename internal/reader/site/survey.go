@@ -23,6 +23,14 @@ const (
 	stragglerTimeout = 500 * time.Millisecond
 )
 
+// askStatus returns a node's report, or why there is none.
+func askStatus[Report any](ctx context.Context, ask func(context.Context, *pb.Empty, ...grpc.CallOption) (*Report, error)) (*Report, string) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	report, err := ask(ctx, &pb.Empty{})
+	return report, WhyNot(ctx, err)
+}
+
 // Survey asks every node how it is, once. It takes a few seconds at most, whoever
 // is down.
 func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
@@ -32,23 +40,13 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 	for _, m := range members.Stores {
 		answer := &pb.StoreAnswer{Member: m}
 		survey.Stores = append(survey.Stores, answer)
-		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-			defer cancel()
-			var err error
-			answer.Report, err = s.Store(m.Address).Status(ctx, &pb.Empty{})
-			answer.Error = WhyNot(ctx, err)
-		})
+		calls.Go(func() { answer.Report, answer.Error = askStatus(ctx, s.Store(m.Address).Status) })
 	}
 	for _, m := range members.Mirrors {
 		answer := &pb.CatalogAnswer{Member: m}
 		survey.Mirrors = append(survey.Mirrors, answer)
 		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-			defer cancel()
-			var err error
-			answer.Report, err = pb.NewReplicaClient(s.CatalogNode(m.Address)).Status(ctx, &pb.Empty{})
-			answer.Error = WhyNot(ctx, err)
+			answer.Report, answer.Error = askStatus(ctx, pb.NewReplicaClient(s.CatalogNode(m.Address)).Status)
 		})
 	}
 
