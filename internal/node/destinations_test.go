@@ -23,6 +23,9 @@ func twoApart(t *testing.T) (ahead, lagging *cluster, head tree.Snapshot, jobs [
 	ahead.awaitHead(ahead.take(false).Number)
 	jobs = append(jobs, ahead.pin("third"))
 	head = ahead.awaitHead(ahead.take(false).Number)
+	ahead.eventually(func(t *assert.CollectT) { // It has dropped the trees that only the other needs.
+		assert.EqualValues(t, 3, ahead.status(ahead.catalogs[0]).Catalogs[0].Snapshots)
+	})
 	stop(ahead.source)
 	return ahead, lagging, head, jobs
 }

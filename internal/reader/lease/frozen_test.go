@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,11 +16,21 @@ func TestFrozen(t *testing.T) {
 			h, err := openHighWater(dir)
 			require.NoError(t, err)
 			require.NoError(t, h.raise(mark))
+			unnamed, _, err := openUnnamedDir(dir)
+			require.NoError(t, err)
+			unnamed.add("pin-id")
 		},
 		Read: func(t *testing.T, dir string) error {
 			h, err := openHighWater(dir)
-			if err == nil {
-				require.Equal(t, mark, h.get())
+			if err != nil {
+				return err
+			}
+			require.Equal(t, mark, h.get())
+			_, ids, err := openUnnamedDir(dir)
+			if strings.HasSuffix(t.Name(), "/1.zip") {
+				require.Empty(t, ids)
+			} else {
+				require.Equal(t, []string{"pin-id"}, ids)
 			}
 			return err
 		},

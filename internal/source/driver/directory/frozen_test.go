@@ -1,7 +1,11 @@
 package directory
 
 import (
+	"encoding/binary"
+	"errors"
+	"fmt"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -9,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/testenv/frozen"
@@ -83,4 +89,44 @@ func TestFrozen(t *testing.T) {
 		},
 		Supersede: frozen.StateFile("directory.json", format),
 	}.Test(t)
+}
+
+// A later release must find a snapshot by the UUID that this one gave it. No archive can keep
+// inodes and ctimes, so this spells the hashes out apart from the driver.
+func TestFrozenUUID(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	s.shell("printf hello >data/file; " + fmt.Sprintf(publish, "snaps/1"))
+	d, err := Open(s.config, s.stateDir)
+	require.NoError(t, err)
+	defer d.Close()
+	taken, err := d.Take(t.Context())
+	require.NoError(t, err)
+
+	packed := func(fields ...any) (all []byte) {
+		for _, field := range fields {
+			all, err = binary.Append(all, binary.BigEndian, field)
+			require.NoError(t, err)
+		}
+		return all
+	}
+	top := s.dir + "/snaps/1"
+	digest := tree.DigestOf(packed(byte('s'), uint64(2), uint64(0)), packed(xxh3.HashString("hello")))
+	for _, e := range []struct {
+		name        string
+		parent, ino uint64
+	}{{"", 0, 1}, {"file", 1, 2}} {
+		var st unix.Stat_t
+		require.NoError(t, unix.Stat(filepath.Join(top, e.name), &st))
+		digest = digest.Add(tree.DigestOf(packed(e.parent, e.ino), []byte(e.name)))
+		digest = digest.Add(tree.DigestOf([]byte(e.name), packed(st.Ino, st.Size, st.Ctim.Sec, uint32(st.Ctim.Nsec))))
+	}
+	var st unix.Statx_t
+	var fsys unix.Statfs_t
+	require.NoError(t, errors.Join(unix.Statx(unix.AT_FDCWD, top, 0, unix.STATX_INO|unix.STATX_BTIME, &st), unix.Statfs(top, &fsys)))
+	if fsys.Type != unix.BTRFS_SUPER_MAGIC {
+		fsys.Fsid.Val[1] = 0
+	}
+	where := xxh3.HashString(fmt.Sprintf("%s[%d %d %d]", top, st.Ino, st.Btime.Sec*1e9+int64(st.Btime.Nsec), fsys.Fsid.Val[1]))
+	require.Equal(t, slices.Concat(packed(where)[:5], packed(digest.Hi)[:6]), taken.UUID[:11])
 }

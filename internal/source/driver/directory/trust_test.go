@@ -163,3 +163,14 @@ func TestOnlyWhatTheFileSystemKeepsStillIsTrusted(t *testing.T) {
 		require.Equal(t, want, got, name)
 	}
 }
+
+func TestNoWriteLandsInABtrfsSnapshotAfterItsAdoption(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, 2<<30)
+	h := drivertest.New(t, newSite(t, fs.Mount).subject("btrfs subvolume snapshot -r data %s"))
+	stop := fs.QueueDirectWrites(h.Live)
+	s := h.Take() // This reads the file at once.
+	stop()
+	h.Restart(fs.Remount)
+	h.ReadAll(s)
+}

@@ -1,0 +1,38 @@
+package slurm
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv/frozen"
+)
+
+// A running job's later steps read what an earlier release's prolog left.
+func TestFrozen(t *testing.T) {
+	sample := map[string]record{
+		"1": {Pin: new("named"), Subtree: []byte("projects/\xff"), Own: "slurm/1001/cluster/1"},
+		"2": {Pin: new(""), Own: "slurm/1001/cluster/2"},
+		"3": {Own: "slurm/1001/cluster/3.4"},
+	}
+	in := func(dir string) *config.Config { return &config.Config{Agent: &config.Agent{Dir: dir}} }
+	frozen.Format{
+		Write: func(t *testing.T, dir string) {
+			for job, r := range sample {
+				require.NoError(t, r.save(in(dir), job))
+			}
+		},
+		Read: func(t *testing.T, dir string) error {
+			for job, want := range sample {
+				got, err := (&step{job: job, alloc: true}).record(t.Context(), in(dir))
+				if err != nil {
+					return err
+				}
+				require.Equal(t, want, got)
+			}
+			return nil
+		},
+		Supersede: frozen.StateFile("slurm/1.json", recordFormat),
+	}.Test(t)
+}
