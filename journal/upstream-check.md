@@ -1,4 +1,4 @@
-# Reading our code against btrfs, etcd and Pebble
+# Reading our code against what it relies on
 
 The btrfs driver and the quorum had been judged mostly by tests. I read them beside the source of Linux 6.1.197 (Debian's), etcd 3.7.4 and
 raft 3.7.0. Later kernels were only run, not read.
@@ -47,3 +47,51 @@ for the life of the process. The slot now belongs to the etcd member.
 ## Pebble
 
 See [the manifest](damaged-manifest.md#a-manifest-that-replaces-another).
+
+## The code since 0.1.0
+
+This second reading was beside Linux 6.12.124 (Debian's) and Slurm's development branch (26.11). The ZFS driver wasn't part of it. For Go's libraries (crypto/tls, gRPC, zstd,
+LZ4, Pebble) I read only our side, against their documented behaviour as I know it. The quorum makes no new call to etcd or raft.
+
+### FUSE
+
+| We rely on | Where | Verdict |
+|---|---|---|
+| A thread's requests are numbered in the order that it made them | `flush_bg_queue`, `fuse_dev_queue_req` | **Wrong** for read-ahead |
+| A failed read-ahead reaches no program | `fuse_readpages_end` | Holds, since we don't agree to asynchronous direct reads |
+| 8 KiB is room for any request, on a mount that 0.1.0 set up too | `fuse_dev_do_read` | Holds: both agree on writes of 4 KiB |
+| A read of the device fails for good only with `ENODEV` or `EPERM` | `fuse_dev_do_read`, `fuse_dev_read` | Holds without `FUSE_ABORT_ERROR` |
+| `EAGAIN` has an interrupt sent again; a resent request has bit 63 | `fuse_dev_do_write`, `fuse_resend` | Hold |
+| Id-mapped mounts need the kernel to check permissions | `process_init_reply` | Holds: agreeing to POSIX ACLs turns that on |
+| Expired attributes are asked for at each permission check, and an error refuses | `fuse_permission` | Holds |
+| Node 0 in a listing is a name without attributes; "." opens a forgotten handle | `fuse_direntplus_link`, `fuse_get_dentry` | Hold |
+| The kernel enforces any POSIX ACL | `__fuse_get_acl` | Only up to a page, which is 511 entries. A longer one fails closed, and the manual now says so |
+
+To free slots in an outage we fail read-ahead, and took a read for that if its thread had a later request. But racing threads can pass the kernel's limit, and the surplus
+waits unnumbered. A thread's next read, which it does wait for, then has the lower number, and would have got `EINTR`, or `SIGBUS` in a mapping. A thread has at most one
+request held back like that, so the rule now takes two later ones. `TestAReadThatOvertookItsThreadsReadAheadIsNotShed` plays that order; I didn't provoke it in the kernel.
+The same code compared a wait channel's name exactly, though compilers add suffixes.
+
+### The rest
+
+| We rely on | Where | Verdict |
+|---|---|---|
+| A thread that took a turn can return to its nice value | `setpriority` | **Wrong** without `CAP_SYS_NICE`, as in many containers: it stayed slow. Such an agent now takes no turns |
+| `SEEK_HOLE` in a snapshot reports only zeros, during deduplication too | `find_desired_extent`, `btrfs_file_llseek` | Holds: it takes the inode's and the extents' locks. Preallocated space counts as a hole |
+| The sync ioctl waits for direct writes, in every subvolume | `btrfs_sync_fs`, `btrfs_wait_ordered_roots` | Holds, but for the window below |
+| slurmstepd's stderr becomes its first task's; the hooks' order; the items that we ask for | `mgr.c`, `io.c`, `spank.h` | Hold |
+| A direct connection's end is never taken for the end of a call; gRPC leaves a dispatched connection alone | `wire/direct*.go` | Hold |
+| Decoders may write past their output, up to the slice's capacity | `view/read.go`, `unpack.go` | Holds: the capacity is cut to the caller's length |
+| Ingested tables don't overlap; a `NoSync` write is covered by a later synced one | `catalog/writer.go`, `directory/record.go` | Hold |
+
+A direct write to a `nodatacow` file decides to overwrite in place, reserves metadata, and only then becomes something that a sync waits for
+(`btrfs_get_blocks_direct_write`). It doesn't take the snapshot lock. One that stalled in that reservation through both the snapshot and our sync could still land in the
+snapshot. I didn't reproduce it, and see no way to wait for it from user space. `verify --contents` would find and mend the result.
+
+### Formats and repeats
+
+Each format that is new or changed had a frozen sample, except Slurm's job records, the list of unnamed pins, and the hashes in the directory driver's UUIDs. They have one
+now, the last as a test that spells the hashes out. Nothing tested the directory driver's sync of a btrfs snapshot either; the new test fails without it.
+
+A search for runs of six like lines in the code that isn't generated or a test found 51 pairs. Two were logic, and are merged: the loop over a stream's replies, and the
+survey's call. The rest are declarations of metrics and verbs, or calls with their error checks.

@@ -1,6 +1,8 @@
 package fusefs
 
 import (
+	"encoding/binary"
+	"os"
 	"os/exec"
 	"testing"
 
@@ -28,4 +30,29 @@ func TestTheKernelRefusesWhatAnNFSv4ACLDenies(t *testing.T) {
 	}
 	assert.NoError(t, asBob("open"))
 	assert.Error(t, asBob("denied"))
+}
+
+// The kernel has one page for an ACL. Answering that a longer one is absent would open the file.
+func TestAPOSIXACLThatTheKernelCannotTakeClosesItsFile(t *testing.T) {
+	const version, tagOwner, tagUser, tagGroup, tagMask, tagOthers, read = 2, 1, 2, 4, 0x10, 0x20, 4
+	v := newFakeView()
+	most := (os.Getpagesize() - 4) / 8
+	for name, entries := range map[string]int{"fits": most, "long": most + 1} {
+		acl := binary.LittleEndian.AppendUint32(nil, version)
+		add := func(tag, id int) { acl = binary.LittleEndian.AppendUint64(acl, uint64(id<<32|read<<16|tag)) }
+		add(tagOwner, 0)
+		for user := range entries - 4 {
+			add(tagUser, 5000+user)
+		}
+		add(tagGroup, 0)
+		add(tagMask, 0)
+		add(tagOthers, 0)
+		e := &v.entries[v.add(tree.Root, name, unix.S_IFREG, 1)]
+		e.UID, e.Xattrs = 4001, []tree.Xattr{{Name: "system.posix_acl_access", Value: string(acl)}}
+	}
+	r := mount(t, v)
+	_, err := r.readFile("fits")
+	assert.NoError(t, err)
+	_, err = r.readFile("long")
+	assert.ErrorIs(t, err, unix.E2BIG)
 }
