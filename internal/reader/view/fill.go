@@ -1,6 +1,7 @@
 package view
 
 import (
+	"farsnap/internal/base/trial"
 	"math"
 	"slices"
 	"sync"
@@ -80,7 +81,9 @@ func (v *View) planFills() {
 		unmeasured := f.Credit(m, around)
 		f.Unlock()
 		for _, dir := range unmeasured {
+			began := time.Now()
 			size, _ := v.host.site.Catalog().Measure(v.ctx, &pb.MeasureRequest{Snapshot: pb.FromVersion(v.version), Dir: uint64(dir)})
+			trial.Log("measure", size.GetEntries(), time.Since(began).Milliseconds())
 			f.Lock()
 			f.Measured(dir, size)
 			f.Unlock()
@@ -141,6 +144,8 @@ type batcher struct {
 func (b *batcher) run(fill prefetch.Fill) bool {
 	v := b.view
 	hydrateOnly := fill.HydrateOnly
+	trial.Log("fill", fill.Dir, fill.Since, hydrateOnly)
+	defer func() { trial.Log("filled", b.asked, b.brought.Load()) }()
 	for ids := b.wanted(fill); len(ids) > 0 && v.ctx.Err() == nil; {
 		room := int64(math.MaxInt64)
 		if !hydrateOnly {
@@ -203,6 +208,7 @@ func (b *batcher) send(ids []block.ID, hydrateOnly bool) {
 		v.fills.noteLookAhead(ids)
 	}
 	taken := v.budget.Take(b.account, length)
+	trial.Log("batch", len(ids), length>>20)
 	b.reserved.Add(length)
 	b.out, b.asked = b.out+1, b.asked+int64(len(ids))
 	go func() {
@@ -224,6 +230,7 @@ func (b *batcher) send(ids []block.ID, hydrateOnly bool) {
 		}
 		v.budget.Refund(b.account, taken-spent)
 		b.reserved.Add(-length)
+		trial.Log("landed", len(ids), length>>20)
 		b.ended <- struct{}{}
 	}()
 }

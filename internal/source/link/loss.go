@@ -1,6 +1,7 @@
 package link
 
 import (
+	"farsnap/internal/base/trial"
 	"math"
 	"time"
 
@@ -76,6 +77,7 @@ func (s *Server) checkLossLocked(now time.Time) {
 	}
 	if m.sent.All >= min(lossSample, s.window.limit()) {
 		s.window.noteLoss(m.sent, now.Sub(m.since))
+		trial.Log("loss", m.sent.All>>20, 100*m.sent.Again/m.sent.All, int64(s.window.carried)>>20)
 	}
 	*m = lossMeter{since: now}
 }
