@@ -18,7 +18,6 @@ import (
 const (
 	batchBytes  = 32 << 20
 	batchBlocks = 4096
-	batchesOut  = 16 // at once, of one fill
 
 	maxQueuedMisses = 1024
 	maxDepth        = 256
@@ -258,3 +257,5 @@ func (f *filling) noteLookAhead(ids []block.ID) {
 		}
 	}
 }
+
+var batchesOut = int(trial.Int("X_OUT", 16))

@@ -32,7 +32,11 @@ const (
 // stretch the round trip, and the same rate then needs more in flight: only heavy loss takes that away.
 func (w *window) noteLoss(sent wire.Sent, period time.Duration) {
 	carried := float64(sent.All-sent.Again) * float64(w.base) / float64(period)
-	heavy := float64(sent.Again) > heavyLoss*float64(sent.All)
+	w.heavy++
+	if float64(sent.Again) <= heavyLoss*float64(sent.All) {
+		w.heavy = 0
+	}
+	heavy := w.heavy >= heavyPeriods
 	memory := 0.998
 	if heavy {
 		memory = lossFall
@@ -44,6 +48,11 @@ func (w *window) noteLoss(sent wire.Sent, period time.Duration) {
 			w.ceiling = max(w.ceiling, int64(w.carried*min(maxStretch, float64(w.smoothed)/float64(w.base))))
 		}
 		w.lossless = 0
+	} else if holdInQueue && float64(w.smoothed) > maxStretch*float64(w.base) && float64(w.ceiling) > maxStretch*w.carried {
+		w.lossless = 0
+		if w.ceiling < maxWindow {
+			w.ceiling += w.ceiling / 100
+		}
 	} else if w.ceiling < maxWindow {
 		w.lossless++
 		w.ceiling = int64(math.Pow(lossRise, float64(max(1, w.lossless-lossRecovery))) * float64(w.ceiling))
@@ -81,3 +90,5 @@ func (s *Server) checkLossLocked(now time.Time) {
 	}
 	*m = lossMeter{since: now}
 }
+
+var heavyPeriods, holdInQueue = int(trial.Int("X_HEAVY", 1)), trial.Int("X_HOLD", 0) == 1
