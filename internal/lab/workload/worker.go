@@ -3,7 +3,6 @@ package workload
 import (
 	"context"
 	"errors"
-	"farsnap/internal/base/trial"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -254,9 +253,6 @@ func (w *worker) stream(ctx context.Context, check *checker, large []file) error
 		err := check.file(ctx, large[i].path, &large[i].want, func(offset int64) {
 			if offset >= readyBytes {
 				markReady()
-				if trial.Int("X_NOSTREAM", 0) == 1 {
-					<-ctx.Done()
-				}
 			}
 		})
 		if err != nil {

@@ -2,7 +2,6 @@ package listing
 
 import (
 	"context"
-	"farsnap/internal/base/trial"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,7 +101,7 @@ func (w *walk) close() {
 		w.reader.Close()
 	}
 	if w.admitted {
-		<-w.line()
+		<-w.service.loading
 	}
 }
 
@@ -116,7 +115,7 @@ func (w *walk) admit() {
 		return
 	}
 	select {
-	case w.line() <- struct{}{}:
+	case w.service.loading <- struct{}{}:
 		w.admitted = true
 	case <-time.After(maxAdmission):
 		w.entriesLeft = smallBudget
@@ -213,13 +212,4 @@ func (w *walk) load(key pageKey) (p *page, size int, err error) {
 	p.entries = b.Len()
 	p.keep(b.Finish(p.next != ""))
 	return p, cap(p.pack) + p.encoded.Size() + 8*cap(p.dirs) + len(key.After) + len(p.next), nil
-}
-
-var ownLine = trial.Int("X_LINE", 0) == 1
-
-func (w *walk) line() chan struct{} {
-	if ownLine && w.detail == tree.WithAttrs {
-		return w.service.loadingAttrs
-	}
-	return w.service.loading
 }

@@ -38,27 +38,25 @@ const maxStubs = 8192
 // Service implements pb.CatalogServer.
 type Service struct {
 	pb.UnimplementedCatalogServer
-	catalog      *catalog.Catalog
-	pages        *cache[pageKey, *page]
-	packs        *cache[string, []byte] // of small pages, by their ids
-	measures     *cache[subtree, *pb.MeasureReply]
-	unreadable   *cache[subtree, bool] // of empty directories
-	pageIDs      atomic.Uint64
-	loadingAttrs chan struct{}
-	loading      chan struct{} // see walk.admit
+	catalog    *catalog.Catalog
+	pages      *cache[pageKey, *page]
+	packs      *cache[string, []byte] // of small pages, by their ids
+	measures   *cache[subtree, *pb.MeasureReply]
+	unreadable *cache[subtree, bool] // of empty directories
+	pageIDs    atomic.Uint64
+	loading    chan struct{} // see walk.admit
 }
 
 // New returns a service that caches up to cacheBytes of its answers.
 func New(c *catalog.Catalog, cacheBytes int64) *Service {
 	forPacks, forMeasures := cacheBytes/8, cacheBytes/64
 	return &Service{
-		catalog:      c,
-		pages:        newCache[pageKey, *page](cacheBytes - forPacks - 2*forMeasures),
-		packs:        newCache[string, []byte](forPacks),
-		measures:     newCache[subtree, *pb.MeasureReply](forMeasures),
-		unreadable:   newCache[subtree, bool](forMeasures),
-		loadingAttrs: make(chan struct{}, 2*runtime.GOMAXPROCS(0)),
-		loading:      make(chan struct{}, 2*runtime.GOMAXPROCS(0)), // Some wait for the disk.
+		catalog:    c,
+		pages:      newCache[pageKey, *page](cacheBytes - forPacks - 2*forMeasures),
+		packs:      newCache[string, []byte](forPacks),
+		measures:   newCache[subtree, *pb.MeasureReply](forMeasures),
+		unreadable: newCache[subtree, bool](forMeasures),
+		loading:    make(chan struct{}, 2*runtime.GOMAXPROCS(0)), // Some wait for the disk.
 	}
 }
 

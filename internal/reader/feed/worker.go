@@ -159,9 +159,3 @@ func (w *Worker) mayPassOn(segment list.Segment, rank int64, sends int) bool {
 	m := w.member(segment.Feed)
 	return m != nil && sends < maxSends && (!m.hasParents() || m.place.Rank < rank)
 }
-
-// GetIn is Get in the wave of a name.
-func (w *Worker) GetIn(ctx context.Context, segment list.Segment, job, name string) (*Pack, error) {
-	w.join(segment.Feed, list.WaveOf(name))
-	return w.Packs.Get(ctx, segment, job)
-}

@@ -59,9 +59,9 @@ type Follower struct {
 
 // NewFollower returns the place of a job's view that has read nothing, and has a cache of that size.
 func NewFollower(job string, cacheBytes int64) *Follower {
-	limit := min(trial("X_FIRST", 192)<<20, cacheBytes/2)
+	limit := min(firstWaveWindow, cacheBytes/2)
 	if list.WaveOf(job) > 0 {
-		limit = min(limit, trial("X_LATER", 80)<<20)
+		limit = min(limit, laterWindow)
 	}
 	return &Follower{job: job, seen: map[list.Mark]struct{}{}, credit: maxCredit, window: window{limit: limit}}
 }

@@ -1,8 +1,6 @@
 package prefetch
 
 import (
-	"os"
-	"strconv"
 	"time"
 
 	"farsnap/internal/model/list"
@@ -21,25 +19,8 @@ const (
 func (f *Follower) Turn(now time.Time) int {
 	w := &f.window
 	loading := !f.reports.front && f.list != 0 && len(f.path) < list.Strays && (w.cursor < w.end || w.live)
-	if !loading || f.crowd < turnCrowd || now.Sub(f.joined) > time.Duration(trial("X_LIFE", 20))*time.Second {
+	if !loading || f.crowd < turnCrowd || now.Sub(f.joined) > turnLifetime {
 		return 0
 	}
 	return list.TurnOf(f.job)
-}
-
-var trials = map[string]int64{}
-
-func init() {
-	for _, name := range []string{"X_LIFE", "X_LATER", "X_FIRST"} {
-		if n, err := strconv.ParseInt(os.Getenv(name), 10, 64); err == nil {
-			trials[name] = n
-		}
-	}
-}
-
-func trial(name string, usual int64) int64 {
-	if n, ok := trials[name]; ok {
-		return n
-	}
-	return usual
 }

@@ -3,9 +3,7 @@ package view
 import (
 	"bytes"
 	"context"
-	"farsnap/internal/base/trial"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -149,7 +147,7 @@ func (v *View) feedAheadLocked(ids []block.ID) int {
 
 // takePack brings a segment's pack into the cache.
 func (v *View) takePack(segment list.Segment, t *tally) ([]block.Frame, error) {
-	pack, err := v.host.feeds.GetIn(v.ctx, segment, v.job, v.turnName())
+	pack, err := v.host.feeds.Get(v.ctx, segment, v.job)
 	if err != nil {
 		return nil, err
 	}
@@ -176,13 +174,4 @@ func (v *View) fly(ctx context.Context, ask site.Ask, ids []block.ID, deliver fu
 	}
 	flights.endAll(ids) // After an error this may end another's flight, whose waiters then ask again.
 	return outcome, err
-}
-
-var byView = trial.Int("X_VIEW", 0) == 1
-
-func (v *View) turnName() string {
-	if byView {
-		return v.job + strconv.FormatUint(v.id, 10)
-	}
-	return v.job
 }

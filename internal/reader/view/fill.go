@@ -1,7 +1,6 @@
 package view
 
 import (
-	"farsnap/internal/base/trial"
 	"math"
 	"slices"
 	"sync"
@@ -18,6 +17,7 @@ import (
 const (
 	batchBytes  = 32 << 20
 	batchBlocks = 4096
+	batchesOut  = 16 // at once, of one fill
 
 	maxQueuedMisses = 1024
 	maxDepth        = 256
@@ -80,9 +80,7 @@ func (v *View) planFills() {
 		unmeasured := f.Credit(m, around)
 		f.Unlock()
 		for _, dir := range unmeasured {
-			began := time.Now()
 			size, _ := v.host.site.Catalog().Measure(v.ctx, &pb.MeasureRequest{Snapshot: pb.FromVersion(v.version), Dir: uint64(dir)})
-			trial.Log("measure", size.GetEntries(), time.Since(began).Milliseconds())
 			f.Lock()
 			f.Measured(dir, size)
 			f.Unlock()
@@ -143,8 +141,6 @@ type batcher struct {
 func (b *batcher) run(fill prefetch.Fill) bool {
 	v := b.view
 	hydrateOnly := fill.HydrateOnly
-	trial.Log("fill", fill.Dir, fill.Since, hydrateOnly)
-	defer func() { trial.Log("filled", b.asked, b.brought.Load()) }()
 	for ids := b.wanted(fill); len(ids) > 0 && v.ctx.Err() == nil; {
 		room := int64(math.MaxInt64)
 		if !hydrateOnly {
@@ -207,7 +203,6 @@ func (b *batcher) send(ids []block.ID, hydrateOnly bool) {
 		v.fills.noteLookAhead(ids)
 	}
 	taken := v.budget.Take(b.account, length)
-	trial.Log("batch", len(ids), length>>20)
 	b.reserved.Add(length)
 	b.out, b.asked = b.out+1, b.asked+int64(len(ids))
 	go func() {
@@ -229,7 +224,6 @@ func (b *batcher) send(ids []block.ID, hydrateOnly bool) {
 		}
 		v.budget.Refund(b.account, taken-spent)
 		b.reserved.Add(-length)
-		trial.Log("landed", len(ids), length>>20)
 		b.ended <- struct{}{}
 	}()
 }
@@ -257,5 +251,3 @@ func (f *filling) noteLookAhead(ids []block.ID) {
 		}
 	}
 }
-
-var batchesOut = int(trial.Int("X_OUT", 16))

@@ -2,7 +2,6 @@ package view
 
 import (
 	"context"
-	"farsnap/internal/base/trial"
 	"time"
 
 	"farsnap/internal/base/monitor"
@@ -98,7 +97,6 @@ func (v *View) report() {
 	ctx, cancel := context.WithTimeout(v.ctx, listTimeout)
 	defer cancel()
 	place, _ := v.host.site.HomeLists().Report(ctx, report)
-	trial.Log("placed", place.GetFront(), place.GetCursor(), place.GetCrowd())
 	v.updateList(func(now time.Time) {
 		f.Placed(place, now)
 		v.budget.Lead(f.Crowd())
@@ -117,9 +115,7 @@ func (v *View) askList(q prefetch.Question) {
 }
 
 func (v *View) fetchPack(order prefetch.PackOrder) {
-	began := time.Now()
 	frames, err := v.takePack(order.Segment, &v.stats.list)
-	trial.Log("pack", order.From, order.To, len(frames), time.Since(began).Milliseconds())
 	v.updateList(func(time.Time) { v.follow.Landed(order, frames, err) })
 }
 

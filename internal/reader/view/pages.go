@@ -2,7 +2,6 @@ package view
 
 import (
 	"context"
-	"farsnap/internal/base/trial"
 	"slices"
 	"strings"
 	"sync"
@@ -266,7 +265,6 @@ func (v *View) list(ctx context.Context, call *listCall, m pageMiss) (pages []*t
 // fetchPages returns the page at the first start, among others.
 func (v *View) fetchPages(ctx context.Context, starts []tree.PageStart, detail tree.Detail, plan listPlan) ([]*tree.Page, error) {
 	request := pb.NewListRequest(v.version, starts, detail, plan.budget)
-	began := time.Now()
 	reply, err := v.host.site.Catalog().List(ctx, request, site.Affinity{Key: uint64(plan.top)})
 	if err != nil {
 		return nil, err
@@ -276,7 +274,6 @@ func (v *View) fetchPages(ctx context.Context, starts []tree.PageStart, detail t
 		return nil, err
 	}
 	v.walk.received(plan, reply, pages)
-	trial.Log("list", detail, plan.budget, len(pages), time.Since(began).Milliseconds())
 	complete := slices.ContainsFunc(pages, func(p *tree.Page) bool { return p.PageStart == starts[0] })
 	if !complete || detail == tree.WithAttrs && slices.ContainsFunc(pages, func(p *tree.Page) bool { return p.Detail != detail }) {
 		return nil, tree.ErrMalformed

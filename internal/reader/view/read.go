@@ -2,7 +2,6 @@ package view
 
 import (
 	"context"
-	"farsnap/internal/base/trial"
 	"fmt"
 	"io/fs"
 	"sync"
@@ -155,7 +154,6 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 	v.stats.storeWaits.Add(1)
 	v.budget.Charge(outcome.PulledWireBytes - int64(len(r.into)))
 	m := prefetch.Miss{Dir: r.dir, Waited: time.Since(started), Cold: outcome.ColdBytes > 0}
-	trial.Log("miss", m.Cold, r.file.Size, m.Waited.Milliseconds())
 	if m.Cold {
 		v.stats.waitedCold(m.Waited)
 		v.waitedOnFile(r.file, m.Waited)

@@ -165,7 +165,7 @@ func (h *Host) newView(l Lease, options Options) *View {
 	v.walk.init()
 	v.files.Files, v.files.fetch = prefetch.NewFiles(h.blocks.capacity), v.fetchAheadLocked
 	v.fills.Regions, v.fills.misses, v.fills.lookedAhead = prefetch.NewRegions(), make(chan prefetch.Miss, maxQueuedMisses), map[tree.Ino]lookedAhead{}
-	v.follow.Follower = prefetch.NewFollower(v.turnName(), h.blocks.capacity)
+	v.follow.Follower = prefetch.NewFollower(v.job, h.blocks.capacity)
 	v.background.Go(v.planFills)
 	v.background.Go(func() {
 		select {

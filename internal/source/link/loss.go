@@ -1,7 +1,6 @@
 package link
 
 import (
-	"farsnap/internal/base/trial"
 	"math"
 	"time"
 
@@ -32,11 +31,7 @@ const (
 // stretch the round trip, and the same rate then needs more in flight: only heavy loss takes that away.
 func (w *window) noteLoss(sent wire.Sent, period time.Duration) {
 	carried := float64(sent.All-sent.Again) * float64(w.base) / float64(period)
-	w.heavy++
-	if float64(sent.Again) <= heavyLoss*float64(sent.All) {
-		w.heavy = 0
-	}
-	heavy := w.heavy >= heavyPeriods
+	heavy := float64(sent.Again) > heavyLoss*float64(sent.All)
 	memory := 0.998
 	if heavy {
 		memory = lossFall
@@ -48,11 +43,6 @@ func (w *window) noteLoss(sent wire.Sent, period time.Duration) {
 			w.ceiling = max(w.ceiling, int64(w.carried*min(maxStretch, float64(w.smoothed)/float64(w.base))))
 		}
 		w.lossless = 0
-	} else if holdInQueue && float64(w.smoothed) > maxStretch*float64(w.base) && float64(w.ceiling) > maxStretch*w.carried {
-		w.lossless = 0
-		if w.ceiling < maxWindow {
-			w.ceiling += w.ceiling / 100
-		}
 	} else if w.ceiling < maxWindow {
 		w.lossless++
 		w.ceiling = int64(math.Pow(lossRise, float64(max(1, w.lossless-lossRecovery))) * float64(w.ceiling))
@@ -86,9 +76,6 @@ func (s *Server) checkLossLocked(now time.Time) {
 	}
 	if m.sent.All >= min(lossSample, s.window.limit()) {
 		s.window.noteLoss(m.sent, now.Sub(m.since))
-		trial.Log("loss", m.sent.All>>20, 100*m.sent.Again/m.sent.All, int64(s.window.carried)>>20)
 	}
 	*m = lossMeter{since: now}
 }
-
-var heavyPeriods, holdInQueue = int(trial.Int("X_HEAVY", 1)), trial.Int("X_HOLD", 0) == 1

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"farsnap/internal/base/trial"
 	"sync/atomic"
 	"time"
 )
@@ -9,6 +8,8 @@ import (
 const (
 	// rushReads running at once show that the source's cores or disk limit the link.
 	rushReads = 8
+	// A rush is over after rushLull.
+	rushLull = 20 * time.Millisecond
 	// Other work gives way for maxRush at most, and earns a second's pause back in
 	// rushRecovery seconds of running. That is its floor.
 	maxRush, rushRecovery = 3 * time.Second, 3
@@ -54,5 +55,3 @@ func (s *Server) GiveWay() {
 		time.Sleep(wait)
 	}
 }
-
-var rushLull = time.Duration(trial.Int("X_LULL", 20)) * time.Millisecond

@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"farsnap/internal/base/trial"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,7 +48,6 @@ type Server struct {
 	loss       lossMeter
 	load       // without that of stalled stores
 
-	ackedBytes       int64
 	reads            int
 	readBytes        int64
 	linkCap, readCap rateCap
@@ -99,9 +97,6 @@ func (s *Server) Run(ctx context.Context) {
 		case now := <-ticks:
 			s.mu.Lock()
 			s.checkLossLocked(now)
-			if s.inFlight > 0 {
-				trial.Log("link", s.queued, s.reads, s.inFlight>>20, s.window.size>>20, s.window.ceiling>>20, s.window.smoothed.Milliseconds(), s.window.base.Milliseconds(), s.ackedBytes>>20, s.rush.left(now) > 0)
-			}
 			for _, session := range s.sessions {
 				s.checkStallLocked(session, now)
 				session.usualInFlight += (session.inFlight - session.usualInFlight) / 4

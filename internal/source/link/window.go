@@ -40,7 +40,6 @@ type window struct {
 	// ceiling is set by loss. carried is the most bytes that have lately crossed in a round trip.
 	ceiling  int64
 	carried  float64
-	heavy    int
 	lossless int // periods in a row
 	// reading is what reads take all the time. It isn't on the wire, so it is on top of the ceiling.
 	reading int64

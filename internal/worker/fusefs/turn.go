@@ -1,7 +1,6 @@
 package fusefs
 
 import (
-	"farsnap/internal/base/trial"
 	"runtime"
 
 	"golang.org/x/sys/unix"
@@ -30,19 +29,10 @@ func (t *turn) take(next int) {
 			return
 		}
 	}
-	nice, policy := processNice+next, uint32(unix.SCHED_NORMAL)
-	if next > 0 && stretch {
-		nice = processNice + 2*next - 19
-	}
-	if next >= idleFrom {
-		policy = unix.SCHED_IDLE
-	}
-	if unix.SchedSetAttr(0, &unix.SchedAttr{Policy: policy, Nice: int32(nice)}, 0) == nil {
+	if unix.Setpriority(unix.PRIO_PROCESS, 0, processNice+next) == nil {
 		*t = turn(next)
 	}
 	if *t == 0 {
 		runtime.UnlockOSThread()
 	}
 }
-
-var stretch, idleFrom = trial.Int("X_STRETCH", 0) == 1, int(trial.Int("X_IDLE", 99))
