@@ -77,11 +77,76 @@ and the emulated link never drops, so one machine can't show it.
 **In the full storm its gain is unconfirmed.** The next sitting's hosts gave plain TCP only 158 and 153 MB/s. There 02f498d took 53.6 s (median 39.2, first job 21.9), and
 0640bcf with `peer_listen` 69.2 s (68.0, 56.3): 1.29 times. The link carried about 230 MB/s for the first and 220 for the second.
 
-## What to try next
+### Is there more in the link?
 
-1. The fixed window got the most with little loss, so the swings cost: the ceiling climbs faster and faster until a burst of loss, and a probe halves the window every 5 s.
-   Aim at the window with the best measured rate instead.
-2. A fifth more from the link is worth about 4 s, which isn't 1.5 times. First reads must also start before 20 s, by steeper turns or a cheaper mount.
+No. A trace of the window twenty times a second (1b46eba) showed 40 to 70 MB in flight and round trips of 150 to 190 ms under the kept rule, so the path's queue was
+never empty. It did show two faults of style: the ceiling rose into a queue that was already two round trips long, and one period of heavy loss cost a fifth
+of the rate for 1.5 s. d82a715 holds the ceiling in such a queue, and takes loss as heavy only after three periods in a row. With streams on 22 stores, in turn:
+
+| | MB/s while blocks queue | Sent again |
+|---|---|---|
+| Plain TCP | 308 | |
+| The kept rule | 316; 279 | 2.7%; 2.2% |
+| Both changes | 292; 297 | 1.7%; 2.1% |
+
+The link is at the network's rate either way, so they were removed (b7266d1). That rate belongs to the source's host: 158, 188, 257, 308, 402 and 450 MB/s in six sittings.
+
+## The first six seconds
+
+Workers idle until the shared set is hydrated, so each second here is a second of the storm. The floor is about 3 s: 0.5 to join and list, 0.4 for the misses that
+earn a fill, and 620 MB at the link's rate. A front's trace, on 160 mounts and one crowded catalog node:
+
+| Second | The front |
+|---|---|
+| 0.2 to 1.3 | Lists its share, and looks up the first files. Each large call waits 250 to 450 ms for its turn at the catalog node |
+| 1.3 to 1.6 | Three cold misses, and the subtree is measured |
+| 1.6 to 2.1 | Walks the subtree, which waits for one more turn |
+| 2.1 to 6.0 | The fill. The front gets through under 1,000 files meanwhile, since each cold one costs 100 to 300 ms |
+
+In the 3.4 s of a fill, the source's eight cores spent 8.8 CPU-seconds on reading and sealing (S2 3.2, zstd 3.0, looking files up 1.0), 3.9 on the network, 4.7 idle,
+and **8.1 on the diff**, which was meant to be giving way. Reads come in bursts, a window at a time, and the diff resumed 20 ms after each. That looked like the cause, and wasn't.
+On 56 mounts and 22 stores, with a link of 308 MB/s (switches in 1b46eba and d82a715):
+
+| | The fill is asked for at | It then takes |
+|---|---|---|
+| As it is | 2.0, 1.6, 1.2 s | 3.1, 2.6, 2.8 s |
+| The diff resumes only after 150 ms | 1.7, 2.2, 1.6 s | 2.6, 2.7, 2.8 s |
+| That; lookups don't queue behind listings; 48 batches out in place of 16; and the link's two changes above | 1.8, 1.7 s | 2.9, 2.7 s |
+
+None was kept. The link needs 2.0 of those 2.7 s, and its slow start and the stores' resealing take the rest. Half of the bytes are files that nobody reads, which a first run can't know.
+
+## The workers' cores
+
+`perf` on two whole machines, in percent of their busy time, before the changes in `lean-mount.md` that it led to:
+
+| | |
+|---|---|
+| The machines' tunnels | 20 |
+| The readers: 10 in `open`, 8 in `read`, and their checks | 24 |
+| The agents' FUSE system calls | 10 |
+| Decoding | 8 |
+| TLS and sockets, in and out; handshakes | 6; 1.5 |
+| Go's scheduler and its monitor | 6 |
+| SHA-256 of packs; page faults in the heap | 3; 3 |
+
+Nothing is large, and waking another core, which these machines do through their host, is a fifth of it all. Huge pages for every process saved 3% of an agent and reader, in one run.
+
+## Steeper turns
+
+The storm can't end before any moment at which workers finish the shared files, plus the link's time for all that come after. The last two columns work that out from the measured
+times. 136 mounts that stop once ready, one run each (50bd307):
+
+| Turns | 3% have the files | 10% | 25% | Half | 98% | The end, if the link needs 16 s; 21 s |
+|---|---|---|---|---|---|---|
+| By job, nice 0 to 19 (kept); two runs | 15.5, 14.7 | 17.3, 17.4 | 19.0, 19.0 | 20.5, 21.8 | 24.6, 25.2 | 32.0, 32.2; 36.4, 36.6 |
+| By view | 16.0 | 16.4 | 18.0 | 20.1 | 24.6 | 31.9; 36.9 |
+| That, with nice -17 to 19 | 16.2 | 17.2 | 18.7 | 20.6 | 25.3 | 31.8; 36.7 |
+| That, with the later half under `SCHED_IDLE`, and later waves' windows halved | 14.5 | 15.6 | 17.5 | 20.4 | 25.0 | 30.3; 35.2 |
+
+Nobody can finish before the front, which takes until about second 14. Only the last row gains, by 1.5 s, and its first job was ready 3 to 5 s later. Turns by view suit only a
+benchmark that puts a job's five workers on one machine: where they are on five, turns by job do as much for the link, and start jobs early too. So they weren't kept.
+The simulator agreed: 37.7 s against 39.6 by view, and nothing from turns that last 60 s in place of 20. On 96 real mounts, that took 35.6 s against 29.4, and 32.3 with later
+windows of 24 MiB (18df2d3), with streams, on hosts that were getting slower.
 
 ## One machine
 
