@@ -13,12 +13,12 @@ import (
 )
 
 // spoilParents lets the first agents of a crowd finish, spoils them all, and only then starts the
-// rest. So each of those is given nothing but bad parents, and wants only hydrated contents.
+// rest. So each of those is given nothing but bad parents, and wants only what has just been hydrated.
 func (r *rig) spoilParents(ctx context.Context, _ string) (func() error, error) {
 	if err := r.resize(ctx, roomyStore, r.named("store")...); err != nil {
 		return nil, err
 	}
-	pin, evicted := fmt.Sprint("crowd-", time.Now().UnixNano()), r.evicted(ctx)
+	pin := fmt.Sprint("crowd-", time.Now().UnixNano())
 	if err := r.startCrowd(r.rand.Uint64(), "--pin", pin, "--late"); err != nil {
 		return nil, err
 	}
@@ -35,16 +35,14 @@ func (r *rig) spoilParents(ctx context.Context, _ string) (func() error, error) 
 	}
 	unfinished := r.awaitMembers(ctx, slices.Concat(agents[earlyAgents:], libraries))
 	r.say("  its parents are %s; the others took %.1f s", how, time.Since(began).Seconds())
-	if r.evicted(ctx) != evicted {
-		err = void(errors.New("a store evicted meanwhile"))
-	} else if unfinished != nil {
+	if unfinished != nil {
 		r.record.note(event{Kind: heldUp, Who: "all parents", What: fmt.Sprintf("they were %s, and %v", how, unfinished)})
 	}
 	return func() error {
 		err := errors.Join(resume(), r.awaitCrowd(ctx))
 		r.unpin(ctx, pin)
 		return errors.Join(err, r.resize(ctx, storeCapacity, r.named("store")...))
-	}, err
+	}, nil
 }
 
 // falsifyLists has a crowd leave a reading list, makes every saved list wrong, and runs the same crowd again.

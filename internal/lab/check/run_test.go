@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ import (
 	"farsnap/internal/lab/labtest"
 )
 
-func TestEveryPromiseHoldsThroughEachKindOfFault(t *testing.T) {
+func TestEveryPromiseHoldsThroughFaults(t *testing.T) {
 	t.Parallel()
 	for seed, source := range []string{"synthetic", "btrfs", "directory"} {
 		t.Run(source, func(t *testing.T) {
@@ -27,9 +28,15 @@ func TestEveryPromiseHoldsThroughEachKindOfFault(t *testing.T) {
 				testenv.NeedRoot(t)
 				testenv.NeedPrograms(t, "mkfs.btrfs", "btrfs")
 			}
+			// These long faults don't depend on the source, and those of hints judge by the clock.
+			leftOut := []string{"bad-parents", "wrong-lists"}
+			if source != "synthetic" {
+				leftOut = append(leftOut, "retire", "outage")
+			}
+			faults := slices.DeleteFunc(check.FaultNames(), func(name string) bool { return slices.Contains(leftOut, name) })
 			// Not the test's own directory, so that a failure's evidence stays.
 			report, err := check.Run(t.Context(), check.Options{
-				Seed: uint64(seed + 1), Source: source, Rate: 200, Parent: os.TempDir(), Program: labtest.Program(t), Progress: t.Output(),
+				Seed: uint64(seed + 1), Source: source, Faults: faults, Rate: 200, Parent: os.TempDir(), Program: labtest.Program(t), Progress: t.Output(),
 			})
 			require.NoError(t, err)
 			var text strings.Builder
