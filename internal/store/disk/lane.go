@@ -3,6 +3,7 @@ package disk
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // lane is the queue of a group of writers. While one of them is at work, writes that nobody
@@ -15,11 +16,12 @@ type lane struct {
 	queues  [Spare + 1][]write
 	bytes   int // of the queued records
 	writing int // batches that have been taken and not finished
+	depth   depth
 	closed  bool
 }
 
 func newLane(limit int) *lane {
-	l := &lane{limit: limit}
+	l := &lane{limit: limit, depth: depth{writers: bulkWriters}}
 	l.filled.L = &l.mu
 	return l
 }
@@ -37,7 +39,8 @@ func (l *lane) push(w write, p Priority) bool {
 // dueLocked reports whether an idle writer should take a batch.
 func (l *lane) dueLocked() bool {
 	waited, others := len(l.queues[Urgent])+len(l.queues[Waited]), len(l.queues[Bulk])+len(l.queues[Spare])
-	return waited > 0 || others > 0 && l.writing == 0 || l.bytes >= l.limit || others >= maxBatchRows
+	full := l.bytes >= l.limit || others >= maxBatchRows
+	return waited > 0 || others > 0 && l.writing == 0 || full && l.writing < int(l.depth.writers)
 }
 
 func (l *lane) wakeLocked() {
@@ -78,10 +81,14 @@ func (l *lane) take() (batch []write) {
 	return batch
 }
 
-func (l *lane) finish() {
+// finish notes how long a batch of that many bytes took.
+func (l *lane) finish(bytes int, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.writing--
+	if bytes > l.limit/4*3 {
+		l.depth.observe(took)
+	}
 }
 
 func (l *lane) close() {

@@ -32,7 +32,7 @@ func TestASecondWriterStartsOnlyForAFullBatchOrAWaitedBlock(t *testing.T) {
 				for batch := l.take(); len(batch) > 0; batch = l.take() {
 					sizes <- len(batch)
 					<-synced
-					l.finish()
+					l.finish(0, 0)
 				}
 			}()
 		}

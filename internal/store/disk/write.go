@@ -116,6 +116,7 @@ func (w *writer) serve(l *lane) {
 		if len(batch) == 0 {
 			return
 		}
+		started := time.Now()
 		w.d.watched(l, batch, func() error {
 			err := w.admit(batch)
 			for try := 0; full(err) && try < fullRetries; try++ {
@@ -126,7 +127,7 @@ func (w *writer) serve(l *lane) {
 			}
 			return err
 		})
-		l.finish()
+		l.finish(batchSize(batch), time.Since(started))
 	}
 }
 
