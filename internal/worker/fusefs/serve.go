@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -80,12 +79,6 @@ func (s *server) work(device uintptr) {
 			t.take(s.fs.view.Turn())
 			asked = time.Now()
 		}
-		for began := time.Now(); linger > 0 && s.idle.Load() == 1 && time.Since(began) < linger; {
-			ready, now := unix.PollFd{Fd: int32(device), Events: unix.POLLIN}, unix.Timespec{}
-			if n, _, _ := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&ready)), 1, uintptr(unsafe.Pointer(&now)), 0, 0, 0); n != 0 {
-				break
-			}
-		}
 		size, errno := goruntime.Read(device, b.request[:])
 		if errno == unix.ENODEV || errno == unix.EPERM {
 			s.fs.end()
@@ -133,5 +126,3 @@ func send(device uintptr, reply []byte) {
 		_, _ = unix.Write(int(device), reply)
 	}
 }
-
-var linger, _ = time.ParseDuration(os.Getenv("X_LINGER"))
