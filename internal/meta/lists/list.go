@@ -55,6 +55,7 @@ type readingList struct {
 	challenged time.Time        // when a follower last became a front beside live ones
 	grew       time.Time
 	reading    uint64        // as in pb.PathReport
+	readingBy  uint64        // the view that said so
 	copying    bool          // from the home node
 	changed    chan struct{} // nil while nobody waits
 	arrival    time.Time     // the latest
@@ -193,8 +194,9 @@ func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time
 	if r.Cold {
 		l.cold = now
 	}
-	if lag == 0 && (extended || l.reading == 0 || len(l.fronts) == 1) {
+	if lag == 0 && (extended || l.reading == 0 || len(l.fronts) == 1 || r.Reading == 0 && r.View == l.readingBy) {
 		l.setReading(r.Reading)
+		l.readingBy = r.View
 	}
 	return true
 }

@@ -401,3 +401,20 @@ func TestWavesDoNotMultiplyTheSeatsOfManyFeeds(t *testing.T) {
 	}
 	assert.LessOrEqual(t, roots, 3*seatsPerStore*56+30*minRoots)
 }
+
+func TestOnlyTheFrontThatNamedALargeFileTakesItBack(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
+		s, order := New(nil), files(100, 20)
+		first, second := newReader(t, s, "first", 0), newReader(t, s, "second", 1)
+		id := first.read(order).List
+		require.True(t, second.read(order[:1]).List == id && second.read(order[1:]).Front)
+		reading := func() uint64 { return follow(t, s, &pb.FollowRequest{List: id}).Reading }
+		first.Reading = 7
+		first.read(nil)
+		second.read(nil)
+		assert.EqualValues(t, 7, reading())
+		first.Reading = 0
+		first.read(nil)
+		assert.Zero(t, reading())
+	})
+}

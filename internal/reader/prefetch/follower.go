@@ -45,6 +45,9 @@ type Follower struct {
 	heldSince time.Time
 	tooMany   bool
 	lastSmall time.Time
+	// The job is busy with its files while a read is under way, and for a moment after lastRead.
+	fetching int
+	lastRead time.Time
 
 	list, home uint64
 	crowd      int64
@@ -69,6 +72,7 @@ func NewFollower(job string, cacheBytes int64) *Follower {
 // Read notes that the job reads a block. It reports whether that is the first time, and
 // whether the block is next on the list.
 func (f *Follower) Read(id block.ID, now time.Time) (first, listed bool) {
+	f.lastRead = now
 	mark := list.MarkOf(id)
 	if _, seen := f.seen[mark]; seen {
 		return false, f.window.has(mark)
@@ -101,12 +105,19 @@ func (f *Follower) Read(id block.ID, now time.Time) (first, listed bool) {
 }
 
 // reading returns the inode of the large file that the job is reading, if that may go on a list.
-func (f *Follower) reading() uint64 {
-	if len(f.held) == 0 || f.tooMany {
+// A job that has stopped to compute, or has ended, reads none: followers would wait for it in vain.
+func (f *Follower) reading(now time.Time) uint64 {
+	if len(f.held) == 0 || f.tooMany || f.fetching == 0 && now.Sub(f.lastRead) > largeWait {
 		return 0
 	}
 	return uint64(f.held[len(f.held)-1].Stub.Ino)
 }
+
+// Fetching notes that a read lacks a block. Fetched must follow.
+func (f *Follower) Fetching() { f.fetching++ }
+
+// Fetched notes the end of such a read.
+func (f *Follower) Fetched(now time.Time) { f.fetching, f.lastRead = f.fetching-1, now }
 
 func (f *Follower) hit(id block.ID) bool {
 	if !f.window.advance(id) {

@@ -57,7 +57,7 @@ func join(t *testing.T, length int, live bool) *script {
 func (s *script) report(place *pb.ListPlace) []block.ID {
 	_, due := s.NextReport(start)
 	require.True(s, due)
-	path, err := block.UnpackIDs(s.Report().Path)
+	path, err := block.UnpackIDs(s.Report(start).Path)
 	require.NoError(s, err)
 	s.Placed(place, start)
 	return path
@@ -231,7 +231,7 @@ func TestAListWhoseFilesWereEvictedIsReplaced(t *testing.T) {
 	s.land(false)
 	s.Read(small(1), start)
 	require.True(t, s.reportDue())
-	assert.Equal(t, []uint64{7}, s.Report().Avoid)
+	assert.Equal(t, []uint64{7}, s.Report(start).Avoid)
 }
 
 func TestAChangedFileIsNewerThanTheList(t *testing.T) {
@@ -288,4 +288,23 @@ func TestAViewThatReadsNoMoreStopsFollowing(t *testing.T) {
 		s.land(true)
 	}
 	assert.LessOrEqual(t, s.asked, 50+maxIdleQuestions)
+}
+
+func TestAFrontThatHasStoppedReadingHoldsNobodyAtItsLastFile(t *testing.T) {
+	s := &script{T: t, Follower: NewFollower("job", 1<<30)}
+	leading := &pb.ListPlace{List: 7, Cursor: 1, Front: true, Crowd: 20}
+	s.Read(small(0), start)
+	s.report(leading)
+	reports := func(after time.Duration) uint64 {
+		_, due := s.NextReport(start.Add(after))
+		require.True(t, due)
+		defer s.Placed(leading, start.Add(after))
+		return s.Report(start.Add(after)).Reading
+	}
+	s.Read(large(5, 0), start)
+	s.Fetching()
+	assert.EqualValues(t, 5, reports(time.Second), "it still waits for the source")
+	s.Fetched(start.Add(time.Second))
+	assert.EqualValues(t, 5, reports(time.Second+largeWait))
+	assert.Zero(t, reports(time.Second+largeWait+maxGap))
 }

@@ -51,21 +51,21 @@ func (f *Follower) NextReport(now time.Time) (at time.Time, due bool) {
 		return at, false
 	case !r.front:
 		return r.next, f.lost()
-	case len(f.path) > 0 && !r.offered || f.crowd > 1 && r.reading != f.reading():
+	case len(f.path) > 0 && !r.offered || f.crowd > 1 && r.reading != f.reading(now):
 		return r.next, true
 	}
 	return r.last.Add(maxGap), f.crowd > 1 && now.Sub(f.lastSmall) < frontLinger // A heartbeat.
 }
 
 // Report returns the policy's part of a report. Placed must follow.
-func (f *Follower) Report() *pb.PathReport {
+func (f *Follower) Report(now time.Time) *pb.PathReport {
 	r := &f.reports
 	if !r.front {
 		f.path = slices.Delete(f.path, 0, max(len(f.path)-list.MaxPath, 0))
 	}
 	n := min(len(f.path), list.MaxPath)
 	r.sent, f.path = append([]block.ID{}, f.path[:n]...), slices.Delete(f.path, 0, n)
-	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold, Avoid: slices.Clone(f.avoid), Reading: f.reading(), Front: r.front}
+	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold, Avoid: slices.Clone(f.avoid), Reading: f.reading(now), Front: r.front}
 	r.cold, r.offered, r.reading = false, len(f.path) == 0, report.Reading
 	return report
 }

@@ -39,6 +39,19 @@ func (v *View) noteRead(ids []block.ID, now time.Time) (first, listed bool) {
 	return first, listed
 }
 
+// noteFetch tells the policy that a read lacks a block, until done is called.
+func (v *View) noteFetch() (done func()) {
+	f := &v.follow
+	f.Lock()
+	defer f.Unlock()
+	f.Fetching()
+	return func() {
+		f.Lock()
+		defer f.Unlock()
+		f.Fetched(time.Now())
+	}
+}
+
 func (v *View) onList(id block.ID) bool {
 	v.follow.Lock()
 	defer v.follow.Unlock()
@@ -87,7 +100,7 @@ func (v *View) report() {
 	v.updateList(func(now time.Time) {
 		f.reportAt = time.Time{}
 		if at, due := f.NextReport(now); due && !at.After(now) {
-			report = f.Report()
+			report = f.Report(now)
 		}
 	})
 	if report == nil {

@@ -84,6 +84,7 @@ func (r *demand) run(ctx context.Context) error {
 
 // wait has its own copy of the demand, so that run's stays on the stack.
 func (r demand) wait(ctx context.Context, lacking []block.ID, forList bool) error {
+	defer r.view.noteFetch()()
 	return r.view.wait(ctx, lease.ForContents, func(ctx context.Context) (err error) {
 		for i := 0; i < len(lacking) && forList; i++ {
 			r.view.awaitList(ctx, lacking[i])
