@@ -70,6 +70,14 @@ func (l *readingList) notify() {
 	}
 }
 
+// leave ends a view's lead, if it has one. Its followers needn't wait for its lease to end.
+func (l *readingList) leave(view uint64) {
+	if _, leads := l.fronts[view]; leads {
+		delete(l.fronts, view)
+		l.notify()
+	}
+}
+
 func (l *readingList) setReading(file uint64) {
 	if l.reading != file {
 		l.reading = file

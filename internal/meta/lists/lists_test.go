@@ -418,3 +418,24 @@ func TestOnlyTheFrontThatNamedALargeFileTakesItBack(t *testing.T) {
 		assert.Zero(t, reading())
 	})
 }
+
+func TestFollowersGoOverToAnotherListWithTheirFront(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
+		s, order := New(nil), files(100, 3000)
+		id := learn(t, s, order, 0)
+		start := append(files(9000, 20), order[500:500+repeatedFiles-1]...)
+		front, follower := newReader(t, s, "job", 0), newReader(t, s, "job", 0)
+		repeat := front.read(start[:20]).List
+		require.Equal(t, repeat, follower.read(start[:20]).List)
+		require.Equal(t, repeat, front.read(start[20:40]).List)
+		follower.Cursor = 40
+		time.AfterFunc(time.Millisecond, func() { assert.Equal(t, id, front.read(order[520:600]).List) })
+		started := time.Now()
+		assert.False(t, follow(t, s, &pb.FollowRequest{List: repeat, From: 40}).Live)
+		assert.Equal(t, time.Millisecond, time.Since(started))
+		synctest.Wait()
+		place := follower.read(order[520 : 500+repeatedFiles])
+		assert.Equal(t, id, place.List)
+		assert.False(t, place.Front)
+	})
+}

@@ -108,9 +108,10 @@ func (s *Service) place(r *pb.PathReport, path []block.ID, now time.Time) (*read
 	var onOwn trace
 	if own != nil && r.Cursor <= int64(len(own.marks)) && !slices.Contains(r.Avoid, own.id) {
 		onOwn = own.trace(path, int(r.Cursor))
-		if r.Front && len(onOwn.beyond) > 0 {
+		// The followers of a front that has gone over to another list go over too, all at once.
+		if len(onOwn.beyond) > 0 && (r.Front || own.liveFor(now) == 0) {
 			if l, t := s.lists.repeatedBy(own, onOwn.beyond, r.Avoid, now); l != nil {
-				delete(own.fronts, r.View)
+				own.leave(r.View)
 				return l, t
 			}
 		}
@@ -118,7 +119,7 @@ func (s *Service) place(r *pb.PathReport, path []block.ID, now time.Time) (*read
 			return own, onOwn
 		}
 		path = path[len(path)-onOwn.strays:]
-		delete(own.fronts, r.View)
+		own.leave(r.View)
 	}
 	if len(path) == 0 {
 		return nil, trace{}
