@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -139,7 +140,7 @@ func (s *socket) hungUp() bool {
 	_ = s.raw.Control(func(fd uintptr) {
 		poll := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
 		n, err := unix.Poll(poll, 0)
-		for err == syscall.EINTR { // Even one that doesn't wait yields to a signal, such as the scheduler's.
+		for errors.Is(err, syscall.EINTR) { // Even one that doesn't wait yields to a signal, such as the scheduler's.
 			n, err = unix.Poll(poll, 0)
 		}
 		closed = n != 0 || err != nil
@@ -151,7 +152,7 @@ func (s *socket) hungUp() bool {
 func (s *socket) readReady(fd uintptr) bool {
 	in := buffers.Get(bufferSize)
 	n, err := readSocket(int(fd), *in)
-	for err == syscall.EINTR {
+	for errors.Is(err, syscall.EINTR) {
 		n, err = readSocket(int(fd), *in)
 	}
 	if n > 0 {
@@ -159,10 +160,10 @@ func (s *socket) readReady(fd uintptr) bool {
 		return true
 	}
 	buffers.Put(in)
-	switch err {
-	case syscall.EAGAIN:
+	switch {
+	case errors.Is(err, syscall.EAGAIN):
 		return false
-	case nil:
+	case err == nil:
 		s.readErr = io.EOF
 	default:
 		s.readErr = os.NewSyscallError("read", err)
@@ -191,11 +192,12 @@ func (s *socket) sendLocked(p []byte) (int, error) {
 // writeReady sends what the socket takes, and reports false if it has to wait.
 func (s *socket) writeReady(fd uintptr) bool {
 	for len(s.unsent) > 0 {
-		switch n, err := writeSocket(int(fd), s.unsent); err {
-		case nil:
+		n, err := writeSocket(int(fd), s.unsent)
+		switch {
+		case err == nil:
 			s.unsent = s.unsent[n:]
-		case syscall.EINTR:
-		case syscall.EAGAIN:
+		case errors.Is(err, syscall.EINTR):
+		case errors.Is(err, syscall.EAGAIN):
 			return false
 		default:
 			s.writeErr = os.NewSyscallError("write", err)
