@@ -34,8 +34,8 @@ type Subject struct {
 	// Live is the directory that snapshots are taken of, if the suite may change it
 	// with system calls. It starts empty.
 	Live string
-	// Fill, if set, is that of the history.Mutator that changes it. A slow machine wants less.
-	Fill int
+	// Slow is for one emulated CPU: the changes make fewer files, and concurrent callers rest.
+	Slow bool
 	// Path is where the snapshot just taken shows, if root can tamper with it there.
 	// Unlock makes that path writable, if it isn't, and Destroy deletes it. ReadOnly says
 	// that nothing can make it writable.

@@ -1,7 +1,6 @@
 package drivertest
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -55,7 +55,9 @@ func (h *Harness) take(n int) (taken []*Taken) {
 		if h.Live != "" {
 			h.seed++
 			mutator := history.NewMutator(h.Live, h.seed)
-			mutator.Fill = cmp.Or(h.Fill, mutator.Fill)
+			if h.Slow {
+				mutator.Fill /= 10
+			}
 			_, err := mutator.Mutate(60)
 			require.NoError(h.t, err)
 		}
@@ -245,7 +247,10 @@ func allAtOnce(h *Harness) {
 			for err == nil && running.Err() == nil {
 				began := time.Now()
 				err = call()
-				time.Sleep(time.Millisecond + 2*time.Since(began)) // One slow CPU must have time for the rest.
+				if h.Slow {
+					time.Sleep(2 * time.Since(began))
+				}
+				time.Sleep(time.Millisecond)
 			}
 			return err
 		})
@@ -266,10 +271,13 @@ func liveTree(h *Harness) {
 	entries, err := os.ReadDir(h.Live)
 	require.NoError(h.t, err)
 	for _, e := range entries {
-		// A mount point stays, emptied.
 		if !strings.HasPrefix(e.Name(), ".farsnap") {
 			err := os.RemoveAll(h.Live + "/" + e.Name())
-			require.True(h.t, err == nil || errors.Is(err, syscall.EBUSY), err)
+			if mounted, _ := mountinfo.Mounted(h.Live + "/" + e.Name()); mounted {
+				require.ErrorIs(h.t, err, syscall.EBUSY) // It stays, emptied.
+			} else {
+				require.NoError(h.t, err)
+			}
 		}
 	}
 	require.Equal(h.t, s[1].Files, h.Scan(s[1]))

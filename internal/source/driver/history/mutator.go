@@ -45,7 +45,6 @@ var errNothing = errors.New("nothing to act on")
 var refusals = []error{
 	errNothing, unix.EEXIST, unix.ENOENT, unix.ENOTDIR, unix.EISDIR, unix.ENOTEMPTY, unix.EINVAL, unix.ELOOP,
 	unix.EPERM, unix.EACCES, unix.ENOTSUP, unix.ENOTTY, unix.EXDEV, unix.ENODATA, unix.EMLINK, unix.ENAMETOOLONG,
-	unix.EBUSY, unix.EAGAIN,
 }
 
 // Mutate tries n random operations, and returns the names of those that worked.
@@ -62,6 +61,8 @@ func (m *Mutator) Mutate(n int) (done []string, err error) {
 		switch err := op.do(m); {
 		case err == nil:
 			done = append(done, op.name)
+		case (errors.Is(err, unix.EBUSY) || errors.Is(err, unix.EAGAIN)) && onZFS(m.top):
+			// It met a child's mount point, or cloned blocks that aren't on disk yet.
 		case !slices.ContainsFunc(refusals, func(r error) bool { return errors.Is(err, r) }):
 			return done, fmt.Errorf("%s: %w", op.name, err)
 		}

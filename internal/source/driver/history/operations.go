@@ -196,7 +196,7 @@ func (m *Mutator) reflink() error {
 			return errNothing
 		}
 		return m.withFile(func(to *os.File, toSize int64) error {
-			if fs := new(unix.Statfs_t); unix.Fstatfs(int(to.Fd()), fs) == nil && fs.Type == zfsMagic {
+			if onZFS(m.top) {
 				return cloneWhole(from, to)
 			}
 			start := m.rand.Int64N(fromSize / page)
@@ -209,7 +209,11 @@ func (m *Mutator) reflink() error {
 	})
 }
 
-const zfsMagic = 0x2fc12fc1
+func onZFS(path string) bool {
+	const magic = 0x2fc12fc1
+	var fs unix.Statfs_t
+	return unix.Statfs(path, &fs) == nil && fs.Type == magic
+}
 
 // cloneWhole suits ZFS, which shares only whole records. OpenZFS 2.3.9 can deadlock on its own
 // range lock when it clones a file into itself.

@@ -104,7 +104,7 @@ func xattrs(name string) (all []tree.Xattr, err error) {
 		return nil, &fs.PathError{Op: "listxattr", Path: name, Err: err}
 	}
 	for _, key := range slices.Sorted(strings.SplitSeq(string(buf[:size]), "\x00"))[1:] {
-		if size, err = unix.Lgetxattr(name, key, buf); errors.Is(err, unix.EIO) && strings.HasPrefix(key, "system.posix_acl_") {
+		if size, err = unix.Lgetxattr(name, key, buf); errors.Is(err, unix.EIO) && strings.HasPrefix(key, "system.posix_acl_") && onZFS(name) {
 			// A ZFS snapshot can catch an ACL half written. Nobody can tell who may use the file.
 			return []tree.Xattr{{Name: tree.OmittedXattr, Value: "all"}}, nil
 		} else if err != nil {

@@ -52,7 +52,10 @@ type comparison struct {
 }
 
 // edit is how a file's names have changed. One may be in both, if its directory's number was reused.
-type edit struct{ lost, gained []tree.Link }
+type edit struct {
+	lost, gained []tree.Link
+	in           *place // the directory of the last gained
+}
 
 // Scan implements driver.Driver.
 func (d *Driver) Scan(ctx context.Context, id uuid.UUID, emit driver.Emit) error {
@@ -235,6 +238,12 @@ func (c *comparison) emitOld(w *worker) error {
 		}
 		c.driver.counts.add(filesRead, 1)
 		is, found, err := v.stat(was.FileID)
+		if err == nil && !found && was.IsDir() {
+			if held, failed := c.reach(w, v, &place{FileID: was.FileID}); failed == nil {
+				is, found, err = v.stat(was.FileID)
+				unix.Close(held)
+			}
+		}
 		if err == nil && !found {
 			err = fmt.Errorf("object %d of %s can't be read; see `zpool status -v`", v.object(ino), v.name)
 		}

@@ -138,8 +138,6 @@ func TestRandomHistories(t *testing.T) {
 	for first := *firstSeed; first < end; first += perDataset {
 		t.Run(fmt.Sprint("from seed ", first), func(t *testing.T) {
 			t.Parallel()
-			// With xattr=dir, a snapshot can catch an ACL half written. If a user owns that file, not even root
-			// can walk it, and the test fails. So the first dataset, which CI uses, has xattr=sa.
 			s := newSite(t, pool, []string{
 				"-o xattr=sa -o dnodesize=auto", "-o xattr=dir", "-o xattr=dir -o compression=off -o recordsize=1M",
 				"-o xattr=sa -o compression=zstd " + encrypted(t), "-o xattr=dir -o dedup=on -o recordsize=16K", "-o xattr=sa -o checksum=sha256",

@@ -73,6 +73,19 @@ func identify(fd int) (object, gen uint64, err error) {
 
 // open answers ESTALE if the snapshot lacks the file, and also if it can't be read.
 func (v volume) open(id tree.FileID, flags int) (int, error) {
+	fd, err := v.openByHandle(id, flags)
+	if !errors.Is(err, unix.EIO) {
+		return fd, err
+	}
+	file, err := v.openByHandle(id, unix.O_PATH)
+	if err != nil {
+		return -1, err
+	}
+	defer unix.Close(file)
+	return pastACL(file, func() (int, error) { return v.openByHandle(id, flags) })
+}
+
+func (v volume) openByHandle(id tree.FileID, flags int) (int, error) {
 	if id.Gen == 0 || id.Gen >= 1<<32 {
 		return 0, unix.ESTALE
 	}
@@ -98,7 +111,7 @@ func (v volume) stat(id tree.FileID) (a tree.Attr, found bool, err error) {
 
 // statAt reads a file by name.
 func (v volume) statAt(dir int, name string, ino tree.Ino) (a tree.Attr, err error) {
-	fd, err := unix.Openat(dir, name, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	fd, err := openAt(dir, name, unix.O_PATH)
 	if err == nil {
 		defer unix.Close(fd)
 		id := tree.FileID{Ino: ino}

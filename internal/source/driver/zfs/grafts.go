@@ -59,8 +59,12 @@ func (g *grafts) add(v volume, m *member, buffer []byte) error {
 		}
 		last := i == len(steps)-1
 		if last && next != 0 {
-			names, err := v.readNames(fd, buffer)
+			point, err := openAt(fd, ".", unix.O_RDONLY)
 			if err != nil {
+				return err
+			}
+			names, err := v.readNames(point, buffer)
+			if unix.Close(point); err != nil {
 				return err
 			}
 			g.covered[next], g.hiding = true, g.hiding || len(names) > 0
@@ -91,9 +95,9 @@ func (g *grafts) set(l tree.Link, m *member, step int, last bool) tree.Ino {
 	return ino
 }
 
-// enter opens a directory by name. Its inode number is zero if there is none.
+// enter opens a directory by name, with O_PATH. Its inode number is zero if there is none.
 func (v volume) enter(dir int, name string) (fd int, ino tree.Ino, err error) {
-	fd, err = unix.Openat(dir, name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	fd, err = openAt(dir, name, unix.O_PATH|unix.O_DIRECTORY)
 	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
 		return -1, 0, nil
 	} else if err != nil {
@@ -120,7 +124,7 @@ func (g *grafts) hide(dir openDir) (bool, error) {
 			unix.Close(fd)
 		}
 		if above == 0 {
-			return false, fmt.Errorf("find the directory above object %d of %s: %w", dir.object(ino), dir.name, cmp.Or(err, error(unix.ENOENT)))
+			return false, fmt.Errorf("find the directory above object %d of %s: %w", dir.object(ino), dir.volume.name, cmp.Or(err, error(unix.ENOENT)))
 		}
 		if fd, ino = parent, above; g.covered[ino] || dir.object(ino) == dir.root {
 			unix.Close(fd)
@@ -161,7 +165,7 @@ func (c *comparison) addGraft(w *worker, l tree.Link, ino tree.Ino) error {
 		}
 		return err
 	}
-	if old, err := c.gain(w, ino, l); old || err != nil {
+	if old, err := c.gain(w, ino, l, nil); old || err != nil {
 		return err
 	}
 	v, err := c.volumeOf(ino)
@@ -175,5 +179,5 @@ func (c *comparison) addGraft(w *worker, l tree.Link, ino tree.Ino) error {
 	if err != nil {
 		return err
 	}
-	return c.do(w, func(w *worker) error { return c.addDirectory(w, a.FileID) })
+	return c.do(w, func(w *worker) error { return c.addDirectory(w, &place{FileID: a.FileID}) })
 }

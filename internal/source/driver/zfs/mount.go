@@ -141,5 +141,5 @@ func mountNowhere(snapshot string) (int, error) {
 		return 0, err
 	}
 	defer unix.Close(mounted)
-	return unix.Openat(mounted, ".", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	return openAt(mounted, ".", unix.O_RDONLY)
 }

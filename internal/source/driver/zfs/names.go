@@ -1,9 +1,11 @@
 package zfs
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -21,7 +23,7 @@ func (c *comparison) readNames(w *worker) error {
 		err = c.markMovedGrafts(w)
 	}
 	if err == nil {
-		err = c.each(w, &c.stale, 1, c.relist)
+		err = c.relistAll(w)
 	}
 	if err != nil {
 		return err
@@ -58,10 +60,10 @@ func (c *comparison) loseAll(w *worker, dir tree.Ino) (inos []tree.Ino, err erro
 }
 
 // gain gives a name to an old file, and reports whether it is one.
-func (c *comparison) gain(w *worker, ino tree.Ino, l tree.Link) (bool, error) {
+func (c *comparison) gain(w *worker, ino tree.Ino, l tree.Link, in *place) (bool, error) {
 	old, err := c.isOld(w, ino)
-	if old {
-		c.edit(ino, func(e *edit) { e.gained = append(e.gained, l) })
+	if old || c.emptied.has(ino) { // The directory may only have seemed gone.
+		c.edit(ino, func(e *edit) { e.gained, e.in = append(e.gained, l), in })
 	}
 	return old, err
 }
@@ -69,21 +71,21 @@ func (c *comparison) gain(w *worker, ino tree.Ino, l tree.Link) (bool, error) {
 // openDir is open in the newer snapshot.
 type openDir struct {
 	volume
-	tree.FileID
+	*place
 	fd int
 }
 
-func (c *comparison) inDirectory(id tree.FileID, use func(openDir) error) error {
-	v, err := c.volumeOf(id.Ino)
+func (c *comparison) inDirectory(w *worker, at *place, use func(openDir) error) error {
+	v, err := c.volumeOf(at.Ino)
 	if err != nil {
 		return err
 	}
-	fd, err := v.open(id, unix.O_RDONLY|unix.O_DIRECTORY)
+	fd, err := c.openDirectory(w, v, at, unix.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {
-		return fmt.Errorf("open the directory that is object %d of %s: %w", v.object(id.Ino), v.name, err)
+		return fmt.Errorf("open the directory that is object %d of %s: %w", v.object(at.Ino), v.name, err)
 	}
 	defer unix.Close(fd)
-	return use(openDir{v, id, fd})
+	return use(openDir{v, at, fd})
 }
 
 // eachChunk gives a directory's names, but for those under a graft.
@@ -100,6 +102,34 @@ func (c *comparison) eachChunk(w *worker, dir openDir, use func([]name) error) e
 	}
 }
 
+// relistAll lists the stale directories. One that has moved to below a half-written ACL can't
+// be opened, nor can those in it, until the listing of its new parent has found its name.
+func (c *comparison) relistAll(w *worker) error {
+	for pending := &c.stale; ; {
+		var left inoSet
+		var listed atomic.Bool
+		var failure atomic.Pointer[error]
+		err := c.wait(c.each(w, pending, 1, func(w *worker, ino tree.Ino) error {
+			err := c.relist(w, ino)
+			if errors.Is(err, errUnreached) {
+				left.add(ino)
+				failure.Store(&err)
+				return nil
+			}
+			listed.Store(true)
+			return err
+		}))
+		if err != nil || failure.Load() == nil {
+			return err
+		} else if !listed.Load() {
+			return *failure.Load()
+		}
+		pending = &left
+	}
+}
+
+var errUnreached = errors.New("see `zpool status -v`")
+
 // relist compares an old directory's names with the catalog's.
 func (c *comparison) relist(w *worker, ino tree.Ino) error {
 	if old, err := c.isOld(w, ino); !old {
@@ -110,8 +140,8 @@ func (c *comparison) relist(w *worker, ino tree.Ino) error {
 		return err
 	}
 	var names []name
-	hidden := false
-	err = c.inDirectory(was.FileID, func(dir openDir) (err error) {
+	at, hidden := &place{FileID: was.FileID}, false
+	err = c.inDirectory(w, at, func(dir openDir) (err error) {
 		if hidden, err = c.grafts.hide(dir); hidden || err != nil {
 			return err
 		}
@@ -120,6 +150,9 @@ func (c *comparison) relist(w *worker, ino tree.Ino) error {
 			return c.ctx.Err()
 		})
 	})
+	if errors.Is(err, unix.ESTALE) {
+		return fmt.Errorf("%w; %w", err, errUnreached)
+	}
 	if hidden || err != nil {
 		return err
 	}
@@ -143,67 +176,67 @@ func (c *comparison) relist(w *worker, ino tree.Ino) error {
 	})
 	for chunk := range slices.Chunk(append(fresh, names...), filesAtOnce) {
 		if err == nil {
-			err = c.do(w, func(w *worker) error { return c.addNames(w, was.FileID, chunk) })
+			err = c.do(w, func(w *worker) error { return c.addNames(w, at, chunk) })
 		}
 	}
 	return err
 }
 
 // addNames takes some new names of a directory, and all below those that are new directories.
-func (c *comparison) addNames(w *worker, id tree.FileID, names []name) error {
-	var below []tree.FileID
+func (c *comparison) addNames(w *worker, at *place, names []name) error {
+	var below []*place
 	var grafts []name
-	err := c.inDirectory(id, func(dir openDir) error {
+	err := c.inDirectory(w, at, func(dir openDir) error {
 		for _, n := range names {
-			if c.grafts.names[id.Ino][n.text] != 0 {
+			if c.grafts.names[at.Ino][n.text] != 0 {
 				grafts = append(grafts, n)
 			} else if added, err := c.addName(w, dir, n); err != nil {
 				return err
 			} else if added.IsDir() {
-				below = append(below, added.FileID)
+				below = append(below, &place{added.FileID, n.text, at})
 			}
 		}
 		return nil
 	})
 	for _, n := range grafts {
 		if err == nil {
-			err = c.addGraft(w, tree.Link{Parent: id.Ino, Name: n.text}, n.ino)
+			err = c.addGraft(w, tree.Link{Parent: at.Ino, Name: n.text}, n.ino)
 		}
 	}
-	for _, id := range below {
+	for _, at := range below {
 		if err == nil {
-			err = c.do(w, func(w *worker) error { return c.addDirectory(w, id) })
+			err = c.do(w, func(w *worker) error { return c.addDirectory(w, at) })
 		}
 	}
 	return err
 }
 
 // addDirectory takes all of a new directory.
-func (c *comparison) addDirectory(w *worker, id tree.FileID) error {
+func (c *comparison) addDirectory(w *worker, at *place) error {
 	// The last chunk waits for the directory to close, so that a deep chain keeps none open.
 	var last []name
-	err := c.inDirectory(id, func(dir openDir) error {
+	err := c.inDirectory(w, at, func(dir openDir) error {
 		return c.eachChunk(w, dir, func(chunk []name) (err error) {
 			if full := last; len(full) > 0 {
-				err = c.do(w, func(w *worker) error { return c.addNames(w, id, full) })
+				err = c.do(w, func(w *worker) error { return c.addNames(w, at, full) })
 			}
 			last = chunk
 			return err
 		})
 	})
-	for text, graft := range c.grafts.names[id.Ino] {
+	for text, graft := range c.grafts.names[at.Ino] {
 		last = append(last, name{text, graft})
 	}
 	if err != nil || len(last) == 0 {
 		return err
 	}
-	return c.addNames(w, id, last)
+	return c.addNames(w, at, last)
 }
 
 // addName returns the file's attributes if it is new.
 func (c *comparison) addName(w *worker, dir openDir, n name) (tree.Attr, error) {
 	l := tree.Link{Parent: dir.Ino, Name: n.text}
-	if old, err := c.gain(w, n.ino, l); old || err != nil {
+	if old, err := c.gain(w, n.ino, l, dir.place); old || err != nil {
 		return tree.Attr{}, err
 	}
 	c.mu.Lock()

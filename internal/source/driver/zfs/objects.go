@@ -112,7 +112,7 @@ func (c *comparison) eachOld(w *worker, first, last tree.Ino, task func(*worker,
 }
 
 // bury records that a file is gone. Its directories are listed again, so one that only
-// seemed gone, through a read error, is found there and fails the comparison.
+// seemed gone, through a read error, is found there and read by name.
 func (c *comparison) bury(w *worker, ino tree.Ino) error {
 	links, err := w.older.Links(ino)
 	if err != nil {

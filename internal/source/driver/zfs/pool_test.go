@@ -1,8 +1,10 @@
 package zfs
 
 import (
+	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"os/exec"
@@ -112,7 +114,7 @@ func (s *site) truth(name string) history.Tree {
 		}
 		at := path.Clean("." + strings.TrimPrefix(m.Mountpoint, s.live()))
 		require.NoError(s.t, unix.Mount(m.Source+"@"+name, dir, "zfs", unix.MS_RDONLY, ""))
-		part, err := history.Walk(dir)
+		part, err := walk(dir)
 		require.NoError(s.t, unix.Unmount(dir, unix.MNT_DETACH)) // Another test's fork may have its files open.
 		require.NoError(s.t, err)
 		maps.DeleteFunc(all, func(name string, _ history.Node) bool { return strings.HasPrefix(name, at+"/") })
@@ -124,6 +126,18 @@ func (s *site) truth(name string) history.Tree {
 	return all
 }
 
+// walk goes again as the owner if the snapshot has caught one ACL half written.
+func walk(top string) (all history.Tree, err error) {
+	all, err = history.Walk(top)
+	if failed, ok := errors.AsType[*fs.PathError](err); ok && errors.Is(err, unix.EIO) {
+		var st unix.Stat_t
+		if unix.Lstat(failed.Path, &st) == nil || unix.Lstat(path.Dir(failed.Path), &st) == nil {
+			err = asUser(st.Uid, func() error { all, err = history.Walk(top); return err })
+		}
+	}
+	return all, err
+}
+
 func (s *site) subject() drivertest.Subject {
 	return drivertest.Subject{
 		Open: func() driver.Driver {
@@ -133,7 +147,7 @@ func (s *site) subject() drivertest.Subject {
 			return d
 		},
 		Truth: func(snapshot driver.Snapshot) history.Tree { return s.truth(s.nameOf(snapshot)) },
-		Live:  s.live(), Path: s.nameOf, ReadOnly: true, Fill: 200,
+		Live:  s.live(), Path: s.nameOf, ReadOnly: true, Slow: true,
 		Destroy: func(name string) {
 			s.force("-r $D@" + name)
 			s.shell("zfs destroy -r $D@" + name)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -273,6 +274,32 @@ func TestFollowingNeedsOneAtomicSnapshot(t *testing.T) {
 	s.shell("zfs destroy -r $D@auto9")
 }
 
+// The commands stand for zrepl's, on the server that receives: a snapshot of each dataset by itself,
+// holds and bookmarks of its own, and pruning in batches.
+func TestFollowingAReplicaOfZrepls(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newPool(t), "")
+	s.config.Follow = "zrepl_*"
+	name := func(n int) string { return fmt.Sprintf("zrepl_20270106_1200%02d_000", n) }
+	s.shell("zfs create $P/sender; cd /$P/sender; echo same >same; echo 0 >f; zfs snapshot $P/sender@" + name(0) + "; zfs send $P/sender@" + name(0) + " | zfs receive -F $D; zfs set readonly=on $D")
+	f := follow(s, "zfs create -u -o farsnap:exclude=on $D/child; zfs snapshot $D/child@"+name(0))
+	first := f.last
+	for n := 1; n <= 2; n++ {
+		require.Equal(t, map[string]bool{"f": false}, f.step(fmt.Sprintf("echo %d >/$P/sender/f; zfs snapshot $P/sender@%[3]s; zfs bookmark $P/sender@%[2]s $P/sender#zrepl_CURSOR_%[1]d;"+
+			"zfs send -i $P/sender#zrepl_CURSOR_%[1]d $P/sender@%[3]s | zfs receive -s $D; zfs hold zrepl_last_received_J_job $D@%[3]s; zfs snapshot $D/child@%[3]s", n, name(n-1), name(n))))
+	}
+	prune := "zfs destroy $D@" + name(0) + "," + name(1)
+	s.shell("zfs release zrepl_last_received_J_job $D@" + name(1) + "; if " + prune + "; then exit 1; fi")
+	f.h.ReadAll(first)
+	held, err := s.driver.Held(t.Context())
+	require.NoError(t, err)
+	for _, h := range held {
+		require.NoError(t, s.driver.Release(t.Context(), h.UUID))
+	}
+	f.h.Restart(func() {})
+	require.Equal(t, "zrepl_last_received_J_job", s.shell(prune+"; zfs holds -H $D@"+name(2)+" | cut -f 2"))
+}
+
 func TestHeldSpaceIsWhatZFSWouldFree(t *testing.T) {
 	t.Parallel()
 	const mib = 1 << 20
@@ -365,20 +392,72 @@ func TestASnapshotMountsWhileOthersMountIt(t *testing.T) {
 	}
 }
 
+func setACL(path string) error {
+	const acl = "\x02\x00\x00\x00" + "\x01\x00\x06\x00\xff\xff\xff\xff" + "\x02\x00\x04\x00\x07\x00\x00\x00" +
+		"\x04\x00\x04\x00\xff\xff\xff\xff" + "\x10\x00\x04\x00\xff\xff\xff\xff" + "\x20\x00\x04\x00\xff\xff\xff\xff"
+	return unix.Setxattr(path, "system.posix_acl_access", []byte(acl), 0)
+}
+
+// A full quota lets ZFS empty an ACL, and then not write it. Each file here has another owner.
+func TestHalfWrittenACLsStopNothing(t *testing.T) {
+	t.Parallel()
+	f := follow(newSite(t, newPool(t), "-o xattr=dir"),
+		// The spacers give each directory a block of objects to itself, so that a change to one has no other read.
+		"mkdir spacers; for d in x x/y x/y/z a a/b a/b/c a/b/c/d a/b/c/d/e a/b/c/d/e/g w w/y w/y/z; do mkdir $d; (cd spacers; n=$(ls | wc -l); seq $n $((n+31)) | xargs touch); done;"+
+			"mkdir a/b/point; touch a/b/point/hidden; echo one >a/b/f; echo one >a/b/c/d/e/f; zfs create -o mountpoint=/$D/a/b/point $D/child")
+	whole, torn := f.last, []string{".", "a", "a/b", "a/b/f"}
+	for i, name := range torn {
+		require.NoError(t, os.Chown(f.live()+"/"+name, 1000+i, 0))
+		require.NoError(t, setACL(f.live()+"/"+name))
+	}
+	f.shell("zfs set userquota@0=1 $D; zpool sync $P")
+	for _, name := range torn {
+		require.ErrorIs(t, setACL(f.live()+"/"+name), unix.EDQUOT)
+	}
+	f.shell("zfs set userquota@0=none $D")
+
+	// Not even root can walk that, but it can a clone that ignores ACLs.
+	f.h.Truth = func(s driver.Snapshot) history.Tree {
+		f.shell(fmt.Sprintf("zfs clone -o acltype=off -o readonly=on $D@%s $P/clone; zfs clone -o readonly=on -o mountpoint=/$P/clone/a/b/point $D/child@%[1]s $P/point", f.nameOf(s)))
+		all, err := history.Walk("/" + f.pool + "/clone")
+		require.NoError(t, err)
+		f.shell("zfs destroy $P/point; zfs destroy $P/clone")
+		for name, node := range all {
+			if slices.Contains(torn, name) {
+				node.Xattrs = []tree.Xattr{{Name: tree.OmittedXattr, Value: "all"}}
+			}
+			all[name] = node
+		}
+		return all
+	}
+	// After each restart Linux has cached no names, so handles don't reach what is below a.
+	for _, script := range []string{
+		"", "touch a/b/c/d/e/new; chmod 700 a/b/c/d/e/g", "echo two >a/b/c/d/e/f; mv a/b/c/d/e/new a/b",
+		"mv a/b/c/d a; mv w x a/b/c; touch a/b/c/w/y/z/f a/b/c/x/y/z/f", "rm -r a/d",
+	} {
+		older := f.last
+		f.shell(script)
+		f.last = f.h.Take()
+		f.h.Restart(func() {})
+		f.h.Changes(older, f.last)
+	}
+	f.h.Restart(func() {})
+	require.True(t, regular(f.h.Changes(whole, f.last), f.last)["a/b/f"])
+	f.h.ReadAll(f.last)
+}
+
 // ZFS answers EIO for an ACL that the snapshot caught between being emptied and written.
 func TestAHalfWrittenACLCostsOnlyItsFile(t *testing.T) {
 	t.Parallel()
 	if *histories < 100 {
 		t.Skip("it takes luck, so it goes with -histories 100 or more")
 	}
-	const name, acl = "system.posix_acl_access", "\x02\x00\x00\x00" + "\x01\x00\x06\x00\xff\xff\xff\xff" + "\x02\x00\x04\x00\x07\x00\x00\x00" +
-		"\x04\x00\x04\x00\xff\xff\xff\xff" + "\x10\x00\x04\x00\xff\xff\xff\xff" + "\x20\x00\x04\x00\xff\xff\xff\xff"
 	f := follow(newSite(t, newPool(t), "-o xattr=dir"), "touch 0 1 2 3 4 5 6 7")
 	var setters []func() error
 	for i := range 8 {
 		setters = append(setters, func() (err error) {
 			for n := 0; n < 20 && err == nil; n++ {
-				err = unix.Setxattr(fmt.Sprint(f.live(), "/", i), name, []byte(acl), 0)
+				err = setACL(fmt.Sprint(f.live(), "/", i))
 			}
 			return err
 		})
