@@ -146,8 +146,27 @@ func TestEditedCopy(t *testing.T) {
 	}
 	require.NoError(t, h.Read(a, "t/kept"))
 	require.Equal(t, a.Files, h.Scan(a), "the listing stays as it was taken")
+	s.shell("cp -p snaps/1/t/b/f data/t/b/f")
 	b := h.Take()
-	require.True(t, h.Changes(a, b)[b.Inos["t/a/f"]].SameContents, "the checksums are of what it held then")
+	changes := h.Changes(a, b)
+	require.True(t, changes[b.Inos["t/a/f"]].SameContents, "the checksums are of what it held then")
+	require.Contains(t, changes, b.Inos["t/b/f"])
+	require.False(t, changes[b.Inos["t/b/f"]].SameContents, "it equals only what the older copy holds now")
+}
+
+func TestAnOlderCopyIsNeverAdopted(t *testing.T) {
+	t.Parallel()
+	s, h := copying(t)
+	s.shell("touch data/old; " + fmt.Sprintf(publish, "snaps/9") + "; sleep 0.02; ln -s 9 snaps/latest; touch snaps/notes data/f")
+	s.count = 9
+	ten := h.Take()
+	requireNothingNew(t, h)
+	h.Release(ten)
+	s.shell("rm -r snaps/10")
+	requireNothingNew(t, h)
+	h.Restart(func() {})
+	requireNothingNew(t, h)
+	require.FileExists(t, s.dir+"/snaps/9/old")
 }
 
 func TestUnfinishedCopyIsNotAdopted(t *testing.T) {
