@@ -339,3 +339,25 @@ func TestThePromisesHoldOnZFS(t *testing.T) {
 	defer showLogs(t, "/tmp/farsnap-check-*")
 	t.Log(farsnap(t, strings.Fields("lab check --source=zfs "+*checkFlags)...))
 }
+
+// These are the changelog's steps.
+func TestASiteMovesFromTheDirectoryDriver(t *testing.T) {
+	needSites(t)
+	l := labIn(newSite(t, newPool(t), ""), t.TempDir())
+	l.shell("echo one >f; zfs create $D/a; echo child >a/f; zfs snapshot -r $D@1")
+	l.up("--source=directory:" + l.live() + "/.zfs/snapshot/*")
+	t.Cleanup(func() { showLogs(t, l.dir); l.shell("farsnap lab down " + l.dir) })
+	farsnap(t, "warm", l.worker, "f")
+	farsnap(t, "lab", "kill", l.dir, "source")
+	cfg, err := config.Load(l.dir + "/source.toml")
+	require.NoError(t, err)
+	cfg.Source.Directory, cfg.Source.ZFS = nil, &l.config
+	require.NoError(t, cfg.Save(l.dir+"/source.toml"))
+	l.shell("echo two >f")
+	farsnap(t, "lab", "start", l.dir, "source")
+	l.snapshot()
+	fresh := l.mount("fresh")
+	l.reads(fresh+"/f", "two")
+	l.reads(fresh+"/a/f", "child")
+	farsnap(t, "verify", l.source)
+}
