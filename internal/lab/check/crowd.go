@@ -128,7 +128,8 @@ func (o Crowd) Run(ctx context.Context, c *lab.Cluster, path string, out io.Writ
 				fmt.Fprintln(out, crowdFollows)
 				close(led)
 			}
-			if <-led; v.Late {
+			<-led
+			if v.Late {
 				<-released
 			}
 			p.readSmall(w, crowdFiles)

@@ -110,7 +110,8 @@ func (r *rig) retire(ctx context.Context, store string) (func() error, error) {
 func (r *rig) retireNode(ctx context.Context, who string, dead bool) error {
 	r.say("  retire %s; it is dead: %v", who, dead)
 	args := []string{"retire", who, fmt.Sprint("--dead=", dead)}
-	if r.mayEnd[who] = true; dead {
+	r.mayEnd[who] = true
+	if dead {
 		if err := r.kill(who); err != nil {
 			return err
 		}

@@ -151,7 +151,8 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 	tick = time.AfterFunc(heartbeatInterval, func() {
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
-		if silent, waited = silent+heartbeatInterval, waited+heartbeatInterval; p.signs != signs {
+		silent, waited = silent+heartbeatInterval, waited+heartbeatInterval
+		if p.signs != signs {
 			silent, signs = 0, p.signs
 		}
 		stall := (minStall + ps.took) * time.Duration(2+min(level, maxLevel)) / 2
@@ -169,7 +170,8 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 	return ps.network.Fetch(ctx, p.Peer, request, func(sending bool) {
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
-		if p.signs++; sending && level > 0 { // Nothing further up excuses it now.
+		p.signs++
+		if sending && level > 0 { // Nothing further up excuses it now.
 			level, waited = 0, 0
 		}
 	})
