@@ -98,7 +98,7 @@ func Run(t *testing.T, subject Subject, h History) {
 		require.NoError(t, err)
 		t.Logf("%s: seed %d, snapshot %d: %q", time.Now().Format(time.TimeOnly), h.Seed, round+2, done)
 		r.publish()
-		r.Lab.Run(lab.Source, "snapshot", "--wait")
+		r.Run(lab.Source, "snapshot", "--wait")
 		r.pinHead(round + 2)
 		if len(r.pins) > maxPins {
 			r.unpin(r.pins[r.rand.IntN(maxPins)])
@@ -111,7 +111,7 @@ func Run(t *testing.T, subject Subject, h History) {
 	for _, p := range r.pins {
 		r.readAll(p)
 	}
-	r.Lab.Run("catalog-0", "verify", "--contents")
+	r.Run("catalog-0", "verify", "--contents")
 	r.unpinOld()
 	for _, what := range wanted {
 		require.Eventually(t, func() bool { return r.bytes(what) > 0 }, timeout, 50*time.Millisecond, "nothing was %s", what)
@@ -134,7 +134,7 @@ func (r *run) pinHead(number int) *pin {
 		p.files[e.Name()], err = os.ReadFile(filepath.Join(r.Live, e.Name()))
 		require.NoError(r.t, err)
 	}
-	r.Lab.Run("worker-0", "mount", p.mount, "--pin", p.name)
+	r.Run("worker-0", "mount", p.mount, "--pin", p.name)
 	r.t.Cleanup(func() { _ = r.Command("worker-0", "unmount", p.mount).Run() }) // unpin may have done so.
 	r.pins = append(r.pins, p)
 	r.checkHoles(p)
@@ -142,8 +142,8 @@ func (r *run) pinHead(number int) *pin {
 }
 
 func (r *run) unpin(p *pin) {
-	r.Lab.Run("worker-0", "unmount", p.mount)
-	r.Lab.Run("worker-0", "unpin", p.name)
+	r.Run("worker-0", "unmount", p.mount)
+	r.Run("worker-0", "unpin", p.name)
 	r.pins = slices.DeleteFunc(r.pins, func(other *pin) bool { return other == p })
 }
 
@@ -207,7 +207,7 @@ func (r *run) readSome() {
 func (r *run) evictSome() {
 	r.readSome()
 	p := r.pins[r.rand.IntN(len(r.pins))]
-	r.Lab.Run("worker-0", "evict", "--pin", p.name, slices.Sorted(maps.Keys(p.files))[r.rand.IntN(files)])
+	r.Run("worker-0", "evict", "--pin", p.name, slices.Sorted(maps.Keys(p.files))[r.rand.IntN(files)])
 	r.readAll(r.pins[r.rand.IntN(len(r.pins))])
 }
 
@@ -240,7 +240,7 @@ func (r *run) evacuate() {
 		return r.Program().Run(r.t.Context(), r.SourceConfig(), &holds, "holds") == nil && len(holds) == 1
 	}, timeout, 100*time.Millisecond, "the old holds stay")
 	for _, p := range r.pins {
-		r.Lab.Run("worker-0", "evict", "--pin", p.name, "/")
+		r.Run("worker-0", "evict", "--pin", p.name, "/")
 	}
 	for _, p := range r.pins {
 		r.readAll(p)
