@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
@@ -53,7 +54,34 @@ func (s *Site) Lists() pb.ListsClient { return pb.NewListsClient(s) }
 type firstCatalog struct{ *Site }
 
 func (f firstCatalog) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	if method == pb.Lists_Blocks_FullMethodName {
+		return f.hedged(ctx, method, request, reply.(proto.Message), options)
+	}
 	return f.invoke(ctx, 0, method, request, reply, options)
+}
+
+// hedged also asks the second node if the first is late, and takes its answer unless that is an
+// error. Every pack needs such a call, so a wait for the detector would stall a whole feed, and
+// each worker would give up its sound parents.
+func (f firstCatalog) hedged(ctx context.Context, method string, request any, reply proto.Message, options []grpc.CallOption) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	copied, fromSecond := reply.ProtoReflect().New().Interface(), make(chan struct{})
+	defer time.AfterFunc(hedgeSlack, func() {
+		if nodes := f.layout.Load().preferred(0, method); len(nodes) > 1 && nodes[1].conn.Invoke(ctx, method, request, copied, options...) == nil {
+			close(fromSecond)
+			cancel()
+		}
+	}).Stop()
+	err := f.invoke(ctx, 0, method, request, reply, options)
+	select {
+	case <-fromSecond:
+		proto.Reset(reply)
+		proto.Merge(reply, copied)
+		return nil
+	default:
+		return err
+	}
 }
 
 func (s *Site) invoke(ctx context.Context, spread int, method string, request, reply any, options []grpc.CallOption) error {

@@ -4,9 +4,12 @@ import (
 	"context"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
@@ -52,4 +55,39 @@ func TestWorkersAgreeOnAKeysNodeAndSpreadWithoutOne(t *testing.T) {
 		}
 		assert.Len(t, used, 3)
 	})
+}
+
+// listsOf says how large a crowd is, or with zero that it lacks the list.
+type listsOf struct {
+	pb.UnimplementedListsServer
+	crowd int32
+}
+
+func (l listsOf) Blocks(context.Context, *pb.Segment) (*pb.SegmentBlocks, error) {
+	if l.crowd == 0 {
+		return nil, status.Error(codes.NotFound, "no such list")
+	}
+	return &pb.SegmentBlocks{Crowd: l.crowd}, nil
+}
+
+func TestALateHomeNodeDelaysNoPackWhoseListHasACopy(t *testing.T) {
+	t.Parallel()
+	const late = time.Second
+	for second, want := range map[int32]int32{2: 2, 0: 1} {
+		simulate(t, func(t *testing.T, n *network) {
+			serve := func(crowd int32) *host {
+				server := n.ca.Identity(pki.Catalog).NewServer()
+				server.Register(&pb.Lists_ServiceDesc, listsOf{crowd: crowd}, wire.Access{"Blocks": {pki.Worker}})
+				return n.serve(server)
+			}
+			home := serve(1)
+			time.AfterFunc(late, home.pause())
+			defer time.Sleep(late)
+			began := time.Now()
+			reply, err := n.connect(home.address, serve(second).address).HomeLists().Blocks(t.Context(), &pb.Segment{})
+			require.NoError(t, err)
+			assert.Equal(t, want, reply.Crowd)
+			assert.Equal(t, second != 0, time.Since(began) < late)
+		})
+	}
 }
