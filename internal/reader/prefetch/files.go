@@ -55,6 +55,7 @@ type Files struct {
 	states    *lru.Cache[tree.Ino, *fileState]
 	nearLimit int64
 
+	now          time.Time
 	reads        int64
 	parts        parts
 	ledger       ledger
@@ -101,6 +102,9 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	if !r.head {
 		likely, known = f.parts.likelyEnd(r)
 	}
+	if limit := r.end + r.pace.window(); state.cold {
+		to.near, to.far = min(to.near, limit), min(to.far, limit)
+	}
 	step, farStep := int64(nearStep), (to.far-r.end)/8
 	if known {
 		// A run's likely end is worth a call, however little is left.
@@ -145,6 +149,7 @@ func (f *Files) ReadListed(file File, start, end int64) {
 func (f *Files) note(file File, state *fileState, start, end int64) *run {
 	f.reads++
 	r := state.extend(start, end, f.reads, f.leftOpenings < maxLeftOpenings || file.Eager || file.Size <= opening)
+	r.pace.add(f.now, end-start)
 	state.noteCopy()
 	fresh := f.ledger.read(file.Stub, start, end)
 	state.read += fresh

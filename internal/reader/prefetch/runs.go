@@ -67,6 +67,7 @@ type run struct {
 	copyEnd     int64 // where it ends, if noteCopy has taken it for a memcpy
 	firstLength int64 // of its first read
 	first, last int64 // the view's count of reads at those of this run
+	pace        pace
 }
 
 func (r *run) length() int64 { return r.end - r.start }

@@ -374,3 +374,18 @@ func TestWaitsThatOverlapCountOnce(t *testing.T) {
 	s.noteWait(now.Add(time.Second), trip)
 	assert.Equal(t, 2*worth(trip), s.earned)
 }
+
+func TestAColdStreamsWindowsFollowItsRate(t *testing.T) {
+	ahead := func(perRead time.Duration) int64 {
+		j, file := newJob(), fileOf(1, 1<<40)
+		now := j.now
+		for at := int64(0); at < 200<<20; at += kernelRead {
+			now = now.Add(perRead)
+			j.At(now)
+			j.readOnce(file, at, at+kernelRead)
+		}
+		return j.unread()
+	}
+	assert.Greater(t, ahead(time.Millisecond), int64(maxFar/4*3), "at 130 MB/s")
+	assert.LessOrEqual(t, ahead(400*time.Millisecond), int64(4<<20), "at 0.3 MB/s")
+}

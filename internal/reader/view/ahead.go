@@ -45,12 +45,13 @@ func (v *View) describe(file *tree.Entry) prefetch.File {
 }
 
 // readAhead notes a read, and returns its class. A reading list fetches ahead of one that is listed.
-func (v *View) readAhead(file prefetch.File, start, end int64, listed bool) pb.Class {
+func (v *View) readAhead(file prefetch.File, start, end int64, listed bool, now time.Time) pb.Class {
 	if file.Size <= block.Size {
 		return pb.Class_CLASS_WAITED
 	}
 	v.files.Lock()
 	defer v.files.Unlock()
+	v.files.At(now)
 	if listed {
 		v.files.ReadListed(file, start, end)
 	} else if v.files.Read(file, start, end, v.files.fetch) {

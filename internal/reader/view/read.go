@@ -59,7 +59,8 @@ func (r *demand) run(ctx context.Context) error {
 	v.budget.Earn(int64(len(r.into)))
 	ids := block.Span(make([]block.ID, 0, maxDemand/block.Size+1), r.file.Stub, r.offset, end)
 	var listed bool
-	if r.first, listed = v.noteRead(ids, time.Now()); r.first {
+	now := time.Now()
+	if r.first, listed = v.noteRead(ids, now); r.first {
 		v.fills.noteOpened(r.file.Ino)
 	}
 	if !listed && r.file.Size > block.Size {
@@ -67,7 +68,7 @@ func (r *demand) run(ctx context.Context) error {
 		v.awaitList(ctx, last)
 		listed = v.onList(last)
 	}
-	r.class = v.readAhead(r.file, r.offset, end, listed)
+	r.class = v.readAhead(r.file, r.offset, end, listed, now)
 	var lacking []block.ID
 	for _, id := range ids {
 		if found, err := r.fromCache(id); err != nil {
