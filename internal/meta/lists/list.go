@@ -1,6 +1,7 @@
 package lists
 
 import (
+	"farsnap/internal/base/x"
 	"maps"
 	"slices"
 	"time"
@@ -176,7 +177,7 @@ func (l *readingList) lacks(cursor int64) bool {
 func (l *readingList) mayExtend(r *pb.PathReport, blocks int, now time.Time) bool {
 	if r.Front || blocks >= list.Strays || l.liveFor(now) == 0 {
 		return true
-	} else if now.Sub(l.challenged) < challengeInterval {
+	} else if now.Sub(l.challenged) < challengeInterval || int(l.crowd) < x.Int("challenge", 0) {
 		return false
 	}
 	l.challenged = now
@@ -191,7 +192,7 @@ func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time
 	for _, f := range l.fronts {
 		sameJob, sameUser, lookingAhead = sameJob || f.job == r.Job, sameUser || f.user == r.User, lookingAhead || f.lookAhead
 	}
-	wanted := len(l.fronts) < min(racingFronts, 1+int(l.crowd)/viewsPerFront) && !sameJob || len(l.fronts) < maxFronts && !sameUser || r.LookAhead && !lookingAhead
+	wanted := len(l.fronts) < min(x.Int("racing", racingFronts), 1+int(l.crowd)/viewsPerFront) && !sameJob || len(l.fronts) < maxFronts && !sameUser || r.LookAhead && !lookingAhead
 	// On a list that nobody is extending, a view near the end needs the last segments.
 	lag := len(l.marks) - cursor
 	near := lag == 0 || lag < list.Reach && len(l.fronts) > 0
