@@ -1,7 +1,6 @@
 package lists
 
 import (
-	"farsnap/internal/base/x"
 	"maps"
 	"slices"
 	"time"
@@ -177,7 +176,7 @@ func (l *readingList) lacks(cursor int64) bool {
 func (l *readingList) mayExtend(r *pb.PathReport, blocks int, now time.Time) bool {
 	if r.Front || blocks >= list.Strays || l.liveFor(now) == 0 {
 		return true
-	} else if now.Sub(l.challenged) < challengeInterval || int(l.crowd) < x.Int("challenge", 0) {
+	} else if now.Sub(l.challenged) < challengeInterval {
 		return false
 	}
 	l.challenged = now
@@ -192,7 +191,7 @@ func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time
 	for _, f := range l.fronts {
 		sameJob, sameUser, lookingAhead = sameJob || f.job == r.Job, sameUser || f.user == r.User, lookingAhead || f.lookAhead
 	}
-	wanted := len(l.fronts) < min(x.Int("racing", racingFronts), 1+int(l.crowd)/viewsPerFront) && !sameJob || len(l.fronts) < maxFronts && !sameUser || r.LookAhead && !lookingAhead
+	wanted := len(l.fronts) < min(racingFronts, 1+int(l.crowd)/viewsPerFront) && !sameJob || len(l.fronts) < maxFronts && !sameUser || r.LookAhead && !lookingAhead
 	// On a list that nobody is extending, a view near the end needs the last segments.
 	lag := len(l.marks) - cursor
 	near := lag == 0 || lag < list.Reach && len(l.fronts) > 0

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"farsnap/internal/base/x"
 	"runtime"
 	"slices"
 	"sync"
@@ -119,7 +118,7 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 		_, _ = r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_WAITED, Job: job}, outcome.Missing, add) // What is late is left out.
 	}
 	// Every follower waits for every pack, so a store that is behind doesn't add to its queue.
-	if int(reply.Crowd) >= x.Int("reseal", resealCrowd) && r.resealing.TryAcquire(1) {
+	if reply.Crowd >= resealCrowd && r.resealing.TryAcquire(1) {
 		for i := range frames {
 			frames[i] = forMany(frames[i])
 		}

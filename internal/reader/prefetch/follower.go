@@ -1,7 +1,6 @@
 package prefetch
 
 import (
-	"farsnap/internal/base/x"
 	"time"
 
 	"farsnap/internal/model/block"
@@ -188,9 +187,6 @@ func (f *Follower) Missed(id block.ID, m Miss) Miss {
 	switch m.Crowd = 1; {
 	case f.reports.front:
 		m.Crowd = f.crowd
-		if x.On("fork") && len(f.seen) > 1024 && time.Since(f.reports.since) < time.Second {
-			m.Crowd = 1
-		}
 	case f.list != 0 && (w.live || w.hits >= list.Strays) && len(f.path) < list.Strays:
 		m.Following = true
 		if w.newest > 0 && id.Stub.Version.Number > w.newest {

@@ -1,7 +1,6 @@
 package view
 
 import (
-	"farsnap/internal/base/x"
 	"math"
 	"slices"
 	"sync"
@@ -98,9 +97,6 @@ func (v *View) planFills() {
 		f.Unlock()
 		if chosen {
 			v.background.Go(func() {
-				if x.On("thin") {
-					fill.HydrateOnly = fill.HydrateOnly || v.stats.list.readBlocks.Load() > 1024
-				}
 				brought := b.run(fill)
 				f.Lock()
 				defer f.Unlock()
