@@ -50,8 +50,8 @@ See [the manifest](damaged-manifest.md#a-manifest-that-replaces-another).
 
 ## The code since 0.1.0
 
-This second reading was beside Linux 6.12.124 (Debian's) and Slurm's development branch (26.11). The ZFS driver wasn't part of it. For Go's libraries (crypto/tls, gRPC, zstd,
-LZ4, Pebble) I read only our side, against their documented behaviour as I know it. The quorum makes no new call to etcd or raft.
+This second reading was beside Linux 6.12.124 (Debian's) and Slurm's development branch (26.11). The ZFS driver wasn't part of it. Of Go 1.26, gRPC 1.85, Pebble 2.1.7
+and the compressors I read only the functions named below. The quorum makes no new call to etcd or raft.
 
 ### FUSE
 
@@ -80,9 +80,9 @@ The same code compared a wait channel's name exactly, though compilers add suffi
 | `SEEK_HOLE` in a snapshot reports only zeros, during deduplication too | `find_desired_extent`, `btrfs_file_llseek` | Holds: it takes the inode's and the extents' locks. Preallocated space counts as a hole |
 | The sync ioctl waits for direct writes, in every subvolume | `btrfs_sync_fs`, `btrfs_wait_ordered_roots` | Holds, but for the window below |
 | slurmstepd's stderr becomes its first task's; the hooks' order; the items that we ask for | `mgr.c`, `io.c`, `spank.h` | Hold |
-| A direct connection's end is never taken for the end of a call; gRPC leaves a dispatched connection alone | `wire/direct*.go` | Hold |
-| Decoders may write past their output, up to the slice's capacity | `view/read.go`, `unpack.go` | Holds: the capacity is cut to the caller's length |
-| Ingested tables don't overlap; a `NoSync` write is covered by a later synced one | `catalog/writer.go`, `directory/record.go` | Hold |
+| A direct connection's end is never taken for the end of a call; gRPC leaves a dispatched connection alone | `tls.Conn.readRecordOrCCS`, `negotiateALPN`; gRPC's `NewServerTransport`, `stop` | Hold |
+| Decoders may write past their output, up to the slice's capacity | `zstd.Decoder.DecodeAll`, `s2.Decode` | Holds: the capacity is cut to the caller's length |
+| Ingested tables don't overlap; a `NoSync` write is covered by a later synced one | Pebble's `ingest.go`, `LogData` | Hold |
 
 A direct write to a `nodatacow` file decides to overwrite in place, reserves metadata, and only then becomes something that a sync waits for
 (`btrfs_get_blocks_direct_write`). It doesn't take the snapshot lock. One that stalled in that reservation through both the snapshot and our sync could still land in the
