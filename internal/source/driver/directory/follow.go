@@ -103,5 +103,7 @@ func isHidden(pattern, path string) bool {
 // Space implements driver.Driver. What snapshots cost isn't known.
 func (d *Driver) Space(context.Context) (driver.Space, error) {
 	// A snapshot may be a mount of its own, so ask where the pattern starts.
-	return driver.SpaceOf(d.base())
+	// ZFS answers only outside .zfs.
+	dir, _, _ := strings.Cut(d.base()+"/", "/.zfs/")
+	return driver.SpaceOf(filepath.Clean(dir + "/"))
 }
