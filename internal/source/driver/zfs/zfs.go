@@ -33,8 +33,9 @@ const (
 )
 
 const (
-	versionFile = "/sys/module/zfs/version"
-	tidyPeriod  = time.Second
+	versionFile  = "/sys/module/zfs/version"
+	tidyPeriod   = time.Second
+	closeTimeout = 30 * time.Second
 )
 
 // Driver implements driver.Driver.
@@ -176,11 +177,25 @@ func (d *Driver) Close() error {
 	d.stop()
 	d.tasks.Wait()
 	d.mounts.close(func(*mount) bool { return true })
+	d.tidyForClose()
 	err := d.device.file.Close()
 	if d.lock != nil {
 		err = errors.Join(err, d.lock.Close())
 	}
 	return err
+}
+
+// tidyForClose destroys what would otherwise wait for a Take that may never come. A snapshot can
+// still be busy with the mounts of a source that has just been killed.
+func (d *Driver) tidyForClose() {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	d.sweep(ctx)
+	for d.finishReleases(ctx) == nil && len(d.going) > 0 && ctx.Err() == nil {
+		monitor.Sleep(ctx, tidyPeriod)
+	}
 }
 
 // UseCatalog implements driver.CatalogUser.

@@ -374,6 +374,25 @@ func TestTheDirectoryDriverOutlivesAutomounts(t *testing.T) {
 	s.shell("umount -l .zfs/snapshot/1 .zfs/snapshot/2")
 	h.Changes(b, h.Take())
 	h.ReadAll(a)
+	space, err := h.Driver.Space(t.Context())
+	require.NoError(t, err)
+	require.Positive(t, space.Free)
+}
+
+// After `lab down`, no Take follows that could destroy them.
+func TestCloseLeavesNoLeftovers(t *testing.T) {
+	t.Parallel()
+	f := follow(newSite(t, newPool(t), ""), "echo one >f")
+	f.h.Restart(func() {
+		f.shell("zfs snapshot -o farsnap:made-by=" + f.driver.owner + " $D@farsnap-" + f.driver.owner + "-1")
+	})
+	r, err := f.driver.Open(t.Context(), f.last.UUID, f.last.Ref("f"))
+	require.NoError(t, err)
+	f.driver.stop() // It then tidies nothing by itself.
+	f.h.Release(f.last)
+	require.Len(t, f.snapshots(), 2)
+	require.NoError(t, r.Close())
+	f.h.Restart(func() { require.Empty(t, f.snapshots()) })
 }
 
 func TestASnapshotMountsWhileOthersMountIt(t *testing.T) {
