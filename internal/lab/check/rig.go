@@ -132,11 +132,11 @@ func (r *rig) build(ctx context.Context) (err error) {
 		}
 	}
 	r.undo(func() error { return r.lab.Stop(lab.All) })
-	ctx, cancel := context.WithTimeout(ctx, healTimeout)
+	first, cancel := context.WithTimeout(ctx, healTimeout)
 	defer cancel()
-	if err := r.lab.Start(ctx, lab.All); err != nil {
+	if err := r.lab.Start(first, lab.All); err != nil {
 		return err
-	} else if err := r.lab.AwaitSnapshot(ctx, 1); err != nil {
+	} else if err := r.lab.AwaitSnapshot(first, 1); err != nil {
 		return err
 	}
 	if r.options.Source == btrfsSource || r.options.Source == zfsSource {
@@ -146,7 +146,9 @@ func (r *rig) build(ctx context.Context) (err error) {
 	if err := r.settle(ctx); err != nil {
 		return err
 	}
-	reply, err := r.site.Control().Head(ctx, &pb.HeadRequest{})
+	asking, cancel := context.WithTimeout(ctx, healTimeout)
+	defer cancel()
+	reply, err := r.site.Control().Head(asking, &pb.HeadRequest{})
 	if err != nil {
 		return err
 	}
