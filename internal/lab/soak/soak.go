@@ -96,11 +96,11 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
 	r.say("%d jobs on %d files, with seed %d, in %s.", r.Jobs, r.Files, r.Seed, dir)
-	if err = errors.Join(r.run(ctx), r.cluster.Down()); err != nil {
+	if err = errors.Join(r.run(ctx), r.cluster.Down()); err != nil && ctx.Err() == nil {
 		r.say("The lab's logs are in %s.", filepath.Dir(r.cluster.Log(lab.Source)))
 		return &r.report, err
 	}
-	return &r.report, os.RemoveAll(dir)
+	return &r.report, errors.Join(err, os.RemoveAll(dir))
 }
 
 func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Progress, format+"\n", args...) }

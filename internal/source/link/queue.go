@@ -156,8 +156,14 @@ func (s *Server) enqueueBlockLocked(r *request, class pb.Class, o owner, now tim
 	r.session.requests[r.ticket] = r
 	s.queued++
 	if class == pb.Class_CLASS_AHEAD {
-		s.streamed[r.id] = r
+		s.streamed[streamKey{r.owner, r.id}] = r
 	}
+}
+
+// streamKey has the job, since a restarted store may ask for one job what its stand-in has asked for another.
+type streamKey struct {
+	owner
+	id block.ID
 }
 
 // earliestLocked returns the block that takes r's turn: the first of the run that its job has
@@ -169,7 +175,7 @@ func (s *Server) earliestLocked(r *request, now time.Time) *request {
 	}
 	for id, last := r.id, r.id.Index; id.Index > 0 && last-id.Index < runGap; {
 		id.Index--
-		if earlier := s.streamed[id]; earlier != nil && earlier.owner == r.owner {
+		if earlier := s.streamed[streamKey{r.owner, id}]; earlier != nil {
 			last = id.Index
 			if earlier.session.room() > 0 && earlier.session.diskRoom() > 0 {
 				r = earlier
@@ -198,8 +204,8 @@ func (s *Server) dequeueLocked(r *request) {
 	if r.session != nil {
 		delete(r.session.requests, r.ticket)
 		s.queued--
-		if s.streamed[r.id] == r {
-			delete(s.streamed, r.id)
+		if key := (streamKey{r.owner, r.id}); s.streamed[key] == r {
+			delete(s.streamed, key)
 		}
 	}
 }

@@ -310,13 +310,13 @@ func TestAQueuedStreamGoesInTheFilesOrder(t *testing.T) {
 	d.session.lanes = []*lane{{}} // so that it has room
 	blocks := fileBlocks(noise, 1, 100<<20)
 	d.ask(ahead, "job", slices.Concat(blocks[140:150], blocks[100:120], blocks[20:30]))
-	d.ask(ahead, "other", blocks[99:100])
-	front := d.streamed[blocks[140]]
+	d.ask(ahead, "other", blocks[99:101])
+	front := d.session.requests[1]
 	assert.Same(t, front, d.earliestLocked(front, front.since), "a short queue isn't searched")
 	for _, want := range slices.Concat(blocks[100:120], blocks[140:141]) {
 		r := d.earliestLocked(front, front.since.Add(sortAfter))
 		require.Equal(t, want, r.id)
 		d.dequeueLocked(r)
 	}
-	assert.Len(t, d.streamed, 9+10+1)
+	assert.Len(t, d.streamed, 9+10+2)
 }
