@@ -73,12 +73,14 @@ func (s *server) work(device uintptr) {
 	defer b.release()
 	c, asked := &call{server: s}, time.Now()
 	var t turn
+	var l lingerer
 	defer t.take(0)
 	for {
 		if time.Since(asked) > turnInterval {
 			t.take(s.fs.view.Turn())
 			asked = time.Now()
 		}
+		l.linger(device)
 		size, errno := goruntime.Read(device, b.request[:])
 		if errno == unix.ENODEV || errno == unix.EPERM {
 			s.fs.end()
@@ -88,6 +90,7 @@ func (s *server) work(device uintptr) {
 		}
 		s.idle.Add(-1)
 		s.fs.requests.Add(1)
+		l.note(as[fuse.ReadIn](b.request[:]))
 		wantedIdle := int32(1)
 		if s.parallel(as[fuse.ReadIn](b.request[:])) {
 			s.ensureIdle()
