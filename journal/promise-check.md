@@ -428,6 +428,64 @@ Each had `--for 8m`, on a 32-core machine at load averages of 90 to 400. Faults 
 | The tests of growing timeouts | Gone with the mechanism; `TestEarlierPausesDoNotLengthenTheTimeout` and `TestCallsOutliveAWrongVerdict` hold their promises |
 | Relays, neighbours and trails | Their promises are in the tests of feeds and lists |
 
+## The check before the second release
+
+The promises were listed afresh from the brief, the invariants and the manual, and then compared with the checks. Five had no check under faults, or one that couldn't fail.
+
+| Gap | Now |
+|---|---|
+| `hints-only` passed with a child that never leaves a silent parent. One spoiled agent of 14 is seldom the one that a child waits for | `bad-parents` spoils every possible parent before the children start. MUTATION |
+| No list was ever wrong, only stale or damaged | `wrong-lists` |
+| No node was retired, or replaced under an old pin | `retire` |
+| No file over 1 MiB was ever patched, so no block was reused | Two are patched every second, and a run fails unless the stores reuse 1 MiB |
+| `status` wasn't asked | `outage`, and a clean report at the end |
+
+`bad-parents` at first didn't count if a store had evicted meanwhile, since a cold read may fairly be slow. On a synthetic source one always has, so it now always counts.
+The package's test leaves out `bad-parents` and `wrong-lists`, which are long and judge by the clock. Clients on separate machines had no crowds; they now meet by the clock.
+
+### A store that took itself for the whole site
+
+The first run (btrfs, seed 3675014062) failed `pinned-stays` on one read. It came 0.8 s after all catalog nodes had been wiped, and was told that an evacuated block was gone.
+Wiped catalog nodes list a store only once it has enrolled again. The first to do so owned every block, found no other store to search, and passed on the source's refusal. The window
+lasts as long as the other stores stay down. With two of three down, a test lost 7 files of a pin. The fault had passed in every earlier run, because its own probe reads only after the site has settled.
+
+| Option | Verdict |
+|---|---|
+| Call nothing gone for a minute after the catalog nodes start | It doesn't cover a store that is down for longer |
+| The same for all of the grace after a restore | Reads under a broken hold would hang for a day |
+| Put the list of stores in the witnesses' record, and have the leader enrol them | One store's certificate could then enrol any address, and a stale record would bring back retired stores |
+| Each store keeps its own list, and still searches those that a new epoch lacks | Chosen, and the only one built. It costs one small file. Nobody can retire an unlisted store, so it is given up after a pin lifetime |
+
+A store whose own disk is lost together with all catalog nodes has no list, and can still answer too soon.
+
+### Each recovery with each long-lived state
+
+A script set up five states at once, on btrfs: an evacuated pin with no view, a pin that only a queued job names (with stand-ins for `squeue` and `scontrol`), a saved reading list,
+a file whose blocks had been reused, and a mount. It then overwrote their files with size and mtime kept, made one recovery, waited out the pin lifetime, compared every byte, and looked for leaks.
+
+| Recovery | Result |
+|---|---|
+| `source.dir` wiped or restored; each store wiped or restored in turn | All right |
+| All catalog nodes wiped or restored | All right, but an ended name gave a new tree, since no witness knows ended names. The manual now says so |
+| All six nodes retired in turn; two catalog nodes and a store retired as dead | All right |
+| An upgrade from 0.1.0, also with `source.dir` wiped | All right |
+| A takeover, after `source.dir` and every hold were deleted | The evacuated pin was whole. Cold files of the others gave `EIO`, and `status` named those jobs |
+| `source.dir` and all catalog nodes wiped, or restored, at once | No wrong byte, but replication stopped at the first number that a lost pin also had, and `status` said that it would catch up. Ending the pins and `dismiss` mended it. Left so, with the steps in the manual: no copy of those trees exists |
+
+A patch of 100 bytes to a file of 24 MiB cost about 0.3 MB on the link after each recovery that left a working site. Six of the recoveries were repeated on the `directory` driver, without evacuation, with the same results.
+
+One ordinary user then tried 40 commands against another's pin, mount and private directory. Each was refused, with the same answer for names that exist and names that don't.
+With the link cut, 16 views that each left 500 read-aheads waiting added 200 MB to the agent, and another user's job still read hydrated files.
+
+The changelog's upgrade was followed on daemons that 0.1.0's `init` had set up, under a running job. The job and the mounts came through. But feeds stayed off, as no step restarted the agents after
+their config changed, and an old `mount --subtree` still showed a private directory to another user. Both are steps now, as is building the Slurm plug-in.
+
+### Runs that a stalled machine spoiled
+
+These ran on a 32-core machine at load averages of 500 to 800. Synthetic seed 2838826553 failed `recovers`: a crowd took 141 s, of which 70 s went on three reads in a row. In that same minute a store
+reported a stuck write, another run's catalog nodes lost their majority, and an unrelated test's read timed out, so the machine's disk is the likely cause. A `directory` run (seed 3017798697) failed `hints-only` while the machine was out of memory.
+No limit was changed. Without such stalls, crowds there still took up to 80 s, most of it for a cold stream on a link that look-ahead and evacuation kept full.
+
 ## Runs before release 0.1.0
 
 These had 14 checks, and the read path of that release.
@@ -555,6 +613,10 @@ Each of the rest has a round to itself.
 | Kind | What happens |
 |---|---|
 | `bad-front`, `bad-parent` | The agent that leads a crowd, or one that is seen to feed another, is killed, paused or made to crawl |
+| `bad-parents` | Twelve agents finish a crowd's reading, and are all killed, paused or made to crawl. Only then do the other two and the library clients start, on the same pin |
+| `wrong-lists` | A crowd leaves a list. In every saved list, a third of the blocks are then swapped and a third made to name contents that never were. The crowd runs again |
+| `outage` | A store, a catalog node and the source are killed or paused, until `status` names all three |
+| `retire` | Under an evacuated pin, each catalog node is retired, dead or alive, and returns empty. A store is then retired, and it and another lose their disks at once |
 | `break-holds` | `farsnap holds break`, for the oldest hold or for all. An old pin's files are then evicted and read; the fault counts only if a read fails |
 | `eviction` | A store restarts with 8 MiB; the fault counts once it has evicted |
 | `evacuation` | The source gets a budget that nothing fits, or under `directory` loses most of its free space, for 25 s or more. Once an old pin is evacuated, its files are evicted and read |
@@ -581,12 +643,13 @@ The manual gives only the promises.
 | `browses-offline` | Browsing and new jobs go on without the source | After a blackout, with the link still cut, a new pin doesn't open, or a listing or `stat` fails |
 | `pinned-stays` | A live pin stays readable, through evacuation and the loss of all catalog nodes | A call fails without one of the reasons below |
 | `jobs-start` | A new view opens, or waits | One fails, though nobody ended its pin and its agent wasn't killed |
-| `hints-only` | A reading list or a feed can cost only time | The rest of a crowd doesn't finish in two minutes while its front or a parent stays dead, paused or crawling |
+| `hints-only` | A reading list or a feed can cost only time | The rest of a crowd doesn't finish in two minutes while its front or parents stay dead, paused or crawling, or its list is wrong. Or one read takes over 15 s behind `bad-parents` |
 | `users-apart` | No user stops another, or joins or ends another's private pin | One of the users' faults has that effect |
+| `true-status` | `status` names what is down, and nothing once all is well | It doesn't name all of an `outage` within a minute, or still has a problem two minutes after `no-leak` |
 | `no-crash` | One node's fault stops no other | A daemon ends by itself, unless its own disk is full or damaged |
 | `recovers` | No operator is needed | Two minutes after healing, a catalog node lacks a new snapshot or doesn't vote, a store is still repairing, a call still waits, or a client can't read a new view |
 | `no-leak` | Retention ends with the jobs | A pin lifetime and two minutes after the last job, there is still a pin or more than three holds. Or, in two more minutes, a catalog node is never down to five trees, or a store still has evacuated data or more than its capacity |
-| `enough-load` | The run meant something | It lacks 500 calls of each kind, three snapshots, or a kind of fault; or over a tenth of the calls couldn't be judged. Or under 1 MiB came from other workers, or by streams, lists or a file's feed to mounts or the library, with look-ahead or without |
+| `enough-load` | The run meant something | It lacks 500 calls of each kind, three snapshots, or a kind of fault; or over a tenth of the calls couldn't be judged. Or under 1 MiB came from other workers, or by streams, lists or a file's feed to mounts or the library, with look-ahead or without; or, on a real file system, by reuse |
 
 A call may fail, though never answer wrongly, only for these reasons. The report counts each.
 
