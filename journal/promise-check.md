@@ -434,7 +434,7 @@ The promises were listed afresh from the brief, the invariants and the manual, a
 
 | Gap | Now |
 |---|---|
-| `hints-only` passed with a child that never leaves a silent parent. One spoiled agent of 14 is seldom the one that a child waits for | `bad-parents` spoils every possible parent before the children start. MUTATION |
+| `hints-only` passed with a child that never leaves a silent parent. One spoiled agent of 14 is seldom the one that a child waits for | `bad-parents` spoils every possible parent before the children start. With that same change to the product, 9 reads took over 15 s, and the check failed |
 | No list was ever wrong, only stale or damaged | `wrong-lists` |
 | No node was retired, or replaced under an old pin | `retire` |
 | No file over 1 MiB was ever patched, so no block was reused | Two are patched every second, and a run fails unless the stores reuse 1 MiB |
