@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
+	"github.com/google/uuid"
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/base/config"
@@ -71,11 +73,27 @@ type unpinner struct {
 func (u unpinner) one(ctx context.Context, arg string, isID bool) (err error) {
 	request := &pb.UnpinRequest{Caller: u.caller}
 	if isID {
-		request.Id = arg
-	} else if request.Name, err = lease.ResolveName(arg); err != nil {
+		request.Id, err = arg, u.checkID(ctx, arg)
+	} else {
+		request.Name, err = lease.ResolveName(arg)
+	}
+	if err != nil {
 		return err
 	}
 	_, err = u.control.Unpin(ctx, request)
+	return agent.Plain(err)
+}
+
+// checkID refuses a name or a mistyped id, which the site would take for a pin that has ended.
+// Jobs' pins have UUIDs, but those that the site makes itself don't.
+func (u unpinner) checkID(ctx context.Context, id string) error {
+	if uuid.Validate(id) == nil {
+		return nil
+	}
+	listed, err := u.control.Pins(ctx, &pb.Empty{})
+	if err == nil && !slices.ContainsFunc(listed.Pins, func(pin *pb.Pin) bool { return pin.Id == id }) {
+		return fmt.Errorf("no pin has the id %.80q; `farsnap pins` lists them, and for a name leave out --id", id)
+	}
 	return agent.Plain(err)
 }
 

@@ -83,6 +83,7 @@ func TestMountAndPins(t *testing.T) {
 		ok(t, r.farsnap(alice, "pin", "job"))
 		refused(t, r.farsnap(bob, "unpin", "@4001/job"), "root")
 		first := r.pins(t)
+		refused(t, r.farsnap(alice, "unpin", "--id", "job"), "leave out --id")
 		ok(t, r.farsnap(alice, "unpin", "job"))
 		refused(t, r.farsnap(alice, "mount", emptyDir(t, alice), "--pin=job"), "farsnap pin")
 		ok(t, r.farsnap(alice, "pin", "job"))
