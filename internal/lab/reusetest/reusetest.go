@@ -96,7 +96,7 @@ func Run(t *testing.T, subject Subject, h History) {
 	for round := range h.Rounds {
 		done, err := editor.Mutate(editsPerRound)
 		require.NoError(t, err)
-		t.Logf("%s: seed %d, snapshot %d: %q", time.Now().Format(time.TimeOnly), h.Seed, round+2, done)
+		t.Logf("seed %d, snapshot %d: %q", h.Seed, round+2, done)
 		r.publish()
 		r.Run(lab.Source, "snapshot", "--wait")
 		r.pinHead(round + 2)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"slices"
+
+	"farsnap/internal/model/block"
 )
 
 // largeFile is the size at which an editor's files start. They stay under twice that.
@@ -22,6 +24,17 @@ var edits = append(operationsNamed(
 		return m.withFile(func(f *os.File, size int64) error {
 			_, err := f.WriteAt(m.data(min(m.size(), max(largeFile+1<<20-size, 0))), size)
 			return err
+		})
+	}},
+	{"change a byte at a block's edge", 50, false, func(m *Mutator) error {
+		return m.withFile(func(f *os.File, size int64) error {
+			if size <= block.Size {
+				return errNothing
+			}
+			at, b := (1+m.rand.Int64N((size-1)/block.Size))*block.Size-m.rand.Int64N(2), []byte{0}
+			_, readErr := f.ReadAt(b, at)
+			_, err := f.WriteAt([]byte{^b[0]}, at)
+			return errors.Join(readErr, err)
 		})
 	}},
 	{"write past the end", 15, false, func(m *Mutator) error {
