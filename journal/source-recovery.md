@@ -123,3 +123,9 @@ The directory driver finds a snapshot again by the hashes in its UUID, which tho
 Two of a site's snapshots can agree in every name, size and ctime and differ in bytes, when one was taken in the middle of a write. If the right one has been deleted, nothing
 tells its twin from it, and wrong bytes are worse than `EIO`. The gap needs `source.dir` to be lost while a pin from before the upgrade lives, and costs that pin only the
 files that have changed since and aren't hydrated.
+
+## A recovered source that adopted nothing
+
+A promise check of the directory driver with only lost and old disks (seed 3979670123) broke `recovers`. After a wipe the source recovered snapshot 22, and then adopted
+no other, with nothing in its status. The driver tells new snapshots by a record of those that it has seen, and a recovery or an upgrade has none. Until the next adoption it went by
+names, and that run's random name `25501563-…` looked later than all that followed. It now guesses by names once, and records the guess.

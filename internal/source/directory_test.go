@@ -86,6 +86,18 @@ func TestADirectorySourceOnAnOldDiskWaitsRatherThanScan(t *testing.T) {
 	require.Empty(t, report.Problems)
 }
 
+func TestARecoveredDirectorySourceAdoptsANameThatSeemsOlder(t *testing.T) {
+	t.Parallel()
+	a := newCopies(t)
+	a.publish("9999")
+	a.Run(lab.Source, "snapshot", "--wait")
+	a.restart(a.Wipe, lab.Source)
+	a.Run(lab.Source, "snapshot", "--wait")
+	a.publish("1000")
+	a.Run(lab.Source, "snapshot", "--wait")
+	require.EqualValues(t, 3, a.report().Newest.Number)
+}
+
 func TestADirectorySourceGoesOnAfterLosingItsState(t *testing.T) {
 	t.Parallel()
 	a := newCopies(t)

@@ -58,6 +58,9 @@ func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
 		previous = &intact[len(intact)-1]
 	}
 	matches := d.matches()
+	if err := d.guessSeen(matches); err != nil {
+		return driver.Snapshot{}, err
+	}
 	var stalled *driver.Problem
 	defer func() { d.note(&d.stalled, stalled) }()
 	if len(matches) == 0 {
@@ -99,6 +102,18 @@ func (d *Driver) note(field **driver.Problem, p *driver.Problem) {
 	*field = p
 }
 
+// guessSeen starts the record of matches after a recovery or an upgrade: those that seem older
+// than the last adopted are taken to be. It guesses only once, so a wrong guess passes over
+// one snapshot, and not all that follow.
+func (d *Driver) guessSeen(matches []match) error {
+	s := d.current()
+	last := slices.IndexFunc(matches, func(m match) bool { return m.path == string(s.Newest) })
+	if s.Seen != nil || last < 0 {
+		return nil
+	}
+	return d.update(func(s *state) { s.Seen = keys(matches[last:]) })
+}
+
 // candidates returns the matches that have appeared since the last look, whatever
 // their names, and the one last adopted if its hold has ended.
 func (d *Driver) candidates(matches []match, previous *hold) (unseen []match) {
@@ -108,9 +123,6 @@ func (d *Driver) candidates(matches []match, previous *hold) (unseen []match) {
 		last := m.path == string(s.Newest)
 		if m.path != string(previous.Path) && (last || !seen) {
 			unseen = append(unseen, m)
-		}
-		if last && s.Seen == nil {
-			break // With no record of the others, those that seem older are taken to be.
 		}
 	}
 	return unseen
