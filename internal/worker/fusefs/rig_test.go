@@ -3,6 +3,7 @@ package fusefs
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -131,14 +132,17 @@ type rig struct {
 	top    string
 }
 
+// viewID is unique on the machine, since Destroy ends every mount that has it.
+func viewID(t *testing.T) string { return fmt.Sprint(t.Name(), "-", os.Getpid()) }
+
 // newRig returns a mount that nothing serves yet.
 func newRig(t *testing.T, v *fakeView) *rig {
 	testenv.NeedFUSE(t)
 	master := filepath.Join(t.TempDir(), "master")
-	device, err := mounts.Create(master, t.Name())
+	device, err := mounts.Create(master, viewID(t))
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		require.NoError(t, mounts.Destroy(master, t.Name()))
+		require.NoError(t, mounts.Destroy(master, viewID(t)))
 		device.Close()
 	})
 	f := New(v, tree.Snapshot{Entries: int64(len(v.entries) - 1)}, new(Entries))

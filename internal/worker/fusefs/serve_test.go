@@ -67,7 +67,7 @@ func TestServeEndsWithTheMount(t *testing.T) {
 	}()
 	waiter := r.start("stat", r.top+"/slow")
 	v.awaitWaiting(t, 1)
-	require.NoError(t, mounts.Destroy(filepath.Dir(r.top), t.Name()))
+	require.NoError(t, mounts.Destroy(filepath.Dir(r.top), viewID(t)))
 	assert.Contains(t, r.await(waiter), "abort")
 	select {
 	case <-ended:
