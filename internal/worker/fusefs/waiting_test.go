@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,9 +69,12 @@ func TestStalledReadAheadLeavesSlotsFree(t *testing.T) {
 			r, v := newColdRig(t)
 			var threads sync.WaitGroup
 			var asked sync.Map
+			var files atomic.Int32 // whose reads have arrived
 			stalled := v.before
 			v.before = func(ctx context.Context, name string) error {
-				asked.Store(name, true)
+				if _, again := asked.Swap(name, true); !again && strings.HasPrefix(name, "read cold") {
+					files.Add(1)
+				}
 				return stalled(ctx, name)
 			}
 			go r.fs.Serve(r.device)
@@ -83,9 +87,9 @@ func TestStalledReadAheadLeavesSlotsFree(t *testing.T) {
 			defer threads.Wait()
 			heal := sync.OnceFunc(func() { close(v.healed) })
 			defer heal()
-			for i := range coldFiles {
-				require.Eventually(t, func() bool { _, seen := asked.Load(fmt.Sprint("read cold", i)); return seen }, soon, tick)
-			}
+			// The kernel may drop advice, as it does when memory is short. The rest is still more than it has slots for.
+			const dropped = 8
+			require.Eventually(t, func() bool { return files.Load() >= coldFiles-dropped }, soon, tick)
 			assert.Equal(t, "1", strings.Fields(r.await(r.start("sh", "-c", `cat $0 | wc -c`, r.top+"/hot")))[0])
 			heal()
 			for i := range coldFiles {
