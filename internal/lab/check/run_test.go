@@ -3,7 +3,7 @@ package check_test
 import (
 	"encoding/json"
 	"fmt"
-	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -34,14 +34,17 @@ func TestEveryPromiseHoldsThroughFaults(t *testing.T) {
 				leftOut = append(leftOut, "retire", "outage")
 			}
 			faults := slices.DeleteFunc(check.FaultNames(), func(name string) bool { return slices.Contains(leftOut, name) })
-			// Not the test's own directory, so that a failure's evidence stays.
-			report, err := check.Run(t.Context(), check.Options{
-				Seed: uint64(seed + 1), Source: source, Faults: faults, Rate: 200, Parent: os.TempDir(), Program: labtest.Program(t), Progress: t.Output(),
-			})
-			require.NoError(t, err)
+			// The program judges, since under the race detector that would take longer than the run.
+			cmd := exec.CommandContext(t.Context(), labtest.Program(t), "lab", "check", "--json", "--for=0", "--rate=200",
+				"--seed", fmt.Sprint(seed+1), "--source", source, "--faults", strings.Join(faults, ","))
+			cmd.Stderr = t.Output()
+			output, err := cmd.Output()
+			var report check.Report
+			require.NoError(t, json.Unmarshal(output, &report), "no verdict: %v", err)
 			var text strings.Builder
 			report.Print(&text)
 			require.True(t, report.Passed, text.String())
+			require.NoError(t, err)
 			t.Log(text.String())
 			if len(report.LeftOut) > 0 {
 				testenv.Need(t, "every kind of fault", fmt.Errorf("left out %v", report.LeftOut))
