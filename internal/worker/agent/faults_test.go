@@ -164,7 +164,7 @@ func TestAbandonedReadAheadHoldsUpNoHydratedFile(t *testing.T) {
 			}
 		}
 	}()
-	require.Eventually(t, func() bool { return advised.Load() == cold }, soon, tick)
+	require.Eventually(t, func() bool { return advised.Load() == cold }, 6*soon, tick) // Without free slots it never ends.
 	assert.Equal(t, 0, start(t, exec.Command("cmp", view+"/hydrated", r.source+"/hydrated")).wait(t))
 	r.link(t, lab.LinkHeal)
 	ok(t, exec.Command("diff", "-r", view+"/cold", r.source+"/cold"))

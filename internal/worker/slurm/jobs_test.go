@@ -237,7 +237,7 @@ func TestWithALaterPluginThatMounts(t *testing.T) {
 	write(t, dir+"/private.c", privatePlugin)
 	ok(t, exec.Command("cc", "-shared", "-fPIC", "-o", dir+"/private.so", dir+"/private.c"))
 	r := newRig(t, "")
-	for _, node := range []string{"worker-0", "worker-1"} { // Each step reads the file afresh.
+	for _, node := range nodes { // Each step reads the file afresh.
 		path := filepath.Join(r.dir, node, "plugstack.conf")
 		write(t, path, fmt.Sprintf("%srequired %s/private.so %s\n", read(path), dir, private))
 	}

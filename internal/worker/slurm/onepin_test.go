@@ -60,7 +60,7 @@ func TestNoStepChoosesItsTree(t *testing.T) {
 		id, tree := allocate(t), r.newest()
 		refused(t, r.as(t, alice, "env", "SLURM_FARSNAP_PIN=b", "srun", "--jobid="+id, "true"), `this step asks for "b"`)
 		refused(t, r.as(t, alice, "srun", "--jobid="+id, "--farsnap-pin=b", "true"), `this step asks for "b"`)
-		for _, node := range []string{"worker-0", "worker-1"} {
+		for _, node := range nodes {
 			assert.Equal(t, tree, ok(t, r.as(t, alice, "srun", "--jobid="+id, "-N1", "-w", node, "cat", version)))
 			r.snapshot(t)
 		}
@@ -205,7 +205,7 @@ func TestEachScrontabRunHasItsOwnPin(t *testing.T) {
 
 // awaitForgotten returns once neither the destination nor a node knows of any job.
 func (r *rig) awaitForgotten(t *testing.T) {
-	for _, node := range []string{"worker-0", "worker-1"} {
+	for _, node := range nodes {
 		cfg, err := config.Load(r.Config(node))
 		require.NoError(t, err)
 		s, err := site.FromConfig(cfg)

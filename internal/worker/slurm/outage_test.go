@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -32,7 +33,8 @@ func outage(t *testing.T, victims []string, endReader func(*job)) {
 		return
 	}
 	r := newRig(t, "")
-	const node = "--nodelist=worker-1"
+	const node, brief = "--nodelist=worker-1", 5 * time.Second
+	r.setTimeouts(t, soon, brief)
 	reader := r.submit(t, `echo started; GATE; cat $DATA/cold`, node)
 	reader.awaitLines("started")
 	// The task that is left has the array's own id.
@@ -41,6 +43,7 @@ func outage(t *testing.T, victims []string, endReader func(*job)) {
 	array.awaitLines("task 1 v1")
 	r.snapshot(t)
 
+	r.setTimeouts(t, brief, brief)
 	for _, victim := range victims {
 		require.NoError(t, r.Kill(victim))
 	}

@@ -29,11 +29,12 @@ const (
 	alice = 5 // games
 	bob   = 6 // man
 
-	startTimeout = 5 * time.Second
-	pinLifetime  = 8 * time.Second
-	soon         = 40 * time.Second
-	tick         = 100 * time.Millisecond
+	pinLifetime = 8 * time.Second
+	soon        = 40 * time.Second
+	tick        = 100 * time.Millisecond
 )
+
+var nodes = []string{"worker-0", "worker-1"}
 
 // A short cred_expire lets a requeued job start again after seconds, not minutes.
 const slurmConf = `ClusterName=kestrel
@@ -126,7 +127,6 @@ func newRigWithLifetime(t *testing.T, settings string, lifetime time.Duration) *
 	await(t, "munged", func() bool { _, err := os.Stat(r.dir + "/munge.sock"); return err == nil })
 
 	// Each node has its own copy of Slurm's files, as it has its own agent.
-	nodes := []string{"worker-0", "worker-1"}
 	for _, node := range nodes {
 		cfg, err := os.ReadFile(r.Config(node))
 		require.NoError(t, err)
@@ -135,10 +135,8 @@ func newRigWithLifetime(t *testing.T, settings string, lifetime time.Duration) *
 		require.NoError(t, r.Start(t.Context(), node))
 		write(t, filepath.Join(r.dir, node, "slurm.conf"), strings.ReplaceAll(slurmConf+settings, "DIR", r.dir))
 		write(t, filepath.Join(r.dir, node, "job_container.conf"), fmt.Sprintf("AutoBasePath=true\nBasePath=%s/%s/containers\n", r.dir, node))
-		write(t, filepath.Join(r.dir, node, "plugstack.conf"), fmt.Sprintf(
-			"required %s %s slurm attach --config %s --at %s --start-timeout %v --read-timeout %[5]v\n",
-			plugin, r.Options.Program, r.Config(node), r.at, startTimeout))
 	}
+	r.setTimeouts(t, soon, soon)
 	r.daemon(t, "slurmctld", "slurmctld", "-D")
 	for _, node := range nodes {
 		slurmd := []string{"slurmd", "-D", "-N", node, "-f", filepath.Join(r.dir, node, "slurm.conf")}
@@ -158,6 +156,16 @@ func newRigWithLifetime(t *testing.T, settings string, lifetime time.Duration) *
 	r.awaitIdle(t)
 	r.daemon(t, "sweep", r.Options.Program, "slurm", "sweep", "--interval=300ms")
 	return r
+}
+
+// setTimeouts applies to the steps that start from now on, since each reads the file afresh.
+func (r *rig) setTimeouts(t *testing.T, start, read time.Duration) {
+	for _, node := range nodes {
+		path := filepath.Join(r.dir, node, "plugstack.conf")
+		write(t, path+".new", fmt.Sprintf("required %s/farsnap.so %s slurm attach --config %s --at %s --start-timeout %v --read-timeout %v\n",
+			r.dir, r.Options.Program, r.Config(node), r.at, start, read))
+		require.NoError(t, os.Rename(path+".new", path))
+	}
 }
 
 func (r *rig) writeSnapshot(t *testing.T) {
