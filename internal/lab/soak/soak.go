@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -165,13 +166,7 @@ func (r *run) fill(ctx context.Context, slot int) error {
 
 func (r *run) job(ctx context.Context, team *burst.Team, job int, life time.Duration) error {
 	launch := time.Now()
-	var view *workload.View
-	// A command that is cut short might leave a mount.
-	commands := context.WithoutCancel(ctx)
-	err := r.despiteAgent(team, func() (err error) {
-		view, err = team.Join(commands, job, "")
-		return err
-	})
+	view, end, err := r.join(context.WithoutCancel(ctx), team, job)
 	if err != nil {
 		return err
 	}
@@ -184,16 +179,39 @@ func (r *run) job(ctx context.Context, team *burst.Team, job int, life time.Dura
 			r.slowest = workload.Wait{Worker: job, Path: what, Began: workload.Seconds(since.Sub(r.start).Seconds()), Seconds: took}
 		}
 	})
-	return errors.Join(err, r.despiteAgent(team, func() error {
-		_, err := view.Close(commands)
-		return err
-	}))
+	return errors.Join(err, end())
 }
 
-// despiteAgent repeats a mount's command while a fault may have killed its agent.
-func (r *run) despiteAgent(team *burst.Team, command func() error) error {
+// join gives a job its view. A mount's commands are repeated, since a fault may kill its agent
+// before or after they take effect.
+func (r *run) join(ctx context.Context, team *burst.Team, job int) (view *workload.View, end func() error, err error) {
+	if team.MountDir == "" {
+		view, err = team.Join(ctx, job, "")
+		return view, func() error {
+			_, err := view.Close(ctx)
+			return err
+		}, err
+	}
+	at := filepath.Join(team.MountDir, strconv.Itoa(job))
+	unmount := func() error {
+		err := team.Program.Run(ctx, team.Configs[0], nil, "unmount", at)
+		if os.Remove(at) != nil {
+			return cmp.Or(err, fmt.Errorf("%s is still mounted", at))
+		}
+		return nil
+	}
+	err = repeat(func() (err error) {
+		if view, err = team.Join(ctx, job, ""); err != nil {
+			err = errors.Join(err, unmount())
+		}
+		return err
+	})
+	return view, func() error { return repeat(unmount) }, err
+}
+
+func repeat(try func() error) error {
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-		if err := command(); err == nil || team.MountDir == "" || time.Since(began) > r.Period {
+		if err := try(); err == nil || time.Since(began) > settleTime {
 			return err
 		}
 	}
