@@ -43,11 +43,18 @@ func small(workers, stores int) Scenario {
 }
 
 func TestNoNodesLoadGrowsWithTheSiteButTheCatalogNodes(t *testing.T) {
-	a, b := small(48, 3), small(192, 12)
-	a.EqualShares, b.EqualShares = true, true // Only the larger crowd would take turns.
+	t.Run("with equal shares", func(t *testing.T) {
+		a, b := small(48, 3), small(192, 12)
+		a.EqualShares, b.EqualShares = true, true // Only the larger crowd would take turns.
+		assertNoGrowth(t, a, b)
+	})
+	t.Run("with turns", func(t *testing.T) { assertNoGrowth(t, small(144, 9), small(576, 36)) })
+}
+
+func assertNoGrowth(t *testing.T, a, b Scenario) {
 	few, many := play(t, a), play(t, b)
 	t.Logf("\n%v%v", few, many)
-	for workers, r := range map[int64]*Result{48: few, 192: many} {
+	for workers, r := range map[int64]*Result{int64(a.Workers): few, int64(b.Workers): many} {
 		assert.Less(t, r.LinkShared, r.SharedBytes, "the region crosses once, compressed")
 		assert.Less(t, r.StoreWaits, 1000+2*workers, "only fronts ask the stores for files")
 		assert.Greater(t, r.ListBytes, r.ReadByViews/10*8)
@@ -61,7 +68,7 @@ func TestNoNodesLoadGrowsWithTheSiteButTheCatalogNodes(t *testing.T) {
 	}
 	assert.Less(t, many.Store.Mean.Served, few.Store.Mean.Served*13/10)
 	assert.Less(t, many.Store.Mean.Out, few.Store.Mean.Out*13/10)
-	assert.Less(t, many.Worker.Most.Peers, int64(12+3+24), "the stores, the catalog nodes, and a few workers")
+	assert.Less(t, many.Worker.Most.Peers, int64(b.Stores+3+24), "the stores, the catalog nodes, and a few workers")
 	assert.Less(t, many.Shared.P99, 1.3*few.Shared.P99)
 }
 
