@@ -23,8 +23,10 @@ func (*fixed) Kind() string                                       { return Paths
 func (*fixed) Await(context.Context, uint64) error                { return nil }
 func (f *fixed) Join(context.Context, int, string) (*View, error) { return (*View)(f), nil }
 
-func run(t *testing.T, plan Plan, view View) *Report {
-	group, err := NewGroup(plan, (*fixed)(&view), 0, plan.Workers)
+func run(t *testing.T, plan Plan, view View) *Report { return runOn(t, plan, (*fixed)(&view)) }
+
+func runOn(t *testing.T, plan Plan, site Site) *Report {
+	group, err := NewGroup(plan, site, 0, plan.Workers)
 	require.NoError(t, err)
 	ctx, stop := context.WithCancel(t.Context())
 	go func() {
@@ -253,4 +255,28 @@ func TestUnderFaultsAFileIsClosedBeforeAnyIsRead(t *testing.T) {
 	var calls []string
 	require.NoError(t, group.workers[0].readShared(t.Context(), &View{FS: recorder{Dir(top), &calls}}, tree.SharedReads(), 1))
 	require.Equal(t, []string{"close", "read"}, calls[:2])
+}
+
+// noDiff is a site whose diff never arrives, and whose views never open.
+type noDiff struct {
+	joined chan int // the workers that have asked for a view
+}
+
+func (noDiff) Kind() string                        { return Library }
+func (noDiff) Await(context.Context, uint64) error { return syscall.ETIMEDOUT }
+
+func (s noDiff) Join(_ context.Context, worker int, _ string) (*View, error) {
+	s.joined <- worker
+	return nil, syscall.EIO
+}
+
+// On a real site the other jobs' pins race with the diff, so a report can't show this.
+func TestOnlyFollowersWaitForTheDiff(t *testing.T) {
+	plan := Plan{Files: 1000, Seed: 1, Workers: 2 * jobWorkers, Threads: 1, Diff: 300, DiffSnapshot: 2}
+	site := noDiff{make(chan int, plan.Workers)}
+	runOn(t, plan, site)
+	require.Len(t, site.joined, jobWorkers)
+	for range jobWorkers {
+		require.Less(t, <-site.joined, jobWorkers)
+	}
 }
