@@ -58,8 +58,12 @@ func TestMostStoresKnowAHeadBeforeItIsPublished(t *testing.T) {
 	for prompt := 0; prompt < 18; head++ {
 		began := time.Now()
 		n.publish(head, head+1)
-		if time.Since(began) < publishWait { // After that, it goes on without a store whose disk is slow.
-			require.Equal(t, []uint64{head + 1, head + 1}, []uint64{stores[1].record().Head, stores[2].record().Head})
+		late := time.Since(began) >= publishWait // It then goes on without a store whose disk is slow.
+		told := func() bool { return stores[1].record().Head == head+1 && stores[2].record().Head == head+1 }
+		if late {
+			require.Eventually(t, told, hang, 20*time.Millisecond)
+		} else {
+			require.True(t, told(), "head %d", head+1)
 			prompt++
 		}
 	}
