@@ -67,29 +67,56 @@ Waits for a fifth of the blocks do too, for readers side by side. The shuffled r
 With 24 round trips and 4 MiB they waited 33 and 31 times, since several waits pass while the rest arrives.
 
 The cost is that such a reader moves the whole file, limited only by the link's budget. A column is spared because it is read upwards or at once.
-The format rows were not measured again. By their shapes they should stay clear of the rule: the small files have few parts, and 800 MB takes 152 round trips and 400 MB of spare budget.
+The format rows stay clear of the rule: the small files have few parts, and 800 MB takes 152 round trips and 400 MB of spare budget.
 
-## The rules and budgets as built, and five readers
+## A second look at rows and tar members
+
+I replayed 18 new traces from Linux 7.3 through the policy. For HDF5 and tar that gave the link's bytes within 0.3 MB.
+
+**HDF5's roofline** on seed 771 is 63.7 MB of blocks that the kernel's reads touch, and 3.9 for the file's first 4 MiB. The limit is 73.2. Nine rows had each lost a block
+to a fault in the policy: an earlier part that was a little shorter counted as an eighth longer, and so predicted more.
+
+**Tar's roofline** on seed 1 is 115 round trips for headers, each of which is found from the one before, and one for each of nine members: 124, or 7.8 s.
+The first release was faster only since it moved 35 to 50% of the file, with the headers in it.
+
+| Link MB; round trips | HDF5, 771 | Tar, three seeds | Parquet | Large Parquet |
+|---|---|---|---|---|
+| Before | 73.9; 132 | 127, 201, 165; 133, 138, 132 | 151; 96 | 138; 35 |
+| No rounding up to parts that are alike | 71.0; 132 | 126, 199, 165; 134, 144, 133 | 142; 114 | 130; 44 |
+| The median part, not the one at a third | 73.9; 132 | 128, 210, 171; 131, 133, 131 | 159; 96 | 139; 30 |
+| A short part's window is half of its length, not twice | 72.6; 134 | 127, 201, 165; 133, 138, 133 | 151; 96 | 138; 35 |
+| It is up to 4 MiB, not 1 | 73.9; 132 | 127, 202, 166; 130, 135, 129 | 161; 96 | 144; 31 |
+| The fault fixed | 71.6; 132 | 127, 201, 165; 133, 140, 132 | 144; 96 | 138; 35 |
+| **That, and a window of its length up to 4 MiB** (1094fbe) | 70.5; 133 | 127, 202, 166; 131, 137, 130 | 150; 96 | 144; 34 |
+
+The others were edits of one line, and weren't committed. Reading a member's length from its header would reach the roofline, 5% fewer trips, for a parser of one format in the view. It wasn't built.
+
+Through a mount on Linux 7.3, seed 771 then moved 70.7 MB, and twelve new seeds of HDF5 rows moved 66 to 93% of their limits. Three of Parquet moved 81 to 86%.
+One of three Zarr seeds moved 114 MB for a limit of 111, and one of three tar seeds 166 for 159.
+
+On a quiet machine with Linux 6.18, three more seeds, with the five rows side by side:
+
+| | MB read | Link MB, 0640bcf | 5b86b59 | Seconds, 0640bcf | 5b86b59 |
+|---|---|---|---|---|---|
+| parquet | 98, 116, 70 | 431, 516, 419 | 104, 172, 108 | 10.7, 12.1, 6.0 | 6.4, 6.5, 6.2 |
+| hdf5-rows | 14, 16, 25 | 82, 75, 93 | 59, 53, 69 | 8.0, 9.5, 7.7 | 8.0, 8.7, 7.3 |
+| zarr-shards | 39, 39, 36 | 318, 342, 297 | 67, 65, 52 | 4.9, 6.4, 3.3 | 4.5, 5.6, 3.0 |
+| tar-some | 55, 106, 72 | 290, 384, 280 | 123, 195, 145 | 7.2, 7.1, 8.5 | **9.3, 9.9, 10.9** |
+| tensors-some | 43, 126, 52 | 177, 330, 230 | 66, 184, 68 | 1.8, 2.8, 1.9 | 1.5, **4.0**, 1.8 |
+
+So tar members stay slower, by 28 to 39%. The one slow run of tensors wasn't traced.
+
+## The rules and budgets as built
 
 The manual has the short form.
 
 A job that reads parts of large files moves about twice what it reads, plus 32 MiB a view, or less. It needs no setting.
 
 - A run that starts in the middle of a file, or after a read of the file's footer, is a part. A view fetches it in one round trip, as far as
-  two in three of its earlier parts went. One that goes further gets a window of half its length, and past 16 MiB widens as a stream does.
+  two in three of its earlier parts went. One that goes further gets a window of its length up to 4 MiB, then of half its length, and past 16 MiB widens as a stream does.
 - Once three files in a row were left after their headers, a read at offset 0 is a part too, until one goes on for 4 MiB.
 - The link carries whole blocks of 256 KiB, and the kernel reads up to 2 MiB past a long `read`. So many reads of under about 300 KB move more than twice their bytes.
 - A library that reads its rows one at a time waits a round trip for each. If the job will come to most of a file, `warm` it.
-
-`bench format:WORKLOAD` reads from 800 MB of cold files with the format's own library. Three seeds, on 32 AMD EPYC cores at 60 ms:
-
-| Workload | MB read | MB on the link | Seconds |
-|---|---|---|---|
-| `parquet`: one column of 40 files, in turn | 72, 90, 115 | 117, 137, 159 | 6.0 to 6.2 |
-| `hdf5-rows`: 70 scattered reads | 28, 19, 16 | 79, 71, 54 | 6.9 to 8.2 |
-| `zarr-shards`: one chunk in 20 | 36, 38, 39 | 52, 66, 73 | 2.6 to 5.3 |
-| `tar-some`: one member in 10 | 61, 105, 77 | 115, 186, 144 | 9.4 to 9.6 |
-| `tensors-some`: one mapped tensor in 10 | 70, 104, 96 | 121, 159, 151 | 1.7 to 3.0 |
 
 ### Budgets
 
