@@ -1,0 +1,39 @@
+# Tests that failed by chance
+
+The suite failed twice in one run with nothing wrong in the change under test. To find the rest, it ran under the race
+detector on a 32-core machine whose load average was 300 to 600, and each test was read for what it assumes of time.
+
+## What the failures were
+
+| Symptom | Cause | Evidence | Fix |
+|---|---|---|---|
+| Calls in turn opened a second direct connection | `poll` returns `EINTR` even with no timeout, and Go preempts by signal. That counted as a hang-up | Under a stream of signals, 4 of 10 runs failed before and none after | In the product: ask again |
+| A second catalog node loaded a third of a walk | One listing took over 2 s and went to the next node, as it should | A log of each attempt showed the timeouts in the runs that failed | The view's test waits for its node. The site's test covers the choice of node |
+| A scripted store was asked twice | A first reply that is 600 ms late earns a hedge | By reading; 2 of 12 runs failed on two crowded cores | The routing tests have a simulated clock and network |
+| An ended pin's blocks were reported lost | The question about the pin borrowed a timeout that tests set to 200 ms | By reading, after one failure | In the product: its own timeout |
+| A burst's first job got the newer snapshot | Its pin races with the diff, by design | One failure | The tests check the diff's number |
+| Slurm's job containers failed | Slurm can't unmount `/dev/shm` while anything is mounted below it | Its log | The test mounts its own |
+| The checker's test ran for 31 minutes, and then past 40 | The judge ran under the race detector | The stacks at the timeout | The built program judges: 11 minutes under a like load |
+| One of 1,100 advised reads never came | Not proved. The kernel may drop advice, and memory was short | About 4 in 100 runs then, and none in 255 later | The test allows 8 |
+
+## A simulated clock under the race detector
+
+Longer scripted delays would only have made the routing tests fail less often. With `testing/synctest`, and connections
+in memory, only the script makes a reply late. That needed one seam: the site's dialer, which also returns the count of
+bytes that the failure detector listens to.
+
+The first version crashed in two of three processes, inside the race detector. In Go 1.26 a bubble's timers share one of the
+detector's contexts, and a timer that is already due runs on its caller's thread, so two can use that context at once.
+Closing a TLS connection sets such a timer. `testenv.Synctest` runs a bubble on one core when the detector is on, and 20 runs
+of the package then passed.
+
+## Wrong guesses
+
+- The walk's test seemed likely to fail because repeated pages made the walk popular too soon. No logged reply said so.
+- Copies of one FUSE test, run side by side to provoke a failure, failed in a new way. They had the same view id, and destroyed each other's mounts.
+
+## What still depends on the machine
+
+Tests of real daemons assume that etcd commits within about 3 s: a command then reports that it waits, and an unpin goes on
+in the background. Two tests hold the product to its promised stall of 5 s. The checker fails if a crowd takes over two minutes,
+which it did on a fraction of one core.
