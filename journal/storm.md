@@ -2,12 +2,40 @@
 
 ## The problem
 
-1,500 mounts should be ready in 25 s, and at the least 1.5 times sooner than with 0640bcf. **Both are missed: 47.7 s against
-57.9 s is 1.21 times.** The median job gained 1.6 times. Against 0640bcf's defaults, p99 gained 1.53 times and the median 2.0.
+1,500 mounts should be ready in 25 s, and at the least 1.5 times sooner than with 0640bcf. **Both are missed: 36.6 s against
+51.9 s is 1.42 times**, and the worst run 1.31. The median job gained 1.74 times. Against 0640bcf's defaults, p99 gained 2.0 times and the median 2.5.
 
-## Every run
+## The latest runs
 
-One sitting of 248 machines, in this order. The source sent 402 MB/s to the stores, and a worker 112 MB/s to another (10 to the worst).
+248 machines, in this order, with one tree and diff, and a new draw of the jobs' files for each run. No answer was wrong. Each control ran once, so the ratios are rough.
+The source's host was the fastest of six, which gave plain TCP 238 to 509 MB/s, and both programs had it. With all 56 stores it gave 324 MB/s in one test, and about 400 in the runs.
+
+| Program | p99 | Median | First job | Listing p99 | Diff | An agent and reader, CPU-s | All stores, CPU-s |
+|---|---|---|---|---|---|---|---|
+| 4637c53 | 36.6 | 28.9 | 17.9 | 7.5 | 11.6 | 5.94 | 789 |
+| 0640bcf, with `peer_listen` | 51.9 | 50.7 | 41.0 | 15.1 | 13.7 | 9.54 | 1,590 |
+| 4637c53 | 36.5 | 29.1 | 19.6 | 7.7 | 11.2 | 6.04 | 825 |
+| 0640bcf, without | 74.8 | 71.8 | 64.5 | 8.3 | 13.7 | 9.51 | 1,911 |
+| 4637c53 | 39.6 | 30.9 | 18.4 | 6.7 | 10.9 | 6.14 | 916 |
+| 4637c53, Faults (46 workers lost) | 37.0 | 29.8 | 19.8 | 7.3 | 10.5 | 5.95 | 840 |
+
+Beside only five workers without look-ahead, the diff took 9.9 s. The control was 6 s faster than in the sitting below, so about half of the 11 s since then is the hosts'.
+The rest is the link's rule for light loss and a cheaper follower (`follower-cpu.md`), which the storm didn't measure apart.
+
+| Seconds, in the run of 36.5 | What is full | The link, MB/s |
+|---|---|---|
+| 0 to 5 | The source's cores and the catalog nodes' | 60 to 260 |
+| 5 to 18 | The workers' cores, and their networks at 110 to 130 MB/s in and 90 to 110 out | Idle |
+| 18 to 23 | The same, as the first jobs finish. Their streams fill the link | 400 |
+| 23 to 37 | The link, with first reads: 93 workers a second | 240 to 450 |
+
+The floor for this design is about 33 s. A worker machine takes in 2.4 GB, which needs 21 s of its network and as much of its cores, so the median worker can't have the shared
+files before second 26, and 2% had them only after 33. The link then decides the rest: it is first full of first reads at 23 s, and needs 14 more. 1.5 times needs 2 s less.
+The two leads are a quarter of the workers finishing 2 s sooner ("Steeper turns" got 1.5 s, at a price), and listings, which still hold a tenth of the workers past second 6.
+
+## The sitting before
+
+248 machines, in this order. The source sent 402 MB/s to the stores, and a worker 112 MB/s to another (10 to the worst).
 One seed, so one tree and diff, and a new draw of the jobs' files for each run. No answer was wrong. Each control ran once, so the ratios are rough.
 
 | Program | p99 | Median | First job | Listing p99 | Diff | An agent and reader, CPU-s | All stores, CPU-s |
@@ -26,7 +54,7 @@ a median of 43.7, and one worker wasn't ready after 80 s. The sitting in the tab
 The quarter storm, on acb2715 with the link capped at 800 Mb/s, took 33.4 s, with a median of 25.1. Faults took 34.0, 36.9 and 38.6 s there, with medians of 26.6, 29.9 and 30.9.
 Checkpoint took 47.5 s. Each worker machine takes in 8 GB for that and passes about as much on, which its tunnel does in 40 to 50 s.
 
-## The timeline
+### Its timeline
 
 From the run of 49.5 s.
 
@@ -37,7 +65,7 @@ From the run of 49.5 s.
 | 20 to 33 | The workers' cores, as jobs finish in turn | 250 to 320 |
 | 33 to 50 | The link's window (below). Up to 630 workers wait for their first 4 MiB | 170 to 310 |
 
-## The roofline
+### Its roofline
 
 - **Workers.** Eight mounts at 7.2 CPU-seconds, on four cores of which 10% are stolen, take 16 s. The tunnels' own work is on top, and
   the phase takes 26 s in all. It can't start before the front has read ahead of the crowd, at 6 s.
@@ -74,7 +102,7 @@ in base round trips of 60 ms, but on these machines a batch takes 90 to 130. Pla
 So the kept rule carries a fifth more, for twice the repeats. The job's p99 on the rig is within the noise. Its cost to a small file beside streams on a lossy link wasn't measured,
 and the emulated link never drops, so one machine can't show it.
 
-**In the full storm its gain is unconfirmed.** The next sitting's hosts gave plain TCP only 158 and 153 MB/s. There 02f498d took 53.6 s (median 39.2, first job 21.9), and
+The next sitting's hosts gave plain TCP only 158 and 153 MB/s. There 02f498d took 53.6 s (median 39.2, first job 21.9), and
 0640bcf with `peer_listen` 69.2 s (68.0, 56.3): 1.29 times. The link carried about 230 MB/s for the first and 220 for the second.
 
 ### Is there more in the link?
@@ -117,7 +145,7 @@ None was kept. The link needs 2.0 of those 2.7 s, and its slow start and the sto
 
 ## The workers' cores
 
-`perf` on two whole machines, in percent of their busy time, before the changes in `lean-mount.md` that it led to:
+`perf` on two whole machines, in percent of their busy time, before the changes in `follower-cpu.md` that it led to:
 
 | | |
 |---|---|
