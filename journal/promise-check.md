@@ -421,7 +421,7 @@ Each had `--for 8m`, on a 32-core machine at load averages of 90 to 400. Faults 
 | `TestEveryClassKeepsItsFloor` | Weaker where it mattered: the two faults above. Each now has a test |
 | `TestAWorkerOnAllInterfacesIsListedWhereItCallsFrom` | Deleted, though `init` now relies on just that. It is back |
 | `TestMadeReadOnlyAgain` | Keeps every `ErrGone`. The note that it lost is replaced by `status` naming the file, which an `e2e` test checks |
-| `TestEditedCopy`, `TestNewestByNameAndNeverOlder` | They follow checksums, and following by age; the other cases moved |
+| `TestEditedCopy`, `TestNewestByNameAndNeverOlder` | They follow checksums, and following by age. Each lacked a case, which is [back](zfs-driver.md#checks-by-a-second-reader) |
 | The pin-name tests | As strict or stricter: an ended name now never comes back |
 | The stores' fault tests | Only signatures and sizes changed. Stores of 16 MiB are still overfilled twice by the scan |
 | `TestASlowOwnerDoesNotHoldHydratedBlocksBehindColdOnes` | It let any four blocks be missing. Now only the cold ones may |
