@@ -76,7 +76,7 @@ Only the handle is ever read through, so a stale name can fail a diff and can't 
 | Six jobs that pin 150 MiB under a quota of 150 MiB, with no budget set | Five were evacuated, and the oldest read its bytes with the link cut |
 | sanoid 2.1.0, a snapshot a minute, keeping one | It warns of each held snapshot, and prunes it at its first run after the release. zrepl itself wasn't to be had |
 | An append of 1 MiB to 16 MiB, read through a mount | Once 7.6 MB crossed. A store gives up on reuse after two seconds for a blocked reader, which is the likely cause. The test now uses `warm`, and under 2 MiB crosses |
-| A burst with a diff, and `lab check --small` | Passed on both, with no wrong answer in 5,218 and 4,991 calls. The source was killed, and its pool moved once and three times. The full check still has no verdict on ZFS |
+| A burst with a diff, and `lab check --small` | Passed on both, with no wrong answer in 5,218 and 4,991 calls. The source was killed, and its pool moved once and three times. With eight CPUs, a lab of three catalog nodes and three stores passed too, under the same four kinds of fault: 11,478 and 8,220 calls. The check's other faults haven't been run on ZFS |
 | Random edits against reused blocks and holes | One run reported wrong bytes. The test's truth is the live file, and ZFS's own snapshot lacked a byte written through a mapping: with no farsnap running, `cmp` found it in the same file and range, and not after `sync`. The test now syncs before each snapshot. Another run, on one emulated CPU, timed out in a handshake |
 
 They found three more faults. `lab down` left an unheld snapshot, since leftovers were destroyed only at the next snapshot; closing the driver now does it too.
