@@ -58,7 +58,9 @@ func (r *run) watch(ctx context.Context) error {
 				return err
 			}
 		}
-		monitor.Sleep(ctx, time.Until(began.Add(r.Period)))
+		if !monitor.Sleep(ctx, time.Until(began.Add(r.Period))) {
+			return context.Cause(ctx)
+		}
 		before, now := link, time.Now()
 		if link, err = r.cluster.Link(ctx, lab.LinkStats); err != nil {
 			return err
