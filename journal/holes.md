@@ -18,3 +18,5 @@ Every name repeats the list and every read goes through it, so it has the 512 lo
 The `directory` driver lists none: `lseek` has not been checked on the file systems that it is for, and a wrong hole is a wrong answer.
 
 In `TestHolesCostNothing`, a file of 100 TiB with three islands of 1 MiB is evacuated by moving about 3 MiB, and then reads back with the link cut.
+
+[The property test](reuse.md#the-property-test) holds holes against the source's bytes over random histories.

@@ -48,3 +48,30 @@ rewritten whole leaves its old blocks until the new ones are read or the space i
 Reuse saves the link, not the reader's time on an idle one: the source still reads every block, both ends hash it, and it is written again at the site.
 
 Not done: a file that is replaced by a renamed copy has a new inode number on btrfs and ZFS, and crosses whole. Shifted contents would need a rolling hash.
+
+## The property test
+
+`internal/lab/reusetest` edits four files at random: appends, patches, writes through a mapping, truncations, punched and preallocated ranges, clones, renames, swaps, and
+single bytes at blocks' edges. Between snapshots a real site reads parts of up to three pins, evicts, evacuates, or restarts its stores with the link cut. It reclaims all the time.
+Every read comes from a new client, and every hole that a mount's `lseek` finds must be zeros. The truth is what the live files held.
+
+It runs on btrfs, on ZFS, and on the `directory` driver with snapshots and with copies, each with roomy stores and with stores that hold about one snapshot. A history fails if nothing was
+reused and reclaimed, or evicted. The synthetic source lists no holes; [the soak](soak.md) checks its appends.
+
+```sh
+go test ./internal/lab/reusetest -timeout 0 -args -seed 2 -histories 20 -rounds 40
+```
+
+Each of these planted faults fails the default run on btrfs:
+
+| Planted fault | Seen as |
+|---|---|
+| The source confirms any digest | Wrong bytes |
+| The digest leaves out a block's last 4 KiB | Wrong bytes. It passed until edits at blocks' edges were added |
+| A reused block isn't written to disk | A read that waits, after the restart |
+| A hole is a page too long | Data in a hole |
+| A view doesn't clear a hole | Wrong bytes |
+| Evacuation skips the first block after a hole | A failed read, after evacuation |
+| Eviction and reclaiming drop evacuated blocks | The same |
+
+The `directory` driver evacuates by free space, so the test shrinks the file system. Filling it with a large file, and deleting that, left btrfs refusing writes for a moment.

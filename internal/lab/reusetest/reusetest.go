@@ -31,7 +31,7 @@ import (
 const (
 	files, editsPerRound = 4, 5
 	maxPins              = 3
-	// Cramped stores are smaller than one snapshot. Roomy ones never evict of their own accord.
+	// Cramped stores are about as large as one snapshot. Roomy ones never evict of their own accord.
 	crampedStore, roomyStore = 8 << 20, 1 << 30
 	timeout                  = 2 * time.Minute
 )
@@ -107,6 +107,9 @@ func Run(t *testing.T, subject Subject, h History) {
 			r.rand.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
 		}
 		steps[round%len(steps)]()
+	}
+	if h.Cramped {
+		r.overflow(h.Rounds + 2)
 	}
 	for _, p := range r.pins {
 		r.readAll(p)
@@ -209,6 +212,16 @@ func (r *run) evictSome() {
 	p := r.pins[r.rand.IntN(len(r.pins))]
 	r.Run("worker-0", "evict", "--pin", p.name, slices.Sorted(maps.Keys(p.files))[r.rand.IntN(files)])
 	r.readAll(r.pins[r.rand.IntN(len(r.pins))])
+}
+
+// overflow reads more than the stores hold, since a history's files may compress and fit.
+func (r *run) overflow(snapshot int) {
+	noise := make([]byte, len(stores)*crampedStore+1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // It never fails.
+	require.NoError(r.t, os.WriteFile(filepath.Join(r.Live, "noise"), noise, 0o644))
+	r.publish()
+	r.Run(lab.Source, "snapshot", "--wait")
+	r.readAll(r.pinHead(snapshot))
 }
 
 // restartAlone requires that the newest version, once read, needs neither the source nor the
