@@ -33,6 +33,9 @@ The floor for this design is about 33 s. A worker machine takes in 2.4 GB, which
 files before second 26, and 2% had them only after 33. The link then decides the rest: it is first full of first reads at 23 s, and needs 14 more. 1.5 times needs 2 s less.
 The two leads are a quarter of the workers finishing 2 s sooner ("Steeper turns" got 1.5 s, at a price), and listings, which still hold a tenth of the workers past second 6.
 
+The quarter storm, on the same build and other hosts, took 34.2 s with a median of 26.5. With Faults it took 33.7, 33.4 and 33.4 s, with medians of 25.8 to 26.2. Its link of
+99 MB/s sets the time: 1.6 GB of first reads follow the first job at 18 s.
+
 ## The sitting before
 
 248 machines, in this order. The source sent 402 MB/s to the stores, and a worker 112 MB/s to another (10 to the worst).
