@@ -191,4 +191,4 @@ windows of 24 MiB (18df2d3), with streams, on hosts that were getting slower.
 | There, CPU of an agent and reader | 11.1, 11.4, 11.9 | 9.2, 10.8, 11.5 |
 
 **With 60 mounts the p99 is worse in two runs of three.** The likely cause is turns: early jobs begin to stream, and on one machine the source, link and stores do that on the
-cores that late jobs need. A mount read 880 to 990 MB by the end, against 760. It wasn't run with turns off.
+cores that late jobs need. A mount read 880 to 990 MB by the end, against 760. Runs without turns confirmed that, and `one-machine-starts.md` has the fix and later figures.
