@@ -70,5 +70,6 @@ The shorter election is the one to try there.
 | Call | Cause |
 |---|---|
 | A stream's read, up to 592 s | Three faults of the link's order and of read-ahead, all [fixed](soak.md) |
+| One read of 4.8 s, in the minute after a store was cut off | Not traced |
 | A stream's read, 2 to 2.5 s | The link is full. 300 streams have a block each in 0.8 s, and first reads, which pass them, are 44% of the blocks |
 | `farsnap mount`, up to 17 s at a load average of 600 | The kernel. Traced, each of the agent's `mount` and `open_tree` calls took up to 0.3 s, and an agent's mounts wait for each other. Unmounting a tmpfs took up to 1.4 s. No library client was slow to start in the traced run |
