@@ -24,7 +24,8 @@ btrfs frees a released snapshot up to a minute later. Until then both the holds 
 evacuate the next hold, and so on. What is being freed therefore counts as room.
 
 A driver that doesn't know what holds cost goes by the fall in free space since each was made. New data can set that off too, but an
-evacuation pulls only what was overwritten.
+evacuation pulls only what was overwritten. Those figures were at first kept in memory only, so a restart began the fall anew, and evacuation could start with
+half of the room that it should have. The property test of reuse met that by chance. They are now saved.
 
 ## The false warning
 

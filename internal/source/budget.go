@@ -101,6 +101,9 @@ func (s *daemon) budgetLocked() (held, budget int64) {
 // grownSinceOldestHold stands in for the holds' cost where the file system doesn't say
 // it. If new data is the cause instead, an evacuation finds little to pull.
 func (st *spaceState) grownSinceOldestHold() (grown int64) {
+	if st.last.Total == 0 {
+		return 0 // Nothing has been measured since the start.
+	}
 	for _, free := range st.mostFree {
 		grown = max(grown, free-st.last.Free)
 	}

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -12,6 +13,8 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire/wiretest"
 	"farsnap/internal/source/driver"
 )
 
@@ -117,4 +120,32 @@ func TestWithoutFiguresEvacuationGoesByFreeSpace(t *testing.T) {
 	s.space.note(driver.Space{Total: 1000 * gb, Free: 150 * gb, Held: -1}, s.held, time.Now())
 	holds, count := s.toEvacuateLocked(d)
 	assert.Equal(t, []uint64{1}, holds[:count])
+}
+
+// unaccounted is a driver that knows only the free space.
+type unaccounted struct {
+	driver.Driver
+	free int64
+}
+
+func (u unaccounted) Space(context.Context) (driver.Space, error) {
+	return driver.Space{Total: 1000 * gb, Free: u.free, Held: -1}, nil
+}
+
+func TestTheFallOfFreeSpaceOutlastsARestart(t *testing.T) {
+	s, d := pinnedSource()
+	s.cfg.Dir, s.id = t.TempDir(), wiretest.NewSite(t).Identity(pki.Source)
+	due := func() uint32 { _, count := s.toEvacuateLocked(d); return count }
+	measure := func(free int64) {
+		s.driver = unaccounted{free: free}
+		require.NoError(t, s.measure(t.Context()))
+	}
+	measure(400 * gb)
+	measure(210 * gb)
+	assert.Zero(t, due())
+
+	require.NoError(t, s.loadSpace())
+	assert.Zero(t, due(), "nothing has been measured")
+	measure(190 * gb)
+	assert.NotZero(t, due())
 }

@@ -1,6 +1,8 @@
 package source
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -25,11 +27,13 @@ func TestFrozen(t *testing.T) {
 		},
 		"west": {Retired: true},
 	}}
+	mostFree := map[uuid.UUID]int64{snapshot(5).UUID: 1<<53 + 1}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			s := &daemon{cfg: &config.Source{Dir: dir}, ledger: ledger}
 			require.NoError(t, s.recordLocked("east", func(*pb.DestinationLedger) {}))
 			require.NoError(t, s.noteAncestors(tree.History{snapshot(1), snapshot(3)}))
+			saveMostFree(dir, mostFree)
 		},
 		Read: func(t *testing.T, dir string) error {
 			loaded, err := loadLedger(dir)
@@ -41,7 +45,11 @@ func TestFrozen(t *testing.T) {
 			for n, reclaimed := range []bool{false, true, false, true, false} {
 				require.Equal(t, reclaimed, s.isAncestor(snapshot(uint64(n))), n)
 			}
-			return nil
+			free, err := loadMostFree(dir)
+			if _, absent := os.Stat(filepath.Join(dir, freeFile)); absent == nil { // The first release had none.
+				require.Equal(t, mostFree, free)
+			}
+			return err
 		},
 		Supersede: frozen.StateFile(ledgerFile, ledgerFormat),
 	}.Test(t)

@@ -124,7 +124,9 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	if err := s.loadRoll(); err != nil {
 		return err
 	}
-	s.space = spaceState{last: driver.Space{Held: -1}, stale: true, accounted: s.started, secondsLeft: -1}
+	if err := s.loadSpace(); err != nil {
+		return err
+	}
 	if err := s.listHeld(ctx); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -30,7 +31,8 @@ type spaceState struct {
 
 	trend       []freeSample // one for each measureInterval of the trendWindow at most
 	secondsLeft int64        // until the file system is full, or -1
-	// mostFree is the most free space that has been seen while each snapshot was held.
+	// mostFree is the most free space that has been seen while each snapshot was held. It is
+	// replaced, never changed.
 	mostFree map[uuid.UUID]int64
 	// released has the releases that last.Free doesn't show yet, and pending is the most
 	// that they can free.
@@ -41,6 +43,12 @@ type spaceState struct {
 type release struct {
 	at    time.Time
 	bytes int64
+}
+
+func (s *daemon) loadSpace() error {
+	mostFree, err := loadMostFree(s.cfg.Dir)
+	s.space = spaceState{last: driver.Space{Held: -1}, stale: true, accounted: s.started, secondsLeft: -1, mostFree: mostFree}
+	return err
 }
 
 // retentionLoop releases what is no longer wanted as soon as that is so, and
@@ -79,11 +87,16 @@ func (s *daemon) measure(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var before, after map[uuid.UUID]int64
 	s.mu.Update(func() {
-		s.space.stale = releases != s.space.releases
+		s.space.stale, before = releases != s.space.releases, s.space.mostFree
 		s.space.note(space, s.held, began)
+		after = s.space.mostFree
 		s.exportLocked()
 	})
+	if space.Held < 0 && !maps.Equal(before, after) {
+		saveMostFree(s.cfg.Dir, after)
+	}
 	return nil
 }
 
