@@ -486,6 +486,45 @@ These ran on a 32-core machine at load averages of 500 to 800. Synthetic seed 28
 reported a stuck write, another run's catalog nodes lost their majority, and an unrelated test's read timed out, so the machine's disk is the likely cause. A `directory` run (seed 3017798697) failed `hints-only` while the machine was out of memory.
 No limit was changed. Without such stalls, crowds there still took up to 80 s, most of it for a cold stream on a link that look-ahead and evacuation kept full.
 
+### The last runs
+
+All had the code of 4637c53, and each ran once. On one machine three ran side by side, at load averages of 170 to 600, and passed all 17 checks. There one fault of each kind took all 12 minutes,
+so a second set had only `--faults kill,pause,partition,one-way,link-cut,power-loss,full-disk,wipe,old-disk,flip-bits,wipe-worker,burst`, for 7 minutes.
+
+| Source | Seed | Faults | Checked calls | Longest call | Longest wait after healing |
+|---|---|---|---|---|---|
+| synthetic | 4055172038 | 29 | 2,841,557 | 23.5 s | 16.9 s |
+| btrfs | 2804012581 | 30 | 3,041,895 | 47.5 s | 6.0 s |
+| directory | 1118551657 | 30 | 4,155,777 | 60.0 s | 3.5 s |
+| synthetic, second set | 4085752608 | 90 | 3,587,403 | 23.6 s | 13.9 s |
+| btrfs, second set | 4293870702 | 171 | 4,818,603 | 24.2 s | 3.1 s |
+| directory, second set | 1599447088 | 152 | 6,158,859 | 28.3 s | 5.5 s |
+
+The waits of 14 and 17 s weren't traced, as a passing run keeps no record. A running site of 0.1.0 was upgraded on btrfs and on `directory`. Its mounts, open files, running jobs, named and ended pins, holds and
+hydrated files came through whole, as did an evacuated pin on btrfs. Two tries were repeated, because the script had stopped the agents before its job had started.
+
+**Separate machines.** Ten virtual machines (AMD EPYC) were set up by `farsnap init`. The source had 2 cores, was 60 ms and 1 Gb/s away, and changed 2,000 of 100,000 files (seed 598818) every 2 s. Five of 2 cores
+were stores of 4 GiB, which the load kept full, and three of those were also catalog nodes. Four workers of 4 cores had seven agents each. For 640 s, 16 recorded clients walked and streamed, and 24 more (`--crowd`) made a burst
+every 20 s, with look-ahead in every second one. Each worker also kept starting short jobs with `farsnap run`. One pin was evacuated beforehand. The agents' directories were on disks that a power loss spared.
+
+First came 41 random faults in 300 s: 27 power losses that dropped unsynced writes, 9 partitions (4 one-way) and 5 pauses. Then all five nodes lost power with the link cut. Then the leader's machine was destroyed, and replaced
+by an empty one 50 s later. Last, all five lost power again, the three catalogs were wiped, and the other two stores stayed down for 25 s.
+
+The judge checked 6,448,096 calls and 46 GB on 198 snapshots, and passed every check that it can make. It excused 90 read timeouts, and the longest call took 14.1 s. Lists brought 2.8 GB and files' feeds 3.8 GB, and
+workers passed on 5.4 GB. Scripts checked the rest.
+
+| Promise | How | Result |
+|---|---|---|
+| `applied-stays` | 291 acknowledgements, polled at the source, against 2,104 short jobs | None was older than an acknowledgement or an earlier job, and none failed |
+| `no-starting-over` | The source's log | No second scan. Seeds weren't counted |
+| `hydrated-stays` | 842 files were read just before the link was cut, and by a restarted agent on another machine after the power loss | The same bytes |
+| `browses-offline` | A new pin, and a walk of the whole tree, with the link still cut | It opened 7 s after the restart. The entries were only counted |
+| `pinned-stays` | The evacuated pin's 804 files, after the wipe and at the end | The same bytes. The first reading waited until the two stores were back |
+| `true-status` | `status`, during the cut and with the node destroyed | It named both. Once it also called the busy replacement unreachable, 25 s after its start |
+| `no-crash`, `no-leak` | Exit statuses and logs; `status` after the last job | No daemon ended by itself. No pin, one hold and no evacuated data were left, and `verify` found every node sound |
+
+An earlier run of 8 minutes (seed 1873460021) had 30 random faults, the cut and the destroyed node, and passed with 4,795,989 calls.
+
 ## Runs before release 0.1.0
 
 These had 14 checks, and the read path of that release.
