@@ -525,6 +525,9 @@ workers passed on 5.4 GB. Scripts checked the rest.
 
 An earlier run of 8 minutes (seed 1873460021) had 30 random faults, the cut and the destroyed node, and passed with 4,795,989 calls.
 
+One change came after all of these: a0ed34c has the source remember how far free space has fallen. With it, runs of 2 minutes with `--faults kill,power-loss,link-cut,full-disk,evacuation,break-holds` passed on
+synthetic, btrfs and directory (seeds 624711215, 2680972183 and 1018469717): 90 faults and 2.2 million calls.
+
 ## Runs before release 0.1.0
 
 These had 14 checks, and the read path of that release.
