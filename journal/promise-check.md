@@ -503,6 +503,9 @@ so a second set had only `--faults kill,pause,partition,one-way,link-cut,power-l
 The waits of 14 and 17 s weren't traced, as a passing run keeps no record. A running site of 0.1.0 was upgraded on btrfs and on `directory`. Its mounts, open files, running jobs, named and ended pins, holds and
 hydrated files came through whole, as did an evacuated pin on btrfs. Two tries were repeated, because the script had stopped the agents before its job had started.
 
+One fix followed (a0ed34c), and the check ran again on it with every kind of fault, for 8 to 9 minutes. btrfs and `directory` had new seeds, and the synthetic source the one that a stall
+had spoiled. All 17 checks passed in each: 110 faults and 11.5M calls. The longest call took 53 s, behind a bad front, and none waited over 5.2 s after healing.
+
 **Separate machines.** Ten virtual machines (AMD EPYC) were set up by `farsnap init`. The source had 2 cores, was 60 ms and 1 Gb/s away, and changed 2,000 of 100,000 files (seed 598818) every 2 s. Five of 2 cores
 were stores of 4 GiB, which the load kept full, and three of those were also catalog nodes. Four workers of 4 cores had seven agents each. For 640 s, 16 recorded clients walked and streamed, and 24 more (`--crowd`) made a burst
 every 20 s, with look-ahead in every second one. Each worker also kept starting short jobs with `farsnap run`. One pin was evacuated beforehand. The agents' directories were on disks that a power loss spared.

@@ -67,3 +67,16 @@ Still open:
 - **A store's fault can cost one read over 3 s more than usual.** The 14.7 s began 2 s after the store resumed, and the 5.4 s began 30 s after the other's restart. Neither was traced.
 - Starts of over 2 s came in minutes 3 to 20, with and without faults, while other work on the machine mounted and unmounted file systems. In another run all such starts were
   [mounts that waited for the kernel](slowest-requests.md#calls-over-2-s-with-no-fault). They hide whether the starts of 3.7 to 5.5 s above are the faults' doing.
+
+## Four times as many jobs and snapshots
+
+To see where memory stops, a run at 8542891 had `--period 15s` and no faults, for 27 minutes (seed 2408618565). 16,243 jobs read 400 GB without a wrong byte, and the link was 98% full.
+
+| Minute | 4 | 8 | 12 | 16 | 20 | 24 | 27 |
+|---|---|---|---|---|---|---|---|
+| The largest catalog node; the source, in MB | 502; 652 | 494; 642 | 563; 626 | 477; 633 | 534; 640 | 536; 679 | 496; 681 |
+| The largest store; agent | 534; 519 | 550; 589 | 552; 602 | 601; 628 | 635; 648 | 641; 681 | 607; 693 |
+| The longest read, in seconds | 2.0 | 1.7 | 1.8 | **9.0** | **19.7** | **13.8** | **14.6** |
+
+Catalog nodes and the source level off. An agent still gained 7 MB a minute, below its bound. **The longest read stepped from under 2.2 s to over 7 at 15.5 minutes, and stayed there**, while the p99
+didn't rise. The machine got busier at about that time, but it had been nearly as busy in the first minutes, and the step is sharp. It wasn't traced. Run that seed on a quiet machine first.
