@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/lab"
 )
 
 // The rows in this file count the bytes on the link for a part of a data set, or for a change to it.
@@ -39,7 +40,7 @@ func format(r *run, workload string) {
 	dir := r.origin()
 	python("write", dir)
 	want, _, _ := read(dir)
-	check(os.Chtimes(dir, time.Now(), time.Now())) // The driver takes a copy for whole once its top is newest.
+	check(lab.FinishCopy(dir))
 	s := r.up("directory:" + filepath.Dir(dir) + "/*")
 	mount, before := s.mount(), s.received()
 	got, bytes, elapsed := read(mount)

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"farsnap/internal/lab"
 )
 
 // system shows a directory at the far end of the link.
@@ -24,6 +26,7 @@ func (r *run) serve(name, dir string) system {
 	case "local":
 		return local(dir)
 	case "farsnap", "look-ahead":
+		check(lab.FinishCopy(dir))
 		s := r.up("directory:"+filepath.Dir(dir)+"/*", "--workers=5")
 		s.lookAhead = name == "look-ahead"
 		return s

@@ -114,13 +114,12 @@ func Open(ctx context.Context, configPath string, options Options) (*FS, error) 
 	})
 	if err == nil {
 		host := view.NewHost(f.site, cmp.Or(options.CacheSize, defaultCacheSize))
-		if f.view, err = host.Open(ctx, f.lease, view.Options{LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout}); err != nil {
+		if f.view, err = host.Open(ctx, f.lease, view.Options{LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout, User: uint32(os.Getuid())}); err != nil {
 			err = f.lease.Abandon(ctx, err)
 		}
 	}
 	if err != nil {
-		f.leases.Close()
-		f.site.Close()
+		f.leases.Finish(f.site.Close)
 		return nil, err
 	}
 	if behind := f.lease.Behind(); behind != "" {
@@ -130,14 +129,14 @@ func Open(ctx context.Context, configPath string, options Options) (*FS, error) 
 	return f, nil
 }
 
-// Close ends every waiting call, and ends the pin unless it has a name.
+// Close ends every waiting call, and ends the pin unless it has a name. If the destination
+// doesn't answer within seconds, that goes on in the background.
 func (f *FS) Close() (err error) {
 	f.closed.Do(func() {
 		f.cancel(fs.ErrClosed)
 		f.view.Close()
 		err = f.lease.Release(context.Background())
-		f.leases.Close()
-		f.site.Close()
+		f.leases.Finish(f.site.Close)
 	})
 	return err
 }

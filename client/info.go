@@ -2,6 +2,7 @@ package client
 
 import (
 	"io/fs"
+	"slices"
 	"syscall"
 	"time"
 
@@ -22,9 +23,15 @@ func (i *info) Name() string               { return i.name }
 func (i *info) Size() int64                { return i.attr.Size }
 func (i *info) ModTime() time.Time         { return i.attr.Mtime.Time() }
 func (i *info) IsDir() bool                { return i.attr.IsDir() }
-func (i *info) Sys() any                   { return &i.attr }
 func (i *info) Info() (fs.FileInfo, error) { return i, nil }
 func (i *info) String() string             { return fs.FormatDirEntry(i) }
+
+// Sys returns a copy, since the cache shares the xattrs.
+func (i *info) Sys() any {
+	attr := i.attr
+	attr.Xattrs = slices.Clone(attr.Xattrs)
+	return &attr
+}
 
 func (i *info) Type() fs.FileMode {
 	switch i.attr.Mode & syscall.S_IFMT {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -57,7 +58,8 @@ func TestAPinThatCanShowNothingEnds(t *testing.T) {
 	s := up(t, 2000)
 	_, err := client.Open(t.Context(), s.WorkerConfig(0), client.Options{Pin: "typo", Subtree: "absent"})
 	require.ErrorContains(t, err, "has no directory")
-	assert.NotContains(t, s.Run("catalog-0", "pins"), "typo")
+	// At a slow destination the pin ends after Open has returned.
+	require.Eventually(t, func() bool { return !strings.Contains(s.Run("catalog-0", "pins"), "typo") }, time.Minute, 100*time.Millisecond)
 }
 
 func TestANegativeCacheSizeIsRefused(t *testing.T) {

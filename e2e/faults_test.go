@@ -81,10 +81,18 @@ func TestADiffPassesAStalledReadOfTheFileThatItChanges(t *testing.T) {
 	for i := range 20_000 {
 		s.write(fmt.Sprint("d/", i), 0)
 	}
-	s.snapshot()
+	// The catalog nodes apply the diff. It becomes the head once the stores know, and the read then waits for the link.
+	s.Run("source", "snapshot")
+	require.Eventually(t, func() bool {
+		output, _ := s.Command("catalog-0", "status").Output() // A problem is also in the exit code.
+		return bytes.Contains(output, []byte("too few stores can record changes"))
+	}, 3*time.Minute, 100*time.Millisecond)
+	s.link(lab.LinkCut)
+	require.NoError(t, s.Resume(lab.Destination))
+	s.Run("worker-0", "wait", "--snapshot", "2")
 	later := s.mount("worker-0")
 	require.Empty(t, read, "no store can have answered")
-	require.NoError(t, s.Resume(lab.Destination))
+	s.link(lab.LinkHeal)
 	require.True(t, string(old) == string(<-read))
 	s.requireFile(later+"/f", changed)
 }

@@ -83,7 +83,10 @@ func TestEvacuationReusesTheNewerVersion(t *testing.T) {
 
 func TestAPatchCrossesAloneBetweenPlainCopies(t *testing.T) {
 	s := newSite(t)
-	publish := func(name string) { shell(t, `cp -a "$1" "$2"`, s.btrfs.Subvolume, s.btrfs.Mount+"/"+name) }
+	publish := func(name string) {
+		shell(t, `cp -a "$1" "$2"`, s.btrfs.Subvolume, s.btrfs.Mount+"/"+name)
+		require.NoError(t, lab.FinishCopy(s.btrfs.Mount+"/"+name))
+	}
 	old := s.write("data", 24<<20)
 	publish("copy-1")
 	s.Lab = labtest.Up(t, lab.Options{Directory: &config.Directory{Follow: s.btrfs.Mount + "/copy-*"}, Catalogs: 1, Workers: 1})

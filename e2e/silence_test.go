@@ -143,7 +143,9 @@ func TestAJobCanRefuseAnOldSnapshot(t *testing.T) {
 	refuses("the destination has none newer", "mount", at, "--max-age", "1ms")
 	_, err := client.Open(t.Context(), s.WorkerConfig(0), client.Options{MaxAge: time.Millisecond})
 	require.ErrorIs(t, err, client.ErrTooOld)
-	assert.JSONEq(t, "[]", s.Run("worker-0", "pins", "--json"))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.JSONEq(t, "[]", s.Run("worker-0", "pins", "--json"))
+	}, time.Minute, 100*time.Millisecond)
 	s.Run("worker-0", "run", "--at", at, "--pin", "job", "--max-age", "1h", "true")
 	refuses("a pin stays on its snapshot", "pin", "job", "--max-age", "1ms")
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -247,4 +248,45 @@ open('f', 'w').write('deep')"`, s.btrfs.Subvolume)
 	require.NoError(t, err)
 	t.Log("the agent's peak:", status.VmHWM>>20, "MiB")
 	assert.Less(t, status.VmHWM, uint64(512<<20))
+}
+
+func TestWarmFailsIfTheStoresKeptOnlyAPart(t *testing.T) {
+	s := newSite(t)
+	shell(t, `cd "$1"; mkdir set; for i in $(seq 40); do head -c 1000000 /dev/urandom >set/$i; done`, s.btrfs.Subvolume)
+	source := s.btrfs.Config()
+	s.Lab = labtest.Up(t, lab.Options{Btrfs: &source, Stores: 1, Copies: 1, StoreCapacity: 20 << 20, Workers: 1})
+	assert.Zero(t, warmed(t, s.Command("worker-0", "warm", "set/1")).ColdBytes)
+	assert.Contains(t, refusal(t, s.Command("worker-0", "warm", "set")), "is cold again")
+	listed := s.Command("worker-0", "warm", "--from", "-")
+	listed.Stdin = strings.NewReader("set/1*\nset/2*\nset/3*\n")
+	assert.Contains(t, refusal(t, listed), "is cold again")
+}
+
+func TestWarmNeverTakesOnePathForAnother(t *testing.T) {
+	s := newSite(t)
+	s.write("train", 1)
+	s.write(s.live("train")[1:], 2) // The tree repeats its own path.
+	s.write("split/README", 4)
+	shell(t, `cd "$1"; ln -s "$1/train" split/here; ln -s /net/train split/there`, s.btrfs.Subvolume)
+	source := s.btrfs.Config()
+	s.Lab = labtest.Up(t, lab.Options{Btrfs: &source, Catalogs: 1, Workers: 1})
+	run := func(args ...string) *exec.Cmd { return s.Command("worker-0", args...) }
+	assert.Contains(t, refusal(t, run("warm", s.live("train"))), "leading slash")
+	assert.EqualValues(t, 1, warmed(t, run("warm", "--source-path", s.live(""), s.live("train"))).Bytes)
+	assert.EqualValues(t, 2, warmed(t, run("warm", s.live("train")[1:])).Bytes)
+
+	for _, glob := range []string{"split/**", "split/*", "**/*[eE]"} {
+		linked := warmed(t, run("warm", glob))
+		assert.Equal(t, []int64{1 + 4, 1}, []int64{linked.Bytes, linked.UnfollowedLinks}, glob)
+	}
+	assert.EqualValues(t, 4, warmed(t, run("evict", "split/*")).EvictedBytes, "evict follows no link that a glob matches")
+
+	require.Eventually(t, func() bool {
+		saved, _ := filepath.Glob(s.Dir + "/data/catalog-0/tree-path.json")
+		return len(saved) > 0
+	}, time.Minute, 100*time.Millisecond)
+	require.NoError(t, s.Kill("source"))
+	require.NoError(t, s.Kill("catalog-0"))
+	require.NoError(t, s.Start(t.Context(), "catalog-0"))
+	assert.EqualValues(t, 1+4, warmed(t, run("estimate", "split/**")).Bytes, "the source's path outlives a restart")
 }

@@ -14,29 +14,42 @@ import (
 )
 
 func init() {
-	root.AddCommand(&cobra.Command{
-		Use:   "dismiss SNAPSHOT",
+	cmd := &cobra.Command{
+		Use:   "dismiss SNAPSHOT | --witnesses",
 		Short: "Stop waiting for a snapshot that a worker wrongly remembers",
 		Long: `A worker that has seen a newer snapshot than the head makes all new pins wait, since the
 destination may have been restored. If the worker has that number from another site, run
-this on a catalog node. "farsnap status" names the worker and the number.`,
+this on a catalog node. "farsnap status" names the worker and the number.
+
+After all catalog nodes have restarted, new pins wait until the stores or the source have
+shown whether they were restored. --witnesses ends that wait. If they were, jobs may then
+get an older snapshot than they have seen, and a pin's name may get a second tree.`,
 		Example: "  farsnap dismiss 81234",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			number, err := strconv.ParseUint(args[0], 10, 64)
-			if err != nil {
+	}
+	request := &pb.DismissRequest{}
+	cmd.Flags().BoolVar(&request.Witnesses, "witnesses", false, "go on after a restart without the stores and the source that it waits for")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if request.Witnesses {
+			return cobra.NoArgs(cmd, args)
+		}
+		return cobra.ExactArgs(1)(cmd, args)
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if !request.Witnesses {
+			if request.Snapshot, err = strconv.ParseUint(args[0], 10, 64); err != nil {
 				return usageError{fmt.Errorf("%q is not a snapshot's number; give the one that `farsnap status` names", args[0])}
 			}
-			s, err := loadSite()
-			if err != nil {
-				return err
-			}
-			defer s.Close()
-			ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
-			defer cancel()
-			defer sayIfWaiting(cmd)()
-			_, err = s.Control().Dismiss(wire.SayWhoAsks(ctx), &pb.DismissRequest{Snapshot: number})
-			return agent.Plain(err)
-		},
-	})
+		}
+		s, err := loadSite()
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
+		defer cancel()
+		defer sayIfWaiting(cmd)()
+		_, err = s.Control().Dismiss(wire.SayWhoAsks(ctx), request)
+		return agent.Plain(err)
+	}
+	root.AddCommand(cmd)
 }

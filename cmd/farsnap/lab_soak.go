@@ -19,7 +19,7 @@ func init() {
 		Short: "Keep a lab's link full with streams, while its source changes and its machines fail",
 		Long: `Start a lab whose stores are too small, and keep its link full with streaming jobs. Each
 period's row has the link's use, the jobs' waits and the daemons' memory. Every byte is
-checked. A wrong answer or a failed job ends with status 1.`,
+checked. A wrong answer, a failed job or a long wait ends with status 1.`,
 		Example: "  farsnap lab soak\n  farsnap lab soak --for 2m --period 20s --faults pause:store --json",
 		Args:    cobra.NoArgs,
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
 )
@@ -21,13 +23,12 @@ func init() {
 	}
 	request, report := viewFlags(cmd), reports(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		client, err := dialAgent()
+		cfg, err := loadConfig()
 		if err != nil {
 			return err
 		}
-		defer client.Close()
 		done := sayIfWaiting(cmd)
-		pin, err := client.Mount(cmd.Context(), request(args[0]))
+		pin, err := agent.Mount(cmd.Context(), cfg, request(args[0]))
 		done()
 		if err != nil {
 			return err
@@ -63,21 +64,23 @@ func maxAgeFlag(cmd *cobra.Command) *config.Duration {
 	return &maxAge
 }
 
-func dialAgent() (*agent.Client, error) {
-	cfg, err := loadConfigOnceServed()
-	if err != nil {
-		return nil, err
-	}
-	return agent.Dial(cfg)
-}
-
 // sayIfWaiting explains a long silence, unless done is called first.
-func sayIfWaiting(cmd *cobra.Command) (done func() bool) {
-	return time.AfterFunc(5*time.Second, func() {
-		why := "`farsnap status` may say why"
-		if cfg, err := loadConfig(); err == nil && cfg.Agent != nil {
-			why = agent.WhyWaiting(cmd.Context(), cfg)
+func sayIfWaiting(cmd *cobra.Command) (done func()) {
+	ctx, done := context.WithCancel(cmd.Context())
+	go func() {
+		for monitor.Sleep(ctx, 5*time.Second) {
+			why := "`farsnap status` may say why"
+			if cfg, err := loadConfig(); err == nil && cfg.Agent != nil {
+				if agent.Restarting(cfg) { // The command soon goes on, or fails and says so.
+					continue
+				}
+				why = agent.WhyWaiting(ctx, cfg)
+			}
+			if ctx.Err() == nil {
+				cmd.PrintErrln("farsnap: still waiting for the destination:", why)
+			}
+			return
 		}
-		cmd.PrintErrln("farsnap: still waiting for the destination:", why)
-	}).Stop
+	}()
+	return done
 }

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -18,7 +16,8 @@ func init() {
 		Long: `Take nodes out of the destination while jobs run. Run it on a catalog node.
 
 It returns when the nodes can be switched off: a store first hands its data to
-the others, and goes on doing so if you stop waiting.
+the others, and goes on doing so if you stop waiting. A catalog node stays until
+most of the others have the newest tree and each pinned one.
 
 With --dead you vouch that their disks are lost for good. Nothing is handed over,
 and catalog nodes that have no majority without them go on from what they have.
@@ -34,12 +33,11 @@ A node that still answers is refused.`,
 			return err
 		}
 		defer s.Close()
-		ctx, cancel := context.WithTimeoutCause(cmd.Context(), *timeout, errors.New("the catalog nodes did not agree in time; see `farsnap status`"))
-		defer cancel()
-		if err := control.Retire(ctx, s, names, *dead); err != nil {
+		progress := func(line string) { fmt.Fprintln(cmd.OutOrStdout(), line) }
+		if err := control.Retire(cmd.Context(), s, names, *dead, *timeout, progress); err != nil {
 			return err
 		}
-		return control.AwaitRetired(cmd.Context(), s, names, func(progress string) { fmt.Fprintln(cmd.OutOrStdout(), progress) })
+		return control.AwaitRetired(cmd.Context(), s, names, progress)
 	}
 	root.AddCommand(cmd)
 }

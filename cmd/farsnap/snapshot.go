@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source"
 )
 
@@ -22,13 +23,14 @@ follows the site's own snapshots adopts the newest of those instead.`,
 		Args:    cobra.NoArgs,
 	}
 	wait := cmd.Flags().Bool("wait", false, "return when the destination has applied it")
+	allowOlder := cmd.Flags().Bool("allow-older", false, "adopt the site's newest snapshot even if jobs have seen a newer one")
 	report := reports(cmd)
 	cmd.RunE = atSource(func(ctx context.Context, client *source.Client, _ []string) error {
-		snapshot, err := client.Snapshot(ctx, *wait)
+		reply, err := client.Take(ctx, &pb.TakeRequest{Wait: *wait, AllowOlder: *allowOlder})
 		if err != nil {
 			return err
 		}
-		return reportSnapshot(report, snapshot, *wait)
+		return reportSnapshot(report, reply.Snapshot.Tree(), *wait)
 	})
 	root.AddCommand(cmd)
 }

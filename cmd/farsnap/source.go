@@ -42,18 +42,22 @@ interval, sends the tree to the destination, and serves the files that jobs read
 			debug.SetGCPercent(sourceGCPercent)
 			defer runtime.KeepAlive(make([]byte, sourceBallast))
 			return daemon.Run(cmd.Context(), daemon.Source, cfg, func(ctx context.Context, cfg *config.Config) error {
-				return source.Run(ctx, cfg, func(stateDir string) (driver.Driver, error) { return openDriver(cfg.Source, stateDir) })
+				return source.Run(ctx, cfg, func(stateDir string) (driver.Driver, error) { return openDriver(cfg.Source, cfg.TLS, stateDir) })
 			})
 		},
 	})
 }
 
-func openDriver(cfg *config.Source, stateDir string) (driver.Driver, error) {
+func openDriver(cfg *config.Source, files config.TLS, stateDir string) (driver.Driver, error) {
 	switch {
 	case cfg.Btrfs != nil:
-		return btrfs.Open(*cfg.Btrfs)
+		return btrfs.Resume(*cfg.Btrfs, stateDir)
 	case cfg.ZFS != nil:
-		return zfs.Open(*cfg.ZFS)
+		home, err := zfs.HomeOf(files, stateDir)
+		if err != nil {
+			return nil, err
+		}
+		return zfs.Open(*cfg.ZFS, home)
 	case cfg.Directory != nil:
 		return directory.Open(*cfg.Directory, stateDir)
 	case cfg.Synthetic != nil:

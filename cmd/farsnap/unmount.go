@@ -1,6 +1,10 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	"farsnap/internal/worker/agent"
+)
 
 func init() {
 	root.AddCommand(&cobra.Command{
@@ -11,12 +15,11 @@ with it. A named pin lasts until unpin.`,
 		Example: "  farsnap unmount ~/ashford",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			client, err := dialAgent()
+			cfg, err := loadConfig()
 			if err != nil {
 				return err
 			}
-			defer client.Close()
-			return client.Unmount(cmd.Context(), args[0])
+			return agent.Unmount(cmd.Context(), cfg, args[0])
 		},
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
@@ -106,14 +107,19 @@ func (u unpinner) all(ctx context.Context, user string, unrenewed time.Duration)
 		}
 	}
 	listed, err := u.control.Pins(ctx, &pb.Empty{})
-	request := &pb.UnpinRequest{Caller: u.caller}
+	for listed.GetUnvouched() { // The stores may yet hand some back.
+		monitor.Sleep(ctx, time.Second)
+		listed, err = u.control.Pins(ctx, &pb.Empty{})
+	}
+	request := &pb.UnpinRequest{Caller: u.caller, UnrenewedNanos: int64(unrenewed)}
 	for _, pin := range listed.GetPins() {
 		if pin.Owner.GetUid() == uid && time.Duration(pin.IdleSeconds)*time.Second >= unrenewed {
 			request.Ids = append(request.Ids, pin.Id)
 		}
 	}
+	var reply *pb.UnpinReply
 	if len(request.Ids) > 0 {
-		_, err = u.control.Unpin(ctx, request)
+		reply, err = u.control.Unpin(ctx, request)
 	}
-	return len(request.Ids), agent.Plain(err)
+	return len(request.Ids) - len(reply.GetSpared()), agent.Plain(err)
 }

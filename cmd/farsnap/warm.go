@@ -17,7 +17,8 @@ const pathsHelp = `
 
 A PATH is a file, a directory or a glob, in which ** crosses directories. One that
 lies in a mounted view means that view's snapshot. Any other is from the top of
-the tree, or else as the source has it, in the newest snapshot or that of --pin.`
+the tree, or as the source has it, in the newest snapshot or that of --pin. One
+that could be either is refused, unless --source-path makes it the source's.`
 
 func init() {
 	cmd := &cobra.Command{
@@ -66,10 +67,11 @@ func takesPaths(cmd *cobra.Command, verb pb.WarmVerb) func(args []string) (warm.
 			defer file.Close()
 			list = file
 		}
-		targets, err := warm.NewTargets(args, list)
+		targets, err := warm.NewTargets(verb, args, list)
 		if err != nil {
 			return result, err
 		}
+		defer targets.Close()
 		var meter warm.Meter
 		stop := progress.Show(cmd.ErrOrStderr(), meter.Line)
 		result, err = agent.Warm(cmd.Context(), cfg, &pb.WarmOrder{Verb: verb, Pin: *pin, SourcePath: []byte(*sourcePath)}, targets, meter.Note)

@@ -14,7 +14,13 @@ groups:
           summary: "{{ $labels.instance }} doesn't answer. Start its daemon."
 
       - alert: FarsnapNoLeader
-        expr: max by (site) (farsnap_site_has_leader) == 0
+        # With every catalog node down, none is left to say so.
+        expr: >
+          max by (site) (farsnap_site_has_leader) == 0
+          or (
+            max by (site) (up{job="farsnap"} == 0 and on (instance) last_over_time(farsnap_role{role="catalog"}[1w]))
+            unless max by (site) (farsnap_site_has_leader)
+          )
         for: 1m
         labels: {severity: critical}
         annotations:

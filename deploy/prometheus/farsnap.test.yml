@@ -39,6 +39,23 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Reads of files that aren't hydrated wait. Check the link and the source."}
 
+  - name: every catalog node is down at one site, and one of two at another
+    interval: 1m
+    input_series:
+      - {series: 'up{job="farsnap", site="x", instance="a"}', values: '1x9 0x20'}
+      - {series: 'farsnap_role{site="x", instance="a", role="catalog"}', values: '1x9 stale'}
+      - {series: 'farsnap_site_has_leader{site="x", instance="a"}', values: '1x9 stale'}
+      - {series: 'up{job="farsnap", site="y", instance="b"}', values: '1x9 0x20'}
+      - {series: 'farsnap_role{site="y", instance="b", role="catalog"}', values: '1x9 stale'}
+      - {series: 'farsnap_site_has_leader{site="y", instance="c"}', values: '1x30'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: FarsnapNoLeader}
+      - eval_time: 12m
+        alertname: FarsnapNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, site: x}
+            exp_annotations: {summary: "No new job can start. Start the catalog nodes that `farsnap status` names."}
+
   - name: a restart is no news, and a long absence is
     interval: 1m
     input_series:

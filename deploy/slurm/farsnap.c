@@ -22,6 +22,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
 #include <slurm/slurm.h>
@@ -43,14 +44,15 @@ static int stepd_pidfd = -1;
 static pid_t stepd;
 static int advice = -1; /* the pipe to which the agent writes why the step waits, until the command has passed it on */
 static int original_namespace, view_namespace;
+static int container = -1; /* the namespace that Slurm enters from the view's, if the job has one */
 static char failure[1024]; /* empty unless the command has failed, or the step has no view */
 static char warnings[1024]; /* what the command said when it succeeded */
 
 /* Slurm passes SLURM_ variables on to every step, even with --export=NONE. */
+static const char *variables[] = { "SLURM_FARSNAP_PIN", "SLURM_FARSNAP_SUBTREE", "SLURM_FARSNAP_LOOK_AHEAD", "SLURM_FARSNAP_MAX_AGE" };
+
 static int take_flag(int which, const char *value, int remote)
 {
-	static const char *variables[] = { "SLURM_FARSNAP_PIN", "SLURM_FARSNAP_SUBTREE", "SLURM_FARSNAP_LOOK_AHEAD", "SLURM_FARSNAP_MAX_AGE" };
-
 	if (remote)
 		return 0;
 	if (which == LOOK_AHEAD)
@@ -80,6 +82,9 @@ static void describe(spank_t sp, const char *hook, int fd)
 		if (submitted)
 			dprintf(fd, "submitted=%s%c", submitted, 0);
 		dprintf(fd, "subtree=%s%c", getenv("SPANK_FARSNAP_SUBTREE") ?: "", 0);
+		dprintf(fd, "look_ahead=%s%c", getenv("SPANK_FARSNAP_LOOK_AHEAD") ?: "", 0);
+		dprintf(fd, "max_age=%s%c", getenv("SPANK_FARSNAP_MAX_AGE") ?: "", 0);
+		dprintf(fd, "submission=%s%c", getenv("SPANK_FARSNAP_SUBMISSION") ?: "", 0);
 		return;
 	}
 	spank_get_item(sp, S_JOB_STEPID, &step);
@@ -89,6 +94,7 @@ static void describe(spank_t sp, const char *hook, int fd)
 	spank_get_item(sp, S_JOB_ENV, &env);
 	dprintf(fd, "alloc=%d%c", !!(slurm_conf.prolog_flags & PROLOG_FLAG_ALLOC), 0);
 	dprintf(fd, "batch=%d%cpid=%d%cuid=%u%cgid=%u%c", step == SLURM_BATCH_SCRIPT, 0, stepd, 0, uid, 0, gid, 0);
+	dprintf(fd, "first=%d%c", !step, 0);
 	if (stepd_pidfd >= 0)
 		dprintf(fd, "pidfd=%d%c", STEPD_FD, 0);
 	if (advice >= 0)
@@ -216,7 +222,8 @@ static void link_container(spank_t sp, FILE *mounts, int root)
 	while (mounts && (entry = getmntent(mounts))) {
 		if (strcmp(entry->mnt_type, "nsfs") || !strstr(entry->mnt_dir, holder))
 			continue;
-		snprintf(name, sizeof(name), "/proc/%s/fd/%d", self, openat(root, entry->mnt_dir + 1, O_RDONLY | O_CLOEXEC));
+		container = openat(root, entry->mnt_dir + 1, O_RDONLY | O_CLOEXEC);
+		snprintf(name, sizeof(name), "/proc/%s/fd/%d", self, container);
 		int link = open(name, O_PATH | O_NOFOLLOW | O_CLOEXEC);
 
 		snprintf(name, sizeof(name), "/proc/thread-self/fd/%d", link);
@@ -226,12 +233,28 @@ static void link_container(spank_t sp, FILE *mounts, int root)
 	}
 }
 
-/* Keeps the descriptor's number: with contain_spank, the caller shares only memory with slurmstepd. */
-static int note_view_namespace(void)
+/* Keeps the descriptor's number: a link may lead to it, and with contain_spank the caller shares only memory with slurmstepd. */
+static int note_namespace(int descriptor)
 {
 	int now = open(NAMESPACE, O_RDONLY | O_CLOEXEC);
 
-	return now < 0 || dup3(now, view_namespace, O_CLOEXEC) < 0 || close(now);
+	return now < 0 || dup3(now, descriptor, O_CLOEXEC) < 0 || close(now);
+}
+
+/*
+ * Slurm passes a job's flags on to those that it submits in variables of its own, which beat
+ * the new script's #SBATCH lines. Without them, flags are inherited through `variables` alone.
+ */
+static void forget_replayed_flags(void)
+{
+	static const char *prefixes[] = { "SLURM_SPANK__SLURM_SPANK_OPTION", "_SLURM_SPANK_OPTION" };
+	static const char *options[] = { "pin", "subtree", "look_ahead", "max_age" };
+	char name[128];
+
+	for (int i = 0; i < 2 * FLAGS; i++) {
+		snprintf(name, sizeof(name), "%s_farsnap_farsnap_%s", prefixes[i / FLAGS], options[i % FLAGS]);
+		unsetenv(name);
+	}
 }
 
 int slurm_spank_init(spank_t sp, int, char **)
@@ -239,28 +262,37 @@ int slurm_spank_init(spank_t sp, int, char **)
 	/* It would accept the flags, but has no way to pass them on to its jobs. */
 	if (!strcmp(program_invocation_short_name, "scrontab"))
 		return 0;
+	if (spank_context() == S_CTX_LOCAL || spank_context() == S_CTX_ALLOCATOR)
+		forget_replayed_flags();
 	for (int i = 0; i < FLAGS; i++)
 		spank_option_register(sp, &flags[i]);
 	return 0;
 }
 
 /*
- * Puts the pin's name, even if empty, and the subtree in the controller's record of the job
- * or component. The name also goes in the job's environment, where the sweep looks for it.
+ * Puts the flags, even if empty, in the controller's record of the job or component, with the
+ * time of submission. Unlike Slurm's own, that outlasts a requeue, so it tells the job from an
+ * earlier one with its id. The pin's name also goes in the job's environment, for the sweep.
  */
-static int submit_pin(spank_t sp)
+static int submit_flags(spank_t sp)
 {
-	static char *first;
-	const char *pin = getenv("SLURM_FARSNAP_PIN") ?: "";
+	static char *first, submission[24];
+	const char *pin = getenv(variables[PIN]) ?: "";
+	struct timespec now;
 
 	if (first && strcmp(first, pin)) {
 		slurm_error("farsnap: a heterogeneous job has one pin; give --farsnap-pin to its first component");
 		return -1;
 	}
-	first = first ?: strdup(pin);
-	if (setenv("SLURM_FARSNAP_PIN", "", 0) || spank_job_control_setenv(sp, "FARSNAP_PIN", pin, 1))
-		return -1;
-	return spank_job_control_setenv(sp, "FARSNAP_SUBTREE", getenv("SLURM_FARSNAP_SUBTREE") ?: "", 1) ? -1 : 0;
+	if (!first) {
+		first = strdup(pin);
+		clock_gettime(CLOCK_REALTIME, &now);
+		snprintf(submission, sizeof(submission), "%lld", (long long)now.tv_sec);
+	}
+	for (int i = 0; i < FLAGS; i++)
+		if (spank_job_control_setenv(sp, variables[i] + strlen("SLURM_"), getenv(variables[i]) ?: "", 1))
+			return -1;
+	return setenv(variables[PIN], "", 0) || spank_job_control_setenv(sp, "FARSNAP_SUBMISSION", submission, 1) ? -1 : 0;
 }
 
 int slurm_spank_job_prolog(spank_t sp, int argc, char **argv)
@@ -284,7 +316,7 @@ int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
 	uint32_t step;
 
 	if (spank_context() == S_CTX_LOCAL || spank_context() == S_CTX_ALLOCATOR)
-		return submit_pin(sp);
+		return submit_flags(sp);
 	if (spank_remote(sp) != 1 || spank_get_item(sp, S_JOB_STEPID, &step) || step == SLURM_EXTERN_CONT)
 		return 0;
 	stepd = getpid();
@@ -314,9 +346,26 @@ int slurm_spank_user_init(spank_t, int, char **)
 {
 	uid_t user = geteuid();
 
-	if (seteuid(0) || note_view_namespace() || unshare(CLONE_FS) || setns(original_namespace, CLONE_NEWNS))
+	if (seteuid(0) || note_namespace(view_namespace) || unshare(CLONE_FS) || setns(original_namespace, CLONE_NEWNS))
 		snprintf(failure, sizeof(failure), "farsnap: can't leave the step's namespace: %m");
 	return seteuid(user);
+}
+
+/*
+ * All the tasks are forked by now. Their epilogs will be too, and must see the view. Slurm
+ * puts those in the job's container, so its link comes to lead to a copy that has one.
+ */
+int slurm_spank_task_post_fork(spank_t sp, int argc, char **argv)
+{
+	if (!is_in(original_namespace) || *failure)
+		return 0;
+	if (container >= 0 && !unshare(CLONE_FS) && !setns(container, CLONE_NEWNS)) {
+		attach(sp, argc, argv);
+		note_namespace(container);
+	}
+	if (unshare(CLONE_FS) || setns(view_namespace, CLONE_NEWNS))
+		slurm_error("farsnap: can't return to the step's namespace: %m");
+	return log_failure();
 }
 
 /* A task that is in a job container by now needs a view of its own within it. */

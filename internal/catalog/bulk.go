@@ -28,8 +28,8 @@ type tableSet struct {
 	mu   sync.Mutex // for cloning view
 	view *cursor
 	// Layers come newest first. Each has rising tables that don't overlap.
-	layers  [][]pebble.SSTableInfo
-	options *pebble.Options
+	layers [][]pebble.SSTableInfo
+	db     *database
 }
 
 func (c *Catalog) newTableSet() (*tableSet, error) {
@@ -53,7 +53,7 @@ func (c *Catalog) newTableSet() (*tableSet, error) {
 		if err == nil && slices.EqualFunc(slices.Concat(before...), slices.Concat(levels...), sameTable) {
 			layers := slices.Collect(slices.Chunk(levels[0], 1)) // Level 0's tables overlap, and come oldest first.
 			slices.Reverse(layers)
-			return &tableSet{view: view, layers: append(layers, levels[1:]...), options: db.options}, nil
+			return &tableSet{view: view, layers: append(layers, levels[1:]...), db: db}, nil
 		}
 		view.close()
 		if err != nil {
@@ -171,14 +171,14 @@ func (b *bulkReader) openNear() error {
 	c := b.set.view.catalog
 	var layers [][]sstable.ReadableFile
 	for _, table := range b.near.tables {
-		file, err := c.fs.Open(c.tablePath(*table))
+		file, err := b.set.db.OpenTable(c.tablePath(*table))
 		if err != nil {
 			return err
 		}
 		b.files, layers = append(b.files, file), append(layers, []sstable.ReadableFile{lentFile{file}})
 	}
 	layers = append(layers, []sstable.ReadableFile{vfs.NewMemFile(emptyTable())})
-	it, err := pebble.NewExternalIter(b.set.options, &pebble.IterOptions{UpperBound: b.near.Hi}, layers)
+	it, err := pebble.NewExternalIter(b.set.db.options, &pebble.IterOptions{UpperBound: b.near.Hi}, layers)
 	if err == nil {
 		b.direct, b.open, b.near = it, b.near, window{}
 	}

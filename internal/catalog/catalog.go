@@ -10,15 +10,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"runtime"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"farsnap/internal/base/pebbledb"
 	"farsnap/internal/model/tree"
 )
 
@@ -122,7 +121,7 @@ func (c *Catalog) open() error {
 		return err
 	}
 	snapshots, err := c.readSnapshots(db)
-	if err = cmp.Or(db.checkSequence(), err); err != nil {
+	if err != nil {
 		_ = db.Close()
 		return err
 	}
@@ -214,7 +213,7 @@ func (c *Catalog) check(err error) error {
 		return nil
 	}
 	if !errors.Is(err, ErrCorrupt) {
-		if !pebble.IsCorruptionError(err) && !errors.Is(err, fs.ErrNotExist) {
+		if !pebbledb.IsDamage(err) {
 			return err
 		}
 		// The cause isn't wrapped: a missing table must never pass for a missing name.

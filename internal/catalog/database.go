@@ -10,15 +10,13 @@ import (
 	"regexp"
 	"runtime"
 	"strconv"
-	"strings"
-	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"farsnap/internal/base/durable"
+	"farsnap/internal/base/pebbledb"
 )
 
 const (
@@ -29,13 +27,16 @@ const (
 	olderFormatDir = "v1"
 	// scratchDir holds sort spills and tables not yet ingested. Open empties it.
 	scratchDir = "scratch"
+	// manifestBytes is the size from which Pebble replaces its manifest, once most of
+	// that is history. Every snapshot adds to it, and Pebble's own limit is 128 MiB.
+	manifestBytes = 64 << 10
 )
 
 var anyFormatDir = regexp.MustCompile(`^v[0-9]+$`)
 
 // database is an open Pebble, with the options of the tables that it ingests.
 type database struct {
-	*pebble.DB
+	*pebbledb.DB
 	options      *pebble.Options
 	tableOptions sstable.WriterOptions
 }
@@ -69,24 +70,33 @@ func (c *Catalog) openDatabase() (*database, error) {
 	if err := c.upgrade(); err != nil {
 		return nil, err
 	}
+	if err := c.emptyScratch(); err != nil {
+		return nil, err
+	}
 	options := c.pebbleOptions()
 	options.Cache = newBlockCache(c.options.CacheSize)
 	defer options.Cache.Unref()
-	db, err := pebble.Open(c.fs.PathJoin(c.dir, formatDir), options)
+	db, err := pebbledb.Open("the catalog", c.fs.PathJoin(c.dir, formatDir), options, c.noteTrouble)
 	if err != nil {
-		// Pebble doesn't class a lost marker, or a table of the wrong length, as corruption.
-		if errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch") {
-			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
-		}
 		return nil, c.check(err)
 	}
-	// Pebble's lock is held by now, so no other process is using the scratch files.
-	scratch := c.fs.PathJoin(c.dir, scratchDir)
-	if err := errors.Join(c.fs.RemoveAll(scratch), c.fs.MkdirAll(scratch, 0o700)); err != nil {
+	if err := c.fs.MkdirAll(c.fs.PathJoin(c.dir, scratchDir), 0o700); err != nil {
 		_ = db.Close()
 		return nil, err
 	}
 	return &database{db, c.pebbleOptions(), options.MakeWriterOptions(0, db.TableFormat())}, nil
+}
+
+// emptyScratch comes before Pebble opens, which needs the room that a crash may have left
+// taken. Pebble's lock shows that no other process is using the files.
+func (c *Catalog) emptyScratch() error {
+	lock, err := c.fs.Lock(c.fs.PathJoin(c.dir, formatDir, "LOCK"))
+	if err == nil {
+		defer lock.Close()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return c.fs.RemoveAll(c.fs.PathJoin(c.dir, scratchDir))
 }
 
 // removeDatabase makes the database the scratch directory, which the next opening
@@ -102,34 +112,15 @@ func (c *Catalog) removeDatabase() error {
 	return durable.SyncDirWith(c.fs.OpenDir, c.dir)
 }
 
-// pebbleFS makes up for what Pebble leaves out.
-type pebbleFS struct {
-	vfs.FS
-	failed atomic.Bool // a flush or a compaction has, since a table was last begun
-}
-
-func (o *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	// Pebble tries again at once, thousands of times a second on a full disk.
-	if strings.HasSuffix(name, ".sst") && o.failed.Swap(false) {
-		time.Sleep(time.Second)
+// noteTrouble hears of what goes wrong in the background.
+func (c *Catalog) noteTrouble(err error) {
+	// Opening it again may show a snapshot whose commit failed, which the daemons expect only of a restart.
+	if errors.Is(err, pebbledb.ErrHalted) {
+		slog.Error("stopping, to open the catalog again")
+		os.Exit(1)
+	} else if errors.Is(err, pebbledb.ErrDamaged) {
+		_ = c.check(err)
 	}
-	// Pebble creates a manifest and the marker that names it with no directory sync
-	// in between, so a power loss could keep the marker alone.
-	if strings.HasPrefix(o.PathBase(name), "marker.") {
-		if err := durable.SyncDirWith(o.OpenDir, o.PathDir(name)); err != nil {
-			return nil, err
-		}
-	}
-	return o.FS.Create(name, category)
-}
-
-// Open shows Pebble its record of the last options as empty. That file has no
-// checksum, so damage to it would pass for a mistake in ours.
-func (o *pebbleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if strings.HasPrefix(o.PathBase(name), "OPTIONS-") {
-		return vfs.NewMemFile(nil), nil
-	}
-	return o.FS.Open(name, options...)
 }
 
 func (c *Catalog) scratchPath() string {
@@ -147,36 +138,16 @@ func newBlockCache(size int64) *pebble.Cache {
 }
 
 func (c *Catalog) pebbleOptions() *pebble.Options {
-	disk := &pebbleFS{FS: c.fs}
 	options := &pebble.Options{
-		FS:                         disk,
+		FS:                         c.fs,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
-		Logger:                     logger{},
 		MaxManifestFileSize:        cmp.Or(c.options.manifestBytes, manifestBytes),
 		MaxOpenFiles:               8192,
 		MemTableSize:               16 << 20,
 		L0StopWritesThreshold:      64,
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(Workers()/4, 1) },
-		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) {
-				disk.failed.Store(true)
-				slog.Error("the catalog can't tidy its files, and keeps trying; check its disk for space and errors", "error", err.Error())
-			},
-			// Pebble's default ends the process.
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				if c.Damage() == nil {
-					slog.Error("the catalog is damaged", "file", info.Path, "error", info.Details.Error())
-				}
-				_ = c.check(info.Details)
-			},
-		},
 	}
-	// Pebble takes a damaged record of its manifest for the end, and would replay its
-	// newest log over those older tables: deletions without the unlisting that allowed
-	// them. With no log, every beginning of the manifest is a catalog that once was.
-	// A batch is durable after the next Flush.
-	options.DisableWAL = true
-	// An ingest then always goes straight into the manifest.
+	// There is no log, so an ingest must go straight into the manifest.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// A diff seeks all over the tree, which Pebble would answer by rewriting it.
 	options.Experimental.ReadSamplingMultiplier = -1
@@ -189,21 +160,4 @@ func (c *Catalog) pebbleOptions() *pebble.Options {
 	}
 	options.EnsureDefaults()
 	return options
-}
-
-type logger struct{}
-
-func (logger) Infof(format string, args ...any) {
-	slog.Debug("catalog storage", "detail", fmt.Sprintf(format, args...))
-}
-
-func (logger) Errorf(format string, args ...any) {
-	slog.Error("catalog storage", "error", fmt.Sprintf(format, args...))
-}
-
-// Fatalf is called when Pebble can't tell what is on disk, as after a failed
-// write to its manifest. Only a restart finds out.
-func (logger) Fatalf(format string, args ...any) {
-	slog.Error("the catalog can't be written; check its disk for space and errors, then start again", "error", fmt.Sprintf(format, args...))
-	os.Exit(1)
 }

@@ -29,6 +29,19 @@ func TestPowerLossAtEveryStep(t *testing.T) {
 	t.Run("many manifests", func(t *testing.T) { losePowerAtEveryStep(t, options.RotatingOften()) })
 }
 
+// lockedLinks keeps Link apart from CrashClone. Link takes MemFS's read lock twice, so a
+// clone that comes between the two deadlocks.
+type lockedLinks struct {
+	vfs.FS
+	cloning *sync.Mutex
+}
+
+func (l lockedLinks) Link(oldname, newname string) error {
+	l.cloning.Lock()
+	defer l.cloning.Unlock()
+	return l.FS.Link(oldname, newname)
+}
+
 func losePowerAtEveryStep(t *testing.T, options catalog.Options) {
 	t.Parallel()
 	type crash struct {
@@ -47,7 +60,7 @@ func losePowerAtEveryStep(t *testing.T, options catalog.Options) {
 		defer mu.Unlock()
 		promised = states
 	}
-	options.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	options.FS = errorfs.Wrap(lockedLinks{disk, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			mu.Lock()
 			defer mu.Unlock()

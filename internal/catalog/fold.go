@@ -129,7 +129,7 @@ func checkFile(f *driver.File) error {
 		return fmt.Errorf("the driver reported inode %d with size %d", a.Ino, a.Size)
 	}
 	for _, l := range f.Links {
-		legal := l.Parent != 0 && l.Name != "" && len(l.Name) <= maxName && strings.IndexByte(l.Name, 0) < 0 && strings.IndexByte(l.Name, '/') < 0
+		legal := l.Parent != 0 && l.Name != "" && len(l.Name) <= tree.MaxName && strings.IndexByte(l.Name, 0) < 0 && strings.IndexByte(l.Name, '/') < 0
 		if a.Ino == tree.Root {
 			legal = l == tree.Link{}
 		}

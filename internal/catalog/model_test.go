@@ -107,7 +107,7 @@ func checkDiff(t *rapid.T, c *catalog.Catalog, older, newer *catalogtest.State) 
 
 	var lost, reported []tree.Entry
 	for _, e := range older.Entries() {
-		if e.IsRegular() && !newer.Has(e.Stub()) {
+		if e.IsRegular() && !newer.Has(e.Stub()) && !slices.ContainsFunc(lost, func(o tree.Entry) bool { return o.Ino == e.Ino }) {
 			lost = append(lost, e)
 		}
 	}

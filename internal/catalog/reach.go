@@ -9,7 +9,7 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-// maxKnownDirs bounds what a Finder remembers, to some 30 MB.
+// maxKnownDirs bounds what a Finder remembers, to some 60 MB.
 const maxKnownDirs = 1 << 18
 
 // Subtree is what lies below directory Top in one snapshot.
@@ -26,6 +26,9 @@ type Finder struct {
 	subtrees []Subtree
 	byTop    map[tree.Ino][]int
 	dirs     map[tree.Ino][]stay
+	// within has the subtrees that some directories are in, so that a climb needn't pass them again.
+	within     map[tree.Ino][]int
+	withinSize int
 }
 
 // stay is an inode's time in one directory: the snapshots from since to before until.
@@ -40,7 +43,7 @@ func (c *Catalog) NewFinder(subtrees []Subtree) (*Finder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Finder{cur: cur, subtrees: subtrees, byTop: map[tree.Ino][]int{}, dirs: map[tree.Ino][]stay{}}
+	f := &Finder{cur: cur, subtrees: subtrees, byTop: map[tree.Ino][]int{}, dirs: map[tree.Ino][]stay{}, within: map[tree.Ino][]int{}}
 	for i, s := range subtrees {
 		if _, err := cur.snapshot(s.Snapshot); err != nil {
 			cur.close()
@@ -58,36 +61,79 @@ func (f *Finder) Close() { f.cur.close() }
 // has a name, counting only snapshots from number since on.
 func (f *Finder) Find(ino tree.Ino, since uint64) (found []int, err error) {
 	stays, err := f.stays(ino)
-	if err == nil {
-		err = f.climb(stays, since, math.MaxUint64, 0, &found)
+	for _, s := range stays {
+		if s.since = max(s.since, since); s.since < s.until && err == nil {
+			var within []int
+			within, err = f.climb(s.parent)
+			found = f.during(found, within, s)
+		}
 	}
 	slices.Sort(found)
 	return slices.Compact(found), err
 }
 
-// climb follows each stay towards the root, for the snapshots in which all of the
-// way so far was there.
-func (f *Finder) climb(stays []stay, since, until uint64, depth int, found *[]int) error {
-	for _, s := range stays {
-		since, until := max(since, s.since), min(until, s.until)
-		if since >= until {
+// during appends those of the subtrees whose snapshots fall in the stay.
+func (f *Finder) during(dst, subtrees []int, s stay) []int {
+	for _, i := range subtrees {
+		if n := f.subtrees[i].Snapshot.Number; s.since <= n && n < s.until {
+			dst = append(dst, i)
+		}
+	}
+	return dst
+}
+
+// climb returns the subtrees that have the directory. It follows each stay towards
+// the root, for the snapshots in which all of the way so far was there.
+func (f *Finder) climb(dir tree.Ino) (found []int, err error) {
+	if within, known := f.within[dir]; known {
+		return within, nil
+	}
+	type step struct {
+		stay
+		loop loopCheck
+	}
+	for steps := []step{{stay: stay{dir, 0, math.MaxUint64}}}; len(steps) > 0; {
+		at := steps[len(steps)-1]
+		steps = steps[:len(steps)-1]
+		if err := at.loop.pass(at.parent, at.since); err != nil {
+			return nil, err
+		}
+		if within, known := f.within[at.parent]; known {
+			found = f.during(found, within, at.stay)
 			continue
 		}
-		if depth == maxDepth {
-			return fmt.Errorf("directory %d of snapshot %d is its own ancestor; run `farsnap verify` at the source", s.parent, since)
+		found = f.during(found, f.byTop[at.parent], at.stay)
+		above, err := f.dirStays(at.parent)
+		if err != nil {
+			return nil, err
 		}
-		for _, i := range f.byTop[s.parent] {
-			if n := f.subtrees[i].Snapshot.Number; since <= n && n < until {
-				*found = append(*found, i)
+		for _, s := range above {
+			if s.since, s.until = max(s.since, at.since), min(s.until, at.until); s.since < s.until {
+				steps = append(steps, step{s, at.loop})
 			}
 		}
-		above, err := f.dirStays(s.parent)
-		if err == nil {
-			err = f.climb(above, since, until, depth+1, found)
-		}
-		if err != nil {
-			return err
-		}
+	}
+	if f.withinSize += 1 + len(found)/8; f.withinSize > maxKnownDirs {
+		clear(f.within)
+		f.withinSize = 0
+	}
+	f.within[dir] = found
+	return found, nil
+}
+
+// loopCheck ends a walk towards the root that a faulty driver made circular, however deep the
+// tree is. It marks the directory at each power of two, and looks out for that one.
+type loopCheck struct {
+	mark  tree.Ino
+	steps uint64
+}
+
+func (l *loopCheck) pass(dir tree.Ino, snapshot uint64) error {
+	if l.steps > 0 && dir == l.mark {
+		return fmt.Errorf("directory %d of snapshot %d is its own ancestor; run `farsnap verify` at the source", dir, snapshot)
+	}
+	if l.steps++; l.steps&(l.steps-1) == 0 {
+		l.mark = dir
 	}
 	return nil
 }

@@ -2,16 +2,12 @@ package catalog
 
 import (
 	"cmp"
-	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
 
 	"farsnap/internal/model/tree"
 )
-
-// maxDepth ends a walk towards the root that a faulty driver made circular.
-const maxDepth = 1 << 16
 
 // Reader reads one snapshot, for one goroutine. It stays right even if the
 // snapshot is reclaimed meanwhile. Close it soon: it keeps disk space, and holds
@@ -133,12 +129,34 @@ func (r *Reader) Stat(ino tree.Ino) (tree.Entry, error) {
 	return r.Lookup(link.Parent, link.Name)
 }
 
+// StatWithin is Stat for one of the inode's entries below dir.
+func (r *Reader) StatWithin(ino, dir tree.Ino) (tree.Entry, error) {
+	links, err := r.Links(ino)
+	if err != nil {
+		return tree.Entry{}, err
+	}
+	outside := map[tree.Ino]bool{}
+	for _, link := range links {
+		if outside[link.Parent] {
+			continue
+		}
+		within := link.Parent == dir
+		if err := r.climb(link.Parent, func(l tree.Link) { within = within || l.Parent == dir }); err != nil {
+			return tree.Entry{}, err
+		} else if within {
+			return r.Lookup(link.Parent, link.Name)
+		}
+		outside[link.Parent] = true
+	}
+	return tree.Entry{}, fs.ErrNotExist
+}
+
 // climb calls fn with the link of ino and of each directory above it, but for
 // the root's.
 func (r *Reader) climb(ino tree.Ino, fn func(tree.Link)) error {
-	for range maxDepth {
-		if ino == tree.Root {
-			return nil
+	for loop := (loopCheck{}); ino != tree.Root; {
+		if err := loop.pass(ino, r.snapshot.Number); err != nil {
+			return err
 		}
 		link, err := r.firstLink(ino)
 		if err != nil {
@@ -147,7 +165,7 @@ func (r *Reader) climb(ino tree.Ino, fn func(tree.Link)) error {
 		fn(link)
 		ino = link.Parent
 	}
-	return fmt.Errorf("directory %d of snapshot %d is its own ancestor; run `farsnap verify` at the source", ino, r.snapshot.Number)
+	return nil
 }
 
 // Path returns one of the paths of an inode, relative to the root, which is ".".

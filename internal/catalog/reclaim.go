@@ -132,8 +132,8 @@ func (c *Catalog) sweep(ctx context.Context, db *database, snapshots span) error
 		return err
 	}
 	// The tables must show what has been dropped and pruned so far.
-	if err := db.Flush(); err != nil {
-		return err
+	if err := db.Save(ctx); err != nil {
+		return c.check(err)
 	}
 	list := c.listed() // before the tables, which then have all of it
 	set, err := c.newTableSet()

@@ -35,7 +35,6 @@ const (
 	snapshotsSpace = 's'
 
 	suffixLen = 9
-	maxName   = 1024
 )
 
 // Present is the value of every record in the files keyspace.
@@ -67,7 +66,7 @@ func ParseKey(key []byte) (k Key, ok bool) {
 	default:
 		return Key{}, false
 	}
-	return k, len(k.Name) <= maxName && bytes.IndexByte(k.Name, 0) < 0
+	return k, len(k.Name) <= tree.MaxName && bytes.IndexByte(k.Name, 0) < 0
 }
 
 func inoAt(b []byte) tree.Ino { return tree.Ino(binary.BigEndian.Uint64(b)) }

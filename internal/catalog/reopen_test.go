@@ -17,6 +17,7 @@ import (
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 // Whatever has happened to one file, a daemon starts, with whole snapshots or none.
@@ -65,9 +66,7 @@ func TestAFullDiskIsTriedAgainCalmly(t *testing.T) {
 	var full atomic.Bool
 	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") && full.Load() {
-			if tries.Add(1) == 1 {
-				time.AfterFunc(time.Second, func() { full.Store(false) })
-			}
+			tries.Add(1)
 			return syscall.ENOSPC
 		}
 		return nil
@@ -80,10 +79,15 @@ func TestAFullDiskIsTriedAgainCalmly(t *testing.T) {
 	defer c.Close()
 
 	full.Store(true)
-	require.NoError(t, c.Reclaim(ctx, func(tree.Snapshot) bool { return false })) // It waits for a flush.
+	began := time.Now()
+	reclaim := func() error { return c.Reclaim(ctx, func(tree.Snapshot) bool { return false }) }
+	require.ErrorIs(t, reclaim(), syscall.ENOSPC, "its caller mustn't wait for room, with nothing to report")
 	state.Check(t, c)
-	require.Positive(t, tries.Load())
-	require.Less(t, tries.Load(), int64(20))
+	require.Eventually(t, func() bool { return tries.Load() > 1 }, time.Minute, time.Millisecond)
+	full.Store(false)
+	require.Less(t, float64(tries.Load()), 20*max(time.Since(began).Seconds(), 1))
+	require.Eventually(t, func() bool { return reclaim() == nil }, time.Minute, 10*time.Millisecond)
+	state.Check(t, c)
 }
 
 // btrfs and ZFS report a block that fails their checksum as EIO.
@@ -100,4 +104,46 @@ func TestAnUnreadableTableIsDamage(t *testing.T) {
 	catalogtest.New(8).Fold(t, c, catalog.Full)
 	rotten.Store(true)
 	require.ErrorIs(t, c.CheckTables(ctx, func(_, _ int64) {}), catalog.ErrCorrupt)
+}
+
+// A fold reads tables round Pebble, and nobody may be running a check.
+func TestABadSectorThatAFoldMeetsIsDamage(t *testing.T) {
+	t.Parallel()
+	var rotten atomic.Bool
+	c := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && rotten.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	defer c.Close()
+	first := catalogtest.New(8).Fold(t, c, catalog.Full).Snapshot
+	rotten.Store(true)
+	_, err := c.Fold(ctx, tree.Snapshot{Number: first.Number + 1}, catalog.Full, func(driver.Emit) error { return nil })
+	require.ErrorIs(t, err, syscall.EIO)
+	require.Eventually(t, func() bool { return c.Damage() != nil }, 3*time.Minute, 10*time.Millisecond)
+}
+
+func TestACatalogOpensOnADiskThatItsScratchFilesFilled(t *testing.T) {
+	t.Parallel()
+	memory := vfs.NewMem()
+	c, err := catalog.Open("/c", catalog.Options{FS: memory})
+	require.NoError(t, err)
+	left, err := memory.Create("/c/scratch/left", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	require.NoError(t, left.Close())
+	_, err = catalog.Open("/c", catalog.Options{FS: memory})
+	require.Error(t, err)
+	_, err = memory.Stat("/c/scratch/left")
+	require.NoError(t, err, "they are another's while it has the catalog open")
+	require.NoError(t, c.Close())
+
+	c, err = catalog.Open("/c", catalog.Options{FS: errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if _, err := memory.Stat("/c/scratch/left"); err == nil && op.Kind == errorfs.OpCreate {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))})
+	require.NoError(t, err)
+	require.NoError(t, c.Close())
 }

@@ -57,7 +57,7 @@ func (c *Catalog) purgeLocked(ctx context.Context, db *database) (err error) {
 		err = c.deleteAll(db)
 	}
 	if err == nil {
-		err = db.Flush() // Bulk work reads only the tables.
+		err = db.Save(ctx) // Bulk work reads only the tables.
 	}
 	c.leftovers.Store(err != nil)
 	return err

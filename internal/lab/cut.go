@@ -14,6 +14,8 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/mounttable"
 )
 
 // A process is cut off by a filter on its cgroup, which drops the packets of its sockets in both
@@ -21,7 +23,7 @@ import (
 
 // newCgroup names a cgroup for a lab, below that of this process.
 func newCgroup(host string) (string, error) {
-	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("cgroup2"))
+	mounts, err := mounttable.Read(mountinfo.FSTypeFilter("cgroup2"))
 	if err != nil {
 		return "", err
 	}

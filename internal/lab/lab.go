@@ -138,6 +138,9 @@ func Create(dir string, options Options) (*Cluster, error) {
 	if !slices.Contains([]int{1, 3, 5}, options.Catalogs) || options.Mirrors < 0 || options.Stores < 0 || options.Workers < 0 {
 		return nil, errors.New("a lab has 1, 3 or 5 catalog nodes, at least one store, and any number of mirrors and workers; check those flags")
 	}
+	if err := options.checkUnheld(context.Background()); err != nil {
+		return nil, err
+	}
 	c := &Cluster{
 		Dir: dir, Options: options, FirstPort: 20000 + rand.IntN(8000),
 		Host: fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250)),

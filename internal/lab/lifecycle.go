@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -21,6 +22,7 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
+	"farsnap/internal/source"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/driver/btrfs"
 	"farsnap/internal/source/driver/zfs"
@@ -183,11 +185,32 @@ func (c *Cluster) Down() error {
 	return errors.Join(os.RemoveAll(filepath.Join(c.Dir, "data")), c.removeCgroups())
 }
 
-func releaseAll(d driver.Driver, err error) error {
+// checkUnheld keeps a trial away from the holds of a real source, which may only be stopped.
+func (o *Options) checkUnheld(ctx context.Context) (err error) {
+	var held bool
+	if o.Btrfs != nil {
+		held, err = btrfs.HasHolds(*o.Btrfs)
+	} else if o.ZFS != nil {
+		held, err = zfs.HasHolds(ctx, *o.ZFS)
+	}
+	if held {
+		return errors.New("another farsnap source holds snapshots there, and a lab would release them; " +
+			"try the lab on a writable snapshot or clone of it, or end the lab that made them with `farsnap lab down`")
+	}
+	return err
+}
+
+func (c *Cluster) releaseAll(d driver.Driver, err error) error {
 	if err != nil {
 		return err
 	}
 	defer d.Close()
+	if shared, err := source.SharesHolds(c.Data(Source), d.(driver.Witness)); err != nil {
+		return err
+	} else if shared {
+		slog.Warn("another source has used the lab's snapshots since, so they stay for it to release")
+		return nil
+	}
 	held, err := d.Held(context.Background())
 	for _, snapshot := range held {
 		err = errors.Join(err, d.Release(context.Background(), snapshot.UUID))
@@ -201,9 +224,17 @@ func (c *Cluster) releaseHolds() error {
 		return nil
 	}
 	if c.Options.ZFS != nil {
-		return releaseAll(zfs.Open(*c.Options.ZFS))
+		cfg, err := config.Load(c.Config(Source))
+		if err != nil {
+			return err
+		}
+		home, err := zfs.HomeOf(cfg.TLS, filepath.Join(c.Data(Source), "driver"))
+		if err != nil {
+			return err
+		}
+		return c.releaseAll(zfs.Open(*c.Options.ZFS, home))
 	}
-	err := releaseAll(btrfs.Open(*c.Options.Btrfs))
+	err := c.releaseAll(btrfs.Resume(*c.Options.Btrfs, filepath.Join(c.Data(Source), "driver")))
 	if err != nil || c.Options.Btrfs.Snapshots != "" {
 		return err
 	}

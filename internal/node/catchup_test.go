@@ -140,8 +140,15 @@ func TestAWipedDestinationIsSeededAgain(t *testing.T) {
 	}
 	start(c.destination()...)
 	assert.True(t, before.Same(c.awaitHead(0)))
+	c.pin("fresh").end()
+
+	// Nothing shows that it is the same site, so the first one's hold stays until the operator's word.
+	newest := c.snapshot()
+	c.awaitHeld(before.UUID, newest.UUID)
+	_, err := c.operator.Forget(c.ctx, &pb.DestinationRequest{Name: destinationName})
+	require.NoError(t, err)
 	c.awaitHeld(c.snapshot().UUID)
-	c.pin("fresh").readAll()
+	c.pin("next").readAll()
 }
 
 func TestARestoredDestinationLosesNoHold(t *testing.T) {

@@ -80,3 +80,13 @@ func TestDestinationsWhoseHistoriesForkedMeetAgain(t *testing.T) {
 	require.Greater(t, ahead.take(false).Number, head.Number)
 	requireBothGoOn(ahead, lagging, jobs)
 }
+
+func TestASecondSiteUnderOneNameDoesNotWaitForTheFirstsStores(t *testing.T) {
+	t.Parallel()
+	first := up(t, options{stores: 3})
+	first.pin("job")
+	first.snapshot()
+	second := first.another(destinationName)
+	require.Less(t, len(second.stores), len(first.stores))
+	second.pin("own").readAll()
+}

@@ -51,11 +51,22 @@ func (j *job) end() {
 // read compares every name and byte with the model's, through a new client with
 // an empty cache. A file may be gone, but never wrong.
 func (j *job) read() (right, gone int64) {
+	j.c.t.Helper()
+	view := j.open()
+	defer view.Close()
+	return j.readThrough(view)
+}
+
+func (j *job) open() *client.FS {
+	j.c.t.Helper()
+	view, err := client.Open(j.c.ctx, j.c.worker.Path, client.Options{Pin: j.name, ReadTimeout: hang, CacheSize: 16 << 20})
+	require.NoError(j.c.t, err)
+	return view
+}
+
+func (j *job) readThrough(view *client.FS) (right, gone int64) {
 	t := j.c.t
 	t.Helper()
-	view, err := client.Open(j.c.ctx, j.c.worker.Path, client.Options{Pin: j.name, ReadTimeout: hang, CacheSize: 16 << 20})
-	require.NoError(t, err)
-	defer view.Close()
 	require.Equal(t, j.uuid, view.Snapshot().UUID)
 	truth, err := j.model.Snapshot(j.uuid)
 	require.NoError(t, err)

@@ -22,7 +22,6 @@ import (
 	"farsnap/internal/meta/listing"
 	"farsnap/internal/meta/lists"
 	"farsnap/internal/meta/replica"
-	"farsnap/internal/model/block"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
@@ -82,13 +81,13 @@ func Run(ctx context.Context, cfg *config.Config) error {
 
 	server := id.NewServer()
 	if cfg.Node.Store != nil {
-		w, err := witness.Open(cfg.Node.Dir)
+		w, err := witness.Open(cfg.Node.Dir, cfg.Node.Name)
 		if err != nil {
 			return err
 		}
 		w.Register(server)
 	}
-	run := []func(context.Context) error{func(ctx context.Context) error { return server.Serve(ctx, listener) }}
+	run := []func(context.Context) error{lock.Watch, func(ctx context.Context) error { return server.Serve(ctx, listener) }}
 	if cfg.Node.Catalog != nil {
 		var agreed *control.Node
 		if !cfg.Node.Catalog.Mirror {
@@ -121,13 +120,10 @@ func Run(ctx context.Context, cfg *config.Config) error {
 			readingLists.Run(ctx, filepath.Join(cfg.Node.Dir, "lists"))
 			return nil
 		})
-		keep := func(ctx context.Context, uid uint32, pinIDs []string, ids []block.ID) (int, error) {
-			return store.Keep(ctx, stores, uid, pinIDs, ids)
-		}
 		var r *replica.Replica
 		if agreed == nil {
 			r = replica.NewMirror(cfg, id, server, c, stores)
-		} else if r, err = replica.New(cfg, id, server, c, agreed, keep); err != nil {
+		} else if r, err = replica.New(cfg, id, server, c, agreed, stores); err != nil {
 			return err
 		}
 		run = append(run, func(ctx context.Context) error { r.Run(ctx); return nil })

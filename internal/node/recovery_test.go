@@ -154,8 +154,7 @@ func TestARestoredSourceGoesOnAloneAndReleasesNothingByMistake(t *testing.T) {
 	stop(c.source)
 	restore()
 	start(c.source)
-	for c.take(false).Number <= head.Number+1 { //nolint:revive // taking is the work
-	}
+	c.takeAlone(head.Number + 2)
 	_, err := c.operator.Holds(c.ctx, &pb.Empty{})
 	require.NoError(t, err)
 	require.Subset(t, c.fs.held(), []uuid.UUID{first.uuid, jobs[0].uuid, head.UUID})
@@ -228,6 +227,10 @@ func TestAnotherSourceNeedsTheOperator(t *testing.T) {
 	c.pin("fresh").readAll()
 	old.readAll()
 	c.awaitHeld(next.UUID)
+	c.awaitProblem("is no longer held")
+	for _, pin := range c.pins().Pins {
+		assert.Equal(t, pin.Snapshot.Number, pin.Hold, "a rescue could only push hydrated files out")
+	}
 }
 
 func TestBreakingHoldsBeforeARecoverySparesTheBaseOfTheNextDiff(t *testing.T) {

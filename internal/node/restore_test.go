@@ -1,10 +1,12 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
-	"os"
+	"maps"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/client"
+	"farsnap/internal/base/durable"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 )
@@ -70,8 +73,9 @@ func (c *cluster) awaitWitnessed(id string) {
 	c.t.Helper()
 	c.eventually(func(t *assert.CollectT) {
 		for _, s := range c.stores {
-			record, _ := os.ReadFile(filepath.Join(s.dir, "witness.json"))
-			assert.Contains(t, string(record), id)
+			var record struct{ Recent map[uint32][]byte }
+			assert.NoError(t, durable.Load(filepath.Join(s.dir, "witness.json"), 2, &record))
+			assert.Contains(t, string(bytes.Join(slices.Collect(maps.Values(record.Recent)), nil)), id)
 		}
 	})
 }
@@ -121,6 +125,8 @@ func TestEvacuatedFilesWaitForStoresThatWipedCatalogNodesDoNotList(t *testing.T)
 	job := c.pin("long")
 	c.awaitWitnessed(c.pins().Pins[0].Id)
 	c.awaitHeld(c.snapshot().UUID)
+	view := job.open() // A new one would wait for most stores.
+	defer view.Close()
 	stop(c.stores...)
 	wipeAll(c.catalogs...)
 	start(c.catalogs[0], c.stores[0])
@@ -130,7 +136,8 @@ func TestEvacuatedFilesWaitForStoresThatWipedCatalogNodesDoNotList(t *testing.T)
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		job.readAll()
+		_, gone := job.readThrough(view)
+		assert.Zero(t, gone)
 	}()
 	c.eventually(func(t *assert.CollectT) {
 		report, err := c.site.Store(c.stores[0].cfg.Node.Listen).Status(c.ctx, &pb.Empty{})
@@ -206,16 +213,17 @@ func TestAPlainRestartStartsJobs(t *testing.T) {
 	for _, without := range []string{"the link", "a store"} {
 		t.Run(without, func(t *testing.T) {
 			t.Parallel()
-			c := up(t, options{catalogs: 3})
+			c := up(t, options{catalogs: 3, stores: 3})
 			head := c.snapshot()
 			c.pin("running")
 			c.pin("finished").end()
+			c.awaitWitnessed("finished")
 			stop(c.destination()...)
 			if start(c.catalogs...); without == "the link" {
 				c.link.Cut()
 				start(c.stores[1])
 			}
-			start(c.stores[0])
+			start(c.stores[0], c.stores[2])
 			assert.True(t, head.Same(c.pin("next").snapshot))
 			c.eventually(func(t *assert.CollectT) { assert.True(t, c.pins().Complete) })
 			assert.Len(t, c.pins().Pins, 2)
@@ -244,15 +252,16 @@ func TestStoresHandBackALostPin(t *testing.T) {
 			stop(c.stores...)
 			start(c.catalogs...)
 			c.link.Heal()
-			c.snapshot()
+			c.take(disk == "old") // Wiped nodes acknowledge nothing until a store has told them who they are.
 			time.Sleep(pastSettling)
-			c.snapshot()
+			newest := c.take(disk == "old")
 
 			ctx, cancel := context.WithTimeout(c.ctx, time.Second)
 			defer cancel()
 			_, err = c.site.Control().Pin(ctx, &pb.PinRequest{Id: "early", Name: "queued", Owner: &pb.Owner{User: "root"}})
 			require.Error(t, err, "the name was given out before any store had answered")
 			start(c.stores...)
+			c.awaitHead(newest.Number)
 			require.True(t, job.snapshot.Same(c.pin("queued").snapshot))
 			jobs, err := c.site.Control().Jobs(c.ctx, &pb.Empty{})
 			require.NoError(t, err)
@@ -279,7 +288,7 @@ func TestAPinThatHasLostFilesStaysAProblem(t *testing.T) {
 				start(c.source)
 				c.awaitHeld(c.snapshot().UUID)
 				stop(c.stores...) // The pin can't follow the head.
-				c.snapshot()
+				c.take(false)
 			}
 			_, err := c.operator.Break(c.ctx, &pb.BreakRequest{})
 			require.NoError(t, err)
@@ -289,15 +298,14 @@ func TestAPinThatHasLostFilesStaysAProblem(t *testing.T) {
 			c.awaitHeld(c.snapshot().UUID)
 			assert.Contains(t, c.awaitProblem(problem).What, `"hurt"`)
 
-			// A source that restarts can't tell a broken hold from one that it has released.
+			// A source that has lost its ledger can't tell a broken hold from one that it has released.
 			stop(c.source)
+			c.source.wipe("ledger.json")
 			start(c.source)
 			c.eventually(func(t *assert.CollectT) { assert.True(t, c.pins().Pins[0].LostFiles) })
 			c.awaitHeld(c.snapshot().UUID)
-			c.awaitProblem(problem)
-			if hold == "its own" {
-				assert.EqualValues(t, 1, c.pins().Pins[0].Hold, "the snapshot may yet turn up")
-			}
+			assert.Contains(t, c.awaitProblem("have lost files").What, `"hurt"`)
+			assert.Greater(t, c.pins().Pins[0].Hold, uint64(1), "the files that it has left must go on being evacuated")
 			job.end()
 			c.eventually(func(t *assert.CollectT) { assert.Empty(t, c.status(c.catalogs[0]).Problems) })
 		})

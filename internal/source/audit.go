@@ -30,6 +30,13 @@ func (s *daemon) CompareListing(ctx context.Context, progress func(done, total i
 	}
 	defer s.mu.Update(func() { s.audited = uuid.Nil })
 
+	if auditor, ok := s.driver.(driver.Auditor); ok {
+		if difference, err := auditor.Audit(ctx, newest.UUID); err != nil {
+			return "", err
+		} else if difference != "" {
+			return fmt.Sprintf("snapshot %d differs from the file system: %s", newest.Number, difference), nil
+		}
+	}
 	var listed atomic.Int64
 	scan := func(emit driver.Emit) error {
 		return s.driver.Scan(ctx, newest.UUID, func(files []driver.File) error {
@@ -74,7 +81,7 @@ func (s *daemon) pathsOf(snapshot tree.Snapshot, links []tree.Link) (paths []str
 // have missed one of contents, so nothing of the old catalog is trusted.
 func (s *daemon) Rescan(ctx context.Context) bool {
 	s.mu.Update(func() { s.loop.mustScan = true })
-	_, _ = s.requestRound(ctx) // The status shows a failure.
+	_, _ = s.requestRound(ctx, false) // The status shows a failure.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return !s.loop.mustScan

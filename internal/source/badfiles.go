@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"farsnap/internal/base/printable"
 	"farsnap/internal/model/block"
@@ -22,6 +24,8 @@ const (
 	maxUnreadable = 64
 	// maxOmittedNames bounds the search for files with omitted xattrs.
 	maxOmittedNames = 100_000
+	// waitShown is how long the status shows a read that failed in doubt. It is tried again sooner.
+	waitShown = 3 * time.Second
 	// namedFiles is how many files one problem names.
 	namedFiles = 3
 )
@@ -31,6 +35,9 @@ const (
 type badFiles struct {
 	mu         sync.Mutex
 	unreadable map[tree.Stub]*readFailure
+	damage     damage
+	waiting    *readFailure // the last that is tried again
+	waitingAt  time.Time
 	omitted    []string // paths in the newest snapshot: one more than namedFiles at most
 }
 
@@ -56,29 +63,58 @@ type watchedReader struct {
 	link     tree.Link
 }
 
+func (r *watchedReader) Data(offset int64) tree.Range { return driver.Data(r.Reader, offset) }
+
 func (r *watchedReader) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := r.Reader.ReadAt(p, offset)
-	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, driver.ErrGone) {
-		r.daemon.noteUnreadable(r.stub, &readFailure{snapshot: r.snapshot, link: r.link, offset: offset, err: err})
+	if isLoss(err) {
+		return n, err
+	} else if n == len(p) {
+		r.daemon.bad.damage.mend(spot{r.stub, offset})
+		return n, err
 	}
-	return n, err
+	if err == nil || errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, r.daemon.judge(r.stub, &readFailure{snapshot: r.snapshot, link: r.link, offset: offset, err: err})
 }
 
-// noteUnreadable records err if it is a readFailure.
-func (s *daemon) noteUnreadable(stub tree.Stub, err error) {
+// judge records a readFailure for the status. It makes driver.ErrUnreadable of the errors
+// of a damaged disk, once they have lasted while the snapshot itself could be seen.
+func (s *daemon) judge(stub tree.Stub, err error) error {
 	failure, ok := errors.AsType[*readFailure](err)
-	if !ok {
-		return
+	if !ok || errors.Is(err, context.Canceled) {
+		return err
+	}
+	now, known, b := time.Now(), s.readable.Load(), &s.bad
+	b.mu.Lock()
+	if driver.IsDamage(err) || errors.Is(err, io.ErrUnexpectedEOF) {
+		// A file that is known to be damaged needn't wait again for each block.
+		lasted := known.seen.Sub(b.damage.note(spot{stub, failure.offset}, now)) > patience || b.unreadable[stub] != nil
+		if lasted && known.doubts[failure.snapshot.UUID] == nil {
+			err = fmt.Errorf("%w: %w", driver.ErrUnreadable, err)
+		}
+	}
+	final := isLoss(err) || errors.Is(err, driver.ErrUnreadable)
+	news := final && len(b.unreadable) < maxUnreadable || !final && now.Sub(b.waitingAt) > waitShown/3
+	b.mu.Unlock()
+	if !news {
+		return err
 	}
 	failure.path = s.pathsOf(failure.snapshot, []tree.Link{failure.link})[0]
-	s.bad.mu.Lock()
-	defer s.bad.mu.Unlock()
-	if s.bad.unreadable == nil {
-		s.bad.unreadable = map[tree.Stub]*readFailure{}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !final {
+		if now.Sub(b.waitingAt) > waitShown {
+			slog.Warn("a read failed, and is tried again while its job waits", "path", failure.path, "error", err)
+		}
+		b.waiting, b.waitingAt = failure, now
+	} else if b.unreadable == nil {
+		b.unreadable = map[tree.Stub]*readFailure{stub: failure}
+	} else if len(b.unreadable) < maxUnreadable {
+		b.unreadable[stub] = failure
 	}
-	if len(s.bad.unreadable) < maxUnreadable {
-		s.bad.unreadable[stub] = failure
-	}
+	return err
 }
 
 // reviewBadFiles forgets the files that read again or are no longer held, and lists
@@ -88,7 +124,7 @@ func (s *daemon) reviewBadFiles(ctx context.Context) error {
 	unreadable := maps.Clone(s.bad.unreadable)
 	s.bad.mu.Unlock()
 	for stub, failure := range unreadable {
-		if !s.stillFails(ctx, stub, failure.offset) {
+		if !s.stillFails(ctx, stub, max(failure.offset, 0)) {
 			s.bad.mu.Lock()
 			delete(s.bad.unreadable, stub)
 			s.bad.mu.Unlock()
@@ -104,7 +140,7 @@ func (s *daemon) reviewBadFiles(ctx context.Context) error {
 }
 
 func (s *daemon) stillFails(ctx context.Context, stub tree.Stub, offset int64) bool {
-	file, err := s.openAmong(ctx, s.readable.Load().snapshots, stub)
+	file, err := s.openAmong(ctx, s.catalog, s.readable.Load().snapshots, stub)
 	if err != nil {
 		_, failed := errors.AsType[*readFailure](err)
 		return failed
@@ -154,12 +190,20 @@ func (b *badFiles) problems(held tree.History) (problems []*pb.Problem) {
 			Remedy: "if the snapshot was changed, take another and restart those jobs; otherwise check the source's disks",
 		})
 	}
+	if f := b.waiting; time.Since(b.waitingAt) < waitShown {
+		const what = "reads at the source are failing, and jobs wait while it tries again"
+		problems = append(problems, &pb.Problem{
+			What:   printable.Line(fmt.Sprintf("%s: %q in snapshot %d, %v", what, f.path, f.snapshot.Number, f.err)),
+			Public: what,
+			Remedy: "mend that at the source; to give those jobs errors instead, take a new snapshot and run `farsnap holds break` on that one",
+		})
+	}
 	if len(b.omitted) > 0 {
-		const what = "some files' extended attributes are too large to replicate, so asking for them gives an error"
+		const what = "some files' extended attributes can't be read or are too large to replicate, so asking for them gives an error"
 		problems = append(problems, &pb.Problem{
 			What:   fmt.Sprintf("%s: %s", what, namePaths(b.omitted)),
 			Public: what,
-			Remedy: "at the source, remove some of their attributes or hard links: a file may have 4 KiB, and 3 MiB more shared among its names",
+			Remedy: "at the source, remove attributes that getfattr can't read, or some attributes or hard links: a file may have 4 KiB, and 3 MiB more shared among its names",
 		})
 	}
 	return problems

@@ -84,11 +84,12 @@ func defaultBudget(room, secondsLeft int64, lead time.Duration, bytesPerSecond f
 // budgetLocked returns what the holds cost, and what they may.
 func (s *daemon) budgetLocked() (held, budget int64) {
 	st := &s.space
-	if s.cfg.HoldBudget > 0 {
-		return st.last.Held, int64(s.cfg.HoldBudget)
-	}
-	if held = st.last.Held; held < 0 {
+	// A fixed budget sits out a short gap in the file system's figures.
+	if held = st.last.Held; held < 0 && (s.cfg.HoldBudget == 0 || !st.accounts || time.Since(st.accounted) > silenceLimit) {
 		held = st.grownSinceOldestHold()
+	}
+	if s.cfg.HoldBudget > 0 {
+		return held, int64(s.cfg.HoldBudget)
 	}
 	rate := float64(evacuationRate)
 	for _, limit := range []float64{float64(s.cfg.LinkRate), float64(s.cfg.ReadRate)} {
@@ -115,7 +116,8 @@ func (st *spaceState) grownSinceOldestHold() (grown int64) {
 // doesn't wait for new figures: it takes the least that the holds can still cost.
 func (s *daemon) toEvacuateLocked(d *pb.DestinationLedger) (holds []uint64, count uint32) {
 	held, budget := s.budgetLocked()
-	if held <= budget {
+	over := held > budget
+	if !over && len(s.space.last.Quotas) == 0 {
 		return nil, 0
 	}
 	staying := map[uuid.UUID]bool{}
@@ -132,11 +134,14 @@ func (s *daemon) toEvacuateLocked(d *pb.DestinationLedger) (holds []uint64, coun
 		own := slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return pin.Snapshot == need.Hold })
 		if own && staying[snapshot.UUID] && need.Hold < d.Acknowledged.GetNumber() {
 			holds = append(holds, need.Hold)
-			if excess > 0 {
+			if over && excess > 0 {
 				count++
 			}
 		}
 		excess -= space.Snapshots[snapshot.UUID].Last
+	}
+	if count = max(count, s.dueForQuotasLocked(holds)); !over && count == 0 {
+		return nil, 0
 	}
 	return holds, count
 }

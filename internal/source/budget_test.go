@@ -110,6 +110,38 @@ func TestByDefaultOnlyHoldsThatFillTheSourceAreEvacuated(t *testing.T) {
 	assert.NotContains(t, s.spaceProblemsLocked()[0].Remedy, "pins")
 }
 
+func TestHoldsThatFillAQuotaAreEvacuated(t *testing.T) {
+	s, d := pinnedSource()
+	due := func() uint32 { _, count := s.toEvacuateLocked(d); return count }
+	// The costs are those of the snapshots, oldest first.
+	measure := func(free int64, costs ...int64) {
+		s.measureAs(900*gb, gb)
+		q := driver.Quota{Name: "tank/lab", Space: driver.Space{Total: 100, Free: free, Snapshots: map[uuid.UUID]driver.SnapshotSpace{}}}
+		for i, cost := range costs {
+			q.Held, q.Snapshots[s.held[i].UUID] = q.Held+cost, driver.SnapshotSpace{Referenced: cost, Exclusive: cost, Last: cost}
+		}
+		s.space.last.Quotas = []driver.Quota{q}
+	}
+	measure(45, 15, 15, 15)
+	assert.Zero(t, due())
+	assert.Empty(t, s.spaceProblemsLocked())
+
+	measure(25, 15, 15, 15)
+	assert.EqualValues(t, 1, due())
+	assert.Contains(t, fmt.Sprint(s.spaceProblemsLocked()), "tank/lab")
+	measure(0, 0, 30, 0, 50)
+	assert.EqualValues(t, 2, due(), "the third would free nothing")
+
+	s.cfg.HoldBudget = 100 * gb
+	assert.Zero(t, due())
+	assert.Len(t, s.spaceProblemsLocked(), 1)
+
+	s.cfg.HoldBudget = 0
+	measure(0, 0, 0, 0, 50)
+	assert.Zero(t, due(), "only the newest has it")
+	assert.Empty(t, s.spaceProblemsLocked())
+}
+
 func TestWithoutFiguresEvacuationGoesByFreeSpace(t *testing.T) {
 	s, d := pinnedSource()
 	for held, free := range []int64{400 * gb, 300 * gb, 250 * gb} {
@@ -148,4 +180,17 @@ func TestTheFallOfFreeSpaceOutlastsARestart(t *testing.T) {
 	assert.Zero(t, due(), "nothing has been measured")
 	measure(190 * gb)
 	assert.NotZero(t, due())
+}
+
+func TestAFixedBudgetGoesByFreeSpaceWithoutFigures(t *testing.T) {
+	s, d := pinnedSource()
+	s.cfg.HoldBudget = 10 * gb
+	due := func(free int64) uint32 {
+		s.space.note(driver.Space{Total: 1000 * gb, Free: free, Held: -1}, s.held, time.Now())
+		_, count := s.toEvacuateLocked(d)
+		return count
+	}
+	assert.Zero(t, due(400*gb))
+	assert.Zero(t, due(395*gb))
+	assert.NotZero(t, due(380*gb))
 }

@@ -21,6 +21,7 @@ import (
 type Client struct {
 	pb.SourceClient
 	conn *grpc.ClientConn
+	stop context.CancelFunc
 }
 
 // Dial connects to the daemon that runs with the same config.
@@ -48,11 +49,17 @@ func Dial(cfg *config.Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{SourceClient: pb.NewSourceClient(conn), conn: conn}, nil
+	// The status page keeps its client for as long as the daemon runs, and keys are replaced meanwhile.
+	ctx, stop := context.WithCancel(context.Background())
+	go id.Follow(ctx)
+	return &Client{SourceClient: pb.NewSourceClient(conn), conn: conn, stop: stop}, nil
 }
 
 // Close ends the connection.
-func (c *Client) Close() error { return c.conn.Close() }
+func (c *Client) Close() error {
+	c.stop()
+	return c.conn.Close()
+}
 
 // Snapshot takes a snapshot now. With wait, it returns once that one or a later
 // one is applied.

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -112,8 +114,13 @@ func (c *comparer) read(ctx context.Context, id block.ID) ([]byte, error) {
 // open prefers the newest snapshot. Jobs' reads go to the oldest that has the stub, so
 // whatever gave them wrong bytes may still be in that one's page cache.
 func (c *comparer) open(ctx context.Context, stub tree.Stub) (driver.Reader, error) {
-	if file, err := c.daemon.openIn(ctx, c.daemon.readable.Load().snapshots.Newest(), stub); err == nil {
+	if file, err := c.daemon.openIn(ctx, c.daemon.catalog, c.daemon.readable.Load().snapshots.Newest(), stub); err == nil {
 		return file, nil
 	}
-	return c.daemon.openStub(ctx, stub)
+	for {
+		file, err := c.daemon.openStub(ctx, stub)
+		if !errors.Is(err, errRecovering) || !monitor.Sleep(ctx, time.Second) {
+			return file, err
+		}
+	}
 }

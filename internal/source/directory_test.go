@@ -45,7 +45,7 @@ func (c *copies) shell(script string) string {
 }
 
 func (c *copies) publish(name string) {
-	c.shell("echo " + name + " >data/changing; sleep 0.02; cp -a data copies/.new; mv copies/.new copies/" + name)
+	c.shell("echo " + name + " >data/changing; sleep 0.02; cp -a data copies/.new; sleep 0.05; mv copies/.new copies/" + name)
 }
 
 // backUp copies the source's directory, and returns what starts the source on that copy.
@@ -137,7 +137,7 @@ func TestADirectorySourceGoesOnAfterLosingItsState(t *testing.T) {
 	require.NoError(t, a.Wipe(lab.Source))
 	publish("3")
 	require.NoError(t, a.Start(t.Context(), lab.Source))
-	a.Run(lab.Source, "snapshot")
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NotZero(t, a.report().Newest.GetNumber()) }, hang, 20*time.Millisecond)
 	a.link(lab.LinkHeal)
 	reads(first, "changing", "1")
 	third := advance("4")

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"farsnap/internal/base/testenv/frozen"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 func TestFrozen(t *testing.T) {
@@ -28,9 +30,15 @@ func TestFrozen(t *testing.T) {
 		"west": {Retired: true},
 	}}
 	mostFree := map[uuid.UUID]int64{snapshot(5).UUID: 1<<53 + 1}
+	// These came with the third sample.
+	later, broken := proto.CloneOf(ledger), snapshot(2).UUID
+	later.Broken, later.Destinations["east"].Site = [][]byte{broken[:]}, []byte("the site's id")
+	later.Destinations["east"].Needs[0].Uuid = later.Destinations["east"].Adopted.Uuid
+	newest := driver.Snapshot{UUID: snapshot(7).UUID, Age: driver.Age{Time: time.Unix(7, 1).UTC(), FileSystem: "tank", Transaction: 1<<53 + 1, Series: "daily", Rank: "07"}}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
-			s := &daemon{cfg: &config.Source{Dir: dir}, ledger: ledger}
+			s := &daemon{cfg: &config.Source{Dir: dir}, ledger: later, history: tree.History{snapshot(7)}, held: []driver.Snapshot{newest}}
+			s.savePublished()
 			require.NoError(t, s.recordLocked("east", func(*pb.DestinationLedger) {}))
 			require.NoError(t, s.noteAncestors(tree.History{snapshot(1), snapshot(3)}))
 			saveMostFree(dir, mostFree)
@@ -40,8 +48,14 @@ func TestFrozen(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			require.True(t, proto.Equal(ledger, loaded), "%v", loaded)
-			s := &daemon{cfg: &config.Source{Dir: dir}}
+			s, want := &daemon{cfg: &config.Source{Dir: dir}, ledger: &pb.SourceLedger{}}, ledger
+			require.NoError(t, errors.Join(s.loadPublished(), s.loadRoll()))
+			if loaded.Identity != "" {
+				want, loaded.Identity = later, ""
+				require.Equal(t, published{newest.UUID, newest.Age}, s.published)
+			}
+			require.True(t, proto.Equal(want, loaded), "%v", loaded)
+			require.Equal(t, want.Destinations["east"].Site, s.ledger.Destinations["east"].GetSite(), "the roll")
 			for n, reclaimed := range []bool{false, true, false, true, false} {
 				require.Equal(t, reclaimed, s.isAncestor(snapshot(uint64(n))), n)
 			}

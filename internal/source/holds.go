@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -83,8 +84,7 @@ func (s *daemon) holdsLocked() []*pb.Hold {
 		claim(d.Offer.Tree().UUID, reasonOffer, name)
 		claim(d.Acknowledged.Tree().UUID, reasonHead, name)
 		for _, need := range d.Needs {
-			snapshot, _ := s.history.Numbered(need.Hold)
-			claim(snapshot.UUID, reasonPinned, name, need.Pins...)
+			claim(s.holdOfLocked(need), reasonPinned, name, need.Pins...)
 		}
 		_, toRescue := s.unheldLocked(d)
 		for _, need := range toRescue {
@@ -95,6 +95,16 @@ func (s *daemon) holdsLocked() []*pb.Hold {
 		claim(id, reasonUnconfirmed, "")
 	}
 	return holds
+}
+
+// holdOfLocked goes by a need's number only if the destination knows no better, since a
+// source that has lost its catalog may have given that number again.
+func (s *daemon) holdOfLocked(need *pb.Need) uuid.UUID {
+	if id, err := uuid.FromBytes(need.Uuid); err == nil && id != uuid.Nil {
+		return id
+	}
+	snapshot, _ := s.history.Numbered(need.Hold)
+	return snapshot.UUID
 }
 
 func unwanted(h *pb.Hold) bool { return len(h.Reasons) == 0 }
@@ -121,13 +131,20 @@ func (s *daemon) doubtLocked(snapshots []driver.Snapshot) {
 	s.refreshLocked()
 }
 
-// settleDoubtsLocked also waits for the destinations that are calling in vain: a
-// lost ledger may have had them.
-func (s *daemon) settleDoubtsLocked() {
+// accountedForLocked reports whether every destination has listed its pins, and the driver has
+// all their holds. That includes the destinations that are calling in vain: a lost ledger may have had them.
+func (s *daemon) accountedForLocked() bool {
 	silent := func(name string) bool {
 		return !s.ledger.Destinations[name].GetRetired() && (s.contacts[name] == nil || !s.contacts[name].confirmed)
 	}
-	if len(s.doubted) > 0 && !slices.ContainsFunc(s.knownNamesLocked(), silent) {
+	wanted := func(h driver.Snapshot) bool {
+		return forgotten(h) && slices.ContainsFunc(s.neededLocked(), func(n tree.Snapshot) bool { return n.UUID == h.UUID })
+	}
+	return !slices.ContainsFunc(s.knownNamesLocked(), silent) && !slices.ContainsFunc(s.held, wanted)
+}
+
+func (s *daemon) settleDoubtsLocked() {
+	if len(s.doubted) > 0 && s.accountedForLocked() {
 		clear(s.doubted)
 		s.refreshLocked()
 	}
@@ -137,9 +154,14 @@ func (s *daemon) settleDoubtsLocked() {
 // catalog, as when the catalog is older than the holds.
 func (s *daemon) hasUnknownHoldsLocked() bool { return s.readable.Load().unknownHolds }
 
-// refreshLocked follows every change to held, doubted or history.
+// refreshLocked follows every change to held, doubted, history or the ledger.
 func (s *daemon) refreshLocked() {
-	r, unknown := &readable{unsure: s.unsureLocked()}, s.heldSetLocked()
+	s.recallNeededLocked()
+	r := &readable{unsure: s.unsureLocked(), doubts: s.noteUnseenLocked(), seen: s.sight.at, spare: s.spare}
+	unknown := s.heldSetLocked()
+	if s.spare != nil {
+		r.spared = slices.DeleteFunc(slices.Clone(s.spare.Snapshots()), func(snapshot tree.Snapshot) bool { return !unknown[snapshot.UUID] })
+	}
 	for _, snapshot := range s.history {
 		if unknown[snapshot.UUID] {
 			r.snapshots = append(r.snapshots, snapshot)
@@ -147,40 +169,10 @@ func (s *daemon) refreshLocked() {
 		}
 	}
 	for id := range unknown {
-		r.unknownHolds = r.unknownHolds || s.doubted[id]
+		r.unknownHolds = r.unknownHolds || s.doubted[id] && !slices.Contains(s.loop.suspects, id)
 	}
-	if before := s.readable.Swap(r); before != nil {
-		s.noteBrokenLocked(before.snapshots)
-	}
+	s.readable.Store(r)
 	s.mu.NotifyLocked()
-}
-
-// listHeld asks the driver what is held. That finds the snapshots of an earlier
-// run, and notices those deleted by hand.
-func (s *daemon) listHeld(ctx context.Context) error {
-	s.holding.Lock()
-	defer s.holding.Unlock()
-	held, err := s.driver.Held(ctx)
-	if err != nil {
-		return err
-	}
-	witness, _ := s.driver.(driver.Witness)
-	var lost bool
-	s.mu.Update(func() {
-		before := s.heldSetLocked()
-		lost = slices.ContainsFunc(s.held, func(old driver.Snapshot) bool {
-			return !slices.ContainsFunc(held, func(h driver.Snapshot) bool { return h.UUID == old.UUID })
-		})
-		s.held = held
-		s.doubtLocked(slices.DeleteFunc(slices.Clone(held), func(h driver.Snapshot) bool {
-			return before[h.UUID] || witness != nil && witness.NeverOffered(h.UUID)
-		}))
-		s.refreshLocked()
-	})
-	if lost {
-		s.link.CloseFiles() // Whoever deleted it wants its space.
-	}
-	return nil
 }
 
 // noteOfferLocked comes before a destination hears of an offer.
@@ -220,6 +212,7 @@ func (s *daemon) release(ctx context.Context, choose func([]*pb.Hold) ([]*pb.Hol
 		going[uuid.MustParse(h.Uuid)] = true
 		bytes += max(h.Bytes, 0)
 	}
+	s.noteBrokenLocked(s.withRescuesLocked(going))
 	s.space.coming += bytes
 	s.held = slices.DeleteFunc(slices.Clone(s.held), func(h driver.Snapshot) bool { return going[h.UUID] })
 	s.space.stale = true
@@ -231,10 +224,14 @@ func (s *daemon) release(ctx context.Context, choose func([]*pb.Hold) ([]*pb.Hol
 	// to go comes back with the next listHeld.
 	s.link.CloseFiles()
 	for id := range going {
-		if err := s.driver.Release(ctx, id); err != nil {
-			return nil, fmt.Errorf("release snapshot %s: %w", id, err)
+		if failed := s.driver.Release(ctx, id); failed != nil {
+			err = cmp.Or(err, fmt.Errorf("release snapshot %s: %w", id, failed))
+		} else {
+			slog.Debug("released", "uuid", id)
 		}
-		slog.Debug("released", "uuid", id)
+	}
+	if err != nil {
+		return nil, err
 	}
 	s.mu.Update(func() { s.space.released = append(s.space.released, release{time.Now(), bytes}) })
 	return chosen, nil

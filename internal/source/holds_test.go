@@ -39,3 +39,28 @@ func TestADestinationThatIsRefusedStillKeepsItsHolds(t *testing.T) {
 	call("first", head)
 	require.Empty(t, s.holdsLocked()[0].Reasons)
 }
+
+func TestABreakOutlastsARestartAndDoesNotPassToTheNextHold(t *testing.T) {
+	s, _ := pinnedSource()
+	s.cfg.Dir = t.TempDir()
+	s.held = s.held[1:] // as after an evacuation that the destination has forgotten
+	s.mu.Update(s.refreshLocked)
+	rescues := func() int { _, toRescue := s.unheldLocked(s.ledger.Destinations["there"]); return len(toRescue) }
+	require.Equal(t, 1, rescues())
+
+	s.noteBrokenLocked(s.withRescuesLocked(map[uuid.UUID]bool{s.held[0].UUID: true}))
+	s.held = s.held[1:]
+	var err error
+	s.ledger, err = loadLedger(s.cfg.Dir)
+	require.NoError(t, err)
+	s.mu.Update(s.refreshLocked)
+	require.Zero(t, rescues())
+	_, broken := s.verdictsLocked(s.ledger.Destinations["there"])
+	require.Equal(t, []uint64{1, 2}, broken)
+}
+
+func TestAStrayDestinationThatHasGoneFailsNoWait(t *testing.T) {
+	s, _ := pinnedSource()
+	s.contacts["stray"] = &contact{heard: time.Now().Add(-2 * silenceLimit), conflict: &pb.Problem{What: "it is another source's"}}
+	require.NoError(t, s.awaitApplied(t.Context(), s.history.Newest()))
+}

@@ -1,13 +1,17 @@
 package source
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 
+	"github.com/google/uuid"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/durable"
@@ -32,6 +36,22 @@ func loadLedger(dir string) (*pb.SourceLedger, error) {
 	return ledger, nil
 }
 
+// isOriginal is false of a ledger that was put back from a backup, and in doubt.
+func isOriginal(dir string, ledger *pb.SourceLedger) bool {
+	identity, err := durable.IdentityOf(filepath.Join(dir, ledgerFile))
+	return err == nil && identity+mountOf(dir) == ledger.Identity
+}
+
+// mountOf names the mount that dir is on. An old image of its disk has the same files, but needs a new mount.
+func mountOf(dir string) string {
+	var st unix.Statx_t
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_MNT_ID|unix.STATX_MNT_ID_UNIQUE, &st) != nil {
+		return " " + uuid.NewString()
+	}
+	return fmt.Sprintf(" %s/%d", bytes.TrimSpace(boot), st.Mnt_id)
+}
+
 // amend returns a ledger in which a destination's page has been changed.
 func amend(ledger *pb.SourceLedger, name string, change func(*pb.DestinationLedger)) *pb.SourceLedger {
 	next := proto.CloneOf(ledger)
@@ -50,7 +70,7 @@ func amend(ledger *pb.SourceLedger, name string, change func(*pb.DestinationLedg
 // recordLocked makes a change that takes effect only once it is on disk.
 func (s *daemon) recordLocked(name string, change func(*pb.DestinationLedger)) error {
 	next := amend(s.ledger, name, change)
-	if names := destinations(next); !slices.Equal(names, s.roll) {
+	if names := rollOf(next); !slices.Equal(names, s.roll) {
 		err := s.saveRoll(names)
 		s.failures.Note("record the destinations", "make room on the source's file system, or run `farsnap holds break`", err)
 		if err != nil {
@@ -58,15 +78,27 @@ func (s *daemon) recordLocked(name string, change func(*pb.DestinationLedger)) e
 		}
 		s.roll = names
 	}
-	if !proto.Equal(next, s.saved) {
-		err := durable.Save(filepath.Join(s.cfg.Dir, ledgerFile), ledgerFormat, next)
-		s.failures.Note("write the ledger", "make room in source.dir, or mend its disk", err)
-		if err != nil {
-			return fmt.Errorf("the source can't write its ledger: %w", err)
-		}
-		s.saved = next
+	if err := s.saveLocked(next); err != nil {
+		return err
 	}
 	s.useLocked(next)
+	return nil
+}
+
+func (s *daemon) saveLocked(ledger *pb.SourceLedger) error {
+	if proto.Equal(ledger, s.saved) {
+		return nil
+	}
+	err := durable.SaveWithIdentity(filepath.Join(s.cfg.Dir, ledgerFile), ledgerFormat, func(identity string) any {
+		stamped := proto.CloneOf(ledger)
+		stamped.Identity = identity + mountOf(s.cfg.Dir)
+		return stamped
+	})
+	s.failures.Note("write the ledger", "make room in source.dir, or mend its disk", err)
+	if err != nil {
+		return fmt.Errorf("the source can't write its ledger: %w", err)
+	}
+	s.saved = ledger
 	return nil
 }
 
@@ -74,7 +106,7 @@ func (s *daemon) recordLocked(name string, change func(*pb.DestinationLedger)) e
 func (s *daemon) useLocked(ledger *pb.SourceLedger) {
 	if !proto.Equal(ledger, s.ledger) {
 		s.ledger = ledger
-		s.mu.NotifyLocked()
+		s.refreshLocked()
 	}
 }
 
@@ -83,7 +115,7 @@ func (s *daemon) destinationsLocked() []string { return destinations(s.ledger) }
 // destinations returns the names of those not retired, in order.
 func destinations(ledger *pb.SourceLedger) []string {
 	var names []string
-	for name, d := range ledger.Destinations {
+	for name, d := range ledger.GetDestinations() {
 		if !d.Retired {
 			names = append(names, name)
 		}

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"strconv"
@@ -12,20 +13,26 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
+	"farsnap/internal/source/driver"
 )
 
 // Take implements pb.SourceServer.
 func (s *daemon) Take(ctx context.Context, req *pb.TakeRequest) (*pb.TakeReply, error) {
 	for {
-		snapshot, err := s.requestRound(ctx)
+		if req.AllowOlder {
+			slog.Warn("the operator allowed an older snapshot", "by", wire.Asker(ctx))
+		}
+		snapshot, err := s.requestRound(ctx, req.AllowOlder)
 		if err == nil && req.Wait {
 			err = s.awaitApplied(ctx, snapshot)
+		} else if err == nil {
+			err = s.awaitNumber(ctx)
 		}
 		if err != nil {
 			return nil, err
 		}
 		s.mu.Lock()
-		stands := s.history.Has(snapshot) && !s.loop.recovering
+		stands := s.history.Has(snapshot) && !s.loop.recovering && !s.reusedLocked()
 		s.mu.Unlock()
 		if stands { // unless a recovery has replaced the history that it was in
 			return &pb.TakeReply{Snapshot: pb.FromSnapshot(snapshot)}, nil
@@ -34,16 +41,21 @@ func (s *daemon) Take(ctx context.Context, req *pb.TakeRequest) (*pb.TakeReply, 
 }
 
 // requestRound returns the newest snapshot after a round that began after the call.
-func (s *daemon) requestRound(ctx context.Context) (newest tree.Snapshot, err error) {
+func (s *daemon) requestRound(ctx context.Context, allowOlder bool) (newest tree.Snapshot, err error) {
 	var round uint64
-	s.mu.Update(func() { round, s.loop.requested = s.loop.begun+1, true })
+	s.mu.Update(func() {
+		round, s.loop.requested = s.loop.begun+1, true
+		s.loop.olderRequested = s.loop.olderRequested || allowOlder
+	})
 	if !s.mu.Await(ctx, func() bool {
 		newest, err = s.history.Newest(), s.loop.err
 		return s.loop.ended >= round
 	}) {
 		return newest, ctx.Err()
 	}
-	if err != nil {
+	if errors.Is(err, driver.ErrOlder) {
+		return newest, status.Errorf(codes.FailedPrecondition, "take a snapshot: %v; %s", err, olderRemedy)
+	} else if err != nil {
 		return newest, status.Errorf(codes.FailedPrecondition, "take a snapshot: %v", err)
 	}
 	if newest.Number == 0 {
@@ -52,17 +64,28 @@ func (s *daemon) requestRound(ctx context.Context) (newest tree.Snapshot, err er
 	return newest, nil
 }
 
+// awaitNumber keeps a script from getting a number that a destination has for another snapshot.
+func (s *daemon) awaitNumber(ctx context.Context) error {
+	if s.mu.AwaitFor(ctx, 2*stragglerTimeout, func() bool { return s.placedLocked() || s.loop.recovering || s.reusedLocked() }) {
+		return nil
+	}
+	return status.Error(codes.FailedPrecondition, "the snapshot was taken, but it has no number until a destination has called, "+
+		"since source.dir may be an old copy; start the destination or mend the link")
+}
+
 // awaitApplied also returns when the snapshot has left the history.
 func (s *daemon) awaitApplied(ctx context.Context, snapshot tree.Snapshot) (err error) {
 	if !s.mu.Await(ctx, func() bool {
-		for name, c := range s.contacts {
-			if c.conflict != nil && !c.takeOver && !s.ledger.Destinations[name].GetRetired() {
+		for _, name := range s.knownNamesLocked() {
+			if c := s.contacts[name]; c != nil && c.conflict != nil && !c.takeOver && !s.ledger.Destinations[name].GetRetired() {
 				err = status.Errorf(codes.FailedPrecondition, "%s; %s", c.conflict.What, c.conflict.Remedy)
 				return true
 			}
 		}
 		names := s.destinationsLocked()
-		lags := func(name string) bool { return s.ledger.Destinations[name].Acknowledged.GetNumber() < snapshot.Number }
+		lags := func(name string) bool {
+			return s.ledger.Destinations[name].Acknowledged.GetNumber() < snapshot.Number && !s.replacedLocked(name)
+		}
 		return !s.history.Has(snapshot) || len(names) > 0 && !slices.ContainsFunc(names, lags)
 	}) {
 		return ctx.Err()

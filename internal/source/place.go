@@ -60,6 +60,14 @@ func (s *daemon) awaitScan(ctx context.Context) bool {
 
 func (s *daemon) scanProblemLocked() *pb.Problem {
 	const mend = "start the destination or mend the link, and the source recovers from there"
+	for name, c := range s.contacts {
+		if c.inStep && c.unvouched {
+			return &pb.Problem{
+				What:   fmt.Sprintf("both sites have lost their catalogs, and the source waits for the stores of %q to say what is pinned", name),
+				Remedy: "start those stores, or retire them if they are gone",
+			}
+		}
+	}
 	if names := s.destinationsLocked(); len(names) > 0 {
 		return &pb.Problem{
 			What: fmt.Sprintf("the source has no snapshot to compare the next with, and waits for destination %s, which may spare it a full scan",
@@ -94,6 +102,9 @@ func (s *daemon) awaitDestination(ctx context.Context, done func() bool, why fun
 // takeover would scan again.
 func (s *daemon) firstAnswerLocked() (first time.Time) {
 	for _, c := range s.contacts {
+		if len(s.history) == 0 && s.awaitsWitnessesLocked(c) {
+			continue
+		}
 		if (c.inStep || c.conflict != nil && s.loop.requested) && (first.IsZero() || c.since.Before(first)) {
 			first = c.since
 		}
@@ -107,4 +118,20 @@ func (s *daemon) unheardLocked() []string {
 		c := s.contacts[name]
 		return c != nil && (c.inStep || c.lends || c.conflict != nil)
 	})
+}
+
+// placedLocked reports whether the numbers that the source gives will stand. They may not
+// while a destination that has yet to call could be ahead.
+func (s *daemon) placedLocked() bool {
+	allRetired := len(s.ledger.Destinations) > 0 && len(s.destinationsLocked()) == 0
+	switch {
+	case allRetired:
+		return true
+	case s.loop.recovering:
+		return false
+	case !s.loop.placed:
+		return !s.hasUnknownHoldsLocked() && (s.original || !s.unsureLocked())
+	}
+	// One has called. Another can be ahead of it only by a later hold.
+	return len(s.unheardLocked()) == 0 || !s.doubted[s.lastFound] || s.knowsLocked(s.lastFound)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/google/uuid"
 
 	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 // standing is how the source's history relates to a destination's.
@@ -29,13 +30,17 @@ type ours struct {
 	held         map[uuid.UUID]bool
 	acknowledged tree.Snapshot
 	adopted      tree.Snapshot
-	ancestor     bool // the destination's head is a snapshot that the source has reclaimed
+	ancestor     func(tree.Snapshot) bool // may be nil
 }
+
+func (o ours) reclaimed(s tree.Snapshot) bool { return o.ancestor != nil && o.ancestor(s) }
 
 // theirs is what a destination says.
 type theirs struct {
 	head    tree.Snapshot
-	catalog tree.History // of its leading node, which may lag or lead the head
+	catalog tree.History    // of its leading node, which may lag or lead the head
+	used    map[uint64]bool // the snapshots that its pins show or hold
+	seen    uint64          // see pb.SyncRequest
 	// recognized has those that the source's catalog lacks, but that its driver once held.
 	recognized map[uuid.UUID]bool
 }
@@ -44,25 +49,30 @@ type theirs struct {
 // diverged, it says how.
 func locate(o ours, t theirs) (standing, string) {
 	newest := t.catalog.Newest()
-	restored := o.ancestor && t.head.Number < o.history.Newest().Number
+	restored := !o.history.Has(t.head) && t.head.Number < o.history.Newest().Number && o.reclaimed(t.head)
 	if o.history.Has(t.head) || restored || o.adopted.Same(t.head) && t.head.Number > 0 && !t.catalog.Has(t.head) {
 		// An offer that the source has forgotten may be about to become the head.
 		if newest.Number > t.head.Number && !o.history.Has(newest) && (o.held[newest.UUID] || t.recognized[newest.UUID]) {
 			return behind, ""
 		}
 		// After a recovery from another destination, this one's pins may be on trees that only it has.
-		if t.catalog.Has(t.head) && slices.ContainsFunc(t.catalog, func(s tree.Snapshot) bool { return o.held[s.UUID] && !o.history.Has(s) }) {
+		missing := func(s tree.Snapshot) bool {
+			return !o.history.Has(s) && (o.held[s.UUID] || t.used[s.Number] && (t.recognized[s.UUID] || !o.reclaimed(s)))
+		}
+		if t.catalog.Has(t.head) && slices.ContainsFunc(t.catalog, missing) {
 			return behind, ""
 		}
 		return inStep, ""
 	}
-	related := o.acknowledged.Same(t.head) || slices.ContainsFunc(t.catalog.With(t.head), func(s tree.Snapshot) bool {
-		return o.history.Has(s) || o.held[s.UUID] || t.recognized[s.UUID]
-	})
+	known := func(s tree.Snapshot) bool { return o.history.Has(s) || o.held[s.UUID] || t.recognized[s.UUID] }
+	all := t.catalog.With(t.head)
 	switch {
-	case !related:
+	case !o.acknowledged.Same(t.head) && !slices.ContainsFunc(all, known):
 		return diverged, fmt.Sprintf("it has no snapshot in common with this source: its head is %s, and the source has %s",
 			describe(t.head), describeRange(o.history))
+	case !o.acknowledged.Same(t.head) && !slices.ContainsFunc(all, func(s tree.Snapshot) bool { return s.Number >= t.head.Number && known(s) }):
+		// Another source may have taken over since, or this file system may be an old copy.
+		return diverged, fmt.Sprintf("its head, %s, is not from this source's file system, though older snapshots are", describe(t.head))
 	case !t.catalog.Has(t.head):
 		return diverged, fmt.Sprintf("neither the source nor its leading catalog node has the tree of its head, %s", describe(t.head))
 	}
@@ -72,10 +82,18 @@ func locate(o ours, t theirs) (standing, string) {
 // fit reports whether one catalog can have two destinations' trees, and serve both from the
 // newest. A source that went on alone from an old disk may have made that impossible: it
 // gave a number twice, or a lower number to a later snapshot.
-func fit(a, b theirs, held map[uuid.UUID]bool) bool {
-	for _, x := range a.catalog.With(a.head) {
-		for _, y := range b.catalog.With(b.head) {
-			if x.Number == y.Number && !x.Same(y) || cmp.Compare(x.Number, y.Number)*x.Taken.Compare(y.Taken) < 0 {
+func fit(a, b theirs, held []driver.Snapshot) bool {
+	rank := func(s tree.Snapshot) int { return slices.IndexFunc(held, is(s.UUID)) }
+	first, second := a.catalog.With(a.head), b.catalog.With(b.head)
+	for _, x := range first {
+		for _, y := range second {
+			order := x.Taken.Compare(y.Taken) // The last resort, since clocks step.
+			if first.Has(y) || second.Has(x) {
+				continue
+			} else if i, j := rank(x), rank(y); i >= 0 && j >= 0 && held[i].Age.FileSystem != "" {
+				order = cmp.Compare(i, j)
+			}
+			if x.Number == y.Number || cmp.Compare(x.Number, y.Number)*order < 0 {
 				return false
 			}
 		}
@@ -83,7 +101,7 @@ func fit(a, b theirs, held map[uuid.UUID]bool) bool {
 	newest := a.catalog.With(b.catalog...).Newest()
 	// A head that isn't held may be another source's, and mustn't pass to one that has a tree of its own.
 	needsNot := func(t theirs) bool { return len(t.catalog) == 0 || t.catalog.Has(newest) }
-	return held[newest.UUID] || a.recognized[newest.UUID] || b.recognized[newest.UUID] || needsNot(a) && needsNot(b)
+	return rank(newest) >= 0 || a.recognized[newest.UUID] || b.recognized[newest.UUID] || needsNot(a) && needsNot(b)
 }
 
 func describe(s tree.Snapshot) string { return fmt.Sprintf("%d (%s)", s.Number, s.UUID) }

@@ -31,7 +31,7 @@ func TestLocate(t *testing.T) {
 		{name: "forgotten seed", held: "1", catalog: "1", want: behind},
 		{name: "no state", held: "7 9", head: "9", catalog: "7 9", want: behind},
 		{name: "old state that went on alone", history: "1 2' 3'", held: "3 3'", head: "3", catalog: "3", want: behind},
-		{name: "old state and no holds", history: "1", head: "3", catalog: "1 3", want: behind},
+		{name: "replaced by another source", history: "1", held: "1", head: "3", catalog: "1 3", want: diverged},
 		{name: "only the ledger is left", acknowledged: "3", head: "3", catalog: "3", want: behind},
 		{name: "another source", history: "1' 2' 3'", held: "3'", head: "3", catalog: "2 3", want: diverged},
 		{name: "reclaimed long ago", history: "90 91", acknowledged: "91", head: "3", catalog: "3", want: diverged},
@@ -73,13 +73,31 @@ func TestFit(t *testing.T) {
 		{name: "a fork that has passed the other", a: "5", b: "6'", held: "6'", want: true},
 		{name: "the newest may be another source's", a: "5", b: "6'", held: "5"},
 	} {
-		held := map[uuid.UUID]bool{}
+		var held []driver.Snapshot
 		for _, s := range treetest.History(c.held) {
-			held[s.UUID] = true
+			held = append(held, driver.Snapshot{UUID: s.UUID})
 		}
 		assert.Equal(t, c.want, fit(reports(c.a), reports(c.b), held), c.name)
 		assert.Equal(t, c.want, fit(reports(c.b), reports(c.a), held), c.name)
 	}
+}
+
+func TestAPinnedTreeThatOnlyTheDestinationHasIsRecovered(t *testing.T) {
+	o := ours{history: treetest.History("3")}
+	late := theirs{head: treetest.Snapshot("3"), catalog: treetest.History("1 3")}
+	stands := func() standing { where, _ := locate(o, late); return where }
+	assert.Equal(t, inStep, stands())
+	late.used = map[uint64]bool{1: true}
+	assert.Equal(t, behind, stands())
+}
+
+func TestAStepOfTheClockIsNoFork(t *testing.T) {
+	history := treetest.History("2 3")
+	history[0].Taken, history[1].Taken = time.Unix(5000, 0), time.Unix(1000, 0)
+	lagging, ahead := theirs{head: history[0], catalog: history[:1]}, theirs{head: history[1], catalog: history[1:]}
+	assert.True(t, fit(ahead, theirs{head: history[1], catalog: history}, nil), "one destination has both")
+	age := driver.Age{FileSystem: "tank"}
+	assert.True(t, fit(ahead, lagging, []driver.Snapshot{{UUID: history[0].UUID, Age: age}, {UUID: history[1].UUID, Age: age}}))
 }
 
 func TestADigestThatDiffersIsNoCommonSnapshot(t *testing.T) {
@@ -135,6 +153,17 @@ func TestTheFloorWaitsForReleasesButNotForEver(t *testing.T) {
 	assert.False(t, st.mustBreak(floor), "the earlier has shown, and this one may be enough")
 	released(1)
 	assert.True(t, st.mustBreak(floor), "all have shown but one, which can't be enough")
+}
+
+func TestTheFloorWaitsForTheSitesToolButNotForABusySnapshot(t *testing.T) {
+	const floor = 100
+	st := spaceState{last: driver.Space{Free: 40, Held: -1}, broke: freeSample{time.Now(), 40}}
+	assert.False(t, st.mustBreak(floor), "nothing has been pruned since the last break")
+	st.last.Free = 50
+	assert.True(t, st.mustBreak(floor), "that wasn't enough")
+
+	st = spaceState{last: driver.Space{Free: 40, Held: 500, Freeing: time.Now().Add(-2 * longestFreeing)}, lowSince: time.Now()}
+	assert.True(t, st.mustBreak(floor))
 }
 
 func TestADamagedLedgerIsLostAndANewerOneRefused(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -27,6 +28,9 @@ import (
 // Their stubs then mean the same at all sites, and the next snapshot is an ordinary diff
 // on top of the newest head.
 
+// spareDir has a clone of the catalog while that is rebuilt.
+const spareDir = "spare"
+
 // lender is a destination as a recovery found it.
 type lender struct {
 	name    string
@@ -38,7 +42,7 @@ type lender struct {
 // lose their trees. Those that don't fit are left out, which takes a takeover.
 func (s *daemon) beginRecoveryLocked(name string, c *contact) {
 	for _, other := range s.contacts {
-		other.lends = other == c || (other.inStep || other.lends) && fit(c.theirs, other.theirs, s.heldSetLocked())
+		other.lends = other == c || (other.inStep || other.lends) && fit(c.theirs, other.theirs, s.held)
 	}
 	if s.loop.recovering {
 		return
@@ -84,11 +88,12 @@ func (s *daemon) recoverIfBehind(ctx context.Context) (bool, error) {
 	lenders := s.lendersLocked()
 	s.mu.Unlock()
 	if len(lenders) == 0 {
+		s.dropSpare()
 		return false, nil // They were retired meanwhile, which ended the recovery.
 	}
 	err := s.borrowCatalog(ctx, lenders)
 	if err == nil {
-		err = s.rehold(ctx)
+		err = s.reholdLent(ctx, lenders)
 	}
 	s.mu.Update(func() {
 		if !s.loop.recovering {
@@ -103,33 +108,63 @@ func (s *daemon) recoverIfBehind(ctx context.Context) (bool, error) {
 		s.loop.recovering = err != nil
 	})
 	s.mu.Update(s.refreshLocked)
+	if err == nil {
+		s.dropSpare()
+	}
 	if ctx.Err() == nil {
 		s.failures.Note("recover the catalog from the destination", "check that the destination is up; the source keeps trying", err)
 	}
 	return true, err
 }
 
-func (s *daemon) borrowCatalog(ctx context.Context, lenders []lender) error {
-	var all tree.History
+func lent(lenders []lender) (all tree.History) {
 	for _, l := range lenders {
 		all = all.With(l.catalog...)
 	}
+	return all
+}
+
+// keepSpare lets the destinations that are in step go on reading, however slow a lender is.
+func (s *daemon) keepSpare() {
+	if known := s.readable.Load(); known.spare != nil || len(known.snapshots) == 0 || s.catalog.Damage() != nil {
+		return
+	}
+	spare, err := s.catalog.Clone(filepath.Join(s.cfg.Dir, spareDir))
+	if err != nil {
+		slog.Warn("can't keep a copy of the catalog, so cold reads wait for the recovery; check source.dir", "error", err)
+		s.dropSpare()
+		return
+	}
+	s.mu.Update(func() { s.spare = spare })
+}
+
+func (s *daemon) dropSpare() {
+	var err error
+	if spare := s.spare; spare != nil { // Only its caller's goroutine sets it.
+		s.mu.Update(func() {
+			s.spare = nil
+			s.refreshLocked()
+		})
+		err = spare.Close()
+	}
+	if err = errors.Join(err, os.RemoveAll(filepath.Join(s.cfg.Dir, spareDir))); err != nil {
+		slog.Warn("can't delete the copy of the catalog that served during a recovery", "error", err)
+	}
+}
+
+func (s *daemon) borrowCatalog(ctx context.Context, lenders []lender) error {
+	all := lent(lenders)
+	s.keepSpare()
 	if err := s.dropCatalog(func() error { return s.rewind(ctx, all) }); err != nil {
 		return err
 	}
 	receiver := transfer.NewReceiver(s.catalog, filepath.Join(s.cfg.Dir, "incoming"))
 	conns := map[string][]*grpc.ClientConn{}
 	for _, snapshot := range all {
-		base := s.catalog.Newest()
-		if snapshot.Number <= base.Number {
+		if snapshot.Number <= s.catalog.Newest().Number {
 			continue
 		}
-		pull := receiver.Pull
-		i := slices.IndexFunc(lenders, func(l lender) bool { return l.catalog.Has(snapshot) && l.catalog.Has(base) })
-		if i < 0 {
-			pull, i = receiver.PullWhole, slices.IndexFunc(lenders, func(l lender) bool { return l.catalog.Has(snapshot) })
-		}
-		from := lenders[i]
+		from, base := chooseLender(lenders, s.catalog.Snapshots(), snapshot)
 		for len(conns[from.name]) < tunnel.Count {
 			conn, err := s.id.Dial(from.name, pki.Catalog, grpc.WithContextDialer(from.dial))
 			if err != nil {
@@ -138,13 +173,30 @@ func (s *daemon) borrowCatalog(ctx context.Context, lenders []lender) error {
 			defer conn.Close()
 			conns[from.name] = append(conns[from.name], conn)
 		}
-		err := pull(ctx, conns[from.name], snapshot)
+		var err error
+		if base.Number > 0 {
+			err = receiver.PullSince(ctx, conns[from.name], base, snapshot)
+		} else {
+			err = receiver.PullWhole(ctx, conns[from.name], snapshot)
+		}
 		s.reloadHistory()
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// chooseLender returns the one that can send a snapshot as the difference from the newest of
+// those that we have, and that snapshot, if there is one.
+func chooseLender(lenders []lender, have tree.History, snapshot tree.Snapshot) (lender, tree.Snapshot) {
+	lenders = slices.DeleteFunc(slices.Clone(lenders), func(l lender) bool { return !l.catalog.Has(snapshot) })
+	for _, base := range slices.Backward(have) {
+		if i := slices.IndexFunc(lenders, func(l lender) bool { return l.catalog.Has(base) }); i >= 0 {
+			return lenders[i], base
+		}
+	}
+	return lenders[0], tree.Snapshot{}
 }
 
 // recognize asks the driver about the snapshots that the catalog lacks.
@@ -160,45 +212,36 @@ func (s *daemon) recognize(snapshots tree.History) map[uuid.UUID]bool {
 	return recognized
 }
 
-// unsureLocked reports whether the driver's record of its holds may have been lost
-// with the source's directory. Only a destination can tell.
-func (s *daemon) unsureLocked() bool {
-	_, forgetful := s.driver.(driver.Reholder)
-	return forgetful && (!s.loop.placed || s.loop.recovering)
-}
-
-// rehold has the driver hold again the recovered snapshots that it has forgotten.
-func (s *daemon) rehold(ctx context.Context) error {
-	reholder, ok := s.driver.(driver.Reholder)
-	if !ok {
+// reholdLent has the driver hold again the recovered snapshots that it has forgotten.
+func (s *daemon) reholdLent(ctx context.Context, lenders []lender) error {
+	if _, ok := s.driver.(driver.Reholder); !ok {
 		return nil
 	}
-	history := tree.History(s.catalog.Snapshots())
-	for _, snapshot := range history {
-		listing, err := s.catalog.At(snapshot.Version())
-		if err != nil {
-			return err
-		}
-		err = reholder.Rehold(ctx, driver.Snapshot{UUID: snapshot.UUID, Taken: snapshot.Taken}, listing)
-		listing.Close()
-		if errors.Is(err, driver.ErrGone) {
-			slog.Info("a recovered snapshot can't be held again", "snapshot", snapshot.Number, "why", err)
-		} else if err != nil {
-			return err
-		}
-	}
-	// What the driver adopted after its loss has file ids of its own, and no destination has it.
-	if err := s.listHeld(ctx); err != nil {
+	s.mu.Update(func() {
+		s.recallLocked(lent(lenders))
+		s.doubtLocked(s.held)
+		s.swept, s.loop.recovered = false, true
+	})
+	if err := s.rehold(ctx); err != nil {
 		return err
 	}
+	// What the driver adopted after its loss has file ids of its own, and no destination has it. The site
+	// may have one hold for it and for a pinned snapshot, so that one must be held again first.
 	_, err := s.release(ctx, func(holds []*pb.Hold) ([]*pb.Hold, error) {
-		head := slices.IndexFunc(holds, func(h *pb.Hold) bool { return h.Uuid == history.Newest().UUID.String() })
-		if head < 0 {
+		head := slices.IndexFunc(s.held, is(s.history.Newest().UUID))
+		if head < 0 || slices.ContainsFunc(s.held, forgotten) || len(s.unheardByLocked(lenders)) > 0 {
 			return nil, nil
 		}
 		return slices.DeleteFunc(holds[head+1:], func(h *pb.Hold) bool { return h.Number > 0 || len(h.Destinations) > 0 }), nil
 	})
 	return err
+}
+
+// unheardByLocked returns the destinations that a recovery knows nothing of.
+func (s *daemon) unheardByLocked(lenders []lender) []string {
+	return slices.DeleteFunc(s.destinationsLocked(), func(name string) bool {
+		return slices.ContainsFunc(lenders, func(l lender) bool { return l.name == name })
+	})
 }
 
 // rewind goes back to the newest snapshot up to which the catalog has all of theirs.
@@ -220,7 +263,7 @@ func (s *daemon) rewind(ctx context.Context, theirs tree.History) error {
 // say why it is held.
 func (s *daemon) dropCatalog(drop func() error) error {
 	s.mu.Update(func() {
-		s.history = nil
+		s.history, s.loop.afresh = nil, 0
 		for _, c := range s.contacts {
 			c.inStep = false
 		}

@@ -12,7 +12,6 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/printable"
-	"farsnap/internal/base/trouble"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
 )
@@ -69,6 +68,10 @@ func (s *daemon) Report(context.Context, *pb.Empty) (*pb.SourceReport, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.rollLostLocked() {
+		notes = append(notes, "The source has lost its directory, and can't tell whether it has other destinations. "+
+			"The site's tool may hold snapshots that `farsnap holds` doesn't list; restart the source once every destination has called, and it releases those.")
+	}
 	space := s.space.last
 	report := &pb.SourceReport{
 		Newest: pb.FromSnapshot(s.history.Newest()), Activity: s.loop.activity,
@@ -76,7 +79,7 @@ func (s *daemon) Report(context.Context, *pb.Empty) (*pb.SourceReport, error) {
 		FilesScanned:   s.scanned.Load(), ChangesRead: s.changesRead.Load(), LastScan: s.loop.lastScan, LastFold: s.loop.lastFold,
 		HeldSnapshots: int64(len(s.held)), HeldBytes: space.Held, FreeBytes: space.Free, TotalBytes: space.Total,
 		HoldBudgetBytes: int64(s.cfg.HoldBudget), FreeFloorBytes: int64(s.cfg.FreeFloor), SecondsUntilFull: s.space.secondsLeft,
-		Link: link, Notes: notes, Problems: s.problemsLocked(), Holds: s.holdsLocked(), TreePath: []byte(treePath(s.cfg)),
+		Link: link, Notes: notes, Problems: s.problemsLocked(), Holds: s.holdsLocked(), TreePath: []byte(TreePath(s.cfg)),
 	}
 	for _, name := range s.knownNamesLocked() {
 		d := s.ledger.Destinations[name]
@@ -92,8 +95,8 @@ func (s *daemon) Report(context.Context, *pb.Empty) (*pb.SourceReport, error) {
 	return report, nil
 }
 
-// treePath returns where the live tree lies, or "" if the config doesn't show that.
-func treePath(cfg *config.Source) string {
+// TreePath returns where the live tree lies, or "" if the config doesn't show that.
+func TreePath(cfg *config.Source) string {
 	switch {
 	case cfg.Btrfs != nil:
 		return cfg.Btrfs.Subvolume
@@ -120,8 +123,9 @@ func (s *daemon) knownNamesLocked() []string {
 }
 
 func (s *daemon) problemsLocked() []*pb.Problem {
-	problems := append(s.failures.List(), trouble.Expiry(s.id.Certificate())...)
+	problems := append(s.failures.List(), s.id.Problems()...)
 	problems = append(problems, s.bad.problems(s.readable.Load().snapshots)...)
+	problems = append(problems, s.unseenProblemsLocked()...)
 	add := func(remedy, format string, args ...any) {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
@@ -144,7 +148,10 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 				problems = append(problems, c.stuck)
 			}
 		}
-		if silence := time.Since(heard); silence > silenceLimit {
+		if silence := time.Since(heard); silence > stragglerTimeout && s.replacedLocked(name) {
+			add(fmt.Sprintf("if that is the same site with new disks, run `farsnap holds retire %s` once its jobs have ended", name),
+				"destination %q is silent, and its holds stay, though another site calls by its name", name)
+		} else if silence > silenceLimit {
 			add(fmt.Sprintf("check the link and its catalog nodes; if it is gone for good, run `farsnap holds retire %s`", name),
 				"destination %q has been silent for %s, and its holds stay", name, silence.Round(time.Minute))
 		}
@@ -181,29 +188,28 @@ func (s *daemon) spaceProblemsLocked() (problems []*pb.Problem) {
 	const evacuating = "the destination evacuates its oldest pins while the link is up, and until then the holds stay; " +
 		"to have the space sooner, end pins or run `farsnap holds break`"
 	switch {
-	case s.cfg.HoldBudget > 0 && time.Since(s.space.accounted) > silenceLimit:
-		add("remove it, and the source goes by free space", "source.hold_budget has no effect while the file system doesn't say what holds cost")
 	case held <= budget:
-	case s.cfg.HoldBudget > 0:
+	case s.cfg.HoldBudget > 0 && space.Held >= 0:
 		add(evacuating, "holds take %s, over the budget of %s", config.Size(held), s.cfg.HoldBudget)
 	case s.holdsMatterLocked():
 		add(evacuating, "holds are filling the source's file system: they take up to %s, and %s is free", config.Size(held), config.Size(space.Free))
 	}
-	return problems
+	return append(problems, s.quotaProblemsLocked()...)
 }
 
 // holdsMatterLocked reports whether there are holds that could be given up, and that
-// may cost a good part of the space that the live tree leaves. A head that the destination
-// is about to leave isn't one.
+// may cost a good part of the space that the live tree leaves.
 func (s *daemon) holdsMatterLocked() bool {
-	lasting := func(h *pb.Hold) bool {
-		silent := slices.ContainsFunc(h.Destinations, func(name string) bool {
-			return s.contacts[name] == nil || time.Since(s.contacts[name].heard) > 2*pollLimit
-		})
-		return !slices.Contains(h.Reasons, reasonNewest) && (silent || len(h.Pins) > 0 || slices.Contains(h.Reasons, reasonUnconfirmed))
-	}
 	space := s.space.last
-	return (space.Held < 0 || space.Held > space.Free/10) && slices.ContainsFunc(s.holdsLocked(), lasting)
+	return (space.Held < 0 || space.Held > space.Free/10) && slices.ContainsFunc(s.holdsLocked(), s.lastsLocked)
+}
+
+// lastsLocked is false for the newest hold, and for a head that the destination is about to leave.
+func (s *daemon) lastsLocked(h *pb.Hold) bool {
+	silent := slices.ContainsFunc(h.Destinations, func(name string) bool {
+		return s.contacts[name] == nil || time.Since(s.contacts[name].heard) > 2*pollLimit
+	})
+	return !slices.Contains(h.Reasons, reasonNewest) && (silent || len(h.Pins) > 0 || slices.Contains(h.Reasons, reasonUnconfirmed))
 }
 
 // jobsOf names the first few jobs, for a message.

@@ -1,11 +1,17 @@
 package source
 
 import (
+	"bytes"
 	"maps"
 	"slices"
+	"time"
+
+	"github.com/google/uuid"
+	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 // A destination may need a snapshot that is no longer held, for two reasons. Either the
@@ -15,37 +21,76 @@ import (
 //
 // The source asks for one unless it saw the hold break, or an earlier one found files lost.
 
-// noteBrokenLocked is given the snapshots that were held before a change to s.held.
-func (s *daemon) noteBrokenLocked(before tree.History) {
-	needed, held := map[uint64]bool{}, s.heldSetLocked()
-	for _, d := range s.ledger.GetDestinations() {
-		needed[d.Acknowledged.GetNumber()], needed[d.Offer.GetNumber()] = true, true
+// noteBrokenLocked is given holds that are going, and records those that a destination needs.
+func (s *daemon) noteBrokenLocked(going []uuid.UUID) {
+	needed := map[uuid.UUID]bool{s.history.Newest().UUID: true}
+	for _, name := range s.destinationsLocked() {
+		d := s.ledger.Destinations[name]
+		needed[d.Acknowledged.Tree().UUID], needed[d.Offer.Tree().UUID] = true, true
 		for _, need := range d.Needs {
-			needed[need.Hold] = true
+			needed[s.holdOfLocked(need)] = true
 		}
 	}
-	broken := map[uint64]bool{}
-	maps.Copy(broken, s.broken)
-	for _, snapshot := range before {
-		broken[snapshot.Number] = !held[snapshot.UUID]
+	going = slices.DeleteFunc(going, func(id uuid.UUID) bool { return !needed[id] || id == uuid.Nil })
+	if len(going) == 0 {
+		return
 	}
-	maps.DeleteFunc(broken, func(number uint64, gone bool) bool { return !gone || !needed[number] })
-	s.broken = broken
+	s.ledger = proto.CloneOf(s.ledger)
+	s.ledger.Broken = slices.DeleteFunc(s.ledger.Broken, func(id []byte) bool { return len(id) != len(uuid.Nil) || !needed[uuid.UUID(id)] })
+	for _, id := range going {
+		s.ledger.Broken = append(s.ledger.Broken, id[:])
+	}
+	_ = s.saveLocked(s.ledger) // Breaking doesn't wait for the disk, and the status shows the failure.
+}
+
+func (s *daemon) brokenLocked(id uuid.UUID) bool {
+	return slices.ContainsFunc(s.ledger.GetBroken(), func(broken []byte) bool { return bytes.Equal(broken, id[:]) })
+}
+
+// noteTakeOverLocked counts the other source's holds as broken. A rescue could fetch none of their files.
+func (s *daemon) noteTakeOverLocked(d *pb.DestinationLedger) {
+	ids := []uuid.UUID{d.Acknowledged.Tree().UUID}
+	for _, need := range d.Needs {
+		ids = append(ids, s.holdOfLocked(need))
+	}
+	s.noteBrokenLocked(slices.DeleteFunc(ids, func(id uuid.UUID) bool {
+		return slices.ContainsFunc(s.held, func(h driver.Snapshot) bool { return h.UUID == id && !forgotten(h) })
+	}))
+}
+
+// withRescuesLocked adds the snapshots that those stand in for, or the next hold would take their place.
+func (s *daemon) withRescuesLocked(going map[uuid.UUID]bool) []uuid.UUID {
+	ids := slices.Collect(maps.Keys(going))
+	for _, name := range s.destinationsLocked() {
+		_, toRescue := s.unheldLocked(s.ledger.Destinations[name])
+		for _, need := range toRescue {
+			if going[standIn(s.readable.Load().snapshots, need).UUID] {
+				ids = append(ids, s.holdOfLocked(need))
+			}
+		}
+	}
+	return ids
 }
 
 // unheldLocked returns a destination's needs whose snapshots are no longer held.
 func (s *daemon) unheldLocked(d *pb.DestinationLedger) (broken, toRescue []*pb.Need) {
 	known := s.readable.Load()
 	for _, need := range d.GetNeeds() {
-		switch _, found := known.snapshots.Numbered(need.Hold); {
-		case found || known.unknownHolds || known.unsure:
-		case s.broken[need.Hold] || !slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return !pin.LostFiles }):
+		switch {
+		case slices.ContainsFunc(s.held, is(s.holdOfLocked(need))) || known.unknownHolds || known.unsure:
+		case s.foreignLocked(need) || s.brokenLocked(s.holdOfLocked(need)) || !slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return !pin.LostFiles }):
 			broken = append(broken, need)
 		default:
 			toRescue = append(toRescue, need)
 		}
 	}
 	return broken, toRescue
+}
+
+// foreignLocked reports whether a need is for another snapshot than the catalog has under its number.
+func (s *daemon) foreignLocked(need *pb.Need) bool {
+	snapshot, known := s.history.Numbered(need.Hold)
+	return known && snapshot.UUID != s.holdOfLocked(need)
 }
 
 // standIn returns the held snapshot that must stay during a rescue. A version lives in
@@ -55,4 +100,30 @@ func standIn(held tree.History, need *pb.Need) tree.Snapshot {
 		return held[i]
 	}
 	return tree.Snapshot{}
+}
+
+// verdictsLocked sorts a destination's head and holds into those that were just seen and
+// those that are gone. One in doubt is in neither list.
+func (s *daemon) verdictsLocked(d *pb.DestinationLedger) (intact, broken []uint64) {
+	known, numbers := s.readable.Load(), []uint64{d.GetAcknowledged().GetNumber()}
+	lost := map[uint64]bool{} // with the catalog
+	for _, need := range d.GetNeeds() {
+		numbers = append(numbers, need.Hold)
+		_, listed := s.history.Numbered(need.Hold)
+		own := slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return pin.Snapshot == need.Hold })
+		// The catalog takes no number below its newest, so that snapshot can't be listed again.
+		lost[need.Hold] = own && !listed && need.Hold < s.history.Newest().Number && s.loop.afresh > 0
+	}
+	slices.Sort(numbers)
+	for _, number := range slices.Compact(numbers) {
+		snapshot, found := known.snapshots.Numbered(number)
+		whole := func(h driver.Snapshot) bool { return h.UUID == snapshot.UUID && h.Doubt == nil && !h.Partial }
+		listed, _ := s.history.Numbered(number)
+		if found && slices.ContainsFunc(s.held, whole) && time.Since(known.seen) < patience {
+			intact = append(intact, number)
+		} else if !found && (s.brokenLocked(listed.UUID) || lost[number]) {
+			broken = append(broken, number)
+		}
+	}
+	return intact, broken
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sort"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -16,57 +17,66 @@ import (
 
 // readable is an immutable summary of what is held.
 type readable struct {
-	snapshots    tree.History // held, and in the catalog
-	unknownHolds bool         // others are held, which a recovery may yet explain
-	unsure       bool         // the driver may have forgotten holds, which a recovery would find
+	snapshots    tree.History        // held, and in the catalog
+	doubts       map[uuid.UUID]error // about those that can't be seen
+	seen         time.Time           // when the others last were
+	unknownHolds bool                // others are held, which a recovery may yet explain
+	unsure       bool                // the driver may have forgotten holds, which a recovery would find
+
+	spare  *catalog.Catalog
+	spared tree.History // held, and in the spare
 }
 
-var errOtherVersion = errors.New("the snapshot lacks that version of the file")
+var (
+	errOtherVersion = errors.New("the snapshot lacks that version of the file")
+	errRecovering   = errors.New("the source has yet to learn which snapshots it holds")
+)
 
 // openStub opens a stub's bytes in a held snapshot. It says that they are gone
-// only when it has ruled out all that is held, and waits until it can. It also waits
-// for a damaged catalog to be recovered.
+// only when it has ruled out all that is held.
 func (s *daemon) openStub(ctx context.Context, stub tree.Stub) (driver.Reader, error) {
 	for {
 		r := s.readable.Load()
-		file, err := s.openAmong(ctx, r.snapshots, stub)
+		file, err := s.openAmong(ctx, s.catalog, r.snapshots, stub)
 		if err == nil {
 			return file, nil
 		}
+		if r.spare != nil {
+			if file, err := s.openAmong(ctx, r.spare, r.spared, stub); err == nil {
+				return file, nil
+			}
+		}
 		damaged := s.catalog.Damage() != nil // A recovery changes readable before it clears this.
 		switch {
-		case s.readable.Load() != r:
+		case s.readable.Load() != r && ctx.Err() == nil:
 			continue // a release or a recovery raced with the search
 		case damaged:
 			s.mu.Update(func() {}) // wakes the snapshot loop, which drops the catalog
-		case !r.unknownHolds && !r.unsure || !errors.Is(err, driver.ErrGone):
-			if ctx.Err() == nil {
-				s.noteUnreadable(stub, err)
-			}
-			return nil, err
+			return nil, errRecovering
+		case (r.unknownHolds || r.unsure || r.spare != nil) && isLoss(err):
+			return nil, errRecovering
 		}
-		if !s.mu.Await(ctx, func() bool { return s.readable.Load() != r }) {
-			return nil, ctx.Err()
-		}
+		return nil, s.judge(stub, err)
 	}
 }
 
 // openAmong looks in the snapshots from the version's own number on. The first nearly always
-// decides, but one from a destination's forked history may lie between two that have it.
-func (s *daemon) openAmong(ctx context.Context, held tree.History, stub tree.Stub) (driver.Reader, error) {
+// decides, but it may be out of sight, and one from a destination's forked history may lie
+// between two that have the version.
+func (s *daemon) openAmong(ctx context.Context, c *catalog.Catalog, held tree.History, stub tree.Stub) (driver.Reader, error) {
 	first := sort.Search(len(held), func(i int) bool { return held[i].Number >= stub.Version.Number })
-	gone := driver.ErrGone
+	failure := driver.ErrGone
 	for _, snapshot := range held[first:] {
-		file, err := s.openIn(ctx, snapshot, stub)
-		if errors.Is(err, errOtherVersion) {
-			continue
+		file, err := s.openIn(ctx, c, snapshot, stub)
+		if err == nil {
+			return file, nil
 		}
-		if !errors.Is(err, driver.ErrGone) {
-			return file, err
+		// A doubt about any one outweighs the loss of the others.
+		if !errors.Is(err, errOtherVersion) && (isLoss(failure) || errors.Is(failure, driver.ErrUnreadable) && !isLoss(err)) {
+			failure = err
 		}
-		gone = err
 	}
-	return nil, gone
+	return nil, failure
 }
 
 // listing opens the catalog for the driver.
@@ -79,8 +89,8 @@ func (s *daemon) listing(id uuid.UUID) (driver.Listing, error) {
 	return nil, fmt.Errorf("%w: the catalog lacks snapshot %s", driver.ErrGone, id)
 }
 
-func (s *daemon) openIn(ctx context.Context, snapshot tree.Snapshot, stub tree.Stub) (driver.Reader, error) {
-	r, err := s.catalog.At(snapshot.Version())
+func (s *daemon) openIn(ctx context.Context, c *catalog.Catalog, snapshot tree.Snapshot, stub tree.Stub) (driver.Reader, error) {
+	r, err := c.At(snapshot.Version())
 	if errors.Is(err, catalog.ErrNoSnapshot) {
 		return nil, driver.ErrGone
 	} else if err != nil {
@@ -93,9 +103,14 @@ func (s *daemon) openIn(ctx context.Context, snapshot tree.Snapshot, stub tree.S
 	} else if err != nil {
 		return nil, err
 	}
+	if doubt := s.readable.Load().doubts[snapshot.UUID]; doubt != nil {
+		// Asking might hang. The cause isn't wrapped, since it says nothing of this file.
+		return nil, fmt.Errorf("snapshot %d can't be seen: %s", snapshot.Number, doubt.Error())
+	}
 	file, err := s.driver.Open(ctx, snapshot.UUID, driver.Ref{ID: entry.FileID, Ctime: entry.Ctime, Path: func() (string, error) { return r.Path(stub.Ino) }})
 	if err != nil {
-		return nil, &readFailure{snapshot: snapshot, link: entry.Link, err: err}
+		return nil, &readFailure{snapshot: snapshot, link: entry.Link, offset: opening, err: err}
 	}
+	s.bad.damage.mend(spot{stub, opening})
 	return &watchedReader{file, s, stub, snapshot, entry.Link}, nil
 }

@@ -41,7 +41,14 @@ type loopState struct {
 
 	recovering    bool // a recovery is due, or under way
 	recoveryBegan time.Time
-	forked        uint64 // the highest number at a destination that doesn't fit, which the next must pass
+	recovered     bool   // a Reholder has been through one
+	taken         uint64 // the highest number that only a destination knows of, which the next must pass
+	afresh        uint64 // the number with which this run began an empty catalog, if it did
+	relisting     bool   // the round is listing pinned holds again, and none of them is an offer
+
+	suspects []uuid.UUID // see mayBePinnedLocked
+	// The operator has allowed the next round, and the one under way, to go back.
+	olderRequested, allowOlder bool
 
 	// Rounds are counted, so that a request can wait for one that began after it.
 	begun, ended uint64
@@ -51,6 +58,7 @@ type loopState struct {
 }
 
 func (s *daemon) snapshotLoop(ctx context.Context) {
+	_ = s.rehold(ctx) // The first round reports a failure.
 	s.awaitPlace(ctx)
 	for ctx.Err() == nil {
 		due := time.Now().Add(time.Duration(s.cfg.Interval))
@@ -84,6 +92,7 @@ func (s *daemon) round(ctx context.Context) error {
 	s.mu.Update(func() {
 		s.loop.begun++
 		s.loop.requested, s.loop.interrupt, s.loop.activity = false, cancel, taking
+		s.loop.allowOlder, s.loop.olderRequested = s.loop.olderRequested, false
 		if s.loop.recovering {
 			cancel()
 		}
@@ -92,12 +101,18 @@ func (s *daemon) round(ctx context.Context) error {
 	s.failures.Note("look for files that give errors", "run `farsnap verify` at the source", s.reviewBadFiles(ctx))
 	s.mu.Update(func() {
 		s.history, s.loop.folding, s.loop.activity = s.catalog.Snapshots(), uuid.Nil, idle
+		s.loop.allowOlder, s.loop.relisting = false, false
 		s.refreshLocked()
 		if ctx.Err() == nil {
 			s.loop.ended, s.loop.err = s.loop.begun, err
-			s.failures.Note("take a snapshot", "mend that; the source keeps trying", err)
+			remedy := "mend that; the source keeps trying"
+			if errors.Is(err, driver.ErrOlder) {
+				remedy = olderRemedy
+			}
+			s.failures.Note("take a snapshot", remedy, err)
 		}
 	})
+	s.savePublished()
 	if err == nil {
 		s.failures.Note("reclaim old catalog versions", "make room in source.dir, or mend its disk", s.reclaim(ctx))
 	}
@@ -105,6 +120,13 @@ func (s *daemon) round(ctx context.Context) error {
 }
 
 func (s *daemon) takeAndFold(ctx context.Context) error {
+	if err := s.relist(ctx); err != nil {
+		return err
+	}
+	if err := s.rehold(ctx); err != nil {
+		return err
+	}
+	s.savePublished()
 	began := time.Now()
 	taken, err := s.take(ctx)
 	if errors.Is(err, driver.ErrNothingNew) {
@@ -112,14 +134,31 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	next := tree.Snapshot{UUID: taken.UUID, Taken: taken.Taken}
+	var accounts bool
+	s.mu.Update(func() {
+		accounts = s.space.accounts
+		next.Number = max(s.history.Newest().Number, s.ledger.Highest, s.loop.taken) + 1
+		if len(s.history) == 0 {
+			s.loop.afresh = next.Number
+		}
+	})
+	if !accounts { // The hold's cost is then the fall from here, so no pin may come first.
+		_ = s.measure(ctx) // The retention loop reports a failure.
+	}
+	return s.add(ctx, next, &pb.FoldReport{Snapshot: next.Number, TakeSeconds: time.Since(began).Seconds()})
+}
+
+func isLoss(err error) bool { return errors.Is(err, driver.ErrGone) }
+
+// add puts a held snapshot in the catalog.
+func (s *daemon) add(ctx context.Context, next tree.Snapshot, report *pb.FoldReport) error {
 	s.mu.Lock()
 	base := s.history.Newest()
-	next := tree.Snapshot{Number: max(base.Number, s.ledger.Highest, s.loop.forked) + 1, UUID: taken.UUID, Taken: taken.Taken}
 	mustScan, ordered := s.loop.mustScan, s.loop.mustScan
 	s.mu.Unlock()
 
-	report := &pb.FoldReport{Snapshot: next.Number, TakeSeconds: time.Since(began).Seconds()}
-	// The newest held snapshot is the base, unless someone has deleted that.
+	// The newest held snapshot is the base, unless someone has deleted that, or it has long been out of sight.
 	for _, older := range slices.Backward(s.readable.Load().snapshots) {
 		if mustScan {
 			break
@@ -127,12 +166,14 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 		s.setActivity(folding)
 		changes := func(emit driver.Emit) error { return s.driver.Changes(ctx, older.UUID, next.UUID, emit) }
 		err := s.fold(ctx, next, catalog.Changes, report, func(emit driver.Emit) error {
-			if older.Same(base) {
+			if doubt := s.readable.Load().doubts[older.UUID]; errors.Is(doubt, driver.ErrForgotten) {
+				return doubt // The driver would take it for released.
+			} else if older.Same(base) {
 				return changes(emit)
 			}
 			return s.catalog.Rebase(ctx, older, changes, emit)
 		})
-		if mustScan = errors.Is(err, driver.ErrNoDiff); !mustScan && !errors.Is(err, driver.ErrGone) {
+		if mustScan = errors.Is(err, driver.ErrNoDiff); err == nil || !mustScan && !isLoss(err) && !s.longUnseen(older.UUID) {
 			return err
 		}
 	}
@@ -146,25 +187,37 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 	return s.fold(ctx, next, catalog.Full, report, func(emit driver.Emit) error { return s.driver.Scan(ctx, next.UUID, emit) })
 }
 
-// take holds a new snapshot, and marks it as the one being folded.
+func (s *daemon) knowsLocked(id uuid.UUID) bool {
+	return slices.ContainsFunc(s.history, func(known tree.Snapshot) bool { return known.UUID == id })
+}
+
+// take holds a new snapshot, and marks it as the one being folded. One that it refuses has
+// no reason to be held, and so is released.
 func (s *daemon) take(ctx context.Context) (driver.Snapshot, error) {
 	s.holding.Lock()
 	defer s.holding.Unlock()
+	floor := s.floor()
 	taken, err := s.driver.Take(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	defer s.refreshLocked()
 	if errors.Is(err, driver.ErrNothingNew) && len(s.held) > 0 {
 		// The site's newest may have been adopted by a run that didn't fold it.
 		taken = s.held[len(s.held)-1]
-		if !slices.ContainsFunc(s.history, func(known tree.Snapshot) bool { return known.UUID == taken.UUID }) {
+		taken.Age.Live = false
+		if !s.knowsLocked(taken.UUID) && taken.Doubt == nil && !taken.Age.Before(floor) {
 			err = nil
 		}
 	} else if err == nil {
 		s.held = append(s.held, taken)
+		if s.mayBePinnedLocked(taken) {
+			s.loop.suspects = append(s.loop.suspects, taken.UUID)
+			s.doubtLocked([]driver.Snapshot{taken})
+		}
+		err = checkAge(taken, floor)
 	}
 	if err == nil {
 		s.loop.folding = taken.UUID
-		s.refreshLocked()
 	}
 	return taken, err
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
 
 	"farsnap/internal/admin/verify"
 	"farsnap/internal/base/config"
@@ -54,24 +55,30 @@ type daemon struct {
 	// readable is what stubs are resolved against, without taking mu.
 	readable atomic.Pointer[readable]
 
+	original             bool      // the ledger that it started with was no copy, so it has the highest number given
+	lastFound            uuid.UUID // the newest hold at the start
 	started              time.Time
 	scanned, changesRead atomic.Int64
 	failures             trouble.Log
 	bad                  badFiles
 
-	mu       monitor.Monitor
-	ledger   *pb.SourceLedger // replaced, never changed
-	saved    *pb.SourceLedger // as on disk: it may lack the last acknowledgement
-	roll     []string         // as on disk
-	history  tree.History     // the catalog's snapshots
-	held     []driver.Snapshot
-	doubted  map[uuid.UUID]bool // held until every destination gives its word
-	broken   map[uint64]bool    // gone, since the daemon started, while a destination needed them
-	audited  uuid.UUID          // held while `farsnap verify` lists it
-	noted    uuid.UUID          // the last offer that the driver was told of
-	contacts map[string]*contact
-	loop     loopState
-	space    spaceState
+	mu        monitor.Monitor
+	ledger    *pb.SourceLedger // replaced, never changed
+	saved     *pb.SourceLedger // as on disk: it may lack the last acknowledgement
+	roll      []string         // as on disk
+	rollKnown bool             // no destination has been forgotten with the source's directory
+	swept     bool             // the driver has no strays
+	history   tree.History     // the catalog's snapshots
+	spare     *catalog.Catalog // serves reads while a recovery rebuilds the catalog
+	held      []driver.Snapshot
+	sight     sight
+	published published
+	doubted   map[uuid.UUID]bool // held until every destination gives its word
+	audited   uuid.UUID          // held while `farsnap verify` lists it
+	noted     uuid.UUID          // the last offer that the driver was told of
+	contacts  map[string]*contact
+	loop      loopState
+	space     spaceState
 }
 
 // Run serves as the source until ctx ends. It touches nothing on disk before it
@@ -103,11 +110,13 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	if s.ledger, err = loadLedger(s.cfg.Dir); err != nil {
 		return err
 	}
+	s.original = isOriginal(s.cfg.Dir, s.ledger)
 	if s.driver, err = open(filepath.Join(s.cfg.Dir, driverDir)); err != nil {
 		return err
 	}
 	defer s.driver.Close()
 	s.link = link.NewServer(s.openStub, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
+	s.link.InStep = s.inStep
 	s.catalog, err = catalog.OpenOrEmpty(filepath.Join(s.cfg.Dir, "catalog"), catalog.Options{CacheSize: catalogCacheSize, GiveWay: s.link.GiveWay})
 	if err != nil {
 		return err
@@ -116,7 +125,15 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	if user, ok := s.driver.(driver.CatalogUser); ok {
 		user.UseCatalog(s.listing)
 	}
-	return s.serve(ctx, listener)
+	if follower, ok := s.driver.(driver.Follower); ok {
+		follower.UseGuard(s.floor)
+	}
+	s.dropSpare() // A crash may have left one.
+	defer s.dropSpare()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return lock.Watch(ctx) })
+	group.Go(func() error { return s.serve(ctx, listener) })
+	return group.Wait()
 }
 
 func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
@@ -127,8 +144,14 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	if err := s.loadSpace(); err != nil {
 		return err
 	}
+	if err := s.loadPublished(); err != nil {
+		return err
+	}
 	if err := s.listHeld(ctx); err != nil {
 		return err
+	}
+	if len(s.held) > 0 {
+		s.lastFound = s.held[len(s.held)-1].UUID
 	}
 	server := s.id.NewServer()
 	s.link.Register(server)
@@ -148,6 +171,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() { s.link.Run(ctx) })
 	tasks.Go(func() { s.snapshotLoop(ctx) })
 	tasks.Go(func() { s.retentionLoop(ctx) })
+	tasks.Go(func() { s.watchLoop(ctx) })
 	slog.Info("the source is serving", "listen", s.cfg.Listen, "newest", s.catalog.Newest().Number)
 	return server.Serve(ctx, listener)
 }

@@ -15,11 +15,16 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-const measureInterval = 2 * time.Second
+const (
+	measureInterval = 2 * time.Second
+	// longestFreeing ends the wait for a release whose space something else keeps in use.
+	longestFreeing = 10 * time.Minute
+)
 
 type spaceState struct {
 	last      driver.Space
 	accounted time.Time // when the file system last said what the holds cost
+	accounts  bool      // it has said so since the start
 	// stale says that last comes from before a release. No hold is broken on such
 	// figures.
 	stale    bool
@@ -28,6 +33,8 @@ type spaceState struct {
 	// earlier releases to show, and the most that the later ones can free.
 	lowSince time.Time
 	coming   int64
+	// When a hold was last broken for the floor, and what was free then.
+	broke freeSample
 
 	trend       []freeSample // one for each measureInterval of the trendWindow at most
 	secondsLeft int64        // until the file system is full, or -1
@@ -55,10 +62,8 @@ func (s *daemon) loadSpace() error {
 // measures space between times.
 func (s *daemon) retentionLoop(ctx context.Context) {
 	for ctx.Err() == nil {
-		err := s.tidy(ctx)
-		if err == nil {
-			err = s.defendFloor(ctx)
-		}
+		// A hold that won't go mustn't keep the floor from being defended.
+		err := cmp.Or(s.reholdIfDue(ctx), s.tidy(ctx), s.defendFloor(ctx), s.releaseStrays(ctx))
 		if ctx.Err() == nil {
 			s.failures.Note("look after the holds", "mend that; the source keeps trying", err)
 		}
@@ -73,10 +78,7 @@ func (s *daemon) tidy(ctx context.Context) error {
 	if err := s.listHeld(ctx); err != nil {
 		return err
 	}
-	if err := s.releaseUnwanted(ctx); err != nil {
-		return err
-	}
-	return s.measure(ctx)
+	return cmp.Or(s.releaseUnwanted(ctx), s.measure(ctx))
 }
 
 func (s *daemon) measure(ctx context.Context) error {
@@ -105,7 +107,7 @@ func (st *spaceState) note(space driver.Space, held []driver.Snapshot, began tim
 	now := time.Now()
 	st.last = space
 	if space.Held >= 0 {
-		st.accounted = now
+		st.accounted, st.accounts = now, true
 	}
 	st.trend = slices.DeleteFunc(st.trend, func(old freeSample) bool { return now.Sub(old.at) > trendWindow })
 	if n := len(st.trend); n == 0 || now.Sub(st.trend[n-1].at) >= measureInterval {
@@ -115,7 +117,10 @@ func (st *spaceState) note(space driver.Space, held []driver.Snapshot, began tim
 
 	mostFree := make(map[uuid.UUID]int64, len(held))
 	for _, h := range held {
-		mostFree[h.UUID] = max(st.mostFree[h.UUID], space.Free)
+		// Where a file system isn't mounted, the figure is that of another.
+		if mostFree[h.UUID] = st.mostFree[h.UUID]; h.Doubt == nil {
+			mostFree[h.UUID] = max(st.mostFree[h.UUID], space.Free)
+		}
 	}
 	st.mostFree, st.pending = mostFree, 0
 	st.released = slices.DeleteFunc(st.released, func(r release) bool { return r.at.Before(cmp.Or(space.Freeing, began)) })
@@ -135,7 +140,9 @@ func (st *spaceState) mustBreak(floor int64) bool {
 		return false
 	case space.Held == 0 || st.stale:
 		return false
-	case space.Freeing.IsZero():
+	case !st.accounts && time.Since(st.broke.at) < freeingTime && space.Free <= st.broke.free:
+		return false // The space comes back only when the site's tool has pruned.
+	case space.Freeing.IsZero() || time.Since(space.Freeing) > longestFreeing:
 		return true
 	case space.Freeing.Before(st.lowSince):
 		return false
@@ -153,6 +160,7 @@ func (s *daemon) defendFloor(ctx context.Context) error {
 			return nil, nil
 		}
 		s.space.lowSince = time.Time{} // The next wait takes in this release.
+		s.space.broke = freeSample{time.Now(), s.space.last.Free}
 		return chooseBreak(holds, &pb.BreakRequest{})
 	})
 	for _, h := range broken {

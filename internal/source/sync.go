@@ -24,10 +24,16 @@ const (
 
 // contact is what the source has learnt of a destination since it started.
 type contact struct {
-	theirs                   // as last reported
+	theirs            // as last reported
+	calls      string // itself
+	site       []byte
+	answered   bool
+	unvouched  bool          // see pb.SyncRequest
 	tunnels    chan net.Conn // from Lend to the recovery that dials
 	lends      bool          // it is part of the recovery, or was and hasn't called since
-	heard      time.Time
+	met, heard time.Time     // its first call since the daemon started, and its last
+	rival      uint64        // the term of the last caller without an id that has its name
+	rivalSince time.Time
 	inStep     bool
 	since      time.Time // when its standing last changed
 	confirmed  bool      // it has given a complete word since the last doubt
@@ -40,32 +46,67 @@ type contact struct {
 
 func (c *contact) calling() bool { return time.Since(c.heard) < stragglerTimeout }
 
+// inStep reports whether the source knows what the sites that have that name need. A store
+// that gives no name may be of any.
+func (s *daemon) inStep(destination string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	known := false
+	for name, c := range s.contacts {
+		switch {
+		case destination != "" && c.calls != destination:
+		case c.inStep || s.ledger.Destinations[name].GetRetired():
+			known = true
+		case c.calling():
+			return false
+		}
+	}
+	return known
+}
+
 // Sync implements pb.SourceServer.
 func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncReply, err error) {
+	if len(req.Site) == 0 && req.Unvouched {
+		s.mu.AwaitFor(ctx, pollLimit, func() bool {
+			reply = s.greetLocked(req)
+			return !proto.Equal(reply, req.Last)
+		})
+		return reply, ctx.Err()
+	}
 	var c *contact
+	var name string
 	began := time.Now()
 	s.mu.Update(func() {
-		if c = s.contacts[req.Destination]; c == nil && len(s.contacts) < maxDestinations {
-			c = &contact{tunnels: make(chan net.Conn)}
-			s.contacts[req.Destination] = c
+		name = s.nameLocked(req)
+		if c = s.contacts[name]; c == nil && len(s.contacts) < maxDestinations {
+			c = &contact{met: time.Now(), tunnels: make(chan net.Conn)}
+			s.contacts[name] = c
 		}
 		if c != nil {
-			c.heard, c.stuck = began, req.Stuck
+			c.heard, c.stuck, c.calls, c.unvouched = began, req.Stuck, req.Destination, req.Unvouched
+			if len(req.Site) > 0 {
+				c.site = req.Site
+			}
 		}
 	})
 	if c == nil {
 		return nil, status.Errorf(codes.ResourceExhausted, "the source serves at most %d destinations; check destination.name", maxDestinations)
 	}
-	t := theirs{head: req.Head.Tree(), catalog: pb.History(req.Catalog)}
+	t := theirs{head: req.Head.Tree(), catalog: pb.History(req.Catalog), used: numbersUsed(&pb.DestinationLedger{Needs: req.Needs}), seen: req.Seen}
 	t.recognized = s.recognize(t.catalog)
 	s.mu.AwaitFor(ctx, pollLimit, func() bool {
 		if reply != nil && c.heard.After(began) {
 			return true // a later word has replaced this one
 		}
-		if reply, err = s.answerLocked(c, req, t); err == nil && !req.Checked {
-			reply.NewestPin = s.ledger.Destinations[req.Destination].GetNewestPin()
+		if reply, err = s.answerLocked(name, c, req, t); err != nil {
+			return true
 		}
-		return err != nil || !proto.Equal(reply, req.Last)
+		reply.Name, reply.Roll, c.answered = name, rollOf(s.ledger), true
+		reply.Claimed = len(s.siteLocked(name)) > 0
+		if !req.Checked {
+			reply.NewestPin = s.predecessorLocked(name, c.calls).GetNewestPin()
+		}
+		return !proto.Equal(reply, req.Last)
 	})
 	if reply == nil && err == nil {
 		err = ctx.Err()
@@ -74,8 +115,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 }
 
 // answerLocked acts on a destination's word. Doing so twice changes nothing.
-func (s *daemon) answerLocked(c *contact, req *pb.SyncRequest, t theirs) (*pb.SyncReply, error) {
-	name := req.Destination
+func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t theirs) (*pb.SyncReply, error) {
 	c.theirs = t
 	where, conflict := s.standingLocked(name, c)
 	if where == diverged && c.takeOver {
@@ -88,7 +128,10 @@ func (s *daemon) answerLocked(c *contact, req *pb.SyncRequest, t theirs) (*pb.Sy
 		c.inStep, c.lends, c.conflict, c.since = where == inStep, where == behind, conflict, time.Now()
 		s.mu.NotifyLocked()
 	}
-	if where != behind && !s.loop.placed {
+	if where != diverged && !c.takeOver {
+		s.hearRollLocked(c, req.Roll)
+	}
+	if where == inStep && !s.loop.placed {
 		s.loop.placed = true
 		s.refreshLocked()
 	}
@@ -99,23 +142,30 @@ func (s *daemon) answerLocked(c *contact, req *pb.SyncRequest, t theirs) (*pb.Sy
 		s.beginRecoveryLocked(name, c)
 		return &pb.SyncReply{Lend: true}, nil
 	}
-	c.takeOver = false
-	if err := s.hearLocked(c, req, t); err != nil {
+	s.hearSeenLocked(req.Seen)
+	if err := s.hearLocked(name, c, req, t); err != nil {
 		return nil, err
 	}
 	d := s.ledger.Destinations[name]
+	if c.takeOver {
+		s.noteTakeOverLocked(d)
+	}
+	c.takeOver = false
 	evacuate, count := s.toEvacuateLocked(d)
 	var rescue []uint64
 	_, toRescue := s.unheldLocked(d)
 	for _, need := range toRescue {
 		rescue = append(rescue, need.Hold)
 	}
+	intact, broken := s.verdictsLocked(d)
 	return &pb.SyncReply{
+		Intact:        intact,
+		Broken:        broken,
 		Rescue:        rescue,
 		Offer:         d.Offer,
 		Path:          pb.FromHistory(s.pathLocked(d, req)),
 		BaseUnknown:   !s.history.Has(t.catalog.Newest()),
-		Acknowledged:  d.Acknowledged.GetNumber(),
+		Acknowledged:  s.predecessorLocked(name, c.calls).GetAcknowledged().GetNumber(),
 		Evacuate:      evacuate,
 		EvacuateCount: count,
 	}, nil
@@ -135,15 +185,15 @@ func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem)
 	where, why := locate(ours{
 		history: s.history, held: held,
 		acknowledged: d.GetAcknowledged().Tree(), adopted: d.GetAdopted().Tree(),
-		ancestor: !s.history.Has(t.head) && s.isAncestor(t.head),
+		ancestor: s.isAncestor,
 	}, t)
 	if where == inStep && s.loop.recovering {
 		where = behind // The catalog is about to lose whatever no lender has.
 	}
 	for _, otherName := range slices.Sorted(maps.Keys(s.contacts)) {
 		other := s.contacts[otherName]
-		if where == behind && other != c && (other.inStep || other.lends && other.calling()) && !fit(t, other.theirs, held) {
-			s.loop.forked = max(s.loop.forked, t.catalog.With(t.head).Newest().Number)
+		if where == behind && other != c && (other.inStep || other.lends && other.calling()) && !fit(t, other.theirs, s.held) {
+			s.loop.taken = max(s.loop.taken, t.catalog.With(t.head).Newest().Number)
 			return diverged, &pb.Problem{
 				What: fmt.Sprintf("replication to %q has stopped: its history is not that of destination %q", name, otherName),
 				Remedy: fmt.Sprintf("it resumes once %q has a new snapshot, and has no pin on one that it got while the source's catalog was old; "+
@@ -163,10 +213,10 @@ func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem)
 
 // hearLocked records an acknowledgement and, if the last offer is finished, the
 // next one.
-func (s *daemon) hearLocked(c *contact, req *pb.SyncRequest, t theirs) error {
+func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t theirs) error {
 	// A Sync from below the last acknowledgement comes from a deposed leader or a
 	// restored destination, and releases nothing.
-	current := t.head.Number >= s.ledger.Destinations[req.Destination].GetAcknowledged().GetNumber()
+	current := t.head.Number >= s.ledger.Destinations[name].GetAcknowledged().GetNumber()
 	complete := current && req.Complete && !s.needsUnknownHoldLocked(req.Needs)
 	if !complete && (!c.incomplete || c.term != req.Term) {
 		// The pins that it has forgotten are on what is held now. Heads to come are
@@ -176,15 +226,20 @@ func (s *daemon) hearLocked(c *contact, req *pb.SyncRequest, t theirs) error {
 	c.incomplete, c.term = !complete, req.Term
 	if current {
 		// Releasing doesn't wait for the disk, which may be full until it happens.
-		s.useLocked(amend(s.ledger, req.Destination, func(d *pb.DestinationLedger) {
+		s.useLocked(amend(s.ledger, name, func(d *pb.DestinationLedger) {
 			d.Acknowledged, d.Needs = req.Head, req.Needs
 			if req.Checked {
 				d.NewestPin = req.NewestPin
 			}
 		}))
 	}
-	err := s.recordLocked(req.Destination, func(d *pb.DestinationLedger) {
-		d.Offer = pb.FromSnapshot(chooseOffer(s.history, d.Offer.Tree(), d.Acknowledged.Tree(), t))
+	err := s.recordLocked(name, func(d *pb.DestinationLedger) {
+		if len(c.site) > 0 {
+			d.Site = c.site
+		}
+		if s.mayOfferLocked(c) {
+			d.Offer = pb.FromSnapshot(chooseOffer(s.history, d.Offer.Tree(), d.Acknowledged.Tree(), t))
+		}
 	})
 	if complete {
 		c.confirmed = true
@@ -193,7 +248,7 @@ func (s *daemon) hearLocked(c *contact, req *pb.SyncRequest, t theirs) error {
 	if err != nil {
 		return err
 	}
-	return s.noteOfferLocked(s.ledger.Destinations[req.Destination].Offer.Tree())
+	return s.noteOfferLocked(s.ledger.Destinations[name].Offer.Tree())
 }
 
 // needsUnknownHoldLocked reports whether a need might mean a held snapshot whose
@@ -201,7 +256,7 @@ func (s *daemon) hearLocked(c *contact, req *pb.SyncRequest, t theirs) error {
 func (s *daemon) needsUnknownHoldLocked(needs []*pb.Need) bool {
 	return slices.ContainsFunc(needs, func(need *pb.Need) bool {
 		_, known := s.history.Numbered(need.Hold)
-		return !known && s.hasUnknownHoldsLocked()
+		return !known && len(need.Uuid) == 0 && s.hasUnknownHoldsLocked()
 	})
 }
 
@@ -209,7 +264,7 @@ func (s *daemon) needsUnknownHoldLocked(needs []*pb.Need) bool {
 // only the destination remembers.
 func chooseOffer(history tree.History, offer, acknowledged tree.Snapshot, t theirs) tree.Snapshot {
 	for _, s := range []tree.Snapshot{offer, t.catalog.Newest(), history.Newest()} {
-		if s.Number > t.head.Number && s.Number >= acknowledged.Number && history.Has(s) {
+		if s.Number > t.head.Number && s.Number >= max(acknowledged.Number, t.seen) && history.Has(s) {
 			return s
 		}
 	}

@@ -44,6 +44,9 @@ func (c *call) await(ctx context.Context) error {
 		case <-ctx.Done():
 			return status.FromContextError(ctx.Err()).Err()
 		case <-beat.C:
+			if err := c.unfit(); err != nil {
+				return err
+			}
 			due = true
 		case <-c.wake:
 			if err := c.collect(); err != nil {
@@ -77,6 +80,9 @@ func (c *call) collect() error {
 		switch {
 		case errors.Is(a.err, link.ErrGone):
 			c.out.Fields().Gone = a.id.Append(c.out.Fields().Gone)
+			if c.class == pb.Class_CLASS_WAITED {
+				c.s.losses.note(c.job)
+			}
 		case errors.Is(a.err, link.ErrSourceRead):
 			c.out.Fields().Failed = a.id.Append(c.out.Fields().Failed)
 		case a.err != nil:

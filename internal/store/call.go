@@ -10,6 +10,7 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
 	"farsnap/internal/store/disk"
 )
 
@@ -25,6 +26,7 @@ type call struct {
 	jobHash      uint32 // zero for the stores' own calls, which say nothing of use
 	withFrames   bool
 	hydratedOnly bool
+	checked      bool                  // only a frame that reads from the disk counts
 	forwarded    bool                  // another store is asking
 	own          bool                  // the blocks are wanted on this disk
 	send         func(*pb.Reply) error // may not keep the reply itself
@@ -66,6 +68,7 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 			c.s.counts.add(hits, hit)
 		}
 	}()
+	unfit, refused := c.unfit(), false
 	for i, id := range ids {
 		found, slow := c.answer(id, len(ids)-i)
 		switch {
@@ -73,6 +76,8 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 			hit++
 		case c.hydratedOnly:
 			c.lack(id)
+		case unfit != nil:
+			refused = true
 		default:
 			missed++
 			c.miss(id)
@@ -91,14 +96,25 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 			return err
 		}
 	}
-	if c.out.Empty() {
-		return nil
+	if !c.out.Empty() {
+		if err := c.flush(); err != nil {
+			return err
+		}
 	}
-	return c.flush()
+	if refused {
+		return unfit
+	}
+	return nil
 }
 
 // answer adds a block to the reply if it is hydrated. Slow says that it took the disk.
 func (c *call) answer(id block.ID, expected int) (found, slow bool) {
+	if c.checked {
+		if found = c.s.reads(id); found {
+			c.out.Fields().DoneBytes += int64(id.Len())
+		}
+		return found, true
+	}
 	e := c.s.hot.peek(id)
 	if slow = e == nil; slow && !c.withFrames {
 		use, ok := c.s.disk.Has(id)
@@ -126,6 +142,17 @@ func (c *call) answer(id block.ID, expected int) (found, slow bool) {
 	return true, slow
 }
 
+// reads reports whether the block's frame on this disk is sound.
+func (s *Store) reads(id block.ID) bool {
+	if _, listed := s.disk.Has(id); !listed {
+		return false
+	}
+	buffer := wire.Buffers().Get(block.HeaderSize + id.Len())
+	defer wire.Buffers().Put(buffer)
+	_, _, sound := s.disk.GetInto(*buffer, id)
+	return sound
+}
+
 // note tells the disk of this reader, if that is news to it.
 func (c *call) note(id block.ID, use disk.Use) (_ disk.Use, changed bool) {
 	if use.Shared || use.Job == c.jobHash || c.jobHash == 0 {
@@ -135,6 +162,9 @@ func (c *call) note(id block.ID, use disk.Use) (_ disk.Use, changed bool) {
 }
 
 func (c *call) lack(id block.ID) {
+	if c.forwarded && !c.withFrames && !c.checked && !c.s.disk.Lacks(id) {
+		return // A store that searches would take it for gone.
+	}
 	reply := c.out.Fields()
 	if len(reply.Missing) == 0 && c.withFrames {
 		reply.StandsIn = c.s.roster.Load().above(id) == nil
@@ -183,10 +213,7 @@ func (s *Store) obtain(ctx context.Context, ids []block.ID, send func(*pb.Reply)
 		}
 		return send(r)
 	})
-	c.job, c.own = pb.StoresAccount, true
-	for _, id := range ids {
-		s.hot.forget(id) // Only the disk counts here.
-	}
+	c.job, c.own, c.checked = pb.StoresAccount, true, true
 	if err := c.run(ctx, ids); err != nil {
 		return nil, err
 	}

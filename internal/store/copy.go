@@ -71,9 +71,9 @@ func (s *Store) copyFresh(ctx context.Context) {
 		}
 		r := s.roster.Load()
 		// In an outage, what a full store would evict for them can't be fetched again.
-		ifRoom := func() bool { return !r.retiring && !s.link.Answers(ctx) }
+		terms := func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: !s.link.Answers(ctx), Thin: r.retiring} }
 		for p, share := range r.byHolder(ids, s.timing.copiesLost) {
-			if err := s.offer(ctx, p, share, ifRoom); err != nil && status.Code(err) != codes.ResourceExhausted {
+			if err := s.offer(ctx, p, share, terms); err != nil && status.Code(err) != codes.ResourceExhausted {
 				p.owed.Store(true)
 			}
 		}
@@ -94,20 +94,20 @@ func (r *roster) byHolder(ids []block.ID, lostAfter time.Duration) map[*peer][]b
 	return shares
 }
 
-// offer sends a store those of the blocks that it lacks. pb.StoreFrames explains ifRoom.
-func (s *Store) offer(ctx context.Context, p *peer, ids []block.ID, ifRoom func() bool) error {
-	lacking, err := p.lacks(ctx, ids)
+// offer sends a store those of the blocks that it lacks. Terms returns each request, without its frames.
+func (s *Store) offer(ctx context.Context, p *peer, ids []block.ID, terms func() *pb.StoreFrames) error {
+	lacking, err := p.lacks(ctx, ids, false)
 	if err != nil {
 		return err
 	}
-	return s.give(ctx, p, lacking, ifRoom)
+	return s.give(ctx, p, lacking, terms)
 }
 
-// lacks returns those of the blocks that aren't on the store's disk.
-func (p *peer) lacks(ctx context.Context, ids []block.ID) ([]block.ID, error) {
+// lacks returns those of the blocks that aren't on the store's disk, or if checked, that it can't read there.
+func (p *peer) lacks(ctx context.Context, ids []block.ID, checked bool) ([]block.ID, error) {
 	ctx, cancel := p.whileUp(ctx)
 	defer cancel()
-	stream, err := p.client.Hydrate(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), HydratedOnly: true})
+	stream, err := p.client.Hydrate(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), HydratedOnly: true, Store: p.name, Checked: checked})
 	if err != nil {
 		return nil, err
 	}
@@ -118,18 +118,18 @@ func (p *peer) lacks(ctx context.Context, ids []block.ID) ([]block.ID, error) {
 	return block.UnpackIDs(packed)
 }
 
-func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, ifRoom func() bool) (err error) {
+func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, terms func() *pb.StoreFrames) (err error) {
 	ctx, cancel := p.whileUp(ctx)
 	defer cancel()
 	for len(lacking) > 0 && err == nil {
-		sparing := ifRoom()
+		request := terms()
 		started := time.Now()
 		var frames mem.BufferSlice
 		for size := 0; len(lacking) > 0 && size < putBytes; lacking = lacking[1:] {
 			frame := s.peek(lacking[0])
 			frames, size = append(frames, frame), size+frame.Len()
 		}
-		err = p.put(ctx, frames, sparing)
+		err = p.put(ctx, frames, request)
 		if s.reading.Load() > 0 {
 			monitor.Sleep(ctx, restFactor*time.Since(started))
 		}
@@ -138,7 +138,7 @@ func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, ifRoom fu
 }
 
 // put frees the frames.
-func (p *peer) put(ctx context.Context, frames mem.BufferSlice, ifRoom bool) error {
+func (p *peer) put(ctx context.Context, frames mem.BufferSlice, request *pb.StoreFrames) error {
 	client := p.client
 	if frames.Len() >= directBytes {
 		client = p.direct
@@ -148,7 +148,7 @@ func (p *peer) put(ctx context.Context, frames mem.BufferSlice, ifRoom bool) err
 		return err
 	}
 	// When a send fails, the reply says why.
-	_ = stream.SendMsg(wire.Gathered{Message: &pb.StoreFrames{IfRoom: ifRoom}, Field: pb.FramesField, Pieces: frames})
+	_ = stream.SendMsg(wire.Gathered{Message: request, Field: pb.FramesField, Pieces: frames})
 	_, err = stream.CloseAndRecv()
 	return err
 }

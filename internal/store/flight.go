@@ -56,6 +56,7 @@ type flight struct {
 	job     string
 	since   time.Time // when it got its class
 	other   uint32    // the hash of a second job that wants it
+	also    []string  // a job of each other user that is blocked on it
 	waiters []*call   // some may have left
 	waiting int
 	needed  bool // on this disk, whichever other store has it
@@ -64,6 +65,8 @@ type flight struct {
 	pulls   []*pull
 	refusal error // the source's answer, while other stores are yet to give theirs
 	search  searchTimer
+	mapping bool // its file's map may yet show it to be zeros
+	absent  bool // the last search showed that no store had it
 }
 
 // join moves the call's cold blocks into flights, as far as the windows allow.
@@ -102,7 +105,7 @@ func (s *Store) join(c *call) {
 
 	// A flight that ended after the call looked has left its frame on the disk.
 	started = slices.DeleteFunc(started, func(f *flight) bool {
-		_, has := s.disk.Has(f.id)
+		has := s.reads(f.id)
 		if has && f.decided.CompareAndSwap(false, true) {
 			s.end(f, nil, false, nil)
 		}
@@ -125,6 +128,7 @@ func (f *flight) addLocked(c *call, now time.Time) (promoted bool) {
 		f.other = c.jobHash
 	}
 	if c.class <= f.class {
+		f.shareLocked(c)
 		return false
 	}
 	f.class, f.job, f.since = c.class, c.job, now
@@ -132,6 +136,17 @@ func (f *flight) addLocked(c *call, now time.Time) (promoted bool) {
 		f.fetch.Promote(f.class, f.job)
 	}
 	return true
+}
+
+// shareLocked spares a reader the queue of the user who happened to ask first.
+func (f *flight) shareLocked(c *call) {
+	sameUser := func(job string) bool { return holder{job: job}.user() == holder{job: c.job}.user() }
+	if c.class != pb.Class_CLASS_WAITED || len(f.also) == pb.MaxAlso || sameUser(f.job) || slices.ContainsFunc(f.also, sameUser) {
+		return
+	}
+	if f.also = append(f.also, c.job); f.fetch != nil {
+		f.fetch.Share(c.job)
+	}
 }
 
 func (s *Store) leave(c *call) {

@@ -183,3 +183,38 @@ func TestQueuedCopiesCostFullStoresNoBlockWhileTheLinkIsCut(t *testing.T) {
 	}
 	r.assertHydrated(ids)
 }
+
+// plantUntilFull gives each of the stores blocks until one of them has no room to spare.
+func plantUntilFull(limit int, nodes ...*node) (ids []block.ID) {
+	for len(ids) < limit && !slices.ContainsFunc(nodes, func(n *node) bool { return n.Report().UsedBytes > n.capacity/4*3 }) {
+		id := files(1, 100_000)
+		for _, n := range nodes {
+			n.plant(id)
+		}
+		ids = append(ids, id...)
+	}
+	return ids
+}
+
+func TestFullHeirsDropSecondCopiesAndNoOnlyOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 2, func(r *rig) { r.capacity = 16 << 20 })
+	r.wan.Cut()
+	ids := slices.Concat(plantUntilFull(20, r.nodes[1]), plantUntilFull(20, r.nodes[2]), plantUntilFull(1000, r.nodes[1:]...), plantUntilFull(70, r.nodes[0]))
+	r.nodes[0].retire()
+	r.nodes[0].wipe()
+	r.assertHydrated(ids)
+}
+
+func TestRetiringWaitsForTheLinkIfItsBlocksDoNotFit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1, func(r *rig) { r.capacity = 16 << 20 })
+	r.wan.Cut()
+	n, ids := r.nodes[0], slices.Concat(plantUntilFull(1000, r.nodes[0]), plantUntilFull(1000, r.nodes[1]))
+	_, err := r.worker.Control().Retire(r.ctx, &pb.RetireRequest{Name: n.name})
+	require.NoError(t, err)
+	n.awaitProblem("the other stores are full")
+	assert.Len(t, r.hydrated(), len(ids))
+	r.wan.Heal()
+	r.eventually("it to leave", func() bool { return len(r.control.Site().GetStores()) == 1 })
+}

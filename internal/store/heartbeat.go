@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -15,9 +16,11 @@ import (
 
 // news is what one store must know of another.
 type news struct {
-	run     uint64
-	yourRun uint64 // A store that has restarted needs the rest again.
-	offered bool   // that run has been offered all that it should have
+	run      uint64
+	yourRun  uint64 // A store that has restarted needs the rest again.
+	offered  bool   // that run has been offered all that it should have
+	unlinked bool
+	wholeAt  int64 // see pb.StoreHeartbeat
 }
 
 // run is never zero, and changes whenever this store may have lost blocks that it
@@ -34,8 +37,9 @@ func (s *Store) sendHeartbeats(ctx context.Context) {
 	for monitor.Sleep(ctx, s.timing.tick) {
 		var up []*peer
 		var down []string
-		for _, p := range s.roster.Load().others() {
-			if p.lost(0) {
+		r := s.roster.Load()
+		for _, p := range r.others() {
+			if p.health.DownFor(0) {
 				down = append(down, p.name)
 			} else {
 				up = append(up, p)
@@ -43,7 +47,10 @@ func (s *Store) sendHeartbeats(ctx context.Context) {
 		}
 		run, chosen := s.run(), rand.N(max(len(up), 1))
 		for i, p := range up {
-			n := news{run: run, yourRun: p.run.Load()}
+			n := news{run: run, yourRun: p.run.Load(), unlinked: s.unlinked.Load()}
+			if s.knowsAll.Load() && len(r.unlisted) == 0 {
+				n.wholeAt = r.site.Revision
+			}
 			n.offered = p.offered.Load() == n.yourRun && !p.owed.Load()
 			if told := p.told.Load(); (i == chosen || told == nil || *told != n) && p.telling.CompareAndSwap(false, true) {
 				calls.Go(func() { s.tell(ctx, p, n, down) })
@@ -57,11 +64,17 @@ func (s *Store) tell(ctx context.Context, p *peer, n news, down []string) {
 	defer p.telling.Store(false)
 	ctx, done := p.whileUp(ctx)
 	defer done()
-	heartbeat := &pb.StoreHeartbeat{Name: s.name, Run: n.run, Down: down}
+	heartbeat := &pb.StoreHeartbeat{Name: s.name, Run: n.run, Down: down, Store: p.name, Unlinked: n.unlinked, WholeAt: n.wholeAt}
 	if n.offered {
 		heartbeat.OfferedRun = n.yourRun
 	}
-	if _, err := p.client.Heartbeat(ctx, heartbeat); err != nil {
+	_, err := p.client.Heartbeat(ctx, heartbeat)
+	if code := status.Code(err); code == codes.NotFound {
+		p.displaced.CompareAndSwap(nil, new(time.Now()))
+	} else if code == codes.OK || code == codes.FailedPrecondition {
+		p.displaced.Store(nil)
+	}
+	if err != nil {
 		p.told.Store(nil)
 	} else {
 		p.told.Store(&n)
@@ -69,9 +82,21 @@ func (s *Store) tell(ctx context.Context, p *peer, n news, down []string) {
 }
 
 func (v service) Heartbeat(_ context.Context, heartbeat *pb.StoreHeartbeat) (*pb.Empty, error) {
+	if err := v.isMeant(heartbeat.Store); err != nil {
+		return nil, err
+	}
+	if heartbeat.Name == v.s.name && heartbeat.Run != v.s.firstRun {
+		v.s.twin.Store(&twin{heartbeat.Address, time.Now()})
+		return nil, status.Errorf(codes.AlreadyExists, "a store named %q runs at %s", v.s.name, v.s.address)
+	}
+	r := v.s.roster.Load()
+	if r.known() && heartbeat.WholeAt == r.site.Revision && heartbeat.WholeAt != 0 {
+		v.s.knowsAll.Store(true)
+	}
 	err := status.Errorf(codes.FailedPrecondition, "store %q hasn't heard of store %q yet", v.s.name, heartbeat.Name)
-	for _, p := range v.s.roster.Load().others() {
+	for _, p := range r.others() {
 		if p.name == heartbeat.Name {
+			p.unlinked.Store(heartbeat.Unlinked)
 			p.run.Store(heartbeat.Run)
 			p.settled.Store(heartbeat.OfferedRun == v.s.run())
 			err = nil

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/base/lru"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
@@ -22,35 +24,85 @@ import (
 // the repair of the rest.
 const repairTimeout = time.Minute
 
-// pinsTimeout is how long a report of lost blocks waits for word that their pins have ended.
+// pinsTimeout is how long a store waits for the list of pins.
 const pinsTimeout = 10 * time.Second
 
 var errUnheard = errors.New("some blocks may be only on a store that others can't reach")
 
-// keep hydrates and labels blocks on this store.
-func (s *Store) keep(ctx context.Context, claim disk.Claim, repair bool, ids []block.ID, send func(*pb.Reply) error) error {
-	label := s.disk.LabelWithinShare
-	if repair {
-		label = s.disk.Label
+var errPinsUnknown = errors.New("some blocks are gone, and the catalog nodes can't yet say whether their pins have ended")
+
+var errAbandoned = status.Error(codes.Aborted, "that move was given up")
+
+func (s *Store) errRetiring() error {
+	return status.Errorf(codes.Unavailable, "store %q is retiring", s.name)
+}
+
+// keep hydrates and labels blocks on this store. It labels them as they come, so that a few which
+// may be only on a silent store don't hold up the rest. A repair then lists those as failed.
+func (s *Store) keep(ctx context.Context, claim disk.Claim, terms disk.Terms, ids []block.ID, send func(*pb.Reply) error) error {
+	repair := terms.PastUserShare
+	ids, err := s.label(claim, ids, terms)
+	if repair && len(ids) > 0 && s.unlinked.Load() { // What eviction would take can't be fetched again.
+		_, _ = s.thin(ctx, int64(len(ids))*int64(block.HeaderSize+slices.MaxFunc(ids, byLength).Len()))
 	}
-	for {
-		missing, err := label(claim, ids)
-		if err != nil {
+	for err == nil && len(ids) > 0 {
+		var lacking []block.ID
+		labelled := time.Now()
+		lacking, err = s.obtain(ctx, ids, func(r *pb.Reply) error {
+			if err := send(r); err != nil || time.Since(labelled) < s.timing.keptLost {
+				return err
+			}
+			missing, err := s.label(claim, ids, terms)
+			if err == nil && repair && len(missing) == len(ids) {
+				return errUnheard
+			}
+			ids, labelled = missing, time.Now()
 			return err
+		})
+		if errors.Is(err, errUnheard) {
+			return send(&pb.Reply{Rest: &pb.BlockReply{Failed: block.PackIDs(ids)}})
+		} else if err == nil {
+			ids, err = s.label(claim, slices.DeleteFunc(ids, func(id block.ID) bool { return slices.Contains(lacking, id) }), terms)
 		}
-		// Checked after labelling: a hand-over that starts later sees these labels.
-		if s.roster.Load().retiring {
-			return status.Errorf(codes.Unavailable, "store %q is retiring", s.name)
-		}
-		if len(missing) == 0 {
-			return nil
-		}
-		lacking, err := s.obtain(ctx, missing, send)
-		if err != nil {
-			return err
-		}
-		ids = slices.DeleteFunc(missing, func(id block.ID) bool { return slices.Contains(lacking, id) })
 	}
+	return err
+}
+
+func byLength(a, b block.ID) int { return cmp.Compare(a.Len(), b.Len()) }
+
+// label returns the blocks that it lacks.
+func (s *Store) label(claim disk.Claim, ids []block.ID, terms disk.Terms) (missing []block.ID, err error) {
+	missing, err = s.disk.Label(claim, ids, terms)
+	// Checked after labelling: an abandonment or a hand-over that starts later sees these labels.
+	if s.abandoned.has(claim) {
+		return nil, cmp.Or(s.disk.Release(claim), errAbandoned)
+	} else if s.roster.Load().retiring {
+		return nil, s.errRetiring()
+	}
+	return missing, err
+}
+
+// abandonedKept is how many abandoned claims a store remembers.
+const abandonedKept = 1024
+
+// abandonedClaims stops a late call, or another store's repair, from bringing their labels back.
+type abandonedClaims struct {
+	mu     sync.Mutex
+	claims *lru.Cache[disk.Claim, bool]
+}
+
+func (a *abandonedClaims) has(claim disk.Claim) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	_, found := a.claims.Get(claim)
+	return found
+}
+
+func (s *Store) abandon(claim disk.Claim) error {
+	s.abandoned.mu.Lock()
+	s.abandoned.claims.Add(claim, true)
+	s.abandoned.mu.Unlock()
+	return s.disk.Release(claim)
 }
 
 // checkedClaim is what the last repair of a claim found.
@@ -80,11 +132,22 @@ func (s *Store) repairKept(ctx context.Context) {
 		for claim, labels := range claims {
 			if now != state || labels != checked[claim].labels && labels == earlier[claim] {
 				s.keptDue.Store(true)
-				lost, err := s.keepAgain(ctx, r, claim, checked[claim].labels)
-				if (lost > 0 || err != nil) && s.hasEnded(ctx, claim) {
-					lost, err = 0, nil // The other stores were only quicker to free its blocks.
+				lost, again, err := s.keepAgain(ctx, r, claim, checked[claim].labels)
+				if lost > 0 || err != nil {
+					live, complete := s.livePins(ctx)
+					if ended := !live.has(claim); ended && complete {
+						lost, err = 0, nil // The other stores were only quicker to free its blocks.
+					} else if ended {
+						lost, err = 0, cmp.Or(err, errPinsUnknown)
+					}
 				}
-				checked[claim] = (checkedClaim{labels, checked[claim].lost + lost})
+				if checked[claim].labels > 0 {
+					lost += checked[claim].lost
+				}
+				if again {
+					labels = 0
+				}
+				checked[claim] = (checkedClaim{labels, lost})
 				if err != nil {
 					failure = err
 				}
@@ -107,7 +170,10 @@ func (s *Store) repairKept(ctx context.Context) {
 
 // owesKept reports whether repairKept has work, begun or not.
 func (s *Store) owesKept(r *roster) bool {
-	return r.known() && !r.retiring && len(s.disk.Claims()) > 0 && s.keptState(r) != *s.keptChecked.Load() || s.keptDue.Load()
+	if len(s.disk.Claims()) == 0 {
+		return false
+	}
+	return s.scrubbed.Load() != s.disk.Stats().Doubts || r.known() && !r.retiring && s.keptState(r) != *s.keptChecked.Load() || s.keptDue.Load()
 }
 
 // keptState changes whenever a kept block may have lost a copy.
@@ -119,84 +185,105 @@ func (s *Store) keptState(r *roster) string {
 	return string(state)
 }
 
-// keepAgain repeats Keep for what is labelled here with a claim, but for the first
-// skip labels, and returns how many of the blocks exist nowhere.
-func (s *Store) keepAgain(ctx context.Context, r *roster, claim disk.Claim, skip int) (lost int, failure error) {
+// keepAgain repeats Keep for what is labelled here with a claim, but for the first skip labels,
+// and returns how many of the blocks exist nowhere. Those that two earlier stores in their order
+// have just read lose their label here, so that a third copy takes none of the share. Again asks for
+// another pass over all labels: they have changed, or a store that isn't lost was passed over.
+func (s *Store) keepAgain(ctx context.Context, r *roster, claim disk.Claim, skip int) (lost int, again bool, failure error) {
 	k := newPlacer(s.site, r.site, claim.Lines())
-	k.repair = true
+	k.repair, k.self = true, s.name
 	for i, m := range k.stores {
 		if slices.ContainsFunc(r.others(), func(p *peer) bool { return p.name == m.Name && p.lost(0) }) {
 			k.silence[i] = errors.New("it doesn't answer")
 		}
 	}
-	err := s.disk.Labelled(claim, skip, func(ids []block.ID) error {
+	err := s.disk.Trim(claim, skip, func(ids []block.ID) ([]block.ID, error) {
 		attempt, cancel := context.WithTimeout(ctx, repairTimeout)
 		defer cancel()
-		gone, err := k.keep(attempt, ids)
-		for _, id := range gone {
-			// A store calls a block gone after asking all but one silent store, which may
-			// be this one, or have the last copy.
-			if _, has := s.disk.Has(id); has || len(k.silence) > 0 {
-				err = cmp.Or(err, errUnheard)
-			} else {
+		placed, err := k.keep(attempt, ids, !r.retiring)
+		if len(placed.failed) > 0 {
+			err = cmp.Or(err, errUnheard)
+		}
+		for _, id := range placed.gone {
+			if s.disk.Lacks(id) {
 				lost++
+			} else {
+				err = cmp.Or(err, errUnheard)
 			}
 		}
+		if status.Code(err) == codes.Aborted {
+			return nil, errAbandoned
+		}
 		failure = cmp.Or(err, failure)
-		return ctx.Err()
+		proven, err := k.keep(attempt, placed.surplus, false)
+		failure, again = cmp.Or(failure, err), again || len(proven.surplus) > 0
+		return proven.surplus, ctx.Err()
 	})
-	return lost, cmp.Or(err, failure)
+	if errors.Is(err, errAbandoned) {
+		return 0, false, s.abandon(claim)
+	}
+	for i := range k.silence {
+		again = again || slices.ContainsFunc(r.others(), func(p *peer) bool { return p.name == k.stores[i].Name && !p.lost(s.timing.keptLost) })
+	}
+	return lost, again, cmp.Or(err, failure)
 }
 
-// releaseKept frees what was kept for pins that have all ended.
+// releaseKept ends the claims whose pins have all ended. Reclaim then drops what no other pin can reach.
 func (s *Store) releaseKept(ctx context.Context) {
-	for monitor.Sleep(ctx, s.timing.release) {
+	for looks := 0; monitor.Sleep(ctx, s.timing.release); {
+		if looks > 0 {
+			looks--
+			signal(s.released)
+		}
 		// These claims are older than the read below, and so are their pins.
 		claims := s.disk.Claims()
 		if len(claims) == 0 {
 			continue
 		}
-		ended, known := s.endedClaims(ctx, slices.Collect(maps.Keys(claims)))
-		if !known {
+		live, complete := s.livePins(ctx)
+		if !complete {
 			continue
 		}
 		var err error
-		for _, claim := range ended {
-			err = errors.Join(err, s.disk.Release(claim))
+		for claim := range claims {
+			if !live.has(claim) {
+				err = errors.Join(err, s.disk.Release(claim))
+				signal(s.released)
+				looks = 2 // The catalog nodes may have the pins' trees for a little longer.
+			}
 		}
 		s.setTrouble(ctx, "free evacuated data", "check this store's disk", err)
 	}
 }
 
-// endedClaims returns those whose pins have all ended, if the catalog nodes can tell.
-func (s *Store) endedClaims(ctx context.Context, claims []disk.Claim) (ended []disk.Claim, known bool) {
-	reply, err := s.site.Control().Pins(ctx, &pb.Empty{})
-	// Wiped catalog nodes look like a new site without pins, until the source gives them a head.
-	if err != nil || !reply.Complete || reply.Head.GetNumber() == 0 {
-		return nil, false
-	}
-	live := map[string]bool{}
-	for _, pin := range reply.Pins {
-		live[pin.Id] = true
-	}
-	return slices.DeleteFunc(claims, func(claim disk.Claim) bool {
-		return slices.ContainsFunc(claim.Pins(), func(id string) bool { return live[id] })
-	}), true
+type pinSet map[string]bool
+
+// has reports whether any of the claim's pins is in the set.
+func (set pinSet) has(claim disk.Claim) bool {
+	return slices.ContainsFunc(claim.Pins(), func(id string) bool { return set[id] })
 }
 
-func (s *Store) hasEnded(ctx context.Context, claim disk.Claim) bool {
+// livePins returns those that the catalog nodes have, and whether that proves the others to have ended.
+func (s *Store) livePins(ctx context.Context) (live pinSet, complete bool) {
 	ctx, cancel := context.WithTimeout(ctx, pinsTimeout)
 	defer cancel()
-	ended, _ := s.endedClaims(ctx, []disk.Claim{claim})
-	return len(ended) > 0
+	reply, _ := s.site.Control().Pins(ctx, &pb.Empty{})
+	live = pinSet{}
+	for _, pin := range reply.GetPins() {
+		live[pin.Id] = true
+	}
+	// Wiped catalog nodes look like a new site without pins, until the source gives them a head.
+	return live, reply.GetComplete() && reply.Head.GetNumber() != 0
 }
 
-// scrubKept finds damage to a kept frame before its other copy is damaged too.
+// scrubKept finds damage to a kept frame before its other copy is damaged too. It reads them all
+// after a start, when the disk may be another or an older one, after other damage, and daily.
 func (s *Store) scrubKept(ctx context.Context) {
-	for monitor.Sleep(ctx, s.timing.scrub) {
-		for claim := range s.disk.Claims() {
-			walk := func(fn func([]block.ID) error) error { return s.disk.Labelled(claim, 0, fn) }
-			_ = s.verify(ctx, walk, nil, func(*pb.StoreAudit) error { return nil })
+	for last := time.Now(); monitor.Sleep(ctx, s.timing.tick); {
+		if s.scrubbed.Load() != s.disk.Stats().Doubts || time.Since(last) > s.timing.scrub {
+			_ = s.verify(ctx, s.disk.WalkKept, nil, func(*pb.StoreAudit) error { return nil })
+			s.scrubbed.Store(s.disk.Stats().Doubts)
+			last = time.Now()
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (r *rig) unpin(id string) {
 }
 
 func (r *rig) keepFor(uid uint32, ids []block.ID, pins ...string) error {
-	_, err := Keep(r.ctx, r.worker, uid, pins, ids)
+	_, err := Keeper{r.worker}.Keep(r.ctx, Move{UID: uid, Pins: pins}, ids, func(error) {})
 	return err
 }
 
@@ -46,6 +46,20 @@ func (r *rig) evacuate(ids []block.ID, pins ...string) {
 
 func (r *rig) keptBytes() int64 { return r.total((*pb.StoreReport).GetKeptBytes) }
 
+// labelled returns the blocks that have a label on this store.
+func (n *node) labelled() (ids []block.ID) {
+	assert.NoError(n.r, n.disk.WalkKept(func(page []block.ID) error { ids = append(ids, page...); return nil }))
+	return ids
+}
+
+// labels counts the kept copies on all live stores.
+func (r *rig) labels() (count int) {
+	for _, n := range r.live() {
+		count += len(n.labelled())
+	}
+	return count
+}
+
 func TestKeptBlocksLastAsLongAsTheLastPin(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, 1, func(r *rig) { r.capacity = 16 << 20 })
@@ -53,12 +67,11 @@ func TestKeptBlocksLastAsLongAsTheLastPin(t *testing.T) {
 	r.evacuate(ids, a, b)
 	r.evacuate(ids, c)
 	assert.EqualValues(t, len(ids), r.reads.Load())
-	alone := r.keptBytes()
 	r.evacuate(marker, a)
 
 	r.unpin(a)
 	r.unpin(c)
-	r.eventually("the marker to be freed", func() bool { return r.keptBytes() == alone })
+	r.eventually("the marker to be freed", func() bool { return r.labels() == 2*len(ids) })
 	for _, id := range ids {
 		r.catalog.dead.Store(id.Stub, true)
 	}
@@ -163,8 +176,8 @@ func TestKeptCopyThatWasLostEarlyIsRepaired(t *testing.T) {
 	claim, err := disk.NewClaim([]string{r.pin()})
 	require.NoError(t, err)
 	for range 3 { // The claim grows after it has been checked.
-		require.NoError(t, r.nodes[0].keep(r.ctx, claim, false, mixed(), nil))
-		r.eventually("the other copy", func() bool { return r.nodes[1].Report().KeptBytes == r.nodes[0].Report().KeptBytes })
+		require.NoError(t, r.nodes[0].keep(r.ctx, claim, disk.Terms{}, mixed(), func(*pb.Reply) error { return nil }))
+		r.eventually("the other copy", func() bool { return slices.Equal(r.nodes[0].labelled(), r.nodes[1].labelled()) })
 	}
 }
 
@@ -200,7 +213,7 @@ func TestOneUserLeavesRoomForTheNext(t *testing.T) {
 	// The first user is now over what the second has left, and still gets both copies back.
 	r.nodes[0].wipe()
 	r.nodes[0].start()
-	r.eventually("the repair", func() bool { return r.nodes[0].Report().KeptBytes == r.nodes[1].Report().KeptBytes })
+	r.eventually("the repair", func() bool { return slices.Equal(r.nodes[0].labelled(), r.nodes[1].labelled()) })
 
 	r.unpin(hog)
 	r.eventually("the user's share to be freed", func() bool { return r.keepFor(1001, files(1, 100_000), other) == nil })

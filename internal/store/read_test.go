@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -57,7 +56,7 @@ func TestSourceErrorsReachOnlyTheirBlocks(t *testing.T) {
 	r := newRig(t, 3, 2)
 	gone, failed := files(3, 100), files(3, 100)
 	r.doom(gone, driver.ErrGone)
-	r.doom(failed, errors.New("input/output error"))
+	r.doom(failed, driver.ErrUnreadable)
 	outcome, err := r.tryRead(r.ctx, site.Ask{Class: waited}, slices.Concat(gone, files(9, 100), failed))
 	require.NoError(t, err)
 	assert.ElementsMatch(t, gone, outcome.Gone)

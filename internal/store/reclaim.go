@@ -17,8 +17,14 @@ const reclaimRest = 50
 
 // reclaim drops the contents that no live snapshot has, and that no live file could reuse.
 func (s *Store) reclaim(ctx context.Context) {
-	for rest := s.timing.reclaim; monitor.Sleep(ctx, rest); {
-		var worked time.Duration
+	for worked := time.Duration(0); monitor.Sleep(ctx, reclaimRest*worked); {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.released:
+		case <-time.After(s.timing.reclaim - reclaimRest*worked):
+		}
+		worked = 0
 		err := s.disk.Walk(func(ids []block.ID) error {
 			started := time.Now()
 			// A wait for a catalog node to come back is no work.
@@ -26,7 +32,6 @@ func (s *Store) reclaim(ctx context.Context) {
 			return s.dropDead(ctx, ids)
 		})
 		s.setTrouble(ctx, "reclaim dead contents", "check that all nodes run the same release", err)
-		rest = max(s.timing.reclaim, reclaimRest*worked)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -88,17 +87,12 @@ func (s *Store) offerAll(ctx context.Context, r *roster) (failures error) {
 	if len(runs) == 0 {
 		return nil
 	}
-	if r.retiring {
-		if err := s.disk.Walk(func(ids []block.ID) error { return s.handOver(ctx, r, ids) }); err != nil {
-			return err
-		}
-	}
 	err := s.disk.Walk(func(ids []block.ID) error {
 		for p, share := range r.byHolder(ids, s.timing.copiesLost) {
 			if runs[p] == 0 {
 				continue
 			}
-			if err := s.offer(ctx, p, share, func() bool { return true }); status.Code(err) == codes.ResourceExhausted {
+			if err := s.offer(ctx, p, share, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true} }); status.Code(err) == codes.ResourceExhausted {
 				p.offered.Store(runs[p])
 				delete(runs, p)
 			} else if err != nil {
@@ -118,54 +112,4 @@ func (s *Store) offerAll(ctx context.Context, r *roster) (failures error) {
 		p.offered.Store(run)
 	}
 	return failures
-}
-
-// handOver gives the blocks that none of their live holders has to the first of those. They
-// are about to be only copies, so a full store evicts for them.
-func (s *Store) handOver(ctx context.Context, r *roster, ids []block.ID) error {
-	lackedBy := map[block.ID]int{}
-	for p, share := range r.byHolder(ids, 0) {
-		lacking, err := p.lacks(ctx, share)
-		if err != nil {
-			return fmt.Errorf("store %q: %w", p.name, err)
-		}
-		for _, id := range lacking {
-			lackedBy[id]++
-		}
-	}
-	shares := map[*peer][]block.ID{}
-	for _, id := range ids {
-		if holders := r.holders(id, 0); len(holders) > 0 && lackedBy[id] >= len(holders) {
-			shares[holders[0]] = append(shares[holders[0]], id)
-		}
-	}
-	for p, share := range shares {
-		if err := s.give(ctx, p, share, func() bool { return false }); err != nil {
-			return fmt.Errorf("store %q: %w", p.name, err)
-		}
-	}
-	return nil
-}
-
-// finishRetiring tells the site that this store can go, if all has been handed over.
-func (s *Store) finishRetiring(ctx context.Context, r *roster) {
-	listed := slices.ContainsFunc(r.members, func(m member) bool { return m.peer == nil })
-	if !listed || s.uncopied.Load() > 0 || s.owesPass(r) {
-		return
-	}
-	s.setTrouble(ctx, "retire", "start or add a store that can take this one's data", s.leaveSite(ctx, r))
-}
-
-func (s *Store) leaveSite(ctx context.Context, r *roster) error {
-	if !slices.ContainsFunc(r.members, func(m member) bool { return m.peer != nil && !m.retiring && !m.lost(0) }) {
-		return errors.New("no other store is up")
-	}
-	// Keep has been refused here since before now, so this sees every label.
-	for claim := range s.disk.Claims() {
-		if _, err := s.keepAgain(ctx, r, claim, 0); err != nil {
-			return err
-		}
-	}
-	_, err := s.site.Control().Retire(ctx, &pb.RetireRequest{Name: s.name, Gone: true})
-	return err
 }

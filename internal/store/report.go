@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"farsnap/internal/base/monitor"
-	"farsnap/internal/base/trouble"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -81,19 +80,36 @@ func (s *Store) Report() *pb.StoreReport {
 	stats, r := s.disk.Stats(), s.roster.Load()
 	fetches, oldest := s.flights.waits()
 	report := &pb.StoreReport{
-		Name: s.name, CapacityBytes: s.capacity, UsedBytes: stats.Used, KeptBytes: stats.Kept, KeptLimitBytes: stats.KeptLimit,
+		Name: s.name, CapacityBytes: s.capacity, UsableBytes: stats.Usable, UsedBytes: stats.Used, KeptBytes: stats.Kept, KeptLimitBytes: stats.KeptLimit,
 		Hits: s.counts[hits].Load(), Misses: s.counts[misses].Load(), Merged: s.counts[merged].Load(),
 		FetchedBytes: s.counts[fetchedBytes].Load(), FetchedWireBytes: s.counts[fetchedWireBytes].Load(),
 		PeerBytes: s.counts[peerBytes].Load(), ServedBytes: s.counts[servedBytes].Load(),
 		EvictedBytes: stats.Evicted, Damaged: stats.Damaged, Fetches: int64(fetches), OldestWaitMillis: oldest.Milliseconds(),
 		Retiring: r.retiring, Repairing: s.repairing(r),
 	}
-	report.Problems = trouble.Expiry(s.id.Certificate())
+	report.Problems = s.id.Problems()
 	problem := func(remedy, format string, args ...any) {
 		report.Problems = append(report.Problems, &pb.Problem{What: fmt.Sprintf("store %q ", s.name) + fmt.Sprintf(format, args...), Remedy: remedy})
 	}
+	for _, p := range r.unlisted {
+		report.Unlisted = append(report.Unlisted, p.name)
+		problem(fmt.Sprintf("start it, or run `farsnap retire --dead %s` if it is gone for good", p.name),
+			"remembers store %q, which hasn't enrolled since the catalog nodes lost their list, and may have evacuated data", p.name)
+	}
 	if stats.Failure != nil {
 		problem("free space on its file system, or replace the disk", "can't use its disk: %v", stats.Failure)
+	}
+	if stats.ReadFailure != nil {
+		problem("mend or replace its disk; reads of what only that disk has wait meanwhile", "can't read from its disk: %v", stats.ReadFailure)
+	}
+	if stats.Evicted > 0 && stats.Usable < s.capacity/2 {
+		problem("free space on its file system, or lower node.store.capacity", "evicts at under half of its capacity, since its file system has no more room")
+	}
+	if t := s.twin.Load(); t != nil && time.Since(t.heard) < s.timing.keptLost {
+		problem("stop one of them, or give it another node.name", "has the same name as the store at %q, which is left out", t.address)
+	}
+	if stats.Kept > stats.KeptLimit {
+		problem("raise node.store.capacity, or end old pins", "keeps more evacuated data than its capacity allows")
 	}
 	if stats.Damaged > s.verifiedDamage.Load() {
 		problem("run `farsnap verify`, and replace the disk if this recurs", "has found damage on its disk %d times since it started", stats.Damaged)

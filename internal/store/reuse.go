@@ -72,7 +72,7 @@ func (s *Store) otherVersions(file tree.Stub) []tree.Stub {
 // counterpart returns the block at the same place in another version, if that is as long.
 func counterpart(id block.ID, version tree.Stub) (_ block.ID, ok bool) {
 	other := block.ID{Stub: version, Index: id.Index}
-	return other, other.Len() == id.Len()
+	return other, !id.IsMap() && other.Len() == id.Len()
 }
 
 // fetchOrReuse asks the source for the flights' blocks: at once, unless the file has other versions here.

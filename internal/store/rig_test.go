@@ -32,6 +32,7 @@ import (
 	"farsnap/internal/rpc/wire/wiretest"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/link"
+	"farsnap/internal/store/witness"
 )
 
 const (
@@ -44,7 +45,7 @@ const (
 
 var testTiming = timing{
 	tick: 25 * time.Millisecond, keptLost: 200 * time.Millisecond, copiesLost: 200 * time.Millisecond,
-	release: 25 * time.Millisecond, reclaim: 250 * time.Millisecond, scrub: time.Hour,
+	release: 25 * time.Millisecond, reclaim: 250 * time.Millisecond, scrub: time.Hour, linkLost: time.Hour,
 }
 
 var noise = sync.OnceValue(func() []byte {
@@ -101,8 +102,19 @@ func (o *origin) open(ctx context.Context, stub tree.Stub) (driver.Reader, error
 }
 
 func (f originFile) ReadAt(p []byte, offset int64) (int, error) {
+	if fate, _ := f.fates.Load(f.stub.Ino); fate == any(driver.ErrGone) {
+		return 0, driver.ErrGone
+	}
 	f.reads.Add(1)
 	return copy(p, contents(block.ID{Stub: f.stub, Index: offset / block.Size})), nil
+}
+
+// Data has a file of over a terabyte be a hole, but for its first block.
+func (f originFile) Data(offset int64) tree.Range {
+	if f.stub.Size > 1<<40 {
+		return tree.Range{Start: offset, End: block.Size}
+	}
+	return tree.Range{Start: offset, End: f.stub.Size}
 }
 
 func (originFile) Close() error { return nil }
@@ -147,7 +159,12 @@ type node struct {
 	stop   func()
 }
 
+// rigs bounds those that exist at once, since each store's link takes hundreds of descriptors.
+var rigs = make(chan struct{}, 10)
+
 func newRig(t testing.TB, stores, copies int, adjust ...func(*rig)) *rig {
+	rigs <- struct{}{}
+	t.Cleanup(func() { <-rigs })
 	ctx, cancel := context.WithTimeout(context.Background(), 10*hang)
 	t.Cleanup(cancel)
 	r := &rig{TB: t, ctx: ctx, ca: wiretest.NewSite(t), capacity: 2 << 30, cache: 64 << 20, timing: testTiming}
@@ -241,7 +258,9 @@ func (r *rig) plan() *node {
 func (n *node) start() {
 	s, err := open(n.cfg, n.r.identity(n.cfg), n.fs, n.r.timing)
 	require.NoError(n.r, err)
-	stopServing := n.r.serve(n.cfg, s.Register)
+	copyOfPins, err := witness.Open(n.cfg.Node.Dir, n.cfg.Node.Name)
+	require.NoError(n.r, err)
+	stopServing := n.r.serve(n.cfg, func(server *wire.Server) { s.Register(server); copyOfPins.Register(server) })
 	stopRunning := n.r.background(func(ctx context.Context) { assert.NoError(n.r, s.Run(ctx)) })
 	n.Store, n.stop = s, func() {
 		stopServing()
@@ -297,7 +316,7 @@ func (r *rig) settle() {
 		seen, err := r.worker.Current(r.ctx)
 		return err == nil && seen.Revision == want.GetRevision() && !slices.ContainsFunc(r.live(), func(n *node) bool {
 			roster := n.roster.Load()
-			return roster.site.GetRevision() != want.GetRevision() || !n.listed() || n.uncopied.Load() > 0 || n.Report().Repairing ||
+			return roster.site.GetRevision() != want.GetRevision() || !n.listed() || !n.knowsAll.Load() || n.uncopied.Load() > 0 || n.Report().Repairing ||
 				slices.ContainsFunc(r.nodes, func(o *node) bool {
 					return slices.ContainsFunc(roster.others(), func(p *peer) bool {
 						return p.name == o.name && (p.lost(0) != (o.stop == nil) || o.stop != nil && p.run.Load() != o.run())

@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/place"
@@ -25,8 +28,8 @@ type roster struct {
 	site     *pb.Site
 	members  []member // as ring numbers them
 	ring     place.Ring
-	unlisted []unlistedPeer
-	retiring bool // this store is
+	unlisted []*peer // that the catalog nodes have forgotten
+	retiring bool    // this store is
 }
 
 type member struct {
@@ -46,6 +49,10 @@ type peer struct {
 	offered atomic.Uint64 // the run that has been offered all that it should have
 	owed    atomic.Bool   // a second copy has failed to reach it since
 
+	unlinked atomic.Bool // it can't reach the source
+	// displaced is since when another store has answered at its address.
+	displaced atomic.Pointer[time.Time]
+
 	told    atomic.Pointer[news] // nil if it is due a heartbeat anyway
 	telling atomic.Bool
 }
@@ -63,15 +70,19 @@ func (r *roster) others() (others []*peer) {
 
 // above returns the first live owner that precedes this store in a block's order.
 func (r *roster) above(id block.ID) *peer {
-	best := r.ring.Best(id, func(i int) bool {
-		m := r.members[i]
-		return m.peer == nil || !m.retiring && !m.lost(0)
-	})
-	if best < 0 {
-		return nil
-	}
-	return r.members[best].peer
+	return r.first(id, func(m member) bool { return m.peer == nil || m.active() })
 }
+
+// first returns the first store in a block's order that is usable, or nil for none or this one.
+func (r *roster) first(id block.ID, usable func(member) bool) *peer {
+	if best := r.ring.Best(id, func(i int) bool { return usable(r.members[i]) }); best >= 0 {
+		return r.members[best].peer
+	}
+	return nil
+}
+
+// active reports whether this is another store, which is up and is to stay.
+func (m member) active() bool { return m.peer != nil && !m.retiring && !m.lost(0) }
 
 // likely returns the other stores that may well have a block: those that hold
 // its copies, the retiring, and the first that haven't finished handing over.
@@ -122,7 +133,10 @@ func (p *peer) whileUp(ctx context.Context) (_ context.Context, done func()) {
 }
 
 // lost reports whether the store has been down for at least that long.
-func (p *peer) lost(after time.Duration) bool { return p.health.DownFor(after) }
+func (p *peer) lost(after time.Duration) bool {
+	since := p.displaced.Load()
+	return p.health.DownFor(after) || since != nil && time.Since(*since) >= after
+}
 
 // followSite keeps the roster current, and this store on it.
 func (s *Store) followSite(ctx context.Context) {
@@ -143,25 +157,48 @@ func (s *Store) followSite(ctx context.Context) {
 				s.enrol(ctx)
 			})
 		}
-		s.known.save()
 	}
 }
 
 // listed reports whether the site needs no word from this store. One that was
-// retired stays out until it is restarted.
+// retired stays out until it is restarted. One that is still retiring reminds a site that has forgotten.
 func (s *Store) listed() bool {
 	r := s.roster.Load()
-	return r.retiring || slices.ContainsFunc(r.site.GetStores(), func(m *pb.Member) bool {
-		return m.Name == s.name && m.Address == s.address
+	return r.retiring && slices.Contains(r.site.GetRetired(), s.name) || slices.ContainsFunc(r.site.GetStores(), func(m *pb.Member) bool {
+		return m.Name == s.name && m.Address == s.address && m.Retiring == r.retiring
 	})
 }
 
 func (s *Store) enrol(ctx context.Context) {
 	for ctx.Err() == nil && !s.listed() {
-		_, err := s.site.Control().Enrol(ctx, &pb.Member{Name: s.name, Address: s.address})
+		err := s.findTwin(ctx)
+		if err == nil {
+			_, err = s.site.Control().Enrol(ctx, &pb.Member{Name: s.name, Address: s.address, Retiring: s.roster.Load().retiring})
+		}
 		s.setTrouble(ctx, "enrol", "check node.name and this node's certificate", err)
 		monitor.Sleep(ctx, s.timing.tick)
 	}
+}
+
+// twin is another running store with this one's name, which waits to enrol.
+type twin struct {
+	address string
+	heard   time.Time
+}
+
+// findTwin fails while the site lists another running store under this one's name. They would
+// otherwise take the name from each other, and with it the copies that each holds.
+func (s *Store) findTwin(ctx context.Context) error {
+	for _, m := range s.roster.Load().site.GetStores() {
+		if m.Name == s.name {
+			ctx, done := s.site.StorePeer(m.Address).WhileUp(ctx)
+			_, err := s.site.Store(m.Address).Heartbeat(ctx, &pb.StoreHeartbeat{Name: s.name, Store: s.name, Run: s.firstRun, Address: s.address})
+			if done(); status.Code(err) == codes.AlreadyExists {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (s *Store) arrange(site *pb.Site) *roster {
@@ -180,8 +217,8 @@ func (s *Store) arrange(site *pb.Site) *roster {
 		names, r.members = append(names, m.Name), append(r.members, member{p, m.Retiring})
 	}
 	r.ring = place.NewRing(names)
-	for _, u := range s.known.update(site, s.name, time.Now()) {
-		r.unlisted = append(r.unlisted, unlistedPeer{s.newPeer(u.Name, u.Address), u.Until})
+	for _, u := range s.known.update(site, s.name) {
+		r.unlisted = append(r.unlisted, s.newPeer(u.Name, u.Address))
 	}
 	return r
 }

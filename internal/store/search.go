@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -45,6 +46,7 @@ func (t *searchTimer) due(now time.Time, tick time.Duration, urgent bool) bool {
 type round struct {
 	flights []*flight
 	calls   []*call
+	refused bool // some flight is, whether or not it is due
 	// The blocks to ask every store about, and those to ask only their likely holders about.
 	everywhere, likely map[block.ID]bool
 }
@@ -97,6 +99,7 @@ func (fs *flights) due(tick time.Duration, unreachable bool) *round {
 	defer fs.mu.Unlock()
 	for _, f := range fs.byID {
 		refused := f.refusal != nil
+		r.refused = r.refused || refused
 		if (refused || unreachable && f.fetch != nil) && f.search.due(now, tick, refused || f.class == pb.Class_CLASS_WAITED) {
 			r.flights, r.everywhere[f.id] = append(r.flights, f), true
 		}
@@ -118,18 +121,27 @@ func (fs *flights) due(tick time.Duration, unreachable bool) *round {
 
 // runRound returns how many stores it has asked.
 func (s *Store) runRound(ctx context.Context, r *round) int {
+	if !r.refused {
+		s.noteDoubt(ctx, nil)
+	}
 	if len(r.everywhere)+len(r.likely) == 0 {
 		return 0
 	}
 	// A refusal that comes during the round is judged by the next.
 	refusals := map[*flight]error{}
+	var fetching []*flight
 	s.flights.mu.Lock()
 	for _, f := range r.flights {
 		if f.refusal != nil {
 			refusals[f] = f.refusal
+		} else if f.needed {
+			fetching = append(fetching, f)
 		}
 	}
 	s.flights.mu.Unlock()
+	if s.unlinked.Load() {
+		s.delegate(fetching)
+	}
 
 	roster, asks := s.roster.Load(), map[*peer][]block.ID{}
 	if ids := slices.Clip(slices.Collect(maps.Keys(r.everywhere))); len(ids) > 0 {
@@ -143,39 +155,77 @@ func (s *Store) runRound(ctx context.Context, r *round) int {
 		}
 	}
 	var mu sync.Mutex
-	var silent []*peer
+	var doubt error // why a block that isn't found may exist all the same
+	if !roster.known() || !s.knowsAll.Load() {
+		doubt = errSiteUnknown
+	}
 	found := map[block.ID]bool{}
 	var calls sync.WaitGroup
 	for p, ids := range asks {
 		calls.Go(func() {
-			has, err := p.has(ctx, ids)
+			has, err := p.has(ctx, ids, false)
 			s.takeFound(r, p, has)
 			mu.Lock()
 			defer mu.Unlock()
 			maps.Copy(found, has)
 			if err != nil {
-				silent = append(silent, p)
+				doubt = fmt.Errorf("store %q doesn't answer", p.name)
 			}
 		})
 	}
 	calls.Wait()
 
-	// One lost store can't have the only copy of a kept block.
-	conclusive := roster.known() && (len(silent) == 0 || len(silent) == 1 && silent[0].lost(s.timing.keptLost))
+	for _, f := range r.flights {
+		if s.disk.Lacks(f.id) {
+			continue
+		}
+		found[f.id] = true // if only in a file that can't be read just now
+		if frame, _, ok := s.disk.Get(f.id); ok && f.decided.CompareAndSwap(false, true) {
+			s.end(f, frame, false, nil)
+		}
+	}
+	var waits error
 	for f, refusal := range refusals {
-		if !found[f.id] && (conclusive || !errors.Is(refusal, link.ErrGone)) && f.decided.CompareAndSwap(false, true) {
+		gone := errors.Is(refusal, link.ErrGone)
+		if gone && !found[f.id] && doubt != nil {
+			waits = doubt
+		}
+		absent := !found[f.id] && (doubt == nil || !gone)
+		if s.flights.confirm(f, absent) && f.decided.CompareAndSwap(false, true) {
 			s.end(f, nil, false, refusal)
 		}
+	}
+	if len(refusals) > 0 {
+		s.noteDoubt(ctx, waits)
 	}
 	return len(asks)
 }
 
+// confirm reports whether two searches in a row have missed the block. One alone may ask its
+// new holders just before they get it, and its old ones just after they have let it go.
+func (fs *flights) confirm(f *flight, absent bool) bool {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	absent = absent && !f.mapping
+	confirmed := absent && f.absent
+	if f.absent = absent; absent && !confirmed {
+		f.search = searchTimer{}
+		signal(fs.refused)
+	}
+	return confirmed
+}
+
+func (s *Store) noteDoubt(ctx context.Context, why error) {
+	s.setTrouble(ctx, "tell whether any store has some blocks that the source no longer has, so their reads wait",
+		"start the stores that are down, or run `farsnap retire --dead` on those that can't be", why)
+}
+
 // has returns those of the blocks that are on the store's disk, as far as it has answered.
-func (p *peer) has(ctx context.Context, ids []block.ID) (map[block.ID]bool, error) {
+func (p *peer) has(ctx context.Context, ids []block.ID, checked bool) (map[block.ID]bool, error) {
 	has := map[block.ID]bool{}
 	for chunk := range slices.Chunk(ids, pb.MaxCallBlocks) {
 		ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-		lacking, err := p.lacks(ctx, chunk)
+		lacking, err := p.lacks(ctx, chunk, checked)
 		cancel()
 		if err != nil {
 			return has, err

@@ -10,6 +10,7 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store/link"
 )
 
 const (
@@ -79,6 +80,9 @@ func (s *Store) fetch(candidate *block.Candidate, flights ...*flight) {
 	for _, f := range flights {
 		if f.fetch == nil && !f.decided.Load() {
 			f.fetch = s.link.FetchUnless(candidate, f.id, f.class, f.job, func(frame block.Frame, err error) { s.fetched(f, frame, err) })
+			for _, job := range f.also {
+				f.fetch.Share(job)
+			}
 		}
 	}
 }
@@ -87,7 +91,12 @@ func (s *Store) fetched(f *flight, frame block.Frame, err error) {
 	s.flights.mu.Lock()
 	if err != nil {
 		f.refusal, f.search = err, searchTimer{}
+		mapping := errors.Is(err, link.ErrGone) && !f.id.IsMap() && f.id.Stub.Size > block.MappedSize
+		f.mapping = mapping
 		s.flights.mu.Unlock()
+		if mapping {
+			s.spawn(func() { s.landIfHole(f) })
+		}
 		signal(s.flights.refused)
 		return
 	}
@@ -141,7 +150,7 @@ func (s *Store) landFrom(ctx context.Context, p *peer, flights []*flight, reques
 	for _, f := range flights {
 		byID[f.id], ids = f, f.id.Append(ids)
 	}
-	stream, err := p.client.Read(ctx, &pb.BlockRequest{Ids: ids, Class: request.Class, Job: request.Job, HydratedOnly: request.HydratedOnly})
+	stream, err := p.client.Read(ctx, &pb.BlockRequest{Ids: ids, Class: request.Class, Job: request.Job, HydratedOnly: request.HydratedOnly, Store: p.name})
 	if err != nil {
 		return err
 	}

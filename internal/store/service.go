@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -32,8 +33,16 @@ func (s *Store) Register(server *wire.Server) {
 	s.feeds.Register(server)
 	server.Register(&pb.Store_ServiceDesc, service{s: s}, wire.Access{
 		"Read": all, "Hydrate": all, "Evict": all, "Holdings": all, "Verify": all, "Status": all,
-		"Keep": nodes, "Heartbeat": stores, "Put": stores, "Drop": stores,
+		"Keep": nodes, "Abandon": {pki.Catalog}, "Heartbeat": stores, "Put": stores, "Drop": stores,
 	})
+}
+
+// isMeant refuses a call for a store whose address this one has taken.
+func (v service) isMeant(store string) error {
+	if store != "" && store != v.s.name {
+		return status.Errorf(codes.NotFound, "store %q now has the address of store %q", v.s.name, store)
+	}
+	return nil
 }
 
 func (v service) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error {
@@ -48,14 +57,17 @@ func (v service) Hydrate(request *pb.BlockRequest, stream pb.Store_HydrateServer
 
 func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, withFrames bool) error {
 	ids, err := pb.RequestedIDs(request.Ids)
-	if err != nil {
+	if err := cmp.Or(err, v.isMeant(request.Store), v.s.hung(request)); err != nil {
 		return err
+	}
+	if request.Checked && v.s.roster.Load().retiring {
+		return v.s.errRetiring()
 	}
 	if request.Class < pb.Class_CLASS_BACKGROUND || request.Class > pb.Class_CLASS_WAITED || len(request.Job) > maxJobLength {
 		return status.Errorf(codes.InvalidArgument, "a request for blocks needs a class of reads, and a job name of at most %d bytes", maxJobLength)
 	}
 	c := v.s.newCall(request.Class, request.Job, func(r *pb.Reply) error { return stream.SendMsg(r) })
-	c.withFrames, c.hydratedOnly = withFrames, request.HydratedOnly
+	c.withFrames, c.hydratedOnly, c.checked = withFrames, request.HydratedOnly, request.Checked && !withFrames
 	c.forwarded = pki.HasRole(wire.Caller(stream.Context()), pki.Store)
 	return c.run(stream.Context(), ids)
 }
@@ -104,7 +116,15 @@ func (v service) Put(stream pb.Store_PutServer) error {
 		return err
 	}
 	request.Frames = lent.Bytes
-	if err := v.put(request); err != nil {
+	err := v.put(request)
+	for request.Thin && status.Code(err) == codes.ResourceExhausted {
+		// Second copies may take the room first, so this goes on while there is more to drop.
+		request.Thin, err = v.s.thin(stream.Context(), 2*int64(len(request.Frames)))
+		if err = cmp.Or(err, stream.Context().Err()); err == nil {
+			err = v.put(request)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	return stream.SendAndClose(&pb.Empty{})
@@ -119,8 +139,8 @@ func (v service) put(request *pb.StoreFrames) error {
 	results := make(chan error, len(frames))
 	done := func(err error) { results <- err }
 	for _, frame := range frames {
-		switch _, has := v.s.disk.Has(frame.ID()); {
-		case has:
+		switch {
+		case v.s.reads(frame.ID()):
 			done(nil)
 		case !request.IfRoom:
 			v.s.disk.Put(frame, 0, disk.Spare, done)
@@ -152,20 +172,34 @@ func parseFrames(rest []byte) (frames []block.Frame, err error) {
 
 func (v service) Keep(request *pb.KeepRequest, stream pb.Store_KeepServer) error {
 	ids, err := pb.RequestedIDs(request.Ids)
-	if err != nil {
+	if err := cmp.Or(err, v.isMeant(request.Store)); err != nil {
 		return err
 	}
 	claim, err := disk.NewClaim(request.Pins)
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	err = v.s.keep(stream.Context(), claim, request.Repair, ids, func(r *pb.Reply) error { return stream.SendMsg(r) })
+	if request.Alone {
+		if err := v.s.otherCopies(); err != nil {
+			return status.Error(codes.Unavailable, err.Error())
+		}
+	}
+	terms := disk.Terms{PastUserShare: request.Repair, Trusting: request.Trusting}
+	err = v.s.keep(stream.Context(), claim, terms, ids, func(r *pb.Reply) error { return stream.SendMsg(r) })
 	if errors.Is(err, disk.ErrKeptShare) {
 		return status.Errorf(codes.ResourceExhausted, "store %q: %v", v.s.name, err)
 	} else if errors.Is(err, disk.ErrUserShare) {
 		return status.Errorf(codes.OutOfRange, "store %q: %v", v.s.name, err)
 	}
 	return err
+}
+
+func (v service) Abandon(_ context.Context, request *pb.KeepRequest) (*pb.Empty, error) {
+	claim, err := disk.NewClaim(request.Pins)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return &pb.Empty{}, v.s.abandon(claim)
 }
 
 func (v service) Verify(request *pb.StoreAuditRequest, stream pb.Store_VerifyServer) error {

@@ -38,6 +38,7 @@ type timing struct {
 	// second copies are made again. Copies wait out a reboot.
 	keptLost, copiesLost time.Duration
 	copyLate             time.Duration // after which a fresh block's copy counts as a repair
+	linkLost             time.Duration // after which others fetch for a store that doesn't reach the source
 	release              time.Duration // between looks at the pins
 	reclaim              time.Duration // between searches for dead contents
 	scrub                time.Duration // between checks of all kept frames
@@ -45,7 +46,7 @@ type timing struct {
 
 var usualTiming = timing{
 	tick: 500 * time.Millisecond, keptLost: 10 * time.Second, copiesLost: 5 * time.Minute,
-	copyLate: 10 * time.Second, release: 5 * time.Second, reclaim: time.Minute, scrub: 24 * time.Hour,
+	copyLate: 10 * time.Second, linkLost: 5 * time.Second, release: 5 * time.Second, reclaim: time.Minute, scrub: 24 * time.Hour,
 }
 
 // Store is one store node.
@@ -64,18 +65,25 @@ type Store struct {
 	// feeds has packs of any owner's frames, which say nothing of this store's disk.
 	feeds *feed.Packs
 
-	roster   atomic.Pointer[roster]
-	known    *knownStores // for followSite
-	flights  flights
-	versions versionCache
-	copies   chan freshBlock // fetched from the source, and not yet offered to others
-	uncopied atomic.Int64    // blocks in copies, or taken from it and still being sent
-	late     atomic.Int64    // batches of those that have waited for timing.copyLate
-	reading  atomic.Int64    // Read calls under way
+	roster    atomic.Pointer[roster]
+	known     *knownStores
+	knowsAll  atomic.Bool // no store is missing from both the site and known
+	unlinked  atomic.Bool // the source hasn't answered for timing.linkLost
+	abandoned abandonedClaims
+	twin      atomic.Pointer[twin]
+	losses    losses
+	flights   flights
+	versions  versionCache
+	copies    chan freshBlock // fetched from the source, and not yet offered to others
+	uncopied  atomic.Int64    // blocks in copies, or taken from it and still being sent
+	late      atomic.Int64    // batches of those that have waited for timing.copyLate
+	reading   atomic.Int64    // Read calls under way
 
 	counts   counts
 	troubles trouble.Log
+	released chan struct{} // tells reclaim that some blocks are no longer kept
 	keptDue  atomic.Bool
+	scrubbed atomic.Int64 // the disk's count of doubts when all kept frames were last read, or -1
 	// The placement that repairCopies has acted on, and the state that repairKept has checked.
 	placed, keptChecked atomic.Pointer[string]
 	// verifiedDamage is the disk's count of damage at the end of the last full Verify.
@@ -110,6 +118,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	s := &Store{
 		id: id, name: node.Name, address: node.Advertise, capacity: int64(node.Store.Capacity), firstRun: rand.Uint64() | 1, timing: t,
 		hot: newHotCache(int64(node.Store.CacheSize) - packBytes), copies: make(chan freshBlock, maxQueuedCopies),
+		released: make(chan struct{}, 1),
 	}
 	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.versions.byStub = lru.New[tree.Stub, cachedVersions](versionsCached)
@@ -120,6 +129,9 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	if s.known, err = loadKnownStores(node); err != nil {
 		return nil, err
 	}
+	s.knowsAll.Store(s.known.exists)
+	s.scrubbed.Store(-1)
+	s.abandoned.claims = lru.New[disk.Claim, bool](abandonedKept)
 	s.disk, err = disk.Open(diskDir(node), disk.Options{Capacity: s.capacity, FS: fs, Displaced: s.hot.forget})
 	if err != nil {
 		return nil, err
@@ -127,7 +139,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	if s.site, err = site.Connect(id, cfg.Destination.Catalogs); err != nil {
 		return nil, errors.Join(err, s.disk.Close())
 	}
-	if s.link, err = link.Dial(id, cfg.Destination.Source, 0); err != nil {
+	if s.link, err = link.Dial(id, cfg.Destination.Source, cfg.Destination.Name, 0); err != nil {
 		s.site.Close()
 		return nil, errors.Join(err, s.disk.Close())
 	}
@@ -140,7 +152,8 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 func (s *Store) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
-		s.followSite, s.sendHeartbeats, s.search, s.repairCopies, s.repairKept, s.releaseKept, s.scrubKept, s.reclaim, s.publishMetrics,
+		s.followSite, s.rememberStores, s.sendHeartbeats, s.watchLink, s.search,
+		s.repairCopies, s.repairKept, s.releaseKept, s.scrubKept, s.reportLosses, s.reclaim, s.publishMetrics,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

@@ -1,15 +1,17 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
-	"log/slog"
 	"path/filepath"
 	"slices"
-	"time"
+	"sync"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/durable"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -20,8 +22,11 @@ import (
 //	A job asks A. The source refuses, and the site has no other store to search.
 //
 // So each store keeps its own list. A store that has dropped out of the site within an epoch
-// was retired. One that dropped out between epochs is unlisted, and is still searched. Nobody
-// can retire it, so it is given up after a pin lifetime, like a pin that nobody has handed back.
+// was retired. One that dropped out between epochs is unlisted, and is still searched,
+// until it enrols again or the site names it as retired.
+//
+// A store that was wiped as well has no list, and can't tell the site from a part of it. It calls
+// no block gone, and saves no list, until the catalog nodes or a store with one vouch for the site.
 const (
 	knownFile   = "stores.json"
 	knownFormat = 1
@@ -33,20 +38,23 @@ type knownStore struct {
 	Address  string `json:"address"`
 	Epoch    int64  `json:"epoch"`
 	Revision int64  `json:"revision"`
-	// Until is zero while the store is listed.
-	Until time.Time `json:"until,omitzero"`
 }
 
-// knownStores has one user at a time.
 type knownStores struct {
-	path        string
-	list, saved []knownStore
+	path string
+	// Only the caller of save changes these.
+	saved  []knownStore
+	exists bool
+
+	mu   sync.Mutex
+	list []knownStore
 }
 
 // loadKnownStores changes nothing. A damaged file counts as absent.
 func loadKnownStores(node *config.Node) (*knownStores, error) {
 	k := &knownStores{path: filepath.Join(node.Dir, knownFile)}
 	err := durable.Load(k.path, knownFormat, &k.list)
+	k.exists = err == nil
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
 		err = nil
 	}
@@ -55,15 +63,14 @@ func loadKnownStores(node *config.Node) (*knownStores, error) {
 }
 
 // update takes in a state of the site, and returns the stores that are unlisted in it.
-func (k *knownStores) update(site *pb.Site, self string, now time.Time) (unlisted []knownStore) {
+func (k *knownStores) update(site *pb.Site, self string) (unlisted []knownStore) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	for _, s := range k.list {
 		listed := slices.ContainsFunc(site.Stores, func(m *pb.Member) bool { return m.Name == s.Name })
 		// An earlier revision comes from a catalog node that lags.
-		retired := site.Epoch == s.Epoch && site.Revision > s.Revision
-		if s.Until.IsZero() {
-			s.Until = now.Add(time.Duration(site.PinLifetimeMillis) * time.Millisecond)
-		}
-		if !listed && !retired && now.Before(s.Until) {
+		retired := site.Epoch == s.Epoch && site.Revision > s.Revision || slices.Contains(site.Retired, s.Name)
+		if !listed && !retired {
 			unlisted = append(unlisted, s)
 		}
 	}
@@ -76,31 +83,51 @@ func (k *knownStores) update(site *pb.Site, self string, now time.Time) (unliste
 	return unlisted
 }
 
-// save leaves a failure for the next change of the site to try again.
-func (k *knownStores) save() {
-	if slices.Equal(k.list, k.saved) {
-		return
+func (k *knownStores) save() error {
+	k.mu.Lock()
+	list := k.list
+	k.mu.Unlock()
+	if k.exists && slices.Equal(list, k.saved) {
+		return nil
 	}
-	if err := durable.Save(k.path, knownFormat, k.list); err != nil {
-		slog.Warn("can't save the list of stores, which this one needs if the catalog nodes lose theirs", "error", err)
-		return
+	if err := durable.Save(k.path, knownFormat, list); err != nil {
+		return err
 	}
-	k.saved = k.list
+	k.saved, k.exists = list, true
+	return nil
 }
 
-// unlistedPeer is a store that the catalog nodes may have forgotten.
-type unlistedPeer struct {
-	*peer
-	until time.Time
+// rememberStores is apart from followSite, which mustn't wait for a disk.
+func (s *Store) rememberStores(ctx context.Context) {
+	for rest := s.timing.tick; !s.knowsAll.Load(); rest = min(2*rest, s.timing.release) {
+		if _, complete := s.livePins(ctx); complete {
+			s.knowsAll.Store(true)
+		} else if !monitor.Sleep(ctx, rest) {
+			return
+		}
+	}
+	for monitor.Sleep(ctx, s.timing.tick) {
+		if s.roster.Load().known() {
+			s.setTrouble(ctx, "save its list of the other stores", "check this store's disk", s.known.save())
+		}
+	}
+}
+
+var errSiteUnknown = errors.New("this store is new or was wiped, and the catalog nodes may not list all the others yet")
+
+// otherCopies says why one copy here is too few, or returns nil if this is the site's only store.
+func (s *Store) otherCopies() error {
+	r := s.roster.Load()
+	if !r.known() || !s.knowsAll.Load() {
+		return errSiteUnknown
+	}
+	for _, p := range r.searched() {
+		if !slices.Contains(r.members, member{p, true}) {
+			return fmt.Errorf("store %q has yet to take the second copy", p.name)
+		}
+	}
+	return nil
 }
 
 // searched returns every other store that may have a block.
-func (r *roster) searched() []*peer {
-	peers := r.others()
-	for _, u := range r.unlisted {
-		if time.Now().Before(u.until) {
-			peers = append(peers, u.peer)
-		}
-	}
-	return peers
-}
+func (r *roster) searched() []*peer { return append(r.others(), r.unlisted...) }

@@ -51,7 +51,7 @@ func (s *Store) verify(ctx context.Context, walk func(func([]block.ID) error) er
 			cancel()
 			repairing = err == nil // The link is down: wait for it once, not on each page.
 			for _, id := range damaged {
-				if _, ok := s.disk.Has(id); ok {
+				if s.reads(id) {
 					audit.RepairedBlocks++
 				}
 			}
@@ -98,7 +98,7 @@ func (s *Store) check(ids []block.ID, audit *pb.StoreAudit, summing bool) (damag
 				audit.Bytes += int64(len(frame))
 				if !ok {
 					damaged = append(damaged, id)
-				} else if summing {
+				} else if summing && !id.IsMap() {
 					sums.Ids, sums.Sums = id.Append(sums.Ids), append(sums.Sums, sum[:]...)
 				}
 				mu.Unlock()

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -153,19 +154,28 @@ func (d *Deployment) Revoke(name string, keepCurrent bool) (int, error) {
 		return 0, err
 	}
 	// A machine whose directory is gone can still be revoked.
+	var spare *x509.Certificate
 	if keepCurrent || len(certs) == 0 {
 		current, err := d.List(name)
-		if err != nil {
+		if err != nil && !keepCurrent && validName.MatchString(name) {
+			// A typing mistake looks like a machine that a restored deployment has forgotten.
+			err = fmt.Errorf("there is no machine %q here, so check the name; in case it is newer than this deployment's backup, %s now revokes it all the same",
+				name, d.RevokedList())
+			return 0, cmp.Or(d.ca.RevokeName(name, nil, nil), d.distribute(), err)
+		} else if err != nil {
 			return 0, err
 		}
 		certs = slices.DeleteFunc(certs, current[0].cert.Equal)
+		if keepCurrent {
+			spare = current[0].cert
+		}
 	}
 	revoked, err := d.ca.Revoked()
 	if err != nil {
 		return 0, err
 	}
 	certs = slices.DeleteFunc(certs, revoked.Has)
-	if err := d.ca.Revoke(certs...); err != nil {
+	if err := d.ca.RevokeName(name, spare, certs); err != nil {
 		return 0, err
 	}
 	return len(certs), d.distribute()

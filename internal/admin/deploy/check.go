@@ -47,7 +47,7 @@ func (d *description) checkNodes() error {
 		}
 		if n.Catalog && !n.Mirror {
 			catalogs++
-			addresses = append(addresses, nextPort(addresses[0]))
+			addresses = append(addresses, config.NextPort(addresses[0]))
 		}
 		if n.Store != 0 {
 			stores++

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strconv"
 	"strings"
 
 	"farsnap/internal/base/config"
@@ -133,7 +132,7 @@ func (n node) config() *config.Node {
 	if n.Mirror {
 		c.Catalog = &config.Catalog{Mirror: true, CacheSize: n.CatalogCache}
 	} else if n.Catalog {
-		c.Catalog = &config.Catalog{PeerListen: nextPort(c.Listen), PeerAdvertise: nextPort(c.Advertise), CacheSize: n.CatalogCache}
+		c.Catalog = &config.Catalog{PeerListen: config.NextPort(c.Listen), PeerAdvertise: config.NextPort(c.Advertise), CacheSize: n.CatalogCache}
 	}
 	if n.Store != 0 {
 		c.Store = &config.Store{Capacity: n.Store, CacheSize: n.StoreCache}
@@ -166,10 +165,4 @@ func listenFor(address string) string {
 		return address
 	}
 	return ":" + port
-}
-
-func nextPort(address string) string {
-	host, port, _ := net.SplitHostPort(address)
-	n, _ := strconv.Atoi(port)
-	return net.JoinHostPort(host, strconv.Itoa(n+1))
 }

@@ -67,8 +67,11 @@ func Examine(ctx context.Context, cfg *config.Config) *Report {
 			r.port(ctx, id, "agent.peer_listen", cfg.Agent.PeerListen, pki.Worker)
 		}
 	}
-	if cfg.Status != nil {
-		r.statusPort(cfg.Status.Listen)
+	source, node, agent := cfg.StatusAddresses()
+	for _, address := range []string{source, node, agent} {
+		if address != "" {
+			r.statusPort(address)
+		}
 	}
 	if id != nil && cfg.Destination != nil {
 		r.peers(ctx, id, cfg)

@@ -107,3 +107,12 @@ func TestPathsThatShutUsersOutAreFound(t *testing.T) {
 	r.openToUsers(filepath.Join(dir, "agent"))
 	assertFinds(t, r, Warning, dir+" is closed")
 }
+
+func TestADirectoryThatGuardsTheSourceFromAboveIsFound(t *testing.T) {
+	closed, r := t.TempDir(), &Report{}
+	require.NoError(t, os.Chmod(closed, 0o750))
+	require.NoError(t, os.MkdirAll(closed+"/data/.snapshots/1", 0o755))
+	require.NoError(t, os.Chmod(closed+"/data", 0o755))
+	r.fileSystem(t.Context(), &config.Source{Directory: &config.Directory{Follow: closed + "/data/.snapshots/*"}})
+	assertFinds(t, r, Warning, closed+" keeps some users out")
+}

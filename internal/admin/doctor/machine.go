@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/source"
+	"farsnap/internal/source/driver"
 	"farsnap/internal/source/driver/btrfs"
 	"farsnap/internal/source/driver/zfs"
 	"farsnap/internal/worker/mounts"
@@ -22,6 +24,9 @@ const leastFree = 1 << 30
 
 func (r *Report) fileSystem(ctx context.Context, s *config.Source) {
 	const check = "file system"
+	for _, note := range driver.ClosedAbove(source.TreePath(s)) {
+		r.explained(check, Warning, note)
+	}
 	if s.Btrfs != nil {
 		notes, err := btrfs.Inspect(*s.Btrfs)
 		if err != nil {

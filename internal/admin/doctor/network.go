@@ -2,9 +2,7 @@ package doctor
 
 import (
 	"context"
-	"crypto/tls"
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -34,15 +32,11 @@ func (r *Report) port(ctx context.Context, id *wire.Identity, key, address strin
 		r.ok("port", "%s: %s is free", key, address)
 		return
 	}
-	if id != nil {
-		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: checkTimeout}, Config: id.ClientTLS(role)}
-		if conn, err := dialer.DialContext(ctx, "tcp", address); err == nil {
-			defer conn.Close()
-			if conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Subject.CommonName == id.Certificate().Subject.CommonName {
-				r.ok("port", "%s: this machine's daemon is running on %s", key, address)
-				return
-			}
-		}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	if id != nil && id.NameAt(ctx, address, role) == id.Certificate().Subject.CommonName {
+		r.ok("port", "%s: this machine's daemon is running on %s", key, address)
+		return
 	}
 	r.explained("port", Failure, err.Error())
 }

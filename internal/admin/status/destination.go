@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
 )
 
 // Two of the states of a Node.
@@ -135,6 +136,9 @@ func (r *Report) addStores(answers []*pb.StoreAnswer) {
 		if s := a.Report; s != nil {
 			node.State, node.UsedBytes, node.CapacityBytes = storeState(s), s.UsedBytes, s.CapacityBytes
 			r.addStore(s)
+		} else if wire.OtherRelease(a.Error) {
+			r.problem("upgrade it, or give it its [node.store] section back, and restart it; meanwhile the other stores serve its share",
+				"store %q at %s runs, but can't be used: %s", node.Name, node.Address, a.Error)
 		} else {
 			r.problem("start `farsnap node` there, or run `farsnap retire --dead "+node.Name+"`; meanwhile the other stores serve its share",
 				"store %q at %s doesn't answer: %s", node.Name, node.Address, a.Error)

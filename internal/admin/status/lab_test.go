@@ -183,7 +183,7 @@ func TestAnOrdinaryUserSeesViewsAndNamesStayText(t *testing.T) {
 	for i := range 20 {
 		require.NoError(t, os.WriteFile(filepath.Join(top, "copy", name, fmt.Sprint(i)), []byte(name), 0o644))
 	}
-	require.NoError(t, os.Chtimes(filepath.Join(top, "copy"), time.Unix(1, 0), time.Unix(1, 0))) // as `cp -a` ends
+	require.NoError(t, lab.FinishCopy(filepath.Join(top, "copy")))
 	l := labtest.Up(t, lab.Options{Directory: &config.Directory{Follow: top + "/*"}, Catalogs: 1, Stores: 1, Workers: 1, RTT: config.Duration(60 * time.Millisecond)})
 	at := filepath.Join(labtest.Dir(t), name)
 	require.NoError(t, os.Mkdir(at, 0o755))

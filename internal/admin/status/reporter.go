@@ -104,6 +104,9 @@ func (r *Reporter) askAgent(ctx context.Context, report *Report) error {
 	if err != nil {
 		return agent.Plain(err)
 	}
+	if disk := own.Disk; disk != nil {
+		report.problem(disk.Remedy, "no job can start on this worker: %s", disk.What)
+	}
 	for _, view := range pb.Redact(own, r.Reader).Views {
 		report.Views = append(report.Views, agent.ViewOf(view))
 		if stall := view.Stall; stall != nil {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -29,6 +30,8 @@ const (
 	Damaged   = "damaged"
 	Unchecked = "unchecked"
 )
+
+const headTimeout = 5 * time.Second
 
 // Result is the audit of one catalog or store.
 type Result struct {
@@ -93,21 +96,52 @@ func auditDestination(ctx context.Context, cfg *config.Config, request *pb.Audit
 	}
 	defer s.Close()
 	members := s.Members(ctx)
+	asking, cancel := context.WithTimeout(ctx, headTimeout)
+	defer cancel()
+	head, err := s.Control().Head(asking, &pb.HeadRequest{})
+	unseeded := err == nil && head.Head.GetNumber() == 0
 	var catalogs []Result
 	stores := make([]Result, len(members.Stores))
 	var running sync.WaitGroup
 	for i, m := range members.Stores {
 		running.Go(func() { stores[i] = auditStore(ctx, m.Name, s.Store(m.Address), request.Contents, progress) })
 	}
+	var sound []*pb.Member
 	for _, m := range slices.Concat(members.Catalogs, members.Mirrors) {
 		r := Result{Name: cmp.Or(m.Name, m.Address), Role: "catalog"}
-		catalogs = append(catalogs, auditCatalog(ctx, r, s.CatalogNode(m.Address), request, progress))
+		if r = auditCatalog(ctx, r, s.CatalogNode(m.Address), request, progress); r.State == Sound && r.Snapshots == 0 && !unseeded {
+			r.State, r.Detail = Unchecked, "it has no copy of the tree yet; see `farsnap status`"
+		}
+		if catalogs = append(catalogs, r); r.State == Sound || r.State == Repaired {
+			sound = append(sound, m)
+		}
 	}
 	running.Wait()
 	if len(stores) == 0 {
 		stores = []Result{{Name: "-", Role: "store", State: Unchecked, Detail: "no catalog node names any store; see `farsnap status`"}}
 	}
-	return append(catalogs, stores...), nil
+	return slices.Concat(catalogs, stores, auditPins(ctx, s, sound)), nil
+}
+
+// auditPins asks the first catalog node that answers, and has a result only if something is wrong.
+func auditPins(ctx context.Context, s *site.Site, catalogs []*pb.Member) []Result {
+	r := Result{Name: "evacuated", Role: "pins"}
+	for _, m := range catalogs {
+		audit, err := pb.NewReplicaClient(s.CatalogNode(m.Address)).AuditPins(ctx, &pb.Empty{})
+		switch {
+		case status.Code(err) == codes.Aborted:
+			r.State, r.Detail = Unchecked, status.Convert(err).Message()
+		case err != nil:
+			continue
+		case len(audit.Hurt) > 0:
+			r.State = Damaged
+			r.Detail = fmt.Sprintf("no store has some files of %s, such as %q; restart those jobs on new pins", english.Plural(len(audit.Hurt), "pin", ""), audit.Hurt[0])
+		default:
+			return nil
+		}
+		return []Result{r}
+	}
+	return nil
 }
 
 // lastOf returns a stream's last message, having shown each to see.

@@ -151,7 +151,7 @@ func TestABlockThatNobodyHasAnyMoreIsLeftWrong(t *testing.T) {
 	noise := make([]byte, 100_000)
 	_, _ = rand.Read(noise)
 	require.NoError(t, os.WriteFile(file, noise, 0o644))
-	require.NoError(t, os.Chtimes(filepath.Join(top, "copy"), time.Unix(1, 0), time.Unix(1, 0))) // as `cp -a` ends
+	require.NoError(t, lab.FinishCopy(filepath.Join(top, "copy")))
 	l := labtest.Up(t, lab.Options{Directory: &config.Directory{Follow: top + "/*"}, Catalogs: 1, Stores: 1})
 	readSome(t, l)
 	require.NoError(t, l.Stop(lab.Source)) // It has the file open.

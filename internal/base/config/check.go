@@ -44,7 +44,7 @@ func CheckReachable(key, address string) error {
 	return k.err
 }
 
-// unit catches a bare number, which TOML hands over as bytes or nanoseconds.
+// unit catches a value that is too small to be meant.
 func (k *checker) unit(key string, value any) {
 	var n, least int64
 	var example string
@@ -144,5 +144,6 @@ func (n *Node) check(k *checker) {
 		k.unit("node.store.cache_size", n.Store.CacheSize)
 		k.unit("node.store.reclaim_interval", n.Store.ReclaimInterval)
 		k.that(n.Store.Capacity > 0, `node.store.capacity is missing; set it to the disk space that the store may use, such as "2 TiB"`)
+		k.that(n.Store.Capacity >= MinCapacity, "node.store.capacity is only %v; set it to at least %v", n.Store.Capacity, Size(MinCapacity))
 	}
 }

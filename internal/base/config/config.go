@@ -1,6 +1,11 @@
 // Package config reads and writes the TOML file that each machine has.
 package config
 
+import (
+	"net"
+	"strconv"
+)
+
 // Config is one machine's file. A daemon needs its own section; the others may
 // be absent. Load makes every path absolute, relative to the file's directory.
 type Config struct {
@@ -21,6 +26,8 @@ type TLS struct {
 	Cert    string `toml:"cert"`
 	Key     string `toml:"key"`
 	Revoked string `toml:"revoked,omitempty"` // a certificate revocation list
+	// Kept is where a daemon keeps the revocations that have been in force. Load sets it.
+	Kept string `toml:"-"`
 }
 
 // Source configures the source daemon. Exactly one driver's section is set.
@@ -112,6 +119,9 @@ type Catalog struct {
 	CacheSize     Size   `toml:"cache_size,omitempty"`
 }
 
+// MinCapacity leaves a store room for a few frames in each open segment.
+const MinCapacity = 8 << 20
+
 // Store configures the store role.
 type Store struct {
 	Capacity  Size `toml:"capacity"`
@@ -141,4 +151,30 @@ type Scratch struct {
 // Status configures the HTTP server for the status page and metrics.
 type Status struct {
 	Listen string `toml:"listen"`
+}
+
+// StatusAddresses returns where each daemon serves its page, or "" for one that has none.
+// Those that share a config take ports one after another, from status.listen on.
+func (c *Config) StatusAddresses() (source, node, agent string) {
+	if c.Status == nil {
+		return "", "", ""
+	}
+	next := c.Status.Listen
+	take := func(present bool) (address string) {
+		if present {
+			address, next = next, NextPort(next)
+		}
+		return address
+	}
+	return take(c.Source != nil), take(c.Node != nil), take(c.Agent != nil)
+}
+
+// NextPort returns an address with the port after its own. Port 0 stands for any, and stays.
+func NextPort(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	n, _ := strconv.Atoi(port)
+	if n == 0 {
+		return address
+	}
+	return net.JoinHostPort(host, strconv.Itoa(n+1))
 }

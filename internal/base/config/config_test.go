@@ -61,8 +61,20 @@ func TestLoadNamesTheFault(t *testing.T) {
 		{`":7400"`, `" :7400"`, `is not an address`},
 		{`"2 TiB"`, `"1,5 TB"`, `farsnap.toml:10: "1,5 TB" is not a size`},
 		{`"2 TiB"`, `2 TiB`, `farsnap.toml:10: `},
-		{`link_rate = "10Gbit"`, `interval = 300`, `source.interval is only 300ns; give it a unit`},
-		{`link_rate = "10Gbit"`, `link_rate = 10`, `source.link_rate is only 80 bit/s`},
+		{`link_rate = "10Gbit"`, `interval = 300`, `source.interval is a bare number; give it a unit`},
+		{`link_rate = "10Gbit"`, `interval = 300000000`, `source.interval is a bare number`},
+		{`link_rate = "10Gbit"`, `interval = "300ns"`, `source.interval is only 300ns`},
+		{`link_rate = "10Gbit"`, `interval = "0s"`, `source.interval can't be zero`},
+		{`link_rate = "10Gbit"`, `link_rate = 10000000000`, `source.link_rate is a bare number`},
+		{`link_rate = "10Gbit"`, `link_rate = "1bit"`, `under a byte a second`},
+		{`link_rate = "10Gbit"`, `free_floor = 0.05`, `"0.05" is not a whole number of bytes`},
+		{`link_rate = "10Gbit"`, `free_floor = "1500.5"`, `"1500.5" is not a whole number of bytes`},
+		{`link_rate = "10Gbit"`, `DIR = "other"`, `source.DIR and source.dir are one key`},
+		{`"2 TiB"`, `"0.5"`, `"0.5" is not a whole number of bytes`},
+		{`"2 TiB"`, `0`, `source.hold_budget can't be zero`},
+		{"[source]", "[destination]\ncatalogs = ['a:1']\ncopies = 0\n[source]", `destination.copies can't be zero`},
+		{"[source]", "[destination]\ncatalogs = ['a:1']\nsource = 'a:2'\n[node]\nname = 'n'\ndir = 'n'\nlisten = 'a:3'\nstore.capacity = '1 MB'\n[source]", `at least 8.0 MiB`},
+		{`link_rate = "10Gbit"`, `link_rate = 10`, `source.link_rate is a bare number`},
 		{`":7400"`, `"7400"`, `source.listen: "7400" is not an address`},
 		{`dir = "state"`, ``, `source.dir is missing`},
 		{"[source.btrfs]\nsubvolume = \"/tank/data\"", ``, `[source] has 0 drivers`},
@@ -138,4 +150,19 @@ func TestTheManualHasEveryKey(t *testing.T) {
 		}
 	}
 	visit(reflect.TypeFor[Config]())
+}
+
+func TestZeroTurnsOffWhatIsOffByDefault(t *testing.T) {
+	c, err := load(t, strings.Replace(sample, `link_rate = "10Gbit"`, "link_rate = 0\nread_rate = \"0\"\nfree_floor = 0", 1))
+	require.NoError(t, err)
+	assert.Zero(t, c.Source.LinkRate)
+}
+
+func TestDaemonsThatShareAConfigHaveTheirOwnStatusPorts(t *testing.T) {
+	c := &Config{Agent: &Agent{}, Status: &Status{Listen: ":7480"}}
+	_, _, agent := c.StatusAddresses()
+	assert.Equal(t, ":7480", agent)
+	c.Node = &Node{}
+	source, node, agent := c.StatusAddresses()
+	assert.Equal(t, []string{"", ":7480", ":7481"}, []string{source, node, agent})
 }

@@ -42,10 +42,24 @@ func Load(path string) (*Config, error) {
 		}
 	}
 	c.SetDefaults()
+	c.TLS.Kept = c.keptRevocations()
 	if err := c.Check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
+}
+
+func (c *Config) keptRevocations() string {
+	const name = "revoked-kept.crl"
+	switch {
+	case c.Source != nil:
+		return filepath.Join(c.Source.Dir, name)
+	case c.Node != nil:
+		return filepath.Join(c.Node.Dir, name)
+	case c.Agent != nil:
+		return filepath.Join(c.Agent.Dir, name)
+	}
+	return ""
 }
 
 // Decode reads a TOML file into a struct. It refuses unknown keys, and its errors
@@ -84,6 +98,10 @@ func Decode(path string, into any) error {
 			message += "; correct that line (in TOML, text goes in straight double quotes, and a switch is true or false)"
 		}
 		return fmt.Errorf("%s:%d: %s", path, line, message)
+	}
+	var written map[string]any
+	if err = cmp.Or(err, toml.Unmarshal(text, &written)); err == nil {
+		err = checkWritten(reflect.TypeOf(into), "", written)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

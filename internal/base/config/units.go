@@ -21,12 +21,18 @@ type Rate int64
 // Duration is written as "90s" or "5m".
 type Duration time.Duration
 
+// fraction has no unit, and is likelier meant as a share of the disk than as bytes.
+var fraction = regexp.MustCompile(`\.[0-9]*[1-9][0-9]*\s*$`)
+
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *Size) UnmarshalText(text []byte) error {
 	n, err := humanize.ParseBytes(strings.TrimSpace(string(text)))
 	// ParseBytes drops commas, which would read "1,5 GB" as 15.
 	if err != nil || n > math.MaxInt64 || bytes.ContainsRune(text, ',') {
 		return fmt.Errorf("%q is not a size; write it like \"500 GB\" or \"2 TiB\"", text)
+	}
+	if strings.ContainsAny(string(text), "123456789") && n == 0 || fraction.Match(text) {
+		return fmt.Errorf("%q is not a whole number of bytes; write it with a unit, like \"500 GB\"", text)
 	}
 	*s = Size(n)
 	return nil
@@ -48,6 +54,9 @@ func (r *Rate) UnmarshalText(text []byte) error {
 	*r = Rate(size)
 	if string(parts[2]) != "B" {
 		*r /= 8
+	}
+	if *r == 0 && size != 0 { // Zero means no cap.
+		return fmt.Errorf("%q is under a byte a second; write it like \"10Gbit\"", text)
 	}
 	return nil
 }

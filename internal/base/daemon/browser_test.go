@@ -49,13 +49,18 @@ func TestThePageInABrowser(t *testing.T) {
 	s := l.Site()
 	_, err := s.Control().Pin(t.Context(), &pb.PinRequest{Id: "0123456789abcdef", Name: "train-7", Owner: &pb.Owner{User: name + "\x1b"}})
 	require.NoError(t, err)
-	require.NoError(t, l.Kill("store-1"))
 	ino := tree.Ino(1 << 40)
 	require.Eventually(t, func() bool {
 		ino++
-		_, _ = s.Hydrate(t.Context(), site.Ask{Job: name}, []block.ID{{Stub: tree.Stub{Ino: ino, Version: tree.Version{Number: 1}, Size: 1}}})
+		// The store that is down might have the block, so the call would wait for it.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _ = s.Hydrate(ctx, site.Ask{Job: name}, []block.ID{{Stub: tree.Stub{Ino: ino, Version: tree.Version{Number: 1}, Size: 1}}})
 		return strings.Count(get(t, url), `d="M`) == 8
 	}, 40*time.Second, 200*time.Millisecond, "every series gets a line")
+	// Only now: with a store down, a read of a block that the source lacks would wait for it.
+	require.NoError(t, l.Kill("store-1"))
+	require.Eventually(t, func() bool { return strings.Contains(get(t, url), "unreachable") }, 40*time.Second, 200*time.Millisecond)
 
 	document, err := html.Parse(strings.NewReader(browse(t, url, "--dump-dom")))
 	require.NoError(t, err)

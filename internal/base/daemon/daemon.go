@@ -49,9 +49,11 @@ func Run(ctx context.Context, kind Kind, cfg *config.Config, serve func(context.
 	return serve(ctx, cfg)
 }
 
-// IgnoreHangUps keeps SIGHUP, which operators and log rotators send to mean "reload",
-// from ending the process, until stop is called.
+// IgnoreHangUps keeps two things from ending the process: SIGHUP, which operators and log
+// rotators send to mean "reload", until stop is called; and the end of its log's reader.
 func IgnoreHangUps() (stop func()) {
+	// Go ends a process that writes to a broken stderr unless it has asked for SIGPIPE.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	hangUps := make(chan os.Signal, 1)
 	signal.Notify(hangUps, syscall.SIGHUP)
 	go func() {
@@ -68,13 +70,14 @@ func IgnoreHangUps() (stop func()) {
 // sections returns cfg without those of the other daemons.
 func (k Kind) sections(cfg *config.Config) *config.Config {
 	own := *cfg
+	source, node, agent := cfg.StatusAddresses()
 	switch k {
 	case Source:
-		own.Destination, own.Node, own.Agent = nil, nil, nil
+		own.Destination, own.Node, own.Agent, own.Status = nil, nil, nil, &config.Status{Listen: source}
 	case Node:
-		own.Source, own.Agent = nil, nil
+		own.Source, own.Agent, own.Status = nil, nil, &config.Status{Listen: node}
 	case Agent:
-		own.Source, own.Node = nil, nil
+		own.Source, own.Node, own.Status = nil, nil, &config.Status{Listen: agent}
 	}
 	return &own
 }

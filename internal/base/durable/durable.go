@@ -2,6 +2,7 @@
 package durable
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,16 +26,22 @@ func (e *envelope) sum() string {
 	return fmt.Sprintf("%016x", xxh3.HashSeed(e.State, uint64(e.Format)))
 }
 
+func enclose(format int, state any) (envelope, error) {
+	text, err := json.Marshal(state)
+	e := envelope{Format: format, State: text}
+	e.Checksum = e.sum()
+	return e, err
+}
+
 // Save replaces the file with state, as JSON. After an error the file holds the
 // old state or the new.
 func Save(path string, format int, state any) error {
-	text, err := json.Marshal(state)
+	e, err := enclose(format, state)
 	if err != nil {
 		return err
 	}
-	e := envelope{Format: format, State: text}
-	e.Checksum = e.sum()
-	if text, err = json.Marshal(e); err != nil {
+	text, err := json.Marshal(e)
+	if err != nil {
 		return err
 	}
 	return WriteFile(path, append(text, '\n'), 0o600)
@@ -54,8 +61,14 @@ func Load(path string, format int, state any) error { return LoadSince(path, for
 
 // LoadSince is Load for a state whose encoding is the same in formats oldest to format.
 func LoadSince(path string, oldest, format int, state any) error {
-	text, err := os.ReadFile(path)
-	if err != nil {
+	var text []byte
+	damaged, err := Reread(context.Background(), func() (err error) {
+		text, err = os.ReadFile(path)
+		return err
+	})
+	if damaged {
+		return fmt.Errorf("%s is %w (%s); restore it or remove it", path, ErrDamaged, err.Error())
+	} else if err != nil {
 		return err
 	}
 	var e envelope

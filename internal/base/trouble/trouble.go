@@ -3,7 +3,6 @@
 package trouble
 
 import (
-	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -14,7 +13,6 @@ import (
 
 	"farsnap/internal/base/printable"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/rpc/pki"
 )
 
 // Log is safe for concurrent use. The zero value has no failures.
@@ -54,12 +52,4 @@ func (l *Log) List() []*pb.Problem {
 		problems = append(problems, l.failed[task])
 	}
 	return problems
-}
-
-// Expiry lists the end of a daemon's own certificate, once that is near.
-func Expiry(cert *x509.Certificate) []*pb.Problem {
-	if what, remedy := pki.ExpiryProblem(cert); what != "" {
-		return []*pb.Problem{{What: what, Remedy: remedy}}
-	}
-	return nil
 }

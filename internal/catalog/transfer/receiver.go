@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,6 +33,9 @@ const (
 	// relayWait bounds a neighbour's wait for one segment. It frees two nodes that
 	// are waiting for each other.
 	relayWait = 20 * time.Second
+	// A transfer of over smallTransfer leaves diskReserve free. The node's control state
+	// shares the disk, and a tree too large for every node would stop all jobs from starting.
+	smallTransfer, diskReserve = 4 << 20, 64 << 20
 )
 
 // Progress describes the running pull, or else the last one.
@@ -64,6 +68,22 @@ func (r *Receiver) Progress() Progress {
 	return r.progress
 }
 
+// Silence returns how long the running pull has been asking without any answer.
+func (r *Receiver) Silence() time.Duration {
+	r.state.Lock()
+	defer r.state.Unlock()
+	if r.running == nil || r.running.asking == 0 {
+		return 0
+	}
+	return time.Since(r.running.quietSince)
+}
+
+// SendersFault reports whether a pull's error may be another with another sender.
+func SendersFault(err error) bool {
+	_, remote := status.FromError(err)
+	return remote || errors.Is(err, ErrNoBase) || errors.Is(err, ErrDamaged) || errors.Is(err, catalog.ErrDigest) || errors.Is(err, catalog.ErrRecord)
+}
+
 // Pull makes `to` the catalog's newest snapshot, unless it is complete already.
 // It fetches the difference from the newest over all of conns, checks the digest
 // and ingests it. It makes one attempt: call it again, in this process or the
@@ -72,13 +92,18 @@ func (r *Receiver) Progress() Progress {
 // Among its errors are ErrNoBase, catalog.ErrDigest and catalog.ErrCorrupt, which
 // is always about this end.
 func (r *Receiver) Pull(ctx context.Context, conns []*grpc.ClientConn, to tree.Snapshot) error {
-	return r.pull(ctx, conns, to, catalog.Changes)
+	return r.pull(ctx, conns, tree.Snapshot{}, to, catalog.Changes)
+}
+
+// PullSince is Pull for a sender that lacks this catalog's newest snapshot, and has an older one.
+func (r *Receiver) PullSince(ctx context.Context, conns []*grpc.ClientConn, older, to tree.Snapshot) error {
+	return r.pull(ctx, conns, older, to, catalog.Changes)
 }
 
 // PullWhole is Pull for a sender that lacks this catalog's newest snapshot. It
 // fetches all of `to`, stores what differs, and keeps the older snapshots.
 func (r *Receiver) PullWhole(ctx context.Context, conns []*grpc.ClientConn, to tree.Snapshot) error {
-	return r.pull(ctx, conns, to, catalog.Full)
+	return r.pull(ctx, conns, tree.Snapshot{}, to, catalog.Full)
 }
 
 // pull is one attempt at a transfer.
@@ -91,9 +116,13 @@ type pull struct {
 	group   *errgroup.Group
 	slots   chan pb.TransferClient
 	workers *semaphore.Weighted
+
+	// The calls under way, and when one last returned or the first began. Guarded by state.
+	asking     int
+	quietSince time.Time
 }
 
-func (r *Receiver) pull(ctx context.Context, conns []*grpc.ClientConn, to tree.Snapshot, mode catalog.Mode) error {
+func (r *Receiver) pull(ctx context.Context, conns []*grpc.ClientConn, from, to tree.Snapshot, mode catalog.Mode) error {
 	batch, err := r.catalog.Begin(ctx, to.Number, mode)
 	if err != nil {
 		if lists(r.catalog, to) {
@@ -107,10 +136,10 @@ func (r *Receiver) pull(ctx context.Context, conns []*grpc.ClientConn, to tree.S
 		workers = catalog.AllWorkers()
 	}
 	p := &pull{
-		Receiver: r, whole: request{to: to}, batch: batch, spooled: map[requestID]bool{},
+		Receiver: r, whole: request{from: from, to: to}, batch: batch, spooled: map[requestID]bool{},
 		slots: make(chan pb.TransferClient, window), workers: semaphore.NewWeighted(int64(workers)),
 	}
-	if mode == catalog.Changes {
+	if mode == catalog.Changes && from.Number == 0 {
 		p.whole.from = batch.Base()
 	}
 	for i := range window {
@@ -172,7 +201,7 @@ func (p *pull) obtain(ctx context.Context, client pb.TransferClient, q request) 
 		return segment, nil
 	}
 	for range fetchTries {
-		reply, err := client.Segment(ctx, &pb.SegmentRequest{From: pb.FromSnapshot(q.from), To: pb.FromSnapshot(q.to), Lo: q.Lo, Hi: q.Hi})
+		reply, err := p.ask(ctx, client, q)
 		if status.Code(err) == codes.FailedPrecondition {
 			return nil, fmt.Errorf("%w, which is %d", ErrNoBase, q.from.Number)
 		} else if err != nil {
@@ -183,6 +212,9 @@ func (p *pull) obtain(ctx context.Context, client pb.TransferClient, q request) 
 		if err != nil {
 			continue
 		}
+		if err := p.checkRoom(); err != nil {
+			return nil, err
+		}
 		if err := p.spool.save(id, reply.Segment); err != nil {
 			return nil, err
 		}
@@ -192,18 +224,44 @@ func (p *pull) obtain(ctx context.Context, client pb.TransferClient, q request) 
 	return nil, ErrDamaged
 }
 
+func (p *pull) ask(ctx context.Context, client pb.TransferClient, q request) (*pb.SegmentReply, error) {
+	p.state.Update(func() {
+		if p.asking++; p.asking == 1 {
+			p.quietSince = time.Now()
+		}
+	})
+	defer p.state.Update(func() { p.asking, p.quietSince = p.asking-1, time.Now() })
+	return client.Segment(ctx, &pb.SegmentRequest{From: pb.FromSnapshot(q.from), To: pb.FromSnapshot(q.to), Lo: q.Lo, Hi: q.Hi})
+}
+
+func (p *pull) checkRoom() error {
+	if progress := p.Progress(); progress.Bytes+progress.ResumedBytes < smallTransfer {
+		return nil
+	}
+	if usage, err := p.catalog.FS().GetDiskUsage(p.dir); err == nil && usage.AvailBytes < diskReserve {
+		return fmt.Errorf("%s: %w: under %d MiB are free", p.dir, syscall.ENOSPC, diskReserve>>20)
+	}
+	return nil
+}
+
 func (p *pull) apply(ctx context.Context, segment *parsed) error {
 	if err := p.workers.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer p.workers.Release(1)
+	if err := p.checkRoom(); err != nil {
+		return err
+	}
 	var count int
-	err := p.batch.Write(segment.covers, func(put func(key, value []byte) error) (err error) {
+	defer p.state.Update(func() { p.progress.Records += int64(count) })
+	fill := func(put func(key, value []byte) error) (err error) {
 		count, err = segment.each(put)
 		return err
-	})
-	p.state.Update(func() { p.progress.Records += int64(count) })
-	return err
+	}
+	if from := p.whole.from; from.Number > 0 && from.Number < p.batch.Base().Number {
+		return p.batch.WriteSince(ctx, from, segment.covers, fill)
+	}
+	return p.batch.Write(segment.covers, fill)
 }
 
 // await returns the answer to a neighbour's request once the running pull has

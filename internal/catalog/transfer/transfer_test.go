@@ -2,10 +2,13 @@ package transfer_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -87,7 +90,12 @@ func TestPullsFollowTheModel(t *testing.T) {
 				err := to.Pull(ctx, from.conns, s)
 				if base.Number != 0 && !from.Has(base.Version()) {
 					require.ErrorIs(t, err, transfer.ErrNoBase)
-					err = to.PullWhole(ctx, from.conns, s)
+					common := slices.DeleteFunc(slices.Clone(to.Snapshots()), func(s tree.Snapshot) bool { return !from.Has(s.Version()) })
+					if len(common) > 0 && rapid.Bool().Draw(t, "since") {
+						err = to.PullSince(ctx, from.conns, rapid.SampledFrom(common).Draw(t, "older"), s)
+					} else {
+						err = to.PullWhole(ctx, from.conns, s)
+					}
 				}
 				require.NoError(t, err)
 				require.Equal(t, s, to.Newest())
@@ -112,6 +120,23 @@ func TestPullsFollowTheModel(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAPullSinceAnOlderSnapshotUndoesWhatCameBetween(t *testing.T) {
+	site := wiretest.NewSite(t)
+	source, replica := memoryNode(t, site), memoryNode(t, site)
+	model := catalogtest.New(1)
+	model.Fill("many", 5000)
+	states := []*catalogtest.State{model.Fold(t, source.Catalog, catalog.Full)}
+	require.NoError(t, replica.Pull(ctx, source.conns, states[0].Snapshot))
+	whole := replica.Progress().Bytes
+	for i := range 40 {
+		model.Mutate(10)
+		states = append(states, model.Fold(t, source.Catalog, catalog.Changes))
+		require.NoError(t, replica.PullSince(ctx, source.conns, states[max(i-3, 0)].Snapshot, states[i+1].Snapshot))
+		require.Less(t, replica.Progress().Bytes, whole/2)
+	}
+	states[40].Check(t, replica.Catalog)
 }
 
 func TestSmallDiffIsOneCall(t *testing.T) {
@@ -246,4 +271,40 @@ func TestRefusals(t *testing.T) {
 	_, err := source.sender.Segment(ctx, &pb.SegmentRequest{To: pb.FromSnapshot(seed), Lo: []byte("s")})
 	assert.Equal(t, codes.InvalidArgument, status.Code(err))
 	assert.Empty(t, replica.Snapshots())
+}
+
+// nearlyFull says that it has 40 MiB free, whatever is written.
+type nearlyFull struct{ vfs.FS }
+
+func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 40 << 20}, nil
+}
+
+func TestALargeTransferLeavesRoomOnTheDisk(t *testing.T) {
+	t.Parallel()
+	site := wiretest.NewSite(t)
+	from, to, model := memoryNode(t, site), newNode(t, site, nearlyFull{vfs.NewMem()}, ""), catalogtest.New(1)
+	require.NoError(t, to.Pull(ctx, from.conns, model.Fold(t, from.Catalog, catalog.Full).Snapshot), "a small one may use the room")
+
+	for i := range 200 {
+		noise := make([]byte, 32<<10)
+		_, _ = rand.Read(noise)
+		model.SetXattrs(model.Add(tree.Root, fmt.Sprint("noise", i), syscall.S_IFREG), tree.Xattr{Name: "user.noise", Value: string(noise)})
+	}
+	err := to.Pull(ctx, from.conns, model.Fold(t, from.Catalog, catalog.Changes).Snapshot)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.False(t, transfer.SendersFault(err))
+}
+
+func TestASilentSenderIsNoticed(t *testing.T) {
+	t.Parallel()
+	site := wiretest.NewSite(t)
+	from, to := memoryNode(t, site), memoryNode(t, site)
+	head := catalogtest.New(1).Fold(t, from.Catalog, catalog.Full).Snapshot
+	err := to.Pull(ctx, from.through(t, func(*pb.SegmentRequest, *pb.SegmentReply) error {
+		assert.Positive(t, to.Silence())
+		return status.Error(codes.Unavailable, "input/output error")
+	}), head)
+	require.True(t, transfer.SendersFault(err))
+	require.Zero(t, to.Silence())
 }

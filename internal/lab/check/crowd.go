@@ -105,6 +105,9 @@ func (o Crowd) Run(ctx context.Context, c *lab.Cluster, path string, out io.Writ
 			close(released)
 		}()
 	}
+	// The library's clients are quicker than mounts, and could all be among the file's first readers, who take no feed.
+	// So the last waits until enough others have read it.
+	streamed := make(chan struct{}, len(names))
 	planning.Add(len(names))
 	for i, name := range names {
 		running.Go(func() {
@@ -133,7 +136,11 @@ func (o Crowd) Run(ctx context.Context, c *lab.Cluster, path string, out io.Writ
 				<-released
 			}
 			p.readSmall(w, crowdFiles)
+			for ahead := min(earlyAgents, len(names)-2); i == len(names)-1 && ahead > 0; ahead-- {
+				<-streamed
+			}
 			p.streamPopular(w, v)
+			streamed <- struct{}{}
 			fmt.Fprintln(out, name)
 			record.usedHints(ctx, configs[name], v, s)
 		})

@@ -31,22 +31,28 @@ func (r *rig) startDirectory() (*config.Directory, error) {
 		return nil, err
 	}
 	dir, holds := r.besideLive("snapshots"), r.besideLive("holds")
-	if err := errors.Join(os.Mkdir(dir, 0o755), os.Mkdir(holds, 0o755)); err != nil {
+	if err := errors.Join(os.Mkdir(dir, 0o755), os.Mkdir(holds, 0o755), os.Mkdir(r.besideLive("kept"), 0o755), r.showSnapshots()); err != nil {
 		return nil, err
 	}
+	r.undo(r.hideSnapshots)
 	r.background(func(ctx context.Context) error {
 		var taken []string
-		for monitor.Sleep(ctx, interval) {
+		next := func() error {
+			r.liveUse.RLock()
+			defer r.liveUse.RUnlock()
 			top := filepath.Join(dir, uuid.NewString())
 			if err := r.publish(top); err != nil {
 				return err
 			}
 			old := max(len(taken)-sparedSnapshots, 0)
 			held, err := prune(taken[:old], holds)
-			if err != nil {
+			taken = slices.Concat(held, taken[old:], []string{top})
+			return err
+		}
+		for monitor.Sleep(ctx, interval) {
+			if err := next(); err != nil {
 				return err
 			}
-			taken = slices.Concat(held, taken[old:], []string{top})
 		}
 		return nil
 	})

@@ -17,7 +17,7 @@ const (
 	kill       = "kill"
 	wipeWorker = "wipe-worker"
 	movePool   = "move-pool"
-	fullDisk   = "full-disk"
+	unmount    = "unmount"
 	wipeSite   = "wipe-catalogs"
 	badParents = "bad-parents"
 )
@@ -62,7 +62,7 @@ var faults = []fault{
 	{name: "power-loss", targets: withDisks, extra: 5, needs: loopDisks, do: func(r *rig, _ context.Context, who string) (func() error, error) {
 		return nil, r.powerOff(who)
 	}},
-	{name: fullDisk, targets: withDisks, extra: 3, needs: loopDisks, do: func(r *rig, _ context.Context, who string) (func() error, error) {
+	{name: "full-disk", targets: withDisks, extra: 3, needs: loopDisks, do: func(r *rig, _ context.Context, who string) (func() error, error) {
 		r.mayEnd[who] = true
 		return r.disks[who].Fill()
 	}},
@@ -88,6 +88,10 @@ var faults = []fault{
 	{name: "others-pin", targets: []string{"a user"}, alone: true, do: (*rig).takeOthersPin},
 	{name: "huge-xattrs", targets: []string{"a user"}, real: true, alone: true, do: (*rig).hugeXattrs},
 	{name: "abandoned-reads", targets: []string{"a user"}, alone: true, do: (*rig).abandonReads},
+	{name: "read-errors", targets: []string{"all stores"}, needs: tracing, alone: true, do: (*rig).failReads},
+	{name: unmount, targets: []string{lab.Source}, alone: true, do: (*rig).unmountSnapshots},
+	{name: "slow-way", targets: []string{"catalog"}, extra: 2, do: (*rig).slowWay},
+	{name: "restore-site", targets: []string{lab.Destination}, alone: true, do: (*rig).restoreSite},
 }
 
 // FaultNames lists the kinds of fault.
@@ -108,6 +112,7 @@ func (r *rig) chooseFaults() (deck []fault, err error) {
 		switch why, limited := r.leftOut[f.needs]; {
 		case len(r.options.Faults) > 0 && !slices.Contains(r.options.Faults, f.name):
 		case f.name == movePool && r.options.Source != zfsSource:
+		case f.name == unmount && r.options.Source != directorySource:
 		case f.real && r.options.Source == syntheticSource:
 		case r.options.Small && !slices.Contains([]string{kill, "pause", "link-cut", movePool}, f.name):
 			r.leftOut[f.name] = "needs a full lab"

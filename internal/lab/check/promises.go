@@ -251,10 +251,6 @@ func (t *trial) excuse(c failure) string {
 		return wipeWorker
 	case isRead && !t.unchanged(c) && after(holdBroken, func(e *event) bool { return v.Number <= e.Number }):
 		return "broken-hold"
-	case isRead && after(faultDone, func(e *event) bool {
-		return e.What == fullDisk && strings.HasPrefix(e.Who, "store") && at.Before(e.Until.Add(afterFault))
-	}):
-		return fullDisk
 	}
 	return ""
 }

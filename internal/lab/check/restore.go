@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"farsnap/internal/lab"
 )
@@ -31,11 +32,8 @@ func (r *rig) wipeCatalogs(ctx context.Context, _ string) (func() error, error) 
 // the time the job has no view just then, so that only the stores remember its pin, and half of
 // the time the nodes start with the link cut. Healing joins the pin by name, and reads under it.
 func (r *rig) loseCatalogs(ctx context.Context, refill func(who string) error) (func() error, error) {
-	job, err := r.startJobToEvacuate(ctx)
+	job, err := r.startEvacuatedJob(ctx)
 	if err != nil {
-		return nil, err
-	} else if err := job.evacuate(ctx); err != nil {
-		job.end(ctx)
 		return nil, err
 	}
 	idle, offline := r.rand.IntN(2) == 0, r.rand.IntN(2) == 0
@@ -61,6 +59,34 @@ func (r *rig) loseCatalogs(ctx context.Context, refill func(who string) error) (
 	}, err
 }
 
+// restoreSite takes the catalog nodes and the stores back together, as a backup of nodes with both
+// roles does, and starts them with the link cut. The clients are paused from the backup to the restore,
+// and no pin is being evacuated: nothing at the site could remember what either did meanwhile.
+func (r *rig) restoreSite(ctx context.Context, _ string) (func() error, error) {
+	if err := errors.Join(r.setBudget(ctx, 0), r.awaitCrowd(ctx), r.settle(ctx)); err != nil {
+		return nil, err
+	}
+	r.clients.signal(syscall.SIGSTOP)
+	defer r.clients.signal(syscall.SIGCONT)
+	each := func(do func(who, backup string) error) (err error) {
+		for _, who := range r.nodes()[1:] {
+			err = errors.Join(err, r.kill(who))
+		}
+		for _, who := range r.nodes()[1:] {
+			err = errors.Join(err, do(who, r.backup(who)+".site"))
+		}
+		return err
+	}
+	err := each(func(who, backup string) error { return r.copyDisk(backup, r.lab.Data(who)) })
+	if err = errors.Join(err, r.settle(ctx)); err != nil { // That takes a newer head.
+		return nil, err
+	}
+	healLink, err := r.cutLink(ctx)
+	return healLink, errors.Join(err, each(func(who, backup string) error {
+		return errors.Join(r.lab.Wipe(who), r.copyDisk(r.lab.Data(who), backup), r.sync(who), os.RemoveAll(backup))
+	}), r.start(ctx, lab.All))
+}
+
 func (r *rig) eachCatalog(do func(who string) error) (err error) {
 	for _, who := range r.named("catalog") {
 		err = errors.Join(err, do(who))
@@ -76,11 +102,8 @@ func (r *rig) retire(ctx context.Context, store string) (func() error, error) {
 		return nil, err
 	}
 	shrink := func() error { return r.resize(ctx, storeCapacity, stores...) }
-	job, err := r.startJobToEvacuate(ctx)
+	job, err := r.startEvacuatedJob(ctx)
 	if err != nil {
-		return shrink, err
-	} else if err := job.evacuate(ctx); err != nil {
-		job.end(ctx)
 		return shrink, err
 	}
 	for _, who := range r.named("catalog") {

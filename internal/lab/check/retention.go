@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"farsnap/internal/base/config"
@@ -170,21 +171,41 @@ func (r *rig) breakHolds(ctx context.Context, _ string) (func() error, error) {
 
 // evacuate returns once a pin of its own has been evacuated. Healing reads under that pin.
 func (r *rig) evacuate(ctx context.Context, _ string) (func() error, error) {
-	job, err := r.startJobToEvacuate(ctx)
-	if err != nil {
+	stores := r.named("store")
+	shrink := func() error { return r.resize(ctx, storeCapacity, stores...) }
+	if err := r.resize(ctx, roomyStore, stores...); err != nil { // for the whole tree
 		return nil, err
 	}
-	return func() error { return job.finish(ctx) }, job.evacuate(ctx)
+	subtree := ""
+	if r.options.Source == syntheticSource { // Its large files can overfill even those stores' share.
+		subtree = smallTree
+	}
+	job, err := r.startJobToEvacuate(ctx, subtree)
+	if err != nil {
+		return shrink, err
+	}
+	return func() error { return errors.Join(job.finish(ctx), shrink()) }, job.evacuate(ctx)
 }
 
-// startJobToEvacuate pins a subtree without large files, which would overfill the stores' share.
-func (r *rig) startJobToEvacuate(ctx context.Context) (*oldJob, error) {
+// startEvacuatedJob takes a subtree without large files, which would overfill the stores' share.
+func (r *rig) startEvacuatedJob(ctx context.Context) (*oldJob, error) {
+	job, err := r.startJobToEvacuate(ctx, smallTree)
+	if err != nil {
+		return nil, err
+	} else if err := job.evacuate(ctx); err != nil {
+		job.end(ctx)
+		return nil, err
+	}
+	return job, nil
+}
+
+func (r *rig) startJobToEvacuate(ctx context.Context, subtree string) (*oldJob, error) {
 	if r.options.Source == directorySource { // Free space must fall after the pin is made.
 		if err := r.setBallast(false); err != nil {
 			return nil, err
 		}
 	}
-	return r.startOldJob(ctx, smallTree)
+	return r.startOldJob(ctx, subtree)
 }
 
 // evacuate puts the source over its budget, and waits until the job's hold has moved. The
@@ -194,13 +215,20 @@ func (j *oldJob) evacuate(ctx context.Context) error {
 		return err
 	}
 	j.budgetEnds = time.Now().Add(budgetTime)
-	return void(j.await(ctx, healTimeout, func(ctx context.Context) error {
+	err := j.await(ctx, healTimeout, func(ctx context.Context) error {
 		reply, err := j.site.Control().Pins(ctx, &pb.Empty{})
 		if err == nil && slices.ContainsFunc(reply.Pins, func(pin *pb.Pin) bool { return pin.Hold == j.view.Number }) {
 			err = fmt.Errorf("snapshot %d wasn't evacuated: %s", j.view.Number, j.catalogProblems(ctx))
 		}
 		return err
-	}))
+	})
+	switch {
+	case err == nil:
+		return nil
+	case strings.Contains(err.Error(), "has filled its share"): // the only reason for which a move may not end
+		return void(err)
+	}
+	return notRecovered{err}
 }
 
 // finish reads under an evacuated pin, and ends it.

@@ -45,6 +45,7 @@ const (
 const (
 	mounts    = "mounts"
 	loopDisks = "loop disks"
+	tracing   = "tracing"
 )
 
 // rig is a lab with the means to break it.
@@ -58,7 +59,7 @@ type rig struct {
 	truth     Truth
 	surveying atomic.Int32 // snapshots
 	pool      string       // of a ZFS source
-	liveUse   sync.RWMutex // keeps the rig out of a pool while it moves
+	liveUse   sync.RWMutex // keeps the rig out of a pool while it moves, and out of snapshots that are unmounted
 	undos     []func() error
 	live      string // the tree of a source that isn't synthetic
 
@@ -86,8 +87,11 @@ type rig struct {
 
 func (r *rig) findLimits() {
 	if os.Geteuid() != 0 {
-		r.leftOut[mounts], r.leftOut[loopDisks] = "needs root", "needs root"
+		r.leftOut[mounts], r.leftOut[loopDisks], r.leftOut[tracing] = "needs root", "needs root", "needs root"
 		return
+	}
+	if _, err := exec.LookPath("strace"); err != nil {
+		r.leftOut[tracing] = "needs strace"
 	}
 	if _, err := os.Stat("/dev/fuse"); err != nil {
 		r.leftOut[mounts] = "needs /dev/fuse"

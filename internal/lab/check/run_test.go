@@ -28,11 +28,8 @@ func TestEveryPromiseHoldsThroughFaults(t *testing.T) {
 				testenv.NeedRoot(t)
 				testenv.NeedPrograms(t, "mkfs.btrfs", "btrfs")
 			}
-			// These long faults don't depend on the source, and those of hints judge by the clock.
+			// These judge by the clock.
 			leftOut := []string{"bad-parents", "wrong-lists"}
-			if source != "synthetic" {
-				leftOut = append(leftOut, "retire", "outage")
-			}
 			faults := slices.DeleteFunc(check.FaultNames(), func(name string) bool { return slices.Contains(leftOut, name) })
 			// The program judges, since under the race detector that would take longer than the run.
 			cmd := exec.CommandContext(t.Context(), labtest.Program(t), "lab", "check", "--json", "--for=0", "--rate=200",

@@ -24,7 +24,7 @@ const poolSize = 8 << 30 // sparse
 var zfsTree = []string{"", "/bulk", "/projects"}
 
 // holdUUID finds a snapshot's UUID in its hold's tag.
-var holdUUID = regexp.MustCompile(`\tfarsnap:\w+:v1:(\w{32}):`)
+var holdUUID = regexp.MustCompile(`\tfarsnap:\w+:v\d+:(\w{32}):`)
 
 func (r *rig) poolDisks() string { return filepath.Join(r.dir, "pool") }
 func (r *rig) liveZFS() string   { return filepath.Join(r.dir, "live") }

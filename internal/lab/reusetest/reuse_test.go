@@ -48,7 +48,9 @@ func TestReusedBlocksAndHolesAreTheSourcesBytes(t *testing.T) {
 			return adopted(t, func(fs *btrfstest.FS, path string) { fs.Btrfs("subvolume", "snapshot", "-r", fs.Subvolume, path) })
 		},
 		"directory of copies": func(t *testing.T) Subject {
-			return adopted(t, func(fs *btrfstest.FS, path string) { labtest.Output(t, exec.Command("cp", "-a", fs.Subvolume, path)) })
+			return adopted(t, func(fs *btrfstest.FS, path string) {
+				labtest.Output(t, exec.Command("sh", "-c", `cp -a "$0" "$1" && sleep 0.05 && mv "$1" "$2"`, fs.Subvolume, fs.Mount+"/.new", path))
+			})
 		},
 	} {
 		for seed := *firstSeed; seed < *firstSeed+*histories; seed++ {

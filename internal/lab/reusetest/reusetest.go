@@ -34,8 +34,6 @@ const (
 	// Cramped stores are about as large as one snapshot. Roomy ones never evict of their own accord.
 	crampedStore, roomyStore = 8 << 20, 1 << 30
 	timeout                  = 2 * time.Minute
-	// sampling is longer than a source takes to look at its free space again.
-	sampling = 3 * time.Second
 )
 
 // Subject is a source's file system.
@@ -247,32 +245,19 @@ func (r *run) restartAlone() {
 // evacuate requires that the old pins have all their bytes when the source has only the head, and
 // the stores only what they may not drop.
 func (r *run) evacuate() {
-	for deadline := time.Now().Add(timeout); !r.pressHolds(); {
-		require.True(r.t, time.Now().Before(deadline), "the old holds stay")
-		time.Sleep(sampling)
+	if r.Squeeze != nil {
+		defer r.Squeeze()()
 	}
+	require.Eventually(r.t, func() bool {
+		var holds []struct{}
+		return r.Program().Run(r.t.Context(), r.SourceConfig(), &holds, "holds") == nil && len(holds) == 1
+	}, timeout, 100*time.Millisecond, "the old holds stay")
 	for _, p := range r.pins {
 		r.Run("worker-0", "evict", "--pin", p.name, "/")
 	}
 	for _, p := range r.pins {
 		r.readAll(p)
 	}
-}
-
-// pressHolds reports whether all but one have gone after a while. A squeeze counts only if the source
-// has sampled the free space before it, so one that came too soon must be undone and made again.
-func (r *run) pressHolds() bool {
-	if r.Squeeze != nil {
-		defer r.Squeeze()()
-	}
-	for deadline := time.Now().Add(3 * sampling); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		var holds []struct{}
-		r.RunJSON(&holds, lab.Source, "holds")
-		if len(holds) == 1 {
-			return true
-		}
-	}
-	return false
 }
 
 var stores = []string{"store-0", "store-1"}

@@ -45,7 +45,7 @@ func newWorker(b *burst, n *node, p plan) *worker {
 	feeds.Offer(agentAddress(n.number), cacheBytes/2)
 	n.packs = feeds.Packs
 	root := tree.Entry{Attr: tree.Attr{FileID: tree.FileID{Ino: tree.Root}}}
-	w.view = view.NewHostOn(n, feeds, cacheBytes).Reopen(w, view.Options{LookAhead: !b.NoLookAhead}, root)
+	w.view = view.NewHostOn(n, feeds, cacheBytes).Reopen(w, view.Options{LookAhead: !b.NoLookAhead, User: w.Pin().Owner.GetUid()}, root)
 	return w
 }
 

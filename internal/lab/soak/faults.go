@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab"
@@ -27,7 +28,9 @@ func AllFaults(agents bool) (faults []lab.Fault) {
 	return faults
 }
 
-// strike makes the nth fault, which lasts for a sixth of a period, and names it.
+func (r *run) faultTime() time.Duration { return r.Period / 6 }
+
+// strike makes the nth fault, and names it.
 func (r *run) strike(ctx context.Context, n int) (string, error) {
 	fault := r.Faults[n%len(r.Faults)]
 	name := lab.Source
@@ -36,6 +39,8 @@ func (r *run) strike(ctx context.Context, n int) (string, error) {
 		name = fmt.Sprint("store-", n/len(Roles)%r.cluster.Options.Stores)
 	case agent:
 		name = burst.WorkerName(0)
+		r.agentFaults.Add(1)
+		defer r.agentFaults.Add(1)
 	case leader:
 		status, err := r.cluster.AwaitStatus(ctx, r.cluster.Config("catalog-0"), func(s *lab.Status) bool { return s.Leader() != "" })
 		if err != nil {
@@ -47,7 +52,7 @@ func (r *run) strike(ctx context.Context, n int) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	monitor.Sleep(ctx, r.Period/6)
+	monitor.Sleep(ctx, r.faultTime())
 	repair, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), settleTime, errors.New(name+" didn't come back"))
 	defer cancel()
 	return fmt.Sprint(fault.Harm, " ", name), end(repair)

@@ -41,6 +41,10 @@ const (
 	mountsPerAgent = agentCache / jobCache
 	// settleTime bounds the lab's start, a fault's repair and the jobs' last calls.
 	settleTime = 2 * time.Minute
+	// restartWait is how long a command must wait for an agent that is away.
+	restartWait = 5 * time.Second
+	// spareWait is how much longer than a fault a call may take.
+	spareWait = 30 * time.Second
 )
 
 // Options describe a soak. The lab's source is made from Files and Seed.
@@ -65,6 +69,8 @@ type run struct {
 	mounts  string // the directory of mount points
 	start   time.Time
 	jobs    atomic.Int64 // launched so far
+	// agentFaults counts the starts and ends of faults to an agent, and so is odd during one.
+	agentFaults atomic.Int64
 
 	mu      sync.Mutex
 	report  Report
@@ -172,18 +178,22 @@ func (r *run) job(ctx context.Context, team *burst.Team, job int, life time.Dura
 	}
 	ctx, cancel := context.WithTimeout(ctx, life)
 	defer cancel()
+	var late error
 	err = r.streams.Run(ctx, job, view, launch, func(what string, since time.Time) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		if took, limit := time.Since(since), r.faultTime()+spareWait; took > limit {
+			late = fmt.Errorf("it waited %v for %q, and the limit is %v", took.Round(time.Second), what, limit)
+			cancel()
+		}
 		if took := workload.Seconds(time.Since(since).Seconds()); took > r.slowest.Seconds {
 			r.slowest = workload.Wait{Worker: job, Path: what, Began: workload.Seconds(since.Sub(r.start).Seconds()), Seconds: took}
 		}
 	})
-	return errors.Join(err, end())
+	return errors.Join(err, late, end())
 }
 
-// join gives a job its view. A mount's commands are repeated, since a fault may kill its agent
-// before or after they take effect.
+// join gives a job its view.
 func (r *run) join(ctx context.Context, team *burst.Team, job int) (view *workload.View, end func() error, err error) {
 	if team.MountDir == "" {
 		view, err = team.Join(ctx, job, "")
@@ -193,25 +203,31 @@ func (r *run) join(ctx context.Context, team *burst.Team, job int) (view *worklo
 		}, err
 	}
 	at := filepath.Join(team.MountDir, strconv.Itoa(job))
-	unmount := func() error {
-		err := team.Program.Run(ctx, team.Configs[0], nil, "unmount", at)
-		if os.Remove(at) != nil {
-			return cmp.Or(err, fmt.Errorf("%s is still mounted", at))
-		}
-		return nil
-	}
-	err = repeat(func() (err error) {
+	err = r.pastOutage(func() (err error) {
 		if view, err = team.Join(ctx, job, ""); err != nil {
-			err = errors.Join(err, unmount())
+			// The agent may have died just after it had attached the mount.
+			_ = team.Program.Run(ctx, team.Configs[0], nil, "unmount", at)
 		}
 		return err
 	})
-	return view, func() error { return repeat(unmount) }, err
+	return view, func() error {
+		return r.pastOutage(func() error {
+			err := team.Program.Run(ctx, team.Configs[0], nil, "unmount", at)
+			if os.Remove(at) != nil {
+				return cmp.Or(err, fmt.Errorf("%s is still mounted", at))
+			}
+			return nil
+		})
+	}, err
 }
 
-func repeat(try func() error) error {
-	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-		if err := try(); err == nil || time.Since(began) > settleTime {
+// pastOutage repeats a command only if it has failed as it should: after waiting out its time for
+// an agent that a fault kept away.
+func (r *run) pastOutage(command func() error) error {
+	for {
+		began, faults := time.Now(), r.agentFaults.Load()
+		err := command()
+		if struck := faults%2 == 1 || r.agentFaults.Load() != faults; err == nil || !struck || time.Since(began) < restartWait {
 			return err
 		}
 	}

@@ -65,16 +65,20 @@ func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
 			s.Clock = s.Clock.After(d.changes[min(s.Taken, len(d.changes))-1])
 		}
 		s.Taken++
-		taken = driver.Snapshot{UUID: d.model.newUUID(s.Clock), Taken: time.Now().UTC()}
-		s.Held = append(s.Held, held(taken))
+		h := held{UUID: d.model.newUUID(s.Clock), Taken: time.Now().UTC()}
+		s.Held, taken = append(s.Held, h), h.snapshot()
 	})
 	return taken, err
+}
+
+func (h held) snapshot() driver.Snapshot {
+	return driver.Snapshot{UUID: h.UUID, Taken: h.Taken, Age: driver.Age{Live: true, Time: h.Taken}}
 }
 
 // Held implements driver.Driver.
 func (d *Driver) Held(context.Context) (snapshots []driver.Snapshot, _ error) {
 	for _, h := range d.current().Held {
-		snapshots = append(snapshots, driver.Snapshot(h))
+		snapshots = append(snapshots, h.snapshot())
 	}
 	return snapshots, nil
 }

@@ -77,13 +77,8 @@ func newCluster(t testing.TB, n int, lifetime time.Duration) *cluster {
 // nothing takes its ports while it is stopped.
 func (c *cluster) plan() *testNode {
 	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(256), 1+rand.N(250))
-	var addresses [2]string
-	for i := range addresses {
-		listener, err := net.Listen("tcp", host+":0")
-		require.NoError(c.t, err)
-		defer listener.Close()
-		addresses[i] = listener.Addr().String()
-	}
+	// The kernel gives no port this low to anyone who listens on all addresses.
+	addresses := [2]string{net.JoinHostPort(host, "22001"), net.JoinHostPort(host, "22002")}
 	name := string(rune('a' + len(c.nodes)))
 	n := &testNode{c: c, stop: func() {}, cfg: &config.Config{
 		TLS: c.site.Files(name, pki.Catalog), Destination: &c.settings,

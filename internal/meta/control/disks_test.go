@@ -25,8 +25,8 @@ func TestFirstSetUpWaitsForEveryListedNode(t *testing.T) {
 
 	c.start(last)
 	c.awaitServing(a, b)
-	require.True(t, a.pins().Complete)
 	c.eventually(func(t *assert.CollectT) {
+		assert.True(t, a.pins().Complete)
 		report := b.Report(c.ctx)
 		assert.Empty(t, report.Problems)
 		assert.Len(t, report.Catalogs, 3)

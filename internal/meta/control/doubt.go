@@ -18,12 +18,15 @@ const (
 	// longStop is more than restarting the processes takes, and less than a restore.
 	longStop      = time.Minute
 	aliveInterval = longStop / 6
+	restartPrefix = "restart-"
 )
 
 // stoppedLong reports whether the cluster was founded on such a state, and has yet to act on it.
+// A clock that has gone far back says nothing of the stop, so that counts as long too.
 func stoppedLong(tx *quorum.Tx) bool {
 	alive := getInt(tx, aliveKey)
-	return alive != 0 && tx.Founded().Sub(time.UnixMicro(alive)) > longStop
+	founded := min(tx.Founded().UnixMicro(), time.Now().UnixMicro()) // An epoch doesn't go back with the clock.
+	return alive != 0 && !inEpoch(tx, stopJudgedKey) && time.UnixMicro(founded).Sub(time.UnixMicro(alive)).Abs() > longStop
 }
 
 // keepAlive is the leader's record of when the state was last in use.
@@ -41,7 +44,8 @@ func noteAlive(tx *quorum.Tx) error {
 		pinInDoubt(tx, getHead(tx))
 		putInt(tx, doubtKey, 1)
 	}
-	putInt(tx, aliveKey, max(time.Now().UnixMicro(), tx.Founded().UnixMicro()))
+	setInEpoch(tx, stopJudgedKey, true)
+	putInt(tx, aliveKey, time.Now().UnixMicro())
 	return nil
 }
 
@@ -58,7 +62,7 @@ func pinInDoubt(tx *quorum.Tx, s tree.Snapshot) {
 		return
 	}
 	addPin(tx, &pb.Pin{
-		Id: fmt.Sprintf("restart-%d-%d", tx.Founded().Unix(), s.Number), Snapshot: pb.FromSnapshot(s), Hold: s.Number,
-		Owner: &pb.Owner{User: "root"}, CreatedUnix: time.Now().Unix(), Revision: tx.Revision(),
+		Id: fmt.Sprintf("%s%d-%d", restartPrefix, tx.Founded().Unix(), s.Number), Snapshot: pb.FromSnapshot(s), Hold: s.Number,
+		Owner: &pb.Owner{User: "root"}, CreatedUnix: time.Now().Unix(), Revision: revision(tx), Site: origin(tx),
 	}, false)
 }

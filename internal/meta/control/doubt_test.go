@@ -15,8 +15,14 @@ import (
 // their agents are cut off.
 func TestAnOldStateKeepsItsHeadAndTheNextForALifetime(t *testing.T) {
 	t.Parallel()
-	const lifetime = 10 * time.Second
-	c := newCluster(t, 1, lifetime)
+	for clock, alive := range map[string]time.Duration{"right": -time.Hour, "once ahead": 24 * time.Hour} {
+		t.Run(clock, func(t *testing.T) { testAnOldState(t, alive) })
+	}
+}
+
+func testAnOldState(t *testing.T, alive time.Duration) {
+	t.Parallel()
+	c := newCluster(t, 1, time.Hour)
 	n := c.nodes[0]
 	held := func() (numbers []uint64) {
 		for _, pin := range n.pins().Pins {
@@ -31,22 +37,27 @@ func TestAnOldStateKeepsItsHeadAndTheNextForALifetime(t *testing.T) {
 
 	c.eventually(func(t *assert.CollectT) {
 		assert.NoError(t, n.member.Do(c.ctx, func(tx *quorum.Tx) error {
-			assert.GreaterOrEqual(t, getInt(tx, aliveKey), tx.Founded().UnixMicro())
+			assert.True(t, inEpoch(tx, stopJudgedKey))
 			return nil
 		}))
 	})
-	require.NoError(t, n.member.Do(c.ctx, func(tx *quorum.Tx) error {
-		putInt(tx, aliveKey, time.Now().Add(-time.Hour).UnixMicro())
-		return nil
+	n.cancel() // or the leader could note the time again
+	n.done.Wait()
+	require.NoError(t, settle(func() error {
+		return n.member.Do(c.ctx, func(tx *quorum.Tx) error { putInt(tx, aliveKey, time.Now().Add(alive).UnixMicro()); return nil })
 	}))
 	n.stop()
-	started := time.Now()
 	c.start(n)
 	c.eventually(func(t *assert.CollectT) {
 		assert.NoError(t, n.Publish(c.ctx, n.pins().Head.Tree(), tree.Snapshot{Number: 3}))
 	})
 	require.NoError(t, settle(func() error { return n.Publish(c.ctx, tree.Snapshot{Number: 3}, tree.Snapshot{Number: 4}) }))
 	require.ElementsMatch(t, []uint64{2, 3}, held())
-	c.eventually(func(t *assert.CollectT) { assert.Empty(t, held()) })
-	require.Greater(t, time.Since(started), lifetime)
+	sweepAt := func(up time.Duration) []uint64 {
+		n.setUptime(up)
+		require.NoError(t, settle(func() error { return n.lapse(c.ctx, time.Hour) }))
+		return held()
+	}
+	require.Len(t, sweepAt(time.Hour), 2)
+	require.Empty(t, sweepAt(2*time.Hour))
 }

@@ -51,7 +51,9 @@ func TestFrozen(t *testing.T) {
 			n := nodeIn(t, dir)
 			n.c.start(n)
 			defer n.stop()
-			n.addStores(2) // With the one that is listed, they are a majority.
+			n.enrolAll(n.c.newStores(2)...)
+			_, err = retry(n.c.ctx, n.as(pki.Catalog).Dismiss, &pb.DismissRequest{Witnesses: true}) // The archive has no store's copy.
+			require.NoError(t, err)
 			state := n.pins()
 			require.True(t, snapshot(2).Same(state.Head.Tree()))
 			// An archive has been stopped for long, so its head is pinned in doubt.
@@ -60,14 +62,11 @@ func TestFrozen(t *testing.T) {
 			pin := state.Pins[0]
 			require.True(t, proto.Equal(pin, &pb.Pin{
 				Id: "live-id", Name: "live", Snapshot: pb.FromSnapshot(snapshot(1)), Subtree: []byte("projects/\xff"), Owner: alice,
-				Hold: 1, CreatedUnix: pin.CreatedUnix, Revision: pin.Revision, Sharing: pin.Sharing,
+				Hold: 1, CreatedUnix: pin.CreatedUnix, Revision: pin.Revision, Sharing: pin.Sharing, Site: pin.Site, Changed: pin.Changed,
 			}), "%v", pin)
 			require.Greater(t, state.Revision, pin.Revision)
 			require.Equal(t, "live-id", n.pin("live").Id)
-			if siteWide := strings.HasSuffix(t.Name(), "/1.zip"); siteWide { // Bob's job may be running on it.
-				require.Equal(t, "live-id", n.mustPinAs(bob, "live", asItIs).Id)
-				require.Equal(t, "live-id", n.mustPinAs(bob, "@1001/live", asItIs).Id)
-				n.mustPinAs(alice, "live", private)
+			if siteWide := strings.HasSuffix(t.Name(), "/1.zip"); siteWide { // Bob's job may have begun on it, so he gets neither it nor another tree.
 				_, err = n.pinAs(bob, "live", asItIs)
 				requireRefusal(t, err, codes.FailedPrecondition, "is now its owner's")
 			}

@@ -3,9 +3,11 @@ package control
 import (
 	"context"
 	"fmt"
+	"maps"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/model/tree"
@@ -14,11 +16,16 @@ import (
 
 // State is the destination at one revision.
 type State struct {
+	Site     []byte // the destination's id at the source; empty until that is settled
 	Head     tree.Snapshot
+	Seen     uint64       // the newest snapshot that any witness has shown, if that is above the head
 	Pins     []*pb.Pin    // by id
 	Catalogs []*pb.Member // those that vote
 	Mirrors  []*pb.Member
+	Stores   int
 	Revision int64
+	// Unvouched says that the state may be an old one, and Unanswered that stores are yet to say.
+	Unvouched, Unanswered bool
 	// Complete says whether absence from Pins proves that a pin has ended. Nothing
 	// may be released or reclaimed without it.
 	Complete bool
@@ -28,13 +35,18 @@ type State struct {
 func (n *Node) State(ctx context.Context) (State, error) {
 	var state State
 	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
-		roster, restore, now := tx.Roster(), getRestore(tx), uptime(tx)
+		roster, restore, now, site, doubt := tx.Roster(), getRestore(tx), uptime(tx), n.getSite(tx), unvouched(tx)
 		state = State{
-			Head: getHead(tx), Catalogs: catalogs(roster), Mirrors: n.getSite(tx).Mirrors, Revision: tx.Revision(),
-			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh() && !unvouched(tx),
+			Site: getCustody(tx).KnownAs, Head: getHead(tx), Catalogs: catalogs(roster), Mirrors: site.Mirrors, Revision: revision(tx),
+			Stores: len(site.Stores), Unvouched: namesInDoubt(tx), Unanswered: doubt && !inEpoch(tx, answeredKey) && !newToSource(tx),
+			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh() && !doubt,
 		}
+		if restore.Seen > state.Head.Number {
+			state.Seen = restore.Seen
+		}
+		uses := maps.Collect(quorum.List[wrapperspb.UInt64Value](tx, usePrefix))
 		for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
-			pin.IdleSeconds = int64((now - renewed(tx, id)) / time.Second)
+			pin.IdleSeconds, pin.Use = int64(n.idle(now, renewed(tx, id))/time.Second), uses[id].GetValue()
 			state.Pins = append(state.Pins, pin)
 		}
 		return nil
@@ -44,7 +56,7 @@ func (n *Node) State(ctx context.Context) (State, error) {
 
 // Publish makes next the head if old still is, and otherwise fails with
 // ErrConflict. It succeeds if next is the head already. It only proposes the
-// snapshot and waits: the leader tells the stores, and then moves the head.
+// snapshot and waits: the leader moves the head once most stores know of it.
 func (n *Node) Publish(ctx context.Context, old, next tree.Snapshot) error {
 	proposed := false
 	return n.await(ctx, func(tx *quorum.Tx) (bool, error) {
@@ -66,12 +78,15 @@ func (n *Node) Publish(ctx context.Context, old, next tree.Snapshot) error {
 
 // advanceHead publishes the proposed snapshot, if it has that number. After a long
 // stop the old head must be pinned first.
-func advanceHead(tx *quorum.Tx, number uint64) {
-	if next := getNext(tx); next.Number == number && !stoppedLong(tx) {
-		tx.Put(headKey, pb.FromSnapshot(next))
-		tx.Delete(nextKey)
-		pinNextInDoubt(tx, next)
+func advanceHead(tx *quorum.Tx, number uint64) bool {
+	next := getNext(tx)
+	if next.Number != number || stoppedLong(tx) {
+		return false
 	}
+	tx.Put(headKey, pb.FromSnapshot(next))
+	tx.Delete(nextKey)
+	pinNextInDoubt(tx, next)
+	return true
 }
 
 func getNext(tx *quorum.Tx) tree.Snapshot {

@@ -33,10 +33,10 @@ func (n *Node) BeginMove(ctx context.Context, pins []*pb.Pin) (moving []*pb.Pin,
 	return moving, nil
 }
 
-// EndMove takes what BeginMove returned. The pins that have arrived get their next
-// hold as their hold, and the others give it up. A pin whose holds have changed
+// EndMove takes what BeginMove returned. If the pins have arrived they get their next
+// hold as their hold, and otherwise they give it up. A pin whose holds have changed
 // since is left alone: the source may have released what they were.
-func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, outcome func(*pb.Pin) (arrived, lostFiles bool)) error {
+func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error {
 	for some := range slices.Chunk(moving, batch) {
 		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 			for _, begun := range some {
@@ -44,16 +44,10 @@ func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, outcome func(*pb.P
 				if pin == nil || pin.Hold != begun.Hold || pin.NextHold != begun.NextHold {
 					continue
 				}
-				switch arrived, lostFiles := outcome(begun); {
-				case !arrived:
-				case pin.Hold > pin.Snapshot.GetNumber():
-					pin.Hold, pin.LostFiles = pin.NextHold, pin.LostFiles || lostFiles
-				case lostFiles && !pin.LostFiles:
-					// The source may only have lost sight of the snapshot, so the pin goes on
-					// claiming it. It moves if the source finds it, and asks again.
-					pin.LostFiles = true
-				default:
-					pin.Hold, pin.LostFiles = pin.NextHold, lostFiles
+				if arrived {
+					// A pin that leaves its own snapshot with all of its files has lost none after all.
+					pin.LostFiles = lostFiles || pin.LostFiles && pin.Hold > pin.Snapshot.GetNumber()
+					pin.Hold = pin.NextHold
 				}
 				pin.NextHold = 0
 				tx.Put(pinPrefix+pin.Id, pin)

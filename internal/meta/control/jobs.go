@@ -35,13 +35,43 @@ func tiedPin(tx *quorum.Tx, id string, request *pb.PinRequest) (*pb.Pin, error) 
 	return pin, nil
 }
 
+// dropNamesakes unties the earlier jobs that had the id of the request's, and ends their own
+// pin. It reports whether that has freed the name which the request asks for.
+func dropNamesakes(tx *quorum.Tx, request *pb.PinRequest) (freed bool, err error) {
+	own, submitted := pb.SplitJob(request.Job)
+	if submitted == 0 {
+		return false, nil
+	}
+	ties := map[string]string{own: idOfJob(tx, own)}
+	for submission, id := range quorum.List[wrapperspb.StringValue](tx, jobPrefix+own+"+") {
+		ties[own+"+"+submission] = id.Value
+	}
+	for job, id := range ties {
+		if _, other := pb.SplitJob(job); other > submitted {
+			return false, status.Errorf(codes.FailedPrecondition, "a later job has the id of job %s; submit it again", own)
+		} else if id != "" {
+			tx.Delete(jobPrefix + job)
+		}
+		if pin := getPin(tx, id); pin != nil && pin.Name == own {
+			end(tx, pin, false)
+			freed = request.Name == own
+		}
+	}
+	return freed, nil
+}
+
 // tie writes nothing for a job that is tied already.
 func tie(tx *quorum.Tx, request *pb.PinRequest, pin *pb.Pin) error {
 	if idOfJob(tx, request.Job) != "" {
 		return nil
 	}
-	tx.Put(jobPrefix+request.Job, wrapperspb.String(pin.Id))
+	putTie(tx, request.Job, pin.Id)
 	return admitJob(tx, request.Owner.GetUid())
+}
+
+func putTie(tx *quorum.Tx, job, id string) {
+	tx.Put(jobPrefix+job, wrapperspb.String(id))
+	markUnwitnessed(tx, jobPrefix+job)
 }
 
 func (s service) Jobs(ctx context.Context, _ *pb.Empty) (*pb.JobsReply, error) {

@@ -62,3 +62,23 @@ func TestStepsThatRaceGetOnePin(t *testing.T) {
 		require.Equal(t, pins[0].Id, <-granted)
 	}
 }
+
+func TestAJobWithAnEarlierOnesIdGetsItsOwnPin(t *testing.T) {
+	t.Parallel()
+	n := newCluster(t, 1, time.Hour).nodes[0]
+	own := pb.SlurmPrefixOf(alice.Uid) + "kestrel/1"
+	start := func(submission uint64) (*pb.PinReply, error) {
+		return n.tryPin(&pb.PinRequest{Name: own, Job: pb.JobOf(own, submission)})
+	}
+	for i, submission := range []uint64{0, 100, 200} {
+		n.publish(uint64(i+1), uint64(i+2))
+		for range 2 {
+			reply, err := start(submission)
+			require.NoError(t, err)
+			require.EqualValues(t, i+2, reply.Pin.Snapshot.Number)
+		}
+		require.Len(t, n.pins().Pins, 1)
+	}
+	_, err := start(100)
+	requireRefusal(t, err, codes.FailedPrecondition, "a later job")
+}

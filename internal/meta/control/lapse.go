@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,8 +25,11 @@ const (
 
 	// The pins of `farsnap shell` outlast the shell only by the site's idle limit,
 	// which must leave room for a few renewals.
-	shellPrefix  = "shell-"
 	minIdleLimit = 2 * time.Minute
+
+	// Agents and Slurm's sweep renew a pin in use every 30 s, or four times a lifetime. One
+	// that has missed two renewals is taken to be out of use.
+	maxRenewalGap = time.Minute
 
 	rememberedLifetimes = 7 // how long an ended pin is remembered
 	maxRemembered       = 100_000
@@ -44,7 +46,7 @@ func tick(lifetime time.Duration) time.Duration { return min(lifetime/ticksPerLi
 // by a tick, since a renewal is stamped with a reading that may be a tick old.
 func (n *Node) allowance(pin *pb.Pin) time.Duration {
 	lifetime, idleLimit := time.Duration(n.settings.PinLifetime), time.Duration(n.settings.IdleLimit)
-	if idleLimit > 0 && strings.HasPrefix(pin.Name, shellPrefix) {
+	if idleLimit > 0 && (pin.Shell || len(pin.Site) == 0 && pb.IsShellName(pin.Name)) {
 		return min(lifetime, max(idleLimit, minIdleLimit))
 	}
 	return lifetime
@@ -62,6 +64,16 @@ func uptime(tx *quorum.Tx) time.Duration { return time.Duration(getInt(tx, uptim
 
 func renewed(tx *quorum.Tx, id string) time.Duration {
 	return time.Duration(getInt(tx, renewPrefix+id))
+}
+
+// idle is the least time that has passed since a renewal, whose stamp may have been a tick old.
+func (n *Node) idle(now, stamp time.Duration) time.Duration {
+	return max(0, now-stamp-tick(time.Duration(n.settings.PinLifetime)))
+}
+
+// unrenewedFor reports that a pin is out of use, and has been for that long.
+func (n *Node) unrenewedFor(tx *quorum.Tx, id string, limit time.Duration) bool {
+	return n.idle(uptime(tx), renewed(tx, id)) >= max(limit, min(maxRenewalGap, time.Duration(n.settings.PinLifetime)/2))
 }
 
 // renew writes at most once a tick for a pin, however many workers share it.
@@ -82,6 +94,7 @@ func (n *Node) keepTime(ctx context.Context) {
 				now = next
 				putInt(tx, uptimeKey, int64(now))
 			}
+			takeOrigin(tx)
 			n.editSite(tx, n.applySettings)
 			n.tendRestore(tx)
 			return nil
@@ -151,7 +164,7 @@ func (n *Node) forget(ctx context.Context, lifetime time.Duration) error {
 				forgotten = max(forgotten, r.Revision)
 				tx.Delete(endedPrefix + r.id)
 				if r.Name != "" && idAt(tx, commonNamePrefix+r.Name) == r.id {
-					tx.Delete(commonNamePrefix + r.Name)
+					putNamed(tx, commonNamePrefix+r.Name, nil)
 				}
 			}
 			putInt(tx, forgottenKey, forgotten)

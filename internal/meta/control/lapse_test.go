@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,10 +13,23 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 )
+
+// keepRenewing does as an agent does, however long the test's other calls take.
+func (n *testNode) keepRenewing(pin *pb.Pin) (stop func()) {
+	ctx, cancel := context.WithCancel(n.c.ctx)
+	done := n.c.begin(func() error {
+		for ok := true; ok; ok = monitor.Sleep(ctx, 20*time.Millisecond) {
+			_, _ = n.rpc.Renew(ctx, &pb.RenewRequest{Pins: []*pb.Pin{pin}})
+		}
+		return nil
+	})
+	return func() { cancel(); <-done }
+}
 
 func TestUnrenewedPinLapsesAndIsForgotten(t *testing.T) {
 	t.Parallel()
@@ -23,6 +37,7 @@ func TestUnrenewedPinLapsesAndIsForgotten(t *testing.T) {
 	c := newCluster(t, 1, lifetime)
 	n := c.nodes[0]
 	kept := n.pin("kept")
+	defer n.keepRenewing(kept)()
 	start := time.Now()
 	left := n.pin("left")
 	c.eventually(func(t *assert.CollectT) {
@@ -49,7 +64,10 @@ func TestShellPinsLapseAtTheIdleLimit(t *testing.T) {
 	c.start(c.nodes...)
 	n := c.nodes[0]
 	n.publish(0, 1)
-	job, shell := n.pin("job"), n.pin("shell-alice-1")
+	job := n.pin("shell-202701071200") // A user may choose any name.
+	reply, err := n.tryPin(&pb.PinRequest{Name: "shell-0123456789ab", Shell: true})
+	require.NoError(t, err)
+	shell := reply.Pin
 	liveAfter := func(up time.Duration) []string {
 		require.NoError(t, settle(func() error {
 			return n.member.Do(c.ctx, func(tx *quorum.Tx) error { putInt(tx, uptimeKey, int64(up)); return nil })
@@ -156,11 +174,11 @@ func TestRestoredDestination(t *testing.T) {
 			require.Contains(t, b.Report(c.ctx).String(), "has seen 2")
 
 			require.Empty(t, a.renew(pin))
+			defer a.keepRenewing(pin)()
 			require.Equal(t, pin.Id, b.pin("job").Id, "joining is allowed meanwhile")
 			a.publish(1, 3)
 			require.EqualValues(t, 3, b.pin("new").Snapshot.Number)
 			c.eventually(func(t *assert.CollectT) {
-				a.renew(pin)
 				assert.True(t, b.pins().Complete)
 			})
 			require.Greater(t, time.Since(shown), lifetime)

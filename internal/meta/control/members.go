@@ -84,15 +84,20 @@ func (s service) Enrol(ctx context.Context, store *pb.Member) (*pb.Site, error) 
 		site = s.n.getSite(tx)
 		i, listed := findStore(site, store.Name)
 		switch {
-		case listed && site.Stores[i].Address == store.Address:
+		case listed && site.Stores[i].Address == store.Address && (site.Stores[i].Retiring || !store.Retiring):
 			return true, nil
+		case store.Retiring && slices.Contains(site.Retired, store.Name):
+			return true, nil // It has left, and has yet to hear of that.
 		case listed:
-			s.n.editSite(tx, func(site *pb.Site) { site.Stores[i].Address = store.Address })
+			s.n.editSite(tx, func(site *pb.Site) {
+				site.Stores[i].Address, site.Stores[i].Retiring = store.Address, site.Stores[i].Retiring || store.Retiring
+			})
 		case len(site.Stores) >= wire.MaxStores:
 			return false, status.Errorf(codes.ResourceExhausted, "the site has %d stores, which is the limit; retire one first", wire.MaxStores)
 		default:
 			s.n.editSite(tx, func(site *pb.Site) {
-				site.Stores = slices.Insert(site.Stores, i, &pb.Member{Name: store.Name, Address: store.Address})
+				site.Retired = slices.DeleteFunc(site.Retired, func(name string) bool { return name == store.Name })
+				site.Stores = slices.Insert(site.Stores, i, &pb.Member{Name: store.Name, Address: store.Address, Retiring: store.Retiring})
 			})
 		}
 		return false, nil // the next round reads the site back
@@ -117,27 +122,52 @@ func (s service) Retire(ctx context.Context, request *pb.RetireRequest) (_ *pb.E
 			slog.Info("a node was retired", "node", request.Name, "gone", request.Gone, "by", wire.Asker(ctx), "certificate", certificateName(ctx))
 		}
 	}()
-	retireStore := func(tx *quorum.Tx, wasCatalog bool) error {
+	if request.Gone && certificateName(ctx) == request.Name {
+		if err := s.n.awaitHandedOver(ctx, request.Name); err != nil {
+			return nil, err
+		}
+	}
+	retireStore := func(tx *quorum.Tx, voted, mirrored bool) error {
+		// A transaction doesn't read its own writes, so this repeats what retireMirror has done.
+		edit := func(change func(*pb.Site)) {
+			s.n.editSite(tx, func(site *pb.Site) {
+				if change(site); mirrored {
+					site.Mirrors = withoutMember(site.Mirrors, &pb.Member{Name: request.Name})
+				}
+			})
+		}
+		if request.Gone {
+			dropVoter(tx, request.Name)
+		}
 		site := s.n.storedSite(tx)
 		i, listed := findStore(site, request.Name)
 		heir := func(m *pb.Member) bool { return m.Name != request.Name && !m.Retiring }
 		switch {
-		case !listed && !wasCatalog && !request.Gone: // with Gone, this may be a repeat
+		case !listed && !voted && !mirrored && !request.Gone: // with Gone, this may be a repeat
 			return status.Errorf(codes.NotFound, "the site has no node named %q; `farsnap status` lists them", request.Name)
-		case !listed:
 		case request.Gone:
-			s.n.editSite(tx, func(site *pb.Site) { site.Stores = slices.Delete(site.Stores, i, i+1) })
+			edit(func(site *pb.Site) {
+				site.Stores = slices.DeleteFunc(site.Stores, func(m *pb.Member) bool { return m.Name == request.Name })
+				// A store that is down now, or has outlived the catalog nodes' state, would go on waiting for this one.
+				if !slices.Contains(site.Retired, request.Name) {
+					site.Retired = append(site.Retired[max(len(site.Retired)-wire.MaxStores+1, 0):], request.Name)
+				}
+			})
+		case !listed:
 		case !slices.ContainsFunc(site.Stores, heir):
 			return status.Errorf(codes.FailedPrecondition, "no other store could take over from %q; add one first", request.Name)
 		default:
-			s.n.editSite(tx, func(site *pb.Site) { site.Stores[i].Retiring = true })
+			edit(func(site *pb.Site) { site.Stores[i].Retiring = true })
 		}
 		return nil
 	}
 	if pki.HasRole(wire.Caller(ctx), pki.Catalog) {
 		return &pb.Empty{}, s.n.member.Retire(ctx, request.Name, request.Gone, func(tx *quorum.Tx, voted bool) error {
 			mirrored := s.n.retireMirror(tx, request.Name)
-			return retireStore(tx, voted || mirrored)
+			if err := retireStore(tx, voted, mirrored); err != nil || request.Gone {
+				return err
+			}
+			return s.n.checkHeirs(tx, request.Name)
 		})
 	}
 	if err := mayActFor(ctx, request.Name); err != nil {
@@ -147,6 +177,6 @@ func (s service) Retire(ctx context.Context, request *pb.RetireRequest) (_ *pb.E
 		if slices.ContainsFunc(tx.Roster().Seats, func(seat *pb.Seat) bool { return seat.Name == request.Name }) {
 			return status.Errorf(codes.PermissionDenied, "%q is a catalog node; run this on a catalog node", request.Name)
 		}
-		return retireStore(tx, false)
+		return retireStore(tx, false, false)
 	})
 }

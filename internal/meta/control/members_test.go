@@ -101,8 +101,8 @@ func TestStoresEnrolAndRetire(t *testing.T) {
 	n.enrol("s3", "127.0.0.1:3")
 	operator := c.connect(pki.Catalog)
 	c.eventually(func(t *assert.CollectT) { assert.Len(t, operator.Latest().GetStores(), 3) })
-	require.ErrorContains(t, Retire(c.ctx, operator, []string{"s2", "s9"}, true), `no node named "s9"`)
-	require.NoError(t, Retire(c.ctx, operator, []string{"s2"}, false))
+	require.ErrorContains(t, Retire(c.ctx, operator, []string{"s2", "s9"}, true, hang, nil), `no node named "s9"`)
+	require.NoError(t, Retire(c.ctx, operator, []string{"s2"}, false, hang, nil))
 	moved := n.enrol("s2", "127.0.0.1:22")
 	require.Greater(t, moved.Revision, first.Revision)
 	require.Equal(t, "127.0.0.1:22", moved.Stores[1].Address)
@@ -111,11 +111,10 @@ func TestStoresEnrolAndRetire(t *testing.T) {
 	var said []string
 	require.NoError(t, AwaitRetired(c.ctx, operator, []string{"s2"}, func(line string) {
 		said = append(said, line)
-		_, err := retry(c.ctx, n.asStore("s2").Retire, &pb.RetireRequest{Name: "s2", Gone: true})
-		require.NoError(t, err)
+		require.NoError(t, n.retire("s2", true)) // No store is here to record that it has no vote, so the operator gives it up.
 	}))
 	require.Len(t, said, 2)
-	require.NoError(t, Retire(c.ctx, operator, []string{"s3"}, true))
+	require.NoError(t, Retire(c.ctx, operator, []string{"s3"}, true, hang, nil))
 	require.Equal(t, []string{"s1"}, names(n.enrol("s1", "127.0.0.1:1").Stores))
 }
 
@@ -132,12 +131,15 @@ func TestSiteIsKnownWithoutAMajority(t *testing.T) {
 	require.NoError(t, err)
 	got, err := stream.Recv()
 	require.NoError(t, err)
+	want.Unconfirmed = true
 	require.Equal(t, want.String(), got.String())
 	require.False(t, n.Report(c.ctx).Available)
 
 	c.start(c.nodes[0], c.nodes[2])
-	got, err = stream.Recv()
-	require.NoError(t, err)
+	for got.Unconfirmed {
+		got, err = stream.Recv()
+		require.NoError(t, err)
+	}
 	require.Greater(t, got.Revision, want.Revision, "agents renew when it changes, so it must at each founding")
 }
 

@@ -22,6 +22,9 @@ import (
 // maxNames bounds the names of all users together.
 const maxNames = 200_000
 
+// maxNameKeyBytes is over the length of any name's key.
+const maxNameKeyBytes = 256
+
 func isSlurmName(name string) bool { return strings.HasPrefix(name, pb.SlurmPrefix) }
 
 func nameKey(uid uint32, name string) string {
@@ -31,11 +34,22 @@ func nameKey(uid uint32, name string) string {
 	return fmt.Sprintf("%s%d/%s", userNamePrefix, uid, name)
 }
 
-func idAt(tx *quorum.Tx, key string) string {
+func getNamed(tx *quorum.Tx, key string) *pb.NamedPin {
 	named := &pb.NamedPin{}
 	tx.Get(key, named)
-	return named.Id
+	return named
 }
+
+// putNamed forgets the name if named is nil.
+func putNamed(tx *quorum.Tx, key string, named *pb.NamedPin) {
+	if markUnwitnessed(tx, key); named == nil {
+		tx.Delete(key)
+	} else {
+		tx.Put(key, named)
+	}
+}
+
+func idAt(tx *quorum.Tx, key string) string { return getNamed(tx, key).Id }
 
 // idOfName returns the id of the pin, live or ended, to which a user's name leads, or "".
 func idOfName(tx *quorum.Tx, uid uint32, name string) string {
@@ -62,12 +76,31 @@ func findNamed(tx *quorum.Tx, full string, caller uint32) (id string, live *pb.P
 	return id, nil
 }
 
+// namesInDoubt reports that a name may have a pin which the state lacks. Wiped nodes
+// can't tell that they were until somebody has answered.
+func namesInDoubt(tx *quorum.Tx) bool {
+	return unvouched(tx) || getHead(tx).Number == 0 && getInt(tx, heardKey) == 0
+}
+
+func (s service) Find(ctx context.Context, request *pb.FindRequest) (*pb.NameState, error) {
+	_, name := pb.SplitName(request.Name, request.Uid)
+	if err := checkName(name); err != nil {
+		return nil, err
+	}
+	state := &pb.NameState{}
+	return state, s.n.await(ctx, func(tx *quorum.Tx) (bool, error) {
+		id, pin := findNamed(tx, request.Name, request.Uid)
+		state.Id, state.Live, state.Changed = id, pin != nil, pin.GetChanged()
+		return !namesInDoubt(tx), nil
+	})
+}
+
 // setName makes a pin's name lead to it.
 func setName(tx *quorum.Tx, pin *pb.Pin) {
 	named := &pb.NamedPin{Id: pin.Id, Revision: pin.Revision}
-	tx.Put(nameKey(pin.Owner.GetUid(), pin.Name), named)
+	putNamed(tx, nameKey(pin.Owner.GetUid(), pin.Name), named)
 	if pin.SiteWide() {
-		tx.Put(commonNamePrefix+pin.Name, named)
+		putNamed(tx, commonNamePrefix+pin.Name, named)
 	}
 }
 
@@ -75,9 +108,9 @@ func setName(tx *quorum.Tx, pin *pb.Pin) {
 func restoreName(tx *quorum.Tx, pin *pb.Pin) {
 	key := nameKey(pin.Owner.GetUid(), pin.Name)
 	if pin.Replaces == "" || isSlurmName(pin.Name) && getEnded(tx, pin.Replaces) == nil {
-		tx.Delete(key)
+		putNamed(tx, key, nil)
 	} else {
-		tx.Put(key, &pb.NamedPin{Id: pin.Replaces, Revision: pin.Revision})
+		putNamed(tx, key, &pb.NamedPin{Id: pin.Replaces, Revision: pin.Revision})
 	}
 }
 
@@ -120,7 +153,7 @@ func (n *Node) trimNames(ctx context.Context, limit int) error {
 		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 			for _, e := range entries {
 				if idAt(tx, e.key) == e.Id { // or else it has started afresh since
-					tx.Delete(e.key)
+					putNamed(tx, e.key, nil)
 				}
 			}
 			return nil

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -26,16 +25,16 @@ func TestAfterARestoreANameWaitsForTheAgents(t *testing.T) {
 			c.start(n)
 			lost := n.pin("job")
 			spoil()
+			started := time.Now()
 			c.start(n)
 			require.NoError(t, settle(func() error { return n.Hear(c.ctx, 1, nil) }))
 			n.publish(head, 2)
-			n.addStores(1)
-
-			ctx, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)
-			defer cancel()
-			_, err := n.rpc.Pin(ctx, &pb.PinRequest{Id: "early", Name: "job", Owner: alice})
-			require.Error(t, err)
+			n.enrolAll(c.newStores(1)...)
 			require.Empty(t, n.renew(lost))
+			n.sourceAgrees()
+
+			n.pin("other")
+			require.GreaterOrEqual(t, time.Since(started), 5*time.Second, "a name was given out before the agents could call")
 			require.Equal(t, lost.Id, n.pin("job").Id)
 		})
 	}

@@ -21,26 +21,35 @@ import (
 
 // The keys of the state. docs/formats/control.md gives their values.
 const (
-	headKey      = "head"
-	siteKey      = "site"
-	restoreKey   = "restore"
-	heardKey     = "heard"
-	vouchedKey   = "vouched"
-	agreedKey    = "agreed"
-	nextKey      = "next"
-	pinPrefix    = "pin/"
-	recalledKey  = quorum.Quiet + "recalled"
-	uptimeKey    = quorum.Quiet + "uptime"
-	aliveKey     = quorum.Quiet + "alive"
-	doubtKey     = quorum.Quiet + "doubt"
-	forgottenKey = quorum.Quiet + "forgotten"
-	renewPrefix  = quorum.Quiet + "renewed/"
-	endedPrefix  = quorum.Quiet + "ended/"
-	jobPrefix    = quorum.Quiet + "job/"
+	idKey         = "id"
+	headKey       = "head"
+	siteKey       = "site"
+	restoreKey    = "restore"
+	heardKey      = "heard"
+	vouchedKey    = "vouched"
+	agreedKey     = "agreed"
+	nextKey       = "next"
+	pinPrefix     = "pin/"
+	answeredKey   = "answered"
+	custodyKey    = quorum.Quiet + "custody"
+	keeperKey     = quorum.Quiet + "keeper"
+	waitKey       = quorum.Quiet + "wait"
+	expectedKey   = quorum.Quiet + "expected"
+	uptimeKey     = quorum.Quiet + "uptime"
+	aliveKey      = quorum.Quiet + "alive"
+	stopJudgedKey = quorum.Quiet + "stopjudged"
+	leadKey       = quorum.Quiet + "lead"
+	doubtKey      = quorum.Quiet + "doubt"
+	forgottenKey  = quorum.Quiet + "forgotten"
+	renewPrefix   = quorum.Quiet + "renewed/"
+	endedPrefix   = quorum.Quiet + "ended/"
+	usePrefix     = quorum.Quiet + "use/"
+	jobPrefix     = quorum.Quiet + "job/"
 
-	commonNamePrefix = quorum.Quiet + "name/"
-	userNamePrefix   = quorum.Quiet + "username/"
-	ownedPrefix      = quorum.Quiet + "owned/"
+	unwitnessedPrefix = "unwitnessed/"
+	commonNamePrefix  = quorum.Quiet + "name/"
+	userNamePrefix    = quorum.Quiet + "username/"
+	ownedPrefix       = quorum.Quiet + "owned/"
 )
 
 // ErrConflict means that the state was not what the caller expected. Read it
@@ -56,6 +65,7 @@ type Node struct {
 	site     *siteCopy
 	granting *semaphore.Weighted
 	source   atomic.Pointer[pb.SourceNews]
+	trees    atomic.Pointer[Trees]
 	workers  workers
 	cancel   context.CancelFunc
 	done     sync.WaitGroup
@@ -75,10 +85,12 @@ func Start(ctx context.Context, cfg *config.Config, id *wire.Identity) (*Node, e
 	}
 	n := &Node{id: id, member: member, settings: cfg.Destination, site: site, granting: semaphore.NewWeighted(maxGranting)}
 	ctx, n.cancel = context.WithCancel(ctx)
+	saved := n.Site()
+	n.done.Go(func() { site.keep(ctx, saved) })
 	n.done.Go(func() { n.followSite(ctx) })
 	n.done.Go(func() { n.Lead(ctx, n.keepTime) })
 	n.done.Go(func() { n.Lead(ctx, n.keepAlive) })
-	n.done.Go(func() { n.Lead(ctx, n.tendWitnesses) })
+	n.done.Go(func() { n.Lead(ctx, n.keepWitnesses) })
 	return n, nil
 }
 
@@ -87,7 +99,7 @@ func (n *Node) Register(server *wire.Server) {
 	n.member.Register(server)
 	site := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
 	server.Register(&pb.Control_ServiceDesc, service{n: n}, wire.Access{
-		"Pin": site, "Renew": site, "Unpin": site, "Pins": site, "Head": site, "WatchSite": site,
+		"Pin": site, "Renew": site, "Unpin": site, "Find": site, "Pins": site, "Head": site, "WatchSite": site,
 		"Jobs": {pki.Worker, pki.Catalog}, "Untie": {pki.Worker, pki.Catalog}, "Workers": {pki.Store, pki.Catalog},
 		"Enrol": {pki.Store}, "Retire": {pki.Store, pki.Catalog}, "Dismiss": {pki.Catalog}, "EnrolMirror": {pki.Catalog},
 	})
@@ -120,6 +132,9 @@ func (n *Node) Lead(ctx context.Context, fn func(context.Context)) {
 		cancel()
 	}
 }
+
+// HandOver asks another catalog node to lead in this one's place.
+func (n *Node) HandOver(ctx context.Context, to string) error { return n.member.HandOver(ctx, to) }
 
 // awaitLeading reports whether ctx outlasted the wait.
 func (n *Node) awaitLeading(ctx context.Context, leading bool) bool {

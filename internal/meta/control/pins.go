@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
@@ -34,7 +36,7 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 	var pin *pb.Pin
 	var reshared bool
 	err := s.n.awaitWithin(ctx, s.n.granting, func(tx *quorum.Tx) (_ bool, err error) {
-		if request.Name != "" && unvouched(tx) {
+		if request.Name != "" && namesInDoubt(tx) {
 			return false, nil
 		}
 		if pin, err = findPin(tx, request); pin != nil {
@@ -50,6 +52,11 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 	if err != nil {
 		return nil, err
 	}
+	if pin.Name != "" {
+		if err := s.n.awaitWitnessed(ctx, nameKey(pin.Owner.GetUid(), pin.Name), jobPrefix+request.Job); err != nil {
+			return nil, err
+		}
+	}
 	created := pin.Id == request.Id
 	if created {
 		logPin(ctx, "a pin was made", pin, request.Owner)
@@ -64,6 +71,9 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 func findPin(tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
 	if id := idOfJob(tx, request.Job); id != "" {
 		return tiedPin(tx, id, request)
+	}
+	if freed, err := dropNamesakes(tx, request); freed || err != nil {
+		return nil, err
 	}
 	caller := request.Owner.GetUid()
 	owner, name := pb.SplitName(request.Name, caller)
@@ -87,6 +97,8 @@ func findPin(tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
 		return nil, status.Errorf(codes.PermissionDenied, "permission denied: uid %d has no live pin named %q, and only they can make it; see `farsnap pins`", owner, name)
 	case request.JoinOnly:
 		return nil, status.Errorf(codes.NotFound, "no live pin is named %q; make it with `farsnap pin`, or see `farsnap pins`", request.Name)
+	case id != "" && request.Afresh && request.Seen != nil && (request.Seen.Live || request.Seen.Id != id):
+		return nil, errLate
 	case id == "" || request.Afresh:
 		return nil, nil
 	}
@@ -99,7 +111,7 @@ func howItEnded(tx *quorum.Tx, id string) string {
 	case getPin(tx, id) != nil:
 		return "was open to all users, and is now its owner's"
 	case ended == nil:
-		return "ended long ago"
+		return "ended long ago, or before a restore"
 	case ended.Lapsed:
 		return "lapsed because nothing renewed it"
 	}
@@ -133,33 +145,48 @@ func join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshared bool, er
 		}
 	}
 	renew(tx, pin.Id)
-	if len(pin.Subtree) > 0 && !pin.JoinedByOther && caller != owner {
-		pin.JoinedByOther = true
+	if pin.Id == request.Id {
+		return false, nil
+	}
+	if request.Afresh || request.Job != "" && !tied {
+		tx.Put(usePrefix+pin.Id, wrapperspb.UInt64(rand.Uint64())) // Not a count, so that jobs which start together don't conflict.
+	}
+	if len(pin.Subtree) > 0 && !pin.Joined {
+		pin.Joined = true
 		tx.Put(pinPrefix+pin.Id, pin)
 	}
-	if reshared = request.Sharing != pb.Sharing_SHARING_UNSET && request.Sharing != pin.Sharing; reshared {
-		pin.Sharing = request.Sharing
-		addPin(tx, pin, true)
+	if request.Sharing == pb.Sharing_SHARING_UNSET {
+		return false, nil
 	}
+	if seen := request.Seen; seen != nil && (seen.Id != pin.Id || seen.Changed != pin.Changed) {
+		return false, errLate
+	}
+	// It counts as a change even if the sharing is so already, which stops an earlier call that is still on its way.
+	reshared, pin.Sharing, pin.Changed = request.Sharing != pin.Sharing, request.Sharing, revision(tx)
+	addPin(tx, pin, true)
 	return reshared, nil
 }
+
+// errLate goes to nobody if the caller has moved on. One that still waits looks again.
+var errLate = status.Error(codes.Aborted, "the pin has changed since this call looked at it; call again")
 
 // newPin pins the head, or returns nil if the caller must wait for a newer one.
 // The transaction got the head, so it commits only if that is still the head.
 func (n *Node) newPin(ctx context.Context, tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
-	head := getHead(tx)
+	head, site := getHead(tx), origin(tx)
 	if dismissed(tx, request.AtLeast) {
 		return nil, status.Errorf(codes.FailedPrecondition, "this worker remembers snapshot %d, which the operator has dismissed; "+
 			"stop the agent, delete pins/high-water.json from agent.dir, and start it again", request.AtLeast)
 	}
-	if !n.witness(tx, request.AtLeast, callerName(ctx), false) || head.Number == 0 || unvouched(tx) {
+	if !n.witness(tx, request.AtLeast, callerName(ctx), false) || head.Number == 0 || len(site) == 0 || unvouched(tx) || unwitnessed(tx, headKey) {
 		return nil, nil
 	}
 	if err := checkAge(request, pb.FromSnapshot(head), "the destination has none newer, and `farsnap status` shows why"); err != nil {
 		return nil, err
 	}
 	uid, name := pb.SplitName(request.Name, request.Owner.GetUid())
-	if err := admitPin(tx, uid, request.Job != "" && request.Job == name); err != nil {
+	own, _ := pb.SplitJob(request.Job)
+	if err := admitPin(tx, uid, own != "" && own == name); err != nil {
 		return nil, err
 	}
 	owner := request.Owner
@@ -168,8 +195,8 @@ func (n *Node) newPin(ctx context.Context, tx *quorum.Tx, request *pb.PinRequest
 	}
 	pin := &pb.Pin{
 		Id: request.Id, Name: name, Snapshot: pb.FromSnapshot(head), Subtree: request.Subtree, Owner: owner,
-		CreatedUnix: time.Now().Unix(), Hold: head.Number, Revision: tx.Revision(), Replaces: idOfName(tx, uid, name),
-		Sharing: cmp.Or(request.Sharing, pb.Sharing_SHARING_PRIVATE), Store: storeOf(ctx),
+		CreatedUnix: time.Now().Unix(), Hold: head.Number, Revision: revision(tx), Replaces: idOfName(tx, uid, name),
+		Sharing: cmp.Or(request.Sharing, pb.Sharing_SHARING_PRIVATE), Store: storeOf(ctx), Site: site, Changed: revision(tx), Shell: request.Shell,
 	}
 	addPin(tx, pin, true)
 	return pin, nil
@@ -208,6 +235,10 @@ func (n *Node) renewPins(ctx context.Context, pins []*pb.Pin, seen uint64) (ende
 					renew(tx, pin.Id)
 				case hasEnded(tx, pin.Id, pin.Revision):
 					ended = append(ended, pin.Id)
+				case nameOutlived(tx, pin):
+					if !unvouched(tx) { // Till then a later copy may bring it back.
+						ended = append(ended, pin.Id)
+					}
 				case storeOf(ctx) != "" && pin.Name != "": // Taking it back could end another.
 				default:
 					takeBack(tx, pin)
@@ -226,7 +257,7 @@ func (s service) Pins(ctx context.Context, _ *pb.Empty) (*pb.PinsReply, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &pb.PinsReply{Pins: state.Pins, Revision: state.Revision, Head: pb.FromSnapshot(state.Head), Complete: state.Complete}, nil
+	return &pb.PinsReply{Pins: state.Pins, Revision: state.Revision, Head: pb.FromSnapshot(state.Head), Complete: state.Complete, Unvouched: state.Unvouched}, nil
 }
 
 func getPin(tx *quorum.Tx, id string) *pb.Pin {

@@ -90,7 +90,7 @@ func TestLifeOfANamedPin(t *testing.T) {
 	joined, err := n.tryPin(&pb.PinRequest{Name: "@1001/job", Owner: bob, AtLeast: 2, Afresh: true})
 	require.NoError(t, err)
 	require.False(t, joined.Created)
-	first.Pin.JoinedByOther = true
+	first.Pin.Joined = true
 	require.Equal(t, first.Pin.String(), joined.Pin.String())
 	_, err = n.tryPin(&pb.PinRequest{Name: "job", Subtree: []byte("other")})
 	requireRefusal(t, err, codes.FailedPrecondition, "--subtree")
@@ -237,7 +237,7 @@ func TestMovingAHold(t *testing.T) {
 		return moving
 	}
 	end := func(moving []*pb.Pin, arrived bool) {
-		require.NoError(t, settle(func() error { return n.EndMove(c.ctx, moving, func(*pb.Pin) (bool, bool) { return arrived, false }) }))
+		require.NoError(t, settle(func() error { return n.EndMove(c.ctx, moving, arrived, false) }))
 	}
 	holds := func() []uint64 { now := n.pins().Pins[0]; return []uint64{now.Hold, now.NextHold} }
 	require.Empty(t, begin(), "it is on the head")

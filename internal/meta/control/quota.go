@@ -26,7 +26,11 @@ const (
 	maxGranting = 128
 )
 
-func withinShare(own, total, room int) bool { return own < room-total }
+// withinShare gives the last eighth of the room out in small shares, or a dozen users could take it all.
+func withinShare(own, total, room int) bool {
+	free := room - total
+	return own < free && (free > room/8 || own*32 < free)
+}
 
 func ownedPrefixOf(uid uint32) string { return fmt.Sprintf("%s%d/", ownedPrefix, uid) }
 

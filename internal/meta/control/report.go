@@ -19,13 +19,15 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 		pins     int
 		restore  *pb.Restore
 		now      time.Duration
-		waiting  bool
+		waiting  *pb.Problem
 		lossy    []string // jobs
 		refusals []*pb.Problem
 	)
 	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 		head, pins, restore, now = pb.FromSnapshot(getHead(tx)), tx.Count(pinPrefix), getRestore(tx), uptime(tx)
-		waiting = unvouched(tx) && !tx.Young() && time.Since(tx.Founded()) > 2*witnessTimeout
+		if waiting = (&pb.Problem{}); !tx.Get(waitKey, waiting) {
+			waiting = nil
+		}
 		lossy = nil
 		for _, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
 			if pin.LostFiles && pin.Hold > pin.Snapshot.GetNumber() { // The source names the others.
@@ -52,9 +54,8 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 		problem(fmt.Sprintf("%d pins, such as %q, have lost files: their holds were broken before the stores had them", len(lossy), lossy[0]),
 			"restart those jobs on new pins if they fail, and end the old ones")
 	}
-	if waiting {
-		problem("the catalog nodes have all restarted, and too few stores answer to show whether from old disks; new jobs wait",
-			"start the stores, or run `farsnap retire --dead` on those whose disks are lost")
+	if waiting != nil {
+		report.Problems = append(report.Problems, waiting)
 	}
 	if restore.Seen > head.GetNumber() {
 		remedy := "let it reach the source; it catches up by itself"

@@ -10,23 +10,31 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 )
 
 const probeTimeout = 2 * time.Second
 
-// Retire is the operator's side of the call of that name.
-func Retire(ctx context.Context, s *site.Site, names []string, dead bool) error {
-	current, err := s.Current(ctx)
+var errNoAgreement = errors.New("the catalog nodes did not agree in time; see `farsnap status`")
+
+// Retire is the operator's side of the call of that name. The catalog nodes have the timeout
+// for each answer. While they say that it is too early, it says why, and asks again.
+func Retire(ctx context.Context, s *site.Site, names []string, dead bool, timeout time.Duration, progress func(string)) error {
+	limited, cancel := context.WithTimeoutCause(ctx, timeout, errNoAgreement)
+	defer cancel()
+	current, err := s.Current(limited)
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if member(current, name) == nil {
+		if member(current, name) == nil && (!dead || !isUnlisted(ctx, s, current, name)) {
 			return fmt.Errorf("the site has no node named %q; `farsnap status` lists them", name)
 		}
 	}
@@ -41,13 +49,35 @@ func Retire(ctx context.Context, s *site.Site, names []string, dead bool) error 
 	}
 	for _, name := range names {
 		group.Go(func() error {
-			if _, err := s.Control().Retire(wire.SayWhoAsks(ctx), &pb.RetireRequest{Name: name, Gone: dead}); err != nil {
-				return errors.New(status.Convert(err).Message())
+			for said := ""; ; monitor.Sleep(ctx, time.Second) {
+				limited, cancel := context.WithTimeoutCause(ctx, timeout, errNoAgreement)
+				_, err := s.Control().Retire(wire.SayWhoAsks(limited), &pb.RetireRequest{Name: name, Gone: dead})
+				cancel()
+				switch reason := status.Convert(err).Message(); {
+				case err == nil:
+					return nil
+				case ctx.Err() != nil:
+					return ctx.Err()
+				case status.Code(err) != codes.Aborted:
+					return errors.New(reason)
+				case reason != said:
+					said = reason
+					progress(reason)
+				}
 			}
-			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// isUnlisted reports whether some store remembers another of that name, which the site has forgotten.
+func isUnlisted(ctx context.Context, s *site.Site, current *pb.Site, name string) bool {
+	return slices.ContainsFunc(current.Stores, func(m *pb.Member) bool {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		report, _ := s.Store(m.Address).Status(ctx, &pb.Empty{})
+		return slices.Contains(report.GetUnlisted(), name)
+	})
 }
 
 // requireSilent refuses to give up a node that answers under its name, in any role.
@@ -55,27 +85,33 @@ func requireSilent(ctx context.Context, s *site.Site, current *pb.Site, names []
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var probes errgroup.Group
-	probe := func(members []*pb.Member, nameAt func(address string) string) {
+	probe := func(members []*pb.Member, role pki.Role, nameAt func(address string) (string, error)) {
 		for _, m := range members {
+			if !slices.Contains(names, m.Name) {
+				continue
+			}
 			probes.Go(func() error {
-				if slices.Contains(names, m.Name) && nameAt(m.Address) == m.Name {
+				switch name, err := nameAt(m.Address); {
+				case name == m.Name:
 					return fmt.Errorf("%q answers at %s, so it isn't dead; leave out --dead, or stop it first", m.Name, m.Address)
+				case status.Code(err) == codes.Unimplemented && s.Identity().NameAt(ctx, m.Address, role) == m.Name:
+					return fmt.Errorf("%q answers at %s, so it isn't dead, but it has another release or role; mend that, or stop it first", m.Name, m.Address)
 				}
 				return nil
 			})
 		}
 	}
-	probe(current.Stores, func(address string) string {
-		report, _ := s.Store(address).Status(ctx, &pb.Empty{})
-		return report.GetName()
+	probe(current.Stores, pki.Store, func(address string) (string, error) {
+		report, err := s.Store(address).Status(ctx, &pb.Empty{})
+		return report.GetName(), err
 	})
-	probe(current.Catalogs, func(address string) string {
-		standing, _ := pb.NewQuorumClient(s.CatalogNode(address)).Survey(ctx, &pb.Empty{})
-		return standing.GetSeat().GetName()
+	probe(current.Catalogs, pki.Catalog, func(address string) (string, error) {
+		standing, err := pb.NewQuorumClient(s.CatalogNode(address)).Survey(ctx, &pb.Empty{})
+		return standing.GetSeat().GetName(), err
 	})
-	probe(current.Mirrors, func(address string) string {
-		report, _ := pb.NewReplicaClient(s.CatalogNode(address)).Status(ctx, &pb.Empty{})
-		return report.GetNode()
+	probe(current.Mirrors, pki.Catalog, func(address string) (string, error) {
+		report, err := pb.NewReplicaClient(s.CatalogNode(address)).Status(ctx, &pb.Empty{})
+		return report.GetNode(), err
 	})
 	return probes.Wait()
 }
@@ -83,18 +119,25 @@ func requireSilent(ctx context.Context, s *site.Site, current *pb.Site, names []
 // AwaitRetired returns when the site no longer lists the nodes. Meanwhile it says
 // what holds them up, each thing once.
 func AwaitRetired(ctx context.Context, s *site.Site, names []string, progress func(string)) error {
-	said := map[string]bool{}
+	said, stores := map[string]bool{}, map[string]bool{}
 	for _, name := range names {
 		for {
 			current, err := s.Current(ctx)
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
-			m := member(current, name)
-			if m == nil {
+			for _, m := range current.Stores {
+				stores[m.Name] = true
+			}
+			var news []string
+			if m := member(current, name); m != nil {
+				news = handOverNews(ctx, s, m)
+			} else if stores[name] && !slices.Contains(current.Retired, name) {
+				news = []string{fmt.Sprintf("the catalog nodes have lost their list of stores; %q must enrol again before it can hand its data over", name)}
+			} else {
 				break
 			}
-			for _, line := range handOverNews(ctx, s, m) {
+			for _, line := range news {
 				if !said[line] {
 					said[line] = true
 					progress(line)

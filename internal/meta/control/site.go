@@ -16,7 +16,11 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-const siteFormat = 1
+const (
+	siteFormat = 1
+	// siteTrust is how long a copy counts as current. It outlasts an election.
+	siteTrust = 5 * time.Second
+)
 
 // siteCopy is this node's own copy of the site, with which readers find the
 // stores while there is no majority.
@@ -24,7 +28,8 @@ type siteCopy struct {
 	path string
 
 	mu      sync.Mutex
-	site    *pb.Site // immutable; nil if there is none yet
+	site    *pb.Site  // immutable; nil if there is none yet
+	read    time.Time // when a majority last confirmed it
 	changed chan struct{}
 }
 
@@ -43,18 +48,37 @@ func (c *siteCopy) get() (*pb.Site, <-chan struct{}) {
 	return c.site, c.changed
 }
 
-// set has one caller at a time.
 func (c *siteCopy) set(site *pb.Site) {
-	if old, _ := c.get(); proto.Equal(old, site) {
-		return
-	}
-	if err := durable.Save(c.path, siteFormat, site); err != nil {
-		slog.Warn("could not save the list of nodes; after a restart this node will need a majority to learn it", "error", err)
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	close(c.changed)
-	c.site, c.changed = site, make(chan struct{})
+	c.read = time.Now()
+	if !proto.Equal(c.site, site) {
+		close(c.changed)
+		c.site, c.changed = site, make(chan struct{})
+	}
+}
+
+func (c *siteCopy) fresh() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.read) < siteTrust
+}
+
+// keep saves each change. It runs by itself, since the disk may hang.
+func (c *siteCopy) keep(ctx context.Context, saved *pb.Site) {
+	for running := true; ; {
+		site, changed := c.get()
+		if site != saved {
+			if err := durable.Save(c.path, siteFormat, site); err != nil {
+				slog.Warn("could not save the list of nodes; after a restart this node will need a majority to learn it", "error", err)
+			}
+			saved = site
+		}
+		if !running {
+			return
+		}
+		running = pause(ctx, changed, time.Minute)
+	}
 }
 
 // Site returns this node's own copy, without waiting. It is nil until the node
@@ -75,7 +99,7 @@ func (n *Node) followSite(ctx context.Context) {
 		if n.member.Do(ctx, func(tx *quorum.Tx) error { site = n.getSite(tx); return nil }) == nil {
 			n.site.set(site)
 			pause(ctx, nil, followInterval)
-			pause(ctx, changed, time.Minute)
+			pause(ctx, changed, time.Second) // These reads also show that the node is in touch.
 		}
 	}
 }
@@ -83,16 +107,19 @@ func (n *Node) followSite(ctx context.Context) {
 func (s service) WatchSite(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.Site]) error {
 	defer s.n.workers.add(stream.Context())()
 	var sent *pb.Site
-	for waited := false; ; waited = true {
+	for waited, doubted := false, false; ; waited = true {
+		doubt := !s.n.site.fresh()
 		switch site, changed := s.n.site.get(); {
 		case s.n.member.Retired() || site == nil && waited:
 			return quorum.ErrUnavailable // another node knows better
-		case site != sent:
-			if err := stream.Send(site); err != nil {
+		case site != sent || site != nil && doubt != doubted:
+			message := proto.CloneOf(site)
+			message.Unconfirmed = doubt
+			if err := stream.Send(message); err != nil {
 				return err
 			}
-			sent = site
-		case !pause(stream.Context(), changed, quorum.CallTimeout):
+			sent, doubted = site, doubt
+		case !pause(stream.Context(), changed, time.Second):
 			return stream.Context().Err()
 		}
 	}

@@ -4,79 +4,105 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
 )
 
-func (s service) Unpin(ctx context.Context, request *pb.UnpinRequest) (*pb.Empty, error) {
+func (s service) Unpin(ctx context.Context, request *pb.UnpinRequest) (*pb.UnpinReply, error) {
 	if err := checkUnpin(request); err != nil {
 		return nil, err
 	}
-	if len(request.Ids) == 0 {
-		return &pb.Empty{}, s.n.unpin(ctx, request, func(tx *quorum.Tx) ([]*pb.Pin, error) { return findUnpinned(tx, request) })
+	reply, ids := &pb.UnpinReply{}, request.Ids
+	if len(ids) == 0 && request.Id != "" {
+		ids = []string{request.Id}
 	}
-	for ids := range slices.Chunk(request.Ids, batch) {
-		err := s.n.unpin(ctx, request, func(tx *quorum.Tx) (pins []*pb.Pin, _ error) {
-			for _, id := range ids {
-				if pin := getPin(tx, id); pin != nil {
-					pins = append(pins, pin)
-				}
-			}
-			return pins, nil
-		})
+	// The stores may know of a pin that the state lacks, and of a later one under a name.
+	if err := s.n.await(ctx, func(tx *quorum.Tx) (bool, error) {
+		if len(request.Ids) > 0 || request.Id != "" {
+			pin := getPin(tx, request.Id)
+			return !unvouched(tx) || pin != nil && pin.Name == "", nil
+		}
+		id, live := findNamed(tx, request.Name, request.Caller.Uid)
+		if ids = []string{id}; live == nil && getPin(tx, id) != nil {
+			ids = nil // It is another user's.
+		}
+		if id == "" && !namesInDoubt(tx) {
+			return false, status.Errorf(codes.NotFound, "there is no pin named %q; `farsnap pins` lists them, and another user's is @USER/NAME", request.Name)
+		}
+		return !namesInDoubt(tx), nil
+	}); err != nil {
+		return nil, err
+	}
+	var names []string
+	for some := range slices.Chunk(ids, batch) {
+		spared, changed, err := s.n.unpin(ctx, request, some)
 		if err != nil {
 			return nil, err
 		}
+		reply.Spared, names = append(reply.Spared, spared...), append(names, changed...)
 	}
-	return &pb.Empty{}, nil
+	return reply, s.n.awaitWitnessed(ctx, names...)
 }
 
-// findUnpinned returns the pin that a request names, if it is live.
-func findUnpinned(tx *quorum.Tx, request *pb.UnpinRequest) ([]*pb.Pin, error) {
-	id, pin := request.Id, getPin(tx, request.Id)
-	if id == "" {
-		id, pin = findNamed(tx, request.Name, request.Caller.Uid)
-	}
-	switch {
-	case pin != nil:
-		return []*pb.Pin{pin}, nil
-	case id == "":
-		return nil, status.Errorf(codes.NotFound, "there is no pin named %q; `farsnap pins` lists them, and another user's is @USER/NAME", request.Name)
-	case request.Id != "" && getEnded(tx, id) == nil:
-		end(tx, &pb.Pin{Id: id}, false) // the call that makes it may still be on its way
-	}
-	return nil, nil
-}
-
-// unpin ends all the pins that find returns, or none.
-func (n *Node) unpin(ctx context.Context, request *pb.UnpinRequest, find func(*quorum.Tx) ([]*pb.Pin, error)) error {
-	var pins []*pb.Pin
-	err := n.member.Do(ctx, func(tx *quorum.Tx) (err error) {
-		if pins, err = find(tx); err != nil {
-			return err
-		}
-		for _, pin := range pins {
+// unpin ends all of those pins that meet the request's conditions, or none. It returns the
+// ids of the others, and the keys of the names that have ended.
+func (n *Node) unpin(ctx context.Context, request *pb.UnpinRequest, ids []string) (spared, names []string, err error) {
+	var ended []*pb.Pin
+	err = n.member.Do(ctx, func(tx *quorum.Tx) error {
+		ended, spared, names = nil, nil, nil
+		for _, id := range ids {
+			pin := getPin(tx, id)
+			if pin == nil {
+				if record := getEnded(tx, id); record.GetName() != "" { // This may repeat the call that ended it.
+					names = append(names, nameKey(record.Uid, record.Name))
+				} else if record == nil && id == request.Id {
+					end(tx, &pb.Pin{Id: id}, false) // the call that makes it may still be on its way
+				}
+				continue
+			}
 			if err := mayEnd(pin, request.Caller.Uid, storeOf(ctx)); err != nil {
 				return err
 			}
+			if n.spares(tx, request, pin) {
+				spared = append(spared, id)
+				continue
+			}
 			end(tx, pin, false)
-			if request.Withdraw && !pin.JoinedByOther && lastOfName(tx, pin) == pin.Id {
+			if ended = append(ended, pin); pin.Name != "" {
+				names = append(names, nameKey(pin.Owner.GetUid(), pin.Name))
+			}
+			if request.Withdraw && lastOfName(tx, pin) == id {
 				restoreName(tx, pin)
 			}
 		}
 		return nil
 	})
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	for _, pin := range pins {
+	for _, pin := range ended {
 		logPin(ctx, "a pin was ended", pin, request.Caller)
 	}
-	return nil
+	return spared, names, nil
+}
+
+// spares reports that a pin is no longer as it was when the caller decided to end it.
+func (n *Node) spares(tx *quorum.Tx, request *pb.UnpinRequest, pin *pb.Pin) bool {
+	if listed, given := request.Uses[pin.Id]; given {
+		use := &wrapperspb.UInt64Value{}
+		if tx.Get(usePrefix+pin.Id, use); use.Value != listed {
+			return true
+		}
+	}
+	return request.Seen != nil && request.Seen.Id != pin.Id ||
+		request.UnlessJoined && pin.Joined ||
+		request.UnrenewedNanos > 0 && !n.unrenewedFor(tx, pin.Id, time.Duration(request.UnrenewedNanos))
 }
 
 func mayEnd(pin *pb.Pin, uid uint32, store string) error {
@@ -91,12 +117,27 @@ func mayEnd(pin *pb.Pin, uid uint32, store string) error {
 }
 
 func end(tx *quorum.Tx, pin *pb.Pin, lapsed bool) {
+	remove(tx, pin)
+	tx.Put(endedPrefix+pin.Id, &pb.EndedPin{
+		Name: pin.Name, Uid: pin.Owner.GetUid(), Revision: pin.Revision, UptimeNanos: int64(uptime(tx)), Lapsed: lapsed,
+	})
+}
+
+// remove takes a pin out of the live ones. Its name goes on leading to it.
+func remove(tx *quorum.Tx, pin *pb.Pin) {
 	tx.Delete(pinPrefix + pin.Id)
 	tx.Delete(renewPrefix + pin.Id)
+	tx.Delete(usePrefix + pin.Id)
 	tx.Delete(ownedPrefixOf(pin.Owner.GetUid()) + pin.Id)
-	tx.Put(endedPrefix+pin.Id, &pb.EndedPin{Name: pin.Name, Revision: pin.Revision, UptimeNanos: int64(uptime(tx)), Lapsed: lapsed})
-	if key := nameKey(pin.Owner.GetUid(), pin.Name); pin.SiteWide() && idAt(tx, key) == "" {
-		tx.Put(key, &pb.NamedPin{Id: pin.Id, Revision: pin.Revision}) // Its owner's name outlasts the common one.
+	if pin.Name == "" {
+		return
+	}
+	key := nameKey(pin.Owner.GetUid(), pin.Name)
+	if markUnwitnessed(tx, key); pin.SiteWide() {
+		markUnwitnessed(tx, commonNamePrefix+pin.Name)
+		if idAt(tx, key) == "" {
+			putNamed(tx, key, &pb.NamedPin{Id: pin.Id, Revision: pin.Revision}) // Its owner's name outlasts the common one.
+		}
 	}
 }
 

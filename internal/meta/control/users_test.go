@@ -39,7 +39,7 @@ func TestEachUserHasTheirOwnNames(t *testing.T) {
 	for i, user := range []*pb.Owner{admin, alice, bob} {
 		pin := n.mustPinAs(user, "trial", asItIs)
 		assert.EqualValues(t, i+1, pin.Snapshot.Number, user.User)
-		jobs[pin.Account()] = true
+		jobs[pin.AccountOf(pin.Owner.GetUid())] = true
 		n.publish(uint64(i+1), uint64(i+2))
 	}
 	assert.Len(t, jobs, 3, "they don't split one share of the link")
@@ -179,9 +179,9 @@ func TestAStoreActsOnlyForItself(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, time.Hour)
 	n := c.nodes[0]
+	named, unnamed, store := n.pin("job"), n.pin(""), n.asStore("s1")
 	n.enrol("s1", "127.0.0.1:1")
 	n.enrol("s2", "127.0.0.1:2")
-	named, unnamed, store := n.pin("job"), n.pin(""), n.asStore("s1")
 	for method, errs := range map[string][]error{
 		"Unpin": {
 			second(retry(c.ctx, store.Unpin, &pb.UnpinRequest{Name: "job", Caller: alice})),
@@ -209,3 +209,14 @@ func TestAStoreActsOnlyForItself(t *testing.T) {
 }
 
 func second[T any](_ T, err error) error { return err }
+
+func TestAHundredGreedyUsersLeaveRoomForTheNext(t *testing.T) {
+	total := 0
+	for user := range 100 {
+		own := 0
+		for ; withinShare(own, total, usersRoom); own++ {
+			total++
+		}
+		require.Positive(t, own, "user %d", user)
+	}
+}

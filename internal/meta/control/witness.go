@@ -1,277 +1,234 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"farsnap/internal/base/monitor"
-	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
-	"farsnap/internal/rpc/wire"
 )
 
-// Catalog nodes that have all restarted can't tell whether their disks are old. So
-// the leader keeps a copy of the head and the pins on every store, and after such a
-// restart it grants nothing until it has read those copies back.
-//
-// A head reaches the stores before it is published. A pin reaches them just after it
-// is granted, so that no job's start waits for a store's disk.
 const (
-	witnessTimeout = 5 * time.Second
-	witnessRetry   = 500 * time.Millisecond
-	// publishWait is how long a new head waits for stores that have gone silent.
-	publishWait = 2 * time.Second
-	// witnessPoll finds the changes that wake nobody, such as a job's tie to a pin.
-	witnessPoll = 2 * time.Second
-	// Changes of the pins alone go out at witnessRate bytes a second to all stores
-	// together. Each store waits a random share of a round, so some store has them soon.
-	witnessRate     = 20 << 20
-	minWitnessRound = 100 * time.Millisecond
-	maxWitnessBytes = 4 * wire.MaxMessageSize // being sent at once
+	// A store that takes slowWitness over a call is failing, though the call goes on.
+	slowWitness    = 2 * time.Second
+	witnessTimeout = time.Minute
+	witnessRetry   = 250 * time.Millisecond
+	// A change that nobody waits for reaches each store within this time, and some much sooner.
+	idleRound = 250 * time.Millisecond
 )
 
-var errRefounded = errors.New("the cluster has been founded again")
-
-// witnesses is one leader's contact with the stores, within one epoch.
-type witnesses struct {
-	n         *Node
-	sending   *semaphore.Weighted
-	reread    chan struct{}
-	tasks     sync.WaitGroup
-	recalling sync.Mutex
-
-	mu      monitor.Monitor
-	founded time.Time
-	record  *pb.WitnessRecord // what every store should have; immutable
-	size    int64             // of record
-	readAt  time.Time         // record shows all that was committed before this
-	next    uint64            // the snapshot that waits to be published, or 0
-	stores  map[storeKey]*witness
-}
-
-type storeKey struct{ name, address string }
-
-// witness is one store. Its fields are guarded by witnesses.mu.
+// witness is the leader's contact with one store.
 type witness struct {
+	address  string
 	stop     context.CancelFunc
-	recalled bool   // the state has taken in its copy
-	failing  bool   // the last attempt to bring it up to date failed
-	head     uint64 // of the copy that it has synced
+	standing // guarded by keeper.mu
 }
 
-// tendWitnesses is the leader's work with the stores' copies.
-func (n *Node) tendWitnesses(ctx context.Context) {
-	w := &witnesses{n: n, sending: semaphore.NewWeighted(maxWitnessBytes), reread: make(chan struct{}, 1), stores: map[storeKey]*witness{}}
-	ctx, cancel := context.WithCancel(ctx)
-	defer w.tasks.Wait()
-	defer cancel()
-	w.tasks.Go(func() { w.publish(ctx) })
-	for {
-		changed, began := n.Changed(), time.Now()
-		if w.read(ctx) != nil {
-			return // Lead calls again.
-		}
-		// A read goes through all pins, and mustn't take much from a burst that is making them.
-		monitor.Sleep(ctx, min(max(followInterval, 4*time.Since(began)), witnessRetry))
-		select {
-		case <-changed:
-		case <-w.reread:
-		case <-time.After(witnessPoll):
-		case <-ctx.Done():
-			return
-		}
-	}
+// standing is what the leader knows of a store's copy.
+type standing struct {
+	heard    bool  // the state has taken it in
+	intact   bool  // it is this site's, and the last that the store synced
+	restored bool  // it came from a backup
+	failing  bool  // the last call failed, or is slow
+	has      int64 // the revision of the last record that this leader wrote to it
 }
 
-// read brings the record and the list of stores up to date with the state, and
-// vouches for the state once enough stores have been heard.
-func (w *witnesses) read(ctx context.Context) error {
-	var (
-		record  *pb.WitnessRecord
-		members []*pb.Member
-		next    uint64
-	)
-	began := time.Now()
-	err := w.n.member.Do(ctx, func(tx *quorum.Tx) error {
-		record, members, next = recordOf(tx), w.n.storedSite(tx).Stores, getNext(tx).Number
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		if w.founded.IsZero() {
-			w.founded = tx.Founded()
-		} else if !w.founded.Equal(tx.Founded()) {
-			return errRefounded
-		}
-		recalled := 0
-		for _, m := range members {
-			if s := w.stores[storeKey{m.Name, m.Address}]; s != nil && s.recalled {
-				recalled++
-			}
-		}
-		vouch(tx, recalled, len(members))
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	w.mu.Update(func() {
-		w.readAt, w.next = began, next
-		if !sameRecord(w.record, record) {
-			w.record, w.size = record, int64(proto.Size(record))
-		}
-		w.followLocked(ctx, members)
-	})
-	return nil
-}
+type standings map[string]standing
 
-func recordOf(tx *quorum.Tx) *pb.WitnessRecord {
-	record := &pb.WitnessRecord{
-		Revision: tx.Revision(), Head: max(getHead(tx).Number, getNext(tx).Number, getRestore(tx).Seen), Jobs: map[string]string{},
-	}
-	for _, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
-		pin.Hold, pin.NextHold = 0, 0
-		record.Pins = append(record.Pins, pin)
-	}
-	for job, id := range quorum.List[wrapperspb.StringValue](tx, jobPrefix) {
-		record.Jobs[job] = id.Value
-	}
-	return record
-}
+func (s standings) heard(name string) bool    { return s[name].heard }
+func (s standings) intact(name string) bool   { return s[name].intact }
+func (s standings) restored(name string) bool { return s[name].restored }
 
-// sameRecord ignores the revisions.
-func sameRecord(a, b *pb.WitnessRecord) bool {
-	return a != nil && proto.Equal(b, &pb.WitnessRecord{Revision: b.Revision, Head: a.Head, Pins: a.Pins, Jobs: a.Jobs})
-}
+// well takes a store that is yet to be asked for well, so that a new leader doesn't change the voters.
+func (s standings) well(name string) bool { return !s[name].failing }
 
 // followLocked keeps one task for each store.
-func (w *witnesses) followLocked(ctx context.Context, members []*pb.Member) {
-	gone := w.stores
-	w.stores = map[storeKey]*witness{}
+func (k *keeper) followLocked(ctx context.Context, members []*pb.Member) {
+	gone := k.stores
+	k.stores = map[string]*witness{}
 	for _, m := range members {
-		key := storeKey{m.Name, m.Address}
-		if w.stores[key] = gone[key]; w.stores[key] == nil {
-			ctx, stop := context.WithCancel(ctx)
-			s := &witness{stop: stop}
-			w.stores[key] = s
-			w.tasks.Go(func() { w.tend(ctx, m, s) })
+		if s := gone[m.Name]; s != nil && s.address == m.Address {
+			k.stores[m.Name] = s
+			delete(gone, m.Name)
+			continue
 		}
-		delete(gone, key)
+		ctx, stop := context.WithCancel(ctx)
+		s := &witness{address: m.Address, stop: stop}
+		k.stores[m.Name] = s
+		k.tasks.Go(func() { k.tend(ctx, m.Name, s) })
 	}
 	for _, s := range gone {
 		s.stop()
 	}
 }
 
+// note changes a store's standing, and has a round act on that.
+func (k *keeper) note(s *witness, change func(*standing)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	before := s.standing
+	if change(&s.standing); s.standing != before {
+		monitor.Signal(k.wake)
+	}
+}
+
+func failing(s *standing) { s.failing = true }
+
 // tend keeps one store's copy current until ctx ends.
-func (w *witnesses) tend(ctx context.Context, m *pb.Member, s *witness) {
-	conn, err := w.n.id.Dial(m.Address, pki.Store)
+func (k *keeper) tend(ctx context.Context, name string, s *witness) {
+	conn, err := k.n.id.Dial(s.address, pki.Store)
 	if err != nil {
-		w.mu.Update(func() { s.failing = true })
+		k.note(s, failing)
 		return
 	}
 	defer conn.Close()
 	for ok := true; ok; ok = monitor.Sleep(ctx, witnessRetry) {
-		err := w.update(ctx, pb.NewWitnessClient(conn), m.Name, s)
-		slog.Debug("a store's copy of the pins is not being kept up", "store", m.Name, "error", err)
-		w.mu.Update(func() { s.failing = true })
+		err := k.update(ctx, conn, name, s)
+		slog.Debug("a store's copy of the pins is not being kept up", "store", name, "error", err)
+		k.note(s, failing)
+		conn.ResetConnectBackoff()
 	}
 }
 
+// call makes one call to a store.
+func (k *keeper) call(ctx context.Context, s *witness, fn func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	slow := make(chan struct{})
+	timer := time.AfterFunc(slowWitness, func() { k.note(s, failing); close(slow) })
+	err := fn(ctx)
+	if !timer.Stop() {
+		<-slow // so that it doesn't overtake the caller's word
+	}
+	return err
+}
+
 // update takes in what a store has, and then sends it each change, until that fails.
-func (w *witnesses) update(ctx context.Context, client pb.WitnessClient, name string, s *witness) error {
-	has, err := w.recall(ctx, client, name)
+func (k *keeper) update(ctx context.Context, conn *grpc.ClientConn, name string, s *witness) error {
+	client := pb.NewWitnessClient(conn)
+	var summary *pb.WitnessSummary
+	if err := k.call(ctx, s, func(ctx context.Context) (err error) { summary, err = client.Describe(ctx, &pb.Empty{}); return err }); err != nil {
+		return err
+	}
+	if summary.Store != name {
+		return fmt.Errorf("store %q answers at its address", summary.Store)
+	}
+	// A store that has stopped is known for failing at once, so the voters can change before they must.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { conn.WaitForStateChange(ctx, connectivity.Ready); cancel() }()
+	ours, err := k.recall(ctx, client, fmt.Sprintf("store %q", name), summary.Header)
 	if err != nil {
 		return err
 	}
 	// Only a record that is read from now on may replace the store's.
-	takenIn := time.Now()
-	w.mu.Update(func() { s.recalled = true })
-	select {
-	case w.reread <- struct{}{}:
-	default:
-	}
-	var size int64
-	var round time.Duration
-	for w.mu.Await(ctx, func() bool {
-		round = max(minWitnessRound, time.Second/witnessRate*time.Duration(w.size)*time.Duration(len(w.stores)))
-		return w.readAt.After(takenIn) && w.record != has
-	}) {
-		w.mu.AwaitFor(ctx, rand.N(round), func() bool { return w.record.Head != s.head })
-		request := &pb.ReplaceRequest{Replaces: has.Revision}
-		w.mu.Lock()
-		request.Record, size = w.record, min(w.size, maxWitnessBytes)
-		w.mu.Unlock()
-		if err := w.send(ctx, client, request, size); err != nil {
+	takenIn, intact := time.Now(), ours && summary.Intact
+	k.note(s, func(s *standing) {
+		s.heard, s.intact, s.restored = true, intact, !summary.Intact && summary.Header != nil
+		if !intact || summary.Header.Revision < s.has {
+			s.has = 0
+		}
+	})
+	monitor.Signal(k.wake)
+	var sent *record
+	revision, sums := summary.Header.GetRevision(), summary.Sums
+	for k.mu.Await(ctx, func() bool { return k.readAt.After(takenIn) && k.record != nil && k.record != sent }) {
+		k.mu.AwaitFor(ctx, rand.N(idleRound), func() bool { return k.urgent || sent == nil })
+		k.mu.Lock()
+		latest := k.record
+		k.mu.Unlock()
+		if latest == nil {
+			continue
+		}
+		if sums, err = k.send(ctx, client, s, revision, sums, latest); err != nil {
 			return err
 		}
-		has = request.Record
-		w.mu.Update(func() { s.head, s.failing = has.Head, false })
+		sent, revision = latest, latest.header.Revision
+		k.note(s, func(s *standing) { *s = standing{heard: true, intact: true, has: revision} })
 	}
 	return ctx.Err()
 }
 
-// recall takes in a store's copy, and returns its revision and head. Stores' pins are
-// read one at a time, and only if they are newer than the last, so few are read at all.
-func (w *witnesses) recall(ctx context.Context, client pb.WitnessClient, name string) (*pb.WitnessRecord, error) {
-	who := fmt.Sprintf("store %q", name)
-	ask := func(whole bool) (*pb.WitnessRecord, error) {
-		ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
-		defer cancel()
-		return client.Recall(ctx, &pb.RecallRequest{Whole: whole})
+// recall takes in a store's copy, unless the state has all of it. It reports whether it is this site's.
+func (k *keeper) recall(ctx context.Context, client pb.WitnessClient, who string, header *pb.WitnessHeader) (ours bool, err error) {
+	if header == nil || header.Revision > math.MaxInt64/2 { // No state has had such a revision.
+		return false, nil
 	}
-	has, err := ask(false)
-	if err != nil {
-		return nil, err
+	k.merging.Lock()
+	defer k.merging.Unlock()
+	from := &testimony{who: who, header: header}
+	if news, err := k.n.hearStore(ctx, from); err != nil || !news || header.Custody == nil && header.Revision <= k.legacy {
+		return from.ours, err
 	}
-	w.recalling.Lock()
-	defer w.recalling.Unlock()
-	if news, err := w.n.hearStore(ctx, who, has); err != nil || !news {
-		return has, err
+	if from.all, err = readPages(ctx, client, header.Revision); err != nil {
+		return false, err
 	}
-	whole, err := ask(true)
-	if err != nil {
-		return nil, err
+	defer k.mu.Update(func() { k.reread = true })
+	if err := k.n.takeIn(ctx, from); err != nil {
+		return false, err
 	}
-	return has, w.n.takeIn(ctx, who, whole)
+	if header.Custody == nil {
+		k.legacy = header.Revision
+	}
+	return from.ours, nil
 }
 
-func (w *witnesses) send(ctx context.Context, client pb.WitnessClient, request *pb.ReplaceRequest, size int64) error {
-	if err := w.sending.Acquire(ctx, size); err != nil {
-		return err
-	}
-	defer w.sending.Release(size)
+// readPages returns all of a store's pages as one. Other stores wait meanwhile, so one that falls silent is given up.
+func readPages(ctx context.Context, client pb.WitnessClient, revision int64) (*pb.WitnessPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
-	_, err := client.Replace(ctx, request)
-	return err
+	silent := time.AfterFunc(2*slowWitness, cancel)
+	defer silent.Stop()
+	stream, err := client.Read(ctx, &pb.WitnessRevision{Revision: revision})
+	all := &pb.WitnessPage{}
+	for err == nil && len(all.Pins)+len(all.Jobs)+len(all.Names) <= 2*(maxPins+maxJobs+maxNames+maxRemembered) {
+		var part *pb.WitnessPart
+		if part, err = stream.Recv(); errors.Is(err, io.EOF) {
+			return all, nil
+		} else if err == nil {
+			silent.Reset(2 * slowWitness)
+			err = proto.UnmarshalOptions{Merge: true}.Unmarshal(part.Page, all)
+		}
+	}
+	return nil, cmp.Or(err, errors.New("the store's copy is larger than any state"))
 }
 
-// publish makes the next snapshot the head once most stores know of it, or all
-// that answer. It also finishes what an earlier leader began.
-func (w *witnesses) publish(ctx context.Context) {
-	var next uint64
-	for w.mu.Await(ctx, func() bool { next = w.next; return next != 0 }) {
-		w.mu.AwaitFor(ctx, publishWait, func() bool {
-			told, failing := 0, 0
-			for _, s := range w.stores {
-				if s.head >= next {
-					told++
-				} else if s.failing {
-					failing++
-				}
-			}
-			return 2*told > len(w.stores) || told+failing == len(w.stores)
-		})
-		_ = w.n.member.Do(ctx, func(tx *quorum.Tx) error { advanceHead(tx, next); return nil })
-		w.mu.AwaitFor(ctx, minWitnessRound, func() bool { return w.next != next })
+// send writes the pages that differ from a store's, and returns the sums that it then has.
+func (k *keeper) send(ctx context.Context, client pb.WitnessClient, s *witness, replaces int64, had map[uint32]uint64, r *record) (map[uint32]uint64, error) {
+	parts, sums := []*pb.WitnessPart{{Header: r.header, Replaces: replaces}}, map[uint32]uint64{}
+	for number, p := range r.pages {
+		if sums[number] = p.sum; had[number] != p.sum {
+			parts = append(parts, &pb.WitnessPart{Number: number, Page: p.data})
+		}
 	}
+	for number := range had {
+		if _, kept := sums[number]; !kept {
+			parts = append(parts, &pb.WitnessPart{Number: number})
+		}
+	}
+	return sums, k.call(ctx, s, func(ctx context.Context) error {
+		stream, err := client.Write(ctx)
+		if err != nil {
+			return err
+		}
+		for _, part := range parts {
+			if stream.Send(part) != nil {
+				break // The reply says why.
+			}
+		}
+		_, err = stream.CloseAndRecv()
+		return err
+	})
 }

@@ -11,26 +11,69 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
+	"sync"
+	"time"
 
+	"farsnap/internal/base/lru"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/catalog"
-	"farsnap/internal/meta/control"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store"
 )
 
-// Keep returns once the stores keep each block for those pins of one user in two
-// synced copies, or have found it lost for good.
-type Keep func(ctx context.Context, uid uint32, pinIDs []string, ids []block.ID) (lost int, err error)
+const (
+	// doubtLimit is how long a move waits for the source to say whether it has a snapshot.
+	doubtLimit = time.Minute
+	pollEvery  = 500 * time.Millisecond
+)
 
-// Evacuator keeps no state, so a Move that is interrupted can be repeated by any
+var (
+	// ErrPinsEnded ends a move that nobody needs any more.
+	ErrPinsEnded = errors.New("its pins have ended")
+	// ErrUnreadable is the failure of a move that has kept all that could be read.
+	ErrUnreadable = errors.New("the source can't read some blocks, and the stores have all the others")
+)
+
+// Stores is what store.Keeper does.
+type Stores interface {
+	Keep(ctx context.Context, move store.Move, ids []block.ID, waiting func(error)) (store.Shortfall, error)
+	Find(ctx context.Context, ids []block.ID) (store.Shortfall, error)
+	Map(ctx context.Context, id block.ID) (block.Bitmap, error)
+	Abandon(ctx context.Context, move store.Move)
+}
+
+// Control is what control.Node does.
+type Control interface {
+	BeginMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
+	EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error
+}
+
+// Leader is the catalog node that runs the moves.
+type Leader interface {
+	// AskSource returns the source's answer to a call that began after this one.
+	AskSource(ctx context.Context) (*pb.SyncReply, error)
+	// Live reports whether any of the pins is.
+	Live(pinIDs []string) bool
+	// Waiting says why some pins' move is held up, or with nil that it no longer is.
+	Waiting(pins []*pb.Pin, why error)
+	// Ended is called once for each pin that Move was given.
+	Ended(pins []*pb.Pin, err error)
+}
+
+// Evacuator keeps nothing that matters, so a move that is interrupted can be repeated by any
 // catalog node.
 type Evacuator struct {
 	Catalog *catalog.Catalog
-	Control *control.Node
-	Keep    Keep
+	Control Control
+	Stores  Stores
+	Leader  Leader
+
+	mu sync.Mutex
+	// attempts has the ids of failed parts, so that the next try finds their labels and writes no more.
+	attempts *lru.Cache[string, string]
 }
 
 // route is what the pins of one slice have in common.
@@ -48,107 +91,152 @@ func routeOf(pin *pb.Pin) route {
 // slice is what some pins can reach.
 type slice struct {
 	route
-	pinIDs []string
-	top    tree.Ino // zero if the snapshot lacks the subtree, and so the pins show nothing
-	shipment
+	pins    []*pb.Pin
+	parts   []*part
+	shipped chan *part // gets each of those when it has ended
 }
 
-// Move moves pins to the snapshot that is the head when it begins. Those that
-// fail keep their hold, and don't stop the others. It returns the failures by hold.
-func (e *Evacuator) Move(ctx context.Context, pins []*pb.Pin) map[uint64]error {
-	failures := map[uint64]error{}
-	moving, err := e.Control.BeginMove(ctx, pins)
-	if err == nil {
-		failed, lossy := e.keepAll(ctx, moving)
-		for r, err := range failed {
-			failures[r.from] = fmt.Errorf("a pin of uid %d on snapshot %d: %w", r.uid, r.snapshot.Number, err)
-		}
-		err = e.Control.EndMove(ctx, moving, func(pin *pb.Pin) (arrived, lostFiles bool) {
-			return failed[routeOf(pin)] == nil, lossy[routeOf(pin)]
-		})
-	}
-	if err != nil {
-		for _, pin := range pins {
-			failures[pin.Hold] = err
-		}
-	}
-	return failures
-}
-
-// keepAll keeps what the pins would lose by their moves, and returns the failures
-// and the routes that had lost some blocks already.
-func (e *Evacuator) keepAll(ctx context.Context, pins []*pb.Pin) (failures map[route]error, lossy map[route]bool) {
-	groups, failures, lossy := map[route][]string{}, map[route]error{}, map[route]bool{}
+func slicesOf(pins []*pb.Pin) (all []*slice) {
+	byRoute := map[route]*slice{}
 	for _, pin := range pins {
-		groups[routeOf(pin)] = append(groups[routeOf(pin)], pin.Id)
-	}
-	history := tree.History(e.Catalog.Snapshots())
-	var all []*slice
-	var stops tree.History
-	for r, ids := range groups {
-		from, hasFrom := history.Numbered(r.from)
-		to, hasTo := history.Numbered(r.to)
-		if top, err := e.topOf(r); err != nil || !hasFrom || !hasTo {
-			failures[r] = cmp.Or(err, catalog.ErrNoSnapshot)
-		} else {
-			all, stops = append(all, &slice{route: r, pinIDs: ids, top: top}), append(stops, from, to)
+		s := byRoute[routeOf(pin)]
+		if s == nil {
+			s = &slice{route: routeOf(pin)}
+			byRoute[s.route], all = s, append(all, s)
 		}
+		s.pins = append(s.pins, pin)
 	}
-	out := newShipper(e.Keep, len(all))
-	err := e.search(ctx, all, stops.With(), out)
-	out.finish(ctx, all)
+	return all
+}
+
+func (s *slice) pinIDs() (ids []string) {
+	for _, pin := range s.pins {
+		ids = append(ids, pin.Id)
+	}
+	return ids
+}
+
+func (s *slice) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("a pin of uid %d on snapshot %d: %w", s.uid, s.snapshot.Number, err)
+}
+
+// Move moves pins to the snapshot that is the head when it begins, and returns when all have
+// ended. The pins of each slice end by themselves, and keep their hold if they fail.
+func (e *Evacuator) Move(ctx context.Context, pins []*pb.Pin) {
+	moving, err := e.Control.BeginMove(ctx, pins)
+	all, begun := slicesOf(moving), map[string]bool{}
+	for _, pin := range moving {
+		begun[pin.Id] = true
+	}
+	if left := slices.DeleteFunc(slices.Clone(pins), func(pin *pb.Pin) bool { return begun[pin.Id] }); len(left) > 0 {
+		e.Leader.Ended(left, err)
+	}
+	var moves sync.WaitGroup
+	turns := make(chan struct{}, partsAtOnce)
+	parts := e.divide(ctx, all)
 	for _, s := range all {
-		if err := cmp.Or(s.err, err); err != nil {
-			failures[s.route] = err
+		s.shipped = make(chan *part, len(s.parts))
+	}
+	for _, p := range parts {
+		e.start(ctx, p, turns)
+	}
+	for _, s := range all {
+		moves.Go(func() { e.Leader.Ended(s.pins, s.explain(e.move(ctx, s))) })
+	}
+	moves.Wait()
+}
+
+func (e *Evacuator) move(parent context.Context, s *slice) error {
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	go func() {
+		for ids := s.pinIDs(); monitor.Sleep(ctx, pollEvery); {
+			if !e.Leader.Live(ids) {
+				cancel(ErrPinsEnded)
+			}
 		}
-		lossy[s.route] = s.lost > 0
+	}()
+	lostFiles, err := e.secure(ctx, s)
+	verdict := relied
+	if err != nil {
+		err, verdict = cmp.Or(context.Cause(ctx), err), retried
+		// What can't all be kept frees nothing at the source, and would only take the room of pins that fit.
+		if store.LacksRoom(err) && e.stillHeld(ctx, s.from) {
+			verdict = useless
+		}
 	}
-	return failures, lossy
+	for _, p := range s.parts {
+		e.leave(parent, p, verdict)
+	}
+	return cmp.Or(e.Control.EndMove(parent, s.pins, err == nil, lostFiles && err == nil), err)
 }
 
-func (e *Evacuator) topOf(r route) (tree.Ino, error) {
-	reader, err := e.Catalog.At(r.snapshot)
-	if err != nil {
-		return 0, err
-	}
-	defer reader.Close()
-	top, err := reader.Resolve(cmp.Or(r.subtree, "."))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	}
-	return top.Ino, err
+func (e *Evacuator) stillHeld(ctx context.Context, hold uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, turn)
+	defer cancel()
+	word, _ := e.Leader.AskSource(ctx)
+	return slices.Contains(word.GetIntact(), hold)
 }
 
-// errAllFailed ends a search that can no longer help any slice.
-var errAllFailed = errors.New("every slice has failed")
-
-// search goes from each hold to the next, and so reads each change once however
-// many slices there are. It relies on a version living in an unbroken run of
-// snapshots: one that a hold has, an older pin has too, unless it is older still.
-func (e *Evacuator) search(ctx context.Context, all []*slice, stops tree.History, out *shipper) error {
-	subtrees := make([]catalog.Subtree, len(all))
-	for i, s := range all {
-		subtrees[i] = catalog.Subtree{Snapshot: s.snapshot, Top: s.top}
+// secure returns once the old hold may go: the source has just seen the next one whole, and
+// the stores have all else that the pins can reach, but for what is lost whatever they do.
+func (e *Evacuator) secure(ctx context.Context, s *slice) (lostFiles bool, err error) {
+	lossy, err := s.await(ctx)
+	// A source that restarts has no word on the broken hold of a pin that has lost files.
+	if err == nil && len(lossy) > 0 && !s.pins[0].LostFiles {
+		var intact bool
+		if intact, err = e.awaitVerdict(ctx, s.from); intact {
+			// Those blocks may only have been out of sight, and this is their last chance.
+			lossy = slices.DeleteFunc(lossy, func(p *part) bool {
+				lost, failed := e.ship(ctx, p)
+				err = cmp.Or(err, failed)
+				return lost == 0
+			})
+		}
 	}
-	finder, err := e.Catalog.NewFinder(subtrees)
 	if err != nil {
-		return err
+		return false, err
 	}
-	defer finder.Close()
-	for i := 1; i < len(stops) && err == nil; i++ {
-		older, newer := stops[i-1], stops[i]
-		err = e.Catalog.ChangedFiles(ctx, older, newer, func(file tree.Entry) error {
-			if !slices.ContainsFunc(all, (*slice).sound) {
-				return errAllFailed
-			}
-			found, err := finder.Find(file.Ino, file.Version.Number)
-			for _, i := range found {
-				if s := all[i]; s.from <= older.Number && newer.Number <= s.to {
-					out.add(ctx, s, &file.Attr)
-				}
-			}
-			return err
-		})
+	intact, err := e.awaitVerdict(ctx, s.to)
+	if err == nil && !intact {
+		err = fmt.Errorf("the source no longer holds snapshot %d, which it was moving to", s.to)
 	}
-	return err
+	return len(lossy) > 0, err
+}
+
+// await returns the parts that have lost blocks, once all have ended or one has failed.
+func (s *slice) await(ctx context.Context) (lossy []*part, unreadable error) {
+	for range s.parts {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case p := <-s.shipped:
+			if p.err != nil && !errors.Is(p.err, ErrUnreadable) {
+				return nil, p.err
+			}
+			if unreadable = cmp.Or(unreadable, p.err); p.lost > 0 {
+				lossy = append(lossy, p)
+			}
+		}
+	}
+	return lossy, unreadable
+}
+
+// awaitVerdict waits until the source says that it has a hold whole, or that it hasn't.
+func (e *Evacuator) awaitVerdict(ctx context.Context, hold uint64) (intact bool, err error) {
+	doubt := fmt.Errorf("the source hasn't said whether it still has snapshot %d", hold)
+	ctx, cancel := context.WithTimeoutCause(ctx, doubtLimit, doubt)
+	defer cancel()
+	for {
+		word, err := e.Leader.AskSource(ctx)
+		if intact = slices.Contains(word.GetIntact(), hold); intact || slices.Contains(slices.Concat(word.GetBroken(), word.GetRescue()), hold) {
+			return intact, nil
+		}
+		if err != nil || !monitor.Sleep(ctx, pollEvery) {
+			return false, cmp.Or(context.Cause(ctx), err)
+		}
+	}
 }

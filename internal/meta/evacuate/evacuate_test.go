@@ -1,14 +1,16 @@
 package evacuate
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -18,44 +20,125 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store"
 )
 
-// stores records what it is asked to keep, by pin.
-type stores struct {
-	answer func(uid uint32) (lost int, err error) // nil keeps everything
+// world stands in for the stores, the control state and the source. It records what is kept and
+// how each move ends, by pin.
+type world struct {
+	catalog *catalog.Catalog
+	answer  func(ctx context.Context, uid uint32, ids []block.ID) (store.Shortfall, error) // nil keeps everything
+	word    func() *pb.SyncReply                                                           // nil has every hold intact
 
-	mu    sync.Mutex
-	kept  map[string]map[block.ID]bool
-	calls map[uint32]int
+	mu        sync.Mutex
+	kept      map[string]map[block.ID]bool
+	calls     map[uint32]int
+	moves     map[uint32][]string // the ids of each user's calls
+	abandoned []string
+	outcomes  map[string]outcome
+	dead      bool
+	labels    int
 }
 
-func (s *stores) keep(_ context.Context, uid uint32, pinIDs []string, ids []block.ID) (lost int, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.calls[uid]++
-	if s.answer != nil {
-		lost, err = s.answer(uid)
+type outcome struct {
+	arrived, lostFiles bool
+	err                error
+}
+
+func (w *world) Keep(ctx context.Context, move store.Move, ids []block.ID, _ func(error)) (short store.Shortfall, err error) {
+	if w.answer != nil {
+		short, err = w.answer(ctx, move.UID, ids)
 	}
-	if err != nil {
-		return 0, err
-	}
-	for _, pin := range pinIDs {
-		if s.kept[pin] == nil {
-			s.kept[pin] = map[block.ID]bool{}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.calls[move.UID]++
+	w.labels += len(ids)
+	w.moves[move.UID] = slices.Compact(append(w.moves[move.UID], move.ID))
+	for _, pin := range move.Pins {
+		if w.kept[pin] == nil && err == nil {
+			w.kept[pin] = map[block.ID]bool{}
 		}
 		for _, id := range ids {
-			s.kept[pin][id] = true
+			if err == nil && !slices.Contains(short.Lost, id) && !slices.Contains(short.Unreadable, id) {
+				w.kept[pin][id] = true
+			}
 		}
 	}
-	return lost, nil
+	return short, err
 }
 
-func newEvacuator(t *testing.T) (*Evacuator, *stores) {
+func (w *world) Find(_ context.Context, ids []block.ID) (store.Shortfall, error) {
+	return store.Shortfall{Lost: slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool { return w.kept["job"][id] })}, nil
+}
+
+// Map shows data in every 1,000th block.
+func (w *world) Map(_ context.Context, id block.ID) (block.Bitmap, error) {
+	bitmap := make(block.Bitmap, id.Len())
+	bitmap.Draw(id, func(offset int64) tree.Range {
+		start := (offset/block.Size + 999) / 1000 * 1000 * block.Size
+		return tree.Range{Start: start, End: start + 1}
+	})
+	return bitmap, nil
+}
+
+func (w *world) Abandon(_ context.Context, move store.Move) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.abandoned = append(w.abandoned, move.ID)
+}
+
+func (w *world) BeginMove(_ context.Context, pins []*pb.Pin) ([]*pb.Pin, error) { return pins, nil }
+
+func (w *world) EndMove(_ context.Context, pins []*pb.Pin, arrived, lostFiles bool) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, pin := range pins {
+		w.outcomes[pin.Id] = outcome{arrived: arrived, lostFiles: lostFiles}
+	}
+	return nil
+}
+
+func (w *world) Ended(pins []*pb.Pin, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, pin := range pins {
+		o := w.outcomes[pin.Id]
+		o.err = err
+		w.outcomes[pin.Id] = o
+	}
+}
+
+func (w *world) outcome(pin *pb.Pin) outcome {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.outcomes[pin.Id]
+}
+
+func (w *world) AskSource(context.Context) (*pb.SyncReply, error) {
+	if w.word != nil {
+		return w.word(), nil
+	}
+	word := &pb.SyncReply{}
+	for _, s := range w.catalog.Snapshots() {
+		word.Intact = append(word.Intact, s.Number)
+	}
+	return word, nil
+}
+
+func (w *world) Live([]string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !w.dead
+}
+
+func (w *world) Waiting([]*pb.Pin, error) {}
+
+func newEvacuator(t *testing.T) (*Evacuator, *world) {
 	c, err := catalog.Open(t.TempDir(), catalog.Options{})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, c.Close()) })
-	s := &stores{kept: map[string]map[block.ID]bool{}, calls: map[uint32]int{}}
-	return &Evacuator{Catalog: c, Keep: s.keep}, s
+	w := &world{catalog: c, kept: map[string]map[block.ID]bool{}, calls: map[uint32]int{}, moves: map[uint32][]string{}, outcomes: map[string]outcome{}}
+	return &Evacuator{Catalog: c, Control: w, Stores: w, Leader: w}, w
 }
 
 func movingPin(id string, uid uint32, shown, hold, next *catalogtest.State) *pb.Pin {
@@ -114,9 +197,14 @@ func TestEachPinKeepsExactlyWhatItsMoveWouldLose(t *testing.T) {
 			}
 		}
 
-		failures, _ := e.keepAll(t.Context(), pins)
-		require.Empty(t, failures, "seed %d", seed)
+		if seed%2 == 1 { // The shared search fails, and each slice does its own.
+			stray := movingPin("stray", 9, states[0], states[0], states[1])
+			stray.NextHold = 99
+			pins = append(pins, stray)
+		}
+		e.Move(t.Context(), pins)
 		for id, blocks := range want {
+			require.Equal(t, outcome{arrived: true}, stores.outcomes[id], "seed %d, pin %s", seed, id)
 			require.ElementsMatch(t, slices.Collect(maps.Keys(blocks)), slices.Collect(maps.Keys(stores.kept[id])), "seed %d, pin %s", seed, id)
 		}
 	}
@@ -139,18 +227,19 @@ func TestAUserWithoutRoomStopsAtOneBatchAndHoldsUpNoOther(t *testing.T) {
 	e, stores := newEvacuator(t)
 	old, head := overwritten(t, e.Catalog)
 	full, sound, lossy := movingPin("full", 1, old, old, head), movingPin("sound", 2, old, old, head), movingPin("lossy", 3, old, old, head)
-	errFull := errors.New("no room")
-	stores.answer = func(uid uint32) (lost int, err error) {
-		return map[uint32]int{3: 1}[uid], map[uint32]error{1: errFull}[uid]
+	stores.answer = func(_ context.Context, uid uint32, ids []block.ID) (store.Shortfall, error) {
+		return store.Shortfall{Lost: map[uint32][]block.ID{3: ids[:1]}[uid]}, map[uint32]error{1: store.ErrUserShare}[uid]
 	}
 
-	failures, lostFiles := e.keepAll(t.Context(), []*pb.Pin{full, sound, lossy})
-	assert.Equal(t, map[route]error{routeOf(full): errFull}, failures)
+	e.Move(t.Context(), []*pb.Pin{full, sound, lossy})
+	require.ErrorIs(t, stores.outcome(full).err, store.ErrUserShare)
+	assert.False(t, stores.outcome(full).arrived)
+	assert.Equal(t, stores.moves[1], stores.abandoned, "what it did keep would only take the share")
 	assert.Equal(t, 1, stores.calls[1])
 	assert.Greater(t, stores.calls[2], 1, "the directory must take several batches")
 	assert.Equal(t, lostByMove(tree.Root, old, old, head), stores.kept["sound"])
-	assert.False(t, lostFiles[routeOf(sound)])
-	assert.True(t, lostFiles[routeOf(lossy)])
+	assert.Equal(t, outcome{arrived: true}, stores.outcome(sound))
+	assert.Equal(t, outcome{arrived: true, lostFiles: true}, stores.outcome(lossy))
 }
 
 func TestAPinDoesNotMoveToASnapshotThatThisNodeLacks(t *testing.T) {
@@ -160,7 +249,208 @@ func TestAPinDoesNotMoveToASnapshotThatThisNodeLacks(t *testing.T) {
 	early.NextHold++
 	empty.Subtree = []byte("no/such/directory")
 
-	failures, _ := e.keepAll(t.Context(), []*pb.Pin{early, empty})
-	assert.Equal(t, map[route]error{routeOf(early): catalog.ErrNoSnapshot}, failures)
+	e.Move(t.Context(), []*pb.Pin{early, empty})
+	require.ErrorIs(t, stores.outcome(early).err, catalog.ErrNoSnapshot)
+	assert.False(t, stores.outcome(early).arrived)
+	assert.Equal(t, outcome{arrived: true}, stores.outcome(empty))
 	assert.Empty(t, stores.kept)
+}
+
+// The numbers that overwritten gives its snapshots.
+const from, to = 1, 3
+
+// onePin returns a pin that is moving between those, and the blocks that this would lose.
+func onePin(t *testing.T, e *Evacuator) (*pb.Pin, map[block.ID]bool) {
+	old, head := overwritten(t, e.Catalog)
+	require.Equal(t, []uint64{from, to}, []uint64{old.Snapshot.Number, head.Snapshot.Number})
+	return movingPin("job", 1, old, old, head), lostByMove(tree.Root, old, old, head)
+}
+
+// inTurn gives each word once, and then the last for ever.
+func inTurn(words ...*pb.SyncReply) func() *pb.SyncReply {
+	return func() *pb.SyncReply {
+		word := words[0]
+		words = words[min(1, len(words)-1):]
+		return word
+	}
+}
+
+func TestAMoveEndsOnlyOntoAHoldThatTheSourceHasJustSeen(t *testing.T) {
+	doubt := &pb.SyncReply{Intact: []uint64{from}}
+	for name, c := range map[string]struct {
+		last    *pb.SyncReply
+		arrives bool
+	}{
+		"intact":  {&pb.SyncReply{Intact: []uint64{from, to}}, true},
+		"broken":  {&pb.SyncReply{Intact: []uint64{from}, Broken: []uint64{to}}, false},
+		"unknown": {&pb.SyncReply{Intact: []uint64{from}, Rescue: []uint64{to}}, false},
+	} {
+		e, w := newEvacuator(t)
+		pin, _ := onePin(t, e)
+		w.word = inTurn(doubt, c.last)
+		e.Move(t.Context(), []*pb.Pin{pin})
+		assert.Equal(t, c.arrives, w.outcome(pin).arrived, name)
+		assert.Equal(t, c.arrives, w.outcome(pin).err == nil, name)
+	}
+}
+
+func TestBlocksThatWereOutOfSightAreKeptBeforeTheirHoldGoes(t *testing.T) {
+	e, w := newEvacuator(t)
+	pin, blocks := onePin(t, e)
+	back, words := false, inTurn(&pb.SyncReply{}, &pb.SyncReply{Intact: []uint64{from, to}})
+	w.word = func() *pb.SyncReply {
+		word := words()
+		back = len(word.Intact) > 0
+		return word
+	}
+	w.answer = func(_ context.Context, _ uint32, ids []block.ID) (store.Shortfall, error) {
+		return store.Shortfall{Lost: map[bool][]block.ID{false: ids}[back]}, nil
+	}
+	e.Move(t.Context(), []*pb.Pin{pin})
+	assert.Equal(t, outcome{arrived: true}, w.outcome(pin))
+	assert.Equal(t, blocks, w.kept["job"])
+}
+
+func TestARescueMovesThePinAndKeepsTheRestWhenSomeBlocksAreLost(t *testing.T) {
+	e, w := newEvacuator(t)
+	pin, blocks := onePin(t, e)
+	w.word = inTurn(&pb.SyncReply{Intact: []uint64{to}, Rescue: []uint64{from}})
+	w.answer = func(_ context.Context, _ uint32, ids []block.ID) (store.Shortfall, error) {
+		return store.Shortfall{Lost: ids[:1]}, nil
+	}
+	e.Move(t.Context(), []*pb.Pin{pin})
+	assert.Equal(t, outcome{arrived: true, lostFiles: true}, w.outcome(pin))
+	assert.Len(t, w.kept["job"], len(blocks)-w.calls[1])
+}
+
+func TestARescueWithoutRoomGivesUpNoLabel(t *testing.T) {
+	e, w := newEvacuator(t)
+	pin, _ := onePin(t, e)
+	w.word = inTurn(&pb.SyncReply{Intact: []uint64{to}, Rescue: []uint64{from}})
+	w.answer = func(context.Context, uint32, []block.ID) (store.Shortfall, error) {
+		return store.Shortfall{}, store.ErrNoRoom
+	}
+	e.Move(t.Context(), []*pb.Pin{pin})
+	require.ErrorIs(t, w.outcome(pin).err, store.ErrNoRoom)
+	assert.Empty(t, w.abandoned)
+}
+
+func TestAnUnreadableBlockKeepsTheHoldButStopsNoOther(t *testing.T) {
+	e, w := newEvacuator(t)
+	pin, blocks := onePin(t, e)
+	var bad block.ID
+	w.answer = func(_ context.Context, _ uint32, ids []block.ID) (short store.Shortfall, _ error) {
+		if bad = cmp.Or(bad, ids[0]); ids[0] == bad {
+			short.Unreadable = ids[:1]
+		}
+		return short, nil
+	}
+	for range 2 {
+		e.Move(t.Context(), []*pb.Pin{pin})
+		require.ErrorIs(t, w.outcome(pin).err, ErrUnreadable)
+		assert.False(t, w.outcome(pin).arrived)
+		assert.Len(t, w.kept["job"], len(blocks)-1)
+	}
+	assert.Len(t, w.moves[1], 1, "the second try must find the labels of the first")
+	assert.Empty(t, w.abandoned)
+}
+
+func TestAMoveThatIsStuckHoldsUpNoOtherAndEndsWithItsPins(t *testing.T) {
+	e, w := newEvacuator(t)
+	old, head := overwritten(t, e.Catalog)
+	stuck, plain := movingPin("stuck", 1, old, old, head), movingPin("plain", 2, old, old, head)
+	w.answer = func(ctx context.Context, uid uint32, _ []block.ID) (store.Shortfall, error) {
+		if uid == 1 {
+			<-ctx.Done()
+		}
+		return store.Shortfall{}, ctx.Err()
+	}
+	var round sync.WaitGroup
+	round.Go(func() { e.Move(t.Context(), []*pb.Pin{stuck, plain}) })
+	assert.Eventually(t, func() bool { return w.outcome(plain).arrived }, time.Minute, time.Millisecond)
+	w.mu.Lock()
+	w.dead = true
+	w.mu.Unlock()
+	round.Wait()
+	assert.ErrorIs(t, w.outcome(stuck).err, ErrPinsEnded)
+}
+
+func TestAFileBelowVeryManyDirectoriesIsKept(t *testing.T) {
+	e, w := newEvacuator(t)
+	model := catalogtest.New(1)
+	dir := model.Add(tree.Root, "d", syscall.S_IFDIR)
+	for range 70_000 - 1 { // Add would search for a free number each time.
+		next := model.Files[dir]
+		next.Attr.Ino, next.Links = dir+1, []tree.Link{{Parent: dir, Name: "d"}}
+		dir++
+		model.Files[dir] = next
+	}
+	file := model.Add(dir, "f", syscall.S_IFREG)
+	old := model.Fold(t, e.Catalog, catalog.Full)
+	model.Overwrite(file)
+	head := model.Fold(t, e.Catalog, catalog.Changes)
+	pin := movingPin("job", 1, old, old, head)
+	e.Move(t.Context(), []*pb.Pin{pin})
+	assert.Equal(t, outcome{arrived: true}, w.outcome(pin))
+
+	reader, err := e.Catalog.At(old.Snapshot.Version())
+	require.NoError(t, err)
+	defer reader.Close()
+	path, err := reader.Path(file)
+	require.NoError(t, err)
+	assert.Len(t, path, 2*70_000+1)
+}
+
+func TestUnlistedHolesAreKeptAsMaps(t *testing.T) {
+	e, w := newEvacuator(t)
+	const blocks = 5_000_000
+	sparse := file{stub: tree.Stub{Ino: 7, Size: blocks * block.Size}, holes: tree.HolesAt(tree.Range{Start: block.Size, End: 4_500_000 * block.Size})}
+	_, err := e.ship(t.Context(), &part{listed: []file{sparse}, move: store.Move{Pins: []string{"job"}}})
+	require.NoError(t, err)
+	first, last := block.ID{Stub: sparse.stub}, block.ID{Stub: sparse.stub, Index: blocks - 1}
+	want := map[block.ID]bool{first: true, first.Map(): true, last.Map(): true}
+	for i := int64(4_500_000); i < blocks; i += 1000 {
+		want[block.ID{Stub: sparse.stub, Index: i}] = true
+	}
+	assert.Equal(t, want, w.kept["job"])
+}
+
+func TestAFileIsLabelledOnceForAllOfAUsersPins(t *testing.T) {
+	for _, searchAgain := range []bool{false, true} {
+		e, w := newEvacuator(t)
+		model := catalogtest.New(1)
+		dir := model.Fill("data", 100)
+		first := model.Fold(t, e.Catalog, catalog.Full)
+		later := model.Fill("later", 100)
+		second := model.Fold(t, e.Catalog, catalog.Changes)
+		for i := range tree.Ino(100) {
+			model.Overwrite(dir + 1 + i)
+			model.Overwrite(later + 1 + i)
+		}
+		head := model.Fold(t, e.Catalog, catalog.Changes)
+		pins := []*pb.Pin{movingPin("a", 1, first, first, head), movingPin("b", 1, second, second, head)}
+		if searchAgain {
+			for _, p := range e.divide(t.Context(), []*slice{{route: routeOf(pins[0])}, {route: routeOf(pins[1])}}) {
+				p.move.Pins, p.listed, p.tooMany = []string{"b", "a"}[:len(p.members)], nil, true
+				_, err := e.ship(t.Context(), p)
+				require.NoError(t, err)
+			}
+		} else {
+			e.Move(t.Context(), pins)
+		}
+		assert.Equal(t, lostByMove(tree.Root, first, first, head), w.kept["a"])
+		assert.Equal(t, lostByMove(tree.Root, second, second, head), w.kept["b"])
+		assert.Len(t, w.kept["b"], w.labels)
+	}
+}
+
+func TestAnAuditFindsThePinThatHasLostABlock(t *testing.T) {
+	e, w := newEvacuator(t)
+	pin, blocks := onePin(t, e)
+	e.Move(t.Context(), []*pb.Pin{pin})
+	pin.Hold, pin.NextHold = to, 0
+	unmoved := &pb.Pin{Id: "unmoved", Snapshot: pin.Snapshot, Hold: from}
+	assert.Equal(t, map[string]Outcome{"job": {}}, Audit(t.Context(), e.Catalog, w, []*pb.Pin{pin, unmoved}))
+	delete(w.kept["job"], slices.Collect(maps.Keys(blocks))[0])
+	assert.Equal(t, map[string]Outcome{"job": {Lost: true}}, Audit(t.Context(), e.Catalog, w, []*pb.Pin{pin, unmoved}))
 }

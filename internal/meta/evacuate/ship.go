@@ -2,88 +2,131 @@ package evacuate
 
 import (
 	"context"
-
-	"golang.org/x/sync/errgroup"
+	"fmt"
+	"slices"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/store"
 )
 
-const (
-	// Batches grow, since the stores fetch one before they know whether it fits: an
-	// attempt that finds them full then costs little.
-	firstBatchBlocks, maxBatchBlocks = 64, 8192
-	// maxWaitingBlocks bounds the batches of all slices together, to 40 MB.
-	maxWaitingBlocks = 1 << 20
-	// batchesAtOnce lets slices share their waits for the link.
-	batchesAtOnce = 32
-)
+// Batches grow, since the stores fetch one before they know whether it fits: an
+// attempt that finds them full then costs little.
+const firstBatchBlocks, maxBatchBlocks = 64, 8192
 
-// shipment is a slice's blocks on their way to the stores, one batch at a time.
+// shipment is a part's blocks on their way to the stores, one batch at a time.
 type shipment struct {
-	batch   []block.ID
-	shipped int
-	result  chan error // of the batch under way, or nil
-	err     error
-	lost    int // blocks; the batch under way adds to it
+	*Evacuator
+	part *part
+
+	batch                     []block.ID
+	shipped, lost, unreadable int
+	example                   block.ID // of the unreadable
 }
 
-// sound reports whether no batch is known to have failed.
-func (s *shipment) sound() bool { return s.err == nil }
-
-func (s *shipment) await() {
-	if s.result != nil {
-		s.err, s.result = <-s.result, nil
+// ship has the stores keep the part's files, and counts the blocks that exist nowhere.
+func (e *Evacuator) ship(ctx context.Context, p *part) (lost int, err error) {
+	out := &shipment{Evacuator: e, part: p}
+	err = e.eachFile(ctx, p, func(f file) error { return out.addFile(ctx, f) })
+	if err == nil {
+		err = out.flush(ctx)
 	}
+	if err == nil && out.unreadable > 0 {
+		err = fmt.Errorf("%w: %d, such as %v", ErrUnreadable, out.unreadable, out.example)
+	}
+	return out.lost, err
 }
 
-// shipper has the stores keep blocks while the search goes on. It is for one goroutine.
-type shipper struct {
-	keep  Keep
-	limit int // of a batch
-	calls errgroup.Group
-}
-
-func newShipper(keep Keep, slices int) *shipper {
-	out := &shipper{keep: keep, limit: min(maxBatchBlocks, maxWaitingBlocks/max(slices, 1))}
-	out.calls.SetLimit(batchesAtOnce)
-	return out
-}
-
-func (out *shipper) add(ctx context.Context, s *slice, file *tree.Attr) {
-	for id := range block.Data(file.Stub(), file.Holes) {
-		if !s.sound() {
-			return
-		}
-		if s.batch = append(s.batch, id); len(s.batch) >= min(firstBatchBlocks+s.shipped, out.limit) {
-			out.ship(ctx, s)
+func (out *shipment) addFile(ctx context.Context, f file) error {
+	var unlisted int64 // bytes outside the listed holes
+	for data := range f.holes.Data(tree.Range{End: f.stub.Size}) {
+		unlisted += data.Len()
+	}
+	if unlisted/2-f.allocated > block.MappedSize {
+		return out.addSparse(ctx, f)
+	}
+	for id := range block.Data(f.stub, f.holes) {
+		if err := out.add(ctx, id); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
-func (out *shipper) ship(ctx context.Context, s *slice) {
-	batch := s.batch
-	s.batch = nil
-	s.await()
-	if len(batch) == 0 || !s.sound() {
-		return
+// addSparse keeps the file's maps, and the blocks in which those show data.
+func (out *shipment) addSparse(ctx context.Context, f file) error {
+	const mapsAtOnce = 256
+	var maps []block.ID
+	addMapped := func() error {
+		short, err := out.keep(ctx, maps)
+		for _, id := range maps {
+			var bitmap block.Bitmap // Without one, as for a pin that an earlier release evacuated, all is data.
+			if err == nil && !slices.Contains(short.Lost, id) && !slices.Contains(short.Unreadable, id) {
+				bitmap, err = out.Stores.Map(ctx, id)
+			}
+			if err == nil {
+				err = out.addCovered(ctx, f, id, bitmap)
+			}
+		}
+		maps = nil
+		return err
 	}
-	result := make(chan error, 1)
-	s.result, s.shipped = result, s.shipped+len(batch)
-	out.calls.Go(func() error {
-		lost, err := out.keep(ctx, s.uid, s.pinIDs, batch)
-		s.lost += lost
-		result <- err
+	for id := range block.Maps(f.stub, f.holes) {
+		if maps = append(maps, id); len(maps) == mapsAtOnce {
+			if err := addMapped(); err != nil {
+				return err
+			}
+		}
+	}
+	return addMapped()
+}
+
+func (out *shipment) addCovered(ctx context.Context, f file, id block.ID, bitmap block.Bitmap) error {
+	from, to := id.Covers()
+	for first, end := range block.Runs(f.stub, f.holes) {
+		for i := max(first, from); i < min(end, to); i++ {
+			if bitmap != nil && !bitmap.Has(i) {
+				continue
+			}
+			if err := out.add(ctx, block.ID{Stub: f.stub, Index: i}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (out *shipment) add(ctx context.Context, id block.ID) error {
+	if out.batch = append(out.batch, id); len(out.batch) < min(firstBatchBlocks+out.shipped, maxBatchBlocks) {
 		return nil
-	})
+	}
+	return out.flush(ctx)
 }
 
-// finish ships the rest, and returns when each slice has its outcome.
-func (out *shipper) finish(ctx context.Context, all []*slice) {
-	for _, s := range all {
-		out.ship(ctx, s)
+func (out *shipment) flush(ctx context.Context) error {
+	if len(out.batch) == 0 {
+		return nil
 	}
-	for _, s := range all {
-		s.await()
+	short, err := out.keep(ctx, out.batch)
+	out.shipped, out.batch = out.shipped+len(out.batch), nil
+	out.lost, out.unreadable = out.lost+len(short.Lost), out.unreadable+len(short.Unreadable)
+	if len(short.Unreadable) > 0 {
+		out.example = short.Unreadable[0]
 	}
+	return err
+}
+
+func (out *shipment) keep(ctx context.Context, ids []block.ID) (store.Shortfall, error) {
+	waited := false
+	waiting := func(why error) {
+		waited = true
+		for _, s := range out.part.members {
+			out.Leader.Waiting(s.pins, s.explain(why))
+		}
+	}
+	short, err := out.Stores.Keep(ctx, out.part.move, ids, waiting)
+	if waited {
+		waiting(nil)
+	}
+	return short, err
 }

@@ -99,7 +99,12 @@ func (s *Service) Lookup(_ context.Context, req *pb.LookupRequest) (*pb.EntryRep
 
 // Stat implements pb.CatalogServer.
 func (s *Service) Stat(_ context.Context, req *pb.StatRequest) (*pb.EntryReply, error) {
-	return s.entry(req.GetSnapshot(), func(r *catalog.Reader) (tree.Entry, error) { return r.Stat(tree.Ino(req.GetIno())) })
+	return s.entry(req.GetSnapshot(), func(r *catalog.Reader) (tree.Entry, error) {
+		if req.GetWithin() != 0 {
+			return r.StatWithin(tree.Ino(req.GetIno()), tree.Ino(req.GetWithin()))
+		}
+		return r.Stat(tree.Ino(req.GetIno()))
+	})
 }
 
 func (s *Service) entry(snapshot *pb.Version, find func(*catalog.Reader) (tree.Entry, error)) (*pb.EntryReply, error) {

@@ -199,7 +199,7 @@ func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time
 		return false
 	}
 	l.fronts[r.View] = front{job: r.Job, user: r.User, lookAhead: r.LookAhead, reported: now}
-	if r.Cold {
+	if r.Cold && (r.LookAhead || l.aheadCrowd == 0) { // Followers with look-ahead would wait less than this front.
 		l.cold = now
 	}
 	if lag == 0 && (extended || l.reading == 0 || len(l.fronts) == 1 || r.Reading == 0 && r.View == l.readingBy) {

@@ -323,6 +323,16 @@ func TestAFrontMayHaveReadTheLastBlockLongBefore(t *testing.T) {
 	assert.Len(t, s.lists.lists[first.List].blocks, 1000)
 }
 
+func TestAColdFrontWithoutLookAheadIsNoExcuseToThoseWithIt(t *testing.T) {
+	now := time.Now()
+	for _, c := range []struct{ front, follower, cold bool }{{false, false, true}, {true, true, true}, {false, true, false}} {
+		l := &readingList{fronts: map[uint64]front{}}
+		l.arrive(c.follower, now)
+		require.True(t, l.lead(&pb.PathReport{Cold: true, LookAhead: c.front}, 0, true, now))
+		assert.Equal(t, c.cold, l.segments(0, false, now).Cold, "%+v", c)
+	}
+}
+
 func TestOneFollowerAtATimeChallengesSlowFronts(t *testing.T) {
 	testenv.Synctest(t, func(t *testing.T) {
 		s, order := New(nil), files(100, 10)

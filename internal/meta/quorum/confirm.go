@@ -17,22 +17,50 @@ func (m *Member) confirm(ctx context.Context, e *etcd) error {
 	if last := e.confirmed.Load(); last != nil && maps.Equal(*last, voters) && majority(len(voters)) >= needed {
 		return nil
 	}
+	if len(m.confirmers(ctx, seats, voters, needed)) < needed {
+		return errAgain
+	}
+	e.confirmed.Store(&voters)
+	return nil
+}
+
+// confirmers returns the names of seats that have logged all that is committed, as soon
+// as there are enough of them, or all have answered.
+func (m *Member) confirmers(ctx context.Context, seats []*pb.Seat, voters map[string]uint64, enough int) map[string]bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan error, len(seats))
+	answers := make(chan *pb.Seat, len(seats))
 	for _, seat := range seats {
-		go func() { answers <- m.askToConfirm(ctx, seat, voters[seat.Name]) }()
+		go func() {
+			if m.askToConfirm(ctx, seat, voters[seat.Name]) != nil {
+				seat = nil
+			}
+			answers <- seat
+		}()
 	}
-	for range seats {
-		if <-answers != nil {
-			continue
-		}
-		if needed--; needed == 0 {
-			e.confirmed.Store(&voters)
-			return nil
+	names := map[string]bool{}
+	for waiting := len(seats); waiting > 0 && len(names) < enough; waiting-- {
+		if seat := <-answers; seat != nil {
+			names[seat.Name] = true
 		}
 	}
-	return errAgain
+	return names
+}
+
+// HandOver gives the lead to another node, once that has shown that it keeps up.
+func (m *Member) HandOver(ctx context.Context, to string) error {
+	return m.reconfigure(ctx, func(ctx context.Context, e *etcd) error {
+		voter, seat := e.voters()[to], seated(e.roster().Seats, to)
+		if seat == nil {
+			return ErrUnavailable
+		}
+		limited, cancel := context.WithTimeout(ctx, CallTimeout)
+		defer cancel()
+		if err := m.askToConfirm(limited, seat, voter); err != nil {
+			return err
+		}
+		return e.MoveLeader(ctx, uint64(e.MemberID()), voter)
+	})
 }
 
 func (m *Member) askToConfirm(ctx context.Context, seat *pb.Seat, voter uint64) error {

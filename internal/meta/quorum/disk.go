@@ -102,7 +102,7 @@ func (d *disk) read() (*saved, error) {
 		return &saved{}, nil
 	}
 	dir, aside := filepath.Join(d.dir, d.pointer.Dir), filepath.Join(d.dir, damagedName)
-	s, err := readSaved(dir)
+	s, err := readSaved(dir, d.pointer.Epoch)
 	var errno unix.Errno
 	switch {
 	case errors.As(err, &errno) && errno != unix.ENOENT && errno != unix.EIO:
@@ -116,6 +116,5 @@ func (d *disk) read() (*saved, error) {
 		d.pointer = pointer{}
 		return &saved{}, nil
 	}
-	s.epoch = d.pointer.Epoch
 	return s, nil
 }

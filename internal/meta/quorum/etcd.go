@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"net/url"
 	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	etcdconfig "go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -22,8 +20,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
-
-	"farsnap/internal/rpc/pki"
 )
 
 const (
@@ -58,6 +54,7 @@ type etcd struct {
 
 	settled   atomic.Bool                       // it has served for settleTime
 	confirmed atomic.Pointer[map[string]uint64] // the voters when confirm last asked
+	touched   atomic.Pointer[time.Time]         // when a majority last answered it, or it began
 
 	reading sync.RWMutex // keeps the database open under its readers
 	closed  bool
@@ -74,21 +71,23 @@ func (m *Member) startEtcd(ctx context.Context, epoch int64, peerURLs map[string
 	if err != nil {
 		return nil, err
 	}
+	var keys *keyFiles
 	defer func() {
 		if failure := recover(); failure != nil { // etcd's way to report a full or failing disk
 			err = fmt.Errorf("start etcd in %s: %v", dir, failure)
 		}
 		if err != nil {
 			_ = os.RemoveAll(dir)
+			keys.close()
 		}
 	}()
+	if keys, err = openKeyFiles(m.id); err != nil {
+		return nil, err
+	}
 	server, err := etcdserver.NewServer(etcdconfig.ServerConfig{
-		Name: m.seat.Name, DataDir: dir, PeerURLs: []url.URL{m.peerURL},
+		Name: m.seat.Name, DataDir: dir, PeerURLs: peers[m.seat.Name],
 		InitialPeerURLsMap: peers, InitialClusterToken: fmt.Sprint(epoch), NewCluster: len(peers) == 1,
-		PeerTLSInfo: transport.TLSInfo{
-			CertFile: m.tls.Cert, KeyFile: m.tls.Key, TrustedCAFile: m.tls.CA, ServerName: pki.Catalog.DNSName(),
-		},
-		TickMs: heartbeatMillis, ElectionTicks: electionTicks, PreVote: true,
+		PeerTLSInfo: keys.info(), TickMs: heartbeatMillis, ElectionTicks: electionTicks, PreVote: true,
 		SnapshotCount: keptLogEntries, SnapshotCatchUpEntries: keptLogEntries, MaxSnapFiles: keptFiles, MaxWALFiles: keptFiles,
 		AutoCompactionMode: v3compactor.ModeRevision, AutoCompactionRetention: keptRevisions,
 		StrictReconfigCheck: false, // It would hold up a join for 5 s. Member.confirm guards the majority.
@@ -104,8 +103,10 @@ func (m *Member) startEtcd(ctx context.Context, epoch int64, peerURLs map[string
 	server.Start()
 	membersStarted.Inc()
 	e = &etcd{EtcdServer: server, epoch: epoch, reconfiguring: make(chan struct{}, 1), handler: etcdhttp.NewPeerHandler(etcdLogger, server)}
+	e.touch()
 	e.ctx, e.abandon = context.WithCancelCause(ctx)
 	go m.dropRevoked(e)
+	go keys.follow(server.StopNotify())
 	// etcd closes its database only after this has returned, also when it stops
 	// by itself.
 	server.GoAttach(func() {
@@ -119,6 +120,10 @@ func (m *Member) startEtcd(ctx context.Context, epoch int64, peerURLs map[string
 }
 
 func (e *etcd) leading() bool { return e.Leader() == e.MemberID() }
+
+func (e *etcd) touch() { now := time.Now(); e.touched.Store(&now) }
+
+func (e *etcd) untouched() time.Duration { return time.Since(*e.touched.Load()) }
 
 // confirmLead reports whether e leads, and has applied all that a majority has committed.
 func (e *etcd) confirmLead(ctx context.Context) bool {

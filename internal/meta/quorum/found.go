@@ -2,13 +2,18 @@ package quorum
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
@@ -18,16 +23,82 @@ const (
 	// stepTimeout bounds one step of founding or joining.
 	stepTimeout = 10 * time.Second
 	importBatch = 500 // keys in one transaction
+	// turnTime is how long a node that has failed to found leaves it to the others.
+	turnTime = time.Minute
 )
+
+// takeTurn founds the cluster that the survey allows this node to.
+func (m *Member) takeTurn(ctx context.Context, s *survey, held *saved) (e *etcd, err error) {
+	defer func() {
+		if err != nil {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.failedFoundings, m.lastFounding = m.failedFoundings+1, time.Now()
+		}
+	}()
+	if best := s.eligible()[0]; best != s.self {
+		if held, err = m.borrow(ctx, best); err != nil {
+			return nil, fmt.Errorf("copy the saved state of %q: %s", best.Seat.GetName(), status.Convert(err).Message())
+		}
+	}
+	var other string
+	if i := slices.IndexFunc(s.heard(), func(a *pb.Standing) bool { return a != s.self }); i >= 0 {
+		other = s.heard()[i].Seat.GetAddress()
+	}
+	return m.found(ctx, held, s.founding(), m.reachedAt(ctx, other))
+}
+
+// borrow fetches the state of a node that has the newest log, but can't found.
+func (m *Member) borrow(ctx context.Context, from *pb.Standing) (*saved, error) {
+	held := &saved{epoch: from.Epoch, term: from.Term, index: from.Index, values: map[string][]byte{}}
+	if from.Epoch == 0 {
+		return held, nil
+	}
+	client, err := m.client(from.Seat.GetAddress())
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	stream, err := client.Saved(ctx, from)
+	for err == nil {
+		var part *pb.SavedValues
+		part, err = stream.Recv()
+		maps.Copy(held.values, part.GetValues())
+	}
+	if !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return held, held.check()
+}
+
+func (s service) Saved(was *pb.Standing, stream grpc.ServerStreamingServer[pb.SavedValues]) error {
+	s.m.mu.Lock()
+	held, phase := s.m.saved, s.m.phase
+	s.m.mu.Unlock()
+	if phase != pb.Standing_PHASE_STOPPED || held.epoch != was.Epoch || held.term != was.Term || held.index != was.Index {
+		return status.Error(codes.Aborted, "its state has changed")
+	}
+	for keys := range slices.Chunk(slices.Collect(maps.Keys(held.values)), importBatch) {
+		part := &pb.SavedValues{Values: map[string][]byte{}}
+		for _, key := range keys {
+			part.Values[key] = held.values[key]
+		}
+		if err := stream.Send(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // found starts a cluster of one on the saved state. The old directory counts
 // until the new one has all of it.
-func (m *Member) found(ctx context.Context, held *saved, roster *pb.Roster) (*etcd, error) {
+func (m *Member) found(ctx context.Context, held *saved, roster *pb.Roster, peerURL string) (*etcd, error) {
 	// An epoch is also the base of its revisions. A log entry adds at most one to
 	// them, so they rise across a founding whatever the clock says. The clock makes
 	// them rise across a restore too.
 	epoch := max(held.epoch+int64(held.index)+2, time.Now().UnixMicro())
-	e, err := m.startEtcd(ctx, epoch, map[string]string{m.seat.Name: m.peerURL.String()})
+	e, err := m.startEtcd(ctx, epoch, map[string]string{m.seat.Name: peerURL})
 	if err != nil {
 		return nil, err
 	}

@@ -31,7 +31,8 @@ func (m *Member) join(ctx context.Context, leaderAddress string, held *saved) (e
 	if err != nil {
 		return nil, err
 	}
-	request := &pb.AdmitRequest{Seat: m.seat, MemberId: rand.Uint64() | 1, PeerUrl: m.peerURL.String(), Empty: held.epoch == 0}
+	request := &pb.AdmitRequest{Seat: m.seat, MemberId: rand.Uint64() | 1, PeerUrl: m.reachedAt(ctx, leaderAddress), Empty: held.epoch == 0}
+	returning := false
 	for attempt := 0; e == nil; attempt++ {
 		if attempt == startAttempts {
 			return nil, err
@@ -42,6 +43,7 @@ func (m *Member) join(ctx context.Context, leaderAddress string, held *saved) (e
 		if refusal != nil {
 			return nil, refusal
 		}
+		returning = reply.Retired
 		if e, err = m.startEtcd(ctx, reply.Epoch, reply.PeerUrls); err != nil {
 			monitor.Sleep(ctx, time.Duration(attempt)*pollInterval)
 		}
@@ -57,6 +59,7 @@ func (m *Member) join(ctx context.Context, leaderAddress string, held *saved) (e
 	}
 	limited, cancel := context.WithTimeout(e.ctx, stepTimeout)
 	defer cancel()
+	request.Empty = returning // A retirement since Admit is meant for this very node.
 	if _, err := leader.Promote(limited, request); err != nil {
 		return e, err
 	}
@@ -102,9 +105,8 @@ func (s service) Admit(ctx context.Context, request *pb.AdmitRequest) (*pb.Admit
 	}
 	reply := &pb.AdmitReply{PeerUrls: map[string]string{}}
 	return reply, s.m.reconfigure(ctx, func(ctx context.Context, e *etcd) error {
-		if seated(e.roster().Retired, name) != nil && !request.Empty {
-			return status.Errorf(codes.FailedPrecondition,
-				"catalog node %q has been retired; stop it, or empty its node.dir and restart it to add it again", name)
+		if reply.Retired = seated(e.roster().Retired, name) != nil; reply.Retired && !request.Empty {
+			return errRetired(name)
 		}
 		members := e.Cluster().Members()
 		// Learners that died would keep all others out. Any that are alive ask again.
@@ -145,7 +147,11 @@ func (s service) Promote(ctx context.Context, request *pb.AdmitRequest) (*pb.Emp
 		}
 		// The seat comes first, so that a founding waits for every node that has voted.
 		err := e.do(ctx, func(tx *Tx) error {
-			if roster := tx.Roster(); seat(roster, request.Seat) {
+			roster := tx.Roster()
+			if seated(roster.Retired, request.Seat.Name) != nil && !request.Empty {
+				return errRetired(request.Seat.Name)
+			}
+			if seat(roster, request.Seat) {
 				putRoster(tx, roster)
 			}
 			return nil
@@ -159,6 +165,11 @@ func (s service) Promote(ctx context.Context, request *pb.AdmitRequest) (*pb.Emp
 		}
 		return err
 	})
+}
+
+func errRetired(name string) error {
+	return status.Errorf(codes.FailedPrecondition,
+		"catalog node %q has been retired; stop it, or empty its node.dir and restart it to add it again", name)
 }
 
 // reconfigure runs one change of members at a time, on a leader that a majority

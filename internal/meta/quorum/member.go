@@ -6,8 +6,9 @@
 // has two ways to a vote:
 //
 //   - If the others have a leader, it joins them as a new learner.
-//   - If every node answers that it is stopped, the one with the newest log
-//     founds a new cluster on that log's state, and the rest join it.
+//   - If every node answers that it is stopped, one founds a new cluster on the
+//     state of the newest log, and the rest join it. The node with that log tries
+//     first, and each that fails passes the turn on.
 //
 // First set-up is a founding in which every log is empty. The time from one
 // founding to the next is an epoch.
@@ -19,6 +20,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -46,7 +48,6 @@ type Member struct {
 	seat    *pb.Seat
 	listed  []string // destination.catalogs
 	peerURL url.URL
-	tls     config.TLS
 	id      *wire.Identity
 	disk    *disk
 	peers   *http.Server
@@ -60,7 +61,11 @@ type Member struct {
 	givenUp []string // see pb.Standing
 	failure error    // of the last attempt to found or join
 	changed chan struct{}
-	conns   map[string]*grpc.ClientConn // by address; one for each node ever listed
+
+	failedFoundings uint32 // see pb.Standing
+	lastFounding    time.Time
+
+	conns map[string]*grpc.ClientConn // by address; one for each node ever listed
 }
 
 // Start returns at once, and founds or joins a cluster in the background until
@@ -76,13 +81,14 @@ func Start(ctx context.Context, dir string, cfg *config.Config, id *wire.Identit
 	}
 	m := &Member{
 		seat: &pb.Seat{Name: cfg.Node.Name, Address: cfg.Node.Advertise}, listed: cfg.Destination.Catalogs,
-		peerURL: peerURLs[0], tls: cfg.TLS, id: id, phase: pb.Standing_PHASE_STARTING, saved: &saved{},
+		peerURL: peerURLs[0], id: id, phase: pb.Standing_PHASE_STARTING, saved: &saved{},
 		changed: make(chan struct{}), conns: map[string]*grpc.ClientConn{},
 	}
 	if m.disk, err = openDisk(dir); err != nil {
 		_ = listener.Close()
 		return nil, err
 	}
+	ignoreProxy()
 	ctx, m.cancel = context.WithCancel(ctx)
 	m.servePeers(listener)
 	m.done.Go(func() { m.run(ctx) })
@@ -93,7 +99,7 @@ func Start(ctx context.Context, dir string, cfg *config.Config, id *wire.Identit
 func (m *Member) Register(server *wire.Server) {
 	catalogs := []pki.Role{pki.Catalog}
 	server.Register(&pb.Quorum_ServiceDesc, service{m: m}, wire.Access{
-		"Survey": catalogs, "Admit": catalogs, "Promote": catalogs, "Confirm": catalogs,
+		"Survey": catalogs, "Admit": catalogs, "Promote": catalogs, "Confirm": catalogs, "Saved": catalogs, "Reach": catalogs,
 	})
 }
 

@@ -4,8 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-
-	"google.golang.org/grpc/status"
+	"slices"
 
 	"farsnap/internal/rpc/pb"
 )
@@ -18,12 +17,23 @@ func (m *Member) Report(ctx context.Context) *pb.ControlReport {
 	problem := func(what, remedy string) {
 		report.Problems = append(report.Problems, &pb.Problem{What: what, Remedy: remedy})
 	}
+	cantJoin := func(a *pb.Standing) {
+		problem(fmt.Sprintf("catalog node %q can't join the others: %s", a.Seat.GetName(), a.Failure), "it keeps trying; mend the cause if this lasts")
+	}
 	for _, seat := range s.expected(s.roster()) {
 		a := s.at(seat)
 		seat = cmp.Or(a.GetSeat(), seat)
 		report.Catalogs = append(report.Catalogs, &pb.CatalogHealth{Name: seat.Name, Address: seat.Address, State: health(a)})
 		switch {
+		case a.GetOutOfTouch() && report.Leader != "" && !s.leader().OutOfTouch:
+			problem(fmt.Sprintf("catalog node %q answers, but takes no part in the majority", seat.Name),
+				"check its disk, and that it and the others reach each other's node.catalog.peer_advertise")
+		case a.GetFailure() != "" && a != s.self:
+			cantJoin(a)
 		case a != nil:
+		case slices.Contains(s.strange, seat.Address):
+			problem(fmt.Sprintf("the daemon at %s should be a catalog node that votes, but has another release or role", seat.Address),
+				"upgrade it, or give it its [node.catalog] section back, and restart it; to drop the role, `farsnap retire` the node first")
 		case seat.Name == "":
 			problem(fmt.Sprintf("no catalog node answers at %s, and the others can't start afresh without it", seat.Address),
 				"start it, or remove the address from destination.catalogs on the catalog nodes")
@@ -35,18 +45,15 @@ func (m *Member) Report(ctx context.Context) *pb.ControlReport {
 				fmt.Sprintf("start it, or run `farsnap retire --dead %s` and add another", seat.Name))
 		}
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.failure != nil {
-		problem(fmt.Sprintf("catalog node %q can't join the others: %s", m.seat.Name, status.Convert(m.failure).Message()),
-			"it keeps trying; mend the cause if this lasts")
+	if s.self.Failure != "" {
+		cantJoin(s.self)
 	}
 	return report
 }
 
 func health(a *pb.Standing) string {
 	switch {
-	case a == nil:
+	case a == nil || a.OutOfTouch:
 		return "unreachable"
 	case a.Phase == pb.Standing_PHASE_STOPPED:
 		return "waiting"

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -17,7 +18,10 @@ import (
 
 const (
 	rosterKey  = "roster"
+	probeKey   = Quiet + "probe" // never exists; deleting it writes to the log
 	maxRetired = 64
+	// ableTimeout and a survey fit in the time that a caller allows its second attempt.
+	ableTimeout = 2500 * time.Millisecond
 )
 
 // Roster returns the catalog nodes. Unlike etcd's own list, it keeps a node that
@@ -94,17 +98,29 @@ func (m *Member) Retire(ctx context.Context, name string, lost bool, also func(t
 		}
 		m.mu.Unlock()
 	}
+	var able map[string]bool
+	if node != nil {
+		if able, err = m.able(ctx, s, name); err != nil {
+			return err
+		}
+	}
 	for voting := true; voting && err == nil; {
 		err = m.Do(ctx, func(tx *Tx) error {
 			roster := tx.Roster()
 			node := seated(roster.Seats, name)
 			voting = tx.e.voters()[name] != 0
-			if err := also(tx, node != nil || seated(roster.Retired, name) != nil); err != nil || node == nil {
-				return err
+			if node == nil {
+				return also(tx, seated(roster.Retired, name) != nil)
+			}
+			if able == nil {
+				return ErrUnavailable // It has taken its seat since the survey.
 			}
 			retire(roster, node)
 			putRoster(tx, roster)
-			return s.checkRemaining(roster, name)
+			if err := checkRemaining(roster, name, able); err != nil {
+				return err
+			}
+			return also(tx, true)
 		})
 		if voting && err == nil {
 			monitor.Sleep(ctx, pollInterval)
@@ -113,10 +129,33 @@ func (m *Member) Retire(ctx context.Context, name string, lost bool, also func(t
 	return err
 }
 
-func (s *survey) checkRemaining(roster *pb.Roster, retired string) error {
+// able returns the nodes, other than the one that leaves, that have just logged a write.
+// A node that is cut off, or whose disk hangs, still says that it serves.
+func (m *Member) able(ctx context.Context, s *survey, leaving string) (map[string]bool, error) {
+	var voters map[string]uint64
+	if err := m.Do(ctx, func(tx *Tx) error { voters = tx.e.voters(); tx.Delete(probeKey); return nil }); err != nil {
+		return nil, err
+	}
+	limited, cancel := context.WithTimeout(ctx, ableTimeout)
+	defer cancel()
+	rest := slices.DeleteFunc(slices.Clone(s.roster().GetSeats()), func(seat *pb.Seat) bool { return seat.Name == leaving })
+	needed := majority(len(rest))
+	rest = slices.DeleteFunc(rest, func(seat *pb.Seat) bool {
+		a := s.at(seat) // One that missed the survey may only be busy, and is asked again.
+		return a != nil && (a.Phase != pb.Standing_PHASE_SERVING || a.OutOfTouch)
+	})
+	able := m.confirmers(limited, rest, voters, needed)
+	hopeful := slices.DeleteFunc(rest, func(seat *pb.Seat) bool { return s.at(seat) == nil && !able[seat.Name] })
+	if len(able) < needed && (len(hopeful) >= needed || ctx.Err() != nil) {
+		return nil, ErrUnavailable // One that isn't only slow will soon say that it is out of touch.
+	}
+	return able, nil
+}
+
+func checkRemaining(roster *pb.Roster, retired string, able map[string]bool) error {
 	serving := 0
 	for _, seat := range roster.Seats {
-		if s.at(seat).GetPhase() == pb.Standing_PHASE_SERVING {
+		if able[seat.Name] {
 			serving++
 		}
 	}

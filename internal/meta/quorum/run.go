@@ -14,7 +14,8 @@ const (
 	pollInterval  = 100 * time.Millisecond
 	settleTime    = 5 * time.Second // see Tx.Fresh
 	failurePause  = time.Second
-	quietFailures = 3 // in a row; races between nodes cause a few
+	touchLimit    = 10 * time.Second // outlasts two elections
+	quietFailures = 3                // in a row; races between nodes cause a few
 )
 
 // run takes the node through one etcd member after another.
@@ -48,7 +49,9 @@ func (m *Member) runOnce(ctx context.Context) error {
 
 	e, err := m.await(ctx, held)
 	if err == nil {
-		m.setFailure(nil)
+		m.mu.Lock()
+		m.failure, m.failedFoundings = nil, 0
+		m.mu.Unlock()
 		m.serve(e)
 	}
 	if e == nil {
@@ -72,7 +75,8 @@ func (m *Member) setFailure(err error) {
 // member that it started, if any, even with an error.
 func (m *Member) await(ctx context.Context, held *saved) (*etcd, error) {
 	for ; ctx.Err() == nil; monitor.Sleep(ctx, pollInterval) {
-		s := m.survey(ctx, true)
+		// A deposed leader may not know it, so after a failure the others are heard too.
+		s := m.survey(ctx, m.standing().Failure == "")
 		if err := s.checkNames(); err != nil {
 			return nil, err
 		}
@@ -86,8 +90,8 @@ func (m *Member) await(ctx context.Context, held *saved) (*etcd, error) {
 		// Two nodes could each find itself the founder, in surveys taken at different
 		// times. Each says so before it looks again, so at least one sees the other.
 		m.enter(pb.Standing_PHASE_STARTING, nil)
-		if roster := m.survey(ctx, false).founding(); roster != nil {
-			return m.found(ctx, held, roster)
+		if s = m.survey(ctx, false); s.founding() != nil {
+			return m.takeTurn(ctx, s, held)
 		}
 		m.enter(pb.Standing_PHASE_STOPPED, nil)
 	}
@@ -97,6 +101,8 @@ func (m *Member) await(ctx context.Context, held *saved) (*etcd, error) {
 // serve keeps a voting member at work until it has to stop.
 func (m *Member) serve(e *etcd) {
 	e.GoAttach(func() { m.watch(e) })
+	e.GoAttach(e.keepSum)
+	e.GoAttach(e.keepInTouch)
 	for serving, lead := false, e.Lead(); e.ctx.Err() == nil; monitor.Sleep(e.ctx, pollInterval) {
 		if now := e.Lead(); now != lead {
 			lead = now
@@ -122,6 +128,17 @@ func (m *Member) serve(e *etcd) {
 	}
 	if reason := context.Cause(e.ctx); !errors.Is(reason, context.Canceled) {
 		slog.Info("this catalog node starts a new etcd member", "node", m.seat.Name, "reason", reason)
+	}
+}
+
+// keepInTouch notes when a majority last answered, until the member stops.
+func (e *etcd) keepInTouch() {
+	for ok := true; ok; ok = monitor.Sleep(e.ctx, time.Second) {
+		ctx, cancel := context.WithTimeout(e.ctx, touchLimit)
+		if e.LinearizableReadNotify(ctx) == nil {
+			e.touch()
+		}
+		cancel()
 	}
 }
 

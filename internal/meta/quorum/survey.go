@@ -11,8 +11,11 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"farsnap/internal/base/printable"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 )
@@ -30,18 +33,27 @@ type survey struct {
 	self    *pb.Standing
 	listed  []string
 	answers map[string]*pb.Standing // by address, self included; nil for no answer
+	// strange are the addresses of daemons that have another release, or are no longer voters.
+	strange []string
 }
 
 func (m *Member) standing() *pb.Standing {
 	m.mu.Lock()
+	if time.Since(m.lastFounding) > turnTime {
+		m.failedFoundings = 0
+	}
 	e, held := m.etcd, m.saved
 	s := &pb.Standing{
-		Seat: m.seat, Phase: m.phase, GivenUp: m.givenUp,
+		Seat: m.seat, Phase: m.phase, GivenUp: m.givenUp, FailedFoundings: m.failedFoundings,
 		Epoch: held.epoch, Roster: held.roster, Term: held.term, Index: held.index,
+	}
+	if m.failure != nil {
+		s.Failure = printable.Line(status.Convert(m.failure).Message())
 	}
 	m.mu.Unlock()
 	if s.Phase >= pb.Standing_PHASE_RUNNING {
-		s.Epoch, s.MemberId, s.Leading = e.epoch, uint64(e.MemberID()), e.leading()
+		s.Epoch, s.Term, s.MemberId, s.Leading = e.epoch, e.Term(), uint64(e.MemberID()), e.leading()
+		s.OutOfTouch = s.Phase == pb.Standing_PHASE_SERVING && e.untouched() > touchLimit
 		if roster := e.roster(); len(roster.Seats) > 0 { // a new learner has none yet
 			s.Roster = roster
 		}
@@ -59,6 +71,7 @@ func (m *Member) survey(ctx context.Context, leaderSuffices bool) *survey {
 	type answer struct {
 		address  string
 		standing *pb.Standing
+		err      error
 	}
 	answers, pending := make(chan answer), 0
 	ask := func(address string) {
@@ -70,7 +83,7 @@ func (m *Member) survey(ctx context.Context, leaderSuffices bool) *survey {
 		go func() {
 			a := answer{address: address}
 			if client, err := m.client(address); err == nil {
-				a.standing, _ = client.Survey(ctx, &pb.Empty{})
+				a.standing, a.err = client.Survey(ctx, &pb.Empty{})
 			}
 			answers <- a
 		}()
@@ -90,6 +103,9 @@ func (m *Member) survey(ctx context.Context, leaderSuffices bool) *survey {
 			heard = self // under another spelling of its address
 		}
 		s.answers[a.address] = heard
+		if status.Code(a.err) == codes.Unimplemented {
+			s.strange = append(s.strange, a.address)
+		}
 		if leaderSuffices && heard.GetLeading() {
 			cancel()
 		}
@@ -182,6 +198,16 @@ func (s *survey) expected(roster *pb.Roster) []*pb.Seat {
 	return seats
 }
 
+// eligible returns the nodes that may found a cluster, the newest log first.
+func (s *survey) eligible() []*pb.Standing {
+	return slices.DeleteFunc(s.heard(), func(a *pb.Standing) bool {
+		if a.Epoch == 0 {
+			return !slices.ContainsFunc(s.listed, func(address string) bool { return s.answers[address] == a })
+		}
+		return seated(a.Roster.GetRetired(), a.Seat.GetName()) != nil
+	})
+}
+
 // founding returns the roster with which this node may found a cluster now, or
 // nil. Everything ever confirmed is in the newest log, as long as one of the disks
 // that confirmed it is intact; but only hearing from all shows which log that is.
@@ -190,16 +216,16 @@ func (s *survey) founding() *pb.Roster {
 	if slices.ContainsFunc(heard, func(a *pb.Standing) bool { return a != s.self && a.Phase != pb.Standing_PHASE_STOPPED }) {
 		return nil
 	}
-	eligible := slices.IndexFunc(heard, func(a *pb.Standing) bool {
-		if a.Epoch == 0 {
-			return slices.ContainsFunc(s.listed, func(address string) bool { return s.answers[address] == a })
-		}
-		return seated(a.Roster.GetRetired(), a.Seat.GetName()) == nil
-	})
-	if eligible < 0 || heard[eligible] != s.self {
+	eligible := s.eligible()
+	if len(eligible) == 0 {
 		return nil
 	}
-	old := s.self.Roster
+	best, old := eligible[0], eligible[0].Roster
+	// A node's own disk may be too old to show that it was retired.
+	eligible = slices.DeleteFunc(eligible, func(a *pb.Standing) bool { return seated(old.GetRetired(), a.Seat.GetName()) != nil })
+	if slices.MinFunc(eligible, func(a, b *pb.Standing) int { return cmp.Compare(a.FailedFoundings, b.FailedFoundings) }) != s.self {
+		return nil
+	}
 	roster := &pb.Roster{Retired: slices.Clone(old.GetRetired()), Shorthanded: old.GetShorthanded(), Refounded: old != nil}
 	seat(roster, s.self.Seat)
 	intact := 0
@@ -217,7 +243,7 @@ func (s *survey) founding() *pb.Roster {
 		}
 	}
 	if old != nil && intact < majority(len(old.Seats)) {
-		roster.Shorthanded = s.self.Epoch
+		roster.Shorthanded = best.Epoch
 	}
 	return roster
 }

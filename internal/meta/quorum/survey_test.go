@@ -92,3 +92,15 @@ func TestAMemberStopsOnlyOnProof(t *testing.T) {
 	b.GivenUp = []string{"c"}
 	require.Error(t, surveyBy(self, abc, b).doomed(1, voters, roster))
 }
+
+func TestAFounderThatFailsPassesTheTurnOn(t *testing.T) {
+	abc := seats("a", "b", "c")
+	old, newest := &pb.Roster{Seats: abc}, &pb.Roster{Seats: []*pb.Seat{abc[0], abc[2]}, Retired: abc[1:2], Revision: 1}
+	a := &pb.Standing{Seat: abc[0], Epoch: 1, Index: 9, Roster: newest, FailedFoundings: 1}
+	b, c := &pb.Standing{Seat: abc[1], Epoch: 1, Index: 8, Roster: old}, &pb.Standing{Seat: abc[2], Epoch: 1, Index: 7, Roster: old}
+	require.Nil(t, surveyBy(a, abc, b, c).founding())
+	require.Nil(t, surveyBy(b, abc, a, c).founding(), "the newest log has it retired")
+	require.Len(t, surveyBy(c, abc, a, b).founding().GetSeats(), 2, "it founds on the newest log's roster")
+	c.FailedFoundings = 1
+	require.NotNil(t, surveyBy(a, abc, b, c).founding())
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -226,7 +227,10 @@ func (tx *Tx) commit(ctx context.Context) error {
 		}
 		request.Success = append(request.Success, op)
 	}
-	if reply, err := tx.e.Txn(ctx, request); err != nil || !reply.Succeeded {
+	switch reply, err := tx.e.Txn(ctx, request); {
+	case errors.Is(err, etcderrors.ErrRequestTooLarge):
+		return status.Errorf(codes.ResourceExhausted, "one change of the site's state can't be over %d MiB", maxRequestBytes>>20)
+	case err != nil || !reply.Succeeded:
 		return errAgain
 	}
 	return nil

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/meta/evacuate"
-	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store"
 )
 
 // rest is how long a hold that couldn't be evacuated is left alone. It doubles
@@ -21,82 +23,200 @@ type rest struct {
 
 const (
 	longestRest = time.Minute
+	// A try that would go the same way again has the stores read all that it kept. So it rests
+	// for futileRest times as long as it took, up to longestFutileRest.
+	futileRest, longestFutileRest = 4, time.Hour
 	// Later holds wait for one that rests for less than this. Evacuating them
 	// first would free little, and be for nothing if the failure passes.
 	stubbornRest = 8 * time.Second
+	// roundPatience is how long the next round waits for the slow moves of the last.
+	roundPatience = 3 * time.Second
 )
 
 func (r rest) over() bool { return time.Since(r.since) >= r.length }
 
-var errPinsEnded = errors.New("its pins have ended")
+// evacuation is one term's evacuate.Leader. Replica.mu guards its maps.
+type evacuation struct {
+	*Replica
+	ctx     context.Context
+	began   map[string]time.Time       // by moving pin
+	rests   map[uint64]rest            // by hold
+	failed  map[uint64]map[string]bool // the pins that a hold's problem is about
+	crowded map[uint64]bool            // the holds whose last failure was for lack of room
+}
 
-// evacuate works in rounds. Each moves all pins that are due to one snapshot, so
-// evacuated pins share a hold however fast the head moves.
+// evacuate works in rounds. Each moves all pins that are due to one snapshot, so evacuated
+// pins share a hold however fast the head moves. A slow move goes on beside later rounds.
 func (r *Replica) evacuate(ctx context.Context) {
-	e := &evacuate.Evacuator{Catalog: r.catalog, Control: r.control, Keep: r.keepWhilePinned}
-	const remedy = "the source keeps its hold meanwhile; add store capacity, end those pins, or run `farsnap holds break` at the source"
-	task := func(hold uint64) string { return fmt.Sprintf("evacuate snapshot %d", hold) }
-	failed := map[uint64]rest{}
+	v := &evacuation{
+		Replica: r, ctx: ctx, began: map[string]time.Time{}, rests: map[uint64]rest{}, failed: map[uint64]map[string]bool{},
+		crowded: map[uint64]bool{},
+	}
+	e := &evacuate.Evacuator{Catalog: r.catalog, Control: r.control, Stores: r.stores, Leader: v}
+	var rounds sync.WaitGroup
 	defer func() {
-		for hold := range failed {
-			r.stuck.Note(task(hold), "", nil)
+		rounds.Wait()
+		for hold := range v.failed {
+			r.stuck.Note(evacuationTask(hold), "", nil)
 		}
 	}()
-	for ctx.Err() == nil {
+	for revision := int64(0); ctx.Err() == nil; {
 		var pins []*pb.Pin
 		if !r.mu.AwaitFor(ctx, heartbeat, func() bool {
-			for hold := range failed {
-				if r.unusedLocked(hold) {
-					r.stuck.Note(task(hold), "", nil)
-					r.mu.NotifyLocked()
-					delete(failed, hold)
-				}
+			if now := r.control.Site().GetRevision(); now != revision {
+				revision = now
+				clear(v.rests) // A new store may have room.
 			}
-			pins = r.toEvacuateLocked(failed)
-			r.moving = pins
+			v.forgetSolvedLocked()
+			pins = v.oneCrowdedLocked(r.toEvacuateLocked(v.rests))
+			for _, pin := range pins {
+				v.began[pin.Id] = time.Now()
+			}
+			r.moving = append(r.moving, pins...)
 			return len(pins) > 0
 		}) {
 			continue
 		}
 		// An evacuation that waits for the stores would hold up the wiping of a damaged catalog.
 		move, cancel := r.until(ctx, func() bool { return len(r.history) == 0 })
-		failures := e.Move(move, pins)
-		cancel()
-		r.mu.Update(func() { r.moving = nil })
-		for hold, err := range failures {
-			if ctx.Err() == nil && !errors.Is(err, errPinsEnded) {
-				failed[hold] = rest{time.Now(), min(max(2*failed[hold].length, time.Second), longestRest)}
-				r.mu.Update(func() { r.stuck.Note(task(hold), remedy, err) })
-			}
-		}
-		// The next round must be planned on a state that shows this one.
-		r.mu.AwaitFor(ctx, heartbeat, func() bool {
-			return !slices.ContainsFunc(pins, func(pin *pb.Pin) bool { return failures[pin.Hold] == nil && !r.unusedLocked(pin.Hold) })
+		rounds.Go(func() {
+			defer cancel()
+			e.Move(move, pins)
 		})
+		monitor.Sleep(move, roundPatience)
 	}
 }
 
-// keepWhilePinned lets `unpin` end a long evacuation.
-func (r *Replica) keepWhilePinned(ctx context.Context, uid uint32, pinIDs []string, ids []block.ID) (lost int, err error) {
-	r.mu.Lock()
-	pins := r.state.Pins
-	r.mu.Unlock()
-	if !slices.ContainsFunc(pins, func(pin *pb.Pin) bool { return slices.Contains(pinIDs, pin.Id) }) {
-		return 0, errPinsEnded
+// oneCrowdedLocked lets the holds that lacked room try again one at a time, the longest
+// rested first. Side by side, those that fit only alone would all fail for ever.
+func (v *evacuation) oneCrowdedLocked(due []*pb.Pin) []*pb.Pin {
+	crowded := func(pin *pb.Pin) bool { return v.crowded[pin.Hold] }
+	var chosen uint64
+	if !slices.ContainsFunc(v.moving, crowded) {
+		for _, pin := range due {
+			if crowded(pin) && (chosen == 0 || v.rests[pin.Hold].since.Before(v.rests[chosen].since)) {
+				chosen = pin.Hold
+			}
+		}
 	}
-	return r.keep(ctx, uid, pinIDs, ids)
+	return slices.DeleteFunc(due, func(pin *pb.Pin) bool { return crowded(pin) && pin.Hold != chosen })
+}
+
+func evacuationTask(hold uint64) string { return fmt.Sprintf("evacuate snapshot %d", hold) }
+
+// forgetSolvedLocked ends the problems whose pins have all left their holds.
+func (v *evacuation) forgetSolvedLocked() {
+	for hold, pins := range v.failed {
+		if !slices.ContainsFunc(v.state.Pins, func(pin *pb.Pin) bool { return pin.Hold == hold && pins[pin.Id] }) {
+			v.stuck.Note(evacuationTask(hold), "", nil)
+			v.mu.NotifyLocked()
+			delete(v.failed, hold)
+			delete(v.rests, hold)
+			delete(v.crowded, hold)
+		}
+	}
+}
+
+// noteLocked takes pins that have one hold.
+func (v *evacuation) noteLocked(pins []*pb.Pin, remedy string, err error) {
+	hold := pins[0].Hold
+	if v.failed[hold] == nil {
+		v.failed[hold] = map[string]bool{}
+	}
+	for _, pin := range pins {
+		if v.failed[hold][pin.Id] = true; err == nil {
+			delete(v.failed[hold], pin.Id)
+		}
+	}
+	if err != nil {
+		v.stuck.Note(evacuationTask(hold), "the source keeps its hold meanwhile; "+remedy, err)
+	}
+}
+
+func (v *evacuation) Waiting(pins []*pb.Pin, why error) {
+	v.mu.Update(func() {
+		if began, moving := v.began[pins[0].Id]; moving && (time.Since(began) > roundPatience || why == nil) {
+			v.noteLocked(pins, "start the stores that are down, or retire them", why)
+		}
+	})
+}
+
+func (v *evacuation) Ended(pins []*pb.Pin, err error) {
+	ids := map[string]uint64{}
+	for _, pin := range pins {
+		ids[pin.Id] = pin.Hold
+	}
+	if err == nil { // The next round must be planned on a state that shows this one.
+		v.mu.AwaitFor(v.ctx, heartbeat, func() bool {
+			return !slices.ContainsFunc(v.state.Pins, func(pin *pb.Pin) bool { return ids[pin.Id] == pin.Hold })
+		})
+	}
+	v.mu.Update(func() {
+		for _, pin := range pins {
+			if err != nil && v.ctx.Err() == nil && !errors.Is(err, evacuate.ErrPinsEnded) {
+				v.failLocked(pin, err)
+			}
+			delete(v.began, pin.Id)
+		}
+		v.moving = slices.DeleteFunc(v.moving, func(pin *pb.Pin) bool { return ids[pin.Id] != 0 })
+	})
+}
+
+func (v *evacuation) failLocked(pin *pb.Pin, err error) {
+	last, began := v.rests[pin.Hold], v.began[pin.Id]
+	length := last.length
+	if !last.since.After(began) { // Otherwise another pin of this round has doubled it.
+		length = min(max(2*length, time.Second), longestRest)
+	}
+	remedy := "it tries again by itself; if this lasts, end those pins"
+	switch futile := min(futileRest*time.Since(began), longestFutileRest); {
+	case store.LacksRoom(err):
+		length, remedy = max(length, futile), "add store capacity, end those pins, or run `farsnap holds break` at the source"
+	case errors.Is(err, evacuate.ErrUnreadable):
+		length, remedy = max(length, futile), "mend the source's disk, end those pins, or run `farsnap holds break` at the source"
+	}
+	v.rests[pin.Hold], v.crowded[pin.Hold] = rest{time.Now(), length}, store.LacksRoom(err)
+	v.noteLocked([]*pb.Pin{pin}, remedy, err)
+}
+
+func (v *evacuation) Live(pinIDs []string) bool {
+	v.mu.Lock()
+	pins := v.state.Pins
+	v.mu.Unlock()
+	return slices.ContainsFunc(pins, func(pin *pb.Pin) bool { return slices.Contains(pinIDs, pin.Id) })
+}
+
+func (v *evacuation) AskSource(ctx context.Context) (reply *pb.SyncReply, err error) {
+	var wanted time.Time
+	v.mu.Update(func() { wanted = time.Now(); v.syncWanted = wanted })
+	if !v.mu.Await(ctx, func() bool {
+		if v.lastSync != nil && !v.lastSync.asked.Before(wanted) {
+			reply = v.lastSync.reply
+		}
+		return reply != nil
+	}) {
+		return nil, context.Cause(ctx)
+	}
+	return reply, nil
 }
 
 func (r *Replica) unusedLocked(hold uint64) bool {
 	return !slices.ContainsFunc(r.state.Pins, func(pin *pb.Pin) bool { return pin.Hold == hold })
 }
 
-// toEvacuateLocked returns the pins of the next round: those on the holds that
+// toEvacuateLocked returns the pins of the next round that aren't moving yet: those on the holds that
 // the source wants back or no longer has, and those whose evacuation has begun.
 func (r *Replica) toEvacuateLocked(failed map[uint64]rest) (pins []*pb.Pin) {
 	// Another source would answer that all is gone, and the hold would move for nothing.
 	if r.lastSync == nil || r.lastSync.reply.Conflict != nil || !r.history.Has(r.state.Head) {
 		return nil
+	}
+	if slices.Contains(r.lastSync.reply.Broken, r.state.Head.Number) {
+		return nil // There is nothing to move to until the next head.
+	}
+	moving := map[string]bool{}
+	for _, pin := range r.moving {
+		moving[pin.Id] = true
 	}
 	named := slices.DeleteFunc(slices.Clone(r.lastSync.reply.Evacuate), func(hold uint64) bool {
 		return !failed[hold].over() && failed[hold].length >= stubbornRest
@@ -108,8 +228,8 @@ func (r *Replica) toEvacuateLocked(failed map[uint64]rest) (pins []*pb.Pin) {
 	}
 	for _, pin := range r.state.Pins {
 		due := pin.Hold > pin.Snapshot.GetNumber() || pin.NextHold != 0 ||
-			slices.Contains(named, pin.Hold) || slices.Contains(r.lastSync.reply.Rescue, pin.Hold) && !pin.LostFiles
-		if due && pin.Hold < r.state.Head.Number && failed[pin.Hold].over() {
+			slices.Contains(named, pin.Hold) || slices.Contains(r.lastSync.reply.Rescue, pin.Hold)
+		if due && !moving[pin.Id] && pin.Hold < r.state.Head.Number && failed[pin.Hold].over() {
 			pins = append(pins, pin)
 		}
 	}

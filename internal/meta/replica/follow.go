@@ -8,10 +8,16 @@ import (
 	"slices"
 	"time"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/transfer"
 	"farsnap/internal/model/tree"
 )
+
+// senderSilence outlasts a neighbour's wait for a segment that it relays.
+const senderSilence = 30 * time.Second
+
+var errSilent = errors.New("the neighbour has stopped sending; its disk may hang")
 
 // ownWantsLocked returns the head, what pins show and hold, and on the leader
 // what the source has to send.
@@ -19,9 +25,15 @@ func (r *Replica) ownWantsLocked() tree.History {
 	if r.state == nil {
 		return nil
 	}
-	wanted := []tree.Snapshot{r.state.Head}
+	// A pin that was handed back may be another set-up's. It mustn't hide what is known under its number.
+	wanted := tree.History{r.state.Head}
+	var unknown []tree.Snapshot
 	for _, pin := range r.state.Pins {
-		wanted = append(wanted, pin.Snapshot.Tree())
+		if s := pin.Snapshot.Tree(); r.numberedLocked(s.Number).Same(s) {
+			wanted = append(wanted, s)
+		} else {
+			unknown = append(unknown, s)
+		}
 		if pin.Hold != pin.Snapshot.GetNumber() {
 			wanted = append(wanted, r.numberedLocked(pin.Hold))
 		}
@@ -29,7 +41,7 @@ func (r *Replica) ownWantsLocked() tree.History {
 			wanted = append(wanted, r.numberedLocked(pin.NextHold))
 		}
 	}
-	return tree.History(wanted).With(r.lastSync.path()...)
+	return wanted.With(r.lastSync.path()...).With(unknown...)
 }
 
 // numberedLocked finds the snapshot behind a hold, which a pin gives only by number.
@@ -58,8 +70,18 @@ func (r *Replica) nextStepLocked() step {
 	if !known {
 		return step{}
 	}
-	o := planInput{self: r.cfg.Node.Name, own: r.history, wanted: r.wantedLocked(live), neighbours: live, sourcePath: r.lastSync.path()}
+	o := planInput{
+		self: r.cfg.Node.Name, own: r.history, wanted: r.wantedLocked(live),
+		neighbours: live, failures: r.senderFailures, sourcePath: r.lastSync.path(),
+	}
+	// The head may have moved on since a transfer began, but starting again might never end.
+	if begun := r.unfinishedLocked(); begun.Number < o.wanted.Newest().Number {
+		o.wanted = o.wanted.With(begun)
+	}
 	if r.mirrored != nil {
+		if restoring(live) && r.history.Newest().Number > o.wanted.Newest().Number {
+			return step{} // Jobs may be on its newer trees, which the voters have lost.
+		}
 		o.neighbours = asSuppliers(live, o.self)
 	}
 	if r.lastSync != nil {
@@ -142,8 +164,15 @@ func (r *Replica) fetch(ctx context.Context, s step) error {
 		return nil // it has just left the site
 	}
 	r.transfers.begin(r.history.Newest(), s)
+	fresh := s.sender != "" && !r.target.Same(s.fetch)
+	if fresh {
+		r.target = s.fetch
+	}
 	r.mu.NotifyLocked()
 	r.mu.Unlock()
+	if fresh {
+		saveTarget(r.cfg.Node.Dir, s.fetch)
+	}
 
 	ctx, cancel := r.until(ctx, lost)
 	defer cancel()
@@ -151,13 +180,45 @@ func (r *Replica) fetch(ctx context.Context, s step) error {
 	if s.whole {
 		pull = r.receiver.PullWhole
 	}
-	err := pull(ctx, from.bulk(), s.fetch)
+	pulling, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	if s.sender != "" { // The source may be held to any rate.
+		go r.watchSender(pulling, s.sender, giveUp)
+	}
+	err := pull(pulling, from.bulk(), s.fetch)
+	if err != nil && errors.Is(context.Cause(pulling), errSilent) {
+		err = errSilent
+	}
 	progress := r.receiver.Progress()
 	r.mu.Update(func() {
 		r.history = r.catalog.Snapshots()
 		r.transfers.end(progress, err == nil)
+		switch {
+		case err == nil:
+			r.senderFailures, r.diskFailures = map[string]int{}, 0
+		case ctx.Err() != nil:
+		case errors.Is(err, errSilent):
+			r.senderFailures[s.sender] += triesInTurn
+		case transfer.SendersFault(err):
+			r.senderFailures[s.sender]++
+		default:
+			r.diskFailures, r.diskFailed = r.diskFailures+1, time.Now()
+		}
 	})
 	return err
+}
+
+// watchSender ends a transfer from a neighbour that is up but sends nothing, as when its disk
+// hangs. The time doubles at each of its turns, so that a transfer that is only slow ends too.
+func (r *Replica) watchSender(ctx context.Context, sender string, giveUp context.CancelCauseFunc) {
+	r.mu.Lock()
+	limit := senderSilence << min(r.senderFailures[sender]/triesInTurn, 6)
+	r.mu.Unlock()
+	for monitor.Sleep(ctx, heartbeat) {
+		if r.receiver.Silence() > limit {
+			giveUp(errSilent)
+		}
+	}
 }
 
 func (r *Replica) reloadHistory() {

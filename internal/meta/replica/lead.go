@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/uuid"
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/monitor"
@@ -28,6 +30,7 @@ const (
 // syncResult is the source's answer, with what it was an answer to.
 type syncResult struct {
 	reply     *pb.SyncReply
+	asked     time.Time
 	state     *control.State
 	newest    tree.Snapshot
 	snapshots tree.History // reply.Path
@@ -45,7 +48,7 @@ func (o *syncResult) lend() bool { return o != nil && o.reply.Lend }
 func (r *Replica) lead(ctx context.Context) {
 	r.mu.Update(func() { r.leading = true })
 	defer r.mu.Update(func() { r.leading, r.lastSync = false, nil })
-	together(ctx, r.sync, r.publish, r.lend, r.evacuate)
+	together(ctx, r.sync, r.publish, r.repair, r.lend, r.evacuate)
 }
 
 // sync keeps one call to the source open, and replaces it whenever the
@@ -55,20 +58,24 @@ func (r *Replica) sync(ctx context.Context) {
 	term, checked := rand.Uint64(), false
 	var last *pb.SyncReply
 	var offered uint64 // the newest snapshot that the source had given out when it first answered
+	var roll []string  // of the last reply, for a source that loses it
 	agreed := false
 	for r.mu.Await(ctx, func() bool { return r.state != nil }) {
 		r.mu.Lock()
-		state, history := r.state, r.history
+		state, history, asked := r.state, r.history, time.Now()
+		if r.lastSync != nil && r.syncWanted.After(r.lastSync.asked) {
+			last = nil // The source then answers at once.
+		}
 		r.mu.Unlock()
 		sent := r.syncRequest(state, history)
 		request := proto.CloneOf(sent)
-		request.Last, request.Term, request.Checked = last, term, checked
+		request.Last, request.Term, request.Checked, request.Roll = last, term, checked, roll
 
 		call, cancel := context.WithCancel(ctx)
 		go func() {
 			defer cancel()
 			r.mu.AwaitFor(call, leastCall, func() bool { return !r.state.Head.Same(state.Head) })
-			r.mu.Await(call, func() bool { return !proto.Equal(sent, r.syncRequest(r.state, r.history)) })
+			r.mu.Await(call, func() bool { return r.syncWanted.After(asked) || !proto.Equal(sent, r.syncRequest(r.state, r.history)) })
 		}()
 		reply, err := r.ask(call, client, request)
 		replaced := call.Err() != nil
@@ -80,12 +87,12 @@ func (r *Replica) sync(ctx context.Context) {
 			}
 			continue
 		}
-		last, checked = reply, true
+		last, checked, roll = reply, len(request.Site) > 0, reply.Roll
 		r.source.connect()
 		r.mu.Update(func() {
-			r.lastSync = &syncResult{reply: reply, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path)}
+			r.lastSync = &syncResult{reply: reply, asked: asked, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path)}
 		})
-		if !agreed && reply.Conflict == nil && !reply.Lend {
+		if !agreed && len(request.Site) > 0 && reply.Conflict == nil && !reply.Lend {
 			offered = cmp.Or(offered, max(reply.Offer.GetNumber(), reply.Acknowledged))
 			agreed = state.Head.Number >= offered && r.control.SourceAgrees(ctx) == nil
 		}
@@ -98,6 +105,9 @@ func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.S
 	call, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	reply, err := client.Sync(call, request)
+	if err == nil && len(request.Site) == 0 {
+		err = r.control.Identify(ctx, reply.Claimed)
+	}
 	if err == nil && (!request.Checked || reply.Acknowledged > request.Head.GetNumber()) {
 		err = r.control.Hear(ctx, reply.Acknowledged, reply.NewestPin)
 	}
@@ -105,26 +115,55 @@ func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.S
 }
 
 func (r *Replica) syncRequest(state *control.State, history tree.History) *pb.SyncRequest {
-	needs := map[uint64]*pb.Need{}
-	var newest *pb.PinMark
+	// A pin that was handed back may be from another set-up, whose numbers mean other snapshots.
+	type identity struct {
+		number uint64
+		uuid   uuid.UUID
+	}
+	needs := map[identity]*pb.Need{}
+	var pinned []tree.Snapshot
 	for _, pin := range state.Pins {
-		if pin.Revision > newest.GetRevision() {
-			newest = &pb.PinMark{Id: pin.Id, Revision: pin.Revision}
+		pinned = append(pinned, pin.Snapshot.Tree())
+	}
+	numbered := history.With(pinned...)
+	newest := &pb.PinMark{Stores: uint32(state.Stores)}
+	for _, pin := range state.Pins {
+		if pin.Revision > newest.Revision {
+			newest.Id, newest.Revision = pin.Id, pin.Revision
 		}
 		claim := &pb.Claim{Job: pin.Job(), User: pin.Owner.GetUser(), Uid: pin.Owner.GetUid(), Snapshot: pin.Snapshot.GetNumber(), LostFiles: pin.LostFiles}
 		for _, hold := range []uint64{pin.Hold, pin.NextHold} {
-			needs[hold] = &pb.Need{Hold: hold, Pins: append(needs[hold].GetPins(), claim)}
+			if hold == 0 {
+				continue
+			}
+			held, known := pin.Snapshot.Tree(), true
+			if hold != held.Number {
+				held, known = numbered.Numbered(hold)
+			}
+			key := identity{hold, held.UUID}
+			if needs[key] == nil {
+				needs[key] = &pb.Need{Hold: hold}
+			}
+			if known {
+				needs[key].Uuid = held.UUID[:]
+			}
+			needs[key].Pins = append(needs[key].Pins, claim)
 		}
 	}
-	delete(needs, 0)
+	inOrder := func(a, b *pb.Need) int { return cmp.Or(cmp.Compare(a.Hold, b.Hold), bytes.Compare(a.Uuid, b.Uuid)) }
 	var stuck *pb.Problem
 	if all := r.stuck.List(); len(all) > 0 {
 		stuck = all[0]
 	}
-	return &pb.SyncRequest{
+	request := &pb.SyncRequest{
 		Destination: r.cfg.Destination.Name, Head: pb.FromSnapshot(state.Head), Complete: state.Complete, Catalog: pb.FromHistory(history), Stuck: stuck,
-		Needs: slices.SortedFunc(maps.Values(needs), func(a, b *pb.Need) int { return cmp.Compare(a.Hold, b.Hold) }), NewestPin: newest,
+		Needs: slices.SortedFunc(maps.Values(needs), inOrder), NewestPin: newest, Site: state.Site, Seen: state.Seen,
+		Unvouched: state.Unanswered,
 	}
+	if len(state.Site) == 0 { // It may be a second site of its name, and mustn't speak for the first.
+		request.Head, request.Complete, request.Unvouched = nil, false, true
+	}
+	return request
 }
 
 // publish makes the offer the head once a majority of catalog nodes has it. A

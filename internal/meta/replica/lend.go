@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -14,14 +15,21 @@ import (
 // The source's own TLS runs through them, so they give it no more than its
 // certificate does.
 func (r *Replica) lend(ctx context.Context) {
-	asked := func() bool { return r.lastSync.lend() }
+	var name string // by which the source knows the site
+	asked := func() bool {
+		if r.lastSync.lend() {
+			name = r.lastSync.reply.Name
+		}
+		return r.lastSync.lend()
+	}
 	for r.mu.Await(ctx, asked) {
-		ctx, cancel := r.until(ctx, func() bool { return !asked() })
+		name := name
+		ctx, cancel := r.until(ctx, func() bool { return !r.lastSync.lend() || r.lastSync.reply.Name != name })
 		var tunnels sync.WaitGroup
 		for _, conn := range r.source.bulk()[:tunnel.Count] {
 			tunnels.Go(func() {
 				for ok := true; ok; ok = monitor.Sleep(ctx, retryDelay) {
-					r.lendOnce(ctx, pb.NewSourceClient(conn))
+					r.lendOnce(ctx, pb.NewSourceClient(conn), cmp.Or(name, r.cfg.Destination.Name))
 				}
 			})
 		}
@@ -30,10 +38,10 @@ func (r *Replica) lend(ctx context.Context) {
 	}
 }
 
-func (r *Replica) lendOnce(ctx context.Context, client pb.SourceClient) {
+func (r *Replica) lendOnce(ctx context.Context, client pb.SourceClient, name string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := client.Lend(tunnel.AsLender(ctx, r.cfg.Destination.Name))
+	stream, err := client.Lend(tunnel.AsLender(ctx, name))
 	if err != nil {
 		return
 	}

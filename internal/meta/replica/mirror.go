@@ -79,3 +79,8 @@ func mirrorKeeps(wanted tree.History) func(tree.Snapshot) bool {
 	}
 	return func(s tree.Snapshot) bool { return wanted.Has(s) || s.Number > wanted.Newest().Number }
 }
+
+// restoring reports whether the leader says that its list of pins may have gaps.
+func restoring(voters []holdings) bool {
+	return slices.ContainsFunc(voters, func(n holdings) bool { return n.restoring })
+}

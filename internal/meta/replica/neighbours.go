@@ -30,25 +30,45 @@ type neighbour struct {
 	// The rest is guarded by Replica.mu.
 	holdings  // as last heard
 	asked, up bool
+	heard     bool // it has answered since this node started
 	problems  []*pb.Problem
 }
 
 // holdings is what a supplier of snapshots has.
 type holdings struct {
 	name      string
-	snapshots tree.History
-	wanted    tree.History // set only by a leader
+	snapshots tree.History // none if its catalog is damaged
+	doubtful  tree.History // those of a damaged catalog
+	wanted    tree.History // set only by a leader, as restoring is
+	restoring bool
 	receiving tree.Snapshot
+	fetching  tree.Snapshot
+	canLead   bool
+}
+
+func (h *holdings) hear(now *pb.NodeHoldings) {
+	*h = holdings{
+		name: h.name, snapshots: pb.History(now.Snapshots), wanted: pb.History(now.Wanted), restoring: now.Restoring,
+		receiving: now.Receiving.Tree(), fetching: now.Fetching.Tree(), canLead: now.CanLead,
+	}
+	if now.Damaged {
+		h.snapshots, h.doubtful = nil, h.snapshots
+	}
 }
 
 // Holdings implements pb.ReplicaServer.
 func (r *Replica) Holdings(ctx context.Context, last *pb.NodeHoldings) (*pb.NodeHoldings, error) {
 	now := last
+	r.mu.Lock()
+	r.askedAt = time.Now()
+	r.mu.Unlock()
 	r.mu.AwaitFor(ctx, heartbeat, func() bool {
-		now = &pb.NodeHoldings{Snapshots: pb.FromHistory(r.history), Receiving: pb.FromSnapshot(r.transfers.fromSource)}
-		now.Problems = r.ownProblems()
+		now = &pb.NodeHoldings{
+			Snapshots: pb.FromHistory(r.history), Receiving: pb.FromSnapshot(r.transfers.fromSource), Fetching: pb.FromSnapshot(r.unfinishedLocked()),
+			Damaged: r.catalog.Damage() != nil, CanLead: r.canLeadLocked(), Problems: r.ownProblemsLocked(),
+		}
 		if r.leading {
-			now.Wanted = pb.FromHistory(r.ownWantsLocked())
+			now.Wanted, now.Restoring = pb.FromHistory(r.ownWantsLocked()), r.state == nil || !r.state.Complete
 		}
 		return !proto.Equal(now, last)
 	})
@@ -102,8 +122,8 @@ func (r *Replica) watchNeighbour(ctx context.Context, n *neighbour) {
 		cancel()
 		r.mu.Update(func() {
 			if n.asked, n.up = true, err == nil && ctx.Err() == nil; n.up {
-				n.snapshots, n.wanted, n.receiving = pb.History(now.Snapshots), pb.History(now.Wanted), now.Receiving.Tree()
-				n.problems = now.Problems
+				n.hear(now)
+				n.heard, n.problems = true, now.Problems
 			}
 		})
 		last = now
@@ -134,4 +154,20 @@ func (r *Replica) liveLocked() (live []holdings, known bool) {
 	}
 	slices.SortFunc(live, func(a, b holdings) int { return cmp.Compare(a.name, b.name) })
 	return live, true
+}
+
+// soundTrees returns the snapshots of each node that is up, this one included.
+func (r *Replica) soundTrees() map[string]tree.History {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	trees := map[string]tree.History{}
+	if r.catalog.Damage() == nil {
+		trees[r.cfg.Node.Name] = r.history
+	}
+	for name, n := range r.neighbours {
+		if n.up && n.doubtful == nil {
+			trees[name] = n.snapshots
+		}
+	}
+	return trees
 }

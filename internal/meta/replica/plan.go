@@ -6,12 +6,16 @@ import (
 	"farsnap/internal/model/tree"
 )
 
+// triesInTurn is how often a sender may fail before the next is asked.
+const triesInTurn = 3
+
 // planInput is all that decides a node's next step.
 type planInput struct {
 	self       string
 	own        tree.History
 	wanted     tree.History
-	neighbours []holdings // those that are up, in name order
+	neighbours []holdings     // those that are up, in name order
+	failures   map[string]int // of transfers since the last that succeeded, by sender
 
 	// Only the leader may use the source.
 	sourcePath  tree.History
@@ -50,24 +54,35 @@ func (o planInput) next() step {
 }
 
 // supplier prefers a neighbour's diff, then a neighbour's whole tree. Failing those,
-// the leader uses the WAN, and the others take what it is receiving as it arrives.
+// the leader uses the WAN, and the others take what it is receiving as it arrives. A damaged
+// catalog comes last, and one that keeps failing gives the next its turn.
 func (o planInput) supplier(want, base tree.Snapshot) (step, bool) {
+	var ways []step
 	for _, whole := range []bool{false, true} {
 		for _, n := range o.neighbours {
 			if n.snapshots.Has(want) && (whole || n.snapshots.Has(base)) {
-				return step{fetch: want, sender: n.name, whole: whole}, true
+				ways = append(ways, step{fetch: want, sender: n.name, whole: whole})
 			}
 		}
 	}
 	if o.sourcePath.Has(want) {
-		return step{fetch: want, whole: o.baseUnknown}, true
+		ways = append(ways, step{fetch: want, whole: o.baseUnknown})
 	}
 	for _, n := range o.neighbours {
 		if n.receiving.Same(want) && n.snapshots.Newest().Same(base) {
-			return step{fetch: want, sender: n.name}, true
+			ways = append(ways, step{fetch: want, sender: n.name})
 		}
 	}
-	return step{}, false
+	for _, n := range o.neighbours {
+		// Nothing is dropped on its word, and a pin that it fails to send doesn't hold up the head.
+		if n.doubtful.Has(want) && want.Number > base.Number && (o.failures[n.name] < triesInTurn || want.Same(o.wanted.Newest())) {
+			ways = append(ways, step{fetch: want, sender: n.name, whole: !n.doubtful.Has(base)})
+		}
+	}
+	if len(ways) == 0 {
+		return step{}, false
+	}
+	return slices.MinFunc(ways, func(a, b step) int { return o.failures[a.sender]/triesInTurn - o.failures[b.sender]/triesInTurn }), true
 }
 
 // coming reports whether the leader wants a snapshot and hasn't passed it by.

@@ -11,6 +11,7 @@ import (
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/model/tree/treetest"
+	"farsnap/internal/rpc/pb"
 )
 
 func TestNextStep(t *testing.T) {
@@ -84,4 +85,25 @@ func TestNodesNeverLoseAWantedSnapshotAndCatchUpWithACompleteOne(t *testing.T) {
 			require.True(t, !hadComplete || complete(n), "node %s is stuck at %v", n.name, n.snapshots)
 		}
 	})
+}
+
+func TestASupplierThatFailsOrIsDamagedGivesWay(t *testing.T) {
+	head := treetest.History("5")
+	a, c := holdings{name: "a", snapshots: head}, holdings{name: "c", snapshots: head}
+	o := planInput{self: "b", wanted: head, neighbours: []holdings{a, c}, sourcePath: head, failures: map[string]int{}}
+	for _, sender := range []string{"a", "c", "", "a"} {
+		for range triesInTurn {
+			require.Equal(t, step{fetch: head[0], sender: sender}, o.next())
+			o.failures[sender]++
+		}
+	}
+
+	a.hear(&pb.NodeHoldings{Snapshots: pb.FromHistory(head), Damaged: true})
+	o = planInput{self: "b", wanted: head, neighbours: []holdings{a}, sourcePath: head}
+	assert.Equal(t, step{fetch: head[0]}, o.next(), "the source before a damaged neighbour")
+	o.sourcePath = nil
+	assert.Equal(t, step{fetch: head[0], sender: "a"}, o.next(), "the damage may be elsewhere in its catalog")
+	a.doubtful = treetest.History("3 5")
+	o = planInput{self: "b", own: head, wanted: a.doubtful, neighbours: []holdings{a}}
+	assert.Zero(t, o.next(), "nothing is dropped on its word")
 }

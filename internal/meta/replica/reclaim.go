@@ -46,10 +46,13 @@ func (r *Replica) reclaim(ctx context.Context) {
 
 // keepLocked returns nil while nothing may go: when pins may be missing from the
 // state, or the source is copying the catalog. It spares each node's newest, so
-// that one which was away can take a diff.
+// that one which was away can take a diff, and what each is fetching.
 func (r *Replica) keepLocked() func(tree.Snapshot) bool {
 	live, known := r.liveLocked()
 	if r.mirrored != nil {
+		if restoring(live) {
+			return nil
+		}
 		return mirrorKeeps(r.wantedLocked(live))
 	}
 	if !known || !r.state.Complete || r.lastSync.lend() {
@@ -60,7 +63,10 @@ func (r *Replica) keepLocked() func(tree.Snapshot) bool {
 		if !n.asked {
 			return nil
 		}
-		spared = spared.With(n.snapshots.Newest())
+		spared = spared.With(n.snapshots.Newest(), n.fetching)
+		if !n.heard { // Whatever was spared for it before the restart is among these.
+			spared = spared.With(r.inherited...)
+		}
 	}
 	// A round of evacuation goes through the trees of all its pins, and would fail for all.
 	moving := map[uint64]bool{}

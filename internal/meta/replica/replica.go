@@ -24,6 +24,7 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
+	"farsnap/internal/store"
 )
 
 const (
@@ -31,6 +32,8 @@ const (
 	sourceConnections    = 16
 	neighbourConnections = 4
 	retryDelay           = 200 * time.Millisecond
+
+	incomingDir = "incoming"
 )
 
 // Replica is one catalog node's part in replication.
@@ -39,11 +42,14 @@ type Replica struct {
 	cfg      *config.Config
 	id       *wire.Identity
 	catalog  *catalog.Catalog
-	control  *control.Node // nil on a mirror, as keep and source are
+	control  *control.Node // nil on a mirror, as stores and source are
 	mirrored *site.Site    // on a mirror only
-	keep     evacuate.Keep
+	site     *site.Site    // on a voter only
+	stores   evacuate.Stores
+	auditing sync.Mutex
 	receiver *transfer.Receiver
 	source   *remote
+	treePath treePath
 	// Neighbours repeat each other's failures, but each finds the link's for itself.
 	// Those of evacuation are told to the source, and reach everyone in its report.
 	failures, linkFailure, stuck trouble.Log
@@ -54,9 +60,20 @@ type Replica struct {
 	neighbours map[string]*neighbour
 	leading    bool
 	lastSync   *syncResult // nil unless leading
-	moving     []*pb.Pin   // of the evacuation under way, though some may have ended
+	syncWanted time.Time   // when an evacuation last needed the source's word afresh
+	moving     []*pb.Pin   // of the evacuations under way, though some may have ended
 	transfers  transfers
 	report     sourceReport
+
+	inherited      tree.History   // the catalog's snapshots when the node started
+	target         tree.Snapshot  // of the last transfer from a neighbour
+	senderFailures map[string]int // see planInput
+	diskFailures   int            // transfers in a row that failed at this end
+	diskFailed     time.Time      // when the last did
+	reachesSource  bool
+	reachesStores  bool
+	askedAt        time.Time // when a neighbour last asked for this node's holdings
+	bareSince      time.Time // since when there is a head, and this node has no tree
 }
 
 // remote is the connections to another daemon: the first for calls, the rest for
@@ -93,27 +110,29 @@ func (r *remote) close() {
 }
 
 // New registers a replica's services with server. The caller must Run it.
-func New(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.Catalog, node *control.Node, keep evacuate.Keep) (*Replica, error) {
+func New(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.Catalog, node *control.Node, s *site.Site) (*Replica, error) {
 	source, err := dial(id, cfg.Destination.Source, pki.Source, sourceConnections)
 	if err != nil {
 		return nil, err
 	}
 	r := newReplica(cfg, id, server, c)
-	r.control, r.keep, r.source = node, keep, source
-	return r, nil
+	r.control, r.site, r.stores, r.source = node, s, store.Keeper{Site: s}, source
+	node.KnowTrees(r.soundTrees)
+	return r, r.treePath.open(cfg.Node.Dir)
 }
 
 func newReplica(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.Catalog) *Replica {
 	r := &Replica{
 		cfg: cfg, id: id, catalog: c,
-		receiver: transfer.NewReceiver(c, filepath.Join(cfg.Node.Dir, "incoming")),
+		receiver: transfer.NewReceiver(c, filepath.Join(cfg.Node.Dir, incomingDir)),
 		history:  c.Snapshots(), neighbours: map[string]*neighbour{},
+		inherited: c.Snapshots(), target: loadTarget(cfg.Node.Dir), senderFailures: map[string]int{},
 	}
 	sender := transfer.NewSender(c, nil)
 	sender.Relay(r.receiver)
 	sender.Register(server, pki.Catalog, pki.Source)
 	anyone := []pki.Role{pki.Catalog, pki.Store, pki.Worker}
-	server.Register(&pb.Replica_ServiceDesc, r, wire.Access{"Holdings": {pki.Catalog}, "Status": anyone, "Wait": anyone})
+	server.Register(&pb.Replica_ServiceDesc, r, wire.Access{"Holdings": {pki.Catalog}, "Status": anyone, "Wait": anyone, "AuditPins": anyone})
 	return r
 }
 
@@ -124,7 +143,7 @@ func (r *Replica) Run(ctx context.Context) {
 		return
 	}
 	defer r.source.close()
-	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.follow, r.reclaim,
+	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.treePath.keep, r.follow, r.reclaim, r.watchStores, r.giveWay,
 		func(ctx context.Context) { r.control.Lead(ctx, r.lead) })
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +10,9 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/meta/control"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/model/tree/treetest"
+	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -28,7 +31,7 @@ func leader(head, a, b, c string, pins ...*pb.Pin) *Replica {
 }
 
 func (r *Replica) addNeighbour(name, snapshots string) {
-	r.neighbours[name] = &neighbour{holdings: holdings{name: name, snapshots: treetest.History(snapshots)}, asked: true, up: true}
+	r.neighbours[name] = &neighbour{holdings: holdings{name: name, snapshots: treetest.History(snapshots)}, asked: true, up: true, heard: true}
 }
 
 func pinOn(snapshot string, hold, nextHold uint64) *pb.Pin {
@@ -76,6 +79,15 @@ func TestWhichTreesAreKept(t *testing.T) {
 	r.moving = []*pb.Pin{pinOn("1", 3, 0)}
 	assert.Equal(t, []uint64{1, 2, 3, 4, 5, 7, 8, 9}, kept(r), "and those of a pin that ended during its evacuation")
 
+	r = build()
+	r.neighbours["c"].hear(&pb.NodeHoldings{Fetching: pb.FromSnapshot(treetest.Snapshot("6"))})
+	assert.Equal(t, []uint64{2, 4, 6, 7, 8, 9}, kept(r), "what a new node is fetching")
+	r = build()
+	r.inherited, r.neighbours["mirror"] = treetest.History("1 2 4"), &neighbour{asked: true}
+	assert.Equal(t, []uint64{1, 2, 4, 5, 7, 8, 9}, kept(r), "what may have been spared for a node that has been down since the start")
+	r.neighbours["mirror"].heard = true
+	assert.Equal(t, []uint64{2, 4, 5, 7, 8, 9}, kept(r))
+
 	for why, change := range map[string]func(*Replica){
 		"pins may be missing":          func(r *Replica) { r.state.Complete = false },
 		"the source is copying":        func(r *Replica) { r.lastSync.reply.Lend = true },
@@ -109,6 +121,7 @@ func TestWhichPinsAreEvacuated(t *testing.T) {
 		{name: "later holds wait out a brief failure", reply: oldest, failed: map[uint64]rest{2: briefly}},
 		{name: "but not a lasting one", reply: oldest, failed: map[uint64]rest{2: long}, want: []string{"3"}},
 		{name: "none by an outdated choice", reply: &pb.SyncReply{Evacuate: []uint64{1, 2}, EvacuateCount: 2}},
+		{name: "none onto a broken head", reply: &pb.SyncReply{Rescue: []uint64{3}, Broken: []uint64{9}}},
 		{name: "none for another source", reply: &pb.SyncReply{Rescue: []uint64{2}, Conflict: &pb.Problem{}}, extra: pinOn("1", 5, 0)},
 	} {
 		r := leader("9", "9", "9", "9", pinOn("2", 2, 0), pinOn("3", 3, 0), pinOn("9", 9, 0))
@@ -122,4 +135,79 @@ func TestWhichPinsAreEvacuated(t *testing.T) {
 		}
 		assert.Equal(t, c.want, got, c.name)
 	}
+}
+
+func TestAnotherSetUpsPinHidesNothing(t *testing.T) {
+	r := leader("2", "1 2", "1 2", "1 2", pinOn("1'", 1, 0), pinOn("3'", 3, 0), pinOn("1", 1, 0))
+	r.lastSync.snapshots = treetest.History("2 3")
+	assert.True(t, slices.EqualFunc(treetest.History("1 2 3"), r.ownWantsLocked(), tree.Snapshot.Same))
+}
+
+func TestAPinEndsOnlyOnProofThatNobodyHasItsTree(t *testing.T) {
+	r := leader("5", "5", "2 5", "5", pinOn("1'", 1, 0), pinOn("2", 2, 0), pinOn("3", 3, 0), pinOn("4", 4, 0), pinOn("6", 6, 0))
+	r.state.Site = []byte("id")
+	r.lastSync.state, r.lastSync.snapshots = r.state, treetest.History("1 3 5")
+	assert.Equal(t, []*pb.Pin{r.state.Pins[0], r.state.Pins[3]}, r.treelessLocked())
+	r.neighbours["c"].up = false
+	assert.Empty(t, r.treelessLocked(), "a voter that is down may have them")
+	r.neighbours["c"].up, r.lastSync.snapshots = true, nil
+	assert.Empty(t, r.treelessLocked(), "the source is recovering")
+}
+
+func TestHoldsThatLackedRoomTryAgainOneAtATime(t *testing.T) {
+	first, second, other := pinOn("2", 2, 0), pinOn("3", 3, 0), pinOn("4", 4, 0)
+	v := &evacuation{
+		Replica: leader("9", "9", "9", "9"), crowded: map[uint64]bool{2: true, 3: true},
+		rests: map[uint64]rest{2: {since: time.Unix(20, 0)}, 3: {since: time.Unix(10, 0)}},
+	}
+	assert.Equal(t, []*pb.Pin{second, other}, v.oneCrowdedLocked([]*pb.Pin{first, second, other}))
+	v.moving = []*pb.Pin{second}
+	assert.Equal(t, []*pb.Pin{other}, v.oneCrowdedLocked([]*pb.Pin{first, other}))
+}
+
+func TestATransferIsResumedThoughTheHeadHasMoved(t *testing.T) {
+	dir := t.TempDir()
+	saveTarget(dir, treetest.Snapshot("6"))
+	r := leader("8", "", "6 8", "6 8")
+	r.target = loadTarget(dir)
+	assert.True(t, treetest.Snapshot("6").Same(r.nextStepLocked().fetch))
+	r.history = treetest.History("6")
+	assert.Equal(t, step{fetch: treetest.Snapshot("8"), sender: "b"}, r.nextStepLocked())
+	assert.Zero(t, r.unfinishedLocked())
+
+	r = leader("8", "", "8", "8")
+	r.target = loadTarget(dir)
+	assert.Equal(t, step{fetch: treetest.Snapshot("8"), sender: "b"}, r.nextStepLocked(), "unless nobody has it any more")
+}
+
+func TestAMirrorKeepsItsNewerTreesWhileTheVotersAreBeingRestored(t *testing.T) {
+	r := leader("3", "4 5", "3", "3")
+	r.mirrored, r.lastSync, r.state.Head = &site.Site{}, nil, tree.Snapshot{}
+	r.neighbours["b"].wanted, r.neighbours["b"].restoring = treetest.History("3"), true
+	assert.Zero(t, r.nextStepLocked())
+	assert.Nil(t, r.keepLocked())
+	r.neighbours["b"].restoring = false
+	assert.True(t, r.nextStepLocked().rewind)
+}
+
+func TestALeaderGivesWayOnlyToANodeWithoutItsFault(t *testing.T) {
+	r := leader("1", "1", "1", "1")
+	r.leading, r.reachesStores, r.askedAt = true, true, time.Now().Add(time.Hour)
+	assert.Empty(t, r.successorsLocked(), "no node reaches the source")
+	r.neighbours["c"].canLead = true
+	assert.Equal(t, []string{"c"}, r.successorsLocked())
+	r.reachesSource = true
+	assert.Empty(t, r.successorsLocked())
+	for fault, set := range map[string]func(*Replica){
+		"it is cut from the stores": func(r *Replica) { r.reachesStores = false },
+		"its port is closed":        func(r *Replica) { r.askedAt = time.Time{} },
+	} {
+		set(r)
+		assert.Equal(t, []string{"c"}, r.successorsLocked(), fault)
+		r.reachesStores, r.askedAt = true, time.Now().Add(time.Hour)
+	}
+	r.diskFailures, r.diskFailed = triesInTurn, time.Now()
+	assert.Equal(t, []string{"c"}, r.successorsLocked())
+	r.neighbours["c"].up = false
+	assert.Empty(t, r.successorsLocked())
 }

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/monitor"
-	"farsnap/internal/base/trouble"
 	"farsnap/internal/catalog/transfer"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -21,6 +20,7 @@ import (
 const (
 	reportInterval = time.Second
 	reportTimeout  = 5 * time.Second
+	bareLimit      = 10 * time.Second // A node that takes the first tree with the others is a little behind.
 )
 
 var (
@@ -102,6 +102,12 @@ func (r *Replica) watchSource(ctx context.Context) {
 		}
 		r.mu.Lock()
 		head := r.headLocked()
+		r.reachesSource = err == nil
+		if head.Number == 0 || len(r.history) > 0 {
+			r.bareSince = time.Time{}
+		} else if r.bareSince.IsZero() {
+			r.bareSince = time.Now()
+		}
 		headNumber.Set(float64(head.Number))
 		if head.Number > 0 {
 			headTaken.Set(float64(head.Taken.Unix()))
@@ -124,6 +130,7 @@ func (r *Replica) askForReport(ctx context.Context) (*pb.SourceReport, error) {
 	defer r.mu.Unlock()
 	if err == nil && asked.After(r.report.asked) {
 		r.report = sourceReport{report, asked}
+		r.treePath.note(report.TreePath)
 	}
 	return report, err
 }
@@ -156,8 +163,8 @@ func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, e
 	report := &pb.ReplicaReport{
 		Node: r.cfg.Node.Name, Leading: r.leading, Head: cmp.Or(control.Head, pb.FromSnapshot(r.headLocked())), LagSeconds: r.lagLocked().Seconds(),
 		Transfer: r.transfers.soFar(progress), LastTransfer: r.transfers.last, Seed: r.transfers.seed,
-		Source: r.report.SourceReport, Control: control,
-		Problems: slices.Concat(control.Problems, r.linkFailure.List(), r.ownProblems(), r.missingLocked(), r.report.GetProblems()),
+		Source: r.report.SourceReport, Control: control, TreePath: r.treePath.known.Load(),
+		Problems: slices.Concat(control.Problems, r.linkFailure.List(), r.ownProblemsLocked(), r.missingLocked(), r.report.GetProblems()),
 	}
 	if report.Source != nil {
 		report.SourceAgeSeconds = time.Since(r.report.asked).Seconds()
@@ -173,13 +180,21 @@ func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, e
 	return report, nil
 }
 
-// ownProblems are those that neighbours repeat.
-func (r *Replica) ownProblems() []*pb.Problem {
-	return append(r.failures.List(), trouble.Expiry(r.id.Certificate())...)
+// ownProblemsLocked are those that neighbours repeat.
+func (r *Replica) ownProblemsLocked() []*pb.Problem {
+	problems := append(r.failures.List(), r.id.Problems()...)
+	if len(r.history) == 0 && !r.bareSince.IsZero() && time.Since(r.bareSince) > bareLimit {
+		problems = append(problems, &pb.Problem{
+			What:   fmt.Sprintf("catalog node %q has no copy of the tree yet", r.cfg.Node.Name),
+			Remedy: "it fetches one by itself; until then, keep the other catalog nodes and their disks",
+		})
+	}
+	return problems
 }
 
 func describeNode(h holdings, address string, up bool) *pb.CatalogNodeReport {
-	return &pb.CatalogNodeReport{Name: h.name, Address: address, Reachable: up, Newest: h.snapshots.Newest().Number, Snapshots: int64(len(h.snapshots))}
+	all := h.snapshots.With(h.doubtful...)
+	return &pb.CatalogNodeReport{Name: h.name, Address: address, Reachable: up, Newest: all.Newest().Number, Snapshots: int64(len(all))}
 }
 
 // missingLocked reports pinned snapshots that this node has had to pass by, and

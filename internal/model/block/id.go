@@ -74,13 +74,26 @@ func Cut(ids []ID, n int) (first, rest []ID) {
 	return ids[:i], ids[i:]
 }
 
-// Offset returns where the block starts in its file.
-func (id ID) Offset() int64 { return id.Index * Size }
+// Offset returns where the block starts in its file, or for a map, where its first does.
+func (id ID) Offset() int64 {
+	if id.IsMap() {
+		id.Index, _ = id.Covers()
+	}
+	return id.Index * Size
+}
 
 // Len returns the block's length before compression.
-func (id ID) Len() int { return int(min(Size, id.Stub.Size-id.Offset())) }
+func (id ID) Len() int {
+	if id.IsMap() {
+		return Size
+	}
+	return int(min(Size, id.Stub.Size-id.Offset()))
+}
 
 func (id ID) String() string {
+	if id.IsMap() {
+		return fmt.Sprintf("map %d of inode %d version %d", id.Index-firstMap, id.Stub.Ino, id.Stub.Version.Number)
+	}
 	return fmt.Sprintf("block %d of inode %d version %d", id.Index, id.Stub.Ino, id.Stub.Version.Number)
 }
 
@@ -100,7 +113,11 @@ func ParseID(src []byte) (ID, error) {
 		return ID{}, ErrDamaged
 	}
 	id := decodeID(src)
-	if id.Index < 0 || id.Index >= Count(id.Stub.Size) {
+	last := ID{Stub: id.Stub, Index: Count(id.Stub.Size) - 1}
+	if id.IsMap() && id.Stub.Size > MappedSize {
+		last = last.Map()
+	}
+	if id.Index < 0 || id.Index > last.Index {
 		return ID{}, ErrDamaged
 	}
 	return id, nil

@@ -51,6 +51,9 @@ func (a *Attr) IsSymlink() bool { return a.Mode&syscall.S_IFMT == syscall.S_IFLN
 // Stub returns the name of a regular file's bytes.
 func (a *Attr) Stub() Stub { return Stub{Ino: a.Ino, Version: a.Version, Size: a.Size} }
 
+// MaxName is the most bytes in a name, which is also the most that FUSE passes on.
+const MaxName = 1024
+
 // Link is one name in one directory. A name is any bytes but NUL and '/'.
 type Link struct {
 	Parent Ino

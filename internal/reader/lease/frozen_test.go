@@ -30,7 +30,7 @@ func TestFrozen(t *testing.T) {
 			if strings.HasSuffix(t.Name(), "/1.zip") {
 				require.Empty(t, ids)
 			} else {
-				require.Equal(t, []string{"pin-id"}, ids)
+				require.Equal(t, map[string]bool{"pin-id": !strings.HasSuffix(t.Name(), "/3.zip")}, ids, "one with an identity is a copy")
 			}
 			return err
 		},

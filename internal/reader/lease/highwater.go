@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"farsnap/internal/base/durable"
 )
@@ -15,8 +16,8 @@ import (
 type highWater struct {
 	path string // empty if it isn't kept on disk
 
-	mu     sync.Mutex
-	number uint64
+	saving sync.Mutex // Renewals read the number without it, so that a stalled disk stops none.
+	number atomic.Uint64
 }
 
 type highWaterFile struct {
@@ -34,23 +35,22 @@ func openHighWater(dir string) (*highWater, error) {
 	if err := durable.Load(h.path, highWaterFormat, &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	h.number = file.Snapshot
+	h.number.Store(file.Snapshot)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
 	return h, durable.SyncDir(filepath.Dir(dir))
 }
 
-func (h *highWater) get() uint64 {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.number
-}
+func (h *highWater) get() uint64 { return h.number.Load() }
 
 func (h *highWater) raise(number uint64) error {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if number <= h.number {
+	if number <= h.get() {
+		return nil
+	}
+	h.saving.Lock()
+	defer h.saving.Unlock()
+	if number <= h.get() {
 		return nil
 	}
 	if h.path != "" {
@@ -58,6 +58,6 @@ func (h *highWater) raise(number uint64) error {
 			return fmt.Errorf("record the newest snapshot shown: %w", err)
 		}
 	}
-	h.number = number
+	h.number.Store(number)
 	return nil
 }

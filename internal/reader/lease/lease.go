@@ -43,14 +43,16 @@ type Manager struct {
 	site      *site.Site
 	highWater *highWater
 	unnamed   unnamedDir
-	inherited []string // the ids that it had at the start
+	inherited map[string]bool // the ids that it had at the start, and whether each is this worker's
 	ctx       context.Context
 	cancel    context.CancelFunc
 
-	mu     monitor.Monitor
-	leases map[*Lease]bool
-	slow   map[*wait]bool // the calls that have waited for slowCall
-	source *pb.SourceNews // from the last renewal
+	mu      monitor.Monitor
+	leases  map[*Lease]bool
+	resumed map[string]bool // ids, until EndOrphans
+	ending  int             // calls to end a pin that are under way
+	slow    map[*wait]bool  // the calls that have waited for slowCall
+	source  *pb.SourceNews  // from the last renewal
 }
 
 // NewManager keeps its high-water mark in dir, or only in memory if dir is empty.
@@ -59,7 +61,7 @@ func NewManager(s *site.Site, dir string) (*Manager, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Manager{site: s, highWater: mark, leases: map[*Lease]bool{}, slow: map[*wait]bool{}}
+	m := &Manager{site: s, highWater: mark, leases: map[*Lease]bool{}, slow: map[*wait]bool{}, resumed: map[string]bool{}}
 	if m.unnamed, m.inherited, err = openUnnamedDir(dir); err != nil {
 		return nil, err
 	}
@@ -72,6 +74,24 @@ func NewManager(s *site.Site, dir string) (*Manager, error) {
 // Close stops renewing. It ends no pin.
 func (m *Manager) Close() { m.cancel() }
 
+// Finish is Close that first lets the pins of released leases end. If the destination hasn't
+// confirmed that yet, it goes on in the background, until they would have lapsed. It then calls done.
+func (m *Manager) Finish(done func()) {
+	finish := func() { m.Close(); done() }
+	m.mu.Lock()
+	ending := m.ending
+	m.mu.Unlock()
+	if ending == 0 {
+		finish()
+		return
+	}
+	slog.Warn("the destination has yet to confirm the end of a pin; if this program exits first, the pin stays until it lapses")
+	go func() {
+		defer finish()
+		m.mu.AwaitFor(m.ctx, time.Duration(m.site.Latest().GetPinLifetimeMillis())*time.Millisecond, func() bool { return m.ending == 0 })
+	}()
+}
+
 // Request says which pin to join or make.
 type Request struct {
 	Name    string // NAME or @USER/NAME; empty for a pin that ends with its lease
@@ -81,6 +101,7 @@ type Request struct {
 	Job     string // a scheduler's job, which gets only the pin that it first got
 
 	Sharing  pb.Sharing
+	Shell    bool          // the pin is a shell's own
 	JoinOnly bool          // make no pin
 	MaxAge   time.Duration // of the snapshot; zero for any
 }
@@ -109,7 +130,7 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	request := &pb.PinRequest{
 		Id: uuid.NewString(), Name: name, Subtree: []byte(strings.TrimPrefix(path.Clean("/"+r.Subtree), "/")),
 		Owner: r.Owner, AtLeast: floor, Afresh: r.Afresh, Job: r.Job, Sharing: r.Sharing, JoinOnly: r.JoinOnly,
-		MaxAgeNanos: int64(r.MaxAge),
+		MaxAgeNanos: int64(r.MaxAge), Shell: r.Shell,
 	}
 	if r.Name == "" {
 		m.unnamed.add(request.Id)
@@ -121,7 +142,7 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 		if ctx.Err() != nil {
 			// The pin may have been made all the same. Others may have joined a named one.
 			if r.Name == "" {
-				go m.unpin(request.Id, r.Owner)
+				m.beginUnpin(&pb.UnpinRequest{Id: request.Id, Caller: r.Owner})
 			}
 			return nil, fmt.Errorf("wait for a pin: %w", err)
 		}
@@ -131,11 +152,11 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 		}
 		return nil, errors.New(status.Convert(err).Message())
 	}
-	l := m.Resume(reply.Pin)
+	l := m.begin(reply.Pin, r.Name == "")
 	l.made, l.behind = reply.Pin.Id == request.Id, behind(reply, time.Now())
 	number := reply.Pin.Snapshot.GetNumber()
 	if l.made && number < floor {
-		err = Useless{fmt.Errorf("the destination offered snapshot %d after this worker has shown %d; let it catch up, and try again", number, floor)}
+		err = fmt.Errorf("the destination offered snapshot %d after this worker has shown %d; let it catch up, and try again", number, floor)
 	} else {
 		err = m.highWater.raise(number)
 	}
@@ -147,10 +168,20 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 
 // Resume takes up a pin that this worker had before a restart.
 func (m *Manager) Resume(pin *pb.Pin) *Lease {
-	if pin.Name == "" {
+	m.mu.Lock()
+	if m.resumed != nil {
+		m.resumed[pin.Id] = true
+	}
+	m.mu.Unlock()
+	ends := pin.Name == "" && !m.isAnothers(pin)
+	if ends {
 		m.unnamed.add(pin.Id)
 	}
-	l := &Lease{manager: m, pin: pin}
+	return m.begin(pin, ends)
+}
+
+func (m *Manager) begin(pin *pb.Pin, ends bool) *Lease {
+	l := &Lease{manager: m, pin: pin, ends: ends}
 	l.live, l.end = context.WithCancel(context.Background())
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -221,13 +252,23 @@ func (m *Manager) renew(ctx context.Context, tellMark bool) error {
 	return err
 }
 
-// unpin keeps trying for as long as the manager is open. A lease ends a pin with a name
-// only if it is useless, and that mustn't cost the name.
-func (m *Manager) unpin(id string, owner *pb.Owner) {
-	if _, err := m.site.Control().Unpin(m.ctx, &pb.UnpinRequest{Id: id, Caller: owner, Withdraw: true}); err == nil {
-		m.unnamed.remove(id)
+func (m *Manager) beginUnpin(request *pb.UnpinRequest) (done <-chan struct{}) {
+	over := make(chan struct{})
+	m.mu.Update(func() { m.ending++ })
+	go func() {
+		defer close(over)
+		defer m.mu.Update(func() { m.ending-- })
+		m.unpin(request)
+	}()
+	return over
+}
+
+// unpin keeps trying for as long as the manager is open.
+func (m *Manager) unpin(request *pb.UnpinRequest) {
+	if _, err := m.site.Control().Unpin(m.ctx, request); err == nil {
+		m.unnamed.remove(request.Id)
 	} else if m.ctx.Err() == nil {
-		slog.Warn("can't end a pin; it will lapse", "pin", id, "error", err)
+		slog.Warn("can't end a pin; it will lapse", "pin", request.Id, "error", err)
 	}
 }
 
@@ -236,6 +277,7 @@ type Lease struct {
 	manager *Manager
 	pin     *pb.Pin
 	made    bool // Acquire made the pin
+	ends    bool // the pin ends with the lease
 	behind  string
 	live    context.Context
 	end     context.CancelFunc
@@ -262,37 +304,43 @@ func (l *Lease) Over(ctx context.Context) bool {
 
 // Release stops renewing, and ends a pin that has no name. If the destination is
 // slow to answer, the manager goes on trying after Release has returned.
-func (l *Lease) Release(ctx context.Context) error { return l.release(ctx, l.pin.Name == "") }
+func (l *Lease) Release(ctx context.Context) error { return l.release(ctx, nil) }
 
-// Useless wraps an error that lies in the pin itself, such as a subtree that its
-// snapshot lacks.
+// Useless wraps an error that lies in the pin itself, so that nobody can have a view of it,
+// such as a subtree that its snapshot lacks.
 type Useless struct{ Err error }
 
 func (u Useless) Error() string { return u.Err.Error() }
 
-// Abandon is Release for a lease that led to no view, and returns why. A named pin
-// that this lease made is withdrawn if it is Useless. After any other failure it
-// stays, since other workers may have joined it.
+// Closed wraps an error that lies in the caller's rights. Another caller may have a view,
+// even the same user on another worker.
+type Closed struct{ Err error }
+
+func (c Closed) Error() string { return c.Err.Error() }
+
+// Abandon is Release for a lease that led to no view, and returns why. A named pin that
+// this lease made is withdrawn if it is Useless, or if it is Closed and nobody has joined it.
+// That doesn't cost the name. After any other failure the pin stays for the other workers.
 func (l *Lease) Abandon(ctx context.Context, why error) error {
-	_, useless := errors.AsType[Useless](why)
-	return errors.Join(why, l.release(context.WithoutCancel(ctx), l.pin.Name == "" || l.made && useless))
+	return errors.Join(why, l.release(context.WithoutCancel(ctx), why))
 }
 
-func (l *Lease) release(ctx context.Context, unpin bool) error {
+func (l *Lease) release(ctx context.Context, why error) error {
 	m := l.manager
 	m.mu.Lock()
 	delete(m.leases, l)
 	m.mu.Unlock()
-	if !unpin {
-		return nil
+	request := &pb.UnpinRequest{Id: l.pin.Id, Caller: l.pin.Owner}
+	if !l.ends {
+		_, useless := errors.AsType[Useless](why)
+		_, closed := errors.AsType[Closed](why)
+		if !l.made || !useless && !closed {
+			return nil
+		}
+		request.Withdraw, request.UnlessJoined = true, closed
 	}
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		m.unpin(l.pin.Id, l.pin.Owner)
-	}()
 	select {
-	case <-done:
+	case <-m.beginUnpin(request):
 	case <-time.After(answerWait):
 	case <-ctx.Done():
 		return ctx.Err()

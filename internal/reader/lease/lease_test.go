@@ -104,15 +104,18 @@ func TestWhoEndsAPin(t *testing.T) {
 
 	assert.Greater(t, r.acquire(m, "job").Pin().Snapshot.Number, maker.Pin().Snapshot.Number, "the name is free again")
 
-	// Another user may have a view of a subtree that its maker may not enter.
-	request := lease.Request{Name: "joined", Subtree: "private", Owner: lease.OwnerOf(4001), Sharing: pb.Sharing_SHARING_SHARED}
+	// The same user may have a view, on another worker, of a subtree that the maker may not enter.
+	closed := lease.Closed{Err: errors.New("permission denied")}
+	request := lease.Request{Name: "closed", Subtree: "private", Owner: lease.OwnerOf(1000)}
 	maker, err := m.Acquire(ctx, request)
 	require.NoError(t, err)
-	r.acquire(m, "@4001/joined")
-	require.ErrorIs(t, maker.Abandon(ctx, useless), useless)
+	require.ErrorIs(t, maker.Abandon(ctx, closed), closed)
 	r.awaitEnd(maker)
-	_, err = m.Acquire(ctx, request)
-	require.ErrorContains(t, err, `pin "joined" was ended`)
+	maker, err = m.Acquire(ctx, request)
+	require.NoError(t, err, "nobody had joined, so the name is free again")
+	r.acquire(m, "closed")
+	require.ErrorIs(t, maker.Abandon(ctx, closed), closed)
+	assert.Equal(t, maker.Pin().Id, r.acquire(m, "closed").Pin().Id, "a pin that was joined isn't its maker's to withdraw")
 }
 
 func TestOnlyPinsWithALeaseAreRenewed(t *testing.T) {
@@ -138,6 +141,7 @@ func TestTheHighWaterMarkOutlivesTheManager(t *testing.T) {
 	require.NoError(t, durable.Load(path, 1, &mark))
 	require.Equal(t, old.Pin().Snapshot.Number, mark.Snapshot)
 
+	require.NoError(t, r.Kill(lab.Source)) // It would make a newer snapshot at once.
 	mark.Snapshot++
 	require.NoError(t, durable.Save(path, 1, mark))
 	m := r.manager(dir)
@@ -146,8 +150,8 @@ func TestTheHighWaterMarkOutlivesTheManager(t *testing.T) {
 	defer cancel()
 	_, err := m.Acquire(ctx, named(""))
 	require.Error(t, err)
-	r.Run(lab.Source, "snapshot", "--wait")
-	assert.Equal(t, mark.Snapshot, r.acquire(m, "").Pin().Snapshot.Number)
+	require.NoError(t, r.Start(t.Context(), lab.Source))
+	assert.GreaterOrEqual(t, r.acquire(m, "").Pin().Snapshot.Number, mark.Snapshot)
 
 	require.NoError(t, os.WriteFile(path, []byte("{"), 0o600))
 	_, err = lease.NewManager(r.site, dir)
@@ -177,4 +181,50 @@ func TestAPinComesWithNewsOfTheSource(t *testing.T) {
 	awaitAnHourLater("^$")
 	require.NoError(t, r.Kill(lab.Source))
 	awaitAnHourLater("old, and the source doesn't answer")
+}
+
+func TestAStalledDiskStopsNoRenewal(t *testing.T) {
+	r := up(t, 0)
+	m := r.manager(t.TempDir())
+	running := r.acquire(m, "running")
+	defer m.StallDisk()()
+	require.NoError(t, m.Renew(t.Context()))
+	assert.Equal(t, running.Pin().Id, r.acquire(m, "running").Pin().Id)
+}
+
+func TestACopyOfAWorkersDirectoryEndsNoneOfItsPins(t *testing.T) {
+	r := up(t, 0)
+	dir, copied := t.TempDir(), t.TempDir()
+	first := r.manager(dir)
+	viewed, orphan := r.acquire(first, ""), r.acquire(first, "")
+	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
+
+	clone := r.manager(copied)
+	require.NoError(t, clone.Resume(viewed.Pin()).Release(t.Context()))
+	clone.EndOrphans()
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(filepath.Join(copied, "unnamed", orphan.Pin().Id))
+		return err != nil
+	}, time.Minute, 10*time.Millisecond)
+	require.True(t, r.live(viewed))
+	require.True(t, r.live(orphan))
+
+	first.Close()
+	next := r.manager(dir)
+	require.NoError(t, next.Resume(viewed.Pin()).Release(t.Context()))
+	next.EndOrphans()
+	r.awaitEnd(viewed)
+	r.awaitEnd(orphan)
+}
+
+func TestAPinEndsAfterItsManagerHasFinished(t *testing.T) {
+	r := up(t, 0)
+	m, done := r.manager(""), make(chan struct{})
+	l := r.acquire(m, "")
+	require.NoError(t, r.Kill("catalog-0"))
+	require.NoError(t, l.Release(t.Context()))
+	m.Finish(func() { close(done) })
+	require.NoError(t, r.Start(t.Context(), "catalog-0"))
+	<-done
+	require.False(t, r.live(l))
 }

@@ -14,8 +14,8 @@ import "sync"
 const (
 	// linkOpening leaves room, within 256 MiB, for the link's own framing.
 	linkOpening = 240 << 20
-	// siteOpening leaves room, within 16 MiB, for a segment of a wrong list.
-	siteOpening = 8 << 20
+	// Of the 16 MiB that a view may take from the stores unasked, packs have listReserve to themselves.
+	siteOpening, listReserve = 8 << 20, 7 << 20
 	// maxSiteBalance keeps a long stream from paying for a flood of small files.
 	maxSiteBalance = 1 << 30
 	// A front prefetches for its followers, and spends the openings of so many of them.
@@ -35,6 +35,8 @@ const (
 	Link
 	// Site is for files that the stores have and the job hasn't opened: the bytes read, plus 8 MiB.
 	Site
+	// List is that balance, and a reserve for the packs of a reading list.
+	List
 )
 
 // Budget counts bytes as they travel. A prefetch takes its full length in advance, and gets
@@ -87,7 +89,7 @@ func (b *Budget) Spare(p Account) int64 {
 }
 
 func (b *Budget) balance(p Account) *int64 {
-	if p == Site {
+	if p == Site || p == List {
 		return &b.site
 	}
 	return &b.link
@@ -98,6 +100,8 @@ func (b *Budget) spareLocked(p Account) int64 {
 	switch p {
 	case Site:
 		opening = siteOpening * min(1+b.crowd, maxSiteCrowd)
+	case List:
+		opening = siteOpening*min(1+b.crowd, maxSiteCrowd) + listReserve
 	case Link:
 		opening -= readAheadReserve
 	}

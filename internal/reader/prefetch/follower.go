@@ -150,7 +150,10 @@ func (f *Follower) WaitLimit(id block.ID, began time.Time) time.Duration {
 	case f.reports.front || f.backOff > 0 && w.hits < list.Strays:
 	case f.list != 0 && w.end-w.cursor < nearEnd && (w.live || !w.complete):
 		limit = frontWait
-	case f.reports.sent != nil || f.lost():
+	case f.reports.failed:
+	case f.reports.sent != nil:
+		limit = min(placeWait, f.reports.sentAt.Add(placeWait).Sub(began))
+	case f.lost():
 		limit = placeWait
 	}
 	switch {
@@ -183,7 +186,9 @@ func (f *Follower) Cold() bool { return f.window.live && f.window.cold }
 // Missed completes the miss of a read that had to ask a store.
 func (f *Follower) Missed(id block.ID, m Miss) Miss {
 	w := &f.window
-	f.reports.cold = f.reports.cold || m.Cold
+	if m.Cold {
+		f.reports.cold.add(m.Waited)
+	}
 	switch m.Crowd = 1; {
 	case f.reports.front:
 		m.Crowd = f.crowd

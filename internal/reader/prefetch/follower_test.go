@@ -38,6 +38,8 @@ type script struct {
 	live   bool
 	asked  int // blocks, in packs
 	out    []PackOrder
+	budget *Budget
+	packed int // blocks, in the packs that were asked for
 }
 
 // join has a view read the list's first file, and learn its place.
@@ -76,8 +78,9 @@ func (s *script) answer() {
 		}
 		s.Answered(q, reply)
 	}
-	for order, ok := s.NextPack(); ok; order, ok = s.NextPack() {
+	for order, ok := s.NextPack(s.budget); ok; order, ok = s.NextPack(s.budget) {
 		s.asked, s.out = int(order.To), append(s.out, order)
+		s.packed += int(order.To - order.From)
 	}
 }
 
@@ -122,6 +125,60 @@ func TestTheWindowGrowsWithTheHitsUpToItsLimit(t *testing.T) {
 	assert.False(t, s.reportDue(), "a follower has nothing to say")
 }
 
+func TestPacksStayWithinTheBudgetForUnopenedFiles(t *testing.T) {
+	const allowed = 16 << 20
+	for _, stride := range []int{1, 3, list.Reach / 2} {
+		s := join(t, 5000, false)
+		s.budget = &Budget{}
+		var read int64
+		for at := 1; at < 4000; at += stride {
+			s.budget.Earn(smallSize)
+			read += smallSize
+			s.readOn(at, at+1)
+			require.LessOrEqual(t, int64(s.packed*smallSize)-read, read+allowed+list.SegmentBytes, "stride %d; the first pack was free", stride)
+			require.Zero(t, s.WaitLimit(small(at), start), "no read waits for a pack that wasn't asked for")
+		}
+		if stride == 1 {
+			assert.InDelta(t, 4000+laterWindow/smallSize, s.asked, 300, "a job that reads what it gets earns the whole window")
+		}
+	}
+}
+
+func TestNoReadWaitsForAHomeNodeThatDoesNotAnswer(t *testing.T) {
+	s := join(t, 100, false)
+	s.readOn(1, 100)
+	s.Read(small(1000), start)
+	require.Equal(t, placeWait, s.WaitLimit(small(1000), start))
+	s.Report(start)
+	require.Zero(t, s.WaitLimit(small(1000), start.Add(placeWait)), "one report is worth one wait")
+	s.Placed(nil, start)
+	for at := 1001; at < 1100; at++ {
+		s.Read(small(at), start)
+		require.Zero(t, s.WaitLimit(small(at), start), at)
+	}
+	s.report(&pb.ListPlace{List: 8, Cursor: 1})
+	assert.False(t, s.reports.failed)
+}
+
+func TestAFrontIsColdOnlyIfItMostlyWaits(t *testing.T) {
+	const wait = 60 * time.Millisecond
+	for compute, want := range map[time.Duration]bool{5 * time.Millisecond: true, 500 * time.Millisecond: false} {
+		f, now := NewFollower("job", 1<<30), start
+		for at := range 100 {
+			f.Read(small(at), now)
+			f.Missed(small(at), Miss{Cold: true, Waited: wait})
+			for _, step := range []time.Duration{wait, compute} {
+				now = now.Add(step)
+				cold := f.Report(now).Cold
+				f.Placed(&pb.ListPlace{List: 7, Front: true}, now)
+				if at > 2 && step == wait {
+					require.Equal(t, want, cold, "%v at %d", compute, at)
+				}
+			}
+		}
+	}
+}
+
 func TestTheHomeNodeHearsOnceThatAListHasProvedItself(t *testing.T) {
 	s := join(t, 100, false)
 	s.readOn(1, provenHits)
@@ -148,7 +205,7 @@ func TestAViewLeavesAListAfterARunOfStrays(t *testing.T) {
 		s.Read(small(1000+100*i), start) // On the list, but out of reach.
 	}
 	assert.Len(t, s.report(&pb.ListPlace{List: 8, Cursor: 8, Front: true}), list.Strays)
-	_, ok := s.NextPack()
+	_, ok := s.NextPack(nil)
 	assert.False(t, ok)
 }
 

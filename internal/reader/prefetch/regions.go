@@ -2,6 +2,7 @@ package prefetch
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -182,18 +183,31 @@ func (rs *Regions) Filled(dir tree.Ino, brought bool) {
 	}
 }
 
-// Order returns the blocks of a fill. Small files come first: each saves a round trip, so
-// those give the most for their bytes.
-func Order(files []tree.Stub) (ids []block.ID) {
-	slices.SortFunc(files, func(a, b tree.Stub) int { return cmp.Or(cmp.Compare(a.Size, b.Size), cmp.Compare(a.Ino, b.Ino)) })
+// Order yields the blocks of a fill, which may be millions, without the holes. Small files come
+// first: each saves a round trip, so those give the most for their bytes.
+func Order(files []File) iter.Seq[block.ID] {
+	slices.SortFunc(files, func(a, b File) int { return cmp.Or(cmp.Compare(a.Size, b.Size), cmp.Compare(a.Ino, b.Ino)) })
 	files = slices.Compact(files)
-	for _, file := range files {
-		ids = block.Span(ids, file, 0, fileStart)
-	}
-	for _, file := range files {
-		if file.Size > fileStart && file.Size <= wholeBelow {
-			ids = block.Span(ids, file, fileStart, wholeBelow)
+	return func(yield func(block.ID) bool) {
+		span := func(file File, from, to int64) bool {
+			for id := range block.Data(file.Stub, file.Holes) {
+				if id.Offset() >= to {
+					break
+				} else if id.Offset() >= from && !yield(id) {
+					return false
+				}
+			}
+			return true
+		}
+		for _, file := range files {
+			if !span(file, 0, fileStart) {
+				return
+			}
+		}
+		for _, file := range files {
+			if file.Size <= wholeBelow && !span(file, fileStart, wholeBelow) {
+				return
+			}
 		}
 	}
-	return ids
 }

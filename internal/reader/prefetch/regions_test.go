@@ -1,6 +1,8 @@
 package prefetch
 
 import (
+	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -88,9 +90,30 @@ func TestOnlySomeMissesSayAnythingOfTheirNeighbours(t *testing.T) {
 
 func TestAFillTakesSmallFilesFirstAndOnlyTheStartOfLargeOnes(t *testing.T) {
 	middling := tree.Stub{Ino: 9, Size: fileStart + 1}
-	ids := Order([]tree.Stub{large(5, 0).Stub, middling, small(1).Stub, middling})
+	ids := slices.Collect(Order([]File{{Stub: large(5, 0).Stub}, {Stub: middling}, {Stub: small(1).Stub}, {Stub: middling}}))
 	want := block.Span(block.Span([]block.ID{small(1)}, middling, 0, fileStart), large(5, 0).Stub, 0, fileStart)
 	assert.Equal(t, append(want, block.ID{Stub: middling, Index: 4}), ids)
+}
+
+func TestAFillLeavesOutHoles(t *testing.T) {
+	file := File{Stub: tree.Stub{Ino: 9, Size: wholeBelow}, Holes: tree.HolesAt(tree.Range{Start: block.Size, End: wholeBelow - block.Size})}
+	assert.Equal(t, []block.ID{{Stub: file.Stub}, {Stub: file.Stub, Index: wholeBelow/block.Size - 1}}, slices.Collect(Order([]File{file})))
+}
+
+func TestAFillListsOnlyTheBlocksThatAreTaken(t *testing.T) {
+	files := make([]File, 60_000)
+	for i := range files {
+		files[i].Stub = tree.Stub{Ino: tree.Ino(i), Size: wholeBelow}
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for id := range Order(files) {
+		if id.Stub.Ino == 1000 {
+			break
+		}
+	}
+	runtime.ReadMemStats(&after)
+	assert.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(8<<20))
 }
 
 func TestBudgets(t *testing.T) {

@@ -21,6 +21,8 @@ const (
 	// retryGap follows a report that failed.
 	retryGap = time.Second
 	maxAvoid = 8
+	// coldMemory is about how long a wait for the source counts.
+	coldMemory = time.Second
 )
 
 // reports is what a view has told the home node.
@@ -31,9 +33,35 @@ type reports struct {
 	reading uint64     // as in that report
 	next    time.Time  // the earliest for another report
 	sent    []block.ID // the path of the report that is under way, if one is
+	sentAt  time.Time
 	placed  []block.ID // the latest that a front has reported
-	cold    bool       // the view has waited for the source since then
-	offered bool       // it has offered to extend the list with its path
+	cold    coldShare
+	failed  bool // the last report got no answer, so no read waits for the next
+	offered bool // it has offered to extend the list with its path
+}
+
+// coldShare is how much of its time a view has lately spent waiting for the source. Followers
+// excuse a front that mostly waits, as they would wait too, but not one that mostly computes.
+type coldShare struct {
+	since  time.Time
+	waited time.Duration
+	fresh  bool // some of it since the last report
+}
+
+func (c *coldShare) add(waited time.Duration) { c.waited, c.fresh = c.waited+waited, true }
+
+// most reports whether the view is waiting for the source for over half of its time.
+func (c *coldShare) most(now time.Time) bool {
+	elapsed := now.Sub(c.since)
+	if c.since.IsZero() {
+		elapsed = c.waited
+	}
+	most := c.fresh && 2*c.waited > elapsed
+	if c.waited = min(c.waited, elapsed); elapsed > coldMemory {
+		c.waited, elapsed = time.Duration(float64(c.waited)*float64(coldMemory)/float64(elapsed)), coldMemory
+	}
+	c.since, c.fresh = now.Add(-elapsed), false
+	return most
 }
 
 // lost reports whether a view that is no front should look for a list.
@@ -65,8 +93,8 @@ func (f *Follower) Report(now time.Time) *pb.PathReport {
 	}
 	n := min(len(f.path), list.MaxPath)
 	r.sent, f.path = append([]block.ID{}, f.path[:n]...), slices.Delete(f.path, 0, n)
-	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold, Avoid: slices.Clone(f.avoid), Reading: f.reading(now), Front: r.front}
-	r.cold, r.offered, r.reading = false, len(f.path) == 0, report.Reading
+	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold.most(now), Avoid: slices.Clone(f.avoid), Reading: f.reading(now), Front: r.front}
+	r.sentAt, r.offered, r.reading = now, len(f.path) == 0, report.Reading
 	return report
 }
 
@@ -74,7 +102,7 @@ func (f *Follower) Report(now time.Time) *pb.PathReport {
 func (f *Follower) Placed(place *pb.ListPlace, now time.Time) {
 	r, w := &f.reports, &f.window
 	sent, reported := r.sent, len(r.sent)
-	r.sent, r.last = nil, now
+	r.sent, r.last, r.failed = nil, now, place == nil
 	if place == nil {
 		f.path, r.next, f.backOff = append(sent, f.path...), now.Add(retryGap), max(f.backOff, 1)
 		return

@@ -33,8 +33,19 @@ type segment struct {
 	from, to int64
 	marks    []uint32
 	bytes    int64
-	before   int64 // the bytes of the segments before it
-	landed   bool  // or given up
+	before   int64   // the bytes of the segments before it
+	landed   bool    // or given up
+	opened   int64   // the bytes that the job has come to
+	payer    *Budget // that was charged with the rest, if one was
+}
+
+// settle takes bytes off what a segment holds of unopened files.
+func (s *segment) settle(bytes int64) {
+	bytes = min(bytes, s.bytes-s.opened)
+	s.opened += bytes
+	if s.payer != nil {
+		s.payer.Refund(List, bytes)
+	}
 }
 
 // window is the part of a list that a follower knows.
@@ -94,6 +105,7 @@ func (w *window) advance(id block.ID) bool {
 		return false
 	}
 	w.questions = 0
+	w.segments[w.segmentAt(at)].settle(int64(id.Len()))
 	w.cursor, w.hits, w.hitBytes = max(w.cursor, at+1), w.hits+1, w.hitBytes+int64(id.Len())
 	for ; w.asked > 0 && w.segments[0].to < w.cursor-keptBehind; w.asked-- {
 		passed := w.segments[0]
@@ -185,11 +197,17 @@ type PackOrder struct {
 	epoch   int
 }
 
-// NextPack returns a pack that the window now has room for. Landed must follow.
-func (f *Follower) NextPack() (order PackOrder, ok bool) {
+// NextPack returns a pack that the window now has room for. Landed must follow. The
+// budget, unless nil, pays for the pack's files until the job opens them.
+func (f *Follower) NextPack(budget *Budget) (order PackOrder, ok bool) {
 	w := &f.window
-	for ; w.asked < len(w.segments) && w.segments[w.asked].to < w.cursor-list.Strays; w.asked++ {
-		w.segments[w.asked].landed = true // The job has passed it.
+	tooDear := func(s *segment) bool { return budget != nil && budget.Spare(List) < s.bytes-s.opened }
+	for ; w.asked < len(w.segments); w.asked++ {
+		s := w.segments[w.asked]
+		if passed := s.to < w.cursor-list.Strays; !passed && (s.from >= w.cursor || !tooDear(s)) {
+			break
+		}
+		s.landed = true // Its reads ask the stores.
 	}
 	if !w.wanted || w.asked == len(w.segments) || w.out == maxPacksOut {
 		return order, false
@@ -201,13 +219,21 @@ func (f *Follower) NextPack() (order PackOrder, ok bool) {
 			return order, false
 		}
 	}
-	w.asked, w.out = w.asked+1, w.out+1
+	if tooDear(s) {
+		return order, false
+	} else if budget != nil {
+		budget.Take(List, s.bytes-s.opened)
+	}
+	w.asked, w.out, s.payer = w.asked+1, w.out+1, budget
 	return PackOrder{list.Segment{Feed: list.Feed{List: f.list}, From: s.from, To: s.to}, s, w.epoch}, true
 }
 
 // Landed notes what came of a pack, which is nothing after an error.
 func (f *Follower) Landed(order PackOrder, frames []block.Frame, err error) {
 	w := &f.window
+	if err != nil {
+		order.segment.settle(order.segment.bytes)
+	}
 	if order.epoch != w.epoch {
 		return
 	}

@@ -47,7 +47,9 @@ func (c *call) run() error {
 	if c.second {
 		request.Job, request.HydratedOnly = "", true
 	}
-	conn, direct := grpc.ClientConnInterface(c.to.conn), c.deliver != nil && c.to.streams.take(c.ask.Class, c.ids)
+	lane, give := c.to.takeLane()
+	defer give()
+	conn, direct := grpc.ClientConnInterface(lane), c.deliver != nil && c.to.streams.take(c.ask.Class, c.ids)
 	if direct {
 		defer c.to.streams.give()
 		conn = c.to.streams.direct

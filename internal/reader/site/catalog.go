@@ -41,7 +41,36 @@ func (s *Site) Invoke(ctx context.Context, method string, request, reply any, op
 			spread = int(rand.NewPCG(a.Key, 0).Uint64() >> 40)
 		}
 	}
-	return s.invoke(ctx, spread, method, request, reply, options)
+	for {
+		bound, err := s.bind(ctx, request)
+		if err != nil {
+			return err
+		}
+		if err := s.invoke(ctx, spread, method, bound, reply, options); bound == request || status.Code(err) != codes.Aborted {
+			return err
+		}
+	}
+}
+
+// bind returns a request that would change what a pin's name means, with what it means now.
+// An attempt that was given up may arrive long after the call has returned, and must
+// then change nothing. Other requests are returned as they are.
+func (s *Site) bind(ctx context.Context, request any) (_ any, err error) {
+	switch r := request.(type) {
+	case *pb.PinRequest:
+		if r.Name != "" && r.Seen == nil && (r.Afresh || r.Sharing != pb.Sharing_SHARING_UNSET) {
+			r = proto.CloneOf(r)
+			r.Seen, err = s.Control().Find(ctx, &pb.FindRequest{Name: r.Name, Uid: r.Owner.GetUid()})
+		}
+		return r, err
+	case *pb.UnpinRequest:
+		if r.Name != "" && r.Seen == nil {
+			r = proto.CloneOf(r)
+			r.Seen, err = s.Control().Find(ctx, &pb.FindRequest{Name: r.Name, Uid: r.Caller.GetUid()})
+		}
+		return r, err
+	}
+	return request, nil
 }
 
 // HomeLists returns the reading lists of the first catalog node that answers, so that all

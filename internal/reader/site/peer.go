@@ -48,6 +48,7 @@ type Peer struct {
 	latency average      // of its replies that didn't wait for the link
 	reading atomic.Int32 // calls for frames under way
 
+	lanes   lanes
 	streams streams
 
 	// These belong to the detector's goroutine.

@@ -70,6 +70,7 @@ type batch struct {
 //  2. If the one asked is late, hedge: ask the other holder too.
 //  3. If the owner fails, is down or is stuck, the next store in the order is the owner. The second
 //     holder's word that it is down is enough, so that not every reader has to wait to find out.
+//  4. Retiring stores come last.
 //
 // Only an owner is asked to fetch; a second holder sends what it has. A store that is wrongly
 // taken for the owner forwards the request, so a cold block still crosses the link once.
@@ -120,7 +121,7 @@ func (b *batch) askOwner(p *Peer, ids []block.ID, tried []*call) {
 		})
 	}
 	switch err := c.run(); status.Code(err) {
-	case codes.PermissionDenied, codes.InvalidArgument, codes.Unimplemented:
+	case codes.PermissionDenied, codes.InvalidArgument: // One of another release is passed over, like one that is down.
 		b.fail(err)
 	default:
 		c.failOver() // for whatever it has left unsettled
@@ -164,6 +165,9 @@ func (l *layout) best(id block.ID, usable func(*Peer) bool) *Peer {
 	if i := l.ring.Best(id, func(i int) bool { return l.stores[i].up() && usable(l.stores[i]) }); i >= 0 {
 		return l.stores[i]
 	}
+	if i := slices.IndexFunc(l.retiring, func(p *Peer) bool { return p.up() && usable(p) }); i >= 0 {
+		return l.retiring[i]
+	}
 	return nil
 }
 
@@ -171,7 +175,7 @@ func (s *Site) withStores(ctx context.Context) (*layout, error) {
 	if ctx.Err() != nil || s.ctx.Err() != nil {
 		return nil, errors.Join(context.Cause(ctx), s.ctx.Err())
 	}
-	return s.await(ctx, func(l *layout) bool { return len(l.stores) > 0 })
+	return s.await(ctx, func(l *layout) bool { return len(l.stores)+len(l.retiring) > 0 })
 }
 
 func (r *request) newBatch(ctx context.Context, ids []block.ID) *batch {

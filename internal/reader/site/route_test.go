@@ -26,7 +26,9 @@ type script struct {
 	// crawls keeps store 0 alive, but never sending a frame.
 	crawls bool
 	// dies has store 0 say nothing.
-	dies  bool
+	dies bool
+	// old has store 0 speak another protocol.
+	old   bool
 	delay time.Duration // of every store's frames
 	// uncopied leaves each block with its owner alone, and cold with nobody.
 	uncopied, cold bool
@@ -129,7 +131,9 @@ func (s *script) start(n *network) (ids []block.ID) {
 	s.site = n.connect("nobody")
 	for i := range 4 {
 		server := n.ca.Identity(pki.Store).NewServer()
-		server.Register(&pb.Store_ServiceDesc, scriptedStore{script: s, number: i}, wire.Access{"Read": {pki.Worker}, "Hydrate": {pki.Worker}})
+		if i > 0 || !s.old {
+			server.Register(&pb.Store_ServiceDesc, scriptedStore{script: s, number: i}, wire.Access{"Read": {pki.Worker}, "Hydrate": {pki.Worker}})
+		}
 		s.hosts = append(s.hosts, n.serve(server))
 		members.Stores = append(members.Stores, &pb.Member{Name: fmt.Sprint(i), Address: s.hosts[i].address})
 	}
@@ -169,6 +173,14 @@ func assertAllOnce(t *testing.T, counts map[block.ID]int) {
 	for id, n := range counts {
 		require.Equal(t, 1, n, id)
 	}
+}
+
+func TestAStoreOfAnotherReleaseIsPassedOver(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T, n *network) {
+		_, delivered := (&script{old: true}).read(n, Ask{})
+		assertAllOnce(t, delivered)
+	})
 }
 
 func TestACrawlingStoreIsHedged(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
@@ -54,6 +55,7 @@ type layout struct {
 	listers  []*Peer  // those and the mirrors
 	stores   []*Peer  // those that own blocks, as ring numbers them
 	ring     place.Ring
+	retiring []*Peer // asked when none of those is left
 	replaced chan struct{}
 }
 
@@ -127,6 +129,11 @@ func (s *Site) Store(address string) pb.StoreClient {
 	return pb.NewStoreClient(s.peer(address, pki.Store).conn)
 }
 
+// PingStore makes one round trip to one store.
+func (s *Site) PingStore(ctx context.Context, address string) error {
+	return wire.Ping(ctx, s.peer(address, pki.Store).conn)
+}
+
 // Stores returns the addresses of the stores that own blocks, in the order in which the block ranks them.
 func (s *Site) Stores(id block.ID) []string {
 	l := s.layout.Load()
@@ -193,9 +200,10 @@ func (s *Site) arrange(site *pb.Site) *layout {
 	}
 	var names []string
 	for _, m := range site.GetStores() {
-		if !m.Retiring {
-			names = append(names, m.Name)
-			l.stores = append(l.stores, s.peer(m.Address, pki.Store))
+		if p := s.peer(m.Address, pki.Store); m.Retiring {
+			l.retiring = append(l.retiring, p)
+		} else {
+			names, l.stores = append(names, m.Name), append(l.stores, p)
 		}
 	}
 	l.ring = place.NewRing(names)
@@ -213,24 +221,37 @@ func (s *Site) watch() {
 			}
 		}
 		p := candidates[turn%len(candidates)]
-		s.noteTrouble(p, s.follow(p))
+		if err := s.follow(p); err != nil {
+			s.noteTrouble(p, err)
+		}
 		monitor.Sleep(s.ctx, retryPause/time.Duration(len(candidates)))
 	}
 }
 
+// follow takes the site from one node, until that fails, or has had no majority for a while.
 func (s *Site) follow(p *Peer) error {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	silence := time.AfterFunc(catalogTimeout, cancel)
 	defer silence.Stop()
 	stream, err := pb.NewControlClient(p.conn).WatchSite(wire.Introduce(ctx), &pb.Empty{})
+	unconfirmed := false
 	for err == nil {
 		var site *pb.Site
-		if site, err = stream.Recv(); err == nil {
-			silence.Stop()
-			s.trouble.Store(nil)
+		if site, err = stream.Recv(); err != nil {
+			break
+		}
+		silence.Stop()
+		s.trouble.Store(nil)
+		if unconfirmed, site.Unconfirmed = site.Unconfirmed, false; unconfirmed {
+			silence.Reset(catalogTimeout)
+		}
+		if known := s.Latest(); !proto.Equal(site, known) && (!unconfirmed || known == nil || site.Revision > known.Revision) {
 			close(s.layout.Swap(s.arrange(site)).replaced)
 		}
+	}
+	if unconfirmed && ctx.Err() != nil {
+		return nil
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package site
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/base/trouble"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 )
@@ -19,8 +19,6 @@ const (
 	surveyTimeout = 1500 * time.Millisecond
 	// reportTimeout lets a catalog node find out that there is no majority.
 	reportTimeout = 2500 * time.Millisecond
-	// stragglerTimeout is how much longer than the first the other catalog nodes have.
-	stragglerTimeout = 500 * time.Millisecond
 )
 
 // askStatus returns a node's report, or why there is none.
@@ -35,12 +33,17 @@ func askStatus[Report any](ctx context.Context, ask func(context.Context, *pb.Em
 // is down.
 func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 	members := s.Members(ctx)
-	survey := &pb.SiteSurvey{Problems: trouble.Expiry(s.id.Certificate())}
+	survey := &pb.SiteSurvey{Problems: s.id.Problems()}
 	var calls sync.WaitGroup
 	for _, m := range members.Stores {
 		answer := &pb.StoreAnswer{Member: m}
 		survey.Stores = append(survey.Stores, answer)
-		calls.Go(func() { answer.Report, answer.Error = askStatus(ctx, s.Store(m.Address).Status) })
+		calls.Go(func() {
+			answer.Report, answer.Error = askStatus(ctx, s.Store(m.Address).Status)
+			if other := answer.Report.GetName(); other != "" && other != m.Name {
+				answer.Report, answer.Error = nil, fmt.Sprintf("store %q has its address", other)
+			}
+		})
 	}
 	for _, m := range members.Mirrors {
 		answer := &pb.CatalogAnswer{Member: m}
@@ -65,7 +68,6 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 				return
 			}
 			first.Do(func() {
-				time.AfterFunc(stragglerTimeout, cancel)
 				ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 				defer cancel()
 				reply, _ := pb.NewControlClient(conn).Pins(ctx, &pb.Empty{}) // The report still has their count.
@@ -102,12 +104,15 @@ func (s *Site) Members(ctx context.Context) *pb.Site {
 			answers <- site
 		}()
 	}
+	best := configured
 	for range s.seeds {
-		if site := <-answers; site != nil {
+		if site := <-answers; site != nil && !site.Unconfirmed {
 			return site
+		} else if site != nil && site.Revision >= best.Revision {
+			best = site
 		}
 	}
-	return configured
+	return best
 }
 
 // WhyNot says in few words why a call with that context failed, or nothing for nil.

@@ -21,8 +21,9 @@ const (
 	maxAhead = 128
 	// feedFile is the shortest file whose streams may be worth a feed.
 	feedFile = 32 << 20
-	// filePackWait is how long reads wait for a pack of a file before they ask the stores.
-	filePackWait = 5 * time.Second
+	// feedPause is how long a view does without the feed of a file whose pack was late. A pack
+	// waits for all of its blocks, so each cold one would hold up the hydrated ones beside it.
+	feedPause = 20 * time.Second
 )
 
 var classes = [...]pb.Class{
@@ -36,6 +37,10 @@ type readingAhead struct {
 	*prefetch.Files
 	fetch prefetch.Fetcher // View.fetchAheadLocked, bound once
 	calls int
+	holes tree.Holes // of the file that Files is being told of
+
+	lateFile tree.Ino // whose pack was last late
+	lateAt   time.Time
 }
 
 // describe calls a file eager if look-ahead would fetch it anyway.
@@ -52,6 +57,7 @@ func (v *View) readAhead(file prefetch.File, start, end int64, listed bool, now 
 	v.files.Lock()
 	defer v.files.Unlock()
 	v.files.At(now)
+	v.files.holes = file.Holes
 	if listed {
 		v.files.ReadListed(file, start, end)
 	} else if v.files.Read(file, start, end, v.files.fetch) {
@@ -63,6 +69,7 @@ func (v *View) readAhead(file prefetch.File, start, end int64, listed bool, now 
 func (v *View) waitedOnFile(file prefetch.File, waited time.Duration) {
 	v.files.Lock()
 	defer v.files.Unlock()
+	v.files.holes = file.Holes
 	v.files.Waited(file, time.Now(), waited, v.budget.Spare(prefetch.Link), v.files.fetch)
 }
 
@@ -79,7 +86,7 @@ func (v *View) fetchAheadLocked(urgency prefetch.Urgency, ids []block.ID) int {
 	file, rising := ids[0].Stub, ids[0].Index <= ids[len(ids)-1].Index
 	if v.files.calls >= maxAhead {
 		return 0
-	} else if urgency == prefetch.Near && rising && file.Size >= feedFile && v.host.feeds.Popular(list.Feed{File: file}) {
+	} else if urgency == prefetch.Near && rising && v.files.mayFeed(ids) && v.host.feeds.Popular(list.Feed{File: file}) {
 		return v.feedAheadLocked(ids)
 	}
 	taken := v.budget.Take(prefetch.ReadAhead, int64(len(ids))*block.Size)
@@ -104,6 +111,20 @@ func (v *View) fetchAheadLocked(urgency prefetch.Urgency, ids []block.ID) int {
 		return outcome.ColdBytes > 0
 	})
 	return count
+}
+
+// mayFeed reports whether blocks, which are in order, could come from their file's feed. A pack
+// would bring the holes in its segment across the link.
+func (r *readingAhead) mayFeed(ids []block.ID) bool {
+	file := ids[0].Stub
+	if file.Size < feedFile || file.Ino == r.lateFile && time.Since(r.lateAt) < feedPause {
+		return false
+	}
+	span := tree.Range{Start: list.FileSegment(ids[0]).From * block.Size, End: min(list.FileSegment(ids[len(ids)-1]).To*block.Size, file.Size)}
+	for data := range r.holes.Data(span) {
+		return data == span
+	}
+	return false
 }
 
 // beginFlights returns the blocks that are neither cached nor on their way.
@@ -136,7 +157,12 @@ func (v *View) feedAheadLocked(ids []block.ID) int {
 			v.goAheadLocked(first.Stub.Ino, func() bool {
 				end := sync.OnceFunc(func() { v.host.blocks.flights.endAll(flying) })
 				defer end()
-				defer time.AfterFunc(filePackWait, end).Stop()
+				defer time.AfterFunc(v.hintWait(flightWait), func() {
+					v.files.Lock()
+					defer v.files.Unlock()
+					v.files.lateFile, v.files.lateAt = first.Stub.Ino, time.Now()
+					end()
+				}).Stop()
 				_, _ = v.takePack(segment, &v.stats.fileFeed)
 				return false
 			})

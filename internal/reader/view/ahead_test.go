@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
+	"time"
+	"weak"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -50,4 +53,41 @@ func TestOneViewsStuckPrefetchesLeaveAnothersAlone(t *testing.T) {
 	}
 	stream(other)
 	assert.EqualValues(t, 1, other.Stats().StoreWaits, "read-ahead brought all but the first block")
+}
+
+// withFiles applies a snapshot with files of random bytes.
+func (r *rig) withFiles(sizes map[string]int) {
+	top := r.write("next", "new")
+	for name, size := range sizes {
+		contents := make([]byte, size)
+		_, _ = rand.Read(contents)
+		require.NoError(r.t, os.WriteFile(filepath.Join(top, name), contents, 0o644))
+	}
+	require.NoError(r.t, os.Rename(r.finish(top), filepath.Join(r.source, "snapshot-2")))
+	r.Run(lab.Source, "snapshot", "--wait")
+}
+
+func TestCachedPrefetchesDoNotKeepAClosedView(t *testing.T) {
+	r := up(t)
+	r.withFiles(map[string]int{"long": 4 * block.Size})
+	host := view.NewHost(r.site, 64<<20)
+	defer runtime.KeepAlive(host)
+	l, err := r.leases.Acquire(t.Context(), lease.Request{Owner: lease.OwnerOf(0)})
+	require.NoError(t, err)
+	v, err := host.Open(t.Context(), l, view.Options{})
+	require.NoError(t, err)
+	file := r.find(v, "long")
+	_, err = v.ReadAt(t.Context(), &file, make([]byte, 4096), 0)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return v.Stats().Prefetch.ReadAhead.FetchedBytes > 0 }, time.Minute, time.Millisecond)
+	v.Close()
+	closed := weak.Make(v)
+	assert.Eventually(t, func() bool { runtime.GC(); return closed.Value() == nil }, time.Minute, 100*time.Millisecond)
+}
+
+func TestAViewIsChargedToItsUserAndNotToThePinsOwner(t *testing.T) {
+	r := up(t)
+	v, err := r.tryOpen(view.NewHost(r.site, 64<<20), lease.Request{Name: "set"}, view.Options{User: 4002})
+	require.NoError(t, err)
+	assert.Equal(t, "4002:set", v.Account())
 }

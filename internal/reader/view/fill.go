@@ -1,6 +1,7 @@
 package view
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -141,7 +142,20 @@ type batcher struct {
 func (b *batcher) run(fill prefetch.Fill) bool {
 	v := b.view
 	hydrateOnly := fill.HydrateOnly
-	for ids := b.wanted(fill); len(ids) > 0 && v.ctx.Err() == nil; {
+	next, stop := iter.Pull(b.wanted(fill))
+	defer stop()
+	for ids := []block.ID{}; v.ctx.Err() == nil; {
+		for len(ids) < batchBlocks {
+			id, more := next()
+			if !more {
+				break
+			} else if !hydrateOnly || !v.fills.hasLookedAhead(id) {
+				ids = append(ids, id)
+			}
+		}
+		if len(ids) == 0 {
+			break
+		}
 		room := int64(math.MaxInt64)
 		if !hydrateOnly {
 			capacity := v.host.blocks.capacity
@@ -153,13 +167,13 @@ func (b *batcher) run(fill prefetch.Fill) bool {
 			b.awaitOne() // Compression gives back most of the room and of the budget.
 		case limit >= block.Size:
 			var batch []block.ID
-			batch, _ = block.Cut(ids[:min(len(ids), batchBlocks)], int(limit)-block.Size+1)
-			b.send(batch, hydrateOnly)
-			ids = ids[len(batch):]
+			batch, ids = block.Cut(ids, int(limit)-block.Size+1)
+			b.send(slices.Clip(batch), hydrateOnly)
 		case spare >= block.Size && b.account == prefetch.Link:
 			hydrateOnly, ids = true, slices.DeleteFunc(ids, v.fills.hasLookedAhead)
 		default:
 			ids = nil
+			stop()
 		}
 	}
 	for b.out > 0 {
@@ -173,23 +187,27 @@ func (b *batcher) awaitOne() {
 	b.out--
 }
 
-// wanted returns the blocks of a fill, without the files that the job has opened and what the cache has.
-func (b *batcher) wanted(fill prefetch.Fill) []block.ID {
+// wanted yields the blocks of a fill, without the files that the job has opened and what the cache has.
+func (b *batcher) wanted(fill prefetch.Fill) iter.Seq[block.ID] {
 	v := b.view
-	var files []tree.Stub
+	var files []prefetch.File
 	// After an error, part of the subtree is still worth having.
 	_ = v.Walk(v.ctx, fill.Dir, func(_ []byte, e *tree.Entry) (bool, error) {
 		if e.IsRegular() && e.Size > 0 && e.Version.Number > fill.Since {
-			files = append(files, e.Stub())
+			files = append(files, prefetch.File{Stub: e.Stub(), Holes: e.Holes})
 		}
 		return true, nil
 	})
 	v.follow.Lock()
-	files = slices.DeleteFunc(files, func(file tree.Stub) bool { return v.follow.Seen(block.ID{Stub: file}) })
+	files = slices.DeleteFunc(files, func(file prefetch.File) bool { return v.follow.Seen(block.ID{Stub: file.Stub}) })
 	v.follow.Unlock()
-	return slices.DeleteFunc(prefetch.Order(files), func(id block.ID) bool {
-		return v.host.blocks.has(id) || fill.HydrateOnly && v.fills.hasLookedAhead(id)
-	})
+	return func(yield func(block.ID) bool) {
+		for id := range prefetch.Order(files) {
+			if !v.host.blocks.has(id) && !yield(id) {
+				return
+			}
+		}
+	}
 }
 
 func (b *batcher) send(ids []block.ID, hydrateOnly bool) {

@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"farsnap/internal/base/monitor"
@@ -71,7 +72,11 @@ func (v *View) actOnListLocked(now time.Time) {
 	if v.ctx.Err() != nil {
 		return
 	}
-	for order, ok := f.NextPack(); ok; order, ok = f.NextPack() {
+	budget := &v.budget
+	if v.looksAhead() {
+		budget = nil
+	}
+	for order, ok := f.NextPack(budget); ok; order, ok = f.NextPack(budget) {
 		go v.fetchPack(order)
 	}
 	if f.HasQuestion() {
@@ -106,7 +111,7 @@ func (v *View) report() {
 	if report == nil {
 		return
 	}
-	report.View, report.Job, report.User, report.LookAhead = v.id, v.job, v.pin.Owner.GetUid(), v.looksAhead()
+	report.View, report.Job, report.User, report.LookAhead = v.id, v.job, v.options.User, v.looksAhead()
 	ctx, cancel := context.WithTimeout(v.ctx, listTimeout)
 	defer cancel()
 	place, _ := v.host.site.HomeLists().Report(ctx, report)
@@ -132,16 +137,15 @@ func (v *View) fetchPack(order prefetch.PackOrder) {
 	v.updateList(func(time.Time) { v.follow.Landed(order, frames, err) })
 }
 
-// awaitList waits while the view's list may be about to bring a block.
-func (v *View) awaitList(ctx context.Context, id block.ID) {
+// awaitList waits while the view's list may be about to bring a block, for a read that first did so at `first`.
+func (v *View) awaitList(ctx context.Context, id block.ID, first time.Time) {
 	f, began := &v.follow, time.Now()
+	left := max(v.hintWait(math.MaxInt64)-began.Sub(first), 0)
 	waitLimit := func() time.Duration {
 		if v.host.blocks.has(id) {
 			return 0
-		} else if timeout := v.options.ReadTimeout; timeout > 0 {
-			return min(f.WaitLimit(id, began), timeout/4)
 		}
-		return f.WaitLimit(id, began)
+		return min(f.WaitLimit(id, began), left)
 	}
 	f.Lock()
 	defer f.Unlock()

@@ -57,6 +57,13 @@ func (v *View) Stat(ctx context.Context, ino tree.Ino) (tree.Entry, error) {
 	})
 }
 
+// StatInView is Stat for one of the inode's entries below the view's top. It costs more for a file with many names.
+func (v *View) StatInView(ctx context.Context, ino tree.Ino) (tree.Entry, error) {
+	return v.entry(ctx, func(ctx context.Context) (*pb.EntryReply, error) {
+		return v.host.site.Catalog().Stat(ctx, &pb.StatRequest{Snapshot: pb.FromVersion(v.version), Ino: uint64(ino), Within: uint64(v.root.Ino)})
+	})
+}
+
 func (v *View) entry(ctx context.Context, ask func(context.Context) (*pb.EntryReply, error)) (tree.Entry, error) {
 	var reply *pb.EntryReply
 	if err := v.wait(ctx, lease.ForListing, func(ctx context.Context) (err error) {

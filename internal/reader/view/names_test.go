@@ -67,9 +67,9 @@ func (r *rig) write(name, contents string) (top string) {
 	return top
 }
 
-// finish ends a copy as `cp -a` does, so that the source adopts it.
+// finish ends a copy, so that the source adopts it.
 func (r *rig) finish(top string) string {
-	require.NoError(r.t, os.Chtimes(top, time.Unix(1, 0), time.Unix(1, 0)))
+	require.NoError(r.t, lab.FinishCopy(top))
 	return top
 }
 

@@ -15,8 +15,12 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// maxDemand bounds the bytes that one reader waits for at once.
-const maxDemand = 4 << 20
+const (
+	// maxDemand bounds the bytes that one reader waits for at once.
+	maxDemand = 4 << 20
+	// flightWait is how long a read waits for another's fetch before it asks the stores.
+	flightWait = 5 * time.Second
+)
 
 // ReadAt fills p from a regular file. It returns fewer bytes only at the end of
 // the file, and none with an error. It may use all of p as scratch space.
@@ -65,7 +69,7 @@ func (r *demand) run(ctx context.Context) error {
 	}
 	if !listed && r.file.Size > block.Size {
 		last := ids[len(ids)-1]
-		v.awaitList(ctx, last)
+		v.awaitList(ctx, last, now)
 		listed = v.onList(last)
 	}
 	r.class = v.readAhead(r.file, r.offset, end, listed, now)
@@ -87,8 +91,8 @@ func (r *demand) run(ctx context.Context) error {
 func (r demand) wait(ctx context.Context, lacking []block.ID, forList bool) error {
 	defer r.view.noteFetch()()
 	return r.view.wait(ctx, lease.ForContents, func(ctx context.Context) (err error) {
-		for i := 0; i < len(lacking) && forList; i++ {
-			r.view.awaitList(ctx, lacking[i])
+		for i, first := 0, time.Now(); i < len(lacking) && forList; i++ {
+			r.view.awaitList(ctx, lacking[i], first)
 		}
 		for len(lacking) > 0 && err == nil {
 			lacking, err = r.obtain(ctx, lacking)
@@ -99,6 +103,9 @@ func (r demand) wait(ctx context.Context, lacking []block.ID, forList bool) erro
 
 // obtain fetches the blocks that nobody else is fetching, and waits for the
 // others. It returns those of the others that didn't reach the cache.
+//
+// Another's fetch may be less urgent than this read, or be a pack that waits for a cold block
+// beside a hydrated one. So a read that has waited long asks for itself.
 func (r *demand) obtain(ctx context.Context, ids []block.ID) (lacking []block.ID, err error) {
 	var mine, theirs []block.ID
 	var landings []<-chan struct{}
@@ -114,10 +121,15 @@ func (r *demand) obtain(ctx context.Context, ids []block.ID) (lacking []block.ID
 	if err := r.fetch(ctx, mine); err != nil {
 		return nil, err
 	}
+	if len(theirs) == 0 {
+		return nil, nil
+	}
+	patient, stop := context.WithTimeout(ctx, r.view.hintWait(flightWait))
+	defer stop()
 	for i, id := range theirs {
 		started := time.Now()
-		if err := await(ctx, landings[i]); err != nil {
-			return nil, err
+		if await(patient, landings[i]) != nil && ctx.Err() != nil {
+			return nil, ctx.Err()
 		} else if r.view.isCold(r.file.Ino) {
 			r.view.stats.coldNanos.Add(int64(time.Since(started)))
 		}
@@ -126,6 +138,9 @@ func (r *demand) obtain(ctx context.Context, ids []block.ID) (lacking []block.ID
 		} else if !found {
 			lacking = append(lacking, id)
 		}
+	}
+	if patient.Err() != nil {
+		return nil, r.fetch(ctx, lacking)
 	}
 	return lacking, nil
 }

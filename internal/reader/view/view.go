@@ -97,6 +97,8 @@ type Options struct {
 	LookAhead bool
 	// ReadTimeout, unless zero, bounds each wait for a listing or for contents.
 	ReadTimeout time.Duration
+	// User is charged with the view's use of the link, whoever owns its pin.
+	User uint32
 }
 
 // View is safe for concurrent use.
@@ -120,7 +122,7 @@ type View struct {
 	fills  filling
 	follow following
 	budget prefetch.Budget
-	stats  counters
+	stats  *counters // apart, since cached blocks point to its tallies and outlast the view
 }
 
 // untimed marks the context of Open's own lookups.
@@ -160,7 +162,7 @@ func (h *Host) Reopen(l Lease, options Options, root tree.Entry) *View {
 
 func (h *Host) newView(l Lease, options Options) *View {
 	pin := l.Pin()
-	v := &View{id: rand.Uint64(), host: h, lease: l, pin: pin, job: pin.Account(), version: pin.Snapshot.Tree().Version(), options: options}
+	v := &View{id: rand.Uint64(), host: h, lease: l, pin: pin, job: pin.AccountOf(options.User), stats: &counters{}, version: pin.Snapshot.Tree().Version(), options: options}
 	v.ctx, v.cancel = context.WithCancelCause(context.Background())
 	v.walk.init()
 	v.files.Files, v.files.fetch = prefetch.NewFiles(h.blocks.capacity), v.fetchAheadLocked
@@ -185,6 +187,20 @@ func (v *View) Close() {
 
 // Pin returns the view's pin, which the caller must not change.
 func (v *View) Pin() *pb.Pin { return v.pin }
+
+// Account returns what the view's requests for blocks are charged to.
+func (v *View) Account() string { return v.job }
+
+// ReadTimeout returns that option.
+func (v *View) ReadTimeout() time.Duration { return v.options.ReadTimeout }
+
+// hintWait shortens a wait for a hint, so that it leaves most of the read timeout for the stores.
+func (v *View) hintWait(usual time.Duration) time.Duration {
+	if timeout := v.options.ReadTimeout; timeout > 0 {
+		return min(usual, timeout/4)
+	}
+	return usual
+}
 
 // Root returns the top directory.
 func (v *View) Root() tree.Entry { return v.root }

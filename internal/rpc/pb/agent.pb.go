@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: agent.proto
+// source: farsnap/v2/agent.proto
 
 package pb
 
@@ -30,6 +30,7 @@ type ViewRequest struct {
 	Path             []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`                                      // where the view will show, for reports only
 	Shell            bool                   `protobuf:"varint,6,opt,name=shell,proto3" json:"shell,omitempty"`                                   // the site's idle limit applies
 	Borrower         *Borrower              `protobuf:"bytes,7,opt,name=borrower,proto3" json:"borrower,omitempty"`                              // for Borrow, by root only: whom to take for the caller
+	Use              string                 `protobuf:"bytes,8,opt,name=use,proto3" json:"use,omitempty"`                                        // for Mount: a UUID by which a repeated call finds the mount that it has made
 	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"`      // for Pin
 	MaxAgeNanos      int64                  `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"` // as in PinRequest
 	unknownFields    protoimpl.UnknownFields
@@ -38,7 +39,7 @@ type ViewRequest struct {
 
 func (x *ViewRequest) Reset() {
 	*x = ViewRequest{}
-	mi := &file_agent_proto_msgTypes[0]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -50,7 +51,7 @@ func (x *ViewRequest) String() string {
 func (*ViewRequest) ProtoMessage() {}
 
 func (x *ViewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[0]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -63,7 +64,7 @@ func (x *ViewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewRequest.ProtoReflect.Descriptor instead.
 func (*ViewRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ViewRequest) GetPin() string {
@@ -115,6 +116,13 @@ func (x *ViewRequest) GetBorrower() *Borrower {
 	return nil
 }
 
+func (x *ViewRequest) GetUse() string {
+	if x != nil {
+		return x.Use
+	}
+	return ""
+}
+
 func (x *ViewRequest) GetSharing() Sharing {
 	if x != nil {
 		return x.Sharing
@@ -135,14 +143,15 @@ type Borrower struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
 	Gids          []uint32               `protobuf:"varint,3,rep,packed,name=gids,proto3" json:"gids,omitempty"`
-	Job           string                 `protobuf:"bytes,4,opt,name=job,proto3" json:"job,omitempty"` // as in PinRequest
+	Job           string                 `protobuf:"bytes,4,opt,name=job,proto3" json:"job,omitempty"`        // as in PinRequest
+	Afresh        bool                   `protobuf:"varint,5,opt,name=afresh,proto3" json:"afresh,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Borrower) Reset() {
 	*x = Borrower{}
-	mi := &file_agent_proto_msgTypes[1]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +163,7 @@ func (x *Borrower) String() string {
 func (*Borrower) ProtoMessage() {}
 
 func (x *Borrower) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[1]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +176,7 @@ func (x *Borrower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Borrower.ProtoReflect.Descriptor instead.
 func (*Borrower) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Borrower) GetUid() uint32 {
@@ -191,6 +200,13 @@ func (x *Borrower) GetJob() string {
 	return ""
 }
 
+func (x *Borrower) GetAfresh() bool {
+	if x != nil {
+		return x.Afresh
+	}
+	return false
+}
+
 type ViewGrant struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	View            *AgentView             `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
@@ -205,7 +221,7 @@ type ViewGrant struct {
 
 func (x *ViewGrant) Reset() {
 	*x = ViewGrant{}
-	mi := &file_agent_proto_msgTypes[2]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +233,7 @@ func (x *ViewGrant) String() string {
 func (*ViewGrant) ProtoMessage() {}
 
 func (x *ViewGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[2]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +246,7 @@ func (x *ViewGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewGrant.ProtoReflect.Descriptor instead.
 func (*ViewGrant) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ViewGrant) GetView() *AgentView {
@@ -277,7 +293,7 @@ type ReturnRequest struct {
 
 func (x *ReturnRequest) Reset() {
 	*x = ReturnRequest{}
-	mi := &file_agent_proto_msgTypes[3]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +305,7 @@ func (x *ReturnRequest) String() string {
 func (*ReturnRequest) ProtoMessage() {}
 
 func (x *ReturnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[3]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +318,7 @@ func (x *ReturnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnRequest.ProtoReflect.Descriptor instead.
 func (*ReturnRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReturnRequest) GetUse() string {
@@ -315,6 +331,8 @@ func (x *ReturnRequest) GetUse() string {
 type AgentStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Views         []*AgentView           `protobuf:"bytes,1,rep,name=views,proto3" json:"views,omitempty"`
+	Disk          *Problem               `protobuf:"bytes,2,opt,name=disk,proto3" json:"disk,omitempty"`                              // agent.dir takes no writes, so no view can start
+	SlowDisk      bool                   `protobuf:"varint,3,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`     // a write there has waited for some seconds
 	NoCatalog     bool                   `protobuf:"varint,50,opt,name=no_catalog,json=noCatalog,proto3" json:"no_catalog,omitempty"` // no catalog node answers this agent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -322,7 +340,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_agent_proto_msgTypes[4]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +352,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[4]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +365,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AgentStatus) GetViews() []*AgentView {
@@ -357,6 +375,20 @@ func (x *AgentStatus) GetViews() []*AgentView {
 	return nil
 }
 
+func (x *AgentStatus) GetDisk() *Problem {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+func (x *AgentStatus) GetSlowDisk() bool {
+	if x != nil {
+		return x.SlowDisk
+	}
+	return false
+}
+
 func (x *AgentStatus) GetNoCatalog() bool {
 	if x != nil {
 		return x.NoCatalog
@@ -364,7 +396,7 @@ func (x *AgentStatus) GetNoCatalog() bool {
 	return false
 }
 
-// AgentView is one FUSE mount: one pin with one set of options.
+// AgentView is one FUSE mount: one `mount`, or one user's jobs with the same pin and options.
 type AgentView struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Pin              *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
@@ -378,7 +410,7 @@ type AgentView struct {
 
 func (x *AgentView) Reset() {
 	*x = AgentView{}
-	mi := &file_agent_proto_msgTypes[5]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +422,7 @@ func (x *AgentView) String() string {
 func (*AgentView) ProtoMessage() {}
 
 func (x *AgentView) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[5]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +435,7 @@ func (x *AgentView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentView.ProtoReflect.Descriptor instead.
 func (*AgentView) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AgentView) GetPin() *Pin {
@@ -454,7 +486,7 @@ type ViewUse struct {
 
 func (x *ViewUse) Reset() {
 	*x = ViewUse{}
-	mi := &file_agent_proto_msgTypes[6]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +498,7 @@ func (x *ViewUse) String() string {
 func (*ViewUse) ProtoMessage() {}
 
 func (x *ViewUse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[6]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +511,7 @@ func (x *ViewUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewUse.ProtoReflect.Descriptor instead.
 func (*ViewUse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ViewUse) GetOwner() *Owner {
@@ -510,12 +542,12 @@ func (x *ViewUse) GetSinceUnix() int64 {
 	return 0
 }
 
-var File_agent_proto protoreflect.FileDescriptor
+var File_farsnap_v2_agent_proto protoreflect.FileDescriptor
 
-const file_agent_proto_rawDesc = "" +
+const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\n" +
-	"\vagent.proto\x12\n" +
-	"farsnap.v2\x1a\fcommon.proto\x1a\rcontrol.proto\"\xb5\x02\n" +
+	"\x16farsnap/v2/agent.proto\x12\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\"\xc7\x02\n" +
 	"\vViewRequest\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\tR\x03pin\x12\x18\n" +
 	"\asubtree\x18\x02 \x01(\fR\asubtree\x12\x1d\n" +
@@ -524,13 +556,15 @@ const file_agent_proto_rawDesc = "" +
 	"\x12read_timeout_nanos\x18\x04 \x01(\x03R\x10readTimeoutNanos\x12\x12\n" +
 	"\x04path\x18\x05 \x01(\fR\x04path\x12\x14\n" +
 	"\x05shell\x18\x06 \x01(\bR\x05shell\x120\n" +
-	"\bborrower\x18\a \x01(\v2\x14.farsnap.v2.BorrowerR\bborrower\x12-\n" +
+	"\bborrower\x18\a \x01(\v2\x14.farsnap.v2.BorrowerR\bborrower\x12\x10\n" +
+	"\x03use\x18\b \x01(\tR\x03use\x12-\n" +
 	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\"\n" +
-	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\"B\n" +
+	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\"Z\n" +
 	"\bBorrower\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04gids\x18\x03 \x03(\rR\x04gids\x12\x10\n" +
-	"\x03job\x18\x04 \x01(\tR\x03job\"\xac\x01\n" +
+	"\x03job\x18\x04 \x01(\tR\x03job\x12\x16\n" +
+	"\x06afresh\x18\x05 \x01(\bR\x06afresh\"\xac\x01\n" +
 	"\tViewGrant\x12)\n" +
 	"\x04view\x18\x01 \x01(\v2\x15.farsnap.v2.AgentViewR\x04view\x12\x10\n" +
 	"\x03use\x18\x02 \x01(\tR\x03use\x12*\n" +
@@ -538,9 +572,11 @@ const file_agent_proto_rawDesc = "" +
 	"\bentrance\x18\x04 \x01(\tR\bentrance\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"!\n" +
 	"\rReturnRequest\x12\x10\n" +
-	"\x03use\x18\x01 \x01(\tR\x03use\"Y\n" +
+	"\x03use\x18\x01 \x01(\tR\x03use\"\x9f\x01\n" +
 	"\vAgentStatus\x12+\n" +
-	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v2.AgentViewR\x05views\x12\x1d\n" +
+	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v2.AgentViewR\x05views\x12'\n" +
+	"\x04disk\x18\x02 \x01(\v2\x13.farsnap.v2.ProblemR\x04disk\x12\x1b\n" +
+	"\tslow_disk\x18\x03 \x01(\bR\bslowDisk\x12\x1d\n" +
 	"\n" +
 	"no_catalog\x182 \x01(\bR\tnoCatalog\"\xc6\x01\n" +
 	"\tAgentView\x12!\n" +
@@ -567,19 +603,19 @@ const file_agent_proto_rawDesc = "" +
 	"\x04Stop\x12\x11.farsnap.v2.Empty\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_agent_proto_rawDescOnce sync.Once
-	file_agent_proto_rawDescData []byte
+	file_farsnap_v2_agent_proto_rawDescOnce sync.Once
+	file_farsnap_v2_agent_proto_rawDescData []byte
 )
 
-func file_agent_proto_rawDescGZIP() []byte {
-	file_agent_proto_rawDescOnce.Do(func() {
-		file_agent_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)))
+func file_farsnap_v2_agent_proto_rawDescGZIP() []byte {
+	file_farsnap_v2_agent_proto_rawDescOnce.Do(func() {
+		file_farsnap_v2_agent_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v2_agent_proto_rawDesc), len(file_farsnap_v2_agent_proto_rawDesc)))
 	})
-	return file_agent_proto_rawDescData
+	return file_farsnap_v2_agent_proto_rawDescData
 }
 
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
-var file_agent_proto_goTypes = []any{
+var file_farsnap_v2_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_farsnap_v2_agent_proto_goTypes = []any{
 	(*ViewRequest)(nil),   // 0: farsnap.v2.ViewRequest
 	(*Borrower)(nil),      // 1: farsnap.v2.Borrower
 	(*ViewGrant)(nil),     // 2: farsnap.v2.ViewGrant
@@ -588,67 +624,68 @@ var file_agent_proto_goTypes = []any{
 	(*AgentView)(nil),     // 5: farsnap.v2.AgentView
 	(*ViewUse)(nil),       // 6: farsnap.v2.ViewUse
 	(Sharing)(0),          // 7: farsnap.v2.Sharing
-	(*Pin)(nil),           // 8: farsnap.v2.Pin
-	(*Problem)(nil),       // 9: farsnap.v2.Problem
+	(*Problem)(nil),       // 8: farsnap.v2.Problem
+	(*Pin)(nil),           // 9: farsnap.v2.Pin
 	(*Owner)(nil),         // 10: farsnap.v2.Owner
 	(*Empty)(nil),         // 11: farsnap.v2.Empty
 }
-var file_agent_proto_depIdxs = []int32{
+var file_farsnap_v2_agent_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v2.ViewRequest.borrower:type_name -> farsnap.v2.Borrower
 	7,  // 1: farsnap.v2.ViewRequest.sharing:type_name -> farsnap.v2.Sharing
 	5,  // 2: farsnap.v2.ViewGrant.view:type_name -> farsnap.v2.AgentView
 	5,  // 3: farsnap.v2.AgentStatus.views:type_name -> farsnap.v2.AgentView
-	8,  // 4: farsnap.v2.AgentView.pin:type_name -> farsnap.v2.Pin
-	6,  // 5: farsnap.v2.AgentView.uses:type_name -> farsnap.v2.ViewUse
-	9,  // 6: farsnap.v2.AgentView.stall:type_name -> farsnap.v2.Problem
-	10, // 7: farsnap.v2.ViewUse.owner:type_name -> farsnap.v2.Owner
-	0,  // 8: farsnap.v2.Agent.Mount:input_type -> farsnap.v2.ViewRequest
-	11, // 9: farsnap.v2.Agent.Unmount:input_type -> farsnap.v2.Empty
-	0,  // 10: farsnap.v2.Agent.Borrow:input_type -> farsnap.v2.ViewRequest
-	3,  // 11: farsnap.v2.Agent.Return:input_type -> farsnap.v2.ReturnRequest
-	3,  // 12: farsnap.v2.Agent.Inspect:input_type -> farsnap.v2.ReturnRequest
-	3,  // 13: farsnap.v2.Agent.Advise:input_type -> farsnap.v2.ReturnRequest
-	0,  // 14: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
-	11, // 15: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
-	11, // 16: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
-	2,  // 17: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
-	11, // 18: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
-	2,  // 19: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
-	5,  // 20: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
-	5,  // 21: farsnap.v2.Agent.Inspect:output_type -> farsnap.v2.AgentView
-	11, // 22: farsnap.v2.Agent.Advise:output_type -> farsnap.v2.Empty
-	2,  // 23: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
-	4,  // 24: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
-	11, // 25: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
-	17, // [17:26] is the sub-list for method output_type
-	8,  // [8:17] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 4: farsnap.v2.AgentStatus.disk:type_name -> farsnap.v2.Problem
+	9,  // 5: farsnap.v2.AgentView.pin:type_name -> farsnap.v2.Pin
+	6,  // 6: farsnap.v2.AgentView.uses:type_name -> farsnap.v2.ViewUse
+	8,  // 7: farsnap.v2.AgentView.stall:type_name -> farsnap.v2.Problem
+	10, // 8: farsnap.v2.ViewUse.owner:type_name -> farsnap.v2.Owner
+	0,  // 9: farsnap.v2.Agent.Mount:input_type -> farsnap.v2.ViewRequest
+	11, // 10: farsnap.v2.Agent.Unmount:input_type -> farsnap.v2.Empty
+	0,  // 11: farsnap.v2.Agent.Borrow:input_type -> farsnap.v2.ViewRequest
+	3,  // 12: farsnap.v2.Agent.Return:input_type -> farsnap.v2.ReturnRequest
+	3,  // 13: farsnap.v2.Agent.Inspect:input_type -> farsnap.v2.ReturnRequest
+	3,  // 14: farsnap.v2.Agent.Advise:input_type -> farsnap.v2.ReturnRequest
+	0,  // 15: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
+	11, // 16: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
+	11, // 17: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
+	2,  // 18: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
+	11, // 19: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
+	2,  // 20: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
+	5,  // 21: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
+	5,  // 22: farsnap.v2.Agent.Inspect:output_type -> farsnap.v2.AgentView
+	11, // 23: farsnap.v2.Agent.Advise:output_type -> farsnap.v2.Empty
+	2,  // 24: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
+	4,  // 25: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
+	11, // 26: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
+	18, // [18:27] is the sub-list for method output_type
+	9,  // [9:18] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
-func init() { file_agent_proto_init() }
-func file_agent_proto_init() {
-	if File_agent_proto != nil {
+func init() { file_farsnap_v2_agent_proto_init() }
+func file_farsnap_v2_agent_proto_init() {
+	if File_farsnap_v2_agent_proto != nil {
 		return
 	}
-	file_common_proto_init()
-	file_control_proto_init()
+	file_farsnap_v2_common_proto_init()
+	file_farsnap_v2_control_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_agent_proto_rawDesc), len(file_farsnap_v2_agent_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_agent_proto_goTypes,
-		DependencyIndexes: file_agent_proto_depIdxs,
-		MessageInfos:      file_agent_proto_msgTypes,
+		GoTypes:           file_farsnap_v2_agent_proto_goTypes,
+		DependencyIndexes: file_farsnap_v2_agent_proto_depIdxs,
+		MessageInfos:      file_farsnap_v2_agent_proto_msgTypes,
 	}.Build()
-	File_agent_proto = out.File
-	file_agent_proto_goTypes = nil
-	file_agent_proto_depIdxs = nil
+	File_farsnap_v2_agent_proto = out.File
+	file_farsnap_v2_agent_proto_goTypes = nil
+	file_farsnap_v2_agent_proto_depIdxs = nil
 }

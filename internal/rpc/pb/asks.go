@@ -8,6 +8,8 @@ const (
 	BlockClasses = 4
 	// MaxAsked bounds the requests of one class that a store has at the source.
 	MaxAsked = 1 << 16
+	// MaxAlso is in how many more users' queues one block may wait.
+	MaxAlso = 7
 
 	maxLinkName = 512
 )

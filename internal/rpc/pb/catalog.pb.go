@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: catalog.proto
+// source: farsnap/v2/catalog.proto
 
 package pb
 
@@ -37,7 +37,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_catalog_proto_msgTypes[0]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -49,7 +49,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[0]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -62,7 +62,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v2_catalog_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ListRequest) GetSnapshot() *Version {
@@ -105,7 +105,7 @@ type PageStart struct {
 
 func (x *PageStart) Reset() {
 	*x = PageStart{}
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -117,7 +117,7 @@ func (x *PageStart) String() string {
 func (*PageStart) ProtoMessage() {}
 
 func (x *PageStart) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -130,7 +130,7 @@ func (x *PageStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageStart.ProtoReflect.Descriptor instead.
 func (*PageStart) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_catalog_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *PageStart) GetDir() uint64 {
@@ -159,7 +159,7 @@ type ListReply struct {
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -171,7 +171,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -184,7 +184,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ListReply) GetPacks() [][]byte {
@@ -213,7 +213,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +225,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +238,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LookupRequest) GetSnapshot() *Version {
@@ -267,13 +267,14 @@ type StatRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      *Version               `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	Within        uint64                 `protobuf:"varint,3,opt,name=within,proto3" json:"within,omitempty"` // unless zero, a directory that the entry must lie below
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +286,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +299,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StatRequest) GetSnapshot() *Version {
@@ -315,6 +316,13 @@ func (x *StatRequest) GetIno() uint64 {
 	return 0
 }
 
+func (x *StatRequest) GetWithin() uint64 {
+	if x != nil {
+		return x.Within
+	}
+	return 0
+}
+
 type EntryReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Found         bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
@@ -327,7 +335,7 @@ type EntryReply struct {
 
 func (x *EntryReply) Reset() {
 	*x = EntryReply{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +347,7 @@ func (x *EntryReply) String() string {
 func (*EntryReply) ProtoMessage() {}
 
 func (x *EntryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +360,7 @@ func (x *EntryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryReply.ProtoReflect.Descriptor instead.
 func (*EntryReply) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EntryReply) GetFound() bool {
@@ -395,7 +403,7 @@ type MeasureRequest struct {
 
 func (x *MeasureRequest) Reset() {
 	*x = MeasureRequest{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +415,7 @@ func (x *MeasureRequest) String() string {
 func (*MeasureRequest) ProtoMessage() {}
 
 func (x *MeasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +428,7 @@ func (x *MeasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureRequest.ProtoReflect.Descriptor instead.
 func (*MeasureRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MeasureRequest) GetSnapshot() *Version {
@@ -450,7 +458,7 @@ type MeasureReply struct {
 
 func (x *MeasureReply) Reset() {
 	*x = MeasureReply{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +470,7 @@ func (x *MeasureReply) String() string {
 func (*MeasureReply) ProtoMessage() {}
 
 func (x *MeasureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +483,7 @@ func (x *MeasureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureReply.ProtoReflect.Descriptor instead.
 func (*MeasureReply) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v2_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MeasureReply) GetTooLarge() bool {
@@ -517,7 +525,7 @@ type DeadRequest struct {
 
 func (x *DeadRequest) Reset() {
 	*x = DeadRequest{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +537,7 @@ func (x *DeadRequest) String() string {
 func (*DeadRequest) ProtoMessage() {}
 
 func (x *DeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +550,7 @@ func (x *DeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadRequest.ProtoReflect.Descriptor instead.
 func (*DeadRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v2_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeadRequest) GetStubs() []byte {
@@ -566,7 +574,7 @@ type DeadReply struct {
 
 func (x *DeadReply) Reset() {
 	*x = DeadReply{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +586,7 @@ func (x *DeadReply) String() string {
 func (*DeadReply) ProtoMessage() {}
 
 func (x *DeadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +599,7 @@ func (x *DeadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadReply.ProtoReflect.Descriptor instead.
 func (*DeadReply) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v2_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeadReply) GetStubs() []byte {
@@ -615,12 +623,12 @@ func (x *DeadReply) GetSuccessors() []byte {
 	return nil
 }
 
-var File_catalog_proto protoreflect.FileDescriptor
+var File_farsnap_v2_catalog_proto protoreflect.FileDescriptor
 
-const file_catalog_proto_rawDesc = "" +
+const file_farsnap_v2_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\n" +
-	"farsnap.v2\x1a\fcommon.proto\"\xa4\x01\n" +
+	"\x18farsnap/v2/catalog.proto\x12\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xa4\x01\n" +
 	"\vListRequest\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v2.VersionR\bsnapshot\x12-\n" +
 	"\x06starts\x18\x02 \x03(\v2\x15.farsnap.v2.PageStartR\x06starts\x12\x16\n" +
@@ -636,10 +644,11 @@ const file_catalog_proto_rawDesc = "" +
 	"\rLookupRequest\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v2.VersionR\bsnapshot\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04name\"P\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\"h\n" +
 	"\vStatRequest\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v2.VersionR\bsnapshot\x12\x10\n" +
-	"\x03ino\x18\x02 \x01(\x04R\x03ino\"b\n" +
+	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x16\n" +
+	"\x06within\x18\x03 \x01(\x04R\x06within\"b\n" +
 	"\n" +
 	"EntryReply\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x16\n" +
@@ -670,19 +679,19 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04Dead\x12\x17.farsnap.v2.DeadRequest\x1a\x15.farsnap.v2.DeadReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_catalog_proto_rawDescOnce sync.Once
-	file_catalog_proto_rawDescData []byte
+	file_farsnap_v2_catalog_proto_rawDescOnce sync.Once
+	file_farsnap_v2_catalog_proto_rawDescData []byte
 )
 
-func file_catalog_proto_rawDescGZIP() []byte {
-	file_catalog_proto_rawDescOnce.Do(func() {
-		file_catalog_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)))
+func file_farsnap_v2_catalog_proto_rawDescGZIP() []byte {
+	file_farsnap_v2_catalog_proto_rawDescOnce.Do(func() {
+		file_farsnap_v2_catalog_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v2_catalog_proto_rawDesc), len(file_farsnap_v2_catalog_proto_rawDesc)))
 	})
-	return file_catalog_proto_rawDescData
+	return file_farsnap_v2_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
-var file_catalog_proto_goTypes = []any{
+var file_farsnap_v2_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_farsnap_v2_catalog_proto_goTypes = []any{
 	(*ListRequest)(nil),    // 0: farsnap.v2.ListRequest
 	(*PageStart)(nil),      // 1: farsnap.v2.PageStart
 	(*ListReply)(nil),      // 2: farsnap.v2.ListReply
@@ -696,7 +705,7 @@ var file_catalog_proto_goTypes = []any{
 	(*Version)(nil),        // 10: farsnap.v2.Version
 	(*Snapshot)(nil),       // 11: farsnap.v2.Snapshot
 }
-var file_catalog_proto_depIdxs = []int32{
+var file_farsnap_v2_catalog_proto_depIdxs = []int32{
 	10, // 0: farsnap.v2.ListRequest.snapshot:type_name -> farsnap.v2.Version
 	1,  // 1: farsnap.v2.ListRequest.starts:type_name -> farsnap.v2.PageStart
 	10, // 2: farsnap.v2.LookupRequest.snapshot:type_name -> farsnap.v2.Version
@@ -720,27 +729,27 @@ var file_catalog_proto_depIdxs = []int32{
 	0,  // [0:6] is the sub-list for field type_name
 }
 
-func init() { file_catalog_proto_init() }
-func file_catalog_proto_init() {
-	if File_catalog_proto != nil {
+func init() { file_farsnap_v2_catalog_proto_init() }
+func file_farsnap_v2_catalog_proto_init() {
+	if File_farsnap_v2_catalog_proto != nil {
 		return
 	}
-	file_common_proto_init()
+	file_farsnap_v2_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_catalog_proto_rawDesc), len(file_farsnap_v2_catalog_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_catalog_proto_goTypes,
-		DependencyIndexes: file_catalog_proto_depIdxs,
-		MessageInfos:      file_catalog_proto_msgTypes,
+		GoTypes:           file_farsnap_v2_catalog_proto_goTypes,
+		DependencyIndexes: file_farsnap_v2_catalog_proto_depIdxs,
+		MessageInfos:      file_farsnap_v2_catalog_proto_msgTypes,
 	}.Build()
-	File_catalog_proto = out.File
-	file_catalog_proto_goTypes = nil
-	file_catalog_proto_depIdxs = nil
+	File_farsnap_v2_catalog_proto = out.File
+	file_farsnap_v2_catalog_proto_goTypes = nil
+	file_farsnap_v2_catalog_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: catalog.proto
+// source: farsnap/v2/catalog.proto
 
 package pb
 
@@ -281,5 +281,5 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "catalog.proto",
+	Metadata: "farsnap/v2/catalog.proto",
 }

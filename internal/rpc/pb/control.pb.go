@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: control.proto
+// source: farsnap/v2/control.proto
 
 package pb
 
@@ -56,11 +56,11 @@ func (x Sharing) String() string {
 }
 
 func (Sharing) Descriptor() protoreflect.EnumDescriptor {
-	return file_control_proto_enumTypes[0].Descriptor()
+	return file_farsnap_v2_control_proto_enumTypes[0].Descriptor()
 }
 
 func (Sharing) Type() protoreflect.EnumType {
-	return &file_control_proto_enumTypes[0]
+	return &file_farsnap_v2_control_proto_enumTypes[0]
 }
 
 func (x Sharing) Number() protoreflect.EnumNumber {
@@ -69,7 +69,7 @@ func (x Sharing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Sharing.Descriptor instead.
 func (Sharing) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{0}
 }
 
 type Pin struct {
@@ -80,7 +80,7 @@ type Pin struct {
 	Subtree     []byte                 `protobuf:"bytes,4,opt,name=subtree,proto3" json:"subtree,omitempty"` // a clean relative path; empty for the whole tree
 	Owner       *Owner                 `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	CreatedUnix int64                  `protobuf:"varint,6,opt,name=created_unix,json=createdUnix,proto3" json:"created_unix,omitempty"`
-	IdleSeconds int64                  `protobuf:"varint,7,opt,name=idle_seconds,json=idleSeconds,proto3" json:"idle_seconds,omitempty"` // since the last renewal, less the site's downtime
+	IdleSeconds int64                  `protobuf:"varint,7,opt,name=idle_seconds,json=idleSeconds,proto3" json:"idle_seconds,omitempty"` // at least this long since the last renewal, less the site's downtime
 	// The snapshot that the source must keep for this pin. It is the pin's own
 	// until evacuation moves it on.
 	Hold uint64 `protobuf:"varint,8,opt,name=hold,proto3" json:"hold,omitempty"`
@@ -89,10 +89,16 @@ type Pin struct {
 	Revision int64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
 	// While the pin is being evacuated: the snapshot that its hold is moving to,
 	// which the source must keep too. Otherwise 0.
-	NextHold      uint64  `protobuf:"varint,10,opt,name=next_hold,json=nextHold,proto3" json:"next_hold,omitempty"`
-	LostFiles     bool    `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"`               // an evacuation has found that neither the source nor a store has some of its blocks
-	Replaces      string  `protobuf:"bytes,11,opt,name=replaces,proto3" json:"replaces,omitempty"`                                   // the id of the ended pin whose name it took
-	JoinedByOther bool    `protobuf:"varint,12,opt,name=joined_by_other,json=joinedByOther,proto3" json:"joined_by_other,omitempty"` // it has a subtree, and a user other than its owner has joined
+	NextHold  uint64 `protobuf:"varint,10,opt,name=next_hold,json=nextHold,proto3" json:"next_hold,omitempty"`
+	LostFiles bool   `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"` // an evacuation has found that neither the source nor a store has some of its blocks
+	Replaces  string `protobuf:"bytes,11,opt,name=replaces,proto3" json:"replaces,omitempty"`                     // the id of the ended pin whose name it took
+	Joined    bool   `protobuf:"varint,12,opt,name=joined,proto3" json:"joined,omitempty"`                        // it has a subtree, and a call other than the one that made it has got it
+	Site      []byte `protobuf:"bytes,13,opt,name=site,proto3" json:"site,omitempty"`                             // the origin of the state that made it; empty if that had none yet
+	// When its sharing was last set, on the scale of `revision`. Of two copies, the later counts.
+	Changed int64 `protobuf:"varint,14,opt,name=changed,proto3" json:"changed,omitempty"`
+	Shell   bool  `protobuf:"varint,15,opt,name=shell,proto3" json:"shell,omitempty"` // a shell made it for itself, so it lapses at the idle limit
+	// Only in a list of pins. It changes whenever a job is tied to the pin, or `farsnap pin` joins it.
+	Use           uint64  `protobuf:"fixed64,16,opt,name=use,proto3" json:"use,omitempty"`
 	Sharing       Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"`
 	Store         string  `protobuf:"bytes,21,opt,name=store,proto3" json:"store,omitempty"`                                       // the store whose certificate made it, if one did
 	SubtreeHidden bool    `protobuf:"varint,22,opt,name=subtree_hidden,json=subtreeHidden,proto3" json:"subtree_hidden,omitempty"` // in a report for another user, which leaves the subtree out
@@ -102,7 +108,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_control_proto_msgTypes[0]
+	mi := &file_farsnap_v2_control_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -114,7 +120,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[0]
+	mi := &file_farsnap_v2_control_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -127,7 +133,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Pin) GetId() string {
@@ -214,11 +220,39 @@ func (x *Pin) GetReplaces() string {
 	return ""
 }
 
-func (x *Pin) GetJoinedByOther() bool {
+func (x *Pin) GetJoined() bool {
 	if x != nil {
-		return x.JoinedByOther
+		return x.Joined
 	}
 	return false
+}
+
+func (x *Pin) GetSite() []byte {
+	if x != nil {
+		return x.Site
+	}
+	return nil
+}
+
+func (x *Pin) GetChanged() int64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+func (x *Pin) GetShell() bool {
+	if x != nil {
+		return x.Shell
+	}
+	return false
+}
+
+func (x *Pin) GetUse() uint64 {
+	if x != nil {
+		return x.Use
+	}
+	return 0
 }
 
 func (x *Pin) GetSharing() Sharing {
@@ -254,7 +288,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_control_proto_msgTypes[1]
+	mi := &file_farsnap_v2_control_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +300,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[1]
+	mi := &file_farsnap_v2_control_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +313,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Owner) GetUid() uint32 {
@@ -318,6 +352,9 @@ type PinRequest struct {
 	Job      string  `protobuf:"bytes,7,opt,name=job,proto3" json:"job,omitempty"`
 	Sharing  Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"` // only the pin's owner or root may set it
 	JoinOnly bool    `protobuf:"varint,21,opt,name=join_only,json=joinOnly,proto3" json:"join_only,omitempty"`       // make no pin
+	Shell    bool    `protobuf:"varint,22,opt,name=shell,proto3" json:"shell,omitempty"`                             // see Pin
+	// Starting afresh and setting the sharing fail with ABORTED if the name is no longer so.
+	Seen *NameState `protobuf:"bytes,23,opt,name=seen,proto3" json:"seen,omitempty"`
 	// Unless zero, an older snapshot is refused with OUT_OF_RANGE. A tied job keeps its pin.
 	MaxAgeNanos   int64 `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -326,7 +363,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_control_proto_msgTypes[2]
+	mi := &file_farsnap_v2_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +375,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[2]
+	mi := &file_farsnap_v2_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +388,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PinRequest) GetId() string {
@@ -417,9 +454,136 @@ func (x *PinRequest) GetJoinOnly() bool {
 	return false
 }
 
+func (x *PinRequest) GetShell() bool {
+	if x != nil {
+		return x.Shell
+	}
+	return false
+}
+
+func (x *PinRequest) GetSeen() *NameState {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 func (x *PinRequest) GetMaxAgeNanos() int64 {
 	if x != nil {
 		return x.MaxAgeNanos
+	}
+	return 0
+}
+
+type FindRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // as in PinRequest
+	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`  // the caller's
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRequest) Reset() {
+	*x = FindRequest{}
+	mi := &file_farsnap_v2_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRequest) ProtoMessage() {}
+
+func (x *FindRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRequest.ProtoReflect.Descriptor instead.
+func (*FindRequest) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FindRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FindRequest) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+// NameState is the last pin that had a name.
+type NameState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // empty if none had
+	Live          bool                   `protobuf:"varint,2,opt,name=live,proto3" json:"live,omitempty"`
+	Changed       int64                  `protobuf:"varint,3,opt,name=changed,proto3" json:"changed,omitempty"` // a live pin's
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameState) Reset() {
+	*x = NameState{}
+	mi := &file_farsnap_v2_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameState) ProtoMessage() {}
+
+func (x *NameState) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameState.ProtoReflect.Descriptor instead.
+func (*NameState) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NameState) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *NameState) GetLive() bool {
+	if x != nil {
+		return x.Live
+	}
+	return false
+}
+
+func (x *NameState) GetChanged() int64 {
+	if x != nil {
+		return x.Changed
 	}
 	return 0
 }
@@ -435,7 +599,7 @@ type PinReply struct {
 
 func (x *PinReply) Reset() {
 	*x = PinReply{}
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_farsnap_v2_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +611,7 @@ func (x *PinReply) String() string {
 func (*PinReply) ProtoMessage() {}
 
 func (x *PinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_farsnap_v2_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +624,7 @@ func (x *PinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinReply.ProtoReflect.Descriptor instead.
 func (*PinReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PinReply) GetPin() *Pin {
@@ -495,7 +659,7 @@ type SourceNews struct {
 
 func (x *SourceNews) Reset() {
 	*x = SourceNews{}
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_farsnap_v2_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +671,7 @@ func (x *SourceNews) String() string {
 func (*SourceNews) ProtoMessage() {}
 
 func (x *SourceNews) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_farsnap_v2_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +684,7 @@ func (x *SourceNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceNews.ProtoReflect.Descriptor instead.
 func (*SourceNews) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SourceNews) GetNewest() *Snapshot {
@@ -546,7 +710,7 @@ type WorkersReply struct {
 
 func (x *WorkersReply) Reset() {
 	*x = WorkersReply{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_farsnap_v2_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +722,7 @@ func (x *WorkersReply) String() string {
 func (*WorkersReply) ProtoMessage() {}
 
 func (x *WorkersReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_farsnap_v2_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +735,7 @@ func (x *WorkersReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkersReply.ProtoReflect.Descriptor instead.
 func (*WorkersReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WorkersReply) GetWorkers() []*Worker {
@@ -596,7 +760,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_farsnap_v2_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +772,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_farsnap_v2_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +785,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Worker) GetHost() string {
@@ -678,7 +842,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_farsnap_v2_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +854,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_farsnap_v2_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +867,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RenewRequest) GetPins() []*Pin {
@@ -730,7 +894,7 @@ type RenewReply struct {
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_farsnap_v2_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +906,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_farsnap_v2_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +919,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RenewReply) GetEnded() []string {
@@ -779,17 +943,21 @@ type UnpinRequest struct {
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Caller *Owner                 `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
-	// The pin's maker could get no view of it. Its name goes back to what it was, unless
-	// another user has joined, who may have got one.
-	Withdraw      bool     `protobuf:"varint,4,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
-	Ids           []string `protobuf:"bytes,20,rep,name=ids,proto3" json:"ids,omitempty"` // many pins, in place of one
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The pin's maker could get no view of it. Its name goes back to what it was.
+	Withdraw bool     `protobuf:"varint,4,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
+	Ids      []string `protobuf:"bytes,20,rep,name=ids,proto3" json:"ids,omitempty"` // many pins, in place of one
+	// Conditions, each tested as the pin is ended. One that fails spares the pin, and is no error.
+	Seen           *NameState        `protobuf:"bytes,5,opt,name=seen,proto3" json:"seen,omitempty"`                                                                             // the name still means that pin
+	UnlessJoined   bool              `protobuf:"varint,6,opt,name=unless_joined,json=unlessJoined,proto3" json:"unless_joined,omitempty"`                                        // see Pin.joined
+	UnrenewedNanos int64             `protobuf:"varint,7,opt,name=unrenewed_nanos,json=unrenewedNanos,proto3" json:"unrenewed_nanos,omitempty"`                                  // nothing has used the pin for this long, nor uses it now
+	Uses           map[string]uint64 `protobuf:"bytes,8,rep,name=uses,proto3" json:"uses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // Pin.use, by id, is still as the caller listed it
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UnpinRequest) Reset() {
 	*x = UnpinRequest{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_farsnap_v2_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +969,7 @@ func (x *UnpinRequest) String() string {
 func (*UnpinRequest) ProtoMessage() {}
 
 func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_farsnap_v2_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +982,7 @@ func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinRequest.ProtoReflect.Descriptor instead.
 func (*UnpinRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UnpinRequest) GetId() string {
@@ -852,6 +1020,78 @@ func (x *UnpinRequest) GetIds() []string {
 	return nil
 }
 
+func (x *UnpinRequest) GetSeen() *NameState {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *UnpinRequest) GetUnlessJoined() bool {
+	if x != nil {
+		return x.UnlessJoined
+	}
+	return false
+}
+
+func (x *UnpinRequest) GetUnrenewedNanos() int64 {
+	if x != nil {
+		return x.UnrenewedNanos
+	}
+	return 0
+}
+
+func (x *UnpinRequest) GetUses() map[string]uint64 {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+type UnpinReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spared        []string               `protobuf:"bytes,1,rep,name=spared,proto3" json:"spared,omitempty"` // the ids of the live pins for which a condition failed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnpinReply) Reset() {
+	*x = UnpinReply{}
+	mi := &file_farsnap_v2_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnpinReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnpinReply) ProtoMessage() {}
+
+func (x *UnpinReply) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnpinReply.ProtoReflect.Descriptor instead.
+func (*UnpinReply) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *UnpinReply) GetSpared() []string {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
+}
+
 type PinsReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Pins     []*Pin                 `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
@@ -860,13 +1100,14 @@ type PinsReply struct {
 	// Whether absence from `pins` proves that a pin has ended. It is false while a
 	// restored destination waits for agents to reassert theirs.
 	Complete      bool `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
+	Unvouched     bool `protobuf:"varint,5,opt,name=unvouched,proto3" json:"unvouched,omitempty"` // the stores may yet hand back pins
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PinsReply) Reset() {
 	*x = PinsReply{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_farsnap_v2_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1119,7 @@ func (x *PinsReply) String() string {
 func (*PinsReply) ProtoMessage() {}
 
 func (x *PinsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_farsnap_v2_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1132,7 @@ func (x *PinsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinsReply.ProtoReflect.Descriptor instead.
 func (*PinsReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PinsReply) GetPins() []*Pin {
@@ -922,6 +1163,13 @@ func (x *PinsReply) GetComplete() bool {
 	return false
 }
 
+func (x *PinsReply) GetUnvouched() bool {
+	if x != nil {
+		return x.Unvouched
+	}
+	return false
+}
+
 type JobsReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PinIds        map[string]string      `protobuf:"bytes,1,rep,name=pin_ids,json=pinIds,proto3" json:"pin_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by job; the pins may have ended
@@ -931,7 +1179,7 @@ type JobsReply struct {
 
 func (x *JobsReply) Reset() {
 	*x = JobsReply{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_farsnap_v2_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1191,7 @@ func (x *JobsReply) String() string {
 func (*JobsReply) ProtoMessage() {}
 
 func (x *JobsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_farsnap_v2_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1204,7 @@ func (x *JobsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsReply.ProtoReflect.Descriptor instead.
 func (*JobsReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *JobsReply) GetPinIds() map[string]string {
@@ -975,7 +1223,7 @@ type UntieRequest struct {
 
 func (x *UntieRequest) Reset() {
 	*x = UntieRequest{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_farsnap_v2_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1235,7 @@ func (x *UntieRequest) String() string {
 func (*UntieRequest) ProtoMessage() {}
 
 func (x *UntieRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_farsnap_v2_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1248,7 @@ func (x *UntieRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UntieRequest.ProtoReflect.Descriptor instead.
 func (*UntieRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UntieRequest) GetJobs() []string {
@@ -1019,7 +1267,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_farsnap_v2_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1279,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_farsnap_v2_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1292,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeadRequest) GetAtLeast() uint64 {
@@ -1063,7 +1311,7 @@ type HeadReply struct {
 
 func (x *HeadReply) Reset() {
 	*x = HeadReply{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_farsnap_v2_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1323,7 @@ func (x *HeadReply) String() string {
 func (*HeadReply) ProtoMessage() {}
 
 func (x *HeadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_farsnap_v2_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1336,7 @@ func (x *HeadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadReply.ProtoReflect.Descriptor instead.
 func (*HeadReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HeadReply) GetHead() *Snapshot {
@@ -1110,13 +1358,16 @@ type Site struct {
 	PinLifetimeMillis int64                  `protobuf:"varint,6,opt,name=pin_lifetime_millis,json=pinLifetimeMillis,proto3" json:"pin_lifetime_millis,omitempty"`
 	IdleLimitMillis   int64                  `protobuf:"varint,7,opt,name=idle_limit_millis,json=idleLimitMillis,proto3" json:"idle_limit_millis,omitempty"`
 	Epoch             int64                  `protobuf:"varint,30,opt,name=epoch,proto3" json:"epoch,omitempty"` // changes when the catalog nodes have all restarted, perhaps from old disks
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set only by WatchSite: no majority has answered that node lately, so another may know better.
+	Unconfirmed   bool     `protobuf:"varint,41,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Retired       []string `protobuf:"bytes,42,rep,name=retired,proto3" json:"retired,omitempty"` // the last stores to be, oldest first, unless they have enrolled again
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_farsnap_v2_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1379,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_farsnap_v2_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1392,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Site) GetRevision() int64 {
@@ -1207,19 +1458,34 @@ func (x *Site) GetEpoch() int64 {
 	return 0
 }
 
+func (x *Site) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *Site) GetRetired() []string {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// A retiring store owns nothing, but still has data to hand over.
-	Retiring      bool `protobuf:"varint,3,opt,name=retiring,proto3" json:"retiring,omitempty"`
+	Retiring      bool   `protobuf:"varint,3,opt,name=retiring,proto3" json:"retiring,omitempty"`
+	Id            []byte `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"` // of a store's disk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_farsnap_v2_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1497,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_farsnap_v2_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1510,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Member) GetName() string {
@@ -1268,6 +1534,13 @@ func (x *Member) GetRetiring() bool {
 	return false
 }
 
+func (x *Member) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
 type RetireRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1280,7 +1553,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_farsnap_v2_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1565,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_farsnap_v2_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1578,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetireRequest) GetName() string {
@@ -1324,14 +1597,15 @@ func (x *RetireRequest) GetGone() bool {
 
 type DismissRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // the number that new pins are waiting for
+	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`   // the number that new pins are waiting for
+	Witnesses     bool                   `protobuf:"varint,2,opt,name=witnesses,proto3" json:"witnesses,omitempty"` // instead: nobody else will say whether the state is an old one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DismissRequest) Reset() {
 	*x = DismissRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_farsnap_v2_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1617,7 @@ func (x *DismissRequest) String() string {
 func (*DismissRequest) ProtoMessage() {}
 
 func (x *DismissRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_farsnap_v2_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1630,7 @@ func (x *DismissRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissRequest.ProtoReflect.Descriptor instead.
 func (*DismissRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DismissRequest) GetSnapshot() uint64 {
@@ -1364,6 +1638,13 @@ func (x *DismissRequest) GetSnapshot() uint64 {
 		return x.Snapshot
 	}
 	return 0
+}
+
+func (x *DismissRequest) GetWitnesses() bool {
+	if x != nil {
+		return x.Witnesses
+	}
+	return false
 }
 
 // ControlReport is one catalog node's view of the agreed state.
@@ -1381,7 +1662,7 @@ type ControlReport struct {
 
 func (x *ControlReport) Reset() {
 	*x = ControlReport{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_farsnap_v2_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1674,7 @@ func (x *ControlReport) String() string {
 func (*ControlReport) ProtoMessage() {}
 
 func (x *ControlReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_farsnap_v2_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1687,7 @@ func (x *ControlReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlReport.ProtoReflect.Descriptor instead.
 func (*ControlReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ControlReport) GetLeader() string {
@@ -1462,7 +1743,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_farsnap_v2_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1755,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_farsnap_v2_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1768,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CatalogHealth) GetName() string {
@@ -1522,7 +1803,7 @@ type NamedPin struct {
 
 func (x *NamedPin) Reset() {
 	*x = NamedPin{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_farsnap_v2_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1815,7 @@ func (x *NamedPin) String() string {
 func (*NamedPin) ProtoMessage() {}
 
 func (x *NamedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_farsnap_v2_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1828,7 @@ func (x *NamedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedPin.ProtoReflect.Descriptor instead.
 func (*NamedPin) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NamedPin) GetId() string {
@@ -1571,13 +1852,14 @@ type EndedPin struct {
 	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`                          // the pin's
 	UptimeNanos   int64                  `protobuf:"varint,3,opt,name=uptime_nanos,json=uptimeNanos,proto3" json:"uptime_nanos,omitempty"` // the destination's, when the pin ended
 	Lapsed        bool                   `protobuf:"varint,4,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	Uid           uint32                 `protobuf:"varint,5,opt,name=uid,proto3" json:"uid,omitempty"` // the owner's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EndedPin) Reset() {
 	*x = EndedPin{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_farsnap_v2_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1871,7 @@ func (x *EndedPin) String() string {
 func (*EndedPin) ProtoMessage() {}
 
 func (x *EndedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_farsnap_v2_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1884,7 @@ func (x *EndedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPin.ProtoReflect.Descriptor instead.
 func (*EndedPin) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EndedPin) GetName() string {
@@ -1633,6 +1915,13 @@ func (x *EndedPin) GetLapsed() bool {
 	return false
 }
 
+func (x *EndedPin) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
 // Restore is the evidence that the destination has lost confirmed state.
 type Restore struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1647,7 +1936,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_farsnap_v2_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1948,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_farsnap_v2_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1961,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Restore) GetSeen() uint64 {
@@ -1710,12 +1999,12 @@ func (x *Restore) GetDismissed() []uint64 {
 	return nil
 }
 
-var File_control_proto protoreflect.FileDescriptor
+var File_farsnap_v2_control_proto protoreflect.FileDescriptor
 
-const file_control_proto_rawDesc = "" +
+const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\n" +
-	"farsnap.v2\x1a\fcommon.proto\"\x80\x04\n" +
+	"\x18farsnap/v2/control.proto\x12\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xc6\x04\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
@@ -1730,15 +2019,19 @@ const file_control_proto_rawDesc = "" +
 	" \x01(\x04R\bnextHold\x12\x1d\n" +
 	"\n" +
 	"lost_files\x18\x1e \x01(\bR\tlostFiles\x12\x1a\n" +
-	"\breplaces\x18\v \x01(\tR\breplaces\x12&\n" +
-	"\x0fjoined_by_other\x18\f \x01(\bR\rjoinedByOther\x12-\n" +
+	"\breplaces\x18\v \x01(\tR\breplaces\x12\x16\n" +
+	"\x06joined\x18\f \x01(\bR\x06joined\x12\x12\n" +
+	"\x04site\x18\r \x01(\fR\x04site\x12\x18\n" +
+	"\achanged\x18\x0e \x01(\x03R\achanged\x12\x14\n" +
+	"\x05shell\x18\x0f \x01(\bR\x05shell\x12\x10\n" +
+	"\x03use\x18\x10 \x01(\x06R\x03use\x12-\n" +
 	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\x14\n" +
 	"\x05store\x18\x15 \x01(\tR\x05store\x12%\n" +
 	"\x0esubtree_hidden\x18\x16 \x01(\bR\rsubtreeHidden\"A\n" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"\xa8\x02\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"\xe9\x02\n" +
 	"\n" +
 	"PinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -1749,8 +2042,17 @@ const file_control_proto_rawDesc = "" +
 	"\x06afresh\x18\x06 \x01(\bR\x06afresh\x12\x10\n" +
 	"\x03job\x18\a \x01(\tR\x03job\x12-\n" +
 	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\x1b\n" +
-	"\tjoin_only\x18\x15 \x01(\bR\bjoinOnly\x12\"\n" +
-	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\"w\n" +
+	"\tjoin_only\x18\x15 \x01(\bR\bjoinOnly\x12\x14\n" +
+	"\x05shell\x18\x16 \x01(\bR\x05shell\x12)\n" +
+	"\x04seen\x18\x17 \x01(\v2\x15.farsnap.v2.NameStateR\x04seen\x12\"\n" +
+	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\"3\n" +
+	"\vFindRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\rR\x03uid\"I\n" +
+	"\tNameState\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04live\x18\x02 \x01(\bR\x04live\x12\x18\n" +
+	"\achanged\x18\x03 \x01(\x03R\achanged\"w\n" +
 	"\bPinReply\x12!\n" +
 	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v2.PinR\x03pin\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12.\n" +
@@ -1776,18 +2078,29 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"RenewReply\x12\x14\n" +
 	"\x05ended\x18\x01 \x03(\tR\x05ended\x12.\n" +
-	"\x06source\x182 \x01(\v2\x16.farsnap.v2.SourceNewsR\x06source\"\x8b\x01\n" +
+	"\x06source\x182 \x01(\v2\x16.farsnap.v2.SourceNewsR\x06source\"\xf5\x02\n" +
 	"\fUnpinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
 	"\x06caller\x18\x03 \x01(\v2\x11.farsnap.v2.OwnerR\x06caller\x12\x1a\n" +
 	"\bwithdraw\x18\x04 \x01(\bR\bwithdraw\x12\x10\n" +
-	"\x03ids\x18\x14 \x03(\tR\x03ids\"\x92\x01\n" +
+	"\x03ids\x18\x14 \x03(\tR\x03ids\x12)\n" +
+	"\x04seen\x18\x05 \x01(\v2\x15.farsnap.v2.NameStateR\x04seen\x12#\n" +
+	"\runless_joined\x18\x06 \x01(\bR\funlessJoined\x12'\n" +
+	"\x0funrenewed_nanos\x18\a \x01(\x03R\x0eunrenewedNanos\x126\n" +
+	"\x04uses\x18\b \x03(\v2\".farsnap.v2.UnpinRequest.UsesEntryR\x04uses\x1a7\n" +
+	"\tUsesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"$\n" +
+	"\n" +
+	"UnpinReply\x12\x16\n" +
+	"\x06spared\x18\x01 \x03(\tR\x06spared\"\xb0\x01\n" +
 	"\tPinsReply\x12#\n" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12(\n" +
 	"\x04head\x18\x03 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12\x1a\n" +
-	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"\x82\x01\n" +
+	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x12\x1c\n" +
+	"\tunvouched\x18\x05 \x01(\bR\tunvouched\"\x82\x01\n" +
 	"\tJobsReply\x12:\n" +
 	"\apin_ids\x18\x01 \x03(\v2!.farsnap.v2.JobsReply.PinIdsEntryR\x06pinIds\x1a9\n" +
 	"\vPinIdsEntry\x12\x10\n" +
@@ -1798,7 +2111,7 @@ const file_control_proto_rawDesc = "" +
 	"\vHeadRequest\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"5\n" +
 	"\tHeadReply\x12(\n" +
-	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\"\xd5\x02\n" +
+	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\"\x91\x03\n" +
 	"\x04Site\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12.\n" +
 	"\bcatalogs\x18\x02 \x03(\v2\x12.farsnap.v2.MemberR\bcatalogs\x12,\n" +
@@ -1809,16 +2122,20 @@ const file_control_proto_rawDesc = "" +
 	"look_ahead\x18\x05 \x01(\bR\tlookAhead\x12.\n" +
 	"\x13pin_lifetime_millis\x18\x06 \x01(\x03R\x11pinLifetimeMillis\x12*\n" +
 	"\x11idle_limit_millis\x18\a \x01(\x03R\x0fidleLimitMillis\x12\x14\n" +
-	"\x05epoch\x18\x1e \x01(\x03R\x05epoch\"R\n" +
+	"\x05epoch\x18\x1e \x01(\x03R\x05epoch\x12 \n" +
+	"\vunconfirmed\x18) \x01(\bR\vunconfirmed\x12\x18\n" +
+	"\aretired\x18* \x03(\tR\aretired\"b\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
-	"\bretiring\x18\x03 \x01(\bR\bretiring\"7\n" +
+	"\bretiring\x18\x03 \x01(\bR\bretiring\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\fR\x02id\"7\n" +
 	"\rRetireRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04gone\x18\x02 \x01(\bR\x04gone\",\n" +
+	"\x04gone\x18\x02 \x01(\bR\x04gone\"J\n" +
 	"\x0eDismissRequest\x12\x1a\n" +
-	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\"\xeb\x01\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x1c\n" +
+	"\twitnesses\x18\x02 \x01(\bR\twitnesses\"\xeb\x01\n" +
 	"\rControlReport\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x125\n" +
 	"\bcatalogs\x18\x02 \x03(\v2\x19.farsnap.v2.CatalogHealthR\bcatalogs\x12\x1c\n" +
@@ -1832,12 +2149,13 @@ const file_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\tR\x05state\"6\n" +
 	"\bNamedPin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"u\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"\x87\x01\n" +
 	"\bEndedPin\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12!\n" +
 	"\fuptime_nanos\x18\x03 \x01(\x03R\vuptimeNanos\x12\x16\n" +
-	"\x06lapsed\x18\x04 \x01(\bR\x06lapsed\"\xa5\x01\n" +
+	"\x06lapsed\x18\x04 \x01(\bR\x06lapsed\x12\x10\n" +
+	"\x03uid\x18\x05 \x01(\rR\x03uid\"\xa5\x01\n" +
 	"\aRestore\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\x04R\x04seen\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\tR\awitness\x12,\n" +
@@ -1847,11 +2165,12 @@ const file_control_proto_rawDesc = "" +
 	"\aSharing\x12\x11\n" +
 	"\rSHARING_UNSET\x10\x00\x12\x13\n" +
 	"\x0fSHARING_PRIVATE\x10\x01\x12\x12\n" +
-	"\x0eSHARING_SHARED\x10\x022\xc4\x05\n" +
+	"\x0eSHARING_SHARED\x10\x022\x81\x06\n" +
 	"\aControl\x123\n" +
 	"\x03Pin\x12\x16.farsnap.v2.PinRequest\x1a\x14.farsnap.v2.PinReply\x129\n" +
-	"\x05Renew\x12\x18.farsnap.v2.RenewRequest\x1a\x16.farsnap.v2.RenewReply\x124\n" +
-	"\x05Unpin\x12\x18.farsnap.v2.UnpinRequest\x1a\x11.farsnap.v2.Empty\x120\n" +
+	"\x05Renew\x12\x18.farsnap.v2.RenewRequest\x1a\x16.farsnap.v2.RenewReply\x129\n" +
+	"\x05Unpin\x12\x18.farsnap.v2.UnpinRequest\x1a\x16.farsnap.v2.UnpinReply\x126\n" +
+	"\x04Find\x12\x17.farsnap.v2.FindRequest\x1a\x15.farsnap.v2.NameState\x120\n" +
 	"\x04Pins\x12\x11.farsnap.v2.Empty\x1a\x15.farsnap.v2.PinsReply\x120\n" +
 	"\x04Jobs\x12\x11.farsnap.v2.Empty\x1a\x15.farsnap.v2.JobsReply\x124\n" +
 	"\x05Untie\x12\x18.farsnap.v2.UntieRequest\x1a\x11.farsnap.v2.Empty\x126\n" +
@@ -1864,128 +2183,137 @@ const file_control_proto_rawDesc = "" +
 	"\aWorkers\x12\x11.farsnap.v2.Empty\x1a\x18.farsnap.v2.WorkersReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_control_proto_rawDescOnce sync.Once
-	file_control_proto_rawDescData []byte
+	file_farsnap_v2_control_proto_rawDescOnce sync.Once
+	file_farsnap_v2_control_proto_rawDescData []byte
 )
 
-func file_control_proto_rawDescGZIP() []byte {
-	file_control_proto_rawDescOnce.Do(func() {
-		file_control_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)))
+func file_farsnap_v2_control_proto_rawDescGZIP() []byte {
+	file_farsnap_v2_control_proto_rawDescOnce.Do(func() {
+		file_farsnap_v2_control_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v2_control_proto_rawDesc), len(file_farsnap_v2_control_proto_rawDesc)))
 	})
-	return file_control_proto_rawDescData
+	return file_farsnap_v2_control_proto_rawDescData
 }
 
-var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
-var file_control_proto_goTypes = []any{
+var file_farsnap_v2_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_farsnap_v2_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_farsnap_v2_control_proto_goTypes = []any{
 	(Sharing)(0),           // 0: farsnap.v2.Sharing
 	(*Pin)(nil),            // 1: farsnap.v2.Pin
 	(*Owner)(nil),          // 2: farsnap.v2.Owner
 	(*PinRequest)(nil),     // 3: farsnap.v2.PinRequest
-	(*PinReply)(nil),       // 4: farsnap.v2.PinReply
-	(*SourceNews)(nil),     // 5: farsnap.v2.SourceNews
-	(*WorkersReply)(nil),   // 6: farsnap.v2.WorkersReply
-	(*Worker)(nil),         // 7: farsnap.v2.Worker
-	(*RenewRequest)(nil),   // 8: farsnap.v2.RenewRequest
-	(*RenewReply)(nil),     // 9: farsnap.v2.RenewReply
-	(*UnpinRequest)(nil),   // 10: farsnap.v2.UnpinRequest
-	(*PinsReply)(nil),      // 11: farsnap.v2.PinsReply
-	(*JobsReply)(nil),      // 12: farsnap.v2.JobsReply
-	(*UntieRequest)(nil),   // 13: farsnap.v2.UntieRequest
-	(*HeadRequest)(nil),    // 14: farsnap.v2.HeadRequest
-	(*HeadReply)(nil),      // 15: farsnap.v2.HeadReply
-	(*Site)(nil),           // 16: farsnap.v2.Site
-	(*Member)(nil),         // 17: farsnap.v2.Member
-	(*RetireRequest)(nil),  // 18: farsnap.v2.RetireRequest
-	(*DismissRequest)(nil), // 19: farsnap.v2.DismissRequest
-	(*ControlReport)(nil),  // 20: farsnap.v2.ControlReport
-	(*CatalogHealth)(nil),  // 21: farsnap.v2.CatalogHealth
-	(*NamedPin)(nil),       // 22: farsnap.v2.NamedPin
-	(*EndedPin)(nil),       // 23: farsnap.v2.EndedPin
-	(*Restore)(nil),        // 24: farsnap.v2.Restore
-	nil,                    // 25: farsnap.v2.JobsReply.PinIdsEntry
-	(*Snapshot)(nil),       // 26: farsnap.v2.Snapshot
-	(*Problem)(nil),        // 27: farsnap.v2.Problem
-	(*Empty)(nil),          // 28: farsnap.v2.Empty
+	(*FindRequest)(nil),    // 4: farsnap.v2.FindRequest
+	(*NameState)(nil),      // 5: farsnap.v2.NameState
+	(*PinReply)(nil),       // 6: farsnap.v2.PinReply
+	(*SourceNews)(nil),     // 7: farsnap.v2.SourceNews
+	(*WorkersReply)(nil),   // 8: farsnap.v2.WorkersReply
+	(*Worker)(nil),         // 9: farsnap.v2.Worker
+	(*RenewRequest)(nil),   // 10: farsnap.v2.RenewRequest
+	(*RenewReply)(nil),     // 11: farsnap.v2.RenewReply
+	(*UnpinRequest)(nil),   // 12: farsnap.v2.UnpinRequest
+	(*UnpinReply)(nil),     // 13: farsnap.v2.UnpinReply
+	(*PinsReply)(nil),      // 14: farsnap.v2.PinsReply
+	(*JobsReply)(nil),      // 15: farsnap.v2.JobsReply
+	(*UntieRequest)(nil),   // 16: farsnap.v2.UntieRequest
+	(*HeadRequest)(nil),    // 17: farsnap.v2.HeadRequest
+	(*HeadReply)(nil),      // 18: farsnap.v2.HeadReply
+	(*Site)(nil),           // 19: farsnap.v2.Site
+	(*Member)(nil),         // 20: farsnap.v2.Member
+	(*RetireRequest)(nil),  // 21: farsnap.v2.RetireRequest
+	(*DismissRequest)(nil), // 22: farsnap.v2.DismissRequest
+	(*ControlReport)(nil),  // 23: farsnap.v2.ControlReport
+	(*CatalogHealth)(nil),  // 24: farsnap.v2.CatalogHealth
+	(*NamedPin)(nil),       // 25: farsnap.v2.NamedPin
+	(*EndedPin)(nil),       // 26: farsnap.v2.EndedPin
+	(*Restore)(nil),        // 27: farsnap.v2.Restore
+	nil,                    // 28: farsnap.v2.UnpinRequest.UsesEntry
+	nil,                    // 29: farsnap.v2.JobsReply.PinIdsEntry
+	(*Snapshot)(nil),       // 30: farsnap.v2.Snapshot
+	(*Problem)(nil),        // 31: farsnap.v2.Problem
+	(*Empty)(nil),          // 32: farsnap.v2.Empty
 }
-var file_control_proto_depIdxs = []int32{
-	26, // 0: farsnap.v2.Pin.snapshot:type_name -> farsnap.v2.Snapshot
+var file_farsnap_v2_control_proto_depIdxs = []int32{
+	30, // 0: farsnap.v2.Pin.snapshot:type_name -> farsnap.v2.Snapshot
 	2,  // 1: farsnap.v2.Pin.owner:type_name -> farsnap.v2.Owner
 	0,  // 2: farsnap.v2.Pin.sharing:type_name -> farsnap.v2.Sharing
 	2,  // 3: farsnap.v2.PinRequest.owner:type_name -> farsnap.v2.Owner
 	0,  // 4: farsnap.v2.PinRequest.sharing:type_name -> farsnap.v2.Sharing
-	1,  // 5: farsnap.v2.PinReply.pin:type_name -> farsnap.v2.Pin
-	5,  // 6: farsnap.v2.PinReply.source:type_name -> farsnap.v2.SourceNews
-	26, // 7: farsnap.v2.SourceNews.newest:type_name -> farsnap.v2.Snapshot
-	7,  // 8: farsnap.v2.WorkersReply.workers:type_name -> farsnap.v2.Worker
-	1,  // 9: farsnap.v2.RenewRequest.pins:type_name -> farsnap.v2.Pin
-	5,  // 10: farsnap.v2.RenewReply.source:type_name -> farsnap.v2.SourceNews
-	2,  // 11: farsnap.v2.UnpinRequest.caller:type_name -> farsnap.v2.Owner
-	1,  // 12: farsnap.v2.PinsReply.pins:type_name -> farsnap.v2.Pin
-	26, // 13: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
-	25, // 14: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
-	26, // 15: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
-	17, // 16: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
-	17, // 17: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
-	17, // 18: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
-	21, // 19: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
-	26, // 20: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
-	27, // 21: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
-	3,  // 22: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
-	8,  // 23: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
-	10, // 24: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
-	28, // 25: farsnap.v2.Control.Pins:input_type -> farsnap.v2.Empty
-	28, // 26: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
-	13, // 27: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
-	14, // 28: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
-	28, // 29: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
-	17, // 30: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
-	17, // 31: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
-	18, // 32: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
-	19, // 33: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
-	28, // 34: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
-	4,  // 35: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
-	9,  // 36: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
-	28, // 37: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.Empty
-	11, // 38: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
-	12, // 39: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
-	28, // 40: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
-	15, // 41: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
-	16, // 42: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
-	16, // 43: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
-	28, // 44: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
-	28, // 45: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
-	28, // 46: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
-	6,  // 47: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
-	35, // [35:48] is the sub-list for method output_type
-	22, // [22:35] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	5,  // 5: farsnap.v2.PinRequest.seen:type_name -> farsnap.v2.NameState
+	1,  // 6: farsnap.v2.PinReply.pin:type_name -> farsnap.v2.Pin
+	7,  // 7: farsnap.v2.PinReply.source:type_name -> farsnap.v2.SourceNews
+	30, // 8: farsnap.v2.SourceNews.newest:type_name -> farsnap.v2.Snapshot
+	9,  // 9: farsnap.v2.WorkersReply.workers:type_name -> farsnap.v2.Worker
+	1,  // 10: farsnap.v2.RenewRequest.pins:type_name -> farsnap.v2.Pin
+	7,  // 11: farsnap.v2.RenewReply.source:type_name -> farsnap.v2.SourceNews
+	2,  // 12: farsnap.v2.UnpinRequest.caller:type_name -> farsnap.v2.Owner
+	5,  // 13: farsnap.v2.UnpinRequest.seen:type_name -> farsnap.v2.NameState
+	28, // 14: farsnap.v2.UnpinRequest.uses:type_name -> farsnap.v2.UnpinRequest.UsesEntry
+	1,  // 15: farsnap.v2.PinsReply.pins:type_name -> farsnap.v2.Pin
+	30, // 16: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
+	29, // 17: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
+	30, // 18: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
+	20, // 19: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
+	20, // 20: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
+	20, // 21: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
+	24, // 22: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
+	30, // 23: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
+	31, // 24: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
+	3,  // 25: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
+	10, // 26: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
+	12, // 27: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
+	4,  // 28: farsnap.v2.Control.Find:input_type -> farsnap.v2.FindRequest
+	32, // 29: farsnap.v2.Control.Pins:input_type -> farsnap.v2.Empty
+	32, // 30: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
+	16, // 31: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
+	17, // 32: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
+	32, // 33: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
+	20, // 34: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
+	20, // 35: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
+	21, // 36: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
+	22, // 37: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
+	32, // 38: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
+	6,  // 39: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
+	11, // 40: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
+	13, // 41: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
+	5,  // 42: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
+	14, // 43: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
+	15, // 44: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
+	32, // 45: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
+	18, // 46: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
+	19, // 47: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
+	19, // 48: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
+	32, // 49: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
+	32, // 50: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
+	32, // 51: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
+	8,  // 52: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
+	39, // [39:53] is the sub-list for method output_type
+	25, // [25:39] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
-func init() { file_control_proto_init() }
-func file_control_proto_init() {
-	if File_control_proto != nil {
+func init() { file_farsnap_v2_control_proto_init() }
+func file_farsnap_v2_control_proto_init() {
+	if File_farsnap_v2_control_proto != nil {
 		return
 	}
-	file_common_proto_init()
+	file_farsnap_v2_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_control_proto_rawDesc), len(file_farsnap_v2_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_control_proto_goTypes,
-		DependencyIndexes: file_control_proto_depIdxs,
-		EnumInfos:         file_control_proto_enumTypes,
-		MessageInfos:      file_control_proto_msgTypes,
+		GoTypes:           file_farsnap_v2_control_proto_goTypes,
+		DependencyIndexes: file_farsnap_v2_control_proto_depIdxs,
+		EnumInfos:         file_farsnap_v2_control_proto_enumTypes,
+		MessageInfos:      file_farsnap_v2_control_proto_msgTypes,
 	}.Build()
-	File_control_proto = out.File
-	file_control_proto_goTypes = nil
-	file_control_proto_depIdxs = nil
+	File_farsnap_v2_control_proto = out.File
+	file_farsnap_v2_control_proto_goTypes = nil
+	file_farsnap_v2_control_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: control.proto
+// source: farsnap/v2/control.proto
 
 package pb
 
@@ -22,6 +22,7 @@ const (
 	Control_Pin_FullMethodName         = "/farsnap.v2.Control/Pin"
 	Control_Renew_FullMethodName       = "/farsnap.v2.Control/Renew"
 	Control_Unpin_FullMethodName       = "/farsnap.v2.Control/Unpin"
+	Control_Find_FullMethodName        = "/farsnap.v2.Control/Find"
 	Control_Pins_FullMethodName        = "/farsnap.v2.Control/Pins"
 	Control_Jobs_FullMethodName        = "/farsnap.v2.Control/Jobs"
 	Control_Untie_FullMethodName       = "/farsnap.v2.Control/Untie"
@@ -45,7 +46,10 @@ const (
 type ControlClient interface {
 	Pin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*PinReply, error)
 	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*RenewReply, error)
-	Unpin(ctx context.Context, in *UnpinRequest, opts ...grpc.CallOption) (*Empty, error)
+	Unpin(ctx context.Context, in *UnpinRequest, opts ...grpc.CallOption) (*UnpinReply, error)
+	// Find says what a name means now, so that a call which changes it can say what its
+	// caller saw. It waits while the state may be an old one.
+	Find(ctx context.Context, in *FindRequest, opts ...grpc.CallOption) (*NameState, error)
 	Pins(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*PinsReply, error)
 	// Jobs lists the jobs that PinRequest.job has tied to pins.
 	Jobs(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*JobsReply, error)
@@ -62,7 +66,7 @@ type ControlClient interface {
 	EnrolMirror(ctx context.Context, in *Member, opts ...grpc.CallOption) (*Empty, error)
 	// Retire takes a node out of the site.
 	Retire(ctx context.Context, in *RetireRequest, opts ...grpc.CallOption) (*Empty, error)
-	// Dismiss is the operator's word that a worker's high-water mark is false.
+	// Dismiss is the operator's word that a worker's high-water mark is false, or that no more witnesses will answer.
 	Dismiss(ctx context.Context, in *DismissRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Workers lists those whose WatchSite this node serves.
 	Workers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*WorkersReply, error)
@@ -96,10 +100,20 @@ func (c *controlClient) Renew(ctx context.Context, in *RenewRequest, opts ...grp
 	return out, nil
 }
 
-func (c *controlClient) Unpin(ctx context.Context, in *UnpinRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *controlClient) Unpin(ctx context.Context, in *UnpinRequest, opts ...grpc.CallOption) (*UnpinReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(UnpinReply)
 	err := c.cc.Invoke(ctx, Control_Unpin_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) Find(ctx context.Context, in *FindRequest, opts ...grpc.CallOption) (*NameState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NameState)
+	err := c.cc.Invoke(ctx, Control_Find_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -226,7 +240,10 @@ func (c *controlClient) Workers(ctx context.Context, in *Empty, opts ...grpc.Cal
 type ControlServer interface {
 	Pin(context.Context, *PinRequest) (*PinReply, error)
 	Renew(context.Context, *RenewRequest) (*RenewReply, error)
-	Unpin(context.Context, *UnpinRequest) (*Empty, error)
+	Unpin(context.Context, *UnpinRequest) (*UnpinReply, error)
+	// Find says what a name means now, so that a call which changes it can say what its
+	// caller saw. It waits while the state may be an old one.
+	Find(context.Context, *FindRequest) (*NameState, error)
 	Pins(context.Context, *Empty) (*PinsReply, error)
 	// Jobs lists the jobs that PinRequest.job has tied to pins.
 	Jobs(context.Context, *Empty) (*JobsReply, error)
@@ -243,7 +260,7 @@ type ControlServer interface {
 	EnrolMirror(context.Context, *Member) (*Empty, error)
 	// Retire takes a node out of the site.
 	Retire(context.Context, *RetireRequest) (*Empty, error)
-	// Dismiss is the operator's word that a worker's high-water mark is false.
+	// Dismiss is the operator's word that a worker's high-water mark is false, or that no more witnesses will answer.
 	Dismiss(context.Context, *DismissRequest) (*Empty, error)
 	// Workers lists those whose WatchSite this node serves.
 	Workers(context.Context, *Empty) (*WorkersReply, error)
@@ -263,8 +280,11 @@ func (UnimplementedControlServer) Pin(context.Context, *PinRequest) (*PinReply, 
 func (UnimplementedControlServer) Renew(context.Context, *RenewRequest) (*RenewReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Renew not implemented")
 }
-func (UnimplementedControlServer) Unpin(context.Context, *UnpinRequest) (*Empty, error) {
+func (UnimplementedControlServer) Unpin(context.Context, *UnpinRequest) (*UnpinReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Unpin not implemented")
+}
+func (UnimplementedControlServer) Find(context.Context, *FindRequest) (*NameState, error) {
+	return nil, status.Error(codes.Unimplemented, "method Find not implemented")
 }
 func (UnimplementedControlServer) Pins(context.Context, *Empty) (*PinsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pins not implemented")
@@ -367,6 +387,24 @@ func _Control_Unpin_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ControlServer).Unpin(ctx, req.(*UnpinRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_Find_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).Find(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_Find_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).Find(ctx, req.(*FindRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -564,6 +602,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Control_Unpin_Handler,
 		},
 		{
+			MethodName: "Find",
+			Handler:    _Control_Find_Handler,
+		},
+		{
 			MethodName: "Pins",
 			Handler:    _Control_Pins_Handler,
 		},
@@ -607,5 +649,5 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "control.proto",
+	Metadata: "farsnap/v2/control.proto",
 }

@@ -3,6 +3,9 @@
 //
 // The protocol's version is the "v2" in its package name. A peer that speaks
 // another is refused by name.
+//
+// The files are compiled as farsnap/v2/NAME.proto. A process may register each path
+// only once, and a program that imports the client may have a common.proto of its own.
 package pb
 
-//go:generate sh -c "protoc --plugin=protoc-gen-go=$(go tool -n protoc-gen-go) --plugin=protoc-gen-go-grpc=$(go tool -n protoc-gen-go-grpc) --go_out=. --go_opt=paths=source_relative --go-grpc_out=. --go-grpc_opt=paths=source_relative *.proto"
+//go:generate sh -c "protoc --plugin=protoc-gen-go=$(go tool -n protoc-gen-go) --plugin=protoc-gen-go-grpc=$(go tool -n protoc-gen-go-grpc) --proto_path=farsnap/v2=. --go_out=. --go_opt=module=farsnap/internal/rpc/pb --go-grpc_out=. --go-grpc_opt=module=farsnap/internal/rpc/pb *.proto"

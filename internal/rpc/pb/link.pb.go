@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: link.proto
+// source: farsnap/v2/link.proto
 
 package pb
 
@@ -28,15 +28,16 @@ type LinkAsks struct {
 	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"` // random; set in the first message
 	Cancelled     []uint64               `protobuf:"varint,2,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
 	Asks          []*LinkAsk             `protobuf:"bytes,3,rep,name=asks,proto3" json:"asks,omitempty"`
-	Backlog       int64                  `protobuf:"varint,4,opt,name=backlog,proto3" json:"backlog,omitempty"` // bytes that have arrived, that nobody waits for, and that aren't on disk yet
-	Busy          bool                   `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`       // the store has no cores to spare for compressing what the source didn't
+	Backlog       int64                  `protobuf:"varint,4,opt,name=backlog,proto3" json:"backlog,omitempty"`        // bytes that have arrived, that nobody waits for, and that aren't on disk yet
+	Busy          bool                   `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`              // the store has no cores to spare for compressing what the source didn't
+	Destination   string                 `protobuf:"bytes,6,opt,name=destination,proto3" json:"destination,omitempty"` // the store's; set in the first message
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkAsks) Reset() {
 	*x = LinkAsks{}
-	mi := &file_link_proto_msgTypes[0]
+	mi := &file_farsnap_v2_link_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -48,7 +49,7 @@ func (x *LinkAsks) String() string {
 func (*LinkAsks) ProtoMessage() {}
 
 func (x *LinkAsks) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[0]
+	mi := &file_farsnap_v2_link_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -61,7 +62,7 @@ func (x *LinkAsks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkAsks.ProtoReflect.Descriptor instead.
 func (*LinkAsks) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *LinkAsks) GetSession() uint64 {
@@ -99,6 +100,13 @@ func (x *LinkAsks) GetBusy() bool {
 	return false
 }
 
+func (x *LinkAsks) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
 // LinkAsk requests blocks. Without `ids`, it moves tickets that are still queued
 // to its class and account.
 type LinkAsk struct {
@@ -107,6 +115,7 @@ type LinkAsk struct {
 	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"` // Pin.Account
 	Tickets       []uint64               `protobuf:"varint,3,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
 	Ids           []byte                 `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`          // block.PackIDs, one for each ticket
+	Also          bool                   `protobuf:"varint,5,opt,name=also,proto3" json:"also,omitempty"`       // without `ids`: the tickets keep their places, and get one more in this account's queue
 	Digests       []byte                 `protobuf:"bytes,20,opt,name=digests,proto3" json:"digests,omitempty"` // none, or for each id the block.Digest of what the store could use in its place
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -114,7 +123,7 @@ type LinkAsk struct {
 
 func (x *LinkAsk) Reset() {
 	*x = LinkAsk{}
-	mi := &file_link_proto_msgTypes[1]
+	mi := &file_farsnap_v2_link_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -126,7 +135,7 @@ func (x *LinkAsk) String() string {
 func (*LinkAsk) ProtoMessage() {}
 
 func (x *LinkAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[1]
+	mi := &file_farsnap_v2_link_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -139,7 +148,7 @@ func (x *LinkAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkAsk.ProtoReflect.Descriptor instead.
 func (*LinkAsk) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *LinkAsk) GetClass() Class {
@@ -170,6 +179,13 @@ func (x *LinkAsk) GetIds() []byte {
 	return nil
 }
 
+func (x *LinkAsk) GetAlso() bool {
+	if x != nil {
+		return x.Also
+	}
+	return false
+}
+
 func (x *LinkAsk) GetDigests() []byte {
 	if x != nil {
 		return x.Digests
@@ -189,7 +205,7 @@ type LinkReceipt struct {
 
 func (x *LinkReceipt) Reset() {
 	*x = LinkReceipt{}
-	mi := &file_link_proto_msgTypes[2]
+	mi := &file_farsnap_v2_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +217,7 @@ func (x *LinkReceipt) String() string {
 func (*LinkReceipt) ProtoMessage() {}
 
 func (x *LinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[2]
+	mi := &file_farsnap_v2_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +230,7 @@ func (x *LinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReceipt.ProtoReflect.Descriptor instead.
 func (*LinkReceipt) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LinkReceipt) GetSession() uint64 {
@@ -237,7 +253,7 @@ type LinkReplies struct {
 	Tickets       []uint64               `protobuf:"varint,1,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
 	Frames        [][]byte               `protobuf:"bytes,2,rep,name=frames,proto3" json:"frames,omitempty"`         // one for each of `tickets`
 	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`     // no held snapshot has the block
-	Failed        []uint64               `protobuf:"varint,4,rep,packed,name=failed,proto3" json:"failed,omitempty"` // the source's disk gave an error
+	Failed        []uint64               `protobuf:"varint,4,rep,packed,name=failed,proto3" json:"failed,omitempty"` // the source's disk keeps giving an error
 	Same          []uint64               `protobuf:"varint,20,rep,packed,name=same,proto3" json:"same,omitempty"`    // the block has the digest that came with the request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -245,7 +261,7 @@ type LinkReplies struct {
 
 func (x *LinkReplies) Reset() {
 	*x = LinkReplies{}
-	mi := &file_link_proto_msgTypes[3]
+	mi := &file_farsnap_v2_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +273,7 @@ func (x *LinkReplies) String() string {
 func (*LinkReplies) ProtoMessage() {}
 
 func (x *LinkReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[3]
+	mi := &file_farsnap_v2_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +286,7 @@ func (x *LinkReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReplies.ProtoReflect.Descriptor instead.
 func (*LinkReplies) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LinkReplies) GetTickets() []uint64 {
@@ -320,7 +336,7 @@ type LinkLimits struct {
 
 func (x *LinkLimits) Reset() {
 	*x = LinkLimits{}
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_farsnap_v2_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +348,7 @@ func (x *LinkLimits) String() string {
 func (*LinkLimits) ProtoMessage() {}
 
 func (x *LinkLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_farsnap_v2_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +361,7 @@ func (x *LinkLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkLimits.ProtoReflect.Descriptor instead.
 func (*LinkLimits) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LinkLimits) GetLinkBytesPerSecond() int64 {
@@ -389,7 +405,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_farsnap_v2_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +417,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_farsnap_v2_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +430,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LinkReport) GetLimits() *LinkLimits {
@@ -510,7 +526,7 @@ type LinkUse struct {
 
 func (x *LinkUse) Reset() {
 	*x = LinkUse{}
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_farsnap_v2_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +538,7 @@ func (x *LinkUse) String() string {
 func (*LinkUse) ProtoMessage() {}
 
 func (x *LinkUse) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_farsnap_v2_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +551,7 @@ func (x *LinkUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkUse.ProtoReflect.Descriptor instead.
 func (*LinkUse) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkUse) GetName() string {
@@ -587,24 +603,25 @@ func (x *LinkUse) GetUid() string {
 	return ""
 }
 
-var File_link_proto protoreflect.FileDescriptor
+var File_farsnap_v2_link_proto protoreflect.FileDescriptor
 
-const file_link_proto_rawDesc = "" +
+const file_farsnap_v2_link_proto_rawDesc = "" +
 	"\n" +
-	"\n" +
-	"link.proto\x12\n" +
-	"farsnap.v2\x1a\fcommon.proto\"\x99\x01\n" +
+	"\x15farsnap/v2/link.proto\x12\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xbb\x01\n" +
 	"\bLinkAsks\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x03(\x04R\tcancelled\x12'\n" +
 	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v2.LinkAskR\x04asks\x12\x18\n" +
 	"\abacklog\x18\x04 \x01(\x03R\abacklog\x12\x12\n" +
-	"\x04busy\x18\x05 \x01(\bR\x04busy\"\x92\x01\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busy\x12 \n" +
+	"\vdestination\x18\x06 \x01(\tR\vdestination\"\xa6\x01\n" +
 	"\aLinkAsk\x12'\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v2.ClassR\x05class\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +
 	"\atickets\x18\x03 \x03(\x04R\atickets\x12\x10\n" +
-	"\x03ids\x18\x04 \x01(\fR\x03ids\x12\x18\n" +
+	"\x03ids\x18\x04 \x01(\fR\x03ids\x12\x12\n" +
+	"\x04also\x18\x05 \x01(\bR\x04also\x12\x18\n" +
 	"\adigests\x18\x14 \x01(\fR\adigests\"A\n" +
 	"\vLinkReceipt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
@@ -654,19 +671,19 @@ const file_link_proto_rawDesc = "" +
 	"\x05Limit\x12\x16.farsnap.v2.LinkLimits\x1a\x16.farsnap.v2.LinkLimitsB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_link_proto_rawDescOnce sync.Once
-	file_link_proto_rawDescData []byte
+	file_farsnap_v2_link_proto_rawDescOnce sync.Once
+	file_farsnap_v2_link_proto_rawDescData []byte
 )
 
-func file_link_proto_rawDescGZIP() []byte {
-	file_link_proto_rawDescOnce.Do(func() {
-		file_link_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)))
+func file_farsnap_v2_link_proto_rawDescGZIP() []byte {
+	file_farsnap_v2_link_proto_rawDescOnce.Do(func() {
+		file_farsnap_v2_link_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v2_link_proto_rawDesc), len(file_farsnap_v2_link_proto_rawDesc)))
 	})
-	return file_link_proto_rawDescData
+	return file_farsnap_v2_link_proto_rawDescData
 }
 
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
-var file_link_proto_goTypes = []any{
+var file_farsnap_v2_link_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_farsnap_v2_link_proto_goTypes = []any{
 	(*LinkAsks)(nil),    // 0: farsnap.v2.LinkAsks
 	(*LinkAsk)(nil),     // 1: farsnap.v2.LinkAsk
 	(*LinkReceipt)(nil), // 2: farsnap.v2.LinkReceipt
@@ -678,7 +695,7 @@ var file_link_proto_goTypes = []any{
 	(Class)(0),          // 8: farsnap.v2.Class
 	(*Empty)(nil),       // 9: farsnap.v2.Empty
 }
-var file_link_proto_depIdxs = []int32{
+var file_farsnap_v2_link_proto_depIdxs = []int32{
 	1, // 0: farsnap.v2.LinkAsks.asks:type_name -> farsnap.v2.LinkAsk
 	8, // 1: farsnap.v2.LinkAsk.class:type_name -> farsnap.v2.Class
 	7, // 2: farsnap.v2.LinkLimits.weights:type_name -> farsnap.v2.LinkLimits.WeightsEntry
@@ -698,28 +715,28 @@ var file_link_proto_depIdxs = []int32{
 	0, // [0:6] is the sub-list for field type_name
 }
 
-func init() { file_link_proto_init() }
-func file_link_proto_init() {
-	if File_link_proto != nil {
+func init() { file_farsnap_v2_link_proto_init() }
+func file_farsnap_v2_link_proto_init() {
+	if File_farsnap_v2_link_proto != nil {
 		return
 	}
-	file_common_proto_init()
-	file_link_proto_msgTypes[4].OneofWrappers = []any{}
+	file_farsnap_v2_common_proto_init()
+	file_farsnap_v2_link_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_link_proto_rawDesc), len(file_farsnap_v2_link_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_link_proto_goTypes,
-		DependencyIndexes: file_link_proto_depIdxs,
-		MessageInfos:      file_link_proto_msgTypes,
+		GoTypes:           file_farsnap_v2_link_proto_goTypes,
+		DependencyIndexes: file_farsnap_v2_link_proto_depIdxs,
+		MessageInfos:      file_farsnap_v2_link_proto_msgTypes,
 	}.Build()
-	File_link_proto = out.File
-	file_link_proto_goTypes = nil
-	file_link_proto_depIdxs = nil
+	File_farsnap_v2_link_proto = out.File
+	file_farsnap_v2_link_proto_goTypes = nil
+	file_farsnap_v2_link_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: link.proto
+// source: farsnap/v2/link.proto
 
 package pb
 
@@ -192,5 +192,5 @@ var Link_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "link.proto",
+	Metadata: "farsnap/v2/link.proto",
 }

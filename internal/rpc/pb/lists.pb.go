@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: lists.proto
+// source: farsnap/v2/lists.proto
 
 package pb
 
@@ -34,7 +34,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_lists_proto_msgTypes[0]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +46,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_lists_proto_msgTypes[0]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +59,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_lists_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Segment) GetList() uint64 {
@@ -111,7 +111,7 @@ type PathReport struct {
 
 func (x *PathReport) Reset() {
 	*x = PathReport{}
-	mi := &file_lists_proto_msgTypes[1]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -123,7 +123,7 @@ func (x *PathReport) String() string {
 func (*PathReport) ProtoMessage() {}
 
 func (x *PathReport) ProtoReflect() protoreflect.Message {
-	mi := &file_lists_proto_msgTypes[1]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -136,7 +136,7 @@ func (x *PathReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathReport.ProtoReflect.Descriptor instead.
 func (*PathReport) Descriptor() ([]byte, []int) {
-	return file_lists_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *PathReport) GetView() uint64 {
@@ -230,7 +230,7 @@ type ListPlace struct {
 
 func (x *ListPlace) Reset() {
 	*x = ListPlace{}
-	mi := &file_lists_proto_msgTypes[2]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +242,7 @@ func (x *ListPlace) String() string {
 func (*ListPlace) ProtoMessage() {}
 
 func (x *ListPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_lists_proto_msgTypes[2]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +255,7 @@ func (x *ListPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlace.ProtoReflect.Descriptor instead.
 func (*ListPlace) Descriptor() ([]byte, []int) {
-	return file_lists_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ListPlace) GetList() uint64 {
@@ -314,7 +314,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_lists_proto_msgTypes[3]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +326,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lists_proto_msgTypes[3]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +339,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_lists_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FollowRequest) GetList() uint64 {
@@ -404,7 +404,7 @@ type FollowReply struct {
 
 func (x *FollowReply) Reset() {
 	*x = FollowReply{}
-	mi := &file_lists_proto_msgTypes[4]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +416,7 @@ func (x *FollowReply) String() string {
 func (*FollowReply) ProtoMessage() {}
 
 func (x *FollowReply) ProtoReflect() protoreflect.Message {
-	mi := &file_lists_proto_msgTypes[4]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +429,7 @@ func (x *FollowReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowReply.ProtoReflect.Descriptor instead.
 func (*FollowReply) Descriptor() ([]byte, []int) {
-	return file_lists_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FollowReply) GetFrom() int64 {
@@ -527,7 +527,7 @@ type SegmentBlocks struct {
 
 func (x *SegmentBlocks) Reset() {
 	*x = SegmentBlocks{}
-	mi := &file_lists_proto_msgTypes[5]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +539,7 @@ func (x *SegmentBlocks) String() string {
 func (*SegmentBlocks) ProtoMessage() {}
 
 func (x *SegmentBlocks) ProtoReflect() protoreflect.Message {
-	mi := &file_lists_proto_msgTypes[5]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +552,7 @@ func (x *SegmentBlocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentBlocks.ProtoReflect.Descriptor instead.
 func (*SegmentBlocks) Descriptor() ([]byte, []int) {
-	return file_lists_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SegmentBlocks) GetBlocks() []byte {
@@ -590,7 +590,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_lists_proto_msgTypes[6]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +602,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lists_proto_msgTypes[6]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +615,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_lists_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JoinRequest) GetFeed() *Segment {
@@ -661,7 +661,7 @@ type JoinReply struct {
 
 func (x *JoinReply) Reset() {
 	*x = JoinReply{}
-	mi := &file_lists_proto_msgTypes[7]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +673,7 @@ func (x *JoinReply) String() string {
 func (*JoinReply) ProtoMessage() {}
 
 func (x *JoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_lists_proto_msgTypes[7]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +686,7 @@ func (x *JoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinReply.ProtoReflect.Descriptor instead.
 func (*JoinReply) Descriptor() ([]byte, []int) {
-	return file_lists_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JoinReply) GetDirect() bool {
@@ -735,7 +735,7 @@ type PackRequest struct {
 
 func (x *PackRequest) Reset() {
 	*x = PackRequest{}
-	mi := &file_lists_proto_msgTypes[8]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +747,7 @@ func (x *PackRequest) String() string {
 func (*PackRequest) ProtoMessage() {}
 
 func (x *PackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lists_proto_msgTypes[8]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +760,7 @@ func (x *PackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackRequest.ProtoReflect.Descriptor instead.
 func (*PackRequest) Descriptor() ([]byte, []int) {
-	return file_lists_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PackRequest) GetSegment() *Segment {
@@ -794,7 +794,7 @@ type PackPiece struct {
 
 func (x *PackPiece) Reset() {
 	*x = PackPiece{}
-	mi := &file_lists_proto_msgTypes[9]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +806,7 @@ func (x *PackPiece) String() string {
 func (*PackPiece) ProtoMessage() {}
 
 func (x *PackPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_lists_proto_msgTypes[9]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +819,7 @@ func (x *PackPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackPiece.ProtoReflect.Descriptor instead.
 func (*PackPiece) Descriptor() ([]byte, []int) {
-	return file_lists_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PackPiece) GetBytes() []byte {
@@ -836,11 +836,11 @@ func (x *PackPiece) GetLength() int32 {
 	return 0
 }
 
-var File_lists_proto protoreflect.FileDescriptor
+var File_farsnap_v2_lists_proto protoreflect.FileDescriptor
 
-const file_lists_proto_rawDesc = "" +
+const file_farsnap_v2_lists_proto_rawDesc = "" +
 	"\n" +
-	"\vlists.proto\x12\n" +
+	"\x16farsnap/v2/lists.proto\x12\n" +
 	"farsnap.v2\"U\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
@@ -921,19 +921,19 @@ const file_lists_proto_rawDesc = "" +
 	"\x03Get\x12\x17.farsnap.v2.PackRequest\x1a\x15.farsnap.v2.PackPiece0\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_lists_proto_rawDescOnce sync.Once
-	file_lists_proto_rawDescData []byte
+	file_farsnap_v2_lists_proto_rawDescOnce sync.Once
+	file_farsnap_v2_lists_proto_rawDescData []byte
 )
 
-func file_lists_proto_rawDescGZIP() []byte {
-	file_lists_proto_rawDescOnce.Do(func() {
-		file_lists_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_lists_proto_rawDesc), len(file_lists_proto_rawDesc)))
+func file_farsnap_v2_lists_proto_rawDescGZIP() []byte {
+	file_farsnap_v2_lists_proto_rawDescOnce.Do(func() {
+		file_farsnap_v2_lists_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v2_lists_proto_rawDesc), len(file_farsnap_v2_lists_proto_rawDesc)))
 	})
-	return file_lists_proto_rawDescData
+	return file_farsnap_v2_lists_proto_rawDescData
 }
 
-var file_lists_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
-var file_lists_proto_goTypes = []any{
+var file_farsnap_v2_lists_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_farsnap_v2_lists_proto_goTypes = []any{
 	(*Segment)(nil),       // 0: farsnap.v2.Segment
 	(*PathReport)(nil),    // 1: farsnap.v2.PathReport
 	(*ListPlace)(nil),     // 2: farsnap.v2.ListPlace
@@ -945,7 +945,7 @@ var file_lists_proto_goTypes = []any{
 	(*PackRequest)(nil),   // 8: farsnap.v2.PackRequest
 	(*PackPiece)(nil),     // 9: farsnap.v2.PackPiece
 }
-var file_lists_proto_depIdxs = []int32{
+var file_farsnap_v2_lists_proto_depIdxs = []int32{
 	0, // 0: farsnap.v2.JoinRequest.feed:type_name -> farsnap.v2.Segment
 	0, // 1: farsnap.v2.PackRequest.segment:type_name -> farsnap.v2.Segment
 	1, // 2: farsnap.v2.Lists.Report:input_type -> farsnap.v2.PathReport
@@ -965,26 +965,26 @@ var file_lists_proto_depIdxs = []int32{
 	0, // [0:2] is the sub-list for field type_name
 }
 
-func init() { file_lists_proto_init() }
-func file_lists_proto_init() {
-	if File_lists_proto != nil {
+func init() { file_farsnap_v2_lists_proto_init() }
+func file_farsnap_v2_lists_proto_init() {
+	if File_farsnap_v2_lists_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lists_proto_rawDesc), len(file_lists_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_lists_proto_rawDesc), len(file_farsnap_v2_lists_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
-		GoTypes:           file_lists_proto_goTypes,
-		DependencyIndexes: file_lists_proto_depIdxs,
-		MessageInfos:      file_lists_proto_msgTypes,
+		GoTypes:           file_farsnap_v2_lists_proto_goTypes,
+		DependencyIndexes: file_farsnap_v2_lists_proto_depIdxs,
+		MessageInfos:      file_farsnap_v2_lists_proto_msgTypes,
 	}.Build()
-	File_lists_proto = out.File
-	file_lists_proto_goTypes = nil
-	file_lists_proto_depIdxs = nil
+	File_farsnap_v2_lists_proto = out.File
+	file_farsnap_v2_lists_proto_goTypes = nil
+	file_farsnap_v2_lists_proto_depIdxs = nil
 }

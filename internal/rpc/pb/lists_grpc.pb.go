@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: lists.proto
+// source: farsnap/v2/lists.proto
 
 package pb
 
@@ -251,7 +251,7 @@ var Lists_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "lists.proto",
+	Metadata: "farsnap/v2/lists.proto",
 }
 
 const (
@@ -364,5 +364,5 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "lists.proto",
+	Metadata: "farsnap/v2/lists.proto",
 }

@@ -3,6 +3,7 @@ package pb
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -15,6 +16,12 @@ const SlurmPrefix = "slurm/"
 
 // SlurmPrefixOf begins the names of the pins of one user's Slurm jobs.
 func SlurmPrefixOf(uid uint32) string { return fmt.Sprintf("%s%d/", SlurmPrefix, uid) }
+
+// shellName is the form of the names that shells choose for their own pins.
+var shellName = regexp.MustCompile(`^shell-[0-9a-f]{12}$`)
+
+// IsShellName reports whether a shell may have chosen the name.
+func IsShellName(name string) bool { return shellName.MatchString(name) }
 
 // FullName returns the name that means a user's pin to every caller.
 func FullName(uid uint32, name string) string { return fmt.Sprintf("@%d/%s", uid, name) }
@@ -39,19 +46,20 @@ func cutUID(name, prefix string) (uid uint32, rest string, found bool) {
 }
 
 // SiteWide reports whether the pin is from a release in which all users had the same
-// names. Anyone may join such a pin by its plain name for as long as it lives.
+// names. It is its owner's now, but another user's job may have begun on it, so its name
+// gives them an error and not another tree.
 func (p *Pin) SiteWide() bool {
 	return p.Sharing == Sharing_SHARING_UNSET && p.Name != "" && !strings.HasPrefix(p.Name, SlurmPrefix)
 }
 
 // Shared reports whether every user may join the pin.
-func (p *Pin) Shared() bool { return p.Sharing == Sharing_SHARING_SHARED || p.SiteWide() }
+func (p *Pin) Shared() bool { return p.Sharing == Sharing_SHARING_SHARED }
 
 // IsNamed reports whether a name or a full name means this pin to a caller.
 func (p *Pin) IsNamed(full string, caller uint32) bool {
 	uid, name := SplitName(full, caller)
 	owner, _ := SplitName(p.Name, p.Owner.GetUid())
-	return name == p.Name && (uid == owner || p.SiteWide() && full == name)
+	return name == p.Name && uid == owner
 }
 
 // NameFor returns the shortest name that means this pin to a caller.

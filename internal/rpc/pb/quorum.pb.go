@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: quorum.proto
+// source: farsnap/v2/quorum.proto
 
 package pb
 
@@ -57,11 +57,11 @@ func (x Standing_Phase) String() string {
 }
 
 func (Standing_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_quorum_proto_enumTypes[0].Descriptor()
+	return file_farsnap_v2_quorum_proto_enumTypes[0].Descriptor()
 }
 
 func (Standing_Phase) Type() protoreflect.EnumType {
-	return &file_quorum_proto_enumTypes[0]
+	return &file_farsnap_v2_quorum_proto_enumTypes[0]
 }
 
 func (x Standing_Phase) Number() protoreflect.EnumNumber {
@@ -70,7 +70,7 @@ func (x Standing_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Standing_Phase.Descriptor instead.
 func (Standing_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_quorum_proto_rawDescGZIP(), []int{2, 0}
+	return file_farsnap_v2_quorum_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // Seat is a catalog node's place in the destination. It outlasts the etcd
@@ -85,7 +85,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_quorum_proto_msgTypes[0]
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -97,7 +97,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_quorum_proto_msgTypes[0]
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -110,7 +110,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_quorum_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v2_quorum_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Seat) GetName() string {
@@ -142,7 +142,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_quorum_proto_msgTypes[1]
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +154,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_quorum_proto_msgTypes[1]
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +167,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_quorum_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_quorum_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Roster) GetRevision() int64 {
@@ -213,21 +213,26 @@ type Standing struct {
 	// Of the running member, or else of the disk. Zero is an empty disk.
 	Epoch  int64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Roster *Roster `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
-	// Of the last entry in a stopped node's log.
+	// Of the last entry in a stopped node's log. A running node gives its current term.
 	Term  uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	// Of a running node.
 	MemberId uint64 `protobuf:"varint,7,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	Leading  bool   `protobuf:"varint,8,opt,name=leading,proto3" json:"leading,omitempty"`
 	// Nodes whose disks the operator has declared lost for good.
-	GivenUp       []string `protobuf:"bytes,9,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	GivenUp []string `protobuf:"bytes,9,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// How often it has lately failed to found a cluster.
+	FailedFoundings uint32 `protobuf:"varint,10,opt,name=failed_foundings,json=failedFoundings,proto3" json:"failed_foundings,omitempty"`
+	// It has a vote, but no majority has answered it for some time.
+	OutOfTouch    bool   `protobuf:"varint,11,opt,name=out_of_touch,json=outOfTouch,proto3" json:"out_of_touch,omitempty"`
+	Failure       string `protobuf:"bytes,12,opt,name=failure,proto3" json:"failure,omitempty"` // of its last attempt to found or join
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_quorum_proto_msgTypes[2]
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +244,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_quorum_proto_msgTypes[2]
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +257,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_quorum_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_quorum_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Standing) GetSeat() *Seat {
@@ -318,19 +323,191 @@ func (x *Standing) GetGivenUp() []string {
 	return nil
 }
 
-type AdmitRequest struct {
+func (x *Standing) GetFailedFoundings() uint32 {
+	if x != nil {
+		return x.FailedFoundings
+	}
+	return 0
+}
+
+func (x *Standing) GetOutOfTouch() bool {
+	if x != nil {
+		return x.OutOfTouch
+	}
+	return false
+}
+
+func (x *Standing) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+type SavedValues struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seat          *Seat                  `protobuf:"bytes,1,opt,name=seat,proto3" json:"seat,omitempty"`
-	MemberId      uint64                 `protobuf:"varint,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
-	PeerUrl       string                 `protobuf:"bytes,3,opt,name=peer_url,json=peerUrl,proto3" json:"peer_url,omitempty"`
-	Empty         bool                   `protobuf:"varint,4,opt,name=empty,proto3" json:"empty,omitempty"` // a retired node comes back only with an empty disk
+	Values        map[string][]byte      `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // sealed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedValues) Reset() {
+	*x = SavedValues{}
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedValues) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedValues) ProtoMessage() {}
+
+func (x *SavedValues) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedValues.ProtoReflect.Descriptor instead.
+func (*SavedValues) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_quorum_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SavedValues) GetValues() map[string][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+type Address struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Address) Reset() {
+	*x = Address{}
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Address) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Address) ProtoMessage() {}
+
+func (x *Address) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Address.ProtoReflect.Descriptor instead.
+func (*Address) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_quorum_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Address) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// StateSum is the sum of the checksums of all values at one revision.
+type StateSum struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // etcd's
+	Sum           uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateSum) Reset() {
+	*x = StateSum{}
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateSum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateSum) ProtoMessage() {}
+
+func (x *StateSum) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateSum.ProtoReflect.Descriptor instead.
+func (*StateSum) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_quorum_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StateSum) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *StateSum) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *StateSum) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+type AdmitRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Seat     *Seat                  `protobuf:"bytes,1,opt,name=seat,proto3" json:"seat,omitempty"`
+	MemberId uint64                 `protobuf:"varint,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	PeerUrl  string                 `protobuf:"bytes,3,opt,name=peer_url,json=peerUrl,proto3" json:"peer_url,omitempty"`
+	// A retired node comes back only with an empty disk. Promote is told so only by
+	// one that was already retired when it was admitted.
+	Empty         bool `protobuf:"varint,4,opt,name=empty,proto3" json:"empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_quorum_proto_msgTypes[3]
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +519,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorum_proto_msgTypes[3]
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +532,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_quorum_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_quorum_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AdmitRequest) GetSeat() *Seat {
@@ -390,13 +567,14 @@ type AdmitReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	PeerUrls      map[string]string      `protobuf:"bytes,2,rep,name=peer_urls,json=peerUrls,proto3" json:"peer_urls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of all members, by a name unique to each
+	Retired       bool                   `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`                                                                                            // the caller is, until it is promoted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdmitReply) Reset() {
 	*x = AdmitReply{}
-	mi := &file_quorum_proto_msgTypes[4]
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +586,7 @@ func (x *AdmitReply) String() string {
 func (*AdmitReply) ProtoMessage() {}
 
 func (x *AdmitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_quorum_proto_msgTypes[4]
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +599,7 @@ func (x *AdmitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitReply.ProtoReflect.Descriptor instead.
 func (*AdmitReply) Descriptor() ([]byte, []int) {
-	return file_quorum_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_quorum_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AdmitReply) GetEpoch() int64 {
@@ -438,6 +616,13 @@ func (x *AdmitReply) GetPeerUrls() map[string]string {
 	return nil
 }
 
+func (x *AdmitReply) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
 type ConfirmRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MemberId      uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
@@ -447,7 +632,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_quorum_proto_msgTypes[5]
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +644,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorum_proto_msgTypes[5]
+	mi := &file_farsnap_v2_quorum_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +657,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_quorum_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_quorum_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConfirmRequest) GetMemberId() uint64 {
@@ -482,12 +667,12 @@ func (x *ConfirmRequest) GetMemberId() uint64 {
 	return 0
 }
 
-var File_quorum_proto protoreflect.FileDescriptor
+var File_farsnap_v2_quorum_proto protoreflect.FileDescriptor
 
-const file_quorum_proto_rawDesc = "" +
+const file_farsnap_v2_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\fquorum.proto\x12\n" +
-	"farsnap.v2\x1a\fcommon.proto\"4\n" +
+	"\x17farsnap/v2/quorum.proto\x12\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"4\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb8\x01\n" +
@@ -496,7 +681,7 @@ const file_quorum_proto_rawDesc = "" +
 	"\x05seats\x18\x02 \x03(\v2\x10.farsnap.v2.SeatR\x05seats\x12*\n" +
 	"\aretired\x18\x03 \x03(\v2\x10.farsnap.v2.SeatR\aretired\x12 \n" +
 	"\vshorthanded\x18\x04 \x01(\x03R\vshorthanded\x12\x1c\n" +
-	"\trefounded\x18\x05 \x01(\bR\trefounded\"\xf6\x02\n" +
+	"\trefounded\x18\x05 \x01(\bR\trefounded\"\xdd\x03\n" +
 	"\bStanding\x12$\n" +
 	"\x04seat\x18\x01 \x01(\v2\x10.farsnap.v2.SeatR\x04seat\x120\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1a.farsnap.v2.Standing.PhaseR\x05phase\x12\x14\n" +
@@ -506,102 +691,130 @@ const file_quorum_proto_rawDesc = "" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tmember_id\x18\a \x01(\x04R\bmemberId\x12\x18\n" +
 	"\aleading\x18\b \x01(\bR\aleading\x12\x19\n" +
-	"\bgiven_up\x18\t \x03(\tR\agivenUp\"T\n" +
+	"\bgiven_up\x18\t \x03(\tR\agivenUp\x12)\n" +
+	"\x10failed_foundings\x18\n" +
+	" \x01(\rR\x0ffailedFoundings\x12 \n" +
+	"\fout_of_touch\x18\v \x01(\bR\n" +
+	"outOfTouch\x12\x18\n" +
+	"\afailure\x18\f \x01(\tR\afailure\"T\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_STOPPED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x11\n" +
 	"\rPHASE_RUNNING\x10\x02\x12\x11\n" +
-	"\rPHASE_SERVING\x10\x03\"\x82\x01\n" +
+	"\rPHASE_SERVING\x10\x03\"\x85\x01\n" +
+	"\vSavedValues\x12;\n" +
+	"\x06values\x18\x01 \x03(\v2#.farsnap.v2.SavedValues.ValuesEntryR\x06values\x1a9\n" +
+	"\vValuesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"#\n" +
+	"\aAddress\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"N\n" +
+	"\bStateSum\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\x82\x01\n" +
 	"\fAdmitRequest\x12$\n" +
 	"\x04seat\x18\x01 \x01(\v2\x10.farsnap.v2.SeatR\x04seat\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\x12\x19\n" +
 	"\bpeer_url\x18\x03 \x01(\tR\apeerUrl\x12\x14\n" +
-	"\x05empty\x18\x04 \x01(\bR\x05empty\"\xa2\x01\n" +
+	"\x05empty\x18\x04 \x01(\bR\x05empty\"\xbc\x01\n" +
 	"\n" +
 	"AdmitReply\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12A\n" +
-	"\tpeer_urls\x18\x02 \x03(\v2$.farsnap.v2.AdmitReply.PeerUrlsEntryR\bpeerUrls\x1a;\n" +
+	"\tpeer_urls\x18\x02 \x03(\v2$.farsnap.v2.AdmitReply.PeerUrlsEntryR\bpeerUrls\x12\x18\n" +
+	"\aretired\x18\x03 \x01(\bR\aretired\x1a;\n" +
 	"\rPeerUrlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"-\n" +
 	"\x0eConfirmRequest\x12\x1b\n" +
-	"\tmember_id\x18\x01 \x01(\x04R\bmemberId2\xe8\x01\n" +
+	"\tmember_id\x18\x01 \x01(\x04R\bmemberId2\xd5\x02\n" +
 	"\x06Quorum\x121\n" +
 	"\x06Survey\x12\x11.farsnap.v2.Empty\x1a\x14.farsnap.v2.Standing\x129\n" +
 	"\x05Admit\x12\x18.farsnap.v2.AdmitRequest\x1a\x16.farsnap.v2.AdmitReply\x126\n" +
 	"\aPromote\x12\x18.farsnap.v2.AdmitRequest\x1a\x11.farsnap.v2.Empty\x128\n" +
-	"\aConfirm\x12\x1a.farsnap.v2.ConfirmRequest\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\aConfirm\x12\x1a.farsnap.v2.ConfirmRequest\x1a\x11.farsnap.v2.Empty\x128\n" +
+	"\x05Saved\x12\x14.farsnap.v2.Standing\x1a\x17.farsnap.v2.SavedValues0\x01\x121\n" +
+	"\x05Reach\x12\x13.farsnap.v2.Address\x1a\x13.farsnap.v2.AddressB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_quorum_proto_rawDescOnce sync.Once
-	file_quorum_proto_rawDescData []byte
+	file_farsnap_v2_quorum_proto_rawDescOnce sync.Once
+	file_farsnap_v2_quorum_proto_rawDescData []byte
 )
 
-func file_quorum_proto_rawDescGZIP() []byte {
-	file_quorum_proto_rawDescOnce.Do(func() {
-		file_quorum_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_quorum_proto_rawDesc), len(file_quorum_proto_rawDesc)))
+func file_farsnap_v2_quorum_proto_rawDescGZIP() []byte {
+	file_farsnap_v2_quorum_proto_rawDescOnce.Do(func() {
+		file_farsnap_v2_quorum_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v2_quorum_proto_rawDesc), len(file_farsnap_v2_quorum_proto_rawDesc)))
 	})
-	return file_quorum_proto_rawDescData
+	return file_farsnap_v2_quorum_proto_rawDescData
 }
 
-var file_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
-var file_quorum_proto_goTypes = []any{
+var file_farsnap_v2_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_farsnap_v2_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_farsnap_v2_quorum_proto_goTypes = []any{
 	(Standing_Phase)(0),    // 0: farsnap.v2.Standing.Phase
 	(*Seat)(nil),           // 1: farsnap.v2.Seat
 	(*Roster)(nil),         // 2: farsnap.v2.Roster
 	(*Standing)(nil),       // 3: farsnap.v2.Standing
-	(*AdmitRequest)(nil),   // 4: farsnap.v2.AdmitRequest
-	(*AdmitReply)(nil),     // 5: farsnap.v2.AdmitReply
-	(*ConfirmRequest)(nil), // 6: farsnap.v2.ConfirmRequest
-	nil,                    // 7: farsnap.v2.AdmitReply.PeerUrlsEntry
-	(*Empty)(nil),          // 8: farsnap.v2.Empty
+	(*SavedValues)(nil),    // 4: farsnap.v2.SavedValues
+	(*Address)(nil),        // 5: farsnap.v2.Address
+	(*StateSum)(nil),       // 6: farsnap.v2.StateSum
+	(*AdmitRequest)(nil),   // 7: farsnap.v2.AdmitRequest
+	(*AdmitReply)(nil),     // 8: farsnap.v2.AdmitReply
+	(*ConfirmRequest)(nil), // 9: farsnap.v2.ConfirmRequest
+	nil,                    // 10: farsnap.v2.SavedValues.ValuesEntry
+	nil,                    // 11: farsnap.v2.AdmitReply.PeerUrlsEntry
+	(*Empty)(nil),          // 12: farsnap.v2.Empty
 }
-var file_quorum_proto_depIdxs = []int32{
+var file_farsnap_v2_quorum_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v2.Roster.seats:type_name -> farsnap.v2.Seat
 	1,  // 1: farsnap.v2.Roster.retired:type_name -> farsnap.v2.Seat
 	1,  // 2: farsnap.v2.Standing.seat:type_name -> farsnap.v2.Seat
 	0,  // 3: farsnap.v2.Standing.phase:type_name -> farsnap.v2.Standing.Phase
 	2,  // 4: farsnap.v2.Standing.roster:type_name -> farsnap.v2.Roster
-	1,  // 5: farsnap.v2.AdmitRequest.seat:type_name -> farsnap.v2.Seat
-	7,  // 6: farsnap.v2.AdmitReply.peer_urls:type_name -> farsnap.v2.AdmitReply.PeerUrlsEntry
-	8,  // 7: farsnap.v2.Quorum.Survey:input_type -> farsnap.v2.Empty
-	4,  // 8: farsnap.v2.Quorum.Admit:input_type -> farsnap.v2.AdmitRequest
-	4,  // 9: farsnap.v2.Quorum.Promote:input_type -> farsnap.v2.AdmitRequest
-	6,  // 10: farsnap.v2.Quorum.Confirm:input_type -> farsnap.v2.ConfirmRequest
-	3,  // 11: farsnap.v2.Quorum.Survey:output_type -> farsnap.v2.Standing
-	5,  // 12: farsnap.v2.Quorum.Admit:output_type -> farsnap.v2.AdmitReply
-	8,  // 13: farsnap.v2.Quorum.Promote:output_type -> farsnap.v2.Empty
-	8,  // 14: farsnap.v2.Quorum.Confirm:output_type -> farsnap.v2.Empty
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	10, // 5: farsnap.v2.SavedValues.values:type_name -> farsnap.v2.SavedValues.ValuesEntry
+	1,  // 6: farsnap.v2.AdmitRequest.seat:type_name -> farsnap.v2.Seat
+	11, // 7: farsnap.v2.AdmitReply.peer_urls:type_name -> farsnap.v2.AdmitReply.PeerUrlsEntry
+	12, // 8: farsnap.v2.Quorum.Survey:input_type -> farsnap.v2.Empty
+	7,  // 9: farsnap.v2.Quorum.Admit:input_type -> farsnap.v2.AdmitRequest
+	7,  // 10: farsnap.v2.Quorum.Promote:input_type -> farsnap.v2.AdmitRequest
+	9,  // 11: farsnap.v2.Quorum.Confirm:input_type -> farsnap.v2.ConfirmRequest
+	3,  // 12: farsnap.v2.Quorum.Saved:input_type -> farsnap.v2.Standing
+	5,  // 13: farsnap.v2.Quorum.Reach:input_type -> farsnap.v2.Address
+	3,  // 14: farsnap.v2.Quorum.Survey:output_type -> farsnap.v2.Standing
+	8,  // 15: farsnap.v2.Quorum.Admit:output_type -> farsnap.v2.AdmitReply
+	12, // 16: farsnap.v2.Quorum.Promote:output_type -> farsnap.v2.Empty
+	12, // 17: farsnap.v2.Quorum.Confirm:output_type -> farsnap.v2.Empty
+	4,  // 18: farsnap.v2.Quorum.Saved:output_type -> farsnap.v2.SavedValues
+	5,  // 19: farsnap.v2.Quorum.Reach:output_type -> farsnap.v2.Address
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
-func init() { file_quorum_proto_init() }
-func file_quorum_proto_init() {
-	if File_quorum_proto != nil {
+func init() { file_farsnap_v2_quorum_proto_init() }
+func file_farsnap_v2_quorum_proto_init() {
+	if File_farsnap_v2_quorum_proto != nil {
 		return
 	}
-	file_common_proto_init()
+	file_farsnap_v2_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorum_proto_rawDesc), len(file_quorum_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_quorum_proto_rawDesc), len(file_farsnap_v2_quorum_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_quorum_proto_goTypes,
-		DependencyIndexes: file_quorum_proto_depIdxs,
-		EnumInfos:         file_quorum_proto_enumTypes,
-		MessageInfos:      file_quorum_proto_msgTypes,
+		GoTypes:           file_farsnap_v2_quorum_proto_goTypes,
+		DependencyIndexes: file_farsnap_v2_quorum_proto_depIdxs,
+		EnumInfos:         file_farsnap_v2_quorum_proto_enumTypes,
+		MessageInfos:      file_farsnap_v2_quorum_proto_msgTypes,
 	}.Build()
-	File_quorum_proto = out.File
-	file_quorum_proto_goTypes = nil
-	file_quorum_proto_depIdxs = nil
+	File_farsnap_v2_quorum_proto = out.File
+	file_farsnap_v2_quorum_proto_goTypes = nil
+	file_farsnap_v2_quorum_proto_depIdxs = nil
 }

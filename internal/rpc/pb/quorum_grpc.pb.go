@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: quorum.proto
+// source: farsnap/v2/quorum.proto
 
 package pb
 
@@ -23,6 +23,8 @@ const (
 	Quorum_Admit_FullMethodName   = "/farsnap.v2.Quorum/Admit"
 	Quorum_Promote_FullMethodName = "/farsnap.v2.Quorum/Promote"
 	Quorum_Confirm_FullMethodName = "/farsnap.v2.Quorum/Confirm"
+	Quorum_Saved_FullMethodName   = "/farsnap.v2.Quorum/Saved"
+	Quorum_Reach_FullMethodName   = "/farsnap.v2.Quorum/Reach"
 )
 
 // QuorumClient is the client API for Quorum service.
@@ -39,6 +41,11 @@ type QuorumClient interface {
 	Promote(ctx context.Context, in *AdmitRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Confirm returns when that member has logged all that was committed before the call.
 	Confirm(ctx context.Context, in *ConfirmRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Saved sends what a stopped node's disk holds, to one that founds in its place.
+	// The request is the standing that it had.
+	Saved(ctx context.Context, in *Standing, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SavedValues], error)
+	// Reach connects to a host and port, and returns the IP address and port that answered.
+	Reach(ctx context.Context, in *Address, opts ...grpc.CallOption) (*Address, error)
 }
 
 type quorumClient struct {
@@ -89,6 +96,35 @@ func (c *quorumClient) Confirm(ctx context.Context, in *ConfirmRequest, opts ...
 	return out, nil
 }
 
+func (c *quorumClient) Saved(ctx context.Context, in *Standing, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SavedValues], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Quorum_ServiceDesc.Streams[0], Quorum_Saved_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Standing, SavedValues]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Quorum_SavedClient = grpc.ServerStreamingClient[SavedValues]
+
+func (c *quorumClient) Reach(ctx context.Context, in *Address, opts ...grpc.CallOption) (*Address, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Address)
+	err := c.cc.Invoke(ctx, Quorum_Reach_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // QuorumServer is the server API for Quorum service.
 // All implementations must embed UnimplementedQuorumServer
 // for forward compatibility.
@@ -103,6 +139,11 @@ type QuorumServer interface {
 	Promote(context.Context, *AdmitRequest) (*Empty, error)
 	// Confirm returns when that member has logged all that was committed before the call.
 	Confirm(context.Context, *ConfirmRequest) (*Empty, error)
+	// Saved sends what a stopped node's disk holds, to one that founds in its place.
+	// The request is the standing that it had.
+	Saved(*Standing, grpc.ServerStreamingServer[SavedValues]) error
+	// Reach connects to a host and port, and returns the IP address and port that answered.
+	Reach(context.Context, *Address) (*Address, error)
 	mustEmbedUnimplementedQuorumServer()
 }
 
@@ -124,6 +165,12 @@ func (UnimplementedQuorumServer) Promote(context.Context, *AdmitRequest) (*Empty
 }
 func (UnimplementedQuorumServer) Confirm(context.Context, *ConfirmRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Confirm not implemented")
+}
+func (UnimplementedQuorumServer) Saved(*Standing, grpc.ServerStreamingServer[SavedValues]) error {
+	return status.Error(codes.Unimplemented, "method Saved not implemented")
+}
+func (UnimplementedQuorumServer) Reach(context.Context, *Address) (*Address, error) {
+	return nil, status.Error(codes.Unimplemented, "method Reach not implemented")
 }
 func (UnimplementedQuorumServer) mustEmbedUnimplementedQuorumServer() {}
 func (UnimplementedQuorumServer) testEmbeddedByValue()                {}
@@ -218,6 +265,35 @@ func _Quorum_Confirm_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Quorum_Saved_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(Standing)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(QuorumServer).Saved(m, &grpc.GenericServerStream[Standing, SavedValues]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Quorum_SavedServer = grpc.ServerStreamingServer[SavedValues]
+
+func _Quorum_Reach_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Address)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(QuorumServer).Reach(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Quorum_Reach_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(QuorumServer).Reach(ctx, req.(*Address))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Quorum_ServiceDesc is the grpc.ServiceDesc for Quorum service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -241,7 +317,17 @@ var Quorum_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Confirm",
 			Handler:    _Quorum_Confirm_Handler,
 		},
+		{
+			MethodName: "Reach",
+			Handler:    _Quorum_Reach_Handler,
+		},
 	},
-	Streams:  []grpc.StreamDesc{},
-	Metadata: "quorum.proto",
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Saved",
+			Handler:       _Quorum_Saved_Handler,
+			ServerStreams: true,
+		},
+	},
+	Metadata: "farsnap/v2/quorum.proto",
 }

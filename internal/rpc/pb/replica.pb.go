@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: replica.proto
+// source: farsnap/v2/replica.proto
 
 package pb
 
@@ -21,19 +21,67 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PinAudit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hurt          []string               `protobuf:"bytes,1,rep,name=hurt,proto3" json:"hurt,omitempty"` // the jobs of the pins that have lost blocks
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinAudit) Reset() {
+	*x = PinAudit{}
+	mi := &file_farsnap_v2_replica_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinAudit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinAudit) ProtoMessage() {}
+
+func (x *PinAudit) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_replica_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinAudit.ProtoReflect.Descriptor instead.
+func (*PinAudit) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_replica_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *PinAudit) GetHurt() []string {
+	if x != nil {
+		return x.Hurt
+	}
+	return nil
+}
+
 type NodeHoldings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // complete and durable, oldest first
 	Wanted        []*Snapshot            `protobuf:"bytes,2,rep,name=wanted,proto3" json:"wanted,omitempty"`       // the leader's only: what every node should have
 	Receiving     *Snapshot              `protobuf:"bytes,3,opt,name=receiving,proto3" json:"receiving,omitempty"` // from the source
 	Problems      []*Problem             `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	Fetching      *Snapshot              `protobuf:"bytes,5,opt,name=fetching,proto3" json:"fetching,omitempty"`               // from a neighbour, now or in a transfer that it will resume
+	Damaged       bool                   `protobuf:"varint,6,opt,name=damaged,proto3" json:"damaged,omitempty"`                // its snapshots may not read to the end
+	CanLead       bool                   `protobuf:"varint,7,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"` // it reaches the source and the other nodes, and its own disk has not failed a transfer lately
+	Restoring     bool                   `protobuf:"varint,8,opt,name=restoring,proto3" json:"restoring,omitempty"`            // the leader's only: `wanted` may lack pins that were lost
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeHoldings) Reset() {
 	*x = NodeHoldings{}
-	mi := &file_replica_proto_msgTypes[0]
+	mi := &file_farsnap_v2_replica_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +93,7 @@ func (x *NodeHoldings) String() string {
 func (*NodeHoldings) ProtoMessage() {}
 
 func (x *NodeHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[0]
+	mi := &file_farsnap_v2_replica_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +106,7 @@ func (x *NodeHoldings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHoldings.ProtoReflect.Descriptor instead.
 func (*NodeHoldings) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v2_replica_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *NodeHoldings) GetSnapshots() []*Snapshot {
@@ -89,6 +137,34 @@ func (x *NodeHoldings) GetProblems() []*Problem {
 	return nil
 }
 
+func (x *NodeHoldings) GetFetching() *Snapshot {
+	if x != nil {
+		return x.Fetching
+	}
+	return nil
+}
+
+func (x *NodeHoldings) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
+func (x *NodeHoldings) GetCanLead() bool {
+	if x != nil {
+		return x.CanLead
+	}
+	return false
+}
+
+func (x *NodeHoldings) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
+	}
+	return false
+}
+
 type ReplicaReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Node    string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -104,13 +180,14 @@ type ReplicaReport struct {
 	SourceAgeSeconds float64              `protobuf:"fixed64,10,opt,name=source_age_seconds,json=sourceAgeSeconds,proto3" json:"source_age_seconds,omitempty"`
 	Problems         []*Problem           `protobuf:"bytes,11,rep,name=problems,proto3" json:"problems,omitempty"` // of all catalog nodes, control and the source
 	Control          *ControlReport       `protobuf:"bytes,12,opt,name=control,proto3" json:"control,omitempty"`
+	TreePath         *TreePath            `protobuf:"bytes,13,opt,name=tree_path,json=treePath,proto3" json:"tree_path,omitempty"` // absent if this node has never heard from the source
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_replica_proto_msgTypes[1]
+	mi := &file_farsnap_v2_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -122,7 +199,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[1]
+	mi := &file_farsnap_v2_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -135,7 +212,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplicaReport) GetNode() string {
@@ -222,6 +299,58 @@ func (x *ReplicaReport) GetControl() *ControlReport {
 	return nil
 }
 
+func (x *ReplicaReport) GetTreePath() *TreePath {
+	if x != nil {
+		return x.TreePath
+	}
+	return nil
+}
+
+// TreePath is where the live tree lies at the source.
+type TreePath struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"` // empty if the source doesn't know
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TreePath) Reset() {
+	*x = TreePath{}
+	mi := &file_farsnap_v2_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TreePath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TreePath) ProtoMessage() {}
+
+func (x *TreePath) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TreePath.ProtoReflect.Descriptor instead.
+func (*TreePath) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TreePath) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 type CatalogNodeReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -235,7 +364,7 @@ type CatalogNodeReport struct {
 
 func (x *CatalogNodeReport) Reset() {
 	*x = CatalogNodeReport{}
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_farsnap_v2_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +376,7 @@ func (x *CatalogNodeReport) String() string {
 func (*CatalogNodeReport) ProtoMessage() {}
 
 func (x *CatalogNodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_farsnap_v2_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +389,7 @@ func (x *CatalogNodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogNodeReport.ProtoReflect.Descriptor instead.
 func (*CatalogNodeReport) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CatalogNodeReport) GetName() string {
@@ -314,7 +443,7 @@ type TransferReport struct {
 
 func (x *TransferReport) Reset() {
 	*x = TransferReport{}
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_farsnap_v2_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +455,7 @@ func (x *TransferReport) String() string {
 func (*TransferReport) ProtoMessage() {}
 
 func (x *TransferReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_farsnap_v2_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +468,7 @@ func (x *TransferReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferReport.ProtoReflect.Descriptor instead.
 func (*TransferReport) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TransferReport) GetFrom() uint64 {
@@ -398,17 +527,23 @@ func (x *TransferReport) GetSeconds() float64 {
 	return 0
 }
 
-var File_replica_proto protoreflect.FileDescriptor
+var File_farsnap_v2_replica_proto protoreflect.FileDescriptor
 
-const file_replica_proto_rawDesc = "" +
+const file_farsnap_v2_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\n" +
-	"farsnap.v2\x1a\fcommon.proto\x1a\rcontrol.proto\x1a\fsource.proto\"\xd5\x01\n" +
+	"\x18farsnap/v2/replica.proto\x12\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x17farsnap/v2/source.proto\"\x1e\n" +
+	"\bPinAudit\x12\x12\n" +
+	"\x04hurt\x18\x01 \x03(\tR\x04hurt\"\xda\x02\n" +
 	"\fNodeHoldings\x122\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x14.farsnap.v2.SnapshotR\tsnapshots\x12,\n" +
 	"\x06wanted\x18\x02 \x03(\v2\x14.farsnap.v2.SnapshotR\x06wanted\x122\n" +
 	"\treceiving\x18\x03 \x01(\v2\x14.farsnap.v2.SnapshotR\treceiving\x12/\n" +
-	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\"\xb2\x04\n" +
+	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x120\n" +
+	"\bfetching\x18\x05 \x01(\v2\x14.farsnap.v2.SnapshotR\bfetching\x12\x18\n" +
+	"\adamaged\x18\x06 \x01(\bR\adamaged\x12\x19\n" +
+	"\bcan_lead\x18\a \x01(\bR\acanLead\x12\x1c\n" +
+	"\trestoring\x18\b \x01(\bR\trestoring\"\xe5\x04\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12(\n" +
@@ -423,7 +558,10 @@ const file_replica_proto_rawDesc = "" +
 	"\x12source_age_seconds\x18\n" +
 	" \x01(\x01R\x10sourceAgeSeconds\x12/\n" +
 	"\bproblems\x18\v \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x123\n" +
-	"\acontrol\x18\f \x01(\v2\x19.farsnap.v2.ControlReportR\acontrol\"\x95\x01\n" +
+	"\acontrol\x18\f \x01(\v2\x19.farsnap.v2.ControlReportR\acontrol\x121\n" +
+	"\ttree_path\x18\r \x01(\v2\x14.farsnap.v2.TreePathR\btreePath\"\x1e\n" +
+	"\bTreePath\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\"\x95\x01\n" +
 	"\x11CatalogNodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -438,87 +576,94 @@ const file_replica_proto_rawDesc = "" +
 	"\rresumed_bytes\x18\x05 \x01(\x03R\fresumedBytes\x12\x18\n" +
 	"\arecords\x18\x06 \x01(\x03R\arecords\x12#\n" +
 	"\rtotal_records\x18\a \x01(\x03R\ftotalRecords\x12\x18\n" +
-	"\aseconds\x18\b \x01(\x01R\aseconds2\xb9\x01\n" +
+	"\aseconds\x18\b \x01(\x01R\aseconds2\xef\x01\n" +
 	"\aReplica\x12>\n" +
 	"\bHoldings\x12\x18.farsnap.v2.NodeHoldings\x1a\x18.farsnap.v2.NodeHoldings\x126\n" +
 	"\x06Status\x12\x11.farsnap.v2.Empty\x1a\x19.farsnap.v2.ReplicaReport\x126\n" +
-	"\x04Wait\x12\x17.farsnap.v2.HeadRequest\x1a\x15.farsnap.v2.HeadReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04Wait\x12\x17.farsnap.v2.HeadRequest\x1a\x15.farsnap.v2.HeadReply\x124\n" +
+	"\tAuditPins\x12\x11.farsnap.v2.Empty\x1a\x14.farsnap.v2.PinAuditB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_replica_proto_rawDescOnce sync.Once
-	file_replica_proto_rawDescData []byte
+	file_farsnap_v2_replica_proto_rawDescOnce sync.Once
+	file_farsnap_v2_replica_proto_rawDescData []byte
 )
 
-func file_replica_proto_rawDescGZIP() []byte {
-	file_replica_proto_rawDescOnce.Do(func() {
-		file_replica_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)))
+func file_farsnap_v2_replica_proto_rawDescGZIP() []byte {
+	file_farsnap_v2_replica_proto_rawDescOnce.Do(func() {
+		file_farsnap_v2_replica_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v2_replica_proto_rawDesc), len(file_farsnap_v2_replica_proto_rawDesc)))
 	})
-	return file_replica_proto_rawDescData
+	return file_farsnap_v2_replica_proto_rawDescData
 }
 
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
-var file_replica_proto_goTypes = []any{
-	(*NodeHoldings)(nil),      // 0: farsnap.v2.NodeHoldings
-	(*ReplicaReport)(nil),     // 1: farsnap.v2.ReplicaReport
-	(*CatalogNodeReport)(nil), // 2: farsnap.v2.CatalogNodeReport
-	(*TransferReport)(nil),    // 3: farsnap.v2.TransferReport
-	(*Snapshot)(nil),          // 4: farsnap.v2.Snapshot
-	(*Problem)(nil),           // 5: farsnap.v2.Problem
-	(*SourceReport)(nil),      // 6: farsnap.v2.SourceReport
-	(*ControlReport)(nil),     // 7: farsnap.v2.ControlReport
-	(*Empty)(nil),             // 8: farsnap.v2.Empty
-	(*HeadRequest)(nil),       // 9: farsnap.v2.HeadRequest
-	(*HeadReply)(nil),         // 10: farsnap.v2.HeadReply
+var file_farsnap_v2_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_farsnap_v2_replica_proto_goTypes = []any{
+	(*PinAudit)(nil),          // 0: farsnap.v2.PinAudit
+	(*NodeHoldings)(nil),      // 1: farsnap.v2.NodeHoldings
+	(*ReplicaReport)(nil),     // 2: farsnap.v2.ReplicaReport
+	(*TreePath)(nil),          // 3: farsnap.v2.TreePath
+	(*CatalogNodeReport)(nil), // 4: farsnap.v2.CatalogNodeReport
+	(*TransferReport)(nil),    // 5: farsnap.v2.TransferReport
+	(*Snapshot)(nil),          // 6: farsnap.v2.Snapshot
+	(*Problem)(nil),           // 7: farsnap.v2.Problem
+	(*SourceReport)(nil),      // 8: farsnap.v2.SourceReport
+	(*ControlReport)(nil),     // 9: farsnap.v2.ControlReport
+	(*Empty)(nil),             // 10: farsnap.v2.Empty
+	(*HeadRequest)(nil),       // 11: farsnap.v2.HeadRequest
+	(*HeadReply)(nil),         // 12: farsnap.v2.HeadReply
 }
-var file_replica_proto_depIdxs = []int32{
-	4,  // 0: farsnap.v2.NodeHoldings.snapshots:type_name -> farsnap.v2.Snapshot
-	4,  // 1: farsnap.v2.NodeHoldings.wanted:type_name -> farsnap.v2.Snapshot
-	4,  // 2: farsnap.v2.NodeHoldings.receiving:type_name -> farsnap.v2.Snapshot
-	5,  // 3: farsnap.v2.NodeHoldings.problems:type_name -> farsnap.v2.Problem
-	4,  // 4: farsnap.v2.ReplicaReport.head:type_name -> farsnap.v2.Snapshot
-	2,  // 5: farsnap.v2.ReplicaReport.catalogs:type_name -> farsnap.v2.CatalogNodeReport
-	3,  // 6: farsnap.v2.ReplicaReport.transfer:type_name -> farsnap.v2.TransferReport
-	3,  // 7: farsnap.v2.ReplicaReport.last_transfer:type_name -> farsnap.v2.TransferReport
-	3,  // 8: farsnap.v2.ReplicaReport.seed:type_name -> farsnap.v2.TransferReport
-	6,  // 9: farsnap.v2.ReplicaReport.source:type_name -> farsnap.v2.SourceReport
-	5,  // 10: farsnap.v2.ReplicaReport.problems:type_name -> farsnap.v2.Problem
-	7,  // 11: farsnap.v2.ReplicaReport.control:type_name -> farsnap.v2.ControlReport
-	0,  // 12: farsnap.v2.Replica.Holdings:input_type -> farsnap.v2.NodeHoldings
-	8,  // 13: farsnap.v2.Replica.Status:input_type -> farsnap.v2.Empty
-	9,  // 14: farsnap.v2.Replica.Wait:input_type -> farsnap.v2.HeadRequest
-	0,  // 15: farsnap.v2.Replica.Holdings:output_type -> farsnap.v2.NodeHoldings
-	1,  // 16: farsnap.v2.Replica.Status:output_type -> farsnap.v2.ReplicaReport
-	10, // 17: farsnap.v2.Replica.Wait:output_type -> farsnap.v2.HeadReply
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+var file_farsnap_v2_replica_proto_depIdxs = []int32{
+	6,  // 0: farsnap.v2.NodeHoldings.snapshots:type_name -> farsnap.v2.Snapshot
+	6,  // 1: farsnap.v2.NodeHoldings.wanted:type_name -> farsnap.v2.Snapshot
+	6,  // 2: farsnap.v2.NodeHoldings.receiving:type_name -> farsnap.v2.Snapshot
+	7,  // 3: farsnap.v2.NodeHoldings.problems:type_name -> farsnap.v2.Problem
+	6,  // 4: farsnap.v2.NodeHoldings.fetching:type_name -> farsnap.v2.Snapshot
+	6,  // 5: farsnap.v2.ReplicaReport.head:type_name -> farsnap.v2.Snapshot
+	4,  // 6: farsnap.v2.ReplicaReport.catalogs:type_name -> farsnap.v2.CatalogNodeReport
+	5,  // 7: farsnap.v2.ReplicaReport.transfer:type_name -> farsnap.v2.TransferReport
+	5,  // 8: farsnap.v2.ReplicaReport.last_transfer:type_name -> farsnap.v2.TransferReport
+	5,  // 9: farsnap.v2.ReplicaReport.seed:type_name -> farsnap.v2.TransferReport
+	8,  // 10: farsnap.v2.ReplicaReport.source:type_name -> farsnap.v2.SourceReport
+	7,  // 11: farsnap.v2.ReplicaReport.problems:type_name -> farsnap.v2.Problem
+	9,  // 12: farsnap.v2.ReplicaReport.control:type_name -> farsnap.v2.ControlReport
+	3,  // 13: farsnap.v2.ReplicaReport.tree_path:type_name -> farsnap.v2.TreePath
+	1,  // 14: farsnap.v2.Replica.Holdings:input_type -> farsnap.v2.NodeHoldings
+	10, // 15: farsnap.v2.Replica.Status:input_type -> farsnap.v2.Empty
+	11, // 16: farsnap.v2.Replica.Wait:input_type -> farsnap.v2.HeadRequest
+	10, // 17: farsnap.v2.Replica.AuditPins:input_type -> farsnap.v2.Empty
+	1,  // 18: farsnap.v2.Replica.Holdings:output_type -> farsnap.v2.NodeHoldings
+	2,  // 19: farsnap.v2.Replica.Status:output_type -> farsnap.v2.ReplicaReport
+	12, // 20: farsnap.v2.Replica.Wait:output_type -> farsnap.v2.HeadReply
+	0,  // 21: farsnap.v2.Replica.AuditPins:output_type -> farsnap.v2.PinAudit
+	18, // [18:22] is the sub-list for method output_type
+	14, // [14:18] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
-func init() { file_replica_proto_init() }
-func file_replica_proto_init() {
-	if File_replica_proto != nil {
+func init() { file_farsnap_v2_replica_proto_init() }
+func file_farsnap_v2_replica_proto_init() {
+	if File_farsnap_v2_replica_proto != nil {
 		return
 	}
-	file_common_proto_init()
-	file_control_proto_init()
-	file_source_proto_init()
+	file_farsnap_v2_common_proto_init()
+	file_farsnap_v2_control_proto_init()
+	file_farsnap_v2_source_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_replica_proto_rawDesc), len(file_farsnap_v2_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_replica_proto_goTypes,
-		DependencyIndexes: file_replica_proto_depIdxs,
-		MessageInfos:      file_replica_proto_msgTypes,
+		GoTypes:           file_farsnap_v2_replica_proto_goTypes,
+		DependencyIndexes: file_farsnap_v2_replica_proto_depIdxs,
+		MessageInfos:      file_farsnap_v2_replica_proto_msgTypes,
 	}.Build()
-	File_replica_proto = out.File
-	file_replica_proto_goTypes = nil
-	file_replica_proto_depIdxs = nil
+	File_farsnap_v2_replica_proto = out.File
+	file_farsnap_v2_replica_proto_goTypes = nil
+	file_farsnap_v2_replica_proto_depIdxs = nil
 }

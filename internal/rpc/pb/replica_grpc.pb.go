@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: replica.proto
+// source: farsnap/v2/replica.proto
 
 package pb
 
@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Replica_Holdings_FullMethodName = "/farsnap.v2.Replica/Holdings"
-	Replica_Status_FullMethodName   = "/farsnap.v2.Replica/Status"
-	Replica_Wait_FullMethodName     = "/farsnap.v2.Replica/Wait"
+	Replica_Holdings_FullMethodName  = "/farsnap.v2.Replica/Holdings"
+	Replica_Status_FullMethodName    = "/farsnap.v2.Replica/Status"
+	Replica_Wait_FullMethodName      = "/farsnap.v2.Replica/Wait"
+	Replica_AuditPins_FullMethodName = "/farsnap.v2.Replica/AuditPins"
 )
 
 // ReplicaClient is the client API for Replica service.
@@ -38,6 +39,9 @@ type ReplicaClient interface {
 	// Wait returns once snapshot `at_least` or a later one is applied. Zero means
 	// the source's newest, which takes asking the source.
 	Wait(ctx context.Context, in *HeadRequest, opts ...grpc.CallOption) (*HeadReply, error)
+	// AuditPins looks for each block that the evacuated pins have from the stores alone.
+	// ABORTED means that it couldn't tell.
+	AuditPins(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*PinAudit, error)
 }
 
 type replicaClient struct {
@@ -78,6 +82,16 @@ func (c *replicaClient) Wait(ctx context.Context, in *HeadRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *replicaClient) AuditPins(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*PinAudit, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PinAudit)
+	err := c.cc.Invoke(ctx, Replica_AuditPins_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ReplicaServer is the server API for Replica service.
 // All implementations must embed UnimplementedReplicaServer
 // for forward compatibility.
@@ -92,6 +106,9 @@ type ReplicaServer interface {
 	// Wait returns once snapshot `at_least` or a later one is applied. Zero means
 	// the source's newest, which takes asking the source.
 	Wait(context.Context, *HeadRequest) (*HeadReply, error)
+	// AuditPins looks for each block that the evacuated pins have from the stores alone.
+	// ABORTED means that it couldn't tell.
+	AuditPins(context.Context, *Empty) (*PinAudit, error)
 	mustEmbedUnimplementedReplicaServer()
 }
 
@@ -110,6 +127,9 @@ func (UnimplementedReplicaServer) Status(context.Context, *Empty) (*ReplicaRepor
 }
 func (UnimplementedReplicaServer) Wait(context.Context, *HeadRequest) (*HeadReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Wait not implemented")
+}
+func (UnimplementedReplicaServer) AuditPins(context.Context, *Empty) (*PinAudit, error) {
+	return nil, status.Error(codes.Unimplemented, "method AuditPins not implemented")
 }
 func (UnimplementedReplicaServer) mustEmbedUnimplementedReplicaServer() {}
 func (UnimplementedReplicaServer) testEmbeddedByValue()                 {}
@@ -186,6 +206,24 @@ func _Replica_Wait_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replica_AuditPins_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).AuditPins(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_AuditPins_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).AuditPins(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Replica_ServiceDesc is the grpc.ServiceDesc for Replica service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -205,7 +243,11 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Wait",
 			Handler:    _Replica_Wait_Handler,
 		},
+		{
+			MethodName: "AuditPins",
+			Handler:    _Replica_AuditPins_Handler,
+		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "replica.proto",
+	Metadata: "farsnap/v2/replica.proto",
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: source.proto
+// source: farsnap/v2/source.proto
 
 package pb
 
@@ -36,14 +36,18 @@ type SyncRequest struct {
 	Stuck     *Problem `protobuf:"bytes,8,opt,name=stuck,proto3" json:"stuck,omitempty"`                          // one of the evacuations that have failed, if any has
 	NewestPin *PinMark `protobuf:"bytes,9,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"` // of those in needs
 	// The caller has looked for a reply's newest_pin in this term, so the source may forget that one.
-	Checked       bool `protobuf:"varint,10,opt,name=checked,proto3" json:"checked,omitempty"`
+	Checked       bool     `protobuf:"varint,10,opt,name=checked,proto3" json:"checked,omitempty"`
+	Site          []byte   `protobuf:"bytes,11,opt,name=site,proto3" json:"site,omitempty"`            // tells two destinations with one name apart
+	Seen          uint64   `protobuf:"varint,12,opt,name=seen,proto3" json:"seen,omitempty"`           // the highest number that any witness has seen, which no new snapshot may get
+	Unvouched     bool     `protobuf:"varint,13,opt,name=unvouched,proto3" json:"unvouched,omitempty"` // the witnesses have yet to answer, so `seen` and `needs` may be too low
+	Roll          []string `protobuf:"bytes,14,rep,name=roll,proto3" json:"roll,omitempty"`            // the last reply's, for a source that has lost it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_source_proto_msgTypes[0]
+	mi := &file_farsnap_v2_source_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -55,7 +59,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[0]
+	mi := &file_farsnap_v2_source_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -68,7 +72,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *SyncRequest) GetDestination() string {
@@ -141,18 +145,48 @@ func (x *SyncRequest) GetChecked() bool {
 	return false
 }
 
+func (x *SyncRequest) GetSite() []byte {
+	if x != nil {
+		return x.Site
+	}
+	return nil
+}
+
+func (x *SyncRequest) GetSeen() uint64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetUnvouched() bool {
+	if x != nil {
+		return x.Unvouched
+	}
+	return false
+}
+
+func (x *SyncRequest) GetRoll() []string {
+	if x != nil {
+		return x.Roll
+	}
+	return nil
+}
+
 // PinMark identifies a pin. A destination that lacks it was restored from before it.
 type PinMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Stores        uint32                 `protobuf:"varint,3,opt,name=stores,proto3" json:"stores,omitempty"` // how many the destination has, for which it waits after a wipe; id may then be empty
+	Pins          []*Claim               `protobuf:"bytes,4,rep,name=pins,proto3" json:"pins,omitempty"`      // only to a site without an id: all that the source knows of under its name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PinMark) Reset() {
 	*x = PinMark{}
-	mi := &file_source_proto_msgTypes[1]
+	mi := &file_farsnap_v2_source_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -164,7 +198,7 @@ func (x *PinMark) String() string {
 func (*PinMark) ProtoMessage() {}
 
 func (x *PinMark) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[1]
+	mi := &file_farsnap_v2_source_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -177,7 +211,7 @@ func (x *PinMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinMark.ProtoReflect.Descriptor instead.
 func (*PinMark) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *PinMark) GetId() string {
@@ -194,18 +228,33 @@ func (x *PinMark) GetRevision() int64 {
 	return 0
 }
 
+func (x *PinMark) GetStores() uint32 {
+	if x != nil {
+		return x.Stores
+	}
+	return 0
+}
+
+func (x *PinMark) GetPins() []*Claim {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
 // Need is one snapshot that the source must hold, and why.
 type Need struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hold          uint64                 `protobuf:"varint,1,opt,name=hold,proto3" json:"hold,omitempty"`
 	Pins          []*Claim               `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`
+	Uuid          []byte                 `protobuf:"bytes,3,opt,name=uuid,proto3" json:"uuid,omitempty"` // the hold's, if the destination knows it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_source_proto_msgTypes[2]
+	mi := &file_farsnap_v2_source_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +266,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[2]
+	mi := &file_farsnap_v2_source_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +279,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Need) GetHold() uint64 {
@@ -243,6 +292,13 @@ func (x *Need) GetHold() uint64 {
 func (x *Need) GetPins() []*Claim {
 	if x != nil {
 		return x.Pins
+	}
+	return nil
+}
+
+func (x *Need) GetUuid() []byte {
+	if x != nil {
+		return x.Uuid
 	}
 	return nil
 }
@@ -261,7 +317,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_source_proto_msgTypes[3]
+	mi := &file_farsnap_v2_source_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +329,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[3]
+	mi := &file_farsnap_v2_source_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +342,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Claim) GetJob() string {
@@ -344,13 +400,18 @@ type SyncReply struct {
 	Lend          bool     `protobuf:"varint,6,opt,name=lend,proto3" json:"lend,omitempty"`                           // the source waits for calls to Lend
 	Conflict      *Problem `protobuf:"bytes,7,opt,name=conflict,proto3" json:"conflict,omitempty"`                    // replication has stopped
 	NewestPin     *PinMark `protobuf:"bytes,9,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"` // the last that the source heard of; absent once it is checked
+	Intact        []uint64 `protobuf:"varint,10,rep,packed,name=intact,proto3" json:"intact,omitempty"`               // holds that the source has just seen whole
+	Broken        []uint64 `protobuf:"varint,11,rep,packed,name=broken,proto3" json:"broken,omitempty"`               // holds that are gone, on proof or on the operator's word
+	Roll          []string `protobuf:"bytes,12,rep,name=roll,proto3" json:"roll,omitempty"`                           // all of the source's destinations, in a form of its own
+	Name          string   `protobuf:"bytes,13,opt,name=name,proto3" json:"name,omitempty"`                           // for Lend: the destination's own, unless another site had that first
+	Claimed       bool     `protobuf:"varint,14,opt,name=claimed,proto3" json:"claimed,omitempty"`                    // a site with an id has the caller's name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncReply) Reset() {
 	*x = SyncReply{}
-	mi := &file_source_proto_msgTypes[4]
+	mi := &file_farsnap_v2_source_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +423,7 @@ func (x *SyncReply) String() string {
 func (*SyncReply) ProtoMessage() {}
 
 func (x *SyncReply) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[4]
+	mi := &file_farsnap_v2_source_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +436,7 @@ func (x *SyncReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncReply.ProtoReflect.Descriptor instead.
 func (*SyncReply) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SyncReply) GetOffer() *Snapshot {
@@ -448,6 +509,41 @@ func (x *SyncReply) GetNewestPin() *PinMark {
 	return nil
 }
 
+func (x *SyncReply) GetIntact() []uint64 {
+	if x != nil {
+		return x.Intact
+	}
+	return nil
+}
+
+func (x *SyncReply) GetBroken() []uint64 {
+	if x != nil {
+		return x.Broken
+	}
+	return nil
+}
+
+func (x *SyncReply) GetRoll() []string {
+	if x != nil {
+		return x.Roll
+	}
+	return nil
+}
+
+func (x *SyncReply) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SyncReply) GetClaimed() bool {
+	if x != nil {
+		return x.Claimed
+	}
+	return false
+}
+
 type TunnelData struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -457,7 +553,7 @@ type TunnelData struct {
 
 func (x *TunnelData) Reset() {
 	*x = TunnelData{}
-	mi := &file_source_proto_msgTypes[5]
+	mi := &file_farsnap_v2_source_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +565,7 @@ func (x *TunnelData) String() string {
 func (*TunnelData) ProtoMessage() {}
 
 func (x *TunnelData) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[5]
+	mi := &file_farsnap_v2_source_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +578,7 @@ func (x *TunnelData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TunnelData.ProtoReflect.Descriptor instead.
 func (*TunnelData) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TunnelData) GetData() []byte {
@@ -494,14 +590,15 @@ func (x *TunnelData) GetData() []byte {
 
 type TakeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Wait          bool                   `protobuf:"varint,1,opt,name=wait,proto3" json:"wait,omitempty"` // until every destination has applied it
+	Wait          bool                   `protobuf:"varint,1,opt,name=wait,proto3" json:"wait,omitempty"`                               // until every destination has applied it
+	AllowOlder    bool                   `protobuf:"varint,2,opt,name=allow_older,json=allowOlder,proto3" json:"allow_older,omitempty"` // than what was published
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TakeRequest) Reset() {
 	*x = TakeRequest{}
-	mi := &file_source_proto_msgTypes[6]
+	mi := &file_farsnap_v2_source_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +610,7 @@ func (x *TakeRequest) String() string {
 func (*TakeRequest) ProtoMessage() {}
 
 func (x *TakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[6]
+	mi := &file_farsnap_v2_source_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,12 +623,19 @@ func (x *TakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeRequest.ProtoReflect.Descriptor instead.
 func (*TakeRequest) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TakeRequest) GetWait() bool {
 	if x != nil {
 		return x.Wait
+	}
+	return false
+}
+
+func (x *TakeRequest) GetAllowOlder() bool {
+	if x != nil {
+		return x.AllowOlder
 	}
 	return false
 }
@@ -545,7 +649,7 @@ type TakeReply struct {
 
 func (x *TakeReply) Reset() {
 	*x = TakeReply{}
-	mi := &file_source_proto_msgTypes[7]
+	mi := &file_farsnap_v2_source_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +661,7 @@ func (x *TakeReply) String() string {
 func (*TakeReply) ProtoMessage() {}
 
 func (x *TakeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[7]
+	mi := &file_farsnap_v2_source_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +674,7 @@ func (x *TakeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeReply.ProtoReflect.Descriptor instead.
 func (*TakeReply) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TakeReply) GetSnapshot() *Snapshot {
@@ -589,7 +693,7 @@ type DestinationRequest struct {
 
 func (x *DestinationRequest) Reset() {
 	*x = DestinationRequest{}
-	mi := &file_source_proto_msgTypes[8]
+	mi := &file_farsnap_v2_source_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +705,7 @@ func (x *DestinationRequest) String() string {
 func (*DestinationRequest) ProtoMessage() {}
 
 func (x *DestinationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[8]
+	mi := &file_farsnap_v2_source_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +718,7 @@ func (x *DestinationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationRequest.ProtoReflect.Descriptor instead.
 func (*DestinationRequest) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DestinationRequest) GetName() string {
@@ -636,7 +740,7 @@ type BreakRequest struct {
 
 func (x *BreakRequest) Reset() {
 	*x = BreakRequest{}
-	mi := &file_source_proto_msgTypes[9]
+	mi := &file_farsnap_v2_source_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +752,7 @@ func (x *BreakRequest) String() string {
 func (*BreakRequest) ProtoMessage() {}
 
 func (x *BreakRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[9]
+	mi := &file_farsnap_v2_source_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +765,7 @@ func (x *BreakRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakRequest.ProtoReflect.Descriptor instead.
 func (*BreakRequest) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BreakRequest) GetSnapshots() []string {
@@ -694,7 +798,7 @@ type HoldsReply struct {
 
 func (x *HoldsReply) Reset() {
 	*x = HoldsReply{}
-	mi := &file_source_proto_msgTypes[10]
+	mi := &file_farsnap_v2_source_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +810,7 @@ func (x *HoldsReply) String() string {
 func (*HoldsReply) ProtoMessage() {}
 
 func (x *HoldsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[10]
+	mi := &file_farsnap_v2_source_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +823,7 @@ func (x *HoldsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsReply.ProtoReflect.Descriptor instead.
 func (*HoldsReply) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HoldsReply) GetHolds() []*Hold {
@@ -746,7 +850,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_source_proto_msgTypes[11]
+	mi := &file_farsnap_v2_source_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +862,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[11]
+	mi := &file_farsnap_v2_source_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +875,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Hold) GetNumber() uint64 {
@@ -859,7 +963,7 @@ type SourceReport struct {
 
 func (x *SourceReport) Reset() {
 	*x = SourceReport{}
-	mi := &file_source_proto_msgTypes[12]
+	mi := &file_farsnap_v2_source_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +975,7 @@ func (x *SourceReport) String() string {
 func (*SourceReport) ProtoMessage() {}
 
 func (x *SourceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[12]
+	mi := &file_farsnap_v2_source_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +988,7 @@ func (x *SourceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReport.ProtoReflect.Descriptor instead.
 func (*SourceReport) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{12}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SourceReport) GetNewest() *Snapshot {
@@ -1039,7 +1143,7 @@ type FoldReport struct {
 
 func (x *FoldReport) Reset() {
 	*x = FoldReport{}
-	mi := &file_source_proto_msgTypes[13]
+	mi := &file_farsnap_v2_source_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1155,7 @@ func (x *FoldReport) String() string {
 func (*FoldReport) ProtoMessage() {}
 
 func (x *FoldReport) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[13]
+	mi := &file_farsnap_v2_source_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1168,7 @@ func (x *FoldReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoldReport.ProtoReflect.Descriptor instead.
 func (*FoldReport) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{13}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FoldReport) GetSnapshot() uint64 {
@@ -1109,7 +1213,7 @@ type DestinationReport struct {
 
 func (x *DestinationReport) Reset() {
 	*x = DestinationReport{}
-	mi := &file_source_proto_msgTypes[14]
+	mi := &file_farsnap_v2_source_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1225,7 @@ func (x *DestinationReport) String() string {
 func (*DestinationReport) ProtoMessage() {}
 
 func (x *DestinationReport) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[14]
+	mi := &file_farsnap_v2_source_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1238,7 @@ func (x *DestinationReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationReport.ProtoReflect.Descriptor instead.
 func (*DestinationReport) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{14}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DestinationReport) GetName() string {
@@ -1181,16 +1285,19 @@ func (x *DestinationReport) GetConflict() *Problem {
 
 // SourceLedger is what the source keeps on disk beside its catalog.
 type SourceLedger struct {
-	state         protoimpl.MessageState        `protogen:"open.v1"`
-	Destinations  map[string]*DestinationLedger `protobuf:"bytes,1,rep,name=destinations,proto3" json:"destinations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Highest       uint64                        `protobuf:"varint,2,opt,name=highest,proto3" json:"highest,omitempty"` // no number up to this may be given to a new snapshot
+	state        protoimpl.MessageState        `protogen:"open.v1"`
+	Destinations map[string]*DestinationLedger `protobuf:"bytes,1,rep,name=destinations,proto3" json:"destinations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Highest      uint64                        `protobuf:"varint,2,opt,name=highest,proto3" json:"highest,omitempty"` // no number up to this may be given to a new snapshot
+	// The UUIDs of snapshots that were deleted, or broken on purpose, while a destination needed them.
+	Broken        [][]byte `protobuf:"bytes,3,rep,name=broken,proto3" json:"broken,omitempty"`
+	Identity      string   `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"` // of the file, which no copy of it has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SourceLedger) Reset() {
 	*x = SourceLedger{}
-	mi := &file_source_proto_msgTypes[15]
+	mi := &file_farsnap_v2_source_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1309,7 @@ func (x *SourceLedger) String() string {
 func (*SourceLedger) ProtoMessage() {}
 
 func (x *SourceLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[15]
+	mi := &file_farsnap_v2_source_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1322,7 @@ func (x *SourceLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceLedger.ProtoReflect.Descriptor instead.
 func (*SourceLedger) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{15}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SourceLedger) GetDestinations() map[string]*DestinationLedger {
@@ -1232,6 +1339,20 @@ func (x *SourceLedger) GetHighest() uint64 {
 	return 0
 }
 
+func (x *SourceLedger) GetBroken() [][]byte {
+	if x != nil {
+		return x.Broken
+	}
+	return nil
+}
+
+func (x *SourceLedger) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
 type DestinationLedger struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Acknowledged *Snapshot              `protobuf:"bytes,1,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
@@ -1241,13 +1362,14 @@ type DestinationLedger struct {
 	// A head that the source continues from, though its catalog may lack it.
 	Adopted       *Snapshot `protobuf:"bytes,5,opt,name=adopted,proto3" json:"adopted,omitempty"`
 	NewestPin     *PinMark  `protobuf:"bytes,6,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"`
+	Site          []byte    `protobuf:"bytes,7,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DestinationLedger) Reset() {
 	*x = DestinationLedger{}
-	mi := &file_source_proto_msgTypes[16]
+	mi := &file_farsnap_v2_source_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1381,7 @@ func (x *DestinationLedger) String() string {
 func (*DestinationLedger) ProtoMessage() {}
 
 func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_source_proto_msgTypes[16]
+	mi := &file_farsnap_v2_source_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1394,7 @@ func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationLedger.ProtoReflect.Descriptor instead.
 func (*DestinationLedger) Descriptor() ([]byte, []int) {
-	return file_source_proto_rawDescGZIP(), []int{16}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DestinationLedger) GetAcknowledged() *Snapshot {
@@ -1317,13 +1439,19 @@ func (x *DestinationLedger) GetNewestPin() *PinMark {
 	return nil
 }
 
-var File_source_proto protoreflect.FileDescriptor
+func (x *DestinationLedger) GetSite() []byte {
+	if x != nil {
+		return x.Site
+	}
+	return nil
+}
 
-const file_source_proto_rawDesc = "" +
+var File_farsnap_v2_source_proto protoreflect.FileDescriptor
+
+const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\n" +
-	"\fsource.proto\x12\n" +
-	"farsnap.v2\x1a\fcommon.proto\x1a\n" +
-	"link.proto\"\x85\x03\n" +
+	"\x17farsnap/v2/source.proto\x12\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\"\xdf\x03\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
 	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12&\n" +
@@ -1336,20 +1464,27 @@ const file_source_proto_rawDesc = "" +
 	"\n" +
 	"newest_pin\x18\t \x01(\v2\x13.farsnap.v2.PinMarkR\tnewestPin\x12\x18\n" +
 	"\achecked\x18\n" +
-	" \x01(\bR\achecked\"5\n" +
+	" \x01(\bR\achecked\x12\x12\n" +
+	"\x04site\x18\v \x01(\fR\x04site\x12\x12\n" +
+	"\x04seen\x18\f \x01(\x04R\x04seen\x12\x1c\n" +
+	"\tunvouched\x18\r \x01(\bR\tunvouched\x12\x12\n" +
+	"\x04roll\x18\x0e \x03(\tR\x04roll\"t\n" +
 	"\aPinMark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"A\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x16\n" +
+	"\x06stores\x18\x03 \x01(\rR\x06stores\x12%\n" +
+	"\x04pins\x18\x04 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\"U\n" +
 	"\x04Need\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\x04R\x04hold\x12%\n" +
-	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\"z\n" +
+	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\x12\x12\n" +
+	"\x04uuid\x18\x03 \x01(\fR\x04uuid\"z\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x10\n" +
 	"\x03uid\x18\x14 \x01(\rR\x03uid\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1d\n" +
 	"\n" +
-	"lost_files\x18\x1e \x01(\bR\tlostFiles\"\xfc\x02\n" +
+	"lost_files\x18\x1e \x01(\bR\tlostFiles\"\xee\x03\n" +
 	"\tSyncReply\x12*\n" +
 	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12(\n" +
 	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v2.SnapshotR\x04path\x12!\n" +
@@ -1361,12 +1496,20 @@ const file_source_proto_rawDesc = "" +
 	"\x04lend\x18\x06 \x01(\bR\x04lend\x12/\n" +
 	"\bconflict\x18\a \x01(\v2\x13.farsnap.v2.ProblemR\bconflict\x122\n" +
 	"\n" +
-	"newest_pin\x18\t \x01(\v2\x13.farsnap.v2.PinMarkR\tnewestPin\" \n" +
+	"newest_pin\x18\t \x01(\v2\x13.farsnap.v2.PinMarkR\tnewestPin\x12\x16\n" +
+	"\x06intact\x18\n" +
+	" \x03(\x04R\x06intact\x12\x16\n" +
+	"\x06broken\x18\v \x03(\x04R\x06broken\x12\x12\n" +
+	"\x04roll\x18\f \x03(\tR\x04roll\x12\x12\n" +
+	"\x04name\x18\r \x01(\tR\x04name\x12\x18\n" +
+	"\aclaimed\x18\x0e \x01(\bR\aclaimed\" \n" +
 	"\n" +
 	"TunnelData\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"!\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"B\n" +
 	"\vTakeRequest\x12\x12\n" +
-	"\x04wait\x18\x01 \x01(\bR\x04wait\"=\n" +
+	"\x04wait\x18\x01 \x01(\bR\x04wait\x12\x1f\n" +
+	"\vallow_older\x18\x02 \x01(\bR\n" +
+	"allowOlder\"=\n" +
 	"\tTakeReply\x120\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\bsnapshot\"(\n" +
 	"\x12DestinationRequest\x12\x12\n" +
@@ -1425,13 +1568,15 @@ const file_source_proto_rawDesc = "" +
 	"\x05offer\x18\x03 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12%\n" +
 	"\x0esilent_seconds\x18\x04 \x01(\x03R\rsilentSeconds\x12\x17\n" +
 	"\ain_step\x18\x05 \x01(\bR\x06inStep\x12/\n" +
-	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v2.ProblemR\bconflict\"\xd8\x01\n" +
+	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v2.ProblemR\bconflict\"\x8c\x02\n" +
 	"\fSourceLedger\x12N\n" +
 	"\fdestinations\x18\x01 \x03(\v2*.farsnap.v2.SourceLedger.DestinationsEntryR\fdestinations\x12\x18\n" +
-	"\ahighest\x18\x02 \x01(\x04R\ahighest\x1a^\n" +
+	"\ahighest\x18\x02 \x01(\x04R\ahighest\x12\x16\n" +
+	"\x06broken\x18\x03 \x03(\fR\x06broken\x12\x1a\n" +
+	"\bidentity\x18\x04 \x01(\tR\bidentity\x1a^\n" +
 	"\x11DestinationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v2.DestinationLedgerR\x05value:\x028\x01\"\x9f\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v2.DestinationLedgerR\x05value:\x028\x01\"\xb3\x02\n" +
 	"\x11DestinationLedger\x128\n" +
 	"\facknowledged\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\facknowledged\x12*\n" +
 	"\x05offer\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12&\n" +
@@ -1439,7 +1584,8 @@ const file_source_proto_rawDesc = "" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x12.\n" +
 	"\aadopted\x18\x05 \x01(\v2\x14.farsnap.v2.SnapshotR\aadopted\x122\n" +
 	"\n" +
-	"newest_pin\x18\x06 \x01(\v2\x13.farsnap.v2.PinMarkR\tnewestPin2\xdb\x03\n" +
+	"newest_pin\x18\x06 \x01(\v2\x13.farsnap.v2.PinMarkR\tnewestPin\x12\x12\n" +
+	"\x04site\x18\a \x01(\fR\x04site2\xdb\x03\n" +
 	"\x06Source\x126\n" +
 	"\x04Sync\x12\x17.farsnap.v2.SyncRequest\x1a\x15.farsnap.v2.SyncReply\x12:\n" +
 	"\x04Lend\x12\x16.farsnap.v2.TunnelData\x1a\x16.farsnap.v2.TunnelData(\x010\x01\x125\n" +
@@ -1451,19 +1597,19 @@ const file_source_proto_rawDesc = "" +
 	"\bTakeOver\x12\x1e.farsnap.v2.DestinationRequest\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_source_proto_rawDescOnce sync.Once
-	file_source_proto_rawDescData []byte
+	file_farsnap_v2_source_proto_rawDescOnce sync.Once
+	file_farsnap_v2_source_proto_rawDescData []byte
 )
 
-func file_source_proto_rawDescGZIP() []byte {
-	file_source_proto_rawDescOnce.Do(func() {
-		file_source_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_source_proto_rawDesc), len(file_source_proto_rawDesc)))
+func file_farsnap_v2_source_proto_rawDescGZIP() []byte {
+	file_farsnap_v2_source_proto_rawDescOnce.Do(func() {
+		file_farsnap_v2_source_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v2_source_proto_rawDesc), len(file_farsnap_v2_source_proto_rawDesc)))
 	})
-	return file_source_proto_rawDescData
+	return file_farsnap_v2_source_proto_rawDescData
 }
 
-var file_source_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
-var file_source_proto_goTypes = []any{
+var file_farsnap_v2_source_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_farsnap_v2_source_proto_goTypes = []any{
 	(*SyncRequest)(nil),        // 0: farsnap.v2.SyncRequest
 	(*PinMark)(nil),            // 1: farsnap.v2.PinMark
 	(*Need)(nil),               // 2: farsnap.v2.Need
@@ -1487,83 +1633,84 @@ var file_source_proto_goTypes = []any{
 	(*LinkReport)(nil),         // 20: farsnap.v2.LinkReport
 	(*Empty)(nil),              // 21: farsnap.v2.Empty
 }
-var file_source_proto_depIdxs = []int32{
+var file_farsnap_v2_source_proto_depIdxs = []int32{
 	18, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
 	2,  // 1: farsnap.v2.SyncRequest.needs:type_name -> farsnap.v2.Need
 	18, // 2: farsnap.v2.SyncRequest.catalog:type_name -> farsnap.v2.Snapshot
 	4,  // 3: farsnap.v2.SyncRequest.last:type_name -> farsnap.v2.SyncReply
 	19, // 4: farsnap.v2.SyncRequest.stuck:type_name -> farsnap.v2.Problem
 	1,  // 5: farsnap.v2.SyncRequest.newest_pin:type_name -> farsnap.v2.PinMark
-	3,  // 6: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
-	18, // 7: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
-	18, // 8: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
-	19, // 9: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
-	1,  // 10: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
-	18, // 11: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
-	11, // 12: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
-	3,  // 13: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
-	18, // 14: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
-	14, // 15: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
-	13, // 16: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
-	13, // 17: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
-	20, // 18: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
-	19, // 19: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
-	11, // 20: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
-	18, // 21: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
-	18, // 22: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
-	19, // 23: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
-	17, // 24: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
-	18, // 25: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
-	18, // 26: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
-	2,  // 27: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
-	18, // 28: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
-	1,  // 29: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
-	16, // 30: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
-	0,  // 31: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
-	5,  // 32: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
-	21, // 33: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
-	6,  // 34: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
-	21, // 35: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
-	9,  // 36: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
-	8,  // 37: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
-	8,  // 38: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
-	4,  // 39: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
-	5,  // 40: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
-	12, // 41: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
-	7,  // 42: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
-	10, // 43: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
-	10, // 44: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
-	10, // 45: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
-	21, // 46: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
-	39, // [39:47] is the sub-list for method output_type
-	31, // [31:39] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	3,  // 6: farsnap.v2.PinMark.pins:type_name -> farsnap.v2.Claim
+	3,  // 7: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
+	18, // 8: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
+	18, // 9: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
+	19, // 10: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
+	1,  // 11: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
+	18, // 12: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
+	11, // 13: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
+	3,  // 14: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
+	18, // 15: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
+	14, // 16: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
+	13, // 17: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
+	13, // 18: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
+	20, // 19: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
+	19, // 20: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
+	11, // 21: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
+	18, // 22: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
+	18, // 23: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
+	19, // 24: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
+	17, // 25: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
+	18, // 26: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
+	18, // 27: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
+	2,  // 28: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
+	18, // 29: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
+	1,  // 30: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
+	16, // 31: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
+	0,  // 32: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
+	5,  // 33: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
+	21, // 34: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
+	6,  // 35: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
+	21, // 36: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
+	9,  // 37: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
+	8,  // 38: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
+	8,  // 39: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
+	4,  // 40: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
+	5,  // 41: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
+	12, // 42: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
+	7,  // 43: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
+	10, // 44: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
+	10, // 45: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
+	10, // 46: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
+	21, // 47: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
+	40, // [40:48] is the sub-list for method output_type
+	32, // [32:40] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
-func init() { file_source_proto_init() }
-func file_source_proto_init() {
-	if File_source_proto != nil {
+func init() { file_farsnap_v2_source_proto_init() }
+func file_farsnap_v2_source_proto_init() {
+	if File_farsnap_v2_source_proto != nil {
 		return
 	}
-	file_common_proto_init()
-	file_link_proto_init()
+	file_farsnap_v2_common_proto_init()
+	file_farsnap_v2_link_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_source_proto_rawDesc), len(file_source_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_source_proto_rawDesc), len(file_farsnap_v2_source_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_source_proto_goTypes,
-		DependencyIndexes: file_source_proto_depIdxs,
-		MessageInfos:      file_source_proto_msgTypes,
+		GoTypes:           file_farsnap_v2_source_proto_goTypes,
+		DependencyIndexes: file_farsnap_v2_source_proto_depIdxs,
+		MessageInfos:      file_farsnap_v2_source_proto_msgTypes,
 	}.Build()
-	File_source_proto = out.File
-	file_source_proto_goTypes = nil
-	file_source_proto_depIdxs = nil
+	File_farsnap_v2_source_proto = out.File
+	file_farsnap_v2_source_proto_goTypes = nil
+	file_farsnap_v2_source_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: source.proto
+// source: farsnap/v2/source.proto
 
 package pb
 
@@ -398,5 +398,5 @@ var Source_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "source.proto",
+	Metadata: "farsnap/v2/source.proto",
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: status.proto
+// source: farsnap/v2/status.proto
 
 package pb
 
@@ -35,7 +35,7 @@ type SiteSurvey struct {
 
 func (x *SiteSurvey) Reset() {
 	*x = SiteSurvey{}
-	mi := &file_status_proto_msgTypes[0]
+	mi := &file_farsnap_v2_status_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +47,7 @@ func (x *SiteSurvey) String() string {
 func (*SiteSurvey) ProtoMessage() {}
 
 func (x *SiteSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[0]
+	mi := &file_farsnap_v2_status_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +60,7 @@ func (x *SiteSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSurvey.ProtoReflect.Descriptor instead.
 func (*SiteSurvey) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v2_status_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *SiteSurvey) GetCatalogs() []*CatalogAnswer {
@@ -109,7 +109,7 @@ type CatalogAnswer struct {
 
 func (x *CatalogAnswer) Reset() {
 	*x = CatalogAnswer{}
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_farsnap_v2_status_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -121,7 +121,7 @@ func (x *CatalogAnswer) String() string {
 func (*CatalogAnswer) ProtoMessage() {}
 
 func (x *CatalogAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_farsnap_v2_status_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -134,7 +134,7 @@ func (x *CatalogAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogAnswer.ProtoReflect.Descriptor instead.
 func (*CatalogAnswer) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_status_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *CatalogAnswer) GetMember() *Member {
@@ -169,7 +169,7 @@ type StoreAnswer struct {
 
 func (x *StoreAnswer) Reset() {
 	*x = StoreAnswer{}
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_farsnap_v2_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +181,7 @@ func (x *StoreAnswer) String() string {
 func (*StoreAnswer) ProtoMessage() {}
 
 func (x *StoreAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_farsnap_v2_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +194,7 @@ func (x *StoreAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAnswer.ProtoReflect.Descriptor instead.
 func (*StoreAnswer) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoreAnswer) GetMember() *Member {
@@ -228,7 +228,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_farsnap_v2_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +240,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_farsnap_v2_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +253,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CompareRequest) GetIds() []byte {
@@ -281,7 +281,7 @@ type CompareReply struct {
 
 func (x *CompareReply) Reset() {
 	*x = CompareReply{}
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_farsnap_v2_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +293,7 @@ func (x *CompareReply) String() string {
 func (*CompareReply) ProtoMessage() {}
 
 func (x *CompareReply) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_farsnap_v2_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +306,7 @@ func (x *CompareReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReply.ProtoReflect.Descriptor instead.
 func (*CompareReply) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CompareReply) GetFrame() []byte {
@@ -341,7 +341,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_farsnap_v2_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +353,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_farsnap_v2_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +366,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AuditRequest) GetAllSnapshots() bool {
@@ -405,7 +405,7 @@ type CatalogAudit struct {
 
 func (x *CatalogAudit) Reset() {
 	*x = CatalogAudit{}
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_farsnap_v2_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +417,7 @@ func (x *CatalogAudit) String() string {
 func (*CatalogAudit) ProtoMessage() {}
 
 func (x *CatalogAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_farsnap_v2_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +430,7 @@ func (x *CatalogAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogAudit.ProtoReflect.Descriptor instead.
 func (*CatalogAudit) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatalogAudit) GetStep() string {
@@ -482,12 +482,12 @@ func (x *CatalogAudit) GetRepaired() bool {
 	return false
 }
 
-var File_status_proto protoreflect.FileDescriptor
+var File_farsnap_v2_status_proto protoreflect.FileDescriptor
 
-const file_status_proto_rawDesc = "" +
+const file_farsnap_v2_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\n" +
-	"farsnap.v2\x1a\fcommon.proto\x1a\rcontrol.proto\x1a\rreplica.proto\x1a\vstore.proto\"\xff\x01\n" +
+	"\x17farsnap/v2/status.proto\x12\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x18farsnap/v2/replica.proto\x1a\x16farsnap/v2/store.proto\"\xff\x01\n" +
 	"\n" +
 	"SiteSurvey\x125\n" +
 	"\bcatalogs\x18\x01 \x03(\v2\x19.farsnap.v2.CatalogAnswerR\bcatalogs\x123\n" +
@@ -532,19 +532,19 @@ const file_status_proto_rawDesc = "" +
 	"\aCompare\x12\x1a.farsnap.v2.CompareRequest\x1a\x18.farsnap.v2.CompareReply0\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_status_proto_rawDescOnce sync.Once
-	file_status_proto_rawDescData []byte
+	file_farsnap_v2_status_proto_rawDescOnce sync.Once
+	file_farsnap_v2_status_proto_rawDescData []byte
 )
 
-func file_status_proto_rawDescGZIP() []byte {
-	file_status_proto_rawDescOnce.Do(func() {
-		file_status_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)))
+func file_farsnap_v2_status_proto_rawDescGZIP() []byte {
+	file_farsnap_v2_status_proto_rawDescOnce.Do(func() {
+		file_farsnap_v2_status_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v2_status_proto_rawDesc), len(file_farsnap_v2_status_proto_rawDesc)))
 	})
-	return file_status_proto_rawDescData
+	return file_farsnap_v2_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
-var file_status_proto_goTypes = []any{
+var file_farsnap_v2_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_farsnap_v2_status_proto_goTypes = []any{
 	(*SiteSurvey)(nil),     // 0: farsnap.v2.SiteSurvey
 	(*CatalogAnswer)(nil),  // 1: farsnap.v2.CatalogAnswer
 	(*StoreAnswer)(nil),    // 2: farsnap.v2.StoreAnswer
@@ -559,7 +559,7 @@ var file_status_proto_goTypes = []any{
 	(*StoreReport)(nil),    // 11: farsnap.v2.StoreReport
 	(*Empty)(nil),          // 12: farsnap.v2.Empty
 }
-var file_status_proto_depIdxs = []int32{
+var file_farsnap_v2_status_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v2.SiteSurvey.catalogs:type_name -> farsnap.v2.CatalogAnswer
 	1,  // 1: farsnap.v2.SiteSurvey.mirrors:type_name -> farsnap.v2.CatalogAnswer
 	2,  // 2: farsnap.v2.SiteSurvey.stores:type_name -> farsnap.v2.StoreAnswer
@@ -582,30 +582,30 @@ var file_status_proto_depIdxs = []int32{
 	0,  // [0:9] is the sub-list for field type_name
 }
 
-func init() { file_status_proto_init() }
-func file_status_proto_init() {
-	if File_status_proto != nil {
+func init() { file_farsnap_v2_status_proto_init() }
+func file_farsnap_v2_status_proto_init() {
+	if File_farsnap_v2_status_proto != nil {
 		return
 	}
-	file_common_proto_init()
-	file_control_proto_init()
-	file_replica_proto_init()
-	file_store_proto_init()
+	file_farsnap_v2_common_proto_init()
+	file_farsnap_v2_control_proto_init()
+	file_farsnap_v2_replica_proto_init()
+	file_farsnap_v2_store_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_status_proto_rawDesc), len(file_farsnap_v2_status_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   3,
 		},
-		GoTypes:           file_status_proto_goTypes,
-		DependencyIndexes: file_status_proto_depIdxs,
-		MessageInfos:      file_status_proto_msgTypes,
+		GoTypes:           file_farsnap_v2_status_proto_goTypes,
+		DependencyIndexes: file_farsnap_v2_status_proto_depIdxs,
+		MessageInfos:      file_farsnap_v2_status_proto_msgTypes,
 	}.Build()
-	File_status_proto = out.File
-	file_status_proto_goTypes = nil
-	file_status_proto_depIdxs = nil
+	File_farsnap_v2_status_proto = out.File
+	file_farsnap_v2_status_proto_goTypes = nil
+	file_farsnap_v2_status_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: status.proto
+// source: farsnap/v2/status.proto
 
 package pb
 
@@ -123,7 +123,7 @@ var Surveyor_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "status.proto",
+	Metadata: "farsnap/v2/status.proto",
 }
 
 const (
@@ -234,7 +234,7 @@ var Auditor_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "status.proto",
+	Metadata: "farsnap/v2/status.proto",
 }
 
 const (
@@ -345,5 +345,5 @@ var Comparer_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "status.proto",
+	Metadata: "farsnap/v2/status.proto",
 }

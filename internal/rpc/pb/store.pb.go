@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: store.proto
+// source: farsnap/v2/store.proto
 
 package pb
 
@@ -27,13 +27,15 @@ type BlockRequest struct {
 	Class         Class                  `protobuf:"varint,2,opt,name=class,proto3,enum=farsnap.v2.Class" json:"class,omitempty"`
 	Job           string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`                                        // Pin.Account; the link is shared by user, then by job
 	HydratedOnly  bool                   `protobuf:"varint,4,opt,name=hydrated_only,json=hydratedOnly,proto3" json:"hydrated_only,omitempty"` // fetch nothing; list what is lacking in `missing`
+	Store         string                 `protobuf:"bytes,5,opt,name=store,proto3" json:"store,omitempty"`                                    // the one that is meant, or empty for any
+	Checked       bool                   `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`                               // Hydrate: a block counts only if its frame reads from the disk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlockRequest) Reset() {
 	*x = BlockRequest{}
-	mi := &file_store_proto_msgTypes[0]
+	mi := &file_farsnap_v2_store_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +47,7 @@ func (x *BlockRequest) String() string {
 func (*BlockRequest) ProtoMessage() {}
 
 func (x *BlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[0]
+	mi := &file_farsnap_v2_store_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +60,7 @@ func (x *BlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRequest.ProtoReflect.Descriptor instead.
 func (*BlockRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *BlockRequest) GetIds() []byte {
@@ -89,6 +91,20 @@ func (x *BlockRequest) GetHydratedOnly() bool {
 	return false
 }
 
+func (x *BlockRequest) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *BlockRequest) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
+}
+
 // BlockReply reports on some of a request's blocks.
 type BlockReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -111,7 +127,7 @@ type BlockReply struct {
 
 func (x *BlockReply) Reset() {
 	*x = BlockReply{}
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_farsnap_v2_store_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -123,7 +139,7 @@ func (x *BlockReply) String() string {
 func (*BlockReply) ProtoMessage() {}
 
 func (x *BlockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_farsnap_v2_store_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -136,7 +152,7 @@ func (x *BlockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockReply.ProtoReflect.Descriptor instead.
 func (*BlockReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *BlockReply) GetFrames() []byte {
@@ -211,7 +227,7 @@ type HoldingsRequest struct {
 
 func (x *HoldingsRequest) Reset() {
 	*x = HoldingsRequest{}
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_farsnap_v2_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +239,7 @@ func (x *HoldingsRequest) String() string {
 func (*HoldingsRequest) ProtoMessage() {}
 
 func (x *HoldingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_farsnap_v2_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +252,7 @@ func (x *HoldingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldingsRequest.ProtoReflect.Descriptor instead.
 func (*HoldingsRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HoldingsRequest) GetInodeSteps() []uint64 {
@@ -255,7 +271,7 @@ type HoldingsReply struct {
 
 func (x *HoldingsReply) Reset() {
 	*x = HoldingsReply{}
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_farsnap_v2_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +283,7 @@ func (x *HoldingsReply) String() string {
 func (*HoldingsReply) ProtoMessage() {}
 
 func (x *HoldingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_farsnap_v2_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +296,7 @@ func (x *HoldingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldingsReply.ProtoReflect.Descriptor instead.
 func (*HoldingsReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HoldingsReply) GetIds() []byte {
@@ -292,16 +308,19 @@ func (x *HoldingsReply) GetIds() []byte {
 
 type KeepRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`        // block.PackIDs; at most 8,192
-	Pins          []string               `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`      // the lines of a disk.Claim: ids, and their user
-	Repair        bool                   `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"` // the blocks are kept already, so the user's share doesn't limit this copy
+	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`            // block.PackIDs; at most 8,192
+	Pins          []string               `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`          // the lines of a disk.Claim: ids, their user and their move
+	Repair        bool                   `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"`     // the blocks are kept already, so the user's share doesn't limit this copy
+	Store         string                 `protobuf:"bytes,4,opt,name=store,proto3" json:"store,omitempty"`        // the one that is meant
+	Trusting      bool                   `protobuf:"varint,5,opt,name=trusting,proto3" json:"trusting,omitempty"` // frames that have this claim's label needn't be read again
+	Alone         bool                   `protobuf:"varint,6,opt,name=alone,proto3" json:"alone,omitempty"`       // the caller knows of no other store, and so will settle for this copy
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_farsnap_v2_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +332,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_farsnap_v2_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +345,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeepRequest) GetIds() []byte {
@@ -350,17 +369,39 @@ func (x *KeepRequest) GetRepair() bool {
 	return false
 }
 
+func (x *KeepRequest) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *KeepRequest) GetTrusting() bool {
+	if x != nil {
+		return x.Trusting
+	}
+	return false
+}
+
+func (x *KeepRequest) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
 type StoreFrames struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Frames        []byte                 `protobuf:"bytes,1,opt,name=frames,proto3" json:"frames,omitempty"`                // end to end
 	IfRoom        bool                   `protobuf:"varint,2,opt,name=if_room,json=ifRoom,proto3" json:"if_room,omitempty"` // evict nothing for them; RESOURCE_EXHAUSTED if some don't fit
+	Thin          bool                   `protobuf:"varint,3,opt,name=thin,proto3" json:"thin,omitempty"`                   // with if_room: drop what an earlier store in its order has, to make room
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreFrames) Reset() {
 	*x = StoreFrames{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_farsnap_v2_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +413,7 @@ func (x *StoreFrames) String() string {
 func (*StoreFrames) ProtoMessage() {}
 
 func (x *StoreFrames) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_farsnap_v2_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +426,7 @@ func (x *StoreFrames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreFrames.ProtoReflect.Descriptor instead.
 func (*StoreFrames) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreFrames) GetFrames() []byte {
@@ -402,6 +443,13 @@ func (x *StoreFrames) GetIfRoom() bool {
 	return false
 }
 
+func (x *StoreFrames) GetThin() bool {
+	if x != nil {
+		return x.Thin
+	}
+	return false
+}
+
 type StoreHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -409,14 +457,18 @@ type StoreHeartbeat struct {
 	Run uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
 	// The run of the called store that has been offered all that it should have, or 0.
 	OfferedRun    uint64   `protobuf:"fixed64,3,opt,name=offered_run,json=offeredRun,proto3" json:"offered_run,omitempty"`
-	Down          []string `protobuf:"bytes,4,rep,name=down,proto3" json:"down,omitempty"` // the stores that the caller finds down
+	Down          []string `protobuf:"bytes,4,rep,name=down,proto3" json:"down,omitempty"`                       // the stores that the caller finds down
+	Store         string   `protobuf:"bytes,5,opt,name=store,proto3" json:"store,omitempty"`                     // the one that is meant
+	Unlinked      bool     `protobuf:"varint,6,opt,name=unlinked,proto3" json:"unlinked,omitempty"`              // the caller can't reach the source
+	WholeAt       int64    `protobuf:"varint,7,opt,name=whole_at,json=wholeAt,proto3" json:"whole_at,omitempty"` // a revision of the site that the caller knows to list every store, or 0
+	Address       string   `protobuf:"bytes,8,opt,name=address,proto3" json:"address,omitempty"`                 // the caller's, if it is calling the store that is listed under its own name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeat) Reset() {
 	*x = StoreHeartbeat{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_farsnap_v2_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +480,7 @@ func (x *StoreHeartbeat) String() string {
 func (*StoreHeartbeat) ProtoMessage() {}
 
 func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_farsnap_v2_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +493,7 @@ func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHeartbeat.ProtoReflect.Descriptor instead.
 func (*StoreHeartbeat) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoreHeartbeat) GetName() string {
@@ -472,6 +524,34 @@ func (x *StoreHeartbeat) GetDown() []string {
 	return nil
 }
 
+func (x *StoreHeartbeat) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *StoreHeartbeat) GetUnlinked() bool {
+	if x != nil {
+		return x.Unlinked
+	}
+	return false
+}
+
+func (x *StoreHeartbeat) GetWholeAt() int64 {
+	if x != nil {
+		return x.WholeAt
+	}
+	return 0
+}
+
+func (x *StoreHeartbeat) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type StoreAuditRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Contents      bool                   `protobuf:"varint,1,opt,name=contents,proto3" json:"contents,omitempty"` // also replace the frames that differ from the source's file
@@ -481,7 +561,7 @@ type StoreAuditRequest struct {
 
 func (x *StoreAuditRequest) Reset() {
 	*x = StoreAuditRequest{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_farsnap_v2_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +573,7 @@ func (x *StoreAuditRequest) String() string {
 func (*StoreAuditRequest) ProtoMessage() {}
 
 func (x *StoreAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_farsnap_v2_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +586,7 @@ func (x *StoreAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAuditRequest.ProtoReflect.Descriptor instead.
 func (*StoreAuditRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreAuditRequest) GetContents() bool {
@@ -531,7 +611,7 @@ type StoreAudit struct {
 
 func (x *StoreAudit) Reset() {
 	*x = StoreAudit{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_farsnap_v2_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +623,7 @@ func (x *StoreAudit) String() string {
 func (*StoreAudit) ProtoMessage() {}
 
 func (x *StoreAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_farsnap_v2_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +636,7 @@ func (x *StoreAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAudit.ProtoReflect.Descriptor instead.
 func (*StoreAudit) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreAudit) GetBlocks() int64 {
@@ -631,13 +711,15 @@ type StoreReport struct {
 	// Whether second copies or kept blocks have yet to reach where they belong.
 	Repairing     bool       `protobuf:"varint,18,opt,name=repairing,proto3" json:"repairing,omitempty"`
 	Problems      []*Problem `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`
+	UsableBytes   int64      `protobuf:"varint,20,opt,name=usable_bytes,json=usableBytes,proto3" json:"usable_bytes,omitempty"` // the capacity, or less if the file system has less room
+	Unlisted      []string   `protobuf:"bytes,21,rep,name=unlisted,proto3" json:"unlisted,omitempty"`                           // the stores that it remembers, and the site has forgotten
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_farsnap_v2_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +731,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_farsnap_v2_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +744,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreReport) GetName() string {
@@ -798,17 +880,33 @@ func (x *StoreReport) GetProblems() []*Problem {
 	return nil
 }
 
-var File_store_proto protoreflect.FileDescriptor
+func (x *StoreReport) GetUsableBytes() int64 {
+	if x != nil {
+		return x.UsableBytes
+	}
+	return 0
+}
 
-const file_store_proto_rawDesc = "" +
+func (x *StoreReport) GetUnlisted() []string {
+	if x != nil {
+		return x.Unlisted
+	}
+	return nil
+}
+
+var File_farsnap_v2_store_proto protoreflect.FileDescriptor
+
+const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\n" +
-	"farsnap.v2\x1a\fcommon.proto\"\x80\x01\n" +
+	"\x16farsnap/v2/store.proto\x12\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xb0\x01\n" +
 	"\fBlockRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v2.ClassR\x05class\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\x12#\n" +
-	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\"\x94\x02\n" +
+	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\x12\x14\n" +
+	"\x05store\x18\x05 \x01(\tR\x05store\x12\x18\n" +
+	"\achecked\x18\x06 \x01(\bR\achecked\"\x94\x02\n" +
 	"\n" +
 	"BlockReply\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x18\n" +
@@ -826,20 +924,28 @@ const file_store_proto_rawDesc = "" +
 	"\vinode_steps\x18\x01 \x03(\x04R\n" +
 	"inodeSteps\"!\n" +
 	"\rHoldingsReply\x12\x10\n" +
-	"\x03ids\x18\x01 \x01(\fR\x03ids\"K\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"\x93\x01\n" +
 	"\vKeepRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04pins\x18\x02 \x03(\tR\x04pins\x12\x16\n" +
-	"\x06repair\x18\x03 \x01(\bR\x06repair\">\n" +
+	"\x06repair\x18\x03 \x01(\bR\x06repair\x12\x14\n" +
+	"\x05store\x18\x04 \x01(\tR\x05store\x12\x1a\n" +
+	"\btrusting\x18\x05 \x01(\bR\btrusting\x12\x14\n" +
+	"\x05alone\x18\x06 \x01(\bR\x05alone\"R\n" +
 	"\vStoreFrames\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x17\n" +
-	"\aif_room\x18\x02 \x01(\bR\x06ifRoom\"k\n" +
+	"\aif_room\x18\x02 \x01(\bR\x06ifRoom\x12\x12\n" +
+	"\x04thin\x18\x03 \x01(\bR\x04thin\"\xd2\x01\n" +
 	"\x0eStoreHeartbeat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1f\n" +
 	"\voffered_run\x18\x03 \x01(\x06R\n" +
 	"offeredRun\x12\x12\n" +
-	"\x04down\x18\x04 \x03(\tR\x04down\"/\n" +
+	"\x04down\x18\x04 \x03(\tR\x04down\x12\x14\n" +
+	"\x05store\x18\x05 \x01(\tR\x05store\x12\x1a\n" +
+	"\bunlinked\x18\x06 \x01(\bR\bunlinked\x12\x19\n" +
+	"\bwhole_at\x18\a \x01(\x03R\awholeAt\x12\x18\n" +
+	"\aaddress\x18\b \x01(\tR\aaddress\"/\n" +
 	"\x11StoreAuditRequest\x12\x1a\n" +
 	"\bcontents\x18\x01 \x01(\bR\bcontents\"\x8a\x02\n" +
 	"\n" +
@@ -850,7 +956,7 @@ const file_store_proto_rawDesc = "" +
 	"\x0frepaired_blocks\x18\x04 \x01(\x03R\x0erepairedBlocks\x12)\n" +
 	"\x10differing_blocks\x18\x05 \x01(\x03R\x0fdifferingBlocks\x12&\n" +
 	"\x0fnot_held_blocks\x18\x06 \x01(\x03R\rnotHeldBlocks\x12+\n" +
-	"\x11unreadable_blocks\x18\a \x01(\x03R\x10unreadableBlocks\"\xfb\x04\n" +
+	"\x11unreadable_blocks\x18\a \x01(\x03R\x10unreadableBlocks\"\xba\x05\n" +
 	"\vStoreReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -874,13 +980,16 @@ const file_store_proto_rawDesc = "" +
 	"\x12oldest_wait_millis\x18\x10 \x01(\x03R\x10oldestWaitMillis\x12\x1a\n" +
 	"\bretiring\x18\x11 \x01(\bR\bretiring\x12\x1c\n" +
 	"\trepairing\x18\x12 \x01(\bR\trepairing\x12/\n" +
-	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems2\xe2\x04\n" +
+	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x12!\n" +
+	"\fusable_bytes\x18\x14 \x01(\x03R\vusableBytes\x12\x1a\n" +
+	"\bunlisted\x18\x15 \x03(\tR\bunlisted2\x99\x05\n" +
 	"\x05Store\x12:\n" +
 	"\x04Read\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x12=\n" +
 	"\aHydrate\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x129\n" +
 	"\x05Evict\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply\x12D\n" +
 	"\bHoldings\x12\x1b.farsnap.v2.HoldingsRequest\x1a\x19.farsnap.v2.HoldingsReply0\x01\x129\n" +
-	"\x04Keep\x12\x17.farsnap.v2.KeepRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x12A\n" +
+	"\x04Keep\x12\x17.farsnap.v2.KeepRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x125\n" +
+	"\aAbandon\x12\x17.farsnap.v2.KeepRequest\x1a\x11.farsnap.v2.Empty\x12A\n" +
 	"\x06Verify\x12\x1d.farsnap.v2.StoreAuditRequest\x1a\x16.farsnap.v2.StoreAudit0\x01\x124\n" +
 	"\x06Status\x12\x11.farsnap.v2.Empty\x1a\x17.farsnap.v2.StoreReport\x12:\n" +
 	"\tHeartbeat\x12\x1a.farsnap.v2.StoreHeartbeat\x1a\x11.farsnap.v2.Empty\x123\n" +
@@ -888,19 +997,19 @@ const file_store_proto_rawDesc = "" +
 	"\x04Drop\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_store_proto_rawDescOnce sync.Once
-	file_store_proto_rawDescData []byte
+	file_farsnap_v2_store_proto_rawDescOnce sync.Once
+	file_farsnap_v2_store_proto_rawDescData []byte
 )
 
-func file_store_proto_rawDescGZIP() []byte {
-	file_store_proto_rawDescOnce.Do(func() {
-		file_store_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)))
+func file_farsnap_v2_store_proto_rawDescGZIP() []byte {
+	file_farsnap_v2_store_proto_rawDescOnce.Do(func() {
+		file_farsnap_v2_store_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v2_store_proto_rawDesc), len(file_farsnap_v2_store_proto_rawDesc)))
 	})
-	return file_store_proto_rawDescData
+	return file_farsnap_v2_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
-var file_store_proto_goTypes = []any{
+var file_farsnap_v2_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_farsnap_v2_store_proto_goTypes = []any{
 	(*BlockRequest)(nil),      // 0: farsnap.v2.BlockRequest
 	(*BlockReply)(nil),        // 1: farsnap.v2.BlockReply
 	(*HoldingsRequest)(nil),   // 2: farsnap.v2.HoldingsRequest
@@ -915,7 +1024,7 @@ var file_store_proto_goTypes = []any{
 	(*Problem)(nil),           // 11: farsnap.v2.Problem
 	(*Empty)(nil),             // 12: farsnap.v2.Empty
 }
-var file_store_proto_depIdxs = []int32{
+var file_farsnap_v2_store_proto_depIdxs = []int32{
 	10, // 0: farsnap.v2.BlockRequest.class:type_name -> farsnap.v2.Class
 	11, // 1: farsnap.v2.StoreReport.problems:type_name -> farsnap.v2.Problem
 	0,  // 2: farsnap.v2.Store.Read:input_type -> farsnap.v2.BlockRequest
@@ -923,49 +1032,51 @@ var file_store_proto_depIdxs = []int32{
 	0,  // 4: farsnap.v2.Store.Evict:input_type -> farsnap.v2.BlockRequest
 	2,  // 5: farsnap.v2.Store.Holdings:input_type -> farsnap.v2.HoldingsRequest
 	4,  // 6: farsnap.v2.Store.Keep:input_type -> farsnap.v2.KeepRequest
-	7,  // 7: farsnap.v2.Store.Verify:input_type -> farsnap.v2.StoreAuditRequest
-	12, // 8: farsnap.v2.Store.Status:input_type -> farsnap.v2.Empty
-	6,  // 9: farsnap.v2.Store.Heartbeat:input_type -> farsnap.v2.StoreHeartbeat
-	5,  // 10: farsnap.v2.Store.Put:input_type -> farsnap.v2.StoreFrames
-	0,  // 11: farsnap.v2.Store.Drop:input_type -> farsnap.v2.BlockRequest
-	1,  // 12: farsnap.v2.Store.Read:output_type -> farsnap.v2.BlockReply
-	1,  // 13: farsnap.v2.Store.Hydrate:output_type -> farsnap.v2.BlockReply
-	1,  // 14: farsnap.v2.Store.Evict:output_type -> farsnap.v2.BlockReply
-	3,  // 15: farsnap.v2.Store.Holdings:output_type -> farsnap.v2.HoldingsReply
-	1,  // 16: farsnap.v2.Store.Keep:output_type -> farsnap.v2.BlockReply
-	8,  // 17: farsnap.v2.Store.Verify:output_type -> farsnap.v2.StoreAudit
-	9,  // 18: farsnap.v2.Store.Status:output_type -> farsnap.v2.StoreReport
-	12, // 19: farsnap.v2.Store.Heartbeat:output_type -> farsnap.v2.Empty
-	12, // 20: farsnap.v2.Store.Put:output_type -> farsnap.v2.Empty
-	1,  // 21: farsnap.v2.Store.Drop:output_type -> farsnap.v2.BlockReply
-	12, // [12:22] is the sub-list for method output_type
-	2,  // [2:12] is the sub-list for method input_type
+	4,  // 7: farsnap.v2.Store.Abandon:input_type -> farsnap.v2.KeepRequest
+	7,  // 8: farsnap.v2.Store.Verify:input_type -> farsnap.v2.StoreAuditRequest
+	12, // 9: farsnap.v2.Store.Status:input_type -> farsnap.v2.Empty
+	6,  // 10: farsnap.v2.Store.Heartbeat:input_type -> farsnap.v2.StoreHeartbeat
+	5,  // 11: farsnap.v2.Store.Put:input_type -> farsnap.v2.StoreFrames
+	0,  // 12: farsnap.v2.Store.Drop:input_type -> farsnap.v2.BlockRequest
+	1,  // 13: farsnap.v2.Store.Read:output_type -> farsnap.v2.BlockReply
+	1,  // 14: farsnap.v2.Store.Hydrate:output_type -> farsnap.v2.BlockReply
+	1,  // 15: farsnap.v2.Store.Evict:output_type -> farsnap.v2.BlockReply
+	3,  // 16: farsnap.v2.Store.Holdings:output_type -> farsnap.v2.HoldingsReply
+	1,  // 17: farsnap.v2.Store.Keep:output_type -> farsnap.v2.BlockReply
+	12, // 18: farsnap.v2.Store.Abandon:output_type -> farsnap.v2.Empty
+	8,  // 19: farsnap.v2.Store.Verify:output_type -> farsnap.v2.StoreAudit
+	9,  // 20: farsnap.v2.Store.Status:output_type -> farsnap.v2.StoreReport
+	12, // 21: farsnap.v2.Store.Heartbeat:output_type -> farsnap.v2.Empty
+	12, // 22: farsnap.v2.Store.Put:output_type -> farsnap.v2.Empty
+	1,  // 23: farsnap.v2.Store.Drop:output_type -> farsnap.v2.BlockReply
+	13, // [13:24] is the sub-list for method output_type
+	2,  // [2:13] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
 }
 
-func init() { file_store_proto_init() }
-func file_store_proto_init() {
-	if File_store_proto != nil {
+func init() { file_farsnap_v2_store_proto_init() }
+func file_farsnap_v2_store_proto_init() {
+	if File_farsnap_v2_store_proto != nil {
 		return
 	}
-	file_common_proto_init()
+	file_farsnap_v2_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_store_proto_rawDesc), len(file_farsnap_v2_store_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_store_proto_goTypes,
-		DependencyIndexes: file_store_proto_depIdxs,
-		MessageInfos:      file_store_proto_msgTypes,
+		GoTypes:           file_farsnap_v2_store_proto_goTypes,
+		DependencyIndexes: file_farsnap_v2_store_proto_depIdxs,
+		MessageInfos:      file_farsnap_v2_store_proto_msgTypes,
 	}.Build()
-	File_store_proto = out.File
-	file_store_proto_goTypes = nil
-	file_store_proto_depIdxs = nil
+	File_farsnap_v2_store_proto = out.File
+	file_farsnap_v2_store_proto_goTypes = nil
+	file_farsnap_v2_store_proto_depIdxs = nil
 }

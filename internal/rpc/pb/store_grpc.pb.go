@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: store.proto
+// source: farsnap/v2/store.proto
 
 package pb
 
@@ -24,6 +24,7 @@ const (
 	Store_Evict_FullMethodName     = "/farsnap.v2.Store/Evict"
 	Store_Holdings_FullMethodName  = "/farsnap.v2.Store/Holdings"
 	Store_Keep_FullMethodName      = "/farsnap.v2.Store/Keep"
+	Store_Abandon_FullMethodName   = "/farsnap.v2.Store/Abandon"
 	Store_Verify_FullMethodName    = "/farsnap.v2.Store/Verify"
 	Store_Status_FullMethodName    = "/farsnap.v2.Store/Status"
 	Store_Heartbeat_FullMethodName = "/farsnap.v2.Store/Heartbeat"
@@ -42,6 +43,9 @@ const (
 // A call that has to wait says at once how much is cold. It then sends a reply
 // every half second, if only an empty one, so that a caller can tell a slow link
 // from a stuck store.
+//
+// An address may pass to another store. So a call whose answer counts as a copy, or as the
+// lack of one, names the store that it means, and any other answers NOT_FOUND.
 type StoreClient interface {
 	// Read sends the frames of the blocks, in any order, each as soon as it is
 	// hydrated.
@@ -58,14 +62,16 @@ type StoreClient interface {
 	// Keep is Hydrate, and then a durable promise by this store to have the blocks
 	// while any of the pins lives. It doesn't cover those listed as gone or failed.
 	// RESOURCE_EXHAUSTED means that kept data would pass its share of the store, and
-	// OUT_OF_RANGE that the user's would pass theirs.
+	// OUT_OF_RANGE that the user's would pass theirs. ABORTED means that the claim was abandoned.
 	Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BlockReply], error)
+	// Abandon ends the claim of a move that has failed, and on which no pin relies.
+	Abandon(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Verify checks every frame on this store's disk, and replaces the damaged. It
 	// sends running totals.
 	Verify(ctx context.Context, in *StoreAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoreAudit], error)
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreReport, error)
 	// Heartbeat gives the caller's state. FAILED_PRECONDITION means that the store
-	// doesn't know the caller yet.
+	// doesn't know the caller yet, and ALREADY_EXISTS that it has the caller's name.
 	Heartbeat(ctx context.Context, in *StoreHeartbeat, opts ...grpc.CallOption) (*Empty, error)
 	// Put takes second copies, and returns when they are synced. It takes one message,
 	// and is a stream so that the server can choose where the frames land.
@@ -168,6 +174,16 @@ func (c *storeClient) Keep(ctx context.Context, in *KeepRequest, opts ...grpc.Ca
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_KeepClient = grpc.ServerStreamingClient[BlockReply]
 
+func (c *storeClient) Abandon(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Store_Abandon_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeClient) Verify(ctx context.Context, in *StoreAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoreAudit], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Verify_FullMethodName, cOpts...)
@@ -241,6 +257,9 @@ func (c *storeClient) Drop(ctx context.Context, in *BlockRequest, opts ...grpc.C
 // A call that has to wait says at once how much is cold. It then sends a reply
 // every half second, if only an empty one, so that a caller can tell a slow link
 // from a stuck store.
+//
+// An address may pass to another store. So a call whose answer counts as a copy, or as the
+// lack of one, names the store that it means, and any other answers NOT_FOUND.
 type StoreServer interface {
 	// Read sends the frames of the blocks, in any order, each as soon as it is
 	// hydrated.
@@ -257,14 +276,16 @@ type StoreServer interface {
 	// Keep is Hydrate, and then a durable promise by this store to have the blocks
 	// while any of the pins lives. It doesn't cover those listed as gone or failed.
 	// RESOURCE_EXHAUSTED means that kept data would pass its share of the store, and
-	// OUT_OF_RANGE that the user's would pass theirs.
+	// OUT_OF_RANGE that the user's would pass theirs. ABORTED means that the claim was abandoned.
 	Keep(*KeepRequest, grpc.ServerStreamingServer[BlockReply]) error
+	// Abandon ends the claim of a move that has failed, and on which no pin relies.
+	Abandon(context.Context, *KeepRequest) (*Empty, error)
 	// Verify checks every frame on this store's disk, and replaces the damaged. It
 	// sends running totals.
 	Verify(*StoreAuditRequest, grpc.ServerStreamingServer[StoreAudit]) error
 	Status(context.Context, *Empty) (*StoreReport, error)
 	// Heartbeat gives the caller's state. FAILED_PRECONDITION means that the store
-	// doesn't know the caller yet.
+	// doesn't know the caller yet, and ALREADY_EXISTS that it has the caller's name.
 	Heartbeat(context.Context, *StoreHeartbeat) (*Empty, error)
 	// Put takes second copies, and returns when they are synced. It takes one message,
 	// and is a stream so that the server can choose where the frames land.
@@ -295,6 +316,9 @@ func (UnimplementedStoreServer) Holdings(*HoldingsRequest, grpc.ServerStreamingS
 }
 func (UnimplementedStoreServer) Keep(*KeepRequest, grpc.ServerStreamingServer[BlockReply]) error {
 	return status.Error(codes.Unimplemented, "method Keep not implemented")
+}
+func (UnimplementedStoreServer) Abandon(context.Context, *KeepRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Abandon not implemented")
 }
 func (UnimplementedStoreServer) Verify(*StoreAuditRequest, grpc.ServerStreamingServer[StoreAudit]) error {
 	return status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -394,6 +418,24 @@ func _Store_Keep_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_KeepServer = grpc.ServerStreamingServer[BlockReply]
 
+func _Store_Abandon_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeepRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).Abandon(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_Abandon_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).Abandon(ctx, req.(*KeepRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Store_Verify_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(StoreAuditRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -478,6 +520,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Store_Evict_Handler,
 		},
 		{
+			MethodName: "Abandon",
+			Handler:    _Store_Abandon_Handler,
+		},
+		{
 			MethodName: "Status",
 			Handler:    _Store_Status_Handler,
 		},
@@ -522,5 +568,5 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "store.proto",
+	Metadata: "farsnap/v2/store.proto",
 }

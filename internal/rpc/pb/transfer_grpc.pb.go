@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: transfer.proto
+// source: farsnap/v2/transfer.proto
 
 package pb
 
@@ -129,5 +129,5 @@ var Transfer_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "transfer.proto",
+	Metadata: "farsnap/v2/transfer.proto",
 }

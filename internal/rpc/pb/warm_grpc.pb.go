@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: warm.proto
+// source: farsnap/v2/warm.proto
 
 package pb
 
@@ -119,5 +119,5 @@ var Warmer_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "warm.proto",
+	Metadata: "farsnap/v2/warm.proto",
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: witness.proto
+// source: farsnap/v2/witness.proto
 
 package pb
 
@@ -21,28 +21,30 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type RecallRequest struct {
+type WitnessHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Whole         bool                   `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"` // otherwise only the revision and the head
+	Revision      int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // of the state that it was read from
+	Head          uint64                 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`         // no newer snapshot has been shown
+	Custody       *Custody               `protobuf:"bytes,3,opt,name=custody,proto3" json:"custody,omitempty"`    // absent in a copy of format 1
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecallRequest) Reset() {
-	*x = RecallRequest{}
-	mi := &file_witness_proto_msgTypes[0]
+func (x *WitnessHeader) Reset() {
+	*x = WitnessHeader{}
+	mi := &file_farsnap_v2_witness_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecallRequest) String() string {
+func (x *WitnessHeader) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecallRequest) ProtoMessage() {}
+func (*WitnessHeader) ProtoMessage() {}
 
-func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[0]
+func (x *WitnessHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_witness_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -53,109 +55,59 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
-func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{0}
+// Deprecated: Use WitnessHeader.ProtoReflect.Descriptor instead.
+func (*WitnessHeader) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *RecallRequest) GetWhole() bool {
-	if x != nil {
-		return x.Whole
-	}
-	return false
-}
-
-type WitnessRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`                                                                  // of the state that it was read from
-	Head          uint64                 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`                                                                          // no newer snapshot has been shown
-	Pins          []*Pin                 `protobuf:"bytes,3,rep,name=pins,proto3" json:"pins,omitempty"`                                                                           // without their holds
-	Jobs          map[string]string      `protobuf:"bytes,4,rep,name=jobs,proto3" json:"jobs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // pin ids, by job
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WitnessRecord) Reset() {
-	*x = WitnessRecord{}
-	mi := &file_witness_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WitnessRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WitnessRecord) ProtoMessage() {}
-
-func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
-func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *WitnessRecord) GetRevision() int64 {
+func (x *WitnessHeader) GetRevision() int64 {
 	if x != nil {
 		return x.Revision
 	}
 	return 0
 }
 
-func (x *WitnessRecord) GetHead() uint64 {
+func (x *WitnessHeader) GetHead() uint64 {
 	if x != nil {
 		return x.Head
 	}
 	return 0
 }
 
-func (x *WitnessRecord) GetPins() []*Pin {
+func (x *WitnessHeader) GetCustody() *Custody {
 	if x != nil {
-		return x.Pins
+		return x.Custody
 	}
 	return nil
 }
 
-func (x *WitnessRecord) GetJobs() map[string]string {
-	if x != nil {
-		return x.Jobs
-	}
-	return nil
-}
-
-type ReplaceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replaces      int64                  `protobuf:"varint,1,opt,name=replaces,proto3" json:"replaces,omitempty"` // a WitnessRecord.revision
-	Record        *WitnessRecord         `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+type WitnessSummary struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *WitnessHeader         `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Sums   map[uint32]uint64      `protobuf:"bytes,2,rep,name=sums,proto3" json:"sums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // XXH3 of each page that isn't empty
+	// The copy is the last that this store synced, as far as it can tell: it isn't
+	// missing or damaged, and no file was put back from a backup.
+	Intact        bool   `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"`
+	Store         string `protobuf:"bytes,4,opt,name=store,proto3" json:"store,omitempty"` // its name, since another may have had its address
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReplaceRequest) Reset() {
-	*x = ReplaceRequest{}
-	mi := &file_witness_proto_msgTypes[2]
+func (x *WitnessSummary) Reset() {
+	*x = WitnessSummary{}
+	mi := &file_farsnap_v2_witness_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReplaceRequest) String() string {
+func (x *WitnessSummary) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReplaceRequest) ProtoMessage() {}
+func (*WitnessSummary) ProtoMessage() {}
 
-func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[2]
+func (x *WitnessSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_witness_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,106 +118,460 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
-func (*ReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{2}
+// Deprecated: Use WitnessSummary.ProtoReflect.Descriptor instead.
+func (*WitnessSummary) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ReplaceRequest) GetReplaces() int64 {
+func (x *WitnessSummary) GetHeader() *WitnessHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *WitnessSummary) GetSums() map[uint32]uint64 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
+func (x *WitnessSummary) GetIntact() bool {
+	if x != nil {
+		return x.Intact
+	}
+	return false
+}
+
+func (x *WitnessSummary) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+type WitnessRevision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessRevision) Reset() {
+	*x = WitnessRevision{}
+	mi := &file_farsnap_v2_witness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessRevision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessRevision) ProtoMessage() {}
+
+func (x *WitnessRevision) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_witness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessRevision.ProtoReflect.Descriptor instead.
+func (*WitnessRevision) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WitnessRevision) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// WitnessPart is one page. The first part of a Write has the other two fields instead.
+type WitnessPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Page          []byte                 `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"` // a WitnessPage
+	Header        *WitnessHeader         `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
+	Replaces      int64                  `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"` // a WitnessHeader.revision
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessPart) Reset() {
+	*x = WitnessPart{}
+	mi := &file_farsnap_v2_witness_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessPart) ProtoMessage() {}
+
+func (x *WitnessPart) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_witness_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessPart.ProtoReflect.Descriptor instead.
+func (*WitnessPart) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WitnessPart) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *WitnessPart) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *WitnessPart) GetHeader() *WitnessHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *WitnessPart) GetReplaces() int64 {
 	if x != nil {
 		return x.Replaces
 	}
 	return 0
 }
 
-func (x *ReplaceRequest) GetRecord() *WitnessRecord {
+type WitnessPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pins          []*Pin                 `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`                                                                             // without their holds
+	Jobs          map[string]string      `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`   // pin ids, by job
+	Names         map[string]*NamedPin   `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // those whose pins have ended, by their keys in the state
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessPage) Reset() {
+	*x = WitnessPage{}
+	mi := &file_farsnap_v2_witness_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessPage) ProtoMessage() {}
+
+func (x *WitnessPage) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_witness_proto_msgTypes[4]
 	if x != nil {
-		return x.Record
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessPage.ProtoReflect.Descriptor instead.
+func (*WitnessPage) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WitnessPage) GetPins() []*Pin {
+	if x != nil {
+		return x.Pins
 	}
 	return nil
 }
 
-var File_witness_proto protoreflect.FileDescriptor
+func (x *WitnessPage) GetJobs() map[string]string {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
 
-const file_witness_proto_rawDesc = "" +
+func (x *WitnessPage) GetNames() map[string]*NamedPin {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+// Custody is what the state knows of its copies on the stores.
+type Custody struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	KnownAs []byte                 `protobuf:"bytes,1,opt,name=known_as,json=knownAs,proto3" json:"known_as,omitempty"` // the destination's id at the source; empty until that is settled
+	// The stores that count. A change is confirmed once most of them have it.
+	Voters     []string `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
+	NextVoters []string `protobuf:"bytes,3,rep,name=next_voters,json=nextVoters,proto3" json:"next_voters,omitempty"` // while they are being changed
+	// The copies whose contents the state includes, oldest first. A copy with any other
+	// revision shows that the state has lost something.
+	Lineage       []*Span `protobuf:"bytes,4,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Custody) Reset() {
+	*x = Custody{}
+	mi := &file_farsnap_v2_witness_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Custody) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Custody) ProtoMessage() {}
+
+func (x *Custody) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_witness_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Custody.ProtoReflect.Descriptor instead.
+func (*Custody) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Custody) GetKnownAs() []byte {
+	if x != nil {
+		return x.KnownAs
+	}
+	return nil
+}
+
+func (x *Custody) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Custody) GetNextVoters() []string {
+	if x != nil {
+		return x.NextVoters
+	}
+	return nil
+}
+
+func (x *Custody) GetLineage() []*Span {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// Span is some revisions of one epoch.
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Last          int64                  `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_farsnap_v2_witness_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_witness_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Span) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Span) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+var File_farsnap_v2_witness_proto protoreflect.FileDescriptor
+
+const file_farsnap_v2_witness_proto_rawDesc = "" +
 	"\n" +
-	"\rwitness.proto\x12\n" +
-	"farsnap.v2\x1a\fcommon.proto\x1a\rcontrol.proto\"%\n" +
-	"\rRecallRequest\x12\x14\n" +
-	"\x05whole\x18\x01 \x01(\bR\x05whole\"\xd6\x01\n" +
-	"\rWitnessRecord\x12\x1a\n" +
+	"\x18farsnap/v2/witness.proto\x12\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\"n\n" +
+	"\rWitnessHeader\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x12\n" +
-	"\x04head\x18\x02 \x01(\x04R\x04head\x12#\n" +
-	"\x04pins\x18\x03 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x127\n" +
-	"\x04jobs\x18\x04 \x03(\v2#.farsnap.v2.WitnessRecord.JobsEntryR\x04jobs\x1a7\n" +
+	"\x04head\x18\x02 \x01(\x04R\x04head\x12-\n" +
+	"\acustody\x18\x03 \x01(\v2\x13.farsnap.v2.CustodyR\acustody\"\xe4\x01\n" +
+	"\x0eWitnessSummary\x121\n" +
+	"\x06header\x18\x01 \x01(\v2\x19.farsnap.v2.WitnessHeaderR\x06header\x128\n" +
+	"\x04sums\x18\x02 \x03(\v2$.farsnap.v2.WitnessSummary.SumsEntryR\x04sums\x12\x16\n" +
+	"\x06intact\x18\x03 \x01(\bR\x06intact\x12\x14\n" +
+	"\x05store\x18\x04 \x01(\tR\x05store\x1a7\n" +
+	"\tSumsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"-\n" +
+	"\x0fWitnessRevision\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\"\x88\x01\n" +
+	"\vWitnessPart\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\x121\n" +
+	"\x06header\x18\x03 \x01(\v2\x19.farsnap.v2.WitnessHeaderR\x06header\x12\x1a\n" +
+	"\breplaces\x18\x04 \x01(\x03R\breplaces\"\xac\x02\n" +
+	"\vWitnessPage\x12#\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x125\n" +
+	"\x04jobs\x18\x02 \x03(\v2!.farsnap.v2.WitnessPage.JobsEntryR\x04jobs\x128\n" +
+	"\x05names\x18\x03 \x03(\v2\".farsnap.v2.WitnessPage.NamesEntryR\x05names\x1a7\n" +
 	"\tJobsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
-	"\x0eReplaceRequest\x12\x1a\n" +
-	"\breplaces\x18\x01 \x01(\x03R\breplaces\x121\n" +
-	"\x06record\x18\x02 \x01(\v2\x19.farsnap.v2.WitnessRecordR\x06record2\x83\x01\n" +
-	"\aWitness\x12>\n" +
-	"\x06Recall\x12\x19.farsnap.v2.RecallRequest\x1a\x19.farsnap.v2.WitnessRecord\x128\n" +
-	"\aReplace\x12\x1a.farsnap.v2.ReplaceRequest\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aN\n" +
+	"\n" +
+	"NamesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.farsnap.v2.NamedPinR\x05value:\x028\x01\"\x89\x01\n" +
+	"\aCustody\x12\x19\n" +
+	"\bknown_as\x18\x01 \x01(\fR\aknownAs\x12\x16\n" +
+	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1f\n" +
+	"\vnext_voters\x18\x03 \x03(\tR\n" +
+	"nextVoters\x12*\n" +
+	"\alineage\x18\x04 \x03(\v2\x10.farsnap.v2.SpanR\alineage\"0\n" +
+	"\x04Span\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x03R\x04last2\xbb\x01\n" +
+	"\aWitness\x129\n" +
+	"\bDescribe\x12\x11.farsnap.v2.Empty\x1a\x1a.farsnap.v2.WitnessSummary\x12>\n" +
+	"\x04Read\x12\x1b.farsnap.v2.WitnessRevision\x1a\x17.farsnap.v2.WitnessPart0\x01\x125\n" +
+	"\x05Write\x12\x17.farsnap.v2.WitnessPart\x1a\x11.farsnap.v2.Empty(\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_witness_proto_rawDescOnce sync.Once
-	file_witness_proto_rawDescData []byte
+	file_farsnap_v2_witness_proto_rawDescOnce sync.Once
+	file_farsnap_v2_witness_proto_rawDescData []byte
 )
 
-func file_witness_proto_rawDescGZIP() []byte {
-	file_witness_proto_rawDescOnce.Do(func() {
-		file_witness_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)))
+func file_farsnap_v2_witness_proto_rawDescGZIP() []byte {
+	file_farsnap_v2_witness_proto_rawDescOnce.Do(func() {
+		file_farsnap_v2_witness_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v2_witness_proto_rawDesc), len(file_farsnap_v2_witness_proto_rawDesc)))
 	})
-	return file_witness_proto_rawDescData
+	return file_farsnap_v2_witness_proto_rawDescData
 }
 
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
-var file_witness_proto_goTypes = []any{
-	(*RecallRequest)(nil),  // 0: farsnap.v2.RecallRequest
-	(*WitnessRecord)(nil),  // 1: farsnap.v2.WitnessRecord
-	(*ReplaceRequest)(nil), // 2: farsnap.v2.ReplaceRequest
-	nil,                    // 3: farsnap.v2.WitnessRecord.JobsEntry
-	(*Pin)(nil),            // 4: farsnap.v2.Pin
-	(*Empty)(nil),          // 5: farsnap.v2.Empty
+var file_farsnap_v2_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_farsnap_v2_witness_proto_goTypes = []any{
+	(*WitnessHeader)(nil),   // 0: farsnap.v2.WitnessHeader
+	(*WitnessSummary)(nil),  // 1: farsnap.v2.WitnessSummary
+	(*WitnessRevision)(nil), // 2: farsnap.v2.WitnessRevision
+	(*WitnessPart)(nil),     // 3: farsnap.v2.WitnessPart
+	(*WitnessPage)(nil),     // 4: farsnap.v2.WitnessPage
+	(*Custody)(nil),         // 5: farsnap.v2.Custody
+	(*Span)(nil),            // 6: farsnap.v2.Span
+	nil,                     // 7: farsnap.v2.WitnessSummary.SumsEntry
+	nil,                     // 8: farsnap.v2.WitnessPage.JobsEntry
+	nil,                     // 9: farsnap.v2.WitnessPage.NamesEntry
+	(*Pin)(nil),             // 10: farsnap.v2.Pin
+	(*NamedPin)(nil),        // 11: farsnap.v2.NamedPin
+	(*Empty)(nil),           // 12: farsnap.v2.Empty
 }
-var file_witness_proto_depIdxs = []int32{
-	4, // 0: farsnap.v2.WitnessRecord.pins:type_name -> farsnap.v2.Pin
-	3, // 1: farsnap.v2.WitnessRecord.jobs:type_name -> farsnap.v2.WitnessRecord.JobsEntry
-	1, // 2: farsnap.v2.ReplaceRequest.record:type_name -> farsnap.v2.WitnessRecord
-	0, // 3: farsnap.v2.Witness.Recall:input_type -> farsnap.v2.RecallRequest
-	2, // 4: farsnap.v2.Witness.Replace:input_type -> farsnap.v2.ReplaceRequest
-	1, // 5: farsnap.v2.Witness.Recall:output_type -> farsnap.v2.WitnessRecord
-	5, // 6: farsnap.v2.Witness.Replace:output_type -> farsnap.v2.Empty
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+var file_farsnap_v2_witness_proto_depIdxs = []int32{
+	5,  // 0: farsnap.v2.WitnessHeader.custody:type_name -> farsnap.v2.Custody
+	0,  // 1: farsnap.v2.WitnessSummary.header:type_name -> farsnap.v2.WitnessHeader
+	7,  // 2: farsnap.v2.WitnessSummary.sums:type_name -> farsnap.v2.WitnessSummary.SumsEntry
+	0,  // 3: farsnap.v2.WitnessPart.header:type_name -> farsnap.v2.WitnessHeader
+	10, // 4: farsnap.v2.WitnessPage.pins:type_name -> farsnap.v2.Pin
+	8,  // 5: farsnap.v2.WitnessPage.jobs:type_name -> farsnap.v2.WitnessPage.JobsEntry
+	9,  // 6: farsnap.v2.WitnessPage.names:type_name -> farsnap.v2.WitnessPage.NamesEntry
+	6,  // 7: farsnap.v2.Custody.lineage:type_name -> farsnap.v2.Span
+	11, // 8: farsnap.v2.WitnessPage.NamesEntry.value:type_name -> farsnap.v2.NamedPin
+	12, // 9: farsnap.v2.Witness.Describe:input_type -> farsnap.v2.Empty
+	2,  // 10: farsnap.v2.Witness.Read:input_type -> farsnap.v2.WitnessRevision
+	3,  // 11: farsnap.v2.Witness.Write:input_type -> farsnap.v2.WitnessPart
+	1,  // 12: farsnap.v2.Witness.Describe:output_type -> farsnap.v2.WitnessSummary
+	3,  // 13: farsnap.v2.Witness.Read:output_type -> farsnap.v2.WitnessPart
+	12, // 14: farsnap.v2.Witness.Write:output_type -> farsnap.v2.Empty
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
-func init() { file_witness_proto_init() }
-func file_witness_proto_init() {
-	if File_witness_proto != nil {
+func init() { file_farsnap_v2_witness_proto_init() }
+func file_farsnap_v2_witness_proto_init() {
+	if File_farsnap_v2_witness_proto != nil {
 		return
 	}
-	file_common_proto_init()
-	file_control_proto_init()
+	file_farsnap_v2_common_proto_init()
+	file_farsnap_v2_control_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_witness_proto_rawDesc), len(file_farsnap_v2_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_witness_proto_goTypes,
-		DependencyIndexes: file_witness_proto_depIdxs,
-		MessageInfos:      file_witness_proto_msgTypes,
+		GoTypes:           file_farsnap_v2_witness_proto_goTypes,
+		DependencyIndexes: file_farsnap_v2_witness_proto_depIdxs,
+		MessageInfos:      file_farsnap_v2_witness_proto_msgTypes,
 	}.Build()
-	File_witness_proto = out.File
-	file_witness_proto_goTypes = nil
-	file_witness_proto_depIdxs = nil
+	File_farsnap_v2_witness_proto = out.File
+	file_farsnap_v2_witness_proto_goTypes = nil
+	file_farsnap_v2_witness_proto_depIdxs = nil
 }

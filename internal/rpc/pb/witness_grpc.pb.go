@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: witness.proto
+// source: farsnap/v2/witness.proto
 
 package pb
 
@@ -19,22 +19,26 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Witness_Recall_FullMethodName  = "/farsnap.v2.Witness/Recall"
-	Witness_Replace_FullMethodName = "/farsnap.v2.Witness/Replace"
+	Witness_Describe_FullMethodName = "/farsnap.v2.Witness/Describe"
+	Witness_Read_FullMethodName     = "/farsnap.v2.Witness/Read"
+	Witness_Write_FullMethodName    = "/farsnap.v2.Witness/Write"
 )
 
 // WitnessClient is the client API for Witness service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Witness is a store's copy of the head and the pins, by which catalog nodes can
-// tell that they were all restored from old disks. The leading catalog node calls it.
+// Witness is a store's copy of the head, the pins and the names, by which catalog nodes can
+// tell that they were all restored from old disks, and mend that. The leading catalog node
+// calls it. A copy is a header and numbered pages, so that a change sends only its own.
 type WitnessClient interface {
-	// Recall returns the copy, which is empty on a new disk.
-	Recall(ctx context.Context, in *RecallRequest, opts ...grpc.CallOption) (*WitnessRecord, error)
-	// Replace returns once the new copy is synced. It fails with ABORTED unless the
-	// caller has seen the one that it replaces.
-	Replace(ctx context.Context, in *ReplaceRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Describe returns all of the copy but its pages. A new disk has no header.
+	Describe(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*WitnessSummary, error)
+	// Read returns the pages. It fails with ABORTED unless the copy has that revision.
+	Read(ctx context.Context, in *WitnessRevision, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WitnessPart], error)
+	// Write changes the copy at once, and returns when that is synced. It fails with
+	// ABORTED unless the caller has seen the copy that it changes.
+	Write(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WitnessPart, Empty], error)
 }
 
 type witnessClient struct {
@@ -45,38 +49,63 @@ func NewWitnessClient(cc grpc.ClientConnInterface) WitnessClient {
 	return &witnessClient{cc}
 }
 
-func (c *witnessClient) Recall(ctx context.Context, in *RecallRequest, opts ...grpc.CallOption) (*WitnessRecord, error) {
+func (c *witnessClient) Describe(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*WitnessSummary, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(WitnessRecord)
-	err := c.cc.Invoke(ctx, Witness_Recall_FullMethodName, in, out, cOpts...)
+	out := new(WitnessSummary)
+	err := c.cc.Invoke(ctx, Witness_Describe_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *witnessClient) Replace(ctx context.Context, in *ReplaceRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *witnessClient) Read(ctx context.Context, in *WitnessRevision, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WitnessPart], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
-	err := c.cc.Invoke(ctx, Witness_Replace_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Witness_ServiceDesc.Streams[0], Witness_Read_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[WitnessRevision, WitnessPart]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Witness_ReadClient = grpc.ServerStreamingClient[WitnessPart]
+
+func (c *witnessClient) Write(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WitnessPart, Empty], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Witness_ServiceDesc.Streams[1], Witness_Write_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WitnessPart, Empty]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Witness_WriteClient = grpc.ClientStreamingClient[WitnessPart, Empty]
 
 // WitnessServer is the server API for Witness service.
 // All implementations must embed UnimplementedWitnessServer
 // for forward compatibility.
 //
-// Witness is a store's copy of the head and the pins, by which catalog nodes can
-// tell that they were all restored from old disks. The leading catalog node calls it.
+// Witness is a store's copy of the head, the pins and the names, by which catalog nodes can
+// tell that they were all restored from old disks, and mend that. The leading catalog node
+// calls it. A copy is a header and numbered pages, so that a change sends only its own.
 type WitnessServer interface {
-	// Recall returns the copy, which is empty on a new disk.
-	Recall(context.Context, *RecallRequest) (*WitnessRecord, error)
-	// Replace returns once the new copy is synced. It fails with ABORTED unless the
-	// caller has seen the one that it replaces.
-	Replace(context.Context, *ReplaceRequest) (*Empty, error)
+	// Describe returns all of the copy but its pages. A new disk has no header.
+	Describe(context.Context, *Empty) (*WitnessSummary, error)
+	// Read returns the pages. It fails with ABORTED unless the copy has that revision.
+	Read(*WitnessRevision, grpc.ServerStreamingServer[WitnessPart]) error
+	// Write changes the copy at once, and returns when that is synced. It fails with
+	// ABORTED unless the caller has seen the copy that it changes.
+	Write(grpc.ClientStreamingServer[WitnessPart, Empty]) error
 	mustEmbedUnimplementedWitnessServer()
 }
 
@@ -87,11 +116,14 @@ type WitnessServer interface {
 // pointer dereference when methods are called.
 type UnimplementedWitnessServer struct{}
 
-func (UnimplementedWitnessServer) Recall(context.Context, *RecallRequest) (*WitnessRecord, error) {
-	return nil, status.Error(codes.Unimplemented, "method Recall not implemented")
+func (UnimplementedWitnessServer) Describe(context.Context, *Empty) (*WitnessSummary, error) {
+	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
 }
-func (UnimplementedWitnessServer) Replace(context.Context, *ReplaceRequest) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method Replace not implemented")
+func (UnimplementedWitnessServer) Read(*WitnessRevision, grpc.ServerStreamingServer[WitnessPart]) error {
+	return status.Error(codes.Unimplemented, "method Read not implemented")
+}
+func (UnimplementedWitnessServer) Write(grpc.ClientStreamingServer[WitnessPart, Empty]) error {
+	return status.Error(codes.Unimplemented, "method Write not implemented")
 }
 func (UnimplementedWitnessServer) mustEmbedUnimplementedWitnessServer() {}
 func (UnimplementedWitnessServer) testEmbeddedByValue()                 {}
@@ -114,41 +146,41 @@ func RegisterWitnessServer(s grpc.ServiceRegistrar, srv WitnessServer) {
 	s.RegisterService(&Witness_ServiceDesc, srv)
 }
 
-func _Witness_Recall_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RecallRequest)
+func _Witness_Describe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(WitnessServer).Recall(ctx, in)
+		return srv.(WitnessServer).Describe(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Witness_Recall_FullMethodName,
+		FullMethod: Witness_Describe_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(WitnessServer).Recall(ctx, req.(*RecallRequest))
+		return srv.(WitnessServer).Describe(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Witness_Replace_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ReplaceRequest)
-	if err := dec(in); err != nil {
-		return nil, err
+func _Witness_Read_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WitnessRevision)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
 	}
-	if interceptor == nil {
-		return srv.(WitnessServer).Replace(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Witness_Replace_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(WitnessServer).Replace(ctx, req.(*ReplaceRequest))
-	}
-	return interceptor(ctx, in, info, handler)
+	return srv.(WitnessServer).Read(m, &grpc.GenericServerStream[WitnessRevision, WitnessPart]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Witness_ReadServer = grpc.ServerStreamingServer[WitnessPart]
+
+func _Witness_Write_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(WitnessServer).Write(&grpc.GenericServerStream[WitnessPart, Empty]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Witness_WriteServer = grpc.ClientStreamingServer[WitnessPart, Empty]
 
 // Witness_ServiceDesc is the grpc.ServiceDesc for Witness service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -158,14 +190,21 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*WitnessServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "Recall",
-			Handler:    _Witness_Recall_Handler,
-		},
-		{
-			MethodName: "Replace",
-			Handler:    _Witness_Replace_Handler,
+			MethodName: "Describe",
+			Handler:    _Witness_Describe_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
-	Metadata: "witness.proto",
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Read",
+			Handler:       _Witness_Read_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Write",
+			Handler:       _Witness_Write_Handler,
+			ClientStreams: true,
+		},
+	},
+	Metadata: "farsnap/v2/witness.proto",
 }

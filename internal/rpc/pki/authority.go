@@ -8,12 +8,12 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/asn1"
 	"encoding/pem"
 	"fmt"
 	"math/big"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"farsnap/internal/base/config"
@@ -48,7 +48,7 @@ func NewAuthority(dir string) (*Authority, error) {
 	if a.cert, err = a.sign(a.cert, key.Public(), authorityLifetime); err != nil {
 		return nil, err
 	}
-	if err := a.saveRevoked(nil); err != nil {
+	if err := a.saveRevoked(Revocations{}); err != nil {
 		return nil, err
 	}
 	return a, writePEM(filepath.Join(dir, CAFile), "CERTIFICATE", a.cert.Raw, 0o644)
@@ -85,6 +85,15 @@ func (a *Authority) Certify(path string, key crypto.PublicKey, name string, role
 	for _, role := range roles {
 		template.Subject.OrganizationalUnit = append(template.Subject.OrganizationalUnit, string(role))
 		template.DNSNames = append(template.DNSNames, role.DNSName())
+	}
+	revoked, err := a.Revoked()
+	if err != nil {
+		return err
+	}
+	for _, n := range revoked.names { // Times are in seconds, and a new key may follow a revocation within one.
+		if n.Name == name && !template.NotBefore.After(n.Until) {
+			template.NotBefore = n.Until.Add(time.Second)
+		}
 	}
 	cert, err := a.sign(template, key, leafLifetime)
 	if err != nil {
@@ -125,25 +134,42 @@ func (a *Authority) Revoked() (Revocations, error) {
 }
 
 // Revoke adds certificates to the CA's list.
-func (a *Authority) Revoke(certs ...*x509.Certificate) error {
+func (a *Authority) Revoke(certs ...*x509.Certificate) error { return a.revoke(certs) }
+
+// RevokeName also revokes those that the name has had and the CA doesn't know of, unless
+// they have the key of spare, which may be nil.
+func (a *Authority) RevokeName(name string, spare *x509.Certificate, known []*x509.Certificate) error {
+	n := revokedName{Name: name, Until: time.Now().Add(-clockSlack).UTC().Truncate(time.Second)}
+	if spare != nil {
+		n.Spare = spare.RawSubjectPublicKeyInfo
+	}
+	return a.revoke(known, n)
+}
+
+func (a *Authority) revoke(certs []*x509.Certificate, names ...revokedName) error {
 	revoked, err := a.Revoked()
 	if err != nil {
 		return err
 	}
-	entries := slices.Clone(revoked.entries)
 	for _, cert := range certs {
-		if !revoked.Has(cert) {
-			entries = append(entries, x509.RevocationListEntry{SerialNumber: cert.SerialNumber, RevocationTime: time.Now()})
+		if !revoked.serials[cert.SerialNumber.String()] {
+			revoked.entries = append(revoked.entries, x509.RevocationListEntry{SerialNumber: cert.SerialNumber, RevocationTime: time.Now()})
 		}
 	}
-	return a.saveRevoked(entries)
+	revoked.names = append(revoked.names, names...)
+	return a.saveRevoked(revoked)
 }
 
 // saveRevoked numbers the list by its length, since it only grows.
-func (a *Authority) saveRevoked(entries []x509.RevocationListEntry) error {
+func (a *Authority) saveRevoked(r Revocations) error {
+	names, err := asn1.Marshal(r.names)
+	if err != nil {
+		return err
+	}
 	der, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
-		Number: big.NewInt(int64(len(entries))), RevokedCertificateEntries: entries,
-		ThisUpdate: time.Now(), NextUpdate: a.cert.NotAfter,
+		Number: big.NewInt(int64(len(r.entries) + len(r.names))), RevokedCertificateEntries: r.entries,
+		ExtraExtensions: []pkix.Extension{{Id: namesExtension, Value: names}},
+		ThisUpdate:      time.Now(), NextUpdate: a.cert.NotAfter,
 	}, a.cert, a.key)
 	if err != nil {
 		return err
@@ -152,7 +178,10 @@ func (a *Authority) saveRevoked(entries []x509.RevocationListEntry) error {
 }
 
 func (a *Authority) sign(template *x509.Certificate, key crypto.PublicKey, lifetime time.Duration) (*x509.Certificate, error) {
-	template.NotBefore, template.NotAfter = time.Now().Add(-clockSlack), time.Now().Add(lifetime)
+	if start := time.Now().Add(-clockSlack); start.After(template.NotBefore) {
+		template.NotBefore = start
+	}
+	template.NotAfter = time.Now().Add(lifetime)
 	if template.NotAfter.After(a.cert.NotAfter) {
 		template.NotAfter = a.cert.NotAfter // so that its expiry warns of the CA's
 	}

@@ -54,45 +54,27 @@ func ReadPair(files config.TLS, ca *x509.Certificate) (*tls.Certificate, error) 
 	return &pair, nil
 }
 
-// Revocations is a list of revoked certificates. The zero value is empty.
-type Revocations struct {
-	entries []x509.RevocationListEntry
-	serials map[string]bool
-}
-
-// ReadRevocations reads a list that ca has signed.
-func ReadRevocations(path string, ca *x509.Certificate) (Revocations, error) {
-	der, err := readPEM(path)
-	if err != nil {
-		return Revocations{}, err
-	}
-	list, err := x509.ParseRevocationList(der)
-	if err != nil || list.CheckSignatureFrom(ca) != nil {
-		return Revocations{}, fmt.Errorf("%s is not a revocation list of this CA; %s", path, copyAgain)
-	}
-	r := Revocations{entries: list.RevokedCertificateEntries, serials: map[string]bool{}}
-	for _, entry := range r.entries {
-		r.serials[entry.SerialNumber.String()] = true
-	}
-	return r, nil
-}
-
-// Has reports whether cert is revoked.
-func (r Revocations) Has(cert *x509.Certificate) bool { return r.serials[cert.SerialNumber.String()] }
-
-// Len returns how many are revoked. Of two lists of one CA, the longer is newer.
-func (r Revocations) Len() int { return len(r.entries) }
-
 func readPEM(path string) ([]byte, error) {
+	blocks, err := readPEMs(path)
+	if err != nil {
+		return nil, err
+	}
+	return blocks[0], nil
+}
+
+// readPEMs returns at least one block, or an error.
+func readPEMs(path string) (blocks [][]byte, err error) {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrPermission) {
 		return nil, fmt.Errorf("%w; run this as the file's owner, usually root", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w; %s", err, copyAgain)
 	}
-	block, _ := pem.Decode(text)
-	if block == nil {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block.Bytes)
+	}
+	if len(blocks) == 0 {
 		return nil, fmt.Errorf("%s is cut short or not in PEM form; %s", path, copyAgain)
 	}
-	return block.Bytes, nil
+	return blocks, nil
 }

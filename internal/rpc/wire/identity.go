@@ -5,12 +5,15 @@ package wire
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/trouble"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 )
 
@@ -21,11 +24,14 @@ var ErrRevoked = errors.New("is revoked")
 // Identity is a process's certificate, and whom it trusts. A process that lasts
 // must call Follow. The CA stays as first read.
 type Identity struct {
-	files   config.TLS
-	ca      *x509.Certificate
-	roots   *x509.CertPool
-	pair    atomic.Pointer[tls.Certificate]
-	revoked atomic.Pointer[pki.Revocations]
+	files    config.TLS
+	ca       *x509.Certificate
+	roots    *x509.CertPool
+	pair     atomic.Pointer[tls.Certificate]
+	revoked  atomic.Pointer[pki.Revocations]
+	failures trouble.Log
+
+	strangers strangers
 
 	mu    sync.Mutex
 	conns map[*guardedConn]parties // all that are open
@@ -39,7 +45,9 @@ func LoadIdentity(files config.TLS) (*Identity, error) {
 	}
 	id := &Identity{files: files, ca: ca, roots: x509.NewCertPool(), conns: map[*guardedConn]parties{}}
 	id.roots.AddCert(ca)
-	id.revoked.Store(&pki.Revocations{})
+	// Most processes have none, or may not read them. Those of an earlier CA no longer matter.
+	kept, _ := pki.ReadRevocations(files.Kept, ca)
+	id.revoked.Store(&kept)
 	if err := id.loadRevoked(); err != nil {
 		return nil, err
 	}
@@ -52,8 +60,31 @@ func LoadIdentity(files config.TLS) (*Identity, error) {
 // Certificate returns the certificate that new connections present.
 func (id *Identity) Certificate() *x509.Certificate { return id.pair.Load().Leaf }
 
+// PEM returns the certificate in force with its key, and the CA, for a library that reads them itself.
+func (id *Identity) PEM() (pair, ca []byte, err error) {
+	inForce := id.pair.Load()
+	key, err := x509.MarshalPKCS8PrivateKey(inForce.PrivateKey)
+	for _, cert := range inForce.Certificate {
+		pair = append(pair, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert})...)
+	}
+	pair = append(pair, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
+	return pair, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: id.ca.Raw}), err
+}
+
 // Revocations returns the list in force.
 func (id *Identity) Revocations() pki.Revocations { return *id.revoked.Load() }
+
+// Problems lists what is wrong with the files, the certificate's end once that is near, and
+// callers that speak another protocol.
+func (id *Identity) Problems() (problems []*pb.Problem) {
+	if what, remedy := pki.ExpiryProblem(id.Certificate()); what != "" {
+		problems = append(problems, &pb.Problem{What: what, Remedy: remedy})
+	}
+	for _, p := range id.failures.List() {
+		problems = append(problems, &pb.Problem{What: fmt.Sprintf("%q %s", id.Certificate().Subject.CommonName, p.What), Remedy: p.Remedy})
+	}
+	return append(problems, id.strangers.problems()...)
+}
 
 // serverTLS admits any holder of a good certificate from the CA.
 func (id *Identity) serverTLS() *tls.Config {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"farsnap/internal/base/release"
+	"farsnap/internal/rpc/pki"
 )
 
 const (
@@ -46,6 +48,17 @@ func Probe(ctx context.Context, conn grpc.ClientConnInterface) (Peer, error) {
 	}
 	p.ClockOffset, p.Certificate = clock.Sub(sent)-p.RoundTrip/2, info.State.PeerCertificates[0]
 	return p, nil
+}
+
+// NameAt returns the name in the certificate of whoever has an address in that role, whatever
+// protocol it speaks, or "" if nobody does.
+func (id *Identity) NameAt(ctx context.Context, address string, role pki.Role) string {
+	conn, err := (&tls.Dialer{Config: id.ClientTLS(role)}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return ""
+	}
+	defer conn.Close()
+	return conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Subject.CommonName
 }
 
 // healthService answers Ping and Probe.

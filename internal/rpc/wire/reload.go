@@ -1,16 +1,19 @@
 package wire
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
 
-	"farsnap/internal/base/trouble"
+	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pki"
 )
 
@@ -32,7 +35,6 @@ var (
 // change, until ctx ends. A file that is half copied or wrong leaves the last good one
 // in force.
 func (id *Identity) Follow(ctx context.Context) {
-	var failures trouble.Log
 	var loaded string
 	var reminded time.Time
 	for tick := time.Tick(reloadInterval); ; {
@@ -44,10 +46,10 @@ func (id *Identity) Follow(ctx context.Context) {
 		if current := id.fileContents(); current != loaded {
 			const remedy = "finish copying; the last good files stay in use meanwhile"
 			listErr, pairErr := id.loadRevoked(), id.loadPair()
-			failures.Note("reload the revocation list", remedy, listErr)
-			failures.Note("reload the certificate", remedy, pairErr)
+			id.failures.Note("reload the revocation list", remedy, listErr)
+			id.failures.Note("reload the certificate", remedy, pairErr)
 			loaded = ""
-			if listErr == nil && pairErr == nil {
+			if id.keepRevoked() && listErr == nil && pairErr == nil {
 				loaded = current
 			}
 		}
@@ -91,11 +93,30 @@ func (id *Identity) loadRevoked() error {
 	if err != nil {
 		return fmt.Errorf("tls.revoked: %w", err)
 	}
-	if list.Len() < id.Revocations().Len() {
-		return fmt.Errorf("tls.revoked: %s is older than the list in force; copy the newest over it", id.files.Revoked)
+	var stale error
+	if what := list.Lacks(id.Revocations()); what != "" {
+		stale = fmt.Errorf("%s lacks %s, which stays in force here, but not on a machine that never had it", id.files.Revoked, what)
 	}
+	id.failures.Note("rely on the revocation list", "copy the newest over it; if the deployment's directory was restored, run `farsnap cert revoke` again there", stale)
+	list = id.Revocations().With(list)
 	id.revoked.Store(&list)
 	certificatesRevoked.Set(float64(list.Len()))
 	id.closeRevoked()
 	return nil
+}
+
+// keepRevoked saves the revocations in force, so that no list can undo one at a restart. It
+// reports whether they need no more saving. A user's process has no place for them.
+func (id *Identity) keepRevoked() bool {
+	inForce := id.Revocations()
+	if id.files.Kept == "" || inForce.Len() == 0 || unix.Access(filepath.Dir(id.files.Kept), unix.W_OK) != nil {
+		return true
+	}
+	kept, _ := pki.ReadRevocations(id.files.Kept, id.ca) // Another daemon may share the config.
+	if bytes.Equal(kept.PEM(), inForce.PEM()) {
+		return true
+	}
+	err := durable.WriteFile(id.files.Kept, kept.With(inForce).PEM(), 0o644)
+	id.failures.Note("keep the revocations in force", "free space beside "+id.files.Kept, err)
+	return err == nil
 }

@@ -2,8 +2,11 @@ package wire_test
 
 import (
 	"crypto/tls"
+	"crypto/x509"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -108,6 +111,42 @@ func TestAnOlderListDoesNotUndoARevocation(t *testing.T) {
 	require.NoError(t, os.Rename(next.Key, files.Key))
 	eventually(t, func() bool { return id.Certificate().Subject.CommonName == "next" })
 	assert.Equal(t, 1, id.Revocations().Len())
+}
+
+func TestAListFromARestoredAuthorityUndoesNoRevocation(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	ca, err := pki.NewAuthority(dir)
+	require.NoError(t, err)
+	issue := func(name string) (config.TLS, *x509.Certificate) {
+		files, err := ca.Issue(t.TempDir(), name, pki.Worker)
+		require.NoError(t, err)
+		cert, err := pki.ReadCertificate(files.Cert)
+		require.NoError(t, err)
+		return files, cert
+	}
+	files, _ := issue("daemon")
+	files.Kept = filepath.Join(t.TempDir(), "kept")
+	_, first := issue("first")
+	_, second := issue("second")
+	backup := contents(t, files.Revoked)
+	require.NoError(t, ca.RevokeName("first", nil, []*x509.Certificate{first}))
+	id := load(t, files)
+	eventually(t, func() bool { _, err := os.Stat(files.Kept); return err == nil })
+
+	require.NoError(t, os.WriteFile(files.Revoked, backup, 0o644))
+	require.NoError(t, ca.RevokeName("second", nil, nil)) // The backup knows no certificate of it.
+	eventually(t, func() bool { return id.Revocations().Has(second) })
+	restarted := load(t, files)
+	for _, id := range []*wire.Identity{id, restarted} {
+		assert.True(t, id.Revocations().Has(first))
+		assert.Contains(t, fmt.Sprint(id.Problems()), "lacks the revocation of")
+	}
+
+	require.NoError(t, ca.RevokeName("first", nil, nil))
+	_, renewed := issue("first")
+	eventually(t, func() bool { return len(restarted.Problems()) == 0 })
+	assert.False(t, restarted.Revocations().Has(renewed), "a new key is good at once")
 }
 
 func TestSecureListenersDropRevokedPeers(t *testing.T) {

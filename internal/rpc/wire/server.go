@@ -30,6 +30,7 @@ type Access map[string][]pki.Role
 
 // Server serves a daemon's services on one port.
 type Server struct {
+	id     *Identity
 	grpc   *grpc.Server
 	hangUp context.CancelFunc
 	access Access                             // by full method name
@@ -39,7 +40,7 @@ type Server struct {
 // NewServer returns a server that so far answers only Ping.
 func (id *Identity) NewServer() *Server {
 	lifetime, hangUp := context.WithCancel(context.Background())
-	s := &Server{access: Access{}, hangUp: hangUp, direct: map[string]func(*serverCall) error{}}
+	s := &Server{id: id, access: Access{}, hangUp: hangUp, direct: map[string]func(*serverCall) error{}}
 	config := id.serverTLS()
 	config.NextProtos = []string{directProtocol}
 	s.grpc = grpc.NewServer(
@@ -97,8 +98,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) authorize(ctx context.Context, method string) error {
 	roles, known := s.access[method]
 	if !known {
+		s.id.strangers.note(ctx, method)
 		return status.Errorf(codes.Unimplemented,
-			"this daemon speaks protocol v2 and doesn't serve %q; check its address, and that both ends run the same release", method)
+			speaksProtocol+"v2 and doesn't serve %q; check its address, and that both ends run the same release", method)
 	}
 	if cert := Caller(ctx); !pki.HasRole(cert, roles...) {
 		return status.Errorf(codes.PermissionDenied, "%s needs a certificate with one of the roles %v, and that of %q has %v",

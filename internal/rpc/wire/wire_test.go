@@ -165,6 +165,22 @@ func testUnknownMethods(t *testing.T, conn grpc.ClientConnInterface) {
 	}
 }
 
+func TestACallerOfAnotherProtocolIsAProblem(t *testing.T) {
+	site := wiretest.NewSite(t)
+	id := site.Identity(pki.Store)
+	listener, err := wire.Listen("listen", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = id.NewServer().Serve(t.Context(), listener) }()
+	conn := site.Dial(listener.Addr().String(), pki.Worker, pki.Store)
+
+	require.Error(t, conn.Invoke(t.Context(), "/farsnap.v2.Store/Newer", &pb.Empty{}, &pb.Empty{}))
+	require.Empty(t, id.Problems())
+	err = conn.Invoke(t.Context(), "/farsnap.v1.Store/Read", &pb.Empty{}, &pb.Empty{})
+	require.True(t, wire.OtherRelease(err.Error()))
+	require.Len(t, id.Problems(), 1)
+	require.Contains(t, id.Problems()[0].What, "at 127.0.0.1 speaks protocol v1")
+}
+
 func TestAServerStopsThoughAHandshakeHangs(t *testing.T) {
 	site, address, stop := serve(t)
 	silent, err := net.Dial("tcp", address)

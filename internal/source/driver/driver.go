@@ -1,6 +1,10 @@
 // Package driver is the contract between the source and a file system that has
 // snapshots. Package drivertest holds every implementation to it.
 //
+// Every look for a snapshot or a file has three answers: here, ErrGone, and doubt, which is
+// any other error. The source acts on ErrGone for good, so that takes proof. In doubt it
+// keeps the hold, has readers wait, tries again and says so in its status.
+//
 // To write one, implement Driver and whatever suits from optional.go. Add a config section
 // and a case in cmd/farsnap/source.go, and pass drivertest.Run. That checks listings, diffs,
 // bytes and holds against a Truth that doesn't ask the driver, such as history.Walk. Given a
@@ -14,6 +18,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"farsnap/internal/base/durable"
 	"farsnap/internal/model/tree"
 )
 
@@ -21,9 +26,16 @@ var (
 	// ErrNothingNew is Take's answer when it follows the site's snapshots and
 	// already holds the newest.
 	ErrNothingNew = errors.New("no new snapshot")
-	// ErrGone reports a snapshot that is no longer there or no longer as it was
-	// taken, or a file that it lacks.
+	// ErrOlder is Take's answer when all that it could adopt is older than what was
+	// published: see Follower.
+	ErrOlder = errors.New("it is older than a snapshot that was published already")
+	// ErrGone reports a snapshot that was released, is no longer there or is no longer as it
+	// was taken, or a file that it lacks. It takes proof: the file system is the same one,
+	// it answers, and the thing isn't in it or differs.
 	ErrGone = errors.New("snapshot or file is gone")
+	// ErrUnreadable reports a file that is there, but that no wait will make readable.
+	// The errors of a damaged disk needn't be wrapped in it: see IsDamage.
+	ErrUnreadable = errors.New("the file can't be read")
 	// ErrNoDiff reports that Changes can't vouch for the difference between two
 	// snapshots, as after a rollback. It comes before any file is emitted.
 	ErrNoDiff = errors.New("snapshots can't be compared")
@@ -33,7 +45,16 @@ var (
 type Snapshot struct {
 	UUID  uuid.UUID // never reused
 	Taken time.Time
+	Age   Age
+	// Doubt says, in Held, why the snapshot can't be seen just now. Without one, it just was.
+	Doubt error
+	// Partial says, in Held, that a part of the snapshot is gone.
+	Partial bool
 }
+
+// IsDamage reports whether an error is one that a damaged disk gives. If it lasts while the
+// snapshot itself is in no doubt, the block's readers get an error.
+func IsDamage(err error) bool { return durable.IsReadError(err) }
 
 // File is the state of one inode in a snapshot.
 type File struct {
@@ -83,6 +104,14 @@ type Space struct {
 	Held int64
 	// Snapshots has those for which the file system gives figures.
 	Snapshots map[uuid.UUID]SnapshotSpace
+	// Quotas has the parts of the tree that have limits of their own, which holds count against.
+	Quotas []Quota
+}
+
+// Quota is the accounting of a part of the tree. Its figures are all from one measurement.
+type Quota struct {
+	Name string
+	Space
 }
 
 // SnapshotSpace is the cost of one held snapshot.
@@ -99,10 +128,13 @@ type Driver interface {
 	// Take makes a snapshot, or adopts the site's newest, and holds it. The hold
 	// is durable when Take returns.
 	Take(ctx context.Context) (Snapshot, error)
-	// Held lists the held snapshots that still exist, oldest first. It needs none
-	// of the source's state, so it also finds those that a crash left behind.
+	// Held lists the held snapshots, oldest first, but for those that are gone on proof.
+	// One that can't be seen has a Doubt, and fails neither this call nor Take. An error puts
+	// all in doubt. It needs none of the source's state, so it also finds those that a
+	// crash left behind.
 	Held(ctx context.Context) ([]Snapshot, error)
-	// Release ends a hold. Releasing what isn't held does nothing.
+	// Release ends a hold, even one in doubt. Nothing else does, unless its snapshot
+	// is gone. Releasing what isn't held does nothing.
 	Release(ctx context.Context, id uuid.UUID) error
 
 	// Scan emits every file of a snapshot once, in any order.

@@ -3,6 +3,7 @@ package driver
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -13,14 +14,14 @@ import (
 
 const (
 	// maxHoles keeps a list to about 5 KB, since each of a file's names repeats it and
-	// each read goes through it. A hole that is left out costs a header for each block.
+	// each read goes through it. A hole that is left out costs a reader a header for each block.
 	maxHoles = 512
 	// maxSeeks bounds the time that one fragmented file can add to a snapshot.
 	maxSeeks = 1 << 16
 )
 
-// WithHoles returns an Emit that first sets Attr.Holes of each sparse file. open must
-// return a Reader from NewReader. A file that can't be asked gets no list, which is safe.
+// WithHoles returns an Emit that first sets Attr.Holes of each sparse file. A file that can't
+// be asked, or whose Reader isn't from NewReader, gets no list, which is safe.
 func WithHoles(emit Emit, open func(*File) (Reader, error)) Emit {
 	return func(files []File) error {
 		for i := range files {
@@ -29,12 +30,44 @@ func WithHoles(emit Emit, open func(*File) (Reader, error)) Emit {
 				continue
 			}
 			if r, err := open(&files[i]); err == nil {
-				a.Holes = r.(*checkedReader).holes()
+				if checked, ok := r.(*checkedReader); ok {
+					a.Holes = checked.holes()
+				}
 				_ = r.Close() // nothing was written
 			}
 		}
 		return emit(files)
 	}
+}
+
+// Sparse is a Reader that can find its file's holes. One that checks what it reads in a way that
+// a hole would get past must not be Sparse.
+type Sparse interface {
+	// Data returns the first stretch from offset on that is no hole. It is empty if there is none.
+	// The answer counts only if a ReadAt succeeds afterwards.
+	Data(offset int64) tree.Range
+}
+
+// Data is Sparse.Data for any Reader. Without that method, all of the file is data.
+func Data(r Reader, offset int64) tree.Range {
+	if sparse, ok := r.(Sparse); ok {
+		return sparse.Data(offset)
+	}
+	return tree.Range{Start: offset, End: math.MaxInt64}
+}
+
+func (r *checkedReader) Data(offset int64) (data tree.Range) {
+	var err error
+	fd := int(r.file.Fd())
+	if data.Start, err = unix.Seek(fd, offset, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) {
+		return tree.Range{}
+	} else if err == nil {
+		data.End, err = unix.Seek(fd, data.Start, unix.SEEK_HOLE)
+	}
+	if err != nil || data.Start < offset || data.Len() <= 0 { // Taking a hole for data is safe.
+		return tree.Range{Start: offset, End: r.size}
+	}
+	return data
 }
 
 // holes lists the longest holes, of those that are at least a block long.
@@ -55,7 +88,7 @@ func (r *checkedReader) holes() tree.Holes {
 		if end-start >= block.Size {
 			holes = append(holes, tree.Range{Start: start, End: end})
 		}
-		from = end + 1
+		from = min(end, r.size-1) + 1 // The size may be the largest number there is.
 	}
 	if r.check() != nil {
 		return ""

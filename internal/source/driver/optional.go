@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"errors"
 
 	"github.com/google/uuid"
 
@@ -32,15 +33,43 @@ type CatalogUser interface {
 	UseCatalog(open func(uuid.UUID) (Listing, error))
 }
 
+// Follower is a Driver that adopts the site's snapshots. The source refuses one that is older
+// than the last that it published. A Follower can tell so before it holds it.
+type Follower interface {
+	// UseGuard comes before the first Take, which adopts nothing that is Before what published
+	// returns. That is zero when the operator has said to go back, so the driver needs no
+	// memory of its own, and must try again what it has turned down.
+	UseGuard(published func() Age)
+}
+
+// ErrForgotten is a Reholder's doubt about a hold whose record it has found damaged.
+var ErrForgotten = errors.New("the driver has lost its record of the snapshot")
+
 // Reholder is a Driver that keeps its record of the holds in the source's directory,
-// and can rebuild it from a destination's catalog.
+// and can rebuild it from the catalog. The source gives it again each snapshot that it
+// needs, and that Held lacks or lists with ErrForgotten.
 type Reholder interface {
 	// Recognizes reports whether the driver once gave that UUID to a snapshot that
 	// still seems to be there.
 	Recognizes(id uuid.UUID) bool
-	// Rehold holds that snapshot again, with the file ids in its listing. It answers
-	// ErrGone unless the snapshot is just as it was. Calls overlap no Take.
+	// Rehold holds that snapshot again, with the file ids in its listing. It answers ErrGone
+	// if the snapshot was deleted or changed. After any other error, the source calls again
+	// every few seconds. Calls overlap no Take, and one comes before the first.
 	Rehold(ctx context.Context, snapshot Snapshot, listing Listing) error
+}
+
+// Sweeper is a Reholder whose forgotten holds cost the site something.
+type Sweeper interface {
+	// ReleaseStrays ends whatever holds an earlier run may have had, other than those that Held
+	// lists. It comes after a loss of state, once all that any destination needs is held again.
+	// Calls overlap no Take.
+	ReleaseStrays(ctx context.Context) error
+}
+
+// Auditor is a Driver whose Scan answers from a record of its own.
+type Auditor interface {
+	// Audit compares that record with the file system, and describes the first difference, if any.
+	Audit(ctx context.Context, id uuid.UUID) (difference string, err error)
 }
 
 // Problem is something that stops snapshots or fails reads, until it is mended.

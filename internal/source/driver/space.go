@@ -2,6 +2,7 @@ package driver
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
@@ -18,7 +19,7 @@ func SpaceOf(path string) (Space, error) {
 }
 
 // Only returns the figures for the snapshots that stay. Held becomes the least
-// that they can cost, since they may share data with the others.
+// that they can cost, since they may share data with the others. A quota gains the rest as free space.
 func (s Space) Only(staying map[uuid.UUID]bool) Space {
 	all := s.Snapshots
 	s.Snapshots = map[uuid.UUID]SnapshotSpace{}
@@ -28,6 +29,11 @@ func (s Space) Only(staying map[uuid.UUID]bool) Space {
 		} else {
 			s.Held = max(s.Held-cost.Referenced, 0)
 		}
+	}
+	s.Quotas = slices.Clone(s.Quotas)
+	for i, q := range s.Quotas {
+		s.Quotas[i].Space = q.Only(staying)
+		s.Quotas[i].Free += q.Held - s.Quotas[i].Held
 	}
 	return s
 }

@@ -17,12 +17,14 @@ func ReadXattrs(path string) ([]tree.Xattr, error) {
 	return readXattrs(path, unix.Llistxattr, unix.Lgetxattr)
 }
 
-// ReadXattrsOf is ReadXattrs for an open file, which may have O_PATH.
+// ReadXattrsOf is ReadXattrs for an open file of a local snapshot, which may have O_PATH. A value that is
+// damaged there, or that the file system lists and then can't find, will stay so, and is omitted.
 func ReadXattrsOf(fd int) ([]tree.Xattr, error) {
-	return readXattrs("/proc/self/fd/"+strconv.Itoa(fd), unix.Listxattr, unix.Getxattr)
+	return readXattrs("/proc/self/fd/"+strconv.Itoa(fd), unix.Listxattr, unix.Getxattr, unix.EIO, unix.ENODATA, unix.ERANGE)
 }
 
-func readXattrs(path string, listNames func(string, []byte) (int, error), get func(string, string, []byte) (int, error)) ([]tree.Xattr, error) {
+// readXattrs omits the values that give one of the lasting errors, unless they decide permissions.
+func readXattrs(path string, listNames func(string, []byte) (int, error), get func(string, string, []byte) (int, error), lasting ...error) ([]tree.Xattr, error) {
 	var set tree.XattrSet
 	list, err := ReadSized(func(b []byte) (int, error) { return listNames(path, b) })
 	names := strings.FieldsFunc(list, func(c rune) bool { return c == 0 })
@@ -36,6 +38,9 @@ func readXattrs(path string, listNames func(string, []byte) (int, error), get fu
 		return nil, err
 	}
 	guessed := err != nil
+	// E2BIG is for a value of over 64 KiB. EINVAL is OpenZFS 2.3's answer for a name such as
+	// user.user.comment, which 2.1 let users set.
+	lasting = append(lasting, unix.E2BIG, unix.EINVAL)
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		if !set.Wants(name) {
 			continue
@@ -45,7 +50,7 @@ func readXattrs(path string, listNames func(string, []byte) (int, error), get fu
 		case err == nil:
 			set.Add(tree.Xattr{Name: name, Value: value})
 		case guessed && (errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP)):
-		case errors.Is(err, unix.E2BIG) && !slices.Contains(tree.AccessXattrs, name): // a value of over 64 KiB
+		case slices.Contains(lasting, err) && !slices.Contains(tree.AccessXattrs, name):
 			set.Omit()
 		case errors.Is(err, unix.EIO) && strings.HasPrefix(name, "system.posix_acl_"):
 			// ZFS with xattr=dir empties an ACL before it writes it, and a snapshot can come between.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -50,7 +51,7 @@ func (fs *files) read(ctx context.Context, id block.ID, p []byte) error {
 		f.once.Do(func() { f.reader, f.err = fs.open(ctx, id.Stub) })
 		err := f.err
 		if err == nil {
-			err = readFull(f.reader, p, id.Offset())
+			err = readBlock(f.reader, id, p)
 		}
 		if err != nil {
 			fs.forget(id.Stub, f)
@@ -60,16 +61,24 @@ func (fs *files) read(ctx context.Context, id block.ID, p []byte) error {
 		case err == nil || f.err != nil || !released && tries > 1:
 			return err
 		case tries == maxReopens:
-			return errors.New("the file opens, but its snapshot is gone at every read")
+			return fmt.Errorf("%w: it opens, but differs from its snapshot at every read", driver.ErrUnreadable)
 		}
 	}
+}
+
+func readBlock(reader driver.Reader, id block.ID, p []byte) error {
+	if id.IsMap() {
+		block.Bitmap(p).Draw(id, func(offset int64) tree.Range { return driver.Data(reader, offset) })
+		p = make([]byte, 1) // Reading checks that the file is still the snapshot's.
+	}
+	return readFull(reader, p, id.Offset())
 }
 
 func readFull(reader driver.Reader, p []byte, offset int64) error {
 	n, err := reader.ReadAt(p, offset)
 	switch {
 	case n < len(p):
-		return cmp.Or(err, io.ErrUnexpectedEOF)
+		return cmp.Or(err, fmt.Errorf("%w: it ends early", driver.ErrUnreadable))
 	case errors.Is(err, io.EOF):
 		return nil
 	}

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
@@ -67,6 +68,8 @@ type request struct {
 	since time.Time // queued, and then started
 	item  fair.Item[*request]
 
+	postponed *list.Element // while it is in that list, and not in the queue
+
 	granted chan struct{} // for the tree; the rest is for a block
 
 	session *session
@@ -76,6 +79,9 @@ type request struct {
 	job     *account
 	owner   owner
 	urgent  bool // it ranks above streams, on its owner's allowance
+	// places lists this and the requests that hold the same ticket's place in other users' queues.
+	// The first to be served ends them all.
+	places *[]*request
 }
 
 func (r *request) express() bool {
@@ -150,14 +156,31 @@ func (s *Server) reweighLocked() {
 }
 
 func (s *Server) enqueueBlockLocked(r *request, class pb.Class, o owner, now time.Time) {
+	s.placeLocked(r, class, o, now)
+	r.session.requests[r.ticket] = r
+	if r.share() == shareStream {
+		s.streamed[streamKey{r.owner, r.id}] = r
+	}
+}
+
+// alsoLocked gives a block that several users wait for a place in one more queue, so that none
+// of them waits behind another's backlog.
+func (s *Server) alsoLocked(r *request, class pb.Class, o owner, now time.Time) {
+	if r.places == nil {
+		r.places = &[]*request{r}
+	}
+	if r.postponed == nil && len(*r.places) <= pb.MaxAlso && s.queued < maxQueued/2 {
+		other := &request{session: r.session, ticket: r.ticket, id: r.id, digest: r.digest, cost: r.cost, places: r.places}
+		*r.places = append(*r.places, other)
+		s.placeLocked(other, class, o, now)
+	}
+}
+
+func (s *Server) placeLocked(r *request, class pb.Class, o owner, now time.Time) {
 	r.class, r.owner, r.job = class, o, s.ledger.job(o)
 	r.urgent = class > pb.Class_CLASS_AHEAD && s.allowances.take(o, class, r.cost)
 	s.enqueueLocked(r, s.jobFlowLocked(r.share(), o).Child(part{r.session, class, r.id.Offset() < fileHead}, 1), now)
-	r.session.requests[r.ticket] = r
 	s.queued++
-	if class == pb.Class_CLASS_AHEAD {
-		s.streamed[streamKey{r.owner, r.id}] = r
-	}
 }
 
 // streamKey has the job, since a restarted store may ask for one job what its stand-in has asked for another.
@@ -170,7 +193,7 @@ type streamKey struct {
 // queued. Requests come through many stores in no order, and on a full link a reader would
 // otherwise wait for much of its read-ahead before the block that it needs.
 func (s *Server) earliestLocked(r *request, now time.Time) *request {
-	if r.class != pb.Class_CLASS_AHEAD || now.Sub(r.since) < sortAfter {
+	if r.share() != shareStream || now.Sub(r.since) < sortAfter {
 		return r
 	}
 	for id, last := r.id, r.id.Index; id.Index > 0 && last-id.Index < runGap; {
@@ -199,7 +222,19 @@ func (s *Server) withdrawLocked(r *request) {
 }
 
 func (s *Server) dequeueLocked(r *request) {
-	r.item.Remove()
+	if places := r.places; places != nil {
+		for _, other := range *places {
+			if other.places = nil; other != r {
+				s.withdrawLocked(other)
+			}
+		}
+	}
+	if r.postponed != nil {
+		s.postponed.Remove(r.postponed)
+		r.postponed = nil
+	} else {
+		r.item.Remove()
+	}
 	s.ledger.queue(r, -1)
 	if r.session != nil {
 		delete(r.session.requests, r.ticket)

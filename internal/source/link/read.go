@@ -42,15 +42,15 @@ func (s *Server) read(r *request) reply {
 		defer pool.Put(scratch)
 		frame := block.Seal((*scratch)[:0], r.id, data, block.EffortFor(r.id, waited, r.session.busy.Load()))
 		return reply{ticket: r.ticket, frame: mem.Copy(frame, pool)}
-	case errors.Is(err, driver.ErrGone):
+	case errors.Is(err, driver.ErrGone) && s.InStep(r.session.destination):
+		return reply{ticket: r.ticket, err: err}
+	case errors.Is(err, driver.ErrUnreadable):
+		readErrors.Inc()
+		readWarnings.Do(func() {
+			slog.Error("can't read a block for a job; check the source's disk", "block", r.id, "error", err)
+		})
 		return reply{ticket: r.ticket, err: err}
 	default:
-		if s.ctx.Err() == nil {
-			readErrors.Inc()
-			readWarnings.Do(func() {
-				slog.Error("can't read a block for a job; check the source's disk", "block", r.id, "error", err)
-			})
-		}
-		return reply{ticket: r.ticket, err: err}
+		return reply{ticket: r.ticket, err: errDoubt}
 	}
 }

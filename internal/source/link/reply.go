@@ -27,7 +27,9 @@ type reply struct {
 
 // size counts an error as a header, so that a flood of them also fills the window.
 func (r reply) size() int64 {
-	if r.err != nil {
+	if errors.Is(r.err, errDoubt) {
+		return 0 // Nothing is sent.
+	} else if r.err != nil {
 		return block.HeaderSize
 	}
 	return int64(r.frame.Len())

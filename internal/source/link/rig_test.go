@@ -3,11 +3,11 @@ package link
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -40,6 +40,7 @@ const (
 	gone
 	unreadable
 	short
+	doubtful
 )
 
 var corpus = sync.OnceValue(func() (c [2][]byte) {
@@ -81,6 +82,9 @@ type disk struct {
 	latency            time.Duration
 	opened, open, read atomic.Int64
 	releases           atomic.Int64 // each spoils the files then open
+	mended             atomic.Bool  // doubtful files open
+	doubts             atomic.Int64
+	stranger           atomic.Bool // the source doesn't know the destination's needs
 }
 
 type diskFile struct {
@@ -92,6 +96,10 @@ type diskFile struct {
 func (d *disk) Open(_ context.Context, stub tree.Stub) (driver.Reader, error) {
 	if stub.Version.Number == gone {
 		return nil, fmt.Errorf("inode %d: %w", stub.Ino, driver.ErrGone)
+	}
+	if stub.Version.Number == doubtful && !d.mended.Load() {
+		d.doubts.Add(1)
+		return nil, syscall.EMFILE
 	}
 	d.opened.Add(1)
 	d.open.Add(1)
@@ -105,7 +113,7 @@ func (f diskFile) ReadAt(p []byte, offset int64) (int, error) {
 	case f.release != f.releases.Load():
 		return 0, driver.ErrGone
 	case f.stub.Version.Number == unreadable:
-		return 0, errors.New("input/output error")
+		return 0, driver.ErrUnreadable
 	case f.stub.Version.Number == short:
 		return len(p) - 1, nil
 	}
@@ -139,6 +147,10 @@ func (r *rig) start() {
 	listener, err := wire.Listen("listen", r.address)
 	require.NoError(r, err)
 	r.address, r.server = listener.Addr().String(), NewServer(r.Open, 0, 0)
+	r.server.InStep = func(destination string) bool {
+		r.doubts.Add(1)
+		return destination == "kestrel" && !r.stranger.Load()
+	}
 	server := r.site.Identity(pki.Source).NewServer()
 	r.server.Register(server)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -149,7 +161,7 @@ func (r *rig) start() {
 }
 
 func (r *rig) dial(address string, stores int) *storelink.Client {
-	c, err := storelink.Dial(r.site.Identity(pki.Store), address, stores)
+	c, err := storelink.Dial(r.site.Identity(pki.Store), address, "kestrel", stores)
 	require.NoError(r, err)
 	r.Cleanup(func() { _ = c.Close() })
 	return c

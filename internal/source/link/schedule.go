@@ -1,6 +1,7 @@
 package link
 
 import (
+	"errors"
 	"time"
 
 	"farsnap/internal/rpc/pb"
@@ -130,11 +131,16 @@ func (s *Server) settleLocked(r *request, answer reply) {
 	s.linkCap.spend(time.Now(), refund)
 	s.addLoadLocked(r.session, load{inFlight: refund, reading: -r.cost})
 	// An error that the server's own end caused is no answer.
-	if r.session.ctx.Err() == nil && s.ctx.Err() == nil {
-		if answer.err == nil {
-			s.ledger.sent(r, int64(r.id.Len()), answer.size())
-		}
-		r.session.chooseLane(r.express()).post(answer)
-		r.session.unpark()
+	if r.session.ctx.Err() != nil || s.ctx.Err() != nil {
+		return
 	}
+	if answer.err == nil {
+		s.ledger.sent(r, int64(r.id.Len()), answer.size())
+	}
+	if errors.Is(answer.err, errDoubt) {
+		s.postponeLocked(r, time.Now())
+	} else {
+		r.session.chooseLane(r.express()).post(answer)
+	}
+	r.session.unpark()
 }

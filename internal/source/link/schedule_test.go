@@ -320,3 +320,15 @@ func TestAQueuedStreamGoesInTheFilesOrder(t *testing.T) {
 	}
 	assert.Len(t, d.streamed, 9+10+2)
 }
+
+func TestReadsBeyondTheAllowanceGoInTheFilesOrderToo(t *testing.T) {
+	d := newDesk(t)
+	d.session.lanes = []*lane{{}}
+	d.allowances.users[""] = userAllowance
+	blocks := fileBlocks(noise, 1, 100<<20)
+	d.ask(ahead, "job", blocks[16:20])
+	d.ask(waited, "job", slices.Concat(blocks[8:16], blocks[:8]))
+	for _, turn := range []*request{d.session.requests[1], d.session.requests[5]} {
+		require.Equal(t, blocks[0], d.earliestLocked(turn, turn.since.Add(sortAfter)).id)
+	}
+}

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"container/list"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,10 @@ const (
 
 // Server is the source's end of the link.
 type Server struct {
+	// InStep reports whether the source knows what a destination needs. Only then can it tell that
+	// destination's stores that a block is gone. It may be replaced before the server is in use.
+	InStep func(destination string) bool
+
 	files       *files
 	cores       block.Cores
 	ctx         context.Context // ends with Run
@@ -39,7 +44,8 @@ type Server struct {
 	mu         sync.Mutex
 	sessions   map[uint64]*session
 	queue      *fair.Flow[*request]
-	queued     int                    // blocks in it
+	queued     int                    // blocks in it, or postponed
+	postponed  list.List              // oldest first
 	streamed   map[streamKey]*request // those of streams
 	weights    map[string]float64
 	allowances allowances
@@ -62,15 +68,16 @@ type service struct {
 }
 
 // NewServer returns a server that reads files through open, which gives
-// driver.ErrGone if no held snapshot has the stub. The rates are caps in bytes a
-// second on the link and on reads; zero is none.
+// driver.ErrGone if no held snapshot has the stub. After any error but that and
+// driver.ErrUnreadable, a read is tried again. The rates are caps in bytes a second
+// on the link and on reads; zero is none.
 func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), linkRate, readRate int64) *Server {
 	s := &Server{
 		files: newFiles(open), cores: block.NewCores(), idleReaders: make(chan *request), outcomes: make(chan outcome, 2*maxReads),
 		sessions: map[uint64]*session{}, weights: map[string]float64{}, streamed: map[streamKey]*request{},
 		queue: fair.New[*request](shareCredit, userCredit, jobCredit, partCredit), allowances: newAllowances(),
 		window: newWindow(linkSlack), linkCap: rateCap{rate: linkRate}, readCap: rateCap{rate: readRate},
-		ledger: newLedger(),
+		ledger: newLedger(), InStep: func(string) bool { return true },
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.capTimer = time.AfterFunc(time.Hour, func() {
@@ -97,6 +104,7 @@ func (s *Server) Run(ctx context.Context) {
 		case now := <-ticks:
 			s.mu.Lock()
 			s.checkLossLocked(now)
+			s.retryLocked(now)
 			for _, session := range s.sessions {
 				s.checkStallLocked(session, now)
 				session.usualInFlight += (session.inFlight - session.usualInFlight) / 4

@@ -33,6 +33,8 @@ type session struct {
 	id     uint64
 	ctx    context.Context
 	cancel context.CancelFunc
+	// destination is set before the first request, and needs no lock from then on.
+	destination string
 
 	requests map[uint64]*request // queued, by ticket
 	lanes    []*lane
@@ -124,6 +126,9 @@ func (s *Server) apply(se *session, batch *pb.LinkAsks) error {
 	}
 	defer s.dispatchLocked()
 	now := time.Now()
+	if se.destination == "" && batch.Destination != "" {
+		se.destination = batch.Destination
+	}
 	se.backlog = batch.Backlog
 	se.busy.Store(batch.Busy)
 	se.unpark()
@@ -145,7 +150,10 @@ func (s *Server) apply(se *session, batch *pb.LinkAsks) error {
 		o.user, o.job = pb.SplitAccount(pb.LinkName(ask.Account))
 		for i, ticket := range ask.Tickets {
 			r := se.requests[ticket]
-			if r != nil {
+			if r != nil && ask.Also {
+				s.alsoLocked(r, ask.Class, o, now)
+				continue
+			} else if r != nil {
 				s.withdrawLocked(r)
 			}
 			if len(ids) > 0 {

@@ -1,10 +1,6 @@
 package disk
 
-import (
-	"time"
-
-	"farsnap/internal/model/block"
-)
+import "farsnap/internal/model/block"
 
 // Use is what eviction knows of a block's readers.
 type Use struct {
@@ -18,7 +14,15 @@ func (d *Disk) Has(id block.ID) (Use, bool) {
 	return at.use, ok
 }
 
-// Get returns a checked frame. One that is damaged is dropped, and is missing.
+// Lacks reports whether the block is known not to be on the disk. Neither Has nor Lacks
+// holds of one that may be kept in a file which can't be read just now.
+func (d *Disk) Lacks(id block.ID) bool {
+	_, has := d.Has(id)
+	return !has && (d.unread() == nil || !d.kept(id))
+}
+
+// Get returns a checked frame. One that is damaged is dropped. One that only can't be read
+// stays listed, until it can or a Put replaces it.
 func (d *Disk) Get(id block.ID) (block.Frame, Use, bool) { return d.GetInto(nil, id) }
 
 // GetInto is Get, with the frame in buf if that has room.
@@ -32,9 +36,8 @@ func (d *Disk) GetInto(buf []byte, id block.ID) (block.Frame, Use, bool) {
 		if err == nil {
 			return frame, at.use, true
 		}
-		if transient(err) {
-			d.failure.Store(&err)
-			time.Sleep(pollInterval) // The block is still listed, so the caller will be back.
+		if !d.proves(err) {
+			d.noteUnreadable(seg, id, err)
 			return nil, Use{}, false
 		}
 		// If the entry has changed, eviction got there first, and may have moved it.
@@ -76,13 +79,18 @@ func (d *Disk) Remove(ids []block.ID) (removed []block.ID) {
 
 // Walk gives fn the IDs of all blocks in order, a page at a time, until it
 // fails. Blocks that come or go meanwhile may be left out.
-func (d *Disk) Walk(fn func([]block.ID) error) error {
+func (d *Disk) Walk(fn func([]block.ID) error) error { return d.walk(blockPrefix, fn) }
+
+// WalkKept is Walk for the labelled blocks, present or not.
+func (d *Disk) WalkKept(fn func([]block.ID) error) error { return d.walk(claimPrefix, fn) }
+
+func (d *Disk) walk(prefix byte, fn func([]block.ID) error) error {
 	const pageSize = 4096
-	for from := []byte{blockPrefix}; ; {
+	for from := []byte{prefix}; ; {
 		var page []block.ID
 		err := d.view(func(x *index) error {
-			return x.scan(from, []byte{blockPrefix + 1}, func(key, _ []byte) bool {
-				if id, err := block.ParseID(key[1:]); err == nil {
+			return x.scan(from, []byte{prefix + 1}, func(key, _ []byte) bool {
+				if id, err := block.ParseID(key[1:]); err == nil && (len(page) == 0 || id != page[len(page)-1]) {
 					page = append(page, id)
 				}
 				return len(page) < pageSize
@@ -91,7 +99,9 @@ func (d *Disk) Walk(fn func([]block.ID) error) error {
 		if err != nil || len(page) == 0 {
 			return err
 		}
-		from = append(blockKey(page[len(page)-1]), 0)
+		last := page[len(page)-1]
+		last.Index++
+		from = last.Append([]byte{prefix})
 		if err := fn(page); err != nil {
 			return err
 		}
@@ -109,7 +119,7 @@ func (d *Disk) locate(id block.ID) (at location, seg *segment, ok bool) {
 		}
 		// If the segment has just gone, the block may have been moved out of it.
 		if seg = d.space.segment(at.salt); seg != nil {
-			return at, seg, true
+			return at, seg, seg.sizeAtOpen == nil || int64(at.offset)+int64(at.length) <= *seg.sizeAtOpen
 		}
 	}
 }

@@ -17,27 +17,32 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/model/block"
 )
 
 const (
 	// formatFile is empty: its name carries the version.
-	// Format 1 is the same, but for labels that name a user.
-	formatFile, oldFormatFile = formatPrefix + "2", formatPrefix + "1"
-	formatPrefix              = "format-"
+	formatFile   = formatPrefix + "3"
+	formatPrefix = "format-"
 
-	// MinCapacity leaves room for a few frames in each open segment.
-	MinCapacity = 8 << 20
+	// MinCapacity is the least that Open takes.
+	MinCapacity = config.MinCapacity
 
 	// maxReads bounds the threads that wait on the disk.
 	maxReads = 128
 )
+
+// oldFormatFiles name formats that are a part of this one. Labels got their user in 2,
+// and their move in 3, which also has maps among its blocks.
+var oldFormatFiles = []string{formatPrefix + "1", formatPrefix + "2"}
 
 // ErrClosed is the result of a write that Close overtook.
 var ErrClosed = errors.New("the store is shutting down")
@@ -56,7 +61,7 @@ type Disk struct {
 	dir   string
 	opts  Options
 	lock  io.Closer
-	reads chan struct{}
+	reads reads
 
 	indexMu sync.RWMutex // held for writing only to replace the index
 	index   *index
@@ -75,6 +80,7 @@ type Disk struct {
 	damaged, doubts atomic.Int64
 	homeless        atomic.Pointer[error] // why the index is in memory, if it is
 	failure         atomic.Pointer[error] // of the last write, if it failed
+	unreadable      atomic.Pointer[unreadable]
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -86,7 +92,8 @@ func Open(dir string, opts Options) (*Disk, error) {
 	if opts.Capacity < MinCapacity {
 		return nil, fmt.Errorf("node.store.capacity is %d bytes; set it to 8 MiB or more", opts.Capacity)
 	}
-	d := &Disk{dir: dir, opts: opts, reads: make(chan struct{}, maxReads)}
+	d := &Disk{dir: dir, opts: opts}
+	d.reads.init()
 	if err := d.claimDir(); err != nil {
 		return nil, err
 	}
@@ -97,6 +104,8 @@ func Open(dir string, opts Options) (*Disk, error) {
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.startWriters()
 	d.running.Go(d.maintain)
+	d.running.Go(d.watchReads)
+	d.running.Go(d.retryReads)
 	return d, nil
 }
 
@@ -107,7 +116,7 @@ func CheckFormat(fs vfs.FS, dir string) error {
 		return fmt.Errorf("node.dir: %w", err)
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, formatPrefix) && name != formatFile && name != oldFormatFile {
+		if strings.HasPrefix(name, formatPrefix) && name != formatFile && !slices.Contains(oldFormatFiles, name) {
 			return fmt.Errorf("%s is in %q, and this release reads up to %q; run the release that wrote it", dir, name, formatFile)
 		}
 	}
@@ -127,7 +136,9 @@ func (d *Disk) claimDir() (err error) {
 		return fmt.Errorf("lock %s: %w; give each node a node.dir of its own", d.dir, err)
 	}
 	if _, err := fs.Stat(d.path(formatFile)); err != nil {
-		if err = fs.Rename(d.path(oldFormatFile), d.path(formatFile)); err != nil {
+		if slices.ContainsFunc(oldFormatFiles, func(old string) bool { return fs.Rename(d.path(old), d.path(formatFile)) == nil }) {
+			err = nil
+		} else {
 			err = d.writeFile(formatFile, nil)
 		}
 		if err := errors.Join(err, d.syncDir(d.dir), d.syncDir(fs.PathDir(d.dir))); err != nil {
@@ -156,18 +167,25 @@ func (d *Disk) Close() error {
 // Stats describe a Disk. Sizes are in bytes.
 type Stats struct {
 	Used, Kept, KeptLimit int64
+	Usable                int64 // the capacity, or less if the file system has less room
 	Evicted               int64 // since Open
 	Damaged               int64 // frames, labels and indexes found damaged since Open
 	Doubts                int64 // rises whenever a kept frame may have been lost
 	Failure               error // why the disk can't be written, if it can't
+	ReadFailure           error // why some of it can't be read
 }
 
 // Stats returns the present figures.
 func (d *Disk) Stats() Stats {
-	s := Stats{Kept: d.claims.bytes.Load(), KeptLimit: d.keptLimit(), Damaged: d.damaged.Load(), Doubts: d.doubts.Load()}
+	s := Stats{Kept: d.claims.charged(), KeptLimit: d.keptLimit(), Damaged: d.damaged.Load(), Doubts: d.doubts.Load()}
 	s.Used, s.Evicted = d.space.figures()
+	s.Usable = d.space.usable()
 	if err := cmp.Or(d.failure.Load(), d.homeless.Load()); err != nil {
 		s.Failure = *err
+	}
+	s.ReadFailure = cmp.Or(d.stuckRead(), d.unread())
+	if u := d.unreadable.Load(); u != nil {
+		s.ReadFailure = cmp.Or(s.ReadFailure, u.err)
 	}
 	return s
 }

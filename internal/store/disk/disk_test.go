@@ -74,7 +74,7 @@ func present(t require.TestingT, d *Disk, ids []block.ID) (n int) {
 }
 
 func mustLabel(t require.TestingT, d *Disk, claim Claim, ids []block.ID) {
-	missing, err := d.Label(claim, ids)
+	missing, err := d.Label(claim, ids, Terms{PastUserShare: true})
 	require.NoError(t, err)
 	require.Empty(t, missing)
 }
@@ -105,7 +105,7 @@ func TestConfirmedWritesSurvivePowerLoss(t *testing.T) {
 			case 1:
 				require.NoError(t, put(d, Bulk, ids))
 				c := claim.Draw(t, "claim")
-				if missing, err := d.Label(c, ids); err == nil {
+				if missing, err := d.Label(c, ids, Terms{PastUserShare: true}); err == nil {
 					claims[c] = append(claims[c], slices.DeleteFunc(ids, func(id block.ID) bool { return slices.Contains(missing, id) })...)
 				}
 			case 2:
@@ -205,7 +205,9 @@ func TestFrameInsideAFileIsNotRecovered(t *testing.T) {
 	outer := block.Seal(nil, fresh(1, len(forged))[0], forged, block.Plain)
 	outer[0]++
 	segment := slices.Concat([]byte{0, 0, 0, 0, 0, 0, 0, 9}, outer)
-	assert.Empty(t, scanRecords(bytes.NewReader(segment), int64(len(segment)), 9))
+	rows, err := scanRecords(bytes.NewReader(segment), int64(len(segment)), 9)
+	require.NoError(t, err)
+	assert.Empty(t, rows)
 }
 
 func TestLabelsAndIndexRestoreEachOther(t *testing.T) {
@@ -227,7 +229,7 @@ func TestLabelsAndIndexRestoreEachOther(t *testing.T) {
 		assert.Equal(t, keptBytes, d.Stats().Kept)
 	}
 	require.NoError(t, d.Release("pin"))
-	assert.Zero(t, present(t, d, ids))
+	assert.Len(t, d.Remove(ids), len(ids), "they stay, as hydrated blocks")
 	assert.Zero(t, d.Stats().Kept)
 	require.NoError(t, d.Close())
 }
@@ -367,9 +369,9 @@ func TestUnknownFormatAndSecondProcessAreRefused(t *testing.T) {
 	require.NoError(t, d.Close())
 
 	dir = t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "format-3"), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "format-4"), nil, 0o600))
 	_, err = Open(dir, opts)
-	require.ErrorContains(t, err, `"format-3"`)
+	require.ErrorContains(t, err, `"format-4"`)
 	assert.Len(t, glob(t, dir, "*"), 1)
 }
 
@@ -382,7 +384,8 @@ func FuzzSegment(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		rows, _ := readTable(bytes.NewReader(data), int64(len(data)), salt)
 		require.LessOrEqual(t, len(rows)*rowSize, len(data))
-		for _, r := range scanRecords(bytes.NewReader(data), int64(len(data)), salt) {
+		rows, _ = scanRecords(bytes.NewReader(data), int64(len(data)), salt)
+		for _, r := range rows {
 			frame, _, err := block.Parse(data[r.offset:][:r.length])
 			require.NoError(t, err)
 			require.Equal(t, r.id, frame.ID())

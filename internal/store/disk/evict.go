@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"time"
 
 	"farsnap/internal/model/block"
 )
@@ -29,6 +30,10 @@ func (d *Disk) evictNext() {
 		_, before := d.space.figures()
 		if err = d.empty(seg, pressed); err == nil {
 			d.space.poke()
+		} else if errors.Is(err, errUnreadable) {
+			d.space.postpone(seg)
+			d.space.poke()
+			err = nil
 		} else {
 			d.space.requeue(seg, from)
 		}
@@ -59,11 +64,15 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 	if d.space.segment(seg.salt) == nil {
 		return nil
 	}
-	rows, scanned, err := d.rows(seg)
-	if transient(err) {
+	if err := d.LabelsUnread(); err != nil {
 		return err
-	} else if err != nil {
-		d.noteDamage(seg.name(), err)
+	}
+	rows, scanned, unread := d.rows(seg)
+	if transient(unread) {
+		return unread
+	} else if unread != nil && d.proves(unread) {
+		d.noteDamage(seg.name(), unread)
+		unread = nil
 	}
 	generation := d.generation()
 	from, size := d.space.describe(seg)
@@ -77,8 +86,11 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 			return nil
 		}
 	}
-	if err := d.move(residents); err != nil {
+	if err := d.move(residents, pressed); err != nil {
 		return err
+	}
+	if unread != nil && (!pressed || d.mayHaveKept(seg)) {
+		return errUnreadable
 	}
 	if d.generation() != generation {
 		return nil // The answers of a broken index prove nothing. Look again.
@@ -115,8 +127,10 @@ func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residen
 			to = protected
 		case spared[at.use.Job]:
 			to = probation
-		case pressed || from == kept:
+		case pressed:
 			to = pools
+		case from == kept:
+			to = probation
 		}
 		residents = append(residents, resident{r.id, at, to})
 		bytes[to] += int64(at.length)
@@ -140,7 +154,7 @@ func (d *Disk) unshare(residents []resident) {
 	}
 }
 
-func (d *Disk) move(residents []resident) error {
+func (d *Disk) move(residents []resident, pressed bool) (stays error) {
 	var movers [pools]mover
 	for _, r := range residents {
 		if r.to == pools {
@@ -149,8 +163,8 @@ func (d *Disk) move(residents []resident) error {
 			if err := movers[r.to].add(d.carry[r.to], write{frame: frame, use: Use{Job: r.at.use.Job}}); err != nil {
 				return err
 			}
-		} else if _, listed := d.Has(r.id); listed {
-			return errors.New("a frame that has to stay can't be read just now")
+		} else if _, listed := d.Has(r.id); listed && (r.to == kept || !pressed) {
+			stays = errUnreadable
 		}
 	}
 	for to := range movers {
@@ -158,7 +172,7 @@ func (d *Disk) move(residents []resident) error {
 			return err
 		}
 	}
-	return nil
+	return stays
 }
 
 // generation identifies the index in use. It replaces a broken one first.
@@ -233,8 +247,15 @@ func (s *space) victim(keptBytes int64, spare bool) (seg *segment, pressed bool)
 }
 
 func (s *space) firstLocked(match func(*segment) bool) *segment {
-	if i := slices.IndexFunc(s.segments, match); i >= 0 {
+	now := time.Now()
+	if i := slices.IndexFunc(s.segments, func(seg *segment) bool { return match(seg) && now.After(seg.retryAt) }); i >= 0 {
 		return s.segments[i]
 	}
 	return nil
+}
+
+func (s *space) postpone(seg *segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seg.retryAt = time.Now().Add(longestRetry)
 }

@@ -21,7 +21,10 @@ func TestFrozen(t *testing.T) {
 		if strings.HasSuffix(t.Name(), "/1.zip") {
 			return "pin-a\npin-b"
 		}
-		return "pin-a\npin-b\nuid:1001"
+		if strings.HasSuffix(t.Name(), "/2.zip") {
+			return "pin-a\npin-b\nuid:1001"
+		}
+		return "move:7\npin-a\npin-b\nuid:1001"
 	}
 	stub := tree.Stub{Ino: 7, Version: tree.Version{Number: 3, Tag: 1<<63 + 5}, Size: 2*block.Size + 5}
 	ids := []block.ID{{Stub: stub}, {Stub: stub, Index: 1}, {Stub: stub, Index: 2}}
@@ -31,9 +34,13 @@ func TestFrozen(t *testing.T) {
 		if err != nil {
 			return err
 		}
+		var keptBytes int64
 		for i, id := range ids {
 			frame, use, ok := d.Get(id)
 			require.True(t, ok)
+			if i < 2 {
+				keptBytes += keptCost(uint32(len(frame)))
+			}
 			contents, err := frame.Contents(nil)
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(data[i], contents))
@@ -42,6 +49,7 @@ func TestFrozen(t *testing.T) {
 		require.Equal(t, map[Claim]int{claimOf(t): 1}, d.Claims())
 		require.Empty(t, d.Remove(ids[:2]))
 		require.Zero(t, d.Stats().Damaged)
+		require.Equal(t, keptBytes, d.claims.bytes.Load())
 		return d.Close()
 	}
 	frozen.Format{
@@ -69,7 +77,7 @@ func TestFrozen(t *testing.T) {
 			return nil
 		},
 		Supersede: func(t *testing.T, dir string) {
-			require.NoError(t, os.Rename(filepath.Join(dir, formatFile), filepath.Join(dir, formatPrefix+"3")))
+			require.NoError(t, os.Rename(filepath.Join(dir, formatFile), filepath.Join(dir, formatPrefix+"4")))
 		},
 	}.Test(t)
 }

@@ -54,7 +54,7 @@ func (d *Disk) holdings(x *index, inodes []tree.Ino, from []byte) (page []block.
 			}
 			// After a crash the index may still point into segments that have gone.
 			id, err := block.ParseID(it.Key()[1:])
-			if at := it.Value(); err == nil && len(at) == locationSize && d.space.segment(binary.BigEndian.Uint64(at)) != nil {
+			if at := it.Value(); err == nil && !id.IsMap() && len(at) == locationSize && d.space.segment(binary.BigEndian.Uint64(at)) != nil {
 				page = append(page, id)
 			}
 		}

@@ -1,16 +1,16 @@
 package disk
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"farsnap/internal/base/pebbledb"
 	"farsnap/internal/model/block"
 )
 
@@ -20,7 +20,8 @@ import (
 const (
 	blockPrefix     = 'b' // ID -> location
 	claimPrefix     = 'c' // ID, claim -> nothing
-	keptBytesKey    = 'k' // -> the size of all labelled frames
+	keptBytesKey    = 't' // -> the size of all labelled frames
+	oldKeptBytesKey = 'k' // present until the totals of an earlier release have been made again
 	labelPrefix     = 'l' // name -> a copy of the label file
 	userBytesPrefix = 'u' // user -> the size of the frames that they have labelled
 	segmentPrefix   = 's' // salt -> segmentState; present once all rows are indexed
@@ -85,24 +86,20 @@ func segmentKey(salt uint64) []byte {
 // index is a Pebble database whose first error sticks. Its methods then give
 // empty answers, so whoever acts on an absence must look at err.
 type index struct {
-	db     *pebble.DB
+	db     *pebbledb.DB
 	broken atomic.Pointer[error]
 }
 
 func openIndex(fs vfs.FS, dir string) (*index, error) {
 	x := &index{}
 	opts := &pebble.Options{
-		FS: fs, Logger: x, DisableWAL: true, CacheSize: indexCacheSize, FormatMajorVersion: pebble.FormatValueSeparation,
+		FS: fs, CacheSize: indexCacheSize, FormatMajorVersion: pebble.FormatValueSeparation,
 		MemTableSize: memTableSize, MemTableStopWritesThreshold: 16, L0StopWritesThreshold: 1000,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
-		EventListener: &pebble.EventListener{
-			BackgroundError: x.fail,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { x.fail(info.Details) },
-		},
 	}
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	var err error
-	if x.db, err = pebble.Open(dir, opts); err != nil {
+	if x.db, err = pebbledb.Open("the store's index", dir, opts, x.fail); err != nil {
 		return nil, err
 	}
 	return x, nil
@@ -110,14 +107,8 @@ func openIndex(fs vfs.FS, dir string) (*index, error) {
 
 // close saves what it can. The next Open makes up for the rest.
 func (x *index) close() error {
-	if flushed, err := x.db.AsyncFlush(); err == nil {
-		for waiting := true; waiting && x.err() == nil; {
-			select {
-			case <-flushed:
-				waiting = false
-			case <-time.After(pollInterval):
-			}
-		}
+	if x.err() == nil {
+		x.fail(x.db.Save(context.Background()))
 	}
 	if err := x.db.Close(); x.err() == nil {
 		return err
@@ -137,13 +128,6 @@ func (x *index) err() error {
 	}
 	return nil
 }
-
-func (x *index) Infof(string, ...any)  {}
-func (x *index) Errorf(string, ...any) {}
-
-// Fatalf returns, and Pebble then fails the operation. A failed write of its
-// manifest costs a rebuild, not the process.
-func (x *index) Fatalf(format string, args ...any) { x.fail(fmt.Errorf(format, args...)) }
 
 // get calls fn with the key's value, if it has one.
 func (x *index) get(key []byte, fn func([]byte)) {

@@ -15,11 +15,14 @@ import (
 )
 
 const (
-	// keptPercent is the share of the capacity that labelled frames may fill.
+	// keptPercent is the share of the capacity that labels and their frames may fill.
 	keptPercent = 40
 	// userPercent is how much one user may take of the part of that which other users
 	// have left. So there is always room for the next.
 	userPercent = 75
+	// labelFactor is how often a label's bytes are on the disk: in its file, in its copy in
+	// the index, and as keys.
+	labelFactor = 3
 )
 
 var (
@@ -33,9 +36,28 @@ var (
 type claims struct {
 	bytes     atomic.Int64 // of labelled frames
 	fileBytes atomic.Int64
+	unread    atomic.Pointer[error] // why some labels may not be in the index
 
-	mu    sync.Mutex
-	files map[Claim][]string
+	mu            sync.Mutex
+	files         map[Claim][]string
+	userFileBytes map[string]int64 // by userKey
+}
+
+// charged is what counts against the share.
+func (c *claims) charged() int64 { return c.bytes.Load() + labelFactor*c.fileBytes.Load() }
+
+func (c *claims) fileBytesOf(claim Claim) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.userFileBytes[string(userKey(claim.hash()))]
+}
+
+func (c *claims) countLocked(claim Claim, size int) {
+	c.fileBytes.Add(int64(size))
+	user := string(userKey(claim.hash()))
+	if c.userFileBytes[user] += int64(size); c.userFileBytes[user] == 0 {
+		delete(c.userFileBytes, user)
+	}
 }
 
 func (c *claims) add(claim Claim, name string, size int) {
@@ -43,13 +65,16 @@ func (c *claims) add(claim Claim, name string, size int) {
 	defer c.mu.Unlock()
 	if !slices.Contains(c.files[claim], name) {
 		c.files[claim] = append(c.files[claim], name)
-		c.fileBytes.Add(int64(size))
+		c.countLocked(claim, size)
 	}
 }
 
-func (c *claims) remove(claim Claim, name string) {
+func (c *claims) remove(claim Claim, name string, size int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if slices.Contains(c.files[claim], name) {
+		c.countLocked(claim, -size)
+	}
 	if c.files[claim] = slices.DeleteFunc(c.files[claim], func(o string) bool { return o == name }); len(c.files[claim]) == 0 {
 		delete(c.files, claim)
 	}
@@ -71,44 +96,63 @@ func (d *Disk) kept(id block.ID) (kept bool) {
 		}
 		return nil
 	})
-	return kept || err != nil
+	return kept || err != nil || d.claims.unread.Load() != nil
+}
+
+// Terms say how strict Label is.
+type Terms struct {
+	// PastUserShare is for another copy of what is kept already.
+	PastUserShare bool
+	// Trusting reads no frame that has this claim's label already.
+	Trusting bool
 }
 
 // Label durably marks blocks as kept for a claim, after checking their frames.
-// It returns those that it doesn't have.
-func (d *Disk) Label(claim Claim, ids []block.ID) (missing []block.ID, err error) {
-	return d.label(claim, ids, 100)
-}
-
-// LabelWithinShare is Label that also holds the claim's user to their share.
-func (d *Disk) LabelWithinShare(claim Claim, ids []block.ID) (missing []block.ID, err error) {
-	return d.label(claim, ids, userPercent)
-}
-
-func (d *Disk) label(claim Claim, ids []block.ID, percent int64) (missing []block.ID, err error) {
-	d.keepMu.Lock()
-	defer d.keepMu.Unlock()
-	l, hash, added, seen := &label{claim: claim}, claim.hash(), int64(0), map[block.ID]bool{}
+// It returns those that it doesn't have, or can't read.
+func (d *Disk) Label(claim Claim, ids []block.ID, terms Terms) (missing []block.ID, err error) {
+	// The frames are read before the lock is taken, since eviction needs it.
+	hash, seen := claim.hash(), map[block.ID]bool{}
+	var sound []block.ID
+	buf := make([]byte, block.MaxFrameSize)
 	for _, id := range ids {
 		if seen[id] {
 			continue
 		}
 		seen[id] = true
+		var trusted bool
+		if terms.Trusting {
+			_ = d.view(func(x *index) error { trusted = x.claimsOn(id, hash).this; return nil })
+		}
+		if !trusted {
+			_, _, trusted = d.GetInto(buf, id)
+		}
+		if trusted {
+			sound = append(sound, id)
+		} else {
+			missing = append(missing, id)
+		}
+	}
+	evicted, err := d.label(claim, sound, terms)
+	return append(missing, evicted...), err
+}
+
+func (d *Disk) label(claim Claim, ids []block.ID, terms Terms) (missing []block.ID, err error) {
+	d.keepMu.Lock()
+	defer d.keepMu.Unlock()
+	l, hash, added := &label{claim: claim}, claim.hash(), int64(0)
+	for _, id := range ids {
 		var on labelling
 		if err := d.view(func(x *index) error { on = x.claimsOn(id, hash); return nil }); err != nil {
 			return nil, err
 		}
-		if _, ok := d.Has(id); ok && on.this {
-			continue
-		}
-		frame, _, ok := d.Get(id)
-		if !ok {
+		switch at, _, ok := d.locate(id); {
+		case !ok:
 			missing = append(missing, id)
-			continue
-		}
-		l.ids, l.lengths = append(l.ids, id), append(l.lengths, uint32(len(frame)))
-		if !on.this && !on.others {
-			added += keptCost(uint32(len(frame)))
+		case !on.this:
+			l.ids, l.lengths = append(l.ids, id), append(l.lengths, at.length)
+			if !on.others {
+				added += keptCost(at.length)
+			}
 		}
 	}
 	if len(l.ids) == 0 {
@@ -118,14 +162,14 @@ func (d *Disk) label(claim Claim, ids []block.ID, percent int64) (missing []bloc
 	if err := d.view(func(x *index) error { own = x.number(userKey(hash)); return nil }); err != nil {
 		return nil, err
 	}
-	switch free := d.keptLimit() - d.claims.bytes.Load(); {
-	case added == 0:
+	name, data := l.encode()
+	own, added = own+labelFactor*d.claims.fileBytesOf(claim), added+labelFactor*int64(len(data))
+	switch free := d.keptLimit() - d.claims.charged(); {
 	case added > free:
 		return nil, ErrKeptShare
-	case (own+added)*100 > (own+free)*percent:
+	case !terms.PastUserShare && (own+added)*100 > (own+free)*userPercent:
 		return nil, ErrUserShare
 	}
-	name, data := l.encode()
 	if len(data) > maxLabelSize {
 		return nil, errors.New("too many pins and blocks for one label")
 	}
@@ -136,9 +180,8 @@ func (d *Disk) label(claim Claim, ids []block.ID, percent int64) (missing []bloc
 	return missing, nil
 }
 
-// keptCost is the room that a kept frame takes, with its rows in the table, the
-// label and the index.
-func keptCost(frameLength uint32) int64 { return int64(frameLength) + 256 }
+// keptCost is the room that a kept frame takes, with its rows in the table and the index.
+func keptCost(frameLength uint32) int64 { return int64(frameLength) + 128 }
 
 // Claims returns how many labels each claim has.
 func (d *Disk) Claims() map[Claim]int {
@@ -151,15 +194,25 @@ func (d *Disk) Claims() map[Claim]int {
 	return counts
 }
 
-// Labelled gives fn the blocks of a claim, present or not, until it fails. It skips
-// that many labels, which stay in the order of their making until Stats.Doubts rises.
+// Labelled gives fn the blocks of a claim, present or not, until it fails. It skips that
+// many labels, which stay in the order of their making until Stats.Doubts rises or Trim takes some off.
 func (d *Disk) Labelled(claim Claim, skip int, fn func([]block.ID) error) error {
+	return d.Trim(claim, skip, func(ids []block.ID) ([]block.ID, error) { return nil, fn(ids) })
+}
+
+// Trim is Labelled, and takes the claim off the blocks that fn returns. Their frames stay
+// as hydrated ones, which other pins may be reading.
+func (d *Disk) Trim(claim Claim, skip int, fn func([]block.ID) (surplus []block.ID, _ error)) error {
 	names := d.claims.names(claim)
 	for _, name := range names[min(skip, len(names)):] {
 		var l *label
+		var surplus []block.ID
 		err := d.view(func(x *index) error { l = x.label(name); return nil })
 		if err == nil && l != nil {
-			err = fn(l.ids)
+			surplus, err = fn(slices.Clone(l.ids))
+		}
+		if err == nil && len(surplus) > 0 {
+			err = d.unlabel(l, surplus)
 		}
 		if err != nil {
 			return err
@@ -168,36 +221,34 @@ func (d *Disk) Labelled(claim Claim, skip int, fn func([]block.ID) error) error 
 	return nil
 }
 
-// Release ends a claim, and drops the blocks that no other claim has.
+// Release ends a claim.
 func (d *Disk) Release(claim Claim) error {
-	for _, name := range d.claims.names(claim) {
-		ids, err := d.unlabel(claim, name)
-		if err != nil {
-			return err
-		}
-		d.Remove(ids)
-	}
-	return nil
+	return d.Trim(claim, 0, func(ids []block.ID) ([]block.ID, error) { return ids, nil })
 }
 
-func (d *Disk) unlabel(claim Claim, name string) (ids []block.ID, err error) {
+// unlabel replaces a label with one that lacks some of its blocks, or with none.
+func (d *Disk) unlabel(l *label, surplus []block.ID) error {
 	d.keepMu.Lock()
 	defer d.keepMu.Unlock()
+	name, data := l.encode()
+	if !slices.Contains(d.claims.names(l.claim), name) {
+		return nil
+	}
+	going, staying := l.split(surplus)
+	if len(staying.ids) > 0 {
+		if err := d.writeFile(staying.encode()); err != nil {
+			return err
+		}
+		d.edit(func(x *index) { d.indexLabel(x, staying) })
+	}
 	if err := d.opts.FS.Remove(d.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return err
 	}
 	d.edit(func(x *index) {
-		l := x.label(name)
-		if l == nil {
-			return
-		}
-		_, data := l.encode()
-		d.claims.fileBytes.Add(-int64(len(data)))
-		d.relabel(x, l, false, func(b *pebble.Batch) { _ = b.Delete(labelKey(name), nil) })
-		ids = l.ids
+		d.relabel(x, going, false, func(b *pebble.Batch) { _ = b.Delete(labelKey(name), nil) })
 	})
-	d.claims.remove(claim, name)
-	return ids, nil
+	d.claims.remove(l.claim, name, len(data))
+	return nil
 }
 
 func (d *Disk) indexLabel(x *index, l *label) {
@@ -246,13 +297,21 @@ func (d *Disk) relabel(x *index, l *label, add bool, also func(*pebble.Batch)) {
 // restores the other.
 func (d *Disk) loadLabels(x *index) {
 	d.claims.mu.Lock()
-	d.claims.files = map[Claim][]string{}
+	d.claims.files, d.claims.userFileBytes = map[Claim][]string{}, map[string]int64{}
 	d.claims.fileBytes.Store(0)
 	d.claims.mu.Unlock()
-	total := x.number([]byte{keptBytesKey})
-	d.claims.bytes.Store(total)
+	// An earlier release's totals had a label's row in each frame's cost, so they are made again.
+	recount := false
+	x.get([]byte{oldKeptBytesKey}, func([]byte) { recount = true })
+	if recount {
+		x.write(func(b *pebble.Batch) {
+			for _, prefix := range []byte{claimPrefix, userBytesPrefix, keptBytesKey} {
+				_ = b.DeleteRange([]byte{prefix}, []byte{prefix + 1}, nil)
+			}
+		})
+	}
+	d.claims.bytes.Store(x.number([]byte{keptBytesKey}))
 
-	indexed := map[string]bool{}
 	_ = x.scan([]byte{labelPrefix}, []byte{labelPrefix + 1}, func(key, data []byte) bool {
 		name := string(key[1:])
 		l, err := decodeLabel(name, data)
@@ -260,8 +319,9 @@ func (d *Disk) loadLabels(x *index) {
 			x.fail(err)
 			return false
 		}
-		indexed[name] = true
-		d.claims.add(l.claim, name, len(data))
+		if d.claims.add(l.claim, name, len(data)); recount {
+			d.indexLabel(x, l)
+		}
 		if _, err := d.readLabel(name); err != nil {
 			if !errors.Is(err, fs.ErrNotExist) {
 				d.noteDamage(name, err)
@@ -270,17 +330,36 @@ func (d *Disk) loadLabels(x *index) {
 		}
 		return true
 	})
-	names, _ := persist(func() ([]string, error) { return d.opts.FS.List(d.dir) })
+	if recount {
+		x.delete([]byte{oldKeptBytesKey})
+	}
+	d.indexLabelFiles(x)
+}
+
+// indexLabelFiles adds those that the index lacks.
+func (d *Disk) indexLabelFiles(x *index) {
+	names, unread := persist(func() ([]string, error) { return d.opts.FS.List(d.dir) })
 	for _, name := range names {
-		if !strings.HasSuffix(name, labelSuffix) || indexed[name] || x.err() != nil {
+		indexed := false
+		if strings.HasSuffix(name, labelSuffix) {
+			x.get(labelKey(name), func([]byte) { indexed = true })
+		}
+		if !strings.HasSuffix(name, labelSuffix) || indexed || x.err() != nil {
 			continue
 		}
 		if l, err := d.readLabel(name); err == nil {
 			d.indexLabel(x, l)
-		} else {
+		} else if d.proves(err) {
 			// The store with the other copy labels these blocks again.
 			d.noteDamage(name, err)
+		} else {
+			unread = err
 		}
+	}
+	if unread != nil {
+		d.claims.unread.Store(&unread)
+	} else {
+		d.claims.unread.Store(nil)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 
 // A label file says that some blocks are kept for some pins:
 //
-//	length of the pins (4) | pin ids and their user, sorted, a line each | rows
+//	length of the pins (4) | pin ids, their user and their move, sorted, a line each | rows
 //	row: ID (40) | length of the frame (4)
 //
 // Its name is the hash of its contents.
@@ -48,12 +48,15 @@ const userPrefix = "uid:"
 // UserLine returns the line that, among the pin ids of NewClaim, charges a claim to that user.
 func UserLine(uid uint32) string { return fmt.Sprint(userPrefix, uid) }
 
+// MoveLine returns the line that sets one attempt's labels apart, so that it can give them up.
+func MoveLine(id string) string { return "move:" + id }
+
 // Lines returns what NewClaim was given.
 func (c Claim) Lines() []string { return strings.Split(string(c), "\n") }
 
 // Pins returns the pin ids.
 func (c Claim) Pins() []string {
-	return slices.DeleteFunc(c.Lines(), func(line string) bool { return strings.HasPrefix(line, userPrefix) })
+	return slices.DeleteFunc(c.Lines(), func(line string) bool { return strings.Contains(line, ":") })
 }
 
 // hash is 16 bytes. If the claim has a user, the first userHashSize depend on that alone.
@@ -81,6 +84,23 @@ func (l *label) encode() (name string, data []byte) {
 		data = binary.BigEndian.AppendUint32(id.Append(data), l.lengths[i])
 	}
 	return labelName(data), data
+}
+
+// split returns the rows of those blocks, and the others.
+func (l *label) split(ids []block.ID) (those, others *label) {
+	chosen := map[block.ID]bool{}
+	for _, id := range ids {
+		chosen[id] = true
+	}
+	those, others = &label{claim: l.claim}, &label{claim: l.claim}
+	for i, id := range l.ids {
+		part := others
+		if chosen[id] {
+			part = those
+		}
+		part.ids, part.lengths = append(part.ids, id), append(part.lengths, l.lengths[i])
+	}
+	return those, others
 }
 
 func labelName(data []byte) string {

@@ -34,6 +34,8 @@ func (d *Disk) maintain() {
 // survey measures what the segments don't account for. Refused says that a
 // write has just met a full disk, whatever the file system reports.
 func (d *Disk) survey(refused bool) {
+	slot := d.reads.begin()
+	defer d.reads.endProbe(slot)
 	other, free := d.claims.fileBytes.Load(), int64(math.MaxInt64)
 	names, _ := d.opts.FS.List(d.path(indexDir))
 	for _, name := range names {
@@ -46,7 +48,12 @@ func (d *Disk) survey(refused bool) {
 	} else if usage, err := d.opts.FS.GetDiskUsage(d.dir); err == nil {
 		free = int64(min(usage.AvailBytes, math.MaxInt64))
 	}
-	d.space.survey(other, free)
+	// A capacity that was lowered under what is kept must still leave room for cold reads.
+	var least int64
+	if kept := d.claims.bytes.Load(); d.claims.charged() > d.keptLimit() {
+		least = kept + kept/4 + other + max(d.opts.Capacity/4, MinCapacity/2)
+	}
+	d.space.survey(other, free, least)
 }
 
 // saveSegments marks sealed segments as indexed, with their state.

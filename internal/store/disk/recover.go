@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -31,7 +32,7 @@ func (d *Disk) recover() error {
 			if err != nil {
 				return err
 			}
-			seg.size, written[seg] = info.Size(), info.ModTime()
+			seg.size, seg.sizeAtOpen, written[seg] = info.Size(), new(info.Size()), info.ModTime()
 			segments = append(segments, seg)
 		}
 	}
@@ -83,7 +84,10 @@ func (d *Disk) loadIndex(fs vfs.FS) (*index, error) {
 	}
 	for _, seg := range d.space.all() {
 		if state, ok := x.segmentState(seg.salt); ok {
-			d.space.restore(seg, state)
+			if _, size := d.space.describe(seg); size < state.records {
+				d.noteDamage(seg.name(), io.ErrUnexpectedEOF)
+			}
+			d.space.restore(seg, state, nil)
 		} else if x.err() == nil {
 			d.indexSegment(x, seg)
 		}
@@ -95,8 +99,7 @@ func (d *Disk) loadIndex(fs vfs.FS) (*index, error) {
 	return x, nil
 }
 
-// persist repeats a read until its result says something of the data. What an
-// index is built without, eviction deletes.
+// persist waits out a lack of descriptors or memory, which says nothing of the disk.
 func persist[T any](read func() (T, error)) (T, error) {
 	for ; ; time.Sleep(pollInterval) {
 		if result, err := read(); !transient(err) {
@@ -112,9 +115,9 @@ func (d *Disk) indexSegment(x *index, seg *segment) {
 		_, _ = f.SyncData(), f.Close()
 	}
 	rows, err := persist(func() ([]row, error) { rows, _, err := d.rows(seg); return rows, err })
-	if err != nil {
+	if err != nil && d.proves(err) {
 		d.noteDamage(seg.name(), err)
-		return
+		err = nil
 	}
 	state := segmentState{}
 	state.pool, _ = d.space.describe(seg)
@@ -125,7 +128,10 @@ func (d *Disk) indexSegment(x *index, seg *segment) {
 			at := seg.locationOf(r, old.use)
 			if d.space.segment(old.salt) != nil && !old.samePlace(at) {
 				// One of two copies may be the damaged one that the other replaced.
-				if _, err := persist(func() (block.Frame, error) { return d.read(nil, seg, r.id, at) }); err != nil {
+				if _, failed := persist(func() (block.Frame, error) { return d.read(nil, seg, r.id, at) }); failed != nil {
+					if !d.proves(failed) {
+						err = failed
+					}
 					state.dead += saltSize + int64(r.length)
 					continue
 				}
@@ -133,9 +139,9 @@ func (d *Disk) indexSegment(x *index, seg *segment) {
 			}
 			_ = b.Set(blockKey(r.id), at.encode(), nil)
 		}
-		if sealed {
+		if sealed && err == nil {
 			_ = b.Set(segmentKey(seg.salt), state.encode(), nil)
 		}
 	})
-	d.space.restore(seg, state)
+	d.space.restore(seg, state, err)
 }

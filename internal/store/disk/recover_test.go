@@ -67,6 +67,8 @@ func TestScanLosesOnlyWhatABadSectorTouches(t *testing.T) {
 	data, err := os.ReadFile(glob(t, dir, "*.seg")[0])
 	require.NoError(t, err)
 	for _, at := range []int64{0, block.Size, 1 << 20} {
-		require.Len(t, scanRecords(badSector{data, at}, int64(len(data)), salt), 39, "at %d", at)
+		rows, err := scanRecords(badSector{data, at}, int64(len(data)), salt)
+		require.ErrorIs(t, err, syscall.EIO)
+		require.Len(t, rows, 39, "at %d", at)
 	}
 }

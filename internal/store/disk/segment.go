@@ -2,10 +2,12 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -45,12 +47,17 @@ const (
 type segment struct {
 	number uint64 // rises with age
 	salt   uint64
+	// sizeAtOpen shows which frames were cut off behind the index's back. It is nil in a newer segment.
+	sizeAtOpen *int64
 
 	// Guarded by space.mu.
 	segmentState
-	size   int64
-	filled tally
-	writer *writer // nil once sealed
+	unread  error     // why some of its frames may not be in the index
+	retryAt time.Time // before which eviction passes it over
+	thinned bool
+	size    int64
+	filled  tally
+	writer  *writer // nil once sealed
 }
 
 // mostlyDead compares records with records. Against the file's size, small frames
@@ -75,8 +82,7 @@ func (s *segment) locationOf(r row, use Use) location {
 }
 
 func (d *Disk) read(buf []byte, seg *segment, id block.ID, at location) (block.Frame, error) {
-	d.reads <- struct{}{}
-	defer func() { <-d.reads }()
+	defer d.reads.end(d.reads.begin())
 	f, err := d.opts.FS.Open(d.path(seg.name()))
 	if err != nil {
 		return nil, err
@@ -99,7 +105,7 @@ func (d *Disk) read(buf []byte, seg *segment, id block.ID, at location) (block.F
 }
 
 // rows lists a segment's frames: from its table, or failing that by a scan,
-// which leaves out the damaged.
+// which leaves out the damaged. With an error, they are those that could be read.
 func (d *Disk) rows(seg *segment) (rows []row, scanned bool, err error) {
 	f, err := d.opts.FS.Open(d.path(seg.name()))
 	if err != nil {
@@ -113,7 +119,8 @@ func (d *Disk) rows(seg *segment) (rows []row, scanned bool, err error) {
 	if rows, err := readTable(f, info.Size(), seg.salt); err == nil {
 		return rows, false, nil
 	}
-	return scanRecords(f, info.Size(), seg.salt), true, nil
+	rows, err = scanRecords(f, info.Size(), seg.salt)
+	return rows, true, err
 }
 
 func tableSize(rows int) int { return alignUp(rows*rowSize + trailerSize) }
@@ -161,24 +168,28 @@ func readTable(f io.ReaderAt, size int64, salt uint64) ([]row, error) {
 
 // readAround fills buf from an aligned offset, with zeros for each page that
 // can't be read.
-func readAround(f io.ReaderAt, buf []byte, offset int64) {
+func readAround(f io.ReaderAt, buf []byte, offset int64) (failure error) {
 	for at := 0; at < len(buf); {
-		n, _ := f.ReadAt(buf[at:], offset+int64(at))
+		n, err := f.ReadAt(buf[at:], offset+int64(at))
+		if at+n < len(buf) {
+			failure = err
+		}
 		next := min(alignUp(at+n+1), len(buf))
 		clear(buf[at+n : next])
 		at = next
 	}
+	return failure
 }
 
-// scanRecords finds every whole record. What can't be read counts as damage.
-func scanRecords(f io.ReaderAt, size int64, salt uint64) (rows []row) {
+// scanRecords finds every whole record. It goes on past what can't be read, and returns that error too.
+func scanRecords(f io.ReaderAt, size int64, salt uint64) (rows []row, failure error) {
 	const step = 1 << 20
 	mark := binary.BigEndian.AppendUint64(nil, salt)
 	// Windows overlap, so each holds all of any record that starts in its step.
 	buf := make([]byte, min(size, step+saltSize+block.MaxFrameSize))
 	for start := int64(0); start < size; start += step {
 		n := int(min(int64(len(buf)), size-start))
-		readAround(f, buf[:n], start)
+		failure = cmp.Or(readAround(f, buf[:n], start), failure)
 		for at := 0; ; {
 			skip := bytes.Index(buf[at:n], mark)
 			if skip < 0 || at+skip >= step {
@@ -191,5 +202,5 @@ func scanRecords(f io.ReaderAt, size int64, salt uint64) (rows []row) {
 			}
 		}
 	}
-	return rows
+	return rows, failure
 }

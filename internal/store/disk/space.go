@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,6 +13,7 @@ type space struct {
 	capacity    int64
 	segmentSize int64
 	wake        chan struct{} // tells the evictor to look
+	someUnread  atomic.Bool
 
 	mu       sync.Mutex
 	freed    sync.Cond
@@ -87,7 +89,8 @@ func (s *space) pressedLocked() bool {
 func (s *space) reserve(n int64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.wanted = true; s.usedLocked()+n > s.limitLocked(); s.wanted = true {
+	// A write that has room mustn't leave eviction armed for the spare ones that follow it.
+	for s.wanted = s.wanted || s.usedLocked()+n > s.fullLocked(); s.usedLocked()+n > s.limitLocked(); s.wanted = true {
 		switch s.poke(); {
 		case s.closed:
 			return ErrClosed
@@ -223,11 +226,30 @@ func (s *space) addDead(at location) {
 	}
 }
 
-func (s *space) restore(seg *segment, state segmentState) {
+func (s *space) restore(seg *segment, state segmentState, unread error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	seg.records, seg.dead = state.records, state.dead
+	seg.records, seg.dead, seg.unread = state.records, state.dead, unread
 	s.moveLocked(seg, state.pool)
+	if unread != nil {
+		s.someUnread.Store(true)
+	}
+}
+
+// unread returns the segments that aren't wholly indexed, and why one of them isn't.
+func (s *space) unread() (segments []*segment, why error) {
+	if !s.someUnread.Load() {
+		return nil, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seg := range s.segments {
+		if seg.unread != nil {
+			segments, why = append(segments, seg), seg.unread
+		}
+	}
+	s.someUnread.Store(why != nil)
+	return segments, why
 }
 
 // takeDirty returns, by salt, the sealed segments that have changed.
@@ -236,7 +258,7 @@ func (s *space) takeDirty() map[uint64]segmentState {
 	defer s.mu.Unlock()
 	states := map[uint64]segmentState{}
 	for seg := range s.dirty {
-		if seg.writer == nil {
+		if seg.writer == nil && seg.unread == nil {
 			states[seg.salt] = seg.segmentState
 		}
 	}
@@ -246,12 +268,14 @@ func (s *space) takeDirty() map[uint64]segmentState {
 
 // survey takes in the size of the other files, and the file system's free
 // bytes. Some of those stay free, so that the index never meets a full disk.
-func (s *space) survey(other, free int64) {
+// Least is what may be used whatever the capacity.
+func (s *space) survey(other, free, least int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.forgetIdleLocked()
 	s.other = other
-	s.ceiling = min(s.capacity, s.usedLocked()+min(free, s.capacity*2)-min(s.capacity/16, 1<<30))
+	most := max(s.capacity, least)
+	s.ceiling = min(most, s.usedLocked()+min(free, most*2)-min(s.capacity/16, 1<<30))
 	s.freed.Broadcast()
 }
 
@@ -266,4 +290,10 @@ func (s *space) figures() (used, evicted int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.usedLocked(), s.evicted
+}
+
+func (s *space) usable() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return max(min(s.ceiling, s.capacity), 0)
 }

@@ -9,7 +9,7 @@ import (
 
 // stallLimit is how long a batch may take before its writes count as failed. Their
 // readers then go to another store, which they never would from one that still answers.
-const stallLimit = 10 * time.Second
+const stallLimit = 6 * time.Second
 
 // watched runs a batch, and tells its writes the outcome. While it has stalled, the
 // writes that queue behind it fail too.
@@ -17,6 +17,7 @@ func (d *Disk) watched(l *lane, batch []write, run func() error) {
 	over := make(chan struct{})
 	watch := time.AfterFunc(stallLimit, func() {
 		err := fmt.Errorf("a write to %s has been stuck for over %s", d.dir, stallLimit)
+		d.failure.Store(&err) // First, so that those who ask again are refused.
 		for answer(batch, err); monitor.Sleep(d.ctx, pollInterval); {
 			select {
 			case <-over:

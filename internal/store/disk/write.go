@@ -83,6 +83,8 @@ func (d *Disk) startWriters() {
 	for p := range pools {
 		d.carry[p] = add(p)
 	}
+	prober := add(probation)
+	d.running.Go(func() { d.probeWrites(prober) })
 	for i, count := range []int{urgentWriters, bulkWriters} {
 		l := newLane(d.batchLimit())
 		d.lanes[i] = l

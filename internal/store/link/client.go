@@ -25,6 +25,8 @@ const backlogStep = 4 << 20
 
 // Client is one store's end of the link.
 type Client struct {
+	destination string
+
 	conn    *grpc.ClientConn // for requests
 	direct  *wire.Direct     // for the lanes
 	cancel  context.CancelFunc
@@ -45,6 +47,7 @@ type Client struct {
 	slots     [pb.BlockClasses]int
 	asked     map[uint64]*Fetch
 	promoted  []*Fetch
+	shared    []sharing
 	cancelled []uint64
 
 	backlog, toldBacklog int64
@@ -66,9 +69,16 @@ type Fetch struct {
 	// client.mu guards the rest.
 	class pb.Class
 	job   string
+	also  []string // other users' jobs that wait for it
 	state fetchState
 	item  fair.Item[*Fetch] // while unasked
 	slot  pb.Class          // while asked
+}
+
+// sharing is a place in one more queue, of which the source has yet to be told.
+type sharing struct {
+	*Fetch
+	other string
 }
 
 type fetchState int
@@ -79,17 +89,17 @@ const (
 	asked
 )
 
-// Dial returns a client of the source at address, for a site with that many
+// Dial returns a client of the source at address, for a destination with that many
 // stores, or 0 if that isn't known yet. It connects in the background, and again
 // whenever it has to.
-func Dial(id *wire.Identity, address string, stores int) (*Client, error) {
+func Dial(id *wire.Identity, address, destination string, stores int) (*Client, error) {
 	conn, err := id.Dial(address, pki.Source)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Client{
-		conn: conn, direct: id.Direct(address, pki.Source),
+		destination: destination, conn: conn, direct: id.Direct(address, pki.Source),
 		cancel: cancel, wake: make(chan struct{}, 1), asked: map[uint64]*Fetch{}, resized: make(chan struct{}, 1),
 		cores: block.NewCores(),
 	}
@@ -187,6 +197,18 @@ func (f *Fetch) Promote(class pb.Class, job string) {
 	}
 }
 
+// Share has the fetch wait in that job's queue at the source too.
+func (f *Fetch) Share(job string) {
+	c := f.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	job = pb.LinkName(job)
+	if f.also = append(f.also, job); f.state == asked {
+		c.shared = append(c.shared, sharing{f, job})
+		monitor.Signal(c.wake)
+	}
+}
+
 // Cancel gives the fetch up. A call of done that is already on its way still comes.
 func (f *Fetch) Cancel() {
 	c := f.client
@@ -235,13 +257,13 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 		job       string
 		promotion bool
 		digests   bool
+		also      bool
 	}
 	groups, room := map[group]*pb.LinkAsk{}, maxBatch
-	add := func(f *Fetch, promotion bool) *pb.LinkAsk {
-		key := group{f.class, f.job, promotion, f.candidate != nil}
+	add := func(f *Fetch, key group) *pb.LinkAsk {
 		ask := groups[key]
 		if ask == nil {
-			ask = &pb.LinkAsk{Class: f.class, Account: f.job}
+			ask = &pb.LinkAsk{Class: key.class, Account: key.job, Also: key.also}
 			groups[key], batch.Asks = ask, append(batch.Asks, ask)
 		}
 		ask.Tickets = append(ask.Tickets, f.ticket)
@@ -250,7 +272,7 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 	}
 	for ; len(c.promoted) > 0 && room > 0; c.promoted = c.promoted[1:] {
 		if f := c.promoted[0]; f.state == asked {
-			add(f, true)
+			add(f, group{class: f.class, job: f.job, promotion: true})
 		}
 	}
 	for class := pb.Class(pb.BlockClasses - 1); class >= 0; class-- {
@@ -263,11 +285,20 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 			f.item.Remove()
 			f.state, f.slot, c.asked[f.ticket] = asked, class, f
 			c.slots[class]++
-			ask := add(f, false)
+			for _, job := range f.also {
+				c.shared = append(c.shared, sharing{f, job})
+			}
+			ask := add(f, group{class: f.class, job: f.job, digests: f.candidate != nil})
 			ask.Ids = f.id.Append(ask.Ids)
 			if f.candidate != nil {
 				ask.Digests = append(ask.Digests, f.candidate.Digest[:]...)
 			}
+		}
+	}
+	// These come last, since the source must have the tickets first.
+	for ; len(c.shared) > 0 && room > 0; c.shared = c.shared[1:] {
+		if s := c.shared[0]; s.state == asked {
+			add(s.Fetch, group{class: s.class, job: s.other, also: true})
 		}
 	}
 	if len(batch.Asks)+len(batch.Cancelled) == 0 && !c.backlogIsNewsLocked() && c.busy == c.toldBusy {

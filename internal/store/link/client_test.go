@@ -28,7 +28,7 @@ func TestASilentConnectionIsGivenUp(t *testing.T) {
 	path, err := wan.Listen("127.0.0.1:0", address, wan.Options{RTT: 4 * time.Millisecond})
 	require.NoError(t, err)
 	defer path.Close()
-	c, err := Dial(site.Identity(pki.Store), path.Addr(), 64)
+	c, err := Dial(site.Identity(pki.Store), path.Addr(), "", 64)
 	require.NoError(t, err)
 	defer c.Close()
 	answers := make(chan error, 1)

@@ -47,7 +47,7 @@ func (c *Client) forgetSession() (waiting bool) {
 		c.endLocked(f)
 		c.enqueueLocked(f)
 	}
-	c.promoted, c.cancelled, c.toldBacklog, c.toldBusy = nil, nil, 0, false
+	c.promoted, c.shared, c.cancelled, c.toldBacklog, c.toldBusy = nil, nil, nil, 0, false
 	for _, queue := range c.unasked {
 		_, ok := queue.Next()
 		waiting = waiting || ok
@@ -97,7 +97,7 @@ func (c *Client) wantedLanes() int {
 
 // sendAsks ends with its stream, whose Recv gives the reason.
 func (c *Client) sendAsks(ctx context.Context, stream pb.Link_AskClient, session uint64) {
-	batch := &pb.LinkAsks{Session: session}
+	batch := &pb.LinkAsks{Session: session, Destination: c.destination}
 	for {
 		if err := stream.Send(batch); err != nil {
 			return

@@ -1,76 +1,158 @@
-// Package witness keeps a store's copy of the head and the pins, and serves it as
-// pb.Witness. Package control says what the copy is for.
+// Package witness keeps a store's copy of the head, the pins and the names, and serves
+// it as pb.Witness. Package control says what the copy is for.
 package witness
 
 import (
 	"context"
 	"errors"
-	"io/fs"
-	"log/slog"
-	"path/filepath"
+	"io"
+	"maps"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 )
 
-const (
-	fileName = "witness.json"
-	format   = 1
-)
+// maxWriteBytes is several times a copy with the most pins, jobs and names.
+const maxWriteBytes = 256 << 20
+
+// Access is who may call pb.Witness.
+var Access = wire.Access{"Describe": {pki.Catalog}, "Read": {pki.Catalog}, "Write": {pki.Catalog}}
 
 // Service implements pb.WitnessServer.
 type Service struct {
 	pb.UnimplementedWitnessServer
-	path string
+	dir, name string
 
-	mu     sync.Mutex
-	record *pb.WitnessRecord // as on disk; immutable
+	writing sync.Mutex // held over the disk's work, so that a stalled disk stops no reader
+	mu      sync.Mutex
+	stored  *stored // as on disk; immutable
 }
 
 // Open reads the copy in a node's directory, and changes nothing. A damaged one
 // counts as absent.
-func Open(dir string) (*Service, error) {
-	s := &Service{path: filepath.Join(dir, fileName), record: &pb.WitnessRecord{}}
-	err := durable.Load(s.path, format, s.record)
-	if errors.Is(err, durable.ErrDamaged) {
-		slog.Warn("this store's copy of the pins is damaged; the catalog nodes will send another", "path", s.path)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func Open(dir, name string) (*Service, error) {
+	stored, err := load(dir)
+	if err != nil {
 		return nil, err
 	}
-	return s, nil
+	return &Service{dir: dir, name: name, stored: stored}, nil
 }
 
 // Register adds the service to a server.
-func (s *Service) Register(server *wire.Server) {
-	server.Register(&pb.Witness_ServiceDesc, s, wire.Access{"Recall": {pki.Catalog}, "Replace": {pki.Catalog}})
-}
+func (s *Service) Register(server *wire.Server) { server.Register(&pb.Witness_ServiceDesc, s, Access) }
 
-// Recall implements pb.WitnessServer.
-func (s *Service) Recall(_ context.Context, request *pb.RecallRequest) (*pb.WitnessRecord, error) {
+func (s *Service) current() *stored {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !request.Whole {
-		return &pb.WitnessRecord{Revision: s.record.Revision, Head: s.record.Head}, nil
-	}
-	return s.record, nil
+	return s.stored
 }
 
-// Replace implements pb.WitnessServer.
-func (s *Service) Replace(_ context.Context, request *pb.ReplaceRequest) (*pb.Empty, error) {
+// at returns the copy if it has that revision.
+func (s *Service) at(revision int64) (*stored, error) {
+	stored := s.current()
+	if has := stored.Header.GetRevision(); has != revision {
+		return nil, status.Errorf(codes.Aborted, "this store's copy has revision %d, not %d; have it described first", has, revision)
+	}
+	return stored, nil
+}
+
+// Describe implements pb.WitnessServer.
+func (s *Service) Describe(context.Context, *pb.Empty) (*pb.WitnessSummary, error) {
+	stored := s.current()
+	summary := &pb.WitnessSummary{Header: stored.Header, Sums: map[uint32]uint64{}, Intact: stored.intact, Store: s.name}
+	for number, page := range stored.all {
+		summary.Sums[number] = xxh3.Hash(page)
+	}
+	return summary, nil
+}
+
+// Read implements pb.WitnessServer.
+func (s *Service) Read(request *pb.WitnessRevision, stream grpc.ServerStreamingServer[pb.WitnessPart]) error {
+	stored, err := s.at(request.Revision)
+	if err != nil {
+		return err
+	}
+	for number, page := range stored.all {
+		if err := stream.Send(&pb.WitnessPart{Number: number, Page: page}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Write implements pb.WitnessServer.
+func (s *Service) Write(stream grpc.ClientStreamingServer[pb.WitnessPart, pb.Empty]) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	changed := pages{}
+	for size := 0; ; {
+		part, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+		if size += len(part.Page); size > maxWriteBytes {
+			return status.Errorf(codes.InvalidArgument, "a copy may have %d bytes", maxWriteBytes)
+		}
+		changed[part.Number] = part.Page
+	}
+	if err := s.change(first.Replaces, first.Header, changed); err != nil {
+		return err
+	}
+	return stream.SendAndClose(&pb.Empty{})
+}
+
+func (s *Service) change(replaces int64, header *pb.WitnessHeader, changed pages) error {
+	if header == nil {
+		return status.Error(codes.InvalidArgument, "a write begins with the new header")
+	}
+	if !s.writing.TryLock() { // Calls that were given up mustn't pile up behind a stalled disk.
+		return status.Error(codes.Unavailable, "this store is still syncing the last change of its copy")
+	}
+	defer s.writing.Unlock()
+	old, err := s.at(replaces)
+	if err != nil {
+		return err
+	}
+	next, err := old.save(s.dir, header, changed)
+	if err != nil {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if request.Record == nil || request.Replaces != s.record.Revision {
-		return nil, status.Errorf(codes.Aborted, "this store's copy has revision %d, not %d; recall it first", s.record.Revision, request.Replaces)
+	s.stored = next
+	return nil
+}
+
+// pages are immutable, and go by their numbers.
+type pages map[uint32][]byte
+
+func (p pages) with(changed pages) pages {
+	all := pages{}
+	maps.Copy(all, p)
+	maps.Copy(all, changed)
+	return all
+}
+
+func (p pages) withoutEmpty() pages {
+	all := p.with(nil)
+	maps.DeleteFunc(all, func(_ uint32, page []byte) bool { return len(page) == 0 })
+	return all
+}
+
+func (p pages) size() (bytes int) {
+	for _, page := range p {
+		bytes += len(page)
 	}
-	if err := durable.Save(s.path, format, request.Record); err != nil {
-		return nil, err
-	}
-	s.record = request.Record
-	return &pb.Empty{}, nil
+	return bytes
 }

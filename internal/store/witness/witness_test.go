@@ -1,6 +1,9 @@
 package witness
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,30 +15,53 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-func sample() *pb.WitnessRecord {
-	return &pb.WitnessRecord{
-		Revision: 1<<53 + 1, Head: 7, Jobs: map[string]string{"slurm-7": "a"},
+func open(t *testing.T, dir string) *Service {
+	s, err := Open(dir, "store")
+	require.NoError(t, err)
+	return s
+}
+
+// next writes the revision that follows the store's.
+func (s *Service) next(t *testing.T, changed pages) {
+	has := s.current().Header.GetRevision()
+	require.NoError(t, s.change(has, &pb.WitnessHeader{Revision: has + 1}, changed))
+}
+
+func TestFrozen(t *testing.T) {
+	header := &pb.WitnessHeader{Revision: 1<<53 + 1, Head: 7, Custody: &pb.Custody{
+		KnownAs: []byte("id"), Voters: []string{"a", "b"}, NextVoters: []string{"a"}, Lineage: []*pb.Span{{Epoch: 1 << 53, Last: 1<<53 + 1}},
+	}}
+	page := &pb.WitnessPage{
+		Jobs: map[string]string{"slurm-7": "a"},
 		Pins: []*pb.Pin{{
 			Id: "a", Name: "job", Snapshot: &pb.Snapshot{Number: 5, Uuid: []byte("0123456789abcdef")}, Subtree: []byte("projects/\xff"),
 			Owner: &pb.Owner{Uid: 1001, User: "alice"}, Revision: 1 << 53,
 		}},
 	}
-}
-
-func TestFrozen(t *testing.T) {
+	large := bytes.Repeat([]byte("x"), maxRecent+1)
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
-			s, err := Open(dir)
+			s := open(t, dir)
+			s.next(t, pages{1: large, 2: []byte("dropped")})
+			data, err := proto.Marshal(page)
 			require.NoError(t, err)
-			_, err = s.Replace(t.Context(), &pb.ReplaceRequest{Record: sample()})
-			require.NoError(t, err)
+			require.NoError(t, s.change(1, header, pages{0: data, 2: nil}))
 		},
 		Read: func(t *testing.T, dir string) error {
-			s, err := Open(dir)
-			if err == nil {
-				require.True(t, proto.Equal(sample(), s.record), "%v", s.record)
+			s, err := Open(dir, "store")
+			if err != nil {
+				return err
 			}
-			return err
+			got, want, others := &pb.WitnessPage{}, proto.CloneOf(header), pages{1: large}
+			if filepath.Base(t.Name()) == "1.zip" {
+				want.Custody, others = nil, pages{}
+				require.True(t, s.stored.intact, "it has no identity to be judged by")
+			}
+			require.NoError(t, proto.Unmarshal(s.stored.all[0], got))
+			require.True(t, proto.Equal(page, got), "%v", got)
+			require.True(t, proto.Equal(want, s.stored.Header), "%v", s.stored.Header)
+			require.Equal(t, others, s.stored.all.with(pages{0: nil}).withoutEmpty())
+			return nil
 		},
 		Supersede: frozen.StateFile(fileName, format),
 	}.Test(t)
@@ -43,13 +69,45 @@ func TestFrozen(t *testing.T) {
 
 // A restored leader mustn't overwrite the evidence of its restore.
 func TestOnlyACopyThatWasSeenIsReplaced(t *testing.T) {
-	s, err := Open(t.TempDir())
+	s := open(t, t.TempDir())
+	require.NoError(t, s.change(0, &pb.WitnessHeader{Revision: 5, Head: 7}, nil))
+	require.Equal(t, codes.Aborted, status.Code(s.change(0, &pb.WitnessHeader{Revision: 1 << 60}, nil)))
+	summary, err := s.Describe(t.Context(), &pb.Empty{})
 	require.NoError(t, err)
-	_, err = s.Replace(t.Context(), &pb.ReplaceRequest{Record: sample()})
+	require.EqualValues(t, 7, summary.Header.Head)
+}
+
+func TestACopyFromABackupIsNotIntact(t *testing.T) {
+	dir, elsewhere := t.TempDir(), t.TempDir()
+	s := open(t, dir)
+	require.False(t, s.stored.intact, "a new disk")
+	s.next(t, pages{1: []byte("old")})
+	require.True(t, open(t, dir).stored.intact, "a restart")
+
+	require.NoError(t, os.CopyFS(elsewhere, os.DirFS(dir)))
+	require.False(t, open(t, elsewhere).stored.intact)
+
+	backup, err := os.ReadFile(filepath.Join(dir, fileName))
 	require.NoError(t, err)
-	_, err = s.Replace(t.Context(), &pb.ReplaceRequest{Record: &pb.WitnessRecord{Revision: 1 << 60}})
-	require.Equal(t, codes.Aborted, status.Code(err))
-	record, err := s.Recall(t.Context(), &pb.RecallRequest{})
-	require.NoError(t, err)
-	require.EqualValues(t, 7, record.Head)
+	s.next(t, pages{1: []byte("new")})
+	require.NoError(t, os.WriteFile(filepath.Join(dir, fileName), backup, 0o600))
+	restored := open(t, dir)
+	require.False(t, restored.stored.intact, "written over in place")
+	require.Equal(t, pages{1: []byte("old")}, restored.stored.all, "it is still evidence")
+	restored.next(t, nil)
+	require.True(t, open(t, dir).stored.intact)
+}
+
+func TestAChangeWritesLittleOfALargeCopy(t *testing.T) {
+	dir := t.TempDir()
+	s, want := open(t, dir), pages{}
+	for i := range uint32(40) {
+		changed := pages{i % 25: bytes.Repeat([]byte{byte(i)}, maxRecent/5), (i + 7) % 25: nil}
+		s.next(t, changed)
+		want = want.with(changed).withoutEmpty()
+		require.Equal(t, want, open(t, dir).stored.all)
+		require.LessOrEqual(t, s.stored.Recent.size(), maxRecent)
+	}
+	require.NoError(t, os.Rename(basePath(dir, 1-s.stored.Turn), basePath(dir, s.stored.Turn)))
+	require.Nil(t, open(t, dir).stored.Header, "half a copy is none")
 }

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"farsnap/internal/model/access"
-	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/local"
@@ -43,7 +42,7 @@ func mayReach(ctx context.Context, catalog pb.CatalogClient, pin *pb.Pin, caller
 			if pin.Owner.GetUid() == caller.UID { // Another user's path may be a secret.
 				which = strconv.Quote("/" + strings.Join(names[1:i+1], "/"))
 			}
-			return nil, lease.Useless{Err: fmt.Errorf("permission denied: you may not enter %s above the subtree; ask its owner at the source", which)}
+			return nil, lease.Closed{Err: fmt.Errorf("permission denied: you may not enter %s above the subtree; ask its owner at the source", which)}
 		}
 		if !access.OpenToAll(&dir.Attr, access.Search) {
 			closed = append(closed, reply)
@@ -51,32 +50,6 @@ func mayReach(ctx context.Context, catalog pb.CatalogClient, pin *pb.Pin, caller
 		request.Dir = uint64(dir.Ino)
 	}
 	return closed, nil
-}
-
-// guard keeps a `mount` of a subtree, which the whole machine can see, closed to the
-// users who couldn't reach that directory at the source.
-type guard struct {
-	// Mounter has passed mayReach, and is admitted without the groups that a container drops.
-	Mounter uint32           `json:"mounter"`
-	Above   []*pb.EntryReply `json:"above"`
-}
-
-// admits returns the check for fusefs.FS.Guard.
-func (g *guard) admits() func(access.User) bool {
-	dirs := make([]tree.Entry, len(g.Above))
-	for i, above := range g.Above {
-		if dir, err := above.Tree(); err == nil { // or else it has no permissions
-			dirs[i] = dir
-		}
-	}
-	return func(user access.User) bool {
-		return user.UID == g.Mounter || !slices.ContainsFunc(dirs, func(dir tree.Entry) bool { return !user.May(&dir.Attr, access.Search) })
-	}
-}
-
-// same compares the guards of two views of one pin. Either may be nil.
-func (g *guard) same(other *guard) bool {
-	return g == other || g != nil && other != nil && g.Mounter == other.Mounter
 }
 
 // kernelFileSystems have directories that belong to users but that others rely on.
@@ -90,12 +63,21 @@ func mayMountOn(dir *os.File, caller *local.Caller) error {
 		return err
 	case table.View(spot.Mount) != "":
 		return errors.New("a view is already mounted at or above it; unmount that, or choose another directory")
+	case covers(dir, spot, table):
+		return errors.New("a view is already mounted at, above or below it; unmount that, or choose another directory")
 	case slices.Contains(kernelFileSystems, table[spot.Mount].FSType):
 		return errors.New("it belongs to the kernel; choose another directory")
 	case caller.UID != 0 && caller.UID != spot.Owner:
 		return errors.New("permission denied: it isn't yours; choose a directory that you own, or use `farsnap run --at`")
 	}
 	return nil
+}
+
+// covers reports whether a mount on dir would hide a view, or be hidden by one that has come
+// since dir was opened.
+func covers(dir *os.File, spot mounts.Spot, table mounts.Table) bool {
+	path, err := os.Readlink(local.PathOf(dir))
+	return err == nil && table.HasViewNear(spot.Mount, path)
 }
 
 // inspect locates the directory that came with a call among the agent's mounts.

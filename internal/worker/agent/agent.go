@@ -1,7 +1,7 @@
 // Package agent is the daemon that gives a worker's users views, and the client
 // through which they ask for them.
 //
-// A view is one FUSE mount, for one pin and one set of options. Each `mount`,
+// A view is one FUSE mount, for one user, pin and set of options. Each `mount`,
 // `run` or `shell` is a use of it, and it ends with its last use. Views and uses
 // are recorded on disk and package keeper holds their devices, so that the next
 // agent carries on with them.
@@ -45,6 +45,9 @@ const gcPercent = 50
 // which empties the pools of decoders and buffers. The price is 32 MiB more garbage.
 const ballastBytes = 64 << 20
 
+// One part in entriesShare of the cache is for the entries that the kernel knows.
+const entriesShare = 8
+
 var errNoSection = errors.New("the config has no [agent] section; use a worker's config")
 
 type agent struct {
@@ -54,11 +57,17 @@ type agent struct {
 	viewsDir string
 	entrance entrance
 	keeper   *keeper.Keeper
-	entries  fusefs.Entries
+	entries  *fusefs.Entries
+	disk     diskProbe
 	exit     context.CancelFunc
 
+	// creating lets uses that come together share one view. It is held across writes to the disk.
+	creating sync.Mutex
+	// attaching keeps a directory as it was judged, until a view is mounted on it.
+	attaching sync.Mutex
+
 	// mu guards the views and their uses. It is never held while waiting for the
-	// destination, or for a file system that a user chose.
+	// destination, or for any disk.
 	mu       sync.Mutex
 	views    map[string]*mounted // by id
 	stopping bool
@@ -127,7 +136,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 	if a.dirLock, err = dirlock.Take("agent.dir", dir); err != nil {
 		return nil, err
 	}
-	a.entrance.dir = dir
+	a.entrance.dir, a.disk.dir = dir, dir
 	if err := removeEntrance(dir); err != nil {
 		return nil, err
 	}
@@ -138,7 +147,9 @@ func start(cfg *config.Config) (a *agent, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if a.pinner, err = newPinner(cfg, filepath.Join(dir, "pins"), int64(cfg.Agent.CacheSize)); err != nil {
+	entriesBytes := min(int64(cfg.Agent.CacheSize)/entriesShare, fusefs.MaxEntriesBytes)
+	a.entries = fusefs.NewEntries(entriesBytes)
+	if a.pinner, err = newPinner(cfg, filepath.Join(dir, "pins"), int64(cfg.Agent.CacheSize)-entriesBytes); err != nil {
 		return nil, err
 	}
 	var devices map[string]*os.File

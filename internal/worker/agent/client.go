@@ -25,7 +25,8 @@ import (
 	"farsnap/internal/worker/mounts"
 )
 
-var errUnanswered = errors.New("the agent or the destination stopped answering")
+// ErrUnanswered is a failure of the agent or the destination, and no refusal.
+var ErrUnanswered = errors.New("the agent or the destination stopped answering")
 
 // Client talks to this machine's agent. It makes one call at a time.
 type Client struct {
@@ -87,13 +88,18 @@ func printWarnings(grant *pb.ViewGrant) {
 	}
 }
 
+// notMounted is the error of an Unmount that found no view.
+type notMounted struct{ error }
+
 // Unmount takes away the view at path. With the view's last mount, calls on its
 // open files start to fail.
 func (c *Client) Unmount(ctx context.Context, path string) error {
 	if _, err := c.giveDir(path); err != nil {
 		return err
 	}
-	if _, err := c.agent.Unmount(ctx, &pb.Empty{}); err != nil {
+	if _, err := c.agent.Unmount(ctx, &pb.Empty{}); status.Code(err) == codes.NotFound {
+		return notMounted{fmt.Errorf("unmount %q: %w", path, Plain(err))}
+	} else if err != nil {
 		return fmt.Errorf("unmount %q: %w", path, Plain(err))
 	}
 	return nil
@@ -118,7 +124,7 @@ func (c *Client) Borrow(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, 
 	}
 	tree := c.socket.Take()
 	if tree == nil {
-		return nil, nil, errors.New("the view's mount didn't arrive from the agent; try again")
+		return nil, nil, fmt.Errorf("%w before the view's mount arrived; try again", ErrUnanswered)
 	}
 	printWarnings(grant)
 	return grant, tree, nil
@@ -151,6 +157,8 @@ func WhyWaiting(ctx context.Context, cfg *config.Config) string {
 	switch {
 	case err != nil:
 		return "this worker's agent doesn't answer; root can restart `farsnap agent`"
+	case reply.Disk != nil || reply.SlowDisk:
+		return "this worker's agent waits for its own disk; " + diskRemedy
 	case reply.NoCatalog:
 		return "no catalog node answers; the wait ends when the operator has started them, or mended the network"
 	}
@@ -213,7 +221,7 @@ func Plain(err error) error {
 	case codes.OK:
 		return nil
 	case codes.Unavailable:
-		return fmt.Errorf("%w (%s); try again", errUnanswered, s.Message())
+		return fmt.Errorf("%w (%s); try again", ErrUnanswered, s.Message())
 	default:
 		return errors.New(s.Message())
 	}

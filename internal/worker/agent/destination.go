@@ -41,13 +41,12 @@ func Destination(cfg *config.Config) (*Conn, error) {
 // pin of that name. It works with any config of the destination.
 func Pin(ctx context.Context, cfg *config.Config, request *pb.ViewRequest) (*pb.Pin, error) {
 	if cfg.Agent != nil {
-		c, err := Dial(cfg)
-		if err != nil {
-			return nil, err
-		}
-		defer c.Close()
-		grant, err := c.agent.Pin(ctx, request)
-		return grant.GetView().GetPin(), Plain(err)
+		var grant *pb.ViewGrant
+		err := CallPastRestart(ctx, cfg, func(c *Client) (err error) {
+			grant, err = c.agent.Pin(ctx, request)
+			return Plain(err)
+		})
+		return grant.GetView().GetPin(), err
 	}
 	p, err := newPinner(cfg, "", 1<<20)
 	if err != nil {

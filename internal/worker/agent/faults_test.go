@@ -221,7 +221,7 @@ func TestRestart(t *testing.T) {
 			assert.True(t, bytes.Equal(want, got))
 			write(t, flags+"/go", 0o644, root, nil)
 			assert.Equal(t, 0, job.wait(t), "%s", &job.output)
-			assert.Len(t, r.pins(t), 1)
+			r.awaitPins(t, 1)
 		}
 	})
 	t.Run("readers wait meanwhile, and can be killed", func(t *testing.T) {

@@ -37,7 +37,7 @@ func TestFrozen(t *testing.T) {
 			m := &mounted{master: filepath.Join(dir, "view-id"), record: sample()}
 			m.Guard = guarded
 			require.NoError(t, os.Mkdir(m.master, 0o700))
-			require.NoError(t, m.saveLocked())
+			require.NoError(t, (&agent{views: map[string]*mounted{m.id: m}}).save(m))
 		},
 		Read: func(t *testing.T, dir string) error {
 			records, err := loadRecords(dir)

@@ -41,7 +41,9 @@ func optionsOf(r *pb.ViewRequest) view.Options {
 // leaseFor is what a caller's request asks of the destination.
 func leaseFor(caller *local.Caller, r *pb.ViewRequest) lease.Request {
 	return lease.Request{
-		Name: r.Pin, Subtree: string(r.Subtree), Owner: lease.OwnerOf(caller.UID), Job: caller.Job, Sharing: r.Sharing, MaxAge: time.Duration(r.MaxAgeNanos),
+		Name: r.Pin, Subtree: string(r.Subtree), Owner: lease.OwnerOf(caller.UID), Job: caller.Job, Afresh: r.Borrower.GetAfresh(),
+		Sharing: r.Sharing, MaxAge: time.Duration(r.MaxAgeNanos),
+		Shell: r.Shell && pb.IsShellName(r.Pin),
 	}
 }
 
@@ -59,6 +61,7 @@ func (p *pinner) open(ctx context.Context, caller *local.Caller, r lease.Request
 		return opened{}, err
 	}
 	o := opened{lease: l}
+	options.User = caller.UID
 	if o.above, err = mayReach(ctx, p.site.Catalog(), l.Pin(), caller); err == nil {
 		o.view, err = p.host.Open(ctx, l, options)
 	}

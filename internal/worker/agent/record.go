@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
@@ -20,13 +21,15 @@ const (
 // record is what the next agent needs to know of a view. It lies beside the master
 // mount, whose name is the view's id.
 type record struct {
-	Pin         *pb.Pin          `json:"pin"`
-	Root        *pb.EntryReply   `json:"root"`
-	Ways        []*pb.EntryReply `json:"ways,omitempty"` // to the scratch directories
-	Guard       *guard           `json:"guard,omitempty"`
-	LookAhead   bool             `json:"look_ahead"`
-	ReadTimeout time.Duration    `json:"read_timeout_nanos"`
-	Uses        []*use           `json:"uses"`
+	Pin   *pb.Pin          `json:"pin"`
+	Root  *pb.EntryReply   `json:"root"`
+	Ways  []*pb.EntryReply `json:"ways,omitempty"` // to the scratch directories
+	Guard *guard           `json:"guard,omitempty"`
+	// AboveChecked says that a missing Guard isn't needed.
+	AboveChecked bool          `json:"above_checked,omitzero"`
+	LookAhead    bool          `json:"look_ahead"`
+	ReadTimeout  time.Duration `json:"read_timeout_nanos"`
+	Uses         []*use        `json:"uses"`
 }
 
 // loadRecords returns the records in dir by id. A master mount without one, which
@@ -53,6 +56,18 @@ func loadRecords(dir string) (map[string]*record, error) {
 	return records, nil
 }
 
-func (m *mounted) saveLocked() error {
-	return durable.Save(m.master+recordSuffix, recordFormat, &m.record)
+// save writes the record of a view as it is now, unless the view has ended.
+func (a *agent) save(m *mounted) error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	a.mu.Lock()
+	live := a.views[m.id] != nil
+	text, err := json.Marshal(&m.record)
+	a.mu.Unlock()
+	if !live {
+		return errViewEnded
+	} else if err != nil {
+		return err
+	}
+	return durable.Save(m.master+recordSuffix, recordFormat, json.RawMessage(text))
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"time"
 
+	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
 )
 
 // restartTimeout is how long a command waits for an agent that has ended to be back.
@@ -20,6 +22,15 @@ func AwaitRestart(ctx context.Context, cfg *config.Config) {
 	if c, err := dialPastRestart(ctx, cfg); err == nil {
 		c.Close()
 	}
+}
+
+// Restarting reports whether the socket has no agent behind it.
+func Restarting(cfg *config.Config) bool {
+	c, err := Dial(cfg)
+	if err == nil {
+		c.Close()
+	}
+	return errors.Is(err, unix.ECONNREFUSED)
 }
 
 func dialPastRestart(ctx context.Context, cfg *config.Config) (*Client, error) {
@@ -43,8 +54,31 @@ func CallPastRestart(ctx context.Context, cfg *config.Config, call func(*Client)
 		err = call(c)
 		c.Close()
 		// The pause lets the old agent's socket close.
-		if !errors.Is(err, errUnanswered) || !monitor.Sleep(ctx, 100*time.Millisecond) {
+		if !errors.Is(err, ErrUnanswered) || !monitor.Sleep(ctx, 100*time.Millisecond) {
 			return err
 		}
 	}
+}
+
+// Mount is Client.Mount past a restart of the agent.
+func Mount(ctx context.Context, cfg *config.Config, r *pb.ViewRequest) (pin *pb.Pin, err error) {
+	r.Use = uuid.NewString()
+	err = CallPastRestart(ctx, cfg, func(c *Client) (err error) {
+		pin, err = c.Mount(ctx, r)
+		return err
+	})
+	return pin, err
+}
+
+// Unmount is Client.Unmount past a restart of the agent.
+func Unmount(ctx context.Context, cfg *config.Config, path string) error {
+	repeated := false
+	return CallPastRestart(ctx, cfg, func(c *Client) error {
+		err := c.Unmount(ctx, path)
+		if _, gone := errors.AsType[notMounted](err); gone && repeated {
+			return nil
+		}
+		repeated = true
+		return err
+	})
 }

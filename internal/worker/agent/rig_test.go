@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -53,7 +54,7 @@ func newRig(t *testing.T, fill func(top string)) *rig {
 	source := filepath.Join(labtest.Dir(t), "snapshot-1")
 	mkdir(t, source, 0o755, root)
 	fill(source)
-	require.NoError(t, os.Chtimes(source, time.Time{}, time.Unix(1e9, 0))) // as cp -a finishes a copy
+	require.NoError(t, lab.FinishCopy(source))
 	return &rig{source: source, Lab: labtest.Up(t, lab.Options{
 		Directory: &config.Directory{Follow: filepath.Join(filepath.Dir(source), "snapshot-*")},
 		RTT:       config.Duration(2 * time.Millisecond), Rate: 1 << 30, Catalogs: 1, Stores: 1, Workers: 1,
@@ -115,13 +116,17 @@ func (r *rig) farsnap(uid uint32, args ...string) *exec.Cmd {
 // ok runs a command that must succeed, and returns what it printed.
 func ok(t *testing.T, cmd *exec.Cmd) string {
 	t.Helper()
-	return strings.TrimSpace(labtest.Output(t, cmd))
+	return strings.TrimSpace(waitNotice.ReplaceAllString(labtest.Output(t, cmd), ""))
 }
+
+// waitNotice is what any command says on a machine that is slow enough.
+var waitNotice = regexp.MustCompile(`(?m)^farsnap: still waiting .*\n`)
 
 // refused runs a command that must fail with one line, which contains reason.
 func refused(t *testing.T, cmd *exec.Cmd, reason string) {
 	t.Helper()
 	output, err := cmd.CombinedOutput()
+	output = waitNotice.ReplaceAll(output, nil)
 	require.Error(t, err, "%q: %s", cmd.Args, output)
 	require.Contains(t, string(output), reason)
 	require.Equal(t, 1, bytes.Count(output, []byte("\n")), "%s", output)
@@ -152,6 +157,14 @@ func (r *rig) views(t *testing.T) []agent.View {
 func (r *rig) pins(t *testing.T) (pins []agent.PinReport) {
 	require.NoError(t, json.Unmarshal([]byte(ok(t, r.farsnap(alice, "pins", "--json"))), &pins))
 	return pins
+}
+
+// awaitPins allows for a slow destination, at which a pin ends after its command has returned.
+func (r *rig) awaitPins(t *testing.T, count int) {
+	t.Helper()
+	for deadline := time.Now().Add(soon); len(r.pins(t)) != count; time.Sleep(tick) {
+		require.False(t, time.Now().After(deadline), "there aren't %d pins: %v", count, r.pins(t))
+	}
 }
 
 // awaitNothing waits until there is no view, and no pin without a name.

@@ -3,12 +3,14 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path"
 	"strings"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
 )
@@ -22,6 +24,16 @@ func scratchWithin(all []config.Scratch, subtree string) (within []config.Scratc
 		}
 	}
 	return within
+}
+
+// checkOutsideScratch refuses a subtree that a scratch directory would hide altogether.
+func checkOutsideScratch(all []config.Scratch, subtree string) error {
+	for _, s := range all {
+		if at := path.Clean("/" + s.Path); subtree != "" && strings.HasPrefix("/"+subtree+"/", at+"/") {
+			return lease.Closed{Err: fmt.Errorf("on this worker the scratch directory %q hides the subtree; use %q itself, or a subtree above it", s.Path, s.From)}
+		}
+	}
+	return nil
 }
 
 // waysTo returns the directories that lead to the scratch paths, their own included,

@@ -6,10 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 
+	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/local"
@@ -26,6 +30,9 @@ func checkRequest(r *pb.ViewRequest) error {
 	if r.ReadTimeoutNanos < 0 {
 		return errors.New("the read timeout is negative")
 	}
+	if r.Use != "" && uuid.Validate(r.Use) != nil {
+		return errors.New("the id of the use is no UUID")
+	}
 	if max(len(r.Path), len(r.Subtree)) > unix.PathMax {
 		return fmt.Errorf("a path is longer than %d bytes", unix.PathMax)
 	}
@@ -36,6 +43,9 @@ func (s service) Mount(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, e
 	caller := local.CallerOf(ctx)
 	dir := caller.Conn.Take()
 	defer dir.Close()
+	if _, u, _ := s.mountAt(dir); u != nil && u.ID == r.Use { // The last agent ended before its answer.
+		return &pb.ViewGrant{View: s.inspect(u.ID, caller.UID), Use: u.ID}, nil
+	}
 	if err := cmp.Or(checkRequest(r), mayMountOn(dir, caller)); err != nil {
 		return nil, fmt.Errorf("mount on %q: %w", r.Path, err)
 	}
@@ -47,15 +57,9 @@ func (s service) Unmount(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
 	caller := local.CallerOf(ctx)
 	dir := caller.Conn.Take()
 	defer dir.Close()
-	spot, table, err := inspect(dir)
+	m, u, err := s.mountAt(dir)
 	if err != nil {
 		return nil, err
-	}
-	m, u := s.findUse(func(m *mounted, u *use) bool {
-		return spot.IsMountTop && u.Mount == spot.Mount && table.View(spot.Mount) == m.id
-	})
-	if u == nil {
-		return nil, errors.New("this agent has mounted no view there; give the path that `farsnap mount` was given")
 	}
 	if err := u.checkOwner(caller); err != nil {
 		return nil, err
@@ -67,6 +71,23 @@ func (s service) Unmount(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
 		return nil, err
 	}
 	return &pb.Empty{}, nil
+}
+
+var errNoMount = status.Error(codes.NotFound, "this agent has mounted no view there; give the path that `farsnap mount` was given")
+
+// mountAt returns the use whose mount has dir for its top.
+func (a *agent) mountAt(dir *os.File) (*mounted, *use, error) {
+	spot, table, err := inspect(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	m, u := a.findUse(func(m *mounted, u *use) bool {
+		return spot.IsMountTop && u.Mount == spot.Mount && table.View(spot.Mount) == m.id
+	})
+	if u == nil {
+		return nil, nil, errNoMount
+	}
+	return m, u, nil
 }
 
 func (u *use) checkOwner(caller *local.Caller) error {
@@ -135,10 +156,11 @@ func (s service) Pin(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, err
 }
 
 func (s service) Status(ctx context.Context, _ *pb.Empty) (*pb.AgentStatus, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	catalogUp, _ := s.site.Answering()
 	reply := &pb.AgentStatus{NoCatalog: !catalogUp}
+	reply.Disk, reply.SlowDisk = s.disk.check(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(s.views)) {
 		reply.Views = append(reply.Views, s.views[id].reportLocked(local.CallerOf(ctx).UID))
 	}

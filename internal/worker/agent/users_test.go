@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -44,7 +45,7 @@ func TestMountAndPins(t *testing.T) {
 		refused(t, r.farsnap(bob, "unmount", view), "permission denied")
 		refused(t, r.farsnap(alice, "unmount", view+"/home"), "no view there")
 		ok(t, r.farsnap(alice, "unmount", view))
-		assert.Empty(t, r.pins(t))
+		r.awaitPins(t, 0)
 		assert.Empty(t, mountsBelow(t, view))
 		assert.Empty(t, mountsBelow(t, r.Dir))
 	})
@@ -61,16 +62,15 @@ func TestMountAndPins(t *testing.T) {
 		refused(t, r.farsnap(alice, "mount", theirs+"/absent"), "give a directory that exists")
 		assert.Empty(t, r.pins(t))
 	})
-	t.Run("one mount for each pin and set of options", func(t *testing.T) {
+	t.Run("a view for each mount of a pin", func(t *testing.T) {
 		ok(t, r.farsnap(alice, "pin", "shared"))
 		refused(t, r.farsnap(bob, "mount", emptyDir(t, bob), "--pin=@4001/shared"), "isn't shared")
 		assert.Contains(t, ok(t, r.farsnap(alice, "pin", "--share", "shared")), "--pin @4001/shared")
 		assert.Equal(t, "@4001/shared", ok(t, r.farsnap(bob, "run", "--at", emptyDir(t, root), "--pin=@4001/shared", "printenv", "FARSNAP_PIN")))
 		first, second := r.mount(t, alice, "--pin=shared"), r.mount(t, bob, "--pin=@4001/shared")
-		require.Len(t, r.views(t), 1)
-		assert.Len(t, r.views(t)[0].Uses, 2)
+		require.Len(t, r.views(t), 2)
 		third := r.mount(t, bob, "--pin=@4001/shared", "--read-timeout=5s")
-		assert.Len(t, r.views(t), 2)
+		assert.Len(t, r.views(t), 3)
 		ok(t, r.farsnap(alice, "unmount", first))
 		ok(t, r.farsnap(root, "unmount", third))
 		assert.NoFileExists(t, first+"/hello")
@@ -128,11 +128,13 @@ func TestMountAndPins(t *testing.T) {
 	t.Run("a mistyped subtree leaves the name as it was", func(t *testing.T) {
 		mistype := func() {
 			refused(t, r.farsnap(bob, "pin", "typo", "--subtree=absent"), "no directory")
+			r.awaitPins(t, 0)
 			refused(t, r.farsnap(bob, "pin", "typo", "--subtree=home/open"), "may not enter")
-			assert.Empty(t, r.pins(t))
+			r.awaitPins(t, 0)
 		}
 		mistype()
 		refused(t, r.farsnap(bob, "mount", emptyDir(t, bob), "--pin=typo", "--subtree=projcet"), "no directory")
+		r.awaitPins(t, 0)
 		ok(t, r.farsnap(bob, "unmount", r.mount(t, bob, "--pin=typo", "--subtree=project")))
 		ok(t, r.farsnap(bob, "unpin", "typo"))
 		mistype()
@@ -190,6 +192,7 @@ func TestMountAndPins(t *testing.T) {
 		ok(t, r.farsnap(root, "run", "--at", at, "--subtree=project", "touch", at+"/out/3"))
 		assert.Equal(t, []string{"1", "2", "3"}, strings.Fields(ok(t, exec.Command("ls", scratch))))
 		assert.Len(t, mountsBelow(t, view), 2)
+		refused(t, r.farsnap(alice, "run", "--at", at, "--subtree=project/out", "true"), "scratch directory")
 		said, err := r.farsnap(alice, "run", "--at", at, "true").CombinedOutput()
 		require.NoError(t, err)
 		assert.Regexp(t, `^farsnap: .*"link" is left out.*\nfarsnap: .*"absent" is left out.*\n$`, string(said))
@@ -214,7 +217,7 @@ func TestRun(t *testing.T) {
 		}
 		t.Run(fmt.Sprint("output, environment and status of user ", uid), func(t *testing.T) {
 			assert.Equal(t, fmt.Sprintf("hello 1 %d", uid), ok(t, run(`echo $(cat $FARSNAP_ROOT/hello) $FARSNAP_SNAPSHOT $(id -u)`)))
-			assert.Empty(t, r.pins(t))
+			r.awaitNothing(t) // An unpin that takes over 3 s goes on in the background.
 			assert.Equal(t, 42, start(t, run("exit 42")).wait(t))
 			assert.Equal(t, 128+9, start(t, run("kill -9 $$")).wait(t))
 			assert.Equal(t, 127, start(t, r.farsnap(uid, "run", "--at", at, "no-such-program")).wait(t))
@@ -255,14 +258,14 @@ func TestRun(t *testing.T) {
 		entrance := r.config(t).Agent.Dir + "/bin/" + helper.Entrance
 		refused(t, as(alice, exec.Command(entrance, "--version")), "only serves")
 		for _, fd := range []string{"-100", "99", "x"} {
-			args := []string{helper.Entrance, fd, at, "", fmt.Sprint(os.Getpid()), "8388608", "", "true"}
+			args := []string{helper.Entrance, "v2", fd, at, "", fmt.Sprint(os.Getpid()), "8388608", "true"}
 			refused(t, as(alice, &exec.Cmd{Path: entrance, Args: args}), "only `farsnap run` starts it")
 		}
 		other, err := unix.OpenTree(unix.AT_FDCWD, emptyDir(t, alice), unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 		require.NoError(t, err)
 		tree := os.NewFile(uintptr(other), "no view")
 		defer tree.Close()
-		args := []string{helper.Entrance, "3", at, "", fmt.Sprint(os.Getpid()), "8388608", "", "true"}
+		args := []string{helper.Entrance, "v2", "3", at, "", fmt.Sprint(os.Getpid()), "8388608", "true"}
 		refused(t, as(alice, &exec.Cmd{Path: entrance, Args: args, ExtraFiles: []*os.File{tree}}), "is not a view")
 	})
 	run := fmt.Sprintf("%s run --at %s ", r.Options.Program, at)
@@ -284,7 +287,7 @@ func TestRun(t *testing.T) {
 	})
 	t.Run("the command inherits the caller's limits, groups and environment", func(t *testing.T) {
 		const probe = `sh -c 'ulimit -s; ulimit -n; id; env | grep -v ^FARSNAP_ | sort'`
-		for _, setUp := range []string{"ulimit -Ss 65536; ulimit -Sn 500; ", "export GOTRACEBACK=all; "} {
+		for _, setUp := range []string{"ulimit -Ss 65536; ulimit -Sn 500; ", "export GOTRACEBACK=all LD_LIBRARY_PATH=/opt/lib TMPDIR=/scratch; "} {
 			assert.Equal(t, ok(t, script(bob, setUp+probe)), ok(t, script(bob, setUp+run+probe)))
 		}
 	})
@@ -294,9 +297,9 @@ func TestRun(t *testing.T) {
 		shell.Stdin = strings.NewReader(fmt.Sprintf(`echo $FARSNAP_PIN; cat hello; echo; %s run --at %s --pin $FARSNAP_PIN cat %[2]s/hello`,
 			r.Options.Program, at))
 		lines := strings.Fields(ok(t, shell))
+		r.awaitNothing(t)
 		require.Len(t, r.pins(t), 1)
 		assert.Equal(t, []string{r.pins(t)[0].Name, "hello", "hello"}, lines)
-		assert.Empty(t, r.views(t))
 	})
 	t.Run("the command inherits the caller's descriptors and no others", func(t *testing.T) {
 		withFile := func(cmd *exec.Cmd) string {
@@ -310,9 +313,10 @@ func TestRun(t *testing.T) {
 		assert.Equal(t, withFile(exec.Command("sh", "-c", script)), withFile(r.farsnap(alice, "run", "--at", at, "sh", "-c", script)))
 	})
 	t.Run("an idle shell loses its view", func(t *testing.T) {
+		const limit = 4 * time.Second
 		node, err := config.Load(r.Config("catalog-0"))
 		require.NoError(t, err)
-		node.Destination.IdleLimit = config.Duration(4 * time.Second)
+		node.Destination.IdleLimit = config.Duration(limit)
 		require.NoError(t, node.Save(node.Path))
 		require.NoError(t, r.Kill("catalog-0"))
 		require.NoError(t, r.Start(t.Context(), "catalog-0"))
@@ -320,12 +324,30 @@ func TestRun(t *testing.T) {
 		// New names keep the view in use for longer than the limit.
 		shell := r.farsnap(alice, "shell", "--at", at)
 		shell.Env = append(shell.Env, "SHELL=/bin/sh")
-		shell.Stdin = strings.NewReader(`for i in $(seq 40); do test -e $i; sleep 0.2; done; cat hello; exec sleep 100`)
+		log := emptyDir(t, alice) + "/times"
+		shell.Stdin = strings.NewReader(`for i in $(seq 40); do date +%s%N >>` + log + `; test -e $i; sleep 0.2; done; cat hello; date +%s%N >>` + log + `; exec sleep 100`)
+		times := []time.Time{time.Now()}
 		b := start(t, shell)
-		require.Eventually(t, func() bool { return len(r.views(t)) == 1 }, soon, tick)
+		require.Eventually(t, func() bool {
+			text, _ := os.ReadFile(log)
+			return len(strings.Fields(string(text))) == 41
+		}, 6*soon, tick)
 		require.Eventually(t, func() bool { return len(r.views(t)) == 0 }, soon, tick)
 		_ = b.Process.Kill()
 		b.wait(t)
-		assert.Contains(t, b.output.String(), "\nhello")
+
+		// The shell may lose its view early only if the machine did keep it idle for the limit.
+		text, err := os.ReadFile(log)
+		require.NoError(t, err)
+		var idle time.Duration
+		for line := range strings.FieldsSeq(string(text)) {
+			nanos, err := strconv.ParseInt(line, 10, 64)
+			require.NoError(t, err)
+			times = append(times, time.Unix(0, nanos))
+			idle = max(idle, time.Unix(0, nanos).Sub(times[max(len(times)-3, 0)]))
+		}
+		if idle < limit {
+			assert.Contains(t, b.output.String(), "\nhello")
+		}
 	})
 }

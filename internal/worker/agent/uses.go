@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/google/uuid"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/fusefs"
@@ -39,12 +41,15 @@ type use struct {
 	Mount   uint64        `json:"mount,omitzero"`
 	Process local.Process `json:"process,omitzero"`
 	Shell   bool          `json:"shell,omitzero"`
+	ForJob  bool          `json:"for_job,omitzero"`
 
 	behind  string   // as Lease.Behind
 	lacking []string // the scratch directories that the snapshot has no place for
 	// unwatch is set once the use is complete, and is being watched for its end.
 	unwatch context.CancelFunc
 }
+
+func (u *use) isMount() bool { return u.Process.PID == 0 }
 
 func (u *use) end() {
 	if u.unwatch != nil {
@@ -55,7 +60,8 @@ func (u *use) end() {
 // grant gives the caller a use of a view: on dir, or with dir nil as a mount that
 // the caller attaches.
 func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewRequest, dir *os.File) (_ *pb.ViewGrant, err error) {
-	u := &use{ID: uuid.NewString(), Owner: lease.OwnerOf(caller.UID), Path: r.Path, Since: time.Now(), Shell: r.Shell}
+	a.disk.start() // If this call then waits for the disk, the status knows since when.
+	u := &use{ID: cmp.Or(r.Use, uuid.NewString()), Owner: lease.OwnerOf(caller.UID), Path: r.Path, Since: time.Now(), Shell: r.Shell, ForJob: caller.Job != ""}
 	if dir == nil {
 		if u.Process, err = local.FindProcess(caller.PID); err != nil {
 			return nil, fmt.Errorf("the agent can't see the calling process (%w); run the agent in the machine's own PID namespace", err)
@@ -88,33 +94,25 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 	return grant, nil
 }
 
-// join adds u to the view that r asks for, which it mounts if nobody has.
+// join adds u to the view that r asks for, which it mounts if need be.
 func (a *agent) join(ctx context.Context, caller *local.Caller, r *pb.ViewRequest, u *use) (*mounted, error) {
-	o, err := a.open(ctx, caller, leaseFor(caller, r), optionsOf(r))
+	options := optionsOf(r)
+	options.User = caller.UID
+	o, err := a.open(ctx, caller, leaseFor(caller, r), options)
 	if err != nil {
 		return nil, err
 	}
 	l, v := o.lease, o.view
-	var g *guard
-	if u.Process.PID == 0 && len(o.above) > 0 { // Any other use is in a namespace of the caller's.
-		g = &guard{Mounter: caller.UID, Above: o.above}
-	}
-	ways, lacking, err := waysTo(ctx, v, scratchWithin(a.scratch, string(l.Pin().Subtree)))
-	if err != nil {
-		v.Close()
-		return nil, giveUp(ctx, l, err)
-	}
-	a.mu.Lock()
-	m := a.findLocked(l.Pin(), optionsOf(r), g)
-	u.lacking, u.behind = lacking, l.Behind()
-	if err = a.admitLocked(caller.UID); err == nil && m == nil {
-		m, err = a.mountLocked(l, v, optionsOf(r), g)
+	var m *mounted
+	var ways []tree.Entry
+	u.behind = l.Behind()
+	subtree := string(l.Pin().Subtree)
+	if err = checkOutsideScratch(a.scratch, subtree); err == nil {
+		ways, u.lacking, err = waysTo(ctx, v, scratchWithin(a.scratch, subtree))
 	}
 	if err == nil {
-		m.Uses = append(m.Uses, u)
-		m.keepLocked(ways)
+		m, err = a.addUse(u, o, options, ways)
 	}
-	a.mu.Unlock()
 	switch {
 	case err != nil:
 		v.Close()
@@ -126,19 +124,20 @@ func (a *agent) join(ctx context.Context, caller *local.Caller, r *pb.ViewReques
 	return m, nil
 }
 
-func (a *agent) admitLocked(uid uint32) error {
+// admitLocked leaves out the uses that root takes for Slurm, which has limits of its own.
+func (a *agent) admitLocked(added *use) error {
 	if a.stopping {
 		return errors.New("the agent is stopping")
 	}
-	count := 0
+	uid, count := added.Owner.Uid, 0
 	for _, m := range a.views {
 		for _, u := range m.Uses {
-			if u.Owner.Uid == uid {
+			if u.Owner.Uid == uid && !u.ForJob {
 				count++
 			}
 		}
 	}
-	if uid != 0 && count >= maxUsesPerUser {
+	if uid != 0 && !added.ForJob && count >= maxUsesPerUser {
 		return fmt.Errorf("you already have %d views on this machine; unmount some", count)
 	}
 	return nil
@@ -158,11 +157,8 @@ func (a *agent) deliver(ctx context.Context, caller *local.Caller, m *mounted, u
 		if dir != nil {
 			u.Mount = spot.Mount
 		}
-		err = errViewEnded
-		if a.views[m.id] != nil {
-			err = m.saveLocked()
-		}
 		a.mu.Unlock()
+		err = a.save(m)
 	}
 	if err == nil && dir == nil {
 		caller.Conn.Give(tree)
@@ -171,6 +167,11 @@ func (a *agent) deliver(ctx context.Context, caller *local.Caller, m *mounted, u
 	defer tree.Close()
 	if err != nil {
 		return err
+	}
+	a.attaching.Lock()
+	defer a.attaching.Unlock()
+	if err := mayMountOn(dir, caller); err != nil { // The wait for a pin can be long.
+		return fmt.Errorf("mount on %q: %w", u.Path, err)
 	}
 	return mounts.Attach(tree, dir)
 }
@@ -183,14 +184,15 @@ func (a *agent) endUse(m *mounted, u *use) {
 	if at >= 0 && !last {
 		u.end()
 		m.Uses = slices.Delete(m.Uses, at, at+1)
-		if err := m.saveLocked(); err != nil {
-			slog.Warn("can't record the end of a use", "error", err)
-		}
 	}
 	a.mu.Unlock()
 	if last {
 		m.unmount()
 		m.release()
+	} else if at >= 0 {
+		if err := a.save(m); err != nil && !errors.Is(err, errViewEnded) {
+			slog.Warn("can't record the end of a use", "error", err)
+		}
 	}
 }
 
@@ -230,17 +232,17 @@ func (a *agent) watchLocked(m *mounted, u *use) {
 	}
 }
 
-// awaitIdle returns once the kernel has asked m nothing for the site's idle limit.
+// awaitIdle returns once nothing has used m for the site's idle limit.
 func (a *agent) awaitIdle(ctx context.Context, m *mounted) error {
-	requests, since := m.fs.Requests(), time.Now()
+	activity, since := m.fs.Activity(), time.Now()
 	for ctx.Err() == nil {
 		site, err := a.site.Current(ctx)
 		if err != nil {
 			return err
 		}
 		limit, interval := time.Duration(site.IdleLimitMillis)*time.Millisecond, maxIdleCheckInterval
-		if now := m.fs.Requests(); now != requests {
-			requests, since = now, time.Now()
+		if now := m.fs.Activity(); now != activity {
+			activity, since = now, time.Now()
 		}
 		if limit > 0 {
 			if time.Since(since) >= limit {
@@ -264,7 +266,7 @@ func (a *agent) reapUnmounted() {
 	}
 	for _, m := range a.views {
 		for _, u := range m.Uses {
-			if u.unwatch != nil && u.Process.PID == 0 && table.View(u.Mount) != m.id {
+			if u.unwatch != nil && u.isMount() && table.View(u.Mount) != m.id {
 				go a.endUse(m, u)
 			}
 		}

@@ -9,9 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/google/uuid"
 
+	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
@@ -26,12 +28,15 @@ type mounted struct {
 	lease      *lease.Lease
 	view       *view.View
 	fs         *fusefs.FS
+	saving     sync.Mutex // orders the writes of the record, and its removal
 }
 
-// findLocked returns the view that a request can share, or nil.
-func (a *agent) findLocked(pin *pb.Pin, options view.Options, g *guard) *mounted {
+// findLocked returns the view that a new use can share, or nil. Only one user's jobs share:
+// a view's reads are charged to one user, and `umount -f` of a `mount` ends all copies of it.
+func (a *agent) findLocked(pin *pb.Pin, options view.Options, added *use) *mounted {
+	apart := func(u *use) bool { return u.isMount() || u.Owner.Uid != added.Owner.Uid }
 	for _, m := range a.views {
-		if m.Pin.Id == pin.Id && m.options() == options && m.Guard.same(g) && m.hasMaster() {
+		if m.Pin.Id == pin.Id && m.options() == options && !added.isMount() && !slices.ContainsFunc(m.Uses, apart) && m.hasMaster() {
 			return m
 		}
 	}
@@ -45,25 +50,49 @@ func (m *mounted) hasMaster() bool {
 }
 
 func (r *record) options() view.Options {
-	return view.Options{LookAhead: r.LookAhead, ReadTimeout: r.ReadTimeout}
+	return view.Options{LookAhead: r.LookAhead, ReadTimeout: r.ReadTimeout, User: r.Uses[0].Owner.GetUid()}
 }
 
-// mountLocked makes the master mount of v. If it succeeds, l and v are the mount's.
-func (a *agent) mountLocked(l *lease.Lease, v *view.View, options view.Options, g *guard) (*mounted, error) {
-	root := v.Root()
-	m := a.newMounted(uuid.NewString(), record{
-		Pin: l.Pin(), Root: pb.FromEntry(&root), LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout, Guard: g,
+// addUse adds u to a view that it can share, or to a new mount of o, whose lease and view are then the mount's.
+func (a *agent) addUse(u *use, o opened, options view.Options, ways []tree.Entry) (*mounted, error) {
+	a.creating.Lock()
+	defer a.creating.Unlock()
+	a.mu.Lock()
+	m, err := a.findLocked(o.lease.Pin(), options, u), a.admitLocked(u)
+	if m != nil && err == nil {
+		m.Uses = append(m.Uses, u)
+		m.keepLocked(ways)
+	}
+	a.mu.Unlock()
+	if m != nil || err != nil {
+		return m, err
+	}
+
+	root := o.view.Root()
+	m = a.newMounted(uuid.NewString(), record{
+		Pin: o.lease.Pin(), Root: pb.FromEntry(&root), LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout, AboveChecked: true, Uses: []*use{u},
 	})
+	if u.isMount() && len(o.above) > 0 { // Any other use is in a namespace of the caller's.
+		m.Guard = &guard{Mounter: u.Owner.Uid, Above: o.above}
+	}
 	device, err := mounts.Create(m.master, m.id)
 	if err == nil {
 		err = a.keeper.Keep(m.id, device)
 	}
+	if err == nil {
+		a.mu.Lock()
+		if err = a.admitLocked(u); err == nil { // The agent may have begun to stop.
+			m.lease, m.view = o.lease, o.view
+			a.serveLocked(m, device)
+			m.keepLocked(ways)
+		}
+		a.mu.Unlock()
+	}
 	if err != nil {
+		a.keeper.Forget(m.id)
 		device.Close()
 		return nil, errors.Join(err, mounts.Destroy(m.master, m.id))
 	}
-	m.lease, m.view = l, v
-	a.serveLocked(m, device)
 	return m, nil
 }
 
@@ -72,10 +101,8 @@ func (a *agent) newMounted(id string, r record) *mounted {
 }
 
 func (a *agent) serveLocked(m *mounted, device *os.File) {
-	m.fs = fusefs.New(m.view, m.Pin.Snapshot.Tree(), &a.entries)
-	if m.Guard != nil {
-		m.fs.Guard(m.Guard.admits())
-	}
+	m.fs = fusefs.New(m.view, m.Pin.Snapshot.Tree(), a.entries)
+	a.guardLocked(m)
 	for _, way := range m.Ways {
 		if dir, err := way.Tree(); err == nil {
 			m.fs.Know(dir)
@@ -169,6 +196,8 @@ func (m *mounted) release() {
 	if m.lease != nil {
 		_ = m.lease.Release(context.Background()) // It fails only when its context ends.
 	}
+	m.saving.Lock()
+	defer m.saving.Unlock()
 	if err := os.Remove(m.master + recordSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("can't remove a view's record", "error", err)
 	}

@@ -55,6 +55,9 @@ func (w *warmer) Warm(stream pb.Warmer_WarmServer) error {
 	}
 	report, err := w.agent.warm(ctx, caller, order, w.agent.leaseOf, func() ([]*pb.WarmTarget, error) {
 		part, err := stream.Recv()
+		if err == nil && len(part.Targets) == 0 {
+			err = io.EOF
+		}
 		return part.GetTargets(), err
 	}, func(r warm.Report) { _ = send(r) }) // The stream's end also ends ctx.
 	return errors.Join(err, send(report))
@@ -118,7 +121,7 @@ func (p *pinner) openMounted(ctx context.Context, caller *local.Caller, l *lease
 	if _, err := mayReach(ctx, p.site.Catalog(), l.Pin(), caller); err != nil {
 		return nil, err
 	}
-	return p.host.Open(ctx, l, view.Options{})
+	return p.host.Open(ctx, l, view.Options{User: caller.UID})
 }
 
 // Warm runs `warm`, `estimate` or `evict` with any config of the destination. With
@@ -150,9 +153,11 @@ func (c *Client) warm(ctx context.Context, order *pb.WarmOrder, targets *warm.Ta
 		return r, Plain(err)
 	}
 	go func() {
-		for stream.Send(order) == nil { // Recv tells why a Send has failed.
+		for again := order.Verb == pb.WarmVerb_WARM_VERB_WARM; stream.Send(order) == nil; { // Recv tells why a Send has failed.
 			part, err := targets.Next()
-			if errors.Is(err, io.EOF) {
+			if errors.Is(err, io.EOF) && again {
+				again = false // The empty part ends the first time through.
+			} else if errors.Is(err, io.EOF) {
 				_ = stream.CloseSend()
 				return
 			} else if err != nil {

@@ -66,7 +66,10 @@ func (c *call) Done() <-chan struct{} {
 	}
 	if c.wait == nil {
 		c.wait, c.cancel = context.WithCancelCause(c.server.fs.live)
-		c.server.waiting.add(c)
+		c.server.fs.waiting.add(c)
+		if c.in.Opcode == opLookup {
+			c.server.fs.unlocker.watch(c.server.fs)
+		}
 		c.server.ensureIdle()
 	}
 	return c.wait.Done()
@@ -126,7 +129,7 @@ func (c *call) finish(err error) unix.Errno {
 	defer c.mu.Unlock()
 	c.running = false
 	if c.wait != nil {
-		c.server.waiting.remove(c)
+		c.server.fs.waiting.remove(c)
 		c.cancel(errFinished)
 	}
 	return errno

@@ -8,19 +8,22 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-// A generation is full at either of these. With its index it then takes about
-// 35 MiB.
+// A generation is full at either of these. With its index it then takes about half
+// of MaxEntriesBytes.
 const (
 	generationEntries = 400_000
 	generationBytes   = 20 << 20
+
+	MaxEntriesBytes = 70 << 20
 )
 
 // Entries remembers what the kernel was told of, for all mounts of an agent, since
 // later requests name an entry by its inode number alone. It leaves out names. It
 // keeps two generations, and drops the older when the newer is full. Nothing in it
-// is a pointer, so the garbage collector skips it. The zero value is empty.
+// is a pointer, so the garbage collector skips it.
 type Entries struct {
 	mounts atomic.Uint64
+	share  float64 // of a whole generation
 
 	mu           sync.Mutex
 	newer, older generation
@@ -42,6 +45,9 @@ type entryCache struct {
 	mount uint64
 }
 
+// NewEntries returns entries that take about so many bytes, which are MaxEntriesBytes at most.
+func NewEntries(bytes int64) *Entries { return &Entries{share: float64(bytes) / MaxEntriesBytes} }
+
 func (e *Entries) forMount() entryCache { return entryCache{e, e.mounts.Add(1)} }
 
 func (c entryCache) put(e *tree.Entry) {
@@ -52,7 +58,7 @@ func (c entryCache) put(e *tree.Entry) {
 
 func (c entryCache) putLocked(e *tree.Entry) {
 	g := &c.newer
-	if len(g.offsets) >= generationEntries || len(g.records) >= generationBytes {
+	if float64(len(g.offsets)) >= c.share*generationEntries || float64(len(g.records)) >= c.share*generationBytes {
 		c.newer, c.older = c.older, c.newer
 		clear(g.offsets)
 		g.records = g.records[:0]

@@ -10,7 +10,7 @@ import (
 )
 
 func TestEntriesAreBoundedAndKeepWhatIsUsed(t *testing.T) {
-	var all Entries
+	all := NewEntries(MaxEntriesBytes)
 	first, second := all.forMount(), all.forMount()
 	entry := func(ino int) *tree.Entry {
 		return &tree.Entry{Link: tree.Link{Parent: 9}, Attr: tree.Attr{FileID: tree.FileID{Ino: tree.Ino(ino)}, Size: int64(ino)}}
@@ -35,4 +35,13 @@ func TestEntriesAreBoundedAndKeepWhatIsUsed(t *testing.T) {
 		assert.Equal(t, *entry(ino), got)
 	}
 	assert.LessOrEqual(t, len(all.newer.offsets)+len(all.older.offsets), 2*generationEntries)
+}
+
+func TestEntriesKeepToASmallerSize(t *testing.T) {
+	all := NewEntries(MaxEntriesBytes / 100)
+	mount := all.forMount()
+	for ino := range tree.Ino(generationEntries / 10) {
+		mount.put(&tree.Entry{Attr: tree.Attr{FileID: tree.FileID{Ino: ino}}})
+	}
+	assert.LessOrEqual(t, len(all.newer.offsets)+len(all.older.offsets), 2*generationEntries/100+2)
 }

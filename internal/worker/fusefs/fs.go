@@ -13,6 +13,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,9 +58,11 @@ type View interface {
 	Root() tree.Entry
 	Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error)
 	Stat(ctx context.Context, ino tree.Ino) (tree.Entry, error)
+	StatInView(ctx context.Context, ino tree.Ino) (tree.Entry, error)
 	ReadDir(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error
 	ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error
 	ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error)
+	ReadTimeout() time.Duration
 	Turn() int
 }
 
@@ -70,11 +73,14 @@ type FS struct {
 	snapshot tree.Snapshot
 	entries  entryCache
 	failures failures
+	unlocker unlocker
 	browsing browsing
-	admit    func(access.User) bool // nil without a guard
-	known    sync.Map               // of tree.Link to tree.Entry
+	admit    func(context.Context, access.User) (bool, error) // nil without a guard
+	known    sync.Map                                         // of tree.Link to tree.Entry
 	device   *os.File
-	requests atomic.Int64
+	waiting  waiting
+
+	requests, uses atomic.Int64
 
 	live context.Context // ends with the mount
 	end  context.CancelFunc
@@ -87,8 +93,29 @@ func New(v View, snapshot tree.Snapshot, entries *Entries) *FS {
 	return f
 }
 
+// Live returns a context that ends with the mount.
+func (f *FS) Live() context.Context { return f.live }
+
 // Requests counts what the kernel has asked so far.
 func (f *FS) Requests() int64 { return f.requests.Load() }
+
+// Activity returns a number that changes while programs use the view, if only by waiting for it.
+func (f *FS) Activity() int64 {
+	if f.waiting.any() {
+		return f.uses.Add(1)
+	}
+	return f.uses.Load()
+}
+
+// count doesn't take the kernel's tidying for use, or the questions of disk tools.
+func (f *FS) count(in *fuse.InHeader) {
+	f.requests.Add(1)
+	switch {
+	case in.Opcode == opStatFs, in.Opcode == opForget, in.Opcode == opBatchForget, in.NodeId == fuse.FUSE_ROOT_ID:
+	default:
+		f.uses.Add(1)
+	}
+}
 
 func (f *FS) ino(node uint64) tree.Ino {
 	if node == topNode {
@@ -141,7 +168,7 @@ func attrOf(a *tree.Attr) fuse.Attr {
 func (f *FS) lookup(c *call, name string, out []byte) (n int, err error) {
 	lookups.Inc()
 	switch {
-	case len(name) > unix.NAME_MAX:
+	case len(name) > tree.MaxName:
 		return 0, refusal(unix.ENAMETOOLONG)
 	case c.in.NodeId == fuse.FUSE_ROOT_ID && name == Top:
 		top := f.introduce(&f.root)
@@ -152,8 +179,17 @@ func (f *FS) lookup(c *call, name string, out []byte) (n int, err error) {
 	case name == "." || name == "..":
 		return f.lookupHandle(c, name, out)
 	}
-	c.entry, err = f.child(c, tree.Link{Parent: f.ino(c.in.NodeId), Name: name})
-	if errors.Is(err, fs.ErrNotExist) {
+	if err := f.holdIfSentBack(c); err != nil {
+		return 0, err
+	}
+	link := tree.Link{Parent: f.ino(c.in.NodeId), Name: name}
+	c.entry, err = f.child(c, link)
+	if err != nil && errors.Is(context.Cause(c.current()), errUnlock) {
+		f.sendBack(c, link)
+		return 0, refusal(unix.ESTALE)
+	} else if errors.Is(err, fs.ErrNotExist) && len(name) > unix.NAME_MAX { // as most sources would say
+		return 0, refusal(unix.ENAMETOOLONG)
+	} else if errors.Is(err, fs.ErrNotExist) {
 		// Unlike ENOENT, node 0 lets the kernel remember the absence.
 		return put(out, fuse.EntryOut{EntryValid: forever}), nil
 	} else if err != nil {
@@ -185,8 +221,10 @@ func (f *FS) Know(e tree.Entry) bool {
 
 func (f *FS) getAttr(c *call, out []byte) (int, error) {
 	getattrs.Inc()
-	if f.keepsOut(c) {
-		return 0, refusal(unix.EACCES)
+	if err := f.checkGuard(c); err != nil {
+		return 0, err
+	} else if err := f.holdIfSentBack(c); err != nil {
+		return 0, err
 	}
 	err := f.find(c, c.in.NodeId, &c.entry)
 	return put(out, fuse.AttrOut{AttrValid: f.attrValid(c.in.NodeId), Attr: attrOf(&c.entry.Attr)}), err
@@ -201,5 +239,5 @@ func (f *FS) readlink(c *call, out []byte) (int, error) {
 // and disk tools pass over a file system of no size.
 func (f *FS) statFs() fuse.StatfsOut {
 	entries := uint64(f.snapshot.Entries)
-	return fuse.StatfsOut{Blocks: entries, Files: entries, Bsize: 4096, Frsize: 4096, NameLen: unix.NAME_MAX}
+	return fuse.StatfsOut{Blocks: entries, Files: entries, Bsize: 4096, Frsize: 4096, NameLen: tree.MaxName}
 }

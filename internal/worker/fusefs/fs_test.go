@@ -116,3 +116,12 @@ func TestDiskToolsListTheView(t *testing.T) {
 	// Without a path, df would wait for any other test's stalled mount.
 	assert.Contains(t, r.await(r.start("df", "--output=fstype,target", r.top)), "fuse.farsnap "+filepath.Dir(r.top))
 }
+
+func TestALongNameOpensByItsPath(t *testing.T) {
+	v := newFakeView()
+	name := strings.Repeat("n", tree.MaxName)
+	v.add(tree.Root, name, unix.S_IFREG, 1)
+	n, err := unix.Read(mount(t, v).open(name, 0), make([]byte, 2))
+	require.NoError(t, err)
+	assert.Equal(t, 1, n)
+}

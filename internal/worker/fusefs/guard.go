@@ -1,18 +1,23 @@
 package fusefs
 
 import (
+	"context"
 	"strconv"
 	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/access"
 )
 
-// Guard closes the view to the users whom admit refuses. Call it before Serve.
+// Guard closes the view to the users whom admit refuses. Call it before Serve. Like a
+// View's methods, admit may wait.
 //
 // The kernel checks the top directory's mode at each path through it, and first asks
 // for attributes that have expired. A guarded view's always have, and a user who isn't
 // admitted gets EACCES for them. That costs each such path one request.
-func (f *FS) Guard(admit func(access.User) bool) { f.admit = admit }
+func (f *FS) Guard(admit func(context.Context, access.User) (bool, error)) { f.admit = admit }
 
 // attrValid returns for how many seconds the kernel may cache a node's attributes.
 func (f *FS) attrValid(node uint64) uint64 {
@@ -22,13 +27,25 @@ func (f *FS) attrValid(node uint64) uint64 {
 	return forever
 }
 
-// keepsOut reports whether a request for attributes must be refused.
-func (f *FS) keepsOut(c *call) bool {
-	if c.in.NodeId != topNode || f.admit == nil {
-		return false
+// expireTop is for a mount that was served without a guard before, whose top's attributes
+// would otherwise stay cached.
+func (f *FS) expireTop() {
+	if f.admit != nil {
+		f.invalidate(fuse.NotifyInvalInodeOut{Ino: topNode, Off: -1})
 	}
-	user, known := thread(c.in.Pid).user()
-	return !known || !f.admit(user)
+}
+
+// checkGuard refuses a request for the top's attributes, if the guard does.
+func (f *FS) checkGuard(c *call) error {
+	if c.in.NodeId != topNode || f.admit == nil {
+		return nil
+	}
+	if user, known := thread(c.in.Pid).user(); known {
+		if admitted, err := f.admit(c, user); admitted || err != nil {
+			return err
+		}
+	}
+	return refusal(unix.EACCES)
 }
 
 // user returns whom the thread opens files as.

@@ -35,7 +35,7 @@ func (f *FS) lookupHandle(c *call, name string, out []byte) (int, error) {
 }
 
 // checkInView refuses a node outside of the view's subtree: whoever can open a handle can
-// make one up. A file with several names is judged by one of them.
+// make one up. A file with several names needs one of them in the subtree.
 func (f *FS) checkInView(c *call, node uint64) error {
 	if f.node(tree.Ino(node)) != node {
 		return fs.ErrNotExist // A directory has only one node.
@@ -45,6 +45,10 @@ func (f *FS) checkInView(c *call, node uint64) error {
 			return fs.ErrNotExist
 		} else if err := f.find(c, node, &c.entry); err != nil {
 			return err
+		} else if !c.entry.IsDir() && c.entry.Nlink > 1 {
+			if c.entry, err = f.view.StatInView(c, c.entry.Ino); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

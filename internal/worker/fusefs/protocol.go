@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -59,7 +60,7 @@ const (
 
 // buffers is one worker's memory.
 type buffers struct {
-	request [requestSize]byte
+	request *[requestSize]byte
 	reply   [bodyOffset + usualRead + spareRoom]byte
 	long    *longReply // borrowed at the first need
 }
@@ -67,17 +68,28 @@ type buffers struct {
 type longReply [bodyOffset + maxRead + spareRoom]byte
 
 var (
-	bufferPool = sync.Pool{New: func() any {
-		// The kernel can't fault a page in for a process that is being killed, and then
-		// fails the request with EIO instead of leaving it for the next agent.
-		b := new(buffers)
-		for i := 0; i < requestSize; i += 1024 {
-			b.request[i] = 1
-		}
-		return b
-	}}
+	bufferPool    = sync.Pool{New: func() any { return newBuffers() }}
 	longReplyPool = sync.Pool{New: func() any { return new(longReply) }}
 )
+
+// newBuffers keeps the room for requests ready for the kernel to write to. The kernel can't fault
+// a page in for a process that is being killed, and then fails the request with EIO instead of
+// leaving it for the next agent. A fork would write-protect the pages of the heap.
+func newBuffers() *buffers {
+	request, err := unix.Mmap(-1, 0, requestSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err == nil {
+		err = unix.Madvise(request, unix.MADV_DONTFORK)
+	}
+	if err != nil {
+		panic(fmt.Errorf("out of memory for a request: %w", err))
+	}
+	for i := 0; i < requestSize; i += 1024 {
+		request[i] = 1
+	}
+	b := &buffers{request: (*[requestSize]byte)(request)}
+	runtime.AddCleanup(b, func(request []byte) { _ = unix.Munmap(request) }, request)
+	return b
+}
 
 // replyFor returns room for the reply to the request.
 func (b *buffers) replyFor(in *fuse.ReadIn) []byte {
@@ -141,7 +153,7 @@ func (s *server) answer(c *call, b *buffers, size int) []byte {
 
 // interrupt passes on the news that a request's thread has a signal.
 func (s *server) interrupt(in *fuse.InterruptIn) {
-	if s.waiting.interrupt(in.Unique) {
+	if s.fs.waiting.interrupt(in.Unique) {
 		return
 	}
 	// The request doesn't wait yet, or is another agent's. This reply has the kernel send

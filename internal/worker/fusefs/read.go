@@ -2,26 +2,39 @@ package fusefs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/reader/view"
 )
 
 func (f *FS) read(c *call, out []byte) (int, error) {
 	reads.Inc()
-	waited := f.failures.waited(&c.in)
-	if len(waited) > 0 {
+	waited, failed := f.failures.waited(&c.in)
+	var ctx context.Context = c
+	if failed {
 		c.Done() // Finding the reader can take a while.
 		if who := readerOn(thread(c.in.Pid)); slices.Contains(waited, who) {
 			defer f.failures.back(c, who)
+			sleepers.forget(thread(c.in.Pid))
 			ctx, stop := context.WithTimeout(c, retryTimeout)
 			defer stop()
 			return f.readAll(ctx, c, out)
+		} else if slept, timeout := sleepers.take(thread(c.in.Pid)), f.view.ReadTimeout(); timeout > 0 && slept >= timeout {
+			var stop context.CancelFunc
+			ctx, stop = context.WithTimeout(c, retryTimeout)
+			defer stop()
 		}
 	}
-	n, err := f.readAll(c, c, out)
+	n, err := f.readAll(ctx, c, out)
 	if c.errno(err) == unix.EIO {
+		sleepers.forget(thread(c.in.Pid))
+		if errors.Is(err, view.ErrTimeout) && c.mayBeReadAhead() {
+			sleepers.count()
+		}
 		f.failures.add(c, waited)
 	}
 	return n, err

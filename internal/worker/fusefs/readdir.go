@@ -117,14 +117,18 @@ func (f *FS) dropBareLocked() {
 	dirs := f.browsing.bareDirs
 	f.browsing.bareDirs = nil
 	go func() {
-		var notice struct {
-			fuse.OutHeader
-			fuse.NotifyInvalInodeOut
-		}
-		notice.OutHeader = fuse.OutHeader{Length: uint32(binary.Size(notice)), Status: -fuse.NOTIFY_INVAL_INODE}
-		for _, notice.Ino = range dirs {
-			// It fails if the kernel has forgotten the directory, or the mount has ended.
-			_ = binary.Write(f.device, binary.NativeEndian, &notice)
+		for _, dir := range dirs {
+			f.invalidate(fuse.NotifyInvalInodeOut{Ino: dir})
 		}
 	}()
+}
+
+// invalidate does nothing if the kernel has forgotten the node, or the mount has ended.
+func (f *FS) invalidate(what fuse.NotifyInvalInodeOut) {
+	notice := struct {
+		fuse.OutHeader
+		fuse.NotifyInvalInodeOut
+	}{NotifyInvalInodeOut: what}
+	notice.OutHeader = fuse.OutHeader{Length: uint32(binary.Size(notice)), Status: -fuse.NOTIFY_INVAL_INODE}
+	_ = binary.Write(f.device, binary.NativeEndian, &notice)
 }

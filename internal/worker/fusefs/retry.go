@@ -11,8 +11,8 @@ import (
 )
 
 // The kernel drops the error of its read-ahead, and has each reader of the page ask
-// again in turn. Nothing says how long that reader has been waiting, so it gets the
-// whole read timeout.
+// again in turn. A request doesn't say how long that reader has been waiting, so it gets
+// the whole read timeout, unless a census has seen it asleep that long ago.
 //
 // A page fault, though, starts afresh if a signal came while it waited. A thread that
 // gets signals all the time, as Go's and profiled ones do, would never get its SIGBUS.
@@ -52,6 +52,9 @@ func readerOn(t thread) reader {
 // faulting reports whether the reader waits in a page fault, and not in a system call.
 func (r reader) faulting() bool { return strings.HasPrefix(r.place, "-1 ") }
 
+// unseen reports whether the kernel wouldn't show where the reader waits.
+func (r reader) unseen() bool { return r.process == "" }
+
 // failures lists the readers that have waited out the timeout for a page, and may be back.
 type failures struct {
 	mu    sync.Mutex
@@ -63,10 +66,11 @@ type failure struct {
 	reader
 }
 
-// waited returns the readers that have waited out the timeout for in's page.
-func (f *failures) waited(in *fuse.ReadIn) (readers []reader) {
+// waited returns the readers that have waited out the timeout for in's page, and whether
+// a request for that page has just failed.
+func (f *failures) waited(in *fuse.ReadIn) (readers []reader, again bool) {
 	if int(in.Size) > os.Getpagesize() {
-		return nil
+		return nil, false
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -74,10 +78,10 @@ func (f *failures) waited(in *fuse.ReadIn) (readers []reader) {
 		if time.Now().After(until) {
 			delete(f.until, failed)
 		} else if failed.node == in.NodeId && failed.offset == in.Offset {
-			readers = append(readers, failed.reader)
+			readers, again = append(readers, failed.reader), true
 		}
 	}
-	return readers
+	return readers, again
 }
 
 // add notes a failure. The readers that had waited before it have queued behind it.
@@ -86,13 +90,14 @@ func (f *failures) add(c *call, queued []reader) {
 	if int(in.Size) > os.Getpagesize() {
 		return
 	}
+	f.expect(in, reader{}, faultWindow) // Readers that nobody knows of may have, too.
 	for _, r := range queued {
 		f.expect(in, r, retryWindow)
 	}
 	if c.interrupted.Load() { // Read-ahead never is, so the thread did wait.
 		if r := readerOn(thread(in.Pid)); r.faulting() {
 			f.expect(in, r, faultWindow)
-		} else {
+		} else if r.unseen() {
 			f.expect(in, r, retryWindow)
 		}
 	}

@@ -19,6 +19,7 @@ import (
 
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/view"
 	"farsnap/internal/worker/mounts"
 )
 
@@ -35,6 +36,8 @@ type fakeView struct {
 	// before runs ahead of each lookup and each read, with the name. Its error is the answer.
 	before func(ctx context.Context, name string) error
 	short  bool // reads lack their last byte
+
+	timeout time.Duration // of a stall
 
 	turn    atomic.Int32
 	waiting atomic.Int32
@@ -62,7 +65,13 @@ func (v *fakeView) stall(ctx context.Context) error {
 	done := ctx.Done()
 	v.waiting.Add(1)
 	defer v.waiting.Add(-1)
+	var expired <-chan time.Time
+	if v.timeout > 0 {
+		expired = time.After(v.timeout)
+	}
 	select {
+	case <-expired:
+		return view.ErrTimeout
 	case <-done:
 		return ctx.Err()
 	case <-v.healed:
@@ -94,6 +103,16 @@ func (v *fakeView) Stat(_ context.Context, ino tree.Ino) (tree.Entry, error) {
 	return v.entries[ino], nil
 }
 
+// StatInView takes an inode's last entry for the one in the view.
+func (v *fakeView) StatInView(_ context.Context, ino tree.Ino) (tree.Entry, error) {
+	for _, e := range slices.Backward(v.entries) {
+		if e.Ino == ino {
+			return e, nil
+		}
+	}
+	return tree.Entry{}, fs.ErrNotExist
+}
+
 func (v *fakeView) ReadDir(_ context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error {
 	for _, e := range v.entries {
 		if e.Parent != dir {
@@ -121,6 +140,8 @@ func (v *fakeView) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offse
 	return copy(p, bytes.Repeat([]byte{byte(file.Ino)}, len(p))), nil
 }
 
+func (v *fakeView) ReadTimeout() time.Duration { return v.timeout }
+
 func (v *fakeView) Turn() int { return int(v.turn.Load()) }
 
 // rig is a mount of a fakeView, served by the test's own process. So the test must reach it
@@ -145,7 +166,7 @@ func newRig(t *testing.T, v *fakeView) *rig {
 		require.NoError(t, mounts.Destroy(master, viewID(t)))
 		device.Close()
 	})
-	f := New(v, tree.Snapshot{Entries: int64(len(v.entries) - 1)}, new(Entries))
+	f := New(v, tree.Snapshot{Entries: int64(len(v.entries) - 1)}, NewEntries(MaxEntriesBytes))
 	return &rig{t: t, fs: f, device: device, top: filepath.Join(master, Top)}
 }
 
@@ -157,7 +178,8 @@ func mount(t *testing.T, v *fakeView) *rig {
 
 // take reads one request from a device, and answers it or not.
 func (r *rig) take(device *os.File, answer bool) {
-	b := new(buffers)
+	b := newBuffers()
+	defer b.release()
 	size, err := device.Read(b.request[:])
 	require.NoError(r.t, err)
 	if s := (&server{fs: r.fs}); answer {

@@ -31,9 +31,8 @@ const (
 // when it has to wait, or when requests come in parallel. Each waiting request keeps its
 // worker, so the job's threads and maxBackground bound the workers.
 type server struct {
-	fs      *FS
-	device  syscall.RawConn
-	waiting waiting
+	fs     *FS
+	device syscall.RawConn
 
 	workers    sync.WaitGroup
 	idle       atomic.Int32
@@ -51,6 +50,7 @@ func (f *FS) Serve(device *os.File) {
 	// An older agent leaves the device non-blocking.
 	_ = raw.Control(func(fd uintptr) { _ = unix.SetNonblock(int(fd), false) })
 	f.device = device
+	f.expireTop()
 	s := &server{fs: f, device: raw}
 	s.ensureIdle()
 	s.workers.Wait()
@@ -89,7 +89,7 @@ func (s *server) work(device uintptr) {
 			continue // The error is that of one request, which the kernel has failed.
 		}
 		s.idle.Add(-1)
-		s.fs.requests.Add(1)
+		s.fs.count(as[fuse.InHeader](b.request[:]))
 		l.note(as[fuse.ReadIn](b.request[:]))
 		wantedIdle := int32(1)
 		if s.parallel(as[fuse.ReadIn](b.request[:])) {

@@ -95,9 +95,9 @@ func TestAFileCostsThreeRequestsOnce(t *testing.T) {
 }
 
 func TestACachedReadAllocatesNothing(t *testing.T) {
-	f := New(cachedView{newFakeView()}, tree.Snapshot{}, new(Entries))
+	f := New(cachedView{newFakeView()}, tree.Snapshot{}, NewEntries(MaxEntriesBytes))
 	f.entries.put(&tree.Entry{Attr: tree.Attr{FileID: tree.FileID{Ino: 2}, Mode: unix.S_IFREG, Size: 5000}})
-	s, b := &server{fs: f}, new(buffers)
+	s, b := &server{fs: f}, newBuffers()
 	c, in := &call{server: s}, fuse.ReadIn{Size: 8192}
 	in.Opcode, in.NodeId = opRead, 2
 	size := put(b.request[:], in)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -13,6 +14,15 @@ import (
 
 // thread is the id of the thread behind a request. /proc tells what the request doesn't.
 type thread uint32
+
+func allThreads() (all []thread) {
+	tasks, _ := filepath.Glob("/proc/[0-9]*/task/*") // The pattern is sound.
+	for _, task := range tasks {
+		id, _ := strconv.ParseUint(filepath.Base(task), 10, 32)
+		all = append(all, thread(id))
+	}
+	return all
+}
 
 func (t thread) read(file string) (string, error) {
 	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", t, file))
@@ -36,10 +46,14 @@ func (t thread) dying() bool {
 		set, _ := strconv.ParseUint(field(status, name), 16, 64)
 		return set
 	}
+	pending := signals("SigPnd") | signals("ShdPnd")
+	if field(status, "TracerPid") != "0" { // A debugger sees every other signal first, and may drop it.
+		return pending&(1<<(unix.SIGKILL-1)) != 0
+	}
 	// Unless they are caught, all signals but these end a process.
 	const harmless = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGCONT-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1) |
 		1<<(unix.SIGSTOP-1) | 1<<(unix.SIGTSTP-1) | 1<<(unix.SIGTTIN-1) | 1<<(unix.SIGTTOU-1)
-	return (signals("SigPnd")|signals("ShdPnd"))&^(signals("SigBlk")|signals("SigIgn")|signals("SigCgt")|harmless) != 0
+	return pending&^(signals("SigBlk")|signals("SigIgn")|signals("SigCgt")|harmless) != 0
 }
 
 // outsideFUSE reports whether the thread surely waits for no answer: it has ended, or sleeps

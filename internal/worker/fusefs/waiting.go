@@ -3,9 +3,14 @@ package fusefs
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"farsnap/internal/model/block"
 )
 
 // The kernel makes every first read of a page as read-ahead, which takes one of
@@ -21,12 +26,14 @@ const (
 	// working link is slowed by the kernel's limit, and loses nothing.
 	stallTime    = 500 * time.Millisecond
 	shedInterval = stallTime / 5
+	// joinedTime is how long read-ahead may wait for two blocks. Its readers then ask page by page.
+	joinedTime = 2 * stallTime
 
 	// resent marks the id of a request that a dead agent had read.
 	resent = 1 << 63
 )
 
-var errShed = errors.New("too much read-ahead has stalled")
+var errShed = errors.New("stalled read-ahead is in the way")
 
 // waiting holds a mount's calls that wait.
 type waiting struct {
@@ -40,6 +47,17 @@ type waiter struct {
 	since time.Time
 }
 
+// mayBeReadAhead is false for a direct read, which alone names a lock owner, and for other requests.
+func (c *call) mayBeReadAhead() bool {
+	return c.in.Opcode == opRead && c.in.ReadFlags&fuse.READ_LOCKOWNER == 0
+}
+
+// joinsBlocks reports whether a read has parts of two blocks. Its pages stay locked until both
+// have come, though one may be hydrated and be all that a program wants.
+func (c *call) joinsBlocks() bool {
+	return c.mayBeReadAhead() && c.in.Offset/block.Size != (c.in.Offset+uint64(max(c.in.Size, 1))-1)/block.Size
+}
+
 func (w *waiting) add(c *call) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -47,7 +65,7 @@ func (w *waiting) add(c *call) {
 		w.calls = map[uint64]waiter{}
 	}
 	w.calls[c.in.Unique] = waiter{c, time.Now()}
-	if len(w.calls) > maxStalledReads && !w.shedding {
+	if (len(w.calls) > maxStalledReads || c.joinsBlocks()) && !w.shedding {
 		w.shedding = true
 		go w.shed()
 	}
@@ -57,6 +75,24 @@ func (w *waiting) remove(c *call) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.calls, c.in.Unique)
+}
+
+// of returns the waiting calls of one kind.
+func (w *waiting) of(opcode uint32) (calls []waiter) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, c := range w.calls {
+		if c.in.Opcode == opcode {
+			calls = append(calls, c)
+		}
+	}
+	return calls
+}
+
+func (w *waiting) any() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.calls) > 0
 }
 
 // interrupt reports whether the request is among those that wait.
@@ -70,27 +106,33 @@ func (w *waiting) interrupt(id uint64) bool {
 	return found
 }
 
-// shed fails stalled read-ahead for as long as too many calls wait.
+// shed fails stalled read-ahead for as long as too much of it waits, or some that joins blocks.
 //
 // A request doesn't say whether it is read-ahead, and failing any other read would reach the
 // program. But a thread stays in FUSE until such a read is answered. So a read is read-ahead
-// if its thread is elsewhere, or has two later requests. One is not enough: read-ahead that
-// was held back for want of a slot is numbered late, though a thread has only one such.
+// if its thread is elsewhere, waits for a request that surely is none, or has two later ones.
+// One is not enough: read-ahead that was held back for want of a slot is numbered late, though
+// a thread has only one such.
 func (w *waiting) shed() {
-	for reads := w.crowd(); reads != nil; reads = w.crowd() {
-		later := map[uint32]int{}
-		for _, r := range reads {
-			later[r.in.Pid]++
-		}
-		excess := len(reads) - maxStalledReads
-		for _, r := range reads {
-			if excess <= 0 || time.Since(r.since) < stallTime {
-				break
+	for calls := w.crowd(); calls != nil; calls = w.crowd() {
+		later, excess := map[uint32]int{}, -maxStalledReads
+		for _, c := range calls {
+			if later[c.in.Pid]++; c.mayBeReadAhead() {
+				excess++
+			} else {
+				later[c.in.Pid] += 2
 			}
-			later[r.in.Pid]--
+		}
+		for _, c := range calls {
+			if !c.mayBeReadAhead() {
+				continue
+			}
+			later[c.in.Pid]--
+			waited := time.Since(c.since)
+			due := excess > 0 && waited >= stallTime || c.joinsBlocks() && waited >= joinedTime
 			// The threads of other PID namespaces all have id 0.
-			if r.in.Pid != 0 && (later[r.in.Pid] >= 2 || thread(r.in.Pid).outsideFUSE()) {
-				r.cancel(errShed)
+			if due && c.in.Pid != 0 && (later[c.in.Pid] >= 2 || thread(c.in.Pid).outsideFUSE()) {
+				c.cancel(errShed)
 				excess--
 			}
 		}
@@ -98,20 +140,15 @@ func (w *waiting) shed() {
 	}
 }
 
-// crowd returns the waiting reads in the order that they were made, or nil to end shed.
+// crowd returns the waiting calls in the order that they were made, or nil to end shed.
 func (w *waiting) crowd() []waiter {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.calls) <= maxStalledReads {
+	calls := slices.Collect(maps.Values(w.calls))
+	if len(calls) <= maxStalledReads && !slices.ContainsFunc(calls, waiter.joinsBlocks) {
 		w.shedding = false
 		return nil
 	}
-	reads := make([]waiter, 0, len(w.calls))
-	for _, c := range w.calls {
-		if c.in.Opcode == opRead {
-			reads = append(reads, c)
-		}
-	}
-	slices.SortFunc(reads, func(a, b waiter) int { return cmp.Compare(a.in.Unique&^resent, b.in.Unique&^resent) })
-	return reads
+	slices.SortFunc(calls, func(a, b waiter) int { return cmp.Compare(a.in.Unique&^resent, b.in.Unique&^resent) })
+	return calls
 }

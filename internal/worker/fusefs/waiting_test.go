@@ -4,17 +4,24 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 )
 
@@ -87,9 +94,16 @@ func TestStalledReadAheadLeavesSlotsFree(t *testing.T) {
 			defer threads.Wait()
 			heal := sync.OnceFunc(func() { close(v.healed) })
 			defer heal()
-			// The kernel may drop advice, as it does when memory is short. The rest is still more than it has slots for.
-			const dropped = 8
-			require.Eventually(t, func() bool { return files.Load() >= coldFiles-dropped }, soon, tick)
+			// The kernel drops advice when it has no free page at hand. The rest is still more than it has slots for.
+			require.Eventually(t, func() bool { return files.Load() >= coldFiles-8 }, soon, tick)
+			require.Eventually(t, func() bool {
+				for i := range coldFiles {
+					if _, arrived := asked.Load(fmt.Sprint("read cold", i)); !arrived {
+						advise(r, i)
+					}
+				}
+				return files.Load() == coldFiles
+			}, soon, tick)
 			assert.Equal(t, "1", strings.Fields(r.await(r.start("sh", "-c", `cat $0 | wc -c`, r.top+"/hot")))[0])
 			heal()
 			for i := range coldFiles {
@@ -147,20 +161,115 @@ func TestOnlyAFatalSignalEndsAWait(t *testing.T) {
 	v.awaitWaiting(t, 0)
 }
 
-// The second waits in the kernel, and not even SIGKILL reaches it there.
-func TestASecondLookupOfANameEndsWithTheFirst(t *testing.T) {
-	v := newFakeView()
-	v.before = func(ctx context.Context, _ string) error { return v.stall(ctx) }
-	r := mount(t, v)
-	first := r.start("stat", r.top+"/slow")
-	v.awaitWaiting(t, 1)
-	second := r.start("stat", r.top+"/slow")
+func TestReadAheadOfThreadsInDirectReadsIsShed(t *testing.T) {
+	r, v := newColdRig(t)
+	go r.fs.Serve(r.device)
+	var threads sync.WaitGroup
+	defer threads.Wait()
+	defer close(v.healed)
+	direct := r.open("cold0", unix.O_DIRECT)
+	const advisers = maxStalledReads + 100
+	var advised atomic.Int32
+	for i := range advisers {
+		later := r.open(fmt.Sprint("cold", 1+i), 0)
+		threads.Go(func() {
+			runtime.LockOSThread()
+			assert.NoError(t, unix.Fadvise(later, 0, 0, unix.FADV_WILLNEED))
+			advised.Add(1)
+			_, err := unix.Pread(direct, make([]byte, 1), 0)
+			assert.NoError(t, err)
+		})
+	}
 	require.Eventually(t, func() bool {
-		place, _ := thread(second.Process.Pid).read("wchan")
-		return strings.HasPrefix(place, "d_")
+		var ahead, direct int
+		for _, c := range r.waiters() {
+			if c.mayBeReadAhead() {
+				ahead++
+			} else {
+				direct++
+			}
+		}
+		return direct == advisers && ahead <= maxStalledReads
 	}, soon, tick)
-	require.NoError(t, second.Process.Kill())
-	require.NoError(t, first.Process.Kill())
-	r.await(first)
-	r.await(second)
+}
+
+func (r *rig) waiters() []waiter {
+	r.fs.waiting.mu.Lock()
+	defer r.fs.waiting.mu.Unlock()
+	return slices.Collect(maps.Values(r.fs.waiting.calls))
+}
+
+// halfCold is a view in which only the first block of a file is hydrated.
+type halfCold struct{ *fakeView }
+
+func (v halfCold) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
+	if offset+int64(len(p)) > block.Size {
+		return 0, v.stall(ctx)
+	}
+	return v.fakeView.ReadAt(ctx, file, p, offset)
+}
+
+func TestHydratedBytesDoNotWaitForTheNextBlock(t *testing.T) {
+	v := newFakeView()
+	v.add(tree.Root, "file", unix.S_IFREG, 4*block.Size)
+	r := newRig(t, v)
+	r.fs.view = halfCold{v}
+	go r.fs.Serve(r.device)
+	const piece = 16 << 10
+	require.NoError(t, unix.Fadvise(r.open("file", 0), block.Size-piece, 2*piece, unix.FADV_WILLNEED))
+	said := r.await(r.start("dd", "if="+r.top+"/file", "of=/dev/null", "bs=16k", "count=1", fmt.Sprint("skip=", block.Size/piece-1)))
+	assert.Contains(t, said, "1+0 records out")
+}
+
+func TestASignalThatADebuggerMayDropEndsNoWait(t *testing.T) {
+	r, v := newColdRig(t)
+	go r.fs.Serve(r.device)
+	reader := exec.Command("dd", "if="+r.top+"/cold0", "iflag=direct", "bs=4k")
+	require.NoError(t, reader.Start())
+	v.awaitWaiting(t, 1)
+	runtime.LockOSThread() // A tracer is a thread.
+	defer runtime.UnlockOSThread()
+	require.NoError(t, unix.PtraceSeize(reader.Process.Pid))
+	require.NoError(t, reader.Process.Signal(unix.SIGTERM))
+	assert.False(t, thread(reader.Process.Pid).dying())
+	require.NoError(t, reader.Process.Kill())
+	v.awaitWaiting(t, 0)
+	_ = reader.Wait()
+}
+
+func TestWaitingIsUseAndDiskToolsAreNot(t *testing.T) {
+	r, v := newColdRig(t)
+	go r.fs.Serve(r.device)
+	var stat unix.Statfs_t
+	require.NoError(t, unix.Statfs(r.top, &stat))
+	before := r.fs.Activity()
+	require.NoError(t, unix.Statfs(r.top, &stat))
+	require.NoError(t, unix.Statfs(filepath.Dir(r.top), &stat))
+	assert.Equal(t, before, r.fs.Activity())
+
+	reader := r.start("cat", r.top+"/cold0")
+	v.awaitWaiting(t, 1)
+	before = r.fs.Activity()
+	assert.NotEqual(t, before, r.fs.Activity())
+	close(v.healed)
+	r.await(reader)
+}
+
+func TestAForkLeavesTheRoomForRequestsWritable(t *testing.T) {
+	b := newBuffers()
+	defer b.release()
+	smaps, err := os.ReadFile("/proc/self/smaps")
+	require.NoError(t, err)
+	var within bool
+	for line := range strings.Lines(string(smaps)) {
+		var start, end uintptr
+		if _, err := fmt.Sscanf(line, "%x-%x ", &start, &end); err == nil {
+			at := uintptr(unsafe.Pointer(b.request))
+			within = start <= at && at < end
+		} else if within && strings.HasPrefix(line, "VmFlags:") {
+			assert.Contains(t, strings.Fields(line), "dc", "a fork must not copy it")
+			return
+		}
+	}
+	t.Fatal("it is in no mapping")
 }

@@ -2,6 +2,7 @@ package job
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -32,43 +33,56 @@ type entry struct {
 	at, dir string
 	command []string
 
-	// What the start of a privileged program resets, in the kernel or in Go's runtime.
+	// What the start of a privileged program resets: in the kernel, the loader or Go's runtime.
 	parent     int
 	stackLimit uint64
-	traceback  string
+	env        []string
 }
 
-// entryFields is the number of arguments before the command.
-const entryFields = 6
-
-const tracebackVariable = "GOTRACEBACK"
+const (
+	// entryVersion is the first argument. The helper may be of another release.
+	entryVersion = "v2"
+	// entryFields is the number of arguments before the command.
+	entryFields = 6
+	// carried comes before each of the command's variables in the helper's environment.
+	carried = "_"
+)
 
 // helperCommand returns the command with which a copy of this program carries e out.
 func (e entry) helperCommand(program string) *exec.Cmd {
 	var stack unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_STACK, &stack) // It fails only for a bad resource.
 	args := []string{
-		strconv.Itoa(int(e.tree.Fd())), e.at, e.dir, strconv.Itoa(os.Getpid()), strconv.FormatUint(stack.Cur, 10), os.Getenv(tracebackVariable),
+		entryVersion, strconv.Itoa(int(e.tree.Fd())), e.at, e.dir, strconv.Itoa(os.Getpid()), strconv.FormatUint(stack.Cur, 10),
 	}
 	cmd := helper.Helper(helper.Entrance).Command(append(args, e.command...)...)
-	cmd.Path = program
+	cmd.Path, cmd.Env = program, []string{}
+	for _, setting := range e.env {
+		cmd.Env = append(cmd.Env, carried+setting)
+	}
 	return cmd
 }
 
 func parseEntry(args []string) (e entry, err error) {
-	if len(args) <= entryFields {
-		return e, errors.New("too few arguments")
+	if len(args) <= entryFields || args[0] != entryVersion {
+		return e, errors.New("these aren't its arguments")
 	}
-	fd, fdErr := strconv.ParseUint(args[0], 10, 31)
-	parent, parentErr := strconv.Atoi(args[3])
-	stackLimit, stackErr := strconv.ParseUint(args[4], 10, 64)
+	fd, fdErr := strconv.ParseUint(args[1], 10, 31)
+	parent, parentErr := strconv.Atoi(args[4])
+	stackLimit, stackErr := strconv.ParseUint(args[5], 10, 64)
 	// A descriptor that is open already can't be of a mount in the namespace to come,
 	// which could be moved away to show what it hides.
 	_, openErr := unix.FcntlInt(uintptr(fd), unix.F_GETFD, 0)
 	if err := cmp.Or(fdErr, parentErr, stackErr, openErr); err != nil {
 		return e, err
 	}
-	return entry{os.NewFile(uintptr(fd), "view"), args[1], args[2], args[entryFields:], parent, stackLimit, args[5]}, nil
+	e = entry{tree: os.NewFile(uintptr(fd), "view"), at: args[2], dir: args[3], command: args[entryFields:], parent: parent, stackLimit: stackLimit}
+	for _, setting := range os.Environ() {
+		if setting, found := strings.CutPrefix(setting, carried); found {
+			e.env = append(e.env, setting)
+		}
+	}
+	return e, nil
 }
 
 var _ = helper.Define(helper.Entrance, func(args []string) error {
@@ -99,7 +113,7 @@ var _ = helper.Define(helper.Entrance, func(args []string) error {
 	if err := enter(cmp.Or(e.dir, workingDir), e.at); err != nil {
 		return err
 	}
-	return become(e.command)
+	return become(e.command, e.env)
 })
 
 func (e entry) restore() error {
@@ -112,10 +126,8 @@ func (e entry) restore() error {
 		return err
 	case os.Getppid() != e.parent:
 		return errors.New("`farsnap run` has ended")
-	case e.traceback == "":
-		return os.Unsetenv(tracebackVariable)
 	}
-	return os.Setenv(tracebackVariable, e.traceback)
+	return nil
 }
 
 // isShown reports whether this very view is in place, as it is for a job that joins
@@ -143,7 +155,10 @@ func (e entry) attach(at string) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return mounts.NamespaceError(err)
 	}
-	// That holds only below the root, and after a chroot some paths lead out of it.
+	if err := mounts.Shelter(at); err != nil {
+		return err
+	}
+	// Ours stays in here only below the root, and after a chroot some paths lead out of it.
 	root, err := mounts.OpenDir("/")
 	if err != nil {
 		return err
@@ -171,7 +186,7 @@ func (e entry) retryInUserNamespace() error {
 		UidMappings: []syscall.SysProcIDMap{{ContainerID: uid, HostID: uid, Size: 1}},
 		GidMappings: []syscall.SysProcIDMap{{ContainerID: gid, HostID: gid, Size: 1}},
 	}
-	status, err := supervise(cmd, e.tree)
+	status, err := supervise(context.Background(), cmd, e.tree)
 	if err != nil {
 		return mounts.NamespaceError(err)
 	}
@@ -196,10 +211,15 @@ func enter(dir, at string) error {
 }
 
 // become returns only if the command can't be started.
-func become(command []string) error {
+func become(command, env []string) error {
+	for _, setting := range env {
+		if path, found := strings.CutPrefix(setting, "PATH="); found {
+			_ = os.Setenv("PATH", path) // for LookPath
+		}
+	}
 	program, err := exec.LookPath(command[0])
 	if err == nil || errors.Is(err, exec.ErrDot) {
-		err = &fs.PathError{Op: "exec", Path: program, Err: syscall.Exec(program, command, os.Environ())}
+		err = &fs.PathError{Op: "exec", Path: program, Err: syscall.Exec(program, command, env)}
 		if errors.Is(err, fs.ErrNotExist) { // LookPath has found the program itself.
 			err = fmt.Errorf("%w: the program is there, but its interpreter isn't; a conda or venv environment needs --at to be the tree's path at the source", err)
 		}

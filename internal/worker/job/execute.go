@@ -1,6 +1,7 @@
 package job
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -13,14 +14,27 @@ import (
 // statusSignalBase is what shells add to the signal that ended a command.
 const statusSignalBase = 128
 
-var relayed = []os.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGUSR1, unix.SIGUSR2, unix.SIGALRM, unix.SIGCONT}
+// relayed are the signals that programs send each other. The C library keeps the first real-time ones to itself.
+var relayed = func() []os.Signal {
+	all := []os.Signal{
+		unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGUSR1, unix.SIGUSR2, unix.SIGALRM, unix.SIGCONT,
+		unix.SIGXCPU, unix.SIGVTALRM, unix.SIGPWR, unix.SIGWINCH,
+	}
+	for s := unix.Signal(35); s <= 64; s++ {
+		all = append(all, s)
+	}
+	return all
+}()
 
 // supervise runs cmd, which inherits tree, and closes tree. It passes signals on, and
-// returns the exit status as a shell would.
-func supervise(cmd *exec.Cmd, tree *os.File) (int, error) {
+// returns the exit status as a shell would. It kills cmd if ctx ends.
+func supervise(ctx context.Context, cmd *exec.Cmd, tree *os.File) (int, error) {
 	// The child is killed when the thread that started it exits.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+
+	w := startWitness()
+	defer w.stop()
 
 	// Inheriting the mount under its own number leaves the descriptors alone that
 	// the command should inherit too.
@@ -42,7 +56,8 @@ func supervise(cmd *exec.Cmd, tree *os.File) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	go relay(signals, cmd.Process)
+	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })()
+	go relay(signals, cmd.Process, w)
 	if err := cmd.Wait(); cmd.ProcessState == nil {
 		return 0, err
 	}
@@ -52,21 +67,11 @@ func supervise(cmd *exec.Cmd, tree *os.File) (int, error) {
 	return cmd.ProcessState.ExitCode(), nil
 }
 
-func relay(signals <-chan os.Signal, child *os.Process) {
+func relay(signals <-chan os.Signal, child *os.Process, w *witness) {
 	for s := range signals {
-		// The terminal sends these to the child too, and twice means more than once.
-		if fromKeyboard := (s == unix.SIGINT || s == unix.SIGQUIT) && inForeground(); !fromKeyboard {
+		// Twice means more than once, so the child doesn't get again what its group has had.
+		if group, _ := unix.Getpgid(child.Pid); !w.had(s) || group != unix.Getpgrp() {
 			_ = child.Signal(s)
 		}
 	}
-}
-
-func inForeground() bool {
-	terminal, err := unix.Open("/dev/tty", unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return false
-	}
-	defer unix.Close(terminal)
-	group, err := unix.IoctlGetUint32(terminal, unix.TIOCGPGRP)
-	return err == nil && int(group) == unix.Getpgrp()
 }

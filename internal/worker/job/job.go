@@ -72,12 +72,16 @@ func (j *Job) Grant() *pb.ViewGrant { return j.grant }
 // Run runs a command in dir, or in the working directory if that is empty, and then
 // ends the view. It returns the exit status as a shell would.
 func (j *Job) Run(command []string, dir string) (int, error) {
+	place, err := openPlace(j.at)
+	if err != nil {
+		return 0, err
+	}
+	defer place.Close()
 	program := j.grant.Entrance
 	if unix.Access(program, unix.X_OK) != nil { // as in a container that was given only the socket
 		program = helper.Path
 	}
-	cmd := entry{tree: j.tree, at: j.at, dir: dir, command: command}.helperCommand(program)
-	cmd.Env = j.environment()
+	cmd := entry{tree: j.tree, at: j.at, dir: dir, command: command, env: j.environment()}.helperCommand(program)
 	// A word to a stderr that nobody reads any more mustn't end the job.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)
 	watcher := advice.NewWatcher(os.Stderr, "--look-ahead", j.grant.View)
@@ -86,9 +90,16 @@ func (j *Job) Run(command []string, dir string) (int, error) {
 	watching.Go(func() {
 		watcher.Run(running, func(ctx context.Context) (*pb.AgentView, error) { return agent.Inspect(ctx, j.cfg, j.grant.Use) })
 	})
-	status, err := supervise(cmd, j.tree)
+	watching.Go(func() {
+		place.awaitRemoval(running)
+		stop()
+	})
+	status, err := supervise(running, cmd, j.tree)
 	stop()
 	watching.Wait()
+	if err == nil && place.removed() {
+		err = fmt.Errorf("%q was removed while the job ran, which took its view away; give --at a directory that stays, and run it again", j.at)
+	}
 
 	ctx, cancel := context.WithTimeout(context.Background(), returnTimeout)
 	defer cancel()

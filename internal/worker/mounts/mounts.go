@@ -10,10 +10,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/mounttable"
 	"farsnap/internal/worker/local"
 )
 
@@ -96,10 +97,10 @@ func Destroy(path, view string) error {
 }
 
 // detachAt makes sure of the mount first, since its user can change where the
-// path leads.
+// path leads. One that no path reaches stays, and fails all calls once its master has gone.
 func detachAt(path string, id uint64) error {
 	dir, err := OpenDir(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENAMETOOLONG) {
 		return nil
 	} else if err != nil {
 		return err
@@ -122,6 +123,30 @@ func Attach(tree, dir *os.File) error {
 		unix.MoveMount(int(tree.Fd()), "", int(dir.Fd()), "", unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH))
 }
 
+// Shelter keeps the machine's later mounts from covering a path in this thread's namespace,
+// which must be its own. The path has no symbolic links.
+//
+// A mount that arrives on the path itself is put beneath what is there, and one on the root
+// directory isn't seen. For each directory between the two, the mount that holds it stops
+// taking others. An automounter's must go on, or its other directories would fail.
+func Shelter(path string) error {
+	for holds := false; path != "/"; {
+		path = filepath.Dir(path)
+		if holds = holds || path != "/"; !holds {
+			break
+		}
+		var stat unix.Statfs_t
+		var err error
+		if unix.Statfs(path, &stat) != nil || stat.Type != unix.AUTOFS_SUPER_MAGIC {
+			err = unix.Mount("", path, "", unix.MS_PRIVATE, "")
+		}
+		if holds = errors.Is(err, unix.EINVAL); err != nil && !holds { // EINVAL: its mount's top is further up
+			return os.NewSyscallError("mount", err)
+		}
+	}
+	return nil
+}
+
 // AttachView is Attach for a descriptor that may be of anything. The kernel tells a mount's
 // type only once it is attached, so after an error this thread's namespace must be given up.
 func AttachView(tree, dir *os.File) error {
@@ -137,7 +162,7 @@ func AttachView(tree, dir *os.File) error {
 	if err := Attach(tree, dir); err != nil {
 		return err
 	}
-	table, err := tableOf(mountinfo.GetMountsFromReader(list, nil))
+	table, err := tableOf(mounttable.Parse(list, nil))
 	if err == nil && table.View(spot.Mount) == "" {
 		return errors.New("that mount is not a view; use `farsnap run`")
 	}

@@ -7,13 +7,15 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/mounttable"
 )
 
 // Table lists the mounts of this process's namespace by id.
 type Table map[uint64]*mountinfo.Info
 
 // Read returns the table as it is now.
-func Read() (Table, error) { return tableOf(mountinfo.GetMounts(nil)) }
+func Read() (Table, error) { return tableOf(mounttable.Read(nil)) }
 
 func tableOf(list []*mountinfo.Info, err error) (Table, error) {
 	table := Table{}
@@ -35,6 +37,32 @@ func (t Table) View(id uint64) string {
 func (t Table) Shows(view, path string) bool {
 	for id, mount := range t {
 		if mount.Mountpoint == path && t.View(id) == view {
+			return true
+		}
+	}
+	return false
+}
+
+// HasViewNear reports whether a view is mounted on, above or below a path within a mount.
+// The path has no symbolic links.
+func (t Table) HasViewNear(mount uint64, path string) bool {
+	within := func(inner, outer string) bool {
+		return strings.HasPrefix(inner+"/", strings.TrimSuffix(outer, "/")+"/")
+	}
+	for id, m := range t {
+		if t.View(id) == "" {
+			continue
+		}
+		if uint64(m.Parent) == mount && within(path, m.Mountpoint) || within(m.Mountpoint, path) && t.descends(m, mount) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t Table) descends(m *mountinfo.Info, ancestor uint64) bool {
+	for ; m != nil && m.Parent != m.ID; m = t[uint64(m.Parent)] {
+		if uint64(m.Parent) == ancestor {
 			return true
 		}
 	}

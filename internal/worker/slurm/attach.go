@@ -2,10 +2,12 @@ package slurm
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -55,7 +57,7 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 	}
 	switch s.hook {
 	case "prolog":
-		return record{Pin: s.submitted, Subtree: []byte(s.subtree)}.save(cfg, s.job)
+		return s.submitted.save(cfg, s.job)
 	case "epilog":
 		return retire(cfg, s.job)
 	}
@@ -78,7 +80,11 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 	if err := show(tree, options.At, top); err != nil {
 		return fmt.Errorf("show the view: %w; the administrator should check that %q is a directory on this node", err, options.At)
 	}
-	for name, value := range job.Variables(cfg, top, pin, s.borrower.Uid) {
+	given := job.Variables(cfg, top, pin, s.borrower.Uid)
+	if s.batch { // `sbatch --export-file` has dropped them.
+		maps.Copy(given, s.submitted.variables())
+	}
+	for name, value := range given {
 		if _, err := fmt.Fprintf(variables, "%s=%s\x00", name, value); err != nil {
 			return err
 		}
@@ -114,16 +120,17 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) 
 	if err != nil {
 		return nil, nil, err
 	}
+	s.submitted = r
 	if asked := s.env[pinVariable]; asked != "" && !samePin(asked, r.pinName(), s.borrower.Uid) {
 		return nil, nil, fmt.Errorf("job %s runs on pin %q, and this step asks for %.140q; leave out --farsnap-pin, and unset %s",
 			s.job, r.pinName(), asked, pinVariable)
 	}
-	if asked := s.env[subtreeVariable]; asked != "" && path.Clean("/"+asked) != path.Clean("/"+string(r.Subtree)) {
+	if asked := s.env[subtreeVariable]; asked != "" && !sameSubtree([]byte(asked), r.Subtree, options.At) {
 		return nil, nil, fmt.Errorf("job %s wasn't submitted with the subtree %.300q that this step asks for; leave out --farsnap-subtree, and unset %s",
 			s.job, asked, subtreeVariable)
 	}
 	var maxAge config.Duration
-	if asked := s.env[maxAgeVariable]; asked != "" {
+	if asked := cmp.Or(s.env[maxAgeVariable], r.MaxAge); asked != "" {
 		if err := maxAge.Set(asked[:min(len(asked), maxNameBytes)]); err != nil {
 			return nil, nil, fmt.Errorf("--farsnap-max-age: %w", err)
 		}
@@ -132,12 +139,20 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) 
 	if err != nil {
 		return nil, nil, err
 	}
-	s.borrower.Job = r.Own
+	s.borrower.Job = pb.JobOf(r.Own, r.Submission)
+	// An earlier run, or an earlier job with this id, may have ended the name. No later step may
+	// start it again, since that would be a second tree.
+	s.borrower.Afresh = (s.batch || s.first) && r.pinName() == r.Own
 	grant, tree, err := client.BorrowFor(ctx, stepd, &pb.ViewRequest{
-		Pin: r.pinName(), Subtree: withinTree(r.Subtree, options.At), LookAhead: s.env[lookAheadVariable] == "1", ReadTimeoutNanos: int64(options.ReadTimeout),
-		Path: []byte(options.At), Borrower: s.borrower, MaxAgeNanos: int64(maxAge),
+		Pin: r.pinName(), Subtree: withinTree(r.Subtree, options.At), ReadTimeoutNanos: int64(options.ReadTimeout),
+		LookAhead: r.LookAhead || s.env[lookAheadVariable] == "1",
+		Path:      []byte(options.At), Borrower: s.borrower, MaxAgeNanos: int64(maxAge),
 	})
 	if err == nil {
+		if err := s.checkAge(grant.View.Pin.Snapshot, time.Duration(maxAge)); err != nil {
+			tree.Close()
+			return nil, nil, err
+		}
 		if s.adviceFD != 0 {
 			_ = client.Advise(ctx, grant.Use, os.NewFile(uintptr(s.adviceFD), "advice")) // The step can run without.
 		}
@@ -148,10 +163,24 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) 
 		return nil, nil, outageError{errors.New("the agent or the destination didn't answer")}
 	}
 	// Only an agent that still answers has refused.
-	if _, silence := client.Views(ctx); silence != nil {
+	if _, silence := client.Views(ctx); silence != nil || errors.Is(err, agent.ErrUnanswered) {
 		return nil, nil, outageError{err}
 	}
 	return nil, nil, err
+}
+
+// checkAge refuses an old snapshot to a script. The destination checks only the start that
+// ties the job, and not an array's later tasks or a run after a requeue.
+func (s *step) checkAge(snapshot *pb.Snapshot, limit time.Duration) error {
+	if age := time.Since(snapshot.Tree().Taken); s.batch && limit > 0 && age > limit {
+		return fmt.Errorf("the job's snapshot %d is %v old, and --farsnap-max-age allows %v; a job stays on its snapshot, so submit it again",
+			snapshot.Number, age.Round(time.Second), limit)
+	}
+	return nil
+}
+
+func sameSubtree(a, b []byte, at string) bool {
+	return path.Clean("/"+string(withinTree(a, at))) == path.Clean("/"+string(withinTree(b, at)))
 }
 
 // withinTree takes a subtree from the top of the tree, or by the path that jobs see it at.
@@ -190,6 +219,13 @@ func (s *step) requeue(ctx context.Context) error {
 
 // show mounts tree at top. If that is below at, a read-only tmpfs gives it a way there.
 func show(tree *os.File, at, top string) error {
+	resolved, err := filepath.EvalSymlinks(at)
+	if err != nil {
+		return err
+	}
+	if err := mounts.Shelter(resolved); err != nil {
+		return err
+	}
 	if top != filepath.Clean(at) {
 		const flags = unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOEXEC
 		unix.Umask(0o022)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
 	"farsnap/internal/base/testenv/frozen"
 )
 
@@ -15,6 +16,7 @@ func TestFrozen(t *testing.T) {
 		"1": {Pin: new("named"), Subtree: []byte("projects/\xff"), Own: "slurm/1001/cluster/1"},
 		"2": {Pin: new(""), Own: "slurm/1001/cluster/2"},
 		"3": {Own: "slurm/1001/cluster/3.4"},
+		"4": {Pin: new(""), LookAhead: true, MaxAge: "30m", Submission: 1_800_000_000, Own: "slurm/1001/cluster/4"},
 	}
 	in := func(dir string) *config.Config { return &config.Config{Agent: &config.Agent{Dir: dir}} }
 	frozen.Format{
@@ -24,7 +26,11 @@ func TestFrozen(t *testing.T) {
 			}
 		},
 		Read: func(t *testing.T, dir string) error {
+			formatOne := durable.Load(recordPath(in(dir), "1", live), 1, &record{}) == nil
 			for job, want := range sample {
+				if formatOne && want.Submission != 0 {
+					continue
+				}
 				got, err := (&step{job: job, alloc: true}).record(t.Context(), in(dir))
 				if err != nil {
 					return err

@@ -219,3 +219,90 @@ func (r *rig) awaitForgotten(t *testing.T) {
 		s.Close()
 	}
 }
+
+func TestJobsThatJobsSubmit(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRigWithLifetime(t, "", time.Hour)
+	const next = "sbatch -Q --wait -o log --open-mode=append "
+	ok(t, r.as(t, alice, "farsnap", "pin", "old"))
+	r.snapshot(t)
+	ok(t, r.as(t, alice, "farsnap", "pin", "new"))
+	r.snapshot(t)
+	write(t, r.dir+"/named", "#!/bin/sh\n#SBATCH --farsnap-pin=new\ncat $DATA/version\n")
+	write(t, r.dir+"/variables", fmt.Sprintf("PATH=/usr/bin:/bin\x00DATA=%s\x00SLURM_CONF=%s/worker-0/slurm.conf\x00", r.at, r.dir))
+
+	for _, export := range []string{"--export=ALL", "--export-file=" + r.dir + "/variables"} {
+		t.Run("inherit a pin unless they say otherwise, with "+strings.Split(export, "=")[0], func(t *testing.T) {
+			script := next + "--wrap 'cat $DATA/version'\n" + next + r.dir + "/named\nunset SLURM_FARSNAP_PIN\n" + next + "--wrap 'cat $DATA/version'"
+			r.submit(t, script, "--farsnap-pin=old", export).awaitLines("v1", "v2", "v3")
+		})
+	}
+	t.Run("keep the submitter's own pin if they name it", func(t *testing.T) {
+		tree := r.newest()
+		const second = `sbatch --parsable -o log --open-mode=append --farsnap-pin=$FARSNAP_PIN `
+		first := r.submit(t, second+`--wrap 'cat $DATA/version; GATE; srun cat $DATA/version' >running
+			`+second+`--hold --wrap 'cat $DATA/version' >held
+			until [ -s log ]; do sleep 0.1; done`)
+		first.awaitState("COMPLETED")
+		r.snapshot(t)
+		r.awaitSweep(t)
+		first.open()
+		first.awaitLines(tree, tree)
+		r.awaitIdle(t)
+		r.awaitSweep(t)
+		ok(t, r.as(t, alice, "scontrol", "release", strings.TrimSpace(read(first.dir+"/held"))))
+		first.awaitLines(tree, tree, tree)
+		first.awaitRelease()
+	})
+}
+
+// awaitSweep returns once a sweep has seen the queue as it is now.
+func (r *rig) awaitSweep(t *testing.T) {
+	j := r.submit(t, "true")
+	j.awaitState("COMPLETED")
+	j.awaitRelease()
+}
+
+func TestEachStartIsJudgedAnew(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRigWithLifetime(t, "", time.Hour)
+	script := "/bin/cat " + r.at + "/version"
+
+	t.Run("a finished job that is requeued gets the newest tree", func(t *testing.T) {
+		older := r.newest()
+		j := r.submit(t, script)
+		j.awaitState("COMPLETED")
+		j.awaitRelease()
+		r.awaitSweep(t)
+		newer := r.snapshot(t)
+		ok(t, r.as(t, alice, "scontrol", "requeue", j.id))
+		j.awaitLines(older, newer)
+	})
+	t.Run("the age is checked without the job's environment", func(t *testing.T) {
+		write(t, r.dir+"/variables", "PATH=/usr/bin:/bin\x00")
+		j := r.submit(t, script, "--export-file="+r.dir+"/variables", "--farsnap-max-age=1ms")
+		j.awaitState("FAILED")
+		assert.Contains(t, j.log(), "old")
+	})
+	t.Run("and at an array's later task", func(t *testing.T) {
+		j := r.submit(t, script, "--hold", "--array=0-1", "--farsnap-max-age=1h")
+		ok(t, r.as(t, alice, "scontrol", "release", j.id+"_0"))
+		j.awaitLines(r.newest())
+		// As good as an hour's wait: each task reads the limit from its environment.
+		environment := fmt.Sprintf("%s/state/hash.%s/job.%s/environment", r.dir, j.id[len(j.id)-1:], j.id)
+		write(t, environment, strings.Replace(read(environment), "MAX_AGE=1h", "MAX_AGE=1s", 1))
+		time.Sleep(time.Second)
+		ok(t, r.as(t, alice, "scontrol", "release", j.id+"_1"))
+		await(t, "the refusal", func() bool { return strings.Contains(j.log(), "--farsnap-max-age allows 1s") })
+	})
+	t.Run("a task's epilog sees the tree", func(t *testing.T) {
+		write(t, r.dir+"/epilog", "#!/bin/sh\n"+script+" >"+r.scratch+"/epilog\n")
+		require.NoError(t, os.Chmod(r.dir+"/epilog", 0o755))
+		ok(t, r.as(t, alice, "srun", "--task-epilog="+r.dir+"/epilog", "true"))
+		assert.Equal(t, r.newest()+"\n", read(r.scratch+"/epilog"))
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	recordFormat = 1
+	recordFormat = 2
 	// Slurm can skip the prolog of a requeued job that comes back while the node still
 	// knows its credential, which is for minutes. So a record outlasts the epilog.
 	afterlife = time.Hour
@@ -27,10 +28,14 @@ const (
 type record struct {
 	// Pin is the name that the job was submitted with, and may be empty. It is nil if
 	// the plug-in didn't see the job submitted, as with scrontab.
-	Pin     *string `json:"pin,omitempty"`
-	Subtree []byte  `json:"subtree,omitempty"`
-	// Own names the job's own pin, and stands for the job at the destination. The
-	// node's first step fills it in, so that later ones needn't ask the controller.
+	Pin       *string `json:"pin,omitempty"`
+	Subtree   []byte  `json:"subtree,omitempty"`
+	LookAhead bool    `json:"look_ahead,omitzero"`
+	MaxAge    string  `json:"max_age,omitzero"`
+	// Submission is when the job was submitted, in Unix seconds, or 0 if that wasn't seen.
+	Submission uint64 `json:"submission,omitzero"`
+	// Own names the job's own pin. The node's first step fills it in, so that later
+	// ones needn't ask the controller.
 	Own string `json:"own,omitempty"`
 }
 
@@ -43,6 +48,19 @@ func (r record) pinName() string {
 		return *r.Pin
 	}
 	return r.Own
+}
+
+// variables returns the flags as the jobs that this one submits inherit them.
+func (r record) variables() map[string]string {
+	flags := map[string]string{subtreeVariable: string(r.Subtree), maxAgeVariable: r.MaxAge}
+	if r.Pin != nil {
+		flags[pinVariable] = *r.Pin
+	}
+	if r.LookAhead {
+		flags[lookAheadVariable] = "1"
+	}
+	maps.DeleteFunc(flags, func(_, value string) bool { return value == "" })
+	return flags
 }
 
 func (r record) save(cfg *config.Config, job string) error {
@@ -76,8 +94,8 @@ func (s *step) record(ctx context.Context, cfg *config.Config) (r record, err er
 	if !s.alloc { // The prolog was told what some step asked for, not what the job did.
 		return r, errors.New("slurm.conf lacks PrologFlags=Alloc; the administrator should add it and restart Slurm's daemons")
 	}
-	if err = durable.Load(recordPath(cfg, s.job, live), recordFormat, &r); errors.Is(err, fs.ErrNotExist) {
-		err = durable.Load(recordPath(cfg, s.job, retired), recordFormat, &r)
+	if err = durable.LoadSince(recordPath(cfg, s.job, live), 1, recordFormat, &r); errors.Is(err, fs.ErrNotExist) {
+		err = durable.LoadSince(recordPath(cfg, s.job, retired), 1, recordFormat, &r)
 		r.Own = "" // It may have been that of a scrontab entry's last run.
 	}
 	if err != nil {

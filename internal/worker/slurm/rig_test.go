@@ -176,6 +176,7 @@ func (r *rig) writeSnapshot(t *testing.T) {
 	}
 	require.NoError(t, os.Chown(top+"/private", bob, bob))
 	require.NoError(t, os.Chmod(top+"/private", 0o700))
+	require.NoError(t, lab.FinishCopy(top))
 	require.NoError(t, os.Rename(top, fmt.Sprintf("%s/snapshot-%03d", r.sources, r.snapshots)))
 }
 

@@ -25,14 +25,14 @@ const (
 const maxDescription = 2 << 20
 
 // step is one job step on this node. For the job's prolog or epilog, it has only
-// the first four fields.
+// the first three fields.
 type step struct {
 	hook      string // "prolog", "step" or "epilog"
 	job       string
-	submitted *string      // as in record
-	subtree   string       // likewise
+	submitted record       // without Own
 	alloc     bool         // PrologFlags has Alloc
 	batch     bool         // it runs the job's script
+	first     bool         // it is the job's step 0
 	borrower  *pb.Borrower // the job's user
 	// The step's slurmstepd is given by a descriptor, or else by its id in this PID namespace.
 	pid, pidfd int
@@ -53,17 +53,24 @@ func readStep(r io.Reader) (*step, error) {
 	numbers := map[string]uint32{}
 	for item := range strings.SplitSeq(string(text), "\x00") {
 		name, value, _ := strings.Cut(item, "=")
-		if strings.HasPrefix(name, "SLURM_FARSNAP_") {
+		switch number, err := strconv.ParseUint(value, 10, 32); {
+		case strings.HasPrefix(name, "SLURM_FARSNAP_"):
 			s.env[name] = value
-		} else if name == "hook" {
+		case name == "hook":
 			s.hook = value
-		} else if name == "submitted" {
-			s.submitted = &value
-		} else if name == "subtree" {
-			s.subtree = value
-		} else if number, err := strconv.ParseUint(value, 10, 32); err == nil && name == "gid" {
+		case name == "submitted":
+			s.submitted.Pin = &value
+		case name == "subtree":
+			s.submitted.Subtree = []byte(value)
+		case name == "look_ahead":
+			s.submitted.LookAhead = value == "1"
+		case name == "max_age":
+			s.submitted.MaxAge = value[:min(len(value), maxNameBytes)]
+		case name == "submission":
+			s.submitted.Submission, _ = strconv.ParseUint(value, 10, 64) // There is none under scrontab.
+		case err == nil && name == "gid":
 			s.borrower.Gids = append(s.borrower.Gids, uint32(number))
-		} else if err == nil {
+		case err == nil:
 			numbers[name] = uint32(number)
 		}
 	}
@@ -78,7 +85,7 @@ func readStep(r io.Reader) (*step, error) {
 	}
 	s.job, s.alloc, s.batch = fmt.Sprint(numbers["job"]), numbers["alloc"] != 0, numbers["batch"] != 0
 	s.pid, s.pidfd, s.borrower.Uid = int(numbers["pid"]), int(numbers["pidfd"]), numbers["uid"]
-	s.adviceFD = int(numbers["advice"])
+	s.adviceFD, s.first = int(numbers["advice"]), numbers["first"] != 0
 	return s, nil
 }
 

@@ -1,9 +1,9 @@
 package slurm
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"time"
@@ -15,15 +15,21 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// sweepTimeout bounds one sweep. The next one takes up what is left.
-const sweepTimeout = time.Minute
+const (
+	// sweepTimeout bounds one sweep. The next one takes up what is left.
+	sweepTimeout = time.Minute
+	maxInterval  = time.Minute
+)
 
-// Sweep ends the pins of jobs that have left the queue, and renews those that jobs
-// in it have or ask for, at every interval until ctx ends. It keeps no state but a
+// Sweep renews the pins that jobs in the queue have or ask for, and ends the others
+// of jobs that have left it, at every interval until ctx ends. It keeps no state but a
 // cache, so it catches up after any outage, and several may run at once.
 func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) error {
 	if os.Geteuid() != 0 {
 		return errors.New("only root is sure to see every job; run this as root")
+	}
+	if interval <= 0 || interval > maxInterval {
+		return fmt.Errorf("--interval must be above 0 and at most %v, or `unpin --unrenewed` could take waiting jobs' pins for unused", maxInterval)
 	}
 	s, err := site.FromConfig(cfg)
 	if err != nil {
@@ -42,17 +48,13 @@ func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) erro
 func sweep(ctx context.Context, s *site.Site, known submissions) error {
 	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
-	current, err := s.Current(ctx)
-	if err != nil {
-		return err
-	}
 	// The queue is listed last. A job is in it before it gets a pin, so one that is
-	// missing from it has finished.
-	jobs, err := s.Control().Jobs(ctx, &pb.Empty{})
+	// missing from it has finished. The pins come first, so that a later tie changes a pin's Use.
+	listed, err := s.Control().Pins(ctx, &pb.Empty{})
 	if err != nil {
 		return err
 	}
-	listed, err := s.Control().Pins(ctx, &pb.Empty{})
+	jobs, err := s.Control().Jobs(ctx, &pb.Empty{})
 	if err != nil {
 		return err
 	}
@@ -64,32 +66,35 @@ func sweep(ctx context.Context, s *site.Site, known submissions) error {
 	if err != nil {
 		return err
 	}
-	unfinished, needed := map[string]bool{}, map[string]bool{} // jobs by their own pins' names; pins by id
+	unfinished := map[string]bool{} // jobs, by their own pins' names
 	untied := map[string]queued{}
 	for _, job := range queue {
-		if jobs.PinIds[job.pin] == "" {
-			untied[job.pin] = job
-		}
-		for _, name := range []string{job.pin, runPinName(job.pin, job.restarts)} {
-			unfinished[name], needed[jobs.PinIds[name]] = true, true
-		}
+		unfinished[job.pin], unfinished[runPinName(job.pin, job.restarts)], untied[job.pin] = true, true, job
 	}
 	over := func(name string) bool { return isJobPin(name, cluster) && !unfinished[name] }
-	shortestLife := min(current.PinLifetimeMillis, cmp.Or(current.IdleLimitMillis, current.PinLifetimeMillis))
-	renew, unpin := &pb.RenewRequest{}, &pb.UnpinRequest{Caller: lease.OwnerOf(0)}
-	var unused []*pb.Pin
-	for _, pin := range listed.Pins {
-		switch {
-		case over(pin.Name):
-			unpin.Ids = append(unpin.Ids, pin.Id)
-		case pin.IdleSeconds*1000 < shortestLife/4:
-		case unfinished[pin.Name] || needed[pin.Id]:
-			renew.Pins = append(renew.Pins, pin)
-		case pin.Name != "":
-			unused = append(unused, pin)
+	needed, untie := map[string]bool{}, &pb.UntieRequest{} // pins, by id
+	for job, id := range jobs.PinIds {
+		if own, _ := pb.SplitJob(job); over(own) {
+			untie.Jobs = append(untie.Jobs, job)
+		} else if unfinished[own] {
+			needed[id] = true
+			delete(untied, own)
 		}
 	}
-	if renew.Pins = append(renew.Pins, known.wanted(ctx, stateDir, untied, unused)...); len(renew.Pins) > 0 {
+	named, mayWant := known.wanted(ctx, stateDir, untied, listed.Pins)
+	// Pins are renewed at every sweep, so that none passes for unused. That seldom writes anything.
+	renew, unpin := &pb.RenewRequest{}, &pb.UnpinRequest{Caller: lease.OwnerOf(0), Uses: map[string]uint64{}}
+	for _, pin := range listed.Pins {
+		switch {
+		case unfinished[pin.Name] || needed[pin.Id] || named[pin.Id]:
+			renew.Pins = append(renew.Pins, pin)
+		case over(pin.Name):
+			unpin.Ids, unpin.Uses[pin.Id] = append(unpin.Ids, pin.Id), pin.Use
+		case mayWant[pin.Id]:
+			renew.Pins = append(renew.Pins, pin)
+		}
+	}
+	if len(renew.Pins) > 0 {
 		if _, err := s.Control().Renew(ctx, renew); err != nil {
 			return err
 		}
@@ -97,12 +102,6 @@ func sweep(ctx context.Context, s *site.Site, known submissions) error {
 	if len(unpin.Ids) > 0 {
 		if _, err := s.Control().Unpin(ctx, unpin); err != nil {
 			return err
-		}
-	}
-	untie := &pb.UntieRequest{}
-	for name := range jobs.PinIds {
-		if over(name) {
-			untie.Jobs = append(untie.Jobs, name)
 		}
 	}
 	_, err = s.Control().Untie(ctx, untie)

@@ -22,11 +22,11 @@ type submission struct {
 // submissions remembers what each job was submitted with, by the name of its own pin.
 type submissions map[string]submission
 
-// wanted returns those of pins that the jobs ask for, or may.
-func (known submissions) wanted(ctx context.Context, stateDir string, jobs map[string]queued, pins []*pb.Pin) (wanted []*pb.Pin) {
+// wanted returns the ids of the pins that the jobs ask for, and of those that they may.
+func (known submissions) wanted(ctx context.Context, stateDir string, jobs map[string]queued, pins []*pb.Pin) (named, mayWant map[string]bool) {
 	maps.DeleteFunc(known, func(own string, _ submission) bool { _, waiting := jobs[own]; return !waiting })
 	if len(pins) == 0 {
-		return nil
+		return nil, nil
 	}
 	type asker struct {
 		uid  uint32
@@ -47,17 +47,18 @@ func (known submissions) wanted(ctx context.Context, stateDir string, jobs map[s
 			byName[plain][asker{job.uid, w.name}] = true
 		}
 	}
+	named, mayWant = map[string]bool{}, map[string]bool{}
 	for _, pin := range pins {
-		owner := pin.Owner.GetUid()
-		want := mayWantAny[owner] || pin.Shared() && len(mayWantAny) > 0
-		for a := range byName[pin.Name] {
-			want = want || pin.IsNamed(a.name, a.uid) && (a.uid == owner || a.uid == 0 || pin.Shared())
+		if pin.Name == "" {
+			continue
 		}
-		if want {
-			wanted = append(wanted, pin)
+		owner := pin.Owner.GetUid()
+		mayWant[pin.Id] = mayWantAny[owner] || pin.Shared() && len(mayWantAny) > 0
+		for a := range byName[pin.Name] {
+			named[pin.Id] = named[pin.Id] || pin.IsNamed(a.name, a.uid) && (a.uid == owner || a.uid == 0 || pin.Shared())
 		}
 	}
-	return wanted
+	return named, mayWant
 }
 
 // readSubmission reads a batch job's environment from the controller's state, since no

@@ -10,6 +10,7 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/reader/site"
+	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -29,16 +30,16 @@ type auditor struct {
 	site     *site.Site
 	totals   *tally
 	evicting bool
-	job      string // of next
+	view     *view.View // of next
 	next     []file
 }
 
-func (a *auditor) add(job string, files []file) error {
-	if job != a.job { // Two views may have two versions of one inode.
+func (a *auditor) add(v *view.View, files []file) error {
+	if v != a.view { // Two views may have two versions of one inode.
 		a.flush()
 	}
 	for some := range slices.Chunk(files, auditFiles) {
-		if a.job, a.next = job, append(a.next, some...); len(a.next) >= auditFiles {
+		if a.view, a.next = v, append(a.next, some...); len(a.next) >= auditFiles {
 			a.flush()
 		}
 	}
@@ -80,7 +81,7 @@ func (a *auditor) do(files []file) error {
 		return err
 	}
 	a.totals.update(func(r *Report) {
-		r.DoneBytes, r.MissingBytes = r.DoneBytes+total, r.MissingBytes+total-held
+		r.DoneBytes, r.MissingBytes = plus(r.DoneBytes, total), plus(r.MissingBytes, total-held)
 		if a.evicting {
 			r.EvictedBytes, r.KeptBytes = r.EvictedBytes+max(held-kept, 0), r.KeptBytes+kept
 		}

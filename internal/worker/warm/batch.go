@@ -5,6 +5,7 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/reader/site"
+	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -47,7 +48,8 @@ type batcher struct {
 	next   batch
 }
 
-func (b *batcher) add(job string, files []file) error {
+func (b *batcher) add(v *view.View, files []file) error {
+	job := v.Account()
 	if job != b.next.job {
 		b.flush()
 	}
@@ -64,7 +66,7 @@ func (b *batcher) addFile(job string, f file) {
 		}
 		share := f.share(id)
 		b.next = batch{job, append(b.next.ids, id), append(b.next.bytes, share), b.next.total + share, b.next.length + int64(id.Len())}
-		if len(b.next.ids) == batchBlocks || b.next.total >= batchBytes {
+		if len(b.next.ids) == batchBlocks || b.next.length >= batchBytes {
 			b.flush()
 		}
 	}
@@ -86,9 +88,6 @@ func (b *batcher) do(work *batch) error {
 	// A block that was asked of a second store has been counted twice.
 	lacked := min(fetched.ColdBytes, work.length) * work.total / work.length
 	failed := work.sum(slices.Concat(fetched.Gone, fetched.Failed))
-	if failed == 0 { // Blocks of a sparse file may count for nothing, yet their loss must show.
-		failed = int64(len(fetched.Gone) + len(fetched.Failed))
-	}
 	b.totals.update(func(r *Report) {
 		r.DoneBytes += work.total
 		r.MissingBytes += max(lacked, failed)

@@ -75,7 +75,7 @@ func (t *Task) measureRoom(ctx context.Context, totals *tally) error {
 		calls.Go(func() error {
 			report, err := t.Site.Store(store.Address).Status(ctx, &pb.Empty{})
 			if !store.Retiring {
-				rooms[i] = report.GetCapacityBytes() - report.GetKeptBytes()
+				rooms[i] = report.GetUsableBytes() - report.GetKeptBytes()
 			}
 			return err
 		})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -15,12 +16,16 @@ import (
 // maxLine is more than any path, so a NUL-separated list has a NUL in so many bytes.
 const maxLine = 8 << 10
 
+var errBareUTF16 = errors.New("it looks like UTF-16 without a byte-order mark; save it as UTF-8")
+
 // list reads paths that lie one to a line, or with a NUL after each.
 type list struct {
 	scanner *bufio.Scanner
 	line    int64
-	started bool // the kind of list is known
-	exact   bool // NUL-separated, so every byte counts
+	started bool   // the kind of list is known
+	exact   bool   // NUL-separated, so every byte counts
+	top     string // the first path, if it is one byte that names everything
+	cut     bool   // the last piece didn't end its line
 }
 
 func newList(r io.Reader) *list {
@@ -30,18 +35,26 @@ func newList(r io.Reader) *list {
 	return l
 }
 
+// split gives a line that is too long for a path in several pieces.
 func (l *list) split(data []byte, atEOF bool) (advance int, token []byte, err error) {
 	if !l.started {
-		if l.exact = bytes.IndexByte(data, 0) >= 0; !l.exact && !atEOF && len(data) < maxLine {
+		if !atEOF && len(data) < maxLine {
 			return 0, nil, nil
 		}
-		l.started = true
+		l.exact = bytes.IndexByte(data, 0) >= 0
+		if l.started = true; l.exact && isBareUTF16(data) {
+			return 0, nil, errBareUTF16
+		}
 	}
 	ends := "\r\n"
 	if l.exact {
 		ends = "\x00"
 	}
-	switch i := bytes.IndexAny(data, ends); {
+	i := bytes.IndexAny(data, ends)
+	if l.cut = i > maxLine || i < 0 && len(data) > maxLine; l.cut {
+		return maxLine, data[:maxLine], nil
+	}
+	switch {
 	case i < 0 && atEOF && len(data) > 0:
 		return len(data), data, nil
 	case i < 0, data[i] == '\r' && i+1 == len(data) && !atEOF:
@@ -53,25 +66,49 @@ func (l *list) split(data []byte, atEOF bool) (advance int, token []byte, err er
 	}
 }
 
-// next returns the next path, or io.EOF.
+// isBareUTF16 spots text that would pass for a list of one-letter names. Among those, "/" would
+// be the whole tree.
+func isBareUTF16(start []byte) bool {
+	nuls := bytes.Count(start, []byte{0})
+	return nuls > 2 && nuls > len(start)/3 && slices.ContainsFunc(bytes.Split(start, []byte{0}), func(name []byte) bool {
+		return len(name) == 1 && strings.IndexByte("/.\r\n", name[0]) >= 0
+	})
+}
+
+// next returns the next path, or io.EOF. Of a line that is too long, it returns the start,
+// which is longer than any path too.
 func (l *list) next() (string, error) {
 	for l.scanner.Scan() {
 		l.line++
 		path := l.scanner.Text()
-		if !l.exact {
+		if l.cut {
+			for l.cut && l.scanner.Scan() { //nolint:revive // The rest is only read.
+			}
+		} else if !l.exact {
 			path = unquote(strings.TrimSpace(path))
+		}
+		if l.exact && l.hasStrayTop(path) {
+			return "", fmt.Errorf("path %d of the list stands alone beside the whole tree: %w", l.line, errBareUTF16)
 		}
 		if path != "" {
 			return path, nil
 		}
 	}
-	switch err := l.scanner.Err(); {
-	case errors.Is(err, bufio.ErrTooLong):
-		return "", fmt.Errorf("line %d of the list is too long for a path; give one path to a line", l.line+1)
-	case err != nil:
+	if err := l.scanner.Err(); err != nil {
 		return "", fmt.Errorf("read the list: %w", err)
 	}
 	return "", io.EOF
+}
+
+// hasStrayTop notices where UTF-16 of any alphabet leaves one byte between NULs, that names all
+// of the tree. In a true list that comes first, and the other paths start with it.
+func (l *list) hasStrayTop(path string) bool {
+	isTop := path == "/" || path == "." || path == "*"
+	if l.line == 1 && isTop {
+		l.top = path
+		return false
+	}
+	return isTop || l.line == 2 && path != "" && !strings.HasPrefix(path, l.top)
 }
 
 // unquote undoes a spreadsheet's quoting of a cell.

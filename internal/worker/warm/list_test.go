@@ -45,6 +45,28 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 	}
 }
 
+func TestUTF16WithoutAMarkIsNotTakenForTheWholeTree(t *testing.T) {
+	for _, order := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		for _, list := range []string{"data/é\r\nb", "/данные/образец", "数据集合样本a/训练数据样本"} {
+			text, err := unicode.UTF16(order, unicode.IgnoreBOM).NewEncoder().String(list)
+			require.NoError(t, err)
+			if paths, _, err := readList(strings.NewReader(text)); err == nil {
+				assert.NotContains(t, paths, "/", list)
+				assert.NotContains(t, list, "data")
+			} else {
+				assert.ErrorContains(t, err, "UTF-16")
+			}
+		}
+	}
+	for _, found := range []string{"/\x00/etc\x00", ".\x00./a-name\x00"} {
+		_, _, err := readList(strings.NewReader(found))
+		require.NoError(t, err, "as find prints it")
+	}
+	paths, _, err := readList(strings.NewReader("a\x00b\x00"))
+	require.NoError(t, err)
+	assert.Equal(t, []string{"a", "b"}, paths)
+}
+
 func TestNULKeepsEveryByte(t *testing.T) {
 	want := []string{" a\r\nb ", `"q"`, "\xff"}
 	paths, _, err := readList(strings.NewReader(strings.Join(want, "\x00")))
@@ -56,8 +78,18 @@ func TestLinesAreCountedAsAnEditorDoes(t *testing.T) {
 	_, lines, err := readList(strings.NewReader("\r\na\r\n\r\nb"))
 	require.NoError(t, err)
 	assert.Equal(t, []int64{2, 4}, lines)
-	_, _, err = readList(strings.NewReader("a\n" + strings.Repeat("x", 4*maxLine)))
-	assert.ErrorContains(t, err, "line 2 ")
+}
+
+func TestALongLineCostsOnlyItself(t *testing.T) {
+	for _, end := range []string{"\n", "\r\n", "\x00"} {
+		for _, length := range []int{maxLine, maxLine + 1, 2*maxLine - 1, 2 * maxLine, 5*maxLine + 3} {
+			long := strings.Repeat("x", length)
+			paths, lines, err := readList(strings.NewReader(strings.Join([]string{"a", long, "b", long}, end)))
+			require.NoError(t, err)
+			assert.Equal(t, []string{"a", long[:maxLine], "b", long[:maxLine]}, paths)
+			assert.Equal(t, []int64{1, 2, 3, 4}, lines)
+		}
+	}
 }
 
 func FuzzList(f *testing.F) {

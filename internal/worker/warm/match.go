@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/bmatcuk/doublestar/v4"
-
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/view"
@@ -22,6 +20,11 @@ const maxLinks = 40
 // deadEnd is why a path leads nowhere. It fails a plain path, and is passed over
 // among the matches of a glob.
 type deadEnd struct{ error }
+
+// brokenLink is the dead end of a symbolic link.
+type brokenLink struct{ error }
+
+func (b brokenLink) Unwrap() error { return b.error }
 
 var errDenied = &deadEnd{errors.New("permission denied; ask its owner at the source")}
 
@@ -52,8 +55,10 @@ type matcher struct {
 	may    func(*tree.Attr, access.Bit) bool
 	found  func(*chain) error
 	denied func()
-	// sourcePath is where the tree lies at the source, for links to absolute paths.
-	sourcePath func() string
+	// unfollowed counts the links that a glob matches and that lead nowhere in the view.
+	// If it is nil, a glob follows no link.
+	unfollowed func(links int64)
+	sourcePath sourcePath // for links to absolute paths
 
 	globbed bool // some name has been taken for a pattern
 }
@@ -73,15 +78,19 @@ func (m *matcher) match(ctx context.Context, at *chain, names []string) error {
 		return m.match(ctx, next, rest)
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
-	case !strings.ContainsAny(name, "*?[{") || !doublestar.ValidatePattern(name):
+	case !isPattern(name):
 		return m.missing(name)
 	}
 	if name == "**" {
 		return m.matchBelow(ctx, at, rest)
 	}
+	pattern, err := parsePattern(name)
+	if err != nil {
+		return &deadEnd{err}
+	}
 	return m.list(ctx, at, 0, func(e *tree.Entry) error {
-		if !doublestar.MatchUnvalidated(name, e.Name) {
-			return nil
+		if !pattern.matches(ctx, e.Name) {
+			return ctx.Err()
 		}
 		return m.matchEntry(ctx, at, e, rest)
 	})
@@ -101,7 +110,8 @@ func (m *matcher) matchBelow(ctx context.Context, top *chain, names []string) er
 	for stack := []level{{dir: top}}; len(stack) > 0; {
 		at := &stack[len(stack)-1]
 		if at.done == 0 && len(names) > 0 {
-			if err := m.match(ctx, at.dir, names); !errors.As(err, new(*deadEnd)) && err != nil {
+			// The listing below counts a directory that is denied.
+			if err := m.match(ctx, at.dir, names); !errors.Is(err, errDenied) && m.passOver(err) != nil {
 				return err
 			}
 		}
@@ -145,6 +155,8 @@ func (m *matcher) matchEntry(ctx context.Context, at *chain, e *tree.Entry, rest
 func (m *matcher) passOver(err error) error {
 	if errors.Is(err, errDenied) {
 		m.denied()
+	} else if errors.As(err, &brokenLink{}) {
+		m.unfollowed(1)
 	}
 	if errors.As(err, new(*deadEnd)) {
 		return nil
@@ -185,17 +197,28 @@ func (m *matcher) step(ctx context.Context, at *chain, name string, links *int) 
 }
 
 // follow returns where an entry of the directory leads.
-func (m *matcher) follow(ctx context.Context, at *chain, e tree.Entry, links *int) (_ *chain, err error) {
-	switch {
-	case !e.IsSymlink():
+func (m *matcher) follow(ctx context.Context, at *chain, e tree.Entry, links *int) (*chain, error) {
+	if !e.IsSymlink() || m.globbed && m.unfollowed == nil {
 		return at.with(e), nil
-	case *links == maxLinks:
+	}
+	end, err := m.resolve(ctx, at, e, links)
+	if errors.As(err, new(*deadEnd)) {
+		err = brokenLink{err}
+	}
+	return end, err
+}
+
+func (m *matcher) resolve(ctx context.Context, at *chain, e tree.Entry, links *int) (_ *chain, err error) {
+	if *links == maxLinks {
 		return nil, &deadEnd{fmt.Errorf("%q is in a loop of symbolic links; check the path", e.Name)}
 	}
 	*links++
 	target := e.Target
 	if strings.HasPrefix(target, "/") {
-		within, inTree := cutSourcePath(target, m.sourcePath)
+		within, inTree, err := m.sourcePath.cut(target)
+		if err != nil {
+			return nil, err
+		}
 		if target, err = withinPin(within, m.view.Pin()); !inTree || err != nil {
 			return nil, &deadEnd{fmt.Errorf("%q is a link to the absolute path %q, which isn't in this view; give that file's path within the tree", e.Name, e.Target)}
 		}

@@ -2,10 +2,13 @@ package warm
 
 import (
 	"math"
+	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/bmatcuk/doublestar/v4"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
@@ -28,26 +31,30 @@ func TestAPathIsTakenFromTheTopOfThePinsSubtree(t *testing.T) {
 }
 
 func TestOnlyWholeNamesOfTheSourcesPathAreCut(t *testing.T) {
-	top := func() string { return "/tank/data" }
+	top := sourcePath(func() (string, error) { return "/tank/data", nil })
 	for path, want := range map[string][]string{"/tank/data/envs/torch": {"envs", "torch"}, "//tank/data//envs/": {"envs"}, "/tank/data": nil} {
-		within, found := cutSourcePath(path, top)
+		within, found, _ := top.cut(path)
 		assert.True(t, found, path)
 		assert.Equal(t, want, append([]string(nil), split(within)...), path)
 	}
 	for _, path := range []string{"/tank/database/a", "/tank", "tank/data/envs", "/envs"} {
-		_, found := cutSourcePath(path, top)
+		_, found, _ := top.cut(path)
 		assert.False(t, found, path)
 	}
 }
 
 // Otherwise a finished warm would stop short of 100%, or pass it.
 func TestTheBlocksOfAFileAddUpToItsBytes(t *testing.T) {
-	for _, c := range []struct{ size, allocated, want int64 }{
+	for _, c := range []struct {
+		size, allocated, want int64
+		holes                 tree.Holes
+	}{
 		{size: 100, allocated: 0, want: 100}, // in its inode
 		{size: 3*block.Size + 7, allocated: 4 * block.Size, want: 3*block.Size + 7},
-		{size: 7 * block.Size, allocated: 4096, want: 4096}, // with holes that the tree doesn't list
+		{size: 7 * block.Size, allocated: 4096, want: 7 * block.Size}, // compressed
+		{size: 7 * block.Size, allocated: 8192, want: 4096 + 5, holes: tree.HolesAt(tree.Range{Start: 4096, End: 7*block.Size - 5})},
 	} {
-		f := fileOf(&tree.Attr{Mode: syscall.S_IFREG, Size: c.size, Blocks: c.allocated / 512})
+		f := fileOf(&tree.Attr{Mode: syscall.S_IFREG, Size: c.size, Blocks: c.allocated / 512, Holes: c.holes})
 		var sum int64
 		for id := range block.Data(f.stub, f.holes) {
 			sum += f.share(id)
@@ -66,4 +73,28 @@ func TestAFileWithSeveralNamesCountsOnce(t *testing.T) {
 	for _, ino := range inodes {
 		assert.False(t, s.add(ino), ino)
 	}
+}
+
+func TestBracesMatchAsTheLibraryHasThem(t *testing.T) {
+	names := []string{"", "a", "b", "ab", "abd", "acd", "a,b", "{", "}", ",", "a{b", "x.tar", "x.tgz"}
+	for _, glob := range []string{"{a,b}", "a{,b,{b,c}d}", "*.{tar,tgz}", `a\{b`, `{a\,b,x}`, "[{]", "{[,],a}", "{a}{b}", "{}"} {
+		require.True(t, isPattern(glob), glob)
+		p, err := parsePattern(glob)
+		require.NoError(t, err)
+		for _, name := range names {
+			want := doublestar.MatchUnvalidated(glob, name)
+			if glob == "{[,],a}" { // The library cuts at a comma within a class.
+				want = name == "," || name == "a"
+			}
+			assert.Equal(t, want, p.matches(t.Context(), name), "%q on %q", glob, name)
+		}
+	}
+}
+
+func TestNoGlobTakesExponentialTime(t *testing.T) {
+	_, err := parsePattern(strings.Repeat("{,}", 40) + "b")
+	require.ErrorContains(t, err, "choices")
+	p, err := parsePattern(strings.Repeat("*{a}", 40) + "b")
+	require.NoError(t, err)
+	assert.False(t, p.matches(t.Context(), strings.Repeat("a", 255)))
 }

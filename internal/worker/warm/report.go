@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,7 +16,7 @@ import (
 )
 
 // Report is what a task has found and done so far. Bytes are before compression,
-// and leave out holes.
+// and leave out the holes that the tree lists.
 type Report struct {
 	// Files and Bytes are what the paths name. They grow until Counted.
 	Files   int64 `json:"files"`
@@ -36,10 +37,12 @@ type Report struct {
 	WireBytes int64 `json:"wire_bytes"`
 	// FailedBytes could not be had from the source.
 	FailedBytes int64 `json:"failed_bytes"`
+	// ColdBytes were on no store when a warm ended. They include the failed.
+	ColdBytes int64 `json:"cold_bytes"`
 	// EvictedBytes were dropped. KeptBytes weren't, being kept for evacuated pins.
 	EvictedBytes int64 `json:"evicted_bytes"`
 	KeptBytes    int64 `json:"kept_bytes"`
-	// SilentStores didn't answer an estimate or an evict, which left them out.
+	// SilentStores didn't say what they have, and were left out.
 	SilentStores []string `json:"silent_stores,omitzero"`
 
 	// RoomBytes is what the stores that are up can hold.
@@ -87,11 +90,14 @@ func (t *tally) silent(store string) {
 // found counts files, and returns their bytes.
 func (t *tally) found(files []file) (bytes int64) {
 	for _, f := range files {
-		bytes += f.bytes
+		bytes = plus(bytes, f.bytes)
 	}
-	t.update(func(r *Report) { r.Files, r.Bytes = r.Files+int64(len(files)), r.Bytes+bytes })
+	t.update(func(r *Report) { r.Files, r.Bytes = r.Files+int64(len(files)), plus(r.Bytes, bytes) })
 	return bytes
 }
+
+// plus stops at the largest number, which a few sparse files can pass.
+func plus(a, b int64) int64 { return a + min(b, math.MaxInt64-a) }
 
 func (t *tally) report() (r Report) {
 	t.update(func(sums *Report) { r = *sums })
@@ -132,7 +138,8 @@ func (r Report) printFound(w io.Writer) {
 func (r Report) Warnings() (lines []string) {
 	lines = slices.Clone(r.FirstBadLines)
 	if r.UnfollowedLinks > 0 {
-		lines = append(lines, fmt.Sprintf("left out %s; 'DIR/**' follows all below DIR that lead to something in the tree",
+		lines = append(lines, fmt.Sprintf("left out %s; 'DIR/**' follows all below DIR that lead to something in the tree, "+
+			"and --source-path says where absolute ones take its top to be",
 			english.Plural(int(r.UnfollowedLinks), "symbolic link", "")))
 	}
 	if r.ExceedsStores {
@@ -156,6 +163,9 @@ func (r Report) Err() error {
 	switch {
 	case r.FailedBytes > 0:
 		return fmt.Errorf("the source no longer holds or can't read %s of these files; `farsnap status` may say why", size(r.FailedBytes))
+	case r.ColdBytes > 0:
+		return fmt.Errorf("%s of these files is cold again: the stores had no room to keep it, or one has failed; "+
+			"see `farsnap status`, or warm a part at a time", size(r.ColdBytes))
 	case r.BadLines > 0:
 		return fmt.Errorf("left out %s of the list", english.Plural(int(r.BadLines), "line", ""))
 	case r.Files == 0 && r.UnfollowedLinks > 0:

@@ -1,6 +1,7 @@
 package warm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,17 +29,17 @@ type selection struct {
 
 // selectAll checks every target, so that a mistake in an argument stops the task before
 // it has done anything to the others. A line of a list that names nothing is left out.
-func (t *Task) selectAll(ctx context.Context, views map[string]*view.View, targets []*pb.WarmTarget, totals *tally) ([]selection, error) {
+func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *tally) ([]selection, error) {
 	if len(targets) > maxPartTargets {
 		return nil, fmt.Errorf("a part of the list has more than %d paths", maxPartTargets)
 	}
 	for _, target := range targets {
-		if views[target.View] == nil {
+		if t.views[target.View] == nil {
 			v, err := t.Open(ctx, target.View)
 			if err != nil {
 				return nil, err
 			}
-			views[target.View] = v
+			t.views[target.View] = v
 		}
 	}
 	part, failures := make([]selection, len(targets)), make([]error, len(targets))
@@ -46,7 +47,7 @@ func (t *Task) selectAll(ctx context.Context, views map[string]*view.View, targe
 	lookups.SetLimit(selectors)
 	for i, target := range targets {
 		lookups.Go(func() error {
-			part[i], failures[i] = t.selectOne(ctx, views[target.View], target)
+			part[i], failures[i] = t.selectOne(ctx, t.views[target.View], target)
 			return nil
 		})
 	}
@@ -65,7 +66,8 @@ func (t *Task) selectAll(ctx context.Context, views map[string]*view.View, targe
 	return good, nil
 }
 
-// selectOne takes a path for one at the source only if the tree has nothing there.
+// selectOne refuses an absolute path that can be read in two ways, unless the user has said
+// where the source has the tree.
 func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarget) (selection, error) {
 	path := string(target.Path)
 	if len(path) > unix.PathMax {
@@ -74,13 +76,27 @@ func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarge
 	if target.View != "" {
 		return t.selectInView(ctx, v, path)
 	}
-	s, err := t.selectInTree(ctx, v, path)
-	if errors.As(err, new(*deadEnd)) {
-		if within, found := cutSourcePath(path, t.sourcePath); found {
-			return t.selectInTree(ctx, v, within)
-		}
+	if len(split(path)) == 0 {
+		return t.selectInTree(ctx, v, path)
 	}
-	return s, err
+	within, atSource, err := t.sourcePath.cut(path)
+	if err != nil {
+		return selection{}, err
+	}
+	fromTop, err := t.selectInTree(ctx, v, path)
+	if !atSource || slices.Equal(split(within), split(path)) {
+		return fromTop, err
+	}
+	switch asAtSource, sourceErr := t.selectInTree(ctx, v, within); {
+	case t.SourcePath != "" && sourceErr == nil, errors.As(err, new(*deadEnd)):
+		return asAtSource, sourceErr
+	case errors.As(sourceErr, new(*deadEnd)):
+		return fromTop, err
+	case err != nil || sourceErr != nil:
+		return selection{}, cmp.Or(err, sourceErr)
+	}
+	return selection{}, &deadEnd{errors.New("it names one thing as the source has it, and another from the top of the tree; " +
+		"give --source-path for the first, or leave out the leading slash for the second")}
 }
 
 func (t *Task) selectInTree(ctx context.Context, v *view.View, path string) (selection, error) {
@@ -94,7 +110,7 @@ func (t *Task) selectInTree(ctx context.Context, v *view.View, path string) (sel
 func (t *Task) selectInView(ctx context.Context, v *view.View, path string) (selection, error) {
 	s := selection{view: v, path: path}
 	errFound := errors.New("found")
-	m := matcher{view: v, may: t.May, denied: func() {}, sourcePath: t.sourcePath}
+	m := matcher{view: v, may: t.May, denied: func() {}, unfollowed: func(int64) {}, sourcePath: t.sourcePath}
 	m.found = func(at *chain) error {
 		if e := &at.Entry; e.IsRegular() && !m.globbed {
 			if !t.May(&e.Attr, access.Read) {

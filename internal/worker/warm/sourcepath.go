@@ -2,37 +2,50 @@ package warm
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
 
 	"google.golang.org/grpc"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
 )
 
-// askSourcePath returns what gives the tree's path at the source, or "" if that is
-// unknown. It asks the destination the first time that it is called, if ever.
-func askSourcePath(ctx context.Context, destination grpc.ClientConnInterface, given string) func() string {
-	return sync.OnceValue(func() string {
+// errSourceUnheard ends a task, since a guess would warm other files than those meant.
+var errSourceUnheard = errors.New("the destination has yet to hear where the source has the tree, so absolute paths and links are in doubt; give --source-path")
+
+// sourcePath gives the tree's path at the source, or "" if the source doesn't know it.
+type sourcePath func() (string, error)
+
+// askSourcePath asks the destination the first time that its result is called, if ever.
+func askSourcePath(ctx context.Context, destination grpc.ClientConnInterface, given string) sourcePath {
+	return sync.OnceValues(func() (string, error) {
 		if given != "" {
-			return given
+			return given, nil
 		}
-		ctx, cancel := context.WithTimeout(ctx, 5*statusWait)
-		defer cancel()
-		status, _ := pb.NewReplicaClient(destination).Status(ctx, &pb.Empty{}) // Without it, such paths are refused.
-		return string(status.GetSource().GetTreePath())
+		const tries = 10 // A node that has just started hears from the source within a few.
+		for range tries {
+			status, err := pb.NewReplicaClient(destination).Status(ctx, &pb.Empty{})
+			if err != nil || status.TreePath != nil {
+				return string(status.GetTreePath().GetPath()), err
+			}
+			monitor.Sleep(ctx, statusWait)
+		}
+		return "", errSourceUnheard
 	})
 }
 
-// cutSourcePath turns a file's path at the source into its path within the tree.
-func cutSourcePath(path string, sourcePath func() string) (within string, found bool) {
-	if !strings.HasPrefix(path, "/") || sourcePath() == "" {
-		return "", false
+// cut turns a file's path at the source into its path within the tree.
+func (s sourcePath) cut(path string) (within string, found bool, err error) {
+	if !strings.HasPrefix(path, "/") {
+		return "", false, nil
 	}
-	names, top := split(path), split(sourcePath())
-	if len(names) < len(top) || !slices.Equal(names[:len(top)], top) {
-		return "", false
+	at, err := s()
+	names, top := split(path), split(at)
+	if at == "" || len(names) < len(top) || !slices.Equal(names[:len(top)], top) {
+		return "", false, err
 	}
-	return strings.Join(names[len(top):], "/"), true
+	return strings.Join(names[len(top):], "/"), true, nil
 }

@@ -2,7 +2,11 @@ package warm
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"os"
+
+	"golang.org/x/sys/unix"
 
 	"farsnap/internal/rpc/pb"
 )
@@ -16,22 +20,34 @@ const (
 // Targets turns a user's arguments and list into targets.
 type Targets struct {
 	args   []string
-	list   *list // may be nil
+	taken  int      // of args
+	list   *list    // may be nil
+	copied *os.File // what has been read of the list, if it is to be read again
 	mounts *locator
 	any    bool
 }
 
-// NewTargets reads from list, unless it is nil, after the arguments.
-func NewTargets(args []string, list io.Reader) (*Targets, error) {
-	mounts, err := newLocator()
-	t := &Targets{args: args, mounts: mounts}
-	if list != nil {
-		t.list = newList(list)
+// NewTargets reads from list, unless it is nil, after the arguments. For a warm it gives
+// all of them twice, as Task.Next must, and so keeps a copy of the list until Close.
+func NewTargets(verb pb.WarmVerb, args []string, list io.Reader) (t *Targets, err error) {
+	t = &Targets{args: args}
+	if t.mounts, err = newLocator(); err != nil || list == nil {
+		return t, err
 	}
+	if verb == pb.WarmVerb_WARM_VERB_WARM {
+		if t.copied, err = os.CreateTemp("", "farsnap-list-"); err != nil {
+			return nil, fmt.Errorf("keep a copy of the list: %w; set TMPDIR to a directory that has room for it", err)
+		}
+		list, err = io.TeeReader(list, t.copied), os.Remove(t.copied.Name())
+	}
+	t.list = newList(list)
 	return t, err
 }
 
-// Next returns the next part, or io.EOF.
+// Close drops the copy of the list.
+func (t *Targets) Close() { _ = t.copied.Close() }
+
+// Next returns the next part, or io.EOF. After that it starts again.
 func (t *Targets) Next() (part []*pb.WarmTarget, err error) {
 	for bytes := 0; len(part) < maxPartTargets && bytes < maxPartBytes; {
 		path, line, err := t.nextPath()
@@ -40,20 +56,32 @@ func (t *Targets) Next() (part []*pb.WarmTarget, err error) {
 			return part, nil
 		case errors.Is(err, io.EOF) && !t.any:
 			return nil, errors.New("the list is empty; give one path to a line")
+		case errors.Is(err, io.EOF):
+			t.rewind()
+			return nil, err
 		case err != nil:
 			return nil, err
 		}
-		view, path := t.mounts.locate(path)
+		var view string
+		if len(path) <= unix.PathMax { // A longer one may have been cut short, and is refused as it is.
+			view, path = t.mounts.locate(path)
+		}
 		part = append(part, &pb.WarmTarget{View: view, Path: []byte(path), Line: line})
 		t.any, bytes = true, bytes+len(path)
 	}
 	return part, nil
 }
 
+func (t *Targets) rewind() {
+	if t.taken = 0; t.copied != nil {
+		t.list = newList(io.NewSectionReader(t.copied, 0, 1<<62))
+	}
+}
+
 func (t *Targets) nextPath() (path string, line int64, err error) {
 	switch {
-	case len(t.args) > 0:
-		if path, t.args = t.args[0], t.args[1:]; path == "" {
+	case t.taken < len(t.args):
+		if path, t.taken = t.args[t.taken], t.taken+1; path == "" {
 			err = errors.New(`a path is empty; the whole tree is "/"`)
 		}
 		return path, 0, err

@@ -5,8 +5,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -37,7 +37,7 @@ func runner(t *testing.T) func(pb.WarmVerb, ...*pb.WarmTarget) (warm.Report, err
 	for name, target := range map[string]string{"links/relative": "../data/a.tar", "links/absolute": "/tank/other", "data/out": "../other"} {
 		require.NoError(t, os.Symlink(target, filepath.Join(top, name)))
 	}
-	require.NoError(t, os.Chtimes(top, time.Unix(1, 0), time.Unix(1, 0))) // as a finished copy has
+	require.NoError(t, lab.FinishCopy(top))
 
 	site := labtest.Up(t, lab.Options{Directory: &config.Directory{Follow: source + "/snapshot-*"}, Catalogs: 1, Stores: 1, Copies: 1}).Site()
 	leases, err := lease.NewManager(site, "")
@@ -50,15 +50,16 @@ func runner(t *testing.T) func(pb.WarmVerb, ...*pb.WarmTarget) (warm.Report, err
 	t.Cleanup(v.Close)
 
 	return func(verb pb.WarmVerb, targets ...*pb.WarmTarget) (warm.Report, error) {
+		parts := slices.Collect(slices.Chunk(targets, 1000))
+		parts = slices.Concat(parts, [][]*pb.WarmTarget{nil}, parts, [][]*pb.WarmTarget{nil})
 		task := warm.Task{
 			Site: site, Verb: verb, SourcePath: "/tank", Progress: func(warm.Report) {},
 			Open: func(context.Context, string) (*view.View, error) { return v, nil },
 			May:  func(file *tree.Attr, bit access.Bit) bool { return file.Mode&uint32(bit) != 0 },
 			Next: func() (part []*pb.WarmTarget, err error) {
-				if targets == nil {
+				if part, parts = parts[0], parts[1:]; part == nil {
 					return nil, io.EOF
 				}
-				part, targets = targets, nil
 				return part, nil
 			},
 		}
@@ -86,7 +87,7 @@ func TestTheVerbs(t *testing.T) {
 	assert.EqualValues(t, 1, report.Denied)
 	assert.EqualValues(t, 1, report.UnfollowedLinks)
 
-	_, err := run(hydrate, argument("other"), argument("missing"))
+	_, err := run(hydrate, append(slices.Repeat([]*pb.WarmTarget{argument("other")}, 20_000), argument("missing"))...)
 	require.ErrorContains(t, err, `"missing"`)
 	assert.EqualValues(t, 1111, must(estimate, argument("/")).MissingBytes, "a bad argument stops all, and an estimate fetches nothing")
 

@@ -21,37 +21,24 @@ type file struct {
 	bytes int64 // without its holes
 }
 
+// fileOf doesn't go by st_blocks, which is after compression on some file systems.
 func fileOf(e *tree.Attr) file {
-	f := file{stub: e.Stub(), holes: e.Holes, bytes: e.Size}
-	// A short file may lie in its inode, and have no blocks to its name.
-	if e.Size > block.Size {
-		f.bytes = min(e.Size, e.Blocks*512)
-	}
-	if _, hasData := e.SeekData(0); !hasData { // It may have reserved space.
-		f.bytes = 0
-	}
+	f := file{stub: e.Stub(), holes: e.Holes}
+	f.bytes = f.data(tree.Range{End: e.Size})
 	return f
 }
 
-// share returns one block's part of the file's bytes. The tree doesn't list every
-// hole, so a sparse file's blocks outside those listed have equal parts.
+// share returns one block's part of the file's bytes.
 func (f *file) share(id block.ID) int64 {
-	if f.bytes == f.stub.Size && f.holes == "" {
-		return int64(id.Len())
+	start := id.Index * block.Size
+	return f.data(tree.Range{Start: start, End: start + int64(id.Len())})
+}
+
+func (f *file) data(within tree.Range) (bytes int64) {
+	for part := range f.holes.Data(within) {
+		bytes += part.Len()
 	}
-	blocks, rank := int64(0), int64(-1)
-	for first, end := range block.Runs(f.stub, f.holes) {
-		if first <= id.Index && id.Index < end {
-			rank = blocks + id.Index - first
-		}
-		blocks += end - first
-	}
-	if rank < 0 {
-		return 0
-	} else if rank < f.bytes%blocks {
-		return f.bytes/blocks + 1
-	}
-	return f.bytes / blocks
+	return bytes
 }
 
 // maxSeenWords bounds a seen at about 40 MB. That is 64 million files where inode
@@ -75,14 +62,14 @@ func (s seen) add(ino tree.Ino) (isNew bool) {
 type walker struct {
 	may        func(*tree.Attr, access.Bit) bool
 	denied     func()
-	sourcePath func() string
+	sourcePath sourcePath
 	// unfollowed counts the symbolic links that are left out. It is nil for an evict, which
-	// never follows those below a directory.
+	// follows only those that the user has named.
 	unfollowed func(links int64)
 
 	mu    sync.Mutex
-	visit func(job string, files []file) error // one call at a time
-	seen  map[string]seen                      // by job
+	visit func(v *view.View, files []file) error // one call at a time
+	seen  map[*view.View]seen
 }
 
 func (w *walker) walk(ctx context.Context, part []selection) (err error) {
@@ -105,7 +92,7 @@ type contents struct{ files, links atomic.Int64 }
 // walkPath follows the symbolic links below a directory only if they are all that it has.
 // In others they may lead to far more than the user meant.
 func (w *walker) walkPath(ctx context.Context, s selection) error {
-	m := matcher{view: s.view, may: w.may, denied: w.denied, sourcePath: w.sourcePath}
+	m := matcher{view: s.view, may: w.may, denied: w.denied, sourcePath: w.sourcePath, unfollowed: w.unfollowed}
 	m.found = func(at *chain) error {
 		var below, linked contents
 		if err := w.walkFrom(ctx, s.view, &at.Attr, &below); err != nil || w.unfollowed == nil || below.links.Load() == 0 {
@@ -116,6 +103,7 @@ func (w *walker) walkPath(ctx context.Context, s selection) error {
 			return nil
 		}
 		ends, followed := m, int64(0)
+		ends.unfollowed = func(int64) {} // They are counted below.
 		ends.found = func(end *chain) error {
 			followed++
 			return w.walkFrom(ctx, s.view, &end.Attr, &linked)
@@ -157,10 +145,9 @@ func (w *walker) readable(all iter.Seq[*tree.Attr], sum *contents) (files []file
 func (w *walker) once(v *view.View, files []file) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	job := v.Pin().Account()
-	if w.seen[job] == nil {
-		w.seen[job] = seen{}
+	if w.seen[v] == nil {
+		w.seen[v] = seen{}
 	}
-	s := w.seen[job]
-	return w.visit(job, slices.DeleteFunc(files, func(f file) bool { return !s.add(f.stub.Ino) }))
+	s := w.seen[v]
+	return w.visit(v, slices.DeleteFunc(files, func(f file) bool { return !s.add(f.stub.Ino) }))
 }

@@ -3,7 +3,8 @@
 // The user's process reads the paths, and sorts them into those within the tree
 // and those in mounted views. Run, in the agent or in the same process, walks them
 // and keeps no list of files. For a warm it walks them twice at once: a quick walk
-// gives the totals, and the other does the work.
+// gives the totals, and the other does the work. A third then asks the stores what they
+// still have, since a full one may have evicted the start by the end.
 package warm
 
 import (
@@ -24,6 +25,8 @@ import (
 const (
 	// maxQueuedParts bounds how far the count runs ahead of the work in a long list.
 	maxQueuedParts = 64
+	// maxArguments is more than Linux lets a command have.
+	maxArguments   = 1 << 20
 	reportInterval = 200 * time.Millisecond
 )
 
@@ -36,24 +39,31 @@ type Task struct {
 	Open func(ctx context.Context, id string) (*view.View, error)
 	// May says whether the user has a permission on a file.
 	May func(*tree.Attr, access.Bit) bool
-	// Next returns more targets, or io.EOF.
+	// Next returns more targets, or io.EOF. For a warm, it then gives them all again.
 	Next func() ([]*pb.WarmTarget, error)
 	// Progress is called now and then, one call at a time.
 	Progress func(Report)
 	// SourcePath is where the tree lies at the source. By default the source says.
 	SourcePath string
 
-	sourcePath func() string
+	sourcePath sourcePath
+	views      map[string]*view.View // by the id that Open got
 }
 
 // Run does the task. Ending ctx also cancels the fetches that nobody else wants.
 func (t *Task) Run(ctx context.Context) (Report, error) {
 	totals := &tally{started: time.Now()}
 	group, ctx := errgroup.WithContext(ctx)
-	t.sourcePath = askSourcePath(ctx, t.Site, t.SourcePath)
-	parts := make(chan []selection, maxQueuedParts)
-	group.Go(func() error { return t.count(ctx, totals, parts) })
-	group.Go(func() error { return t.work(ctx, totals, parts) })
+	t.sourcePath, t.views = askSourcePath(ctx, t.Site, t.SourcePath), map[string]*view.View{}
+	group.Go(func() error {
+		if err := t.pass(ctx, t.Verb, totals); err != nil || t.Verb != pb.WarmVerb_WARM_VERB_WARM {
+			return err
+		}
+		audit := &tally{}
+		err := t.pass(ctx, pb.WarmVerb_WARM_VERB_ESTIMATE, audit)
+		totals.update(func(r *Report) { r.ColdBytes, r.SilentStores = audit.sums.MissingBytes, audit.sums.SilentStores })
+		return err
+	})
 	if t.Verb != pb.WarmVerb_WARM_VERB_EVICT {
 		group.Go(func() error { return t.measureRoom(ctx, totals) })
 	}
@@ -70,25 +80,26 @@ func (t *Task) Run(ctx context.Context) (Report, error) {
 	}
 }
 
-// count checks each part of the targets, hands it on, and for a warm adds up its files.
-func (t *Task) count(ctx context.Context, totals *tally, parts chan<- []selection) error {
+// pass does one verb to all the targets.
+func (t *Task) pass(ctx context.Context, verb pb.WarmVerb, totals *tally) error {
+	group, ctx := errgroup.WithContext(ctx)
+	parts := make(chan []selection, maxQueuedParts)
+	group.Go(func() error { return t.count(ctx, verb, totals, parts) })
+	group.Go(func() error { return t.work(ctx, verb, totals, parts) })
+	return group.Wait()
+}
+
+// count checks the targets, hands them on, and for a warm adds up their files.
+func (t *Task) count(ctx context.Context, verb pb.WarmVerb, totals *tally, parts chan<- []selection) error {
 	defer close(parts)
-	views := map[string]*view.View{}
-	counter := walker{may: t.May, sourcePath: t.sourcePath, seen: map[string]seen{}, denied: totals.deny, unfollowed: totals.unfollowed}
-	counter.visit = func(_ string, files []file) error {
+	counter := walker{may: t.May, sourcePath: t.sourcePath, seen: map[*view.View]seen{}, denied: totals.deny, unfollowed: totals.unfollowed}
+	counter.visit = func(_ *view.View, files []file) error {
 		totals.found(files)
 		return nil
 	}
-	for {
-		targets, err := t.next(ctx)
-		if errors.Is(err, io.EOF) {
-			totals.update(func(r *Report) { r.Counted = t.Verb == pb.WarmVerb_WARM_VERB_WARM })
-			return nil
-		} else if err != nil {
-			return err
-		}
-		part, err := t.selectAll(ctx, views, targets, totals)
-		if err != nil {
+	for last := false; !last; {
+		part, err := t.selectNext(ctx, totals)
+		if last = errors.Is(err, io.EOF); err != nil && !last {
 			return err
 		}
 		select {
@@ -96,13 +107,31 @@ func (t *Task) count(ctx context.Context, totals *tally, parts chan<- []selectio
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if t.Verb != pb.WarmVerb_WARM_VERB_WARM {
+		if verb != pb.WarmVerb_WARM_VERB_WARM {
 			continue
 		}
 		if err := counter.walk(ctx, part); err != nil {
 			return err
 		}
 	}
+	totals.update(func(r *Report) { r.Counted = r.Counted || verb == pb.WarmVerb_WARM_VERB_WARM })
+	return nil
+}
+
+// selectNext checks the next part. It goes on to the end of the arguments, so that a bad
+// one stops the task before anything is done. What comes with io.EOF is the last.
+func (t *Task) selectNext(ctx context.Context, totals *tally) (all []selection, err error) {
+	for len(all) < maxArguments {
+		targets, err := t.next(ctx)
+		if err != nil {
+			return all, err
+		}
+		part, err := t.selectAll(ctx, targets, totals)
+		if all = append(all, part...); err != nil || len(targets) == 0 || targets[len(targets)-1].Line > 0 {
+			return all, err
+		}
+	}
+	return nil, errors.New("there are too many arguments; give a list with --from")
 }
 
 // next gives up on Next, which may be reading a terminal, when ctx ends.
@@ -128,17 +157,17 @@ type callPool struct {
 	calls *errgroup.Group
 }
 
-func (t *Task) work(ctx context.Context, totals *tally, parts <-chan []selection) error {
+func (t *Task) work(ctx context.Context, verb pb.WarmVerb, totals *tally, parts <-chan []selection) error {
 	c := &callPool{}
 	c.calls, c.ctx = errgroup.WithContext(ctx)
-	worker := walker{may: t.May, sourcePath: t.sourcePath, seen: map[string]seen{}}
+	worker := walker{may: t.May, sourcePath: t.sourcePath, seen: map[*view.View]seen{}}
 	var flush func()
-	if t.Verb == pb.WarmVerb_WARM_VERB_WARM {
+	if verb == pb.WarmVerb_WARM_VERB_WARM {
 		b := &batcher{callPool: c, site: t.Site, totals: totals}
 		worker.visit, worker.denied, worker.unfollowed, flush = b.add, func() {}, func(int64) {}, b.flush
 		c.calls.SetLimit(batchesOut)
 	} else {
-		a := &auditor{callPool: c, site: t.Site, totals: totals, evicting: t.Verb == pb.WarmVerb_WARM_VERB_EVICT}
+		a := &auditor{callPool: c, site: t.Site, totals: totals, evicting: verb == pb.WarmVerb_WARM_VERB_EVICT}
 		worker.visit, worker.denied, flush = a.add, totals.deny, a.flush
 		if !a.evicting {
 			worker.unfollowed = totals.unfollowed

@@ -2,8 +2,8 @@
 // B-trees through the tree-search ioctl, so that a listing makes no system call
 // for each file and a diff visits only the blocks that were rewritten.
 //
-// A hold is a read-only snapshot in a directory of the driver's own. That
-// directory is the driver's only state.
+// A hold is a read-only snapshot in a directory of the driver's own. The
+// driver needs no other state than where that is.
 package btrfs
 
 import (
@@ -19,19 +19,26 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/source/driver"
 )
 
 // Driver implements driver.Driver.
 type Driver struct {
 	config     config.Btrfs
 	filesystem filesystemInfo
-	dir        *os.File // locked, so that no second source releases our holds
-	boot       []byte   // the kernel's id for this boot
+	stateDir   string // empty if the driver keeps no record of its directories
+	mount      []byte // tells this mount of the file system from all others; nil if that isn't known
 
-	mu    sync.Mutex                           // orders listings of dir
-	names atomic.Pointer[map[uuid.UUID]string] // as of the last listing
+	mu sync.Mutex // orders listings of the directories, and changes to the list of them
+	// dirs has the directory for new holds first, and then earlier ones that still have some.
+	// Each is locked, so that no second source releases our holds.
+	dirs         atomic.Pointer[[]*os.File]
+	known        atomic.Pointer[map[uuid.UUID]hold] // as of the last listing
+	destinations []string                           // for a directory that has to be made again; under mu
 
-	settled bool // no write can land in a hold any more; only Take uses it
+	settled   bool // no queued write can land in a hold any more; only Take uses it
+	published func() driver.Age
+	writers   writers
 
 	meter   meter
 	freeing freeing
@@ -42,19 +49,27 @@ func newDriver(cfg config.Btrfs, live *os.File) (d *Driver, err error) {
 	if err := checkPrivileges(live); err != nil {
 		return nil, err
 	}
+	if err := checkMount(live); err != nil {
+		return nil, err
+	}
 	if cfg.Snapshots == "" {
 		if cfg.Snapshots, err = DefaultSnapshots(cfg.Subvolume); err != nil {
 			return nil, err
 		}
 	}
-	d = &Driver{config: cfg}
+	d = &Driver{config: cfg, published: func() driver.Age { return driver.Age{} }}
+	d.known.Store(&map[uuid.UUID]hold{})
 	d.filesystem, err = filesystemOf(live)
 	return d, err
 }
 
 // Open checks the subvolume and the privileges, and makes the snapshots
 // directory if it is absent.
-func Open(cfg config.Btrfs) (*Driver, error) {
+func Open(cfg config.Btrfs) (*Driver, error) { return Resume(cfg, "") }
+
+// Resume is Open for a source, which records in stateDir where its holds are. It then finds
+// them again after the subvolume or the snapshots directory has moved.
+func Resume(cfg config.Btrfs, stateDir string) (*Driver, error) {
 	if _, err := filepath.Match(cfg.Follow, ""); err != nil {
 		return nil, fmt.Errorf("follow = %q is not a valid pattern; write it like \"/data/.snapshots/*/snapshot\"", cfg.Follow)
 	}
@@ -67,35 +82,22 @@ func Open(cfg config.Btrfs) (*Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.dir, err = openSnapshots(d.config.Snapshots, live); err != nil {
+	d.stateDir, d.mount = stateDir, mountID(d.filesystem)
+	if err := d.openDirs(live); err != nil {
 		return nil, err
 	}
-	var holds []hold
-	if err = unix.Flock(int(d.dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		err = fmt.Errorf("another farsnap source is using %s; stop it, or give this one a snapshots directory of its own", d.config.Snapshots)
-	} else if holds, err = d.holds(); err == nil {
-		err = makePrivate(d.dir, len(holds))
-	}
-	if err == nil {
-		err = d.beginWitnessing(holds)
-	}
-	if err == nil {
-		var deleted []uint64
-		deleted, err = deletedSubvolumes(d.dir)
-		d.freeing.add(false, deleted...) // any of them may be an earlier run's
-	}
+	deleted, err := deletedSubvolumes(d.dir())
 	if err != nil {
-		d.dir.Close()
-		return nil, err
+		return nil, errors.Join(err, d.Close())
 	}
+	d.freeing.add(false, deleted...) // any of them may be an earlier run's
 	return d, nil
 }
 
 // Close implements driver.Driver.
 func (d *Driver) Close() error {
 	d.meter.stop()
-	// A child process may share the descriptor between its fork and its exec.
-	return errors.Join(unix.Flock(int(d.dir.Fd()), unix.LOCK_UN), d.dir.Close())
+	return closeDirs(*d.dirs.Load())
 }
 
 func openDirectory(path string) (*os.File, error) {
@@ -109,8 +111,14 @@ func isBtrfs(f *os.File) bool {
 
 // isSubvolume reports whether a directory on btrfs is the top of a subvolume.
 func isSubvolume(dir *os.File) bool {
+	inode, _ := inodeOf(dir)
+	return inode == topInode
+}
+
+func inodeOf(f *os.File) (uint64, error) {
 	var st unix.Stat_t
-	return unix.Fstat(int(dir.Fd()), &st) == nil && st.Ino == topInode
+	err := unix.Fstat(int(f.Fd()), &st)
+	return st.Ino, err
 }
 
 func openSubvolume(path string) (*os.File, error) {
@@ -138,7 +146,7 @@ func checkPrivileges(live *os.File) error {
 		generation = (*inodeItem)(c.data).generation()
 	}
 	info, infoErr := infoOf(live)
-	fd, openErr := openByHandle(live, info.id, topInode, generation)
+	fd, openErr := openByHandle(live, info.id, topInode, generation, unix.O_RDONLY)
 	if openErr == nil {
 		unix.Close(fd)
 	}

@@ -183,9 +183,13 @@ func TestFollowChooses(t *testing.T) {
 	h.Release(a)
 	h.Release(b)
 	h.Restart(fs.Remount)
-	nothingNew()
-	require.Contains(t, h.Driver.Notes()[0], "older than a snapshot that was adopted already")
-	require.DirExists(t, fs.Mount+"/site/z-old")
+	published := b.Age
+	h.Driver.(driver.Follower).UseGuard(func() driver.Age { return published })
+	_, err := h.Driver.Take(t.Context())
+	require.ErrorIs(t, err, driver.ErrOlder)
+	h.RequireHeld()
+	published = driver.Age{}
+	require.EqualValues(t, 2, h.Take().Truth["f"].Size, "on the operator's word")
 }
 
 func FuzzItems(f *testing.F) {

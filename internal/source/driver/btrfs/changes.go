@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
@@ -33,7 +34,7 @@ func (d *Driver) Scan(ctx context.Context, id uuid.UUID, emit driver.Emit) error
 	if err := s.check(); err != nil {
 		return err
 	}
-	err = compare(ctx, &snapshot{}, s, s.withHoles(emit))
+	err = d.list(ctx, &snapshot{}, s, nil, emit)
 	return cmp.Or(s.check(), err)
 }
 
@@ -49,7 +50,8 @@ func (d *Driver) Changes(ctx context.Context, older, newer uuid.UUID, emit drive
 		return err
 	}
 	defer b.top.Close()
-	if err := checkAll(a, b); err != nil {
+	edited, err := suspects(a, b)
+	if err := cmp.Or(err, b.check()); err != nil {
 		return err
 	}
 	// Transaction numbers tell what changed only along one subvolume's history.
@@ -59,8 +61,12 @@ func (d *Driver) Changes(ctx context.Context, older, newer uuid.UUID, emit drive
 	if a.transid > b.transid {
 		return fmt.Errorf("%w: %s is newer than %s", driver.ErrNoDiff, a.name, b.name)
 	}
-	err = compare(ctx, a, b, b.withHoles(emit))
-	return cmp.Or(checkAll(a, b), err)
+	err = d.list(ctx, a, b, edited, emit)
+	again, baseErr := suspects(a, b)
+	if baseErr == nil && !slices.Equal(again, edited) {
+		baseErr = fmt.Errorf("snapshot %s was rewritten while it was compared", a.name)
+	}
+	return cmp.Or(baseErr, b.check(), err)
 }
 
 // comparison finds what differs between two snapshots. For a scan, older is the
@@ -74,14 +80,30 @@ func (d *Driver) Changes(ctx context.Context, older, newer uuid.UUID, emit drive
 type comparison struct {
 	ctx          context.Context
 	older, newer *snapshot
+	edited       []uint64 // see suspects
 	emit         driver.Emit
 	group        *errgroup.Group
+	writes       *writeWait // may be nil
 }
 
-func compare(ctx context.Context, older, newer *snapshot, emit driver.Emit) error {
+// list is a comparison for the catalog. It returns once no write can land in the newer.
+func (d *Driver) list(ctx context.Context, older, newer *snapshot, edited []uint64, emit driver.Emit) error {
+	writes, err := d.writers.begin(newer.dir, newer.origin)
+	if err != nil {
+		return err
+	}
+	if err := compare(comparison{ctx: ctx, older: older, newer: newer, edited: edited, emit: newer.withHoles(emit), writes: writes}); err != nil {
+		return err
+	}
+	return writes.end()
+}
+
+func compare(c comparison) error {
+	ctx := c.ctx
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(min(max(runtime.GOMAXPROCS(0), 8), 32)) // a cold tree wants parallel reads even on few cores
-	c := &comparison{groupCtx, older, newer, emit, group}
+	c.ctx, c.group = groupCtx, group
+	group.Go(func() error { return c.run((*task).suspects) })
 	var scouts errgroup.Group
 	scouts.SetLimit(maxScouts)
 	err := c.eachWritten(topInode, lastInode, scoutInodes, func(first, last uint64) {
@@ -163,20 +185,38 @@ func (t *task) inodes(first, last uint64) error {
 		if len(written.data) == inodeBytes && (*inodeItem)(written.data).transid() < t.older.transid {
 			continue
 		}
-		if err := t.inode(p, object); err != nil {
+		if _, suspect := slices.BinarySearch(t.edited, object); suspect {
+			continue
+		}
+		if err := t.inode(p, object, false); err != nil {
 			return err
 		}
 	}
 	return written.err
 }
 
-func (t *task) inode(p pair, object uint64) error {
+// suspects emits the files that may have been edited in the older, as having new contents.
+func (t *task) suspects() error {
+	p := newPair(t.older, t.newer, endOf(lastInode))
+	defer p.close()
+	for _, object := range t.edited {
+		if err := t.inode(p, object, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *task) inode(p pair, object uint64, suspect bool) error {
 	is, err := inodeAt(p.newer, object)
 	if err != nil || !is.exists() {
 		return err
 	}
+	if err := t.writes.await(object, &is); err != nil {
+		return err
+	}
 	was, err := inodeAt(p.older, object)
-	if err != nil || was == is {
+	if err != nil || was == is && !suspect {
 		return err
 	}
 	file, err := t.newer.file(p.newer, object, &is)
@@ -188,7 +228,7 @@ func (t *task) inode(p pair, object uint64) error {
 	case sameFile && is.is(unix.S_IFREG):
 		// Deduplication drops an extent before it adds the twin. The counts of bytes
 		// keep that gap from passing for a hole that the other snapshot has.
-		file.SameContents = was.size() == is.size() && was.allocated() == is.allocated() && sameExtents(p, object)
+		file.SameContents = !suspect && was.size() == is.size() && was.allocated() == is.allocated() && sameExtents(p, object)
 	case sameFile && is.is(unix.S_IFDIR) && was.size() > bigDirectory:
 		err = t.bigEntries(object, is.size()-was.size())
 	case was.is(unix.S_IFDIR) || is.is(unix.S_IFDIR):

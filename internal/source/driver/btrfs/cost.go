@@ -123,7 +123,7 @@ func (r *resolver) holders(e extent) (holders []uuid.UUID, err error) {
 		}
 		return holders, nil
 	}
-	ids, all, err := subvolumesWith(r.dir, e.address, &r.reply)
+	ids, all, err := subvolumesWith(r.dir(), e.address, &r.reply)
 	if errors.Is(err, unix.ENOENT) || err == nil && all && !slices.Contains(ids, e.holder) {
 		return nil, errMoved
 	} else if err != nil {
@@ -147,7 +147,7 @@ func (r *resolver) isAlive(id uint64) (bool, error) {
 	if alive, ok := r.alive[id]; ok {
 		return alive, nil
 	}
-	c := newCursor(r.dir, rootTree, endOf(id), 0)
+	c := newCursor(r.dir(), rootTree, endOf(id), 0)
 	defer c.close()
 	r.alive[id] = id == topLevel || c.at(key{id, kindRootBackref, 0})
 	return r.alive[id], c.err

@@ -45,9 +45,9 @@ func (d *Driver) dropped(ctx context.Context, older, newer uuid.UUID) (sample, e
 		return errors.Join(f.err(), f.ahead.err)
 	}
 	if a.origin == b.origin {
-		err = compare(ctx, a, b, visit)
+		err = compare(comparison{ctx: ctx, older: a, newer: b, emit: visit})
 	} else {
-		err = compare(ctx, &snapshot{}, a, visit)
+		err = compare(comparison{ctx: ctx, older: &snapshot{}, newer: a, emit: visit})
 	}
 	all.trim()
 	return slices.Clone(all), err

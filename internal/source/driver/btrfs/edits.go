@@ -1,7 +1,6 @@
 package btrfs
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,11 +16,13 @@ import (
 //
 //	                    leaves  inode's transaction  ctime  bytes
 //	a balance           yes     no                   no     no
-//	deduplication       yes     yes                  no     no
+//	deduplication       yes     yes                  rarely no
 //	root, by unlocking  yes     yes                  yes    maybe
 //
-// Only the last is an edit. A read checks its own file's ctime. A listing or diff,
-// which must also miss no deleted name, checks the whole snapshot.
+// Only the last is an edit. Deduplication sets a file's ctime and mtime when it replaces thousands
+// of extents with a hole, and that looks just like an edit. A read checks its own file's ctime. A
+// listing or diff, which must also miss no deleted name, checks the whole snapshot. Times can't
+// clear a rewritten file of an edit, so a diff looks at each such file of its base.
 
 // check returns ErrGone unless the snapshot is read-only and was never edited.
 func (s *snapshot) check() error {
@@ -33,33 +34,77 @@ func (s *snapshot) check() error {
 }
 
 // unedited judges a snapshot whose tree was copied in that transaction, at that time.
-// If any inode was rewritten since, it reads the leaves that were.
 func unedited(top *os.File, transid uint64, copied time.Time) (bool, error) {
-	if !isReadOnly(top) { // Locking it again commits, so the edits are then in the tree.
+	err := eachRewritten(top, transid, func(_ uint64, item *inodeItem) error {
+		if item.ctime().Time().After(copied) {
+			return errEdited
+		}
+		return nil
+	})
+	if errors.Is(err, errEdited) {
 		return false, nil
+	}
+	return err == nil, err
+}
+
+var errEdited = fmt.Errorf("%w: it was made writable or changed", driver.ErrGone)
+
+// eachRewritten visits the regular files that were rewritten after that transaction, if any were.
+// It answers errEdited if the snapshot is writable, or another kind of inode was.
+func eachRewritten(top *os.File, transid uint64, visit func(object uint64, item *inodeItem) error) error {
+	var flags uint64
+	if err := ioctl(top, iocSubvolGetFlags, &flags); err != nil {
+		return err
+	} else if flags&subvolReadOnly == 0 { // Locking it again commits, so the edits are then in the tree.
+		return errEdited
 	}
 	info, err := infoOf(top)
 	if err != nil || info.changed <= transid {
-		return err == nil, err
+		return err
 	}
-	c := newCursor(top, 0, endOf(lastInode), transid+1)
-	defer c.close()
-	for next := uint64(topInode); c.seek(key{next, kindInode, 0}); next = c.key.object + 1 {
-		if c.key.kind != kindInode || len(c.data) != inodeBytes {
-			continue
+	return eachInode(top, transid+1, func(object uint64, item *inodeItem) error {
+		if !item.is(unix.S_IFREG) {
+			return errEdited
 		}
-		item := (*inodeItem)(c.data)
-		if item.transid() > transid && (!item.is(unix.S_IFREG) || item.ctime().Time().After(copied)) {
-			return false, nil
-		}
-	}
-	return c.err == nil, c.err
+		return visit(object, item)
+	})
 }
 
-// checkAll returns the first failure of check.
-func checkAll(snapshots ...*snapshot) (err error) {
-	for _, s := range snapshots {
-		err = cmp.Or(err, s.check())
+// eachInode visits the inodes that were written in or after that transaction.
+func eachInode(top *os.File, since uint64, visit func(object uint64, item *inodeItem) error) error {
+	c := newCursor(top, 0, endOf(lastInode), since)
+	defer c.close()
+	for next := uint64(topInode); c.seek(key{next, kindInode, 0}); next = c.key.object + 1 {
+		if c.key.kind != kindInode || len(c.data) != inodeBytes || (*inodeItem)(c.data).transid() < since {
+			continue
+		}
+		if err := visit(c.key.object, (*inodeItem)(c.data)); err != nil {
+			return err
+		}
 	}
-	return err
+	return c.err
+}
+
+// suspects returns, in order, the files of a diff's base that may no longer be as they were
+// listed, and that the newer has too. It answers ErrGone if the base was surely edited.
+func suspects(older, newer *snapshot) (objects []uint64, _ error) {
+	c := newCursor(newer.top, 0, endOf(lastInode), 0)
+	defer c.close()
+	err := eachRewritten(older.top, older.transid, func(object uint64, was *inodeItem) error {
+		if was.ctime().Time().After(older.copied) && was.ctime() != was.mtime() {
+			return errEdited
+		}
+		is, err := inodeAt(c, object)
+		if is.is(unix.S_IFREG) && (is.ctime() != was.ctime() || !was.ctime().Time().Before(older.copied)) {
+			objects = append(objects, object)
+		}
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		err = driver.ErrGone
+	}
+	if err != nil {
+		return nil, fmt.Errorf("snapshot %s: %w", older.name, err)
+	}
+	return objects, nil
 }

@@ -1,7 +1,11 @@
 package btrfs
 
 import (
+	"fmt"
+	"os"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -69,4 +73,61 @@ func TestEditsRuleOutDiffs(t *testing.T) {
 		require.ErrorIs(t, h.Driver.Changes(t.Context(), older.UUID, h.Take().UUID, nil), driver.ErrGone, edit)
 		require.NoError(t, h.Read(older, "a"))
 	}
+}
+
+// An edit within the snapshot's own tick, or after the clock has stepped back, has no later time.
+func TestADiffLooksAtWhatWasRewrittenInItsBase(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, imageSize, "noatime")
+	shell(t, fs.Mount, `echo live tree >data/label; sync; touch data/other; sync; btrfs subvolume snapshot data site
+		sleep 0.02; echo an edit.. >site/label; sync; btrfs property set -ts site ro true`)
+	h := drivertest.New(t, childSubvolume(t, fs))
+	site, err := openSubvolume(fs.Mount + "/site")
+	require.NoError(t, err)
+	defer site.Close()
+	info, err := infoOf(site)
+	require.NoError(t, err)
+	name := fmt.Sprintf("%s%s-%d-%s", namePrefix, time.Now().Add(time.Hour).UTC().Format(timeLayout), info.created, info.parent)
+	edited, err := h.Driver.(*Driver).create(name, site)
+	require.NoError(t, err)
+
+	next := h.Take()
+	var changed atomic.Bool
+	require.NoError(t, h.Driver.Changes(t.Context(), edited.UUID, next.UUID, func(files []driver.File) error {
+		for _, f := range files {
+			if f.Attr.Ino == next.Inos["label"] {
+				changed.Store(!f.SameContents)
+			}
+		}
+		return nil
+	}))
+	require.True(t, changed.Load())
+}
+
+func TestAFileWhoseCtimeDeduplicationSetIsStillRead(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, imageSize, "noatime")
+	h := drivertest.New(t, childSubvolume(t, fs))
+	image, err := os.Create(fs.Subvolume + "/image")
+	require.NoError(t, err)
+	defer image.Close()
+	for first := range int64(2) { // Each page of zeros becomes an extent.
+		for page := first; page < 8192; page += 2 {
+			_, err := image.WriteAt(make([]byte, 4096), page*4096)
+			require.NoError(t, err)
+		}
+		require.NoError(t, image.Sync())
+	}
+	shell(t, fs.Subvolume, "truncate -r image sparse; seq 9999 >edited")
+	older := h.Take()
+	path := h.Path(older.Snapshot)
+	fs.Deduplicate(fs.Subvolume+"/sparse", path+"/image")
+	require.NoError(t, h.Read(older, "image"), "before the tree shows it")
+	h.Unlock(path)
+	shell(t, path, "fallocate -p -l 4096 edited")
+	fs.Btrfs("property", "set", "-ts", path, "ro", "true")
+
+	require.NoError(t, h.Read(older, "image"))
+	require.ErrorIs(t, h.Read(older, "edited"), driver.ErrGone)
+	require.False(t, h.Changes(older, h.Take())[older.Inos["edited"]].SameContents)
 }

@@ -1,12 +1,15 @@
 package btrfs
 
 import (
+	"encoding/json"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/durable"
 	"farsnap/internal/source/driver/btrfs/btrfstest"
 )
 
@@ -21,7 +24,7 @@ func TestFrozen(t *testing.T) {
 		"farsnap-v1-20010909T014640.000000001Z-1-01020304-0506-0708-090a-0b0c0d0e0f10",
 		"farsnap-v1-20010909T014640.000000002Z",
 	} {
-		fs.Btrfs("subvolume", "snapshot", "-r", fs.Subvolume, filepath.Join(d.dir.Name(), name))
+		fs.Btrfs("subvolume", "snapshot", "-r", fs.Subvolume, filepath.Join(d.dir().Name(), name))
 	}
 	holds, err := d.holds()
 	require.NoError(t, err)
@@ -31,4 +34,13 @@ func TestFrozen(t *testing.T) {
 	}
 	require.EqualValues(t, 1, holds[0].transid)
 	require.Equal(t, "01020304-0506-0708-090a-0b0c0d0e0f10", holds[0].origin.String())
+}
+
+func TestFrozenRecordOfDirectories(t *testing.T) {
+	path := filepath.Join(t.TempDir(), dirsFile)
+	require.NoError(t, durable.Save(path, 1, json.RawMessage(
+		`[{"path":"L3Rhbms=","filesystem":"01020304-0506-0708-090a-0b0c0d0e0f10","subvolume":300,"inode":256,"generation":9}]`)))
+	var records []dirRecord
+	require.NoError(t, durable.Load(path, dirsFormat, &records))
+	require.Equal(t, []dirRecord{{[]byte("/tank"), uuid.MustParse("01020304-0506-0708-090a-0b0c0d0e0f10"), 300, 256, 9}}, records)
 }

@@ -1,7 +1,10 @@
 package btrfs
 
 import (
-	"github.com/google/uuid"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
 
 	"farsnap/internal/base/config"
 )
@@ -18,15 +21,31 @@ func Inspect(cfg config.Btrfs) (notes []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	d.dir = live
-	d.names.Store(&map[uuid.UUID]string{})
+	d.dirs.Store(&[]*os.File{live})
 	// Before the first start there is no snapshots directory.
 	if dir, err := openDirectory(d.config.Snapshots); err == nil {
 		defer dir.Close()
+		if isStandIn(dir) {
+			return d.Notes(), nil
+		}
 		if err := checkPlace(d.config.Snapshots, dir, live); err != nil {
 			return nil, err
 		}
-		d.dir = dir
+		d.dirs.Store(&[]*os.File{dir})
 	}
 	return d.Notes(), nil
+}
+
+// HasHolds reports whether any source has holds where this config would put its own. It changes nothing.
+func HasHolds(cfg config.Btrfs) (_ bool, err error) {
+	if cfg.Snapshots == "" {
+		if cfg.Snapshots, err = DefaultSnapshots(cfg.Subvolume); err != nil {
+			return false, err
+		}
+	}
+	entries, err := os.ReadDir(cfg.Snapshots)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return anyVersion.MatchString(e.Name()) }), err
 }

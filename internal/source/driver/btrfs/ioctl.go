@@ -56,10 +56,11 @@ type subvolumeInfo struct {
 	id           uint64
 	_            [256 + 4*8]byte
 	uuid, parent uuid.UUID
-	_            uuid.UUID
+	received     uuid.UUID
 	changed      uint64 // ctransid: the last transaction that changed an inode
 	created      uint64 // otransid
-	_            [4]uint64
+	sent         uint64 // stransid: the ctransid of what it was received from
+	_            [3]uint64
 	createdSec   int64
 	createdNsec  uint32
 	_            [100]byte

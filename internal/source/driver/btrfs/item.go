@@ -2,7 +2,7 @@ package btrfs
 
 import (
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"math"
 
 	"github.com/zeebo/xxh3"
@@ -14,10 +14,12 @@ import (
 
 // The numbers and layouts of linux/btrfs_tree.h.
 const (
-	rootTree  = 1
-	orphans   = math.MaxUint64 - 4
-	topInode  = 256
-	lastInode = math.MaxUint64 - 255
+	rootTree     = 1
+	uuidTree     = 9
+	orphans      = math.MaxUint64 - 4
+	standInInode = 2
+	topInode     = 256
+	lastInode    = math.MaxUint64 - 255
 
 	kindInode       = 1
 	kindRef         = 12
@@ -29,6 +31,7 @@ const (
 	kindRoot        = 132
 	kindRootBackref = 144
 	kindRootRef     = 156
+	kindUUID        = 251
 
 	inodeBytes  = 160
 	entryBytes  = 30
@@ -37,7 +40,7 @@ const (
 
 var (
 	le           = binary.LittleEndian
-	errMalformed = errors.New("malformed item in a btrfs tree; run btrfs check on the file system")
+	errMalformed = fmt.Errorf("malformed item in a btrfs tree (%w); run btrfs check on the file system", unix.EUCLEAN)
 )
 
 // inodeItem is struct btrfs_inode_item.
@@ -50,6 +53,10 @@ func (i *inodeItem) allocated() uint64  { return le.Uint64(i[24:]) }
 func (i *inodeItem) nlink() uint32      { return le.Uint32(i[40:]) }
 func (i *inodeItem) mode() uint32       { return le.Uint32(i[52:]) }
 func (i *inodeItem) ctime() tree.Time   { return timeAt(i[124:]) }
+func (i *inodeItem) mtime() tree.Time   { return timeAt(i[136:]) }
+
+// inPlace reports whether the inode is a nodatacow file, whose data can be overwritten where it lies.
+func (i *inodeItem) inPlace() bool { return i.is(unix.S_IFREG) && le.Uint64(i[64:])&2 != 0 }
 
 // is reports whether the inode exists and has one of the S_IF types.
 func (i *inodeItem) is(fileType uint32) bool { return i.mode()&unix.S_IFMT == fileType }
@@ -66,7 +73,7 @@ func (i *inodeItem) attr(object, sectorSize uint64) tree.Attr {
 		Mode:   i.mode(), UID: le.Uint32(i[44:]), GID: le.Uint32(i[48:]), Nlink: i.nlink(),
 		Size:   i.size(),
 		Blocks: int64((i.allocated() + sectorSize - 1) &^ (sectorSize - 1) >> 9),
-		Mtime:  timeAt(i[136:]), Ctime: i.ctime(),
+		Mtime:  i.mtime(), Ctime: i.ctime(),
 	}
 	if i.is(unix.S_IFCHR) || i.is(unix.S_IFBLK) {
 		dev := le.Uint32(i[56:]) // the kernel's own encoding

@@ -31,10 +31,13 @@ func (d *Driver) Notes() []string {
 			newest.Close()
 		}
 	}
-	for id := range *d.names.Load() {
+	for _, dir := range (*d.dirs.Load())[1:] {
+		notes = append(notes, fmt.Sprintf("Some holds are in an earlier snapshots directory, once at %s; keep it until they are released.", dir.Name()))
+	}
+	for id := range *d.known.Load() {
 		if s, err := d.find(id); err == nil {
 			if !isReadOnly(s.top) {
-				notes = append(notes, fmt.Sprintf("Snapshot %s was made writable; a file that is changed in it can't be read any more.", filepath.Join(d.dir.Name(), s.name)))
+				notes = append(notes, fmt.Sprintf("Snapshot %s was made writable; a file that is changed in it can't be read any more.", filepath.Join(s.dir.Name(), s.name)))
 			}
 			s.top.Close()
 		}
@@ -46,7 +49,7 @@ func (d *Driver) Notes() []string {
 // directory, and quotes the paths of the first few.
 func (d *Driver) nested(live *os.File) (count int, names []string, err error) {
 	info, err := infoOf(live)
-	own, ownErr := infoOf(d.dir)
+	own, ownErr := infoOf(d.dir())
 	if err := errors.Join(err, ownErr); err != nil {
 		return 0, nil, err
 	}
@@ -57,7 +60,7 @@ func (d *Driver) nested(live *os.File) (count int, names []string, err error) {
 		if len(c.data) < nameStart {
 			return errMalformed
 		}
-		if c.key.offset == own.id && isSubvolume(d.dir) {
+		if c.key.offset == own.id && isSubvolume(d.dir()) {
 			return nil
 		}
 		if count++; count <= notedNames {

@@ -15,47 +15,43 @@ import (
 
 const (
 	// offeredName is the xattr, on the driver's directory, that has a transaction
-	// above which no hold was ever offered, and the boot in which that is known. After
-	// a reboot the whole disk may be an old image, and the xattr with it.
+	// above which no hold was ever offered, and the mount in which that is known. At
+	// the next, the whole disk may be an old image, and the xattr with it.
 	offeredName = "trusted.farsnap.v1.offered"
 	// destinationsName is the xattr that lists the destinations, as JSON.
 	destinationsName = "trusted.farsnap.v1.destinations"
 	maxXattrSize     = 64 << 10
-	bootFile         = "/proc/sys/kernel/random/boot_id"
 )
 
 var _ driver.Witness = (*Driver)(nil)
 
-// offered returns the mark, if there is one from this boot.
+// offered returns the mark, if there is one from this mount.
 func (d *Driver) offered() (transid uint64, known bool, err error) {
-	value := make([]byte, 8+len(d.boot))
-	n, err := unix.Fgetxattr(int(d.dir.Fd()), offeredName, value)
+	value := make([]byte, 8+len(d.mount))
+	n, err := unix.Fgetxattr(int(d.dir().Fd()), offeredName, value)
 	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ERANGE) {
 		return 0, false, nil
 	} else if err != nil {
-		return 0, false, fmt.Errorf("read %s of %s: %w", offeredName, d.dir.Name(), err)
+		return 0, false, fmt.Errorf("read %s of %s: %w", offeredName, d.dir().Name(), err)
 	}
-	return le.Uint64(value), n == len(value) && bytes.Equal(value[8:], d.boot), nil
+	return le.Uint64(value), n == len(value) && d.mount != nil && bytes.Equal(value[8:], d.mount), nil
 }
 
 func (d *Driver) setOffered(transid uint64) error {
-	return d.setMark(offeredName, append(le.AppendUint64(nil, transid), d.boot...))
+	return d.setMark(offeredName, append(le.AppendUint64(nil, transid), d.mount...))
 }
 
 func (d *Driver) setMark(name string, value []byte) error {
-	if err := unix.Fsetxattr(int(d.dir.Fd()), name, value, 0); err != nil {
-		return fmt.Errorf("write %s of %s: %w", name, d.dir.Name(), err)
+	if err := unix.Fsetxattr(int(d.dir().Fd()), name, value, 0); err != nil {
+		return fmt.Errorf("write %s of %s: %w", name, d.dir().Name(), err)
 	}
-	return d.dir.Sync()
+	return d.dir().Sync()
 }
 
-// beginWitnessing takes every hold for offered, unless this boot has a mark.
-func (d *Driver) beginWitnessing(holds []hold) (err error) {
-	if d.boot, err = os.ReadFile(bootFile); err != nil {
-		return err
-	}
+// beginWitnessing takes every hold for offered, unless this mount has a mark that has been kept up.
+func (d *Driver) beginWitnessing(holds []hold, stale bool) error {
 	_, known, err := d.offered()
-	if known || err != nil {
+	if known && !stale || err != nil {
 		return err
 	}
 	var newest uint64
@@ -63,7 +59,9 @@ func (d *Driver) beginWitnessing(holds []hold) (err error) {
 		newest = max(newest, h.transid)
 	}
 	// A source must start on a full disk. Without a mark, it only keeps more.
-	_ = d.setOffered(newest)
+	if err := d.setOffered(newest); known {
+		return err
+	}
 	return nil
 }
 
@@ -96,6 +94,16 @@ func (d *Driver) NeverOffered(id uuid.UUID) bool {
 
 // NoteDestinations implements driver.Witness.
 func (d *Driver) NoteDestinations(names []string) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	err := d.saveDestinations(names)
+	if err == nil {
+		d.destinations = names
+	}
+	return err
+}
+
+func (d *Driver) saveDestinations(names []string) error {
 	value, err := json.Marshal(names)
 	if err != nil {
 		return err
@@ -104,14 +112,16 @@ func (d *Driver) NoteDestinations(names []string) error {
 }
 
 // Destinations implements driver.Witness.
-func (d *Driver) Destinations() (names []string, err error) {
+func (d *Driver) Destinations() ([]string, error) { return destinationsIn(d.dir()) }
+
+func destinationsIn(dir *os.File) (names []string, err error) {
 	value := make([]byte, maxXattrSize)
-	n, err := unix.Fgetxattr(int(d.dir.Fd()), destinationsName, value)
+	n, err := unix.Fgetxattr(int(dir.Fd()), destinationsName, value)
 	if err == nil {
 		err = json.Unmarshal(value[:n], &names)
 	}
 	if err != nil && !errors.Is(err, unix.ENODATA) {
-		return nil, fmt.Errorf("read %s of %s: %w; remove it with setfattr -x", destinationsName, d.dir.Name(), err)
+		return nil, fmt.Errorf("read %s of %s: %w; remove it with setfattr -x", destinationsName, dir.Name(), err)
 	}
 	return names, nil
 }

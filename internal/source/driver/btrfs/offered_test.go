@@ -10,7 +10,7 @@ import (
 	"farsnap/internal/source/driver/btrfs/btrfstest"
 )
 
-func TestOffersAreRememberedUntilAReboot(t *testing.T) {
+func TestOffersAreRememberedUntilAnUnmount(t *testing.T) {
 	t.Parallel()
 	fs := btrfstest.New(t, imageSize)
 	d, err := Open(fs.Config())
@@ -22,8 +22,11 @@ func TestOffersAreRememberedUntilAReboot(t *testing.T) {
 		require.NoError(t, err)
 		taken = append(taken, s)
 	}
-	afterRestart := func() (never []bool) {
+	afterRestart := func(between ...func()) (never []bool) {
 		require.NoError(t, d.Close())
+		for _, step := range between {
+			step()
+		}
 		d, err = Open(fs.Config())
 		require.NoError(t, err)
 		for _, s := range taken {
@@ -39,11 +42,14 @@ func TestOffersAreRememberedUntilAReboot(t *testing.T) {
 	require.NoError(t, d.NoteOffer(taken[0].UUID))
 	require.Equal(t, []bool{false, false, true}, afterRestart())
 
-	d.boot[0]++
+	d.mount[0]++
 	require.NoError(t, d.setOffered(0))
 	require.Equal(t, []bool{false, false, false}, afterRestart(), "with the mark of another boot")
 	take()
 	require.Equal(t, []bool{false, false, false, true}, afterRestart())
 	require.NoError(t, unix.Removexattr(fs.Config().Snapshots, offeredName))
 	require.Equal(t, []bool{false, false, false, false}, afterRestart(), "without a mark")
+	take()
+	require.Equal(t, []bool{false, false, false, false, true}, afterRestart())
+	require.Equal(t, []bool{false, false, false, false, false}, afterRestart(fs.Remount), "the disk may be an old image")
 }

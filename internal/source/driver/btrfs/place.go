@@ -44,6 +44,11 @@ func DefaultSnapshots(subvolume string) (string, error) {
 // that its entries stay out of any snapshots of the one around it.
 func openSnapshots(path string, live *os.File) (*os.File, error) {
 	dir, err := openDirectory(path)
+	if err == nil && isStandIn(dir) {
+		if err = errors.Join(dir.Close(), unix.Rmdir(path)); err == nil {
+			err = fs.ErrNotExist
+		}
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := makeSnapshots(filepath.Clean(path), live); err != nil {
 			return nil, err
@@ -58,6 +63,13 @@ func openSnapshots(path string, live *os.File) (*os.File, error) {
 		return nil, err
 	}
 	return dir, nil
+}
+
+// isStandIn reports whether dir is the empty directory that a snapshot has in place of a
+// nested subvolume. A rollback leaves one where the snapshots directory was.
+func isStandIn(dir *os.File) bool {
+	inode, _ := inodeOf(dir)
+	return inode == standInInode && isBtrfs(dir)
 }
 
 func makeSnapshots(path string, live *os.File) error {

@@ -34,6 +34,7 @@ var (
 // hold describes a snapshot in the driver's directory.
 type hold struct {
 	driver.Snapshot
+	dir     *os.File
 	name    string
 	id      uint64    // reused after a delete, so good only while the snapshot is open
 	origin  uuid.UUID // of the live subvolume
@@ -50,13 +51,13 @@ type snapshot struct {
 
 // openName opens a subvolume that the driver made. Its error is ErrGone if the
 // name is absent or something else's.
-func (d *Driver) openName(name string) (*snapshot, error) {
+func (d *Driver) openName(dir *os.File, name string) (*snapshot, error) {
 	gone := fmt.Errorf("%w: no snapshot %s", driver.ErrGone, name)
 	parts := namePattern.FindStringSubmatch(name)
 	if parts == nil {
 		return nil, gone
 	}
-	fd, err := unix.Openat(int(d.dir.Fd()), name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	fd, err := unix.Openat(int(dir.Fd()), name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
 		return nil, gone
 	} else if err != nil {
@@ -64,11 +65,16 @@ func (d *Driver) openName(name string) (*snapshot, error) {
 	}
 	s := &snapshot{top: os.NewFile(uintptr(fd), name), sectorSize: uint64(d.filesystem.sectorSize)}
 	info, err := infoOf(s.top)
-	if errors.Is(err, fs.ErrNotExist) || !isSubvolume(s.top) {
+	if inode, statErr := inodeOf(s.top); statErr != nil {
+		err = statErr
+	} else if errors.Is(err, fs.ErrNotExist) || inode != topInode {
 		err = gone
 	}
+	if err != nil && !errors.Is(err, driver.ErrGone) {
+		err = fmt.Errorf("look at snapshot %s: %w", name, err)
+	}
 	taken, timeErr := time.Parse(timeLayout, parts[1])
-	s.hold = hold{driver.Snapshot{UUID: info.uuid, Taken: taken}, name, info.id, info.parent, info.created, info.createdAt()}
+	s.hold = hold{driver.Snapshot{UUID: info.uuid, Taken: taken}, dir, name, info.id, info.parent, info.created, info.createdAt()}
 	var transidErr, originErr error
 	if parts[2] != "" {
 		s.transid, transidErr = strconv.ParseUint(parts[2], 10, 64)
@@ -82,45 +88,85 @@ func (d *Driver) openName(name string) (*snapshot, error) {
 		s.top.Close()
 		return nil, err
 	}
+	s.Age = d.ageOf(s.transid, taken)
+	s.Age.Live = parts[2] == ""
 	return s, nil
 }
 
-// holds lists the directory's snapshots, oldest first.
+func (d *Driver) ageOf(transid uint64, taken time.Time) driver.Age {
+	return driver.Age{Time: taken.UTC(), FileSystem: d.filesystem.uuid.String(), Transaction: transid}
+}
+
+// holds lists the snapshots, oldest first.
 func (d *Driver) holds() ([]hold, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if _, err := d.dir.Seek(0, 0); err != nil {
-		return nil, err
-	}
-	names, err := d.dir.Readdirnames(0)
-	if err != nil {
-		return nil, err
-	}
-	var holds []hold
-	known := map[uuid.UUID]string{}
-	for _, name := range names {
-		if version := anyVersion.FindStringSubmatch(name); version != nil && version[0] != namePrefix {
-			return nil, fmt.Errorf("%s has snapshots of format %s, which this farsnap doesn't know; use the release that made them", d.dir.Name(), version[1])
-		}
-		s, err := d.openName(name)
-		if errors.Is(err, driver.ErrGone) {
-			continue
-		} else if err != nil {
+	// Only a directory that was deleted answers so.
+	if _, err := namesIn(d.dir()); errors.Is(err, fs.ErrNotExist) {
+		if err := d.renewLocked(); err != nil {
 			return nil, err
 		}
-		s.top.Close()
-		holds, known[s.UUID] = append(holds, s.hold), name
 	}
-	d.names.Store(&known)
+	holds, err := d.listLocked()
+	if err == nil {
+		d.dropEmptyLocked(holds)
+	}
+	return holds, err
+}
+
+func namesIn(dir *os.File) ([]string, error) {
+	if _, err := dir.Seek(0, 0); err != nil {
+		return nil, err
+	}
+	return dir.Readdirnames(0)
+}
+
+func (d *Driver) listLocked() (holds []hold, _ error) {
+	for _, dir := range *d.dirs.Load() {
+		names, err := namesIn(dir)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, name := range names {
+			if h, err := d.lookAt(dir, name); err == nil {
+				holds = append(holds, h)
+			} else if !errors.Is(err, driver.ErrGone) {
+				return nil, err
+			}
+		}
+	}
+	known := map[uuid.UUID]hold{}
+	for _, h := range holds {
+		known[h.UUID] = h
+	}
+	d.known.Store(&known)
 	slices.SortFunc(holds, func(a, b hold) int { return cmp.Or(cmp.Compare(a.transid, b.transid), cmp.Compare(a.name, b.name)) })
 	return holds, nil
 }
 
+// lookAt describes a hold that it can't open as it last did, with the doubt.
+func (d *Driver) lookAt(dir *os.File, name string) (hold, error) {
+	if version := anyVersion.FindStringSubmatch(name); version != nil && version[0] != namePrefix {
+		return hold{}, fmt.Errorf("%s has snapshots of format %s, which this farsnap doesn't know; use the release that made them", dir.Name(), version[1])
+	}
+	s, err := d.openName(dir, name)
+	if err == nil {
+		s.top.Close()
+		return s.hold, nil
+	}
+	for _, h := range *d.known.Load() {
+		if h.dir == dir && h.name == name && !errors.Is(err, driver.ErrGone) {
+			h.Doubt = err
+			return h, nil
+		}
+	}
+	return hold{}, err
+}
+
 // find opens a held snapshot, edited or not.
 func (d *Driver) find(id uuid.UUID) (*snapshot, error) {
-	name, ok := (*d.names.Load())[id]
-	if ok {
-		s, err := d.openName(name)
+	if h, ok := (*d.known.Load())[id]; ok {
+		s, err := d.openName(h.dir, h.name)
 		if err != nil || s.UUID == id {
 			return s, err
 		}
@@ -146,11 +192,13 @@ func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
 //  3. The tree is copied, and the ioctl returns.
 //  4. The write lands in what is now the snapshot's extent too. No time or extent
 //     changes, so no later diff would show it.
+//
+// A write that is slow to get from the first half of step 2 to the second is left to writers.
 func (d *Driver) settle() error {
 	if d.settled {
 		return nil
 	}
-	if err := Flush(d.dir); err != nil {
+	if err := Flush(d.dir()); err != nil {
 		return fmt.Errorf("wait for the writes under way on %s: %w", d.config.Subvolume, err)
 	}
 	d.settled = true
@@ -167,18 +215,25 @@ func (d *Driver) take(ctx context.Context) (driver.Snapshot, error) {
 		return driver.Snapshot{}, err
 	}
 	defer live.Close()
+	if err := checkMount(live); err != nil {
+		return driver.Snapshot{}, err
+	}
+	holds, err := d.holds() // That also makes the directory again, if it has gone.
+	if err != nil {
+		return driver.Snapshot{}, err
+	}
 	if d.config.Follow != "" {
-		return d.adopt(live)
+		return d.adopt(live, holds)
 	}
 	return d.create(namePrefix+time.Now().UTC().Format(timeLayout), live)
 }
 
 func (d *Driver) create(name string, of *os.File) (driver.Snapshot, error) {
 	d.settled = false
-	if err := createSnapshot(d.dir, name, of); errors.Is(err, unix.ETXTBSY) {
+	if err := createSnapshot(d.dir(), name, of); errors.Is(err, unix.ETXTBSY) {
 		return driver.Snapshot{}, fmt.Errorf("btrfs takes no snapshot of %s while a swap file in it is active; move that to a subvolume of its own", of.Name())
 	} else if err != nil {
-		return driver.Snapshot{}, fmt.Errorf("take a snapshot of %s in %s: %w", of.Name(), d.dir.Name(), err)
+		return driver.Snapshot{}, fmt.Errorf("take a snapshot of %s in %s: %w", of.Name(), d.dir().Name(), err)
 	}
 	holds, err := d.holds()
 	if err != nil {
@@ -205,16 +260,16 @@ func (d *Driver) Held(context.Context) ([]driver.Snapshot, error) {
 // Release implements driver.Driver. The space comes back later, when btrfs has
 // cleaned up in the background.
 func (d *Driver) Release(_ context.Context, id uuid.UUID) error {
-	s, err := d.find(id)
-	if errors.Is(err, driver.ErrGone) {
+	h, known := (*d.known.Load())[id]
+	// One that can't be opened goes by the name that it had at the last look.
+	if s, err := d.find(id); !known || errors.Is(err, driver.ErrGone) {
 		return nil
-	} else if err != nil {
-		return err
+	} else if err == nil {
+		s.top.Close()
 	}
-	s.top.Close()
-	if err := byName(d.dir, iocSnapDestroy, s.name); err != nil && !errors.Is(err, unix.ENOENT) {
-		return fmt.Errorf("delete snapshot %s in %s: %w", s.name, d.dir.Name(), err)
+	if err := byName(h.dir, iocSnapDestroy, h.name); err != nil && !errors.Is(err, unix.ENOENT) {
+		return fmt.Errorf("delete snapshot %s in %s: %w", h.name, h.dir.Name(), err)
 	}
-	d.freeing.add(true, s.id)
+	d.freeing.add(true, h.id)
 	return nil
 }

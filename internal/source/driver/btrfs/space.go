@@ -2,6 +2,7 @@ package btrfs
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -36,19 +37,20 @@ type meter struct {
 // Space implements driver.Driver. It doesn't use quota groups, which can't
 // follow a changing set of snapshots without rescanning the file system.
 func (d *Driver) Space(ctx context.Context) (driver.Space, error) {
-	freeing, err := d.freeing.check(d.dir)
+	holds, err := d.holds()
 	if err != nil {
 		return driver.Space{}, err
 	}
-	space, err := driver.SpaceOf(d.dir.Name())
+	holds = slices.DeleteFunc(holds, func(h hold) bool { return h.Doubt != nil })
+	freeing, err := d.freeing.check(d.dir())
+	if err != nil {
+		return driver.Space{}, err
+	}
+	space, err := driver.SpaceOf(fmt.Sprintf("/proc/self/fd/%d", d.dir().Fd())) // The directory may have moved.
 	if err != nil {
 		return space, err
 	}
 	space.Freeing = freeing
-	holds, err := d.holds()
-	if err != nil {
-		return space, err
-	}
 	select {
 	case <-d.startMeter(holds):
 	case <-time.After(spaceWait):

@@ -1,217 +1,266 @@
 package directory
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/google/uuid"
 
-	"farsnap/internal/base/config"
-	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
 
-// A snapshot's UUID starts with hashes of which directory it is and of what was in it,
-// so that both can be told again once the driver's state is lost. The rest is random.
-const placeBytes, digestBytes = 5, 6
+// maxOlder bounds the new matches that one Take walks only to find them older. It takes the rest to be too.
+const maxOlder = 3
 
-func place(m match) []byte { return be.AppendUint64(nil, m.key)[:placeBytes] }
+// errUnchanged reports a match that is a held snapshot, or one that was passed over, under a new look.
+var errUnchanged = errors.New("it is no new snapshot")
 
-// Places returns, by path, how the UUIDs of the directories that follow matches would start.
-// It lets a checker tell which directory a snapshot was.
-func Places(follow string) map[string][]byte {
-	places := map[string][]byte{}
-	for _, m := range (&Driver{config: config.Directory{Follow: follow}}).matches() {
-		places[m.path] = place(m)
-	}
-	return places
+// round is one Take.
+type round struct {
+	*Driver
+	holds   []checked
+	matches []match
+	// guard is the age of what was last published, unless the operator allows going back.
+	guard     age
+	goingBack bool
+	// waiting has the paths that get another look, and unfinished the keys for state.Unfinished.
+	waiting    map[string]bool
+	unfinished []uint64
+	stalled    *driver.Problem
 }
-
-func uuidPrefix(m match, digest tree.Digest) []byte {
-	return append(place(m), be.AppendUint64(nil, digest.Hi)[:digestBytes]...)
-}
-
-var errOlder = errors.New("it was last written before the snapshot that was adopted already")
 
 // Take implements driver.Driver. It walks the whole snapshot.
 func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
-	if err := d.sweep(ctx, nil); err != nil {
+	d.state.catchUp()
+	if err := cmp.Or(d.sweep(ctx, isAbandoned), d.manifests.mend(), d.reholdNewest(ctx)); err != nil {
 		return driver.Snapshot{}, err
 	}
-	if string(d.current().Follow) != d.config.Follow { // Another pattern is another series.
-		if err := d.update(func(s *state) { s.Follow, s.Newest, s.Seen, s.Written = []byte(d.config.Follow), nil, nil, time.Time{} }); err != nil {
-			return driver.Snapshot{}, err
+	r := &round{Driver: d, holds: d.holds(), waiting: map[string]bool{}}
+	if r.guard, r.goingBack = d.guard(); r.guard.Age != d.turnedDownBy {
+		clear(d.turnedDown)
+		d.turnedDownBy = r.guard.Age
+	}
+	for i := range r.holds {
+		r.holds[i].err = d.recheck(ctx, &r.holds[i].hold, r.holds[i].err)
+	}
+	var unanswered error
+	r.matches, unanswered = d.matches()
+	if unanswered != nil {
+		const public = "the source can't look at one of the site's snapshots, which may be the newest"
+		defer d.stalled.CompareAndSwap(nil, &driver.Problem{What: fmt.Sprintf("%s: %v", public, unanswered), Public: public, Remedy: "mend its file system, or unmount and remove it"})
+	} else if len(r.matches) == 0 {
+		r.stall(fmt.Errorf("%q matches no directory", d.config.Follow), "take a snapshot, mount its file system, or correct source.directory.follow")
+	}
+	if d.inherited == nil && len(r.matches) > 0 {
+		d.inherited = map[string]bool{}
+		for _, m := range r.matches {
+			d.inherited[m.path] = true
 		}
 	}
-	intact, gone, err := d.holds()
+	r.guessLooked()
+	h, err := r.adoptNewest(ctx)
+	r.noteUnfinished()
+	d.stalled.Store(r.stalled)
 	if err != nil {
 		return driver.Snapshot{}, err
 	}
-	previous := &hold{}
-	if len(intact) > 0 {
-		previous = &intact[len(intact)-1]
+	return h.snapshot(), nil
+}
+
+// guard adds what the driver knows of a copy to the source's record of it.
+func (d *Driver) guard() (guard age, goingBack bool) {
+	last := d.state.get().Last
+	if d.published == nil {
+		return last, false
 	}
-	matches := d.matches()
-	if err := d.guessSeen(matches); err != nil {
-		return driver.Snapshot{}, err
+	published := d.published()
+	if published == (driver.Age{}) {
+		return age{}, true
+	} else if published.Time.Equal(last.Time) && published.Rank == last.Rank {
+		return last, false
 	}
-	var stalled *driver.Problem
-	defer func() { d.note(&d.stalled, stalled) }()
-	if len(matches) == 0 {
-		stalled = stall(fmt.Errorf("%q matches no directory", d.config.Follow), "take a snapshot, mount its file system, or correct source.directory.follow")
-	}
-	for _, m := range d.candidates(matches, previous) {
-		// With a new snapshot in sight, the missing ones aren't merely unmounted.
-		if err := d.sweep(ctx, gone); err != nil {
-			return driver.Snapshot{}, err
-		}
-		h, err := d.adopt(ctx, m, previous, matches)
+	return age{Age: published, Ahead: published.Time}, false
+}
+
+func (r *round) adoptNewest(ctx context.Context) (*hold, error) {
+	older := 0
+	for candidates := r.candidates(); len(candidates) > 0; {
+		m := r.choose(ctx, candidates)
+		h, err := r.consider(ctx, m)
+		done := []match{m}
 		switch {
 		case err == nil:
-			d.note(&d.wentBack, nil)
-			return driver.Snapshot{UUID: h.UUID, Taken: h.Taken}, nil
-		case errors.Is(err, errOlder):
-			d.note(&d.wentBack, stall(err, "take a new snapshot; after a rollback, write to the file system first"))
-			return driver.Snapshot{}, cmp.Or(d.update(func(s *state) { s.Seen = keys(matches) }), d.sweep(ctx, nil), driver.ErrNothingNew)
-		case !errors.Is(err, errChanging) && !errors.Is(err, errUnfinished):
-			return driver.Snapshot{}, err
+			clear(r.turnedDown)
+			return h, nil
+		case errors.Is(err, errUnfinished) || errors.Is(err, errChanging) || errors.Is(err, errMoved):
+			r.waiting[m.path] = true
+			if m.mounted {
+				r.stall(err, "mount each snapshot read-only, once it is whole")
+			}
+			r.stall(err, fmt.Sprintf("make each copy under a name that starts with a dot, and rename it a second after it is whole; if %q is whole, rename it and rename it back", m.path))
+		case errors.Is(err, errUnchanged):
+			if m.mounted { // After a restart of the machine, all of them have a new look.
+				done = slices.DeleteFunc(slices.Clone(candidates), func(other match) bool { return other.path != m.path && (!other.mounted || !r.knows(other)) })
+			}
+			r.passOver(done)
+		case errors.Is(err, driver.ErrOlder):
+			if older++; older == maxOlder {
+				done = slices.Clone(candidates)
+			}
+			for _, other := range done {
+				r.turnedDown[other.look] = err
+			}
+		default:
+			return nil, err
 		}
-		stalled = stall(err, "make each copy under a name that starts with a dot, and rename it when it is whole; if this one is whole, run `touch -a` on it")
-		matches = slices.DeleteFunc(matches, func(other match) bool { return other.path == m.path }) // It gets another look.
-		if err := d.sweep(ctx, nil); err != nil {
-			return driver.Snapshot{}, err
+		candidates = slices.DeleteFunc(candidates, func(m match) bool {
+			return slices.ContainsFunc(done, func(other match) bool { return other.path == m.path })
+		})
+		if err := r.sweep(ctx, isAbandoned); err != nil {
+			return nil, err
 		}
 	}
-	return driver.Snapshot{}, driver.ErrNothingNew
+	for _, m := range r.matches {
+		if err := r.turnedDown[m.look]; err != nil {
+			return nil, err
+		}
+	}
+	return nil, driver.ErrNothingNew
 }
 
-func stall(err error, remedy string) *driver.Problem {
+// stall keeps the first thing found amiss, which is about the newest match.
+func (r *round) stall(err error, remedy string) {
 	const public = "the source can't adopt a new snapshot"
-	return &driver.Problem{What: fmt.Sprintf("%s: %v", public, err), Public: public, Remedy: remedy}
+	if r.stalled == nil {
+		r.stalled = &driver.Problem{What: fmt.Sprintf("%s: %v", public, err), Public: public, Remedy: remedy}
+	}
 }
 
-func (d *Driver) note(field **driver.Problem, p *driver.Problem) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	*field = p
+// consider adopts m, or says why not. Whatever can be told without a hold comes first.
+func (r *round) consider(ctx context.Context, m match) (*hold, error) {
+	t, err := openTop(m.path)
+	if err != nil {
+		return nil, err
+	}
+	defer t.Close()
+	s := &subject{match: m, top: t}
+	if s.kind, err = r.pattern.kindOf(m.path, t); err != nil {
+		return nil, err
+	}
+	twin := r.heldAt(m.path)
+	if twin != nil && twin.err != nil && s.kind == plainCopy && isEmpty(m.path) {
+		return nil, errUnchanged // It is that one's bare mount point.
+	}
+	if twin != nil && (twin.err != nil || r.manifests.check(&twin.hold) != nil) {
+		twin = nil
+	}
+	if err := r.checkNew(ctx, s, twin); err != nil {
+		return nil, err
+	}
+	var key uint64
+	if s.kind == plainCopy {
+		s.finish, key, err = r.finishOf(s)
+	}
+	var h *hold
+	if err == nil {
+		h, err = r.adopt(ctx, s)
+	}
+	if errors.Is(err, errUnfinished) {
+		r.unfinished = append(r.unfinished, key)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%q: %w", m.path, err)
+	}
+	return h, nil
 }
 
-// guessSeen starts the record of matches after a recovery or an upgrade: those that seem older
-// than the last adopted are taken to be. It guesses only once, so a wrong guess passes over
-// one snapshot, and not all that follow.
-func (d *Driver) guessSeen(matches []match) error {
-	s := d.current()
-	last := slices.IndexFunc(matches, func(m match) bool { return m.path == string(s.Newest) })
-	if s.Seen != nil || last < 0 {
+// checkNew returns errUnchanged for a directory that has had its turn, unless it has since been
+// brought up to date or replaced.
+func (r *round) checkNew(ctx context.Context, s *subject, twin *checked) error {
+	if twin != nil && (!r.goingBack || twin.is(*r.previous())) {
+		if err := r.checkRecorded(ctx, s, &twin.hold); !errors.Is(err, errChanging) {
+			return cmp.Or(err, errUnchanged)
+		}
+		if twin.isDevice() { // Its mount changed while the source was down.
+			twin.err = r.recheck(ctx, &twin.hold, errRemounted)
+		}
+	}
+	if !r.knows(s.match) || r.goingBack || r.isLast(s.match) {
 		return nil
 	}
-	return d.update(func(s *state) { s.Seen = keys(matches[last:]) })
-}
-
-// candidates returns the matches that have appeared since the last look, whatever
-// their names, and the one last adopted if its hold has ended.
-func (d *Driver) candidates(matches []match, previous *hold) (unseen []match) {
-	s := d.current()
-	for _, m := range matches {
-		_, seen := slices.BinarySearch(s.Seen, m.key)
-		last := m.path == string(s.Newest)
-		if m.path != string(previous.Path) && (last || !seen) {
-			unseen = append(unseen, m)
+	s.reused = !s.mounted
+	found, err := r.date(ctx, s, r.guard)
+	switch {
+	case err != nil:
+		return err
+	case s.reused && !found.Time.After(r.guard.Time):
+		return errUnchanged
+	case !found.before(r.guard):
+		return nil
+	case s.kind == plainCopy: // One that was written to and renamed was meant to be adopted, so its refusal is news.
+		if _, _, err := r.finishOf(s); err == nil {
+			return nil
 		}
 	}
-	return unseen
-}
-
-func keys(matches []match) (all []uint64) {
-	for _, m := range matches {
-		all = append(all, m.key)
-	}
-	slices.Sort(all)
-	return all
+	return errUnchanged
 }
 
 // adopt records the hold before it runs the command, so that none can leak. A sweep
 // clears up after a failure.
-func (d *Driver) adopt(ctx context.Context, m match, previous *hold, seen []match) (*hold, error) {
-	h := &hold{Manifest: uuid.New(), Taken: time.Now().UTC(), Path: []byte(m.path)}
-	if err := d.update(func(s *state) { s.Holds = append(s.Holds, *h) }); err != nil {
+func (r *round) adopt(ctx context.Context, s *subject) (*hold, error) {
+	if err := r.manifests.db.Unwritable(); err != nil {
 		return nil, err
 	}
-	if err := d.runAlone(ctx, d.config.Hold, h); err != nil {
-		if d.current().LastIno == tree.Root && ctx.Err() == nil {
-			// The state may be new because it was lost. The command may then have failed because
-			// the snapshot is held already, for jobs that still run.
-			err = errors.Join(err, d.forget(h))
+	h := &hold{Manifest: uuid.New(), Taken: time.Now().UTC(), Path: []byte(s.path), Inherited: r.inherited[s.path]}
+	// Its name may have been that of one that is gone, whose release must come first.
+	err := r.sweep(ctx, func(h hold) bool {
+		return slices.ContainsFunc(r.holds, func(c checked) bool { return c.is(h) && c.isGone() })
+	})
+	if err = cmp.Or(err, r.state.update(func(s *state) { s.Holds = append(s.Holds, *h) })); err != nil {
+		return nil, err
+	}
+	err = r.runHold(ctx, h)
+	if h.Inherited { // This record now stands for the earlier tries.
+		tries := slices.DeleteFunc(r.sharers(h), func(other hold) bool { return other.Ready })
+		r.state.amend(edit(h, func(h *hold) { h.Commanded = err == nil }))
+		for _, try := range tries {
+			r.forget(&try)
 		}
-		return nil, err
 	}
-	found, err := d.record(ctx, h, previous, nil)
 	if err != nil {
 		return nil, err
 	}
-	if found.written.Before(d.current().Written) {
-		return nil, fmt.Errorf("%q: %w", m.path, errOlder)
+	found, err := r.record(ctx, s, h, r.previous(), r.guard)
+	if err != nil {
+		r.manifests.delete(h)
+		return nil, err
 	}
-	h.UUID, h.Ready = h.Manifest, true
-	copy(h.UUID[:], uuidPrefix(m, found.digest))
-	return h, d.update(func(s *state) {
-		s.Holds[len(s.Holds)-1], s.LastIno = *h, found.lastIno
-		s.Newest, s.Written, s.Seen = h.Path, found.written, keys(seen)
+	h.UUID, h.Ready, h.Inherited = h.Manifest, true, false
+	copy(h.UUID[:], slices.Concat(place(s.key()), found.uuidPart()))
+	return h, r.state.update(func(s *state) {
+		edit(h, func(recorded *hold) { *recorded = *h })(s)
+		s.LastIno, s.Newest, s.Last, s.Empty = found.lastIno, h.Path, h.Age, found.empty
+		s.Looked = keys(slices.DeleteFunc(slices.Clone(r.matches), func(m match) bool { return r.waiting[m.path] }))
 	})
 }
 
-func (d *Driver) locate(id uuid.UUID) (match, bool) {
-	for _, m := range d.matches() {
-		if bytes.HasPrefix(id[:], place(m)) {
-			return m, true
+// previous returns the hold whose inode numbers are carried on, or one with no manifest.
+func (r *round) previous() *hold {
+	for _, h := range slices.Backward(r.holds) {
+		if !h.isGone() && r.manifests.check(&h.hold) == nil {
+			return &h.hold
 		}
 	}
-	return match{}, false
+	return &hold{}
 }
 
-// Recognizes implements driver.Reholder.
-func (d *Driver) Recognizes(id uuid.UUID) bool {
-	_, found := d.locate(id)
-	return found
-}
-
-// Rehold implements driver.Reholder. It walks the whole snapshot. Unlike adopt, it records
-// the hold last, since a sweep mustn't release what jobs may be using.
-func (d *Driver) Rehold(ctx context.Context, snapshot driver.Snapshot, listing driver.Listing) error {
-	if _, err := d.find(snapshot.UUID); err == nil {
-		return nil
+// noteUnfinished saves which copies were refused.
+func (r *round) noteUnfinished() {
+	if len(r.unfinished) > 0 && !slices.Equal(r.unfinished, r.state.get().Unfinished) {
+		r.state.amend(func(s *state) { s.Unfinished = r.unfinished })
 	}
-	m, ok := d.locate(snapshot.UUID)
-	if !ok {
-		return fmt.Errorf("%w: follow doesn't match its directory", driver.ErrGone)
-	}
-	h := &hold{UUID: snapshot.UUID, Manifest: snapshot.UUID, Taken: snapshot.Taken, Path: []byte(m.path), Ready: true}
-	if err := d.runAlone(ctx, d.config.Hold, h); err != nil {
-		slog.Info("could not hold a snapshot that may be held already", "error", err)
-	}
-	if err := d.manifest(h).delete(); err != nil { // An interrupted call leaves a part.
-		return err
-	}
-	found, err := d.record(ctx, h, &hold{}, listing)
-	if errors.Is(err, errChanging) || isMissing(err) || err == nil && !bytes.HasPrefix(h.UUID[:], uuidPrefix(m, found.digest)) {
-		if err := d.runAlone(ctx, d.config.Release, h); err != nil {
-			slog.Warn("could not release a snapshot that may not be held", "error", err)
-		}
-		return cmp.Or(d.manifest(h).delete(), fmt.Errorf("%w: %q has changed", driver.ErrGone, m.path))
-	} else if err != nil {
-		return err
-	}
-	return d.update(func(s *state) {
-		s.Holds, s.LastIno = append(s.Holds, *h), max(s.LastIno, found.lastIno)
-		slices.SortStableFunc(s.Holds, func(a, b hold) int { return a.Taken.Compare(b.Taken) })
-		if found.written.After(s.Written) {
-			s.Follow, s.Newest, s.Written, s.Seen = []byte(d.config.Follow), h.Path, found.written, nil
-		}
-	})
 }

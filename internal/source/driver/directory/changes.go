@@ -5,8 +5,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"io/fs"
 	"iter"
+	"os"
 	"reflect"
 	"slices"
 	"sync"
@@ -15,42 +16,67 @@ import (
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 
+	"farsnap/internal/model/block"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/driver/btrfs"
 )
 
 const (
 	// doubtTime is how long after a write set a file's ctime its bytes may still be
 	// changing, as seen by snapshots.
-	doubtTime    = 10 * time.Minute
-	compareBytes = 256 << 10
+	doubtTime = 10 * time.Minute
+	// maxCompareDepth bounds the cost of opening one doubtful file. Those deeper count as changed.
+	maxCompareDepth = 256
+	// maxCompareZeros bounds the reading of holes where the file system doesn't say where they are.
+	maxCompareZeros = 1 << 30
 )
 
 // Scan implements driver.Driver.
 func (d *Driver) Scan(ctx context.Context, id uuid.UUID, emit driver.Emit) error {
-	h, err := d.intact(id)
+	h, t, done, err := d.use(id)
 	if err != nil {
 		return err
 	}
-	return d.compare(ctx, &hold{}, h, emit)
+	defer done()
+	return d.compare(ctx, side{hold: &hold{}}, side{h, t}, emit)
 }
 
-// Changes implements driver.Driver.
+// Changes implements driver.Driver. The older snapshot may be in doubt, since its manifest is enough.
 func (d *Driver) Changes(ctx context.Context, older, newer uuid.UUID, emit driver.Emit) error {
-	a, err := d.intact(older)
+	a, err := d.find(older)
 	if err != nil {
 		return err
 	}
-	b, err := d.intact(newer)
+	was := side{hold: a}
+	if err = d.check(a); err == nil {
+		was.top, err = d.reach(a)
+	}
+	if errors.Is(err, driver.ErrGone) {
+		return err
+	} else if err == nil {
+		defer was.top.Close()
+	}
+	b, t, done, err := d.use(newer)
 	if err != nil {
 		return err
 	}
-	return d.compare(ctx, a, b, emit)
+	defer done()
+	if err := d.manifests.check(a); err != nil {
+		return err
+	}
+	return d.compare(ctx, was, side{b, t}, emit)
+}
+
+// side is one snapshot of a comparison. It has no top if it can't be seen.
+type side struct {
+	hold *hold
+	top  *top
 }
 
 // held is a file of a held snapshot.
 type held struct {
 	file
-	hold *hold
+	side
 }
 
 // reader goes through a manifest, and fails unless it has all the files.
@@ -66,7 +92,7 @@ func (d *Driver) next(r *reader) (err error) {
 		r.read++
 	} else if r.read != r.hold.Files {
 		if _, err = d.find(r.hold.UUID); err == nil {
-			err = fmt.Errorf("%q: %w", r.hold.Path, errDamaged)
+			err = d.manifests.of(r.hold).fail(errDamaged)
 		}
 	}
 	return err
@@ -74,10 +100,10 @@ func (d *Driver) next(r *reader) (err error) {
 
 // merge calls visit on each inode number of two manifests. A file that one of
 // them lacks has no record.
-func (d *Driver) merge(older, newer *hold, visit func(was, is held) error) error {
-	a, b := &reader{held: held{hold: older}}, &reader{held: held{hold: newer}}
+func (d *Driver) merge(older, newer side, visit func(was, is held) error) error {
+	a, b := &reader{held: held{side: older}}, &reader{held: held{side: newer}}
 	for _, r := range []*reader{a, b} {
-		pull, stop := iter.Pull2(d.manifest(r.hold).files(0))
+		pull, stop := iter.Pull2(d.manifests.of(r.hold).files(0))
 		defer stop()
 		r.pull = pull
 		if err := d.next(r); err != nil {
@@ -108,7 +134,7 @@ func (d *Driver) merge(older, newer *hold, visit func(was, is held) error) error
 	return nil
 }
 
-func (d *Driver) compare(ctx context.Context, older, newer *hold, emit driver.Emit) error {
+func (d *Driver) compare(ctx context.Context, older, newer side, emit driver.Emit) error {
 	var mu sync.Mutex
 	batch := driver.NewBatch(ctx, emit)
 	add := func(f driver.File) error {
@@ -122,9 +148,13 @@ func (d *Driver) compare(ctx context.Context, older, newer *hold, emit driver.Em
 		}
 		return add(driver.File{Attr: is.Attr, Links: is.links, SameContents: same})
 	}
+	written, err := writtenBetween(ctx, older, newer)
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCalls)
-	err := d.merge(older, newer, func(was, is held) error {
+	err = d.merge(older, newer, func(was, is held) error {
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
@@ -132,9 +162,9 @@ func (d *Driver) compare(ctx context.Context, older, newer *hold, emit driver.Em
 			return add(driver.Deleted(was.Ino))
 		case was.record == nil || !is.IsRegular() || was.Size != is.Size || was.Mtime != is.Mtime:
 			return addIfChanged(was, is, false)
-		case is.Size > 0 && older.Summed && newer.Summed:
+		case is.Size > 0 && older.hold.Summed && newer.hold.Summed:
 			return addIfChanged(was, is, d.sameSum(was, is))
-		case is.Size == 0 || !older.Summed && !newer.Summed && untouched(was, is):
+		case is.Size == 0 || !older.hold.Summed && !newer.hold.Summed && untouched(was, is) && !written[is.inode]:
 			return addIfChanged(was, is, true)
 		}
 		group.Go(func() error { return addIfChanged(was, is, d.sameBytes(ctx, was, is)) })
@@ -153,35 +183,54 @@ func untouched(was, is held) bool {
 		was.Ctime.Time().Before(was.hold.NewestCtime.Add(-doubtTime))
 }
 
-// sameSum compares two files' checksums. Any failure is a difference.
-func (d *Driver) sameSum(a, b held) bool {
-	x, _ := d.manifest(a.hold).fileSum(a.Ino)
-	y, _ := d.manifest(b.hold).fileSum(b.Ino)
-	return x != nil && bytes.Equal(x, y)
+// writtenBetween returns the inodes that btrfs says were written to after the older snapshot. It takes
+// snapshots in the middle of a write, which sets the ctime only at its start, however long it lasts.
+func writtenBetween(ctx context.Context, older, newer side) (map[uint64]bool, error) {
+	a, b := older.hold.Age, newer.hold.Age
+	if a.FileSystem == "" || a.FileSystem != b.FileSystem {
+		return nil, nil
+	}
+	written, err := btrfs.WrittenSince(ctx, newer.top.dir, a.Transaction)
+	if errors.Is(err, fs.ErrPermission) { // Without root, doubtTime must do.
+		return nil, nil
+	}
+	return written, err
 }
 
-// sameBytes reads two files of one size. Any failure is a difference.
+// sameSum compares two files' checksums. Any failure is a difference.
+func (d *Driver) sameSum(a, b held) bool {
+	x, _ := d.manifests.of(a.hold).fileSum(a.Ino)
+	y, _ := d.manifests.of(b.hold).fileSum(b.Ino)
+	return isChecksum(x) && bytes.Equal(x, y)
+}
+
+// sameBytes reads two files of one size, but for the holes that they share. Any failure is a difference.
 func (d *Driver) sameBytes(ctx context.Context, a, b held) bool {
-	var files [2]driver.Reader
+	var files [2]*os.File
+	var readers [2]driver.Reader
 	for i, r := range []held{a, b} {
-		path, err := d.manifest(r.hold).path(r.links[0])
-		if err == nil {
-			files[i], err = d.open(r.hold, path, r.record)
-		}
-		if err != nil {
+		path, err := d.manifests.of(r.hold).path(r.links[0], maxCompareDepth)
+		if err != nil || r.top == nil {
 			return false
 		}
-		defer files[i].Close()
+		if files[i], readers[i], err = d.open(r.hold, r.top, path, r.record); err != nil {
+			return false
+		}
+		defer readers[i].Close()
 	}
-	chunk := min(a.Size, compareBytes)
-	x, y := make([]byte, chunk), make([]byte, chunk)
-	for offset := int64(0); offset < a.Size; offset += chunk {
-		n := min(chunk, a.Size-offset)
-		_, errX := files[0].ReadAt(x[:n], offset)
-		_, errY := files[1].ReadAt(y[:n], offset)
-		if errX != nil || errY != nil || ctx.Err() != nil || !bytes.Equal(x[:n], y[:n]) {
+	x, y := buffers.Get().(*[block.Size]byte), buffers.Get().(*[block.Size]byte)
+	defer buffers.Put(x)
+	defer buffers.Put(y)
+	holes := -512 * (a.Blocks + b.Blocks) // a lower bound on the bytes read that weren't stored
+	for at := int64(0); ; {
+		if at = min(nextData(files[0], at, a.Size), nextData(files[1], at, a.Size)); at == a.Size {
+			return true
+		}
+		n := min(block.Size, a.Size-at)
+		_, errX := readers[0].ReadAt(x[:n], at)
+		_, errY := readers[1].ReadAt(y[:n], at)
+		if at, holes = at+n, holes+n; errX != nil || errY != nil || ctx.Err() != nil || holes > maxCompareZeros || !bytes.Equal(x[:n], y[:n]) {
 			return false
 		}
 	}
-	return true
 }

@@ -9,58 +9,41 @@ package directory
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
+	"strings"
 	"sync"
-	"time"
+	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/google/uuid"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/base/durable"
-	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
-
-// format is the version of the state file and of the manifests beside it. Format 1
-// lacks only fields and keys.
-const format = 2
 
 // Driver implements driver.Driver.
 type Driver struct {
 	config    config.Directory
-	statePath string
-	db        *pebble.DB
+	pattern   pattern
+	state     *stateFile
+	manifests *manifests
+	renames   *watch
+	probes    probes
+	mounts    sync.Map          // the mount and device in which each hold that isDevice was last seen, by manifest
+	published func() driver.Age // or nil, if the driver's own record must do
+	catalog   func(uuid.UUID) (driver.Listing, error)
 
 	releasing sync.Mutex // so that a hold's release command runs once
 
-	mu    sync.Mutex
-	state state
-	// stalled is what the last Take found amiss. wentBack lasts until a snapshot is adopted.
-	stalled, wentBack *driver.Problem
+	// These belong to Take, Rehold and ReleaseStrays, which don't overlap.
+	inherited    map[string]bool  // the paths that were there at first, which an earlier run may hold
+	turnedDown   map[uint64]error // the new matches that were older, by look, since the last adoption
+	turnedDownBy driver.Age
+
+	stalled atomic.Pointer[driver.Problem] // what the last Take found amiss
+	strays  atomic.Pointer[[]string]       // the paths that a lost state may have held
 }
-
-// state is saved whenever it changes.
-type state struct {
-	Holds   []hold   `json:"holds"`
-	Newest  []byte   `json:"newest"`   // the path last adopted
-	LastIno tree.Ino `json:"last_ino"` // given to any file
-	// Written is when the snapshot last adopted was last written to. None older follows it.
-	Written time.Time `json:"written,omitzero"`
-	// Seen has the matches that were there when one was last adopted or turned down,
-	// in order. Only the others can be newer.
-	Seen []uint64 `json:"seen,omitempty"`
-	// Follow is the pattern that those two go with.
-	Follow []byte `json:"follow,omitempty"`
-}
-
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
 
 // Open opens the driver, which keeps its manifests in stateDir.
 func Open(cfg config.Directory, stateDir string) (*Driver, error) {
@@ -78,52 +61,27 @@ func Open(cfg config.Directory, stateDir string) (*Driver, error) {
 	if err := os.MkdirAll(stateDir, 0o700); err != nil {
 		return nil, err
 	}
-	d := &Driver{config: cfg, statePath: filepath.Join(stateDir, "directory.json")}
-	err := d.load()
-	if err != nil {
+	d := &Driver{config: cfg, pattern: parsePattern(cfg.Follow), turnedDown: map[uint64]error{}}
+	var err error
+	if d.state, err = loadState(filepath.Join(stateDir, "directory.json"), cfg.Follow); err != nil {
 		return nil, err
 	}
-	d.db, err = pebble.Open(filepath.Join(stateDir, "manifests"), &pebble.Options{
-		Logger: quietLogger{pebble.DefaultLogger}, CacheSize: 256 << 20, MemTableSize: 32 << 20,
-		// The default is the oldest, which cannot tell a damaged log from a torn one.
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		// Pebble's default ends the process. The read's error is enough.
-		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
-	})
-	if err != nil {
-		return nil, fmt.Errorf("open the manifests in %s: %w", stateDir, err)
+	d.manifests = &manifests{dir: filepath.Join(stateDir, "manifests"), state: d.state}
+	if err := d.manifests.mend(); err != nil {
+		return nil, err
 	}
+	d.renames = newWatch(d.pattern.base())
 	return d, nil
 }
 
-func (d *Driver) load() error {
-	s := &d.state
-	s.LastIno = tree.Root
-	if durable.Load(d.statePath, 1, s) == nil {
-		for i := range s.Holds {
-			s.Holds[i].Manifest = s.Holds[i].UUID
-			if s.Holds[i].Ready {
-				s.Written = s.Holds[i].NewestCtime
-			}
-		}
-		if matches, _ := filepath.Match(d.config.Follow, string(s.Newest)); matches { // Open has checked the pattern.
-			s.Follow = []byte(d.config.Follow)
-		}
-		return nil
-	}
-	err := durable.Load(d.statePath, format, s)
-	if errors.Is(err, durable.ErrDamaged) {
-		// A destination can make good a lost state.
-		slog.Warn("the directory driver's state is damaged; starting without it", "path", d.statePath)
-		return os.RemoveAll(filepath.Join(filepath.Dir(d.statePath), "manifests"))
-	} else if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
-}
+// UseGuard implements driver.Follower.
+func (d *Driver) UseGuard(published func() driver.Age) { d.published = published }
+
+// UseCatalog implements driver.CatalogUser.
+func (d *Driver) UseCatalog(open func(uuid.UUID) (driver.Listing, error)) { d.catalog = open }
 
 // Close implements driver.Driver.
-func (d *Driver) Close() error { return d.db.Close() }
+func (d *Driver) Close() error { return errors.Join(d.renames.close(), d.manifests.close()) }
 
 // Notes implements driver.Driver.
 func (d *Driver) Notes() []string {
@@ -131,37 +89,33 @@ func (d *Driver) Notes() []string {
 	if len(d.config.Hold) == 0 {
 		notes = append(notes, "No hold command is set, so deleting a snapshot breaks the jobs that use it.")
 	}
+	if empty := d.state.get().Empty; len(empty) > 0 {
+		notes = append(notes, fmt.Sprintf("Mount points, child datasets and nested subvolumes show as empty directories: %s. Replicate each as a source of its own.", quoteSome(empty)))
+	}
+	if strays := d.strays.Load(); strays != nil {
+		notes = append(notes, fmt.Sprintf("The source has lost its record of what it held. If no destination uses %s, run the release command on them.", quoteSome(*strays)))
+	}
 	return notes
 }
 
+// namedPaths is how many paths a note names.
+const namedPaths = 5
+
+func quoteSome(paths []string) string {
+	var quoted []string
+	for _, path := range paths[:min(len(paths), namedPaths)] {
+		quoted = append(quoted, fmt.Sprintf("%q", path))
+	}
+	if len(paths) > namedPaths {
+		quoted = append(quoted, "and others")
+	}
+	return strings.Join(quoted, ", ")
+}
+
 // Problems implements driver.Troubled.
-func (d *Driver) Problems() (problems []driver.Problem) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, p := range []*driver.Problem{d.stalled, d.wentBack} {
-		if p != nil {
-			problems = append(problems, *p)
-		}
+func (d *Driver) Problems() []driver.Problem {
+	if p := d.stalled.Load(); p != nil {
+		return []driver.Problem{*p}
 	}
-	return problems
-}
-
-func (d *Driver) current() state {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.state
-}
-
-// update changes a copy of the state, which takes its place once it is durable.
-func (d *Driver) update(change func(*state)) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	next := d.state
-	next.Holds = slices.Clone(next.Holds)
-	change(&next)
-	if err := durable.Save(d.statePath, format, next); err != nil {
-		return err
-	}
-	d.state = next
 	return nil
 }

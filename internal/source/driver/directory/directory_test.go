@@ -126,11 +126,11 @@ func TestTimesAreTrustedOnlyOfFilesLongStill(t *testing.T) {
 	t.Parallel()
 	r := record{inode: 7, birth: 5, Attr: tree.Attr{Ctime: tree.Time{Sec: 1000}}}
 	after := func(quiet time.Duration, r record) held {
-		return held{file{record: &r}, &hold{NewestCtime: time.Unix(1000, 0).Add(quiet)}}
+		return held{file{record: &r}, side{hold: &hold{NewestCtime: time.Unix(1000, 0).Add(quiet)}}}
 	}
 	require.True(t, untouched(after(time.Hour, r), after(time.Hour, r)))
 	require.False(t, untouched(after(time.Minute, r), after(time.Hour, r)))
-	for _, other := range []record{{r.Attr, 8, 5}, {r.Attr, 7, 6}, {tree.Attr{}, 7, 5}} {
+	for _, other := range []record{{Attr: r.Attr, inode: 8, birth: 5}, {Attr: r.Attr, inode: 7, birth: 6}, {inode: 7, birth: 5}} {
 		require.False(t, untouched(after(time.Hour, r), after(time.Hour, other)))
 	}
 }
@@ -174,15 +174,19 @@ func TestUnfinishedCopyIsNotAdopted(t *testing.T) {
 	s, h := copying(t)
 	s.shell("mkdir snaps/0; touch snaps/0/f")
 	// The first walk's findings, after which the copy goes on.
-	first := &hold{Path: []byte(s.dir + "/snaps/0"), NewestCtime: time.Unix(0, 1)}
-	var seen tree.Digest
-	require.NoError(t, walk(t.Context(), string(first.Path), func(l tree.Link, r *record) error { seen = seen.Add(mark(l, r)); return nil }))
-	require.NoError(t, settle(t.Context(), first, seen))
+	d, first := h.Driver.(*Driver), &hold{}
+	top, err := openTop(s.dir + "/snaps/0")
+	require.NoError(t, err)
+	defer top.Close()
+	walked := &subject{top: top, kind: plainCopy}
+	found, err := d.list(t.Context(), walked, first, &hold{}, age{})
+	require.NoError(t, err)
+	require.NoError(t, d.confirm(t.Context(), walked, first, &found))
 	s.shell("echo more >snaps/0/f")
-	require.ErrorIs(t, settle(t.Context(), first, seen), errChanging)
+	require.ErrorIs(t, d.confirm(t.Context(), walked, first, &found), errChanging)
 
 	s.shell("mv snaps/0 snaps/.0")
-	_, err := h.Driver.Take(t.Context())
+	_, err = h.Driver.Take(t.Context())
 	require.ErrorIs(t, err, driver.ErrNothingNew)
 }
 
@@ -195,7 +199,7 @@ func TestCommands(t *testing.T) {
 	h := drivertest.New(t, s.subject(publish))
 	a := h.Take()
 
-	s.shell("touch fail-hold fail-release; cp -a data snaps/2")
+	s.shell("touch fail-hold fail-release; " + fmt.Sprintf(publish, "snaps/2"))
 	_, err := h.Driver.Take(t.Context())
 	require.ErrorContains(t, err, `said "refused"`)
 	require.ErrorContains(t, h.Driver.Release(t.Context(), a.UUID), "exit status 3")
@@ -218,7 +222,7 @@ func TestLostManifestsAreNoEmptyTree(t *testing.T) {
 	s, h := copying(t)
 	a := h.Take()
 	h.Restart(func() { require.NoError(t, os.RemoveAll(s.stateDir+"/manifests")) })
-	require.ErrorIs(t, h.Driver.Scan(t.Context(), a.UUID, nil), errDamaged)
+	require.ErrorIs(t, h.Driver.Scan(t.Context(), a.UUID, nil), driver.ErrForgotten)
 }
 
 func TestOpenRefuses(t *testing.T) {

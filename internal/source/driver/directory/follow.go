@@ -3,107 +3,231 @@ package directory
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/source/driver"
 )
 
-var (
-	number = regexp.MustCompile(`\d+`)
-	// date is all from the first number that could be a year or a Unix time.
-	date = regexp.MustCompile(`(?s)\d{4}.*`)
-)
+// pattern is follow, as the names between its slashes.
+type pattern []string
+
+func parsePattern(follow string) pattern { return names(follow) }
+
+func names(path string) []string { return strings.Split(filepath.Clean(path), "/")[1:] }
+
+func isWild(name string) bool { return strings.ContainsAny(name, `*?[\`) }
+
+func (p pattern) String() string { return "/" + strings.Join(p, "/") }
+
+// fixed is how many names all the matches start with. The directories below those are a match's own.
+func (p pattern) fixed() int {
+	if i := slices.IndexFunc(p, isWild); i >= 0 {
+		return i
+	}
+	return len(p) - 1
+}
+
+// base is the directory in which the matches, or those that lead to them, come and go.
+func (p pattern) base() string { return p[:p.fixed()].String() }
+
+// own returns the paths from base, exclusive, down to a match.
+func (p pattern) own(path string) []string {
+	all := ancestry(path)
+	return all[min(p.fixed(), len(all)-1):]
+}
+
+// ancestry returns the paths from the root, exclusive, down to path.
+func ancestry(path string) (all []string) {
+	parts := pattern(names(path))
+	for i := range parts {
+		all = append(all, parts[:i+1].String())
+	}
+	return all
+}
+
+// skips reports whether a wildcard matched a hidden name, as that of a copy still being made, or
+// a link such as "latest", which would come to mean another snapshot.
+func (p pattern) skips(path string) (bool, error) {
+	for i, dir := range ancestry(path) {
+		if !isWild(p[i]) && i < len(p)-1 {
+			continue
+		}
+		if isWild(p[i]) && filepath.Base(dir)[0] == '.' && p[i][0] != '.' {
+			return true, nil
+		}
+		if st, err := lstat(dir); err != nil || st.Mode&unix.S_IFMT != unix.S_IFDIR {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// lstat mounts nothing.
+func lstat(path string) (st unix.Statx_t, err error) {
+	if err = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, statxMask, &st); err != nil {
+		err = &os.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return st, err
+}
 
 // match is a directory that follow matches.
 type match struct {
 	path string
-	// key differs, where that can be told, from that of an earlier directory of the same name.
-	key uint64
-	// What tells its age without a walk.
-	date    []string
-	birth   int64
-	numbers []string
+	// marks and the path make the key that starts a UUID.
+	marks [3]int64
+	// lasting stays the same when it is renamed, where a directory can be known by itself.
+	// look changes whenever it may have become another snapshot.
+	lasting, look uint64
+	// settled says that it can't change while lasting stays, and mounted that it is a mount of its own.
+	settled, mounted bool
+	guess
 }
 
-// compareAge is only a guess. A walk settles whether a match is newer than the last.
-func compareAge(a, b match) int {
-	return cmp.Or(slices.Compare(a.date, b.date), cmp.Compare(a.birth, b.birth), slices.Compare(a.numbers, b.numbers), cmp.Compare(a.path, b.path))
-}
+func (m match) key() uint64 { return keyOf(m.path, m.marks) }
 
-// numbersIn returns the numbers in text, padded so that they sort by value.
-func numbersIn(text string) []string {
-	all := number.FindAllString(text, -1)
-	for i := range all {
-		all[i] = fmt.Sprintf("%020s", all[i])
-	}
-	return all
-}
+func keyOf(path string, marks [3]int64) uint64 { return xxh3.Hash(fmt.Append(nil, path, marks)) }
 
-// matches lists the site's snapshots, with the likely newest first. It mounts none.
-func (d *Driver) matches() (all []match) {
-	paths, _ := filepath.Glob(d.config.Follow) // Open has checked the pattern.
-	for _, path := range paths {
-		var st unix.Statx_t
-		err := unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &st)
-		// A link such as "latest" would come to mean another snapshot.
-		if err != nil || st.Mode&unix.S_IFMT != unix.S_IFDIR || isHidden(d.config.Follow, path) {
-			continue
-		}
-		identity, birth := identify(path, &st)
-		name := strings.TrimPrefix(path, d.base())
-		all = append(all, match{
-			path: path, key: xxh3.Hash(fmt.Append(nil, path, identity)),
-			date: numbersIn(date.FindString(name)), birth: birth, numbers: numbersIn(name),
+func hash(fields ...any) uint64 { return xxh3.Hash(fmt.Appendln(nil, fields...)) }
+
+var bootID = sync.OnceValue(func() []byte {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, a mount's own id must do.
+	return id
+})
+
+// matches lists the site's snapshots, with the likely newest first. It mounts none. The
+// error is that of one which didn't answer, and is left out.
+func (d *Driver) matches() (all []match, unanswered error) {
+	paths, _ := filepath.Glob(d.pattern.String()) // Open has checked the pattern.
+	found := make([]*match, len(paths))
+	var group errgroup.Group
+	group.SetLimit(parallelCalls)
+	for i, path := range paths {
+		group.Go(func() (err error) {
+			if found[i], err = probe(&d.probes, path, func() (*match, error) { return d.pattern.match(path) }); isMissing(err) {
+				return nil
+			} else if errors.Is(err, errSilent) {
+				return fmt.Errorf("%q: %w", path, err)
+			}
+			return err
 		})
 	}
-	slices.SortFunc(all, func(a, b match) int { return compareAge(b, a) })
-	return all
+	unanswered = group.Wait()
+	for _, m := range found {
+		if m != nil {
+			all = append(all, *m)
+		}
+	}
+	slices.SortFunc(all, func(a, b match) int { return cmp.Or(b.compare(a.guess), cmp.Compare(b.path, a.path)) })
+	return all, unanswered
 }
 
-// identify returns what a directory keeps for life, and when it was made, if that is known.
-func identify(path string, st *unix.Statx_t) (identity [3]int64, birth int64) {
+// match returns nil for a path that is skipped.
+func (p pattern) match(path string) (*match, error) {
+	if skipped, err := p.skips(path); skipped {
+		return nil, err
+	}
+	m := &match{path: path, guess: guessAge(strings.TrimPrefix(path, p.base()))}
+	var err error
+	if m.marks, err = marksOf(path); err != nil {
+		return nil, err
+	}
+	m.lasting, m.look = m.key(), m.key()
+	if isAutomount(path) {
+		return m, nil
+	}
+	top, err := openTop(path)
+	if err != nil {
+		return nil, err
+	}
+	defer top.Close()
+	m.born, m.settled = top.Birth, top.subvolume.ReadOnly
+	if top.isBtrfsTop() { // All snapshots of a subvolume have its birth time.
+		m.born = top.subvolume.Made.UnixNano()
+	}
+	base, err := lstat(p.base() + "/.")
+	if err != nil {
+		return nil, err
+	}
+	var mount uint64
+	if m.mounted = top.mount != base.Mnt_id; m.mounted {
+		// Block devices' snapshots of one file system differ in nothing that lasts.
+		mount = hash(bootID(), top.mount, top.device, top.fs.Bfree, top.fs.Ffree)
+	}
+	if top.Subvolume != none || !m.mounted && top.isUnique() {
+		m.lasting = hash(top.identity)
+	}
+	m.look = hash(path, top.identity, top.ctime, mount)
+	return m, nil
+}
+
+// marksOf returns what a directory keeps for life, as far as that shows without mounting it.
+func marksOf(path string) (marks [3]int64, err error) {
+	st, err := lstat(path)
 	switch {
+	case err != nil:
+		return marks, err
 	case under(path, ".zfs"): // An automount's other attributes depend on whether it is mounted.
-		return [3]int64{int64(st.Ino)}, 0
+		return [3]int64{int64(st.Ino)}, nil
 	case isAutomount(path):
-		return identity, 0
-	case st.Mask&unix.STATX_BTIME != 0:
-		birth = st.Btime.Sec*1e9 + int64(st.Btime.Nsec)
+		return marks, nil
 	}
-	identity = [3]int64{int64(st.Ino), birth}
+	marks = [3]int64{int64(st.Ino), birthOf(&st)}
 	// The tops of btrfs snapshots differ only in their fsid.
-	if fsys := new(unix.Statfs_t); unix.Statfs(path, fsys) == nil && fsys.Type == unix.BTRFS_SUPER_MAGIC {
-		identity[2] = int64(fsys.Fsid.Val[1])
+	var fsys unix.Statfs_t
+	if err = unix.Statfs(path, &fsys); fsys.Type == unix.BTRFS_SUPER_MAGIC {
+		marks[2] = int64(fsys.Fsid.Val[1])
 	}
-	return identity, birth
+	return marks, err
 }
 
-// base is where the pattern's wildcards start.
-func (d *Driver) base() string {
-	dir := d.config.Follow
-	for strings.ContainsAny(dir, `*?[\`) {
-		dir = filepath.Dir(dir)
+// showsAll says why a snapshot may be missing from the matches though it still exists, or is nil.
+// It is for snapshots of which it isn't known what was mounted.
+func (d *Driver) showsAll(matches []match, unanswered error) error {
+	if unanswered != nil {
+		return unanswered
+	} else if len(matches) == 0 {
+		return fmt.Errorf("%q matches no directory, so its file system may be unmounted", d.config.Follow)
 	}
-	return dir
+	first, _ := filepath.Glob(d.pattern[:d.pattern.fixed()+1].String())
+	for _, path := range first {
+		if st, err := lstat(path); err == nil && st.Mode&unix.S_IFMT == unix.S_IFDIR && !isMountRoot(&st) && !isAutomount(path) &&
+			filepath.Base(path)[0] != '.' && st.Ino != btrfsTop && isEmpty(path) {
+			return fmt.Errorf("%q is empty, so it may be a snapshot that is unmounted", path)
+		}
+	}
+	return nil
 }
 
-// isHidden reports whether a shell's wildcard would pass over the path, as that
-// of a copy still being made.
-func isHidden(pattern, path string) bool {
-	return filepath.Base(path)[0] == '.' && filepath.Base(pattern)[0] != '.'
+func isEmpty(path string) bool {
+	dir, err := os.Open(path + "/.")
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	names, _ := dir.Readdirnames(1)
+	return len(names) == 0
 }
+
+func isMissing(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) }
 
 // Space implements driver.Driver. What snapshots cost isn't known.
 func (d *Driver) Space(context.Context) (driver.Space, error) {
 	// A snapshot may be a mount of its own, so ask where the pattern starts.
 	// ZFS answers only outside .zfs.
-	dir, _, _ := strings.Cut(d.base()+"/", "/.zfs/")
+	dir := d.pattern.base()
+	if !slices.ContainsFunc(d.pattern, isWild) {
+		dir = d.pattern.String()
+	}
+	dir, _, _ = strings.Cut(dir+"/", "/.zfs/")
 	return driver.SpaceOf(filepath.Clean(dir + "/"))
 }

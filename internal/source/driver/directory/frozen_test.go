@@ -19,16 +19,17 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/testenv/frozen"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 // No copy of a snapshot has the inodes that were walked, so the sample is made up.
 func TestFrozen(t *testing.T) {
 	const dirMode, fileMode = syscall.S_IFDIR | 0o755, syscall.S_IFREG | 0o640
 	files := []file{
-		{&record{tree.Attr{FileID: tree.FileID{Ino: tree.Root}, Mode: dirMode, Nlink: 3}, 100, 0}, []tree.Link{{}}},
-		{&record{tree.Attr{FileID: tree.FileID{Ino: 2}, Mode: dirMode, Nlink: 2}, 200, -1}, []tree.Link{{Parent: tree.Root, Name: "dir"}}},
+		{&record{Attr: tree.Attr{FileID: tree.FileID{Ino: tree.Root}, Mode: dirMode, Nlink: 3}, inode: 100}, []tree.Link{{}}},
+		{&record{Attr: tree.Attr{FileID: tree.FileID{Ino: 2}, Mode: dirMode, Nlink: 2}, inode: 200, birth: -1}, []tree.Link{{Parent: tree.Root, Name: "dir"}}},
 		{
-			&record{tree.Attr{FileID: tree.FileID{Ino: 3}, Mode: fileMode, Nlink: 2, UID: 1001, Size: 5}, 1 << 63, 1e18},
+			&record{Attr: tree.Attr{FileID: tree.FileID{Ino: 3}, Mode: fileMode, Nlink: 2, UID: 1001, Size: 5}, inode: 1 << 63, birth: 1e18},
 			[]tree.Link{{Parent: tree.Root, Name: "one"}, {Parent: 2, Name: "two \xff"}},
 		},
 	}
@@ -37,26 +38,39 @@ func TestFrozen(t *testing.T) {
 		Files: 3, TopInode: 100, TopCtime: tree.Time{Sec: 7, Nsec: 8}, NewestCtime: time.Unix(1e9, 1).UTC(),
 	}
 	cfg := config.Directory{Follow: "/snapshots/*"}
-	first := state{Holds: []hold{h}, Newest: h.Path, LastIno: 3, Written: h.NewestCtime, Follow: []byte(cfg.Follow)}
+	// Opening seals the manifests of the earlier formats, and dates their holds.
+	h.Sealed, h.Age = true, age{Age: driver.Age{Time: h.NewestCtime}, Ahead: h.NewestCtime}
+	first := state{Holds: []hold{h}, Newest: h.Path, LastIno: 3, Last: h.Age, Follow: []byte(cfg.Follow)}
 	// Format 2 adds these, and the checksums.
 	h.Manifest, h.Summed = uuid.UUID{3, 4}, true
+	second := first
+	second.Holds, second.Seen = []hold{h}, []uint64{5, 1 << 63}
+	// Format 3 adds these.
+	at := func(seconds int64) time.Time { return time.Unix(seconds, 0).UTC() }
+	h.Trust, h.Identity = plainCopy, identity{Inode: 100, Birth: 9, Handle: 1 << 63, Subvolume: uuid.UUID{5}}
+	h.Way = []step{{FileSystem: 6}, {FileSystem: 1 << 63, Mount: true, Own: true}}
+	h.Age = age{
+		Age:   driver.Age{Time: at(1), Series: "unix", Rank: "1000000000"},
+		Ahead: at(2), Copied: true, Begun: at(3), Modified: at(4), Kept: at(5), Numbers: numbersIn("1000000000"),
+	}
 	sample := first
-	sample.Holds, sample.Seen = []hold{h}, []uint64{5, 1 << 63}
+	sample.Holds = []hold{h, {Manifest: uuid.UUID{6}, Path: []byte("/snapshots/2"), Inherited: true, Commanded: true, Replaced: true}}
+	sample.Last, sample.Found, sample.Empty, sample.Looked, sample.Unfinished = h.Age, h.UUID, []string{"dir"}, []uint64{7, 1 << 63}, []uint64{8}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			d, err := Open(cfg, dir)
 			require.NoError(t, err)
-			batch := d.db.NewIndexedBatch()
-			w := &recorder{next: manifest{d.db, batch, h.Manifest}, previous: d.manifest(&hold{}), batch: batch, lastIno: tree.Root}
+			batch := d.manifests.db.NewIndexedBatch()
+			w := &recorder{next: manifest{d.manifests.db, batch, h.Manifest}, previous: d.manifests.of(&hold{}), batch: batch, lastIno: tree.Root}
 			for _, f := range files {
 				for _, l := range f.links {
 					require.NoError(t, w.add(l, new(*f.record)))
 				}
 			}
 			require.NoError(t, batch.Set(w.next.blockKey(3, 0), sumOf([]byte("hello")), nil))
-			require.NoError(t, batch.Commit(pebble.Sync))
-			require.NoError(t, d.db.Flush())
-			require.NoError(t, d.update(func(s *state) { *s = sample }))
+			require.NoError(t, batch.Commit(pebble.NoSync))
+			require.NoError(t, d.manifests.seal(t.Context(), &h))
+			require.NoError(t, d.state.update(func(s *state) { *s = sample }))
 			require.NoError(t, d.Close())
 		},
 		Read: func(t *testing.T, dir string) error {
@@ -64,11 +78,14 @@ func TestFrozen(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			m := d.manifest(&d.current().Holds[0])
-			if filepath.Base(t.Name()) == "1.zip" {
-				require.Equal(t, first, d.current())
-			} else {
-				require.Equal(t, sample, d.current())
+			m := d.manifests.of(&d.state.get().Holds[0])
+			want, earlier := map[string]state{"1.zip": first, "2.zip": second}[filepath.Base(t.Name())]
+			if !earlier {
+				want = sample
+			}
+			require.Equal(t, want, *d.state.get())
+			require.NoError(t, d.manifests.check(&want.Holds[0]))
+			if want.Holds[0].Summed {
 				sum, err := m.get(m.blockKey(3, 0))
 				require.NoError(t, err)
 				require.Equal(t, sumOf([]byte("hello")), sum)
@@ -96,10 +113,10 @@ func TestFrozen(t *testing.T) {
 func TestFrozenUUID(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, t.TempDir())
-	s.shell("printf hello >data/file; " + fmt.Sprintf(publish, "snaps/1"))
 	d, err := Open(s.config, s.stateDir)
 	require.NoError(t, err)
 	defer d.Close()
+	s.shell("printf hello >data/file; " + fmt.Sprintf(publish, "snaps/1"))
 	taken, err := d.Take(t.Context())
 	require.NoError(t, err)
 

@@ -5,21 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"os/exec"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/google/uuid"
-	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
-
-// commandLimit is how long a hold or release command may take.
-const commandLimit = 5 * time.Minute
 
 // hold is an adopted snapshot.
 type hold struct {
@@ -28,34 +23,64 @@ type hold struct {
 	Path  []byte    `json:"path"`
 	// Manifest starts its keys. The UUID can't, since it depends on what the walk finds.
 	Manifest uuid.UUID `json:"manifest"`
-	// Summed says that the manifest has checksums of the contents.
+	// Summed says that the manifest has checksums of the contents, and Sealed that it was given a seal.
 	Summed bool `json:"summed,omitempty"`
+	Sealed bool `json:"sealed,omitempty"`
 	// Ready is false while the hold is being taken or released. One that a crash
 	// left so is released.
 	Ready bool `json:"ready"`
+	// Inherited says, of one that isn't ready, that a run whose state is lost may hold its
+	// directory for jobs. Commanded says that its own hold command succeeded.
+	Inherited bool `json:"inherited,omitempty"`
+	Commanded bool `json:"commanded,omitempty"`
+	// Replaced says that a walk found another snapshot with the same path and identity.
+	Replaced bool `json:"replaced,omitempty"`
 
 	Files       int64     `json:"files"`
 	TopInode    uint64    `json:"top_inode"`
 	TopCtime    tree.Time `json:"top_ctime"`
 	NewestCtime time.Time `json:"newest_ctime"` // of any file, but no later than Taken
+
+	// A hold of an earlier format lacks these. It gets Identity and Way when it is next seen.
+	Trust    kind     `json:"kind,omitempty"`
+	Age      age      `json:"age,omitzero"`
+	Identity identity `json:"identity,omitzero"`
+	Way      []step   `json:"way,omitempty"`
 }
 
-// check reports whether the snapshot's top is still the directory that was walked.
-func (h *hold) check() error {
-	st, err := statTop(string(h.Path))
-	if errors.Is(err, driver.ErrGone) || err == nil && (st.Ino != h.TopInode || driver.TimeOf(st.Ctim) != h.TopCtime) {
-		return fmt.Errorf("%w: %q was deleted or changed", driver.ErrGone, h.Path)
+func (h *hold) is(other hold) bool { return h.Manifest == other.Manifest }
+
+func (h *hold) kind() kind {
+	switch {
+	case h.Trust != "":
+		return h.Trust
+	case h.Summed:
+		return plainCopy
 	}
-	return err
+	return snapshot
 }
 
-func isMissing(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ELOOP)
+// isMount reports whether the snapshot is a mount of its own.
+func (h *hold) isMount() bool {
+	return slices.ContainsFunc(h.Way, func(s step) bool { return s.Own && s.Mount })
+}
+
+func (h *hold) snapshot() driver.Snapshot {
+	return driver.Snapshot{UUID: h.UUID, Taken: h.Taken, Age: h.Age.Age}
+}
+
+func (s *state) newestHold() (newest hold) {
+	for _, h := range s.Holds {
+		if h.Ready {
+			newest = h
+		}
+	}
+	return newest
 }
 
 // find returns a hold, whether or not its snapshot is still there.
 func (d *Driver) find(id uuid.UUID) (*hold, error) {
-	for _, h := range d.current().Holds {
+	for _, h := range d.state.get().Holds {
 		if h.UUID == id && h.Ready {
 			return &h, nil
 		}
@@ -63,63 +88,64 @@ func (d *Driver) find(id uuid.UUID) (*hold, error) {
 	return nil, fmt.Errorf("%w: snapshot %s is not held", driver.ErrGone, id)
 }
 
-func (d *Driver) intact(id uuid.UUID) (*hold, error) {
-	h, err := d.find(id)
-	if err != nil {
-		return nil, err
-	}
-	return h, h.check()
+// checked is a hold with the answer to a look for its snapshot.
+type checked struct {
+	hold
+	err error
 }
 
-// holds sorts the ready holds by whether their snapshots are still there.
-func (d *Driver) holds() (intact, gone []hold, err error) {
-	for _, h := range d.current().Holds {
-		if !h.Ready {
-			continue
-		}
-		switch err := h.check(); {
-		case err == nil:
-			intact = append(intact, h)
-		case errors.Is(err, driver.ErrGone):
-			gone = append(gone, h)
-		default:
-			return nil, nil, err
+func (c checked) isGone() bool { return errors.Is(c.err, driver.ErrGone) }
+
+// holds looks for the snapshots of all the ready holds at once.
+func (d *Driver) holds() (all []checked) {
+	for _, h := range d.state.get().Holds {
+		if h.Ready {
+			all = append(all, checked{hold: h})
 		}
 	}
-	return intact, gone, nil
+	var looks sync.WaitGroup
+	for i := range all {
+		looks.Go(func() { all[i].err = d.check(&all[i].hold) })
+	}
+	looks.Wait()
+	return all
 }
 
 // Held implements driver.Driver.
 func (d *Driver) Held(context.Context) (held []driver.Snapshot, err error) {
-	intact, _, err := d.holds()
-	for _, h := range intact {
-		held = append(held, driver.Snapshot{UUID: h.UUID, Taken: h.Taken})
+	d.renames.catchUp() // The kernel keeps only so many events.
+	for _, h := range slices.DeleteFunc(d.holds(), checked.isGone) {
+		s := h.snapshot()
+		if s.Doubt = h.err; s.Doubt == nil {
+			s.Doubt = d.manifests.check(&h.hold)
+		}
+		held = append(held, s)
 	}
-	return held, err
+	return held, nil
 }
 
-// sweep ends the holds given and those left unfinished. Their release commands
-// may fail, since nothing may be held.
-func (d *Driver) sweep(ctx context.Context, gone []hold) error {
+// sweep ends the holds that it is told to. Their release commands may fail, since nothing may be held.
+func (d *Driver) sweep(ctx context.Context, ends func(hold) bool) error {
 	d.releasing.Lock()
 	defer d.releasing.Unlock()
-	for _, h := range d.current().Holds {
-		if h.Ready && !slices.ContainsFunc(gone, func(g hold) bool { return g.Manifest == h.Manifest }) {
+	for _, h := range d.state.get().Holds {
+		if !ends(h) {
 			continue
 		}
-		if err := d.runAlone(ctx, d.config.Release, &h); ctx.Err() != nil {
+		if err := d.runRelease(ctx, &h); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
 			slog.Warn("could not release a snapshot that may not be held", "error", err)
 		}
-		if err := d.forget(&h); err != nil {
-			return err
-		}
+		d.forget(&h)
 	}
 	return nil
 }
 
-// Release implements driver.Driver. It never deletes the directory.
+// isAbandoned reports whether the hold's adoption or release didn't end, and nobody can need it.
+func isAbandoned(h hold) bool { return !h.Ready && !h.Inherited }
+
+// Release implements driver.Driver. It never deletes the directory, and needs no room on the disk.
 func (d *Driver) Release(ctx context.Context, id uuid.UUID) error {
 	d.releasing.Lock()
 	defer d.releasing.Unlock()
@@ -127,52 +153,47 @@ func (d *Driver) Release(ctx context.Context, id uuid.UUID) error {
 	if errors.Is(err, driver.ErrGone) {
 		return nil
 	}
-	setReady := func(ready bool) error {
-		return d.update(func(s *state) {
-			s.Holds[slices.IndexFunc(s.Holds, func(h hold) bool { return h.UUID == id })].Ready = ready
-		})
-	}
-	if err := setReady(false); err != nil {
+	gone := errors.Is(d.check(h), driver.ErrGone) // This finds its present name.
+	d.state.amend(edit(h, func(h *hold) { h.Ready = false }))
+	if err := d.runRelease(ctx, h); err != nil && !gone {
+		d.state.amend(edit(h, func(h *hold) { h.Ready = true }))
 		return err
 	}
-	if err := d.runAlone(ctx, d.config.Release, h); err != nil && !errors.Is(h.check(), driver.ErrGone) {
-		return errors.Join(err, setReady(true))
-	}
-	return d.forget(h)
+	d.forget(h)
+	return nil
 }
 
-func (d *Driver) forget(h *hold) error {
-	if err := d.manifest(h).delete(); err != nil {
-		return err
-	}
-	return d.update(func(s *state) {
-		s.Holds = slices.DeleteFunc(s.Holds, func(other hold) bool { return other.Manifest == h.Manifest })
-	})
+func (d *Driver) forget(h *hold) {
+	d.state.amend(func(s *state) { s.Holds = slices.DeleteFunc(s.Holds, h.is) })
+	d.manifests.delete(h)
+	d.mounts.Delete(h.Manifest)
 }
 
-// runAlone runs a hold or release command, unless another hold has the same directory.
-func (d *Driver) runAlone(ctx context.Context, command []string, h *hold) error {
-	for _, other := range d.current().Holds {
-		if other.Ready && other.Manifest != h.Manifest && bytes.Equal(other.Path, h.Path) && other.check() == nil {
-			return nil
+// sharers returns the other holds that the site's hold on h's path stands for.
+func (d *Driver) sharers(h *hold) (others []hold) {
+	for _, other := range d.state.get().Holds {
+		if h.is(other) || !bytes.Equal(other.Path, h.Path) {
+			continue
+		}
+		if !other.Ready && other.Inherited || other.Ready && !errors.Is(d.check(&other), driver.ErrGone) && bytes.Equal(other.Path, h.Path) {
+			others = append(others, other)
 		}
 	}
-	return run(ctx, command, h)
+	return others
 }
 
-func run(ctx context.Context, command []string, h *hold) error {
-	if len(command) == 0 {
+// runHold runs the hold command, unless it has been run for another hold of the same directory.
+func (d *Driver) runHold(ctx context.Context, h *hold) error {
+	if slices.ContainsFunc(d.sharers(h), func(other hold) bool { return other.Ready || other.Commanded }) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, commandLimit)
-	defer cancel()
-	cmd := exec.CommandContext(ctx, command[0], slices.Concat(command[1:], []string{string(h.Path)})...)
-	cmd.WaitDelay = time.Second
-	_, err := cmd.Output()
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		return fmt.Errorf("the command %q failed (%w) and said %.300q", cmd.Args, err, bytes.TrimSpace(exit.Stderr))
-	} else if err != nil {
-		return fmt.Errorf("run %q: %w", cmd.Args, err)
+	return run(ctx, d.config.Hold, string(h.Path))
+}
+
+// runRelease runs the release command, unless another hold has the same directory.
+func (d *Driver) runRelease(ctx context.Context, h *hold) error {
+	if len(d.sharers(h)) > 0 {
+		return nil
 	}
-	return nil
+	return run(ctx, d.config.Release, string(h.Path))
 }

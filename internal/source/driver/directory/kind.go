@@ -1,140 +1,169 @@
 package directory
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
-	"farsnap/internal/model/tree"
-	"farsnap/internal/source/driver"
+	"farsnap/internal/base/mounttable"
 	"farsnap/internal/source/driver/btrfs"
 )
 
-// zfsMagic is ZFS's f_type in statfs.
-const zfsMagic = 0x2fc12fc1
+// The f_type in statfs of file systems outside the kernel's tree.
+const (
+	zfsMagic    = 0x2fc12fc1
+	gpfsMagic   = 0x47504653
+	lustreMagic = 0x0bd00bd0
+)
 
 // kind is how far a directory can be trusted.
-type kind int
+type kind string
 
 const (
 	// snapshot: the file system made it at one instant, and keeps it from changing.
-	snapshot kind = iota
+	snapshot kind = "snapshot"
 	// unsteady: a snapshot whose bytes can change with no change of ctime, as on CephFS.
-	unsteady
+	unsteady kind = "unsteady"
+	// image: a snapshot that has no true ctimes to tell what differs from the last, as on squashfs.
+	image kind = "image"
 	// plainCopy: it may be half made, and a write through a mapping need not change a ctime.
-	plainCopy
+	plainCopy kind = "copy"
 )
 
-func under(path string, names ...string) bool {
-	return slices.ContainsFunc(strings.Split(path, "/"), func(name string) bool { return slices.Contains(names, name) })
+func under(path string, among ...string) bool {
+	return slices.ContainsFunc(names(path), func(name string) bool { return slices.Contains(among, name) })
 }
 
 // isAutomount reports whether path is in a directory where ZFS or an NFS client mounts
 // each snapshot on demand, and unmounts it when idle.
 func isAutomount(path string) bool { return under(path, ".zfs", ".snapshot") }
 
-// kindOf goes by what the file system itself promises. A read-only mount promises nothing,
-// since the same files can be written through another.
-func kindOf(path string) (kind, error) {
-	var st unix.Statfs_t
-	if err := unix.Statfs(path+"/.", &st); err != nil {
-		return 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
-	}
-	named := under(path, ".zfs", ".snapshot", ".snapshots", ".snap")
-	readOnly := errors.Is(unix.Access(path+"/.", unix.W_OK), unix.EROFS)
-	switch uint32(st.Type) {
+// kindOf goes by what the file system itself promises of this very match. A read-only mount
+// promises nothing, since the same files can be written through another. Nor does a read-only
+// file system that has other matches too, since any of them may have been left half made.
+func (p pattern) kindOf(path string, t *top) (kind, error) {
+	still := snapshot
+	switch uint32(t.fs.Type) {
 	case unix.CEPH_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC:
-		if named {
+		if isAutomount(path) || under(path, ".snap") {
 			return unsteady, nil
 		}
+		still = image
 	case unix.NFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC:
 		if isAutomount(path) {
 			return snapshot, nil
 		}
-	default:
-		if st.Flags&unix.ST_RDONLY != 0 && !named {
-			readOnly = isReadOnlySuperblock(path)
-		}
-		if readOnly {
+		still = unsteady
+	case unix.SQUASHFS_MAGIC, unix.EROFS_SUPER_MAGIC_V1, unix.ISOFS_SUPER_MAGIC, unix.CRAMFS_MAGIC:
+		return image, nil // Nothing can write these in place.
+	case unix.BTRFS_SUPER_MAGIC:
+		if p.inReadOnlySubvolume(path) {
 			return snapshot, nil
 		}
+	case zfsMagic, gpfsMagic:
+		if (under(path, ".zfs") || t.fs.Type == gpfsMagic && under(path, ".snapshots")) && t.refusesWrites() {
+			return snapshot, nil
+		}
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.NILFS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC, unix.TMPFS_MAGIC, lustreMagic:
+	default:
+		still = image
+	}
+	if t.fs.Flags&unix.ST_RDONLY == 0 {
+		if still != unsteady && t.fs.Type != unix.FUSE_SUPER_MAGIC && t.Subvolume == none && t.refusesWrites() {
+			return still, nil
+		}
+		return plainCopy, nil
+	}
+	if mounted, err := p.isReadOnlyMount(path, t); mounted || err != nil {
+		return still, err
 	}
 	return plainCopy, nil
 }
 
-// isReadOnlySuperblock is false in doubt.
-func isReadOnlySuperblock(path string) bool {
+func (t *top) refusesWrites() bool {
+	return errors.Is(unix.Faccessat(int(t.dir.Fd()), ".", unix.W_OK, 0), unix.EROFS)
+}
+
+// bounds returns the directories at which a snapshot that has path may start, the deepest first.
+func (p pattern) bounds(path string) []string {
+	dirs := p.own(path)
+	if !slices.ContainsFunc(p, isWild) {
+		dirs = ancestry(path)
+	}
+	slices.Reverse(dirs)
+	return dirs
+}
+
+// inReadOnlySubvolume is false in doubt.
+func (p pattern) inReadOnlySubvolume(path string) bool {
+	for _, dir := range p.bounds(path) {
+		t, err := openTop(dir)
+		if err != nil {
+			return false
+		}
+		t.Close()
+		if t.isBtrfsTop() || t.Subvolume == none {
+			return t.subvolume.ReadOnly
+		}
+	}
+	return false
+}
+
+// isReadOnlyMount reports whether the match has a whole file system to itself, which was mounted
+// read-only. After a disk error, only the superblock is.
+func (p pattern) isReadOnlyMount(path string, t *top) (bool, error) {
 	var st unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path+"/.", 0, unix.STATX_MNT_ID, &st) != nil {
-		return false
+	if err := unix.Statx(int(t.dir.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &st); err != nil {
+		return false, err
 	}
-	mounts, _ := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return uint64(m.ID) != st.Mnt_id, false })
-	return len(mounts) == 1 && slices.Contains(strings.Split(mounts[0].VFSOptions, ","), "ro")
+	mounts, err := mounttable.Read(func(m *mountinfo.Info) (skip, stop bool) { return uint64(m.ID) != st.Mnt_id, false })
+	if err != nil || len(mounts) != 1 {
+		return false, err
+	}
+	readOnly := func(options string) bool { return slices.Contains(strings.Split(options, ","), "ro") }
+	own := slices.ContainsFunc(p.bounds(path), func(dir string) bool {
+		st, err := lstat(dir + "/.")
+		return err == nil && isMountRoot(&st) && st.Mnt_id == t.mount
+	})
+	return own && (mounts[0].Root == "/" || t.isBtrfsTop()) && readOnly(mounts[0].Options) && readOnly(mounts[0].VFSOptions), nil
 }
 
-// statTop looks inside a snapshot's top, which mounts it if it is an automount. It answers
-// ErrGone only if no directory has that name: a mount that fails may yet succeed.
-func statTop(path string) (st unix.Stat_t, err error) {
-	if err = unix.Lstat(path, &st); isMissing(err) || err == nil && st.Mode&unix.S_IFMT != unix.S_IFDIR {
-		return st, fmt.Errorf("%w: %q is no directory", driver.ErrGone, path)
+// awaitWrites puts on disk all that the snapshot will ever have. A copy may be only in memory, so
+// that a power cut would take it. And direct writes that were under way when a btrfs snapshot was taken
+// land inside it, in a nodatacow file, and change no time.
+func (t *top) awaitWrites(ctx context.Context, k kind) (err error) {
+	if t.Subvolume != none && k == snapshot {
+		err = btrfs.AwaitWrites(ctx, t.dir)
+	} else if t.Subvolume != none {
+		err = btrfs.Flush(t.dir)
+	} else if k == plainCopy {
+		err = unix.Syncfs(int(t.dir.Fd()))
 	}
-	if err = unix.Stat(path+"/.", &st); errors.Is(err, unix.ENOENT) {
-		return st, fmt.Errorf("%w: %q was deleted", driver.ErrGone, path)
-	} else if err != nil {
-		return st, fmt.Errorf("look into %q: %v", path, err) //nolint:errorlint // ELOOP from an automount mustn't read as missing.
-	}
-	// Where its mount fails, ZFS shows the empty mount point, which is on the live file system.
-	var parent unix.Stat_t
-	var fsys unix.Statfs_t
-	if dir := filepath.Dir(path); strings.HasSuffix(dir, "/.zfs/snapshot") && unix.Stat(dir, &parent) == nil && parent.Dev == st.Dev &&
-		unix.Statfs(dir, &fsys) == nil && fsys.Type == zfsMagic {
-		return st, fmt.Errorf("ZFS can't mount %q; see the kernel's log", path)
-	}
-	return st, nil
-}
-
-// awaitWrites waits for the direct writes that were queued when a btrfs snapshot was
-// taken. In a nodatacow file they land inside it, and change no time.
-func awaitWrites(path string) error {
-	var st unix.Statfs_t
-	if err := unix.Statfs(path, &st); err != nil || st.Type != unix.BTRFS_SUPER_MAGIC {
-		return err
-	}
-	dir, err := os.Open(path)
 	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return btrfs.Flush(dir)
-}
-
-var errUnfinished = errors.New("it may be half made, since it wasn't renamed after its last change")
-
-// checkFinished requires, of each file of a copy, that the last thing done to the copy was
-// done to its top: a rename, or the setting of times with which `cp -a`, rsync and tar end.
-// Stillness proves nothing, since a copy that has stalled or was killed is still too.
-func checkFinished(path string, top *record, l tree.Link, r *record) error {
-	if r.Ctime.Time().After(top.Ctime.Time()) {
-		return errUnfinished
-	}
-	if l.Parent != 0 || top.Mtime != top.Ctime {
-		return nil
-	}
-	// The top's last change was to its names, or else a rename came within the same tick of the
-	// clock. That would have changed the parent too, but so did making the top.
-	var parent unix.Stat_t
-	if err := unix.Stat(filepath.Dir(path), &parent); err != nil {
-		return err
-	}
-	if driver.TimeOf(parent.Ctim) != top.Ctime || top.birth == 0 || top.birth == top.Ctime.Time().UnixNano() {
-		return errUnfinished
+		return fmt.Errorf("wait for the writes under way on %q: %w", t.Name(), err)
 	}
 	return nil
+}
+
+// childDatasets returns where the live tree of a ZFS snapshot has other file systems mounted.
+// The snapshot has ordinary directories there.
+func childDatasets(path string) (dirs []string) {
+	live, rest, ok := strings.Cut(path, "/.zfs/snapshot/")
+	if !ok {
+		return nil
+	}
+	_, subtree, _ := strings.Cut(rest, "/")
+	prefix := strings.TrimSuffix(live+"/"+subtree, "/") + "/"
+	mounts, _ := mounttable.Read(nil) // It is only for a note.
+	for _, m := range mounts {
+		if dir, below := strings.CutPrefix(m.Mountpoint, prefix); below && !under("/"+dir, ".zfs") {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs
 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/google/uuid"
 
+	"farsnap/internal/base/pebbledb"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
@@ -20,11 +22,13 @@ const (
 	byInode = 'i' // the file system's inode number: ino
 	byName  = 'n' // parent, name: ino
 	sums    = 's' // ino: the checksum of its contents; ino, block number: that block's, unless it is all zeros
+	seal    = 'z' // 0: present once all the others are
 )
 
 var (
 	be         = binary.BigEndian
-	errDamaged = errors.New("a manifest is damaged; stop the source and delete source.dir, which it then recovers from the destination")
+	errDamaged = errors.New("a manifest is malformed")
+	errTooDeep = errors.New("the path is too deep")
 )
 
 // record is what a walk saw of a file. Its Ino is the driver's own, since the
@@ -33,6 +37,8 @@ type record struct {
 	tree.Attr
 	inode uint64
 	birth int64 // in nanoseconds, or zero if the file system doesn't say
+	// foreign says, during a walk, that it is the top of another file system, which shows as empty.
+	foreign bool
 }
 
 func (r *record) encode() []byte {
@@ -52,12 +58,10 @@ func decodeRecord(value []byte) (*record, error) {
 
 // manifest is one snapshot's part of the database.
 type manifest struct {
-	db   *pebble.DB
+	db   *pebbledb.DB
 	from pebble.Reader // the database, or a batch on top of it
 	id   uuid.UUID
 }
-
-func (d *Driver) manifest(h *hold) manifest { return manifest{d.db, d.db, h.Manifest} }
 
 func (m manifest) key(kind byte, number uint64, name string) []byte {
 	return append(be.AppendUint64(append(slices.Clone(m.id[:]), kind), number), name...)
@@ -67,8 +71,31 @@ func (m manifest) linkKey(ino tree.Ino, l tree.Link) []byte {
 	return append(be.AppendUint64(m.key(byIno, uint64(ino), ""), uint64(l.Parent)), l.Name...)
 }
 
-func (m manifest) delete() error {
-	return m.db.DeleteRange(m.id[:], m.key(0xff, 0, ""), pebble.Sync)
+func (m manifest) end() []byte { return m.key(0xff, 0, "") }
+
+// delete goes only into memory, where it can't fail. The space comes back after a flush.
+func (m manifest) delete() { _ = m.db.DeleteRange(m.id[:], m.end(), pebble.NoSync) }
+
+func (m manifest) set(key, value []byte) error {
+	if err := m.db.Unwritable(); err != nil {
+		return m.fail(err)
+	}
+	return m.db.Set(key, value, pebble.NoSync)
+}
+
+// fail marks the database as damaged if err shows that, and has the source rehold what was in it.
+func (m manifest) fail(err error) error {
+	if errors.Is(err, errDamaged) {
+		err = m.db.Damaged(err)
+	} else {
+		err = m.db.Check(err)
+	}
+	if errors.Is(err, pebbledb.ErrDamaged) {
+		return fmt.Errorf("%w: %w", driver.ErrForgotten, err)
+	} else if err != nil {
+		return fmt.Errorf("in source.dir: %v", err) //nolint:errorlint // This disk's EIO says nothing of the snapshot's.
+	}
+	return nil
 }
 
 // get returns a value, or nil.
@@ -77,7 +104,7 @@ func (m manifest) get(key []byte) ([]byte, error) {
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
-		return nil, err
+		return nil, m.fail(err)
 	}
 	defer closer.Close()
 	return slices.Clone(value), nil
@@ -90,10 +117,11 @@ func (m manifest) lookup(kind byte, number uint64, name string) (*record, error)
 		return nil, err
 	}
 	if kind == byIno {
-		return decodeRecord(value)
+		r, err := decodeRecord(value)
+		return r, m.fail(err)
 	}
 	if len(value) != 8 {
-		return nil, errDamaged
+		return nil, m.fail(errDamaged)
 	}
 	return m.lookup(byIno, be.Uint64(value), "")
 }
@@ -110,7 +138,7 @@ func (m manifest) files(from tree.Ino) iter.Seq2[file, error] {
 		start := m.key(byIno, uint64(from), "")
 		it, err := m.from.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: m.key(byIno+1, 0, "")})
 		if err != nil {
-			yield(file{}, err)
+			yield(file{}, m.fail(err))
 			return
 		}
 		defer it.Close()
@@ -124,26 +152,28 @@ func (m manifest) files(from tree.Ino) iter.Seq2[file, error] {
 			if err == nil && len(f.links) == 0 {
 				err = errDamaged
 			}
-			if err = errors.Join(it.Error(), err); !yield(f, err) || err != nil {
+			if err = m.fail(cmp.Or(it.Error(), err)); !yield(f, err) || err != nil {
 				return
 			}
 		}
 		if err := it.Error(); err != nil {
-			yield(file{}, err)
+			yield(file{}, m.fail(err))
 		}
 	}
 }
 
-// path returns the path of a name.
-func (m manifest) path(l tree.Link) (string, error) {
+// path returns the path of a name that is under no more than that many directories.
+func (m manifest) path(l tree.Link, depth int) (string, error) {
 	if l.Parent == tree.Root {
 		return l.Name, nil
+	} else if depth == 0 {
+		return "", errTooDeep
 	}
 	for parent, err := range m.files(l.Parent) {
 		if err != nil {
 			return "", err
 		}
-		dir, err := m.path(parent.links[0])
+		dir, err := m.path(parent.links[0], depth-1)
 		return dir + "/" + l.Name, err
 	}
 	return "", fmt.Errorf("%w: its snapshot was released", driver.ErrGone)

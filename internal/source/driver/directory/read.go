@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,16 +11,34 @@ import (
 
 	"github.com/google/uuid"
 
+	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
 
+// use keeps a held snapshot and its manifest open until done.
+func (d *Driver) use(id uuid.UUID) (h *hold, t *top, done func(), err error) {
+	if h, err = d.find(id); err != nil {
+		return nil, nil, nil, err
+	}
+	if t, err = d.reach(h); err != nil {
+		return nil, nil, nil, err
+	}
+	unuse, err := d.manifests.use(h)
+	if err != nil {
+		t.Close()
+		return nil, nil, nil, err
+	}
+	return h, t, func() { unuse(); t.Close() }, nil
+}
+
 // Open implements driver.Driver.
 func (d *Driver) Open(_ context.Context, id uuid.UUID, ref driver.Ref) (driver.Reader, error) {
-	h, err := d.intact(id)
+	h, t, done, err := d.use(id)
 	if err != nil {
 		return nil, err
 	}
-	r, err := d.manifest(h).lookup(byIno, uint64(ref.ID.Ino), "")
+	defer done()
+	r, err := d.manifests.of(h).lookup(byIno, uint64(ref.ID.Ino), "")
 	if err != nil {
 		return nil, err
 	}
@@ -30,28 +49,31 @@ func (d *Driver) Open(_ context.Context, id uuid.UUID, ref driver.Ref) (driver.R
 	if err != nil {
 		return nil, err
 	}
-	return d.open(h, path, r)
+	_, reader, err := d.open(h, t, path, r)
+	return reader, err
 }
 
-func (d *Driver) open(h *hold, path string, r *record) (driver.Reader, error) {
-	f, err := h.open(path, r)
-	if err != nil {
-		return nil, err
-	}
+// open returns a file, and the reader that checks and closes it.
+func (d *Driver) open(h *hold, t *top, path string, r *record) (*os.File, driver.Reader, error) {
 	if h.Summed && r.Size > 0 {
-		if sum, err := d.manifest(h).fileSum(r.Ino); sum == nil {
-			f.Close()
-			return nil, cmp.Or(err, errAltered(path))
+		if sum, err := d.manifests.of(h).fileSum(r.Ino); sum == nil {
+			return nil, nil, cmp.Or(err, errAltered(path))
+		} else if string(sum) == unopened {
+			return nil, nil, fmt.Errorf("%w: %q could not be opened when its snapshot was adopted", driver.ErrUnreadable, path)
 		}
+	}
+	f, err := t.openFile(path, r)
+	if err != nil {
+		return nil, nil, err
 	}
 	checked, err := driver.NewReader(f, r.Size, r.Ctime)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if h.Summed {
-		checked = &summedReader{checked, d.manifest(h), r, path}
+		checked = &summedReader{checked, d.manifests, h, r, path}
 	}
-	return &heldReader{checked, d, h}, nil
+	return f, &heldReader{checked, d, h.UUID}, nil
 }
 
 // heldReader looks for the snapshot after each read. An open file outlives its
@@ -59,52 +81,55 @@ func (d *Driver) open(h *hold, path string, r *record) (driver.Reader, error) {
 type heldReader struct {
 	driver.Reader
 	driver *Driver
-	hold   *hold
+	id     uuid.UUID
 }
+
+func (r *heldReader) Data(offset int64) tree.Range { return driver.Data(r.Reader, offset) }
 
 func (r *heldReader) ReadAt(p []byte, offset int64) (int, error) {
-	n, err := r.Reader.ReadAt(p, offset)
-	if _, err := r.driver.intact(r.hold.UUID); err != nil {
+	n, readErr := r.Reader.ReadAt(p, offset)
+	h, err := r.driver.find(r.id)
+	if err != nil {
 		return 0, err
 	}
-	return n, err
+	t, err := r.driver.reach(h)
+	if err != nil {
+		return 0, err
+	}
+	t.Close()
+	return n, readErr
 }
 
-// open opens a path of the snapshot, if it still leads to the file recorded.
-func (h *hold) open(path string, r *record) (*os.File, error) {
-	gone := func() error { return fmt.Errorf("%w: %q in %q was deleted or replaced", driver.ErrGone, path, h.Path) }
-	isRecorded := func(info os.FileInfo) bool {
-		return info.Mode().IsRegular() && info.Sys().(*syscall.Stat_t).Ino == r.inode
+// openFile opens a path of the snapshot, if it still leads to the file recorded. Another
+// program's lease on it gives EAGAIN, and is asked for.
+func (t *top) openFile(path string, r *record) (*os.File, error) {
+	gone := fmt.Errorf("%w: %q in %q was deleted or replaced", driver.ErrGone, path, filepath.Clean(t.Name()))
+	check := func(info os.FileInfo, err error) error {
+		if isMissing(err) || errors.Is(err, syscall.ELOOP) || err == nil && (!info.Mode().IsRegular() || info.Sys().(*syscall.Stat_t).Ino != r.inode) {
+			return gone
+		}
+		return err
 	}
-	dir, err := h.openDir(filepath.Dir(path))
-	if isMissing(err) {
-		return nil, gone()
+	// Only a name on the way is opened as a directory, and never as a pipe.
+	dir, err := t.OpenRoot(filepath.Dir(path) + "/.")
+	if _, isErrno := errors.AsType[syscall.Errno](err); err != nil && !isErrno {
+		return nil, gone // A link that leads out of the snapshot has taken a directory's place.
 	} else if err != nil {
-		return nil, err
+		return nil, check(nil, err)
 	}
 	defer dir.Close()
 	name := filepath.Base(path)
 	// Look first, since merely opening a device or a pipe has effects.
-	if info, err := dir.Lstat(name); isMissing(err) || err == nil && !isRecorded(info) {
-		return nil, gone()
+	if err := check(dir.Lstat(name)); err != nil {
+		return nil, err
 	}
 	f, err := dir.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
-		return nil, err
+		return nil, check(nil, err)
 	}
-	if info, err := f.Stat(); err != nil || !isRecorded(info) {
+	if err := check(f.Stat()); err != nil {
 		f.Close()
-		return nil, gone()
+		return nil, err
 	}
 	return f, nil
-}
-
-// openDir costs system calls for each name on the way.
-func (h *hold) openDir(path string) (*os.Root, error) {
-	top, err := os.OpenRoot(string(h.Path))
-	if err != nil {
-		return nil, err
-	}
-	defer top.Close()
-	return top.OpenRoot(path + "/.") // Only a name on the way is opened as a directory, and never as a pipe.
 }

@@ -1,10 +1,11 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
+	"strconv"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,9 +18,26 @@ import (
 
 const (
 	batchBytes = 4 << 20
+	// slowWrites is how long the wait for a snapshot's writes lasts before it is a problem.
+	slowWrites = time.Minute
 	// The ticks of file systems' clocks, for those with and without nanoseconds.
 	fineTick, coarseTick = 20 * time.Millisecond, 2 * time.Second
 )
+
+var errMoved = errors.New("it was renamed, deleted or unmounted while it was read")
+
+// subject is an open match.
+type subject struct {
+	match
+	top  *top
+	kind kind
+	// reused says that the directory was there already when the last was adopted.
+	reused bool
+	// finish is what a copy's files must agree with, when it is adopted.
+	finish *finish
+	// listing has the inode numbers, when it is held again.
+	listing driver.Listing
+}
 
 // recorder writes a manifest, and gives files their inode numbers.
 type recorder struct {
@@ -28,103 +46,187 @@ type recorder struct {
 	batch          *pebble.Batch
 	lastIno        tree.Ino
 	files          int64
+	unlike         bool // some file differs from the listing
 }
 
 // findings is what a walk learnt besides the manifest.
 type findings struct {
 	lastIno tree.Ino
-	written time.Time   // the last change to the snapshot, leaving out a copy's renaming
 	digest  tree.Digest // of the names, numbers, sizes, times and checksums
+	// marks is a digest of what shows any change to a file.
+	marks    tree.Digest
+	empty    []string // some of the directories that show as empty
+	asListed bool
+	unread   error // why a file lacks checksums, if one does
 }
 
-// record walks h's snapshot, and returns once the manifest is durable. Inode numbers
+// record walks a subject into h, and returns once the manifest is durable. Inode numbers
 // come from the listing if there is one, and else from the previous hold.
-func (d *Driver) record(ctx context.Context, h *hold, previous *hold, listing driver.Listing) (found findings, err error) {
-	if _, err := statTop(string(h.Path)); err != nil {
+func (d *Driver) record(ctx context.Context, s *subject, h, previous *hold, guard age) (found findings, err error) {
+	h.Trust, h.Summed, h.Sealed = s.kind, s.kind != snapshot, true
+	h.Identity, h.TopInode, h.TopCtime = s.top.identity, s.top.Inode, s.top.ctime
+	if h.Way, err = d.pattern.wayTo(s.path); err != nil {
 		return found, err
 	}
-	kind, err := kindOf(string(h.Path))
+	slow := time.AfterFunc(slowWrites, func() {
+		const public = "the next snapshot waits for writes to reach the source's disks"
+		d.stalled.Store(&driver.Problem{What: public + ", in " + strconv.Quote(s.path), Public: public, Remedy: "if this lasts, check those disks"})
+	})
+	err = s.top.awaitWrites(ctx, s.kind)
+	if !slow.Stop() {
+		d.stalled.Store(nil)
+	}
 	if err != nil {
 		return found, err
 	}
-	if err := awaitWrites(string(h.Path)); err != nil {
+	if found, err = d.list(ctx, s, h, previous, guard); err != nil {
 		return found, err
 	}
-	batch := d.db.NewIndexedBatch()
-	defer batch.Close()
-	w := &recorder{next: manifest{d.db, batch, h.Manifest}, previous: d.manifest(previous), listing: listing, batch: batch, lastIno: d.current().LastIno}
-	var seen tree.Digest
-	var top record
-	err = walk(ctx, string(h.Path), func(l tree.Link, r *record) error {
-		written := r.Ctime.Time()
-		if l.Parent == 0 {
-			top = *r
-			if kind == plainCopy && r.birth != 0 {
-				written = time.Unix(0, r.birth)
-			}
+	if h.Age.before(guard) {
+		return found, driver.ErrOlder
+	}
+	// The snapshot is no older than its newest ctime.
+	if h.NewestCtime = h.Age.Time; h.NewestCtime.After(h.Taken) {
+		h.NewestCtime = h.Taken
+	}
+	fresh := s.listing == nil && later(h.Age.Ahead, h.TopCtime.Time()).After(h.Taken.Add(-coarseTick))
+	if fresh { // From a tick later on, any write must change a ctime.
+		tick := fineTick
+		if h.TopCtime.Nsec == 0 {
+			tick = coarseTick
 		}
-		if kind == plainCopy && listing == nil {
-			if err := checkFinished(string(h.Path), &top, l, r); err != nil {
+		monitor.Sleep(ctx, tick)
+	}
+	if fresh || h.Summed {
+		if err := d.confirm(ctx, s, h, &found); err != nil {
+			return found, err
+		}
+	}
+	// A file system that was unmounted meanwhile stays open for the walk, but not at its path.
+	t, err := h.openAt(s.path)
+	if errors.Is(err, errAnother) || isMissing(err) {
+		return found, errMoved
+	} else if err != nil {
+		return found, err
+	}
+	t.Close()
+	d.mounts.Store(h.Manifest, [2]uint64{s.top.mount, s.top.device})
+	return found, d.manifests.seal(ctx, h)
+}
+
+// list writes all of the manifest but the checksums.
+func (d *Driver) list(ctx context.Context, s *subject, h, previous *hold, guard age) (found findings, err error) {
+	batch := d.manifests.db.NewIndexedBatch()
+	defer batch.Close()
+	w := &recorder{
+		next: manifest{d.manifests.db, batch, h.Manifest}, previous: d.manifests.of(previous),
+		listing: s.listing, batch: batch, lastIno: d.state.get().LastIno,
+	}
+	dates := newDater(s, guard)
+	var hasData bool
+	found.empty = childDatasets(s.path)
+	err = walk(ctx, s.top, func(e entry) error {
+		if e.foreign && len(found.empty) <= namedPaths {
+			found.empty = append(found.empty, e.path())
+		}
+		if s.finish != nil && !e.foreign && !s.finish.allows(e.Ctime.Time(), e.Parent == 0) {
+			return errUnfinished
+		}
+		dates.add(e.Link, e.record)
+		hasData = hasData || e.IsRegular() && e.Size > 0
+		found.marks = found.marks.Add(changeMark(e))
+		recorded := *e.record
+		if s.listing != nil && (e.Parent == 0 || e.foreign) {
+			// These may have been touched or renamed since, with no harm to any file.
+			if err := w.useListed(e.Link, &recorded); err != nil {
 				return err
 			}
 		}
-		h.NewestCtime, found.written = later(h.NewestCtime, r.Ctime.Time()), later(found.written, written)
-		seen = seen.Add(mark(l, r))
-		err := w.add(l, r)
-		found.digest = found.digest.Add(tree.DigestOf(be.AppendUint64(be.AppendUint64(nil, uint64(l.Parent)), uint64(r.Ino)), []byte(l.Name)))
+		err := w.add(e.Link, &recorded)
+		e.Ino = recorded.Ino
+		found.digest = found.digest.Add(mark(e.Link, &recorded))
+		found.digest = found.digest.Add(tree.DigestOf(be.AppendUint64(be.AppendUint64(nil, uint64(e.Parent)), uint64(e.Ino)), []byte(e.Name)))
 		return err
 	})
-	h.TopInode, h.TopCtime, h.Files, h.Summed = top.inode, top.Ctime, w.files, kind != snapshot
-	if err == nil && listing == nil && h.NewestCtime.After(h.Taken.Add(-coarseTick)) {
-		err = settle(ctx, h, seen)
-	}
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
-	}
-	var contents tree.Digest
-	if err == nil && h.Summed {
-		contents, err = d.sumAll(ctx, h)
+	if err == nil && s.finish != nil && s.finish.needsData && !hasData {
+		err = errUnfinished
 	}
 	if err != nil {
-		return found, fmt.Errorf("walk %q: %w", h.Path, err)
+		return found, err
 	}
-	if h.NewestCtime.After(h.Taken) {
-		h.NewestCtime = h.Taken
-	}
-	if found.written.After(h.Taken) {
-		found.written = h.Taken
-	}
-	found.lastIno, found.digest = w.lastIno, found.digest.Add(seen).Add(contents)
-	return found, d.db.LogData(nil, pebble.Sync)
-}
-
-func later(a, b time.Time) time.Time {
-	if b.After(a) {
-		return b
-	}
-	return a
+	h.Files, h.Age, found.lastIno, found.asListed = w.files, dates.result(), w.lastIno, s.listing != nil && !w.unlike
+	return found, w.commit()
 }
 
 func mark(l tree.Link, r *record) tree.Digest {
 	return tree.DigestOf([]byte(l.Name), be.AppendUint32(be.AppendUint64(be.AppendUint64(be.AppendUint64(nil, r.inode), uint64(r.Size)), uint64(r.Ctime.Sec)), r.Ctime.Nsec))
 }
 
-// settle walks a freshly written tree again, a tick later. That shows a copy still
-// being made, and from then on any write must change a ctime.
-func settle(ctx context.Context, h *hold, seen tree.Digest) error {
-	if h.NewestCtime.Nanosecond() == 0 {
-		monitor.Sleep(ctx, coarseTick)
-	} else {
-		monitor.Sleep(ctx, fineTick)
+// changeMark leaves out what is mounted in the snapshot, which lives on.
+func changeMark(e entry) tree.Digest {
+	if e.foreign {
+		return tree.Digest{}
 	}
-	err := walk(ctx, string(h.Path), func(l tree.Link, r *record) error {
-		seen, r.Ino = seen.Sub(mark(l, r)), tree.Root
-		return nil
+	return mark(e.Link, e.record)
+}
+
+// confirm walks the tree again, which shows one that is still being written, and reads its files
+// into checksums if it needs them.
+func (d *Driver) confirm(ctx context.Context, s *subject, h *hold, found *findings) error {
+	m, marks := d.manifests.of(h), found.marks
+	sums := newSummer(ctx, m, true)
+	err := walk(ctx, s.top, func(e entry) error {
+		marks, e.Ino = marks.Sub(changeMark(e)), tree.Root
+		if !h.Summed || e.Parent == 0 {
+			return nil
+		}
+		if same, err := m.identify(e); !same {
+			return cmp.Or(err, errChanging)
+		}
+		return sums.add(e)
 	})
-	if err == nil && seen != (tree.Digest{}) {
+	if err = cmp.Or(sums.wait(), err); err == nil && marks != (tree.Digest{}) {
 		err = errChanging
 	}
+	found.digest, found.unread = found.digest.Add(sums.all), sums.unread
 	return err
+}
+
+// date walks a subject only for its age.
+func (d *Driver) date(ctx context.Context, s *subject, last age) (age, error) {
+	dates := newDater(s, last)
+	err := walk(ctx, s.top, func(e entry) error {
+		dates.add(e.Link, e.record)
+		e.Ino = tree.Root
+		return nil
+	})
+	return dates.result(), err
+}
+
+// useListed gives r the attributes that the listing has for it.
+func (w *recorder) useListed(l tree.Link, r *record) error {
+	e, err := w.listed(l)
+	if err == nil && e.IsDir() {
+		r.Attr, r.Version = e.Attr, tree.Attr{}.Version
+	}
+	return err
+}
+
+func (w *recorder) listed(l tree.Link) (e tree.Entry, err error) {
+	if l.Parent == 0 {
+		e, err = w.listing.Stat(tree.Root)
+	} else if e, err = w.listing.Lookup(l.Parent, l.Name); errors.Is(err, fs.ErrNotExist) {
+		err = errChanging
+	}
+	return e, err
+}
+
+func (w *recorder) commit() error {
+	if err := w.next.db.Unwritable(); err != nil {
+		return w.next.fail(err)
+	}
+	defer w.batch.Reset()
+	return w.batch.Commit(pebble.NoSync)
 }
 
 func (w *recorder) add(l tree.Link, r *record) error {
@@ -143,8 +245,7 @@ func (w *recorder) add(l tree.Link, r *record) error {
 	}
 	err = errors.Join(err, w.batch.Set(w.next.linkKey(r.Ino, l), nil, nil), w.index(byName, uint64(l.Parent), l.Name, r.Ino))
 	if err == nil && w.batch.Len() > batchBytes {
-		err = w.batch.Commit(pebble.NoSync)
-		w.batch.Reset()
+		err = w.commit()
 	}
 	return err
 }
@@ -161,10 +262,8 @@ func (w *recorder) number(l tree.Link, r *record) (tree.Ino, error) {
 		return tree.Root, nil
 	}
 	if w.listing != nil {
-		e, err := w.listing.Lookup(l.Parent, l.Name)
-		if errors.Is(err, fs.ErrNotExist) {
-			return 0, errChanging
-		}
+		e, err := w.listed(l)
+		w.unlike = w.unlike || e.Ctime != r.Ctime || e.Mtime != r.Mtime || e.Size != r.Size || e.Mode != r.Mode
 		// A copy's block counts change at writeback.
 		r.Blocks, w.lastIno = e.Blocks, max(w.lastIno, e.Ino)
 		return e.Ino, err

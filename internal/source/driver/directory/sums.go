@@ -8,13 +8,16 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
@@ -40,69 +43,151 @@ func (m manifest) blockKey(ino tree.Ino, number int64) []byte {
 // fileSum is nil for a file that has failed a check.
 func (m manifest) fileSum(ino tree.Ino) ([]byte, error) { return m.get(m.key(sums, uint64(ino), "")) }
 
-// sumAll reads every file of a hold into checksums, and returns a digest of them all.
-func (d *Driver) sumAll(ctx context.Context, h *hold) (all tree.Digest, err error) {
-	var mu sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelCalls)
-	for f, failed := range d.manifest(h).files(0) {
-		if err = cmp.Or(failed, ctx.Err()); err != nil {
-			break
-		}
-		if f.IsRegular() && f.Size > 0 {
-			group.Go(func() error {
-				sum, err := d.sum(ctx, h, f)
-				mu.Lock()
-				defer mu.Unlock()
-				all = all.Add(sum)
-				return err
-			})
-		}
-	}
-	if err = cmp.Or(group.Wait(), err); errors.Is(err, driver.ErrGone) {
-		err = errChanging
-	}
-	return all, err
+// These stand in for checksums.
+const (
+	// unread is that of a block that gave an error, and that of its file.
+	unread = "?"
+	// unopened is that of a file of which nothing was read.
+	unopened = "!"
+)
+
+const (
+	// maxBadBlocks tells a disk that has failed from a bad sector.
+	maxBadBlocks = 1024
+	// leasePoll is how often a file is tried while another program gives up its lease.
+	leasePoll = 100 * time.Millisecond
+)
+
+// summer reads the files of a walk, several at once, and stores their checksums or compares them.
+type summer struct {
+	ctx      context.Context
+	manifest manifest
+	store    bool
+	group    *errgroup.Group
+
+	mu        sync.Mutex
+	all       tree.Digest
+	unread    error
+	badBlocks int
 }
 
-func (d *Driver) sum(ctx context.Context, h *hold, f file) (sum tree.Digest, err error) {
-	m := d.manifest(h)
-	path, err := m.path(f.links[0])
-	if err != nil {
-		return sum, err
+func newSummer(ctx context.Context, m manifest, store bool) *summer {
+	s := &summer{manifest: m, store: store}
+	s.group, s.ctx = errgroup.WithContext(ctx)
+	s.group.SetLimit(parallelCalls)
+	return s
+}
+
+func (s *summer) wait() error {
+	err := s.group.Wait()
+	if errors.Is(err, driver.ErrGone) {
+		return errChanging
 	}
-	opened, err := h.open(path, f.record)
-	if errors.Is(err, fs.ErrPermission) {
-		return sum, nil // Only the reads of this file fail.
+	return err
+}
+
+func (s *summer) add(e entry) error {
+	if !e.IsRegular() || e.Size == 0 {
+		return s.ctx.Err()
+	}
+	r, key := *e.record, s.manifest.key(sums, uint64(e.Ino), "")
+	was, err := s.manifest.get(key)
+	if err != nil || s.store && was != nil { // It has another name.
+		return err
+	}
+	if s.store {
+		if err := s.manifest.set(key, []byte(unopened)); err != nil {
+			return err
+		}
+	}
+	file, err := e.open()
+	for errors.Is(err, unix.EAGAIN) && monitor.Sleep(s.ctx, leasePoll) {
+		file, err = e.open()
+	}
+	if errors.Is(err, fs.ErrPermission) || driver.IsDamage(err) {
+		return s.spare(err) // Only the reads of this file fail.
 	} else if err != nil {
-		return sum, err
+		return err
 	}
-	r, err := driver.NewReader(opened, f.Size, f.Ctime)
+	s.group.Go(func() error {
+		sum, err := s.sum(file, &r)
+		switch {
+		case err != nil:
+			return err
+		case s.store:
+			return s.manifest.set(key, sum)
+		case isChecksum(was) && isChecksum(sum) && !bytes.Equal(was, sum):
+			return errChanging
+		}
+		return nil
+	})
+	return s.ctx.Err()
+}
+
+func isChecksum(fileSum []byte) bool { return len(fileSum) > len(unread) }
+
+// spare notes a file or block that can't be read, and returns its error only if there are many.
+func (s *summer) spare(err error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unread = cmp.Or(s.unread, err)
+	if driver.IsDamage(err) {
+		s.badBlocks++
+	}
+	if s.badBlocks > maxBadBlocks {
+		return err
+	}
+	return nil
+}
+
+// sum takes over the file, and returns its checksum.
+func (s *summer) sum(file *os.File, f *record) ([]byte, error) {
+	r, err := driver.NewReader(file, f.Size, f.Ctime)
 	if err != nil {
-		return sum, err
+		return nil, err
 	}
 	defer r.Close()
 	buffer := buffers.Get().(*[block.Size]byte)
 	defer buffers.Put(buffer)
-	for number := int64(0); number*block.Size < f.Size; number++ {
-		if at, err := opened.Seek(number*block.Size, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) || at >= f.Size {
-			break
-		} else if err == nil {
-			number = at / block.Size
+	var sum tree.Digest
+	whole := true
+	for at := nextData(file, 0, f.Size); at < f.Size; {
+		data, key := buffer[:min(block.Size, f.Size-at)], s.manifest.blockKey(f.Ino, at/block.Size)
+		var value []byte
+		if _, err = r.ReadAt(data, at); driver.IsDamage(err) {
+			value, whole, err = []byte(unread), false, s.spare(err)
+		} else if value = sumOf(data); value != nil {
+			sum = sum.Add(tree.DigestOf(key[len(s.manifest.id):], value))
 		}
-		data := buffer[:min(block.Size, f.Size-number*block.Size)]
-		if _, err := r.ReadAt(data, number*block.Size); err != nil || ctx.Err() != nil {
-			return sum, cmp.Or(err, ctx.Err())
+		if err == nil && value != nil && s.store {
+			err = s.manifest.set(key, value)
 		}
-		if value := sumOf(data); value != nil {
-			key := m.blockKey(f.Ino, number)
-			sum = sum.Add(tree.DigestOf(key[len(m.id):], value))
-			if err := d.db.Set(key, value, pebble.NoSync); err != nil {
-				return sum, err
-			}
+		if err = cmp.Or(err, s.ctx.Err()); err != nil {
+			return nil, err
 		}
+		at = nextData(file, at+int64(len(data)), f.Size)
 	}
-	return sum, d.db.Set(m.key(sums, uint64(f.Ino), ""), []byte(sum.String()), pebble.NoSync)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.all = s.all.Add(sum); !whole {
+		return []byte(unread), nil
+	}
+	return []byte(sum.String()), nil
+}
+
+// nextData returns the start of the first block, from one that starts at offset, that isn't all
+// hole. That is size if there is none.
+func nextData(file *os.File, offset, size int64) int64 {
+	if offset >= size {
+		return size
+	}
+	at, err := file.Seek(offset, unix.SEEK_DATA)
+	if errors.Is(err, unix.ENXIO) || at >= size {
+		return size
+	} else if err != nil {
+		return offset
+	}
+	return at - at%block.Size
 }
 
 func errAltered(name string) error {
@@ -112,9 +197,10 @@ func errAltered(name string) error {
 // summedReader gives only bytes that match their block's checksum.
 type summedReader struct {
 	driver.Reader
-	manifest manifest
-	record   *record
-	name     string
+	manifests *manifests
+	hold      *hold
+	record    *record
+	name      string
 }
 
 func (r *summedReader) ReadAt(p []byte, offset int64) (n int, err error) {
@@ -130,16 +216,26 @@ func (r *summedReader) ReadAt(p []byte, offset int64) (n int, err error) {
 		if _, err := r.Reader.ReadAt(data, start); err != nil {
 			return 0, err
 		}
-		want, err := r.manifest.get(r.manifest.blockKey(r.record.Ino, start/block.Size))
-		if err != nil {
+		if err := r.check(data, start/block.Size); err != nil {
 			return 0, err
-		}
-		if !bytes.Equal(sumOf(data), want) {
-			// From now on it doesn't open, so the source turns to another snapshot, or names the file.
-			spoilt := r.manifest.db.Delete(r.manifest.key(sums, uint64(r.record.Ino), ""), pebble.NoSync)
-			return 0, cmp.Or(spoilt, errAltered(r.name))
 		}
 		n += copy(p[n:], data[at-start:])
 	}
 	return n, nil
+}
+
+func (r *summedReader) check(data []byte, number int64) error {
+	done, err := r.manifests.use(r.hold)
+	if err != nil {
+		return err
+	}
+	defer done()
+	m := r.manifests.of(r.hold)
+	want, err := m.get(m.blockKey(r.record.Ino, number))
+	// A block that has no checksum was on a disk since mended. The file's ctime must do for it.
+	if err != nil || string(want) == unread || bytes.Equal(sumOf(data), want) {
+		return err
+	}
+	// From now on it doesn't open, so the source turns to another snapshot, or names the file.
+	return cmp.Or(m.db.Delete(m.key(sums, uint64(r.record.Ino), ""), pebble.NoSync), errAltered(r.name))
 }

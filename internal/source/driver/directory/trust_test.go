@@ -2,12 +2,18 @@ package directory
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
+	"sync"
 	"testing"
+	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/driver/btrfs/btrfstest"
 	"farsnap/internal/source/driver/drivertest"
@@ -17,6 +23,12 @@ func requireNothingNew(t *testing.T, h *drivertest.Harness) {
 	t.Helper()
 	_, err := h.Driver.Take(t.Context())
 	require.ErrorIs(t, err, driver.ErrNothingNew)
+}
+
+func requireOlder(t *testing.T, h *drivertest.Harness) {
+	t.Helper()
+	_, err := h.Driver.Take(t.Context())
+	require.ErrorIs(t, err, driver.ErrOlder)
 }
 
 // requireProblem requires that one problem or, for "", none.
@@ -98,7 +110,7 @@ func TestACopyThatHasStalledIsNotAdopted(t *testing.T) {
 			s.shell(script)
 			requireNothingNew(t, h)
 			requireProblem(t, h, "half made")
-			s.shell("touch snaps/2/last; touch -d @5 snaps/2")
+			s.shell("touch snaps/2/last; mv snaps/2 snaps/.2; mv snaps/.2 snaps/2")
 			requireAdopts(t, h, "last")
 			requireProblem(t, h, "")
 		})
@@ -108,9 +120,9 @@ func TestACopyThatHasStalledIsNotAdopted(t *testing.T) {
 func TestAWholeCopyIsAdoptedWhileTheNextIsMade(t *testing.T) {
 	t.Parallel()
 	s, h := copying(t)
-	s.shell("touch data/one; sleep 0.02; cp -a data snaps/1; mkdir snaps/2")
+	s.shell("touch data/one; " + fmt.Sprintf(publish, "snaps/1") + "; sleep 0.02; mkdir snaps/2")
 	requireAdopts(t, h, "one")
-	s.shell("touch snaps/2/two; touch -d @5 snaps/2")
+	s.shell("touch snaps/2/two; mv snaps/2 snaps/3")
 	requireAdopts(t, h, "two")
 }
 
@@ -141,15 +153,16 @@ func TestSnapshotsAreFollowedByAgeWhateverTheirNames(t *testing.T) {
 
 	s.shell("btrfs subvolume delete snaps/z; btrfs subvolume snapshot -r early snaps/auto-2028")
 	for range 2 {
-		requireNothingNew(t, h)
-		requireProblem(t, h, "last written before")
+		requireOlder(t, h)
 	}
 	snapshot("b")
 	requireAdopts(t, h, "b")
 	requireProblem(t, h, "")
 
 	h.Restart(func() { s.config.Follow = s.dir + "/earl*" })
-	requireAdopts(t, h, "auto-15min-2027-01-03_0145") // Another pattern is another series.
+	requireOlder(t, h)
+	h.Driver.(driver.Follower).UseGuard(func() driver.Age { return driver.Age{} }) // The operator's word
+	requireAdopts(t, h, "auto-15min-2027-01-03_0145")
 }
 
 func TestOnlyWhatTheFileSystemKeepsStillIsTrusted(t *testing.T) {
@@ -158,10 +171,17 @@ func TestOnlyWhatTheFileSystemKeepsStillIsTrusted(t *testing.T) {
 	s.shell("btrfs subvolume snapshot -r data ro; btrfs subvolume snapshot data rw; mkdir bound frozen; mount -o bind,ro rw bound; mount -t tmpfs -o ro none frozen")
 	defer s.shell("umount bound frozen")
 	for name, want := range map[string]kind{"ro": snapshot, "frozen": snapshot, "rw": plainCopy, "bound": plainCopy, "snaps": plainCopy} {
-		got, err := kindOf(s.dir + "/" + name)
-		require.NoError(t, err)
-		require.Equal(t, want, got, name)
+		require.Equal(t, want, kindAt(t, s.dir+"/*", s.dir+"/"+name), name)
 	}
+}
+
+func kindAt(t *testing.T, follow, path string) kind {
+	top, err := openTop(path)
+	require.NoError(t, err)
+	defer top.Close()
+	k, err := parsePattern(follow).kindOf(path, top)
+	require.NoError(t, err)
+	return k
 }
 
 func TestNoWriteLandsInABtrfsSnapshotAfterItsAdoption(t *testing.T) {
@@ -173,4 +193,64 @@ func TestNoWriteLandsInABtrfsSnapshotAfterItsAdoption(t *testing.T) {
 	stop()
 	h.Restart(fs.Remount)
 	h.ReadAll(s)
+}
+
+// stalledWrite begins one write of zeros over a file, which waits half way for a page until finish.
+func stalledWrite(t *testing.T, path string, size int) (finish func()) {
+	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC, 0, 0)
+	if errno != 0 {
+		testenv.Need(t, "userfaultfd", errno)
+	}
+	zeros, err := unix.Mmap(-1, 0, size, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	const api, register, version, missing = 0xc018aa3f, 0xc020aa00, 0xaa, 1
+	for _, call := range []struct {
+		request uintptr
+		args    [4]uint64
+	}{{api, [4]uint64{version}}, {register, [4]uint64{uint64(uintptr(unsafe.Pointer(&zeros[size/2]))), uint64(size / 2), missing}}} {
+		_, _, errno = unix.Syscall(unix.SYS_IOCTL, fd, call.request, uintptr(unsafe.Pointer(&call.args)))
+		require.Zero(t, errno)
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	written := make(chan error, 1)
+	go func() {
+		_, err := f.Write(zeros)
+		written <- errors.Join(err, f.Close(), unix.Munmap(zeros))
+	}()
+	_, err = unix.Read(int(fd), make([]byte, 32)) // the fault
+	require.NoError(t, err)
+	finish = sync.OnceFunc(func() { require.NoError(t, errors.Join(unix.Close(int(fd)), <-written)) })
+	t.Cleanup(finish)
+	return finish
+}
+
+func TestAWriteThatLastsIsNoticed(t *testing.T) {
+	t.Parallel()
+	const size = 8 << 20
+	h := drivertest.New(t, onBtrfs(t))
+	require.NoError(t, os.WriteFile(h.Live+"/f", bytes.Repeat([]byte("x"), size), 0o644))
+	finish := stalledWrite(t, h.Live+"/f", size)
+	a := h.Take()
+	finish()
+	// As if the write had begun an hour before the snapshot.
+	h.Driver.(*Driver).state.amend(func(s *state) { s.Holds[0].NewestCtime = s.Holds[0].NewestCtime.Add(time.Hour) })
+	b := h.Take()
+	require.NotEqual(t, a.Truth["f"].Sum, b.Truth["f"].Sum)
+	require.Equal(t, a.Truth["f"].Ctime, b.Truth["f"].Ctime)
+	h.Changes(a, b)
+}
+
+func TestAnAuditLooksAtTheFileSystem(t *testing.T) {
+	t.Parallel()
+	for script, want := range map[string]string{"touch -a .": "", "rm f": "lacks 1", "echo two >d/g": `"g"`, "mv d/g d/h": `"d"`} {
+		s, h := copying(t)
+		s.shell("mkdir data/d; touch data/f data/d/g")
+		a := h.Take()
+		s.shell("cd snaps/1; " + script)
+		difference, err := h.Driver.(driver.Auditor).Audit(t.Context(), a.UUID)
+		require.NoError(t, err)
+		require.Contains(t, difference, want)
+		require.Equal(t, want == "", difference == "")
+	}
 }

@@ -1,10 +1,12 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path"
 	"sync"
@@ -24,91 +26,150 @@ const (
 	parallelCalls = 16
 	// maxOmitted is how many files a walk remembers the omitted xattrs of.
 	maxOmitted = 4096
+	// shownNames is how many names of each end of a deep path a message has.
+	shownNames = 16
 )
 
-var errChanging = errors.New("it changed while it was read")
+var errChanging = errors.New("it has changed")
+
+// entry is one name of a file, during a walk.
+type entry struct {
+	tree.Link
+	*record
+	walker *walker
+}
+
+// path is relative to the top, and only for messages: the middle of a long one is left out.
+func (e entry) path() string { return e.walker.pathOf(e.Name) }
+
+// open opens a regular file for reading. It is good only during the visit.
+func (e entry) open() (*os.File, error) {
+	fd, err := unix.Openat(int(e.walker.dir.Fd()), e.Name, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: e.path(), Err: err}
+	}
+	return os.NewFile(uintptr(fd), e.path()), nil
+}
 
 // visit takes one name of a file. For a directory, it sets the record's Ino.
-type visit func(tree.Link, *record) error
+type visit func(entry) error
 
-// walk visits every name under top, parents first and in a repeatable order. It
-// keeps only the directories that it has yet to read. Other file systems' mount
-// points are empty directories.
-func walk(ctx context.Context, top string, visit visit) error {
-	root, err := os.OpenRoot(top)
+// walk visits every name under a top, parents first and in a repeatable order. It
+// keeps only the directories that it has yet to read, and one of them open, so its cost
+// doesn't grow with their depth. Mount points are empty directories.
+func walk(ctx context.Context, t *top, visit visit) error {
+	dir, err := t.Open(".")
 	if err != nil {
 		return err
 	}
-	defer root.Close()
-	dir, err := root.Open(".")
+	w := &walker{dir: dir, device: t.device, btrfs: t.Subvolume != none, visit: visit, omitted: lru.New[fileKey, []tree.Xattr](maxOmitted)}
+	defer func() { w.dir.Close() }()
+	r, err := w.stat(".")
+	if err == nil {
+		err = visit(entry{record: &r, walker: w})
+	}
 	if err != nil {
 		return err
 	}
-	w := walker{root: root, visit: visit, omitted: lru.New[fileKey, []tree.Xattr](maxOmitted)}
-	r, device, err := w.stat(dir, ".")
-	dir.Close()
-	if err != nil {
-		return err
-	}
-	if err := visit(tree.Link{}, &r); err != nil {
-		return err
-	}
-	w.device, w.pending = device, []unread{{".", r.Ino, r.Ctime}}
-	for n := 1; n > 0; n = len(w.pending) {
-		next := w.pending[n-1]
-		w.pending = w.pending[:n-1]
-		if err := w.read(ctx, next); err != nil {
-			return fmt.Errorf("%q: %w", next.path, err)
+	w.way = []subdir{{".", 0, r.Ino, r.inode, r.Ctime}}
+	for err = w.read(ctx); err == nil && len(w.pending) > 0; {
+		next := w.pending[len(w.pending)-1]
+		w.pending = w.pending[:len(w.pending)-1]
+		if err = w.enter(next); err == nil {
+			err = w.read(ctx)
 		}
+	}
+	if isMissing(err) || errors.Is(err, unix.ELOOP) {
+		err = errChanging
+	}
+	if err != nil {
+		return fmt.Errorf("%q: %w", w.pathOf("."), err)
 	}
 	return nil
 }
 
 type walker struct {
-	root    *os.Root
 	device  uint64
+	btrfs   bool
 	visit   visit
-	pending []unread
+	way     []subdir // from the top down to dir
+	dir     *os.File
+	pending []subdir
 
 	mu      sync.Mutex
 	omitted *lru.Cache[fileKey, []tree.Xattr]
 }
 
-type unread struct {
-	path  string
+type subdir struct {
+	name  string
+	depth int
 	ino   tree.Ino
+	inode uint64
 	ctime tree.Time
 }
 
-func (w *walker) read(ctx context.Context, u unread) error {
-	dir, err := w.root.OpenFile(u.path, os.O_RDONLY|unix.O_DIRECTORY, 0)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	for {
-		names, err := dir.Readdirnames(namesAtOnce)
-		if errors.Is(err, io.EOF) {
-			break
+func (w *walker) pathOf(name string) string {
+	var all []string
+	for i := 0; i < len(w.way); i++ {
+		if skipped := len(w.way) - 2*shownNames; i == shownNames && skipped > 0 {
+			all, i = append(all, "..."), i+skipped
 		}
-		if err := errors.Join(err, ctx.Err(), w.visitAll(dir, u, names)); err != nil {
+		all = append(all, w.way[i].name)
+	}
+	return path.Join(append(all, name)...)
+}
+
+// enter goes up to a directory's parent, and then into it.
+func (w *walker) enter(u subdir) error {
+	for len(w.way) > u.depth {
+		w.way = w.way[:len(w.way)-1]
+		if err := w.step(".."); err != nil {
 			return err
 		}
 	}
-	after, _, err := w.stat(dir, ".")
-	if err == nil && after.Ctime != u.ctime {
-		err = errChanging
+	w.way = append(w.way, u)
+	return w.step(u.name)
+}
+
+// step opens the last directory of the way, which has that name in the one that is open.
+func (w *walker) step(name string) error {
+	fd, err := unix.Openat(int(w.dir.Fd()), name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	w.dir.Close()
+	w.dir = os.NewFile(uintptr(fd), name)
+	return w.checkDir()
+}
+
+func (w *walker) checkDir() error {
+	var st unix.Stat_t
+	err := unix.Fstat(int(w.dir.Fd()), &st)
+	if want := w.way[len(w.way)-1]; err == nil && (st.Dev != w.device || st.Ino != want.inode || driver.TimeOf(st.Ctim) != want.ctime) {
+		return errChanging
 	}
 	return err
 }
 
-func (w *walker) visitAll(dir *os.File, u unread, names []string) error {
-	records, devices := make([]record, len(names)), make([]uint64, len(names))
+func (w *walker) read(ctx context.Context) error {
+	for {
+		names, err := w.dir.Readdirnames(namesAtOnce)
+		if errors.Is(err, io.EOF) {
+			return w.checkDir()
+		}
+		if err := cmp.Or(err, ctx.Err(), w.visitAll(names)); err != nil {
+			return err
+		}
+	}
+}
+
+func (w *walker) visitAll(names []string) error {
+	records := make([]record, len(names))
 	var group errgroup.Group
 	for first := range min(parallelCalls, len(names)) {
 		group.Go(func() (err error) {
 			for i := first; i < len(names) && err == nil; i += parallelCalls {
-				records[i], devices[i], err = w.stat(dir, names[i])
+				records[i], err = w.stat(names[i])
 			}
 			return err
 		})
@@ -118,48 +179,48 @@ func (w *walker) visitAll(dir *os.File, u unread, names []string) error {
 	}
 	for i, name := range names {
 		r := &records[i]
-		// btrfs shows a snapshot's nested subvolumes as directories with made-up times.
-		if r.IsDir() && r.inode == 2 && r.Size == 0 {
-			*r, devices[i] = record{Attr: tree.Attr{Mode: r.Mode, Nlink: r.Nlink}}, 0
-		}
-		if err := w.visit(tree.Link{Parent: u.ino, Name: name}, r); err != nil {
+		if err := w.visit(entry{tree.Link{Parent: w.way[len(w.way)-1].ino, Name: name}, r, w}); err != nil {
 			return err
 		}
-		if r.IsDir() && devices[i] == w.device {
-			w.pending = append(w.pending, unread{path.Join(u.path, name), r.Ino, r.Ctime})
+		if r.IsDir() && !r.foreign {
+			w.pending = append(w.pending, subdir{name, len(w.way), r.Ino, r.inode, r.Ctime})
 		}
 	}
 	return nil
 }
 
-// stat reads all of a file but its contents, and returns its device.
-func (w *walker) stat(dir *os.File, name string) (r record, device uint64, err error) {
+// stat reads all of a file but its contents.
+func (w *walker) stat(name string) (r record, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("%q: %w", name, err)
 		}
 	}()
-	fd := int(dir.Fd())
+	fd := int(w.dir.Fd())
 	var st unix.Statx_t
 	if err := unix.Statx(fd, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &st); err != nil {
-		return r, 0, err
+		return r, err
 	}
-	r = record{inode: st.Ino, Attr: tree.Attr{
+	r = record{inode: st.Ino, birth: birthOf(&st), Attr: tree.Attr{
 		Mode: uint32(st.Mode), UID: st.Uid, GID: st.Gid, Nlink: st.Nlink, Rdev: unix.Mkdev(st.Rdev_major, st.Rdev_minor),
-		Size: int64(st.Size), Blocks: int64(st.Blocks),
-		Mtime: tree.Time{Sec: st.Mtime.Sec, Nsec: st.Mtime.Nsec}, Ctime: tree.Time{Sec: st.Ctime.Sec, Nsec: st.Ctime.Nsec},
+		Size: int64(st.Size), Blocks: int64(st.Blocks), Mtime: timeOf(st.Mtime), Ctime: timeOf(st.Ctime),
 	}}
-	if st.Mask&unix.STATX_BTIME != 0 {
-		r.birth = st.Btime.Sec*1e9 + int64(st.Btime.Nsec)
+	device := unix.Mkdev(st.Dev_major, st.Dev_minor)
+	if r.IsDir() && name != "." {
+		// btrfs shows a snapshot's nested subvolumes as directories with made-up times.
+		if w.btrfs && r.inode == 2 && !isMountRoot(&st) {
+			return record{Attr: tree.Attr{Mode: r.Mode, Nlink: r.Nlink}, foreign: true}, nil
+		}
+		r.foreign = device != w.device || isMountRoot(&st)
 	}
 	if r.IsSymlink() {
 		if r.Target, err = driver.ReadSized(func(b []byte) (int, error) { return unix.Readlinkat(fd, name, b) }); err != nil {
-			return r, 0, err
+			return r, err
 		}
+		r.Size = int64(len(r.Target)) // Some file systems give 0, and a worker's kernel would cut the target to that.
 	}
-	device = unix.Mkdev(st.Dev_major, st.Dev_minor)
 	// The xattr calls take no directory, and a whole path may be too long.
-	return r, device, w.readXattrs(fmt.Sprintf("/proc/self/fd/%d/%s", fd, name), device, &r)
+	return r, w.readXattrs(fmt.Sprintf("/proc/self/fd/%d/%s", fd, name), device, &r)
 }
 
 type fileKey struct {

@@ -62,3 +62,9 @@ func (l *listing) Inos(first, last tree.Ino, fn func(tree.Ino) bool) error {
 }
 
 func (*listing) Close() {}
+
+// Listing returns what a catalog would have of a snapshot that hasn't been released.
+func (h *Harness) Listing(s *Taken) driver.Listing {
+	l, _ := h.listings.Load(s.UUID)
+	return l.(*listing)
+}

@@ -42,13 +42,18 @@ type comparison struct {
 	written  inoSet // have other contents
 	stale    inoSet // directories whose names may differ
 	emptied  inoSet // directories that are gone
+	named    inoSet // directories that Linux has been shown the names of
 	// Of the newer's:
 	added inoSet
 
-	mu      sync.Mutex
-	edits   map[tree.Ino]*edit
-	partial map[tree.Ino]*driver.File // new, with more names to come
-	volumes map[*member]volume
+	mu       sync.Mutex
+	edits    map[tree.Ino]*edit
+	partial  map[tree.Ino]*driver.File // new, with more names to come
+	volumes  map[*member]volume
+	arrivals map[tree.Ino]int // of directories that have moved, by their new parents
+	// unreached has the tasks for the next round, and progress says that this one got some done.
+	unreached []unreached
+	progress  bool
 }
 
 // edit is how a file's names have changed. One may be in both, if its directory's number was reused.
@@ -65,7 +70,7 @@ func (d *Driver) Scan(ctx context.Context, id uuid.UUID, emit driver.Emit) error
 // Changes implements driver.Driver. A dataset that can't be compared, as after its
 // rollback, is listed in full, and the others aren't.
 func (d *Driver) Changes(ctx context.Context, older, newer uuid.UUID, emit driver.Emit) error {
-	h, err := d.resolve(ctx, older)
+	h, err := d.resolve(older)
 	if err != nil {
 		return err
 	}
@@ -73,11 +78,11 @@ func (d *Driver) Changes(ctx context.Context, older, newer uuid.UUID, emit drive
 }
 
 func (d *Driver) compare(ctx context.Context, older *hold, id uuid.UUID, emit driver.Emit) (err error) {
-	newer, err := d.resolve(ctx, id)
+	newer, err := d.resolve(id)
 	if err != nil {
 		return err
 	}
-	if len(newer.members) < newer.count {
+	if !newer.whole() {
 		return fmt.Errorf("%w: snapshot %s has lost some of its datasets", driver.ErrGone, id)
 	}
 	if older != nil && d.hasBetterBase(older, newer) {
@@ -85,7 +90,7 @@ func (d *Driver) compare(ctx context.Context, older *hold, id uuid.UUID, emit dr
 	}
 	c := &comparison{
 		driver: d, older: older, newer: newer,
-		edits: map[tree.Ino]*edit{}, partial: map[tree.Ino]*driver.File{}, volumes: map[*member]volume{},
+		edits: map[tree.Ino]*edit{}, partial: map[tree.Ino]*driver.File{}, volumes: map[*member]volume{}, arrivals: map[tree.Ino]int{},
 	}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	c.idle = make(chan *worker, workers)
@@ -102,8 +107,10 @@ func (d *Driver) compare(ctx context.Context, older *hold, id uuid.UUID, emit dr
 			c.idle <- w
 		}
 	}
-	for _, step := range []func(*worker) error{c.findGrafts, c.checkObjects, c.readNames, c.checkXattrs, c.dropHidden, c.emitOld, c.emitRest} {
-		if err := c.wait(step(c.all[0])); err != nil {
+	for _, step := range []func(*worker) error{c.findGrafts, c.checkObjects, c.readNames, c.retryUnreached, c.checkXattrs, c.dropHidden, c.emitOld, c.emitRest} {
+		if err := c.wait(step(c.all[0])); errors.Is(err, unix.EBADE) { // ZFS's ECKSUM, which Linux calls "invalid exchange"
+			return fmt.Errorf("%w: a block fails its checksum; see `zpool status -v`, and restore or exclude that dataset", err)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -113,7 +120,7 @@ func (d *Driver) compare(ctx context.Context, older *hold, id uuid.UUID, emit dr
 // hasBetterBase reports whether a rollback has taken from older a dataset that an earlier
 // hold still has. Comparing with that one spares listing the dataset in full.
 func (d *Driver) hasBetterBase(older, newer *hold) bool {
-	return len(older.members) < older.count && slices.ContainsFunc(newer.members, func(m *member) bool {
+	return !older.whole() && slices.ContainsFunc(newer.members, func(m *member) bool {
 		return older.member(m.number) == nil && slices.ContainsFunc(d.current(), func(h *hold) bool { return h.txg < older.txg && h.member(m.number) != nil })
 	})
 }
@@ -138,7 +145,7 @@ func (c *comparison) mount(m *member) (v volume, err error) {
 		return v, nil
 	}
 	v.member = m
-	if v.mount, err = c.driver.mounts.get(m); err == nil {
+	if v.mount, err = c.driver.mounts.get(m.snapshot); err == nil {
 		c.volumes[m] = v
 	}
 	return v, err
@@ -237,7 +244,7 @@ func (c *comparison) emitOld(w *worker) error {
 			return err
 		}
 		c.driver.counts.add(filesRead, 1)
-		is, found, err := v.stat(was.FileID)
+		is, found, err := c.statOld(w, v, &was)
 		if err == nil && !found && was.IsDir() {
 			if held, failed := c.reach(w, v, &place{FileID: was.FileID}); failed == nil {
 				is, found, err = v.stat(was.FileID)

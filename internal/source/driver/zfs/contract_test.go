@@ -236,7 +236,7 @@ func TestADiffCostsTheSameInALargerTree(t *testing.T) {
 		for i := range changes {
 			require.NoError(t, os.WriteFile(chosen(i), []byte("one"), 0o644))
 		}
-		d, err := Open(s.config)
+		d, err := Open(s.config, s.home)
 		require.NoError(t, err)
 		defer d.Close()
 		c, err := catalog.Open(t.TempDir(), catalog.Options{})

@@ -7,12 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
-	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
@@ -23,7 +21,7 @@ const (
 	numberBits, objectBits = 22, 40
 	topObject              = 1
 	// The last object numbers of each dataset are for directories that the driver makes up.
-	firstMadeUp = 1<<objectBits - maxPath
+	firstMadeUp = 1<<objectBits - 2*maxPath
 	lastObject  = 1<<objectBits - 1
 )
 
@@ -172,29 +170,31 @@ func (v volume) readNames(fd int, buffer []byte) (names []name, err error) {
 	return names, nil
 }
 
-// Open implements driver.Driver. It waits while the pool is away.
+// Open implements driver.Driver.
 func (d *Driver) Open(ctx context.Context, id uuid.UUID, ref driver.Ref) (driver.Reader, error) {
-	var v volume
-	mount := func() error {
-		h, err := d.find(id)
-		if err != nil {
-			return err
-		}
-		if v.member = h.member(numberOf(ref.ID.Ino)); v.member == nil || !v.readable {
-			return fmt.Errorf("%w: snapshot %s lacks that file's dataset", driver.ErrGone, id)
-		}
-		v.mount, err = d.mounts.get(v.member)
-		return err
+	h, err := d.find(id)
+	if err != nil {
+		return nil, err
 	}
-	err := d.withNames(ctx, mount)
-	for errors.Is(err, errPoolAway) && monitor.Sleep(ctx, time.Second) {
-		err = d.withNames(ctx, mount)
+	v := volume{member: h.member(numberOf(ref.ID.Ino))}
+	if v.member == nil || v.role != readable {
+		return nil, fmt.Errorf("%w: snapshot %s lacks that file's dataset", driver.ErrGone, id)
+	}
+	if v.mount, err = d.mounts.get(v.snapshot); errors.Is(err, errDestroyed) {
+		_, _ = d.resolve(id) // so that Problems tells of it
 	}
 	if err != nil {
 		return nil, err
 	}
 	defer d.mounts.put(v.mount)
 	fd, err := v.open(ref.ID, unix.O_RDONLY)
+	if errors.Is(err, unix.ESTALE) && v.object(ref.ID.Ino) < firstMadeUp {
+		// That is also Linux's word for an object that can't be read. A stream tells which.
+		err = d.send(ctx, search{newer: v.member, wanted: []uint64{v.object(ref.ID.Ino)}, visit: func(record) (bool, error) { return true, nil }})
+		if err == nil || isNoObject(err) {
+			fd, err = v.open(ref.ID, unix.O_RDONLY)
+		}
+	}
 	if err == nil {
 		var st unix.Stat_t
 		if err = unix.Fstat(fd, &st); err == nil && st.Mode&unix.S_IFMT == unix.S_IFREG {
@@ -203,7 +203,7 @@ func (d *Driver) Open(ctx context.Context, id uuid.UUID, ref driver.Ref) (driver
 		unix.Close(fd)
 	}
 	if err == nil || errors.Is(err, unix.ESTALE) {
-		return nil, fmt.Errorf("%w: %s has no such file, or can't read it", driver.ErrGone, v.name)
+		return nil, fmt.Errorf("%w: %s has no such file", driver.ErrGone, v.name)
 	}
 	return nil, fmt.Errorf("open object %d of %s: %w", v.object(ref.ID.Ino), v.name, err)
 }

@@ -35,9 +35,11 @@ func (c *comparison) findGrafts(w *worker) error {
 			err = c.grafts.add(v, m, w.buffer)
 		}
 		if err != nil {
-			return fmt.Errorf("find the mount point of %s: %w", datasetOf(m.name), err)
+			return fmt.Errorf("find the mount point %q: %w", m.path, err)
 		}
-		above = append(above, m)
+		if m.role == readable {
+			above = append(above, m)
+		}
 	}
 	return nil
 }
@@ -80,10 +82,12 @@ func (g *grafts) add(v volume, m *member, buffer []byte) error {
 // set names m's top, or what is made up for that step of its path.
 func (g *grafts) set(l tree.Link, m *member, step int, last bool) tree.Ino {
 	ino := inoOf(m.number, topObject)
-	if !last || !m.readable {
+	if !last || m.role != readable {
 		ino = inoOf(m.number, firstMadeUp+uint64(step))
 		a := tree.Attr{FileID: tree.FileID{Ino: ino}, Mode: unix.S_IFDIR | 0o755, Nlink: 2}
-		if last {
+		if last && m.role == closed {
+			a.Mode = unix.S_IFDIR | 0o700
+		} else if last {
 			a.Xattrs = []tree.Xattr{{Name: tree.UnreadableXattr}}
 		}
 		g.madeUp[ino] = a
@@ -179,5 +183,5 @@ func (c *comparison) addGraft(w *worker, l tree.Link, ino tree.Ino) error {
 	if err != nil {
 		return err
 	}
-	return c.do(w, func(w *worker) error { return c.addDirectory(w, &place{FileID: a.FileID}) })
+	return c.list(w, func(w *worker) error { return c.addDirectory(w, &place{FileID: a.FileID}) })
 }

@@ -1,7 +1,6 @@
 package zfs
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -17,11 +16,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The requests of /dev/zfs. The first two are private. The rest are those of
+// The requests of /dev/zfs. The first four are private. The rest are those of
 // libzfs_core, which take any number of snapshots in one transaction.
 const (
+	iocHistory      = 0x5a0a
 	iocObjsetStats  = 0x5a12
+	iocObjectName   = 0x5a24
 	iocDiff         = 0x5a36
+	iocSnapshot     = 0x5a23
 	iocHold         = 0x5a30
 	iocRelease      = 0x5a31
 	iocGetHolds     = 0x5a32
@@ -30,7 +32,7 @@ const (
 	iocSend         = 0x5a40
 )
 
-// checkedSeries have been compared, in their source, with the layouts in this file and send.go.
+// checkedSeries have been compared, in their source, with the layouts in this file, events.go and send.go.
 var checkedSeries = []string{"2.1", "2.2", "2.3", "2.4"}
 
 // checkVersion refuses a development build too, which is numbered x.y.99.
@@ -45,18 +47,23 @@ func checkVersion(version string) error {
 
 // command is zfs_cmd_t.
 type command struct {
-	name    [4096]byte
-	in      *byte
-	inSize  uint64
-	out     *byte
-	outSize uint64
-	_       [16]byte
-	value   [8192]byte
-	_       [280]byte
-	cookie  uint64
-	_       [96]byte
-	guid    uint64     // zc_objset_stats.dds_guid
-	_       [4096]byte // The rest, whose length differs between releases.
+	name          [4096]byte
+	in            *byte
+	inSize        uint64
+	out           *byte
+	outSize       uint64
+	_             [8]byte
+	history       *byte
+	value         [8192]byte
+	_             [280]byte
+	cookie        uint64
+	_             [16]byte
+	historySize   uint64
+	historyOffset uint64
+	object        uint64
+	_             [48]byte
+	txg, guid     uint64     // dds_creation_txg and dds_guid, of zc_objset_stats
+	_             [4096]byte // The rest, whose length differs between releases.
 }
 
 var native = binary.NativeEndian
@@ -77,32 +84,68 @@ func (d device) call(request uintptr, c *command) error {
 	if err := unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil); err != nil || errno == 0 {
 		return err
 	}
+	if errno == unix.EBADE { // ZFS's ECKSUM
+		return unix.EIO
+	}
 	return errno
 }
 
-// run makes a libzfs_core request, and returns the top level of its answer.
+// run makes a libzfs_core request, and returns the top level of its answer. After an
+// error, that may name the snapshots at fault.
 func (d device) run(request uintptr, name string, args nvlist) (map[string][]byte, error) {
-	c, in, out := &command{}, args.pack(), make([]byte, 32<<10)
 	var pins runtime.Pinner
 	defer pins.Unpin()
+	in := args.pack()
 	pins.Pin(&in[0])
-	pins.Pin(&out[0])
-	copy(c.name[:], name)
-	c.in, c.inSize, c.out, c.outSize = &in[0], uint64(len(in)), &out[0], uint64(len(out))
-	if err := d.call(request, c); err != nil {
-		return nil, err
+	for size := uint64(32 << 10); ; {
+		c, out := &command{}, make([]byte, size)
+		pins.Pin(&out[0])
+		copy(c.name[:], name)
+		c.in, c.inSize, c.out, c.outSize = &in[0], uint64(len(in)), &out[0], size
+		err := d.call(request, c)
+		// ZFS shortens the answers of the requests that change anything, so none of those is repeated.
+		if !errors.Is(err, unix.ENOMEM) || c.outSize <= size {
+			return unpack(out), err
+		}
+		size = c.outSize
 	}
-	return unpack(out), nil
 }
 
-// guid returns zero if nothing has that name.
-func (d device) guid(name string) (uint64, error) {
+// stat returns zeros if nothing has that name.
+func (d device) stat(name string) (guid, txg uint64, err error) {
 	c := &command{}
 	copy(c.name[:], name)
 	if err := d.call(iocObjsetStats, c); err != nil && !errors.Is(err, unix.ENOENT) {
-		return 0, fmt.Errorf("look up %s: %w", name, err)
+		return 0, 0, fmt.Errorf("look up %s: %w", name, err)
 	}
-	return c.guid, nil
+	return c.guid, c.txg, nil
+}
+
+// objectName returns the name of whatever has that objsetid, or "" if nothing has or the pool is away.
+func (d device) objectName(pool string, object uint64) (string, error) {
+	c := &command{object: object}
+	copy(c.name[:], pool)
+	err := d.call(iocObjectName, c)
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EINVAL) { // The second is for an object of another type.
+		return "", nil
+	} else if err != nil {
+		return "", fmt.Errorf("look up a snapshot in %s: %w", pool, err)
+	}
+	return unix.ByteSliceToString(c.value[:]), nil
+}
+
+// history reads the pool's history from an offset, or from its oldest record if that offset
+// has been overwritten. It returns what it read, and the offset of that.
+func (d device) history(pool string, offset uint64, buffer []byte) ([]byte, uint64, error) {
+	var pins runtime.Pinner
+	defer pins.Unpin()
+	pins.Pin(&buffer[0])
+	c := &command{history: &buffer[0], historySize: uint64(len(buffer)), historyOffset: offset}
+	copy(c.name[:], pool)
+	if err := d.call(iocHistory, c); err != nil {
+		return nil, 0, err
+	}
+	return buffer[:c.historySize], c.historyOffset - c.historySize, nil
 }
 
 // stream has consume read what request writes to a pipe. It may stop early.
@@ -124,10 +167,8 @@ func stream(ctx context.Context, request func(fd int) error, consume func(io.Rea
 	}
 	r.Close()
 	failed := <-done
-	if err == nil && (errors.Is(failed, unix.EPIPE) || errors.Is(failed, unix.EINTR)) {
-		failed = nil // ZFS's answers to the closed pipe
-	} else if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
-		failed = nil // The consumer stopped it.
+	if !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		failed = nil // The consumer stopped it, and has all that it wants.
 	}
 	return cmp.Or(ctx.Err(), failed, err)
 }
@@ -162,56 +203,4 @@ func (d device) diff(ctx context.Context, older, newer string) (ranges []objectR
 		}
 	}
 	return ranges, cmp.Or(err, result)
-}
-
-// nvlist has values of the types that pack names. True is a name with no value.
-type nvlist map[string]any
-
-// pack uses the native encoding.
-func (l nvlist) pack() []byte {
-	littleEndian := native.AppendUint16(nil, 1)[0]
-	return l.append(l.header([]byte{0, littleEndian, 0, 0}))
-}
-
-func (nvlist) header(b []byte) []byte {
-	const version, uniqueNames = 0, 1
-	return native.AppendUint32(native.AppendUint32(b, version), uniqueNames)
-}
-
-func (l nvlist) append(b []byte) []byte {
-	pad := func(b []byte) []byte { return append(b, make([]byte, -len(b)&7)...) }
-	for name, value := range l {
-		var kind, count uint32 = 0, 1
-		var data []byte
-		switch v := value.(type) {
-		case bool:
-			kind, count = 1, 0
-		case int32:
-			kind, data = 5, native.AppendUint32(nil, uint32(v))
-		case uint64:
-			kind, data = 8, native.AppendUint64(nil, v)
-		case string:
-			kind, data = 9, append([]byte(v), 0)
-		case nvlist: // An nvlist_t stands here, and its pairs follow this one.
-			kind, data = 19, append(v.header(nil), make([]byte, 16)...)
-		}
-		name, data := pad(append([]byte(name), 0)), pad(data)
-		b = native.AppendUint32(b, uint32(16+len(name)+len(data)))
-		b = native.AppendUint16(native.AppendUint16(b, uint16(bytes.IndexByte(name, 0)+1)), 0)
-		b = append(append(native.AppendUint32(native.AppendUint32(b, count), kind), name...), data...)
-		if inner, ok := value.(nvlist); ok {
-			b = inner.append(b)
-		}
-	}
-	return native.AppendUint32(b, 0)
-}
-
-// unpack reads a list that has no lists in it, which the kernel wrote.
-func unpack(b []byte) map[string][]byte {
-	values := map[string][]byte{}
-	for b = b[12:]; native.Uint32(b) != 0; b = b[native.Uint32(b):] {
-		nameSize := int(native.Uint16(b[4:]))
-		values[string(b[16:16+nameSize-1])] = b[16+(nameSize+7)&^7 : native.Uint32(b)]
-	}
-	return values
 }

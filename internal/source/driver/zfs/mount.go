@@ -1,6 +1,7 @@
 package zfs
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -21,10 +22,10 @@ const (
 // mounts has the snapshots in use. They are mounted nowhere: no path leads to them, they
 // never expire, and they end with the process.
 type mounts struct {
-	device device
+	pool pool
 
 	mu   sync.Mutex
-	open map[uint64]*mount // by guid
+	open map[snapshot]*mount
 }
 
 type mount struct {
@@ -41,16 +42,16 @@ type mount struct {
 }
 
 // get must be followed by put, unless it fails.
-func (ms *mounts) get(m *member) (*mount, error) {
+func (ms *mounts) get(s snapshot) (*mount, error) {
 	ms.mu.Lock()
-	mounted := ms.open[m.guid]
+	mounted := ms.open[s]
 	if mounted == nil {
 		mounted = &mount{}
-		ms.open[m.guid] = mounted
+		ms.open[s] = mounted
 	}
 	mounted.users++
 	ms.mu.Unlock()
-	mounted.once.Do(func() { mounted.err = mounted.make(ms.device, m) })
+	mounted.once.Do(func() { mounted.err = mounted.make(ms.pool, s) })
 	if mounted.err != nil {
 		ms.close(func(other *mount) bool { return other == mounted })
 		ms.put(mounted)
@@ -73,9 +74,9 @@ func (ms *mounts) put(mounted *mount) {
 func (ms *mounts) close(match func(*mount) bool) {
 	var dropped []*mount
 	ms.mu.Lock()
-	for guid, mounted := range ms.open {
+	for s, mounted := range ms.open {
 		if match(mounted) {
-			delete(ms.open, guid)
+			delete(ms.open, s)
 			mounted.dropped, mounted.users, dropped = true, mounted.users+1, append(dropped, mounted)
 		}
 	}
@@ -89,38 +90,38 @@ func (ms *mounts) closeIdle() {
 	ms.close(func(m *mount) bool { return m.users == 0 && time.Since(m.used) > idleTime })
 }
 
-func (ms *mounts) forget(guid uint64) {
+func (ms *mounts) forget(s snapshot) {
 	ms.mu.Lock()
-	mounted := ms.open[guid]
+	mounted := ms.open[s]
 	ms.mu.Unlock()
 	if mounted != nil {
 		ms.close(func(other *mount) bool { return other == mounted })
 	}
 }
 
-// make mounts by name, so it checks the name before and after.
-func (mounted *mount) make(d device, m *member) error {
-	if err := d.check(m); err != nil {
-		return err
-	}
-	fd, err := mountNowhere(m.name)
-	for began := time.Now(); errors.Is(err, unix.EBUSY) && time.Since(began) < busyLimit; {
-		time.Sleep(busyPause)
-		fd, err = mountNowhere(m.name)
-	}
-	if err == nil {
-		mounted.top = os.NewFile(uintptr(fd), m.name)
-		mounted.root, mounted.gen, err = identify(fd)
-	}
-	if moved := d.check(m); moved != nil {
-		return moved
-	} else if errors.Is(err, unix.EACCES) {
-		err = errLocked
-	}
-	if err != nil {
-		return fmt.Errorf("mount %s: %w", m.name, err)
-	}
-	return nil
+func (mounted *mount) make(p pool, s snapshot) error {
+	return p.withNames(context.Background(), func(names []string) error {
+		if mounted.top != nil {
+			mounted.top.Close() // It may be another snapshot's.
+			mounted.top = nil
+		}
+		fd, err := mountNowhere(names[0])
+		for began := time.Now(); errors.Is(err, unix.EBUSY) && time.Since(began) < busyLimit; {
+			time.Sleep(busyPause)
+			fd, err = mountNowhere(names[0])
+		}
+		if err == nil {
+			mounted.top = os.NewFile(uintptr(fd), names[0])
+			mounted.root, mounted.gen, err = identify(fd)
+		}
+		if errors.Is(err, unix.EACCES) {
+			err = errLocked
+		}
+		if err != nil {
+			return fmt.Errorf("mount %s: %w", names[0], err)
+		}
+		return nil
+	}, s)
 }
 
 // mountNowhere returns a snapshot's top directory.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -23,7 +22,7 @@ func (c *comparison) readNames(w *worker) error {
 		err = c.markMovedGrafts(w)
 	}
 	if err == nil {
-		err = c.relistAll(w)
+		err = c.wait(c.relistAll(w))
 	}
 	if err != nil {
 		return err
@@ -81,6 +80,9 @@ func (c *comparison) inDirectory(w *worker, at *place, use func(openDir) error) 
 		return err
 	}
 	fd, err := c.openDirectory(w, v, at, unix.O_RDONLY|unix.O_DIRECTORY)
+	if errors.Is(err, unix.ESTALE) {
+		err = fmt.Errorf("%w; %w", err, errUnreached)
+	}
 	if err != nil {
 		return fmt.Errorf("open the directory that is object %d of %s: %w", v.object(at.Ino), v.name, err)
 	}
@@ -105,30 +107,54 @@ func (c *comparison) eachChunk(w *worker, dir openDir, use func([]name) error) e
 // relistAll lists the stale directories. One that has moved to below a half-written ACL can't
 // be opened, nor can those in it, until the listing of its new parent has found its name.
 func (c *comparison) relistAll(w *worker) error {
-	for pending := &c.stale; ; {
-		var left inoSet
-		var listed atomic.Bool
-		var failure atomic.Pointer[error]
-		err := c.wait(c.each(w, pending, 1, func(w *worker, ino tree.Ino) error {
-			err := c.relist(w, ino)
-			if errors.Is(err, errUnreached) {
-				left.add(ino)
-				failure.Store(&err)
-				return nil
-			}
-			listed.Store(true)
-			return err
-		}))
-		if err != nil || failure.Load() == nil {
-			return err
-		} else if !listed.Load() {
-			return *failure.Load()
-		}
-		pending = &left
-	}
+	return c.each(w, &c.stale, 1, func(w *worker, ino tree.Ino) error {
+		return c.orLater(w, func(w *worker) error { return c.relist(w, ino) })
+	})
+}
+
+// unreached is a task that couldn't open its directory, and so has done nothing.
+type unreached struct {
+	task func(*worker) error
+	err  error
 }
 
 var errUnreached = errors.New("see `zpool status -v`")
+
+// orLater runs a task that starts by opening a directory, and keeps it for another round if that fails.
+func (c *comparison) orLater(w *worker, task func(*worker) error) error {
+	err := task(w)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !errors.Is(err, errUnreached) {
+		c.progress = true
+		return err
+	}
+	c.unreached = append(c.unreached, unreached{task, err})
+	return nil
+}
+
+// list is orLater on any worker.
+func (c *comparison) list(w *worker, task func(*worker) error) error {
+	return c.do(w, func(w *worker) error { return c.orLater(w, task) })
+}
+
+// retryUnreached goes on for as long as each round gets a task done, which may have found a name.
+func (c *comparison) retryUnreached(w *worker) (err error) {
+	for err == nil && len(c.unreached) > 0 {
+		if !c.progress {
+			return c.unreached[0].err
+		}
+		round := c.unreached
+		c.unreached, c.progress = nil, false
+		for _, u := range round {
+			if err == nil {
+				err = c.list(w, u.task)
+			}
+		}
+		err = c.wait(err)
+	}
+	return err
+}
 
 // relist compares an old directory's names with the catalog's.
 func (c *comparison) relist(w *worker, ino tree.Ino) error {
@@ -150,9 +176,6 @@ func (c *comparison) relist(w *worker, ino tree.Ino) error {
 			return c.ctx.Err()
 		})
 	})
-	if errors.Is(err, unix.ESTALE) {
-		return fmt.Errorf("%w; %w", err, errUnreached)
-	}
 	if hidden || err != nil {
 		return err
 	}
@@ -176,7 +199,7 @@ func (c *comparison) relist(w *worker, ino tree.Ino) error {
 	})
 	for chunk := range slices.Chunk(append(fresh, names...), filesAtOnce) {
 		if err == nil {
-			err = c.do(w, func(w *worker) error { return c.addNames(w, at, chunk) })
+			err = c.list(w, func(w *worker) error { return c.addNames(w, at, chunk) })
 		}
 	}
 	return err
@@ -205,7 +228,7 @@ func (c *comparison) addNames(w *worker, at *place, names []name) error {
 	}
 	for _, at := range below {
 		if err == nil {
-			err = c.do(w, func(w *worker) error { return c.addDirectory(w, at) })
+			err = c.list(w, func(w *worker) error { return c.addDirectory(w, at) })
 		}
 	}
 	return err
@@ -218,7 +241,7 @@ func (c *comparison) addDirectory(w *worker, at *place) error {
 	err := c.inDirectory(w, at, func(dir openDir) error {
 		return c.eachChunk(w, dir, func(chunk []name) (err error) {
 			if full := last; len(full) > 0 {
-				err = c.do(w, func(w *worker) error { return c.addNames(w, at, full) })
+				err = c.list(w, func(w *worker) error { return c.addNames(w, at, full) })
 			}
 			last = chunk
 			return err
@@ -230,7 +253,7 @@ func (c *comparison) addDirectory(w *worker, at *place) error {
 	if err != nil || len(last) == 0 {
 		return err
 	}
-	return c.addNames(w, at, last)
+	return c.orLater(w, func(w *worker) error { return c.addNames(w, at, last) })
 }
 
 // addName returns the file's attributes if it is new.

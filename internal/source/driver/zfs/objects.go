@@ -47,7 +47,10 @@ func (c *comparison) checkDataset(w *worker, number uint64) error {
 	if err := c.eachOld(w, inoOf(number, firstMadeUp), inoOf(number, lastObject), c.bury); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(p.ranges, func(r objectRange) bool { return r.inUse }) {
+	toRead := wholeBlocks(p.ranges)
+	if p.older.features != "" && p.newer.features != "" && p.older.features != p.newer.features {
+		toRead = []objectRange{{last: lastObject}}
+	} else if !slices.ContainsFunc(p.ranges, func(r objectRange) bool { return r.inUse }) {
 		return nil // A deletion would have changed a directory.
 	}
 	c.pairs = append(c.pairs, p)
@@ -57,7 +60,7 @@ func (c *comparison) checkDataset(w *worker, number uint64) error {
 	}
 	var inDoubt inoSet
 	check := func(w *worker, ino tree.Ino) error { return c.checkFile(w, v, ino, &inDoubt) }
-	for _, r := range p.ranges {
+	for _, r := range toRead {
 		if r.first <= v.root && v.root <= r.last {
 			err = check(w, inoOf(number, topObject))
 		}
@@ -79,17 +82,32 @@ func (c *comparison) checkDataset(w *worker, number uint64) error {
 	return nil
 }
 
+// wholeBlocks widens ranges to their blocks of objects. ZFS calls the further slots of a large dnode
+// neither used nor free, and older files may have had those numbers.
+func wholeBlocks(ranges []objectRange) (blocks []objectRange) {
+	const lastInBlock = 31
+	for _, r := range ranges {
+		if n := len(blocks); n > 0 && r.first&^lastInBlock <= blocks[n-1].last {
+			blocks[n-1].last = max(blocks[n-1].last, r.last|lastInBlock)
+		} else {
+			blocks = append(blocks, objectRange{first: r.first &^ lastInBlock, last: r.last | lastInBlock})
+		}
+	}
+	return blocks
+}
+
 func (c *comparison) pairUp(older, newer *member) (p pair, comparable bool, err error) {
 	p = pair{older: older, newer: newer}
-	if older == nil || newer == nil || !older.readable || !newer.readable {
+	if older == nil || newer == nil || older.role != readable || newer.role != readable {
 		return p, false, nil
 	} else if older.guid == newer.guid {
 		return p, true, nil
 	}
-	p.ranges, err = c.driver.device.diff(c.ctx, older.name, newer.name)
-	if moved := c.driver.device.check(older, newer); moved != nil {
-		return p, false, moved
-	} else if errors.Is(err, unix.EXDEV) {
+	err = c.driver.pool.withNames(c.ctx, func(names []string) (err error) {
+		p.ranges, err = c.driver.pool.diff(c.ctx, names[0], names[1])
+		return err
+	}, older.snapshot, newer.snapshot)
+	if errors.Is(err, unix.EXDEV) {
 		return p, false, nil
 	} else if err != nil {
 		return p, false, fmt.Errorf("compare %s with %s: %w", older.name, newer.name, err)
@@ -137,7 +155,7 @@ func (c *comparison) checkFile(w *worker, v volume, ino tree.Ino, inDoubt *inoSe
 		return err
 	}
 	c.driver.counts.add(filesRead, 1)
-	is, found, err := v.stat(was.FileID)
+	is, found, err := c.statOld(w, v, &was)
 	if err != nil {
 		return err
 	} else if !found {
@@ -164,7 +182,19 @@ func (c *comparison) findWritten(w *worker, p pair, v volume, inos []tree.Ino) e
 		objects[i] = v.object(ino)
 	}
 	slices.Sort(objects)
-	return c.driver.send(c.ctx, p.older, p.newer, objects, func(r record) (bool, error) {
+	// A block that can't be read is in the stream because it is new.
+	damaged := func(object uint64) {
+		ino, _ := v.ino(object)
+		c.changed.add(ino)
+		c.written.add(ino)
+		if was, err := w.older.Stat(ino); err != nil || was.IsDir() {
+			c.stale.add(ino)
+		}
+	}
+	if p.older.guid == p.newer.guid {
+		return nil
+	}
+	return c.driver.send(c.ctx, search{older: p.older, newer: p.newer, wanted: objects, damaged: damaged, visit: func(r record) (bool, error) {
 		if !r.writes() && r.kind() != recordFree {
 			return false, nil
 		}
@@ -182,7 +212,7 @@ func (c *comparison) findWritten(w *worker, p pair, v volume, inos []tree.Ino) e
 			c.written.add(ino)
 		}
 		return written, err
-	})
+	}})
 }
 
 // hadData reports whether a hole is new. The stream has one past the end of every file,
@@ -234,7 +264,8 @@ func (c *comparison) checkXattrs(w *worker) error {
 
 func (c *comparison) findOwners(w *worker, p pair, v volume, objects []uint64) error {
 	parents, written := map[uint64]uint64{}, []uint64(nil)
-	err := c.driver.send(c.ctx, p.older, p.newer, objects, func(r record) (bool, error) {
+	damaged := func(object uint64) { written = append(written, object) }
+	err := c.driver.send(c.ctx, search{older: p.older, newer: p.newer, wanted: objects, damaged: damaged, decrypt: true, visit: func(r record) (bool, error) {
 		if r.kind() == recordObject {
 			parents[r.object()] = r.xattrParent()
 			return parents[r.object()] == 0, nil
@@ -245,7 +276,7 @@ func (c *comparison) findOwners(w *worker, p pair, v volume, objects []uint64) e
 			written = append(written, r.object())
 		}
 		return changed, nil
-	})
+	}})
 	if err != nil {
 		return err
 	}
@@ -253,12 +284,12 @@ func (c *comparison) findOwners(w *worker, p pair, v volume, objects []uint64) e
 		// A value's parent is the hidden directory, and that one's is the owner.
 		for range 2 {
 			if _, known := parents[object]; !known {
-				err = c.driver.send(c.ctx, nil, p.newer, []uint64{object}, func(r record) (bool, error) {
+				err = c.driver.send(c.ctx, search{newer: p.newer, wanted: []uint64{object}, decrypt: true, visit: func(r record) (bool, error) {
 					parents[object] = r.xattrParent()
 					return true, nil
-				})
+				}})
 			}
-			if object = parents[object]; errors.Is(err, unix.ENOENT) || err == nil && object == 0 {
+			if object = parents[object]; isNoObject(err) || err == nil && object == 0 {
 				break // It is being deleted.
 			} else if err != nil {
 				return err

@@ -46,6 +46,7 @@ type site struct {
 	t      *testing.T
 	pool   string
 	config config.ZFS
+	home   Home
 	driver *Driver
 	// hidden has the datasets that the test has left out of the tree.
 	hidden []string
@@ -70,7 +71,7 @@ func newPool(t *testing.T) string {
 }
 
 func newSite(t *testing.T, pool, options string) *site {
-	s := &site{t: t, pool: pool, config: config.ZFS{Dataset: fmt.Sprint(pool, "/data", serial.Add(1))}}
+	s := &site{t: t, pool: pool, config: config.ZFS{Dataset: fmt.Sprint(pool, "/data", serial.Add(1))}, home: Home{"ashford", t.TempDir()}}
 	shell(t, "zfs create "+options+" "+s.config.Dataset)
 	return s
 }
@@ -141,7 +142,7 @@ func walk(top string) (all history.Tree, err error) {
 func (s *site) subject() drivertest.Subject {
 	return drivertest.Subject{
 		Open: func() driver.Driver {
-			d, err := Open(s.config)
+			d, err := Open(s.config, s.home)
 			require.NoError(s.t, err)
 			s.driver = d
 			return d

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"golang.org/x/sys/unix"
 )
 
 // The types of a send stream's records.
@@ -32,7 +34,7 @@ const (
 // record is a dmu_replay_record_t about one object.
 type record struct {
 	head  []byte
-	bonus []byte // of an object, unless it is encrypted
+	bonus []byte // of an object, unless it is still encrypted
 }
 
 func (r record) kind() uint32   { return native.Uint32(r.head) }
@@ -88,85 +90,122 @@ func (r record) payload() (int, error) {
 	return 0, fmt.Errorf("the stream has a record of the unknown type %d", r.kind())
 }
 
+// isNoObject is for a stream that was to start at one. The second error is for a large dnode's further slots.
+func isNoObject(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EEXIST) }
+
 // visitor says whether it has seen enough of the record's object.
 type visitor func(record) (enough bool, err error)
 
-// send shows visit the records of some objects, which are in order and in the newer
-// snapshot. The stream goes by the blocks' birth, so it misses no write. It has every
-// other change too, so after restartBytes of those it starts again at the next object
-// that is wanted. Without older, everything is a change.
-//
-// The stream is raw, so nothing is decompressed or decrypted.
-func (d *Driver) send(ctx context.Context, older, newer *member, wanted []uint64, visit visitor) error {
-	for len(wanted) > 0 {
-		d.counts.add(sends, 1)
-		args, from := nvlist{"rawok": true, "resume_object": wanted[0], "resume_offset": uint64(0)}, uint64(0)
-		if older != nil {
-			args["fromsnap"], from = older.name, older.guid
-		}
-		err := stream(ctx, func(fd int) error {
-			args["fd"] = int32(fd)
-			_, err := d.device.run(iocSend, newer.name, args)
-			return err
-		}, func(r io.Reader) (err error) {
-			wanted, err = d.readStream(bufio.NewReaderSize(r, 64<<10), from, newer.guid, wanted, visit)
-			return err
-		})
-		if err != nil {
-			return fmt.Errorf("read the changes of %s: %w", newer.name, err)
+// search is a look at some objects in a send stream. The stream goes by the blocks' birth, so it
+// misses no write.
+type search struct {
+	older, newer *member  // Without older, everything is a change.
+	wanted       []uint64 // in order, and in the newer snapshot
+	visit        visitor
+	// damaged takes an object that has a block which can't be read. Without it, that is an error.
+	damaged func(object uint64)
+	// decrypt is for the objects' attributes. Otherwise the stream is raw, which costs less.
+	decrypt bool
+}
+
+// send shows s.visit the records of the objects that are wanted. The stream has every other change
+// too, so after restartBytes of those it starts again at the next object that is wanted.
+func (d *Driver) send(ctx context.Context, s search) error {
+	for len(s.wanted) > 0 {
+		first := s.wanted[0]
+		err := d.sendOnce(ctx, &s)
+		// A stream ends at a damaged block, which may be any object's unless it started at that one.
+		switch damage := errors.Is(err, unix.EIO) && s.damaged != nil; {
+		case damage && s.wanted[0] == first:
+			s.damaged(first)
+			s.wanted = s.wanted[1:]
+		case !damage && err != nil:
+			return fmt.Errorf("read the changes of %s: %w", s.newer.name, err)
 		}
 	}
 	return nil
 }
 
-// readStream returns the objects that are still wanted, which are fewer.
-func (d *Driver) readStream(in *bufio.Reader, from, to uint64, wanted []uint64, visit visitor) ([]uint64, error) {
-	head, first := make([]byte, recordSize), wanted[0]
-	for wasted := 0; len(wanted) > 0 && wasted < restartBytes; {
+// sendOnce reads one stream, and takes off s.wanted the objects that it has dealt with.
+func (d *Driver) sendOnce(ctx context.Context, s *search) error {
+	snapshots, done := []snapshot{s.newer.snapshot}, false
+	if s.older != nil {
+		snapshots = append(snapshots, s.older.snapshot)
+	}
+	return d.pool.withNames(ctx, func(names []string) error {
+		if done { // The stream itself has shown whose it is.
+			return nil
+		}
+		d.counts.add(sends, 1)
+		args := nvlist{"rawok": true}
+		if s.decrypt {
+			args = nvlist{"compressok": true, "largeblockok": true}
+		}
+		args["resume_object"], args["resume_offset"] = s.wanted[0], uint64(0)
+		if s.older != nil {
+			args["fromsnap"] = names[1]
+		}
+		err := stream(ctx, func(fd int) error {
+			args["fd"] = int32(fd)
+			_, err := d.pool.run(iocSend, names[0], args)
+			return err
+		}, func(r io.Reader) error { return d.readStream(bufio.NewReaderSize(r, 64<<10), s) })
+		done = len(s.wanted) == 0 || err == nil
+		if done {
+			return ctx.Err()
+		}
+		return err
+	}, snapshots...)
+}
+
+func (d *Driver) readStream(in *bufio.Reader, s *search) error {
+	head, first := make([]byte, recordSize), s.wanted[0]
+	for wasted := 0; len(s.wanted) > 0 && wasted < restartBytes; {
 		if _, err := io.ReadFull(in, head); err != nil {
-			return nil, err
+			return err
 		}
 		r := record{head: head}
 		size, err := r.payload()
 		if err != nil {
-			return nil, err
+			return err
 		}
 		d.counts.add(streamBytes, recordSize+size)
 		switch r.kind() {
 		case recordEnd:
-			return nil, nil
+			s.wanted = nil
+			return nil
 		case recordBegin:
-			if native.Uint64(head[40:]) != to || native.Uint64(head[48:]) != from {
-				return nil, errors.New("a snapshot was renamed meanwhile")
+			if native.Uint64(head[40:]) != s.newer.guid || s.older != nil && native.Uint64(head[48:]) != s.older.guid {
+				return errRenamed
 			}
 		case recordFreeObjects, recordObjectRange:
 		default:
-			for len(wanted) > 0 && wanted[0] < r.object() {
-				wanted, wasted = wanted[1:], 0
+			for len(s.wanted) > 0 && s.wanted[0] < r.object() {
+				s.wanted, wasted = s.wanted[1:], 0
 			}
-			if len(wanted) == 0 || wanted[0] != r.object() {
-				if len(wanted) > 0 && wanted[0] != first {
+			if len(s.wanted) == 0 || s.wanted[0] != r.object() {
+				if len(s.wanted) > 0 && s.wanted[0] != first {
 					wasted += recordSize + size
 				}
 				break
 			}
 			if r.kind() == recordObject && native.Uint32(head[36:]) == 0 {
 				if r.bonus, err = in.Peek(size); err != nil {
-					return nil, err
+					return err
 				}
 			}
-			enough, err := visit(r)
+			enough, err := s.visit(r)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			wasted = 0
 			if enough {
-				wanted = wanted[1:]
+				s.wanted = s.wanted[1:]
 			}
 		}
 		if _, err := in.Discard(size); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return wanted, nil
+	return nil
 }

@@ -25,11 +25,12 @@ const (
 func (d *Driver) Space(ctx context.Context) (driver.Space, error) {
 	began := time.Now()
 	d.mu.Lock()
-	freeing, going := d.freeing, len(d.going) > 0
+	// Nobody can say when a release that is stuck will free anything.
+	freeing, going := d.freeing, slices.ContainsFunc(d.leftoversLocked(), func(l *leftover) bool { return !l.stuck() })
 	d.mu.Unlock()
 	freed := false
 	if !freeing.IsZero() && !going {
-		out, err := run(ctx, "zpool", "get", "-Hp", "-o", "value", "freeing", d.pool)
+		out, err := run(ctx, "zpool", "get", "-Hp", "-o", "value", "freeing", d.pool.name)
 		if err != nil {
 			return driver.Space{}, err
 		}
@@ -71,21 +72,25 @@ func (d *Driver) measureLoop(ctx context.Context) {
 // what it shares with them, so it asks about each run that no other interrupts.
 func (d *Driver) measure(ctx context.Context) (driver.Space, error) {
 	cost := driver.Space{Snapshots: map[uuid.UUID]driver.SnapshotSpace{}}
-	holders, datasets := map[uint64]uuid.UUID{}, map[string]bool{}
+	holders, datasets := map[snapshot]uuid.UUID{}, map[string]bool{}
 	for _, held := range d.current() {
-		h, err := d.resolve(ctx, held.id)
+		h, err := d.resolve(held.id)
 		if err != nil {
 			return cost, err
 		}
 		cost.Snapshots[h.id] = driver.SnapshotSpace{}
 		for _, m := range h.members {
-			holders[m.guid], datasets[datasetOf(m.name)] = h.id, true
+			holders[m.snapshot], datasets[datasetOf(m.name)] = h.id, true
 		}
 	}
 	if len(datasets) == 0 {
 		return cost, nil
 	}
-	rows, err := list(ctx, "name,guid", append([]string{"-t", "snapshot", "-d", "1", "-s", "createtxg"}, slices.Collect(maps.Keys(datasets))...)...)
+	rows, err := list(ctx, snapshotProperties, append([]string{"-t", "snapshot", "-d", "1", "-s", "createtxg"}, slices.Collect(maps.Keys(datasets))...)...)
+	if err != nil {
+		return cost, err
+	}
+	quotas, err := d.listQuotas(ctx)
 	if err != nil {
 		return cost, err
 	}
@@ -94,27 +99,49 @@ func (d *Driver) measure(ctx context.Context) (driver.Space, error) {
 		var names []string
 		var ids []uuid.UUID
 		for _, r := range rows {
-			id, held := holders[r.number("guid")]
+			id, held := holders[r.snapshot()]
 			if !held || datasetOf(r["name"]) != datasetOf(rows[0]["name"]) {
 				break
 			}
 			names, ids = append(names, r["name"]), append(ids, id)
 		}
-		if err := d.measureRun(ctx, names, ids, &cost); err != nil {
+		// A snapshot counts against its dataset's quota, and those of all above.
+		sums := []*driver.Space{&cost}
+		for name := range above(datasetOf(rows[0]["name"]) + "/") {
+			if quotas[name] != nil {
+				sums = append(sums, quotas[name])
+			}
+		}
+		if err := d.measureRun(ctx, names, ids, sums); err != nil {
 			return cost, err
 		}
 		rows = rows[max(len(names), 1):]
 	}
+	for _, name := range slices.Sorted(maps.Keys(quotas)) {
+		cost.Quotas = append(cost.Quotas, driver.Quota{Name: name, Space: *quotas[name]})
+	}
 	return cost, nil
 }
 
-// measureRun adds the cost of consecutive snapshots of one dataset.
-func (d *Driver) measureRun(ctx context.Context, names []string, ids []uuid.UUID, cost *driver.Space) (err error) {
+// listQuotas returns the children that have one, with no cost yet.
+func (d *Driver) listQuotas(ctx context.Context) (map[string]*driver.Space, error) {
+	rows, err := list(ctx, "name,quota,used", "-t", "filesystem", "-r", d.config.Dataset)
+	quotas := map[string]*driver.Space{}
+	for _, r := range rows {
+		if quota := int64(r.number("quota")); quota > 0 && r["name"] != d.config.Dataset {
+			quotas[r["name"]] = &driver.Space{Total: quota, Free: max(quota-int64(r.number("used")), 0), Snapshots: map[uuid.UUID]driver.SnapshotSpace{}}
+		}
+	}
+	return quotas, err
+}
+
+// measureRun adds the cost of consecutive snapshots of one dataset to some sums.
+func (d *Driver) measureRun(ctx context.Context, names []string, ids []uuid.UUID, sums []*driver.Space) (err error) {
 	frees := func(run []string) int64 {
 		if len(run) == 0 || err != nil {
 			return 0
 		}
-		answer, failed := d.device.run(iocSpaceSnaps, run[len(run)-1], nvlist{"firstsnap": run[0]})
+		answer, failed := d.pool.run(iocSpaceSnaps, run[len(run)-1], nvlist{"firstsnap": run[0]})
 		if err = cmp.Or(failed, ctx.Err()); err != nil {
 			err = fmt.Errorf("measure %s: %w", run[0], err)
 			return 0
@@ -122,15 +149,20 @@ func (d *Driver) measureRun(ctx context.Context, names []string, ids []uuid.UUID
 		return int64(native.Uint64(answer["used"]))
 	}
 	all, before := frees(names), int64(0)
-	cost.Held += all
+	for _, sum := range sums {
+		sum.Held += all
+	}
 	for i := 0; i < len(names) && all > 0; i++ {
-		s, through := cost.Snapshots[ids[i]], frees(names[:i+1])
 		// The newest grows while it is measured, so the figures needn't agree.
-		exclusive := frees(names[i : i+1])
-		s.Exclusive += exclusive
-		s.Referenced += max(all-before-frees(names[i+1:]), exclusive)
-		s.Last += max(through-before, exclusive)
-		cost.Snapshots[ids[i]], before = s, through
+		through, exclusive, later := frees(names[:i+1]), frees(names[i:i+1]), frees(names[i+1:])
+		for _, sum := range sums {
+			s := sum.Snapshots[ids[i]]
+			s.Exclusive += exclusive
+			s.Referenced += max(all-before-later, exclusive)
+			s.Last += max(through-before, exclusive)
+			sum.Snapshots[ids[i]] = s
+		}
+		before = through
 	}
 	return err
 }

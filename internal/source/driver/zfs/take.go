@@ -1,6 +1,7 @@
 package zfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,86 +9,83 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"farsnap/internal/source/driver"
 )
 
 // takeTries bounds how often Take starts again because datasets came, went or moved.
 const takeTries = 5
 
-var errNoMatch = errors.New("no snapshot matches source.zfs.follow")
+var (
+	errNoMatch = errors.New("no snapshot matches source.zfs.follow")
+	errChanged = errors.New("the datasets are no longer arranged as they were in the snapshot")
+	errApart   = errors.New("no snapshot that was taken together with")
+)
+
+// draft is a hold in the making.
+type draft struct {
+	layout
+	hold *hold
+	top  row
+	// refused has the children that ZFS wouldn't snapshot, by object.
+	refused   map[uint64]error
+	snapshots map[string]row // by dataset
+}
 
 // Take implements driver.Driver.
 func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
+	defer d.tidy()
 	for try := 1; ; try++ {
 		h, err := d.take(ctx)
-		if err == nil {
-			return h.snapshot(), nil
-		}
-		if !errors.Is(err, errMoved) || try == takeTries {
+		// The driver's own snapshots are all from one transaction, so a child without one has just come.
+		again := errors.Is(err, errChanged) || errors.Is(err, errDestroyed) || errors.Is(err, errApart) && d.config.Follow == ""
+		switch {
+		case err == nil:
+			return d.describe(h), nil
+		case !again || ctx.Err() != nil:
 			return driver.Snapshot{}, err
-		}
-		if err := d.reload(ctx); err != nil {
-			return driver.Snapshot{}, err
+		case try < takeTries:
+		case d.config.Follow == "":
+			return driver.Snapshot{}, fmt.Errorf("the children of %s keep changing while their snapshots are taken: %s", d.config.Dataset, err.Error())
+		default:
+			return driver.Snapshot{}, fmt.Errorf("the source waits for the site's next snapshot; to have one now, take it and run `farsnap snapshot`: %s", err.Error())
 		}
 	}
 }
 
 func (d *Driver) take(ctx context.Context) (*hold, error) {
-	if err := d.finishReleases(ctx); err != nil {
+	// The numbers that the datasets keep go by their present names.
+	for _, h := range d.current() {
+		_, _ = d.resolve(h.id) // One in doubt fails no Take.
+	}
+	if err := d.pool.present(); err != nil {
 		return nil, err
 	}
-	d.sweep(ctx)
-	l, err := d.survey(ctx)
+	start := d.create
+	if d.config.Follow != "" {
+		start = d.adopt
+	}
+	t, err := start(ctx)
+	if err == nil {
+		err = d.match(ctx, t)
+	}
+	if err == nil {
+		err = d.settle(&t.layout, t.snapshots)
+	}
+	if err == nil {
+		err = d.enrol(t)
+	}
+	if err == nil {
+		err = d.place(t.hold)
+	}
 	if err != nil {
 		return nil, err
 	}
-	h := &hold{made: d.config.Follow == ""}
-	var snapshots map[string]row
-	if h.made {
-		snapshots, err = d.create(ctx, l)
-	} else if l, snapshots, err = d.newestOfSite(ctx, l); errors.Is(err, errNoMatch) {
-		d.report(l, driver.Problem{What: err.Error(), Public: errNoMatch.Error(), Remedy: "take one, or correct the pattern"})
-		return nil, driver.ErrNothingNew
-	}
-	if err != nil {
-		return nil, err
-	}
-	top := snapshots[d.config.Dataset]
-	h.id, h.txg = newID(time.Now()), top.number("createtxg")
-	if !h.made {
-		h.id = newID(time.Unix(int64(top.number("creation")), 0))
-	}
-	if held := d.current(); len(held) > 0 {
-		// A rollback may have taken the newest hold, and a rename may have moved its members.
-		if err := d.device.check(held[len(held)-1].members...); err != nil {
-			return nil, err
-		}
-		if h.txg <= held[len(held)-1].txg {
-			return nil, d.nothingNew(l, held[len(held)-1])
-		}
-	}
-	if err := d.enrol(h, l, snapshots); err != nil {
-		return nil, err
-	}
-	if err := d.place(h); err != nil {
-		return nil, err
-	}
-	d.strays = slices.DeleteFunc(d.strays, func(name string) bool { return shortName(name) == shortName(top["name"]) })
-	d.report(l)
-	return h, nil
-}
-
-// nothingNew keeps the status true of the newest hold, which may be from before a restart.
-func (d *Driver) nothingNew(l layout, newest *hold) error {
-	for i, ds := range l.datasets {
-		if ds.unreadable == nil && slices.ContainsFunc(newest.members, func(m *member) bool { return !m.readable && m.path == ds.path }) {
-			l.datasets[i].unreadable = errors.New("it couldn't be when the site's newest snapshot was adopted")
-		}
-	}
-	d.report(l)
-	return driver.ErrNothingNew
+	d.report(t.layout)
+	return t.hold, nil
 }
 
 func (d *Driver) report(l layout, problems ...driver.Problem) {
@@ -97,50 +95,76 @@ func (d *Driver) report(l layout, problems ...driver.Problem) {
 	d.notes, d.problems = l.notes, problems
 }
 
-// snapshotsNamed returns, by dataset, the snapshots that have that name. ZFS answers for
-// the others even if one is missing.
-func snapshotsNamed(ctx context.Context, l layout, name string) (map[string]row, error) {
-	rows, err := list(ctx, "name,guid,createtxg,creation", append([]string{"-t", "snapshot"}, l.snapshotNames(name)...)...)
+// snapshotsNamed returns, by dataset, the snapshots that have that name. ZFS answers for the others
+// even if one is missing, so the error matters only if there are none.
+func snapshotsNamed(ctx context.Context, names []string) (map[string]row, error) {
+	rows, err := list(ctx, snapshotProperties, append([]string{"-t", "snapshot"}, names...)...)
 	snapshots := map[string]row{}
 	for _, r := range rows {
 		snapshots[datasetOf(r["name"])] = r
 	}
-	return snapshots, err
+	if len(rows) == 0 {
+		return nil, err
+	}
+	return snapshots, ctx.Err()
 }
 
+// snapshotNames is for the datasets that need one.
 func (l layout) snapshotNames(name string) (names []string) {
 	for _, ds := range l.datasets {
-		names = append(names, ds.name+"@"+name)
+		if ds.unreadable == nil && !ds.closed {
+			names = append(names, ds.name+"@"+name)
+		}
 	}
 	return names
 }
 
 // create takes the snapshots in one transaction. They are strays until they are held.
-func (d *Driver) create(ctx context.Context, l layout) (map[string]row, error) {
-	name := fmt.Sprintf("%s-%s-%s", tagPrefix, d.owner, time.Now().UTC().Format("20060102T150405.000Z"))
+func (d *Driver) create(ctx context.Context) (*draft, error) {
+	if d.lostTrack {
+		if _, err := d.relist(ctx); err != nil {
+			return nil, err
+		}
+	}
+	s, err := d.survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	l, now := s.arrange(), time.Now()
+	name := fmt.Sprintf("%s-%s-%s", tagPrefix, d.owner, now.UTC().Format("20060102T150405.000Z"))
 	names := l.snapshotNames(name)
-	d.strays = append(d.strays, names...)
-	// Killing the command wouldn't stop the transaction.
-	_, err := run(context.WithoutCancel(ctx), "zfs", append([]string{"snapshot", "-o", madeByProperty + "=" + d.owner}, names...)...)
-	var snapshots map[string]row
+	refused, err := d.forAllBut(iocSnapshot, names, nvlist{"props": nvlist{madeByProperty: d.owner}})
+	t := &draft{hold: &hold{id: newID(now), origin: made}, refused: map[uint64]error{}}
 	if err == nil {
-		snapshots, err = snapshotsNamed(ctx, l, name)
+		t.snapshots, err = snapshotsNamed(context.WithoutCancel(ctx), names)
+		d.lostTrack = len(t.snapshots) < len(names)-len(refused)
 	}
-	// A child that was made after the survey would show as its empty mount point.
-	after, failed := d.survey(ctx)
-	if failed != nil {
-		return nil, failed
-	} else if !slices.Equal(l.datasets, after.datasets) {
-		return nil, fmt.Errorf("a child of %s changed while the snapshot was taken: %w", d.config.Dataset, errMoved)
+	d.mu.Lock()
+	for _, r := range t.snapshots {
+		d.strays[r.snapshot()] = &leftover{since: time.Now()}
 	}
-	return snapshots, err
+	d.mu.Unlock()
+	if err := cmp.Or(refused[names[0]], err); err != nil {
+		return nil, fmt.Errorf("snapshot %s: %w", d.config.Dataset, err)
+	}
+	for _, ds := range l.datasets {
+		if why := refused[ds.name+"@"+name]; errors.Is(why, unix.ENOENT) {
+			return nil, fmt.Errorf("%s has gone: %w", ds.name, errChanged)
+		} else if why != nil {
+			t.refused[ds.object] = why
+		}
+	}
+	if t.top = t.snapshots[d.config.Dataset]; t.top == nil {
+		return nil, fmt.Errorf("%s has gone: %w", names[0], errChanged)
+	}
+	return t, nil
 }
 
-// newestOfSite returns the newest match, and the layout without the datasets made since.
-func (d *Driver) newestOfSite(ctx context.Context, l layout) (layout, map[string]row, error) {
-	rows, err := list(ctx, "name,createtxg", "-t", "snapshot", "-d", "1", "-S", "createtxg", d.config.Dataset)
+// newestOfSite returns the match that was made, or that arrived, last.
+func (d *Driver) newestOfSite(ctx context.Context) (*draft, error) {
+	rows, err := list(ctx, snapshotProperties+",creation", "-t", "snapshot", "-d", "1", "-S", "createtxg", d.config.Dataset)
 	if err != nil {
-		return l, nil, err
+		return nil, err
 	}
 	i := slices.IndexFunc(rows, func(r row) bool {
 		matches, _ := path.Match(d.config.Follow, shortName(r["name"])) // connect has checked the pattern.
@@ -148,71 +172,144 @@ func (d *Driver) newestOfSite(ctx context.Context, l layout) (layout, map[string
 		return matches && !ours
 	})
 	if i < 0 {
-		return l, nil, fmt.Errorf("%w, %q, in %s", errNoMatch, d.config.Follow, d.config.Dataset)
+		return nil, fmt.Errorf("%w, %q, in %s", errNoMatch, d.config.Follow, d.config.Dataset)
 	}
-	name, txg := shortName(rows[i]["name"]), rows[i].number("createtxg")
-	l.datasets = slices.DeleteFunc(slices.Clone(l.datasets), func(ds dataset) bool { return ds.txg > txg && ds.path != "" })
-	snapshots, err := snapshotsNamed(ctx, l, name)
-	for _, ds := range l.datasets {
-		if ctx.Err() == nil && snapshots[ds.name].number("createtxg") != txg {
-			return l, nil, fmt.Errorf("%s has no snapshot that was taken together with %s; take them with `zfs snapshot -r` (in sanoid, recursive = zfs), "+
-				"leave that dataset out with `zfs set %s=on`, or remove source.zfs.follow", ds.name, rows[i]["name"], excludeProperty)
+	return &draft{top: rows[i], hold: &hold{id: newID(time.Unix(int64(rows[i].number("creation")), 0)), origin: followed}}, nil
+}
+
+// adopt is newestOfSite, unless that is the newest hold's.
+func (d *Driver) adopt(ctx context.Context) (*draft, error) {
+	t, err := d.newestOfSite(ctx)
+	newest := &hold{}
+	if held := d.current(); len(held) > 0 {
+		newest = held[len(held)-1]
+	}
+	var problems []driver.Problem
+	if errors.Is(err, errNoMatch) {
+		problems = append(problems, driver.Problem{What: err.Error(), Public: errNoMatch.Error(), Remedy: "take one, or correct the pattern"})
+	} else if top := newest.member(0); err != nil || top == nil || top.snapshot != t.top.snapshot() {
+		return t, err
+	}
+	s, err := d.survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The status must be true of the newest hold, which may be from before a restart.
+	l := s.arrange()
+	for i, ds := range l.datasets {
+		if ds.unreadable == nil && slices.ContainsFunc(newest.members, func(m *member) bool { return m.role == unreadable && m.path == ds.path }) {
+			l.datasets[i].unreadable = errors.New("it couldn't be when the site's newest snapshot was adopted")
 		}
 	}
-	return l, snapshots, err
+	d.report(l, problems...)
+	return nil, driver.ErrNothingNew
+}
+
+// match finds the datasets that the tree had at the instant of the top's snapshot, and their snapshots.
+func (d *Driver) match(ctx context.Context, t *draft) error {
+	s, err := d.survey(ctx)
+	if err != nil {
+		return err
+	}
+	name, top := t.top["name"], t.top.snapshot()
+	r, err := d.review(ctx, s, top)
+	if err != nil {
+		return err
+	}
+	if t.hold.txg = top.txg; t.hold.origin == followed && r.found && !r.received() {
+		t.hold.origin = taken
+	}
+	if d.published != nil && d.describe(t.hold).Age.Before(d.published()) {
+		return fmt.Errorf("%s: %w", name, driver.ErrOlder)
+	}
+	// A received child is always later than its parent's snapshot, so only a local one counts as made since.
+	t.layout = s.without(func(child row) bool {
+		return t.hold.origin != followed && !child.arriving() && (r.born[child.number("objsetid")] || child.number("createtxg") > top.txg)
+	}).arrange()
+	if err := d.identifyPoints(t.points); err != nil {
+		return err
+	}
+	for i, ds := range t.datasets {
+		if why := t.refused[ds.object]; why != nil {
+			t.datasets[i].unreadable = fmt.Errorf("ZFS refuses to snapshot it, as when its quota leaves no room beside its refreservation: %w", why)
+		}
+	}
+	t.trim()
+	if t.snapshots == nil {
+		if t.snapshots, err = snapshotsNamed(ctx, t.snapshotNames(shortName(name))); err != nil {
+			return err
+		}
+	}
+	const remedy = "take them with `zfs snapshot -r` (in sanoid, recursive = zfs), leave that dataset out with `zfs set " + excludeProperty + "=on`, or remove source.zfs.follow"
+	if i := slices.IndexFunc(s.rows, func(child row) bool { return child.arriving() && !child.excluded() }); i >= 0 && r.received() {
+		return fmt.Errorf("%s is still being received, so has %w %s; %s", s.rows[i]["name"], errApart, name, remedy)
+	}
+	for _, ds := range t.datasets[1:] {
+		switch {
+		case ds.closed:
+		case r.received():
+			return fmt.Errorf("%s has %w %s, as far as a received one can show; %s", ds.name, errApart, name, remedy)
+		case !r.found:
+			return fmt.Errorf("the pool's history doesn't reach back to %s: %w", name, errChanged)
+		case r.change == "" && ds.unreadable == nil && t.snapshots[ds.name].snapshot().txg != top.txg:
+			return fmt.Errorf("%s has %w %s; %s", ds.name, errApart, name, remedy)
+		}
+	}
+	// The snapshots were listed by name, so the names must still be those of the survey.
+	if r, err = d.review(ctx, s, top); err != nil {
+		return err
+	} else if r.change != "" {
+		return fmt.Errorf("%s after %s: %w", r.change, name, errChanged)
+	} else if t.snapshots[d.config.Dataset].snapshot() != top {
+		return fmt.Errorf("%s was renamed: %w", name, errChanged)
+	}
+	return nil
 }
 
 // enrol gives a hold its members. A dataset keeps its number for as long as any hold has it.
-func (d *Driver) enrol(h *hold, l layout, snapshots map[string]row) error {
-	before, next := map[string]*member{}, uint64(1)
+func (d *Driver) enrol(t *draft) error {
+	// Those that are only made-up directories go by their paths.
+	byName, byPath, next := map[string]*member{}, map[string]*member{}, uint64(1)
 	for _, older := range d.current() {
 		for _, m := range older.members {
-			before[datasetOf(m.name)], next = m, max(next, m.number+1)
+			if next = max(next, m.number+1); m.role == readable {
+				byName[datasetOf(m.name)] = m
+			} else {
+				byPath[m.path] = m
+			}
 		}
 	}
-	used := map[uint64]bool{0: true}
-	var locked *dataset
-	for i := range l.datasets {
-		ds := &l.datasets[i]
-		if locked != nil && within(ds.path, locked.path) {
+	for i, ds := range t.datasets {
+		if i == 0 || ds.unreadable != nil || ds.closed || byName[ds.name] != nil {
 			continue
 		}
-		r := snapshots[ds.name]
-		m := &member{path: ds.path, name: r["name"], guid: r.number("guid")}
-		was := before[ds.name]
-		switch {
+		mounted, err := d.mounts.get(t.snapshots[ds.name].snapshot())
+		if errors.Is(err, errDestroyed) || errors.Is(err, errPoolAway) {
+			return err
+		} else if t.datasets[i].unreadable = err; err == nil {
+			d.mounts.put(mounted)
+		}
+	}
+	t.trim()
+	h, used := t.hold, map[uint64]bool{0: true}
+	for i, ds := range t.datasets {
+		m, r, was := &member{path: ds.path, role: readable, features: ds.features}, t.snapshots[ds.name], byName[ds.name]
+		if ds.unreadable != nil || ds.closed {
+			m.role, m.features, r, was = map[bool]role{true: closed, false: unreadable}[ds.closed], "", t.top, byPath[ds.path]
+		}
+		switch m.snapshot, m.name = r.snapshot(), r["name"]; {
 		case i == 0:
 		case was != nil && !used[was.number]:
 			m.number = was.number
 		default:
 			m.number, next = next, next+1
 		}
-		if ds.unreadable == nil && i > 0 && (was == nil || !was.readable) {
-			var mounted *mount
-			if mounted, ds.unreadable = d.mounts.get(m); errors.Is(ds.unreadable, errMoved) {
-				return ds.unreadable
-			} else if ds.unreadable == nil {
-				d.mounts.put(mounted)
-			}
-		}
-		if m.readable = ds.unreadable == nil; !m.readable {
-			locked = ds
+		if m.number >= 1<<numberBits {
+			return errors.New("the numbers for datasets have run out; stop the source, and release all its holds")
 		}
 		used[m.number], h.members = true, append(h.members, m)
 	}
 	h.count = len(h.members)
 	h.sort()
-	for _, m := range h.members {
-		if excess := len(escape(m.path)) - maxPath; excess > 0 {
-			return fmt.Errorf("the mount point of %s is %d bytes too long for a hold's tag; shorten it, or run `zfs set %s=on` on it", datasetOf(m.name), excess, excludeProperty)
-		} else if m.number >= 1<<numberBits {
-			return errors.New("the numbers for datasets have run out; stop the source, and release all its holds")
-		}
-	}
 	return nil
-}
-
-// within reports whether a path of the tree is below dir.
-func within(name, dir string) bool {
-	return dir == "" || len(name) > len(dir) && name[:len(dir)+1] == dir+"/"
 }

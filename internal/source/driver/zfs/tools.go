@@ -51,7 +51,12 @@ func list(ctx context.Context, properties string, args ...string) (rows []row, e
 // getLocal returns a property of those datasets that have it set on themselves, and
 // not by inheritance or by `zfs receive`.
 func getLocal(ctx context.Context, property string, datasets ...string) (map[string]string, error) {
-	out, err := run(ctx, "zfs", append([]string{"get", "-Hp", "-s", "local", "-o", "name,value", property}, datasets...)...)
+	return get(ctx, append([]string{property}, datasets...)...)
+}
+
+// get runs `zfs get` for one property, and returns its local values.
+func get(ctx context.Context, args ...string) (map[string]string, error) {
+	out, err := run(ctx, "zfs", append([]string{"get", "-Hp", "-s", "local", "-o", "name,value"}, args...)...)
 	values := map[string]string{}
 	for line := range strings.Lines(out) {
 		name, value, _ := strings.Cut(strings.TrimSuffix(line, "\n"), "\t")

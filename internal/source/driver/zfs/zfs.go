@@ -15,9 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gofrs/flock"
 	"github.com/google/uuid"
-	"github.com/zeebo/xxh3"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
@@ -28,6 +26,7 @@ import (
 const (
 	excludeProperty      = "farsnap:exclude"
 	ownerProperty        = "farsnap:owner"
+	deploymentProperty   = "farsnap:deployment"
 	destinationsProperty = "farsnap:destinations"
 	madeByProperty       = "farsnap:made-by"
 )
@@ -41,24 +40,28 @@ const (
 // Driver implements driver.Driver.
 type Driver struct {
 	config config.ZFS
-	pool   string
+	pool   pool
 	// owner tells this source's holds and snapshots from those of others in the pool.
 	owner   string
-	device  device
 	lock    io.Closer
 	mounts  mounts
 	catalog func(uuid.UUID) (driver.Listing, error)
-	counts  counts
-	stop    context.CancelFunc
-	tasks   sync.WaitGroup
+	// published is the age of what the source published last.
+	published func() driver.Age
+	counts    counts
+	stop      context.CancelFunc
+	tasks     sync.WaitGroup
 
 	// changing is held while holds are listed, made or released. It comes before mu.
-	changing sync.Mutex
-	strays   []string // snapshots with names like the driver's own, and no hold
+	changing  sync.Mutex
+	events    eventLog
+	points    map[pointKey]handle // as of the last Take
+	lostTrack bool                // of a snapshot that the last Take made, since its dataset was renamed
 
 	mu       sync.Mutex
-	holds    []*hold // oldest first; replaced, never changed
-	going    []*hold // released, but ZFS was busy
+	holds    []*hold                // oldest first; replaced, never changed
+	going    map[*hold]*leftover    // released, and still tagged
+	strays   map[snapshot]*leftover // made by the driver, and not held
 	notes    []string
 	problems []driver.Problem
 	cost     driver.Space
@@ -71,6 +74,7 @@ var _ interface {
 	driver.Witness
 	driver.CatalogUser
 	driver.Troubled
+	driver.Follower
 } = (*Driver)(nil)
 
 // connect checks the config and the machine, and changes nothing.
@@ -98,8 +102,15 @@ func connect(ctx context.Context, cfg config.ZFS) (*Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool, _, _ := strings.Cut(cfg.Dataset, "/")
-	return &Driver{config: cfg, pool: pool, device: device{file}, mounts: mounts{device: device{file}, open: map[uint64]*mount{}}, cost: driver.Space{Held: -1}}, nil
+	p := pool{device: device{file}}
+	p.name, _, _ = strings.Cut(cfg.Dataset, "/")
+	if p.guid, _, err = p.stat(p.name); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &Driver{
+		config: cfg, pool: p, events: eventLog{pool: p}, mounts: mounts{pool: p, open: map[snapshot]*mount{}},
+		going: map[*hold]*leftover{}, cost: driver.Space{Held: -1},
+	}, nil
 }
 
 // Inspect checks all that Open and Take need, and changes nothing. It returns what an
@@ -109,12 +120,25 @@ func Inspect(ctx context.Context, cfg config.ZFS) (notes []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer d.device.file.Close()
-	layout, err := d.survey(ctx)
-	if err == nil && cfg.Follow != "" {
-		_, _, err = d.newestOfSite(ctx, layout)
+	defer d.pool.file.Close()
+	s, err := d.survey(ctx)
+	if err != nil {
+		return nil, err
 	}
+	if cfg.Follow != "" {
+		var t *draft
+		if t, err = d.newestOfSite(ctx); err == nil {
+			err = d.match(ctx, t)
+		}
+		if errors.Is(err, errChanged) { // The next snapshot will do, and this one may have been adopted in time.
+			err = nil
+		}
+	}
+	layout := s.arrange()
 	notes = layout.notes
+	if top := layout.datasets[0].mount; top != nil {
+		notes = append(notes, driver.ClosedAbove(top.Mountpoint)...)
+	}
 	for _, p := range layout.problems() {
 		notes = append(notes, p.What+"; "+p.Remedy)
 	}
@@ -122,7 +146,7 @@ func Inspect(ctx context.Context, cfg config.ZFS) (notes []string, err error) {
 }
 
 // Open opens the driver.
-func Open(cfg config.ZFS) (_ *Driver, err error) {
+func Open(cfg config.ZFS, home Home) (_ *Driver, err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	d, err := connect(ctx, cfg)
 	if err != nil {
@@ -130,14 +154,15 @@ func Open(cfg config.ZFS) (_ *Driver, err error) {
 		return nil, err
 	}
 	d.stop = stop
-	if err := d.claim(ctx); err != nil {
+	if err := d.claim(ctx, home); err != nil {
+		clear(d.strays) // They may be another's.
 		return nil, errors.Join(err, d.Close())
 	}
 	d.tasks.Go(func() {
 		for monitor.Sleep(ctx, tidyPeriod) {
 			d.mounts.closeIdle()
 			d.changing.Lock()
-			_ = d.finishReleases(ctx) // Take reports the failure.
+			d.tidy()
 			d.changing.Unlock()
 		}
 	})
@@ -145,58 +170,20 @@ func Open(cfg config.ZFS) (_ *Driver, err error) {
 	return d, nil
 }
 
-// claim finds the source's holds. The owner is kept in a property, so that it survives
-// a rename. It starts from the name, so that it survives the dataset's replacement.
-func (d *Driver) claim(ctx context.Context) error {
-	owners, err := getLocal(ctx, ownerProperty, d.config.Dataset)
-	if err != nil {
-		return err
-	}
-	fresh := fmt.Sprintf("%08x", uint32(xxh3.HashString(d.config.Dataset)))
-	if d.owner = owners[d.config.Dataset]; d.owner == "" {
-		d.owner = fresh
-	} else if len(d.owner) != len(fresh) || strings.Trim(d.owner, "0123456789abcdef") != "" {
-		return fmt.Errorf("%s of %s is %q, which farsnap didn't write; run `zfs inherit %[1]s %[2]s`", ownerProperty, d.config.Dataset, d.owner)
-	}
-	lock := flock.New("/run/farsnap-zfs-" + d.owner + ".lock")
-	if taken, err := lock.TryLock(); err != nil {
-		return err
-	} else if !taken {
-		return fmt.Errorf("another farsnap source is using %s; stop it, since one source serves any number of destinations", d.config.Dataset)
-	}
-	d.lock = lock
-	if err := d.reload(ctx); err != nil || len(owners) > 0 {
-		return err
-	}
-	_, err = run(ctx, "zfs", "set", ownerProperty+"="+d.owner, d.config.Dataset)
-	return err
-}
-
 // Close implements driver.Driver.
 func (d *Driver) Close() error {
 	d.stop()
 	d.tasks.Wait()
 	d.mounts.close(func(*mount) bool { return true })
-	d.tidyForClose()
-	err := d.device.file.Close()
+	err := errors.Join(d.tidyForClose(), d.pool.file.Close())
 	if d.lock != nil {
 		err = errors.Join(err, d.lock.Close())
 	}
 	return err
 }
 
-// tidyForClose destroys what would otherwise wait for a Take that may never come. A snapshot can
-// still be busy with the mounts of a source that has just been killed.
-func (d *Driver) tidyForClose() {
-	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
-	defer cancel()
-	d.changing.Lock()
-	defer d.changing.Unlock()
-	d.sweep(ctx)
-	for d.finishReleases(ctx) == nil && len(d.going) > 0 && ctx.Err() == nil {
-		monitor.Sleep(ctx, tidyPeriod)
-	}
-}
+// UseGuard implements driver.Follower.
+func (d *Driver) UseGuard(published func() driver.Age) { d.published = published }
 
 // UseCatalog implements driver.CatalogUser.
 func (d *Driver) UseCatalog(open func(uuid.UUID) (driver.Listing, error)) { d.catalog = open }
@@ -212,11 +199,11 @@ func (d *Driver) Notes() []string {
 func (d *Driver) Problems() []driver.Problem {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	problems := append([]driver.Problem(nil), d.problems...)
+	problems := append(d.stuckProblemsLocked(), d.problems...)
 	for _, h := range d.holds {
-		if len(h.members) < h.count {
+		if !h.whole() {
 			what := fmt.Sprintf("%d of the %d datasets in the hold of %s have lost their snapshots, so jobs on it get errors there",
-				h.count-len(h.members), h.count, h.snapshot().Taken.Format(time.DateTime))
+				h.count-len(h.members), h.count, h.time().Format(time.DateTime))
 			problems = append(problems, driver.Problem{What: what, Public: what, Remedy: "run those jobs on a new pin"})
 		}
 	}

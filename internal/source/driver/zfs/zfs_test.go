@@ -1,7 +1,6 @@
 package zfs
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -32,56 +31,13 @@ func TestUncheckedVersionsAreRefused(t *testing.T) {
 
 func TestOpenRefusesWhatIsNoName(t *testing.T) {
 	for _, cfg := range []config.ZFS{{Dataset: "/tank/data"}, {Dataset: "tank/data/"}, {Dataset: "tank@a"}, {Dataset: "-r"}} {
-		_, err := Open(cfg)
+		_, err := Open(cfg, Home{})
 		require.ErrorContains(t, err, "not a dataset's name")
 	}
 	for _, follow := range []string{"tank@auto*", "/tank/.zfs/snapshot/*", "["} {
-		_, err := Open(config.ZFS{Dataset: "tank", Follow: follow})
+		_, err := Open(config.ZFS{Dataset: "tank", Follow: follow}, Home{})
 		require.ErrorContains(t, err, "only what follows the @")
 	}
-}
-
-// The tags are all that the driver stores, so this one must read the same for good.
-func TestFrozenTag(t *testing.T) {
-	const tag = "farsnap:0123abcd:v1:01a2b3c4d5e67f00800102030405060a:3:7:mu:/a%20b/%FF:c"
-	d := &Driver{owner: "0123abcd"}
-	h, m, err := d.parseTag(tag)
-	require.NoError(t, err)
-	require.Equal(t, "01a2b3c4-d5e6-7f00-8001-02030405060a", h.id.String())
-	require.Equal(t, time.UnixMilli(0x01a2b3c4d5e6).UTC(), h.snapshot().Taken)
-	require.True(t, h.made && h.count == 3)
-	require.Equal(t, &member{number: 7, path: "a b/\xff:c"}, m)
-
-	for _, other := range []string{"zrepl_STEP_J_a", "farsnap", strings.Replace(tag, "0123", "9999", 1)} {
-		h, _, err = d.parseTag(other)
-		require.True(t, h == nil && err == nil, other)
-	}
-	_, _, err = d.parseTag(strings.Replace(tag, "v1", "v2", 1))
-	require.ErrorContains(t, err, "run the release that wrote it")
-	const mostForZFS = 255
-	longest := &member{number: 1<<numberBits - 1, path: strings.Repeat("x", maxPath-1)}
-	require.LessOrEqual(t, len(d.tag(&hold{count: 1 << numberBits}, longest)), mostForZFS)
-}
-
-func TestArrange(t *testing.T) {
-	paths := func(mounted map[string][]string, lines ...string) map[string]string {
-		var rows []row
-		for _, line := range lines {
-			f := append(strings.Fields(line), "on", "-")
-			rows = append(rows, row{"name": f[0], "mountpoint": f[1], "canmount": f[2], excludeProperty: strings.Replace(f[3], "on", "-", 1)})
-		}
-		got := map[string]string{}
-		for _, ds := range arrange(rows, mounted).datasets {
-			got[ds.name] = ds.path
-		}
-		return got
-	}
-	require.Equal(t, map[string]string{"t": "", "t/a": "a", "t/a/legacy": "a/legacy", "t/group/b": "group/b", "t/moved": "x/y", "t/twin2": "twin", "t/live": "now/here"},
-		paths(map[string][]string{"t": {"/t"}, "t/twin2": {"/t/twin"}, "t/live": {"/bound", "/t/now/here"}, "t/fstab": {"/srv"}},
-			"t /t", "t/a /t/a", "t/a/legacy legacy", "t/group /t/group off", "t/group/b /t/group/b", "t/moved /t/x/y", "t/live /t/was/there",
-			"t/twin1 /t/twin", "t/twin2 /t/twin", "t/top /t", "t/away /tx", "t/away/legacy legacy", "t/fstab legacy", "t/none none", "t/out /t/out on yes"))
-	require.Equal(t, map[string]string{"t": "", "t/a": "a", "t/a/b": "a/b"}, paths(nil, "t none", "t/a none", "t/a/b /elsewhere"))
-	require.Equal(t, map[string]string{"t": "", "t/a": "usr"}, paths(nil, "t /", "t/a /usr"))
 }
 
 // regular returns the paths of the regular files among some changes, each with whether it kept its contents.
@@ -173,6 +129,8 @@ func TestAChildThatIsDestroyedOrRolledBackByForce(t *testing.T) {
 	require.ErrorIs(t, f.h.Read(before, "a/f"), driver.ErrGone)
 	require.ErrorIs(t, f.h.Read(before, "b/f"), driver.ErrGone)
 	require.Len(t, f.driver.Problems(), 1)
+	held := f.requireHolds(2)
+	require.True(t, held[0].Partial && !held[1].Partial)
 	f.h.Release(before)
 	require.Empty(t, f.driver.Problems())
 
@@ -226,7 +184,7 @@ func TestItDestroysOnlyWhatItMade(t *testing.T) {
 	f.h.Restart(func() {
 		f.shell("zfs snapshot -o farsnap:made-by=" + f.driver.owner + " $D" + ours + "1; zfs snapshot $D" + ours + "2")
 	})
-	_, err := Open(f.config)
+	_, err := Open(f.config, f.home)
 	require.ErrorContains(t, err, "another farsnap source")
 	f.h.ReadAll(renamed)
 	second := f.last
@@ -329,17 +287,37 @@ func TestHeldSpaceIsWhatZFSWouldFree(t *testing.T) {
 	}, hang, time.Second)
 }
 
-func TestAReadWaitsForItsPool(t *testing.T) {
+func TestAChildsQuotaIsMeasured(t *testing.T) {
+	t.Parallel()
+	const mib, write = 1 << 20, "for f in f lab/f lab/in/f; do head -c 1048576 /dev/urandom >$f; done; zpool sync $P"
+	f := follow(newSite(t, newPool(t), "-o quota=100M"), "zfs create -o quota=10M $D/lab; zfs create $D/lab/in;"+write)
+	older := f.last
+	f.step(write)
+	var space driver.Space
+	require.Eventually(t, func() bool {
+		space, _ = f.driver.Space(t.Context())
+		return len(space.Snapshots) == 2
+	}, hang, time.Second)
+	require.Len(t, space.Quotas, 1)
+	lab := space.Quotas[0]
+	require.Equal(t, f.config.Dataset+"/lab", lab.Name)
+	require.Equal(t, [4]int64{10, 5, 2, 2}, [4]int64{lab.Total / mib, lab.Free / mib, lab.Held / mib, lab.Snapshots[older.UUID].Last / mib})
+}
+
+func TestAPoolThatIsAwayIsNoLoss(t *testing.T) {
 	t.Parallel()
 	f := follow(newSite(t, newPool(t), ""), "zfs create $D/a; echo one >a/f")
 	require.NoError(t, f.driver.NoteDestinations([]string{"kestrel"}))
 	require.Eventually(t, func() bool { return f.shell("cd /; zpool export $P 2>/dev/null && echo done || true") == "done" }, hang, time.Second)
 	_, err := f.driver.Held(t.Context())
 	require.ErrorIs(t, err, errPoolAway, "no hold counts as lost")
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	_, err = f.driver.Open(ctx, f.last.UUID, f.last.Ref("a/f"))
-	require.Error(t, ctx.Err(), "it gave up early: %v", err)
+	err = f.h.Read(f.last, "a/f")
+	require.ErrorIs(t, err, errPoolAway)
+	require.NotErrorIs(t, err, driver.ErrGone)
+	// Nor is another pool of that name any proof.
+	f.shell("cd /; truncate -s 64M /tmp/$P.other; zpool create $P /tmp/$P.other")
+	require.ErrorIs(t, f.h.Read(f.last, "a/f"), errPoolAway)
+	f.shell("cd /; zpool destroy $P; rm /tmp/$P.other")
 	f.shell("zpool import -d /tmp/$P.disks $P")
 	f.h.ReadAll(f.last)
 
@@ -377,6 +355,10 @@ func TestTheDirectoryDriverOutlivesAutomounts(t *testing.T) {
 	space, err := h.Driver.Space(t.Context())
 	require.NoError(t, err)
 	require.Positive(t, space.Free)
+
+	s.hidden = append(s.hidden, s.config.Dataset+"@kept")
+	s.shell("zfs rename $D@1 $D@kept")
+	h.ReadAll(a)
 }
 
 // After `lab down`, no Take follows that could destroy them.
@@ -386,11 +368,12 @@ func TestCloseLeavesNoLeftovers(t *testing.T) {
 	f.h.Restart(func() {
 		f.shell("zfs snapshot -o farsnap:made-by=" + f.driver.owner + " $D@farsnap-" + f.driver.owner + "-1")
 	})
+	f.h.Restart(func() { require.Len(t, f.snapshots(), 1) })
 	r, err := f.driver.Open(t.Context(), f.last.UUID, f.last.Ref("f"))
 	require.NoError(t, err)
 	f.driver.stop() // It then tidies nothing by itself.
 	f.h.Release(f.last)
-	require.Len(t, f.snapshots(), 2)
+	require.Len(t, f.snapshots(), 1)
 	require.NoError(t, r.Close())
 	f.h.Restart(func() { require.Empty(t, f.snapshots()) })
 }

@@ -1,0 +1,109 @@
+package check
+
+// These faults pass by themselves, and so must cost nothing but time.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/lab"
+)
+
+const (
+	readErrorTime = 3 * time.Second
+	unmountTime   = 10 * time.Second
+	// slowWayDelay is over the time after which a caller repeats its call on another node.
+	slowWayDelay = 4 * time.Second
+)
+
+// failReads gives EIO for a while to every read of the stores' segments, while a job reads
+// evacuated files. Healing verifies the stores, and reads them again.
+func (r *rig) failReads(ctx context.Context, _ string) (func() error, error) {
+	job, err := r.startEvacuatedJob(ctx)
+	if err != nil {
+		return nil, err
+	}
+	failing, cancel := context.WithTimeout(ctx, readErrorTime)
+	defer cancel()
+	var tracers []*exec.Cmd
+	for _, who := range r.named("store") {
+		args := []string{"-f", "-qq", "-o", "/dev/null", "-p", fmt.Sprint(r.lab.PID(who)), "-e", "trace=pread64", "-e", "inject=pread64:error=EIO"}
+		_ = filepath.WalkDir(r.lab.Data(who), func(path string, _ fs.DirEntry, _ error) error {
+			if filepath.Ext(path) == ".seg" {
+				args = append(args, "-P", path)
+			}
+			return nil // The store may have just deleted it.
+		})
+		tracer := exec.CommandContext(failing, "strace", args...)
+		tracer.Cancel = func() error { return tracer.Process.Signal(syscall.SIGTERM) }
+		if err := tracer.Start(); err != nil {
+			return nil, err
+		}
+		tracers = append(tracers, tracer)
+	}
+	_, err = job.readCold(ctx)
+	for _, tracer := range tracers {
+		if ended := tracer.Wait(); failing.Err() == nil {
+			err = errors.Join(err, fmt.Errorf("strace ended early: %w", ended))
+		}
+	}
+	return func() error {
+		for _, r.unverified = range r.named("store") { // as status then advises
+			if err := r.verifyStore(ctx); err != nil {
+				return err
+			}
+		}
+		return job.finish(ctx)
+	}, err
+}
+
+// unmountSnapshots hides a directory source's snapshots for a while, just as a pin is due
+// for evacuation. Healing reads under that pin.
+func (r *rig) unmountSnapshots(ctx context.Context, _ string) (func() error, error) {
+	job, err := r.startJobToEvacuate(ctx, smallTree)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.setBudget(ctx, tinyBudget); err != nil {
+		return nil, err
+	}
+	r.budgetEnds = time.Now().Add(budgetTime)
+	monitor.Sleep(ctx, r.upTo(shortRound))
+	r.liveUse.Lock()
+	defer r.liveUse.Unlock()
+	if err := r.hideSnapshots(); err != nil {
+		return nil, err
+	}
+	monitor.Sleep(ctx, r.upTo(unmountTime))
+	return func() error { return job.finish(ctx) }, r.showSnapshots()
+}
+
+func (r *rig) showSnapshots() error {
+	return unix.Mount(r.besideLive("kept"), r.besideLive("snapshots"), "", unix.MS_BIND, "")
+}
+
+func (r *rig) hideSnapshots() error { return unix.Unmount(r.besideLive("snapshots"), unix.MNT_DETACH) }
+
+// slowWay delays what workers send to one catalog node, and loses none of it. So their calls
+// arrive after they have been repeated on another node, and after later calls.
+func (r *rig) slowWay(ctx context.Context, who string) (func() error, error) {
+	slow, heal := context.WithCancel(ctx)
+	go func() {
+		for slow.Err() == nil {
+			release := r.network.Cut(func(from, to string) bool { return to == who && lab.KindOf(from) == "worker" }, false)
+			monitor.Sleep(slow, slowWayDelay)
+			release()
+		}
+	}()
+	monitor.Sleep(ctx, 2*slowWayDelay)
+	return func() error { heal(); return nil }, nil
+}

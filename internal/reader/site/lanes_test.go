@@ -1,0 +1,64 @@
+package site
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+// cutOffStore has the blocks of inode 1, and waits for the link for all others.
+type cutOffStore struct {
+	pb.UnimplementedStoreServer
+	waiting atomic.Int32
+}
+
+func (s *cutOffStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error {
+	ids, _ := block.UnpackIDs(request.Ids)
+	if ids[0].Stub.Ino == 1 {
+		return stream.Send(&pb.BlockReply{Frames: block.Seal(nil, ids[0], []byte{1}, block.Plain)})
+	}
+	s.waiting.Add(1)
+	defer s.waiting.Add(-1)
+	for {
+		if err := stream.Send(&pb.BlockReply{ColdBytes: 1}); err != nil || !monitor.Sleep(stream.Context(), pb.Heartbeat) {
+			return err
+		}
+	}
+}
+
+func TestColdCallsLeaveRoomForHydratedOnes(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T, n *network) {
+		const coldCalls = 4200
+		store, server := &cutOffStore{}, n.ca.Identity(pki.Store).NewServer()
+		server.Register(&pb.Store_ServiceDesc, store, wire.Access{"Read": {pki.Worker}})
+		s := n.connect("nobody")
+		s.layout.Store(s.arrange(&pb.Site{Copies: 1, Stores: []*pb.Member{{Name: "only", Address: n.serve(server).address}}}))
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		read := func(ino tree.Ino) error {
+			_, err := s.Read(ctx, Ask{}, []block.ID{{Stub: tree.Stub{Ino: ino, Version: tree.Version{Number: 1}, Size: 1}}}, func(block.Frame) {})
+			return err
+		}
+		var cold sync.WaitGroup
+		defer cold.Wait()
+		defer cancel()
+		for i := range tree.Ino(coldCalls) {
+			cold.Go(func() { _ = read(2 + i) })
+		}
+		time.Sleep(time.Second)
+		assert.EqualValues(t, coldCalls, store.waiting.Load())
+		require.NoError(t, read(1))
+	})
+}

@@ -1,0 +1,57 @@
+package view
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/prefetch"
+	"farsnap/internal/reader/site"
+)
+
+// hydrated is a site whose stores have every block.
+type hydrated struct{ Site }
+
+func (hydrated) Read(_ context.Context, _ site.Ask, ids []block.ID, deliver func(block.Frame)) (site.Outcome, error) {
+	for _, id := range ids {
+		deliver(block.Seal(nil, id, bytes.Repeat([]byte{7}, id.Len()), block.Plain))
+	}
+	return site.Outcome{}, nil
+}
+
+func TestAReadOfAHydratedBlockOutlastsAnothersStuckFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 2 * time.Second
+		v := &View{host: NewHostOn(hydrated{}, nil, 64<<20), options: Options{ReadTimeout: timeout}, stats: &counters{}, ctx: t.Context()}
+		v.files.Files, v.follow.Follower = prefetch.NewFiles(64<<20), prefetch.NewFollower("job", 64<<20)
+		id := block.ID{Stub: tree.Stub{Ino: 5, Size: 10}}
+		require.Nil(t, v.host.blocks.flights.begin(id))
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		r := demand{view: v, file: prefetch.File{Stub: id.Stub}, into: make([]byte, 10)}
+		v.options.LookAhead = true
+		lacking, err := r.obtain(ctx, []block.ID{id})
+		require.NoError(t, err)
+		assert.Empty(t, lacking)
+		assert.Equal(t, bytes.Repeat([]byte{7}, 10), r.into)
+	})
+}
+
+func TestAFeedIsNotAskedForHolesOrAfterALatePack(t *testing.T) {
+	file := tree.Stub{Ino: 5, Size: feedFile + 1}
+	at := func(index int64) []block.ID { return []block.ID{{Stub: file, Index: index}} }
+	r := readingAhead{holes: tree.HolesAt(tree.Range{Start: list.SegmentBytes + block.Size, End: list.SegmentBytes + 2*block.Size})}
+	assert.True(t, r.mayFeed(at(3)))
+	assert.False(t, r.mayFeed(at(list.FileSegmentBlocks+5)))
+	assert.True(t, r.mayFeed(at(feedFile/block.Size)))
+	r.lateFile, r.lateAt = file.Ino, time.Now()
+	assert.False(t, r.mayFeed(at(3)))
+}

@@ -1,0 +1,108 @@
+package btrfs
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/source/driver"
+	"farsnap/internal/source/driver/btrfs/btrfstest"
+	"farsnap/internal/source/driver/drivertest"
+	"farsnap/internal/source/driver/history"
+)
+
+// resuming opens the driver as a source does, with the default snapshots directory of wherever the subvolume is.
+func resuming(t *testing.T, subvolume *string) *drivertest.Harness {
+	stateDir := t.TempDir()
+	return drivertest.New(t, drivertest.Subject{
+		Open: func() driver.Driver {
+			d, err := Resume(config.Btrfs{Subvolume: *subvolume}, stateDir)
+			require.NoError(t, err)
+			return d
+		},
+		Truth: func(s driver.Snapshot) history.Tree {
+			dir, err := DefaultSnapshots(*subvolume)
+			require.NoError(t, err)
+			truth, err := history.Walk(filepath.Join(dir, namePrefix+s.Taken.Format(timeLayout)))
+			require.NoError(t, err)
+			return truth
+		},
+	})
+}
+
+func requireRoll(t *testing.T, h *drivertest.Harness) {
+	roll, err := h.Driver.(driver.Witness).Destinations()
+	require.NoError(t, err)
+	require.Equal(t, []string{"kestrel"}, roll)
+}
+
+func TestHoldsOutlastAMoveOfTheSubvolume(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, imageSize)
+	subvolume := fs.Subvolume
+	h := resuming(t, &subvolume)
+	shell(t, subvolume, "echo one >f")
+	first := h.Take()
+	require.NoError(t, h.Driver.(driver.Witness).NoteDestinations([]string{"kestrel"}))
+	h.Restart(func() {
+		shell(t, fs.Mount, "mkdir new; mv data new/renamed; mv .farsnap-data elsewhere; echo two >new/renamed/f")
+		subvolume = fs.Mount + "/new/renamed"
+	})
+	requireRoll(t, h)
+	require.False(t, h.Driver.(driver.Witness).NeverOffered(first.UUID))
+	second := h.Take()
+	h.Restart(fs.Remount)
+	h.RequireHeld(first, second)
+	h.ReadAll(first)
+	h.Changes(first, second)
+	h.Release(first)
+	h.RequireHeld(second)
+	require.Empty(t, h.Driver.Notes())
+	shell(t, fs.Mount, "rmdir elsewhere")
+}
+
+func TestARollbackOfAMountPointKeepsItsHolds(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, imageSize)
+	alone := t.TempDir()
+	require.NoError(t, unix.Mount(fs.Subvolume, alone, "", unix.MS_BIND, ""))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(alone, unix.MNT_DETACH)) })
+	h := resuming(t, &alone)
+	shell(t, fs.Mount, "echo one >data/f; btrfs subvolume snapshot -r data saved; echo two >data/f")
+	before := h.Take()
+	h.Restart(func() {
+		require.NoError(t, unix.Unmount(alone, unix.MNT_DETACH))
+		shell(t, fs.Mount, "mv data spoilt; btrfs subvolume snapshot saved data")
+		require.NoError(t, unix.Mount(fs.Subvolume, alone, "", unix.MS_BIND, ""))
+		_, err := Inspect(config.Btrfs{Subvolume: alone})
+		require.NoError(t, err)
+	})
+	h.ReadAll(h.Take())
+	h.ReadAll(before)
+}
+
+func TestADeletedSnapshotsDirectoryIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, imageSize)
+	h := resuming(t, &fs.Subvolume)
+	h.Take()
+	require.NoError(t, h.Driver.(driver.Witness).NoteDestinations([]string{"kestrel"}))
+	shell(t, fs.Mount, "btrfs subvolume delete .farsnap-data/* .farsnap-data")
+	h.RequireHeld(h.Take())
+	requireRoll(t, h)
+	_, err := Open(config.Btrfs{Subvolume: fs.Subvolume})
+	require.ErrorContains(t, err, "another farsnap source")
+}
+
+func TestAMountThatIgnoresACLsIsRefused(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, imageSize, "noacl")
+	_, err := Open(fs.Config())
+	require.ErrorContains(t, err, "noacl")
+	_, err = os.Stat(fs.Config().Snapshots)
+	require.ErrorIs(t, err, os.ErrNotExist)
+}

@@ -1,0 +1,197 @@
+package directory
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+)
+
+const (
+	// clockSkew is how far ahead of this machine's clock a file server's may be.
+	clockSkew = time.Minute
+	// zoneSkew is how far ahead of UTC a date in a name may be.
+	zoneSkew = 24 * time.Hour
+)
+
+var (
+	number = regexp.MustCompile(`\d+`)
+	// dateLike is all from the first number that could be a year or a Unix time.
+	dateLike = regexp.MustCompile(`(?s)\d{4}.*`)
+	date     = regexp.MustCompile(`(?:^|\D)(20\d\d)\D?(\d\d)\D?(\d\d)(?:\D?(\d\d)\D?(\d\d)(?:\D?(\d\d))?)?(?:\D|$)`)
+	unixTime = regexp.MustCompile(`(?:^|\D)([12]\d{9})(?:\D|$)`)
+)
+
+// guess is what tells a match's age without a walk.
+type guess struct {
+	name    string
+	date    []string
+	born    int64
+	numbers []string
+}
+
+func guessAge(name string) guess {
+	return guess{name: name, date: numbersIn(dateLike.FindString(name)), numbers: numbersIn(name)}
+}
+
+// compare is only a guess. A walk settles whether a match is newer than the last.
+func (a guess) compare(b guess) int {
+	return cmp.Or(a.compareTimes(b), slices.Compare(a.numbers, b.numbers))
+}
+
+func (a guess) compareTimes(b guess) int {
+	return cmp.Or(slices.Compare(a.date, b.date), cmp.Compare(a.born, b.born))
+}
+
+// numbersIn returns the numbers in text, padded so that they sort by value.
+func numbersIn(text string) []string {
+	all := number.FindAllString(text, -1)
+	for i := range all {
+		all[i] = fmt.Sprintf("%020s", all[i])
+	}
+	return all
+}
+
+// dateIn returns the form and the digits of a date in a name. One in the future is a mistake,
+// which mustn't make all that follow seem older.
+func dateIn(name string, now time.Time) (form, digits string) {
+	if found := date.FindStringSubmatch(name); found != nil {
+		digits = strings.Join(found[1:], "")
+		form = "20060102150405"[:len(digits)]
+		if at, err := time.Parse(form, digits); err == nil && at.Before(now.Add(zoneSkew)) {
+			return form, digits
+		}
+	}
+	if found := unixTime.FindStringSubmatch(name); found != nil {
+		if seconds, _ := strconv.ParseInt(found[1], 10, 64); seconds < now.Add(zoneSkew).Unix() {
+			return "unix", found[1]
+		}
+	}
+	return "", ""
+}
+
+// age is what a walk learns of when a tree was as it shows.
+type age struct {
+	// Time is its newest ctime that isn't in the future. No tree's falls from one snapshot to
+	// the next, since even a deletion changes a directory. A copy's top counts by its birth.
+	driver.Age
+	// Ahead is its newest ctime of all.
+	Ahead time.Time `json:"ahead,omitzero"`
+
+	// A copy's ctimes say when it was copied, and an image has none. These tell more.
+	Copied bool      `json:"copied,omitempty"`
+	Begun  time.Time `json:"begun,omitzero"`
+	// Modified is the newest mtime, and Kept the newest of those that a tool has carried over.
+	Modified time.Time `json:"modified,omitzero"`
+	Kept     time.Time `json:"kept,omitzero"`
+	Numbers  []string  `json:"numbers,omitempty"`
+
+	reused bool // as in its subject
+}
+
+// before reports whether publishing a after b would go backwards.
+func (a age) before(b age) bool {
+	if a.Before(b.Age) {
+		return true
+	} else if !a.Copied || !b.Copied {
+		return false
+	}
+	numberedAfter := slices.Compare(a.Numbers, b.Numbers) > 0
+	if a.reused { // It is an old one renamed, unless it was brought up to date.
+		return a.Modified.Before(cmp.Or(b.Kept, b.Modified))
+	}
+	if !a.Begun.IsZero() && a.Begun.Before(b.Begun) { // It is late, unless it has newer files.
+		return a.Modified.Before(b.Modified) || !numberedAfter && !a.Kept.After(b.Modified)
+	}
+	return !numberedAfter && !a.Modified.IsZero() && a.Modified.Before(b.Kept)
+}
+
+// dater works out an age from the files of a walk.
+type dater struct {
+	age
+	kind    kind
+	last    age
+	horizon time.Time // later times are in the future
+	// A copy's top has been renamed, so its mtime was carried over only if it is from before the copying.
+	topMtime, earliest time.Time
+}
+
+func newDater(s *subject, last age) *dater {
+	now, subvolume := time.Now(), s.top.subvolume
+	w := &dater{kind: s.kind, last: last, horizon: later(now.Add(clockSkew), last.Time)} // The clock may have stepped back.
+	w.Copied, w.Numbers, w.reused = s.kind == plainCopy || s.kind == image, s.numbers, s.reused
+	// Where ctimes are true, they say more than a name does, whose hour may repeat in autumn.
+	if w.Copied || s.mounted && !s.top.isBtrfsTop() || subvolume.Received {
+		w.Series, w.Rank = dateIn(s.name, now)
+	}
+	switch {
+	case s.kind == image: // Nothing says when it was made.
+		w.Time = later(now.UTC(), last.Time)
+	case w.Copied:
+	case subvolume.Received: // Its ctimes say when it arrived.
+		if w.Series == "" {
+			w.Series, w.Rank = "btrfs send", fmt.Sprintf("%020d", subvolume.Sent)
+		}
+	case subvolume.Parent != none: // Snapshots of one subvolume are in an order that no clock can upset.
+		w.FileSystem, w.Transaction = "btrfs subvolume "+subvolume.Parent.String(), subvolume.Transaction
+	}
+	return w
+}
+
+func (w *dater) add(l tree.Link, r *record) {
+	mtime, ctime := r.Mtime.Time().UTC(), r.Ctime.Time().UTC()
+	switch {
+	case r.foreign:
+		return
+	case w.kind == image:
+		if !mtime.After(w.horizon) {
+			w.Modified = later(w.Modified, mtime)
+			w.Kept = w.Modified
+		}
+		return
+	case w.kind == plainCopy && !mtime.After(ctime):
+		w.Modified = later(w.Modified, mtime)
+		if l.Parent == 0 {
+			w.topMtime = mtime
+		} else if mtime.Before(ctime) {
+			w.Kept = later(w.Kept, mtime)
+		}
+	}
+	if w.kind == plainCopy && l.Parent == 0 { // Its ctime is that of its last rename.
+		if r.birth == 0 {
+			return
+		}
+		w.Begun = time.Unix(0, r.birth).UTC()
+		ctime = w.Begun
+	}
+	if w.Ahead = later(w.Ahead, ctime); w.earliest.IsZero() || ctime.Before(w.earliest) {
+		w.earliest = ctime
+	}
+	if !ctime.After(w.horizon) {
+		w.Time = later(w.Time, ctime)
+	}
+}
+
+func (w *dater) result() age {
+	if w.topMtime.Before(w.earliest) {
+		w.Kept = later(w.Kept, w.topMtime)
+	}
+	// It has a write that the last one lacked, by a clock that is ahead.
+	if w.Ahead.After(w.last.Ahead) && w.Ahead.After(w.horizon) {
+		w.Time = later(w.Time, w.last.Time)
+	}
+	return w.age
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,284 @@
+package directory
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/source/driver"
+)
+
+// A held snapshot is here, gone or in doubt. It is here at any path that has its identity. It
+// is gone only if the same file systems are mounted on the way to its path, and lack it.
+
+var errAnother = errors.New("another directory has its name")
+
+// step is a directory on the way to a snapshot, or its top.
+type step struct {
+	FileSystem uint64 `json:"file_system"`
+	Mount      bool   `json:"mount,omitempty"`
+	// Own says that it came with the snapshot, and so may go with it.
+	Own bool `json:"own,omitempty"`
+}
+
+func stepAt(path string) (step, error) {
+	st, err := lstat(path + "/.")
+	if err != nil {
+		return step{}, err
+	}
+	var fsys unix.Statfs_t
+	// ZFS answers EIO in its own two directories, which are part of the dataset above them.
+	if dataset, ok := strings.CutSuffix(strings.TrimSuffix(path, "/snapshot"), "/.zfs"); ok {
+		path = dataset
+	}
+	err = unix.Statfs(path+"/.", &fsys)
+	return step{FileSystem: hash(fsys.Type, fsys.Fsid), Mount: isMountRoot(&st)}, err
+}
+
+func (p pattern) wayTo(path string) ([]step, error) {
+	dirs := ancestry(path)
+	way := make([]step, len(dirs))
+	for i, dir := range dirs {
+		var err error
+		if way[i], err = stepAt(dir); err != nil {
+			return nil, err
+		}
+		way[i].Own = i >= min(p.fixed(), len(dirs)-1)
+	}
+	return way, nil
+}
+
+// checkWay says why the file systems that had h may not be the ones that answer now, or is nil.
+func (h *hold) checkWay() error {
+	for i, dir := range ancestry(string(h.Path)) {
+		was := h.Way[i]
+		is, err := stepAt(dir)
+		switch {
+		case isMissing(err) || was.Own && isStale(dir, err):
+			for j := i; j < len(h.Way) && !h.Way[j].Own; j++ {
+				if j == 0 || h.Way[j].Mount || h.Way[j].FileSystem != h.Way[j-1].FileSystem {
+					return fmt.Errorf("%q is missing, so its file system may be unmounted", dir)
+				}
+			}
+			if isAutomount(dir) && was.Own && !isUnlisted(dir) {
+				return fmt.Errorf("%q is listed, but can't be mounted", dir)
+			}
+			return nil
+		case err != nil:
+			return err
+		case was.Mount && !is.Mount:
+			return fmt.Errorf("%q is unmounted", dir)
+		case was.Mount != is.Mount || was.FileSystem != is.FileSystem && !was.Own:
+			return fmt.Errorf("another file system is mounted at %q", dir)
+		}
+	}
+	return nil
+}
+
+// isStale reports whether an error comes from a name that only the kernel still has, as on NFS and in .zfs.
+func isStale(path string, err error) bool {
+	return (errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ELOOP)) && isUnlisted(path)
+}
+
+// isUnlisted is false in doubt.
+func isUnlisted(path string) bool {
+	entries, err := os.ReadDir(filepath.Dir(path))
+	return err == nil && !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() == filepath.Base(path) })
+}
+
+// openAt opens h's snapshot if it is at that path.
+func (h *hold) openAt(path string) (*top, error) {
+	t, err := openTop(path)
+	if err != nil {
+		return nil, err
+	}
+	// A copy's top may be touched, since each of its files has checks of its own. A rename
+	// sets the ctime of even a read-only subvolume, until the kernel forgets it.
+	same := t.Inode == h.TopInode && (t.ctime == h.TopCtime || h.kind() == plainCopy || h.Identity.Subvolume != none)
+	if same && h.Way != nil {
+		same = t.is(h.Identity)
+	} else if same && hasPlace(h.UUID) {
+		var marks [3]int64
+		if marks, err = marksOf(path); err == nil {
+			same = bytes.HasPrefix(h.UUID[:], place(keyOf(string(h.Path), marks)))
+		}
+	}
+	if !same {
+		err = errAnother
+	}
+	if err != nil {
+		t.Close()
+		return nil, err
+	}
+	return t, nil
+}
+
+// findElsewhere looks for a snapshot that was renamed. Its error is ErrGone if it isn't in sight.
+func (d *Driver) findElsewhere(h *hold, nameReused bool) (string, error) {
+	// ZFS gives a snapshot's name the inode number of its top, which shows without a mount.
+	zfs := under(string(h.Path), ".zfs")
+	if !zfs && !h.Identity.isUnique() || h.Identity.Subvolume == none && h.isMount() && !isAutomount(string(h.Path)) {
+		return "", driver.ErrGone // Nothing tells it from others of its series.
+	}
+	// Looking inside automounts mounts them all. Names that rotate are worth that.
+	if !zfs && isAutomount(string(h.Path)) && (!nameReused || h.Identity.Handle == 0) {
+		return "", driver.ErrGone
+	}
+	paths, _ := filepath.Glob(d.pattern.String())
+	siblings, _ := os.ReadDir(filepath.Dir(string(h.Path)))
+	for _, e := range siblings {
+		if e.IsDir() {
+			paths = append(paths, filepath.Join(filepath.Dir(string(h.Path)), e.Name()))
+		}
+	}
+	for _, path := range paths {
+		if slices.ContainsFunc(d.pattern.own(path), isLink) {
+			continue
+		}
+		if zfs {
+			if st, err := lstat(path); err != nil || st.Ino != h.TopInode {
+				continue
+			}
+		}
+		if t, err := h.openAt(path); err == nil {
+			t.Close()
+			return path, nil
+		} else if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM) {
+			return "", err
+		}
+	}
+	return "", driver.ErrGone
+}
+
+func isLink(path string) bool {
+	st, err := lstat(path)
+	return err == nil && st.Mode&unix.S_IFMT == unix.S_IFLNK
+}
+
+// reach opens h's snapshot, and follows it if it has moved.
+func (d *Driver) reach(h *hold) (*top, error) {
+	gone := fmt.Errorf("%w: %q was deleted or replaced", driver.ErrGone, h.Path)
+	if h.Replaced {
+		return nil, gone
+	}
+	// It takes two misses, since the file system may be mounted between the first and the look at the way.
+	for range 2 {
+		t, err := h.openAt(string(h.Path))
+		if err == nil && h.isDevice() && !d.sameMount(h, t) {
+			t.Close()
+			return nil, fmt.Errorf("%q: %w", h.Path, errRemounted)
+		} else if err == nil {
+			return t, nil
+		}
+		reused := errors.Is(err, errAnother)
+		if reused || isMissing(err) || isStale(string(h.Path), err) {
+			var path string
+			if path, err = d.findElsewhere(h, reused); err == nil {
+				if t, err = d.follow(h, path); err == nil {
+					return t, nil
+				}
+			} else if errors.Is(err, driver.ErrGone) {
+				err = d.checkSight(h)
+			}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("look for %q: %v", h.Path, err) //nolint:errorlint // A whole snapshot's EIO or ENOENT is no file's.
+		}
+	}
+	if h.isDevice() && len(d.lookalikes(h)) > 0 {
+		return nil, fmt.Errorf("%q: %w", h.Path, errRemounted)
+	}
+	return nil, gone
+}
+
+// checkSight says why h's snapshot may exist though it isn't in sight, or is nil.
+func (d *Driver) checkSight(h *hold) error {
+	if h.Way == nil {
+		return d.showsAll(d.matches())
+	}
+	return h.checkWay()
+}
+
+// follow notes where h's snapshot is, and what is mounted on the way, if either is news.
+func (d *Driver) follow(h *hold, path string) (*top, error) {
+	way, err := d.pattern.wayTo(path)
+	if err != nil {
+		return nil, err
+	}
+	t, err := h.openAt(path) // This shows that the way led to it.
+	if err != nil || path == string(h.Path) && slices.Equal(way, h.Way) {
+		return t, err
+	}
+	move := func(h *hold) { h.Path, h.Way, h.Identity = []byte(path), way, t.identity }
+	d.state.amend(func(s *state) {
+		edit(h, move)(s)
+		if h.is(s.newestHold()) {
+			s.Newest = []byte(path)
+		}
+	})
+	move(h)
+	return t, nil
+}
+
+// check gives one of the three answers, and never waits long for it.
+func (d *Driver) check(h *hold) error {
+	seen := *h
+	found, err := probe(&d.probes, h.Manifest.String(), func() (*hold, error) {
+		t, err := d.reach(&seen)
+		if err != nil {
+			return &seen, err
+		}
+		t.Close()
+		if t, err := d.follow(&seen, string(seen.Path)); err == nil { // A device's number may change at a restart.
+			t.Close()
+		}
+		return &seen, nil
+	})
+	if errors.Is(err, errSilent) {
+		return fmt.Errorf("%q: %w", h.Path, err)
+	}
+	*h = *found
+	return err
+}
+
+// probeLimit is how long a snapshot's file system has to answer.
+const probeLimit = 10 * time.Second
+
+var errSilent = errors.New("its file system doesn't answer")
+
+// probes keeps a file system that hangs from stopping the others, and from using up threads.
+type probes struct {
+	stuck sync.Map // the subjects of the probes that are overdue
+}
+
+func probe[T any](p *probes, subject string, look func() (*T, error)) (*T, error) {
+	if _, stuck := p.stuck.Load(subject); stuck {
+		return nil, errSilent
+	}
+	var found *T
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		found, err = look()
+	}()
+	select {
+	case <-done:
+		return found, err
+	case <-time.After(probeLimit):
+		p.stuck.Store(subject, true)
+		go func() {
+			<-done
+			p.stuck.Delete(subject)
+		}()
+		return nil, errSilent
+	}
+}

@@ -1,0 +1,211 @@
+package directory
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+)
+
+// A snapshot's UUID starts with hashes of which directory it is and of what was in it,
+// so that both can be told again once the driver's state is lost. The rest is random.
+const placeBytes, digestBytes = 5, 6
+
+// maxRotated bounds the matches among which names are taken to rotate, since each pair is tried.
+const maxRotated = 300
+
+func place(key uint64) []byte { return be.AppendUint64(nil, key)[:placeBytes] }
+
+func (f *findings) uuidPart() []byte { return be.AppendUint64(nil, f.digest.Hi)[:digestBytes] }
+
+// hasPlace is false of every UUID of format 1, which was random, and of one in 64 of the others.
+func hasPlace(id uuid.UUID) bool { return id.Version() != 4 || id.Variant() != uuid.RFC4122 }
+
+// Places returns, by path, how the UUIDs of the directories that follow matches would start.
+// It lets a checker tell which directory a snapshot was.
+func Places(follow string) map[string][]byte {
+	places := map[string][]byte{}
+	matches, _ := (&Driver{pattern: parsePattern(follow)}).matches()
+	for _, m := range matches {
+		places[m.path] = place(m.key())
+	}
+	return places
+}
+
+// locate returns the matches that a UUID may be of: under its name, or one that another has now.
+func locate(id uuid.UUID, matches []match) (found []match) {
+	is := func(m match, path string) bool { return bytes.HasPrefix(id[:], place(keyOf(path, m.marks))) }
+	for _, m := range matches {
+		if is(m, m.path) {
+			found = slices.Insert(found, 0, m)
+		} else if len(matches) <= maxRotated && m.marks != [3]int64{} && slices.ContainsFunc(matches, func(other match) bool { return is(m, other.path) }) {
+			found = append(found, m)
+		}
+	}
+	return found
+}
+
+// Recognizes implements driver.Reholder.
+func (d *Driver) Recognizes(id uuid.UUID) bool {
+	matches, _ := d.matches()
+	return len(locate(id, matches)) > 0
+}
+
+// Rehold implements driver.Reholder. It walks the whole snapshot.
+func (d *Driver) Rehold(ctx context.Context, snapshot driver.Snapshot, listing driver.Listing) error {
+	if err := d.manifests.mend(); err != nil {
+		return err
+	}
+	if h, err := d.find(snapshot.UUID); err == nil && !h.Replaced {
+		if err := d.recheck(ctx, h, d.check(h)); err != nil || d.manifests.check(h) == nil {
+			return err
+		}
+		m := match{path: string(h.Path)}
+		if m.marks, err = marksOf(m.path); err != nil {
+			return err
+		}
+		if err = d.relist(ctx, h, m, listing); errors.Is(err, driver.ErrGone) {
+			d.state.amend(edit(h, func(h *hold) { h.Replaced = true }))
+		}
+		return err
+	}
+	matches, unanswered := d.matches()
+	candidates := locate(snapshot.UUID, matches)
+	if len(candidates) == 0 && !hasPlace(snapshot.UUID) {
+		candidates = withTopOf(listing, matches)
+	}
+	err := fmt.Errorf("%w: follow doesn't match its directory", driver.ErrGone)
+	for _, m := range candidates {
+		h := &hold{UUID: snapshot.UUID, Manifest: uuid.New(), Taken: snapshot.Taken, Path: []byte(m.path), Ready: true}
+		if err = d.relist(ctx, h, m, listing); !errors.Is(err, driver.ErrGone) {
+			return err
+		}
+	}
+	return cmp.Or(d.showsAll(matches, unanswered), err)
+}
+
+// withTopOf returns the matches whose top has the ctime of the listing's.
+func withTopOf(listing driver.Listing, matches []match) []match {
+	want, err := listing.Stat(tree.Root)
+	return slices.DeleteFunc(slices.Clone(matches), func(m match) bool {
+		st, statErr := lstat(m.path + "/.")
+		return err != nil || statErr != nil || timeOf(st.Ctime) != want.Ctime
+	})
+}
+
+// relist makes h's manifest, if m is its snapshot. Unlike adopt, it records the hold last, since
+// a sweep mustn't release what jobs may be using. The site's hold has outlived the state.
+func (d *Driver) relist(ctx context.Context, h *hold, m match, listing driver.Listing) error {
+	t, err := openTop(m.path)
+	if err != nil {
+		return err
+	}
+	defer t.Close()
+	s := &subject{match: m, top: t, listing: listing}
+	if s.kind, err = d.pattern.kindOf(m.path, t); err != nil {
+		return err
+	}
+	known := slices.ContainsFunc(d.state.get().Holds, h.is)
+	next := *h
+	d.manifests.delete(h) // An interrupted call leaves a part.
+	found, err := d.record(ctx, s, &next, &hold{}, age{})
+	if err == nil && !found.isOf(h.UUID, m) {
+		err = cmp.Or(found.unread, errChanging)
+	}
+	if err != nil {
+		d.manifests.delete(h)
+		if errors.Is(err, errChanging) {
+			return fmt.Errorf("%w: %q has changed", driver.ErrGone, m.path)
+		}
+		return err
+	}
+	if known {
+		next.Age = h.Age
+	} else if err := d.runHold(ctx, &next); err != nil {
+		slog.Info("could not hold a snapshot that may be held already", "error", err)
+	}
+	return d.state.update(func(s *state) {
+		if known {
+			edit(h, func(h *hold) { next.Ready = h.Ready; *h = next })(s)
+			return
+		}
+		s.Holds = append(slices.DeleteFunc(s.Holds, func(other hold) bool { return other.UUID == h.UUID }), next)
+		slices.SortStableFunc(s.Holds, func(a, b hold) int { return a.Taken.Compare(b.Taken) })
+		s.LastIno = max(s.LastIno, found.lastIno)
+		if !slices.ContainsFunc(s.Holds, func(other hold) bool { return other.UUID == s.Found && other.Taken.After(h.Taken) }) {
+			s.Found = h.UUID
+		}
+		if next.is(s.newestHold()) && !next.Age.before(s.Last) {
+			s.Follow, s.Newest, s.Last, s.Looked, s.Seen = []byte(d.config.Follow), next.Path, next.Age, nil, nil
+		}
+	})
+}
+
+// isOf reports whether a walk found what the one that made a UUID did. For format 1, whose UUIDs
+// have no digest, the listing's ctimes must do.
+func (f *findings) isOf(id uuid.UUID, m match) bool {
+	return bytes.HasPrefix(id[placeBytes:], f.uuidPart()) || !hasPlace(id) && !bytes.HasPrefix(id[:], place(m.key())) && f.asListed
+}
+
+// reholdNewest keeps a damaged manifest from costing the next snapshot its inode numbers.
+func (d *Driver) reholdNewest(ctx context.Context) error {
+	h := d.state.get().newestHold()
+	if !h.Ready || d.catalog == nil || d.manifests.check(&h) == nil || d.check(&h) != nil {
+		return nil
+	}
+	listing, err := d.catalog(h.UUID)
+	if err == nil {
+		defer listing.Close()
+		err = d.Rehold(ctx, h.snapshot(), listing)
+	}
+	if errors.Is(err, driver.ErrGone) {
+		return nil
+	}
+	return err
+}
+
+// ReleaseStrays implements driver.Sweeper. After a loss of state it releases the matches that seem
+// newer than all that were found again, which no destination got. It only names the older
+// ones, since a destination that was forgotten with the state may have jobs on them.
+func (d *Driver) ReleaseStrays(ctx context.Context) error {
+	d.inherited = map[string]bool{}
+	if err := d.sweep(ctx, func(h hold) bool { return !h.Ready }); err != nil {
+		return err
+	}
+	if d.state.get().Found == none {
+		return nil
+	}
+	matches, _ := d.matches() // One that doesn't answer couldn't be released.
+	held := func(m match) bool { return len(d.sharers(&hold{Path: []byte(m.path)})) > 0 }
+	newer := 0
+	if found := locate(d.state.get().Found, matches); len(found) > 0 {
+		newer = slices.IndexFunc(matches, func(m match) bool { return m.compareTimes(found[0].guess) <= 0 })
+	}
+	var older []string
+	for i, m := range matches {
+		switch {
+		case len(d.config.Release) == 0 || held(m):
+		case i >= newer:
+			older = append(older, m.path)
+		default:
+			if err := run(ctx, d.config.Release, m.path); ctx.Err() != nil {
+				return ctx.Err()
+			} else if err != nil {
+				slog.Info("could not release a snapshot that may not be held", "error", err)
+			}
+		}
+	}
+	if len(older) > 0 {
+		d.strays.Store(&older)
+	}
+	d.state.amend(func(s *state) { s.Found = none })
+	return nil
+}

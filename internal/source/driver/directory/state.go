@@ -1,0 +1,138 @@
+package directory
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/base/durable"
+	"farsnap/internal/model/tree"
+)
+
+// format is the version of the state file and of the manifests beside it. The earlier
+// ones lack only fields and keys.
+const format = 3
+
+// state is saved whenever it changes.
+type state struct {
+	Holds   []hold   `json:"holds"`
+	LastIno tree.Ino `json:"last_ino"` // given to any file
+	// Found is the newest hold that the state lacked, until the others that it may lack are seen to.
+	Found uuid.UUID `json:"found,omitzero"`
+
+	// Of the snapshot last adopted: its path, its age, and some of the directories that show as empty.
+	Newest []byte   `json:"newest"`
+	Last   age      `json:"last,omitzero"`
+	Empty  []string `json:"empty,omitempty"`
+
+	// Looked has the look and the lasting key of each match that needs no other look, in order.
+	Looked []uint64 `json:"looked,omitempty"`
+	// Follow is the pattern that Looked goes with.
+	Follow []byte `json:"follow,omitempty"`
+	// Unfinished has the copies that were refused as they are now. A later change to the directory
+	// around them would hide that they weren't renamed.
+	Unfinished []uint64 `json:"unfinished,omitempty"`
+
+	// Format 2 had Seen, with the matches' keys, for Looked, and Written for Last.
+	Seen    []uint64  `json:"seen,omitempty"`
+	Written time.Time `json:"written,omitzero"`
+}
+
+// stateFile never has a reader wait for the disk.
+type stateFile struct {
+	path    string
+	current atomic.Pointer[state]
+
+	mu      sync.Mutex
+	unsaved bool
+}
+
+func loadState(path, follow string) (*stateFile, error) {
+	s := &state{LastIno: tree.Root}
+	err := durable.Load(path, 1, s)
+	if err == nil {
+		for i := range s.Holds {
+			s.Holds[i].Manifest = s.Holds[i].UUID
+			if s.Holds[i].Ready {
+				s.Written = s.Holds[i].NewestCtime
+			}
+		}
+		if matches, _ := filepath.Match(follow, string(s.Newest)); matches { // Open has checked the pattern.
+			s.Follow = []byte(follow)
+		}
+	} else if err = durable.LoadSince(path, 2, format, s); errors.Is(err, durable.ErrDamaged) {
+		slog.Warn("the directory driver's state is damaged; finding its holds again from the catalog", "path", path)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if !s.Written.IsZero() {
+		s.Last.Time, s.Last.Ahead, s.Written = s.Written, s.Written, time.Time{}
+		if s.newestHold().Summed {
+			s.Last.Series, s.Last.Rank = dateIn(strings.TrimPrefix(string(s.Newest), parsePattern(follow).base()), time.Now())
+		}
+		for i := range s.Holds {
+			if h := &s.Holds[i]; h.is(s.newestHold()) {
+				h.Age = s.Last
+			} else {
+				h.Age.Time = h.NewestCtime
+			}
+		}
+	}
+	f := &stateFile{path: path}
+	f.current.Store(s)
+	return f, nil
+}
+
+// get returns the state, which is never altered.
+func (f *stateFile) get() *state { return f.current.Load() }
+
+// update changes a copy of the state, which takes its place once it is durable.
+func (f *stateFile) update(change func(*state)) error { return f.apply(change, false) }
+
+// amend is update for a change that mustn't wait for room on the disk, and that a crash may undo.
+func (f *stateFile) amend(change func(*state)) {
+	if err := f.apply(change, true); err != nil {
+		slog.Warn("could not save the directory driver's state; trying again with the next snapshot", "error", err)
+	}
+}
+
+// catchUp saves what amend couldn't.
+func (f *stateFile) catchUp() {
+	f.mu.Lock()
+	unsaved := f.unsaved
+	f.mu.Unlock()
+	if unsaved {
+		f.amend(func(*state) {})
+	}
+}
+
+func (f *stateFile) apply(change func(*state), regardless bool) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	next := *f.get()
+	next.Holds = slices.Clone(next.Holds)
+	change(&next)
+	err := durable.Save(f.path, format, next)
+	if err == nil || regardless {
+		f.current.Store(&next)
+		f.unsaved = err != nil
+	}
+	return err
+}
+
+// edit returns a change to the state's record of h, if it still has one.
+func edit(h *hold, change func(*hold)) func(*state) {
+	return func(s *state) {
+		if i := slices.IndexFunc(s.Holds, h.is); i >= 0 {
+			change(&s.Holds[i])
+		}
+	}
+}

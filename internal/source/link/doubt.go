@@ -1,0 +1,40 @@
+package link
+
+import (
+	"errors"
+	"time"
+)
+
+// A read that fails without proof gets no answer. It gives up its place among the running
+// reads, so that one hold's fault stops no other's, and joins the queue again later.
+
+const (
+	retryDelay = 250 * time.Millisecond
+	// retriesPerTick bounds what a long doubt about many blocks costs.
+	retriesPerTick = 1024
+)
+
+var errDoubt = errors.New("the block may yet be read")
+
+// postponeLocked keeps the request under its ticket, so that its store can still cancel or promote it.
+func (s *Server) postponeLocked(r *request, now time.Time) {
+	if r.session.requests[r.ticket] != nil {
+		return // The store has asked again meanwhile.
+	}
+	r.since, r.postponed = now, s.postponed.PushBack(r)
+	r.session.requests[r.ticket] = r
+	s.queued++
+	s.ledger.queue(r, 1)
+	s.readCap.spend(now, -int64(r.id.Len()))
+}
+
+func (s *Server) retryLocked(now time.Time) {
+	for n := 0; n < retriesPerTick && s.postponed.Len() > 0; n++ {
+		r := s.postponed.Front().Value.(*request)
+		if now.Sub(r.since) < retryDelay {
+			return
+		}
+		s.withdrawLocked(r)
+		s.enqueueBlockLocked(r, r.class, r.owner, now)
+	}
+}

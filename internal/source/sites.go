@@ -1,0 +1,108 @@
+package source
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/rpc/pb"
+)
+
+// A destination is a name and a site's id. A site whose name another had first gets a suffix,
+// so that neither speaks for the other. That includes a site that has lost its id with all
+// its disks, which can't be told from another.
+
+var suffix = regexp.MustCompile(`-[0-9a-f]{8}$`)
+
+func goesBy(name, own string) bool { return name == own || suffix.ReplaceAllString(name, "") == own }
+
+// siteLocked returns the id of the site that has that name, if it is known.
+func (s *daemon) siteLocked(name string) []byte {
+	if site := s.ledger.Destinations[name].GetSite(); len(site) > 0 || s.contacts[name] == nil {
+		return site
+	}
+	return s.contacts[name].site
+}
+
+// findLocked returns the name of a site that calls itself own.
+func (s *daemon) findLocked(own string, site []byte) (string, bool) {
+	for _, name := range slices.Concat(slices.Collect(maps.Keys(s.ledger.Destinations)), slices.Collect(maps.Keys(s.contacts))) {
+		if len(site) > 0 && goesBy(name, own) && bytes.Equal(s.siteLocked(name), site) {
+			return name, true
+		}
+	}
+	return "", false
+}
+
+// nameLocked returns the name under which the source knows a caller.
+func (s *daemon) nameLocked(req *pb.SyncRequest) string {
+	name, known := s.findLocked(req.Destination, req.Site)
+	switch {
+	case known:
+		return name
+	case len(req.Site) == 0 || len(s.siteLocked(req.Destination)) == 0:
+		return req.Destination
+	}
+	return fmt.Sprintf("%s-%08x", req.Destination, uint32(xxh3.Hash(req.Site)))
+}
+
+// greetLocked answers a site that has yet to learn its id. It may be any, so no page changes.
+// Meanwhile it can have the head of the site that has its name, which stays held.
+func (s *daemon) greetLocked(req *pb.SyncRequest) *pb.SyncReply {
+	if first := s.contacts[req.Destination]; first != nil {
+		if first.rival != req.Term || first.rivalSince.IsZero() {
+			first.rival, first.rivalSince = req.Term, time.Now()
+		}
+		// The site of that name goes on calling, so this one isn't that with its state lost, and needn't wait for its stores.
+		if first.heard.Sub(first.rivalSince) > pollLimit {
+			return &pb.SyncReply{Roll: req.Roll}
+		}
+	}
+	d := s.ledger.Destinations[req.Destination]
+	reply := &pb.SyncReply{
+		Claimed: len(s.siteLocked(req.Destination)) > 0, Roll: req.Roll,
+		Acknowledged: d.GetAcknowledged().GetNumber(), NewestPin: &pb.PinMark{},
+	}
+	proto.Merge(reply.NewestPin, d.GetNewestPin())
+	for _, need := range d.GetNeeds() {
+		reply.NewestPin.Pins = append(reply.NewestPin.Pins, need.Pins...)
+	}
+	if reply.Acknowledged > 0 && !d.Retired && s.history.Has(d.Acknowledged.Tree()) {
+		reply.Offer, reply.BaseUnknown = d.Acknowledged, !s.history.Has(pb.History(req.Catalog).Newest())
+		reply.Path = pb.FromHistory(s.pathLocked(&pb.DestinationLedger{Acknowledged: d.Acknowledged, Needs: d.Needs}, req))
+	}
+	return reply
+}
+
+// predecessorLocked returns the page that tells a site whether it was wiped or restored: its own,
+// unless it has yet to acknowledge a snapshot and another had its name.
+func (s *daemon) predecessorLocked(name, own string) *pb.DestinationLedger {
+	if d := s.ledger.Destinations[name]; d.GetAcknowledged().GetNumber() > 0 || s.ledger.Destinations[own].GetRetired() {
+		return d
+	}
+	return s.ledger.Destinations[own]
+}
+
+// replacedLocked reports whether a destination is silent while another site calls by its name,
+// as after all of its disks were wiped. Its holds stay, but nobody waits for it. Two that have
+// called side by side are two sites.
+func (s *daemon) replacedLocked(name string) bool {
+	var last time.Time
+	if c := s.contacts[name]; c != nil && c.calling() {
+		return false
+	} else if c != nil {
+		last = c.heard
+	}
+	for other, c := range s.contacts {
+		if other != name && goesBy(name, c.calls) && c.calling() && c.met.After(last) {
+			return true
+		}
+	}
+	return false
+}

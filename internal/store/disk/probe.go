@@ -1,0 +1,51 @@
+package disk
+
+import (
+	"time"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+)
+
+const firstProbe, longestProbe = 100 * time.Millisecond, 5 * time.Second
+
+// WriteFailure says why a frame can't be written just now, if it can't. Whoever heeds
+// that needn't try, since the Disk finds out by itself when it is over.
+func (d *Disk) WriteFailure() error {
+	if err := d.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// probeWrites takes a frame's way while writes fail, with a page of padding.
+func (d *Disk) probeWrites(w *writer) {
+	for rest := firstProbe; monitor.Sleep(d.ctx, rest); {
+		failure := d.failure.Load()
+		if failure == nil {
+			rest = firstProbe
+			continue
+		}
+		rest = min(2*rest, longestProbe)
+		if d.space.reserve(block.MaxFrameSize) != nil {
+			continue
+		}
+		if w.pad() == nil {
+			d.failure.CompareAndSwap(failure, nil)
+		}
+		d.space.unreserve(block.MaxFrameSize)
+	}
+}
+
+// pad writes and syncs a segment without records, and deletes it.
+func (w *writer) pad() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err := w.createLocked(); err != nil {
+		return err
+	}
+	err := w.writeLocked(alignedBuffer(alignment)[:alignment])
+	w.offset = 0
+	w.sealLocked(false)
+	return err
+}

@@ -1,0 +1,52 @@
+package disk
+
+import (
+	"errors"
+
+	"farsnap/internal/model/block"
+)
+
+// Thin makes room for that many bytes without evicting, and reports whether there is. It goes
+// through the segments from the oldest, and drops the blocks that spare returns of each, unless
+// they are kept. The next call goes on from there, or starts again if this one found too little.
+func (d *Disk) Thin(bytes int64, spare func([]block.ID) []block.ID) (bool, error) {
+	for !d.space.hasSpare(bytes) {
+		seg := d.space.nextToThin()
+		if seg == nil {
+			return false, nil
+		}
+		rows, _, _ := d.rows(seg) // What can't be read stays.
+		var ids []block.ID
+		for _, r := range rows {
+			if at, _, ok := d.locate(r.id); ok && at.samePlace(seg.locationOf(r, Use{})) {
+				ids = append(ids, r.id)
+			}
+		}
+		if len(d.Remove(spare(ids))) == 0 && len(ids) == len(rows) {
+			continue
+		}
+		if err := d.empty(seg, false); err != nil && !errors.Is(err, errUnreadable) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (s *space) hasSpare(n int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.usedLocked()+n <= s.fullLocked()
+}
+
+func (s *space) nextToThin() *segment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seg := s.firstLocked(func(seg *segment) bool { return !seg.thinned && seg.size > 0 }); seg != nil {
+		seg.thinned = true
+		return seg
+	}
+	for _, seg := range s.segments {
+		seg.thinned = false
+	}
+	return nil
+}

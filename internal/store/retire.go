@@ -1,0 +1,123 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+)
+
+var errHeirsFull = errors.New("the other stores are full, and what they would evict can't be fetched again until the source answers")
+
+// finishRetiring tells the site that this store can go, once all has been handed over.
+func (s *Store) finishRetiring(ctx context.Context, r *roster) {
+	listed := slices.ContainsFunc(r.members, func(m member) bool { return m.peer == nil })
+	if !listed || s.uncopied.Load() > 0 || s.owesPass(r) {
+		return
+	}
+	s.setTrouble(ctx, "retire", "start or add a store that can take this one's data", s.leaveSite(ctx, r))
+}
+
+// leaveSite counts only the copies that their stores have just read from their disks.
+func (s *Store) leaveSite(ctx context.Context, r *roster) error {
+	if !slices.ContainsFunc(r.members, member.active) {
+		return errors.New("no other store is up")
+	}
+	// Keep has been refused here since before now, so this sees every label.
+	for claim := range s.disk.Claims() {
+		if _, _, err := s.keepAgain(ctx, r, claim, 0); err != nil {
+			return err
+		}
+	}
+	full := map[*peer]bool{}
+	if err := s.disk.Walk(func(ids []block.ID) error { return s.handOver(ctx, r, ids, full) }); err != nil {
+		return err
+	}
+	if err := s.disk.LabelsUnread(); err != nil {
+		return fmt.Errorf("it may have evacuated data that it can't read: %w", err)
+	}
+	_, err := s.site.Control().Retire(ctx, &pb.RetireRequest{Name: s.name, Gone: true})
+	return err
+}
+
+// handOver gives each block that no other store has to the first that has room, or can make it
+// by dropping second copies. If none can they evict, as long as the source could replace that.
+func (s *Store) handOver(ctx context.Context, r *roster, ids []block.ID, full map[*peer]bool) (err error) {
+	for len(ids) > 0 {
+		if ids, err = r.onNone(ctx, ids); err != nil || len(ids) == 0 {
+			return err
+		}
+		hasRoom := func(m member) bool { return m.active() && !full[m.peer] }
+		evicting := !slices.ContainsFunc(r.members, hasRoom)
+		if evicting && !s.link.Answers(ctx) {
+			return errHeirsFull
+		} else if evicting {
+			hasRoom = member.active
+		}
+		shares := r.byFirst(ids, hasRoom)
+		if len(shares[nil]) > 0 {
+			return errors.New("no other store is up")
+		}
+		ids = nil
+		for p, share := range shares {
+			err := s.give(ctx, p, share, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: !evicting, Thin: true} })
+			if status.Code(err) == codes.ResourceExhausted && !evicting {
+				full[p], ids = true, append(ids, share...)
+			} else if err != nil {
+				return fmt.Errorf("store %q: %w", p.name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// byFirst groups blocks as first does.
+func (r *roster) byFirst(ids []block.ID, usable func(member) bool) map[*peer][]block.ID {
+	shares := map[*peer][]block.ID{}
+	for _, id := range ids {
+		p := r.first(id, usable)
+		shares[p] = append(shares[p], id)
+	}
+	return shares
+}
+
+// onNone returns the blocks that no active store can read. It asks their owners first, which have most.
+func (r *roster) onNone(ctx context.Context, ids []block.ID) (lacking []block.ID, err error) {
+	for p, share := range r.byFirst(ids, member.active) {
+		if p != nil {
+			if share, err = p.lacks(ctx, share, true); err != nil {
+				return nil, fmt.Errorf("store %q: %w", p.name, err)
+			}
+		}
+		lacking = append(lacking, share...)
+	}
+	for _, m := range r.members {
+		if m.active() && len(lacking) > 0 {
+			if lacking, err = m.lacks(ctx, lacking, true); err != nil {
+				return nil, fmt.Errorf("store %q: %w", m.name, err)
+			}
+		}
+	}
+	return lacking, nil
+}
+
+// thin makes room by dropping blocks that their owner has just read from its disk, and reports
+// whether that sufficed. An owner drops nothing, so two stores can't each rely on the other.
+func (s *Store) thin(ctx context.Context, bytes int64) (bool, error) {
+	r := s.roster.Load()
+	return s.disk.Thin(bytes, func(ids []block.ID) (spare []block.ID) {
+		shares := r.byFirst(ids, func(m member) bool { return m.peer == nil || m.active() })
+		delete(shares, nil)
+		for p, share := range shares {
+			has, _ := p.has(ctx, share, true) // Without an answer, they stay.
+			spare = append(spare, slices.DeleteFunc(share, func(id block.ID) bool { return !has[id] })...)
+		}
+		return spare
+	})
+}

@@ -1,0 +1,80 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
+)
+
+// Evacuation keeps a very sparse file's maps in place of the blocks in its holes.
+
+// Map returns the contents of a map, or nil if it can't be had.
+func (k Keeper) Map(ctx context.Context, id block.ID) (bitmap block.Bitmap, err error) {
+	var frame block.Frame
+	ask := site.Ask{Class: pb.Class_CLASS_BACKGROUND, Job: pb.StoresAccount}
+	if _, err := k.Site.Read(ctx, ask, []block.ID{id}, func(f block.Frame) { frame = append(frame, f...) }); err != nil || frame == nil {
+		return nil, err
+	}
+	return frame.Contents(nil)
+}
+
+// landIfHole answers a flight that the source has refused, if its map shows it to be zeros.
+func (s *Store) landIfHole(f *flight) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	s.flights.mu.Lock()
+	if f.pulls = append(f.pulls, &pull{flights: 1, cancel: cancel}); f.decided.Load() {
+		cancel()
+	}
+	class := f.class
+	s.flights.mu.Unlock()
+
+	switch hole, err := s.isHole(ctx, f.id, class); {
+	case hole:
+		s.land(f, block.Zeros(f.id), false)
+	case err == nil:
+		s.flights.mu.Lock()
+		f.mapping, f.search = false, searchTimer{}
+		s.flights.mu.Unlock()
+		signal(s.flights.refused)
+	case f.decided.CompareAndSwap(false, true):
+		s.end(f, nil, false, err)
+	}
+}
+
+func (s *Store) isHole(ctx context.Context, id block.ID, class pb.Class) (bool, error) {
+	for {
+		var frame block.Frame
+		if e := s.hot.peek(id.Map()); e != nil {
+			frame = e.frame
+		} else if read, use, ok := s.disk.Get(id.Map()); ok {
+			frame = s.hot.add(read, use).frame
+		}
+		if frame != nil {
+			scratch := wire.Buffers().Get(block.ScratchSize)
+			bitmap, err := frame.Contents(*scratch)
+			hole := err == nil && !block.Bitmap(bitmap).Has(id.Index)
+			wire.Buffers().Put(scratch)
+			return hole, err
+		}
+		c := s.newCall(class, "", func(r *pb.Reply) error {
+			if len(r.Rest.GetGone())+len(r.Rest.GetFailed()) > 0 {
+				return errNoMap
+			}
+			return nil
+		})
+		// As a forwarded call it finds room in a window that is full of the flights which wait for it.
+		c.job, c.own, c.checked, c.forwarded = pb.StoresAccount, true, true, true
+		if err := c.run(ctx, []block.ID{id.Map()}); errors.Is(err, errNoMap) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+}
+
+var errNoMap = errors.New("the file has no map")

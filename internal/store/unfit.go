@@ -1,0 +1,72 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
+)
+
+// A store that can't do an owner's job says so at once, and its callers go on to the next in the
+// block's order. Otherwise they would wait for it, or have it fetch what it can't write.
+
+// unfit says why the call can't have cold blocks here, if it can't.
+func (c *call) unfit() error {
+	if err := c.s.disk.WriteFailure(); err != nil {
+		return status.Errorf(codes.Unavailable, "store %q: %v", c.s.name, err)
+	}
+	if !c.own && c.s.unlinked.Load() && slices.ContainsFunc(c.s.roster.Load().others(), (*peer).fetches) {
+		return status.Errorf(codes.Unavailable, "store %q can't reach the source", c.s.name)
+	}
+	return nil
+}
+
+// hung refuses a call that would only wait for the disk, if another store is there to take it.
+// Requests for copies get through, and show when the disk answers again.
+func (s *Store) hung(request *pb.BlockRequest) error {
+	if !request.HydratedOnly && s.disk.Hung() && slices.ContainsFunc(s.roster.Load().others(), func(p *peer) bool { return !p.lost(0) }) {
+		return status.Errorf(codes.Unavailable, "the disk of store %q doesn't answer", s.name)
+	}
+	return nil
+}
+
+// fetches reports whether the store is up, and has said that it reaches the source.
+func (p *peer) fetches() bool { return !p.lost(0) && p.run.Load() != 0 && !p.unlinked.Load() }
+
+// watchLink finds out whether this store reaches the source, before a read has to.
+func (s *Store) watchLink(ctx context.Context) {
+	for heard := time.Now(); monitor.Sleep(ctx, s.timing.linkLost/4); {
+		if s.link.Answers(ctx) {
+			heard = time.Now()
+		}
+		silence := time.Since(heard)
+		s.unlinked.Store(silence > s.timing.linkLost)
+		var err error
+		if silence > 4*s.timing.linkLost {
+			err = fmt.Errorf("%s doesn't answer", s.sourceAddress)
+		}
+		s.setTrouble(ctx, "reach the source", "check the link, the source, and destination.source on this node", err)
+	}
+}
+
+// delegate has stores that reach the source fetch for one that doesn't. They can't forward
+// the request back, since this one refuses it.
+func (s *Store) delegate(flights []*flight) {
+	r, shares := s.roster.Load(), map[*peer][]*flight{}
+	for _, f := range flights {
+		if p := r.first(f.id, func(m member) bool { return m.peer != nil && m.fetches() }); p != nil {
+			shares[p] = append(shares[p], f)
+		}
+	}
+	for p, share := range shares {
+		s.spawn(func() {
+			s.pull(p, share, &pb.BlockRequest{Class: pb.Class_CLASS_BACKGROUND, Job: pb.StoresAccount}, peerTimeout)
+		})
+	}
+}

@@ -1,0 +1,96 @@
+package agent_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/durable"
+)
+
+func TestNothingCoversAView(t *testing.T) {
+	r := newRig(t, func(top string) { write(t, top+"/hello", 0o644, root, []byte("hello")) })
+
+	t.Run("of a job, though mounts are shared", func(t *testing.T) {
+		machine, signals := emptyDir(t, root), emptyDir(t, alice)
+		require.NoError(t, unix.Mount("machine", machine, "tmpfs", 0, "mode=755"))
+		require.NoError(t, unix.Mount("", machine, "", unix.MS_SHARED, ""))
+		at := mkdir(t, mkdir(t, machine+"/data", 0o755, root)+"/projects", 0o755, root)
+		job := start(t, r.farsnap(alice, "run", "--at", at, "--", "sh", "-c",
+			fmt.Sprintf("touch %s/ready; until [ -e %[1]s/go ]; do sleep 0.1; done; cat %s/hello", signals, at)))
+		awaitFile(t, signals+"/ready")
+		ok(t, r.farsnap(root, "mount", machine+"/data"))
+		defer func() { ok(t, r.farsnap(root, "unmount", machine+"/data")) }()
+		write(t, signals+"/go", 0o644, root, nil)
+		assert.Zero(t, job.wait(t))
+		assert.Equal(t, "hello", job.output.String())
+	})
+	t.Run("of a mount, from above", func(t *testing.T) {
+		inner := r.mount(t, root)
+		refused(t, r.farsnap(root, "mount", filepath.Dir(inner)), "already mounted")
+		ok(t, r.farsnap(root, "unmount", inner))
+	})
+	t.Run("of a mount, by one that was asked for at the same time", func(t *testing.T) {
+		dir := emptyDir(t, root)
+		require.NoError(t, r.Pause("catalog-0"))
+		var racing []*background
+		for range 6 {
+			racing = append(racing, start(t, r.farsnap(root, "mount", dir)))
+		}
+		// Each has passed the first look at the directory once it has asked for a pin.
+		require.Eventually(t, func() bool {
+			asked, _ := os.ReadDir(r.config(t).Agent.Dir + "/pins/unnamed")
+			return len(asked) >= len(racing)
+		}, soon, tick)
+		require.NoError(t, r.Resume("catalog-0"))
+		failed := 0
+		for _, mount := range racing {
+			failed += mount.wait(t)
+		}
+		assert.Equal(t, len(racing)-1, failed)
+		assert.Len(t, mountsBelow(t, dir), 1)
+	})
+}
+
+func TestAJobWhoseDirectoryIsRemovedFails(t *testing.T) {
+	r := newRig(t, func(string) {})
+	at, signals := emptyDir(t, alice), emptyDir(t, alice)
+	job := start(t, r.farsnap(alice, "run", "--at", at, "--", "sh", "-c", "touch "+signals+"/ready; exec sleep 1000"))
+	awaitFile(t, signals+"/ready")
+	require.NoError(t, os.Remove(at))
+	assert.NotZero(t, job.wait(t))
+	assert.Contains(t, job.output.String(), "was removed while the job ran")
+}
+
+func TestAMountWhoseRecordHasNoGuardGetsOne(t *testing.T) {
+	r := newRig(t, func(top string) {
+		write(t, mkdir(t, mkdir(t, top+"/closed", 0o700, alice)+"/sub", 0o755, alice)+"/secret", 0o644, alice, []byte("secret"))
+		write(t, mkdir(t, mkdir(t, top+"/open", 0o755, alice)+"/sub", 0o755, alice)+"/public", 0o644, alice, []byte("public"))
+	})
+	closed, open := r.mount(t, alice, "--subtree=closed/sub"), r.mount(t, alice, "--subtree=open/sub")
+	require.NoError(t, r.Kill(worker))
+	records, _ := filepath.Glob(r.config(t).Agent.Dir + "/views/*.json")
+	require.Len(t, records, 2)
+	for _, path := range records { // as release 0.1.0 wrote them
+		var record map[string]json.RawMessage
+		require.NoError(t, durable.LoadSince(path, 1, 99, &record))
+		delete(record, "guard")
+		delete(record, "above_checked")
+		require.NoError(t, durable.Save(path, 1, record))
+	}
+	for range 2 {
+		require.NoError(t, r.Start(t.Context(), worker))
+		refused(t, as(bob, exec.Command("cat", closed+"/secret")), "Permission denied")
+		assert.Equal(t, "secret", ok(t, as(alice, exec.Command("cat", closed+"/secret"))))
+		assert.Equal(t, "public", ok(t, as(bob, exec.Command("cat", open+"/public"))))
+		require.NoError(t, r.Kill(worker))
+	}
+	require.NoError(t, r.Start(t.Context(), worker))
+}

@@ -1,0 +1,95 @@
+package fusefs
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+)
+
+// censusRest is how many times its own length a census is followed by none.
+const censusRest = 4
+
+// census knows since when threads have slept on a locked page. The page's lock lets one reader
+// ask at a time, and the agent hears nothing of the others. Without this, each would wait for a
+// whole read timeout in its turn.
+type census struct {
+	mu     sync.Mutex
+	next   time.Time // the earliest for another count
+	asleep map[thread]sleep
+}
+
+type sleep struct {
+	call  string
+	since time.Time
+}
+
+// sleepers is for all mounts, since a count looks at the whole machine.
+var sleepers census
+
+// count is called when a read has timed out, before its page is unlocked.
+func (c *census) count() {
+	c.mu.Lock()
+	began := time.Now()
+	if began.Before(c.next) {
+		c.mu.Unlock()
+		return
+	}
+	c.next = began.Add(time.Hour) // until this one ends
+	c.mu.Unlock()
+
+	asleep := map[thread]sleep{}
+	for _, t := range allThreads() {
+		if t.waitsForPage() {
+			asleep[t] = sleep{t.call(), time.Now()}
+		}
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for t, now := range asleep {
+		if before := c.asleep[t]; before.call == now.call && now.call != "" {
+			asleep[t] = before
+		}
+	}
+	c.asleep, c.next = asleep, time.Now().Add(censusRest*time.Since(began))
+}
+
+// forget is for a thread whose own request fails. A fault that it then tries again looks the same.
+func (c *census) forget(t thread) sleep {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer delete(c.asleep, t)
+	return c.asleep[t]
+}
+
+// take returns for how long at least a thread has been in its present call, and forgets it.
+func (c *census) take(t thread) time.Duration {
+	seen := c.forget(t)
+	if seen.call == "" || seen.call != t.call() {
+		return 0
+	}
+	return time.Since(seen.since)
+}
+
+// waitsForPage knows the names of kernels before and since folios.
+func (t thread) waitsForPage() bool {
+	place, _ := t.read("wchan")
+	return strings.Contains(place, "folio_") || strings.Contains(place, "_page")
+}
+
+// call tells the system call or page fault in which a thread sleeps from its earlier ones at the
+// same place, by the reads and faults that it has finished. It is empty if the kernel won't say.
+func (t thread) call() string {
+	who := readerOn(t)
+	io, ioErr := t.read(fmt.Sprintf("task/%d/io", t))
+	stat, _ := t.read(fmt.Sprintf("task/%d/stat", t))
+	// These count from the end of the thread's name, which may have spaces.
+	const minorFaults, majorFaults = 7, 9
+	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
+	if who.unseen() || ioErr != nil || len(fields) <= majorFaults {
+		return ""
+	}
+	finished, _, _ := strings.Cut(io, "read_bytes")
+	return fmt.Sprintln(who, finished, fields[minorFaults], fields[majorFaults])
+}

@@ -1,0 +1,164 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/tree"
+)
+
+// A thread holds its directory's lock, and its name's, until its lookup is answered. Other threads
+// wait for those locks beyond the reach of SIGKILL, and the agent hears nothing of them.
+//
+// So while lookups stall, the agent watches for such a thread. If there is one, it answers them with
+// ESTALE, at which the kernel drops the locks and walks the path again. It then waits in the
+// first request of that walk, which holds no lock. The kernel does this once in a system call, and a
+// second ESTALE would reach the program. It doesn't for the name that mkdir and its like are to
+// make. Those wait on, since only the answer tells EEXIST from EROFS.
+const (
+	// lockedTime is how long a lookup waits before the agent watches, and how often it then looks.
+	lockedTime = 2 * time.Second
+	// unlockInterval is how often it looks while it knows of such a thread. The next in line takes
+	// the lock, and must be sent back in its turn.
+	unlockInterval = 50 * time.Millisecond
+)
+
+var errUnlock = errors.New("a killed thread may be waiting for this lookup's lock")
+
+// unlocker sends lookups back.
+type unlocker struct {
+	mu       sync.Mutex
+	watching bool
+	sentBack map[thread]walk
+}
+
+// walk is a system call that has had its ESTALE, or may have had it from an earlier agent.
+type walk struct {
+	who     reader
+	awaited tree.Link // zero once it has come back
+}
+
+// watch is called when a lookup begins to wait.
+func (u *unlocker) watch(f *FS) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	// With a timeout the wait ends anyway, and one that ended the second walk would make the
+	// kernel forget a directory that is in use.
+	if !u.watching && f.view.ReadTimeout() == 0 {
+		u.watching = true
+		go u.run(f)
+	}
+}
+
+func (u *unlocker) run(f *FS) {
+	var killed []thread
+	for pause := lockedTime; monitor.Sleep(f.live, pause); {
+		lookups := u.waitingLookups(f)
+		if lookups == nil {
+			return
+		}
+		killed = slices.DeleteFunc(killed, func(t thread) bool { return !t.killedAtLock() })
+		if len(killed) == 0 && slices.ContainsFunc(lookups, func(c waiter) bool { return time.Since(c.since) >= lockedTime }) {
+			killed = slices.DeleteFunc(allThreads(), func(t thread) bool { return !t.killedAtLock() })
+		}
+		if pause = lockedTime; len(killed) == 0 {
+			continue
+		}
+		pause = unlockInterval
+		for _, c := range lookups {
+			if why := u.wayOut(thread(c.in.Pid)); why != nil && time.Since(c.since) >= unlockInterval {
+				c.cancel(why)
+			}
+		}
+	}
+}
+
+// waitingLookups returns nil to end run.
+func (u *unlocker) waitingLookups(f *FS) []waiter {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for t := range u.sentBack {
+		if _, err := t.read("comm"); err != nil {
+			delete(u.sentBack, t)
+		}
+	}
+	lookups := f.waiting.of(opLookup)
+	u.watching = lookups != nil
+	return lookups
+}
+
+// wayOut returns why a thread's lookup may be ended without harm, or nil. A lookup that checks a
+// cached name looks the same to the agent, but its failure would unmount what is below it.
+func (u *unlocker) wayOut(t thread) error {
+	stack, _ := t.read("stack")
+	has := func(function string) bool { return strings.Contains(stack, function) }
+	switch {
+	case !has("fuse_lookup") || has("revalidate"):
+	case has("filename_lookup") || has("path_openat") || has("_parentat"):
+		who := readerOn(t)
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		if !who.unseen() && u.sentBack[t].who != who {
+			return errUnlock
+		}
+	}
+	return nil
+}
+
+// note records that the thread's system call gets no further ESTALE.
+func (u *unlocker) note(t thread, awaited tree.Link) {
+	who := readerOn(t)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.sentBack == nil {
+		u.sentBack = map[thread]walk{}
+	}
+	u.sentBack[t] = walk{who, awaited}
+}
+
+// sendBack prepares for a lookup's ESTALE. Without cached attributes of the directory, even a walk
+// that starts there makes a request before it takes the lock.
+func (f *FS) sendBack(c *call, name tree.Link) {
+	f.unlocker.note(thread(c.in.Pid), name)
+	f.invalidate(fuse.NotifyInvalInodeOut{Ino: c.in.NodeId, Off: -1})
+}
+
+// holdIfSentBack has the first request of a second walk wait for what the first walk did.
+func (f *FS) holdIfSentBack(c *call) error {
+	u, t := &f.unlocker, thread(c.in.Pid)
+	if c.in.Unique&resent != 0 {
+		u.note(t, tree.Link{})
+		return nil
+	}
+	u.mu.Lock()
+	w := u.sentBack[t]
+	if w.awaited != (tree.Link{}) {
+		u.sentBack[t] = walk{who: w.who}
+	}
+	u.mu.Unlock()
+	if w.awaited == (tree.Link{}) || readerOn(t) != w.who {
+		return nil
+	}
+	_, _ = f.view.Lookup(c, w.awaited.Parent, w.awaited.Name) // The walk will ask for it again.
+	return context.Cause(c.current())
+}
+
+// killedAtLock reports whether the thread has been killed, but sleeps on at a lock of a path walk.
+func (t thread) killedAtLock() bool {
+	place, _ := t.read("wchan")
+	if len(place) <= 1 || strings.HasPrefix(place, "request_wait_answer") {
+		return false
+	}
+	if status, _ := t.read("status"); !strings.HasPrefix(field(status, "State"), "D") || !t.dying() {
+		return false
+	}
+	stack, _ := t.read("stack")
+	return slices.ContainsFunc([]string{"d_alloc_parallel", "path_", "filename_"}, func(function string) bool { return strings.Contains(stack, function) })
+}

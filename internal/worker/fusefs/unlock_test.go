@@ -1,0 +1,68 @@
+package fusefs
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/model/tree"
+)
+
+func TestThreadsThatWaitForALookupsLocksCanBeKilled(t *testing.T) {
+	for name, first := range map[string]string{
+		"a whole path":             `exec stat -c%s $0/lib/slow0`,
+		"a relative path":          `cd $0/lib && exec stat -c%s slow0`,
+		"making a file":            `(: >$0/lib/slow0) 2>&1 | grep -q Read-only && echo 5`,
+		"making a directory below": `mkdir $0/lib/slow0/new 2>&1 | grep -q "Not a dir" && echo 5`,
+		"open":                     `cd $0/lib && exec wc -c <slow0`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			v := newFakeView()
+			lib := v.add(tree.Root, "lib", unix.S_IFDIR, 0)
+			for i := range 2 {
+				v.add(lib, fmt.Sprint("slow", i), unix.S_IFREG, 5)
+			}
+			v.before = func(ctx context.Context, name string) error {
+				if strings.HasPrefix(name, "slow") {
+					return v.stall(ctx)
+				}
+				return nil
+			}
+			r := mount(t, v)
+			atLock := func(script string) *process {
+				p := r.start("sh", "-c", script, r.top)
+				require.Eventually(t, func() bool {
+					status, _ := thread(p.Process.Pid).read("status")
+					stack, _ := thread(p.Process.Pid).read("stack")
+					r.fs.unlocker.mu.Lock()
+					defer r.fs.unlocker.mu.Unlock()
+					// A killed thread elsewhere on the machine may have had the lock dropped already.
+					return len(r.fs.unlocker.sentBack) > 0 || strings.HasPrefix(field(status, "State"), "D") && strings.Contains(stack, "filename_")
+				}, soon, tick)
+				return p
+			}
+			survivors := []*process{r.start("sh", "-c", first, r.top)}
+			v.awaitWaiting(t, 1)
+			killed := []*process{atLock(`exec stat $0/lib/slow0`), atLock(`exec mkdir $0/lib/slow9`)}
+			survivors = append(survivors, atLock(`exec stat -c%s $0/lib/slow1`))
+			killed = append(killed, atLock(`exec stat $0/lib/slow1`))
+			for _, p := range killed {
+				require.NoError(t, p.Process.Kill())
+			}
+			for _, p := range killed {
+				r.await(p)
+			}
+
+			close(v.healed)
+			for _, p := range survivors {
+				assert.Equal(t, "5\n", r.await(p))
+			}
+		})
+	}
+}
