@@ -635,7 +635,7 @@ No burst failed. In seed 10832, 1,031 of 5,726 referred blocks entered a window 
 
 ## What each fault does
 
-The manual only names the kinds.
+The manual only names the kinds. `read-errors`, `unmount`, `slow-way` and `restore-site` came later, and [have their own entry](checker-hid-faults.md).
 
 A round has up to six faults at once, and lasts up to 4 s. One in 25 lasts 23 s, which outlasts the keepalives. Only one
 node loses confirmed data at a time, and its copies are restored before the next.
@@ -681,7 +681,7 @@ The manual gives only the promises.
 | `one-snapshot` | A view is exactly one snapshot of the source, and never changes | A listing, an attribute or a "no such file" differs from that snapshot's; or one number names two snapshots |
 | `right-bytes` | A read gives that snapshot's bytes, or waits, or fails, whoever passed them on | A read's length or bytes differ |
 | `one-tree-a-job` | All workers of a job see one tree | Two views of a named pin differ in snapshot |
-| `never-backwards` | Nobody gets an older snapshot after a newer, while a witness is left | A pin is older than a view that any client had opened before the pin was asked for. Joining a live pin is allowed |
+| `never-backwards` | Nobody gets an older snapshot after a newer, even after a restore | A pin is older than a view that any client had opened before the pin was asked for. Joining a live pin is allowed |
 | `applied-stays` | An acknowledged snapshot is never lost | A pin is older than what the source had already had acknowledged |
 | `no-starting-over` | Replication resumes after a crash | The source scans in full again, or the whole tree crosses again though not all catalog nodes were wiped |
 | `hydrated-stays` | Hydrated contents survive restarts, and read without the source | A file that was read just before a blackout doesn't read after it, with the link still cut |
@@ -704,7 +704,6 @@ A call may fail, though never answer wrongly, only for these reasons. The report
 | `unpinned` | Those of a named pin, once someone has asked to end it |
 | `broken-hold` | Reads of a snapshot no newer than a hold that the operator broke, of files that the run's last snapshot has changed |
 | `wipe-worker` | Those through the mounts of a worker that was destroyed |
-| `full-disk` | Reads while a store's file system is full, and for 15 s after |
 
 ## A needless scan after an old disk
 

@@ -1,5 +1,7 @@
 # Noticing a restore of all catalog nodes
 
+This was the first scheme. [head-without-witnesses.md](head-without-witnesses.md) has the one that replaced it.
+
 ## The problem
 
 Run a job on snapshot 2 to its end, cut the link, and restore the catalog nodes to snapshot 1: the next job got snapshot 1. Only the

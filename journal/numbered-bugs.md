@@ -1,0 +1,20 @@
+# Where some numbered bugs and weakened tests stand
+
+These were gathered from the journal and from earlier runs, and have no script under their own number.
+
+| | State |
+|---|---|
+| K7 | Fixed: a lone change of an xattr on encrypted ZFS arrives. `TestAnXattrThatChangesAloneArrives` |
+| K21 | Long reads after a store's fault weren't traced. The fixes for hung and stalled disks may cover them |
+| K22 | The two failed seeds weren't run again |
+| K29 | A late `ESTALE` didn't repeat for two testers. Nothing was changed |
+| K33 | A revoked leader that goes on didn't repeat with the unchanged program, and wasn't tried again |
+| K36 | `status` now names an agent of another protocol (`old-agent-gives-eio`). An agent of 0.1.0 still gives `EIO` until it is upgraded |
+| K40 | Fixed: a stale name fails no diff on ZFS. `TestAStaleNameOnTheWayFailsNoDiff` |
+| K41 | Open: `ancestors-1` grows, an old kernel can keep a quota group, and a node that takes over 2.5 s to answer shows as unreachable. No test shows these |
+| T5 | The test of reuse squeezes the disk once |
+| T6 | The soak no longer retries a failed mount. No long soak has run since |
+| T7 | The test advises again what the kernel dropped, and requires all 1,100 reads. The cause of the drops is unproved |
+| T8 | Not done: the hang limits are as they were |
+| T9 | The race for an ACL has tests. CI still skips whole sites and the power cut on ZFS |
+| T10 | Mended in the tests of the agent, the client and `control`. The two stall tests in `e2e` are unchanged |

@@ -1,0 +1,10 @@
+# A read-only view made a half-made copy a snapshot
+
+Found by a tester of the source's answers. Plain copies behind a read-only bind mount named `.snapshots` were trusted for that name, and so neither tested nor checksummed.
+
+A match is now a snapshot only if a read-only subvolume, or a whole file system that is read-only in both its mount and its superblock, begins at or below the first wildcard. Names count only on the file systems that
+give them a meaning.
+
+Test: `directory.TestAReadOnlyViewMakesNoCopyASnapshot`. Cost: directories that share one read-only disk are plain copies.
+
+Script: `e2e/bugs/source-answers/read-only-mount-trusts-half-copy.sh`.

@@ -1,0 +1,17 @@
+# Retiring into full stores lost hydrated blocks (K11)
+
+Found by a tester of the stores, and by the promise check before. Script: `e2e/bugs/stores/retire-into-full-stores.sh`.
+
+With the link cut, 13 to 17 of 249 blocks were lost, though all would have fitted.
+
+**Cause.** The heirs evicted by age for the hand-over, and so took only copies while second copies stayed.
+
+**Fix.** A full heir *thins*: it drops blocks that their owner has just read, and compacts their segments. An owner drops nothing, so two stores can't rely on each other. A block that
+doesn't fit its holder goes to any store with room. If none has, the heirs evict while the source answers, and otherwise the retirement waits and says why. Repair of
+evacuated data thins first when the link is down.
+
+**What failed.** The first tests still lost five blocks. Any write armed eviction for a second, even one with room, and spare copies then tipped the disk over. Only a write that needs room arms it now.
+
+Full stores still take no second copies; that is the design.
+
+**Shown by** `store.TestFullHeirsDropSecondCopiesAndNoOnlyOne`, `store.TestRetiringWaitsForTheLinkIfItsBlocksDoNotFit`.
