@@ -1363,6 +1363,7 @@ type DestinationLedger struct {
 	Adopted       *Snapshot `protobuf:"bytes,5,opt,name=adopted,proto3" json:"adopted,omitempty"`
 	NewestPin     *PinMark  `protobuf:"bytes,6,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"`
 	Site          []byte    `protobuf:"bytes,7,opt,name=site,proto3" json:"site,omitempty"`
+	Decided       uint64    `protobuf:"varint,8,opt,name=decided,proto3" json:"decided,omitempty"` // when `retired` last changed, in Unix seconds; it rises with each change
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1444,6 +1445,13 @@ func (x *DestinationLedger) GetSite() []byte {
 		return x.Site
 	}
 	return nil
+}
+
+func (x *DestinationLedger) GetDecided() uint64 {
+	if x != nil {
+		return x.Decided
+	}
+	return 0
 }
 
 var File_farsnap_v2_source_proto protoreflect.FileDescriptor
@@ -1576,7 +1584,7 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\bidentity\x18\x04 \x01(\tR\bidentity\x1a^\n" +
 	"\x11DestinationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v2.DestinationLedgerR\x05value:\x028\x01\"\xb3\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v2.DestinationLedgerR\x05value:\x028\x01\"\xcd\x02\n" +
 	"\x11DestinationLedger\x128\n" +
 	"\facknowledged\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\facknowledged\x12*\n" +
 	"\x05offer\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12&\n" +
@@ -1585,7 +1593,8 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\aadopted\x18\x05 \x01(\v2\x14.farsnap.v2.SnapshotR\aadopted\x122\n" +
 	"\n" +
 	"newest_pin\x18\x06 \x01(\v2\x13.farsnap.v2.PinMarkR\tnewestPin\x12\x12\n" +
-	"\x04site\x18\a \x01(\fR\x04site2\xdb\x03\n" +
+	"\x04site\x18\a \x01(\fR\x04site\x12\x18\n" +
+	"\adecided\x18\b \x01(\x04R\adecided2\xdb\x03\n" +
 	"\x06Source\x126\n" +
 	"\x04Sync\x12\x17.farsnap.v2.SyncRequest\x1a\x15.farsnap.v2.SyncReply\x12:\n" +
 	"\x04Lend\x12\x16.farsnap.v2.TunnelData\x1a\x16.farsnap.v2.TunnelData(\x010\x01\x125\n" +
