@@ -224,8 +224,11 @@ type Standing struct {
 	// How often it has lately failed to found a cluster.
 	FailedFoundings uint32 `protobuf:"varint,10,opt,name=failed_foundings,json=failedFoundings,proto3" json:"failed_foundings,omitempty"`
 	// It has a vote, but no majority has answered it for some time.
-	OutOfTouch    bool   `protobuf:"varint,11,opt,name=out_of_touch,json=outOfTouch,proto3" json:"out_of_touch,omitempty"`
-	Failure       string `protobuf:"bytes,12,opt,name=failure,proto3" json:"failure,omitempty"` // of its last attempt to found or join
+	OutOfTouch  bool   `protobuf:"varint,11,opt,name=out_of_touch,json=outOfTouch,proto3" json:"out_of_touch,omitempty"`
+	Failure     string `protobuf:"bytes,12,opt,name=failure,proto3" json:"failure,omitempty"`                             // of its last attempt to found or join
+	FailedEpoch int64  `protobuf:"varint,13,opt,name=failed_epoch,json=failedEpoch,proto3" json:"failed_epoch,omitempty"` // of the cluster that it last failed to join
+	// It runs without the role of a voter, and answers only for what its disk holds.
+	Resigned      bool `protobuf:"varint,14,opt,name=resigned,proto3" json:"resigned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +345,20 @@ func (x *Standing) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *Standing) GetFailedEpoch() int64 {
+	if x != nil {
+		return x.FailedEpoch
+	}
+	return 0
+}
+
+func (x *Standing) GetResigned() bool {
+	if x != nil {
+		return x.Resigned
+	}
+	return false
 }
 
 type SavedValues struct {
@@ -681,7 +698,7 @@ const file_farsnap_v2_quorum_proto_rawDesc = "" +
 	"\x05seats\x18\x02 \x03(\v2\x10.farsnap.v2.SeatR\x05seats\x12*\n" +
 	"\aretired\x18\x03 \x03(\v2\x10.farsnap.v2.SeatR\aretired\x12 \n" +
 	"\vshorthanded\x18\x04 \x01(\x03R\vshorthanded\x12\x1c\n" +
-	"\trefounded\x18\x05 \x01(\bR\trefounded\"\xdd\x03\n" +
+	"\trefounded\x18\x05 \x01(\bR\trefounded\"\x9c\x04\n" +
 	"\bStanding\x12$\n" +
 	"\x04seat\x18\x01 \x01(\v2\x10.farsnap.v2.SeatR\x04seat\x120\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1a.farsnap.v2.Standing.PhaseR\x05phase\x12\x14\n" +
@@ -696,7 +713,9 @@ const file_farsnap_v2_quorum_proto_rawDesc = "" +
 	" \x01(\rR\x0ffailedFoundings\x12 \n" +
 	"\fout_of_touch\x18\v \x01(\bR\n" +
 	"outOfTouch\x12\x18\n" +
-	"\afailure\x18\f \x01(\tR\afailure\"T\n" +
+	"\afailure\x18\f \x01(\tR\afailure\x12!\n" +
+	"\ffailed_epoch\x18\r \x01(\x03R\vfailedEpoch\x12\x1a\n" +
+	"\bresigned\x18\x0e \x01(\bR\bresigned\"T\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_STOPPED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x11\n" +

@@ -66,15 +66,17 @@ func (x *PinAudit) GetHurt() []string {
 }
 
 type NodeHoldings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // complete and durable, oldest first
-	Wanted        []*Snapshot            `protobuf:"bytes,2,rep,name=wanted,proto3" json:"wanted,omitempty"`       // the leader's only: what every node should have
-	Receiving     *Snapshot              `protobuf:"bytes,3,opt,name=receiving,proto3" json:"receiving,omitempty"` // from the source
-	Problems      []*Problem             `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
-	Fetching      *Snapshot              `protobuf:"bytes,5,opt,name=fetching,proto3" json:"fetching,omitempty"`               // from a neighbour, now or in a transfer that it will resume
-	Damaged       bool                   `protobuf:"varint,6,opt,name=damaged,proto3" json:"damaged,omitempty"`                // its snapshots may not read to the end
-	CanLead       bool                   `protobuf:"varint,7,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"` // it reaches the source and the other nodes, and its own disk has not failed a transfer lately
-	Restoring     bool                   `protobuf:"varint,8,opt,name=restoring,proto3" json:"restoring,omitempty"`            // the leader's only: `wanted` may lack pins that were lost
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Snapshots []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // complete and durable, oldest first
+	Wanted    []*Snapshot            `protobuf:"bytes,2,rep,name=wanted,proto3" json:"wanted,omitempty"`       // the leader's only: what every node should have
+	Receiving *Snapshot              `protobuf:"bytes,3,opt,name=receiving,proto3" json:"receiving,omitempty"` // from the source
+	Problems  []*Problem             `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	Fetching  *Snapshot              `protobuf:"bytes,5,opt,name=fetching,proto3" json:"fetching,omitempty"`               // from a neighbour, now or in a transfer that it will resume
+	Damaged   bool                   `protobuf:"varint,6,opt,name=damaged,proto3" json:"damaged,omitempty"`                // its snapshots may not read to the end
+	CanLead   bool                   `protobuf:"varint,7,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"` // it reaches the source and the other nodes, and its own disk has not failed a transfer lately
+	Restoring bool                   `protobuf:"varint,8,opt,name=restoring,proto3" json:"restoring,omitempty"`            // the leader's only: `wanted` may lack pins that were lost
+	// The leader's only: what it has long asked the source for in vain. Meanwhile, only a node that gets these can lead.
+	Stalled       []*SegmentRequest `protobuf:"bytes,9,rep,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +167,13 @@ func (x *NodeHoldings) GetRestoring() bool {
 	return false
 }
 
+func (x *NodeHoldings) GetStalled() []*SegmentRequest {
+	if x != nil {
+		return x.Stalled
+	}
+	return nil
+}
+
 type ReplicaReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Node    string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -181,6 +190,7 @@ type ReplicaReport struct {
 	Problems         []*Problem           `protobuf:"bytes,11,rep,name=problems,proto3" json:"problems,omitempty"` // of all catalog nodes, control and the source
 	Control          *ControlReport       `protobuf:"bytes,12,opt,name=control,proto3" json:"control,omitempty"`
 	TreePath         *TreePath            `protobuf:"bytes,13,opt,name=tree_path,json=treePath,proto3" json:"tree_path,omitempty"` // absent if this node has never heard from the source
+	Slow             []string             `protobuf:"bytes,14,rep,name=slow,proto3" json:"slow,omitempty"`                         // the addresses of nodes that answer this one, but late
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -302,6 +312,13 @@ func (x *ReplicaReport) GetControl() *ControlReport {
 func (x *ReplicaReport) GetTreePath() *TreePath {
 	if x != nil {
 		return x.TreePath
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetSlow() []string {
+	if x != nil {
+		return x.Slow
 	}
 	return nil
 }
@@ -532,9 +549,9 @@ var File_farsnap_v2_replica_proto protoreflect.FileDescriptor
 const file_farsnap_v2_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v2/replica.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x17farsnap/v2/source.proto\"\x1e\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x17farsnap/v2/source.proto\x1a\x19farsnap/v2/transfer.proto\"\x1e\n" +
 	"\bPinAudit\x12\x12\n" +
-	"\x04hurt\x18\x01 \x03(\tR\x04hurt\"\xda\x02\n" +
+	"\x04hurt\x18\x01 \x03(\tR\x04hurt\"\x90\x03\n" +
 	"\fNodeHoldings\x122\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x14.farsnap.v2.SnapshotR\tsnapshots\x12,\n" +
 	"\x06wanted\x18\x02 \x03(\v2\x14.farsnap.v2.SnapshotR\x06wanted\x122\n" +
@@ -543,7 +560,8 @@ const file_farsnap_v2_replica_proto_rawDesc = "" +
 	"\bfetching\x18\x05 \x01(\v2\x14.farsnap.v2.SnapshotR\bfetching\x12\x18\n" +
 	"\adamaged\x18\x06 \x01(\bR\adamaged\x12\x19\n" +
 	"\bcan_lead\x18\a \x01(\bR\acanLead\x12\x1c\n" +
-	"\trestoring\x18\b \x01(\bR\trestoring\"\xe5\x04\n" +
+	"\trestoring\x18\b \x01(\bR\trestoring\x124\n" +
+	"\astalled\x18\t \x03(\v2\x1a.farsnap.v2.SegmentRequestR\astalled\"\xf9\x04\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12(\n" +
@@ -559,7 +577,8 @@ const file_farsnap_v2_replica_proto_rawDesc = "" +
 	" \x01(\x01R\x10sourceAgeSeconds\x12/\n" +
 	"\bproblems\x18\v \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x123\n" +
 	"\acontrol\x18\f \x01(\v2\x19.farsnap.v2.ControlReportR\acontrol\x121\n" +
-	"\ttree_path\x18\r \x01(\v2\x14.farsnap.v2.TreePathR\btreePath\"\x1e\n" +
+	"\ttree_path\x18\r \x01(\v2\x14.farsnap.v2.TreePathR\btreePath\x12\x12\n" +
+	"\x04slow\x18\x0e \x03(\tR\x04slow\"\x1e\n" +
 	"\bTreePath\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\"\x95\x01\n" +
 	"\x11CatalogNodeReport\x12\x12\n" +
@@ -605,11 +624,12 @@ var file_farsnap_v2_replica_proto_goTypes = []any{
 	(*TransferReport)(nil),    // 5: farsnap.v2.TransferReport
 	(*Snapshot)(nil),          // 6: farsnap.v2.Snapshot
 	(*Problem)(nil),           // 7: farsnap.v2.Problem
-	(*SourceReport)(nil),      // 8: farsnap.v2.SourceReport
-	(*ControlReport)(nil),     // 9: farsnap.v2.ControlReport
-	(*Empty)(nil),             // 10: farsnap.v2.Empty
-	(*HeadRequest)(nil),       // 11: farsnap.v2.HeadRequest
-	(*HeadReply)(nil),         // 12: farsnap.v2.HeadReply
+	(*SegmentRequest)(nil),    // 8: farsnap.v2.SegmentRequest
+	(*SourceReport)(nil),      // 9: farsnap.v2.SourceReport
+	(*ControlReport)(nil),     // 10: farsnap.v2.ControlReport
+	(*Empty)(nil),             // 11: farsnap.v2.Empty
+	(*HeadRequest)(nil),       // 12: farsnap.v2.HeadRequest
+	(*HeadReply)(nil),         // 13: farsnap.v2.HeadReply
 }
 var file_farsnap_v2_replica_proto_depIdxs = []int32{
 	6,  // 0: farsnap.v2.NodeHoldings.snapshots:type_name -> farsnap.v2.Snapshot
@@ -617,28 +637,29 @@ var file_farsnap_v2_replica_proto_depIdxs = []int32{
 	6,  // 2: farsnap.v2.NodeHoldings.receiving:type_name -> farsnap.v2.Snapshot
 	7,  // 3: farsnap.v2.NodeHoldings.problems:type_name -> farsnap.v2.Problem
 	6,  // 4: farsnap.v2.NodeHoldings.fetching:type_name -> farsnap.v2.Snapshot
-	6,  // 5: farsnap.v2.ReplicaReport.head:type_name -> farsnap.v2.Snapshot
-	4,  // 6: farsnap.v2.ReplicaReport.catalogs:type_name -> farsnap.v2.CatalogNodeReport
-	5,  // 7: farsnap.v2.ReplicaReport.transfer:type_name -> farsnap.v2.TransferReport
-	5,  // 8: farsnap.v2.ReplicaReport.last_transfer:type_name -> farsnap.v2.TransferReport
-	5,  // 9: farsnap.v2.ReplicaReport.seed:type_name -> farsnap.v2.TransferReport
-	8,  // 10: farsnap.v2.ReplicaReport.source:type_name -> farsnap.v2.SourceReport
-	7,  // 11: farsnap.v2.ReplicaReport.problems:type_name -> farsnap.v2.Problem
-	9,  // 12: farsnap.v2.ReplicaReport.control:type_name -> farsnap.v2.ControlReport
-	3,  // 13: farsnap.v2.ReplicaReport.tree_path:type_name -> farsnap.v2.TreePath
-	1,  // 14: farsnap.v2.Replica.Holdings:input_type -> farsnap.v2.NodeHoldings
-	10, // 15: farsnap.v2.Replica.Status:input_type -> farsnap.v2.Empty
-	11, // 16: farsnap.v2.Replica.Wait:input_type -> farsnap.v2.HeadRequest
-	10, // 17: farsnap.v2.Replica.AuditPins:input_type -> farsnap.v2.Empty
-	1,  // 18: farsnap.v2.Replica.Holdings:output_type -> farsnap.v2.NodeHoldings
-	2,  // 19: farsnap.v2.Replica.Status:output_type -> farsnap.v2.ReplicaReport
-	12, // 20: farsnap.v2.Replica.Wait:output_type -> farsnap.v2.HeadReply
-	0,  // 21: farsnap.v2.Replica.AuditPins:output_type -> farsnap.v2.PinAudit
-	18, // [18:22] is the sub-list for method output_type
-	14, // [14:18] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 5: farsnap.v2.NodeHoldings.stalled:type_name -> farsnap.v2.SegmentRequest
+	6,  // 6: farsnap.v2.ReplicaReport.head:type_name -> farsnap.v2.Snapshot
+	4,  // 7: farsnap.v2.ReplicaReport.catalogs:type_name -> farsnap.v2.CatalogNodeReport
+	5,  // 8: farsnap.v2.ReplicaReport.transfer:type_name -> farsnap.v2.TransferReport
+	5,  // 9: farsnap.v2.ReplicaReport.last_transfer:type_name -> farsnap.v2.TransferReport
+	5,  // 10: farsnap.v2.ReplicaReport.seed:type_name -> farsnap.v2.TransferReport
+	9,  // 11: farsnap.v2.ReplicaReport.source:type_name -> farsnap.v2.SourceReport
+	7,  // 12: farsnap.v2.ReplicaReport.problems:type_name -> farsnap.v2.Problem
+	10, // 13: farsnap.v2.ReplicaReport.control:type_name -> farsnap.v2.ControlReport
+	3,  // 14: farsnap.v2.ReplicaReport.tree_path:type_name -> farsnap.v2.TreePath
+	1,  // 15: farsnap.v2.Replica.Holdings:input_type -> farsnap.v2.NodeHoldings
+	11, // 16: farsnap.v2.Replica.Status:input_type -> farsnap.v2.Empty
+	12, // 17: farsnap.v2.Replica.Wait:input_type -> farsnap.v2.HeadRequest
+	11, // 18: farsnap.v2.Replica.AuditPins:input_type -> farsnap.v2.Empty
+	1,  // 19: farsnap.v2.Replica.Holdings:output_type -> farsnap.v2.NodeHoldings
+	2,  // 20: farsnap.v2.Replica.Status:output_type -> farsnap.v2.ReplicaReport
+	13, // 21: farsnap.v2.Replica.Wait:output_type -> farsnap.v2.HeadReply
+	0,  // 22: farsnap.v2.Replica.AuditPins:output_type -> farsnap.v2.PinAudit
+	19, // [19:23] is the sub-list for method output_type
+	15, // [15:19] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_replica_proto_init() }
@@ -649,6 +670,7 @@ func file_farsnap_v2_replica_proto_init() {
 	file_farsnap_v2_common_proto_init()
 	file_farsnap_v2_control_proto_init()
 	file_farsnap_v2_source_proto_init()
+	file_farsnap_v2_transfer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

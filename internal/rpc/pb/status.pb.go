@@ -103,6 +103,7 @@ type CatalogAnswer struct {
 	Member        *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"` // without a name if only the config knows of it
 	Report        *ReplicaReport         `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
 	Error         string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"` // why there is no report
+	Slow          bool                   `protobuf:"varint,4,opt,name=slow,proto3" json:"slow,omitempty"`  // it is known to answer, but its report didn't come in time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,11 +159,19 @@ func (x *CatalogAnswer) GetError() string {
 	return ""
 }
 
+func (x *CatalogAnswer) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
 type StoreAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	Report        *StoreReport           `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
 	Error         string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"` // why there is no report
+	Slow          bool                   `protobuf:"varint,4,opt,name=slow,proto3" json:"slow,omitempty"`  // as in CatalogAnswer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +225,13 @@ func (x *StoreAnswer) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *StoreAnswer) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
 }
 
 type CompareRequest struct {
@@ -494,15 +510,17 @@ const file_farsnap_v2_status_proto_rawDesc = "" +
 	"\amirrors\x18( \x03(\v2\x19.farsnap.v2.CatalogAnswerR\amirrors\x12/\n" +
 	"\x06stores\x18\x02 \x03(\v2\x17.farsnap.v2.StoreAnswerR\x06stores\x12#\n" +
 	"\x04pins\x18\x03 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x12/\n" +
-	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\"\x84\x01\n" +
+	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\"\x98\x01\n" +
 	"\rCatalogAnswer\x12*\n" +
 	"\x06member\x18\x01 \x01(\v2\x12.farsnap.v2.MemberR\x06member\x121\n" +
 	"\x06report\x18\x02 \x01(\v2\x19.farsnap.v2.ReplicaReportR\x06report\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\x80\x01\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12\x12\n" +
+	"\x04slow\x18\x04 \x01(\bR\x04slow\"\x94\x01\n" +
 	"\vStoreAnswer\x12*\n" +
 	"\x06member\x18\x01 \x01(\v2\x12.farsnap.v2.MemberR\x06member\x12/\n" +
 	"\x06report\x18\x02 \x01(\v2\x17.farsnap.v2.StoreReportR\x06report\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"6\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12\x12\n" +
+	"\x04slow\x18\x04 \x01(\bR\x04slow\"6\n" +
 	"\x0eCompareRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04sums\x18\x02 \x01(\fR\x04sums\"_\n" +
