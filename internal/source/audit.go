@@ -37,6 +37,10 @@ func (s *daemon) CompareListing(ctx context.Context, progress func(done, total i
 			return fmt.Sprintf("snapshot %d differs from the file system: %s", newest.Number, difference), nil
 		}
 	}
+	top, err := s.topOf(newest)
+	if err != nil {
+		return "", err
+	}
 	var listed atomic.Int64
 	scan := func(emit driver.Emit) error {
 		return s.driver.Scan(ctx, newest.UUID, func(files []driver.File) error {
@@ -47,7 +51,7 @@ func (s *daemon) CompareListing(ctx context.Context, progress func(done, total i
 	const examples = 20 // for the log
 	var first []tree.Link
 	var count int
-	err := s.catalog.Compare(ctx, newest, scan, func(m catalog.Mismatch) error {
+	err = s.catalog.Compare(ctx, newest, withWays(top.Ways(), nil, scan), func(m catalog.Mismatch) error {
 		if count++; count <= examples {
 			first = append(first, m.Link)
 		}

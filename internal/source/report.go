@@ -3,7 +3,6 @@ package source
 import (
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 	"time"
 
@@ -100,15 +99,12 @@ func TreePath(cfg *config.Source) string {
 	switch {
 	case cfg.Btrfs != nil:
 		return cfg.Btrfs.Subvolume
-	case cfg.Directory != nil: // ZFS, CephFS and others show snapshots in a hidden directory of the tree.
-		if match := snapshotsWithin.FindStringSubmatch(cfg.Directory.Follow); match != nil {
-			return match[1] + match[2]
-		}
+	case cfg.Directory != nil:
+		live, _ := driver.LiveTree(cfg.Directory.Follow)
+		return live
 	}
 	return ""
 }
-
-var snapshotsWithin = regexp.MustCompile(`^(.*)/\.(?:zfs/snapshot|snap|snapshots?)/[^/]+(.*)$`)
 
 // knownNamesLocked adds to the destinations those that are calling in vain.
 func (s *daemon) knownNamesLocked() []string {

@@ -227,9 +227,13 @@ func (s *daemon) fold(ctx context.Context, next tree.Snapshot, mode catalog.Mode
 	if mode == catalog.Full {
 		total, metric, last = &s.scanned, filesScannedTotal, &s.loop.lastScan
 	}
+	produce, err := s.guarded(ctx, next, mode, produce)
+	if err != nil {
+		return err
+	}
 	var files atomic.Int64
 	began := time.Now()
-	_, err := s.catalog.Fold(ctx, next, mode, func(emit driver.Emit) error {
+	_, err = s.catalog.Fold(ctx, next, mode, func(emit driver.Emit) error {
 		return produce(func(batch []driver.File) error {
 			files.Add(int64(len(batch)))
 			total.Add(int64(len(batch)))

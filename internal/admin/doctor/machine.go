@@ -12,9 +12,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/source"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/driver/btrfs"
+	"farsnap/internal/source/driver/directory"
 	"farsnap/internal/source/driver/zfs"
 	"farsnap/internal/worker/mounts"
 )
@@ -24,8 +25,13 @@ const leastFree = 1 << 30
 
 func (r *Report) fileSystem(ctx context.Context, s *config.Source) {
 	const check = "file system"
-	for _, note := range driver.ClosedAbove(source.TreePath(s)) {
-		r.explained(check, Warning, note)
+	above := func(top string, ways tree.Ways, err error) {
+		if err != nil {
+			r.add(check, Failure, "mend that, or run as the source's user", "can't look at the directories above the tree: %v", err)
+		}
+		for _, note := range driver.WayNotes(top, ways) {
+			r.explained(check, Warning, note)
+		}
 	}
 	if s.Btrfs != nil {
 		notes, err := btrfs.Inspect(*s.Btrfs)
@@ -34,6 +40,8 @@ func (r *Report) fileSystem(ctx context.Context, s *config.Source) {
 			return
 		}
 		r.ok(check, "%s is a btrfs subvolume that this user can snapshot", s.Btrfs.Subvolume)
+		ways, err := driver.WaysTo(s.Btrfs.Subvolume)
+		above(s.Btrfs.Subvolume, ways, err)
 		for _, note := range notes {
 			r.explained(check, Warning, note)
 		}
@@ -54,6 +62,9 @@ func (r *Report) fileSystem(ctx context.Context, s *config.Source) {
 			r.add(check, Failure, "take a snapshot, or correct source.directory.follow", "%q matches nothing", d.Follow)
 		} else {
 			r.ok(check, "%q has %d matches, and each new one is walked in full", d.Follow, len(matches))
+			last := matches[len(matches)-1]
+			ways, err := directory.WaysTo(d.Follow, last)
+			above(last, ways, err)
 		}
 		for _, command := range [][]string{d.Hold, d.Release} {
 			if len(command) == 0 {

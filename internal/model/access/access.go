@@ -42,9 +42,13 @@ func posixACL(file *tree.Attr, mode uint32) (acl []byte, found bool) {
 }
 
 // May decides as Linux does in a view whether the user has one permission on a file.
+// If the file has tree.Ways, they must also get there.
 func (u User) May(file *tree.Attr, permission Bit) bool {
 	if u.UID == 0 {
 		return true
+	}
+	if !u.mayPass(file.Ways()) {
+		return false
 	}
 	mode, bit := Mode(file), uint32(permission)
 	// With an ACL, the mode's group bits are its mask.
@@ -78,9 +82,15 @@ func (u User) May(file *tree.Attr, permission Bit) bool {
 	return other && !inGroup
 }
 
+// mayPass reports whether the user can search all directories of some way, if there are any.
+func (u User) mayPass(ways tree.Ways) bool {
+	closed := func(dir tree.Entry) bool { return !u.May(&dir.Attr, Search) }
+	return len(ways) == 0 || slices.ContainsFunc(ways, func(way tree.Way) bool { return !slices.ContainsFunc(way, closed) })
+}
+
 // OpenToAll reports whether every user is sure to have a permission on a file.
 func OpenToAll(file *tree.Attr, permission Bit) bool {
 	mode, all := Mode(file), uint32(permission)*0o111
 	_, hasACL := posixACL(file, mode)
-	return mode&all == all && !hasACL
+	return mode&all == all && !hasACL && file.Ways() == nil
 }

@@ -28,7 +28,7 @@ const (
 // AccessXattrs decide who may use a file, so they are the last to be omitted.
 var AccessXattrs = []string{
 	"security.capability", "security.selinux", "system.nfs4_acl", "system.posix_acl_access", "system.posix_acl_default",
-	"system.nfs4_dacl", "system.nfs4_acl_xdr", "system.nfs4acl", "system.gpfs_nfs4_acl", "system.richacl",
+	"system.nfs4_dacl", "system.nfs4_acl_xdr", "system.nfs4acl", "system.gpfs_nfs4_acl", "system.richacl", WaysXattr,
 }
 
 // ErrXattrsOmitted answers a question about xattrs that the snapshot doesn't carry.

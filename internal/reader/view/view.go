@@ -16,8 +16,10 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"path"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"farsnap/internal/model/block"
@@ -131,32 +133,59 @@ type untimed struct{}
 // Open shows the snapshot, or the subtree of it, that the lease pins. Like the wait
 // for a pin, it isn't bounded by the read timeout.
 func (h *Host) Open(ctx context.Context, l Lease, options Options) (*View, error) {
+	return h.Enter(ctx, l, options, func(string, *tree.Entry) error { return nil })
+}
+
+// Enter is Open that first calls pass with each directory above the view's top, and its path in
+// the tree, and fails if that does. A made-up one without a path stands for those above the tree.
+func (h *Host) Enter(ctx context.Context, l Lease, options Options, pass func(path string, dir *tree.Entry) error) (*View, error) {
 	v := h.newView(l, options)
-	ctx = context.WithValue(ctx, untimed{}, true)
-	root, err := v.lookupRemote(ctx, 0, "")
-	if subtree := string(v.pin.Subtree); err == nil && subtree != "" {
-		for name := range strings.SplitSeq(subtree, "/") {
-			if root, err = v.lookupRemote(ctx, root.Ino, name); errors.Is(err, fs.ErrNotExist) || err == nil && !root.IsDir() {
-				err = lease.Useless{Err: fmt.Errorf("snapshot %d has no directory %q; give a path within the tree, without symbolic links", v.version.Number, subtree)}
-			}
-			if err != nil {
-				break
-			}
-		}
-	}
+	root, err := v.descend(context.WithValue(ctx, untimed{}, true), pass)
 	if err != nil {
 		v.Close()
 		return nil, err
 	}
-	v.root = root
+	v.setRoot(root)
 	return v, nil
+}
+
+func (v *View) descend(ctx context.Context, pass func(string, *tree.Entry) error) (tree.Entry, error) {
+	dir, err := v.lookupRemote(ctx, 0, "")
+	if ways := dir.Ways(); ways != nil {
+		above := tree.Entry{Attr: tree.Attr{Mode: syscall.S_IFDIR | 0o111}}
+		above.SetWays(ways)
+		dir.SetWays(nil)
+		err = pass("", &above)
+	}
+	subtree, at := string(v.pin.Subtree), "/"
+	if err != nil || subtree == "" {
+		return dir, err
+	}
+	for name := range strings.SplitSeq(subtree, "/") {
+		if err := pass(at, &dir); err != nil {
+			return dir, err
+		}
+		if dir, err = v.lookupRemote(ctx, dir.Ino, name); errors.Is(err, fs.ErrNotExist) || err == nil && !dir.IsDir() {
+			err = lease.Useless{Err: fmt.Errorf("snapshot %d has no directory %q; give a path within the tree, without symbolic links", v.version.Number, subtree)}
+		}
+		if err != nil {
+			break
+		}
+		at = path.Join(at, name)
+	}
+	return dir, err
+}
+
+func (v *View) setRoot(root tree.Entry) {
+	v.root = root
+	v.root.SetWays(nil)
 }
 
 // Reopen is Open without a call to the destination, given the view's Root from
 // before a restart.
 func (h *Host) Reopen(l Lease, options Options, root tree.Entry) *View {
 	v := h.newView(l, options)
-	v.root = root
+	v.setRoot(root)
 	return v
 }
 

@@ -1,26 +1,177 @@
 package driver
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/google/uuid"
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/mounttable"
+	"farsnap/internal/model/access"
+	"farsnap/internal/model/tree"
 )
 
-// ClosedAbove returns a note if a directory above the tree's top keeps out users whom the top
-// itself lets in. A view begins at the top, so that directory doesn't guard it.
-func ClosedAbove(top string) []string {
-	path, err := filepath.EvalSymlinks(top)
-	if err != nil || top == "" {
-		return nil
+// ErrNoPath is a Nested driver's answer while the tree has no place among the machine's
+// directories. The snapshot then keeps the ways of the one before it.
+var ErrNoPath = errors.New("no path leads to the tree")
+
+// Nested is a Driver whose tree lies below other directories, which guard it at the source.
+type Nested interface {
+	// Ways returns those by which users now reach the tree that a held snapshot is of.
+	Ways(ctx context.Context, id uuid.UUID) (tree.Ways, error)
+}
+
+var snapshotsWithin = regexp.MustCompile(`^(.*)/\.(?:zfs/snapshot|snap|snapshots?)/[^/]+(.*)$`)
+
+// LiveTree returns the live directory that a snapshot's path stands for. ZFS, CephFS and others
+// show snapshots in a hidden directory of the tree. Any other path doesn't tell.
+func LiveTree(snapshot string) (live string, known bool) {
+	match := snapshotsWithin.FindStringSubmatch(snapshot)
+	if match == nil {
+		return "", false
 	}
-	open := func(dir string) bool {
-		info, err := os.Stat(dir)
-		return err != nil || info.Mode()&0o001 != 0
+	return match[1] + match[2], true
+}
+
+// WaysTo returns the ways to a directory: its path, and any other under which it is mounted.
+// If it is missing, those to its parent lead through that too. Each entry's name is its path.
+func WaysTo(top string) (tree.Ways, error) { return waysTo(cmp.Or(top, "/"), false, "") }
+
+// WaysToCopy is WaysTo for a snapshot that a tool keeps in a folder, apart from the live tree. If
+// only root or this process's user may enter that folder, it is no part of the users' way.
+func WaysToCopy(top, folder string) (tree.Ways, error) {
+	folder, err := filepath.EvalSymlinks(folder)
+	if err != nil {
+		return nil, err
 	}
-	for dir := path; open(path) && dir != filepath.Dir(dir); {
-		if dir = filepath.Dir(dir); !open(dir) {
-			return []string{fmt.Sprintf("%s keeps some users out of %s here, but views begin below it, and let them in; give %[2]s the same group and mode", dir, top)}
+	dir, err := guardAt(folder)
+	if err != nil {
+		return nil, err
+	}
+	if dir.Mode&0o011 != 0 || dir.UID != 0 && int(dir.UID) != os.Geteuid() {
+		folder = ""
+	}
+	return waysTo(top, false, folder)
+}
+
+func waysTo(dir string, through bool, ignored string) (ways tree.Ways, err error) {
+	if dir, err = filepath.Abs(dir); err != nil {
+		return nil, err
+	}
+	path, err := filepath.EvalSymlinks(dir)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
+		return waysTo(filepath.Dir(dir), true, ignored)
+	} else if err != nil {
+		return nil, err
+	}
+	first, err := wayAlong(path, through, ignored)
+	if err != nil || first == nil {
+		return nil, err
+	}
+	others, err := otherPaths(path)
+	if err != nil {
+		return nil, err
+	}
+	ways = tree.Ways{first}
+	for _, other := range others {
+		switch way, err := wayAlong(other, through, ignored); {
+		case errors.Is(err, fs.ErrNotExist): // It has just gone.
+		case err != nil || way == nil:
+			return nil, err
+		default:
+			ways = append(ways, way)
 		}
 	}
-	return nil
+	return ways, nil
+}
+
+// wayAlong returns nil if all users can follow a path, which has no symbolic links.
+func wayAlong(path string, through bool, ignored string) (way tree.Way, err error) {
+	for ; through || path != "/"; through = false {
+		if !through {
+			path = filepath.Dir(path)
+		}
+		dir, err := guardAt(path)
+		if err != nil {
+			return nil, err
+		}
+		if path != ignored && !access.OpenToAll(&dir.Attr, access.Search) {
+			way = append(way, dir)
+		}
+	}
+	return way, nil
+}
+
+// guardAt returns only what decides who may search a directory. Reading that takes no permission on it.
+func guardAt(path string) (tree.Entry, error) {
+	var st unix.Stat_t
+	if err := unix.Lstat(path, &st); err != nil {
+		return tree.Entry{}, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	xattrs, err := readXattrs(path, unix.Llistxattr, func(path, name string, value []byte) (int, error) {
+		if !decidesSearch(name) {
+			return 0, nil
+		}
+		return unix.Lgetxattr(path, name, value)
+	})
+	if err != nil {
+		return tree.Entry{}, &fs.PathError{Op: "read the ACL of", Path: path, Err: err}
+	}
+	xattrs = slices.DeleteFunc(xattrs, func(x tree.Xattr) bool { return !decidesSearch(x.Name) && x.Name != tree.OmittedXattr })
+	return tree.Entry{Link: tree.Link{Name: path}, Attr: tree.Attr{Mode: st.Mode, UID: st.Uid, GID: st.Gid, Xattrs: xattrs}}, nil
+}
+
+func decidesSearch(xattr string) bool {
+	return strings.HasPrefix(xattr, "system.") && xattr != "system.posix_acl_default" && slices.Contains(tree.AccessXattrs, xattr)
+}
+
+// otherPaths returns those by which other mounts of its file system show a directory.
+func otherPaths(path string) (paths []string, err error) {
+	var st unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_MNT_ID, &st); err != nil {
+		return nil, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	table, err := mounttable.Read(nil)
+	own := slices.IndexFunc(table, func(m *mountinfo.Info) bool { return uint64(m.ID) == st.Mnt_id })
+	if own < 0 { // as in a chroot
+		return nil, err
+	}
+	inFS, _ := moved(path, table[own].Mountpoint, table[own].Root)
+	for _, m := range table {
+		other, shown := moved(inFS, m.Root, m.Mountpoint)
+		if !shown || other == path || m.Major != table[own].Major || m.Minor != table[own].Minor {
+			continue
+		}
+		var at unix.Statx_t // Another mount may cover it.
+		if unix.Statx(unix.AT_FDCWD, other, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_INO|unix.STATX_MNT_ID, &at) == nil &&
+			at.Mnt_id == uint64(m.ID) && at.Ino == st.Ino {
+			paths = append(paths, other)
+		}
+	}
+	return paths, nil
+}
+
+// moved returns what a path becomes when a directory is put elsewhere, and whether it is in that directory.
+func moved(path, from, to string) (string, bool) {
+	rest, within := strings.CutPrefix(path+"/", strings.TrimSuffix(from, "/")+"/")
+	return filepath.Join(to, rest), within
+}
+
+// WayNotes says who is kept out of views from above, in the manner of Driver.Notes.
+func WayNotes(top string, ways tree.Ways) []string {
+	if len(ways) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("%s keeps some users out of %s here, and so out of every view; if they should read it, as through an NFS export, "+
+		"open that directory, or also mount the tree where they can reach it, with `mount --bind`", ways[0][0].Name, top)}
 }

@@ -7,10 +7,11 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 
 	"farsnap/internal/model/access"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
+	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/local"
 	"farsnap/internal/worker/mounts"
@@ -18,38 +19,25 @@ import (
 
 func userOf(caller *local.Caller) access.User { return access.User{UID: caller.UID, GIDs: caller.GIDs} }
 
-// mayReach checks the directories above a pin's subtree, which the kernel never sees.
-// It returns those that may be closed to other users. It leaves a subtree that doesn't
-// exist for the view to report.
-func mayReach(ctx context.Context, catalog pb.CatalogClient, pin *pb.Pin, caller *local.Caller) (closed []*pb.EntryReply, err error) {
-	if len(pin.Subtree) == 0 {
-		return nil, nil
-	}
-	names := append([]string{""}, strings.Split(string(pin.Subtree), "/")...)
-	request := &pb.LookupRequest{Snapshot: pb.FromVersion(pin.Snapshot.Tree().Version())}
-	for i, name := range names[:len(names)-1] {
-		request.Name = []byte(name)
-		reply, err := catalog.Lookup(ctx, request)
-		if err != nil || !reply.Found {
-			return nil, err
-		}
-		dir, err := reply.Tree()
-		if err != nil || !dir.IsDir() {
-			return nil, err
-		}
-		if !userOf(caller).May(&dir.Attr, access.Search) {
-			which := "a directory"
-			if pin.Owner.GetUid() == caller.UID { // Another user's path may be a secret.
-				which = strconv.Quote("/" + strings.Join(names[1:i+1], "/"))
+// enter opens a view if the caller may pass the directories above its top, which the kernel never sees.
+func (p *pinner) enter(ctx context.Context, caller *local.Caller, l *lease.Lease, options view.Options) (o opened, err error) {
+	o.lease, options.User = l, caller.UID
+	o.view, err = p.host.Enter(ctx, l, options, func(path string, dir *tree.Entry) error {
+		which := "a directory"
+		switch {
+		case userOf(caller).May(&dir.Attr, access.Search):
+			if !access.OpenToAll(&dir.Attr, access.Search) {
+				o.above = append(o.above, pb.FromEntry(dir))
 			}
-			return nil, lease.Closed{Err: fmt.Errorf("permission denied: you may not enter %s above the subtree; ask its owner at the source", which)}
+			return nil
+		case path == "":
+			return lease.Closed{Err: errors.New("permission denied: you may not enter a directory above the tree's top; `farsnap doctor` at the source names it")}
+		case l.Pin().Owner.GetUid() == caller.UID: // Another user's path may be a secret.
+			which = strconv.Quote(path)
 		}
-		if !access.OpenToAll(&dir.Attr, access.Search) {
-			closed = append(closed, reply)
-		}
-		request.Dir = uint64(dir.Ino)
-	}
-	return closed, nil
+		return lease.Closed{Err: fmt.Errorf("permission denied: you may not enter %s above the subtree; ask its owner at the source", which)}
+	})
+	return o, err
 }
 
 // kernelFileSystems have directories that belong to users but that others rely on.

@@ -10,14 +10,15 @@ import (
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/local"
 )
 
-// guard keeps a `mount` of a subtree, which the whole machine can see, closed to the
-// users who couldn't reach that directory at the source.
+// guard keeps a `mount`, which the whole machine can see, closed to the
+// users who couldn't reach its top directory at the source.
 type guard struct {
-	// Mounter has passed mayReach, and is admitted without the groups that a container drops.
+	// Mounter has passed enter, and is admitted without the groups that a container drops.
 	Mounter uint32           `json:"mounter"`
 	Above   []*pb.EntryReply `json:"above"`
 }
@@ -38,15 +39,16 @@ func (g *guard) admits() func(context.Context, access.User) (bool, error) {
 // guardLocked closes a view that is about to be served, as far as it needs that.
 func (a *agent) guardLocked(m *mounted) {
 	at := slices.IndexFunc(m.Uses, (*use).isMount)
+	root, _ := m.Root.Tree() // An agent that knew nothing of ways has left them in it.
 	switch {
 	case m.Guard != nil:
 		m.fs.Guard(m.Guard.admits())
-	case len(m.Pin.Subtree) > 0 && !m.AboveChecked && at >= 0:
+	case !m.AboveChecked && at >= 0 && (len(m.Pin.Subtree) > 0 || root.Ways() != nil):
 		a.guardLate(m, &guard{Mounter: m.Uses[at].Owner.GetUid()})
 	}
 }
 
-// guardLate is for a mount whose record doesn't say what lies above its subtree. Other users
+// guardLate is for a mount whose record doesn't say what lies above its top. Other users
 // than its mounter wait until a catalog node has said.
 func (a *agent) guardLate(m *mounted, g *guard) {
 	var admits func(context.Context, access.User) (bool, error)
@@ -65,9 +67,10 @@ func (a *agent) guardLate(m *mounted, g *guard) {
 	ctx := m.fs.Live()
 	go func() {
 		for ok := true; ok; ok = monitor.Sleep(ctx, time.Second) {
-			above, err := mayReach(ctx, a.site.Catalog(), m.Pin, &local.Caller{})
+			o, err := a.enter(ctx, &local.Caller{}, m.lease, view.Options{})
 			if err == nil {
-				g.Above = above
+				o.view.Close()
+				g.Above = o.above
 				admits = g.admits()
 				close(known)
 				a.keepGuard(m, g)

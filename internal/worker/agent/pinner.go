@@ -51,7 +51,7 @@ func leaseFor(caller *local.Caller, r *pb.ViewRequest) lease.Request {
 type opened struct {
 	lease *lease.Lease
 	view  *view.View
-	above []*pb.EntryReply // as mayReach returns them
+	above []*pb.EntryReply // the directories above its top that may be closed to other users
 }
 
 // open joins or makes a pin, and opens it if the caller may see its top directory.
@@ -60,11 +60,7 @@ func (p *pinner) open(ctx context.Context, caller *local.Caller, r lease.Request
 	if err != nil {
 		return opened{}, err
 	}
-	o := opened{lease: l}
-	options.User = caller.UID
-	if o.above, err = mayReach(ctx, p.site.Catalog(), l.Pin(), caller); err == nil {
-		o.view, err = p.host.Open(ctx, l, options)
-	}
+	o, err := p.enter(ctx, caller, l, options)
 	if err != nil {
 		return opened{}, giveUp(ctx, l, err)
 	}

@@ -212,7 +212,7 @@ func (m *mounted) reportLocked(uid uint32) *pb.AgentView {
 	}
 	report = pb.Redact(report, uid)
 	if slices.ContainsFunc(m.Uses, func(u *use) bool { return u.Owner.Uid == uid }) {
-		report.Pin = m.Pin // They have passed mayReach.
+		report.Pin = m.Pin // They have passed enter.
 	}
 	return report
 }

@@ -118,10 +118,8 @@ func (p *pinner) openMounted(ctx context.Context, caller *local.Caller, l *lease
 	case pin != "" && !l.Pin().IsNamed(name, caller.UID):
 		return nil, fmt.Errorf("a path lies in a view of another pin than %q; leave out --pin, or start the path with a slash and the top of the tree", pin)
 	}
-	if _, err := mayReach(ctx, p.site.Catalog(), l.Pin(), caller); err != nil {
-		return nil, err
-	}
-	return p.host.Open(ctx, l, view.Options{User: caller.UID})
+	o, err := p.enter(ctx, caller, l, view.Options{})
+	return o.view, err
 }
 
 // Warm runs `warm`, `estimate` or `evict` with any config of the destination. With

@@ -215,6 +215,7 @@ func (w *recorder) useListed(l tree.Link, r *record) error {
 func (w *recorder) listed(l tree.Link) (e tree.Entry, err error) {
 	if l.Parent == 0 {
 		e, err = w.listing.Stat(tree.Root)
+		e.SetWays(nil) // They are the source's addition.
 	} else if e, err = w.listing.Lookup(l.Parent, l.Name); errors.Is(err, fs.ErrNotExist) {
 		err = errChanging
 	}

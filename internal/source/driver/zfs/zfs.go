@@ -75,6 +75,7 @@ var _ interface {
 	driver.CatalogUser
 	driver.Troubled
 	driver.Follower
+	driver.Nested
 } = (*Driver)(nil)
 
 // connect checks the config and the machine, and changes nothing.
@@ -136,8 +137,8 @@ func Inspect(ctx context.Context, cfg config.ZFS) (notes []string, err error) {
 	}
 	layout := s.arrange()
 	notes = layout.notes
-	if top := layout.datasets[0].mount; top != nil {
-		notes = append(notes, driver.ClosedAbove(top.Mountpoint)...)
+	if top, ways, err := s.ways(); err == nil {
+		notes = append(notes, driver.WayNotes(top, ways)...)
 	}
 	for _, p := range layout.problems() {
 		notes = append(notes, p.What+"; "+p.Remedy)

@@ -36,6 +36,7 @@ func New(t testing.TB, size int64, options ...string) *FS {
 	testenv.NeedRoot(t)
 	testenv.NeedPrograms(t, "mkfs.btrfs", "btrfs", "mount")
 	dir := t.TempDir()
+	require.NoError(t, errors.Join(os.Chmod(filepath.Dir(dir), 0o755), os.Chmod(dir, 0o755))) // or no user may have a view
 	f := &FS{
 		Mount: filepath.Join(dir, "btrfs"), Subvolume: filepath.Join(dir, "btrfs", "data"),
 		t: t, image: filepath.Join(dir, "btrfs.img"), options: strings.Join(append([]string{"loop", "X-mount.mkdir"}, options...), ","),

@@ -1,0 +1,15 @@
+package btrfs
+
+import (
+	"context"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+)
+
+// Ways implements driver.Nested. Users reach the live subvolume, wherever its snapshots are.
+func (d *Driver) Ways(context.Context, uuid.UUID) (tree.Ways, error) {
+	return driver.WaysTo(d.config.Subvolume)
+}

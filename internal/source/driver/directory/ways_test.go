@@ -1,0 +1,63 @@
+package directory
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/testenv"
+)
+
+func TestOnlyTheUsersWayGuards(t *testing.T) {
+	testenv.NeedRoot(t)
+	for name, c := range map[string]struct {
+		follow, closed string
+		mode           os.FileMode
+		owner          int
+		live           string
+		bind           [2]string
+		guards         bool
+	}{
+		"above the live tree":             {follow: "a/data/.snapshots/*", closed: "a", mode: 0o700, guards: true},
+		"its hidden folder":               {follow: "a/data/.snapshots/*", closed: "a/data/.snapshots", mode: 0o750},
+		"snapper's folder":                {follow: "a/.snapshots/*/snapshot", closed: "a/.snapshots", mode: 0o750},
+		"above a part of the tree":        {follow: "a/.zfs/snapshot/*/b/c", live: "a/b/c", closed: "a/b", mode: 0o750, guards: true},
+		"above a part that has gone":      {follow: "a/.zfs/snapshot/*/b/c", live: "a/b", closed: "a/b", mode: 0o750, guards: true},
+		"root's folder of copies":         {follow: "a/copies/*", closed: "a/copies", mode: 0o700},
+		"a user's folder of copies":       {follow: "a/copies/*", closed: "a/copies", mode: 0o700, owner: 7, guards: true},
+		"a group's folder of copies":      {follow: "a/copies/*", closed: "a/copies", mode: 0o750, guards: true},
+		"above the folder":                {follow: "a/copies/*", closed: "a", mode: 0o700, guards: true},
+		"within a copy":                   {follow: "a/copies/*/b", closed: "a/copies/1", mode: 0o700, guards: true},
+		"also mounted in the open":        {follow: "a/b/data/.snap/*", closed: "a", mode: 0o700, bind: [2]string{"a/b", "open"}},
+		"mounted only in the closed":      {follow: "a/b/data/.snap/*", closed: "a", mode: 0o700, bind: [2]string{"a/b", "a/c"}, guards: true},
+		"mounted with the closed":         {follow: "a/b/data/.snap/*", closed: "a", mode: 0o700, bind: [2]string{"a", "open"}, guards: true},
+		"only a part mounted in the open": {follow: "a/data/.snap/*", closed: "a", mode: 0o700, bind: [2]string{"a/data/.snap", "open"}, guards: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			top := t.TempDir() + "/"
+			require.NoError(t, os.Chmod(filepath.Dir(filepath.Clean(top)), 0o755))
+			match := top + strings.Replace(c.follow, "*", "1", 1)
+			for _, dir := range []string{match, top + c.live, top + c.bind[1]} {
+				require.NoError(t, os.MkdirAll(dir, 0o755))
+			}
+			require.NoError(t, os.Chown(top+c.closed, c.owner, 7))
+			require.NoError(t, os.Chmod(top+c.closed, c.mode))
+			if c.bind[0] != "" {
+				testenv.Need(t, "a bind mount", unix.Mount(top+c.bind[0], top+c.bind[1], "", unix.MS_BIND, ""))
+				defer func() { require.NoError(t, unix.Unmount(top+c.bind[1], unix.MNT_DETACH)) }()
+			}
+			ways, err := WaysTo(top+c.follow, match)
+			require.NoError(t, err)
+			if !c.guards {
+				assert.Empty(t, ways)
+			} else if assert.NotEmpty(t, ways) {
+				assert.Equal(t, top+c.closed, ways[0][0].Name)
+			}
+		})
+	}
+}

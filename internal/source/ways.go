@@ -1,0 +1,73 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"farsnap/internal/catalog"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+)
+
+// The directories above the tree's top guard it at the source, so they must guard views too.
+// Drivers don't report them. The source adds them to the top of each snapshot, as tree.Ways.
+
+// producer is a driver's Scan or Changes.
+type producer = func(driver.Emit) error
+
+// topOf returns the top directory of a snapshot in the catalog, which is zero for the empty tree.
+func (s *daemon) topOf(snapshot tree.Snapshot) (tree.Entry, error) {
+	if snapshot.Number == 0 {
+		return tree.Entry{}, nil
+	}
+	reader, err := s.catalog.At(snapshot.Version())
+	if err != nil {
+		return tree.Entry{}, err
+	}
+	defer reader.Close()
+	return reader.Stat(tree.Root)
+}
+
+// guarded adds today's ways to what produce says of the next snapshot.
+func (s *daemon) guarded(ctx context.Context, next tree.Snapshot, mode catalog.Mode, produce producer) (producer, error) {
+	nested, ok := s.driver.(driver.Nested)
+	if !ok {
+		return produce, nil
+	}
+	last, err := s.topOf(s.catalog.Newest())
+	if err != nil {
+		return nil, err
+	}
+	ways, err := nested.Ways(ctx, next.UUID)
+	if errors.Is(err, driver.ErrNoPath) {
+		ways = last.Ways()
+	} else if err != nil {
+		return nil, fmt.Errorf("look at the directories above the tree: %w", err)
+	}
+	if mode == catalog.Full || ways.Encode() == last.Ways().Encode() {
+		return withWays(ways, nil, produce), nil
+	}
+	return withWays(ways, &last, produce), nil
+}
+
+// withWays gives the top those ways. If produce leaves the top out, it is emitted from `unchanged`, if that is set.
+func withWays(ways tree.Ways, unchanged *tree.Entry, produce producer) producer {
+	return func(emit driver.Emit) error {
+		var emitted atomic.Bool
+		adding := func(files []driver.File) error {
+			if i := slices.IndexFunc(files, func(f driver.File) bool { return f.Attr.Ino == tree.Root }); i >= 0 {
+				files = slices.Clone(files)
+				files[i].Attr.SetWays(ways)
+				emitted.Store(true)
+			}
+			return emit(files)
+		}
+		if err := produce(adding); err != nil || emitted.Load() || unchanged == nil {
+			return err
+		}
+		return adding([]driver.File{{Attr: unchanged.Attr, Links: []tree.Link{{}}}})
+	}
+}
