@@ -1,9 +1,16 @@
-# An ended name of a Slurm job is free again
+# An ended name became free again
 
-What is left of K1, found by reading. `e2e/bugs/remaining/slurm-name-is-free-again.sh` shows it.
+What was left of K1, **found by** reading. A name under `slurm/` was forgotten after seven pin lifetimes, and any ended name past 200,000 names. A worker that asked for it then got a newer tree.
 
-A name under `slurm/` is forgotten with the record of its pin, after seven pin lifetimes, and a worker that asks for it then gets a newer tree. That breaks PIN3.
-`forget` in `control/lapse.go` does so on purpose, since job ids come round again.
+**Cause.** Forgetting made room, and let job ids come round again.
 
-Open, and untried. Such names could be kept like users' names, up to the limit of 200,000, if a job with a reused id could always start its name afresh. Past that
-limit any ended name is still forgotten.
+**Fix.** Slurm's names are kept like users'. A job that has had a tree is tied to it, so an untied job may start its own name once that name's pin ended long ago; nobody else may.
+A name that the state has no room for leaves a 64-bit hash in one of its owner's 256 shards, which the stores copy too (`control/spent.go`). Past two million hashes the largest shard
+drops its own, and all of its names count as ended.
+
+A Bloom filter for all users was rejected, since one could fill it for the rest. So was refusing new names at the limit, which would stop a site after 200,000 jobs.
+
+**Cost.** Up to 16 MB more in the state and in each store's copy. After some two million names, their heaviest user must begin some new names with `farsnap pin`. Shells and Slurm's jobs needn't.
+
+**Test.** `TestASlurmPinIsItsUsers`, `TestAnEndedNameNeverGivesANewerTree`, `TestASpentNameStaysEndedThroughAWipe`, `TestTheLargestShardIsFullFirstAndFreesNoName`, and
+`e2e/bugs/remaining/slurm-name-is-free-again.sh`.

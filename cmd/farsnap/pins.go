@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
 )
@@ -30,13 +31,13 @@ func init() {
 		}
 		defer conn.Close()
 		defer sayIfWaiting(cmd)()
-		reply, err := pb.NewControlClient(conn).Pins(cmd.Context(), &pb.Empty{})
+		listed, err := lease.List(cmd.Context(), pb.NewControlClient(conn))
 		if err != nil {
 			return agent.Plain(err)
 		}
-		slices.SortStableFunc(reply.Pins, func(a, b *pb.Pin) int { return cmp.Compare(a.CreatedUnix, b.CreatedUnix) })
+		slices.SortStableFunc(listed, func(a, b *pb.Pin) int { return cmp.Compare(a.CreatedUnix, b.CreatedUnix) })
 		pins := []agent.PinReport{}
-		for _, pin := range reply.Pins {
+		for _, pin := range listed {
 			pins = append(pins, agent.ReportPin(pin))
 		}
 		return report(pins, func(w io.Writer) { printPins(w, pins) })

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/base/monitor"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
@@ -91,8 +90,8 @@ func (u unpinner) checkID(ctx context.Context, id string) error {
 	if uuid.Validate(id) == nil {
 		return nil
 	}
-	listed, err := u.control.Pins(ctx, &pb.Empty{})
-	if err == nil && !slices.ContainsFunc(listed.Pins, func(pin *pb.Pin) bool { return pin.Id == id }) {
+	listed, err := lease.List(ctx, u.control)
+	if err == nil && !slices.ContainsFunc(listed, func(pin *pb.Pin) bool { return pin.Id == id }) {
 		return fmt.Errorf("no pin has the id %.80q; `farsnap pins` lists them, and for a name leave out --id", id)
 	}
 	return agent.Plain(err)
@@ -106,13 +105,9 @@ func (u unpinner) all(ctx context.Context, user string, unrenewed time.Duration)
 			return 0, err
 		}
 	}
-	listed, err := u.control.Pins(ctx, &pb.Empty{})
-	for listed.GetUnvouched() { // The stores may yet hand some back.
-		monitor.Sleep(ctx, time.Second)
-		listed, err = u.control.Pins(ctx, &pb.Empty{})
-	}
+	listed, err := lease.List(ctx, u.control)
 	request := &pb.UnpinRequest{Caller: u.caller, UnrenewedNanos: int64(unrenewed)}
-	for _, pin := range listed.GetPins() {
+	for _, pin := range listed {
 		if pin.Owner.GetUid() == uid && time.Duration(pin.IdleSeconds)*time.Second >= unrenewed {
 			request.Ids = append(request.Ids, pin.Id)
 		}

@@ -25,6 +25,7 @@ func TestFirstSetUpWaitsForEveryListedNode(t *testing.T) {
 
 	c.start(last)
 	c.awaitServing(a, b)
+	a.hear(false, 0, 0)
 	c.eventually(func(t *assert.CollectT) {
 		assert.True(t, a.pins().Complete)
 		report := b.Report(c.ctx)

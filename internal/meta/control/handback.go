@@ -72,6 +72,7 @@ func (n *Node) takeIn(ctx context.Context, from *testimony) error {
 		func() error { return inBatches(ctx, n, from.ended(state.Pins), from.drop) },
 		func() error { return n.putBackAll(ctx, from) },
 		func() error { return inBatches(ctx, n, slices.Collect(maps.Keys(from.all.Names)), from.endName) },
+		func() error { return n.takeInSpent(ctx, from.all.Spent) },
 		func() error { return inBatches(ctx, n, slices.Collect(maps.Keys(from.all.Jobs)), from.tieAgain) },
 	} {
 		if err := step(); err != nil {
@@ -196,8 +197,8 @@ func (t *testimony) endName(tx *quorum.Tx, key string) {
 	if last.Id != ended.Id {
 		tx.Put(key, ended) // Without a mark: there may be all of them, and the leader reads the names again.
 	}
-	if name, common := strings.CutPrefix(key, commonNamePrefix); common && getEnded(tx, ended.Id) == nil {
-		// Such a name is forgotten with the record of its pin.
+	if name, common := strings.CutPrefix(key, commonNamePrefix); common && !isSlurmName(name) && getEnded(tx, ended.Id) == nil {
+		// A site-wide name is forgotten with the record of its pin.
 		tx.Put(endedPrefix+ended.Id, &pb.EndedPin{Name: name, Revision: ended.Revision, UptimeNanos: int64(uptime(tx))})
 	}
 }
@@ -219,7 +220,7 @@ func closeLostName(tx *quorum.Tx, claim *pb.Claim) {
 		return
 	}
 	putNamed(tx, key, &pb.NamedPin{Id: id, Revision: 1})
-	if isSlurmName(claim.Job) { // It is forgotten with this record.
+	if isSlurmName(claim.Job) { // It is free to a later job with that id once this record has gone.
 		tx.Put(endedPrefix+id, &pb.EndedPin{Name: claim.Job, Uid: claim.Uid, UptimeNanos: int64(uptime(tx))})
 	}
 }

@@ -137,7 +137,7 @@ func (n *Node) lapse(ctx context.Context, lifetime time.Duration) error {
 	}
 }
 
-// forget drops the oldest records of ended pins, and with them the names that are common to all users.
+// forget drops the oldest records of ended pins, and with them the names of site-wide pins.
 func (n *Node) forget(ctx context.Context, lifetime time.Duration) error {
 	type record struct {
 		id string
@@ -163,7 +163,7 @@ func (n *Node) forget(ctx context.Context, lifetime time.Duration) error {
 			for _, r := range records {
 				forgotten = max(forgotten, r.Revision)
 				tx.Delete(endedPrefix + r.id)
-				if r.Name != "" && idAt(tx, commonNamePrefix+r.Name) == r.id {
+				if r.Name != "" && !isSlurmName(r.Name) && idAt(tx, commonNamePrefix+r.Name) == r.id {
 					putNamed(tx, commonNamePrefix+r.Name, nil)
 				}
 			}

@@ -12,18 +12,19 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// A name leads to the last pin that had it, live or ended. A user's name outlasts the
-// record of its pin, so that a job which asks for it however late gets an error, and
-// not a newer tree.
+// A name leads to the last pin that had it, live or ended. It outlasts the record of its
+// pin, so that a job which asks for it however late gets an error, and not a newer tree.
 //
-// Two kinds of name are the same to all users, and are forgotten with that record:
-// those of Slurm's jobs, whose numbers come round again, and those of site-wide pins.
+// Two kinds of name are the same to all users: those of Slurm's jobs, and those of site-wide
+// pins. The latter are forgotten with that record, except to their owners.
 
 // maxNames bounds the names of all users together.
 const maxNames = 200_000
 
 // maxNameKeyBytes is over the length of any name's key.
 const maxNameKeyBytes = 256
+
+const slurmNamePrefix = commonNamePrefix + pb.SlurmPrefix
 
 func isSlurmName(name string) bool { return strings.HasPrefix(name, pb.SlurmPrefix) }
 
@@ -107,14 +108,14 @@ func setName(tx *quorum.Tx, pin *pb.Pin) {
 // restoreName makes a pin's name as it was before the pin: ended, or never used.
 func restoreName(tx *quorum.Tx, pin *pb.Pin) {
 	key := nameKey(pin.Owner.GetUid(), pin.Name)
-	if pin.Replaces == "" || isSlurmName(pin.Name) && getEnded(tx, pin.Replaces) == nil {
+	if pin.Replaces == "" {
 		putNamed(tx, key, nil)
 	} else {
 		putNamed(tx, key, &pb.NamedPin{Id: pin.Replaces, Revision: pin.Revision})
 	}
 }
 
-// trimNames keeps the users' names to a limit. It forgets the oldest ended names of
+// trimNames keeps the names to a limit. It spends the oldest ended names of
 // whoever has the most, so that one user can't push out another's.
 func (n *Node) trimNames(ctx context.Context, limit int) error {
 	type entry struct {
@@ -125,18 +126,20 @@ func (n *Node) trimNames(ctx context.Context, limit int) error {
 	var byUser map[string][]entry
 	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 		byUser = map[string][]entry{}
-		if excess = tx.Count(userNamePrefix) - limit; excess <= 0 {
+		if excess = tx.Count(userNamePrefix) + tx.Count(slurmNamePrefix) - limit; excess <= 0 {
 			return nil
 		}
 		live := maps.Collect(quorum.List[pb.Pin](tx, pinPrefix))
-		for key, named := range quorum.List[pb.NamedPin](tx, userNamePrefix) {
-			if user, _, _ := strings.Cut(key, "/"); live[named.Id] == nil {
-				byUser[user] = append(byUser[user], entry{userNamePrefix + key, named})
+		for _, prefix := range []string{userNamePrefix, slurmNamePrefix} {
+			for name, named := range quorum.List[pb.NamedPin](tx, prefix) {
+				if owner := ownerOfKey(prefix + name); live[named.Id] == nil {
+					byUser[owner] = append(byUser[owner], entry{prefix + name, named})
+				}
 			}
 		}
 		return nil
 	})
-	if err != nil {
+	if err != nil || excess <= 0 {
 		return err
 	}
 	// An entry's rank is how many names its user has that are newer.
@@ -149,18 +152,9 @@ func (n *Node) trimNames(ctx context.Context, limit int) error {
 		}
 	}
 	slices.SortFunc(all, func(a, b entry) int { return cmp.Compare(rank[b.key], rank[a.key]) })
-	for entries := range slices.Chunk(all[:min(max(excess, 0), len(all))], batch) {
-		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
-			for _, e := range entries {
-				if idAt(tx, e.key) == e.Id { // or else it has started afresh since
-					putNamed(tx, e.key, nil)
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
+	ids := map[string]string{}
+	for _, e := range all[:min(excess, len(all))] {
+		ids[e.key] = e.Id
 	}
-	return nil
+	return cmp.Or(n.spend(ctx, ids), n.trimSpent(ctx, maxSpent))
 }

@@ -49,6 +49,7 @@ const (
 	unwitnessedPrefix = "unwitnessed/"
 	commonNamePrefix  = quorum.Quiet + "name/"
 	userNamePrefix    = quorum.Quiet + "username/"
+	spentPrefix       = quorum.Quiet + "spent/"
 	ownedPrefix       = quorum.Quiet + "owned/"
 )
 

@@ -13,7 +13,7 @@ import (
 )
 
 // The live pins and the jobs' ties are spread over the first pages of a copy, and the
-// ended names over the rest.
+// ended and spent names over the rest.
 const (
 	livePages = 256
 	namePages = 768
@@ -27,20 +27,22 @@ type page struct {
 // pager lays the state out in pages. It reads all pins and ties each time. The names are too
 // many for that, so it reads them once, and after that those that are marked as unwitnessed.
 type pager struct {
-	names map[uint32]map[string]*pb.NamedPin // the ended ones, by page
-	pages map[uint32]page                    // immutable; none is empty
+	names map[uint32]*pb.WitnessPage // the ended and spent ones
+	pages map[uint32]page            // immutable; none is empty
 }
 
 // reading is what one transaction saw.
 type reading struct {
 	live  map[uint32]*pb.WitnessPage
 	names map[string]*pb.NamedPin // nil for one that is live or forgotten
-	marks map[string]uint64       // by the key that has changed
+	spent map[string]*pb.SpentNames
+	marks map[string]uint64 // by the key that has changed
 }
 
 // read changes nothing, since the transaction may run again.
 func (p *pager) read(tx *quorum.Tx) reading {
 	r := reading{live: map[uint32]*pb.WitnessPage{}, names: map[string]*pb.NamedPin{}, marks: map[string]uint64{}}
+	r.spent = map[string]*pb.SpentNames{}
 	pageOf := func(key string) *pb.WitnessPage {
 		number := uint32(xxh3.HashString(key) % livePages)
 		if r.live[number] == nil {
@@ -68,10 +70,15 @@ func (p *pager) read(tx *quorum.Tx) reading {
 				note(prefix+name, named)
 			}
 		}
+		for shard, spent := range quorum.List[pb.SpentNames](tx, spentPrefix) {
+			r.spent[spentPrefix+shard] = spent
+		}
 	}
 	for key, mark := range quorum.List[wrapperspb.UInt64Value](tx, unwitnessedPrefix) {
 		if r.marks[key] = mark.Value; isNameKey(key) {
 			note(key, getNamed(tx, key))
+		} else if strings.HasPrefix(key, spentPrefix) {
+			r.spent[key] = getSpent(tx, key)
 		}
 	}
 	return r
@@ -84,22 +91,26 @@ func isNameKey(key string) bool {
 // apply brings the pages up to a reading.
 func (p *pager) apply(r reading) error {
 	if p.names == nil {
-		p.names = map[uint32]map[string]*pb.NamedPin{}
+		p.names = map[uint32]*pb.WitnessPage{}
 	}
 	changed := maps.Clone(r.live)
-	for key, named := range r.names {
+	pageOf := func(key string) (uint32, *pb.WitnessPage) {
 		number := livePages + uint32(xxh3.HashString(key)%namePages)
 		if p.names[number] == nil {
-			p.names[number] = map[string]*pb.NamedPin{}
+			p.names[number] = &pb.WitnessPage{Names: map[string]*pb.NamedPin{}, Spent: map[string]*pb.SpentNames{}}
 		}
-		names := p.names[number]
-		if proto.Equal(names[key], named) {
-			continue
+		return number, p.names[number]
+	}
+	for key, named := range r.names {
+		if number, page := pageOf(key); !proto.Equal(page.Names[key], named) {
+			if changed[number], page.Names[key] = page, named; named == nil {
+				delete(page.Names, key)
+			}
 		}
-		if names[key] = named; named == nil {
-			delete(names, key)
-		}
-		changed[number] = &pb.WitnessPage{Names: names}
+	}
+	for key, spent := range r.spent {
+		number, page := pageOf(key)
+		changed[number], page.Spent[key] = page, spent
 	}
 	pages := map[uint32]page{}
 	for number, kept := range p.pages {

@@ -99,11 +99,23 @@ func findPin(tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
 		return nil, status.Errorf(codes.NotFound, "no live pin is named %q; make it with `farsnap pin`, or see `farsnap pins`", request.Name)
 	case id != "" && request.Afresh && request.Seen != nil && (request.Seen.Live || request.Seen.Id != id):
 		return nil, errLate
-	case id == "" || request.Afresh:
+	case request.Afresh || isFree(tx, request, id):
 		return nil, nil
 	}
 	return nil, status.Errorf(codes.FailedPrecondition, "pin %q %s; run `farsnap pin %s` to start it afresh on the newest snapshot",
 		name, howItEnded(tx, id), name)
+}
+
+// isFree reports whether a request may start a name that has no live pin, and leads to that id.
+func isFree(tx *quorum.Tx, request *pb.PinRequest, id string) bool {
+	uid, name := pb.SplitName(request.Name, request.Owner.GetUid())
+	if own, _ := pb.SplitJob(request.Job); own != "" && own == name {
+		// A job that has had a tree is tied to it, and this one isn't. A pin that ended long ago was
+		// that of an earlier job with its id. After a recent end, only the job's start may go on.
+		return id == "" || getEnded(tx, id) == nil
+	}
+	// A shell's name is random, so it needn't fear a full shard.
+	return id == "" && (name == "" || request.Shell || !isSpent(tx, nameKey(uid, name)))
 }
 
 func howItEnded(tx *quorum.Tx, id string) string {

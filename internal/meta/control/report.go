@@ -28,6 +28,12 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 		if waiting = (&pb.Problem{}); !tx.Get(waitKey, waiting) {
 			waiting = nil
 		}
+		if waiting == nil && namesInDoubt(tx) {
+			waiting = &pb.Problem{
+				What:   "the catalog nodes have just started, and may lack pins until the stores or the source have answered",
+				Remedy: "wait a few seconds; if this lasts, start the stores and the source",
+			}
+		}
 		lossy = nil
 		for _, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
 			if pin.LostFiles && pin.Hold > pin.Snapshot.GetNumber() { // The source names the others.

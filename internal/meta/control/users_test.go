@@ -104,7 +104,11 @@ func TestASlurmPinIsItsUsers(t *testing.T) {
 
 	require.NoError(t, n.unpin(&pb.UnpinRequest{Name: name, Caller: alice}))
 	require.NoError(t, settle(func() error { return n.forget(n.c.ctx, -time.Hour) }))
-	assert.NotEqual(t, pin.Id, n.pin(name).Id, "a job's number comes round again")
+	_, err = n.pinAs(alice, name, asItIs)
+	requireRefusal(t, err, codes.FailedPrecondition, "ended long ago")
+	later, err := n.tryPin(&pb.PinRequest{Name: name, Job: pb.JobOf(name, 100)})
+	require.NoError(t, err, "a job's number comes round again")
+	assert.NotEqual(t, pin.Id, later.Pin.Id)
 }
 
 func TestAnEndedNameNeverGivesANewerTree(t *testing.T) {
@@ -127,7 +131,8 @@ func TestAnEndedNameNeverGivesANewerTree(t *testing.T) {
 	_, err = n.pinAs(bob, "flood8", asItIs)
 	requireRefusal(t, err, codes.FailedPrecondition, "ended long ago")
 	assert.Equal(t, live.Id, n.mustPinAs(bob, "live", asItIs).Id)
-	n.mustPinAs(bob, "flood7", asItIs) // Past the limit, he has pushed out his own.
+	_, err = n.pinAs(bob, "flood7", asItIs)
+	requireRefusal(t, err, codes.FailedPrecondition, "ended long ago")
 
 	typo, err := n.tryPin(&pb.PinRequest{Name: "queued", Afresh: true})
 	require.NoError(t, err)

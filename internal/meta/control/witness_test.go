@@ -432,6 +432,7 @@ func TestWipedNodesDenyNoPin(t *testing.T) {
 	n.requireWaits(&pb.PinRequest{Name: "@1001/job", Owner: bob})
 	n.requireWaits(&pb.PinRequest{Name: "job", Owner: alice, JoinOnly: true})
 	require.True(t, n.pins().Unvouched)
+	require.NotEmpty(t, n.Report(c.ctx).Problems, "status would show no job, and nothing amiss")
 }
 
 func TestADismissedNumberHidesNoRestore(t *testing.T) {

@@ -21,6 +21,8 @@ func (r *Replica) AuditPins(ctx context.Context, _ *pb.Empty) (*pb.PinAudit, err
 	before, err := r.control.State(ctx)
 	if err != nil {
 		return nil, err
+	} else if before.Unvouched {
+		return nil, status.Error(codes.Aborted, "the stores may yet hand back pins; try again when `farsnap status` shows no problem")
 	}
 	outcomes := evacuate.Audit(ctx, r.catalog, r.stores, before.Pins)
 	// The stores and the catalog let go of a pin that has ended meanwhile.

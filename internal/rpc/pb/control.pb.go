@@ -89,7 +89,11 @@ type Pin struct {
 	Revision int64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
 	// While the pin is being evacuated: the snapshot that its hold is moving to,
 	// which the source must keep too. Otherwise 0.
-	NextHold  uint64 `protobuf:"varint,10,opt,name=next_hold,json=nextHold,proto3" json:"next_hold,omitempty"`
+	NextHold uint64 `protobuf:"varint,10,opt,name=next_hold,json=nextHold,proto3" json:"next_hold,omitempty"`
+	// The next three are on the scale of `revision`. The stores label a move's blocks with its number.
+	Move      int64  `protobuf:"varint,31,opt,name=move,proto3" json:"move,omitempty"`                            // of the move that has begun, through all its tries; otherwise 0
+	Moved     int64  `protobuf:"varint,32,opt,name=moved,proto3" json:"moved,omitempty"`                          // when its hold last changed
+	Abandoned *Moves `protobuf:"bytes,33,opt,name=abandoned,proto3" json:"abandoned,omitempty"`                   // it will never rely on these
 	LostFiles bool   `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"` // an evacuation has found that neither the source nor a store has some of its blocks
 	Replaces  string `protobuf:"bytes,11,opt,name=replaces,proto3" json:"replaces,omitempty"`                     // the id of the ended pin whose name it took
 	Joined    bool   `protobuf:"varint,12,opt,name=joined,proto3" json:"joined,omitempty"`                        // it has a subtree, and a call other than the one that made it has got it
@@ -206,6 +210,27 @@ func (x *Pin) GetNextHold() uint64 {
 	return 0
 }
 
+func (x *Pin) GetMove() int64 {
+	if x != nil {
+		return x.Move
+	}
+	return 0
+}
+
+func (x *Pin) GetMoved() int64 {
+	if x != nil {
+		return x.Moved
+	}
+	return 0
+}
+
+func (x *Pin) GetAbandoned() *Moves {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
 func (x *Pin) GetLostFiles() bool {
 	if x != nil {
 		return x.LostFiles
@@ -276,6 +301,59 @@ func (x *Pin) GetSubtreeHidden() bool {
 	return false
 }
 
+// Moves is a range of the numbers of moves.
+type Moves struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         int64                  `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Last          int64                  `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moves) Reset() {
+	*x = Moves{}
+	mi := &file_farsnap_v2_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moves) ProtoMessage() {}
+
+func (x *Moves) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moves.ProtoReflect.Descriptor instead.
+func (*Moves) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Moves) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Moves) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Owner is a user, as the worker's agent saw them.
 type Owner struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -288,7 +366,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[1]
+	mi := &file_farsnap_v2_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +378,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[1]
+	mi := &file_farsnap_v2_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +391,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Owner) GetUid() uint32 {
@@ -363,7 +441,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[2]
+	mi := &file_farsnap_v2_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +453,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[2]
+	mi := &file_farsnap_v2_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +466,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PinRequest) GetId() string {
@@ -485,7 +563,7 @@ type FindRequest struct {
 
 func (x *FindRequest) Reset() {
 	*x = FindRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[3]
+	mi := &file_farsnap_v2_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +575,7 @@ func (x *FindRequest) String() string {
 func (*FindRequest) ProtoMessage() {}
 
 func (x *FindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[3]
+	mi := &file_farsnap_v2_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +588,7 @@ func (x *FindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequest.ProtoReflect.Descriptor instead.
 func (*FindRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FindRequest) GetName() string {
@@ -539,7 +617,7 @@ type NameState struct {
 
 func (x *NameState) Reset() {
 	*x = NameState{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[4]
+	mi := &file_farsnap_v2_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +629,7 @@ func (x *NameState) String() string {
 func (*NameState) ProtoMessage() {}
 
 func (x *NameState) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[4]
+	mi := &file_farsnap_v2_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +642,7 @@ func (x *NameState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameState.ProtoReflect.Descriptor instead.
 func (*NameState) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NameState) GetId() string {
@@ -599,7 +677,7 @@ type PinReply struct {
 
 func (x *PinReply) Reset() {
 	*x = PinReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[5]
+	mi := &file_farsnap_v2_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +689,7 @@ func (x *PinReply) String() string {
 func (*PinReply) ProtoMessage() {}
 
 func (x *PinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[5]
+	mi := &file_farsnap_v2_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +702,7 @@ func (x *PinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinReply.ProtoReflect.Descriptor instead.
 func (*PinReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PinReply) GetPin() *Pin {
@@ -659,7 +737,7 @@ type SourceNews struct {
 
 func (x *SourceNews) Reset() {
 	*x = SourceNews{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[6]
+	mi := &file_farsnap_v2_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +749,7 @@ func (x *SourceNews) String() string {
 func (*SourceNews) ProtoMessage() {}
 
 func (x *SourceNews) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[6]
+	mi := &file_farsnap_v2_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +762,7 @@ func (x *SourceNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceNews.ProtoReflect.Descriptor instead.
 func (*SourceNews) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SourceNews) GetNewest() *Snapshot {
@@ -710,7 +788,7 @@ type WorkersReply struct {
 
 func (x *WorkersReply) Reset() {
 	*x = WorkersReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[7]
+	mi := &file_farsnap_v2_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +800,7 @@ func (x *WorkersReply) String() string {
 func (*WorkersReply) ProtoMessage() {}
 
 func (x *WorkersReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[7]
+	mi := &file_farsnap_v2_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +813,7 @@ func (x *WorkersReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkersReply.ProtoReflect.Descriptor instead.
 func (*WorkersReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WorkersReply) GetWorkers() []*Worker {
@@ -760,7 +838,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[8]
+	mi := &file_farsnap_v2_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +850,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[8]
+	mi := &file_farsnap_v2_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +863,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Worker) GetHost() string {
@@ -842,7 +920,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[9]
+	mi := &file_farsnap_v2_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +932,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[9]
+	mi := &file_farsnap_v2_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +945,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RenewRequest) GetPins() []*Pin {
@@ -894,7 +972,7 @@ type RenewReply struct {
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[10]
+	mi := &file_farsnap_v2_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +984,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[10]
+	mi := &file_farsnap_v2_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +997,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RenewReply) GetEnded() []string {
@@ -957,7 +1035,7 @@ type UnpinRequest struct {
 
 func (x *UnpinRequest) Reset() {
 	*x = UnpinRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[11]
+	mi := &file_farsnap_v2_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1047,7 @@ func (x *UnpinRequest) String() string {
 func (*UnpinRequest) ProtoMessage() {}
 
 func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[11]
+	mi := &file_farsnap_v2_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1060,7 @@ func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinRequest.ProtoReflect.Descriptor instead.
 func (*UnpinRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UnpinRequest) GetId() string {
@@ -1057,7 +1135,7 @@ type UnpinReply struct {
 
 func (x *UnpinReply) Reset() {
 	*x = UnpinReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[12]
+	mi := &file_farsnap_v2_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1147,7 @@ func (x *UnpinReply) String() string {
 func (*UnpinReply) ProtoMessage() {}
 
 func (x *UnpinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[12]
+	mi := &file_farsnap_v2_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1160,7 @@ func (x *UnpinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinReply.ProtoReflect.Descriptor instead.
 func (*UnpinReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{12}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnpinReply) GetSpared() []string {
@@ -1107,7 +1185,7 @@ type PinsReply struct {
 
 func (x *PinsReply) Reset() {
 	*x = PinsReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[13]
+	mi := &file_farsnap_v2_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1197,7 @@ func (x *PinsReply) String() string {
 func (*PinsReply) ProtoMessage() {}
 
 func (x *PinsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[13]
+	mi := &file_farsnap_v2_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1210,7 @@ func (x *PinsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinsReply.ProtoReflect.Descriptor instead.
 func (*PinsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{13}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PinsReply) GetPins() []*Pin {
@@ -1179,7 +1257,7 @@ type JobsReply struct {
 
 func (x *JobsReply) Reset() {
 	*x = JobsReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[14]
+	mi := &file_farsnap_v2_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1269,7 @@ func (x *JobsReply) String() string {
 func (*JobsReply) ProtoMessage() {}
 
 func (x *JobsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[14]
+	mi := &file_farsnap_v2_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1282,7 @@ func (x *JobsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsReply.ProtoReflect.Descriptor instead.
 func (*JobsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{14}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JobsReply) GetPinIds() map[string]string {
@@ -1223,7 +1301,7 @@ type UntieRequest struct {
 
 func (x *UntieRequest) Reset() {
 	*x = UntieRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[15]
+	mi := &file_farsnap_v2_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1313,7 @@ func (x *UntieRequest) String() string {
 func (*UntieRequest) ProtoMessage() {}
 
 func (x *UntieRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[15]
+	mi := &file_farsnap_v2_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1326,7 @@ func (x *UntieRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UntieRequest.ProtoReflect.Descriptor instead.
 func (*UntieRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{15}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UntieRequest) GetJobs() []string {
@@ -1267,7 +1345,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[16]
+	mi := &file_farsnap_v2_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1357,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[16]
+	mi := &file_farsnap_v2_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1370,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{16}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HeadRequest) GetAtLeast() uint64 {
@@ -1311,7 +1389,7 @@ type HeadReply struct {
 
 func (x *HeadReply) Reset() {
 	*x = HeadReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[17]
+	mi := &file_farsnap_v2_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1401,7 @@ func (x *HeadReply) String() string {
 func (*HeadReply) ProtoMessage() {}
 
 func (x *HeadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[17]
+	mi := &file_farsnap_v2_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1414,7 @@ func (x *HeadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadReply.ProtoReflect.Descriptor instead.
 func (*HeadReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{17}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeadReply) GetHead() *Snapshot {
@@ -1367,7 +1445,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[18]
+	mi := &file_farsnap_v2_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1457,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[18]
+	mi := &file_farsnap_v2_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1470,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{18}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Site) GetRevision() int64 {
@@ -1485,7 +1563,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[19]
+	mi := &file_farsnap_v2_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1575,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[19]
+	mi := &file_farsnap_v2_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1588,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{19}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Member) GetName() string {
@@ -1553,7 +1631,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[20]
+	mi := &file_farsnap_v2_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1643,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[20]
+	mi := &file_farsnap_v2_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1656,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{20}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetireRequest) GetName() string {
@@ -1605,7 +1683,7 @@ type DismissRequest struct {
 
 func (x *DismissRequest) Reset() {
 	*x = DismissRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[21]
+	mi := &file_farsnap_v2_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1695,7 @@ func (x *DismissRequest) String() string {
 func (*DismissRequest) ProtoMessage() {}
 
 func (x *DismissRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[21]
+	mi := &file_farsnap_v2_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1708,7 @@ func (x *DismissRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissRequest.ProtoReflect.Descriptor instead.
 func (*DismissRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{21}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DismissRequest) GetSnapshot() uint64 {
@@ -1662,7 +1740,7 @@ type ControlReport struct {
 
 func (x *ControlReport) Reset() {
 	*x = ControlReport{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[22]
+	mi := &file_farsnap_v2_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1752,7 @@ func (x *ControlReport) String() string {
 func (*ControlReport) ProtoMessage() {}
 
 func (x *ControlReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[22]
+	mi := &file_farsnap_v2_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1765,7 @@ func (x *ControlReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlReport.ProtoReflect.Descriptor instead.
 func (*ControlReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{22}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ControlReport) GetLeader() string {
@@ -1743,7 +1821,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[23]
+	mi := &file_farsnap_v2_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1833,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[23]
+	mi := &file_farsnap_v2_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1846,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{23}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CatalogHealth) GetName() string {
@@ -1803,7 +1881,7 @@ type NamedPin struct {
 
 func (x *NamedPin) Reset() {
 	*x = NamedPin{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[24]
+	mi := &file_farsnap_v2_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1893,7 @@ func (x *NamedPin) String() string {
 func (*NamedPin) ProtoMessage() {}
 
 func (x *NamedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[24]
+	mi := &file_farsnap_v2_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1906,7 @@ func (x *NamedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedPin.ProtoReflect.Descriptor instead.
 func (*NamedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{24}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NamedPin) GetId() string {
@@ -1845,6 +1923,59 @@ func (x *NamedPin) GetRevision() int64 {
 	return 0
 }
 
+// SpentNames is one shard of an owner's ended names that have no NamedPin any more.
+type SpentNames struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hashes        []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"` // in order
+	Full          bool                   `protobuf:"varint,2,opt,name=full,proto3" json:"full,omitempty"`             // it has dropped them, and every name of the shard counts as one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpentNames) Reset() {
+	*x = SpentNames{}
+	mi := &file_farsnap_v2_control_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpentNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpentNames) ProtoMessage() {}
+
+func (x *SpentNames) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_control_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpentNames.ProtoReflect.Descriptor instead.
+func (*SpentNames) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *SpentNames) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *SpentNames) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
 // EndedPin is what is remembered of a pin for a while after its end.
 type EndedPin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1859,7 +1990,7 @@ type EndedPin struct {
 
 func (x *EndedPin) Reset() {
 	*x = EndedPin{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[25]
+	mi := &file_farsnap_v2_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +2002,7 @@ func (x *EndedPin) String() string {
 func (*EndedPin) ProtoMessage() {}
 
 func (x *EndedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[25]
+	mi := &file_farsnap_v2_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +2015,7 @@ func (x *EndedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPin.ProtoReflect.Descriptor instead.
 func (*EndedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{25}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EndedPin) GetName() string {
@@ -1936,7 +2067,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[26]
+	mi := &file_farsnap_v2_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2079,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[26]
+	mi := &file_farsnap_v2_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2092,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{26}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Restore) GetSeen() uint64 {
@@ -2004,7 +2135,7 @@ var File_farsnap_v2_control_proto protoreflect.FileDescriptor
 const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v2/control.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xc6\x04\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xa1\x05\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
@@ -2016,7 +2147,10 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x04hold\x18\b \x01(\x04R\x04hold\x12\x1a\n" +
 	"\brevision\x18\t \x01(\x03R\brevision\x12\x1b\n" +
 	"\tnext_hold\x18\n" +
-	" \x01(\x04R\bnextHold\x12\x1d\n" +
+	" \x01(\x04R\bnextHold\x12\x12\n" +
+	"\x04move\x18\x1f \x01(\x03R\x04move\x12\x14\n" +
+	"\x05moved\x18  \x01(\x03R\x05moved\x12/\n" +
+	"\tabandoned\x18! \x01(\v2\x11.farsnap.v2.MovesR\tabandoned\x12\x1d\n" +
 	"\n" +
 	"lost_files\x18\x1e \x01(\bR\tlostFiles\x12\x1a\n" +
 	"\breplaces\x18\v \x01(\tR\breplaces\x12\x16\n" +
@@ -2027,7 +2161,10 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x03use\x18\x10 \x01(\x06R\x03use\x12-\n" +
 	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\x14\n" +
 	"\x05store\x18\x15 \x01(\tR\x05store\x12%\n" +
-	"\x0esubtree_hidden\x18\x16 \x01(\bR\rsubtreeHidden\"A\n" +
+	"\x0esubtree_hidden\x18\x16 \x01(\bR\rsubtreeHidden\"1\n" +
+	"\x05Moves\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x03R\x04last\"A\n" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
@@ -2149,7 +2286,11 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\tR\x05state\"6\n" +
 	"\bNamedPin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"\x87\x01\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"8\n" +
+	"\n" +
+	"SpentNames\x12\x16\n" +
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x12\n" +
+	"\x04full\x18\x02 \x01(\bR\x04full\"\x87\x01\n" +
 	"\bEndedPin\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12!\n" +
@@ -2195,101 +2336,104 @@ func file_farsnap_v2_control_proto_rawDescGZIP() []byte {
 }
 
 var file_farsnap_v2_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_farsnap_v2_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_farsnap_v2_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_farsnap_v2_control_proto_goTypes = []any{
 	(Sharing)(0),           // 0: farsnap.v2.Sharing
 	(*Pin)(nil),            // 1: farsnap.v2.Pin
-	(*Owner)(nil),          // 2: farsnap.v2.Owner
-	(*PinRequest)(nil),     // 3: farsnap.v2.PinRequest
-	(*FindRequest)(nil),    // 4: farsnap.v2.FindRequest
-	(*NameState)(nil),      // 5: farsnap.v2.NameState
-	(*PinReply)(nil),       // 6: farsnap.v2.PinReply
-	(*SourceNews)(nil),     // 7: farsnap.v2.SourceNews
-	(*WorkersReply)(nil),   // 8: farsnap.v2.WorkersReply
-	(*Worker)(nil),         // 9: farsnap.v2.Worker
-	(*RenewRequest)(nil),   // 10: farsnap.v2.RenewRequest
-	(*RenewReply)(nil),     // 11: farsnap.v2.RenewReply
-	(*UnpinRequest)(nil),   // 12: farsnap.v2.UnpinRequest
-	(*UnpinReply)(nil),     // 13: farsnap.v2.UnpinReply
-	(*PinsReply)(nil),      // 14: farsnap.v2.PinsReply
-	(*JobsReply)(nil),      // 15: farsnap.v2.JobsReply
-	(*UntieRequest)(nil),   // 16: farsnap.v2.UntieRequest
-	(*HeadRequest)(nil),    // 17: farsnap.v2.HeadRequest
-	(*HeadReply)(nil),      // 18: farsnap.v2.HeadReply
-	(*Site)(nil),           // 19: farsnap.v2.Site
-	(*Member)(nil),         // 20: farsnap.v2.Member
-	(*RetireRequest)(nil),  // 21: farsnap.v2.RetireRequest
-	(*DismissRequest)(nil), // 22: farsnap.v2.DismissRequest
-	(*ControlReport)(nil),  // 23: farsnap.v2.ControlReport
-	(*CatalogHealth)(nil),  // 24: farsnap.v2.CatalogHealth
-	(*NamedPin)(nil),       // 25: farsnap.v2.NamedPin
-	(*EndedPin)(nil),       // 26: farsnap.v2.EndedPin
-	(*Restore)(nil),        // 27: farsnap.v2.Restore
-	nil,                    // 28: farsnap.v2.UnpinRequest.UsesEntry
-	nil,                    // 29: farsnap.v2.JobsReply.PinIdsEntry
-	(*Snapshot)(nil),       // 30: farsnap.v2.Snapshot
-	(*Problem)(nil),        // 31: farsnap.v2.Problem
-	(*Empty)(nil),          // 32: farsnap.v2.Empty
+	(*Moves)(nil),          // 2: farsnap.v2.Moves
+	(*Owner)(nil),          // 3: farsnap.v2.Owner
+	(*PinRequest)(nil),     // 4: farsnap.v2.PinRequest
+	(*FindRequest)(nil),    // 5: farsnap.v2.FindRequest
+	(*NameState)(nil),      // 6: farsnap.v2.NameState
+	(*PinReply)(nil),       // 7: farsnap.v2.PinReply
+	(*SourceNews)(nil),     // 8: farsnap.v2.SourceNews
+	(*WorkersReply)(nil),   // 9: farsnap.v2.WorkersReply
+	(*Worker)(nil),         // 10: farsnap.v2.Worker
+	(*RenewRequest)(nil),   // 11: farsnap.v2.RenewRequest
+	(*RenewReply)(nil),     // 12: farsnap.v2.RenewReply
+	(*UnpinRequest)(nil),   // 13: farsnap.v2.UnpinRequest
+	(*UnpinReply)(nil),     // 14: farsnap.v2.UnpinReply
+	(*PinsReply)(nil),      // 15: farsnap.v2.PinsReply
+	(*JobsReply)(nil),      // 16: farsnap.v2.JobsReply
+	(*UntieRequest)(nil),   // 17: farsnap.v2.UntieRequest
+	(*HeadRequest)(nil),    // 18: farsnap.v2.HeadRequest
+	(*HeadReply)(nil),      // 19: farsnap.v2.HeadReply
+	(*Site)(nil),           // 20: farsnap.v2.Site
+	(*Member)(nil),         // 21: farsnap.v2.Member
+	(*RetireRequest)(nil),  // 22: farsnap.v2.RetireRequest
+	(*DismissRequest)(nil), // 23: farsnap.v2.DismissRequest
+	(*ControlReport)(nil),  // 24: farsnap.v2.ControlReport
+	(*CatalogHealth)(nil),  // 25: farsnap.v2.CatalogHealth
+	(*NamedPin)(nil),       // 26: farsnap.v2.NamedPin
+	(*SpentNames)(nil),     // 27: farsnap.v2.SpentNames
+	(*EndedPin)(nil),       // 28: farsnap.v2.EndedPin
+	(*Restore)(nil),        // 29: farsnap.v2.Restore
+	nil,                    // 30: farsnap.v2.UnpinRequest.UsesEntry
+	nil,                    // 31: farsnap.v2.JobsReply.PinIdsEntry
+	(*Snapshot)(nil),       // 32: farsnap.v2.Snapshot
+	(*Problem)(nil),        // 33: farsnap.v2.Problem
+	(*Empty)(nil),          // 34: farsnap.v2.Empty
 }
 var file_farsnap_v2_control_proto_depIdxs = []int32{
-	30, // 0: farsnap.v2.Pin.snapshot:type_name -> farsnap.v2.Snapshot
-	2,  // 1: farsnap.v2.Pin.owner:type_name -> farsnap.v2.Owner
-	0,  // 2: farsnap.v2.Pin.sharing:type_name -> farsnap.v2.Sharing
-	2,  // 3: farsnap.v2.PinRequest.owner:type_name -> farsnap.v2.Owner
-	0,  // 4: farsnap.v2.PinRequest.sharing:type_name -> farsnap.v2.Sharing
-	5,  // 5: farsnap.v2.PinRequest.seen:type_name -> farsnap.v2.NameState
-	1,  // 6: farsnap.v2.PinReply.pin:type_name -> farsnap.v2.Pin
-	7,  // 7: farsnap.v2.PinReply.source:type_name -> farsnap.v2.SourceNews
-	30, // 8: farsnap.v2.SourceNews.newest:type_name -> farsnap.v2.Snapshot
-	9,  // 9: farsnap.v2.WorkersReply.workers:type_name -> farsnap.v2.Worker
-	1,  // 10: farsnap.v2.RenewRequest.pins:type_name -> farsnap.v2.Pin
-	7,  // 11: farsnap.v2.RenewReply.source:type_name -> farsnap.v2.SourceNews
-	2,  // 12: farsnap.v2.UnpinRequest.caller:type_name -> farsnap.v2.Owner
-	5,  // 13: farsnap.v2.UnpinRequest.seen:type_name -> farsnap.v2.NameState
-	28, // 14: farsnap.v2.UnpinRequest.uses:type_name -> farsnap.v2.UnpinRequest.UsesEntry
-	1,  // 15: farsnap.v2.PinsReply.pins:type_name -> farsnap.v2.Pin
-	30, // 16: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
-	29, // 17: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
-	30, // 18: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
-	20, // 19: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
-	20, // 20: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
-	20, // 21: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
-	24, // 22: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
-	30, // 23: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
-	31, // 24: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
-	3,  // 25: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
-	10, // 26: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
-	12, // 27: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
-	4,  // 28: farsnap.v2.Control.Find:input_type -> farsnap.v2.FindRequest
-	32, // 29: farsnap.v2.Control.Pins:input_type -> farsnap.v2.Empty
-	32, // 30: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
-	16, // 31: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
-	17, // 32: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
-	32, // 33: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
-	20, // 34: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
-	20, // 35: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
-	21, // 36: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
-	22, // 37: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
-	32, // 38: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
-	6,  // 39: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
-	11, // 40: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
-	13, // 41: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
-	5,  // 42: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
-	14, // 43: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
-	15, // 44: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
-	32, // 45: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
-	18, // 46: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
-	19, // 47: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
-	19, // 48: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
-	32, // 49: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
-	32, // 50: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
-	32, // 51: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
-	8,  // 52: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
-	39, // [39:53] is the sub-list for method output_type
-	25, // [25:39] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	32, // 0: farsnap.v2.Pin.snapshot:type_name -> farsnap.v2.Snapshot
+	3,  // 1: farsnap.v2.Pin.owner:type_name -> farsnap.v2.Owner
+	2,  // 2: farsnap.v2.Pin.abandoned:type_name -> farsnap.v2.Moves
+	0,  // 3: farsnap.v2.Pin.sharing:type_name -> farsnap.v2.Sharing
+	3,  // 4: farsnap.v2.PinRequest.owner:type_name -> farsnap.v2.Owner
+	0,  // 5: farsnap.v2.PinRequest.sharing:type_name -> farsnap.v2.Sharing
+	6,  // 6: farsnap.v2.PinRequest.seen:type_name -> farsnap.v2.NameState
+	1,  // 7: farsnap.v2.PinReply.pin:type_name -> farsnap.v2.Pin
+	8,  // 8: farsnap.v2.PinReply.source:type_name -> farsnap.v2.SourceNews
+	32, // 9: farsnap.v2.SourceNews.newest:type_name -> farsnap.v2.Snapshot
+	10, // 10: farsnap.v2.WorkersReply.workers:type_name -> farsnap.v2.Worker
+	1,  // 11: farsnap.v2.RenewRequest.pins:type_name -> farsnap.v2.Pin
+	8,  // 12: farsnap.v2.RenewReply.source:type_name -> farsnap.v2.SourceNews
+	3,  // 13: farsnap.v2.UnpinRequest.caller:type_name -> farsnap.v2.Owner
+	6,  // 14: farsnap.v2.UnpinRequest.seen:type_name -> farsnap.v2.NameState
+	30, // 15: farsnap.v2.UnpinRequest.uses:type_name -> farsnap.v2.UnpinRequest.UsesEntry
+	1,  // 16: farsnap.v2.PinsReply.pins:type_name -> farsnap.v2.Pin
+	32, // 17: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
+	31, // 18: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
+	32, // 19: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
+	21, // 20: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
+	21, // 21: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
+	21, // 22: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
+	25, // 23: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
+	32, // 24: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
+	33, // 25: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
+	4,  // 26: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
+	11, // 27: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
+	13, // 28: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
+	5,  // 29: farsnap.v2.Control.Find:input_type -> farsnap.v2.FindRequest
+	34, // 30: farsnap.v2.Control.Pins:input_type -> farsnap.v2.Empty
+	34, // 31: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
+	17, // 32: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
+	18, // 33: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
+	34, // 34: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
+	21, // 35: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
+	21, // 36: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
+	22, // 37: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
+	23, // 38: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
+	34, // 39: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
+	7,  // 40: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
+	12, // 41: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
+	14, // 42: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
+	6,  // 43: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
+	15, // 44: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
+	16, // 45: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
+	34, // 46: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
+	19, // 47: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
+	20, // 48: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
+	20, // 49: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
+	34, // 50: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
+	34, // 51: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
+	34, // 52: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
+	9,  // 53: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
+	40, // [40:54] is the sub-list for method output_type
+	26, // [26:40] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_control_proto_init() }
@@ -2304,7 +2448,7 @@ func file_farsnap_v2_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_control_proto_rawDesc), len(file_farsnap_v2_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

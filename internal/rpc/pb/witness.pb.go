@@ -269,6 +269,7 @@ type WitnessPage struct {
 	Pins          []*Pin                 `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`                                                                             // without their holds
 	Jobs          map[string]string      `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`   // pin ids, by job
 	Names         map[string]*NamedPin   `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // those whose pins have ended, by their keys in the state
+	Spent         map[string]*SpentNames `protobuf:"bytes,4,rep,name=spent,proto3" json:"spent,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +321,13 @@ func (x *WitnessPage) GetJobs() map[string]string {
 func (x *WitnessPage) GetNames() map[string]*NamedPin {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *WitnessPage) GetSpent() map[string]*SpentNames {
+	if x != nil {
+		return x.Spent
 	}
 	return nil
 }
@@ -473,18 +481,23 @@ const file_farsnap_v2_witness_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\x121\n" +
 	"\x06header\x18\x03 \x01(\v2\x19.farsnap.v2.WitnessHeaderR\x06header\x12\x1a\n" +
-	"\breplaces\x18\x04 \x01(\x03R\breplaces\"\xac\x02\n" +
+	"\breplaces\x18\x04 \x01(\x03R\breplaces\"\xb8\x03\n" +
 	"\vWitnessPage\x12#\n" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x125\n" +
 	"\x04jobs\x18\x02 \x03(\v2!.farsnap.v2.WitnessPage.JobsEntryR\x04jobs\x128\n" +
-	"\x05names\x18\x03 \x03(\v2\".farsnap.v2.WitnessPage.NamesEntryR\x05names\x1a7\n" +
+	"\x05names\x18\x03 \x03(\v2\".farsnap.v2.WitnessPage.NamesEntryR\x05names\x128\n" +
+	"\x05spent\x18\x04 \x03(\v2\".farsnap.v2.WitnessPage.SpentEntryR\x05spent\x1a7\n" +
 	"\tJobsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aN\n" +
 	"\n" +
 	"NamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.farsnap.v2.NamedPinR\x05value:\x028\x01\"\x89\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.farsnap.v2.NamedPinR\x05value:\x028\x01\x1aP\n" +
+	"\n" +
+	"SpentEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.farsnap.v2.SpentNamesR\x05value:\x028\x01\"\x89\x01\n" +
 	"\aCustody\x12\x19\n" +
 	"\bknown_as\x18\x01 \x01(\fR\aknownAs\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1f\n" +
@@ -511,7 +524,7 @@ func file_farsnap_v2_witness_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_witness_proto_rawDescData
 }
 
-var file_farsnap_v2_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_farsnap_v2_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_farsnap_v2_witness_proto_goTypes = []any{
 	(*WitnessHeader)(nil),   // 0: farsnap.v2.WitnessHeader
 	(*WitnessSummary)(nil),  // 1: farsnap.v2.WitnessSummary
@@ -523,31 +536,35 @@ var file_farsnap_v2_witness_proto_goTypes = []any{
 	nil,                     // 7: farsnap.v2.WitnessSummary.SumsEntry
 	nil,                     // 8: farsnap.v2.WitnessPage.JobsEntry
 	nil,                     // 9: farsnap.v2.WitnessPage.NamesEntry
-	(*Pin)(nil),             // 10: farsnap.v2.Pin
-	(*NamedPin)(nil),        // 11: farsnap.v2.NamedPin
-	(*Empty)(nil),           // 12: farsnap.v2.Empty
+	nil,                     // 10: farsnap.v2.WitnessPage.SpentEntry
+	(*Pin)(nil),             // 11: farsnap.v2.Pin
+	(*NamedPin)(nil),        // 12: farsnap.v2.NamedPin
+	(*SpentNames)(nil),      // 13: farsnap.v2.SpentNames
+	(*Empty)(nil),           // 14: farsnap.v2.Empty
 }
 var file_farsnap_v2_witness_proto_depIdxs = []int32{
 	5,  // 0: farsnap.v2.WitnessHeader.custody:type_name -> farsnap.v2.Custody
 	0,  // 1: farsnap.v2.WitnessSummary.header:type_name -> farsnap.v2.WitnessHeader
 	7,  // 2: farsnap.v2.WitnessSummary.sums:type_name -> farsnap.v2.WitnessSummary.SumsEntry
 	0,  // 3: farsnap.v2.WitnessPart.header:type_name -> farsnap.v2.WitnessHeader
-	10, // 4: farsnap.v2.WitnessPage.pins:type_name -> farsnap.v2.Pin
+	11, // 4: farsnap.v2.WitnessPage.pins:type_name -> farsnap.v2.Pin
 	8,  // 5: farsnap.v2.WitnessPage.jobs:type_name -> farsnap.v2.WitnessPage.JobsEntry
 	9,  // 6: farsnap.v2.WitnessPage.names:type_name -> farsnap.v2.WitnessPage.NamesEntry
-	6,  // 7: farsnap.v2.Custody.lineage:type_name -> farsnap.v2.Span
-	11, // 8: farsnap.v2.WitnessPage.NamesEntry.value:type_name -> farsnap.v2.NamedPin
-	12, // 9: farsnap.v2.Witness.Describe:input_type -> farsnap.v2.Empty
-	2,  // 10: farsnap.v2.Witness.Read:input_type -> farsnap.v2.WitnessRevision
-	3,  // 11: farsnap.v2.Witness.Write:input_type -> farsnap.v2.WitnessPart
-	1,  // 12: farsnap.v2.Witness.Describe:output_type -> farsnap.v2.WitnessSummary
-	3,  // 13: farsnap.v2.Witness.Read:output_type -> farsnap.v2.WitnessPart
-	12, // 14: farsnap.v2.Witness.Write:output_type -> farsnap.v2.Empty
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 7: farsnap.v2.WitnessPage.spent:type_name -> farsnap.v2.WitnessPage.SpentEntry
+	6,  // 8: farsnap.v2.Custody.lineage:type_name -> farsnap.v2.Span
+	12, // 9: farsnap.v2.WitnessPage.NamesEntry.value:type_name -> farsnap.v2.NamedPin
+	13, // 10: farsnap.v2.WitnessPage.SpentEntry.value:type_name -> farsnap.v2.SpentNames
+	14, // 11: farsnap.v2.Witness.Describe:input_type -> farsnap.v2.Empty
+	2,  // 12: farsnap.v2.Witness.Read:input_type -> farsnap.v2.WitnessRevision
+	3,  // 13: farsnap.v2.Witness.Write:input_type -> farsnap.v2.WitnessPart
+	1,  // 14: farsnap.v2.Witness.Describe:output_type -> farsnap.v2.WitnessSummary
+	3,  // 15: farsnap.v2.Witness.Read:output_type -> farsnap.v2.WitnessPart
+	14, // 16: farsnap.v2.Witness.Write:output_type -> farsnap.v2.Empty
+	14, // [14:17] is the sub-list for method output_type
+	11, // [11:14] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_witness_proto_init() }
@@ -563,7 +580,7 @@ func file_farsnap_v2_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_witness_proto_rawDesc), len(file_farsnap_v2_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -50,7 +50,7 @@ func sweep(ctx context.Context, s *site.Site, known submissions) error {
 	defer cancel()
 	// The queue is listed last. A job is in it before it gets a pin, so one that is
 	// missing from it has finished. The pins come first, so that a later tie changes a pin's Use.
-	listed, err := s.Control().Pins(ctx, &pb.Empty{})
+	listed, err := lease.List(ctx, s.Control())
 	if err != nil {
 		return err
 	}
@@ -81,10 +81,10 @@ func sweep(ctx context.Context, s *site.Site, known submissions) error {
 			delete(untied, own)
 		}
 	}
-	named, mayWant := known.wanted(ctx, stateDir, untied, listed.Pins)
+	named, mayWant := known.wanted(ctx, stateDir, untied, listed)
 	// Pins are renewed at every sweep, so that none passes for unused. That seldom writes anything.
 	renew, unpin := &pb.RenewRequest{}, &pb.UnpinRequest{Caller: lease.OwnerOf(0), Uses: map[string]uint64{}}
-	for _, pin := range listed.Pins {
+	for _, pin := range listed {
 		switch {
 		case unfinished[pin.Name] || needed[pin.Id] || named[pin.Id]:
 			renew.Pins = append(renew.Pins, pin)
