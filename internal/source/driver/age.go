@@ -15,6 +15,9 @@ type Age struct {
 	// an id such as a pool's. Between two snapshots of one file system, it alone decides.
 	FileSystem  string `json:"file_system,omitempty"`
 	Transaction uint64 `json:"transaction,omitempty"`
+	// Forked says that the file system may not have been through the transaction of the snapshot that
+	// was last published, as after its disk was put back from an image. Then only the time decides.
+	Forked bool `json:"-"`
 
 	// Rank sorts, as text, in the order that the site gives to the snapshots of one Series, as by
 	// the dates in their names. It can show a snapshot to be older, but not newer.
@@ -27,6 +30,7 @@ func (a Age) Before(b Age) bool {
 	switch {
 	case a.Live:
 		return false
+	case a.Forked:
 	case a.FileSystem != "" && a.FileSystem == b.FileSystem:
 		return a.Transaction < b.Transaction
 	case a.Series != "" && a.Series == b.Series && a.Rank < b.Rank:

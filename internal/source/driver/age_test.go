@@ -20,6 +20,8 @@ func TestAgeBefore(t *testing.T) {
 		"live, after the clock stepped back":     {Age{Live: true, Time: early}, false},
 		"followed, after the clock stepped back": {Age{Time: early, FileSystem: "tank", Transaction: 8}, false},
 		"taken while the clock was ahead":        {Age{Time: late, FileSystem: "tank", Transaction: 6}, true},
+		"taken after the disk was restored":      {Age{Time: late, FileSystem: "tank", Transaction: 6, Series: "daily", Rank: "02", Forked: true}, false},
+		"from before the disk was restored":      {Age{Time: early, FileSystem: "tank", Transaction: 9, Forked: true}, true},
 		"of a new file system":                   {Age{Time: late, FileSystem: "other", Transaction: 1}, false},
 		"a copy that was finished late":          {Age{Time: late, Series: "daily", Rank: "02"}, true},
 		"an old copy under a later name":         {Age{Time: early, Series: "daily", Rank: "04"}, true},

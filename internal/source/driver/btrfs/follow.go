@@ -25,15 +25,48 @@ func (d *Driver) adopt(live *os.File, holds []hold) (driver.Snapshot, error) {
 		return driver.Snapshot{}, err
 	}
 	defer original.Close()
-	published := d.published()
-	older := d.ageOf(info.created, info.createdAt()).Before(published)
-	// The site may have pruned the original of the newest hold, which is no fault.
-	if slices.ContainsFunc(holds, func(h hold) bool { return h.transid == info.created || older && h.transid > info.created }) {
+	// Only the latest hold counts. Jobs may keep an earlier one of the same snapshot.
+	age, published := d.ageOf(info.created, info.createdAt()), d.published()
+	if len(holds) > 0 && sameInstant(slices.MaxFunc(holds, byMaking).Age, age) {
 		return driver.Snapshot{}, driver.ErrNothingNew
-	} else if older {
+	}
+	if age.Forked, err = hasForked(live, holds, age, published); err != nil {
+		return driver.Snapshot{}, err
+	} else if age.Before(published) {
 		return driver.Snapshot{}, fmt.Errorf("%s: %w", original.Name(), driver.ErrOlder)
 	}
-	return d.create(fmt.Sprintf("%s%s-%d-%s", namePrefix, info.createdAt().UTC().Format(timeLayout), info.created, info.parent), original)
+	taken, err := d.create(cloneName(info, holds), original)
+	taken.Age.Forked = age.Forked
+	return taken, err
+}
+
+// cloneName adds a nanosecond to the original's time for as long as another clone has the name.
+func cloneName(original subvolumeInfo, holds []hold) string {
+	for at := original.createdAt().UTC(); ; at = at.Add(time.Nanosecond) {
+		name := fmt.Sprintf("%s%s-%d-%s", namePrefix, at.Format(timeLayout), original.created, original.parent)
+		if !slices.ContainsFunc(holds, func(h hold) bool { return h.name == name }) {
+			return name
+		}
+	}
+}
+
+// sameInstant allows for cloneName's nanoseconds.
+func sameInstant(a, b driver.Age) bool {
+	return a.FileSystem == b.FileSystem && a.Transaction == b.Transaction && a.Time.Sub(b.Time).Abs() < time.Millisecond
+}
+
+// hasForked works out next.Forked. The published snapshot's hold shows that the file system has been
+// through it. Without that, a higher transaction is in doubt, and a lower one is excused only on proof.
+func hasForked(live *os.File, holds []hold, next, published driver.Age) (bool, error) {
+	switch {
+	case next.FileSystem != published.FileSystem || sameInstant(next, published):
+		return false, nil
+	case slices.ContainsFunc(holds, func(h hold) bool { return sameInstant(h.Age, published) }):
+		return false, nil
+	case next.Transaction >= published.Transaction:
+		return true, nil
+	}
+	return IsBehind(live, published.Transaction)
 }
 
 // newestOfSite opens the newest match of the glob that is a read-only snapshot

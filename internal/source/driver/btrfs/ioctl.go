@@ -128,6 +128,13 @@ func commit(f *os.File) error {
 	return ioctl(f, iocWaitSync, &transid)
 }
 
+// IsBehind reports whether f's file system has yet to reach that transaction. It needs no privilege.
+func IsBehind(f *os.File, transaction uint64) (bool, error) {
+	var latest uint64 // This is the only way to ask before Linux 5.9.
+	err := ioctl(f, iocStartSync, &latest)
+	return err == nil && latest < transaction, err
+}
+
 // Flush waits for all the file system's writes, direct ones included. Unlike syncfs, it
 // neither fails for another program's lost write nor marks that error as seen.
 func Flush(f *os.File) error { return ioctl[struct{}](f, iocSync, nil) }

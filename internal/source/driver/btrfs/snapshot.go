@@ -40,7 +40,11 @@ type hold struct {
 	origin  uuid.UUID // of the live subvolume
 	transid uint64    // in which the tree was copied from the live subvolume
 	copied  time.Time // when that was
+	made    uint64    // the transaction in which the hold itself was made
 }
+
+// byMaking differs from the order of the trees once the operator has gone back.
+func byMaking(a, b hold) int { return cmp.Compare(a.made, b.made) }
 
 // snapshot is an open hold. Close its top soon: that keeps its space in use.
 type snapshot struct {
@@ -74,7 +78,7 @@ func (d *Driver) openName(dir *os.File, name string) (*snapshot, error) {
 		err = fmt.Errorf("look at snapshot %s: %w", name, err)
 	}
 	taken, timeErr := time.Parse(timeLayout, parts[1])
-	s.hold = hold{driver.Snapshot{UUID: info.uuid, Taken: taken}, dir, name, info.id, info.parent, info.created, info.createdAt()}
+	s.hold = hold{driver.Snapshot{UUID: info.uuid, Taken: taken}, dir, name, info.id, info.parent, info.created, info.createdAt(), info.created}
 	var transidErr, originErr error
 	if parts[2] != "" {
 		s.transid, transidErr = strconv.ParseUint(parts[2], 10, 64)
@@ -250,6 +254,7 @@ func (d *Driver) create(name string, of *os.File) (driver.Snapshot, error) {
 // that they get released.
 func (d *Driver) Held(context.Context) ([]driver.Snapshot, error) {
 	holds, err := d.holds()
+	slices.SortStableFunc(holds, byMaking)
 	var held []driver.Snapshot
 	for _, h := range holds {
 		held = append(held, h.Snapshot)

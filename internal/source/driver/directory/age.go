@@ -11,6 +11,7 @@ import (
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/driver/btrfs"
 )
 
 const (
@@ -140,6 +141,9 @@ func newDater(s *subject, last age) *dater {
 		}
 	case subvolume.Parent != none: // Snapshots of one subvolume are in an order that no clock can upset.
 		w.FileSystem, w.Transaction = "btrfs subvolume "+subvolume.Parent.String(), subvolume.Transaction
+		if w.FileSystem == last.FileSystem && w.Transaction < last.Transaction {
+			w.Forked, _ = btrfs.IsBehind(s.top.dir, last.Transaction) // In doubt, the snapshot is older.
+		}
 	}
 	return w
 }

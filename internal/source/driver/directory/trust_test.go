@@ -254,3 +254,19 @@ func TestAnAuditLooksAtTheFileSystem(t *testing.T) {
 		require.Equal(t, want == "", difference == "")
 	}
 }
+
+func TestSnapshotsAreAdoptedAfterTheDiskIsRestored(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, 300<<20)
+	s := newSite(t, fs.Mount)
+	h := drivertest.New(t, s.subject("sleep 0.02; touch data/$$; btrfs subvolume snapshot -r data %s"))
+	h.Take()
+	restore := fs.Image()
+	s.shell("for n in $(seq 40); do echo $n >data/f; sync -f .; done")
+	lost := h.Take()
+	h.Restart(restore)
+	requireNothingNew(t, h)
+	next := h.Take()
+	require.Less(t, next.Age.Transaction, lost.Age.Transaction)
+	require.False(t, next.Age.Before(lost.Age))
+}

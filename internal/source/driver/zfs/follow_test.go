@@ -101,3 +101,24 @@ func TestFollowingOutlivesThePoolsHistory(t *testing.T) {
 	require.Equal(t, "a a/f", namesOf(s.take(fill+"zfs snapshot -r $D@auto3")))
 	require.Equal(t, "a", namesOf(s.take("zfs snapshot -r $D@auto4; zfs set farsnap:exclude=on $D/a;"+fill)))
 }
+
+func TestFollowingGoesOnAfterThePoolIsRestored(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newPool(t), "")
+	s.config.Follow = "auto*"
+	h := s.harness()
+	const export, load = "cd /; until zpool export $P; do sleep 1; done; ", "; zpool import -d /tmp/$P.disks $P"
+	h.Restart(func() {
+		s.shell("touch 1; zfs snapshot $D@auto1; " + export + "cp /tmp/$P.disks/a /tmp/$P.image" + load)
+	})
+	require.Equal(t, "1 2", namesOf(s.take("sleep 1; for n in $(seq 60); do touch 2; zpool sync $P; done; zfs snapshot $D@auto2")))
+	published := s.requireHolds(1)[0].Age
+	h.Restart(func() { s.shell(export + "mv /tmp/$P.image /tmp/$P.disks/a" + load) })
+	s.driver.UseGuard(func() driver.Age { return published })
+	s.refuses("", driver.ErrOlder.Error())
+	s.shell("touch 3; zfs snapshot $D@auto3")
+	taken, err := s.driver.Take(t.Context())
+	require.NoError(t, err)
+	require.Less(t, taken.Age.Transaction, published.Transaction)
+	require.False(t, taken.Age.Before(published))
+}

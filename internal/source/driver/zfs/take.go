@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -31,6 +32,7 @@ type draft struct {
 	// refused has the children that ZFS wouldn't snapshot, by object.
 	refused   map[uint64]error
 	snapshots map[string]row // by dataset
+	forked    bool           // as in driver.Age
 }
 
 // Take implements driver.Driver.
@@ -39,12 +41,14 @@ func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
 	defer d.changing.Unlock()
 	defer d.tidy()
 	for try := 1; ; try++ {
-		h, err := d.take(ctx)
+		t, err := d.take(ctx)
 		// The driver's own snapshots are all from one transaction, so a child without one has just come.
 		again := errors.Is(err, errChanged) || errors.Is(err, errDestroyed) || errors.Is(err, errApart) && d.config.Follow == ""
 		switch {
 		case err == nil:
-			return d.describe(h), nil
+			taken := d.describe(t.hold)
+			taken.Age.Forked = t.forked
+			return taken, nil
 		case !again || ctx.Err() != nil:
 			return driver.Snapshot{}, err
 		case try < takeTries:
@@ -56,7 +60,7 @@ func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
 	}
 }
 
-func (d *Driver) take(ctx context.Context) (*hold, error) {
+func (d *Driver) take(ctx context.Context) (*draft, error) {
 	// The numbers that the datasets keep go by their present names.
 	for _, h := range d.current() {
 		_, _ = d.resolve(h.id) // One in doubt fails no Take.
@@ -85,7 +89,7 @@ func (d *Driver) take(ctx context.Context) (*hold, error) {
 		return nil, err
 	}
 	d.report(t.layout)
-	return t.hold, nil
+	return t, nil
 }
 
 func (d *Driver) report(l layout, problems ...driver.Problem) {
@@ -219,8 +223,8 @@ func (d *Driver) match(ctx context.Context, t *draft) error {
 	if t.hold.txg = top.txg; t.hold.origin == followed && r.found && !r.received() {
 		t.hold.origin = taken
 	}
-	if d.published != nil && d.describe(t.hold).Age.Before(d.published()) {
-		return fmt.Errorf("%s: %w", name, driver.ErrOlder)
+	if err := d.checkAge(ctx, t, r); err != nil {
+		return err
 	}
 	// A received child is always later than its parent's snapshot, so only a local one counts as made since.
 	t.layout = s.without(func(child row) bool {
@@ -262,6 +266,25 @@ func (d *Driver) match(ctx context.Context, t *draft) error {
 		return fmt.Errorf("%s after %s: %w", r.change, name, errChanged)
 	} else if t.snapshots[d.config.Dataset].snapshot() != top {
 		return fmt.Errorf("%s was renamed: %w", name, errChanged)
+	}
+	return nil
+}
+
+// checkAge refuses a snapshot that is older than the last published. A pool that was put back from an
+// image counts from an earlier transaction, and its history since then lacks that of the published one.
+func (d *Driver) checkAge(ctx context.Context, t *draft, r *review) error {
+	if d.published == nil {
+		return nil
+	}
+	age, published := d.describe(t.hold).Age, d.published()
+	if txg, _ := strconv.ParseUint(published.Rank, 10, 64); r.found && age.Series == published.Series && t.hold.txg < txg {
+		t.forked = true
+		if err := d.events.since(ctx, t.hold.txg, func(e event) { t.forked = t.forked && e.txg != txg }); err != nil {
+			return err
+		}
+	}
+	if age.Forked = t.forked; age.Before(published) {
+		return fmt.Errorf("%s: %w", t.top["name"], driver.ErrOlder)
 	}
 	return nil
 }

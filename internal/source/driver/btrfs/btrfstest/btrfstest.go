@@ -117,11 +117,17 @@ func (f *FS) attached() bool {
 }
 
 // Crash is Remount after a loss of power: only what had reached the image is there.
-func (f *FS) Crash() {
+func (f *FS) Crash() { f.Image()() }
+
+// Image copies the disk. Its result, which may be called once, is Remount with the copy.
+func (f *FS) Image() (restore func()) {
 	f.t.Helper()
-	require.NoError(f.t, run("cp", "--sparse=always", f.image, f.image+".crashed"))
-	require.NoError(f.t, os.Rename(f.image+".crashed", f.image))
-	f.Remount()
+	image := filepath.Join(f.t.TempDir(), "copy")
+	require.NoError(f.t, run("cp", "--sparse=always", f.image, image))
+	return func() {
+		require.NoError(f.t, os.Rename(image, f.image))
+		f.Remount()
+	}
 }
 
 func (f *FS) mount() error { return run("mount", "-t", "btrfs", "-o", f.options, f.image, f.Mount) }
