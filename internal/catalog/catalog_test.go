@@ -132,3 +132,24 @@ func TestClosedCatalogRefuses(t *testing.T) {
 	assert.ErrorIs(t, c.Wipe(), catalog.ErrClosed)
 	assert.False(t, c.Has(s.Version()))
 }
+
+func TestUnlistedDirectoriesAreIndexed(t *testing.T) {
+	c := open(t, vfs.NewMem())
+	defer c.Close()
+	catalogtest.New(1).Fold(t, c, catalog.Full)
+	for i, unlisted := range []bool{true, true, false} {
+		dir := driver.File{Attr: tree.Attr{FileID: tree.FileID{Ino: 100}, Mode: syscall.S_IFDIR, Size: int64(i)}, Links: []tree.Link{{Parent: tree.Root, Name: "d"}}}
+		var want, got []tree.Link
+		if unlisted {
+			dir.Attr.SetUnlisted()
+			want = dir.Links
+		}
+		_, err := c.Fold(ctx, tree.Snapshot{Number: uint64(9 + i)}, catalog.Changes, func(emit driver.Emit) error { return emit([]driver.File{dir}) })
+		require.NoError(t, err)
+		r, err := c.At(c.Newest().Version())
+		require.NoError(t, err)
+		require.NoError(t, r.Unlisted(func(e tree.Entry) bool { got = append(got, e.Link); return true }))
+		r.Close()
+		assert.Equal(t, want, got)
+	}
+}

@@ -32,6 +32,7 @@ const (
 	changesSpace   = 'c'
 	garbageSpace   = 'g'
 	omittedSpace   = 'o'
+	unlistedSpace  = 'p'
 	snapshotsSpace = 's'
 
 	suffixLen = 9

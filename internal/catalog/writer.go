@@ -27,7 +27,7 @@ type writer struct {
 	old   *cursor // nil in a seed
 
 	versions, changes *table
-	omitted           *table
+	omitted, unlisted *table
 	size              int // of the records in those tables
 	added, removed    tally
 	unmatched         tree.Digest // its share of the batch's
@@ -35,7 +35,7 @@ type writer struct {
 }
 
 func (b *Batch) newWriter(r Range) (w *writer, err error) {
-	w = &writer{batch: b, keys: r, versions: b.newTable(), changes: b.newTable(), omitted: b.newTable()}
+	w = &writer{batch: b, keys: r, versions: b.newTable(), changes: b.newTable(), omitted: b.newTable(), unlisted: b.newTable()}
 	if b.base.Number != 0 {
 		w.old, err = b.stored.newCursor()
 	}
@@ -145,7 +145,7 @@ func (w *writer) replace(key, old, value []byte) error {
 		}
 	}
 	w.size += len(key) + len(value)
-	if err := w.noteOmitted(key, old, value); err != nil {
+	if err := cmp.Or(w.noteMark(omittedMark, w.omitted, key, old, value), w.noteMark(unlistedMark, w.unlisted, key, old, value)); err != nil {
 		return err
 	}
 	w.scratch = versioned(w.scratch[:0], key, w.batch.number)
@@ -158,7 +158,7 @@ func (w *writer) replace(key, old, value []byte) error {
 
 func (w *writer) endTables() error {
 	w.size = 0
-	return cmp.Or(w.versions.finish(), w.changes.finish(), w.omitted.finish())
+	return cmp.Or(w.versions.finish(), w.changes.finish(), w.omitted.finish(), w.unlisted.finish())
 }
 
 func (w *writer) finish() error {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"farsnap/internal/base/printable"
+	"farsnap/internal/catalog"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -39,6 +40,7 @@ type badFiles struct {
 	waiting    *readFailure // the last that is tried again
 	waitingAt  time.Time
 	omitted    []string // paths in the newest snapshot: one more than namedFiles at most
+	unlisted   []string // likewise
 }
 
 // readFailure is the driver's refusal of a file that the catalog says is there.
@@ -118,7 +120,7 @@ func (s *daemon) judge(stub tree.Stub, err error) error {
 }
 
 // reviewBadFiles forgets the files that read again or are no longer held, and lists
-// those whose xattrs the newest snapshot omits.
+// those whose xattrs the newest snapshot omits and the directories that it couldn't list.
 func (s *daemon) reviewBadFiles(ctx context.Context) error {
 	s.bad.mu.Lock()
 	unreadable := maps.Clone(s.bad.unreadable)
@@ -130,11 +132,12 @@ func (s *daemon) reviewBadFiles(ctx context.Context) error {
 			s.bad.mu.Unlock()
 		}
 	}
-	omitted, err := s.findOmitted()
-	if err == nil {
+	omitted, err := s.findMarked((*catalog.Reader).Omitted)
+	unlisted, failed := s.findMarked((*catalog.Reader).Unlisted)
+	if err = errors.Join(err, failed); err == nil {
 		s.bad.mu.Lock()
 		defer s.bad.mu.Unlock()
-		s.bad.omitted = omitted
+		s.bad.omitted, s.bad.unlisted = omitted, unlisted
 	}
 	return err
 }
@@ -151,7 +154,7 @@ func (s *daemon) stillFails(ctx context.Context, stub tree.Stub, offset int64) b
 	return n < len(data)
 }
 
-func (s *daemon) findOmitted() ([]string, error) {
+func (s *daemon) findMarked(each func(*catalog.Reader, func(tree.Entry) bool) error) ([]string, error) {
 	newest := s.catalog.Newest()
 	if newest.Number == 0 {
 		return nil, nil
@@ -162,7 +165,7 @@ func (s *daemon) findOmitted() ([]string, error) {
 	}
 	var links []tree.Link
 	seen, names := map[tree.Ino]bool{}, 0
-	err = r.Omitted(func(e tree.Entry) bool {
+	err = each(r, func(e tree.Entry) bool {
 		if !seen[e.Ino] {
 			seen[e.Ino], links = true, append(links, e.Link)
 		}
@@ -204,6 +207,14 @@ func (b *badFiles) problems(held tree.History) (problems []*pb.Problem) {
 			What:   fmt.Sprintf("%s: %s", what, namePaths(b.omitted)),
 			Public: what,
 			Remedy: "at the source, remove attributes that getfattr can't read, or some attributes or hard links: a file may have 4 KiB, and 3 MiB more shared among its names",
+		})
+	}
+	if len(b.unlisted) > 0 {
+		const what = "the source can't read some directories of its newest snapshot, so jobs get errors in them"
+		problems = append(problems, &pb.Problem{
+			What:   fmt.Sprintf("%s: %s", what, namePaths(b.unlisted)),
+			Public: what,
+			Remedy: "at the source, repair or restore them, or let the source read them; each new snapshot tries them again",
 		})
 	}
 	return problems

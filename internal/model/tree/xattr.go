@@ -21,8 +21,10 @@ const (
 	omittedAll   = "all"
 
 	// UnreadableXattr is the only xattr of a directory that stands for one which the source
-	// can't read. Listing it, or looking up a name in it, is an error.
+	// can't read. It has no names. Listing it, or looking up a name in it, is an error. Its value
+	// is unlisted if the directory is a real one, and empty if it stands for a whole file system.
 	UnreadableXattr = "farsnap.unreadable"
+	unlisted        = "unlisted"
 )
 
 // AccessXattrs decide who may use a file, so they are the last to be omitted.
@@ -51,6 +53,14 @@ func (a *Attr) Xattr(name string) (value string, found bool, err error) {
 // XattrsOmitted reports whether a lacks some of the file's xattrs.
 func (a *Attr) XattrsOmitted() bool {
 	return len(a.Xattrs) > 0 && a.Xattrs[0].Name == OmittedXattr // It sorts before AccessXattrs.
+}
+
+// SetUnlisted marks a directory whose names, or the attributes of one of them, can't be read.
+func (a *Attr) SetUnlisted() { a.Xattrs = []Xattr{{UnreadableXattr, unlisted}} }
+
+// IsUnlisted reports whether SetUnlisted has marked a.
+func (a *Attr) IsUnlisted() bool {
+	return len(a.Xattrs) > 0 && a.Xattrs[0] == Xattr{UnreadableXattr, unlisted}
 }
 
 // XattrSet gathers one file's xattrs in bounded memory. Past MaxXattrBytes it keeps

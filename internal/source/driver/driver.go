@@ -56,6 +56,10 @@ type Snapshot struct {
 // snapshot itself is in no doubt, the block's readers get an error.
 func IsDamage(err error) bool { return durable.IsReadError(err) }
 
+// DamageLasts is how long a directory must have given such errors before a snapshot shows it as
+// unlisted. Until then a disk's path may be failing over.
+const DamageLasts = 10 * time.Second
+
 // File is the state of one inode in a snapshot.
 type File struct {
 	// Attr leaves Version zero: the source assigns it. The top directory has

@@ -23,6 +23,9 @@ type Listing interface {
 	// Inos calls fn, in order and while it returns true, for the inode numbers in use
 	// from first to last. fn mustn't use the Listing.
 	Inos(first, last tree.Ino, fn func(tree.Ino) bool) error
+	// Unlisted calls fn, while it returns true, for the directories that are IsUnlisted. It may
+	// miss some, unless the snapshot is the catalog's newest. fn mustn't use the Listing.
+	Unlisted(fn func(tree.Entry) bool) error
 	Close()
 }
 

@@ -61,6 +61,15 @@ func (l *listing) Inos(first, last tree.Ino, fn func(tree.Ino) bool) error {
 	return nil
 }
 
+func (l *listing) Unlisted(fn func(tree.Entry) bool) error {
+	for _, f := range l.files {
+		if f.Attr.IsUnlisted() && !fn(tree.Entry{Link: f.Links[0], Attr: f.Attr}) {
+			break
+		}
+	}
+	return nil
+}
+
 func (*listing) Close() {}
 
 // Listing returns what a catalog would have of a snapshot that hasn't been released.
