@@ -9,5 +9,4 @@ doesn't mention the case. It showed 2 of 2; the control, with mode 750 on the su
 
 **The cause.** The tree begins at the subvolume, and `fileSystem` in `internal/admin/doctor/machine.go:23` looks at nothing above it.
 
-**The fix.** `doctor` names such a directory. Test: `TestADirectoryThatGuardsTheSourceFromAboveIsFound`. Views still begin at the top. Closing it for them would
-shut jobs out of every source that is kept under a private directory on purpose, and one mode can't stand for a chain of them.
+**The fix.** `doctor` names such a directory. Test: `TestADirectoryThatGuardsTheSourceFromAboveIsFound`. That closed nothing. [The real fix](closed-parent-guards-no-view.md) came later.
