@@ -6,9 +6,7 @@ A pin that could never fit filled its user's share, and their small pin was refu
 
 **Cause.** Labels went only with their pins.
 
-**Fix.** Each attempt's labels carry its own id. One that runs out of room abandons them, if the source has just said that the old hold is intact. No other attempt counts those
-labels, so even a deposed leader can do no harm. A store that was down hears of it from the others' answers to its repair.
-
-An attempt that is cut short by a change of leader [leaves its labels](interrupted-evacuation-keeps-the-share.md) until its pins end.
+**Fix.** Each move's labels carry its number. One that runs out of room is abandoned, if the source has just said that the old hold is intact, and the stores then free them.
+The first fix kept that in the leader's memory, which [a restart lost](interrupted-evacuation-keeps-the-share.md).
 
 **Shown by** `evacuate.TestAUserWithoutRoomStopsAtOneBatchAndHoldsUpNoOther`, `evacuate.TestARescueWithoutRoomGivesUpNoLabel`, `store.TestAnAbandonedMoveFreesOnlyItsOwnLabelsOnStoresThatMissedItToo`.

@@ -43,15 +43,15 @@ func LacksRoom(err error) bool { return errors.Is(err, ErrNoRoom) || errors.Is(e
 
 var errTooFew = errors.New("too few stores can be reached")
 
-// Move is one attempt to evacuate some pins of one user.
+// Move is the evacuation of some pins of one user.
 type Move struct {
-	ID   string // of this attempt alone
-	UID  uint32
-	Pins []string
+	Number int64 // see pb.Pin
+	UID    uint32
+	Pins   []string
 }
 
 func (m Move) lines() []string {
-	return append(slices.Clip(m.Pins), disk.UserLine(m.UID), disk.MoveLine(m.ID))
+	return append(slices.Clip(m.Pins), disk.UserLine(m.UID), disk.MoveLine(m.Number))
 }
 
 // Shortfall is the blocks that Keep has passed over.
@@ -96,14 +96,13 @@ func (k Keeper) Find(ctx context.Context, ids []block.ID) (Shortfall, error) {
 
 var errFindTimeout = errors.New("some evacuated blocks weren't found within a minute; see `farsnap status`")
 
-// Abandon frees what was kept for a move that must never end. A store that
-// misses this learns of it when it next repairs.
-func (k Keeper) Abandon(ctx context.Context, move Move) {
+// Release has the stores free what pins have abandoned, without waiting for their next look.
+func (k Keeper) Release(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, keepTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, m := range k.Site.Latest().GetStores() {
-		calls.Go(func() { _, _ = k.Site.Store(m.Address).Abandon(ctx, &pb.KeepRequest{Pins: move.lines()}) })
+		calls.Go(func() { _, _ = k.Site.Store(m.Address).Release(ctx, &pb.Empty{}) })
 	}
 	calls.Wait()
 }
@@ -271,7 +270,7 @@ func (k *placer) call(parent context.Context, store int, ids []block.ID, trustin
 		return short, err == nil, err
 	case parent.Err() != nil:
 		return short, false, context.Cause(parent)
-	case code == codes.Aborted || code == codes.InvalidArgument || code == codes.PermissionDenied:
+	case code == codes.InvalidArgument || code == codes.PermissionDenied:
 		return short, false, err
 	case code == codes.OutOfRange:
 		k.mu.Lock()

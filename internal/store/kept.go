@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/base/lru"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
@@ -30,8 +28,6 @@ const pinsTimeout = 10 * time.Second
 var errUnheard = errors.New("some blocks may be only on a store that others can't reach")
 
 var errPinsUnknown = errors.New("some blocks are gone, and the catalog nodes can't yet say whether their pins have ended")
-
-var errAbandoned = status.Error(codes.Aborted, "that move was given up")
 
 func (s *Store) errRetiring() error {
 	return status.Errorf(codes.Unavailable, "store %q is retiring", s.name)
@@ -73,36 +69,11 @@ func byLength(a, b block.ID) int { return cmp.Compare(a.Len(), b.Len()) }
 // label returns the blocks that it lacks.
 func (s *Store) label(claim disk.Claim, ids []block.ID, terms disk.Terms) (missing []block.ID, err error) {
 	missing, err = s.disk.Label(claim, ids, terms)
-	// Checked after labelling: an abandonment or a hand-over that starts later sees these labels.
-	if s.abandoned.has(claim) {
-		return nil, cmp.Or(s.disk.Release(claim), errAbandoned)
-	} else if s.roster.Load().retiring {
+	// Checked after labelling: a hand-over that starts later sees these labels.
+	if s.roster.Load().retiring {
 		return nil, s.errRetiring()
 	}
 	return missing, err
-}
-
-// abandonedKept is how many abandoned claims a store remembers.
-const abandonedKept = 1024
-
-// abandonedClaims stops a late call, or another store's repair, from bringing their labels back.
-type abandonedClaims struct {
-	mu     sync.Mutex
-	claims *lru.Cache[disk.Claim, bool]
-}
-
-func (a *abandonedClaims) has(claim disk.Claim) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	_, found := a.claims.Get(claim)
-	return found
-}
-
-func (s *Store) abandon(claim disk.Claim) error {
-	s.abandoned.mu.Lock()
-	s.abandoned.claims.Add(claim, true)
-	s.abandoned.mu.Unlock()
-	return s.disk.Release(claim)
 }
 
 // checkedClaim is what the last repair of a claim found.
@@ -134,10 +105,9 @@ func (s *Store) repairKept(ctx context.Context) {
 				s.keptDue.Store(true)
 				lost, again, err := s.keepAgain(ctx, r, claim, checked[claim].labels)
 				if lost > 0 || err != nil {
-					live, complete := s.livePins(ctx)
-					if ended := !live.has(claim); ended && complete {
+					if need := s.livePins(ctx).need(claim); need == unneeded {
 						lost, err = 0, nil // The other stores were only quicker to free its blocks.
-					} else if ended {
+					} else if need == unknown {
 						lost, err = 0, cmp.Or(err, errPinsUnknown)
 					}
 				}
@@ -211,69 +181,86 @@ func (s *Store) keepAgain(ctx context.Context, r *roster, claim disk.Claim, skip
 				err = cmp.Or(err, errUnheard)
 			}
 		}
-		if status.Code(err) == codes.Aborted {
-			return nil, errAbandoned
-		}
 		failure = cmp.Or(err, failure)
 		proven, err := k.keep(attempt, placed.surplus, false)
 		failure, again = cmp.Or(failure, err), again || len(proven.surplus) > 0
 		return proven.surplus, ctx.Err()
 	})
-	if errors.Is(err, errAbandoned) {
-		return 0, false, s.abandon(claim)
-	}
 	for i := range k.silence {
 		again = again || slices.ContainsFunc(r.others(), func(p *peer) bool { return p.name == k.stores[i].Name && !p.lost(s.timing.keptLost) })
 	}
 	return lost, again, cmp.Or(err, failure)
 }
 
-// releaseKept ends the claims whose pins have all ended. Reclaim then drops what no other pin can reach.
+// releaseKept ends the claims that no pin needs. Reclaim then drops what no other pin can reach.
 func (s *Store) releaseKept(ctx context.Context) {
 	for looks := 0; monitor.Sleep(ctx, s.timing.release); {
 		if looks > 0 {
 			looks--
 			signal(s.released)
 		}
-		// These claims are older than the read below, and so are their pins.
-		claims := s.disk.Claims()
-		if len(claims) == 0 {
-			continue
+		if s.releaseUnneeded(ctx) {
+			looks = 2 // The catalog nodes may have the pins' trees for a little longer.
 		}
-		live, complete := s.livePins(ctx)
-		if !complete {
-			continue
-		}
-		var err error
-		for claim := range claims {
-			if !live.has(claim) {
-				err = errors.Join(err, s.disk.Release(claim))
-				signal(s.released)
-				looks = 2 // The catalog nodes may have the pins' trees for a little longer.
-			}
-		}
-		s.setTrouble(ctx, "free evacuated data", "check this store's disk", err)
 	}
 }
 
-type pinSet map[string]bool
-
-// has reports whether any of the claim's pins is in the set.
-func (set pinSet) has(claim disk.Claim) bool {
-	return slices.ContainsFunc(claim.Pins(), func(id string) bool { return set[id] })
+func (s *Store) releaseUnneeded(ctx context.Context) (released bool) {
+	// These claims are older than the read below, and so are their pins.
+	claims := s.disk.Claims()
+	if len(claims) == 0 {
+		return false
+	}
+	live := s.livePins(ctx)
+	var err error
+	for claim := range claims {
+		if live.need(claim) == unneeded {
+			err, released = errors.Join(err, s.disk.Release(claim)), true
+			signal(s.released)
+		}
+	}
+	if released || live.complete {
+		s.setTrouble(ctx, "free evacuated data", "check this store's disk", err)
+	}
+	return released
 }
 
-// livePins returns those that the catalog nodes have, and whether that proves the others to have ended.
-func (s *Store) livePins(ctx context.Context) (live pinSet, complete bool) {
+// pinSet is the pins that the catalog nodes have.
+type pinSet struct {
+	byID     map[string]*pb.Pin
+	complete bool // that proves the others to have ended
+}
+
+type need int
+
+const (
+	unneeded need = iota // each of a claim's pins has ended, or has abandoned its move
+	unknown
+	needed
+)
+
+func (set pinSet) need(claim disk.Claim) need {
+	move, verdict := claim.Move(), unneeded
+	for _, id := range claim.Pins() {
+		if pin := set.byID[id]; pin != nil && !pin.HasAbandoned(move) {
+			return needed
+		} else if pin == nil && !set.complete {
+			verdict = unknown
+		}
+	}
+	return verdict
+}
+
+func (s *Store) livePins(ctx context.Context) pinSet {
 	ctx, cancel := context.WithTimeout(ctx, pinsTimeout)
 	defer cancel()
 	reply, _ := s.site.Control().Pins(ctx, &pb.Empty{})
-	live = pinSet{}
-	for _, pin := range reply.GetPins() {
-		live[pin.Id] = true
-	}
 	// Wiped catalog nodes look like a new site without pins, until the source gives them a head.
-	return live, reply.GetComplete() && reply.Head.GetNumber() != 0
+	live := pinSet{byID: map[string]*pb.Pin{}, complete: reply.GetComplete() && reply.Head.GetNumber() != 0}
+	for _, pin := range reply.GetPins() {
+		live.byID[pin.Id] = pin
+	}
+	return live
 }
 
 // scrubKept finds damage to a kept frame before its other copy is damaged too. It reads them all

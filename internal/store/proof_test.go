@@ -247,17 +247,32 @@ func TestThirdCopiesLoseTheirLabels(t *testing.T) {
 
 func TestAnAbandonedMoveFreesOnlyItsOwnLabelsOnStoresThatMissedItToo(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2, 1)
-	keeper, pins, ids := Keeper{r.worker}, []string{r.pin()}, files(20, 1000)
-	done, failed := Move{ID: "done", Pins: pins}, Move{ID: "failed", Pins: pins}
-	_, err := keeper.Keep(r.ctx, done, ids[:5], func(error) {})
-	require.NoError(t, err)
-	_, err = keeper.Keep(r.ctx, failed, ids, func(error) {})
-	require.NoError(t, err)
+	r := newRig(t, 3, 1)
+	keeper, id, other, ids := Keeper{r.worker}, r.pin(), r.pin(), files(20, 1000)
+	begin := func(head uint64) []*pb.Pin {
+		r.eventually("a new head", func() bool {
+			old, next := tree.Snapshot{Number: head - 1, UUID: uuid.UUID{byte(head - 1)}}, tree.Snapshot{Number: head, UUID: uuid.UUID{byte(head)}}
+			return r.control.Publish(r.ctx, old, next) == nil
+		})
+		moving, err := r.control.BeginMove(r.ctx, []*pb.Pin{{Id: id}})
+		require.NoError(t, err)
+		return moving
+	}
+	keep := func(moving []*pb.Pin, ids []block.ID, pins ...string) {
+		_, err := keeper.Keep(r.ctx, Move{Number: moving[0].Move, Pins: pins}, ids, func(error) {})
+		require.NoError(t, err)
+	}
+	done := begin(2)
+	keep(done, ids[:5], id)
+	require.NoError(t, r.control.EndMove(r.ctx, done, true, false))
+	interrupted := begin(3)
+	keep(interrupted, ids[5:8], id, other)
+	keep(interrupted, ids, id)
 	r.nodes[0].kill()
-	keeper.Abandon(r.ctx, failed)
+	require.NoError(t, r.control.AbandonMove(r.ctx, begin(4)))
+	keeper.Release(r.ctx)
 	r.nodes[0].start()
-	r.eventually("its labels to go", func() bool { return r.labels() == 2*5 })
+	r.eventually("its labels to go, but for those that another pin shares", func() bool { return r.labels() == 2*8 })
 }
 
 func TestKeepPassesOverWhatTheSourceCannotRead(t *testing.T) {
@@ -277,7 +292,7 @@ func TestLabelsCountTowardsTheShare(t *testing.T) {
 	ids, pin := files(1000, 1), r.pin()
 	var err error
 	for i := 0; err == nil && i < 200; i++ {
-		_, err = Keeper{r.worker}.Keep(r.ctx, Move{ID: fmt.Sprint(i), Pins: []string{pin}}, ids, func(error) {})
+		_, err = Keeper{r.worker}.Keep(r.ctx, Move{Number: int64(i), Pins: []string{pin}}, ids, func(error) {})
 	}
 	require.ErrorIs(t, err, ErrUserShare)
 	r.read("job", files(4, 1<<20))

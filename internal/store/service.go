@@ -33,7 +33,7 @@ func (s *Store) Register(server *wire.Server) {
 	s.feeds.Register(server)
 	server.Register(&pb.Store_ServiceDesc, service{s: s}, wire.Access{
 		"Read": all, "Hydrate": all, "Evict": all, "Holdings": all, "Verify": all, "Status": all,
-		"Keep": nodes, "Abandon": {pki.Catalog}, "Heartbeat": stores, "Put": stores, "Drop": stores,
+		"Keep": nodes, "Release": {pki.Catalog}, "Heartbeat": stores, "Put": stores, "Drop": stores,
 	})
 }
 
@@ -194,12 +194,9 @@ func (v service) Keep(request *pb.KeepRequest, stream pb.Store_KeepServer) error
 	return err
 }
 
-func (v service) Abandon(_ context.Context, request *pb.KeepRequest) (*pb.Empty, error) {
-	claim, err := disk.NewClaim(request.Pins)
-	if err != nil {
-		return nil, status.Error(codes.InvalidArgument, err.Error())
-	}
-	return &pb.Empty{}, v.s.abandon(claim)
+func (v service) Release(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
+	v.s.releaseUnneeded(ctx)
+	return &pb.Empty{}, nil
 }
 
 func (v service) Verify(request *pb.StoreAuditRequest, stream pb.Store_VerifyServer) error {

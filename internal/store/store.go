@@ -65,19 +65,18 @@ type Store struct {
 	// feeds has packs of any owner's frames, which say nothing of this store's disk.
 	feeds *feed.Packs
 
-	roster    atomic.Pointer[roster]
-	known     *knownStores
-	knowsAll  atomic.Bool // no store is missing from both the site and known
-	unlinked  atomic.Bool // the source hasn't answered for timing.linkLost
-	abandoned abandonedClaims
-	twin      atomic.Pointer[twin]
-	losses    losses
-	flights   flights
-	versions  versionCache
-	copies    chan freshBlock // fetched from the source, and not yet offered to others
-	uncopied  atomic.Int64    // blocks in copies, or taken from it and still being sent
-	late      atomic.Int64    // batches of those that have waited for timing.copyLate
-	reading   atomic.Int64    // Read calls under way
+	roster   atomic.Pointer[roster]
+	known    *knownStores
+	knowsAll atomic.Bool // no store is missing from both the site and known
+	unlinked atomic.Bool // the source hasn't answered for timing.linkLost
+	twin     atomic.Pointer[twin]
+	losses   losses
+	flights  flights
+	versions versionCache
+	copies   chan freshBlock // fetched from the source, and not yet offered to others
+	uncopied atomic.Int64    // blocks in copies, or taken from it and still being sent
+	late     atomic.Int64    // batches of those that have waited for timing.copyLate
+	reading  atomic.Int64    // Read calls under way
 
 	counts   counts
 	troubles trouble.Log
@@ -131,7 +130,6 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	}
 	s.knowsAll.Store(s.known.exists)
 	s.scrubbed.Store(-1)
-	s.abandoned.claims = lru.New[disk.Claim, bool](abandonedKept)
 	s.disk, err = disk.Open(diskDir(node), disk.Options{Capacity: s.capacity, FS: fs, Displaced: s.hot.forget})
 	if err != nil {
 		return nil, err

@@ -100,7 +100,7 @@ func (k *knownStores) save() error {
 // rememberStores is apart from followSite, which mustn't wait for a disk.
 func (s *Store) rememberStores(ctx context.Context) {
 	for rest := s.timing.tick; !s.knowsAll.Load(); rest = min(2*rest, s.timing.release) {
-		if _, complete := s.livePins(ctx); complete {
+		if s.livePins(ctx).complete {
 			s.knowsAll.Store(true)
 		} else if !monitor.Sleep(ctx, rest) {
 			return

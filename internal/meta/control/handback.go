@@ -239,6 +239,7 @@ func nameOutlived(tx *quorum.Tx, pin *pb.Pin) bool {
 func atOwnHold(pin *pb.Pin) *pb.Pin {
 	pin = proto.CloneOf(pin)
 	pin.Hold, pin.NextHold, pin.IdleSeconds, pin.Use, pin.Joined = pin.Snapshot.Number, 0, 0, 0, len(pin.Subtree) > 0
+	pin.Move, pin.Moved, pin.Abandoned = 0, 0, nil
 	return pin
 }
 

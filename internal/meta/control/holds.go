@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -10,7 +11,8 @@ import (
 
 // BeginMove sets the pins' next hold to the head, and returns them as they then
 // are. The source keeps that snapshot from now on, so the move may take any time.
-// Pins that have ended, or whose hold is the head, are left out.
+// Pins that have ended, or whose hold is the head, are left out. A move keeps its number
+// until it arrives or is abandoned, so any leader's next try finds what the last has kept.
 func (n *Node) BeginMove(ctx context.Context, pins []*pb.Pin) (moving []*pb.Pin, err error) {
 	for some := range slices.Chunk(pins, batch) {
 		before := len(moving)
@@ -19,7 +21,7 @@ func (n *Node) BeginMove(ctx context.Context, pins []*pb.Pin) (moving []*pb.Pin,
 			moving = moving[:before]
 			for _, asked := range some {
 				if pin := getPin(tx, asked.Id); pin != nil && pin.Hold < head {
-					pin.NextHold = head
+					pin.NextHold, pin.Move = head, cmp.Or(pin.Move, revision(tx))
 					tx.Put(pinPrefix+pin.Id, pin)
 					moving = append(moving, pin)
 				}
@@ -34,29 +36,33 @@ func (n *Node) BeginMove(ctx context.Context, pins []*pb.Pin) (moving []*pb.Pin,
 }
 
 // EndMove takes what BeginMove returned. If the pins have arrived they get their next
-// hold as their hold, and otherwise they give it up. A pin whose holds have changed
-// since is left alone: the source may have released what they were.
+// hold as their hold, and otherwise they give it up.
 func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error {
-	for some := range slices.Chunk(moving, batch) {
-		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
-			for _, begun := range some {
-				pin := getPin(tx, begun.Id)
-				if pin == nil || pin.Hold != begun.Hold || pin.NextHold != begun.NextHold {
-					continue
-				}
-				if arrived {
-					// A pin that leaves its own snapshot with all of its files has lost none after all.
-					pin.LostFiles = lostFiles || pin.LostFiles && pin.Hold > pin.Snapshot.GetNumber()
-					pin.Hold = pin.NextHold
-				}
-				pin.NextHold = 0
-				tx.Put(pinPrefix+pin.Id, pin)
-			}
-			return nil
-		})
-		if err != nil {
-			return err
+	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
+		if arrived {
+			// A pin that leaves its own snapshot with all of its files has lost none after all.
+			pin.LostFiles = lostFiles || pin.LostFiles && pin.Hold > pin.Snapshot.GetNumber()
+			pin.Hold, pin.Move, pin.Moved = pin.NextHold, 0, revision(tx)
 		}
-	}
-	return nil
+	})
+}
+
+// AbandonMove is EndMove for pins that haven't arrived, and whose holds the source has just seen
+// whole. The stores may then free all that any try has kept for them since they got those holds.
+func (n *Node) AbandonMove(ctx context.Context, moving []*pb.Pin) error {
+	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
+		pin.Move, pin.Abandoned = 0, &pb.Moves{After: pin.Moved, Last: revision(tx)}
+	})
+}
+
+// endTry leaves a pin alone if its holds or its move have changed since: the source
+// or the stores may have released what they were.
+func (n *Node) endTry(ctx context.Context, moving []*pb.Pin, change func(*quorum.Tx, *pb.Pin)) error {
+	return inBatches(ctx, n, moving, func(tx *quorum.Tx, begun *pb.Pin) {
+		if pin := getPin(tx, begun.Id); pin != nil && pin.Hold == begun.Hold && pin.NextHold == begun.NextHold && pin.Move == begun.Move {
+			change(tx, pin)
+			pin.NextHold = 0
+			tx.Put(pinPrefix+pin.Id, pin)
+		}
+	})
 }

@@ -53,6 +53,7 @@ func (p *pager) read(tx *quorum.Tx) reading {
 	live := map[string]bool{}
 	for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
 		pin.Hold, pin.NextHold, pin.Joined, live[id] = 0, 0, false, true
+		pin.Move, pin.Moved, pin.Abandoned = 0, 0, nil
 		page := pageOf(id)
 		page.Pins = append(page.Pins, pin)
 	}

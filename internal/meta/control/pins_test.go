@@ -267,6 +267,39 @@ func TestMovingAHold(t *testing.T) {
 	require.Empty(t, n.pins().Pins)
 }
 
+func TestAPinAbandonsOnlyTheMovesSinceItsLastArrival(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, time.Hour)
+	n := c.nodes[0]
+	pin := n.pin("job")
+	begin := func() (moving []*pb.Pin) {
+		require.NoError(t, settle(func() (err error) { moving, err = n.BeginMove(c.ctx, []*pb.Pin{pin}); return err }))
+		return moving
+	}
+	arrive := func(moving []*pb.Pin) {
+		require.NoError(t, settle(func() error { return n.EndMove(c.ctx, moving, true, false) }))
+	}
+	n.publish(1, 2)
+	relied := begin()
+	arrive(relied)
+	n.publish(2, 3)
+	interrupted := begin()
+	n.stop()
+	c.start(n)
+	again := begin()
+	require.Equal(t, interrupted[0].Move, again[0].Move, "the next leader finds its labels")
+	require.NoError(t, settle(func() error { return n.AbandonMove(c.ctx, again) }))
+	next := begin()
+	arrive(interrupted)
+
+	now := n.pins().Pins[0]
+	assert.EqualValues(t, 2, now.Hold, "the stores may have freed what that try kept")
+	assert.True(t, now.HasAbandoned(interrupted[0].Move))
+	for _, move := range []int64{0, relied[0].Move, next[0].Move} {
+		assert.False(t, now.HasAbandoned(move))
+	}
+}
+
 func BenchmarkBurstOf1500(b *testing.B) {
 	for _, stores := range []int{0, 16, 256} {
 		b.Run(fmt.Sprint(stores, " stores"), func(b *testing.B) {

@@ -15,7 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"farsnap/internal/base/lru"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/block"
@@ -42,13 +41,14 @@ type Stores interface {
 	Keep(ctx context.Context, move store.Move, ids []block.ID, waiting func(error)) (store.Shortfall, error)
 	Find(ctx context.Context, ids []block.ID) (store.Shortfall, error)
 	Map(ctx context.Context, id block.ID) (block.Bitmap, error)
-	Abandon(ctx context.Context, move store.Move)
+	Release(ctx context.Context)
 }
 
 // Control is what control.Node does.
 type Control interface {
 	BeginMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
 	EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error
+	AbandonMove(ctx context.Context, moving []*pb.Pin) error
 }
 
 // Leader is the catalog node that runs the moves.
@@ -70,10 +70,6 @@ type Evacuator struct {
 	Control Control
 	Stores  Stores
 	Leader  Leader
-
-	mu sync.Mutex
-	// attempts has the ids of failed parts, so that the next try finds their labels and writes no more.
-	attempts *lru.Cache[string, string]
 }
 
 // route is what the pins of one slice have in common.
@@ -160,16 +156,16 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 		}
 	}()
 	lostFiles, err := e.secure(ctx, s)
-	verdict := relied
 	if err != nil {
-		err, verdict = cmp.Or(context.Cause(ctx), err), retried
-		// What can't all be kept frees nothing at the source, and would only take the room of pins that fit.
-		if store.LacksRoom(err) && e.stillHeld(ctx, s.from) {
-			verdict = useless
-		}
+		err = cmp.Or(context.Cause(ctx), err)
 	}
 	for _, p := range s.parts {
-		e.leave(parent, p, verdict)
+		p.leave()
+	}
+	// What can't all be kept frees nothing at the source, and would only take the room of pins that fit.
+	if store.LacksRoom(err) && e.stillHeld(ctx, s.from) {
+		defer e.Stores.Release(parent)
+		return cmp.Or(e.Control.AbandonMove(parent, s.pins), err)
 	}
 	return cmp.Or(e.Control.EndMove(parent, s.pins, err == nil, lostFiles && err == nil), err)
 }

@@ -33,8 +33,8 @@ type world struct {
 	mu        sync.Mutex
 	kept      map[string]map[block.ID]bool
 	calls     map[uint32]int
-	moves     map[uint32][]string // the ids of each user's calls
-	abandoned []string
+	moves     map[uint32][]int64 // the numbers of each user's calls
+	abandoned []string           // pins
 	outcomes  map[string]outcome
 	dead      bool
 	labels    int
@@ -53,7 +53,7 @@ func (w *world) Keep(ctx context.Context, move store.Move, ids []block.ID, _ fun
 	defer w.mu.Unlock()
 	w.calls[move.UID]++
 	w.labels += len(ids)
-	w.moves[move.UID] = slices.Compact(append(w.moves[move.UID], move.ID))
+	w.moves[move.UID] = slices.Compact(append(w.moves[move.UID], move.Number))
 	for _, pin := range move.Pins {
 		if w.kept[pin] == nil && err == nil {
 			w.kept[pin] = map[block.ID]bool{}
@@ -81,10 +81,15 @@ func (w *world) Map(_ context.Context, id block.ID) (block.Bitmap, error) {
 	return bitmap, nil
 }
 
-func (w *world) Abandon(_ context.Context, move store.Move) {
+func (w *world) Release(context.Context) {}
+
+func (w *world) AbandonMove(_ context.Context, pins []*pb.Pin) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.abandoned = append(w.abandoned, move.ID)
+	for _, pin := range pins {
+		w.abandoned = append(w.abandoned, pin.Id)
+	}
+	return nil
 }
 
 func (w *world) BeginMove(_ context.Context, pins []*pb.Pin) ([]*pb.Pin, error) { return pins, nil }
@@ -137,7 +142,7 @@ func newEvacuator(t *testing.T) (*Evacuator, *world) {
 	c, err := catalog.Open(t.TempDir(), catalog.Options{})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, c.Close()) })
-	w := &world{catalog: c, kept: map[string]map[block.ID]bool{}, calls: map[uint32]int{}, moves: map[uint32][]string{}, outcomes: map[string]outcome{}}
+	w := &world{catalog: c, kept: map[string]map[block.ID]bool{}, calls: map[uint32]int{}, moves: map[uint32][]int64{}, outcomes: map[string]outcome{}}
 	return &Evacuator{Catalog: c, Control: w, Stores: w, Leader: w}, w
 }
 
@@ -234,7 +239,7 @@ func TestAUserWithoutRoomStopsAtOneBatchAndHoldsUpNoOther(t *testing.T) {
 	e.Move(t.Context(), []*pb.Pin{full, sound, lossy})
 	require.ErrorIs(t, stores.outcome(full).err, store.ErrUserShare)
 	assert.False(t, stores.outcome(full).arrived)
-	assert.Equal(t, stores.moves[1], stores.abandoned, "what it did keep would only take the share")
+	assert.Equal(t, []string{"full"}, stores.abandoned, "what it did keep would only take the share")
 	assert.Equal(t, 1, stores.calls[1])
 	assert.Greater(t, stores.calls[2], 1, "the directory must take several batches")
 	assert.Equal(t, lostByMove(tree.Root, old, old, head), stores.kept["sound"])
@@ -338,6 +343,7 @@ func TestARescueWithoutRoomGivesUpNoLabel(t *testing.T) {
 func TestAnUnreadableBlockKeepsTheHoldButStopsNoOther(t *testing.T) {
 	e, w := newEvacuator(t)
 	pin, blocks := onePin(t, e)
+	pin.Move = 7
 	var bad block.ID
 	w.answer = func(_ context.Context, _ uint32, ids []block.ID) (short store.Shortfall, _ error) {
 		if bad = cmp.Or(bad, ids[0]); ids[0] == bad {
@@ -351,7 +357,7 @@ func TestAnUnreadableBlockKeepsTheHoldButStopsNoOther(t *testing.T) {
 		assert.False(t, w.outcome(pin).arrived)
 		assert.Len(t, w.kept["job"], len(blocks)-1)
 	}
-	assert.Len(t, w.moves[1], 1, "the second try must find the labels of the first")
+	assert.Equal(t, []int64{7}, w.moves[1], "the second try must find the labels of the first")
 	assert.Empty(t, w.abandoned)
 }
 

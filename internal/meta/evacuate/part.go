@@ -1,25 +1,16 @@
 package evacuate
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/google/uuid"
-	"github.com/zeebo/xxh3"
-
-	"farsnap/internal/base/lru"
 	"farsnap/internal/store"
 )
 
-const (
-	// So many parts are shipped at once, beside those that have had their turn and are still going.
-	partsAtOnce, turn = 32, 5 * time.Second
-	// attemptsKept is how many failed parts are remembered.
-	attemptsKept = 4096
-)
+// So many parts are shipped at once, beside those that have had their turn and are still going.
+const partsAtOnce, turn = 32, 5 * time.Second
 
 // part is the files that the same slices of one user would lose. They are kept once
 // for all of those pins, since a label for each could outweigh the files.
@@ -32,35 +23,22 @@ type part struct {
 	tooMany bool
 
 	move   store.Move
-	key    string // in Evacuator.attempts
 	cancel context.CancelFunc
 	ended  chan struct{} // lost and err are set before this is closed
 	lost   int           // blocks
 	err    error
-
-	// Guarded by Evacuator.mu.
-	left int // members
-	use  use
+	left   atomic.Int64 // members
 }
-
-// use is what a slice's move makes of a part's labels. The greatest counts.
-type use int
-
-const (
-	useless use = iota
-	retried     // the next try will find them
-	relied      // a hold may go because of them
-)
 
 // start ships a part in the background, until its last member leaves.
 func (e *Evacuator) start(ctx context.Context, p *part, turns chan struct{}) {
-	hash := xxh3.New()
 	for _, s := range p.members {
-		p.move.UID, p.move.Pins = s.uid, append(p.move.Pins, s.pinIDs()...)
-		_, _ = fmt.Fprintln(hash, s.from, s.pinIDs())
+		p.move.UID = s.uid
+		for _, pin := range s.pins {
+			// The highest is after each pin's last arrival or abandonment, and before its next.
+			p.move.Pins, p.move.Number = append(p.move.Pins, pin.Id), max(p.move.Number, pin.Move)
+		}
 	}
-	p.key = string(hash.Sum(nil))
-	p.move.ID = cmp.Or(e.swapAttempt(p.key, ""), uuid.NewString())
 	p.ended = make(chan struct{})
 	ctx, p.cancel = context.WithCancel(ctx)
 	go func() {
@@ -82,33 +60,9 @@ func (e *Evacuator) start(ctx context.Context, p *part, turns chan struct{}) {
 }
 
 // leave is called once for each member, before its move ends.
-func (e *Evacuator) leave(ctx context.Context, p *part, u use) {
-	e.mu.Lock()
-	p.left, p.use = p.left+1, max(p.use, u)
-	last := p.left == len(p.members)
-	e.mu.Unlock()
-	if !last {
-		return
+func (p *part) leave() {
+	if p.left.Add(1) == int64(len(p.members)) {
+		p.cancel()
+		<-p.ended
 	}
-	p.cancel()
-	<-p.ended
-	switch p.use {
-	case useless:
-		e.Stores.Abandon(ctx, p.move)
-	case retried:
-		e.swapAttempt(p.key, p.move.ID)
-	case relied:
-	}
-}
-
-func (e *Evacuator) swapAttempt(key, id string) (was string) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.attempts == nil {
-		e.attempts = lru.New[string, string](attemptsKept)
-	}
-	if was, _ = e.attempts.Get(key); was != id {
-		e.attempts.Add(key, id)
-	}
-	return was
 }

@@ -72,3 +72,8 @@ func (p *Pin) NameFor(caller uint32) string {
 
 // Job returns the name by which reports know a pin's job. Two users' jobs may have the same.
 func (p *Pin) Job() string { return cmp.Or(p.Name, p.Id) }
+
+// HasAbandoned reports whether the pin will never rely on what was kept for that move. One without a number is never abandoned.
+func (p *Pin) HasAbandoned(move int64) bool {
+	return p.Abandoned.GetAfter() < move && move <= p.Abandoned.GetLast()
+}

@@ -982,14 +982,14 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\trepairing\x18\x12 \x01(\bR\trepairing\x12/\n" +
 	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x12!\n" +
 	"\fusable_bytes\x18\x14 \x01(\x03R\vusableBytes\x12\x1a\n" +
-	"\bunlisted\x18\x15 \x03(\tR\bunlisted2\x99\x05\n" +
+	"\bunlisted\x18\x15 \x03(\tR\bunlisted2\x93\x05\n" +
 	"\x05Store\x12:\n" +
 	"\x04Read\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x12=\n" +
 	"\aHydrate\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x129\n" +
 	"\x05Evict\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply\x12D\n" +
 	"\bHoldings\x12\x1b.farsnap.v2.HoldingsRequest\x1a\x19.farsnap.v2.HoldingsReply0\x01\x129\n" +
-	"\x04Keep\x12\x17.farsnap.v2.KeepRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x125\n" +
-	"\aAbandon\x12\x17.farsnap.v2.KeepRequest\x1a\x11.farsnap.v2.Empty\x12A\n" +
+	"\x04Keep\x12\x17.farsnap.v2.KeepRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x12/\n" +
+	"\aRelease\x12\x11.farsnap.v2.Empty\x1a\x11.farsnap.v2.Empty\x12A\n" +
 	"\x06Verify\x12\x1d.farsnap.v2.StoreAuditRequest\x1a\x16.farsnap.v2.StoreAudit0\x01\x124\n" +
 	"\x06Status\x12\x11.farsnap.v2.Empty\x1a\x17.farsnap.v2.StoreReport\x12:\n" +
 	"\tHeartbeat\x12\x1a.farsnap.v2.StoreHeartbeat\x1a\x11.farsnap.v2.Empty\x123\n" +
@@ -1032,7 +1032,7 @@ var file_farsnap_v2_store_proto_depIdxs = []int32{
 	0,  // 4: farsnap.v2.Store.Evict:input_type -> farsnap.v2.BlockRequest
 	2,  // 5: farsnap.v2.Store.Holdings:input_type -> farsnap.v2.HoldingsRequest
 	4,  // 6: farsnap.v2.Store.Keep:input_type -> farsnap.v2.KeepRequest
-	4,  // 7: farsnap.v2.Store.Abandon:input_type -> farsnap.v2.KeepRequest
+	12, // 7: farsnap.v2.Store.Release:input_type -> farsnap.v2.Empty
 	7,  // 8: farsnap.v2.Store.Verify:input_type -> farsnap.v2.StoreAuditRequest
 	12, // 9: farsnap.v2.Store.Status:input_type -> farsnap.v2.Empty
 	6,  // 10: farsnap.v2.Store.Heartbeat:input_type -> farsnap.v2.StoreHeartbeat
@@ -1043,7 +1043,7 @@ var file_farsnap_v2_store_proto_depIdxs = []int32{
 	1,  // 15: farsnap.v2.Store.Evict:output_type -> farsnap.v2.BlockReply
 	3,  // 16: farsnap.v2.Store.Holdings:output_type -> farsnap.v2.HoldingsReply
 	1,  // 17: farsnap.v2.Store.Keep:output_type -> farsnap.v2.BlockReply
-	12, // 18: farsnap.v2.Store.Abandon:output_type -> farsnap.v2.Empty
+	12, // 18: farsnap.v2.Store.Release:output_type -> farsnap.v2.Empty
 	8,  // 19: farsnap.v2.Store.Verify:output_type -> farsnap.v2.StoreAudit
 	9,  // 20: farsnap.v2.Store.Status:output_type -> farsnap.v2.StoreReport
 	12, // 21: farsnap.v2.Store.Heartbeat:output_type -> farsnap.v2.Empty

@@ -24,7 +24,7 @@ const (
 	Store_Evict_FullMethodName     = "/farsnap.v2.Store/Evict"
 	Store_Holdings_FullMethodName  = "/farsnap.v2.Store/Holdings"
 	Store_Keep_FullMethodName      = "/farsnap.v2.Store/Keep"
-	Store_Abandon_FullMethodName   = "/farsnap.v2.Store/Abandon"
+	Store_Release_FullMethodName   = "/farsnap.v2.Store/Release"
 	Store_Verify_FullMethodName    = "/farsnap.v2.Store/Verify"
 	Store_Status_FullMethodName    = "/farsnap.v2.Store/Status"
 	Store_Heartbeat_FullMethodName = "/farsnap.v2.Store/Heartbeat"
@@ -62,10 +62,10 @@ type StoreClient interface {
 	// Keep is Hydrate, and then a durable promise by this store to have the blocks
 	// while any of the pins lives. It doesn't cover those listed as gone or failed.
 	// RESOURCE_EXHAUSTED means that kept data would pass its share of the store, and
-	// OUT_OF_RANGE that the user's would pass theirs. ABORTED means that the claim was abandoned.
+	// OUT_OF_RANGE that the user's would pass theirs.
 	Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BlockReply], error)
-	// Abandon ends the claim of a move that has failed, and on which no pin relies.
-	Abandon(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Release has the store look now for the claims that no pin needs.
+	Release(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
 	// Verify checks every frame on this store's disk, and replaces the damaged. It
 	// sends running totals.
 	Verify(ctx context.Context, in *StoreAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoreAudit], error)
@@ -174,10 +174,10 @@ func (c *storeClient) Keep(ctx context.Context, in *KeepRequest, opts ...grpc.Ca
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_KeepClient = grpc.ServerStreamingClient[BlockReply]
 
-func (c *storeClient) Abandon(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *storeClient) Release(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
-	err := c.cc.Invoke(ctx, Store_Abandon_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Store_Release_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -276,10 +276,10 @@ type StoreServer interface {
 	// Keep is Hydrate, and then a durable promise by this store to have the blocks
 	// while any of the pins lives. It doesn't cover those listed as gone or failed.
 	// RESOURCE_EXHAUSTED means that kept data would pass its share of the store, and
-	// OUT_OF_RANGE that the user's would pass theirs. ABORTED means that the claim was abandoned.
+	// OUT_OF_RANGE that the user's would pass theirs.
 	Keep(*KeepRequest, grpc.ServerStreamingServer[BlockReply]) error
-	// Abandon ends the claim of a move that has failed, and on which no pin relies.
-	Abandon(context.Context, *KeepRequest) (*Empty, error)
+	// Release has the store look now for the claims that no pin needs.
+	Release(context.Context, *Empty) (*Empty, error)
 	// Verify checks every frame on this store's disk, and replaces the damaged. It
 	// sends running totals.
 	Verify(*StoreAuditRequest, grpc.ServerStreamingServer[StoreAudit]) error
@@ -317,8 +317,8 @@ func (UnimplementedStoreServer) Holdings(*HoldingsRequest, grpc.ServerStreamingS
 func (UnimplementedStoreServer) Keep(*KeepRequest, grpc.ServerStreamingServer[BlockReply]) error {
 	return status.Error(codes.Unimplemented, "method Keep not implemented")
 }
-func (UnimplementedStoreServer) Abandon(context.Context, *KeepRequest) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method Abandon not implemented")
+func (UnimplementedStoreServer) Release(context.Context, *Empty) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
 }
 func (UnimplementedStoreServer) Verify(*StoreAuditRequest, grpc.ServerStreamingServer[StoreAudit]) error {
 	return status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -418,20 +418,20 @@ func _Store_Keep_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_KeepServer = grpc.ServerStreamingServer[BlockReply]
 
-func _Store_Abandon_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(KeepRequest)
+func _Store_Release_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(StoreServer).Abandon(ctx, in)
+		return srv.(StoreServer).Release(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Store_Abandon_FullMethodName,
+		FullMethod: Store_Release_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(StoreServer).Abandon(ctx, req.(*KeepRequest))
+		return srv.(StoreServer).Release(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -520,8 +520,8 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Store_Evict_Handler,
 		},
 		{
-			MethodName: "Abandon",
-			Handler:    _Store_Abandon_Handler,
+			MethodName: "Release",
+			Handler:    _Store_Release_Handler,
 		},
 		{
 			MethodName: "Status",

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -48,8 +49,21 @@ const userPrefix = "uid:"
 // UserLine returns the line that, among the pin ids of NewClaim, charges a claim to that user.
 func UserLine(uid uint32) string { return fmt.Sprint(userPrefix, uid) }
 
-// MoveLine returns the line that sets one attempt's labels apart, so that it can give them up.
-func MoveLine(id string) string { return "move:" + id }
+const movePrefix = "move:"
+
+// MoveLine returns the line that sets one move's labels apart, so that its pins can abandon them.
+func MoveLine(number int64) string { return fmt.Sprint(movePrefix, number) }
+
+// Move returns the number in that line, or 0.
+func (c Claim) Move() int64 {
+	for _, line := range c.Lines() {
+		if digits, found := strings.CutPrefix(line, movePrefix); found {
+			number, _ := strconv.ParseInt(digits, 10, 64)
+			return number
+		}
+	}
+	return 0
+}
 
 // Lines returns what NewClaim was given.
 func (c Claim) Lines() []string { return strings.Split(string(c), "\n") }
