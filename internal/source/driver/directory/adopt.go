@@ -27,6 +27,9 @@ type round struct {
 	// guard is the age of what was last published, unless the operator allows going back.
 	guard     age
 	goingBack bool
+	// pruned says that a match has gone since the last round, and mended that the newest hold
+	// shows a directory as unlisted which now reads.
+	pruned, mended bool
 	// waiting has the paths that get another look, and unfinished the keys for state.Unfinished.
 	waiting    map[string]bool
 	unfinished []uint64
@@ -61,7 +64,9 @@ func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
 			d.inherited[m.path] = true
 		}
 	}
+	r.notePruning()
 	r.guessLooked()
+	r.mended = r.hasMended(ctx)
 	h, err := r.adoptNewest(ctx)
 	r.noteUnfinished()
 	d.stalled.Store(r.stalled)
@@ -101,7 +106,8 @@ func (r *round) adoptNewest(ctx context.Context) (*hold, error) {
 			if m.mounted {
 				r.stall(err, "mount each snapshot read-only, once it is whole")
 			}
-			r.stall(err, fmt.Sprintf("make each copy under a name that starts with a dot, and rename it a second after it is whole; if %q is whole, rename it and rename it back", m.path))
+			r.stall(err, fmt.Sprintf("make each copy under a name that starts with a dot, and two seconds after it is whole, rename it to what `date +%%s` gives; "+
+				"if %q is whole, rename it, rename it back, and run `farsnap snapshot`", m.path))
 		case errors.Is(err, errUnchanged):
 			if m.mounted { // After a restart of the machine, all of them have a new look.
 				done = slices.DeleteFunc(slices.Clone(candidates), func(other match) bool { return other.path != m.path && (!other.mounted || !r.knows(other)) })
@@ -155,7 +161,7 @@ func (r *round) consider(ctx context.Context, m match) (*hold, error) {
 	if twin != nil && twin.err != nil && s.kind == plainCopy && isEmpty(m.path) {
 		return nil, errUnchanged // It is that one's bare mount point.
 	}
-	if twin != nil && (twin.err != nil || r.manifests.check(&twin.hold) != nil) {
+	if twin != nil && (twin.err != nil || r.manifests.check(&twin.hold) != nil || r.isLast(m)) {
 		twin = nil
 	}
 	if err := r.checkNew(ctx, s, twin); err != nil {

@@ -57,6 +57,7 @@ func TestACopyMadeInPlaceIsNotAdopted(t *testing.T) {
 		"a tool that failed, and ended":  "mkdir snaps/2; sleep 0.05; touch snaps/2/half; touch -d @5 snaps/2",
 		"an empty top, then a prune":     quickly("mkdir snaps/2; chmod 2775 snaps/2") + "; sleep 0.05; mkdir snaps/.next",
 		"a failure, and a note of it":    "mkdir snaps/2; sleep 0.05; echo half >snaps/2/f; touch -d @5 snaps/2 snaps/2/f; touch snaps/2.failed",
+		"a stall, and then a prune":      "mkdir snaps/2; echo half >snaps/2/f; sleep 0.1; touch -d @5 snaps/2; sleep 0.05; rm -r snaps/1",
 		"an update after the rename":     "cp -a data snaps/.new; mv snaps/.new snaps/2; sleep 0.05; touch snaps/2/half; touch -d @5 snaps/2",
 	}, func(t *testing.T, s *site, h *drivertest.Harness) {
 		requireNothingNew(t, h)
@@ -78,13 +79,40 @@ func TestAFailedCopyIsNotAdoptedAfterAPrune(t *testing.T) {
 	requireNothingNew(t, h)
 }
 
+func TestACopyThatWasNamedBeforeItWasMadeIsNotAdopted(t *testing.T) {
+	t.Parallel()
+	withAndWithoutTheSource(t, map[string]string{
+		"a stall": "d=snaps/$(date +%s); mkdir $d; sleep 0.02; echo half >$d/f; sleep 1; touch -d @5 $d; sleep 0.05; rm -r snaps/1",
+	}, func(t *testing.T, _ *site, h *drivertest.Harness) { requireNothingNew(t, h) })
+}
+
+func TestAPruneInTheSameSecondIsNoRename(t *testing.T) {
+	t.Parallel()
+	s := mounting(t)
+	s.shell("touch data/f; touch -d yesterday data; mkfs.ext4 -q -I 128 img 8M >/dev/null 2>&1; mount -o loop img snaps; rmdir snaps/lost+found")
+	h := drivertest.New(t, s.subject(publish))
+	s.shell("echo one >data/f; " + fmt.Sprintf(publish, "snaps/1"))
+	requireAdopts(t, h, "f")
+	h.Restart(func() {
+		s.shell(`sleep 1; mkdir snaps/2; echo half >snaps/2/half; rm -r snaps/1
+			until touch -d @5 snaps/2; touch snaps; [ $(stat -c %Z snaps/2) = $(stat -c %Y snaps) ]; do :; done`)
+	})
+	requireNothingNew(t, h)
+	requireNothingNew(t, h)
+	s.shell("mv snaps/2 snaps/.2; mv snaps/.2 snaps/2")
+	requireAdopts(t, h, "half")
+}
+
 func TestARenamedCopyIsAdopted(t *testing.T) {
 	t.Parallel()
 	const renamed = "cp -a data snaps/.new; sleep 0.05; mv snaps/.new snaps/2"
+	const recipe = "cp -a data snaps/.new; sleep 2; mv snaps/.new snaps/$(date +%s)"
 	withAndWithoutTheSource(t, map[string]string{
 		"alone":                    renamed,
-		"before a prune":           renamed + "; sleep 0.05; rm -r snaps/1",
-		"before the next is begun": renamed + "; sleep 0.05; mkdir snaps/.new",
+		"before a prune":           recipe + "; sleep 0.05; rm -r snaps/1",
+		"named by its date":        strings.Replace(recipe, "+%s", "-u +%FT%TZ", 1) + "; sleep 0.05; rm -r snaps/1",
+		"after a prune":            "rm -r snaps/1; " + renamed,
+		"before the next is begun": recipe + "; sleep 0.05; mkdir snaps/.new",
 		"by cp -r":                 "cp -r data snaps/.new; sleep 0.05; mv snaps/.new snaps/2",
 		"an old one, updated":      "mv snaps/1 snaps/.new; cp -a data/. snaps/.new; sleep 0.05; mv snaps/.new snaps/1",
 	}, func(t *testing.T, _ *site, h *drivertest.Harness) { requireAdopts(t, h, "last") })

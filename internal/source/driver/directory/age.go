@@ -19,6 +19,8 @@ const (
 	clockSkew = time.Minute
 	// zoneSkew is how far ahead of UTC a date in a name may be.
 	zoneSkew = 24 * time.Hour
+	// The forms of a time in a name. A date may end early.
+	dateForm, unixForm = "20060102150405", "unix"
 )
 
 var (
@@ -64,14 +66,14 @@ func numbersIn(text string) []string {
 func dateIn(name string, now time.Time) (form, digits string) {
 	if found := date.FindStringSubmatch(name); found != nil {
 		digits = strings.Join(found[1:], "")
-		form = "20060102150405"[:len(digits)]
+		form = dateForm[:len(digits)]
 		if at, err := time.Parse(form, digits); err == nil && at.Before(now.Add(zoneSkew)) {
 			return form, digits
 		}
 	}
 	if found := unixTime.FindStringSubmatch(name); found != nil {
 		if seconds, _ := strconv.ParseInt(found[1], 10, 64); seconds < now.Add(zoneSkew).Unix() {
-			return "unix", found[1]
+			return unixForm, found[1]
 		}
 	}
 	return "", ""

@@ -24,13 +24,15 @@ func (d *Driver) Audit(ctx context.Context, id uuid.UUID) (difference string, er
 	return "", err
 }
 
-// identify gives an entry its inode number, and reports whether it is as recorded.
+// identify gives an entry its inode number, keeps the walk out of what is unlisted, and reports whether it is as recorded.
 func (m manifest) identify(e entry) (bool, error) {
 	was, err := m.lookup(byName, uint64(e.Parent), e.Name)
 	if was == nil {
 		return false, err
 	}
-	e.Ino = was.Ino
+	if e.Ino = was.Ino; was.IsUnlisted() {
+		e.SetUnlisted()
+	}
 	return e.foreign || was.inode == e.inode && was.Ctime == e.Ctime && was.Mode == e.Mode && (e.IsSymlink() || was.Size == e.Size), nil
 }
 

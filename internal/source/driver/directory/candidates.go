@@ -33,13 +33,13 @@ func (r *round) heldAt(path string) *checked {
 	return nil
 }
 
-// isLast reports whether m has the name last adopted, and no hold to show for it.
+// isLast reports whether m has the name last adopted, and no hold to show for all of it that reads.
 func (r *round) isLast(m match) bool {
 	if m.path != string(r.state.get().Newest) {
 		return false
 	}
 	h := r.heldAt(m.path)
-	return h == nil || r.manifests.check(&h.hold) != nil
+	return h == nil || r.mended || r.manifests.check(&h.hold) != nil
 }
 
 // passOver saves that those matches need no other look.

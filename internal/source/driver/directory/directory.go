@@ -40,6 +40,7 @@ type Driver struct {
 	inherited    map[string]bool  // the paths that were there at first, which an earlier run may hold
 	turnedDown   map[uint64]error // the new matches that were older, by look, since the last adoption
 	turnedDownBy driver.Age
+	present      []uint64 // keys of the matches at the last Take
 
 	stalled atomic.Pointer[driver.Problem] // what the last Take found amiss
 	strays  atomic.Pointer[[]string]       // the paths that a lost state may have held

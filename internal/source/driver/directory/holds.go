@@ -46,6 +46,8 @@ type hold struct {
 	Age      age      `json:"age,omitzero"`
 	Identity identity `json:"identity,omitzero"`
 	Way      []step   `json:"way,omitempty"`
+	// Unlisted has the paths of some of the directories that couldn't be read.
+	Unlisted [][]byte `json:"unlisted,omitempty"`
 }
 
 func (h *hold) is(other hold) bool { return h.Manifest == other.Manifest }

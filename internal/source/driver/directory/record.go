@@ -37,6 +37,8 @@ type subject struct {
 	finish *finish
 	// listing has the inode numbers, when it is held again.
 	listing driver.Listing
+	// unlisted has the file system's inode numbers of the directories that are left unread.
+	unlisted map[uint64]bool
 }
 
 // recorder writes a manifest, and gives files their inode numbers.
@@ -79,7 +81,14 @@ func (d *Driver) record(ctx context.Context, s *subject, h, previous *hold, guar
 	if err != nil {
 		return found, err
 	}
-	if found, err = d.list(ctx, s, h, previous, guard); err != nil {
+	s.unlisted = map[uint64]bool{}
+	if found, err = d.list(ctx, s, h, previous, guard); errors.Is(err, errUnlistable) && s.listing == nil {
+		d.manifests.of(h).delete()
+		if err = s.findUnlisted(ctx, err); err == nil {
+			found, err = d.list(ctx, s, h, previous, guard)
+		}
+	}
+	if err != nil {
 		return found, err
 	}
 	if h.Age.before(guard) {
@@ -124,8 +133,12 @@ func (d *Driver) list(ctx context.Context, s *subject, h, previous *hold, guard 
 	}
 	dates := newDater(s, guard)
 	var hasData bool
-	found.empty = childDatasets(s.path)
+	found.empty, h.Unlisted = childDatasets(s.path), nil
 	err = walk(ctx, s.top, func(e entry) error {
+		s.noteListed(e)
+		if s.markUnlisted(e); e.IsUnlisted() && len(h.Unlisted) < maxRetried {
+			h.Unlisted = append(h.Unlisted, []byte(e.path()))
+		}
 		if e.foreign && len(found.empty) <= namedPaths {
 			found.empty = append(found.empty, e.path())
 		}
@@ -177,6 +190,7 @@ func (d *Driver) confirm(ctx context.Context, s *subject, h *hold, found *findin
 	sums := newSummer(ctx, m, true)
 	err := walk(ctx, s.top, func(e entry) error {
 		marks, e.Ino = marks.Sub(changeMark(e)), tree.Root
+		s.markUnlisted(e)
 		if !h.Summed || e.Parent == 0 {
 			return nil
 		}
@@ -195,11 +209,10 @@ func (d *Driver) confirm(ctx context.Context, s *subject, h *hold, found *findin
 // date walks a subject only for its age.
 func (d *Driver) date(ctx context.Context, s *subject, last age) (age, error) {
 	dates := newDater(s, last)
-	err := walk(ctx, s.top, func(e entry) error {
+	err := walkPast(ctx, s.top, ".", func(e entry) error {
 		dates.add(e.Link, e.record)
-		e.Ino = tree.Root
-		return nil
-	})
+		return visitNothing(e)
+	}, func(uint64, error) error { return nil })
 	return dates.result(), err
 }
 

@@ -51,14 +51,21 @@ func (e entry) open() (*os.File, error) {
 	return os.NewFile(uintptr(fd), e.path()), nil
 }
 
-// visit takes one name of a file. For a directory, it sets the record's Ino.
+// visit takes one name of a file. For a directory, it sets the record's Ino, and may
+// call SetUnlisted to keep the walk out of it.
 type visit func(entry) error
 
 // walk visits every name under a top, parents first and in a repeatable order. It
 // keeps only the directories that it has yet to read, and one of them open, so its cost
 // doesn't grow with their depth. Mount points are empty directories.
 func walk(ctx context.Context, t *top, visit visit) error {
-	dir, err := t.Open(".")
+	return walkPast(ctx, t, ".", visit, func(_ uint64, err error) error { return err })
+}
+
+// walkPast is walk from some directory. It goes on past one below that which can't be listed,
+// if spare returns nil. The error that spare gets is an errUnlistable.
+func walkPast(ctx context.Context, t *top, from string, visit visit, spare func(inode uint64, err error) error) error {
+	dir, err := t.Open(from + "/.")
 	if err != nil {
 		return err
 	}
@@ -77,6 +84,9 @@ func walk(ctx context.Context, t *top, visit visit) error {
 		w.pending = w.pending[:len(w.pending)-1]
 		if err = w.enter(next); err == nil {
 			err = w.read(ctx)
+		}
+		if errors.Is(err, errUnlistable) {
+			err = spare(next.inode, err)
 		}
 	}
 	if isMissing(err) || errors.Is(err, unix.ELOOP) {
@@ -119,33 +129,40 @@ func (w *walker) pathOf(name string) string {
 	return path.Join(append(all, name)...)
 }
 
-// enter goes up to a directory's parent, and then into it.
+// enter goes up to a directory's parent, and then into it. After an errUnlistable it is in the parent.
 func (w *walker) enter(u subdir) error {
 	for len(w.way) > u.depth {
 		w.way = w.way[:len(w.way)-1]
-		if err := w.step(".."); err != nil {
+		if err := w.step("..", w.way[len(w.way)-1]); err != nil {
 			return err
 		}
 	}
+	if err := w.step(u.name, u); err != nil {
+		return unlistable(fmt.Errorf("%q: %w", u.name, err))
+	}
 	w.way = append(w.way, u)
-	return w.step(u.name)
+	return nil
 }
 
-// step opens the last directory of the way, which has that name in the one that is open.
-func (w *walker) step(name string) error {
+// step opens a directory that has that name in the one that is open.
+func (w *walker) step(name string, want subdir) error {
 	fd, err := unix.Openat(int(w.dir.Fd()), name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
-	w.dir.Close()
-	w.dir = os.NewFile(uintptr(fd), name)
-	return w.checkDir()
+	dir := os.NewFile(uintptr(fd), name)
+	if err = w.checkDir(dir, want); err == nil {
+		w.dir, dir = dir, w.dir
+	}
+	dir.Close()
+	return err
 }
 
-func (w *walker) checkDir() error {
+// checkDir needs leave to search the directory, as the way back up does.
+func (w *walker) checkDir(dir *os.File, want subdir) error {
 	var st unix.Stat_t
-	err := unix.Fstat(int(w.dir.Fd()), &st)
-	if want := w.way[len(w.way)-1]; err == nil && (st.Dev != w.device || st.Ino != want.inode || driver.TimeOf(st.Ctim) != want.ctime) {
+	err := unix.Fstatat(int(dir.Fd()), ".", &st, 0)
+	if err == nil && (st.Dev != w.device || st.Ino != want.inode || driver.TimeOf(st.Ctim) != want.ctime) {
 		return errChanging
 	}
 	return err
@@ -155,9 +172,11 @@ func (w *walker) read(ctx context.Context) error {
 	for {
 		names, err := w.dir.Readdirnames(namesAtOnce)
 		if errors.Is(err, io.EOF) {
-			return w.checkDir()
+			return w.checkDir(w.dir, w.way[len(w.way)-1])
+		} else if err != nil {
+			return unlistable(err)
 		}
-		if err := cmp.Or(err, ctx.Err(), w.visitAll(names)); err != nil {
+		if err := cmp.Or(ctx.Err(), w.visitAll(names)); err != nil {
 			return err
 		}
 	}
@@ -175,14 +194,14 @@ func (w *walker) visitAll(names []string) error {
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return unlistable(err)
 	}
 	for i, name := range names {
 		r := &records[i]
 		if err := w.visit(entry{tree.Link{Parent: w.way[len(w.way)-1].ino, Name: name}, r, w}); err != nil {
 			return err
 		}
-		if r.IsDir() && !r.foreign {
+		if r.IsDir() && !r.foreign && !r.IsUnlisted() {
 			w.pending = append(w.pending, subdir{name, len(w.way), r.Ino, r.inode, r.Ctime})
 		}
 	}

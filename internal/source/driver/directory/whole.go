@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -17,15 +18,16 @@ const (
 	renameSkew = 10 * time.Millisecond
 	// renamePause is more than it takes a tool on a busy machine to go from a copy's last file to its top.
 	renamePause = 40 * time.Millisecond
+	// A rename may come namingLag after the time in the name that it gives, or, by another clock, namingSkew before.
+	namingLag, namingSkew = 10 * time.Second, 2 * time.Second
 )
 
 var errUnfinished = errors.New("it may be half made, since it wasn't renamed after its last change")
 
 // finish is when a copy was renamed, if that is what its times mean.
 type finish struct {
+	// at is the latest that its files may have changed.
 	at time.Time
-	// lead is how long before that its files must have last changed.
-	lead time.Duration
 	// needsData rules out directories that were made and had their attributes set, which is how tools begin.
 	needsData bool
 	// byTop says that the top was renamed, and not a directory that leads to it.
@@ -34,22 +36,22 @@ type finish struct {
 
 // allows reports whether a file may have changed at that time.
 func (f *finish) allows(ctime time.Time, isTop bool) bool {
-	return isTop && f.byTop || !ctime.After(f.at.Add(-f.lead))
+	return isTop && f.byTop || !ctime.After(f.at)
 }
 
 // finishOf returns errUnfinished unless the match seems to have been renamed last. The walk
 // must confirm it. The key changes when it is renamed again.
-func (d *Driver) finishOf(s *subject) (found *finish, key uint64, err error) {
+func (r *round) finishOf(s *subject) (found *finish, key uint64, err error) {
 	key = s.look
 	var heard bool
-	own := d.pattern.own(s.path)
+	own := r.pattern.own(s.path)
 	for i, dir := range own {
-		f, step, ctime, err := d.renameOf(dir, i == 0)
+		f, step, ctime, err := r.renameOf(dir, i == 0)
 		if err != nil {
 			return nil, 0, err
 		}
 		key = hash(key, ctime.UnixNano())
-		if f != nil && (found == nil || f.at.Add(-f.lead).After(found.at.Add(-found.lead))) {
+		if f != nil && (found == nil || f.at.After(found.at)) {
 			found, heard, f.byTop = f, step == renamed, i == len(own)-1
 		}
 	}
@@ -57,14 +59,14 @@ func (d *Driver) finishOf(s *subject) (found *finish, key uint64, err error) {
 	if taken := s.top.subvolume; s.top.isBtrfsTop() && taken.Parent != none && (found == nil || found.needsData) {
 		return &finish{at: taken.Made}, key, nil
 	}
-	if found == nil || !heard && slices.Contains(d.state.get().Unfinished, key) {
+	if found == nil || !heard && slices.Contains(r.state.get().Unfinished, key) {
 		return nil, key, errUnfinished
 	}
 	return found, key, nil
 }
 
 // renameOf returns nil if the last change to dir wasn't a rename.
-func (d *Driver) renameOf(dir string, watched bool) (f *finish, step lastStep, ctime time.Time, err error) {
+func (r *round) renameOf(dir string, watched bool) (f *finish, step lastStep, ctime time.Time, err error) {
 	st, err := lstat(dir)
 	if err != nil {
 		return nil, step, ctime, err
@@ -74,12 +76,15 @@ func (d *Driver) renameOf(dir string, watched bool) (f *finish, step lastStep, c
 		return nil, step, ctime, err
 	}
 	if watched { // After the times, so that it has heard of all that they show.
-		step = d.renames.last(filepath.Base(dir))
+		step = r.renames.last(filepath.Base(dir))
 	}
 	ctime = timeOf(st.Ctime).Time()
 	// A rename stamps the directory's ctime and its parent's mtime together.
 	parentLag := timeOf(parent.Mtime).Time().Sub(ctime)
 	together := -renameSkew <= parentLag && parentLag <= renameSkew
+	if watched && r.pruned && st.Ctime.Nsec == 0 { // With whole seconds, a prune would do that too.
+		together = false
+	}
 	// Making it stamped the parent too, so that shows little of one made a moment before.
 	birth := birthOf(&st)
 	young := birth != 0 && ctime.Sub(time.Unix(0, birth)) <= 2*renameSkew
@@ -93,10 +98,51 @@ func (d *Driver) renameOf(dir string, watched bool) (f *finish, step lastStep, c
 		f = &finish{at: ctime}
 	case together && (!young || parentLag >= 0) && !hasYoungerSibling(dir, ctime):
 		f = &finish{at: ctime, needsData: young || birth == 0}
-	case parentLag >= 0 || together && !young: // The parent has changed since. Only a pause tells a rename from a tool's last step.
-		f = &finish{at: ctime, lead: renamePause, needsData: true}
+	case parentLag >= 0 || together && !young:
+		// The parent has changed since, so the times are also those of a tool that stalled and gave up. But a
+		// copy that is made in place is named first, so its name can't have a time later than its files'.
+		if named, ok := namedAt(filepath.Base(dir), ctime); ok {
+			f = &finish{at: slices.MinFunc([]time.Time{named.Add(-renameSkew), ctime.Add(-renamePause)}, time.Time.Compare), needsData: true}
+		}
 	}
 	return f, step, ctime, nil
+}
+
+// namedAt returns the time in a name, if it has one to the second, and that is near ctime.
+func namedAt(name string, ctime time.Time) (time.Time, bool) {
+	form, digits := dateIn(name, ctime)
+	var readings []time.Time
+	if form == unixForm {
+		seconds, _ := strconv.ParseInt(digits, 10, 64) // It is ten digits.
+		readings = append(readings, time.Unix(seconds, 0))
+	} else if form == dateForm {
+		for _, zone := range []*time.Location{time.UTC, time.Local} {
+			at, _ := time.ParseInLocation(form, digits, zone) // dateIn has parsed it.
+			readings = append(readings, at)
+		}
+	}
+	for _, at := range readings {
+		if lag := ctime.Sub(at); -namingSkew <= lag && lag <= namingLag {
+			return at, true
+		}
+	}
+	return time.Time{}, false
+}
+
+// notePruning finds out whether a match has gone since the last look.
+func (r *round) notePruning() {
+	if r.present == nil {
+		r.present = r.state.get().Looked
+	}
+	now := keys(r.matches)
+	r.pruned = slices.ContainsFunc(r.present, func(key uint64) bool {
+		_, found := slices.BinarySearch(now, key)
+		return !found
+	})
+	r.present = []uint64{}
+	for _, m := range r.matches {
+		r.present = append(r.present, m.lasting)
+	}
 }
 
 // hasYoungerSibling reports whether a name that was made beside dir since then would explain its parent's mtime.

@@ -101,16 +101,12 @@ func (h *Harness) Take() *Taken {
 	s := &Taken{Snapshot: snapshot, Truth: h.Truth(snapshot), Inos: map[string]tree.Ino{}, paths: map[tree.Ino]string{}}
 	s.Files = h.Scan(s)
 	require.Equal(h.t, []tree.Link{{}}, s.Files[tree.Root].Links, "the top's names")
-	children := map[tree.Ino][]tree.Entry{}
-	names := 0
+	children, names := childrenOf(s.Files), 0
 	for ino, f := range s.Files {
 		if ino == 0 || ino >= 1<<63 || len(f.Links) == 0 || f.Attr.IsDir() && len(f.Links) > 1 {
 			h.t.Fatalf("inode %d, of mode %o, has the names %v", ino, f.Attr.Mode, f.Links)
 		}
-		for _, l := range f.Links {
-			children[l.Parent] = append(children[l.Parent], tree.Entry{Link: l, Attr: f.Attr})
-			names++
-		}
+		names += len(f.Links)
 	}
 	got := history.Tree{}
 	var visit func(dir tree.Ino, at string)

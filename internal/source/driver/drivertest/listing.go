@@ -77,3 +77,21 @@ func (h *Harness) Listing(s *Taken) driver.Listing {
 	l, _ := h.listings.Load(s.UUID)
 	return l.(*listing)
 }
+
+// Listed is Take for a snapshot that is held already, and that has no truth to be checked against.
+func (h *Harness) Listed(snapshot driver.Snapshot) *Taken {
+	s := &Taken{Snapshot: snapshot}
+	s.Files = h.Scan(s)
+	h.listings.Store(s.UUID, newListing(s.Files, childrenOf(s.Files)))
+	return s
+}
+
+func childrenOf(files map[tree.Ino]driver.File) map[tree.Ino][]tree.Entry {
+	children := map[tree.Ino][]tree.Entry{}
+	for _, f := range files {
+		for _, l := range f.Links {
+			children[l.Parent] = append(children[l.Parent], tree.Entry{Link: l, Attr: f.Attr})
+		}
+	}
+	return children
+}
