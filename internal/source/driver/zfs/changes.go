@@ -44,7 +44,8 @@ type comparison struct {
 	emptied  inoSet // directories that are gone
 	named    inoSet // directories that Linux has been shown the names of
 	// Of the newer's:
-	added inoSet
+	added    inoSet
+	unlisted inoSet
 
 	mu       sync.Mutex
 	edits    map[tree.Ino]*edit
@@ -54,6 +55,7 @@ type comparison struct {
 	// unreached has the tasks for the next round, and progress says that this one got some done.
 	unreached []unreached
 	progress  bool
+	damage    error // the first that was spared
 }
 
 // edit is how a file's names have changed. One may be in both, if its directory's number was reused.
@@ -107,8 +109,10 @@ func (d *Driver) compare(ctx context.Context, older *hold, id uuid.UUID, emit dr
 			c.idle <- w
 		}
 	}
-	for _, step := range []func(*worker) error{c.findGrafts, c.checkObjects, c.readNames, c.retryUnreached, c.checkXattrs, c.dropHidden, c.emitOld, c.emitRest} {
-		if err := c.wait(step(c.all[0])); errors.Is(err, unix.EBADE) { // ZFS's ECKSUM, which Linux calls "invalid exchange"
+	for _, step := range []func(*worker) error{
+		c.findGrafts, c.checkObjects, c.findUnlisted, c.readNames, c.retryUnreached, c.failIfDamaged, c.checkXattrs, c.dropHidden, c.emitOld, c.emitRest,
+	} {
+		if err := c.wait(step(c.all[0])); errors.Is(err, unix.EBADE) {
 			return fmt.Errorf("%w: a block fails its checksum; see `zpool status -v`, and restore or exclude that dataset", err)
 		} else if err != nil {
 			return err
@@ -258,7 +262,7 @@ func (c *comparison) emitOld(w *worker) error {
 		if err := errors.Join(err, failed); err != nil {
 			return err
 		}
-		return w.batch.Add(driver.File{Attr: is, Links: links, SameContents: is.IsRegular() && is.Size == was.Size && !c.written.has(ino)})
+		return w.batch.Add(driver.File{Attr: c.marked(is), Links: links, SameContents: is.IsRegular() && is.Size == was.Size && !c.written.has(ino)})
 	})
 }
 

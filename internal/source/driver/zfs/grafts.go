@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -20,10 +21,13 @@ type grafts struct {
 	// covered has the directories that are mount points. hiding says that one isn't empty.
 	covered map[tree.Ino]bool
 	hiding  bool
+	// ways has the directories above each member's top, and blocked the errors of those that a search failed in.
+	ways    map[*member][]tree.Ino
+	blocked []*damageError
 }
 
 func (c *comparison) findGrafts(w *worker) error {
-	c.grafts = grafts{names: map[tree.Ino]map[string]tree.Ino{}, madeUp: map[tree.Ino]tree.Attr{}, covered: map[tree.Ino]bool{}}
+	c.grafts = grafts{names: map[tree.Ino]map[string]tree.Ino{}, madeUp: map[tree.Ino]tree.Attr{}, covered: map[tree.Ino]bool{}, ways: map[*member][]tree.Ino{}}
 	members := slices.SortedFunc(slices.Values(c.newer.members), func(a, b *member) int { return comparePaths(a.path, b.path) })
 	above := []*member{members[0]}
 	for _, m := range members[1:] {
@@ -34,7 +38,9 @@ func (c *comparison) findGrafts(w *worker) error {
 		if err == nil {
 			err = c.grafts.add(v, m, w.buffer)
 		}
-		if err != nil {
+		if damage, ok := errors.AsType[*damageError](err); ok && c.driver.noteSuspect(suspect{damage.dir, time.Now()}) {
+			c.grafts.blocked = append(c.grafts.blocked, damage)
+		} else if err != nil {
 			return fmt.Errorf("find the mount point %q: %w", m.path, err)
 		}
 		if m.role == readable {
@@ -49,12 +55,16 @@ func (c *comparison) findGrafts(w *worker) error {
 func (g *grafts) add(v volume, m *member, buffer []byte) error {
 	steps := strings.Split(strings.TrimPrefix(m.path[len(v.path):], "/"), "/")
 	dir, fd := inoOf(v.number, topObject), int(v.top.Fd())
+	g.ways[m] = slices.Clone(g.ways[v.member])
 	for i, step := range steps {
+		g.ways[m] = append(g.ways[m], dir)
 		next := g.names[dir][step]
 		if _, madeUp := g.madeUp[dir]; next == 0 && !madeUp {
 			var err error
-			if fd, next, err = v.enter(fd, step); err != nil {
-				return err
+			in := fd
+			if fd, next, err = v.enter(in, step); err != nil {
+				_, gen, _ := identify(in) // With none, it isn't found damaged, and the error stands.
+				return blame(&place{FileID: tree.FileID{Ino: dir, Gen: gen}}, err)
 			} else if next != 0 {
 				defer unix.Close(fd)
 			}
@@ -66,10 +76,10 @@ func (g *grafts) add(v volume, m *member, buffer []byte) error {
 				return err
 			}
 			names, err := v.readNames(point, buffer)
-			if unix.Close(point); err != nil {
+			if unix.Close(point); err != nil && !isDamage(err) {
 				return err
 			}
-			g.covered[next], g.hiding = true, g.hiding || len(names) > 0
+			g.covered[next], g.hiding = true, g.hiding || len(names) > 0 || err != nil
 		}
 		if last || next == 0 {
 			next = g.set(tree.Link{Parent: dir, Name: step}, m, i, last)

@@ -95,7 +95,7 @@ func (c *comparison) eachChunk(w *worker, dir openDir, use func([]name) error) e
 	for {
 		names, err := dir.readNames(dir.fd, w.buffer)
 		if len(names) == 0 {
-			return err
+			return blame(dir.place, err)
 		}
 		c.driver.counts.add(namesListed, len(names))
 		if err := use(slices.DeleteFunc(names, func(n name) bool { return c.grafts.names[dir.Ino][n.text] != 0 })); err != nil {
@@ -122,7 +122,7 @@ var errUnreached = errors.New("see `zpool status -v`")
 
 // orLater runs a task that starts by opening a directory, and keeps it for another round if that fails.
 func (c *comparison) orLater(w *worker, task func(*worker) error) error {
-	err := task(w)
+	err := c.spare(task(w))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !errors.Is(err, errUnreached) {
@@ -158,7 +158,7 @@ func (c *comparison) retryUnreached(w *worker) (err error) {
 
 // relist compares an old directory's names with the catalog's.
 func (c *comparison) relist(w *worker, ino tree.Ino) error {
-	if old, err := c.isOld(w, ino); !old {
+	if old, err := c.isOld(w, ino); !old || c.unlisted.has(ino) {
 		return err
 	}
 	was, err := w.older.Stat(ino)
@@ -236,6 +236,9 @@ func (c *comparison) addNames(w *worker, at *place, names []name) error {
 
 // addDirectory takes all of a new directory.
 func (c *comparison) addDirectory(w *worker, at *place) error {
+	if c.unlisted.has(at.Ino) {
+		return nil
+	}
 	// The last chunk waits for the directory to close, so that a deep chain keeps none open.
 	var last []name
 	err := c.inDirectory(w, at, func(dir openDir) error {
@@ -269,7 +272,7 @@ func (c *comparison) addName(w *worker, dir openDir, n name) (tree.Attr, error) 
 		c.driver.counts.add(filesRead, 1)
 		a, err := dir.statAt(dir.fd, n.text, n.ino)
 		if err != nil {
-			return a, err
+			return a, blame(dir.place, err)
 		} else if a.IsDir() || a.Nlink == 1 {
 			return a, c.add(w, a, l)
 		}
@@ -298,7 +301,7 @@ func (c *comparison) add(w *worker, a tree.Attr, l tree.Link) error {
 	if c.older != nil {
 		c.added.add(a.Ino)
 	}
-	return w.batch.Add(driver.File{Attr: a, Links: []tree.Link{l}})
+	return w.batch.Add(driver.File{Attr: c.marked(a), Links: []tree.Link{l}})
 }
 
 // dropHidden deletes the files that are still there, but have no name left that isn't under

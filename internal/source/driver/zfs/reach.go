@@ -48,6 +48,9 @@ func (c *comparison) reach(w *worker, v volume, p *place) (fd int, err error) {
 
 // lastKnown returns where an old directory has been found, or else where it was.
 func (c *comparison) lastKnown(w *worker, ino tree.Ino) (*place, error) {
+	if c.older == nil {
+		return nil, unix.ESTALE
+	}
 	was, err := w.older.Stat(ino)
 	if err != nil {
 		return nil, err

@@ -19,6 +19,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
 
@@ -62,6 +63,7 @@ type Driver struct {
 	holds    []*hold                // oldest first; replaced, never changed
 	going    map[*hold]*leftover    // released, and still tagged
 	strays   map[snapshot]*leftover // made by the driver, and not held
+	suspects map[tree.FileID]suspect
 	notes    []string
 	problems []driver.Problem
 	cost     driver.Space
@@ -110,7 +112,7 @@ func connect(ctx context.Context, cfg config.ZFS) (*Driver, error) {
 	}
 	return &Driver{
 		config: cfg, pool: p, events: eventLog{pool: p}, mounts: mounts{pool: p, open: map[snapshot]*mount{}},
-		going: map[*hold]*leftover{}, cost: driver.Space{Held: -1},
+		going: map[*hold]*leftover{}, suspects: map[tree.FileID]suspect{}, cost: driver.Space{Held: -1},
 	}, nil
 }
 
