@@ -12,6 +12,8 @@ import (
 	"sort"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"farsnap/internal/base/durable"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -27,6 +29,8 @@ const (
 
 	// ancestorsFile has the UUID of each reclaimed snapshot, at 16 times its number.
 	ancestorsFile = "ancestors-1"
+	// maxAncestors bounds the file at 64 MiB, which is forty years of a snapshot every five minutes.
+	maxAncestors = 1 << 22
 )
 
 // reclaim drops the catalog's old snapshots that nothing holds or names.
@@ -74,6 +78,9 @@ func (s *daemon) noteAncestors(snapshots tree.History) error {
 	for _, snapshot := range snapshots {
 		_, failed := f.WriteAt(snapshot.UUID[:], ancestorOffset(snapshot))
 		err = cmp.Or(err, failed)
+	}
+	if oldest := ancestorOffset(snapshots.Newest()) - ancestorOffset(tree.Snapshot{Number: maxAncestors}); oldest > 0 {
+		_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, oldest) // Without holes, it only grows.
 	}
 	return errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(s.cfg.Dir))
 }

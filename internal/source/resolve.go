@@ -107,7 +107,7 @@ func (s *daemon) openIn(ctx context.Context, c *catalog.Catalog, snapshot tree.S
 		// Asking might hang. The cause isn't wrapped, since it says nothing of this file.
 		return nil, fmt.Errorf("snapshot %d can't be seen: %s", snapshot.Number, doubt.Error())
 	}
-	file, err := s.driver.Open(ctx, snapshot.UUID, driver.Ref{ID: entry.FileID, Ctime: entry.Ctime, Path: func() (string, error) { return r.Path(stub.Ino) }})
+	file, err := s.driver.Open(ctx, snapshot.UUID, driver.Ref{ID: entry.FileID, Ctime: entry.Ctime, Blocks: entry.Blocks, Path: func() (string, error) { return r.Path(stub.Ino) }})
 	if err != nil {
 		return nil, &readFailure{snapshot: snapshot, link: entry.Link, offset: opening, err: err}
 	}

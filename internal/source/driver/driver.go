@@ -81,8 +81,9 @@ type Emit func([]File) error
 // Ref says which file to open.
 type Ref struct {
 	ID tree.FileID
-	// Ctime is what Scan or Changes gave for it in that snapshot.
-	Ctime tree.Time
+	// Ctime and Blocks are what Scan or Changes gave for it in that snapshot.
+	Ctime  tree.Time
+	Blocks int64
 	// Path works out one of the file's paths in that snapshot, relative to its
 	// top, for file systems that can't open by id.
 	Path func() (string, error)

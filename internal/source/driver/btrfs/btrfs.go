@@ -91,6 +91,7 @@ func Resume(cfg config.Btrfs, stateDir string) (*Driver, error) {
 		return nil, errors.Join(err, d.Close())
 	}
 	d.freeing.add(false, deleted...) // any of them may be an earlier run's
+	d.freeing.add(true, notedReleases(d.dir())...)
 	return d, nil
 }
 

@@ -88,20 +88,18 @@ func (f *finder) file(file *driver.File, gone bool) error {
 	return nil
 }
 
-// extent decodes a struct btrfs_file_extent_item.
 func (f *finder) extent() error {
-	const typeOffset, regularBytes = 20, 53
 	data := f.older.data
 	if f.newer.at(f.older.key) && f.newer.key == f.older.key && bytes.Equal(f.newer.data, data) {
 		return nil
 	}
 	f.leaf()
-	switch {
-	case len(data) >= inlineStart && data[typeOffset] == 0: // its data is in the leaf
-	case len(data) != regularBytes:
+	switch e, regular := regularExtent(data); {
+	case isInline(data): // its data is in the leaf
+	case !regular:
 		return errMalformed
-	case le.Uint64(data[21:]) != 0: // not a hole
-		f.found.add(extent{address: le.Uint64(data[21:]), size: int64(le.Uint64(data[29:])), holder: f.holder})
+	case e.address() != 0:
+		f.found.add(extent{address: e.address(), size: e.diskSize(), holder: f.holder})
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package btrfs
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"sync/atomic"
@@ -108,16 +109,7 @@ func TestAFileWhoseCtimeDeduplicationSetIsStillRead(t *testing.T) {
 	t.Parallel()
 	fs := btrfstest.New(t, imageSize, "noatime")
 	h := drivertest.New(t, childSubvolume(t, fs))
-	image, err := os.Create(fs.Subvolume + "/image")
-	require.NoError(t, err)
-	defer image.Close()
-	for first := range int64(2) { // Each page of zeros becomes an extent.
-		for page := first; page < 8192; page += 2 {
-			_, err := image.WriteAt(make([]byte, 4096), page*4096)
-			require.NoError(t, err)
-		}
-		require.NoError(t, image.Sync())
-	}
+	writeZeroExtents(t, fs.Subvolume+"/image")
 	shell(t, fs.Subvolume, "truncate -r image sparse; seq 9999 >edited")
 	older := h.Take()
 	path := h.Path(older.Snapshot)
@@ -130,4 +122,57 @@ func TestAFileWhoseCtimeDeduplicationSetIsStillRead(t *testing.T) {
 	require.NoError(t, h.Read(older, "image"))
 	require.ErrorIs(t, h.Read(older, "edited"), driver.ErrGone)
 	require.False(t, h.Changes(older, h.Take())[older.Inos["edited"]].SameContents)
+}
+
+// writeZeroExtents makes a file of 32 MiB in which each page is an extent.
+func writeZeroExtents(t *testing.T, path string) {
+	image, err := os.Create(path)
+	require.NoError(t, err)
+	defer image.Close()
+	for first := range int64(2) {
+		for page := first; page < 8192; page += 2 {
+			_, err := image.WriteAt(make([]byte, 4096), page*4096)
+			require.NoError(t, err)
+		}
+		require.NoError(t, image.Sync())
+	}
+}
+
+func TestALiveFileThatHasChangedVouchesForItsOldParts(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, imageSize, "noatime")
+	h := drivertest.New(t, childSubvolume(t, fs))
+	writeZeroExtents(t, fs.Subvolume+"/image")
+	// Zeros, a hole, and three MiB of data.
+	shell(t, fs.Subvolume, `truncate -s 33M image; head -c 3M /dev/urandom >>image; cp --reflink=never --sparse=always image backup
+		for f in cloned scrubbed other; do head -c 1M /dev/urandom >$f; done`)
+	older := h.Take()
+	path := h.Path(older.Snapshot)
+	want, err := os.ReadFile(path + "/image")
+	require.NoError(t, err)
+	shell(t, fs.Subvolume, "echo later >>image; echo X | dd of=image bs=1M seek=32 conv=notrunc")
+	fs.Deduplicate(fs.Subvolume+"/backup", path+"/image")
+	read := func(at int64) error {
+		r, err := h.Driver.Open(t.Context(), older.UUID, older.Ref("image"))
+		require.NoError(t, err)
+		defer r.Close()
+		got := make([]byte, mib)
+		_, err = r.ReadAt(got, at*mib)
+		require.True(t, err != nil || bytes.Equal(want[at*mib:][:mib], got), "MiB %d", at)
+		return err
+	}
+	for at := range int64(36) {
+		require.NoError(t, read(at))
+	}
+
+	h.Unlock(path)
+	shell(t, path, "fallocate -p -o 33M -l 4K image")
+	for _, dir := range []string{path, fs.Subvolume} {
+		shell(t, dir, "cp --reflink other cloned; fallocate -p -l 4K scrubbed; fallocate -p -o 34M -l 4K image")
+	}
+	fs.Btrfs("property", "set", "-ts", path, "ro", "true")
+	for _, err := range []error{read(33), read(34), h.Read(older, "cloned"), h.Read(older, "scrubbed")} {
+		require.ErrorIs(t, err, driver.ErrGone)
+	}
+	require.NoError(t, read(35))
 }

@@ -89,6 +89,23 @@ func inoOf(object uint64) tree.Ino {
 	return tree.Ino(object)
 }
 
+// extentItem is struct btrfs_file_extent_item, when its data isn't inline.
+type extentItem [53]byte
+
+func regularExtent(data []byte) (*extentItem, bool) {
+	if len(data) != len(extentItem{}) || isInline(data) {
+		return nil, false
+	}
+	return (*extentItem)(data), true
+}
+
+func isInline(extent []byte) bool { return len(extent) >= inlineStart && extent[inlineStart-1] == 0 }
+
+func (e *extentItem) generation() uint64 { return le.Uint64(e[0:]) }
+func (e *extentItem) address() uint64    { return le.Uint64(e[21:]) } // zero for a hole
+func (e *extentItem) diskSize() int64    { return int64(le.Uint64(e[29:])) }
+func (e *extentItem) length() int64      { return int64(le.Uint64(e[45:])) }
+
 // appendLinks decodes an INODE_REF item, whose key names the directory, or an
 // INODE_EXTREF item, in which each name does.
 func appendLinks(links []tree.Link, k key, data []byte) ([]tree.Link, error) {

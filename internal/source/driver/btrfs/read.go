@@ -1,8 +1,6 @@
 package btrfs
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,7 +10,6 @@ import (
 	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
-	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
 
@@ -35,7 +32,7 @@ func (d *Driver) Open(_ context.Context, id uuid.UUID, ref driver.Ref) (driver.R
 // the tree can see one that deduplication is about to fill.
 func (s *snapshot) withHoles(emit driver.Emit) driver.Emit {
 	return driver.WithHoles(emit, func(f *driver.File) (driver.Reader, error) {
-		return s.open(driver.Ref{ID: f.Attr.FileID, Ctime: f.Attr.Ctime})
+		return s.open(driver.Ref{ID: f.Attr.FileID, Ctime: f.Attr.Ctime, Blocks: f.Attr.Blocks})
 	})
 }
 
@@ -66,59 +63,10 @@ func (s *snapshot) open(ref driver.Ref) (driver.Reader, error) {
 	}
 	r, err := driver.NewReader(file, item.size(), ref.Ctime)
 	if errors.Is(err, driver.ErrGone) && isReadOnly(s.top) {
-		return s.openVouched(open, ref.Ctime, err)
+		return s.openVouched(open, ref, err)
 	}
 	return r, err
 }
-
-// openVouched opens a file that was either edited or deduplicated. While the live file has the
-// ctime that was listed, the bytes that the two agree on are those that were listed.
-func (s *snapshot) openVouched(open func(subvolume uint64) (*os.File, error), listed tree.Time, gone error) (driver.Reader, error) {
-	id, err := subvolumeID(s.top, s.origin)
-	if id == 0 {
-		return nil, cmp.Or(err, gone)
-	}
-	file, err := open(s.id)
-	if err != nil {
-		return nil, err
-	}
-	var st unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &st); err != nil || st.Ctim != st.Mtim { // Deduplication sets both.
-		return nil, errors.Join(cmp.Or(err, gone), file.Close())
-	}
-	r := &vouchedReader{gone: gone}
-	if r.held, err = driver.NewReader(file, st.Size, driver.TimeOf(st.Ctim)); err != nil {
-		return nil, err
-	}
-	if file, err = open(id); err == nil {
-		r.live, err = driver.NewReader(file, st.Size, listed)
-	} else if errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) {
-		err = gone
-	}
-	if err != nil {
-		return nil, errors.Join(err, r.held.Close())
-	}
-	return r, nil
-}
-
-type vouchedReader struct {
-	held, live driver.Reader
-	gone       error
-}
-
-func (r *vouchedReader) ReadAt(p []byte, offset int64) (int, error) {
-	other := make([]byte, len(p))
-	n, err := r.held.ReadAt(p, offset)
-	m, liveErr := r.live.ReadAt(other, offset)
-	if err := cmp.Or(err, liveErr); err != nil {
-		return 0, err
-	} else if !bytes.Equal(p[:n], other[:m]) {
-		return 0, r.gone
-	}
-	return n, nil
-}
-
-func (r *vouchedReader) Close() error { return errors.Join(r.held.Close(), r.live.Close()) }
 
 func openByHandle(top *os.File, subvolume, object, generation uint64, flags int) (fd int, err error) {
 	order := binary.NativeEndian

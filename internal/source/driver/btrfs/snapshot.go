@@ -272,6 +272,7 @@ func (d *Driver) Release(_ context.Context, id uuid.UUID) error {
 	} else if err == nil {
 		s.top.Close()
 	}
+	noteRelease(d.dir(), h.id)
 	if err := byName(h.dir, iocSnapDestroy, h.name); err != nil && !errors.Is(err, unix.ENOENT) {
 		return fmt.Errorf("delete snapshot %s in %s: %w", h.name, h.dir.Name(), err)
 	}

@@ -134,6 +134,14 @@ func TestAReleaseLeavesNoQuotaGroup(t *testing.T) {
 	shell(t, fs.Mount, "btrfs filesystem sync .; btrfs subvolume sync .")
 	require.Zero(t, measured(t, h).Freeing)
 	require.Equal(t, before, groups())
+
+	// The source stops before the clean-up. Newer kernels keep no group, so only the note shows there.
+	h.Release(h.Take())
+	h.Restart(func() { shell(t, fs.Mount, "btrfs filesystem sync .; btrfs subvolume sync .") })
+	require.Len(t, notedReleases(h.Driver.(*Driver).dir()), 1)
+	require.Zero(t, measured(t, h).Freeing)
+	require.Equal(t, before, groups())
+	require.Empty(t, notedReleases(h.Driver.(*Driver).dir()))
 }
 
 // TestSpaceCountsLeaves has files so small that all of their bytes are in the
