@@ -4,9 +4,11 @@
 
 **Promise.** Every job sees one snapshot on all its nodes and in all its steps, and pins outlast the upgrade's steps. Step 3 doesn't ask for idle nodes or for any order.
 
-**Cause.** Only the new plug-in reports when the job was submitted, so one job has two keys at the destination (`internal/worker/slurm/attach.go:142`). `dropNamesakes` takes the key without a time for an earlier job with that id,
-and ends its pin (`internal/meta/control/jobs.go:45`). A script or step 0 then starts the name afresh. An array's tasks take the same path.
+**Cause.** Only the new plug-in reports when the job was submitted, so one job has two keys at the destination. `dropNamesakes` took the key without a time for an earlier job with that id,
+and ended its pin. A script or step 0 then started the name afresh.
 
-**Script.** `e2e/bugs/slurm/plug-ins-of-two-releases-split-a-job.sh`. It is new since d25255d.
+**Fix.** Only two different times prove two jobs, so `tieOf` lets a key with a time and one without share a tie, whichever came first. Comparing the time with the pin's would have trusted two machines' clocks.
 
-Open.
+**Cost.** A job that has the id of one from the old plug-in, before the sweep has seen that one leave the queue, gets its tree, as under d25255d.
+
+**Test.** `TestAJobOnNodesWithTwoReleasesOfThePlugInHasOneTree`, and `e2e/bugs/slurm/plug-ins-of-two-releases-split-a-job.sh`. `TestAJobWithAnEarlierOnesIdGetsItsOwnPin` now gives its first job a time.

@@ -1,9 +1,13 @@
-# A tree that is listed again fails the files that a worker knows
+# A tree that was listed again failed the files that a worker knew
 
-Found while mending [the loss of both catalogs](source-and-catalogs-lost.md). Script: `remaining/relisted-tree-fails-known-files.sh`.
+**Found** while mending [the loss of both catalogs](source-and-catalogs-lost.md). A cold file that a running view had looked up waited, and then gave `EIO`.
 
-A running view keeps its old stubs, whose versions the source no longer knows. It says that they are gone. After a wipe the stores doubt that they are all listed, so such a read first waits, and `status` says so.
-Matching them by inode number and size would
-give wrong bytes to a reader of any snapshot that wasn't listed again. A fix might have the view look a file up again when its pin's digest has changed. That wasn't tried.
+**Cause.** The view kept its old stubs, whose versions the source no longer knew. The source can't match them: an inode number and a size don't say which snapshot the reader has.
 
-Open.
+**Fix.** The view knows its snapshot. A read that is told "gone", or has waited 3 s, asks a catalog node for that inode in that snapshot (`reader/view/relist.go`). If the entry has the same
+generation, size, mtime and ctime under another stub, the read begins again with it, and the worker drops that snapshot's cached listings. Watching the pin's digest would have missed
+a later view that takes old listings from the worker's cache.
+
+**Cost.** A read that waits asks a catalog node after 3 s, and in the end every 15 s. One whose contents are gone waits for a catalog node before it fails.
+
+**Test.** `view.TestAKnownFileReadsAfterItsTreeWasListedAgain`, and `e2e/bugs/remaining/relisted-tree-fails-known-files.sh`.

@@ -5,7 +5,7 @@ Found by a tester of restores; K10. Script: `history/source-and-catalogs-lost.sh
 The source numbered from 1 again, and nothing had the pinned trees. It now waits until the destination's stores have answered, keeps each hold that a pin names by UUID, and
 lists those again under their old numbers, oldest first. The next snapshot is numbered above all that a witness has seen. A source that had begun alone drops that catalog first.
 
-A tree that is listed again has the same names, inode numbers and bytes, but new stubs. The source can't tell which tree an old stub was from, so it doesn't guess, and a
-file that a worker had looked up before, and that isn't hydrated, [can't be read there](relisted-tree-fails-known-files.md). The `directory` driver can't list a snapshot again without its tree, and an evacuated pin has no hold to list.
+A tree that is listed again has the same names, inode numbers and bytes, but new stubs. The source can't tell which tree an old stub was from, so it doesn't guess. A view
+[asks for such a file again](relisted-tree-fails-known-files.md). The `directory` driver can't list a snapshot again without its tree, and an evacuated pin has no hold to list.
 
 Test: `TestLosingBothCatalogsRepeatsNoNumberAndKeepsPinnedTrees`.

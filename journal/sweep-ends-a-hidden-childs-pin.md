@@ -4,8 +4,11 @@
 
 **Promise.** A job's own pin lasts until the last job that names it, and a waiting job whose flags are hidden keeps all its user's named pins.
 
-**Cause.** The sweep tests `over` before `mayWant` (`internal/worker/slurm/sweep.go:91`), so a finished job's pin is spared only for a job that is known to name it. A waiting `salloc` or `srun` takes the same path.
+**Cause.** The sweep spared a finished job's pin only for a job that was known to name it.
 
-**Script.** `e2e/bugs/slurm/sweep-ends-a-hidden-childs-pin.sh`. d25255d has it too.
+**Fix.** It also spares the pin for a job with hidden flags that entered the queue while the pin's own job ran, which is when `$FARSNAP_PIN` can be handed on (`slurm/heirs.go`).
+Sparing it for any hidden job was rejected: a user with thousands of those queued would run out of pins.
 
-Open.
+**Cost.** Such a pin lasts until those jobs have started.
+
+**Test.** `TestAFinishedJobsPinStaysForAHiddenJobOfItsTime`, and `e2e/bugs/slurm/sweep-ends-a-hidden-childs-pin.sh`.

@@ -317,7 +317,10 @@ func (n *node) serve(ctx context.Context, request proto.Message) (proto.Message,
 	case *pb.MeasureRequest:
 		return files.measure(tree.Ino(r.Dir)), nil
 	case *pb.StatRequest:
-		return pb.FromEntry(files.entries[tree.Ino(r.Ino)]), nil
+		if e := files.entries[tree.Ino(r.Ino)]; e != nil {
+			return pb.FromEntry(e), nil
+		}
+		return &pb.EntryReply{}, nil
 	}
 	return nil, status.Errorf(codes.Unimplemented, "the simulator has no answer to a %T", request)
 }

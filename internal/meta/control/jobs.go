@@ -24,6 +24,35 @@ func idOfJob(tx *quorum.Tx, job string) string {
 	return id.Value
 }
 
+// tiesOf returns the ties of the jobs that have had one id, by job.
+func tiesOf(tx *quorum.Tx, own string) map[string]string {
+	ties := map[string]string{}
+	if id := idOfJob(tx, own); id != "" {
+		ties[own] = id
+	}
+	for submission, id := range quorum.List[wrapperspb.StringValue](tx, jobPrefix+own+"+") {
+		ties[own+"+"+submission] = id.Value
+	}
+	return ties
+}
+
+// tieOf is idOfJob that also finds the tie which another of the job's nodes has made. A node with
+// an older plug-in gives no time of submission, and only two different times prove two jobs.
+func tieOf(tx *quorum.Tx, job string) string {
+	if id := idOfJob(tx, job); id != "" || job == "" {
+		return id
+	}
+	own, submitted := pb.SplitJob(job)
+	found := ""
+	for other, id := range tiesOf(tx, own) {
+		if other != own && submitted != 0 {
+			return ""
+		}
+		found = id
+	}
+	return found
+}
+
 // tiedPin returns the pin of that id, to which the request's job is tied.
 func tiedPin(tx *quorum.Tx, id string, request *pb.PinRequest) (*pb.Pin, error) {
 	pin := getPin(tx, id)
@@ -42,16 +71,11 @@ func dropNamesakes(tx *quorum.Tx, request *pb.PinRequest) (freed bool, err error
 	if submitted == 0 {
 		return false, nil
 	}
-	ties := map[string]string{own: idOfJob(tx, own)}
-	for submission, id := range quorum.List[wrapperspb.StringValue](tx, jobPrefix+own+"+") {
-		ties[own+"+"+submission] = id.Value
-	}
-	for job, id := range ties {
+	for job, id := range tiesOf(tx, own) {
 		if _, other := pb.SplitJob(job); other > submitted {
 			return false, status.Errorf(codes.FailedPrecondition, "a later job has the id of job %s; submit it again", own)
-		} else if id != "" {
-			tx.Delete(jobPrefix + job)
 		}
+		tx.Delete(jobPrefix + job)
 		if pin := getPin(tx, id); pin != nil && pin.Name == own {
 			end(tx, pin, false)
 			freed = request.Name == own

@@ -70,7 +70,7 @@ func TestAJobWithAnEarlierOnesIdGetsItsOwnPin(t *testing.T) {
 	start := func(submission uint64) (*pb.PinReply, error) {
 		return n.tryPin(&pb.PinRequest{Name: own, Job: pb.JobOf(own, submission)})
 	}
-	for i, submission := range []uint64{0, 100, 200} {
+	for i, submission := range []uint64{50, 100, 200} {
 		n.publish(uint64(i+1), uint64(i+2))
 		for range 2 {
 			reply, err := start(submission)
@@ -81,4 +81,30 @@ func TestAJobWithAnEarlierOnesIdGetsItsOwnPin(t *testing.T) {
 	}
 	_, err := start(100)
 	requireRefusal(t, err, codes.FailedPrecondition, "a later job")
+}
+
+func TestAJobOnNodesWithTwoReleasesOfThePlugInHasOneTree(t *testing.T) {
+	t.Parallel()
+	n := newCluster(t, 1, time.Hour).nodes[0]
+	for i, submissions := range [][]uint64{{0, 100}, {100, 0}} {
+		own := fmt.Sprint(pb.SlurmPrefixOf(alice.Uid), "kestrel/", i)
+		start := func(submission uint64) (*pb.PinReply, error) {
+			return n.tryPin(&pb.PinRequest{Name: own, Job: pb.JobOf(own, submission), Afresh: true})
+		}
+		first, err := start(submissions[0])
+		require.NoError(t, err)
+		n.publish(uint64(i+1), uint64(i+2))
+		if submissions[1] == 0 {
+			require.NoError(t, n.unpin(&pb.UnpinRequest{Id: first.Pin.Id, Caller: alice}))
+			_, err = start(0)
+			requireRefusal(t, err, codes.FailedPrecondition, "has ended")
+		} else {
+			second, err := start(submissions[1])
+			require.NoError(t, err)
+			require.Equal(t, first.Pin.Id, second.Pin.Id)
+		}
+		later, err := start(200)
+		require.NoError(t, err)
+		require.NotEqual(t, first.Pin.Id, later.Pin.Id)
+	}
 }

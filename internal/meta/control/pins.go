@@ -69,7 +69,7 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 // findPin returns the live pin that a request repeats or joins, or nil if it may
 // make one.
 func findPin(tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
-	if id := idOfJob(tx, request.Job); id != "" {
+	if id := tieOf(tx, request.Job); id != "" {
 		return tiedPin(tx, id, request)
 	}
 	if freed, err := dropNamesakes(tx, request); freed || err != nil {
@@ -134,7 +134,7 @@ func howItEnded(tx *quorum.Tx, id string) string {
 func join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshared bool, err error) {
 	caller := request.Owner.GetUid()
 	owner, _ := pb.SplitName(pin.Name, pin.Owner.GetUid())
-	privileged, tied := caller == owner || caller == 0, idOfJob(tx, request.Job) == pin.Id
+	privileged, tied := caller == owner || caller == 0, tieOf(tx, request.Job) == pin.Id
 	switch {
 	case !privileged && !pin.Shared() && !tied:
 		return false, status.Errorf(codes.PermissionDenied,

@@ -52,9 +52,11 @@ func (v *View) lookupRemote(ctx context.Context, dir tree.Ino, name string) (tre
 
 // Stat asks a catalog node for one of the entries of an inode.
 func (v *View) Stat(ctx context.Context, ino tree.Ino) (tree.Entry, error) {
-	return v.entry(ctx, func(ctx context.Context) (*pb.EntryReply, error) {
-		return v.host.site.Catalog().Stat(ctx, &pb.StatRequest{Snapshot: pb.FromVersion(v.version), Ino: uint64(ino)})
-	})
+	return v.entry(ctx, func(ctx context.Context) (*pb.EntryReply, error) { return v.askStat(ctx, ino) })
+}
+
+func (v *View) askStat(ctx context.Context, ino tree.Ino) (*pb.EntryReply, error) {
+	return v.host.site.Catalog().Stat(ctx, &pb.StatRequest{Snapshot: pb.FromVersion(v.version), Ino: uint64(ino)})
 }
 
 // StatInView is Stat for one of the inode's entries below the view's top. It costs more for a file with many names.

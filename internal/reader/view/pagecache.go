@@ -74,6 +74,18 @@ func (c *pageCache) get(key pageKey, detail tree.Detail) *tree.Page {
 	return nil
 }
 
+// drop forgets a snapshot's pages.
+func (c *pageCache) drop(version tree.Version) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, key := range c.pages.Keys() {
+		if key.version == version {
+			c.pages.Remove(key)
+		}
+	}
+	c.marks.Purge()
+}
+
 // around returns the last known page of a directory that starts before name, with any
 // detail. The page is nil if it isn't cached.
 func (c *pageCache) around(dir dirKey, name string) (pageKey, *tree.Page) {

@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"sync"
@@ -27,10 +28,19 @@ const (
 func (v *View) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
 	if offset < 0 || !file.IsRegular() {
 		return 0, fs.ErrInvalid
-	} else if file.Holes != "" {
-		return v.readSparse(ctx, file, p, offset)
 	}
-	return v.readData(ctx, file, p, offset)
+	for {
+		var n int
+		var err error
+		if file := v.relisted.current(file); file.Holes != "" {
+			n, err = v.readSparse(ctx, file, p, offset)
+		} else {
+			n, err = v.readData(ctx, file, p, offset)
+		}
+		if !errors.Is(err, errRelisted) {
+			return n, err
+		}
+	}
 }
 
 // readData is ReadAt for a range that has no holes.
@@ -38,6 +48,7 @@ func (v *View) readData(ctx context.Context, file *tree.Entry, p []byte, offset 
 	length := int(max(min(int64(len(p)), file.Size-offset), 0))
 	for done := 0; done < length; done += maxDemand {
 		r := demand{view: v, file: v.describe(file), dir: file.Parent, offset: offset + int64(done), into: p[done:min(done+maxDemand, length):len(p)]}
+		r.identity = identityOf(&file.Attr)
 		if err := r.run(ctx); err != nil {
 			return 0, err
 		}
@@ -47,13 +58,14 @@ func (v *View) readData(ctx context.Context, file *tree.Entry, p []byte, offset 
 
 // demand is a read that someone waits for.
 type demand struct {
-	view   *View
-	file   prefetch.File
-	dir    tree.Ino
-	offset int64
-	into   []byte // its spare capacity is the caller's too
-	class  pb.Class
-	first  bool // no read has touched its first block before
+	view     *View
+	file     prefetch.File
+	identity identity
+	dir      tree.Ino
+	offset   int64
+	into     []byte // its spare capacity is the caller's too
+	class    pb.Class
+	first    bool // no read has touched its first block before
 }
 
 // run allocates nothing, and doesn't look at ctx, if the cache has all the blocks.
@@ -90,7 +102,7 @@ func (r *demand) run(ctx context.Context) error {
 // wait has its own copy of the demand, so that run's stays on the stack.
 func (r demand) wait(ctx context.Context, lacking []block.ID, forList bool) error {
 	defer r.view.noteFetch()()
-	return r.view.wait(ctx, lease.ForContents, func(ctx context.Context) (err error) {
+	fetch := func(ctx context.Context) (err error) {
 		for i, first := 0, time.Now(); i < len(lacking) && forList; i++ {
 			r.view.awaitList(ctx, lacking[i], first)
 		}
@@ -98,7 +110,12 @@ func (r demand) wait(ctx context.Context, lacking []block.ID, forList bool) erro
 			lacking, err = r.obtain(ctx, lacking)
 		}
 		return err
-	})
+	}
+	err := r.view.wait(ctx, lease.ForContents, func(ctx context.Context) error { return r.recheckWhile(ctx, fetch) })
+	if errors.Is(err, ErrGone) {
+		return r.recheckGone(ctx, err)
+	}
+	return err
 }
 
 // obtain fetches the blocks that nobody else is fetching, and waits for the

@@ -119,6 +119,8 @@ type View struct {
 	cancel     context.CancelCauseFunc
 	background sync.WaitGroup
 
+	relisted relisted
+
 	walk   walkState
 	files  readingAhead
 	fills  filling

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"time"
 
@@ -36,8 +37,8 @@ func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) erro
 		return err
 	}
 	defer s.Close()
-	for known := (submissions{}); ctx.Err() == nil; {
-		if err := sweep(ctx, s, known); err != nil && ctx.Err() == nil {
+	for known, h := (submissions{}), (&heirs{}); ctx.Err() == nil; {
+		if err := sweep(ctx, s, known, h); err != nil && ctx.Err() == nil {
 			slog.Warn("can't sweep the pins of Slurm jobs; trying again", "error", err)
 		}
 		monitor.Sleep(ctx, interval)
@@ -45,7 +46,7 @@ func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) erro
 	return nil
 }
 
-func sweep(ctx context.Context, s *site.Site, known submissions) error {
+func sweep(ctx context.Context, s *site.Site, known submissions, h *heirs) error {
 	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
 	// The queue is listed last. A job is in it before it gets a pin, so one that is
@@ -82,11 +83,13 @@ func sweep(ctx context.Context, s *site.Site, known submissions) error {
 		}
 	}
 	named, mayWant := known.wanted(ctx, stateDir, untied, listed)
+	maps.DeleteFunc(untied, func(own string, _ queued) bool { return !known[own].unknown })
+	inherited := h.of(listed, over, untied)
 	// Pins are renewed at every sweep, so that none passes for unused. That seldom writes anything.
 	renew, unpin := &pb.RenewRequest{}, &pb.UnpinRequest{Caller: lease.OwnerOf(0), Uses: map[string]uint64{}}
 	for _, pin := range listed {
 		switch {
-		case unfinished[pin.Name] || needed[pin.Id] || named[pin.Id]:
+		case unfinished[pin.Name] || needed[pin.Id] || named[pin.Id] || inherited[pin.Id]:
 			renew.Pins = append(renew.Pins, pin)
 		case over(pin.Name):
 			unpin.Ids, unpin.Uses[pin.Id] = append(unpin.Ids, pin.Id), pin.Use
