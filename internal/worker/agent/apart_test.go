@@ -2,7 +2,6 @@ package agent_test
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/exec"
 	"slices"
@@ -108,16 +107,7 @@ func TestAFullOrStalledDiskShowsInTheStatus(t *testing.T) {
 
 func TestOnATerminalEachInterruptReachesTheCommandOnce(t *testing.T) {
 	r := newRig(t, usersTree(t))
-	keyboard, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
-	require.NoError(t, err)
-	defer keyboard.Close()
-	require.NoError(t, unix.IoctlSetPointerInt(int(keyboard.Fd()), unix.TIOCSPTLCK, 0))
-	number, err := unix.IoctlGetUint32(int(keyboard.Fd()), unix.TIOCGPTN)
-	require.NoError(t, err)
-	terminal, err := os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|unix.O_NOCTTY, 0)
-	require.NoError(t, err)
-	defer terminal.Close()
-
+	keyboard, terminal := newTerminal(t)
 	log := emptyDir(t, root) + "/log"
 	cmd := r.farsnap(root, "run", "--at", emptyDir(t, root), "--", "sh", "-c",
 		`trap 'printf i >>$0' INT; trap 'printf x >>$0' XCPU; printf s >$0; while :; do sleep 0.02; done`, log)
@@ -135,7 +125,7 @@ func TestOnATerminalEachInterruptReachesTheCommandOnce(t *testing.T) {
 	for range 10 {
 		require.NoError(t, job.Process.Signal(unix.SIGINT))
 		expect("i")
-		_, err = keyboard.WriteString("\x03")
+		_, err := keyboard.WriteString("\x03")
 		require.NoError(t, err)
 		expect("i")
 		require.NoError(t, job.Process.Signal(unix.SIGXCPU)) // It is passed on after any second SIGINT.

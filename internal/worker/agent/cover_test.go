@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -93,4 +95,19 @@ func TestAMountWhoseRecordHasNoGuardGetsOne(t *testing.T) {
 		require.NoError(t, r.Kill(worker))
 	}
 	require.NoError(t, r.Start(t.Context(), worker))
+}
+
+func TestPlainDfListsAMount(t *testing.T) {
+	r := newRig(t, usersTree(t))
+	// df prefers the shorter of two paths.
+	dir := mkdir(t, filepath.Join(emptyDir(t, root), strings.Repeat("long", 60)), 0o755, alice)
+	ok(t, r.farsnap(alice, "mount", dir))
+	defer func() { ok(t, r.farsnap(alice, "unmount", dir)) }()
+	// Other tests' mounts may hang, so df gets a namespace without them.
+	const script = `findmnt -rnt fuse.farsnap -o SOURCE,TARGET -v | grep -v "^$(findmnt -nvo SOURCE "$0") " | cut -d' ' -f2 | xargs -rn1 umount -cil
+		setpriv --reuid "$1" df -t fuse.farsnap --output=target`
+	for _, uid := range []int{root, alice} {
+		listed, _ := exec.Command("unshare", "-m", "sh", "-c", script, dir, strconv.Itoa(uid)).CombinedOutput()
+		assert.Contains(t, string(listed), dir+"\n")
+	}
 }

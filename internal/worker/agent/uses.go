@@ -75,6 +75,11 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 		a.endUse(m, u)
 		return nil, err
 	}
+	if u.isMount() {
+		if err := mounts.MakeWay(ctx, m.master, fusefs.Anchor); err != nil {
+			slog.Warn("df may leave a mount out", "view", m.id, "error", err)
+		}
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.views[m.id] == nil {

@@ -29,12 +29,20 @@ const (
 	forever = math.MaxInt32
 	// topNode is the node id of the view's top directory. No inode has it.
 	topNode = 1 << 63
+	// anchorNode is that of Anchor.
+	anchorNode = topNode + 1
 )
 
-// Top is the one name in the mount's own root, and leads to the view. The kernel
+// Top is the name in the mount's own root that leads to the view. The kernel
 // makes the root before it knows that there are ACLs, and so never caches the
 // root's: every path through it would cost an ordinary user a request.
 const Top = "top"
+
+// Anchor is an empty directory beside Top, with a longer name: see mounts.MakeWay.
+const Anchor = "anchor"
+
+// isFrame reports whether a node is one of the two directories that lie outside the view.
+func isFrame(node uint64) bool { return node == fuse.FUSE_ROOT_ID || node == anchorNode }
 
 var mountRoot = tree.Entry{Attr: tree.Attr{FileID: tree.FileID{Ino: topNode}, Mode: unix.S_IFDIR | 0o500, Nlink: 1}}
 
@@ -111,7 +119,7 @@ func (f *FS) Activity() int64 {
 func (f *FS) count(in *fuse.InHeader) {
 	f.requests.Add(1)
 	switch {
-	case in.Opcode == opStatFs, in.Opcode == opForget, in.Opcode == opBatchForget, in.NodeId == fuse.FUSE_ROOT_ID:
+	case in.Opcode == opStatFs, in.Opcode == opForget, in.Opcode == opBatchForget, isFrame(in.NodeId):
 	default:
 		f.uses.Add(1)
 	}
@@ -134,7 +142,7 @@ func (f *FS) node(ino tree.Ino) uint64 {
 // find gets the entry of a node.
 func (f *FS) find(ctx context.Context, node uint64, e *tree.Entry) (err error) {
 	switch {
-	case node == fuse.FUSE_ROOT_ID:
+	case isFrame(node):
 		*e = mountRoot
 	case node == topNode:
 		*e = f.root
@@ -174,7 +182,9 @@ func (f *FS) lookup(c *call, name string, out []byte) (n int, err error) {
 		top := f.introduce(&f.root)
 		top.NodeId, top.AttrValid = topNode, f.attrValid(topNode)
 		return put(out, top), nil
-	case c.in.NodeId == fuse.FUSE_ROOT_ID:
+	case c.in.NodeId == fuse.FUSE_ROOT_ID && name == Anchor:
+		return put(out, fuse.EntryOut{NodeId: anchorNode, EntryValid: forever, AttrValid: forever, Attr: attrOf(&mountRoot.Attr)}), nil
+	case isFrame(c.in.NodeId):
 		return 0, refusal(unix.ENOENT)
 	case name == "." || name == "..":
 		return f.lookupHandle(c, name, out)

@@ -21,7 +21,7 @@ func (f *FS) Guard(admit func(context.Context, access.User) (bool, error)) { f.a
 
 // attrValid returns for how many seconds the kernel may cache a node's attributes.
 func (f *FS) attrValid(node uint64) uint64 {
-	if node == topNode && f.admit != nil {
+	if node == topNode && f.admit != nil || f.unlocker.expectsWalk() {
 		return 0
 	}
 	return forever

@@ -36,7 +36,7 @@ type browsing struct {
 func (f *FS) readDir(c *call, room []byte) (int, error) {
 	readdirs.Inc()
 	in := &c.in
-	if in.NodeId == fuse.FUSE_ROOT_ID {
+	if isFrame(in.NodeId) {
 		return 0, nil // Tools that scan the disk have no business in the view.
 	}
 	out := fuse.NewDirEntryList(room, in.Offset)

@@ -3,15 +3,20 @@ package fusefs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/view"
 )
 
 // A thread holds its directory's lock, and its name's, until its lookup is answered. Other threads
@@ -22,6 +27,10 @@ import (
 // first request of that walk, which holds no lock. The kernel does this once in a system call, and a
 // second ESTALE would reach the program. It doesn't for the name that mkdir and its like are to
 // make. Those wait on, since only the answer tells EEXIST from EROFS.
+//
+// The second walk checks every cached name on its path, and the kernel forgets a directory whose
+// check fails, with all that is mounted below it. So a read timeout must end that walk earlier:
+// at a request for the attributes of the directory where it starts.
 const (
 	// lockedTime is how long a lookup waits before the agent watches, and how often it then looks.
 	lockedTime = 2 * time.Second
@@ -37,21 +46,22 @@ type unlocker struct {
 	mu       sync.Mutex
 	watching bool
 	sentBack map[thread]walk
+	// expected is when the last walk that was sent back will surely have begun again, or nil.
+	expected atomic.Pointer[time.Time]
 }
 
 // walk is a system call that has had its ESTALE, or may have had it from an earlier agent.
 type walk struct {
 	who     reader
 	awaited tree.Link // zero once it has come back
+	since   time.Time // when it began to wait
 }
 
 // watch is called when a lookup begins to wait.
 func (u *unlocker) watch(f *FS) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	// With a timeout the wait ends anyway, and one that ended the second walk would make the
-	// kernel forget a directory that is in use.
-	if !u.watching && f.view.ReadTimeout() == 0 {
+	if !u.watching {
 		u.watching = true
 		go u.run(f)
 	}
@@ -113,28 +123,61 @@ func (u *unlocker) wayOut(t thread) error {
 }
 
 // note records that the thread's system call gets no further ESTALE.
-func (u *unlocker) note(t thread, awaited tree.Link) {
-	who := readerOn(t)
+func (u *unlocker) note(t thread, w walk) {
+	w.who = readerOn(t)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.sentBack == nil {
 		u.sentBack = map[thread]walk{}
 	}
-	u.sentBack[t] = walk{who, awaited}
+	u.sentBack[t] = w
 }
 
-// sendBack prepares for a lookup's ESTALE. Without cached attributes of the directory, even a walk
-// that starts there makes a request before it takes the lock.
+// sendBack prepares for a lookup's ESTALE. Without cached attributes of the directories where the
+// second walk may start, that asks for them before it checks a name or takes a lock.
 func (f *FS) sendBack(c *call, name tree.Link) {
-	f.unlocker.note(thread(c.in.Pid), name)
-	f.invalidate(fuse.NotifyInvalInodeOut{Ino: c.in.NodeId, Off: -1})
+	t, expected := thread(c.in.Pid), time.Now().Add(lockedTime)
+	f.unlocker.expected.Store(&expected)
+	f.unlocker.note(t, walk{awaited: name, since: f.waiting.since(c)})
+	nodes := []uint64{c.in.NodeId, topNode}
+	for _, ino := range t.walkStarts() {
+		nodes = append(nodes, f.node(ino)) // One of another file system costs a request at most.
+	}
+	for _, node := range nodes {
+		f.invalidate(fuse.NotifyInvalInodeOut{Ino: node, Off: -1})
+	}
+}
+
+// expectsWalk reports whether attributes must stay uncached, for a walk that has yet to come back.
+func (u *unlocker) expectsWalk() bool {
+	expected := u.expected.Load()
+	return expected != nil && time.Now().Before(*expected)
+}
+
+// walkStarts returns the inode numbers of the thread's root and working directory, and of
+// what the first argument of its system call may be a descriptor of.
+func (t thread) walkStarts() (inos []tree.Ino) {
+	links := []string{"root", "cwd"}
+	call, _ := t.read("syscall")
+	if fields := strings.Fields(call); len(fields) > 1 {
+		if fd, err := strconv.ParseUint(fields[1], 0, 31); err == nil {
+			links = append(links, fmt.Sprint("fd/", fd))
+		}
+	}
+	for _, link := range links {
+		var stat unix.Statx_t // from the kernel's cache: this process must send its own mounts no request
+		if unix.Statx(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/%s", t, link), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat) == nil {
+			inos = append(inos, tree.Ino(stat.Ino))
+		}
+	}
+	return inos
 }
 
 // holdIfSentBack has the first request of a second walk wait for what the first walk did.
 func (f *FS) holdIfSentBack(c *call) error {
 	u, t := &f.unlocker, thread(c.in.Pid)
 	if c.in.Unique&resent != 0 {
-		u.note(t, tree.Link{})
+		u.note(t, walk{})
 		return nil
 	}
 	u.mu.Lock()
@@ -146,8 +189,20 @@ func (f *FS) holdIfSentBack(c *call) error {
 	if w.awaited == (tree.Link{}) || readerOn(t) != w.who {
 		return nil
 	}
-	_, _ = f.view.Lookup(c, w.awaited.Parent, w.awaited.Name) // The walk will ask for it again.
-	return context.Cause(c.current())
+	var ctx context.Context = c
+	if timeout := f.view.ReadTimeout(); timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(c, w.since.Add(timeout))
+		defer cancel()
+	}
+	_, err := f.view.Lookup(ctx, w.awaited.Parent, w.awaited.Name) // The walk will ask for it again.
+	switch {
+	case !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, view.ErrTimeout):
+		return context.Cause(c.current())
+	case c.in.Opcode == opLookup: // It started somewhere else. Only this error leaves the name cached.
+		return refusal(unix.EINTR)
+	}
+	return view.ErrTimeout
 }
 
 // killedAtLock reports whether the thread has been killed, but sleeps on at a lock of a path walk.

@@ -1,16 +1,21 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/view"
 )
 
 func TestThreadsThatWaitForALookupsLocksCanBeKilled(t *testing.T) {
@@ -35,23 +40,11 @@ func TestThreadsThatWaitForALookupsLocksCanBeKilled(t *testing.T) {
 				return nil
 			}
 			r := mount(t, v)
-			atLock := func(script string) *process {
-				p := r.start("sh", "-c", script, r.top)
-				require.Eventually(t, func() bool {
-					status, _ := thread(p.Process.Pid).read("status")
-					stack, _ := thread(p.Process.Pid).read("stack")
-					r.fs.unlocker.mu.Lock()
-					defer r.fs.unlocker.mu.Unlock()
-					// A killed thread elsewhere on the machine may have had the lock dropped already.
-					return len(r.fs.unlocker.sentBack) > 0 || strings.HasPrefix(field(status, "State"), "D") && strings.Contains(stack, "filename_")
-				}, soon, tick)
-				return p
-			}
 			survivors := []*process{r.start("sh", "-c", first, r.top)}
 			v.awaitWaiting(t, 1)
-			killed := []*process{atLock(`exec stat $0/lib/slow0`), atLock(`exec mkdir $0/lib/slow9`)}
-			survivors = append(survivors, atLock(`exec stat -c%s $0/lib/slow1`))
-			killed = append(killed, atLock(`exec stat $0/lib/slow1`))
+			killed := []*process{r.atLock(`exec stat $0/lib/slow0`), r.atLock(`exec mkdir $0/lib/slow9`)}
+			survivors = append(survivors, r.atLock(`exec stat -c%s $0/lib/slow1`))
+			killed = append(killed, r.atLock(`exec stat $0/lib/slow1`))
 			for _, p := range killed {
 				require.NoError(t, p.Process.Kill())
 			}
@@ -65,4 +58,53 @@ func TestThreadsThatWaitForALookupsLocksCanBeKilled(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUnderAReadTimeoutAThreadBehindALookupCanBeKilled(t *testing.T) {
+	for name, first := range map[string]string{
+		"a whole path":     `exec stat $0/lib/sub/slow`,
+		"a relative path":  `cd $0/lib && exec stat sub/slow`,
+		"from a directory": `cd / && exec python3 -c "import os; os.stat('sub/slow', dir_fd=os.open('$0/lib', os.O_PATH))"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			testenv.NeedPrograms(t, "python3")
+			t.Parallel()
+			v := newFakeView()
+			v.timeout = time.Hour
+			v.add(v.add(v.add(tree.Root, "lib", unix.S_IFDIR, 0), "sub", unix.S_IFDIR, 0), "slow", unix.S_IFREG, 5)
+			var down atomic.Bool
+			v.before = func(ctx context.Context, _ string) error {
+				if !down.Load() {
+					return nil
+				}
+				return cmp.Or(v.stall(ctx), view.ErrTimeout) // The test says when the time is up.
+			}
+			r := mount(t, v)
+			require.Equal(t, "directory\n", r.await(r.start("stat", "-c%F", r.top+"/lib/sub")))
+			down.Store(true)
+			survivor := r.start("sh", "-c", first, r.top)
+			v.awaitWaiting(t, 1)
+			killed := r.atLock(`exec stat $0/lib/sub/slow`)
+			require.NoError(t, killed.Process.Kill())
+			r.await(killed)
+
+			close(v.healed)
+			assert.Contains(t, r.await(survivor), "Input/output error")
+			assert.Equal(t, "directory\n", r.await(r.start("stat", "-c%F", r.top+"/lib/sub")), "the kernel has kept the names")
+		})
+	}
+}
+
+// atLock starts a script, and returns once that waits for a lock of a path walk.
+func (r *rig) atLock(script string) *process {
+	p := r.start("sh", "-c", script, r.top)
+	require.Eventually(r.t, func() bool {
+		status, _ := thread(p.Process.Pid).read("status")
+		stack, _ := thread(p.Process.Pid).read("stack")
+		r.fs.unlocker.mu.Lock()
+		defer r.fs.unlocker.mu.Unlock()
+		// A killed thread elsewhere on the machine may have had the lock dropped already.
+		return len(r.fs.unlocker.sentBack) > 0 || strings.HasPrefix(field(status, "State"), "D") && strings.Contains(stack, "filename_")
+	}, soon, tick)
+	return p
 }

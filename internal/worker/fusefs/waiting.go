@@ -77,6 +77,13 @@ func (w *waiting) remove(c *call) {
 	delete(w.calls, c.in.Unique)
 }
 
+// since returns when a call began to wait.
+func (w *waiting) since(c *call) time.Time {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.calls[c.in.Unique].since
+}
+
 // of returns the waiting calls of one kind.
 func (w *waiting) of(opcode uint32) (calls []waiter) {
 	w.mu.Lock()

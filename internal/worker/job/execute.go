@@ -49,6 +49,7 @@ func supervise(ctx context.Context, cmd *exec.Cmd, tree *os.File) (int, error) {
 			signal.Notify(signals, s)
 		}
 	}
+	signal.Notify(signals, unix.SIGCHLD)
 	defer close(signals)
 	defer signal.Stop(signals)
 	err := cmd.Start()
@@ -57,6 +58,7 @@ func supervise(ctx context.Context, cmd *exec.Cmd, tree *os.File) (int, error) {
 		return 0, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })()
+	w.watch(cmd.Process)
 	go relay(signals, cmd.Process, w)
 	if err := cmd.Wait(); cmd.ProcessState == nil {
 		return 0, err
@@ -69,6 +71,13 @@ func supervise(ctx context.Context, cmd *exec.Cmd, tree *os.File) (int, error) {
 
 func relay(signals <-chan os.Signal, child *os.Process, w *witness) {
 	for s := range signals {
+		switch s {
+		case unix.SIGCHLD:
+			followSuspend(child) // here, so that no SIGCONT reaches the child before the terminal does
+			continue
+		case unix.SIGCONT:
+			w.wake()
+		}
 		// Twice means more than once, so the child doesn't get again what its group has had.
 		if group, _ := unix.Getpgid(child.Pid); !w.had(s) || group != unix.Getpgrp() {
 			_ = child.Signal(s)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,14 +25,17 @@ const question = unix.Signal(64)
 var fromKeyboard = []os.Signal{unix.SIGINT, unix.SIGQUIT}
 
 // witness is an idle process in this one's group. Go doesn't show who sent a signal, but one that
-// the witness has had too was sent to the whole group, as Ctrl-C is.
+// the witness has had too was sent to the whole group, as Ctrl-C is. It also acts for this process
+// while that is stopped.
 type witness struct {
 	cmd  *exec.Cmd
-	says *bufio.Reader
+	told io.Writer
+	says *bufio.Reader // nil without a terminal
 	seen map[os.Signal]bool
 }
 
 // The witness writes the number of each of those signals, after a first question that says it is ready.
+// It reads the process ids of `run` and its command.
 var witnessHelper = helper.Define("farsnap-witness", func([]string) error {
 	signals := make(chan os.Signal, 16)
 	signal.Ignore(relayed...)
@@ -42,27 +46,45 @@ var witnessHelper = helper.Define("farsnap-witness", func([]string) error {
 			_, _ = os.Stdout.Write([]byte{byte(s.(unix.Signal))})
 		}
 	}()
+	var run, command int
+	if _, err := fmt.Scanln(&run, &command); err == nil {
+		process, _ := os.FindProcess(command) // It can't fail on Linux.
+		go passOnStops(run, process)
+	}
 	_, err := io.Copy(io.Discard, os.Stdin)
 	return err
 })
 
-// startWitness returns nil without a terminal. So it does if the witness fails, and every signal
-// is then passed on.
+// startWitness returns nil if the witness fails. Every signal is then passed on, as it is without a terminal.
 func startWitness() *witness {
-	terminal, err := unix.Open("/dev/tty", unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil
-	}
-	unix.Close(terminal)
 	w := &witness{cmd: witnessHelper.Command(), seen: map[os.Signal]bool{}}
-	_, inErr := w.cmd.StdinPipe() // It ends the witness with this process.
+	w.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: unix.SIGKILL} // It may be stopped by then.
+	told, inErr := w.cmd.StdinPipe() // It ends the witness with this process.
 	says, outErr := w.cmd.StdoutPipe()
 	if inErr != nil || outErr != nil || w.cmd.Start() != nil {
 		return nil
 	}
-	w.says = bufio.NewReader(says)
-	w.listen()
+	w.told = told
+	if terminal, err := openTerminal(); err == nil {
+		unix.Close(terminal)
+		w.says = bufio.NewReader(says)
+		w.listen()
+	}
 	return w
+}
+
+// watch has the witness stop the command whenever this process stops.
+func (w *witness) watch(command *os.Process) {
+	if w != nil {
+		_, _ = fmt.Fprintln(w.told, os.Getpid(), command.Pid)
+	}
+}
+
+// wake tells the witness that this process runs, and continues it if only this process was.
+func (w *witness) wake() {
+	if w != nil {
+		_ = w.cmd.Process.Signal(unix.SIGCONT)
+	}
 }
 
 // listen notes what the witness has had up to a question.
@@ -75,10 +97,10 @@ func (w *witness) listen() {
 
 // had reports whether the witness has had a signal too, since that was last asked.
 func (w *witness) had(s os.Signal) bool {
-	if w == nil || !slices.Contains(fromKeyboard, s) {
+	if w == nil || w.says == nil || !slices.Contains(fromKeyboard, s) {
 		return false
 	}
-	_ = w.cmd.Process.Signal(unix.SIGCONT) // in case only this process was continued
+	w.wake()
 	w.awaitHandlers()
 	if w.cmd.Process.Signal(question) == nil {
 		w.listen()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -58,6 +59,26 @@ func Copy(ctx context.Context, top string, scratch []config.Scratch, lock bool) 
 	}
 	_, err = conn.Read(make([]byte, 1))
 	return conn.Take(), err
+}
+
+// MakeWay replaces a master, of which no more copies will be made, with a mount of one of its
+// directories. Of the mounts of one device, df lists the first, or a later one of a directory
+// whose path in the file system is no longer. So that directory's name must be longer than the copy's.
+func MakeWay(ctx context.Context, master, name string) error {
+	anchor, err := Copy(ctx, filepath.Join(master, name), nil, false)
+	if err != nil {
+		return err
+	}
+	defer anchor.Close()
+	if err := unix.Unmount(master, unix.MNT_DETACH); err != nil {
+		return os.NewSyscallError("umount", err)
+	}
+	dir, err := OpenDir(master)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return Attach(anchor, dir)
 }
 
 // NamespaceError explains why a process with new namespaces didn't start.

@@ -1,0 +1,89 @@
+package agent_test
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func newTerminal(t *testing.T) (keyboard, terminal *os.File) {
+	keyboard, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { keyboard.Close() })
+	require.NoError(t, unix.IoctlSetPointerInt(int(keyboard.Fd()), unix.TIOCSPTLCK, 0))
+	number, err := unix.IoctlGetUint32(int(keyboard.Fd()), unix.TIOCGPTN)
+	require.NoError(t, err)
+	terminal, err = os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|unix.O_NOCTTY, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { terminal.Close() })
+	return keyboard, terminal
+}
+
+// awaitLine returns the line that a file comes to have.
+func awaitLine(t *testing.T, path string) string {
+	t.Helper()
+	var text []byte
+	require.Eventually(t, func() bool {
+		text, _ = os.ReadFile(path)
+		return strings.HasSuffix(string(text), "\n")
+	}, 3*soon, tick, path)
+	return strings.TrimSpace(string(text))
+}
+
+func TestACommandStopsAndGoesOnWithRun(t *testing.T) {
+	r := newRig(t, usersTree(t))
+	file := emptyDir(t, root) + "/pid"
+	cmd := r.farsnap(root, "run", "--at", emptyDir(t, root), "--", "sh", "-c", "echo $$ >$0; exec sleep 1000", file)
+	cmd.SysProcAttr.Setsid, cmd.SysProcAttr.Setpgid = false, true // An orphaned group can't be stopped.
+	job := start(t, cmd)
+	command := awaitLine(t, file)
+	for _, target := range []int{job.Process.Pid, -job.Process.Pid, job.Process.Pid} {
+		for _, step := range []struct {
+			to     int
+			signal unix.Signal
+			state  string
+		}{{target, unix.SIGTSTP, "T"}, {job.Process.Pid, unix.SIGCONT, "S"}} {
+			require.NoError(t, unix.Kill(step.to, step.signal))
+			require.Eventually(t, func() bool {
+				status, _ := os.ReadFile("/proc/" + command + "/status")
+				return strings.Contains(string(status), "\nState:\t"+step.state)
+			}, soon, tick, "%v", step.signal)
+		}
+	}
+}
+
+func TestSuspendInAShellReturnsToTheOneOutside(t *testing.T) {
+	r := newRig(t, usersTree(t))
+	keyboard, terminal := newTerminal(t)
+	go func() { _, _ = io.Copy(io.Discard, keyboard) }()
+	dir, shell := emptyDir(t, root), r.Command(worker, "shell", "--at", emptyDir(t, root))
+	outer := as(root, exec.Command("bash", "--norc", "-i"))
+	outer.Env = append(shell.Environ(), "SHELL=/bin/bash", "HOME="+dir, "TERM=dumb")
+	outer.Stdin, outer.Stdout, outer.Stderr, outer.SysProcAttr.Setctty = terminal, terminal, terminal, true
+	require.NoError(t, outer.Start())
+	defer func() {
+		_ = outer.Process.Signal(unix.SIGHUP)
+		_ = outer.Wait()
+	}()
+	asked := 0
+	// inView types a command, and then asks whichever shell reads the keyboard next.
+	inView := func(command string) bool {
+		asked++
+		_, err := fmt.Fprintf(keyboard, "%s\necho \"in$FARSNAP_ROOT\" >%s/%d\n", command, dir, asked)
+		require.NoError(t, err)
+		return awaitLine(t, fmt.Sprint(dir, "/", asked)) != "in"
+	}
+	require.True(t, inView(shell.Path+" "+strings.Join(shell.Args[1:], " ")))
+	for range 2 {
+		require.False(t, inView("suspend"))
+		require.True(t, inView("fg"))
+	}
+	assert.False(t, inView("exit"))
+}

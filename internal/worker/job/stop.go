@@ -1,0 +1,85 @@
+package job
+
+import (
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Signals that stop a process are left to the kernel, since only it knows whether a SIGCONT
+// came before or after one. `run` and its command instead follow each other into a stop.
+
+// stopCheckInterval is how often the witness looks whether `run` has stopped.
+const stopCheckInterval = 200 * time.Millisecond
+
+func isStopped(pid int) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	return strings.Contains(string(status), "\nState:\tT")
+}
+
+// passOnStops runs in the witness, and sends the command SIGTSTP whenever `run` has stopped alone.
+// A signal to their group stops the witness too. It may wake first, so it looks twice.
+func passOnStops(run int, command *os.Process) {
+	continued := make(chan os.Signal, 1) // by `run`, which may have stopped again before the next look
+	signal.Notify(continued, unix.SIGCONT)
+	for looks := 0; ; time.Sleep(stopCheckInterval) {
+		if len(continued) > 0 {
+			<-continued
+			looks = 0
+		}
+		if !isStopped(run) {
+			looks = 0
+		} else if looks++; looks == 2 {
+			_ = command.Signal(unix.SIGTSTP)
+			if !isStopped(run) { // It may have passed its SIGCONT on already.
+				_ = command.Signal(unix.SIGCONT)
+			}
+		}
+	}
+}
+
+// followSuspend stops this process's group if the command has stopped in a group of its own that
+// has the terminal, as a shell does at `suspend`. The shell outside would otherwise wait on, and
+// nothing would read the keyboard. It returns once both go on.
+func followSuspend(command *os.Process) {
+	terminal, err := openTerminal()
+	if err != nil {
+		return
+	}
+	defer unix.Close(terminal)
+	inFront := func(group int) bool {
+		front, err := unix.IoctlGetUint32(terminal, unix.TIOCGPGRP)
+		return err == nil && int(front) == group
+	}
+	group, err := unix.Getpgid(command.Pid)
+	if err != nil || group == unix.Getpgrp() || !inFront(group) || !isStopped(command.Pid) {
+		return
+	}
+	stopGroup()
+	if inFront(unix.Getpgrp()) {
+		_ = unix.IoctlSetPointerInt(terminal, unix.TIOCSPGRP, group)
+	}
+	_ = unix.Kill(-group, unix.SIGCONT)
+}
+
+// stopGroup returns when this process is continued, or at once if no shell could do that: the
+// kernel drops SIGTSTP for an orphaned group.
+func stopGroup() {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	// Any thread may take the group's signal, and later. This thread's own waits until it
+	// is unblocked, unless a SIGCONT has discarded it by then.
+	var stop, before unix.Sigset_t
+	stop.Val[0] = 1 << (unix.SIGTSTP - 1)
+	_ = unix.PthreadSigmask(unix.SIG_BLOCK, &stop, &before)
+	_ = unix.Tgkill(os.Getpid(), unix.Gettid(), unix.SIGTSTP)
+	_ = unix.Kill(0, unix.SIGTSTP)
+	_ = unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil)
+}
+
+func openTerminal() (int, error) { return unix.Open("/dev/tty", unix.O_RDONLY|unix.O_CLOEXEC, 0) }
