@@ -1,8 +1,12 @@
-# Under a read timeout, a process behind a lookup dies only when that fails
+# Under a read timeout, a process behind a lookup died only when that failed
 
-Left by the fix of [K25](mkdir-makes-waiters-unkillable.md), whose author found it. The script is `e2e/bugs/remaining/timeout-keeps-waiters-unkillable.sh`.
+**Found by** the author of the fix for [K25](mkdir-makes-waiters-unkillable.md). With the catalog nodes down, a process that waited for the locks of another's lookup couldn't be killed until that lookup timed out.
+Script: `remaining/timeout-keeps-waiters-unkillable.sh`.
 
-With the catalog nodes down, a process that waits for the locks of another's lookup can't be killed until that lookup times out. The agent sends no lookup back in such a view.
-The second walk checks every cached name on the path, and a check that timed out would make the kernel forget a directory that is in use, with what is mounted below it.
+**Cause.** The agent sent no lookup back in such a view. The second walk checks every cached name on its path, and a check that timed out would make the kernel forget a directory that is in use, with what is mounted below it.
 
-Open.
+**Fix.** Lookups are now sent back there too, and the second walk waits before its first check (`fusefs/unlock.go`). The agent expires the attributes of each directory where that walk may start: the view's top, and the thread's root,
+working directory and first descriptor argument. For two seconds it lets none be cached. The walk then asks for them, and that request gives `EIO` at the first lookup's deadline, which costs no name.
+A walk that starts elsewhere, as through `/proc/PID/fd` or a bind of a directory within the view, gets `EINTR` at the deadline. `fuse_dentry_revalidate` keeps the name only after that error and `ENOMEM`.
+
+**Test.** `TestUnderAReadTimeoutAThreadBehindALookupCanBeKilled`.
