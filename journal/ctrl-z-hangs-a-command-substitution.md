@@ -8,4 +8,4 @@
 
 **Script.** `e2e/bugs/jobs/ctrl-z-hangs-a-command-substitution.sh`. d25255d leaves the signal ignored.
 
-**Fix.** The relay of `SIGTSTP`, which caused it, is undone. What that had mended is open again: [run-keeps-sigtstp](run-keeps-sigtstp.md). The script is the test.
+**Fix.** The relay of `SIGTSTP`, which caused it, is undone. What that had mended was fixed another way: [run-keeps-sigtstp](run-keeps-sigtstp.md). The script is the test.

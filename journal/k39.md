@@ -6,5 +6,4 @@ Both were limits in the manual, which the list of known bugs took up.
 the view, and judged a file by the one name that the catalog gave. For a file with several names it now asks for one below the view's top (`StatRequest.within`).
 `TestAHandleNeedsOneNameInTheSubtree` shows it. The cost, a look at each of the file's names, falls only on opening such a handle.
 
-**Plain `df`** still leaves a `mount` out: it lists a device once, and the agent's master mount comes first. Unmounting the master once the copy is attached was considered, and not
-done. The master is how the agent ends a view whose copy has been moved or lazily unmounted, and a view that outlives its pin is worse than a missing line.
+The other parts have files of their own: [plain `df`](plain-df-omits-a-mount.md), [long ACLs](long-acl-closes-its-file.md) and [`nobody`](owners-show-as-nobody.md).

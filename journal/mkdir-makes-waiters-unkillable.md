@@ -14,7 +14,7 @@ none. `/proc/TID/stack` must show a caller that repeats, and no check of a cache
 repeat too, and the test showed that it doesn't for its last name. That lookup gets `EROFS`, though `EEXIST` might have been the answer.
 
 What is left: a lookup that has been sent back once and then waits at a lock again, a `mkdir` of a name that the kernel has cached and the agent hasn't, and a kernel that
-shows no stacks. There, and under `--read-timeout`, those behind die when the lookup ends. Sending every slow lookup back was rejected, as it would risk a wrong error in
+shows no stacks. There, those behind die when the lookup ends. Sending every slow lookup back was rejected, as it would risk a wrong error in
 each outage for the sake of a rare kill.
 
 Answering a waiting `mkdir` with `EROFS` was later undone, as it [gave wrong errors](anothers-kill-fails-a-mkdir.md). So the test now kills its `mkdir` too, and

@@ -8,4 +8,4 @@
 
 **Script.** `e2e/bugs/jobs/quick-continue-leaves-a-job-stopped.sh`. d25255d left the stop to the kernel, and passes.
 
-**Fix.** The relay of `SIGTSTP`, which caused it, is undone. What that had mended is open again: [run-keeps-sigtstp](run-keeps-sigtstp.md). The script is the test.
+**Fix.** The relay of `SIGTSTP`, which caused it, is undone. What that had mended was fixed another way: [run-keeps-sigtstp](run-keeps-sigtstp.md). The script is the test.
