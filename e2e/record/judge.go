@@ -1,0 +1,284 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// judge checks a record. It uses nothing else.
+type judge struct {
+	kinds  map[string][]event
+	views  map[int64]event
+	truths map[int64]*event            // by view
+	leases map[string]map[string]event // by lease, then by kind
+	broken map[string][]string         // by check
+	counts map[string]int
+}
+
+func judgeFile(path string) int {
+	f, err := os.Open(path)
+	must(err)
+	defer f.Close()
+	var record []event
+	for in := json.NewDecoder(f); ; {
+		var e event
+		if in.Decode(&e) != nil {
+			break
+		}
+		record = append(record, e)
+	}
+	j := judgeRecord(record)
+	for _, name := range slices.Sorted(maps.Keys(j.counts)) {
+		fmt.Printf("%s: %d; ", name, j.counts[name])
+	}
+	fmt.Println()
+	for _, check := range slices.Sorted(maps.Keys(j.broken)) {
+		all := j.broken[check]
+		fmt.Printf("BROKEN %s, %d times:\n  %s\n", check, len(all), strings.Join(all[:min(len(all), 6)], "\n  "))
+	}
+	if len(j.broken) > 0 {
+		return 1
+	}
+	missed := missedForgeries(record)
+	if len(missed) > 0 {
+		fmt.Println("The record is too thin, or the judge is wrong. These checks passed a forgery:", missed)
+		return 2
+	}
+	fmt.Printf("HELD, and each of %d forgeries of the record was caught\n", len(forgeries))
+	return 0
+}
+
+func judgeRecord(record []event) *judge {
+	j := &judge{kinds: map[string][]event{}, views: map[int64]event{}, truths: map[int64]*event{},
+		leases: map[string]map[string]event{}, broken: map[string][]string{}, counts: map[string]int{}}
+	for _, e := range record {
+		j.kinds[e.Kind] = append(j.kinds[e.Kind], e)
+		switch e.Kind {
+		case "view":
+			j.views[e.View] = e
+		case "pin", "close", "unpin", "anchor":
+			if j.leases[e.Lease] == nil {
+				j.leases[e.Lease] = map[string]event{}
+			}
+			j.leases[e.Lease][e.Kind] = e
+		case "fault":
+			j.counts["fault "+e.Name]++
+		case "kept":
+			j.counts["evacuated MB"] += int(e.Number / 1e6)
+		}
+	}
+	j.counts["pins"] = len(j.kinds["pin"])
+	j.findTruths()
+	j.checkCalls()
+	j.checkViews()
+	j.checkOrder()
+	j.checkListings()
+	for _, e := range j.kinds["step"] {
+		if e.Err != "" {
+			j.fail(e.Check, e, "waited in vain until %s", e.Name)
+		}
+	}
+	for _, e := range j.kinds["exit"] { // A daemon may give up on its own disk.
+		if !j.during(e.Start, e.End, e.Who, "full-disk", "no-files", "stalled-disk") {
+			j.fail("no-crash", e, "%s", e.Who)
+		}
+	}
+	return j
+}
+
+func (j *judge) fail(check string, e event, format string, args ...any) {
+	clock := func(ms int64) string { return time.UnixMilli(ms).Format("15:04:05.000") }
+	text := clock(e.Start) + "-" + clock(e.End)
+	if v, ok := j.views[e.View]; ok {
+		text += fmt.Sprintf(" view %d on %s, lease %q, snapshot %d:", v.View, v.Who, v.Lease, v.Number)
+	}
+	j.broken[check] = append(j.broken[check], text+" "+fmt.Sprintf(format, args...)+" "+e.Err)
+}
+
+// during reports whether a fault of one of those kinds hit a machine in that time, or just before.
+func (j *judge) during(start, end int64, who string, kinds ...string) bool {
+	return slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
+		kind, _, _ := strings.Cut(f.Name, "/")
+		return f.Start <= end && start <= f.End+3000 && strings.Contains(f.Who, who) && slices.Contains(kinds, kind)
+	})
+}
+
+// findTruths knows a snapshot by its btrfs UUID, or else by the generation that its first view showed.
+func (j *judge) findTruths() {
+	byUUID, byGeneration := map[string]*event{}, map[int64]*event{}
+	for i, t := range j.kinds["truth"] {
+		if t.UUID != "" {
+			byUUID[t.UUID] = &j.kinds["truth"][i]
+		} else {
+			byGeneration[t.Generation] = &j.kinds["truth"][i]
+		}
+	}
+	for _, e := range j.kinds["list"] {
+		if uuid := j.views[e.View].UUID; e.Path == "." && byUUID[uuid] == nil {
+			byUUID[uuid] = byGeneration[generationOf(e.Entries)]
+		}
+	}
+	for id, v := range j.views {
+		j.truths[id] = byUUID[v.UUID]
+	}
+}
+
+// mayHaveEnded reports whether a lease had been unpinned by then, or may have lapsed.
+func (j *judge) mayHaveEnded(lease string, by int64) bool {
+	l := j.leases[lease]
+	unpin, unpinned := l["unpin"]
+	anchor, anchored := l["anchor"]
+	lapse := l["pin"].Start + pinLifetime.Milliseconds()
+	return lease != "" && (unpinned && unpin.Start <= by || by > lapse && (!anchored || anchor.End > lapse))
+}
+
+func (j *judge) checkCalls() {
+	for _, e := range slices.Concat(j.kinds["list"], j.kinds["read"]) {
+		v, truth := j.views[e.View], j.truths[e.View]
+		path := filepath.Join(v.Subtree, e.Path)
+		j.counts["longest call, s"] = max(j.counts["longest call, s"], int(e.End-e.Start)/1000)
+		if e.Err != "" {
+			j.checkFailure(e, v)
+		}
+		if truth == nil {
+			j.counts["unchecked calls"]++
+			continue
+		}
+		j.counts["checked calls"]++
+		if want, ok := truth.Dirs[path]; e.Kind == "list" && e.Err == "" && (!ok || !maps.Equal(want, e.Entries)) {
+			j.fail("one-snapshot", e, "%s has %v in place of %v", path, without(e.Entries, want), without(want, e.Entries))
+		}
+		want, ok := truth.Files[path]
+		count := e.Count
+		if e.Err != "" {
+			count = len(e.Sums)
+		}
+		if want = want[min(e.First, len(want)):min(e.First+count, len(want))]; e.Kind == "read" && (!ok || !slices.Equal(want, e.Sums)) {
+			j.fail("right-bytes", e, "%s from chunk %d has %x in place of %x", path, e.First, e.Sums, want)
+		}
+	}
+	if j.counts["checked calls"] < 100+10*j.counts["unchecked calls"] || len(j.kinds["end"]) == 0 {
+		j.fail("enough-load", event{}, "too few calls were checked, or the run didn't end")
+	}
+}
+
+func without(these, those map[string]string) map[string]string {
+	these = maps.Clone(these)
+	maps.DeleteFunc(these, func(name, value string) bool { return those[name] == value })
+	return these
+}
+
+func (j *judge) checkFailure(e, v event) {
+	made := v.Start
+	if v.Lease != "" {
+		made = j.leases[v.Lease]["pin"].Start
+	}
+	if truth := j.truths[v.View]; truth != nil {
+		made = min(made, truth.End)
+	}
+	eio := e.Kind == "read" && strings.HasSuffix(e.Err, "input/output error")
+	switch {
+	case j.mayHaveEnded(v.Lease, e.End) && (eio || strings.HasSuffix(e.Err, "stale file handle")):
+		j.counts["calls failed by an unpin"]++
+	case v.Check != "" && eio && j.lastFetches(e, v):
+		j.counts["fresh fetches lost with a disk"]++
+	case v.Check != "":
+		j.fail(v.Check, e, "%s of %s from chunk %d:", e.Kind, e.Path, e.First)
+	case eio && j.during(made, e.End, "source", "break", "takeover"):
+		j.counts["calls failed by a broken hold"]++
+	default:
+		j.fail("pinned-stays", e, "%s of %s from chunk %d:", e.Kind, e.Path, e.First)
+	}
+}
+
+// lastFetches reports whether a piece may have had only one copy when a store's disk was lost.
+func (j *judge) lastFetches(again, v event) bool {
+	return slices.ContainsFunc(j.kinds["read"], func(e event) bool {
+		return e.Err == "" && e.Path == again.Path && j.views[e.View].Lease == v.Lease && j.during(e.Start, e.End+10000, v.Site+"-", "lose-node")
+	})
+}
+
+func (j *judge) checkViews() {
+	for _, v := range j.kinds["view"] {
+		l := j.leases[v.Lease]
+		unpin, unpinned := l["unpin"]
+		closed, shut := l["close"]
+		j.counts["views"]++
+		switch {
+		case v.Err != "" && (j.mayHaveEnded(v.Lease, v.End) || v.Guest && shut && closed.Start <= v.End):
+			j.counts["views rightly refused"]++
+		case v.Err != "" && j.during(v.Start, v.End, v.Who, "kill", "term"):
+			j.counts["views failed by a stopped agent"]++
+		case v.Err != "":
+			j.fail("jobs-start", v, "")
+		case v.Lease == "":
+		case v.UUID != l["pin"].UUID || v.Number != l["pin"].Number || v.PinID != "" && v.PinID != l["pin"].PinID:
+			j.fail("one-tree-a-job", v, "its pin was made on snapshot %d", l["pin"].Number)
+		case unpinned && unpin.Err == "" && unpin.End < v.Start:
+			j.fail("ended-stays-ended", v, "it joined a pin that had ended")
+		case v.Guest && shut && closed.End < v.Start:
+			j.fail("users-apart", v, "a guest joined a pin that was no longer shared")
+		}
+	}
+	for _, e := range j.kinds["close"] {
+		if pin := j.leases[e.Lease]["pin"]; e.PinID != pin.PinID && !j.mayHaveEnded(e.Lease, e.End) {
+			j.fail("one-tree-a-job", e, "lease %s changed from pin %s to %s", e.Lease, pin.PinID, e.PinID)
+		}
+	}
+	for _, e := range j.kinds["closed"] {
+		if v := j.views[e.View]; e.Err != "" && !j.mayHaveEnded(v.Lease, e.End) {
+			j.fail("pinned-stays", e, "the job was ended:")
+		}
+	}
+}
+
+// checkOrder compares each new pin with all that its site had shown before it was asked for.
+func (j *judge) checkOrder() {
+	shown := slices.DeleteFunc(slices.Concat(j.kinds["view"], j.kinds["pin"]), func(e event) bool { return e.Err != "" })
+	generation := func(e event) int64 {
+		if t := j.truths[e.View]; t != nil {
+			return t.Generation
+		}
+		return 0
+	}
+	for _, e := range shown {
+		for _, old := range shown {
+			if old.Site != e.Site || old.End >= e.Start || e.Kind == "view" && e.Lease != "" {
+				continue
+			}
+			if old.Number > e.Number || old.Number == e.Number && old.UUID != e.UUID || generation(e) > 0 && generation(old) > generation(e) {
+				j.fail("never-backwards", e, "%s %s got snapshot %d (generation %d) after %d (generation %d)", e.Kind, e.Lease, e.Number, generation(e), old.Number, generation(old))
+				break
+			}
+			if old.Kind == "pin" && e.Kind == "pin" && old.PinID == e.PinID {
+				j.fail("ended-stays-ended", e, "lease %s has the id of %s", e.Lease, old.Lease)
+			}
+		}
+	}
+}
+
+func (j *judge) checkListings() {
+	for _, e := range j.kinds["pins"] {
+		// Just after a wipe or a restore, `pins` answers from the old state, which is a known issue.
+		if e.Err != "" || j.during(e.Start-30000, e.End, e.Site+"-", "lose-catalogs") {
+			continue
+		}
+		for _, pin := range j.kinds["pin"] {
+			if pin.Site != e.Site || pin.End >= e.Start {
+				continue
+			}
+			unpin, unpinned := j.leases[pin.Lease]["unpin"]
+			if _, listed := e.Entries[pin.PinID]; listed && unpinned && unpin.Err == "" && unpin.End < e.Start {
+				j.fail("true-pins", e, "%s lists %s, which had ended", e.Who, pin.Lease)
+			} else if !listed && !j.mayHaveEnded(pin.Lease, e.End) {
+				j.fail("true-pins", e, "%s leaves out %s", e.Who, pin.Lease)
+			}
+		}
+	}
+}

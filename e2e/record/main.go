@@ -1,0 +1,194 @@
+// Record runs farsnap's daemons under load and faults, records what clients ask and get, and judges the record.
+// It shares no code with farsnap. See README.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// inside marks the process that runs in the new namespaces.
+const inside = "FARSNAP_RECORD_INSIDE"
+
+type options struct {
+	program, dir, driver, faults string
+	seed                         uint64
+	length, longest              time.Duration
+	sites, overlap               int
+	combined, keep, leaks        bool
+}
+
+// run is one run's machines, record and shared state.
+type run struct {
+	options
+	rec    *recorder
+	source *machine
+	sites  []*site
+	tree   *tree
+	// history is taken by faults that lose the source's catalog, or all of a site's.
+	history sync.Mutex
+}
+
+func main() {
+	if len(os.Args) > 2 && os.Args[1] == "job" {
+		job(os.Args[2])
+		return
+	} else if len(os.Args) == 3 && os.Args[1] == "judge" {
+		os.Exit(judgeFile(os.Args[2]))
+	}
+	var o options
+	flag.StringVar(&o.program, "farsnap", "", "the program to test (default: built from the checkout)")
+	flag.StringVar(&o.dir, "dir", os.TempDir(), "where to make the run's directory")
+	flag.StringVar(&o.driver, "driver", "btrfs", "btrfs, follow (btrfs, with the site's snapshots) or directory")
+	flag.StringVar(&o.faults, "faults", "usual", "usual, none, or kinds with commas: "+strings.Join(faultNames(true), ","))
+	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1e6), "fixes the tree and the choices, but not the timing")
+	flag.DurationVar(&o.length, "for", 5*time.Minute, "how long the load and faults last")
+	flag.DurationVar(&o.longest, "longest", 25*time.Second, "the most that a fault lasts; the mean is a quarter of it")
+	flag.IntVar(&o.sites, "sites", 1, "destinations: 1 or 2")
+	flag.IntVar(&o.overlap, "overlap", 2, "faults at once")
+	flag.BoolVar(&o.combined, "combined", false, "give each voter a store, in place of separate stores")
+	flag.BoolVar(&o.keep, "keep", false, "keep the record and logs of a run that passes")
+	flag.BoolVar(&o.leaks, "leaks", true, "wait at the end, for up to four minutes, until holds and evacuated data have gone")
+	flag.Parse()
+	if os.Getenv(inside) == "" {
+		os.Exit(outside(o))
+	}
+	o.dir, o.program = os.Getenv(inside), filepath.Join(os.Getenv(inside), "farsnap")
+	(&run{options: o}).all()
+}
+
+// outside runs this program again in namespaces of its own, so that no fault can reach anything else, and
+// so that every process and mount ends with it.
+func outside(o options) int {
+	dir, err := os.MkdirTemp(o.dir, "record-")
+	must(err)
+	must(os.Chmod(dir, 0o755))
+	self, err := os.Executable()
+	must(err)
+	sh("install", "-m755", self, dir+"/record")
+	if o.program == "" {
+		sh("go", "build", "-o", dir+"/farsnap", "./cmd/farsnap")
+	} else {
+		sh("install", "-m755", o.program, dir+"/farsnap")
+	}
+	fmt.Printf("seed %d, in %s\n", o.seed, dir)
+	// The shell reaps orphans.
+	args := []string{"--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "--propagation=private",
+		"sh", "-c", `"$@"; exit $?`, "sh", dir + "/record", "-seed", fmt.Sprint(o.seed)}
+	cmd := exec.Command("unshare", append(args, os.Args[1:]...)...)
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), inside+"="+dir), os.Stdout, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	err = cmd.Run()
+	for _, name := range []string{"disks", "backups", "at", "farsnap", "record"} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
+	}
+	status := judgeFile(dir + "/record.jsonl")
+	if err != nil {
+		fmt.Println("SET-UP FAILED:", err)
+		status = 2
+	}
+	if status == 0 && !o.keep {
+		must(os.RemoveAll(dir))
+	} else {
+		fmt.Println("The record and logs are in", dir)
+	}
+	return status
+}
+
+func (r *run) all() {
+	r.rec = newRecorder(r.path("record.jsonl"))
+	r.setUp()
+	ctx, cancel := context.WithTimeout(context.Background(), r.length)
+	defer cancel()
+	changing, stopChanges := context.WithCancel(context.Background())
+	var load, faults, changes sync.WaitGroup
+	changes.Go(func() { r.tree.keepChanging(changing) })
+	for _, s := range r.sites {
+		s.startLoad(ctx, &load)
+	}
+	for i := range r.overlap {
+		faults.Go(func() { r.keepFaulting(ctx, r.random("faults", i)) })
+	}
+	faults.Wait()
+	sound := r.step("recovers", "all is well after the last fault", 2*time.Minute, r.healthy) &&
+		r.step("recovers", "all calls return", 2*time.Minute, finished(&load))
+	stopChanges()
+	changes.Wait()
+	if sound {
+		r.lastReads()
+	}
+	r.rec.add(event{Kind: "end"})
+}
+
+// step repeats try until it succeeds, and records a broken promise if it never does.
+func (r *run) step(check, what string, limit time.Duration, try func() error) bool {
+	e := event{Kind: "step", Check: check, Name: what, Start: now()}
+	err := within(limit, try)
+	r.rec.add(e.ended(err))
+	return err == nil
+}
+
+func (r *run) path(parts ...string) string { return filepath.Join(r.dir, filepath.Join(parts...)) }
+
+func (r *run) random(purpose ...any) *rand.Rand {
+	return rand.New(rand.NewPCG(r.seed, uint64(sum([]byte(fmt.Sprintln(purpose...))))))
+}
+
+func finished(group *sync.WaitGroup) func() error {
+	done := make(chan struct{})
+	go func() { group.Wait(); close(done) }()
+	return func() error {
+		select {
+		case <-done:
+			return nil
+		default:
+			return errors.New("some still wait")
+		}
+	}
+}
+
+func within(limit time.Duration, try func() error) error {
+	for end := time.Now().Add(limit); ; time.Sleep(500 * time.Millisecond) {
+		if err := try(); err == nil || time.Now().After(end) {
+			return err
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+// upTo returns a time that is more often short than long.
+func upTo(rng *rand.Rand, seconds float64) time.Duration {
+	return time.Duration(rng.Float64() * rng.Float64() * seconds * float64(time.Second))
+}
+
+func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
+
+func must(err error) {
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "record:", err)
+		os.Exit(2)
+	}
+}
+
+func sh(args ...string) {
+	if out, err := exec.Command(args[0], args[1:]...).CombinedOutput(); err != nil {
+		must(fmt.Errorf("%v: %w: %s", args, err, out))
+	}
+}

@@ -1,0 +1,220 @@
+package main
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const generationLink = "zz-generation"
+
+// tops are the directories that never move, so that pins can name them as subtrees.
+var tops = []string{"a", "b", "c"}
+
+// tree is the source's file system. Its truth is read from its snapshots by ordinary system calls.
+type tree struct {
+	*run
+	rng             *rand.Rand
+	live, snapshots string
+	generation      atomic.Int64
+	mu              sync.Mutex // held while snapshots are made or deleted
+}
+
+func newTree(r *run) *tree {
+	disk := r.path("disks", "fs")
+	makeDisk(disk, "3G", "btrfs")
+	t := &tree{run: r, rng: r.random("tree"), live: disk + "/data", snapshots: disk + "/snapshots"}
+	sh("btrfs", "subvolume", "create", t.live)
+	sh("mkdir", t.snapshots, r.path("holds"), r.path("disks", "shown"))
+	sh("mount", "--bind", t.snapshots, r.path("disks", "shown"))
+	for _, top := range tops {
+		for i := range 4 {
+			dir := filepath.Join(t.live, top, fmt.Sprint("d", i))
+			must(os.MkdirAll(dir, 0o755))
+			for range 20 {
+				t.write(t.newName(dir), os.O_CREATE, 0, t.size())
+			}
+		}
+	}
+	t.publish()
+	if r.driver == "btrfs" {
+		go t.watch()
+	}
+	return t
+}
+
+func (t *tree) config() string {
+	switch t.driver {
+	case "directory":
+		return fmt.Sprintf(`[source.directory]
+follow = '%s/*'
+hold = ['sh', '-c', 'touch %[2]s/${0##*/} && test -d $0']
+release = ['sh', '-c', 'rm -f %[2]s/${0##*/}']
+`, t.path("disks", "shown"), t.path("holds"))
+	case "follow":
+		return fmt.Sprintf("[source.btrfs]\nsubvolume = '%s'\nfollow = '%s/*'\n", t.live, t.snapshots)
+	}
+	return fmt.Sprintf("[source.btrfs]\nsubvolume = '%s'\n", t.live)
+}
+
+// taken lists the snapshots that the btrfs driver has made.
+func (t *tree) taken() []string {
+	found, _ := filepath.Glob(t.path("disks", "fs", ".farsnap-data", "farsnap-v1-*"))
+	return found
+}
+
+// watch reads each snapshot that the driver takes, since those can fall in the middle of a change.
+func (t *tree) watch() {
+	seen, uuid := map[string]bool{}, regexp.MustCompile(`\n\s+UUID:\s+(\S+)`)
+	for ; ; time.Sleep(50 * time.Millisecond) {
+		for _, dir := range t.taken() {
+			if seen[dir] {
+				continue
+			}
+			truth, ok := truthOf(dir)
+			out, _ := exec.Command("btrfs", "subvolume", "show", dir).Output() // It fails if that was deleted meanwhile.
+			if found := uuid.FindSubmatch(out); ok && found != nil {
+				truth.UUID, seen[dir] = string(found[1]), true
+				t.rec.add(truth)
+			}
+		}
+	}
+}
+
+func truthOf(root string) (truth event, ok bool) {
+	truth, ok = event{Kind: "truth", End: now(), Dirs: map[string]map[string]string{}, Files: map[string][]uint32{}}, true
+	walk(root, ".", func(e event) event {
+		if ok = ok && e.Err == ""; e.Kind == "list" {
+			truth.Dirs[e.Path] = e.Entries
+		} else {
+			truth.Files[e.Path] = e.Sums
+		}
+		return e
+	})
+	truth.Generation = generationOf(truth.Dirs["."])
+	return truth, ok
+}
+
+func (t *tree) keepChanging(ctx context.Context) {
+	for sleep(ctx, time.Second+upTo(t.rng, 3)) {
+		for range 1 + int(t.rng.Float64()*t.rng.Float64()*25) {
+			t.change()
+		}
+		t.publish()
+	}
+}
+
+func (t *tree) publish() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	generation, fresh := t.generation.Load()+1, filepath.Join(t.live, "new")
+	for _, top := range append([]string{"."}, tops...) {
+		must(os.Symlink(fmt.Sprint(generation), fresh))
+		must(os.Rename(fresh, filepath.Join(t.live, top, generationLink)))
+	}
+	t.generation.Store(generation)
+	if t.driver == "btrfs" {
+		return
+	}
+	name := func(n int64) string { return fmt.Sprintf("%s/s%06d", t.snapshots, n) }
+	sh("btrfs", "subvolume", "snapshot", "-r", t.live, name(generation))
+	truth, ok := truthOf(name(generation))
+	if !ok {
+		must(fmt.Errorf("%s can't be read", name(generation)))
+	}
+	t.rec.add(truth)
+	all, _ := filepath.Glob(t.snapshots + "/*")
+	for _, old := range all {
+		if _, err := os.Stat(t.path("holds", filepath.Base(old))); err != nil && old < name(max(generation-8, 0)) {
+			sh("btrfs", "subvolume", "delete", old)
+		}
+	}
+}
+
+func (t *tree) newName(dir string) string { return fmt.Sprintf("%s/f%02d", dir, t.rng.IntN(60)) }
+
+func (t *tree) size() int {
+	return t.rng.IntN(pick(t.rng, []int{1, 100, 3000, 3000, 9000, 9000, 40000, 40000, 300000, 300000, 2500000}))
+}
+
+func (t *tree) write(path string, flag int, offset int64, size int) {
+	data := make([]byte, size+8)
+	for i := 0; i < size; i += 8 {
+		binary.LittleEndian.PutUint64(data[i:], t.rng.Uint64())
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY|flag, 0o644)
+	must(err)
+	_, err = f.WriteAt(data[:size], offset)
+	must(err)
+	must(f.Close())
+}
+
+// change makes one random change. Some can't be made, such as moving a directory into itself, and are left out.
+func (t *tree) change() {
+	var files, dirs []string
+	must(filepath.WalkDir(t.live, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && d.IsDir() && path != t.live {
+			dirs = append(dirs, path)
+		} else if err == nil && d.Type().IsRegular() {
+			files = append(files, path)
+		}
+		return err
+	}))
+	file, other, dir, moved := pick(t.rng, files), pick(t.rng, files), pick(t.rng, dirs), pick(t.rng, dirs)
+	info, err := os.Stat(file)
+	must(err)
+	within, movable := t.rng.Int64N(info.Size()+1), strings.Contains(moved[len(t.live)+1:], "/")
+	switch t.rng.IntN(18) {
+	case 0, 1, 2:
+		t.write(t.newName(dir), os.O_CREATE|os.O_TRUNC, 0, t.size())
+	case 3:
+		t.write(file, 0, within, t.rng.IntN(5000))
+	case 4: // in place, with the same size and mtime
+		t.write(file, 0, within, int(min(info.Size()-within, 100)))
+		must(os.Chtimes(file, info.ModTime(), info.ModTime()))
+	case 5:
+		t.write(file, 0, info.Size(), t.rng.IntN(100000))
+	case 6:
+		must(os.Truncate(file, t.rng.Int64N(info.Size()+600000)))
+	case 7: // rename, then reuse the name
+		must(os.Rename(file, other))
+		t.write(file, os.O_CREATE|os.O_TRUNC, 0, int(info.Size()))
+	case 8:
+		_ = unix.Renameat2(unix.AT_FDCWD, file, unix.AT_FDCWD, other, unix.RENAME_EXCHANGE)
+	case 9:
+		_ = os.Link(file, t.newName(dir))
+	case 10:
+		if len(files) > 200 {
+			must(os.Remove(file))
+		}
+	case 11:
+		_ = os.Mkdir(fmt.Sprintf("%s/d%d", dir, t.rng.IntN(10)), 0o755)
+	case 12:
+		if movable {
+			_ = os.Rename(moved, fmt.Sprintf("%s/d%d", dir, t.rng.IntN(10)))
+		}
+	case 13:
+		must(unix.Setxattr(pick(t.rng, []string{file, dir}), "user.tag", fmt.Append(nil, t.rng.Uint32()), 0))
+	case 14:
+		must(os.Chmod(file, pick(t.rng, []fs.FileMode{0o644, 0o444, 0o755})))
+		must(os.Chown(file, 4000+t.rng.IntN(3), 4000))
+	case 15:
+		_ = exec.Command("cp", "--reflink", file, other).Run()
+	case 16:
+		_ = exec.Command("fallocate", "-p", "-o", fmt.Sprint(within), "-l", "600000", file).Run()
+	case 17:
+		must(os.Rename(file, t.newName(dir)))
+	}
+}
