@@ -21,6 +21,7 @@ import (
 	"farsnap/internal/meta/control"
 	"farsnap/internal/meta/listing"
 	"farsnap/internal/meta/lists"
+	"farsnap/internal/meta/quorum"
 	"farsnap/internal/meta/replica"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pki"
@@ -88,9 +89,13 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		w.Register(server)
 	}
 	run := []func(context.Context) error{lock.Watch, func(ctx context.Context) error { return server.Serve(ctx, listener) }}
+	votes := cfg.Node.Catalog != nil && !cfg.Node.Catalog.Mirror
+	if !votes {
+		run = append(run, quorum.Resign(filepath.Join(cfg.Node.Dir, "control"), cfg.Node, server))
+	}
 	if cfg.Node.Catalog != nil {
 		var agreed *control.Node
-		if !cfg.Node.Catalog.Mirror {
+		if votes {
 			// Control has the node's other port, and so comes first.
 			if agreed, err = control.Start(ctx, cfg, id); err != nil {
 				return err

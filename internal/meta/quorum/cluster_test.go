@@ -33,6 +33,7 @@ const hang = 2 * time.Minute
 type node struct {
 	*Member
 	t    *testing.T
+	site *wiretest.Site
 	cfg  *config.Config
 	id   *wire.Identity
 	stop func()
@@ -43,7 +44,7 @@ func planNodes(t *testing.T, count int) (nodes []*node) {
 	site, destination := wiretest.NewSite(t), &config.Destination{}
 	for i := range count {
 		name, host := string(rune('a'+i)), fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(256), 1+rand.N(250))
-		n := &node{t: t, stop: func() {}, cfg: &config.Config{
+		n := &node{t: t, site: site, stop: func() {}, cfg: &config.Config{
 			TLS: site.Files(name, pki.Catalog), Destination: destination,
 			Node: &config.Node{Name: name, Listen: host + ":20001", Dir: t.TempDir(), Catalog: &config.Catalog{PeerListen: host + ":20002"}},
 		}}

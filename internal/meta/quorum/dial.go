@@ -3,6 +3,7 @@ package quorum
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -23,8 +24,11 @@ import (
 // etcd dials its peers itself, and takes no dialer of ours. This file makes its dials
 // as sure as the node's own.
 
-// reachTimeout allows for several name servers that don't answer.
-const reachTimeout = 30 * time.Second
+const (
+	// reachTimeout allows for several name servers that don't answer.
+	reachTimeout = 30 * time.Second
+	greetTimeout = 2 * time.Second
+)
 
 // ignoreProxy keeps etcd from sending the consensus to the machine's web proxy.
 func ignoreProxy() {
@@ -59,6 +63,20 @@ func (s service) Reach(ctx context.Context, peer *pb.Address) (*pb.Address, erro
 	}
 	defer conn.Close()
 	return &pb.Address{Address: conn.RemoteAddr().String()}, nil
+}
+
+// greet makes a connection to a peer port, with all the checks that etcd's own lack.
+func (m *Member) greet(ctx context.Context, peerURL string) error {
+	address, err := url.Parse(peerURL)
+	if err != nil {
+		return err
+	}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: greetTimeout}, Config: m.id.ClientTLS(pki.Catalog)}
+	conn, err := dialer.DialContext(ctx, "tcp", address.Host)
+	if err == nil {
+		_ = conn.Close()
+	}
+	return err
 }
 
 // keyFiles has the certificates in force, in memory. etcd reads files at each dial, and

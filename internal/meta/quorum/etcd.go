@@ -44,6 +44,7 @@ type etcd struct {
 	*etcdserver.EtcdServer
 	epoch   int64
 	handler http.Handler
+	joinBy  time.Time // of a founder only: see joinTime
 	// ctx ends when the member should stop, with the reason as its cause.
 	ctx     context.Context
 	abandon context.CancelCauseFunc

@@ -25,15 +25,16 @@ const (
 	importBatch = 500 // keys in one transaction
 	// turnTime is how long a node that has failed to found leaves it to the others.
 	turnTime = time.Minute
+	// joinTime is how long a founder bears with nodes that fail to join it. It doubles at
+	// each of its turns, so that a join that is only slow ends too.
+	joinTime = 10 * time.Second
 )
 
 // takeTurn founds the cluster that the survey allows this node to.
 func (m *Member) takeTurn(ctx context.Context, s *survey, held *saved) (e *etcd, err error) {
 	defer func() {
 		if err != nil {
-			m.mu.Lock()
-			defer m.mu.Unlock()
-			m.failedFoundings, m.lastFounding = m.failedFoundings+1, time.Now()
+			m.passTurn()
 		}
 	}()
 	if best := s.eligible()[0]; best != s.self {
@@ -45,7 +46,22 @@ func (m *Member) takeTurn(ctx context.Context, s *survey, held *saved) (e *etcd,
 	if i := slices.IndexFunc(s.heard(), func(a *pb.Standing) bool { return a != s.self }); i >= 0 {
 		other = s.heard()[i].Seat.GetAddress()
 	}
-	return m.found(ctx, held, s.founding(), m.reachedAt(ctx, other))
+	roster := s.founding()
+	if len(held.values) == 1 && !held.roster.Refounded {
+		// The first founder wrote nothing but its roster, so the empty disks have lost nothing.
+		roster.Refounded, roster.Shorthanded = false, 0
+	}
+	if e, err = m.found(ctx, held, roster, m.reachedAt(ctx, other)); err == nil {
+		e.joinBy = time.Now().Add(joinTime << min(s.self.FailedFoundings, 2))
+	}
+	return e, err
+}
+
+// passTurn lets the others try to found before this node does again.
+func (m *Member) passTurn() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.failedFoundings, m.lastFounding = m.failedFoundings+1, time.Now()
 }
 
 // borrow fetches the state of a node that has the newest log, but can't found.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -26,12 +27,12 @@ const (
 )
 
 // join starts a new learner, and has it promoted once it has caught up.
-func (m *Member) join(ctx context.Context, leaderAddress string, held *saved) (e *etcd, err error) {
-	leader, err := m.client(leaderAddress)
+func (m *Member) join(ctx context.Context, at *pb.Seat, held *saved) (e *etcd, err error) {
+	leader, err := m.client(at.GetAddress())
 	if err != nil {
 		return nil, err
 	}
-	request := &pb.AdmitRequest{Seat: m.seat, MemberId: rand.Uint64() | 1, PeerUrl: m.reachedAt(ctx, leaderAddress), Empty: held.epoch == 0}
+	request := &pb.AdmitRequest{Seat: m.seat, MemberId: rand.Uint64() | 1, PeerUrl: m.reachedAt(ctx, at.GetAddress()), Empty: held.epoch == 0}
 	returning := false
 	for attempt := 0; e == nil; attempt++ {
 		if attempt == startAttempts {
@@ -45,6 +46,9 @@ func (m *Member) join(ctx context.Context, leaderAddress string, held *saved) (e
 		}
 		returning = reply.Retired
 		if e, err = m.startEtcd(ctx, reply.Epoch, reply.PeerUrls); err != nil {
+			if cut := m.greet(ctx, reply.PeerUrls[at.GetName()]); cut != nil {
+				return nil, fmt.Errorf("it can't reach catalog node %q at that one's node.catalog.peer_advertise: %w", at.GetName(), cut)
+			}
 			monitor.Sleep(ctx, time.Duration(attempt)*pollInterval)
 		}
 	}

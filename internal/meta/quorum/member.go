@@ -8,7 +8,7 @@
 //   - If the others have a leader, it joins them as a new learner.
 //   - If every node answers that it is stopped, one founds a new cluster on the
 //     state of the newest log, and the rest join it. The node with that log tries
-//     first, and each that fails passes the turn on.
+//     first. Each that fails, or that the others fail to join, passes the turn on.
 //
 // First set-up is a founding in which every log is empty. The time from one
 // founding to the next is an epoch.
@@ -62,10 +62,17 @@ type Member struct {
 	failure error    // of the last attempt to found or join
 	changed chan struct{}
 
-	failedFoundings uint32 // see pb.Standing
+	failedFoundings uint32 // see pb.Standing, as for the next two
+	failedEpoch     int64
+	resigned        bool
 	lastFounding    time.Time
 
-	conns map[string]*grpc.ClientConn // by address; one for each node ever listed
+	conns map[route]*grpc.ClientConn // for each node ever listed
+}
+
+type route struct {
+	address string
+	role    pki.Role
 }
 
 // Start returns at once, and founds or joins a cluster in the background until
@@ -82,7 +89,7 @@ func Start(ctx context.Context, dir string, cfg *config.Config, id *wire.Identit
 	m := &Member{
 		seat: &pb.Seat{Name: cfg.Node.Name, Address: cfg.Node.Advertise}, listed: cfg.Destination.Catalogs,
 		peerURL: peerURLs[0], id: id, phase: pb.Standing_PHASE_STARTING, saved: &saved{},
-		changed: make(chan struct{}), conns: map[string]*grpc.ClientConn{},
+		changed: make(chan struct{}), conns: map[route]*grpc.ClientConn{},
 	}
 	if m.disk, err = openDisk(dir); err != nil {
 		_ = listener.Close()

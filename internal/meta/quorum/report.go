@@ -25,6 +25,12 @@ func (m *Member) Report(ctx context.Context) *pb.ControlReport {
 		seat = cmp.Or(a.GetSeat(), seat)
 		report.Catalogs = append(report.Catalogs, &pb.CatalogHealth{Name: seat.Name, Address: seat.Address, State: health(a)})
 		switch {
+		case a.GetResigned() && report.Leader == "" && withheld(s.heard()[0]) && a == s.heard()[0]:
+			problem(fmt.Sprintf("no new job can start: %q has the newest state, but no longer the certificate of a catalog node", seat.Name),
+				"give it the catalog role and such a certificate back, and restart it; to drop the role, `farsnap retire` the node first")
+		case a.GetResigned():
+			problem(fmt.Sprintf("%q still counts as a catalog node that votes, but runs without that role", seat.Name),
+				fmt.Sprintf("give it the role back, and restart it; or run `farsnap retire %s`, which takes a majority", seat.Name))
 		case a.GetOutOfTouch() && report.Leader != "" && !s.leader().OutOfTouch:
 			problem(fmt.Sprintf("catalog node %q answers, but takes no part in the majority", seat.Name),
 				"check its disk, and that it and the others reach each other's node.catalog.peer_advertise")
@@ -53,7 +59,7 @@ func (m *Member) Report(ctx context.Context) *pb.ControlReport {
 
 func health(a *pb.Standing) string {
 	switch {
-	case a == nil || a.OutOfTouch:
+	case a == nil || a.OutOfTouch || a.Resigned:
 		return "unreachable"
 	case a.Phase == pb.Standing_PHASE_STOPPED:
 		return "waiting"

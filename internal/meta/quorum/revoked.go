@@ -2,15 +2,11 @@ package quorum
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
-	"net"
-	"net/url"
 	"time"
 
 	"farsnap/internal/base/monitor"
-	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 )
 
@@ -46,15 +42,7 @@ func (m *Member) dropRevoked(e *etcd) {
 }
 
 func (m *Member) isRevoked(ctx context.Context, peerURL string) bool {
-	address, err := url.Parse(peerURL)
-	if err != nil {
-		return false
-	}
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: revocationInterval}, Config: m.id.ClientTLS(pki.Catalog)}
-	conn, err := dialer.DialContext(ctx, "tcp", address.Host)
-	if err == nil {
-		_ = conn.Close()
-	}
+	err := m.greet(ctx, peerURL)
 	// The error may be about our own certificate.
 	return errors.Is(err, wire.ErrRevoked) && !m.id.Revocations().Has(m.id.Certificate())
 }

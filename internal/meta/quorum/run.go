@@ -18,6 +18,8 @@ const (
 	quietFailures = 3                // in a row; races between nodes cause a few
 )
 
+var errUnjoined = errors.New("they could not join the cluster that it founded; check that they reach its node.catalog.peer_advertise")
+
 // run takes the node through one etcd member after another.
 func (m *Member) run(ctx context.Context) {
 	for failures := 0; ctx.Err() == nil; {
@@ -36,7 +38,7 @@ func (m *Member) run(ctx context.Context) {
 }
 
 // runOnce reads the disk, waits for a way into a cluster, and runs one member
-// until it has to stop. It fails only if the member never got its vote.
+// until it has to stop. It fails only if the member never got its vote, or founded in vain.
 func (m *Member) runOnce(ctx context.Context) error {
 	held, err := m.disk.read()
 	if err != nil {
@@ -50,9 +52,9 @@ func (m *Member) runOnce(ctx context.Context) error {
 	e, err := m.await(ctx, held)
 	if err == nil {
 		m.mu.Lock()
-		m.failure, m.failedFoundings = nil, 0
+		m.failure, m.failedEpoch = nil, 0
 		m.mu.Unlock()
-		m.serve(e)
+		err = m.serve(e)
 	}
 	if e == nil {
 		m.enter(pb.Standing_PHASE_STOPPED, nil)
@@ -82,7 +84,13 @@ func (m *Member) await(ctx context.Context, held *saved) (*etcd, error) {
 		}
 		if leader := s.leader(); leader != nil {
 			m.enter(pb.Standing_PHASE_STARTING, nil)
-			return m.join(ctx, leader.Seat.GetAddress(), held)
+			e, err := m.join(ctx, leader.Seat, held)
+			if err != nil {
+				m.mu.Lock()
+				m.failedEpoch = leader.Epoch
+				m.mu.Unlock()
+			}
+			return e, err
 		}
 		if s.founding() == nil {
 			continue
@@ -98,8 +106,8 @@ func (m *Member) await(ctx context.Context, held *saved) (*etcd, error) {
 	return nil, ctx.Err()
 }
 
-// serve keeps a voting member at work until it has to stop.
-func (m *Member) serve(e *etcd) {
+// serve keeps a voting member at work until it has to stop, or fails with errUnjoined.
+func (m *Member) serve(e *etcd) error {
 	e.GoAttach(func() { m.watch(e) })
 	e.GoAttach(e.keepSum)
 	e.GoAttach(e.keepInTouch)
@@ -112,6 +120,9 @@ func (m *Member) serve(e *etcd) {
 		// A founder alone would confirm writes that only one disk has.
 		if !serving && len(voters) >= majority(len(roster.Seats)) && voters[m.seat.Name] != 0 {
 			serving = true
+			m.mu.Lock()
+			m.failedFoundings = 0
+			m.mu.Unlock()
 			m.enter(pb.Standing_PHASE_SERVING, e)
 			time.AfterFunc(settleTime, func() { e.settled.Store(true); m.notify() })
 		}
@@ -122,13 +133,22 @@ func (m *Member) serve(e *etcd) {
 			m.mu.Lock()
 			m.givenUp = nil
 			m.mu.Unlock()
-		} else if reason := m.survey(e.ctx, false).doomed(e.epoch, voters, roster); reason != nil {
+			continue
+		}
+		s := m.survey(e.ctx, false)
+		if reason := s.doomed(e.epoch, voters, roster); reason != nil {
 			e.abandon(reason)
+		} else if !serving && !e.joinBy.IsZero() && time.Now().After(e.joinBy) && s.unjoinable(e.epoch, voters, roster) {
+			// To the others this is a restart: the next founder waits until this node has
+			// stopped, and starts from its log.
+			m.passTurn()
+			return errUnjoined
 		}
 	}
 	if reason := context.Cause(e.ctx); !errors.Is(reason, context.Canceled) {
 		slog.Info("this catalog node starts a new etcd member", "node", m.seat.Name, "reason", reason)
 	}
+	return nil
 }
 
 // keepInTouch notes when a majority last answered, until the member stops.

@@ -44,7 +44,7 @@ func (m *Member) standing() *pb.Standing {
 	}
 	e, held := m.etcd, m.saved
 	s := &pb.Standing{
-		Seat: m.seat, Phase: m.phase, GivenUp: m.givenUp, FailedFoundings: m.failedFoundings,
+		Seat: m.seat, Phase: m.phase, GivenUp: m.givenUp, FailedFoundings: m.failedFoundings, FailedEpoch: m.failedEpoch, Resigned: m.resigned,
 		Epoch: held.epoch, Roster: held.roster, Term: held.term, Index: held.index,
 	}
 	if m.failure != nil {
@@ -85,6 +85,9 @@ func (m *Member) survey(ctx context.Context, leaderSuffices bool) *survey {
 			if client, err := m.client(address); err == nil {
 				a.standing, a.err = client.Survey(ctx, &pb.Empty{})
 			}
+			if status.Code(a.err) == codes.Unavailable {
+				a.standing = m.askStore(ctx, address)
+			}
 			answers <- a
 		}()
 	}
@@ -96,6 +99,7 @@ func (m *Member) survey(ctx context.Context, leaderSuffices bool) *survey {
 			ask(seat.Address)
 		}
 		if pending == 0 {
+			s.dropStrangers()
 			return s
 		}
 		a := <-answers
@@ -113,15 +117,19 @@ func (m *Member) survey(ctx context.Context, leaderSuffices bool) *survey {
 }
 
 func (m *Member) client(address string) (pb.QuorumClient, error) {
+	return m.dial(route{address, pki.Catalog})
+}
+
+func (m *Member) dial(to route) (pb.QuorumClient, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	conn := m.conns[address]
+	conn := m.conns[to]
 	if conn == nil {
 		var err error
-		if conn, err = m.id.Dial(address, pki.Catalog, redial); err != nil {
+		if conn, err = m.id.Dial(to.address, to.role, redial); err != nil {
 			return nil, err
 		}
-		m.conns[address] = conn
+		m.conns[to] = conn
 	}
 	return pb.NewQuorumClient(conn), nil
 }
@@ -131,6 +139,7 @@ func (s *survey) heard() []*pb.Standing {
 	all := slices.DeleteFunc(slices.Collect(maps.Values(s.answers)), func(a *pb.Standing) bool { return a == nil })
 	slices.SortFunc(all, func(a, b *pb.Standing) int {
 		return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index),
+			cmp.Compare(len(b.Roster.GetSeats()), len(a.Roster.GetSeats())), // Of equal logs, see withheld.
 			cmp.Compare(a.Seat.GetName(), b.Seat.GetName()))
 	})
 	return slices.CompactFunc(all, func(a, b *pb.Standing) bool { return proto.Equal(a.Seat, b.Seat) })
@@ -198,11 +207,16 @@ func (s *survey) expected(roster *pb.Roster) []*pb.Seat {
 	return seats
 }
 
+// lists reports whether destination.catalogs has the node that gave an answer.
+func (s *survey) lists(a *pb.Standing) bool {
+	return slices.ContainsFunc(s.listed, func(address string) bool { return s.answers[address].GetSeat().GetName() == a.Seat.GetName() })
+}
+
 // eligible returns the nodes that may found a cluster, the newest log first.
 func (s *survey) eligible() []*pb.Standing {
 	return slices.DeleteFunc(s.heard(), func(a *pb.Standing) bool {
 		if a.Epoch == 0 {
-			return !slices.ContainsFunc(s.listed, func(address string) bool { return s.answers[address] == a })
+			return !s.lists(a)
 		}
 		return seated(a.Roster.GetRetired(), a.Seat.GetName()) != nil
 	})
@@ -217,13 +231,13 @@ func (s *survey) founding() *pb.Roster {
 		return nil
 	}
 	eligible := s.eligible()
-	if len(eligible) == 0 {
+	if len(eligible) == 0 || withheld(eligible[0]) {
 		return nil
 	}
 	best, old := eligible[0], eligible[0].Roster
 	// A node's own disk may be too old to show that it was retired.
-	eligible = slices.DeleteFunc(eligible, func(a *pb.Standing) bool { return seated(old.GetRetired(), a.Seat.GetName()) != nil })
-	if slices.MinFunc(eligible, func(a, b *pb.Standing) int { return cmp.Compare(a.FailedFoundings, b.FailedFoundings) }) != s.self {
+	eligible = slices.DeleteFunc(eligible, func(a *pb.Standing) bool { return a.Resigned || seated(old.GetRetired(), a.Seat.GetName()) != nil })
+	if len(eligible) == 0 || slices.MinFunc(eligible, func(a, b *pb.Standing) int { return cmp.Compare(a.FailedFoundings, b.FailedFoundings) }) != s.self {
 		return nil
 	}
 	roster := &pb.Roster{Retired: slices.Clone(old.GetRetired()), Shorthanded: old.GetShorthanded(), Refounded: old != nil}
@@ -232,7 +246,11 @@ func (s *survey) founding() *pb.Roster {
 	for _, expected := range s.expected(old) {
 		switch a := s.at(expected); {
 		case a != nil:
-			seat(roster, a.Seat)
+			if a.Resigned && !s.lists(a) { // Both its config and this node's have taken it out.
+				retire(roster, a.Seat)
+			} else {
+				seat(roster, a.Seat)
+			}
 			if a.Epoch != 0 {
 				intact++
 			}
@@ -267,6 +285,24 @@ func (s *survey) doomed(epoch int64, voters map[string]uint64, roster *pb.Roster
 		return errors.New("a majority of the voters have stopped")
 	}
 	return nil
+}
+
+// unjoinable reports whether so many nodes have failed to join a founder that the rest
+// are no majority. While one is silent nobody else could found, so the founder stays.
+func (s *survey) unjoinable(epoch int64, voters map[string]uint64, roster *pb.Roster) bool {
+	hopeful, failed := 0, 0
+	for _, seat := range s.expected(roster) {
+		switch a := s.at(seat); {
+		case a == nil && !s.givenUp(seat.Name):
+			return false
+		case a == nil || a.Resigned:
+		case a.FailedEpoch == epoch && voters[seat.Name] == 0:
+			failed++
+		default:
+			hopeful++
+		}
+	}
+	return failed > 0 && hopeful < majority(len(roster.Seats))
 }
 
 func majority(of int) int { return of/2 + 1 }

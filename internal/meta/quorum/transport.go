@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"context"
 	"io"
 	"log"
 	"net"
@@ -30,14 +31,25 @@ func (m *Member) servePeers(listener net.Listener) {
 				http.Error(w, "this port is for catalog nodes", http.StatusUnauthorized)
 			case e == nil:
 				http.Error(w, "etcd is not running", http.StatusServiceUnavailable)
-			case r.URL.Path == membersPath && !e.confirmLead(r.Context()):
-				http.Error(w, "only the leader lists the members", http.StatusServiceUnavailable)
+			case r.URL.Path == membersPath && !e.knowsMembers(r.Context()):
+				http.Error(w, "this member's list may be old", http.StatusServiceUnavailable)
 			default:
 				e.handler.ServeHTTP(w, r)
 			}
 		}),
 	}
 	go func() { _ = m.peers.Serve(m.id.Secure(deadlineListener{listener})) }()
+}
+
+// knowsMembers reports whether e has applied all that was committed before the call. A
+// follower answers too, so that a leader whose port is closed keeps nobody out.
+func (e *etcd) knowsMembers(ctx context.Context) bool {
+	if e.leading() {
+		return e.confirmLead(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	return e.Lead() != 0 && e.voters()[e.Cfg.Name] == uint64(e.MemberID()) && e.LinearizableReadNotify(ctx) == nil
 }
 
 // deadlineListener's connections give up on a write that a paused peer doesn't

@@ -31,7 +31,8 @@ type Affinity struct {
 }
 
 // Invoke makes a unary call on a catalog node, and repeats it on others until one
-// gives an answer that isn't UNAVAILABLE. The call must be safe to repeat. The
+// gives an answer that isn't UNAVAILABLE. A node that doesn't serve the method is passed
+// over too, unless all are such. The call must be safe to repeat. The
 // time allowed for an attempt doubles when no node has met it, so a slow call
 // finishes too.
 func (s *Site) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
@@ -115,8 +116,8 @@ func (f firstCatalog) hedged(ctx context.Context, method string, request any, re
 
 func (s *Site) invoke(ctx context.Context, spread int, method string, request, reply any, options []grpc.CallOption) error {
 	for allowed := catalogTimeout; ; {
-		timeouts := 0
-		for _, p := range s.layout.Load().preferred(spread, method) {
+		timeouts, strangers, nodes := 0, 0, s.layout.Load().preferred(spread, method)
+		for _, p := range nodes {
 			started, wasUp := time.Now(), p.up()
 			attempt, cancel := context.WithTimeout(ctx, allowed)
 			w := p.watch(func() {
@@ -132,6 +133,10 @@ func (s *Site) invoke(ctx context.Context, spread int, method string, request, r
 			switch {
 			case err != nil && ctx.Err() != nil:
 				return s.gaveUp(ctx)
+			case code == codes.Unimplemented: // It has another role or release.
+				if strangers++; strangers == len(nodes) {
+					return err
+				}
 			case code != codes.Unavailable && code != codes.DeadlineExceeded && (code != codes.Canceled || s.ctx.Err() != nil):
 				s.trouble.Store(nil)
 				return err

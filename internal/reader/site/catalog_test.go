@@ -91,3 +91,15 @@ func TestALateHomeNodeDelaysNoPackWhoseListHasACopy(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeWithoutTheCatalogRoleIsPassedOver(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T, n *network) {
+		dropped, sound := n.serve(n.ca.Identity(pki.Catalog).NewServer()), n.ca.Identity(pki.Catalog).NewServer()
+		sound.Register(&pb.Catalog_ServiceDesc, numberedCatalog{}, wire.Access{"List": {pki.Worker}})
+		worker := n.connect(dropped.address, n.serve(sound).address)
+		require.NoError(t, worker.invoke(t.Context(), 0, pb.Catalog_List_FullMethodName, &pb.ListRequest{}, &pb.ListReply{}, nil))
+		_, err := worker.Control().Pins(t.Context(), &pb.Empty{})
+		require.ErrorContains(t, err, "doesn't serve", "no node serves that")
+	})
+}
