@@ -56,6 +56,7 @@ type etcd struct {
 	settled   atomic.Bool                       // it has served for settleTime
 	confirmed atomic.Pointer[map[string]uint64] // the voters when confirm last asked
 	touched   atomic.Pointer[time.Time]         // when a majority last answered it, or it began
+	callers   sync.Map                          // by member's name; see noteCaller
 
 	reading sync.RWMutex // keeps the database open under its readers
 	closed  bool

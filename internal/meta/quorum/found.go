@@ -146,11 +146,15 @@ func (m *Member) found(ctx context.Context, held *saved, roster *pb.Roster, peer
 	return e, nil
 }
 
-// campaign spares a lone member the wait for its election timer, with the message
-// by which a leader hands over.
+// campaign spares a lone member the wait for its election timer.
 func (e *etcd) campaign() {
-	self := uint64(e.MemberID())
 	for !e.leading() && monitor.Sleep(e.ctx, retryDelay) {
-		_ = e.Process(e.ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &self, To: &self})
+		_ = e.callElection()
 	}
+}
+
+// callElection sends e the message by which a leader hands over.
+func (e *etcd) callElection() error {
+	self := uint64(e.MemberID())
+	return e.Process(e.ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &self, To: &self})
 }

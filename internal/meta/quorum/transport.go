@@ -34,6 +34,7 @@ func (m *Member) servePeers(listener net.Listener) {
 			case r.URL.Path == membersPath && !e.knowsMembers(r.Context()):
 				http.Error(w, "this member's list may be old", http.StatusServiceUnavailable)
 			default:
+				e.noteCaller(r)
 				e.handler.ServeHTTP(w, r)
 			}
 		}),
