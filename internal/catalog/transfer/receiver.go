@@ -55,6 +55,7 @@ type Receiver struct {
 	state    monitor.Monitor
 	progress Progress
 	running  *pull
+	owed     owed
 }
 
 // NewReceiver returns a receiver that keeps an unfinished transfer in dir, on
@@ -145,7 +146,11 @@ func (r *Receiver) pull(ctx context.Context, conns []*grpc.ClientConn, from, to 
 	for i := range window {
 		p.slots <- pb.NewTransferClient(conns[i%len(conns)])
 	}
-	if err := p.run(ctx); err != nil {
+	r.state.Update(func() { r.owed.begin(p.whole) })
+	if err = p.run(ctx); err == nil || !SendersFault(err) {
+		r.state.Update(func() { clear(r.owed.requests) })
+	}
+	if err != nil {
 		return fmt.Errorf("pull snapshot %d: %w", to.Number, err)
 	}
 	return nil
@@ -200,6 +205,7 @@ func (p *pull) obtain(ctx context.Context, client pb.TransferClient, q request) 
 		p.state.Update(func() { p.spooled[id] = true; p.progress.ResumedBytes += int64(len(kept)) })
 		return segment, nil
 	}
+	p.state.Update(func() { p.owed.requests[id] = q })
 	for range fetchTries {
 		reply, err := p.ask(ctx, client, q)
 		if status.Code(err) == codes.FailedPrecondition {
@@ -212,6 +218,7 @@ func (p *pull) obtain(ctx context.Context, client pb.TransferClient, q request) 
 		if err != nil {
 			continue
 		}
+		p.state.Update(func() { delete(p.owed.requests, id); p.owed.got++ })
 		if err := p.checkRoom(); err != nil {
 			return nil, err
 		}
@@ -231,7 +238,7 @@ func (p *pull) ask(ctx context.Context, client pb.TransferClient, q request) (*p
 		}
 	})
 	defer p.state.Update(func() { p.asking, p.quietSince = p.asking-1, time.Now() })
-	return client.Segment(ctx, &pb.SegmentRequest{From: pb.FromSnapshot(q.from), To: pb.FromSnapshot(q.to), Lo: q.Lo, Hi: q.Hi})
+	return client.Segment(ctx, q.message())
 }
 
 func (p *pull) checkRoom() error {

@@ -18,6 +18,7 @@ import (
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
 )
 
 var (
@@ -62,6 +63,14 @@ var (
 type request struct {
 	from, to tree.Snapshot
 	catalog.Range
+}
+
+func requestOf(m *pb.SegmentRequest) request {
+	return request{m.GetFrom().Tree(), m.GetTo().Tree(), catalog.Range{Lo: m.GetLo(), Hi: m.GetHi()}}
+}
+
+func (q request) message() *pb.SegmentRequest {
+	return &pb.SegmentRequest{From: pb.FromSnapshot(q.from), To: pb.FromSnapshot(q.to), Lo: q.Lo, Hi: q.Hi}
 }
 
 type requestID [16]byte

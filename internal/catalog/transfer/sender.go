@@ -54,7 +54,7 @@ func (s *Sender) Sent() int64 { return s.sent.Load() }
 
 // Segment implements pb.TransferServer.
 func (s *Sender) Segment(ctx context.Context, req *pb.SegmentRequest) (*pb.SegmentReply, error) {
-	q := request{req.GetFrom().Tree(), req.GetTo().Tree(), catalog.Range{Lo: req.GetLo(), Hi: req.GetHi()}}
+	q := requestOf(req)
 	if !isBound(q.Lo) || !isBound(q.Hi) || q.from.Number >= q.to.Number {
 		return nil, status.Error(codes.InvalidArgument, "a transfer needs a key range and two snapshots in rising order")
 	}

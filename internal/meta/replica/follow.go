@@ -164,6 +164,7 @@ func (r *Replica) fetch(ctx context.Context, s step) error {
 		return nil // it has just left the site
 	}
 	r.transfers.begin(r.history.Newest(), s)
+	r.askedSource = r.transfers.fromSource
 	fresh := s.sender != "" && !r.target.Same(s.fetch)
 	if fresh {
 		r.target = s.fetch

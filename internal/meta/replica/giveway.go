@@ -24,7 +24,8 @@ const (
 func (r *Replica) canLeadLocked() bool {
 	live, known := r.liveLocked()
 	reachesNodes := known && 2*(len(live)+1) > len(r.state.Catalogs) && time.Since(r.askedAt) < neighbourTimeout
-	return r.reachesSource && r.reachesStores && reachesNodes && (r.diskFailures < triesInTurn || time.Since(r.diskFailed) > diskDoubt)
+	getsTree := r.stalled == nil && (r.gotStalled || r.leadersStallLocked() == nil)
+	return r.reachesSource && getsTree && r.reachesStores && reachesNodes && (r.diskFailures < triesInTurn || time.Since(r.diskFailed) > diskDoubt)
 }
 
 // watchStores finds out whether this node reaches half of the stores, which must know of each head.

@@ -48,7 +48,7 @@ func (o *syncResult) lend() bool { return o != nil && o.reply.Lend }
 func (r *Replica) lead(ctx context.Context) {
 	r.mu.Update(func() { r.leading = true })
 	defer r.mu.Update(func() { r.leading, r.lastSync = false, nil })
-	together(ctx, r.sync, r.publish, r.repair, r.lend, r.evacuate)
+	together(ctx, r.sync, r.publish, r.repair, r.lend, r.evacuate, r.watchStall)
 }
 
 // sync keeps one call to the source open, and replaces it whenever the

@@ -44,12 +44,13 @@ type holdings struct {
 	receiving tree.Snapshot
 	fetching  tree.Snapshot
 	canLead   bool
+	stalled []*pb.SegmentRequest
 }
 
 func (h *holdings) hear(now *pb.NodeHoldings) {
 	*h = holdings{
 		name: h.name, snapshots: pb.History(now.Snapshots), wanted: pb.History(now.Wanted), restoring: now.Restoring,
-		receiving: now.Receiving.Tree(), fetching: now.Fetching.Tree(), canLead: now.CanLead,
+		receiving: now.Receiving.Tree(), fetching: now.Fetching.Tree(), canLead: now.CanLead, stalled: now.Stalled,
 	}
 	if now.Damaged {
 		h.snapshots, h.doubtful = nil, h.snapshots
@@ -65,7 +66,7 @@ func (r *Replica) Holdings(ctx context.Context, last *pb.NodeHoldings) (*pb.Node
 	r.mu.AwaitFor(ctx, heartbeat, func() bool {
 		now = &pb.NodeHoldings{
 			Snapshots: pb.FromHistory(r.history), Receiving: pb.FromSnapshot(r.transfers.fromSource), Fetching: pb.FromSnapshot(r.unfinishedLocked()),
-			Damaged: r.catalog.Damage() != nil, CanLead: r.canLeadLocked(), Problems: r.ownProblemsLocked(),
+			Damaged: r.catalog.Damage() != nil, CanLead: r.canLeadLocked(), Problems: r.ownProblemsLocked(), Stalled: r.stalled,
 		}
 		if r.leading {
 			now.Wanted, now.Restoring = pb.FromHistory(r.ownWantsLocked()), r.state == nil || !r.state.Complete

@@ -71,6 +71,9 @@ type Replica struct {
 	diskFailures   int            // transfers in a row that failed at this end
 	diskFailed     time.Time      // when the last did
 	reachesSource  bool
+	askedSource    tree.Snapshot // of the last transfer, if that was from the source
+	stalled        []*pb.SegmentRequest // see pb.NodeHoldings
+	gotStalled     bool // this node has got what the leader doesn't
 	reachesStores  bool
 	askedAt        time.Time // when a neighbour last asked for this node's holdings
 	bareSince      time.Time // since when there is a head, and this node has no tree
@@ -78,17 +81,21 @@ type Replica struct {
 
 // remote is the connections to another daemon: the first for calls, the rest for
 // transfers, so that a call never queues behind the tree.
-type remote struct{ conns []*grpc.ClientConn }
+type remote struct {
+	conns []*grpc.ClientConn
+	arrivals []*arrivals
+}
 
 func dial(id *wire.Identity, address string, role pki.Role, bulk int) (*remote, error) {
 	r := &remote{}
 	for range 1 + bulk {
-		conn, err := id.Dial(address, role)
+		a := &arrivals{}
+		conn, err := id.Dial(address, role, a.dialer(address))
 		if err != nil {
 			r.close()
 			return nil, err
 		}
-		r.conns = append(r.conns, conn)
+		r.conns, r.arrivals = append(r.conns, conn), append(r.arrivals, a)
 	}
 	return r, nil
 }
@@ -143,7 +150,7 @@ func (r *Replica) Run(ctx context.Context) {
 		return
 	}
 	defer r.source.close()
-	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.treePath.keep, r.follow, r.reclaim, r.watchStores, r.giveWay,
+	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.treePath.keep, r.follow, r.reclaim, r.watchStores, r.giveWay, r.tryStalled,
 		func(ctx context.Context) { r.control.Lead(ctx, r.lead) })
 }
 
