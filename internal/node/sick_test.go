@@ -2,11 +2,14 @@ package node_test
 
 import (
 	"context"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -17,6 +20,7 @@ import (
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
 )
 
 func (c *cluster) leader() (index int) {
@@ -49,6 +53,70 @@ func TestALeaderThatIsCutFromTheSourceGivesWay(t *testing.T) {
 	c.startAll()
 	cut[c.leader()]()
 	c.awaitHead(c.take(false).Number)
+}
+
+// narrowWay carries connections to an address. While it is narrow, each stops for good at its first large read from there.
+type narrowWay struct{ narrow atomic.Bool }
+
+func (c *cluster) narrowWay(n *daemon) *narrowWay {
+	listener, err := wire.Listen("way", c.address())
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = listener.Close() })
+	w, own := &narrowWay{}, *n.cfg.Destination
+	own.Source, n.cfg.Destination = listener.Addr().String(), &own
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go w.carry(near, c.link.Addr())
+		}
+	}()
+	return w
+}
+
+func (w *narrowWay) carry(near net.Conn, to string) {
+	defer near.Close()
+	far, err := net.Dial("tcp", to)
+	if err != nil {
+		return
+	}
+	defer far.Close()
+	go func() {
+		buffer := make([]byte, 64<<10)
+		for {
+			n, err := far.Read(buffer)
+			if n > 8<<10 && w.narrow.Load() {
+				return
+			}
+			if _, failure := near.Write(buffer[:n]); err != nil || failure != nil {
+				_ = near.Close()
+				return
+			}
+		}
+	}()
+	_, _ = io.Copy(far, near)
+}
+
+func TestALeaderThatGetsOnlySmallRepliesGivesWayToANodeThatGetsMore(t *testing.T) {
+	t.Parallel()
+	c := plan(t, options{catalogs: 3, files: 20_000, changes: 5000})
+	var ways []*narrowWay
+	for _, n := range c.catalogs {
+		ways = append(ways, c.narrowWay(n))
+	}
+	c.startAll()
+	ways[c.leader()].narrow.Store(true)
+	c.awaitHead(c.take(false).Number)
+
+	for _, way := range ways {
+		way.narrow.Store(true)
+	}
+	next := c.take(false)
+	require.EventuallyWithT(t, func(t *assert.CollectT) { // A leader that gave way would never say so.
+		assert.Contains(t, c.status(c.catalogs[0]).String(), "the source answers small calls")
+	}, 3*hang, time.Second)
+	for _, way := range ways {
+		way.narrow.Store(false)
+	}
+	c.awaitHead(next.Number)
 }
 
 func TestALeaderWhoseDiskFailsTransfersGivesWay(t *testing.T) {

@@ -9,9 +9,10 @@ import (
 	"farsnap/internal/rpc/wire"
 )
 
-// Two of the states of a Node.
+// Some of the states of a Node.
 const (
 	Leader      = "leader"
+	Slow        = "slow"
 	Unreachable = "unreachable"
 )
 
@@ -96,6 +97,10 @@ func (r *Report) addCatalogs(answers []*pb.CatalogAnswer, best *pb.ReplicaReport
 				r.problem("wait for it before stopping another catalog node; if this lasts, see its log",
 					"catalog node %q has no vote until it has joined the others", node.Name)
 			}
+		} else if a.Slow {
+			if node.State = Slow; stateOf(best, node) != Slow { // or else the best has listed the problem
+				r.addSlow("catalog node", node)
+			}
 		} else if stateOf(best, node) != Unreachable { // or else the best has listed the problem
 			r.problem("start `farsnap node` there, or check the network and the certificates",
 				"the catalog node at %s doesn't answer this machine: %s", node.Address, a.Error)
@@ -109,12 +114,19 @@ func (r *Report) addMirrors(answers []*pb.CatalogAnswer) {
 		node := Node{Name: a.Member.Name, Role: "catalog", Address: a.Member.Address, State: Unreachable}
 		if own := a.Report.GetCatalogs(); len(own) > 0 {
 			node.Newest, node.State = own[0].Newest, "mirror"
+		} else if a.Slow {
+			node.State = Slow
+			r.addSlow("mirror", node)
 		} else {
 			r.problem("start `farsnap node` there, or run `farsnap retire "+node.Name+"`; meanwhile the other catalog nodes serve its listings",
 				"mirror %q at %s doesn't answer: %s", node.Name, node.Address, a.Error)
 		}
 		r.Nodes = append(r.Nodes, node)
 	}
+}
+
+func (r *Report) addSlow(kind string, node Node) {
+	r.problem("check its load, its disk and its network", "%s %q at %s answers, but too slowly to give a report", kind, node.Name, node.Address)
 }
 
 // stateOf returns what a report says of a catalog node, if anything.
@@ -136,6 +148,9 @@ func (r *Report) addStores(answers []*pb.StoreAnswer) {
 		if s := a.Report; s != nil {
 			node.State, node.UsedBytes, node.CapacityBytes = storeState(s), s.UsedBytes, s.CapacityBytes
 			r.addStore(s)
+		} else if a.Slow {
+			node.State = Slow
+			r.addSlow("store", node)
 		} else if wire.OtherRelease(a.Error) {
 			r.problem("upgrade it, or give it its [node.store] section back, and restart it; meanwhile the other stores serve its share",
 				"store %q at %s runs, but can't be used: %s", node.Name, node.Address, a.Error)

@@ -20,6 +20,9 @@ type Trees func() map[string]tree.History
 // KnowTrees lets retirements wait for the trees. A vote is no proof of one.
 func (n *Node) KnowTrees(trees Trees) { n.trees.Store(&trees) }
 
+// KnowSlow keeps a report from giving up on nodes that answer late.
+func (n *Node) KnowSlow(addresses func() []string) { n.member.KnowSlow(addresses) }
+
 // checkHeirs fails with ABORTED while a voter that is to leave may have a tree that is
 // needed, and most of the rest lack it.
 func (n *Node) checkHeirs(tx *quorum.Tx, leaving string) error {

@@ -20,6 +20,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -53,6 +54,7 @@ type Member struct {
 	peers   *http.Server
 	cancel  context.CancelFunc
 	done    sync.WaitGroup
+	slow    atomic.Pointer[func() []string] // see KnowSlow
 
 	mu      sync.Mutex
 	phase   pb.Standing_Phase

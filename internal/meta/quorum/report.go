@@ -9,6 +9,14 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
+// KnowSlow gives Report the addresses that answer, though maybe not in time for it.
+func (m *Member) KnowSlow(addresses func() []string) { m.slow.Store(&addresses) }
+
+func (m *Member) isSlow(address string) bool {
+	slow := m.slow.Load()
+	return slow != nil && slices.Contains((*slow)(), address)
+}
+
 // Report asks every catalog node how it is. It needs no majority, and takes up to
 // a second.
 func (m *Member) Report(ctx context.Context) *pb.ControlReport {
@@ -23,7 +31,8 @@ func (m *Member) Report(ctx context.Context) *pb.ControlReport {
 	for _, seat := range s.expected(s.roster()) {
 		a := s.at(seat)
 		seat = cmp.Or(a.GetSeat(), seat)
-		report.Catalogs = append(report.Catalogs, &pb.CatalogHealth{Name: seat.Name, Address: seat.Address, State: health(a)})
+		node := &pb.CatalogHealth{Name: seat.Name, Address: seat.Address, State: health(a)}
+		report.Catalogs = append(report.Catalogs, node)
 		switch {
 		case a.GetResigned() && report.Leader == "" && withheld(s.heard()[0]) && a == s.heard()[0]:
 			problem(fmt.Sprintf("no new job can start: %q has the newest state, but no longer the certificate of a catalog node", seat.Name),
@@ -40,6 +49,9 @@ func (m *Member) Report(ctx context.Context) *pb.ControlReport {
 		case slices.Contains(s.strange, seat.Address):
 			problem(fmt.Sprintf("the daemon at %s should be a catalog node that votes, but has another release or role", seat.Address),
 				"upgrade it, or give it its [node.catalog] section back, and restart it; to drop the role, `farsnap retire` the node first")
+		case m.isSlow(seat.Address):
+			node.State = "slow"
+			problem(fmt.Sprintf("catalog node %q at %s answers, but slowly", seat.Name, seat.Address), "check its load and its network")
 		case seat.Name == "":
 			problem(fmt.Sprintf("no catalog node answers at %s, and the others can't start afresh without it", seat.Address),
 				"start it, or remove the address from destination.catalogs on the catalog nodes")

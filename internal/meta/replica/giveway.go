@@ -3,8 +3,6 @@ package replica
 import (
 	"context"
 	"log/slog"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"farsnap/internal/base/monitor"
@@ -26,28 +24,6 @@ func (r *Replica) canLeadLocked() bool {
 	reachesNodes := known && 2*(len(live)+1) > len(r.state.Catalogs) && time.Since(r.askedAt) < neighbourTimeout
 	getsTree := r.stalled == nil && (r.gotStalled || r.leadersStallLocked() == nil)
 	return r.reachesSource && getsTree && r.reachesStores && reachesNodes && (r.diskFailures < triesInTurn || time.Since(r.diskFailed) > diskDoubt)
-}
-
-// watchStores finds out whether this node reaches half of the stores, which must know of each head.
-func (r *Replica) watchStores(ctx context.Context) {
-	for ok := true; ok; ok = monitor.Sleep(ctx, heartbeat) {
-		stores := r.control.Site().GetStores()
-		var reached atomic.Int64
-		var calls sync.WaitGroup
-		limited, cancel := context.WithTimeout(ctx, reportTimeout)
-		for _, member := range stores {
-			calls.Go(func() {
-				if r.site.PingStore(limited, member.Address) == nil && 2*int(reached.Add(1)) >= len(stores) {
-					cancel()
-				}
-			})
-		}
-		calls.Wait()
-		cancel()
-		r.mu.Lock()
-		r.reachesStores = 2*int(reached.Load()) >= len(stores)
-		r.mu.Unlock()
-	}
 }
 
 // successorsLocked returns the voters that should lead in this node's place, if any should.

@@ -44,7 +44,7 @@ type holdings struct {
 	receiving tree.Snapshot
 	fetching  tree.Snapshot
 	canLead   bool
-	stalled []*pb.SegmentRequest
+	stalled   []*pb.SegmentRequest
 }
 
 func (h *holdings) hear(now *pb.NodeHoldings) {

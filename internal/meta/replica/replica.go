@@ -50,6 +50,7 @@ type Replica struct {
 	receiver *transfer.Receiver
 	source   *remote
 	treePath treePath
+	echoes   echoes
 	// Neighbours repeat each other's failures, but each finds the link's for itself.
 	// Those of evacuation are told to the source, and reach everyone in its report.
 	failures, linkFailure, stuck trouble.Log
@@ -71,9 +72,9 @@ type Replica struct {
 	diskFailures   int            // transfers in a row that failed at this end
 	diskFailed     time.Time      // when the last did
 	reachesSource  bool
-	askedSource    tree.Snapshot // of the last transfer, if that was from the source
+	askedSource    tree.Snapshot        // of the last transfer, if that was from the source
 	stalled        []*pb.SegmentRequest // see pb.NodeHoldings
-	gotStalled     bool // this node has got what the leader doesn't
+	gotStalled     bool                 // this node has got what the leader doesn't
 	reachesStores  bool
 	askedAt        time.Time // when a neighbour last asked for this node's holdings
 	bareSince      time.Time // since when there is a head, and this node has no tree
@@ -82,7 +83,7 @@ type Replica struct {
 // remote is the connections to another daemon: the first for calls, the rest for
 // transfers, so that a call never queues behind the tree.
 type remote struct {
-	conns []*grpc.ClientConn
+	conns    []*grpc.ClientConn
 	arrivals []*arrivals
 }
 
@@ -125,6 +126,7 @@ func New(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.
 	r := newReplica(cfg, id, server, c)
 	r.control, r.site, r.stores, r.source = node, s, store.Keeper{Site: s}, source
 	node.KnowTrees(r.soundTrees)
+	node.KnowSlow(r.echoes.slow)
 	return r, r.treePath.open(cfg.Node.Dir)
 }
 
@@ -150,7 +152,7 @@ func (r *Replica) Run(ctx context.Context) {
 		return
 	}
 	defer r.source.close()
-	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.treePath.keep, r.follow, r.reclaim, r.watchStores, r.giveWay, r.tryStalled,
+	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.treePath.keep, r.follow, r.reclaim, r.watchNodes, r.giveWay, r.tryStalled,
 		func(ctx context.Context) { r.control.Lead(ctx, r.lead) })
 }
 

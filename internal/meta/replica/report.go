@@ -163,7 +163,7 @@ func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, e
 	report := &pb.ReplicaReport{
 		Node: r.cfg.Node.Name, Leading: r.leading, Head: cmp.Or(control.Head, pb.FromSnapshot(r.headLocked())), LagSeconds: r.lagLocked().Seconds(),
 		Transfer: r.transfers.soFar(progress), LastTransfer: r.transfers.last, Seed: r.transfers.seed,
-		Source: r.report.SourceReport, Control: control, TreePath: r.treePath.known.Load(),
+		Source: r.report.SourceReport, Control: control, TreePath: r.treePath.known.Load(), Slow: r.echoes.slow(),
 		Problems: slices.Concat(control.Problems, r.linkFailure.List(), r.ownProblemsLocked(), r.missingLocked(), r.report.GetProblems()),
 	}
 	if report.Source != nil {

@@ -87,7 +87,8 @@ func (p *Peer) dial(ctx context.Context, _ string) (net.Conn, error) {
 // dialer returns a connection, and a function that counts the bytes that have arrived on it.
 type dialer func(ctx context.Context, address string) (conn net.Conn, received func() uint64, err error)
 
-func dialTCP(ctx context.Context, address string) (net.Conn, func() uint64, error) {
+// DialTCP is the dialer of real sockets. The count is zero once the connection is closed.
+func DialTCP(ctx context.Context, address string) (net.Conn, func() uint64, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, nil, err

@@ -83,7 +83,7 @@ func TestTheKernelCountsBytesBeforeTheyAreRead(t *testing.T) {
 	listener, err := wire.Listen("listen", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	near, received, err := dialTCP(t.Context(), listener.Addr().String())
+	near, received, err := DialTCP(t.Context(), listener.Addr().String())
 	require.NoError(t, err)
 	defer near.Close()
 	far, err := listener.Accept()

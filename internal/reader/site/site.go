@@ -62,7 +62,7 @@ type layout struct {
 // Connect starts to follow the site of those catalog nodes. It doesn't wait for
 // them.
 func Connect(id *wire.Identity, catalogs []string) (*Site, error) {
-	return connect(id, catalogs, dialTCP)
+	return connect(id, catalogs, DialTCP)
 }
 
 func connect(id *wire.Identity, catalogs []string, dial dialer) (*Site, error) {

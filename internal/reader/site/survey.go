@@ -3,15 +3,18 @@ package site
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
 )
 
 const (
@@ -21,12 +24,34 @@ const (
 	reportTimeout = 2500 * time.Millisecond
 )
 
-// askStatus returns a node's report, or why there is none.
-func askStatus[Report any](ctx context.Context, ask func(context.Context, *pb.Empty, ...grpc.CallOption) (*Report, error)) (*Report, string) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+const timedOut = "timed out"
+
+// askStatus returns a node's report, or why there is none. A node is slow if it answers only a ping in time.
+func askStatus[Report any](ctx context.Context, limit time.Duration, conn grpc.ClientConnInterface, method string) (_ *Report, whyNot string, slow bool) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	report, err := ask(ctx, &pb.Empty{})
-	return report, WhyNot(ctx, err)
+	pinged, report := make(chan error, 1), new(Report)
+	go func() { pinged <- wire.Ping(ctx, conn) }()
+	err := conn.Invoke(ctx, method, &pb.Empty{}, report)
+	if err == nil {
+		return report, "", false
+	}
+	whyNot = WhyNot(ctx, err)
+	return nil, whyNot, whyNot == timedOut && <-pinged == nil
+}
+
+// markSlow adds the nodes whose answers a catalog node, which can wait longer, has seen come late.
+func markSlow(survey *pb.SiteSurvey) {
+	var late []string
+	for _, a := range survey.Catalogs {
+		late = append(late, a.Report.GetSlow()...)
+	}
+	for _, a := range slices.Concat(survey.Catalogs, survey.Mirrors) {
+		a.Slow = a.Slow || a.Error == timedOut && slices.Contains(late, a.Member.Address)
+	}
+	for _, a := range survey.Stores {
+		a.Slow = a.Slow || a.Error == timedOut && slices.Contains(late, a.Member.Address)
+	}
 }
 
 // Survey asks every node how it is, once. It takes a few seconds at most, whoever
@@ -39,7 +64,7 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 		answer := &pb.StoreAnswer{Member: m}
 		survey.Stores = append(survey.Stores, answer)
 		calls.Go(func() {
-			answer.Report, answer.Error = askStatus(ctx, s.Store(m.Address).Status)
+			answer.Report, answer.Error, answer.Slow = askStatus[pb.StoreReport](ctx, surveyTimeout, s.peer(m.Address, pki.Store).conn, pb.Store_Status_FullMethodName)
 			if other := answer.Report.GetName(); other != "" && other != m.Name {
 				answer.Report, answer.Error = nil, fmt.Sprintf("store %q has its address", other)
 			}
@@ -49,21 +74,17 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 		answer := &pb.CatalogAnswer{Member: m}
 		survey.Mirrors = append(survey.Mirrors, answer)
 		calls.Go(func() {
-			answer.Report, answer.Error = askStatus(ctx, pb.NewReplicaClient(s.CatalogNode(m.Address)).Status)
+			answer.Report, answer.Error, answer.Slow = askStatus[pb.ReplicaReport](ctx, surveyTimeout, s.CatalogNode(m.Address), pb.Replica_Status_FullMethodName)
 		})
 	}
 
-	reports, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
 	var first sync.Once
 	for _, m := range members.Catalogs {
 		answer := &pb.CatalogAnswer{Member: m}
 		survey.Catalogs = append(survey.Catalogs, answer)
 		calls.Go(func() {
 			conn := s.CatalogNode(m.Address)
-			var err error
-			answer.Report, err = pb.NewReplicaClient(conn).Status(reports, &pb.Empty{})
-			answer.Error = WhyNot(reports, err)
+			answer.Report, answer.Error, answer.Slow = askStatus[pb.ReplicaReport](ctx, reportTimeout, conn, pb.Replica_Status_FullMethodName)
 			if !answer.Report.GetControl().GetAvailable() {
 				return
 			}
@@ -76,6 +97,7 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 		})
 	}
 	calls.Wait()
+	markSlow(survey)
 	return survey
 }
 
@@ -119,8 +141,8 @@ func (s *Site) Members(ctx context.Context) *pb.Site {
 func WhyNot(ctx context.Context, err error) string {
 	message := status.Convert(err).Message()
 	switch {
-	case err != nil && ctx.Err() != nil:
-		return "timed out"
+	case err != nil && ctx.Err() != nil, status.Code(err) == codes.DeadlineExceeded: // The node may notice the deadline first.
+		return timedOut
 	case strings.Contains(message, "connection refused"):
 		return "connection refused" // gRPC wraps it in a line of its own words
 	}

@@ -37,3 +37,32 @@ func TestABusyCatalogNodeIsHeardThoughAnotherIsQuick(t *testing.T) {
 		require.Empty(t, answers[1].Error)
 	})
 }
+
+type watchfulReplica struct {
+	pb.UnimplementedReplicaServer
+	slow []string
+}
+
+func (r watchfulReplica) Status(context.Context, *pb.Empty) (*pb.ReplicaReport, error) {
+	return &pb.ReplicaReport{Slow: r.slow}, nil
+}
+
+func TestANodeThatIsKnownToAnswerIsSlowAndASilentOneIsNot(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T, n *network) {
+		serve := func(replica pb.ReplicaServer) *host {
+			server := n.ca.Identity(pki.Catalog).NewServer()
+			server.Register(&pb.Replica_ServiceDesc, replica, wire.Access{"Status": {pki.Worker}})
+			return n.serve(server)
+		}
+		busy, late, silent := serve(busyReplica{delay: time.Minute}), serve(busyReplica{}), serve(busyReplica{})
+		defer late.pause()()
+		defer silent.pause()()
+		watcher := serve(watchfulReplica{slow: []string{late.address}})
+		var slow []bool
+		for _, a := range n.connect(busy.address, late.address, silent.address, watcher.address).Survey(t.Context()).Catalogs {
+			slow = append(slow, a.Slow)
+		}
+		require.Equal(t, []bool{true, true, false, false}, slow)
+	})
+}
