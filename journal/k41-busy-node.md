@@ -10,4 +10,4 @@ Found by the promise checker, on a replacement node 25 s after its start ([promi
 
 **The cost.** With a catalog node that hangs, `status` takes 2.5 s, not 1.5 s.
 
-**What is left.** A node that takes longer than that, or over a second to answer another node's survey, still shows as unreachable in that report.
+A node that takes longer than that [shows as slow](slow-node-is-called-unreachable.md).
