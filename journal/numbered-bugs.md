@@ -8,10 +8,10 @@ These were gathered from the journal and from earlier runs, and have no script u
 | K21 | Long reads after a store's fault weren't traced. The fixes for hung and stalled disks may cover them |
 | K22 | The two failed seeds weren't run again |
 | K29 | A late `ESTALE` didn't repeat for two testers. Nothing was changed |
-| K33 | A revoked leader that goes on didn't repeat with the unchanged program, and wasn't tried again |
+| K33 | Shown, and [fixed](revoked-leader-keeps-the-lead.md) |
 | K36 | `status` now names an agent of another protocol (`old-agent-gives-eio`). An agent of 0.1.0 still gives `EIO` until it is upgraded |
 | K40 | Fixed: a stale name fails no diff on ZFS. `TestAStaleNameOnTheWayFailsNoDiff` |
-| K41 | Open: `ancestors-1` grows, an old kernel can keep a quota group, and a node that takes over 2.5 s to answer shows as unreachable. No test shows these |
+| K41 | Open: `ancestors-1` grows, and an old kernel can keep a quota group. No test shows these. A slow node [is no longer called unreachable](slow-node-is-called-unreachable.md) |
 | T5 | The test of reuse squeezes the disk once |
 | T6 | The soak no longer retries a failed mount. No long soak has run since |
 | T7 | The test advises again what the kernel dropped, and requires all 1,100 reads. The cause of the drops is unproved |
