@@ -1,13 +1,17 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
 )
 
 // twoApart returns two destinations with different heads, each with a pin on a tree that
@@ -79,6 +83,60 @@ func TestDestinationsWhoseHistoriesForkedMeetAgain(t *testing.T) {
 	})
 	require.Greater(t, ahead.take(false).Number, head.Number)
 	requireBothGoOn(ahead, lagging, jobs)
+}
+
+func TestAPinOnAForkStopsNoOtherDestination(t *testing.T) {
+	t.Parallel()
+	ahead, lagging, head, jobs := twoApart(t)
+	ahead.link.Cut()
+	lagging.link.Heal()
+	ahead.source.wipe("catalog")
+	ahead.source.wipe("ledger.json")
+	start(ahead.source)
+	lagging.awaitHead(head.Number - 1)
+	forked := lagging.pin("forked")
+	require.Equal(t, jobs[2].snapshot.Number, forked.snapshot.Number)
+	ahead.link.Heal()
+	ahead.eventually(func(t *assert.CollectT) {
+		assert.Contains(t, fmt.Sprint(ahead.report().Problems), "its history is not that of")
+	})
+	for range 2 {
+		ahead.awaitHead(ahead.take(false).Number)
+	}
+	ahead.pin("meanwhile").readAll()
+	forked.readAll()
+	assert.Contains(t, ahead.fs.held(), jobs[2].uuid)
+
+	forked.end()
+	for _, j := range jobs {
+		j.readAll()
+	}
+}
+
+func TestAStrayUnderOneNameDelaysNoError(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	old := c.pin("old")
+	c.snapshot()
+	c.fs.deleteByHand(old.uuid)
+	c.awaitProblem("snapshot 1 is no longer held")
+
+	source := pb.NewSourceClient(c.ca.Dial(c.source.cfg.Source.Listen, pki.Catalog, pki.Source))
+	head := pb.FromSnapshot(tree.Snapshot{Number: 1, UUID: uuid.New()})
+	call := &pb.SyncRequest{Destination: destinationName, Site: []byte("another site"), Head: head, Catalog: []*pb.Snapshot{head}}
+	reply, err := source.Sync(c.ctx, call)
+	require.NoError(t, err)
+	require.NotNil(t, reply.Conflict)
+	call.Last = reply
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	go func() {
+		for ctx.Err() == nil {
+			_, _ = source.Sync(ctx, call)
+		}
+	}()
+	_, gone := old.read()
+	assert.Positive(t, gone)
 }
 
 func TestASecondSiteUnderOneNameDoesNotWaitForTheFirstsStores(t *testing.T) {

@@ -233,6 +233,27 @@ func TestAnotherSourceNeedsTheOperator(t *testing.T) {
 	}
 }
 
+// The source has no hold to compare with, so it must scan before it can answer.
+func TestAWaitForASnapshotSaysThatTheDestinationIsRefused(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	stop(c.source)
+	restore := c.source.backUp()
+	start(c.source)
+	c.snapshot()
+	stop(c.source)
+	restore()
+	for _, id := range c.fs.held() {
+		c.fs.deleteByHand(id)
+	}
+	start(c.source)
+	c.eventually(func(t *assert.CollectT) {
+		assert.Contains(t, fmt.Sprint(c.report().Problems), "starts no full scan while")
+	})
+	_, err := c.operator.Snapshot(c.ctx, true)
+	require.ErrorContains(t, err, "farsnap takeover")
+}
+
 func TestBreakingHoldsBeforeARecoverySparesTheBaseOfTheNextDiff(t *testing.T) {
 	for _, lost := range [][]string{{"catalog"}, {"catalog", "ledger.json"}} {
 		t.Run(lost[len(lost)-1], func(t *testing.T) {

@@ -2,6 +2,7 @@ package source_test
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -23,6 +24,7 @@ import (
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source"
+	"farsnap/internal/source/driver/btrfs"
 	"farsnap/internal/source/driver/btrfs/btrfstest"
 )
 
@@ -116,6 +118,19 @@ func (a *ashford) report() *pb.SourceReport {
 func (a *ashford) link(action lab.LinkAction) {
 	_, err := a.Link(a.t.Context(), action)
 	require.NoError(a.t, err)
+}
+
+// backUp copies the source's directory, and returns what starts the source on that copy.
+func (a *ashford) backUp() (restore func()) {
+	old := a.t.TempDir()
+	require.NoError(a.t, a.Pause(lab.Source))
+	require.NoError(a.t, os.CopyFS(old, os.DirFS(a.Data(lab.Source))))
+	require.NoError(a.t, a.Resume(lab.Source))
+	return func() {
+		require.NoError(a.t, a.Wipe(lab.Source))
+		require.NoError(a.t, os.CopyFS(a.Data(lab.Source), os.DirFS(old)))
+		require.NoError(a.t, a.Start(a.t.Context(), lab.Source))
+	}
 }
 
 func (a *ashford) restart(end func(string) error, who string) {
@@ -216,6 +231,62 @@ func TestASilentDestinationKeepsItsHoldsWhenTheSourceLosesItsDirectory(t *testin
 	require.True(t, held())
 	a.Run(lab.Source, "holds", "retire", "second")
 	require.False(t, held())
+}
+
+func TestARetirementOutlastsTheSourcesDirectory(t *testing.T) {
+	t.Parallel()
+	for name, site := range map[string]func(*testing.T) *ashford{
+		"btrfs":     func(t *testing.T) *ashford { return newAshford(t, 4096, lab.Options{Catalogs: 1, Stores: 1}) },
+		"directory": func(t *testing.T) *ashford { return newCopies(t).ashford },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := site(t)
+			standing := func() (d *pb.DestinationReport) {
+				require.EventuallyWithT(t, func(t *assert.CollectT) {
+					if all := a.report().Destinations; assert.Len(t, all, 1) {
+						d = all[0]
+						assert.True(t, d.InStep || d.Conflict != nil)
+					}
+				}, hang, 20*time.Millisecond)
+				return d
+			}
+			a.Run(lab.Source, "holds", "retire", "destination")
+			require.EventuallyWithT(t, func(t *assert.CollectT) {
+				status, _ := a.Command("catalog-0", "status").CombinedOutput()
+				assert.Contains(t, string(status), "was retired")
+			}, hang, 20*time.Millisecond)
+			a.restart(a.Wipe, lab.Source)
+			require.Contains(t, standing().Conflict.GetWhat(), "was retired")
+
+			a.Run(lab.Source, "takeover", "destination")
+			a.Run(lab.Source, "snapshot", "--wait")
+			a.restart(a.Wipe, lab.Source)
+			require.True(t, standing().InStep)
+		})
+	}
+}
+
+func TestASourceWithAnOldDirectoryAndNoHoldsGoesOnUnasked(t *testing.T) {
+	t.Parallel()
+	a := newAshford(t, 4096, lab.Options{Catalogs: 1, Stores: 1})
+	a.pin("job", 0)
+	restore := a.backUp()
+	a.overwrite(1)
+	a.Run(lab.Source, "snapshot", "--wait")
+	require.NoError(t, a.Kill(lab.Source))
+	d, err := btrfs.Open(a.fs.Config())
+	require.NoError(t, err)
+	held, err := d.Held(t.Context())
+	for _, h := range held {
+		err = errors.Join(err, d.Release(t.Context(), h.UUID))
+	}
+	require.NoError(t, errors.Join(err, d.Close()))
+
+	restore()
+	a.overwrite(1)
+	a.Run(lab.Source, "snapshot", "--wait")
+	a.pin("fresh", 0)()
 }
 
 func TestEvacuationOnBtrfsSurvivesKillsAndALostStore(t *testing.T) {

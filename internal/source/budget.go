@@ -1,7 +1,6 @@
 package source
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,9 +16,9 @@ const (
 	minTrend    = time.Minute
 	trendReach  = 24
 
-	// evacuationRate is the most, in bytes a second, that the default budget expects of
-	// the link: evacuation has its lowest class, and jobs may be using the rest.
-	evacuationRate = 50e6
+	// maxEvacuationRate is the most, in bytes a second, that the default budget expects of
+	// evacuation, however fast the link is.
+	maxEvacuationRate = 50e6
 	// freeingTime allows for a file system that frees a released snapshot in the background.
 	freeingTime = 2 * time.Minute
 )
@@ -91,12 +90,17 @@ func (s *daemon) budgetLocked() (held, budget int64) {
 	if s.cfg.HoldBudget > 0 {
 		return held, int64(s.cfg.HoldBudget)
 	}
-	rate := float64(evacuationRate)
-	for _, limit := range []float64{float64(s.cfg.LinkRate), float64(s.cfg.ReadRate)} {
-		rate = min(rate, cmp.Or(limit/2, rate))
-	}
 	room := max(st.last.Free+st.pending-int64(s.cfg.FreeFloor), 0) + max(held, 0)
-	return held, defaultBudget(room, st.secondsLeft, 2*time.Duration(s.cfg.Interval)+freeingTime, rate)
+	return held, defaultBudget(room, st.secondsLeft, 2*time.Duration(s.cfg.Interval)+freeingTime, st.evacuationRate())
+}
+
+// evacuationRate hopes for the best of a link that has never been full while there is a day to
+// find out. From then on it counts only on what the link has been seen to carry.
+func (st *spaceState) evacuationRate() float64 {
+	if st.secondsLeft > int64(warnAhead.Seconds()) {
+		return min(st.mostRate, maxEvacuationRate)
+	}
+	return min(st.leastRate, maxEvacuationRate)
 }
 
 // grownSinceOldestHold stands in for the holds' cost where the file system doesn't say

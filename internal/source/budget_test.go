@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire/wiretest"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/link"
 )
 
 const gb = 1e9
@@ -110,6 +112,21 @@ func TestByDefaultOnlyHoldsThatFillTheSourceAreEvacuated(t *testing.T) {
 	assert.NotContains(t, s.spaceProblemsLocked()[0].Remedy, "pins")
 }
 
+func TestASlowOrUnmeasuredLinkEvacuatesSooner(t *testing.T) {
+	s, d := pinnedSource()
+	s.measureAs(600*gb, 100*gb)
+	due := func(left time.Duration, least, most float64) bool {
+		s.space.secondsLeft, s.space.leastRate, s.space.mostRate = int64(left.Seconds()), least, most
+		_, count := s.toEvacuateLocked(d)
+		return count > 0
+	}
+	assert.False(t, due(10*time.Hour, 500e6, 500e6))
+	assert.True(t, due(10*time.Hour, 5e6, 5e6))
+	assert.True(t, due(48*time.Hour, 1e6, 1e6))
+	assert.False(t, due(48*time.Hour, 0, math.Inf(1)), "there is time to find out")
+	assert.True(t, due(10*time.Hour, 0, math.Inf(1)))
+}
+
 func TestHoldsThatFillAQuotaAreEvacuated(t *testing.T) {
 	s, d := pinnedSource()
 	due := func() uint32 { _, count := s.toEvacuateLocked(d); return count }
@@ -167,6 +184,7 @@ func (u unaccounted) Space(context.Context) (driver.Space, error) {
 func TestTheFallOfFreeSpaceOutlastsARestart(t *testing.T) {
 	s, d := pinnedSource()
 	s.cfg.Dir, s.id = t.TempDir(), wiretest.NewSite(t).Identity(pki.Source)
+	s.link = link.NewServer(nil, 0, 0)
 	due := func() uint32 { _, count := s.toEvacuateLocked(d); return count }
 	measure := func(free int64) {
 		s.driver = unaccounted{free: free}

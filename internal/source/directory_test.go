@@ -2,7 +2,6 @@ package source_test
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -46,19 +45,6 @@ func (c *copies) shell(script string) string {
 
 func (c *copies) publish(name string) {
 	c.shell("echo " + name + " >data/changing; sleep 0.02; cp -a data copies/.new; sleep 0.05; mv copies/.new copies/" + name)
-}
-
-// backUp copies the source's directory, and returns what starts the source on that copy.
-func (c *copies) backUp() (restore func()) {
-	old := c.t.TempDir()
-	require.NoError(c.t, c.Pause(lab.Source))
-	require.NoError(c.t, os.CopyFS(old, os.DirFS(c.Data(lab.Source))))
-	require.NoError(c.t, c.Resume(lab.Source))
-	return func() {
-		require.NoError(c.t, c.Wipe(lab.Source))
-		require.NoError(c.t, os.CopyFS(c.Data(lab.Source), os.DirFS(old)))
-		require.NoError(c.t, c.Start(c.t.Context(), lab.Source))
-	}
 }
 
 // The driver's record of its holds is as old as the catalog, so nothing looks amiss but that they are gone.

@@ -69,14 +69,12 @@ func amend(ledger *pb.SourceLedger, name string, change func(*pb.DestinationLedg
 
 // recordLocked makes a change that takes effect only once it is on disk.
 func (s *daemon) recordLocked(name string, change func(*pb.DestinationLedger)) error {
-	next := amend(s.ledger, name, change)
-	if names := rollOf(next); !slices.Equal(names, s.roll) {
-		err := s.saveRoll(names)
-		s.failures.Note("record the destinations", "make room on the source's file system, or run `farsnap holds break`", err)
-		if err != nil {
-			return fmt.Errorf("the source can't record its destinations: %w", err)
-		}
-		s.roll = names
+	return s.commitLocked(amend(s.ledger, name, change))
+}
+
+func (s *daemon) commitLocked(next *pb.SourceLedger) error {
+	if err := s.saveRollLocked(next); err != nil {
+		return err
 	}
 	if err := s.saveLocked(next); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -45,6 +46,7 @@ func (s *daemon) requestRound(ctx context.Context, allowOlder bool) (newest tree
 	var round uint64
 	s.mu.Update(func() {
 		round, s.loop.requested = s.loop.begun+1, true
+		s.loop.owed = round
 		s.loop.olderRequested = s.loop.olderRequested || allowOlder
 	})
 	if !s.mu.Await(ctx, func() bool {
@@ -154,16 +156,10 @@ func (s *daemon) Forget(ctx context.Context, req *pb.DestinationRequest) (*pb.Ho
 		if s.ledger.Destinations[req.Name] == nil && s.contacts[req.Name] == nil {
 			return nil, s.unknownDestinationLocked(req.Name)
 		}
-		err := s.recordLocked(req.Name, func(d *pb.DestinationLedger) {
-			d.Retired, d.Offer, d.Needs = true, nil, nil
-		})
-		if err != nil {
+		if err := s.decideLocked(req.Name, true); err != nil {
 			return nil, err
 		}
-		if c := s.contacts[req.Name]; c != nil {
-			c.inStep, c.lends = false, false
-		}
-		s.loop.recovering = s.loop.recovering && len(s.lendersLocked()) > 0
+		s.dismissLocked(req.Name)
 		s.settleDoubtsLocked()
 		var freed []*pb.Hold
 		for i, h := range s.holdsLocked() {
@@ -179,6 +175,22 @@ func (s *daemon) Forget(ctx context.Context, req *pb.DestinationRequest) (*pb.Ho
 	return &pb.HoldsReply{Holds: freed}, err
 }
 
+// decideLocked retires a destination, or takes it back. The clock orders this after
+// a decision that was lost with the ledger, and that a destination may yet bring back.
+func (s *daemon) decideLocked(name string, retired bool) error {
+	return s.recordLocked(name, func(d *pb.DestinationLedger) {
+		setRetired(d, retired, max(d.Decided+1, uint64(max(time.Now().Unix(), 0))))
+	})
+}
+
+// dismissLocked stops counting on a destination that has been retired.
+func (s *daemon) dismissLocked(name string) {
+	if c := s.contacts[name]; c != nil {
+		c.inStep, c.lends = false, false
+	}
+	s.loop.recovering = s.loop.recovering && len(s.lendersLocked()) > 0
+}
+
 // TakeOver implements pb.SourceServer.
 func (s *daemon) TakeOver(ctx context.Context, req *pb.DestinationRequest) (_ *pb.Empty, err error) {
 	var c *contact
@@ -186,7 +198,7 @@ func (s *daemon) TakeOver(ctx context.Context, req *pb.DestinationRequest) (_ *p
 		if c = s.contacts[req.Name]; c == nil {
 			err = s.unknownDestinationLocked(req.Name)
 		} else if s.ledger.Destinations[req.Name].GetRetired() {
-			err = s.recordLocked(req.Name, func(d *pb.DestinationLedger) { d.Retired = false })
+			err = s.decideLocked(req.Name, false)
 			c.inStep = false
 		}
 		if err == nil {

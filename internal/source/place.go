@@ -68,6 +68,11 @@ func (s *daemon) scanProblemLocked() *pb.Problem {
 			}
 		}
 	}
+	for _, name := range s.knownNamesLocked() {
+		if c := s.contacts[name]; c != nil && c.conflict != nil && len(s.unheardLocked()) == 0 {
+			return &pb.Problem{What: fmt.Sprintf("the source starts no full scan while destination %q is refused", name), Remedy: c.conflict.Remedy}
+		}
+	}
 	if names := s.destinationsLocked(); len(names) > 0 {
 		return &pb.Problem{
 			What: fmt.Sprintf("the source has no snapshot to compare the next with, and waits for destination %s, which may spare it a full scan",
@@ -105,7 +110,7 @@ func (s *daemon) firstAnswerLocked() (first time.Time) {
 		if len(s.history) == 0 && s.awaitsWitnessesLocked(c) {
 			continue
 		}
-		if (c.inStep || c.conflict != nil && s.loop.requested) && (first.IsZero() || c.since.Before(first)) {
+		if (c.inStep || c.conflict != nil && s.loop.owed > s.loop.ended) && (first.IsZero() || c.since.Before(first)) {
 			first = c.since
 		}
 	}

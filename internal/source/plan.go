@@ -20,6 +20,9 @@ const (
 	// behind: the destination has snapshots of this source that the source's
 	// catalog has lost, and the source can take the destination's catalog.
 	behind
+	// apart: it is behind, but the catalog can't take its trees beside another destination's.
+	// It gets new snapshots all the same.
+	apart
 	// diverged: only the operator can say whether the two belong together.
 	diverged
 )
@@ -83,17 +86,10 @@ func locate(o ours, t theirs) (standing, string) {
 // newest. A source that went on alone from an old disk may have made that impossible: it
 // gave a number twice, or a lower number to a later snapshot.
 func fit(a, b theirs, held []driver.Snapshot) bool {
-	rank := func(s tree.Snapshot) int { return slices.IndexFunc(held, is(s.UUID)) }
 	first, second := a.catalog.With(a.head), b.catalog.With(b.head)
 	for _, x := range first {
 		for _, y := range second {
-			order := x.Taken.Compare(y.Taken) // The last resort, since clocks step.
-			if first.Has(y) || second.Has(x) {
-				continue
-			} else if i, j := rank(x), rank(y); i >= 0 && j >= 0 && held[i].Age.FileSystem != "" {
-				order = cmp.Compare(i, j)
-			}
-			if x.Number == y.Number || cmp.Compare(x.Number, y.Number)*order < 0 {
+			if !first.Has(y) && !second.Has(x) && !inOrder(x, y, held) {
 				return false
 			}
 		}
@@ -101,7 +97,16 @@ func fit(a, b theirs, held []driver.Snapshot) bool {
 	newest := a.catalog.With(b.catalog...).Newest()
 	// A head that isn't held may be another source's, and mustn't pass to one that has a tree of its own.
 	needsNot := func(t theirs) bool { return len(t.catalog) == 0 || t.catalog.Has(newest) }
-	return rank(newest) >= 0 || a.recognized[newest.UUID] || b.recognized[newest.UUID] || needsNot(a) && needsNot(b)
+	return slices.ContainsFunc(held, is(newest.UUID)) || a.recognized[newest.UUID] || b.recognized[newest.UUID] || needsNot(a) && needsNot(b)
+}
+
+// inOrder reports whether two snapshots have different numbers, and the higher is not the older.
+func inOrder(x, y tree.Snapshot, held []driver.Snapshot) bool {
+	order := x.Taken.Compare(y.Taken) // The last resort, since clocks step.
+	if i, j := slices.IndexFunc(held, is(x.UUID)), slices.IndexFunc(held, is(y.UUID)); i >= 0 && j >= 0 && held[i].Age.FileSystem != "" {
+		order = cmp.Compare(i, j)
+	}
+	return x.Number != y.Number && cmp.Compare(x.Number, y.Number)*order >= 0
 }
 
 func describe(s tree.Snapshot) string { return fmt.Sprintf("%d (%s)", s.Number, s.UUID) }

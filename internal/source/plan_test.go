@@ -19,8 +19,8 @@ import (
 
 func TestLocate(t *testing.T) {
 	for _, c := range []struct {
-		name, history, held, acknowledged, adopted, head, catalog string
-		want                                                      standing
+		name, history, held, own, acknowledged, adopted, head, catalog string
+		want                                                           standing
 	}{
 		{name: "new destination", history: "1", want: inStep},
 		{name: "after an outage", history: "1 2 3 9", head: "2", catalog: "1 2", want: inStep},
@@ -32,6 +32,7 @@ func TestLocate(t *testing.T) {
 		{name: "no state", held: "7 9", head: "9", catalog: "7 9", want: behind},
 		{name: "old state that went on alone", history: "1 2' 3'", held: "3 3'", head: "3", catalog: "3", want: behind},
 		{name: "replaced by another source", history: "1", held: "1", head: "3", catalog: "1 3", want: diverged},
+		{name: "old state and no holds", history: "1", own: "3", head: "3", catalog: "1 3", want: behind},
 		{name: "only the ledger is left", acknowledged: "3", head: "3", catalog: "3", want: behind},
 		{name: "another source", history: "1' 2' 3'", held: "3'", head: "3", catalog: "2 3", want: diverged},
 		{name: "reclaimed long ago", history: "90 91", acknowledged: "91", head: "3", catalog: "3", want: diverged},
@@ -46,7 +47,8 @@ func TestLocate(t *testing.T) {
 		for _, s := range treetest.History(c.held) {
 			o.held[s.UUID] = true
 		}
-		got, why := locate(o, theirs{head: treetest.Snapshot(c.head), catalog: treetest.History(c.catalog)})
+		own := map[uuid.UUID]bool{treetest.Snapshot(c.own).UUID: c.own != ""}
+		got, why := locate(o, theirs{head: treetest.Snapshot(c.head), catalog: treetest.History(c.catalog), recognized: own})
 		assert.Equal(t, c.want, got, c.name)
 		assert.Equal(t, c.want == diverged, why != "", c.name)
 	}

@@ -42,7 +42,7 @@ type lender struct {
 // lose their trees. Those that don't fit are left out, which takes a takeover.
 func (s *daemon) beginRecoveryLocked(name string, c *contact) {
 	for _, other := range s.contacts {
-		other.lends = other == c || (other.inStep || other.lends) && fit(c.theirs, other.theirs, s.held)
+		other.lends = other == c || (other.inStep && !other.apart || other.lends) && fit(c.theirs, other.theirs, s.held)
 	}
 	if s.loop.recovering {
 		return
@@ -199,15 +199,18 @@ func chooseLender(lenders []lender, have tree.History, snapshot tree.Snapshot) (
 	return lenders[0], tree.Snapshot{}
 }
 
-// recognize asks the driver about the snapshots that the catalog lacks.
+// recognize finds, among the snapshots that the catalog lacks, those of this file system.
 func (s *daemon) recognize(snapshots tree.History) map[uuid.UUID]bool {
-	reholder, ok := s.driver.(driver.Reholder)
-	if !ok {
+	reholder, forgetful := s.driver.(driver.Reholder)
+	s.mu.Lock()
+	own := s.own
+	s.mu.Unlock()
+	if !forgetful && len(own) == 0 {
 		return nil
 	}
 	recognized, known := map[uuid.UUID]bool{}, tree.History(s.catalog.Snapshots())
 	for _, snapshot := range snapshots {
-		recognized[snapshot.UUID] = !known.Has(snapshot) && reholder.Recognizes(snapshot.UUID)
+		recognized[snapshot.UUID] = !known.Has(snapshot) && (slices.Contains(own, tagOf(snapshot)) || forgetful && reholder.Recognizes(snapshot.UUID))
 	}
 	return recognized
 }

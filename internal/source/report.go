@@ -144,6 +144,7 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 				problems = append(problems, c.stuck)
 			}
 		}
+		problems = append(problems, s.forkProblemsLocked(name)...)
 		if silence := time.Since(heard); silence > stragglerTimeout && s.replacedLocked(name) {
 			add(fmt.Sprintf("if that is the same site with new disks, run `farsnap holds retire %s` once its jobs have ended", name),
 				"destination %q is silent, and its holds stay, though another site calls by its name", name)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sort"
 	"time"
 
@@ -57,6 +58,52 @@ func (s *daemon) openStub(ctx context.Context, stub tree.Stub) (driver.Reader, e
 			return nil, errRecovering
 		}
 		return nil, s.judge(stub, err)
+	}
+}
+
+// isLost reports whether the source knows what the site that asked for a stub needs, and so that no
+// hold has it. A store gives only its site's name, if that, and a site that is out of step may have the
+// same. The stub must then be in a tree of one that is in step.
+func (s *daemon) isLost(destination string, stub tree.Stub) bool {
+	var trees tree.History
+	known, strangers := false, false
+	s.mu.Lock()
+	for name, c := range s.contacts {
+		d := s.ledger.Destinations[name]
+		switch {
+		case destination != "" && c.calls != destination:
+		case d.GetRetired() || c.inStep && !c.apart:
+			known, trees = true, trees.With(s.treesLocked(d)...)
+		case !c.calling():
+		case c.lends || slices.ContainsFunc(s.foreignTreesLocked(c.theirs), s.mayHoldLocked(c.theirs)):
+			s.mu.Unlock()
+			return false
+		case c.apart:
+			strangers, trees = true, trees.With(s.treesLocked(s.servedLocked(d, c))...)
+		default:
+			strangers = true
+		}
+	}
+	s.mu.Unlock()
+	if !strangers {
+		return known
+	}
+	return slices.ContainsFunc(trees, func(snapshot tree.Snapshot) bool {
+		r, err := s.catalog.At(snapshot.Version())
+		if err != nil {
+			return false
+		}
+		defer r.Close()
+		entry, err := r.Stat(stub.Ino)
+		return err == nil && entry.IsRegular() && entry.Stub() == stub
+	})
+}
+
+// mayHoldLocked returns a test for those of a destination's snapshots that are held, or would be after a recovery.
+func (s *daemon) mayHoldLocked(t theirs) func(tree.Snapshot) bool {
+	_, forgetful := s.driver.(driver.Reholder)
+	return func(snapshot tree.Snapshot) bool {
+		return slices.ContainsFunc(s.held, is(snapshot.UUID)) || forgetful && t.recognized[snapshot.UUID]
 	}
 }
 

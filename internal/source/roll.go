@@ -1,31 +1,91 @@
 package source
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
 )
 
-// The roll names the destinations for which snapshots are held. It is kept with the
-// holds, so that it is as current as they are, whatever becomes of the ledger. A driver
-// that is no driver.Witness has its holds in its own directory.
+// The roll names the destinations for which snapshots are held, and those that were retired. It is
+// kept with the holds, so that it is as current as they are, whatever becomes of the ledger. A driver
+// that is no driver.Witness has its holds in its own directory, so the destinations keep copies.
 const (
 	driverDir  = "driver"
 	rollFile   = "destinations.json"
 	rollFormat = 1
 )
 
-// loadRoll gives the ledger a page for each destination that it has forgotten.
+// rollEntry is the part of a destination's page that the roll has.
+type rollEntry struct {
+	name    string
+	site    []byte
+	retired bool
+	decided uint64 // of two entries, the later counts
+}
+
+var entrySyntax = regexp.MustCompile(`(?s)^(.*?)(?:@((?:[0-9a-f]{2}){8,}))?(?: #(retired|resumed)=(\d{1,18}))?$`)
+
+func parseEntry(text string) rollEntry {
+	parts := entrySyntax.FindStringSubmatch(text) // It matches any text, and checks the numbers.
+	site, _ := hex.DecodeString(parts[2])
+	decided, _ := strconv.ParseUint(parts[4], 10, 64)
+	return rollEntry{name: parts[1], site: site, retired: parts[3] == "retired", decided: decided}
+}
+
+func (e rollEntry) String() string {
+	text := e.name
+	if len(e.site) > 0 {
+		text += fmt.Sprintf("@%x", e.site)
+	}
+	if e.retired {
+		text += fmt.Sprintf(" #retired=%d", e.decided)
+	} else if e.decided > 0 {
+		text += fmt.Sprintf(" #resumed=%d", e.decided)
+	}
+	return text
+}
+
+// enrol returns a ledger that agrees with the entry.
+func (e rollEntry) enrol(ledger *pb.SourceLedger) *pb.SourceLedger {
+	return amend(ledger, e.name, func(d *pb.DestinationLedger) {
+		if setRetired(d, e.retired, e.decided); len(e.site) > 0 {
+			d.Site = e.site
+		}
+	})
+}
+
+func setRetired(d *pb.DestinationLedger, retired bool, decided uint64) {
+	if d.Retired, d.Decided = retired, decided; retired {
+		d.Offer, d.Needs = nil, nil
+	}
+}
+
+// rollOf leaves out the oldest retirements if there is no room for them, since it must fit an xattr.
+func rollOf(ledger *pb.SourceLedger) (roll []string) {
+	pages, names := ledger.GetDestinations(), destinations(ledger)
+	retired := slices.DeleteFunc(slices.Sorted(maps.Keys(pages)), func(name string) bool { return !pages[name].Retired })
+	slices.SortStableFunc(retired, func(a, b string) int { return cmp.Compare(pages[b].Decided, pages[a].Decided) })
+	for _, name := range append(names, retired[:min(len(retired), max(maxDestinations-len(names), 0))]...) {
+		d := pages[name]
+		roll = append(roll, rollEntry{name, d.Site, d.Retired, d.Decided}.String())
+	}
+	return roll
+}
+
+// loadRoll gives the ledger what it has forgotten.
 func (s *daemon) loadRoll() (err error) {
 	if witness, ok := s.driver.(driver.Witness); ok {
 		s.roll, err = witness.Destinations()
@@ -37,69 +97,73 @@ func (s *daemon) loadRoll() (err error) {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for _, entry := range s.roll {
-		s.ledger = enrol(s.ledger, entry)
+	s.roll, s.own = splitRoll(s.roll)
+	for _, text := range s.roll {
+		if e := parseEntry(text); e.decided >= s.ledger.Destinations[e.name].GetDecided() {
+			s.ledger = e.enrol(s.ledger)
+		}
 	}
 	s.rollKnown = len(s.ledger.Destinations) > 0
 	return nil
 }
 
-// rollOf returns NAME@SITE for each destination, or only NAME if its site's id isn't known.
-func rollOf(ledger *pb.SourceLedger) []string {
-	entries := destinations(ledger)
-	for i, name := range entries {
-		if site := ledger.Destinations[name].Site; len(site) > 0 {
-			entries[i] = fmt.Sprintf("%s@%x", name, site)
-		}
-	}
-	return entries
-}
-
-var rollEntry = regexp.MustCompile(`(?s)^(.*)@((?:[0-9a-f]{2}){8,})$`)
-
-func parseEntry(entry string) (name string, site []byte) {
-	parts := rollEntry.FindStringSubmatch(entry)
-	if parts == nil {
-		return entry, nil
-	}
-	site, _ = hex.DecodeString(parts[2]) // The pattern has checked it.
-	return parts[1], site
-}
-
-func enrol(ledger *pb.SourceLedger, entry string) *pb.SourceLedger {
-	name, site := parseEntry(entry)
-	return amend(ledger, name, func(d *pb.DestinationLedger) {
-		if d.Retired = false; site != nil {
-			d.Site = site
-		}
-	})
-}
-
-// hearRollLocked takes the roll back from a destination, where it may have been lost with the source's directory.
-func (s *daemon) hearRollLocked(c *contact, roll []string) {
+// hearRollLocked takes the roll back from a destination, where it may have been lost with the source's
+// directory. One that is in conflict may have another source's, so it can speak only of its own retirement.
+// It reports whether the ledger has changed.
+func (s *daemon) hearRollLocked(name string, c *contact, roll []string, inConflict bool) (changed bool) {
 	if _, safe := s.driver.(driver.Witness); safe || len(roll) == 0 {
-		return
+		return false
 	}
-	s.rollKnown = s.rollKnown || !c.answered // Later calls only repeat this run's own.
-	for _, entry := range roll {
-		if name, _ := parseEntry(entry); s.ledger.Destinations[name] == nil && len(s.ledger.Destinations) < maxDestinations {
-			s.useLocked(enrol(s.ledger, entry))
+	s.rollKnown = s.rollKnown || !c.answered && !inConflict // Later calls only repeat this run's own.
+	for _, text := range roll {
+		e := parseEntry(text)
+		d := s.ledger.Destinations[e.name]
+		isNew := d == nil && len(s.ledger.Destinations) < maxDestinations
+		isLater := d != nil && e.decided > d.Decided
+		if inConflict && (e.name != name || !d.GetRetired()) || !isNew && !isLater {
+			continue
+		}
+		s.useLocked(e.enrol(s.ledger))
+		if changed = true; e.retired {
+			s.dismissLocked(e.name)
 		}
 	}
+	if changed {
+		_ = s.commitLocked(s.ledger) // The status shows a failure, and the next call tries again.
+	}
+	return changed
 }
 
 // rollLostLocked reports whether there may be a destination that the source knows nothing of.
 func (s *daemon) rollLostLocked() bool { return s.loop.recovered && !s.rollKnown }
 
-func (s *daemon) saveRoll(names []string) error {
+// saveRollLocked comes before the ledger is saved.
+func (s *daemon) saveRollLocked(ledger *pb.SourceLedger) error {
+	roll := rollOf(ledger)
+	if slices.Equal(roll, s.roll) {
+		return nil
+	}
+	s.rolling.Lock()
+	defer s.rolling.Unlock()
+	err := s.writeRoll(roll)
+	s.failures.Note("record the destinations", "make room on the source's file system, or run `farsnap holds break`", err)
+	if err != nil {
+		return fmt.Errorf("the source can't record its destinations: %w", err)
+	}
+	s.roll = roll
+	return nil
+}
+
+// writeRoll needs s.rolling.
+func (s *daemon) writeRoll(roll []string) error {
 	if witness, ok := s.driver.(driver.Witness); ok {
-		return witness.NoteDestinations(names)
+		return witness.NoteDestinations(joinRoll(roll, s.own))
 	}
 	dir := filepath.Join(s.cfg.Dir, driverDir)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return durable.Save(filepath.Join(dir, rollFile), rollFormat, names)
+	return durable.Save(filepath.Join(dir, rollFile), rollFormat, roll)
 }
 
 // SharesHolds reports whether the holds of the source that ran in dir may be another's too, since
@@ -109,10 +173,11 @@ func SharesHolds(dir string, witness driver.Witness) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	roll, _ = splitRoll(roll)
+	roll = slices.DeleteFunc(roll, func(text string) bool { return parseEntry(text).retired })
 	ledger, err := loadLedger(dir)
-	return slices.ContainsFunc(roll, func(entry string) bool {
-		name, _ := parseEntry(entry)
-		d := ledger.GetDestinations()[name]
+	return slices.ContainsFunc(roll, func(text string) bool {
+		d := ledger.GetDestinations()[parseEntry(text).name]
 		return len(roll) > 1 && d.GetAcknowledged().GetNumber() == 0 && d.GetOffer().GetNumber() == 0 || d == nil && ledger.GetHighest() > 0
 	}), err
 }

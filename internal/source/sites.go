@@ -42,11 +42,16 @@ func (s *daemon) findLocked(own string, site []byte) (string, bool) {
 
 // nameLocked returns the name under which the source knows a caller.
 func (s *daemon) nameLocked(req *pb.SyncRequest) string {
-	name, known := s.findLocked(req.Destination, req.Site)
-	switch {
-	case known:
+	if name, known := s.findLocked(req.Destination, req.Site); known {
 		return name
-	case len(req.Site) == 0 || len(s.siteLocked(req.Destination)) == 0:
+	}
+	for _, text := range req.Roll { // After a loss of the roll, a second site may be the first to call.
+		e := parseEntry(text)
+		if len(e.site) > 0 && bytes.Equal(e.site, req.Site) && goesBy(e.name, req.Destination) && len(s.siteLocked(e.name)) == 0 {
+			return e.name
+		}
+	}
+	if len(req.Site) == 0 || len(s.siteLocked(req.Destination)) == 0 {
 		return req.Destination
 	}
 	return fmt.Sprintf("%s-%08x", req.Destination, uint32(xxh3.Hash(req.Site)))

@@ -52,7 +52,8 @@ type loopState struct {
 
 	// Rounds are counted, so that a request can wait for one that began after it.
 	begun, ended uint64
-	err          error // of the last round that ended
+	owed         uint64 // the last that the operator has asked for
+	err          error  // of the last round that ended
 
 	lastScan, lastFold *pb.FoldReport
 }
@@ -143,6 +144,7 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 			s.loop.afresh = next.Number
 		}
 	})
+	s.noteOwn(next)
 	if !accounts { // The hold's cost is then the fall from here, so no pin may come first.
 		_ = s.measure(ctx) // The retention loop reports a failure.
 	}

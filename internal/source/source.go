@@ -52,6 +52,8 @@ type daemon struct {
 	// holding serialises the driver's Take, Held and Release with the updates to
 	// held. It comes before mu.
 	holding sync.Mutex
+	// rolling serialises the writes of the roll. It comes after mu, and changing roll or own takes both.
+	rolling sync.Mutex
 	// readable is what stubs are resolved against, without taking mu.
 	readable atomic.Pointer[readable]
 
@@ -66,6 +68,7 @@ type daemon struct {
 	ledger    *pb.SourceLedger // replaced, never changed
 	saved     *pb.SourceLedger // as on disk: it may lack the last acknowledgement
 	roll      []string         // as on disk
+	own       []string         // see noteOwn
 	rollKnown bool             // no destination has been forgotten with the source's directory
 	swept     bool             // the driver has no strays
 	history   tree.History     // the catalog's snapshots
@@ -116,7 +119,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	}
 	defer s.driver.Close()
 	s.link = link.NewServer(s.openStub, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
-	s.link.InStep = s.inStep
+	s.link.IsLost = s.isLost
 	s.catalog, err = catalog.OpenOrEmpty(filepath.Join(s.cfg.Dir, "catalog"), catalog.Options{CacheSize: catalogCacheSize, GiveWay: s.link.GiveWay})
 	if err != nil {
 		return err
@@ -150,6 +153,8 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	if err := s.listHeld(ctx); err != nil {
 		return err
 	}
+	// The roll may lack a retirement. The status shows a failure.
+	s.mu.Update(func() { _ = s.saveRollLocked(s.ledger) })
 	if len(s.held) > 0 {
 		s.lastFound = s.held[len(s.held)-1].UUID
 	}

@@ -36,8 +36,9 @@ type spaceState struct {
 	// When a hold was last broken for the floor, and what was free then.
 	broke freeSample
 
-	trend       []freeSample // one for each measureInterval of the trendWindow at most
-	secondsLeft int64        // until the file system is full, or -1
+	trend               []freeSample // one for each measureInterval of the trendWindow at most
+	secondsLeft         int64        // until the file system is full, or -1
+	leastRate, mostRate float64      // see link.Server.EvacuationRate
 	// mostFree is the most free space that has been seen while each snapshot was held. It is
 	// replaced, never changed.
 	mostFree map[uuid.UUID]int64
@@ -89,8 +90,10 @@ func (s *daemon) measure(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	least, most := s.link.EvacuationRate()
 	var before, after map[uuid.UUID]int64
 	s.mu.Update(func() {
+		s.space.leastRate, s.space.mostRate = least, most
 		s.space.stale, before = releases != s.space.releases, s.space.mostFree
 		s.space.note(space, s.held, began)
 		after = s.space.mostFree

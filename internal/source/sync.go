@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"slices"
 	"time"
@@ -35,6 +34,7 @@ type contact struct {
 	rival      uint64        // the term of the last caller without an id that has its name
 	rivalSince time.Time
 	inStep     bool
+	apart      bool      // in step, but for trees that the catalog can't take
 	since      time.Time // when its standing last changed
 	confirmed  bool      // it has given a complete word since the last doubt
 	incomplete bool      // its last word was not complete
@@ -45,24 +45,6 @@ type contact struct {
 }
 
 func (c *contact) calling() bool { return time.Since(c.heard) < stragglerTimeout }
-
-// inStep reports whether the source knows what the sites that have that name need. A store
-// that gives no name may be of any.
-func (s *daemon) inStep(destination string) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	known := false
-	for name, c := range s.contacts {
-		switch {
-		case destination != "" && c.calls != destination:
-		case c.inStep || s.ledger.Destinations[name].GetRetired():
-			known = true
-		case c.calling():
-			return false
-		}
-	}
-	return known
-}
 
 // Sync implements pb.SourceServer.
 func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncReply, err error) {
@@ -118,8 +100,14 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t theirs) (*pb.SyncReply, error) {
 	c.theirs = t
 	where, conflict := s.standingLocked(name, c)
+	if !c.takeOver && s.hearRollLocked(name, c, req.Roll, where == diverged) {
+		where, conflict = s.standingLocked(name, c)
+	}
 	if where == diverged && c.takeOver {
 		where, conflict = behind, nil
+	}
+	if c.apart = where == apart; c.apart {
+		where = inStep
 	}
 	if c.inStep != (where == inStep) || c.lends != (where == behind) || !proto.Equal(c.conflict, conflict) {
 		if conflict != nil {
@@ -127,9 +115,6 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t th
 		}
 		c.inStep, c.lends, c.conflict, c.since = where == inStep, where == behind, conflict, time.Now()
 		s.mu.NotifyLocked()
-	}
-	if where != diverged && !c.takeOver {
-		s.hearRollLocked(c, req.Roll)
 	}
 	if where == inStep && !s.loop.placed {
 		s.loop.placed = true
@@ -151,6 +136,7 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t th
 		s.noteTakeOverLocked(d)
 	}
 	c.takeOver = false
+	d = s.servedLocked(d, c)
 	evacuate, count := s.toEvacuateLocked(d)
 	var rescue []uint64
 	_, toRescue := s.unheldLocked(d)
@@ -190,15 +176,15 @@ func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem)
 	if where == inStep && s.loop.recovering {
 		where = behind // The catalog is about to lose whatever no lender has.
 	}
-	for _, otherName := range slices.Sorted(maps.Keys(s.contacts)) {
-		other := s.contacts[otherName]
-		if where == behind && other != c && (other.inStep || other.lends && other.calling()) && !fit(t, other.theirs, s.held) {
-			s.loop.taken = max(s.loop.taken, t.catalog.With(t.head).Newest().Number)
-			return diverged, &pb.Problem{
-				What: fmt.Sprintf("replication to %q has stopped: its history is not that of destination %q", name, otherName),
-				Remedy: fmt.Sprintf("it resumes once %q has a new snapshot, and has no pin on one that it got while the source's catalog was old; "+
-					"`farsnap takeover %s` at the source stops that destination instead", otherName, name),
-			}
+	if other, forked := s.forkedFromLocked(c, where); forked {
+		s.loop.taken = max(s.loop.taken, t.catalog.With(t.head).Newest().Number)
+		if s.hasPassedLocked(t) {
+			return apart, nil
+		}
+		return diverged, &pb.Problem{
+			What: fmt.Sprintf("replication to %q has stopped: its history is not that of destination %q", name, other),
+			Remedy: fmt.Sprintf("it resumes once the source has a snapshot that is newer than both heads; "+
+				"`farsnap takeover %s` at the source stops the other destination instead", name),
 		}
 	}
 	if where != diverged {
@@ -274,21 +260,26 @@ func chooseOffer(history tree.History, offer, acknowledged tree.Snapshot, t thei
 // pathLocked lists the snapshots that a destination has or had a use for. One
 // that was restored passes through them, since its agents will reassert pins.
 func (s *daemon) pathLocked(d *pb.DestinationLedger, req *pb.SyncRequest) tree.History {
-	var path []tree.Snapshot
-	for number := range numbersUsed(d, &pb.DestinationLedger{Acknowledged: req.Head, Needs: req.Needs}) {
+	return s.treesLocked(d, &pb.DestinationLedger{Acknowledged: req.Head, Needs: req.Needs})
+}
+
+// treesLocked returns the catalog's snapshots that have the numbers which those destinations use.
+func (s *daemon) treesLocked(destinations ...*pb.DestinationLedger) tree.History {
+	var trees []tree.Snapshot
+	for number := range numbersUsed(destinations...) {
 		if snapshot, known := s.history.Numbered(number); known {
-			path = append(path, snapshot)
+			trees = append(trees, snapshot)
 		}
 	}
-	return tree.History(path).With()
+	return tree.History(trees).With()
 }
 
 // numbersUsed returns the snapshots whose trees those destinations may ask for.
 func numbersUsed(destinations ...*pb.DestinationLedger) map[uint64]bool {
 	used := map[uint64]bool{}
 	for _, d := range destinations {
-		used[d.Acknowledged.GetNumber()], used[d.Offer.GetNumber()] = true, true
-		for _, need := range d.Needs {
+		used[d.GetAcknowledged().GetNumber()], used[d.GetOffer().GetNumber()] = true, true
+		for _, need := range d.GetNeeds() {
 			used[need.Hold] = true
 			for _, pin := range need.Pins {
 				used[pin.Snapshot] = true

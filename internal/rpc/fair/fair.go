@@ -68,6 +68,9 @@ func (f *Flow[T]) Child(key any, weight float64) *Flow[T] {
 	return child
 }
 
+// SetCredit changes the credit of the root's children.
+func (f *Flow[T]) SetCredit(cost int64) { f.credits[0] = cost }
+
 // SetArrears lets a child that pauses fall behind by that much more than its credit,
 // and make it up. A new child has only the credit.
 func (f *Flow[T]) SetArrears(cost int64) { f.arrears = cost }

@@ -158,6 +158,7 @@ func (s *Server) acknowledge(se *session, l *lane) error {
 	p := l.unacked[0]
 	l.unacked, l.bytes = l.unacked[1:], l.bytes-p.bytes
 	se.unacked--
+	s.meter.received(p.bytes, now.Sub(p.sent))
 	se.heard = now
 	s.addLoadLocked(se, load{inFlight: -p.bytes})
 	s.setStalledLocked(se, false)

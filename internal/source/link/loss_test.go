@@ -23,7 +23,7 @@ func lossy(w *window, holds, random float64, periods int) (used, lost float64) {
 }
 
 func TestLossKeepsTheWindowNearWhatThePathHolds(t *testing.T) {
-	w := newWindow(linkSlack)
+	w := newWindow(linkSlack, firstWindow)
 	w.base, w.smoothed, w.size = 60*time.Millisecond, 60*time.Millisecond, maxWindow // Without a queue, delay never shrinks it.
 	for _, holds := range []float64{40 << 20, 4 << 20, 80 << 20} {
 		lossy(&w, holds, 0, 600)
@@ -34,7 +34,7 @@ func TestLossKeepsTheWindowNearWhatThePathHolds(t *testing.T) {
 }
 
 func TestRandomLossDoesNotCloseTheWindow(t *testing.T) {
-	w := newWindow(linkSlack)
+	w := newWindow(linkSlack, firstWindow)
 	w.base, w.smoothed, w.size = 60*time.Millisecond, 60*time.Millisecond, maxWindow
 	used, _ := lossy(&w, 40<<20, tolerableLoss/2, 1000)
 	assert.Greater(t, used, 0.9)
@@ -44,7 +44,7 @@ func TestRandomLossDoesNotCloseTheWindow(t *testing.T) {
 
 func TestPassingLossEarlyInABurstIsSoonForgotten(t *testing.T) {
 	const trip = 60 * time.Millisecond
-	w := newWindow(linkSlack)
+	w := newWindow(linkSlack, firstWindow)
 	w.base, w.smoothed, w.size = trip, trip, 64<<20
 	w.noteLoss(wire.Sent{All: 12 << 20, Again: 1 << 20}, 3*trip)
 	assert.Less(t, w.limit(), int64(8<<20))
@@ -61,7 +61,7 @@ func TestLightLossLeavesRoomForAStretchedRoundTrip(t *testing.T) {
 		lost int64 // percent
 		want float64
 	}{{base, 5, 1}, {base * 3 / 2, 5, 1.5}, {10 * base, 5, maxStretch}, {base * 3 / 2, 20, 0.5}} {
-		w := newWindow(linkSlack)
+		w := newWindow(linkSlack, firstWindow)
 		w.base, w.smoothed, w.size = base, c.trip, maxWindow
 		again := 3 * carried * c.lost / (100 - c.lost)
 		for range 20 {

@@ -42,6 +42,11 @@ const (
 	agedStreamWeight = 25
 )
 
+// On a slow link those floors would be a block in many seconds. So below fastLink, in bytes a second, the
+// weights of streams and background work rise as the rate falls, until streams have nearly look-ahead's.
+// The credit with which a share passes higher ones falls likewise.
+const fastLink, maxSlowness = 100e6, 7
+
 const (
 	// The credits are how far a flow that has been quiet may run ahead of busy
 	// ones. A job's covers the first reads of all its workers, and is also its turn.
@@ -90,6 +95,8 @@ func (r *request) express() bool {
 
 func (r *request) share() share {
 	switch {
+	case r.class == pb.Class_CLASS_TREE:
+		return shareTree
 	case !r.urgent && r.owner.user == "" && r.owner.job == pb.StoresAccount:
 		return shareStores
 	case !r.urgent:
@@ -100,6 +107,11 @@ func (r *request) share() share {
 	return share(r.class)
 }
 
+// sequential is true of a stream's blocks, and of the start of a large file, which a sequential read asks for all at once.
+func (r *request) sequential() bool {
+	return r.share() == shareStream || r.share() == shareWaited && r.id.Offset() < fileHead
+}
+
 // part tells apart the flows of one job.
 type part struct {
 	session *session
@@ -108,22 +120,41 @@ type part struct {
 }
 
 func (s *Server) flow(sh share) *fair.Flow[*request] {
-	if sh == shareStream && s.squeezed > longestStart {
-		return s.queue.Child(sh, agedStreamWeight)
-	}
-	return s.queue.Child(sh, shareWeights[sh])
+	return s.queue.Child(sh, s.shareWeightLocked(sh))
 }
 
+func (s *Server) shareWeightLocked(sh share) float64 {
+	switch {
+	case sh == shareStream && s.squeezed > longestStart:
+		return agedStreamWeight
+	case sh == shareStream || sh == shareBackground:
+		return shareWeights[sh] * max(s.slowness, 1)
+	}
+	return shareWeights[sh]
+}
+
+// busyLocked counts the flows that are set aside too, since a lone store's window fills with the link's.
+func (s *Server) busyLocked(sh share) bool { return s.waiting[sh] > 0 }
+
+func (s *Server) backloggedLocked() bool { return slices.Max(s.waiting[:]) > 0 }
+
 // ageStreamsLocked counts the time for which streams have queued behind other work, and
-// forgets it at the same rate.
-func (s *Server) ageStreamsLocked(elapsed time.Duration) {
-	queued := func(sh share) bool { _, ok := s.flow(sh).Next(); return ok }
-	if queued(shareStream) && slices.ContainsFunc([]share{shareWaited, shareExpress, shareLookAhead, shareStores}, queued) {
+// forgets it at the same rate. It takes the bytes a second that were sent meanwhile.
+func (s *Server) ageStreamsLocked(elapsed time.Duration, rate int64) {
+	if s.busyLocked(shareStream) && slices.ContainsFunc([]share{shareWaited, shareExpress, shareLookAhead, shareStores}, s.busyLocked) {
 		s.squeezed = min(s.squeezed+elapsed, 2*longestStart)
 	} else {
 		s.squeezed = max(s.squeezed-elapsed, 0)
 	}
-	s.flow(shareStream) // sets its weight
+	// Only a link that was full all the time shows that it is slow.
+	slowness, full := min(fastLink/float64(max(rate, 1)), maxSlowness), s.backloggedLocked()
+	if full && s.wasFull || slowness < s.slowness {
+		s.slowness = slowness
+	}
+	s.wasFull = full
+	s.queue.SetCredit(int64(shareCredit / max(s.slowness, 1)))
+	s.flow(shareStream) // These set the weights.
+	s.flow(shareBackground)
 }
 
 func (s *Server) jobFlowLocked(sh share, o owner) *fair.Flow[*request] {
@@ -158,7 +189,7 @@ func (s *Server) reweighLocked() {
 func (s *Server) enqueueBlockLocked(r *request, class pb.Class, o owner, now time.Time) {
 	s.placeLocked(r, class, o, now)
 	r.session.requests[r.ticket] = r
-	if r.share() == shareStream {
+	if r.sequential() {
 		s.streamed[streamKey{r.owner, r.id}] = r
 	}
 }
@@ -193,7 +224,7 @@ type streamKey struct {
 // queued. Requests come through many stores in no order, and on a full link a reader would
 // otherwise wait for much of its read-ahead before the block that it needs.
 func (s *Server) earliestLocked(r *request, now time.Time) *request {
-	if r.share() != shareStream || now.Sub(r.since) < sortAfter {
+	if !r.sequential() || now.Sub(r.since) < sortAfter {
 		return r
 	}
 	for id, last := r.id, r.id.Index; id.Index > 0 && last-id.Index < runGap; {
@@ -211,6 +242,7 @@ func (s *Server) earliestLocked(r *request, now time.Time) *request {
 func (s *Server) enqueueLocked(r *request, flow *fair.Flow[*request], now time.Time) {
 	r.since, r.item = now, flow.Push(r)
 	s.ledger.queue(r, 1)
+	s.waiting[r.share()]++
 }
 
 // withdrawLocked takes out a block that won't be sent from its place.
@@ -234,6 +266,7 @@ func (s *Server) dequeueLocked(r *request) {
 		r.postponed = nil
 	} else {
 		r.item.Remove()
+		s.waiting[r.share()]--
 	}
 	s.ledger.queue(r, -1)
 	if r.session != nil {

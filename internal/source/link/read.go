@@ -42,7 +42,7 @@ func (s *Server) read(r *request) reply {
 		defer pool.Put(scratch)
 		frame := block.Seal((*scratch)[:0], r.id, data, block.EffortFor(r.id, waited, r.session.busy.Load()))
 		return reply{ticket: r.ticket, frame: mem.Copy(frame, pool)}
-	case errors.Is(err, driver.ErrGone) && s.InStep(r.session.destination):
+	case errors.Is(err, driver.ErrGone) && s.IsLost(r.session.destination, r.id.Stub):
 		return reply{ticket: r.ticket, err: err}
 	case errors.Is(err, driver.ErrUnreadable):
 		readErrors.Inc()

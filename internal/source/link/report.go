@@ -104,6 +104,14 @@ func (l *ledger) sent(r *request, raw, wire int64) {
 	}
 }
 
+// rate returns the bytes a second that were sent before the last measurement.
+func (l *ledger) rate() (sum int64) {
+	for _, class := range l.classes {
+		sum += class.rate
+	}
+	return sum
+}
+
 func (a *account) measure(now time.Time, elapsed time.Duration, bytes *prometheus.CounterVec) {
 	a.rate = int64(float64(a.wire-a.measuredWire) / elapsed.Seconds())
 	if a.wire > a.measuredWire || a.queued > 0 {
@@ -157,14 +165,13 @@ func (s *Server) Report() *pb.LinkReport {
 	report := &pb.LinkReport{
 		Limits: s.limitsLocked(), Stores: int32(len(s.sessions)),
 		RoundTripMicros: s.window.smoothed.Microseconds(), BaseRoundTripMicros: s.window.base.Microseconds(),
-		WindowBytes: s.window.size, InFlightBytes: s.inFlight,
+		WindowBytes: s.window.size, InFlightBytes: s.inFlight, BytesPerSecond: s.ledger.rate(),
 	}
 	for _, se := range s.sessions {
 		report.Connections += int32(len(se.lanes))
 	}
 	for _, class := range slices.Backward(s.ledger.classes[:]) {
 		report.Classes = append(report.Classes, class.use())
-		report.BytesPerSecond += class.rate
 	}
 	for _, job := range s.ledger.jobs {
 		report.Jobs = append(report.Jobs, job.use())

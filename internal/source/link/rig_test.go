@@ -147,7 +147,7 @@ func (r *rig) start() {
 	listener, err := wire.Listen("listen", r.address)
 	require.NoError(r, err)
 	r.address, r.server = listener.Addr().String(), NewServer(r.Open, 0, 0)
-	r.server.InStep = func(destination string) bool {
+	r.server.IsLost = func(destination string, _ tree.Stub) bool {
 		r.doubts.Add(1)
 		return destination == "kestrel" && !r.stranger.Load()
 	}

@@ -107,7 +107,7 @@ func TestStartsThatNeverEndDoNotStarveStreams(t *testing.T) {
 	d.ask(ahead, "1:stream", fileBlocks(noise, 1, 1<<30))
 	d.ask(waited, "2:start", fileBlocks(noise, 2, 256<<20))
 	after := func(elapsed time.Duration) (streamed int) {
-		d.ageStreamsLocked(elapsed)
+		d.ageStreamsLocked(elapsed, fastLink)
 		d.take(100)
 		return d.take(200)["stream"]
 	}
@@ -117,9 +117,48 @@ func TestStartsThatNeverEndDoNotStarveStreams(t *testing.T) {
 	for d.ledger.classes[waited].queued > 0 {
 		d.take(1)
 	}
-	d.ageStreamsLocked(2 * longestStart)
+	d.ageStreamsLocked(2*longestStart, fastLink)
 	d.ask(waited, "3:start", fileBlocks(noise, 3, 256<<20))
 	assert.Less(t, after(time.Second), 10, "the next burst has the link again")
+}
+
+func TestASlowLinkLeavesStreamsAndBackgroundWorkMore(t *testing.T) {
+	d := newDesk(t)
+	for i, class := range []pb.Class{background, ahead, lookAhead} {
+		d.ask(class, classNames[class], fileBlocks(noise, 1+i, 2<<30))
+	}
+	d.ask(background, pb.StoresAccount, fileBlocks(noise, 9, 2<<30))
+	at := func(rate int64) map[string]int {
+		d.ageStreamsLocked(time.Second, rate)
+		d.take(400)
+		return d.take(1000)
+	}
+	assert.Less(t, at(2.5e6)["ahead"], 70, "the link may have been idle for most of that second")
+	slow := at(2.5e6)
+	assert.Greater(t, slow["ahead"], 280)
+	assert.Greater(t, slow["look-ahead"], slow["ahead"])
+	assert.Greater(t, slow["background"], 30)
+	assert.Less(t, at(1e9)["ahead"], 70)
+}
+
+func TestOnASlowLinkNewBackgroundWorkBarelyPassesAWaitedRead(t *testing.T) {
+	d := newDesk(t)
+	d.ask(waited, "1:waited", fileBlocks(noise, 1, 1<<30))
+	d.ageStreamsLocked(time.Second, 2.5e6)
+	d.ageStreamsLocked(time.Second, 2.5e6)
+	d.take(2000)
+	d.ask(background, "2:background", fileBlocks(noise, 2, 1<<30))
+	assert.LessOrEqual(t, d.take(16)["background"], 3)
+}
+
+func TestStreamsAgeWhileTheirStoreHasNoRoom(t *testing.T) {
+	d := newDesk(t)
+	d.ask(ahead, "1:stream", fileBlocks(noise, 1, 1<<30))
+	d.ask(waited, "2:start", fileBlocks(noise, 2, 256<<20))
+	d.linkCap.next = time.Time{}
+	d.dispatchLocked() // The store has no lanes, so this sets all flows aside.
+	d.ageStreamsLocked(longestStart+time.Second, fastLink)
+	assert.InDelta(t, agedStreamWeight, d.shareWeightLocked(shareStream), 0)
 }
 
 func (d *desk) weigh(weights map[string]float64) {
@@ -319,6 +358,15 @@ func TestAQueuedStreamGoesInTheFilesOrder(t *testing.T) {
 		d.dequeueLocked(r)
 	}
 	assert.Len(t, d.streamed, 9+10+2)
+}
+
+func TestTheStartOfAStreamGoesInTheFilesOrder(t *testing.T) {
+	d := newDesk(t)
+	d.session.lanes = []*lane{{}}
+	blocks := fileBlocks(noise, 1, 100<<20)
+	d.ask(waited, "job", slices.Concat(blocks[1:16], blocks[:1]))
+	front := d.session.requests[1]
+	require.Equal(t, blocks[0], d.earliestLocked(front, front.since.Add(sortAfter)).id)
 }
 
 func TestReadsBeyondTheAllowanceGoInTheFilesOrderToo(t *testing.T) {

@@ -26,9 +26,9 @@ const (
 
 // Server is the source's end of the link.
 type Server struct {
-	// InStep reports whether the source knows what a destination needs. Only then can it tell that
-	// destination's stores that a block is gone. It may be replaced before the server is in use.
-	InStep func(destination string) bool
+	// IsLost reports whether a destination's stores may be told that a stub, which open didn't find, is gone.
+	// It may be replaced before the server is in use.
+	IsLost func(destination string, stub tree.Stub) bool
 
 	files       *files
 	cores       block.Cores
@@ -45,13 +45,17 @@ type Server struct {
 	sessions   map[uint64]*session
 	queue      *fair.Flow[*request]
 	queued     int                    // blocks in it, or postponed
+	waiting    [len(shareWeights)]int // requests in it, by share
 	postponed  list.List              // oldest first
 	streamed   map[streamKey]*request // those of streams
 	weights    map[string]float64
 	allowances allowances
 	squeezed   time.Duration // see ageStreamsLocked
+	slowness   float64       // the same
+	wasFull    bool          // the same
 	window     window
 	loss       lossMeter
+	meter      rateMeter
 	load       // without that of stalled stores
 
 	reads            int
@@ -76,8 +80,8 @@ func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), lin
 		files: newFiles(open), cores: block.NewCores(), idleReaders: make(chan *request), outcomes: make(chan outcome, 2*maxReads),
 		sessions: map[uint64]*session{}, weights: map[string]float64{}, streamed: map[streamKey]*request{},
 		queue: fair.New[*request](shareCredit, userCredit, jobCredit, partCredit), allowances: newAllowances(),
-		window: newWindow(linkSlack), linkCap: rateCap{rate: linkRate}, readCap: rateCap{rate: readRate},
-		ledger: newLedger(), InStep: func(string) bool { return true },
+		window: newWindow(linkSlack, minWindow), linkCap: rateCap{rate: linkRate}, readCap: rateCap{rate: readRate},
+		ledger: newLedger(), IsLost: func(string, tree.Stub) bool { return true },
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.capTimer = time.AfterFunc(time.Hour, func() {
@@ -99,7 +103,7 @@ func (s *Server) Register(server *wire.Server) {
 // waits for the running reads and closes all files.
 func (s *Server) Run(ctx context.Context) {
 	ticks, seconds, prunes := time.Tick(tick), time.Tick(time.Second), time.Tick(10*time.Second)
-	for {
+	for last := time.Now(); ; {
 		select {
 		case now := <-ticks:
 			s.mu.Lock()
@@ -117,7 +121,9 @@ func (s *Server) Run(ctx context.Context) {
 			s.measure(now)
 			s.mu.Lock()
 			s.allowances.refill(time.Second)
-			s.ageStreamsLocked(time.Second)
+			s.ageStreamsLocked(time.Second, s.ledger.rate())
+			s.meterLocked(now.Sub(last))
+			last = now
 			s.reweighLocked()
 			s.mu.Unlock()
 		case <-prunes:

@@ -66,7 +66,7 @@ func (s *Server) join(id uint64) (*session, error) {
 	if len(s.sessions) >= maxSessions {
 		return nil, status.Errorf(codes.ResourceExhausted, "the source serves at most %d stores; stop some", maxSessions)
 	}
-	started := &session{id: id, requests: map[uint64]*request{}, window: newWindow(storeSlack)}
+	started := &session{id: id, requests: map[uint64]*request{}, window: newWindow(storeSlack, firstWindow)}
 	started.ctx, started.cancel = context.WithCancel(s.ctx)
 	s.sessions[id] = started
 	return started, nil

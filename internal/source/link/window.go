@@ -3,11 +3,14 @@ package link
 import "time"
 
 const (
-	// firstWindow lies in the sockets, ahead of anything urgent, until it has crossed:
-	// under a second at 100 Mb/s. It triples with each round trip on a faster link.
+	// What is in flight lies in the sockets, ahead of anything urgent. So the link starts with minWindow,
+	// and opens to firstWindow once that would cross soon. It then triples with each round trip on a fast link.
 	firstWindow = 8 << 20
 	minWindow   = 1 << 20
 	maxWindow   = 2 << 30
+	// longestTrip is more than any path's own round trip. On a slow link the base is no guide,
+	// since it includes the sending of whatever shared the link with the first batches.
+	longestTrip = time.Second
 	// minQueueing is the least queueing that a window aims for, on a short link.
 	minQueueing   = 10 * time.Millisecond
 	probeInterval = 5 * time.Second
@@ -36,6 +39,7 @@ func (l *load) add(change load) {
 type window struct {
 	slack  float64 // the queueing to aim for, as a part of the base round trip
 	size   int64
+	shrunk bool // it has been too large
 	filled bool // more than a trickle has met a queue, so growth is slower
 	// ceiling is set by loss. carried is the most bytes that have lately crossed in a round trip.
 	ceiling  int64
@@ -59,8 +63,8 @@ type window struct {
 	best     int64
 }
 
-func newWindow(slack float64) window {
-	return window{slack: slack, size: firstWindow, ceiling: maxWindow}
+func newWindow(slack float64, size int64) window {
+	return window{slack: slack, size: size, ceiling: maxWindow}
 }
 
 // limit returns how many bytes may be in flight.
@@ -94,11 +98,15 @@ func (w *window) observe(now time.Time, trip time.Duration, then, present load) 
 	}
 	// Reads need room too, but only as much as they take all the time.
 	w.reading = min(then.reading, present.reading)
-	shown := int64(gain*float64(then.inFlight-then.reading)) + w.reading
+	sent, most := float64(then.inFlight-then.reading), float64(longestTrip)/float64(trip)
+	shown := int64(min(gain, most)*sent) + w.reading
+	if !w.shrunk {
+		w.size = max(w.size, int64(min(most/2*sent, firstWindow)))
+	}
 	w.best = min(maxWindow, max(w.best, shown))
 	w.size = max(w.size, w.best)
 
-	length := 4 * max(w.quickest, minQueueing)
+	length := 4 * min(max(w.quickest, minQueueing), longestTrip)
 	if w.probing {
 		length /= 2
 	}
@@ -106,7 +114,7 @@ func (w *window) observe(now time.Time, trip time.Duration, then, present load) 
 		if now.Sub(w.began) > probeInterval {
 			w.probed = now // A quiet time has drained the queue, and a probe would slow the burst that ends it.
 		}
-		w.endPeriod(now, w.quickest > w.base+aim*3/2)
+		w.endPeriod(now, w.quickest > min(w.base+aim*3/2, longestTrip))
 	}
 }
 
@@ -116,7 +124,7 @@ func (w *window) endPeriod(now time.Time, queued bool) {
 		w.base, w.probed, w.shrinks = w.quickest, now, 0
 		w.refilled = now.Add(4 * w.base)
 	case queued && w.best > minWindow/8: // a trickle's delay is no queue of its own
-		w.size = max(w.best, minWindow)
+		w.size, w.shrunk = max(w.best, minWindow), true
 		w.shrinks++
 	default:
 		w.shrinks = 0

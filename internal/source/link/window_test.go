@@ -29,7 +29,7 @@ type flight struct {
 }
 
 func newPath(rate float64) *path {
-	return &path{rate: rate, trip: 60 * time.Millisecond, window: newWindow(linkSlack), random: rand.New(rand.NewPCG(1, 2))}
+	return &path{rate: rate, trip: 60 * time.Millisecond, window: newWindow(linkSlack, minWindow), random: rand.New(rand.NewPCG(1, 2))}
 }
 
 // run returns the part of the rate that was used, and the 99th percentile of queueing.
@@ -72,6 +72,7 @@ func TestTheWindowFindsAnyRate(t *testing.T) {
 
 func TestTheWindowFollowsAChangingPath(t *testing.T) {
 	p := newPath(10 * gigabit)
+	p.window.size = firstWindow
 	p.run(time.Second)
 	for _, change := range []func(){
 		func() { p.rate /= 10 },
@@ -87,7 +88,7 @@ func TestTheWindowFollowsAChangingPath(t *testing.T) {
 }
 
 func TestALateTrickleLeavesTheWindowOpen(t *testing.T) {
-	w, now := newWindow(linkSlack), time.Time{}
+	w, now := newWindow(linkSlack, firstWindow), time.Time{}
 	for i := range 1000 {
 		trip := time.Duration(60+i/10%3*50) * time.Millisecond
 		now = now.Add(trip)
@@ -99,9 +100,19 @@ func TestALateTrickleLeavesTheWindowOpen(t *testing.T) {
 func TestANewWindowFillsThePathWithinAFewRoundTrips(t *testing.T) {
 	for _, gigabits := range []float64{1, 3.2, 10, 40} {
 		p := newPath(gigabits * gigabit)
+		p.run(p.trip) // The first only shows that the link isn't slow.
 		used, queueing := p.run(time.Second)
 		t.Logf("%v Gb/s: %.1f%% used, %v of queueing", gigabits, 100*used, queueing)
 		assert.Greater(t, used, 0.8, gigabits)
 		assert.Less(t, queueing, p.trip, gigabits)
+	}
+}
+
+func TestASlowLinkIsNeverFlooded(t *testing.T) {
+	for _, rate := range []float64{300e3, 2.5e6, 12e6} {
+		p := newPath(rate)
+		used, queueing := p.run(time.Minute)
+		assert.Greater(t, used, 0.95, rate)
+		assert.Less(t, queueing.Seconds(), max(1, minWindow/rate), rate)
 	}
 }

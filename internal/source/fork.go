@@ -1,0 +1,78 @@
+package source
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+// A source that has lost its catalog may go on without a destination that was ahead, and give its
+// numbers again. The catalog can't take that destination's trees until the others have dropped theirs.
+// Meanwhile it is apart: it is sent a later snapshot whole, and follows from there. Its holds are
+// kept by UUID, and nothing is said to it about numbers that the catalog has for other snapshots.
+
+// forkedFromLocked names a destination whose trees keep a recovery from taking c's.
+func (s *daemon) forkedFromLocked(c *contact, where standing) (name string, forked bool) {
+	if where != behind {
+		return "", false
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.contacts)) {
+		other := s.contacts[name]
+		if other != c && (other.inStep && !other.apart || other.lends && other.calling()) && !fit(c.theirs, other.theirs, s.held) {
+			return name, true
+		}
+	}
+	return "", false
+}
+
+// foreignTreesLocked returns those of a destination's trees that the catalog lacks.
+func (s *daemon) foreignTreesLocked(t theirs) tree.History {
+	return slices.DeleteFunc(t.catalog.With(t.head), s.history.Has)
+}
+
+// hasPassedLocked reports whether the source's newest snapshot may follow whatever a destination has shown.
+func (s *daemon) hasPassedLocked(t theirs) bool {
+	newest := s.history.Newest()
+	if s.loop.recovering || !slices.ContainsFunc(s.held, is(newest.UUID)) {
+		return false
+	}
+	return !slices.ContainsFunc(s.foreignTreesLocked(t), func(x tree.Snapshot) bool {
+		return x.Number >= t.head.Number && (x.Number > newest.Number || !inOrder(x, newest, s.held))
+	})
+}
+
+// servedLocked returns a destination's page without the snapshots for which it is apart.
+func (s *daemon) servedLocked(d *pb.DestinationLedger, c *contact) *pb.DestinationLedger {
+	if !c.apart || d == nil {
+		return d
+	}
+	served := proto.CloneOf(d)
+	served.Needs = slices.DeleteFunc(served.Needs, func(need *pb.Need) bool { return !s.knowsLocked(s.holdOfLocked(need)) })
+	if !s.history.Has(d.Acknowledged.Tree()) {
+		served.Acknowledged = nil
+	}
+	return served
+}
+
+func (s *daemon) forkProblemsLocked(name string) []*pb.Problem {
+	var pins []*pb.Claim
+	if c := s.contacts[name]; c != nil && c.apart {
+		for _, need := range s.ledger.Destinations[name].GetNeeds() {
+			if !s.knowsLocked(s.holdOfLocked(need)) {
+				pins = append(pins, need.Pins...)
+			}
+		}
+	}
+	if len(pins) == 0 {
+		return nil
+	}
+	return []*pb.Problem{{
+		What:   fmt.Sprintf("jobs %s of destination %q are on snapshots that the source's catalog has lost, so their cold reads of changed files wait", jobsOf(pins), name),
+		Remedy: "run them on a new pin, or end the other destinations' pins from the time after source.dir was lost",
+	}}
+}

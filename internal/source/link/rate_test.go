@@ -1,0 +1,38 @@
+package link
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestOnlyAFullLinkShowsItsRate(t *testing.T) {
+	s := NewServer(nil, 0, 0)
+	run := func(seconds, every int, bytes int64, backlog bool) (least, most float64) {
+		for second := 1; second <= seconds; second++ {
+			if second%every == 0 {
+				s.meter.received(bytes, time.Duration(every)*time.Second)
+			}
+			s.meter.advance(time.Second, backlog, 0.5)
+		}
+		return s.EvacuationRate()
+	}
+	least, most := run(10, 1, 4000, false)
+	assert.InDelta(t, 2000, least, 1)
+	assert.True(t, math.IsInf(most, 1))
+
+	_, most = run(60, 30, 9e6, true)
+	assert.InDelta(t, 150e3, most, 1, "the connections finish together")
+	least, _ = run(10, 1, 4000, false)
+	assert.InDelta(t, 150e3, least, 1, "a quiet time says nothing")
+	least, _ = run(2, 1, 100e6, true)
+	assert.InDelta(t, 50e6, least, 1)
+	_, most = run(30, 1, 1e6, true)
+	assert.InEpsilon(t, 0.5e6, most, 0.01, "the link has become slower")
+
+	s.linkCap.rate = 1000
+	least, most = s.EvacuationRate()
+	assert.Equal(t, [2]float64{500, 500}, [2]float64{least, most})
+}
