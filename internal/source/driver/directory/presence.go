@@ -27,6 +27,8 @@ type step struct {
 	Mount      bool   `json:"mount,omitempty"`
 	// Own says that it came with the snapshot, and so may go with it.
 	Own bool `json:"own,omitempty"`
+	// Handle finds the directory around the snapshot after a rename. The other steps have none.
+	Handle string `json:"handle,omitempty"`
 }
 
 func stepAt(path string) (step, error) {
@@ -52,6 +54,9 @@ func (p pattern) wayTo(path string) ([]step, error) {
 			return nil, err
 		}
 		way[i].Own = i >= min(p.fixed(), len(dirs)-1)
+	}
+	if len(way) > 1 && !isAutomount(path) {
+		way[len(way)-2].Handle = handleOf(filepath.Dir(path))
 	}
 	return way, nil
 }
@@ -123,6 +128,9 @@ func (h *hold) openAt(path string) (*top, error) {
 
 // findElsewhere looks for a snapshot that was renamed. Its error is ErrGone if it isn't in sight.
 func (d *Driver) findElsewhere(h *hold, nameReused bool) (string, error) {
+	if path, err := d.findInMovedParent(h); !errors.Is(err, driver.ErrGone) {
+		return path, err
+	}
 	// ZFS gives a snapshot's name the inode number of its top, which shows without a mount.
 	zfs := under(string(h.Path), ".zfs")
 	if !zfs && !h.Identity.isUnique() || h.Identity.Subvolume == none && h.isMount() && !isAutomount(string(h.Path)) {
@@ -151,11 +159,15 @@ func (d *Driver) findElsewhere(h *hold, nameReused bool) (string, error) {
 		if t, err := h.openAt(path); err == nil {
 			t.Close()
 			return path, nil
-		} else if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM) {
+		} else if isShortage(err) {
 			return "", err
 		}
 	}
 	return "", driver.ErrGone
+}
+
+func isShortage(err error) bool {
+	return errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM)
 }
 
 func isLink(path string) bool {

@@ -454,3 +454,20 @@ func TestRotatedMountsAreFollowed(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoldFollowsTheDirectoryAroundIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, btrfstest.New(t, 300<<20).Mount)
+	h := drivertest.New(t, s.subject(publish))
+	s.shell("echo one >data/f")
+	taken := h.Take()
+	s.shell("mkdir aside; mv snaps aside/old")
+	require.NoError(t, h.Read(taken, "f"))
+	h.Restart(func() { s.shell("mv aside/old older; mkdir snaps") })
+	require.NoError(t, h.Read(taken, "f"))
+	s.shell("rmdir snaps; mv older snaps")
+	requireNothingNew(t, h)
+	require.NoError(t, h.Read(taken, "f"))
+	s.shell("rm -r snaps")
+	require.ErrorIs(t, h.Read(taken, "f"), driver.ErrGone)
+}

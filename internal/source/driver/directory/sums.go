@@ -224,6 +224,32 @@ func (r *summedReader) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, nil
 }
 
+// Data implements driver.Sparse. It goes by the checksums, which no change to the file can get past.
+func (r *summedReader) Data(offset int64) (data tree.Range) {
+	all := tree.Range{Start: offset, End: max(offset, r.record.Size)} // Taking a hole for data is safe.
+	if all.Len() == 0 {
+		return tree.Range{}
+	}
+	done, err := r.manifests.use(r.hold)
+	if err != nil {
+		return all
+	}
+	defer done()
+	m := r.manifests.of(r.hold)
+	it, err := m.db.NewIter(&pebble.IterOptions{LowerBound: m.blockKey(r.record.Ino, offset/block.Size), UpperBound: m.key(sums, uint64(r.record.Ino)+1, "")})
+	if err != nil {
+		return all
+	}
+	if it.First() {
+		start := int64(be.Uint64(it.Key()[len(it.Key())-8:])) * block.Size
+		data = tree.Range{Start: max(start, offset), End: start + min(block.Size, r.record.Size-start)}
+	}
+	if it.Close() != nil {
+		return all
+	}
+	return data
+}
+
 func (r *summedReader) check(data []byte, number int64) error {
 	done, err := r.manifests.use(r.hold)
 	if err != nil {

@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/testenv"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/driver/btrfs/btrfstest"
 	"farsnap/internal/source/driver/drivertest"
@@ -269,4 +271,19 @@ func TestSnapshotsAreAdoptedAfterTheDiskIsRestored(t *testing.T) {
 	next := h.Take()
 	require.Less(t, next.Age.Transaction, lost.Age.Transaction)
 	require.False(t, next.Age.Before(lost.Age))
+}
+
+func TestACopysChecksumsShowItsHoles(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	h := drivertest.New(t, s.subject(""))
+	s.shell("echo start >data/f; truncate -s 1T data/f; echo end >>data/f; " + fmt.Sprintf(publish, "snaps/1"))
+	taken, err := h.Driver.Take(t.Context())
+	require.NoError(t, err)
+	r, err := h.Driver.Open(t.Context(), taken.UUID, driver.Ref{ID: tree.FileID{Ino: 2}, Path: func() (string, error) { return "f", nil }})
+	require.NoError(t, err)
+	defer r.Close()
+	require.Equal(t, tree.Range{Start: 1, End: block.Size}, driver.Data(r, 1))
+	require.Equal(t, tree.Range{Start: 1 << 40, End: 1<<40 + 4}, driver.Data(r, block.Size))
+	require.Zero(t, driver.Data(r, 1<<40+4))
 }

@@ -163,3 +163,14 @@ func TestAChildThatZFSWontSnapshotStopsNoOther(t *testing.T) {
 	require.Equal(t, map[string]bool{"new": false}, f.step("zfs send $P/sender@1 | head -c 300000 | zfs receive -s $D/imported || true; touch new"))
 	require.Equal(t, map[string]bool{"imported/f": false}, f.step("zfs send -t $(zfs get -Ho value receive_resume_token $D/imported) | zfs receive $D/imported; zfs mount $D/imported || true"))
 }
+
+func TestAChildWhoseNameLeavesNoRoomStopsNoOther(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newPool(t), "")
+	s.harness()
+	long := strings.Repeat("x", 230)
+	files := s.take("zfs create $D/" + long + "; zfs create $D/short; touch short/f")
+	require.Equal(t, "short short/f "+long, namesOf(files))
+	requireUnreadable(t, files[long])
+	require.Contains(t, s.driver.Problems()[0].What, "name is too long")
+}

@@ -1,9 +1,12 @@
 package zfs
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -18,6 +21,9 @@ type event struct {
 	// name leaves out the pool's, which an import can change.
 	name string
 }
+
+// gap stands for the events, of any transaction, that were in a damaged part of the history.
+var gap = event{txg: math.MaxUint64, kind: "gap"}
 
 // inPool takes the pool's name off a dataset's or a snapshot's.
 func inPool(name string) string {
@@ -49,6 +55,11 @@ const (
 	maxMarks    = 2 * (1 << 30) / markSpacing
 	// maxRecord is far more than a request to ZFS can be.
 	maxRecord = 1 << 28
+	// damageStep is how far a read moves on after an error.
+	damageStep = 4 << 10
+	// recordStart follows a record's length: the header of a list in the native encoding, little-endian, with unique
+	// names. No text in a record can pass for it, since that has no NULs.
+	recordStart = "\x00\x01\x00\x00\x00\x00\x00\x00\x01\x00\x00\x00"
 )
 
 // since shows the events of a transaction and of all later ones, as far as the ring still has them.
@@ -88,7 +99,13 @@ func (l *eventLog) after(ctx context.Context, at mark, visit func(event)) (mark,
 	for buffer := make([]byte, 128<<10); ctx.Err() == nil; {
 		want := at.offset + uint64(len(rest))
 		read, offset, err := l.pool.history(l.pool.name, want, buffer)
-		if err == nil && len(read) == 0 {
+		if isDamage(err) {
+			visit(gap)
+			if at.offset, err = l.pastDamage(ctx, want, buffer, err); err == nil {
+				rest = nil
+				continue
+			}
+		} else if err == nil && len(read) == 0 {
 			return at, nil
 		} else if offset != want {
 			at.offset, rest = offset, nil
@@ -115,6 +132,22 @@ func (l *eventLog) after(ctx context.Context, at mark, visit func(event)) (mark,
 		}
 	}
 	return at, ctx.Err()
+}
+
+// pastDamage returns where a record starts after an offset that gave that error.
+func (l *eventLog) pastDamage(ctx context.Context, offset uint64, buffer []byte, damage error) (uint64, error) {
+	for offset += damageStep; ctx.Err() == nil; offset += damageStep {
+		read, from, err := l.pool.history(l.pool.name, offset, buffer)
+		if isDamage(err) {
+			continue
+		} else if err != nil || len(read) <= 8 {
+			return offset, cmp.Or(err, damage)
+		}
+		if i := bytes.Index(read[8:], []byte(recordStart)); i >= 0 {
+			return from + uint64(i), nil
+		}
+	}
+	return offset, ctx.Err()
 }
 
 func (l *eventLog) note(at mark) {

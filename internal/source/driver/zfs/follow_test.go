@@ -122,3 +122,18 @@ func TestFollowingGoesOnAfterThePoolIsRestored(t *testing.T) {
 	require.Less(t, taken.Age.Transaction, published.Transaction)
 	require.False(t, taken.Age.Before(published))
 }
+
+func TestADamagedHistoryStopsNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newPool(t), "")
+	h := s.harness()
+	const fill = "v=$(head -c 8000 /dev/zero | tr '\\0' x); for n in 1 2 3 4 5 6 7; do zfs set a:a=$v$n a:b=$v$n $P; done;"
+	require.Equal(t, "a a/f", namesOf(s.take("zfs create $D/a; touch a/f;"+fill)))
+	h.Restart(func() {
+		s.shell("zfs set a:a=DAMAGE-tHiS-bLoCk $P;" + fill + `cd /; until zpool export $P; do sleep 1; done
+			for at in $(strings -t d /tmp/$P.disks/a | awk '/AGE-tHiS-bLo/ { print $1 }'); do echo damage | dd of=/tmp/$P.disks/a bs=1 seek=$at conv=notrunc; done
+			zpool import -d /tmp/$P.disks $P; ! zpool history $P >/dev/null`)
+	})
+	s.requireHolds(1)
+	require.Equal(t, "a a/f a/g", namesOf(s.take("touch a/g")))
+}

@@ -30,7 +30,9 @@ func (d *Driver) inventory(ctx context.Context, owner string) (holds []*hold, st
 		rows, failed := list(ctx, snapshotProperties+",userrefs", append([]string{"-t", "snapshot", "-r"}, names...)...)
 		var renamed []event
 		from, err = d.events.after(ctx, from, func(e event) {
-			if e.kind == "rename" || e.kind == "promote" {
+			if e == gap {
+				failed = errors.New("the pool's history is damaged where it would show renames; see `zpool status -v`")
+			} else if e.kind == "rename" || e.kind == "promote" {
 				renamed = append(renamed, e)
 			}
 			// A name that has gone explains an error, and ZFS has answered for the others.

@@ -54,6 +54,8 @@ func (r *review) received() bool {
 
 func (r *review) take(e event) {
 	switch {
+	case e == gap: // It may hide any change since the snapshot.
+		r.found = false
 	case e.kind == "finish receiving":
 		// The object is a new dataset's, or else that of a clone that is then destroyed.
 		if r.born[e.object] = true; e.txg == r.top.txg {

@@ -234,7 +234,9 @@ func (d *Driver) match(ctx context.Context, t *draft) error {
 		return err
 	}
 	for i, ds := range t.datasets {
-		if why := t.refused[ds.object]; why != nil {
+		if why := t.refused[ds.object]; errors.Is(why, unix.ENAMETOOLONG) {
+			t.datasets[i].unreadable = errors.New("its name is too long to leave room for a snapshot's; shorten it")
+		} else if why != nil {
 			t.datasets[i].unreadable = fmt.Errorf("ZFS refuses to snapshot it, as when its quota leaves no room beside its refreservation: %w", why)
 		}
 	}
@@ -279,7 +281,7 @@ func (d *Driver) checkAge(ctx context.Context, t *draft, r *review) error {
 	age, published := d.describe(t.hold).Age, d.published()
 	if txg, _ := strconv.ParseUint(published.Rank, 10, 64); r.found && age.Series == published.Series && t.hold.txg < txg {
 		t.forked = true
-		if err := d.events.since(ctx, t.hold.txg, func(e event) { t.forked = t.forked && e.txg != txg }); err != nil {
+		if err := d.events.since(ctx, t.hold.txg, func(e event) { t.forked = t.forked && e.txg != txg && e != gap }); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,69 @@
+package directory
+
+import (
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/source/driver"
+)
+
+// handleOf returns a directory's file handle after its type, in hexadecimal. It is empty if there is none.
+func handleOf(dir string) string {
+	handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, dir, unix.AT_SYMLINK_FOLLOW)
+	if err != nil {
+		return ""
+	}
+	return hex.EncodeToString(append(be.AppendUint32(nil, uint32(handle.Type())), handle.Bytes()...))
+}
+
+// pathOfHandle says where a directory is now. It asks the file system of the nearest one left on the way to where it was.
+func pathOfHandle(handle, was string) (string, error) {
+	raw, err := hex.DecodeString(handle)
+	if err != nil || len(raw) < 4 {
+		return "", driver.ErrGone
+	}
+	var near *os.File
+	for _, dir := range slices.Backward(append([]string{"/"}, ancestry(was)...)) {
+		if near, err = os.OpenFile(dir, os.O_RDONLY|unix.O_DIRECTORY, 0); !isMissing(err) {
+			break
+		}
+	}
+	if err != nil {
+		return "", err
+	}
+	defer near.Close()
+	fd, err := unix.OpenByHandleAt(int(near.Fd()), unix.NewFileHandle(int32(be.Uint32(raw)), raw[4:]), unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC)
+	if err != nil {
+		return "", err
+	}
+	defer unix.Close(fd)
+	return os.Readlink(fmt.Sprintf("/proc/self/fd/%d", fd))
+}
+
+// findInMovedParent is findElsewhere for a rename of a directory above the snapshot. It needs root.
+func (d *Driver) findInMovedParent(h *hold) (string, error) {
+	if len(h.Way) < 2 || h.checkWay() != nil { // After an unmount, it waits for the file system to come back.
+		return "", driver.ErrGone
+	}
+	dir, err := pathOfHandle(h.Way[len(h.Way)-2].Handle, filepath.Dir(string(h.Path)))
+	path := filepath.Join(dir, filepath.Base(string(h.Path)))
+	var t *top
+	if err == nil {
+		t, err = h.openAt(path)
+	}
+	if isShortage(err) {
+		return "", err
+	} else if err != nil {
+		return "", driver.ErrGone
+	}
+	defer t.Close()
+	if h.isDevice() && !d.sameMount(h, t) {
+		return "", errRemounted
+	}
+	return path, nil
+}
