@@ -5,9 +5,11 @@ between two steps, so no agent had its pin. The next step got a newer tree under
 
 **Promise.** All workers of a job see one tree, a live pin outlasts the loss of all catalog nodes, and a restore loses no pin. A wipe of the same nodes is safer than their restore: it refuses the step.
 
-**Cause.** The source sends the pins that it knows only to a site without an id (`greetLocked`, `internal/source/sites.go:73`). A restored site has its id, and gets only the newest pin's mark
-(`internal/source/sync.go:107`). `closeLostName` would also skip it, since its head isn't 0 (`internal/meta/control/handback.go:218`).
+**Cause.** The source sent the names that it knew only to a site without an id, and only a site without a head closed them.
 
-d25255d has it too. Script: `e2e/bugs/operator/restore-gives-a-live-name-another-tree.sh`.
+**Fix.** The mark that the source keeps for a site, and gives each new leader, now lists the named pins with their ids and revisions. A leader that neither has such a pin nor knows of its end takes its name for ended,
+until an agent or store hands the pin back. If the backup has an older pin under that name, that one ends. The source doesn't hand pins back itself: its list may be hours old, and would revive ended ones.
 
-Open.
+**Cost.** Each call to the source, and its ledger, list the named pins twice. Such a job gets an error, and must start its name afresh.
+
+**Test.** `TestARestoreGivesNoSecondTreeToANameThatTheSourceKnows`, and `e2e/bugs/operator/restore-gives-a-live-name-another-tree.sh`.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/rpc/pb"
 )
@@ -72,11 +71,7 @@ func (s *daemon) greetLocked(req *pb.SyncRequest) *pb.SyncReply {
 	d := s.ledger.Destinations[req.Destination]
 	reply := &pb.SyncReply{
 		Claimed: len(s.siteLocked(req.Destination)) > 0, Roll: req.Roll,
-		Acknowledged: d.GetAcknowledged().GetNumber(), NewestPin: &pb.PinMark{},
-	}
-	proto.Merge(reply.NewestPin, d.GetNewestPin())
-	for _, need := range d.GetNeeds() {
-		reply.NewestPin.Pins = append(reply.NewestPin.Pins, need.Pins...)
+		Acknowledged: d.GetAcknowledged().GetNumber(), NewestPin: d.GetNewestPin(),
 	}
 	if reply.Acknowledged > 0 && !d.Retired && s.history.Has(d.Acknowledged.Tree()) {
 		reply.Offer, reply.BaseUnknown = d.Acknowledged, !s.history.Has(pb.History(req.Catalog).Newest())

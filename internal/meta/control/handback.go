@@ -211,12 +211,18 @@ func (t *testimony) tieAgain(tx *quorum.Tx, job string) {
 	}
 }
 
-// closeLostName takes the name of a pin that the source knows of, and a wiped state doesn't, for
-// ended. If no store or agent hands that pin back, its job then gets an error, and not a second tree.
+// closeLostName takes the name of a pin that the source knows of, and a wiped or restored state doesn't,
+// for ended. If no store or agent hands that pin back, its job then gets an error, and not a second tree.
 func closeLostName(tx *quorum.Tx, claim *pb.Claim) {
+	if checkName(claim.Job) != nil || getPin(tx, claim.Id) != nil || hasEnded(tx, claim.Id, claim.Revision) {
+		return
+	}
 	key, id := nameKey(claim.Uid, claim.Job), uuid.NewString()
-	unnamed := uuid.Validate(claim.Job) == nil || strings.HasPrefix(claim.Job, restartPrefix) && claim.Uid == 0
-	if getHead(tx).Number != 0 || unnamed || checkName(claim.Job) != nil || idAt(tx, key) != "" {
+	if last := idAt(tx, key); last != "" {
+		// The name has started afresh since the backup, so the pin that it had then has ended.
+		if old := getPin(tx, last); old != nil && isOwn(tx, old) && old.Revision < claim.Revision && old.Snapshot.GetNumber() < claim.Snapshot {
+			end(tx, old, false)
+		}
 		return
 	}
 	putNamed(tx, key, &pb.NamedPin{Id: id, Revision: 1})

@@ -389,11 +389,11 @@ func TestWipedNodesWaitForAsManyStoresAsTheSourceRemembers(t *testing.T) {
 func TestWithEveryDiskLostALivePinsNameGivesNoSecondTree(t *testing.T) {
 	t.Parallel()
 	n, _ := witnessed(t, 1)
-	running := n.pin("running")
+	queued, running := n.pin("queued"), n.pin("running")
 	n.wipe()
 	n.c.start(n)
 	require.NoError(t, settle(func() error { return n.Identify(n.c.ctx, true) }))
-	known := &pb.PinMark{Stores: 1, Pins: []*pb.Claim{{Job: "queued", Uid: alice.Uid}, {Job: "running", Uid: alice.Uid}}}
+	known := &pb.PinMark{Stores: 1, Pins: []*pb.Claim{claimOf(queued), claimOf(running)}}
 	require.NoError(t, settle(func() error { return n.Hear(n.c.ctx, 1, known) }))
 	n.publish(0, 2)
 	n.sourceAgrees()

@@ -179,7 +179,7 @@ type PinMark struct {
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	Stores        uint32                 `protobuf:"varint,3,opt,name=stores,proto3" json:"stores,omitempty"` // how many the destination has, for which it waits after a wipe; id may then be empty
-	Pins          []*Claim               `protobuf:"bytes,4,rep,name=pins,proto3" json:"pins,omitempty"`      // only to a site without an id: all that the source knows of under its name
+	Pins          []*Claim               `protobuf:"bytes,4,rep,name=pins,proto3" json:"pins,omitempty"`      // those that have names, in case a site loses its stores' copies too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,12 +305,15 @@ func (x *Need) GetUuid() []byte {
 
 // Claim is what the source knows of a pin.
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"` // the pin's name, or else its id
-	User          string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	Uid           uint32                 `protobuf:"varint,20,opt,name=uid,proto3" json:"uid,omitempty"`
-	Snapshot      uint64                 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                     // below the hold once the pin is evacuated
-	LostFiles     bool                   `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"` // see Pin
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Job       string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"` // the pin's name, or else its id
+	User      string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Uid       uint32                 `protobuf:"varint,20,opt,name=uid,proto3" json:"uid,omitempty"`
+	Snapshot  uint64                 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                     // below the hold once the pin is evacuated
+	LostFiles bool                   `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"` // see Pin
+	// Only in a PinMark.
+	Id            string `protobuf:"bytes,31,opt,name=id,proto3" json:"id,omitempty"`
+	Revision      int64  `protobuf:"varint,32,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +381,20 @@ func (x *Claim) GetLostFiles() bool {
 		return x.LostFiles
 	}
 	return false
+}
+
+func (x *Claim) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Claim) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type SyncReply struct {
@@ -1485,14 +1502,16 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x04Need\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\x04R\x04hold\x12%\n" +
 	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\x12\x12\n" +
-	"\x04uuid\x18\x03 \x01(\fR\x04uuid\"z\n" +
+	"\x04uuid\x18\x03 \x01(\fR\x04uuid\"\xa6\x01\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x10\n" +
 	"\x03uid\x18\x14 \x01(\rR\x03uid\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1d\n" +
 	"\n" +
-	"lost_files\x18\x1e \x01(\bR\tlostFiles\"\xee\x03\n" +
+	"lost_files\x18\x1e \x01(\bR\tlostFiles\x12\x0e\n" +
+	"\x02id\x18\x1f \x01(\tR\x02id\x12\x1a\n" +
+	"\brevision\x18  \x01(\x03R\brevision\"\xee\x03\n" +
 	"\tSyncReply\x12*\n" +
 	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12(\n" +
 	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v2.SnapshotR\x04path\x12!\n" +
