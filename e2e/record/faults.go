@@ -214,9 +214,9 @@ func (f *strike) power(machines ...*machine) {
 	f.startAll()
 }
 
-// fullDisk spares stores, which would rightly evict.
+// fullDisk spares stores that aren't meant to evict.
 func (f *strike) fullDisk() {
-	if m := f.anyServer(); !m.store {
+	if m := f.anyServer(); !m.store || f.tight {
 		f.take(m)
 		filler, err := os.Create(m.dir() + "/filler")
 		must(err)
@@ -295,7 +295,7 @@ func (f *strike) lose(machines ...*machine) {
 
 func (f *strike) loseNode(retire bool) {
 	m := pick(f.rng, f.nodes)
-	if m.store && !f.lock(&f.storeLoss) || m.voter && !f.lock(&f.catalogLoss) {
+	if m.store && (retire && f.tight || !f.lock(&f.storeLoss)) || (m.voter || m.mirror && retire) && !f.lock(&f.catalogLoss) {
 		return
 	}
 	if retire {
@@ -335,11 +335,27 @@ func (f *strike) retire(m *machine) {
 }
 
 func (f *strike) loseCatalogs() {
-	if f.combined || !f.lock(&f.history) || !f.lock(&f.catalogLoss) {
+	// Where half of the stores can go on alone, one of them may be the only witness.
+	if f.combined || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || f.stores%2 == 0 && !f.lock(&f.storeLoss) {
 		return
 	}
 	f.lose(f.those(func(m *machine) bool { return m.voter || m.mirror && f.rng.IntN(2) == 0 })...)
+	if mirror := f.nodes[len(f.nodes)-1]; !f.step("mirror-stays", "the site lists its mirror", time.Minute, f.listsMirror) {
+		f.kind = "kill" // The run can then go on to its other checks.
+		f.restart(kill, mirror)
+		f.healed()
+	}
 	f.step("recovers", "the catalog nodes catch up", mending, f.catchesUp())
+}
+
+func (s *site) listsMirror() error {
+	st, err := s.status()
+	for _, n := range st.Nodes {
+		if strings.Contains(n.Name, "mirror") {
+			return nil
+		}
+	}
+	return errors.Join(err, fmt.Errorf("it has %v", st.Nodes))
 }
 
 func (f *strike) allCatchUp() {

@@ -252,7 +252,9 @@ func (r *run) lastReads() {
 	r.source.stop(kill)
 	time.Sleep(3 * time.Second)
 	ok := each("reads without the source", func(s *site, l *lease) {
-		s.open(view{task: task{Pieces: l.pieces}, worker: s.workers[1], uid: ada, lease: l, check: "hydrated-stays", flags: []string{"--read-timeout", "8s"}})
+		if !r.tight {
+			s.open(view{task: task{Pieces: l.pieces}, worker: s.workers[1], uid: ada, lease: l, check: "hydrated-stays", flags: []string{"--read-timeout", "8s"}})
+		}
 	})
 	r.source.start()
 	ok = ok && each("reads of whole trees", func(s *site, l *lease) {

@@ -89,10 +89,11 @@ func (r *run) setUp() {
 		}
 		for i := range 3 {
 			m := add(&s.nodes, "catalog", "node", i)
-			if m.voter, m.store = true, r.combined; !r.combined {
-				add(&s.nodes, "store", "node", i).store = true
-			}
+			m.voter, m.store = true, r.combined
 			add(&s.workers, "worker", "agent", i)
+		}
+		for i := 0; i < r.stores && !r.combined; i++ {
+			add(&s.nodes, "store", "node", i).store = true
 		}
 		add(&s.nodes, "mirror", "node", 0).mirror = true
 		r.sites = append(r.sites, s)
@@ -120,6 +121,10 @@ func (r *run) writeConfigs() {
 	description := "[source]\naddress = '127.0.0.1:7000'\n[source.synthetic]\nfiles = 1\n[destination]\nlook_ahead = false\n"
 	configs := map[*machine]string{r.source: fmt.Sprintf("[source]\nlisten = '127.0.0.1:%d'\ndir = '%s'\ninterval = '2s'\nhold_budget = '1 MB'\nlink_rate = '20 MB/s'\n%s",
 		sourcePort, r.source.data(), r.tree.config())}
+	capacity := "700 MB"
+	if r.tight {
+		capacity = "48 MB"
+	}
 	for _, s := range r.sites {
 		catalogs := "[destination]\ncatalogs = ["
 		for _, m := range s.voters() {
@@ -137,7 +142,7 @@ func (r *run) writeConfigs() {
 			}
 			if m.store {
 				description += "store = '1 GB'\n"
-				text += "[node.store]\ncapacity = '700 MB'\ncache_size = '8 MiB'\nreclaim_interval = '3s'\n"
+				text += "[node.store]\ncapacity = '" + capacity + "'\ncache_size = '8 MiB'\nreclaim_interval = '3s'\n"
 			}
 			configs[m] = text
 		}

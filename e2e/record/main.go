@@ -24,8 +24,8 @@ type options struct {
 	program, dir, driver, faults string
 	seed                         uint64
 	length, longest              time.Duration
-	sites, overlap               int
-	combined, keep, leaks        bool
+	sites, stores, overlap       int
+	combined, tight, keep, leaks bool
 }
 
 // run is one run's machines, record and shared state.
@@ -55,6 +55,8 @@ func main() {
 	flag.DurationVar(&o.length, "for", 5*time.Minute, "how long the load and faults last")
 	flag.DurationVar(&o.longest, "longest", 25*time.Second, "the most that a fault lasts; the mean is a quarter of it")
 	flag.IntVar(&o.sites, "sites", 1, "destinations: 1 or 2")
+	flag.IntVar(&o.stores, "stores", 3, "separate stores at each destination: at least 2")
+	flag.BoolVar(&o.tight, "tight", false, "make the stores so small that they evict, and that some evacuations don't fit")
 	flag.IntVar(&o.overlap, "overlap", 2, "faults at once")
 	flag.BoolVar(&o.combined, "combined", false, "give each voter a store, in place of separate stores")
 	flag.BoolVar(&o.keep, "keep", false, "keep the record and logs of a run that passes")
