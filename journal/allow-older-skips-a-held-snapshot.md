@@ -7,7 +7,10 @@ reports the bad one as applied, exits 0, and new jobs still get it. `status` say
 
 **The promise.** TREE13, and "Never going back" in `docs/retention.md`.
 
-**The cause.** `adopt` (`internal/source/driver/btrfs/follow.go:31`) returns `ErrNothingNew` if any hold has that transaction, not only the published one. The
-same line hides the refusal of an older match, which the manual says that `status` names.
+**The cause.** btrfs's `adopt` answered "nothing new" if any hold had that transaction, and also for an older match while a newer hold existed. The second hid a refusal that the manual says `status` names.
 
-Open.
+**The fix.** Only the hold that was made last counts. An earlier snapshot is cloned again, under a name a nanosecond later, and `Held` lists holds in the order of their making.
+
+**The test.** `btrfs.TestGoingBackToASnapshotThatIsStillHeld`.
+
+**The cost.** A site that deletes its newest snapshot sees a problem in `status` until its next, as with the other drivers.

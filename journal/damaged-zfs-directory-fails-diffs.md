@@ -1,11 +1,12 @@
-# A damaged ZFS directory fails every diff (open)
+# A damaged ZFS directory fails every diff
 
-**Found by** reading the driver while fixing [damaged data blocks](bad-block-fails-diffs.md). With both copies of a new directory's block spoilt, no snapshot is published until that dataset is restored or excluded.
-`status` gives the error. Jobs keep the last good tree, and nothing is lost.
+**Found by** reading the driver while fixing [damaged data blocks](bad-block-fails-diffs.md). With both copies of a new directory's block spoilt, no snapshot was published until that dataset was restored or excluded.
 
-**Cause.** A diff must list each changed directory, and has no way to say that one can't be.
+**Cause.** A diff must list each changed directory, and had no way to say that one can't be.
 
-**Not fixed.** The directory could be shown as unreadable, as a locked child is. But the catalog has no index of such directories, so no later diff would read it again,
-and a passing error would give `EIO` until the directory next changed. That index comes first.
+**Fix.** Names are emitted as they are read, so the diff that meets the damage only notes each such directory, and fails. The next tries those first, at least 10 s later. One that still fails is
+[unlisted](unreadable-directory-stops-the-walk.md), and hides what is below it, child datasets too, as a mount point does. The catalog's index has every later diff try it again, even after a restart.
 
-**Test.** `e2e/bugs/remaining/damaged-zfs-directory-fails-diffs.sh`, which is expected to fail.
+**Test.** `zfs.TestADamagedDirectoryFailsOnlyItself`, and `e2e/bugs/remaining/damaged-zfs-directory-fails-diffs.sh`.
+
+**Cost.** One diff or scan is wasted. A damaged top directory still fails diffs. So may a damaged block of objects, in ZFS's own comparison; that wasn't tried.

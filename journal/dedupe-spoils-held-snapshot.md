@@ -11,4 +11,4 @@ same version serves too. A diff counts such a file as changed, and no longer giv
 
 Test: `TestAFileWhoseCtimeDeduplicationSetIsStillRead`.
 
-Still open: if the live file has changed as well, and no other hold has that version, the file gives `EIO`. Only a checksum from before would tell, and taking one means reading every large file.
+A live file that has changed is the subject of [dedupe-spoils-an-old-version](dedupe-spoils-an-old-version.md).

@@ -11,7 +11,7 @@ These were gathered from the journal and from earlier runs, and have no script u
 | K33 | Shown, and [fixed](revoked-leader-keeps-the-lead.md) |
 | K36 | `status` now names an agent of another protocol (`old-agent-gives-eio`). An agent of 0.1.0 still gives `EIO` until it is upgraded |
 | K40 | Fixed: a stale name fails no diff on ZFS. `TestAStaleNameOnTheWayFailsNoDiff` |
-| K41 | Open: `ancestors-1` grows, and an old kernel can keep a quota group. No test shows these. A slow node [is no longer called unreachable](slow-node-is-called-unreachable.md) |
+| K41 | Fixed: [`ancestors-1` and a quota group](k41-small-leaks.md), and [a slow node](slow-node-is-called-unreachable.md) |
 | T5 | The test of reuse squeezes the disk once |
 | T6 | The soak no longer retries a failed mount. No long soak has run since |
 | T7 | The test advises again what the kernel dropped, and requires all 1,100 reads. The cause of the drops is unproved |

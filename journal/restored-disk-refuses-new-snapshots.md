@@ -7,7 +7,16 @@ has passed the old one. The advice to take a newer one doesn't help. At d25255d 
 
 **The promise.** BTRFS5, SRC6, CAT18. `docs/failures.md` says that a rollback needs no operator.
 
-**The cause.** `Age.Before` (`internal/source/driver/age.go:31`) goes by the transaction alone when the file system's UUID is the same, and `published.json`
-outlives the image.
+**The cause.** `Age.Before` went by the transaction alone when the file system was the same, and `published.json` outlives the image. The `directory` driver on btrfs and the `zfs` driver had the same fault.
 
-Open.
+**The fix.** Transactions are comparable only along one history. A driver sets `Age.Forked` when the published snapshot may not be in it, and then the time decides.
+
+| Driver | Its evidence |
+|---|---|
+| btrfs | The published hold is missing. A lower transaction also needs the file system's count to be below the published one, so a clock that stepped back excuses nothing. A higher one needs no more, which keeps a second image from bringing an older snapshot back |
+| `directory` on btrfs | The count |
+| `zfs` | The pool's history reaches back to the new snapshot, and has no event in the published transaction |
+
+If btrfs's count has caught up before the source looks, one snapshot is refused, and the next has a higher transaction.
+
+**The tests.** `btrfs.TestFollowingGoesOnAfterTheDiskIsRestored`, `directory.TestSnapshotsAreAdoptedAfterTheDiskIsRestored`, `zfs.TestFollowingGoesOnAfterThePoolIsRestored`.

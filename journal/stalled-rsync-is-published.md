@@ -9,12 +9,12 @@ The driver took a copy for whole if its top had changed last. A tool leaves that
 | A marker file | Exact, but the manual's recipe would stop working. Not built |
 | The parent's mtime equals the top's ctime | The next copy or a prune wipes that out, and both are usual. Used where nothing better is known |
 | inotify on the first wildcard's directory | Exact, while the source runs on the machine that renames. Chosen |
-| A gap between the last file's ctime and the top's | A tool's last step follows at once, and the recipe pauses. Used once the parent has changed again. A gap of 250 µs, less than starting `mv` takes, let a failed `tar` through on a busy machine; it is now 40 ms |
+| A gap between the last file's ctime and the top's | A tool's last step follows at once, and the recipe pauses. A tool that stalls leaves one too, so it counts only with [a time in the name](failed-copy-passes-while-the-source-is-down.md) |
 
 A copy that was refused is remembered, so that a later change to its parent doesn't excuse it. An unheard copy that is young, or whose parent has changed, must also have some data.
 
-What remains: the times of an unheard rename can equal those of a failed tool, if the parent is changed within 10 ms by something that leaves no new name, or if the whole copy took one tick,
-or if the tool stalled before it gave up. Refusing those would refuse the recipe too. The other side is [whole-copy-is-refused-after-pruning](whole-copy-is-refused-after-pruning.md).
+What remains: the times of an unheard rename can equal those of a failed tool, if the parent is changed within 10 ms by something that leaves no new name, or if the whole copy took one tick.
+See [failed-copy-and-a-removed-lock](failed-copy-and-a-removed-lock.md). The other side is [whole-copy-is-refused-after-pruning](whole-copy-is-refused-after-pruning.md).
 
 Tests: `directory.TestACopyMadeInPlaceIsNotAdopted`, `TestAFailedCopyIsNotAdoptedAfterAPrune`, `TestARenamedCopyIsAdopted`.
 

@@ -4,9 +4,13 @@
 
 **Promise.** DIR4, TREE14.
 
-**Cause.** Once the parent has changed again, `renameOf` (`internal/source/driver/directory/whole.go:93`) wants each file's ctime 250 µs before the rename's. Where times are coarse they are equal.
+**Cause.** Once the parent has changed again, nothing shows the rename.
 
-**Test.** `e2e/bugs/drivers/whole-copy-is-refused-after-pruning.sh`.
+**Test.** `e2e/bugs/drivers/whole-copy-is-refused-after-pruning.sh`, which is expected to fail.
 
-The gap is now 40 ms, so this happens on any file system. Open, as a cost of [refusing copies made in place](stalled-rsync-is-published.md). Every time and name here is the same as after a `cp -a` in place that failed, followed by the same prune, so accepting this copy would publish that one.
-The manual's recipe now pauses for a second before the rename, which is enough. `status` names the copy, and renaming it there and back has it adopted.
+**No fix is possible** but one that publishes failed copies. The script's copy has no birth time, and its files and top have one ctime. The parent's times are the prune's, its name is a count, and nobody heard the rename.
+A `cp -a` in place that failed, followed by the same prune, leaves each of those the same. Refusing is the lesser harm.
+
+The manual's recipe is adopted in this case, because [its name shows the rename](failed-copy-passes-while-the-source-is-down.md). For any other, `status` names the copy, and renaming it there and back has it adopted.
+
+Open.
