@@ -254,6 +254,27 @@ func TestAWaitForASnapshotSaysThatTheDestinationIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "farsnap takeover")
 }
 
+func TestARecoveredSourceStillKnowsAnOldBackupOfTheDestination(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	stop(c.source, c.catalogs[0])
+	restoreSource, restoreNode := c.source.backUp(), c.catalogs[0].backUp()
+	start(c.source, c.catalogs[0])
+	c.snapshot()
+	c.awaitHeld(c.snapshot().UUID)
+	c.eventually(func(t *assert.CollectT) { assert.EqualValues(t, 1, c.status(c.catalogs[0]).Catalogs[0].Snapshots) })
+
+	stop(c.source)
+	restoreSource()
+	start(c.source)
+	c.snapshot()
+	stop(c.catalogs[0])
+	restoreNode()
+	start(c.catalogs[0])
+	c.awaitHead(c.snapshot().Number)
+	c.pin("fresh").readAll()
+}
+
 func TestBreakingHoldsBeforeARecoverySparesTheBaseOfTheNextDiff(t *testing.T) {
 	for _, lost := range [][]string{{"catalog"}, {"catalog", "ledger.json"}} {
 		t.Run(lost[len(lost)-1], func(t *testing.T) {

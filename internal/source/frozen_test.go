@@ -34,6 +34,8 @@ func TestFrozen(t *testing.T) {
 	later, broken := proto.CloneOf(ledger), snapshot(2).UUID
 	later.Broken, later.Destinations["east"].Site = [][]byte{broken[:]}, []byte("the site's id")
 	later.Destinations["east"].Needs[0].Uuid = later.Destinations["east"].Adopted.Uuid
+	later.Spared = []*pb.Need{{Uuid: broken[:], Pins: ledger.Destinations["east"].Needs[0].Pins}}
+	later.Destinations["west"].Decided = 1800000000
 	newest := driver.Snapshot{UUID: snapshot(7).UUID, Age: driver.Age{Time: time.Unix(7, 1).UTC(), FileSystem: "tank", Transaction: 1<<53 + 1, Series: "daily", Rank: "07"}}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
@@ -56,6 +58,7 @@ func TestFrozen(t *testing.T) {
 			}
 			require.True(t, proto.Equal(want, loaded), "%v", loaded)
 			require.Equal(t, want.Destinations["east"].Site, s.ledger.Destinations["east"].GetSite(), "the roll")
+			require.Equal(t, want.Destinations["west"].Decided, s.ledger.Destinations["west"].GetDecided(), "the roll")
 			for n, reclaimed := range []bool{false, true, false, true, false} {
 				require.Equal(t, reclaimed, s.isAncestor(snapshot(uint64(n))), n)
 			}

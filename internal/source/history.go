@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -59,6 +60,34 @@ func (s *daemon) reclaim(ctx context.Context) (err error) {
 	err = s.noteAncestors(dropped)
 	defer s.reloadHistory()
 	return cmp.Or(s.catalog.Reclaim(ctx, func(snapshot tree.Snapshot) bool { return !dropped.Has(snapshot) }), err)
+}
+
+// noteDropped comes before the catalog is dropped, so that a destination can still be restored to one of its snapshots.
+// It leaves out those that no destination has reached, and those that one must bring back.
+func (s *daemon) noteDropped() {
+	var reached uint64
+	used := map[uint64]bool{}
+	s.mu.Lock()
+	for name, d := range s.ledger.Destinations {
+		for _, snapshot := range []tree.Snapshot{d.Acknowledged.Tree(), d.Offer.Tree()} {
+			if s.history.Has(snapshot) {
+				reached = max(reached, snapshot.Number)
+			}
+		}
+		if c := s.contacts[name]; c != nil && c.lends {
+			maps.Copy(used, c.used) // Its page may be old.
+		} else if !d.Retired {
+			maps.Copy(used, numbersUsed(d))
+		}
+	}
+	dropped := slices.DeleteFunc(slices.Clone(s.history), func(old tree.Snapshot) bool { return old.Number > reached || used[old.Number] })
+	s.mu.Unlock()
+	if len(dropped) == 0 {
+		return
+	}
+	if err := s.noteAncestors(dropped); err != nil {
+		slog.Warn("can't record the catalog's old snapshots, so a destination that is restored to one will need a takeover; check source.dir", "error", err)
+	}
 }
 
 func (s *daemon) reloadHistory() {

@@ -59,6 +59,25 @@ func TestABreakOutlastsARestartAndDoesNotPassToTheNextHold(t *testing.T) {
 	require.Equal(t, []uint64{1, 2}, broken)
 }
 
+func TestABreakDoesNotCountForAPinThatHadLeftTheHold(t *testing.T) {
+	s, d := pinnedSource()
+	s.cfg.Dir = t.TempDir()
+	victim, evacuated, moving := d.Needs[0].Pins[0], &pb.Claim{Job: "evacuated", Snapshot: 1}, &pb.Claim{Job: "moving", Snapshot: 1}
+	d.Needs[0].Pins, d.Needs[1].Pins = []*pb.Claim{victim, moving}, []*pb.Claim{evacuated, moving}
+	s.noteBrokenLocked([]uuid.UUID{s.held[0].UUID})
+	s.held = s.held[1:]
+	var err error
+	s.ledger, err = loadLedger(s.cfg.Dir)
+	require.NoError(t, err)
+	s.mu.Update(s.refreshLocked)
+	rescued := func(pins ...*pb.Claim) bool { // They are back on their first hold.
+		_, toRescue := s.unheldLocked(&pb.DestinationLedger{Needs: []*pb.Need{{Hold: 1, Pins: pins}}})
+		return len(toRescue) > 0
+	}
+	require.False(t, rescued(victim, moving))
+	require.True(t, rescued(victim, evacuated))
+}
+
 func TestAStrayDestinationThatHasGoneFailsNoWait(t *testing.T) {
 	s, _ := pinnedSource()
 	s.contacts["stray"] = &contact{heard: time.Now().Add(-2 * silenceLimit), conflict: &pb.Problem{What: "it is another source's"}}

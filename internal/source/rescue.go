@@ -19,7 +19,7 @@ import (
 // restored destination has forgotten: the stores then have what changed up to some later
 // hold, and the pin must be evacuated again before that one goes. This is a rescue.
 //
-// The source asks for one unless it saw the hold break, or an earlier one found files lost.
+// The source asks for one unless it saw the hold break under that pin, or an earlier one found files lost.
 
 // noteBrokenLocked is given holds that are going, and records those that a destination needs.
 func (s *daemon) noteBrokenLocked(going []uuid.UUID) {
@@ -37,10 +37,60 @@ func (s *daemon) noteBrokenLocked(going []uuid.UUID) {
 	}
 	s.ledger = proto.CloneOf(s.ledger)
 	s.ledger.Broken = slices.DeleteFunc(s.ledger.Broken, func(id []byte) bool { return len(id) != len(uuid.Nil) || !needed[uuid.UUID(id)] })
+	s.ledger.Spared = slices.DeleteFunc(s.ledger.Spared, func(old *pb.Need) bool {
+		return !s.brokenLocked(s.holdOfLocked(old)) || slices.Contains(going, s.holdOfLocked(old))
+	})
 	for _, id := range going {
 		s.ledger.Broken = append(s.ledger.Broken, id[:])
+		if pins := s.evacuatedFromLocked(id); len(pins) > 0 {
+			s.ledger.Spared = append(s.ledger.Spared, &pb.Need{Uuid: id[:], Pins: pins})
+		}
 	}
 	_ = s.saveLocked(s.ledger) // Breaking doesn't wait for the disk, and the status shows the failure.
+}
+
+// evacuatedFromLocked returns the pins that have left a snapshot for a later hold.
+func (s *daemon) evacuatedFromLocked(id uuid.UUID) (pins []*pb.Claim) {
+	i := slices.IndexFunc(s.history, func(known tree.Snapshot) bool { return known.UUID == id })
+	if i < 0 {
+		return nil
+	}
+	number := s.history[i].Number
+	for _, name := range s.destinationsLocked() {
+		behind := map[pinName]bool{} // A pin that is moving has two holds.
+		for _, need := range s.ledger.Destinations[name].Needs {
+			for _, pin := range need.Pins {
+				if need.Hold <= number {
+					behind[nameOf(pin)] = true
+				} else if pin.Snapshot <= number && !behind[nameOf(pin)] {
+					pins = append(pins, pin)
+				}
+			}
+		}
+	}
+	return pins
+}
+
+type pinName struct {
+	job      string
+	uid      uint32
+	snapshot uint64
+}
+
+func nameOf(pin *pb.Claim) pinName { return pinName{pin.Job, pin.Uid, pin.Snapshot} }
+
+// rescuableLocked reports whether a need that isn't held may have a pin whose files the stores have.
+func (s *daemon) rescuableLocked(need *pb.Need) bool {
+	id := s.holdOfLocked(need)
+	broken, spared := s.brokenLocked(id), map[pinName]bool{}
+	for _, left := range s.ledger.GetSpared() {
+		if bytes.Equal(left.Uuid, id[:]) {
+			for _, pin := range left.Pins {
+				spared[nameOf(pin)] = true
+			}
+		}
+	}
+	return slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return !pin.LostFiles && (!broken || spared[nameOf(pin)]) })
 }
 
 func (s *daemon) brokenLocked(id uuid.UUID) bool {
@@ -78,7 +128,7 @@ func (s *daemon) unheldLocked(d *pb.DestinationLedger) (broken, toRescue []*pb.N
 	for _, need := range d.GetNeeds() {
 		switch {
 		case slices.ContainsFunc(s.held, is(s.holdOfLocked(need))) || known.unknownHolds || known.unsure:
-		case s.foreignLocked(need) || s.brokenLocked(s.holdOfLocked(need)) || !slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return !pin.LostFiles }):
+		case s.foreignLocked(need) || !s.rescuableLocked(need):
 			broken = append(broken, need)
 		default:
 			toRescue = append(toRescue, need)

@@ -1308,6 +1308,7 @@ type SourceLedger struct {
 	// The UUIDs of snapshots that were deleted, or broken on purpose, while a destination needed them.
 	Broken        [][]byte `protobuf:"bytes,3,rep,name=broken,proto3" json:"broken,omitempty"`
 	Identity      string   `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"` // of the file, which no copy of it has
+	Spared        []*Need  `protobuf:"bytes,5,rep,name=spared,proto3" json:"spared,omitempty"`     // for each of `broken`, the pins that had been evacuated from it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1368,6 +1369,13 @@ func (x *SourceLedger) GetIdentity() string {
 		return x.Identity
 	}
 	return ""
+}
+
+func (x *SourceLedger) GetSpared() []*Need {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
 }
 
 type DestinationLedger struct {
@@ -1595,12 +1603,13 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x05offer\x18\x03 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12%\n" +
 	"\x0esilent_seconds\x18\x04 \x01(\x03R\rsilentSeconds\x12\x17\n" +
 	"\ain_step\x18\x05 \x01(\bR\x06inStep\x12/\n" +
-	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v2.ProblemR\bconflict\"\x8c\x02\n" +
+	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v2.ProblemR\bconflict\"\xb6\x02\n" +
 	"\fSourceLedger\x12N\n" +
 	"\fdestinations\x18\x01 \x03(\v2*.farsnap.v2.SourceLedger.DestinationsEntryR\fdestinations\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x12\x16\n" +
 	"\x06broken\x18\x03 \x03(\fR\x06broken\x12\x1a\n" +
-	"\bidentity\x18\x04 \x01(\tR\bidentity\x1a^\n" +
+	"\bidentity\x18\x04 \x01(\tR\bidentity\x12(\n" +
+	"\x06spared\x18\x05 \x03(\v2\x10.farsnap.v2.NeedR\x06spared\x1a^\n" +
 	"\x11DestinationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
 	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v2.DestinationLedgerR\x05value:\x028\x01\"\xcd\x02\n" +
@@ -1688,33 +1697,34 @@ var file_farsnap_v2_source_proto_depIdxs = []int32{
 	18, // 23: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
 	19, // 24: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
 	17, // 25: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
-	18, // 26: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
-	18, // 27: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
-	2,  // 28: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
-	18, // 29: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
-	1,  // 30: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
-	16, // 31: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
-	0,  // 32: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
-	5,  // 33: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
-	21, // 34: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
-	6,  // 35: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
-	21, // 36: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
-	9,  // 37: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
-	8,  // 38: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
-	8,  // 39: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
-	4,  // 40: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
-	5,  // 41: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
-	12, // 42: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
-	7,  // 43: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
-	10, // 44: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
-	10, // 45: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
-	10, // 46: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
-	21, // 47: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
-	40, // [40:48] is the sub-list for method output_type
-	32, // [32:40] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	2,  // 26: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
+	18, // 27: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
+	18, // 28: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
+	2,  // 29: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
+	18, // 30: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
+	1,  // 31: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
+	16, // 32: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
+	0,  // 33: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
+	5,  // 34: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
+	21, // 35: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
+	6,  // 36: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
+	21, // 37: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
+	9,  // 38: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
+	8,  // 39: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
+	8,  // 40: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
+	4,  // 41: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
+	5,  // 42: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
+	12, // 43: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
+	7,  // 44: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
+	10, // 45: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
+	10, // 46: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
+	10, // 47: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
+	21, // 48: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
+	41, // [41:49] is the sub-list for method output_type
+	33, // [33:41] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_source_proto_init() }

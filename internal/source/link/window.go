@@ -11,6 +11,8 @@ const (
 	// longestTrip is more than any path's own round trip. On a slow link the base is no guide,
 	// since it includes the sending of whatever shared the link with the first batches.
 	longestTrip = time.Second
+	// mostQueueing is what a small window's batches may queue on average, beyond a second round trip.
+	mostQueueing = 250 * time.Millisecond
 	// minQueueing is the least queueing that a window aims for, on a short link.
 	minQueueing   = 10 * time.Millisecond
 	probeInterval = 5 * time.Second
@@ -99,8 +101,13 @@ func (w *window) observe(now time.Time, trip time.Duration, then, present load) 
 	// Reads need room too, but only as much as they take all the time.
 	w.reading = min(then.reading, present.reading)
 	sent, most := float64(then.inFlight-then.reading), float64(longestTrip)/float64(trip)
+	// Where connections share a slow link equally, small batches pass the queue, and show too much.
+	swollen := false
+	if w.size <= firstWindow {
+		gain, swollen = min(gain, float64(2*w.base+mostQueueing)/float64(w.smoothed)), w.smoothed > 2*w.base+mostQueueing
+	}
 	shown := int64(min(gain, most)*sent) + w.reading
-	if !w.shrunk {
+	if !w.shrunk && !swollen {
 		w.size = max(w.size, int64(min(most/2*sent, firstWindow)))
 	}
 	w.best = min(maxWindow, max(w.best, shown))
@@ -114,7 +121,7 @@ func (w *window) observe(now time.Time, trip time.Duration, then, present load) 
 		if now.Sub(w.began) > probeInterval {
 			w.probed = now // A quiet time has drained the queue, and a probe would slow the burst that ends it.
 		}
-		w.endPeriod(now, w.quickest > min(w.base+aim*3/2, longestTrip))
+		w.endPeriod(now, swollen || w.quickest > min(w.base+aim*3/2, longestTrip))
 	}
 }
 

@@ -116,3 +116,18 @@ func TestASlowLinkIsNeverFlooded(t *testing.T) {
 		assert.Less(t, queueing.Seconds(), max(1, minWindow/rate), rate)
 	}
 }
+
+func TestSmallBatchesThatPassTheQueueDoNotSwellASlowLinksWindow(t *testing.T) {
+	const rate, base = 2.5e6, 60 * time.Millisecond
+	w, now, largest := newWindow(linkSlack, minWindow), time.Time{}, int64(0)
+	for i := range 1000 {
+		trip := base + time.Duration(float64(w.limit())/rate*1e9)
+		if now = now.Add(100 * time.Millisecond); i%4 == 3 {
+			trip = base
+		}
+		if w.observe(now, trip, load{inFlight: w.limit()}, load{}); i > 100 {
+			largest = max(largest, w.limit())
+		}
+	}
+	assert.Less(t, largest, int64(rate))
+}
