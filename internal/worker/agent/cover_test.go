@@ -34,6 +34,21 @@ func TestNothingCoversAView(t *testing.T) {
 		assert.Zero(t, job.wait(t))
 		assert.Equal(t, "hello", job.output.String())
 	})
+	t.Run("of a job whose path is a link", func(t *testing.T) {
+		machine, signals := emptyDir(t, root), emptyDir(t, alice)
+		require.NoError(t, unix.Mount("machine", machine, "tmpfs", 0, "mode=755"))
+		require.NoError(t, unix.Mount("", machine, "", unix.MS_SHARED, ""))
+		at := mkdir(t, machine+"/data", 0o755, root) + "/projects"
+		require.NoError(t, os.Symlink(emptyDir(t, root), at))
+		job := start(t, r.farsnap(alice, "run", "--at", at, "--", "sh", "-c",
+			fmt.Sprintf("touch %s/ready; until [ -e %[1]s/go ]; do sleep 0.1; done; cat %s/hello", signals, at)))
+		awaitFile(t, signals+"/ready")
+		ok(t, r.farsnap(root, "mount", machine+"/data"))
+		defer func() { ok(t, r.farsnap(root, "unmount", machine+"/data")) }()
+		write(t, signals+"/go", 0o644, root, nil)
+		assert.Zero(t, job.wait(t))
+		assert.Equal(t, "hello", job.output.String())
+	})
 	t.Run("of a mount, from above", func(t *testing.T) {
 		inner := r.mount(t, root)
 		refused(t, r.farsnap(root, "mount", filepath.Dir(inner)), "already mounted")
@@ -69,6 +84,30 @@ func TestAJobWhoseDirectoryIsRemovedFails(t *testing.T) {
 	require.NoError(t, os.Remove(at))
 	assert.NotZero(t, job.wait(t))
 	assert.Contains(t, job.output.String(), "was removed while the job ran")
+}
+
+func TestAJobFailsOnceItsPathLeadsElsewhere(t *testing.T) {
+	r := newRig(t, func(string) {})
+	for name, c := range map[string]struct {
+		change string
+		fails  bool
+	}{
+		"a directory above is renamed": {"mv above old && mkdir -p above/at", true},
+		"the directory is made again":  {"rmdir above/at && mkdir above/at", true},
+		"a link is replaced":           {"mkdir other && ln -s other new && mv -T new link", true},
+		"a link is made again":         {"ln -s above/at new && mv -T new link", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := emptyDir(t, alice)
+			mkdir(t, dir+"/above/at", 0o755, alice)
+			require.NoError(t, os.Symlink("above/at", dir+"/link"))
+			job := start(t, r.farsnap(alice, "run", "--at", dir+"/link", "--", "sh", "-c",
+				"touch $0/ready; until [ -e $0/go ]; do sleep 0.01; done; ls $0/link/ || true", dir))
+			awaitFile(t, dir+"/ready")
+			ok(t, exec.Command("sh", "-c", "cd $0 && "+c.change+" && touch go", dir))
+			assert.Equal(t, c.fails, job.wait(t) != 0, "%s", &job.output)
+		})
+	}
 }
 
 func TestAMountWhoseRecordHasNoGuardGetsOne(t *testing.T) {

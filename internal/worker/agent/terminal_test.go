@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -86,4 +87,21 @@ func TestSuspendInAShellReturnsToTheOneOutside(t *testing.T) {
 		require.True(t, inView("fg"))
 	}
 	assert.False(t, inView("exit"))
+}
+
+func TestSignalsThatGoKeepsOrDiesOfArePassedOn(t *testing.T) {
+	r := newRig(t, usersTree(t))
+	dir, signals := emptyDir(t, alice), []unix.Signal{34, unix.SIGPROF, unix.SIGABRT, unix.SIGXFSZ, unix.SIGIO, unix.SIGSYS, unix.SIGSEGV, unix.SIGUSR1}
+	script := `for s; do trap "echo >$0/$s" $s; done; echo >$0/ready; while :; do sleep 0.02; done`
+	cmd := r.farsnap(alice, "run", "--at", emptyDir(t, root), "--", "bash", "-c", script, dir)
+	for _, s := range signals {
+		cmd.Args = append(cmd.Args, fmt.Sprint(int(s)))
+	}
+	job := start(t, cmd)
+	awaitLine(t, dir+"/ready")
+	slices.Reverse(signals) // Once an ordinary one is passed on, `run` is ready for the others.
+	for _, s := range signals {
+		require.NoError(t, job.Process.Signal(s))
+		awaitLine(t, fmt.Sprint(dir, "/", int(s)))
+	}
 }

@@ -30,6 +30,7 @@ const (
 // trusted.
 type entry struct {
 	tree    *os.File
+	report  *os.File // a socket for sendPlace, or nil
 	at, dir string
 	command []string
 
@@ -52,8 +53,12 @@ const (
 func (e entry) helperCommand(program string) *exec.Cmd {
 	var stack unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_STACK, &stack) // It fails only for a bad resource.
+	fds := fmt.Sprint(e.tree.Fd())
+	if e.report != nil {
+		fds += fmt.Sprint(",", e.report.Fd())
+	}
 	args := []string{
-		entryVersion, strconv.Itoa(int(e.tree.Fd())), e.at, e.dir, strconv.Itoa(os.Getpid()), strconv.FormatUint(stack.Cur, 10),
+		entryVersion, fds, e.at, e.dir, strconv.Itoa(os.Getpid()), strconv.FormatUint(stack.Cur, 10),
 	}
 	cmd := helper.Helper(helper.Entrance).Command(append(args, e.command...)...)
 	cmd.Path, cmd.Env = program, []string{}
@@ -67,22 +72,36 @@ func parseEntry(args []string) (e entry, err error) {
 	if len(args) <= entryFields || args[0] != entryVersion {
 		return e, errors.New("these aren't its arguments")
 	}
-	fd, fdErr := strconv.ParseUint(args[1], 10, 31)
-	parent, parentErr := strconv.Atoi(args[4])
-	stackLimit, stackErr := strconv.ParseUint(args[5], 10, 64)
-	// A descriptor that is open already can't be of a mount in the namespace to come,
-	// which could be moved away to show what it hides.
-	_, openErr := unix.FcntlInt(uintptr(fd), unix.F_GETFD, 0)
-	if err := cmp.Or(fdErr, parentErr, stackErr, openErr); err != nil {
+	e = entry{at: args[2], dir: args[3], command: args[entryFields:]}
+	var treeErr, reportErr, parentErr, stackErr error
+	tree, report, reports := strings.Cut(args[1], ",")
+	if e.tree, treeErr = inherited(tree); reports {
+		e.report, reportErr = inherited(report)
+	}
+	e.parent, parentErr = strconv.Atoi(args[4])
+	e.stackLimit, stackErr = strconv.ParseUint(args[5], 10, 64)
+	if err := cmp.Or(treeErr, reportErr, parentErr, stackErr); err != nil {
 		return e, err
 	}
-	e = entry{tree: os.NewFile(uintptr(fd), "view"), at: args[2], dir: args[3], command: args[entryFields:], parent: parent, stackLimit: stackLimit}
 	for _, setting := range os.Environ() {
 		if setting, found := strings.CutPrefix(setting, carried); found {
 			e.env = append(e.env, setting)
 		}
 	}
 	return e, nil
+}
+
+// inherited returns a descriptor that is open already. That can't be of a mount in the
+// namespace to come, which could be moved away to show what it hides.
+func inherited(number string) (*os.File, error) {
+	fd, err := strconv.ParseUint(number, 10, 31)
+	if err == nil {
+		_, err = unix.FcntlInt(uintptr(fd), unix.F_GETFD, 0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), "descriptor "+number), nil
 }
 
 var _ = helper.Define(helper.Entrance, func(args []string) error {
@@ -100,6 +119,7 @@ var _ = helper.Define(helper.Entrance, func(args []string) error {
 		return e.retryInUserNamespace()
 	}
 	e.tree.Close()
+	e.report.Close()
 	if err != nil {
 		return fmt.Errorf("show the view at %q: %w", e.at, err)
 	}
@@ -144,10 +164,26 @@ func (e entry) show() error {
 	if err != nil {
 		return err
 	}
-	return helper.Raised(func() error { return e.attach(at) })
+	if err := helper.Raised(e.separate); err != nil {
+		return err
+	}
+	namespace, err := os.Open("/proc/thread-self/mountinfo") // now, since the view may cover /proc
+	if err != nil {
+		return err
+	}
+	defer namespace.Close()
+	root, err := mounts.OpenDir("/")
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if err = helper.Raised(func() error { return e.attach(root, at) }); err == nil && e.report != nil {
+		sendPlace(e.report, root, namespace)
+	}
+	return err
 }
 
-func (e entry) attach(at string) error {
+func (e entry) separate() error {
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 		return mounts.NamespaceError(err)
 	}
@@ -155,15 +191,11 @@ func (e entry) attach(at string) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return mounts.NamespaceError(err)
 	}
-	if err := mounts.Shelter(at); err != nil {
-		return err
-	}
+	return mounts.Shelter(e.at)
+}
+
+func (e entry) attach(root *os.File, at string) error {
 	// Ours stays in here only below the root, and after a chroot some paths lead out of it.
-	root, err := mounts.OpenDir("/")
-	if err != nil {
-		return err
-	}
-	defer root.Close()
 	fd, err := unix.Openat2(int(root.Fd()), at,
 		&unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_SYMLINKS})
 	if err != nil {
@@ -186,7 +218,7 @@ func (e entry) retryInUserNamespace() error {
 		UidMappings: []syscall.SysProcIDMap{{ContainerID: uid, HostID: uid, Size: 1}},
 		GidMappings: []syscall.SysProcIDMap{{ContainerID: gid, HostID: gid, Size: 1}},
 	}
-	status, err := supervise(context.Background(), cmd, e.tree)
+	status, err := supervise(context.Background(), cmd, e.tree, e.report)
 	if err != nil {
 		return mounts.NamespaceError(err)
 	}

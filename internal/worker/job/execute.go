@@ -14,21 +14,23 @@ import (
 // statusSignalBase is what shells add to the signal that ended a command.
 const statusSignalBase = 128
 
-// relayed are the signals that programs send each other. The C library keeps the first real-time ones to itself.
+// relayed are the signals that can be passed on through os/signal. It reports a fault's only if a
+// process has sent it. This process gets SIGCHLD, SIGPIPE and SIGURG in its own work.
 var relayed = func() []os.Signal {
 	all := []os.Signal{
 		unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGUSR1, unix.SIGUSR2, unix.SIGALRM, unix.SIGCONT,
-		unix.SIGXCPU, unix.SIGVTALRM, unix.SIGPWR, unix.SIGWINCH,
+		unix.SIGXCPU, unix.SIGVTALRM, unix.SIGPWR, unix.SIGWINCH, unix.SIGXFSZ, unix.SIGIO, unix.SIGABRT,
+		unix.SIGILL, unix.SIGTRAP, unix.SIGBUS, unix.SIGFPE, unix.SIGSEGV, unix.SIGSYS,
 	}
-	for s := unix.Signal(35); s <= 64; s++ {
+	for s := sigRTMIN + 1; s <= 64; s++ {
 		all = append(all, s)
 	}
 	return all
 }()
 
-// supervise runs cmd, which inherits tree, and closes tree. It passes signals on, and
+// supervise runs cmd, which inherits the files, and closes those. It passes signals on, and
 // returns the exit status as a shell would. It kills cmd if ctx ends.
-func supervise(ctx context.Context, cmd *exec.Cmd, tree *os.File) (int, error) {
+func supervise(ctx context.Context, cmd *exec.Cmd, files ...*os.File) (int, error) {
 	// The child is killed when the thread that started it exits.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -36,10 +38,10 @@ func supervise(ctx context.Context, cmd *exec.Cmd, tree *os.File) (int, error) {
 	w := startWitness()
 	defer w.stop()
 
-	// Inheriting the mount under its own number leaves the descriptors alone that
-	// the command should inherit too.
-	if _, err := unix.FcntlInt(tree.Fd(), unix.F_SETFD, 0); err != nil {
-		return 0, err
+	// Inheriting files under their own numbers leaves the descriptors alone that
+	// the command should inherit too. That fails only for one that is nil or closed.
+	for _, file := range files {
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFD, 0)
 	}
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
 
@@ -53,11 +55,14 @@ func supervise(ctx context.Context, cmd *exec.Cmd, tree *os.File) (int, error) {
 	defer close(signals)
 	defer signal.Stop(signals)
 	err := cmd.Start()
-	tree.Close()
+	for _, file := range files {
+		file.Close()
+	}
 	if err != nil {
 		return 0, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })()
+	defer relayReserved(cmd.Process.Pid)()
 	w.watch(cmd.Process)
 	go relay(signals, cmd.Process, w)
 	if err := cmd.Wait(); cmd.ProcessState == nil {

@@ -72,16 +72,23 @@ func (j *Job) Grant() *pb.ViewGrant { return j.grant }
 // Run runs a command in dir, or in the working directory if that is empty, and then
 // ends the view. It returns the exit status as a shell would.
 func (j *Job) Run(command []string, dir string) (int, error) {
-	place, err := openPlace(j.at)
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return 0, err
+		return 0, os.NewSyscallError("socketpair", err)
 	}
-	defer place.Close()
+	news, report := os.NewFile(uintptr(pair[0]), "socket"), os.NewFile(uintptr(pair[1]), "socket")
+	defer news.Close()
+	defer report.Close()
+	fd, err := unix.FcntlInt(j.tree.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return 0, os.NewSyscallError("dup", err)
+	}
+	place, lost := &place{at: j.at, tree: os.NewFile(uintptr(fd), "view")}, false
 	program := j.grant.Entrance
 	if unix.Access(program, unix.X_OK) != nil { // as in a container that was given only the socket
 		program = helper.Path
 	}
-	cmd := entry{tree: j.tree, at: j.at, dir: dir, command: command, env: j.environment()}.helperCommand(program)
+	cmd := entry{tree: j.tree, report: report, at: j.at, dir: dir, command: command, env: j.environment()}.helperCommand(program)
 	// A word to a stderr that nobody reads any more mustn't end the job.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)
 	watcher := advice.NewWatcher(os.Stderr, "--look-ahead", j.grant.View)
@@ -91,14 +98,16 @@ func (j *Job) Run(command []string, dir string) (int, error) {
 		watcher.Run(running, func(ctx context.Context) (*pb.AgentView, error) { return agent.Inspect(ctx, j.cfg, j.grant.Use) })
 	})
 	watching.Go(func() {
-		place.awaitRemoval(running)
+		defer place.close()
+		place.receive(news)
+		lost = place.awaitLoss(running)
 		stop()
 	})
-	status, err := supervise(running, cmd, j.tree)
+	status, err := supervise(running, cmd, j.tree, report)
 	stop()
 	watching.Wait()
-	if err == nil && place.removed() {
-		err = fmt.Errorf("%q was removed while the job ran, which took its view away; give --at a directory that stays, and run it again", j.at)
+	if err == nil && lost {
+		err = fmt.Errorf("%q was removed while the job ran, or the way to it changed, which took its view away; give --at a directory that stays, and run it again", j.at)
 	}
 
 	ctx, cancel := context.WithTimeout(context.Background(), returnTimeout)

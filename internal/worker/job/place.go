@@ -2,41 +2,88 @@ package job
 
 import (
 	"context"
+	"errors"
 	"os"
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/worker/local"
-	"farsnap/internal/worker/mounts"
 )
 
 const (
-	removalCheckInterval = 250 * time.Millisecond
-	// deleted is what the kernel adds to the path of an open file that has lost its name.
-	deleted = " (deleted)"
+	lossCheckInterval = 250 * time.Millisecond
+	// cachedOnly is RESOLVE_CACHED. It fails before Linux 5.12, and at a link whose atime is due.
+	cachedOnly = 0x20
 )
 
-// place is the directory at which a job has its view. Outside the job it is empty, and nothing
-// can stop its removal. Linux then detaches the view, and the job would go on without its files.
+// place is the path at which a job has its view. Outside the job it is an empty directory, and
+// nothing can stop its removal, or a change to what leads there. The job would go on without its files.
 type place struct {
-	*os.File
+	at   string
+	tree *os.File // the view's mount
+	// The helper sends these once it has attached that: the job's root directory, and a file
+	// that keeps its mounts in being after its last process has ended.
+	root, namespace *os.File
+	attachedAt      string
 }
 
-func openPlace(path string) (place, error) {
-	dir, err := mounts.OpenDir(path)
-	return place{dir}, err
+// sendPlace is the helper's part. If the message is lost, `run` has ended.
+func sendPlace(to, root, namespace *os.File) {
+	_ = unix.Sendmsg(int(to.Fd()), []byte{0}, unix.UnixRights(int(root.Fd()), int(namespace.Fd())), nil, unix.MSG_NOSIGNAL)
 }
 
-// removed asks no file system anything, so it never waits.
-func (p place) removed() bool {
-	path, _ := os.Readlink(local.PathOf(p.File))
-	return strings.HasSuffix(path, deleted) && !strings.HasSuffix(p.Name(), deleted)
-}
-
-// awaitRemoval also returns when ctx ends.
-func (p place) awaitRemoval(ctx context.Context) {
-	for ok := true; ok && !p.removed(); {
-		ok = monitor.Sleep(ctx, removalCheckInterval)
+// receive returns once the helper has attached the view, or has no need or no way to.
+func (p *place) receive(from *os.File) {
+	control := make([]byte, unix.CmsgSpace(2*4))
+	n, err := 0, error(unix.EINTR)
+	for errors.Is(err, unix.EINTR) {
+		_, n, _, _, err = unix.Recvmsg(int(from.Fd()), make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC)
 	}
+	if messages, _ := unix.ParseSocketControlMessage(control[:n]); len(messages) == 1 {
+		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) == 2 {
+			p.root, p.namespace = os.NewFile(uintptr(fds[0]), "root"), os.NewFile(uintptr(fds[1]), "namespace")
+			p.attachedAt = pathOf(p.tree)
+		}
+	}
+}
+
+func (p *place) close() {
+	p.tree.Close()
+	p.root.Close()
+	p.namespace.Close()
+}
+
+// pathOf returns where an open file is in its own mount namespace. A detached mount's top is at "/".
+func pathOf(file *os.File) string {
+	path, _ := os.Readlink(local.PathOf(file))
+	return strings.TrimSuffix(path, " (deleted)")
+}
+
+// lost reports whether the path no longer leads to the view. With cachedOnly, it asks no file system
+// anything: that might wait, and a failed lookup would itself detach the view.
+func (p *place) lost(resolve uint64) bool {
+	if p.root == nil {
+		return false
+	} else if now := pathOf(p.tree); now == "/" || now != p.attachedAt {
+		return true
+	}
+	fd, err := unix.Openat2(int(p.root.Fd()), p.at, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | resolve})
+	if err != nil {
+		return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR)
+	}
+	found := os.NewFile(uintptr(fd), p.at)
+	defer found.Close()
+	return pathOf(found) != p.attachedAt // The job may have mounted something of its own on the view.
+}
+
+// awaitLoss also returns when ctx ends, after a last look.
+func (p *place) awaitLoss(ctx context.Context) (lost bool) {
+	for more := true; more && !lost; lost = p.lost(cachedOnly) {
+		more = monitor.Sleep(ctx, lossCheckInterval)
+	}
+	// The job is over, so a path with links is worth a lookup that can't miss a change.
+	return lost || p.at != p.attachedAt && p.lost(0)
 }

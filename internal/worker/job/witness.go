@@ -59,7 +59,7 @@ var witnessHelper = helper.Define("farsnap-witness", func([]string) error {
 func startWitness() *witness {
 	w := &witness{cmd: witnessHelper.Command(), seen: map[os.Signal]bool{}}
 	w.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: unix.SIGKILL} // It may be stopped by then.
-	told, inErr := w.cmd.StdinPipe() // It ends the witness with this process.
+	told, inErr := w.cmd.StdinPipe()                                  // It ends the witness with this process.
 	says, outErr := w.cmd.StdoutPipe()
 	if inErr != nil || outErr != nil || w.cmd.Start() != nil {
 		return nil

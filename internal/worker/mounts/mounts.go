@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -124,12 +125,38 @@ func Attach(tree, dir *os.File) error {
 }
 
 // Shelter keeps the machine's later mounts from covering a path in this thread's namespace,
-// which must be its own. The path has no symbolic links.
+// which must be its own.
 //
 // A mount that arrives on the path itself is put beneath what is there, and one on the root
-// directory isn't seen. For each directory between the two, the mount that holds it stops
-// taking others. An automounter's must go on, or its other directories would fail.
+// directory isn't seen. For each directory between the two, or on the way to a symbolic link
+// that the path follows, the mount that holds it stops taking others. An automounter's must go
+// on, or its other directories would fail.
 func Shelter(path string) error {
+	const maxLinks = 40 // as in the kernel
+	at, rest := "/", strings.Split(path, "/")
+	for links := 0; len(rest) > 0; {
+		at, rest = filepath.Join(at, rest[0]), rest[1:]
+		target, err := os.Readlink(at)
+		if errors.Is(err, unix.EINVAL) {
+			continue
+		} else if links++; err == nil && links > maxLinks {
+			err = &fs.PathError{Op: "follow", Path: path, Err: unix.ELOOP}
+		}
+		if err == nil {
+			err = shelterWay(at)
+		}
+		if err != nil {
+			return err
+		}
+		if at, rest = filepath.Dir(at), append(strings.Split(target, "/"), rest...); filepath.IsAbs(target) {
+			at = "/"
+		}
+	}
+	return shelterWay(at)
+}
+
+// shelterWay takes a path with no symbolic link before its last name.
+func shelterWay(path string) error {
 	for holds := false; path != "/"; {
 		path = filepath.Dir(path)
 		if holds = holds || path != "/"; !holds {

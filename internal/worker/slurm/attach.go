@@ -219,11 +219,7 @@ func (s *step) requeue(ctx context.Context) error {
 
 // show mounts tree at top. If that is below at, a read-only tmpfs gives it a way there.
 func show(tree *os.File, at, top string) error {
-	resolved, err := filepath.EvalSymlinks(at)
-	if err != nil {
-		return err
-	}
-	if err := mounts.Shelter(resolved); err != nil {
+	if err := mounts.Shelter(at); err != nil {
 		return err
 	}
 	if top != filepath.Clean(at) {
