@@ -8,4 +8,4 @@
 
 **Script.** `e2e/bugs/clients/later-mount-covers-a-linked-path.sh`. d25255d has it too.
 
-Open.
+**Fix.** `Shelter` now follows the path itself, and shelters the way to each link as well as to the end. `run` and Slurm both give it the path as it was written. **Test:** `TestNothingCoversAView`.

@@ -8,4 +8,5 @@
 
 **Script.** `e2e/bugs/clients/run-keeps-some-signals.sh`. d25255d has it too.
 
-Open.
+**Fix.** `relayed` now has all that `os/signal` can report, even a fault's signal if a process has sent it. It can't report `SIGRTMIN` or `SIGPROF`, so those get handlers that the kernel calls directly (`job/reserved.go`).
+`SIGCHLD`, `SIGPIPE` and `SIGURG` can't be told from those that `run` gets in its own work, and stay with it. **Test:** `TestSignalsThatGoKeepsOrDiesOfArePassedOn`.

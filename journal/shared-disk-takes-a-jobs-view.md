@@ -9,4 +9,8 @@
 
 **Script.** `e2e/bugs/clients/shared-disk-takes-a-jobs-view.sh`. d25255d has it too.
 
-Open.
+**Fix.** `run` now watches the view's mount, and not the directory under it. The helper sends it the job's root directory, and a file that keeps the job's mounts in being. `run` fails if the mount is detached or has moved, or if the path,
+followed from that root, leads elsewhere. That also covers a rename above, and a replaced link. While the job runs it looks only in the kernel's caches, since a failed lookup of its own would detach the view.
+**Test:** `TestAJobFailsOnceItsPathLeadsElsewhere`; the script has the shared file system.
+
+**Cost.** A job of root's that unmounts its own view, or covers a directory above it, now fails too. A Slurm step has no such watcher.
