@@ -5,8 +5,10 @@ A new job got an older snapshot than an earlier one had seen, and `status` named
 
 **Promise.** No client sees an older snapshot after a newer. The changelog says that a store which was restored with the catalog nodes no longer vouches for them, and only images of whole disks are a known issue.
 
-**Cause.** A `witness.json` of format 1 has no file identity, and always counts as intact (`internal/store/witness/stored.go:76`). The upgrade's steps already ask for the link to be up, so it could count as restored.
+**Cause.** A `witness.json` of format 1 has no file identity, and always counted as intact. `TestFrozen` asserted so.
 
-d25255d takes every such backup for sound. Script: `e2e/bugs/upgrade/backup-from-before-vouches-for-itself.sh`.
+**Fix.** It now counts as neither intact nor restored. So the first start on this release waits for every store and for the source, and keeps no holds for a lifetime unless one of them shows a restore.
 
-Open.
+**Cost.** With the link or a store down during the upgrade, new jobs wait for it, or for `farsnap dismiss --witnesses`.
+
+**Test.** `witness.TestACopyOfFormat1MayBeFromABackup`, and `e2e/bugs/upgrade/backup-from-before-vouches-for-itself.sh`.

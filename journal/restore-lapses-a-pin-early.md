@@ -6,7 +6,10 @@ With the defaults, a pin that a nightly job joins, and a backup from 23 hours af
 
 It breaks the promises that a restore loses no pin, and that a pin lapses only after a whole lifetime without a renewal. A view whose agent is down or cut off meanwhile would get `ESTALE` too.
 
-The stores' copies have no renewals, and `putBack` leaves a pin that the backup has as it is (`internal/meta/control/handback.go:164`). `lapse` (`lapse.go:121`) goes on during the grace that follows a restore,
-although that is meant to give agents a whole lifetime. Only pins that the backup lacks get a new stamp.
+**Cause.** The stores' copies have no renewals, and pins went on ageing from the backup's stamps.
 
-Open.
+**Fix.** No pin counts as idle before a restore was last shown, or while the witnesses are yet to be heard (`lostUntil`). That holds for lapsing, `unpin --unrenewed` and `pins`.
+
+**Cost.** After a restore, an unused pin lasts up to one lifetime longer. The source releases nothing in that time anyway.
+
+**Test.** `TestAfterARestoreEachPinHasAWholeLifetime`, and that script.

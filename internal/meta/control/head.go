@@ -44,9 +44,9 @@ func (n *Node) State(ctx context.Context) (State, error) {
 		if restore.Seen > state.Head.Number {
 			state.Seen = restore.Seen
 		}
-		uses := maps.Collect(quorum.List[wrapperspb.UInt64Value](tx, usePrefix))
+		uses, lost := maps.Collect(quorum.List[wrapperspb.UInt64Value](tx, usePrefix)), n.lostUntil(tx)
 		for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
-			pin.IdleSeconds, pin.Use = int64(n.idle(now, renewed(tx, id))/time.Second), uses[id].GetValue()
+			pin.IdleSeconds, pin.Use = int64(n.idle(now, max(renewed(tx, id), lost))/time.Second), uses[id].GetValue()
 			state.Pins = append(state.Pins, pin)
 		}
 		return nil

@@ -66,6 +66,16 @@ func renewed(tx *quorum.Tx, id string) time.Duration {
 	return time.Duration(getInt(tx, renewPrefix+id))
 }
 
+// lostUntil returns the time up to which renewals may have been lost, since the stores' copies have
+// none. That is when a restore was last shown, or now if one may yet be. No pin was idle before it.
+func (n *Node) lostUntil(tx *quorum.Tx) time.Duration {
+	if unvouched(tx) {
+		return uptime(tx)
+	}
+	lifetime := n.lifetime(tx)
+	return max(time.Duration(getRestore(tx).UntilUptimeNanos)-lifetime-tick(lifetime), 0)
+}
+
 // idle is the least time that has passed since a renewal, whose stamp may have been a tick old.
 func (n *Node) idle(now, stamp time.Duration) time.Duration {
 	return max(0, now-stamp-tick(time.Duration(n.settings.PinLifetime)))
@@ -73,7 +83,7 @@ func (n *Node) idle(now, stamp time.Duration) time.Duration {
 
 // unrenewedFor reports that a pin is out of use, and has been for that long.
 func (n *Node) unrenewedFor(tx *quorum.Tx, id string, limit time.Duration) bool {
-	return n.idle(uptime(tx), renewed(tx, id)) >= max(limit, min(maxRenewalGap, time.Duration(n.settings.PinLifetime)/2))
+	return n.idle(uptime(tx), max(renewed(tx, id), n.lostUntil(tx))) >= max(limit, min(maxRenewalGap, time.Duration(n.settings.PinLifetime)/2))
 }
 
 // renew writes at most once a tick for a pin, however many workers share it.
@@ -117,10 +127,11 @@ func (n *Node) lapse(ctx context.Context, lifetime time.Duration) error {
 		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 			lapsed = nil
 			now, stamps := uptime(tx), maps.Collect(quorum.List[wrapperspb.Int64Value](tx, renewPrefix))
+			lost := n.lostUntil(tx)
 			for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
 				cutoff := now - n.allowance(pin) - tick(lifetime)
 				// Getting the stamp as well lets a renewal or an unpin that races with this win.
-				if len(lapsed) < batch && time.Duration(stamps[id].GetValue()) <= cutoff && renewed(tx, id) <= cutoff {
+				if len(lapsed) < batch && max(time.Duration(stamps[id].GetValue()), lost) <= cutoff && renewed(tx, id) <= cutoff {
 					end(tx, pin, true)
 					lapsed = append(lapsed, pin)
 				}

@@ -229,3 +229,25 @@ func TestAFalseMarkCanBeDismissed(t *testing.T) {
 	requireRefusal(t, dismiss(pki.Catalog, 7), codes.FailedPrecondition, "the source")
 	n.requireWaits(&pb.PinRequest{Name: "restored"})
 }
+
+func TestAfterARestoreEachPinHasAWholeLifetime(t *testing.T) {
+	t.Parallel()
+	n, _ := witnessed(t, 1)
+	pin := n.pin("nightly")
+	n.setUptime(50 * time.Minute)
+	restore := n.backUpRunning()
+	require.Empty(t, n.renew(pin))
+	n.publish(1, 2)
+	restore()
+	liveAt := func(up time.Duration) []string {
+		n.setUptime(up)
+		require.NoError(t, settle(func() error { return n.lapse(n.c.ctx, time.Hour) }))
+		return ids(n.pins().Pins...)
+	}
+	n.awaitProblem("has seen 2")
+	n.c.eventually(func(t *assert.CollectT) { assert.False(t, n.state().Unvouched) })
+	require.Contains(t, liveAt(100*time.Minute), pin.Id)
+	require.NoError(t, n.unpin(&pb.UnpinRequest{Ids: ids(pin), Caller: alice, UnrenewedNanos: int64(55 * time.Minute)}))
+	require.Contains(t, ids(n.pins().Pins...), pin.Id)
+	require.NotContains(t, liveAt(3*time.Hour), pin.Id)
+}

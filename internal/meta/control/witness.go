@@ -136,7 +136,8 @@ func (k *keeper) update(ctx context.Context, conn *grpc.ClientConn, name string,
 	// Only a record that is read from now on may replace the store's.
 	takenIn, intact := time.Now(), ours && summary.Intact
 	k.note(s, func(s *standing) {
-		s.heard, s.intact, s.restored = true, intact, !summary.Intact && summary.Header != nil
+		// A copy of format 1 has no custody, and can't show either.
+		s.heard, s.intact, s.restored = true, intact, !summary.Intact && summary.Header.GetCustody() != nil
 		if !intact || summary.Header.Revision < s.has {
 			s.has = 0
 		}

@@ -43,7 +43,7 @@ func basePath(dir string, turn int) string {
 	return filepath.Join(dir, fmt.Sprintf("witness-base-%d.json", turn))
 }
 
-// format1 had no pages, no names and no identity.
+// format1 had no pages, no names and no identity, so nothing shows that it is intact.
 type format1 struct {
 	Revision int64             `json:"revision"`
 	Head     uint64            `json:"head"`
@@ -73,7 +73,7 @@ func read(dir string) (*stored, error) {
 	if old := file.format1; s.Header == nil {
 		page, err := proto.Marshal(&pb.WitnessPage{Pins: old.Pins, Jobs: old.Jobs})
 		s.Header, s.Recent = &pb.WitnessHeader{Revision: old.Revision, Head: old.Head}, pages{0: page}
-		s.all, s.intact = s.Recent.withoutEmpty(), true
+		s.all = s.Recent.withoutEmpty()
 		return s, err
 	}
 	var base baseFile

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"farsnap/internal/base/durable"
 	"farsnap/internal/base/testenv/frozen"
 	"farsnap/internal/rpc/pb"
 )
@@ -55,7 +56,6 @@ func TestFrozen(t *testing.T) {
 			got, want, others := &pb.WitnessPage{}, proto.CloneOf(header), pages{1: large}
 			if filepath.Base(t.Name()) == "1.zip" {
 				want.Custody, others = nil, pages{}
-				require.True(t, s.stored.intact, "it has no identity to be judged by")
 			}
 			require.NoError(t, proto.Unmarshal(s.stored.all[0], got))
 			require.True(t, proto.Equal(page, got), "%v", got)
@@ -110,4 +110,13 @@ func TestAChangeWritesLittleOfALargeCopy(t *testing.T) {
 	}
 	require.NoError(t, os.Rename(basePath(dir, 1-s.stored.Turn), basePath(dir, s.stored.Turn)))
 	require.Nil(t, open(t, dir).stored.Header, "half a copy is none")
+}
+
+func TestACopyOfFormat1MayBeFromABackup(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, durable.Save(filepath.Join(dir, fileName), 1, format1{Revision: 5, Head: 7}))
+	summary, err := open(t, dir).Describe(t.Context(), &pb.Empty{})
+	require.NoError(t, err)
+	require.EqualValues(t, 7, summary.Header.Head)
+	require.False(t, summary.Intact)
 }
