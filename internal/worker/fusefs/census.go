@@ -10,6 +10,10 @@ import (
 // censusRest is how many times its own length a census is followed by none.
 const censusRest = 4
 
+// faultRequests is how often one page fault may ask: under the lock of its mapping, under that of
+// its process, and in a last try that keeps the lock.
+const faultRequests = 3
+
 // census knows since when threads have slept on a locked page. The page's lock lets one reader
 // ask at a time, and the agent hears nothing of the others. Without this, each would wait for a
 // whole read timeout in its turn.
@@ -20,8 +24,9 @@ type census struct {
 }
 
 type sleep struct {
-	call  string
-	since time.Time
+	call    string
+	since   time.Time
+	excused int // requests
 }
 
 // sleepers is for all mounts, since a count looks at the whole machine.
@@ -41,7 +46,8 @@ func (c *census) count() {
 	asleep := map[thread]sleep{}
 	for _, t := range allThreads() {
 		if t.waitsForPage() {
-			asleep[t] = sleep{t.call(), time.Now()}
+			call, _ := t.call()
+			asleep[t] = sleep{call: call, since: time.Now()}
 		}
 	}
 
@@ -56,20 +62,29 @@ func (c *census) count() {
 }
 
 // forget is for a thread whose own request fails. A fault that it then tries again looks the same.
-func (c *census) forget(t thread) sleep {
+func (c *census) forget(t thread) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	defer delete(c.asleep, t)
-	return c.asleep[t]
+	delete(c.asleep, t)
 }
 
-// take returns for how long at least a thread has been in its present call, and forgets it.
-func (c *census) take(t thread) time.Duration {
-	seen := c.forget(t)
-	if seen.call == "" || seen.call != t.call() {
-		return 0
+// excuse reports whether a thread has been in its present call for at least that long. It says so
+// only for as many requests as one such call makes for a page.
+func (c *census) excuse(t thread, timeout time.Duration) bool {
+	c.mu.Lock()
+	seen := c.asleep[t]
+	delete(c.asleep, t)
+	c.mu.Unlock()
+	if timeout == 0 || seen.call == "" || time.Since(seen.since) < timeout {
+		return false
 	}
-	return time.Since(seen.since)
+	call, who := t.call()
+	if seen.excused++; call == seen.call && who.faulting() && seen.excused < faultRequests {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.asleep[t] = seen
+	}
+	return call == seen.call
 }
 
 // waitsForPage knows the names of kernels before and since folios.
@@ -80,7 +95,7 @@ func (t thread) waitsForPage() bool {
 
 // call tells the system call or page fault in which a thread sleeps from its earlier ones at the
 // same place, by the reads and faults that it has finished. It is empty if the kernel won't say.
-func (t thread) call() string {
+func (t thread) call() (string, reader) {
 	who := readerOn(t)
 	io, ioErr := t.read(fmt.Sprintf("task/%d/io", t))
 	stat, _ := t.read(fmt.Sprintf("task/%d/stat", t))
@@ -88,8 +103,8 @@ func (t thread) call() string {
 	const minorFaults, majorFaults = 7, 9
 	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
 	if who.unseen() || ioErr != nil || len(fields) <= majorFaults {
-		return ""
+		return "", who
 	}
 	finished, _, _ := strings.Cut(io, "read_bytes")
-	return fmt.Sprintln(who, finished, fields[minorFaults], fields[majorFaults])
+	return fmt.Sprintln(who, finished, fields[minorFaults], fields[majorFaults]), who
 }

@@ -15,6 +15,7 @@ func (f *FS) read(c *call, out []byte) (int, error) {
 	reads.Inc()
 	waited, failed := f.failures.waited(&c.in)
 	var ctx context.Context = c
+	excused := false
 	if failed {
 		c.Done() // Finding the reader can take a while.
 		if who := readerOn(thread(c.in.Pid)); slices.Contains(waited, who) {
@@ -23,7 +24,7 @@ func (f *FS) read(c *call, out []byte) (int, error) {
 			ctx, stop := context.WithTimeout(c, retryTimeout)
 			defer stop()
 			return f.readAll(ctx, c, out)
-		} else if slept, timeout := sleepers.take(thread(c.in.Pid)), f.view.ReadTimeout(); timeout > 0 && slept >= timeout {
+		} else if excused = sleepers.excuse(thread(c.in.Pid), f.view.ReadTimeout()); excused {
 			var stop context.CancelFunc
 			ctx, stop = context.WithTimeout(c, retryTimeout)
 			defer stop()
@@ -31,7 +32,9 @@ func (f *FS) read(c *call, out []byte) (int, error) {
 	}
 	n, err := f.readAll(ctx, c, out)
 	if c.errno(err) == unix.EIO {
-		sleepers.forget(thread(c.in.Pid))
+		if !excused {
+			sleepers.forget(thread(c.in.Pid))
+		}
 		if errors.Is(err, view.ErrTimeout) && c.mayBeReadAhead() {
 			sleepers.count()
 		}

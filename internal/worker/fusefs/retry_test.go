@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"runtime"
 	"strings"
@@ -14,14 +15,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/reader/view"
 )
 
-func TestReadersOfOnePageShareTheirTimeouts(t *testing.T) {
-	const readers = 24
-	r, v := newColdRig(t)
-	v.timeout = 500 * time.Millisecond
-	var timeouts atomic.Int32
+// newTimedRig counts the requests that have waited out the whole timeout.
+func newTimedRig(t *testing.T) (r *rig, v *fakeView, timeouts *atomic.Int32) {
+	r, v = newColdRig(t)
+	v.timeout, timeouts = 500*time.Millisecond, new(atomic.Int32)
 	stalled := v.before
 	v.before = func(ctx context.Context, name string) error {
 		err := stalled(ctx, name)
@@ -31,6 +32,33 @@ func TestReadersOfOnePageShareTheirTimeouts(t *testing.T) {
 		return err
 	}
 	go r.fs.Serve(r.device)
+	return r, v, timeouts
+}
+
+func TestMappersOfOnePageShareTheirTimeouts(t *testing.T) {
+	testenv.NeedPrograms(t, "python3")
+	const mappers = 24
+	r, _, timeouts := newTimedRig(t)
+	script := `import mmap, os, resource, signal, sys
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+page, mappers = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 1, prot=mmap.PROT_READ), range(int(sys.argv[2]))
+wait, start = os.pipe()
+for _ in mappers:
+    if os.fork() == 0:
+        os.close(start)
+        os.read(wait, 1)
+        os._exit(page[0])
+os.close(start)
+print(sum(os.WTERMSIG(os.wait()[1]) == signal.SIGBUS for _ in mappers))`
+	p := r.start("python3", "-c", script, r.top+"/cold0", fmt.Sprint(mappers))
+	<-p.done
+	assert.Equal(t, fmt.Sprintln(mappers), p.output.String())
+	assert.Less(t, int(timeouts.Load()), mappers)
+}
+
+func TestReadersOfOnePageShareTheirTimeouts(t *testing.T) {
+	const readers = 24
+	r, v, timeouts := newTimedRig(t)
 	file := r.open("cold0", 0)
 	var reading sync.WaitGroup
 	for range readers {
