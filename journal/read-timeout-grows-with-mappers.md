@@ -9,4 +9,6 @@ pending (`retry.go:97`) each further request holds the page for a whole timeout.
 
 **Script.** `e2e/bugs/clients/read-timeout-grows-with-mappers.sh`. d25255d has it too.
 
-Open.
+**Fix.** A thread that the census has seen in one page fault for a whole timeout is now excused for all three of that fault's requests (`census.excuse`). The 16 processes fail within 4 s. **Test:** `TestMappersOfOnePageShareTheirTimeouts`.
+
+**Cost.** A program that catches that `SIGBUS`, and repeats the very same access, may get its second one without a wait.
