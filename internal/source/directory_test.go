@@ -118,12 +118,20 @@ func TestADirectorySourceGoesOnAfterLosingItsState(t *testing.T) {
 	second := advance("2")
 	restore := a.backUp()
 
-	// Alone, the source adopts and scans a copy that the destination has never seen.
+	// Alone, the source waits. When asked, it adopts and scans a copy that the destination has never seen.
 	a.link(lab.LinkCut)
 	require.NoError(t, a.Wipe(lab.Source))
 	publish("3")
 	require.NoError(t, a.Start(t.Context(), lab.Source))
+	var report *pb.SourceReport
+	for report = a.report(); len(report.Problems) == 0 && report.FilesScanned == 0; report = a.report() {
+		time.Sleep(50 * time.Millisecond)
+	}
+	require.Contains(t, fmt.Sprint(report.Problems), "new or was lost")
+	asked := a.Command(lab.Source, "snapshot")
+	require.NoError(t, asked.Start())
 	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NotZero(t, a.report().Newest.GetNumber()) }, hang, 20*time.Millisecond)
+	_, _ = asked.Process.Kill(), asked.Wait() // It would go on to wait for its number.
 	a.link(lab.LinkHeal)
 	reads(first, "changing", "1")
 	third := advance("4")

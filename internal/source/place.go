@@ -48,14 +48,19 @@ func (s *daemon) awaitScan(ctx context.Context) bool {
 	var first time.Time
 	s.awaitDestination(ctx, func() bool {
 		first = s.firstAnswerLocked()
-		// Holds that the catalog doesn't know show that there may be a destination.
-		alone := len(s.destinationsLocked()) == 0 && !s.hasUnknownHoldsLocked()
-		return alone || s.loop.recovering || !first.IsZero()
+		return s.aloneLocked() || s.loop.recovering || !first.IsZero()
 	}, s.scanProblemLocked)
 	s.mu.AwaitFor(ctx, time.Until(first.Add(stragglerTimeout)), func() bool {
 		return s.loop.recovering || len(s.unheardLocked()) == 0
 	})
 	return ctx.Err() == nil
+}
+
+// aloneLocked reports whether no destination can have the source's catalog. Holds that the catalog doesn't know
+// show that one may. A driver that loses its holds with the ledger shows nothing, so it needs the operator's word.
+func (s *daemon) aloneLocked() bool {
+	mayBeLost := s.unsureLocked() && len(s.ledger.Destinations) == 0 && s.loop.owed <= s.loop.ended
+	return len(s.destinationsLocked()) == 0 && !s.hasUnknownHoldsLocked() && !mayBeLost
 }
 
 func (s *daemon) scanProblemLocked() *pb.Problem {
@@ -78,6 +83,12 @@ func (s *daemon) scanProblemLocked() *pb.Problem {
 			What: fmt.Sprintf("the source has no snapshot to compare the next with, and waits for destination %s, which may spare it a full scan",
 				quoteFew(names)),
 			Remedy: mend + "; if the destination is gone for good, run `farsnap holds retire NAME`",
+		}
+	}
+	if !s.hasUnknownHoldsLocked() {
+		return &pb.Problem{
+			What:   "source.dir is new or was lost, and the source waits for a destination, which may spare it a full scan",
+			Remedy: "start the destination or mend the link; to scan now, run `farsnap snapshot`",
 		}
 	}
 	return &pb.Problem{What: "the source holds snapshots that its catalog doesn't know, and takes no more for now", Remedy: mend}
