@@ -84,6 +84,25 @@ func TestARecoveredDirectorySourceAdoptsANameThatSeemsOlder(t *testing.T) {
 	require.EqualValues(t, 3, a.report().Newest.Number)
 }
 
+func TestARetiredSiteThatHasRestartedStillTellsADirectorySource(t *testing.T) {
+	t.Parallel()
+	a := newCopies(t)
+	a.Run(lab.Source, "holds", "retire", "destination")
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		status, _ := a.Command("catalog-0", "status").CombinedOutput()
+		assert.Contains(t, string(status), "was retired")
+	}, hang, 20*time.Millisecond)
+	require.NoError(t, a.Wipe(lab.Source))
+	a.restart(a.Kill, "catalog-0")
+	require.NoError(t, a.Start(t.Context(), lab.Source))
+	var all []*pb.DestinationReport
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		all = a.report().Destinations
+		assert.True(t, len(all) > 0 && (all[0].InStep || all[0].Conflict != nil))
+	}, hang, 20*time.Millisecond)
+	require.Contains(t, all[0].Conflict.GetWhat(), "was retired")
+}
+
 func TestADirectorySourceGoesOnAfterLosingItsState(t *testing.T) {
 	t.Parallel()
 	a := newCopies(t)

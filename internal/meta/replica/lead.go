@@ -58,7 +58,10 @@ func (r *Replica) sync(ctx context.Context) {
 	term, checked := rand.Uint64(), false
 	var last *pb.SyncReply
 	var offered uint64 // the newest snapshot that the source had given out when it first answered
-	var roll []string  // of the last reply, for a source that loses it
+	roll, err := r.control.Roll(ctx)
+	for err != nil && monitor.Sleep(ctx, retryDelay) {
+		roll, err = r.control.Roll(ctx)
+	}
 	agreed := false
 	for r.mu.Await(ctx, func() bool { return r.state != nil }) {
 		r.mu.Lock()
@@ -87,7 +90,9 @@ func (r *Replica) sync(ctx context.Context) {
 			}
 			continue
 		}
-		last, checked, roll = reply, len(request.Site) > 0, reply.Roll
+		if last, checked = reply, len(request.Site) > 0; len(reply.Roll) > 0 {
+			roll = reply.Roll
+		}
 		r.source.connect()
 		r.mu.Update(func() {
 			r.lastSync = &syncResult{reply: reply, asked: asked, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path)}
@@ -110,6 +115,9 @@ func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.S
 	}
 	if err == nil && (!request.Checked || reply.Acknowledged > request.Head.GetNumber()) {
 		err = r.control.Hear(ctx, reply.Acknowledged, reply.NewestPin)
+	}
+	if err == nil && len(reply.Roll) > 0 && !slices.Equal(reply.Roll, request.Roll) {
+		err = r.control.KeepRoll(ctx, reply.Roll)
 	}
 	return reply, err
 }
