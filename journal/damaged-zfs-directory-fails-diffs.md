@@ -9,4 +9,4 @@
 
 **Test.** `zfs.TestADamagedDirectoryFailsOnlyItself`, and `e2e/bugs/remaining/damaged-zfs-directory-fails-diffs.sh`.
 
-**Cost.** One diff or scan is wasted. A damaged top directory still fails diffs. So may a damaged block of objects, in ZFS's own comparison; that wasn't tried.
+**Cost.** One diff or scan is wasted. A damaged top directory still fails diffs. See also [damaged-zfs-objects-fail-diffs](damaged-zfs-objects-fail-diffs.md).

@@ -112,10 +112,11 @@ func (r *round) renameOf(dir string, watched bool) (f *finish, step lastStep, ct
 func namedAt(name string, ctime time.Time) (time.Time, bool) {
 	form, digits := dateIn(name, ctime)
 	var readings []time.Time
-	if form == unixForm {
+	switch form {
+	case unixForm:
 		seconds, _ := strconv.ParseInt(digits, 10, 64) // It is ten digits.
 		readings = append(readings, time.Unix(seconds, 0))
-	} else if form == dateForm {
+	case dateForm:
 		for _, zone := range []*time.Location{time.UTC, time.Local} {
 			at, _ := time.ParseInLocation(form, digits, zone) // dateIn has parsed it.
 			readings = append(readings, at)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/durable"
 	"farsnap/internal/model/tree"
 )
 
@@ -103,11 +104,14 @@ func (c *comparison) pairUp(older, newer *member) (p pair, comparable bool, err 
 	} else if older.guid == newer.guid {
 		return p, true, nil
 	}
-	err = c.driver.pool.withNames(c.ctx, func(names []string) (err error) {
-		p.ranges, err = c.driver.pool.diff(c.ctx, names[0], names[1])
-		return err
-	}, older.snapshot, newer.snapshot)
-	if errors.Is(err, unix.EXDEV) {
+	// ZFS's comparison can't go on past a damaged block of objects. A listing can.
+	damaged, err := durable.Reread(c.ctx, func() error {
+		return c.driver.pool.withNames(c.ctx, func(names []string) (err error) {
+			p.ranges, err = c.driver.pool.diff(c.ctx, names[0], names[1])
+			return err
+		}, older.snapshot, newer.snapshot)
+	})
+	if damaged || errors.Is(err, unix.EXDEV) {
 		return p, false, nil
 	} else if err != nil {
 		return p, false, fmt.Errorf("compare %s with %s: %w", older.name, newer.name, err)
