@@ -350,3 +350,22 @@ func TestBtrfsSourceGoesOnAfterAWipeAndARollback(t *testing.T) {
 	first()
 	before()
 }
+
+func TestAnEvacuatedPinOutlivesBothCatalogs(t *testing.T) {
+	t.Parallel()
+	a := newAshford(t, 1<<20, lab.Options{Catalogs: 1, Stores: 1, HoldBudget: 1 << 20})
+	check := a.pin("job", 0)
+	for range 2 {
+		oldest := a.holds()[0].Number
+		a.overwrite(filesEach / 4)
+		a.Run(lab.Source, "snapshot", "--wait")
+		require.Eventually(t, func() bool { return a.holds()[0].Number > oldest }, hang, 100*time.Millisecond)
+	}
+	for _, who := range []string{lab.Source, "catalog-0"} {
+		require.NoError(t, a.Wipe(who))
+	}
+	for _, who := range []string{lab.Source, "catalog-0"} {
+		require.NoError(t, a.Start(t.Context(), who))
+	}
+	check()
+}

@@ -41,6 +41,7 @@ const (
 	reasonHead        = "head"
 	reasonPinned      = "pinned"
 	reasonUnconfirmed = "unconfirmed"
+	reasonBackup      = "backup"
 	reasonVerify      = "verify"
 )
 
@@ -93,6 +94,9 @@ func (s *daemon) holdsLocked() []*pb.Hold {
 		for _, need := range toRescue {
 			claim(standIn(known.snapshots, need).UUID, reasonPinned, name, need.Pins...)
 		}
+	}
+	for _, snapshot := range s.keptForBackupLocked() {
+		claim(snapshot.UUID, reasonBackup, "")
 	}
 	for id := range s.doubted {
 		claim(id, reasonUnconfirmed, "")

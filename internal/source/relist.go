@@ -69,10 +69,13 @@ func (s *daemon) relist(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := s.restoreBackup(ctx); err != nil {
+		return err
+	}
 	var unlisted tree.History
 	s.mu.Update(func() {
 		unlisted = s.unlistedLocked()
-		s.loop.relisting = len(unlisted) > 0
+		s.loop.relisting = s.loop.relisting || len(unlisted) > 0
 	})
 	for _, snapshot := range unlisted {
 		slog.Warn("neither site has the tree of a pinned snapshot; listing it again", "snapshot", snapshot.Number)

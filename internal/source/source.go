@@ -82,6 +82,7 @@ type daemon struct {
 	contacts  map[string]*contact
 	loop      loopState
 	space     spaceState
+	backup    backupState
 }
 
 // Run serves as the source until ctx ends. It touches nothing on disk before it
@@ -177,6 +178,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() { s.snapshotLoop(ctx) })
 	tasks.Go(func() { s.retentionLoop(ctx) })
 	tasks.Go(func() { s.watchLoop(ctx) })
+	tasks.Go(func() { s.backupLoop(ctx) })
 	slog.Info("the source is serving", "listen", s.cfg.Listen, "newest", s.catalog.Newest().Number)
 	return server.Serve(ctx, listener)
 }

@@ -69,6 +69,13 @@ type Sweeper interface {
 	ReleaseStrays(ctx context.Context) error
 }
 
+// Sheltering is a Driver with a place for files that outlast the source's directory, as the holds do.
+type Sheltering interface {
+	// Shelter returns a directory that only the source can read, and that is in no snapshot. The
+	// names of the source's files there begin with "farsnap-".
+	Shelter() string
+}
+
 // Auditor is a Driver whose Scan answers from a record of its own.
 type Auditor interface {
 	// Audit compares that record with the file system, and describes the first difference, if any.

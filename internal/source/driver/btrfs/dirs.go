@@ -38,6 +38,9 @@ func (r dirRecord) same(o dirRecord) bool {
 
 func (d *Driver) dir() *os.File { return (*d.dirs.Load())[0] }
 
+// Shelter implements driver.Sheltering.
+func (d *Driver) Shelter() string { return d.config.Snapshots }
+
 func (d *Driver) recordOf(dir *os.File) (dirRecord, error) {
 	info, infoErr := infoOf(dir)
 	inode, statErr := inodeOf(dir)

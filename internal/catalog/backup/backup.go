@@ -1,0 +1,183 @@
+// Package backup keeps a copy of a catalog among other files in one directory. A catalog's
+// files never change, so each is copied once. docs/formats/source.md has the format.
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/durable"
+	"farsnap/internal/catalog"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	prefix    = "farsnap-catalog"
+	indexName = prefix + ".json"
+	format    = 1
+	// A copy takes at most this part of the free space, since it is made when that is short.
+	freeShare = 4
+)
+
+// index is what makes the files a copy. It is replaced in one step.
+type index struct {
+	Snapshots []*pb.Snapshot    `json:"snapshots"`
+	Files     map[string]string `json:"files"` // paths in the catalog, by name here
+}
+
+// load takes a damaged index for none.
+func load(dir string) (index, error) {
+	var x index
+	err := durable.Load(filepath.Join(dir, indexName), format, &x)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
+		return index{}, nil
+	}
+	return x, err
+}
+
+// Snapshots returns those of the copy in dir, if there is one.
+func Snapshots(dir string) (tree.History, error) {
+	x, err := load(dir)
+	return pb.History(x.Snapshots), err
+}
+
+// Save brings the copy in dir up to date, and returns its snapshots. A failure or a crash
+// leaves the last one. It replaces scratch, which is on the catalog's file system.
+func Save(ctx context.Context, c *catalog.Catalog, scratch, dir string) (_ tree.History, err error) {
+	last, err := load(dir)
+	if err != nil {
+		return nil, err
+	}
+	// A crash may have left either.
+	if err := cmp.Or(os.RemoveAll(scratch), prune(dir, last)); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
+	snapshots, err := c.Checkpoint(scratch)
+	if err != nil {
+		return nil, err
+	}
+	next := index{Snapshots: pb.FromHistory(snapshots), Files: map[string]string{}}
+	if err := cmp.Or(next.add(ctx, scratch, dir, last), durable.SyncDir(dir)); err != nil {
+		return nil, errors.Join(err, prune(dir, last))
+	}
+	if err := durable.Save(filepath.Join(dir, indexName), format, next); err != nil {
+		return nil, err // Either index may be there now.
+	}
+	return snapshots, prune(dir, next)
+}
+
+// add lists the files below from, and copies those that the last copy lacks.
+func (x index) add(ctx context.Context, from, dir string, last index) error {
+	var missing []string
+	var bytes int64
+	err := fs.WalkDir(os.DirFS(from), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		// A catalog that was wiped uses its paths again.
+		name := fmt.Sprintf("%s-%x", prefix, xxh3.HashString128(fmt.Sprint(path, " ", info.Size(), " ", info.ModTime().UnixNano())).Bytes())
+		x.Files[name] = path
+		if kept, err := os.Stat(filepath.Join(dir, name)); err != nil || kept.Size() != info.Size() || last.Files[name] == "" {
+			missing, bytes = append(missing, name), bytes+info.Size()
+		}
+		return nil
+	})
+	var space unix.Statfs_t
+	if err := cmp.Or(err, unix.Statfs(dir, &space)); err != nil {
+		return err
+	}
+	if free := int64(space.Bavail) * space.Bsize; bytes > free/freeShare {
+		return fmt.Errorf("%s: %w: the copy needs %d bytes, of %d that are free", dir, unix.ENOSPC, bytes, free)
+	}
+	for _, name := range missing {
+		if err := copyFile(ctx, filepath.Join(from, x.Files[name]), filepath.Join(dir, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Restore makes the catalog what the copy in dir was.
+func Restore(ctx context.Context, c *catalog.Catalog, dir string) error {
+	x, err := load(dir)
+	if err != nil {
+		return err
+	}
+	return c.Replace(func(into string) error {
+		for name, path := range x.Files {
+			to := filepath.Join(into, path)
+			if err := os.MkdirAll(filepath.Dir(to), 0o700); err != nil {
+				return err
+			}
+			if err := copyFile(ctx, filepath.Join(dir, name), to); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Remove deletes the copy in dir.
+func Remove(dir string) error {
+	if _, err := load(dir); err != nil {
+		return err
+	}
+	err := os.Remove(filepath.Join(dir, indexName))
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = prune(dir, index{})
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// prune deletes the files that the index doesn't list.
+func prune(dir string, x index) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return x.Files[e.Name()] != "" }) {
+		if strings.HasPrefix(entry.Name(), prefix+"-") && entry.Type().IsRegular() {
+			err = cmp.Or(err, os.Remove(filepath.Join(dir, entry.Name())))
+		}
+	}
+	return err
+}
+
+func copyFile(ctx context.Context, from, to string) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	in, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	out, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(out, in)
+	return errors.Join(err, out.Sync(), out.Close())
+}
+
+// IsDamage reports whether Restore's error lies in the copy, so that another try would fail too.
+func IsDamage(err error) bool {
+	return errors.Is(err, catalog.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || durable.IsReadError(err)
+}
