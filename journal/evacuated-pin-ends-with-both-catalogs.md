@@ -1,8 +1,16 @@
-# An evacuated pin ends when both sites lose their catalogs
+# An evacuated pin ended when both sites lost their catalogs
 
-What is left of K10, found while fixing it. `e2e/bugs/remaining/evacuated-pin-ends-with-both-catalogs.sh` shows it.
+Part of K10, **found** while fixing it. `source.dir` and all catalog nodes were lost together. An evacuated pin's files were on the stores, but it ended, and its views got `ESTALE`.
 
-`source.dir` and all catalog nodes are lost together. The source lists each pinned snapshot again from its hold, but an evacuated pin has none. Its files are on the
-stores, and nobody has its names, so the pin ends and its views get `ESTALE`. That breaks PIN1.
+**Cause.** The source lists each pinned snapshot again from its hold, and an evacuated pin has none. Nobody had its names.
 
-Open, and untried. A fix needs a third copy of such a tree, on the stores or beside the source's holds.
+**Fix.** While any pin is evacuated, a btrfs source keeps a copy of its catalog beside the holds (`source/backup.go`, `catalog/backup`). It copies only new tables, and a pin's last hold stays until the copy has the
+next. A source whose catalog no destination can give back restores that copy, so the stubs keep their meaning, and the pin is rescued as after any wipe. [Other drivers have no such place](pin-ends-with-both-catalogs-off-btrfs.md).
+
+Restoring at the start was rejected: the source would number a snapshot before it had heard of the pins that are newer than the copy. A replica on the stores would serve every driver, but needs a
+catalog node's disk and memory on each, and was not built.
+
+**Cost.** About 60 bytes an entry on the source's file system, and a second write of each table, while pins are evacuated. If that would take over a quarter of the free space, or fails, evacuation goes on
+without it, and `status` says so: those pins would then still end in such a loss.
+
+**Test.** `source.TestAnEvacuatedPinOutlivesBothCatalogs`, the tests of `catalog/backup`, and `e2e/bugs/remaining/evacuated-pin-ends-with-both-catalogs.sh`.

@@ -18,6 +18,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/catalog/backup"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
@@ -214,6 +215,9 @@ func (c *Cluster) releaseAll(d driver.Driver, err error) error {
 	held, err := d.Held(context.Background())
 	for _, snapshot := range held {
 		err = errors.Join(err, d.Release(context.Background(), snapshot.UUID))
+	}
+	if shelter, ok := d.(driver.Sheltering); ok {
+		err = errors.Join(err, backup.Remove(shelter.Shelter()))
 	}
 	return err
 }

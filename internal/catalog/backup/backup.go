@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	prefix    = "farsnap-catalog"
+	prefix    = ".farsnap-catalog"
 	indexName = prefix + ".json"
 	format    = 1
 	// A copy takes at most this part of the free space, since it is made when that is short.

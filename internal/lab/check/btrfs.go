@@ -39,7 +39,7 @@ func (r *rig) surveyAll(ctx context.Context, dir, surveys string) error {
 		entries, _ := os.ReadDir(dir) // The source makes it.
 		for _, e := range entries {
 			top := filepath.Join(dir, e.Name())
-			if seen[top] {
+			if seen[top] || !e.IsDir() {
 				continue
 			} else if id, err := subvolumeUUID(top); err == nil {
 				seen[top] = true

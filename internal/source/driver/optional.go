@@ -72,7 +72,7 @@ type Sweeper interface {
 // Sheltering is a Driver with a place for files that outlast the source's directory, as the holds do.
 type Sheltering interface {
 	// Shelter returns a directory that only the source can read, and that is in no snapshot. The
-	// names of the source's files there begin with "farsnap-".
+	// names of the source's files there begin with ".farsnap-".
 	Shelter() string
 }
 
