@@ -1,6 +1,7 @@
 package source
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -82,4 +83,12 @@ func TestAStrayDestinationThatHasGoneFailsNoWait(t *testing.T) {
 	s, _ := pinnedSource()
 	s.contacts["stray"] = &contact{heard: time.Now().Add(-2 * silenceLimit), conflict: &pb.Problem{What: "it is another source's"}}
 	require.NoError(t, s.awaitApplied(t.Context(), s.history.Newest()))
+}
+
+func TestAWaitForOnlyRetiredDestinationsSaysSo(t *testing.T) {
+	s, d := pinnedSource()
+	d.Retired = true
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.ErrorContains(t, s.awaitApplied(ctx, s.history.Newest()), "every destination is retired")
 }

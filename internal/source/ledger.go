@@ -110,6 +110,10 @@ func (s *daemon) useLocked(ledger *pb.SourceLedger) {
 
 func (s *daemon) destinationsLocked() []string { return destinations(s.ledger) }
 
+func (s *daemon) allRetiredLocked() bool {
+	return len(s.ledger.Destinations) > 0 && len(s.destinationsLocked()) == 0
+}
+
 // destinations returns the names of those not retired, in order.
 func destinations(ledger *pb.SourceLedger) []string {
 	var names []string

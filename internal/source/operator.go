@@ -84,6 +84,11 @@ func (s *daemon) awaitApplied(ctx context.Context, snapshot tree.Snapshot) (err 
 				return true
 			}
 		}
+		if s.allRetiredLocked() {
+			err = status.Error(codes.FailedPrecondition, "the snapshot was taken, but every destination is retired; "+
+				"run `farsnap takeover NAME`, or leave out --wait")
+			return true
+		}
 		names := s.destinationsLocked()
 		lags := func(name string) bool {
 			return s.ledger.Destinations[name].Acknowledged.GetNumber() < snapshot.Number && !s.replacedLocked(name)

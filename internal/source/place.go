@@ -59,6 +59,9 @@ func (s *daemon) awaitScan(ctx context.Context) bool {
 // aloneLocked reports whether no destination can have the source's catalog. Holds that the catalog doesn't know
 // show that one may. A driver that loses its holds with the ledger shows nothing, so it needs the operator's word.
 func (s *daemon) aloneLocked() bool {
+	if s.allRetiredLocked() && s.loop.owed > s.loop.ended {
+		return true
+	}
 	mayBeLost := s.unsureLocked() && len(s.ledger.Destinations) == 0 && s.loop.owed <= s.loop.ended
 	return len(s.destinationsLocked()) == 0 && !s.hasUnknownHoldsLocked() && !mayBeLost
 }
@@ -139,9 +142,8 @@ func (s *daemon) unheardLocked() []string {
 // placedLocked reports whether the numbers that the source gives will stand. They may not
 // while a destination that has yet to call could be ahead.
 func (s *daemon) placedLocked() bool {
-	allRetired := len(s.ledger.Destinations) > 0 && len(s.destinationsLocked()) == 0
 	switch {
-	case allRetired:
+	case s.allRetiredLocked():
 		return true
 	case s.loop.recovering:
 		return false
