@@ -1,10 +1,16 @@
-# A lost `source.dir` forgets `holds retire`
+# A lost `source.dir` forgot `holds retire`
 
 Found by reading, and shown by a tester of the remaining bugs. Script: `e2e/bugs/remaining/lost-state-forgets-a-retirement.sh`.
 
-One of two destinations is retired and goes on calling. After `source.dir` is lost it gets new snapshots, and reads a file that was made after its retirement. After a plain
-restart it stays refused. That breaks HOLD14.
+A retired destination went on calling. After `source.dir` was lost it got new snapshots, and read a file that was made after its retirement. That broke HOLD14.
 
-**The cause.** Only the ledger has the mark (`internal/source/operator.go:158`). The list that is kept with the holds leaves retired destinations out (`rollOf` in `roll.go`), so this one passes for new.
+**The cause.** Only the ledger had the mark. The list that is kept with the holds left retired destinations out, so this one passed for new.
 
-Open. Retire it again, or revoke its certificates.
+**The fix.** The list has them, with the time of each retirement or return, and of two entries the later counts. The `directory` driver loses its list with `source.dir`, so
+the destinations bring it back. They now keep it in their control state, where it was only in the leader's memory. A second site under one name finds its own name there too.
+
+With that driver, a site that was retired while it was away and never called since doesn't know of it. It is refused again only once another destination has called, and
+with no other, nothing is left that could know. The list keeps 64 entries, and drops the oldest retirements first.
+
+Tests: `TestARetirementOutlastsTheSourcesDirectory`, `TestARetiredSiteThatHasRestartedStillTellsADirectorySource`, `TestTheLaterDecisionCountsWhoeverBringsIt`,
+`TestASecondSiteKeepsItsNameWhenTheRollIsLost`.

@@ -10,4 +10,5 @@ A pin that is handed back starts again at its own snapshot (`atOwnHold`, `intern
 snapshot is in the ledger's `Broken` (`internal/source/rescue.go:81`), whoever was on it when it broke. So no stand-in is held, and the pin never moves again. By the code, a restore from before the
 evacuation does the same, as do `free_floor`, a pruned snapshot and another destination's pin.
 
-Open.
+**The fix.** With each broken hold, the ledger lists the pins of any destination that had already been evacuated from it. One of those that comes back to that hold is rescued.
+Listing the victims instead would have rescued each pin that the source had yet to hear of, in vain. Test: `TestABreakDoesNotCountForAPinThatHadLeftTheHold`.

@@ -12,4 +12,4 @@ number, and `status` names no problem. With no such pin, replication stops as it
 old source then recovers that catalog, and `snapshot.go` rebases its own file system on the head.
 
 **The fix.** The source must know the destination's head, or a later snapshot. An older tree in common no longer counts. Test: `TestLocate`. The cost is a
-`takeover` where `source.dir` is old or lost and the head's hold has gone too, which looks just the same.
+`takeover` where `source.dir` is old or lost and the head's hold has gone too, which looks just the same. That was [later mended](old-state-without-holds-hangs-snapshot.md) on btrfs and ZFS.

@@ -1,11 +1,13 @@
-# A destination that was ahead waits for another's job
+# A destination that was ahead got no snapshots during another's job
 
-What is left of K30, shown by a tester of the remaining bugs. Script: `e2e/bugs/remaining/site-that-was-ahead-stays-stopped.sh`.
+What was left of K30, shown by a tester of the remaining bugs. Script: `e2e/bugs/remaining/site-that-was-ahead-stays-stopped.sh`.
 
-`source.dir` is lost while the destination that is ahead is cut off. The source goes on with the other, where a job pins the next snapshot. After its return the first
-stayed at snapshot 2 while the other reached 17, and `status` said that its history is not the other's. Without that pin it resumed at once. The manual says so (SRC4),
-but one job can stop another site for days, against CAT17 and CAT18.
+`source.dir` was lost while the destination that was ahead was cut off. The source went on with the other, where a job pinned the next snapshot. After its return the first
+stayed at snapshot 2 while the other reached 17. That was against CAT17 and CAT18.
 
-**The cause.** Two snapshots have the number 2, and the source's catalog can hold only one, so `fit` refuses (`internal/source/plan.go:96`). It does so even if the stopped site has no pin.
+**The cause.** Two snapshots had the number 2, and the source's catalog can have only one. So it refused the recovery, and with it the destination.
 
-Open. Ending the other site's pins of that time resumes it.
+**The fix.** Only the recovery waits. Once the source has a snapshot that is later than that destination's head, by number and by age, it sends that one whole, and diffs from there.
+The destination's holds are kept by UUID meanwhile. Its jobs from before [still wait for some files](forked-pin-waits-for-anothers-job.md).
+
+Test: `TestAPinOnAForkStopsNoOtherDestination`. Cost: the whole tree crosses once.

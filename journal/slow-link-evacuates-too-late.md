@@ -1,11 +1,19 @@
-# On a slow link, evacuation starts too late
+# On a slow link, evacuation started too late
 
-What is left of K19, shown by a tester of the remaining bugs. Script: `e2e/bugs/remaining/slow-link-evacuates-too-late.sh`.
+What was left of K19, shown by a tester of the remaining bugs. Script: `e2e/bugs/remaining/slow-link-evacuates-too-late.sh`.
 
-A pin holds 45 MB, which takes 150 s to cross an uncapped link of 2.4 Mbit/s, while new data fills the source in 280 s. With `TO_THE_END=1`, the first
-evacuated megabyte had arrived after 185 s, and a write at the source failed after 279 s. With `source.link_rate` set to the true rate, it had arrived after 72 s and all
-new data had room. That breaks HOLD8. By default the script stops after 80 s, and judges only whether evacuation has begun.
+A pin held 45 MB, which takes 150 s to cross a link of 2.4 Mbit/s, while new data filled the source in 280 s. The first evacuated megabyte arrived after 185 s, and a write at
+the source failed after 279 s. That broke HOLD8.
 
-**The cause.** `budgetLocked` in `internal/source/budget.go` takes `evacuationRate` (line 22), 50 MB/s, unless the config has a lower cap. It doesn't use the rate that the link measures.
+**The cause.** The default budget expected 50 MB/s, unless the config had a lower cap.
 
-Open. Setting `source.link_rate` avoids it.
+**The fix.** The link measures what it would carry for evacuation: its rate while it has a backlog, times evacuation's share beside the other work, and half at most. A link
+that has never been full shows only a lower bound. The budget hopes for 50 MB/s of such a link until the source will be full within a day, and then goes by that bound.
+
+That alone failed the script. Evacuation began in time, but the link's first window of 8 MiB took 27 s to cross, and even `status` couldn't pass it. The window now
+[starts smaller](stream-starves-on-a-slow-link.md).
+
+**The cost.** A source that will be full within a day, whose holds take over a tenth of its room, and whose link has been idle since its start, evacuates sooner than a fast link needs.
+A link that becomes slow while it is idle is still taken for fast until it is next full.
+
+Tests: `TestASlowOrUnmeasuredLinkEvacuatesSooner`, `TestOnlyAFullLinkShowsItsRate`.

@@ -8,4 +8,4 @@
 
 d25255d has it too. Script: `e2e/bugs/operator/wait-hangs-for-a-retired-site.sh`.
 
-Open.
+**Fix.** With every destination retired, it fails and names `takeover`. Test: `TestAWaitForOnlyRetiredDestinationsSaysSo`.
