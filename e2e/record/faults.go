@@ -56,6 +56,8 @@ var faultKinds = []faultKind{
 	{"lose-node", 4, func(f *strike) { f.loseNode(false) }},
 	{"retire", 3, func(f *strike) { f.loseNode(true) }},
 	{"lose-catalogs", 2, (*strike).loseCatalogs},
+	{"lose-majority", 2, (*strike).loseMajority},
+	{"retire-dead", 2, (*strike).retireDead},
 	{"lose-source", 2, (*strike).loseSource},
 	// These two excuse the errors of older pins, and so would hide other faults' harm.
 	{"break", 0, (*strike).breakHolds},
@@ -165,12 +167,13 @@ func (f *strike) pause() {
 	f.hit[0].signal(syscall.SIGCONT)
 }
 
-var cuts atomic.Int64
+// serial tells apart the backups and firewall tables of faults that overlap.
+var serial atomic.Int64
 
 // cut drops the packets of connections that one side makes to the other, and usually of the reverse too.
 func (f *strike) cut(these, those []*machine) {
 	f.take(these...)
-	table, rules := fmt.Sprint("cut", cuts.Add(1)), ""
+	table, rules := fmt.Sprint("cut", serial.Add(1)), ""
 	drop := func(from, to *machine) {
 		if from != to {
 			rules += fmt.Sprintf("meta skgid %d tcp dport %d-%d drop;", from.port, to.port, to.port+1)
@@ -268,13 +271,13 @@ func (f *strike) unmount() {
 
 // lose empties the machines' directories, or puts back a backup from a while before.
 func (f *strike) lose(machines ...*machine) {
-	restore := f.rng.IntN(2) == 0
+	restore, backup := f.rng.IntN(2) == 0, f.path("backups", fmt.Sprint(serial.Add(1), "-"))
 	if kind := f.kind; restore {
 		f.kind = "backup"
 		f.take(machines...)
 		f.stopAll(kill)
 		for _, m := range f.hit {
-			sh("cp", "-a", m.data(), f.path("backups", m.name))
+			sh("cp", "-a", m.data(), backup+m.name)
 			m.start()
 		}
 		f.healed()
@@ -285,8 +288,8 @@ func (f *strike) lose(machines ...*machine) {
 	f.take(machines...)
 	f.stopAll(kill)
 	for _, m := range f.hit {
-		if must(os.RemoveAll(m.data())); restore {
-			sh("mv", f.path("backups", m.name), m.data())
+		if must(os.RemoveAll(m.data())); restore && (m == f.hit[0] || f.rng.IntN(4) > 0) { // Some backups are lost.
+			sh("mv", backup+m.name, m.data())
 		}
 	}
 	f.startAll()
@@ -346,6 +349,44 @@ func (f *strike) loseCatalogs() {
 		f.healed()
 	}
 	f.step("recovers", "the catalog nodes catch up", mending, f.catchesUp())
+}
+
+func (f *strike) loseMajority() {
+	if f.combined || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || f.stores%2 == 0 && !f.lock(&f.storeLoss) {
+		return
+	}
+	spared := pick(f.rng, f.voters())
+	f.lose(f.those(func(m *machine) bool { return m.voter && m != spared })...)
+	f.step("recovers", "the catalog nodes catch up", mending, f.catchesUp())
+}
+
+// retireDead gives up one node or two voters, and then adds them again with empty disks.
+func (f *strike) retireDead() {
+	asker := pick(f.rng, f.voters())
+	dead := f.those(func(m *machine) bool { return m.voter && m != asker })
+	if f.combined || f.rng.IntN(3) > 0 {
+		dead = []*machine{pick(f.rng, f.those(func(m *machine) bool { return m != asker }))}
+	}
+	// Giving up a store just after a wipe could give up the only witness of a change.
+	if !f.lock(&f.catalogLoss) || dead[0].store && !f.lock(&f.storeLoss) || len(dead) > 1 && !f.lock(&f.history) {
+		return
+	}
+	args := []string{"retire", "--dead"}
+	for _, m := range dead {
+		args = append(args, m.name)
+	}
+	f.take(dead...)
+	f.stopAll(kill)
+	for _, m := range dead {
+		must(os.RemoveAll(m.data()))
+	}
+	// Other faults may wait for these machines, while they hold some that this needs.
+	f.rec.add(event{Kind: "try", Site: f.name, Name: strings.Join(args, " "), Start: now()}.ended(asker.ask(time.Minute, 0, nil, args...)))
+	f.startAll()
+	f.healed()
+	time.Sleep(5 * time.Second)
+	f.step("recovers", "the dead are replaced", mending, f.catchesUp())
+	f.step("recovers", "the stores are refilled", mending, func() error { return f.whole("store", 0) })
 }
 
 func (s *site) listsMirror() error {

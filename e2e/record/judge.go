@@ -200,7 +200,7 @@ func (j *judge) checkFailure(e, v event) {
 // lastFetches reports whether a piece may have had only one copy when a store's disk was lost.
 func (j *judge) lastFetches(again, v event) bool {
 	return slices.ContainsFunc(j.kinds["read"], func(e event) bool {
-		return e.Err == "" && e.Path == again.Path && j.views[e.View].Lease == v.Lease && j.during(e.Start, e.End+10000, v.Site+"-", "lose-node")
+		return e.Err == "" && e.Path == again.Path && j.views[e.View].Lease == v.Lease && j.during(e.Start, e.End+10000, v.Site+"-", "lose-node", "retire-dead")
 	})
 }
 
@@ -266,7 +266,7 @@ func (j *judge) checkOrder() {
 func (j *judge) checkListings() {
 	for _, e := range j.kinds["pins"] {
 		// Just after a wipe or a restore, `pins` answers from the old state, which is a known issue.
-		if e.Err != "" || j.during(e.Start-30000, e.End, e.Site+"-", "lose-catalogs") {
+		if e.Err != "" || j.during(e.Start-30000, e.End, e.Site+"-", "lose-catalogs", "lose-majority") {
 			continue
 		}
 		for _, pin := range j.kinds["pin"] {
