@@ -142,7 +142,7 @@ func (v *View) awaitList(ctx context.Context, id block.ID, first time.Time) {
 	f, began := &v.follow, time.Now()
 	left := max(v.hintWait(math.MaxInt64)-began.Sub(first), 0)
 	waitLimit := func() time.Duration {
-		if v.host.blocks.has(id) {
+		if v.host.blocks.has(id) || v.ctx.Err() != nil { // A view whose pin has ended asks for no list.
 			return 0
 		}
 		return min(f.WaitLimit(id, began), left)

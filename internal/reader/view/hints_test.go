@@ -3,6 +3,7 @@ package view
 import (
 	"bytes"
 	"context"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,4 +55,29 @@ func TestAFeedIsNotAskedForHolesOrAfterALatePack(t *testing.T) {
 	assert.True(t, r.mayFeed(at(feedFile/block.Size)))
 	r.lateFile, r.lateAt = file.Ino, time.Now()
 	assert.False(t, r.mayFeed(at(3)))
+}
+
+// ended is a lease whose pin has ended.
+type ended struct{ *listedAgain }
+
+func (ended) Ended() <-chan struct{} {
+	over := make(chan struct{})
+	close(over)
+	return over
+}
+
+func TestAViewWhosePinHasEndedWaitsForNoList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &listedAgain{}
+		v := NewHostOn(s, nil, 64<<20).Reopen(ended{s}, Options{}, tree.Entry{})
+		defer v.Close()
+		synctest.Wait()
+		began := time.Now()
+		for ino := range tree.Ino(20) {
+			s.file = tree.Entry{Attr: tree.Attr{FileID: tree.FileID{Ino: 5 + ino}, Mode: syscall.S_IFREG, Size: 10}}
+			_, err := v.ReadAt(t.Context(), &s.file, make([]byte, 10), 0)
+			require.NoError(t, err)
+		}
+		assert.Zero(t, time.Since(began))
+	})
 }

@@ -9,7 +9,7 @@ const (
 	// MaxAsked bounds the requests of one class that a store has at the source.
 	MaxAsked = 1 << 16
 	// MaxAlso is in how many more users' queues one block may wait.
-	MaxAlso = 7
+	MaxAlso = 1023
 
 	maxLinkName = 512
 )

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -24,4 +25,25 @@ func TestABlockThatTwoUsersWaitForGoesOnceAtTheEarlierTurn(t *testing.T) {
 	d.take(2)
 	assert.NotContains(t, d.session.requests, d.tickets)
 	assert.Equal(t, 198, d.queued)
+}
+
+func TestTheLastOfManyUsersOfABlockHasAPlaceToo(t *testing.T) {
+	const busy, backlog = 40, 50
+	d := newDesk(t)
+	ask := func(user, files int) {
+		var ids []block.ID
+		for ino := range tree.Ino(files) {
+			ids = append(ids, block.ID{Stub: tree.Stub{Ino: tree.Ino(user*100) + ino, Size: block.Size}})
+		}
+		d.ask(waited, fmt.Sprint(user, ":job"), ids)
+	}
+	for user := range busy {
+		ask(busy-1-user, backlog)
+	}
+	for user := 1; user <= busy; user++ { // The last has no backlog.
+		also := &pb.LinkAsk{Class: waited, Account: fmt.Sprint(user, ":job"), Tickets: []uint64{d.tickets}, Also: true}
+		require.NoError(t, d.apply(d.session, &pb.LinkAsks{Asks: []*pb.LinkAsk{also}}))
+	}
+	d.take(4 * busy)
+	assert.NotContains(t, d.session.requests, d.tickets)
 }

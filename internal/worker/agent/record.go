@@ -16,6 +16,7 @@ import (
 const (
 	recordFormat = 2
 	recordSuffix = ".json"
+	walksSuffix  = ".walks"
 )
 
 // record is what the next agent needs to know of a view. It lies beside the master

@@ -98,10 +98,8 @@ func (t thread) waitsForPage() bool {
 func (t thread) call() (string, reader) {
 	who := readerOn(t)
 	io, ioErr := t.read(fmt.Sprintf("task/%d/io", t))
-	stat, _ := t.read(fmt.Sprintf("task/%d/stat", t))
-	// These count from the end of the thread's name, which may have spaces.
 	const minorFaults, majorFaults = 7, 9
-	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
+	fields := t.stat()
 	if who.unseen() || ioErr != nil || len(fields) <= majorFaults {
 		return "", who
 	}

@@ -36,6 +36,24 @@ func field(status, name string) string {
 	return value
 }
 
+// stat returns the fields of the thread's own stat file that follow its name, which may have spaces.
+func (t thread) stat() []string {
+	stat, _ := t.read(fmt.Sprintf("task/%d/stat", t))
+	return strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
+}
+
+// ticks returns for how long the thread has run, or -1.
+func (t thread) ticks() int64 {
+	const userTime, systemTime = 11, 12
+	fields := t.stat()
+	if len(fields) <= systemTime {
+		return -1
+	}
+	user, _ := strconv.ParseInt(fields[userTime], 10, 64)
+	system, _ := strconv.ParseInt(fields[systemTime], 10, 64)
+	return user + system
+}
+
 // dying reports whether the thread has a fatal signal to take, or can't be seen.
 func (t thread) dying() bool {
 	status, err := t.read("status")

@@ -46,11 +46,13 @@ type unlocker struct {
 	mu       sync.Mutex
 	watching bool
 	sentBack map[thread]walk
+	file     string // where sentBack is kept for the next agent, if it is
+	informed bool   // sentBack has all that earlier agents sent back
 	// expected is when the last walk that was sent back will surely have begun again, or nil.
 	expected atomic.Pointer[time.Time]
 }
 
-// walk is a system call that has had its ESTALE, or may have had it from an earlier agent.
+// walk is a system call that has had its ESTALE, or may have had it from an unknown earlier agent.
 type walk struct {
 	who     reader
 	awaited tree.Link // zero once it has come back
@@ -82,9 +84,10 @@ func (u *unlocker) run(f *FS) {
 			continue
 		}
 		pause = unlockInterval
-		for _, c := range lookups {
-			if why := u.wayOut(thread(c.in.Pid)); why != nil && time.Since(c.since) >= unlockInterval {
-				c.cancel(why)
+		lookups = slices.DeleteFunc(lookups, func(c waiter) bool { return time.Since(c.since) < unlockInterval || !u.maySendBack(thread(c.in.Pid)) })
+		if len(lookups) > 0 && u.save(f, lookups) == nil {
+			for _, c := range lookups {
+				c.cancel(errUnlock)
 			}
 		}
 	}
@@ -104,9 +107,9 @@ func (u *unlocker) waitingLookups(f *FS) []waiter {
 	return lookups
 }
 
-// wayOut returns why a thread's lookup may be ended without harm, or nil. A lookup that checks a
+// maySendBack reports whether a thread's lookup may be ended without harm. A lookup that checks a
 // cached name looks the same to the agent, but its failure would unmount what is below it.
-func (u *unlocker) wayOut(t thread) error {
+func (u *unlocker) maySendBack(t thread) bool {
 	stack, _ := t.read("stack")
 	has := func(function string) bool { return strings.Contains(stack, function) }
 	switch {
@@ -115,11 +118,9 @@ func (u *unlocker) wayOut(t thread) error {
 		who := readerOn(t)
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		if !who.unseen() && u.sentBack[t].who != who {
-			return errUnlock
-		}
+		return !who.unseen() && u.sentBack[t].who != who
 	}
-	return nil
+	return false
 }
 
 // note records that the thread's system call gets no further ESTALE.
@@ -176,7 +177,7 @@ func (t thread) walkStarts() (inos []tree.Ino) {
 // holdIfSentBack has the first request of a second walk wait for what the first walk did.
 func (f *FS) holdIfSentBack(c *call) error {
 	u, t := &f.unlocker, thread(c.in.Pid)
-	if c.in.Unique&resent != 0 {
+	if c.in.Unique&resent != 0 && !u.informed {
 		u.note(t, walk{})
 		return nil
 	}

@@ -29,6 +29,9 @@ const (
 	// joinedTime is how long read-ahead may wait for two blocks. Its readers then ask page by page.
 	joinedTime = 2 * stallTime
 
+	// busyTicks, of 10 ms, is more of a core than signals can cost a thread that waits for an answer.
+	busyTicks = 5
+
 	// resent marks the id of a request that a dead agent had read.
 	resent = 1 << 63
 )
@@ -117,11 +120,23 @@ func (w *waiting) interrupt(id uint64) bool {
 //
 // A request doesn't say whether it is read-ahead, and failing any other read would reach the
 // program. But a thread stays in FUSE until such a read is answered. So a read is read-ahead
-// if its thread is elsewhere, waits for a request that surely is none, or has two later ones.
+// if its thread is elsewhere, uses a core, waits for a request that surely is none, or has two later ones.
 // One is not enough: read-ahead that was held back for want of a slot is numbered late, though
 // a thread has only one such.
 func (w *waiting) shed() {
+	var ran map[uint64]int64 // by each request's thread, when it was first due
 	for calls := w.crowd(); calls != nil; calls = w.crowd() {
+		before := ran
+		ran = map[uint64]int64{}
+		hasRun := func(c waiter) bool {
+			now := thread(c.in.Pid).ticks()
+			first, seen := before[c.in.Unique]
+			if !seen || first < 0 {
+				first = now
+			}
+			ran[c.in.Unique] = first
+			return now-first >= busyTicks
+		}
 		later, excess := map[uint32]int{}, -maxStalledReads
 		for _, c := range calls {
 			if later[c.in.Pid]++; c.mayBeReadAhead() {
@@ -138,7 +153,7 @@ func (w *waiting) shed() {
 			waited := time.Since(c.since)
 			due := excess > 0 && waited >= stallTime || c.joinsBlocks() && waited >= joinedTime
 			// The threads of other PID namespaces all have id 0.
-			if due && c.in.Pid != 0 && (later[c.in.Pid] >= 2 || thread(c.in.Pid).outsideFUSE()) {
+			if due && c.in.Pid != 0 && (later[c.in.Pid] >= 2 || thread(c.in.Pid).outsideFUSE() || hasRun(c)) {
 				c.cancel(errShed)
 				excess--
 			}

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 )
@@ -217,6 +218,22 @@ func TestHydratedBytesDoNotWaitForTheNextBlock(t *testing.T) {
 	go r.fs.Serve(r.device)
 	const piece = 16 << 10
 	require.NoError(t, unix.Fadvise(r.open("file", 0), block.Size-piece, 2*piece, unix.FADV_WILLNEED))
+	said := r.await(r.start("dd", "if="+r.top+"/file", "of=/dev/null", "bs=16k", "count=1", fmt.Sprint("skip=", block.Size/piece-1)))
+	assert.Contains(t, said, "1+0 records out")
+}
+
+func TestTheReadAheadOfAThreadThatSpinsIsShed(t *testing.T) {
+	testenv.NeedPrograms(t, "python3")
+	v := newFakeView()
+	v.add(tree.Root, "file", unix.S_IFREG, 4*block.Size)
+	r := newRig(t, v)
+	r.fs.view = halfCold{v}
+	go r.fs.Serve(r.device)
+	const piece = 16 << 10
+	spinner := r.start("python3", "-c", fmt.Sprintf("import os; os.posix_fadvise(os.open(%q, 0), %d, %d, os.POSIX_FADV_WILLNEED)\nwhile True: pass",
+		r.top+"/file", block.Size-piece, 2*piece))
+	defer func() { _ = spinner.Process.Kill() }()
+	v.awaitWaiting(t, 1)
 	said := r.await(r.start("dd", "if="+r.top+"/file", "of=/dev/null", "bs=16k", "count=1", fmt.Sprint("skip=", block.Size/piece-1)))
 	assert.Contains(t, said, "1+0 records out")
 }

@@ -20,7 +20,7 @@ var relayed = func() []os.Signal {
 	all := []os.Signal{
 		unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGUSR1, unix.SIGUSR2, unix.SIGALRM, unix.SIGCONT,
 		unix.SIGXCPU, unix.SIGVTALRM, unix.SIGPWR, unix.SIGWINCH, unix.SIGXFSZ, unix.SIGIO, unix.SIGABRT,
-		unix.SIGILL, unix.SIGTRAP, unix.SIGBUS, unix.SIGFPE, unix.SIGSEGV, unix.SIGSYS,
+		unix.SIGILL, unix.SIGTRAP, unix.SIGBUS, unix.SIGFPE, unix.SIGSEGV, unix.SIGSYS, unix.SIGSTKFLT,
 	}
 	for s := sigRTMIN + 1; s <= 64; s++ {
 		all = append(all, s)

@@ -25,6 +25,7 @@ type list struct {
 	started bool   // the kind of list is known
 	exact   bool   // NUL-separated, so every byte counts
 	top     string // the first path, if it is one byte that names everything
+	common  string // what all paths so far start with, up to two bytes
 	cut     bool   // the last piece didn't end its line
 }
 
@@ -101,14 +102,21 @@ func (l *list) next() (string, error) {
 }
 
 // hasStrayTop notices where UTF-16 of any alphabet leaves one byte between NULs, that names all
-// of the tree. In a true list that comes first, and the other paths start with it.
+// of the tree. In a true list the paths before it, or the one after a first, start with it.
 func (l *list) hasStrayTop(path string) bool {
 	isTop := path == "/" || path == "." || path == "*"
 	if l.line == 1 && isTop {
 		l.top = path
 		return false
 	}
-	return isTop || l.line == 2 && path != "" && !strings.HasPrefix(path, l.top)
+	stray := isTop && !strings.HasPrefix(l.common, strings.TrimSuffix(path, "/")+"/")
+	if l.line == 1 {
+		l.common = path[:min(len(path), 2)]
+	}
+	for !strings.HasPrefix(path, l.common) {
+		l.common = l.common[:len(l.common)-1]
+	}
+	return stray || l.line == 2 && path != "" && !strings.HasPrefix(path, l.top)
 }
 
 // unquote undoes a spreadsheet's quoting of a cell.

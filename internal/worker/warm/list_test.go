@@ -47,7 +47,7 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 
 func TestUTF16WithoutAMarkIsNotTakenForTheWholeTree(t *testing.T) {
 	for _, order := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
-		for _, list := range []string{"data/é\r\nb", "/данные/образец", "数据集合样本a/训练数据样本"} {
+		for _, list := range []string{"data/é\r\nb", "/данные/образец", "/данные/aобразец", "数据集合样本a/训练数据样本"} {
 			text, err := unicode.UTF16(order, unicode.IgnoreBOM).NewEncoder().String(list)
 			require.NoError(t, err)
 			if paths, _, err := readList(strings.NewReader(text)); err == nil {
@@ -58,7 +58,7 @@ func TestUTF16WithoutAMarkIsNotTakenForTheWholeTree(t *testing.T) {
 			}
 		}
 	}
-	for _, found := range []string{"/\x00/etc\x00", ".\x00./a-name\x00"} {
+	for _, found := range []string{"/\x00/etc\x00", ".\x00./a-name\x00", "./dir/a-name\x00./dir\x00.\x00", "/etc/passwd\x00/\x00/usr/bin\x00"} {
 		_, _, err := readList(strings.NewReader(found))
 		require.NoError(t, err, "as find prints it")
 	}
