@@ -8,4 +8,4 @@
 
 **Script.** `e2e/bugs/crowd/busy-rank-holds-hydrated-bytes.sh`. d25255d has it too.
 
-Open.
+**Fix.** A read is also taken for read-ahead once its thread has used 50 ms of a core since it fell due. A thread that waits for the answer uses none. **Test:** `TestTheReadAheadOfAThreadThatSpinsIsShed`.

@@ -10,4 +10,4 @@ That is under `staleGrace` (`internal/reader/view/view.go:47`), which starts afr
 
 d25255d has it too. Script: `e2e/bugs/operator/ended-pins-view-crawls.sh`.
 
-Open.
+**Fix.** Such a view waits for no list. It reads at its usual speed what the site still has, which are the right bytes, and gives `ESTALE` for the rest. **Test:** `TestAViewWhosePinHasEndedWaitsForNoList`.

@@ -8,4 +8,4 @@
 
 **Script.** `e2e/bugs/slurm/finds-list-passes-for-utf-16.sh`. It is new since d25255d.
 
-Open.
+**Fix.** `.` or `/` may come anywhere, if all paths before it lie below it. **Test:** `TestUTF16WithoutAMarkIsNotTakenForTheWholeTree`.

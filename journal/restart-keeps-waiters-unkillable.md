@@ -8,4 +8,6 @@
 
 **Script.** `e2e/bugs/clients/restart-keeps-waiters-unkillable.sh`. d25255d has it too.
 
-Open.
+**Fix.** Before it sends lookups back, an agent writes whose they are to `views/ID.walks` (`fusefs/walks.go`). The next agent reads that, and may send back any other. **Test:** `TestAProcessBehindALookupCanBeKilledAfterARestart`.
+
+**Cost.** While `agent.dir` takes no writes, no lookup is sent back.
