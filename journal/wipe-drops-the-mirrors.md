@@ -1,11 +1,15 @@
-# A wipe drops the mirrors
+# A wipe dropped the mirrors
 
-A tester of the core found it with `e2e/record`, seed 6. All voters were wiped and started, while a mirror kept running. Jobs went on, but the site never listed the mirror again, and
-once the grace had ended `status` said that all was well. Only the mirror's own log said to restart it. `e2e/bugs/record/wipe-drops-the-mirrors.sh` shows it, under d25255d too. After a plain restart the mirror stays.
+A tester of the core found it with `e2e/record`, seed 6. Script: `e2e/bugs/record/wipe-drops-the-mirrors.sh`.
 
-It breaks the promise that all is well two minutes after a fault has healed, without an operator. No worker uses the mirrors, so the voters take all listings of a burst. Nothing is lost.
+All voters were wiped and started, while a mirror kept running. Jobs went on, but the site never listed the mirror again, and once the grace had ended `status` said that all was well.
+No worker used the mirror, and nothing was lost. d25255d has it too. That broke CAT15 and CAT18.
 
-`watchSite` (`internal/meta/replica/mirror.go:38`) enrols once, at the start, and takes any later absence for a retirement. A store tells the two apart by the epoch and the list of retired nodes.
-By the code, a restore from before the mirror was added does the same.
+**The cause.** A mirror enrolled once, at its start, and took any later absence for a retirement.
 
-Open.
+**The fix.** It counts as retired only if it goes from the list within an epoch that had it. If a new epoch lacks it, as after a wipe or a restore, it enrols again
+(`watchSite` in `internal/meta/replica/mirror.go`).
+
+**The test.** `TestAMirrorReturnsToVotersThatLostItButNotAfterItsRetirement` in `internal/node`.
+
+**The cost.** A mirror that is retired while it is cut off, and is left running, rejoins if the voters all restart before it hears of that.

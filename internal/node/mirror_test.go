@@ -16,7 +16,10 @@ import (
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/lab/synthetic"
+	"farsnap/internal/meta/control"
+	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
 )
 
 func TestMirrorsServeListingsWithoutAVote(t *testing.T) {
@@ -63,14 +66,18 @@ func TestMirrorsServeListingsWithoutAVote(t *testing.T) {
 	assert.EqualValues(t, 3, await(mirror, 5, 2).LastTransfer.From)
 	await(other, 5, 2)
 
-	var report adminstatus.Report
-	l.RunJSON(&report, "worker-0", "status")
-	assert.Contains(t, report.Nodes, adminstatus.Node{Name: mirror.Name, Role: "catalog", Address: mirror.Address, State: "mirror", Newest: 5})
+	nodes := func() []adminstatus.Node {
+		var report adminstatus.Report
+		l.RunJSON(&report, "worker-0", "status")
+		return report.Nodes
+	}
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.Contains(t, nodes(), adminstatus.Node{Name: mirror.Name, Role: "catalog", Address: mirror.Address, State: "mirror", Newest: 5})
+	}, hang, 100*time.Millisecond)
 	l.Run("worker-0", "verify")
 	l.Run(voter.Name, "retire", other.Name)
 	require.NoError(t, l.Kill(other.Name))
-	l.RunJSON(&report, "worker-0", "status")
-	assert.Len(t, report.Nodes, 3)
+	require.Eventually(t, func() bool { return len(nodes()) == 3 }, hang, 100*time.Millisecond)
 	_, err = s.Control().EnrolMirror(t.Context(), other)
 	assert.Equal(t, codes.PermissionDenied, status.Code(err), "a worker can't add one")
 
@@ -95,4 +102,42 @@ func TestMirrorsServeListingsWithoutAVote(t *testing.T) {
 		assert.ElementsMatch(t, want, got)
 	}
 	require.NoError(t, l.Start(t.Context(), voter.Name))
+}
+
+func TestAMirrorReturnsToVotersThatLostItButNotAfterItsRetirement(t *testing.T) {
+	t.Parallel()
+	c := plan(t, options{})
+	mirror := c.addNode(c.worker.Destination, "mirror", pki.Catalog)
+	mirror.cfg.Node.Catalog = &config.Catalog{Mirror: true, CacheSize: 16 << 20}
+	mirror.cfg.SetDefaults()
+	// awaitListed waits for the word of an epoch after that one.
+	awaitListed := func(after int64, mirrors int) (epoch int64) {
+		c.eventually(func(t *assert.CollectT) {
+			latest := c.site.Latest()
+			epoch = latest.Epoch
+			assert.Greater(t, epoch, after)
+			assert.Len(t, latest.Mirrors, mirrors)
+		})
+		return epoch
+	}
+	c.startAll()
+	start(mirror)
+	epoch := awaitListed(0, 1)
+	wipeAll(c.catalogs...)
+	start(c.catalogs...)
+	epoch = awaitListed(epoch, 1)
+
+	// Once it has a snapshot from after its return, it has long seen itself listed.
+	c.awaitTrees(mirror, c.snapshot())
+	operator, err := site.Connect(c.ca.Identity(pki.Catalog), c.worker.Destination.Catalogs)
+	require.NoError(t, err)
+	defer operator.Close()
+	require.NoError(t, control.Retire(c.ctx, operator, []string{"mirror"}, false, hang, func(string) {}))
+	out := func(t *assert.CollectT) { assert.Contains(t, c.status(mirror).String(), "the site no longer lists it") }
+	c.eventually(out)
+	stop(c.catalogs...)
+	start(c.catalogs...)
+	c.snapshot()
+	awaitListed(epoch, 0)
+	c.eventually(out)
 }

@@ -203,7 +203,8 @@ func TestAStreamOfPinsDoesNotStarveOffers(t *testing.T) {
 	for range 3 {
 		c.snapshot()
 	}
-	assert.Greater(t, c.status(c.catalogs[0]).Control.Pins, int64(3))
+	cancel()
+	assert.Greater(t, len(c.pins().Pins), 3)
 }
 
 func TestADaemonTouchesNothingWithoutItsPortAndItsDirectory(t *testing.T) {

@@ -150,8 +150,12 @@ func TestTheHoldStaysIfTheStoresHaveNoRoom(t *testing.T) {
 	whole, err := c.site.Control().Pin(c.ctx, &pb.PinRequest{Id: "1", Name: "whole-tree", Owner: &pb.Owner{}})
 	require.NoError(t, err)
 	head := c.snapshot()
-	assert.Contains(t, c.awaitProblem("can't evacuate snapshot 1").Remedy, "keeps its hold")
-	assert.Contains(t, fmt.Sprint(c.report().Problems), "filled its share", "the source's operator is told too")
+	problem := c.awaitProblem("filled its share") // A slow commit may be the first reason.
+	assert.Contains(t, problem.What, "can't evacuate snapshot 1")
+	assert.Contains(t, problem.Remedy, "keeps its hold")
+	c.eventually(func(t *assert.CollectT) {
+		assert.Contains(t, fmt.Sprint(c.report().Problems), "filled its share", "the source's operator is told too")
+	})
 	c.awaitHeld(whole.Pin.Snapshot.Tree().UUID, head.UUID)
 }
 

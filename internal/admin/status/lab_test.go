@@ -29,6 +29,9 @@ import (
 
 func init() { labtest.DetectRaces = true }
 
+// hang is no speed limit: it only ends a test that hangs.
+const hang = 2 * time.Minute
+
 // await runs `status --json`, which must succeed, until its report passes the check.
 func await(t *testing.T, l *labtest.Lab, as string, check func(*assert.CollectT, *status.Report)) {
 	t.Helper()
@@ -38,7 +41,7 @@ func await(t *testing.T, l *labtest.Lab, as string, check func(*assert.CollectT,
 		var r status.Report
 		require.NoError(t, json.Unmarshal(output, &r))
 		check(t, &r)
-	}, 40*time.Second, 200*time.Millisecond)
+	}, hang, 200*time.Millisecond)
 }
 
 func states(r *status.Report) map[string]string {
@@ -171,7 +174,7 @@ func TestASlowSeedShowsItsTimeLeft(t *testing.T) {
 	require.Eventually(t, func() bool {
 		r := reporter.Report(t.Context())
 		return r.Transfer != nil && r.Transfer.SecondsLeft > 0 && r.Transfer.Sender == "source" && r.Head != nil && r.Head.Number == 0
-	}, 40*time.Second, 50*time.Millisecond)
+	}, hang, 50*time.Millisecond)
 }
 
 func TestAnOrdinaryUserSeesViewsAndNamesStayText(t *testing.T) {
@@ -192,14 +195,16 @@ func TestAnOrdinaryUserSeesViewsAndNamesStayText(t *testing.T) {
 	_, err := os.ReadFile(filepath.Join(at, "0"))
 	require.NoError(t, err)
 
-	asNobody := l.Command("worker-0", "status")
-	asNobody.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
-	text, err := asNobody.Output()
-	require.NoError(t, err)
-	for _, want := range []string{"all is well", `"plain".*stalled .* on 1 cold open.*--look-ahead`, `"eager".*went unread`, "store-0.*serving", "hit rate"} {
-		assert.Regexp(t, want, string(text))
-	}
-	assert.NotContains(t, string(text), "[2J", "the path is another user's")
+	require.EventuallyWithT(t, func(c *assert.CollectT) { // A slow commit is a problem in the report that meets it.
+		asNobody := l.Command("worker-0", "status")
+		asNobody.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
+		text, err := asNobody.Output()
+		require.NoError(c, err)
+		assert.NotContains(t, string(text), "[2J", "the path is another user's")
+		for _, want := range []string{"all is well", `"plain".*stalled .* on 1 cold open.*--look-ahead`, `"eager".*went unread`, "store-0.*serving", "hit rate"} {
+			assert.Regexp(c, want, string(text))
+		}
+	}, hang, 200*time.Millisecond)
 	assert.Regexp(t, `"plain".*a\\x1b\[2J.*stalled`, l.Run("worker-0", "status"))
 
 	l.Run(lab.Source, "limit", "--weight", name+"=2")

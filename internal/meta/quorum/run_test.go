@@ -22,7 +22,7 @@ func TestChangesAreHeardAfterALeadersSnapshot(t *testing.T) {
 		cause()
 		select {
 		case <-changed:
-		case <-time.After(10 * time.Second):
+		case <-time.After(hang):
 			require.FailNow(t, "nobody was woken")
 		}
 	}

@@ -30,31 +30,38 @@ func NewMirror(cfg *config.Config, id *wire.Identity, server *wire.Server, c *ca
 	return r
 }
 
-// watchSite enrols the mirror, and then follows the list of voters.
+// watchSite enrols the mirror, and then follows the list of voters. A mirror that goes from
+// the list within an epoch was retired. If a new epoch lacks it, the voters have lost it.
 func (r *Replica) watchSite(ctx context.Context) {
 	self := &pb.Member{Name: r.cfg.Node.Name, Address: r.cfg.Node.Advertise}
 	task := "serve listings from mirror " + self.Name
+	r.enrol(ctx, self, task)
+	var listedIn int64
+	retired := false
+	for s, err := r.mirrored.Current(ctx); err == nil; s, err = r.mirrored.Next(ctx, s.Revision) {
+		r.mu.Update(func() { r.state = &control.State{Catalogs: s.Catalogs} })
+		switch {
+		case slices.ContainsFunc(s.Mirrors, func(m *pb.Member) bool { return m.Name == self.Name && m.Address == self.Address }):
+			listedIn, retired = s.Epoch, false
+			r.failures.Note(task, "", nil)
+		case retired || s.Epoch == listedIn:
+			retired = true
+			r.failures.Note(task, "stop it if it was retired, or restart it to add it again", errors.New("the site no longer lists it"))
+		default:
+			r.enrol(ctx, self, task)
+		}
+	}
+}
+
+func (r *Replica) enrol(ctx context.Context, self *pb.Member, task string) {
 	for {
 		_, err := r.mirrored.Control().EnrolMirror(ctx, self)
-		if ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil {
+			r.failures.Note(task, "", nil)
 			return
-		} else if err == nil {
-			break
 		}
 		r.failures.Note(task, "the node keeps trying", errors.New(status.Convert(err).Message()))
 		monitor.Sleep(ctx, heartbeat)
-	}
-	r.failures.Note(task, "", nil)
-	seen := false // The first lists may be from before the enrolment.
-	for s, err := r.mirrored.Current(ctx); err == nil; s, err = r.mirrored.Next(ctx, s.Revision) {
-		r.mu.Update(func() { r.state = &control.State{Catalogs: s.Catalogs} })
-		var unlisted error
-		if slices.ContainsFunc(s.Mirrors, func(m *pb.Member) bool { return m.Name == self.Name }) {
-			seen = true
-		} else if seen {
-			unlisted = errors.New("the site no longer lists it")
-		}
-		r.failures.Note(task, "stop it if it was retired, or restart it to add it again", unlisted)
 	}
 }
 
