@@ -20,4 +20,7 @@ The same fault at a serving leader kept a restarted node out, since only the lea
 **The tests.** In `internal/meta/quorum`: `TestAFounderThatNobodyReachesPassesTheTurnAndItsLogOn`, where only the cut node's disk has a confirmed write;
 `TestAFirstFoundingInVainIsNoLoss`, `TestAFounderStaysWhileAMajorityMayJoin` and `TestAFollowerListsTheMembersForOneThatJoins`.
 
+A test in `internal/meta/control` required that only the leader lists the members. What matters is that no list is old, so it is now
+`TestOnlyAVoterThatAMajorityConfirmsListsTheMembers`, which leaves a leader and a follower alone in turn. `TestAFollowerThatLagsListsNoMembers` covers one that still hears from its leader.
+
 **The cost.** Such a restart takes about 10 s more for each cut node that has a turn. While no majority can join anybody, the nodes found in turn, each for up to 40 s.

@@ -32,6 +32,12 @@ of the package then passed.
 - The walk's test seemed likely to fail because repeated pages made the walk popular too soon. No logged reply said so.
 - Copies of one FUSE test, run side by side to provoke a failure, failed in a new way. They had the same view id, and destroyed each other's mounts.
 
+## Tests that met a slow commit
+
+With every transaction held up for 4 s in each 11, one test of `node`, `admin` and `quorum` failed: it took the first reason for a failed evacuation, which was the missing majority. It now waits
+for its own reason. Five checks that read one report, which may meet such a moment, wait for a report that passes or ask for the pins themselves. Three limits of 10 to 40 s are now two minutes.
+`TestACallUnderAnEndedPinFailsBeforeTheNextRenewal` keeps its 12 s, since it must end before a renewal.
+
 ## What still depends on the machine
 
 Tests of real daemons assume that etcd commits within about 3 s: a command then reports that it waits, and an unpin goes on

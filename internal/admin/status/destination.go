@@ -3,6 +3,8 @@ package status
 import (
 	"cmp"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"farsnap/internal/rpc/pb"
@@ -114,6 +116,12 @@ func (r *Report) addMirrors(answers []*pb.CatalogAnswer) {
 		node := Node{Name: a.Member.Name, Role: "catalog", Address: a.Member.Address, State: Unreachable}
 		if own := a.Report.GetCatalogs(); len(own) > 0 {
 			node.Newest, node.State = own[0].Newest, "mirror"
+			if control := a.Report.Control; len(control.GetCatalogs()) > 0 { // It has been restarted as a voter.
+				node.State = "joining"
+				r.addProblems(slices.DeleteFunc(slices.Clone(control.Problems), func(p *pb.Problem) bool {
+					return !strings.Contains(p.What, strconv.Quote(node.Name))
+				}))
+			}
 		} else if a.Slow {
 			node.State = Slow
 			r.addSlow("mirror", node)

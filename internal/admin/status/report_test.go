@@ -108,3 +108,28 @@ func TestTwoUsersJobsOfOneNameKeepTheirFigures(t *testing.T) {
 	}
 	assert.Equal(t, map[string]int64{"alice": 10, "bob": 20}, sent)
 }
+
+func TestAMirrorThatIsRefusedAsAVoterSaysWhy(t *testing.T) {
+	refused := &pb.Problem{What: `catalog node "m" can't join the others: it has been retired`}
+	r := newReport()
+	r.fromSurvey(&pb.SiteSurvey{Mirrors: []*pb.CatalogAnswer{{Member: &pb.Member{Name: "m"}, Report: &pb.ReplicaReport{
+		Catalogs: []*pb.CatalogNodeReport{{Name: "m"}},
+		Control:  &pb.ControlReport{Catalogs: []*pb.CatalogHealth{{Name: "a"}}, Problems: []*pb.Problem{{What: "no majority yet"}, refused}},
+	}}}})
+	assert.Equal(t, "joining", r.Nodes[0].State)
+	assert.Equal(t, []Problem{{What: refused.What}}, r.Problems)
+}
+
+func TestASlowNodeIsNotOneToGiveUp(t *testing.T) {
+	late := &pb.CatalogAnswer{Member: &pb.Member{Name: "c"}, Error: "timed out", Slow: true}
+	r := newReport()
+	r.fromSurvey(&pb.SiteSurvey{
+		Catalogs: []*pb.CatalogAnswer{late}, Mirrors: []*pb.CatalogAnswer{late},
+		Stores: []*pb.StoreAnswer{{Member: late.Member, Error: late.Error, Slow: true}},
+	})
+	assert.Len(t, r.Problems, 3)
+	for i, node := range r.Nodes {
+		assert.Equal(t, Slow, node.State)
+		assert.NotContains(t, r.Problems[i].Remedy, "retire")
+	}
+}

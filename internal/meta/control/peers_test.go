@@ -14,7 +14,13 @@ import (
 
 // A starting etcd member takes its id from the first list that it gets. An old list
 // would give it the id, and so the vote, of the member that it replaces.
-func TestOnlyAConfirmedLeaderListsTheMembers(t *testing.T) {
+func TestOnlyAVoterThatAMajorityConfirmsListsTheMembers(t *testing.T) {
+	t.Parallel()
+	t.Run("the leader is left", func(t *testing.T) { leaveOneToList(t, true) })
+	t.Run("a follower is left", func(t *testing.T) { leaveOneToList(t, false) })
+}
+
+func leaveOneToList(t *testing.T, leading bool) {
 	t.Parallel()
 	c := newCluster(t, 3, time.Hour)
 	id, err := wire.LoadIdentity(c.nodes[0].cfg.TLS)
@@ -26,20 +32,20 @@ func TestOnlyAConfirmedLeaderListsTheMembers(t *testing.T) {
 		require.NoError(t, reply.Body.Close())
 		return reply.StatusCode == http.StatusOK
 	}
-	var leader *testNode
+	var left *testNode
 	c.eventually(func(t *assert.CollectT) {
 		for _, n := range c.nodes {
-			if n.member.Leading() {
-				leader = n
+			if n.member.Leading() == leading {
+				left = n
 			}
-			assert.Equal(t, n.member.Leading(), lists(n))
+			assert.True(t, lists(n))
 		}
-		assert.NotNil(t, leader)
+		assert.NotNil(t, left)
 	})
 	for _, n := range c.nodes {
-		if n != leader {
+		if n != left {
 			n.stop()
 		}
 	}
-	assert.False(t, lists(leader), "it may have been deposed")
+	assert.False(t, lists(left), "the others may have gone on without it")
 }

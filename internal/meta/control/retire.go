@@ -22,7 +22,8 @@ import (
 
 const probeTimeout = 2 * time.Second
 
-var errNoAgreement = errors.New("the catalog nodes did not agree in time; see `farsnap status`")
+var errNoAgreement = errors.New("the catalog nodes did not agree in time; without a majority they wait until each one " +
+	"answers or is retired with --dead, and `farsnap status` names those")
 
 // Retire is the operator's side of the call of that name. The catalog nodes have the timeout
 // for each answer. While they say that it is too early, it says why, and asks again.

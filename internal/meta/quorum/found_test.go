@@ -174,3 +174,37 @@ func TestAResignedNodeWithoutASeatIsNotHeard(t *testing.T) {
 	require.Nil(t, s.founding())
 	require.Equal(t, []string{ab[1].Address}, s.strange)
 }
+
+func TestAFollowerThatLagsListsNoMembers(t *testing.T) {
+	t.Parallel()
+	nodes := planNodes(t, 3)
+	a, b, c := nodes[0], nodes[1], nodes[2]
+	startNodes(nodes...)
+	a.takeLead(b, c)
+	e, _ := b.current()
+	require.Eventually(t, func() bool { return e.knowsMembers(t.Context()) }, hang, retryDelay)
+	e.PauseSending() // It still hears from the leader, but can't ask how far that is.
+	defer e.ResumeSending()
+	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+	defer cancel()
+	require.False(t, e.knowsMembers(ctx))
+}
+
+func TestARetirementThatAFoundingBeginsIsFinished(t *testing.T) {
+	t.Parallel()
+	nodes := planNodes(t, 3)
+	a := nodes[0]
+	startNodes(nodes...)
+	nodes[1].stop()
+	nodes[2].stop()
+	e, _ := a.current()
+	require.Eventually(t, func() bool { return e.Lead() == 0 }, hang, retryDelay) // Until then, it forgets who is given up.
+	giveUp := func(name string) error {
+		return a.Retire(t.Context(), name, true, func(tx *Tx, _ bool) error { tx.Put(name, wrapperspb.Int64(1)); return nil })
+	}
+	for range 2 { // The command, too, asks until its time is up.
+		require.ErrorIs(t, giveUp("b"), ErrUnavailable)
+	}
+	require.Eventually(t, func() bool { return giveUp("c") == nil }, hang, retryDelay)
+	require.Eventually(t, func() bool { return a.has("b") }, hang, retryDelay)
+}

@@ -61,8 +61,10 @@ type Member struct {
 	saved   *saved   // what the disk held when etcd last stopped
 	etcd    *etcd    // nil while stopped
 	givenUp []string // see pb.Standing
-	failure error    // of the last attempt to found or join
-	changed chan struct{}
+	// unfinished is the rest of the retirement of each node that is given up. See Retire.
+	unfinished map[string]func(*Tx, bool) error
+	failure    error // of the last attempt to found or join
+	changed    chan struct{}
 
 	failedFoundings uint32 // see pb.Standing, as for the next two
 	failedEpoch     int64
@@ -91,7 +93,7 @@ func Start(ctx context.Context, dir string, cfg *config.Config, id *wire.Identit
 	m := &Member{
 		seat: &pb.Seat{Name: cfg.Node.Name, Address: cfg.Node.Advertise}, listed: cfg.Destination.Catalogs,
 		peerURL: peerURLs[0], id: id, phase: pb.Standing_PHASE_STARTING, saved: &saved{},
-		changed: make(chan struct{}), conns: map[route]*grpc.ClientConn{},
+		changed: make(chan struct{}), unfinished: map[string]func(*Tx, bool) error{}, conns: map[route]*grpc.ClientConn{},
 	}
 	if m.disk, err = openDisk(dir); err != nil {
 		_ = listener.Close()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -84,7 +85,7 @@ func retire(roster *pb.Roster, node *pb.Seat) {
 // transaction it runs also, which is told whether the name is or was a catalog
 // node's. With lost, the caller vouches that the node's disk is gone for good: if
 // there is no majority Retire still fails, but a founding no longer waits for
-// that node.
+// that node. This node runs also once such a founding has taken the seat.
 func (m *Member) Retire(ctx context.Context, name string, lost bool, also func(tx *Tx, known bool) error) (err error) {
 	s := m.survey(ctx, false)
 	node := seated(s.roster().GetSeats(), name)
@@ -96,6 +97,7 @@ func (m *Member) Retire(ctx context.Context, name string, lost bool, also func(t
 		if !slices.Contains(m.givenUp, name) {
 			m.givenUp = append(slices.Clip(m.givenUp), name)
 		}
+		m.unfinished[name] = also
 		m.mu.Unlock()
 	}
 	var able map[string]bool
@@ -126,7 +128,36 @@ func (m *Member) Retire(ctx context.Context, name string, lost bool, also func(t
 			monitor.Sleep(ctx, pollInterval)
 		}
 	}
+	if err == nil {
+		m.finished(name)
+	}
 	return err
+}
+
+// finishRetirements completes what a founding has begun, and forgets the rest. Long after the
+// founding it does nothing, since the name may have gone to another node.
+func (m *Member) finishRetirements(ctx context.Context) {
+	m.mu.Lock()
+	m.givenUp = nil
+	unfinished := maps.Clone(m.unfinished)
+	m.mu.Unlock()
+	for name, also := range unfinished {
+		err := m.Do(ctx, func(tx *Tx) error {
+			if seated(tx.Roster().Retired, name) == nil || time.Since(tx.Founded()) > turnTime {
+				return nil
+			}
+			return also(tx, true)
+		})
+		if ctx.Err() == nil && !errors.Is(err, ErrUnavailable) {
+			m.finished(name)
+		}
+	}
+}
+
+func (m *Member) finished(name string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.unfinished, name)
 }
 
 // able returns the nodes, other than the one that leaves, that have just logged a write.

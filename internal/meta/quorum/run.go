@@ -130,9 +130,7 @@ func (m *Member) serve(e *etcd) error {
 			m.dropRetired(e, voters, roster)
 		}
 		if serving && lead != 0 {
-			m.mu.Lock()
-			m.givenUp = nil
-			m.mu.Unlock()
+			m.finishRetirements(e.ctx)
 			continue
 		}
 		s := m.survey(e.ctx, false)

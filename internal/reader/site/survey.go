@@ -74,7 +74,7 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 		answer := &pb.CatalogAnswer{Member: m}
 		survey.Mirrors = append(survey.Mirrors, answer)
 		calls.Go(func() {
-			answer.Report, answer.Error, answer.Slow = askStatus[pb.ReplicaReport](ctx, surveyTimeout, s.CatalogNode(m.Address), pb.Replica_Status_FullMethodName)
+			answer.Report, answer.Error, answer.Slow = askStatus[pb.ReplicaReport](ctx, reportTimeout, s.CatalogNode(m.Address), pb.Replica_Status_FullMethodName)
 		})
 	}
 
