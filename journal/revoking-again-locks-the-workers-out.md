@@ -7,7 +7,7 @@ revocation, only a new key on every worker helps. Adding `--superseded` is no be
 **Promise.** `status` gives a remedy for each problem, and the workers' key can be replaced while jobs run.
 
 **Cause.** `Revocations.Lacks` (`internal/rpc/pki/revocations.go:101`) doesn't say that the revocation spared a key, or that the name has had a new one since. The remedy
-(`internal/rpc/wire/reload.go:100`) dates a new revocation to now, which covers those. Copying a daemon's `revoked-kept.crl` over the CA's list would restore the old one.
+(`internal/rpc/wire/reload.go:100`) dates a new revocation to now, which covers those. Copying a daemon's `revoked-kept.crl` over the CA's list and revoking the later names again works.
 
 d25255d has no such remedy. Script: `e2e/bugs/operator/revoking-again-locks-the-workers-out.sh`.
 
