@@ -8,6 +8,7 @@ stayed at snapshot 2 while the other reached 17. That was against CAT17 and CAT1
 **The cause.** Two snapshots had the number 2, and the source's catalog can have only one. So it refused the recovery, and with it the destination.
 
 **The fix.** Only the recovery waits. Once the source has a snapshot that is later than that destination's head, by number and by age, it sends that one whole, and diffs from there.
-The destination's holds are kept by UUID meanwhile. Its jobs from before [still wait for some files](forked-pin-waits-for-anothers-job.md).
+While it uses a tree that the catalog lacks, its list of pins settles no doubt: the `directory` driver would release that snapshot as a stray.
+Its jobs from before [still wait for some files](forked-pin-waits-for-anothers-job.md).
 
-Test: `TestAPinOnAForkStopsNoOtherDestination`. Cost: the whole tree crosses once.
+Tests: `TestAPinOnAForkStopsNoOtherDestination`, `TestADestinationThatIsApartSettlesNoDoubtWhileItUsesALostTree`. Cost: the whole tree crosses once.

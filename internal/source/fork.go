@@ -13,8 +13,8 @@ import (
 
 // A source that has lost its catalog may go on without a destination that was ahead, and give its
 // numbers again. The catalog can't take that destination's trees until the others have dropped theirs.
-// Meanwhile it is apart: it is sent a later snapshot whole, and follows from there. Its holds are
-// kept by UUID, and nothing is said to it about numbers that the catalog has for other snapshots.
+// Meanwhile it is apart: it is sent a later snapshot whole, and follows from there. While it uses
+// those trees, what was in doubt stays held, and nothing is said to it about their numbers.
 
 // forkedFromLocked names a destination whose trees keep a recovery from taking c's.
 func (s *daemon) forkedFromLocked(c *contact, where standing) (name string, forked bool) {
@@ -46,13 +46,22 @@ func (s *daemon) hasPassedLocked(t theirs) bool {
 	})
 }
 
+// lostLocked reports whether a need of a destination that is apart may be for a tree that the catalog lacks.
+func (s *daemon) lostLocked(need *pb.Need) bool {
+	return len(need.Uuid) == 0 || !s.knowsLocked(s.holdOfLocked(need))
+}
+
+func (s *daemon) usesLostTreesLocked(c *contact, needs []*pb.Need) bool {
+	return c.apart && (!s.history.Has(c.head) || slices.ContainsFunc(needs, s.lostLocked))
+}
+
 // servedLocked returns a destination's page without the snapshots for which it is apart.
 func (s *daemon) servedLocked(d *pb.DestinationLedger, c *contact) *pb.DestinationLedger {
 	if !c.apart || d == nil {
 		return d
 	}
 	served := proto.CloneOf(d)
-	served.Needs = slices.DeleteFunc(served.Needs, func(need *pb.Need) bool { return !s.knowsLocked(s.holdOfLocked(need)) })
+	served.Needs = slices.DeleteFunc(served.Needs, s.lostLocked)
 	if !s.history.Has(d.Acknowledged.Tree()) {
 		served.Acknowledged = nil
 	}
@@ -63,7 +72,7 @@ func (s *daemon) forkProblemsLocked(name string) []*pb.Problem {
 	var pins []*pb.Claim
 	if c := s.contacts[name]; c != nil && c.apart {
 		for _, need := range s.ledger.Destinations[name].GetNeeds() {
-			if !s.knowsLocked(s.holdOfLocked(need)) {
+			if s.lostLocked(need) {
 				pins = append(pins, need.Pins...)
 			}
 		}

@@ -84,9 +84,6 @@ func (s *daemon) holdsLocked() []*pb.Hold {
 		d := s.ledger.Destinations[name]
 		claim(d.Offer.Tree().UUID, reasonOffer, name)
 		claim(d.Acknowledged.Tree().UUID, reasonHead, name)
-		if c := s.contacts[name]; c != nil && c.apart && c.catalog.Newest().Number > c.head.Number {
-			claim(c.catalog.Newest().UUID, reasonOffer, name) // The ledger has lost it, and it may yet become the head.
-		}
 		for _, need := range d.Needs {
 			claim(s.holdOfLocked(need), reasonPinned, name, need.Pins...)
 		}

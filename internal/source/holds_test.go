@@ -92,3 +92,22 @@ func TestAWaitForOnlyRetiredDestinationsSaysSo(t *testing.T) {
 	defer cancel()
 	require.ErrorContains(t, s.awaitApplied(ctx, s.history.Newest()), "every destination is retired")
 }
+
+// A driver that has forgotten its holds would release such a tree's snapshot as a stray.
+func TestADestinationThatIsApartSettlesNoDoubtWhileItUsesALostTree(t *testing.T) {
+	s, _ := pinnedSource()
+	s.cfg.Dir = t.TempDir()
+	lost, head := tree.Snapshot{Number: 2, UUID: uuid.New()}, s.history.Newest()
+	c := s.contacts["there"]
+	accounted := func(head tree.Snapshot, needs ...*pb.Need) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		c.apart, c.theirs = true, theirs{head: head}
+		require.NoError(t, s.hearLocked("there", c, &pb.SyncRequest{Head: pb.FromSnapshot(head), Needs: needs, Complete: true}, c.theirs))
+		return s.accountedForLocked()
+	}
+	s.ledger.Destinations["there"].Acknowledged = nil
+	require.False(t, accounted(lost))
+	require.False(t, accounted(head, &pb.Need{Hold: 2, Uuid: lost.UUID[:]}))
+	require.True(t, accounted(head))
+}

@@ -228,7 +228,7 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 		}
 	})
 	if complete {
-		c.confirmed = true
+		c.confirmed = !s.usesLostTreesLocked(c, req.Needs)
 		s.settleDoubtsLocked()
 	}
 	if err != nil {
