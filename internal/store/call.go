@@ -70,7 +70,10 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 	}()
 	unfit, refused := c.unfit(), false
 	for i, id := range ids {
-		found, slow := c.answer(id, len(ids)-i)
+		var found, slow bool
+		if c.hydratedOnly || unfit != nil || !c.s.flights.landing(id) {
+			found, slow = c.answer(id, len(ids)-i)
+		}
 		switch {
 		case found:
 			hit++

@@ -4,9 +4,7 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
@@ -15,74 +13,18 @@ import (
 )
 
 const (
-	// maxQueuedCopies bounds the second copies that wait. Past it, a repair pass
-	// finds them.
-	maxQueuedCopies = 1 << 18
-	copiers         = 4
-	copyBatch       = 1024
-	copyLinger      = 20 * time.Millisecond
-	putBytes        = 2 << 20
+	putBytes = 2 << 20
 	// directBytes are worth a connection of their own. Among many stores, few shares are so large.
 	directBytes = putBytes
-	// While there are reads, copying rests this many times as long as it works.
-	restFactor = 3
 )
 
-type freshBlock struct {
-	id     block.ID
-	queued time.Time
-}
+// rest is how many times as long as it works a copier rests, while there are reads.
+type rest int
 
-func (s *Store) queueCopy(id block.ID) {
-	r := s.roster.Load()
-	if r.site.GetCopies() <= 1 && len(r.holders(id, s.timing.copiesLost)) == 0 {
-		return
-	}
-	s.uncopied.Add(1)
-	select {
-	case s.copies <- freshBlock{id, time.Now()}:
-	default:
-		for _, p := range r.holders(id, s.timing.copiesLost) {
-			p.owed.Store(true)
-		}
-		s.uncopied.Add(-1)
-	}
-}
-
-// copyFresh gives blocks that have just crossed the link to their other holders.
-func (s *Store) copyFresh(ctx context.Context) {
-	for {
-		var oldest freshBlock
-		select {
-		case <-ctx.Done():
-			return
-		case oldest = <-s.copies:
-		}
-		ids := []block.ID{oldest.id}
-		late := time.AfterFunc(s.timing.copyLate-time.Since(oldest.queued), func() { s.late.Add(1) })
-		monitor.Sleep(ctx, copyLinger)
-		for more := true; more && len(ids) < copyBatch; {
-			select {
-			case next := <-s.copies:
-				ids = append(ids, next.id)
-			default:
-				more = false
-			}
-		}
-		r := s.roster.Load()
-		// In an outage, what a full store would evict for them can't be fetched again.
-		terms := func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: !s.link.Answers(ctx), Thin: r.retiring} }
-		for p, share := range r.byHolder(ids, s.timing.copiesLost) {
-			if err := s.offer(ctx, p, share, terms); err != nil && status.Code(err) != codes.ResourceExhausted {
-				p.owed.Store(true)
-			}
-		}
-		if !late.Stop() {
-			s.late.Add(-1)
-		}
-		s.uncopied.Add(-int64(len(ids)))
-	}
-}
+const (
+	noRest     rest = 0
+	repairRest rest = 3
+)
 
 func (r *roster) byHolder(ids []block.ID, lostAfter time.Duration) map[*peer][]block.ID {
 	shares := map[*peer][]block.ID{}
@@ -95,12 +37,12 @@ func (r *roster) byHolder(ids []block.ID, lostAfter time.Duration) map[*peer][]b
 }
 
 // offer sends a store those of the blocks that it lacks. Terms returns each request, without its frames.
-func (s *Store) offer(ctx context.Context, p *peer, ids []block.ID, terms func() *pb.StoreFrames) error {
+func (s *Store) offer(ctx context.Context, p *peer, ids []block.ID, r rest, terms func() *pb.StoreFrames) error {
 	lacking, err := p.lacks(ctx, ids, false)
 	if err != nil {
 		return err
 	}
-	return s.give(ctx, p, lacking, terms)
+	return s.give(ctx, p, lacking, r, terms)
 }
 
 // lacks returns those of the blocks that aren't on the store's disk, or if checked, that it can't read there.
@@ -118,7 +60,7 @@ func (p *peer) lacks(ctx context.Context, ids []block.ID, checked bool) ([]block
 	return block.UnpackIDs(packed)
 }
 
-func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, terms func() *pb.StoreFrames) (err error) {
+func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, r rest, terms func() *pb.StoreFrames) (err error) {
 	ctx, cancel := p.whileUp(ctx)
 	defer cancel()
 	for len(lacking) > 0 && err == nil {
@@ -131,7 +73,7 @@ func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, terms fun
 		}
 		err = p.put(ctx, frames, request)
 		if s.reading.Load() > 0 {
-			monitor.Sleep(ctx, restFactor*time.Since(started))
+			monitor.Sleep(ctx, time.Duration(r)*time.Since(started))
 		}
 	}
 	return err

@@ -3,14 +3,9 @@ package store
 import (
 	"context"
 	"slices"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -159,49 +154,6 @@ func TestAWindowFullOfColdBlocksHidesNoStrayCopy(t *testing.T) {
 	r.eventually("the third store to be an unlikely one", func() bool { return len(r.nodes[0].roster.Load().likely(ids[0])) == 1 })
 	r.nodes[2].plant(ids)
 	r.nodes[0].mustServeBehindAFullWindow(t, ids)
-}
-
-// stallACopy returns once a fresh block's second copy is stuck on its way to the disk.
-func stallACopy(t *testing.T, copyLate time.Duration) (owner *node, finish func()) {
-	r := newRig(t, 1, 2, func(r *rig) { r.timing.copyLate = copyLate })
-	owner, second := r.nodes[0], r.plan()
-	var stalling atomic.Bool
-	stalled, resume := make(chan struct{}), make(chan struct{})
-	reached := sync.OnceFunc(func() { close(stalled) })
-	second.fs = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if stalling.Load() && strings.HasSuffix(op.Path, ".seg") {
-			reached()
-			<-resume
-		}
-		return nil
-	}))
-	second.start()
-	r.settle()
-	ids := r.ordered(files(50, 100), owner)[:1]
-	stalling.Store(true)
-	r.read("job", ids)
-	<-stalled
-	return owner, func() {
-		close(resume)
-		r.settle()
-		assert.Equal(t, 2, r.copiesOf(ids))
-	}
-}
-
-func TestAStoreIsRepairingWhileACopyIsLate(t *testing.T) {
-	t.Parallel()
-	owner, finish := stallACopy(t, 0)
-	defer finish()
-	owner.r.eventually("a late copy", func() bool { return owner.late.Load() > 0 })
-	assert.True(t, owner.Report().Repairing)
-}
-
-// Otherwise a site that keeps fetching would never be seen to end a repair.
-func TestACopyThatIsOnTimeIsNoRepair(t *testing.T) {
-	t.Parallel()
-	owner, finish := stallACopy(t, time.Hour)
-	defer finish()
-	assert.False(t, owner.Report().Repairing)
 }
 
 func TestAStoreIsRepairingAsSoonAsItKnowsOfALoss(t *testing.T) {

@@ -203,6 +203,14 @@ func (s *Store) end(f *flight, frame block.Frame, fromSource bool, err error) {
 	}
 }
 
+// landing reports whether a block's flight is about to end. Its frame may be on this disk, and not yet on a second.
+func (fs *flights) landing(id block.ID) bool {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	f := fs.byID[id]
+	return f != nil && f.decided.Load()
+}
+
 // waits returns how many flights there are, and the age of the oldest that a
 // reader is blocked on.
 func (fs *flights) waits() (count int, oldest time.Duration) {

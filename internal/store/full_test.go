@@ -174,7 +174,7 @@ func TestQueuedCopiesCostFullStoresNoBlockWhileTheLinkIsCut(t *testing.T) {
 	for _, n := range r.nodes {
 		for _, id := range ids {
 			if _, has := n.disk.Has(id); has {
-				n.queueCopy(id)
+				n.queueCopy(id, func() {})
 			}
 		}
 	}

@@ -19,7 +19,7 @@ func (f *flight) priorityLocked() disk.Priority {
 	return disk.Urgent
 }
 
-// land writes a flight's frame, and then answers the waiters. It keeps the frame.
+// land writes a flight's frame, has one from the source copied, and then answers the waiters. It keeps the frame.
 // One from another store is hydrated already, so a full disk only passes it on.
 func (s *Store) land(f *flight, frame block.Frame, fromSource bool) {
 	if !f.decided.CompareAndSwap(false, true) {
@@ -41,10 +41,11 @@ func (s *Store) land(f *flight, frame block.Frame, fromSource bool) {
 			return
 		}
 		s.hot.add(frame, disk.Use{Job: f.first.jobHash})
-		if fromSource {
-			s.queueCopy(f.id)
+		if answer := func() { s.end(f, frame, fromSource, nil) }; fromSource {
+			s.queueCopy(f.id, answer)
+		} else {
+			answer()
 		}
-		s.end(f, frame, fromSource, nil)
 	}
 	if needed {
 		s.disk.Put(frame, f.first.jobHash, priority, written)

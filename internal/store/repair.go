@@ -62,9 +62,10 @@ func (r *roster) behind(lostAfter time.Duration) (peers []*peer) {
 	return peers
 }
 
-// repairing leaves out fresh copies unless they are late, since a store that keeps fetching
-// always has some under way.
-func (s *Store) repairing(r *roster) bool { return s.late.Load() > 0 || s.owesPass(r) || s.owesKept(r) }
+// repairing reports whether some block that readers may have had lacks a copy that is due.
+func (s *Store) repairing(r *roster) bool {
+	return s.exposed.Load() > 0 || s.owesPass(r) || s.owesKept(r)
+}
 
 // owesPass reports whether copies are due in a pass that is yet to start or end. Work goes
 // from the fresh copies to this, and from each sign here to the next, so they are read in that order.
@@ -92,7 +93,7 @@ func (s *Store) offerAll(ctx context.Context, r *roster) (failures error) {
 			if runs[p] == 0 {
 				continue
 			}
-			if err := s.offer(ctx, p, share, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true} }); status.Code(err) == codes.ResourceExhausted {
+			if err := s.offer(ctx, p, share, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true} }); status.Code(err) == codes.ResourceExhausted {
 				p.offered.Store(runs[p])
 				delete(runs, p)
 			} else if err != nil {

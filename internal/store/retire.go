@@ -66,7 +66,7 @@ func (s *Store) handOver(ctx context.Context, r *roster, ids []block.ID, full ma
 		}
 		ids = nil
 		for p, share := range shares {
-			err := s.give(ctx, p, share, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: !evicting, Thin: true} })
+			err := s.give(ctx, p, share, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: !evicting, Thin: true} })
 			if status.Code(err) == codes.ResourceExhausted && !evicting {
 				full[p], ids = true, append(ids, share...)
 			} else if err != nil {

@@ -3,7 +3,7 @@
 // A block is looked for in memory, on the disk (package disk), on the other
 // stores that are likely to have it, and last at the source. All calls that want
 // a missing block share one flight, and none is answered before the frame is
-// synced.
+// synced, on a second store too unless that is late.
 package store
 
 import (
@@ -37,7 +37,7 @@ type timing struct {
 	// A store that is silent for this long is lost, and its kept blocks or its
 	// second copies are made again. Copies wait out a reboot.
 	keptLost, copiesLost time.Duration
-	copyLate             time.Duration // after which a fresh block's copy counts as a repair
+	copyLate             time.Duration // after which a fresh block's readers go on without its second copy
 	linkLost             time.Duration // after which others fetch for a store that doesn't reach the source
 	release              time.Duration // between looks at the pins
 	reclaim              time.Duration // between searches for dead contents
@@ -46,7 +46,7 @@ type timing struct {
 
 var usualTiming = timing{
 	tick: 500 * time.Millisecond, keptLost: 10 * time.Second, copiesLost: 5 * time.Minute,
-	copyLate: 10 * time.Second, linkLost: 5 * time.Second, release: 5 * time.Second, reclaim: time.Minute, scrub: 24 * time.Hour,
+	copyLate: 500 * time.Millisecond, linkLost: 5 * time.Second, release: 5 * time.Second, reclaim: time.Minute, scrub: 24 * time.Hour,
 }
 
 // Store is one store node.
@@ -75,7 +75,8 @@ type Store struct {
 	versions versionCache
 	copies   chan freshBlock // fetched from the source, and not yet offered to others
 	uncopied atomic.Int64    // blocks in copies, or taken from it and still being sent
-	late     atomic.Int64    // batches of those that have waited for timing.copyLate
+	late     atomic.Int64    // those that have waited for timing.copyLate
+	exposed  atomic.Int64    // those that readers have had
 	reading  atomic.Int64    // Read calls under way
 
 	counts   counts

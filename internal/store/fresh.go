@@ -1,0 +1,112 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	// maxQueuedCopies bounds the second copies that wait. Past it, a repair pass
+	// finds them.
+	maxQueuedCopies = 1 << 18
+	copiers         = 16
+	copyBatch       = 1024
+)
+
+// freshBlock has just crossed the link.
+type freshBlock struct {
+	id      block.ID
+	offered func() // to its other holders, whether or not they took it
+}
+
+// queueCopy calls answer once the block has been offered to its other holders. It can be fetched
+// again, so its readers go on after timing.copyLate, and at once while another copy is that late.
+// The store then reports a repair.
+func (s *Store) queueCopy(id block.ID, answer func()) {
+	r := s.roster.Load()
+	if r.site.GetCopies() <= 1 && len(r.holders(id, s.timing.copiesLost)) == 0 {
+		answer()
+		return
+	}
+	var once sync.Once
+	var exposed int64
+	release := func(early int64) {
+		once.Do(func() {
+			exposed = early
+			s.exposed.Add(early)
+			answer()
+			answer = nil // It holds the frame, which a long queue mustn't.
+		})
+	}
+	late := time.AfterFunc(s.timing.copyLate, func() {
+		s.late.Add(1)
+		s.spawn(func() { release(1) })
+	})
+	if s.late.Load() > 0 {
+		release(1)
+	}
+	s.uncopied.Add(1)
+	fresh := freshBlock{id, func() {
+		if !late.Stop() {
+			s.late.Add(-1)
+		}
+		release(0)
+		s.exposed.Add(-exposed)
+		s.uncopied.Add(-1)
+	}}
+	select {
+	case s.copies <- fresh:
+	default:
+		for _, p := range r.holders(id, s.timing.copiesLost) {
+			p.owed.Store(true)
+		}
+		fresh.offered()
+	}
+}
+
+// copyFresh gives fresh blocks to their other holders.
+func (s *Store) copyFresh(ctx context.Context) {
+	for {
+		var batch []freshBlock
+		select {
+		case <-ctx.Done():
+			return
+		case oldest := <-s.copies:
+			batch = append(batch, oldest)
+		}
+		for more := true; more && len(batch) < copyBatch; {
+			select {
+			case next := <-s.copies:
+				batch = append(batch, next)
+			default:
+				more = false
+			}
+		}
+		ids := make([]block.ID, len(batch))
+		for i, fresh := range batch {
+			ids[i] = fresh.id
+		}
+		r := s.roster.Load()
+		// In an outage, what a full store would evict for them can't be fetched again.
+		terms := func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: !s.link.Answers(ctx), Thin: r.retiring} }
+		var offers sync.WaitGroup
+		for p, share := range r.byHolder(ids, s.timing.copiesLost) {
+			offers.Go(func() {
+				if err := s.offer(ctx, p, share, noRest, terms); err != nil && status.Code(err) != codes.ResourceExhausted {
+					p.owed.Store(true)
+				}
+			})
+		}
+		offers.Wait()
+		for _, fresh := range batch {
+			fresh.offered()
+		}
+	}
+}
