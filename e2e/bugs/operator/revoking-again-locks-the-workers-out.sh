@@ -25,6 +25,9 @@ if [[ $said = *'cert revoke --superseded'* ]]; then
 	cert revoke --superseded w1 >/dev/null && hand_out
 elif [[ $said = *'cert revoke'* ]]; then
 	cert revoke w1 >/dev/null && hand_out
+elif [[ $said =~ append\ ([^ ]+)\ to ]]; then
+	must cat "${BASH_REMATCH[1]}" >>"$W/deployment/ca/revoked.crl" && hand_out
+	! problems n1 | grep 'revocation of "w1"' || bug "the remedy doesn't end the problem"
 fi
 [ "$(sums "$W/job")" = "$(sums "$DATA")" ] || bug "a running job's reads hang, since its worker is revoked. Status had said: ${said//$W\//}"
 held "the worker's key in use stays valid"

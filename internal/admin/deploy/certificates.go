@@ -165,6 +165,9 @@ func (d *Deployment) Revoke(name string, keepCurrent bool) (int, error) {
 		} else if err != nil {
 			return 0, err
 		}
+		if keepCurrent && current[0].Revoked {
+			return 0, fmt.Errorf("the certificate of %q here is revoked, so a newer one may be in use; run `farsnap cert issue %s`, and hand that out first", name, name)
+		}
 		certs = slices.DeleteFunc(certs, current[0].cert.Equal)
 		if keepCurrent {
 			spare = current[0].cert

@@ -134,6 +134,8 @@ func TestRevokingReachesEveryCertificateOfAName(t *testing.T) {
 	require.NoError(t, err)
 	_, err = d.Renew("worker")
 	require.ErrorContains(t, err, "cert issue worker")
+	_, err = d.Revoke("worker", true) // In a restored deployment, this would revoke the key in use.
+	require.ErrorContains(t, err, "cert issue worker")
 	_, err = d.Revoke("wroker", false)
 	require.ErrorContains(t, err, `no machine "wroker"`)
 	require.NoError(t, d.Close())

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -97,7 +98,8 @@ func (id *Identity) loadRevoked() error {
 	if what := list.Lacks(id.Revocations()); what != "" {
 		stale = fmt.Errorf("%s lacks %s, which stays in force here, but not on a machine that never had it", id.files.Revoked, what)
 	}
-	id.failures.Note("rely on the revocation list", "copy the newest over it; if the deployment's directory was restored, run `farsnap cert revoke` again there", stale)
+	id.failures.Note("rely on the revocation list", "copy the newest over it; if the deployment's directory was restored, first append "+
+		cmp.Or(id.files.Kept, "a daemon's revoked-kept.crl")+" to its ca/revoked.crl", stale)
 	list = id.Revocations().With(list)
 	id.revoked.Store(&list)
 	certificatesRevoked.Set(float64(list.Len()))

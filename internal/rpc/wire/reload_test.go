@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -143,10 +144,15 @@ func TestAListFromARestoredAuthorityUndoesNoRevocation(t *testing.T) {
 		assert.Contains(t, fmt.Sprint(id.Problems()), "lacks the revocation of")
 	}
 
-	require.NoError(t, ca.RevokeName("first", nil, nil))
 	_, renewed := issue("first")
+	assert.Contains(t, fmt.Sprint(restarted.Problems()), "append "+files.Kept+" to its ca/revoked.crl")
+	require.NoError(t, os.WriteFile(files.Revoked, slices.Concat(contents(t, files.Revoked), contents(t, files.Kept)), 0o644))
 	eventually(t, func() bool { return len(restarted.Problems()) == 0 })
-	assert.False(t, restarted.Revocations().Has(renewed), "a new key is good at once")
+	assert.False(t, restarted.Revocations().Has(renewed), "the remedy spares a key that is newer than the revocation")
+	require.NoError(t, ca.RevokeName("third", nil, nil))
+	next, err := ca.Revoked()
+	require.NoError(t, err)
+	assert.True(t, next.Has(first) && next.Has(second) && !next.Has(renewed), "and so do later lists")
 }
 
 func TestSecureListenersDropRevokedPeers(t *testing.T) {
