@@ -8,7 +8,7 @@ live pins named `train`, and the name leads to the newer for good. The older lap
 
 With only the stores late, an evacuated pin gave `EIO` until they were restarted, while `status` said that all was well. That was seen once.
 
-Since 587a0f9 the unit waits for `remote-fs.target` and `zfs.target`. A local disk with `nofail`, one that fails to mount, and other supervisors still lead here.
+The unit now waits for `remote-fs.target` and `zfs.target`. A local disk with `nofail`, one that fails to mount, and other supervisors still lead here.
 
 **The promise.** PIN1 and TREE3. `docs/failures.md` also says that where a lost pin's name was given to another snapshot, the older pin keeps it.
 

@@ -12,7 +12,7 @@ settled by reading the code, the fixes' entries and their tests' names. No fault
 | C3 | A call may fail while a store's disk is full | The excuse [is gone](checker-hid-faults.md), from the promise and the checker |
 | C4 | No older pin, or only while a witness is left | The strong promise is back. Open for [images of whole disks](disk-images-hide-a-restore.md) |
 | C5 | An acknowledged snapshot and a live pin outlast the catalog nodes | Kept, [by the stores' copies](head-without-witnesses.md). Open if `source.dir` is lost too (A8) |
-| C6 | A lost store costs no hydrated block, or its last 10 s | The promise stays. Open: a second copy follows in the background, and full stores take none. Those blocks cross again. Retirement [is fixed](retire-into-full-stores.md) |
+| C6 | A lost store costs no hydrated block, or its last 10 s | The promise stays, and [readers now wait for the second copy](lost-disk-costs-fresh-fetches.md). Retirement [is fixed](retire-into-full-stores.md) |
 | C7 | Time never releases a hold, but pins lapse | "Silence and time never release one" went. A lapse is the destination's word, and a destination's silence releases nothing. Without lapses a destroyed worker would hold a snapshot for ever |
 | C8 | An outage adds one hold, or four | One. Restarts of the source are another fault, and retention.md says why each can add more |
 | C9 | An ended name never gives a newer tree | [Fixed](ended-name-after-wipe.md) for a restore or wipe. Open past 200,000 names. pins.md now also says that Slurm's are freed, and why |
@@ -47,7 +47,7 @@ settled by reading the code, the fixes' entries and their tests' names. No fault
 | A12 | Durable means on a majority | Stronger: most stores have the head and the names too. `--dead` is the operator's word |
 | A13 | The tree crosses backwards; segments aren't synced | Stays: the destination has the only other catalog, and a segment can be fetched again |
 | A14 | Stores evict | Stays, as disks are finite. A `warm` that pushes out its own start [now fails](warm-pushes-out-its-own-start.md) |
-| A15 | A lost disk costs blocks | Open for the last 10 s and full stores (C6). `copies = 1` is the operator's choice |
+| A15 | A lost disk costs blocks | Fixed for the last 10 s (C6). A repair into full stores could only evict other blocks. `copies = 1` is the operator's choice |
 | A16 | Unchanged files go cold | Stays: without a common snapshot nothing shows that they are unchanged. It costs time only |
 | A17 | New views need a majority, and after a restart all | Stays: the absent node may have the only newest head. Each wait has its way out in failures.md |
 | A18 | One foreign directory stops all pins | [Fixed](earlier-set-up-ends-a-live-pin.md): the source numbers above it, and its pins displace none. With the link down, new pins still wait for `dismiss`, since it looks like a restore |

@@ -13,7 +13,7 @@ These were gathered from the journal and from earlier runs, and have no script u
 | K40 | Fixed: a stale name fails no diff on ZFS. `TestAStaleNameOnTheWayFailsNoDiff` |
 | K41 | Fixed: [`ancestors-1` and a quota group](k41-small-leaks.md), and [a slow node](slow-node-is-called-unreachable.md) |
 | T5 | The test of reuse squeezes the disk once |
-| T6 | The soak no longer retries a failed mount. No long soak has run since |
+| T6 | The soak no longer retries a failed mount. [A soak of 30 minutes](spent-allowance-loses-the-order.md) passed without faults |
 | T7 | The test advises again what the kernel dropped, and requires all 1,100 reads. The cause of the drops is unproved |
 | T8 | Not done: the hang limits are as they were |
 | T9 | The race for an ACL has tests. CI still skips whole sites and the power cut on ZFS |

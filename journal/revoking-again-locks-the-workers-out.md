@@ -11,4 +11,7 @@ revocation, only a new key on every worker helps. Adding `--superseded` is no be
 
 d25255d has no such remedy. Script: `e2e/bugs/operator/revoking-again-locks-the-workers-out.sh`.
 
-Open.
+**Fix.** The remedy is now to append the daemon's kept lists to the CA's, which restores each revocation with its own date and spared key. `cert revoke --superseded` refuses to spare a certificate that is
+revoked. The script gained a branch that follows the new remedy, and requires the problem to end. It costs nothing.
+
+**Tests.** `TestAListFromARestoredAuthorityUndoesNoRevocation` and `TestRevokingReachesEveryCertificateOfAName`.
