@@ -86,10 +86,17 @@ func (n *Node) unrenewedFor(tx *quorum.Tx, id string, limit time.Duration) bool 
 	return n.idle(uptime(tx), max(renewed(tx, id), n.lostUntil(tx))) >= max(limit, min(maxRenewalGap, time.Duration(n.settings.PinLifetime)/2))
 }
 
-// renew writes at most once a tick for a pin, however many workers share it.
-func renew(tx *quorum.Tx, id string) {
-	if now := uptime(tx); renewed(tx, id) != now {
-		putInt(tx, renewPrefix+id, int64(now))
+// renew writes at most once a tick for a pin, however many workers share it. The stores' copies
+// have no renewals, so the first after a pause also changes the pin. That shows a restore which loses it.
+func (n *Node) renew(tx *quorum.Tx, pin *pb.Pin) {
+	now, last := uptime(tx), renewed(tx, pin.Id)
+	if last != now {
+		putInt(tx, renewPrefix+pin.Id, int64(now))
+	}
+	if now-last > tick(time.Duration(n.settings.PinLifetime)) {
+		pin.Resumed = revision(tx)
+		tx.Put(pinPrefix+pin.Id, pin)
+		markUnwitnessed(tx, pinPrefix+pin.Id)
 	}
 }
 

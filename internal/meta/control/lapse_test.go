@@ -251,3 +251,16 @@ func TestAfterARestoreEachPinHasAWholeLifetime(t *testing.T) {
 	require.Contains(t, ids(n.pins().Pins...), pin.Id)
 	require.NotContains(t, liveAt(3*time.Hour), pin.Id)
 }
+
+func TestARestoreThatLosesOnlyARenewalIsShown(t *testing.T) {
+	t.Parallel()
+	n, stores := witnessed(t, 1)
+	pin := n.pin("nightly")
+	n.setUptime(50 * time.Minute)
+	require.Equal(t, pin.Id, n.pin("nightly").Id)
+	n.c.eventually(func(t *assert.CollectT) {
+		if copied := stores[0].pins(); assert.Len(t, copied, 1) {
+			assert.Greater(t, copied[0].Resumed, pin.Revision, "a state from before lacks this copy")
+		}
+	})
+}

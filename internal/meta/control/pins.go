@@ -40,7 +40,7 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 			return false, nil
 		}
 		if pin, err = findPin(tx, request); pin != nil {
-			reshared, err = join(tx, pin, request)
+			reshared, err = s.n.join(tx, pin, request)
 		} else if err == nil {
 			pin, err = s.n.newPin(ctx, tx, request)
 		}
@@ -131,7 +131,7 @@ func howItEnded(tx *quorum.Tx, id string) string {
 }
 
 // join renews a pin for a caller who may use it, and reports whether its sharing has changed.
-func join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshared bool, err error) {
+func (n *Node) join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshared bool, err error) {
 	caller := request.Owner.GetUid()
 	owner, _ := pb.SplitName(pin.Name, pin.Owner.GetUid())
 	privileged, tied := caller == owner || caller == 0, tieOf(tx, request.Job) == pin.Id
@@ -156,7 +156,7 @@ func join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshared bool, er
 			return false, err
 		}
 	}
-	renew(tx, pin.Id)
+	n.renew(tx, pin)
 	if pin.Id == request.Id {
 		return false, nil
 	}
@@ -241,10 +241,10 @@ func (n *Node) renewPins(ctx context.Context, pins []*pb.Pin, seen uint64) (ende
 			ended, lost = nil, false
 			changed := map[string]bool{} // names
 			for _, pin := range pins {
-				switch {
+				switch live := getPin(tx, pin.Id); {
 				case changed[pin.Name]:
-				case getPin(tx, pin.Id) != nil:
-					renew(tx, pin.Id)
+				case live != nil:
+					n.renew(tx, live)
 				case hasEnded(tx, pin.Id, pin.Revision):
 					ended = append(ended, pin.Id)
 				case nameOutlived(tx, pin):

@@ -94,6 +94,7 @@ type Pin struct {
 	Move      int64  `protobuf:"varint,31,opt,name=move,proto3" json:"move,omitempty"`                            // of the move that has begun, through all its tries; otherwise 0
 	Moved     int64  `protobuf:"varint,32,opt,name=moved,proto3" json:"moved,omitempty"`                          // when its hold last changed
 	Abandoned *Moves `protobuf:"bytes,33,opt,name=abandoned,proto3" json:"abandoned,omitempty"`                   // it will never rely on these
+	Resumed   int64  `protobuf:"varint,34,opt,name=resumed,proto3" json:"resumed,omitempty"`                      // the revision of its last renewal after a pause
 	LostFiles bool   `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"` // an evacuation has found that neither the source nor a store has some of its blocks
 	Replaces  string `protobuf:"bytes,11,opt,name=replaces,proto3" json:"replaces,omitempty"`                     // the id of the ended pin whose name it took
 	Joined    bool   `protobuf:"varint,12,opt,name=joined,proto3" json:"joined,omitempty"`                        // it has a subtree, and a call other than the one that made it has got it
@@ -229,6 +230,13 @@ func (x *Pin) GetAbandoned() *Moves {
 		return x.Abandoned
 	}
 	return nil
+}
+
+func (x *Pin) GetResumed() int64 {
+	if x != nil {
+		return x.Resumed
+	}
+	return 0
 }
 
 func (x *Pin) GetLostFiles() bool {
@@ -2135,7 +2143,7 @@ var File_farsnap_v2_control_proto protoreflect.FileDescriptor
 const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v2/control.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xa1\x05\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xbb\x05\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
@@ -2150,7 +2158,8 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	" \x01(\x04R\bnextHold\x12\x12\n" +
 	"\x04move\x18\x1f \x01(\x03R\x04move\x12\x14\n" +
 	"\x05moved\x18  \x01(\x03R\x05moved\x12/\n" +
-	"\tabandoned\x18! \x01(\v2\x11.farsnap.v2.MovesR\tabandoned\x12\x1d\n" +
+	"\tabandoned\x18! \x01(\v2\x11.farsnap.v2.MovesR\tabandoned\x12\x18\n" +
+	"\aresumed\x18\" \x01(\x03R\aresumed\x12\x1d\n" +
 	"\n" +
 	"lost_files\x18\x1e \x01(\bR\tlostFiles\x12\x1a\n" +
 	"\breplaces\x18\v \x01(\tR\breplaces\x12\x16\n" +

@@ -7,8 +7,8 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// heirs finds the finished jobs' pins that a job with hidden flags may name: those that it was
-// submitted during. If it kept all of its user's, a user who always has such a job waiting would run out of pins.
+// heirs finds the finished jobs' pins that a job with hidden flags may name: those that some job
+// was using when it was submitted. If it kept all of its user's, a user who always has such a job waiting would run out of pins.
 // Time is counted in sweeps, so to a sweep that has just started, all is of one time.
 type heirs struct {
 	sweep  int
@@ -16,11 +16,11 @@ type heirs struct {
 	lives  map[string]life // by pin id
 }
 
-// life is the sweep that first listed a pin, and the first that found its job finished, or 0.
-type life struct{ first, over int }
+// life is the sweep that first listed a pin, and the last that found it in use.
+type life struct{ first, last int }
 
-// of is called once in each sweep. It returns the ids of the pins that are over, and must stay.
-func (h *heirs) of(pins []*pb.Pin, over func(name string) bool, hidden map[string]queued) map[string]bool {
+// of is called once in each sweep. It returns the ids of the pins that such jobs may name.
+func (h *heirs) of(pins []*pb.Pin, used func(*pb.Pin) bool, hidden map[string]queued) map[string]bool {
 	h.sweep++
 	before := h.hidden
 	h.hidden = map[string]int{}
@@ -38,17 +38,15 @@ func (h *heirs) of(pins []*pb.Pin, over func(name string) bool, hidden map[strin
 		if !listed {
 			l.first = h.sweep
 		}
-		if !over(pin.Name) {
-			l.over = 0
-		} else if l.over == 0 {
-			l.over = h.sweep
+		if !listed || used(pin) {
+			l.last = h.sweep
 		}
 		seen := byUser[pin.Owner.GetUid()]
 		if pin.Shared() {
 			seen = all
 		}
 		// The queue is listed after the pins, so it can show the heir one sweep sooner.
-		lives[pin.Id], kept[pin.Id] = l, l.over > 0 && slices.ContainsFunc(seen, func(sweep int) bool { return l.first-1 <= sweep && sweep <= l.over })
+		lives[pin.Id], kept[pin.Id] = l, slices.ContainsFunc(seen, func(sweep int) bool { return l.first-1 <= sweep && sweep <= l.last+1 })
 	}
 	h.lives = lives
 	return kept

@@ -11,7 +11,7 @@ import (
 func TestAFinishedJobsPinStaysForAHiddenJobOfItsTime(t *testing.T) {
 	h, hidden := &heirs{}, map[string]queued{"earlier": {uid: 1}}
 	var pins []*pb.Pin
-	sweep := func(over bool) bool { return h.of(pins, func(string) bool { return over }, hidden)["id"] }
+	sweep := func(over bool) bool { return h.of(pins, func(*pb.Pin) bool { return !over }, hidden)["id"] }
 	sweep(false)
 	sweep(false)
 	pins = []*pb.Pin{{Id: "id", Owner: &pb.Owner{Uid: 1}}}
@@ -22,4 +22,8 @@ func TestAFinishedJobsPinStaysForAHiddenJobOfItsTime(t *testing.T) {
 	assert.True(t, sweep(true))
 	delete(hidden, "heir")
 	assert.False(t, sweep(true))
+	delete(hidden, "later")
+	hidden["the heir's heir"] = queued{uid: 1}
+	assert.True(t, sweep(false), "the heir has used it")
+	assert.True(t, sweep(true))
 }

@@ -74,7 +74,9 @@ func sweep(ctx context.Context, s *site.Site, known submissions, h *heirs) error
 	}
 	over := func(name string) bool { return isJobPin(name, cluster) && !unfinished[name] }
 	needed, untie := map[string]bool{}, &pb.UntieRequest{} // pins, by id
+	tied := map[string]bool{} // with those of jobs that have finished since the last sweep
 	for job, id := range jobs.PinIds {
+		tied[id] = true
 		if own, _ := pb.SplitJob(job); over(own) {
 			untie.Jobs = append(untie.Jobs, job)
 		} else if unfinished[own] {
@@ -84,12 +86,12 @@ func sweep(ctx context.Context, s *site.Site, known submissions, h *heirs) error
 	}
 	named, mayWant := known.wanted(ctx, stateDir, untied, listed)
 	maps.DeleteFunc(untied, func(own string, _ queued) bool { return !known[own].unknown })
-	inherited := h.of(listed, over, untied)
+	inherited := h.of(listed, func(pin *pb.Pin) bool { return unfinished[pin.Name] || tied[pin.Id] || named[pin.Id] }, untied)
 	// Pins are renewed at every sweep, so that none passes for unused. That seldom writes anything.
 	renew, unpin := &pb.RenewRequest{}, &pb.UnpinRequest{Caller: lease.OwnerOf(0), Uses: map[string]uint64{}}
 	for _, pin := range listed {
 		switch {
-		case unfinished[pin.Name] || needed[pin.Id] || named[pin.Id] || inherited[pin.Id]:
+		case unfinished[pin.Name] || needed[pin.Id] || named[pin.Id] || over(pin.Name) && inherited[pin.Id]:
 			renew.Pins = append(renew.Pins, pin)
 		case over(pin.Name):
 			unpin.Ids, unpin.Uses[pin.Id] = append(unpin.Ids, pin.Id), pin.Use
