@@ -6,7 +6,11 @@ as where the source follows daily snapshots. A job joins an idle named pin in be
 
 It breaks the promises that a restore loses no pin, and that a pin lapses only after a whole lifetime without a renewal.
 
-`lostUntil` (`internal/meta/control/lapse.go:71`) protects pins only once a restore has been shown. A renewal changes no store's copy, so this restore looks like a restart, and the old stamps count.
-Any founding may have lost renewals.
+**Cause.** Pins are protected only once a restore has been shown. A renewal changed no store's copy, so this restore looked like a restart.
 
-Open.
+**Fix.** The first renewal after a pause now changes the pin, and so goes to the stores at once. A pin that is renewed all the time needs none of that, since a backup has it as fresh.
+Counting idleness from every start was rejected: where the nodes are stopped for a nightly backup, no pin would ever lapse.
+
+**Cost.** One more write to the stores for such a renewal. A join doesn't wait for it, so a renewal in the last moment before the disks are lost can still go unseen.
+
+**Test.** `TestARestoreThatLosesOnlyARenewalIsShown`, and that script.

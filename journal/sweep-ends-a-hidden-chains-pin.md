@@ -4,8 +4,10 @@
 
 **Promise.** A job's own pin lasts until the last job that names it.
 
-**Cause.** A pin is kept only for hidden jobs that were first seen while its own job ran (`internal/worker/slurm/heirs.go:51`). The time in which later jobs were tied to it doesn't count.
+**Cause.** A pin was kept only for hidden jobs that were first seen while its own job ran.
 
-**Script.** `e2e/bugs/slurm/sweep-ends-a-hidden-chains-pin.sh`. In d25255d the second job already fails.
+**Fix.** The time in which any job is tied to the pin, or names it, counts too.
 
-Open.
+**Cost.** Such a pin lasts as long as the chain.
+
+**Test.** `TestAFinishedJobsPinStaysForAHiddenJobOfItsTime`, and `e2e/bugs/slurm/sweep-ends-a-hidden-chains-pin.sh`.

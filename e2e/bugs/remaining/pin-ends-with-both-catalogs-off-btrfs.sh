@@ -14,6 +14,8 @@ if control; then must lab kill source; else must lab wipe source; fi
 must lab wipe catalog-0
 must lab start source
 must lab start catalog-0
+sleep 10 # for both-catalogs-lost-waits-for-a-new-copy.sh
+publish 1003 && must on source snapshot >/dev/null
 LIMIT=90 on worker-0 run --at "$W/at" -- true || broken "no job starts"
 reads "$W/job/f" "$W/truth/1001/f" 60 || bug "nobody ended the pin, and its read gave: $WHY"
 held "the pin reads"
