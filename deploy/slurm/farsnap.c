@@ -276,16 +276,20 @@ int slurm_spank_init(spank_t sp, int, char **)
  */
 static int submit_flags(spank_t sp)
 {
-	static char *first, submission[24];
-	const char *pin = getenv(variables[PIN]) ?: "";
+	static char *first[FLAGS], submission[24];
 	struct timespec now;
 
-	if (first && strcmp(first, pin)) {
-		slurm_error("farsnap: a heterogeneous job has one pin; give --farsnap-pin to its first component");
-		return -1;
+	for (int i = 0; i < FLAGS; i++) {
+		const char *value = getenv(variables[i]) ?: "";
+
+		if (!first[i]) {
+			first[i] = strdup(value);
+		} else if (i != LOOK_AHEAD && strcmp(first[i], value)) {
+			slurm_error("farsnap: a heterogeneous job has one pin; give --%s to its first component", flags[i].name);
+			return -1;
+		}
 	}
-	if (!first) {
-		first = strdup(pin);
+	if (!*submission) {
 		clock_gettime(CLOCK_REALTIME, &now);
 		snprintf(submission, sizeof(submission), "%lld", (long long)now.tv_sec);
 	}

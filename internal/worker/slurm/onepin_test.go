@@ -83,7 +83,9 @@ func TestNoStepChoosesItsTree(t *testing.T) {
 	})
 	t.Run("a heterogeneous job names one pin", func(t *testing.T) {
 		tree := trial(t, "e")
-		refused(t, r.as(t, alice, "sbatch", "-n1", ":", "-n1", "--farsnap-pin=e", "--wrap=true"), "has one pin")
+		for _, flag := range []string{"--farsnap-pin=e", "--farsnap-max-age=1s", "--farsnap-subtree=d"} {
+			refused(t, r.as(t, alice, "sbatch", "-n1", ":", "-n1", flag, "--wrap=true"), "has one pin")
+		}
 		r.submit(t, `srun --het-group=1 cat $DATA/version`, "--farsnap-pin=e", "-w", "worker-0", ":", "-w", "worker-1").awaitLines(tree)
 	})
 	r.awaitIdle(t)
