@@ -9,4 +9,4 @@ for each cold file. Between jobs `status` had no problem, a minute after the del
 
 d25255d has it too. Script: `e2e/bugs/operator/deleted-head-looks-well.sh`.
 
-Open.
+**Fix.** The loss of the newest hold starts a round at once, and `status` names a head that isn't held until the next replaces it. Test: `TestADeletedHeadIsReportedAndReplacedAtOnce`.

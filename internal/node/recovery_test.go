@@ -200,6 +200,18 @@ func TestLostSnapshotsDontStopReplication(t *testing.T) {
 	before.readAll()
 }
 
+func TestADeletedHeadIsReportedAndReplacedAtOnce(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	head := c.snapshot()
+	c.link.Cut()
+	c.fs.deleteByHand(head.UUID)
+	c.awaitSourceProblem("new jobs there get errors")
+	c.link.Heal()
+	c.awaitHead(head.Number + 1)
+	c.pin("fresh").readAll()
+}
+
 func TestAnotherSourceNeedsTheOperator(t *testing.T) {
 	t.Parallel()
 	c := up(t, options{})

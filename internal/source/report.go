@@ -152,6 +152,10 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 			add(fmt.Sprintf("check the link and its catalog nodes; if it is gone for good, run `farsnap holds retire %s`", name),
 				"destination %q has been silent for %s, and its holds stay", name, silence.Round(time.Minute))
 		}
+		if head := s.ledger.Destinations[name].GetAcknowledged().Tree(); s.isGoneLocked(head) {
+			add("the next snapshot ends that; if the source follows the site's snapshots, take one",
+				"snapshot %d, the head of destination %q, is no longer held: new jobs there get errors for files that aren't hydrated or in another hold", head.Number, name)
+		}
 		broken, toRescue := s.unheldLocked(s.ledger.Destinations[name])
 		for _, need := range broken {
 			add("restart those jobs on a new pin if they fail",

@@ -12,6 +12,7 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/base/printable"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
 )
@@ -88,6 +89,11 @@ func (s *daemon) look(ctx context.Context, discover bool) error {
 		s.link.CloseFiles() // Whoever deleted it wants its space.
 	}
 	return nil
+}
+
+// isGoneLocked reports whether one of the catalog's snapshots is known not to be held.
+func (s *daemon) isGoneLocked(snapshot tree.Snapshot) bool {
+	return snapshot.Number > 0 && s.history.Has(snapshot) && !s.unsureLocked() && !slices.ContainsFunc(s.held, is(snapshot.UUID))
 }
 
 func is(id uuid.UUID) func(driver.Snapshot) bool {

@@ -35,6 +35,7 @@ type loopState struct {
 	awaited   func() *pb.Problem // what it waits for, if it may wait long; called under the lock
 	requested bool               // by the operator, since the last round began
 	folding   uuid.UUID          // taken, and not yet in the catalog
+	replaced  uuid.UUID          // the last newest snapshot that a round began without
 	mustScan  bool               // the catalog differs from the file system, so no diff may build on it
 	placed    bool               // a destination has called, and had nothing to recover from
 	interrupt context.CancelFunc // ends the round under way
@@ -74,7 +75,9 @@ func (s *daemon) snapshotLoop(ctx context.Context) {
 			due = time.Now().Add(min(time.Duration(s.cfg.Interval), retryDelay))
 		}
 		s.mu.AwaitFor(ctx, time.Until(due), func() bool {
-			return s.loop.requested || s.loop.recovering || s.catalog.Damage() != nil
+			newest := s.history.Newest()
+			deleted := s.isGoneLocked(newest) && s.loop.replaced != newest.UUID // New jobs would get errors until the next.
+			return deleted || s.loop.requested || s.loop.recovering || s.catalog.Damage() != nil
 		})
 		if s.catalog.Damage() != nil {
 			slog.Error("the catalog is corrupt; dropping it, to recover it from the destination", "error", s.catalog.Damage())
@@ -92,6 +95,9 @@ func (s *daemon) round(ctx context.Context) error {
 	defer cancel()
 	s.mu.Update(func() {
 		s.loop.begun++
+		if newest := s.history.Newest(); s.isGoneLocked(newest) {
+			s.loop.replaced = newest.UUID
+		}
 		s.loop.requested, s.loop.interrupt, s.loop.activity = false, cancel, taking
 		s.loop.allowOlder, s.loop.olderRequested = s.loop.olderRequested, false
 		if s.loop.recovering {
