@@ -74,7 +74,7 @@ func sweep(ctx context.Context, s *site.Site, known submissions, h *heirs) error
 	}
 	over := func(name string) bool { return isJobPin(name, cluster) && !unfinished[name] }
 	needed, untie := map[string]bool{}, &pb.UntieRequest{} // pins, by id
-	tied := map[string]bool{} // with those of jobs that have finished since the last sweep
+	tied := map[string]bool{}                              // with those of jobs that have finished since the last sweep
 	for job, id := range jobs.PinIds {
 		tied[id] = true
 		if own, _ := pb.SplitJob(job); over(own) {
