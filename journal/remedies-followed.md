@@ -18,6 +18,7 @@ each remedy. The source was btrfs unless a row says otherwise, on one machine wi
 | All catalog nodes and stores are lost | `holds retire` | Worked, twice in a row. With fewer stores than before it also takes `dismiss --witnesses`, as `status` says. The remedy stays in `status` for a moment after it is followed |
 | One catalog node has an empty or old disk | Start it | Worked, also from copies made while it ran |
 | One catalog node's disk hangs | `retire` | Worked |
+| It hangs, and the other two restart | Restart or retire it | `retire` fails, with or without `--dead`, until the process is killed. In two runs of eight, the problem in `status` blamed the network and didn't name the node; what decides that is unknown |
 | A majority is down | Start them, one empty | Worked |
 | A majority is destroyed | `retire --dead` | Works with all names in one command, and not as `status` gives it: `dead-nodes-cant-be-retired-in-turn` |
 | All have restarted, with most stores down | `retire --dead` | Worked |
