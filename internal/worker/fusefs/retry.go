@@ -33,12 +33,15 @@ const (
 // on a thread and move between threads.
 type reader struct{ process, place string }
 
+// running is the place of a thread that has a core, or waits for one.
+const running = "running\n"
+
 // readerOn returns the reader that waits on a thread. If the kernel won't show the
 // place, the thread stands for it, so that it still gets its SIGBUS.
 func readerOn(t thread) reader {
 	place, err := t.read("syscall")
 	// A request can get here before its thread has gone to sleep.
-	for began := time.Now(); place == "running\n" && time.Since(began) < retryWindow; {
+	for began := time.Now(); place == running && time.Since(began) < retryWindow; {
 		time.Sleep(retryTimeout / 10)
 		place, err = t.read("syscall")
 	}

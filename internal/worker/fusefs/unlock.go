@@ -118,7 +118,7 @@ func (u *unlocker) maySendBack(t thread) bool {
 		who := readerOn(t)
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		return !who.unseen() && u.sentBack[t].who != who
+		return !who.unseen() && who.place != running && u.sentBack[t].who != who
 	}
 	return false
 }
@@ -187,7 +187,9 @@ func (f *FS) holdIfSentBack(c *call) error {
 		u.sentBack[t] = walk{who: w.who}
 	}
 	u.mu.Unlock()
-	if w.awaited == (tree.Link{}) || readerOn(t) != w.who {
+	if w.awaited == (tree.Link{}) {
+		return nil
+	} else if who := readerOn(t); who != w.who && who.place != running { // On a busy machine it may not yet have gone to sleep.
 		return nil
 	}
 	var ctx context.Context = c
