@@ -8,4 +8,6 @@
 
 **Script.** `e2e/bugs/clients/cancelled-open-leaves-a-pin.sh`. From its code, d25255d has it too: it never waited for that unpin.
 
-Open.
+**Fix.** Until the site has told the lifetime, `Finish` waits up to ten minutes. **Test:** `TestAPinThatMayHaveBeenMadeIsEndedThoughTheSiteWasNeverHeard`.
+
+**Cost.** An `Open` that gives up during an outage keeps dialling for that long.

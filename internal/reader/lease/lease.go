@@ -3,6 +3,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,9 @@ const (
 	askInterval = 5 * time.Second
 	// answerWait is how long Release and Over wait for the destination.
 	answerWait = 3 * time.Second
+	// unheardWait stands for the lifetime of pins while the site hasn't told it. It is short, since
+	// a program that keeps trying during an outage leaves a manager behind each time.
+	unheardWait = 10 * time.Minute
 )
 
 // Manager is safe for concurrent use.
@@ -88,7 +92,8 @@ func (m *Manager) Finish(done func()) {
 	slog.Warn("the destination has yet to confirm the end of a pin; if this program exits first, the pin stays until it lapses")
 	go func() {
 		defer finish()
-		m.mu.AwaitFor(m.ctx, time.Duration(m.site.Latest().GetPinLifetimeMillis())*time.Millisecond, func() bool { return m.ending == 0 })
+		lifetime := time.Duration(m.site.Latest().GetPinLifetimeMillis()) * time.Millisecond
+		m.mu.AwaitFor(m.ctx, cmp.Or(lifetime, unheardWait), func() bool { return m.ending == 0 })
 	}()
 }
 

@@ -228,3 +228,21 @@ func TestAPinEndsAfterItsManagerHasFinished(t *testing.T) {
 	<-done
 	require.False(t, r.live(l))
 }
+
+func TestAPinThatMayHaveBeenMadeIsEndedThoughTheSiteWasNeverHeard(t *testing.T) {
+	r := up(t, 0)
+	require.NoError(t, r.Kill("catalog-0"))
+	r.site = r.Site()
+	dir, done := t.TempDir(), make(chan struct{})
+	m := r.manager(dir)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := m.Acquire(ctx, named(""))
+	require.Error(t, err)
+	m.Finish(func() { close(done) })
+	require.NoError(t, r.Start(t.Context(), "catalog-0"))
+	<-done
+	unconfirmed, err := os.ReadDir(dir + "/unnamed")
+	require.NoError(t, err)
+	require.Empty(t, unconfirmed)
+}
