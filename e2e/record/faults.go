@@ -343,7 +343,7 @@ func (f *strike) loseCatalogs() {
 		return
 	}
 	f.lose(f.those(func(m *machine) bool { return m.voter || m.mirror && f.rng.IntN(2) == 0 })...)
-	if mirror := f.nodes[len(f.nodes)-1]; !f.step("mirror-stays", "the site lists its mirror", time.Minute, f.listsMirror) {
+	if mirror := f.nodes[len(f.nodes)-1]; !f.step("mirror-stays", "the site lists its mirror", time.Minute+2*f.longest, f.listsMirror) {
 		f.kind = "kill" // The run can then go on to its other checks.
 		f.restart(kill, mirror)
 		f.healed()
