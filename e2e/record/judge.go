@@ -265,12 +265,8 @@ func (j *judge) checkOrder() {
 
 func (j *judge) checkListings() {
 	for _, e := range j.kinds["pins"] {
-		// Just after a wipe or a restore, `pins` answers from the old state, which is a known issue.
-		if e.Err != "" || j.during(e.Start-30000, e.End, e.Site+"-", "lose-catalogs", "lose-majority") {
-			continue
-		}
 		for _, pin := range j.kinds["pin"] {
-			if pin.Site != e.Site || pin.End >= e.Start {
+			if e.Err != "" || pin.Site != e.Site || pin.End >= e.Start {
 				continue
 			}
 			unpin, unpinned := j.leases[pin.Lease]["unpin"]
