@@ -8,4 +8,4 @@
 
 **Script.** `e2e/bugs/clients/read-timeout-grows-with-senders.sh`. d25255d has it too.
 
-Open.
+**Fix.** A thread in a system call is excused as often. Its count of finished reads and writes tells one such call from the next. **Test:** `TestMappersOfOnePageShareTheirTimeouts`.

@@ -46,8 +46,7 @@ func (c *census) count() {
 	asleep := map[thread]sleep{}
 	for _, t := range allThreads() {
 		if t.waitsForPage() {
-			call, _ := t.call()
-			asleep[t] = sleep{call: call, since: time.Now()}
+			asleep[t] = sleep{call: t.call(), since: time.Now()}
 		}
 	}
 
@@ -69,7 +68,7 @@ func (c *census) forget(t thread) {
 }
 
 // excuse reports whether a thread has been in its present call for at least that long. It says so
-// only for as many requests as one such call makes for a page.
+// only for as many requests as a page fault makes, since a system call may be in one too.
 func (c *census) excuse(t thread, timeout time.Duration) bool {
 	c.mu.Lock()
 	seen := c.asleep[t]
@@ -78,8 +77,8 @@ func (c *census) excuse(t thread, timeout time.Duration) bool {
 	if timeout == 0 || seen.call == "" || time.Since(seen.since) < timeout {
 		return false
 	}
-	call, who := t.call()
-	if seen.excused++; call == seen.call && who.faulting() && seen.excused < faultRequests {
+	call := t.call()
+	if seen.excused++; call == seen.call && seen.excused < faultRequests {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.asleep[t] = seen
@@ -95,14 +94,14 @@ func (t thread) waitsForPage() bool {
 
 // call tells the system call or page fault in which a thread sleeps from its earlier ones at the
 // same place, by the reads and faults that it has finished. It is empty if the kernel won't say.
-func (t thread) call() (string, reader) {
+func (t thread) call() string {
 	who := readerOn(t)
 	io, ioErr := t.read(fmt.Sprintf("task/%d/io", t))
 	const minorFaults, majorFaults = 7, 9
 	fields := t.stat()
 	if who.unseen() || ioErr != nil || len(fields) <= majorFaults {
-		return "", who
+		return ""
 	}
 	finished, _, _ := strings.Cut(io, "read_bytes")
-	return fmt.Sprintln(who, finished, fields[minorFaults], fields[majorFaults]), who
+	return fmt.Sprintln(who, finished, fields[minorFaults], fields[majorFaults])
 }

@@ -36,6 +36,11 @@ func newTimedRig(t *testing.T) (r *rig, v *fakeView, timeouts *atomic.Int32) {
 }
 
 func TestMappersOfOnePageShareTheirTimeouts(t *testing.T) {
+	t.Run("touching it", func(t *testing.T) { failMappers(t, "page[0]") })
+	t.Run("in a system call", func(t *testing.T) { failMappers(t, "os.write(os.memfd_create('copy'), page)") })
+}
+
+func failMappers(t *testing.T, access string) {
 	testenv.NeedPrograms(t, "python3")
 	const mappers = 24
 	r, _, timeouts := newTimedRig(t)
@@ -47,10 +52,14 @@ for _ in mappers:
     if os.fork() == 0:
         os.close(start)
         os.read(wait, 1)
-        os._exit(page[0])
+        try:
+            eval(sys.argv[3])
+        except OSError:
+            os.kill(os.getpid(), signal.SIGBUS)
+        os._exit(0)
 os.close(start)
 print(sum(os.WTERMSIG(os.wait()[1]) == signal.SIGBUS for _ in mappers))`
-	p := r.start("python3", "-c", script, r.top+"/cold0", fmt.Sprint(mappers))
+	p := r.start("python3", "-c", script, r.top+"/cold0", fmt.Sprint(mappers), access)
 	<-p.done
 	assert.Equal(t, fmt.Sprintln(mappers), p.output.String())
 	assert.Less(t, int(timeouts.Load()), mappers)
