@@ -5,7 +5,7 @@ Then a later image was put back instead. Its newest snapshot was published again
 
 **Promise.** B2, TREE4, and retention.md: after a restore "the snapshots in the image count as older".
 
-**Cause.** `internal/source/driver/directory/age.go:146` asks whether the file system has forked only if the transaction is lower than the last. A higher one alone decides, at `internal/source/driver/age.go:35`,
+**Cause.** `internal/source/driver/directory/age.go:146-147` asks whether the file system has forked only if the transaction is lower than the last. A higher one alone decides, at `internal/source/driver/age.go:35`,
 though the snapshot's newest ctime is earlier. `hasForked` in the `btrfs` driver doubts a higher one too.
 
 **Test.** `e2e/bugs/drivers/later-image-goes-backwards.sh`.
