@@ -9,7 +9,7 @@ No answer was wrong, and no worker or command failed, in any of the 14 runs.
 ## Method
 
 There were two sittings, each on a fresh virtual machine that ran nothing else: 32 AMD EPYC cores, 126 GiB and Linux 6.18, on a host with other tenants. The two commits ran in turn, with no warm-up.
-The first sitting had 9daba57 as the new commit, and the second b128cad. Later fixes weren't timed. Each commit was built with `go build -o farsnap ./cmd/farsnap`, and ran its own lab, as root:
+The first two had the code as it stood midway through the fixes (A) and after about 230 of them (B). Each commit was built with `go build -o farsnap ./cmd/farsnap`, and ran its own lab, as root:
 
 ```sh
 ./farsnap lab burst --seed 7 --json --files 50M --workers 150 --mounts 30 --cache 256MiB --look-ahead
@@ -37,19 +37,19 @@ Rows are in the order of the runs. Bursts are in seconds. "First tree" is the re
 | Sitting | Commit | Median job | p99 | Diff | First tree | CPU-seconds that the host withheld, in the whole run |
 |---|---|---|---|---|---|---|
 | 1 | d25255d, the machine's first | 34.7 | 52.2 | 11.8 | 16.0 | 83 |
-| | 9daba57 | 20.4 | 24.3 | 8.6 | 13.9 | 5 |
+| | A | 20.4 | 24.3 | 8.6 | 13.9 | 5 |
 | | d25255d | 20.8 | 26.0 | 8.7 | 13.3 | 10 |
-| | 9daba57 | 21.9 | 26.4 | 6.9 | 14.0 | 1 |
+| | A | 21.9 | 26.4 | 6.9 | 14.0 | 1 |
 | | d25255d | 17.8 | 21.7 | 6.8 | 11.9 | 0 |
-| | 9daba57 | 18.8 | 23.5 | 7.6 | 14.1 | 1 |
+| | A | 18.8 | 23.5 | 7.6 | 14.1 | 1 |
 | 2 | d25255d, the machine's first | 31.8 | 45.8 | 11.3 | 14.5 | 22 |
-| | b128cad | 20.8 | 26.7 | 8.7 | 14.6 | 22 |
+| | B | 20.8 | 26.7 | 8.7 | 14.6 | 22 |
 | | d25255d | 20.0 | 24.6 | 8.6 | 14.0 | 14 |
-| | b128cad | 21.2 | 24.5 | 8.5 | 15.5 | 8 |
+| | B | 21.2 | 24.5 | 8.5 | 15.5 | 8 |
 | | d25255d | 22.1 | 23.7 | 9.0 | 15.2 | 26 |
-| | b128cad | 20.2 | 24.4 | 8.6 | 15.0 | 5 |
+| | B | 20.2 | 24.4 | 8.6 | 15.0 | 5 |
 | | d25255d | 20.4 | 25.0 | 8.5 | 13.8 | 7 |
-| | b128cad | 20.6 | 24.7 | 8.8 | 14.1 | 14 |
+| | B | 20.6 | 24.7 | 8.8 | 14.1 | 14 |
 
 Each machine's first run took about twice as long, probably because untouched memory is slow there (`cold-streams.md`). It fell to d25255d both times, so it is no gain of the new code.
 Without those two, the medians of p99 over both sittings are 24.6 s before and 24.5 s after. The runs spread over 4 s, so a cost of a few percent wouldn't show.
@@ -59,19 +59,19 @@ Without those two, the medians of p99 over both sittings are 24.6 s before and 2
 | Sitting | Commit | Median job | p99 | Diff | First tree |
 |---|---|---|---|---|---|
 | 1 | d25255d | 6.70 | 6.85 | 0.23 | 0.82 |
-| | 9daba57 | 6.61 | 6.74 | 0.22 | 1.19 |
+| | A | 6.61 | 6.74 | 0.22 | 1.19 |
 | | d25255d | 6.59 | 6.73 | 0.23 | 0.91 |
-| | 9daba57 | 6.59 | 6.73 | 0.23 | 1.23 |
+| | A | 6.59 | 6.73 | 0.23 | 1.23 |
 | | d25255d | 6.56 | 6.68 | 0.20 | 0.86 |
-| | 9daba57 | 6.61 | 6.76 | 0.23 | 1.10 |
+| | A | 6.61 | 6.76 | 0.23 | 1.10 |
 | 2 | d25255d | 6.59 | 6.73 | 0.22 | 0.89 |
-| | b128cad | 6.60 | 6.75 | 0.23 | 1.12 |
+| | B | 6.60 | 6.75 | 0.23 | 1.12 |
 | | d25255d | 6.54 | 6.67 | 0.22 | 0.88 |
-| | b128cad | 6.62 | 6.76 | 0.24 | 1.31 |
+| | B | 6.62 | 6.76 | 0.24 | 1.31 |
 | | d25255d | 6.65 | 6.79 | 0.24 | 1.01 |
-| | b128cad | 6.67 | 6.79 | 0.22 | 1.17 |
+| | B | 6.67 | 6.79 | 0.22 | 1.17 |
 | | d25255d | 6.63 | 6.77 | 0.23 | 0.79 |
-| | b128cad | 6.65 | 6.79 | 0.23 | 0.96 |
+| | B | 6.65 | 6.79 | 0.23 | 0.96 |
 
 A tree this small has only 100 shared files, and round trips set the time. It would show an added round trip for each file, but hardly any added CPU.
 
@@ -82,19 +82,19 @@ Milliseconds: the median of a run's 11 calls, and their range.
 | Sitting | Commit | `snapshot --wait` | `pin NAME` | `unpin NAME` |
 |---|---|---|---|---|
 | 1 | d25255d | 292 (267 to 340) | 54 (43 to 77) | 45 (41 to 53) |
-| | 9daba57 | 307 (264 to 330) | 60 (56 to 72) | 62 (50 to 71) |
+| | A | 307 (264 to 330) | 60 (56 to 72) | 62 (50 to 71) |
 | | d25255d | 287 (263 to 319) | 49 (45 to 56) | 44 (40 to 49) |
-| | 9daba57 | 287 (260 to 321) | 61 (56 to 64) | 56 (44 to 57) |
+| | A | 287 (260 to 321) | 61 (56 to 64) | 56 (44 to 57) |
 | | d25255d | 289 (262 to 413) | 50 (42 to 67) | 42 (39 to 50) |
-| | 9daba57 | 296 (272 to 331) | 65 (56 to 80) | 59 (53 to 69) |
+| | A | 296 (272 to 331) | 65 (56 to 80) | 59 (53 to 69) |
 | 2 | d25255d | 306 (262 to 327) | 51 (44 to 70) | 49 (39 to 56) |
-| | b128cad | 311 (259 to 373) | 71 (60 to 85) | 67 (57 to 73) |
+| | B | 311 (259 to 373) | 71 (60 to 85) | 67 (57 to 73) |
 | | d25255d | 294 (262 to 320) | 50 (43 to 68) | 45 (37 to 48) |
-| | b128cad | 307 (257 to 340) | 64 (55 to 73) | 60 (50 to 75) |
+| | B | 307 (257 to 340) | 64 (55 to 73) | 60 (50 to 75) |
 | | d25255d | 309 (285 to 355) | 54 (51 to 63) | 47 (41 to 52) |
-| | b128cad | 300 (254 to 326) | 67 (59 to 78) | 59 (48 to 69) |
+| | B | 300 (254 to 326) | 67 (59 to 78) | 59 (48 to 69) |
 | | d25255d | 301 (265 to 342) | 52 (39 to 57) | 48 (44 to 52) |
-| | b128cad | 299 (276 to 360) | 65 (57 to 74) | 63 (50 to 69) |
+| | B | 299 (276 to 360) | 65 (57 to 74) | 63 (50 to 69) |
 
 ## What wasn't measured
 

@@ -1,7 +1,7 @@
 # A record checked against the promises
 
 A tester of the promises recorded what clients sent and got back under faults, and judged it with a checker that shares no code with farsnap. No run had a wrong byte, a mixed or
-older tree, a failed read or a lost pin. It found two bugs, both since fixed, and one wrong listing, which is open. Of these runs only the last, and two upgrades, were at f14e463.
+older tree, a failed read or a lost pin. It found two bugs, both since fixed, and one wrong listing, which is open. Of these runs only the last, and two upgrades, were at E.
 
 ## Method
 
@@ -20,26 +20,26 @@ and evacuated data left over. It caught all of them.
 
 ## Runs
 
-| Commit | Seed | Faults | Views | Lines of record | Requests about names | Reads under evacuated pins | Result |
+| Build | Seed | Faults | Views | Lines of record | Requests about names | Reads under evacuated pins | Result |
 |---|---|---|---|---|---|---|---|
-| ba960e8 | 71001 | 13 | 286 | 176,297 | None | Not counted | Only the documented wait, below |
-| ba960e8 | 71002 | 15 | 492 | 150,871 | 1,106 | 16,089 | The same |
-| 08d7b00 | 71003 | 16 | 340 | 116,129 | 723 | 21,028 | Passed |
-| 7c42690 | 71005 | 41 | 389 | 105,415 | 848 | 14,019 | Failed: a live pin was denied, and `pins` was empty |
-| 8f88d76 | 71006 | 39 | 326 | 122,962 | 587 | 16,246 | Passed. It had no wipe of all catalog nodes, and no Go client |
-| f14e463 | 71007 | 52 | 316 | 80,624 | 794 | 8,249 | Failed one check: `pins` was empty. The longest call took 15.4 s |
+| A | 71001 | 13 | 286 | 176,297 | None | Not counted | Only the documented wait, below |
+| A | 71002 | 15 | 492 | 150,871 | 1,106 | 16,089 | The same |
+| B | 71003 | 16 | 340 | 116,129 | 723 | 21,028 | Passed |
+| C | 71005 | 41 | 389 | 105,415 | 848 | 14,019 | Failed: a live pin was denied, and `pins` was empty |
+| D | 71006 | 39 | 326 | 122,962 | 587 | 16,246 | Passed. It had no wipe of all catalog nodes, and no Go client |
+| E | 71007 | 52 | 316 | 80,624 | 794 | 8,249 | Failed one check: `pins` was empty. The longest call took 15.4 s |
 
 After a wipe or restore of all catalog nodes, the source keeps its holds for a pin lifetime and `status` says so, as the manual describes. The first two runs had a lifetime of a day, so the checker
 reported that. Later runs had 60 s, allowed those lines of `status` until the end, and then required none. One rule was wrong and was dropped: it expected `status` to name a dead worker.
 
-`farsnap lab check --source btrfs --seed 71004 --for 4m --rate 200` passed all 17 checks at 08d7b00, with 33 faults and 1,637,353 calls. Only it had power losses, bad disks and lying suppliers.
+`farsnap lab check --source btrfs --seed 71004 --for 4m --rate 200` passed all 17 checks at B, with 33 faults and 1,637,353 calls. Only it had power losses, bad disks and lying suppliers.
 
-`e2e/bugs/upgrade/site-upgrades-whole.sh` held at f14e463 from both d25255d and 0640bcf, on btrfs and the `directory` driver. At ba960e8 it had failed from 0640bcf, because it expected
+`e2e/bugs/upgrade/site-upgrades-whole.sh` held at E from both d25255d and 0640bcf, on btrfs and the `directory` driver. At A it had failed from 0640bcf, because it expected
 [a pin of 0.1.0](old-pin-is-everybodys.md) to stay open to all. It now requires the refusal, and then takes the changelog's step.
 
 ## Finds
 
-- [A wiped site denies a live pin](wiped-site-denies-a-live-pin.md), and [`unpin --all` misses pins after a wipe](unpin-all-misses-pins-after-a-wipe.md). Both scripts hold at f14e463.
+- [A wiped site denies a live pin](wiped-site-denies-a-live-pin.md), and [`unpin --all` misses pins after a wipe](unpin-all-misses-pins-after-a-wipe.md). Both scripts hold at E.
 - **Open:** just after all catalog nodes are wiped and started, `farsnap pins` can list nothing and exit 0, though pins are live. They were listed again three seconds later. It showed in seeds 71005 and 71007,
   and has no script. The reply is marked `Unvouched`, which `cmd/farsnap/pins.go:33` ignores.
 
