@@ -11,6 +11,6 @@ same way, with up to 30 days of history. Only those that a destination had ackno
 d25255d has it too. Script: `e2e/bugs/operator/recovered-source-disowns-a-restored-site.sh`.
 
 **Fix.** Whatever drops the catalog first notes its snapshots, up to the newest that a destination was offered. It leaves out those that a destination has yet to lend back, or the source would never ask for them.
-A catalog that is lost, or too damaged to open, has no list to note, so a site that is later restored from before that loss still needs a takeover.
+A catalog that is lost, or too damaged to open, has no list to note, which took [another fix](wiped-source-disowns-a-restored-site.md).
 
 Test: `TestARecoveredSourceStillKnowsAnOldBackupOfTheDestination`.

@@ -84,6 +84,31 @@ func TestARecoveredDirectorySourceAdoptsANameThatSeemsOlder(t *testing.T) {
 	require.EqualValues(t, 3, a.report().Newest.Number)
 }
 
+// Nothing tells the source that there was a site, until its stores speak.
+func TestADirectorySourceAdoptsItsSnapshotAgainForStoresThatComeLate(t *testing.T) {
+	t.Parallel()
+	a := newCopies(t)
+	a.publish("2")
+	a.Run(lab.Source, "snapshot", "--wait")
+	require.NoError(t, a.Kill("store-0"))
+	require.NoError(t, a.Wipe(lab.Source))
+	a.restart(a.Wipe, "catalog-0")
+	require.NoError(t, a.Start(t.Context(), lab.Source))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		holds, _ := a.Command(lab.Source, "holds").Output()
+		assert.Regexp(t, "offer|head", string(holds))
+	}, hang, 20*time.Millisecond)
+
+	require.NoError(t, a.Start(t.Context(), "store-0"))
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.EqualValues(t, 3, a.report().Newest.GetNumber()) }, hang, 20*time.Millisecond)
+	view, err := client.Open(t.Context(), a.WorkerConfig(0), client.Options{ReadTimeout: hang})
+	require.NoError(t, err)
+	defer view.Close()
+	got, err := view.ReadFile("changing")
+	require.NoError(t, err)
+	require.Equal(t, "2\n", string(got))
+}
+
 func TestARetiredSiteThatHasRestartedStillTellsADirectorySource(t *testing.T) {
 	t.Parallel()
 	a := newCopies(t)

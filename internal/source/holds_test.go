@@ -79,6 +79,38 @@ func TestABreakDoesNotCountForAPinThatHadLeftTheHold(t *testing.T) {
 	require.True(t, rescued(victim, evacuated))
 }
 
+func TestAPinThatHasLostSomeFilesIsRescued(t *testing.T) {
+	s, d := pinnedSource()
+	s.held = s.held[1:]
+	d.Needs[0].Pins[0].LostFiles = true
+	s.mu.Update(s.refreshLocked)
+	_, toRescue := s.unheldLocked(d)
+	require.Len(t, toRescue, 1)
+	require.Contains(t, s.holdsLocked()[0].Pins, d.Needs[0].Pins[0], "the next hold must stand in")
+}
+
+func TestAPinThatArrivesAfterTheBreakOfItsHoldIsRescued(t *testing.T) {
+	s, d := pinnedSource()
+	s.cfg.Dir = t.TempDir()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	pins := d.Needs[0].Pins
+	s.noteBrokenLocked([]uuid.UUID{s.held[0].UUID})
+	s.held = s.held[1:]
+	rescuedOn := func(hold uint64) bool {
+		req := &pb.SyncRequest{Head: d.Acknowledged, Needs: []*pb.Need{{Hold: hold, Pins: pins}}, Complete: true}
+		require.NoError(t, s.hearLocked("there", s.contacts["there"], req, theirs{head: req.Head.Tree()}))
+		var err error
+		s.ledger, err = loadLedger(s.cfg.Dir)
+		require.NoError(t, err)
+		_, toRescue := s.unheldLocked(s.ledger.Destinations["there"])
+		return len(toRescue) > 0
+	}
+	require.False(t, rescuedOn(1))
+	require.False(t, rescuedOn(2))
+	require.True(t, rescuedOn(1))
+}
+
 func TestAStrayDestinationThatHasGoneFailsNoWait(t *testing.T) {
 	s, _ := pinnedSource()
 	s.contacts["stray"] = &contact{heard: time.Now().Add(-2 * silenceLimit), conflict: &pb.Problem{What: "it is another source's"}}

@@ -34,9 +34,18 @@ type ours struct {
 	acknowledged tree.Snapshot
 	adopted      tree.Snapshot
 	ancestor     func(tree.Snapshot) bool // may be nil
+	sameSite     bool                     // the caller has the id of the site that acknowledged
 }
 
 func (o ours) reclaimed(s tree.Snapshot) bool { return o.ancestor != nil && o.ancestor(s) }
+
+// precedes reports whether a site's head is one that it had before it acknowledged a snapshot of this history.
+// That needs no record of the head, which a lost catalog takes with it. A head that is later in time
+// is another source's, which has taken the restored site over.
+func (o ours) precedes(head tree.Snapshot) bool {
+	_, taken := o.history.Numbered(head.Number)
+	return o.sameSite && !taken && o.history.Has(o.acknowledged) && head.Number < o.acknowledged.Number && head.Taken.Before(o.acknowledged.Taken)
+}
 
 // theirs is what a destination says.
 type theirs struct {
@@ -52,6 +61,9 @@ type theirs struct {
 // diverged, it says how.
 func locate(o ours, t theirs) (standing, string) {
 	newest := t.catalog.Newest()
+	if t.head.Number > 0 && o.precedes(t.head) {
+		o.ancestor = func(s tree.Snapshot) bool { return s.Number < o.acknowledged.Number }
+	}
 	restored := !o.history.Has(t.head) && t.head.Number < o.history.Newest().Number && o.reclaimed(t.head)
 	if o.history.Has(t.head) || restored || o.adopted.Same(t.head) && t.head.Number > 0 && !t.catalog.Has(t.head) {
 		// An offer that the source has forgotten may be about to become the head.

@@ -54,6 +54,25 @@ func TestLocate(t *testing.T) {
 	}
 }
 
+func TestASiteRestoredFromBeforeTheCatalogWasLostIsInStep(t *testing.T) {
+	taken := func(name string, hour int64) tree.Snapshot {
+		s := treetest.Snapshot(name)
+		s.Taken = time.Unix(hour*3600, 0)
+		return s
+	}
+	pinned, acknowledged := taken("1", 1), taken("9", 9)
+	where := func(head tree.Snapshot, sameSite bool) standing {
+		o := ours{history: tree.History{taken("8", 8), acknowledged}, acknowledged: acknowledged, sameSite: sameSite}
+		got, _ := locate(o, theirs{head: head, catalog: tree.History{pinned, head}, used: map[uint64]bool{1: true}})
+		return got
+	}
+	assert.Equal(t, inStep, where(taken("3", 3), true))
+	assert.Equal(t, diverged, where(taken("3", 3), false), "another site")
+	assert.Equal(t, diverged, where(taken("3'", 10), true), "another source has served it since")
+	assert.Equal(t, diverged, where(taken("8'", 7), true), "a fork")
+	assert.Equal(t, diverged, where(taken("10", 7), true), "it is ahead")
+}
+
 func TestFit(t *testing.T) {
 	// One with a prime was taken after all those without.
 	reports := func(names string) theirs {

@@ -8,6 +8,7 @@ import (
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 // When the source's catalog and a destination's are lost together, there is nothing to recover
@@ -16,10 +17,10 @@ import (
 
 // hearSeenLocked keeps a number that a destination's witnesses have seen from being given again.
 func (s *daemon) hearSeenLocked(seen uint64) {
-	if seen <= s.loop.taken {
+	if seen <= s.loop.seen {
 		return
 	}
-	s.loop.taken = seen
+	s.loop.seen, s.loop.taken = seen, max(s.loop.taken, seen)
 	if seen > s.history.Newest().Number || s.reusedLocked() {
 		s.loop.requested = true
 		s.mu.NotifyLocked()
@@ -30,6 +31,18 @@ func (s *daemon) hearSeenLocked(seen uint64) {
 // was taken, and has offered none of it yet.
 func (s *daemon) reusedLocked() bool {
 	return s.loop.afresh > 0 && s.loop.afresh <= s.loop.taken && s.ledger.Highest == 0
+}
+
+// takeFunc returns the driver's way to the next snapshot. A site whose witnesses spoke only after
+// the offer starts no job until it has a higher number, and a Follower may have nothing new to give that to.
+// An old catalog is not helped so: the snapshots that it has missed may have been deleted.
+func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if repeater, ok := s.driver.(driver.Repeater); ok && s.loop.afresh > 0 && s.history.Newest().Number < s.loop.seen {
+		return repeater.TakeAgain
+	}
+	return s.driver.Take
 }
 
 // mayOfferLocked holds back the snapshots whose numbers may yet turn out to be taken.

@@ -19,7 +19,8 @@ import (
 // restored destination has forgotten: the stores then have what changed up to some later
 // hold, and the pin must be evacuated again before that one goes. This is a rescue.
 //
-// The source asks for one unless it saw the hold break under that pin, or an earlier one found files lost.
+// The source asks for one unless it saw the hold break under that pin, and hasn't seen the pin on a later hold since.
+// A pin that has lost some files is rescued too, since it would lose the others as they change.
 
 // noteBrokenLocked is given holds that are going, and records those that a destination needs.
 func (s *daemon) noteBrokenLocked(going []uuid.UUID) {
@@ -42,11 +43,34 @@ func (s *daemon) noteBrokenLocked(going []uuid.UUID) {
 	})
 	for _, id := range going {
 		s.ledger.Broken = append(s.ledger.Broken, id[:])
-		if pins := s.evacuatedFromLocked(id); len(pins) > 0 {
-			s.ledger.Spared = append(s.ledger.Spared, &pb.Need{Uuid: id[:], Pins: pins})
+	}
+	s.noteSparedLocked()
+	_ = s.saveLocked(s.ledger) // Breaking doesn't wait for the disk, and the status shows the failure.
+}
+
+// noteSparedLocked lists with each broken hold the pins that have left it, be it by a move that was
+// under way at the break. It leaves saving to the caller.
+func (s *daemon) noteSparedLocked() {
+	for _, broken := range s.ledger.Broken {
+		id, _ := uuid.FromBytes(broken)
+		spared := s.sparedLocked(id)
+		if pins := slices.DeleteFunc(s.evacuatedFromLocked(id), func(pin *pb.Claim) bool { return spared[nameOf(pin)] }); len(pins) > 0 {
+			s.ledger = proto.CloneOf(s.ledger)
+			s.ledger.Spared = append(s.ledger.Spared, &pb.Need{Uuid: broken, Pins: pins})
 		}
 	}
-	_ = s.saveLocked(s.ledger) // Breaking doesn't wait for the disk, and the status shows the failure.
+}
+
+func (s *daemon) sparedLocked(id uuid.UUID) map[pinName]bool {
+	spared := map[pinName]bool{}
+	for _, left := range s.ledger.GetSpared() {
+		if bytes.Equal(left.Uuid, id[:]) {
+			for _, pin := range left.Pins {
+				spared[nameOf(pin)] = true
+			}
+		}
+	}
+	return spared
 }
 
 // evacuatedFromLocked returns the pins that have left a snapshot for a later hold.
@@ -82,15 +106,8 @@ func nameOf(pin *pb.Claim) pinName { return pinName{pin.Job, pin.Uid, pin.Snapsh
 // rescuableLocked reports whether a need that isn't held may have a pin whose files the stores have.
 func (s *daemon) rescuableLocked(need *pb.Need) bool {
 	id := s.holdOfLocked(need)
-	broken, spared := s.brokenLocked(id), map[pinName]bool{}
-	for _, left := range s.ledger.GetSpared() {
-		if bytes.Equal(left.Uuid, id[:]) {
-			for _, pin := range left.Pins {
-				spared[nameOf(pin)] = true
-			}
-		}
-	}
-	return slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return !pin.LostFiles && (!broken || spared[nameOf(pin)]) })
+	broken, spared := s.brokenLocked(id), s.sparedLocked(id)
+	return slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return !broken || spared[nameOf(pin)] })
 }
 
 func (s *daemon) brokenLocked(id uuid.UUID) bool {

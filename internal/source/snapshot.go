@@ -44,6 +44,7 @@ type loopState struct {
 	recoveryBegan time.Time
 	recovered     bool   // a Reholder has been through one
 	taken         uint64 // the highest number that only a destination knows of, which the next must pass
+	seen          uint64 // the highest that a destination's witnesses have shown
 	afresh        uint64 // the number with which this run began an empty catalog, if it did
 	relisting     bool   // the round is listing pinned holds again, and none of them is an offer
 
@@ -205,7 +206,7 @@ func (s *daemon) take(ctx context.Context) (driver.Snapshot, error) {
 	s.holding.Lock()
 	defer s.holding.Unlock()
 	floor := s.floor()
-	taken, err := s.driver.Take(ctx)
+	taken, err := s.takeFunc()(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.refreshLocked()

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -171,7 +172,7 @@ func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem)
 	where, why := locate(ours{
 		history: s.history, held: held,
 		acknowledged: d.GetAcknowledged().Tree(), adopted: d.GetAdopted().Tree(),
-		ancestor: s.isAncestor,
+		ancestor: s.isAncestor, sameSite: len(c.site) > 0 && bytes.Equal(c.site, d.GetSite()),
 	}, t)
 	if where == inStep && s.loop.recovering {
 		where = behind // The catalog is about to lose whatever no lender has.
@@ -218,6 +219,7 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 				d.NewestPin = req.NewestPin
 			}
 		}))
+		s.noteSparedLocked()
 	}
 	err := s.recordLocked(name, func(d *pb.DestinationLedger) {
 		if len(c.site) > 0 {

@@ -45,6 +45,12 @@ type Follower interface {
 	UseGuard(published func() Age)
 }
 
+// Repeater is a Follower that can give the snapshot that it adopted last another UUID.
+type Repeater interface {
+	// TakeAgain is a Take for which that snapshot counts as new.
+	TakeAgain(ctx context.Context) (Snapshot, error)
+}
+
 // ErrForgotten is a Reholder's doubt about a hold whose record it has found damaged.
 var ErrForgotten = errors.New("the driver has lost its record of the snapshot")
 

@@ -27,9 +27,9 @@ type round struct {
 	// guard is the age of what was last published, unless the operator allows going back.
 	guard     age
 	goingBack bool
-	// pruned says that a match has gone since the last round, and mended that the newest hold
-	// shows a directory as unlisted which now reads.
-	pruned, mended bool
+	// pruned says that a match has gone since the last round, and again that the last one adopted counts
+	// as new: the source has asked for that, or its hold shows a directory as unlisted which now reads.
+	pruned, again bool
 	// waiting has the paths that get another look, and unfinished the keys for state.Unfinished.
 	waiting    map[string]bool
 	unfinished []uint64
@@ -37,7 +37,12 @@ type round struct {
 }
 
 // Take implements driver.Driver. It walks the whole snapshot.
-func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
+func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) { return d.take(ctx, false) }
+
+// TakeAgain implements driver.Repeater.
+func (d *Driver) TakeAgain(ctx context.Context) (driver.Snapshot, error) { return d.take(ctx, true) }
+
+func (d *Driver) take(ctx context.Context, again bool) (driver.Snapshot, error) {
 	d.state.catchUp()
 	if err := cmp.Or(d.sweep(ctx, isAbandoned), d.manifests.mend(), d.reholdNewest(ctx)); err != nil {
 		return driver.Snapshot{}, err
@@ -66,7 +71,7 @@ func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
 	}
 	r.notePruning()
 	r.guessLooked()
-	r.mended = r.hasMended(ctx)
+	r.again = again || r.hasMended(ctx)
 	h, err := r.adoptNewest(ctx)
 	r.noteUnfinished()
 	d.stalled.Store(r.stalled)

@@ -39,7 +39,7 @@ func (r *round) isLast(m match) bool {
 		return false
 	}
 	h := r.heldAt(m.path)
-	return h == nil || r.mended || r.manifests.check(&h.hold) != nil
+	return h == nil || r.again || r.manifests.check(&h.hold) != nil
 }
 
 // passOver saves that those matches need no other look.
