@@ -177,11 +177,10 @@ func (d *Deployment) Revoke(name string, keepCurrent bool) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	certs = slices.DeleteFunc(certs, revoked.Has)
 	if err := d.ca.RevokeName(name, spare, certs); err != nil {
 		return 0, err
 	}
-	return len(certs), d.distribute()
+	return len(slices.DeleteFunc(certs, revoked.Has)), d.distribute()
 }
 
 // RevokedList returns the path of the CA's list.

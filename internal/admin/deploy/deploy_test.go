@@ -1,10 +1,12 @@
 package deploy
 
 import (
+	"crypto/x509"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -144,6 +146,31 @@ func TestRevokingReachesEveryCertificateOfAName(t *testing.T) {
 	assert.Equal(t, map[string]Change{"worker": Revoked}, changes)
 	_, err = wire.LoadIdentity(install(t, dir, "worker").TLS)
 	assert.ErrorIs(t, err, wire.ErrRevoked)
+}
+
+func TestARestoredDeploymentCantCertifyARevokedKeyAgain(t *testing.T) {
+	dir, backup := t.TempDir(), t.TempDir()
+	_, err := write(t, dir, chosen, false)
+	require.NoError(t, err)
+	require.NoError(t, os.CopyFS(backup, os.DirFS(dir)))
+	d, err := Open(dir)
+	require.NoError(t, err)
+	defer d.Close()
+	_, err = d.Revoke("worker", false)
+	require.NoError(t, err)
+	kept := identity(t, dir, "node1").Revocations()
+
+	restored, err := Open(backup)
+	require.NoError(t, err)
+	defer restored.Close()
+	later := func(certs []Certificate, err error) *x509.Certificate {
+		require.NoError(t, err)
+		certs[0].cert.NotBefore = certs[0].cert.NotBefore.Add(time.Hour)
+		return certs[0].cert
+	}
+	renewed := later(restored.Renew("worker"))
+	assert.True(t, kept.Has(renewed))
+	assert.False(t, kept.Has(later(restored.Issue("worker"))), "a new key is valid")
 }
 
 func TestFaultyDescriptionsAreExplained(t *testing.T) {

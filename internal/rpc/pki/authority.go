@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -136,12 +137,17 @@ func (a *Authority) Revoked() (Revocations, error) {
 // Revoke adds certificates to the CA's list.
 func (a *Authority) Revoke(certs ...*x509.Certificate) error { return a.revoke(certs) }
 
-// RevokeName also revokes those that the name has had and the CA doesn't know of, unless
-// they have the key of spare, which may be nil.
+// RevokeName also revokes those that the name has had and the CA doesn't know of, and any
+// later one for a known key, unless they have the key of spare, which may be nil.
 func (a *Authority) RevokeName(name string, spare *x509.Certificate, known []*x509.Certificate) error {
 	n := revokedName{Name: name, Until: time.Now().Add(-clockSlack).UTC().Truncate(time.Second)}
 	if spare != nil {
 		n.Spare = spare.RawSubjectPublicKeyInfo
+	}
+	for _, cert := range known {
+		if key := cert.RawSubjectPublicKeyInfo; !bytes.Equal(key, n.Spare) && !n.hasKey(key) {
+			n.Keys = append(n.Keys, key)
+		}
 	}
 	return a.revoke(known, n)
 }

@@ -20,10 +20,17 @@ type revokedName struct {
 	Name  string    `asn1:"utf8"`
 	Until time.Time `asn1:"generalized"` // the latest NotBefore that is revoked
 	Spare []byte    // a public key whose certificates aren't, or empty
+	// Keys are revoked whatever the date, since a restored CA may certify them again.
+	Keys [][]byte `asn1:"optional"`
+}
+
+func (n revokedName) hasKey(key []byte) bool {
+	return slices.ContainsFunc(n.Keys, func(k []byte) bool { return bytes.Equal(k, key) })
 }
 
 func (n revokedName) has(cert *x509.Certificate) bool {
-	return cert.Subject.CommonName == n.Name && !cert.NotBefore.After(n.Until) && !bytes.Equal(cert.RawSubjectPublicKeyInfo, n.Spare)
+	key := cert.RawSubjectPublicKeyInfo
+	return cert.Subject.CommonName == n.Name && (n.hasKey(key) || !cert.NotBefore.After(n.Until) && !bytes.Equal(key, n.Spare))
 }
 
 // Revocations is what some signed lists revoke together. The zero value is empty.
@@ -88,7 +95,8 @@ func (r Revocations) With(other Revocations) Revocations {
 func (r Revocations) covers(other Revocations) bool {
 	return r.hasSerialsOf(other) && !slices.ContainsFunc(other.names, func(o revokedName) bool {
 		return !slices.ContainsFunc(r.names, func(n revokedName) bool {
-			return n.Name == o.Name && !n.Until.Before(o.Until) && (len(n.Spare) == 0 || bytes.Equal(n.Spare, o.Spare))
+			return n.Name == o.Name && !n.Until.Before(o.Until) && (len(n.Spare) == 0 || bytes.Equal(n.Spare, o.Spare)) &&
+				!slices.ContainsFunc(o.Keys, func(key []byte) bool { return !n.hasKey(key) })
 		})
 	})
 }
