@@ -111,7 +111,6 @@ func Run(ctx context.Context, cfg *config.Config) error {
 			return err
 		}
 		defer c.Close()
-		listing.New(c, cache/2).Register(server)
 		verify.Register(server, c, nil, pki.Catalog, pki.Store, pki.Worker)
 
 		stores, err := site.Connect(id, cfg.Destination.Catalogs)
@@ -131,6 +130,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		} else if r, err = replica.New(cfg, id, server, c, agreed, stores); err != nil {
 			return err
 		}
+		listing.New(c, cache/2, r.Settled).Register(server)
 		run = append(run, func(ctx context.Context) error { r.Run(ctx); return nil })
 	}
 	if cfg.Node.Store != nil {

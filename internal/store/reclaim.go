@@ -35,8 +35,8 @@ func (s *Store) reclaim(ctx context.Context) {
 	}
 }
 
-// dropDead takes blocks in order. A catalog node calls no version dead that is
-// newer than its own newest snapshot, so one that lags only finds fewer.
+// dropDead takes blocks in order. It waits for a catalog node that has the head and
+// each pinned tree. That calls no newer version dead, so one that lags only finds fewer.
 func (s *Store) dropDead(ctx context.Context, ids []block.ID) error {
 	files := slices.CompactFunc(slices.Clone(ids), func(a, b block.ID) bool { return a.Stub == b.Stub })
 	reply, err := s.site.Catalog().Dead(ctx, &pb.DeadRequest{Stubs: block.PackIDs(files)})

@@ -30,7 +30,7 @@ func BenchmarkListings(b *testing.B) {
 	source, replica := newNode(b, site, vfs.Default, b.TempDir()), newNode(b, site, vfs.Default, b.TempDir())
 	first := foldNext(b, d, source)
 	require.NoError(b, replica.Pull(ctx, source.conns, first))
-	l := lister{b, listing.New(replica.Catalog, 0), directories(b, replica, first)}
+	l := lister{b, listing.New(replica.Catalog, 0, nil), directories(b, replica, first)}
 	l.report("the seed", first)
 	for range 5 {
 		older, to := replica.Newest(), foldNext(b, d, source)

@@ -43,9 +43,9 @@ func BenchmarkList(b *testing.B) {
 	}{{"names", "projects", tree.NamesOnly}, {"attrs", "projects", tree.WithAttrs}, {"shared", synthetic.SharedSet, tree.WithAttrs}} {
 		top, err := d.Model().At(0).Lookup(shape.top)
 		require.NoError(b, err)
-		warm := New(c, 4<<30)
+		warm := New(c, 4<<30, nil)
 		requests, entries, pages := requestsFor(b, warm, s, top.Ino, shape.detail)
-		for name, service := range map[string]func() *Service{"cached": func() *Service { return warm }, "cold": func() *Service { return New(c, 256<<20) }} {
+		for name, service := range map[string]func() *Service{"cached": func() *Service { return warm }, "cold": func() *Service { return New(c, 256<<20, nil) }} {
 			b.Run(shape.name+"/"+name, func(b *testing.B) {
 				start, sent := cpuNanos(b), 0
 				for b.Loop() {
@@ -129,7 +129,7 @@ func BenchmarkRealNames(b *testing.B) {
 						plain, alone = plain+p.size, alone+len(tree.Pack(encoded))
 					}
 				}
-				for _, pack := range New(nil, 0).pack(pages) {
+				for _, pack := range New(nil, 0, nil).pack(pages) {
 					sent += len(pack)
 				}
 			}

@@ -39,6 +39,7 @@ const maxStubs = 8192
 type Service struct {
 	pb.UnimplementedCatalogServer
 	catalog    *catalog.Catalog
+	settled    func() (head uint64, err error)
 	pages      *cache[pageKey, *page]
 	packs      *cache[string, []byte] // of small pages, by their ids
 	measures   *cache[subtree, *pb.MeasureReply]
@@ -47,11 +48,13 @@ type Service struct {
 	loading    chan struct{} // see walk.admit
 }
 
-// New returns a service that caches up to cacheBytes of its answers.
-func New(c *catalog.Catalog, cacheBytes int64) *Service {
+// New returns a service that caches up to cacheBytes of its answers. It calls nothing dead
+// unless settled returns a head, and so vouches that c has that and each pinned snapshot.
+func New(c *catalog.Catalog, cacheBytes int64, settled func() (head uint64, err error)) *Service {
 	forPacks, forMeasures := cacheBytes/8, cacheBytes/64
 	return &Service{
 		catalog:    c,
+		settled:    settled,
 		pages:      newCache[pageKey, *page](cacheBytes - forPacks - 2*forMeasures),
 		packs:      newCache[string, []byte](forPacks),
 		measures:   newCache[subtree, *pb.MeasureReply](forMeasures),
@@ -138,6 +141,10 @@ func (s *Service) Dead(_ context.Context, req *pb.DeadRequest) (*pb.DeadReply, e
 	for i, id := range ids {
 		stubs[i] = id.Stub
 	}
+	head, err := s.settled()
+	if err != nil {
+		return nil, unavailable(err)
+	}
 	live, newest, err := s.catalog.Live(stubs)
 	if err != nil {
 		return nil, unavailable(err)
@@ -145,7 +152,7 @@ func (s *Service) Dead(_ context.Context, req *pb.DeadRequest) (*pb.DeadReply, e
 	reply := &pb.DeadReply{Newest: pb.FromSnapshot(newest)}
 	var large []tree.Ino
 	for i, id := range ids {
-		if !live[i] && id.Stub.Version.Number <= newest.Number {
+		if !live[i] && id.Stub.Version.Number <= min(head, newest.Number) {
 			reply.Stubs = id.Append(reply.Stubs)
 			if id.Stub.Size > block.Size {
 				large = append(large, id.Stub.Ino)

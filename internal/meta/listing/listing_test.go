@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -33,12 +34,16 @@ import (
 var ctx = context.Background()
 
 func serve(t testing.TB) (c *catalog.Catalog, worker, store pb.CatalogClient) {
+	return serveSettled(t, func() (uint64, error) { return math.MaxUint64, nil })
+}
+
+func serveSettled(t testing.TB, settled func() (uint64, error)) (c *catalog.Catalog, worker, store pb.CatalogClient) {
 	c, err := catalog.Open("", catalog.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, c.Close()) })
 	site := wiretest.NewSite(t)
 	server := site.Identity(pki.Catalog).NewServer()
-	New(c, 16<<20).Register(server)
+	New(c, 16<<20, settled).Register(server)
 	address, _ := site.Serve(server)
 	return c, pb.NewCatalogClient(site.Dial(address, pki.Worker, pki.Catalog)), pb.NewCatalogClient(site.Dial(address, pki.Store, pki.Catalog))
 }
@@ -104,7 +109,7 @@ func TestCachedPagesAreRightInEverySnapshot(t *testing.T) {
 		c, err := catalog.Open("", catalog.Options{FS: vfs.NewMem()})
 		require.NoError(t, err)
 		defer c.Close()
-		service, model := New(c, 64<<20), catalogtest.New(rapid.Uint64().Draw(t, "seed"))
+		service, model := New(c, 64<<20, nil), catalogtest.New(rapid.Uint64().Draw(t, "seed"))
 		states := []*catalogtest.State{model.Fold(t, c, catalog.Full)}
 		check := func(t *rapid.T) {
 			for _, s := range states {
@@ -157,7 +162,7 @@ func TestCachedPagesAreRightInEverySnapshot(t *testing.T) {
 
 func TestANewSnapshotLoadsOnlyTheDirectoriesThatChanged(t *testing.T) {
 	c, _, _ := serve(t)
-	service, model := New(c, 64<<20), catalogtest.New(8)
+	service, model := New(c, 64<<20, nil), catalogtest.New(8)
 	var dirs []tree.Ino
 	for i := range 20 {
 		dirs = append(dirs, model.Fill(fmt.Sprint("dir", i), 2))
@@ -186,7 +191,7 @@ func TestANewSnapshotLoadsOnlyTheDirectoriesThatChanged(t *testing.T) {
 // That a directory is unreadable is in its own entry, and its version covers only those below.
 func TestAnEmptyDirectoryIsUnreadableOnlyInTheSnapshotsThatSaySo(t *testing.T) {
 	c, _, _ := serve(t)
-	service, model := New(c, 64<<20), catalogtest.New(11)
+	service, model := New(c, 64<<20, nil), catalogtest.New(11)
 	dir := model.Fill("dir", 0)
 	before := model.Fold(t, c, catalog.Full)
 	model.SetXattrs(dir, tree.Xattr{Name: tree.UnreadableXattr})
@@ -201,7 +206,7 @@ func TestAnEmptyDirectoryIsUnreadableOnlyInTheSnapshotsThatSaySo(t *testing.T) {
 
 func TestSmallPagesAreCompressedOnceForAll(t *testing.T) {
 	c, _, _ := serve(t)
-	service, model := New(c, 64<<20), catalogtest.New(9)
+	service, model := New(c, 64<<20, nil), catalogtest.New(9)
 	var dirs []tree.Ino
 	for i := range 2000 {
 		dirs = append(dirs, model.Fill(fmt.Sprint("dir", i), 10))
@@ -223,7 +228,7 @@ func TestSmallPagesAreCompressedOnceForAll(t *testing.T) {
 
 func TestABusyNodeCutsColdCallsShort(t *testing.T) {
 	c, _, _ := serve(t)
-	service, model := New(c, 64<<20), catalogtest.New(10)
+	service, model := New(c, 64<<20, nil), catalogtest.New(10)
 	warm, cold := model.Fill("warm", 3*tree.PageEntries), model.Fill("cold", 3*tree.PageEntries)
 	s := model.Fold(t, c, catalog.Full)
 	pages := func(dir tree.Ino) int {
@@ -344,6 +349,30 @@ func TestDroppedSnapshotIsUnavailableAndItsStubsDead(t *testing.T) {
 	check(codes.Unavailable, id(dir+1))
 	_, err := worker.Dead(ctx, ask)
 	assert.Equal(t, codes.PermissionDenied, status.Code(err))
+}
+
+func TestNothingIsDeadBeyondTheSettledHead(t *testing.T) {
+	var head atomic.Uint64
+	c, _, store := serveSettled(t, func() (uint64, error) {
+		if head.Load() == 0 {
+			return 0, errors.New("a tree is missing")
+		}
+		return head.Load(), nil
+	})
+	model := catalogtest.New(6)
+	dir := model.Fill("files", 2)
+	model.Fold(t, c, catalog.Full)
+	model.Overwrite(dir + 1)
+	newest := model.Fold(t, c, catalog.Changes).Snapshot.Number
+	ask := &pb.DeadRequest{Stubs: block.ID{Stub: tree.Stub{Ino: dir + 99, Version: tree.Version{Number: newest}, Size: 1}}.Append(nil)}
+	_, err := store.Dead(ctx, ask)
+	require.Equal(t, codes.Unavailable, status.Code(err))
+	for number, want := range map[uint64][]byte{newest - 1: nil, newest: ask.Stubs} {
+		head.Store(number)
+		reply, err := store.Dead(ctx, ask)
+		require.NoError(t, err)
+		assert.Equal(t, want, reply.Stubs)
+	}
 }
 
 func TestDeadNamesTheLargeFilesThatLiveOn(t *testing.T) {

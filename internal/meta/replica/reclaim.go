@@ -2,11 +2,13 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
 )
 
 // Reclaiming makes a large diff several times slower to apply. So it waits for a
@@ -74,4 +76,17 @@ func (r *Replica) keepLocked() func(tree.Snapshot) bool {
 		moving[pin.Snapshot.GetNumber()], moving[pin.Hold] = true, true
 	}
 	return func(s tree.Snapshot) bool { return s.Number >= from || spared.Has(s) || moving[s.Number] }
+}
+
+// Settled returns the head's number if this node has the head and every pinned tree. Contents
+// of that age that none of its trees has are then in no later one either, even if the state is
+// stale. Until then its trees may have gaps, or be another set-up's.
+func (r *Replica) Settled() (head uint64, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	lacks := func(pin *pb.Pin) bool { return !r.history.Has(pin.Snapshot.Tree()) }
+	if r.state == nil || !r.state.Complete || !r.history.Has(r.state.Head) || slices.ContainsFunc(r.state.Pins, lacks) {
+		return 0, errors.New("this catalog node may lack a tree that jobs need")
+	}
+	return r.state.Head.Number, nil
 }

@@ -62,6 +62,22 @@ func TestTheSourceIsToldBothHoldsOfAMovingPin(t *testing.T) {
 	assert.Equal(t, map[uint64][]uint64{3: {3, 2}, 5: {5}, 9: {2}}, needs)
 }
 
+func TestOnlyANodeWithEveryLiveTreeIsSettled(t *testing.T) {
+	build := func(trees string) *Replica { return leader("8", trees, "2 8", "2 8", pinOn("2", 2, 0)) }
+	head, err := build("2 8 9").Settled()
+	require.NoError(t, err)
+	assert.EqualValues(t, 8, head)
+
+	stateless, restoring := build("2 8"), build("2 8")
+	stateless.state, restoring.state.Complete = nil, false
+	for why, r := range map[string]*Replica{
+		"lacks a pinned tree": build("8"), "has another set-up's": build("2 8' 9'"), "has no state": stateless, "may lack pins": restoring,
+	} {
+		_, err := r.Settled()
+		assert.Error(t, err, why)
+	}
+}
+
 func TestWhichTreesAreKept(t *testing.T) {
 	build := func() *Replica { return leader("8", "1 2 3 4 5 6 7 8 9", "8", "5", pinOn("2", 4, 7)) }
 	kept := func(r *Replica) (numbers []uint64) {
