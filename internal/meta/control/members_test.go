@@ -118,6 +118,22 @@ func TestStoresEnrolAndRetire(t *testing.T) {
 	require.Equal(t, []string{"s1"}, names(n.enrol("s1", "127.0.0.1:1").Stores))
 }
 
+func TestAForgottenRetirementIsAskedForAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, time.Hour)
+	n := c.nodes[0]
+	n.enrol("s1", "127.0.0.1:1")
+	n.enrol("s2", "127.0.0.1:2") // as a store does that has restarted, at catalog nodes that were wiped
+	operator := c.connect(pki.Catalog)
+	c.eventually(func(t *assert.CollectT) { assert.Len(t, operator.Latest().GetStores(), 2) })
+	var said []string
+	require.NoError(t, AwaitRetired(c.ctx, operator, []string{"s2"}, func(line string) {
+		said = append(said, line)
+		require.NoError(t, n.retire("s2", true))
+	}))
+	require.Contains(t, said[0], "can't hand its data over")
+}
+
 func TestSiteIsKnownWithoutAMajority(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, time.Hour)

@@ -50,7 +50,7 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 	if err != nil {
 		if len(report.Problems) == 0 {
 			problem("the catalog nodes all answer, but have no majority yet",
-				"if this lasts, check that each can reach the others' node.catalog.peer_advertise")
+				"if this lasts, check that no node's disk hangs, and that each can reach the others' node.catalog.peer_advertise")
 		}
 		return report
 	}

@@ -122,7 +122,7 @@ func requireSilent(ctx context.Context, s *site.Site, current *pb.Site, names []
 func AwaitRetired(ctx context.Context, s *site.Site, names []string, progress func(string)) error {
 	said, stores := map[string]bool{}, map[string]bool{}
 	for _, name := range names {
-		for {
+		for wasStaying := false; ; {
 			current, err := s.Current(ctx)
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
@@ -138,6 +138,12 @@ func AwaitRetired(ctx context.Context, s *site.Site, names []string, progress fu
 			} else {
 				break
 			}
+			// The site and the store have both forgotten, unless this copy of the site is only late.
+			staying := slices.ContainsFunc(current.Stores, func(m *pb.Member) bool { return m.Name == name && !m.Retiring })
+			if staying && wasStaying {
+				news = append(news, retireAgain(ctx, s, name)...)
+			}
+			wasStaying = staying
 			for _, line := range news {
 				if !said[line] {
 					said[line] = true
@@ -151,6 +157,15 @@ func AwaitRetired(ctx context.Context, s *site.Site, names []string, progress fu
 		progress(fmt.Sprintf("%q is retired; stop it, and remove it from destination.catalogs if it is there", name))
 	}
 	return nil
+}
+
+// retireAgain returns why the catalog nodes refuse, if they do.
+func retireAgain(ctx context.Context, s *site.Site, name string) []string {
+	_, err := s.Control().Retire(wire.SayWhoAsks(ctx), &pb.RetireRequest{Name: name})
+	if code := status.Code(err); code != codes.FailedPrecondition && code != codes.Aborted && code != codes.PermissionDenied {
+		return nil
+	}
+	return []string{fmt.Sprintf("the catalog nodes have forgotten that %q is retiring, and can't retire it again yet: %s", name, status.Convert(err).Message())}
 }
 
 func handOverNews(ctx context.Context, s *site.Site, m *pb.Member) []string {

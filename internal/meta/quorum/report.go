@@ -20,7 +20,10 @@ func (m *Member) isSlow(address string) bool {
 // Report asks every catalog node how it is. It needs no majority, and takes up to
 // a second.
 func (m *Member) Report(ctx context.Context) *pb.ControlReport {
-	s := m.survey(ctx, false)
+	return m.reportOn(m.survey(ctx, false))
+}
+
+func (m *Member) reportOn(s *survey) *pb.ControlReport {
 	report := &pb.ControlReport{Leader: s.leader().GetSeat().GetName()}
 	problem := func(what, remedy string) {
 		report.Problems = append(report.Problems, &pb.Problem{What: what, Remedy: remedy})
@@ -40,6 +43,9 @@ func (m *Member) Report(ctx context.Context) *pb.ControlReport {
 		case a.GetResigned():
 			problem(fmt.Sprintf("%q still counts as a catalog node that votes, but runs without that role", seat.Name),
 				fmt.Sprintf("give it the role back, and restart it; or run `farsnap retire %s`, which takes a majority", seat.Name))
+		case a.GetOutOfTouch() && s.mostHaveStopped():
+			problem(fmt.Sprintf("no new job can start: the others have restarted, and wait for the state of catalog node %q, whose disk may hang", seat.Name),
+				fmt.Sprintf("mend its disk; if that is lost for good, kill its process and run `farsnap retire --dead %s`", seat.Name))
 		case a.GetOutOfTouch() && report.Leader != "" && !s.leader().OutOfTouch:
 			problem(fmt.Sprintf("catalog node %q answers, but takes no part in the majority", seat.Name),
 				"check its disk, and that it and the others reach each other's node.catalog.peer_advertise")
@@ -67,6 +73,16 @@ func (m *Member) Report(ctx context.Context) *pb.ControlReport {
 		cantJoin(s.self)
 	}
 	return report
+}
+
+// mostHaveStopped reports whether those that run a member are too few, even with the silent.
+func (s *survey) mostHaveStopped() bool {
+	seats := s.roster().GetSeats()
+	running := slices.DeleteFunc(slices.Clone(seats), func(seat *pb.Seat) bool {
+		a := s.at(seat)
+		return a != nil && a.Phase < pb.Standing_PHASE_RUNNING
+	})
+	return len(running) < majority(len(seats))
 }
 
 func health(a *pb.Standing) string {

@@ -104,3 +104,17 @@ func TestAFounderThatFailsPassesTheTurnOn(t *testing.T) {
 	c.FailedFoundings = 1
 	require.NotNil(t, surveyBy(a, abc, b, c).founding())
 }
+
+func TestTheNodeThatTheRestartedWaitForIsNamed(t *testing.T) {
+	abc := seats("a", "b", "c")
+	stopped := func(i int) *pb.Standing {
+		return &pb.Standing{Seat: abc[i], Epoch: 1, Roster: &pb.Roster{Seats: abc, Revision: 1}}
+	}
+	for _, leading := range []bool{false, true} {
+		hung := stopped(2)
+		hung.Phase, hung.OutOfTouch, hung.Leading = pb.Standing_PHASE_SERVING, true, leading
+		problems := (&Member{}).reportOn(surveyBy(stopped(0), abc, stopped(1), hung)).Problems
+		require.Len(t, problems, 1)
+		require.Contains(t, problems[0].Remedy, "retire --dead c")
+	}
+}
