@@ -20,3 +20,4 @@ file's first eight readers take no feed, and on a busy machine all four library 
 
 The first version waited only until they had begun. A tester found it as strict, and said that the failure was still possible; it came again on a busy machine, with look-ahead.
 A build that printed each member's counters bore out the cause: in three of seven crowds, the three library clients that don't wait took no feed, and in all seven the one that waits took it.
+A second tester found this wait as strict too: it changes no limit or verdict, and every other member ends it, even one whose view failed.

@@ -22,5 +22,6 @@ The same fault at a serving leader kept a restarted node out, since only the lea
 
 A test in `internal/meta/control` required that only the leader lists the members. What matters is that no list is old, so it is now
 `TestOnlyAVoterThatAMajorityConfirmsListsTheMembers`, which leaves a leader and a follower alone in turn. `TestAFollowerThatLagsListsNoMembers` covers one that still hears from its leader.
+A tester who didn't write them found them as strict about old lists, and noted that none has a learner asked for the list.
 
 **The cost.** Such a restart takes about 10 s more for each cut node that has a turn. While no majority can join anybody, the nodes found in turn, each for up to 40 s.

@@ -11,6 +11,7 @@ script loses up to eight disks. A loss 15 s after the job cost nothing. `docs/st
 and one slow store mustn't stop the others, so the wait ends after 0.5 s, and nobody waits while some copy is that late. A store says `copying` exactly while readers have had a block whose copy is under way.
 
 **Tests.** `TestReadersWaitForTheSecondCopy` and `TestReadersGoOnWithoutALateCopyAndTheStoreIsRepairing`. They replace `TestACopyThatIsOnTimeIsNoRepair` and `TestAStoreIsRepairingWhileACopyIsLate`, whose assertions they keep.
+A tester who didn't write them found both assertions kept, but noted that "on time" was 10 s and is now 0.5 s, so streams at the disks' full speed keep every store `copying`.
 
 **Cost.** A prototype without the later reader's wait was timed in turn with the code before it, three times each, by the bursts of [the fixes' cost](cost-of-the-fixes.md).
 

@@ -6,3 +6,4 @@ The mark that says which holds were never offered was trusted for a whole boot, 
 file system's directory in sysfs, which is made at each fresh mount. A mount id wouldn't do: it differs at each start of a service with a private namespace, and old kernels reuse it.
 
 Test: `TestOffersAreRememberedUntilAnUnmount`.
+It replaces `TestOffersAreRememberedUntilAReboot`; a tester who didn't write it found every assertion kept, and a real remount added.

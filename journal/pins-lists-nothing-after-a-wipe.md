@@ -7,6 +7,7 @@
 **Fix.** `lease.List` waits until the stores have handed their pins back, and `pins`, both forms of `unpin` and Slurm's sweep use it. `status` must answer at once, so it names the doubt
 as a problem from the start, where it was silent for 5 s. `verify` reports evacuated pins as unchecked meanwhile. The stores act only on a complete list, and the Go client lists none.
 `TestFirstSetUpWaitsForEveryListedNode` now lets the source answer before it expects no problem, since empty nodes can't tell a first start from a wipe.
+A tester who didn't write it found every assertion kept, and the problem before the source's answer required by `TestWipedNodesDenyNoPin`.
 
 **Cost.** `pins` waits whenever new jobs wait for the witnesses, and on a new site until the source has answered.
 

@@ -12,3 +12,4 @@ and ended its pin. A script or step 0 then started the name afresh.
 **Cost.** A job that has the id of one from the old plug-in, before the sweep has seen that one leave the queue, gets its tree, as under d25255d.
 
 **Test.** `TestAJobOnNodesWithTwoReleasesOfThePlugInHasOneTree`, and `e2e/bugs/slurm/plug-ins-of-two-releases-split-a-job.sh`. `TestAJobWithAnEarlierOnesIdGetsItsOwnPin` now gives its first job a time.
+A tester who didn't write it found it as strict for jobs with times; the case that it dropped, an earlier job without one, is the cost above, and the new test requires the opposite of it.

@@ -14,3 +14,4 @@ A read of a pool that is away now returns doubt to the source, which waits and s
 The cost is two more requests for each use of a name, and one read of the history, up to 1 GiB, at each start.
 
 **Test.** `TestAListingThatMissesAChildIsNoLoss`, which fails on the old driver. `TestRenamesLoseNoSnapshot` races real renames, and the old driver passed it once, so it isn't enough alone. Also `TestAPoolThatIsAwayIsNoLoss`, and `e2e/bugs/zfs/rename-gives-eio.sh`.
+That one replaces `TestAReadWaitsForItsPool`; a tester who didn't write it found it stricter about a loss, and the wait, which has moved to the source, required by `TestReadsInDoubtWaitAndHoldUpNoOthers` with a fake driver.

@@ -13,5 +13,6 @@ d25255d has no such remedy. Script: `e2e/bugs/operator/revoking-again-locks-the-
 
 **Fix.** The remedy is now to append the daemon's kept lists to the CA's, which restores each revocation with its own date and spared key. `cert revoke --superseded` refuses to spare a certificate that is
 revoked. The script gained a branch that follows the new remedy, and requires the problem to end. It costs nothing.
+A tester who didn't write the branch found the script stricter with it, but noted that, as before, it passes if `status` gives no remedy that it knows.
 
 **Tests.** `TestAListFromARestoredAuthorityUndoesNoRevocation` and `TestRevokingReachesEveryCertificateOfAName`.
