@@ -10,4 +10,5 @@ waits 0.5 s again. So the sentence holds for a store that hangs, or under a stea
 
 Script: `e2e/bugs/stores/slow-store-delays-others-cold-reads.sh`.
 
-Open.
+**Fix.** The owner marks a store whose copy was late, and waits for it again only once a copy has been on time. **Test:** `TestNobodyWaitsForAStoreUntilItsCopiesAreOnTimeAgain`.
+The cost is that those blocks are answered with one copy, as `copying` shows. The tester also saw a store say `copying` throughout eight streams at 10 Gb/s, so the manual now advises `retire` on a busy site.

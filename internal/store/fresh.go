@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,11 +28,12 @@ type freshBlock struct {
 }
 
 // queueCopy calls answer once the block has been offered to its other holders. It can be fetched
-// again, so its readers go on after timing.copyLate, and at once while another copy is that late.
-// The store then reports a repair.
+// again, so its readers go on after timing.copyLate, and at once while another copy is that late,
+// or a holder's last was. The store then reports a repair.
 func (s *Store) queueCopy(id block.ID, answer func()) {
 	r := s.roster.Load()
-	if r.site.GetCopies() <= 1 && len(r.holders(id, s.timing.copiesLost)) == 0 {
+	holders := r.holders(id, s.timing.copiesLost)
+	if r.site.GetCopies() <= 1 && len(holders) == 0 {
 		answer()
 		return
 	}
@@ -45,16 +47,24 @@ func (s *Store) queueCopy(id block.ID, answer func()) {
 			answer = nil // It holds the frame, which a long queue mustn't.
 		})
 	}
+	markSlow := func(slow bool) {
+		for _, p := range holders {
+			p.slow.Store(slow)
+		}
+	}
 	late := time.AfterFunc(s.timing.copyLate, func() {
 		s.late.Add(1)
+		markSlow(true)
 		s.spawn(func() { release(1) })
 	})
-	if s.late.Load() > 0 {
+	if s.late.Load() > 0 || slices.ContainsFunc(holders, func(p *peer) bool { return p.slow.Load() }) {
 		release(1)
 	}
 	s.uncopied.Add(1)
 	fresh := freshBlock{id, func() {
-		if !late.Stop() {
+		if late.Stop() {
+			markSlow(false)
+		} else {
 			s.late.Add(-1)
 		}
 		release(0)
@@ -64,7 +74,7 @@ func (s *Store) queueCopy(id block.ID, answer func()) {
 	select {
 	case s.copies <- fresh:
 	default:
-		for _, p := range r.holders(id, s.timing.copiesLost) {
+		for _, p := range holders {
 			p.owed.Store(true)
 		}
 		fresh.offered()

@@ -75,13 +75,27 @@ func TestReadersWaitForTheSecondCopy(t *testing.T) {
 func TestReadersGoOnWithoutALateCopyAndTheStoreIsRepairing(t *testing.T) {
 	t.Parallel()
 	c := stallACopy(t, time.Millisecond)
-	defer c.finish()
 	<-c.read
 	assert.True(t, c.owner.Report().Repairing)
 
+	assert.True(t, c.owner.roster.Load().others()[0].slow.Load())
 	answered := false
 	c.owner.queueCopy(c.ids[0], func() { answered = true })
 	assert.True(t, answered, "while one copy is late, nobody waits for the next")
+	c.finish()
+}
+
+func TestNobodyWaitsForAStoreUntilItsCopiesAreOnTimeAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 2, func(r *rig) { r.timing.copyLate = time.Hour })
+	r.settle()
+	owner := r.nodes[0]
+	second := owner.roster.Load().others()[0]
+	second.slow.Store(true)
+	var answered atomic.Bool
+	owner.queueCopy(files(1, 100)[0], func() { answered.Store(true) })
+	assert.True(t, answered.Load())
+	r.eventually("a copy that is on time to clear the mark", func() bool { return !second.slow.Load() })
 }
 
 func isClosed(c <-chan struct{}) bool {

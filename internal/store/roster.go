@@ -48,6 +48,7 @@ type peer struct {
 	settled atomic.Bool   // it has offered this store all that it should
 	offered atomic.Uint64 // the run that has been offered all that it should have
 	owed    atomic.Bool   // a second copy has failed to reach it since
+	slow    atomic.Bool   // the last fresh block's copy was late
 
 	unlinked atomic.Bool // it can't reach the source
 	// displaced is since when another store has answered at its address.

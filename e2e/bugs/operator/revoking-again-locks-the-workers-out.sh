@@ -28,6 +28,8 @@ elif [[ $said = *'cert revoke'* ]]; then
 elif [[ $said =~ append\ ([^ ]+)\ to ]]; then
 	must cat "${BASH_REMATCH[1]}" >>"$W/deployment/ca/revoked.crl" && hand_out
 	! problems n1 | grep 'revocation of "w1"' || bug "the remedy doesn't end the problem"
+else
+	control || broken "status gives no remedy that this script knows: $said"
 fi
 [ "$(sums "$W/job")" = "$(sums "$DATA")" ] || bug "a running job's reads hang, since its worker is revoked. Status had said: ${said//$W\//}"
 held "the worker's key in use stays valid"
