@@ -107,6 +107,21 @@ func (s *daemon) loadRoll() (err error) {
 	return nil
 }
 
+// rollForLocked returns the roll that a destination is to keep. One that is refused may have moved
+// to another source, which would take this one's decisions for its own.
+func (s *daemon) rollForLocked(name string, c *contact) []string {
+	if c.conflict != nil && !s.history.Has(c.head) && !s.ledger.Destinations[name].GetAcknowledged().Tree().Same(c.head) && !s.isAncestor(c.head) {
+		return nil
+	}
+	return rollOf(s.ledger)
+}
+
+// justAdoptedLocked reports whether a destination has yet to leave the head with which it came. The source
+// that it came from still knows that head, so its roll may be that one's.
+func (s *daemon) justAdoptedLocked(name string, c *contact) bool {
+	return c.takeOver || c.head.Number > 0 && s.ledger.Destinations[name].GetAdopted().Tree().Same(c.head)
+}
+
 // hearRollLocked takes the roll back from a destination, where it may have been lost with the source's
 // directory. One that is in conflict may have another source's, so it can speak only of its own retirement.
 // It reports whether the ledger has changed.

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/model/tree/treetest"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -25,6 +27,29 @@ func TestTheLaterDecisionCountsWhoeverBringsIt(t *testing.T) {
 		require.NoError(t, restarted.loadRoll())
 		assert.Equal(t, []string{c.want}, rollOf(restarted.ledger), c)
 	}
+}
+
+func TestARetirementDoesNotTravelToTheNextSource(t *testing.T) {
+	last, next := treetest.Snapshot("1"), treetest.Snapshot("2")
+	source := func(page *pb.DestinationLedger, history ...tree.Snapshot) *daemon {
+		s := &daemon{
+			cfg: &config.Source{Dir: t.TempDir()}, history: history, contacts: map[string]*contact{},
+			ledger: &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{"site": page}},
+		}
+		s.mu.Update(s.refreshLocked)
+		return s
+	}
+	call := func(s *daemon, head tree.Snapshot, roll []string) *pb.SyncReply {
+		reply, err := s.Sync(t.Context(), &pb.SyncRequest{Destination: "site", Head: pb.FromSnapshot(head), Complete: true, Roll: roll})
+		require.NoError(t, err)
+		return reply
+	}
+	old := source(&pb.DestinationLedger{Retired: true, Decided: 5}, last)
+	assert.Empty(t, call(old, next, nil).Roll, "it has moved on")
+	roll := call(old, last, nil).Roll
+	require.Equal(t, []string{"site #retired=5"}, roll)
+	assert.Nil(t, call(source(&pb.DestinationLedger{Adopted: pb.FromSnapshot(last)}, last), last, roll).Conflict)
+	assert.NotNil(t, call(source(&pb.DestinationLedger{}, last), last, roll).Conflict, "an old copy of the first")
 }
 
 func TestRetirementsDoNotOutgrowTheRoll(t *testing.T) {

@@ -84,7 +84,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		if reply, err = s.answerLocked(name, c, req, t); err != nil {
 			return true
 		}
-		reply.Name, reply.Roll, c.answered = name, rollOf(s.ledger), true
+		reply.Name, reply.Roll, c.answered = name, s.rollForLocked(name, c), true
 		reply.Claimed = len(s.siteLocked(name)) > 0
 		if !req.Checked {
 			reply.NewestPin = s.predecessorLocked(name, c.calls).GetNewestPin()
@@ -101,7 +101,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t theirs) (*pb.SyncReply, error) {
 	c.theirs = t
 	where, conflict := s.standingLocked(name, c)
-	if !c.takeOver && s.hearRollLocked(name, c, req.Roll, where == diverged) {
+	if !s.justAdoptedLocked(name, c) && s.hearRollLocked(name, c, req.Roll, where == diverged) {
 		where, conflict = s.standingLocked(name, c)
 	}
 	if where == diverged && c.takeOver {
