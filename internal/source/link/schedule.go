@@ -26,7 +26,7 @@ func (s *Server) dispatchLocked() {
 			r.session.deferred.add(r.item.Flow())
 		case r.session.room() <= 0:
 			r.session.parked.add(r.item.Flow())
-		case s.inFlight >= s.window.limit():
+		case s.inFlight >= s.window.limit() || r.class != pb.Class_CLASS_WAITED && s.inFlight >= s.window.provenLimit():
 			return
 		case s.cappedLocked(&s.readCap, now) || !s.mayReadLocked(r):
 			// The disk is the limit, so the link is free for what needs less of it.

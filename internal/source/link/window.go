@@ -3,13 +3,13 @@ package link
 import "time"
 
 const (
-	// What is in flight lies in the sockets, ahead of anything urgent. So the link starts with minWindow,
-	// and opens to firstWindow once that would cross soon. It then triples with each round trip on a fast link.
+	// What is in flight lies in the sockets, ahead of anything urgent. So only blocks that jobs wait for
+	// start with firstWindow. The others have minWindow until more would cross soon. A fast link's triples with each round trip.
 	firstWindow = 8 << 20
 	minWindow   = 1 << 20
 	maxWindow   = 2 << 30
-	// longestTrip is more than any path's own round trip. On a slow link the base is no guide,
-	// since it includes the sending of whatever shared the link with the first batches.
+	// longestTrip is the most that a window aims for, unless the base is nearly that. On a slow link the base
+	// is a poor guide, since it includes the sending of whatever shared the link with the first batches.
 	longestTrip = time.Second
 	// mostQueueing is what a small window's batches may queue on average, beyond a second round trip.
 	mostQueueing = 250 * time.Millisecond
@@ -71,10 +71,20 @@ func newWindow(slack float64, size int64) window {
 
 // limit returns how many bytes may be in flight.
 func (w *window) limit() int64 {
-	if w.probing {
-		return min(w.size/2, w.ceiling+w.reading)
+	if w.shrunk {
+		return w.provenLimit()
 	}
-	return min(w.size, w.ceiling+w.reading)
+	return w.within(max(w.size, firstWindow))
+}
+
+// provenLimit is the limit for blocks that no job waits for yet. It takes nothing on trust.
+func (w *window) provenLimit() int64 { return w.within(w.size) }
+
+func (w *window) within(size int64) int64 {
+	if w.probing {
+		size /= 2
+	}
+	return min(size, w.ceiling+w.reading)
 }
 
 // observe takes the round trip of a batch, and the load when it was sent and now.
@@ -100,7 +110,8 @@ func (w *window) observe(now time.Time, trip time.Duration, then, present load) 
 	}
 	// Reads need room too, but only as much as they take all the time.
 	w.reading = min(then.reading, present.reading)
-	sent, most := float64(then.inFlight-then.reading), float64(longestTrip)/float64(trip)
+	longest := max(longestTrip, w.base*3/2)
+	sent, most := float64(then.inFlight-then.reading), float64(longest)/float64(trip)
 	// Where connections share a slow link equally, small batches pass the queue, and show too much.
 	swollen := false
 	if w.size <= firstWindow {
@@ -113,7 +124,7 @@ func (w *window) observe(now time.Time, trip time.Duration, then, present load) 
 	w.best = min(maxWindow, max(w.best, shown))
 	w.size = max(w.size, w.best)
 
-	length := 4 * min(max(w.quickest, minQueueing), longestTrip)
+	length := 4 * min(max(w.quickest, minQueueing), longest)
 	if w.probing {
 		length /= 2
 	}
@@ -121,7 +132,7 @@ func (w *window) observe(now time.Time, trip time.Duration, then, present load) 
 		if now.Sub(w.began) > probeInterval {
 			w.probed = now // A quiet time has drained the queue, and a probe would slow the burst that ends it.
 		}
-		w.endPeriod(now, swollen || w.quickest > min(w.base+aim*3/2, longestTrip))
+		w.endPeriod(now, swollen || w.quickest > min(w.base+aim*3/2, longest))
 	}
 }
 

@@ -16,6 +16,7 @@ type path struct {
 	rate   float64
 	trip   time.Duration
 	jitter time.Duration // the mean of a random extra on each receipt
+	ahead  bool          // no job waits for the blocks
 
 	window    window
 	random    *rand.Rand
@@ -37,7 +38,7 @@ func (p *path) run(d time.Duration) (used float64, queueing time.Duration) {
 	var waits []time.Duration
 	inFlight := func() load { return load{inFlight: int64(len(p.flying)) * block.Size} }
 	for end := p.now.Add(d); p.now.Before(end); {
-		for inFlight().inFlight < p.window.limit() {
+		for inFlight().inFlight < p.window.limit() && (!p.ahead || inFlight().inFlight < p.window.provenLimit()) {
 			wait := max(p.free.Sub(p.now), 0)
 			waits = append(waits, wait)
 			p.free = p.now.Add(wait + time.Duration(block.Size/p.rate*1e9))
@@ -72,7 +73,6 @@ func TestTheWindowFindsAnyRate(t *testing.T) {
 
 func TestTheWindowFollowsAChangingPath(t *testing.T) {
 	p := newPath(10 * gigabit)
-	p.window.size = firstWindow
 	p.run(time.Second)
 	for _, change := range []func(){
 		func() { p.rate /= 10 },
@@ -100,7 +100,6 @@ func TestALateTrickleLeavesTheWindowOpen(t *testing.T) {
 func TestANewWindowFillsThePathWithinAFewRoundTrips(t *testing.T) {
 	for _, gigabits := range []float64{1, 3.2, 10, 40} {
 		p := newPath(gigabits * gigabit)
-		p.run(p.trip) // The first only shows that the link isn't slow.
 		used, queueing := p.run(time.Second)
 		t.Logf("%v Gb/s: %.1f%% used, %v of queueing", gigabits, 100*used, queueing)
 		assert.Greater(t, used, 0.8, gigabits)
@@ -111,9 +110,25 @@ func TestANewWindowFillsThePathWithinAFewRoundTrips(t *testing.T) {
 func TestASlowLinkIsNeverFlooded(t *testing.T) {
 	for _, rate := range []float64{300e3, 2.5e6, 12e6} {
 		p := newPath(rate)
+		p.ahead = true
 		used, queueing := p.run(time.Minute)
 		assert.Greater(t, used, 0.95, rate)
 		assert.Less(t, queueing.Seconds(), max(1, minWindow/rate), rate)
+	}
+}
+
+func TestALongRoundTripIsNoQueue(t *testing.T) {
+	for _, trip := range []time.Duration{600 * time.Millisecond, time.Second, 2 * time.Second} {
+		for _, ahead := range []bool{false, true} {
+			p := newPath(gigabit)
+			p.trip, p.ahead = trip, ahead
+			first, _ := p.run(30 * trip)
+			used, queueing := p.run(time.Minute)
+			t.Logf("%v, %v: %.1f%% used at first, and then %.1f%% with %v of queueing", trip, ahead, 100*first, 100*used, queueing)
+			assert.Greater(t, first, 0.4, trip)
+			assert.Greater(t, used, 0.8, trip)
+			assert.Less(t, queueing, trip)
+		}
 	}
 }
 
@@ -121,12 +136,12 @@ func TestSmallBatchesThatPassTheQueueDoNotSwellASlowLinksWindow(t *testing.T) {
 	const rate, base = 2.5e6, 60 * time.Millisecond
 	w, now, largest := newWindow(linkSlack, minWindow), time.Time{}, int64(0)
 	for i := range 1000 {
-		trip := base + time.Duration(float64(w.limit())/rate*1e9)
+		trip := base + time.Duration(float64(w.provenLimit())/rate*1e9)
 		if now = now.Add(100 * time.Millisecond); i%4 == 3 {
 			trip = base
 		}
-		if w.observe(now, trip, load{inFlight: w.limit()}, load{}); i > 100 {
-			largest = max(largest, w.limit())
+		if w.observe(now, trip, load{inFlight: w.provenLimit()}, load{}); i > 100 {
+			largest = max(largest, w.provenLimit())
 		}
 	}
 	assert.Less(t, largest, int64(rate))
