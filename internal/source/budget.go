@@ -19,6 +19,8 @@ const (
 	// maxEvacuationRate is the most, in bytes a second, that the default budget expects of
 	// evacuation, however fast the link is.
 	maxEvacuationRate = 50e6
+	// The budget waits for a probe of the link for this part of the time that is left.
+	probeFraction, shortestProbe = 50, 2 * measureInterval
 	// freeingTime allows for a file system that frees a released snapshot in the background.
 	freeingTime = 2 * time.Minute
 )
@@ -29,14 +31,16 @@ type freeSample struct {
 }
 
 // secondsUntilFull extends a steady fall of free space to none, or returns -1.
-func secondsUntilFull(trend []freeSample) int64 {
+func secondsUntilFull(trend []freeSample) int64 { return extendFall(trend, minTrend) }
+
+func extendFall(trend []freeSample, shortest time.Duration) int64 {
 	if len(trend) == 0 {
 		return -1
 	}
 	const century = 100 * 365 * 24 * 3600
 	last, soonest := trend[len(trend)-1], int64(-1)
 	span := last.at.Sub(trend[0].at)
-	for window := span; window >= minTrend; window /= 4 {
+	for window := span; window >= shortest; window /= 4 {
 		rate := steadyFall(trend, window)
 		if rate <= 0 {
 			continue
@@ -82,25 +86,55 @@ func defaultBudget(room, secondsLeft int64, lead time.Duration, bytesPerSecond f
 
 // budgetLocked returns what the holds cost, and what they may.
 func (s *daemon) budgetLocked() (held, budget int64) {
+	held, room := s.heldAndRoomLocked()
+	if s.cfg.HoldBudget > 0 {
+		return held, int64(s.cfg.HoldBudget)
+	}
+	return held, defaultBudget(room, s.space.secondsLeft, s.lead(), s.space.evacuationRate())
+}
+
+func (s *daemon) heldAndRoomLocked() (held, room int64) {
 	st := &s.space
 	// A fixed budget sits out a short gap in the file system's figures.
 	if held = st.last.Held; held < 0 && (s.cfg.HoldBudget == 0 || !st.accounts || time.Since(st.accounted) > silenceLimit) {
 		held = st.grownSinceOldestHold()
 	}
-	if s.cfg.HoldBudget > 0 {
-		return held, int64(s.cfg.HoldBudget)
-	}
-	room := max(st.last.Free+st.pending-int64(s.cfg.FreeFloor), 0) + max(held, 0)
-	return held, defaultBudget(room, st.secondsLeft, 2*time.Duration(s.cfg.Interval)+freeingTime, st.evacuationRate())
+	return held, max(st.last.Free+st.pending-int64(s.cfg.FreeFloor), 0) + max(held, 0)
 }
 
+// lead is how long a hold takes to go, apart from crossing the link.
+func (s *daemon) lead() time.Duration { return 2*time.Duration(s.cfg.Interval) + freeingTime }
+
 // evacuationRate hopes for the best of a link that has never been full while there is a day to
-// find out. From then on it counts only on what the link has been seen to carry.
+// find out, or a probe has just begun. After that it counts only on what the link has been seen to carry.
 func (st *spaceState) evacuationRate() float64 {
-	if st.secondsLeft > int64(warnAhead.Seconds()) {
+	left := time.Duration(st.secondsLeft) * time.Second
+	if left > warnAhead || time.Since(st.probeBegan) < max(left/probeFraction, shortestProbe) {
 		return min(st.mostRate, maxEvacuationRate)
 	}
 	return min(st.leastRate, maxEvacuationRate)
+}
+
+// rateToProbeLocked follows each measurement. It returns the rate that would put off an evacuation,
+// if the link may have it and hasn't shown it, and otherwise zero.
+func (s *daemon) rateToProbeLocked() float64 {
+	st := &s.space
+	held, room := s.heldAndRoomLocked()
+	left := st.secondsLeft
+	if left < 0 { // A probe takes seconds, so it begins on less evidence.
+		left = extendFall(st.trend, minTrend/4)
+	}
+	fits := func(rate float64) bool {
+		return held <= defaultBudget(room, left, s.lead(), min(rate, maxEvacuationRate))
+	}
+	if s.cfg.HoldBudget > 0 || left > int64(warnAhead.Seconds()) || fits(st.leastRate) || !fits(st.mostRate) {
+		st.probeBegan = time.Time{}
+		return 0
+	}
+	if st.probeBegan.IsZero() {
+		st.probeBegan = time.Now()
+	}
+	return float64(held) / (float64(left) - s.lead().Seconds())
 }
 
 // grownSinceOldestHold stands in for the holds' cost where the file system doesn't say

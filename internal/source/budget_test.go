@@ -127,6 +127,25 @@ func TestASlowOrUnmeasuredLinkEvacuatesSooner(t *testing.T) {
 	assert.True(t, due(10*time.Hour, 0, math.Inf(1)))
 }
 
+func TestAnIdleLinkIsProbedBeforeAnEvacuation(t *testing.T) {
+	s, d := pinnedSource()
+	s.measureAs(600*gb, 100*gb)
+	due := func() bool { _, count := s.toEvacuateLocked(d); return count > 0 }
+	s.space.secondsLeft, s.space.mostRate = 10*3600, math.Inf(1)
+	assert.InEpsilon(t, 300*gb/(10*3600), s.rateToProbeLocked(), 0.01)
+	assert.False(t, due())
+
+	s.space.probeBegan = s.space.probeBegan.Add(-time.Hour)
+	assert.NotZero(t, s.rateToProbeLocked())
+	assert.True(t, due(), "the probe has shown nothing")
+
+	s.space.leastRate = 10e6
+	assert.Zero(t, s.rateToProbeLocked())
+	assert.False(t, due())
+	s.space.leastRate, s.space.secondsLeft = 0, -1
+	assert.Zero(t, s.rateToProbeLocked(), "the source isn't filling")
+}
+
 func TestHoldsThatFillAQuotaAreEvacuated(t *testing.T) {
 	s, d := pinnedSource()
 	due := func() uint32 { _, count := s.toEvacuateLocked(d); return count }

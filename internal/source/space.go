@@ -39,6 +39,7 @@ type spaceState struct {
 	trend               []freeSample // one for each measureInterval of the trendWindow at most
 	secondsLeft         int64        // until the file system is full, or -1
 	leastRate, mostRate float64      // see link.Server.EvacuationRate
+	probeBegan          time.Time    // zero unless the budget depends on a rate that the link has yet to show
 	// mostFree is the most free space that has been seen while each snapshot was held. It is
 	// replaced, never changed.
 	mostFree map[uuid.UUID]int64
@@ -92,13 +93,15 @@ func (s *daemon) measure(ctx context.Context) error {
 	}
 	least, most := s.link.EvacuationRate()
 	var before, after map[uuid.UUID]int64
+	var wanted float64
 	s.mu.Update(func() {
 		s.space.leastRate, s.space.mostRate = least, most
 		s.space.stale, before = releases != s.space.releases, s.space.mostFree
 		s.space.note(space, s.held, began)
-		after = s.space.mostFree
+		after, wanted = s.space.mostFree, s.rateToProbeLocked()
 		s.exportLocked()
 	})
+	s.link.Probe(wanted)
 	if space.Held < 0 && !maps.Equal(before, after) {
 		saveMostFree(s.cfg.Dir, after)
 	}

@@ -61,7 +61,9 @@ func (s *Server) meterLocked(elapsed time.Duration) {
 		}
 	}
 	own := shareWeights[shareStores]
-	s.meter.advance(elapsed, s.backloggedLocked() || inFlight >= minWindow, min(0.5, own/(own+rivals)))
+	s.meter.advance(elapsed, s.backloggedLocked() || inFlight >= minWindow || s.probe.left > 0 && inFlight > 0, min(0.5, own/(own+rivals)))
+	s.refillProbeLocked()
+	s.dispatchLocked()
 }
 
 // EvacuationRate returns bounds on the bytes a second that evacuation can count on. They

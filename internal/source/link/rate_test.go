@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"farsnap/internal/rpc/pb"
 )
 
 func TestOnlyAFullLinkShowsItsRate(t *testing.T) {
@@ -35,4 +37,26 @@ func TestOnlyAFullLinkShowsItsRate(t *testing.T) {
 	s.linkCap.rate = 1000
 	least, most = s.EvacuationRate()
 	assert.Equal(t, [2]float64{500, 500}, [2]float64{least, most})
+}
+
+func TestAProbeShowsTheRateOfAnIdleLink(t *testing.T) {
+	for name, c := range map[string]struct{ rate, wanted float64 }{"fast": {0, 1e6}, "slow": {1e6, 50e6}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := nearby
+			options.Rate = int64(c.rate)
+			r := newRig(t, options)
+			store := r.store()
+			r.server.Probe(c.wanted)
+			r.eventually(func(*pb.LinkReport) bool {
+				least, most := r.server.EvacuationRate()
+				return least >= c.wanted || most < c.wanted
+			})
+			if _, most := r.server.EvacuationRate(); c.rate > 0 {
+				assert.Less(t, most, 2*c.rate)
+			}
+			r.eventually(func(report *pb.LinkReport) bool { return report.InFlightBytes == 0 })
+			fetchAll(t, store, waited, "job", smallFiles(noise, 3)).wait()
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"crypto/rand"
 	"errors"
 
 	"google.golang.org/grpc/mem"
@@ -18,6 +19,9 @@ const framesField = 2
 // errSame stands in for a frame whose contents the store has already.
 var errSame = errors.New("the block has the request's digest")
 
+// errPadding stands in for a batch's worth of bytes that answer no ticket.
+var errPadding = errors.New("padding")
+
 // reply is the answer to one ticket.
 type reply struct {
 	ticket uint64
@@ -29,6 +33,8 @@ type reply struct {
 func (r reply) size() int64 {
 	if errors.Is(r.err, errDoubt) {
 		return 0 // Nothing is sent.
+	} else if errors.Is(r.err, errPadding) {
+		return batchSize
 	} else if r.err != nil {
 		return block.HeaderSize
 	}
@@ -49,6 +55,9 @@ func (rs replies) Buffers() mem.BufferSlice {
 			encoded = append(encoded, mem.SliceBuffer(header), r.frame)
 		case errors.Is(r.err, driver.ErrGone):
 			rest.Gone = append(rest.Gone, r.ticket)
+		case errors.Is(r.err, errPadding):
+			rest.Padding = make([]byte, batchSize)
+			_, _ = rand.Read(rest.Padding) // A tunnel may compress. It never fails.
 		case errors.Is(r.err, errSame):
 			rest.Same = append(rest.Same, r.ticket)
 		default:

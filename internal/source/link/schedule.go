@@ -17,6 +17,7 @@ func (s *Server) dispatchLocked() {
 	for now := time.Now(); s.ctx.Err() == nil; {
 		r, ok := s.queue.Next()
 		switch {
+		case !ok && s.padLocked(now):
 		case !ok || s.cappedLocked(&s.linkCap, now):
 			return
 		case r.session == nil:

@@ -56,6 +56,7 @@ type Server struct {
 	window     window
 	loss       lossMeter
 	meter      rateMeter
+	probe      probe
 	load       // without that of stalled stores
 
 	reads            int
