@@ -9,4 +9,7 @@ The new source retired the site, stopped replication and released a pinned copy,
 The next source takes a later decision from any site that is in step (`internal/source/roll.go:122`). Nothing in the roll says which source decided, and the new source's own
 ledger, which is whole, is overruled.
 
-Open.
+**The fix.** A source sends its roll to a site that it refuses only if it knows that site's head. That leaves the time between a move and the new source's first snapshot, when both know it.
+So a source takes no roll from a site that is still at the head that it adopted. An id in the roll was rejected: a source that has lost `source.dir` has lost its id too.
+
+Test: `TestARetirementDoesNotTravelToTheNextSource`.

@@ -13,7 +13,7 @@ that has never been full shows only a lower bound. The budget hopes for 50 MB/s 
 That alone failed the script. Evacuation began in time, but the link's first window of 8 MiB took 27 s to cross, and even `status` couldn't pass it. The window now
 [starts smaller](stream-starves-on-a-slow-link.md).
 
-**The cost.** A source that will be full within a day, whose holds take over a tenth of its room, and whose link has been idle since its start, evacuates sooner than a fast link needs.
+**The cost.** An idle link has to be [probed](idle-link-evacuates-early.md).
 A link that becomes slow while it is idle is still taken for fast until it is next full.
 
 Tests: `TestASlowOrUnmeasuredLinkEvacuatesSooner`, `TestOnlyAFullLinkShowsItsRate`.
