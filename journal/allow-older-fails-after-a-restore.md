@@ -10,4 +10,5 @@
 
 **Test.** `e2e/bugs/drivers/allow-older-fails-after-a-restore.sh`.
 
-Open.
+**Fix.** The driver checks the age first, so `status` says that the snapshot is older. When going back, it clones the snapshot again unless it knows that one to be the last published. The `zfs` driver had the same mistake, and holds it again.
+`btrfs.TestGoingBackToTheLatestHoldOfARestoredDisk` and `zfs.TestAnImageOfThePoolIsPublishedOnlyOnPurpose` show it.

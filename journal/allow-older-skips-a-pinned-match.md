@@ -10,4 +10,4 @@ so new jobs kept the bad tree, whose cold files gave `EIO`. Plain copies do the 
 
 **Test.** `e2e/bugs/drivers/allow-older-skips-a-pinned-match.sh`.
 
-Open.
+**Fix.** When going back, a held match counts as unchanged only if it also has the age of the one last adopted. `directory.TestGoingBackToAMatchThatIsStillHeld` shows it.

@@ -11,4 +11,4 @@ If those holes account for all the blocks that the file has lost since it was li
 
 **The test.** `btrfs.TestALiveFileThatHasChangedVouchesForItsOldParts`, which also tries edits to both files.
 
-**The cost.** Opening such a file syncs the file system, and reads both lists of extents. What remains is [dedupe-of-both-files-spoils-the-held-one](dedupe-of-both-files-spoils-the-held-one.md).
+**The cost.** Opening such a file syncs the file system, and reads both lists of extents. Files with no live witness are the subject of [dedupe-of-both-files-spoils-the-held-one](dedupe-of-both-files-spoils-the-held-one.md).

@@ -8,4 +8,17 @@ are then together, and no new name explains that. A rename leaves exactly those 
 Trusting only names and heard renames would end it. But that refuses every numbered copy that is there when the source starts, and all that d25255d's recipe makes on another machine. A narrower window
 would refuse some of those at random, and still pass a removal in the same tick.
 
+**No fix is possible while d25255d's recipe works.** A driver that heard nothing sees only the disk, and these two histories can leave the same disk:
+
+| | The recipe, on a tree of two files | A failed copy of a larger tree |
+|---|---|---|
+| Steps | `cp -a data .new && mv .new $(date +%s)` | `cp -a data $(date +%s)` copies those two files, can't read the rest, and sets the top's attributes. Then `rm .lock` |
+| The files, and the top's birth and mtime | As `cp` leaves them | The same |
+| The top's ctime | The rename's | That of `cp`'s last step |
+| The parent's mtime | The rename's | The removal's |
+| The name | The second of the rename | The same, if it failed within the second in which it began |
+
+The recipe's copy must be adopted and the other refused, so only the two stamps could tell. On ext4 and Linux 7.3, with a whole `cp -a` standing in for the failed one, they were equal to the microsecond after 200 of 200 renames,
+and after 150 of 200 removals of a lock. So even a window of zero passes most failed copies. A rule on the name can't help either: d25255d promised no particular name, and the last row is the same in both.
+
 Open.

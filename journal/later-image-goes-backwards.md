@@ -10,4 +10,7 @@ though the snapshot's newest ctime is earlier. `hasForked` in the `btrfs` driver
 
 **Test.** `e2e/bugs/drivers/later-image-goes-backwards.sh`.
 
-Open.
+**Fix.** If the last adopted snapshot is no longer there to show that the file system went through it, a higher transaction no longer excuses an earlier time. The `zfs` driver had the same mistake, and has the same fix.
+`directory.TestALaterImageOfTheDiskIsOlderThanWhatFollowedTheFirst` and `zfs.TestAnImageOfThePoolIsPublishedOnlyOnPurpose` show it.
+
+**Cost.** If the clock steps back and the last snapshot is deleted too, new ones may be refused until the clock has caught up.

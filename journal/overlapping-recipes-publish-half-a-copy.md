@@ -9,4 +9,4 @@ d25255d adopts such a copy too, but its recipe had no pause and removed nothing.
 
 **Test.** `e2e/bugs/drivers/overlapping-recipes-publish-half-a-copy.sh`, which takes the recipe from the manual.
 
-Open.
+**Fix.** The recipe runs under `flock`. The lock is outside the copies' directory, whose times the driver reads.

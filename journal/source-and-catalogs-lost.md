@@ -6,6 +6,6 @@ The source numbered from 1 again, and nothing had the pinned trees. It now waits
 lists those again under their old numbers, oldest first. The next snapshot is numbered above all that a witness has seen. A source that had begun alone drops that catalog first.
 
 A tree that is listed again has the same names, inode numbers and bytes, but new stubs. The source can't tell which tree an old stub was from, so it doesn't guess. A view
-[asks for such a file again](relisted-tree-fails-known-files.md). An evacuated pin [has no hold to list](evacuated-pin-ends-with-both-catalogs.md), and the `directory` driver [can't list one again](pin-ends-with-both-catalogs-off-btrfs.md).
+[asks for such a file again](relisted-tree-fails-known-files.md). An evacuated pin [has no hold to list](evacuated-pin-ends-with-both-catalogs.md), and the `directory` driver [needs a copy of the catalog](pin-ends-with-both-catalogs-off-btrfs.md).
 
 Test: `TestLosingBothCatalogsRepeatsNoNumberAndKeepsPinnedTrees`.

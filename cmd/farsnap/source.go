@@ -59,7 +59,16 @@ func openDriver(cfg *config.Source, files config.TLS, stateDir string) (driver.D
 		}
 		return zfs.Open(*cfg.ZFS, home)
 	case cfg.Directory != nil:
-		return directory.Open(*cfg.Directory, stateDir)
+		deployment, err := driver.DeploymentOf(files)
+		if err != nil {
+			return nil, err
+		}
+		d, err := directory.Open(*cfg.Directory, stateDir)
+		if err != nil {
+			return nil, err
+		}
+		d.UseDeployment(deployment)
+		return d, nil
 	case cfg.Synthetic != nil:
 		return synthetic.Open(*cfg.Synthetic, stateDir)
 	}

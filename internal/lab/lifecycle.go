@@ -26,6 +26,7 @@ import (
 	"farsnap/internal/source"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/driver/btrfs"
+	"farsnap/internal/source/driver/directory"
 	"farsnap/internal/source/driver/zfs"
 	"farsnap/internal/worker/agent"
 )
@@ -217,12 +218,29 @@ func (c *Cluster) releaseAll(d driver.Driver, err error) error {
 		err = errors.Join(err, d.Release(context.Background(), snapshot.UUID))
 	}
 	if shelter, ok := d.(driver.Sheltering); ok {
-		err = errors.Join(err, backup.Remove(shelter.Shelter()))
+		if failed := shelter.Shelter(context.Background(), false, backup.Remove); !errors.Is(failed, driver.ErrNoShelter) {
+			err = errors.Join(err, failed)
+		}
 	}
 	return err
 }
 
+func (c *Cluster) removeShelter() error {
+	cfg, err := config.Load(c.Config(Source))
+	if err != nil || cfg.Source == nil || cfg.Source.Directory == nil {
+		return nil // The source can't have run with it.
+	}
+	deployment, err := driver.DeploymentOf(cfg.TLS)
+	if err != nil {
+		return nil // likewise
+	}
+	return directory.RemoveShelter(*cfg.Source.Directory, deployment)
+}
+
 func (c *Cluster) releaseHolds() error {
+	if c.Options.Directory != nil {
+		return c.removeShelter()
+	}
 	// The catalog is made after the driver has opened.
 	if _, err := os.Stat(filepath.Join(c.Data(Source), "catalog")); err != nil || c.Options.Btrfs == nil && c.Options.ZFS == nil {
 		return nil

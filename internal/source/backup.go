@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -18,6 +19,9 @@ import (
 // a pin if it has the pin's tree and one that is still held, no later than the pin's hold: the stores
 // have all that changed between the two. So that earlier hold stays until the backup has the next.
 // If the backup can't be written, the holds go without it, or the source might fill.
+//
+// A driver.Reholder can list no snapshot again without the catalog, which has its file ids. Its
+// backup is therefore kept always, and brought up to date in each round.
 
 // backupScratchDir has a checkpoint of the catalog while that is being copied.
 const backupScratchDir = "backup"
@@ -26,6 +30,9 @@ type backupState struct {
 	snapshots tree.History
 	failing   bool
 	tried     bool // this run has had its one go at restoring it
+	// orphaned says that the source started with a backup and no catalog, so it may have forgotten a site's id.
+	orphaned bool
+	restored bool // so there may be pins that only a destination's witnesses know of
 }
 
 // evacuation is the snapshot that some pins show, and the later one that they hold or are moving to.
@@ -48,7 +55,7 @@ func (s *daemon) evacuationsLocked() (all []evacuation) {
 
 // keptForBackupLocked returns the snapshots that must stay until the backup has caught up.
 func (s *daemon) keptForBackupLocked() (kept []tree.Snapshot) {
-	if _, ok := s.driver.(driver.Sheltering); !ok || s.backup.failing {
+	if !s.backsUpEvacuations() || s.backup.failing {
 		return nil
 	}
 	saved := s.backup.snapshots
@@ -84,36 +91,106 @@ func (s *daemon) backupUselessLocked() bool {
 		len(s.evacuationsLocked()) == 0 && !slices.ContainsFunc(s.destinationsLocked(), rescuing)
 }
 
-func (s *daemon) backupLoop(ctx context.Context) {
-	shelter, ok := s.driver.(driver.Sheltering)
-	if !ok {
+// inShelter answers driver.ErrNoShelter for a driver that never has one, too.
+func (s *daemon) inShelter(ctx context.Context, create bool, use func(dir string) error) error {
+	if shelter, ok := s.driver.(driver.Sheltering); ok {
+		return shelter.Shelter(ctx, create, use)
+	}
+	return driver.ErrNoShelter
+}
+
+func unlessUnsheltered(err error) error {
+	if errors.Is(err, driver.ErrNoShelter) {
+		return nil
+	}
+	return err
+}
+
+func (s *daemon) backedUp(ctx context.Context) (saved tree.History, err error) {
+	err = s.inShelter(ctx, false, func(dir string) (err error) {
+		saved, err = backup.Snapshots(dir)
+		return err
+	})
+	return saved, unlessUnsheltered(err)
+}
+
+// findOrphanedBackup comes before the first call. A Witness needs none, since it keeps the sites' ids with its holds.
+func (s *daemon) findOrphanedBackup(ctx context.Context) {
+	if _, remembers := s.driver.(driver.Witness); !remembers && s.catalog.Newest().Number == 0 {
+		saved, _ := s.backedUp(ctx) // The first round reports a failure.
+		s.mu.Update(func() { s.backup.orphaned = len(saved) > 0 })
+	}
+}
+
+// claimedLocked reports whether a site has had that name. An empty catalog node then waits for its stores to say which site it is.
+func (s *daemon) claimedLocked(name string) bool {
+	return len(s.siteLocked(name)) > 0 || s.backup.orphaned && s.ledger.Highest == 0
+}
+
+// backsUpEvacuations is false of a driver that backUpRound serves.
+func (s *daemon) backsUpEvacuations() bool {
+	_, sheltering := s.driver.(driver.Sheltering)
+	_, forgetful := s.driver.(driver.Reholder)
+	return sheltering && !forgetful
+}
+
+func (s *daemon) saveBackup(ctx context.Context) error {
+	var now tree.History
+	err := unlessUnsheltered(s.inShelter(ctx, true, func(dir string) (err error) {
+		now, err = backup.Save(ctx, s.catalog, filepath.Join(s.cfg.Dir, backupScratchDir), dir)
+		return err
+	}))
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	s.mu.Update(func() {
+		if s.backup.failing = err != nil; err == nil {
+			s.backup.snapshots = now
+		}
+	})
+	s.noteBackup(err)
+	return err
+}
+
+func (s *daemon) noteBackup(err error) {
+	s.failures.Note("keep a copy of the catalog beside the holds",
+		"make room there and in source.dir; till then pins may end if both sites lose their catalogs", err)
+}
+
+// backUpRound comes before the round's snapshot is offered, so that no pin is newer than the backup.
+func (s *daemon) backUpRound(ctx context.Context) {
+	if _, forgetful := s.driver.(driver.Reholder); !forgetful || ctx.Err() != nil || s.catalog.Damage() != nil {
 		return
 	}
-	scratch := filepath.Join(s.cfg.Dir, backupScratchDir)
-	_ = os.RemoveAll(scratch)                       // A crash may have left it. Save reports a failure.
-	saved, _ := backup.Snapshots(shelter.Shelter()) // Likewise.
+	saved, _ := s.backedUp(ctx) // Saving reports a failure.
+	if slices.ContainsFunc(s.catalog.Snapshots(), func(snapshot tree.Snapshot) bool { return !saved.Has(snapshot) }) {
+		s.mu.Update(func() { s.backup.tried = s.backup.tried || s.loop.afresh > 0 }) // Its numbers may turn out to be taken.
+		_ = s.saveBackup(ctx)                                                        // The next round tries again.
+	} else {
+		s.noteBackup(nil)
+	}
+}
+
+func (s *daemon) backupLoop(ctx context.Context) {
+	if !s.backsUpEvacuations() {
+		return
+	}
+	_ = os.RemoveAll(filepath.Join(s.cfg.Dir, backupScratchDir)) // A crash may have left it. Saving reports a failure.
+	saved, _ := s.backedUp(ctx)                                  // Likewise.
 	s.mu.Update(func() { s.backup.snapshots = saved })
 	var due bool
 	for removed := false; s.mu.Await(ctx, func() bool { due = s.backupDueLocked(); return due || !removed && s.backupUselessLocked() }); {
-		var now tree.History
 		var err error
 		if due {
-			now, err = backup.Save(ctx, s.catalog, scratch, shelter.Shelter())
-		} else {
-			err = backup.Remove(shelter.Shelter())
+			err = s.saveBackup(ctx)
+		} else if err = unlessUnsheltered(s.inShelter(ctx, false, backup.Remove)); ctx.Err() == nil {
+			s.mu.Update(func() { s.backup.failing, s.backup.snapshots = false, nil })
+			s.noteBackup(err)
 		}
 		if ctx.Err() != nil {
 			return
 		}
-		removed = !due && err == nil
-		s.mu.Update(func() {
-			if s.backup.failing = due && err != nil; !s.backup.failing {
-				s.backup.snapshots = now
-			}
-		})
-		s.failures.Note("keep a copy of the catalog beside the holds",
-			"make room there and in source.dir; till then evacuated pins would end if both sites lost their catalogs", err)
-		if err != nil {
+		if removed = !due && err == nil; err != nil {
 			monitor.Sleep(ctx, measureInterval)
 		}
 	}
@@ -121,24 +198,36 @@ func (s *daemon) backupLoop(ctx context.Context) {
 
 // restoreBackup fills an empty catalog that no destination could. A hold that the backup knows proves it to be this source's.
 func (s *daemon) restoreBackup(ctx context.Context) error {
-	shelter, ok := s.driver.(driver.Sheltering)
-	if !ok || s.backup.tried || s.catalog.Newest().Number > 0 {
+	if s.backup.tried || s.catalog.Newest().Number > 0 {
 		return nil
 	}
-	saved, err := backup.Snapshots(shelter.Shelter())
+	saved, err := s.backedUp(ctx)
 	s.mu.Lock()
 	held := s.heldSetLocked()
 	s.mu.Unlock()
-	if err != nil || !slices.ContainsFunc(saved, func(snapshot tree.Snapshot) bool { return held[snapshot.UUID] }) {
+	reholder, forgetful := s.driver.(driver.Reholder)
+	ours := func(snapshot tree.Snapshot) bool {
+		return held[snapshot.UUID] || forgetful && reholder.Recognizes(snapshot.UUID)
+	}
+	if err != nil || !slices.ContainsFunc(saved, ours) {
 		return err
 	}
 	slog.Warn("neither site has a catalog; restoring the copy that is beside the holds", "newest", saved.Newest().Number)
-	s.mu.Update(func() { s.loop.relisting = true }) // Its newest may be older than pins that are yet to be listed.
-	err = s.dropCatalog(func() error { return backup.Restore(ctx, s.catalog, shelter.Shelter()) })
+	s.mu.Update(func() { s.loop.relisting, s.backup.restored = true, true }) // Its newest may be older than pins that are yet to be listed.
+	err = s.dropCatalog(func() error {
+		return s.inShelter(ctx, false, func(dir string) error { return backup.Restore(ctx, s.catalog, dir) })
+	})
 	// Pins end without it, so only damage is a reason to go on. Damage may also show later, and empty the catalog again.
 	if s.backup.tried = err == nil || backup.IsDamage(err); err != nil && s.backup.tried {
 		slog.Error("the copy of the catalog is damaged; going on without it", "error", err)
 		return nil
+	}
+	if err == nil && forgetful {
+		s.mu.Update(func() {
+			s.recallLocked(s.history)
+			s.doubtLocked(s.held)
+			s.swept, s.loop.recovered = false, true
+		})
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"farsnap/client"
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/rpc/pb"
@@ -207,4 +208,82 @@ func TestADirectorySourceGoesOnAfterLosingItsState(t *testing.T) {
 	problems := fmt.Sprint(a.report().Problems)
 	require.Contains(t, problems, "changing")
 	require.Contains(t, problems, "half made")
+}
+
+func TestADirectorySourcesPinsOutliveBothCatalogs(t *testing.T) {
+	t.Parallel()
+	a := newCopies(t)
+	views := map[string]*client.FS{}
+	for _, name := range []string{"2", "3", "4"} {
+		a.shell("rm -f data/a; touch data/new-" + name)
+		a.publish(name)
+		a.Run(lab.Source, "snapshot", "--wait")
+		view, err := client.Open(t.Context(), a.WorkerConfig(0), client.Options{Pin: name, ReadTimeout: hang})
+		require.NoError(t, err)
+		t.Cleanup(func() { view.Close() })
+		views[name] = view
+	}
+	for _, who := range []string{lab.Source, "catalog-0"} {
+		require.NoError(t, a.Wipe(who))
+	}
+	a.publish("5")
+	for _, who := range []string{lab.Source, "catalog-0"} {
+		require.NoError(t, a.Start(t.Context(), who))
+	}
+	for name, view := range views {
+		got, err := view.ReadFile("changing")
+		require.NoError(t, err)
+		require.Equal(t, name+"\n", string(got))
+	}
+	a.Run(lab.Source, "snapshot", "--wait")
+	require.EqualValues(t, 5, a.report().Newest.Number)
+}
+
+// A catalog node can't go back for an older tree, so it must get no offer until it knows its pins.
+func TestARestoredCatalogWaitsForTheWitnessesOfPins(t *testing.T) {
+	t.Parallel()
+	a := newCopies(t)
+	a.Run("catalog-0", "pin", "job")
+	a.publish("2")
+	a.Run(lab.Source, "snapshot", "--wait")
+	require.NoError(t, a.Kill("store-0"))
+	for _, who := range []string{lab.Source, "catalog-0"} {
+		require.NoError(t, a.Wipe(who))
+	}
+	for _, who := range []string{lab.Source, "catalog-0"} {
+		require.NoError(t, a.Start(t.Context(), who))
+	}
+	for range 30 { // Without the wait, that is time for the node to take the newest tree.
+		status, _ := a.Command("catalog-0", "status").CombinedOutput()
+		require.NotRegexp(t, `catalog-0 +catalog .* snapshot 2`, string(status))
+		time.Sleep(100 * time.Millisecond)
+	}
+	require.NoError(t, a.Start(t.Context(), "store-0"))
+	a.Run(lab.Source, "snapshot", "--wait")
+	view, err := client.Open(t.Context(), a.WorkerConfig(0), client.Options{Pin: "job", ReadTimeout: hang})
+	require.NoError(t, err)
+	defer view.Close()
+	got, err := view.ReadFile("changing")
+	require.NoError(t, err)
+	require.Equal(t, "1\n", string(got))
+}
+
+func TestStatusNamesADirectoryThatCantBeRead(t *testing.T) {
+	t.Parallel()
+	testenv.NeedRoot(t)
+	testenv.NeedPrograms(t, "mkfs.ext4", "debugfs")
+	a := &copies{ashford: &ashford{t: t}, dir: t.TempDir()}
+	a.shell(`mkdir -p data/a/damaged data/sound snaps/1; touch data/a/damaged/f; mkfs.ext4 -q -d data img 16M; cp img sound
+		debugfs -w -R "zap_block -f /a/damaged 0" img; mount -o loop,ro img snaps/1`)
+	t.Cleanup(func() { a.shell("umount -l snaps/1") })
+	a.Lab = labtest.Up(t, lab.Options{Directory: &config.Directory{Follow: a.dir + "/snaps/*"}, Catalogs: 1, Stores: 1, Interval: config.Duration(time.Hour)})
+	status := func() string {
+		a.Run(lab.Source, "snapshot", "--wait")
+		out, _ := a.Command(lab.Source, "status").CombinedOutput() // It fails while there is a problem.
+		return string(out)
+	}
+	require.Regexp(t, `can't read some directories[^\n]*a/damaged`, status())
+
+	a.shell("dd if=sound of=img conv=notrunc,fsync; blockdev --flushbufs $(findmnt -no SOURCE snaps/1)")
+	require.NotContains(t, status(), "can't read some directories")
 }

@@ -47,14 +47,14 @@ func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 
 // mayOfferLocked holds back the snapshots whose numbers may yet turn out to be taken.
 func (s *daemon) mayOfferLocked(c *contact) bool {
-	unproven := s.loop.afresh > 0 && s.ledger.Highest == 0
+	unproven := (s.loop.afresh > 0 || s.backup.restored) && s.ledger.Highest == 0
 	return !s.loop.relisting && !s.reusedLocked() && (!unproven || !s.awaitsWitnessesLocked(c))
 }
 
 // awaitsWitnessesLocked waits only briefly unless the holds show that there was an earlier
 // catalog, since a new site has no witnesses until its stores have started.
 func (s *daemon) awaitsWitnessesLocked(c *contact) bool {
-	return c.unvouched && (s.hasUnknownHoldsLocked() || time.Since(c.since) < stragglerTimeout)
+	return c.unvouched && (s.backup.restored || s.hasUnknownHoldsLocked() || time.Since(c.since) < stragglerTimeout)
 }
 
 // unlistedLocked returns the pinned holds that the catalog lacks, and can still take.

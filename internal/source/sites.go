@@ -70,7 +70,7 @@ func (s *daemon) greetLocked(req *pb.SyncRequest) *pb.SyncReply {
 	}
 	d := s.ledger.Destinations[req.Destination]
 	reply := &pb.SyncReply{
-		Claimed: len(s.siteLocked(req.Destination)) > 0, Roll: req.Roll,
+		Claimed: s.claimedLocked(req.Destination), Roll: req.Roll,
 		Acknowledged: d.GetAcknowledged().GetNumber(), NewestPin: d.GetNewestPin(),
 	}
 	if reply.Acknowledged > 0 && !d.Retired && s.history.Has(d.Acknowledged.Tree()) {

@@ -106,6 +106,7 @@ func (s *daemon) round(ctx context.Context) error {
 		}
 	})
 	err := s.takeAndFold(ctx)
+	s.backUpRound(ctx)
 	s.failures.Note("look for files that give errors", "run `farsnap verify` at the source", s.reviewBadFiles(ctx))
 	s.mu.Update(func() {
 		s.history, s.loop.folding, s.loop.activity = s.catalog.Snapshots(), uuid.Nil, idle

@@ -154,6 +154,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	if err := s.listHeld(ctx); err != nil {
 		return err
 	}
+	s.findOrphanedBackup(ctx)
 	// The roll may lack a retirement. The status shows a failure.
 	s.mu.Update(func() { _ = s.saveRollLocked(s.ledger) })
 	if len(s.held) > 0 {

@@ -85,7 +85,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 			return true
 		}
 		reply.Name, reply.Roll, c.answered = name, s.rollForLocked(name, c), true
-		reply.Claimed = len(s.siteLocked(name)) > 0
+		reply.Claimed = s.claimedLocked(name)
 		if !req.Checked {
 			reply.NewestPin = s.predecessorLocked(name, c.calls).GetNewestPin()
 		}

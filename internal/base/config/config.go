@@ -72,6 +72,8 @@ type Directory struct {
 	// argument.
 	Hold    []string `toml:"hold,omitempty"`
 	Release []string `toml:"release,omitempty"`
+	// CatalogCopy is where the source keeps a copy of its catalog, if not beside the snapshots.
+	CatalogCopy string `toml:"catalog_copy,omitempty"`
 }
 
 // Synthetic configures the driver that computes a namespace from a seed.

@@ -118,7 +118,7 @@ func (c *Config) Paths() []*string {
 			paths = append(paths, &s.Btrfs.Subvolume, &s.Btrfs.Snapshots, &s.Btrfs.Follow)
 		}
 		if s.Directory != nil {
-			paths = append(paths, &s.Directory.Follow)
+			paths = append(paths, &s.Directory.Follow, &s.Directory.CatalogCopy)
 		}
 	}
 	if c.Node != nil {

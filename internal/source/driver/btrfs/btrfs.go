@@ -36,9 +36,11 @@ type Driver struct {
 	known        atomic.Pointer[map[uuid.UUID]hold] // as of the last listing
 	destinations []string                           // for a directory that has to be made again; under mu
 
-	settled   bool // no queued write can land in a hold any more; only Take uses it
-	published func() driver.Age
-	writers   writers
+	settled       bool // no queued write can land in a hold any more; only Take uses it
+	published     func() driver.Age
+	guarded       bool
+	lastPublished driver.Age // as far as this run knows; only Take uses it
+	writers       writers
 
 	meter   meter
 	freeing freeing

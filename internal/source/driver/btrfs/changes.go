@@ -92,10 +92,17 @@ func (d *Driver) list(ctx context.Context, older, newer *snapshot, edited []uint
 	if err != nil {
 		return err
 	}
-	if err := compare(comparison{ctx: ctx, older: older, newer: newer, edited: edited, emit: newer.withHoles(emit), writes: writes}); err != nil {
+	sums, err := d.newSummer(older, newer)
+	if err != nil {
 		return err
 	}
-	return writes.end()
+	if err := compare(comparison{ctx: ctx, older: older, newer: newer, edited: edited, emit: newer.withHoles(sums.watch(emit)), writes: writes}); err != nil {
+		return err
+	}
+	if err := writes.end(); err != nil {
+		return err
+	}
+	return sums.finish(ctx)
 }
 
 func compare(c comparison) error {

@@ -1,6 +1,7 @@
 package btrfs
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -39,7 +40,9 @@ func (r dirRecord) same(o dirRecord) bool {
 func (d *Driver) dir() *os.File { return (*d.dirs.Load())[0] }
 
 // Shelter implements driver.Sheltering.
-func (d *Driver) Shelter() string { return d.config.Snapshots }
+func (d *Driver) Shelter(_ context.Context, _ bool, use func(dir string) error) error {
+	return use(d.config.Snapshots)
+}
 
 func (d *Driver) recordOf(dir *os.File) (dirRecord, error) {
 	info, infoErr := infoOf(dir)

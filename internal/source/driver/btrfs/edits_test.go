@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/source/driver"
@@ -112,6 +113,7 @@ func TestAFileWhoseCtimeDeduplicationSetIsStillRead(t *testing.T) {
 	writeZeroExtents(t, fs.Subvolume+"/image")
 	shell(t, fs.Subvolume, "truncate -r image sparse; seq 9999 >edited")
 	older := h.Take()
+	dropSums(h.Driver.(*Driver).dir(), func(uuid.UUID) bool { return true }) // as on a full disk
 	path := h.Path(older.Snapshot)
 	fs.Deduplicate(fs.Subvolume+"/sparse", path+"/image")
 	require.NoError(t, h.Read(older, "image"), "before the tree shows it")
@@ -147,6 +149,7 @@ func TestALiveFileThatHasChangedVouchesForItsOldParts(t *testing.T) {
 	shell(t, fs.Subvolume, `truncate -s 33M image; head -c 3M /dev/urandom >>image; cp --reflink=never --sparse=always image backup
 		for f in cloned scrubbed other; do head -c 1M /dev/urandom >$f; done`)
 	older := h.Take()
+	dropSums(h.Driver.(*Driver).dir(), func(uuid.UUID) bool { return true }) // as on a full disk
 	path := h.Path(older.Snapshot)
 	want, err := os.ReadFile(path + "/image")
 	require.NoError(t, err)

@@ -14,7 +14,7 @@ import (
 var _ driver.Follower = (*Driver)(nil)
 
 // UseGuard implements driver.Follower.
-func (d *Driver) UseGuard(published func() driver.Age) { d.published = published }
+func (d *Driver) UseGuard(published func() driver.Age) { d.published, d.guarded = published, true }
 
 // adopt clones the site's newest snapshot, so that the site may prune its own.
 // The clone's name keeps the original's transaction, which is the one that
@@ -27,16 +27,23 @@ func (d *Driver) adopt(live *os.File, holds []hold) (driver.Snapshot, error) {
 	defer original.Close()
 	// Only the latest hold counts. Jobs may keep an earlier one of the same snapshot.
 	age, published := d.ageOf(info.created, info.createdAt()), d.published()
-	if len(holds) > 0 && sameInstant(slices.MaxFunc(holds, byMaking).Age, age) {
-		return driver.Snapshot{}, driver.ErrNothingNew
+	if published != (driver.Age{}) {
+		d.lastPublished = published
 	}
 	if age.Forked, err = hasForked(live, holds, age, published); err != nil {
 		return driver.Snapshot{}, err
 	} else if age.Before(published) {
 		return driver.Snapshot{}, fmt.Errorf("%s: %w", original.Name(), driver.ErrOlder)
 	}
+	// After the disk was put back from an image, the latest hold isn't the one that was published last.
+	goingBack := d.guarded && published == (driver.Age{}) && !sameInstant(d.lastPublished, age)
+	if len(holds) > 0 && sameInstant(slices.MaxFunc(holds, byMaking).Age, age) && !goingBack {
+		return driver.Snapshot{}, driver.ErrNothingNew
+	}
 	taken, err := d.create(cloneName(info, holds), original)
-	taken.Age.Forked = age.Forked
+	if taken.Age.Forked = age.Forked; err == nil {
+		d.lastPublished = age
+	}
 	return taken, err
 }
 

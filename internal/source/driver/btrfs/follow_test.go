@@ -96,3 +96,21 @@ func TestFollowingGoesOnAfterTheDiskIsRestored(t *testing.T) {
 	f.snapshot("4")
 	f.publishes("4")
 }
+
+func TestGoingBackToTheLatestHoldOfARestoredDisk(t *testing.T) {
+	t.Parallel()
+	f := newFollower(t)
+	f.snapshot("kept")
+	f.publishes("kept")
+	restore := f.fs.Image()
+	f.snapshot("lost")
+	f.publishes("lost")
+	f.Restart(restore)
+	f.answers(driver.ErrOlder)
+
+	f.published = driver.Age{}
+	require.NotContains(t, f.publishes("kept").Truth, "lost")
+	f.answers(driver.ErrNothingNew)
+	f.published = driver.Age{}
+	f.answers(driver.ErrNothingNew)
+}

@@ -32,8 +32,12 @@ func (d *Driver) Open(_ context.Context, id uuid.UUID, ref driver.Ref) (driver.R
 // the tree can see one that deduplication is about to fill.
 func (s *snapshot) withHoles(emit driver.Emit) driver.Emit {
 	return driver.WithHoles(emit, func(f *driver.File) (driver.Reader, error) {
-		return s.open(driver.Ref{ID: f.Attr.FileID, Ctime: f.Attr.Ctime, Blocks: f.Attr.Blocks})
+		return s.open(refOf(f))
 	})
+}
+
+func refOf(f *driver.File) driver.Ref {
+	return driver.Ref{ID: f.Attr.FileID, Ctime: f.Attr.Ctime, Blocks: f.Attr.Blocks}
 }
 
 func (s *snapshot) open(ref driver.Ref) (driver.Reader, error) {
@@ -63,6 +67,11 @@ func (s *snapshot) open(ref driver.Ref) (driver.Reader, error) {
 	}
 	r, err := driver.NewReader(file, item.size(), ref.Ctime)
 	if errors.Is(err, driver.ErrGone) && isReadOnly(s.top) {
+		if sums, failed := openIn(s.dir, sumsName(s.UUID, object), unix.O_RDONLY); failed == nil {
+			return openSummed(sums, func() (*os.File, error) { return open(s.id) }, err)
+		} else if !errors.Is(failed, unix.ENOENT) {
+			return nil, failed
+		}
 		return s.openVouched(open, ref, err)
 	}
 	return r, err

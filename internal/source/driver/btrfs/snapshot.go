@@ -113,6 +113,9 @@ func (d *Driver) holds() ([]hold, error) {
 	}
 	holds, err := d.listLocked()
 	if err == nil {
+		for _, dir := range *d.dirs.Load() {
+			dropSums(dir, func(id uuid.UUID) bool { return !slices.ContainsFunc(holds, func(h hold) bool { return h.UUID == id }) })
+		}
 		d.dropEmptyLocked(holds)
 	}
 	return holds, err
@@ -277,5 +280,6 @@ func (d *Driver) Release(_ context.Context, id uuid.UUID) error {
 		return fmt.Errorf("delete snapshot %s in %s: %w", h.name, h.dir.Name(), err)
 	}
 	d.freeing.add(true, h.id)
+	dropSums(h.dir, func(other uuid.UUID) bool { return other == id })
 	return nil
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // A held file with a new ctime was either edited or deduplicated with a hole, and nothing in the snapshot
-// tells which. The live file can: where it is as it was listed, the bytes that the two agree on are right.
+// tells which. If it has no checksums, the live file can: where it is as it was listed, the bytes that the two agree on are right.
 
 // openVouched opens such a file. Its reads answer gone where the live file can't vouch for them.
 func (s *snapshot) openVouched(open func(subvolume uint64) (*os.File, error), listed driver.Ref, gone error) (driver.Reader, error) {

@@ -192,7 +192,7 @@ func (r *round) consider(ctx context.Context, m match) (*hold, error) {
 // checkNew returns errUnchanged for a directory that has had its turn, unless it has since been
 // brought up to date or replaced.
 func (r *round) checkNew(ctx context.Context, s *subject, twin *checked) error {
-	if twin != nil && (!r.goingBack || twin.is(*r.previous())) {
+	if twin != nil && (!r.goingBack || twin.is(*r.previous()) && twin.Age.is(r.state.get().Last)) {
 		if err := r.checkRecorded(ctx, s, &twin.hold); !errors.Is(err, errChanging) {
 			return cmp.Or(err, errUnchanged)
 		}

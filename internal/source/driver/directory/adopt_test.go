@@ -202,7 +202,7 @@ func TestTheClockDoesNotUpsetTheOrder(t *testing.T) {
 	t.Parallel()
 	now := time.Now()
 	ageOf := func(last age, offsets ...time.Duration) age {
-		dates := newDater(&subject{kind: snapshot, top: &top{}}, last)
+		dates := (&Driver{}).newDater(&subject{kind: snapshot, top: &top{}}, last)
 		for _, offset := range offsets {
 			dates.add(tree.Link{Parent: tree.Root}, &record{Attr: tree.Attr{Ctime: tree.Time{Sec: now.Add(offset).Unix()}}})
 		}

@@ -98,6 +98,11 @@ type age struct {
 	reused bool // as in its subject
 }
 
+// is reports whether both show the same instant.
+func (a age) is(b age) bool {
+	return a.Time.Equal(b.Time) && a.Transaction == b.Transaction && a.Rank == b.Rank
+}
+
 // before reports whether publishing a after b would go backwards.
 func (a age) before(b age) bool {
 	if a.Before(b.Age) {
@@ -118,14 +123,16 @@ func (a age) before(b age) bool {
 // dater works out an age from the files of a walk.
 type dater struct {
 	age
-	kind    kind
-	last    age
-	horizon time.Time // later times are in the future
+	kind kind
+	last age
+	// lastGone says that the last snapshot isn't there to show that the file system has been through its transaction.
+	lastGone bool
+	horizon  time.Time // later times are in the future
 	// A copy's top has been renamed, so its mtime was carried over only if it is from before the copying.
 	topMtime, earliest time.Time
 }
 
-func newDater(s *subject, last age) *dater {
+func (d *Driver) newDater(s *subject, last age) *dater {
 	now, subvolume := time.Now(), s.top.subvolume
 	w := &dater{kind: s.kind, last: last, horizon: later(now.Add(clockSkew), last.Time)} // The clock may have stepped back.
 	w.Copied, w.Numbers, w.reused = s.kind == plainCopy || s.kind == image, s.numbers, s.reused
@@ -145,6 +152,8 @@ func newDater(s *subject, last age) *dater {
 		w.FileSystem, w.Transaction = "btrfs subvolume "+subvolume.Parent.String(), subvolume.Transaction
 		if w.FileSystem == last.FileSystem && w.Transaction < last.Transaction {
 			w.Forked, _ = btrfs.IsBehind(s.top.dir, last.Transaction) // In doubt, the snapshot is older.
+		} else if w.FileSystem == last.FileSystem {
+			w.lastGone = !slices.ContainsFunc(d.state.get().Holds, func(h hold) bool { return h.Ready && h.Age.is(last) && d.check(&h) == nil })
 		}
 	}
 	return w
@@ -192,6 +201,8 @@ func (w *dater) result() age {
 	if w.Ahead.After(w.last.Ahead) && w.Ahead.After(w.horizon) {
 		w.Time = later(w.Time, w.last.Time)
 	}
+	// A disk that was put back from an image may be on another history, whose count is higher.
+	w.Forked = w.Forked || w.lastGone && w.Time.Before(w.last.Time)
 	return w.age
 }
 

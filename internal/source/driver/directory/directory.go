@@ -34,6 +34,9 @@ type Driver struct {
 	published func() driver.Age // or nil, if the driver's own record must do
 	catalog   func(uuid.UUID) (driver.Listing, error)
 
+	deployment  string      // see UseDeployment
+	unsheltered atomic.Bool // the last look found no place for a shelter
+
 	releasing sync.Mutex // so that a hold's release command runs once
 
 	// These belong to Take, Rehold and ReleaseStrays, which don't overlap.
@@ -92,6 +95,9 @@ func (d *Driver) Notes() []string {
 	}
 	if empty := d.state.get().Empty; len(empty) > 0 {
 		notes = append(notes, fmt.Sprintf("Mount points, child datasets and nested subvolumes show as empty directories: %s. Replicate each as a source of its own.", quoteSome(empty)))
+	}
+	if d.unsheltered.Load() {
+		notes = append(notes, "The source can't write beside the snapshots, so pins would end if source.dir and all catalog nodes were lost together. Set source.directory.catalog_copy to a directory on another disk than source.dir.")
 	}
 	if strays := d.strays.Load(); strays != nil {
 		notes = append(notes, fmt.Sprintf("The source has lost its record of what it held. If no destination uses %s, run the release command on them.", quoteSome(*strays)))

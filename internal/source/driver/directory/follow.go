@@ -62,7 +62,7 @@ func (p pattern) skips(path string) (bool, error) {
 		if !isWild(p[i]) && i < len(p)-1 {
 			continue
 		}
-		if isWild(p[i]) && filepath.Base(dir)[0] == '.' && p[i][0] != '.' {
+		if name := filepath.Base(dir); isWild(p[i]) && name[0] == '.' && (p[i][0] != '.' || strings.HasPrefix(name, shelterPrefix)) {
 			return true, nil
 		}
 		if st, err := lstat(dir); err != nil || st.Mode&unix.S_IFMT != unix.S_IFDIR {

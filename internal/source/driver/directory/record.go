@@ -131,7 +131,7 @@ func (d *Driver) list(ctx context.Context, s *subject, h, previous *hold, guard 
 		next: manifest{d.manifests.db, batch, h.Manifest}, previous: d.manifests.of(previous),
 		listing: s.listing, batch: batch, lastIno: d.state.get().LastIno,
 	}
-	dates := newDater(s, guard)
+	dates := d.newDater(s, guard)
 	var hasData bool
 	found.empty, h.Unlisted = childDatasets(s.path), nil
 	err = walk(ctx, s.top, func(e entry) error {
@@ -208,7 +208,7 @@ func (d *Driver) confirm(ctx context.Context, s *subject, h *hold, found *findin
 
 // date walks a subject only for its age.
 func (d *Driver) date(ctx context.Context, s *subject, last age) (age, error) {
-	dates := newDater(s, last)
+	dates := d.newDater(s, last)
 	err := walkPast(ctx, s.top, ".", func(e entry) error {
 		dates.add(e.Link, e.record)
 		return visitNothing(e)

@@ -123,6 +123,42 @@ func TestFollowingGoesOnAfterThePoolIsRestored(t *testing.T) {
 	require.False(t, taken.Age.Before(published))
 }
 
+func TestAnImageOfThePoolIsPublishedOnlyOnPurpose(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newPool(t), "")
+	s.config.Follow = "auto*"
+	h := s.harness()
+	var published driver.Age
+	offline := func(command string) {
+		h.Restart(func() {
+			s.shell("cd /tmp; until zpool export $P; do sleep 1; done; " + command + "; zpool import -d /tmp/$P.disks $P")
+		})
+		s.driver.UseGuard(func() driver.Age { return published })
+	}
+	take := func(script string) driver.Snapshot {
+		s.shell(script)
+		taken, err := s.driver.Take(t.Context())
+		require.NoError(t, err)
+		published = taken.Age
+		return taken
+	}
+	first := take("zfs snapshot $D@auto1")
+	offline("cp $P.disks/a $P.early")
+	s.shell("for n in $(seq 90); do touch 2; zpool sync $P; done; zfs snapshot $D@auto2")
+	offline("cp $P.disks/a $P.late")
+	second := take("true")
+
+	offline("mv $P.early $P.disks/a")
+	published = driver.Age{}
+	again := take("true")
+	require.NotEqual(t, first.UUID, again.UUID)
+	require.Equal(t, first.Age.Rank, again.Age.Rank)
+	require.Less(t, take("sleep 1; zfs snapshot $D@auto3").Age.Transaction, second.Age.Transaction)
+
+	offline("mv $P.late $P.disks/a")
+	s.refuses("", driver.ErrOlder.Error())
+}
+
 func TestADamagedHistoryStopsNothing(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, newPool(t), "")

@@ -175,7 +175,7 @@ func (d *Driver) place(h *hold) error {
 		d.going[h] = &leftover{since: time.Now()}
 		return fmt.Errorf("hold %s: %w", h.members[0].name, err)
 	}
-	d.holds = append(slices.Clip(d.holds), h)
+	d.holds, d.lastPublished = append(slices.Clip(d.holds), h), d.describe(h).Age.Rank
 	for _, m := range h.members {
 		delete(d.strays, m.snapshot)
 	}

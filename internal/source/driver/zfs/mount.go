@@ -105,11 +105,7 @@ func (mounted *mount) make(p pool, s snapshot) error {
 			mounted.top.Close() // It may be another snapshot's.
 			mounted.top = nil
 		}
-		fd, err := mountNowhere(names[0])
-		for began := time.Now(); errors.Is(err, unix.EBUSY) && time.Since(began) < busyLimit; {
-			time.Sleep(busyPause)
-			fd, err = mountNowhere(names[0])
-		}
+		fd, err := mountWhenFree(names[0], true)
 		if err == nil {
 			mounted.top = os.NewFile(uintptr(fd), names[0])
 			mounted.root, mounted.gen, err = identify(fd)
@@ -124,20 +120,33 @@ func (mounted *mount) make(p pool, s snapshot) error {
 	}, s)
 }
 
-// mountNowhere returns a snapshot's top directory.
-func mountNowhere(snapshot string) (int, error) {
+func mountWhenFree(name string, readOnly bool) (int, error) {
+	fd, err := mountNowhere(name, readOnly)
+	for began := time.Now(); errors.Is(err, unix.EBUSY) && time.Since(began) < busyLimit; {
+		time.Sleep(busyPause)
+		fd, err = mountNowhere(name, readOnly)
+	}
+	return fd, err
+}
+
+// mountNowhere returns the top directory of a snapshot or dataset.
+func mountNowhere(name string, readOnly bool) (int, error) {
 	fs, err := unix.Fsopen("zfs", unix.FSOPEN_CLOEXEC)
 	if err != nil {
 		return 0, err
 	}
 	defer unix.Close(fs)
-	if err := errors.Join(unix.FsconfigSetString(fs, "source", snapshot), unix.FsconfigSetFlag(fs, "ro")); err != nil {
+	flag, attributes := "rw", unix.MOUNT_ATTR_NODEV|unix.MOUNT_ATTR_NOSUID
+	if readOnly {
+		flag, attributes = "ro", attributes|unix.MOUNT_ATTR_RDONLY
+	}
+	if err := errors.Join(unix.FsconfigSetString(fs, "source", name), unix.FsconfigSetFlag(fs, flag)); err != nil {
 		return 0, err
 	}
 	if err := unix.FsconfigCreate(fs); err != nil {
 		return 0, err
 	}
-	mounted, err := unix.Fsmount(fs, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NODEV|unix.MOUNT_ATTR_NOSUID)
+	mounted, err := unix.Fsmount(fs, unix.FSMOUNT_CLOEXEC, attributes)
 	if err != nil {
 		return 0, err
 	}

@@ -3,8 +3,6 @@ package zfs
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,7 +15,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/durable"
-	"farsnap/internal/rpc/pki"
+	"farsnap/internal/source/driver"
 )
 
 // Home says which source is opening the driver.
@@ -30,12 +28,8 @@ type Home struct {
 
 // HomeOf knows a deployment by its CA.
 func HomeOf(files config.TLS, stateDir string) (Home, error) {
-	ca, err := pki.ReadCertificate(files.CA)
-	if err != nil {
-		return Home{}, fmt.Errorf("tls.ca: %w", err)
-	}
-	digest := sha256.Sum256(ca.RawSubjectPublicKeyInfo)
-	return Home{hex.EncodeToString(digest[:16]), stateDir}, nil
+	deployment, err := driver.DeploymentOf(files)
+	return Home{deployment, stateDir}, err
 }
 
 const (

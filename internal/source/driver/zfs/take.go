@@ -191,7 +191,7 @@ func (d *Driver) adopt(ctx context.Context) (*draft, error) {
 	var problems []driver.Problem
 	if errors.Is(err, errNoMatch) {
 		problems = append(problems, driver.Problem{What: err.Error(), Public: errNoMatch.Error(), Remedy: "take one, or correct the pattern"})
-	} else if top := newest.member(0); err != nil || top == nil || top.snapshot != t.top.snapshot() {
+	} else if top := newest.member(0); err != nil || top == nil || top.snapshot != t.top.snapshot() || d.goesBackTo(newest) {
 		return t, err
 	}
 	s, err := d.survey(ctx)
@@ -207,6 +207,20 @@ func (d *Driver) adopt(ctx context.Context) (*draft, error) {
 	}
 	d.report(l, problems...)
 	return nil, driver.ErrNothingNew
+}
+
+// goesBackTo reports whether the operator allows going back, and the newest hold may not be the one that
+// was published last, as after the pool was put back from an image.
+func (d *Driver) goesBackTo(newest *hold) bool {
+	if d.published == nil {
+		return false
+	}
+	published := d.published()
+	if published != (driver.Age{}) {
+		d.lastPublished = published.Rank
+		return false
+	}
+	return d.lastPublished != d.describe(newest).Age.Rank
 }
 
 // match finds the datasets that the tree had at the instant of the top's snapshot, and their snapshots.
@@ -284,6 +298,9 @@ func (d *Driver) checkAge(ctx context.Context, t *draft, r *review) error {
 		if err := d.events.since(ctx, t.hold.txg, func(e event) { t.forked = t.forked && e.txg != txg && e != gap }); err != nil {
 			return err
 		}
+	} else if age.Series == published.Series && t.hold.txg > txg && age.Time.Before(published.Time) {
+		// Without the published snapshot's hold, the pool may be on another history, whose count is higher.
+		t.forked = !slices.ContainsFunc(d.current(), func(h *hold) bool { return h.txg == txg })
 	}
 	if age.Forked = t.forked; age.Before(published) {
 		return fmt.Errorf("%s: %w", t.top["name"], driver.ErrOlder)

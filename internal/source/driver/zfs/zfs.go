@@ -53,11 +53,14 @@ type Driver struct {
 	stop      context.CancelFunc
 	tasks     sync.WaitGroup
 
+	sheltering sync.Mutex // held while the shelter is in use
+
 	// changing is held while holds are listed, made or released. It comes before mu.
-	changing  sync.Mutex
-	events    eventLog
-	points    map[pointKey]handle // as of the last Take
-	lostTrack bool                // of a snapshot that the last Take made, since its dataset was renamed
+	changing      sync.Mutex
+	events        eventLog
+	points        map[pointKey]handle // as of the last Take
+	lastPublished string              // the rank of that snapshot, as far as this run knows
+	lostTrack     bool                // of a snapshot that the last Take made, since its dataset was renamed
 
 	mu       sync.Mutex
 	holds    []*hold                // oldest first; replaced, never changed
@@ -78,6 +81,7 @@ var _ interface {
 	driver.Troubled
 	driver.Follower
 	driver.Nested
+	driver.Sheltering
 } = (*Driver)(nil)
 
 // connect checks the config and the machine, and changes nothing.

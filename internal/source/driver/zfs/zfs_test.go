@@ -383,7 +383,7 @@ func TestASnapshotMountsWhileOthersMountIt(t *testing.T) {
 	f := follow(newSite(t, newPool(t), ""), "echo one >f")
 	name := f.config.Dataset + "@" + f.nameOf(f.last.Snapshot)
 	defer race(t, func() error {
-		if fd, err := mountNowhere(name); err == nil {
+		if fd, err := mountNowhere(name, true); err == nil {
 			return unix.Close(fd)
 		}
 		return nil

@@ -1,0 +1,115 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/source/driver"
+)
+
+const shelterPrefix = ".farsnap-copy-"
+
+// UseDeployment gives the driver a shelter, which it shares with no other deployment. It comes before any other call.
+func (d *Driver) UseDeployment(deployment string) { d.deployment = deployment }
+
+func shelterOf(cfg config.Directory, deployment string) string {
+	follow := parsePattern(cfg.Follow)
+	return filepath.Join(cmp.Or(cfg.CatalogCopy, follow.base()), fmt.Sprintf("%s%016x", shelterPrefix, hash(deployment, follow.String())))
+}
+
+// RemoveShelter deletes what a source that has ended for good kept beside the snapshots.
+func RemoveShelter(cfg config.Directory, deployment string) error {
+	path := shelterOf(cfg, deployment)
+	if _, err := lstat(path); err != nil { // On a read-only file system, RemoveAll fails even so.
+		return nil
+	}
+	return os.RemoveAll(path)
+}
+
+// Shelter implements driver.Sheltering with a hidden directory beside the snapshots. That is never
+// removed, since a change to the directory around a plain copy can hide or mimic its rename.
+func (d *Driver) Shelter(_ context.Context, create bool, use func(dir string) error) error {
+	if d.deployment == "" {
+		return driver.ErrNoShelter
+	}
+	path := shelterOf(d.config, d.deployment)
+	if create {
+		err := d.makeShelter(path)
+		if d.unsheltered.Store(errors.Is(err, driver.ErrNoShelter)); err != nil {
+			return err
+		}
+	}
+	// Others may be able to write around it, so it is checked and used through one descriptor.
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	var st unix.Stat_t
+	if err == nil {
+		defer unix.Close(fd)
+		if err = unix.Fstat(fd, &st); err == nil && (int(st.Uid) != os.Geteuid() || st.Mode&0o077 != 0) {
+			err = errShared
+		}
+	}
+	if !create && (isMissing(err) || errors.Is(err, errShared) || errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.ELOOP)) {
+		return driver.ErrNoShelter
+	}
+	if err == nil {
+		err = use(fmt.Sprintf("/proc/self/fd/%d/", fd))
+	}
+	if err != nil {
+		return fmt.Errorf("in %q: %w", path, err)
+	}
+	return nil
+}
+
+var errShared = errors.New("it isn't the source's alone; remove it, or set source.directory.catalog_copy")
+
+func (d *Driver) makeShelter(path string) error {
+	if _, err := lstat(path); err == nil {
+		return nil
+	}
+	chosen := d.config.CatalogCopy != ""
+	if !chosen && !d.mayWriteInBase() {
+		return driver.ErrNoShelter
+	}
+	err := os.Mkdir(path, 0o700)
+	if !chosen && (errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS)) {
+		return driver.ErrNoShelter
+	} else if err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(path))
+}
+
+// mayWriteInBase is false in doubt. On ZFS, CephFS and some filers, mkdir there would take a snapshot.
+func (d *Driver) mayWriteInBase() bool {
+	newest := d.state.get().newestHold()
+	if !newest.Ready || d.check(&newest) != nil { // The base may be a bare mount point.
+		return false
+	}
+	base, err := openTop(d.pattern.base())
+	if err != nil {
+		return false
+	}
+	defer base.Close()
+	switch uint32(base.fs.Type) {
+	case unix.BTRFS_SUPER_MAGIC:
+		match, err := openTop(string(newest.Path))
+		if err != nil {
+			return false
+		}
+		defer match.Close()
+		return match.subvolume.Parent != base.Subvolume || match.Subvolume == base.Subvolume // Or it would be in the snapshots.
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC:
+		return true
+	}
+	real, err := filepath.EvalSymlinks(d.pattern.base())
+	return err == nil && newest.kind() == plainCopy && !under(real, ".zfs", ".snap", ".snapshot", ".snapshots")
+}

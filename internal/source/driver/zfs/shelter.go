@@ -1,0 +1,85 @@
+package zfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/source/driver"
+)
+
+// Shelter implements driver.Sheltering with a dataset, which lasts only while it has files. Like
+// a snapshot, it is mounted nowhere, and only while it is used.
+func (d *Driver) Shelter(ctx context.Context, create bool, use func(dir string) error) error {
+	d.sheltering.Lock()
+	defer d.sheltering.Unlock()
+	name, err := d.findShelter(ctx)
+	if errors.Is(err, driver.ErrNoShelter) && create {
+		name, err = d.makeShelter(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	fd, err := mountWhenFree(name, false)
+	if err != nil {
+		return fmt.Errorf("mount %s: %w", name, err)
+	}
+	dir := fmt.Sprintf("/proc/self/fd/%d/", fd)
+	if err = unix.Fchmod(fd, 0o700); err == nil {
+		err = use(dir)
+	}
+	files, unread := os.ReadDir(dir)
+	unix.Close(fd)
+	if unread == nil && len(files) == 0 {
+		// Without -r, since any snapshots of it are the site's.
+		if _, err := run(ctx, "zfs", "destroy", name); err != nil {
+			slog.Info("leaving an empty dataset of the source's", "dataset", name, "why", err)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("in %s: %w", name, err)
+	}
+	return nil
+}
+
+func (d *Driver) shelterName() string { return ".farsnap-" + d.owner }
+
+// findShelter looks through the whole pool, since the tree may have been renamed. A received copy has
+// the property too, but not as its own.
+func (d *Driver) findShelter(ctx context.Context) (string, error) {
+	makers, err := get(ctx, "-r", "-t", "filesystem", madeByProperty, d.pool.name)
+	for name, maker := range makers {
+		if maker == d.owner && path.Base(name) == d.shelterName() {
+			return name, nil
+		}
+	}
+	if err != nil {
+		return "", err
+	}
+	return "", driver.ErrNoShelter
+}
+
+// makeShelter puts it as far from the tree as it can, for the sake of the site's tools and
+// quotas. But the names of an encrypted tree's files stay under its key.
+func (d *Driver) makeShelter(ctx context.Context) (string, error) {
+	rows, err := list(ctx, "encryptionroot", d.config.Dataset)
+	if err != nil {
+		return "", err
+	}
+	parent, options := d.pool.name, []string{"-o", "encryption=off"}
+	if i := slices.IndexFunc(rows, func(r row) bool { return r["encryptionroot"] != "-" }); i >= 0 {
+		parent, options = rows[i]["encryptionroot"], nil
+	}
+	for _, option := range []string{"mountpoint=legacy", "canmount=noauto", "readonly=off", excludeProperty + "=on", madeByProperty + "=" + d.owner} {
+		options = append(options, "-o", option)
+	}
+	name := parent + "/" + d.shelterName()
+	_, err = run(ctx, "zfs", slices.Concat([]string{"create"}, options, []string{name})...)
+	return name, err
+}
