@@ -12,4 +12,7 @@ d25255d doesn't have it, and passes the script.
 
 **Test.** `e2e/bugs/pins/catalogs-copy-breaks-the-floor.sh`.
 
-Open.
+**Fix.** A save takes at most half of the room above the floor. If the site's own writes then take free space below it, the source removes the copy, and waits 10 s for that space before it breaks a hold.
+`backup.TestACopyKeepsOffTheFloor` and `source.TestTheCatalogsCopyGivesWayAtTheFloor` show it.
+
+**Cost.** Near the floor, evacuated pins would end if both sites lost their catalogs. `status` says so.

@@ -1,13 +1,17 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"time"
 
+	"farsnap/internal/base/durable"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/catalog/backup"
 	"farsnap/internal/model/tree"
@@ -26,7 +30,12 @@ import (
 // backupScratchDir has a checkpoint of the catalog while that is being copied.
 const backupScratchDir = "backup"
 
+// backupFreeing is how long a file system may take to show the space of a backup that was removed.
+const backupFreeing = 10 * time.Second
+
 type backupState struct {
+	changing  sync.Mutex // held while it is saved or gives way; it comes before the daemon's lock
+	gaveWay   time.Time  // when it was removed, if free space has been below the floor ever since
 	snapshots tree.History
 	failing   bool
 	tried     bool // this run has had its one go at restoring it
@@ -134,10 +143,41 @@ func (s *daemon) backsUpEvacuations() bool {
 	return sheltering && !forgetful
 }
 
+// backupFloor is zero if the operator has given the backup a place of its own.
+func (s *daemon) backupFloor() int64 {
+	if d := s.cfg.Directory; d != nil && d.CatalogCopy != "" {
+		return 0
+	}
+	return int64(s.cfg.FreeFloor)
+}
+
+// giveWay removes the backup if free space is below the floor, since that harms no job, and breaking
+// a hold does. It reports whether that space may be yet to show.
+func (s *daemon) giveWay(ctx context.Context) bool {
+	s.mu.Lock()
+	low := !s.space.stale && s.space.last.Free < s.backupFloor()
+	if s.space.last.Free >= s.backupFloor() {
+		s.backup.gaveWay = time.Time{}
+	}
+	since, exists := s.backup.gaveWay, len(s.backup.snapshots) > 0
+	s.mu.Unlock()
+	if !low || !exists || !since.IsZero() || !s.backup.changing.TryLock() {
+		return time.Since(since) < backupFreeing
+	}
+	defer s.backup.changing.Unlock()
+	slog.Warn("free space is below source.free_floor; removing the copy of the catalog that is beside the holds")
+	err := s.inShelter(ctx, false, func(dir string) error { return cmp.Or(backup.Remove(dir), durable.SyncDir(dir)) })
+	s.mu.Update(func() { s.backup.gaveWay, s.backup.failing, s.backup.snapshots = time.Now(), true, nil })
+	s.noteBackup(cmp.Or(unlessUnsheltered(err), errors.New("free space is below source.free_floor")))
+	return true
+}
+
 func (s *daemon) saveBackup(ctx context.Context) error {
+	s.backup.changing.Lock()
+	defer s.backup.changing.Unlock()
 	var now tree.History
 	err := unlessUnsheltered(s.inShelter(ctx, true, func(dir string) (err error) {
-		now, err = backup.Save(ctx, s.catalog, filepath.Join(s.cfg.Dir, backupScratchDir), dir)
+		now, err = backup.Save(ctx, s.catalog, filepath.Join(s.cfg.Dir, backupScratchDir), dir, s.backupFloor())
 		return err
 	}))
 	if ctx.Err() != nil {
@@ -167,6 +207,7 @@ func (s *daemon) backUpRound(ctx context.Context) {
 		s.mu.Update(func() { s.backup.tried = s.backup.tried || s.loop.afresh > 0 }) // Its numbers may turn out to be taken.
 		_ = s.saveBackup(ctx)                                                        // The next round tries again.
 	} else {
+		s.mu.Update(func() { s.backup.snapshots = saved })
 		s.noteBackup(nil)
 	}
 }

@@ -93,6 +93,7 @@ func TestADirectorySourceAdoptsItsSnapshotAgainForStoresThatComeLate(t *testing.
 	a.Run(lab.Source, "snapshot", "--wait")
 	require.NoError(t, a.Kill("store-0"))
 	require.NoError(t, a.Wipe(lab.Source))
+	a.shell("rm -r copies/.farsnap-copy-*") // as if it had no place for one
 	a.restart(a.Wipe, "catalog-0")
 	require.NoError(t, a.Start(t.Context(), lab.Source))
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
@@ -266,6 +267,24 @@ func TestARestoredCatalogWaitsForTheWitnessesOfPins(t *testing.T) {
 	got, err := view.ReadFile("changing")
 	require.NoError(t, err)
 	require.Equal(t, "1\n", string(got))
+}
+
+func TestTheCatalogsCopyGivesWayAtTheFloor(t *testing.T) {
+	t.Parallel()
+	a := newCopies(t)
+	const copied = "find copies -name '.farsnap-catalog*'"
+	require.NotEmpty(t, a.shell(copied))
+	cfg, err := config.Load(a.Config(lab.Source))
+	require.NoError(t, err)
+	cfg.Source.FreeFloor = 1 << 60
+	require.NoError(t, cfg.Save(a.Config(lab.Source)))
+	a.restart(a.Kill, lab.Source)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.Contains(t, fmt.Sprint(a.report().Problems), "keep a copy of the catalog")
+	}, hang, 20*time.Millisecond)
+	a.publish("2")
+	a.Run(lab.Source, "snapshot", "--wait")
+	require.Empty(t, a.shell(copied))
 }
 
 func TestStatusNamesADirectoryThatCantBeRead(t *testing.T) {

@@ -161,6 +161,9 @@ func (st *spaceState) mustBreak(floor int64) bool {
 
 // defendFloor breaks the oldest hold if free space is below the operator's floor.
 func (s *daemon) defendFloor(ctx context.Context) error {
+	if s.giveWay(ctx) {
+		return nil
+	}
 	broken, err := s.release(ctx, func(holds []*pb.Hold) ([]*pb.Hold, error) {
 		if !s.space.mustBreak(int64(s.cfg.FreeFloor)) {
 			return nil, nil

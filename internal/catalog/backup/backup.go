@@ -29,6 +29,8 @@ const (
 	format    = 1
 	// A copy takes at most this part of the free space, since it is made when that is short.
 	freeShare = 4
+	// It also takes at most this part of the room above the floor.
+	roomShare = 2
 )
 
 // index is what makes the files a copy. It is replaced in one step.
@@ -54,8 +56,8 @@ func Snapshots(dir string) (tree.History, error) {
 }
 
 // Save brings the copy in dir up to date, and returns its snapshots. A failure or a crash
-// leaves the last one. It replaces scratch, which is on the catalog's file system.
-func Save(ctx context.Context, c *catalog.Catalog, scratch, dir string) (_ tree.History, err error) {
+// leaves the last one. It replaces scratch, which is on the catalog's file system. It leaves floor bytes free.
+func Save(ctx context.Context, c *catalog.Catalog, scratch, dir string, floor int64) (_ tree.History, err error) {
 	last, err := load(dir)
 	if err != nil {
 		return nil, err
@@ -70,7 +72,7 @@ func Save(ctx context.Context, c *catalog.Catalog, scratch, dir string) (_ tree.
 		return nil, err
 	}
 	next := index{Snapshots: pb.FromHistory(snapshots), Files: map[string]string{}}
-	if err := cmp.Or(next.add(ctx, scratch, dir, last), durable.SyncDir(dir)); err != nil {
+	if err := cmp.Or(next.add(ctx, scratch, dir, last, floor), durable.SyncDir(dir)); err != nil {
 		return nil, errors.Join(err, prune(dir, last))
 	}
 	if err := durable.Save(filepath.Join(dir, indexName), format, next); err != nil {
@@ -80,7 +82,7 @@ func Save(ctx context.Context, c *catalog.Catalog, scratch, dir string) (_ tree.
 }
 
 // add lists the files below from, and copies those that the last copy lacks.
-func (x index) add(ctx context.Context, from, dir string, last index) error {
+func (x index) add(ctx context.Context, from, dir string, last index, floor int64) error {
 	var missing []string
 	var bytes int64
 	err := fs.WalkDir(os.DirFS(from), ".", func(path string, entry fs.DirEntry, err error) error {
@@ -103,8 +105,8 @@ func (x index) add(ctx context.Context, from, dir string, last index) error {
 	if err := cmp.Or(err, unix.Statfs(dir, &space)); err != nil {
 		return err
 	}
-	if free := int64(space.Bavail) * space.Bsize; bytes > free/freeShare {
-		return fmt.Errorf("%s: %w: the copy needs %d bytes, of %d that are free", dir, unix.ENOSPC, bytes, free)
+	if free := int64(space.Bavail) * space.Bsize; bytes > min(free/freeShare, (free-floor)/roomShare) {
+		return fmt.Errorf("%s: %w: the copy needs %d bytes, of %d that are free above the floor", dir, unix.ENOSPC, bytes, max(free-floor, 0))
 	}
 	for _, name := range missing {
 		if err := copyFile(ctx, filepath.Join(from, x.Files[name]), filepath.Join(dir, name)); err != nil {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -25,7 +26,7 @@ func open(t *testing.T) *catalog.Catalog {
 }
 
 func save(t *testing.T, c *catalog.Catalog, dir string) {
-	saved, err := Save(t.Context(), c, filepath.Join(t.TempDir(), "scratch"), dir)
+	saved, err := Save(t.Context(), c, filepath.Join(t.TempDir(), "scratch"), dir, 0)
 	require.NoError(t, err)
 	require.EqualValues(t, c.Snapshots(), saved)
 }
@@ -99,4 +100,16 @@ func TestADamagedCopyLeavesAnEmptyCatalog(t *testing.T) {
 	require.Error(t, Restore(t.Context(), c, dir))
 	require.Empty(t, c.Snapshots())
 	catalogtest.New(1).Fold(t, c, catalog.Full)
+}
+
+func TestACopyKeepsOffTheFloor(t *testing.T) {
+	c, dir := open(t), t.TempDir()
+	model := catalogtest.New(1)
+	model.Fill("data", 10)
+	model.Fold(t, c, catalog.Full)
+	_, err := Save(t.Context(), c, filepath.Join(t.TempDir(), "scratch"), dir, 1<<60)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	left, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	require.Empty(t, left)
 }
