@@ -10,6 +10,6 @@ is brought up to date before each offer, and after a restore the driver holds ea
 The first version failed the script one time in seven. It offered the restored head before the stores had told the new catalog node of its pins, and a lone node can't go back for an older tree. A source that has restored
 its copy, on any driver, now waits for the witnesses. One that finds a copy and no catalog also tells the node that its name has been used, or the node would take itself for a new site (`source.TestARestoredCatalogWaitsForTheWitnessesOfPins`).
 
-**Cost.** For `directory`, about 60 bytes an entry on the site's file system, and each snapshot waits for a second write of its tables. Making that directory changes the parent's mtime once, like a prune.
+**Cost.** For `directory`, about 60 bytes an entry on the site's file system, and each snapshot waits for a second write of its tables. A source that doesn't own the parent can't put back its mtime after making that directory, which then counts as a prune, once.
 
 **Test.** `source.TestADirectorySourcesPinsOutliveBothCatalogs`, `zfs.TestAnEvacuatedPinOutlivesBothCatalogs`, each driver's `TestTheShelter…`, and `e2e/bugs/remaining/pin-ends-with-both-catalogs-off-btrfs.sh`.

@@ -93,7 +93,7 @@ func TestADirectorySourceAdoptsItsSnapshotAgainForStoresThatComeLate(t *testing.
 	a.Run(lab.Source, "snapshot", "--wait")
 	require.NoError(t, a.Kill("store-0"))
 	require.NoError(t, a.Wipe(lab.Source))
-	a.shell("rm -r copies/.farsnap-copy-*") // as if it had no place for one
+	a.shell("rm copies/.farsnap-copy-*/.farsnap-*") // as if it had no place for one
 	a.restart(a.Wipe, "catalog-0")
 	require.NoError(t, a.Start(t.Context(), lab.Source))
 	require.EventuallyWithT(t, func(t *assert.CollectT) {

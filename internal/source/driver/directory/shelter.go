@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -32,7 +33,17 @@ func RemoveShelter(cfg config.Directory, deployment string) error {
 	if _, err := lstat(path); err != nil { // On a read-only file system, RemoveAll fails even so.
 		return nil
 	}
-	return os.RemoveAll(path)
+	return unnoticed(path, os.RemoveAll)
+}
+
+// unnoticed makes or removes path, and tries to leave its parent's mtime, which shows a plain copy's rename.
+func unnoticed(path string, change func(string) error) error {
+	parent, err := os.Stat(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.Chtimes(filepath.Dir(path), time.Time{}, parent.ModTime()) }() // Only its owner may.
+	return change(path)
 }
 
 // Shelter implements driver.Sheltering with a hidden directory beside the snapshots. That is never
@@ -79,7 +90,7 @@ func (d *Driver) makeShelter(path string) error {
 	if !chosen && !d.mayWriteInBase() {
 		return driver.ErrNoShelter
 	}
-	err := os.Mkdir(path, 0o700)
+	err := unnoticed(path, func(path string) error { return os.Mkdir(path, 0o700) })
 	if !chosen && (errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS)) {
 		return driver.ErrNoShelter
 	} else if err != nil {

@@ -34,6 +34,26 @@ func TestTheShelterIsOneDeploymentsAlone(t *testing.T) {
 	require.ErrorIs(t, d.Shelter(t.Context(), false, find), driver.ErrNoShelter)
 }
 
+func TestTheShelterHidesNoRename(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	s.shell("echo one >data/f; " + fmt.Sprintf(publish, "snaps/1") + "; sleep 0.05")
+	adopt := func(deployment string) {
+		d, err := Open(s.config, t.TempDir())
+		require.NoError(t, err)
+		defer d.Close()
+		d.UseDeployment(deployment)
+		_, err = d.Take(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, d.Shelter(t.Context(), true, func(string) error { return nil }))
+	}
+	adopt("one")
+	adopt("two")
+	require.NoError(t, RemoveShelter(s.config, "one"))
+	require.NoDirExists(t, shelterOf(s.config, "one"))
+	adopt("three")
+}
+
 func TestTheShelterIsInNoSnapshot(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, btrfstest.New(t, 300<<20).Mount)

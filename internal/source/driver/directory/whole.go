@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -151,6 +152,6 @@ func hasYoungerSibling(dir string, since time.Time) bool {
 	entries, _ := os.ReadDir(filepath.Dir(dir)) // It has just been listed.
 	return slices.ContainsFunc(entries, func(e os.DirEntry) bool {
 		st, err := lstat(filepath.Join(filepath.Dir(dir), e.Name()))
-		return err == nil && e.Name() != filepath.Base(dir) && birthOf(&st) >= since.UnixNano()
+		return err == nil && e.Name() != filepath.Base(dir) && !strings.HasPrefix(e.Name(), shelterPrefix) && birthOf(&st) >= since.UnixNano()
 	})
 }
