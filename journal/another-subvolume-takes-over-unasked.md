@@ -8,4 +8,7 @@ had run `takeover`. That breaks SRC7. A new subvolume under the old one's name d
 **The cause.** The tags of the source's own heads are kept on the holds' directory, and don't say which subvolume they are of (`internal/source/own.go`). `recognize` in
 `internal/source/recover.go` accepts any of them.
 
-Open.
+**The fix.** On btrfs each tag is mixed with the subvolume's UUID. ZFS keeps them on the dataset itself. A subvolume that is replaced by a snapshot of itself has a new UUID, so if
+`source.dir` and all holds go with it, it needs a takeover, as in d25255d. Holds that remain still vouch for the source that has them.
+
+Test: `TestASourceForAnotherSubvolumeIsRefusedDespiteTheOldOnesTags`.

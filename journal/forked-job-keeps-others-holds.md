@@ -10,4 +10,7 @@ The restart can also change which site is apart, so that a job that could read b
 **The cause.** A site that uses a lost tree never counts as confirmed (`hearLocked` in `internal/source/sync.go`), and doubts are settled all at once (`settleDoubtsLocked` in `internal/source/holds.go`).
 Only the holds that the catalog doesn't know need to stay.
 
-Open.
+**The fix.** Once all sites have listed their pins, only the holds that the catalog doesn't know stay in doubt. All still stay while a pin may need a rescue, since no hold stands in for
+it until the unknown ones are explained. Which site is apart after a restart belongs to the fork's own bug.
+
+Test: `TestAJobOnALostTreeKeepsOnlyUnknownHoldsInDoubt`.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -274,6 +275,16 @@ func TestASourceWithAnOldDirectoryAndNoHoldsGoesOnUnasked(t *testing.T) {
 	restore := a.backUp()
 	a.overwrite(1)
 	a.Run(lab.Source, "snapshot", "--wait")
+	a.stopAndDeleteHolds()
+
+	restore()
+	a.overwrite(1)
+	a.Run(lab.Source, "snapshot", "--wait")
+	a.pin("fresh", 0)()
+}
+
+func (a *ashford) stopAndDeleteHolds() {
+	t := a.t
 	require.NoError(t, a.Kill(lab.Source))
 	d, err := btrfs.Open(a.fs.Config())
 	require.NoError(t, err)
@@ -282,11 +293,19 @@ func TestASourceWithAnOldDirectoryAndNoHoldsGoesOnUnasked(t *testing.T) {
 		err = errors.Join(err, d.Release(t.Context(), h.UUID))
 	}
 	require.NoError(t, errors.Join(err, d.Close()))
+}
 
-	restore()
-	a.overwrite(1)
-	a.Run(lab.Source, "snapshot", "--wait")
-	a.pin("fresh", 0)()
+func TestASourceForAnotherSubvolumeIsRefusedDespiteTheOldOnesTags(t *testing.T) {
+	t.Parallel()
+	a := newAshford(t, 4096, lab.Options{Catalogs: 1, Stores: 1})
+	a.stopAndDeleteHolds()
+	require.NoError(t, a.Wipe(lab.Source))
+	require.NoError(t, os.Rename(a.fs.Subvolume, a.fs.Subvolume+".old"))
+	require.NoError(t, exec.Command("btrfs", "subvolume", "create", a.fs.Subvolume).Run())
+	require.NoError(t, a.Start(t.Context(), lab.Source))
+	said, err := a.Command(lab.Source, "snapshot", "--wait").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(said), "takeover")
 }
 
 func TestEvacuationOnBtrfsSurvivesKillsAndALostStore(t *testing.T) {

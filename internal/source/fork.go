@@ -14,7 +14,7 @@ import (
 // A source that has lost its catalog may go on without a destination that was ahead, and give its
 // numbers again. The catalog can't take that destination's trees until the others have dropped theirs.
 // Meanwhile it is apart: it is sent a later snapshot whole, and follows from there. While it uses
-// those trees, what was in doubt stays held, and nothing is said to it about their numbers.
+// those trees, the holds that the catalog doesn't know stay, and nothing is said to it about their numbers.
 
 // forkedFromLocked names a destination whose trees keep a recovery from taking c's.
 func (s *daemon) forkedFromLocked(c *contact, where standing) (name string, forked bool) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -135,9 +136,15 @@ func (s *daemon) doubtLocked(snapshots []driver.Snapshot) {
 	s.refreshLocked()
 }
 
-// accountedForLocked reports whether every destination has listed its pins, and the driver has
-// all their holds. That includes the destinations that are calling in vain: a lost ledger may have had them.
+// accountedForLocked reports whether the source knows every snapshot that is needed.
 func (s *daemon) accountedForLocked() bool {
+	forked := func(name string) bool { return !s.ledger.Destinations[name].GetRetired() && s.contacts[name].forked }
+	return s.allListedLocked() && !slices.ContainsFunc(s.knownNamesLocked(), forked)
+}
+
+// allListedLocked reports whether every destination has listed its pins, and the driver has
+// all their holds. That includes the destinations that are calling in vain: a lost ledger may have had them.
+func (s *daemon) allListedLocked() bool {
 	silent := func(name string) bool {
 		return !s.ledger.Destinations[name].GetRetired() && (s.contacts[name] == nil || !s.contacts[name].confirmed)
 	}
@@ -148,8 +155,15 @@ func (s *daemon) accountedForLocked() bool {
 }
 
 func (s *daemon) settleDoubtsLocked() {
-	if len(s.doubted) > 0 && s.accountedForLocked() {
+	before := len(s.doubted)
+	switch {
+	case before == 0:
+	case s.accountedForLocked():
 		clear(s.doubted)
+	case s.allListedLocked() && !s.mayNeedRescueLocked(): // Only a lost tree's hold can be needed unseen.
+		maps.DeleteFunc(s.doubted, func(id uuid.UUID, _ bool) bool { return s.knowsLocked(id) })
+	}
+	if len(s.doubted) < before {
 		s.refreshLocked()
 	}
 }

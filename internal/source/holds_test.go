@@ -143,3 +143,23 @@ func TestADestinationThatIsApartSettlesNoDoubtWhileItUsesALostTree(t *testing.T)
 	require.False(t, accounted(head, &pb.Need{Hold: 2, Uuid: lost.UUID[:]}))
 	require.True(t, accounted(head))
 }
+
+func TestAJobOnALostTreeKeepsOnlyUnknownHoldsInDoubt(t *testing.T) {
+	s, d := pinnedSource()
+	s.cfg.Dir, s.doubted = t.TempDir(), map[uuid.UUID]bool{}
+	lost, released := uuid.New(), s.held[0].UUID
+	s.held[0].UUID = lost
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.doubtLocked(s.held)
+	c := s.contacts["there"]
+	c.apart, c.theirs = true, theirs{head: s.history.Newest()}
+	list := func(needs ...*pb.Need) {
+		require.NoError(t, s.hearLocked("there", c, &pb.SyncRequest{Head: d.Acknowledged, Needs: needs, Complete: true}, c.theirs))
+	}
+	forked := &pb.Need{Hold: 2, Uuid: lost[:]}
+	list(forked, &pb.Need{Hold: 1, Uuid: released[:], Pins: []*pb.Claim{{Job: "evacuated", Snapshot: 1}}})
+	require.Len(t, s.doubted, len(s.held), "one may have to stand in")
+	list(forked)
+	require.Equal(t, map[uuid.UUID]bool{lost: true}, s.doubted)
+}

@@ -37,7 +37,14 @@ func joinRoll(roll, own []string) []string {
 	return append(slices.Clone(roll), ownPrefix+strings.Join(own, ","))
 }
 
-func tagOf(snapshot tree.Snapshot) string { return strconv.FormatUint(snapshot.Version().Tag, 16) }
+// tagOf mixes in the tree's id where the roll isn't on the tree itself, or it would vouch for any other.
+func (s *daemon) tagOf(snapshot tree.Snapshot) string {
+	tag := snapshot.Version().Tag
+	if identified, ok := s.driver.(driver.Identified); ok {
+		tag ^= tree.Snapshot{UUID: identified.TreeID()}.Version().Tag
+	}
+	return strconv.FormatUint(tag, 16)
+}
 
 // noteOwn comes before a new snapshot is folded. A failure can only cost a takeover.
 func (s *daemon) noteOwn(next tree.Snapshot) {
@@ -64,7 +71,7 @@ func (s *daemon) ownLocked(next tree.Snapshot) (own []string) {
 	}
 	for _, head := range heads {
 		if head.Number > 0 {
-			own = append(own, tagOf(head))
+			own = append(own, s.tagOf(head))
 		}
 	}
 	if !current {

@@ -210,7 +210,7 @@ func (s *daemon) recognize(snapshots tree.History) map[uuid.UUID]bool {
 	}
 	recognized, known := map[uuid.UUID]bool{}, tree.History(s.catalog.Snapshots())
 	for _, snapshot := range snapshots {
-		recognized[snapshot.UUID] = !known.Has(snapshot) && (slices.Contains(own, tagOf(snapshot)) || forgetful && reholder.Recognizes(snapshot.UUID))
+		recognized[snapshot.UUID] = !known.Has(snapshot) && (slices.Contains(own, s.tagOf(snapshot)) || forgetful && reholder.Recognizes(snapshot.UUID))
 	}
 	return recognized
 }

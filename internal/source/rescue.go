@@ -154,6 +154,15 @@ func (s *daemon) unheldLocked(d *pb.DestinationLedger) (broken, toRescue []*pb.N
 	return broken, toRescue
 }
 
+// mayNeedRescueLocked reports whether a hold in doubt may have to stand in, which none does while some are unknown.
+func (s *daemon) mayNeedRescueLocked() bool {
+	return slices.ContainsFunc(s.destinationsLocked(), func(name string) bool {
+		return slices.ContainsFunc(s.ledger.Destinations[name].Needs, func(need *pb.Need) bool {
+			return !slices.ContainsFunc(s.held, is(s.holdOfLocked(need))) && s.rescuableLocked(need)
+		})
+	})
+}
+
 // foreignLocked reports whether a need is for another snapshot than the catalog has under its number.
 func (s *daemon) foreignLocked(need *pb.Need) bool {
 	snapshot, known := s.history.Numbered(need.Hold)

@@ -38,6 +38,7 @@ type contact struct {
 	apart      bool      // in step, but for trees that the catalog can't take
 	since      time.Time // when its standing last changed
 	confirmed  bool      // it has given a complete word since the last doubt
+	forked     bool      // by that word, it uses trees that the catalog lacks
 	incomplete bool      // its last word was not complete
 	term       uint64    // of its last word
 	conflict   *pb.Problem
@@ -230,7 +231,7 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 		}
 	})
 	if complete {
-		c.confirmed = !s.usesLostTreesLocked(c, req.Needs)
+		c.confirmed, c.forked = true, s.usesLostTreesLocked(c, req.Needs)
 		s.settleDoubtsLocked()
 	}
 	if err != nil {

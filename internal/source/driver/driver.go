@@ -172,3 +172,9 @@ type Witness interface {
 	NoteDestinations(names []string) error
 	Destinations() ([]string, error)
 }
+
+// Identified is a Witness whose list is kept where a source for another tree could find it.
+type Identified interface {
+	// TreeID returns the id that the live tree had when the driver was opened.
+	TreeID() uuid.UUID
+}

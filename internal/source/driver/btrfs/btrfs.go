@@ -26,6 +26,7 @@ import (
 type Driver struct {
 	config     config.Btrfs
 	filesystem filesystemInfo
+	subvolume  uuid.UUID
 	stateDir   string // empty if the driver keeps no record of its directories
 	mount      []byte // tells this mount of the file system from all others; nil if that isn't known
 
@@ -59,7 +60,11 @@ func newDriver(cfg config.Btrfs, live *os.File) (d *Driver, err error) {
 			return nil, err
 		}
 	}
-	d = &Driver{config: cfg, published: func() driver.Age { return driver.Age{} }}
+	info, err := infoOf(live)
+	if err != nil {
+		return nil, err
+	}
+	d = &Driver{config: cfg, subvolume: info.uuid, published: func() driver.Age { return driver.Age{} }}
 	d.known.Store(&map[uuid.UUID]hold{})
 	d.filesystem, err = filesystemOf(live)
 	return d, err

@@ -25,6 +25,9 @@ const (
 
 var _ driver.Witness = (*Driver)(nil)
 
+// TreeID implements driver.Identified.
+func (d *Driver) TreeID() uuid.UUID { return d.subvolume }
+
 // offered returns the mark, if there is one from this mount.
 func (d *Driver) offered() (transid uint64, known bool, err error) {
 	value := make([]byte, 8+len(d.mount))
