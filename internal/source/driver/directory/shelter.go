@@ -121,6 +121,6 @@ func (d *Driver) mayWriteInBase() bool {
 	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC:
 		return true
 	}
-	real, err := filepath.EvalSymlinks(d.pattern.base())
-	return err == nil && newest.kind() == plainCopy && !under(real, ".zfs", ".snap", ".snapshot", ".snapshots")
+	resolved, err := filepath.EvalSymlinks(d.pattern.base())
+	return err == nil && newest.kind() == plainCopy && !under(resolved, ".zfs", ".snap", ".snapshot", ".snapshots")
 }
