@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -31,21 +30,9 @@ type Nested interface {
 	Ways(ctx context.Context, id uuid.UUID) (tree.Ways, error)
 }
 
-var snapshotsWithin = regexp.MustCompile(`^(.*)/\.(?:zfs/snapshot|snap|snapshots?)/[^/]+(.*)$`)
-
-// LiveTree returns the live directory that a snapshot's path stands for. ZFS, CephFS and others
-// show snapshots in a hidden directory of the tree. Any other path doesn't tell.
-func LiveTree(snapshot string) (live string, known bool) {
-	match := snapshotsWithin.FindStringSubmatch(snapshot)
-	if match == nil {
-		return "", false
-	}
-	return match[1] + match[2], true
-}
-
 // WaysTo returns the ways to a directory: its path, and any other under which it is mounted.
 // If it is missing, those to its parent lead through that too. Each entry's name is its path.
-func WaysTo(top string) (tree.Ways, error) { return waysTo(cmp.Or(top, "/"), false, "") }
+func WaysTo(top string) (tree.Ways, error) { return route{}.waysTo(cmp.Or(top, "/")) }
 
 // WaysToCopy is WaysTo for a snapshot that a tool keeps in a folder, apart from the live tree. If
 // only root or this process's user may enter that folder, it is no part of the users' way.
@@ -61,20 +48,35 @@ func WaysToCopy(top, folder string) (tree.Ways, error) {
 	if dir.Mode&0o011 != 0 || dir.UID != 0 && int(dir.UID) != os.Geteuid() {
 		folder = ""
 	}
-	return waysTo(top, false, folder)
+	return route{ignored: folder}.waysTo(top)
 }
 
-func waysTo(dir string, through bool, ignored string) (ways tree.Ways, err error) {
+// route says what else counts on the paths to a directory.
+type route struct {
+	through bool   // The directory itself does.
+	ignored string // This one doesn't.
+	// Any path that leads through fork also has the directories of beyond.
+	fork   fs.FileInfo
+	beyond tree.Way
+}
+
+func (r route) waysTo(dir string) (ways tree.Ways, err error) {
 	if dir, err = filepath.Abs(dir); err != nil {
 		return nil, err
 	}
 	path, err := filepath.EvalSymlinks(dir)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
-		return waysTo(filepath.Dir(dir), true, ignored)
+		r.through = true
+		return r.waysTo(filepath.Dir(dir))
 	} else if err != nil {
 		return nil, err
 	}
-	first, err := wayAlong(path, through, ignored)
+	return r.waysAt(path)
+}
+
+// waysAt takes a path that has no symbolic links.
+func (r route) waysAt(path string) (ways tree.Ways, err error) {
+	first, err := r.wayAlong(path)
 	if err != nil || first == nil {
 		return nil, err
 	}
@@ -84,7 +86,7 @@ func waysTo(dir string, through bool, ignored string) (ways tree.Ways, err error
 	}
 	ways = tree.Ways{first}
 	for _, other := range others {
-		switch way, err := wayAlong(other, through, ignored); {
+		switch way, err := r.wayAlong(other); {
 		case errors.Is(err, fs.ErrNotExist): // It has just gone.
 		case err != nil || way == nil:
 			return nil, err
@@ -96,8 +98,8 @@ func waysTo(dir string, through bool, ignored string) (ways tree.Ways, err error
 }
 
 // wayAlong returns nil if all users can follow a path, which has no symbolic links.
-func wayAlong(path string, through bool, ignored string) (way tree.Way, err error) {
-	for ; through || path != "/"; through = false {
+func (r route) wayAlong(path string) (way tree.Way, err error) {
+	for through := r.through; through || path != "/"; through = false {
 		if !through {
 			path = filepath.Dir(path)
 		}
@@ -105,8 +107,17 @@ func wayAlong(path string, through bool, ignored string) (way tree.Way, err erro
 		if err != nil {
 			return nil, err
 		}
-		if path != ignored && !access.OpenToAll(&dir.Attr, access.Search) {
+		if path != r.ignored && !access.OpenToAll(&dir.Attr, access.Search) {
 			way = append(way, dir)
+		}
+		if len(r.beyond) > 0 {
+			info, err := os.Lstat(path)
+			if err != nil {
+				return nil, err
+			}
+			if os.SameFile(info, r.fork) {
+				way = append(way, r.beyond...)
+			}
 		}
 	}
 	return way, nil

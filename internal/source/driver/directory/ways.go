@@ -21,8 +21,8 @@ func (d *Driver) Ways(_ context.Context, id uuid.UUID) (tree.Ways, error) {
 // WaysTo returns the ways to the live tree that a match of follow is a snapshot of. If its path
 // doesn't say where that is, the ways to the match itself must do.
 func WaysTo(follow, match string) (tree.Ways, error) {
-	if live, known := driver.LiveTree(match); known {
-		return driver.WaysTo(live)
+	if _, known := driver.LiveTree(match); known {
+		return driver.WaysToHidden(match)
 	}
 	return driver.WaysToCopy(match, parsePattern(follow).base())
 }

@@ -20,6 +20,7 @@ func TestOnlyTheUsersWayGuards(t *testing.T) {
 		mode           os.FileMode
 		owner          int
 		live           string
+		link           string // to an open directory
 		bind           [2]string
 		guards         bool
 	}{
@@ -28,6 +29,13 @@ func TestOnlyTheUsersWayGuards(t *testing.T) {
 		"snapper's folder":                {follow: "a/.snapshots/*/snapshot", closed: "a/.snapshots", mode: 0o750},
 		"above a part of the tree":        {follow: "a/.zfs/snapshot/*/b/c", live: "a/b/c", closed: "a/b", mode: 0o750, guards: true},
 		"above a part that has gone":      {follow: "a/.zfs/snapshot/*/b/c", live: "a/b", closed: "a/b", mode: 0o750, guards: true},
+		"a folder beside the tree":        {follow: "a/.snapshots/data.*", closed: "a", mode: 0o750, guards: true},
+		"above a part of one beside":      {follow: "a/.snapshots/data.*/b", live: "a/b", closed: "a/.snapshots/data.1", mode: 0o750, guards: true},
+		"above a part of snapper's":       {follow: "a/.snapshots/*/snapshot/b/c", live: "a/b/c", closed: "a/b", mode: 0o750, guards: true},
+		"a link named snapshot":           {follow: "a/data/.snapshots/*/snapshot", link: "a/data/snapshot", closed: "a", mode: 0o750, guards: true},
+		"a link in place of a part":       {follow: "a/data/.snap/*/b", link: "a/data/b", closed: "a", mode: 0o750, guards: true},
+		"a closed one named snapshot":     {follow: "a/.snapshots/*/snapshot/b", live: "a/snapshot/b", closed: "a/snapshot", mode: 0o700},
+		"the part mounted in the open":    {follow: "a/.snap/*/b", live: "a/b", closed: "a/.snap/1", mode: 0o700, bind: [2]string{"a/b", "open"}},
 		"root's folder of copies":         {follow: "a/copies/*", closed: "a/copies", mode: 0o700},
 		"a user's folder of copies":       {follow: "a/copies/*", closed: "a/copies", mode: 0o700, owner: 7, guards: true},
 		"a group's folder of copies":      {follow: "a/copies/*", closed: "a/copies", mode: 0o750, guards: true},
@@ -44,6 +52,9 @@ func TestOnlyTheUsersWayGuards(t *testing.T) {
 			match := top + strings.Replace(c.follow, "*", "1", 1)
 			for _, dir := range []string{match, top + c.live, top + c.bind[1]} {
 				require.NoError(t, os.MkdirAll(dir, 0o755))
+			}
+			if c.link != "" {
+				require.NoError(t, os.Symlink(top, top+c.link))
 			}
 			require.NoError(t, os.Chown(top+c.closed, c.owner, 7))
 			require.NoError(t, os.Chmod(top+c.closed, c.mode))
