@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -49,6 +50,9 @@ func main() {
 	markFailures(root)
 	hideZeroDefaults(root)
 	cmd, err := root.ExecuteContextC(ctx)
+	if end, ok := errors.AsType[jobEnd](err); ok {
+		end.status.Exit()
+	}
 	status, message := conclude(cmd, err, ctx.Err() != nil)
 	if message != "" {
 		fmt.Fprintln(os.Stderr, "farsnap:", printable.Line(message))

@@ -42,4 +42,11 @@ func prepareJob(cmd *cobra.Command, request *pb.ViewRequest) (*job.Job, error) {
 	return job.Prepare(cmd.Context(), cfg, request)
 }
 
-func jobResult(status int, err error) error { return cmp.Or[error](err, exitCode(status)) }
+// jobEnd ends the program as its command ended.
+type jobEnd struct{ status job.Status }
+
+func (e jobEnd) Error() string { return exitCode(e.status.Code).Error() }
+
+func jobResult(status job.Status, err error) error {
+	return cmp.Or[error](err, jobEnd{status})
+}

@@ -37,6 +37,8 @@ func TestFrozen(t *testing.T) {
 	later.Spared = []*pb.Need{{Uuid: broken[:], Pins: ledger.Destinations["east"].Needs[0].Pins}}
 	later.Destinations["west"].Decided = 1800000000
 	newest := driver.Snapshot{UUID: snapshot(7).UUID, Age: driver.Age{Time: time.Unix(7, 1).UTC(), FileSystem: "tank", Transaction: 1<<53 + 1, Series: "daily", Rank: "07"}}
+	// This came with the fourth.
+	ways := tree.Ways{{{Attr: tree.Attr{Mode: 0o40750, UID: 7, GID: 8}}}}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			s := &daemon{cfg: &config.Source{Dir: dir}, ledger: later, history: tree.History{snapshot(7)}, held: []driver.Snapshot{newest}}
@@ -44,6 +46,7 @@ func TestFrozen(t *testing.T) {
 			require.NoError(t, s.recordLocked("east", func(*pb.DestinationLedger) {}))
 			require.NoError(t, s.noteAncestors(tree.History{snapshot(1), snapshot(3)}))
 			saveMostFree(dir, mostFree)
+			require.NoError(t, waysRecord{broken: []byte(ways.Encode()), newest.UUID: {}}.save(dir))
 		},
 		Read: func(t *testing.T, dir string) error {
 			loaded, err := loadLedger(dir)
@@ -61,6 +64,13 @@ func TestFrozen(t *testing.T) {
 			require.Equal(t, want.Destinations["west"].Decided, s.ledger.Destinations["west"].GetDecided(), "the roll")
 			for n, reclaimed := range []bool{false, true, false, true, false} {
 				require.Equal(t, reclaimed, s.isAncestor(snapshot(uint64(n))), n)
+			}
+			kept, err := loadWays(dir)
+			require.NoError(t, err)
+			if _, absent := os.Stat(filepath.Join(dir, waysFile)); absent == nil {
+				require.Equal(t, ways, tree.DecodeWays(kept[broken]))
+				require.Contains(t, kept, newest.UUID)
+				require.Empty(t, tree.DecodeWays(kept[newest.UUID]))
 			}
 			free, err := loadMostFree(dir)
 			if _, absent := os.Stat(filepath.Join(dir, freeFile)); absent == nil { // The first release had none.

@@ -31,7 +31,7 @@ func (s *daemon) topOf(snapshot tree.Snapshot) (tree.Entry, error) {
 	return reader.Stat(tree.Root)
 }
 
-// guarded adds today's ways to what produce says of the next snapshot.
+// guarded adds its ways to what produce says of the next snapshot.
 func (s *daemon) guarded(ctx context.Context, next tree.Snapshot, mode catalog.Mode, produce producer) (producer, error) {
 	nested, ok := s.driver.(driver.Nested)
 	if !ok {
@@ -41,10 +41,14 @@ func (s *daemon) guarded(ctx context.Context, next tree.Snapshot, mode catalog.M
 	if err != nil {
 		return nil, err
 	}
-	ways, err := nested.Ways(ctx, next.UUID)
-	if errors.Is(err, driver.ErrNoPath) {
-		ways = last.Ways()
-	} else if err != nil {
+	ways, err := s.keptWays(next, func() (tree.Ways, error) {
+		ways, err := nested.Ways(ctx, next.UUID)
+		if errors.Is(err, driver.ErrNoPath) {
+			return last.Ways(), nil
+		}
+		return ways, err
+	})
+	if err != nil {
 		return nil, fmt.Errorf("look at the directories above the tree: %w", err)
 	}
 	if mode == catalog.Full || ways.Encode() == last.Ways().Encode() {

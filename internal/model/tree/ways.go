@@ -28,12 +28,20 @@ var rootOnly = Ways{{{}}}
 func isWays(x Xattr) bool { return x.Name == WaysXattr }
 
 // Ways returns those that SetWays has given a.
-func (a *Attr) Ways() (ways Ways) {
+func (a *Attr) Ways() Ways {
 	i := slices.IndexFunc(a.Xattrs, isWays)
 	if i < 0 {
 		return nil
 	}
-	r := reader{buf: []byte(a.Xattrs[i].Value)}
+	if a.Xattrs[i].Value == "" {
+		return rootOnly
+	}
+	return DecodeWays([]byte(a.Xattrs[i].Value))
+}
+
+// DecodeWays is the reverse of Encode. What it can't read admits only root.
+func DecodeWays(value []byte) (ways Ways) {
+	r := reader{buf: value}
 	for len(r.buf) > 0 {
 		var way Way
 		for n := r.uvarint(); n > 0 && !r.failed; n-- {
@@ -44,7 +52,7 @@ func (a *Attr) Ways() (ways Ways) {
 		}
 		ways = append(ways, way)
 	}
-	if r.failed || ways == nil {
+	if r.failed {
 		return rootOnly
 	}
 	return ways

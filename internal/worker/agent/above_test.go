@@ -113,3 +113,37 @@ func withWaysOf(t *testing.T, root, above json.RawMessage) json.RawMessage {
 	require.NoError(t, err)
 	return text
 }
+
+func TestAPinThatIsListedAgainKeepsItsGuards(t *testing.T) {
+	testenv.NeedFUSE(t)
+	t.Parallel()
+	fs := btrfstest.New(t, 256<<20)
+	write(t, mkdir(t, fs.Subvolume+"/sub", 0o755, root)+"/notes", 0o644, root, []byte("secret"))
+	source := fs.Config()
+	r := &rig{Lab: labtest.Up(t, lab.Options{Btrfs: &source, Catalogs: 1, Stores: 1, Workers: 1})}
+	// Each pin's snapshot differs in this from the one after it.
+	for _, step := range []struct {
+		pin  string
+		mode uint32
+	}{{"open", 0o755}, {"closed", 0o700}} {
+		require.NoError(t, unix.Chmod(fs.Mount, step.mode))
+		r.Run(lab.Source, "snapshot", "--wait")
+		ok(t, r.farsnap(root, "pin", step.pin, "--share"))
+	}
+	require.NoError(t, unix.Chmod(fs.Mount, 0o711))
+	r.Run(lab.Source, "snapshot", "--wait")
+	require.NoError(t, r.Kill(worker))
+	for _, who := range []string{lab.Source, "catalog-0"} {
+		require.NoError(t, r.Wipe(who))
+	}
+	for _, who := range []string{lab.Source, "catalog-0", worker} {
+		require.NoError(t, r.Start(t.Context(), who))
+	}
+	at := emptyDir(t, alice)
+	cat := func(pin string) *exec.Cmd {
+		return r.farsnap(alice, "run", "--at", at, "--pin", "@root/"+pin, "--", "cat", at+"/sub/notes")
+	}
+	r.Run(lab.Source, "snapshot", "--wait")
+	assert.Equal(t, "secret", ok(t, cat("open")))
+	refused(t, cat("closed"), "above the tree's top")
+}

@@ -52,10 +52,7 @@ func TestACommandStopsAndGoesOnWithRun(t *testing.T) {
 			state  string
 		}{{target, unix.SIGTSTP, "T"}, {job.Process.Pid, unix.SIGCONT, "S"}} {
 			require.NoError(t, unix.Kill(step.to, step.signal))
-			require.Eventually(t, func() bool {
-				status, _ := os.ReadFile("/proc/" + command + "/status")
-				return strings.Contains(string(status), "\nState:\t"+step.state)
-			}, soon, tick, "%v", step.signal)
+			awaitState(t, command, step.state)
 		}
 	}
 }
@@ -104,4 +101,84 @@ func TestSignalsThatGoKeepsOrDiesOfArePassedOn(t *testing.T) {
 		require.NoError(t, job.Process.Signal(s))
 		awaitLine(t, fmt.Sprint(dir, "/", int(s)))
 	}
+}
+
+func awaitState(t *testing.T, pid, state string) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		status, _ := os.ReadFile("/proc/" + pid + "/status")
+		return strings.Contains(string(status), "\nState:\t"+state)
+	}, soon, tick, state)
+}
+
+func TestAStopReachesTheGroupThatTheCommandLeads(t *testing.T) {
+	r := newRig(t, usersTree(t))
+	file := emptyDir(t, root) + "/pid"
+	cmd := r.farsnap(root, "run", "--at", emptyDir(t, root), "--", "timeout", "300", "sh", "-c", "echo $$ >$0; exec sleep 300", file)
+	cmd.SysProcAttr.Setsid, cmd.SysProcAttr.Setpgid = false, true
+	job := start(t, cmd)
+	grandchild := awaitLine(t, file)
+	for _, target := range []int{job.Process.Pid, -job.Process.Pid, -job.Process.Pid} {
+		require.NoError(t, unix.Kill(target, unix.SIGTSTP))
+		awaitState(t, grandchild, "T")
+		require.NoError(t, unix.Kill(target, unix.SIGCONT))
+		awaitState(t, grandchild, "S")
+	}
+	require.NoError(t, job.Process.Signal(unix.SIGTERM))
+	job.wait(t)
+}
+
+func TestRunDiesOfCtrlCOnlyIfItsCommandDoes(t *testing.T) {
+	r := newRig(t, usersTree(t))
+	for _, c := range []struct {
+		first, want string
+		keyboard    bool
+	}{{":", "signal: interrupt", true}, {":", "exit status 130", false}, {"trap 'exit 130' INT", "exit status 130", true}} {
+		keyboard, terminal := newTerminal(t)
+		ready := emptyDir(t, root) + "/ready"
+		cmd := r.farsnap(root, "run", "--at", emptyDir(t, root), "--", "sh", "-c", c.first+"; echo >$0; while :; do sleep 0.02; done", ready)
+		cmd.Stdin, cmd.SysProcAttr.Setctty = terminal, true
+		job := start(t, cmd)
+		awaitLine(t, ready)
+		if c.keyboard {
+			_, err := keyboard.WriteString("\x03")
+			require.NoError(t, err)
+		} else {
+			require.NoError(t, job.Process.Signal(unix.SIGINT))
+		}
+		job.wait(t)
+		assert.Equal(t, c.want, job.ProcessState.String(), "%+v", c)
+	}
+}
+
+func TestTheCommandInheritsAnIgnoredInterruptOrHangup(t *testing.T) {
+	r := newRig(t, usersTree(t))
+	dir := emptyDir(t, alice)
+	under := func(traps string, command ...string) *exec.Cmd {
+		run := r.farsnap(alice, "run", "--at", dir, "--")
+		cmd := as(alice, exec.Command("bash", slices.Concat([]string{"-c", traps + `; grep SigIgn /proc/self/status; exec "$@"`, "-", run.Path}, run.Args[1:], command)...))
+		cmd.Env = run.Env
+		return cmd
+	}
+	for _, traps := range []string{":", "trap '' INT", "trap '' HUP"} {
+		without, with, _ := strings.Cut(ok(t, under(traps, "grep", "SigIgn", "/proc/self/status")), "\n")
+		assert.Equal(t, without, strings.TrimSpace(with), traps)
+	}
+
+	// A command that catches such a signal after all still gets it.
+	log := emptyDir(t, alice)
+	job := start(t, under("trap '' INT", "env", "--default-signal=INT", "sh", "-c", `trap 'exit 7' INT; echo >$0/ready; while :; do sleep 0.02; done`, log))
+	awaitLine(t, log+"/ready")
+	require.Eventually(t, func() bool { return job.Process.Signal(unix.SIGINT) != nil }, soon, tick)
+	assert.Equal(t, 7, job.wait(t))
+}
+
+func TestARelativePathIsOfTheRealWorkingDirectory(t *testing.T) {
+	r := newRig(t, usersTree(t))
+	dir := emptyDir(t, root)
+	mkdir(t, mkdir(t, dir+"/v1", 0o755, root)+"/data", 0o755, root)
+	require.NoError(t, os.Symlink("v1", dir+"/current"))
+	cmd := r.farsnap(root, "run", "--at", "data", "--", "sh", "-c", `ln -sfn v2 "$0/current" && printf %s "$FARSNAP_ROOT"`, dir)
+	cmd.Dir, cmd.Env = dir+"/current", append(cmd.Environ(), "PWD="+dir+"/current")
+	assert.Equal(t, dir+"/v1/data", ok(t, cmd))
 }

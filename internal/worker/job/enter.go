@@ -222,7 +222,7 @@ func (e entry) retryInUserNamespace() error {
 	if err != nil {
 		return mounts.NamespaceError(err)
 	}
-	os.Exit(status)
+	status.Exit()
 	return nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"slices"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -29,8 +31,8 @@ var relayed = func() []os.Signal {
 }()
 
 // supervise runs cmd, which inherits the files, and closes those. It passes signals on, and
-// returns the exit status as a shell would. It kills cmd if ctx ends.
-func supervise(ctx context.Context, cmd *exec.Cmd, files ...*os.File) (int, error) {
+// kills cmd if ctx ends.
+func supervise(ctx context.Context, cmd *exec.Cmd, files ...*os.File) (Status, error) {
 	// The child is killed when the thread that started it exits.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -46,35 +48,42 @@ func supervise(ctx context.Context, cmd *exec.Cmd, files ...*os.File) (int, erro
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
 
 	signals := make(chan os.Signal, 2*len(relayed))
-	for _, s := range relayed {
-		if !signal.Ignored(s) { // as under nohup, which the command should inherit
-			signal.Notify(signals, s)
-		}
-	}
-	signal.Notify(signals, unix.SIGCHLD)
-	defer close(signals)
-	defer signal.Stop(signals)
+	signal.Notify(signals, append(slices.Clone(relayed), unix.SIGCHLD)...)
+	stopRelay := sync.OnceFunc(func() {
+		signal.Stop(signals)
+		close(signals)
+	})
+	defer stopRelay()
+	ignoreAsAtStart() // for the command to inherit
 	err := cmd.Start()
+	signal.Notify(signals, relayed...) // It may yet catch one of those.
 	for _, file := range files {
 		file.Close()
 	}
 	if err != nil {
-		return 0, err
+		return Status{}, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })()
 	defer relayReserved(cmd.Process.Pid)()
 	w.watch(cmd.Process)
-	go relay(signals, cmd.Process, w)
+	keyed := make(chan bool, 1)
+	go func() { keyed <- relay(signals, cmd.Process, w) }()
 	if err := cmd.Wait(); cmd.ProcessState == nil {
-		return 0, err
+		return Status{}, err
 	}
-	if status := cmd.ProcessState.Sys().(syscall.WaitStatus); status.Signaled() {
-		return statusSignalBase + int(status.Signal()), nil
+	status := cmd.ProcessState.Sys().(syscall.WaitStatus)
+	if !status.Signaled() {
+		return Status{Code: status.ExitStatus()}, nil
 	}
-	return cmd.ProcessState.ExitCode(), nil
+	stopRelay()
+	return Status{
+		Code:        statusSignalBase + int(status.Signal()),
+		Interrupted: status.Signal() == unix.SIGINT && (<-keyed || w.had(unix.SIGINT)),
+	}, nil
 }
 
-func relay(signals <-chan os.Signal, child *os.Process, w *witness) {
+// relay reports whether the last SIGINT came from the keyboard.
+func relay(signals <-chan os.Signal, child *os.Process, w *witness) (keyed bool) {
 	for s := range signals {
 		switch s {
 		case unix.SIGCHLD:
@@ -82,10 +91,35 @@ func relay(signals <-chan os.Signal, child *os.Process, w *witness) {
 			continue
 		case unix.SIGCONT:
 			w.wake()
+			signalJob(child, unix.SIGCONT)
+			continue
+		}
+		toGroup := w.had(s)
+		if s == unix.SIGINT {
+			keyed = toGroup
 		}
 		// Twice means more than once, so the child doesn't get again what its group has had.
-		if group, _ := unix.Getpgid(child.Pid); !w.had(s) || group != unix.Getpgrp() {
+		if !toGroup {
 			_ = child.Signal(s)
+		} else if !inOurGroup(child) {
+			signalJob(child, s.(unix.Signal))
 		}
+	}
+	return keyed
+}
+
+func inOurGroup(command *os.Process) bool {
+	group, _ := unix.Getpgid(command.Pid)
+	return group == unix.Getpgrp()
+}
+
+// signalJob signals a command, with its group if it has made one, as `timeout` does.
+// Without `run`, that would be the group that the terminal and the shell signal.
+func signalJob(command *os.Process, s unix.Signal) {
+	// Signal 0 fails once the command has been reaped, when its number may be another's.
+	if group, _ := unix.Getpgid(command.Pid); group == command.Pid && command.Signal(unix.Signal(0)) == nil {
+		_ = unix.Kill(-group, s)
+	} else {
+		_ = command.Signal(s)
 	}
 }

@@ -45,9 +45,15 @@ type Job struct {
 // Prepare gets the view that r asks for, to be shown at r.Path. It must be followed
 // by Run. The view ends with this process at the latest.
 func Prepare(ctx context.Context, cfg *config.Config, r *pb.ViewRequest) (*Job, error) {
-	at, err := filepath.Abs(string(r.Path))
-	if err != nil {
-		return nil, err
+	ignoreAsAtStart()
+	at := filepath.Clean(string(r.Path))
+	if !filepath.IsAbs(at) {
+		// Not $PWD: a change to one of its links would count as the loss of the view.
+		dir, err := unix.Getwd()
+		if err != nil {
+			return nil, os.NewSyscallError("getwd", err)
+		}
+		at = filepath.Join(dir, at)
 	}
 	dir, err := mounts.OpenDir(at)
 	if err != nil {
@@ -70,18 +76,18 @@ func Prepare(ctx context.Context, cfg *config.Config, r *pb.ViewRequest) (*Job, 
 func (j *Job) Grant() *pb.ViewGrant { return j.grant }
 
 // Run runs a command in dir, or in the working directory if that is empty, and then
-// ends the view. It returns the exit status as a shell would.
-func (j *Job) Run(command []string, dir string) (int, error) {
+// ends the view.
+func (j *Job) Run(command []string, dir string) (Status, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return 0, os.NewSyscallError("socketpair", err)
+		return Status{}, os.NewSyscallError("socketpair", err)
 	}
 	news, report := os.NewFile(uintptr(pair[0]), "socket"), os.NewFile(uintptr(pair[1]), "socket")
 	defer news.Close()
 	defer report.Close()
 	fd, err := unix.FcntlInt(j.tree.Fd(), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
-		return 0, os.NewSyscallError("dup", err)
+		return Status{}, os.NewSyscallError("dup", err)
 	}
 	place, lost := &place{at: j.at, tree: os.NewFile(uintptr(fd), "view")}, false
 	program := j.grant.Entrance

@@ -22,22 +22,27 @@ func isStopped(pid int) bool {
 	return strings.Contains(string(status), "\nState:\tT")
 }
 
-// passOnStops runs in the witness, and sends the command SIGTSTP whenever `run` has stopped alone.
-// A signal to their group stops the witness too. It may wake first, so it looks twice.
-func passOnStops(run int, command *os.Process) {
+// passOnStops runs in the witness, and sends the command SIGTSTP whenever `run` has stopped without it.
+// It looks twice, since the signals of a stop or of its end may still be on their way.
+func passOnStops(run int, command *os.Process, toGroup <-chan os.Signal) {
 	continued := make(chan os.Signal, 1) // by `run`, which may have stopped again before the next look
 	signal.Notify(continued, unix.SIGCONT)
-	for looks := 0; ; time.Sleep(stopCheckInterval) {
+	for looks, groupHad := 0, false; ; time.Sleep(stopCheckInterval) {
+		stopped := isStopped(run)
+		if groupHad = groupHad && stopped; len(toGroup) > 0 {
+			<-toGroup
+			groupHad = true
+		}
 		if len(continued) > 0 {
 			<-continued
-			looks = 0
+			looks, groupHad = 0, false
 		}
-		if !isStopped(run) {
+		if !stopped {
 			looks = 0
-		} else if looks++; looks == 2 {
-			_ = command.Signal(unix.SIGTSTP)
+		} else if looks++; looks == 2 && (!groupHad || !inOurGroup(command)) && !isStopped(command.Pid) {
+			signalJob(command, unix.SIGTSTP)
 			if !isStopped(run) { // It may have passed its SIGCONT on already.
-				_ = command.Signal(unix.SIGCONT)
+				signalJob(command, unix.SIGCONT)
 			}
 		}
 	}

@@ -38,7 +38,10 @@ type witness struct {
 // It reads the process ids of `run` and its command.
 var witnessHelper = helper.Define("farsnap-witness", func([]string) error {
 	signals := make(chan os.Signal, 16)
+	stops := make(chan os.Signal, 1)
+	signal.Notify(stops, unix.SIGTSTP)
 	signal.Ignore(relayed...)
+	sigaction(sigRTMIN, &action{ignore})
 	signal.Notify(signals, append(fromKeyboard, question)...)
 	signals <- question
 	go func() {
@@ -49,7 +52,7 @@ var witnessHelper = helper.Define("farsnap-witness", func([]string) error {
 	var run, command int
 	if _, err := fmt.Scanln(&run, &command); err == nil {
 		process, _ := os.FindProcess(command) // It can't fail on Linux.
-		go passOnStops(run, process)
+		go passOnStops(run, process, stops)
 	}
 	_, err := io.Copy(io.Discard, os.Stdin)
 	return err
