@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/mounttable"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/view"
 )
@@ -155,9 +157,10 @@ func (u *unlocker) expectsWalk() bool {
 	return expected != nil && time.Now().Before(*expected)
 }
 
-// walkStarts returns the inode numbers of the thread's root and working directory, and of
-// what the first argument of its system call may be a descriptor of.
-func (t thread) walkStarts() (inos []tree.Ino) {
+// walkStarts returns the inode numbers of the thread's root and working directory, of what the
+// first argument of its system call may be a descriptor of, and of the tops of its mounts of views.
+func (t thread) walkStarts() []tree.Ino {
+	inos := t.mountTops()
 	links := []string{"root", "cwd"}
 	call, _ := t.read("syscall")
 	if fields := strings.Fields(call); len(fields) > 1 {
@@ -170,6 +173,33 @@ func (t thread) walkStarts() (inos []tree.Ino) {
 		if unix.Statx(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/%s", t, link), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat) == nil {
 			inos = append(inos, tree.Ino(stat.Ino))
 		}
+	}
+	return inos
+}
+
+// mountTops finds the directories of views that are bound elsewhere, as into a container.
+func (t thread) mountTops() (inos []tree.Ino) {
+	const cachedOnly = 0x20 // RESOLVE_CACHED, of Linux 5.12
+	root, err := unix.Open(fmt.Sprintf("/proc/%d/root", t), unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	defer unix.Close(root)
+	text, _ := t.read("mountinfo")
+	table, _ := mounttable.Parse(strings.NewReader(text), mountinfo.FSTypeFilter("fuse.farsnap"))
+	for _, m := range table {
+		if strings.Count(m.Root, "/") < 2 { // It is of a whole view.
+			continue
+		}
+		fd, err := unix.Openat2(root, m.Mountpoint, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | cachedOnly})
+		if err != nil {
+			continue
+		}
+		var stat unix.Statx_t
+		if unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat) == nil {
+			inos = append(inos, tree.Ino(stat.Ino))
+		}
+		unix.Close(fd)
 	}
 	return inos
 }

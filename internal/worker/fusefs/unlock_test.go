@@ -64,6 +64,7 @@ func TestUnderAReadTimeoutAThreadBehindALookupCanBeKilled(t *testing.T) {
 	for name, first := range map[string]string{
 		"a whole path":     `exec stat $0/lib/sub/slow`,
 		"a relative path":  `cd $0/lib && exec stat sub/slow`,
+		"through a bind":   `exec stat $1/sub/slow`,
 		"from a directory": `cd / && exec python3 -c "import os; os.stat('sub/slow', dir_fd=os.open('$0/lib', os.O_PATH))"`,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -71,6 +72,7 @@ func TestUnderAReadTimeoutAThreadBehindALookupCanBeKilled(t *testing.T) {
 			t.Parallel()
 			v := newFakeView()
 			v.timeout = time.Hour
+			v.add(tree.Root, "second", unix.S_IFREG, 0) // With the inode number of the machine's root, lib would expire by chance.
 			v.add(v.add(v.add(tree.Root, "lib", unix.S_IFDIR, 0), "sub", unix.S_IFDIR, 0), "slow", unix.S_IFREG, 5)
 			var down atomic.Bool
 			v.before = func(ctx context.Context, _ string) error {
@@ -81,8 +83,13 @@ func TestUnderAReadTimeoutAThreadBehindALookupCanBeKilled(t *testing.T) {
 			}
 			r := mount(t, v)
 			require.Equal(t, "directory\n", r.await(r.start("stat", "-c%F", r.top+"/lib/sub")))
+			bound := t.TempDir()
+			if strings.Contains(first, "$1") {
+				require.NoError(t, unix.Mount(r.top+"/lib", bound, "", unix.MS_BIND, ""))
+				defer func() { require.NoError(t, unix.Unmount(bound, unix.MNT_DETACH)) }()
+			}
 			down.Store(true)
-			survivor := r.start("sh", "-c", first, r.top)
+			survivor := r.start("sh", "-c", first, r.top, bound)
 			v.awaitWaiting(t, 1)
 			killed := r.atLock(`exec stat $0/lib/sub/slow`)
 			require.NoError(t, killed.Process.Kill())
