@@ -10,4 +10,5 @@ At its timeout the `stat` failed with "Interrupted system call".
 
 **Script.** `e2e/bugs/jobs/anothers-kill-gives-eintr.sh`. d25255d passes, since it sends no lookup back under a timeout.
 
-Open.
+**Fix.** `sendBack` also expires the directories of views that are bound in the thread's mount namespace. It finds them through the kernel's cache alone, which takes Linux 5.12.
+On an older kernel, or if the cache lacks the way to the bind, the call still ends with `EINTR`. **Test:** `TestUnderAReadTimeoutAThreadBehindALookupCanBeKilled`.

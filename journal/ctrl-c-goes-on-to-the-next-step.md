@@ -9,4 +9,5 @@ If `run` died of that signal once it has returned its view, `$?` would still be 
 
 **Script.** `e2e/bugs/jobs/ctrl-c-goes-on-to-the-next-step.sh`. d25255d has it too.
 
-Open.
+**Fix.** If the command died of `SIGINT`, and the witness shows that this came from the terminal, `run` dies of it too, once it has returned its view. After a `SIGINT` for `run` or the command alone, or without
+a terminal, it exits with 130 as before. **Test:** `TestRunDiesOfCtrlCOnlyIfItsCommandDoes`.

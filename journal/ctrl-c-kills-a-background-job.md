@@ -9,4 +9,5 @@ Go's runtime likewise replaces an inherited `SIG_IGN` for most others before `ma
 
 **Script.** `e2e/bugs/jobs/ctrl-c-kills-a-background-job.sh`. d25255d has it too.
 
-Open.
+**Fix.** `run` notes before `main` whether `SIGINT` and `SIGHUP` were ignored, and starts its command so. It then passes both on, since the command may yet catch them.
+**Test:** `TestTheCommandInheritsAnIgnoredInterruptOrHangup`. The other signals are [still open](run-drops-other-ignored-signals.md).

@@ -9,4 +9,5 @@ It would also signal only the command, and not the group that it leads.
 
 **Script.** `e2e/bugs/jobs/ctrl-z-misses-a-commands-own-group.sh`. d25255d has it too.
 
-Open.
+**Fix.** The witness catches `SIGTSTP` and stays awake. Once `run` has stopped, it signals the command, unless that had the group's signal. If the command leads a group, all of that gets the stop,
+the `SIGCONT` and the keyboard's signals. **Test:** `TestAStopReachesTheGroupThatTheCommandLeads`. **Cost.** Such a command stops up to 0.4 s after `run`.

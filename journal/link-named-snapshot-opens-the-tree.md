@@ -10,4 +10,5 @@ By the same code, a link into a closed directory would lock everyone out. [Anoth
 
 **Script.** `e2e/bugs/jobs/link-named-snapshot-opens-the-tree.sh`. Nothing above the top guards the views of d25255d.
 
-Open.
+**Fix.** Snapper's `NUMBER/snapshot` counts as the snapshot's name, so the live tree is `data`. Below the hidden folder's parent no link is followed, and the way ends at the last real directory.
+**Test:** `TestOnlyTheUsersWayGuards`.

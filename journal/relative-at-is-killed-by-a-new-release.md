@@ -9,4 +9,5 @@ hadn't changed, and `data` still led to the view. Renaming the working directory
 
 **Script.** `e2e/bugs/jobs/relative-at-is-killed-by-a-new-release.sh`. d25255d passes.
 
-Open.
+**Fix.** A relative path starts from the real working directory. **Test:** `TestARelativePathIsOfTheRealWorkingDirectory`.
+A rename of that directory still ends the job, on purpose: `FARSNAP_ROOT` would then lead to other files.

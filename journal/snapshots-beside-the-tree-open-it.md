@@ -10,4 +10,7 @@ and the snapshot's top has the mode of `data`. Whoever reaches a match must sear
 
 **Script.** `e2e/bugs/jobs/snapshots-beside-the-tree-open-it.sh`. d25255d has it too, since nothing above the top guards its views.
 
-Open.
+**Fix.** Nothing tells the two layouts apart for sure, so `WaysToHidden` is right for both. The folder's parent counts, unless the snapshot's top has the same owners, mode and ACL.
+For a part of a snapshot, the snapshot's own directories above that part count too. **Test:** `TestOnlyTheUsersWayGuards`.
+
+**Cost.** The source doesn't know where a tree beside the folder lies, so a bind mount of that tree doesn't open its views.

@@ -18,7 +18,6 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
-	"farsnap/internal/catalog/backup"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
@@ -218,7 +217,7 @@ func (c *Cluster) releaseAll(d driver.Driver, err error) error {
 		err = errors.Join(err, d.Release(context.Background(), snapshot.UUID))
 	}
 	if shelter, ok := d.(driver.Sheltering); ok {
-		if failed := shelter.Shelter(context.Background(), false, backup.Remove); !errors.Is(failed, driver.ErrNoShelter) {
+		if failed := shelter.Shelter(context.Background(), false, source.EmptyShelter); !errors.Is(failed, driver.ErrNoShelter) {
 			err = errors.Join(err, failed)
 		}
 	}

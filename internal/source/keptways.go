@@ -1,15 +1,19 @@
 package source
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"maps"
+	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/uuid"
 
 	"farsnap/internal/base/durable"
+	"farsnap/internal/catalog/backup"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
@@ -38,39 +42,72 @@ func (r waysRecord) save(dir string) error {
 	return durable.Save(filepath.Join(dir, waysFile), waysFormat, r)
 }
 
-// keptWays returns those on record for a snapshot. If there are none, it records today's.
-func (s *daemon) keptWays(next tree.Snapshot, today func() (tree.Ways, error)) (tree.Ways, error) {
-	shelter, ok := s.driver.(driver.Sheltering)
-	if !ok {
+func removeWays(dir string) error { return os.RemoveAll(filepath.Join(dir, waysFile)) }
+
+// EmptyShelter removes what a source that has ended for good kept beside its holds.
+func EmptyShelter(dir string) error { return errors.Join(backup.Remove(dir), removeWays(dir)) }
+
+// guards reports whether any hold has ways.
+func (r waysRecord) guards() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(r)), func(encoded []byte) bool { return len(encoded) > 0 })
+}
+
+// keptWays returns those on record for a snapshot that is listed again. For any other, it records today's.
+func (s *daemon) keptWays(ctx context.Context, next tree.Snapshot, today func() (tree.Ways, error)) (tree.Ways, error) {
+	if !s.backsUpEvacuations() { // The catalog's copy is always there, or never.
 		return today()
 	}
-	record, err := loadWays(shelter.Shelter())
-	if err != nil {
-		return nil, err
-	}
-	if encoded, kept := record[next.UUID]; kept {
-		return tree.DecodeWays(encoded), nil
+	s.mu.Lock()
+	held, relisting := s.heldSetLocked(), s.loop.relisting
+	s.mu.Unlock()
+	if relisting {
+		var record waysRecord
+		err := s.inShelter(ctx, false, func(dir string) (err error) {
+			record, err = loadWays(dir)
+			return err
+		})
+		if encoded, kept := record[next.UUID]; kept || unlessUnsheltered(err) != nil {
+			return tree.DecodeWays(encoded), err
+		}
 	}
 	ways, err := today()
 	if err != nil {
 		return nil, err
 	}
-	s.mu.Lock()
-	held := s.heldSetLocked()
-	s.mu.Unlock()
-	maps.DeleteFunc(record, func(id uuid.UUID, _ []byte) bool { return !held[id] })
-	record[next.UUID] = []byte(ways.Encode())
-	// The catalog has those that an upgrade, a move of the holds or a failed write has left out.
+	known := waysRecord{next.UUID: []byte(ways.Encode())}
 	for _, snapshot := range s.catalog.Snapshots() {
-		if _, kept := record[snapshot.UUID]; held[snapshot.UUID] && !kept {
-			if top, err := s.topOf(snapshot); err == nil { // It may just have been reclaimed.
-				record[snapshot.UUID] = []byte(top.Ways().Encode())
-			}
+		if !held[snapshot.UUID] {
+			continue
+		} else if top, err := s.topOf(snapshot); err == nil { // It may just have been reclaimed.
+			known[snapshot.UUID] = []byte(top.Ways().Encode())
 		}
 	}
 	// A full file system needs new snapshots, to which pins can move.
-	if err := record.save(shelter.Shelter()); err != nil {
+	if err := s.recordWays(ctx, known, held); err != nil {
 		slog.Warn("can't record the directories above the tree beside the holds; the next snapshot tries again", "error", err)
 	}
 	return ways, nil
+}
+
+// recordWays leaves no file while nothing above the top keeps users out, since on ZFS that takes a dataset.
+func (s *daemon) recordWays(ctx context.Context, known waysRecord, held map[uuid.UUID]bool) error {
+	if s.noWaysFile && !known.guards() {
+		return nil
+	}
+	s.noWaysFile = false
+	err := s.inShelter(ctx, known.guards(), func(dir string) error {
+		record, err := loadWays(dir)
+		if err != nil {
+			return err
+		}
+		maps.DeleteFunc(record, func(id uuid.UUID, _ []byte) bool { return !held[id] })
+		if maps.Copy(record, known); record.guards() {
+			return record.save(dir)
+		}
+		err = removeWays(dir)
+		s.noWaysFile = err == nil
+		return err
+	})
+	s.noWaysFile = s.noWaysFile || errors.Is(err, driver.ErrNoShelter)
+	return unlessUnsheltered(err)
 }

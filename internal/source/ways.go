@@ -41,7 +41,7 @@ func (s *daemon) guarded(ctx context.Context, next tree.Snapshot, mode catalog.M
 	if err != nil {
 		return nil, err
 	}
-	ways, err := s.keptWays(next, func() (tree.Ways, error) {
+	ways, err := s.keptWays(ctx, next, func() (tree.Ways, error) {
 		ways, err := nested.Ways(ctx, next.UUID)
 		if errors.Is(err, driver.ErrNoPath) {
 			return last.Ways(), nil

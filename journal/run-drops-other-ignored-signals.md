@@ -1,0 +1,12 @@
+# `run` keeps only `SIGHUP` and `SIGINT` ignored
+
+What is left of [ctrl-c-kills-a-background-job](ctrl-c-kills-a-background-job.md), **found by** a tester of the workers. After `trap '' QUIT PIPE TERM USR1`, a command under `run` ignores none of those.
+So Ctrl-\\ kills a job that a script started with `&`.
+
+**Cause.** Go's runtime installs its handlers before any of the program's code runs, and tells of an inherited `SIG_IGN` only for those two signals.
+
+**Tried.** The runtime keeps the old actions in `fwdSig`, but the linker refuses a reference to that. A constructor in C would see them, but the program is built without cgo.
+
+**Script.** `e2e/bugs/jobs/run-drops-other-ignored-signals.sh`.
+
+Open.
