@@ -68,13 +68,17 @@ func (d *Driver) findShelter(ctx context.Context) (string, error) {
 // makeShelter puts it as far from the tree as it can, for the sake of the site's tools and
 // quotas. But the names of an encrypted tree's files stay under its key.
 func (d *Driver) makeShelter(ctx context.Context) (string, error) {
-	rows, err := list(ctx, "encryptionroot", d.config.Dataset)
+	rows, err := list(ctx, "encryptionroot", "-d", "1", "-t", "filesystem,volume", d.config.Dataset)
 	if err != nil {
 		return "", err
 	}
 	parent, options := d.pool.name, []string{"-o", "encryption=off"}
-	if i := slices.IndexFunc(rows, func(r row) bool { return r["encryptionroot"] != "-" }); i >= 0 {
-		parent, options = rows[i]["encryptionroot"], nil
+	if len(rows) > 0 && rows[0]["encryptionroot"] != "-" {
+		parent, options = rows[0]["encryptionroot"], nil
+	}
+	// `zfs send -R` fails if a child lacks the snapshot, and a site with no children needn't take its own with -r.
+	if parent == d.config.Dataset && len(rows) == 1 {
+		return "", fmt.Errorf("it would be the first child of %s, which could break a `zfs send -R`; to allow that, run `zfs create -o canmount=off %[1]s/empty`", parent)
 	}
 	for _, option := range []string{"mountpoint=legacy", "canmount=noauto", "readonly=off", excludeProperty + "=on", madeByProperty + "=" + d.owner} {
 		options = append(options, "-o", option)

@@ -26,6 +26,10 @@ func TestTheShelterOutlastsTheSourcesDirectory(t *testing.T) {
 			return d.Shelter(t.Context(), create, func(dir string) error { return use(filepath.Join(dir, ".farsnap-file")) })
 		}
 		require.ErrorIs(t, with(false, os.Remove), driver.ErrNoShelter)
+		if options != "" {
+			require.ErrorContains(t, with(true, os.Remove), "first child")
+			s.shell("zfs create -o canmount=off $D/empty")
+		}
 		require.NoError(t, with(true, func(file string) error { return os.WriteFile(file, []byte("kept"), 0o600) }))
 		state := strings.Fields(s.shell("zfs list -Ho name,encryption,mounted -r $P | grep /.farsnap-"))
 		require.Equal(t, options == "", state[1] == "off")

@@ -4,6 +4,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/google/uuid"
 	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -26,4 +27,15 @@ func TestTheWaysLeadToWhereTheTopIsOrWouldBe(t *testing.T) {
 		_, _, err := survey{rows: at(mountpoint)}.ways()
 		assert.ErrorIs(t, err, driver.ErrNoPath)
 	}
+}
+
+func TestABareMountPointIsNoWay(t *testing.T) {
+	s := newSite(t, newPool(t), "")
+	s.harness()
+	s.shell("cd /; zfs unmount $D")
+	_, err := s.driver.Ways(t.Context(), uuid.Nil)
+	require.NoError(t, err)
+	s.shell("cd /; zfs unmount $P; mkdir -p /$P")
+	_, err = s.driver.Ways(t.Context(), uuid.Nil)
+	require.ErrorIs(t, err, driver.ErrNoPath)
 }
