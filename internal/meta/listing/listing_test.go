@@ -206,7 +206,7 @@ func TestAnEmptyDirectoryIsUnreadableOnlyInTheSnapshotsThatSaySo(t *testing.T) {
 
 func TestSmallPagesAreCompressedOnceForAll(t *testing.T) {
 	c, _, _ := serve(t)
-	service, model := New(c, 64<<20, nil), catalogtest.New(9)
+	service, model := New(c, 4<<30, nil), catalogtest.New(9)
 	var dirs []tree.Ino
 	for i := range 2000 {
 		dirs = append(dirs, model.Fill(fmt.Sprint("dir", i), 10))
