@@ -35,6 +35,7 @@ type world struct {
 	calls     map[uint32]int
 	moves     map[uint32][]int64 // the numbers of each user's calls
 	abandoned []string           // pins
+	released  []string           // those that were abandoned when the stores were last told
 	outcomes  map[string]outcome
 	dead      bool
 	labels    int
@@ -81,7 +82,11 @@ func (w *world) Map(_ context.Context, id block.ID) (block.Bitmap, error) {
 	return bitmap, nil
 }
 
-func (w *world) Release(context.Context) {}
+func (w *world) Release(context.Context) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.released = slices.Clone(w.abandoned)
+}
 
 func (w *world) AbandonMove(_ context.Context, pins []*pb.Pin) error {
 	w.mu.Lock()
@@ -240,6 +245,7 @@ func TestAUserWithoutRoomStopsAtOneBatchAndHoldsUpNoOther(t *testing.T) {
 	require.ErrorIs(t, stores.outcome(full).err, store.ErrUserShare)
 	assert.False(t, stores.outcome(full).arrived)
 	assert.Equal(t, []string{"full"}, stores.abandoned, "what it did keep would only take the share")
+	assert.Equal(t, []string{"full"}, stores.released, "the stores must be told, after the pin says so")
 	assert.Equal(t, 1, stores.calls[1])
 	assert.Greater(t, stores.calls[2], 1, "the directory must take several batches")
 	assert.Equal(t, lostByMove(tree.Root, old, old, head), stores.kept["sound"])

@@ -27,3 +27,12 @@ func TestAFinishedJobsPinStaysForAHiddenJobOfItsTime(t *testing.T) {
 	assert.True(t, sweep(false), "the heir has used it")
 	assert.True(t, sweep(true))
 }
+
+func TestAHiddenJobKeepsThePinsOfThoseThatItDependsOn(t *testing.T) {
+	shown := func(dependency string) submission {
+		return submission{unknown: true, after: parseDependencies("JobId=9\n   JobState=PENDING Reason=Dependency Dependency=" + dependency + "\n   RunTime=00:00:00")}
+	}
+	known := submissions{"heir": shown("afterok:7(unfulfilled),afterany:8_*(unfulfilled)?after:6+10(unfulfilled)"), "other": shown("(null)")}
+	assert.Equal(t, map[string]bool{"slurm/1/c/6": true, "slurm/1/c/7": true, "slurm/1/c/8": true},
+		known.awaited("c", map[string]queued{"heir": {uid: 1}, "other": {uid: 2}}))
+}
