@@ -5,11 +5,15 @@ The same happens if both start together and the stores and workers come 10 s lat
 
 **Promise.** A live pin stays readable (PIN1). failures.md says that when both are "lost or restored at once", the pinned snapshots are scanned again.
 
-**Cause.** The restored source takes a snapshot before it has heard of the pins, and gives it the next number. `unlistedLocked` (`source/relist.go:53`) lists only holds above the catalog's newest.
-`reusedLocked` (`source/relist.go:32`) undoes such numbers only in a catalog that began empty. So each snapshot that the source takes alone costs the pins of one number.
+**Cause.** The restored source takes a snapshot before it has heard of the pins, and gives it the next number. `unlistedLocked` (`source/relist.go`) lists only holds above the catalog's newest.
+`reusedLocked` (`source/relist.go`) undoes such numbers only in a catalog that began empty. So each snapshot that the source takes alone costs the pins of one number.
 
 d25255d does no better: it lists nothing again.
 
-**Test.** `e2e/bugs/pins/restore-of-both-ends-a-held-pin.sh`.
+**Fix.** The source offers nothing while it has unknown holds and the site's witnesses have yet to speak. If a pin's hold is then behind the catalog's end, it rolls back to before that
+and lists the hold (`source/goback.go`). Until then its answers stop short of that number, so that the site doesn't take the tree for lost.
+It doesn't go back for a site that already has a later tree, or if a site was offered another tree of that number. Such a pin still ends.
 
-Open.
+**Cost.** No site gets an answer while the hold is being listed.
+
+**Tests.** `TestARestoredSourceGivesAPinItsNumberBack`, and `e2e/bugs/pins/restore-of-both-ends-a-held-pin.sh`.

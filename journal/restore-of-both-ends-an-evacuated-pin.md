@@ -4,10 +4,14 @@
 
 **Promise.** A live pin stays readable (PIN1). failures.md says that when both are "lost or restored at once", evacuated pins on btrfs come back from the copy of the catalog.
 
-**Cause.** `restoreBackup` (`source/backup.go:125`) fills only an empty catalog. A restored one is older than the copy and lacks the pin's tree, but isn't empty.
+**Cause.** `restoreBackup` (`source/backup.go`) fills only an empty catalog. A restored one is older than the copy and lacks the pin's tree, but isn't empty.
 
 d25255d does no better: it has no such copy.
 
-**Test.** `e2e/bugs/pins/restore-of-both-ends-an-evacuated-pin.sh`.
+**Fix.** The copy also replaces a catalog that is an earlier state of it, or that lacks a pinned tree which the copy has. If the copy no longer has the restored site's head, the recovery from that site keeps only the older trees, and the pin can still end.
 
-Open.
+**What failed.** At first the source made an offer before the site had its pins back. A lone catalog node that had taken it couldn't go back for the pin's tree, and the job hung. It now waits for the witnesses.
+
+**Cost.** A source whose ledger may be a copy, as after a reboot, reads the copy's index in each round.
+
+**Tests.** `TestAnEvacuatedPinOutlivesARestoreOfBothCatalogs`, and `e2e/bugs/pins/restore-of-both-ends-an-evacuated-pin.sh`.

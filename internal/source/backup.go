@@ -237,9 +237,10 @@ func (s *daemon) backupLoop(ctx context.Context) {
 	}
 }
 
-// restoreBackup fills an empty catalog that no destination could. A hold that the backup knows proves it to be this source's.
-func (s *daemon) restoreBackup(ctx context.Context) error {
-	if s.backup.tried || s.catalog.Newest().Number > 0 {
+// restoreBackup fills a catalog that is empty, is an earlier state of the backup, or lacks a tree that is wanted.
+// A hold that the backup knows proves it to be this source's.
+func (s *daemon) restoreBackup(ctx context.Context, wanted bool) error {
+	if s.backup.tried || s.original && !wanted && s.catalog.Newest().Number > 0 {
 		return nil
 	}
 	saved, err := s.backedUp(ctx)
@@ -250,16 +251,31 @@ func (s *daemon) restoreBackup(ctx context.Context) error {
 	ours := func(snapshot tree.Snapshot) bool {
 		return held[snapshot.UUID] || forgetful && reholder.Recognizes(snapshot.UUID)
 	}
-	if err != nil || !slices.ContainsFunc(saved, ours) {
+	newest := s.catalog.Newest()
+	outdated := saved.Has(newest) && slices.ContainsFunc(saved, func(x tree.Snapshot) bool { return x.Number > newest.Number && ours(x) })
+	switch {
+	case newest.Number > 0 && !wanted && !outdated:
+		return nil
+	case err != nil && (newest.Number == 0 || !backup.IsDamage(err)):
 		return err
+	case !slices.ContainsFunc(saved, ours):
+		s.mu.Update(func() { s.backup.tried = wanted })
+		return nil
 	}
-	slog.Warn("neither site has a catalog; restoring the copy that is beside the holds", "newest", saved.Newest().Number)
-	s.mu.Update(func() { s.loop.relisting, s.backup.restored = true, true }) // Its newest may be older than pins that are yet to be listed.
+	slog.Warn("the catalog is lost or old; restoring the copy that is beside the holds", "newest", saved.Newest().Number)
+	s.mu.Update(func() {
+		s.loop.relisting, s.backup.restored = true, true // Its newest may be older than pins that are yet to be listed.
+		s.loop.turning = s.loop.turning || newest.Number > 0
+		for _, snapshot := range saved {
+			s.loop.regained[snapshot.UUID] = true
+		}
+	})
 	err = s.dropCatalog(func() error {
 		return s.inShelter(ctx, false, func(dir string) error { return backup.Restore(ctx, s.catalog, dir) })
 	})
 	// Pins end without it, so only damage is a reason to go on. Damage may also show later, and empty the catalog again.
-	if s.backup.tried = err == nil || backup.IsDamage(err); err != nil && s.backup.tried {
+	s.mu.Update(func() { s.backup.tried = err == nil || backup.IsDamage(err) })
+	if err != nil && s.backup.tried {
 		slog.Error("the copy of the catalog is damaged; going on without it", "error", err)
 		return nil
 	}

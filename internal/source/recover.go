@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -247,15 +248,19 @@ func (s *daemon) unheardByLocked(lenders []lender) []string {
 	})
 }
 
-// rewind goes back to the newest snapshot up to which the catalog has all of theirs.
+// rewind goes back to the newest snapshot up to which the catalog has all of theirs. It keeps
+// what was regained for pins, as far as that leaves room for the rest.
 func (s *daemon) rewind(ctx context.Context, theirs tree.History) error {
 	var common tree.Snapshot
+	missing := uint64(math.MaxUint64)
 	for _, snapshot := range theirs {
 		if !s.catalog.Has(snapshot.Version()) {
+			missing = snapshot.Number
 			break
 		}
 		common = snapshot
 	}
+	common = s.lastRegained(common, missing)
 	if common.Number == 0 || s.catalog.Damage() != nil {
 		return s.catalog.Wipe()
 	}

@@ -48,7 +48,8 @@ func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 // mayOfferLocked holds back the snapshots whose numbers may yet turn out to be taken.
 func (s *daemon) mayOfferLocked(c *contact) bool {
 	unproven := (s.loop.afresh > 0 || s.backup.restored) && s.ledger.Highest == 0
-	return !s.loop.relisting && !s.reusedLocked() && (!unproven || !s.awaitsWitnessesLocked(c))
+	awaits := (unproven || s.backup.restored || s.hasUnknownHoldsLocked()) && s.awaitsWitnessesLocked(c)
+	return !s.loop.relisting && !s.reusedLocked() && !awaits && s.detourLocked().number == 0
 }
 
 // awaitsWitnessesLocked waits only briefly unless the holds show that there was an earlier
@@ -63,7 +64,7 @@ func (s *daemon) unlistedLocked() tree.History {
 	for _, name := range s.destinationsLocked() {
 		for _, need := range s.ledger.Destinations[name].Needs {
 			i := slices.IndexFunc(s.held, is(s.holdOfLocked(need)))
-			if i >= 0 && need.Hold > s.history.Newest().Number && !s.knowsLocked(s.held[i].UUID) {
+			if i >= 0 && need.Hold > s.history.Newest().Number && !s.knowsLocked(s.held[i].UUID) && !s.mayLendLocked(name, need.Hold) {
 				unlisted = append(unlisted, tree.Snapshot{Number: need.Hold, UUID: s.held[i].UUID, Taken: s.held[i].Taken})
 			}
 		}
@@ -74,15 +75,20 @@ func (s *daemon) unlistedLocked() tree.History {
 // relist comes before a round takes its snapshot.
 func (s *daemon) relist(ctx context.Context) error {
 	s.mu.Lock()
-	reused := s.reusedLocked()
+	reused, d := s.reusedLocked(), s.detourLocked()
+	s.loop.detour, s.loop.turning = d, d.number > 0
 	s.mu.Unlock()
+	defer s.mu.Update(func() { s.loop.turning = false })
 	if reused {
 		slog.Warn("a destination has seen the numbers that the source gave alone; listing the tree again")
 		if err := s.dropCatalog(s.catalog.Wipe); err != nil {
 			return err
 		}
 	}
-	if err := s.restoreBackup(ctx); err != nil {
+	if err := s.restoreBackup(ctx, d.toBackup); err != nil {
+		return err
+	}
+	if err := s.goBack(ctx, d); err != nil {
 		return err
 	}
 	var unlisted tree.History
@@ -97,6 +103,9 @@ func (s *daemon) relist(ctx context.Context) error {
 		if err != nil && !isLoss(err) {
 			return err
 		}
+		s.mu.Update(func() {
+			s.loop.regained[snapshot.UUID] = err == nil
+		})
 	}
 	return nil
 }

@@ -48,6 +48,11 @@ type loopState struct {
 	afresh        uint64 // the number with which this run began an empty catalog, if it did
 	relisting     bool   // the round is listing pinned holds again, and none of them is an offer
 
+	detour   detour             // as last seen
+	turning  bool               // the round is going back, so no destination is answered
+	returns  map[uuid.UUID]int  // how often it has gone back, by hold
+	regained map[uuid.UUID]bool // the trees that it has listed again, or taken from the backup; false if that failed
+
 	suspects []uuid.UUID // see mayBePinnedLocked
 	// The operator has allowed the next round, and the one under way, to go back.
 	olderRequested, allowOlder bool
@@ -165,7 +170,7 @@ func isLoss(err error) bool { return errors.Is(err, driver.ErrGone) }
 func (s *daemon) add(ctx context.Context, next tree.Snapshot, report *pb.FoldReport) error {
 	s.mu.Lock()
 	base := s.history.Newest()
-	mustScan, ordered := s.loop.mustScan, s.loop.mustScan
+	mustScan, ordered := s.loop.mustScan, s.loop.mustScan || s.loop.turning
 	s.mu.Unlock()
 
 	// The newest held snapshot is the base, unless someone has deleted that, or it has long been out of sight.

@@ -112,6 +112,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	s := &daemon{
 		cfg: cfg.Source, id: id, started: time.Now(),
 		doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{},
+		loop: loopState{returns: map[uuid.UUID]int{}, regained: map[uuid.UUID]bool{}},
 	}
 	if s.ledger, err = loadLedger(s.cfg.Dir); err != nil {
 		return err

@@ -22,6 +22,8 @@ const (
 	maxDestinations = 64
 )
 
+var errTurning = status.Error(codes.Unavailable, "the source is getting back the trees of pins that both sites had lost")
+
 // contact is what the source has learnt of a destination since it started.
 type contact struct {
 	theirs            // as last reported
@@ -81,6 +83,10 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 	s.mu.AwaitFor(ctx, pollLimit, func() bool {
 		if reply != nil && c.heard.After(began) {
 			return true // a later word has replaced this one
+		}
+		if s.loop.turning { // Its trees would be found missing, and a recovery would undo the work.
+			reply, err = nil, errTurning
+			return false
 		}
 		if reply, err = s.answerLocked(name, c, req, t); err != nil {
 			return true
@@ -151,7 +157,7 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t th
 		Broken:        broken,
 		Rescue:        rescue,
 		Offer:         d.Offer,
-		Path:          pb.FromHistory(s.pathLocked(d, req)),
+		Path:          pb.FromHistory(s.shortOfDetourLocked(s.pathLocked(d, req))),
 		BaseUnknown:   !s.history.Has(t.catalog.Newest()),
 		Acknowledged:  s.predecessorLocked(name, c.calls).GetAcknowledged().GetNumber(),
 		Evacuate:      evacuate,
@@ -221,6 +227,7 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 			}
 		}))
 		s.noteSparedLocked()
+		s.hearDetourLocked()
 	}
 	err := s.recordLocked(name, func(d *pb.DestinationLedger) {
 		if len(c.site) > 0 {

@@ -1,0 +1,74 @@
+package node_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+)
+
+func TestARestoredSourceGivesAPinItsNumberBack(t *testing.T) {
+	t.Parallel()
+	c := plan(t, options{})
+	start(c.source)
+	first := c.take(false)
+	stop(c.source)
+	restore := c.source.backUp()
+	start(c.source)
+	next := func() (s tree.Snapshot) { // Each start takes one.
+		c.eventually(func(t *assert.CollectT) { s = c.report().Newest.Tree(); assert.Greater(t, s.Number, first.Number) })
+		return s
+	}
+	pinned := next()
+	stop(c.source)
+	restore()
+	start(c.source)
+	require.Equal(t, pinned.Number, next().Number)
+
+	client := pb.NewSourceClient(c.ca.Dial(c.source.cfg.Source.Listen, pki.Catalog, pki.Source))
+	request := &pb.SyncRequest{Destination: destinationName, Site: []byte("the site's id"), Unvouched: true}
+	reply, err := client.Sync(c.ctx, request)
+	require.NoError(t, err)
+	require.Zero(t, reply.Offer.GetNumber())
+
+	request.Unvouched, request.Seen = false, pinned.Number
+	request.Needs = []*pb.Need{{Hold: pinned.Number, Uuid: pinned.UUID[:], Pins: []*pb.Claim{{Job: "job", Snapshot: pinned.Number}}}}
+	for reply.GetOffer().GetNumber() <= pinned.Number {
+		request.Last = reply
+		if reply, err = client.Sync(c.ctx, request); err != nil {
+			require.NoError(t, c.ctx.Err())
+		} else if path := pb.History(reply.Path); path.Newest().Number >= pinned.Number {
+			require.Equal(t, pinned.UUID, path[0].UUID, "the site would take the pin's tree for lost")
+		}
+	}
+}
+
+func TestARecoveryFromAnotherSiteEndsNoPin(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	job := c.pin("job")
+	head := c.snapshot()
+	other := c.another("other")
+	other.awaitHead(head.Number)
+	othersJob := other.pin("job")
+	stop(c.source)
+	stop(c.catalogs...)
+	c.source.wipe()
+	for _, n := range c.catalogs {
+		n.wipe()
+	}
+	start(c.source)
+	other.awaitHead(head.Number + 1)
+	start(c.catalogs...)
+	head = c.awaitHead(head.Number)
+	c.eventually(func(t *assert.CollectT) { assert.True(t, c.report().Destinations[1].InStep) })
+	assert.True(t, othersJob.snapshot.Same(other.pin("job").snapshot), "its tree is lent back, not listed again")
+	job.readAll()
+	othersJob.readAll()
+	head = c.snapshot()
+	require.True(t, head.Same(other.awaitHead(head.Number)))
+}
