@@ -8,3 +8,5 @@ Part of [K39](k39.md), and a limit that the manual stated. Script: `remaining/pl
 Unmounting the master was rejected, as it is how the agent ends a view whose copy has been moved or lazily unmounted. **Test:** `TestPlainDfListsAMount`, for root and for an ordinary user.
 
 **Cost.** One more helper process for each `mount`. The master of a `run` must stay, since more jobs may share it, so inside a job `df` may still need `-a` or the path.
+
+A tester once saw plain `df` omit 8 of 25 mounts. That didn't repeat with 25 mounts that were made in turn and at once, on several pins and a subtree.
