@@ -88,7 +88,7 @@ func (c *call) collect() error {
 		case a.err != nil:
 			return status.Errorf(codes.Unavailable, "store %q: %v", c.s.name, a.err)
 		case !c.withFrames:
-			c.out.Fields().DoneBytes += int64(a.id.Len())
+			c.done(a.id)
 		case a.frame != nil:
 			c.out.Add(mem.SliceBuffer(a.frame), len(arrived)-i)
 		default:

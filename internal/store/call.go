@@ -114,7 +114,7 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 func (c *call) answer(id block.ID, expected int) (found, slow bool) {
 	if c.checked {
 		if found = c.s.reads(id); found {
-			c.out.Fields().DoneBytes += int64(id.Len())
+			c.done(id)
 		}
 		return found, true
 	}
@@ -123,7 +123,7 @@ func (c *call) answer(id block.ID, expected int) (found, slow bool) {
 		use, ok := c.s.disk.Has(id)
 		if ok {
 			c.note(id, use)
-			c.out.Fields().DoneBytes += int64(id.Len())
+			c.done(id)
 		}
 		return ok, slow
 	} else if slow {
@@ -137,12 +137,22 @@ func (c *call) answer(id block.ID, expected int) (found, slow bool) {
 		e.setUse(use)
 	}
 	if !c.withFrames {
-		c.out.Fields().DoneBytes += int64(id.Len())
+		c.done(id)
 		return true, slow
 	}
 	e.hit()
 	c.out.Add(e.buffer, expected)
 	return true, slow
+}
+
+// done reports a block that is wanted without its frame. Read-ahead's are named: if this store
+// fails, a stand-in would otherwise fetch what the job has since read, ahead of what it waits for.
+func (c *call) done(id block.ID) {
+	reply := c.out.Fields()
+	reply.DoneBytes += int64(id.Len())
+	if c.class == pb.Class_CLASS_AHEAD {
+		reply.Done = id.Append(reply.Done)
+	}
 }
 
 // reads reports whether the block's frame on this disk is sound.

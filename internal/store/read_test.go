@@ -222,3 +222,17 @@ func TestBadRequestsAreRefused(t *testing.T) {
 	err = service{s: r.nodes[0].Store}.put(&pb.StoreFrames{Frames: frame[:len(frame)-1]})
 	assert.Equal(t, codes.InvalidArgument, status.Code(err))
 }
+
+func TestReadAheadIsToldWhichBlocksAreDone(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	ids := files(4, 100)
+	r.read("job", ids[:2])
+	stream, err := r.nodes[0].rpc.Hydrate(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), Class: pb.Class_CLASS_AHEAD, Job: "job"})
+	require.NoError(t, err)
+	var packed []byte
+	require.NoError(t, receive(stream, func(reply *pb.BlockReply) error { packed = append(packed, reply.Done...); return nil }))
+	done, err := block.UnpackIDs(packed)
+	require.NoError(t, err)
+	assert.ElementsMatch(t, ids, done)
+}

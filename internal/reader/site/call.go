@@ -144,7 +144,8 @@ func (c *call) take(reply *pb.BlockReply) error {
 	o.ColdBytes += reply.ColdBytes
 	o.PulledBytes += reply.PulledBytes
 	o.PulledWireBytes += reply.PulledWireBytes
-	return errors.Join(c.settleInto(&o.Missing, reply.Missing), c.settleInto(&o.Gone, reply.Gone), c.settleInto(&o.Failed, reply.Failed))
+	return errors.Join(c.settleInto(&o.Missing, reply.Missing), c.settleInto(&o.Gone, reply.Gone), c.settleInto(&o.Failed, reply.Failed),
+		c.settleInto(new([]block.ID), reply.Done))
 }
 
 func (c *call) settleInto(list *[]block.ID, packed []byte) error {

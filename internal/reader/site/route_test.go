@@ -2,6 +2,7 @@ package site
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -43,6 +44,8 @@ type script struct {
 	// busy is how long the replies so far, all store 1's, are taken to have taken.
 	busy    time.Duration
 	oneCopy bool
+	// quits has store 0 hydrate all but the last block of a call, and then fail.
+	quits bool
 
 	site     *Site
 	hosts    []*host
@@ -111,6 +114,9 @@ func (s scriptedStore) Hydrate(request *pb.BlockRequest, stream pb.Store_Hydrate
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.noteJobLocked(request.Job, ids)
+	if s.quits && s.number == 0 {
+		return errors.Join(stream.Send(&pb.BlockReply{Done: block.PackIDs(ids[:len(ids)-1])}), errors.New("killed"))
+	}
 	return nil
 }
 
@@ -296,5 +302,19 @@ func TestNothingIsAskedTwiceWhenAllStoresAreBusy(t *testing.T) {
 		_, delivered := s.read(n, Ask{HydratedOnly: true})
 		assertAllOnce(t, delivered)
 		assertAllOnce(t, s.asked)
+	})
+}
+
+func TestAStandInIsAskedOnlyForTheReadAheadThatIsNotDone(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T, n *network) {
+		s := &script{quits: true}
+		ids := s.start(n)
+		_, err := s.site.Hydrate(t.Context(), Ask{Class: pb.Class_CLASS_AHEAD, Job: "job"}, ids)
+		assert.NoError(t, err)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		assert.Greater(t, len(s.jobs[0]), 1)
+		assert.Len(t, slices.Concat(s.jobs[0], s.jobs[1], s.jobs[2], s.jobs[3]), len(ids)+1)
 	})
 }

@@ -120,7 +120,9 @@ type BlockReply struct {
 	// The length of the blocks that were not yet hydrated when the call came.
 	ColdBytes int64 `protobuf:"varint,8,opt,name=cold_bytes,json=coldBytes,proto3" json:"cold_bytes,omitempty"`
 	// Read, with missing: this store finds all those before it in the first missing block's order down.
-	StandsIn      bool `protobuf:"varint,9,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
+	StandsIn bool `protobuf:"varint,9,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
+	// Hydrate, of read-ahead: block.PackIDs of those just done, which no stand-in need fetch again.
+	Done          []byte `protobuf:"bytes,10,opt,name=done,proto3" json:"done,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *BlockReply) GetStandsIn() bool {
 		return x.StandsIn
 	}
 	return false
+}
+
+func (x *BlockReply) GetDone() []byte {
+	if x != nil {
+		return x.Done
+	}
+	return nil
 }
 
 type HoldingsRequest struct {
@@ -906,7 +915,7 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x03job\x18\x03 \x01(\tR\x03job\x12#\n" +
 	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\tR\x05store\x12\x18\n" +
-	"\achecked\x18\x06 \x01(\bR\achecked\"\x94\x02\n" +
+	"\achecked\x18\x06 \x01(\bR\achecked\"\xa8\x02\n" +
 	"\n" +
 	"BlockReply\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x18\n" +
@@ -919,7 +928,9 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x11pulled_wire_bytes\x18\a \x01(\x03R\x0fpulledWireBytes\x12\x1d\n" +
 	"\n" +
 	"cold_bytes\x18\b \x01(\x03R\tcoldBytes\x12\x1b\n" +
-	"\tstands_in\x18\t \x01(\bR\bstandsIn\"2\n" +
+	"\tstands_in\x18\t \x01(\bR\bstandsIn\x12\x12\n" +
+	"\x04done\x18\n" +
+	" \x01(\fR\x04done\"2\n" +
 	"\x0fHoldingsRequest\x12\x1f\n" +
 	"\vinode_steps\x18\x01 \x03(\x04R\n" +
 	"inodeSteps\"!\n" +
