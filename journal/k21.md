@@ -5,11 +5,15 @@
 **The trace.** A build that logged each block's way through the stores and the source's queue ran the soak with only stores killed and paused. With 300 streams on 800 Mbit/s, a job gets
 about one block a second, and its read-ahead queues at the source for up to 30 s. Each block that passes the one that it waits for costs it a second.
 
-In the trace's read of 7.8 s, four such blocks were ones that the job had read 10 s earlier. A call for read-ahead counted as unanswered until its last block, so when its store failed,
-the stand-in was asked for all of them. Full stores had evicted the second copies, and the source sends a job's blocks in the file's order, so those went first.
+It showed two causes.
 
-**Fix.** A store names each block of read-ahead as it is done, and a stand-in is asked only for the rest. That adds a field to the protocol, and the blocks' ids to those replies.
+1. **A block that two stores ask for lost its place.** The source sends a job's blocks in the file's order, by an index that had one request for each. After a pause, the store and its stand-in have both asked.
+   Once the stand-in's was sent, the owner's was in no index, and waited for its turn among all of the job's read-ahead. One such request queued for 39 s while 16 later ones passed it, and its reader waited 8.7 s.
+2. **A stand-in fetched what the job had already read.** A call for read-ahead counted as unanswered until its last block, so the stand-in was asked for all of it. Full stores had evicted the second copies,
+   and those blocks came first in the file's order. Four of them made a read take 7.8 s.
 
-**Tests.** `site.TestAStandInIsAskedOnlyForTheReadAheadThatIsNotDone` and `store.TestReadAheadIsToldWhichBlocksAreDone`.
+**Fix.** The index keeps every request for a block. A store names each block of read-ahead as it is done, and a stand-in is asked only for the rest. That adds a field to the protocol, and the blocks' ids to those replies.
 
-**Not shown.** The 52 s didn't recur under the trace, so it may have another cause.
+**Tests.** `link.TestABlockThatIsAskedForTwiceGoesInTheFilesOrderBothTimes`, `site.TestAStandInIsAskedOnlyForTheReadAheadThatIsNotDone` and `store.TestReadAheadIsToldWhichBlocksAreDone`.
+
+The read of 52 s didn't recur under the trace. The first cause would explain it.

@@ -5,8 +5,8 @@ These were gathered from the journal and from earlier runs, and have no script u
 | | State |
 |---|---|
 | K7 | Fixed: a lone change of an xattr on encrypted ZFS arrives. `TestAnXattrThatChangesAloneArrives` |
-| K21 | Long reads after a store's fault weren't traced. The fixes for hung and stalled disks may cover them |
-| K22 | The two failed seeds weren't run again |
+| K21 | [Traced, and two causes fixed](k21.md) |
+| K22 | Both seeds pass, at 200 calls a second on a busy machine. The checker has more kinds of fault now, so they no longer deal the same ones |
 | K29 | A late `ESTALE` didn't repeat for two testers. Nothing was changed |
 | K33 | Shown, and [fixed](revoked-leader-keeps-the-lead.md) |
 | K36 | `status` now names an agent of another protocol (`old-agent-gives-eio`). An agent of 0.1.0 still gives `EIO` until it is upgraded |

@@ -190,7 +190,8 @@ func (s *Server) enqueueBlockLocked(r *request, class pb.Class, o owner, now tim
 	s.placeLocked(r, class, o, now)
 	r.session.requests[r.ticket] = r
 	if r.sequential() {
-		s.streamed[streamKey{r.owner, r.id}] = r
+		key := streamKey{r.owner, r.id}
+		s.streamed[key] = append(s.streamed[key], r)
 	}
 }
 
@@ -215,6 +216,7 @@ func (s *Server) placeLocked(r *request, class pb.Class, o owner, now time.Time)
 }
 
 // streamKey has the job, since a restarted store may ask for one job what its stand-in has asked for another.
+// Both may also ask for the same job, whose reader can then be waiting on either.
 type streamKey struct {
 	owner
 	id block.ID
@@ -229,7 +231,7 @@ func (s *Server) earliestLocked(r *request, now time.Time) *request {
 	}
 	for id, last := r.id, r.id.Index; id.Index > 0 && last-id.Index < runGap; {
 		id.Index--
-		if earlier := s.streamed[streamKey{r.owner, id}]; earlier != nil {
+		for _, earlier := range s.streamed[streamKey{r.owner, id}] {
 			last = id.Index
 			if earlier.session.room() > 0 && earlier.session.diskRoom() > 0 {
 				r = earlier
@@ -272,7 +274,10 @@ func (s *Server) dequeueLocked(r *request) {
 	if r.session != nil {
 		delete(r.session.requests, r.ticket)
 		s.queued--
-		if key := (streamKey{r.owner, r.id}); s.streamed[key] == r {
+		key := streamKey{r.owner, r.id}
+		if others := slices.DeleteFunc(s.streamed[key], func(other *request) bool { return other == r }); len(others) > 0 {
+			s.streamed[key] = others
+		} else {
 			delete(s.streamed, key)
 		}
 	}

@@ -380,3 +380,18 @@ func TestReadsBeyondTheAllowanceGoInTheFilesOrderToo(t *testing.T) {
 		require.Equal(t, blocks[0], d.earliestLocked(turn, turn.since.Add(sortAfter)).id)
 	}
 }
+
+// After a store's pause, both it and its stand-in have asked for some blocks.
+func TestABlockThatIsAskedForTwiceGoesInTheFilesOrderBothTimes(t *testing.T) {
+	d := newDesk(t)
+	d.session.lanes = []*lane{{}}
+	blocks := fileBlocks(noise, 1, 100<<20)
+	d.ask(ahead, "job", slices.Concat(blocks[30:31], blocks[20:22], blocks[20:22]))
+	front := d.session.requests[1]
+	for _, want := range []int{20, 20, 21, 21, 30} {
+		r := d.earliestLocked(front, front.since.Add(sortAfter))
+		require.Equal(t, blocks[want], r.id)
+		d.dequeueLocked(r)
+	}
+	assert.Empty(t, d.streamed)
+}

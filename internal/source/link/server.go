@@ -44,10 +44,10 @@ type Server struct {
 	mu         sync.Mutex
 	sessions   map[uint64]*session
 	queue      *fair.Flow[*request]
-	queued     int                    // blocks in it, or postponed
-	waiting    [len(shareWeights)]int // requests in it, by share
-	postponed  list.List              // oldest first
-	streamed   map[streamKey]*request // those of streams
+	queued     int                      // blocks in it, or postponed
+	waiting    [len(shareWeights)]int   // requests in it, by share
+	postponed  list.List                // oldest first
+	streamed   map[streamKey][]*request // those of streams
 	weights    map[string]float64
 	allowances allowances
 	squeezed   time.Duration // see ageStreamsLocked
@@ -79,7 +79,7 @@ type service struct {
 func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), linkRate, readRate int64) *Server {
 	s := &Server{
 		files: newFiles(open), cores: block.NewCores(), idleReaders: make(chan *request), outcomes: make(chan outcome, 2*maxReads),
-		sessions: map[uint64]*session{}, weights: map[string]float64{}, streamed: map[streamKey]*request{},
+		sessions: map[uint64]*session{}, weights: map[string]float64{}, streamed: map[streamKey][]*request{},
 		queue: fair.New[*request](shareCredit, userCredit, jobCredit, partCredit), allowances: newAllowances(),
 		window: newWindow(linkSlack, minWindow), linkCap: rateCap{rate: linkRate}, readCap: rateCap{rate: readRate},
 		ledger: newLedger(), IsLost: func(string, tree.Stub) bool { return true },
