@@ -10,4 +10,4 @@ d25255d looks at no directory above the top, so there the tree is always open.
 
 **Test.** `e2e/bugs/zfs/unmounted-parent-opens-a-first-snapshot.sh`.
 
-Open.
+Open, and untried. Closing the tree to all but root meanwhile would lock users out of a standby whose datasets are never mounted.
