@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -33,9 +34,17 @@ const backupScratchDir = "backup"
 // backupFreeing is how long a file system may take to show the space of a backup that was removed.
 const backupFreeing = 10 * time.Second
 
+const (
+	// backupPatience is how long a round waits for the backup, whose disk may hang.
+	backupPatience = 20 * time.Second
+	// backupLooks is the time between looks for a backup that the site's tools may destroy.
+	backupLooks = 10 * time.Second
+)
+
 type backupState struct {
-	changing  sync.Mutex // held while it is saved or gives way; it comes before the daemon's lock
-	gaveWay   time.Time  // when it was removed, if free space has been below the floor ever since
+	stop      context.CancelFunc // ends the saving that a round began; nil once that is over
+	changing  sync.Mutex         // held while it is saved or gives way; it comes before the daemon's lock
+	gaveWay   time.Time          // when it was removed, if free space has been below the floor ever since
 	snapshots tree.History
 	failing   bool
 	tried     bool // this run has had its one go at restoring it
@@ -102,10 +111,31 @@ func (s *daemon) backupUselessLocked() bool {
 
 // inShelter answers driver.ErrNoShelter for a driver that never has one, too.
 func (s *daemon) inShelter(ctx context.Context, create bool, use func(dir string) error) error {
-	if shelter, ok := s.driver.(driver.Sheltering); ok {
-		return shelter.Shelter(ctx, create, use)
+	shelter, ok := s.driver.(driver.Sheltering)
+	if !ok {
+		return driver.ErrNoShelter
 	}
-	return driver.ErrNoShelter
+	if !s.backsUpEvacuations() { // It may be on a disk that nothing else uses.
+		defer s.noteIfSlow()()
+	}
+	return shelter.Shelter(ctx, create, use)
+}
+
+// noteIfSlow shows a problem from backupPatience on, until done is called.
+func (s *daemon) noteIfSlow() (done func()) {
+	const task = "finish with the copy of the catalog"
+	const remedy = "if this lasts, check the disk of source.directory.catalog_copy, or of the snapshots; till then new pins may end if both sites lose their catalogs"
+	noted := make(chan struct{})
+	timer := time.AfterFunc(backupPatience, func() {
+		s.failures.Note(task, remedy, fmt.Errorf("its disk has taken over %s", backupPatience))
+		close(noted)
+	})
+	return func() {
+		if !timer.Stop() {
+			<-noted
+			s.failures.Note(task, remedy, nil)
+		}
+	}
 }
 
 func unlessUnsheltered(err error) error {
@@ -198,10 +228,41 @@ func (s *daemon) noteBackup(err error) {
 }
 
 // backUpRound comes before the round's snapshot is offered, so that no pin is newer than the backup.
+// If it takes long, it goes on alone, and rounds go without it until it ends.
 func (s *daemon) backUpRound(ctx context.Context) {
 	if _, forgetful := s.driver.(driver.Reholder); !forgetful || ctx.Err() != nil || s.catalog.Damage() != nil {
 		return
 	}
+	s.mu.Lock()
+	if s.backup.stop != nil {
+		s.mu.Unlock()
+		return
+	}
+	alone, stop := context.WithCancel(context.WithoutCancel(ctx))
+	s.backup.stop = stop
+	s.mu.Unlock()
+	go func() {
+		defer stop()
+		s.catchUpBackup(alone)
+		s.mu.Update(func() { s.backup.stop = nil })
+	}()
+	if s.mu.AwaitFor(ctx, backupPatience, s.backupIdleLocked); ctx.Err() != nil {
+		stop()
+	}
+}
+
+func (s *daemon) backupIdleLocked() bool { return s.backup.stop == nil }
+
+// stopBackup keeps a saving that has outlasted its round from replacing the backup. It doesn't wait.
+func (s *daemon) stopBackup() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.backup.stop != nil {
+		s.backup.stop()
+	}
+}
+
+func (s *daemon) catchUpBackup(ctx context.Context) {
 	saved, _ := s.backedUp(ctx) // Saving reports a failure.
 	if slices.ContainsFunc(s.catalog.Snapshots(), func(snapshot tree.Snapshot) bool { return !saved.Has(snapshot) }) {
 		s.mu.Update(func() { s.backup.tried = s.backup.tried || s.loop.afresh > 0 }) // Its numbers may turn out to be taken.
@@ -209,6 +270,18 @@ func (s *daemon) backUpRound(ctx context.Context) {
 	} else {
 		s.mu.Update(func() { s.backup.snapshots = saved })
 		s.noteBackup(nil)
+	}
+}
+
+// watchBackup forgets a backup that has been destroyed, so that backupLoop makes it again.
+func (s *daemon) watchBackup(ctx context.Context) {
+	exposed, ok := s.driver.(driver.Exposed)
+	for ok && s.mu.Await(ctx, func() bool { return len(s.backup.snapshots) > 0 }) && monitor.Sleep(ctx, backupLooks) {
+		s.backup.changing.Lock()
+		if exposed.LostShelter(ctx) {
+			s.mu.Update(func() { s.backup.snapshots = nil })
+		}
+		s.backup.changing.Unlock()
 	}
 }
 
@@ -240,8 +313,14 @@ func (s *daemon) backupLoop(ctx context.Context) {
 // restoreBackup fills a catalog that is empty, is an earlier state of the backup, or lacks a tree that is wanted.
 // A hold that the backup knows proves it to be this source's.
 func (s *daemon) restoreBackup(ctx context.Context, wanted bool) error {
-	if s.backup.tried || s.original && !wanted && s.catalog.Newest().Number > 0 {
+	s.mu.Lock()
+	tried, last := s.backup.tried, s.backup.snapshots.Newest().Number
+	s.mu.Unlock()
+	if number := s.catalog.Newest().Number; tried || !wanted && number > 0 && (s.original || last > 0 && last <= number) {
 		return nil
+	}
+	if !s.mu.Await(ctx, s.backupIdleLocked) {
+		return ctx.Err()
 	}
 	saved, err := s.backedUp(ctx)
 	s.mu.Lock()

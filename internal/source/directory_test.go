@@ -306,3 +306,22 @@ func TestStatusNamesADirectoryThatCantBeRead(t *testing.T) {
 	a.shell("dd if=sound of=img conv=notrunc,fsync; blockdev --flushbufs $(findmnt -no SOURCE snaps/1)")
 	require.NotContains(t, status(), "can't read some directories")
 }
+
+func TestAHungCopyOfTheCatalogStopsOnlyItself(t *testing.T) {
+	t.Parallel()
+	a := newCopies(t)
+	a.shell("cd copies/.farsnap-copy-*; mv .farsnap-catalog.json index; mkfifo .farsnap-catalog.json") // Opening it hangs.
+	for i, name := range []string{"2", "3"} {
+		a.publish(name)
+		asked := a.Command(lab.Source, "snapshot")
+		require.NoError(t, asked.Start())
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			report := a.report()
+			assert.EqualValues(t, i+2, report.Newest.GetNumber())
+			assert.Contains(t, fmt.Sprint(report.Problems), "copy of the catalog")
+		}, 2*hang, 100*time.Millisecond)
+		require.NoError(t, asked.Wait())
+	}
+	a.shell("cd copies/.farsnap-copy-*; ln .farsnap-catalog.json pipe; mv index .farsnap-catalog.json; : >pipe")
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Empty(t, a.report().Problems) }, hang, 100*time.Millisecond)
+}

@@ -270,6 +270,7 @@ func (s *daemon) rewind(ctx context.Context, theirs tree.History) error {
 // dropCatalog runs drop with every hold in doubt, since the catalog may no longer
 // say why it is held.
 func (s *daemon) dropCatalog(drop func() error) error {
+	s.stopBackup()
 	s.noteDropped()
 	s.mu.Update(func() {
 		s.history, s.loop.afresh = nil, 0

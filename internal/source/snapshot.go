@@ -66,6 +66,8 @@ type loopState struct {
 }
 
 func (s *daemon) snapshotLoop(ctx context.Context) {
+	defer s.mu.AwaitFor(context.WithoutCancel(ctx), backupPatience, s.backupIdleLocked)
+	defer s.stopBackup()
 	_ = s.rehold(ctx) // The first round reports a failure.
 	s.awaitPlace(ctx)
 	for ctx.Err() == nil {

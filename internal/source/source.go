@@ -183,6 +183,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() { s.retentionLoop(ctx) })
 	tasks.Go(func() { s.watchLoop(ctx) })
 	tasks.Go(func() { s.backupLoop(ctx) })
+	tasks.Go(func() { s.watchBackup(ctx) })
 	slog.Info("the source is serving", "listen", s.cfg.Listen, "newest", s.catalog.Newest().Number)
 	return server.Serve(ctx, listener)
 }

@@ -86,6 +86,12 @@ type Sheltering interface {
 	Shelter(ctx context.Context, create bool, use func(dir string) error) error
 }
 
+// Exposed is a Sheltering whose shelter the site's tools may destroy in their ordinary work.
+type Exposed interface {
+	// LostShelter looks for it without using it, which could hinder those tools. It is false in doubt.
+	LostShelter(ctx context.Context) bool
+}
+
 // Auditor is a Driver whose Scan answers from a record of its own.
 type Auditor interface {
 	// Audit compares that record with the file system, and describes the first difference, if any.

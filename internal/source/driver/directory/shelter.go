@@ -110,17 +110,49 @@ func (d *Driver) mayWriteInBase() bool {
 		return false
 	}
 	defer base.Close()
+	match, err := openTop(string(newest.Path))
+	if err != nil {
+		return false
+	}
+	defer match.Close()
+	resolved, err := filepath.EvalSymlinks(d.pattern.base())
+	if err != nil {
+		return false
+	}
 	switch uint32(base.fs.Type) {
 	case unix.BTRFS_SUPER_MAGIC:
-		match, err := openTop(string(newest.Path))
-		if err != nil {
+		if match.Subvolume != base.Subvolume && match.subvolume.Parent != none {
+			return match.subvolume.Parent != base.Subvolume // Or it would be in the snapshots.
+		}
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC:
+	default:
+		if newest.kind() != plainCopy {
 			return false
 		}
-		defer match.Close()
-		return match.subvolume.Parent != base.Subvolume || match.Subvolume == base.Subvolume // Or it would be in the snapshots.
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC:
-		return true
 	}
-	resolved, err := filepath.EvalSymlinks(d.pattern.base())
-	return err == nil && newest.kind() == plainCopy && !under(resolved, ".zfs", ".snap", ".snapshot", ".snapshots")
+	return !under(resolved, ".zfs", ".snap", ".snapshot", ".snapshots") && !match.mayShow(resolved, base.device)
+}
+
+// mayShow reports whether the match may be of a tree that has dir, which is on that device. It then has
+// the path down to dir, or, as a block snapshot, the identity of a directory on the way.
+func (t *top) mayShow(dir string, device uint64) bool {
+	for above := dir; ; above = filepath.Dir(above) {
+		other, err := openTop(above)
+		if err == nil {
+			other.Close()
+			if other.device != device {
+				return false
+			} else if other.fs.Type == t.fs.Type && other.device != t.device && other.is(t.identity) {
+				return true
+			}
+		}
+		if rest, err := filepath.Rel(above, dir); err == nil && above != dir {
+			if info, err := t.Lstat(rest); err == nil && info.IsDir() {
+				return true
+			}
+		}
+		if above == "/" {
+			return false
+		}
+	}
 }

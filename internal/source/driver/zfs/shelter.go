@@ -48,6 +48,12 @@ func (d *Driver) Shelter(ctx context.Context, create bool, use func(dir string) 
 	return nil
 }
 
+// LostShelter implements driver.Exposed. `zfs receive -F` destroys children that the sender lacks.
+func (d *Driver) LostShelter(ctx context.Context) bool {
+	_, err := d.findShelter(ctx)
+	return errors.Is(err, driver.ErrNoShelter)
+}
+
 func (d *Driver) shelterName() string { return ".farsnap-" + d.owner }
 
 // findShelter looks through the whole pool, since the tree may have been renamed. A received copy has
