@@ -5,8 +5,11 @@ Every later view has that directory, which only the source's user may enter, so 
 
 **Promise.** TREE14 ("Nothing flows back"), and drivers.md, which wants the copy outside the tree.
 
-**Cause.** `mayWriteInBase` in `internal/source/driver/directory/shelter.go:121` allows any base on ext4, XFS, F2FS or tmpfs. Only on btrfs does it ask whether the base is in the snapshots.
+**Cause.** `mayWriteInBase` in `internal/source/driver/directory/shelter.go` allowed any base on ext4, XFS, F2FS or tmpfs. Only on btrfs did it ask whether the base is in the snapshots.
 
-**Test.** `e2e/bugs/drivers/catalog-copy-lands-in-the-tree.sh`.
+**Fix.** The driver doesn't write in a base that is under `.snapshots` or the like, that the newest match has the path to, or that is below a directory with the match's own inode number and birth time, as a block snapshot's origin has.
+A btrfs snapshot still goes by its parent, which is exact.
 
-Open.
+**Test.** `TestTheShelterIsNotInTheLiveTree`, and `e2e/bugs/drivers/catalog-copy-lands-in-the-tree.sh`.
+
+**Cost.** Those sites have no copy until they set `catalog_copy`, and `status` has a note. Plain copies inside the tree, in a folder of another name that the copying leaves out altogether, show no sign of where they are.

@@ -5,8 +5,10 @@ New jobs kept the old tree, and `status` showed "all is well", no lag, and "fold
 
 **Promise.** TREE14.
 
-**Cause.** `round` in `internal/source/snapshot.go:114` calls `backUpRound` before the snapshot can be offered. An error there is noted and passed over, but a call that hangs has no limit and no problem in `status`.
+**Cause.** `round` in `internal/source/snapshot.go` waited for `backUpRound` before the snapshot could be offered. An error there was noted and passed over, but a call that hung had no limit and no problem in `status`.
 
-**Test.** `e2e/bugs/drivers/hung-catalog-copy-stops-snapshots.sh`.
+**Fix.** A round waits 20 seconds for the copy. That then goes on alone, later rounds go without it, and `status` names it.
 
-Open.
+**Test.** `TestAHungCopyOfTheCatalogStopsOnlyItself`, and `e2e/bugs/drivers/hung-catalog-copy-stops-snapshots.sh`.
+
+**Cost.** Pins that are made meanwhile are newer than the copy. A source that may need the copy, since its own directory is lost or restored, still waits for that disk, and `status` says so.

@@ -8,8 +8,10 @@ Once, a receive came just after the source had started, and first renamed that d
 **Promise.** PIN1, and `docs/retention.md`: an evacuated pin outlasts the loss of both sites' catalogs.
 
 **Cause.** `makeShelter` in `internal/source/driver/zfs/shelter.go` puts the dataset under the encryption root, here the tree itself, and `-F` destroys children that the sender lacks.
-`backupDueLocked`, at `internal/source/backup.go:85`, goes by what was last saved, and never looks again. d25255d keeps no copy.
+`backupDueLocked`, at `internal/source/backup.go`, went by what was last saved, and never looked again. d25255d keeps no copy.
+
+**Fix.** While there is a copy, `watchBackup` looks for its dataset every 10 seconds, without mounting it, and the source makes it again if it has gone.
 
 **Test.** `e2e/bugs/zfs/receive-destroys-the-catalogs-copy.sh`.
 
-Open.
+**Cost.** One `zfs get` every 10 seconds while pins are evacuated. From a forced receive until the copy is whole again, there is none. The refusal over `recv-…` wasn't looked into.
