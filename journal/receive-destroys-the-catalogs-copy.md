@@ -12,6 +12,6 @@ Once, a receive came just after the source had started, and first renamed that d
 
 **Fix.** While there is a copy, `watchBackup` looks for its dataset every 10 seconds, without mounting it, and the source makes it again if it has gone.
 
-**Test.** `e2e/bugs/zfs/receive-destroys-the-catalogs-copy.sh`.
+**Test.** `TestABackupThatIsDestroyedIsNoLongerCountedOn`, and `e2e/bugs/zfs/receive-destroys-the-catalogs-copy.sh`.
 
 **Cost.** One `zfs get` every 10 seconds while pins are evacuated. From a forced receive until the copy is whole again, there is none. The refusal over `recv-…` wasn't looked into.
