@@ -8,4 +8,4 @@
 
 **Script.** `e2e/bugs/jobs/hang-up-kills-a-nohup-job.sh`. d25255d doesn't have it. It came with [the fix for background jobs](ctrl-c-kills-a-background-job.md).
 
-Open.
+**Fix.** A signal that the caller ignored is no longer passed to a command in another group. The cost is that `kill -HUP` on such a `run` does nothing. The script is its test.

@@ -15,3 +15,6 @@ evacuated data thins first when the link is down.
 Full stores still take no second copies; that is the design.
 
 **Shown by** `store.TestFullHeirsDropSecondCopiesAndNoOnlyOne`, `store.TestRetiringWaitsForTheLinkIfItsBlocksDoNotFit`.
+
+**The script's set-up was wrong.** It required a `warm` of 63 MiB into room for 57 to succeed. That held only while second copies lagged: `warm` said that all was there, and its own copies then
+evicted 1 to 8 of the files. Now that [copies come first](lost-disk-costs-fresh-fetches.md), `warm` rightly reports them as cold. The script accepts that one report, and requires 230 of the 250 blocks to be hydrated. Its verdict is unchanged.

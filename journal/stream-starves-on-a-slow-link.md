@@ -20,5 +20,5 @@ The stream now gets 26 MiB in 35 s. The longest read is its first, for which the
 
 Starting waited blocks with 1 MiB too failed two tests of the window, so they keep their 8 MiB until it has proved too large.
 
-Tests: `TestASlowLinkLeavesStreamsAndBackgroundWorkMore`, `TestStreamsAgeWhileTheirStoreHasNoRoom`, `TestASlowLinkIsNeverFlooded`, `TestTheStartOfAStreamGoesInTheFilesOrder`,
+Tests: `TestASlowLinkLeavesStreamsAndBackgroundWorkMore`, `TestStreamsAgeWhileTheirStoreHasNoRoom`, `TestReadAheadNeverFloodsASlowLink`, `TestTheStartOfAStreamGoesInTheFilesOrder`,
 `TestOnASlowLinkNewBackgroundWorkBarelyPassesAWaitedRead`, `TestSmallBatchesThatPassTheQueueDoNotSwellASlowLinksWindow`.

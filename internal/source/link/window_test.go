@@ -107,7 +107,7 @@ func TestANewWindowFillsThePathWithinAFewRoundTrips(t *testing.T) {
 	}
 }
 
-func TestASlowLinkIsNeverFlooded(t *testing.T) {
+func TestReadAheadNeverFloodsASlowLink(t *testing.T) {
 	for _, rate := range []float64{300e3, 2.5e6, 12e6} {
 		p := newPath(rate)
 		p.ahead = true

@@ -99,9 +99,11 @@ func relay(signals <-chan os.Signal, child *os.Process, w *witness) (keyed bool)
 			keyed = toGroup
 		}
 		// Twice means more than once, so the child doesn't get again what its group has had.
-		if !toGroup {
+		switch {
+		case slices.Contains(ignoredAtStart, s) && !inOurGroup(child): // Without `run`, it wouldn't have had this one.
+		case !toGroup:
 			_ = child.Signal(s)
-		} else if !inOurGroup(child) {
+		case !inOurGroup(child):
 			signalJob(child, s.(unix.Signal))
 		}
 	}
