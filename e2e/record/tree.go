@@ -135,7 +135,7 @@ func (t *tree) publish() {
 		must(fmt.Errorf("%s can't be read", name(generation)))
 	}
 	t.rec.add(truth)
-	all, _ := filepath.Glob(t.snapshots + "/*")
+	all, _ := filepath.Glob(t.snapshots + "/s*")
 	for _, old := range all {
 		if _, err := os.Stat(t.path("holds", filepath.Base(old))); err != nil && old < name(max(generation-8, 0)) {
 			sh("btrfs", "subvolume", "delete", old)
