@@ -1,60 +1,77 @@
 # A record checked against the promises
 
-A tester of the promises recorded what clients sent and got back under faults, and judged it with a checker that shares no code with farsnap. No run had a wrong byte, a mixed or
-older tree, a failed read or a lost pin. It found two bugs, both since fixed, and one wrong listing, which is open. Of these runs only the last, and two upgrades, were at E.
+A tester of the promises, who wrote none of the code, recorded what clients sent and got back under faults, and judged each record. No run had a wrong byte, a mixed or older tree,
+an unexcused failure or a lost pin. One run failed in its own set-up. The runs on the final code were short, and none was on ZFS.
 
 ## Method
 
-A lab ran the unchanged program in its own network namespace: a btrfs source, three catalog nodes, three or four stores and eight agents. The source changed about every five seconds, by
-overwrites, renames, patches, links and deletions. The truth was read from its file system before each snapshot. A hold budget of 3 MB kept evacuation going.
+[`e2e/record`](../e2e/record/README.md), an earlier tester's load and judge, shares no code with farsnap. It ran the unchanged program as separate processes: a source, and at each site three voters,
+three stores, a mirror and three workers. The tree changed about every two seconds, and a hold budget of 1 MB kept evacuation going. The truth was read from the source's snapshots by ordinary system calls.
 
-Waves of 1 to 10 jobs had 1 to 8 views each, some late, and most on a few workers. They listed, statted and read (plain, mapped and direct) through mounts and the Go client. Six more
-clients made, shared, unshared, joined and ended names, as owner, root and a stranger, and each answer was checked against a model of that name. One pin was left to lapse.
-
-Nodes were killed, stopped, paused, slowed, cut off, wiped, restored from copies and retired, alive and dead. Wipes and restores also hit all catalog nodes at once, with or without one store.
-From seed 71005, faults of the link and the workers overlapped those. Each run ended with a kill of the whole destination, a read with the link cut, `verify`, and a search for pins and holds
-left over. The first run had only the jobs, in even waves, and no retirement. The load script and checker aren't in the repository; the scripts in `e2e/bugs/record` are.
-
-**The checker can fail.** The records of seeds 71003 and 71007 were each spoiled in 19 ways, such as wrong bytes, a lost name, an older snapshot, an ended name that opened, a private pin joined
-and evacuated data left over. It caught all of them.
+Up to three faults overlapped. Nodes were killed, stopped, paused, cut off, wiped, restored from copies and retired, alive and dead. They lost power and open files, and their disks filled and stalled.
+Losses also hit most or all voters at once, and the source. At the end the long pins read again what they had read, with the source stopped, and then their whole trees.
+Each seed was new and ran once, with `-overlap 3`, on one 32-core machine at load averages of 30 to 350.
 
 ## Runs
 
-| Build | Seed | Faults | Views | Lines of record | Requests about names | Reads under evacuated pins | Result |
-|---|---|---|---|---|---|---|---|
-| A | 71001 | 13 | 286 | 176,297 | None | Not counted | Only the documented wait, below |
-| A | 71002 | 15 | 492 | 150,871 | 1,106 | 16,089 | The same |
-| B | 71003 | 16 | 340 | 116,129 | 723 | 21,028 | Passed |
-| C | 71005 | 41 | 389 | 105,415 | 848 | 14,019 | Failed: a live pin was denied, and `pins` was empty |
-| D | 71006 | 39 | 326 | 122,962 | 587 | 16,246 | Passed. It had no wipe of all catalog nodes, and no Go client |
-| E | 71007 | 52 | 316 | 80,624 | 794 | 8,249 | Failed one check: `pins` was empty. The longest call took 15.4 s |
+| Seed | Final code | Driver | Sites | Load | Faults | Views | Checked calls | Longest call | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 93101 | No | btrfs | 2 | 3 min | 33 | 877 | 10,992 | 13 s | Passed |
+| 93102 | No | `directory` | 1 | 6 s | 0 | 3 | 28 | Under 1 s | Set-up failed: see below |
+| 93103 | No | `follow` | 2 | 3 min | 41 | 924 | 12,424 | 22 s | Passed |
+| 93104 | Yes | `directory` | 2 | 2 min | 23 | 474 | 6,495 | 9 s | Passed |
+| 93105 | Yes | btrfs | 1 | 75 s | 21 | 168 | 2,511 | 13 s | Passed |
+| 93106 | Yes | `follow` | 1 | 75 s | 16 | 204 | 2,932 | 9 s | Passed |
+| 93107 | Yes | btrfs, `-tight` | 1 | 60 s | 15 | 75 | 918 | Under 1 s | Passed, without `hydrated-stays` |
+| 93108 | Yes | btrfs | 1 | 45 s | 16 | 141 | 1,967 | 5 s | Passed. Its faults were 11 `holds break`, a takeover and four losses of `source.dir` |
 
-After a wipe or restore of all catalog nodes, the source keeps its holds for a pin lifetime and `status` says so, as the manual describes. The first two runs had a lifetime of a day, so the checker
-reported that. Later runs had 60 s, allowed those lines of `status` until the end, and then required none. One rule was wrong and was dropped: it expected `status` to name a dead worker.
+Faults leave out the stops for making backups. The runs of under two minutes had shorter faults, and skipped `no-leak`, which can wait for minutes. No one run had every kind of fault.
+Seven calls failed, three after an unpin and four after a broken hold, and three views failed while their agent was stopped.
 
-`farsnap lab check --source btrfs --seed 71004 --for 4m --rate 200` passed all 17 checks at B, with 33 faults and 1,637,353 calls. Only it had power losses, bad disks and lying suppliers.
+**Seed 93102** was the harness's fault. It pruned all that lay beside the snapshots, and so tried to delete the source's new `.farsnap-copy-*`, which the manual says to spare. That is mended, and the seed wasn't run again.
 
-`e2e/bugs/upgrade/site-upgrades-whole.sh` held at E from both d25255d and 0640bcf, on btrfs and the `directory` driver. At A it had failed from 0640bcf, because it expected
-[a pin of 0.1.0](old-pin-is-everybodys.md) to stay open to all. It now requires the refusal, and then takes the changelog's step.
+**Upgrades.** On the final code, `e2e/bugs/upgrade/site-upgrades-whole.sh` held from both d25255d and 0640bcf, on btrfs and the `directory` driver. Each ran once.
 
-## Finds
+**A lead, with no script.** In seed 93101, `retire` of a live store said that the site had no such node, as all voters were starting after a wipe. It worked five seconds later.
+`Retire` in `internal/meta/control/retire.go` checks the name against the present list, which probably lacked the store until it enrolled again.
 
-- [A wiped site denies a live pin](wiped-site-denies-a-live-pin.md), and [`unpin --all` misses pins after a wipe](unpin-all-misses-pins-after-a-wipe.md). Both scripts hold at E.
-- **Open:** just after all catalog nodes are wiped and started, `farsnap pins` can list nothing and exit 0, though pins are live. They were listed again three seconds later. It showed in seeds 71005 and 71007,
-  and has no script. The reply is marked `Unvouched`, which `cmd/farsnap/pins.go:33` ignores.
+## The judge can fail
+
+Each passing record was forged in the ten ways of `forge.go`, and all were caught. Those spoil many events at once, so the record of seed 93101 was also spoiled in 12 ways of one event each:
+a wrong bit, a short read, a lost name, an extra name, a wrong owner, an `EIO`, an older snapshot, an empty `pins`, a crash, a failed recovery, a leak, and an `EIO` without the source.
+
+**It caught 11, and excused the last.** `hydrated-stays` excuses a file if its pin read it around the loss of any one node, even one without a store. With all 547 such reads forged, it caught 257.
+The judge counts each use of that excuse, and no real run used it.
+
+It has other blind spots. It doesn't judge a `pins` that fails, or bound a stall that ends. A daemon may exit while its own disk fails, as one voter of seed 93101 did when its disk was full.
+On `follow` and `directory`, a snapshot's truth is chosen by the generation that its first view shows.
 
 ## What was and wasn't checked
 
-Checked: one snapshot in a view, and one tree in a job; never an older snapshot; right bytes, listings and attributes; no failed call; applied snapshots and hydrated files outlast restarts; offline jobs;
-named, shared, ended and lapsed pins; evacuation; retirement; mounts outlast their agent; no daemon dies by itself; recovery within two minutes; nothing left over. A stall counted only if it lasted over
-five seconds beyond the faults that excuse one. Whether `status` names a dead node was sampled about once a run.
+Checked: one snapshot in a view, and one tree in a job; never an older snapshot; right bytes, listings, attributes and one xattr; subtrees; no failed call or refused job; hydrated files outlast restarts, and read without
+the source; named, shared, closed and ended pins, and `pins`; evacuation; retirement; broken holds; one takeover; mirrors; a second destination; no daemon dies by itself; recovery within two minutes; no holds or evacuated data left over.
 
-The record couldn't check these promises:
+These records couldn't check:
 
 - Bytes on the link: merged fetches, no full retransfer or rescan, prefetch budgets, holes, shares and limits.
-- Scale, starvation under a storm, and bounds on memory.
-- Power cuts; full, hung or damaged disks; eviction; broken holds; suppliers that lie; restores of most stores with the catalog nodes. `lab check` has most of these.
-- The source lost with all catalog nodes, long outages, `takeover`, `dismiss`, mirrors and second destinations.
-- Subtrees, pin limits, `--max-age`, read timeouts, shells, scratch, xattrs, ACLs and file permissions.
-- ZFS, the `directory` driver under faults, btrfs's special cases, Slurm and `warm`.
-- Certificates and roles, metrics and alerts, configs, packages, unknown formats and rolling upgrades.
+- Scale, storms and feeds, starvation, and bounds on stalls and memory.
+- Flipped bits, suppliers that lie, and restores of most stores with the catalog nodes, which `lab check` has. Seed 93107 had small stores, but nothing counted evictions.
+- The source lost with all catalog nodes, a site with one catalog node, long outages and `dismiss`.
+- ZFS, btrfs's special cases, Slurm, `warm`, the Go client, and mapped or direct reads.
+- Lapses, pin limits, `--max-age`, shells, scratch, ACLs and file permissions.
+- The truth of `status`, certificates and roles, metrics and alerts, configs, packages, unknown formats and rolling upgrades.
+
+## Earlier runs
+
+For the release before, another tester used a load and checker that aren't in the repository, on btrfs with one site and eight agents. That checker caught 19 forgeries of each of two records.
+
+| Seed | Faults | Views | Result |
+|---|---|---|---|
+| 71001, 71002 | 13, 15 | 286, 492 | Reported only the documented wait for holds after a wipe |
+| 71003 | 16 | 340 | Passed |
+| 71005 | 41 | 389 | Failed: a live pin was denied, and `pins` was empty |
+| 71006 | 39 | 326 | Passed, with no wipe of all catalog nodes |
+| 71007 | 52 | 316 | Failed: `pins` was empty |
+
+`farsnap lab check --source btrfs --seed 71004 --for 4m --rate 200` passed, with 33 faults and 1,637,353 calls. The three finds are fixed: [a wiped site denied a live pin](wiped-site-denies-a-live-pin.md),
+[`unpin --all` missed pins](unpin-all-misses-pins-after-a-wipe.md), and [`pins` listed nothing](pins-lists-nothing-after-a-wipe.md).

@@ -18,3 +18,4 @@ Full stores still take no second copies; that is the design.
 
 **The script's set-up was wrong.** It required a `warm` of 63 MiB into room for 57 to succeed. That held only while second copies lagged: `warm` said that all was there, and its own copies then
 evicted 1 to 8 of the files. Now that [copies come first](lost-disk-costs-fresh-fetches.md), `warm` rightly reports them as cold. The script accepts that one report, and requires 230 of the 250 blocks to be hydrated. Its verdict is unchanged.
+A tester who didn't write the change found the script as strict: it still fails on d25255d (249 blocks, then 235), and holds on the final code (248 and 248).
