@@ -34,7 +34,9 @@ func (s *Store) repairCopies(ctx context.Context) {
 		if err == nil && r.retiring {
 			s.finishRetiring(ctx, r)
 		}
-		rest = max(s.timing.tick, min(time.Since(started), time.Minute))
+		if rest = s.timing.tick; !r.retiring { // The operator waits for a retirement.
+			rest = max(rest, min(time.Since(started), time.Minute))
+		}
 	}
 }
 
