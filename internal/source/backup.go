@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"farsnap/internal/base/durable"
@@ -41,7 +43,11 @@ const (
 	backupLooks = 10 * time.Second
 )
 
+const crampedNote = "The file system has too little unallocated space for a copy of the catalog, so evacuated pins may end " +
+	"if both sites lose their catalogs. Make room, and run `btrfs balance`."
+
 type backupState struct {
+	cramped   atomic.Bool        // the last try to save it was left out, for the site's sake
 	stop      context.CancelFunc // ends the saving that a round began; nil once that is over
 	changing  sync.Mutex         // held while it is saved or gives way; it comes before the daemon's lock
 	gaveWay   time.Time          // when it was removed, if free space has been below the floor ever since
@@ -205,6 +211,13 @@ func (s *daemon) giveWay(ctx context.Context) bool {
 func (s *daemon) saveBackup(ctx context.Context) error {
 	s.backup.changing.Lock()
 	defer s.backup.changing.Unlock()
+	shelter, crampable := s.driver.(driver.Crampable)
+	cramped := crampable && shelter.Cramped()
+	if s.backup.cramped.Store(cramped); cramped {
+		s.mu.Update(func() { s.backup.failing = true })
+		s.noteBackup(nil) // The report has a note instead, since this is how a small file system fills.
+		return syscall.ENOSPC
+	}
 	var now tree.History
 	err := unlessUnsheltered(s.inShelter(ctx, true, func(dir string) (err error) {
 		now, err = backup.Save(ctx, s.catalog, filepath.Join(s.cfg.Dir, backupScratchDir), dir, s.backupFloor())
@@ -299,6 +312,7 @@ func (s *daemon) backupLoop(ctx context.Context) {
 			err = s.saveBackup(ctx)
 		} else if err = unlessUnsheltered(s.inShelter(ctx, false, backup.Remove)); ctx.Err() == nil {
 			s.mu.Update(func() { s.backup.failing, s.backup.snapshots = false, nil })
+			s.backup.cramped.Store(false)
 			s.noteBackup(err)
 		}
 		if ctx.Err() != nil {

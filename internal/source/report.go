@@ -62,6 +62,9 @@ func (s *daemon) exportLocked() {
 // Report implements pb.SourceServer.
 func (s *daemon) Report(context.Context, *pb.Empty) (*pb.SourceReport, error) {
 	link, notes := s.link.Report(), s.driver.Notes()
+	if s.backup.cramped.Load() {
+		notes = append(notes, crampedNote)
+	}
 	for i, note := range notes {
 		notes[i] = printable.Line(note) // A path in it may not be UTF-8.
 	}

@@ -86,6 +86,12 @@ type Sheltering interface {
 	Shelter(ctx context.Context, create bool, use func(dir string) error) error
 }
 
+// Crampable is a Sheltering whose file system can be harmed by new files before it is full.
+type Crampable interface {
+	// Cramped reports whether new files in the shelter could make the site's writes fail.
+	Cramped() bool
+}
+
 // Exposed is a Sheltering whose shelter the site's tools may destroy in their ordinary work.
 type Exposed interface {
 	// LostShelter looks for it without using it, which could hinder those tools. It is false in doubt.

@@ -24,6 +24,7 @@ const (
 	iocSnapCreate     = iocWrite | 4096<<16 | 23
 	iocStartSync      = iocRead | 8<<16 | 24
 	iocSubvolGetFlags = iocRead | 8<<16 | 25
+	iocDevInfo        = iocRead | iocWrite | 4096<<16 | 30
 	iocFSInfo         = iocRead | 1024<<16 | 31
 	iocQgroupCreate   = iocWrite | 16<<16 | 42
 	iocLogicalIno     = iocRead | iocWrite | 56<<16 | 59
@@ -82,7 +83,8 @@ func isReadOnly(top *os.File) bool {
 
 // filesystemInfo is struct btrfs_ioctl_fs_info_args.
 type filesystemInfo struct {
-	_          [2]uint64
+	lastDevice uint64
+	_          uint64
 	uuid       uuid.UUID
 	leafSize   uint32
 	sectorSize uint32
