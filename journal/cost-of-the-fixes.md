@@ -1,15 +1,30 @@
 # What the fixes cost
 
-About 230 bugs were fixed after d25255d, with no work on speed. **The burst and a new head take as long as before. `pin NAME` and `unpin` take 11 to 15 ms more, or 1.2 to 1.35 times.**
-An empty site takes about 0.3 s longer to apply a small first tree (1.3 to 1.4 times). At 50M files it took 0.5 to 0.8 s longer, which is within the spread of the runs.
-A named pin's grant and end now wait for the stores to record them, which is the likely cause for pins. We traced neither difference.
+Over 300 bugs were fixed after d25255d, with no work on speed. **Serial cold reads take 3% longer, for [the second copy](lost-disk-costs-fresh-fetches.md). `pin NAME` and `unpin` take 1.3 times as long.**
+The large burst was slower in each of three pairs, by 3 to 9%, which is within the spread of its runs. A new head takes as long as before, and an empty site takes 0.3 s longer to apply a small first tree.
+A named pin's grant and end now wait for the stores to record them, which is the likely cause for pins.
 
-No answer was wrong, and no worker or command failed, in any of the 14 runs.
+No answer was wrong, and no worker or command failed, in any run.
+
+## The last sitting
+
+It had the method below, with one warm-up, and all fixes but two that a burst doesn't reach: a retiring store's rest, and the catalog's copy on a cramped btrfs. Bursts are in seconds, and commands in milliseconds.
+
+| Commit | Large burst: median; p99; diff; first tree | Small burst: p99; first tree | `snapshot`; `pin`; `unpin` |
+|---|---|---|---|
+| d25255d, the machine's first | 34.3; 43.4; 11.5; 17.0 | 6.86; 0.94 | 315; 54; 46 |
+| New, warm-up | 22.4; 26.8; 9.4; 14.9 | 7.05; 1.19 | 311; 66; 60 |
+| d25255d | 19.9; 24.3; 8.4; 15.2 | 6.79; 0.92 | 295; 48; 43 |
+| New | 20.0; 24.9; 8.1; 16.0 | 6.98; 1.16 | 301; 64; 58 |
+| d25255d | 25.8; 28.5; 7.5; 13.3 | 6.78; 0.90 | 296; 48; 46 |
+| New | 28.7; 30.6; 7.0; 13.6 | 6.99; 1.13 | 281; 59; 55 |
+| d25255d | 20.2; 22.7; 8.4; 13.1 | 6.80; 0.83 | 295; 46; 44 |
+| New | 21.7; 24.8; 8.6; 15.0 | 7.00; 1.15 | 315; 65; 62 |
 
 ## Method
 
-There were two sittings, each on a fresh virtual machine that ran nothing else: 32 AMD EPYC cores, 126 GiB and Linux 6.18, on a host with other tenants. The two commits ran in turn, with no warm-up.
-The first two had the code as it stood midway through the fixes (A) and after about 230 of them (B). Each commit was built with `go build -o farsnap ./cmd/farsnap`, and ran its own lab, as root:
+There were two earlier sittings, each on a fresh virtual machine that ran nothing else: 32 AMD EPYC cores, 126 GiB and Linux 6.18, on a host with other tenants. The two commits ran in turn, with no warm-up.
+They had the code as it stood midway through the fixes (A) and after about 230 of them (B). Each commit was built with `go build -o farsnap ./cmd/farsnap`, and ran its own lab, as root:
 
 ```sh
 ./farsnap lab burst --seed 7 --json --files 50M --workers 150 --mounts 30 --cache 256MiB --look-ahead
@@ -28,7 +43,7 @@ done
 The bursts check every listing and byte. In the loop we also checked that each pin had the snapshot just taken, and that `pins` listed it before `unpin` and not after.
 A command's time includes the start of its process. The labs had their defaults: three catalog nodes, three stores, and a link of 60 ms and 10 Gb/s.
 
-## Every run
+## The earlier runs
 
 Rows are in the order of the runs. Bursts are in seconds. "First tree" is the report's `seed_seconds`. Both bursts have fewer than 100 jobs, so p99 is the slowest job.
 

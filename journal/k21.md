@@ -17,3 +17,6 @@ It showed two causes.
 **Tests.** `link.TestABlockThatIsAskedForTwiceGoesInTheFilesOrderBothTimes`, `site.TestAStandInIsAskedOnlyForTheReadAheadThatIsNotDone` and `store.TestReadAheadIsToldWhichBlocksAreDone`.
 
 The read of 52 s didn't recur under the trace. The first cause would explain it.
+
+**The soak again**, with that seed and both fixes, passed its 30 minutes on a busy machine: 4,789 jobs checked 406 GB. The longest reads after a store's restart and its cut were 2.8 and 4.2 s.
+One read of 9.3 s came in the minute after a catalog node was cut off, and wasn't traced.
