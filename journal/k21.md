@@ -19,4 +19,4 @@ It showed two causes.
 The read of 52 s didn't recur under the trace. The first cause would explain it.
 
 **The soak again**, with that seed and both fixes, passed its 30 minutes on a busy machine: 4,789 jobs checked 406 GB. The longest reads after a store's restart and its cut were 2.8 and 4.2 s.
-One read of 9.3 s came in the minute after a catalog node was cut off, and wasn't traced.
+After a pause it was 7.2 s, which is still over the promised 5 s for a store's fault, on a link that gives each job a block a second. One read of 9.3 s came in the minute after a catalog node was cut off, and wasn't traced.
