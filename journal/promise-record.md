@@ -5,7 +5,7 @@ an unexcused failure or a lost pin. One run failed in its own set-up. The runs o
 
 ## Method
 
-[`e2e/record`](../e2e/record/README.md), an earlier tester's load and judge, shares no code with farsnap. It ran the unchanged program as separate processes: a source, and at each site three voters,
+`e2e/record`, an earlier tester's load and judge, shares no code with farsnap. It ran the unchanged program as separate processes: a source, and at each site three voters,
 three stores, a mirror and three workers. The tree changed about every two seconds, and a hold budget of 1 MB kept evacuation going. The truth was read from the source's snapshots by ordinary system calls.
 
 Up to three faults overlapped. Nodes were killed, stopped, paused, cut off, wiped, restored from copies and retired, alive and dead. They lost power and open files, and their disks filled and stalled.
