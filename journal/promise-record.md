@@ -30,6 +30,9 @@ Seven calls failed, three after an unpin and four after a broken hold, and three
 
 **Seed 93102** was the harness's fault. It pruned all that lay beside the snapshots, and so tried to delete the source's new `.farsnap-copy-*`, which the manual says to spare. That is mended, and the seed wasn't run again.
 
+Two fixes came after that "final" code: [a retiring store's rest](retirement-rests-too-long.md) and [the catalog's copy on a cramped btrfs](catalogs-copy-takes-the-last-chunks.md). Their author then ran seed 93201
+on btrfs for 90 s. It passed, with 2,494 checked calls.
+
 **Upgrades.** On the final code, `e2e/bugs/upgrade/site-upgrades-whole.sh` held from both d25255d and 0640bcf, on btrfs and the `directory` driver. Each ran once.
 
 **A lead, with no script.** In seed 93101, `retire` of a live store said that the site had no such node, as all voters were starting after a wipe. It worked five seconds later.
