@@ -1,0 +1,12 @@
+# `run` loses a signal that comes as its command starts
+
+**Found by** a tester of the clients. Of 150 jobs that got `SIGTERM` at a random moment of their start, 4 ran to their end, and `run` exited with 0. On a terminal the gap is longer, and the script hits it every time.
+
+**Promise.** `run` passes signals on to its command.
+
+**Cause.** `main` catches `SIGTERM` and `SIGINT` to cancel the verb's context (`cmd/farsnap/main.go:44`). Once `Prepare` has returned, nothing looks at that context: `Job.Run` takes none. The relay begins only at
+`internal/worker/job/execute.go:51`, after `startWitness` has started a process and, on a terminal, waited for it. A signal between the two is caught and forgotten.
+
+**Script.** `e2e/bugs/users/run-loses-an-early-signal.sh`. d25255d passes it: it has no witness, so its gap is far shorter.
+
+Open.
