@@ -4,28 +4,30 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"farsnap/internal/model/tree"
 )
 
-// Mode says how a new snapshot's records relate to the newest complete one.
+// Mode says how a new snapshot's records relate to its base: the newest complete one below it.
 type Mode int
 
 const (
-	// Changes gives what differs from the newest snapshot.
+	// Changes gives what differs from the base.
 	Changes Mode = iota
 	// Full gives the whole tree: what it leaves out is gone.
 	Full
 )
 
-// Batch builds the next snapshot. Nothing shows before Commit. A catalog has one
+// Batch builds a snapshot. Nothing shows before Commit. A catalog has one
 // open batch at a time.
 type Batch struct {
 	catalog *Catalog
 	db      *database
 	base    tree.Snapshot
-	stored  *tableSet // has the base
+	next    tree.Snapshot // set if the batch goes below the newest; it then has the sweeping token too
+	stored  *tableSet     // has the base
 	number  uint64
 	mode    Mode
 	dirs    *dirChanges
@@ -71,7 +73,7 @@ func lock(ctx context.Context, token chan struct{}) error {
 	}
 }
 
-// Begin starts a snapshot with that number on top of the newest, once no other
+// Begin starts a snapshot with a number that none has, once no other
 // batch is open. The caller must Close it.
 func (c *Catalog) Begin(ctx context.Context, number uint64, mode Mode) (*Batch, error) {
 	if err := lock(ctx, c.writing); err != nil {
@@ -82,12 +84,12 @@ func (c *Catalog) Begin(ctx context.Context, number uint64, mode Mode) (*Batch, 
 		<-c.writing
 		return nil, err
 	}
-	base := c.Newest()
+	base := c.Before(number)
 	b := &Batch{catalog: c, db: db, base: base, number: number, mode: mode, sum: tally{base.Digest, base.Entries}}
-	if number <= base.Number {
-		err = fmt.Errorf("snapshot %d can't follow snapshot %d", number, base.Number)
-	} else {
+	if number > c.Newest().Number {
 		err = c.purge(ctx, db)
+	} else if err = lock(ctx, c.sweeping); err == nil {
+		err = b.goBelow(ctx)
 	}
 	if err == nil {
 		b.stored, err = c.newTableSet()
@@ -96,8 +98,22 @@ func (c *Catalog) Begin(ctx context.Context, number uint64, mode Mode) (*Batch, 
 		b.Close()
 		return nil, err
 	}
-	b.dirs = c.dirChangesFor(base, number)
+	b.dirs = c.dirChangesFor(b.base, number)
 	return b, nil
+}
+
+// goBelow takes over the sweeping token. Until it had that, its neighbours could be reclaimed.
+func (b *Batch) goBelow(ctx context.Context) error {
+	c := b.catalog
+	list := c.listed()
+	i := firstFrom(list, b.number)
+	if b.number == 0 || list[i].Number == b.number {
+		<-c.sweeping
+		return fmt.Errorf("the catalog can't take another snapshot %d", b.number)
+	}
+	b.base, b.next = newestOf(list[:i]), list[i]
+	b.sum = tally{b.base.Digest, b.base.Entries}
+	return c.makeRoom(ctx, b.db, b.base, b.next)
 }
 
 // Base returns the snapshot that b builds on.
@@ -150,13 +166,15 @@ func (b *Batch) Commit(ctx context.Context, s tree.Snapshot) error {
 	if err := list.finish(); err != nil {
 		return err
 	}
-	if err := b.db.Ingest(ctx, b.tables); err != nil {
-		return b.catalog.check(err)
+	if err := b.ingest(ctx); err != nil {
+		return err
 	}
 	b.tables = nil
 	b.dirs.committed(s)
 	stored, err := decodeSnapshot(value)
-	b.catalog.editSnapshots(func(list []tree.Snapshot) []tree.Snapshot { return append(list, stored) })
+	b.catalog.editSnapshots(func(list []tree.Snapshot) []tree.Snapshot {
+		return slices.Insert(list, firstFrom(list, s.Number), stored)
+	})
 	return err
 }
 
@@ -167,6 +185,9 @@ func (b *Batch) Close() {
 	}
 	if b.stored != nil {
 		b.stored.close()
+	}
+	if b.next.Number > 0 {
+		<-b.catalog.sweeping
 	}
 	b.catalog.release()
 	<-b.catalog.writing

@@ -61,8 +61,9 @@ type Catalog struct {
 	fs      vfs.FS
 	options Options
 
-	writing  chan struct{} // held while the newest snapshot may change
+	writing  chan struct{} // held while a snapshot may be added or taken back
 	sweeping chan struct{} // held while versions are deleted; taken after writing
+	viewing  sync.RWMutex  // shared while a view is taken; see Batch.ingest
 	// Whether versions newer than the newest snapshot may be stored.
 	leftovers atomic.Bool
 	scratches atomic.Int64

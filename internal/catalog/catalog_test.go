@@ -46,7 +46,7 @@ func TestFoldRefusesAFaultyDriver(t *testing.T) {
 	_, err := c.Fold(ctx, tree.Snapshot{Number: 9}, catalog.Full, func(driver.Emit) error { return nil })
 	assert.ErrorContains(t, err, "no top directory")
 	_, err = c.Fold(ctx, first.Snapshot, catalog.Changes, func(driver.Emit) error { return nil })
-	assert.ErrorContains(t, err, "can't follow")
+	assert.ErrorContains(t, err, "can't take another")
 	assert.Equal(t, []tree.Snapshot{first.Snapshot}, c.Snapshots())
 }
 

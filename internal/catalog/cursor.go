@@ -37,7 +37,9 @@ func (c *Catalog) openCursor(options *pebble.IterOptions) (*cursor, error) {
 		return nil, err
 	}
 	newest := c.Newest().Number
+	c.viewing.RLock()
 	it, err := db.NewIter(options)
+	c.viewing.RUnlock()
 	if err != nil {
 		c.release()
 		return nil, err

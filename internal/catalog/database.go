@@ -39,6 +39,7 @@ type database struct {
 	*pebbledb.DB
 	options      *pebble.Options
 	tableOptions sstable.WriterOptions
+	roomy        span // where makeRoom has nothing left to do; under the sweeping token
 }
 
 // CheckFormat refuses a catalog that another release wrote, as Open does, and changes nothing.
@@ -84,7 +85,7 @@ func (c *Catalog) openDatabase() (*database, error) {
 		_ = db.Close()
 		return nil, err
 	}
-	return &database{db, c.pebbleOptions(), options.MakeWriterOptions(0, db.TableFormat())}, nil
+	return &database{DB: db, options: c.pebbleOptions(), tableOptions: options.MakeWriterOptions(0, db.TableFormat())}, nil
 }
 
 // emptyScratch comes before Pebble opens, which needs the room that a crash may have left

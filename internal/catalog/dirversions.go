@@ -82,14 +82,14 @@ type dirChanges struct {
 	begun uint64       // its own number
 }
 
-// dirChangesFor returns where a batch must note its changes: nowhere in a seed.
+// dirChangesFor returns where a batch must note its changes: nowhere in a seed, or below the newest.
 func (c *Catalog) dirChangesFor(base tree.Snapshot, number uint64) *dirChanges {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	d := c.dirChanges
 	shift := 64 - min(max(bits.Len64(uint64(base.Entries/entriesPerBucket)), minBucketBits), maxBucketBits)
 	switch {
-	case base.Number == 0 || number-base.Number >= forgotten:
+	case base.Number == 0 || number < newestOf(c.snapshots).Number || number-base.Number >= forgotten:
 		d = nil
 	case d == nil || d.tip != base.Version() || number-d.base.Number >= forgotten || shift < d.shift-1:
 		// Snapshots were taken back, ages would overflow, or the tree has outgrown the buckets.

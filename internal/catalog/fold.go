@@ -20,8 +20,8 @@ const maxSortBuffers = 16
 // larger ones, to keep its runs few.
 var sortBufferBytes = [...]int{Changes: 8 << 20, Full: 32 << 20}
 
-// Fold makes `next` the newest snapshot, from the files that produce emits: those
-// of a driver's Changes since the newest, or of its Scan. Numbers may skip. Fold
+// Fold adds the snapshot `next`, from the files that produce emits: those
+// of a driver's Changes since the one before it, or of its Scan. Numbers may skip. Fold
 // assigns content versions, and returns next with its digest and count. In mode
 // Full all contents are new. After an error, nothing has changed. Changes that
 // can't all be right are driver.ErrNoDiff.
@@ -38,7 +38,7 @@ func (c *Catalog) Fold(ctx context.Context, next tree.Snapshot, mode Mode, produ
 	if err := b.Commit(ctx, next); err != nil {
 		return tree.Snapshot{}, fmt.Errorf("add snapshot %d to the catalog: %w", next.Number, err)
 	}
-	return c.Newest(), nil
+	return c.Before(next.Number + 1), nil
 }
 
 func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(driver.Emit) error) error {

@@ -24,13 +24,13 @@ func (c *Catalog) ChangesSize(since tree.Snapshot) (int64, error) {
 	return int64(size), err
 }
 
-// Rebase turns a driver's changes since an older snapshot into changes since the
-// newest, as Fold wants them. It holds in memory the inode numbers that changed
+// Rebase turns a driver's changes since an older snapshot into changes since a
+// later base, as Fold wants them. It holds in memory the inode numbers that changed
 // between those two.
-func (c *Catalog) Rebase(ctx context.Context, older tree.Snapshot, produce func(driver.Emit) error, emit driver.Emit) error {
+func (c *Catalog) Rebase(ctx context.Context, older, base tree.Snapshot, produce func(driver.Emit) error, emit driver.Emit) error {
 	between := map[tree.Ino]bool{} // less those that the driver has reported
 	var a tree.Attr
-	err := c.eachChange(ctx, older, c.Newest(), Range{}, func(_ *cursor, ch change) (err error) {
+	err := c.eachChange(ctx, older, base, Range{}, func(_ *cursor, ch change) (err error) {
 		if k, _ := ParseKey(ch.key); k.Space == FilesSpace {
 			between[k.Ino] = true
 		} else if len(ch.value) > 0 {
@@ -47,7 +47,7 @@ func (c *Catalog) Rebase(ctx context.Context, older tree.Snapshot, produce func(
 		return err
 	}
 	defer was.Close()
-	is, err := c.At(c.Newest().Version())
+	is, err := c.At(base.Version())
 	if err != nil {
 		return err
 	}

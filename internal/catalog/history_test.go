@@ -50,7 +50,7 @@ func TestRebase(t *testing.T) {
 		}
 		var err error
 		next.Snapshot, err = c.Fold(ctx, next.Snapshot, catalog.Changes, func(emit driver.Emit) error {
-			return c.Rebase(ctx, older.Snapshot, func(emit driver.Emit) error { return emit(changes) }, emit)
+			return c.Rebase(ctx, older.Snapshot, newest.Snapshot, func(emit driver.Emit) error { return emit(changes) }, emit)
 		})
 		require.NoError(t, err)
 		next.Check(t, c)

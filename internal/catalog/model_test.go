@@ -13,6 +13,7 @@ import (
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 var ctx = context.Background()
@@ -65,6 +66,33 @@ func TestCatalogFollowsTheModel(t *testing.T) {
 				}
 				require.NoError(t, c.Rollback(ctx, kept[len(kept)-1].Snapshot))
 				model.Restore(kept[len(kept)-1])
+			},
+			"insert": func(t *rapid.T) {
+				newest := kept[len(kept)-1]
+				number := rapid.Uint64Range(1, newest.Snapshot.Number).Draw(t, "number")
+				i := slices.IndexFunc(kept, func(s *catalogtest.State) bool { return s.Snapshot.Number >= number })
+				if kept[i].Snapshot.Number == number {
+					return
+				}
+				defer model.Restore(newest)
+				mode := catalog.Full
+				if i > 0 && rapid.Bool().Draw(t, "diff") {
+					mode = catalog.Changes
+					model.Restore(kept[i-1])
+				} else {
+					model.Restore(rapid.SampledFrom(kept).Draw(t, "like"))
+				}
+				model.Mutate(rapid.IntRange(0, 12).Draw(t, "changes"))
+				state, produce := model.Take(number, mode)
+				if rapid.IntRange(0, 3).Draw(t, "attempt") == 0 {
+					_, err := c.Fold(ctx, state.Snapshot, mode, func(driver.Emit) error { return fs.ErrClosed })
+					require.ErrorIs(t, err, fs.ErrClosed)
+					return
+				}
+				var err error
+				state.Snapshot, err = c.Fold(ctx, state.Snapshot, mode, produce)
+				require.NoError(t, err)
+				kept, all = slices.Insert(kept, i, state), append(all, state)
 			},
 			"reopen": func(t *rapid.T) {
 				require.NoError(t, c.Close())

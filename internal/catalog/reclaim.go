@@ -66,6 +66,7 @@ func (c *Catalog) unlist(db *database, dropped []tree.Snapshot, garbage []span) 
 	if len(dropped) == 0 {
 		return nil
 	}
+	db.roomy = span{}
 	batch := db.NewBatch()
 	defer batch.Close()
 	// Only an indexed batch can fail to take a key.

@@ -25,6 +25,9 @@ func (c *Catalog) Snapshots() []tree.Snapshot { return slices.Clone(c.listed()) 
 // Newest returns the newest complete snapshot, or the zero one.
 func (c *Catalog) Newest() tree.Snapshot { return newestOf(c.listed()) }
 
+// Before returns the complete snapshot on which one with that number is built, or the zero one.
+func (c *Catalog) Before(number uint64) tree.Snapshot { return tree.History(c.listed()).Before(number) }
+
 // Has reports whether a snapshot is complete here.
 func (c *Catalog) Has(v tree.Version) bool {
 	list := c.listed()

@@ -25,8 +25,10 @@ type writer struct {
 	batch *Batch
 	keys  Range
 	old   *cursor // nil in a seed
+	later *cursor // nil unless the batch goes below the newest
 
 	versions, changes *table
+	nextChanges       *table
 	omitted, unlisted *table
 	size              int // of the records in those tables
 	added, removed    tally
@@ -35,16 +37,28 @@ type writer struct {
 }
 
 func (b *Batch) newWriter(r Range) (w *writer, err error) {
-	w = &writer{batch: b, keys: r, versions: b.newTable(), changes: b.newTable(), omitted: b.newTable(), unlisted: b.newTable()}
+	w = &writer{batch: b, keys: r, versions: b.newTable(), changes: b.newTable(), nextChanges: b.newTable(), omitted: b.newTable(), unlisted: b.newTable()}
 	if b.base.Number != 0 {
-		w.old, err = b.stored.newCursor()
+		if w.old, err = b.stored.newCursor(); err != nil {
+			return nil, err
+		}
 	}
-	return w, err
+	if b.next.Number != 0 {
+		if w.later, err = b.stored.newCursor(); err != nil {
+			w.later = nil
+			w.close()
+			return nil, err
+		}
+	}
+	return w, nil
 }
 
 func (w *writer) close() {
 	if w.old != nil {
 		w.old.close()
+	}
+	if w.later != nil {
+		w.later.close()
 	}
 }
 
@@ -145,7 +159,13 @@ func (w *writer) replace(key, old, value []byte) error {
 		}
 	}
 	w.size += len(key) + len(value)
-	if err := cmp.Or(w.noteMark(omittedMark, w.omitted, key, old, value), w.noteMark(unlistedMark, w.unlisted, key, old, value)); err != nil {
+	var err error
+	if w.later != nil {
+		err = w.keepNext(key, old, value)
+	} else { // The marks are those of the newest.
+		err = cmp.Or(w.noteMark(omittedMark, w.omitted, key, old, value), w.noteMark(unlistedMark, w.unlisted, key, old, value))
+	}
+	if err != nil {
 		return err
 	}
 	w.scratch = versioned(w.scratch[:0], key, w.batch.number)
@@ -158,7 +178,7 @@ func (w *writer) replace(key, old, value []byte) error {
 
 func (w *writer) endTables() error {
 	w.size = 0
-	return cmp.Or(w.versions.finish(), w.changes.finish(), w.omitted.finish(), w.unlisted.finish())
+	return cmp.Or(w.versions.finish(), w.changes.finish(), w.nextChanges.finish(), w.omitted.finish(), w.unlisted.finish())
 }
 
 func (w *writer) finish() error {

@@ -188,7 +188,7 @@ func (s *daemon) add(ctx context.Context, next tree.Snapshot, report *pb.FoldRep
 			} else if older.Same(base) {
 				return changes(emit)
 			}
-			return s.catalog.Rebase(ctx, older, changes, emit)
+			return s.catalog.Rebase(ctx, older, base, changes, emit)
 		})
 		if mustScan = errors.Is(err, driver.ErrNoDiff); err == nil || !mustScan && !isLoss(err) && !s.longUnseen(older.UUID) {
 			return err

@@ -71,7 +71,7 @@ func (r *Replica) nextStepLocked() step {
 		return step{}
 	}
 	o := planInput{
-		self: r.cfg.Node.Name, own: r.history, wanted: r.wantedLocked(live),
+		own: r.history, wanted: r.wantedLocked(live),
 		neighbours: live, failures: r.senderFailures, sourcePath: r.lastSync.path(),
 	}
 	// The head may have moved on since a transfer began, but starting again might never end.
@@ -82,7 +82,7 @@ func (r *Replica) nextStepLocked() step {
 		if restoring(live) && r.history.Newest().Number > o.wanted.Newest().Number {
 			return step{} // Jobs may be on its newer trees, which the voters have lost.
 		}
-		o.neighbours = asSuppliers(live, o.self)
+		o.neighbours = asSuppliers(live, r.cfg.Node.Name)
 	}
 	if r.lastSync != nil {
 		o.baseUnknown = r.lastSync.reply.BaseUnknown && r.lastSync.newest.Same(r.history.Newest())
@@ -117,9 +117,11 @@ func (r *Replica) take(ctx context.Context, s step) error {
 	case damage != nil:
 		return r.dropDamaged(damage)
 	case s.rewind:
-		to := before(r.catalog.Snapshots(), s.fetch.Number)
+		to := r.catalog.Before(s.fetch.Number)
 		slog.Warn("going back for a snapshot that this node lacks", "snapshot", s.fetch.Number, "to", to.Number)
 		return r.catalog.Rollback(ctx, to)
+	case s.drop:
+		return r.catalog.Reclaim(ctx, func(own tree.Snapshot) bool { return own.Number != s.fetch.Number })
 	case s.fetch.Number == 0:
 		return nil
 	}
@@ -128,7 +130,7 @@ func (r *Replica) take(ctx context.Context, s step) error {
 		s.whole = true
 		err = r.fetch(ctx, s)
 	}
-	if base := r.catalog.Newest(); errors.Is(err, catalog.ErrDigest) && base.Number > 0 {
+	if base := r.catalog.Before(s.fetch.Number); errors.Is(err, catalog.ErrDigest) && base.Number > 0 {
 		// Either end may be at fault. If it is this one, Verify marks the damage.
 		err = errors.Join(err, r.catalog.Verify(ctx, base))
 	}
@@ -163,7 +165,7 @@ func (r *Replica) fetch(ctx context.Context, s step) error {
 		r.mu.Unlock()
 		return nil // it has just left the site
 	}
-	r.transfers.begin(r.history.Newest(), s)
+	r.transfers.begin(r.history.Before(s.fetch.Number), s)
 	r.askedSource = r.transfers.fromSource
 	fresh := s.sender != "" && !r.target.Same(s.fetch)
 	if fresh {

@@ -11,7 +11,6 @@ const triesInTurn = 3
 
 // planInput is all that decides a node's next step.
 type planInput struct {
-	self       string
 	own        tree.History
 	wanted     tree.History
 	neighbours []holdings     // those that are up, in name order
@@ -26,10 +25,10 @@ type planInput struct {
 type step struct {
 	fetch  tree.Snapshot
 	sender string // a neighbour, or "" for the source
-	whole  bool   // the sender can't diff from the node's newest
-	// A diff applies only on top of the newest snapshot. With rewind set, the step
-	// is instead to drop all from fetch's number on.
-	rewind bool
+	whole  bool   // the sender can't diff from the node's snapshot before it
+	// These make way for fetch instead, as after an offer that was withdrawn.
+	rewind bool // drop all from its number on, of which none is wanted
+	drop   bool // drop only the other tree that has its number
 }
 
 // next works through the wanted snapshots in order. It passes over one that
@@ -40,13 +39,16 @@ func (o planInput) next() step {
 		if o.own.Has(want) {
 			continue
 		}
-		s, found := o.supplier(want, newest)
+		s, found := o.supplier(want, o.own.Before(want.Number))
+		_, taken := o.own.Numbered(want.Number)
 		switch {
-		case found && want.Number > newest.Number:
-			return s
-		case found && o.mayRewind(want, s.sender == ""):
+		case found && want.Number <= newest.Number && !slices.ContainsFunc(o.own, func(s tree.Snapshot) bool { return s.Number > want.Number && o.wanted.Has(s) }):
 			return step{fetch: want, rewind: true}
-		case !found && want.Number > newest.Number && o.coming(want):
+		case found && taken:
+			return step{fetch: want, drop: true}
+		case found:
+			return s
+		case want.Number > newest.Number && o.coming(want):
 			return step{}
 		}
 	}
@@ -66,16 +68,16 @@ func (o planInput) supplier(want, base tree.Snapshot) (step, bool) {
 		}
 	}
 	if o.sourcePath.Has(want) {
-		ways = append(ways, step{fetch: want, whole: o.baseUnknown})
+		ways = append(ways, step{fetch: want, whole: o.baseUnknown && base.Same(o.own.Newest())})
 	}
 	for _, n := range o.neighbours {
-		if n.receiving.Same(want) && n.snapshots.Newest().Same(base) {
+		if n.receiving.Same(want) && n.snapshots.Before(want.Number).Same(base) {
 			ways = append(ways, step{fetch: want, sender: n.name})
 		}
 	}
 	for _, n := range o.neighbours {
 		// Nothing is dropped on its word, and a pin that it fails to send doesn't hold up the head.
-		if n.doubtful.Has(want) && want.Number > base.Number && (o.failures[n.name] < triesInTurn || want.Same(o.wanted.Newest())) {
+		if n.doubtful.Has(want) && want.Number > o.own.Newest().Number && (o.failures[n.name] < triesInTurn || want.Same(o.wanted.Newest())) {
 			ways = append(ways, step{fetch: want, sender: n.name, whole: !n.doubtful.Has(base)})
 		}
 	}
@@ -90,26 +92,4 @@ func (o planInput) coming(want tree.Snapshot) bool {
 	return slices.ContainsFunc(o.neighbours, func(n holdings) bool {
 		return n.wanted.Has(want) && n.snapshots.Newest().Number < want.Number
 	})
-}
-
-// mayRewind reports whether the node may go back for a skipped snapshot, or from
-// an offer that was withdrawn. To drop anything wanted it needs one neighbour with
-// all that it has itself: with less, two nodes could each rely on the other. Nodes
-// that lack the same snapshot go back in turn.
-func (o planInput) mayRewind(want tree.Snapshot, fromSource bool) bool {
-	useful := slices.DeleteFunc(slices.Clone(o.own), func(s tree.Snapshot) bool { return !o.wanted.Has(s) })
-	if useful.Newest().Number < want.Number {
-		return true
-	}
-	covers := func(n holdings) bool {
-		lacks := func(s tree.Snapshot) bool { return !n.snapshots.Has(s) }
-		return !slices.ContainsFunc(useful, lacks) && (fromSource || !lacks(want))
-	}
-	goesFirst := func(n holdings) bool { return !fromSource && n.name < o.self && !covers(n) }
-	return slices.ContainsFunc(o.neighbours, covers) && !slices.ContainsFunc(o.neighbours, goesFirst)
-}
-
-// before returns the newest snapshot of h that is older than number.
-func before(h tree.History, number uint64) tree.Snapshot {
-	return slices.DeleteFunc(slices.Clone(h), func(s tree.Snapshot) bool { return s.Number >= number }).Newest()
 }

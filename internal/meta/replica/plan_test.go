@@ -34,12 +34,12 @@ func TestNextStep(t *testing.T) {
 			name: "as the leader receives it", own: "1", wanted: "1 5", want: step{fetch: snapshot("5"), sender: "a"},
 			neighbours: []holdings{{name: "a", snapshots: history("1"), receiving: snapshot("5")}},
 		},
-		{name: "back for a skipped pin", own: "5", wanted: "3 5", neighbours: []holdings{has("a", "3 5")}, want: step{fetch: snapshot("3"), rewind: true}},
-		{name: "back in turn", own: "5", wanted: "3 5", neighbours: []holdings{has("a", "5"), has("c", "3 5")}},
-		{name: "never back from the only head", own: "5", wanted: "3 5", source: "3 5"},
+		{name: "a skipped pin", own: "5", wanted: "3 5", neighbours: []holdings{has("a", "3 5")}, want: step{fetch: snapshot("3"), sender: "a"}},
+		{name: "a skipped pin, on a lone node", own: "1 5", wanted: "3 5", source: "3 5", want: step{fetch: snapshot("3")}},
 		{name: "back from a withdrawn offer", own: "4 5'", wanted: "4 5", source: "4 5", want: step{fetch: snapshot("5"), rewind: true}},
+		{name: "never back from the only head", own: "3' 5", wanted: "3 5", source: "3 5", want: step{fetch: snapshot("3"), drop: true}},
 	} {
-		o := planInput{self: "b", own: history(c.own), wanted: history(c.wanted), neighbours: c.neighbours, sourcePath: history(c.source)}
+		o := planInput{own: history(c.own), wanted: history(c.wanted), neighbours: c.neighbours, sourcePath: history(c.source)}
 		assert.Equal(t, c.want, o.next(), c.name)
 	}
 }
@@ -70,7 +70,7 @@ func TestNodesNeverLoseAWantedSnapshotAndCatchUpWithACompleteOne(t *testing.T) {
 				if round < 20 && rapid.Bool().Draw(t, "idle") {
 					continue
 				}
-				s := planInput{self: n.name, own: n.snapshots, wanted: wanted, neighbours: slices.Delete(slices.Clone(view), i, i+1)}.next()
+				s := planInput{own: n.snapshots, wanted: wanted, neighbours: slices.Delete(slices.Clone(view), i, i+1)}.next()
 				if s.rewind {
 					nodes[i].snapshots = slices.DeleteFunc(slices.Clone(n.snapshots), func(own tree.Snapshot) bool { return own.Number >= s.fetch.Number })
 				} else {
@@ -90,7 +90,7 @@ func TestNodesNeverLoseAWantedSnapshotAndCatchUpWithACompleteOne(t *testing.T) {
 func TestASupplierThatFailsOrIsDamagedGivesWay(t *testing.T) {
 	head := treetest.History("5")
 	a, c := holdings{name: "a", snapshots: head}, holdings{name: "c", snapshots: head}
-	o := planInput{self: "b", wanted: head, neighbours: []holdings{a, c}, sourcePath: head, failures: map[string]int{}}
+	o := planInput{wanted: head, neighbours: []holdings{a, c}, sourcePath: head, failures: map[string]int{}}
 	for _, sender := range []string{"a", "c", "", "a"} {
 		for range triesInTurn {
 			require.Equal(t, step{fetch: head[0], sender: sender}, o.next())
@@ -99,11 +99,11 @@ func TestASupplierThatFailsOrIsDamagedGivesWay(t *testing.T) {
 	}
 
 	a.hear(&pb.NodeHoldings{Snapshots: pb.FromHistory(head), Damaged: true})
-	o = planInput{self: "b", wanted: head, neighbours: []holdings{a}, sourcePath: head}
+	o = planInput{wanted: head, neighbours: []holdings{a}, sourcePath: head}
 	assert.Equal(t, step{fetch: head[0]}, o.next(), "the source before a damaged neighbour")
 	o.sourcePath = nil
 	assert.Equal(t, step{fetch: head[0], sender: "a"}, o.next(), "the damage may be elsewhere in its catalog")
 	a.doubtful = treetest.History("3 5")
-	o = planInput{self: "b", own: head, wanted: a.doubtful, neighbours: []holdings{a}}
+	o = planInput{own: head, wanted: a.doubtful, neighbours: []holdings{a}}
 	assert.Zero(t, o.next(), "nothing is dropped on its word")
 }

@@ -25,6 +25,12 @@ func (h History) Numbered(number uint64) (Snapshot, bool) {
 	return h[i], true
 }
 
+// Before returns the newest snapshot below that number, or the empty tree.
+func (h History) Before(number uint64) Snapshot {
+	i, _ := slices.BinarySearchFunc(h, number, func(s Snapshot, n uint64) int { return cmp.Compare(s.Number, n) })
+	return h[:i].Newest()
+}
+
 // Has reports whether s is in h. Every history has the empty tree.
 func (h History) Has(s Snapshot) bool {
 	found, _ := h.Numbered(s.Number)
