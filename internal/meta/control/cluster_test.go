@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/meta/quorum"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
@@ -180,6 +181,11 @@ func retry[Request, Reply any](ctx context.Context, call func(context.Context, R
 func settle(call func() error) error {
 	_, err := retry(context.Background(), func(context.Context, any, ...grpc.CallOption) (any, error) { return nil, call() }, nil)
 	return err
+}
+
+func (n *testNode) do(fn func(*quorum.Tx)) {
+	n.c.t.Helper()
+	require.NoError(n.c.t, settle(func() error { return n.member.Do(n.c.ctx, func(tx *quorum.Tx) error { fn(tx); return nil }) }))
 }
 
 func snapshot(number uint64) tree.Snapshot {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -175,14 +176,49 @@ func TestEachJobInABurstGetsOnePin(t *testing.T) {
 	for _, reply := range replies {
 		require.Equal(t, made[reply.Pin.Name], reply.Pin.Id)
 	}
-	state := c.nodes[0].pins()
-	require.Len(t, state.Pins, 300)
+	require.Len(t, c.nodes[0].pins().Pins, 300)
 
-	inParallel(t, len(replies), len(replies), func(i int) error {
-		_, err := retry(c.ctx, c.nodes[i%3].rpc.Renew, &pb.RenewRequest{Pins: []*pb.Pin{replies[i].Pin}, HighWater: 1})
-		return err
-	})
-	require.LessOrEqual(t, c.nodes[0].pins().Revision, state.Revision+301, "renewals write once a pin and tick at most")
+	renewAll := func() {
+		inParallel(t, len(replies), len(replies), func(i int) error {
+			_, err := retry(c.ctx, c.nodes[i%3].rpc.Renew, &pb.RenewRequest{Pins: []*pb.Pin{replies[i].Pin}, HighWater: 1})
+			return err
+		})
+	}
+	c.stopClocks()
+	require.EqualValues(t, 300, c.writesDuring(renewAll), "renewals write once a pin and tick")
+	require.Zero(t, c.writesDuring(renewAll))
+}
+
+// stopClocks ends the leader's own work, which writes as time passes, and begins a last tick.
+func (c *cluster) stopClocks() {
+	for _, n := range c.nodes {
+		n.cancel()
+		n.done.Wait()
+	}
+	var next time.Duration
+	c.nodes[0].do(func(tx *quorum.Tx) { next = uptime(tx) + 2*maxTick }) // A tick may be on its way.
+	for _, n := range c.nodes {                                          // Each write follows what that node had proposed.
+		n.do(func(tx *quorum.Tx) { putInt(tx, uptimeKey, int64(next)) })
+	}
+}
+
+// writesDuring counts transactions, but not the quorum's own sum, which comes once in thousands.
+func (c *cluster) writesDuring(fn func()) int64 {
+	look := func() (revision, summed int64) {
+		c.nodes[0].do(func(tx *quorum.Tx) {
+			sum := &pb.StateSum{}
+			tx.Get(quorum.Quiet+"sum", sum)
+			revision, summed = tx.Revision(), sum.Revision
+		})
+		return revision, summed
+	}
+	before, sumBefore := look()
+	fn()
+	after, sumAfter := look()
+	if sumAfter != sumBefore {
+		after--
+	}
+	return after - before
 }
 
 // Once a read shows that a snapshot is neither the head nor held, the source may

@@ -31,6 +31,7 @@ type testStore struct {
 	name, address string
 	dir           string
 	service       atomic.Pointer[storewitness.Service] // nil while it is down
+	stalled       atomic.Bool                          // its writes hang until the caller gives up
 	client        pb.WitnessClient
 }
 
@@ -51,6 +52,10 @@ func (s *testStore) Read(request *pb.WitnessRevision, stream grpc.ServerStreamin
 }
 
 func (s *testStore) Write(stream grpc.ClientStreamingServer[pb.WitnessPart, pb.Empty]) error {
+	if s.stalled.Load() {
+		<-stream.Context().Done()
+		return errDown
+	}
 	if service := s.service.Load(); service != nil {
 		return service.Write(stream)
 	}
@@ -78,8 +83,11 @@ func (s *testStore) header() *pb.WitnessHeader {
 }
 
 func (s *testStore) pins() []*pb.Pin {
-	all, _ := readPages(s.c.ctx, s.client, s.header().GetRevision())
-	return all.GetPins()
+	for { // A read fails if a write has overtaken it.
+		if all, err := readPages(s.c.ctx, s.client, s.header().GetRevision()); err == nil || s.c.ctx.Err() != nil {
+			return all.GetPins()
+		}
+	}
 }
 
 // addStores returns once they all vote.
@@ -169,16 +177,38 @@ func (c *cluster) begin(call func() error) <-chan struct{} {
 	return done
 }
 
+func TestMostStoresKnowAHeadBeforeItIsPublished(t *testing.T) {
+	t.Parallel()
+	n, stores := witnessed(t, 3)
+	stores[0].stalled.Store(true)
+	for head := uint64(1); head <= 18; head++ {
+		n.publish(head, head+1)
+		for _, s := range stores[1:] {
+			require.Equal(t, head+1, s.header().Head)
+		}
+	}
+	stores[1].stalled.Store(true)
+	ctx, cancel := context.WithCancel(n.c.ctx)
+	defer cancel()
+	go func(n *Node) {
+		_ = settle(func() error { return n.Publish(ctx, snapshot(19), snapshot(20)) })
+	}(n.Node)
+	n.awaitProblem("wait for witness-0, witness-1")
+	require.EqualValues(t, 19, n.state().Head.Number, "however long the stores are silent")
+}
+
 func TestNothingIsConfirmedBeforeMostStoresHaveIt(t *testing.T) {
 	t.Parallel()
 	n, stores := witnessed(t, 3)
 	stores[0].stop()
 	for head := uint64(1); head < 10; head++ {
 		n.publish(head, head+1)
-		pin := n.pin(fmt.Sprint("job-", head))
 		for _, s := range stores[1:] {
 			require.Equal(t, head+1, s.header().Head)
-			n.c.eventually(func(t *assert.CollectT) { assert.Contains(t, ids(s.pins()...), pin.Id) })
+		}
+		pin := n.pin(fmt.Sprint("job-", head))
+		for _, s := range stores[1:] {
+			require.Contains(t, ids(s.pins()...), pin.Id)
 		}
 	}
 	stores[1].stop()
@@ -524,23 +554,36 @@ func TestRetiringDeadStoresEndsTheWaitForThem(t *testing.T) {
 }
 
 // The store enrols after the site has gone on without it.
-func TestALateStoresWordEndsNoPin(t *testing.T) {
+func TestAStoresWordEndsNoPin(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, time.Hour)
-	n := c.nodes[0]
-	n.hear(false, 1, 0)
-	ended := n.pin("ended")
-	restore := n.backUpRunning()
-	store := n.addStores(1)[0]
-	n.pin("taken")
-	free := n.pin("free")
-	require.NoError(t, n.unpin(&pb.UnpinRequest{Name: "ended", Caller: alice}))
-	restore()
-	n.publish(1, 2)
-	newcomer := n.pin("taken")
-	n.enrolAll(store)
-	c.eventually(func(t *assert.CollectT) { assert.ElementsMatch(t, ids(ended, free, newcomer), ids(n.pins().Pins...)) })
-	require.False(t, n.pins().Complete, "the other's snapshot stays until its agents have called")
+	for _, when := range []string{"without a source", "with a source", "with a copy from the future"} {
+		t.Run(when, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, time.Hour)
+			n := c.nodes[0]
+			if when != "without a source" {
+				n.hear(false, 1, 0)
+			}
+			ended := n.pin("ended")
+			restore := n.backUpRunning()
+			if when == "with a copy from the future" {
+				n.do(func(tx *quorum.Tx) { putInt(tx, leadKey, (24 * time.Hour).Microseconds()) })
+			}
+			store := n.addStores(1)[0]
+			n.pin("taken")
+			free := n.pin("free")
+			require.NoError(t, n.unpin(&pb.UnpinRequest{Name: "ended", Caller: alice}))
+			restore()
+			n.publish(1, 2)
+			newcomer := n.pin("taken")
+			n.enrolAll(store)
+			// The leader writes to a store only when it has taken in all that the store had.
+			c.eventually(func(t *assert.CollectT) { assert.EqualValues(t, 2, store.header().GetHead()) })
+			require.ElementsMatch(t, ids(ended, free, newcomer), ids(n.pins().Pins...))
+			require.Equal(t, newcomer.Id, n.pin("taken").Id)
+			require.False(t, n.pins().Complete, "the other's snapshot stays until its agents have called")
+		})
+	}
 }
 
 func TestAnotherSetUpsPinGivesWay(t *testing.T) {
