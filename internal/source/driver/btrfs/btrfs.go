@@ -42,6 +42,7 @@ type Driver struct {
 	guarded       bool
 	lastPublished driver.Age // as far as this run knows; only Take uses it
 	writers       writers
+	unsummed      sync.Map // has as keys the files at risk whose checksums this run once failed to make
 
 	meter   meter
 	freeing freeing

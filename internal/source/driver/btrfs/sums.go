@@ -8,7 +8,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
+	"math"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -102,6 +105,8 @@ type summer struct {
 	older, newer *snapshot
 	group        int // of extents
 	surveyed     bool
+	risky        map[uint64]bool // the older's files with checksums
+	unsummed     *sync.Map       // the driver's
 
 	mu sync.Mutex
 	// same has the older's files with checksums, less those that have changed.
@@ -110,10 +115,11 @@ type summer struct {
 }
 
 func (d *Driver) newSummer(older, newer *snapshot) (s *summer, err error) {
-	s = &summer{older: older, newer: newer, group: int(d.filesystem.leafSize / leafPerExtent)}
+	s = &summer{older: older, newer: newer, group: int(d.filesystem.leafSize / leafPerExtent), unsummed: &d.unsummed}
 	_, absent := unix.Fgetxattr(int(newer.dir.Fd()), surveyedXattr, nil)
 	if s.surveyed = absent == nil; older.top != nil {
 		s.same, err = summed(older.hold)
+		s.risky = maps.Clone(s.same)
 	}
 	return s, err
 }
@@ -128,7 +134,7 @@ func (s *summer) watch(emit driver.Emit) driver.Emit {
 			}
 			known := s.same[uint64(f.Attr.Ino)]
 			s.mu.Unlock()
-			if len(f.Links) > 0 && f.Attr.IsRegular() && !known && s.atRisk(f) {
+			if len(f.Links) > 0 && f.Attr.IsRegular() && !known && s.atRisk(f, s.since(f)) {
 				s.mu.Lock()
 				s.todo = append(s.todo, driver.File{Attr: f.Attr})
 				s.mu.Unlock()
@@ -138,43 +144,81 @@ func (s *summer) watch(emit driver.Emit) driver.Emit {
 	}
 }
 
-// atRisk reads only where extents are dense, and stops there at the first byte that isn't zero.
-func (s *summer) atRisk(f *driver.File) bool {
+// since returns the first transaction whose leaves can have put a file at risk.
+func (s *summer) since(f *driver.File) uint64 {
+	if _, failed := s.unsummed.Load(uint64(f.Attr.Ino)); failed || s.older.top == nil || s.risky[uint64(f.Attr.Ino)] {
+		return 0
+	}
+	return s.older.transid + 1
+}
+
+// atRisk looks for a run that reaches into a leaf from that transaction or a later one. It reads only
+// where extents are dense, and stops there at the first byte that isn't zero.
+func (s *summer) atRisk(f *driver.File, since uint64) bool {
 	if f.Attr.Size < int64(s.group)*int64(s.newer.sectorSize) {
 		return false
 	}
-	object := uint64(f.Attr.Ino)
+	groups := s.groups(uint64(f.Attr.Ino), since)
+	if len(groups) == 0 {
+		return false
+	}
+	r, err := s.newer.open(refOf(f))
+	if err != nil {
+		return false
+	}
+	defer r.Close()
+	return slices.ContainsFunc(groups, func(group tree.Range) bool { return allZeros(r, group) })
+}
+
+func allZeros(r driver.Reader, part tree.Range) bool {
+	page := make([]byte, 4096)
+	for at := part.Start; at < part.End; at += int64(len(page)) {
+		if _, err := r.ReadAt(page, at); err != nil || !bytes.Equal(page, zeros[:len(page)]) {
+			return false
+		}
+	}
+	return true
+}
+
+// groups returns the dense groups of extents that are in such leaves, or next to one that is.
+func (s *summer) groups(object, since uint64) (found []tree.Range) {
 	c := newCursor(s.newer.top, 0, endOf(object), 0)
 	defer c.close()
-	var r driver.Reader
-	var count int
-	var start int64
-	found := errors.New("found")
-	err := c.each(object, kindExtent, func() (err error) {
-		if count++; count%s.group != 1 {
-			return nil
+	for _, near := range s.nearWritten(object, since) {
+		var starts []int64
+		var written []bool
+		for k, count := (key{object, kindExtent, uint64(near.Start)}), 0; c.at(k) && c.key.offset <= uint64(near.End); k, count = c.key.after(), count+1 {
+			if count%s.group == 0 {
+				starts, written = append(starts, int64(c.key.offset)), append(written, false)
+			}
+			written[count/s.group] = written[count/s.group] || c.written >= since
 		}
-		from := start
-		if start = int64(c.key.offset); count == 1 || start-from > dedupeBytes {
-			return nil
-		}
-		if r == nil {
-			if r, err = s.newer.open(refOf(f)); err != nil {
-				return err
+		for i := range len(starts) - 1 {
+			if group := (tree.Range{Start: starts[i], End: starts[i+1]}); group.Len() <= dedupeBytes && slices.Contains(written[max(i-1, 0):i+2], true) {
+				found = append(found, group)
 			}
 		}
-		page := make([]byte, 4096)
-		for ; from < start; from += int64(len(page)) {
-			if _, err := r.ReadAt(page, from); err != nil || !bytes.Equal(page, zeros[:len(page)]) {
-				return nil
-			}
-		}
-		return found
-	})
-	if r != nil {
-		r.Close()
 	}
-	return errors.Is(err, found)
+	return found
+}
+
+// nearWritten returns the parts of a file that one step of deduplication can share with such a leaf.
+func (s *summer) nearWritten(object, since uint64) (near ranges) {
+	if since == 0 {
+		return ranges{{End: math.MaxInt64}}
+	}
+	c := newCursor(s.newer.top, 0, endOf(object), since)
+	defer c.close()
+	_ = c.each(object, kindExtent, func() error { // A tree that can't be read fails the listing.
+		at := int64(c.key.offset)
+		part := tree.Range{Start: max(at-dedupeBytes, 0), End: min(at, math.MaxInt64-dedupeBytes) + dedupeBytes}
+		if len(near) > 0 {
+			part.Start = max(part.Start, near[len(near)-1].End)
+		}
+		near = near.with(part)
+		return nil
+	})
+	return near
 }
 
 // survey finds the files at risk that haven't changed since an earlier release listed them.
@@ -185,7 +229,7 @@ func (s *summer) survey(ctx context.Context) error {
 	return eachInode(s.newer.top, 0, func(object uint64, item *inodeItem) error {
 		var f driver.File
 		f.Attr.Ino, f.Attr.Gen, f.Attr.Size, f.Attr.Ctime = tree.Ino(object), item.generation(), item.size(), item.ctime()
-		if item.is(unix.S_IFREG) && !s.same[object] && s.atRisk(&f) {
+		if item.is(unix.S_IFREG) && !s.same[object] && s.atRisk(&f, 0) {
 			s.todo = append(s.todo, f)
 		}
 		return ctx.Err()
@@ -195,14 +239,19 @@ func (s *summer) survey(ctx context.Context) error {
 // finish comes once no write can land in the newer.
 func (s *summer) finish(ctx context.Context) error {
 	failed := s.survey(ctx)
+	note := func(object uint64, err error) {
+		if failed = cmp.Or(failed, err); err != nil {
+			s.unsummed.Store(object, true)
+		}
+	}
 	for object := range s.same {
 		err := unix.Linkat(int(s.older.dir.Fd()), sumsName(s.older.UUID, object), int(s.newer.dir.Fd()), sumsName(s.newer.UUID, object), 0)
 		if !errors.Is(err, unix.EEXIST) {
-			failed = cmp.Or(failed, err)
+			note(object, err)
 		}
 	}
 	for i := range s.todo {
-		failed = cmp.Or(failed, s.newer.sum(ctx, &s.todo[i]))
+		note(uint64(s.todo[i].Attr.Ino), s.newer.sum(ctx, &s.todo[i]))
 	}
 	if !s.surveyed && ctx.Err() == nil {
 		failed = cmp.Or(failed, unix.Fsetxattr(int(s.newer.dir.Fd()), surveyedXattr, nil, 0))

@@ -2,6 +2,7 @@ package btrfs
 
 import (
 	"bytes"
+	"cmp"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/driver/btrfs/btrfstest"
 	"farsnap/internal/source/driver/drivertest"
@@ -90,6 +92,57 @@ func TestAFileThatAnEarlierReleaseListedGetsChecksums(t *testing.T) {
 	shell(t, fs.Subvolume, "truncate -r image sparse; rm image")
 	fs.Deduplicate(fs.Subvolume+"/sparse", h.Path(newer.Snapshot)+"/image")
 	require.NoError(t, h.Read(&newer, "image"))
+}
+
+func TestOnlyTheChangedPartsOfAFragmentedFileAreSampled(t *testing.T) {
+	t.Parallel()
+	const pages = 32 << 10
+	fs := btrfstest.New(t, imageSize, "noatime")
+	d, err := Open(fs.Config())
+	require.NoError(t, err)
+	defer d.Close()
+	db, err := os.Create(fs.Subvolume + "/db")
+	require.NoError(t, err)
+	defer db.Close()
+	object, err := inodeOf(db)
+	require.NoError(t, err)
+	var older *snapshot
+	// change gives each of those pages an extent, and returns the diff's samples and the newer's checksums.
+	change := func(from, to int64, fill byte) (samples int, hasSums bool) {
+		for first := range int64(2) {
+			for page := from + first; page < to; page += 2 {
+				_, err := db.WriteAt(bytes.Repeat([]byte{fill}, 4096), page*4096)
+				require.NoError(t, err)
+			}
+			require.NoError(t, db.Sync())
+		}
+		taken, err := d.Take(t.Context())
+		require.NoError(t, err)
+		newer, err := d.find(taken.UUID)
+		require.NoError(t, err)
+		t.Cleanup(func() { newer.top.Close() })
+		base, ignore := cmp.Or(older, &snapshot{}), func([]driver.File) error { return nil }
+		require.NoError(t, d.list(t.Context(), base, newer, nil, ignore))
+		s, err := d.newSummer(base, newer)
+		require.NoError(t, err)
+		samples = len(s.groups(object, s.since(&driver.File{Attr: tree.Attr{FileID: tree.FileID{Ino: tree.Ino(object)}}})))
+		sums, err := summed(newer.hold)
+		require.NoError(t, err)
+		older = newer
+		return samples, sums[object]
+	}
+	samples, hasSums := change(0, pages, 1)
+	require.True(t, samples > 100 && !hasSums, samples)
+	samples, hasSums = change(pages/2, pages/2+1, 2)
+	require.True(t, samples > 0 && samples < 16 && !hasSums, samples)
+
+	// Two groups' worth of zeros has a whole group in it, though it is written a little at a time.
+	for from := int64(20_000); from < 20_520; from += 130 {
+		_, hasSums = change(from, from+130, 0)
+	}
+	require.True(t, hasSums)
+	_, hasSums = change(0, 1, 2)
+	require.True(t, hasSums, "a change elsewhere leaves it at risk")
 }
 
 func TestFrozenChecksums(t *testing.T) {
