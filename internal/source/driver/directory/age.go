@@ -3,11 +3,14 @@ package directory
 import (
 	"cmp"
 	"fmt"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
@@ -29,6 +32,8 @@ var (
 	dateLike = regexp.MustCompile(`(?s)\d{4}.*`)
 	date     = regexp.MustCompile(`(?:^|\D)(20\d\d)\D?(\d\d)\D?(\d\d)(?:\D?(\d\d)\D?(\d\d)(?:\D?(\d\d))?)?(?:\D|$)`)
 	unixTime = regexp.MustCompile(`(?:^|\D)([12]\d{9})(?:\D|$)`)
+	// snapshotsFolder may be on the same device as the snapshots in it.
+	snapshotsFolder = regexp.MustCompile(`/\.(zfs/snapshot|snap|snapshots?)$`)
 )
 
 // guess is what tells a match's age without a walk.
@@ -82,7 +87,7 @@ func dateIn(name string, now time.Time) (form, digits string) {
 // age is what a walk learns of when a tree was as it shows.
 type age struct {
 	// Time is its newest ctime that isn't in the future. No tree's falls from one snapshot to
-	// the next, since even a deletion changes a directory. A copy's top counts by its birth.
+	// the next, since even a deletion changes a directory, and the way down to a match counts too. A copy's top counts by its birth.
 	driver.Age
 	// Ahead is its newest ctime of all.
 	Ahead time.Time `json:"ahead,omitzero"`
@@ -140,6 +145,11 @@ func (d *Driver) newDater(s *subject, last age) *dater {
 	if w.Copied || s.mounted && !s.top.isBtrfsTop() || subvolume.Received {
 		w.Series, w.Rank = dateIn(s.name, now)
 	}
+	if !w.Copied {
+		for _, ctime := range d.pattern.ctimesAbove(s.path, s.top) {
+			w.addChange(ctime)
+		}
+	}
 	switch {
 	case s.kind == image: // Nothing says when it was made.
 		w.Time = later(now.UTC(), last.Time)
@@ -157,6 +167,21 @@ func (d *Driver) newDater(s *subject, last age) *dater {
 		}
 	}
 	return w
+}
+
+// ctimesAbove returns those of the names that lead from a snapshot's top down to a match inside it.
+// Replacing one of them can bring back older files. The top itself is the site's to rename.
+func (p pattern) ctimesAbove(path string, t *top) (ctimes []time.Time) {
+	for _, name := range slices.Backward(p.own(path)[1:]) {
+		dir := filepath.Dir(name)
+		parent, parentErr := lstat(dir + "/.")
+		st, err := lstat(name)
+		if parentErr != nil || err != nil || unix.Mkdev(parent.Dev_major, parent.Dev_minor) != t.device || snapshotsFolder.MatchString(dir) {
+			break
+		}
+		ctimes = append(ctimes, timeOf(st.Ctime).Time().UTC())
+	}
+	return ctimes
 }
 
 func (w *dater) add(l tree.Link, r *record) {
@@ -185,10 +210,14 @@ func (w *dater) add(l tree.Link, r *record) {
 		w.Begun = time.Unix(0, r.birth).UTC()
 		ctime = w.Begun
 	}
-	if w.Ahead = later(w.Ahead, ctime); w.earliest.IsZero() || ctime.Before(w.earliest) {
+	if w.earliest.IsZero() || ctime.Before(w.earliest) {
 		w.earliest = ctime
 	}
-	if !ctime.After(w.horizon) {
+	w.addChange(ctime)
+}
+
+func (w *dater) addChange(ctime time.Time) {
+	if w.Ahead = later(w.Ahead, ctime); !ctime.After(w.horizon) {
 		w.Time = later(w.Time, ctime)
 	}
 }

@@ -29,6 +29,30 @@ func TestALaterImageOfTheDiskIsOlderThanWhatFollowedTheFirst(t *testing.T) {
 	h.Take()
 }
 
+func TestASwapAboveTheMatchIsNewThoughTheLastSnapshotIsGone(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ setUp, swap string }{
+		"rename": {"mv new current", "mv current new; mv old current"},
+		"link":   {"ln -s new current", "ln -sfn old current"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, btrfstest.New(t, 300<<20).Mount)
+			s.config.Follow += "/current/tree"
+			d, err := Open(s.config, s.stateDir)
+			require.NoError(t, err)
+			defer d.Close()
+			s.shell("cd data; mkdir -p old/tree; sleep 0.02; mkdir -p new/tree; " + c.setUp + "; btrfs subvolume snapshot -r . ../snaps/1")
+			first, err := d.Take(t.Context())
+			require.NoError(t, err)
+			s.shell("cd data; sleep 0.02; " + c.swap + "; btrfs subvolume snapshot -r . ../snaps/2; btrfs subvolume delete ../snaps/1")
+			second, err := d.Take(t.Context())
+			require.NoError(t, err)
+			require.True(t, second.Age.Time.After(first.Age.Time), "other file systems have only the time to go by")
+		})
+	}
+}
+
 func TestGoingBackToAMatchThatIsStillHeld(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, btrfstest.New(t, 300<<20).Mount)
