@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -19,21 +20,25 @@ import (
 )
 
 // A hold that is listed again, after both sites lost their catalogs, must get the ways that it had.
-// The snapshot doesn't show them, so they are kept beside it.
+// The snapshot doesn't show them, so they are kept by the driver, or else in a file beside the holds.
+// No snapshot is published while that would leave it more open than it is.
 const (
 	waysFile   = ".farsnap-ways.json"
 	waysFormat = 1
 )
 
-// waysRecord has each hold's ways, encoded.
+// waysRecord has each hold's ways, encoded. Those under uuid.Nil are for the holds that it lacks,
+// so that snapshots can go on while it can't be written.
 type waysRecord map[uuid.UUID][]byte
 
-// loadWays takes a damaged file for an absent one.
+// loadWays takes a damaged file for one that admits only root.
 func loadWays(dir string) (waysRecord, error) {
 	record := waysRecord{}
 	err := durable.Load(filepath.Join(dir, waysFile), waysFormat, &record)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
-		return waysRecord{}, nil
+	if errors.Is(err, durable.ErrDamaged) {
+		return waysRecord{uuid.Nil: []byte(tree.RootOnly.Encode())}, nil
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = nil
 	}
 	return record, err
 }
@@ -52,62 +57,102 @@ func (r waysRecord) guards() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(r)), func(encoded []byte) bool { return len(encoded) > 0 })
 }
 
-// keptWays returns those on record for a snapshot that is listed again. For any other, it records today's.
+// keptWays returns those on record for a snapshot that was listed before. For any other, it records today's.
 func (s *daemon) keptWays(ctx context.Context, next tree.Snapshot, today func() (tree.Ways, error)) (tree.Ways, error) {
 	if !s.backsUpEvacuations() { // The catalog's copy is always there, or never.
 		return today()
 	}
 	s.mu.Lock()
-	held, relisting := s.heldSetLocked(), s.loop.relisting
+	held, relisted := s.heldSetLocked(), s.loop.folding != next.UUID
 	s.mu.Unlock()
-	if relisting {
-		var record waysRecord
-		err := s.inShelter(ctx, false, func(dir string) (err error) {
-			record, err = loadWays(dir)
-			return err
-		})
-		if encoded, kept := record[next.UUID]; kept || unlessUnsheltered(err) != nil {
-			return tree.DecodeWays(encoded), err
+	if keeper, ok := s.driver.(driver.WayKeeper); ok {
+		ways, err := keeper.KeptWays(ctx, next.UUID)
+		if err != nil || len(ways) > 0 || relisted {
+			return ways, err
 		}
+		if ways, err = today(); err == nil && len(ways) > 0 {
+			err = keeper.KeepWays(ctx, next.UUID, ways)
+		}
+		return ways, err
+	}
+
+	var record waysRecord
+	failed := unlessUnsheltered(s.inShelter(ctx, false, func(dir string) (err error) {
+		record, err = loadWays(dir)
+		return err
+	}))
+	encoded, kept := record[next.UUID]
+	if !kept && relisted {
+		encoded, kept = record[uuid.Nil]
+	}
+	if kept || relisted && failed != nil {
+		return tree.DecodeWays(encoded), failed
 	}
 	ways, err := today()
-	if err != nil {
-		return nil, err
+	if err != nil || relisted { // Without a file, it had none.
+		return ways, err
 	}
-	known := waysRecord{next.UUID: []byte(ways.Encode())}
+	if failed == nil {
+		failed = s.recordWays(ctx, record.with(held, s.listedWays(held), next.UUID, ways))
+	}
+	if failed == nil {
+		return ways, nil
+	} else if len(ways) > 0 && string(record[uuid.Nil]) != ways.Encode() {
+		return nil, fmt.Errorf("they have changed, and can't be recorded beside the holds: %w", failed)
+	}
+	// A full file system needs new snapshots, to which pins can move.
+	slog.Warn("can't record the directories above the tree beside the holds; the next snapshot tries again", "error", failed)
+	return ways, nil
+}
+
+// listedWays returns what the catalog has of the holds' ways.
+func (s *daemon) listedWays(held map[uuid.UUID]bool) waysRecord {
+	listed := waysRecord{}
 	for _, snapshot := range s.catalog.Snapshots() {
 		if !held[snapshot.UUID] {
 			continue
 		} else if top, err := s.topOf(snapshot); err == nil { // It may just have been reclaimed.
-			known[snapshot.UUID] = []byte(top.Ways().Encode())
+			listed[snapshot.UUID] = []byte(top.Ways().Encode())
 		}
 	}
-	// A full file system needs new snapshots, to which pins can move.
-	if err := s.recordWays(ctx, known, held); err != nil {
-		slog.Warn("can't record the directories above the tree beside the holds; the next snapshot tries again", "error", err)
-	}
-	return ways, nil
+	return listed
 }
 
-// recordWays leaves no file while nothing above the top keeps users out, since on ZFS that takes a dataset.
-func (s *daemon) recordWays(ctx context.Context, known waysRecord, held map[uuid.UUID]bool) error {
-	if s.noWaysFile && !known.guards() {
-		return nil
+// with returns the record that follows r once the next snapshot has those ways.
+func (r waysRecord) with(held map[uuid.UUID]bool, listed waysRecord, next uuid.UUID, ways tree.Ways) waysRecord {
+	record := waysRecord{}
+	for id := range held {
+		encoded, kept := r[id]
+		if !kept {
+			encoded = r[uuid.Nil]
+		}
+		record[id] = encoded
 	}
-	s.noWaysFile = false
-	err := s.inShelter(ctx, known.guards(), func(dir string) error {
-		record, err := loadWays(dir)
-		if err != nil {
-			return err
+	maps.Copy(record, listed)
+	record[next], record[uuid.Nil] = []byte(ways.Encode()), []byte(ways.Encode())
+	return record
+}
+
+// recordWays leaves no file while nothing above the top keeps users out.
+func (s *daemon) recordWays(ctx context.Context, record waysRecord) error {
+	if record.guards() {
+		return s.inShelter(ctx, true, record.save)
+	}
+	return unlessUnsheltered(s.inShelter(ctx, false, removeWays))
+}
+
+// earlierWays returns the last on record, of the catalog's newest snapshot or of the holds after it.
+func (s *daemon) earlierWays(ctx context.Context, last tree.Ways) (tree.Ways, error) {
+	keeper, ok := s.driver.(driver.WayKeeper)
+	s.mu.Lock()
+	held, newest := s.held, s.history.Newest()
+	s.mu.Unlock()
+	for _, h := range slices.Backward(held) {
+		if !ok || h.UUID == newest.UUID {
+			break
+		} else if ways, err := keeper.KeptWays(ctx, h.UUID); len(ways) > 0 || err != nil && !isLoss(err) {
+			return ways, err
 		}
-		maps.DeleteFunc(record, func(id uuid.UUID, _ []byte) bool { return !held[id] })
-		if maps.Copy(record, known); record.guards() {
-			return record.save(dir)
-		}
-		err = removeWays(dir)
-		s.noWaysFile = err == nil
-		return err
-	})
-	s.noWaysFile = s.noWaysFile || errors.Is(err, driver.ErrNoShelter)
-	return unlessUnsheltered(err)
+	}
+	return last, nil
 }

@@ -83,8 +83,6 @@ type daemon struct {
 	loop      loopState
 	space     spaceState
 	backup    backupState
-
-	noWaysFile bool // known only to the snapshot loop
 }
 
 // Run serves as the source until ctx ends. It touches nothing on disk before it

@@ -44,7 +44,11 @@ func (s *daemon) guarded(ctx context.Context, next tree.Snapshot, mode catalog.M
 	ways, err := s.keptWays(ctx, next, func() (tree.Ways, error) {
 		ways, err := nested.Ways(ctx, next.UUID)
 		if errors.Is(err, driver.ErrNoPath) {
-			return last.Ways(), nil
+			earlier, err := s.earlierWays(ctx, last.Ways())
+			if len(earlier) == 0 {
+				return ways, err
+			}
+			return earlier, err
 		}
 		return ways, err
 	})

@@ -22,8 +22,8 @@ type Ways []Way
 // attributes are carried, and not their names.
 type Way []Entry
 
-// rootOnly stands for ways that can't be carried, or read.
-var rootOnly = Ways{{{}}}
+// RootOnly stands for ways that can't be seen, carried or read.
+var RootOnly = Ways{{{}}}
 
 func isWays(x Xattr) bool { return x.Name == WaysXattr }
 
@@ -34,7 +34,7 @@ func (a *Attr) Ways() Ways {
 		return nil
 	}
 	if a.Xattrs[i].Value == "" {
-		return rootOnly
+		return RootOnly
 	}
 	return DecodeWays([]byte(a.Xattrs[i].Value))
 }
@@ -53,7 +53,7 @@ func DecodeWays(value []byte) (ways Ways) {
 		ways = append(ways, way)
 	}
 	if r.failed {
-		return rootOnly
+		return RootOnly
 	}
 	return ways
 }
@@ -83,7 +83,7 @@ func (ways Ways) Encode() string {
 		}
 	}
 	if len(value) > maxWaysBytes {
-		return rootOnly.Encode()
+		return RootOnly.Encode()
 	}
 	return string(value)
 }

@@ -20,14 +20,22 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-// ErrNoPath is a Nested driver's answer while the tree has no place among the machine's
-// directories. The snapshot then keeps the ways of the one before it.
+// ErrNoPath is a Nested driver's answer while it can't see all of the way to the tree. The snapshot
+// then keeps the ways of the one before it or, if that has none, gets those that came with the error.
 var ErrNoPath = errors.New("no path leads to the tree")
 
 // Nested is a Driver whose tree lies below other directories, which guard it at the source.
 type Nested interface {
 	// Ways returns those by which users now reach the tree that a held snapshot is of.
 	Ways(ctx context.Context, id uuid.UUID) (tree.Ways, error)
+}
+
+// WayKeeper is a Nested driver that can record ways on the hold itself.
+type WayKeeper interface {
+	// KeepWays returns once they are on disk. It may record ones that admit fewer users.
+	KeepWays(ctx context.Context, id uuid.UUID, ways tree.Ways) error
+	// KeptWays returns none unless KeepWays was called.
+	KeptWays(ctx context.Context, id uuid.UUID) (tree.Ways, error)
 }
 
 // WaysTo returns the ways to a directory: its path, and any other under which it is mounted.
@@ -121,6 +129,16 @@ func (r route) wayAlong(path string) (way tree.Way, err error) {
 		}
 	}
 	return way, nil
+}
+
+// GuardOf returns the way through one open directory, which is empty if all users may search it.
+func GuardOf(fd int, name string) (tree.Way, error) {
+	dir, err := guardAt(fmt.Sprintf("/proc/self/fd/%d/.", fd))
+	if err != nil || access.OpenToAll(&dir.Attr, access.Search) {
+		return nil, err
+	}
+	dir.Name = name
+	return tree.Way{dir}, nil
 }
 
 // guardAt returns only what decides who may search a directory. Reading that takes no permission on it.

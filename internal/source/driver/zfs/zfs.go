@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -29,6 +30,7 @@ const (
 	ownerProperty        = "farsnap:owner"
 	deploymentProperty   = "farsnap:deployment"
 	destinationsProperty = "farsnap:destinations"
+	waysProperty         = "farsnap:ways-" // and a hold's UUID
 	madeByProperty       = "farsnap:made-by"
 )
 
@@ -69,6 +71,7 @@ type Driver struct {
 	suspects map[tree.FileID]suspect
 	notes    []string
 	problems []driver.Problem
+	unseen   []driver.Problem // above the top, as of the last look
 	cost     driver.Space
 	// freeing is the oldest release whose space may still be on its way.
 	freeing, lastRelease time.Time
@@ -81,6 +84,7 @@ var _ interface {
 	driver.Troubled
 	driver.Follower
 	driver.Nested
+	driver.WayKeeper
 	driver.Sheltering
 } = (*Driver)(nil)
 
@@ -143,10 +147,12 @@ func Inspect(ctx context.Context, cfg config.ZFS) (notes []string, err error) {
 	}
 	layout := s.arrange()
 	notes = layout.notes
-	if top, ways, err := s.ways(); err == nil {
+	top, ways, unseen := s.ways(ctx)
+	problems := unseenProblems(unseen)
+	if len(problems) == 0 {
 		notes = append(notes, driver.WayNotes(top, ways)...)
 	}
-	for _, p := range layout.problems() {
+	for _, p := range append(problems, layout.problems()...) {
 		notes = append(notes, p.What+"; "+p.Remedy)
 	}
 	return notes, err
@@ -206,7 +212,7 @@ func (d *Driver) Notes() []string {
 func (d *Driver) Problems() []driver.Problem {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	problems := append(d.stuckProblemsLocked(), d.problems...)
+	problems := slices.Concat(d.stuckProblemsLocked(), d.problems, d.unseen)
 	for _, h := range d.holds {
 		if !h.whole() {
 			what := fmt.Sprintf("%d of the %d datasets in the hold of %s have lost their snapshots, so jobs on it get errors there",
