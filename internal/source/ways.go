@@ -37,7 +37,7 @@ func (s *daemon) guarded(ctx context.Context, next tree.Snapshot, mode catalog.M
 	if !ok {
 		return produce, nil
 	}
-	last, err := s.topOf(s.catalog.Newest())
+	last, err := s.topOf(s.catalog.Before(next.Number))
 	if err != nil {
 		return nil, err
 	}
