@@ -15,11 +15,11 @@ stopped, and never joins (`internal/meta/quorum/resigned.go`). The answer counts
 `catalogs` no longer lists it, so two of three can be dropped too. Until then `status` names the node.
 
 `init --overwrite` also takes the role out of the certificate. A store's certificate is believed about where its log ends, but its state is never copied, since a store must not be able
-to publish a head. If that log is newer than all others, as it can be when all stop at once, jobs wait, and `status` says to give the node its role back.
+to publish a head. If that log is newer than all others, as it can be when all stop at once, it [counts as a lost disk](store-only-node-has-the-newest-log.md).
 
 **Not chosen.** Refusing to start the node leaves the same dead seat, and stops its store too. Retiring it at once would turn a slip in one config into a lost vote.
 
 **The tests.** `TestANodeWithoutTheCatalogRoleIsPassedOver` in `internal/reader/site`. In `internal/meta/quorum`: `TestANodeThatIsNowOnlyAStoreStopsNoRestart`,
-`TestAResignedNodeStillLendsItsLog`, `TestAStoresCertificateNeitherLendsALogNorLosesIt` and `TestAResignedNodeWithoutASeatIsNotHeard`.
+`TestAResignedNodeStillLendsItsLog` and `TestAResignedNodeWithoutASeatIsNotHeard`.
 
 **The cost.** A survey dials a node that is down twice. A node that was once a voter keeps its last control state in memory.

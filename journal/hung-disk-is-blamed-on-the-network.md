@@ -8,5 +8,6 @@
 
 **Fix.** It is named too when most have stopped, and the remedy is to mend the disk, or to kill the process and use `retire --dead`. It costs nothing.
 `retire` still fails until then, as promised: that disk may have the only copy of the newest head, and `--dead` refuses a node that answers.
+No other hang needs a kill. `retire` took a node that was stopped by a signal, with and without `--dead`, and with `--dead` after the others had restarted. It also took one whose disk hung while the others ran.
 
 **Tests.** `TestTheNodeThatTheRestartedWaitForIsNamed`. `e2e/bugs/operator/hung-disk-is-blamed-on-the-network.sh` showed the bug in one run of four.

@@ -144,7 +144,10 @@ func (s service) Retire(ctx context.Context, request *pb.RetireRequest) (_ *pb.E
 		heir := func(m *pb.Member) bool { return m.Name != request.Name && !m.Retiring }
 		switch {
 		case !listed && !voted && !mirrored && !request.Gone: // with Gone, this may be a repeat
-			return status.Errorf(codes.NotFound, "the site has no node named %q; `farsnap status` lists them", request.Name)
+			if namesInDoubt(tx) {
+				return status.Error(codes.Aborted, notYetListed(request.Name))
+			}
+			return status.Error(codes.NotFound, noSuchNode(request.Name))
 		case request.Gone:
 			edit(func(site *pb.Site) {
 				site.Stores = slices.DeleteFunc(site.Stores, func(m *pb.Member) bool { return m.Name == request.Name })
@@ -155,6 +158,9 @@ func (s service) Retire(ctx context.Context, request *pb.RetireRequest) (_ *pb.E
 			})
 		case !listed:
 		case !slices.ContainsFunc(site.Stores, heir):
+			if namesInDoubt(tx) {
+				return status.Errorf(codes.Aborted, "%q stays until another store has enrolled; start the others, or add one", request.Name)
+			}
 			return status.Errorf(codes.FailedPrecondition, "no other store could take over from %q; add one first", request.Name)
 		default:
 			edit(func(site *pb.Site) { site.Stores[i].Retiring = true })

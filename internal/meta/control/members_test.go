@@ -101,7 +101,7 @@ func TestStoresEnrolAndRetire(t *testing.T) {
 	n.enrol("s3", "127.0.0.1:3")
 	operator := c.connect(pki.Catalog)
 	c.eventually(func(t *assert.CollectT) { assert.Len(t, operator.Latest().GetStores(), 3) })
-	require.ErrorContains(t, Retire(c.ctx, operator, []string{"s2", "s9"}, true, hang, nil), `no node named "s9"`)
+	require.ErrorContains(t, Retire(c.ctx, operator, []string{"s2", "s9"}, true, hang, func(string) {}), `no node named "s9"`)
 	require.NoError(t, Retire(c.ctx, operator, []string{"s2"}, false, hang, nil))
 	moved := n.enrol("s2", "127.0.0.1:22")
 	require.Greater(t, moved.Revision, first.Revision)
@@ -116,6 +116,21 @@ func TestStoresEnrolAndRetire(t *testing.T) {
 	require.Len(t, said, 2)
 	require.NoError(t, Retire(c.ctx, operator, []string{"s3"}, true, hang, nil))
 	require.Equal(t, []string{"s1"}, names(n.enrol("s1", "127.0.0.1:1").Stores))
+}
+
+func TestRetireWaitsForStoresToEnrolAfterAWipe(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, 1, time.Hour)
+	n := c.nodes[0]
+	c.start(n)
+	late := []string{"s1", "s2"} // the one that leaves, and then its heir
+	require.NoError(t, Retire(c.ctx, c.connect(pki.Catalog), []string{"s1"}, false, hang, func(line string) {
+		assert.Contains(t, line, "enrol")
+		n.enrol(late[0], "127.0.0.1:1")
+		late = late[1:]
+	}))
+	require.Empty(t, late)
+	require.True(t, n.enrol("s1", "127.0.0.1:1").Stores[0].Retiring)
 }
 
 func TestAForgottenRetirementIsAskedForAgain(t *testing.T) {

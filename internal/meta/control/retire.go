@@ -30,17 +30,13 @@ var errNoAgreement = errors.New("the catalog nodes did not agree in time; withou
 func Retire(ctx context.Context, s *site.Site, names []string, dead bool, timeout time.Duration, progress func(string)) error {
 	limited, cancel := context.WithTimeoutCause(ctx, timeout, errNoAgreement)
 	defer cancel()
-	current, err := s.Current(limited)
-	if err != nil {
-		return err
-	}
 	for _, name := range names {
-		if member(current, name) == nil && (!dead || !isUnlisted(ctx, s, current, name)) {
-			return fmt.Errorf("the site has no node named %q; `farsnap status` lists them", name)
+		if err := awaitKnown(limited, s, name, dead, progress); err != nil {
+			return err
 		}
 	}
 	if dead {
-		if err := requireSilent(ctx, s, current, names); err != nil {
+		if err := requireSilent(ctx, s, s.Latest(), names); err != nil {
 			return err
 		}
 	}
@@ -69,6 +65,36 @@ func Retire(ctx context.Context, s *site.Site, names []string, dead bool, timeou
 		})
 	}
 	return group.Wait()
+}
+
+// awaitKnown returns once the site lists a node, or a store remembers a dead one. Catalog nodes that were
+// wiped or restored list only those that have enrolled since, so absence proves nothing at first.
+func awaitKnown(ctx context.Context, s *site.Site, name string, dead bool, progress func(string)) error {
+	for said := false; ; {
+		current, err := s.Current(ctx)
+		if err != nil || member(current, name) != nil {
+			return err
+		}
+		probe, cancel := context.WithTimeout(ctx, probeTimeout)
+		state, err := s.Control().Pins(probe, &pb.Empty{})
+		cancel()
+		doubt, unlisted := err != nil || state.Unvouched, isUnlisted(ctx, s, current, name)
+		probe, cancel = context.WithTimeout(ctx, probeTimeout) // This copy of the site may be late.
+		_, err = s.Next(probe, current.Revision)
+		cancel()
+		switch {
+		case ctx.Err() != nil:
+			return errors.New(notYetListed(name))
+		case err == nil:
+		case unlisted && dead:
+			return nil
+		case !unlisted && !doubt:
+			return errors.New(noSuchNode(name))
+		case !said:
+			said = true
+			progress(notYetListed(name))
+		}
+	}
 }
 
 // isUnlisted reports whether some store remembers another of that name, which the site has forgotten.
@@ -185,6 +211,14 @@ func handOverNews(ctx context.Context, s *site.Site, m *pb.Member) []string {
 		}
 	}
 	return news
+}
+
+func noSuchNode(name string) string {
+	return fmt.Sprintf("the site has no node named %q; `farsnap status` lists them", name)
+}
+
+func notYetListed(name string) string {
+	return fmt.Sprintf("the catalog nodes may have lost their list of nodes, and %q has yet to enrol again; check the name, and start it if it is down", name)
 }
 
 func member(site *pb.Site, name string) *pb.Member {

@@ -47,7 +47,7 @@ func (m *Member) takeTurn(ctx context.Context, s *survey, held *saved) (e *etcd,
 		other = s.heard()[i].Seat.GetAddress()
 	}
 	roster := s.founding()
-	if len(held.values) == 1 && !held.roster.Refounded {
+	if len(held.values) == 1 && !held.roster.Refounded && !withheld(s.heard()[0]) {
 		// The first founder wrote nothing but its roster, so the empty disks have lost nothing.
 		roster.Refounded, roster.Shorthanded = false, 0
 	}

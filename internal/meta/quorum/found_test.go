@@ -131,17 +131,33 @@ func TestAResignedNodeStillLendsItsLog(t *testing.T) {
 	b.awaitProblem("still counts as a catalog node")
 }
 
-func TestAStoresCertificateNeitherLendsALogNorLosesIt(t *testing.T) {
+func TestALogBehindAStoresCertificateCountsAsLost(t *testing.T) {
 	t.Parallel()
 	a, b, c := onlyOnA(t)
 	a.resign(pki.Store)
 	launch(b, c)
-	b.awaitProblem("has the newest state, but no longer the certificate")
-	require.Nil(t, b.survey(t.Context(), false).founding())
-	require.Nil(t, c.survey(t.Context(), false).founding())
+	require.False(t, b.has("last"), "a store's key must not write the state")
+	require.NotZero(t, b.roster().Shorthanded, "nothing may be released until the witnesses and the agents have been heard")
+	b.awaitProblem("still counts as a catalog node")
+	b.put("next")
+
+	b.stop()
+	c.stop()
 	a.stop()
-	launch(a)
-	require.True(t, b.has("last"))
+	launch(a, b, c)
+	require.True(t, a.has("next"), "the log that was passed over doesn't come back with the role")
+}
+
+func TestOnlyANewerWithheldLogIsALoss(t *testing.T) {
+	abc := seats("a", "b", "c")
+	stopped := func(i int) *pb.Standing {
+		return &pb.Standing{Seat: abc[i], Epoch: 1, Index: 5, Roster: &pb.Roster{Seats: abc}}
+	}
+	for index, want := range map[uint64]int64{4: 0, 5: 0, 6: 1} {
+		roster := surveyBy(stopped(1), abc, stopped(2), &pb.Standing{Seat: abc[0], Resigned: true, Epoch: 1, Index: index}).founding()
+		require.NotNil(t, roster)
+		require.Equal(t, want, roster.Shorthanded, "index %d", index)
+	}
 }
 
 func TestANodeThatIsNowOnlyAStoreStopsNoRestart(t *testing.T) {

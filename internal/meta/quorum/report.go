@@ -37,9 +37,6 @@ func (m *Member) reportOn(s *survey) *pb.ControlReport {
 		node := &pb.CatalogHealth{Name: seat.Name, Address: seat.Address, State: health(a)}
 		report.Catalogs = append(report.Catalogs, node)
 		switch {
-		case a.GetResigned() && report.Leader == "" && withheld(s.heard()[0]) && a == s.heard()[0]:
-			problem(fmt.Sprintf("no new job can start: %q has the newest state, but no longer the certificate of a catalog node", seat.Name),
-				"give it the catalog role and such a certificate back, and restart it; to drop the role, `farsnap retire` the node first")
 		case a.GetResigned():
 			problem(fmt.Sprintf("%q still counts as a catalog node that votes, but runs without that role", seat.Name),
 				fmt.Sprintf("give it the role back, and restart it; or run `farsnap retire %s`, which takes a majority", seat.Name))

@@ -75,7 +75,8 @@ func (m *Member) askStore(ctx context.Context, address string) *pb.Standing {
 	}
 }
 
-// withheld reports whether a node has a log that it can't lend, since askStore heard it.
+// withheld reports whether a node has a log that it can't lend, since askStore heard it. If that
+// is the newest, a founding goes on as after lost disks, and the witnesses bring back what was confirmed.
 func withheld(a *pb.Standing) bool { return a.Resigned && a.Epoch != 0 && a.Roster == nil }
 
 // dropStrangers keeps the answers of resigned nodes only if some roster seats them. Any

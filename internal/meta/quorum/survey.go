@@ -212,13 +212,13 @@ func (s *survey) lists(a *pb.Standing) bool {
 	return slices.ContainsFunc(s.listed, func(address string) bool { return s.answers[address].GetSeat().GetName() == a.Seat.GetName() })
 }
 
-// eligible returns the nodes that may found a cluster, the newest log first.
+// eligible returns the nodes on whose logs a cluster may be founded, the newest first.
 func (s *survey) eligible() []*pb.Standing {
 	return slices.DeleteFunc(s.heard(), func(a *pb.Standing) bool {
 		if a.Epoch == 0 {
 			return !s.lists(a)
 		}
-		return seated(a.Roster.GetRetired(), a.Seat.GetName()) != nil
+		return withheld(a) || seated(a.Roster.GetRetired(), a.Seat.GetName()) != nil
 	})
 }
 
@@ -231,7 +231,7 @@ func (s *survey) founding() *pb.Roster {
 		return nil
 	}
 	eligible := s.eligible()
-	if len(eligible) == 0 || withheld(eligible[0]) {
+	if len(eligible) == 0 {
 		return nil
 	}
 	best, old := eligible[0], eligible[0].Roster
@@ -260,7 +260,7 @@ func (s *survey) founding() *pb.Roster {
 			return nil
 		}
 	}
-	if old != nil && intact < majority(len(old.Seats)) {
+	if old != nil && (intact < majority(len(old.Seats)) || withheld(heard[0])) {
 		roster.Shorthanded = best.Epoch
 	}
 	return roster
