@@ -172,7 +172,8 @@ func (d *Driver) newDater(s *subject, last age) *dater {
 // ctimesAbove returns those of the names that lead from a snapshot's top down to a match inside it.
 // Replacing one of them can bring back older files. The top itself is the site's to rename.
 func (p pattern) ctimesAbove(path string, t *top) (ctimes []time.Time) {
-	for _, name := range slices.Backward(p.own(path)[1:]) {
+	all := ancestry(path)
+	for _, name := range slices.Backward(all[min(p.fixed()+1, len(all)):]) {
 		dir := filepath.Dir(name)
 		parent, parentErr := lstat(dir + "/.")
 		st, err := lstat(name)
