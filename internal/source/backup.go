@@ -324,8 +324,8 @@ func (s *daemon) backupLoop(ctx context.Context) {
 	}
 }
 
-// restoreBackup fills a catalog that is empty, is an earlier state of the backup, or lacks a tree that is wanted.
-// A hold that the backup knows proves it to be this source's.
+// restoreBackup fills a catalog that is empty, is older than the backup, or lacks a tree that is wanted. A hold that
+// the backup knows proves it to be this source's. The destinations then lend whatever trees of theirs it lacks.
 func (s *daemon) restoreBackup(ctx context.Context, wanted bool) error {
 	s.mu.Lock()
 	tried, last := s.backup.tried, s.backup.snapshots.Newest().Number
@@ -345,7 +345,9 @@ func (s *daemon) restoreBackup(ctx context.Context, wanted bool) error {
 		return held[snapshot.UUID] || forgetful && reholder.Recognizes(snapshot.UUID)
 	}
 	newest := s.catalog.Newest()
-	outdated := saved.Has(newest) && slices.ContainsFunc(saved, func(x tree.Snapshot) bool { return x.Number > newest.Number && ours(x) })
+	outdated := slices.ContainsFunc(saved, func(x tree.Snapshot) bool {
+		return x.Number > newest.Number && ours(x) && (saved.Has(newest) || x.Taken.After(newest.Taken))
+	})
 	switch {
 	case newest.Number > 0 && !wanted && !outdated:
 		return nil
@@ -358,11 +360,12 @@ func (s *daemon) restoreBackup(ctx context.Context, wanted bool) error {
 	slog.Warn("the catalog is lost or old; restoring the copy that is beside the holds", "newest", saved.Newest().Number)
 	s.mu.Update(func() {
 		s.loop.relisting, s.backup.restored = true, true // Its newest may be older than pins that are yet to be listed.
-		s.loop.turning = s.loop.turning || newest.Number > 0
+		s.loop.restoring = newest.Number > 0
 		for _, snapshot := range saved {
 			s.loop.regained[snapshot.UUID] = true
 		}
 	})
+	defer s.mu.Update(func() { s.loop.restoring = false })
 	err = s.dropCatalog(func() error {
 		return s.inShelter(ctx, false, func(dir string) error { return backup.Restore(ctx, s.catalog, dir) })
 	})

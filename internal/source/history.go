@@ -39,6 +39,11 @@ func (s *daemon) reclaim(ctx context.Context) (err error) {
 	s.mu.Lock()
 	destinations := slices.DeleteFunc(slices.Collect(maps.Values(s.ledger.Destinations)), (*pb.DestinationLedger).GetRetired)
 	used, held, history := numbersUsed(destinations...), s.heldSetLocked(), s.history
+	if !s.accountedForLocked() { // A pin that is yet to be heard of may show one of the backup's trees.
+		for id := range s.loop.regained {
+			held[id] = true
+		}
+	}
 	s.mu.Unlock()
 	newest := history.Newest()
 	worthwhile := sort.Search(len(history)-1, func(i int) bool {

@@ -12,29 +12,47 @@ import (
 
 // A source with an old directory and no holds looks just like one that was replaced and has come
 // back: the destination's head is unknown to both. Only the first may go on unasked. So a driver.Witness
-// keeps, as the roll's last entry, the tags of this file system's snapshots that may be heads.
+// keeps, at the roll's end, the tags of this file system's snapshots that may be heads.
+//
+// It also keeps the highest number that was given. Such a source would otherwise give one
+// destination a number that another, which is away, has for another tree.
 
 const (
-	ownPrefix = " #own="
-	maxOwn    = 32
+	ownPrefix   = " #own="
+	givenPrefix = " #given="
+	maxOwn      = 32
 )
 
-func splitRoll(stored []string) (roll, own []string) {
+// marks are the roll's entries that name no destination.
+type marks struct {
+	own   []string
+	given uint64
+}
+
+func splitRoll(stored []string) (roll []string, m marks) {
 	for _, text := range stored {
 		if tags, found := strings.CutPrefix(text, ownPrefix); found {
-			own = strings.Split(tags, ",")
+			m.own = strings.Split(tags, ",")
+		} else if number, found := strings.CutPrefix(text, givenPrefix); found {
+			if given, err := strconv.ParseUint(number, 10, 60); err == nil {
+				m.given = given
+			}
 		} else {
 			roll = append(roll, text)
 		}
 	}
-	return roll, own
+	return roll, m
 }
 
-func joinRoll(roll, own []string) []string {
-	if len(own) == 0 {
-		return roll
+func joinRoll(roll []string, m marks) []string {
+	roll = slices.Clone(roll)
+	if len(m.own) > 0 {
+		roll = append(roll, ownPrefix+strings.Join(m.own, ","))
 	}
-	return append(slices.Clone(roll), ownPrefix+strings.Join(own, ","))
+	if m.given > 0 {
+		roll = append(roll, givenPrefix+strconv.FormatUint(m.given, 10))
+	}
+	return roll
 }
 
 // tagOf mixes in the tree's id where the roll isn't on the tree itself, or it would vouch for any other.
@@ -48,18 +66,32 @@ func (s *daemon) tagOf(snapshot tree.Snapshot) string {
 
 // noteOwn comes before a new snapshot is folded. A failure can only cost a takeover.
 func (s *daemon) noteOwn(next tree.Snapshot) {
-	if _, ok := s.driver.(driver.Witness); !ok {
-		return
-	}
-	s.mu.Lock()
-	own := s.ownLocked(next)
-	s.rolling.Lock()
-	s.own = own
-	s.mu.Unlock() // The write may wait for the disk.
-	defer s.rolling.Unlock()
-	if err := s.writeRoll(s.roll); err != nil {
+	if err := s.mark(func() marks { return marks{s.ownLocked(next), s.marks.given} }); err != nil {
 		slog.Warn("can't mark the new snapshot as this source's, so losing both source.dir and the holds would need a takeover", "error", err)
 	}
+}
+
+// noteGiven comes before a number is offered. A failure stops no offer, since a full file system needs those.
+func (s *daemon) noteGiven(number uint64) {
+	if number <= s.marks.given { // Only its caller's goroutine sets it.
+		return
+	}
+	if err := s.mark(func() marks { return marks{s.marks.own, number} }); err != nil {
+		slog.Warn("can't record the new snapshot's number beside the holds, so it may be given again if source.dir is lost", "error", err)
+	}
+}
+
+// mark calls next under the lock.
+func (s *daemon) mark(next func() marks) error {
+	if _, ok := s.driver.(driver.Witness); !ok {
+		return nil
+	}
+	s.mu.Lock()
+	s.rolling.Lock()
+	defer s.rolling.Unlock()
+	s.marks = next()
+	s.mu.Unlock() // The write may wait for the disk.
+	return s.writeRoll(s.roll)
 }
 
 // ownLocked keeps the earlier tags while the ledger may be too old to know a destination's head.
@@ -75,7 +107,7 @@ func (s *daemon) ownLocked(next tree.Snapshot) (own []string) {
 		}
 	}
 	if !current {
-		own = append(own, s.own...)
+		own = append(own, s.marks.own...)
 	}
 	seen := map[string]bool{}
 	own = slices.DeleteFunc(own, func(tag string) (again bool) { again, seen[tag] = seen[tag], true; return again })

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -25,7 +24,7 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-// A recovery replaces the source's catalog with the trees that its destinations lend it.
+// A recovery gives the source's catalog the trees that its destinations lend it.
 // Their stubs then mean the same at all sites, and the next snapshot is an ordinary diff
 // on top of the newest head.
 
@@ -162,7 +161,7 @@ func (s *daemon) borrowCatalog(ctx context.Context, lenders []lender) error {
 	receiver := transfer.NewReceiver(s.catalog, filepath.Join(s.cfg.Dir, "incoming"))
 	conns := map[string][]*grpc.ClientConn{}
 	for _, snapshot := range all {
-		if snapshot.Number <= s.catalog.Newest().Number {
+		if s.catalog.Has(snapshot.Version()) {
 			continue
 		}
 		from, base := chooseLender(lenders, s.catalog.Snapshots(), snapshot)
@@ -188,12 +187,12 @@ func (s *daemon) borrowCatalog(ctx context.Context, lenders []lender) error {
 	return nil
 }
 
-// chooseLender returns the one that can send a snapshot as the difference from the newest of
-// those that we have, and that snapshot, if there is one.
+// chooseLender returns the one that can send a snapshot as the difference from the newest earlier
+// one that we have, and that snapshot, if there is one.
 func chooseLender(lenders []lender, have tree.History, snapshot tree.Snapshot) (lender, tree.Snapshot) {
 	lenders = slices.DeleteFunc(slices.Clone(lenders), func(l lender) bool { return !l.catalog.Has(snapshot) })
 	for _, base := range slices.Backward(have) {
-		if i := slices.IndexFunc(lenders, func(l lender) bool { return l.catalog.Has(base) }); i >= 0 {
+		if i := slices.IndexFunc(lenders, func(l lender) bool { return l.catalog.Has(base) }); i >= 0 && base.Number < snapshot.Number {
 			return lenders[i], base
 		}
 	}
@@ -204,7 +203,7 @@ func chooseLender(lenders []lender, have tree.History, snapshot tree.Snapshot) (
 func (s *daemon) recognize(snapshots tree.History) map[uuid.UUID]bool {
 	reholder, forgetful := s.driver.(driver.Reholder)
 	s.mu.Lock()
-	own := s.own
+	own := s.marks.own
 	s.mu.Unlock()
 	if !forgetful && len(own) == 0 {
 		return nil
@@ -248,23 +247,28 @@ func (s *daemon) unheardByLocked(lenders []lender) []string {
 	})
 }
 
-// rewind goes back to the newest snapshot up to which the catalog has all of theirs. It keeps
-// what was regained for pins, as far as that leaves room for the rest.
+// rewind drops what the source did alone: all after the last tree that is theirs too, or was
+// regained for pins, and any other tree under one of their numbers.
 func (s *daemon) rewind(ctx context.Context, theirs tree.History) error {
-	var common tree.Snapshot
-	missing := uint64(math.MaxUint64)
-	for _, snapshot := range theirs {
-		if !s.catalog.Has(snapshot.Version()) {
-			missing = snapshot.Number
-			break
-		}
-		common = snapshot
+	fits := func(own tree.Snapshot) bool {
+		_, taken := theirs.Numbered(own.Number)
+		return !taken || theirs.Has(own)
 	}
-	common = s.lastRegained(common, missing)
-	if common.Number == 0 || s.catalog.Damage() != nil {
+	var last tree.Snapshot
+	s.mu.Lock()
+	for _, own := range s.catalog.Snapshots() {
+		if theirs.Has(own) || fits(own) && s.loop.regained[own.UUID] && inOrder(own, theirs.Newest(), s.held) {
+			last = own
+		}
+	}
+	s.mu.Unlock()
+	if last.Number == 0 || s.catalog.Damage() != nil {
 		return s.catalog.Wipe()
 	}
-	return s.catalog.Rollback(ctx, common)
+	if err := s.catalog.Rollback(ctx, last); err != nil {
+		return err
+	}
+	return s.catalog.Reclaim(ctx, fits)
 }
 
 // dropCatalog runs drop with every hold in doubt, since the catalog may no longer

@@ -1,10 +1,13 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
 	"time"
+
+	"github.com/google/uuid"
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -14,6 +17,7 @@ import (
 // When the source's catalog and a destination's are lost together, there is nothing to recover
 // from. The destination's witnesses still know its pins, and the highest number that was given.
 // The source then lists each pinned hold again under its old number, and goes on above them all.
+// A catalog takes a tree at any free number, so a pin may be heard of at any time.
 
 // hearSeenLocked keeps a number that a destination's witnesses have seen from being given again.
 func (s *daemon) hearSeenLocked(seen uint64) {
@@ -49,7 +53,7 @@ func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 func (s *daemon) mayOfferLocked(c *contact) bool {
 	unproven := (s.loop.afresh > 0 || s.backup.restored) && s.ledger.Highest == 0
 	awaits := (unproven || s.backup.restored || s.hasUnknownHoldsLocked()) && s.awaitsWitnessesLocked(c)
-	return !s.loop.relisting && !s.reusedLocked() && !awaits && s.detourLocked().number == 0
+	return !s.loop.relisting && !s.reusedLocked() && !awaits && s.gapsLocked().first == 0
 }
 
 // awaitsWitnessesLocked waits only briefly unless the holds show that there was an earlier
@@ -58,54 +62,99 @@ func (s *daemon) awaitsWitnessesLocked(c *contact) bool {
 	return c.unvouched && (s.backup.restored || s.hasUnknownHoldsLocked() || time.Since(c.since) < stragglerTimeout)
 }
 
-// unlistedLocked returns the pinned holds that the catalog lacks, and can still take.
-func (s *daemon) unlistedLocked() tree.History {
-	var unlisted []tree.Snapshot
+// gaps are the pinned trees that a destination and the catalog both lack, and that the source can get back.
+type gaps struct {
+	first    uint64       // the lowest of their numbers, or zero if there are none
+	unlisted tree.History // those that are held
+	backedUp bool         // the backup has some
+}
+
+// gapsLocked leaves out what a destination has. That one lends it, since listing it again would give it other stubs.
+func (s *daemon) gapsLocked() (g gaps) {
 	for _, name := range s.destinationsLocked() {
-		for _, need := range s.ledger.Destinations[name].Needs {
-			i := slices.IndexFunc(s.held, is(s.holdOfLocked(need)))
-			if i >= 0 && need.Hold > s.history.Newest().Number && !s.knowsLocked(s.held[i].UUID) && !s.mayLendLocked(name, need.Hold) {
-				unlisted = append(unlisted, tree.Snapshot{Number: need.Hold, UUID: s.held[i].UUID, Taken: s.held[i].Taken})
+		c := s.contacts[name]
+		if c == nil {
+			continue
+		}
+		isGap := func(number uint64, id uuid.UUID) bool {
+			other, taken := s.history.Numbered(number)
+			has, _ := c.catalog.Numbered(number)
+			stays := taken && (number <= s.ledger.Highest || s.loop.regained[other.UUID]) // It was offered, or may be pinned.
+			if number == 0 || has.UUID == id || stays || s.knowsLocked(id) {
+				return false
+			}
+			g.first = min(cmp.Or(g.first, number), number)
+			return true
+		}
+		for _, need := range c.needs {
+			id := s.holdOfLocked(need)
+			listed, tried := s.loop.regained[id]
+			if i := slices.IndexFunc(s.held, is(id)); i >= 0 && (listed || !tried) && isGap(need.Hold, id) {
+				g.unlisted = g.unlisted.With(tree.Snapshot{Number: need.Hold, UUID: id, Taken: s.held[i].Taken})
+			}
+			for _, pin := range need.Pins {
+				if saved, found := s.backup.snapshots.Numbered(pin.Snapshot); found && !s.backup.tried && isGap(saved.Number, saved.UUID) {
+					g.backedUp = true
+				}
 			}
 		}
 	}
-	return tree.History(unlisted).With()
+	return g
+}
+
+// hearGapsLocked starts a round for a gap that is new.
+func (s *daemon) hearGapsLocked() {
+	if first := s.gapsLocked().first; first != s.loop.gap {
+		s.loop.gap, s.loop.requested = first, s.loop.requested || first > 0
+		s.mu.NotifyLocked()
+	}
+}
+
+// shortOfGapsLocked leaves out of a path what would tell a destination that a pin's tree is lost.
+func (s *daemon) shortOfGapsLocked(path tree.History) tree.History {
+	first := s.gapsLocked().first
+	return slices.DeleteFunc(path, func(snapshot tree.Snapshot) bool { return first > 0 && snapshot.Number >= first })
 }
 
 // relist comes before a round takes its snapshot.
 func (s *daemon) relist(ctx context.Context) error {
 	s.mu.Lock()
-	reused, d := s.reusedLocked(), s.detourLocked()
-	s.loop.detour, s.loop.turning = d, d.number > 0
+	reused, g := s.reusedLocked(), s.gapsLocked()
+	s.loop.gap = g.first
 	s.mu.Unlock()
-	defer s.mu.Update(func() { s.loop.turning = false })
 	if reused {
 		slog.Warn("a destination has seen the numbers that the source gave alone; listing the tree again")
 		if err := s.dropCatalog(s.catalog.Wipe); err != nil {
 			return err
 		}
 	}
-	if err := s.restoreBackup(ctx, d.toBackup); err != nil {
+	if err := s.restoreBackup(ctx, g.backedUp); err != nil {
 		return err
 	}
-	if err := s.goBack(ctx, d); err != nil {
-		return err
-	}
-	var unlisted tree.History
 	s.mu.Update(func() {
-		unlisted = s.unlistedLocked()
-		s.loop.relisting = s.loop.relisting || len(unlisted) > 0
+		g = s.gapsLocked()
+		s.loop.relisting = s.loop.relisting || len(g.unlisted) > 0
 	})
-	for _, snapshot := range unlisted {
+	for _, snapshot := range g.unlisted {
 		slog.Warn("neither site has the tree of a pinned snapshot; listing it again", "snapshot", snapshot.Number)
-		err := s.add(ctx, snapshot, &pb.FoldReport{Snapshot: snapshot.Number})
+		err := s.takeBack(ctx, snapshot.Number)
+		if err == nil {
+			err = s.add(ctx, snapshot, &pb.FoldReport{Snapshot: snapshot.Number})
+		}
 		s.reloadHistory()
 		if err != nil && !isLoss(err) {
 			return err
 		}
-		s.mu.Update(func() {
-			s.loop.regained[snapshot.UUID] = err == nil
-		})
+		s.mu.Update(func() { s.loop.regained[snapshot.UUID] = err == nil })
 	}
 	return nil
+}
+
+// takeBack frees a number that the source has given again, and hasn't offered.
+func (s *daemon) takeBack(ctx context.Context, number uint64) error {
+	if _, taken := tree.History(s.catalog.Snapshots()).Numbered(number); !taken {
+		return nil
+	}
+	defer s.reloadHistory()
+	return s.catalog.Rollback(ctx, s.catalog.Before(number))
 }

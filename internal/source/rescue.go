@@ -187,8 +187,8 @@ func (s *daemon) verdictsLocked(d *pb.DestinationLedger) (intact, broken []uint6
 		numbers = append(numbers, need.Hold)
 		_, listed := s.history.Numbered(need.Hold)
 		own := slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return pin.Snapshot == need.Hold })
-		// The catalog takes no number below its newest, so that snapshot can't be listed again.
-		lost[need.Hold] = own && !listed && need.Hold < s.history.Newest().Number && s.loop.afresh > 0
+		held := slices.ContainsFunc(s.held, is(s.holdOfLocked(need))) // If so, it can be listed again.
+		lost[need.Hold] = own && !listed && !held && need.Hold < s.history.Newest().Number && s.loop.afresh > 0
 	}
 	slices.Sort(numbers)
 	for _, number := range slices.Compact(numbers) {

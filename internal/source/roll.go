@@ -97,7 +97,8 @@ func (s *daemon) loadRoll() (err error) {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	s.roll, s.own = splitRoll(s.roll)
+	s.roll, s.marks = splitRoll(s.roll)
+	s.loop.taken = s.marks.given
 	for _, text := range s.roll {
 		if e := parseEntry(text); e.decided >= s.ledger.Destinations[e.name].GetDecided() {
 			s.ledger = e.enrol(s.ledger)
@@ -172,7 +173,7 @@ func (s *daemon) saveRollLocked(ledger *pb.SourceLedger) error {
 // writeRoll needs s.rolling.
 func (s *daemon) writeRoll(roll []string) error {
 	if witness, ok := s.driver.(driver.Witness); ok {
-		return witness.NoteDestinations(joinRoll(roll, s.own))
+		return witness.NoteDestinations(joinRoll(roll, s.marks))
 	}
 	dir := filepath.Join(s.cfg.Dir, driverDir)
 	if err := os.MkdirAll(dir, 0o700); err != nil {

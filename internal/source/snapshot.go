@@ -43,15 +43,14 @@ type loopState struct {
 	recovering    bool // a recovery is due, or under way
 	recoveryBegan time.Time
 	recovered     bool   // a Reholder has been through one
-	taken         uint64 // the highest number that only a destination knows of, which the next must pass
+	taken         uint64 // the highest number that the catalog and the ledger may lack, which the next must pass
 	seen          uint64 // the highest that a destination's witnesses have shown
 	afresh        uint64 // the number with which this run began an empty catalog, if it did
 	relisting     bool   // the round is listing pinned holds again, and none of them is an offer
 
-	detour   detour             // as last seen
-	turning  bool               // the round is going back, so no destination is answered
-	returns  map[uuid.UUID]int  // how often it has gone back, by hold
-	regained map[uuid.UUID]bool // the trees that it has listed again, or taken from the backup; false if that failed
+	gap       uint64             // the first of the gaps, as last seen
+	restoring bool               // the backup is replacing a catalog, so no destination is answered
+	regained  map[uuid.UUID]bool // the trees that it has listed again, or taken from the backup; false if that failed
 
 	suspects []uuid.UUID // see mayBePinnedLocked
 	// The operator has allowed the next round, and the one under way, to go back.
@@ -113,6 +112,7 @@ func (s *daemon) round(ctx context.Context) error {
 		}
 	})
 	err := s.takeAndFold(ctx)
+	s.noteGiven(s.catalog.Newest().Number)
 	s.backUpRound(ctx)
 	s.failures.Note("look for files that give errors", "run `farsnap verify` at the source", s.reviewBadFiles(ctx))
 	s.mu.Update(func() {
@@ -171,14 +171,16 @@ func isLoss(err error) bool { return errors.Is(err, driver.ErrGone) }
 // add puts a held snapshot in the catalog.
 func (s *daemon) add(ctx context.Context, next tree.Snapshot, report *pb.FoldReport) error {
 	s.mu.Lock()
-	base := s.history.Newest()
-	mustScan, ordered := s.loop.mustScan, s.loop.mustScan || s.loop.turning
+	base := s.history.Before(next.Number)
+	mustScan, ordered := s.loop.mustScan, s.loop.mustScan
 	s.mu.Unlock()
 
 	// The newest held snapshot is the base, unless someone has deleted that, or it has long been out of sight.
 	for _, older := range slices.Backward(s.readable.Load().snapshots) {
 		if mustScan {
 			break
+		} else if older.Number > base.Number {
+			continue
 		}
 		s.setActivity(folding)
 		changes := func(emit driver.Emit) error { return s.driver.Changes(ctx, older.UUID, next.UUID, emit) }
@@ -260,7 +262,8 @@ func (s *daemon) fold(ctx context.Context, next tree.Snapshot, mode catalog.Mode
 	})
 	if err == nil {
 		report.Files, report.FoldSeconds = files.Load(), time.Since(began).Seconds()
-		s.mu.Update(func() { *last, s.loop.mustScan = report, s.loop.mustScan && mode != catalog.Full })
+		rescanned := mode == catalog.Full && next.Number == s.catalog.Newest().Number
+		s.mu.Update(func() { *last, s.loop.mustScan = report, s.loop.mustScan && !rescanned })
 	}
 	return err
 }

@@ -52,7 +52,7 @@ type daemon struct {
 	// holding serialises the driver's Take, Held and Release with the updates to
 	// held. It comes before mu.
 	holding sync.Mutex
-	// rolling serialises the writes of the roll. It comes after mu, and changing roll or own takes both.
+	// rolling serialises the writes of the roll. It comes after mu, and changing roll or marks takes both.
 	rolling sync.Mutex
 	// readable is what stubs are resolved against, without taking mu.
 	readable atomic.Pointer[readable]
@@ -68,7 +68,7 @@ type daemon struct {
 	ledger    *pb.SourceLedger // replaced, never changed
 	saved     *pb.SourceLedger // as on disk: it may lack the last acknowledgement
 	roll      []string         // as on disk
-	own       []string         // see noteOwn
+	marks     marks            // likewise, unless that write failed
 	rollKnown bool             // no destination has been forgotten with the source's directory
 	swept     bool             // the driver has no strays
 	history   tree.History     // the catalog's snapshots
@@ -110,7 +110,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	s := &daemon{
 		cfg: cfg.Source, id: id, started: time.Now(),
 		doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{},
-		loop: loopState{returns: map[uuid.UUID]int{}, regained: map[uuid.UUID]bool{}},
+		loop: loopState{regained: map[uuid.UUID]bool{}},
 	}
 	if s.ledger, err = loadLedger(s.cfg.Dir); err != nil {
 		return err

@@ -22,7 +22,7 @@ const (
 	maxDestinations = 64
 )
 
-var errTurning = status.Error(codes.Unavailable, "the source is getting back the trees of pins that both sites had lost")
+var errRestoring = status.Error(codes.Unavailable, "the source is getting back the trees of pins that both sites had lost")
 
 // contact is what the source has learnt of a destination since it started.
 type contact struct {
@@ -30,6 +30,7 @@ type contact struct {
 	calls      string // itself
 	site       []byte
 	answered   bool
+	needs      []*pb.Need    // by its last word, if it was in step and not apart then
 	unvouched  bool          // see pb.SyncRequest
 	tunnels    chan net.Conn // from Lend to the recovery that dials
 	lends      bool          // it is part of the recovery, or was and hasn't called since
@@ -84,8 +85,8 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		if reply != nil && c.heard.After(began) {
 			return true // a later word has replaced this one
 		}
-		if s.loop.turning { // Its trees would be found missing, and a recovery would undo the work.
-			reply, err = nil, errTurning
+		if s.loop.restoring { // Its trees would be found missing, and a recovery would interrupt the work.
+			reply, err = nil, errRestoring
 			return false
 		}
 		if reply, err = s.answerLocked(name, c, req, t); err != nil {
@@ -113,6 +114,9 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t th
 	}
 	if where == diverged && c.takeOver {
 		where, conflict = behind, nil
+	}
+	if c.needs = nil; where == inStep {
+		c.needs = req.Needs
 	}
 	if c.apart = where == apart; c.apart {
 		where = inStep
@@ -157,7 +161,7 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t th
 		Broken:        broken,
 		Rescue:        rescue,
 		Offer:         d.Offer,
-		Path:          pb.FromHistory(s.shortOfDetourLocked(s.pathLocked(d, req))),
+		Path:          pb.FromHistory(s.shortOfGapsLocked(s.pathLocked(d, req))),
 		BaseUnknown:   !s.history.Has(t.catalog.Newest()),
 		Acknowledged:  s.predecessorLocked(name, c.calls).GetAcknowledged().GetNumber(),
 		Evacuate:      evacuate,
@@ -227,8 +231,8 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 			}
 		}))
 		s.noteSparedLocked()
-		s.hearDetourLocked()
 	}
+	s.hearGapsLocked()
 	err := s.recordLocked(name, func(d *pb.DestinationLedger) {
 		if len(c.site) > 0 {
 			d.Site = c.site
