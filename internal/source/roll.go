@@ -98,7 +98,7 @@ func (s *daemon) loadRoll() (err error) {
 		return err
 	}
 	s.roll, s.marks = splitRoll(s.roll)
-	s.loop.taken = s.marks.given
+	s.loop.taken, s.givenBefore = s.marks.given, s.marks.given
 	for _, text := range s.roll {
 		if e := parseEntry(text); e.decided >= s.ledger.Destinations[e.name].GetDecided() {
 			s.ledger = e.enrol(s.ledger)

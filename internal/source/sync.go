@@ -93,7 +93,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 			return true
 		}
 		reply.Name, reply.Roll, c.answered = name, s.rollForLocked(name, c), true
-		reply.Claimed = s.claimedLocked(name)
+		reply.Claimed, reply.Given = s.claimedLocked(name), s.givenBefore
 		if !req.Checked {
 			reply.NewestPin = s.predecessorLocked(name, c.calls).GetNewestPin()
 		}

@@ -269,8 +269,8 @@ func (k *keeper) vouch(tx *quorum.Tx, custody *pb.Custody, listed []string, stor
 				"and may show an older snapshot than jobs have seen",
 		}
 	default:
-		if !proven && unvouched(tx) && slices.ContainsFunc(listed, stores.restored) {
-			k.n.startGrace(tx, getRestore(tx)) // Only agents know the pins that were made since the backup.
+		if !proven && unvouched(tx) {
+			k.n.startGrace(tx, getRestore(tx)) // Only agents know the pins that were made since the backup, if there was one.
 		}
 		setInEpoch(tx, vouchedKey, true)
 	}

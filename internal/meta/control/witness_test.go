@@ -397,6 +397,23 @@ func TestAStoreThatWasRestoredTooIsNoWitness(t *testing.T) {
 	}
 }
 
+func TestARestoreThatWipedStoresHideReleasesNothing(t *testing.T) {
+	t.Parallel()
+	n, stores := witnessed(t, 1)
+	n.stop()
+	restore := n.backUp()
+	n.c.start(n)
+	n.pin("lost")
+	restore()
+	stores[0].dir = t.TempDir()
+	stores[0].start()
+	n.c.start(n)
+	n.awaitProblem("for the source")
+	n.sourceAgrees()
+	n.pin("next")
+	require.False(t, n.pins().Complete, "the lost pin's snapshot stays until its agents have called")
+}
+
 // A store with a new disk is the first to enrol, and can't say that there are others.
 func TestWipedNodesWaitForAsManyStoresAsTheSourceRemembers(t *testing.T) {
 	t.Parallel()

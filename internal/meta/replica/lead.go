@@ -98,7 +98,7 @@ func (r *Replica) sync(ctx context.Context) {
 			r.lastSync = &syncResult{reply: reply, asked: asked, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path)}
 		})
 		if !agreed && len(request.Site) > 0 && reply.Conflict == nil && !reply.Lend {
-			offered = cmp.Or(offered, max(reply.Offer.GetNumber(), reply.Acknowledged))
+			offered = cmp.Or(offered, max(reply.Offer.GetNumber(), reply.Acknowledged, reply.Given))
 			agreed = state.Head.Number >= offered && r.control.SourceAgrees(ctx) == nil
 		}
 	}

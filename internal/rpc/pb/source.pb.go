@@ -422,6 +422,7 @@ type SyncReply struct {
 	Roll          []string `protobuf:"bytes,12,rep,name=roll,proto3" json:"roll,omitempty"`                           // all of the source's destinations, in a form of its own
 	Name          string   `protobuf:"bytes,13,opt,name=name,proto3" json:"name,omitempty"`                           // for Lend: the destination's own, unless another site had that first
 	Claimed       bool     `protobuf:"varint,14,opt,name=claimed,proto3" json:"claimed,omitempty"`                    // a site with an id has the caller's name
+	Given         uint64   `protobuf:"varint,15,opt,name=given,proto3" json:"given,omitempty"`                        // the highest number of the source's earlier runs, by the record beside its holds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +560,13 @@ func (x *SyncReply) GetClaimed() bool {
 		return x.Claimed
 	}
 	return false
+}
+
+func (x *SyncReply) GetGiven() uint64 {
+	if x != nil {
+		return x.Given
+	}
+	return 0
 }
 
 type TunnelData struct {
@@ -1519,7 +1527,7 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\n" +
 	"lost_files\x18\x1e \x01(\bR\tlostFiles\x12\x0e\n" +
 	"\x02id\x18\x1f \x01(\tR\x02id\x12\x1a\n" +
-	"\brevision\x18  \x01(\x03R\brevision\"\xee\x03\n" +
+	"\brevision\x18  \x01(\x03R\brevision\"\x84\x04\n" +
 	"\tSyncReply\x12*\n" +
 	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12(\n" +
 	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v2.SnapshotR\x04path\x12!\n" +
@@ -1537,7 +1545,8 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x06broken\x18\v \x03(\x04R\x06broken\x12\x12\n" +
 	"\x04roll\x18\f \x03(\tR\x04roll\x12\x12\n" +
 	"\x04name\x18\r \x01(\tR\x04name\x12\x18\n" +
-	"\aclaimed\x18\x0e \x01(\bR\aclaimed\" \n" +
+	"\aclaimed\x18\x0e \x01(\bR\aclaimed\x12\x14\n" +
+	"\x05given\x18\x0f \x01(\x04R\x05given\" \n" +
 	"\n" +
 	"TunnelData\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"B\n" +
