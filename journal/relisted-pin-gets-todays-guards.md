@@ -11,6 +11,6 @@ By the same code, a directory that was closed since would refuse a running job's
 **Script.** `e2e/bugs/jobs/relisted-pin-gets-todays-guards.sh`. Nothing above the top guards the views of d25255d.
 
 **Fix.** On btrfs and ZFS, each hold's ways are kept beside the holds, in `.farsnap-ways.json`, and a hold that is listed again gets those. A `directory` source's copy of its catalog has them already.
-If the file can't be written, the snapshot goes on, and the next one fills the gap from the catalog. Until then the log warns, and such a loss would still give today's ways. On ZFS that lasts if the dataset can't be made. There is no file while no hold has ways, so a directory that was closed after the last snapshot also guards the old pins.
+What became of a file that couldn't be written, and of the one on ZFS, is in [unrecorded-guards-are-lost-with-both-catalogs](unrecorded-guards-are-lost-with-both-catalogs.md). There is no file while no hold has ways, so a directory that was closed after the last snapshot also guards the old pins.
 
-**Test:** `TestAPinThatIsListedAgainKeepsItsGuards`, on btrfs. **Cost.** Below a closed directory, one small synced file for each snapshot, and on ZFS a dataset to keep it in.
+**Test:** `TestAPinThatIsListedAgainKeepsItsGuards`, on btrfs. **Cost.** Below a closed directory, one small synced file for each snapshot.

@@ -5,8 +5,11 @@ The source refused the new one as older and named `--allow-older`. New jobs got 
 
 **Promise.** TREE14.
 
-**Cause.** `result` in `internal/source/driver/directory/age.go:205` takes a lower newest ctime for a disk that was put back from an image, if the last snapshot is gone. A rename above the match lowers it too.
+**Cause.** A snapshot's age was the newest ctime in the match, which was taken never to fall. A rename above the match lowers it. On btrfs that passed for a disk that was put back from an image, once the last snapshot was gone.
+Other file systems have only that time to go by, so there no prune was needed.
 
-**Test.** `e2e/bugs/drivers/swapped-tree-is-refused-after-pruning.sh`.
+**Fix.** The age also counts the ctimes of the names between the snapshot's top and the match (`ctimesAbove`, in `internal/source/driver/directory/age.go`). A directory that was renamed into place has a new one, and so has a new symbolic link.
 
-Open.
+**Test.** `directory.TestASwapAboveTheMatchIsNewThoughTheLastSnapshotIsGone`, and `e2e/bugs/drivers/swapped-tree-is-refused-after-pruning.sh`. Both run on btrfs only.
+
+**Cost.** Two `stat` calls for each such name.

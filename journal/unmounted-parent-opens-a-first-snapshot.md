@@ -5,9 +5,13 @@ Any user read the first snapshot, and those after it until the parent was mounte
 
 **Promise.** SEC5, and `docs/drivers.md`: a user gets a view only if they could reach the live tree at the source.
 
-**Cause.** On `ErrNoPath`, `internal/source/ways.go:47` keeps the ways of the catalog's newest snapshot. An empty catalog has none, which means open to all.
-d25255d looks at no directory above the top, so there the tree is always open.
+**Cause.** On `ErrNoPath`, the source kept the ways of the catalog's newest snapshot. An empty catalog has none, which means open to all, and neither has one that d25255d made.
 
-**Test.** `e2e/bugs/zfs/unmounted-parent-opens-a-first-snapshot.sh`.
+**Fix.** While the top is unmounted, the driver looks into each unmounted dataset above it, through a read-only mount that no path leads to. So a standby that mounts nothing gets the same guards as its primary.
+If one can't be read, as when it is locked, the last record stands. With no record only root is admitted, and `status` and `doctor` say why. After a loss of the catalogs, the last record is [that of the holds](unrecorded-guards-are-lost-with-both-catalogs.md).
 
-Open, and untried. Closing the tree to all but root meanwhile would lock users out of a standby whose datasets are never mounted.
+Closing the tree whenever a parent is unmounted was rejected, since that locks users out of such a standby. A top with no `mountpoint` that was never mounted has no path, and so no guards.
+
+**Test.** `zfs.TestUnmountedDatasetsAboveTheTopGuardIt`, `source.TestATreeWithNoPathGetsEarlierWaysOrElseTheDrivers`, and `e2e/bugs/zfs/unmounted-parent-opens-a-first-snapshot.sh`.
+
+**Cost.** One brief mount of each such dataset for each snapshot, during which a `zfs mount` or `destroy` of it may answer that it is busy. A tree that is unmounted below a locked dataset, with no guards on record, admits only root until the key is loaded.

@@ -11,4 +11,4 @@ d25255d looks at no directory above the top, so there the tree is always open.
 
 **Test.** `e2e/bugs/zfs/unmounted-parent-opens-the-tree.sh`.
 
-**Fix.** While the top is unmounted, and so is a dataset that mounts above it, the driver answers `ErrNoPath`, and the last snapshot's record stands. A first snapshot that is taken then has no record, as before. `zfs.TestABareMountPointIsNoWay` shows it.
+**Fix.** A bare mount point no longer counts. At first the last snapshot's record stood, which left [a first snapshot open](unmounted-parent-opens-a-first-snapshot.md). Now the driver looks into the unmounted dataset. `zfs.TestUnmountedDatasetsAboveTheTopGuardIt` shows it.

@@ -5,8 +5,17 @@ A secret was then removed, and the directory opened. After `source.dir` and the 
 
 **Promise.** Those who join a pin have their own rights as of that snapshot (SEC5, PIN8).
 
-**Cause.** `keptWays` (`internal/source/keptways.go`) only logs a failed write, since a full file system needs new snapshots. A hold that is listed again and has no record gets today's ways.
+**Cause.** `keptWays` (`internal/source/keptways.go`) only logged a failed write, since a full file system needs new snapshots. A hold that was listed again and had no record got today's ways.
+So did all holds if the file was damaged, and on ZFS if the dataset for it couldn't be made or was destroyed. Nothing above the top guards the views of d25255d.
 
-**Script.** `e2e/bugs/jobs/unrecorded-guards-are-lost-with-both-catalogs.sh`. Nothing above the top guards the views of d25255d.
+**Fix.** No snapshot is published while the record would leave it more open than it is.
 
-Open.
+| Driver | The record |
+|---|---|
+| `btrfs` | The file also has the ways for holds that it doesn't list. If it can't be written, snapshots go on while they have those, or none. Otherwise they wait, and `status` says why. A damaged file admits only root |
+| `zfs` | A property of the hold's own snapshot, which needs no dataset. A snapshot waits until that is set |
+
+**Test.** `source.TestNoSnapshotIsListedAgainMoreOpenThanItWas`, `TestWaysThatTheDriverKeepsNeedNoShelter`, `zfs.TestAHoldKeepsItsWays`, `e2e/bugs/jobs/unrecorded-guards-are-lost-with-both-catalogs.sh`, and `e2e/bugs/zfs/unrecorded-guards-on-an-encryption-root.sh`.
+
+**Cost.** On a btrfs that takes snapshots but no small file, changing a closed directory above the tree stops new snapshots. A hold that was opened while the file couldn't be written is closed again if both catalogs are lost.
+On ZFS each snapshot takes a `zfs get`, and below a closed directory a `zfs set`. With `follow`, the property stays on the site's snapshot.
