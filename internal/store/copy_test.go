@@ -60,10 +60,8 @@ func TestNewOwnersAskEarlierOnes(t *testing.T) {
 
 // retire returns once the store has left the site.
 func (n *node) retire() {
-	r := n.r
-	_, err := r.worker.Control().Retire(r.ctx, &pb.RetireRequest{Name: n.name})
-	require.NoError(r, err)
-	r.eventually("it to leave", func() bool { return len(r.control.Site().GetStores()) == len(r.nodes)-1 })
+	n.beginRetiring()
+	n.r.eventually("it to leave", n.hasLeft)
 }
 
 func TestRetiringHandsOverAndLeaves(t *testing.T) {

@@ -68,6 +68,7 @@ func byLength(a, b block.ID) int { return cmp.Compare(a.Len(), b.Len()) }
 
 // label returns the blocks that it lacks.
 func (s *Store) label(claim disk.Claim, ids []block.ID, terms disk.Terms) (missing []block.ID, err error) {
+	terms.HandOver = slices.ContainsFunc(s.roster.Load().members, func(m member) bool { return m.peer != nil && m.retiring && !m.lost(0) })
 	missing, err = s.disk.Label(claim, ids, terms)
 	// Checked after labelling: a hand-over that starts later sees these labels.
 	if s.roster.Load().retiring {

@@ -20,8 +20,11 @@ var errPassOver = errors.New("no store is left to offer to")
 // each change: a store that comes, goes, restarts or has missed a copy. Absence
 // alone starts nothing, so repair can't go on undoing eviction.
 func (s *Store) repairCopies(ctx context.Context) {
-	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
+	for rested := time.Now(); monitor.Sleep(ctx, s.timing.tick); {
 		r := s.roster.Load()
+		if time.Now().Before(rested) && !r.retiring { // The operator waits for a retirement.
+			continue
+		}
 		if now := r.placement(s.timing.copiesLost); now != *s.placed.Load() {
 			for _, p := range r.others() {
 				p.offered.Store(0)
@@ -34,9 +37,7 @@ func (s *Store) repairCopies(ctx context.Context) {
 		if err == nil && r.retiring {
 			s.finishRetiring(ctx, r)
 		}
-		if rest = s.timing.tick; !r.retiring { // The operator waits for a retirement.
-			rest = max(rest, min(time.Since(started), time.Minute))
-		}
+		rested = time.Now().Add(s.timing.restAfter(time.Since(started)))
 	}
 }
 

@@ -42,11 +42,14 @@ type timing struct {
 	release              time.Duration // between looks at the pins
 	reclaim              time.Duration // between searches for dead contents
 	scrub                time.Duration // between checks of all kept frames
+	// restAfter gives the rest that follows a pass to restore second copies.
+	restAfter func(pass time.Duration) time.Duration
 }
 
 var usualTiming = timing{
 	tick: 500 * time.Millisecond, keptLost: 10 * time.Second, copiesLost: 5 * time.Minute,
 	copyLate: 500 * time.Millisecond, linkLost: 5 * time.Second, release: 5 * time.Second, reclaim: time.Minute, scrub: 24 * time.Hour,
+	restAfter: func(pass time.Duration) time.Duration { return min(pass, time.Minute) },
 }
 
 // Store is one store node.

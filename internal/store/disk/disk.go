@@ -69,6 +69,7 @@ type Disk struct {
 
 	keepMu sync.Mutex // no label is added while a segment is being emptied
 	claims claims
+	saved  int64 // of the share, as Terms.HandOver says; guarded by keepMu
 
 	space          space
 	lanes          [2]*lane // for urgent writes, and for the rest

@@ -105,6 +105,9 @@ type Terms struct {
 	PastUserShare bool
 	// Trusting reads no frame that has this claim's label already.
 	Trusting bool
+	// HandOver says that another store is retiring. The room that a copy of what is kept already
+	// was last refused is then saved for it, or a run of smaller labels could take all that is freed.
+	HandOver bool
 }
 
 // Label durably marks blocks as kept for a claim, after checking their frames.
@@ -164,8 +167,15 @@ func (d *Disk) label(claim Claim, ids []block.ID, terms Terms) (missing []block.
 	}
 	name, data := l.encode()
 	own, added = own+labelFactor*d.claims.fileBytesOf(claim), added+labelFactor*int64(len(data))
-	switch free := d.keptLimit() - d.claims.charged(); {
-	case added > free:
+	free := d.keptLimit() - d.claims.charged()
+	if !terms.HandOver || terms.PastUserShare {
+		d.saved = 0
+	}
+	switch {
+	case added > free-d.saved:
+		if terms.HandOver && terms.PastUserShare && added <= d.keptLimit() {
+			d.saved = added
+		}
 		return nil, ErrKeptShare
 	case !terms.PastUserShare && (own+added)*100 > (own+free)*userPercent:
 		return nil, ErrUserShare

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+)
+
+func (n *node) beginRetiring() {
+	_, err := n.r.worker.Control().Retire(n.r.ctx, &pb.RetireRequest{Name: n.name})
+	require.NoError(n.r, err)
+}
+
+func (n *node) hasLeft() bool {
+	return !slices.ContainsFunc(n.r.control.Site().GetStores(), func(m *pb.Member) bool { return m.Name == n.name })
+}
+
+func TestARetiringStoreTakesNoRest(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	heir, n, resting := r.nodes[0], r.plan(), make(chan struct{}, 1)
+	usual := r.timing
+	r.timing.restAfter = func(time.Duration) time.Duration { signal(resting); return time.Hour }
+	n.start()
+	r.timing = usual
+	<-resting
+	r.eventually("it to enrol", func() bool { return !n.hasLeft() })
+
+	heir.kill()
+	r.eventually("it to miss its heir", func() bool { return !slices.ContainsFunc(n.roster.Load().members, member.active) })
+	n.beginRetiring()
+	n.awaitProblem("no other store is up")
+	heir.start()
+	r.eventually("it to leave", n.hasLeft)
+}
+
+func TestNewEvacuationsLeaveAHandOverTheRoomThatIsFreed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1, func(r *rig) { r.timing.keptLost = time.Hour }) // Only the hand-over copies again.
+	r.capacity = 8 << 20
+	n, other, heir := r.nodes[0], r.nodes[1], r.plan()
+	heir.start()
+	r.settle()
+	r.evacuate(r.ordered(files(200, 200_000), n, other)[:5], r.pin())
+
+	// Each evacuation is another user's, and smaller than what must be handed over.
+	small, uid := r.ordered(files(1000, 200_000), heir, other), uint32(0)
+	evacuateOne := func() (pin string, id block.ID) {
+		pin, id, small, uid = r.pin(), small[0], small[1:], uid+1
+		if err := r.keepFor(uid, []block.ID{id}, pin); LacksRoom(err) {
+			r.unpin(pin) // A move that doesn't fit gives its room back.
+		} else {
+			require.NoError(t, err)
+		}
+		return pin, id
+	}
+	pins := map[string]block.ID{}
+	for len(heir.labelled()) == len(pins) {
+		pin, id := evacuateOne()
+		pins[pin] = id
+	}
+	n.beginRetiring()
+	n.awaitProblem("lack room")
+	r.eventually("the heir to hear of it", func() bool { return heir.roster.Load().site.GetRevision() == r.control.Site().GetRevision() })
+	for pin, id := range pins {
+		r.unpin(pin)
+		r.eventually("its room to be freed", func() bool { return !slices.Contains(heir.labelled(), id) })
+		evacuateOne()
+	}
+	r.eventually("it to leave", n.hasLeft)
+}
