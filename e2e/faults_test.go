@@ -209,12 +209,12 @@ func TestJobsGoOnWithOneCatalogNodeAndOneStoreDead(t *testing.T) {
 				}
 				s.up()
 				mount := s.mount("worker-0")
+				clock := startMachineClock(t)
 				var stall time.Duration
 				readDirs := func(top string, from, to int) {
 					for i := range dirs * files {
-						if name, began := fmt.Sprintf("d%d/f%d", i%dirs, i), time.Now(); i%dirs >= from && i%dirs < to {
-							s.requireFile(filepath.Join(top, name), want[name])
-							stall = max(stall, time.Since(began))
+						if name := fmt.Sprintf("d%d/f%d", i%dirs, i); i%dirs >= from && i%dirs < to {
+							stall = max(stall, clock.time(func() { s.requireFile(filepath.Join(top, name), want[name]) }))
 						}
 					}
 				}
@@ -248,14 +248,13 @@ func TestAStoreThatDiesAfterSeveralPausesStallsJobsBriefly(t *testing.T) {
 		want[name] = s.write(name, 1000)
 	}
 	s.up()
-	mount := s.mount("worker-0")
+	mount, clock := s.mount("worker-0"), startMachineClock(t)
 	for round := range pauses + 1 {
 		require.NoError(t, s.Pause("store-0"))
 		var stall time.Duration
 		for i := range files {
-			name, began := fmt.Sprintf("d%d/f", round*files+i), time.Now()
-			s.requireFile(filepath.Join(mount, name), want[name])
-			stall = max(stall, time.Since(began))
+			name := fmt.Sprintf("d%d/f", round*files+i)
+			stall = max(stall, clock.time(func() { s.requireFile(filepath.Join(mount, name), want[name]) }))
 		}
 		t.Logf("after %d pauses, the longest stall was %v", round, stall)
 		assert.Less(t, stall, promisedStall)

@@ -203,6 +203,19 @@ func (s *Store) end(f *flight, frame block.Frame, fromSource bool, err error) {
 	}
 }
 
+// endFlights spares the link the blocks whose copies have just been synced here. After a store's
+// pause, it and its stand-in are both fetching them, which would halve their streams' rate.
+func (s *Store) endFlights(copies []block.Frame) {
+	for _, frame := range copies {
+		s.flights.mu.Lock()
+		f := s.flights.byID[frame.ID()]
+		s.flights.mu.Unlock()
+		if f != nil && f.decided.CompareAndSwap(false, true) {
+			s.end(f, nil, false, nil)
+		}
+	}
+}
+
 // landing reports whether a block's flight is about to end. Its frame may be on this disk, and not yet on a second.
 func (fs *flights) landing(id block.ID) bool {
 	fs.mu.Lock()

@@ -98,6 +98,21 @@ func TestNobodyWaitsForAStoreUntilItsCopiesAreOnTimeAgain(t *testing.T) {
 	r.eventually("a copy that is on time to clear the mark", func() bool { return !second.slow.Load() })
 }
 
+// After a pause, a store and its stand-in have both asked the source.
+func TestAnotherStoresCopyEndsAFetchOfItsBlock(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 2)
+	owner, standIn := r.nodes[0], r.nodes[1]
+	ids := r.ordered(files(50, 100), owner)[:1]
+	defer r.stall(ids)()
+	read := r.startRead("job", ids)
+	r.eventually("the fetch", func() bool { return owner.flights.oldestFetch() > 0 })
+	standIn.plant(ids)
+	standIn.queueCopy(ids[0], func() {})
+	r.eventually("the read", func() bool { return isClosed(read) })
+	assert.Zero(t, owner.Report().Fetches)
+}
+
 func isClosed(c <-chan struct{}) bool {
 	select {
 	case <-c:

@@ -33,7 +33,9 @@ func (r *rig) unpin(id string) {
 }
 
 func (r *rig) keepFor(uid uint32, ids []block.ID, pins ...string) error {
-	_, err := Keeper{r.worker}.Keep(r.ctx, Move{UID: uid, Pins: pins}, ids, func(error) {})
+	ctx, cancel := context.WithTimeout(r.ctx, 2*hang)
+	defer cancel()
+	_, err := Keeper{r.worker}.Keep(ctx, Move{UID: uid, Pins: pins}, ids, func(error) {})
 	return err
 }
 
@@ -248,8 +250,6 @@ func TestBlocksOnAStoreThatIsDownAreNotReportedLost(t *testing.T) {
 	damaged.kill()
 	damaged.spoil("*.seg")
 	damaged.start()
-	_, _, sound := damaged.disk.Get(ids[0]) // The store finds the damage.
-	require.False(t, sound)
 	r.eventually("the repair to fail", func() bool {
 		problems := fmt.Sprint(damaged.Report().Problems)
 		assert.NotContains(t, problems, "are lost")

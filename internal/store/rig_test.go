@@ -372,7 +372,9 @@ func (r *rig) tryRead(ctx context.Context, ask site.Ask, ids []block.ID) (site.O
 // read needs every block.
 func (r *rig) read(job string, ids []block.ID) site.Outcome {
 	r.Helper()
-	outcome, err := r.tryRead(r.ctx, site.Ask{Class: waited, Job: job}, ids)
+	ctx, cancel := context.WithTimeout(r.ctx, 2*hang)
+	defer cancel()
+	outcome, err := r.tryRead(ctx, site.Ask{Class: waited, Job: job}, ids)
 	assert.NoError(r, err)
 	assert.Zero(r, len(outcome.Gone)+len(outcome.Failed)+len(outcome.Missing))
 	return outcome

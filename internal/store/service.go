@@ -154,6 +154,9 @@ func (v service) put(request *pb.StoreFrames) error {
 			err = status.Error(codes.Unavailable, failed.Error())
 		}
 	}
+	if err == nil {
+		v.s.endFlights(frames)
+	}
 	v.s.counts.add(peerBytes, len(request.Frames))
 	return err
 }
