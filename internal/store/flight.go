@@ -56,7 +56,7 @@ type flight struct {
 	job     string
 	since   time.Time // when it got its class
 	other   uint32    // the hash of a second job that wants it
-	also    []string  // a job of each other user that is blocked on it
+	also    []string  // the other jobs in whose queues it waits too
 	waiters []*call   // some may have left
 	waiting int
 	needed  bool // on this disk, whichever other store has it
@@ -131,17 +131,26 @@ func (f *flight) addLocked(c *call, now time.Time) (promoted bool) {
 		f.shareLocked(c)
 		return false
 	}
-	f.class, f.job, f.since = c.class, c.job, now
+	f.class, f.job, f.also, f.since = c.class, c.job, nil, now
 	if f.fetch != nil {
 		f.fetch.Promote(f.class, f.job)
 	}
 	return true
 }
 
-// shareLocked spares a reader the queue of the user who happened to ask first.
+// maxAlsoStreams bounds the places of a block that a crowd streams, where one of them soon has its turn.
+const maxAlsoStreams = 8
+
+// shareLocked spares a reader the queue of the user who happened to ask first, and a stream that of
+// the job. That one may be far behind in the file, as when a stand-in gets their requests all at once.
 func (f *flight) shareLocked(c *call) {
-	sameUser := func(job string) bool { return holder{job: job}.user() == holder{job: c.job}.user() }
-	if c.class != pb.Class_CLASS_WAITED || len(f.also) == pb.MaxAlso || sameUser(f.job) || slices.ContainsFunc(f.also, sameUser) {
+	most, alike := pb.MaxAlso, func(job string) bool { return holder{job: job}.user() == holder{job: c.job}.user() }
+	if f.class == pb.Class_CLASS_AHEAD && c.class == f.class && c.withFrames {
+		most, alike = maxAlsoStreams, func(job string) bool { return job == c.job }
+	} else if c.class != pb.Class_CLASS_WAITED {
+		return
+	}
+	if len(f.also) == most || alike(f.job) || slices.ContainsFunc(f.also, alike) {
 		return
 	}
 	if f.also = append(f.also, c.job); f.fetch != nil {

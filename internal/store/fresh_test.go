@@ -10,8 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/mem"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
 )
 
 // stalledCopy is a fresh block whose second copy is stuck on its way to the disk.
@@ -101,16 +104,17 @@ func TestNobodyWaitsForAStoreUntilItsCopiesAreOnTimeAgain(t *testing.T) {
 // After a pause, a store and its stand-in have both asked the source.
 func TestAnotherStoresCopyEndsAFetchOfItsBlock(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2, 2)
+	r := newRig(t, 2, 2, func(r *rig) { r.timing.tick = usualTiming.tick }) // A search would find the copy after 60.
 	owner, standIn := r.nodes[0], r.nodes[1]
 	ids := r.ordered(files(50, 100), owner)[:1]
 	defer r.stall(ids)()
 	read := r.startRead("job", ids)
 	r.eventually("the fetch", func() bool { return owner.flights.oldestFetch() > 0 })
 	standIn.plant(ids)
-	standIn.queueCopy(ids[0], func() {})
-	r.eventually("the read", func() bool { return isClosed(read) })
-	assert.Zero(t, owner.Report().Fetches)
+	frame := mem.BufferSlice{standIn.peek(ids[0])}
+	require.NoError(t, standIn.roster.Load().others()[0].put(r.ctx, frame, &pb.StoreFrames{}))
+	assert.Zero(t, owner.flights.oldestFetch())
+	<-read
 }
 
 func isClosed(c <-chan struct{}) bool {

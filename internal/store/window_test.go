@@ -6,10 +6,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
 )
 
 // awaitQueue returns once so many calls wait for room for large blocks.
@@ -111,4 +113,20 @@ func TestAJobsCallsGetRoomInTheOrderOfNeed(t *testing.T) {
 			assert.False(t, w.take(next, id))
 		}
 	}
+}
+
+func TestAStreamsBlockWaitsInTheQueueOfEachJobThatIsAboutToReadIt(t *testing.T) {
+	const ahead = pb.Class_CLASS_AHEAD
+	first := &call{class: ahead, job: "1:laggard"}
+	f := &flight{first: first, class: ahead, job: first.job}
+	f.addLocked(first, time.Now())
+	f.addLocked(&call{class: ahead, job: "1:far"}, time.Now())
+	for range 2 {
+		f.addLocked(&call{class: ahead, job: "1:leader", withFrames: true}, time.Now())
+	}
+	assert.Equal(t, []string{"1:leader"}, f.also)
+
+	f.addLocked(&call{class: waited, job: "2:job"}, time.Now())
+	f.addLocked(&call{class: waited, job: "1:job"}, time.Now())
+	assert.Equal(t, []string{"1:job"}, f.also, "a stream's place is none for its user's blocked read")
 }

@@ -84,7 +84,7 @@ type request struct {
 	job     *account
 	owner   owner
 	urgent  bool // it ranks above streams, on its owner's allowance
-	// places lists this and the requests that hold the same ticket's place in other users' queues.
+	// places lists this and the requests that hold the same ticket's place in others' queues.
 	// The first to be served ends them all.
 	places *[]*request
 }
@@ -189,13 +189,9 @@ func (s *Server) reweighLocked() {
 func (s *Server) enqueueBlockLocked(r *request, class pb.Class, o owner, now time.Time) {
 	s.placeLocked(r, class, o, now)
 	r.session.requests[r.ticket] = r
-	if r.sequential() {
-		key := streamKey{r.owner, r.id}
-		s.streamed[key] = append(s.streamed[key], r)
-	}
 }
 
-// alsoLocked gives a block that several users wait for a place in one more queue, so that none
+// alsoLocked gives a block that several users or streams wait for a place in one more queue, so that none
 // of them waits behind another's backlog.
 func (s *Server) alsoLocked(r *request, class pb.Class, o owner, now time.Time) {
 	if r.places == nil {
@@ -213,6 +209,10 @@ func (s *Server) placeLocked(r *request, class pb.Class, o owner, now time.Time)
 	r.urgent = class > pb.Class_CLASS_AHEAD && s.allowances.take(o, class, r.cost)
 	s.enqueueLocked(r, s.jobFlowLocked(r.share(), o).Child(part{r.session, class, r.id.Offset() < fileHead}, 1), now)
 	s.queued++
+	if r.sequential() {
+		key := streamKey{r.owner, r.id}
+		s.streamed[key] = append(s.streamed[key], r)
+	}
 }
 
 // streamKey has the job, since a restarted store may ask for one job what its stand-in has asked for another.

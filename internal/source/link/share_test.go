@@ -47,3 +47,19 @@ func TestTheLastOfManyUsersOfABlockHasAPlaceToo(t *testing.T) {
 	d.take(4 * busy)
 	assert.NotContains(t, d.session.requests, d.tickets)
 }
+
+func TestABlockThatTwoStreamsWantGoesInTheOrderOfEach(t *testing.T) {
+	d := newDesk(t)
+	d.session.lanes = []*lane{{}}
+	blocks := fileBlocks(noise, 1, 100<<20)
+	d.ask(ahead, "leader", blocks[41:50])
+	d.ask(ahead, "laggard", blocks[20:41])
+	also := &pb.LinkAsk{Class: ahead, Account: "leader", Tickets: []uint64{d.tickets}, Also: true}
+	require.NoError(t, d.apply(d.session, &pb.LinkAsks{Asks: []*pb.LinkAsk{also}}))
+	turn := d.session.requests[1]
+	r := d.earliestLocked(turn, turn.since.Add(sortAfter))
+	require.Equal(t, blocks[40], r.id)
+	d.dequeueLocked(r)
+	assert.Equal(t, 9+20, d.queued)
+	assert.Len(t, d.streamed, 9+20)
+}

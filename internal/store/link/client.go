@@ -69,7 +69,7 @@ type Fetch struct {
 	// client.mu guards the rest.
 	class pb.Class
 	job   string
-	also  []string // other users' jobs that wait for it
+	also  []string // other jobs that wait for it in its class
 	state fetchState
 	item  fair.Item[*Fetch] // while unasked
 	slot  pb.Class          // while asked
@@ -186,7 +186,7 @@ func (f *Fetch) Promote(class pb.Class, job string) {
 	if class = pb.BlockClass(class); class <= f.class {
 		return
 	}
-	f.class, f.job = class, pb.LinkName(job)
+	f.class, f.job, f.also = class, pb.LinkName(job), nil
 	switch f.state {
 	case unasked:
 		f.item.Remove()
