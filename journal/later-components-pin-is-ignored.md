@@ -1,0 +1,12 @@
+# A later component's `#SBATCH --farsnap-pin` is ignored
+
+**Found by** a tester of the clients. A heterogeneous job's script named pin `one` for its first component and `two` for its second. It was accepted, and the second read the tree of `one` without a word. The same flags on the command line are refused.
+
+**Promise.** Components that name different pins are refused.
+
+**Cause.** `submit_flags` (`deploy/slurm/farsnap.c`) sees the first component's value both times. Slurm keeps a parsed flag in `_SLURM_SPANK_OPTION_farsnap_farsnap_pin`, and seems to replay that after the next component's `#SBATCH` lines.
+`forget_replayed_flags` runs only once, before the first. The subtree and the age take the same path.
+
+**Script.** `e2e/bugs/users/later-components-pin-is-ignored.sh`. d25255d's program has it too, with today's plug-in.
+
+Open.
