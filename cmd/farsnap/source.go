@@ -51,7 +51,11 @@ interval, sends the tree to the destination, and serves the files that jobs read
 func openDriver(cfg *config.Source, files config.TLS, stateDir string) (driver.Driver, error) {
 	switch {
 	case cfg.Btrfs != nil:
-		return btrfs.Resume(*cfg.Btrfs, stateDir)
+		deployment, err := driver.DeploymentOf(files)
+		if err != nil {
+			return nil, err
+		}
+		return btrfs.Resume(*cfg.Btrfs, stateDir, deployment)
 	case cfg.ZFS != nil:
 		home, err := zfs.HomeOf(files, stateDir)
 		if err != nil {

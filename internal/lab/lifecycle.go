@@ -255,7 +255,7 @@ func (c *Cluster) releaseHolds() error {
 		}
 		return c.releaseAll(zfs.Open(*c.Options.ZFS, home))
 	}
-	err := c.releaseAll(btrfs.Resume(*c.Options.Btrfs, filepath.Join(c.Data(Source), "driver")))
+	err := c.releaseAll(btrfs.Resume(*c.Options.Btrfs, filepath.Join(c.Data(Source), "driver"), ""))
 	if err != nil || c.Options.Btrfs.Snapshots != "" {
 		return err
 	}

@@ -28,6 +28,7 @@ type Driver struct {
 	filesystem filesystemInfo
 	subvolume  uuid.UUID
 	stateDir   string // empty if the driver keeps no record of its directories
+	deployment string // empty if it leaves no mark on them
 	mount      []byte // tells this mount of the file system from all others; nil if that isn't known
 
 	mu sync.Mutex // orders listings of the directories, and changes to the list of them
@@ -73,11 +74,12 @@ func newDriver(cfg config.Btrfs, live *os.File) (d *Driver, err error) {
 
 // Open checks the subvolume and the privileges, and makes the snapshots
 // directory if it is absent.
-func Open(cfg config.Btrfs) (*Driver, error) { return Resume(cfg, "") }
+func Open(cfg config.Btrfs) (*Driver, error) { return Resume(cfg, "", "") }
 
 // Resume is Open for a source, which records in stateDir where its holds are. It then finds
-// them again after the subvolume or the snapshots directory has moved.
-func Resume(cfg config.Btrfs, stateDir string) (*Driver, error) {
+// them again after the subvolume or the snapshots directory has moved. Given its
+// deployment, it does so even if stateDir is lost.
+func Resume(cfg config.Btrfs, stateDir, deployment string) (*Driver, error) {
 	if _, err := filepath.Match(cfg.Follow, ""); err != nil {
 		return nil, fmt.Errorf("follow = %q is not a valid pattern; write it like \"/data/.snapshots/*/snapshot\"", cfg.Follow)
 	}
@@ -90,7 +92,7 @@ func Resume(cfg config.Btrfs, stateDir string) (*Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.stateDir, d.mount = stateDir, mountID(d.filesystem)
+	d.stateDir, d.deployment, d.mount = stateDir, deployment, mountID(d.filesystem)
 	if err := d.openDirs(live); err != nil {
 		return nil, err
 	}

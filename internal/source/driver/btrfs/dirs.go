@@ -53,7 +53,7 @@ func (d *Driver) recordOf(dir *os.File) (dirRecord, error) {
 	return dirRecord{[]byte(dir.Name()), d.filesystem.uuid, info.id, inode, item.generation()}, errors.Join(infoErr, statErr, err)
 }
 
-// openDirs opens the directory of the config, and those of the record that are still there.
+// openDirs opens the directory of the config, and those of the record, or with its mark, that are still there.
 func (d *Driver) openDirs(live *os.File) (err error) {
 	var records []dirRecord
 	if d.stateDir != "" {
@@ -75,6 +75,15 @@ func (d *Driver) openDirs(live *os.File) (err error) {
 	own, err := d.recordOf(current)
 	if err != nil {
 		return err
+	}
+	marked, err := d.markedDirs(current)
+	if err != nil {
+		return err
+	}
+	for _, r := range marked {
+		if !slices.ContainsFunc(records, r.same) {
+			records = append(records, r)
+		}
 	}
 	last := current // the one that was in use
 	for i, r := range records {
@@ -121,6 +130,7 @@ func (d *Driver) settleIn(moved bool) error {
 	if err := d.beginWitnessing(holds, moved); err != nil {
 		return err
 	}
+	d.markDirs()
 	d.saveDirs()
 	return nil
 }

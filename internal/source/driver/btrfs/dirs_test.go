@@ -1,6 +1,8 @@
 package btrfs
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -17,10 +19,13 @@ import (
 
 // resuming opens the driver as a source does, with the default snapshots directory of wherever the subvolume is.
 func resuming(t *testing.T, subvolume *string) *drivertest.Harness {
-	stateDir := t.TempDir()
+	return resumingIn(t, subvolume, t.TempDir())
+}
+
+func resumingIn(t *testing.T, subvolume *string, stateDir string) *drivertest.Harness {
 	return drivertest.New(t, drivertest.Subject{
 		Open: func() driver.Driver {
-			d, err := Resume(config.Btrfs{Subvolume: *subvolume}, stateDir)
+			d, err := Resume(config.Btrfs{Subvolume: *subvolume}, stateDir, "ashford")
 			require.NoError(t, err)
 			return d
 		},
@@ -63,6 +68,34 @@ func TestHoldsOutlastAMoveOfTheSubvolume(t *testing.T) {
 	h.RequireHeld(second)
 	require.Empty(t, h.Driver.Notes())
 	shell(t, fs.Mount, "rmdir elsewhere")
+}
+
+func TestMovedHoldsOutlastTheLossOfTheState(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, imageSize)
+	subvolume, stateDir := fs.Subvolume, t.TempDir()
+	for i, other := range [][2]string{{stateDir, "another CA"}, {t.TempDir(), "ashford"}} {
+		d, err := Resume(config.Btrfs{Subvolume: subvolume, Snapshots: fmt.Sprint(fs.Mount, "/other", i)}, other[0], other[1])
+		require.NoError(t, err)
+		_, err = d.Take(t.Context())
+		require.NoError(t, errors.Join(err, d.Close(), os.RemoveAll(stateDir)))
+	}
+	h := resumingIn(t, &subvolume, stateDir)
+	shell(t, subvolume, "echo one >f")
+	first := h.Take()
+	require.NoError(t, h.Driver.(driver.Witness).NoteDestinations([]string{"kestrel"}))
+	lose := func() { require.NoError(t, os.RemoveAll(stateDir)) }
+	h.Restart(func() {
+		shell(t, fs.Mount, "mv data renamed; echo two >renamed/f")
+		subvolume = fs.Mount + "/renamed"
+		lose()
+	})
+	requireRoll(t, h)
+	second := h.Take()
+	h.Restart(lose)
+	requireRoll(t, h)
+	h.RequireHeld(first, second)
+	h.ReadAll(first)
 }
 
 func TestARollbackOfAMountPointKeepsItsHolds(t *testing.T) {

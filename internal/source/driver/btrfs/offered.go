@@ -111,6 +111,10 @@ func (d *Driver) saveDestinations(names []string) error {
 	if err != nil {
 		return err
 	}
+	// After a loss of source.dir, the list comes from the directory that has the newest hold.
+	for _, earlier := range (*d.dirs.Load())[1:] {
+		_ = unix.Fsetxattr(int(earlier.Fd()), destinationsName, value, 0) // The destinations have copies too.
+	}
 	return d.setMark(destinationsName, value)
 }
 
