@@ -7,7 +7,11 @@ catalog back, and the job gets `EIO` for a file that has changed. Its hold is wh
 
 **The promise.** PIN1, READ2, SRC3 and HOLD1. `docs/drivers.md` says that the earlier holds stay until they are released, and `docs/deployment.md` that `source.dir` needs no backup.
 
-**The cause.** Only a file in `source.dir` names the earlier directories (`saveDirs`, `internal/source/driver/btrfs/dirs.go:169`). The list of destinations is carried to the
-new directory, but that record isn't.
+**The cause.** Only a file in `source.dir` named the earlier directories (`saveDirs`, in `internal/source/driver/btrfs/dirs.go`).
 
-Open.
+**The fix.** Each snapshots directory has a mark with its source's deployment and the path of its state. At each start the driver finds, in the root tree, all directories that have holds, and takes those with its mark (`owner.go`).
+A list of the earlier ones in the current directory was rejected, since it fails if the move and the loss come together. They are still missed if the CA is replaced along with the loss, or `source.dir` gets a new path along with both.
+
+**The test.** `btrfs.TestMovedHoldsOutlastTheLossOfTheState`, which also has other sources' holds to leave alone.
+
+**The cost.** A start reads the root tree's items for every subvolume.
