@@ -1,14 +1,21 @@
 package node_test
 
 import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/source"
+	"farsnap/internal/source/driver"
 )
 
 func TestARestoredSourceGivesAPinItsNumberBack(t *testing.T) {
@@ -71,4 +78,72 @@ func TestARecoveryFromAnotherSiteEndsNoPin(t *testing.T) {
 	othersJob.readAll()
 	head = c.snapshot()
 	require.True(t, head.Same(other.awaitHead(head.Number)))
+}
+
+// witnessing has a place beside its holds, as btrfs and ZFS do.
+type witnessing struct {
+	*fileSystem
+	roll atomic.Value
+}
+
+func (*witnessing) NoteOffer(uuid.UUID) error   { return nil }
+func (*witnessing) NeverOffered(uuid.UUID) bool { return false }
+
+func (w *witnessing) NoteDestinations(roll []string) error {
+	w.roll.Store(slices.Clone(roll))
+	return nil
+}
+
+func (w *witnessing) Destinations() ([]string, error) {
+	roll, _ := w.roll.Load().([]string)
+	return roll, nil
+}
+
+func TestAPinThatIsHeardOfLateGetsItsTreeBack(t *testing.T) {
+	t.Parallel()
+	for _, catalogs := range []int{1, 3} {
+		t.Run(fmt.Sprint(catalogs, " catalog nodes"), func(t *testing.T) {
+			t.Parallel()
+			c := plan(t, options{catalogs: catalogs})
+			fs := &witnessing{fileSystem: c.fs}
+			c.source.run = func(ctx context.Context) error {
+				return source.Run(ctx, c.source.cfg, func(string) (driver.Driver, error) { return fs, nil })
+			}
+			c.startAll()
+			c.awaitHead(1)
+			long := c.pin("long")
+			both := append([]*daemon{c.source}, c.catalogs...)
+			stop(both...)
+			var restores []func()
+			for _, d := range both {
+				restores = append(restores, d.backUp())
+			}
+			start(both...)
+			c.snapshot()
+			late := c.pin("late")
+			made, err := c.site.Control().Pin(c.ctx, &pb.PinRequest{Id: uuid.NewString(), Name: late.name, Subtree: []byte(late.subtree), Owner: &pb.Owner{User: "root"}})
+			require.NoError(t, err)
+			shown := c.snapshot()
+
+			stop(slices.Concat(both, c.stores)...)
+			for _, restore := range restores {
+				restore()
+			}
+			for _, store := range c.stores {
+				store.wipe()
+			}
+			c.startAll()
+			fresh := c.pin("fresh")
+			require.Greater(t, fresh.snapshot.Number, shown.Number)
+			c.snapshot()
+
+			_, err = c.site.Control().Renew(c.ctx, &pb.RenewRequest{Pins: []*pb.Pin{made.Pin}})
+			require.NoError(t, err)
+			for _, j := range []*job{late, long, fresh} {
+				j.readAll()
+			}
+			c.snapshot()
+			c.pin("last").readAll()
+		})
+	}
 }

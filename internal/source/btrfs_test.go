@@ -388,32 +388,3 @@ func TestAnEvacuatedPinOutlivesBothCatalogs(t *testing.T) {
 	}
 	check()
 }
-
-func TestAnEvacuatedPinOutlivesARestoreOfBothCatalogs(t *testing.T) {
-	t.Parallel()
-	a := newAshford(t, 1<<20, lab.Options{Catalogs: 1, Stores: 1, HoldBudget: 1 << 20})
-	saved := map[string]string{lab.Source: t.TempDir(), "catalog-0": t.TempDir()}
-	for who, dir := range saved {
-		require.NoError(t, a.Kill(who))
-		require.NoError(t, os.CopyFS(dir, os.DirFS(a.Data(who))))
-		require.NoError(t, a.Start(t.Context(), who))
-	}
-	for range 4 { // more than the restored source takes alone
-		a.Run(lab.Source, "snapshot", "--wait")
-	}
-	check, pinned := a.pin("job", 0), a.report().Newest.Number
-	a.overwrite(filesEach / 4)
-	a.Run(lab.Source, "snapshot", "--wait")
-	require.Eventually(t, func() bool { return a.holds()[0].Number > pinned }, hang, 100*time.Millisecond)
-	for who, dir := range saved {
-		require.NoError(t, a.Wipe(who))
-		require.NoError(t, os.CopyFS(a.Data(who), os.DirFS(dir)))
-	}
-	for _, who := range []string{lab.Source, "catalog-0"} {
-		require.NoError(t, a.Start(t.Context(), who))
-	}
-	a.Run("catalog-0", "wait", "--snapshot", fmt.Sprint(pinned+1))
-	a.Run(lab.Source, "snapshot", "--wait")
-	require.Contains(t, a.Run("catalog-0", "pins"), "job")
-	check()
-}

@@ -88,6 +88,21 @@ func TestARecoveredDirectorySourceAdoptsANameThatSeemsOlder(t *testing.T) {
 // Nothing tells the source that there was a site, until its stores speak.
 func TestADirectorySourceAdoptsItsSnapshotAgainForStoresThatComeLate(t *testing.T) {
 	t.Parallel()
+	storesComeLate(t, func(*copies) {})
+}
+
+func TestADirectorySourceRemembersThatItsCatalogIsNew(t *testing.T) {
+	t.Parallel()
+	storesComeLate(t, func(a *copies) { a.restart(a.Kill, lab.Source) })
+}
+
+func TestABackupOfAWorkingSourceDoesNotPassForNew(t *testing.T) {
+	t.Parallel()
+	a := newCopies(t)
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoFileExists(t, a.Data(lab.Source)+"/young") }, hang, 20*time.Millisecond)
+}
+
+func storesComeLate(t *testing.T, meanwhile func(*copies)) {
 	a := newCopies(t)
 	a.publish("2")
 	a.Run(lab.Source, "snapshot", "--wait")
@@ -101,6 +116,7 @@ func TestADirectorySourceAdoptsItsSnapshotAgainForStoresThatComeLate(t *testing.
 		assert.Regexp(t, "offer|head", string(holds))
 	}, hang, 20*time.Millisecond)
 
+	meanwhile(a)
 	require.NoError(t, a.Start(t.Context(), "store-0"))
 	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.EqualValues(t, 3, a.report().Newest.GetNumber()) }, hang, 20*time.Millisecond)
 	view, err := client.Open(t.Context(), a.WorkerConfig(0), client.Options{ReadTimeout: hang})
@@ -109,6 +125,28 @@ func TestADirectorySourceAdoptsItsSnapshotAgainForStoresThatComeLate(t *testing.
 	got, err := view.ReadFile("changing")
 	require.NoError(t, err)
 	require.Equal(t, "2\n", string(got))
+}
+
+func TestADirectorySourceRemembersARetirementThatNobodyHeardOf(t *testing.T) {
+	t.Parallel()
+	a := newCopies(t)
+	require.NoError(t, a.Kill("catalog-0"))
+	a.Run(lab.Source, "holds", "retire", "destination")
+	a.restart(a.Wipe, lab.Source)
+	require.NoError(t, a.Start(t.Context(), "catalog-0"))
+	answer := func() *pb.Problem {
+		var all []*pb.DestinationReport
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			all = a.report().Destinations
+			assert.True(t, len(all) > 0 && (all[0].InStep || all[0].Conflict != nil))
+		}, hang, 20*time.Millisecond)
+		return all[0].Conflict
+	}
+	require.Contains(t, answer().GetWhat(), "was retired")
+
+	a.Run(lab.Source, "takeover", "destination")
+	a.restart(a.Wipe, lab.Source)
+	require.Nil(t, answer())
 }
 
 func TestARetiredSiteThatHasRestartedStillTellsADirectorySource(t *testing.T) {
@@ -120,6 +158,7 @@ func TestARetiredSiteThatHasRestartedStillTellsADirectorySource(t *testing.T) {
 		assert.Contains(t, string(status), "was retired")
 	}, hang, 20*time.Millisecond)
 	require.NoError(t, a.Wipe(lab.Source))
+	a.shell("rm copies/.farsnap-copy-*/.farsnap-*") // as if it had no place for them
 	a.restart(a.Kill, "catalog-0")
 	require.NoError(t, a.Start(t.Context(), lab.Source))
 	var all []*pb.DestinationReport
@@ -240,7 +279,7 @@ func TestADirectorySourcesPinsOutliveBothCatalogs(t *testing.T) {
 	require.EqualValues(t, 5, a.report().Newest.Number)
 }
 
-// A catalog node can't go back for an older tree, so it must get no offer until it knows its pins.
+// A catalog node takes an older tree far more slowly than a newer, so it gets no offer until it knows its pins.
 func TestARestoredCatalogWaitsForTheWitnessesOfPins(t *testing.T) {
 	t.Parallel()
 	a := newCopies(t)

@@ -175,6 +175,7 @@ func (s *daemon) Forget(ctx context.Context, req *pb.DestinationRequest) (*pb.Ho
 		return freed, nil
 	})
 	if err == nil {
+		s.awaitKeptRoll(ctx)
 		slog.Warn("the operator retired a destination", "destination", req.Name, "holds", len(freed), "by", wire.Asker(ctx))
 	}
 	return &pb.HoldsReply{Holds: freed}, err
@@ -211,6 +212,7 @@ func (s *daemon) TakeOver(ctx context.Context, req *pb.DestinationRequest) (_ *p
 		}
 	})
 	if err == nil {
+		s.awaitKeptRoll(ctx)
 		slog.Warn("the operator took over a destination", "destination", req.Name, "by", wire.Asker(ctx))
 	}
 	if err == nil && !s.mu.Await(ctx, func() bool { return c.inStep }) {

@@ -278,6 +278,7 @@ func (s *daemon) dropCatalog(drop func() error) error {
 	s.noteDropped()
 	s.mu.Update(func() {
 		s.history, s.loop.afresh = nil, 0
+		s.setYoungLocked(false)
 		for _, c := range s.contacts {
 			c.inStep = false
 		}

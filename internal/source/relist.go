@@ -43,7 +43,7 @@ func (s *daemon) reusedLocked() bool {
 func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if repeater, ok := s.driver.(driver.Repeater); ok && s.loop.afresh > 0 && s.history.Newest().Number < s.loop.seen {
+	if repeater, ok := s.driver.(driver.Repeater); ok && s.loop.young && s.history.Newest().Number < s.loop.seen {
 		return repeater.TakeAgain
 	}
 	return s.driver.Take

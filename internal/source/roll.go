@@ -131,12 +131,19 @@ func (s *daemon) hearRollLocked(name string, c *contact, roll []string, inConfli
 		return false
 	}
 	s.rollKnown = s.rollKnown || !c.answered && !inConflict // Later calls only repeat this run's own.
+	return s.takeRollLocked(roll, func(e rollEntry) bool {
+		return !inConflict || e.name == name && s.ledger.Destinations[name].GetRetired()
+	})
+}
+
+// takeRollLocked gives the ledger those entries of a copy that are news, and that it trusts.
+func (s *daemon) takeRollLocked(roll []string, trusts func(rollEntry) bool) (changed bool) {
 	for _, text := range roll {
 		e := parseEntry(text)
 		d := s.ledger.Destinations[e.name]
 		isNew := d == nil && len(s.ledger.Destinations) < maxDestinations
 		isLater := d != nil && e.decided > d.Decided
-		if inConflict && (e.name != name || !d.GetRetired()) || !isNew && !isLater {
+		if !trusts(e) || !isNew && !isLater {
 			continue
 		}
 		s.useLocked(e.enrol(s.ledger))
@@ -167,6 +174,7 @@ func (s *daemon) saveRollLocked(ledger *pb.SourceLedger) error {
 		return fmt.Errorf("the source can't record its destinations: %w", err)
 	}
 	s.roll = roll
+	s.mu.NotifyLocked()
 	return nil
 }
 

@@ -46,6 +46,8 @@ type loopState struct {
 	taken         uint64 // the highest number that the catalog and the ledger may lack, which the next must pass
 	seen          uint64 // the highest that a destination's witnesses have shown
 	afresh        uint64 // the number with which this run began an empty catalog, if it did
+	young         bool   // this run began the catalog, or found youngFile
+	youngNoted    bool   // that file is there
 	relisting     bool   // the round is listing pinned holds again, and none of them is an offer
 
 	gap       uint64             // the first of the gaps, as last seen
@@ -157,6 +159,7 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 		next.Number = max(s.history.Newest().Number, s.ledger.Highest, s.loop.taken) + 1
 		if len(s.history) == 0 {
 			s.loop.afresh = next.Number
+			s.setYoungLocked(true)
 		}
 	})
 	s.noteOwn(next)

@@ -84,6 +84,7 @@ type daemon struct {
 	loop      loopState
 	space     spaceState
 	backup    backupState
+	keptRoll  keptRollState
 }
 
 // Run serves as the source until ctx ends. It touches nothing on disk before it
@@ -156,9 +157,11 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	if err := s.listHeld(ctx); err != nil {
 		return err
 	}
+	s.loadYoung()
 	s.findOrphanedBackup(ctx)
 	// The roll may lack a retirement. The status shows a failure.
 	s.mu.Update(func() { _ = s.saveRollLocked(s.ledger) })
+	s.recallRoll(ctx)
 	if len(s.held) > 0 {
 		s.lastFound = s.held[len(s.held)-1].UUID
 	}

@@ -140,6 +140,7 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t th
 		return &pb.SyncReply{Lend: true}, nil
 	}
 	s.hearSeenLocked(req.Seen)
+	s.hearStoresLocked(req)
 	if err := s.hearLocked(name, c, req, t); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,105 @@
+package source_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/lab"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+// backUpBoth copies the directories of the source and the catalog node, and returns what starts both on those copies.
+func (a *ashford) backUpBoth() (restore func()) {
+	saved := map[string]string{lab.Source: a.t.TempDir(), "catalog-0": a.t.TempDir()}
+	for who, dir := range saved {
+		require.NoError(a.t, a.Kill(who))
+		require.NoError(a.t, os.CopyFS(dir, os.DirFS(a.Data(who))))
+		require.NoError(a.t, a.Start(a.t.Context(), who))
+	}
+	return func() {
+		for who, dir := range saved {
+			require.NoError(a.t, a.Wipe(who))
+			require.NoError(a.t, os.CopyFS(a.Data(who), os.DirFS(dir)))
+		}
+		for _, who := range []string{lab.Source, "catalog-0"} {
+			require.NoError(a.t, a.Start(a.t.Context(), who))
+		}
+	}
+}
+
+// outlivesARestore evacuates a pin that is newer than the backups.
+func (a *ashford) outlivesARestore(restore func()) {
+	for range 4 { // more than the restored source takes alone
+		a.Run(lab.Source, "snapshot", "--wait")
+	}
+	check, pinned := a.pin("job", 0), a.report().Newest.Number
+	a.overwrite(filesEach / 4)
+	a.Run(lab.Source, "snapshot", "--wait")
+	require.Eventually(a.t, func() bool { return a.holds()[0].Number > pinned }, hang, 100*time.Millisecond)
+	restore()
+	a.Run("catalog-0", "wait", "--snapshot", fmt.Sprint(pinned+1))
+	a.Run(lab.Source, "snapshot", "--wait")
+	require.Contains(a.t, a.Run("catalog-0", "pins"), "job")
+	check()
+}
+
+func TestAnEvacuatedPinOutlivesARestoreOfBothCatalogs(t *testing.T) {
+	t.Parallel()
+	a := newAshford(t, 1<<20, lab.Options{Catalogs: 1, Stores: 1, HoldBudget: 1 << 20})
+	a.outlivesARestore(a.backUpBoth())
+}
+
+func TestAnEvacuatedPinOutlivesBackupsThatTheSourceHasOutgrown(t *testing.T) {
+	t.Parallel()
+	a := newAshford(t, 1<<20, lab.Options{Catalogs: 1, Stores: 1, HoldBudget: 1 << 20})
+	restore := a.backUpBoth()
+	// These changes outweigh the tree, so the source reclaims the backups' head.
+	many, random := filepath.Join(a.fs.Subvolume, "many"), rand.NewChaCha8([32]byte{1})
+	require.NoError(t, os.Mkdir(many, 0o755))
+	name := make([]byte, 120)
+	for range 8000 {
+		_, _ = random.Read(name)
+		require.NoError(t, os.WriteFile(fmt.Sprintf("%s/%x", many, name), nil, 0o644))
+	}
+	a.Run(lab.Source, "snapshot", "--wait")
+	require.NoError(t, os.RemoveAll(many))
+	a.outlivesARestore(restore)
+}
+
+// Another destination may be away with the snapshots that the backup lacks.
+func TestARestoredSourceGivesNoNumberTwice(t *testing.T) {
+	t.Parallel()
+	a := newAshford(t, 1<<10, lab.Options{Catalogs: 1, Stores: 1})
+	head, restore := a.report().Newest, a.backUp()
+	for range 3 {
+		a.Run(lab.Source, "snapshot", "--wait")
+	}
+	given := a.report().Newest.Number
+	require.NoError(t, a.Kill("catalog-0"))
+	restore()
+
+	cfg, err := config.Load(a.Config("catalog-0"))
+	require.NoError(t, err)
+	id, err := wire.LoadIdentity(cfg.TLS)
+	require.NoError(t, err)
+	conn, err := id.Dial(cfg.Destination.Source, pki.Source)
+	require.NoError(t, err)
+	defer conn.Close()
+	request := &pb.SyncRequest{Destination: "lagging", Site: []byte("the other site"), Head: head, Complete: true}
+	request.Catalog = []*pb.Snapshot{request.Head}
+	for deadline := time.Now().Add(hang); request.Last.GetOffer().GetNumber() == 0; {
+		require.True(t, time.Now().Before(deadline), "no offer: %v", err)
+		request.Last, err = pb.NewSourceClient(conn).Sync(t.Context(), request)
+	}
+	require.Greater(t, request.Last.Offer.Number, given)
+	require.Equal(t, given, request.Last.Given, "a site whose stores can't vouch for it must get that far")
+}
