@@ -8,6 +8,6 @@
 **Fix.** A source that has begun its catalog afresh then has the driver adopt that copy again, under a new UUID (`driver.Repeater`). That costs one more walk, and no file crosses again.
 
 Two numbers for one UUID were rejected, since holds go by UUID. An old catalog gets no such help: the copies that it has missed may have been deleted, and jobs would go backwards.
-A source that restarts between its offer and the stores' word can't tell its catalog from an old one, so it waits for the next copy too.
+A restart between the offer and the stores' word took [a later fix](restart-before-late-stores-waits-for-a-copy.md).
 
 **Test.** `TestADirectorySourceAdoptsItsSnapshotAgainForStoresThatComeLate`.

@@ -5,11 +5,9 @@ was paused until the node had a later tree. Its job then got no answer in 40 s f
 
 **Promise.** A live pin stays readable (PIN1). failures.md asks only that agents be back within a pin lifetime.
 
-**Cause.** As in [the case of a held pin](restore-passes-a-pin-that-is-heard-late.md), the witnesses don't know the pin, so the node takes an offer that passes it. Here the source has the pin's tree from the copy beside the holds,
-so the pin isn't ended, but the node doesn't get that tree. The source logs `can't evacuate snapshot 5`, since "the catalog doesn't have that snapshot". The node's side wasn't traced.
+**Cause.** The witnesses didn't know the pin, so the node took an offer that passed it. The source had the pin's tree, from the copy beside the holds. But a node could take an older tree only by dropping
+its head, and did so only while a neighbour had that.
 
-**What held.** With the source intact and the pin's snapshot held, the same loss at the destination did no harm. Three catalog nodes weren't tried.
+**Fix.** [A catalog takes a tree below its newest](restore-passes-a-pin-that-is-heard-late.md), so the node drops nothing.
 
-**Script.** `e2e/bugs/pins/lone-catalog-node-cant-go-back-for-a-pin.sh`. d25255d has no such copy.
-
-Open.
+**Tests.** `replica.TestNextStep`, `node.TestAPinThatIsHeardOfLateGetsItsTreeBack`, and `e2e/bugs/pins/lone-catalog-node-cant-go-back-for-a-pin.sh`.

@@ -2,11 +2,13 @@
 
 What is left of [the lost retirement](lost-state-forgets-a-retirement.md), found while fixing that. Script: `e2e/bugs/remaining/lost-state-forgets-an-unheard-retirement.sh`.
 
-A site is retired while it is away, and then `source.dir` is lost. The site returns and is served, until a destination that had heard of the retirement calls. That is against HOLD14.
+A site was retired while it was away, and then `source.dir` was lost. The site returned and was served, until a destination that had heard of the retirement called. That was against HOLD14.
 
-**The cause.** This driver has the list of destinations only in `source.dir`, and in the copies that the destinations keep.
+**The cause.** This driver had the list of destinations only in `source.dir`, and in the copies that the destinations keep.
 
-No fix was tried. Without another record, such a source can't be told from one that retired nobody, which must recover unasked. A file beside the site's snapshots could be that record
-where the folder is writable. Meanwhile, run `holds retire` again, or revoke the site's certificates.
+**The fix.** Once the list has a retirement, it is also kept beside the copy of the catalog (`source/keptroll.go`), and each start reads it. `holds retire` and `takeover` return once it is written there.
+That disk may hang, so neither they nor a start wait for more than 20 s, and `status` shows a write that fails.
 
-Open.
+A source that has no such place still learns of a retirement only from a destination. No fix is possible there: all that it can read is the same as if it had retired nobody, and then it must recover unasked.
+
+Test: `TestADirectorySourceRemembersARetirementThatNobodyHeardOf`.

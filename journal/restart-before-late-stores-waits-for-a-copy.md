@@ -5,8 +5,10 @@ and then the stores started. No job started until the site made another copy.
 
 **Promise.** A new view opens or waits (PIN16), and failures.md asks only that the daemons be started.
 
-**Cause.** `takeFunc` (`internal/source/relist.go`) adopts the newest copy again only if `loop.afresh` is set, which is only in memory. After a restart the catalog passes for an old one.
+**Cause.** `takeFunc` (`internal/source/relist.go`) adopts the newest copy again only for a catalog that began empty, and that was known only in memory. After a restart the catalog passed for an old one.
 
-**Script.** `e2e/bugs/remaining/restart-before-late-stores-waits-for-a-copy.sh`. It wasn't run on d25255d.
+**Fix.** The file `young` in `source.dir` says so, until a site that has stores has a head and they have shown no higher number. A later backup therefore doesn't pass for new.
 
-Open.
+**What failed.** At first the run forgot too, when the file went. A store enrols a moment before it says what it has seen, so the script still failed at times.
+
+**Tests.** `TestADirectorySourceRemembersThatItsCatalogIsNew`, `TestABackupOfAWorkingSourceDoesNotPassForNew`, and `e2e/bugs/remaining/restart-before-late-stores-waits-for-a-copy.sh`.

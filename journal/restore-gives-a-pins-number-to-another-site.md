@@ -5,8 +5,11 @@ and got a new snapshot 2. The first site's pin on the earlier snapshot 2 ended, 
 
 **Promise.** A live pin stays readable (PIN1).
 
-**Cause.** `detourLocked` (`internal/source/goback.go`) doesn't go back for a number that was offered for another tree. An offer waits only for the witnesses of the site that gets it.
+**Cause.** Only `source.dir` and the destinations knew which numbers had been given. An offer waits only for the witnesses of the site that gets it, and a catalog can't have two trees under one number.
 
-**Script.** `e2e/bugs/pins/restore-gives-a-pins-number-to-another-site.sh`. d25255d lists nothing again.
+**Fix.** On btrfs and ZFS the list beside the holds also has the highest number, and a source that starts goes on above it. The pin's number stays free, and [its tree goes in later](restore-passes-a-pin-that-is-heard-late.md).
+The `directory` driver has its numbers in the copy of its catalog. A failure to record a number stops no offer, since a full file system needs new snapshots.
 
-Open.
+**Cost.** One more small synced write for each snapshot, which on ZFS is a `zfs set`. After a loss, numbers may skip.
+
+**Tests.** `TestARestoredSourceGivesNoNumberTwice`, and `e2e/bugs/pins/restore-gives-a-pins-number-to-another-site.sh`.

@@ -10,10 +10,8 @@ The same happens if both start together and the stores and workers come 10 s lat
 
 d25255d does no better: it lists nothing again.
 
-**Fix.** The source offers nothing while it has unknown holds and the site's witnesses have yet to speak. If a pin's hold is then behind the catalog's end, it rolls back to before that
-and lists the hold (`source/goback.go`). Until then its answers stop short of that number, so that the site doesn't take the tree for lost.
-It doesn't go back for a site that already has a later tree, or if a site was offered another tree of that number. Such a pin still ends.
-
-**Cost.** No site gets an answer while the hold is being listed.
+**Fix.** The source offers nothing while it has unknown holds and the site's witnesses have yet to speak. If it has given a pin's number again and not offered it, it rolls back to before that
+and lists the hold. Until then its answers stop short of that number, so that the site doesn't take the tree for lost.
+Later fixes cover [a site that already has a later tree](restore-passes-a-pin-that-is-heard-late.md), and [one that is offered the pin's number](restore-gives-a-pins-number-to-another-site.md).
 
 **Tests.** `TestARestoredSourceGivesAPinItsNumberBack`, and `e2e/bugs/pins/restore-of-both-ends-a-held-pin.sh`.

@@ -8,7 +8,7 @@
 
 d25255d does no better: it has no such copy.
 
-**Fix.** The copy also replaces a catalog that is an earlier state of it, or that lacks a pinned tree which the copy has. If the copy no longer has the restored site's head, the recovery from that site keeps only the older trees, and the pin can still end.
+**Fix.** The copy also replaces a catalog that is an earlier state of it, or that lacks a pinned tree which the copy has. A copy that no longer has the restored site's head took [a later fix](restore-from-old-backups-ends-an-evacuated-pin.md).
 
 **What failed.** At first the source made an offer before the site had its pins back. A lone catalog node that had taken it couldn't go back for the pin's tree, and the job hung. It now waits for the witnesses.
 

@@ -9,6 +9,6 @@ stayed at snapshot 2 while the other reached 17. That was against CAT17 and CAT1
 
 **The fix.** Only the recovery waits. Once the source has a snapshot that is later than that destination's head, by number and by age, it sends that one whole, and diffs from there.
 While it uses a tree that the catalog lacks, its list of pins settles no doubt: the `directory` driver would release that snapshot as a stray.
-Its jobs from before [still wait for some files](forked-pin-waits-for-anothers-job.md).
+Its jobs from before took [a later fix](forked-pin-waits-for-anothers-job.md).
 
 Tests: `TestAPinOnAForkStopsNoOtherDestination`, `TestADestinationThatIsApartSettlesNoDoubtWhileItUsesALostTree`. Cost: the whole tree crosses once.

@@ -53,6 +53,7 @@ type backupState struct {
 	gaveWay   time.Time          // when it was removed, if free space has been below the floor ever since
 	snapshots tree.History
 	failing   bool
+	found     bool // there was one to restore, if need be
 	tried     bool // this run has had its one go at restoring it
 	// orphaned says that the source started with a backup and no catalog, so it may have forgotten a site's id.
 	orphaned bool
@@ -338,6 +339,7 @@ func (s *daemon) restoreBackup(ctx context.Context, wanted bool) error {
 	}
 	saved, err := s.backedUp(ctx)
 	s.mu.Lock()
+	s.backup.found = s.backup.found || len(saved) > 0
 	held := s.heldSetLocked()
 	s.mu.Unlock()
 	reholder, forgetful := s.driver.(driver.Reholder)

@@ -96,6 +96,27 @@ func TestADirectorySourceRemembersThatItsCatalogIsNew(t *testing.T) {
 	storesComeLate(t, func(a *copies) { a.restart(a.Kill, lab.Source) })
 }
 
+func TestADirectorySourceWithoutACopySkipsTheNumbersOfASiteThatIsAway(t *testing.T) {
+	t.Parallel()
+	a := newCopies(t)
+	_, err := a.asDestination().Sync(t.Context(), &pb.SyncRequest{Destination: "away", Site: []byte("the other site")})
+	require.NoError(t, err)
+	a.publish("2")
+	a.Run(lab.Source, "snapshot")
+	require.EqualValues(t, 2, a.report().Newest.Number)
+
+	require.NoError(t, a.Kill(lab.Source))
+	a.shell("rm copies/.farsnap-copy-*/.farsnap-*; cp -a " + a.Data(lab.Source) + " old") // as if it had no place for one
+	require.NoError(t, a.Wipe(lab.Source))
+	a.shell("cp -a old/. " + a.Data(lab.Source))
+	require.NoError(t, a.Start(t.Context(), lab.Source))
+	a.publish("3")
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.NoError(t, a.Command(lab.Source, "snapshot").Run())
+	}, hang, 20*time.Millisecond)
+	require.Greater(t, a.report().Newest.Number, uint64(1000))
+}
+
 func TestABackupOfAWorkingSourceDoesNotPassForNew(t *testing.T) {
 	t.Parallel()
 	a := newCopies(t)

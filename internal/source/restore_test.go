@@ -87,19 +87,26 @@ func TestARestoredSourceGivesNoNumberTwice(t *testing.T) {
 	require.NoError(t, a.Kill("catalog-0"))
 	restore()
 
-	cfg, err := config.Load(a.Config("catalog-0"))
-	require.NoError(t, err)
-	id, err := wire.LoadIdentity(cfg.TLS)
-	require.NoError(t, err)
-	conn, err := id.Dial(cfg.Destination.Source, pki.Source)
-	require.NoError(t, err)
-	defer conn.Close()
+	client := a.asDestination()
+	var err error
 	request := &pb.SyncRequest{Destination: "lagging", Site: []byte("the other site"), Head: head, Complete: true}
 	request.Catalog = []*pb.Snapshot{request.Head}
 	for deadline := time.Now().Add(hang); request.Last.GetOffer().GetNumber() == 0; {
 		require.True(t, time.Now().Before(deadline), "no offer: %v", err)
-		request.Last, err = pb.NewSourceClient(conn).Sync(t.Context(), request)
+		request.Last, err = client.Sync(t.Context(), request)
 	}
 	require.Greater(t, request.Last.Offer.Number, given)
 	require.Equal(t, given, request.Last.Given, "a site whose stores can't vouch for it must get that far")
+}
+
+// asDestination calls the source as a catalog node does.
+func (a *ashford) asDestination() pb.SourceClient {
+	cfg, err := config.Load(a.Config("catalog-0"))
+	require.NoError(a.t, err)
+	id, err := wire.LoadIdentity(cfg.TLS)
+	require.NoError(a.t, err)
+	conn, err := id.Dial(cfg.Destination.Source, pki.Source)
+	require.NoError(a.t, err)
+	a.t.Cleanup(func() { _ = conn.Close() })
+	return pb.NewSourceClient(conn)
 }

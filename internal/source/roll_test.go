@@ -68,3 +68,11 @@ func TestASecondSiteKeepsItsNameWhenTheRollIsLost(t *testing.T) {
 	roll := []string{rollEntry{name: "kestrel", site: []byte("the first")}.String(), second.String()}
 	assert.Equal(t, second.name, s.nameLocked(&pb.SyncRequest{Destination: "kestrel", Site: second.site, Roll: roll}))
 }
+
+func TestTheRollsMarksNameNoDestination(t *testing.T) {
+	stored := []string{"east@0011223344556677", " #own=a1,b2", " #given=17"}
+	roll, m := splitRoll(stored)
+	assert.Equal(t, stored[:1], roll)
+	assert.Equal(t, marks{own: []string{"a1", "b2"}, given: 17}, m)
+	assert.Equal(t, stored, joinRoll(roll, m))
+}

@@ -44,6 +44,7 @@ type loopState struct {
 	recoveryBegan time.Time
 	recovered     bool   // a Reholder has been through one
 	taken         uint64 // the highest number that the catalog and the ledger may lack, which the next must pass
+	leapt         bool   // see leapLocked
 	seen          uint64 // the highest that a destination's witnesses have shown
 	afresh        uint64 // the number with which this run began an empty catalog, if it did
 	young         bool   // this run began the catalog, or found youngFile
@@ -156,6 +157,7 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 	var accounts bool
 	s.mu.Update(func() {
 		accounts = s.space.accounts
+		s.leapLocked()
 		next.Number = max(s.history.Newest().Number, s.ledger.Highest, s.loop.taken) + 1
 		if len(s.history) == 0 {
 			s.loop.afresh = next.Number
