@@ -19,6 +19,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -34,6 +35,7 @@ SPANK_PLUGIN(farsnap, 1)
 
 #define STEPD_FD 3 /* in the command */
 #define ADVICE_FD 4
+#define WATCH_FD 5
 
 enum { PIN, SUBTREE, LOOK_AHEAD, MAX_AGE, FLAGS };
 
@@ -43,6 +45,7 @@ extern slurm_conf_t slurm_conf;
 static int stepd_pidfd = -1;
 static pid_t stepd;
 static int advice = -1; /* the pipe to which the agent writes why the step waits, until the command has passed it on */
+static int watch = -1, watch_end = -1; /* a socket to the view's watcher, and its end until the command has passed that on */
 static int original_namespace, view_namespace;
 static int container = -1; /* the namespace that Slurm enters from the view's, if the job has one */
 static char failure[1024]; /* empty unless the command has failed, or the step has no view */
@@ -84,7 +87,6 @@ static void describe(spank_t sp, const char *hook, int fd)
 		dprintf(fd, "subtree=%s%c", getenv("SPANK_FARSNAP_SUBTREE") ?: "", 0);
 		dprintf(fd, "look_ahead=%s%c", getenv("SPANK_FARSNAP_LOOK_AHEAD") ?: "", 0);
 		dprintf(fd, "max_age=%s%c", getenv("SPANK_FARSNAP_MAX_AGE") ?: "", 0);
-		dprintf(fd, "submission=%s%c", getenv("SPANK_FARSNAP_SUBMISSION") ?: "", 0);
 		return;
 	}
 	spank_get_item(sp, S_JOB_STEPID, &step);
@@ -99,6 +101,8 @@ static void describe(spank_t sp, const char *hook, int fd)
 		dprintf(fd, "pidfd=%d%c", STEPD_FD, 0);
 	if (advice >= 0)
 		dprintf(fd, "advice=%d%c", ADVICE_FD, 0);
+	if (watch_end >= 0)
+		dprintf(fd, "watch=%d%c", WATCH_FD, 0);
 	while (count--)
 		dprintf(fd, "gid=%u%c", groups[count], 0);
 	for (; env && *env; env++)
@@ -124,6 +128,8 @@ static void run(spank_t sp, const char *hook, int argc, char **argv)
 		posix_spawn_file_actions_adddup2(&files, stepd_pidfd, STEPD_FD);
 	if (advice >= 0)
 		posix_spawn_file_actions_adddup2(&files, advice, ADVICE_FD);
+	if (watch_end >= 0)
+		posix_spawn_file_actions_adddup2(&files, watch_end, WATCH_FD);
 	describe(sp, hook, fds[0]);
 	errno = EINVAL;
 	if (!argc || lseek(fds[0], 0, SEEK_SET) || (errno = posix_spawn(&pid, command[0], &files, NULL, command, environ)))
@@ -182,10 +188,22 @@ static void open_advice(void)
 		close(ends[0]);
 	} else {
 		pthread_detach(relay);
-		advice = fcntl(ends[1], F_DUPFD_CLOEXEC, ADVICE_FD + 1); /* clear of those that run() fills */
+		advice = fcntl(ends[1], F_DUPFD_CLOEXEC, WATCH_FD + 1); /* clear of those that run() fills */
 	}
 	pthread_sigmask(SIG_SETMASK, &old, NULL);
 	close(ends[1]);
+}
+
+static int open_watch(void)
+{
+	int ends[2];
+
+	if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends))
+		return -1;
+	watch = ends[0];
+	watch_end = fcntl(ends[1], F_DUPFD_CLOEXEC, WATCH_FD + 1);
+	close(ends[1]);
+	return watch_end;
 }
 
 static int is_in(int namespace)
@@ -330,9 +348,13 @@ int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
 	int root = open("/", O_PATH | O_CLOEXEC);
 
 	open_advice();
-	attach(sp, argc, argv);
+	if (open_watch() < 0)
+		snprintf(failure, sizeof(failure), "farsnap: can't watch the step's view: %m");
+	else
+		attach(sp, argc, argv);
 	close(advice);
-	advice = -1;
+	close(watch_end);
+	advice = watch_end = -1;
 	if (!is_in(original_namespace)) /* even without a view, since a task must start to say why */
 		link_container(sp, mounts, root);
 	endmntent(mounts);
@@ -395,5 +417,19 @@ int slurm_spank_task_init(spank_t sp, int, char **)
 		dprintf(STDERR_FILENO, "%s\n", failure);
 		_exit(1);
 	}
+	return 0;
+}
+
+/*
+ * Slurm has yet to report the task's status. The watcher takes a look, and answers with
+ * a NUL, or with the reason why it has cancelled the job.
+ */
+int slurm_spank_task_exit(spank_t, int, char **)
+{
+	char reason[1024] = "";
+
+	send(watch, "", 1, MSG_NOSIGNAL);
+	if (TEMP_FAILURE_RETRY(recv(watch, reason, sizeof(reason) - 1, 0)) > 0 && *reason)
+		slurm_error("farsnap: %s", reason);
 	return 0;
 }

@@ -37,7 +37,8 @@ func tiesOf(tx *quorum.Tx, own string) map[string]string {
 }
 
 // tieOf is idOfJob that also finds the tie which another of the job's nodes has made. A node with
-// an older plug-in gives no time of submission, and only two different times prove two jobs.
+// an older release gives no time of submission. Its tie is an earlier job's if its pin is older than
+// the submission: that trusts two machines' clocks, but only while a node misses an upgrade.
 func tieOf(tx *quorum.Tx, job string) string {
 	if id := idOfJob(tx, job); id != "" || job == "" {
 		return id
@@ -45,13 +46,15 @@ func tieOf(tx *quorum.Tx, job string) string {
 	own, submitted := pb.SplitJob(job)
 	found := ""
 	for other, id := range tiesOf(tx, own) {
-		if other != own && submitted != 0 {
+		if submitted != 0 && (other != own || madeBefore(getPin(tx, id), submitted)) {
 			return ""
 		}
 		found = id
 	}
 	return found
 }
+
+func madeBefore(pin *pb.Pin, unix uint64) bool { return pin != nil && uint64(pin.CreatedUnix) < unix }
 
 // tiedPin returns the pin of that id, to which the request's job is tied.
 func tiedPin(tx *quorum.Tx, id string, request *pb.PinRequest) (*pb.Pin, error) {

@@ -70,7 +70,8 @@ func TestAJobWithAnEarlierOnesIdGetsItsOwnPin(t *testing.T) {
 	start := func(submission uint64) (*pb.PinReply, error) {
 		return n.tryPin(&pb.PinRequest{Name: own, Job: pb.JobOf(own, submission)})
 	}
-	for i, submission := range []uint64{50, 100, 200} {
+	later := uint64(time.Now().Add(time.Hour).Unix())
+	for i, submission := range []uint64{0, later, later + 100} {
 		n.publish(uint64(i+1), uint64(i+2))
 		for range 2 {
 			reply, err := start(submission)
@@ -79,7 +80,7 @@ func TestAJobWithAnEarlierOnesIdGetsItsOwnPin(t *testing.T) {
 		}
 		require.Len(t, n.pins().Pins, 1)
 	}
-	_, err := start(100)
+	_, err := start(later)
 	requireRefusal(t, err, codes.FailedPrecondition, "a later job")
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/worker/local"
+	"farsnap/internal/worker/mounts"
 )
 
 const (
@@ -28,6 +29,13 @@ type place struct {
 	// that keeps its mounts in being after its last process has ended.
 	root, namespace *os.File
 	attachedAt      string
+}
+
+// LossWatcher is for a view that is attached in this process's namespace. The function
+// that it returns reports whether the view was lost before ctx ended.
+func LossWatcher(tree *os.File, at string) (func(context.Context) bool, error) {
+	root, err := mounts.OpenDir("/")
+	return (&place{at: at, tree: tree, root: root, attachedAt: pathOf(tree)}).awaitLoss, err
 }
 
 // sendPlace is the helper's part. If the message is lost, `run` has ended.

@@ -80,6 +80,9 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 	if err := show(tree, options.At, top); err != nil {
 		return fmt.Errorf("show the view: %w; the administrator should check that %q is a directory on this node", err, options.At)
 	}
+	if err := s.startWatcher(tree, top); err != nil {
+		return fmt.Errorf("watch the view: %w", err)
+	}
 	given := job.Variables(cfg, top, pin, s.borrower.Uid)
 	if s.batch { // `sbatch --export-file` has dropped them.
 		maps.Copy(given, s.submitted.variables())

@@ -1,38 +1,50 @@
 package slurm
 
 import (
+	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/rpc/pb"
 )
 
-func TestAFinishedJobsPinStaysForAHiddenJobOfItsTime(t *testing.T) {
-	h, hidden := &heirs{}, map[string]queued{"earlier": {uid: 1}}
-	var pins []*pb.Pin
-	sweep := func(over bool) bool { return h.of(pins, func(*pb.Pin) bool { return !over }, hidden)["id"] }
-	sweep(false)
-	sweep(false)
-	pins = []*pb.Pin{{Id: "id", Owner: &pb.Owner{Uid: 1}}}
-	sweep(false)
-	hidden["heir"], hidden["another user's"] = queued{uid: 1}, queued{uid: 2}
-	assert.True(t, sweep(true))
-	hidden["later"] = queued{uid: 1}
-	assert.True(t, sweep(true))
-	delete(hidden, "heir")
-	assert.False(t, sweep(true))
-	delete(hidden, "later")
-	hidden["the heir's heir"] = queued{uid: 1}
-	assert.True(t, sweep(false), "the heir has used it")
-	assert.True(t, sweep(true))
-}
-
-func TestAHiddenJobKeepsThePinsOfThoseThatItDependsOn(t *testing.T) {
-	shown := func(dependency string) submission {
-		return submission{unknown: true, after: parseDependencies("JobId=9\n   JobState=PENDING Reason=Dependency Dependency=" + dependency + "\n   RunTime=00:00:00")}
+func TestAFinishedJobsPinStaysForAHiddenJobThatMayNameIt(t *testing.T) {
+	h, now, dir := &heirs{}, time.Now(), t.TempDir()
+	hidden, pin := map[string]queued{"earlier": {uid: 1}}, &pb.Pin{Id: "id", Name: "slurm/1/c/7", Owner: &pb.Owner{Uid: 1}}
+	save := func(name string) {
+		state := "\x00\x13FARSNAP_PIN=\x00\x01\x00\x20FARSNAP_PIN=" + name + "\x00\x02"
+		require.NoError(t, os.WriteFile(dir+"/job_state", []byte(state), 0o600))
 	}
-	known := submissions{"heir": shown("afterok:7(unfulfilled),afterany:8_*(unfulfilled)?after:6+10(unfulfilled)"), "other": shown("(null)")}
-	assert.Equal(t, map[string]bool{"slurm/1/c/6": true, "slurm/1/c/7": true, "slurm/1/c/8": true},
-		known.awaited("c", map[string]queued{"heir": {uid: 1}, "other": {uid: 2}}))
+	sweep := func(after time.Duration, inUse bool) bool {
+		now = now.Add(after)
+		return h.of(now, dir, []*pb.Pin{pin}, func(*pb.Pin) bool { return inUse }, hidden)(pin)
+	}
+	save("slurm/1/c/70")
+	sweep(0, true)
+	sweep(time.Hour, true)
+	hidden["another user's"] = queued{uid: 2}
+	assert.False(t, sweep(time.Second, false), "no job names it")
+
+	for _, name := range []string{pin.Name, "@ada/" + pin.Name} {
+		save(name)
+		assert.True(t, sweep(time.Hour, false), "a job from before the pin names it")
+	}
+	require.NoError(t, os.Remove(dir+"/job_state"))
+	assert.True(t, sweep(time.Second, false), "the state may name it")
+
+	save("")
+	hidden["later"] = queued{uid: 1}
+	assert.False(t, sweep(time.Second, false), "new jobs don't keep it for ever")
+	sweep(time.Hour, true)
+	hidden["heir"] = queued{uid: 1}
+	assert.True(t, sweep(time.Minute, false), "its job may have submitted that one, which has yet to be saved")
+	assert.True(t, sweep(saveLag-time.Second, false))
+	assert.False(t, sweep(time.Second, false))
+
+	save(pin.Name)
+	hidden = map[string]queued{"another user's": {uid: 2}}
+	assert.False(t, sweep(time.Second, false), "only a job that may join it keeps it")
 }

@@ -219,6 +219,34 @@ func withJobContainers(t *testing.T, settings string) {
 	j.awaitState("COMPLETED")
 	assert.Equal(t, "v1\n", read(r.scratch+"/log"))
 	r.awaitIdle(t)
+	r.loseView(t)
+}
+
+func TestAJobThatLosesItsViewIsCancelled(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRigWithLifetime(t, "", time.Hour)
+	r.loseView(t)
+	r.loseView(t, "--farsnap-subtree=project")
+	t.Run("even if it ends at once", func(t *testing.T) {
+		// In a namespace without the view, root can remove the directory.
+		script := fmt.Sprintf("unshare -m sh -c 'umount -l %s && rmdir %[1]s && mkdir -m 755 %[1]s'", r.at)
+		j := &job{rig: r, t: t, id: ok(t, r.as(t, root, "sbatch", "--parsable", "--output=/dev/null", "--wrap", script))}
+		j.awaitState("CANCELLED")
+	})
+	r.awaitIdle(t)
+}
+
+// loseView makes the directory of a running job's view anew.
+func (r *rig) loseView(t *testing.T, flags ...string) {
+	j := r.submit(t, "cat $DATA/project/version; GATE", flags...)
+	j.awaitLines(r.newest())
+	require.NoError(t, os.Remove(r.at))
+	require.NoError(t, os.Mkdir(r.at, 0o755))
+	j.awaitState("CANCELLED")
+	assert.Contains(t, j.log(), "took its view away")
+	r.awaitIdle(t)
 }
 
 // privatePlugin gives each step a directory of its own, as sites do for /tmp.

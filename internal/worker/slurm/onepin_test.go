@@ -260,6 +260,26 @@ func TestJobsThatJobsSubmit(t *testing.T) {
 	})
 }
 
+func TestAHiddenJobKeepsThePinOfOneThatHasYetToStart(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRigWithLifetime(t, "", time.Hour)
+	ok(t, r.as(t, bob, "farsnap", "pin", "other")) // With no pin at all, the sweep reads no job's flags.
+	write(t, r.dir+"/variables", "PATH=/usr/bin:/bin\x00")
+	script := "cat " + r.at + "/version"
+	first := r.submit(t, script, "--hold")
+	last := r.submit(t, script, "--hold", "--export-file="+r.dir+"/variables", "--farsnap-pin="+first.pin)
+	r.awaitSweep(t) // Its job's pin, which nobody names, ends once the controller's state is trusted.
+	ok(t, r.as(t, alice, "scontrol", "release", first.id))
+	first.awaitState("COMPLETED")
+	r.snapshot(t)
+	r.awaitSweep(t)
+	ok(t, r.as(t, alice, "scontrol", "release", last.id))
+	last.awaitLines("v1")
+	first.awaitRelease()
+}
+
 // awaitSweep returns once a sweep has seen the queue as it is now.
 func (r *rig) awaitSweep(t *testing.T) {
 	j := r.submit(t, "true")

@@ -59,3 +59,10 @@ func FuzzReadStep(f *testing.F) {
 		assert.Equal(t, []uint32{6}, s.borrower.Gids)
 	})
 }
+
+func TestAPrologKnowsTheSubmissionWithAnyPlugIn(t *testing.T) {
+	t.Setenv("SPANK_FARSNAP_SUBMISSION", "100")
+	s, err := readStep(strings.NewReader("hook=prolog\x00job=7\x00"))
+	require.NoError(t, err)
+	assert.EqualValues(t, 100, s.submitted.Submission)
+}

@@ -30,9 +30,6 @@ var (
 	expirySetting  = regexp.MustCompile(`(?m)^AuthInfo\s*=.*\bcred_expire=(\d+)`)
 	// A run keeps its CrontabSpec, but not CronJob, when its crontab is replaced.
 	cronSetting = regexp.MustCompile(`(?m)^\s*(CronJob=Yes )?CrontabSpec=`)
-	// As in Dependency=afterok:7(unfulfilled),afterany:8_*(unfulfilled).
-	dependencySetting = regexp.MustCompile(`\sDependency=(\S+)`)
-	dependencyJob     = regexp.MustCompile(`:(\d+)`)
 )
 
 // pinName names the pin of a job, or of the array or heterogeneous job that it leads.
@@ -111,18 +108,6 @@ func parseQueue(output string) (map[string]queued, error) {
 func isCron(ctx context.Context, id string) (bool, error) {
 	output, err := command(ctx, "scontrol", "show", "job", id)
 	return cronSetting.MatchString(output), err
-}
-
-// parseDependencies returns the jobs that one waits for, from the output of `scontrol show job`.
-func parseDependencies(output string) (jobs []uint64) {
-	for _, setting := range dependencySetting.FindAllStringSubmatch(output, -1) {
-		for _, match := range dependencyJob.FindAllStringSubmatch(setting[1], -1) {
-			if id, err := strconv.ParseUint(match[1], 10, 64); err == nil {
-				jobs = append(jobs, id)
-			}
-		}
-	}
-	return jobs
 }
 
 // postpone keeps a requeued job waiting until its nodes have forgotten its credential.

@@ -21,6 +21,10 @@ const (
 	lookAheadVariable = "SLURM_FARSNAP_LOOK_AHEAD"
 )
 
+// submissionVariable is in the prolog's environment, except under scrontab. It is read from
+// there so that all of a job's nodes have it, whichever release of the plug-in they run.
+const submissionVariable = "SPANK_FARSNAP_SUBMISSION"
+
 // maxDescription has room for the most groups that Linux allows.
 const maxDescription = 2 << 20
 
@@ -37,6 +41,7 @@ type step struct {
 	// The step's slurmstepd is given by a descriptor, or else by its id in this PID namespace.
 	pid, pidfd int
 	adviceFD   int // a pipe to the step's stderr, if not 0
+	watchFD    int // a socket to the plug-in, if not 0: see watch
 	env        map[string]string
 }
 
@@ -66,8 +71,6 @@ func readStep(r io.Reader) (*step, error) {
 			s.submitted.LookAhead = value == "1"
 		case name == "max_age":
 			s.submitted.MaxAge = value[:min(len(value), maxNameBytes)]
-		case name == "submission":
-			s.submitted.Submission, _ = strconv.ParseUint(value, 10, 64) // There is none under scrontab.
 		case err == nil && name == "gid":
 			s.borrower.Gids = append(s.borrower.Gids, uint32(number))
 		case err == nil:
@@ -77,6 +80,7 @@ func readStep(r io.Reader) (*step, error) {
 	needed := []string{"job", "alloc", "batch", "pid", "uid"}
 	if s.hook == "prolog" || s.hook == "epilog" {
 		needed = needed[:1]
+		s.submitted.Submission, _ = strconv.ParseUint(os.Getenv(submissionVariable), 10, 64)
 	}
 	for _, name := range needed {
 		if _, given := numbers[name]; !given {
@@ -85,7 +89,7 @@ func readStep(r io.Reader) (*step, error) {
 	}
 	s.job, s.alloc, s.batch = fmt.Sprint(numbers["job"]), numbers["alloc"] != 0, numbers["batch"] != 0
 	s.pid, s.pidfd, s.borrower.Uid = int(numbers["pid"]), int(numbers["pidfd"]), numbers["uid"]
-	s.adviceFD, s.first = int(numbers["advice"]), numbers["first"] != 0
+	s.adviceFD, s.watchFD, s.first = int(numbers["advice"]), int(numbers["watch"]), numbers["first"] != 0
 	return s, nil
 }
 

@@ -86,13 +86,12 @@ func sweep(ctx context.Context, s *site.Site, known submissions, h *heirs) error
 	}
 	named, mayWant := known.wanted(ctx, stateDir, untied, listed)
 	maps.DeleteFunc(untied, func(own string, _ queued) bool { return !known[own].unknown })
-	inherited := h.of(listed, func(pin *pb.Pin) bool { return unfinished[pin.Name] || tied[pin.Id] || named[pin.Id] }, untied)
-	awaited := known.awaited(cluster, untied)
+	inherited := h.of(time.Now(), stateDir, listed, func(pin *pb.Pin) bool { return !over(pin.Name) || tied[pin.Id] || named[pin.Id] }, untied)
 	// Pins are renewed at every sweep, so that none passes for unused. That seldom writes anything.
 	renew, unpin := &pb.RenewRequest{}, &pb.UnpinRequest{Caller: lease.OwnerOf(0), Uses: map[string]uint64{}}
 	for _, pin := range listed {
 		switch {
-		case unfinished[pin.Name] || needed[pin.Id] || named[pin.Id] || over(pin.Name) && (inherited[pin.Id] || awaited[pin.Name]):
+		case unfinished[pin.Name] || needed[pin.Id] || named[pin.Id] || over(pin.Name) && inherited(pin):
 			renew.Pins = append(renew.Pins, pin)
 		case over(pin.Name):
 			unpin.Ids, unpin.Uses[pin.Id] = append(unpin.Ids, pin.Id), pin.Use

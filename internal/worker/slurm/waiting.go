@@ -17,7 +17,6 @@ type submission struct {
 	name string // empty for the job's own pin
 	// unknown means that it may be any pin that the job's user can join.
 	unknown bool
-	after   []uint64 // the jobs that such a job depends on
 }
 
 // submissions remembers what each job was submitted with, by the name of its own pin.
@@ -75,20 +74,8 @@ func readSubmission(ctx context.Context, stateDir string, job queued) submission
 		}
 	}
 	// A scrontab entry is always queued, and can name no pin.
-	output, _ := command(ctx, "scontrol", "show", "job", fmt.Sprint(job.leader))
-	return submission{unknown: !cronSetting.MatchString(output), after: parseDependencies(output)}
-}
-
-// awaited returns the names of the pins of the jobs that those with hidden flags depend on.
-// A pipeline that is submitted at once names them before they exist.
-func (known submissions) awaited(cluster string, hidden map[string]queued) map[string]bool {
-	names := map[string]bool{}
-	for own, job := range hidden {
-		for _, id := range known[own].after {
-			names[pinName(job.uid, cluster, id)] = true
-		}
-	}
-	return names
+	cron, _ := isCron(ctx, fmt.Sprint(job.leader))
+	return submission{unknown: !cron}
 }
 
 // maxNameBytes is more than any pin's full name has.

@@ -1,0 +1,80 @@
+package slurm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"time"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/worker/helper"
+	"farsnap/internal/worker/job"
+)
+
+const cancelInterval = 5 * time.Second
+
+// watcher stays in a step's namespace, and cancels the job if the view leaves its path. Its
+// arguments are the job's id and that path, and it inherits the view's mount and a socket.
+var watcher = helper.Define("farsnap-watch", func(args []string) error {
+	if len(args) != 2 {
+		return errors.New("only `farsnap slurm attach` starts farsnap-watch")
+	}
+	return watch(args[0], args[1], os.NewFile(3, "view"), os.NewFile(4, "socket"))
+})
+
+// startWatcher does nothing for a task in a job container: its step has a watcher of the same directory.
+func (s *step) startWatcher(tree *os.File, top string) error {
+	if s.watchFD == 0 {
+		return nil
+	}
+	plugin := os.NewFile(uintptr(s.watchFD), "socket")
+	defer plugin.Close()
+	cmd := watcher.Command(s.job, top)
+	cmd.Dir, cmd.ExtraFiles = "/", []*os.File{tree, plugin}
+	return cmd.Start()
+}
+
+// watch returns when the step ends, and so closes the socket. At each task's end the plug-in
+// sends a byte and waits for the answer, so no task that lost its view is reported as a success.
+func watch(id, top string, tree, plugin *os.File) error {
+	awaitLoss, err := job.LossWatcher(tree, top)
+	if err != nil {
+		return err
+	}
+	for {
+		asked, stop := context.WithCancelCause(context.Background())
+		go func() {
+			_, err := plugin.Read(make([]byte, 1))
+			stop(err)
+		}()
+		lost := awaitLoss(asked)
+		if cause := context.Cause(asked); cause != nil && !errors.Is(cause, context.Canceled) {
+			return nil
+		} else if lost {
+			break
+		}
+		_, _ = plugin.Write([]byte{0}) // If the step has ended, the next read says so.
+	}
+	outcome := "the job is cancelled, so submit it again"
+	if err := cancelJob(context.Background(), id); err != nil {
+		outcome = fmt.Sprintf("the job can't be cancelled (%v), so discard its results", err)
+	}
+	_, err = fmt.Fprintf(plugin, "%.300q was removed while the job ran, or the way to it changed, which took its view away; %s", top, outcome)
+	return err
+}
+
+// cancelJob waits for the controller, as the report of the step's end would.
+func cancelJob(ctx context.Context, id string) error {
+	for {
+		queue, err := readQueue(ctx) // With --jobs, squeue would fail for ever if the controller has forgotten the job.
+		if found, listed := queue[id]; listed {
+			_, err = command(ctx, "scancel", "--quiet", found.handle)
+		}
+		if _, ran := errors.AsType[*exec.ExitError](err); !ran {
+			return err
+		}
+		monitor.Sleep(ctx, cancelInterval)
+	}
+}
