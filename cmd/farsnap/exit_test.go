@@ -29,6 +29,8 @@ func TestOutcomesBecomeAStatusAndOneLine(t *testing.T) {
 		{"group verb --at x", fmt.Errorf("wait: %w", context.Canceled), 130, "wait: interrupted"},
 		{"group verb --at x", usageError{errors.New("give a name")}, 2, "give a name; see `top group verb --help`"},
 		{"group verb", nil, 2, "required flag(s) \"at\" not set; see `top group verb --help`"},
+		{"group verb --at x --pin=", nil, 2, "--pin is empty; give it a name, or leave it out; see `top group verb --help`"},
+		{"group verb --at= --pin=p", nil, 0, ""},
 		{"group verb --nope", nil, 2, "unknown flag: --nope; see `top group verb --help`"},
 		{"group nope", nil, 2, "unknown command \"nope\" for \"top group\"; see `top group --help`"},
 		{"gruop", nil, 2, "unknown command \"gruop\" for \"top\" Did you mean this? group; see `top --help`"},
@@ -36,6 +38,7 @@ func TestOutcomesBecomeAStatusAndOneLine(t *testing.T) {
 		top, group := &cobra.Command{Use: "top"}, &cobra.Command{Use: "group"}
 		verb := &cobra.Command{Use: "verb", RunE: func(*cobra.Command, []string) error { return c.err }}
 		verb.Flags().String("at", "", "")
+		verb.Flags().String("pin", "", "")
 		assert.NoError(t, verb.MarkFlagRequired("at"))
 		group.AddCommand(verb)
 		top.AddCommand(group)

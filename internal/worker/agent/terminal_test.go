@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/testenv"
 )
 
 func newTerminal(t *testing.T) (keyboard, terminal *os.File) {
@@ -181,4 +184,79 @@ func TestARelativePathIsOfTheRealWorkingDirectory(t *testing.T) {
 	cmd := r.farsnap(root, "run", "--at", "data", "--", "sh", "-c", `ln -sfn v2 "$0/current" && printf %s "$FARSNAP_ROOT"`, dir)
 	cmd.Dir, cmd.Env = dir+"/current", append(cmd.Environ(), "PWD="+dir+"/current")
 	assert.Equal(t, dir+"/v1/data", ok(t, cmd))
+}
+
+func TestASignalToTheGroupOrByNameComesOnce(t *testing.T) {
+	testenv.NeedPrograms(t, "python3")
+	r := newRig(t, usersTree(t))
+	// Real-time signals don't merge. A marker that goes to `run` alone follows any second copy.
+	const script = `
+import glob, os, signal
+run, marker = os.getppid(), 64
+signal.pthread_sigmask(signal.SIG_BLOCK, [34, 40, marker])
+def count(s):
+    n = 1 if signal.sigtimedwait([s], 60) else 0
+    for _ in range(3):
+        os.kill(run, marker)
+        assert signal.sigtimedwait([marker], 60)
+    while signal.sigtimedwait([s], 0):
+        n += 1
+    print(n, end="")
+def others():
+    for path in glob.glob("/proc/[0-9]*/status"):
+        try:
+            status = open(path).read()
+        except OSError:
+            continue
+        if f"\nPPid:\t{run}\n" in status and status.startswith("Name:\tfarsnap"):
+            yield int(path.split("/")[2])
+for s in 40, 34:
+    os.killpg(0, s)
+    count(s)
+    os.kill(run, s)
+    count(s)
+    for pid in [*others(), run]:
+        os.kill(pid, s)
+    count(s)
+`
+	assert.Equal(t, "111111", ok(t, r.farsnap(root, "run", "--at", emptyDir(t, root), "--", "python3", "-c", script)))
+}
+
+func TestASignalJustAfterTheGrantEndsTheJob(t *testing.T) {
+	r := newRig(t, usersTree(t))
+	// `shell` announces its view between the grant and the command, and a full pipe keeps it there.
+	said, stderr, err := os.Pipe()
+	require.NoError(t, err)
+	defer said.Close()
+	size, err := unix.FcntlInt(stderr.Fd(), unix.F_GETPIPE_SZ, 0)
+	require.NoError(t, err)
+	_, err = stderr.Write(make([]byte, size))
+	require.NoError(t, err)
+	cmd := r.farsnap(root, "shell", "--at", emptyDir(t, root))
+	cmd.Env, cmd.Stdin, cmd.Stderr = append(cmd.Environ(), "SHELL=/bin/sh"), strings.NewReader("exec sleep 60"), stderr
+	require.NoError(t, cmd.Start())
+	stderr.Close()
+	require.Eventually(t, func() bool {
+		calls, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", cmd.Process.Pid))
+		return slices.ContainsFunc(calls, func(path string) bool {
+			call, _ := os.ReadFile(path)
+			return strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_WRITE, " 0x2 "))
+		}) && len(r.views(t)) > 0
+	}, soon, tick)
+	require.NoError(t, cmd.Process.Signal(unix.SIGTERM))
+	go func() { _, _ = io.Copy(io.Discard, said) }()
+	assert.Error(t, cmd.Wait())
+}
+
+func TestAJobInAViewThatWasInPlaceFailsWithoutIt(t *testing.T) {
+	r := newRig(t, usersTree(t))
+	at, dir := emptyDir(t, alice), emptyDir(t, alice)
+	// The outer job has ended by the time that its directory goes.
+	script := `($0 run --at $1 --pin both -- sh -c 'echo >$0/ready; until [ -e $0/go ]; do sleep 0.02; done' $2; echo $? >$2/status) >$2/said 2>&1 &
+		until [ -e $2/ready ]; do sleep 0.02; done`
+	ok(t, r.farsnap(alice, "run", "--at", at, "--pin", "both", "--", "sh", "-c", script, r.Options.Program, at, dir))
+	require.NoError(t, os.Remove(at))
+	require.NoError(t, os.WriteFile(dir+"/go", nil, 0o644))
+	assert.Equal(t, "1", awaitLine(t, dir+"/status"))
+	assert.Contains(t, awaitLine(t, dir+"/said"), "took its view away")
 }

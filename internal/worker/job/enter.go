@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -30,6 +32,7 @@ const (
 // trusted.
 type entry struct {
 	tree    *os.File
+	gate    *os.File // a pipe that is closed once the command may start, or nil
 	report  *os.File // a socket for sendPlace, or nil
 	at, dir string
 	command []string
@@ -49,16 +52,21 @@ const (
 	carried = "_"
 )
 
+// files returns those that the helper inherits. Only the last can be missing.
+func (e entry) files() []*os.File {
+	return slices.DeleteFunc([]*os.File{e.tree, e.gate, e.report}, func(file *os.File) bool { return file == nil })
+}
+
 // helperCommand returns the command with which a copy of this program carries e out.
 func (e entry) helperCommand(program string) *exec.Cmd {
 	var stack unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_STACK, &stack) // It fails only for a bad resource.
-	fds := fmt.Sprint(e.tree.Fd())
-	if e.report != nil {
-		fds += fmt.Sprint(",", e.report.Fd())
+	var fds []string
+	for _, file := range e.files() {
+		fds = append(fds, fmt.Sprint(file.Fd()))
 	}
 	args := []string{
-		entryVersion, fds, e.at, e.dir, strconv.Itoa(os.Getpid()), strconv.FormatUint(stack.Cur, 10),
+		entryVersion, strings.Join(fds, ","), e.at, e.dir, strconv.Itoa(os.Getpid()), strconv.FormatUint(stack.Cur, 10),
 	}
 	cmd := helper.Helper(helper.Entrance).Command(append(args, e.command...)...)
 	cmd.Path, cmd.Env = program, []string{}
@@ -73,14 +81,17 @@ func parseEntry(args []string) (e entry, err error) {
 		return e, errors.New("these aren't its arguments")
 	}
 	e = entry{at: args[2], dir: args[3], command: args[entryFields:]}
-	var treeErr, reportErr, parentErr, stackErr error
-	tree, report, reports := strings.Cut(args[1], ",")
-	if e.tree, treeErr = inherited(tree); reports {
-		e.report, reportErr = inherited(report)
+	var files [3]*os.File
+	for i, number := range strings.SplitN(args[1], ",", len(files)) {
+		if files[i], err = inherited(number); err != nil {
+			return e, err
+		}
 	}
+	e.tree, e.gate, e.report = files[0], files[1], files[2]
+	var parentErr, stackErr error
 	e.parent, parentErr = strconv.Atoi(args[4])
 	e.stackLimit, stackErr = strconv.ParseUint(args[5], 10, 64)
-	if err := cmp.Or(treeErr, reportErr, parentErr, stackErr); err != nil {
+	if err := cmp.Or(parentErr, stackErr); err != nil {
 		return e, err
 	}
 	for _, setting := range os.Environ() {
@@ -112,10 +123,14 @@ var _ = helper.Define(helper.Entrance, func(args []string) error {
 	if err := e.restore(); err != nil {
 		return err
 	}
+	_, _ = io.Copy(io.Discard, e.gate)
+	e.gate.Close()
 	workingDir, _ := unix.Getwd()
 	if helper.MayRaise() {
 		err = e.show()
-	} else if !e.isShown() {
+	} else if shown := e.shown(); shown != nil {
+		err = e.announce(shown, func(*os.File) error { return nil })
+	} else {
 		return e.retryInUserNamespace()
 	}
 	e.tree.Close()
@@ -150,12 +165,17 @@ func (e entry) restore() error {
 	return nil
 }
 
-// isShown reports whether this very view is in place, as it is for a job that joins
+// shown returns the top of this very view if that is in place, as it is for a job that joins
 // the pin of the shell that it is started from.
-func (e entry) isShown() bool {
+func (e entry) shown() *os.File {
+	top, _ := mounts.OpenDir(e.at) // Stat fails for nil.
 	wanted, treeErr := e.tree.Stat()
-	found, atErr := os.Stat(e.at)
-	return treeErr == nil && atErr == nil && os.SameFile(wanted, found)
+	found, atErr := top.Stat()
+	if treeErr == nil && atErr == nil && os.SameFile(wanted, found) {
+		return top
+	}
+	top.Close()
+	return nil
 }
 
 // show moves this thread to a mount namespace of its own, with the view in it.
@@ -167,6 +187,13 @@ func (e entry) show() error {
 	if err := helper.Raised(e.separate); err != nil {
 		return err
 	}
+	return e.announce(e.tree, func(root *os.File) error {
+		return helper.Raised(func() error { return e.attach(root, at) })
+	})
+}
+
+// announce tells `run` what to watch, once attach has put tree in place.
+func (e entry) announce(tree *os.File, attach func(root *os.File) error) error {
 	namespace, err := os.Open("/proc/thread-self/mountinfo") // now, since the view may cover /proc
 	if err != nil {
 		return err
@@ -177,8 +204,8 @@ func (e entry) show() error {
 		return err
 	}
 	defer root.Close()
-	if err = helper.Raised(func() error { return e.attach(root, at) }); err == nil && e.report != nil {
-		sendPlace(e.report, root, namespace)
+	if err = attach(root); err == nil {
+		sendPlace(e.report, tree, root, namespace)
 	}
 	return err
 }
@@ -211,14 +238,13 @@ func (e entry) attach(root *os.File, at string) error {
 func (e entry) retryInUserNamespace() error {
 	fmt.Fprintln(os.Stderr, "farsnap: other users' files will show as nobody's, since this process may gain no privilege; "+
 		"for true owners, start outside of any other view, sandbox or debugger, or have root run `farsnap doctor`")
-	cmd := e.helperCommand(helper.Path)
 	uid, gid := os.Geteuid(), os.Getegid()
-	cmd.SysProcAttr = &syscall.SysProcAttr{
+	attributes := &syscall.SysProcAttr{
 		Cloneflags: unix.CLONE_NEWUSER, AmbientCaps: []uintptr{unix.CAP_SYS_ADMIN},
 		UidMappings: []syscall.SysProcIDMap{{ContainerID: uid, HostID: uid, Size: 1}},
 		GidMappings: []syscall.SysProcIDMap{{ContainerID: gid, HostID: gid, Size: 1}},
 	}
-	status, err := supervise(context.Background(), cmd, e.tree, e.report)
+	status, err := e.supervise(context.Background(), helper.Path, attributes, make(chan os.Signal, signalRoom))
 	if err != nil {
 		return mounts.NamespaceError(err)
 	}

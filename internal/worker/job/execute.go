@@ -30,24 +30,16 @@ var relayed = func() []os.Signal {
 	return all
 }()
 
-// supervise runs cmd, which inherits the files, and closes those. It passes signals on, and
-// kills cmd if ctx ends.
-func supervise(ctx context.Context, cmd *exec.Cmd, files ...*os.File) (Status, error) {
+// signalRoom is the size of a channel for those.
+const signalRoom = 128
+
+// supervise has a copy of this program carry e out, and closes e's files. It passes signals on,
+// first those that the channel has already, and kills the command if ctx ends.
+func (e entry) supervise(ctx context.Context, program string, attributes *syscall.SysProcAttr, signals chan os.Signal) (Status, error) {
 	// The child is killed when the thread that started it exits.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 
-	w := startWitness()
-	defer w.stop()
-
-	// Inheriting files under their own numbers leaves the descriptors alone that
-	// the command should inherit too. That fails only for one that is nil or closed.
-	for _, file := range files {
-		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFD, 0)
-	}
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
-
-	signals := make(chan os.Signal, 2*len(relayed))
 	signal.Notify(signals, append(slices.Clone(relayed), unix.SIGCHLD)...)
 	stopRelay := sync.OnceFunc(func() {
 		signal.Stop(signals)
@@ -55,19 +47,24 @@ func supervise(ctx context.Context, cmd *exec.Cmd, files ...*os.File) (Status, e
 	})
 	defer stopRelay()
 	ignoreAsAtStart() // for the command to inherit
-	err := cmd.Start()
-	signal.Notify(signals, relayed...) // It may yet catch one of those.
-	for _, file := range files {
-		file.Close()
-	}
+	cmd, gate, err := e.start(program, attributes)
 	if err != nil {
 		return Status{}, err
 	}
+	defer gate.Close()
+	signal.Notify(signals, relayed...) // It may yet catch one of those.
 	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })()
-	defer relayReserved(cmd.Process.Pid)()
-	w.watch(cmd.Process)
+	reserved, err := notifyReserved()
+	if err != nil {
+		_ = cmd.Process.Kill()
+		return Status{}, err
+	}
+	// The witnesses are younger than the child, so they vouch for no signal that it has missed.
+	w := startWitnesses(cmd.Process)
+	defer w.stop()
 	keyed := make(chan bool, 1)
-	go func() { keyed <- relay(signals, cmd.Process, w) }()
+	go func() { keyed <- relay(signals, reserved, cmd.Process, w) }()
+	gate.Close()
 	if err := cmd.Wait(); cmd.ProcessState == nil {
 		return Status{}, err
 	}
@@ -78,25 +75,49 @@ func supervise(ctx context.Context, cmd *exec.Cmd, files ...*os.File) (Status, e
 	stopRelay()
 	return Status{
 		Code:        statusSignalBase + int(status.Signal()),
-		Interrupted: status.Signal() == unix.SIGINT && (<-keyed || w.had(unix.SIGINT)),
+		Interrupted: status.Signal() == unix.SIGINT && (<-keyed || w.groupHad(unix.SIGINT) && hasTerminal()),
 	}, nil
 }
 
+// start returns the helper, which waits until gate is closed.
+func (e entry) start(program string, attributes *syscall.SysProcAttr) (cmd *exec.Cmd, gate *os.File, err error) {
+	e.gate, gate, err = os.Pipe()
+	// Inheriting files under their own numbers leaves the descriptors alone that
+	// the command should inherit too. That fails only for one that is closed.
+	for _, file := range e.files() {
+		defer file.Close()
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFD, 0)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	cmd = e.helperCommand(program)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = os.Stdin, os.Stdout, os.Stderr, attributes
+	return cmd, gate, cmd.Start()
+}
+
 // relay reports whether the last SIGINT came from the keyboard.
-func relay(signals <-chan os.Signal, child *os.Process, w *witness) (keyed bool) {
-	for s := range signals {
+func relay(signals, reserved <-chan os.Signal, child *os.Process, w witnesses) (keyed bool) {
+	for {
+		var s os.Signal
+		select {
+		case s = <-signals:
+		case s = <-reserved:
+		}
 		switch s {
+		case nil:
+			return keyed
 		case unix.SIGCHLD:
 			followSuspend(child) // here, so that no SIGCONT reaches the child before the terminal does
 			continue
 		case unix.SIGCONT:
-			w.wake()
+			w.inside.wake()
 			signalJob(child, unix.SIGCONT)
 			continue
 		}
-		toGroup := w.had(s)
+		toGroup := w.groupHad(s)
 		if s == unix.SIGINT {
-			keyed = toGroup
+			keyed = toGroup && hasTerminal()
 		}
 		// Twice means more than once, so the child doesn't get again what its group has had.
 		switch {
@@ -107,7 +128,6 @@ func relay(signals <-chan os.Signal, child *os.Process, w *witness) (keyed bool)
 			signalJob(child, s.(unix.Signal))
 		}
 	}
-	return keyed
 }
 
 func inOurGroup(command *os.Process) bool {

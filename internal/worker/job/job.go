@@ -40,12 +40,17 @@ type Job struct {
 	at    string
 	grant *pb.ViewGrant
 	tree  *os.File
+	// signals has those that came since Prepare began, and that the program would otherwise forget.
+	signals chan os.Signal
 }
 
 // Prepare gets the view that r asks for, to be shown at r.Path. It must be followed
 // by Run. The view ends with this process at the latest.
 func Prepare(ctx context.Context, cfg *config.Config, r *pb.ViewRequest) (*Job, error) {
+	signals := make(chan os.Signal, signalRoom)
+	signal.Notify(signals, unix.SIGTERM, unix.SIGINT)
 	ignoreAsAtStart()
+	defer context.AfterFunc(ctx, func() { signal.Stop(signals) })() // so that another Ctrl-C can kill a wait for the disk
 	at := filepath.Clean(string(r.Path))
 	if !filepath.IsAbs(at) {
 		// Not $PWD: a change to one of its links would count as the loss of the view.
@@ -64,7 +69,7 @@ func Prepare(ctx context.Context, cfg *config.Config, r *pb.ViewRequest) (*Job, 
 		return nil, fmt.Errorf("--at: a view can't replace the root directory; give one below it")
 	}
 	r.Path = []byte(at)
-	j := &Job{cfg: cfg, at: at}
+	j := &Job{cfg: cfg, at: at, signals: signals}
 	// A view whose grant was lost ends with this process too.
 	return j, agent.CallPastRestart(ctx, cfg, func(c *agent.Client) (err error) {
 		j.grant, j.tree, err = c.Borrow(ctx, r)
@@ -84,17 +89,12 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 	}
 	news, report := os.NewFile(uintptr(pair[0]), "socket"), os.NewFile(uintptr(pair[1]), "socket")
 	defer news.Close()
-	defer report.Close()
-	fd, err := unix.FcntlInt(j.tree.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return Status{}, os.NewSyscallError("dup", err)
-	}
-	place, lost := &place{at: j.at, tree: os.NewFile(uintptr(fd), "view")}, false
+	place, lost := &place{at: j.at}, false
 	program := j.grant.Entrance
 	if unix.Access(program, unix.X_OK) != nil { // as in a container that was given only the socket
 		program = helper.Path
 	}
-	cmd := entry{tree: j.tree, report: report, at: j.at, dir: dir, command: command, env: j.environment()}.helperCommand(program)
+	e := entry{tree: j.tree, report: report, at: j.at, dir: dir, command: command, env: j.environment()}
 	// A word to a stderr that nobody reads any more mustn't end the job.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)
 	watcher := advice.NewWatcher(os.Stderr, "--look-ahead", j.grant.View)
@@ -109,7 +109,7 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 		lost = place.awaitLoss(running)
 		stop()
 	})
-	status, err := supervise(running, cmd, j.tree, report)
+	status, err := e.supervise(running, program, nil, j.signals)
 	stop()
 	watching.Wait()
 	if err == nil && lost {

@@ -23,12 +23,11 @@ const (
 // place is the path at which a job has its view. Outside the job it is an empty directory, and
 // nothing can stop its removal, or a change to what leads there. The job would go on without its files.
 type place struct {
-	at   string
-	tree *os.File // the view's mount
-	// The helper sends these once it has attached that: the job's root directory, and a file
-	// that keeps its mounts in being after its last process has ended.
-	root, namespace *os.File
-	attachedAt      string
+	at string
+	// The helper sends these once the view is there: its mount, the job's root directory, and a
+	// file that keeps the job's mounts in being after its last process has ended.
+	tree, root, namespace *os.File
+	attachedAt            string
 }
 
 // LossWatcher is for a view that is attached in this process's namespace. The function
@@ -39,20 +38,23 @@ func LossWatcher(tree *os.File, at string) (func(context.Context) bool, error) {
 }
 
 // sendPlace is the helper's part. If the message is lost, `run` has ended.
-func sendPlace(to, root, namespace *os.File) {
-	_ = unix.Sendmsg(int(to.Fd()), []byte{0}, unix.UnixRights(int(root.Fd()), int(namespace.Fd())), nil, unix.MSG_NOSIGNAL)
+func sendPlace(to, tree, root, namespace *os.File) {
+	if to == nil {
+		return
+	}
+	_ = unix.Sendmsg(int(to.Fd()), []byte{0}, unix.UnixRights(int(tree.Fd()), int(root.Fd()), int(namespace.Fd())), nil, unix.MSG_NOSIGNAL)
 }
 
-// receive returns once the helper has attached the view, or has no need or no way to.
+// receive returns once the helper has shown the view, or has failed to.
 func (p *place) receive(from *os.File) {
-	control := make([]byte, unix.CmsgSpace(2*4))
+	control := make([]byte, unix.CmsgSpace(3*4))
 	n, err := 0, error(unix.EINTR)
 	for errors.Is(err, unix.EINTR) {
 		_, n, _, _, err = unix.Recvmsg(int(from.Fd()), make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC)
 	}
 	if messages, _ := unix.ParseSocketControlMessage(control[:n]); len(messages) == 1 {
-		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) == 2 {
-			p.root, p.namespace = os.NewFile(uintptr(fds[0]), "root"), os.NewFile(uintptr(fds[1]), "namespace")
+		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) == 3 {
+			p.tree, p.root, p.namespace = os.NewFile(uintptr(fds[0]), "view"), os.NewFile(uintptr(fds[1]), "root"), os.NewFile(uintptr(fds[2]), "namespace")
 			p.attachedAt = pathOf(p.tree)
 		}
 	}

@@ -1,6 +1,8 @@
 package job
 
 import (
+	"bufio"
+	"os"
 	"reflect"
 	"syscall"
 	"unsafe"
@@ -9,23 +11,30 @@ import (
 )
 
 // Package os/signal never reports SIGPROF, which the runtime keeps for profiles, or the GNU C
-// library's SIGRTMIN, which it leaves fatal. So those two get handlers that the kernel calls directly.
+// library's SIGRTMIN, which it leaves fatal. It unblocks both on every thread, so signalfd won't do.
+// Those two get handlers that the kernel calls directly, and that write their number to a pipe.
 // Such a handler runs outside of any goroutine: it may not grow its stack, or call the runtime.
 
 const sigRTMIN = unix.Signal(34)
 
-// reservedTarget is the process to which they are passed on.
-var reservedTarget uintptr
+var (
+	reservedPipe            uintptr
+	numberPROF, numberRTMIN = byte(unix.SIGPROF), byte(sigRTMIN)
+)
 
 //go:nosplit
 //go:norace
-func passOnPROF() {
-	_, _, _ = syscall.RawSyscall(unix.SYS_KILL, reservedTarget, uintptr(unix.SIGPROF), 0)
+//go:nocheckptr
+func notePROF() {
+	_, _, _ = syscall.RawSyscall(unix.SYS_WRITE, reservedPipe, uintptr(unsafe.Pointer(&numberPROF)), 1)
 }
 
 //go:nosplit
 //go:norace
-func passOnRTMIN() { _, _, _ = syscall.RawSyscall(unix.SYS_KILL, reservedTarget, uintptr(sigRTMIN), 0) }
+//go:nocheckptr
+func noteRTMIN() {
+	_, _, _ = syscall.RawSyscall(unix.SYS_WRITE, reservedPipe, uintptr(unsafe.Pointer(&numberRTMIN)), 1)
+}
 
 // action is the kernel's struct sigaction, which starts with the handler.
 type action [8]uintptr
@@ -39,20 +48,30 @@ func sigaction(s unix.Signal, set *action) (old action) {
 	return old
 }
 
-// relayReserved passes those signals on to a child, until stop is called.
-func relayReserved(pid int) (stop func()) {
-	reservedTarget = uintptr(pid)
-	before := map[unix.Signal]action{}
-	for s, handler := range map[unix.Signal]func(){unix.SIGPROF: passOnPROF, sigRTMIN: passOnRTMIN} {
+// catchReserved has those signals written to a pipe, which must stay open.
+func catchReserved(pipe uintptr) {
+	reservedPipe = pipe
+	for s, handler := range map[unix.Signal]func(){unix.SIGPROF: notePROF, sigRTMIN: noteRTMIN} {
 		if sigaction(s, nil)[0] != ignore {
 			ours := sigaction(unix.SIGURG, nil) // for the runtime's flags, which give it a stack of its own
 			ours[0] = reflect.ValueOf(handler).Pointer()
-			before[s] = sigaction(s, &ours)
+			sigaction(s, &ours)
 		}
 	}
-	return func() {
-		for s, old := range before {
-			sigaction(s, &old)
-		}
+}
+
+// notifyReserved is signal.Notify for those, for the rest of the process's life.
+func notifyReserved() (<-chan os.Signal, error) {
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
+		return nil, os.NewSyscallError("pipe", err)
 	}
+	catchReserved(uintptr(ends[1]))
+	signals, numbers := make(chan os.Signal), bufio.NewReader(os.NewFile(uintptr(ends[0]), "pipe"))
+	go func() {
+		for s, err := numbers.ReadByte(); err == nil; s, err = numbers.ReadByte() {
+			signals <- unix.Signal(s)
+		}
+	}()
+	return signals, nil
 }

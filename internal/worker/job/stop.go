@@ -88,3 +88,11 @@ func stopGroup() {
 }
 
 func openTerminal() (int, error) { return unix.Open("/dev/tty", unix.O_RDONLY|unix.O_CLOEXEC, 0) }
+
+func hasTerminal() bool {
+	terminal, err := openTerminal()
+	if err == nil {
+		unix.Close(terminal)
+	}
+	return err == nil
+}
