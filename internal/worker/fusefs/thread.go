@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -15,11 +14,36 @@ import (
 // thread is the id of the thread behind a request. /proc tells what the request doesn't.
 type thread uint32
 
+// threadsIn lists the ids in a directory of /proc.
+func threadsIn(dir string) (all []thread) {
+	entries, _ := os.ReadDir(dir) // The process may have ended.
+	for _, entry := range entries {
+		if id, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {
+			all = append(all, thread(id))
+		}
+	}
+	return all
+}
+
+// siblings returns all the threads of its process.
+func (t thread) siblings() []thread { return threadsIn(fmt.Sprintf("/proc/%d/task", t)) }
+
 func allThreads() (all []thread) {
-	tasks, _ := filepath.Glob("/proc/[0-9]*/task/*") // The pattern is sound.
-	for _, task := range tasks {
-		id, _ := strconv.ParseUint(filepath.Base(task), 10, 32)
-		all = append(all, thread(id))
+	for _, process := range threadsIn("/proc") {
+		all = append(all, process.siblings()...)
+	}
+	return all
+}
+
+// threadsThatMayBeDying leaves out the processes that surely aren't, since a look at every thread of
+// a busy machine takes seconds. A dying process has a signal pending, or its first thread has ended or is stuck.
+func threadsThatMayBeDying() (all []thread) {
+	for _, process := range threadsIn("/proc") {
+		status, _ := process.read("status")
+		state := field(status, "State")
+		if strings.HasPrefix(state, "D") || strings.HasPrefix(state, "Z") || strings.Trim(field(status, "ShdPnd"), "0") != "" {
+			all = append(all, process.siblings()...)
+		}
 	}
 	return all
 }

@@ -80,7 +80,7 @@ func (u *unlocker) run(f *FS) {
 		}
 		killed = slices.DeleteFunc(killed, func(t thread) bool { return !t.killedAtLock() })
 		if len(killed) == 0 && slices.ContainsFunc(lookups, func(c waiter) bool { return time.Since(c.since) >= lockedTime }) {
-			killed = slices.DeleteFunc(allThreads(), func(t thread) bool { return !t.killedAtLock() })
+			killed = slices.DeleteFunc(threadsThatMayBeDying(), func(t thread) bool { return !t.killedAtLock() })
 		}
 		if pause = lockedTime; len(killed) == 0 {
 			continue

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -100,6 +102,37 @@ func TestUnderAReadTimeoutAThreadBehindALookupCanBeKilled(t *testing.T) {
 			assert.Equal(t, "directory\n", r.await(r.start("stat", "-c%F", r.top+"/lib/sub")), "the kernel has kept the names")
 		})
 	}
+}
+
+func TestTheSearchForKilledThreadsSkipsHealthyProcesses(t *testing.T) {
+	cmd := exec.Command("sleep", "1000")
+	require.NoError(t, cmd.Start())
+	listed := func() bool { return slices.Contains(threadsThatMayBeDying(), thread(cmd.Process.Pid)) }
+	assert.Eventually(t, func() bool { return !listed() }, soon, tick)
+	require.NoError(t, cmd.Process.Kill())
+	assert.Eventually(t, listed, soon, tick)
+	assert.Error(t, cmd.Wait())
+}
+
+func TestALaterThreadThatWaitsForALookupsLockCanBeKilled(t *testing.T) {
+	testenv.NeedPrograms(t, "python3")
+	v := newFakeView()
+	v.add(tree.Root, "slow", unix.S_IFREG, 5)
+	v.before = func(ctx context.Context, _ string) error { return v.stall(ctx) }
+	r := mount(t, v)
+	survivor := r.start("stat", "-c%s", r.top+"/slow")
+	v.awaitWaiting(t, 1)
+	killed := r.start("python3", "-c", "import os, sys, threading; threading.Thread(target=os.stat, args=sys.argv[1:]).start()", r.top+"/slow")
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(thread(killed.Process.Pid).siblings(), func(t thread) bool {
+			stack, _ := t.read("stack")
+			return strings.Contains(stack, "d_alloc_parallel") || strings.Contains(stack, "fuse")
+		})
+	}, soon, tick)
+	require.NoError(t, killed.Process.Kill())
+	r.await(killed)
+	close(v.healed)
+	assert.Equal(t, "5\n", r.await(survivor))
 }
 
 // atLock starts a script, and returns once that waits for a lock of a path walk.
