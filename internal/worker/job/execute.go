@@ -98,7 +98,7 @@ func (e entry) start(program string, attributes *syscall.SysProcAttr) (cmd *exec
 
 // relay reports whether the last SIGINT came from the keyboard.
 func relay(signals, reserved <-chan os.Signal, child *os.Process, w witnesses) (keyed bool) {
-	for {
+	for resumed := false; ; {
 		var s os.Signal
 		select {
 		case s = <-signals:
@@ -108,11 +108,14 @@ func relay(signals, reserved <-chan os.Signal, child *os.Process, w witnesses) (
 		case nil:
 			return keyed
 		case unix.SIGCHLD:
-			followSuspend(child) // here, so that no SIGCONT reaches the child before the terminal does
+			resumed = followSuspend(child) || resumed // here, so that no SIGCONT reaches the child before the terminal does
 			continue
 		case unix.SIGCONT:
 			w.inside.wake()
-			signalJob(child, unix.SIGCONT)
+			if !resumed || keyboardGroup(child) == 0 { // A second SIGCONT could undo its next `suspend`.
+				signalJob(child, unix.SIGCONT)
+			}
+			resumed = false
 			continue
 		}
 		toGroup := w.groupHad(s)

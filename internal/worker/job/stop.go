@@ -31,7 +31,7 @@ func passOnStops(run int, command *os.Process, toGroup <-chan os.Signal) {
 		stopped := isStopped(run)
 		if groupHad = groupHad && stopped; len(toGroup) > 0 {
 			<-toGroup
-			groupHad = true
+			looks, groupHad = 0, true // The kernel drops a SIGCONT that is still pending at a stop.
 		}
 		if len(continued) > 0 {
 			<-continued
@@ -51,25 +51,28 @@ func passOnStops(run int, command *os.Process, toGroup <-chan os.Signal) {
 // followSuspend stops this process's group if the command has stopped in a group of its own that
 // has the terminal, as a shell does at `suspend`. The shell outside would otherwise wait on, and
 // nothing would read the keyboard. It returns once both go on.
-func followSuspend(command *os.Process) {
-	terminal, err := openTerminal()
-	if err != nil {
-		return
-	}
-	defer unix.Close(terminal)
-	inFront := func(group int) bool {
-		front, err := unix.IoctlGetUint32(terminal, unix.TIOCGPGRP)
-		return err == nil && int(front) == group
-	}
-	group, err := unix.Getpgid(command.Pid)
-	if err != nil || group == unix.Getpgrp() || !inFront(group) || !isStopped(command.Pid) {
-		return
+func followSuspend(command *os.Process) (followed bool) {
+	group := keyboardGroup(command)
+	if group == 0 || !isStopped(command.Pid) {
+		return false
 	}
 	stopGroup()
-	if inFront(unix.Getpgrp()) {
-		_ = unix.IoctlSetPointerInt(terminal, unix.TIOCSPGRP, group)
+	if terminal, err := openTerminal(); err == nil {
+		if foreground() == unix.Getpgrp() {
+			_ = unix.IoctlSetPointerInt(terminal, unix.TIOCSPGRP, group)
+		}
+		unix.Close(terminal)
 	}
 	_ = unix.Kill(-group, unix.SIGCONT)
+	return true
+}
+
+// keyboardGroup returns the command's group if that is its own and has the terminal, or else 0.
+func keyboardGroup(command *os.Process) int {
+	if group, err := unix.Getpgid(command.Pid); err == nil && group != unix.Getpgrp() && group == foreground() {
+		return group
+	}
+	return 0
 }
 
 // stopGroup returns when this process is continued, or at once if no shell could do that: the
@@ -89,10 +92,15 @@ func stopGroup() {
 
 func openTerminal() (int, error) { return unix.Open("/dev/tty", unix.O_RDONLY|unix.O_CLOEXEC, 0) }
 
-func hasTerminal() bool {
+// foreground returns the group that has the terminal, or -1 if there is no terminal.
+func foreground() int {
 	terminal, err := openTerminal()
-	if err == nil {
-		unix.Close(terminal)
+	if err != nil {
+		return -1
 	}
-	return err == nil
+	defer unix.Close(terminal)
+	group, _ := unix.IoctlGetUint32(terminal, unix.TIOCGPGRP)
+	return int(group)
 }
+
+func hasTerminal() bool { return foreground() >= 0 }
