@@ -6,6 +6,6 @@
 
 **Cause.** `viewFlags` (`cmd/farsnap/mount.go:55`) and `takesPaths` (`cmd/farsnap/warm.go`) can't tell an empty value from a missing flag. Likewise, `unpin --all --user ""` ends root's own pins.
 
-**Script.** `e2e/bugs/users/empty-pin-name-gives-another-tree.sh`. d25255d has it too.
+**Fix.** Every verb refuses an empty `--pin` or `--user`, in `markFailures` (`cmd/farsnap/exit.go`).
 
-Open.
+**Tests.** `TestOutcomesBecomeAStatusAndOneLine`, and `e2e/bugs/users/empty-pin-name-gives-another-tree.sh`. d25255d has it too.

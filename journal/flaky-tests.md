@@ -43,3 +43,10 @@ for its own reason. Five checks that read one report, which may meet such a mome
 Tests of real daemons assume that etcd commits within about 3 s: a command then reports that it waits, and an unpin goes on
 in the background. Two tests hold the product to its promised stall of 5 s. The checker fails if a crowd takes over two minutes,
 which it did on a fraction of one core.
+
+## Killed threads, and stops
+
+- `TestThreadsThatWaitForALookupsLocksCanBeKilled` once failed in all five cases at a load of 220. Each mount's search for killed threads read every thread of the machine: 2.5 s for 5,500 under `-race`, several times a case.
+  It now skips processes that can't be dying. Starved on one core at a load of 300, the slowest case took 27 s before and 9 s after, where each wait may take 20 s. The failure itself didn't come again in 360 runs, so this cause is inferred.
+- `TestAStopReachesTheGroupThatTheCommandLeads` failed once in five runs at a load of 300. By the code, a quick second stop had the kernel drop the witness's pending `SIGCONT`, so it took two stops for one. A `SIGTSTP` now starts its count again.
+- So did `TestSuspendInAShellReturnsToTheOneOutside`. After `fg`, `run` continued the shell, and then passed on its own `SIGCONT`, which could come after the next `suspend`. It now leaves that one out.

@@ -9,7 +9,11 @@ and ended its pin. A script or step 0 then started the name afresh.
 
 **Fix.** Only two different times prove two jobs, so `tieOf` lets a key with a time and one without share a tie, whichever came first. Comparing the time with the pin's would have trusted two machines' clocks.
 
-**Cost.** A job that has the id of one from the old plug-in, before the sweep has seen that one leave the queue, gets its tree, as under d25255d.
+**What that broke.** A job with the id of one from the old plug-in got that one's tree, unless the sweep had seen the first leave the queue. The case had been dropped from `TestAJobWithAnEarlierOnesIdGetsItsOwnPin`, and is back.
 
-**Test.** `TestAJobOnNodesWithTwoReleasesOfThePlugInHasOneTree`, and `e2e/bugs/slurm/plug-ins-of-two-releases-split-a-job.sh`. `TestAJobWithAnEarlierOnesIdGetsItsOwnPin` now gives its first job a time.
-A tester who didn't write it found it as strict for jobs with times; the case that it dropped, an earlier job without one, is the cost above, and the new test requires the opposite of it.
+**The second fix.** `slurm attach` reads the time from the prolog's environment, so all of a job's nodes have it with either plug-in. A tie without a time is then an earlier job's, unless a node has missed the package's upgrade too.
+To allow for that, it counts as an earlier job's only if its pin was made before the submission. So a split needs both such a node and a login node whose clock is ahead of the catalog's.
+
+**What is left.** A job that was itself submitted without the new plug-in has no time. If it has the id of one that the sweep hasn't seen leave, it gets that one's tree, as under d25255d.
+
+**Tests.** That one, `TestAJobOnNodesWithTwoReleasesOfThePlugInHasOneTree`, `TestAPrologKnowsTheSubmissionWithAnyPlugIn`, and `e2e/bugs/slurm/plug-ins-of-two-releases-split-a-job.sh`.

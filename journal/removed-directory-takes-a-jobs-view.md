@@ -10,6 +10,6 @@
 
 **Fix.** Nothing can stop the removal, so `run` and `shell` watch for it, kill the command, and fail with the cause. They look four times a second and once at the end, so no such job
 succeeds, though it may see the empty directory for a moment. A rename is left alone: the view moves with its directory, as any mount does. `run` now keeps the directory open, so its
-file system is busy meanwhile. A Slurm step isn't watched; its directory is the administrator's.
+file system is busy meanwhile.
 
 **Test.** `TestAJobWhoseDirectoryIsRemovedFails`.

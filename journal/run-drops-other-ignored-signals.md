@@ -7,6 +7,9 @@ So Ctrl-\\ kills a job that a script started with `&`.
 
 **Tried.** The runtime keeps the old actions in `fwdSig`, but the linker refuses a reference to that. A constructor in C would see them, but the program is built without cgo.
 
+In Go 1.26's source, `initsig` replaces each action before any package starts, and `sigInstallGoHandler` spares only those two. `signal.Reset` restores an action only where it had been spared. The parent's `SigIgn` won't do,
+since a shell changes that after its fork. So a fix needs cgo, or the runtime's private data.
+
 **Script.** `e2e/bugs/jobs/run-drops-other-ignored-signals.sh`.
 
 Open.

@@ -7,6 +7,6 @@
 **Cause.** `main` catches `SIGTERM` and `SIGINT` to cancel the verb's context (`cmd/farsnap/main.go:44`). Once `Prepare` has returned, nothing looks at that context: `Job.Run` takes none. The relay begins only at
 `internal/worker/job/execute.go:51`, after `startWitness` has started a process and, on a terminal, waited for it. A signal between the two is caught and forgotten.
 
-**Script.** `e2e/bugs/users/run-loses-an-early-signal.sh`. d25255d passes it: it has no witness, so its gap is far shorter.
+**Fix.** `Prepare` opens the relay's channel before it asks for the view, so such a signal waits there for the command. The witnesses start after the helper, so that they vouch for no signal that it has missed.
 
-Open.
+**Tests.** `TestASignalJustAfterTheGrantEndsTheJob`, and `e2e/bugs/users/run-loses-an-early-signal.sh`. d25255d passes that: it has no witness, so its gap is far shorter.

@@ -13,4 +13,4 @@
 followed from that root, leads elsewhere. That also covers a rename above, and a replaced link. While the job runs it looks only in the kernel's caches, since a failed lookup of its own would detach the view.
 **Test:** `TestAJobFailsOnceItsPathLeadsElsewhere`; the script has the shared file system.
 
-**Cost.** A job of root's that unmounts its own view, or covers a directory above it, now fails too. A Slurm step has no such watcher.
+**Cost.** A job of root's that unmounts its own view, or covers a directory above it, now fails too.

@@ -4,9 +4,16 @@
 
 **Promise.** A view never changes while it lives, and no failure gives a mixed tree (B1, TREE1, TREE2).
 
-**Cause.** The kernel detaches what other namespaces have mounted on a removed directory. `run` watches for that, but `show` (`internal/worker/slurm/attach.go`) mounts the view and leaves no watcher.
-By the code, a rename above `--at` or a replaced link goes unnoticed too. The script doesn't try those, nor a later mount, against which a step [is sheltered](later-mount-covers-a-linked-path.md).
+**Cause.** The kernel detaches what other namespaces have mounted on a removed directory. `run` watches for that, but `show` (`internal/worker/slurm/attach.go`) mounted the view and left no watcher.
 
-**Script.** `e2e/bugs/slurm/step-misses-the-loss-of-its-view.sh`. It wasn't run on d25255d.
+**Fix.** `slurm attach` leaves a `farsnap-watch` in the step's namespace, which looks as `run` does, and cancels the job (`slurm/watch.go`). At each task's end the plug-in waits for one more look, since Slurm
+has yet to report that task. So no such job ends as `COMPLETED`. The reason goes to the job's stderr and `slurmd`'s log.
 
-Open.
+**Rejected.** A mount on the directory in `slurmd`'s namespace would stop `rmdir` there, but not a rename above it, or a removal from another machine.
+
+**What is left.** No hook can change a task's exit status. If every task exits with 0 within a quarter second of the loss, `srun` prints the reason and returns 0, though the job is `CANCELLED`.
+While the controller is down, the tasks run on, and the job is cancelled when it returns.
+
+**Cost.** One more process for each step on each node, and `scancel` must be on `slurmd`'s `PATH`. It was run with Slurm 22.05 only.
+
+**Tests.** `TestAJobThatLosesItsViewIsCancelled`, `TestWithJobContainers`, and `e2e/bugs/slurm/step-misses-the-loss-of-its-view.sh`.

@@ -11,3 +11,5 @@
 **Cost.** Such a pin lasts as long as the chain.
 
 **Test.** `TestAFinishedJobsPinStaysForAHiddenJobOfItsTime`, and `e2e/bugs/slurm/sweep-ends-a-hidden-chains-pin.sh`.
+
+[A later fix](sweep-ends-a-held-heirs-pin.md) replaced this one, and its Go test.

@@ -12,3 +12,5 @@ Sparing it for any hidden job was rejected: a user with thousands of those queue
 **Cost.** Such a pin lasts until those jobs have started.
 
 **Test.** `TestAFinishedJobsPinStaysForAHiddenJobOfItsTime`, and `e2e/bugs/slurm/sweep-ends-a-hidden-childs-pin.sh`.
+
+[A later fix](sweep-ends-a-held-heirs-pin.md) replaced this one, and its Go test.

@@ -15,3 +15,5 @@ Keeping the pin of every job that was queued with it was rejected: a user with t
 **Cost.** Such a pin lasts until the dependent job has started.
 
 **Tests.** `TestAHiddenJobKeepsThePinsOfThoseThatItDependsOn` covers the reading of dependencies, and `e2e/bugs/slurm/sweep-ends-an-early-heirs-pin.sh` the sweep.
+
+[A later fix](sweep-ends-a-held-heirs-pin.md) replaced this one, and its Go test.
