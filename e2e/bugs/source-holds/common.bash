@@ -71,3 +71,11 @@ start_b() {
 	echo $! "$(cut -d' ' -f22 /proc/$!/stat)" >"$LAB/run/$1.pid"
 	disown
 }
+
+# fill_disk DIR: leaves no block free there. Small files take those that a large one leaves.
+fill_disk() {
+	local i
+	cat /dev/zero >"$1/filler"
+	sync -f "$1"
+	for i in $(seq 5000); do head -c 1K /dev/zero >"$1/filler$i" || break; done
+} 2>/dev/null
