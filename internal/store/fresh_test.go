@@ -113,7 +113,7 @@ func TestAnotherStoresCopyEndsAFetchOfItsBlock(t *testing.T) {
 	standIn.plant(ids)
 	frame := mem.BufferSlice{standIn.peek(ids[0])}
 	require.NoError(t, standIn.roster.Load().others()[0].put(r.ctx, frame, &pb.StoreFrames{}))
-	assert.Zero(t, owner.flights.oldestFetch())
+	require.Zero(t, owner.flights.oldestFetch())
 	<-read
 }
 
