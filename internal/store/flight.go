@@ -35,11 +35,14 @@ var sourceWaits = promauto.NewHistogram(prometheus.HistogramOpts{
 //	call B:   looks again, finds the frame, and ends its flight without a fetch
 type flights struct {
 	held    atomic.Int64  // bytes of frames that have arrived for calls
-	refused chan struct{} // says that the source has refused a flight
+	refused chan struct{} // says that the source has refused a flight, or that a search is due for another reason
 
 	mu      sync.Mutex
 	byID    map[block.ID]*flight
 	windows windows
+	// answered is when the source last answered a fetch. If that ended a silence, resumed is set until the next search.
+	answered time.Time
+	resumed  bool
 }
 
 // flight belongs to all of its waiters, and is given up only when the last has gone.

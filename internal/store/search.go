@@ -22,6 +22,8 @@ const (
 	minSearchTicks, maxWaitedSearchTicks, maxSearchTicks = 2, 16, 240
 	// A source that answers pings, but has sent this store nothing for so many ticks, counts as unreachable.
 	hungSourceTicks = 60
+	// Readers move on from a store that is silent for so many ticks.
+	silentTicks = 3
 )
 
 // searchTimer says when to search for a flight's block or a call's blocks. Zero is at once.
@@ -56,6 +58,8 @@ type round struct {
 //   - Those that the source refuses, or can't be asked for, may be on any store: an evacuated
 //     block, or one that a stand-in fetched. A link that is only busy starts no such search.
 //   - Those that wait for room in a window have no flight yet, and mustn't wait behind cold ones.
+//   - Those that a stand-in fetched while this store was paused or cut off. Their jobs have read them,
+//     so they come first in the files' order, and each would take a turn from the block that is needed.
 func (s *Store) search(ctx context.Context) {
 	ticker := time.NewTicker(s.timing.tick)
 	defer ticker.Stop()
@@ -69,6 +73,16 @@ func (s *Store) search(ctx context.Context) {
 		calls := s.runRound(ctx, s.flights.due(s.timing.tick, s.sourceUnreachable(ctx)))
 		monitor.Sleep(ctx, time.Duration(calls)*s.timing.tick/searchCallsPerTick)
 	}
+}
+
+// noteAnswerLocked calls for a search if this ends a silence of the source.
+func (fs *flights) noteAnswerLocked(silence time.Duration) {
+	now := time.Now()
+	if now.Sub(fs.answered) > silence {
+		fs.resumed = true
+		signal(fs.refused)
+	}
+	fs.answered = now
 }
 
 func (s *Store) sourceUnreachable(ctx context.Context) bool {
@@ -102,8 +116,11 @@ func (fs *flights) due(tick time.Duration, unreachable bool) *round {
 		r.refused = r.refused || refused
 		if (refused || unreachable && f.fetch != nil) && f.search.due(now, tick, refused || f.class == pb.Class_CLASS_WAITED) {
 			r.flights, r.everywhere[f.id] = append(r.flights, f), true
+		} else if fs.resumed && f.fetch != nil && !refused && f.class == pb.Class_CLASS_AHEAD && now.Sub(f.since) > silentTicks*tick {
+			r.flights, r.likely[f.id] = append(r.flights, f), true
 		}
 	}
+	fs.resumed = false
 	wanted := r.likely
 	if unreachable {
 		wanted = r.everywhere
@@ -132,7 +149,9 @@ func (s *Store) runRound(ctx context.Context, r *round) int {
 	var fetching []*flight
 	s.flights.mu.Lock()
 	for _, f := range r.flights {
-		if f.refusal != nil {
+		if !r.everywhere[f.id] {
+			continue // Its likely holders alone prove no absence.
+		} else if f.refusal != nil {
 			refusals[f] = f.refusal
 		} else if f.needed {
 			fetching = append(fetching, f)

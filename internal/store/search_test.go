@@ -105,3 +105,18 @@ func TestASecondCopyDoesNotWaitForRoomBehindABusyLink(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, len(ids), got)
 }
+
+func TestAStoreThatWasAwayFetchesNothingThatItsStandInHas(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1, func(r *rig) { r.timing.tick = time.Second / 4 })
+	n, standIn := r.nodes[0], r.nodes[1]
+	read := r.ordered(files(50, 100), n)[:1]
+	defer r.stall(read)()
+	defer r.background(func(ctx context.Context) { _, _ = n.readFrom(ctx, pb.Class_CLASS_AHEAD, "job", read) })()
+	r.eventually("a silence", func() bool { return n.flights.oldestFetch() > (silentTicks+1)*r.timing.tick })
+	standIn.plant(read)
+	r.eventually("the stand-in's copy", func() bool {
+		n.mustServe(t, r.ordered(files(100, 1), n)[:1]) // The link is busy, not hung.
+		return n.reads(read[0])
+	})
+}

@@ -89,6 +89,7 @@ func (s *Store) fetch(candidate *block.Candidate, flights ...*flight) {
 
 func (s *Store) fetched(f *flight, frame block.Frame, err error) {
 	s.flights.mu.Lock()
+	s.flights.noteAnswerLocked(silentTicks*s.timing.tick)
 	if err != nil {
 		f.refusal, f.search = err, searchTimer{}
 		mapping := errors.Is(err, link.ErrGone) && !f.id.IsMap() && f.id.Stub.Size > block.MappedSize

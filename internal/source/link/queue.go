@@ -60,6 +60,8 @@ const (
 	// A stream's blocks go in the file's order once they queue for sortAfter. A shorter queue
 	// isn't worth the search. Blocks that are over runGap apart may be different readers'.
 	sortAfter, runGap = time.Second, 32
+	// The job's new requests are then sorted too, for sortLasts. A stand-in's come all at once, in no order.
+	sortLasts = 10 * time.Second
 	// smallFile is the size up to which a waited file goes express.
 	smallFile = 1 << 20
 	// fileHead is the start of a file, which doesn't queue behind its job's streams.
@@ -226,7 +228,11 @@ type streamKey struct {
 // queued. Requests come through many stores in no order, and on a full link a reader would
 // otherwise wait for much of its read-ahead before the block that it needs.
 func (s *Server) earliestLocked(r *request, now time.Time) *request {
-	if !r.sequential() || now.Sub(r.since) < sortAfter {
+	if !r.sequential() {
+		return r
+	} else if now.Sub(r.since) >= sortAfter {
+		r.job.sorted = now
+	} else if now.Sub(r.job.sorted) > sortLasts {
 		return r
 	}
 	for id, last := r.id, r.id.Index; id.Index > 0 && last-id.Index < runGap; {

@@ -52,6 +52,7 @@ type account struct {
 	name, user          string
 	raw, wire           int64
 	queued, queuedBytes int64
+	sorted              time.Time // when a turn of the job last came to a stream's block that had queued long
 
 	// As of the last measurement.
 	measuredRaw, measuredWire int64

@@ -395,3 +395,19 @@ func TestABlockThatIsAskedForTwiceGoesInTheFilesOrderBothTimes(t *testing.T) {
 	}
 	assert.Empty(t, d.streamed)
 }
+
+func TestAStandInsNewRequestsGoInTheFilesOrderToo(t *testing.T) {
+	d := newDesk(t)
+	d.session.lanes = []*lane{{}}
+	blocks := fileBlocks(noise, 1, 100<<20)
+	d.ask(ahead, "job", blocks[28:29])
+	old := d.session.requests[1]
+	old.since = old.since.Add(-sortAfter)
+	d.dequeueLocked(d.earliestLocked(old, time.Now()))
+	d.ask(ahead, "job", slices.Concat(blocks[32:34], blocks[25:28]))
+	turn := d.session.requests[2]
+	turn.since = old.job.sorted
+	assert.Equal(t, blocks[25], d.earliestLocked(turn, turn.since).id)
+	turn.since = turn.since.Add(2 * sortLasts)
+	assert.Same(t, turn, d.earliestLocked(turn, turn.since), "the queue has become short")
+}

@@ -234,6 +234,22 @@ func TestLabelsAndIndexRestoreEachOther(t *testing.T) {
 	require.NoError(t, d.Close())
 }
 
+func TestALabelThatNothingCanRestoreIsDamageOnlyOnce(t *testing.T) {
+	t.Parallel()
+	dir, ids := t.TempDir(), fresh(5, 20000)
+	d := mustOpen(t, vfs.Default, dir, MinCapacity)
+	require.NoError(t, put(d, Bulk, ids))
+	mustLabel(t, d, "pin", ids)
+	require.NoError(t, d.Close())
+	require.NoError(t, os.RemoveAll(filepath.Join(dir, indexDir)))
+	require.NoError(t, os.WriteFile(glob(t, dir, "*.keep")[0], noise()[:500], 0o600))
+	for _, damaged := range []bool{true, false} {
+		d = mustOpen(t, vfs.Default, dir, MinCapacity)
+		assert.Equal(t, damaged, d.Stats().Damaged > 0)
+		require.NoError(t, d.Close())
+	}
+}
+
 func TestCapacityHoldsWhenEverythingIsShared(t *testing.T) {
 	t.Parallel()
 	const capacity = 16 << 20

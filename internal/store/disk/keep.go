@@ -360,8 +360,10 @@ func (d *Disk) indexLabelFiles(x *index) {
 		if l, err := d.readLabel(name); err == nil {
 			d.indexLabel(x, l)
 		} else if d.proves(err) {
-			// The store with the other copy labels these blocks again.
-			d.noteDamage(name, err)
+			// The store with the other copy labels these blocks again. Once the disk is open, it may be doing so now.
+			if d.noteDamage(name, err); d.ctx == nil {
+				_ = d.opts.FS.Remove(d.path(name))
+			}
 		} else {
 			unread = err
 		}
