@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -59,6 +62,10 @@ var faultKinds = []faultKind{
 	{"lose-majority", 2, (*strike).loseMajority},
 	{"retire-dead", 2, (*strike).retireDead},
 	{"lose-source", 2, (*strike).loseSource},
+	{"retire-two", 1, (*strike).retireTwo},
+	{"flip-bits", 2, (*strike).flipBits},
+	{"offline", 2, (*strike).offline},
+	{"source-power", 0, func(f *strike) { f.power(f.source) }},
 	// These two excuse the errors of older pins, and so would hide other faults' harm.
 	{"break", 0, (*strike).breakHolds},
 	{"takeover", 0, (*strike).takeover},
@@ -114,19 +121,38 @@ func (f *strike) take(machines ...*machine) {
 
 func (f *strike) healed() {
 	var names []string
+	var role string
 	for _, m := range f.hit {
-		names = append(names, m.name)
+		if names = append(names, m.name); m.store {
+			role = "store"
+		}
 		m.busy.Unlock()
 	}
 	if f.hit = nil; names != nil {
-		f.rec.add(event{Kind: "fault", Site: f.name, Name: f.kind, Who: strings.Join(names, " "), Start: f.began, End: now()})
+		f.rec.add(event{Kind: "fault", Site: f.name, Name: f.kind, Check: role, Who: strings.Join(names, " "), Start: f.began, End: now()})
 	}
+}
+
+// step is the run's, but marks the time as one in which a loss is being mended.
+func (f *strike) step(check, what string, limit time.Duration, try func() error) bool {
+	e := event{Kind: "step", Site: f.name, Check: check, Name: what, Start: now()}
+	err := within(limit, try)
+	f.rec.add(e.ended(err))
+	return err == nil
 }
 
 func (f *strike) wait() { time.Sleep(upTo(f.rng, f.longest.Seconds())) }
 
 func (f *strike) anyServer() *machine {
 	return pick(f.rng, append([]*machine{f.source, f.source}, f.nodes...))
+}
+
+// anyDisk returns a server whose disk and limits can be reached from here.
+func (f *strike) anyDisk() *machine {
+	if f.guest != nil {
+		return pick(f.rng, f.nodes)
+	}
+	return f.anyServer()
 }
 
 func (f *strike) anyMachine() *machine {
@@ -198,7 +224,13 @@ func (f *strike) cut(these, those []*machine) {
 // power loses all that the machines hadn't synced.
 func (f *strike) power(machines ...*machine) {
 	const shutdown, noLogFlush = 0x8004587d, 2
-	f.take(machines...)
+	if f.take(machines...); machines[0].inGuest() {
+		f.guest.cutPower()
+		f.guest.boot()
+		f.source.start()
+		_ = within(time.Minute, f.catchesUp()) // It would otherwise seldom be up. Other faults may be in the way.
+		return
+	}
 	for _, m := range f.hit {
 		m.signal(syscall.SIGSTOP)
 	}
@@ -219,7 +251,7 @@ func (f *strike) power(machines ...*machine) {
 
 // fullDisk spares stores that aren't meant to evict.
 func (f *strike) fullDisk() {
-	if m := f.anyServer(); !m.store || f.tight {
+	if m := f.anyDisk(); !m.store || f.tight {
 		f.take(m)
 		filler, err := os.Create(m.dir() + "/filler")
 		must(err)
@@ -236,7 +268,7 @@ func (f *strike) fullDisk() {
 }
 
 func (f *strike) stalledDisk() {
-	f.take(f.anyServer())
+	f.take(f.anyDisk())
 	sh("fsfreeze", "-f", f.hit[0].dir())
 	f.wait()
 	sh("fsfreeze", "-u", f.hit[0].dir())
@@ -244,7 +276,7 @@ func (f *strike) stalledDisk() {
 
 // noFiles makes every open fail for a while, which stands for a passing read error.
 func (f *strike) noFiles() {
-	f.take(f.anyServer())
+	f.take(f.anyDisk())
 	var was unix.Rlimit
 	if p := f.hit[0].process.Load(); p != nil && unix.Prlimit(p.Pid, unix.RLIMIT_NOFILE, nil, &was) == nil {
 		_ = unix.Prlimit(p.Pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: was.Max}, nil) // It may exit.
@@ -277,7 +309,10 @@ func (f *strike) lose(machines ...*machine) {
 		f.take(machines...)
 		f.stopAll(kill)
 		for _, m := range f.hit {
-			sh("cp", "-a", m.data(), backup+m.name)
+			sh(m.there("cp", "-a", m.data(), backup+m.name)...)
+			if m.inGuest() {
+				sh(m.there("zpool", "sync")...)
+			}
 			m.start()
 		}
 		f.healed()
@@ -288,8 +323,8 @@ func (f *strike) lose(machines ...*machine) {
 	f.take(machines...)
 	f.stopAll(kill)
 	for _, m := range f.hit {
-		if must(os.RemoveAll(m.data())); restore && (m == f.hit[0] || f.rng.IntN(4) > 0) { // Some backups are lost.
-			sh("mv", backup+m.name, m.data())
+		if sh(m.there("rm", "-rf", m.data())...); restore && (m == f.hit[0] || f.rng.IntN(4) > 0) { // Some backups are lost.
+			sh(m.there("mv", backup+m.name, m.data())...)
 		}
 	}
 	f.startAll()
@@ -339,7 +374,7 @@ func (f *strike) retire(m *machine) {
 
 func (f *strike) loseCatalogs() {
 	// Where half of the stores can go on alone, one of them may be the only witness.
-	if f.combined || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || f.stores%2 == 0 && !f.lock(&f.storeLoss) {
+	if f.combined || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || f.storeCount%2 == 0 && !f.lock(&f.storeLoss) {
 		return
 	}
 	f.lose(f.those(func(m *machine) bool { return m.voter || m.mirror && f.rng.IntN(2) == 0 })...)
@@ -352,7 +387,7 @@ func (f *strike) loseCatalogs() {
 }
 
 func (f *strike) loseMajority() {
-	if f.combined || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || f.stores%2 == 0 && !f.lock(&f.storeLoss) {
+	if f.combined || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || f.storeCount%2 == 0 && !f.lock(&f.storeLoss) {
 		return
 	}
 	spared := pick(f.rng, f.voters())
@@ -419,7 +454,7 @@ func (f *strike) breakHolds() {
 
 // takeover leaves the source with nothing that a destination knows.
 func (f *strike) takeover() {
-	if f.driver == "directory" || !f.lock(&f.history) {
+	if f.driver == "directory" || f.guest != nil || !f.lock(&f.history) {
 		return
 	}
 	f.take(f.source)
@@ -435,4 +470,64 @@ func (f *strike) takeover() {
 			return caughtUp()
 		})
 	}
+}
+
+// flipBits spoils some of a running store's files, and has `verify` repair them before another store may lose any.
+func (f *strike) flipBits() {
+	if !f.lock(&f.storeLoss) {
+		return
+	}
+	f.take(pick(f.rng, f.stores()))
+	var files []string
+	_ = filepath.WalkDir(f.hit[0].data(), func(path string, _ fs.DirEntry, err error) error { // Files come and go.
+		if err == nil && slices.Contains([]string{".seg", ".keep"}, filepath.Ext(path)) {
+			files = append(files, path)
+		}
+		return nil
+	})
+	for i := 0; i < 20 && len(files) > 0; i++ {
+		if file, err := os.OpenFile(pick(f.rng, files), os.O_RDWR, 0); err == nil {
+			size, _ := file.Seek(0, io.SeekEnd)
+			at, b := f.rng.Int64N(size+1), []byte{0}
+			if _, err := file.ReadAt(b, at); err == nil {
+				_, _ = file.WriteAt([]byte{b[0] ^ 1}, at)
+			}
+			must(file.Close())
+		}
+	}
+	f.healed()
+	f.wait()
+	f.step("recovers", "verify repairs the flipped bits", mending, func() error { return f.voters()[0].ask(time.Minute, 0, nil, "verify") })
+	time.Sleep(5 * time.Second)
+	f.step("recovers", "the stores are refilled", mending, func() error { return f.whole("store", 0) })
+}
+
+// offline keeps the source stopped until the long pins have read again what they have read, and a new job has started.
+func (f *strike) offline() {
+	if f.tight || f.copies == 1 || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || !f.lock(&f.storeLoss) {
+		return
+	}
+	w := pick(f.rng, f.workers)
+	f.take(f.source, w)
+	f.stopAll(kill)
+	w.start() // Its cache is empty.
+	f.readOffline(w, 90*time.Second)
+	f.source.start()
+}
+
+// retireTwo takes two stores out at once, and adds them again with empty disks.
+func (f *strike) retireTwo() {
+	if f.tight || f.combined || f.storeCount < 3 || !f.lock(&f.storeLoss) {
+		return
+	}
+	stores := f.stores()
+	f.rng.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
+	var both sync.WaitGroup
+	for _, m := range stores[:2] {
+		g := &strike{site: f.site, rng: rand.New(rand.NewPCG(f.rng.Uint64(), 0)), kind: f.kind}
+		both.Go(func() { g.retire(m) })
+	}
+	both.Wait()
+	time.Sleep(5 * time.Second)
+	f.step("recovers", "the stores are refilled", mending, func() error { return f.whole("store", 0) })
 }

@@ -1,6 +1,9 @@
 package main
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // forgeries show that the judge can fail. Each spoils some events of a passing record, as a bug would, and its check must notice.
 var forgeries = []struct {
@@ -40,9 +43,56 @@ var forgeries = []struct {
 	{"ended-stays-ended", earlier("unpin")},
 	{"true-pins", earlier("unpin")},
 	{"users-apart", earlier("close")},
+	{"true-pins", func(e *event) {
+		if e.Kind == "pins" {
+			e.Err = "refused"
+		}
+	}},
+	{"applied-stays", func(e *event) {
+		if e.Kind == "applied" {
+			e.Number += 1000
+		}
+	}},
+	{"no-stall", func(e *event) {
+		if e.Kind == "list" && e.Path == "." {
+			e.End += time.Hour.Milliseconds()
+		}
+	}},
 	{"jobs-start", func(e *event) {
 		if e.Kind == "view" && e.Lease == "" {
 			e.Err = "refused"
+		}
+	}},
+}
+
+// rareForgeries apply to the records that have that count.
+var rareForgeries = []struct {
+	count, check string
+	forge        func(e *event)
+}{
+	{"outages", "hydrated-stays", func(e *event) { // The source is back before any read has ended.
+		if e.Kind == "read" {
+			e.End += time.Hour.Milliseconds()
+		}
+	}},
+	{"outages", "browses-offline", func(e *event) {
+		if e.Kind == "view" && e.Check == "browses-offline" {
+			e.End += time.Hour.Milliseconds()
+		}
+	}},
+	{"reports on a node that was down", "true-status", func(e *event) {
+		if e.Kind == "status" {
+			e.Count = 0
+		}
+	}},
+	{"reports after the source's restart", "no-starting-over", func(e *event) {
+		if e.Kind == "status" {
+			e.Number = 1
+		}
+	}},
+	{"checked warms", "pinned-stays", func(e *event) {
+		if e.Kind == "warm" {
+			e.Err = "some are cold"
 		}
 	}},
 }
@@ -56,15 +106,23 @@ func earlier(kind string) func(*event) {
 	}
 }
 
-func missedForgeries(record []event) (missed []string) {
-	for _, f := range forgeries {
+func missedForgeries(record []event, counts map[string]int) (tried int, missed []string) {
+	try := func(check string, forge func(*event)) {
 		forged := slices.Clone(record)
 		for i := range forged {
-			f.forge(&forged[i])
+			forge(&forged[i])
 		}
-		if judgeRecord(forged).broken[f.check] == nil {
-			missed = append(missed, f.check)
+		if tried++; judgeRecord(forged).broken[check] == nil {
+			missed = append(missed, check)
 		}
 	}
-	return missed
+	for _, f := range forgeries {
+		try(f.check, f.forge)
+	}
+	for _, f := range rareForgeries {
+		if counts[f.count] > 0 {
+			try(f.check, f.forge)
+		}
+	}
+	return tried, missed
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,7 +28,9 @@ type task struct {
 	Calls  int           // random ones
 	Pause  time.Duration // between those
 	Whole  bool          // list and read everything
+	Browse bool          // list everything
 	Pieces []event       // to read again
+	Way    string        // to read: see reader
 }
 
 // job prints an event for each call.
@@ -39,10 +43,13 @@ func job(file string) {
 	number, _ := strconv.ParseInt(os.Getenv("FARSNAP_SNAPSHOT"), 10, 64)
 	say(event{Kind: "opened", End: now(), Number: number, UUID: os.Getenv("FARSNAP_SNAPSHOT_UUID")})
 	for _, p := range t.Pieces {
-		say(read(t.Root, p.Path, p.First, p.Count))
+		say(read(t.Root, p.Path, p.First, p.Count, t.Way))
 	}
 	if t.Whole {
-		walk(t.Root, ".", say)
+		walk(t.Root, ".", t.Way, say)
+	}
+	if t.Browse {
+		walk(t.Root, ".", "none", say)
 	}
 	rng, seen := rand.New(rand.NewPCG(t.Seed, 0)), map[string]event{}
 	for range t.Calls {
@@ -58,7 +65,7 @@ func job(file string) {
 			name := names[int(rng.Float64()*rng.Float64()*float64(len(names)))] // Early names are popular.
 			attributes := seen[dir].Entries[name]
 			if dir = filepath.Join(dir, name); attributes[0] == '-' {
-				say(read(t.Root, dir, rng.IntN(2)*rng.IntN(24), 1+rng.IntN(12)))
+				say(read(t.Root, dir, rng.IntN(2)*rng.IntN(24), 1+rng.IntN(12), t.Way))
 			}
 			if attributes[0] != 'd' {
 				break
@@ -67,13 +74,15 @@ func job(file string) {
 	}
 }
 
-func walk(root, dir string, say func(event) event) {
+func walk(root, dir, way string, say func(event) event) {
 	for name, attributes := range say(list(root, dir)).Entries {
 		switch path := filepath.Join(dir, name); attributes[0] {
 		case 'd':
-			walk(root, path, say)
+			walk(root, path, way, say)
 		case '-':
-			say(read(root, path, 0, 1<<20))
+			if way != "none" {
+				say(read(root, path, 0, wholeFile, way))
+			}
 		}
 	}
 }
@@ -116,17 +125,22 @@ func describe(path string) (string, error) {
 }
 
 // read returns the sums of the chunks that it got, also of those before an error.
-func read(root, path string, first, count int) event {
-	e := event{Kind: "read", Start: now(), Path: path, First: first, Count: count}
-	f, err := os.Open(filepath.Join(root, path))
+func read(root, path string, first, count int, way string) event {
+	e := event{Kind: "read", Start: now(), Path: path, First: first, Count: count, Name: way}
+	flags := os.O_RDONLY
+	if way == "direct" {
+		flags |= unix.O_DIRECT
+	}
+	f, err := os.OpenFile(filepath.Join(root, path), flags, 0)
 	if err != nil {
 		return e.ended(err)
 	}
 	defer f.Close()
+	size, err := f.Seek(0, io.SeekEnd)
 	buffer := make([]byte, chunk)
 	for i := first; i < first+count && err == nil; i++ {
 		var n int
-		if n, err = f.ReadAt(buffer, int64(i)*chunk); errors.Is(err, io.EOF) || err == nil {
+		if n, err = ways[way](f, buffer, int64(i)*stride(size)); errors.Is(err, io.EOF) || err == nil {
 			if n > 0 {
 				e.Sums = append(e.Sums, sum(buffer[:n]))
 			}
@@ -136,6 +150,55 @@ func read(root, path string, first, count int) event {
 		err = nil
 	}
 	return e.ended(err)
+}
+
+// stride is the distance between the chunks that are read. Of a huge file, those are only a sample.
+func stride(size int64) int64 {
+	if size > hugeFile {
+		return sparseStep * 17
+	}
+	return chunk
+}
+
+// ways all act like ReadAt.
+var ways = map[string]func(*os.File, []byte, int64) (int, error){
+	"": (*os.File).ReadAt, "direct": (*os.File).ReadAt, "mapped": readMapped, "sparse": readSparse,
+}
+
+func readMapped(f *os.File, buffer []byte, offset int64) (n int, err error) {
+	size, err := f.Seek(0, io.SeekEnd)
+	if err != nil || size <= offset {
+		return 0, cmp.Or(err, io.EOF)
+	}
+	mapped, err := unix.Mmap(int(f.Fd()), offset, int(min(size-offset, chunk)), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return 0, err
+	}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if err = unix.Munmap(mapped); recover() != nil { // SIGBUS
+			err = unix.EIO
+		}
+	}()
+	return copy(buffer, mapped), nil
+}
+
+// readSparse believes SEEK_DATA, as cp and tar do.
+func readSparse(f *os.File, buffer []byte, offset int64) (int, error) {
+	size, err := f.Seek(0, io.SeekEnd)
+	if err != nil || size <= offset {
+		return 0, cmp.Or(err, io.EOF)
+	}
+	data, err := f.Seek(offset, unix.SEEK_DATA)
+	if errors.Is(err, unix.ENXIO) {
+		data = size
+	} else if err != nil {
+		return 0, err
+	}
+	hole := int(min(data-offset, chunk))
+	clear(buffer[:hole])
+	n, err := f.ReadAt(buffer[hole:], data)
+	return hole + n, err
 }
 
 // generationOf reads the link that every top directory has.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -45,12 +46,12 @@ func judgeFile(path string) int {
 	if len(j.broken) > 0 {
 		return 1
 	}
-	missed := missedForgeries(record)
+	tried, missed := missedForgeries(record, j.counts)
 	if len(missed) > 0 {
 		fmt.Println("The record is too thin, or the judge is wrong. These checks passed a forgery:", missed)
 		return 2
 	}
-	fmt.Printf("HELD, and each of %d forgeries of the record was caught\n", len(forgeries))
+	fmt.Printf("HELD, and each of %d forgeries of the record was caught\n", tried)
 	return 0
 }
 
@@ -79,9 +80,17 @@ func judgeRecord(record []event) *judge {
 	j.checkViews()
 	j.checkOrder()
 	j.checkListings()
+	j.checkReports()
+	j.checkWarming()
+	j.checkOffline()
 	for _, e := range j.kinds["step"] {
 		if e.Err != "" {
 			j.fail(e.Check, e, "waited in vain until %s", e.Name)
+		}
+	}
+	for _, e := range j.kinds["lacked"] {
+		if !j.during(0, e.End, "source", "break", "takeover") {
+			j.fail("pinned-stays", e, "whole trees weren't read within a minute, with one store down")
 		}
 	}
 	for _, e := range j.kinds["exit"] { // A daemon may give up on its own disk.
@@ -143,7 +152,7 @@ func (j *judge) checkCalls() {
 		v, truth := j.views[e.View], j.truths[e.View]
 		path := filepath.Join(v.Subtree, e.Path)
 		j.counts["longest call, s"] = max(j.counts["longest call, s"], int(e.End-e.Start)/1000)
-		if e.Err != "" {
+		if j.checkStall(e); e.Err != "" {
 			j.checkFailure(e, v)
 		}
 		if truth == nil {
@@ -197,11 +206,105 @@ func (j *judge) checkFailure(e, v event) {
 	}
 }
 
-// lastFetches reports whether a piece may have had only one copy when a store's disk was lost.
+// lastFetches reports whether the chunk that failed may have had only one copy when a store's disk was lost:
+// its pin got it in the 10 s before that, and not after.
 func (j *judge) lastFetches(again, v event) bool {
-	return slices.ContainsFunc(j.kinds["read"], func(e event) bool {
-		return e.Err == "" && e.Path == again.Path && j.views[e.View].Lease == v.Lease && j.during(e.Start, e.End+10000, v.Site+"-", "lose-node", "retire-dead")
+	var last event
+	for _, e := range slices.Concat(j.kinds["read"], j.kinds["warm"]) {
+		at, lease := again.First+len(again.Sums), cmp.Or(e.Lease, j.views[e.View].Lease)
+		if e.Err == "" && e.Path == again.Path && lease == v.Lease && e.First <= at && at < e.First+e.Count && last.End < e.End && e.End < again.Start {
+			last = e
+		}
+	}
+	return slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
+		kind, _, _ := strings.Cut(f.Name, "/")
+		return f.Site == v.Site && f.Check == "store" && (kind == "lose-node" || kind == "retire-dead") && last.Start <= f.Start+1000 && f.Start <= last.End+10000
 	})
+}
+
+// checkOffline takes a call that outlasted an outage for one that needed the source.
+func (j *judge) checkOffline() {
+	for _, outage := range j.kinds["offline"] {
+		j.counts["outages"]++
+		for _, e := range slices.Concat(j.kinds["list"], j.kinds["read"]) {
+			if v := j.views[e.View]; v.Site == outage.Site && v.Check != "" && outage.Start <= e.Start && e.Start < outage.End && outage.End < e.End && e.Err == "" {
+				e.Err, e.Sums, e.End = "it waited for the source: input/output error", nil, outage.End
+				j.checkFailure(e, v)
+			}
+		}
+		for _, v := range j.kinds["view"] {
+			if v.Site == outage.Site && v.Check != "" && outage.Start <= v.Start && v.Start < outage.End && outage.End < v.End {
+				j.fail("browses-offline", v, "it waited for the source")
+			}
+		}
+	}
+}
+
+// longestStall is how long a call may take while nothing is broken or being mended.
+const longestStall = 45_000
+
+func (j *judge) checkStall(e event) {
+	if e.End-e.Start <= longestStall {
+		return
+	}
+	calm := e.Start
+	for _, f := range slices.Concat(j.kinds["fault"], j.kinds["offline"], j.kinds["step"]) {
+		if f.Start <= e.End && (f.Kind != "step" || f.Site != "") {
+			calm = max(calm, f.End)
+		}
+	}
+	if e.End-calm > longestStall {
+		j.fail("no-stall", e, "%s %s waited for %d s after the last fault", e.Kind, e.Path, (e.End-calm)/1000)
+	}
+}
+
+// checkReports judges `status`.
+func (j *judge) checkReports() {
+	restarts := []string{"kill", "term", "power", "source-power", "backup", "lose-source", "offline"}
+	for _, e := range j.kinds["status"] {
+		if e.Err != "" {
+			continue
+		}
+		j.counts["reports"]++
+		// The count starts again with each process. A report may be some seconds old.
+		if len(j.kinds["walks"]) == 0 && !j.during(0, e.End, "source", "takeover") && slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
+			return strings.HasPrefix(f.Who, "source") && f.End < e.Start-20_000 && slices.Contains(restarts, strings.Split(f.Name, "/")[0])
+		}) {
+			if j.counts["reports after the source's restart"]++; e.Number > 0 {
+				j.fail("no-starting-over", e, "the source has scanned %d files since its restart", e.Number)
+			}
+		}
+		for _, f := range j.kinds["fault"] {
+			if (f.Name != "kill" && f.Name != "pause") || e.Start < f.Start+8000 || f.End-3000 < e.End || f.Who == "source" && e.Start < f.Start+20_000 ||
+				f.Who != "source" && (!strings.HasPrefix(f.Who, e.Site+"-") || strings.Contains(f.Who, "worker")) {
+				continue
+			}
+			j.counts["reports on a node that was down"]++
+			for node, state := range e.Entries {
+				if strings.HasPrefix(node, f.Who+" ") && state != "unreachable" {
+					j.fail("true-status", e, "%s calls %s %s, which is down", e.Who, node, state)
+				}
+			}
+			if e.Count == 0 {
+				j.fail("true-status", e, "%s has no problem, while %s is down", e.Who, f.Who)
+			}
+		}
+	}
+}
+
+func (j *judge) checkWarming() {
+	for _, e := range j.kinds["warm"] {
+		// A store that loses blocks meanwhile makes it say, rightly, that some are cold.
+		if j.mayHaveEnded(e.Lease, e.End) || j.during(0, e.End, "source", "break", "takeover") || len(j.kinds["tight"]) > 0 ||
+			j.during(e.Start, e.End, "worker", "kill", "term", "offline") || slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
+			return f.Check == "store" && f.Site == e.Site && f.Start <= e.End && e.Start <= f.End+3000
+		}) {
+			continue
+		}
+		if j.counts["checked warms"]++; e.Err != "" {
+			j.fail("pinned-stays", e, "warm of %s for %s:", e.Path, e.Lease)
+		}
+	}
 }
 
 func (j *judge) checkViews() {
@@ -210,10 +313,13 @@ func (j *judge) checkViews() {
 		unpin, unpinned := l["unpin"]
 		closed, shut := l["close"]
 		j.counts["views"]++
+		j.checkStall(v)
 		switch {
 		case v.Err != "" && (j.mayHaveEnded(v.Lease, v.End) || v.Guest && shut && closed.Start <= v.End):
 			j.counts["views rightly refused"]++
-		case v.Err != "" && j.during(v.Start, v.End, v.Who, "kill", "term"):
+		case v.Err != "" && v.Check != "":
+			j.fail("browses-offline", v, "")
+		case v.Err != "" && j.during(v.Start, v.End, v.Who, "kill", "term", "offline"):
 			j.counts["views failed by a stopped agent"]++
 		case v.Err != "":
 			j.fail("jobs-start", v, "")
@@ -260,11 +366,20 @@ func (j *judge) checkOrder() {
 				j.fail("ended-stays-ended", e, "lease %s has the id of %s", e.Lease, old.Lease)
 			}
 		}
+		for _, old := range j.kinds["applied"] {
+			if old.Err == "" && old.Site == e.Site && old.End < e.Start && (e.Kind == "pin" || e.Lease == "") && (old.Number > e.Number || old.Number == e.Number && old.UUID != e.UUID) {
+				j.fail("applied-stays", e, "%s %s got snapshot %d after `wait` had returned %d", e.Kind, e.Lease, e.Number, old.Number)
+				break
+			}
+		}
 	}
 }
 
 func (j *judge) checkListings() {
 	for _, e := range j.kinds["pins"] {
+		if j.checkStall(e); e.Err != "" && !j.during(e.Start, e.End, e.Who, "kill", "term", "offline") {
+			j.fail("true-pins", e, "it failed on %s:", e.Who)
+		}
 		for _, pin := range j.kinds["pin"] {
 			if e.Err != "" || pin.Site != e.Site || pin.End >= e.Start {
 				continue
@@ -272,7 +387,7 @@ func (j *judge) checkListings() {
 			unpin, unpinned := j.leases[pin.Lease]["unpin"]
 			if _, listed := e.Entries[pin.PinID]; listed && unpinned && unpin.Err == "" && unpin.End < e.Start {
 				j.fail("true-pins", e, "%s lists %s, which had ended", e.Who, pin.Lease)
-			} else if !listed && !j.mayHaveEnded(pin.Lease, e.End) {
+			} else if !listed && !j.mayHaveEnded(pin.Lease, e.End) && (pin.Name != "" || !j.during(pin.Start, e.End, pin.Site+"-", "lose-catalogs", "lose-majority", "retire-dead")) {
 				j.fail("true-pins", e, "%s leaves out %s", e.Who, pin.Lease)
 			}
 		}

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +27,9 @@ var views atomic.Int64
 type lease struct {
 	id, name, subtree string
 	anchor            func() // ends the idle mount that renews it
+	// A lease without a name is one mount, whose pin only its agent can hand back.
+	mount *view
+	made  pinned
 
 	mu     sync.Mutex
 	pieces []event // that its jobs have read
@@ -49,6 +54,19 @@ type view struct {
 	flags  []string
 }
 
+// use takes a piece that was read or warmed.
+func (l *lease) use(piece event) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pieces = append(l.pieces, event{Path: piece.Path, First: piece.First, Count: piece.Count})
+}
+
+func (l *lease) used() []event {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.pieces)
+}
+
 func (s *site) startLoad(ctx context.Context, load *sync.WaitGroup) {
 	for i := range 2 {
 		load.Go(func() {
@@ -66,6 +84,10 @@ func (s *site) startLoad(ctx context.Context, load *sync.WaitGroup) {
 			}
 		})
 	}
+	load.Go(func() { s.keepNameless(ctx, s.random(s.name, "nameless")) })
+	load.Go(func() { s.keepCrowding(ctx, s.random(s.name, "crowds")) })
+	load.Go(func() { s.keepWaiting(ctx, s.random(s.name, "waits")) })
+	load.Go(func() { s.keepWatching(ctx, s.random(s.name, "reports")) })
 	load.Go(func() {
 		for rng := s.random(s.name, "listings"); sleep(ctx, time.Second); {
 			var pins []pinned
@@ -82,7 +104,7 @@ func (s *site) startLoad(ctx context.Context, load *sync.WaitGroup) {
 
 func (s *site) someView(rng *rand.Rand, l *lease) view {
 	v := view{worker: pick(rng, s.workers), uid: ada, lease: l, mount: rng.IntN(3) == 0}
-	v.task = task{Seed: rng.Uint64(), Calls: 1 + rng.IntN(8), Pause: upTo(rng, 1)}
+	v.task = task{Seed: rng.Uint64(), Calls: 1 + rng.IntN(8), Pause: upTo(rng, 1), Way: pick(rng, []string{"", "", "direct", "mapped", "sparse"})}
 	if l == nil && rng.IntN(15) == 0 {
 		v.Whole = true
 	}
@@ -122,6 +144,7 @@ func (s *site) live(ctx context.Context, rng *rand.Rand, l *lease, seconds float
 	s.change(rng, "pin", l, args...)
 	if l.anchor = func() {}; seconds > 20 {
 		l.anchor = s.anchor(rng, l)
+		s.list(l, true)
 	}
 	var jobs sync.WaitGroup
 	join := func(uid int) {
@@ -133,14 +156,15 @@ func (s *site) live(ctx context.Context, rng *rand.Rand, l *lease, seconds float
 		for range 1 + rng.IntN(2) {
 			join(pick(rng, []int{ada, bob}))
 		}
+		if seconds > 20 {
+			s.warm(rng, l)
+		}
 		if !sleep(ctx, upTo(rng, min(seconds/3, 40))) && seconds > 20 {
 			jobs.Wait()
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.leases = append(s.leases, l)
 			return
 		}
 	}
+	s.list(l, false)
 	if rng.IntN(2) == 0 {
 		s.change(rng, "close", l, "pin", "--json", "--share=false", l.name)
 		join(bob)
@@ -155,6 +179,12 @@ func (s *site) live(ctx context.Context, rng *rand.Rand, l *lease, seconds float
 }
 
 func (s *site) end(rng *rand.Rand, l *lease) {
+	if l.mount != nil {
+		e := event{Kind: "unpin", Site: s.name, Lease: l.id, Start: now()}
+		l.mount.worker.unmount(l.mount.Root)
+		s.rec.add(e.ended(errors.New("an agent ends such a pin in its own time")))
+		return
+	}
 	s.change(rng, "unpin", l, "unpin", l.name)
 	l.anchor()
 }
@@ -180,20 +210,28 @@ func (r *run) mountPoint(id int64) string {
 func (s *site) open(v view) {
 	e := event{Kind: "view", Site: s.name, Who: v.worker.name, View: views.Add(1), Guest: v.uid == bob, Check: v.check}
 	v.Root = s.mountPoint(e.View)
+	must(os.Chown(v.Root, v.uid, v.uid))
+	taskFile, mounted := v.Root+".task", v.lease != nil && v.lease.mount != nil
+	if mounted {
+		v.Root, v.worker, v.mount = v.lease.mount.Root, v.lease.mount.worker, true
+		e.Who = v.worker.name
+	}
 	text, err := json.Marshal(v.task)
-	must(errors.Join(err, os.WriteFile(v.Root+".task", text, 0o644), os.Chown(v.Root, v.uid, v.uid)))
+	must(errors.Join(err, os.WriteFile(taskFile, text, 0o644)))
 	if l := v.lease; l != nil {
 		if e.Lease, e.Subtree, e.Name = l.id, l.subtree, l.name; e.Guest {
 			e.Name = fmt.Sprint("@", ada, "/", l.name)
 		}
 		v.flags = append(v.flags, "--pin", e.Name)
 	}
-	job := []string{s.path("record"), "job", v.Root + ".task"}
+	job := []string{s.path("record"), "job", taskFile}
 	cmd := v.worker.command(context.Background(), v.uid, append(append(append([]string{"run", "--at", v.Root}, v.flags...), "--"), job...)...)
 	e.Start = now()
 	s.rec.add(event{Kind: "asked", View: e.View, Who: e.Who, Lease: e.Lease, Start: e.Start})
 	var pin pinned
-	if v.mount {
+	if mounted {
+		pin, cmd.Path, cmd.Args = v.lease.made, job[0], job
+	} else if v.mount {
 		if err := v.worker.ask(forever, v.uid, &pin, append([]string{"mount", "--json", v.Root}, v.flags...)...); err != nil {
 			s.rec.add(e.ended(err))
 			_ = v.worker.ask(forever, 0, nil, "unmount", v.Root) // It may have been made all the same.
@@ -217,9 +255,7 @@ func (s *site) open(v view) {
 			}
 			call = e
 		} else if l := v.lease; l != nil && call.Kind == "read" && call.Err == "" {
-			l.mu.Lock()
-			l.pieces = append(l.pieces, call)
-			l.mu.Unlock()
+			l.use(call)
 		}
 		s.rec.add(call)
 	}
@@ -232,52 +268,93 @@ func (s *site) open(v view) {
 	s.rec.add(e.ended(err))
 }
 
-// lastReads has the long pins read again what they have read, without the source, and then all of their trees.
-func (r *run) lastReads() {
-	each := func(what string, do func(*site, *lease)) bool {
-		var jobs sync.WaitGroup
-		for _, s := range r.sites {
-			for _, l := range s.leases {
-				jobs.Go(func() { do(s, l) })
-			}
-		}
-		return r.step("recovers", what, 3*time.Minute, finished(&jobs))
+// list adds a long lease to the site's, or takes it out.
+func (s *site) list(l *lease, long bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.leases = slices.DeleteFunc(slices.Clone(s.leases), func(other *lease) bool { return other == l }); long {
+		s.leases = append(s.leases, l)
 	}
-	for _, m := range r.machines() { // so that no cache answers
-		if m.verb == "agent" {
-			m.stop(kill)
-			m.start()
+}
+
+func (s *site) longLeases() []*lease {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.leases
+}
+
+// keepNameless reads now and then in one mount, to the end of the run.
+func (s *site) keepNameless(ctx context.Context, rng *rand.Rand) {
+	sleep(ctx, upTo(rng, 30))
+	l := &lease{id: s.name + "-nameless", mount: &view{worker: pick(rng, s.workers)}}
+	l.mount.Root = s.mountPoint(views.Add(1))
+	must(os.Chown(l.mount.Root, ada, ada))
+	e := event{Kind: "pin", Site: s.name, Lease: l.id, Start: now()}
+	if l.mount.worker.ask(forever, ada, &l.made, "mount", "--json", l.mount.Root, "--read-timeout", forever.String()) != nil {
+		_ = l.mount.worker.ask(forever, 0, nil, "unmount", l.mount.Root) // It may have been made all the same.
+		if ctx.Err() == nil {
+			s.keepNameless(ctx, rng)
 		}
-	}
-	r.source.stop(kill)
-	time.Sleep(3 * time.Second)
-	ok := each("reads without the source", func(s *site, l *lease) {
-		if !r.tight {
-			s.open(view{task: task{Pieces: l.pieces}, worker: s.workers[1], uid: ada, lease: l, check: "hydrated-stays", flags: []string{"--read-timeout", "8s"}})
-		}
-	})
-	r.source.start()
-	ok = ok && each("reads of whole trees", func(s *site, l *lease) {
-		s.open(view{task: task{Whole: true}, worker: s.workers[2], uid: ada, lease: l})
-	})
-	for _, s := range r.sites {
-		st, _ := s.status()
-		r.rec.add(event{Kind: "kept", Site: s.name, Number: st.Stores.Kept})
-	}
-	if !ok || !each("the last pins end", func(s *site, l *lease) { s.end(r.random(l.id), l) }) || !r.leaks {
 		return
 	}
-	// A pin whose agent was killed, and the holds after a restore, last for one lifetime.
-	r.step("no-leak", "holds and evacuated data go", pinLifetime+time.Minute, func() error {
-		var holds []struct{ Number, Reasons, Pins any }
-		if err := r.source.ask(time.Minute, 0, &holds, "holds", "--json"); err != nil || len(holds) > 3 {
-			return errors.Join(err, fmt.Errorf("the source holds %v", holds))
+	e.PinID, e.Number, e.UUID = l.made.ID, l.made.Snapshot.Number, l.made.Snapshot.UUID
+	s.rec.add(e.ended(nil))
+	s.rec.add(event{Kind: "anchor", Site: s.name, Who: l.mount.worker.name, Lease: l.id, End: now()})
+	s.list(l, true)
+	for ok := true; ok; ok = sleep(ctx, upTo(rng, 40)) {
+		s.open(s.someView(rng, l))
+	}
+}
+
+// keepCrowding starts many jobs at once now and then, which read the same files in the same order.
+func (s *site) keepCrowding(ctx context.Context, rng *rand.Rand) {
+	for sleep(ctx, 10*time.Second+upTo(rng, 120)) {
+		var jobs sync.WaitGroup
+		same := task{Seed: rng.Uint64(), Calls: 60}
+		for range 3 + rng.IntN(10) {
+			v := s.someView(rng, nil)
+			v.task = same
+			jobs.Go(func() { s.open(v) })
 		}
-		for _, s := range r.sites {
-			if st, err := s.status(); err != nil || st.Stores.Kept > 0 {
-				return errors.Join(err, fmt.Errorf("site %s has %+v", s.name, st))
-			}
+		jobs.Wait()
+	}
+}
+
+// keepWaiting records the snapshots that `wait` calls applied.
+func (s *site) keepWaiting(ctx context.Context, rng *rand.Rand) {
+	for sleep(ctx, upTo(rng, 6)) {
+		var applied pinned
+		w, e := pick(rng, s.workers), event{Kind: "applied", Site: s.name, Start: now()}
+		err := w.ask(20*time.Second, 0, &applied.Snapshot, "wait", "--json")
+		e.Who, e.Number, e.UUID = w.name, applied.Snapshot.Number, applied.Snapshot.UUID
+		s.rec.add(e.ended(err))
+	}
+}
+
+// keepWatching records what `status` says of each node, and how many files the source has scanned.
+func (s *site) keepWatching(ctx context.Context, rng *rand.Rand) {
+	for sleep(ctx, upTo(rng, 5)) {
+		var st status
+		m := pick(rng, s.voters())
+		e := event{Kind: "status", Site: s.name, Who: m.name, Start: now(), Entries: map[string]string{}}
+		err := m.ask(15*time.Second, 0, &st, "status", "--json")
+		for _, n := range st.Nodes {
+			e.Entries[n.Name+" "+n.Role] = n.State
 		}
-		return nil
-	})
+		if e.Count, e.Name = len(st.Problems), fmt.Sprint(st.Problems); !st.Source.Stale {
+			e.Number = st.Source.Scanned
+		}
+		s.rec.add(e.ended(err))
+	}
+}
+
+// warm hydrates all of a file that the lease has read some of.
+func (s *site) warm(rng *rand.Rand, l *lease) {
+	if pieces := l.used(); len(pieces) > 0 {
+		e := event{Kind: "warm", Site: s.name, Lease: l.id, Path: pick(rng, pieces).Path, Count: wholeFile, Start: now()}
+		err := pick(rng, s.workers).ask(forever, ada, nil, "warm", "--pin", l.name, filepath.Join(l.subtree, e.Path))
+		if s.rec.add(e.ended(err)); err == nil {
+			l.use(e)
+		}
+	}
 }

@@ -44,7 +44,7 @@ type site struct {
 	catalogLoss, storeLoss sync.Mutex
 
 	mu     sync.Mutex
-	leases []*lease // that have lasted to the end
+	leases []*lease // the long ones
 }
 
 func (m *machine) dir() string    { return m.path("disks", m.name) }
@@ -55,6 +55,7 @@ func (s *site) those(which func(*machine) bool) []*machine {
 	return slices.DeleteFunc(slices.Clone(s.nodes), func(m *machine) bool { return !which(m) })
 }
 func (s *site) voters() []*machine { return s.those(func(m *machine) bool { return m.voter }) }
+func (s *site) stores() []*machine { return s.those(func(m *machine) bool { return m.store }) }
 
 func makeDisk(dir, size, kind string) {
 	must(os.MkdirAll(dir, 0o755))
@@ -92,7 +93,7 @@ func (r *run) setUp() {
 			m.voter, m.store = true, r.combined
 			add(&s.workers, "worker", "agent", i)
 		}
-		for i := 0; i < r.stores && !r.combined; i++ {
+		for i := 0; i < r.storeCount && !r.combined; i++ {
 			add(&s.nodes, "store", "node", i).store = true
 		}
 		add(&s.nodes, "mirror", "node", 0).mirror = true
@@ -100,10 +101,19 @@ func (r *run) setUp() {
 	}
 	r.writeConfigs()
 	for _, m := range r.machines() {
-		makeDisk(m.dir(), "1500M", "ext4")
+		if m.inGuest() {
+			sh("mkdir", "-p", m.dir())
+			r.guest.setUp()
+		} else {
+			makeDisk(m.dir(), "1500M", "ext4")
+		}
 		m.start()
 	}
-	if !r.step("recovers", "the sites start", 2*time.Minute, r.healthy) {
+	limit := 2 * time.Minute
+	if r.guest != nil { // The first scan runs under emulation.
+		limit *= 3
+	}
+	if !r.step("recovers", "the sites start", limit, r.healthy) {
 		must(errors.New("the sites didn't start"))
 	}
 }
@@ -118,9 +128,13 @@ func (r *run) machines() []*machine {
 
 // writeConfigs takes only the certificates from `farsnap init`, which describes a single destination.
 func (r *run) writeConfigs() {
+	interval := "2s"
+	if r.guest != nil {
+		interval = "8s"
+	}
 	description := "[source]\naddress = '127.0.0.1:7000'\n[source.synthetic]\nfiles = 1\n[destination]\nlook_ahead = false\n"
-	configs := map[*machine]string{r.source: fmt.Sprintf("[source]\nlisten = '127.0.0.1:%d'\ndir = '%s'\ninterval = '2s'\nhold_budget = '1 MB'\nlink_rate = '20 MB/s'\n%s",
-		sourcePort, r.source.data(), r.tree.config())}
+	configs := map[*machine]string{r.source: fmt.Sprintf("[source]\nlisten = '127.0.0.1:%d'\ndir = '%s'\ninterval = '%s'\nhold_budget = '1 MB'\nlink_rate = '20 MB/s'\n%s",
+		sourcePort, r.source.data(), interval, r.tree.config())}
 	capacity := "700 MB"
 	if r.tight {
 		capacity = "48 MB"
@@ -133,8 +147,8 @@ func (r *run) writeConfigs() {
 		catalogs += "]\n"
 		for _, m := range s.nodes {
 			description += fmt.Sprintf("[[node]]\nname = '%s'\naddress = '127.0.0.1:%d'\ncatalog = %t\nmirror = %t\n", m.name, m.port, m.voter, m.mirror)
-			text := catalogs + fmt.Sprintf("source = '127.0.0.1:%d'\nname = '%s'\npin_lifetime = '%v'\n[node]\nname = '%s'\nlisten = '127.0.0.1:%d'\ndir = '%s'\n",
-				sourcePort, s.name, pinLifetime, m.name, m.port, m.data())
+			text := catalogs + fmt.Sprintf("source = '127.0.0.1:%d'\nname = '%s'\ncopies = %d\npin_lifetime = '%v'\n[node]\nname = '%s'\nlisten = '127.0.0.1:%d'\ndir = '%s'\n",
+				sourcePort, s.name, r.copies, pinLifetime, m.name, m.port, m.data())
 			if m.voter {
 				text += fmt.Sprintf("[node.catalog]\ncache_size = '32 MiB'\npeer_listen = '127.0.0.1:%d'\n", m.port+1)
 			} else if m.mirror {
@@ -164,7 +178,8 @@ func (m *machine) start() {
 	log, err := os.OpenFile(m.path("logs", m.name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	must(err)
 	defer log.Close()
-	cmd := exec.Command(m.program, m.verb, "--config", m.config())
+	args := m.there(m.program, m.verb, "--config", m.config())
+	cmd := exec.Command(args[0], args[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=3")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: uint32(m.port)}}
 	must(cmd.Start())
@@ -189,7 +204,7 @@ func (m *machine) start() {
 
 func (m *machine) stop(signal syscall.Signal) {
 	if p := m.process.Swap(nil); p != nil {
-		_ = p.Signal(signal) // It may have just exited.
+		_ = p.Signal(m.spoken(signal)) // It may have just exited.
 		defer time.AfterFunc(30*time.Second, func() { _ = p.Kill() }).Stop()
 	}
 	<-m.exited
@@ -197,12 +212,13 @@ func (m *machine) stop(signal syscall.Signal) {
 
 func (m *machine) signal(signal syscall.Signal) {
 	if p := m.process.Load(); p != nil {
-		_ = p.Signal(signal)
+		_ = p.Signal(m.spoken(signal))
 	}
 }
 
 func (m *machine) command(ctx context.Context, uid int, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, m.program, args...)
+	args = m.there(append([]string{m.program}, args...)...)
+	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
 	cmd.Dir, cmd.Env = "/", []string{"FARSNAP_CONFIG=" + m.config(), "PATH=" + os.Getenv("PATH"), "GOMAXPROCS=2"}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(uid), Gid: uint32(uid)}}
 	cmd.WaitDelay = time.Second
@@ -236,6 +252,10 @@ type status struct {
 	Nodes    []struct {
 		Name, Role, State string
 		Newest            int64
+	}
+	Source struct {
+		Scanned int64 `json:"files_scanned"`
+		Stale   bool
 	}
 	Stores struct {
 		Kept int64 `json:"kept_bytes"`

@@ -22,9 +22,11 @@ const inside = "FARSNAP_RECORD_INSIDE"
 
 type options struct {
 	program, dir, driver, faults string
+	zfsMachine                   string
+	cpus, copies                 int
 	seed                         uint64
 	length, longest              time.Duration
-	sites, stores, overlap       int
+	sites, storeCount, overlap   int
 	combined, tight, keep, leaks bool
 }
 
@@ -35,27 +37,39 @@ type run struct {
 	source *machine
 	sites  []*site
 	tree   *tree
+	guest  *guest // if the driver is zfs
 	// history is taken by faults that lose the source's catalog, or all of a site's.
 	history sync.Mutex
+	// stragglers are the jobs that began while the source was down.
+	stragglers sync.WaitGroup
 }
 
 func main() {
 	if len(os.Args) > 2 && os.Args[1] == "job" {
 		job(os.Args[2])
 		return
+	} else if len(os.Args) > 2 && os.Args[1] == "remote" {
+		remote(os.Args[2:])
+	} else if len(os.Args) == 2 && os.Args[1] == "guest" {
+		serveGuest()
+	} else if len(os.Args) == 4 && os.Args[1] == "zfs-tree" {
+		zfsTree(os.Args[2], os.Args[3])
 	} else if len(os.Args) == 3 && os.Args[1] == "judge" {
 		os.Exit(judgeFile(os.Args[2]))
 	}
 	var o options
 	flag.StringVar(&o.program, "farsnap", "", "the program to test (default: built from the checkout)")
 	flag.StringVar(&o.dir, "dir", os.TempDir(), "where to make the run's directory")
-	flag.StringVar(&o.driver, "driver", "btrfs", "btrfs, follow (btrfs, with the site's snapshots) or directory")
+	flag.StringVar(&o.driver, "driver", "btrfs", "btrfs, follow (btrfs, with the site's snapshots), directory or zfs")
+	flag.StringVar(&o.zfsMachine, "zfs-machine", "", "for zfs, the directory that scripts/zfs-machine prints")
+	flag.IntVar(&o.cpus, "cpus", 1, "for zfs, the emulated machine's; more can crash it under QEMU 7.2")
 	flag.StringVar(&o.faults, "faults", "usual", "usual, none, or kinds with commas: "+strings.Join(faultNames(true), ","))
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1e6), "fixes the tree and the choices, but not the timing")
 	flag.DurationVar(&o.length, "for", 5*time.Minute, "how long the load and faults last")
 	flag.DurationVar(&o.longest, "longest", 25*time.Second, "the most that a fault lasts; the mean is a quarter of it")
 	flag.IntVar(&o.sites, "sites", 1, "destinations: 1 or 2")
-	flag.IntVar(&o.stores, "stores", 3, "separate stores at each destination: at least 2")
+	flag.IntVar(&o.storeCount, "stores", 3, "separate stores at each destination: at least 2")
+	flag.IntVar(&o.copies, "copies", 2, "of hydrated blocks; with 1, hydrated-stays isn't checked")
 	flag.BoolVar(&o.tight, "tight", false, "make the stores so small that they evict, and that some evacuations don't fit")
 	flag.IntVar(&o.overlap, "overlap", 2, "faults at once")
 	flag.BoolVar(&o.combined, "combined", false, "give each voter a store, in place of separate stores")
@@ -109,12 +123,22 @@ func outside(o options) int {
 
 func (r *run) all() {
 	r.rec = newRecorder(r.path("record.jsonl"))
+	if r.tight {
+		r.rec.add(event{Kind: "tight"})
+	}
+	if r.driver == "directory" {
+		r.rec.add(event{Kind: "walks"})
+	}
 	r.setUp()
 	ctx, cancel := context.WithTimeout(context.Background(), r.length)
 	defer cancel()
 	changing, stopChanges := context.WithCancel(context.Background())
 	var load, faults, changes sync.WaitGroup
-	changes.Go(func() { r.tree.keepChanging(changing) })
+	if r.guest != nil {
+		changes.Go(func() { r.guest.keepChanging(changing) })
+	} else {
+		changes.Go(func() { r.tree.keepChanging(changing) })
+	}
 	for _, s := range r.sites {
 		s.startLoad(ctx, &load)
 	}

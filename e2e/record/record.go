@@ -11,6 +11,12 @@ import (
 // chunk is the unit in which contents are read and summed.
 const chunk = 64 << 10
 
+// Huge files are sparse, with a little data at most multiples of sparseStep.
+const hugeFile, sparseStep = 32 << 20, 1 << 20
+
+// wholeFile is more chunks than any file has.
+const wholeFile = 1 << 20
+
 // event is one line of the record. Times are Unix milliseconds.
 type event struct {
 	Kind       string

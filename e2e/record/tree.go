@@ -33,26 +33,36 @@ type tree struct {
 }
 
 func newTree(r *run) *tree {
+	if r.driver == "zfs" {
+		r.guest = &guest{run: r}
+		return &tree{run: r}
+	}
 	disk := r.path("disks", "fs")
 	makeDisk(disk, "3G", "btrfs")
 	t := &tree{run: r, rng: r.random("tree"), live: disk + "/data", snapshots: disk + "/snapshots"}
 	sh("btrfs", "subvolume", "create", t.live)
 	sh("mkdir", t.snapshots, r.path("holds"), r.path("disks", "shown"))
 	sh("mount", "--bind", t.snapshots, r.path("disks", "shown"))
+	if t.fill(); r.driver == "btrfs" {
+		go t.watch()
+	}
+	return t
+}
+
+func (t *tree) fill() {
 	for _, top := range tops {
 		for i := range 4 {
 			dir := filepath.Join(t.live, top, fmt.Sprint("d", i))
 			must(os.MkdirAll(dir, 0o755))
+			if i == 0 {
+				t.writeSparse(filepath.Join(t.live, top, "huge"))
+			}
 			for range 20 {
 				t.write(t.newName(dir), os.O_CREATE, 0, t.size())
 			}
 		}
 	}
 	t.publish()
-	if r.driver == "btrfs" {
-		go t.watch()
-	}
-	return t
 }
 
 func (t *tree) config() string {
@@ -63,6 +73,8 @@ follow = '%s/*'
 hold = ['sh', '-c', 'touch %[2]s/${0##*/} && test -d $0']
 release = ['sh', '-c', 'rm -f %[2]s/${0##*/}']
 `, t.path("disks", "shown"), t.path("holds"))
+	case "zfs":
+		return fmt.Sprintf("[source.zfs]\ndataset = '%s'\n", datasets[0])
 	case "follow":
 		return fmt.Sprintf("[source.btrfs]\nsubvolume = '%s'\nfollow = '%s/*'\n", t.live, t.snapshots)
 	}
@@ -95,7 +107,7 @@ func (t *tree) watch() {
 
 func truthOf(root string) (truth event, ok bool) {
 	truth, ok = event{Kind: "truth", End: now(), Dirs: map[string]map[string]string{}, Files: map[string][]uint32{}}, true
-	walk(root, ".", func(e event) event {
+	walk(root, ".", "", func(e event) event {
 		if ok = ok && e.Err == ""; e.Kind == "list" {
 			truth.Dirs[e.Path] = e.Entries
 		} else {
@@ -109,7 +121,14 @@ func truthOf(root string) (truth event, ok bool) {
 
 func (t *tree) keepChanging(ctx context.Context) {
 	for sleep(ctx, time.Second+upTo(t.rng, 3)) {
-		for range 1 + int(t.rng.Float64()*t.rng.Float64()*25) {
+		most := 25.0
+		switch t.rng.IntN(25) {
+		case 0:
+			most = 600
+		case 1: // Snapshots without a change.
+			sleep(ctx, upTo(t.rng, 20))
+		}
+		for range 1 + int(t.rng.Float64()*t.rng.Float64()*most) {
 			t.change()
 		}
 		t.publish()
@@ -119,13 +138,15 @@ func (t *tree) keepChanging(ctx context.Context) {
 func (t *tree) publish() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	generation, fresh := t.generation.Load()+1, filepath.Join(t.live, "new")
+	generation := t.generation.Load() + 1
 	for _, top := range append([]string{"."}, tops...) {
+		fresh := filepath.Join(t.live, top, "new")
+		_ = os.Remove(fresh) // A power cut may have left one.
 		must(os.Symlink(fmt.Sprint(generation), fresh))
 		must(os.Rename(fresh, filepath.Join(t.live, top, generationLink)))
 	}
 	t.generation.Store(generation)
-	if t.driver == "btrfs" {
+	if t.driver == "btrfs" || t.driver == "zfs" {
 		return
 	}
 	name := func(n int64) string { return fmt.Sprintf("%s/s%06d", t.snapshots, n) }
@@ -161,6 +182,16 @@ func (t *tree) write(path string, flag int, offset int64, size int) {
 	must(f.Close())
 }
 
+// writeSparse makes a file with more holes than a catalog lists.
+func (t *tree) writeSparse(path string) {
+	t.write(path, os.O_CREATE|os.O_TRUNC, 0, 0)
+	for i := range int64(1500) {
+		if t.rng.IntN(5) < 3 {
+			t.write(path, 0, i*sparseStep, 1+t.rng.IntN(200))
+		}
+	}
+}
+
 // change makes one random change. Some can't be made, such as moving a directory into itself, and are left out.
 func (t *tree) change() {
 	var files, dirs []string
@@ -176,7 +207,7 @@ func (t *tree) change() {
 	info, err := os.Stat(file)
 	must(err)
 	within, movable := t.rng.Int64N(info.Size()+1), strings.Contains(moved[len(t.live)+1:], "/")
-	switch t.rng.IntN(18) {
+	switch t.rng.IntN(19) {
 	case 0, 1, 2:
 		t.write(t.newName(dir), os.O_CREATE|os.O_TRUNC, 0, t.size())
 	case 3:
@@ -189,8 +220,8 @@ func (t *tree) change() {
 	case 6:
 		must(os.Truncate(file, t.rng.Int64N(info.Size()+600000)))
 	case 7: // rename, then reuse the name
-		must(os.Rename(file, other))
-		t.write(file, os.O_CREATE|os.O_TRUNC, 0, int(info.Size()))
+		_ = os.Rename(file, other) // It fails between datasets.
+		t.write(file, os.O_CREATE|os.O_TRUNC, 0, int(min(info.Size(), 4<<20)))
 	case 8:
 		_ = unix.Renameat2(unix.AT_FDCWD, file, unix.AT_FDCWD, other, unix.RENAME_EXCHANGE)
 	case 9:
@@ -214,7 +245,15 @@ func (t *tree) change() {
 		_ = exec.Command("cp", "--reflink", file, other).Run()
 	case 16:
 		_ = exec.Command("fallocate", "-p", "-o", fmt.Sprint(within), "-l", "600000", file).Run()
+	case 18:
+		if huge := filepath.Join(t.live, pick(t.rng, tops), "huge"); t.rng.IntN(12) == 0 {
+			t.writeSparse(huge)
+		} else if at := t.rng.Int64N(88) * stride(hugeFile+1); t.rng.IntN(2) == 0 {
+			t.write(huge, os.O_CREATE, at, 100)
+		} else {
+			_ = exec.Command("fallocate", "-p", "-o", fmt.Sprint(at), "-l", "600000", huge).Run()
+		}
 	case 17:
-		must(os.Rename(file, t.newName(dir)))
+		_ = os.Rename(file, t.newName(dir))
 	}
 }

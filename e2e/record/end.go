@@ -1,0 +1,134 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// readOffline has the long pins read again what they have read, and starts a new job that lists. The source must be
+// down. What still waits at the limit goes on in the background, and the judge sees that it outlasted the outage.
+func (s *site) readOffline(w *machine, limit time.Duration) {
+	outage := event{Kind: "offline", Site: s.name, Start: now()}
+	var jobs sync.WaitGroup
+	read := func(v view) {
+		v.worker, v.uid = w, ada
+		s.stragglers.Add(1)
+		jobs.Go(func() { s.open(v); s.stragglers.Done() })
+	}
+	_ = within(limit, func() error { return w.ask(limit, 0, nil, "pins") }) // The agent may be starting.
+	read(view{task: task{Browse: true}, check: "browses-offline"})
+	for _, l := range s.longLeases() {
+		if l.mount == nil || l.mount.worker == w {
+			read(view{task: task{Pieces: l.used(), Way: "direct"}, lease: l, check: "hydrated-stays"})
+		}
+	}
+	_ = within(limit, finished(&jobs))
+	s.rec.add(outage.ended(nil))
+}
+
+// lastReads has the long pins read again what they have read, without the source, and then without each store as well.
+// They then read all of their trees, after all that can be evicted has been, with one store down.
+func (r *run) lastReads() {
+	each := func(what string, do func(*site, *lease)) bool {
+		var jobs sync.WaitGroup
+		for _, s := range r.sites {
+			for _, l := range s.longLeases() {
+				jobs.Go(func() { do(s, l) })
+			}
+		}
+		return r.step("recovers", what, 3*time.Minute, finished(&jobs))
+	}
+	if !r.tight && r.copies > 1 {
+		r.source.stop(kill)
+		for _, s := range r.sites {
+			for i, m := range s.stores() {
+				r.step("recovers", "all copies are made", 2*time.Minute, func() error { return errors.Join(s.whole("catalog", 1), s.whole("store", 0)) })
+				w := s.workers[i%len(s.workers)]
+				m.stop(kill)
+				w.stop(kill) // so that no cache answers
+				w.start()
+				s.readOffline(w, 30*time.Second)
+				m.start()
+			}
+		}
+		r.source.start()
+	}
+	if !r.step("recovers", "all is well again", 2*time.Minute, r.healthy) || !r.step("recovers", "all reads return", time.Minute, finished(&r.stragglers)) {
+		return
+	}
+	r.step("verifies", "the source is sound", 0, func() error { return r.source.verifies("--listing") })
+	for _, s := range r.sites {
+		r.step("verifies", s.name+" is sound", 0, func() error { return s.nodes[0].verifies("--all-snapshots", "--contents") })
+		st, _ := s.status()
+		r.rec.add(event{Kind: "kept", Site: s.name, Number: st.Stores.Kept})
+		for _, l := range s.longLeases() {
+			if l.name != "" {
+				r.rec.add(event{Kind: "try", Name: "evict"}.ended(s.nodes[0].ask(time.Minute, 0, nil, "evict", "--pin", fmt.Sprint("@", ada, "/", l.name), ".")))
+			}
+		}
+	}
+	var down []*machine
+	for _, s := range r.sites {
+		m := pick(r.random(s.name, "down"), s.stores())
+		m.stop(kill)
+		s.workers[2].stop(kill)
+		s.workers[2].start()
+		_ = within(time.Minute, func() error { return s.workers[2].ask(time.Minute, 0, nil, "pins") })
+		down = append(down, m)
+	}
+	// While a store is down, a block that is gone makes its reader wait.
+	outage := event{Kind: "fault", Name: "last-store", Start: now()}
+	up := sync.OnceFunc(func() {
+		for _, m := range down {
+			m.start()
+		}
+		r.rec.add(outage.ended(nil))
+	})
+	late := time.AfterFunc(time.Minute, up)
+	ok := each("reads of whole trees", func(s *site, l *lease) {
+		s.open(view{task: task{Whole: true}, worker: s.workers[2], uid: ada, lease: l})
+	})
+	if up(); !late.Stop() {
+		r.rec.add(event{Kind: "lacked", Start: outage.Start, End: now()})
+	}
+	if !ok || !each("the last pins end", func(s *site, l *lease) { s.end(r.random(l.id), l) }) || !r.leaks {
+		return
+	}
+	// A pin whose agent was killed, and the holds after a restore, last for one lifetime.
+	r.step("no-leak", "holds and evacuated data go", pinLifetime+time.Minute, func() error {
+		var holds []struct{ Number, Reasons, Pins any }
+		if err := r.source.ask(time.Minute, 0, &holds, "holds", "--json"); err != nil || len(holds) > 3 {
+			return errors.Join(err, fmt.Errorf("the source holds %v", holds))
+		}
+		for _, s := range r.sites {
+			if st, err := s.status(); err != nil || st.Stores.Kept > 0 {
+				return errors.Join(err, fmt.Errorf("site %s has %+v", s.name, st))
+			}
+		}
+		return nil
+	})
+	r.step("true-status", "no problem is left", pinLifetime+time.Minute, func() error {
+		for _, s := range r.sites {
+			if st, err := s.status(); err != nil || len(st.Problems) > 0 {
+				return errors.Join(err, fmt.Errorf("site %s has %v", s.name, st.Problems))
+			}
+		}
+		return nil
+	})
+}
+
+// verifies fails if `verify` finds anything, even what it repairs.
+func (m *machine) verifies(flags ...string) error {
+	var audit struct {
+		Results []struct{ Name, State, Detail string }
+	}
+	err := m.ask(2*time.Minute, 0, &audit, append([]string{"verify", "--json"}, flags...)...)
+	for _, result := range audit.Results {
+		if result.State != "sound" {
+			err = errors.Join(err, fmt.Errorf("%+v", result))
+		}
+	}
+	return err
+}
