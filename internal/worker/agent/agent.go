@@ -48,6 +48,18 @@ const ballastBytes = 64 << 20
 // One part in entriesShare of the cache is for the entries that the kernel knows.
 const entriesShare = 8
 
+// memoryLimit is where the collector works harder to keep the agent within twice its cache, and
+// its feeds. A small cache leaves too little for buffers, and the collector would never rest.
+func memoryLimit(cfg *config.Agent) int64 {
+	const programBytes, leastSlack = 48 << 20, 192 << 20
+	cache := int64(cfg.CacheSize)
+	limit := cache + max(cache-programBytes, leastSlack) + ballastBytes
+	if cfg.PeerListen != "" {
+		limit += cache / 2
+	}
+	return limit
+}
+
 var errNoSection = errors.New("the config has no [agent] section; use a worker's config")
 
 type agent struct {
@@ -84,6 +96,9 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		return err
 	}
 	debug.SetGCPercent(gcPercent)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryLimit(cfg.Agent))
+	}
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	a, err := start(cfg)
 	if err != nil {
