@@ -114,6 +114,7 @@ func TestWhatWarmTakesAPathToMean(t *testing.T) {
 	}
 	for args, bytes := range map[string]int64{
 		"**/*.py": 1 + 2 + 8 + 64, "a/*": 15, "a/**": 15, "a/[x].py": 8, "a/**/{y,z}.*": 6, "latest": 6, "latest/../x.py": 1, "odd*": 32,
+		"a/*/": 6, "a/**/": 15, "latest/": 6, mount + "/a/*/": 6, "--pin part a/b/*/": 4,
 		"/top.py": 64, "--pin old top.py": 16, "--pin part /": 6, "--pin part a/b/c": 4,
 		mount + "/top.py": 16, mount + "/*.py": 16, alias + "/b": 6,
 	} {
@@ -126,7 +127,7 @@ func TestWhatWarmTakesAPathToMean(t *testing.T) {
 
 	for args, message := range map[string]string{
 		"a nope": `no "nope"`, "a/*.c": "matches", "top.py/x": "isn't a directory", "loop": "loop", "abs": "absolute", "..": "above the top",
-		"a/dangling": `no "gone"`, "--pin typo a": "no live pin", "--pin part top.py": "shows only", "--pin old " + mount: "another pin",
+		"top.py/": "isn't a directory", "a/dangling": `no "gone"`, "--pin typo a": "no live pin", "--pin part top.py": "shows only", "--pin old " + mount: "another pin",
 	} {
 		assert.Contains(t, refusal(t, estimate("/", strings.Fields(args)...)), message, args)
 	}
@@ -137,9 +138,22 @@ func TestWhatWarmTakesAPathToMean(t *testing.T) {
 	listed.Stdin = strings.NewReader(strings.Repeat("top.py\x00", 20_000) + "odd\n\xff\x00")
 	assert.EqualValues(t, 32, warmed(t, listed).MissingBytes, "the good line was fetched")
 
+	s.write("top.py ", 128)
+	s.snapshot()
+	listed = estimate("/", "--from", "-")
+	listed.Stdin = strings.NewReader("top.py \n a/x.py \n")
+	assert.EqualValues(t, 128+1, warmed(t, listed).Bytes, "a line is trimmed only if it names nothing as it is")
+	assert.Contains(t, refusal(t, s.Command("worker-0", "run", "--at", mount, "--pin=part", "--subtree=/", "true")), "not the whole tree")
+
 	var pins []json.RawMessage
 	s.RunJSON(&pins, "worker-0", "pins")
 	assert.Len(t, pins, 3, "only the two named pins and the mount's are left")
+
+	var typed struct{ ID string }
+	s.RunJSON(&typed, "worker-0", "pin", "typed")
+	s.Run("worker-0", "unpin", "--id", strings.ToUpper(typed.ID))
+	s.RunJSON(&pins, "worker-0", "pins")
+	assert.Len(t, pins, 3, "an id may be in capitals")
 }
 
 func TestWarmFollowsLinksAndTakesTheSourcesPaths(t *testing.T) {

@@ -35,10 +35,10 @@ func (f failure) Unwrap() error { return f.error }
 func markFailures(cmd *cobra.Command) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
-			// An unset variable mustn't pass for a flag that was left out, which means another tree or user.
-			for _, name := range []string{"pin", "user"} {
+			// An unset variable mustn't pass for a flag that was left out, which means another tree, user or directory.
+			for _, name := range []string{"pin", "user", "at"} {
 				if flag := cmd.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
-					return fmt.Errorf("--%s is empty; give it a name, or leave it out", name)
+					return fmt.Errorf("--%s is empty; check the variable that it comes from", name)
 				}
 			}
 			if err := run(cmd, args); err != nil {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/google/uuid"
 	"github.com/spf13/cobra"
+
+	"farsnap/internal/worker/job"
 )
 
 func init() {
@@ -21,16 +23,20 @@ outlives the shell, so a job that is given that name runs on the very same tree.
 	at := cmd.Flags().String("at", "", "the `directory` at which the view shows (default: a temporary one)")
 	request := viewFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		var j *job.Job
 		if *at == "" {
 			if *at, err = os.MkdirTemp("", "farsnap-"); err != nil {
 				return err
 			}
-			defer os.Remove(*at)
+			defer func() {
+				if j == nil || !j.Outlived() {
+					_ = os.Remove(*at)
+				}
+			}()
 		}
 		r := request(*at)
 		r.Pin, r.Shell = cmp.Or(r.Pin, "shell-"+uuid.NewString()[24:]), true
-		j, err := prepareJob(cmd, r)
-		if err != nil {
+		if j, err = prepareJob(cmd, r); err != nil {
 			return err
 		}
 		cmd.PrintErrf("farsnap: snapshot %d is at %q, pinned as %q\n", j.Grant().View.Pin.Snapshot.GetNumber(), r.Path, r.Pin)

@@ -73,6 +73,9 @@ type unpinner struct {
 func (u unpinner) one(ctx context.Context, arg string, isID bool) (err error) {
 	request := &pb.UnpinRequest{Caller: u.caller}
 	if isID {
+		if parsed, err := uuid.Parse(arg); err == nil { // The site knows only one spelling.
+			arg = parsed.String()
+		}
 		request.Id, err = arg, u.checkID(ctx, arg)
 	} else {
 		request.Name, err = lease.ResolveName(arg)

@@ -54,10 +54,27 @@ static char warnings[1024]; /* what the command said when it succeeded */
 /* Slurm passes SLURM_ variables on to every step, even with --export=NONE. */
 static const char *variables[] = { "SLURM_FARSNAP_PIN", "SLURM_FARSNAP_SUBTREE", "SLURM_FARSNAP_LOOK_AHEAD", "SLURM_FARSNAP_MAX_AGE" };
 
+/*
+ * Slurm passes a job's flags on to those that it submits in variables of its own, which beat
+ * the new script's #SBATCH lines. Without them, flags are inherited through `variables` alone.
+ */
+static void forget_replayed_flags(void)
+{
+	static const char *prefixes[] = { "SLURM_SPANK__SLURM_SPANK_OPTION", "_SLURM_SPANK_OPTION" };
+	static const char *options[] = { "pin", "subtree", "look_ahead", "max_age" };
+	char name[128];
+
+	for (int i = 0; i < 2 * FLAGS; i++) {
+		snprintf(name, sizeof(name), "%s_farsnap_farsnap_%s", prefixes[i / FLAGS], options[i % FLAGS]);
+		unsetenv(name);
+	}
+}
+
 static int take_flag(int which, const char *value, int remote)
 {
 	if (remote)
 		return 0;
+	forget_replayed_flags(); /* An earlier component's would beat this one's #SBATCH line too. */
 	if (which == LOOK_AHEAD)
 		value = "1";
 	return *value ? setenv(variables[which], value, 1) : -1;
@@ -257,22 +274,6 @@ static int note_namespace(int descriptor)
 	int now = open(NAMESPACE, O_RDONLY | O_CLOEXEC);
 
 	return now < 0 || dup3(now, descriptor, O_CLOEXEC) < 0 || close(now);
-}
-
-/*
- * Slurm passes a job's flags on to those that it submits in variables of its own, which beat
- * the new script's #SBATCH lines. Without them, flags are inherited through `variables` alone.
- */
-static void forget_replayed_flags(void)
-{
-	static const char *prefixes[] = { "SLURM_SPANK__SLURM_SPANK_OPTION", "_SLURM_SPANK_OPTION" };
-	static const char *options[] = { "pin", "subtree", "look_ahead", "max_age" };
-	char name[128];
-
-	for (int i = 0; i < 2 * FLAGS; i++) {
-		snprintf(name, sizeof(name), "%s_farsnap_farsnap_%s", prefixes[i / FLAGS], options[i % FLAGS]);
-		unsetenv(name);
-	}
 }
 
 int slurm_spank_init(spank_t sp, int, char **)

@@ -162,6 +162,8 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	number := reply.Pin.Snapshot.GetNumber()
 	if l.made && number < floor {
 		err = fmt.Errorf("the destination offered snapshot %d after this worker has shown %d; let it catch up, and try again", number, floor)
+	} else if r.Subtree != "" && len(request.Subtree) == 0 && len(reply.Pin.Subtree) > 0 { // The site takes the top for no subtree.
+		err = fmt.Errorf("pin %q shows %q, not the whole tree; leave out --subtree to join it, or use another name", reply.Pin.Name, reply.Pin.Subtree)
 	} else {
 		err = m.highWater.raise(number)
 	}

@@ -143,9 +143,10 @@ func (x *WarmOrder) GetSourcePath() []byte {
 // WarmTarget is a path or a glob.
 type WarmTarget struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	View          string                 `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`  // a mounted view's id; empty for a path within the tree
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`  // from the top of that view, or of the tree
-	Line          int64                  `protobuf:"varint,3,opt,name=line,proto3" json:"line,omitempty"` // in the user's list; 0 for an argument
+	View          string                 `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`         // a mounted view's id; empty for a path within the tree
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`         // from the top of that view, or of the tree
+	Line          int64                  `protobuf:"varint,3,opt,name=line,proto3" json:"line,omitempty"`        // in the user's list; 0 for an argument
+	Verbatim      []byte                 `protobuf:"bytes,4,opt,name=verbatim,proto3" json:"verbatim,omitempty"` // the line with the spaces or quotes that path lacks, if any; it is tried first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +200,13 @@ func (x *WarmTarget) GetLine() int64 {
 		return x.Line
 	}
 	return 0
+}
+
+func (x *WarmTarget) GetVerbatim() []byte {
+	if x != nil {
+		return x.Verbatim
+	}
+	return nil
 }
 
 type WarmProgress struct {
@@ -256,12 +264,13 @@ const file_farsnap_v2_warm_proto_rawDesc = "" +
 	"\x03pin\x18\x02 \x01(\tR\x03pin\x120\n" +
 	"\atargets\x18\x03 \x03(\v2\x16.farsnap.v2.WarmTargetR\atargets\x12\x1f\n" +
 	"\vsource_path\x18\x04 \x01(\fR\n" +
-	"sourcePath\"H\n" +
+	"sourcePath\"d\n" +
 	"\n" +
 	"WarmTarget\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\tR\x04view\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
-	"\x04line\x18\x03 \x01(\x03R\x04line\"&\n" +
+	"\x04line\x18\x03 \x01(\x03R\x04line\x12\x1a\n" +
+	"\bverbatim\x18\x04 \x01(\fR\bverbatim\"&\n" +
 	"\fWarmProgress\x12\x16\n" +
 	"\x06report\x18\x01 \x01(\fR\x06report*K\n" +
 	"\bWarmVerb\x12\x16\n" +

@@ -260,3 +260,18 @@ func TestAJobInAViewThatWasInPlaceFailsWithoutIt(t *testing.T) {
 	assert.Equal(t, "1", awaitLine(t, dir+"/status"))
 	assert.Contains(t, awaitLine(t, dir+"/said"), "took its view away")
 }
+
+func TestAShellsDirectoryStaysOnlyForWhatOutlivesIt(t *testing.T) {
+	r := newRig(t, usersTree(t))
+	dir := emptyDir(t, alice)
+	shell := func(script string) string {
+		cmd := r.farsnap(alice, "shell")
+		cmd.Env, cmd.Stdin = append(cmd.Environ(), "SHELL=/bin/sh", "TMPDIR="+dir), strings.NewReader(script+"\nprintf %s $FARSNAP_ROOT")
+		return ok(t, cmd)
+	}
+	assert.NoDirExists(t, shell("true"))
+	shell("cd $TMPDIR; (until [ -e go ]; do sleep 0.02; done; cat $FARSNAP_ROOT/hello) >said 2>&1 &")
+	require.Eventually(t, func() bool { return len(r.views(t)) == 0 }, soon, tick)
+	require.NoError(t, os.WriteFile(dir+"/go", nil, 0o644))
+	assert.Contains(t, awaitLine(t, dir+"/said"), "not connected")
+}

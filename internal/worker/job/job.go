@@ -41,7 +41,8 @@ type Job struct {
 	grant *pb.ViewGrant
 	tree  *os.File
 	// signals has those that came since Prepare began, and that the program would otherwise forget.
-	signals chan os.Signal
+	signals  chan os.Signal
+	outlived bool
 }
 
 // Prepare gets the view that r asks for, to be shown at r.Path. It must be followed
@@ -80,6 +81,10 @@ func Prepare(ctx context.Context, cfg *config.Config, r *pb.ViewRequest) (*Job, 
 // Grant describes the view.
 func (j *Job) Grant() *pb.ViewGrant { return j.grant }
 
+// Outlived reports, after Run, whether processes that the command started still have the path.
+// If its directory were removed, they would find no files there, and get no error.
+func (j *Job) Outlived() bool { return j.outlived }
+
 // Run runs a command in dir, or in the working directory if that is empty, and then
 // ends the view.
 func (j *Job) Run(command []string, dir string) (Status, error) {
@@ -104,7 +109,6 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 		watcher.Run(running, func(ctx context.Context) (*pb.AgentView, error) { return agent.Inspect(ctx, j.cfg, j.grant.Use) })
 	})
 	watching.Go(func() {
-		defer place.close()
 		place.receive(news)
 		lost = place.awaitLoss(running)
 		stop()
@@ -112,6 +116,7 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 	status, err := e.supervise(running, program, nil, j.signals)
 	stop()
 	watching.Wait()
+	j.outlived = place.close()
 	if err == nil && lost {
 		err = fmt.Errorf("%q was removed while the job ran, or the way to it changed, which took its view away; give --at a directory that stays, and run it again", j.at)
 	}

@@ -60,10 +60,12 @@ func (p *place) receive(from *os.File) {
 	}
 }
 
-func (p *place) close() {
-	p.tree.Close()
+// close reports whether some process still has the job's mounts.
+func (p *place) close() (outlived bool) {
+	defer p.tree.Close()
 	p.root.Close()
-	p.namespace.Close()
+	p.namespace.Close() // With no process left, this detaches them.
+	return p.tree != nil && pathOf(p.tree) == p.attachedAt
 }
 
 // pathOf returns where an open file is in its own mount namespace. A detached mount's top is at "/".

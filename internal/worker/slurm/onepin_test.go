@@ -86,6 +86,8 @@ func TestNoStepChoosesItsTree(t *testing.T) {
 		for _, flag := range []string{"--farsnap-pin=e", "--farsnap-max-age=1s", "--farsnap-subtree=d"} {
 			refused(t, r.as(t, alice, "sbatch", "-n1", ":", "-n1", flag, "--wrap=true"), "has one pin")
 		}
+		write(t, r.dir+"/two-pins", "#!/bin/sh\n#SBATCH -n1 --farsnap-pin=e\n#SBATCH hetjob\n#SBATCH -n1 --farsnap-pin=other\n")
+		refused(t, r.as(t, alice, "sbatch", r.dir+"/two-pins"), "has one pin")
 		r.submit(t, `srun --het-group=1 cat $DATA/version`, "--farsnap-pin=e", "-w", "worker-0", ":", "-w", "worker-1").awaitLines(tree)
 	})
 	r.awaitIdle(t)

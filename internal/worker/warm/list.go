@@ -20,13 +20,14 @@ var errBareUTF16 = errors.New("it looks like UTF-16 without a byte-order mark; s
 
 // list reads paths that lie one to a line, or with a NUL after each.
 type list struct {
-	scanner *bufio.Scanner
-	line    int64
-	started bool   // the kind of list is known
-	exact   bool   // NUL-separated, so every byte counts
-	top     string // the first path, if it is one byte that names everything
-	common  string // what all paths so far start with, up to two bytes
-	cut     bool   // the last piece didn't end its line
+	scanner  *bufio.Scanner
+	line     int64
+	started  bool   // the kind of list is known
+	exact    bool   // NUL-separated, so every byte counts
+	top      string // the first path, if it is one byte that names everything
+	common   string // what all paths so far start with, up to two bytes
+	verbatim string // the last path as it was written
+	cut      bool   // the last piece didn't end its line
 }
 
 func newList(r io.Reader) *list {
@@ -82,7 +83,7 @@ func (l *list) next() (string, error) {
 	for l.scanner.Scan() {
 		l.line++
 		path := l.scanner.Text()
-		if l.cut {
+		if l.verbatim = path; l.cut {
 			for l.cut && l.scanner.Scan() { //nolint:revive // The rest is only read.
 			}
 		} else if !l.exact {

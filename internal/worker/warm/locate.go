@@ -59,7 +59,7 @@ func (l *locator) locate(path string) (view, within string) {
 	for names := split(path); at != "" && len(l.mounts) > 0; names = names[1:] {
 		// Once in a view, the rest is for the agent, which knows globs and permissions.
 		if m, inside, found := l.mountOf(at); found && (len(names) == 0 || names[0] != "..") {
-			return m.view, strings.Join(append(split(m.root+"/"+inside), names...), "/")
+			return m.view, strings.Join(append(split(m.root+"/"+inside), names...), "/") + lastSlash(path)
 		}
 		if len(names) == 0 {
 			break

@@ -44,6 +44,14 @@ func split(path string) []string {
 	return slices.DeleteFunc(strings.Split(path, "/"), func(name string) bool { return name == "" || name == "." })
 }
 
+// lastSlash returns "/" for a path that names only directories, which split forgets.
+func lastSlash(path string) string {
+	if strings.HasSuffix(path, "/") || strings.HasSuffix(path, "/.") {
+		return "/"
+	}
+	return ""
+}
+
 func mayList(may func(*tree.Attr, access.Bit) bool, dir *tree.Attr) bool {
 	return may(dir, access.Read) && may(dir, access.Search)
 }
@@ -64,7 +72,12 @@ type matcher struct {
 }
 
 func (m *matcher) run(ctx context.Context, path string) error {
-	return m.match(ctx, &chain{Entry: m.view.Root()}, split(path))
+	names := split(path)
+	// The directories that "**/" matches hold all that "**" does.
+	if lastSlash(path) != "" && len(names) > 0 && names[len(names)-1] != "**" {
+		names = append(names, ".")
+	}
+	return m.match(ctx, &chain{Entry: m.view.Root()}, names)
 }
 
 func (m *matcher) match(ctx context.Context, at *chain, names []string) error {
@@ -182,6 +195,8 @@ func (m *matcher) step(ctx context.Context, at *chain, name string, links *int) 
 	switch dir := &at.Entry; {
 	case !dir.IsDir():
 		return nil, &deadEnd{fmt.Errorf("%q isn't a directory; check the path", dir.Name)}
+	case name == ".":
+		return at, nil
 	case !m.may(&dir.Attr, access.Search):
 		return nil, errDenied
 	case name == ".." && at.above == nil:

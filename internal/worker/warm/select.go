@@ -69,6 +69,11 @@ func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *
 // selectOne refuses an absolute path that can be read in two ways, unless the user has said
 // where the source has the tree.
 func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarget) (selection, error) {
+	if len(target.Verbatim) > 0 {
+		if s, err := t.selectOne(ctx, v, &pb.WarmTarget{View: target.View, Path: target.Verbatim}); !errors.As(err, new(*deadEnd)) {
+			return s, err
+		}
+	}
 	path := string(target.Path)
 	if len(path) > unix.PathMax {
 		return selection{}, &deadEnd{fmt.Errorf("it is longer than %d bytes; give one path to a line", unix.PathMax)}
@@ -87,7 +92,7 @@ func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarge
 	if !atSource || slices.Equal(split(within), split(path)) {
 		return fromTop, err
 	}
-	switch asAtSource, sourceErr := t.selectInTree(ctx, v, within); {
+	switch asAtSource, sourceErr := t.selectInTree(ctx, v, within+lastSlash(path)); {
 	case t.SourcePath != "" && sourceErr == nil, errors.As(err, new(*deadEnd)):
 		return asAtSource, sourceErr
 	case errors.As(sourceErr, new(*deadEnd)):
@@ -100,11 +105,11 @@ func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarge
 }
 
 func (t *Task) selectInTree(ctx context.Context, v *view.View, path string) (selection, error) {
-	path, err := withinPin(path, v.Pin())
+	within, err := withinPin(path, v.Pin())
 	if err != nil {
 		return selection{}, &deadEnd{err}
 	}
-	return t.selectInView(ctx, v, path)
+	return t.selectInView(ctx, v, within+lastSlash(path))
 }
 
 func (t *Task) selectInView(ctx context.Context, v *view.View, path string) (selection, error) {

@@ -62,12 +62,18 @@ func (t *Targets) Next() (part []*pb.WarmTarget, err error) {
 		case err != nil:
 			return nil, err
 		}
-		var view string
+		target := &pb.WarmTarget{Path: []byte(path), Line: line}
 		if len(path) <= unix.PathMax { // A longer one may have been cut short, and is refused as it is.
-			view, path = t.mounts.locate(path)
+			view, within := t.mounts.locate(path)
+			target.View, target.Path = view, []byte(within)
+			if line > 0 && t.list.verbatim != path {
+				if other, verbatim := t.mounts.locate(t.list.verbatim); other == view {
+					target.Verbatim = []byte(verbatim)
+				}
+			}
 		}
-		part = append(part, &pb.WarmTarget{View: view, Path: []byte(path), Line: line})
-		t.any, bytes = true, bytes+len(path)
+		part = append(part, target)
+		t.any, bytes = true, bytes+len(target.Path)+len(target.Verbatim)
 	}
 	return part, nil
 }
