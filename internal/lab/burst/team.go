@@ -106,7 +106,11 @@ func (t *Team) mount(ctx context.Context, configPath, at, pin string) (*workload
 		return nil, err
 	}
 	var pinned agent.PinReport
-	if err := t.Program.Run(ctx, configPath, &pinned, "mount", at, "--pin", pin, "--look-ahead="+strconv.FormatBool(t.lookAhead())); err != nil {
+	args := []string{"mount", at, "--look-ahead=" + strconv.FormatBool(t.lookAhead())}
+	if pin != "" {
+		args = append(args, "--pin", pin)
+	}
+	if err := t.Program.Run(ctx, configPath, &pinned, args...); err != nil {
 		return nil, err
 	}
 	return &workload.View{
