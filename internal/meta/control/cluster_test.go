@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -229,10 +231,12 @@ func (n *testNode) renew(pins ...*pb.Pin) (ended []string) {
 	return reply.Ended
 }
 
+// pins leaves out the site's own after a long stop, which any restore is on a slow enough machine. state has them.
 func (n *testNode) pins() *pb.PinsReply {
 	n.c.t.Helper()
 	reply, err := retry(n.c.ctx, n.rpc.Pins, &pb.Empty{})
 	require.NoError(n.c.t, err)
+	reply.Pins = slices.DeleteFunc(reply.Pins, func(pin *pb.Pin) bool { return strings.HasPrefix(pin.Id, restartPrefix) })
 	return reply
 }
 

@@ -25,7 +25,7 @@ func testAnOldState(t *testing.T, alive time.Duration) {
 	c := newCluster(t, 1, time.Hour)
 	n := c.nodes[0]
 	held := func() (numbers []uint64) {
-		for _, pin := range n.pins().Pins {
+		for _, pin := range n.state().Pins {
 			numbers = append(numbers, pin.Hold)
 		}
 		return numbers

@@ -2,7 +2,6 @@ package control
 
 import (
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,8 +55,6 @@ func TestFrozen(t *testing.T) {
 			require.NoError(t, err)
 			state := n.pins()
 			require.True(t, snapshot(2).Same(state.Head.Tree()))
-			// An archive has been stopped for long, so its head is pinned in doubt.
-			state.Pins = slices.DeleteFunc(state.Pins, func(pin *pb.Pin) bool { return strings.HasPrefix(pin.Id, "restart-") })
 			require.Len(t, state.Pins, 1)
 			pin := state.Pins[0]
 			require.True(t, proto.Equal(pin, &pb.Pin{
