@@ -1,0 +1,11 @@
+# A shell's background program is told that its files don't exist
+
+**Found by** a tester of the clients. A program was left running in a `farsnap shell` without `--at`. Once the shell had ended, it got `ENOENT` for a file of its snapshot. With `--at` it gets `ENOTCONN`.
+
+**Promise.** When a view ends, calls on it fail with `ENOTCONN`. A failure never looks like a missing name.
+
+**Cause.** The shell removes its temporary directory (`cmd/farsnap/shell.go`), which detaches the ended view in the namespace that the program still has.
+
+**Script.** `e2e/bugs/users/background-job-outlives-a-shells-directory.sh`. d25255d has it too.
+
+Open.
