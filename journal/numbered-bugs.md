@@ -16,5 +16,5 @@ These were gathered from the journal and from earlier runs, and have no script u
 | T6 | The soak no longer retries a failed mount. [A soak of 30 minutes](spent-allowance-loses-the-order.md) passed without faults |
 | T7 | The test advises again what the kernel dropped, and requires all 1,100 reads. The cause of the drops is unproved |
 | T8 | Not done: the hang limits are as they were |
-| T9 | The race for an ACL has tests. CI runs the power cut on OpenZFS 2.3. Whole sites passed twice, and stay out of CI: in a third run, on a busy host, the source on its one emulated CPU stopped answering in time during an evacuation. That run was the first with the catalog's copy on ZFS, and wasn't traced. The checker has still run only four kinds of fault there |
+| T9 | The race for an ACL has tests. CI runs the power cut on OpenZFS 2.3. Whole sites passed twice, and stay out of CI: in a third run, on a busy host, the source on its one emulated CPU stopped answering in time during an evacuation. That was [want of CPU](zfs-pause-stops-measuring.md). The checker has still run only four kinds of fault there |
 | T10 | Mended in the tests of the agent, the client, `control`, `node`, `quorum` and `status`. The two stall tests in `e2e` are unchanged |

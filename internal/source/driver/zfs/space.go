@@ -16,9 +16,11 @@ import (
 )
 
 const (
-	// Measuring rests for measureRest times as long as it took, and at least minRest.
+	// Measuring rests for measureRest times as long as it took, within limits. The time that it took
+	// may be that of a pause or a hung pool, and the budget isn't kept during a rest.
 	measureRest = 10
 	minRest     = 2 * time.Second
+	maxRest     = 30 * time.Second
 )
 
 // Space implements driver.Driver. Its size and free space are the dataset's, so a quota counts.
@@ -64,9 +66,11 @@ func (d *Driver) measureLoop(ctx context.Context) {
 			d.cost = cost
 			d.mu.Unlock()
 		}
-		rest = max(measureRest*time.Since(began), minRest)
+		rest = restAfter(time.Since(began))
 	}
 }
+
+func restAfter(took time.Duration) time.Duration { return min(max(measureRest*took, minRest), maxRest) }
 
 // measure asks ZFS what destroying the held snapshots would free. Any other snapshot keeps
 // what it shares with them, so it asks about each run that no other interrupts.
