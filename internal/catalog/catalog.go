@@ -40,6 +40,8 @@ type Options struct {
 	FS        vfs.FS // the real disk if nil
 	// GiveWay, if set, is called often during folds and checks, and may hold them up.
 	GiveWay func()
+	// ReadIfFull opens the catalog for reading if its disk is full. Writes then fail until Mend succeeds.
+	ReadIfFull bool
 
 	manifestBytes int64 // for tests
 }
@@ -167,7 +169,32 @@ func (c *Catalog) Wipe() error {
 	return c.open()
 }
 
+// Mend opens a catalog for writes that was opened for reading, or says why it can't. Like Close, it
+// then waits for open readers and running calls. The snapshots stay listed meanwhile.
+func (c *Catalog) Mend() error {
+	c.lifecycle.Lock()
+	defer c.lifecycle.Unlock()
+	if c.closed {
+		return ErrClosed
+	} else if c.db != nil && c.db.Halted() == nil { // Only the holder of lifecycle sets it.
+		return nil
+	}
+	if err := pebbledb.CheckRoom(c.fs, c.fs.PathJoin(c.dir, formatDir)); err != nil {
+		return err
+	}
+	_ = c.closeDatabase() // It has nothing to save.
+	if err := c.open(); err != nil {
+		return err
+	}
+	return c.db.Halted()
+}
+
 func (c *Catalog) shut() error {
+	defer c.editSnapshots(func([]tree.Snapshot) []tree.Snapshot { return nil })
+	return c.closeDatabase()
+}
+
+func (c *Catalog) closeDatabase() error {
 	c.mu.Lock()
 	db := c.db
 	c.db = nil
@@ -176,7 +203,6 @@ func (c *Catalog) shut() error {
 		return nil
 	}
 	c.users.Wait()
-	c.editSnapshots(func([]tree.Snapshot) []tree.Snapshot { return nil })
 	return db.Close()
 }
 

@@ -77,11 +77,15 @@ func (c *Catalog) openDatabase() (*database, error) {
 	options := c.pebbleOptions()
 	options.Cache = newBlockCache(c.options.CacheSize)
 	defer options.Cache.Unref()
-	db, err := pebbledb.Open("the catalog", c.fs.PathJoin(c.dir, formatDir), options, c.noteTrouble)
+	open := pebbledb.Open
+	if c.options.ReadIfFull {
+		open = pebbledb.OpenOrRead
+	}
+	db, err := open("the catalog", c.fs.PathJoin(c.dir, formatDir), options, c.noteTrouble)
 	if err != nil {
 		return nil, c.check(err)
 	}
-	if err := c.fs.MkdirAll(c.fs.PathJoin(c.dir, scratchDir), 0o700); err != nil {
+	if err := c.fs.MkdirAll(c.fs.PathJoin(c.dir, scratchDir), 0o700); err != nil && db.Halted() == nil {
 		_ = db.Close()
 		return nil, err
 	}

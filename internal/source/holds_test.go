@@ -99,7 +99,7 @@ func TestAPinThatArrivesAfterTheBreakOfItsHoldIsRescued(t *testing.T) {
 	s.held = s.held[1:]
 	rescuedOn := func(hold uint64) bool {
 		req := &pb.SyncRequest{Head: d.Acknowledged, Needs: []*pb.Need{{Hold: hold, Pins: pins}}, Complete: true}
-		require.NoError(t, s.hearLocked("there", s.contacts["there"], req, theirs{head: req.Head.Tree()}))
+		s.hearLocked("there", s.contacts["there"], req, theirs{head: req.Head.Tree()})
 		var err error
 		s.ledger, err = loadLedger(s.cfg.Dir)
 		require.NoError(t, err)
@@ -135,7 +135,7 @@ func TestADestinationThatIsApartSettlesNoDoubtWhileItUsesALostTree(t *testing.T)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		c.apart, c.theirs = true, theirs{head: head}
-		require.NoError(t, s.hearLocked("there", c, &pb.SyncRequest{Head: pb.FromSnapshot(head), Needs: needs, Complete: true}, c.theirs))
+		s.hearLocked("there", c, &pb.SyncRequest{Head: pb.FromSnapshot(head), Needs: needs, Complete: true}, c.theirs)
 		return s.accountedForLocked()
 	}
 	s.ledger.Destinations["there"].Acknowledged = nil
@@ -155,7 +155,7 @@ func TestAJobOnALostTreeKeepsOnlyUnknownHoldsInDoubt(t *testing.T) {
 	c := s.contacts["there"]
 	c.apart, c.theirs = true, theirs{head: s.history.Newest()}
 	list := func(needs ...*pb.Need) {
-		require.NoError(t, s.hearLocked("there", c, &pb.SyncRequest{Head: d.Acknowledged, Needs: needs, Complete: true}, c.theirs))
+		s.hearLocked("there", c, &pb.SyncRequest{Head: d.Acknowledged, Needs: needs, Complete: true}, c.theirs)
 	}
 	forked := &pb.Need{Hold: 2, Uuid: lost[:]}
 	list(forked, &pb.Need{Hold: 1, Uuid: released[:], Pins: []*pb.Claim{{Job: "evacuated", Snapshot: 1}}})

@@ -153,6 +153,9 @@ func (s *daemon) dropSpare() {
 }
 
 func (s *daemon) borrowCatalog(ctx context.Context, lenders []lender) error {
+	if err := s.catalog.Mend(); err != nil {
+		return err
+	}
 	all := lent(lenders)
 	s.keepSpare()
 	if err := s.dropCatalog(func() error { return s.rewind(ctx, all) }); err != nil {

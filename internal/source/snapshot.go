@@ -139,6 +139,9 @@ func (s *daemon) round(ctx context.Context) error {
 }
 
 func (s *daemon) takeAndFold(ctx context.Context) error {
+	if err := s.catalog.Mend(); err != nil {
+		return err
+	}
 	if err := s.relist(ctx); err != nil {
 		return err
 	}

@@ -124,7 +124,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	defer s.driver.Close()
 	s.link = link.NewServer(s.openStub, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
 	s.link.IsLost = s.isLost
-	s.catalog, err = catalog.OpenOrEmpty(filepath.Join(s.cfg.Dir, "catalog"), catalog.Options{CacheSize: catalogCacheSize, GiveWay: s.link.GiveWay})
+	s.catalog, err = catalog.OpenOrEmpty(filepath.Join(s.cfg.Dir, "catalog"), catalog.Options{CacheSize: catalogCacheSize, GiveWay: s.link.GiveWay, ReadIfFull: true})
 	if err != nil {
 		return err
 	}

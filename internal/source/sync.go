@@ -2,6 +2,7 @@ package source
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -89,9 +90,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 			reply, err = nil, errRestoring
 			return false
 		}
-		if reply, err = s.answerLocked(name, c, req, t); err != nil {
-			return true
-		}
+		reply, err = s.answerLocked(name, c, req, t), nil
 		reply.Name, reply.Roll, c.answered = name, s.rollForLocked(name, c), true
 		reply.Claimed, reply.Given = s.claimedLocked(name), s.givenBefore
 		if !req.Checked {
@@ -106,7 +105,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 }
 
 // answerLocked acts on a destination's word. Doing so twice changes nothing.
-func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t theirs) (*pb.SyncReply, error) {
+func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t theirs) *pb.SyncReply {
 	c.theirs = t
 	where, conflict := s.standingLocked(name, c)
 	if !s.justAdoptedLocked(name, c) && s.hearRollLocked(name, c, req.Roll, where == diverged) {
@@ -134,17 +133,19 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t th
 	}
 	switch where {
 	case diverged:
-		return &pb.SyncReply{Conflict: conflict}, nil
+		return &pb.SyncReply{Conflict: conflict}
 	case behind:
 		s.beginRecoveryLocked(name, c)
-		return &pb.SyncReply{Lend: true}, nil
+		return &pb.SyncReply{Lend: true}
 	}
 	s.hearSeenLocked(req.Seen)
 	s.hearStoresLocked(req)
-	if err := s.hearLocked(name, c, req, t); err != nil {
-		return nil, err
+	s.hearLocked(name, c, req, t)
+	d := cmp.Or(s.ledger.Destinations[name], &pb.DestinationLedger{})
+	if s.noteOfferLocked(d.Offer.Tree()) != nil { // The status shows that, and the next call tries again.
+		d = proto.CloneOf(d)
+		d.Offer = nil
 	}
-	d := s.ledger.Destinations[name]
 	if c.takeOver {
 		s.noteTakeOverLocked(d)
 	}
@@ -167,7 +168,7 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t th
 		Acknowledged:  s.predecessorLocked(name, c.calls).GetAcknowledged().GetNumber(),
 		Evacuate:      evacuate,
 		EvacuateCount: count,
-	}, nil
+	}
 }
 
 func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem) {
@@ -211,8 +212,8 @@ func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem)
 }
 
 // hearLocked records an acknowledgement and, if the last offer is finished, the
-// next one.
-func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t theirs) error {
+// next one. A failure to write stops only that, since evacuation may be what makes room.
+func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t theirs) {
 	// A Sync from below the last acknowledgement comes from a deposed leader or a
 	// restored destination, and releases nothing.
 	current := t.head.Number >= s.ledger.Destinations[name].GetAcknowledged().GetNumber()
@@ -234,7 +235,7 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 		s.noteSparedLocked()
 	}
 	s.hearGapsLocked()
-	err := s.recordLocked(name, func(d *pb.DestinationLedger) {
+	_ = s.recordLocked(name, func(d *pb.DestinationLedger) { // The status shows a failure.
 		if len(c.site) > 0 {
 			d.Site = c.site
 		}
@@ -246,10 +247,6 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 		c.confirmed, c.forked = true, s.usesLostTreesLocked(c, req.Needs)
 		s.settleDoubtsLocked()
 	}
-	if err != nil {
-		return err
-	}
-	return s.noteOfferLocked(s.ledger.Destinations[name].Offer.Tree())
 }
 
 // needsUnknownHoldLocked reports whether a need might mean a held snapshot whose
