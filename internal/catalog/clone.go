@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"farsnap/internal/base/durable"
+	"farsnap/internal/base/pebbledb"
 	"farsnap/internal/model/tree"
 )
 
@@ -17,6 +18,10 @@ func (c *Catalog) Checkpoint(dir string) (tree.History, error) {
 		return nil, err
 	}
 	defer c.release()
+	// Even an empty flush adds to the manifest, and a failure there halts the catalog.
+	if err := pebbledb.CheckRoom(c.fs, c.fs.PathJoin(c.dir, formatDir)); err != nil {
+		return nil, err
+	}
 	before := tree.History(c.Snapshots())
 	if err := db.Flush(); err != nil { // There is no log for the copy to replay.
 		return nil, c.check(err)

@@ -27,10 +27,14 @@ func TestACatalogOpensForReadingOnAFullDisk(t *testing.T) {
 	first := model.Fold(t, c, catalog.Full)
 	model.Mutate(5)
 	second := model.Fold(t, c, catalog.Changes)
-	require.NoError(t, c.Close())
-
 	full.Store(true)
-	c, err := catalog.Open("catalog", catalog.Options{FS: disk, CacheSize: 1 << 20, ReadIfFull: true})
+	_, err := c.Checkpoint("copy")
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	full.Store(false)
+	require.NoError(t, c.Close())
+	full.Store(true)
+
+	c, err = catalog.Open("catalog", catalog.Options{FS: disk, CacheSize: 1 << 20, ReadIfFull: true})
 	require.NoError(t, err)
 	defer c.Close()
 	require.ErrorIs(t, c.Mend(), syscall.ENOSPC)
