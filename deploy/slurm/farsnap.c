@@ -44,7 +44,7 @@ extern slurm_conf_t slurm_conf;
 /* Slurm may start slurmstepd, or its tasks, in a PID namespace, so an id won't name it to the agent. */
 static int stepd_pidfd = -1;
 static pid_t stepd;
-static int advice = -1; /* the pipe to which the agent writes why the step waits, until the command has passed it on */
+static int advice = -1; /* the pipe to which the watcher writes why the step waits, until the command has passed it on */
 static int watch = -1, watch_end = -1; /* a socket to the view's watcher, and its end until the command has passed that on */
 static int original_namespace, view_namespace;
 static int container = -1; /* the namespace that Slurm enters from the view's, if the job has one */
@@ -178,7 +178,7 @@ static void attach(spank_t sp, int argc, char **argv)
 		run(sp, "step", argc, argv);
 }
 
-/* Once tasks run, slurmstepd's stderr is that of its first. The agent mustn't hold that, or the step couldn't end. */
+/* Once tasks run, slurmstepd's stderr is that of its first. The watcher mustn't hold that, or the step couldn't end. */
 static void *relay_advice(void *pipe)
 {
 	char text[1024];

@@ -50,7 +50,7 @@ type AgentClient interface {
 	Return(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (*AgentView, error)
 	// Inspect reports on the view of a use, or answers NOT_FOUND once that has ended.
 	Inspect(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (*AgentView, error)
-	// Advise writes why the view of a use waits to the pipe that comes with the call. Only root may.
+	// No agent serves Advise: a Slurm step's watcher calls Inspect.
 	Advise(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Pin makes a named pin, also if the name has ended. It mounts nothing.
 	Pin(ctx context.Context, in *ViewRequest, opts ...grpc.CallOption) (*ViewGrant, error)
@@ -177,7 +177,7 @@ type AgentServer interface {
 	Return(context.Context, *ReturnRequest) (*AgentView, error)
 	// Inspect reports on the view of a use, or answers NOT_FOUND once that has ended.
 	Inspect(context.Context, *ReturnRequest) (*AgentView, error)
-	// Advise writes why the view of a use waits to the pipe that comes with the call. Only root may.
+	// No agent serves Advise: a Slurm step's watcher calls Inspect.
 	Advise(context.Context, *ReturnRequest) (*Empty, error)
 	// Pin makes a named pin, also if the name has ended. It mounts nothing.
 	Pin(context.Context, *ViewRequest) (*ViewGrant, error)

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"os"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/worker/advice"
 	"farsnap/internal/worker/local"
 )
 
@@ -33,35 +31,6 @@ func (s service) Inspect(ctx context.Context, r *pb.ReturnRequest) (*pb.AgentVie
 		return report, nil
 	}
 	return nil, errUseEnded
-}
-
-func (s service) Advise(ctx context.Context, r *pb.ReturnRequest) (*pb.Empty, error) {
-	caller := local.CallerOf(ctx)
-	pipe := caller.Conn.Take()
-	if caller.UID != 0 || pipe == nil {
-		pipe.Close()
-		return nil, errors.New("only root may ask for advice for a job, and must give a pipe")
-	}
-	report := s.inspect(r.Use, 0)
-	if report == nil {
-		pipe.Close()
-		return nil, errUseEnded
-	}
-	go func() {
-		defer pipe.Close()
-		advice.NewWatcher(pipe, "--farsnap-look-ahead", report).Run(context.Background(), func(context.Context) (*pb.AgentView, error) {
-			return s.inspect(r.Use, 0), nil
-		})
-	}()
-	return &pb.Empty{}, nil
-}
-
-// Advise has the agent write to a pipe why a Slurm step waits, until the use or the
-// agent ends. It closes the pipe.
-func (c *Client) Advise(ctx context.Context, use string, pipe *os.File) error {
-	c.socket.Give(pipe)
-	_, err := c.agent.Advise(ctx, &pb.ReturnRequest{Use: use})
-	return Plain(err)
 }
 
 // Inspect reports on the view of a use, or returns nil if that has ended.

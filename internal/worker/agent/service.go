@@ -22,7 +22,7 @@ import (
 
 // service implements pb.AgentServer.
 type service struct {
-	pb.UnsafeAgentServer
+	pb.UnimplementedAgentServer
 	*agent
 }
 

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestAProcessBehindALookupCanBeKilledAfterARestart(t *testing.T) {
@@ -40,4 +42,17 @@ func TestAProcessBehindALookupCanBeKilledAfterARestart(t *testing.T) {
 	require.NoError(t, r.Resume("catalog-0"))
 	assert.Zero(t, survivor.wait(t))
 	assert.Equal(t, "hello", survivor.output.String())
+}
+
+func TestAProcessWithAViewsFirstFileCanBeKilledWithoutAnAgent(t *testing.T) {
+	r := newRig(t, func(top string) { write(t, top+"/file", 0o644, root, []byte("hello")) })
+	at, dir := emptyDir(t, alice), emptyDir(t, alice)
+	// The shell copies no descriptor, since the end of a copy would count as a close.
+	start(t, r.farsnap(alice, "run", "--at", at, "--", "sh", "-c", "exec 3<$0/file; echo $$ >$1/pid; exec sleep 1000", at, dir))
+	pid, err := strconv.Atoi(awaitLine(t, dir+"/pid"))
+	require.NoError(t, err)
+	require.NoError(t, r.Kill(worker))
+	defer func() { assert.NoError(t, r.Start(t.Context(), worker)) }()
+	require.NoError(t, unix.Kill(pid, unix.SIGKILL))
+	assert.Eventually(t, func() bool { return unix.Kill(pid, 0) != nil }, soon, tick)
 }

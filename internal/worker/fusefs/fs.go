@@ -22,6 +22,7 @@ import (
 
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/worker/mounts"
 )
 
 const (
@@ -31,6 +32,8 @@ const (
 	topNode = 1 << 63
 	// anchorNode is that of Anchor.
 	anchorNode = topNode + 1
+	// primerNode is that of mounts.Primer.
+	primerNode = topNode + 2
 )
 
 // Top is the name in the mount's own root that leads to the view. The kernel
@@ -41,10 +44,14 @@ const Top = "top"
 // Anchor is an empty directory beside Top, with a longer name: see mounts.MakeWay.
 const Anchor = "anchor"
 
-// isFrame reports whether a node is one of the two directories that lie outside the view.
-func isFrame(node uint64) bool { return node == fuse.FUSE_ROOT_ID || node == anchorNode }
+// isFrame reports whether a node is one of those that lie outside the view.
+func isFrame(node uint64) bool {
+	return node == fuse.FUSE_ROOT_ID || node == anchorNode || node == primerNode
+}
 
 var mountRoot = tree.Entry{Attr: tree.Attr{FileID: tree.FileID{Ino: topNode}, Mode: unix.S_IFDIR | 0o500, Nlink: 1}}
+
+var primer = tree.Entry{Attr: tree.Attr{FileID: tree.FileID{Ino: primerNode}, Mode: unix.S_IFREG | 0o400, Nlink: 1}}
 
 var (
 	operations = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -142,6 +149,8 @@ func (f *FS) node(ino tree.Ino) uint64 {
 // find gets the entry of a node.
 func (f *FS) find(ctx context.Context, node uint64, e *tree.Entry) (err error) {
 	switch {
+	case node == primerNode:
+		*e = primer
 	case isFrame(node):
 		*e = mountRoot
 	case node == topNode:
@@ -184,6 +193,8 @@ func (f *FS) lookup(c *call, name string, out []byte) (n int, err error) {
 		return put(out, top), nil
 	case c.in.NodeId == fuse.FUSE_ROOT_ID && name == Anchor:
 		return put(out, fuse.EntryOut{NodeId: anchorNode, EntryValid: forever, AttrValid: forever, Attr: attrOf(&mountRoot.Attr)}), nil
+	case c.in.NodeId == fuse.FUSE_ROOT_ID && name == mounts.Primer:
+		return put(out, fuse.EntryOut{NodeId: primerNode, EntryValid: forever, AttrValid: forever, Attr: attrOf(&primer.Attr)}), nil
 	case isFrame(c.in.NodeId):
 		return 0, refusal(unix.ENOENT)
 	case name == "." || name == "..":

@@ -17,6 +17,10 @@ import (
 	"farsnap/internal/worker/local"
 )
 
+// Primer is an empty file in a master's root, which Copy opens and closes. The kernel sends FLUSH
+// until one has been refused, and no signal ends the wait for that. It mustn't be a job that sends it.
+const Primer = "primer"
+
 // Copy returns a mount of top, a directory of a master, that is attached nowhere.
 // Each of scratch is bound over its path, which is relative to top. A path that
 // isn't a directory there, or leads through a symbolic link, is left out.
@@ -104,6 +108,9 @@ var copier = helper.Define("farsnap-copy-mount", func(args []string) error {
 	top, err := OpenDir(args[0])
 	if err != nil {
 		return err
+	}
+	if fd, err := unix.Open(filepath.Join(filepath.Dir(args[0]), Primer), unix.O_RDONLY, 0); err == nil { // The view works without.
+		unix.Close(fd)
 	}
 	for pair := args[1:]; len(pair) > 0; pair = pair[2:] {
 		if err := bindScratch(top, pair[0], pair[1]); err != nil {

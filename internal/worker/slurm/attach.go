@@ -63,7 +63,7 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 	}
 	attempt, cancel := context.WithTimeout(ctx, options.StartTimeout)
 	defer cancel()
-	pin, tree, err := s.awaitView(attempt, cfg, options)
+	grant, tree, err := s.awaitView(attempt, cfg, options)
 	if errors.As(err, &outageError{}) {
 		next := "try again when `farsnap status` shows no problem"
 		if s.batch {
@@ -76,11 +76,12 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 		return err
 	}
 	defer tree.Close()
+	pin := grant.View.Pin
 	top := filepath.Join(options.At, string(pin.Subtree))
 	if err := show(tree, options.At, top); err != nil {
 		return fmt.Errorf("show the view: %w; the administrator should check that %q is a directory on this node", err, options.At)
 	}
-	if err := s.startWatcher(tree, top); err != nil {
+	if err := s.startWatcher(cfg, grant, tree, top); err != nil {
 		return fmt.Errorf("watch the view: %w", err)
 	}
 	given := job.Variables(cfg, top, pin, s.borrower.Uid)
@@ -96,12 +97,12 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 }
 
 // awaitView tries until it gets a view or a refusal, or ctx ends.
-func (s *step) awaitView(ctx context.Context, cfg *config.Config, options Options) (*pb.Pin, *os.File, error) {
+func (s *step) awaitView(ctx context.Context, cfg *config.Config, options Options) (*pb.ViewGrant, *os.File, error) {
 	var outage error
 	for {
-		pin, tree, err := s.borrow(ctx, cfg, options)
+		grant, tree, err := s.borrow(ctx, cfg, options)
 		if !errors.As(err, &outageError{}) {
-			return pin, tree, err
+			return grant, tree, err
 		}
 		if outage == nil || ctx.Err() == nil { // An attempt that was cut short says less.
 			outage = err
@@ -113,7 +114,7 @@ func (s *step) awaitView(ctx context.Context, cfg *config.Config, options Option
 	}
 }
 
-func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) (*pb.Pin, *os.File, error) {
+func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) (*pb.ViewGrant, *os.File, error) {
 	client, err := agent.Dial(cfg)
 	if err != nil {
 		return nil, nil, outageError{err}
@@ -156,10 +157,7 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) 
 			tree.Close()
 			return nil, nil, err
 		}
-		if s.adviceFD != 0 {
-			_ = client.Advise(ctx, grant.Use, os.NewFile(uintptr(s.adviceFD), "advice")) // The step can run without.
-		}
-		return grant.View.Pin, tree, nil
+		return grant, tree, nil
 	}
 	// The agent has the same deadline, and may be the first to notice it.
 	if deadline, _ := ctx.Deadline(); time.Until(deadline) < retryInterval {

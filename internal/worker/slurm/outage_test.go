@@ -94,6 +94,10 @@ func TestAStepIsToldWhyItWaits(t *testing.T) {
 	const read = `until cat $DATA/cold >/dev/null 2>&1; do :; done`
 	j := r.submit(t, `srun --farsnap-max-age=1ms echo started; GATE; `+read+`; echo finished`, "--farsnap-max-age=1h")
 	j.awaitLines("started")
+	for _, node := range nodes { // The advice outlasts the agent that granted the view.
+		require.NoError(t, r.Kill(node))
+		require.NoError(t, r.Start(t.Context(), node))
+	}
 	require.NoError(t, r.Kill("source"))
 	j.open()
 	await(t, "the cause", func() bool {

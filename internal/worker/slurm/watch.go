@@ -6,33 +6,46 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/advice"
+	"farsnap/internal/worker/agent"
 	"farsnap/internal/worker/helper"
 	"farsnap/internal/worker/job"
 )
 
 const cancelInterval = 5 * time.Second
 
-// watcher stays in a step's namespace, and cancels the job if the view leaves its path. Its
-// arguments are the job's id and that path, and it inherits the view's mount and a socket.
+// watcher stays in a step's namespace. It tells the step why it waits, and cancels the job if
+// the view leaves its path. Its output is the step's stderr.
 var watcher = helper.Define("farsnap-watch", func(args []string) error {
-	if len(args) != 2 {
+	if len(args) != 5 {
 		return errors.New("only `farsnap slurm attach` starts farsnap-watch")
 	}
-	return watch(args[0], args[1], os.NewFile(3, "view"), os.NewFile(4, "socket"))
+	id, top, socket, use, stats := args[0], args[1], args[2], args[3], args[4]
+	cfg := &config.Config{Agent: &config.Agent{Socket: socket}}
+	signal.Ignore(unix.SIGPIPE)
+	go advice.NewWatcher(os.Stdout, "--farsnap-look-ahead", &pb.AgentView{Stats: []byte(stats)}).Run(context.Background(),
+		func(ctx context.Context) (*pb.AgentView, error) { return agent.Inspect(ctx, cfg, use) })
+	return watch(id, top, os.NewFile(3, "view"), os.NewFile(4, "socket"))
 })
 
 // startWatcher does nothing for a task in a job container: its step has a watcher of the same directory.
-func (s *step) startWatcher(tree *os.File, top string) error {
+func (s *step) startWatcher(cfg *config.Config, grant *pb.ViewGrant, tree *os.File, top string) error {
 	if s.watchFD == 0 {
 		return nil
 	}
-	plugin := os.NewFile(uintptr(s.watchFD), "socket")
-	defer plugin.Close()
-	cmd := watcher.Command(s.job, top)
-	cmd.Dir, cmd.ExtraFiles = "/", []*os.File{tree, plugin}
+	cmd := watcher.Command(s.job, top, cfg.Agent.Socket, grant.Use, string(grant.View.Stats))
+	cmd.ExtraFiles = []*os.File{tree, os.NewFile(uintptr(s.watchFD), "socket")}
+	if s.adviceFD != 0 {
+		cmd.Stdout = os.NewFile(uintptr(s.adviceFD), "advice")
+	}
 	return cmd.Start()
 }
 
