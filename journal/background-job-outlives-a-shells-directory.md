@@ -6,6 +6,6 @@
 
 **Cause.** The shell removes its temporary directory (`cmd/farsnap/shell.go`), which detaches the ended view in the namespace that the program still has.
 
-**Script.** `e2e/bugs/users/background-job-outlives-a-shells-directory.sh`. d25255d has it too.
+**Fix.** The shell leaves its directory if any process still has its mounts. `run` tells that by letting go of the namespace, and looking whether the view was detached. The cost is an empty directory in `TMPDIR`.
 
-Open.
+**Tests.** `TestAShellsDirectoryStaysOnlyForWhatOutlivesIt`, and `e2e/bugs/users/background-job-outlives-a-shells-directory.sh`. d25255d has the bug too.

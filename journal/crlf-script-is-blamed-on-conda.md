@@ -6,6 +6,6 @@
 
 **Cause.** `become` (`internal/worker/job/enter.go`) gives one hint for any missing interpreter, and doesn't quote the `#!` line.
 
-**Script.** `e2e/bugs/users/crlf-script-is-blamed-on-conda.sh`. d25255d has it too.
+**Fix.** If the first line ends in CRLF, the message says that.
 
-Open.
+**Tests.** `TestAMissingInterpreterIsToldFromAMissingProgram`, and `e2e/bugs/users/crlf-script-is-blamed-on-conda.sh`. d25255d has the bug too.

@@ -6,6 +6,8 @@
 
 **Cause.** One user's jobs on one pin share a view (`findLocked`, `internal/worker/agent/views.go:36`), so the second sleeps on the kernel's lock for that name. Only the agent frees such a waiter (`internal/worker/fusefs/unlock.go`), and the keeper answers nothing.
 
+**Not tried.** The keeper could send such lookups back, but it would then have to serve. A view for each step would keep steps from sharing the kernel's cache.
+
 **Script.** `e2e/bugs/users/dead-agent-keeps-a-second-task-unkillable.sh`. d25255d has it too.
 
 Open.

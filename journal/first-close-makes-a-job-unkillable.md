@@ -8,6 +8,6 @@ Under `run`, after the agent's orderly stop, the process likewise stays until an
 **Cause.** The kernel stops sending `FLUSH` only once it has had `ENOSYS` for one (`internal/worker/fusefs/protocol.go:200`). So a view's first `close`, which may be that of a dying process, sends one, and that request can't be interrupted.
 If any file of the view has been closed before, the job dies at once.
 
-**Script.** `e2e/bugs/users/first-close-makes-a-job-unkillable.sh`. d25255d has it too.
+**Fix.** Each master has an empty file beside `top`, which the copier opens and closes before any job has the view (`mounts.Primer`). That costs a few requests for each new view. A view from before the upgrade gets it with its next use.
 
-Open.
+**Tests.** `TestAProcessWithAViewsFirstFileCanBeKilledWithoutAnAgent`, and `e2e/bugs/users/first-close-makes-a-job-unkillable.sh`. d25255d has the bug too.

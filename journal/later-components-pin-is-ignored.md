@@ -7,6 +7,6 @@
 **Cause.** `submit_flags` (`deploy/slurm/farsnap.c`) sees the first component's value both times. Slurm keeps a parsed flag in `_SLURM_SPANK_OPTION_farsnap_farsnap_pin`, and seems to replay that after the next component's `#SBATCH` lines.
 `forget_replayed_flags` runs only once, before the first. The subtree and the age take the same path.
 
-**Script.** `e2e/bugs/users/later-components-pin-is-ignored.sh`. d25255d's program has it too, with today's plug-in.
+**Fix.** The plug-in also forgets the replayed flags whenever it takes one. Doing so after each component failed, since `sbatch` sets them again after that hook.
 
-Open.
+**Tests.** `TestNoStepChoosesItsTree`, and `e2e/bugs/users/later-components-pin-is-ignored.sh`. d25255d has the bug too.

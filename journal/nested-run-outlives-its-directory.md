@@ -7,6 +7,6 @@
 **Cause.** Without `--at`, the shell removes its temporary directory as it ends (`cmd/farsnap/shell.go:28`), and Linux detaches the mount. The inner `run` had found its view in place (`isShown`, `internal/worker/job/enter.go:118`),
 so its helper never called `sendPlace`, and `place.lost` is false for good. The same holds for any later removal of the `--at` directory of such a job.
 
-**Fix.** The helper always tells `run` which mount to watch, here the one that it found in place. The job is killed, and `run` fails with the cause. A job that is to outlive its shell needs an `--at` that stays.
+**Fix.** The helper always tells `run` which mount to watch, here the one that it found in place. If that goes, the job is killed, and `run` fails with the cause. A shell [no longer removes it](background-job-outlives-a-shells-directory.md) from under a job.
 
 **Tests.** `TestAJobInAViewThatWasInPlaceFailsWithoutIt`, and `e2e/bugs/users/nested-run-outlives-its-directory.sh`. d25255d has it too.

@@ -6,6 +6,6 @@
 
 **Cause.** The pipe to the step's stderr is held only by the agent that granted the view (`internal/worker/agent/advise.go:38`), and the next one doesn't get it. For the same reason a step is never told that the agent is down, as a job under `run` is.
 
-**Script.** `e2e/bugs/users/restart-ends-a-steps-advice.sh`. d25255d has it too.
+**Fix.** The step's own watcher gives the advice, and asks the agent every 2 s, as `run` does. So a step also hears that the agent is down. The agent no longer serves `Advise`.
 
-Open.
+**Tests.** `TestAStepIsToldWhyItWaits`, and `e2e/bugs/users/restart-ends-a-steps-advice.sh`. d25255d has the bug too.

@@ -12,6 +12,6 @@
 
 **Promise.** A bad argument is an error; to join a pin, its subtree is left out or repeated; `unpin --id` refuses what is no id.
 
-**Script.** `e2e/bugs/users/typed-paths-name-other-files.sh`. d25255d has all five.
+**Fix.** A last slash matches only directories. A list's line is tried as it is written, and trimmed only if that names nothing. `--subtree /` is refused for a pin of a subtree, and so is an empty `--at`. `unpin --id` takes any spelling of a UUID.
 
-Open.
+**Tests.** `TestWhatWarmTakesAPathToMean`, `TestOutcomesBecomeAStatusAndOneLine`, and `e2e/bugs/users/typed-paths-name-other-files.sh`. d25255d has the bug too.

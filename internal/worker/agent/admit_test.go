@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -21,4 +22,13 @@ func TestSlurmsViewsAreNotCountedAgainstTheirUser(t *testing.T) {
 	assert.NoError(t, with(forJob).admitLocked(own))
 	assert.NoError(t, with(own).admitLocked(forJob))
 	assert.ErrorContains(t, with(own).admitLocked(own), "already have")
+}
+
+func TestTheCollectorsLimitIsWithinTheBound(t *testing.T) {
+	for _, cache := range []int64{256 << 20, 1 << 30, 64 << 30} {
+		alone, feeding := memoryLimit(&config.Agent{CacheSize: config.Size(cache)}), memoryLimit(&config.Agent{CacheSize: config.Size(cache), PeerListen: ":0"})
+		assert.Less(t, alone-ballastBytes, 2*cache)
+		assert.Less(t, feeding-ballastBytes, 5*cache/2)
+		assert.Greater(t, alone-ballastBytes, 3*cache/2, "it must leave room for garbage")
+	}
 }

@@ -1,6 +1,8 @@
 package job
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -279,11 +281,21 @@ func become(command, env []string) error {
 	if err == nil || errors.Is(err, exec.ErrDot) {
 		err = &fs.PathError{Op: "exec", Path: program, Err: syscall.Exec(program, command, env)}
 		if errors.Is(err, fs.ErrNotExist) { // LookPath has found the program itself.
-			err = fmt.Errorf("%w: the program is there, but its interpreter isn't; a conda or venv environment needs --at to be the tree's path at the source", err)
+			err = fmt.Errorf("%w: the program is there, but its interpreter isn't; %s", err, interpreterRemedy(program))
 		}
 	}
 	if errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
 		return helper.ExitError{Err: err, Status: statusNotFound}
 	}
 	return helper.ExitError{Err: err, Status: statusNotExecutable}
+}
+
+func interpreterRemedy(program string) string {
+	if file, err := os.Open(program); err == nil {
+		defer file.Close()
+		if line, _ := bufio.NewReader(file).ReadSlice('\n'); bytes.HasSuffix(line, []byte("\r\n")) {
+			return "its first line ends in CRLF, so save it with Unix line endings"
+		}
+	}
+	return "a conda or venv environment needs --at to be the tree's path at the source"
 }

@@ -22,4 +22,7 @@ func TestAMissingInterpreterIsToldFromAMissingProgram(t *testing.T) {
 	require.ErrorAs(t, become([]string{script}, nil), &exit)
 	assert.ErrorContains(t, exit, "its interpreter isn't")
 	assert.Equal(t, statusNotFound, exit.Status)
+
+	require.NoError(t, os.WriteFile(script, []byte("#!/bin/sh\r\n"), 0o755))
+	assert.ErrorContains(t, become([]string{script}, nil), "CRLF")
 }
