@@ -10,4 +10,6 @@ hold can go. Where no evacuation began, the manifest kept its size and the sourc
 **The cause.** `backupLoop` (`internal/source/backup.go`) tries every 2 s. Each try flushes the catalog (`internal/catalog/clone.go:21`) before it finds that it can't make its directory, and each flush
 adds a record to the manifest. Once that needs a new block, the write fails, and the daemon exits (`internal/catalog/database.go:121`).
 
-Open.
+**The fix.** A checkpoint first [tries a write](source-cant-start-on-a-full-disk.md), and flushes nothing on a full disk. That costs one small synced write for each copy.
+
+Test: `catalog.TestACatalogOpensForReadingOnAFullDisk`.

@@ -10,4 +10,6 @@ that the destination evacuates while the link is up. If `source.dir` shares its 
 **The cause.** `hearLocked` (`internal/source/sync.go:236`) returns the error of the ledger's write, so each `Sync` fails once the pins differ from those on disk. Only a new offer needs
 that write, but the reply also has what to evacuate and rescue, and which holds are whole. d25255d has the same code.
 
-Open.
+**The fix.** The call is answered. Only an offer that isn't on record, in the ledger or beside the holds, is left out.
+
+Test: `node.TestPinsAreEvacuatedWhileTheLedgerCannotBeWritten`.

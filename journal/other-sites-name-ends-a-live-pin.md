@@ -11,4 +11,6 @@ and nothing is logged. d25255d took the two sites for one.
 its `NewestPin`, though the caller has an id of its own and a head. `closeLostName` (`internal/meta/control/handback.go:224`) takes the later pin for proof that the name was started afresh, and
 ends the live one. By the code, a second site that awaits `takeover` is told the same.
 
-Open.
+**The fix.** Only a caller without a head is told of its namesake's pins and head. A site that has lost all its disks hears of them before it has one.
+
+Test: `TestASiteWithAHeadIsNotToldOfItsNamesakesPins`.

@@ -9,4 +9,6 @@ d25255d wasn't tried.
 
 **The cause.** That of `store-hangs-at-a-start-on-a-full-disk`, in the driver's database (`internal/source/driver/directory/database.go:86`): `pebble.Open` waits for a flush that a halted database never allows.
 
-Open.
+**The fix.** On a full disk the database is [opened for reading](source-cant-start-on-a-full-disk.md), which flushes nothing.
+
+Test: `catalog.TestACatalogOpensForReadingOnAFullDisk` for that opening, and the script for the driver.

@@ -76,3 +76,21 @@ func TestTheRollsMarksNameNoDestination(t *testing.T) {
 	assert.Equal(t, marks{own: []string{"a1", "b2"}, given: 17}, m)
 	assert.Equal(t, stored, joinRoll(roll, m))
 }
+
+func TestASiteWithAHeadIsNotToldOfItsNamesakesPins(t *testing.T) {
+	head, mark := treetest.Snapshot("5"), &pb.PinMark{Id: "the first's"}
+	s := &daemon{
+		cfg: &config.Source{Dir: t.TempDir()}, history: tree.History{head}, contacts: map[string]*contact{},
+		ledger: &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{
+			"site": {Site: []byte("the first"), Acknowledged: pb.FromSnapshot(head), NewestPin: mark},
+		}},
+	}
+	s.mu.Update(s.refreshLocked)
+	told := func(site string, head tree.Snapshot) string {
+		reply, err := s.Sync(t.Context(), &pb.SyncRequest{Destination: "site", Site: []byte(site), Head: pb.FromSnapshot(head)})
+		require.NoError(t, err)
+		return reply.NewestPin.GetId()
+	}
+	assert.Empty(t, told("the second", treetest.Snapshot("4'")))
+	assert.Equal(t, mark.Id, told("an empty one", tree.Snapshot{}), "it may be the first, with new disks")
+}

@@ -81,12 +81,12 @@ func (s *daemon) greetLocked(req *pb.SyncRequest) *pb.SyncReply {
 }
 
 // predecessorLocked returns the page that tells a site whether it was wiped or restored: its own,
-// unless it has yet to acknowledge a snapshot and another had its name.
-func (s *daemon) predecessorLocked(name, own string) *pb.DestinationLedger {
-	if d := s.ledger.Destinations[name]; d.GetAcknowledged().GetNumber() > 0 || s.ledger.Destinations[own].GetRetired() {
+// unless it has no snapshot yet and another had its name. A page may lack a head that the site has.
+func (s *daemon) predecessorLocked(name string, c *contact) *pb.DestinationLedger {
+	if d := s.ledger.Destinations[name]; c.head.Number > 0 || d.GetAcknowledged().GetNumber() > 0 || s.ledger.Destinations[c.calls].GetRetired() {
 		return d
 	}
-	return s.ledger.Destinations[own]
+	return s.ledger.Destinations[c.calls]
 }
 
 // replacedLocked reports whether a destination is silent while another site calls by its name,

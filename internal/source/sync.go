@@ -94,7 +94,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		reply.Name, reply.Roll, c.answered = name, s.rollForLocked(name, c), true
 		reply.Claimed, reply.Given = s.claimedLocked(name), s.givenBefore
 		if !req.Checked {
-			reply.NewestPin = s.predecessorLocked(name, c.calls).GetNewestPin()
+			reply.NewestPin = s.predecessorLocked(name, c).GetNewestPin()
 		}
 		return !proto.Equal(reply, req.Last)
 	})
@@ -165,7 +165,7 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t th
 		Offer:         d.Offer,
 		Path:          pb.FromHistory(s.shortOfGapsLocked(s.pathLocked(d, req))),
 		BaseUnknown:   !s.history.Has(t.catalog.Newest()),
-		Acknowledged:  s.predecessorLocked(name, c.calls).GetAcknowledged().GetNumber(),
+		Acknowledged:  s.predecessorLocked(name, c).GetAcknowledged().GetNumber(),
 		Evacuate:      evacuate,
 		EvacuateCount: count,
 	}
