@@ -9,7 +9,7 @@
 
 **Fix.** It rests 30 s at most (`restAfter` in `internal/source/driver/zfs/space.go`).
 
-**Test.** `TestAPauseDuringAMeasurementDoesNotPutOffTheNext`.
+**Test.** `TestAPauseDuringAMeasurementDoesNotPutOffTheNext`. Under the same stall, the whole site's test now passes.
 
 **Cost.** Where a measurement takes over 3 s, measuring takes more than a tenth of the time.
 
@@ -21,5 +21,5 @@ There, the source missed a deadline in a TLS handshake, and the lone catalog nod
 
 - Neither waits for `zfs`, and the copy of the catalog is written without the daemon's lock.
 - The five daemons' timers alone take about 85% of the one emulated CPU. No process stood out in `top`. On a real CPU the four of a small idle site take 5.7% together, and took 4.3% in d25255d.
-- With the machine held to 40% of a CPU, the evacuation was as late as in CI, and the test passed. At 15%, the daemons logged the same "can't reach the source" before any copy was due, and were well within seconds of the end.
+- With the machine held to 40% of a CPU, the evacuation was as late as in CI, and the test passed. At 15%, the daemons logged the same "can't reach the source" before any copy was due, and recovered when the CPU was back.
 - Unhindered, it passed three times of three.
