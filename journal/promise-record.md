@@ -64,6 +64,32 @@ These records couldn't check:
 - Lapses, pin limits, `--max-age`, shells, scratch, ACLs and file permissions.
 - The truth of `status`, certificates and roles, metrics and alerts, configs, packages, unknown formats and rolling upgrades.
 
+## A second tester's runs
+
+A later tester of the core added a source on ZFS, and the checks and load that [the recorder's page](../e2e/record/README.md) now lists. The sections above describe the recorder before that.
+These ran on the code after the two fixes, at load averages of 90 to 350. The recorder grew between them: the first two had the old one, and sparse files came with seed 95106.
+
+| Seed | Source and options | Load | Checked calls | Result |
+|---|---|---|---|---|
+| 95101 | btrfs | 5 min | 10,265 | Passed |
+| 95102 | `directory`, `-tight -combined` | 5 min | 6,531 | Passed |
+| 95104 | btrfs | 4 min | 16,415 | Broke `true-status`: [a damaged label](damaged-label-is-never-mended.md) |
+| 95105 | OpenZFS 2.3 | 4 min | 16,751 | Likewise; all else held |
+| 95106 | btrfs, 4 stores | 4 min | 9,836 | Passed |
+| 95108 | `directory`, 2 stores | 4 min | 6,938 | Broke `hydrated-stays`: [evacuated holes](evacuated-holes-need-the-source.md) |
+| 95110 | `follow`, `-tight -copies 1` | 4 min | 8,428 | Passed |
+| 95111 | OpenZFS 2.3 | 7 min | 12,916 | No wrong answer. Broke `no-stall` and `verifies`, while the emulated machine was saturated; stopped before its end |
+| 95112 | btrfs, 2 sites | 5 min | 37,913 | Passed |
+
+Three more on ZFS prove nothing. Seed 95103 had a fault in the recorder, 95107 didn't start in time, and 95109 cut the source's power so often that it was seldom up. So power cuts on ZFS are as good as unchecked,
+and with the sparse files a ZFS run needs an idle machine. Only 95104 and 95105 of the new recorder's runs waited for `no-leak`.
+
+With all 15,848 rereads of seed 95112 forged as `EIO`, `hydrated-stays` caught 15,820. The new checks have forgeries, except `verifies`, which has failed only for want of an answer.
+
+**Leads.** In seed 95112 two empty stores stayed `copying` for 160 s with no fault. Sparse files' nearly empty blocks seem to be kept uncompressed at times, which would fill the share for evacuated data early.
+
+Of the list above, these runs added ZFS, flipped bits in stores, `warm`, mapped and direct reads, a loose bound on stalls, rescans, and whether `status` names a dead node. The rest is still unchecked.
+
 ## Earlier runs
 
 For the release before, another tester used a load and checker that aren't in the repository, on btrfs with one site and eight agents. That checker caught 19 forgeries of each of two records.
