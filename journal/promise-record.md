@@ -78,7 +78,7 @@ These ran on the code after the two fixes, at load averages of 90 to 350. The re
 | 95106 | btrfs, 4 stores | 4 min | 9,836 | Passed |
 | 95108 | `directory`, 2 stores | 4 min | 6,938 | Broke `hydrated-stays`: [evacuated holes](evacuated-holes-need-the-source.md) |
 | 95110 | `follow`, `-tight -copies 1` | 4 min | 8,428 | Passed |
-| 95111 | OpenZFS 2.3 | 7 min | 12,916 | No wrong answer. Broke `no-stall` and `verifies`, while the emulated machine was saturated |
+| 95111 | OpenZFS 2.3 | 7 min | 12,916 | No wrong answer. Failed `verifies`, `pinned-stays` and `recovers` by their deadlines, and `no-stall` if judged in mid-run. The emulated machine was saturated, but no rerun has shown that to be the cause |
 | 95112 | btrfs, 2 sites | 5 min | 37,913 | Passed |
 
 Three more on ZFS prove nothing. Seed 95103 had a fault in the recorder, 95107 didn't start in time, and 95109 cut the source's power so often that it was seldom up. So power cuts on ZFS are as good as unchecked,
