@@ -17,10 +17,10 @@ func TestPinsAreEvacuatedWhileTheLedgerCannotBeWritten(t *testing.T) {
 	stop(c.source)
 	c.source.cfg.Source.HoldBudget = 1
 	start(c.source)
+	next := c.take(false) // It returns once the source has read its ledger.
 	ledger := filepath.Join(c.source.dir, "ledger.json")
 	require.NoError(t, os.Remove(ledger))
 	require.NoError(t, os.Mkdir(ledger, 0o700))
-	next := c.take(false)
 	c.pin("another")
 	c.link.Heal()
 	c.awaitHeld(head.UUID, next.UUID)
