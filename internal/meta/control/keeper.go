@@ -269,7 +269,8 @@ func (k *keeper) vouch(tx *quorum.Tx, custody *pb.Custody, listed []string, stor
 				"and may show an older snapshot than jobs have seen",
 		}
 	default:
-		if !proven && unvouched(tx) {
+		// A state without a lineage was just upgraded, or else was wiped and is in its grace already.
+		if !proven && unvouched(tx) && !wiped {
 			k.n.startGrace(tx, getRestore(tx)) // Only agents know the pins that were made since the backup, if there was one.
 		}
 		setInEpoch(tx, vouchedKey, true)
