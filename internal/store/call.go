@@ -42,6 +42,9 @@ type call struct {
 	found  []map[block.ID]bool // what search has found on other stores
 	search searchTimer
 	ticket uint64 // rises with the time at which it first wanted room
+	// Its place among its job's waiting calls: its ticket or that of a call that it has passed, and the block that first wanted room.
+	place uint64
+	start block.ID
 
 	mu      sync.Mutex
 	arrived []arrival

@@ -69,6 +69,7 @@ type flight struct {
 	refusal error // the source's answer, while other stores are yet to give theirs
 	search  searchTimer
 	mapping bool // its file's map may yet show it to be zeros
+	mapped  bool // a search has set out to get that map
 	absent  bool // the last search showed that no store had it
 }
 

@@ -336,6 +336,24 @@ func TestAKeptMapAnswersForTheHolesOfItsFile(t *testing.T) {
 	r.read("job", []block.ID{data})
 }
 
+func TestAKeptMapAnswersWithoutTheSource(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4, 1)
+	data := files(1, 1)[0]
+	data.Stub.Size = 2 << 40
+	r.evacuate([]block.ID{data, data.Map()}, r.pin())
+	r.wan.Cut()
+	ctx, cancel := context.WithTimeout(r.ctx, hang)
+	defer cancel()
+	var zeros atomic.Int64
+	_, err := r.worker.Read(ctx, site.Ask{Class: waited}, block.Span(nil, data.Stub, block.Size, 41*block.Size), func(frame block.Frame) {
+		assert.Equal(t, block.Zeros(frame.ID()), frame)
+		zeros.Add(1)
+	})
+	require.NoError(t, err)
+	assert.EqualValues(t, 40, zeros.Load())
+}
+
 func TestAPinWhoseBlocksWentWithTheirLabelsIsReported(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0, 1)

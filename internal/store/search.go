@@ -146,18 +146,26 @@ func (s *Store) runRound(ctx context.Context, r *round) int {
 	}
 	// A refusal that comes during the round is judged by the next.
 	refusals := map[*flight]error{}
-	var fetching []*flight
+	var fetching, unmapped []*flight
 	s.flights.mu.Lock()
 	for _, f := range r.flights {
 		if !r.everywhere[f.id] {
 			continue // Its likely holders alone prove no absence.
 		} else if f.refusal != nil {
 			refusals[f] = f.refusal
-		} else if f.needed {
+			continue
+		}
+		if f.needed {
 			fetching = append(fetching, f)
+		}
+		if mayHaveMap(f.id) && !f.mapped {
+			f.mapped, unmapped = true, append(unmapped, f)
 		}
 	}
 	s.flights.mu.Unlock()
+	for _, f := range unmapped {
+		s.spawn(func() { s.landIfHole(f) })
+	}
 	if s.unlinked.Load() {
 		s.delegate(fetching)
 	}

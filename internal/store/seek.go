@@ -32,8 +32,8 @@ type pull struct {
 //  1. If a store before this one in the block's order is up, forward the request to it, so that
 //     there is one fetch. The order is the same everywhere, so forwarding can't form a cycle.
 //  2. Ask the stores that are likely to hold a copy for what they have.
-//  3. Fetch it from the source, or reuse another version's. If the source refuses or can't be
-//     reached, search does the rest.
+//  3. Unless its map shows zeros, fetch it from the source, or reuse another version's. If the source
+//     refuses or can't be reached, search does the rest.
 //
 // A step that is slow goes on beside the next, and the first frame lands.
 func (s *Store) seek(all []*flight, class pb.Class, job string) {
@@ -49,6 +49,7 @@ func (s *Store) seek(all []*flight, class pb.Class, job string) {
 				s.pull(owner, flights, &pb.BlockRequest{Class: class, Job: job}, peerTimeout)
 			}
 			s.pullCopies(undecided(flights), class)
+			s.landKnownHoles(undecided(flights))
 			s.fetchOrReuse(flights, class)
 		})
 	}
@@ -89,10 +90,10 @@ func (s *Store) fetch(candidate *block.Candidate, flights ...*flight) {
 
 func (s *Store) fetched(f *flight, frame block.Frame, err error) {
 	s.flights.mu.Lock()
-	s.flights.noteAnswerLocked(silentTicks*s.timing.tick)
+	s.flights.noteAnswerLocked(silentTicks * s.timing.tick)
 	if err != nil {
 		f.refusal, f.search = err, searchTimer{}
-		mapping := errors.Is(err, link.ErrGone) && !f.id.IsMap() && f.id.Stub.Size > block.MappedSize
+		mapping := errors.Is(err, link.ErrGone) && mayHaveMap(f.id)
 		f.mapping = mapping
 		s.flights.mu.Unlock()
 		if mapping {

@@ -22,7 +22,20 @@ func (k Keeper) Map(ctx context.Context, id block.ID) (bitmap block.Bitmap, err 
 	return frame.Contents(nil)
 }
 
-// landIfHole answers a flight that the source has refused, if its map shows it to be zeros.
+func mayHaveMap(id block.ID) bool { return !id.IsMap() && id.Stub.Size > block.MappedSize }
+
+// landKnownHoles answers the flights that a map on this store shows to be zeros.
+func (s *Store) landKnownHoles(flights []*flight) {
+	for _, f := range flights {
+		if !mayHaveMap(f.id) {
+			continue
+		} else if hole, _, _ := s.readMap(f.id); hole {
+			s.land(f, block.Zeros(f.id), false)
+		}
+	}
+}
+
+// landIfHole answers a flight that the source has refused, or can't be asked for, if its map shows it to be zeros.
 func (s *Store) landIfHole(f *flight) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
@@ -48,17 +61,7 @@ func (s *Store) landIfHole(f *flight) {
 
 func (s *Store) isHole(ctx context.Context, id block.ID, class pb.Class) (bool, error) {
 	for {
-		var frame block.Frame
-		if e := s.hot.peek(id.Map()); e != nil {
-			frame = e.frame
-		} else if read, use, ok := s.disk.Get(id.Map()); ok {
-			frame = s.hot.add(read, use).frame
-		}
-		if frame != nil {
-			scratch := wire.Buffers().Get(block.ScratchSize)
-			bitmap, err := frame.Contents(*scratch)
-			hole := err == nil && !block.Bitmap(bitmap).Has(id.Index)
-			wire.Buffers().Put(scratch)
+		if hole, known, err := s.readMap(id); known {
 			return hole, err
 		}
 		c := s.newCall(class, "", func(r *pb.Reply) error {
@@ -75,6 +78,22 @@ func (s *Store) isHole(ctx context.Context, id block.ID, class pb.Class) (bool, 
 			return false, err
 		}
 	}
+}
+
+// readMap looks the block up in its map, if this store has that.
+func (s *Store) readMap(id block.ID) (hole, known bool, err error) {
+	var frame block.Frame
+	if e := s.hot.peek(id.Map()); e != nil {
+		frame = e.frame
+	} else if read, use, ok := s.disk.Get(id.Map()); ok {
+		frame = s.hot.add(read, use).frame
+	} else {
+		return false, false, nil
+	}
+	scratch := wire.Buffers().Get(block.ScratchSize)
+	defer wire.Buffers().Put(scratch)
+	bitmap, err := frame.Contents(*scratch)
+	return err == nil && !block.Bitmap(bitmap).Has(id.Index), true, err
 }
 
 var errNoMap = errors.New("the file has no map")

@@ -119,7 +119,8 @@ func (w *window) take(c *call, id block.ID) bool {
 	// Even a full window takes one forwarded block for each job, or it might be waiting for itself.
 	first := c.forwarded && sh.bytes == 0
 	if c.ticket == 0 {
-		c.ticket = tickets.Add(1)
+		c.ticket, c.start = tickets.Add(1), id
+		c.place = sh.placeFor(c)
 	}
 	at, waits := slices.BinarySearchFunc(sh.waiting, c, byNeed)
 	if first || at == 0 && w.room(sh) > 0 {
@@ -135,13 +136,28 @@ func (w *window) take(c *call, id block.ID) bool {
 
 var tickets atomic.Uint64
 
+// maxPassed is how far ahead in a file, in blocks, a call may be and still be taken for the same reader's.
+const maxPassed = 64
+
+// placeFor puts a stream's call ahead of those for later blocks. A stand-in gets them all at once, in no order.
+func (sh *share) placeFor(c *call) uint64 {
+	for _, other := range sh.waiting {
+		if c.class != pb.Class_CLASS_AHEAD || !other.withFrames {
+			break
+		} else if gap := other.start.Index - c.start.Index; c.withFrames && other.start.Stub == c.start.Stub && gap > 0 && gap <= maxPassed {
+			return other.place
+		}
+	}
+	return c.ticket
+}
+
 // byNeed orders a job's calls as its reader will need their blocks: those for frames before those
 // that only hydrate, and then the oldest first. If they took turns, the block that the reader
 // waits for would share the job's part of a full link with all of its read-ahead.
 func byNeed(a, b *call) int {
 	switch {
 	case a.withFrames == b.withFrames:
-		return cmp.Compare(a.ticket, b.ticket)
+		return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(a.start.Index, b.start.Index), cmp.Compare(a.ticket, b.ticket))
 	case a.withFrames:
 		return -1
 	}

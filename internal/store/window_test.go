@@ -130,3 +130,15 @@ func TestAStreamsBlockWaitsInTheQueueOfEachJobThatIsAboutToReadIt(t *testing.T) 
 	f.addLocked(&call{class: waited, job: "1:job"}, time.Now())
 	assert.Equal(t, []string{"1:job"}, f.also, "a stream's place is none for its user's blocked read")
 }
+
+func TestAStreamsCallsWaitForRoomInTheFilesOrder(t *testing.T) {
+	w, blocks := &window{bytes: windowBytes}, files(1, 100<<20)
+	for _, index := range []int{200, 40, 48, 36, 44, 32} {
+		assert.False(t, w.take(&call{class: pb.Class_CLASS_AHEAD, job: "job", withFrames: true}, blocks[index]))
+	}
+	var order []int64
+	for _, c := range w.shares[holder{job: "job"}].waiting {
+		order = append(order, c.start.Index)
+	}
+	assert.Equal(t, []int64{200, 32, 36, 40, 44, 48}, order, "the first is another reader's")
+}
