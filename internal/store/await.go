@@ -47,7 +47,7 @@ func (c *call) await(ctx context.Context) error {
 			if err := c.unfit(); err != nil {
 				return err
 			}
-			due = true
+			due, c.waited = true, true
 		case <-c.wake:
 			if err := c.collect(); err != nil {
 				return err

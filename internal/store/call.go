@@ -36,13 +36,14 @@ type call struct {
 	joined  []*flight
 	pending int // joined, and not yet arrived
 	wake    chan struct{}
+	waited  bool // for a heartbeat, so the calls that came with it are in line too
 
 	// These are guarded by flights.mu. Only the call's goroutine changes cold, so it reads that freely.
 	cold   [kinds][]block.ID   // not on this disk, and not yet in a flight
 	found  []map[block.ID]bool // what search has found on other stores
 	search searchTimer
 	ticket uint64 // rises with the time at which it first wanted room
-	// Its place among its job's waiting calls: its ticket or that of a call that it has passed, and the block that first wanted room.
+	// Its place among its job's waiting calls: its ticket or that of a call that it has passed, and its first block.
 	place uint64
 	start block.ID
 

@@ -86,7 +86,7 @@ func (s *Store) join(c *call) {
 			f := fs.byID[cold[0]]
 			if f != nil {
 				merges++
-			} else if w.take(c, cold[0]) {
+			} else if w.take(c, cold[0]) || fs.passedLocked(c, cold[0]) && w.squeeze(c, cold[0]) {
 				f = &flight{id: cold[0], first: c, window: w, class: c.class, job: c.job, since: now}
 				fs.byID[f.id] = f
 				started = append(started, f)
@@ -116,6 +116,20 @@ func (s *Store) join(c *call) {
 		return has
 	})
 	s.seek(append(started, promoted...), c.class, c.job)
+}
+
+// passedLocked reports whether a stream's later blocks have flights while this one waits for room.
+// They would take all of its turns at the source, as when a stand-in's window fills.
+func (fs *flights) passedLocked(c *call, id block.ID) bool {
+	if c.class != pb.Class_CLASS_AHEAD || !c.withFrames || !c.waited {
+		return false
+	}
+	for range maxPassed {
+		if id.Index++; fs.byID[id] != nil && fs.byID[id].job == c.job {
+			return true
+		}
+	}
+	return false
 }
 
 // addLocked adds a waiter, and reports whether that made the flight more urgent.

@@ -134,6 +134,17 @@ func (w *window) take(c *call, id block.ID) bool {
 	return false
 }
 
+// squeeze follows a take that has failed. It lets a job's first waiting call go over its share,
+// as long as that leaves an eighth of the window for others.
+func (w *window) squeeze(c *call, id block.ID) bool {
+	sh := w.shares[c.holder()]
+	fits := sh.waiting[0] == c && w.bytes < windowBytes/8*7
+	if fits {
+		w.charge(sh, cost(id))
+	}
+	return fits
+}
+
 var tickets atomic.Uint64
 
 // maxPassed is how far ahead in a file, in blocks, a call may be and still be taken for the same reader's.

@@ -142,3 +142,27 @@ func TestAStreamsCallsWaitForRoomInTheFilesOrder(t *testing.T) {
 	}
 	assert.Equal(t, []int64{200, 32, 36, 40, 44, 48}, order, "the first is another reader's")
 }
+
+func TestAFullWindowTakesABlockThatItsStreamsLaterOnesHavePassed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	n, blocks := r.nodes[0], files(1, 2*windowBytes)
+	defer r.stall(blocks)()
+	read := func(ids []block.ID) (stop func()) {
+		return r.background(func(ctx context.Context) { _, _ = n.readFrom(ctx, pb.Class_CLASS_AHEAD, "job", ids) })
+	}
+	fetches := func(id block.ID) bool {
+		n.flights.mu.Lock()
+		defer n.flights.mu.Unlock()
+		return n.flights.byID[id] != nil
+	}
+	defer read(blocks[30:])()
+	r.eventually("a full window", func() bool {
+		n.flights.mu.Lock()
+		defer n.flights.mu.Unlock()
+		return n.flights.windows[pb.Class_CLASS_AHEAD][large].waiting > 0
+	})
+	defer read(blocks[20:21])()
+	r.eventually("the earlier block's flight", func() bool { return fetches(blocks[20]) })
+	assert.Less(t, n.Report().Fetches*block.Size, int64(windowBytes/3*2), "later blocks still wait")
+}
