@@ -6,7 +6,8 @@ A label's file is damaged, and the store is killed before its index has flushed 
 At each start `status` then reports new damage, with "run `farsnap verify`, and replace the disk if this recurs". `verify` calls the store sound, and the problem recurs at the next start.
 No data was lost. It breaks `true-status`, and has the operator replace a disk for one old bit. d25255d has it too.
 
-**The cause.** `indexLabelFiles` counts the damage and leaves the file (`internal/store/disk/keep.go:354`). No claim lists it, so no release removes it.
-`verify` reads frames only (`internal/store/verify.go`), so it also misses a damaged label that the index could still restore.
+**The cause.** `indexLabelFiles` counted the damage and left the file. No claim listed it, so no release removed it.
 
-Open.
+**Fix.** A store that starts deletes such a file, and counts the damage once. The store with the other copy labels those blocks again. Test: `disk.TestALabelThatNothingCanRestoreIsDamageOnlyOnce`.
+
+`verify` still reads only frames. A damaged label that the index has is restored at the next start.

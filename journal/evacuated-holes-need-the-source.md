@@ -6,7 +6,10 @@ A file has more holes than the catalog lists, and is evacuated. A job reads all 
 Reads of the file wait until the source is back, though the stores have all of its data and its map. That breaks `hydrated-stays`, and "a lost store costs no hydrated block". No byte is wrong or lost.
 Without any loss, such a file that nobody has read yet also waits for the source, where other evacuated files don't. d25255d has neither: it kept the holes as blocks.
 
-**The cause.** A store consults a map only after the source has answered "gone" (`internal/store/seek.go:94`), and never while the source can't be reached.
-The zeros then land as if from another store (`internal/store/sparse.go:38`), so they get no second copy (`internal/store/land.go:44`). By the code, a full store doesn't keep them at all (line 52).
+**The cause.** A store consulted a map only after the source had answered "gone", and never while the source couldn't be reached.
+The zeros get no second copy, and a full store doesn't keep them at all.
 
-Open.
+**Fix.** A store that can't reach the source gets the map from the others, and one that has a map looks there before it asks the source. So the zeros need no copy: the map has two.
+Test: `store.TestAKeptMapAnswersWithoutTheSource`.
+
+**Cost.** One more look at the index for each cold block of a file of over 16 MiB. An outage's end also fetches the map of each such file that a read was waiting for.

@@ -20,3 +20,24 @@ The read of 52 s didn't recur under the trace. The first cause would explain it.
 
 **The soak again**, with that seed and both fixes, passed its 30 minutes on a busy machine: 4,789 jobs checked 406 GB. The longest reads after a store's restart and its cut were 2.8 and 4.2 s.
 After a pause it was 7.2 s, which is still over the promised 5 s for a store's fault, on a link that gives each job a block a second. One read of 9.3 s came in the minute after a catalog node was cut off, and wasn't traced.
+
+## A second trace
+
+`e2e/bugs/stores/paused-store-stalls-streams.sh` pauses three stores in turn under 16 streams, each of which has a turn at the source every 2.1 s. Its longest read took 11 to 18 s, and 2.2 s without the pauses.
+Traces of it and of the soak showed five more ways in which a fault wasted a stream's turns.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A store that resumed and its stand-in both fetched each block | A copy from the other ends the fetch | `store.TestAnotherStoresCopyEndsAFetchOfItsBlock` |
+| The store that resumed fetched what the job had read meanwhile, and that came first in the file | After a silence of the source, it looks on the likely holders | `store.TestAStoreThatWasAwayFetchesNothingThatItsStandInHas` |
+| A stand-in's new requests weren't sorted, since they hadn't queued | A job that has queued lately is sorted | `link.TestAStandInsNewRequestsGoInTheFilesOrderToo` |
+| A block that two jobs wanted waited in the queue of the one that was behind | It has a place in up to eight more | `link.TestABlockThatTwoStreamsWantGoesInTheOrderOfEach`, `store.TestAStreamsBlockWaitsInTheQueueOfEachJobThatIsAboutToReadIt` |
+| The stand-in's window filled with later blocks | Calls wait in the file's order, and a block that has been passed may go over the job's share | `store.TestAStreamsCallsWaitForRoomInTheFilesOrder`, `store.TestAFullWindowTakesABlockThatItsStreamsLaterOnesHavePassed` |
+
+With the first four, the soak's seed ran for eight minutes with four pauses, on a busy machine. The longest read after each took 3.7, 3.1, 3.0 and 2.8 s. With only the first and the fourth it was 4.8, 6.7 and 4.1 s.
+
+**What failed.** A read that had waited 2 s soon after a fault asked again as `waited`. The kernel's read-ahead made most blocks such reads, and that class serves jobs one after another, so one read took 54 s.
+
+**Still open.** With all five, the script's longest read took 4.2 s in two runs and 6.3 s in three. The reader gives up on a paused store after 1.5 s, and the stand-in up to 0.9 s later, by its own count.
+Meanwhile the job spends its turns on later blocks. So a read can take 2.4 s and two turns, which passes 5 s where a turn comes less often than every 1.3 s.
+The source could save a job's turn while its next block is with a silent store. That wasn't tried.

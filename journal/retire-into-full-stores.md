@@ -19,3 +19,15 @@ Full stores still take no second copies; that is the design.
 **The script's set-up was wrong.** It required a `warm` of 63 MiB into room for 57 to succeed. That held only while second copies lagged: `warm` said that all was there, and its own copies then
 evicted 1 to 8 of the files. Now that [copies come first](lost-disk-costs-fresh-fetches.md), `warm` rightly reports them as cold. The script accepts that one report, and requires 230 of the 250 blocks to be hydrated. Its verdict is unchanged.
 A tester who didn't write the change found the script as strict: it still fails on d25255d (249 blocks, then 235), and holds on the final code (248 and 248).
+
+**The stores hold as much as they did.** In three runs of the original script, d25255d had 250, 248 and 245 blocks after `warm`. It exited 0 because it didn't look for what had been evicted.
+
+**Tried: second copies that never evict.** A fresh copy was refused unless the store had room, or could make it by dropping other second copies. The original script then passed three times of three,
+with all 250 blocks. But first copies still evict, so they take over a full store. Three stores of 32 MiB were given 1,600 blocks of 200 kB, twice each way:
+
+| Second copies | Blocks left | With one copy | Of the last 40 fetched |
+|---|---|---|---|
+| Evict, as now | 246 | 32 | 0 |
+| Never evict | 458 and 459 | 453 and 456 | 35 and 37 |
+
+So `copies = 2` would mean one on any site that has filled, and a lost store would cost its whole share. That breaks a promise, and wasn't kept.

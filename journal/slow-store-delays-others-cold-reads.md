@@ -12,3 +12,6 @@ Script: `e2e/bugs/stores/slow-store-delays-others-cold-reads.sh`.
 
 **Fix.** The owner marks a store whose copy was late, and waits for it again only once a copy has been on time. **Test:** `TestNobodyWaitsForAStoreUntilItsCopiesAreOnTimeAgain`.
 The cost is that those blocks are answered with one copy, as `copying` shows. The tester also saw a store say `copying` throughout eight streams at 10 Gb/s, so the manual now advises `retire` on a busy site.
+
+**That report is true.** Three stores on one busy disk were warmed at about 7 Gb/s. When 7.7 GB had crossed the link they had 8.1 GB, so nearly all of it had one copy: second copies are written after fetches.
+They said `serving` about 4 s after the link was cut. Nothing was changed.

@@ -7,7 +7,10 @@ hanging after room is made. `status` says that it doesn't answer, and offers `re
 
 **The promise.** STORE14, B7 and CAT18.
 
-**The cause.** `pebble.Open` waits for a flush (`internal/base/pebbledb/pebbledb.go:88`, from `internal/store/disk/index.go:102`). The manifest's write fails, which halts the database, so `guardedFS`
-fails every later try, and Pebble tries for ever. The `directory` driver opens its database in the same way.
+**The cause.** `pebble.Open` waits for a flush. The manifest's write fails, which halts the database, so `guardedFS`
+fails every later try, and Pebble tries for ever.
 
-Open.
+**Fix.** The store first tries a write. If the disk has no room, it deletes the index and makes another from the segments and labels: on the disk if that freed enough, and otherwise in memory until a restart.
+That counts as no damage. Test: `disk.TestADiskThatFilledWhileItWasClosedOpensAndReads`.
+
+**Cost.** Such a start reads each segment's table. A disk that fills in the instant between the trial and the opening can still hang it.

@@ -26,6 +26,9 @@ const (
 	repairRest rest = 3
 )
 
+// after takes no put for over a second's work: the rest of a longer one was a wait, or a pause of either store.
+func (r rest) after(put time.Duration) time.Duration { return time.Duration(r) * min(put, time.Second) }
+
 func (r *roster) byHolder(ids []block.ID, lostAfter time.Duration) map[*peer][]block.ID {
 	shares := map[*peer][]block.ID{}
 	for _, id := range ids {
@@ -73,7 +76,7 @@ func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, r rest, t
 		}
 		err = p.put(ctx, frames, request)
 		if s.reading.Load() > 0 {
-			monitor.Sleep(ctx, time.Duration(r)*time.Since(started))
+			monitor.Sleep(ctx, r.after(time.Since(started)))
 		}
 	}
 	return err

@@ -39,6 +39,11 @@ func TestARetiringStoreTakesNoRest(t *testing.T) {
 	r.eventually("it to leave", n.hasLeft)
 }
 
+func TestAPauseDuringACopyEarnsNoLongRest(t *testing.T) {
+	require.Equal(t, 30*time.Millisecond, repairRest.after(10*time.Millisecond))
+	require.Equal(t, 3*time.Second, repairRest.after(time.Hour))
+}
+
 func TestNewEvacuationsLeaveAHandOverTheRoomThatIsFreed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2, 1, func(r *rig) { r.timing.keptLost = time.Hour }) // Only the hand-over copies again.

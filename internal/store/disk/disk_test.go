@@ -328,6 +328,26 @@ func TestDiskThatTakesNoWritesStillOpensAndReads(t *testing.T) {
 	assert.Error(t, d.Stats().Failure)
 }
 
+func TestADiskThatFilledWhileItWasClosedOpensAndReads(t *testing.T) {
+	t.Parallel()
+	mem, ids := vfs.NewMem(), fresh(30, 5000)
+	d := mustOpen(t, mem, "/s", MinCapacity)
+	require.NoError(t, put(d, Urgent, ids))
+	mustLabel(t, d, "pin", ids)
+	require.NoError(t, d.Close())
+
+	d = mustOpen(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), "/s", MinCapacity)
+	defer d.Close()
+	assert.Equal(t, len(ids), present(t, d, ids))
+	assert.Empty(t, d.Remove(ids), "they are still kept")
+	assert.Zero(t, d.Stats().Damaged)
+}
+
 func TestUrgentWritePassesStuckBulkWrites(t *testing.T) {
 	t.Parallel()
 	var stuck, syncs atomic.Int32

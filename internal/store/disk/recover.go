@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"farsnap/internal/base/pebbledb"
 	"farsnap/internal/model/block"
 )
 
@@ -40,7 +41,9 @@ func (d *Disk) recover() error {
 		return cmp.Or(written[a].Compare(written[b]), cmp.Compare(a.number, b.number))
 	})
 	d.space.adopt(segments)
-	if d.index, err = d.loadIndex(fs); err != nil {
+	if pebbledb.CheckRoom(fs, d.path(indexDir)) != nil {
+		d.index = d.freshIndex() // Opening the old one would wait for room for ever, and nothing evicts until then.
+	} else if d.index, err = d.loadIndex(fs); err != nil {
 		d.index = d.rebuildIndex(err)
 	}
 	return nil
@@ -57,10 +60,14 @@ func (d *Disk) replaceIndex(broken *index) {
 	}
 }
 
-// rebuildIndex starts from nothing. If the disk won't take an index, the new
-// one is in memory, so that what the disk holds can still be read.
 func (d *Disk) rebuildIndex(cause error) *index {
 	d.noteDamage(indexDir, cause)
+	return d.freshIndex()
+}
+
+// freshIndex starts from nothing. If the disk won't take an index, the new
+// one is in memory, so that what the disk holds can still be read.
+func (d *Disk) freshIndex() *index {
 	err := d.opts.FS.RemoveAll(d.path(indexDir))
 	var x *index
 	if err == nil {
