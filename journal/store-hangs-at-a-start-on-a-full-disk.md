@@ -13,4 +13,7 @@ fails every later try, and Pebble tries for ever.
 **Fix.** The store first tries a write. If the disk has no room, it deletes the index and makes another from the segments and labels: on the disk if that freed enough, and otherwise in memory until a restart.
 That counts as no damage. Test: `disk.TestADiskThatFilledWhileItWasClosedOpensAndReads`.
 
+**What failed.** At first the new index was opened without a trial of its own, which could hang too. The script also showed a second fault: the store left a sixteenth of its capacity free, which was more than it had,
+so it evicted everything and could fetch nothing. It now leaves a sixteenth of the room that it has (`disk.TestAFileSystemFarSmallerThanTheCapacityStillHoldsFrames`).
+
 **Cost.** Such a start reads each segment's table. A disk that fills in the instant between the trial and the opening can still hang it.

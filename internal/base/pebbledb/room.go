@@ -51,7 +51,14 @@ func CheckRoom(disk vfs.FS, dir string) error {
 	if size < 0 {
 		return nil
 	}
-	data := make([]byte, size+probeBytes)
+	return probe(disk, dir, size)
+}
+
+// CheckRoomForNew is CheckRoom for a database that is yet to be made below dir.
+func CheckRoomForNew(disk vfs.FS, dir string) error { return probe(disk, dir, 0) }
+
+func probe(disk vfs.FS, dir string, manifestBytes int64) error {
+	data := make([]byte, manifestBytes+probeBytes)
 	_, _ = rand.Read(data) // Zeros may take no room.
 	path := disk.PathJoin(dir, probeFile)
 	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)

@@ -328,24 +328,29 @@ func TestDiskThatTakesNoWritesStillOpensAndReads(t *testing.T) {
 	assert.Error(t, d.Stats().Failure)
 }
 
+// Deleting the index may free enough to begin another, and too little to open that.
 func TestADiskThatFilledWhileItWasClosedOpensAndReads(t *testing.T) {
 	t.Parallel()
-	mem, ids := vfs.NewMem(), fresh(30, 5000)
-	d := mustOpen(t, mem, "/s", MinCapacity)
-	require.NoError(t, put(d, Urgent, ids))
-	mustLabel(t, d, "pin", ids)
-	require.NoError(t, d.Close())
+	for writes := range int64(12) {
+		mem, ids := vfs.NewMem(), fresh(30, 5000)
+		d := mustOpen(t, mem, "/s", MinCapacity)
+		require.NoError(t, put(d, Urgent, ids))
+		mustLabel(t, d, "pin", ids)
+		require.NoError(t, d.Close())
 
-	d = mustOpen(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWrite {
-			return syscall.ENOSPC
-		}
-		return nil
-	})), "/s", MinCapacity)
-	defer d.Close()
-	assert.Equal(t, len(ids), present(t, d, ids))
-	assert.Empty(t, d.Remove(ids), "they are still kept")
-	assert.Zero(t, d.Stats().Damaged)
+		var written atomic.Int64
+		d = mustOpen(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			// The trial write is larger than all of those.
+			if op.Kind == errorfs.OpFileWrite && (strings.HasSuffix(op.Path, "room") || written.Add(1) > writes) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), "/s", MinCapacity)
+		assert.Equal(t, len(ids), present(t, d, ids))
+		assert.Empty(t, d.Remove(ids), "they are still kept")
+		assert.Zero(t, d.Stats().Damaged)
+		require.NoError(t, d.Close())
+	}
 }
 
 func TestUrgentWritePassesStuckBulkWrites(t *testing.T) {

@@ -40,3 +40,10 @@ func TestAFullDiskEvictsOnlyForANewFrame(t *testing.T) {
 	require.Eventually(t, func() bool { return d.Stats().Evicted > 0 }, time.Minute, pollInterval)
 	require.NoError(t, d.Close())
 }
+
+func TestAFileSystemFarSmallerThanTheCapacityStillHoldsFrames(t *testing.T) {
+	var s space
+	s.init(1 << 30)
+	s.survey(0, 48<<20, 0)
+	assert.EqualValues(t, 45<<20, s.usable())
+}

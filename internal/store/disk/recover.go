@@ -70,7 +70,7 @@ func (d *Disk) rebuildIndex(cause error) *index {
 func (d *Disk) freshIndex() *index {
 	err := d.opts.FS.RemoveAll(d.path(indexDir))
 	var x *index
-	if err == nil {
+	if err = cmp.Or(err, pebbledb.CheckRoomForNew(d.opts.FS, d.dir)); err == nil {
 		x, err = d.loadIndex(d.opts.FS)
 	}
 	if err != nil {

@@ -275,7 +275,8 @@ func (s *space) survey(other, free, least int64) {
 	s.forgetIdleLocked()
 	s.other = other
 	most := max(s.capacity, least)
-	s.ceiling = min(most, s.usedLocked()+min(free, most*2)-min(s.capacity/16, 1<<30))
+	room := s.usedLocked() + min(free, most*2)
+	s.ceiling = min(most, room-min(s.capacity/16, room/16, 1<<30))
 	s.freed.Broadcast()
 }
 
