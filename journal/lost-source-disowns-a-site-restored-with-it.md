@@ -12,4 +12,7 @@ At d25255d no job starts either, though the running job reads.
 
 **Script.** `e2e/bugs/pins/lost-source-disowns-a-site-restored-with-it.sh`, and with `OLDER=1` for the two backups.
 
-Open.
+**Fix.** The source borrows such a site's trees if it has the site's id, and the site's witnesses have seen a number that is above both its head and the ledger, and that
+[this file system has given](restore-gives-a-pins-number-to-another-site.md) (`lostWith`). A source that was only replaced still has its ledger, and so is refused. If the witnesses are lost too, it still takes a `takeover`.
+
+**Test.** `TestASiteThatWasRestoredWhenTheSourceLostItsStateLendsItsHead`.

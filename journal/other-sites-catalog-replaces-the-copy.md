@@ -8,6 +8,8 @@ copy had the tree of the first site's evacuated pin, so that pin ends. With the 
 **The promise.** PIN1. `docs/failures.md` says that all pins of the `directory` driver come back from the copy, and the changelog that they do when the source recovers from another destination.
 
 **The cause.** `catchUpBackup` (`internal/source/backup.go`) saves as soon as the catalog has a snapshot that the copy lacks, though a destination on the roll has yet to list its pins.
-`detourLocked` (`internal/source/goback.go`) then finds no such tree in the copy.
+`gapsLocked` (`internal/source/relist.go`) then finds no such tree in the copy.
 
-Open.
+**The fix.** A source with several destinations restores its copy before it borrows from any. The recovery keeps those trees, so the next copy has them too.
+
+The script is the test.

@@ -15,8 +15,10 @@ until the site had a later tree. The pin ended, and its view got `ESTALE`. A new
 
 1. A catalog takes a tree at any free number (`catalog/insert.go`), in one ingest that leaves all other trees as they are. The source lists a pin's hold whenever it hears of it (`gapsLocked`, in `source/relist.go`),
    and nodes fetch it like any other. That replaces the source's going back and borrowing its trees again, and the nodes' going back in turn.
-2. Whenever the stores can't vouch for a restart, nothing is released for a pin lifetime.
+2. If the voting stores have lost too many copies to vouch for a restart, nothing is released for a pin lifetime.
 3. The site then also waits until it has reached [the highest number that the source has given](restore-gives-a-pins-number-to-another-site.md).
+
+**What failed.** At first any restart that the stores couldn't vouch for counted. That took in every upgrade, as a tester showed with `e2e/bugs/upgrade/site-upgrades-whole.sh`, and a restart just after a store had joined.
 
 **Rejected.** Letting a lone node drop its head and fetch it again: with the link cut meanwhile, browsing would stop. Rebuilding a clone and swapping it in: that waits for every open reader.
 

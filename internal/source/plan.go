@@ -29,12 +29,13 @@ const (
 
 // ours is what the source knows.
 type ours struct {
-	history      tree.History
-	held         map[uuid.UUID]bool
-	acknowledged tree.Snapshot
-	adopted      tree.Snapshot
-	ancestor     func(tree.Snapshot) bool // may be nil
-	sameSite     bool                     // the caller has the id of the site that acknowledged
+	history        tree.History
+	held           map[uuid.UUID]bool
+	acknowledged   tree.Snapshot
+	adopted        tree.Snapshot
+	ancestor       func(tree.Snapshot) bool // may be nil
+	highest, given uint64                   // by the ledger, and by the record beside the holds at the start
+	sameSite       bool                     // the caller has the id of the site that acknowledged
 }
 
 func (o ours) reclaimed(s tree.Snapshot) bool { return o.ancestor != nil && o.ancestor(s) }
@@ -45,6 +46,12 @@ func (o ours) reclaimed(s tree.Snapshot) bool { return o.ancestor != nil && o.an
 func (o ours) precedes(head tree.Snapshot) bool {
 	_, taken := o.history.Numbered(head.Number)
 	return o.sameSite && !taken && o.history.Has(o.acknowledged) && head.Number < o.acknowledged.Number && head.Taken.Before(o.acknowledged.Taken)
+}
+
+// lostWith reports whether a site was restored when the source lost its state: the site's witnesses
+// have seen a number that this file system has given, and that both its head and the ledger are short of.
+func (o ours) lostWith(t theirs) bool {
+	return o.sameSite && t.seen > max(t.head.Number, o.highest) && t.seen <= o.given
 }
 
 // theirs is what a destination says.
@@ -82,6 +89,7 @@ func locate(o ours, t theirs) (standing, string) {
 	known := func(s tree.Snapshot) bool { return o.history.Has(s) || o.held[s.UUID] || t.recognized[s.UUID] }
 	all := t.catalog.With(t.head)
 	switch {
+	case o.lostWith(t) && t.catalog.Has(t.head):
 	case !o.acknowledged.Same(t.head) && !slices.ContainsFunc(all, known):
 		return diverged, fmt.Sprintf("it has no snapshot in common with this source: its head is %s, and the source has %s",
 			describe(t.head), describeRange(o.history))

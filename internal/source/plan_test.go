@@ -206,3 +206,19 @@ func TestADamagedLedgerIsLostAndANewerOneRefused(t *testing.T) {
 	_, err = loadLedger(dir)
 	require.ErrorContains(t, err, "format 2")
 }
+
+func TestASiteThatWasRestoredWhenTheSourceLostItsStateLendsItsHead(t *testing.T) {
+	site := theirs{head: treetest.Snapshot("3"), catalog: treetest.History("3"), seen: 5}
+	for why, c := range map[string]struct {
+		ours
+		want standing
+	}{
+		"both lost":                           {ours{sameSite: true, given: 5}, behind},
+		"another site":                        {ours{given: 5}, diverged},
+		"another source gave that number":     {ours{sameSite: true, given: 4}, diverged},
+		"a replaced source that lost nothing": {ours{sameSite: true, given: 9, highest: 9}, diverged},
+	} {
+		where, _ := locate(c.ours, site)
+		assert.Equal(t, c.want, where, why)
+	}
+}

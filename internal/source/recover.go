@@ -156,6 +156,15 @@ func (s *daemon) borrowCatalog(ctx context.Context, lenders []lender) error {
 	if err := s.catalog.Mend(); err != nil {
 		return err
 	}
+	s.mu.Lock()
+	several := len(s.knownNamesLocked()) > 1
+	s.mu.Unlock()
+	// The backup may have trees that another destination has lost too, and the next would replace it.
+	if several {
+		if err := s.restoreBackup(ctx, false); err != nil {
+			return err
+		}
+	}
 	all := lent(lenders)
 	s.keepSpare()
 	if err := s.dropCatalog(func() error { return s.rewind(ctx, all) }); err != nil {

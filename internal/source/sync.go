@@ -185,6 +185,7 @@ func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem)
 	where, why := locate(ours{
 		history: s.history, held: held,
 		acknowledged: d.GetAcknowledged().Tree(), adopted: d.GetAdopted().Tree(),
+		highest: s.ledger.Highest, given: s.givenBefore,
 		ancestor: s.isAncestor, sameSite: len(c.site) > 0 && bytes.Equal(c.site, d.GetSite()),
 	}, t)
 	if where == inStep && s.loop.recovering {

@@ -269,8 +269,9 @@ func (k *keeper) vouch(tx *quorum.Tx, custody *pb.Custody, listed []string, stor
 				"and may show an older snapshot than jobs have seen",
 		}
 	default:
-		// A state without a lineage was just upgraded, or else was wiped and is in its grace already.
-		if !proven && unvouched(tx) && !wiped {
+		// Most voters once had copies. Other stores may never have, as after an upgrade or just after they joined.
+		lost := len(custody.Voters) > 0 && tally(custody.Voters, stores.intact) <= 0
+		if !proven && unvouched(tx) && (lost || slices.ContainsFunc(listed, stores.restored)) {
 			k.n.startGrace(tx, getRestore(tx)) // Only agents know the pins that were made since the backup, if there was one.
 		}
 		setInEpoch(tx, vouchedKey, true)

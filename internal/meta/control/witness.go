@@ -38,16 +38,18 @@ type witness struct {
 
 // standing is what the leader knows of a store's copy.
 type standing struct {
-	heard   bool  // the state has taken it in
-	intact  bool  // it is this site's, and the last that the store synced
-	failing bool  // the last call failed, or is slow
-	has     int64 // the revision of the last record that this leader wrote to it
+	heard    bool  // the state has taken it in
+	intact   bool  // it is this site's, and the last that the store synced
+	restored bool  // it came from a backup
+	failing  bool  // the last call failed, or is slow
+	has      int64 // the revision of the last record that this leader wrote to it
 }
 
 type standings map[string]standing
 
-func (s standings) heard(name string) bool  { return s[name].heard }
-func (s standings) intact(name string) bool { return s[name].intact }
+func (s standings) heard(name string) bool    { return s[name].heard }
+func (s standings) intact(name string) bool   { return s[name].intact }
+func (s standings) restored(name string) bool { return s[name].restored }
 
 // well takes a store that is yet to be asked for well, so that a new leader doesn't change the voters.
 func (s standings) well(name string) bool { return !s[name].failing }
@@ -135,7 +137,7 @@ func (k *keeper) update(ctx context.Context, conn *grpc.ClientConn, name string,
 	takenIn, intact := time.Now(), ours && summary.Intact
 	k.note(s, func(s *standing) {
 		// A copy of format 1 has no custody, and can't show either.
-		s.heard, s.intact = true, intact
+		s.heard, s.intact, s.restored = true, intact, !summary.Intact && summary.Header.GetCustody() != nil
 		if !intact || summary.Header.Revision < s.has {
 			s.has = 0
 		}
