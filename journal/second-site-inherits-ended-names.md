@@ -10,4 +10,6 @@ A site is added under the first one's `destination.name`. A job there with `--pi
 **The cause.** `greetLocked` (`internal/source/sites.go`) gives the newcomer the first site's pins, in case it is that site with new disks, and `Hear` closes their names
 (`internal/meta/control/handback.go:228`). Nothing opens them once the source has said that it is another site.
 
+No fix was tried. Only the first site's further calls tell the two cases apart, so every wiped site would have to wait for those. A name of its own for the second site prevents it.
+
 Open.
