@@ -12,3 +12,5 @@ and the entries 30 of their 32 MiB by minute 35. Nothing else grew, and goroutin
 
 But with those full, feeds in use and the collector's half on top, an agent reached 674 MB, where its bound is 671. Nothing made the collector keep to that. The agent now gives it a limit, as the nodes do (`memoryLimit`):
 twice the cache, but at least 192 MiB beyond it, and half of it again for feeds. `GOMEMLIMIT` replaces that. Near the limit, collections cost more time. `TestTheCollectorsLimitIsWithinTheBound` checks the sum.
+
+With the limit, that soak ran for 24 minutes without a wrong byte. The largest agent had 599 MB at minute 14 and 609 at the end, and never over 627, where it had had 656 by then. No longer run was made.
