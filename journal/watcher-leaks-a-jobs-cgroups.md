@@ -10,4 +10,4 @@ so closes the socket. Before that, `slurmstepd` moves itself out and removes the
 
 **Script.** `e2e/bugs/slurm/watcher-leaks-a-jobs-cgroups.sh`. d25255d has no watcher, and passes.
 
-Open.
+**Fix.** `slurm attach` moves the watcher to the top of each hierarchy in which it is in a job's group. It expects those under `/sys/fs/cgroup`, and was run on cgroup v1 only. The script is its test.

@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -46,7 +48,25 @@ func (s *step) startWatcher(cfg *config.Config, grant *pb.ViewGrant, tree *os.Fi
 	if s.adviceFD != 0 {
 		cmd.Stdout = os.NewFile(uintptr(s.adviceFD), "advice")
 	}
-	return cmd.Start()
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	leaveJobsCgroups(cmd.Process.Pid)
+	return nil
+}
+
+// leaveJobsCgroups moves a child to the top of each hierarchy in which it is in a job's group. Slurm
+// removes those before slurmstepd exits, and leaks one that is busy. A failure costs only that.
+func leaveJobsCgroups(child int) {
+	groups, _ := os.ReadFile("/proc/self/cgroup")
+	for line := range strings.Lines(string(groups)) {
+		if fields := strings.SplitN(line, ":", 3); len(fields) == 3 && strings.Contains(fields[2], "/job_") {
+			if list, err := os.OpenFile(filepath.Join("/sys/fs/cgroup", fields[1], "cgroup.procs"), os.O_WRONLY, 0); err == nil {
+				_, _ = fmt.Fprint(list, child)
+				list.Close()
+			}
+		}
+	}
 }
 
 // watch returns when the step ends, and so closes the socket. At each task's end the plug-in
