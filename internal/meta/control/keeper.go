@@ -269,9 +269,8 @@ func (k *keeper) vouch(tx *quorum.Tx, custody *pb.Custody, listed []string, stor
 				"and may show an older snapshot than jobs have seen",
 		}
 	default:
-		// Most voters once had copies. Other stores may never have, as after an upgrade or just after they joined.
-		lost := len(custody.Voters) > 0 && tally(custody.Voters, stores.intact) <= 0
-		if !proven && unvouched(tx) && (lost || slices.ContainsFunc(listed, stores.restored)) {
+		// A store without a copy may never have had one, so that takes a sign from the source too.
+		if !proven && unvouched(tx) && (slices.ContainsFunc(listed, stores.restored) || inEpoch(tx, passedKey)) {
 			k.n.startGrace(tx, getRestore(tx)) // Only agents know the pins that were made since the backup, if there was one.
 		}
 		setInEpoch(tx, vouchedKey, true)

@@ -28,6 +28,7 @@ const (
 	heardKey      = "heard"
 	vouchedKey    = "vouched"
 	agreedKey     = "agreed"
+	passedKey     = "passed"
 	nextKey       = "next"
 	pinPrefix     = "pin/"
 	answeredKey   = "answered"

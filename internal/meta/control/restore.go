@@ -36,6 +36,17 @@ func (n *Node) Hear(ctx context.Context, number uint64, pin *pb.PinMark) error {
 	})
 }
 
+// HearGiven takes the highest number of the source's earlier runs. If the head is older, the destination
+// may only lag, or may have been restored together with the source. Only the stores can say which.
+func (n *Node) HearGiven(ctx context.Context, number uint64) error {
+	return n.member.Do(ctx, func(tx *quorum.Tx) error {
+		if number > getHead(tx).Number && unvouched(tx) {
+			setInEpoch(tx, passedKey, true)
+		}
+		return nil
+	})
+}
+
 // SourceAgrees records that the head has reached all that the source had offered
 // when it first answered in this epoch, and so all that can have been shown before.
 func (n *Node) SourceAgrees(ctx context.Context) error {

@@ -409,6 +409,7 @@ func TestARestoreThatWipedStoresHideReleasesNothing(t *testing.T) {
 	stores[0].start()
 	n.c.start(n)
 	n.awaitProblem("for the source")
+	require.NoError(t, settle(func() error { return n.HearGiven(n.c.ctx, 3) }))
 	n.sourceAgrees()
 	n.pin("next")
 	require.False(t, n.pins().Complete, "the lost pin's snapshot stays until its agents have called")

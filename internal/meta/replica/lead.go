@@ -116,6 +116,9 @@ func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.S
 	if err == nil && (!request.Checked || reply.Acknowledged > request.Head.GetNumber()) {
 		err = r.control.Hear(ctx, reply.Acknowledged, reply.NewestPin)
 	}
+	if err == nil && !request.Checked && reply.Given > request.Head.GetNumber() {
+		err = r.control.HearGiven(ctx, reply.Given)
+	}
 	if err == nil && len(reply.Roll) > 0 && !slices.Equal(reply.Roll, request.Roll) {
 		err = r.control.KeepRoll(ctx, reply.Roll)
 	}
