@@ -16,7 +16,7 @@ until the site had a later tree. The pin ended, and its view got `ESTALE`. A new
 1. A catalog takes a tree at any free number (`catalog/insert.go`), in one ingest that leaves all other trees as they are. The source lists a pin's hold whenever it hears of it (`gapsLocked`, in `source/relist.go`),
    and nodes fetch it like any other. That replaces the source's going back and borrowing its trees again, and the nodes' going back in turn.
 2. If the stores can't vouch for a restart, and the source had given a number above the head, nothing is released for a pin lifetime.
-   Only btrfs and ZFS have that number at the start, so with the `directory` driver wiped stores still raise no doubt.
+   The `directory` driver took [a fix of its own](restore-passes-a-late-pin-of-plain-copies.md).
 3. The site then also waits until it has reached [the highest number that the source has given](restore-gives-a-pins-number-to-another-site.md).
 
 **What failed.** At first any restart that the stores couldn't vouch for counted. That took in every upgrade, as a tester showed with `e2e/bugs/upgrade/site-upgrades-whole.sh`, and a restart just after a store had joined.

@@ -28,11 +28,23 @@ func (s *daemon) keepsRoll() bool {
 }
 
 // recallRoll comes before the first call. The shelter's disk may hang, so nothing waits for it for long.
+// Such a driver's highest number is that of the backup, which is brought up to date before each offer.
 func (s *daemon) recallRoll(ctx context.Context) {
-	if s.keepsRoll() {
-		go s.keepRoll(ctx)
-		s.mu.AwaitFor(ctx, backupPatience, func() bool { return s.keptRoll.looked })
+	if !s.keepsRoll() {
+		return
 	}
+	var given *uint64
+	go s.keepRoll(ctx)
+	go func() {
+		saved, _ := s.backedUp(ctx) // The first round reports a failure.
+		s.mu.Update(func() { given = new(saved.Newest().Number) })
+	}()
+	s.mu.AwaitFor(ctx, backupPatience, func() bool {
+		if given != nil {
+			s.loop.taken, s.givenBefore = *given, *given
+		}
+		return given != nil && s.keptRoll.looked
+	})
 }
 
 // awaitKeptRoll follows a decision of the operator's.

@@ -58,7 +58,7 @@ type daemon struct {
 	readable atomic.Pointer[readable]
 
 	original             bool      // the ledger that it started with was no copy, so it has the highest number given
-	givenBefore          uint64    // marks.given at the start
+	givenBefore          uint64    // the highest number on record beside the holds at the start
 	lastFound            uuid.UUID // the newest hold at the start
 	started              time.Time
 	scanned, changesRead atomic.Int64
