@@ -1,0 +1,12 @@
+# Without a terminal, an interrupted script goes on
+
+**Found by** a tester of the workers. A supervisor sent `SIGINT` to the process group of `farsnap run -- train; publish`. That killed the command, but bash ran the next step and exited with 0. Without `run`, the script ends.
+
+**Promise.** `run` passes signals on, and exits with its command's status.
+
+**Cause.** [The fix for Ctrl-C](ctrl-c-goes-on-to-the-next-step.md) left this case out, since only a terminal's signal could be told to be the group's. The witnesses now tell that without one, but
+`internal/worker/job/execute.go:78` and `:123` still ask for `hasTerminal`.
+
+**Script.** `e2e/bugs/jobs/groups-sigint-goes-on-to-the-next-step.sh`. d25255d has it too.
+
+Open.
