@@ -24,7 +24,7 @@ After a pause it was 7.2 s, which is still over the promised 5 s for a store's f
 ## A second trace
 
 `e2e/bugs/stores/paused-store-stalls-streams.sh` pauses three stores in turn under 16 streams, each of which has a turn at the source every 2.1 s. Its longest read took 11 to 18 s, and 2.2 s without the pauses.
-Traces of it and of the soak showed five more ways in which a fault wasted a stream's turns.
+Traces of it and of the soak showed six more ways in which a fault wasted a stream's turns.
 
 | Cause | Fix | Test |
 |---|---|---|
@@ -33,11 +33,13 @@ Traces of it and of the soak showed five more ways in which a fault wasted a str
 | A stand-in's new requests weren't sorted, since they hadn't queued | A job that has queued lately is sorted | `link.TestAStandInsNewRequestsGoInTheFilesOrderToo` |
 | A block that two jobs wanted waited in the queue of the one that was behind | It has a place in up to eight more | `link.TestABlockThatTwoStreamsWantGoesInTheOrderOfEach`, `store.TestAStreamsBlockWaitsInTheQueueOfEachJobThatIsAboutToReadIt` |
 | The stand-in's window filled with later blocks | Calls wait in the file's order, and a block that has been passed may go over the job's share | `store.TestAStreamsCallsWaitForRoomInTheFilesOrder`, `store.TestAFullWindowTakesABlockThatItsStreamsLaterOnesHavePassed` |
+| Until the stand-in asked, the job spent its turns on later blocks | The stand-in's request gives it one turn back | `link.TestAStreamRegainsTheTurnThatPassedAFailedStoresBlock` |
 
 With the first four, the soak's seed ran for eight minutes with four pauses, on a busy machine. The longest read after each took 3.7, 3.1, 3.0 and 2.8 s. With only the first and the fourth it was 4.8, 6.7 and 4.1 s.
+With all six, and periods of 40 s, it was 4.2, 3.3 and 3.8 s. That run also had a read of 5.4 s before any fault, while its 300 jobs' starts came first on the link.
 
 **What failed.** A read that had waited 2 s soon after a fault asked again as `waited`. The kernel's read-ahead made most blocks such reads, and that class serves jobs one after another, so one read took 54 s.
 
-**Still open.** With all five, the script's longest read took 4.2 s in two runs and 6.3 s in three. The reader gives up on a paused store after 1.5 s, and the stand-in up to 0.9 s later, by its own count.
-Meanwhile the job spends its turns on later blocks. So a read can take 2.4 s and two turns, which passes 5 s where a turn comes less often than every 1.3 s.
-The source could save a job's turn while its next block is with a silent store. That wasn't tried.
+**Still open.** The script's longest read took 4.2, 4.7, 5.0 and 5.1 s in four runs on a busy machine, of which the last failed. Without the sixth fix it was 6.3 s in four runs of six.
+The reader gives up on a paused store after 1.5 s, and the stand-in up to 0.9 s later, by its own count. That comes on top of the wait for a turn, so a stream that has one only every two seconds can pass 5 s.
+The stand-in could take the reader's word that the owner is down. That wasn't tried, since a wrong word would have blocks cross the link twice.

@@ -191,6 +191,17 @@ func (s *Server) reweighLocked() {
 func (s *Server) enqueueBlockLocked(r *request, class pb.Class, o owner, now time.Time) {
 	s.placeLocked(r, class, o, now)
 	r.session.requests[r.ticket] = r
+	r.regainTurn(now)
+}
+
+// regainTurn gives a queued stream its last turn back if that went to this block, or to one just after it. Its
+// reader has then had nothing from the turn: the block was with a store that failed, and this is a stand-in's request.
+func (r *request) regainTurn(now time.Time) {
+	last := r.job.sortedBlock
+	if gap := last.Index - r.id.Index; r.share() == shareStream && last.Stub == r.id.Stub && gap >= 0 && gap < runGap && now.Sub(r.job.sorted) < sortLasts {
+		r.job.sortedBlock = block.ID{}
+		r.item.Flow().Charge(-r.cost)
+	}
 }
 
 // alsoLocked gives a block that several users or streams wait for a place in one more queue, so that none
@@ -244,6 +255,7 @@ func (s *Server) earliestLocked(r *request, now time.Time) *request {
 			}
 		}
 	}
+	r.job.sortedBlock = r.id
 	return r
 }
 

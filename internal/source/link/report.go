@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -53,6 +54,7 @@ type account struct {
 	raw, wire           int64
 	queued, queuedBytes int64
 	sorted              time.Time // when a turn of the job last came to a stream's block that had queued long
+	sortedBlock         block.ID  // the block that last took such a turn, until the turn is given back
 
 	// As of the last measurement.
 	measuredRaw, measuredWire int64

@@ -411,3 +411,23 @@ func TestAStandInsNewRequestsGoInTheFilesOrderToo(t *testing.T) {
 	turn.since = turn.since.Add(2 * sortLasts)
 	assert.Same(t, turn, d.earliestLocked(turn, turn.since), "the queue has become short")
 }
+
+func TestAStreamRegainsTheTurnThatPassedAFailedStoresBlock(t *testing.T) {
+	d := newDesk(t)
+	d.session.lanes = []*lane{{}}
+	blocks, jobs := fileBlocks(noise, 1, 100<<20), []string{"a", "b", "c", "d"}
+	for _, job := range jobs {
+		d.ask(ahead, job, blocks[22:30])
+	}
+	next := func() string {
+		r, _ := d.queue.Next()
+		r = d.earliestLocked(r, time.Now().Add(sortAfter))
+		r.item.Flow().Charge(r.cost)
+		d.dequeueLocked(r)
+		return fmt.Sprint(r.job.name, r.id.Index)
+	}
+	assert.Equal(t, []string{"a22", "b22"}, []string{next(), next()})
+	d.ask(ahead, "a", blocks[20:22])
+	d.ask(ahead, "b", blocks[30:32])
+	assert.Equal(t, []string{"a20", "c22", "d22"}, []string{next(), next(), next()}, "one turn, and only for an earlier block")
+}
