@@ -66,7 +66,7 @@ These records couldn't check:
 
 ## A second tester's runs
 
-A later tester of the core added a source on ZFS, and the checks and load that [the recorder's page](../e2e/record/README.md) now lists. The sections above describe the recorder before that.
+A later tester of the core added a source on ZFS, and the checks and load that `e2e/record/README.md` now lists. The sections above describe the recorder before that.
 These ran on the code after the two fixes, at load averages of 90 to 350. The recorder grew between them: the first two had the old one, and sparse files came with seed 95106.
 
 | Seed | Source and options | Load | Checked calls | Result |
