@@ -10,7 +10,7 @@ hanging after room is made. `status` says that it doesn't answer, and offers `re
 **The cause.** `pebble.Open` waits for a flush. The manifest's write fails, which halts the database, so `guardedFS`
 fails every later try, and Pebble tries for ever.
 
-**Fix.** The store first tries a write. If the disk has no room, it deletes the index and makes another from the segments and labels: on the disk if that freed enough, and otherwise in memory until a restart.
+**Fix.** The store first tries a write. If the disk has no room, it deletes the index and makes another from the segments and labels: on the disk if that freed enough, and otherwise in memory [until there is room](index-stays-in-memory-unreported.md).
 That counts as no damage. Test: `disk.TestADiskThatFilledWhileItWasClosedOpensAndReads`.
 
 **What failed.** At first the new index was opened without a trial of its own, which could hang too. The script also showed a second fault: the store left a sixteenth of its capacity free, which was more than it had,

@@ -107,6 +107,7 @@ func Open(dir string, opts Options) (*Disk, error) {
 	d.running.Go(d.maintain)
 	d.running.Go(d.watchReads)
 	d.running.Go(d.retryReads)
+	d.running.Go(d.rehouseIndex)
 	return d, nil
 }
 

@@ -353,6 +353,33 @@ func TestADiskThatFilledWhileItWasClosedOpensAndReads(t *testing.T) {
 	}
 }
 
+func TestAnIndexInMemoryIsReportedUntilTheDiskTakesIt(t *testing.T) {
+	t.Parallel()
+	mem, ids := vfs.NewMem(), fresh(30, 5000)
+	d := mustOpen(t, mem, "/s", MinCapacity)
+	require.NoError(t, put(d, Urgent, ids))
+	mustLabel(t, d, "pin", ids)
+	require.NoError(t, d.Close())
+
+	var roomy atomic.Bool
+	d = mustOpen(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && !roomy.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), "/s", MinCapacity)
+	defer d.Close()
+	require.ErrorContains(t, d.Stats().Failure, "the index is in memory")
+
+	roomy.Store(true)
+	require.Eventually(t, func() bool { return d.Stats().Failure == nil }, time.Minute, time.Millisecond)
+	_, err := mem.Stat(d.path(indexDir))
+	assert.NoError(t, err)
+	assert.Equal(t, len(ids), present(t, d, ids))
+	assert.Empty(t, d.Remove(ids), "they are still kept")
+	assert.Zero(t, d.Stats().Damaged)
+}
+
 func TestUrgentWritePassesStuckBulkWrites(t *testing.T) {
 	t.Parallel()
 	var stuck, syncs atomic.Int32

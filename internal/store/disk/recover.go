@@ -12,9 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/base/pebbledb"
 	"farsnap/internal/model/block"
 )
+
+const firstRehousing, longestRehousing = 5 * time.Second, time.Hour
 
 // recover finds the segments, and brings the index up to date with the files.
 func (d *Disk) recover() error {
@@ -73,14 +76,31 @@ func (d *Disk) freshIndex() *index {
 	if err = cmp.Or(err, pebbledb.CheckRoomForNew(d.opts.FS, d.dir)); err == nil {
 		x, err = d.loadIndex(d.opts.FS)
 	}
-	if err != nil {
-		err = fmt.Errorf("the index is in memory until a restart: %w", err)
-		d.homeless.Store(&err)
-		if x, err = d.loadIndex(vfs.NewMem()); err != nil {
-			panic(err) // Nothing that could fail is left.
-		}
+	if err == nil {
+		d.homeless.Store(nil)
+		return x
+	}
+	d.homeless.Store(new(fmt.Errorf("the index is in memory: %w", err)))
+	if x, err = d.loadIndex(vfs.NewMem()); err != nil {
+		panic(err) // Nothing that could fail is left.
 	}
 	return x
+}
+
+// rehouseIndex puts an index that is in memory back on the disk, once that takes
+// writes. All use of the Disk waits for a try, so those that fail get rarer.
+func (d *Disk) rehouseIndex() {
+	for rest := firstRehousing; monitor.Sleep(d.ctx, rest); {
+		if d.homeless.Load() == nil {
+			rest = firstRehousing
+		} else if d.WriteFailure() == nil && pebbledb.CheckRoomForNew(d.opts.FS, d.dir) == nil {
+			d.indexMu.Lock()
+			_ = d.index.close()
+			d.index = d.freshIndex()
+			d.indexMu.Unlock()
+			rest = min(2*rest, longestRehousing)
+		}
+	}
 }
 
 // loadIndex opens the index, and adds the segments and labels that it lacks.
