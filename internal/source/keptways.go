@@ -25,6 +25,8 @@ import (
 const (
 	waysFile   = ".farsnap-ways.json"
 	waysFormat = 1
+	// staleWaysFile says that the holds which waysFile lacks admit only root. It is empty, so it needs no space for data.
+	staleWaysFile = ".farsnap-ways.stale"
 )
 
 // waysRecord has each hold's ways, encoded. Those under uuid.Nil are for the holds that it lacks,
@@ -40,14 +42,32 @@ func loadWays(dir string) (waysRecord, error) {
 	} else if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
+	if _, absent := os.Lstat(filepath.Join(dir, staleWaysFile)); absent == nil {
+		record[uuid.Nil] = []byte(tree.RootOnly.Encode())
+	} else if !errors.Is(absent, fs.ErrNotExist) {
+		err = errors.Join(err, absent)
+	}
 	return record, err
 }
 
-func (r waysRecord) save(dir string) error {
-	return durable.Save(filepath.Join(dir, waysFile), waysFormat, r)
+func markWaysStale(dir string) error {
+	mark, err := os.OpenFile(filepath.Join(dir, staleWaysFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(mark.Sync(), mark.Close(), durable.SyncDir(dir))
 }
 
-func removeWays(dir string) error { return os.RemoveAll(filepath.Join(dir, waysFile)) }
+func (r waysRecord) save(dir string) error {
+	if err := durable.Save(filepath.Join(dir, waysFile), waysFormat, r); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(dir, staleWaysFile))
+}
+
+func removeWays(dir string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(dir, waysFile)), os.RemoveAll(filepath.Join(dir, staleWaysFile)))
+}
 
 // EmptyShelter removes what a source that has ended for good kept beside its holds.
 func EmptyShelter(dir string) error { return errors.Join(backup.Remove(dir), removeWays(dir)) }
@@ -98,7 +118,9 @@ func (s *daemon) keptWays(ctx context.Context, next tree.Snapshot, today func() 
 	if failed == nil {
 		return ways, nil
 	} else if len(ways) > 0 && string(record[uuid.Nil]) != ways.Encode() {
-		return nil, fmt.Errorf("they have changed, and can't be recorded beside the holds: %w", failed)
+		if err := s.inShelter(ctx, true, markWaysStale); err != nil {
+			return nil, fmt.Errorf("they have changed, and can't be recorded beside the holds: %w", errors.Join(failed, err))
+		}
 	}
 	// A full file system needs new snapshots, to which pins can move.
 	slog.Warn("can't record the directories above the tree beside the holds; the next snapshot tries again", "error", failed)

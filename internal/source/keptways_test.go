@@ -147,3 +147,33 @@ func TestATreeWithNoPathGetsEarlierWaysOrElseTheDrivers(t *testing.T) {
 	n.ways = nil
 	s.requireWays(forGroup(1), s.mustTake())
 }
+
+// dataless fails each write but that of an empty file, which comes second.
+type dataless struct {
+	*nested
+	writes int
+}
+
+func (d *dataless) Shelter(_ context.Context, create bool, use func(string) error) error {
+	if create && d.failure != nil {
+		if d.writes++; d.writes%2 == 1 {
+			return d.failure
+		}
+	}
+	return use(d.dir)
+}
+
+func TestChangedWaysNeedNoSpaceForData(t *testing.T) {
+	n := &nested{dir: t.TempDir(), ways: forGroup(1)}
+	s := newCatalogless(t, &dataless{nested: n})
+	recorded := s.mustTake()
+	n.ways, n.failure = forGroup(2), syscall.ENOSPC
+	unrecorded := s.mustTake()
+	s.requireWays(forGroup(1), recorded)
+	s.requireWays(tree.RootOnly, unrecorded)
+
+	n.failure = nil
+	s.requireWays(forGroup(2), s.mustTake())
+	s.requireWays(tree.RootOnly, unrecorded)
+	require.NoFileExists(t, filepath.Join(n.dir, staleWaysFile))
+}

@@ -139,3 +139,16 @@ func TestAMountThatIgnoresACLsIsRefused(t *testing.T) {
 	_, err = os.Stat(fs.Config().Snapshots)
 	require.ErrorIs(t, err, os.ErrNotExist)
 }
+
+func TestAMarkThatAnotherSourceLeftClaimsNoHolds(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, imageSize)
+	subvolume := fs.Subvolume
+	first := resuming(t, &subvolume)
+	first.Restart(func() {
+		shell(t, fs.Mount, "mv data renamed; btrfs subvolume create data")
+		subvolume = fs.Mount + "/renamed"
+	})
+	first.RequireHeld(first.Take())
+	resuming(t, &fs.Subvolume).RequireHeld()
+}

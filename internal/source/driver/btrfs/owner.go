@@ -47,7 +47,12 @@ func (d *Driver) markedDirs(current *os.File) (marked []dirRecord, _ error) {
 		return nil, nil
 	}
 	owners := []string{d.owner()}
-	if before := ownerOf(current); strings.HasPrefix(before, d.deployment+" ") { // source.dir may have a new path.
+	names, err := namesIn(current)
+	if err != nil {
+		return nil, err
+	}
+	// source.dir may have a new path. But the mark on a directory without holds may be one that another source left.
+	if before := ownerOf(current); strings.HasPrefix(before, d.deployment+" ") && slices.ContainsFunc(names, namePattern.MatchString) {
 		owners = append(owners, before)
 	}
 	places, err := placesOfHolds(current)

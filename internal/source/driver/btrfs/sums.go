@@ -245,7 +245,11 @@ func (s *summer) finish(ctx context.Context) error {
 		}
 	}
 	for object := range s.same {
-		err := unix.Linkat(int(s.older.dir.Fd()), sumsName(s.older.UUID, object), int(s.newer.dir.Fd()), sumsName(s.newer.UUID, object), 0)
+		from, to := sumsName(s.older.UUID, object), sumsName(s.newer.UUID, object)
+		err := unix.Linkat(int(s.older.dir.Fd()), from, int(s.newer.dir.Fd()), to, 0)
+		if errors.Is(err, unix.EXDEV) { // The subvolume has moved.
+			err = s.copySums(from, to)
+		}
 		if !errors.Is(err, unix.EEXIST) {
 			note(object, err)
 		}
@@ -294,6 +298,28 @@ func (s *snapshot) sum(ctx context.Context, f *driver.File) error {
 			return err
 		}
 	}
+	return s.keepSums(sums, name)
+}
+
+func (s *summer) copySums(from, to string) error {
+	old, err := openIn(s.older.dir, from, unix.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer old.Close()
+	sums, err := openIn(s.newer.dir, ".", unix.O_TMPFILE|unix.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	defer sums.Close()
+	if _, err := io.Copy(sums, old); err != nil {
+		return err
+	}
+	return s.newer.keepSums(sums, to)
+}
+
+// keepSums names a temporary file once it is on disk.
+func (s *snapshot) keepSums(sums *os.File, name string) error {
 	if err := sums.Sync(); err != nil {
 		return err
 	}
