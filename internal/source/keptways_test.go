@@ -177,3 +177,13 @@ func TestChangedWaysNeedNoSpaceForData(t *testing.T) {
 	s.requireWays(tree.RootOnly, unrecorded)
 	require.NoFileExists(t, filepath.Join(n.dir, staleWaysFile))
 }
+
+func TestATreeWithNoPathStillGetsTheGuardsInSight(t *testing.T) {
+	n := &nested{ways: forGroup(1), noPath: driver.ErrNoPath}
+	s := newCatalogless(t, keeping{n, map[uuid.UUID]tree.Ways{}})
+	s.mustTake()
+	both := tree.Ways{{forGroup(1)[0][0], forGroup(2)[0][0]}}
+	for _, n.ways = range []tree.Ways{forGroup(2), forGroup(2), tree.RootOnly} {
+		s.requireWays(both, s.mustTake())
+	}
+}

@@ -48,7 +48,7 @@ func (s *daemon) guarded(ctx context.Context, next tree.Snapshot, mode catalog.M
 			if len(earlier) == 0 {
 				return ways, err
 			}
-			return earlier, err
+			return narrowed(earlier, ways), err
 		}
 		return ways, err
 	})
@@ -59,6 +59,26 @@ func (s *daemon) guarded(ctx context.Context, next tree.Snapshot, mode catalog.M
 		return withWays(ways, nil, produce), nil
 	}
 	return withWays(ways, &last, produce), nil
+}
+
+// narrowed adds to each earlier way the directories that all those now seen in part go through.
+func narrowed(earlier, seen tree.Ways) tree.Ways {
+	if len(seen) == 0 || len(seen[0]) > 0 && seen[0][0].Mode == 0 { // tree.RootOnly stands for none seen.
+		return earlier
+	}
+	ways := slices.Clone(earlier)
+	for _, dir := range seen[0] {
+		encoded := tree.Ways{{dir}}.Encode()
+		lacks := func(way tree.Way) bool {
+			return !slices.ContainsFunc(way, func(e tree.Entry) bool { return tree.Ways{{e}}.Encode() == encoded })
+		}
+		for i, way := range ways {
+			if lacks(way) && !slices.ContainsFunc(seen, lacks) {
+				ways[i] = append(slices.Clip(way), dir)
+			}
+		}
+	}
+	return ways
 }
 
 // withWays gives the top those ways. If produce leaves the top out, it is emitted from `unchanged`, if that is set.

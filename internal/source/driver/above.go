@@ -21,7 +21,8 @@ import (
 )
 
 // ErrNoPath is a Nested driver's answer while it can't see all of the way to the tree. The snapshot
-// then keeps the ways of the one before it or, if that has none, gets those that came with the error.
+// then keeps the ways of the one before it, with the directories that came with the error added.
+// tree.RootOnly counts only if that one has none.
 var ErrNoPath = errors.New("no path leads to the tree")
 
 // Nested is a Driver whose tree lies below other directories, which guard it at the source.

@@ -1,0 +1,26 @@
+#!/bin/bash
+# The subvolume is renamed while the source is down, and source.dir is lost and gets a new path. Nothing then ties the earlier
+# holds to this source: a live pin gives EIO, and those snapshots stay for good.
+# Breaks PIN1, READ2, SRC3 and HOLD1. In the control source.dir keeps its path.
+. "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/common.bash"
+btrfs_source
+files "$DATA/d" 2 && cp "$DATA/d/f1" "$W/expected"
+layout() { describe "$DATA" && node n1 11 "$BOTH" && worker w1; }
+layout && init && deploy source n1 w1
+must at w1 wait >/dev/null
+must mount_at job w1 --pin job
+files "$DATA/d" 2 && must snapshot
+
+stop source
+rm -rf "$W/var/source"
+must mv "$DATA" "$FS/renamed"
+DATA=$FS/renamed
+layout
+control || sed -i 's|var/source|var/source2|' "$W/sites.toml"
+init --overwrite && copy source
+start source
+must within 60 snapshot 2>/dev/null
+said=$(timeout -s KILL 60 cmp "$W/job/d/f1" "$W/expected" 2>&1) ||
+	bug "the job's read gave: ${said##*: }; its hold is still there, among $(find "$FS/.farsnap-data" -maxdepth 1 -name 'farsnap-v1-*' | wc -l) in .farsnap-data"
+held "the job reads"
