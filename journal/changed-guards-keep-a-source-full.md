@@ -10,4 +10,8 @@ An upgrade from d25255d on a full file system does the same with no change at al
 
 **The cause.** `keptWays` (`internal/source/keptways.go:101`) refuses the snapshot, and the record needs data space, which only that snapshot can free. d25255d has no such record, and recovers.
 
-Open.
+**The fix.** If the record can't be written, the source makes the empty `.farsnap-ways.stale`, which needs only metadata, as the snapshot does. Holds that the record lacks then admit only root if they are listed again. The next record that is written removes it.
+
+**The test.** `source.TestChangedWaysNeedNoSpaceForData`.
+
+**The cost.** If both catalogs are lost before that, those holds are root's alone.

@@ -10,4 +10,4 @@ A file with a dense run of extents of zeros has checksums beside each hold. The 
 **The cause.** `finish` (`internal/source/driver/btrfs/sums.go:248`) carries checksums over by a hard link, which can't cross from one snapshots directory to another, since each is a subvolume.
 It doesn't then make them again, and the survey of the new directory skips those files (line 232). d25255d has no checksums, and gives `EIO` without the move too.
 
-Open.
+**The fix.** Checksums that can't be linked are copied. The script is the only test.

@@ -11,4 +11,8 @@ locks and marks that directory, and lists the first one's holds as its own. It w
 **The cause.** A directory keeps its mark when its source lets go of it. `markedDirs` (`internal/source/driver/btrfs/owner.go:50`) takes any mark of its deployment on the current directory for
 its own under an earlier `source.dir`, and then claims every directory with that mark. d25255d has no marks.
 
-Open.
+**The fix.** Such a mark counts only while its directory has holds.
+
+**The test.** `btrfs.TestAMarkThatAnotherSourceLeftClaimsNoHolds`.
+
+**The cost.** Earlier holds are missed if `source.dir` is lost and gets a new path before the first snapshot after a move ([open](new-state-path-forgets-moved-holds.md)).

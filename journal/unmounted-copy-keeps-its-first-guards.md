@@ -10,4 +10,8 @@ Views of later snapshots still admit the group, which reads a file written after
 **The cause.** `waysTo` (`internal/source/driver/zfs/ways.go:101`) returns the unmounted datasets' guards with `ErrNoPath` if the directory above the outermost is missing.
 `guarded` (`internal/source/ways.go:51`) then drops them for any earlier record that has guards. d25255d records no directories above the top at all.
 
-Open.
+**The fix.** The guards that the driver did see are added to the earlier ones (`narrowed`). They can't replace them, since the record doesn't say which directory each was.
+
+**The test.** `source.TestATreeWithNoPathStillGetsTheGuardsInSight`.
+
+**The cost.** Opening such a dataset again admits nobody until the missing directory is made.

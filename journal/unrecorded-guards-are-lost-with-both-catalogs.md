@@ -12,10 +12,10 @@ So did all holds if the file was damaged, and on ZFS if the dataset for it could
 
 | Driver | The record |
 |---|---|
-| `btrfs` | The file also has the ways for holds that it doesn't list. If it can't be written, snapshots go on while they have those, or none. Otherwise they wait, and `status` says why. A damaged file admits only root |
+| `btrfs` | The file also has the ways for holds that it doesn't list. If it can't be written, snapshots go on while they have those, or none. Otherwise [an empty file marks it as stale](changed-guards-keep-a-source-full.md), or they wait. A damaged file admits only root |
 | `zfs` | A property of the hold's own snapshot, which needs no dataset. A snapshot waits until that is set |
 
 **Test.** `source.TestNoSnapshotIsListedAgainMoreOpenThanItWas`, `TestWaysThatTheDriverKeepsNeedNoShelter`, `zfs.TestAHoldKeepsItsWays`, `e2e/bugs/jobs/unrecorded-guards-are-lost-with-both-catalogs.sh`, and `e2e/bugs/zfs/unrecorded-guards-on-an-encryption-root.sh`.
 
-**Cost.** On a btrfs that takes snapshots but no small file, changing a closed directory above the tree stops new snapshots. A hold that was opened while the file couldn't be written is closed again if both catalogs are lost.
+**Cost.** On a btrfs that takes snapshots but no empty file, changing a closed directory above the tree stops new snapshots. A hold that was opened while the file couldn't be written is closed again if both catalogs are lost.
 On ZFS each snapshot takes a `zfs get`, and below a closed directory a `zfs set`. With `follow`, the property stays on the site's snapshot.
