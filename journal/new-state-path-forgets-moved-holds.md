@@ -2,7 +2,7 @@
 
 Left by [an earlier fix](lost-state-forgets-moved-holds.md). Script: `e2e/bugs/operator/new-state-path-forgets-moved-holds.sh`.
 
-A btrfs subvolume is renamed, and `source.dir` is lost and gets a new path, with no snapshot in between. A running job gets `EIO` for a file that has changed. Its hold is whole, and is never released.
+A btrfs subvolume is renamed, and `source.dir` is lost and gets a new path, with no snapshot in between. The source has no snapshot in common with the destination, so replication stops and `takeover` is asked for. The earlier holds are whole, but the source doesn't know them.
 Replacing the CA along with the loss should do the same, which the script doesn't show.
 
 **The promise.** PIN1, READ2, SRC3 and HOLD1.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # The subvolume is renamed while the source is down, and source.dir is lost and gets a new path. Nothing then ties the earlier
-# holds to this source: a live pin gives EIO, and those snapshots stay for good.
+# holds to this source: replication stops, and those snapshots stay for good.
 # Breaks PIN1, READ2, SRC3 and HOLD1. In the control source.dir keeps its path.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
@@ -20,7 +20,9 @@ layout
 control || sed -i 's|var/source|var/source2|' "$W/sites.toml"
 init --overwrite && copy source
 start source
-must within 60 snapshot 2>/dev/null
+settled() { snapshot 2>/dev/null || grep -q 'no snapshot in common' "$W/log/source.log"; }
+must within 60 settled
+! grep -q 'no snapshot in common' "$W/log/source.log" || bug "the source has missed its holds in .farsnap-data, and replication has stopped"
 said=$(timeout -s KILL 60 cmp "$W/job/d/f1" "$W/expected" 2>&1) ||
 	bug "the job's read gave: ${said##*: }; its hold is still there, among $(find "$FS/.farsnap-data" -maxdepth 1 -name 'farsnap-v1-*' | wc -l) in .farsnap-data"
 held "the job reads"
