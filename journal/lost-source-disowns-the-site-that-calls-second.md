@@ -11,4 +11,7 @@ Not tried with two sites on d25255d, which stalls with one.
 
 **Script.** `e2e/bugs/sites/lost-source-disowns-the-site-that-calls-second.sh`.
 
-Open.
+**Fix.** `lostWith` goes by the ledger's highest number at the start. If the source has restarted since it recovered, the site's empty page shows the loss. A source that was restored,
+and restarts again before that site calls, has neither sign, and still asks for a `takeover`.
+
+**Tests.** `TestAnotherSitesOfferDoesNotDisownASiteThatWasRestoredWithTheSource`, and `TestASiteThatWasRestoredWhenTheSourceLostItsStateLendsItsHead`.

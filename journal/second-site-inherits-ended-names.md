@@ -10,6 +10,11 @@ A site is added under the first one's `destination.name`. A job there with `--pi
 **The cause.** `greetLocked` (`internal/source/sites.go`) gives the newcomer the first site's pins, in case it is that site with new disks, and `Hear` closes their names
 (`internal/meta/control/handback.go:228`). Nothing opens them once the source has said that it is another site.
 
-No fix was tried. Only the first site's further calls tell the two cases apart, so every wiped site would have to wait for those. A name of its own for the second site prevents it.
+**The fix.** The source answers a caller without an id only once the site of that name has gone on calling, or fallen silent (`awaitNamesake`). A site that it has told apart hears nothing of the
+first one's pins, also once it has an id. If the first site is away just then, the source can't tell the newcomer from that site with new disks, and the names stay closed, as they must after a wipe.
 
-Open.
+The same mistake made the newcomer doubt its pins, so for a pin lifetime it evacuated none and the source released nothing (HOLD8). `e2e/bugs/sites/new-namesake-cant-evacuate.sh` shows that.
+
+**Cost.** A second site under one name starts up to 10 s later. A wiped site waits up to a second, or 6 s if its last call was never hung up.
+
+**Test.** `node.TestASecondSiteUnderOneNameDoesNotWaitForTheFirstsStores`.

@@ -147,4 +147,5 @@ func TestASecondSiteUnderOneNameDoesNotWaitForTheFirstsStores(t *testing.T) {
 	second := first.another(destinationName)
 	require.Less(t, len(second.stores), len(first.stores))
 	second.pin("own").readAll()
+	second.pin("job").readAll() // The first's names aren't ended here.
 }

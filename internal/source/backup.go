@@ -54,6 +54,7 @@ type backupState struct {
 	snapshots tree.History
 	failing   bool
 	found     bool // there was one to restore, if need be
+	probing   bool // see canSkipHungBackup
 	tried     bool // this run has had its one go at restoring it
 	// orphaned says that the source started with a backup and no catalog, so it may have forgotten a site's id.
 	orphaned bool
@@ -325,13 +326,36 @@ func (s *daemon) backupLoop(ctx context.Context) {
 	}
 }
 
+// canSkipHungBackup waits until the backup's disk answers. After a reboot, source.dir can't be told from an old image of it,
+// so that disk would stop all snapshots. It reports true instead if the disk hangs while every destination is in step and sure of its pins.
+func (s *daemon) canSkipHungBackup(ctx context.Context) (skip bool) {
+	if _, forgetful := s.driver.(driver.Reholder); !forgetful {
+		return false
+	}
+	var hung bool
+	s.mu.Update(func() { hung, s.backup.probing = s.backup.probing, true })
+	answered := func() bool { return !s.backup.probing && s.backupIdleLocked() }
+	if !hung {
+		go func() {
+			_, _ = s.backedUp(ctx) // Saving reports a failure.
+			s.mu.Update(func() { s.backup.probing = false })
+		}()
+		s.mu.AwaitFor(ctx, backupPatience, answered)
+	}
+	s.mu.Await(ctx, func() bool {
+		skip = !answered() && !s.unsureLocked() && s.accountedForLocked()
+		return skip || answered()
+	})
+	return skip
+}
+
 // restoreBackup fills a catalog that is empty, is older than the backup, or lacks a tree that is wanted. A hold that
 // the backup knows proves it to be this source's. The destinations then lend whatever trees of theirs it lacks.
 func (s *daemon) restoreBackup(ctx context.Context, wanted bool) error {
 	s.mu.Lock()
 	tried, last := s.backup.tried, s.backup.snapshots.Newest().Number
 	s.mu.Unlock()
-	if number := s.catalog.Newest().Number; tried || !wanted && number > 0 && (s.original || last > 0 && last <= number) {
+	if number := s.catalog.Newest().Number; tried || !wanted && number > 0 && (s.original || last > 0 && last <= number || s.canSkipHungBackup(ctx)) {
 		return nil
 	}
 	if !s.mu.Await(ctx, s.backupIdleLocked) {

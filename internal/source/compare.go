@@ -119,8 +119,15 @@ func (c *comparer) open(ctx context.Context, stub tree.Stub) (driver.Reader, err
 	}
 	for {
 		file, err := c.daemon.openStub(ctx, stub)
-		if !errors.Is(err, errRecovering) || !monitor.Sleep(ctx, time.Second) {
+		if !errors.Is(err, errRecovering) || c.daemon.awaitsOnlyAbsentSites() || !monitor.Sleep(ctx, time.Second) {
 			return file, err
 		}
 	}
+}
+
+// awaitsOnlyAbsentSites reports whether the source has learnt all that it can of its holds, until another destination calls.
+func (s *daemon) awaitsOnlyAbsentSites() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.loop.placed && !s.loop.recovering && !s.loop.restoring && len(s.unheardLocked()) > 0 && s.catalog.Damage() == nil
 }

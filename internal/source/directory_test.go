@@ -152,6 +152,7 @@ func TestADirectorySourceRemembersARetirementThatNobodyHeardOf(t *testing.T) {
 	t.Parallel()
 	a := newCopies(t)
 	require.NoError(t, a.Kill("catalog-0"))
+	a.shell("rm -r copies/.farsnap-copy-*") // As before the first copy of the catalog.
 	a.Run(lab.Source, "holds", "retire", "destination")
 	a.restart(a.Wipe, lab.Source)
 	require.NoError(t, a.Start(t.Context(), "catalog-0"))
@@ -384,4 +385,18 @@ func TestAHungCopyOfTheCatalogStopsOnlyItself(t *testing.T) {
 	}
 	a.shell("cd copies/.farsnap-copy-*; ln .farsnap-catalog.json pipe; mv index .farsnap-catalog.json; : >pipe")
 	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Empty(t, a.report().Problems) }, hang, 100*time.Millisecond)
+}
+
+func TestAHungCopyOfTheCatalogStopsNoSnapshotAfterAReboot(t *testing.T) {
+	t.Parallel()
+	a := newCopies(t)
+	restore := a.backUp()                                                                        // A copy of source.dir as it is looks like a reboot.
+	a.shell("cd copies/.farsnap-copy-*; rm .farsnap-catalog.json; mkfifo .farsnap-catalog.json") // Opening it hangs.
+	a.publish("2")
+	restore()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		report := a.report()
+		assert.EqualValues(t, 2, report.Newest.GetNumber())
+		assert.Contains(t, fmt.Sprint(report.Problems), "copy of the catalog")
+	}, hang, 100*time.Millisecond)
 }

@@ -62,11 +62,13 @@ func (s *daemon) decidedRollLocked() []string {
 
 // keepRoll writes no copy before it has read the last. The shelter may be unmounted, or yet to be made.
 func (s *daemon) keepRoll(ctx context.Context) {
-	var kept []string
+	var kept, first []string
+	s.mu.Update(func() { first = s.decidedRollLocked() })
 	for read := false; ctx.Err() == nil; {
 		var roll []string
 		s.mu.Update(func() { roll = s.decidedRollLocked() })
-		err := s.driver.(driver.Sheltering).Shelter(ctx, false, func(dir string) error {
+		create := !slices.Equal(roll, first) // A new decision may come before the first backup.
+		err := s.driver.(driver.Sheltering).Shelter(ctx, create, func(dir string) error {
 			path := filepath.Join(dir, keptRollFile)
 			if !read {
 				if err := durable.Load(path, rollFormat, &kept); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {

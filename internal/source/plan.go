@@ -32,9 +32,9 @@ type ours struct {
 	history        tree.History
 	held           map[uuid.UUID]bool
 	acknowledged   tree.Snapshot
-	adopted        tree.Snapshot
+	offer, adopted tree.Snapshot
 	ancestor       func(tree.Snapshot) bool // may be nil
-	highest, given uint64                   // by the ledger, and by the record beside the holds at the start
+	highest, given uint64                   // at the start: by the ledger, and by the record beside the holds
 	sameSite       bool                     // the caller has the id of the site that acknowledged
 }
 
@@ -49,9 +49,11 @@ func (o ours) precedes(head tree.Snapshot) bool {
 }
 
 // lostWith reports whether a site was restored when the source lost its state: the site's witnesses
-// have seen a number that this file system has given, and that both its head and the ledger are short of.
+// have seen a number that this file system has given, and that both its head and the ledger were short of.
+// Other sites may have raised the ledger's since, even in an earlier run. This one's page is then still empty.
 func (o ours) lostWith(t theirs) bool {
-	return o.sameSite && t.seen > max(t.head.Number, o.highest) && t.seen <= o.given
+	forgotten := t.seen > o.highest || o.acknowledged.Number == 0 && o.offer.Number == 0 && o.adopted.Number == 0
+	return o.sameSite && forgotten && t.seen > t.head.Number && t.seen <= o.given
 }
 
 // theirs is what a destination says.

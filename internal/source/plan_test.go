@@ -11,9 +11,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/base/durable"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/model/tree/treetest"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
 )
 
@@ -213,12 +215,25 @@ func TestASiteThatWasRestoredWhenTheSourceLostItsStateLendsItsHead(t *testing.T)
 		ours
 		want standing
 	}{
-		"both lost":                           {ours{sameSite: true, given: 5}, behind},
-		"another site":                        {ours{given: 5}, diverged},
-		"another source gave that number":     {ours{sameSite: true, given: 4}, diverged},
-		"a replaced source that lost nothing": {ours{sameSite: true, given: 9, highest: 9}, diverged},
+		"both lost":                                      {ours{sameSite: true, given: 5}, behind},
+		"another site":                                   {ours{given: 5}, diverged},
+		"another source gave that number":                {ours{sameSite: true, given: 4}, diverged},
+		"a replaced source that lost nothing":            {ours{sameSite: true, given: 9, highest: 9, acknowledged: treetest.Snapshot("2")}, diverged},
+		"one that had only made an offer":                {ours{sameSite: true, given: 9, highest: 9, offer: treetest.Snapshot("1")}, diverged},
+		"restarted since it recovered from another site": {ours{sameSite: true, given: 9, highest: 9}, behind},
 	} {
 		where, _ := locate(c.ours, site)
 		assert.Equal(t, c.want, where, why)
 	}
+}
+
+func TestAnotherSitesOfferDoesNotDisownASiteThatWasRestoredWithTheSource(t *testing.T) {
+	id := []byte("the restored site")
+	s := &daemon{cfg: &config.Source{Dir: t.TempDir()}, highestBefore: 1, givenBefore: 5, history: treetest.History("6"), ledger: &pb.SourceLedger{
+		Highest: 6, Destinations: map[string]*pb.DestinationLedger{"site": {Site: id, Acknowledged: pb.FromSnapshot(treetest.Snapshot("1"))}},
+	}}
+	s.mu.Update(s.refreshLocked)
+	where, conflict := s.standingLocked("site", &contact{site: id, theirs: theirs{head: treetest.Snapshot("3"), catalog: treetest.History("3"), seen: 5}})
+	assert.Nil(t, conflict)
+	assert.Equal(t, behind, where)
 }

@@ -2,6 +2,7 @@ package source
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"regexp"
@@ -56,17 +57,37 @@ func (s *daemon) nameLocked(req *pb.SyncRequest) string {
 	return fmt.Sprintf("%s-%08x", req.Destination, uint32(xxh3.Hash(req.Site)))
 }
 
+// callGap is longer than a destination takes from one call to the next.
+const callGap = time.Second
+
+// outlasts reports whether a site has gone on calling beside the caller of that term, which then isn't that site with its state lost.
+func (c *contact) outlasts(term uint64) bool {
+	return c != nil && c.rival == term && !c.rivalSince.IsZero() && c.heard.Sub(c.rivalSince) > pollLimit
+}
+
+// awaitNamesake keeps a caller without an id waiting until the site of its name has outlasted it, or fallen silent.
+// The caller can't take back what it is told of that site's pins.
+func (s *daemon) awaitNamesake(ctx context.Context, req *pb.SyncRequest) {
+	var first *contact
+	s.mu.Update(func() {
+		if first = s.contacts[req.Destination]; first != nil && (first.rival != req.Term || first.rivalSince.IsZero()) {
+			first.rival, first.rivalSince = req.Term, time.Now()
+		}
+	})
+	ctx, cancel := context.WithTimeout(ctx, 2*(pollLimit+callGap))
+	defer cancel()
+	for known := first == nil; !known && ctx.Err() == nil; {
+		known = s.mu.AwaitFor(ctx, callGap/4, func() bool {
+			return first.outlasts(req.Term) || first.open == 0 && time.Since(first.left) > callGap
+		})
+	}
+}
+
 // greetLocked answers a site that has yet to learn its id. It may be any, so no page changes.
 // Meanwhile it can have the head of the site that has its name, which stays held.
 func (s *daemon) greetLocked(req *pb.SyncRequest) *pb.SyncReply {
-	if first := s.contacts[req.Destination]; first != nil {
-		if first.rival != req.Term || first.rivalSince.IsZero() {
-			first.rival, first.rivalSince = req.Term, time.Now()
-		}
-		// The site of that name goes on calling, so this one isn't that with its state lost, and needn't wait for its stores.
-		if first.heard.Sub(first.rivalSince) > pollLimit {
-			return &pb.SyncReply{Roll: req.Roll}
-		}
+	if s.contacts[req.Destination].outlasts(req.Term) { // It needn't wait for that site's stores.
+		return &pb.SyncReply{Roll: req.Roll}
 	}
 	d := s.ledger.Destinations[req.Destination]
 	reply := &pb.SyncReply{
@@ -81,9 +102,10 @@ func (s *daemon) greetLocked(req *pb.SyncRequest) *pb.SyncReply {
 }
 
 // predecessorLocked returns the page that tells a site whether it was wiped or restored: its own,
-// unless it has no snapshot yet and another had its name. A page may lack a head that the site has.
+// unless it has no snapshot yet and may be another that had its name. A page may lack a head that the site has.
 func (s *daemon) predecessorLocked(name string, c *contact) *pb.DestinationLedger {
-	if d := s.ledger.Destinations[name]; c.head.Number > 0 || d.GetAcknowledged().GetNumber() > 0 || s.ledger.Destinations[c.calls].GetRetired() {
+	d := s.ledger.Destinations[name]
+	if c.head.Number > 0 || d.GetAcknowledged().GetNumber() > 0 || s.ledger.Destinations[c.calls].GetRetired() || s.contacts[c.calls].outlasts(c.term) {
 		return d
 	}
 	return s.ledger.Destinations[c.calls]

@@ -58,6 +58,7 @@ type daemon struct {
 	readable atomic.Pointer[readable]
 
 	original             bool      // the ledger that it started with was no copy, so it has the highest number given
+	highestBefore        uint64    // the ledger's highest number at the start
 	givenBefore          uint64    // the highest number on record beside the holds at the start
 	lastFound            uuid.UUID // the newest hold at the start
 	started              time.Time
@@ -117,7 +118,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	if s.ledger, err = loadLedger(s.cfg.Dir); err != nil {
 		return err
 	}
-	s.original = isOriginal(s.cfg.Dir, s.ledger)
+	s.original, s.highestBefore = isOriginal(s.cfg.Dir, s.ledger), s.ledger.Highest
 	if s.driver, err = open(filepath.Join(s.cfg.Dir, driverDir)); err != nil {
 		return err
 	}

@@ -36,6 +36,8 @@ type contact struct {
 	tunnels    chan net.Conn // from Lend to the recovery that dials
 	lends      bool          // it is part of the recovery, or was and hasn't called since
 	met, heard time.Time     // its first call since the daemon started, and its last
+	open       int           // its calls that are under way
+	left       time.Time     // when the last one ended
 	rival      uint64        // the term of the last caller without an id that has its name
 	rivalSince time.Time
 	inStep     bool
@@ -55,6 +57,7 @@ func (c *contact) calling() bool { return time.Since(c.heard) < stragglerTimeout
 // Sync implements pb.SourceServer.
 func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncReply, err error) {
 	if len(req.Site) == 0 && req.Unvouched {
+		s.awaitNamesake(ctx, req)
 		s.mu.AwaitFor(ctx, pollLimit, func() bool {
 			reply = s.greetLocked(req)
 			return !proto.Equal(reply, req.Last)
@@ -72,6 +75,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		}
 		if c != nil {
 			c.heard, c.stuck, c.calls, c.unvouched = began, req.Stuck, req.Destination, req.Unvouched
+			c.open++
 			if len(req.Site) > 0 {
 				c.site = req.Site
 			}
@@ -80,6 +84,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 	if c == nil {
 		return nil, status.Errorf(codes.ResourceExhausted, "the source serves at most %d destinations; check destination.name", maxDestinations)
 	}
+	defer s.mu.Update(func() { c.open, c.left = c.open-1, time.Now() })
 	t := theirs{head: req.Head.Tree(), catalog: pb.History(req.Catalog), used: numbersUsed(&pb.DestinationLedger{Needs: req.Needs}), seen: req.Seen}
 	t.recognized = s.recognize(t.catalog)
 	s.mu.AwaitFor(ctx, pollLimit, func() bool {
@@ -184,8 +189,8 @@ func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem)
 	}
 	where, why := locate(ours{
 		history: s.history, held: held,
-		acknowledged: d.GetAcknowledged().Tree(), adopted: d.GetAdopted().Tree(),
-		highest: s.ledger.Highest, given: s.givenBefore,
+		acknowledged: d.GetAcknowledged().Tree(), offer: d.GetOffer().Tree(), adopted: d.GetAdopted().Tree(),
+		highest: s.highestBefore, given: s.givenBefore,
 		ancestor: s.isAncestor, sameSite: len(c.site) > 0 && bytes.Equal(c.site, d.GetSite()),
 	}, t)
 	if where == inStep && s.loop.recovering {

@@ -79,3 +79,18 @@ fill_disk() {
 	sync -f "$1"
 	for i in $(seq 5000); do head -c 1K /dev/zero >"$1/filler$i" || break; done
 } 2>/dev/null
+
+# read_only_copies shows $COPIES at $W/read-only, where a source has no place for a copy of its catalog.
+read_only_copies() {
+	must mkdir "$W/read-only"
+	must mount -o bind,ro "$COPIES" "$W/read-only"
+	on_exit "umount -l $W/read-only"
+}
+
+# set_catalog_copy restarts a `directory` source with $W/kept as that place.
+set_catalog_copy() {
+	must mkdir -p "$W/kept"
+	must lab kill source
+	sed -i "/^\[source.directory\]/a catalog_copy = '$W/kept'" "$LAB/source.toml"
+	must lab start source
+}

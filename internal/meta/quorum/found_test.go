@@ -146,6 +146,7 @@ func TestALogBehindAStoresCertificateCountsAsLost(t *testing.T) {
 	a.stop()
 	launch(a, b, c)
 	require.True(t, a.has("next"), "the log that was passed over doesn't come back with the role")
+	require.False(t, a.has("last"))
 }
 
 func TestOnlyANewerWithheldLogIsALoss(t *testing.T) {

@@ -1,0 +1,32 @@
+package source
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/catalog"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+func TestAComparisonDoesNotWaitForAnAbsentSite(t *testing.T) {
+	s := &daemon{ledger: &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{"away": {}}}, loop: loopState{placed: true}}
+	var err error
+	s.catalog, err = catalog.Open(t.TempDir(), catalog.Options{CacheSize: 1 << 20})
+	require.NoError(t, err)
+	defer s.catalog.Close()
+	s.readable.Store(&readable{unknownHolds: true})
+	waits := func(limit time.Duration) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		defer cancel()
+		_, err := newComparer(s).open(ctx, tree.Stub{Ino: 7})
+		require.ErrorIs(t, err, errRecovering)
+		return ctx.Err() != nil
+	}
+	require.False(t, waits(time.Minute))
+	s.loop.recovering = true
+	require.True(t, waits(time.Millisecond))
+}
