@@ -222,6 +222,16 @@ for s in 40, 34:
 	assert.Equal(t, "111111", ok(t, r.farsnap(root, "run", "--at", emptyDir(t, root), "--", "python3", "-c", script)))
 }
 
+func TestRunDiesOfItsGroupsInterruptWithoutATerminal(t *testing.T) {
+	r := newRig(t, usersTree(t))
+	ready := emptyDir(t, root) + "/ready"
+	job := start(t, r.farsnap(root, "run", "--at", emptyDir(t, root), "--", "sh", "-c", "echo >$0; while :; do sleep 0.02; done", ready))
+	awaitLine(t, ready)
+	require.NoError(t, unix.Kill(-job.Process.Pid, unix.SIGINT))
+	job.wait(t)
+	assert.Equal(t, "signal: interrupt", job.ProcessState.String())
+}
+
 func TestASignalJustAfterTheGrantEndsTheJob(t *testing.T) {
 	r := newRig(t, usersTree(t))
 	// `shell` announces its view between the grant and the command, and a full pipe keeps it there.

@@ -7,8 +7,12 @@ import (
 	"time"
 )
 
-// censusRest is how many times its own length a census is followed by none.
-const censusRest = 4
+// A census is followed by none for censusRest times its own length, but at most for
+// maxCensusRest: one that took long may only have been stalled.
+const (
+	censusRest    = 4
+	maxCensusRest = 10 * time.Second
+)
 
 // faultRequests is how often one page fault may ask: under the lock of its mapping, under that of
 // its process, and in a last try that keeps the lock.
@@ -49,7 +53,10 @@ func (c *census) count() {
 			asleep[t] = sleep{call: t.call(), since: time.Now()}
 		}
 	}
+	c.record(asleep, time.Since(began))
+}
 
+func (c *census) record(asleep map[thread]sleep, took time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for t, now := range asleep {
@@ -57,7 +64,7 @@ func (c *census) count() {
 			asleep[t] = before
 		}
 	}
-	c.asleep, c.next = asleep, time.Now().Add(censusRest*time.Since(began))
+	c.asleep, c.next = asleep, time.Now().Add(min(censusRest*took, maxCensusRest))
 }
 
 // forget is for a thread whose own request fails. A fault that it then tries again looks the same.

@@ -62,8 +62,8 @@ func (e entry) supervise(ctx context.Context, program string, attributes *syscal
 	// The witnesses are younger than the child, so they vouch for no signal that it has missed.
 	w := startWitnesses(cmd.Process)
 	defer w.stop()
-	keyed := make(chan bool, 1)
-	go func() { keyed <- relay(signals, reserved, cmd.Process, w) }()
+	interrupted := make(chan bool, 1)
+	go func() { interrupted <- relay(signals, reserved, cmd.Process, w) }()
 	gate.Close()
 	if err := cmd.Wait(); cmd.ProcessState == nil {
 		return Status{}, err
@@ -75,7 +75,7 @@ func (e entry) supervise(ctx context.Context, program string, attributes *syscal
 	stopRelay()
 	return Status{
 		Code:        statusSignalBase + int(status.Signal()),
-		Interrupted: status.Signal() == unix.SIGINT && (<-keyed || w.groupHad(unix.SIGINT) && hasTerminal()),
+		Interrupted: status.Signal() == unix.SIGINT && (<-interrupted || w.groupHad(unix.SIGINT)),
 	}, nil
 }
 
@@ -96,8 +96,8 @@ func (e entry) start(program string, attributes *syscall.SysProcAttr) (cmd *exec
 	return cmd, gate, cmd.Start()
 }
 
-// relay reports whether the last SIGINT came from the keyboard.
-func relay(signals, reserved <-chan os.Signal, child *os.Process, w witnesses) (keyed bool) {
+// relay reports whether the last SIGINT was sent to the whole group.
+func relay(signals, reserved <-chan os.Signal, child *os.Process, w witnesses) (interrupted bool) {
 	for resumed := false; ; {
 		var s os.Signal
 		select {
@@ -106,7 +106,7 @@ func relay(signals, reserved <-chan os.Signal, child *os.Process, w witnesses) (
 		}
 		switch s {
 		case nil:
-			return keyed
+			return interrupted
 		case unix.SIGCHLD:
 			resumed = followSuspend(child) || resumed // here, so that no SIGCONT reaches the child before the terminal does
 			continue
@@ -120,7 +120,7 @@ func relay(signals, reserved <-chan os.Signal, child *os.Process, w witnesses) (
 		}
 		toGroup := w.groupHad(s)
 		if s == unix.SIGINT {
-			keyed = toGroup && hasTerminal()
+			interrupted = toGroup
 		}
 		// Twice means more than once, so the child doesn't get again what its group has had.
 		switch {

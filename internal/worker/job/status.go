@@ -10,7 +10,7 @@ import (
 // Status is how a command ended.
 type Status struct {
 	Code int // as a shell gives it
-	// Interrupted says that the command died of a Ctrl-C.
+	// Interrupted says that the command died of a SIGINT to the whole group, as a Ctrl-C is.
 	Interrupted bool
 }
 

@@ -102,5 +102,3 @@ func foreground() int {
 	group, _ := unix.IoctlGetUint32(terminal, unix.TIOCGPGRP)
 	return int(group)
 }
-
-func hasTerminal() bool { return foreground() >= 0 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -21,6 +22,10 @@ import (
 // handlerTimeout ends a wait that a blocked signal, or the /proc of another namespace, would make endless.
 const handlerTimeout = 5 * time.Second
 
+// sameSignalTime is how long before this process a witness may have had a signal, for the two to
+// count as one. Both times are taken here, so a stop of this process doesn't part them.
+const sameSignalTime = 2 * time.Second
+
 // witnesses tell a signal to this process's whole group, as Ctrl-C is, from one to this process,
 // which nothing in a signal does. They are two idle processes that differ only in their group,
 // so a sender that picks processes by name, as pkill does, reaches both.
@@ -28,14 +33,17 @@ type witnesses struct{ inside, outside *witness }
 
 // A witness is nil if it has failed to start.
 type witness struct {
-	cmd  *exec.Cmd
-	told io.Writer
-	says *bufio.Reader
-	seen map[os.Signal]bool
+	cmd     *exec.Cmd
+	told    io.Writer
+	answers chan struct{} // closed at its end
+
+	mu   sync.Mutex
+	seen map[os.Signal]time.Time // when this process heard of each
 }
 
-// For each byte that it reads, a witness writes the numbers of the signals that it has had, and
-// a zero. Given the process ids of `run` and its command, it acts for `run` while that is stopped.
+// A witness writes the number of each signal that it gets. For each line that it reads, it
+// writes a zero, once none is left to write. Given the process ids of `run` and its command, it
+// acts for `run` while that is stopped.
 var witnessHelper = helper.Define("farsnap-witness", func(args []string) error {
 	signals, stops := make(chan os.Signal, signalRoom), make(chan os.Signal, 1)
 	signal.Notify(stops, unix.SIGTSTP)
@@ -46,21 +54,35 @@ var witnessHelper = helper.Define("farsnap-witness", func(args []string) error {
 		process, _ := os.FindProcess(command) // It can't fail on Linux.
 		go passOnStops(run, process, stops)
 	}
+	questions := make(chan struct{})
+	go func() {
+		defer close(questions)
+		for in := bufio.NewScanner(os.Stdin); in.Scan(); {
+			questions <- struct{}{}
+		}
+	}()
+	say := func(s os.Signal) {
+		if s != unix.SIGCONT {
+			_, _ = os.Stdout.Write([]byte{byte(s.(unix.Signal))}) // If `run` has ended, so do the questions.
+		}
+	}
 	for {
-		if _, err := os.Stdin.Read(make([]byte, 1)); err != nil {
-			return nil
-		}
-		// Stop returns only once each signal that the runtime has taken is in its channels.
-		flush := make(chan os.Signal, 1)
-		signal.Notify(flush, unix.SIGTERM)
-		signal.Stop(flush)
-		var had []byte
-		for len(signals) > 0 {
-			if s := <-signals; s != unix.SIGCONT {
-				had = append(had, byte(s.(unix.Signal)))
+		select {
+		case s := <-signals:
+			say(s)
+		case _, asked := <-questions:
+			if !asked {
+				return nil
 			}
+			// Stop returns only once each signal that the runtime has taken is in its channels.
+			flush := make(chan os.Signal, 1)
+			signal.Notify(flush, unix.SIGTERM)
+			signal.Stop(flush)
+			for len(signals) > 0 {
+				say(<-signals)
+			}
+			say(unix.Signal(0))
 		}
-		_, _ = os.Stdout.Write(append(had, 0)) // If `run` has ended, the next read says so.
 	}
 })
 
@@ -77,19 +99,36 @@ func startWitnesses(command *os.Process) (w witnesses) {
 }
 
 func startWitness(ownGroup bool, args ...string) *witness {
-	w := &witness{cmd: witnessHelper.Command(args...), seen: map[os.Signal]bool{}}
+	w := &witness{cmd: witnessHelper.Command(args...), answers: make(chan struct{}, 1), seen: map[os.Signal]time.Time{}}
 	w.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: ownGroup, Pdeathsig: unix.SIGKILL} // It may be stopped by then.
 	told, inErr := w.cmd.StdinPipe()
 	says, outErr := w.cmd.StdoutPipe()
 	if inErr != nil || outErr != nil || w.cmd.Start() != nil {
 		return nil
 	}
-	w.told, w.says = told, bufio.NewReader(says)
+	w.told = told
+	go w.hear(bufio.NewReader(says))
 	return w
 }
 
+func (w *witness) hear(says io.ByteReader) {
+	defer close(w.answers)
+	for s, err := says.ReadByte(); err == nil; s, err = says.ReadByte() {
+		if s == 0 {
+			w.answers <- struct{}{}
+			continue
+		}
+		w.mu.Lock()
+		w.seen[unix.Signal(s)] = time.Now()
+		w.mu.Unlock()
+	}
+}
+
 // groupHad reports whether a signal that this process has had was sent to its group.
-func (w witnesses) groupHad(s os.Signal) bool { return w.inside.had(s) && !w.outside.had(s) }
+func (w witnesses) groupHad(s os.Signal) bool {
+	since := time.Now().Add(-sameSignalTime)
+	return w.inside.had(s, since) && !w.outside.had(s, since)
+}
 
 func (w witnesses) stop() {
 	w.inside.stop()
@@ -103,28 +142,27 @@ func (w *witness) wake() {
 	}
 }
 
-// listen notes what the witness has had so far. One that has died has had nothing.
+// listen returns once seen has all that the witness has had so far, or the witness has died.
 func (w *witness) listen() {
 	if w == nil {
 		return
 	}
-	_, _ = w.told.Write([]byte{0})
-	said, _ := w.says.ReadBytes(0)
-	for _, s := range said {
-		w.seen[unix.Signal(s)] = true
-	}
+	_, _ = io.WriteString(w.told, "\n")
+	<-w.answers
 }
 
-// had reports whether the witness has had a signal too, since that was last asked.
-func (w *witness) had(s os.Signal) bool {
+// had reports whether the witness has had a signal too, since that time and since that was last asked.
+func (w *witness) had(s os.Signal, since time.Time) bool {
 	if w == nil {
 		return false
 	}
 	w.wake()
 	w.awaitHandlers()
 	w.listen()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	defer delete(w.seen, s)
-	return w.seen[s]
+	return w.seen[s].After(since)
 }
 
 // awaitHandlers returns once the witness has handled the signals that it was sent. Otherwise one
