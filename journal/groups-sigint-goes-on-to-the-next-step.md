@@ -4,9 +4,9 @@
 
 **Promise.** `run` passes signals on, and exits with its command's status.
 
-**Cause.** [The fix for Ctrl-C](ctrl-c-goes-on-to-the-next-step.md) left this case out, since only a terminal's signal could be told to be the group's. The witnesses now tell that without one, but
-`internal/worker/job/execute.go:78` and `:123` still ask for `hasTerminal`.
+**Cause.** [The fix for Ctrl-C](ctrl-c-goes-on-to-the-next-step.md) left this case out, since only a terminal's signal could be told to be the group's. The witnesses came to tell that without one, but
+`supervise` (`internal/worker/job/execute.go`) still asked for a terminal.
 
-**Script.** `e2e/bugs/jobs/groups-sigint-goes-on-to-the-next-step.sh`. d25255d has it too.
+**Fix.** `run` dies of `SIGINT` whenever its group had that and its command died of it.
 
-Open.
+**Tests.** `TestRunDiesOfItsGroupsInterruptWithoutATerminal`, and `e2e/bugs/jobs/groups-sigint-goes-on-to-the-next-step.sh`.

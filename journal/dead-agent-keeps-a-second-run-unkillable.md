@@ -1,0 +1,13 @@
+# With the agent down, a `run` behind another's lookup can't be killed
+
+**Found by** a developer, in what [the fix for Slurm's steps](dead-agent-keeps-a-second-task-unkillable.md) left. Two `run` jobs of one user were on one pin. The agent was killed, and both looked up one name. The second outlived `SIGKILL`.
+
+**Promise.** A process behind another's lookup dies within a few seconds.
+
+**Cause.** The jobs share a view, and so the kernel's lock for that name. Only the agent frees such a waiter. Killing the first job does too. If two Slurm jobs start those `run`s themselves, this can still drain a node.
+
+**Not tried.** A view for each `run` would end the sharing of the kernel's cache, and still leave two processes of one job. The keeper would have to serve, to send lookups back.
+
+**Script.** `e2e/bugs/users/dead-agent-keeps-a-second-run-unkillable.sh`.
+
+Open.
