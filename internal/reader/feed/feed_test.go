@@ -25,6 +25,7 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
 )
 
 const (
@@ -280,5 +281,32 @@ func TestAWorkerStaysWithItsLastParentWhileThatShowsLife(t *testing.T) {
 		}
 		_, err := w.workers[0].Get(t.Context(), list.FileSegment(block.ID{Stub: popular}), "job")
 		assert.NoError(t, err)
+	})
+}
+
+// A child gives up on both parents, but one only waited for a fault further up.
+func TestAParentThatOnlyWaitedComesBeforeOneThatFailed(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
+		w := newWorld(t, 2, 0)
+		mended := time.Now().Add(2 * time.Second)
+		w.faults["store-0"] = func(ctx context.Context, pack []byte, heard func(bool)) ([]byte, error) {
+			for time.Now().Before(mended) && monitor.Sleep(ctx, hop) {
+				heard(false)
+			}
+			return pack, ctx.Err()
+		}
+		w.faults["store-1"] = func(ctx context.Context, _ []byte, heard func(bool)) ([]byte, error) {
+			for monitor.Sleep(ctx, hop) {
+				heard(true)
+			}
+			return nil, ctx.Err()
+		}
+		parents := newParents(w)
+		_, err := parents.fetch(t.Context(), route{stores: w.stores, last: true}, list.FileSegment(block.ID{Stub: popular}), "job")
+		require.NoError(t, err)
+		assert.Less(t, time.Since(mended), heartbeatInterval)
+		known := parents.findLocked(w.stores, pki.Store)
+		assert.False(t, known[0].avoided.After(time.Now()), "it has brought a pack since")
+		assert.True(t, known[1].avoided.After(time.Now()))
 	})
 }

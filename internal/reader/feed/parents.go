@@ -35,7 +35,10 @@ const (
 	untried = 10 * time.Millisecond
 )
 
-var errSlowParent = errors.New("a parent was silent or slow")
+var (
+	errSlowParent    = errors.New("a parent was silent or slow")
+	errWaitingParent = errors.New("a parent was itself waiting for the pack")
+)
 
 // parent is guarded by parents.mu.
 type parent struct {
@@ -46,6 +49,7 @@ type parent struct {
 	signs   int           // of life, on any call
 	backOff time.Duration
 	avoided time.Time // until
+	atFault bool      // since its last pack, it has failed other than by waiting for one further up
 }
 
 // wait is in proportion to how long one more pack would take.
@@ -118,13 +122,24 @@ func (ps *parents) choose(r route, tried []*parent) *parent {
 		return now.After(p.avoided) && (p.Role == pki.Worker || p.took+p.lost < minSilence+slowFactor*ps.took)
 	})
 	if at < 0 && r.last {
-		at = len(left) - 1
+		at = lastResort(left)
 	}
 	if at < 0 {
 		return nil
 	}
 	left[at].calls++
 	return left[at]
+}
+
+// lastResort picks among parents that are all being avoided. One fault further up does that to
+// sound ones too, and they come before one that has itself failed.
+func lastResort(left []*parent) int {
+	for at, p := range slices.Backward(left) {
+		if !p.atFault {
+			return at
+		}
+	}
+	return len(left) - 1
 }
 
 func (ps *parents) findLocked(addresses []string, role pki.Role) (found []*parent) {
@@ -146,6 +161,7 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 	defer cancel(nil)
 	var silent, waited time.Duration
 	var tick *time.Timer
+	stalled := errWaitingParent
 	ps.mu.Lock()
 	signs := p.signs
 	tick = time.AfterFunc(heartbeatInterval, func() {
@@ -159,22 +175,31 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 		if request.Segment.List == 0 {
 			stall += coldWait // A file's pack waits for the link.
 		}
-		if silent > minSilence+ps.took || waited > stall && !only {
+		if silent > minSilence+ps.took {
 			cancel(errSlowParent)
+		} else if waited > stall && !only {
+			cancel(stalled)
 		} else if ctx.Err() == nil {
 			tick.Reset(heartbeatInterval)
 		}
 	})
 	ps.mu.Unlock()
 	defer tick.Stop()
-	return ps.network.Fetch(ctx, p.Peer, request, func(sending bool) {
+	bytes, err := ps.network.Fetch(ctx, p.Peer, request, func(sending bool) {
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
 		p.signs++
-		if sending && level > 0 { // Nothing further up excuses it now.
-			level, waited = 0, 0
+		if sending && stalled == errWaitingParent { // Nothing further up excuses it now.
+			stalled = errSlowParent
+			if level > 0 {
+				level, waited = 0, 0
+			}
 		}
 	})
+	if err != nil && errors.Is(context.Cause(ctx), errWaitingParent) {
+		err = errWaitingParent
+	}
+	return bytes, err
 }
 
 func (ps *parents) judge(p *parent, took time.Duration, err error) {
@@ -182,14 +207,20 @@ func (ps *parents) judge(p *parent, took time.Duration, err error) {
 	defer ps.mu.Unlock()
 	switch p.calls--; {
 	case err == nil:
-		p.took, p.backOff, p.lost = cmp.Or(p.took, took), 0, 0
+		if !p.atFault { // The fault further up has passed.
+			p.avoided = time.Time{}
+		}
+		p.took, p.backOff, p.lost, p.atFault = cmp.Or(p.took, took), 0, 0, false
 		p.took += (took - p.took) / 4
 		ps.took += (min(took, 2*ps.took+minSilence) - ps.took) / 16 // A fault further up says little of the rest.
 	case status.Code(err) == codes.ResourceExhausted:
 		p.lost += untried // It has sent its share of that pack.
 	case status.Code(err) == codes.NotFound: // The fault lies further up.
-	case time.Now().After(p.avoided):
-		p.backOff = min(max(2*p.backOff, firstBackOff), maxBackOff)
-		p.avoided, p.lost = time.Now().Add(p.backOff), took
+	default:
+		p.atFault = p.atFault || !errors.Is(err, errWaitingParent)
+		if time.Now().After(p.avoided) {
+			p.backOff = min(max(2*p.backOff, firstBackOff), maxBackOff)
+			p.avoided, p.lost = time.Now().Add(p.backOff), took
+		}
 	}
 }
