@@ -4,10 +4,8 @@
 
 **Promise.** Jobs run with unchanged scripts. Arrays that map one large index are sized for one copy of it on a node, as any file system gives.
 
-**Cause.** Each step has a FUSE mount of its own (`apartFrom`, `internal/worker/agent/views.go`), and the kernel caches by mount. That is the cost of [another fix](dead-agent-keeps-a-second-task-unkillable.md). In d25255d the array keeps one copy.
+**Cause.** A fix for [another bug](dead-agent-keeps-a-second-task-unkillable.md) gave each step a FUSE mount of its own, and the kernel caches by mount. No release has that.
 
-**Way round.** Run such work as the tasks of one step.
+**Fix.** That fix was undone, so the other bug is open again.
 
 **Test.** `e2e/bugs/slurm/array-tasks-each-keep-a-copy.sh`.
-
-Open.

@@ -1,6 +1,6 @@
 # With the agent down, a `run` behind another's lookup can't be killed
 
-**Found by** a developer, in what [the fix for Slurm's steps](dead-agent-keeps-a-second-task-unkillable.md) left. Two `run` jobs of one user were on one pin. The agent was killed, and both looked up one name. The second outlived `SIGKILL`.
+**Found by** a developer, who was trying to fix [the same bug in Slurm's steps](dead-agent-keeps-a-second-task-unkillable.md). Two `run` jobs of one user were on one pin. The agent was killed, and both looked up one name. The second outlived `SIGKILL`.
 
 **Promise.** A process behind another's lookup dies within a few seconds.
 

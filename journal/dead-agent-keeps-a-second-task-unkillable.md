@@ -4,12 +4,12 @@
 
 **Promise.** With the agent dead, `scancel` still works, and no outage drains a node. A process behind another's lookup dies within a few seconds.
 
-**Cause.** One user's jobs on one pin shared a view, so the second slept on the kernel's lock for that name. Only the agent frees such a waiter (`internal/worker/fusefs/unlock.go`), and the keeper answers nothing.
+**Cause.** One user's jobs on one pin share a view (`findLocked`, `internal/worker/agent/views.go:36`), so the second sleeps on the kernel's lock for that name. Only the agent frees such a waiter (`internal/worker/fusefs/unlock.go`), and the keeper answers nothing.
 
-**Fix.** Each Slurm step has a view of its own (`apartFrom`, `internal/worker/agent/views.go`). Its tasks still share that, since Slurm kills them together, which frees the lock.
+**Tried and undone.** With a view for each step the script held, but [each task of an array then kept its own copy of a file in memory](array-tasks-each-keep-a-copy.md). That needs no fault, so it was the worse bug.
 
-**Cost.** Steps on one node no longer share the kernel's cache: each reads a file from the agent, and keeps its own pages of it. That wasn't measured.
+**Not tried.** The keeper could send such lookups back, but it would then have to serve.
 
-**What is left.** [`run` jobs on one pin](dead-agent-keeps-a-second-run-unkillable.md) still share.
+**Script.** `e2e/bugs/users/dead-agent-keeps-a-second-task-unkillable.sh`. d25255d has it too.
 
-**Tests.** `TestASlurmStepSharesItsViewOnlyAmongItsOwnTasks`, and `e2e/bugs/users/dead-agent-keeps-a-second-task-unkillable.sh`.
+Open.

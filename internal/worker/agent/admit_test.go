@@ -8,7 +8,6 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/worker/local"
 )
 
 // Under job_container/tmpfs each task of a step takes a view.
@@ -23,18 +22,6 @@ func TestSlurmsViewsAreNotCountedAgainstTheirUser(t *testing.T) {
 	assert.NoError(t, with(forJob).admitLocked(own))
 	assert.NoError(t, with(own).admitLocked(forJob))
 	assert.ErrorContains(t, with(own).admitLocked(own), "already have")
-}
-
-func TestASlurmStepSharesItsViewOnlyAmongItsOwnTasks(t *testing.T) {
-	of := func(process local.Process, forJob bool) *use {
-		return &use{Owner: &pb.Owner{Uid: 5}, Process: process, ForJob: forJob}
-	}
-	first, second := local.Process{PID: 10}, local.Process{PID: 11}
-	assert.False(t, of(first, true).apartFrom(of(first, true)))
-	assert.True(t, of(first, true).apartFrom(of(second, true)))
-	assert.True(t, of(first, true).apartFrom(of(second, false)))
-	assert.True(t, of(first, false).apartFrom(of(second, true)))
-	assert.False(t, of(first, false).apartFrom(of(second, false)))
 }
 
 func TestTheCollectorsLimitIsWithinTheBound(t *testing.T) {

@@ -31,19 +31,12 @@ type mounted struct {
 	saving     sync.Mutex // orders the writes of the record, and its removal
 }
 
-// apartFrom reports whether two uses need a view each. Only one user's jobs share: a view's reads
-// are charged to one user, and `umount -f` of a `mount` ends all copies of it. Nor do Slurm's
-// steps: with the agent down, one that waits behind another's lookup can't be killed, and Slurm
-// would drain the node.
-func (u *use) apartFrom(other *use) bool {
-	return u.isMount() || other.isMount() || u.Owner.Uid != other.Owner.Uid ||
-		(u.ForJob || other.ForJob) && u.Process != other.Process
-}
-
-// findLocked returns the view that a new use can share, or nil.
+// findLocked returns the view that a new use can share, or nil. Only one user's jobs share:
+// a view's reads are charged to one user, and `umount -f` of a `mount` ends all copies of it.
 func (a *agent) findLocked(pin *pb.Pin, options view.Options, added *use) *mounted {
+	apart := func(u *use) bool { return u.isMount() || u.Owner.Uid != added.Owner.Uid }
 	for _, m := range a.views {
-		if m.Pin.Id == pin.Id && m.options() == options && !slices.ContainsFunc(m.Uses, added.apartFrom) && m.hasMaster() {
+		if m.Pin.Id == pin.Id && m.options() == options && !added.isMount() && !slices.ContainsFunc(m.Uses, apart) && m.hasMaster() {
 			return m
 		}
 	}
