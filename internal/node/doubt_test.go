@@ -17,6 +17,7 @@ import (
 
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/tunnel"
 	"farsnap/internal/source"
 	"farsnap/internal/source/driver"
 )
@@ -343,7 +344,7 @@ func TestASlowRecoveryDoesNotStopAnotherDestinationsReads(t *testing.T) {
 	start(ahead.source)
 	ahead.awaitHead(head.Number + 1)
 
-	// The other destination says what it has, again and again, and never lends it.
+	// The other destination says what it has, again and again, and never sends it.
 	client := pb.NewSourceClient(ahead.ca.Dial(ahead.source.cfg.Source.Listen, pki.Catalog, pki.Source))
 	theirs := pb.FromSnapshot(jobs[1].snapshot)
 	stop(lagging.catalogs...)
@@ -356,11 +357,15 @@ func TestASlowRecoveryDoesNotStopAnotherDestinationsReads(t *testing.T) {
 			last, _ = client.Sync(ctx, &pb.SyncRequest{Destination: "lagging", Head: theirs, Catalog: []*pb.Snapshot{theirs}, Last: last})
 		}
 	})
+	// Once the source speaks through a tunnel, it has rewound its catalog and waits for a tree.
 	ahead.eventually(func(t *assert.CollectT) {
-		report := ahead.report()
-		assert.True(t, report.Activity == "recovering" && report.Newest.GetNumber() < head.Number)
+		stream, err := client.Lend(tunnel.AsLender(ctx, "lagging"))
+		require.NoError(t, err)
+		_, err = stream.Recv()
+		require.NoError(t, err)
 	})
 	jobs[2].readAll()
+	require.Equal(t, "recovering", ahead.report().Activity)
 }
 
 func TestLosingBothCatalogsRepeatsNoNumberAndKeepsPinnedTrees(t *testing.T) {
