@@ -98,6 +98,20 @@ func TestMovedHoldsOutlastTheLossOfTheState(t *testing.T) {
 	h.ReadAll(first)
 }
 
+func TestANewSetUpForAnotherSubvolumeLeavesTheEarlierOnesHolds(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, imageSize)
+	subvolume, stateDir := fs.Subvolume, t.TempDir()
+	h := resumingIn(t, &subvolume, stateDir)
+	h.Take()
+	h.Restart(func() {
+		shell(t, fs.Mount, "btrfs subvolume create real")
+		subvolume = fs.Mount + "/real"
+		require.NoError(t, os.RemoveAll(stateDir))
+	})
+	h.RequireHeld()
+}
+
 func TestARollbackOfAMountPointKeepsItsHolds(t *testing.T) {
 	t.Parallel()
 	fs := btrfstest.New(t, imageSize)

@@ -20,8 +20,9 @@ const (
 	rootRefBytes = 18
 )
 
-// owner has the state's path too, since two sources may share a CA.
-func (d *Driver) owner() string { return d.deployment + " " + d.stateDir }
+// owner has the state's path, since two sources may share a CA. It has the subvolume, since
+// a site that is set up again for another may have the earlier set-up's CA and path.
+func (d *Driver) owner() string { return d.deployment + " " + d.subvolume.String() + " " + d.stateDir }
 
 func ownerOf(dir *os.File) string {
 	value := make([]byte, maxXattrSize)
