@@ -6,3 +6,6 @@ The catalog takes snapshots only in order, so making room for a late destination
 stubs against that until the recovery ends. Building the new catalog beside the old would have meant swapping it under the transfer and verify services.
 
 Test: `TestASlowRecoveryDoesNotStopAnotherDestinationsReads`. Cost: `source.dir` holds two catalogs meanwhile. New snapshots still wait for the recovery.
+
+Since [a catalog takes a tree at any free number](restore-passes-a-pin-that-is-heard-late.md), this recovery no longer empties it. The test waited for a report of an older newest snapshot,
+which then showed only for an instant, and it often missed that. It now waits for the source's first bytes through the late destination's tunnel. It fails if the catalog is emptied with no checkpoint.
