@@ -19,7 +19,7 @@ btrfs_source 1G
 files "$DATA/d" 4
 describe "$DATA"
 node n1 11 "$BOTH" && node n2 12 "$BOTH" && node n3 13 "$CATALOG"
-printf '[[worker]]\nname = "w1"\ndir = "%s"\n' "$W/var/w1" >>"$W/sites.toml"
+worker w1
 init && deploy source n1 n2 n3 w1
 must at w1 wait >/dev/null
 must snapshot
