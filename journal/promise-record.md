@@ -1,7 +1,7 @@
 # A record checked against the promises
 
 A tester of the promises, who wrote none of the code, recorded what clients sent and got back under faults, and judged each record. No run had a wrong byte, a mixed or older tree,
-an unexcused failure or a lost pin. One run failed in its own set-up. The runs on the final code were short, and none was on ZFS.
+an unexcused failure or a lost pin. Some missed deadlines, and two found bugs. [The last runs](#the-last-runs) left three things open, and no run on ZFS has passed every check.
 
 ## Method
 
@@ -89,6 +89,29 @@ With all 15,848 rereads of seed 95112 forged as `EIO`, `hydrated-stays` caught 1
 **Leads.** In seed 95112 two empty stores stayed `copying` for 160 s with no fault. Sparse files' nearly empty blocks seem to be kept uncompressed at times, which would fill the share for evacuated data early.
 
 Of the list above, these runs added ZFS, flipped bits in stores, `warm`, mapped and direct reads, a loose bound on stalls, rescans, and whether `status` names a dead node. The rest is still unchecked.
+
+## The last runs
+
+A last tester, who changed no code, made five runs at load averages of 10 to 120. "Final code" here has the last fixes, to Slurm's views and to an earlier set-up's holds.
+All but the one on ZFS had `-overlap 3 -for 2m`, and only the first of seed 97101 waited for `no-leak`. None had a wrong answer or an unexcused failed call.
+
+| Seed | Final code | Source | Sites | Faults | Views | Checked calls | Longest call | Result |
+|---|---|---|---|---|---|---|---|---|
+| 95111 | No | OpenZFS 2.3 | 1 | 11 | 948 | 13,232 | 42 s | Broke `recovers` |
+| 97101 | No | `directory` | 2 | 33 | 699 | 16,943 | 20 s | Broke `verifies` and `true-status` |
+| 97102 | No | `follow` | 1 | 27 | 320 | 8,610 | 11 s | Passed |
+| 97103 | Yes | btrfs | 1 | 28 | 321 | 6,159 | 24 s | Passed |
+| 97101 | Yes | `directory` | 2 | 34 | 751 | 17,757 | 15 s | Passed |
+
+Seed 95111 had its earlier options: `-cpus 4 -for 7m -overlap 1 -leaks=false -faults source-power,source-power,source-power,source-power,lose-source,lose-catalogs,retire`.
+The source came back from four power cuts. The run stopped before `verify` and the last reads, so it doesn't show why those were late the first time.
+It does show that the emulated machine has no idle time for long stretches, with the source taking about 60% of it.
+
+Three things are open. Each showed once and has no script, so none is in `e2e/bugs/open.txt`.
+
+- [A busy source's sparse files fill the share for evacuated data](busy-source-fills-the-evacuated-share.md), in seed 95111.
+- [`status` calls a pin's blocks lost, though no read fails](status-calls-a-read-pin-lost.md), in seed 95111.
+- [`verify --contents` doesn't end within two minutes](verify-contents-does-not-end.md), in seed 97101. That seed ran again to catch the wait in progress, and its first result stands.
 
 ## Earlier runs
 

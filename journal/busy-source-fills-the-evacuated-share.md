@@ -1,0 +1,12 @@
+# A busy source's sparse files fill the share for evacuated data
+
+The last tester of the promises saw this once, in seed 95111 of `e2e/record`, on emulated OpenZFS ([the options](promise-record.md#the-last-runs)). It has no script, and d25255d wasn't tried.
+
+Three stores of 700 MB kept 751 MB of evacuated data, while the source's holds took 57 MiB. `retire` of a store then waited for the whole four minutes, evacuation stopped,
+and the other stores couldn't make second copies. `status` gave the reason and the remedy: evacuated data had filled its share. That broke `recovers`. No call failed for it.
+
+The likely cause takes both the emulation and the product. A source whose cores are all busy sends light frames (`EffortFor` in `internal/model/block/effort.go`), and a store compresses those again only for
+small files (`resealed` in `internal/store/link`). Each of the tree's three sparse files has about 900 blocks with up to 200 bytes of data, which take about 230 MB uncompressed.
+The stored frames weren't examined. The runs of two minutes on btrfs and `follow`, which have such files too, kept 60 and 93 MB.
+
+Open.
