@@ -189,7 +189,7 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
 		p.signs++
-		if sending && stalled == errWaitingParent { // Nothing further up excuses it now.
+		if sending && errors.Is(stalled, errWaitingParent) { // Nothing further up excuses it now.
 			stalled = errSlowParent
 			if level > 0 {
 				level, waited = 0, 0
