@@ -1,14 +1,29 @@
 # What the fixes cost
 
 Over 300 bugs were fixed after d25255d, with no work on speed. **Serial cold reads take 3% longer, for [the second copy](lost-disk-costs-fresh-fetches.md). `pin NAME` and `unpin` take 1.3 times as long.**
-The large burst was slower in each of three pairs, by 3 to 9%, which is within the spread of its runs. A new head takes as long as before, and an empty site takes 0.3 s longer to apply a small first tree.
+The large burst's p99 was slower in five of the last six pairs, by 3 to 9%, which is within the spread of its runs. A new head takes as long as before, and an empty site takes 0.3 s longer to apply a small first tree.
 A named pin's grant and end now wait for the stores to record them, which is the likely cause for pins.
 
 No answer was wrong, and no worker or command failed, in any run.
 
 ## The last sitting
 
-It had the method below, with one warm-up, and all fixes but two that a burst doesn't reach: a retiring store's rest, and the catalog's copy on a cramped btrfs. Bursts are in seconds, and commands in milliseconds.
+It had the method below, with one warm-up, and all fixes, among them the agent's memory limit. The loop checked only the commands' exit statuses. Bursts are in seconds, and commands in milliseconds.
+
+| Commit | Large burst: median; p99; diff; first tree | Small burst: p99; first tree | `snapshot`; `pin`; `unpin` |
+|---|---|---|---|
+| d25255d, the machine's first | 33.3; 49.8; 9.1; 16.0 | 6.75; 0.82 | 297; 49; 47 |
+| New, warm-up | 24.3; 28.3; 8.2; 15.1 | 6.94; 1.14 | 307; 63; 61 |
+| d25255d | 20.2; 26.2; 8.4; 14.1 | 6.78; 0.88 | 301; 52; 47 |
+| New | 24.4; 27.8; 7.6; 14.8 | 6.97; 1.16 | 327; 66; 63 |
+| d25255d | 23.8; 28.2; 7.8; 14.6 | 6.75; 0.89 | 293; 51; 47 |
+| New | 23.5; 27.5; 7.5; 14.0 | 6.98; 1.17 | 293; 61; 54 |
+| d25255d | 19.2; 23.5; 7.7; 13.0 | 6.73; 0.94 | 298; 49; 46 |
+| New | 19.8; 24.4; 6.8; 13.7 | 6.94; 1.10 | 306; 62; 58 |
+
+## The sitting before it
+
+It had the method below, with one warm-up, and about 330 of the fixes. Bursts are in seconds, and commands in milliseconds.
 
 | Commit | Large burst: median; p99; diff; first tree | Small burst: p99; first tree | `snapshot`; `pin`; `unpin` |
 |---|---|---|---|
