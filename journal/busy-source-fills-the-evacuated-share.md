@@ -1,6 +1,7 @@
 # A busy source's sparse files fill the share for evacuated data
 
-The last tester of the promises saw this once, in seed 95111 of `e2e/record`, on emulated OpenZFS ([the options](promise-record.md#the-last-runs)). It has no script, and d25255d wasn't tried.
+The last tester of the promises saw this once, in seed 95111 of `e2e/record`, on emulated OpenZFS ([the options](promise-record.md#the-last-runs)). d25255d wasn't tried.
+A tester of the stores showed the growth on btrfs, with no fault: `e2e/bugs/stores/busy-source-fills-the-evacuated-share.sh` keeps 93 to 188 MB for a file that takes 8 MB.
 
 Three stores of 700 MB kept 751 MB of evacuated data, while the source's holds took 57 MiB. `retire` of a store then waited for the whole four minutes, evacuation stopped,
 and the other stores couldn't make second copies. `status` gave the reason and the remedy: evacuated data had filled its share. That broke `recovers`. No call failed for it.
