@@ -73,7 +73,7 @@ func main() {
 	flag.BoolVar(&o.tight, "tight", false, "make the stores so small that they evict, and that some evacuations don't fit")
 	flag.IntVar(&o.overlap, "overlap", 2, "faults at once")
 	flag.BoolVar(&o.combined, "combined", false, "give each voter a store, in place of separate stores")
-	flag.BoolVar(&o.keep, "keep", false, "keep the record and logs of a run that passes")
+	flag.BoolVar(&o.keep, "keep", false, "keep the record, logs and disks of a run that passes")
 	flag.BoolVar(&o.leaks, "leaks", true, "wait at the end, for up to four minutes, until holds and evacuated data have gone")
 	flag.Parse()
 	if os.Getenv(inside) == "" {
@@ -105,9 +105,6 @@ func outside(o options) int {
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), inside+"="+dir), os.Stdout, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	err = cmd.Run()
-	for _, name := range []string{"disks", "backups", "at", "farsnap", "record"} {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
-	}
 	status := judgeFile(dir + "/record.jsonl")
 	if err != nil {
 		fmt.Println("SET-UP FAILED:", err)
@@ -116,7 +113,7 @@ func outside(o options) int {
 	if status == 0 && !o.keep {
 		must(os.RemoveAll(dir))
 	} else {
-		fmt.Println("The record and logs are in", dir)
+		fmt.Println("The record, logs and disks are in", dir)
 	}
 	return status
 }

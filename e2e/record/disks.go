@@ -1,0 +1,124 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// power loses all that the machines hadn't synced.
+func (f *strike) power(machines ...*machine) {
+	const shutdown, noLogFlush = 0x8004587d, 2
+	if f.take(machines...); machines[0].inGuest() {
+		f.guest.cutPower()
+		f.guest.boot()
+		f.source.start()
+		_ = within(time.Minute, f.catchesUp()) // It would otherwise seldom be up. Other faults may be in the way.
+		return
+	}
+	for _, m := range f.hit {
+		m.signal(syscall.SIGSTOP)
+	}
+	for _, m := range f.hit {
+		dir, err := os.Open(m.dir())
+		must(err)
+		must(errors.Join(unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, noLogFlush), dir.Close()))
+	}
+	f.stopAll(kill)
+	for _, m := range f.hit { // A copy, since jobs' namespaces keep the stopped file system alive.
+		sh("umount", "-l", m.dir())
+		sh("cp", "--sparse=always", m.dir()+".img", m.dir()+".new")
+		sh("mv", m.dir()+".new", m.dir()+".img")
+		sh("mount", "-o", "loop,discard", m.dir()+".img", m.dir())
+	}
+	f.startAll()
+}
+
+// fullDisk spares stores that aren't meant to evict.
+func (f *strike) fullDisk() {
+	if m := f.anyDisk(); !m.store || f.tight {
+		f.take(m)
+		filler, err := os.Create(m.dir() + "/filler")
+		must(err)
+		for size, step := int64(0), int64(1<<30); step >= 4096; {
+			if unix.Fallocate(int(filler.Fd()), 0, size, step) == nil {
+				size += step
+			} else {
+				step /= 2
+			}
+		}
+		f.wait()
+		must(errors.Join(filler.Close(), os.Remove(filler.Name())))
+	}
+}
+
+func (f *strike) stalledDisk() {
+	f.take(f.anyDisk())
+	sh("fsfreeze", "-f", f.hit[0].dir())
+	f.wait()
+	sh("fsfreeze", "-u", f.hit[0].dir())
+}
+
+// noFiles makes every open fail for a while, which stands for a passing read error.
+func (f *strike) noFiles() {
+	f.take(f.anyDisk())
+	var was unix.Rlimit
+	if p := f.hit[0].process.Load(); p != nil && unix.Prlimit(p.Pid, unix.RLIMIT_NOFILE, nil, &was) == nil {
+		_ = unix.Prlimit(p.Pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: was.Max}, nil) // It may exit.
+		f.wait()
+		if f.hit[0].process.Load() == p {
+			_ = unix.Prlimit(p.Pid, unix.RLIMIT_NOFILE, &was, nil)
+		}
+	}
+}
+
+func (f *strike) unmount() {
+	if f.driver != "directory" {
+		return
+	}
+	f.take(f.source)
+	sh("umount", "-l", f.path("disks", "shown"))
+	if f.rng.IntN(2) == 0 {
+		f.stopAll(kill)
+		f.startAll()
+	}
+	f.wait()
+	sh("mount", "--bind", f.tree.snapshots, f.path("disks", "shown"))
+}
+
+// flipBits spoils some of a running store's files, and has `verify` repair them before another store may lose any.
+func (f *strike) flipBits() {
+	if !f.lock(&f.storeLoss) {
+		return
+	}
+	f.take(pick(f.rng, f.stores()))
+	var files []string
+	_ = filepath.WalkDir(f.hit[0].data(), func(path string, _ fs.DirEntry, err error) error { // Files come and go.
+		if err == nil && slices.Contains([]string{".seg", ".keep"}, filepath.Ext(path)) {
+			files = append(files, path)
+		}
+		return nil
+	})
+	for i := 0; i < 20 && len(files) > 0; i++ {
+		if file, err := os.OpenFile(pick(f.rng, files), os.O_RDWR, 0); err == nil {
+			size, _ := file.Seek(0, io.SeekEnd)
+			at, b := f.rng.Int64N(size+1), []byte{0}
+			if _, err := file.ReadAt(b, at); err == nil {
+				_, _ = file.WriteAt([]byte{b[0] ^ 1}, at)
+			}
+			must(file.Close())
+		}
+	}
+	f.healed()
+	f.wait()
+	f.step("recovers", "verify repairs the flipped bits", mending, func() error { return f.voters()[0].ask(time.Minute, 0, nil, "verify") })
+	time.Sleep(5 * time.Second)
+	f.step("recovers", "the stores are refilled", mending, func() error { return f.whole("store", 0) })
+}

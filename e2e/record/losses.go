@@ -1,0 +1,124 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+	"time"
+)
+
+// lose empties the machines' directories, or puts back a backup from a while before.
+func (f *strike) lose(machines ...*machine) {
+	restore, backup := f.rng.IntN(2) == 0, f.path("backups", fmt.Sprint(serial.Add(1), "-"))
+	if kind := f.kind; restore {
+		f.kind = "backup"
+		f.take(machines...)
+		f.stopAll(kill)
+		for _, m := range f.hit {
+			sh(m.there("cp", "-a", m.data(), backup+m.name)...)
+			if m.inGuest() {
+				sh(m.there("zpool", "sync")...)
+			}
+			m.start()
+		}
+		f.healed()
+		time.Sleep(5 * time.Second)
+		f.wait()
+		f.kind = kind + "/restore"
+	}
+	f.take(machines...)
+	f.stopAll(kill)
+	for _, m := range f.hit {
+		if sh(m.there("rm", "-rf", m.data())...); restore && (m == f.hit[0] || f.rng.IntN(4) > 0) { // Some backups are lost.
+			sh(m.there("mv", backup+m.name, m.data())...)
+		}
+	}
+	f.startAll()
+	f.healed()
+}
+
+func (f *strike) loseNode(retire bool) {
+	m := pick(f.rng, f.nodes)
+	if m.store && (retire && f.tight || !f.lock(&f.storeLoss)) || (m.voter || m.mirror && retire) && !f.lock(&f.catalogLoss) {
+		return
+	}
+	if retire {
+		f.retire(m)
+	} else {
+		f.lose(m)
+	}
+	time.Sleep(5 * time.Second)
+	if m.voter {
+		f.step("recovers", m.name+" catches up", mending, f.catchesUp())
+	}
+	if m.store {
+		f.step("recovers", m.name+" is refilled", mending, func() error { return f.whole("store", 0) })
+	}
+}
+
+func (f *strike) loseCatalogs() {
+	// Where half of the stores can go on alone, one of them may be the only witness.
+	if f.combined || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || f.storeCount%2 == 0 && !f.lock(&f.storeLoss) {
+		return
+	}
+	f.lose(f.those(func(m *machine) bool { return m.voter || m.mirror && f.rng.IntN(2) == 0 })...)
+	if mirror := f.nodes[len(f.nodes)-1]; !f.step("mirror-stays", "the site lists its mirror", time.Minute+2*f.longest, f.listsMirror) {
+		f.kind = "kill" // The run can then go on to its other checks.
+		f.restart(kill, mirror)
+		f.healed()
+	}
+	f.step("recovers", "the catalog nodes catch up", mending, f.catchesUp())
+}
+
+func (f *strike) loseMajority() {
+	if f.combined || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || f.storeCount%2 == 0 && !f.lock(&f.storeLoss) {
+		return
+	}
+	spared := pick(f.rng, f.voters())
+	f.lose(f.those(func(m *machine) bool { return m.voter && m != spared })...)
+	f.step("recovers", "the catalog nodes catch up", mending, f.catchesUp())
+}
+
+func (s *site) listsMirror() error {
+	st, err := s.status()
+	for _, n := range st.Nodes {
+		if strings.Contains(n.Name, "mirror") {
+			return nil
+		}
+	}
+	return errors.Join(err, fmt.Errorf("it has %v", st.Nodes))
+}
+
+func (f *strike) allCatchUp() {
+	for _, s := range f.sites {
+		f.step("recovers", s.name+" catches up after "+f.kind, mending, s.catchesUp())
+	}
+}
+
+func (f *strike) loseSource() {
+	if f.lock(&f.history) {
+		f.lose(f.source)
+		f.allCatchUp()
+	}
+}
+
+// takeover leaves the source with nothing that a destination knows.
+func (f *strike) takeover() {
+	if f.driver == "directory" || f.guest != nil || !f.lock(&f.history) {
+		return
+	}
+	f.take(f.source)
+	f.stopAll(kill)
+	sh("rm", "-r", f.source.data())
+	_ = exec.Command("btrfs", append([]string{"subvolume", "delete"}, f.tree.taken()...)...).Run() // There may be none.
+	f.startAll()
+	f.healed()
+	for _, s := range f.sites {
+		caughtUp := s.catchesUp()
+		f.step("recovers", s.name+" is taken over", mending, func() error {
+			_ = f.source.ask(time.Minute, 0, nil, "takeover", s.name) // It fails until the site has called.
+			return caughtUp()
+		})
+	}
+}

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync"
+	"time"
+)
+
+// retire takes a node out, and adds it again with an empty disk.
+func (f *strike) retire(m *machine) {
+	asker := f.voters()[0]
+	if asker == m {
+		asker = f.voters()[1]
+	}
+	var gone bool
+	f.step("recovers", m.name+" retires", mending, func() error {
+		err := asker.ask(mending, 0, nil, "retire", m.name)
+		f.rec.add(event{Kind: "try", Site: f.name, Name: "retire", Who: m.name}.ended(err))
+		gone = err == nil
+		return err
+	})
+	if gone {
+		f.take(m)
+		f.stopAll(kill)
+		must(os.RemoveAll(m.data()))
+		f.startAll()
+		f.healed()
+	}
+}
+
+// retireDead gives up one node or two voters, and then adds them again with empty disks.
+func (f *strike) retireDead() {
+	asker := pick(f.rng, f.voters())
+	dead := f.those(func(m *machine) bool { return m.voter && m != asker })
+	if f.combined || f.rng.IntN(3) > 0 {
+		dead = []*machine{pick(f.rng, f.those(func(m *machine) bool { return m != asker }))}
+	}
+	// Giving up a store just after a wipe could give up the only witness of a change.
+	if !f.lock(&f.catalogLoss) || dead[0].store && !f.lock(&f.storeLoss) || len(dead) > 1 && !f.lock(&f.history) {
+		return
+	}
+	args := []string{"retire", "--dead"}
+	for _, m := range dead {
+		args = append(args, m.name)
+	}
+	f.take(dead...)
+	f.stopAll(kill)
+	for _, m := range dead {
+		must(os.RemoveAll(m.data()))
+	}
+	// Other faults may wait for these machines, while they hold some that this needs.
+	f.rec.add(event{Kind: "try", Site: f.name, Name: strings.Join(args, " "), Start: now()}.ended(asker.ask(time.Minute, 0, nil, args...)))
+	f.startAll()
+	f.healed()
+	time.Sleep(5 * time.Second)
+	f.step("recovers", "the dead are replaced", mending, f.catchesUp())
+	f.step("recovers", "the stores are refilled", mending, func() error { return f.whole("store", 0) })
+}
+
+func (f *strike) breakHolds() {
+	f.take(f.source)
+	_ = f.source.ask(time.Minute, 0, nil, "holds", "break", "--all") // There may be none to break.
+}
+
+// retireTwo takes two stores out at once, and adds them again with empty disks.
+func (f *strike) retireTwo() {
+	if f.tight || f.combined || f.storeCount < 3 || !f.lock(&f.storeLoss) {
+		return
+	}
+	stores := f.stores()
+	f.rng.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
+	var both sync.WaitGroup
+	for _, m := range stores[:2] {
+		g := &strike{site: f.site, rng: rand.New(rand.NewPCG(f.rng.Uint64(), 0)), kind: f.kind}
+		both.Go(func() { g.retire(m) })
+	}
+	both.Wait()
+	time.Sleep(5 * time.Second)
+	f.step("recovers", "the stores are refilled", mending, func() error { return f.whole("store", 0) })
+}

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"fmt"
+	"syscall"
+	"time"
+)
+
+func (f *strike) restart(signal syscall.Signal, machines ...*machine) {
+	f.take(machines...)
+	f.stopAll(signal)
+	f.startAll()
+}
+
+func (f *strike) pause() {
+	f.take(f.anyMachine())
+	f.hit[0].signal(syscall.SIGSTOP)
+	f.wait()
+	f.hit[0].signal(syscall.SIGCONT)
+}
+
+// cut drops the packets of connections that one side makes to the other, and usually of the reverse too.
+func (f *strike) cut(these, those []*machine) {
+	f.take(these...)
+	table, rules := fmt.Sprint("cut", serial.Add(1)), ""
+	drop := func(from, to *machine) {
+		if from != to {
+			rules += fmt.Sprintf("meta skgid %d tcp dport %d-%d drop;", from.port, to.port, to.port+1)
+		}
+	}
+	ways := f.rng.IntN(5)
+	for _, a := range these {
+		for _, b := range those {
+			if ways != 0 {
+				drop(a, b)
+			}
+			if ways != 1 {
+				drop(b, a)
+			}
+		}
+	}
+	sh("nft", "table inet "+table+" { chain out { type filter hook output priority 0;"+rules+" }; }")
+	f.wait()
+	sh("nft", "delete table inet "+table)
+}
+
+// offline keeps the source stopped until the long pins have read again what they have read, and a new job has started.
+func (f *strike) offline() {
+	if f.tight || f.copies == 1 || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || !f.lock(&f.storeLoss) {
+		return
+	}
+	w := pick(f.rng, f.workers)
+	f.take(f.source, w)
+	f.stopAll(kill)
+	w.start() // Its cache is empty.
+	f.readOffline(w, 90*time.Second)
+	f.source.start()
+}
