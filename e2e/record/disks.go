@@ -99,14 +99,23 @@ func (f *strike) flipBits() {
 		return
 	}
 	f.take(pick(f.rng, f.stores()))
+	f.flip(20, func(path string) bool { return slices.Contains([]string{".seg", ".keep"}, filepath.Ext(path)) })
+	f.healed()
+	f.wait()
+	f.step("recovers", "verify repairs the flipped bits", mending, func() error { return f.voters()[0].ask(time.Minute, 0, nil, "verify") })
+	time.Sleep(5 * time.Second)
+	f.step("recovers", "the stores are refilled", mending, func() error { return f.whole("store", 0) })
+}
+
+func (f *strike) flip(bits int, chosen func(path string) bool) {
 	var files []string
-	_ = filepath.WalkDir(f.hit[0].data(), func(path string, _ fs.DirEntry, err error) error { // Files come and go.
-		if err == nil && slices.Contains([]string{".seg", ".keep"}, filepath.Ext(path)) {
+	_ = filepath.WalkDir(f.hit[0].data(), func(path string, d fs.DirEntry, err error) error { // Files come and go.
+		if err == nil && d.Type().IsRegular() && chosen(path) {
 			files = append(files, path)
 		}
 		return nil
 	})
-	for i := 0; i < 20 && len(files) > 0; i++ {
+	for i := 0; i < bits && len(files) > 0; i++ {
 		if file, err := os.OpenFile(pick(f.rng, files), os.O_RDWR, 0); err == nil {
 			size, _ := file.Seek(0, io.SeekEnd)
 			at, b := f.rng.Int64N(size+1), []byte{0}
@@ -116,9 +125,31 @@ func (f *strike) flipBits() {
 			must(file.Close())
 		}
 	}
+}
+
+// flipCatalog spoils a few bits of a stopped catalog node or source.
+func (f *strike) flipCatalog() {
+	m := f.anyDisk()
+	if m.store || m == f.source && !f.lock(&f.history) || m != f.source && !f.lock(&f.catalogLoss) {
+		return
+	}
+	f.take(m)
+	f.stopAll(kill)
+	f.flip(1+f.rng.IntN(6), func(string) bool { return true })
+	f.startAll()
 	f.healed()
 	f.wait()
-	f.step("recovers", "verify repairs the flipped bits", mending, func() error { return f.voters()[0].ask(time.Minute, 0, nil, "verify") })
-	time.Sleep(5 * time.Second)
-	f.step("recovers", "the stores are refilled", mending, func() error { return f.whole("store", 0) })
+	// Damage that nothing has read yet would be taken for a later fault's.
+	f.step("recovers", "verify repairs "+m.name, mending, func() error { return m.ask(time.Minute, 0, nil, "verify", "--all-snapshots") })
+	f.allCatchUp()
+}
+
+// stalledTree freezes the file system that the source replicates.
+func (f *strike) stalledTree() {
+	if f.guest == nil {
+		f.take(f.source)
+		sh("fsfreeze", "-f", f.path("disks", "fs"))
+		f.wait()
+		sh("fsfreeze", "-u", f.path("disks", "fs"))
+	}
 }

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -131,4 +134,16 @@ func (m *machine) verifies(flags ...string) error {
 		}
 	}
 	return err
+}
+
+// lastWords adds each site's report and each daemon's goroutines to the logs, for tracing what hung.
+func (r *run) lastWords() {
+	for _, s := range r.sites {
+		var report json.RawMessage
+		_ = s.nodes[0].ask(15*time.Second, 0, &report, "status", "--json") // It may be what hangs.
+		must(os.WriteFile(r.path("logs", s.name+".json"), report, 0o644))
+	}
+	for _, m := range r.machines() {
+		m.stop(syscall.SIGQUIT)
+	}
 }

@@ -38,7 +38,7 @@ var faultKinds = []faultKind{
 	{"kill", 6, func(f *strike) { f.restart(kill, f.anyMachine()) }},
 	{"term", 2, func(f *strike) { f.restart(syscall.SIGTERM, f.anyMachine()) }},
 	{"kill-many", 2, func(f *strike) { f.restart(kill, f.some(f.nodes)...) }},
-	{"pause", 4, (*strike).pause},
+	{"pause", 4, func(f *strike) { f.pause(f.anyMachine()) }},
 	{"cut", 3, func(f *strike) { f.cut([]*machine{f.anyMachine()}, f.machines()) }},
 	{"split", 4, func(f *strike) { f.cut([]*machine{f.anyMachine()}, f.some(f.machines())) }},
 	{"link-cut", 2, func(f *strike) { f.cut([]*machine{f.source}, f.nodes) }},
@@ -57,6 +57,15 @@ var faultKinds = []faultKind{
 	{"retire-two", 1, (*strike).retireTwo},
 	{"flip-bits", 2, (*strike).flipBits},
 	{"offline", 2, (*strike).offline},
+	{"crash-loop", 3, (*strike).crashLoop},
+	{"pause-many", 1, func(f *strike) { f.pause(f.some(f.nodes)...) }},
+	{"resets", 2, (*strike).resets},
+	{"stalled-tree", 1, (*strike).stalledTree},
+	{"flip-catalog", 2, (*strike).flipCatalog},
+	{"lose-both", 2, (*strike).loseBoth},
+	{"lose-catalogs-and-store", 2, (*strike).loseCatalogsAndStore},
+	{"snapshot", 2, (*strike).snapshot},
+	{"verify", 1, (*strike).verify},
 	{"source-power", 0, func(f *strike) { f.power(f.source) }},
 	// These two excuse the errors of older pins, and so would hide other faults' harm.
 	{"break", 0, (*strike).breakHolds},
@@ -169,6 +178,10 @@ func (f *strike) startAll() {
 	for _, i := range f.rng.Perm(len(f.hit)) {
 		f.hit[i].start()
 		time.Sleep(upTo(f.rng, 2))
+		if f.rng.IntN(4) == 0 { // It dies again as it recovers.
+			f.hit[i].stop(kill)
+			f.hit[i].start()
+		}
 	}
 }
 

@@ -53,6 +53,17 @@ var forgeries = []struct {
 			e.Number += 1000
 		}
 	}},
+	{"verbs-wait", func(e *event) {
+		if e.Kind == "unpin" {
+			e.Kind, e.Who, e.Err = "try", "worker", "refused"
+			e.Start, e.End = 1, 1
+		}
+	}},
+	{"true-status", func(e *event) {
+		if e.Kind == "status" {
+			e.Name, e.Start, e.End = "no store has their blocks", 1, 1
+		}
+	}},
 	{"no-stall", func(e *event) {
 		if e.Kind == "list" && e.Path == "." {
 			e.End += time.Hour.Milliseconds()

@@ -20,7 +20,11 @@ type judge struct {
 	leases map[string]map[string]event // by lease, then by kind
 	broken map[string][]string         // by check
 	counts map[string]int
+	first  map[string]string // answers that have no truth, by snapshot and place
 }
+
+// stops are the kinds of fault that can stop an agent.
+var stops = []string{"kill", "term", "offline", "crash-loop"}
 
 func judgeFile(path string) int {
 	f, err := os.Open(path)
@@ -57,7 +61,7 @@ func judgeFile(path string) int {
 
 func judgeRecord(record []event) *judge {
 	j := &judge{kinds: map[string][]event{}, views: map[int64]event{}, truths: map[int64]*event{},
-		leases: map[string]map[string]event{}, broken: map[string][]string{}, counts: map[string]int{}}
+		leases: map[string]map[string]event{}, broken: map[string][]string{}, counts: map[string]int{}, first: map[string]string{}}
 	for _, e := range record {
 		j.kinds[e.Kind] = append(j.kinds[e.Kind], e)
 		switch e.Kind {
@@ -83,6 +87,8 @@ func judgeRecord(record []event) *judge {
 	j.checkReports()
 	j.checkWarming()
 	j.checkOffline()
+	j.checkNumbers()
+	j.checkVerbs()
 	for _, e := range j.kinds["step"] {
 		if e.Err != "" {
 			j.fail(e.Check, e, "waited in vain until %s", e.Name)
@@ -157,6 +163,7 @@ func (j *judge) checkCalls() {
 		}
 		if truth == nil {
 			j.counts["unchecked calls"]++
+			j.checkAgreement(e, v.UUID, path)
 			continue
 		}
 		j.counts["checked calls"]++
@@ -218,7 +225,7 @@ func (j *judge) lastFetches(again, v event) bool {
 	}
 	return slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
 		kind, _, _ := strings.Cut(f.Name, "/")
-		return f.Site == v.Site && f.Check == "store" && (kind == "lose-node" || kind == "retire-dead") && last.Start <= f.Start+1000 && f.Start <= last.End+10000
+		return f.Site == v.Site && f.Check == "store" && slices.Contains([]string{"lose-node", "retire-dead", "lose-catalogs-and-store"}, kind) && last.Start <= f.Start+1000 && f.Start <= last.End+10000
 	})
 }
 
@@ -260,14 +267,17 @@ func (j *judge) checkStall(e event) {
 
 // checkReports judges `status`.
 func (j *judge) checkReports() {
-	restarts := []string{"kill", "term", "power", "source-power", "backup", "lose-source", "offline"}
+	restarts := []string{"kill", "term", "power", "source-power", "backup", "lose-source", "offline", "crash-loop"}
 	for _, e := range j.kinds["status"] {
 		if e.Err != "" {
 			continue
 		}
 		j.counts["reports"]++
+		if strings.Contains(e.Name, "no store has") && !j.during(0, e.End, "source", "break", "takeover") {
+			j.fail("true-status", e, "%s reports a loss: %s", e.Who, e.Name)
+		}
 		// The count starts again with each process. A report may be some seconds old.
-		if len(j.kinds["walks"]) == 0 && !j.during(0, e.End, "source", "takeover") && slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
+		if len(j.kinds["walks"]) == 0 && !j.during(0, e.End, "source", "takeover", "lose-both") && slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
 			return strings.HasPrefix(f.Who, "source") && f.End < e.Start-20_000 && slices.Contains(restarts, strings.Split(f.Name, "/")[0])
 		}) {
 			if j.counts["reports after the source's restart"]++; e.Number > 0 {
@@ -296,7 +306,7 @@ func (j *judge) checkWarming() {
 	for _, e := range j.kinds["warm"] {
 		// A store that loses blocks meanwhile makes it say, rightly, that some are cold.
 		if j.mayHaveEnded(e.Lease, e.End) || j.during(0, e.End, "source", "break", "takeover") || len(j.kinds["tight"]) > 0 ||
-			j.during(e.Start, e.End, "worker", "kill", "term", "offline") || slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
+			j.during(e.Start, e.End, e.Who, stops...) || slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
 			return f.Check == "store" && f.Site == e.Site && f.Start <= e.End && e.Start <= f.End+3000
 		}) {
 			continue
@@ -319,7 +329,7 @@ func (j *judge) checkViews() {
 			j.counts["views rightly refused"]++
 		case v.Err != "" && v.Check != "":
 			j.fail("browses-offline", v, "")
-		case v.Err != "" && j.during(v.Start, v.End, v.Who, "kill", "term", "offline"):
+		case v.Err != "" && j.during(v.Start, v.End, v.Who, stops...):
 			j.counts["views failed by a stopped agent"]++
 		case v.Err != "":
 			j.fail("jobs-start", v, "")
@@ -367,7 +377,8 @@ func (j *judge) checkOrder() {
 			}
 		}
 		for _, old := range j.kinds["applied"] {
-			if old.Err == "" && old.Site == e.Site && old.End < e.Start && (e.Kind == "pin" || e.Lease == "") && (old.Number > e.Number || old.Number == e.Number && old.UUID != e.UUID) {
+			if old.Err == "" && old.Site == e.Site && old.End < e.Start && (e.Kind == "pin" || e.Lease == "") && (old.Number > e.Number || old.Number == e.Number && old.UUID != e.UUID ||
+				generation(e) > 0 && old.Generation > generation(e)) {
 				j.fail("applied-stays", e, "%s %s got snapshot %d after `wait` had returned %d", e.Kind, e.Lease, e.Number, old.Number)
 				break
 			}
@@ -377,7 +388,7 @@ func (j *judge) checkOrder() {
 
 func (j *judge) checkListings() {
 	for _, e := range j.kinds["pins"] {
-		if j.checkStall(e); e.Err != "" && !j.during(e.Start, e.End, e.Who, "kill", "term", "offline") {
+		if j.checkStall(e); e.Err != "" && !j.during(e.Start, e.End, e.Who, stops...) {
 			j.fail("true-pins", e, "it failed on %s:", e.Who)
 		}
 		for _, pin := range j.kinds["pin"] {
@@ -387,9 +398,49 @@ func (j *judge) checkListings() {
 			unpin, unpinned := j.leases[pin.Lease]["unpin"]
 			if _, listed := e.Entries[pin.PinID]; listed && unpinned && unpin.Err == "" && unpin.End < e.Start {
 				j.fail("true-pins", e, "%s lists %s, which had ended", e.Who, pin.Lease)
-			} else if !listed && !j.mayHaveEnded(pin.Lease, e.End) && (pin.Name != "" || !j.during(pin.Start, e.End, pin.Site+"-", "lose-catalogs", "lose-majority", "retire-dead")) {
+			} else if !listed && !j.mayHaveEnded(pin.Lease, e.End) && (pin.Name != "" || !j.during(pin.Start, e.End, pin.Site+"-", "lose-catalogs", "lose-majority", "retire-dead", "lose-both", "lose-catalogs-and-store")) {
 				j.fail("true-pins", e, "%s leaves out %s", e.Who, pin.Lease)
 			}
 		}
+	}
+}
+
+// checkAgreement judges a call whose snapshot went before its truth was read: all answers about it must at least agree.
+func (j *judge) checkAgreement(e event, uuid, path string) {
+	agree := func(check string, at int, answer any) {
+		key, text := fmt.Sprint(uuid, path, " ", at), fmt.Sprint(answer)
+		if j.first[key] = cmp.Or(j.first[key], text); j.first[key] != text {
+			j.fail(check, e, "%s has %s, and had %s", path, text, j.first[key])
+		}
+	}
+	if e.Kind == "list" && e.Err == "" {
+		agree("one-snapshot", 0, e.Entries)
+	}
+	for i, sum := range e.Sums {
+		agree("right-bytes", e.First+i, sum)
+	}
+}
+
+// checkNumbers finds a number that has stood for two snapshots at one site.
+func (j *judge) checkNumbers() {
+	named := map[string]string{}
+	for _, e := range slices.Concat(j.kinds["view"], j.kinds["pin"], j.kinds["applied"]) {
+		if key := fmt.Sprint(e.Site, e.Number); e.Err == "" {
+			if named[key] = cmp.Or(named[key], e.UUID); named[key] != e.UUID {
+				j.fail("never-backwards", e, "snapshot %d is %s, and was %s", e.Number, e.UUID, named[key])
+			}
+		}
+	}
+}
+
+// checkVerbs judges the commands that are repeated until they succeed, and those that need only end.
+func (j *judge) checkVerbs() {
+	for _, e := range j.kinds["try"] {
+		if e.Lease != "" && !j.during(e.Start, e.End, e.Who, stops...) {
+			j.fail("verbs-wait", e, "%s of %s failed on %s:", e.Name, e.Lease, e.Who)
+		}
+	}
+	for _, e := range slices.Concat(j.kinds["pin"], j.kinds["close"], j.kinds["unpin"], j.kinds["warm"], j.kinds["verify"]) {
+		j.checkStall(e)
 	}
 }

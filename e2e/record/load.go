@@ -164,6 +164,9 @@ func (s *site) live(ctx context.Context, rng *rand.Rand, l *lease, seconds float
 			return
 		}
 	}
+	if seconds > 20 && rng.IntN(2) == 0 { // Only this shows the loss of a file that no job has opened.
+		s.open(view{task: task{Whole: true}, worker: pick(rng, s.workers), uid: ada, lease: l})
+	}
 	s.list(l, false)
 	if rng.IntN(2) == 0 {
 		s.change(rng, "close", l, "pin", "--json", "--share=false", l.name)
@@ -352,7 +355,9 @@ func (s *site) keepWatching(ctx context.Context, rng *rand.Rand) {
 func (s *site) warm(rng *rand.Rand, l *lease) {
 	if pieces := l.used(); len(pieces) > 0 {
 		e := event{Kind: "warm", Site: s.name, Lease: l.id, Path: pick(rng, pieces).Path, Count: wholeFile, Start: now()}
-		err := pick(rng, s.workers).ask(forever, ada, nil, "warm", "--pin", l.name, filepath.Join(l.subtree, e.Path))
+		w := pick(rng, s.workers)
+		e.Who = w.name
+		err := w.ask(forever, ada, nil, "warm", "--pin", l.name, filepath.Join(l.subtree, e.Path))
 		if s.rec.add(e.ended(err)); err == nil {
 			l.use(e)
 		}

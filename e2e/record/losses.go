@@ -122,3 +122,22 @@ func (f *strike) takeover() {
 		})
 	}
 }
+
+// loseBoth loses the source's catalog together with all of a site's.
+func (f *strike) loseBoth() {
+	if f.combined || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || !f.lock(&f.storeLoss) {
+		return
+	}
+	f.lose(append(f.those(func(m *machine) bool { return m.voter || m.mirror }), f.source)...)
+	f.allCatchUp()
+}
+
+// loseCatalogsAndStore loses all of a site's catalogs together with one of their witnesses.
+func (f *strike) loseCatalogsAndStore() {
+	if f.combined || f.storeCount < 3 || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || !f.lock(&f.storeLoss) {
+		return
+	}
+	f.lose(append(f.voters(), pick(f.rng, f.stores()))...)
+	f.step("recovers", "the catalog nodes catch up", mending, f.catchesUp())
+	f.step("recovers", "the stores are refilled", mending, func() error { return f.whole("store", 0) })
+}

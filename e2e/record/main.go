@@ -151,6 +151,7 @@ func (r *run) all() {
 		r.lastReads()
 	}
 	r.rec.add(event{Kind: "end"})
+	r.lastWords()
 }
 
 // step repeats try until it succeeds, and records a broken promise if it never does.

@@ -80,3 +80,22 @@ func (f *strike) retireTwo() {
 	time.Sleep(5 * time.Second)
 	f.step("recovers", "the stores are refilled", mending, func() error { return f.whole("store", 0) })
 }
+
+// snapshot records what `snapshot --wait` says that new jobs will see. It may fail, as when the source is down.
+func (f *strike) snapshot() {
+	var applied pinned
+	e := event{Kind: "applied", Who: f.source.name, Start: now(), Generation: f.tree.generation.Load() - 1} // The last may lack its snapshot yet.
+	e = e.ended(f.source.ask(20*time.Second, 0, &applied.Snapshot, "snapshot", "--wait", "--json"))
+	e.Number, e.UUID = applied.Snapshot.Number, applied.Snapshot.UUID
+	for _, s := range f.sites {
+		e.Site = s.name
+		f.rec.add(e)
+	}
+}
+
+// verify runs beside other faults, so it may find anything, but it must end.
+func (f *strike) verify() {
+	m := pick(f.rng, f.voters())
+	e := event{Kind: "verify", Site: f.name, Who: m.name, Start: now()}
+	f.rec.add(e.ended(m.ask(mending, 0, nil, "verify", "--contents")))
+}

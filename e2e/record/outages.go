@@ -12,11 +12,37 @@ func (f *strike) restart(signal syscall.Signal, machines ...*machine) {
 	f.startAll()
 }
 
-func (f *strike) pause() {
-	f.take(f.anyMachine())
-	f.hit[0].signal(syscall.SIGSTOP)
+func (f *strike) pause(machines ...*machine) {
+	f.take(machines...)
+	for _, m := range f.hit {
+		m.signal(syscall.SIGSTOP)
+	}
 	f.wait()
-	f.hit[0].signal(syscall.SIGCONT)
+	for _, m := range f.hit {
+		m.signal(syscall.SIGCONT)
+	}
+}
+
+// crashLoop kills a daemon at many points of its start.
+func (f *strike) crashLoop() {
+	f.take(f.anyMachine())
+	for range 3 + f.rng.IntN(8) {
+		f.stopAll(kill)
+		f.hit[0].start()
+		time.Sleep(upTo(f.rng, 3))
+	}
+}
+
+// resets breaks a machine's connections at random, so that requests take effect and lose their replies.
+func (f *strike) resets() {
+	m := f.anyMachine()
+	f.take(m)
+	table, chance := fmt.Sprint("cut", serial.Add(1)), pick(f.rng, []int{5, 30, 200})
+	reset := fmt.Sprintf("numgen random mod %d == 0 reject with tcp reset;", chance)
+	sh("nft", fmt.Sprintf("table inet %s { chain out { type filter hook output priority 0; tcp sport %d-%d %s meta skgid %[2]d tcp dport != %[5]d %[4]s }; }",
+		table, m.port, m.port+1, reset, commandPort))
+	f.wait()
+	sh("nft", "delete table inet "+table)
 }
 
 // cut drops the packets of connections that one side makes to the other, and usually of the reverse too.

@@ -145,7 +145,7 @@ func (g *guest) keepChanging(ctx context.Context) {
 func (m *machine) inGuest() bool { return m.guest != nil && m == m.source }
 
 // standIns are the signals by which a stand-in learns of those that it can't catch.
-var standIns = map[syscall.Signal]syscall.Signal{kill: syscall.SIGUSR1, syscall.SIGSTOP: syscall.SIGUSR2, syscall.SIGCONT: syscall.SIGCONT, syscall.SIGTERM: syscall.SIGTERM}
+var standIns = map[syscall.Signal]syscall.Signal{kill: syscall.SIGUSR1, syscall.SIGSTOP: syscall.SIGUSR2, syscall.SIGCONT: syscall.SIGCONT, syscall.SIGTERM: syscall.SIGTERM, syscall.SIGQUIT: syscall.SIGQUIT}
 
 func (m *machine) spoken(signal syscall.Signal) syscall.Signal {
 	if m.inGuest() {
