@@ -6,6 +6,11 @@
 
 **Cause.** A witness's `seen` has one entry for each signal, not a count, and `had` deletes it (`internal/worker/job/witness.go`). So the first question uses up all that came meanwhile, and `run` takes its other copies for its own, and passes them on.
 
-**Test.** `e2e/bugs/jobs/burst-of-group-signals-is-repeated.sh`.
+**Fix.** `run` notes when each copy arrives. A witness vouches for all that arrive up to 0.1 s after its own last. A count wouldn't do, since the kernel and Go's runtime merge copies differently in each process.
 
-Open.
+**Rejected.** If the command took the place of `run`'s process, nothing would need passing on. But `run` could then not fail a command that exits with 0 just after losing its view, nor exit with 128 plus a signal, as d25255d promises.
+Nor can `run` leave the group, since it may lead a session.
+
+**Cost.** A signal to `run` alone is dropped if the group had the same one within 0.1 s.
+
+**Tests.** `TestAWitnessVouchesForAWholeBurstAndNoMore`, and `e2e/bugs/jobs/burst-of-group-signals-is-repeated.sh`.

@@ -7,8 +7,10 @@
 **Cause.** The reader sleeps on the page that read-ahead has locked, so the agent gets no interrupt, and `endIfKilled` (`internal/worker/fusefs/call.go`) never runs. Linux turns `SIGTERM` into a kill only for a thread that has no signal pending, and the caught `SIGINT`
 stays pending. Any caught signal does the same to a process of one thread, such as a timer's.
 
-**Not tried.** Failing the read-ahead would free the reader that began it, but not one that waits behind a healthy reader. For that one, the agent would have to send `SIGKILL` itself.
+**Fix.** While a read has waited for 2 s, the agent looks for a thread that has a fatal signal pending, sleeps on a page, and has that file open or mapped (`fusefs/deaf.go`). It fails the file's read-ahead.
+The thread then asks for itself, and dies of its own signal. Another reader's own request can't be failed, so a thread that still sleeps 2 s later gets `SIGKILL`.
+No other signal can wake it: see `wants_signal` in `kernel/signal.c`.
 
-**Script.** `e2e/bugs/users/ctrl-c-makes-a-waiter-deaf.sh`. d25255d has it too.
+**Cost.** Such a process takes 2 to 6 s to die, and behind another reader its status shows `SIGKILL`. While reads stall, each view reads every process's status once in 2 s. With the agent down, it still takes `SIGKILL`.
 
-Open.
+**Tests.** `TestAFatalSignalAfterACaughtOneEndsAWaitForAPage`, and `e2e/bugs/users/ctrl-c-makes-a-waiter-deaf.sh`. d25255d has the bug too.

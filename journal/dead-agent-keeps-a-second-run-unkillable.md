@@ -6,8 +6,6 @@
 
 **Cause.** The jobs share a view, and so the kernel's lock for that name. Only the agent frees such a waiter. Killing the first job does too. If two Slurm jobs start those `run`s themselves, this can still drain a node.
 
-**Not tried.** A view for each `run` would end the sharing of the kernel's cache, and still leave two processes of one job. The keeper would have to serve, to send lookups back.
+**Fix.** The keeper sends such lookups back, [as for Slurm's steps](dead-agent-keeps-a-second-task-unkillable.md).
 
-**Script.** `e2e/bugs/users/dead-agent-keeps-a-second-run-unkillable.sh`.
-
-Open.
+**Tests.** `TestAProcessBehindALookupCanBeKilledWithoutAnAgent`, and `e2e/bugs/users/dead-agent-keeps-a-second-run-unkillable.sh`.

@@ -8,8 +8,10 @@
 
 **Tried and undone.** With a view for each step the script held, but [each task of an array then kept its own copy of a file in memory](array-tasks-each-keep-a-copy.md). That needs no fault, so it was the worse bug.
 
-**Not tried.** The keeper could send such lookups back, but it would then have to serve.
+**Fix.** While no agent runs and requests wait, the keeper looks each second for a killed thread at a lock. If there is one, it reads the requests, sends lookups back as an agent does, and has the kernel queue the rest
+again (`fusefs/unserved.go`). It writes `views/ID.walks` first, so that the next agent sends none back twice.
 
-**Script.** `e2e/bugs/users/dead-agent-keeps-a-second-task-unkillable.sh`. d25255d has it too.
+**Cost.** It takes Linux 6.9, and a keeper of this release. From then until the agent is back, walks through the directories where those lookups began wait too, even for cached names.
+A process that is killed in the moment when the keeper holds its request may wait for the agent.
 
-Open.
+**Tests.** `TestAProcessBehindALookupCanBeKilledWithoutAnAgent`, and `e2e/bugs/users/dead-agent-keeps-a-second-task-unkillable.sh`. d25255d has the bug too.

@@ -7,7 +7,7 @@
 **Fix.** A second witness has a group of its own. A signal is the group's if the first had it and the second didn't, and `run` asks about all but `SIGCONT`. It asks through a pipe, where it used signal 64.
 The command starts once both are ready.
 
-**What is left.** A sender that signals each process by itself, as systemd does with a control group, [still reaches the command twice](signal-to-each-process-comes-twice.md).
+**What is left.** A sender that signals each process by itself, as systemd does with a control group, [still reached the command twice](signal-to-each-process-comes-twice.md), which was fixed later.
 
 **Cost.** One more idle process for each job. Its start waits for the two, and each signal for their answers.
 

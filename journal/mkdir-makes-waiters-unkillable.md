@@ -8,7 +8,7 @@ While a lookup has waited for 2 s, the agent now looks in `/proc` for a thread t
 lookups with `ESTALE`. The kernel then drops the locks and walks the path again, and the agent keeps the first request of that walk waiting, which holds no lock. For a
 relative path it expires the directory's attributes, so that there is such a request. `TestThreadsThatWaitForALookupsLocksCanBeKilled` shows it, also for a second lookup
 of the same name (`fusefs/unlock.go`).
-It replaces `TestASecondLookupOfANameEndsWithTheFirst`; a tester who didn't write it found it stricter for the second lookup, which must die while the first lives, though it no longer kills both.
+There the second lookup must die while the first lives. `TestASecondLookupOfANameEndsWithTheFirst` kills both.
 
 The danger is an `ESTALE` that reaches a program. The kernel repeats a walk once, so each system call gets one at most, and a call that an earlier agent had read gets
 none. `/proc/TID/stack` must show a caller that repeats, and no check of a cached name, whose failure would unmount what is below it. The first version trusted `mkdir` to

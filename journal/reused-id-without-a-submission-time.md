@@ -6,8 +6,11 @@
 
 **Cause.** Only the plug-in's time of submission tells two jobs with one id apart. A `scrontab` entry has none either, though that case wasn't run.
 
-**Not tried.** Slurm's own time changes at a requeue, so it could serve only for a job that has never been requeued, or for one run of an entry.
+**Fix.** Such a job's first step on each node takes Slurm's own time, if the job has never been requeued. An array's tasks share that time, and a heterogeneous job uses its first component's.
+A run of a `scrontab` entry uses that of its own restart. A requeued job gives no time, and so joins the tie that its id has.
 
-**Script.** `e2e/bugs/slurm/reused-id-without-a-submission-time.sh`.
+**What is left.** A job that is [requeued before it has had a view](reused-id-of-a-requeued-job.md).
 
-Open.
+**Cost.** One more `squeue` for such a job on each node.
+
+**Tests.** `TestAnUnseenJobHasSlurmsTime`, and `e2e/bugs/slurm/reused-id-without-a-submission-time.sh`.

@@ -10,6 +10,8 @@ So Ctrl-\\ kills a job that a script started with `&`.
 In Go 1.26's source, `initsig` replaces each action before any package starts, and `sigInstallGoHandler` spares only those two. `signal.Reset` restores an action only where it had been spared. The parent's `SigIgn` won't do,
 since a shell changes that after its fork. So a fix needs cgo, or the runtime's private data.
 
+Having the command take the place of `run`'s process wouldn't help: the runtime has replaced the actions by then, and `exec` resets each handler to the default.
+
 **Script.** `e2e/bugs/jobs/run-drops-other-ignored-signals.sh`.
 
 Open.

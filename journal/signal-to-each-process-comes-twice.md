@@ -6,8 +6,12 @@
 
 **Cause.** To `run` and both witnesses, this looks like `pkill farsnap`, which doesn't reach the command. Passing it on is the safer guess.
 
-**Not tried.** An outer witness with another name and command line would tell the two apart, unless the sender goes by the program's file.
+**Fix.** Both witnesses are now `/bin/sh` with a trap for each signal, so a sender that picks farsnap by its name or its file reaches neither. If both have had a signal, so has the command.
+A shell has one thread, so `run` no longer watches a witness's threads in `/proc` before it asks. `farsnap-witness` stays, only to pass on stops.
 
-**Script.** `e2e/bugs/jobs/signal-to-each-process-comes-twice.sh`.
+systemd signals `run` first, so each signal waits 0.1 s before it is judged. Those that came before the command started don't wait.
 
-Open.
+**Cost.** A signal to `run` alone comes 0.1 s late. A sender that takes longer than that from `run` to the witnesses still signals twice. Two small shells replace one copy of the program.
+Without `/bin/sh`, every signal is passed on, even a group's.
+
+**Tests.** `TestASignalToEachProcessComesOnce`, and `e2e/bugs/jobs/signal-to-each-process-comes-twice.sh`.

@@ -6,8 +6,9 @@
 
 **Cause.** The watcher looks four times a second, and at each task's end. It cancels the job, but no hook of a plug-in can change the status of a task that has already exited.
 
-**Not tried.** Looking more often would only narrow the gap.
+**Fix.** The job is cancelled before the task's status is reported, so the controller knows by the time that `srun` ends. The watcher adds `farsnap:lost-view` to the job's `AdminComment`.
+In `srun`, the plug-in's exit hook asks for the job, and exits with 1 if it is cancelled and has that mark. Without the mark, a user's own `scancel` would change a status too.
 
-**Script.** `e2e/bugs/slurm/srun-succeeds-just-after-losing-its-view.sh`.
+**Cost.** One more request to the controller at the end of each `srun`. While the controller is down, that delays the end by Slurm's timeout, and changes no status. An `srun` without the plug-in still returns 0. It was run with Slurm 22.05 only.
 
-Open.
+**Tests.** `TestAJobThatLosesItsViewIsCancelled`, and `e2e/bugs/slurm/srun-succeeds-just-after-losing-its-view.sh`.

@@ -11,7 +11,7 @@ has yet to report that task. So no such job ends as `COMPLETED`. The reason goes
 
 **Rejected.** A mount on the directory in `slurmd`'s namespace would stop `rmdir` there, but not a rename above it, or a removal from another machine.
 
-**What is left.** No hook can change a task's exit status. If every task exits with 0 within a quarter second of the loss, `srun` prints the reason and [returns 0](srun-succeeds-just-after-losing-its-view.md), though the job is `CANCELLED`.
+**What is left.** No hook can change a task's exit status. So `srun` [could return 0](srun-succeeds-just-after-losing-its-view.md), which was fixed later.
 While the controller is down, the tasks run on, and the job is cancelled when it returns.
 
 **Cost.** One more process for each step on each node, and `scancel` must be on `slurmd`'s `PATH`. It was run with Slurm 22.05 only.

@@ -33,6 +33,11 @@ SPANK_PLUGIN(farsnap, 1)
 
 #define NAMESPACE "/proc/thread-self/ns/mnt"
 
+#define SEEN "SLURM_FARSNAP_SEEN"
+#define LOST_VIEW "farsnap:lost-view" /* in the AdminComment of a job that the watcher has cancelled */
+
+#define MAX_COMPONENTS 128 /* Slurm's limit for a heterogeneous job */
+
 #define STEPD_FD 3 /* in the command */
 #define ADVICE_FD 4
 #define WATCH_FD 5
@@ -49,6 +54,8 @@ static int watch = -1, watch_end = -1; /* a socket to the view's watcher, and it
 static int original_namespace, view_namespace;
 static int container = -1; /* the namespace that Slurm enters from the view's, if the job has one */
 static char failure[1024]; /* empty unless the command has failed, or the step has no view */
+static uint32_t launched[MAX_COMPONENTS]; /* in srun, the job of each component */
+static _Atomic unsigned launches;
 static char warnings[1024]; /* what the command said when it succeeded */
 
 /* Slurm passes SLURM_ variables on to every step, even with --export=NONE. */
@@ -291,7 +298,8 @@ int slurm_spank_init(spank_t sp, int, char **)
 /*
  * Puts the flags, even if empty, in the controller's record of the job or component, with the
  * time of submission. Unlike Slurm's own, that outlasts a requeue, so it tells the job from an
- * earlier one with its id. The pin's name also goes in the job's environment, for the sweep.
+ * earlier one with its id. SEEN tells the sweep that the job's environment has the pin's name, if
+ * there is one. An empty name there would hide one from `--export`, which the job must refuse.
  */
 static int submit_flags(spank_t sp)
 {
@@ -315,7 +323,7 @@ static int submit_flags(spank_t sp)
 	for (int i = 0; i < FLAGS; i++)
 		if (spank_job_control_setenv(sp, variables[i] + strlen("SLURM_"), getenv(variables[i]) ?: "", 1))
 			return -1;
-	return setenv(variables[PIN], "", 0) || spank_job_control_setenv(sp, "FARSNAP_SUBMISSION", submission, 1) ? -1 : 0;
+	return setenv(SEEN, "1", 1) || spank_job_control_setenv(sp, "FARSNAP_SUBMISSION", submission, 1) ? -1 : 0;
 }
 
 int slurm_spank_job_prolog(spank_t sp, int argc, char **argv)
@@ -432,5 +440,36 @@ int slurm_spank_task_exit(spank_t, int, char **)
 	send(watch, "", 1, MSG_NOSIGNAL);
 	if (TEMP_FAILURE_RETRY(recv(watch, reason, sizeof(reason) - 1, 0)) > 0 && *reason)
 		slurm_error("farsnap: %s", reason);
+	return 0;
+}
+
+int slurm_spank_local_user_init(spank_t sp, int, char **)
+{
+	spank_get_item(sp, S_JOB_ID, &launched[launches++ % MAX_COMPONENTS]);
+	return 0;
+}
+
+static int lost_view(uint32_t id)
+{
+	job_info_msg_t *jobs;
+	int lost = 0;
+
+	if (slurm_load_job(&jobs, id, SHOW_ALL))
+		return 0; /* No task that has lost its view ends while the controller is down. */
+	for (slurm_job_info_t *job = jobs->job_array; job < jobs->job_array + jobs->record_count; job++)
+		lost |= (job->job_id == id || job->het_job_id == id) && (job->job_state & JOB_STATE_BASE) == JOB_CANCELLED &&
+			job->admin_comment && strstr(job->admin_comment, LOST_VIEW);
+	slurm_free_job_info_msg(jobs);
+	return lost;
+}
+
+/* No hook can change a task's status, so srun asks whether its job was cancelled before that was reported. */
+int slurm_spank_exit(spank_t, int, char **)
+{
+	for (int i = 0; i < MAX_COMPONENTS && launched[i]; i++)
+		if (lost_view(launched[i])) {
+			slurm_error("farsnap: job %u has lost its view; discard its results", launched[i]);
+			_exit(1);
+		}
 	return 0;
 }

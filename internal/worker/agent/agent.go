@@ -158,6 +158,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 	if a.viewsDir, err = makeViewsDir(dir); err != nil {
 		return nil, err
 	}
+	removeHalfWritten(a.viewsDir, filepath.Join(dir, "pins"))
 	records, err := loadRecords(a.viewsDir)
 	if err != nil {
 		return nil, err
@@ -181,7 +182,7 @@ func keeperSocket(dir string) string { return filepath.Join(dir, "keeper.sock") 
 // makeViewsDir returns the directory of the master mounts and their records, as
 // the kernel's table of mounts spells it.
 func makeViewsDir(dir string) (string, error) {
-	path := filepath.Join(dir, "views")
+	path := filepath.Join(dir, keeper.ViewsDir)
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return "", err
 	}

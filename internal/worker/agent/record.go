@@ -16,7 +16,6 @@ import (
 const (
 	recordFormat = 2
 	recordSuffix = ".json"
-	walksSuffix  = ".walks"
 )
 
 // record is what the next agent needs to know of a view. It lies beside the master
@@ -55,6 +54,19 @@ func loadRecords(dir string) (map[string]*record, error) {
 		records[id] = r
 	}
 	return records, nil
+}
+
+// removeHalfWritten removes the temporary files of durable.Save that a killed agent has left.
+// A failure costs only their space.
+func removeHalfWritten(dirs ...string) {
+	for _, dir := range dirs {
+		files, _ := os.ReadDir(dir)
+		for _, file := range files {
+			if strings.HasPrefix(file.Name(), ".") && file.Type().IsRegular() {
+				_ = os.Remove(filepath.Join(dir, file.Name()))
+			}
+		}
+	}
 }
 
 // save writes the record of a view as it is now, unless the view has ended.

@@ -222,6 +222,32 @@ for s in 40, 34:
 	assert.Equal(t, "111111", ok(t, r.farsnap(root, "run", "--at", emptyDir(t, root), "--", "python3", "-c", script)))
 }
 
+func TestASignalToEachProcessComesOnce(t *testing.T) {
+	testenv.NeedPrograms(t, "python3")
+	r := newRig(t, usersTree(t))
+	const script = `
+import glob, os, signal
+run, marker = os.getppid(), 64
+signal.pthread_sigmask(signal.SIG_BLOCK, [40, 41, 42, marker])
+children = [int(pid) for path in glob.glob(f"/proc/{run}/task/*/children") for pid in open(path).read().split()]
+def count(s, *targets):
+    for pid in targets:
+        os.kill(pid, s)
+    n = 1 if signal.sigtimedwait([s], 60) else 0
+    for _ in range(3):
+        os.kill(run, marker)
+        assert signal.sigtimedwait([marker], 60)
+    while signal.sigtimedwait([s], 0):
+        n += 1
+    print(n, end="")
+count(40, *children, run)
+count(41, *(pid for pid in children if os.path.samefile(f"/proc/{pid}/exe", f"/proc/{run}/exe")), run) # as killall does with a path
+os.setpgid(0, 0)
+count(42, *children, run)
+`
+	assert.Equal(t, "111", ok(t, r.farsnap(root, "run", "--at", emptyDir(t, root), "--", "python3", "-c", script)))
+}
+
 func TestRunDiesOfItsGroupsInterruptWithoutATerminal(t *testing.T) {
 	r := newRig(t, usersTree(t))
 	ready := emptyDir(t, root) + "/ready"

@@ -4,13 +4,19 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/google/renameio/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/worker/mounts"
 )
 
 func TestAProcessBehindALookupCanBeKilledAfterARestart(t *testing.T) {
@@ -42,6 +48,58 @@ func TestAProcessBehindALookupCanBeKilledAfterARestart(t *testing.T) {
 	require.NoError(t, r.Resume("catalog-0"))
 	assert.Zero(t, survivor.wait(t))
 	assert.Equal(t, "hello", survivor.output.String())
+}
+
+func TestAProcessBehindALookupCanBeKilledWithoutAnAgent(t *testing.T) {
+	if mounts.Version(mounts.Release()) < mounts.ResendingKernel {
+		t.Skip("this kernel keeps no request for the next agent")
+	}
+	r := newRig(t, func(top string) {
+		write(t, top+"/file", 0o644, root, []byte("hello"))
+		write(t, mkdir(t, top+"/lib", 0o755, root)+"/file", 0o644, root, []byte("hello"))
+	})
+	view := r.mount(t, root)
+	require.DirExists(t, view+"/lib")
+	require.NoError(t, r.Kill(worker))
+	restart := sync.OnceFunc(func() { assert.NoError(t, r.Start(t.Context(), worker)) })
+	defer restart()
+	waiter := func(name string) *background {
+		b := start(t, exec.Command("cat", view+name))
+		require.Eventually(t, func() bool {
+			stack, _ := os.ReadFile(fmt.Sprint("/proc/", b.Process.Pid, "/stack"))
+			return strings.Contains(string(stack), "request_wait_answer") || strings.Contains(string(stack), "d_alloc_parallel")
+		}, soon, tick)
+		return b
+	}
+	var survivors, killed []*background
+	for _, name := range []string{"/file", "/lib/file"} {
+		survivors = append(survivors, waiter(name), waiter(name))
+		killed = append(killed, waiter(name))
+	}
+	killed = append(killed, survivors[0]) // It can still be killed once the keeper has read its request.
+	for _, b := range killed {
+		require.NoError(t, b.Process.Kill())
+		b.wait(t)
+	}
+	restart()
+	for _, b := range survivors[1:] {
+		assert.Zero(t, b.wait(t))
+		assert.Equal(t, "hello", b.output.String())
+	}
+}
+
+func TestARestartRemovesHalfWrittenRecords(t *testing.T) {
+	r := newRig(t, func(string) {})
+	cfg, err := config.Load(r.Config(worker))
+	require.NoError(t, err)
+	require.NoError(t, r.Kill(worker))
+	path := cfg.Agent.Dir + "/views/view.json"
+	left, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path))) // as durable.Save begins
+	require.NoError(t, err)
+	require.NoError(t, left.Close())
+	require.NoError(t, r.Start(t.Context(), worker))
+	r.mount(t, root)
+	assert.NoFileExists(t, left.Name())
 }
 
 func TestAProcessWithAViewsFirstFileCanBeKilledWithoutAnAgent(t *testing.T) {

@@ -102,7 +102,7 @@ func (a *agent) newMounted(id string, r record) *mounted {
 
 func (a *agent) serveLocked(m *mounted, device *os.File) {
 	m.fs = fusefs.New(m.view, m.Pin.Snapshot.Tree(), a.entries)
-	m.fs.KeepWalks(m.master + walksSuffix)
+	m.fs.KeepWalks(m.master + fusefs.WalksSuffix)
 	a.guardLocked(m)
 	for _, way := range m.Ways {
 		if dir, err := way.Tree(); err == nil {
@@ -199,7 +199,7 @@ func (m *mounted) release() {
 	}
 	m.saving.Lock()
 	defer m.saving.Unlock()
-	_ = os.Remove(m.master + walksSuffix) // Few views have one.
+	_ = os.Remove(m.master + fusefs.WalksSuffix) // Few views have one.
 	if err := os.Remove(m.master + recordSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("can't remove a view's record", "error", err)
 	}

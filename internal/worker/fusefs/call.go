@@ -66,7 +66,9 @@ func (c *call) Done() <-chan struct{} {
 	}
 	if c.wait == nil {
 		c.wait, c.cancel = context.WithCancelCause(c.server.fs.live)
-		c.server.fs.waiting.add(c)
+		if c.server.fs.waiting.add(c) {
+			go c.server.fs.watchForDeaf()
+		}
 		if c.in.Opcode == opLookup {
 			c.server.fs.unlocker.watch(c.server.fs)
 		}

@@ -169,12 +169,18 @@ func (t thread) walkStarts() []tree.Ino {
 		}
 	}
 	for _, link := range links {
-		var stat unix.Statx_t // from the kernel's cache: this process must send its own mounts no request
-		if unix.Statx(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/%s", t, link), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat) == nil {
-			inos = append(inos, tree.Ino(stat.Ino))
+		if ino, err := cachedIno(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/%s", t, link)); err == nil {
+			inos = append(inos, tree.Ino(ino))
 		}
 	}
 	return inos
+}
+
+// cachedIno asks only the kernel's cache: this process must send its own mounts no request.
+func cachedIno(dir int, path string) (uint64, error) {
+	var stat unix.Statx_t
+	err := unix.Statx(dir, path, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
+	return stat.Ino, err
 }
 
 // mountTops finds the directories of views that are bound elsewhere, as into a container.
@@ -195,9 +201,8 @@ func (t thread) mountTops() (inos []tree.Ino) {
 		if err != nil {
 			continue
 		}
-		var stat unix.Statx_t
-		if unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat) == nil {
-			inos = append(inos, tree.Ino(stat.Ino))
+		if ino, err := cachedIno(fd, ""); err == nil {
+			inos = append(inos, tree.Ino(ino))
 		}
 		unix.Close(fd)
 	}

@@ -104,6 +104,19 @@ func TestUnderAReadTimeoutAThreadBehindALookupCanBeKilled(t *testing.T) {
 	}
 }
 
+func TestASecondLookupOfANameEndsWithTheFirst(t *testing.T) {
+	v := newFakeView()
+	v.before = func(ctx context.Context, _ string) error { return v.stall(ctx) }
+	r := mount(t, v)
+	first := r.start("stat", r.top+"/slow")
+	v.awaitWaiting(t, 1)
+	second := r.atLock(`exec stat $0/slow`)
+	require.NoError(t, second.Process.Kill())
+	require.NoError(t, first.Process.Kill())
+	r.await(first)
+	r.await(second)
+}
+
 func TestTheSearchForKilledThreadsSkipsHealthyProcesses(t *testing.T) {
 	cmd := exec.Command("sleep", "1000")
 	require.NoError(t, cmd.Start())

@@ -43,6 +43,7 @@ type waiting struct {
 	mu       sync.Mutex
 	calls    map[uint64]waiter // by the request's id
 	shedding bool
+	watched  bool // by watchForDeaf
 }
 
 type waiter struct {
@@ -61,7 +62,8 @@ func (c *call) joinsBlocks() bool {
 	return c.mayBeReadAhead() && c.in.Offset/block.Size != (c.in.Offset+uint64(max(c.in.Size, 1))-1)/block.Size
 }
 
-func (w *waiting) add(c *call) {
+// add reports whether watchForDeaf must start.
+func (w *waiting) add(c *call) (watch bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.calls == nil {
@@ -72,6 +74,22 @@ func (w *waiting) add(c *call) {
 		w.shedding = true
 		go w.shed()
 	}
+	watch = c.mayBeReadAhead() && !w.watched
+	w.watched = w.watched || watch
+	return watch
+}
+
+// reads returns the waiting reads that may lock pages, or nil to end watchForDeaf.
+func (w *waiting) reads() (calls []waiter) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, c := range w.calls {
+		if c.mayBeReadAhead() {
+			calls = append(calls, c)
+		}
+	}
+	w.watched = calls != nil
+	return calls
 }
 
 func (w *waiting) remove(c *call) {

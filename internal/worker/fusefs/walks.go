@@ -9,13 +9,17 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-const walksFormat = 1
+const (
+	walksFormat = 1
+	// WalksSuffix ends the name of the file of KeepWalks, which lies beside the mount.
+	WalksSuffix = ".walks"
+)
 
 // savedWalk is a walk in the file of KeepWalks.
 type savedWalk struct {
 	Process string   `json:"process"`
 	Place   string   `json:"place"`
-	Dir     tree.Ino `json:"dir,omitzero"` // in which it waits for a name
+	Dir     tree.Ino `json:"dir,omitzero"` // in which it waits for a name, or topNode
 }
 
 // KeepWalks names a file through which the agents of this mount tell each other whose lookups
@@ -27,7 +31,7 @@ func (f *FS) KeepWalks(path string) {
 	u.file, u.informed, u.sentBack = path, err == nil || errors.Is(err, fs.ErrNotExist), map[thread]walk{}
 	for t, w := range saved {
 		// Any name in the directory needs its listing.
-		u.sentBack[t] = walk{who: reader{w.Process, w.Place}, awaited: tree.Link{Parent: w.Dir}, since: time.Now()}
+		u.sentBack[t] = walk{who: reader{w.Process, w.Place}, awaited: tree.Link{Parent: f.ino(uint64(w.Dir))}, since: time.Now()}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,8 +31,12 @@ var relayed = func() []os.Signal {
 	return all
 }()
 
-// signalRoom is the size of a channel for those.
-const signalRoom = 128
+const (
+	// signalRoom is the size of a channel for those.
+	signalRoom = 128
+	// burstRoom is how many may wait to be judged.
+	burstRoom = 1 << 12
+)
 
 // supervise has a copy of this program carry e out, and closes e's files. It passes signals on,
 // first those that the channel has already, and kills the command if ctx ends.
@@ -60,10 +65,15 @@ func (e entry) supervise(ctx context.Context, program string, attributes *syscal
 		return Status{}, err
 	}
 	// The witnesses are younger than the child, so they vouch for no signal that it has missed.
-	w := startWitnesses(cmd.Process)
+	w := startWitnesses()
 	defer w.stop()
+	stops := startStopWitness(cmd.Process)
+	defer stops.stop()
+	for len(signals) > 0 { // These mustn't wait until the command has started.
+		_ = cmd.Process.Signal(<-signals)
+	}
 	interrupted := make(chan bool, 1)
-	go func() { interrupted <- relay(signals, reserved, cmd.Process, w) }()
+	go func() { interrupted <- relay(arrivals(signals, reserved), cmd.Process, w, stops) }()
 	gate.Close()
 	if err := cmd.Wait(); cmd.ProcessState == nil {
 		return Status{}, err
@@ -75,7 +85,7 @@ func (e entry) supervise(ctx context.Context, program string, attributes *syscal
 	stopRelay()
 	return Status{
 		Code:        statusSignalBase + int(status.Signal()),
-		Interrupted: status.Signal() == unix.SIGINT && (<-interrupted || w.groupHad(unix.SIGINT)),
+		Interrupted: status.Signal() == unix.SIGINT && (<-interrupted || w.inside.had(unix.SIGINT, time.Now())),
 	}, nil
 }
 
@@ -96,29 +106,51 @@ func (e entry) start(program string, attributes *syscall.SysProcAttr) (cmd *exec
 	return cmd, gate, cmd.Start()
 }
 
-// relay reports whether the last SIGINT was sent to the whole group.
-func relay(signals, reserved <-chan os.Signal, child *os.Process, w witnesses) (interrupted bool) {
-	for resumed := false; ; {
-		var s os.Signal
-		select {
-		case s = <-signals:
-		case s = <-reserved:
+// An arrival is a signal, and when this process got it.
+type arrival struct {
+	signal os.Signal
+	at     time.Time
+}
+
+// arrivals ends when signals does.
+func arrivals(signals, reserved <-chan os.Signal) <-chan arrival {
+	timed := make(chan arrival, burstRoom)
+	go func() {
+		defer close(timed)
+		for {
+			var s os.Signal
+			select {
+			case s = <-signals:
+			case s = <-reserved:
+			}
+			if s == nil {
+				return
+			}
+			timed <- arrival{s, time.Now()}
 		}
+	}()
+	return timed
+}
+
+// relay reports whether the last SIGINT was sent to the whole group.
+func relay(arrivals <-chan arrival, child *os.Process, w witnesses, stops stopWitness) (interrupted bool) {
+	resumed := false
+	for a := range arrivals {
+		s := a.signal
 		switch s {
-		case nil:
-			return interrupted
 		case unix.SIGCHLD:
 			resumed = followSuspend(child) || resumed // here, so that no SIGCONT reaches the child before the terminal does
 			continue
 		case unix.SIGCONT:
-			w.inside.wake()
+			stops.wake()
 			if !resumed || keyboardGroup(child) == 0 { // A second SIGCONT could undo its next `suspend`.
 				signalJob(child, unix.SIGCONT)
 			}
 			resumed = false
 			continue
 		}
-		toGroup := w.groupHad(s)
+		time.Sleep(time.Until(a.at.Add(senderTime)))
+		toGroup, toEach := w.sentTo(s, a.at)
 		if s == unix.SIGINT {
 			interrupted = toGroup
 		}
@@ -127,10 +159,11 @@ func relay(signals, reserved <-chan os.Signal, child *os.Process, w witnesses) (
 		case slices.Contains(ignoredAtStart, s) && !inOurGroup(child): // Without `run`, it wouldn't have had this one.
 		case !toGroup:
 			_ = child.Signal(s)
-		case !inOurGroup(child):
+		case !toEach && !inOurGroup(child):
 			signalJob(child, s.(unix.Signal))
 		}
 	}
+	return interrupted
 }
 
 func inOurGroup(command *os.Process) bool {

@@ -2,13 +2,18 @@ package job
 
 import (
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"os/signal"
 	"runtime"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/worker/helper"
 )
 
 // Signals that stop a process are left to the kernel, since only it knows whether a SIGCONT
@@ -20,6 +25,51 @@ const stopCheckInterval = 200 * time.Millisecond
 func isStopped(pid int) bool {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	return strings.Contains(string(status), "\nState:\tT")
+}
+
+// stopHelper is given the process ids of `run` and its command, and acts for `run` while that is
+// stopped. It closes its output once it is ready.
+var stopHelper = helper.Define("farsnap-witness", func(args []string) error {
+	stops := make(chan os.Signal, 1)
+	signal.Notify(stops, unix.SIGTSTP)
+	signal.Notify(make(chan os.Signal, 1), relayed...) // to outlive them
+	if _, err := notifyReserved(); err != nil {
+		return err
+	}
+	var run, command int
+	if _, err := fmt.Sscan(strings.Join(args, " "), &run, &command); err != nil {
+		return err
+	}
+	process, _ := os.FindProcess(command) // It can't fail on Linux.
+	os.Stdout.Close()
+	passOnStops(run, process, stops)
+	return nil
+})
+
+// stopWitness has no process if it has failed to start.
+type stopWitness struct{ *exec.Cmd }
+
+func startStopWitness(command *os.Process) stopWitness {
+	cmd := stopHelper.Command(fmt.Sprint(os.Getpid()), fmt.Sprint(command.Pid))
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: unix.SIGKILL}
+	if ready, err := cmd.StdoutPipe(); err == nil && cmd.Start() == nil {
+		_, _ = io.Copy(io.Discard, ready)
+	}
+	return stopWitness{cmd}
+}
+
+// wake tells the witness that this process runs, and continues it if only this process was.
+func (w stopWitness) wake() {
+	if w.Process != nil {
+		_ = w.Process.Signal(unix.SIGCONT)
+	}
+}
+
+func (w stopWitness) stop() {
+	if w.Process != nil {
+		_ = w.Process.Kill()
+		_ = w.Wait()
+	}
 }
 
 // passOnStops runs in the witness, and sends the command SIGTSTP whenever `run` has stopped without it.

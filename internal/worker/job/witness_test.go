@@ -20,8 +20,25 @@ func TestAWitnessVouchesOnlyForARecentSignal(t *testing.T) {
 	assert.True(t, inside.had(unix.SIGTERM, began))
 
 	require.NoError(t, inside.cmd.Process.Signal(unix.SIGTERM))
-	inside.awaitHandlers()
 	inside.listen()
 	time.Sleep(sameSignalTime)
-	assert.False(t, witnesses{inside: inside}.groupHad(unix.SIGTERM))
+	assert.False(t, inside.had(unix.SIGTERM, time.Now()))
+}
+
+func TestAWitnessVouchesForAWholeBurstAndNoMore(t *testing.T) {
+	w := startWitness(true)
+	require.NotNil(t, w)
+	defer w.stop()
+	w.listen()
+
+	for _, s := range []unix.Signal{unix.SIGINT, unix.SIGUSR1, unix.SIGSEGV, sigRTMIN, 40} {
+		began := time.Now()
+		for range 200 {
+			require.NoError(t, w.cmd.Process.Signal(s))
+		}
+		for range 300 {
+			require.True(t, w.had(s, began), s)
+		}
+		assert.False(t, w.had(s, time.Now().Add(senderTime)), s)
+	}
 }

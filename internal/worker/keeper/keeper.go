@@ -154,7 +154,6 @@ func start(socket string) (*local.Conn, map[string]*os.File, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	// The socket's path is there for whoever reads the list of processes.
 	cmd := process.Command(socket)
 	cmd.Dir, cmd.ExtraFiles, cmd.SysProcAttr = "/", []*os.File{file}, &syscall.SysProcAttr{Setsid: true}
 	cmd.Env = []string{"GOMAXPROCS=1"}

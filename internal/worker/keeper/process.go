@@ -1,22 +1,22 @@
 // Package keeper lets mounts outlive the agent. A FUSE mount dies when the last
 // descriptor of its device closes, so a second process, the keeper, holds a copy
-// of each and hands them to the next agent. It serves nothing, and exits when it
+// of each and hands them to the next agent. It serves no file, and exits when it
 // has neither an agent nor a live mount.
 package keeper
 
 import (
-	"encoding/binary"
 	"errors"
 	"maps"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/worker/fusefs"
 	"farsnap/internal/worker/helper"
 	"farsnap/internal/worker/local"
 )
@@ -30,18 +30,24 @@ const (
 	quit           = "quit"
 )
 
-const pruneInterval = time.Second
+const (
+	pruneInterval = time.Second
+	// ViewsDir, beside the socket, has the mounts under their devices' names.
+	ViewsDir = "views"
+)
 
-var process = helper.Define("farsnap-keeper", func([]string) error {
+var process = helper.Define("farsnap-keeper", func(args []string) error {
 	listener, err := net.FileListener(os.NewFile(3, "listener"))
 	if err != nil {
 		return err
 	}
-	return (&store{devices: map[string]int{}}).serve(listener.(*net.UnixListener))
+	return (&store{views: filepath.Join(filepath.Dir(args[0]), ViewsDir), devices: map[string]int{}}).serve(listener.(*net.UnixListener))
 })
 
 // store is the keeper's side.
 type store struct {
+	views string
+
 	mu sync.Mutex
 	// The runtime would poll an os.File, and so wake this process at every request.
 	devices map[string]int
@@ -64,7 +70,9 @@ func (s *store) serve(listener *net.UnixListener) error {
 			}
 			conn.Close()
 			s.requeue()
-		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
+		} else if errors.Is(err, os.ErrDeadlineExceeded) {
+			s.unlock()
+		} else {
 			time.Sleep(pruneInterval) // Giving up would kill the mounts.
 		}
 		if s.prune() == 0 {
@@ -106,17 +114,25 @@ func (s *store) add(name string, device *os.File) error {
 	return err
 }
 
-// requeue has the kernel take back the requests that a dead agent read and never
-// answered. Until then, their processes can't even be killed. Kernels before 6.9
-// refuse, and there the agent has the kernel fail them instead.
+// requeue puts back the requests that a dead agent read and never answered. On kernels
+// that refuse, the agent has the kernel fail them instead.
 func (s *store) requeue() {
-	notice, _ := binary.Append(nil, binary.NativeEndian,
-		fuse.OutHeader{Length: uint32(binary.Size(fuse.OutHeader{})), Status: -fuse.NOTIFY_RESEND})
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, device := range s.devices {
-		_, _ = unix.Write(device, notice)
+		_ = fusefs.Resend(device)
 	}
+}
+
+// unlock frees killed processes that wait behind others' lookups. No agent may be connected.
+func (s *store) unlock() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	devices := map[string]int{}
+	for name, device := range s.devices {
+		devices[filepath.Join(s.views, name+fusefs.WalksSuffix)] = device
+	}
+	fusefs.Unlock(devices)
 }
 
 // prune drops the devices whose mounts have ended, and returns how many are left.

@@ -235,6 +235,11 @@ func TestAJobThatLosesItsViewIsCancelled(t *testing.T) {
 		j := &job{rig: r, t: t, id: ok(t, r.as(t, root, "sbatch", "--parsable", "--output=/dev/null", "--wrap", script))}
 		j.awaitState("CANCELLED")
 	})
+	t.Run("and srun fails, though its task succeeds", func(t *testing.T) {
+		script := fmt.Sprintf("trap '' TERM; unshare -m sh -c 'umount -l %s && rmdir %[1]s && mkdir -m 755 %[1]s'", r.at)
+		refused(t, r.as(t, root, "srun", "sh", "-c", script), "took its view away")
+		refused(t, r.as(t, root, "srun", "true", ":", "sh", "-c", script), "took its view away")
+	})
 	r.awaitIdle(t)
 }
 

@@ -330,3 +330,47 @@ func TestEachStartIsJudgedAnew(t *testing.T) {
 		assert.Equal(t, r.newest()+"\n", read(r.scratch+"/epilog"))
 	})
 }
+
+func TestAnExportedPinIsNotIgnored(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRigWithLifetime(t, "", time.Hour)
+	ok(t, r.as(t, alice, "farsnap", "pin", "old"))
+	r.snapshot(t)
+	for _, export := range []string{"--export=ALL,", "--export="} {
+		j := r.submit(t, "/bin/cat $FARSNAP_ROOT/version", export+"SLURM_FARSNAP_PIN=old")
+		j.awaitState("FAILED")
+		assert.Contains(t, j.log(), `asks for "old"`)
+	}
+}
+
+func TestAnUnseenJobHasSlurmsTime(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRigWithLifetime(t, "", time.Hour)
+	write(t, r.dir+"/login/slurm.conf", read(r.dir+"/worker-0/slurm.conf")) // with no plugstack.conf beside it
+	j := &job{rig: r, t: t, dir: labtest.Dir(t)}
+	require.NoError(t, os.Chmod(j.dir, 0o777))
+	const script = "cat $DATA/version; until [ -e gate ]; do sleep 0.1; done 2>/dev/null"
+	sbatch := r.as(t, alice, "sbatch", "--parsable", "--output=log", "--open-mode=append", "--wrap", script)
+	sbatch.Dir, sbatch.Env = j.dir, append(sbatch.Env, "SLURM_CONF="+r.dir+"/login/slurm.conf")
+	j.id = ok(t, sbatch)
+	j.awaitLines("v1")
+
+	squeue := r.as(t, root, "squeue", "--noheader", "--format=%V", "--jobs="+j.id)
+	squeue.Env = append(squeue.Env, "SLURM_TIME_FORMAT=%s")
+	cfg, err := config.Load(r.Config("worker-0"))
+	require.NoError(t, err)
+	s, err := site.FromConfig(cfg)
+	require.NoError(t, err)
+	defer s.Close()
+	jobs, err := s.Control().Jobs(t.Context(), &pb.Empty{})
+	require.NoError(t, err)
+	assert.Contains(t, jobs.PinIds, fmt.Sprintf("slurm/%d/kestrel/%s+%s", alice, j.id, ok(t, squeue)))
+
+	r.snapshot(t)
+	ok(t, r.as(t, root, "scontrol", "requeue", j.id)) // That changes Slurm's time.
+	j.awaitLines("v1", "v1")
+}

@@ -104,6 +104,18 @@ func parseQueue(output string) (map[string]queued, error) {
 	return queue, nil
 }
 
+// submitTime returns Slurm's time of a job's submission. Each restart changes that, so it
+// returns 0 unless the job has had just so many.
+func submitTime(ctx context.Context, id string, restarts uint64) (uint64, error) {
+	output, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--states=all", "--jobs="+id, "--Format=JobID: ,RestartCnt: ,SubmitTime: ")
+	for line := range strings.Lines(output) {
+		if seconds, found := strings.CutPrefix(line, fmt.Sprintf("%s %d ", id, restarts)); found {
+			return strconv.ParseUint(strings.TrimSpace(seconds), 10, 64)
+		}
+	}
+	return 0, err
+}
+
 // isCron asks scontrol, because squeue 22.05 has no field for it.
 func isCron(ctx context.Context, id string) (bool, error) {
 	output, err := command(ctx, "scontrol", "show", "job", id)
@@ -148,6 +160,7 @@ func command(ctx context.Context, name string, args ...string) (string, error) {
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {
 		return strings.HasPrefix(setting, "SQUEUE_") || strings.HasPrefix(setting, "SLURM_CLUSTERS=")
 	})
+	cmd.Env = append(cmd.Env, "SLURM_TIME_FORMAT=%s")
 	output, err := cmd.Output()
 	if err != nil {
 		return "", fmt.Errorf("%s failed (%w): %s", name, err, strings.Join(strings.Fields(stderr.String()), " "))

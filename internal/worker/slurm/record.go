@@ -32,7 +32,8 @@ type record struct {
 	Subtree   []byte  `json:"subtree,omitempty"`
 	LookAhead bool    `json:"look_ahead,omitzero"`
 	MaxAge    string  `json:"max_age,omitzero"`
-	// Submission is when the job was submitted, in Unix seconds, or 0 if that wasn't seen.
+	// Submission is when the job was submitted, in Unix seconds, or 0 if that isn't known.
+	// If the plug-in didn't see that, the node's first step fills it in.
 	Submission uint64 `json:"submission,omitzero"`
 	// Own names the job's own pin. The node's first step fills it in, so that later
 	// ones needn't ask the controller.
@@ -78,7 +79,8 @@ func retire(cfg *config.Config, job string) error {
 	dir := filepath.Dir(path)
 	entries, _ := os.ReadDir(dir) // The next epilog tries again.
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && filepath.Ext(entry.Name()) == retired && time.Since(info.ModTime()) > afterlife {
+		unused := filepath.Ext(entry.Name()) == retired || entry.Name()[0] == '.' // A kill can leave a temporary file.
+		if info, err := entry.Info(); err == nil && unused && time.Since(info.ModTime()) > afterlife {
 			_ = os.Remove(filepath.Join(dir, entry.Name()))
 		}
 	}
@@ -104,24 +106,32 @@ func (s *step) record(ctx context.Context, cfg *config.Config) (r record, err er
 	if r.Own != "" {
 		return r, nil
 	}
-	if r.Own, err = ownPin(ctx, s.job, r.Pin == nil); err != nil {
+	if err = r.identify(ctx, s.job); err != nil {
 		return r, outageError{err}
 	}
 	return r, r.save(cfg, s.job)
 }
 
-// ownPin asks the controller. SLURM_ARRAY_JOB_ID won't do: a job can inherit it from
+// identify asks the controller. SLURM_ARRAY_JOB_ID won't do: a job can inherit it from
 // its submitter.
-func ownPin(ctx context.Context, id string, mayBeCron bool) (string, error) {
+func (r *record) identify(ctx context.Context, id string) error {
 	job, err := findJob(ctx, id)
-	if err != nil || !mayBeCron {
-		return job.pin, err
+	if r.Own = job.pin; err != nil || r.Pin != nil {
+		return err
 	}
-	if cron, err := isCron(ctx, id); err != nil || !cron {
-		return job.pin, err
+	cron, err := isCron(ctx, id)
+	if err != nil {
+		return err
 	}
-	if !job.running { // Its count of restarts may already be that of the next run.
-		return "", fmt.Errorf("job %s isn't running", id)
+	var restarts uint64 // when the job, or this run of an entry, was submitted
+	switch {
+	case cron && !job.running: // Its count of restarts may already be that of the next run.
+		return fmt.Errorf("job %s isn't running", id)
+	case cron:
+		r.Own, restarts = runPinName(job.pin, job.restarts), job.restarts
+	case job.handle == id: // It is in no array. A heterogeneous job's components each have their own time.
+		id = fmt.Sprint(job.leader)
 	}
-	return runPinName(job.pin, job.restarts), nil
+	r.Submission, err = submitTime(ctx, id, restarts)
+	return err
 }

@@ -21,6 +21,9 @@ const (
 	lookAheadVariable = "SLURM_FARSNAP_LOOK_AHEAD"
 )
 
+// seenVariable is in the environment of a job whose pinVariable, if it had one, is there too.
+const seenVariable = "SLURM_FARSNAP_SEEN"
+
 // submissionVariable is in the prolog's environment, except under scrontab. It is read from
 // there so that all of a job's nodes have it, whichever release of the plug-in they run.
 const submissionVariable = "SPANK_FARSNAP_SUBMISSION"

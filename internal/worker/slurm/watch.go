@@ -22,7 +22,11 @@ import (
 	"farsnap/internal/worker/job"
 )
 
-const cancelInterval = 5 * time.Second
+const (
+	cancelInterval = 5 * time.Second
+	// lostView marks a job that was cancelled for that. The plug-in then fails its `srun`.
+	lostView = "farsnap:lost-view"
+)
 
 // watcher stays in a step's namespace. It tells the step why it waits, and cancels the job if
 // the view leaves its path. Its output is the step's stderr.
@@ -103,6 +107,8 @@ func cancelJob(ctx context.Context, id string) error {
 	for {
 		queue, err := readQueue(ctx) // With --jobs, squeue would fail for ever if the controller has forgotten the job.
 		if found, listed := queue[id]; listed {
+			// If Slurm refuses the mark, the job must still be cancelled.
+			_, _ = command(ctx, "scontrol", "update", "JobId="+found.handle, "AdminComment+="+lostView)
 			_, err = command(ctx, "scancel", "--quiet", found.handle)
 		}
 		if _, ran := errors.AsType[*exec.ExitError](err); !ran {
