@@ -32,7 +32,7 @@ const (
 
 const (
 	pruneInterval = time.Second
-	// ViewsDir, beside the socket, has the mounts under their devices' names.
+	// ViewsDir lies beside the socket, and has the mounts under their devices' names.
 	ViewsDir = "views"
 )
 
