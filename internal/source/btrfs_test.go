@@ -16,14 +16,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"farsnap/client"
 	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/rpc/pki"
-	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source"
 	"farsnap/internal/source/driver/btrfs"
 	"farsnap/internal/source/driver/btrfs/btrfstest"
@@ -200,16 +199,26 @@ func TestACopyFromBeforeAnOfferReleasesNoPin(t *testing.T) {
 // The second destination is a few calls, which is all that the source knows of one.
 func TestASilentDestinationKeepsItsHoldsWhenTheSourceLosesItsDirectory(t *testing.T) {
 	t.Parallel()
+	keepsASilentDestinationsHolds(t, func(*ashford) {})
+}
+
+func TestMovedHoldsAreTakenBackWhenADestinationNeedsOne(t *testing.T) {
+	t.Parallel()
+	keepsASilentDestinationsHolds(t, func(a *ashford) {
+		const name = "trusted.farsnap.v1.owner"
+		dir, mark := a.fs.Config().Snapshots, make([]byte, 4096)
+		n, err := unix.Getxattr(dir, name, mark)
+		require.NoError(t, err)
+		require.NoError(t, unix.Setxattr(dir, name, append([]byte("another CA "), mark[:n]...), 0))
+		require.NoError(t, os.Rename(dir, filepath.Join(a.fs.Mount, "moved")))
+	})
+}
+
+// keepsASilentDestinationsHolds calls meanwhile once the source has lost its directory, and before it starts.
+func keepsASilentDestinationsHolds(t *testing.T, meanwhile func(*ashford)) {
 	a := newAshford(t, 32<<10, lab.Options{Catalogs: 1, Stores: 1})
 	theirs := a.report().Newest
-	cfg, err := config.Load(a.Config("catalog-0"))
-	require.NoError(t, err)
-	id, err := wire.LoadIdentity(cfg.TLS)
-	require.NoError(t, err)
-	conn, err := id.Dial(cfg.Destination.Source, pki.Source)
-	require.NoError(t, err)
-	defer conn.Close()
-	_, err = pb.NewSourceClient(conn).Sync(t.Context(), &pb.SyncRequest{
+	_, err := a.asDestination().Sync(t.Context(), &pb.SyncRequest{
 		Destination: "second", Head: theirs, Catalog: []*pb.Snapshot{theirs}, Complete: true,
 	})
 	require.NoError(t, err)
@@ -223,10 +232,19 @@ func TestASilentDestinationKeepsItsHoldsWhenTheSourceLosesItsDirectory(t *testin
 	held := func() bool {
 		return slices.ContainsFunc(a.report().Holds, func(h *pb.Hold) bool { return h.Uuid == theirs.Tree().UUID.String() })
 	}
+	check := a.pin("job", 0)
+	a.overwrite(filesEach)
 	advance()
 
 	require.NoError(t, a.Wipe(lab.Source))
+	meanwhile(a)
 	require.NoError(t, a.Start(t.Context(), lab.Source))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.True(t, slices.ContainsFunc(a.report().Destinations, func(d *pb.DestinationReport) bool { return d.InStep || d.Conflict != nil }))
+	}, hang, 20*time.Millisecond)
+	require.True(t, held())
+	check()
+	a.Run("catalog-0", "unpin", "--all")
 	advance()
 	a.holds() // releases what is due
 	require.True(t, held())

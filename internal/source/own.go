@@ -73,10 +73,13 @@ func (s *daemon) noteOwn(next tree.Snapshot) {
 
 // noteGiven comes before a number is offered. A failure stops no offer, since a full file system needs those.
 func (s *daemon) noteGiven(number uint64) {
-	if number <= s.marks.given { // Only its caller's goroutine sets it.
+	s.mu.Lock()
+	noted := number <= s.marks.given
+	s.mu.Unlock()
+	if noted {
 		return
 	}
-	if err := s.mark(func() marks { return marks{s.marks.own, number} }); err != nil {
+	if err := s.mark(func() marks { return marks{s.marks.own, max(number, s.marks.given)} }); err != nil {
 		slog.Warn("can't record the new snapshot's number beside the holds, so it may be given again if source.dir is lost", "error", err)
 	}
 }

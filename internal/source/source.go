@@ -54,6 +54,9 @@ type daemon struct {
 	holding sync.Mutex
 	// rolling serialises the writes of the roll. It comes after mu, and changing roll or marks takes both.
 	rolling sync.Mutex
+	// finding serialises the looks for missed holds, and guards foundUnlisted. It comes before holding.
+	finding       sync.Mutex
+	foundUnlisted bool // the driver has found some that held lacks
 	// readable is what stubs are resolved against, without taking mu.
 	readable atomic.Pointer[readable]
 

@@ -86,6 +86,9 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 	}
 	defer s.mu.Update(func() { c.open, c.left = c.open-1, time.Now() })
 	t := theirs{head: req.Head.Tree(), catalog: pb.History(req.Catalog), used: numbersUsed(&pb.DestinationLedger{Needs: req.Needs}), seen: req.Seen}
+	if err := s.findMissedHolds(ctx, t, req.Needs); err != nil {
+		return nil, status.Errorf(codes.Unavailable, "the source can't take back its earlier holds: %v", err)
+	}
 	t.recognized = s.recognize(t.catalog)
 	s.mu.AwaitFor(ctx, pollLimit, func() bool {
 		if reply != nil && c.heard.After(began) {

@@ -75,6 +75,14 @@ type Sweeper interface {
 	ReleaseStrays(ctx context.Context) error
 }
 
+// Finder is a Witness that can miss holds after a loss of the source's directory, since they look like another source's.
+type Finder interface {
+	// Find takes snapshots that a destination needs of this source. If an earlier run left one of them
+	// held for this tree, and no other source has it, Held lists that run's holds from then on.
+	// First, enrol gets their list of destinations. If it fails, nothing changes.
+	Find(ids []uuid.UUID, enrol func(destinations []string) error) (found bool, err error)
+}
+
 // ErrNoShelter is an answer of Sheltering.Shelter.
 var ErrNoShelter = errors.New("the source has no place for files beside its holds")
 

@@ -37,6 +37,27 @@ func (r dirRecord) same(o dirRecord) bool {
 	return r.Filesystem == o.Filesystem && r.Subvolume == o.Subvolume && r.Inode == o.Inode && r.Generation == o.Generation
 }
 
+// open needs any file of the same file system.
+func (r dirRecord) open(in *os.File) (*os.File, error) {
+	fd, err := openByHandle(in, r.Subvolume, r.Inode, r.Generation, unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return nil, fmt.Errorf("open the earlier snapshots directory %s: %w", r.Path, err)
+	}
+	return os.NewFile(uintptr(fd), string(r.Path)), nil
+}
+
+// loadDirs returns nothing if the record is lost.
+func loadDirs(stateDir string) (records []dirRecord, _ error) {
+	if stateDir == "" {
+		return nil, nil
+	}
+	err := durable.Load(filepath.Join(stateDir, dirsFile), dirsFormat, &records)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
+		return nil, nil
+	}
+	return records, err
+}
+
 func (d *Driver) dir() *os.File { return (*d.dirs.Load())[0] }
 
 // Shelter implements driver.Sheltering.
@@ -55,12 +76,9 @@ func (d *Driver) recordOf(dir *os.File) (dirRecord, error) {
 
 // openDirs opens the directory of the config, and those of the record, or with its mark, that are still there.
 func (d *Driver) openDirs(live *os.File) (err error) {
-	var records []dirRecord
-	if d.stateDir != "" {
-		err := durable.Load(filepath.Join(d.stateDir, dirsFile), dirsFormat, &records)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
-			return err
-		}
+	records, err := loadDirs(d.stateDir)
+	if err != nil {
+		return err
 	}
 	current, err := openSnapshots(d.config.Snapshots, live)
 	if err != nil {
@@ -90,14 +108,14 @@ func (d *Driver) openDirs(live *os.File) (err error) {
 		if r.same(own) || r.Filesystem != own.Filesystem {
 			continue
 		}
-		fd, err := openByHandle(current, r.Subvolume, r.Inode, r.Generation, unix.O_RDONLY|unix.O_DIRECTORY)
+		dir, err := r.open(current)
 		if errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) {
 			continue
 		} else if err != nil {
-			return fmt.Errorf("open the earlier snapshots directory %s: %w", r.Path, err)
+			return err
 		}
-		if dirs = append(dirs, os.NewFile(uintptr(fd), string(r.Path))); i == 0 {
-			last = dirs[len(dirs)-1]
+		if dirs = append(dirs, dir); i == 0 {
+			last = dir
 		}
 	}
 	for _, dir := range dirs {

@@ -92,7 +92,7 @@ func (d *Driver) NeverOffered(id uuid.UUID) bool {
 	}
 	s.top.Close()
 	mark, known, _ := d.offered()
-	return known && s.transid > mark
+	return known && s.dir == d.dir() && s.transid > mark // The mark may be older than the driver's use of another directory.
 }
 
 // NoteDestinations implements driver.Witness.

@@ -20,14 +20,33 @@ const (
 	rootRefBytes = 18
 )
 
-// owner has the state's path, since two sources may share a CA. It has the subvolume, since
-// a site that is set up again for another may have the earlier set-up's CA and path.
-func (d *Driver) owner() string { return d.deployment + " " + d.subvolume.String() + " " + d.stateDir }
+// owner is a directory's mark. It has the state's path, since two sources may share a CA. It has the
+// subvolume, since a site that is set up again for another may have the earlier set-up's CA and path.
+type owner struct {
+	deployment, subvolume, stateDir string
+	path                            string // of the subvolume, which a rollback keeps
+}
 
-func ownerOf(dir *os.File) string {
+func (d *Driver) owner() owner {
+	return owner{d.deployment, d.subvolume.String(), d.stateDir, d.config.Subvolume}
+}
+
+func (o owner) is(other owner) bool {
+	return o.deployment == other.deployment && o.subvolume == other.subvolume && o.stateDir == other.stateDir
+}
+
+func (o owner) encode() []byte {
+	return []byte(strings.Join([]string{o.deployment, o.subvolume, o.stateDir, o.path}, "\x00"))
+}
+
+// ownerOf returns zero for a directory without a mark, which is left alone.
+func ownerOf(dir *os.File) owner {
 	value := make([]byte, maxXattrSize)
-	n, _ := unix.Fgetxattr(int(dir.Fd()), ownerXattr, value) // One without a mark is left alone.
-	return string(value[:max(n, 0)])
+	n, _ := unix.Fgetxattr(int(dir.Fd()), ownerXattr, value)
+	if f := strings.Split(string(value[:max(n, 0)]), "\x00"); len(f) == 4 {
+		return owner{f[0], f[1], f[2], f[3]}
+	}
+	return owner{}
 }
 
 // markDirs only warns, since a source must start on a full disk.
@@ -36,7 +55,7 @@ func (d *Driver) markDirs() {
 		if d.deployment == "" || ownerOf(dir) == d.owner() {
 			continue
 		}
-		if err := errors.Join(unix.Fsetxattr(int(dir.Fd()), ownerXattr, []byte(d.owner()), 0), dir.Sync()); err != nil {
+		if err := errors.Join(unix.Fsetxattr(int(dir.Fd()), ownerXattr, d.owner().encode(), 0), dir.Sync()); err != nil {
 			slog.Warn("can't mark a snapshots directory, so its holds would be missed after a move and a loss of source.dir", "path", dir.Name(), "error", err)
 		}
 	}
@@ -47,33 +66,48 @@ func (d *Driver) markedDirs(current *os.File) (marked []dirRecord, _ error) {
 	if d.deployment == "" {
 		return nil, nil
 	}
-	owners := []string{d.owner()}
+	owners := []owner{d.owner()}
 	names, err := namesIn(current)
 	if err != nil {
 		return nil, err
 	}
 	// source.dir may have a new path. But the mark on a directory without holds may be one that another source left.
-	if before := ownerOf(current); strings.HasPrefix(before, d.deployment+" ") && slices.ContainsFunc(names, namePattern.MatchString) {
+	if before := ownerOf(current); before.deployment == d.deployment && slices.ContainsFunc(names, namePattern.MatchString) {
 		owners = append(owners, before)
 	}
-	places, err := placesOfHolds(current)
+	all, err := d.dirsWithHolds(current)
+	for _, dir := range all {
+		if slices.ContainsFunc(owners, dir.owner.is) {
+			marked = append(marked, dir.dirRecord)
+		}
+	}
+	return marked, err
+}
+
+// foundDir is a directory that has some source's holds.
+type foundDir struct {
+	dirRecord
+	owner owner
+}
+
+// dirsWithHolds returns those of the whole file system, the one with the newest hold first.
+func (d *Driver) dirsWithHolds(in *os.File) (all []foundDir, _ error) {
+	places, err := placesOfHolds(in)
 	for _, r := range places {
-		c := newCursor(current, r.Subvolume, key{r.Inode, kindInode, 0}, 0)
+		c := newCursor(in, r.Subvolume, key{r.Inode, kindInode, 0}, 0)
 		item, _ := inodeAt(c, r.Inode) // Another source's may have just gone.
 		c.close()
 		r.Filesystem, r.Generation = d.filesystem.uuid, item.generation()
-		fd, err := openByHandle(current, r.Subvolume, r.Inode, r.Generation, unix.O_RDONLY|unix.O_DIRECTORY)
+		dir, err := r.open(in)
 		if err != nil {
 			continue
 		}
-		path, _ := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", fd)) // It is only for messages.
-		dir := os.NewFile(uintptr(fd), path)
-		if r.Path = []byte(path); slices.Contains(owners, ownerOf(dir)) {
-			marked = append(marked, r)
-		}
+		path, _ := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", dir.Fd())) // It is only for messages.
+		r.Path = []byte(path)
+		all = append(all, foundDir{r, ownerOf(dir)})
 		dir.Close()
 	}
-	return marked, err
+	return all, err
 }
 
 // placesOfHolds returns the subvolume and inode of each directory with any source's holds, the one with the newest first.
