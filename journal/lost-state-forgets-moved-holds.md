@@ -10,7 +10,7 @@ catalog back, and the job gets `EIO` for a file that has changed. Its hold is wh
 **The cause.** Only a file in `source.dir` named the earlier directories (`saveDirs`, in `internal/source/driver/btrfs/dirs.go`).
 
 **The fix.** Each snapshots directory has a mark with its source's deployment, its subvolume and the path of its state. At each start the driver finds, in the root tree, all directories that have holds, and takes those with its mark (`owner.go`).
-A list of the earlier ones in the current directory was rejected, since it fails if the move and the loss come together. They are still missed if the CA is replaced along with the loss, or `source.dir` gets a new path along with both ([open](new-state-path-forgets-moved-holds.md)).
+A list of the earlier ones in the current directory was rejected, since it fails if the move and the loss come together. A mark that has changed took [a further fix](new-state-path-forgets-moved-holds.md).
 
 **What failed.** The first mark lacked the subvolume. A site that was set up again for another subvolume, with the same CA and `source.dir`, took the earlier set-up's holds for its own, and waited for its destination.
 Five scripts in `e2e/bugs/operator` showed that. Test: `btrfs.TestANewSetUpForAnotherSubvolumeLeavesTheEarlierOnesHolds`.

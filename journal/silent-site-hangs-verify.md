@@ -7,4 +7,4 @@ Script: `e2e/bugs/sites/silent-site-hangs-verify.sh`.
 
 **Fix.** It waits only for a recovery. If only an absent site can tell, those blocks count as not compared, and the report says so.
 
-**Test.** `TestAComparisonDoesNotWaitForAnAbsentSite`.
+**Test.** `TestAComparisonWaitsOnlyForWhatComesSoon`.

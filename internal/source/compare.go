@@ -20,8 +20,12 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-// compareReaders bounds the reads of all stores' comparisons together.
-const compareReaders = 16
+const (
+	// compareReaders bounds the reads of all stores' comparisons together.
+	compareReaders = 16
+	// comparePatience is time enough for a destination that is up to call, and for a small recovery.
+	comparePatience = 30 * time.Second
+)
 
 // comparer serves `farsnap verify --contents`. Only hashes cross the link, and the
 // blocks that differ.
@@ -119,15 +123,17 @@ func (c *comparer) open(ctx context.Context, stub tree.Stub) (driver.Reader, err
 	}
 	for {
 		file, err := c.daemon.openStub(ctx, stub)
-		if !errors.Is(err, errRecovering) || c.daemon.awaitsOnlyAbsentSites() || !monitor.Sleep(ctx, time.Second) {
+		if !errors.Is(err, errRecovering) || !c.daemon.mayLearnHoldsSoon() || !monitor.Sleep(ctx, time.Second) {
 			return file, err
 		}
 	}
 }
 
-// awaitsOnlyAbsentSites reports whether the source has learnt all that it can of its holds, until another destination calls.
-func (s *daemon) awaitsOnlyAbsentSites() bool {
+// mayLearnHoldsSoon reports whether the source has only just started, or begun a recovery, and waits for more than an
+// absent site. A doubt that outlasts this may last for as long as a pin, a conflict or an outage.
+func (s *daemon) mayLearnHoldsSoon() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.loop.placed && !s.loop.recovering && !s.loop.restoring && len(s.unheardLocked()) > 0 && s.catalog.Damage() == nil
+	onlyAbsent := s.loop.placed && !s.loop.recovering && !s.loop.restoring && len(s.unheardLocked()) > 0 && s.catalog.Damage() == nil
+	return !onlyAbsent && min(time.Since(s.started), time.Since(s.loop.recoveryBegan)) < comparePatience
 }

@@ -12,7 +12,7 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-func TestAComparisonDoesNotWaitForAnAbsentSite(t *testing.T) {
+func TestAComparisonWaitsOnlyForWhatComesSoon(t *testing.T) {
 	s := &daemon{ledger: &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{"away": {}}}, loop: loopState{placed: true}}
 	var err error
 	s.catalog, err = catalog.Open(t.TempDir(), catalog.Options{CacheSize: 1 << 20})
@@ -26,7 +26,13 @@ func TestAComparisonDoesNotWaitForAnAbsentSite(t *testing.T) {
 		require.ErrorIs(t, err, errRecovering)
 		return ctx.Err() != nil
 	}
-	require.False(t, waits(time.Minute))
+	s.started = time.Now().Add(time.Hour)
+	require.False(t, waits(time.Minute), "an absent site")
 	s.loop.recovering = true
 	require.True(t, waits(time.Millisecond))
+
+	s.started, s.loop.recoveryBegan = time.Time{}, time.Now().Add(-comparePatience)
+	require.False(t, waits(time.Minute), "a long recovery")
+	s.loop.recovering, s.contacts = false, map[string]*contact{"away": {inStep: true, incomplete: true}}
+	require.False(t, waits(time.Minute), "a site that may have lost pins")
 }
