@@ -1,7 +1,6 @@
 package btrfs
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -59,11 +58,6 @@ func loadDirs(stateDir string) (records []dirRecord, _ error) {
 }
 
 func (d *Driver) dir() *os.File { return (*d.dirs.Load())[0] }
-
-// Shelter implements driver.Sheltering.
-func (d *Driver) Shelter(_ context.Context, _ bool, use func(dir string) error) error {
-	return use(d.config.Snapshots)
-}
 
 func (d *Driver) recordOf(dir *os.File) (dirRecord, error) {
 	info, infoErr := infoOf(dir)
@@ -127,6 +121,9 @@ func (d *Driver) openDirs(live *os.File) (err error) {
 		return err
 	}
 	d.dirs.Store(&dirs)
+	if last != current {
+		moveShelter(last, current)
+	}
 	return d.settleIn(last != current)
 }
 
@@ -183,13 +180,14 @@ func (d *Driver) dropEmptyLocked(holds []hold) {
 		if slices.ContainsFunc(holds, func(h hold) bool { return h.dir == dir }) {
 			kept = append(kept, dir)
 		} else {
+			emptyShelter(dir)
 			empty = append(empty, dir)
 		}
 	}
 	if len(empty) > 0 {
 		d.dirs.Store(&kept)
 		d.saveDirs()
-		_ = closeDirs(empty) // nothing was written
+		_ = closeDirs(empty) // They are of no more use.
 	}
 }
 

@@ -70,6 +70,29 @@ func TestHoldsOutlastAMoveOfTheSubvolume(t *testing.T) {
 	shell(t, fs.Mount, "rmdir elsewhere")
 }
 
+func TestTheShelterFollowsItsDirectory(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, imageSize)
+	h := resuming(t, &fs.Subvolume)
+	first := h.Take()
+	inShelter := func(use func(path string) error) {
+		require.NoError(t, h.Driver.(driver.Sheltering).Shelter(t.Context(), true, func(dir string) error { return use(filepath.Join(dir, ".farsnap-note")) }))
+	}
+	shell(t, fs.Mount, "mv .farsnap-data elsewhere")
+	inShelter(func(path string) error { return os.WriteFile(path, []byte("kept"), 0o600) })
+	h.Restart(func() {})
+	h.Take()
+	h.Release(first)
+	_, err := h.Driver.Held(t.Context())
+	require.NoError(t, err)
+	inShelter(func(path string) error {
+		text, err := os.ReadFile(path)
+		require.Equal(t, "kept", string(text))
+		return err
+	})
+	require.NoError(t, os.Remove(fs.Mount+"/elsewhere"), "nothing is left there")
+}
+
 func TestMovedHoldsOutlastTheLossOfTheState(t *testing.T) {
 	t.Parallel()
 	fs := btrfstest.New(t, imageSize)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/source/driver/btrfs/btrfstest"
@@ -34,6 +35,18 @@ func TestFrozen(t *testing.T) {
 	}
 	require.EqualValues(t, 1, holds[0].transid)
 	require.Equal(t, "01020304-0506-0708-090a-0b0c0d0e0f10", holds[0].origin.String())
+}
+
+func TestFrozenOwner(t *testing.T) {
+	t.Parallel()
+	const mark = "0123abcd\x0001020304-0506-0708-090a-0b0c0d0e0f10\x00/var/lib/far snap/driver\x00/tank/data"
+	want := owner{"0123abcd", "01020304-0506-0708-090a-0b0c0d0e0f10", "/var/lib/far snap/driver", "/tank/data"}
+	dir, err := openDirectory(btrfstest.New(t, imageSize).Mount)
+	require.NoError(t, err)
+	defer dir.Close()
+	require.NoError(t, unix.Fsetxattr(int(dir.Fd()), "trusted.farsnap.v1.owner", []byte(mark), 0))
+	require.Equal(t, want, ownerOf(dir))
+	require.Equal(t, mark, string(want.encode()))
 }
 
 func TestFrozenRecordOfDirectories(t *testing.T) {

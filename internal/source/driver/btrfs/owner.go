@@ -2,7 +2,6 @@ package btrfs
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"slices"
@@ -102,7 +101,7 @@ func (d *Driver) dirsWithHolds(in *os.File) (all []foundDir, _ error) {
 		if err != nil {
 			continue
 		}
-		path, _ := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", dir.Fd())) // It is only for messages.
+		path, _ := os.Readlink(pathTo(dir)) // It is only for messages.
 		r.Path = []byte(path)
 		all = append(all, foundDir{r, ownerOf(dir)})
 		dir.Close()

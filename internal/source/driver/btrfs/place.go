@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -145,7 +144,7 @@ func makePrivate(dir *os.File, holds int) error {
 	if err != nil {
 		return err
 	}
-	entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return e.Type().IsRegular() && strings.HasPrefix(e.Name(), ".farsnap-") }) // see Shelter
+	entries = slices.DeleteFunc(entries, isOwnFile)
 	if !mine || len(entries) > holds {
 		return fmt.Errorf("other users can read the snapshots directory %s; name a new directory for farsnap to make", dir.Name())
 	}

@@ -114,6 +114,7 @@ func (d *Driver) untag(h *hold) error {
 			return err
 		}
 	}
+	d.dropWays(h)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path"
 	"slices"
@@ -165,6 +166,25 @@ func (d *Driver) KeptWays(ctx context.Context, id uuid.UUID) (ways tree.Ways, er
 		return err
 	})
 	return ways, err
+}
+
+// dropWays takes the property off a snapshot of the site's. It follows the release, since a hold
+// that a crash left without its ways would be open to all.
+func (d *Driver) dropWays(h *hold) {
+	top, property, ctx := h.member(0), waysProperty+h.id.String(), context.Background()
+	if top == nil || h.origin == made {
+		return
+	}
+	err := d.pool.withNames(ctx, func(names []string) error {
+		values, err := getLocal(ctx, property, names[0])
+		if err == nil && len(values) > 0 {
+			_, err = run(ctx, "zfs", "inherit", property, names[0])
+		}
+		return err
+	}, top.snapshot)
+	if err != nil && !errors.Is(err, errDestroyed) {
+		slog.Warn("can't remove a property from a released snapshot; `zfs inherit` does that", "snapshot", top.name, "property", property, "error", err)
+	}
 }
 
 func decodeWays(value string) tree.Ways {

@@ -80,6 +80,21 @@ func TestAHoldKeepsItsWays(t *testing.T) {
 	}
 }
 
+func TestAReleaseLeavesNoPropertyOnTheSitesSnapshot(t *testing.T) {
+	s := following(t, "zfs snapshot $D@auto1")
+	taken, err := s.driver.Take(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, s.driver.KeepWays(t.Context(), taken.UUID, tree.RootOnly))
+	properties := func() string {
+		all, err := run(t.Context(), "zfs", "get", "-H", "-s", "local", "all", s.config.Dataset+"@auto1")
+		require.NoError(t, err)
+		return all
+	}
+	require.Contains(t, properties(), waysProperty)
+	require.NoError(t, s.driver.Release(t.Context(), taken.UUID))
+	require.Empty(t, properties())
+}
+
 func TestFrozenWays(t *testing.T) {
 	require.Equal(t, "farsnap:ways-", waysProperty)
 	require.Equal(t, tree.Ways{{{Attr: tree.Attr{Mode: 0o40750, UID: 7, GID: 8}}}}, decodeWays("ASYAAAAAAAAA6IMBBwgA"))
