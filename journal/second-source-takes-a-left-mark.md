@@ -15,4 +15,4 @@ its own under an earlier `source.dir`, and then claims every directory with that
 
 **The test.** `btrfs.TestAMarkThatAnotherSourceLeftClaimsNoHolds`.
 
-**The cost.** Earlier holds are missed if `source.dir` is lost and gets a new path before the first snapshot after a move ([open](new-state-path-forgets-moved-holds.md)).
+**The cost.** If `source.dir` is lost and gets a new path before the first snapshot after a move, the earlier holds are [found only when a destination calls](new-state-path-forgets-moved-holds.md).
