@@ -341,7 +341,8 @@ type Custody struct {
 	NextVoters []string `protobuf:"bytes,3,rep,name=next_voters,json=nextVoters,proto3" json:"next_voters,omitempty"` // while they are being changed
 	// The copies whose contents the state includes, oldest first. A copy with any other
 	// revision shows that the state has lost something.
-	Lineage       []*Span `protobuf:"bytes,4,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage       []*Span  `protobuf:"bytes,4,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	Reserves      []string `protobuf:"bytes,5,rep,name=reserves,proto3" json:"reserves,omitempty"` // the stores that keep the trees, for a source that has no copy of its catalog
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +401,13 @@ func (x *Custody) GetNextVoters() []string {
 func (x *Custody) GetLineage() []*Span {
 	if x != nil {
 		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Custody) GetReserves() []string {
+	if x != nil {
+		return x.Reserves
 	}
 	return nil
 }
@@ -497,13 +505,14 @@ const file_farsnap_v2_witness_proto_rawDesc = "" +
 	"\n" +
 	"SpentEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.farsnap.v2.SpentNamesR\x05value:\x028\x01\"\x89\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.farsnap.v2.SpentNamesR\x05value:\x028\x01\"\xa5\x01\n" +
 	"\aCustody\x12\x19\n" +
 	"\bknown_as\x18\x01 \x01(\fR\aknownAs\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1f\n" +
 	"\vnext_voters\x18\x03 \x03(\tR\n" +
 	"nextVoters\x12*\n" +
-	"\alineage\x18\x04 \x03(\v2\x10.farsnap.v2.SpanR\alineage\"0\n" +
+	"\alineage\x18\x04 \x03(\v2\x10.farsnap.v2.SpanR\alineage\x12\x1a\n" +
+	"\breserves\x18\x05 \x03(\tR\breserves\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last2\xbb\x01\n" +
