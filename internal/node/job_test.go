@@ -93,7 +93,9 @@ func (j *job) readThrough(view *client.FS) (right, gone int64) {
 			return err
 		})
 	}
-	require.NoError(t, readers.Wait())
+	if err := readers.Wait(); err != nil {
+		require.NoError(t, err, "job %s\nthe site: %v\nits nodes: %v", j.name, j.c.site.Latest(), j.c.site.Survey(j.c.ctx))
+	}
 	require.NoError(t, fs.WalkDir(view, ".", func(name string, _ fs.DirEntry, err error) error {
 		got = append(got, name)
 		return err

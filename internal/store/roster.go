@@ -69,8 +69,12 @@ func (r *roster) others() (others []*peer) {
 	return others
 }
 
-// above returns the first live owner that precedes this store in a block's order.
+// above returns the first live owner that precedes this store in a block's order. None precedes a store
+// that its own roster lacks: others may already rank it first, and would forward its requests back.
 func (r *roster) above(id block.ID) *peer {
+	if !slices.ContainsFunc(r.members, func(m member) bool { return m.peer == nil }) {
+		return nil
+	}
 	return r.first(id, func(m member) bool { return m.peer == nil || m.active() })
 }
 
