@@ -1,0 +1,27 @@
+#!/bin/bash
+# A job reads each hydrated image and then its cold label. Another job starts a moment later and reads only the
+# images, and is held to the first one's pace, a round trip for each. In the control the first job has ended. Breaks READ6.
+. "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/common.bash"
+btrfs_source 2G
+files "$DATA/images" 600 20000
+files "$DATA/labels" 600 100
+up --source "btrfs:$DATA" --workers 2
+must on worker-0 warm images >/dev/null
+
+cat >"$W/both.py" <<'END'
+import sys
+for i in range(int(sys.argv[2])):
+    for kind in 'images', 'labels':
+        open(f'{sys.argv[1]}/{kind}/f{i}', 'rb').read()
+END
+must view first 0
+must view second 1
+background python3 "$W/both.py" "$W/first" "$(control && echo 50 || echo 600)"
+sleep 5
+
+began=$(now_ms)
+must read_files "$W/second/images" 0 599
+took=$(($(now_ms) - began))
+[ $took -lt 15000 ] || bug "600 hydrated files took $took ms, at the pace of another job's cold reads"
+held "600 hydrated files took $took ms"
