@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/client"
 	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/rpc/pb"
@@ -75,6 +77,24 @@ func TestAnEvacuatedPinOutlivesBackupsThatTheSourceHasOutgrown(t *testing.T) {
 	a.outlivesARestore(restore)
 }
 
+func TestALiveNameGetsNoSecondTreeAfterARestoreOfEverything(t *testing.T) {
+	t.Parallel()
+	a := newAshford(t, 1<<10, lab.Options{Catalogs: 1, Stores: 1})
+	restore := a.backUpBoth()
+	a.Run(lab.Source, "snapshot", "--wait")
+	a.pin("job", 0)
+	a.Run(lab.Source, "snapshot", "--wait")
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.FileExists(t, filepath.Join(a.fs.Config().Snapshots, ".farsnap-names.json"))
+	}, hang, 20*time.Millisecond)
+	require.NoError(t, a.Wipe("store-0"))
+	restore()
+	require.NoError(t, a.Start(t.Context(), "store-0"))
+	a.pin("other", 0)
+	_, err := client.Open(t.Context(), a.WorkerConfig(0), client.Options{Pin: "job"})
+	require.ErrorContains(t, err, "ended")
+}
+
 // Another destination may be away with the snapshots that the backup lacks.
 func TestARestoredSourceGivesNoNumberTwice(t *testing.T) {
 	t.Parallel()
@@ -87,13 +107,13 @@ func TestARestoredSourceGivesNoNumberTwice(t *testing.T) {
 	require.NoError(t, a.Kill("catalog-0"))
 	restore()
 
-	client := a.asDestination()
+	site := a.asDestination()
 	var err error
 	request := &pb.SyncRequest{Destination: "lagging", Site: []byte("the other site"), Head: head, Complete: true}
 	request.Catalog = []*pb.Snapshot{request.Head}
 	for deadline := time.Now().Add(hang); request.Last.GetOffer().GetNumber() == 0; {
 		require.True(t, time.Now().Before(deadline), "no offer: %v", err)
-		request.Last, err = client.Sync(t.Context(), request)
+		request.Last, err = site.Sync(t.Context(), request)
 	}
 	require.Greater(t, request.Last.Offer.Number, given)
 	require.Equal(t, given, request.Last.Given, "a site whose stores can't vouch for it must get that far")

@@ -92,7 +92,7 @@ func (s *daemon) greetLocked(req *pb.SyncRequest) *pb.SyncReply {
 	d := s.ledger.Destinations[req.Destination]
 	reply := &pb.SyncReply{
 		Claimed: s.claimedLocked(req.Destination), Roll: req.Roll,
-		Acknowledged: d.GetAcknowledged().GetNumber(), NewestPin: d.GetNewestPin(),
+		Acknowledged: d.GetAcknowledged().GetNumber(), NewestPin: s.pinMarkLocked(req.Destination),
 	}
 	if reply.Acknowledged > 0 && !d.Retired && s.history.Has(d.Acknowledged.Tree()) {
 		reply.Offer, reply.BaseUnknown = d.Acknowledged, !s.history.Has(pb.History(req.Catalog).Newest())
@@ -101,14 +101,14 @@ func (s *daemon) greetLocked(req *pb.SyncRequest) *pb.SyncReply {
 	return reply
 }
 
-// predecessorLocked returns the page that tells a site whether it was wiped or restored: its own,
+// predecessorLocked names the page that tells a site whether it was wiped or restored: its own,
 // unless it has no snapshot yet and may be another that had its name. A page may lack a head that the site has.
-func (s *daemon) predecessorLocked(name string, c *contact) *pb.DestinationLedger {
+func (s *daemon) predecessorLocked(name string, c *contact) string {
 	d := s.ledger.Destinations[name]
 	if c.head.Number > 0 || d.GetAcknowledged().GetNumber() > 0 || s.ledger.Destinations[c.calls].GetRetired() || s.contacts[c.calls].outlasts(c.term) {
-		return d
+		return name
 	}
-	return s.ledger.Destinations[c.calls]
+	return c.calls
 }
 
 // replacedLocked reports whether a destination is silent while another site calls by its name,

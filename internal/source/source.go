@@ -89,6 +89,7 @@ type daemon struct {
 	space     spaceState
 	backup    backupState
 	keptRoll  keptRollState
+	keptNames keptNamesState
 }
 
 // Run serves as the source until ctx ends. It touches nothing on disk before it
@@ -165,7 +166,9 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	s.findOrphanedBackup(ctx)
 	// The roll may lack a retirement. The status shows a failure.
 	s.mu.Update(func() { _ = s.saveRollLocked(s.ledger) })
+	awaitNames := s.recallNames(ctx)
 	s.recallRoll(ctx)
+	awaitNames()
 	if len(s.held) > 0 {
 		s.lastFound = s.held[len(s.held)-1].UUID
 	}

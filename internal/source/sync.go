@@ -102,7 +102,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		reply.Name, reply.Roll, c.answered = name, s.rollForLocked(name, c), true
 		reply.Claimed, reply.Given = s.claimedLocked(name), s.givenBefore
 		if !req.Checked {
-			reply.NewestPin = s.predecessorLocked(name, c).GetNewestPin()
+			reply.NewestPin = s.pinMarkLocked(s.predecessorLocked(name, c))
 		}
 		return !proto.Equal(reply, req.Last)
 	})
@@ -173,7 +173,7 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t th
 		Offer:         d.Offer,
 		Path:          pb.FromHistory(s.shortOfGapsLocked(s.pathLocked(d, req))),
 		BaseUnknown:   !s.history.Has(t.catalog.Newest()),
-		Acknowledged:  s.predecessorLocked(name, c).GetAcknowledged().GetNumber(),
+		Acknowledged:  s.ledger.Destinations[s.predecessorLocked(name, c)].GetAcknowledged().GetNumber(),
 		Evacuate:      evacuate,
 		EvacuateCount: count,
 	}
@@ -241,6 +241,9 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 				d.NewestPin = req.NewestPin
 			}
 		}))
+		if req.Checked {
+			s.hearNamesLocked(name)
+		}
 		s.noteSparedLocked()
 	}
 	s.hearGapsLocked()
