@@ -1,6 +1,7 @@
 package source
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -39,6 +40,9 @@ func TestFrozen(t *testing.T) {
 	newest := driver.Snapshot{UUID: snapshot(7).UUID, Age: driver.Age{Time: time.Unix(7, 1).UTC(), FileSystem: "tank", Transaction: 1<<53 + 1, Series: "daily", Rank: "07"}}
 	// This came with the fourth.
 	ways := tree.Ways{{{Attr: tree.Attr{Mode: 0o40750, UID: 7, GID: 8}}}}
+	// These came with the fifth.
+	later.Destinations["west"].Unserved = true
+	names := pinNames{"east": {{Job: "job", Uid: 1000, Snapshot: 2, Id: "the pin's id", Revision: 1<<53 + 1}}}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			s := &daemon{cfg: &config.Source{Dir: dir}, ledger: later, history: tree.History{snapshot(7)}, held: []driver.Snapshot{newest}}
@@ -47,6 +51,11 @@ func TestFrozen(t *testing.T) {
 			require.NoError(t, s.noteAncestors(tree.History{snapshot(1), snapshot(3)}))
 			saveMostFree(dir, mostFree)
 			require.NoError(t, waysRecord{broken: []byte(ways.Encode()), newest.UUID: {}}.save(dir))
+			require.NoError(t, errors.Join(markWaysStale(dir), names.save(dir)))
+			s.driver = shelterIn{dir: dir}
+			s.setYoungLocked(true)
+			go s.keepRoll(t.Context())
+			s.awaitKeptRoll(t.Context())
 		},
 		Read: func(t *testing.T, dir string) error {
 			loaded, err := loadLedger(dir)
@@ -55,8 +64,11 @@ func TestFrozen(t *testing.T) {
 			}
 			s, want := &daemon{cfg: &config.Source{Dir: dir}, ledger: &pb.SourceLedger{}}, ledger
 			require.NoError(t, errors.Join(s.loadPublished(), s.loadRoll()))
+			_, earlier := os.Stat(filepath.Join(dir, "young"))
+			fifth := earlier == nil
 			if loaded.Identity != "" {
-				want, loaded.Identity = later, ""
+				want, loaded.Identity = proto.CloneOf(later), ""
+				want.Destinations["west"].Unserved = fifth
 				require.Equal(t, published{newest.UUID, newest.Age}, s.published)
 			}
 			require.True(t, proto.Equal(want, loaded), "%v", loaded)
@@ -72,6 +84,19 @@ func TestFrozen(t *testing.T) {
 				require.Contains(t, kept, newest.UUID)
 				require.Empty(t, tree.DecodeWays(kept[newest.UUID]))
 			}
+			if fifth {
+				require.Equal(t, tree.RootOnly, tree.DecodeWays(kept[uuid.Nil]), "the record is stale")
+				keptNames, err := loadNames(dir)
+				require.NoError(t, err)
+				require.True(t, names.equal(keptNames), "%v", keptNames)
+				s.loadYoung()
+				require.True(t, s.loop.young)
+				wiped := &daemon{cfg: &config.Source{Dir: t.TempDir()}, ledger: &pb.SourceLedger{}, driver: shelterIn{dir: dir}}
+				go wiped.keepRoll(t.Context())
+				var roll []string
+				wiped.mu.Await(t.Context(), func() bool { roll = wiped.roll; return wiped.keptRoll.looked })
+				require.Equal(t, rollOf(later), roll)
+			}
 			free, err := loadMostFree(dir)
 			if _, absent := os.Stat(filepath.Join(dir, freeFile)); absent == nil { // The first release had none.
 				require.Equal(t, mostFree, free)
@@ -80,4 +105,15 @@ func TestFrozen(t *testing.T) {
 		},
 		Supersede: frozen.StateFile(ledgerFile, ledgerFormat),
 	}.Test(t)
+}
+
+// shelterIn is a driver that keeps all that it can in files.
+type shelterIn struct {
+	driver.Driver
+	driver.Repeater
+	dir string
+}
+
+func (d shelterIn) Shelter(_ context.Context, _ bool, use func(string) error) error {
+	return use(d.dir)
 }

@@ -63,6 +63,7 @@ type daemon struct {
 	original             bool      // the ledger that it started with was no copy, so it has the highest number given
 	highestBefore        uint64    // the ledger's highest number at the start
 	givenBefore          uint64    // the highest number on record beside the holds at the start
+	unserved             []string  // the destinations that were offered none of those
 	lastFound            uuid.UUID // the newest hold at the start
 	started              time.Time
 	scanned, changesRead atomic.Int64
@@ -168,6 +169,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	s.mu.Update(func() { _ = s.saveRollLocked(s.ledger) })
 	awaitNames := s.recallNames(ctx)
 	s.recallRoll(ctx)
+	s.mu.Update(s.findUnservedLocked)
 	awaitNames()
 	if len(s.held) > 0 {
 		s.lastFound = s.held[len(s.held)-1].UUID

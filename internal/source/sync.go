@@ -100,7 +100,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		}
 		reply, err = s.answerLocked(name, c, req, t), nil
 		reply.Name, reply.Roll, c.answered = name, s.rollForLocked(name, c), true
-		reply.Claimed, reply.Given = s.claimedLocked(name), s.givenBefore
+		reply.Claimed, reply.Given = s.claimedLocked(name), s.givenToLocked(name)
 		if !req.Checked {
 			reply.NewestPin = s.pinMarkLocked(s.predecessorLocked(name, c))
 		}
@@ -248,7 +248,7 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 	}
 	s.hearGapsLocked()
 	_ = s.recordLocked(name, func(d *pb.DestinationLedger) { // The status shows a failure.
-		if len(c.site) > 0 {
+		if d.Unserved = false; len(c.site) > 0 {
 			d.Site = c.site
 		}
 		if s.mayOfferLocked(c) {

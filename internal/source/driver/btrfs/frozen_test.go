@@ -37,6 +37,23 @@ func TestFrozen(t *testing.T) {
 	require.Equal(t, "01020304-0506-0708-090a-0b0c0d0e0f10", holds[0].origin.String())
 }
 
+func TestFrozenMarks(t *testing.T) {
+	t.Parallel()
+	d, err := Open(btrfstest.New(t, imageSize).Config())
+	require.NoError(t, err)
+	defer d.Close()
+	d.mount = []byte("this mount")
+	for name, value := range map[string]string{"offered": "\x01\x02\x00\x00\x00\x00\x00\x00this mount", "destinations": `["east"," #given=17"]`, "released.300": ""} {
+		require.NoError(t, unix.Fsetxattr(int(d.dir().Fd()), "trusted.farsnap.v1."+name, []byte(value), 0))
+	}
+	transid, known, err := d.offered()
+	require.True(t, err == nil && known && transid == 0x201, "%v %v %v", transid, known, err)
+	roll, err := d.Destinations()
+	require.NoError(t, err)
+	require.Equal(t, []string{"east", " #given=17"}, roll)
+	require.Equal(t, []uint64{300}, notedReleases(d.dir()))
+}
+
 func TestFrozenOwner(t *testing.T) {
 	t.Parallel()
 	const mark = "0123abcd\x0001020304-0506-0708-090a-0b0c0d0e0f10\x00/var/lib/far snap/driver\x00/tank/data"

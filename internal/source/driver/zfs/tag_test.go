@@ -71,6 +71,11 @@ func TestTheLongestPathFitsItsTags(t *testing.T) {
 //go:embed testdata/frozen/zfs.json
 var frozenOwnerFile []byte
 
+func TestFrozenProperties(t *testing.T) {
+	require.Equal(t, []string{"farsnap:owner", "farsnap:deployment", "farsnap:destinations", "farsnap:made-by", ".farsnap-0123abcd"},
+		[]string{ownerProperty, deploymentProperty, destinationsProperty, madeByProperty, (&Driver{owner: frozenOwner}).shelterName()})
+}
+
 func TestFrozenOwner(t *testing.T) {
 	var state ownerState
 	name := t.TempDir() + "/" + ownerFile

@@ -1,0 +1,64 @@
+package source
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
+)
+
+type witnessDriver struct {
+	driver.Driver
+	driver.Witness
+}
+
+func (witnessDriver) NoteDestinations([]string) error { return nil }
+
+func TestAnUpgradedSiteHearsOfNoNumberThatItWasNeverOffered(t *testing.T) {
+	for _, witness := range []bool{false, true} {
+		t.Run(fmt.Sprint("witness ", witness), func(t *testing.T) {
+			var dir string
+			// start returns a run that finds a catalog and a record beside the holds with those numbers.
+			start := func(newest, given uint64, site string) *daemon {
+				ledger, err := loadLedger(dir)
+				require.NoError(t, err)
+				s := &daemon{cfg: &config.Source{Dir: dir}, saved: ledger, original: isOriginal(dir, ledger), givenBefore: given, history: tree.History{{Number: newest}}}
+				if s.ledger = (rollEntry{name: "east", site: []byte(site)}).enrol(ledger); witness {
+					s.driver = witnessDriver{}
+				}
+				s.mu.Update(s.findUnservedLocked)
+				return s
+			}
+			fromRelease := func() {
+				dir = t.TempDir()
+				require.NoError(t, durable.Save(filepath.Join(dir, ledgerFile), ledgerFormat, &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{"east": {}}}))
+			}
+			fromRelease()
+			start(2, 0, "")
+			require.Zero(t, start(3, 3, "").givenToLocked("east"))
+			require.Zero(t, start(4, 4, "").givenToLocked("east"))
+			require.EqualValues(t, 4, start(4, 4, "").givenToLocked("west"), "the ledger knows nothing of it")
+
+			original := dir
+			dir = t.TempDir()
+			require.NoError(t, os.CopyFS(dir, os.DirFS(original)))
+			require.Equal(t, witness, start(4, 4, "").givenToLocked("east") == 0, "a copy, or a reboot")
+			require.EqualValues(t, 4, start(4, 4, "id").givenToLocked("east"), "it has called")
+
+			dir = original
+			require.EqualValues(t, 6, start(4, 6, "").givenToLocked("east"), "an old source.dir")
+			require.EqualValues(t, 7, start(7, 7, "").givenToLocked("east"), "and its second start")
+			fromRelease()
+			require.EqualValues(t, 6, start(2, 6, "").givenToLocked("east"), "a backup from before the upgrade")
+			require.EqualValues(t, 7, start(7, 7, "").givenToLocked("east"), "and its second start")
+		})
+	}
+}
