@@ -10,4 +10,13 @@ the same name, with no message. If the source is only restarted, the step is ref
 **Cause.** The names that [the source knows](restore-gives-a-live-name-another-tree.md) are only in its ledger, in `source.dir`. What it keeps beside the holds (`mark` in `internal/source/own.go`) has its numbers, but no names.
 An agent hands back only the pins that it has a view of.
 
-Open.
+**Fix.** The source copies each destination's named pins to `.farsnap-names.json`, in the place of the catalog's copy (`internal/source/keptnames.go`). After a start it adds them to the ledger's, until that destination has acted on them and listed its own.
+
+**Rejected.** The list of destinations, which must fit one xattr or property. More ZFS properties: each change would go into the pool's history, which the driver reads and which would roll over sooner.
+
+**Cost.** One more synced write for each change of the named pins, in the background. On ZFS the dataset `.farsnap-OWNER` now exists while there are named pins. A site that is set up afresh under the same
+name, for the same holds or copies, finds the earlier set-up's live names ended.
+
+**What is left.** A source with no place for that copy has the names only in its ledger. It logs that if the place failed.
+
+**Test.** `TestALiveNameGetsNoSecondTreeAfterARestoreOfEverything`.

@@ -10,4 +10,10 @@ The site takes those two signs for a restore.
 
 **Rejected.** Ignoring that number in a state that has no lineage yet. A backup from before the upgrade has none either, so its restore could release the hold of a pin whose worker returns late.
 
-Open.
+**Fix.** The source knows what the site can't: that it has offered it nothing since the upgrade. Its first start marks each page of d25255d's ledger as `unserved`, and the destination's first answer clears that.
+A run that starts with the mark tells that site of no earlier numbers, as the first run did (`internal/source/upgrade.go`). A start drops the mark if the ledger may be an old copy: its catalog lacks a number that was given, or
+the list beside the holds has the site's id, or the driver has no such list and the file isn't the original.
+
+**What is left.** A `directory` source that reboots between the two starts can't tell its ledger from an old image, so the site waits out the pin lifetime.
+
+**Test.** `TestAnUpgradedSiteHearsOfNoNumberThatItWasNeverOffered`, and the script.
