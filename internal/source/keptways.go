@@ -70,7 +70,9 @@ func removeWays(dir string) error {
 }
 
 // EmptyShelter removes what a source that has ended for good kept beside its holds.
-func EmptyShelter(dir string) error { return errors.Join(backup.Remove(dir), removeWays(dir)) }
+func EmptyShelter(dir string) error {
+	return errors.Join(backup.Remove(dir), removeWays(dir), pinNames{}.save(dir))
+}
 
 // guards reports whether any hold has ways.
 func (r waysRecord) guards() bool {
