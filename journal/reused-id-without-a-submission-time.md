@@ -11,6 +11,6 @@ A run of a `scrontab` entry uses that of its own restart. A requeued job gives n
 
 **What is left.** A job that is [requeued before it has had a view](reused-id-of-a-requeued-job.md).
 
-**Cost.** One more `squeue` for such a job on each node.
+**Cost.** One more `squeue` for such a job on each node. The case of `scrontab` wasn't run with a real Slurm.
 
 **Tests.** `TestAnUnseenJobHasSlurmsTime`, and `e2e/bugs/slurm/reused-id-without-a-submission-time.sh`.

@@ -11,6 +11,8 @@ A shell has one thread, so `run` no longer watches a witness's threads in `/proc
 
 systemd signals `run` first, so each signal waits 0.1 s before it is judged. Those that came before the command started don't wait.
 
+**What failed.** The first script took a `read` that failed without a trap for the end of its input. With bash as `/bin/sh`, a burst of `SIGINT` then ended the witness. It now lives as long as `run` does.
+
 **Cost.** A signal to `run` alone comes 0.1 s late. A sender that takes longer than that from `run` to the witnesses still signals twice. Two small shells replace one copy of the program.
 Without `/bin/sh`, every signal is passed on, even a group's.
 

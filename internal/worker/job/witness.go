@@ -25,7 +25,8 @@ const (
 
 // witnessScript writes the number of each signal in its arguments when it gets that, and a zero for
 // each line that it reads. A shell runs its traps between commands, so the zero comes last.
-const witnessScript = `for s; do trap "t=1; echo $s" $s; done; while t=; do if read x; then echo 0; elif [ -z "$t" ]; then exit; fi; done`
+// Shells differ in how a signal fails `read`, so no failure counts as the end of its input.
+const witnessScript = `for s; do trap "echo $s" $s; done; while kill -0 $PPID; do read x && echo 0; done`
 
 // witnesses tell to whom a signal was sent, which nothing in a signal does. One is in this
 // process's group, and one has its own. They are shells, so that a sender who picks this program

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -41,4 +42,25 @@ func TestAWitnessVouchesForAWholeBurstAndNoMore(t *testing.T) {
 		}
 		assert.False(t, w.had(s, time.Now().Add(senderTime)), s)
 	}
+}
+
+func TestAWitnessAnswersAmidSignals(t *testing.T) {
+	w := startWitness(true)
+	require.NotNil(t, w)
+	defer w.stop()
+	w.listen()
+
+	for range 2000 {
+		var sender sync.WaitGroup
+		sender.Go(func() {
+			for _, s := range []unix.Signal{unix.SIGINT, unix.SIGTERM, 40} {
+				assert.NoError(t, w.cmd.Process.Signal(s))
+			}
+		})
+		w.listen()
+		sender.Wait()
+	}
+	began := time.Now()
+	require.NoError(t, w.cmd.Process.Signal(unix.SIGHUP))
+	assert.True(t, w.had(unix.SIGHUP, began))
 }
