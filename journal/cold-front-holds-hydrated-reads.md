@@ -2,8 +2,10 @@
 
 Found by a tester of the clients. Script: `e2e/bugs/crowd/cold-front-holds-hydrated-reads.sh`. It takes only plain use, without look-ahead.
 
-A job reads each warmed image and then its cold label. Another starts five seconds later, on another worker, and reads only the 600 images. It takes 39 s, and 0.7 s if the
+A job of two workers reads each warmed image and then its cold label. Another, of any user, starts ten seconds later and reads only the 600 images. It takes 34 s, and 0.9 s if the
 first job has ended. A job on an older pin, whose files are all hydrated, is likewise held by one that reads their new versions, since a list's marks leave out the version.
+
+A job of one worker does the same to one that starts within about five seconds. Later it reports too seldom for its list to be live.
 
 That breaks READ6: hydrated reads don't wait behind cold ones. It breaks BURST3 too.
 

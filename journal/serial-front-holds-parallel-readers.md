@@ -2,7 +2,7 @@
 
 Found by a tester of the clients. Script: `e2e/bugs/crowd/serial-front-holds-parallel-readers.sh`. It takes only plain use, without look-ahead.
 
-A job reads 800 cold files one at a time. Another starts five seconds later, on another worker, and reads them with six threads. It takes 55 s, and 9.5 s if the first job has ended.
+A job of two workers reads 800 cold files one at a time. Another starts ten seconds later, and reads them with six threads. It takes 48 s, and 9.7 s if the first job has ended.
 
 That breaks BURST3: if a front lags, a follower takes over within about a second.
 

@@ -1,12 +1,12 @@
 #!/bin/bash
-# A job reads each hydrated image and then its cold label. Another job starts a moment later and reads only the
+# A job of two workers reads each hydrated image and then its cold label. Another job starts ten seconds later and reads only the
 # images, and is held to the first one's pace, a round trip for each. In the control the first job has ended. Breaks READ6.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
 btrfs_source 2G
 files "$DATA/images" 600 20000
 files "$DATA/labels" 600 100
-up --source "btrfs:$DATA" --workers 2
+up --source "btrfs:$DATA" --workers 3
 must on worker-0 warm images >/dev/null
 
 cat >"$W/both.py" <<'END'
@@ -15,10 +15,10 @@ for i in range(int(sys.argv[2])):
     for kind in 'images', 'labels':
         open(f'{sys.argv[1]}/{kind}/f{i}', 'rb').read()
 END
-must view first 0
-must view second 1
-background python3 "$W/both.py" "$W/first" "$(control && echo 50 || echo 600)"
-sleep 5
+for worker in 0 1; do must view first-$worker $worker --pin first; done
+must view second 2
+for worker in 0 1; do background python3 "$W/both.py" "$W/first-$worker" "$(control && echo 50 || echo 600)"; done
+sleep 10
 
 began=$(now_ms)
 must read_files "$W/second/images" 0 599
