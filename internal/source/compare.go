@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -122,11 +123,31 @@ func (c *comparer) open(ctx context.Context, stub tree.Stub) (driver.Reader, err
 		return file, nil
 	}
 	for {
+		before := c.daemon.readable.Load()
 		file, err := c.daemon.openStub(ctx, stub)
+		if errors.Is(err, errRecovering) && c.daemon.knowsAllTreesInUse() {
+			if c.daemon.readable.Load() != before { // A recovery may have ended during the search.
+				continue
+			}
+			return nil, driver.ErrGone
+		}
 		if !errors.Is(err, errRecovering) || !c.daemon.mayLearnHoldsSoon() || !monitor.Sleep(ctx, time.Second) {
 			return file, err
 		}
 	}
+}
+
+// knowsAllTreesInUse reports whether the catalog has the head and the pins' holds of every destination. Any other
+// hold is kept only for pins that a site may have lost, so no job reads from it.
+func (s *daemon) knowsAllTreesInUse() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.loop.placed && !s.loop.recovering && !s.loop.restoring && s.spare == nil && s.catalog.Damage() == nil &&
+		!slices.ContainsFunc(s.knownNamesLocked(), func(name string) bool {
+			c := s.contacts[name]
+			return !s.ledger.Destinations[name].GetRetired() &&
+				(c == nil || !c.inStep || c.apart || c.head.Number == 0 || !s.history.Has(c.head) || slices.ContainsFunc(c.needs, s.lostLocked))
+		})
 }
 
 // mayLearnHoldsSoon reports whether the source has only just started, or begun a recovery, and waits for more than an

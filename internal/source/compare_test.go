@@ -10,6 +10,7 @@ import (
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 func TestAComparisonWaitsOnlyForWhatComesSoon(t *testing.T) {
@@ -34,5 +35,9 @@ func TestAComparisonWaitsOnlyForWhatComesSoon(t *testing.T) {
 	s.started, s.loop.recoveryBegan = time.Time{}, time.Now().Add(-comparePatience)
 	require.False(t, waits(time.Minute), "a long recovery")
 	s.loop.recovering, s.contacts = false, map[string]*contact{"away": {inStep: true, incomplete: true}}
-	require.False(t, waits(time.Minute), "a site that may have lost pins")
+	require.False(t, waits(time.Minute), "a site that has yet to get its head back")
+	s.history = tree.History{{Number: 1}}
+	s.contacts["away"].head = s.history[0]
+	_, err = newComparer(s).open(t.Context(), tree.Stub{Ino: 7})
+	require.ErrorIs(t, err, driver.ErrGone, "a site that may have lost pins uses no other hold")
 }

@@ -20,8 +20,6 @@ control || restore catalog-0 store-0
 each start source
 control || each start catalog-0 store-0
 must within 90 is catalog-0 '.head.number >= 4' status
-said=$(LIMIT=100 on catalog-0 verify --contents 2>&1)
-status=$?
-[ $status = 0 ] || [ $status = 3 ] || bug "in 100 s, verify said only: $said"
+said=$(LIMIT=100 on catalog-0 verify --contents 2>&1) || bug "in 100 s, verify said only: $said"
 [[ $said == *"not compared"* ]] || broken "the store has no old version: $said"
 held "verify ended: ${said//$'\n'/ }"
