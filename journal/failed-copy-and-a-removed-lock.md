@@ -21,4 +21,7 @@ would refuse some of those at random, and still pass a removal in the same tick.
 The recipe's copy must be adopted and the other refused, so only the two stamps could tell. On ext4 and Linux 7.3, with a whole `cp -a` standing in for the failed one, they were equal to the microsecond after 200 of 200 renames,
 and after 150 of 200 removals of a lock. So even a window of zero passes most failed copies. A rule on the name can't help either: d25255d promised no particular name, and the last row is the same in both.
 
+A second fixer looked for a sign in the files themselves. A cut `tar` leaves its last file without its times, but a `cp` that can't read a file leaves no such sign, so that would pass the script and not end the fault.
+Refusing an unproven copy that lacks files of the last would refuse the recipe's deletions, and still pass a copy that lacks only new files. Neither was built.
+
 Open.

@@ -14,4 +14,6 @@ the modes, link counts, sizes and all times of the parent, the top and the files
 
 The manual's recipe is adopted in this case, because [its name shows the rename](failed-copy-passes-while-the-source-is-down.md). For any other, `status` names the copy, and renaming it there and back has it adopted.
 
+A second fixer found no other sign either. This bug and [the one of the removed lock](failed-copy-and-a-removed-lock.md) ask opposite things of a copy whose times can't tell, so easing one widens the other.
+
 Open.
