@@ -206,11 +206,27 @@ func (j *judge) checkFailure(e, v event) {
 		j.counts["fresh fetches lost with a disk"]++
 	case v.Check != "":
 		j.fail(v.Check, e, "%s of %s from chunk %d:", e.Kind, e.Path, e.First)
-	case eio && j.during(made, e.End, "source", "break", "takeover"):
+	case eio && (j.during(made, e.End, "source", "takeover") || j.during(made, e.End, "source", "break") && j.mayHaveChanged(e, v)):
 		j.counts["calls failed by a broken hold"]++
 	default:
 		j.fail("pinned-stays", e, "%s of %s from chunk %d:", e.Kind, e.Path, e.First)
 	}
+}
+
+// mayHaveChanged reports whether a later snapshot than the view's had another file at that path, by the time of the call.
+// Huge files are only sampled, so they always may have.
+func (j *judge) mayHaveChanged(e, v event) bool {
+	truth, path := j.truths[v.View], filepath.Join(v.Subtree, e.Path)
+	if truth == nil {
+		return true
+	}
+	dir, name := filepath.Dir(path), filepath.Base(path)
+	var size int64
+	_, rest, _ := strings.Cut(truth.Dirs[dir][name], " size=")
+	_, _ = fmt.Sscan(rest, &size) // A path that isn't a file fails another check.
+	return size > hugeFile || slices.ContainsFunc(j.kinds["truth"], func(t event) bool {
+		return t.Generation >= truth.Generation && t.End <= e.End+5000 && (t.Dirs[dir][name] != truth.Dirs[dir][name] || !slices.Equal(t.Files[path], truth.Files[path]))
+	})
 }
 
 // lastFetches reports whether the chunk that failed may have had only one copy when a store's disk was lost:

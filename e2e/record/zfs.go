@@ -30,6 +30,8 @@ var datasets = []string{"tank/data", "tank/data/b", "tank/data/c"}
 type guest struct {
 	*run
 	qemu    *exec.Cmd
+	off     chan struct{} // closed once that has exited
+	crashes int           // at boot
 	tunnel  atomic.Pointer[tunnel]
 	changer atomic.Pointer[os.Process]
 	still   atomic.Bool // the tree no longer changes
@@ -99,14 +101,30 @@ func (g *guest) boot() {
 		"-object", fmt.Sprint("memory-backend-file,id=shared,share=on,size=", sharedSize, ",mem-path=", shared), "-device", "ivshmem-plain,memdev=shared,addr=9")
 	g.qemu.Stderr = os.Stderr
 	must(g.qemu.Start())
-	t := newTunnel(shared, false)
+	t, qemu, off := newTunnel(shared, false), g.qemu, make(chan struct{})
 	go t.serve()
+	go func() {
+		_ = qemu.Wait()
+		if t.in.written.Load() > 0 && !t.closed.Load() {
+			must(errors.New("the emulated machine has crashed; its console is among the logs"))
+		}
+		t.closed.Store(true)
+		close(off)
+	}()
+	g.off = off
 	must(within(5*time.Minute, func() error {
-		if t.in.written.Load() == 0 {
+		if t.in.written.Load() == 0 && !t.closed.Load() {
 			return errors.New("the emulated machine didn't start; its console is among the logs")
 		}
 		return nil
 	}))
+	if t.closed.Load() { // With several CPUs, QEMU 7.2 can crash a kernel that patches itself.
+		if g.crashes++; g.crashes > 5 {
+			must(errors.New("the emulated machine keeps crashing as it boots; its consoles are among the logs"))
+		}
+		g.boot()
+		return
+	}
 	g.tunnel.Store(t)
 	changer := exec.Command(g.path("record"), "remote", g.path("record"), "zfs-tree", fmt.Sprint(g.seed+uint64(serial.Load())), fmt.Sprint(g.still.Load()))
 	out, err := changer.StdoutPipe()
@@ -131,7 +149,7 @@ func (g *guest) cutPower() {
 	g.source.process.Store(nil)
 	g.tunnel.Load().closed.Store(true)
 	must(g.qemu.Process.Kill())
-	_ = g.qemu.Wait()
+	<-g.off
 	<-g.source.exited
 }
 
