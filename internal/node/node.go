@@ -81,9 +81,9 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	}
 
 	server := id.NewServer()
+	var w *witness.Service
 	if cfg.Node.Store != nil {
-		w, err := witness.Open(cfg.Node.Dir, cfg.Node.Name)
-		if err != nil {
+		if w, err = witness.Open(cfg.Node.Dir, cfg.Node.Name); err != nil {
 			return err
 		}
 		w.Register(server)
@@ -130,6 +130,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		} else if r, err = replica.New(cfg, id, server, c, agreed, stores); err != nil {
 			return err
 		}
+		run = append(run, func(context.Context) error { replica.DropReserve(cfg.Node.Dir); return nil })
 		listing.New(c, cache/2, r.Settled).Register(server)
 		run = append(run, func(ctx context.Context) error { r.Run(ctx); return nil })
 	}
@@ -141,6 +142,9 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		defer s.Close()
 		s.Register(server)
 		run = append(run, s.Run)
+		if cfg.Node.Catalog == nil {
+			run = append(run, replica.NewReserve(cfg, id, server, w.Custody, s.Charge).Run)
+		}
 	}
 	slog.Info("the node is serving", "name", cfg.Node.Name, "listen", cfg.Node.Listen)
 	tasks, ctx := errgroup.WithContext(ctx)

@@ -18,6 +18,7 @@ import (
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/catalog/backup"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
 )
 
@@ -53,8 +54,10 @@ type backupState struct {
 	gaveWay   time.Time          // when it was removed, if free space has been below the floor ever since
 	snapshots tree.History
 	failing   bool
+	homeless  bool // the last try to save it found no place
 	found     bool // there was one to restore, if need be
 	probing   bool // see canSkipHungBackup
+	weighed   bool // this run has seen whether it should be restored
 	tried     bool // this run has had its one go at restoring it
 	// orphaned says that the source started with a backup and no catalog, so it may have forgotten a site's id.
 	orphaned bool
@@ -101,7 +104,8 @@ func (s *daemon) keptForBackupLocked() (kept []tree.Snapshot) {
 
 func (s *daemon) backupDueLocked() bool {
 	saved, current := s.backup.snapshots, tree.History(s.catalog.Snapshots())
-	return !s.loop.recovering && s.catalog.Damage() == nil && slices.ContainsFunc(s.evacuationsLocked(), func(e evacuation) bool {
+	ahead := !s.backup.weighed && saved.Newest().Number > current.Newest().Number // It may have to be restored.
+	return !ahead && !s.loop.recovering && s.catalog.Damage() == nil && slices.ContainsFunc(s.evacuationsLocked(), func(e evacuation) bool {
 		// One from before a recovery may have numbers that have since been given again.
 		return !saved.Has(e.shown) || !saved.Has(e.hold) || !current.Has(saved.Newest())
 	})
@@ -115,6 +119,17 @@ func (s *daemon) backupUselessLocked() bool {
 	}
 	return len(s.history) > 0 && len(s.doubted) == 0 && !s.loop.recovering && s.accountedForLocked() &&
 		len(s.evacuationsLocked()) == 0 && !slices.ContainsFunc(s.destinationsLocked(), rescuing)
+}
+
+// catalogCopyLocked tells the destinations whether their stores must keep the trees in the backup's place.
+func (s *daemon) catalogCopyLocked() pb.CatalogCopy {
+	switch {
+	case s.backup.failing || s.backup.homeless:
+		return pb.CatalogCopy_CATALOG_COPY_LACKING
+	case len(s.backup.snapshots) > 0 || s.backsUpEvacuations() && s.backupUselessLocked():
+		return pb.CatalogCopy_CATALOG_COPY_SUFFICES
+	}
+	return pb.CatalogCopy_CATALOG_COPY_UNKNOWN
 }
 
 // inShelter answers driver.ErrNoShelter for a driver that never has one, too.
@@ -230,7 +245,7 @@ func (s *daemon) saveBackup(ctx context.Context) error {
 	}
 	s.mu.Update(func() {
 		if s.backup.failing = err != nil; err == nil {
-			s.backup.snapshots = now
+			s.backup.snapshots, s.backup.homeless = now, len(now) == 0
 		}
 	})
 	s.noteBackup(err)
@@ -283,7 +298,7 @@ func (s *daemon) catchUpBackup(ctx context.Context) {
 		s.mu.Update(func() { s.backup.tried = s.backup.tried || s.loop.afresh > 0 }) // Its numbers may turn out to be taken.
 		_ = s.saveBackup(ctx)                                                        // The next round tries again.
 	} else {
-		s.mu.Update(func() { s.backup.snapshots = saved })
+		s.mu.Update(func() { s.backup.snapshots, s.backup.homeless, s.backup.failing = saved, false, false })
 		s.noteBackup(nil)
 	}
 }
@@ -351,7 +366,8 @@ func (s *daemon) canSkipHungBackup(ctx context.Context) (skip bool) {
 
 // restoreBackup fills a catalog that is empty, is older than the backup, or lacks a tree that is wanted. A hold that
 // the backup knows proves it to be this source's. The destinations then lend whatever trees of theirs it lacks.
-func (s *daemon) restoreBackup(ctx context.Context, wanted bool) error {
+func (s *daemon) restoreBackup(ctx context.Context, wanted bool) (err error) {
+	defer s.mu.Update(func() { s.backup.weighed = s.backup.weighed || err == nil })
 	s.mu.Lock()
 	tried, last := s.backup.tried, s.backup.snapshots.Newest().Number
 	s.mu.Unlock()

@@ -26,11 +26,17 @@ const leapMargin = 1000
 func (s *daemon) leapLocked() {
 	_, forgetful := s.driver.(driver.Reholder)
 	newest, unrecorded := s.history.Newest(), forgetful && !s.original && !s.backup.found
+	s.loop.taken = max(s.loop.taken, s.ledger.MaybeGiven)
 	if !unrecorded || s.loop.leapt || newest.Number == 0 || len(s.destinationsLocked()) < 2 || len(s.unheardLocked()) == 0 {
 		return
 	}
-	rounds := max(time.Since(newest.Taken), 0) / time.Duration(s.cfg.Interval)
-	s.loop.leapt, s.loop.taken = true, max(s.loop.taken, newest.Number+uint64(rounds)+leapMargin)
+	s.loop.leapt, s.loop.taken = true, max(s.loop.taken, s.likelyGivenLocked())
+}
+
+// likelyGivenLocked returns a number that a run which went on from this catalog is unlikely to have passed.
+func (s *daemon) likelyGivenLocked() uint64 {
+	newest := s.history.Newest()
+	return newest.Number + uint64(max(time.Since(newest.Taken), 0)/time.Duration(s.cfg.Interval)) + leapMargin
 }
 
 // forkedFromLocked names a destination whose trees keep a recovery from taking c's.

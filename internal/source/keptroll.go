@@ -33,18 +33,19 @@ func (s *daemon) recallRoll(ctx context.Context) {
 	if !s.keepsRoll() {
 		return
 	}
-	var given *uint64
+	var read bool
 	go s.keepRoll(ctx)
 	go func() {
 		saved, _ := s.backedUp(ctx) // The first round reports a failure.
-		s.mu.Update(func() { given = new(saved.Newest().Number) })
+		s.mu.Update(func() {
+			if read = true; len(saved) > 0 && ctx.Err() == nil {
+				s.givenBefore = saved.Newest().Number
+				s.loop.taken = max(s.loop.taken, s.givenBefore)
+				s.dropGuessLocked()
+			}
+		})
 	}()
-	s.mu.AwaitFor(ctx, backupPatience, func() bool {
-		if given != nil {
-			s.loop.taken, s.givenBefore = *given, *given
-		}
-		return given != nil && s.keptRoll.looked
-	})
+	s.mu.AwaitFor(ctx, backupPatience, func() bool { return read && s.keptRoll.looked })
 }
 
 // awaitKeptRoll follows a decision of the operator's.

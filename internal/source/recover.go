@@ -227,6 +227,18 @@ func (s *daemon) recognize(snapshots tree.History) map[uuid.UUID]bool {
 	return recognized
 }
 
+// ownsAny reports whether one of those snapshots is of this file system. A store's may be from another set-up.
+func (s *daemon) ownsAny(snapshots tree.History) bool {
+	if len(snapshots) == 0 {
+		return false
+	}
+	recognized := s.recognize(snapshots)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	held := s.heldSetLocked()
+	return slices.ContainsFunc(snapshots, func(x tree.Snapshot) bool { return recognized[x.UUID] || held[x.UUID] || s.history.Has(x) })
+}
+
 // reholdLent has the driver hold again the recovered snapshots that it has forgotten.
 func (s *daemon) reholdLent(ctx context.Context, lenders []lender) error {
 	if _, ok := s.driver.(driver.Reholder); !ok {

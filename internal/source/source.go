@@ -151,6 +151,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 
 func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	s.saved, s.history, s.loop.activity = s.ledger, s.catalog.Snapshots(), waiting
+	s.noteRestore()
 	if err := s.loadRoll(); err != nil {
 		return err
 	}

@@ -90,6 +90,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		return nil, status.Errorf(codes.Unavailable, "the source can't take back its earlier holds: %v", err)
 	}
 	t.recognized = s.recognize(t.catalog)
+	ownsReserved := s.ownsAny(pb.History(req.Reserved))
 	s.mu.AwaitFor(ctx, pollLimit, func() bool {
 		if reply != nil && c.heard.After(began) {
 			return true // a later word has replaced this one
@@ -100,7 +101,8 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		}
 		reply, err = s.answerLocked(name, c, req, t), nil
 		reply.Name, reply.Roll, c.answered = name, s.rollForLocked(name, c), true
-		reply.Claimed, reply.Given = s.claimedLocked(name), s.givenToLocked(name)
+		reply.Claimed, reply.Given = s.claimedLocked(name), max(s.givenToLocked(name), s.ledger.MaybeGiven)
+		reply.CatalogCopy, reply.OwnsReserved = s.catalogCopyLocked(), ownsReserved
 		if !req.Checked {
 			reply.NewestPin = s.pinMarkLocked(s.predecessorLocked(name, c))
 		}
@@ -193,7 +195,7 @@ func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem)
 	where, why := locate(ours{
 		history: s.history, held: held,
 		acknowledged: d.GetAcknowledged().Tree(), offer: d.GetOffer().Tree(), adopted: d.GetAdopted().Tree(),
-		highest: s.highestBefore, given: s.givenBefore,
+		highest: cmp.Or(d.GetHighestAtRestore(), s.highestBefore), given: s.givenBefore,
 		ancestor: s.isAncestor, sameSite: len(c.site) > 0 && bytes.Equal(c.site, d.GetSite()),
 	}, t)
 	if where == inStep && s.loop.recovering {
@@ -236,7 +238,7 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 	if current {
 		// Releasing doesn't wait for the disk, which may be full until it happens.
 		s.useLocked(amend(s.ledger, name, func(d *pb.DestinationLedger) {
-			d.Acknowledged, d.Needs = req.Head, req.Needs
+			d.Acknowledged, d.Needs, d.HighestAtRestore = req.Head, req.Needs, 0
 			if req.Checked {
 				d.NewestPin = req.NewestPin
 			}
@@ -258,6 +260,9 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 	if complete {
 		c.confirmed, c.forked = true, s.usesLostTreesLocked(c, req.Needs)
 		s.settleDoubtsLocked()
+		if s.ledger.MaybeGiven > 0 && s.accountedForLocked() {
+			s.dropGuessLocked()
+		}
 	}
 }
 

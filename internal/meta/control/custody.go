@@ -117,6 +117,7 @@ func dropVoter(tx *quorum.Tx, name string) {
 	custody := getCustody(tx)
 	retired := func(voter string) bool { return voter == name }
 	custody.Voters, custody.NextVoters = slices.DeleteFunc(custody.Voters, retired), slices.DeleteFunc(custody.NextVoters, retired)
+	custody.Reserves = slices.DeleteFunc(custody.Reserves, retired)
 	tx.Put(custodyKey, custody)
 }
 

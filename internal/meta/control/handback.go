@@ -69,6 +69,7 @@ func (n *Node) takeIn(ctx context.Context, from *testimony) error {
 		return err
 	}
 	for _, step := range []func() error{
+		func() error { return n.takeInReserves(ctx, from.header.Custody.GetReserves()) },
 		func() error { return inBatches(ctx, n, from.ended(state.Pins), from.drop) },
 		func() error { return n.putBackAll(ctx, from) },
 		func() error { return inBatches(ctx, n, slices.Collect(maps.Keys(from.all.Names)), from.endName) },

@@ -17,13 +17,17 @@ import (
 // State is the destination at one revision.
 type State struct {
 	Site     []byte // the destination's id at the source; empty until that is settled
+	Origin   []byte // the state's own id, which a wipe changes
 	Head     tree.Snapshot
 	Seen     uint64       // the newest snapshot that any witness has shown, if that is above the head
 	Pins     []*pb.Pin    // by id
 	Catalogs []*pb.Member // those that vote
 	Mirrors  []*pb.Member
 	Stores   int
-	Revision int64
+	// Reserves keep the trees too. One that isn't among PlainStores has yet to enrol again, or has changed.
+	Reserves    []string
+	PlainStores []*pb.Member
+	Revision    int64
 	// Unvouched says that the state may be an old one, and Unanswered that stores are yet to say.
 	Unvouched, Unanswered bool
 	// Complete says whether absence from Pins proves that a pin has ended. Nothing
@@ -37,10 +41,11 @@ func (n *Node) State(ctx context.Context) (State, error) {
 	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 		roster, restore, now, site, doubt := tx.Roster(), getRestore(tx), uptime(tx), n.getSite(tx), unvouched(tx)
 		state = State{
-			Site: getCustody(tx).KnownAs, Head: getHead(tx), Catalogs: catalogs(roster), Mirrors: site.Mirrors, Revision: revision(tx),
+			Site: getCustody(tx).KnownAs, Origin: origin(tx), Head: getHead(tx), Catalogs: catalogs(roster), Mirrors: site.Mirrors, Revision: revision(tx),
 			Stores: len(site.Stores), Unvouched: namesInDoubt(tx), Unanswered: doubt && !inEpoch(tx, answeredKey) && !newToSource(tx),
 			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh() && !doubt,
 		}
+		state.Reserves, state.PlainStores = getCustody(tx).Reserves, plainStores(site)
 		if restore.Seen > state.Head.Number {
 			state.Seen = restore.Seen
 		}

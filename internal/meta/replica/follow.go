@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,9 +29,13 @@ func (r *Replica) ownWantsLocked() tree.History {
 	// A pin that was handed back may be another set-up's. It mustn't hide what is known under its number.
 	wanted := tree.History{r.state.Head}
 	var unknown []tree.Snapshot
+	var reserved []tree.Snapshot // A source that began alone may have given their numbers again.
+	loan := r.grantedLocked()
 	for _, pin := range r.state.Pins {
 		if s := pin.Snapshot.Tree(); r.numberedLocked(s.Number).Same(s) {
 			wanted = append(wanted, s)
+		} else if loan.lost.Has(s) {
+			reserved = append(reserved, s)
 		} else {
 			unknown = append(unknown, s)
 		}
@@ -41,7 +46,7 @@ func (r *Replica) ownWantsLocked() tree.History {
 			wanted = append(wanted, r.numberedLocked(pin.NextHold))
 		}
 	}
-	return wanted.With(r.lastSync.path()...).With(unknown...)
+	return wanted.With(reserved...).With(r.lastSync.path()...).With(loan.lost...).With(unknown...)
 }
 
 // numberedLocked finds the snapshot behind a hold, which a pin gives only by number.
@@ -87,7 +92,16 @@ func (r *Replica) nextStepLocked() step {
 	if r.lastSync != nil {
 		o.baseUnknown = r.lastSync.reply.BaseUnknown && r.lastSync.newest.Same(r.history.Newest())
 	}
-	return o.next()
+	s := o.next()
+	if r.reserve != nil && restoring(live) && (s.rewind || s.drop) {
+		return step{} // It may have the last copy.
+	}
+	// A reserve that fails is asked again only while there is nothing else to do.
+	if loan := r.grantedLocked(); len(loan.lost) > 0 && (s == step{} || r.senderFailures[loan.name] < triesInTurn) {
+		o.neighbours = append(o.neighbours, holdings{name: loan.name, snapshots: loan.all})
+		return o.next()
+	}
+	return s
 }
 
 // follow is the only task that adds to the catalog.
@@ -125,6 +139,11 @@ func (r *Replica) take(ctx context.Context, s step) error {
 	case s.fetch.Number == 0:
 		return nil
 	}
+	if r.reserve != nil { // It may have been opened on a full disk.
+		if err := errors.Join(r.reserve.checkRoom(s.fetch), r.catalog.Mend()); err != nil {
+			return err
+		}
+	}
 	err := r.fetch(ctx, s)
 	if errors.Is(err, transfer.ErrNoBase) && s.sender == "" {
 		s.whole = true
@@ -159,7 +178,7 @@ func (r *Replica) dropDamaged(damage error) error {
 func (r *Replica) fetch(ctx context.Context, s step) error {
 	r.mu.Lock()
 	from, lost := r.source, func() bool { return !r.lastSync.path().Has(s.fetch) }
-	if n := r.neighbours[s.sender]; n != nil {
+	if n := cmp.Or(r.neighbours[s.sender], r.reserves[s.sender]); n != nil {
 		from, lost = n.remote, func() bool { return !n.up }
 	} else if s.sender != "" {
 		r.mu.Unlock()

@@ -34,6 +34,7 @@ type syncResult struct {
 	state     *control.State
 	newest    tree.Snapshot
 	snapshots tree.History // reply.Path
+	reserved  tree.History // as asked
 }
 
 func (o *syncResult) path() tree.History {
@@ -48,7 +49,7 @@ func (o *syncResult) lend() bool { return o != nil && o.reply.Lend }
 func (r *Replica) lead(ctx context.Context) {
 	r.mu.Update(func() { r.leading = true })
 	defer r.mu.Update(func() { r.leading, r.lastSync = false, nil })
-	together(ctx, r.sync, r.publish, r.repair, r.lend, r.evacuate, r.watchStall)
+	together(ctx, r.sync, r.publish, r.repair, r.lend, r.evacuate, r.watchStall, r.appointReserves)
 }
 
 // sync keeps one call to the source open, and replaces it whenever the
@@ -69,8 +70,8 @@ func (r *Replica) sync(ctx context.Context) {
 		if r.lastSync != nil && r.syncWanted.After(r.lastSync.asked) {
 			last = nil // The source then answers at once.
 		}
+		sent := r.syncRequestLocked()
 		r.mu.Unlock()
-		sent := r.syncRequest(state, history)
 		request := proto.CloneOf(sent)
 		request.Last, request.Term, request.Checked, request.Roll = last, term, checked, roll
 
@@ -78,7 +79,7 @@ func (r *Replica) sync(ctx context.Context) {
 		go func() {
 			defer cancel()
 			r.mu.AwaitFor(call, leastCall, func() bool { return !r.state.Head.Same(state.Head) })
-			r.mu.Await(call, func() bool { return r.syncWanted.After(asked) || !proto.Equal(sent, r.syncRequest(r.state, r.history)) })
+			r.mu.Await(call, func() bool { return r.syncWanted.After(asked) || !proto.Equal(sent, r.syncRequestLocked()) })
 		}()
 		reply, err := r.ask(call, client, request)
 		replaced := call.Err() != nil
@@ -95,11 +96,11 @@ func (r *Replica) sync(ctx context.Context) {
 		}
 		r.source.connect()
 		r.mu.Update(func() {
-			r.lastSync = &syncResult{reply: reply, asked: asked, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path)}
+			r.lastSync = &syncResult{reply: reply, asked: asked, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path), reserved: pb.History(sent.Reserved)}
 		})
 		if !agreed && len(request.Site) > 0 && reply.Conflict == nil && !reply.Lend {
-			offered = cmp.Or(offered, max(reply.Offer.GetNumber(), reply.Acknowledged, reply.Given))
-			agreed = state.Head.Number >= offered && r.control.SourceAgrees(ctx) == nil
+			offered = cmp.Or(offered, max(reply.Offer.GetNumber(), reply.Acknowledged))
+			agreed = state.Head.Number >= max(offered, reply.Given) && r.control.SourceAgrees(ctx) == nil
 		}
 	}
 }
@@ -123,6 +124,13 @@ func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.S
 		err = r.control.KeepRoll(ctx, reply.Roll)
 	}
 	return reply, err
+}
+
+func (r *Replica) syncRequestLocked() *pb.SyncRequest {
+	request := r.syncRequest(r.state, r.history)
+	request.Reserved = pb.FromHistory(r.loanLocked().all)
+	request.Unvouched = request.Unvouched || r.borrowingLocked()
+	return request
 }
 
 func (r *Replica) syncRequest(state *control.State, history tree.History) *pb.SyncRequest {
@@ -184,6 +192,7 @@ func (r *Replica) syncRequest(state *control.State, history tree.History) *pb.Sy
 // node lists a snapshot only when it is durable and its digest has been checked.
 func (r *Replica) publish(ctx context.Context) {
 	var head, offer tree.Snapshot
+	var reservesLag bool
 	for r.mu.Await(ctx, func() bool {
 		if r.lastSync == nil {
 			return false
@@ -191,6 +200,7 @@ func (r *Replica) publish(ctx context.Context) {
 		head, offer = r.state.Head, r.lastSync.reply.Offer.Tree()
 		return head.Same(r.lastSync.state.Head) && offer.Number > head.Number && r.majorityHasLocked(offer)
 	}) {
+		reservesLag = r.awaitReserves(ctx, head, offer, reservesLag)
 		if err := r.control.Publish(ctx, head, offer); err != nil && !errors.Is(err, control.ErrConflict) {
 			monitor.Sleep(ctx, retryDelay)
 			continue

@@ -25,7 +25,8 @@ import (
 
 // NewMirror is New for a mirror of that site.
 func NewMirror(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.Catalog, s *site.Site) *Replica {
-	r := newReplica(cfg, id, server, c)
+	r := newReplica(cfg, id, c)
+	r.register(server)
 	r.mirrored = s
 	return r
 }

@@ -21,7 +21,7 @@ const (
 	neighbourTimeout = 3 * time.Second
 )
 
-// neighbour is another catalog node.
+// neighbour is another catalog node, or a reserve.
 type neighbour struct {
 	*remote
 	address string
@@ -30,7 +30,8 @@ type neighbour struct {
 	// The rest is guarded by Replica.mu.
 	holdings  // as last heard
 	asked, up bool
-	heard     bool // it has answered since this node started
+	heard     bool      // it has answered since this node started
+	lastUp    time.Time // or when the watch began
 	problems  []*pb.Problem
 }
 
@@ -70,6 +71,9 @@ func (r *Replica) Holdings(ctx context.Context, last *pb.NodeHoldings) (*pb.Node
 		}
 		if r.leading {
 			now.Wanted, now.Restoring = pb.FromHistory(r.ownWantsLocked()), r.state == nil || !r.state.Complete
+			if r.state != nil {
+				now.Reserves = r.state.Reserves
+			}
 		}
 		return !proto.Equal(now, last)
 	})
@@ -85,31 +89,36 @@ func (r *Replica) watchMembers(ctx context.Context) {
 		if r.state == nil {
 			return false
 		}
-		members := slices.Concat(r.state.Catalogs, r.state.Mirrors)
-		for name, n := range r.neighbours {
-			if !slices.ContainsFunc(members, func(m *pb.Member) bool { return m.Name == name && m.Address == n.address }) {
-				n.stop()
-				n.up = false
-				delete(r.neighbours, name)
-				r.mu.NotifyLocked()
-			}
-		}
-		for _, m := range members {
-			if m.Name == r.cfg.Node.Name || r.neighbours[m.Name] != nil {
-				continue
-			}
-			conns, err := dial(r.id, m.Address, pki.Catalog, neighbourConnections)
-			r.failures.Note("dial catalog node "+m.Name, "mend its node.advertise", err)
-			if err != nil {
-				continue
-			}
-			ctx, stop := context.WithCancel(ctx)
-			n := &neighbour{remote: conns, address: m.Address, stop: stop, holdings: holdings{name: m.Name}}
-			r.neighbours[m.Name] = n
-			watchers.Go(func() { r.watchNeighbour(ctx, n) })
-		}
+		r.watchLocked(ctx, &watchers, r.neighbours, slices.Concat(r.state.Catalogs, r.state.Mirrors), pki.Catalog)
+		r.watchLocked(ctx, &watchers, r.reserves, listedReserves(r.state), pki.Store)
 		return false
 	})
+}
+
+// watchLocked makes those members the ones that are watched.
+func (r *Replica) watchLocked(ctx context.Context, watchers *sync.WaitGroup, watched map[string]*neighbour, members []*pb.Member, role pki.Role) {
+	for name, n := range watched {
+		if !slices.ContainsFunc(members, func(m *pb.Member) bool { return m.Name == name && m.Address == n.address }) {
+			n.stop()
+			n.up = false
+			delete(watched, name)
+			r.mu.NotifyLocked()
+		}
+	}
+	for _, m := range members {
+		if m.Name == r.cfg.Node.Name || watched[m.Name] != nil {
+			continue
+		}
+		conns, err := dial(r.id, m.Address, role, neighbourConnections)
+		r.failures.Note("dial node "+m.Name, "mend its node.advertise", err)
+		if err != nil {
+			continue
+		}
+		ctx, stop := context.WithCancel(ctx)
+		n := &neighbour{remote: conns, address: m.Address, stop: stop, holdings: holdings{name: m.Name}, lastUp: time.Now()}
+		watched[m.Name] = n
+		watchers.Go(func() { r.watchNeighbour(ctx, n) })
+	}
 }
 
 func (r *Replica) watchNeighbour(ctx context.Context, n *neighbour) {
@@ -124,7 +133,10 @@ func (r *Replica) watchNeighbour(ctx context.Context, n *neighbour) {
 		r.mu.Update(func() {
 			if n.asked, n.up = true, err == nil && ctx.Err() == nil; n.up {
 				n.hear(now)
-				n.heard, n.problems = true, now.Problems
+				n.heard, n.lastUp, n.problems = true, time.Now(), now.Problems
+				if r.reserve != nil && !slices.Contains(now.Reserves, r.cfg.Node.Name) {
+					n.wanted = nil // It may have been wiped, and not know of the pins yet.
+				}
 			}
 		})
 		last = now

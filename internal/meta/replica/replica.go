@@ -45,6 +45,7 @@ type Replica struct {
 	control  *control.Node // nil on a mirror, as stores and source are
 	mirrored *site.Site    // on a mirror only
 	site     *site.Site    // on a voter only
+	reserve  *Reserve      // if the mirror is one
 	stores   evacuate.Stores
 	auditing sync.Mutex
 	receiver *transfer.Receiver
@@ -59,6 +60,7 @@ type Replica struct {
 	history    tree.History   // the catalog's snapshots
 	state      *control.State // the last read; nil before the first
 	neighbours map[string]*neighbour
+	reserves   map[string]*neighbour
 	leading    bool
 	lastSync   *syncResult // nil unless leading
 	syncWanted time.Time   // when an evacuation last needed the source's word afresh
@@ -123,26 +125,29 @@ func New(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.
 	if err != nil {
 		return nil, err
 	}
-	r := newReplica(cfg, id, server, c)
+	r := newReplica(cfg, id, c)
+	r.register(server)
 	r.control, r.site, r.stores, r.source = node, s, store.Keeper{Site: s}, source
 	node.KnowTrees(r.soundTrees)
 	node.KnowSlow(r.echoes.slow)
 	return r, r.treePath.open(cfg.Node.Dir)
 }
 
-func newReplica(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.Catalog) *Replica {
-	r := &Replica{
+func newReplica(cfg *config.Config, id *wire.Identity, c *catalog.Catalog) *Replica {
+	return &Replica{
 		cfg: cfg, id: id, catalog: c,
 		receiver: transfer.NewReceiver(c, filepath.Join(cfg.Node.Dir, incomingDir)),
-		history:  c.Snapshots(), neighbours: map[string]*neighbour{},
+		history:  c.Snapshots(), neighbours: map[string]*neighbour{}, reserves: map[string]*neighbour{},
 		inherited: c.Snapshots(), target: loadTarget(cfg.Node.Dir), senderFailures: map[string]int{},
 	}
-	sender := transfer.NewSender(c, nil)
+}
+
+func (r *Replica) register(server *wire.Server) {
+	sender := transfer.NewSender(r.catalog, nil)
 	sender.Relay(r.receiver)
-	sender.Register(server, pki.Catalog, pki.Source)
+	sender.Register(server, pki.Catalog, pki.Store, pki.Source)
 	anyone := []pki.Role{pki.Catalog, pki.Store, pki.Worker}
-	server.Register(&pb.Replica_ServiceDesc, r, wire.Access{"Holdings": {pki.Catalog}, "Status": anyone, "Wait": anyone, "AuditPins": anyone})
-	return r
+	server.Register(&pb.Replica_ServiceDesc, r, wire.Access{"Holdings": {pki.Catalog, pki.Store}, "Status": anyone, "Wait": anyone, "AuditPins": anyone})
 }
 
 // Run replicates until ctx ends.

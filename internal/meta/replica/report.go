@@ -169,6 +169,7 @@ func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, e
 	if report.Source != nil {
 		report.SourceAgeSeconds = time.Since(r.report.asked).Seconds()
 	}
+	report.Problems = append(report.Problems, r.reserveProblemsLocked()...)
 	for _, n := range r.neighbours {
 		report.Catalogs = append(report.Catalogs, describeNode(n.holdings, n.address, n.up))
 		if n.up {

@@ -1,0 +1,26 @@
+#!/bin/bash
+# As remaining/pin-ends-with-both-catalogs-and-no-place-for-a-copy, with the stores down until the source has begun again from
+# snapshot 1, which the pin has for another tree. Breaks PIN1. In the control the stores stay up.
+. "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../source-holds/common.bash"
+copies_source
+fill "$DATA/f" && publish 1001
+read_only_copies
+small_up --source "directory:$W/read-only/*"
+must view job 0 --pin job
+fill "$DATA/f" && publish 1002
+must snap >/dev/null
+
+control || { each pause worker-0 && each kill store-0 store-1; }
+each wipe source catalog-0
+each start source catalog-0
+if ! control; then
+	must within 60 head_is 1 catalog-0
+	each resume worker-0
+	sleep 10 # The agent hands the pin back.
+	each start store-0 store-1
+fi
+LIMIT=90 on worker-0 run --at "$W/at" -- cmp "$W/at/f" "$W/truth/1002/f" || bug "no new job reads the newest tree: $(problems catalog-0)"
+reads "$W/job/f" "$W/truth/1001/f" 60 || bug "nobody ended the pin, and its read gave: $WHY"
+held "the pin reads"

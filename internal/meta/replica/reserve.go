@@ -1,0 +1,179 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/catalog"
+	"farsnap/internal/catalog/transfer"
+	"farsnap/internal/meta/control"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+// Some pinned trees can't be listed again if the source and all catalog nodes lose their catalogs together.
+// While the source has no copy of its own, a few stores that are no catalog nodes are therefore reserves.
+// A reserve is a mirror that serves no listings. It lends its trees to a leader that has lost them,
+// which lends them to the source. reserves.go has the leader's half.
+
+const (
+	reserveDir   = "reserve"
+	reserveCache = 64 << 20
+	reserveRetry = 30 * time.Second
+	// The trees take at most this part of a store's capacity.
+	reserveShare = 4
+	// bytesPerEntry is generous for a catalog with one tree.
+	bytesPerEntry = 60
+)
+
+// Reserve is a store's part in that. It has no files until it is appointed.
+type Reserve struct {
+	pb.UnimplementedReplicaServer
+	pb.UnimplementedTransferServer
+	cfg     *config.Config // whose node.dir is the reserve's own
+	id      *wire.Identity
+	custody func() *pb.Custody
+	charge  func(bytes int64)
+
+	open atomic.Pointer[openReserve]
+	size atomic.Int64
+}
+
+type openReserve struct {
+	*Replica
+	sender *transfer.Sender
+}
+
+// NewReserve registers a reserve's services, and the caller must Run it. custody returns
+// that of the store's witness, if it has one, and charge is told the size of the files.
+func NewReserve(cfg *config.Config, id *wire.Identity, server *wire.Server, custody func() *pb.Custody, charge func(bytes int64)) *Reserve {
+	own, node := *cfg, *cfg.Node
+	own.Node, node.Dir = &node, filepath.Join(node.Dir, reserveDir)
+	v := &Reserve{cfg: &own, id: id, custody: custody, charge: charge}
+	server.Register(&pb.Replica_ServiceDesc, v, wire.Access{"Holdings": {pki.Catalog}})
+	server.Register(&pb.Transfer_ServiceDesc, v, wire.Access{"Segment": {pki.Catalog}})
+	return v
+}
+
+// DropReserve deletes the trees of a store that is no reserve any more.
+func DropReserve(nodeDir string) {
+	if err := os.RemoveAll(filepath.Join(nodeDir, reserveDir)); err != nil {
+		slog.Warn("can't delete the trees that this store kept; check node.dir", "error", err)
+	}
+}
+
+// Run keeps the trees whenever the store is appointed, until ctx ends. No failure stops the store.
+func (v *Reserve) Run(ctx context.Context) error {
+	for v.measure(); ctx.Err() == nil; monitor.Sleep(ctx, retryDelay) {
+		if v.appointed() {
+			if err := v.keep(ctx); err != nil {
+				slog.Warn("this store can't keep the trees; check node.dir", "error", err)
+				monitor.Sleep(ctx, reserveRetry)
+			}
+		} else if v.size.Load() > 0 {
+			DropReserve(filepath.Dir(v.cfg.Node.Dir))
+			if v.measure(); v.size.Load() > 0 {
+				monitor.Sleep(ctx, reserveRetry)
+			}
+		}
+	}
+	return nil
+}
+
+// appointed goes by the files while the witness can't say.
+func (v *Reserve) appointed() bool {
+	custody := v.custody()
+	return slices.Contains(custody.GetReserves(), v.cfg.Node.Name) || custody == nil && v.size.Load() > 0
+}
+
+// keep returns once the store is no reserve any more.
+func (v *Reserve) keep(ctx context.Context) error {
+	defer v.measure()
+	if err := os.MkdirAll(v.cfg.Node.Dir, 0o700); err != nil {
+		return err
+	}
+	c, err := catalog.OpenOrEmpty(filepath.Join(v.cfg.Node.Dir, "catalog"), catalog.Options{CacheSize: reserveCache, ReadIfFull: true})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	r := newReplica(v.cfg, v.id, c)
+	if r.mirrored, err = site.Connect(v.id, v.cfg.Destination.Catalogs); err != nil {
+		return err
+	}
+	defer r.mirrored.Close()
+	r.reserve = v
+	v.open.Store(&openReserve{r, transfer.NewSender(c, nil)})
+	defer v.open.Store(nil)
+
+	ctx, cancel := context.WithCancel(ctx)
+	together(ctx, r.watchVoters, r.watchMembers, r.follow, r.reclaim, func(ctx context.Context) {
+		defer cancel()
+		for v.measure(); monitor.Sleep(ctx, heartbeat) && v.appointed(); {
+			v.measure()
+		}
+	})
+	return nil
+}
+
+func (r *Replica) watchVoters(ctx context.Context) {
+	for s, err := r.mirrored.Current(ctx); err == nil; s, err = r.mirrored.Next(ctx, s.Revision) {
+		r.mu.Update(func() { r.state = &control.State{Catalogs: s.Catalogs} })
+	}
+}
+
+// measure passes over what it can't read, since files come and go.
+func (v *Reserve) measure() {
+	var size int64
+	_ = filepath.WalkDir(v.cfg.Node.Dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			if info, err := entry.Info(); err == nil {
+				size += info.Size()
+			}
+		}
+		return nil
+	})
+	v.size.Store(size)
+	v.charge(size)
+}
+
+// checkRoom comes before each transfer.
+func (v *Reserve) checkRoom(next tree.Snapshot) error {
+	if need, room := max(v.size.Load(), next.Entries*bytesPerEntry), int64(v.cfg.Node.Store.Capacity)/reserveShare; need > room {
+		return fmt.Errorf("the trees need about %d bytes, and may take %d, a quarter of node.store.capacity", need, room)
+	}
+	return nil
+}
+
+var errNoReserve = status.Error(codes.Unavailable, "this store keeps no trees")
+
+// Holdings implements pb.ReplicaServer.
+func (v *Reserve) Holdings(ctx context.Context, last *pb.NodeHoldings) (*pb.NodeHoldings, error) {
+	if open := v.open.Load(); open != nil {
+		return open.Holdings(ctx, last)
+	}
+	return nil, errNoReserve
+}
+
+// Segment implements pb.TransferServer.
+func (v *Reserve) Segment(ctx context.Context, request *pb.SegmentRequest) (*pb.SegmentReply, error) {
+	if open := v.open.Load(); open != nil {
+		return open.sender.Segment(ctx, request)
+	}
+	return nil, errNoReserve
+}

@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/meta/control"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+// This is the leader's work with the reserves: see reserve.go.
+
+const (
+	reserveCount = 2
+	// A reserve that is silent for reserveLost is replaced. That waits out a reboot.
+	reserveLost = 5 * time.Minute
+	// reservePatience is how long a snapshot waits for a reserve, and how long one may be silent unremarked.
+	reservePatience = 10 * time.Second
+)
+
+func listedReserves(state *control.State) []*pb.Member {
+	return slices.DeleteFunc(slices.Clone(state.PlainStores), func(m *pb.Member) bool { return !slices.Contains(state.Reserves, m.Name) })
+}
+
+func (o *syncResult) catalogCopy() pb.CatalogCopy {
+	if o == nil {
+		return pb.CatalogCopy_CATALOG_COPY_UNKNOWN
+	}
+	return o.reply.CatalogCopy
+}
+
+func (r *Replica) needsReservesLocked() bool {
+	return r.lastSync.catalogCopy() == pb.CatalogCopy_CATALOG_COPY_LACKING && len(r.state.PlainStores) > 0
+}
+
+func (r *Replica) appointReserves(ctx context.Context) {
+	for ctx.Err() == nil {
+		var old, next []string
+		if r.mu.AwaitFor(ctx, heartbeat, func() bool {
+			if r.state != nil {
+				old, next = r.state.Reserves, r.nextReservesLocked()
+			}
+			return !slices.Equal(old, next)
+		}) {
+			_ = r.control.SetReserves(ctx, old, next) // The next state shows whether that worked.
+			monitor.Sleep(ctx, retryDelay)
+		}
+	}
+}
+
+// nextReservesLocked dismisses none while one may have a pin's last tree.
+func (r *Replica) nextReservesLocked() []string {
+	next, settled := slices.Clone(r.state.Reserves), r.state.Complete && !r.lacksPinnedLocked()
+	if settled && r.lastSync.catalogCopy() == pb.CatalogCopy_CATALOG_COPY_SUFFICES {
+		return nil
+	}
+	var others []string
+	for _, m := range r.state.PlainStores {
+		if !slices.Contains(next, m.Name) {
+			others = append(others, m.Name)
+		}
+	}
+	if settled {
+		next = slices.DeleteFunc(next, func(name string) bool {
+			n := r.reserves[name]
+			lost := n != nil && time.Since(n.lastUp) > reserveLost && len(others) > 0
+			return lost || !slices.ContainsFunc(r.state.PlainStores, func(m *pb.Member) bool { return m.Name == name })
+		})
+		next = next[:min(len(next), reserveCount)]
+	}
+	// The turn moves with the state, so that a store which is down too isn't chosen for ever.
+	for r.needsReservesLocked() && len(next) < reserveCount && len(others) > 0 {
+		i := int(r.state.Revision % int64(len(others)))
+		next, others = append(next, others[i]), slices.Delete(others, i, i+1)
+	}
+	return next
+}
+
+func (r *Replica) lacksPinnedLocked() bool {
+	return slices.ContainsFunc(r.state.Pins, func(pin *pb.Pin) bool { return !r.history.Has(pin.Snapshot.Tree()) })
+}
+
+func (r *Replica) reservedLocked(s tree.Snapshot) bool {
+	for _, n := range r.reserves {
+		if n.up && n.snapshots.Has(s) {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitReserves gives a reserve time to get the offer before any pin can. It reports whether none
+// did. If they lagged the last time, it waits only once one has caught up.
+func (r *Replica) awaitReserves(ctx context.Context, head, offer tree.Snapshot, lagged bool) (lag bool) {
+	inTime := r.mu.AwaitFor(ctx, reservePatience, func() bool {
+		lag = lagged && !r.reservedLocked(head)
+		return lag || !r.needsReservesLocked() || r.reservedLocked(offer)
+	})
+	return lag || !inTime
+}
+
+// loan is what one reserve could give back to the site.
+type loan struct {
+	name      string
+	all, lost tree.History
+}
+
+// loanLocked finds a reserve with a pinned tree that no voter has. After a restore the later trees count too,
+// up to the last that was shown: an evacuated pin needs the one that it had moved to, which it has forgotten.
+func (r *Replica) loanLocked() (best loan) {
+	live, known := r.liveLocked()
+	if !known || !r.leading {
+		return loan{}
+	}
+	for _, name := range r.state.Reserves {
+		n := r.reserves[name]
+		if n == nil || !n.up {
+			continue
+		}
+		l, afterPin := loan{name: name, all: n.snapshots}, false
+		for _, s := range n.snapshots {
+			pinned := slices.ContainsFunc(r.state.Pins, func(pin *pb.Pin) bool { return pin.Snapshot.Tree().Same(s) })
+			wanted := pinned || afterPin && !r.state.Complete && s.Number <= max(r.state.Head.Number, r.state.Seen)
+			if wanted && !r.history.Has(s) && !slices.ContainsFunc(live, func(n holdings) bool { return n.snapshots.Has(s) }) {
+				l.lost = append(l.lost, s)
+			}
+			afterPin = afterPin || pinned
+		}
+		if len(l.lost) > 0 && (best.name == "" || r.senderFailures[name]/triesInTurn < r.senderFailures[best.name]/triesInTurn) {
+			best = l
+		}
+	}
+	return best
+}
+
+// verdict returns what the source has said of those trees, if it was asked about them.
+func (o *syncResult) verdict(trees tree.History) (owns, disowns bool) {
+	asked := o != nil && slices.ContainsFunc(o.reserved, trees.Has)
+	return asked && o.reply.OwnsReserved, asked && !o.reply.OwnsReserved
+}
+
+// grantedLocked is the loan once the source has shown that it isn't from another set-up.
+func (r *Replica) grantedLocked() loan {
+	l := r.loanLocked()
+	if owns, _ := r.lastSync.verdict(l.all); !owns {
+		return loan{}
+	}
+	return l
+}
+
+// borrowingLocked reports whether the source had better wait for trees than list them again.
+func (r *Replica) borrowingLocked() bool {
+	l := r.loanLocked()
+	_, disowns := r.lastSync.verdict(l.all)
+	return len(l.lost) > 0 && !disowns && r.senderFailures[l.name] < triesInTurn
+}
+
+// mayBeReservedLocked keeps a pin from ending for want of its tree. One that the source has listed again needn't wait for silent reserves.
+func (r *Replica) mayBeReservedLocked(pin *pb.Pin) bool {
+	want := pin.Snapshot.Tree()
+	listed, _ := r.lastSync.path().Numbered(want.Number)
+	// A wiped state learns of its reserves only from the stores, which have as long to return as agents do.
+	wiped := !r.state.Complete && !bytes.Equal(pin.Site, r.state.Origin) && r.lastSync.catalogCopy() == pb.CatalogCopy_CATALOG_COPY_LACKING
+	if wiped && listed.UUID != want.UUID && !r.reservedLocked(want) {
+		return true
+	}
+	return slices.ContainsFunc(r.state.Reserves, func(name string) bool {
+		n := r.reserves[name]
+		if n == nil || !n.up {
+			return listed.UUID != want.UUID
+		}
+		_, disowns := r.lastSync.verdict(n.snapshots)
+		return n.snapshots.Has(want) && !disowns
+	})
+}
+
+func (r *Replica) reserveProblemsLocked() (problems []*pb.Problem) {
+	if r.state == nil {
+		return nil
+	}
+	for _, name := range r.state.Reserves {
+		switch n := r.reserves[name]; {
+		case n != nil && n.up:
+			problems = append(problems, n.problems...)
+		case n == nil && r.lacksPinnedLocked() || n != nil && time.Since(n.lastUp) > reservePatience:
+			problems = append(problems, &pb.Problem{
+				What:   fmt.Sprintf("store %q should keep the pinned trees, since the source has no copy of its catalog, and doesn't answer for them", name),
+				Remedy: "start or upgrade it, and see its log; if its disk is lost, run `farsnap retire --dead`",
+			})
+		}
+	}
+	return problems
+}

@@ -1,0 +1,121 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/source"
+	"farsnap/internal/source/driver"
+)
+
+// cramped has no room for a copy of the catalog until it is given some.
+type cramped struct {
+	*witnessing
+	dir   string
+	roomy atomic.Bool
+}
+
+func (f *cramped) Shelter(_ context.Context, create bool, use func(string) error) error {
+	if create && !f.roomy.Load() {
+		return syscall.ENOSPC
+	}
+	return use(f.dir)
+}
+
+// upCramped returns a running cluster with a pin that has been evacuated to the head.
+func upCramped(t *testing.T, o options) (*cluster, *cramped, *job, tree.Snapshot) {
+	c := plan(t, o)
+	fs := &cramped{witnessing: &witnessing{fileSystem: c.fs}, dir: t.TempDir()}
+	c.source.cfg.Source.HoldBudget = 1
+	c.source.run = func(ctx context.Context) error {
+		return source.Run(ctx, c.source.cfg, func(string) (driver.Driver, error) { return fs, nil })
+	}
+	c.startAll()
+	j := c.pin("evacuated")
+	head := c.snapshot()
+	c.awaitHeld(head.UUID)
+	return c, fs, j, head
+}
+
+func (c *cluster) askReserve(store *daemon, as pki.Role) (*pb.NodeHoldings, error) {
+	conn, err := c.ca.Identity(as).Dial(store.cfg.Node.Listen, pki.Store)
+	require.NoError(c.t, err)
+	defer conn.Close()
+	return pb.NewReplicaClient(conn).Holdings(c.ctx, &pb.NodeHoldings{Damaged: true})
+}
+
+// awaitReserves returns the two stores that have all those trees.
+func (c *cluster) awaitReserves(trees ...tree.Snapshot) (reserves []*daemon) {
+	c.t.Helper()
+	c.eventually(func(t *assert.CollectT) {
+		reserves = slices.DeleteFunc(slices.Clone(c.stores), func(store *daemon) bool {
+			has, _ := c.askReserve(store, pki.Catalog)
+			return slices.ContainsFunc(trees, func(s tree.Snapshot) bool { return !pb.History(has.GetSnapshots()).Has(s) })
+		})
+		assert.Len(t, reserves, 2)
+	})
+	return reserves
+}
+
+func TestAnEvacuatedPinOutlivesBothCatalogsWithoutACopyAtTheSource(t *testing.T) {
+	t.Parallel()
+	for _, o := range []options{{catalogs: 1, stores: 2}, {catalogs: 3, stores: 3}} {
+		t.Run(fmt.Sprint(o.catalogs, " catalog nodes"), func(t *testing.T) {
+			t.Parallel()
+			c, _, j, head := upCramped(t, o)
+			reserves := c.awaitReserves(j.snapshot, head)
+			_, err := c.askReserve(reserves[0], pki.Worker)
+			assert.Equal(t, codes.PermissionDenied, status.Code(err))
+
+			both := append([]*daemon{c.source}, c.catalogs...)
+			stop(reserves...) // The trees must be on their disks.
+			wipeAll(both...)
+			start(slices.Concat(both, reserves)...)
+			c.awaitHead(head.Number)
+			j.readAll()
+			c.snapshot()
+			c.pin("later").readAll()
+			j.readAll()
+		})
+	}
+}
+
+func TestReservesDropTheTreesOnceTheSourceHasACopy(t *testing.T) {
+	t.Parallel()
+	c, fs, j, head := upCramped(t, options{})
+	reserves := c.awaitReserves(j.snapshot, head)
+	fs.roomy.Store(true)
+	c.eventually(func(t *assert.CollectT) {
+		for _, store := range reserves {
+			assert.NoDirExists(t, filepath.Join(store.dir, "reserve"))
+		}
+	})
+}
+
+func TestReservesThatCantKeepTheTreesStopNothing(t *testing.T) {
+	t.Parallel()
+	c, _, j, head := upCramped(t, options{})
+	for _, store := range c.awaitReserves(j.snapshot, head) {
+		stop(store)
+		store.wipe("reserve")
+		require.NoError(t, os.WriteFile(filepath.Join(store.dir, "reserve"), nil, 0o600))
+		start(store)
+	}
+	c.snapshot()
+	c.pin("later").readAll()
+	c.awaitProblem("should keep the pinned trees")
+}
