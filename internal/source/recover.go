@@ -227,6 +227,20 @@ func (s *daemon) recognize(snapshots tree.History) map[uuid.UUID]bool {
 	return recognized
 }
 
+// mayRegainLocked reports whether a stub may be of a tree that a destination's stores are yet to give back.
+// A driver.Reholder that has lost its state has no holds that would show that.
+func (s *daemon) mayRegainLocked(c *contact, stub tree.Stub) bool {
+	if _, forgetful := s.driver.(driver.Reholder); !forgetful {
+		return false
+	}
+	number := stub.Version.Number
+	own, taken := s.history.Numbered(number)
+	fromBefore := len(s.history) == 0 ||
+		s.loop.afresh > 0 && (number < s.loop.afresh || number > s.history.Newest().Number || taken && own.Version() != stub.Version)
+	lacking := func(need *pb.Need) bool { return need.Hold >= number && len(need.Uuid) > 0 && s.lostLocked(need) }
+	return fromBefore || c.incomplete && slices.ContainsFunc(c.needs, lacking)
+}
+
 // ownsAny reports whether one of those snapshots is of this file system. A store's may be from another set-up.
 func (s *daemon) ownsAny(snapshots tree.History) bool {
 	if len(snapshots) == 0 {

@@ -18,7 +18,7 @@ each start source catalog-0
 if ! control; then
 	must within 60 head_is 1 catalog-0
 	each resume worker-0
-	sleep 10 # The agent hands the pin back.
+	sleep 4 # The agent hands the pin back.
 	each start store-0 store-1
 fi
 LIMIT=90 on worker-0 run --at "$W/at" -- cmp "$W/at/f" "$W/truth/1002/f" || bug "no new job reads the newest tree: $(problems catalog-0)"

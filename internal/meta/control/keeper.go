@@ -109,6 +109,7 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 		stores[name] = s.standing
 	}
 	k.mu.Unlock()
+	k.n.standings.Store(&stores)
 	var members []*pb.Member
 	if err := do(func(tx *quorum.Tx) { members = k.n.storedSite(tx).Stores; k.decide(tx, members, stores) }); err != nil {
 		return err

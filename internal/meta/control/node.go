@@ -61,16 +61,17 @@ var ErrConflict = errors.New("the destination's state has changed")
 // Node is a catalog node's access to the state. Its calls that need a majority
 // give up after quorum.CallTimeout, with the gRPC code UNAVAILABLE.
 type Node struct {
-	id       *wire.Identity
-	member   *quorum.Member
-	settings *config.Destination
-	site     *siteCopy
-	granting *semaphore.Weighted
-	source   atomic.Pointer[pb.SourceNews]
-	trees    atomic.Pointer[Trees]
-	workers  workers
-	cancel   context.CancelFunc
-	done     sync.WaitGroup
+	id        *wire.Identity
+	member    *quorum.Member
+	settings  *config.Destination
+	site      *siteCopy
+	granting  *semaphore.Weighted
+	source    atomic.Pointer[pb.SourceNews]
+	standings atomic.Pointer[standings] // of the stores, when this node last led
+	trees     atomic.Pointer[Trees]
+	workers   workers
+	cancel    context.CancelFunc
+	done      sync.WaitGroup
 }
 
 // Start returns at once, and joins the other catalog nodes in the background.

@@ -25,6 +25,13 @@ func plainStores(site *pb.Site) []*pb.Member {
 	return stores
 }
 
+// CanReserve reports whether a store answers, and the state has taken in its copy. One that was appointed
+// sooner might drop trees that a wiped state doesn't yet know to be pinned.
+func (n *Node) CanReserve(name string) bool {
+	stores := n.standings.Load()
+	return stores != nil && stores.heard(name) && stores.well(name)
+}
+
 // SetReserves changes nothing unless the reserves are still the old ones.
 func (n *Node) SetReserves(ctx context.Context, old, next []string) error {
 	return n.member.Do(ctx, func(tx *quorum.Tx) error {

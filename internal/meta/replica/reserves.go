@@ -41,9 +41,9 @@ func (r *Replica) needsReservesLocked() bool {
 func (r *Replica) appointReserves(ctx context.Context) {
 	for ctx.Err() == nil {
 		var old, next []string
-		if r.mu.AwaitFor(ctx, heartbeat, func() bool {
+		if r.mu.AwaitFor(ctx, retryDelay, func() bool {
 			if r.state != nil {
-				old, next = r.state.Reserves, r.nextReservesLocked()
+				old, next = r.state.Reserves, r.nextReservesLocked(r.control.CanReserve)
 			}
 			return !slices.Equal(old, next)
 		}) {
@@ -54,14 +54,14 @@ func (r *Replica) appointReserves(ctx context.Context) {
 }
 
 // nextReservesLocked dismisses none while one may have a pin's last tree.
-func (r *Replica) nextReservesLocked() []string {
+func (r *Replica) nextReservesLocked(fit func(store string) bool) []string {
 	next, settled := slices.Clone(r.state.Reserves), r.state.Complete && !r.lacksPinnedLocked()
 	if settled && r.lastSync.catalogCopy() == pb.CatalogCopy_CATALOG_COPY_SUFFICES {
 		return nil
 	}
 	var others []string
 	for _, m := range r.state.PlainStores {
-		if !slices.Contains(next, m.Name) {
+		if !slices.Contains(next, m.Name) && fit(m.Name) {
 			others = append(others, m.Name)
 		}
 	}
@@ -73,7 +73,7 @@ func (r *Replica) nextReservesLocked() []string {
 		})
 		next = next[:min(len(next), reserveCount)]
 	}
-	// The turn moves with the state, so that a store which is down too isn't chosen for ever.
+	// The turn moves with the state, so that a store of an earlier release isn't chosen for ever.
 	for r.needsReservesLocked() && len(next) < reserveCount && len(others) > 0 {
 		i := int(r.state.Revision % int64(len(others)))
 		next, others = append(next, others[i]), slices.Delete(others, i, i+1)

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/model/tree/treetest"
+	"farsnap/internal/rpc/pb"
+)
+
+// withReserve returns a leader whose voters have only the head, 3. Store x is a reserve, and y isn't.
+func withReserve(trees string) *Replica {
+	r := leader("3", "3", "3", "3", pinOn("1", 1, 0))
+	r.leading, r.state.Site = true, []byte("site")
+	r.state.Reserves, r.state.PlainStores = []string{"x"}, []*pb.Member{{Name: "x"}, {Name: "y"}}
+	r.reserves = map[string]*neighbour{"x": {holdings: holdings{name: "x", snapshots: treetest.History(trees)}, up: true, lastUp: time.Now()}}
+	r.lastSync.state, r.lastSync.snapshots = r.state, treetest.History("3")
+	return r
+}
+
+func TestALeaderBorrowsOnlyTreesThatTheSourceOwns(t *testing.T) {
+	r := withReserve("1 2")
+	assert.Zero(t, r.nextStepLocked(), "the source is yet to be asked")
+	assert.Empty(t, r.treelessLocked())
+	assert.True(t, r.syncRequestLocked().Unvouched)
+
+	r.lastSync.reserved = pb.History(r.syncRequestLocked().Reserved)
+	assert.Zero(t, r.nextStepLocked(), "they are another set-up's")
+	assert.Len(t, r.treelessLocked(), 1)
+
+	r.lastSync.reply.OwnsReserved = true
+	assert.Equal(t, step{fetch: treetest.Snapshot("1"), sender: "x"}, r.nextStepLocked())
+
+	r.senderFailures, r.lastSync.snapshots = map[string]int{"x": triesInTurn}, treetest.History("3 4")
+	assert.Equal(t, step{fetch: treetest.Snapshot("4")}, r.nextStepLocked(), "a failing reserve holds up no snapshot")
+	assert.False(t, r.syncRequestLocked().Unvouched)
+}
+
+func TestAPinWaitsForASilentReserve(t *testing.T) {
+	r := withReserve("2")
+	assert.Len(t, r.treelessLocked(), 1)
+	r.reserves["x"].up = false
+	assert.Empty(t, r.treelessLocked())
+}
+
+func TestNoReserveIsDismissedWhileAPinLacksItsTree(t *testing.T) {
+	all := func(string) bool { return true }
+	r := withReserve("1")
+	r.lastSync.reply.CatalogCopy, r.reserves["x"].lastUp = pb.CatalogCopy_CATALOG_COPY_LACKING, time.Time{}
+	assert.Equal(t, []string{"x"}, r.nextReservesLocked(func(string) bool { return false }))
+	assert.Equal(t, []string{"x", "y"}, r.nextReservesLocked(all))
+	r.history = treetest.History("1 3")
+	assert.Equal(t, []string{"y"}, r.nextReservesLocked(all), "x has long been silent")
+	r.lastSync.reply.CatalogCopy = pb.CatalogCopy_CATALOG_COPY_SUFFICES
+	assert.Empty(t, r.nextReservesLocked(all))
+	r.state.Complete = false
+	assert.Equal(t, []string{"x"}, r.nextReservesLocked(all))
+}
+
+func TestAReserveTakesAtMostAQuarterOfItsStoreAndIsChargedForIt(t *testing.T) {
+	var charged int64
+	v := &Reserve{cfg: &config.Config{Node: &config.Node{Dir: "testdata", Store: &config.Store{Capacity: 1 << 30}}}, charge: func(bytes int64) { charged = bytes }}
+	v.measure()
+	assert.Positive(t, charged)
+	assert.NoError(t, v.checkRoom(tree.Snapshot{Entries: 4_000_000}))
+	assert.Error(t, v.checkRoom(tree.Snapshot{Entries: 5_000_000}))
+	v.size.Store(300 << 20)
+	assert.Error(t, v.checkRoom(tree.Snapshot{Entries: 1}))
+}
