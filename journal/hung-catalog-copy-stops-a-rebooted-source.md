@@ -8,6 +8,6 @@
 
 **Fix.** After 20 s the round goes on without it, if every destination is in step and sure of its pins (`canSkipHungBackup`). A source whose catalog is empty, or whose site was restored, needs the copy and still waits.
 
-**Cost.** If both sites were restored, the stores were wiped and that disk hangs too, nothing shows the restore, as [with no copy at all](restore-is-missed-without-a-place-for-a-copy.md).
+**Cost.** If both sites were restored, the stores were wiped and that disk hangs too, nothing showed the restore. That took [a fix of its own](hung-catalog-copy-hides-a-restore.md).
 
 **Test.** `TestAHungCopyOfTheCatalogStopsNoSnapshotAfterAReboot`.

@@ -12,6 +12,6 @@ Not tried with two sites on d25255d, which stalls with one.
 **Script.** `e2e/bugs/sites/lost-source-disowns-the-site-that-calls-second.sh`.
 
 **Fix.** `lostWith` goes by the ledger's highest number at the start. If the source has restarted since it recovered, the site's empty page shows the loss. A source that was restored,
-and restarts again before that site calls, has neither sign, and still asks for a `takeover`.
+and restarts again before that site calls, had neither sign, which took [a fix of its own](restored-source-restarts-and-disowns-a-site.md).
 
 **Tests.** `TestAnotherSitesOfferDoesNotDisownASiteThatWasRestoredWithTheSource`, and `TestASiteThatWasRestoredWhenTheSourceLostItsStateLendsItsHead`.

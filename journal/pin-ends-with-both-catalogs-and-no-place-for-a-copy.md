@@ -1,22 +1,33 @@
-# A `directory` source with no place for a copy of its catalog loses its pins with both catalogs
+# A source with no place for a copy of its catalog loses its pins with both catalogs
 
-What remains of [pin-ends-with-both-catalogs-off-btrfs](pin-ends-with-both-catalogs-off-btrfs.md), **found by** its fixer. Script: `e2e/bugs/remaining/pin-ends-with-both-catalogs-and-no-place-for-a-copy.sh`.
+What remained of [pin-ends-with-both-catalogs-off-btrfs](pin-ends-with-both-catalogs-off-btrfs.md), **found by** its fixer. Script: `e2e/bugs/remaining/pin-ends-with-both-catalogs-and-no-place-for-a-copy.sh`.
 
-The source can't write beside its snapshots, as in `.zfs/snapshot` or on a filer, and `catalog_copy` isn't set. `source.dir` and all catalog nodes are then lost together, and every pin ends.
+A `directory` source couldn't write beside its snapshots, and `catalog_copy` wasn't set. `source.dir` and all catalog nodes were then lost together, and every pin ended, against PIN1.
+On btrfs and ZFS the same befell evacuated pins, if the copy had no dataset or no room.
 
-On ZFS the same befalls evacuated pins if the copy's dataset would be the tree's first child. A tester of that driver found that making it there broke the site's `zfs send -R`, so the source
-now declines, and `status` says so. Outside the encryption root, the files' names would be in the clear.
+**Cause.** Running jobs know files by inode numbers that depend on all earlier snapshots, so no walk can give them again. An evacuated pin has no snapshot to walk.
 
-Running jobs know files by inode numbers that depend on all earlier snapshots, so no walk can give them again. The live tree is no place for the copy, since it would be in the snapshots.
+**Fix.** The source says that it has no copy, and the leader appoints two stores as *reserves* (`meta/replica/reserve.go`, `reserves.go`). Each runs a mirror's code without its listings, and takes the trees
+from the catalog nodes, so nothing more crosses the link and there is no new format. Every store's witness file names them. After the loss the leader asks the source whether a reserve's trees are its own,
+fetches them, and lends them to the source as in any recovery. Only catalog nodes may ask a reserve, and stores could already list every name.
 
-**Tried and undone:** numbers that depend on one snapshot alone, so that a walk could give them again. A true snapshot's files got the file system's own, and a copy's a 31-bit hash of parent and name. On a copy of 20,001 files,
-the first snapshot after the change gave all 20,001 new stubs, where it should have given none, so an upgrade would send every file over the link again. The catalog grew from 35 to 42 bytes an entry.
-Keeping the old numbers at upgraded sites would leave them the bug, and an evacuated pin has no snapshot to walk in either case.
+Stores that return late showed two more faults (`e2e/bugs/pins/both-catalogs-lost-and-the-reserves-are-late.sh`):
+
+1. An agent handed its pin back before any store had spoken, and the leader ended it for want of a tree. Such a pin now waits for one pin lifetime.
+2. The source, which had begun again, called the pin's bytes gone, and the read never returned. It now answers that it can't tell (`mayRegainLocked`).
+
+**Cost,** only while the source has no copy. Two stores give about 60 bytes an entry, charged to their capacity and limited to a quarter of it, and the memory of a transfer. A snapshot is published once a reserve
+has it, which adds one transfer within the site. That wait ends after 10 s, and isn't repeated until a reserve has caught up. A pin whose tree is really lost waits, where it got `ESTALE` at once.
+
+**Limits.** A tree is safe only once a reserve has it, which at first takes a whole copy. An evacuation doesn't wait for that, since the source might fill. A store that is also a catalog node is lost with it, so it is no reserve.
+Losing the reserves too is [still open](restore-is-missed-without-a-place-for-a-copy.md).
+
+**Tried and undone, earlier:** numbers that depend on one snapshot alone. On a copy of 20,001 files, the first snapshot after the change gave all of them new stubs, so an upgrade would send every file again.
 
 | Not built | Why |
 |---|---|
 | Publishing nothing without a copy | It would stop sites that follow `.zfs/snapshot` or a filer as d25255d's manual says |
-| A copy beside `source.dir` | That is usually on the same disk. It would pass the script, which only empties the directory, and not outlast the disk |
-| A copy on the stores | It needs no setting and would be a whole fix, but takes a new protocol between them and the source, and a new format on them |
+| A copy beside `source.dir` | That is usually on the same disk |
+| Sending the source's own copy to the stores | Each table would cross the link, and again after each compaction |
 
-Open.
+**Tests.** `node.TestAnEvacuatedPinOutlivesBothCatalogsWithoutACopyAtTheSource`, `node.TestReserves…`, and `meta/replica/reserves_test.go`.

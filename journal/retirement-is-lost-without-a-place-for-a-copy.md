@@ -6,4 +6,7 @@ The source can't write beside its snapshots, and `catalog_copy` isn't set. A sit
 
 **Cause.** The only record was in `source.dir`. All that the source can read is the same as if it had retired nobody, and then it must recover unasked, so no fix is possible without a second place.
 
+**The stores are no such place.** A site that is away can't be told, and that includes its stores. In the script one happens to be up, and could be told over a new call. That was not built: it would mend only that case,
+and a store's word would then release its site's holds, which [its role](../docs/security.md) may not. Other destinations already keep the list. Asking for `takeover` after every such loss would break SRC2.
+
 Open.

@@ -33,7 +33,7 @@ func TestALeaderBorrowsOnlyTreesThatTheSourceOwns(t *testing.T) {
 	assert.Len(t, r.treelessLocked(), 1)
 
 	r.lastSync.reply.OwnsReserved = true
-	assert.Equal(t, step{fetch: treetest.Snapshot("1"), sender: "x"}, r.nextStepLocked())
+	assert.Equal(t, step{fetch: r.state.Pins[0].Snapshot.Tree(), sender: "x"}, r.nextStepLocked())
 
 	r.senderFailures, r.lastSync.snapshots = map[string]int{"x": triesInTurn}, treetest.History("3 4")
 	assert.Equal(t, step{fetch: treetest.Snapshot("4")}, r.nextStepLocked(), "a failing reserve holds up no snapshot")
