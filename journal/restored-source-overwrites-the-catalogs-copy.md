@@ -9,4 +9,6 @@ Three later pins, which were evacuated too, ended, and their views got `ESTALE`.
 `backupLoop` then saves the old catalog over the copy, while the snapshot loop is still in `awaitPlace`. `restoreBackup` finds nothing newer, and the later pins' trees exist nowhere.
 d25255d keeps no copy, and loses such pins in any restore of both.
 
-Open.
+**Fix.** A copy that is ahead of the catalog isn't replaced until `restoreBackup` has weighed it.
+
+**Test.** `e2e/bugs/pins/restored-source-overwrites-the-catalogs-copy.sh`.
