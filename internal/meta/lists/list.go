@@ -172,16 +172,24 @@ func (l *readingList) lacks(cursor int64) bool {
 }
 
 // mayExtend decides whether a view may add blocks, which makes it a front. Followers that find
-// the fronts slow all offer at once, and one is enough.
+// the fronts slow all offer at once, and one is enough. Cold fronts are slow for a whole crowd that
+// would do no better, so there one user's offers are taken only up to maxFronts.
 func (l *readingList) mayExtend(r *pb.PathReport, blocks int, now time.Time) bool {
 	if r.Front || blocks >= list.Strays || l.liveFor(now) == 0 {
 		return true
 	} else if now.Sub(l.challenged) < challengeInterval {
 		return false
 	}
+	for _, f := range l.fronts {
+		if f.user == r.User && len(l.fronts) >= maxFronts && l.isCold(now) {
+			return false
+		}
+	}
 	l.challenged = now
 	return true
 }
+
+func (l *readingList) isCold(now time.Time) bool { return now.Sub(l.cold) < list.FrontLease }
 
 // lead decides whether a view that has just reported is a front. One that extended the
 // list always is: the one furthest ahead counts.
@@ -216,7 +224,7 @@ func (l *readingList) segments(from int, withBlocks bool, now time.Time) *pb.Fol
 	if first > 0 {
 		start = l.ends[first-1]
 	}
-	reply := &pb.FollowReply{From: int64(start), Live: l.liveFor(now) > 0, Cold: now.Sub(l.cold) < list.FrontLease, User: l.user, Reading: l.reading, Crowd: l.crowd}
+	reply := &pb.FollowReply{From: int64(start), Live: l.liveFor(now) > 0, Cold: l.isCold(now), User: l.user, Reading: l.reading, Crowd: l.crowd}
 	at := start
 	for _, end := range l.ends[first:] {
 		if reply.More = at-start >= replyBlocks; reply.More {

@@ -345,6 +345,18 @@ func TestOneFollowerAtATimeChallengesSlowFronts(t *testing.T) {
 	})
 }
 
+func TestOneUsersOffersToOvertakeColdFrontsAreBounded(t *testing.T) {
+	l, now := &readingList{fronts: map[uint64]front{}}, time.Now()
+	for view := range uint64(maxFronts) {
+		l.challenged = time.Time{}
+		require.True(t, l.mayExtend(&pb.PathReport{}, 1, now))
+		require.True(t, l.lead(&pb.PathReport{View: view, Cold: true}, 0, true, now))
+	}
+	l.challenged = time.Time{}
+	assert.False(t, l.mayExtend(&pb.PathReport{}, 1, now))
+	assert.True(t, l.mayExtend(&pb.PathReport{User: 5}, 1, now))
+}
+
 func TestAFrontRepeatsWhatANewHomeNodeLacks(t *testing.T) {
 	s, order := New(nil), files(100, 1000)
 	front := newReader(t, s, "job", 0)

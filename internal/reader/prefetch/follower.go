@@ -27,9 +27,9 @@ const (
 	placeWait = 500 * time.Millisecond
 	// nearEnd is how close to the end of what it knows a view must be to wait for more.
 	nearEnd = 2 * list.Strays
-	// Waits for a front that isn't itself waiting for the source use up a credit, which each hit
-	// tops up by about what a read takes. When it runs out, the view offers to be a front. So a
-	// slow front sets nobody's pace for long.
+	// Waits for a front use up a credit, which each hit tops up by about what a read takes. When
+	// it runs out, the view offers to be a front. So a slow front sets nobody's pace for long.
+	// Nor does a cold one: this view may skip its cold files, or read several at once.
 	maxCredit    = time.Second
 	creditPerHit = 200 * time.Microsecond
 )
@@ -175,7 +175,7 @@ func (f *Follower) Waited(id block.ID, waited time.Duration, gaveUp bool) {
 	f.waiting--
 	if s := f.window.segmentOf(list.MarkOf(id)); s != nil && gaveUp {
 		s.landed = true // Its other blocks aren't waited for.
-	} else if !f.window.cold && f.window.live && f.window.end-f.window.cursor < nearEnd {
+	} else if f.window.live && f.window.end-f.window.cursor < nearEnd {
 		f.credit = max(f.credit-waited, -maxCredit)
 	}
 }

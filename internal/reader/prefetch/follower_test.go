@@ -228,14 +228,8 @@ func TestAFollowerWaitsForTheFrontOnlyWhileThatPays(t *testing.T) {
 	s.Read(small(50), start)
 	assert.False(t, s.reportDue())
 	assert.Equal(t, frontWait, s.WaitLimit(small(50), start))
-	waitLong := func(cold bool) {
-		s.window.cold = cold
-		s.Waits()
-		s.Waited(small(50), frontWait, false)
-	}
-	waitLong(true)
-	assert.False(t, s.reportDue(), "it would wait for the source too")
-	waitLong(false)
+	s.Waits()
+	s.Waited(small(50), frontWait, false)
 	s.report(&pb.ListPlace{List: 7, Cursor: 50, Unplaced: 1, Crowd: 100})
 	assert.False(t, s.reportDue(), "another's offer was taken")
 
@@ -248,6 +242,16 @@ func TestAFollowerWaitsForTheFrontOnlyWhileThatPays(t *testing.T) {
 	s.Read(small(52), start)
 	s.report(&pb.ListPlace{List: 7, Cursor: 51, Front: true, Unplaced: 2})
 	assert.Equal(t, []block.ID{small(51), small(52)}, s.report(nil), "a new home node lacked one")
+}
+
+func TestAFollowerOffersToOvertakeAColdFront(t *testing.T) {
+	s := join(t, 50, true)
+	s.readOn(1, 50)
+	s.Read(small(50), start)
+	s.window.cold = true
+	s.Waits()
+	s.Waited(small(50), frontWait, false)
+	assert.True(t, s.reportDue())
 }
 
 func TestAFollowerWaitsForTheFrontsLargeFileButNotItsOwn(t *testing.T) {

@@ -40,8 +40,8 @@ type reports struct {
 	offered bool // it has offered to extend the list with its path
 }
 
-// coldShare is how much of its time a view has lately spent waiting for the source. Followers
-// excuse a front that mostly waits, as they would wait too, but not one that mostly computes.
+// coldShare is how much of its time a view has lately spent waiting for the source. The home node
+// takes fewer offers to replace a front that mostly waits than one that mostly computes.
 type coldShare struct {
 	since  time.Time
 	waited time.Duration

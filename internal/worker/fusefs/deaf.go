@@ -1,9 +1,7 @@
 package fusefs
 
 import (
-	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
@@ -70,12 +68,9 @@ func (f *FS) wake(t thread, reads []waiter, kill bool) (deaf bool) {
 // files returns the inode numbers of what the thread's process has open or mapped.
 func (t thread) files() map[uint64]bool {
 	inos := map[uint64]bool{}
-	for _, dir := range []string{"fd", "map_files"} {
-		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/%s/*", t, dir)) // The pattern is sound.
-		for _, link := range links {
-			if ino, err := cachedIno(unix.AT_FDCWD, link); err == nil {
-				inos[ino] = true
-			}
+	for _, link := range append(t.links("fd"), t.links("map_files")...) {
+		if ino, err := cachedIno(unix.AT_FDCWD, link); err == nil {
+			inos[ino] = true
 		}
 	}
 	return inos

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -146,6 +146,10 @@ func (f *FS) sendBack(c *call, name tree.Link) {
 	for _, ino := range t.walkStarts() {
 		nodes = append(nodes, f.node(ino)) // One of another file system costs a request at most.
 	}
+	// It may enter at any directory above, as through another's /proc/PID/cwd. The keeper gives no name.
+	for dir := (tree.Entry{Link: name}); dir.Parent != dir.Ino && dir.Parent != f.root.Ino && f.entries.get(dir.Parent, &dir); {
+		nodes = append(nodes, f.node(dir.Parent))
+	}
 	for _, node := range nodes {
 		f.invalidate(fuse.NotifyInvalInodeOut{Ino: node, Off: -1})
 	}
@@ -157,23 +161,22 @@ func (u *unlocker) expectsWalk() bool {
 	return expected != nil && time.Now().Before(*expected)
 }
 
-// walkStarts returns the inode numbers of the thread's root and working directory, of what the
-// first argument of its system call may be a descriptor of, and of the tops of its mounts of views.
+// walkStarts returns the inode numbers of the thread's root and working directory, of the
+// directories that it has open, and of the tops of its mounts of views.
 func (t thread) walkStarts() []tree.Ino {
 	inos := t.mountTops()
-	links := []string{"root", "cwd"}
-	call, _ := t.read("syscall")
-	if fields := strings.Fields(call); len(fields) > 1 {
-		if fd, err := strconv.ParseUint(fields[1], 0, 31); err == nil {
-			links = append(links, fmt.Sprint("fd/", fd))
-		}
-	}
-	for _, link := range links {
-		if ino, err := cachedIno(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/%s", t, link)); err == nil {
+	for _, link := range append(t.links("fd"), fmt.Sprintf("/proc/%d/root", t), fmt.Sprintf("/proc/%d/cwd", t)) {
+		if ino, err := cachedIno(unix.AT_FDCWD, link+"/"); err == nil { // The slash leaves out other files.
 			inos = append(inos, tree.Ino(ino))
 		}
 	}
 	return inos
+}
+
+// links lists a directory of the thread's in /proc.
+func (t thread) links(dir string) []string {
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/%s/*", t, dir)) // The pattern is sound.
+	return links
 }
 
 // cachedIno asks only the kernel's cache: this process must send its own mounts no request.

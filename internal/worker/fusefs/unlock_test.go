@@ -64,10 +64,12 @@ func TestThreadsThatWaitForALookupsLocksCanBeKilled(t *testing.T) {
 
 func TestUnderAReadTimeoutAThreadBehindALookupCanBeKilled(t *testing.T) {
 	for name, first := range map[string]string{
-		"a whole path":     `exec stat $0/lib/sub/slow`,
-		"a relative path":  `cd $0/lib && exec stat sub/slow`,
-		"through a bind":   `exec stat $1/sub/slow`,
-		"from a directory": `cd / && exec python3 -c "import os; os.stat('sub/slow', dir_fd=os.open('$0/lib', os.O_PATH))"`,
+		"a whole path":         `exec stat $0/lib/sub/slow`,
+		"a relative path":      `cd $0/lib && exec stat sub/slow`,
+		"through a descriptor": `exec 7<$0/lib; exec stat /dev/fd/7/sub/slow`,
+		"through another's":    `sleep 60 7<$0/lib >&- 2>&- & until [ -e /proc/$!/fd/7 ]; do :; done; stat /proc/$!/fd/7/sub/slow; kill $!`,
+		"through a bind":       `exec stat $1/sub/slow`,
+		"from a directory":     `cd / && exec python3 -c "import os; os.stat('sub/slow', dir_fd=os.open('$0/lib', os.O_PATH))"`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			testenv.NeedPrograms(t, "python3")
