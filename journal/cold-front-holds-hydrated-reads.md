@@ -12,4 +12,9 @@ That breaks READ6: hydrated reads don't wait behind cold ones. It breaks BURST3 
 **Cause.** The second job reaches the end of the first one's list, and each read waits for the front (`Follower.WaitLimit` in `internal/reader/prefetch/follower.go`). The front mostly waits for
 the source, so the list is `cold`, and `Follower.Waited` charges no credit. That takes it that the follower would wait as long by itself, and it never asks a store to find out. d25255d has it too.
 
-Open.
+**Fix.** Every wait for a front costs credit, so after a second the follower offers to lead. A view can't tell beforehand whether it would be faster: a block that it finds hydrated may be one that the front has just brought.
+In a cold burst all followers would thus become fronts in turn. So while a list is cold and has eight fronts, the home node takes only the offers of a user who has none (`mayExtend`).
+
+**Cost.** A long cold start gains a front every 2 s, up to eight where it had three, and each follower reports about once a second. That wasn't measured on a large burst. Beyond eight cold fronts, a user's jobs still set the pace of that user's others.
+
+**Tests.** `TestAFollowerOffersToOvertakeAColdFront` and `TestOneUsersOffersToOvertakeColdFrontsAreBounded`. The first replaces an assertion of the opposite in `TestAFollowerWaitsForTheFrontOnlyWhileThatPays`.

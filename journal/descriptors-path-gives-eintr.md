@@ -7,4 +7,6 @@ Under `--read-timeout`, a `stat` of `/dev/fd/3/set/last` waits, and a process be
 **Cause.** This is the case that [an earlier fix](timeout-keeps-waiters-unkillable.md) left. `thread.walkStarts` (`internal/worker/fusefs/unlock.go`) doesn't know of a directory that the path reaches
 through `/proc/PID/fd`, so the second walk begins with a lookup, which `holdIfSentBack` ends with `EINTR`. d25255d passes, since it sends no lookup back under a timeout.
 
-Open.
+**Fix.** `sendBack` also expires every directory that the thread has open, and those above the name that the agent has in memory. The latter covers a path through another process's descriptor.
+
+**Test.** `TestUnderAReadTimeoutAThreadBehindALookupCanBeKilled`.

@@ -9,4 +9,4 @@ That breaks BURST3: if a front lags, a follower takes over within about a second
 **Cause.** As for [hydrated reads](cold-front-holds-hydrated-reads.md), `Follower.Waited` charges no credit while the list is `cold`, though this follower would have six reads on the link for the
 front's one. Each read's file comes within `frontWait`, so none strays, and `Follower.lost` stays false. d25255d has it too.
 
-Open.
+**Fix.** The same as [for hydrated reads](cold-front-holds-hydrated-reads.md). **Test:** `TestAFollowerOffersToOvertakeAColdFront`.

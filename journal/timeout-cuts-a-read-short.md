@@ -10,4 +10,7 @@ That breaks B4, by which a read never returns partial contents, and MOUNT7, by w
 **Cause.** The kernel asks for pages, and `FS.read` (`internal/worker/fusefs/read.go`) fails the first cold one. The kernel's `filemap_read` drops an error once it has copied
 anything, as it does for a local disk. d25255d has it too.
 
+**Why the agent can't fix it.** `filemap_read` (`mm/filemap.c`) ends with `return already_read ? already_read : error`. It copies cached pages without any request, so the agent can't fail those first, and isn't told the length of the read.
+`fuse_direct_io` (`fs/fuse/file.c`) ends alike, so giving up the page cache wouldn't help a read of more than one request. Only waiting for ever avoids it, which is `--read-timeout 0`.
+
 Open.
