@@ -1,0 +1,12 @@
+# A rescue that is put off loses the hold that it needs
+
+**Found by** a tester of the core, in a random run of restores and wipes. Within one pin lifetime, the catalog nodes and `source.dir` were each lost or restored several times, never together.
+When the grace ended, an evacuated pin gave `EIO`, and `status` said that its hold was broken. Nobody had broken one.
+
+**Promise.** A live pin stays readable (PIN1), and no evacuated file is lost after a restore or wipe (CAT8).
+
+**Cause.** A loss of `source.dir` during a grace leaves holds that the catalog doesn't know. While there are any, `unheldLocked` in `internal/source/rescue.go` asks for no rescue, so a pin that comes back
+on its own snapshot stays there. After the site loses the tree of the hold that the pin had reached, and `source.dir` is lost again, that hold is unknown too.
+`settleDoubtsLocked` in `holds.go` releases it with the rest, and `standIn` picks a later one, which lacks the files that changed between the two. The script fails on d25255d too.
+
+Open.
