@@ -14,4 +14,4 @@ Once, a receive came just after the source had started, and first renamed that d
 
 **Test.** `TestABackupThatIsDestroyedIsNoLongerCountedOn`, and `e2e/bugs/zfs/receive-destroys-the-catalogs-copy.sh`.
 
-**Cost.** One `zfs get` every 10 seconds while pins are evacuated. From a forced receive until the copy is whole again, there is none. The refusal over `recv-…` wasn't looked into.
+**Cost.** One `zfs get` every 10 seconds while pins are evacuated. From a forced receive until the copy is whole again, there is none. The refusal over `recv-…` took [a fix of its own](destroyed-shelter-stops-a-followed-snapshot.md).

@@ -173,3 +173,24 @@ func TestADamagedHistoryStopsNothing(t *testing.T) {
 	s.requireHolds(1)
 	require.Equal(t, "a a/f a/g", namesOf(s.take("touch a/g")))
 }
+
+func TestFollowingIgnoresWhatBecomesOfAShelter(t *testing.T) {
+	t.Parallel()
+	const shelter = "zfs create -o farsnap:exclude=on -o mountpoint=legacy $D/.farsnap-0123abcd; "
+	s := following(t, "zfs create $D/a")
+	require.Equal(t, "a", namesOf(s.take(shelter+"zfs snapshot $D@auto1 $D/a@auto1; zfs destroy $D/.farsnap-0123abcd")))
+	require.Equal(t, "a", namesOf(s.take(shelter+"zfs snapshot $D@auto2 $D/a@auto2; zfs rename $D/.farsnap-0123abcd $D/recv-9-1; zfs destroy $D/recv-9-1")))
+}
+
+// `zfs receive -F` renames a busy child that the sender lacks, and destroys it once the snapshot is there.
+func TestAChildThatAReceiveHasSetAsideIsInNoSnapshot(t *testing.T) {
+	for _, received := range []bool{true, false} {
+		r := &review{top: snapshot{txg: 7, object: 1}, born: map[uint64]bool{}}
+		if received {
+			r.take(event{kind: "finish receiving", txg: 7, object: 2, name: "/data/%recv", detail: "snap=s3"})
+		}
+		r.take(event{kind: "snapshot", txg: 7, object: 1, name: "/data@s3"})
+		r.take(event{kind: "destroy", txg: 9, object: 3, name: "/data/recv-409-1"})
+		require.Equal(t, received, r.change == "", r.change)
+	}
+}

@@ -4,8 +4,16 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
+)
+
+var (
+	// A source's shelter is in no tree, and comes and goes with its files.
+	shelterPattern = regexp.MustCompile(`/\.farsnap-[0-9a-f]{8}$`)
+	// `zfs receive -F` gives that name to a child that the sender lacks, if it can't be destroyed at once.
+	setAsidePattern = regexp.MustCompile(`/recv-\d+-\d+$`)
 )
 
 // review is what the pool's history says of a snapshot of the top, and of the time since. A survey
@@ -16,7 +24,7 @@ type review struct {
 	name     string
 	original string // the snapshot's name when it was made
 	found    bool
-	born     map[uint64]bool // the datasets made since, by object
+	born     map[uint64]bool // the datasets that it never had, by object
 	change   string          // the first that moved a child, or removed one
 	topMoved bool            // with the children that inherit their mount points
 
@@ -65,6 +73,8 @@ func (r *review) take(e event) {
 		r.name, r.original, r.found = datasetOf(e.name), e.name, true
 	case e.ofSnapshot() || strings.Contains(e.name, "%") || !r.found && e.txg == r.top.txg:
 	case e.kind == "create" || e.kind == "clone" || e.kind == "receive":
+		r.born[e.object] = true
+	case shelterPattern.MatchString(e.name), e.kind == "destroy" && setAsidePattern.MatchString(e.name) && r.received():
 		r.born[e.object] = true
 	case !r.found:
 	case e.kind == "rename" && atOrBelow(r.name, e.name):
