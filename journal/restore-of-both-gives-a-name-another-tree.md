@@ -14,9 +14,9 @@ An agent hands back only the pins that it has a view of.
 
 **Rejected.** The list of destinations, which must fit one xattr or property. More ZFS properties: each change would go into the pool's history, which the driver reads and which would roll over sooner.
 
-**Cost.** One more synced write for each change of the named pins, in the background. On ZFS the dataset `.farsnap-OWNER` now exists while there are named pins. A site that is set up afresh under the same
+**Cost.** One more synced write for each change of the named pins, in the background. On ZFS the dataset `.farsnap-OWNER` now exists while there are named pins, and the file is written again after each snapshot, since `zfs receive -F` may destroy it. A site that is set up afresh under the same
 name, for the same holds or copies, finds the earlier set-up's live names ended.
 
 **What is left.** A source with no place for that copy has the names only in its ledger. It logs that if the place failed.
 
-**Test.** `TestALiveNameGetsNoSecondTreeAfterARestoreOfEverything`.
+**Tests.** `TestALiveNameGetsNoSecondTreeAfterARestoreOfEverything` and `TestKeptNamesStayUntilTheirDestinationHasListedItsOwn`.

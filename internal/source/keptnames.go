@@ -109,8 +109,18 @@ func (s *daemon) keepNames(ctx context.Context, shelter driver.Sheltering) {
 	var kept, names pinNames
 	var ledger *pb.SourceLedger
 	var listed int
-	note := func() { names, ledger, listed = s.pinNamesLocked(), s.ledger, len(s.keptNames.listed) }
-	changed := func() bool { return s.ledger != ledger || len(s.keptNames.listed) != listed }
+	var newest uint64
+	_, exposed := s.driver.(driver.Exposed)
+	note := func() {
+		names, ledger, listed = s.pinNamesLocked(), s.ledger, len(s.keptNames.listed)
+		if exposed && len(names) > 0 && s.history.Newest().Number != newest {
+			kept = pinNames{"": nil} // The tool that brought the snapshot may have destroyed the copy, so no list equals this.
+		}
+		newest = s.history.Newest().Number
+	}
+	changed := func() bool {
+		return s.ledger != ledger || len(s.keptNames.listed) != listed || s.history.Newest().Number != newest
+	}
 	for read, warned := false, false; ctx.Err() == nil; s.mu.Update(note) {
 		began := time.Now()
 		var err error

@@ -1,0 +1,47 @@
+package source
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+type exposedShelterIn struct{ shelterIn }
+
+func (exposedShelterIn) LostShelter(context.Context) bool { return false }
+
+func TestKeptNamesStayUntilTheirDestinationHasListedItsOwn(t *testing.T) {
+	dir, lost, old := t.TempDir(), &pb.Claim{Job: "lost", Id: "1"}, &pb.Claim{Job: "old", Id: "2"}
+	require.NoError(t, pinNames{"east": {lost, old}, "away": {lost}}.save(dir))
+	s := &daemon{driver: exposedShelterIn{shelterIn{dir: dir}}}
+	s.ledger = amend(&pb.SourceLedger{}, "east", func(d *pb.DestinationLedger) { d.NewestPin = &pb.PinMark{Pins: []*pb.Claim{old}} })
+	awaitKept := func(want pinNames) {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			kept, err := loadNames(dir)
+			assert.True(t, err == nil && want.equal(kept), "%v, %v", kept, err)
+		}, time.Minute, time.Millisecond)
+	}
+	s.recallNames(t.Context())()
+	s.mu.Update(func() { require.Len(t, s.pinMarkLocked("east").Pins, 2) })
+	s.mu.Update(func() { s.hearNamesLocked("east") })
+	awaitKept(pinNames{"east": {old}, "away": {lost}})
+
+	require.NoError(t, os.Remove(filepath.Join(dir, keptNamesFile)), "as `zfs receive -F` does")
+	s.mu.Update(func() { s.history = tree.History{{Number: 1}} })
+	awaitKept(pinNames{"east": {old}, "away": {lost}})
+
+	s.mu.Update(func() {
+		for _, name := range []string{"east", "away"} {
+			s.ledger = amend(s.ledger, name, func(d *pb.DestinationLedger) { d.Retired = true })
+		}
+	})
+	awaitKept(nil)
+}
