@@ -8,4 +8,4 @@ With a live pin and a broken hold it gets `SIGBUS` at once. No bytes are wrong. 
 **The cause.** A page fault starts afresh if a signal came while it waited. `read` in `internal/worker/fusefs/read.go` notes a failure, so that the next try fails at once, but not for `view.ErrStale`.
 Each try then waits for the source's answer, or for `staleGrace`, and another signal comes meanwhile.
 
-Open.
+**Fix.** `read` notes that failure too. **Test:** `TestAFaultAmidSignalsEndsOnceThePinHas`.

@@ -11,4 +11,8 @@ That breaks BURST3: if a front lags, a follower takes over within about a second
 (`internal/reader/prefetch/follower.go`) lets each block wait for `frontWait`. The follower's credit runs out, but `Follower.lost` (`reports.go`) also wants a `path`, and
 blocks of large files go to `held`. So it never offers to be a front, and `WaitLimit` doesn't look at the credit. d25255d has it too.
 
-Open.
+**Fix.** A view whose credit has run out no longer waits for the front's large files, and asks the stores.
+
+**Cost.** Behind a slow front, each follower takes such a file from the stores. A crowd of more than eight still waits for a front that mostly waits for the source.
+
+**Test.** `TestAFollowerLeavesASlowFrontsLargeFileUnlessACrowdWaitsForTheSource`.

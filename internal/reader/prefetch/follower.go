@@ -32,6 +32,9 @@ const (
 	// Nor does a cold one: this view may skip its cold files, or read several at once.
 	maxCredit    = time.Second
 	creditPerHit = 200 * time.Microsecond
+	// Large files alone make no offer, so a view that has no credit asks the stores for them. A crowd
+	// of more than smallCrowd waits on for a cold front, or all would ask at once.
+	smallCrowd = 8
 )
 
 // Follower is a view's place among the reading lists. The view is a front, which reports what
@@ -157,7 +160,10 @@ func (f *Follower) WaitLimit(id block.ID, began time.Time) time.Duration {
 		limit = placeWait
 	}
 	switch {
-	case id.Stub.Size <= smallFile || w.reading == uint64(id.Stub.Ino):
+	case id.Stub.Size <= smallFile:
+	case f.credit < 0 && (!w.cold || f.crowd <= smallCrowd):
+		limit = 0
+	case w.reading == uint64(id.Stub.Ino):
 	case w.reading != 0 && w.cursor == w.end:
 		limit = 0 // Each has gone on to its own data.
 	default:

@@ -369,3 +369,17 @@ func TestAFrontThatHasStoppedReadingHoldsNobodyAtItsLastFile(t *testing.T) {
 	assert.EqualValues(t, 5, reports(time.Second+largeWait))
 	assert.Zero(t, reports(time.Second+largeWait+maxGap))
 }
+
+func TestAFollowerLeavesASlowFrontsLargeFileUnlessACrowdWaitsForTheSource(t *testing.T) {
+	s := join(t, 50, true)
+	s.readOn(1, 50)
+	s.Read(large(5, 0), start)
+	s.window.reading = 5
+	s.Waits()
+	s.Waited(large(5, 0), frontWait, false)
+	assert.Zero(t, s.WaitLimit(large(5, 0), start))
+	s.window.cold = true
+	assert.Equal(t, frontWait, s.WaitLimit(large(5, 0), start))
+	s.crowd = smallCrowd
+	assert.Zero(t, s.WaitLimit(large(5, 0), start))
+}

@@ -31,7 +31,7 @@ func (f *FS) read(c *call, out []byte) (int, error) {
 		}
 	}
 	n, err := f.readAll(ctx, c, out)
-	if c.errno(err) == unix.EIO {
+	if errno := c.errno(err); errno == unix.EIO || errno == unix.ESTALE {
 		if !excused {
 			sleepers.forget(thread(c.in.Pid))
 		}

@@ -103,3 +103,27 @@ func TestAReadThatIsTriedAgainAfterSignalsHasItsOwnTimeout(t *testing.T) {
 		require.GreaterOrEqual(t, time.Since(began), v.timeout)
 	}
 }
+
+func TestAFaultAmidSignalsEndsOnceThePinHas(t *testing.T) {
+	testenv.NeedPrograms(t, "python3")
+	r, v := newColdRig(t)
+	v.before = func(ctx context.Context, name string) error {
+		if !strings.HasPrefix(name, "read") {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(300 * time.Millisecond): // for the source's answer
+		}
+		return view.ErrStale
+	}
+	go r.fs.Serve(r.device)
+	p := r.start("python3", "-c", `import mmap, os, resource, signal, sys
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+page = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 1, prot=mmap.PROT_READ)
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+page[0]`, r.top+"/cold0")
+	r.await(p)
+	assert.Equal(t, "signal: bus error", p.ProcessState.String())
+}
