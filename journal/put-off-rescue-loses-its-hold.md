@@ -9,4 +9,11 @@ When the grace ended, an evacuated pin gave `EIO`, and `status` said that its ho
 on its own snapshot stays there. After the site loses the tree of the hold that the pin had reached, and `source.dir` is lost again, that hold is unknown too.
 `settleDoubtsLocked` in `holds.go` releases it with the rest, and `standIn` picks a later one, which lacks the files that changed between the two. The script fails on d25255d too.
 
-Open.
+**Fix.** The copy of the catalog beside the holds has the tree of that hold, and stays while a rescue may be due. A recovery restored it first only if there were several destinations. On btrfs and ZFS it now always does (`borrowCatalog`),
+so the hold keeps its number and stands in for the pin's.
+
+**Cost.** A recovery while pins are evacuated first reads that copy from the source's own disk.
+
+**What is left.** If the copy couldn't be written, nobody has the hold's number, and the pin still loses those files.
+
+**Test.** `e2e/bugs/pins/put-off-rescue-loses-its-hold.sh`.

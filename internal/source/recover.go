@@ -160,7 +160,8 @@ func (s *daemon) borrowCatalog(ctx context.Context, lenders []lender) error {
 	several := len(s.knownNamesLocked()) > 1
 	s.mu.Unlock()
 	// The backup may have trees that another destination has lost too, and the next would replace it.
-	if several {
+	// One for evacuations also has the holds that pins had reached, which a rescue needs and a wiped site no longer has.
+	if several || s.backsUpEvacuations() {
 		if err := s.restoreBackup(ctx, false); err != nil {
 			return err
 		}
