@@ -127,3 +127,29 @@ For the release before, another tester used a load and checker that aren't in th
 
 `farsnap lab check --source btrfs --seed 71004 --for 4m --rate 200` passed, with 33 faults and 1,637,353 calls. The three finds are fixed: [a wiped site denied a live pin](wiped-site-denies-a-live-pin.md),
 [`unpin --all` missed pins](unpin-all-misses-pins-after-a-wipe.md), and [`pins` listed nothing](pins-lists-nothing-after-a-wipe.md).
+
+## With more faults
+
+Another tester added crash loops, kills during a recovery, reset connections, flipped bits in catalogs, a frozen tree, and the loss of all voters together with the source or a store.
+The judge gained `verbs-wait`, false reports of loss, reused numbers and `snapshot --wait`. A broken hold now excuses only changed files. The first two runs had the earlier recorder.
+The code took other people's fixes between runs, and load averages were 40 to 330. No run had a wrong byte, or a mixed or older tree.
+
+| Seed | Source and options | Load | Checked calls | `no-leak` | Result |
+|---|---|---|---|---|---|
+| 110101 | btrfs | 4 min | 10,810 | Yes | Passed. `verify --contents` took 98 s, at a load average of 300 |
+| 110102 | `directory`, 2 sites | 3 min | 19,819 | No | Passed |
+| 110103 | OpenZFS 2.3, with three power cuts | 5 min | 13,000 | Yes | Passed |
+| 110104 | btrfs | 4 min | 19,330 | No | Broke `no-crash`: [a store never starts again](store-killed-at-first-start-never-starts.md). It was mended by hand, and the rest held |
+| 110105 | OpenZFS 2.3 | 1 min | | No | Stopped: the emulated kernel crashed as it booted. The recorder now boots it again |
+| 110106 | `directory`, 2 sites | 4 min | 29,536 | No | Passed |
+| 110107 | OpenZFS 2.3, with losses | 7 min | 20,663 | Yes | Broke `verifies` by its deadline |
+| 110108 | `follow`, 2 sites, broken holds | 3 min | 21,897 | No | As 110104 |
+| 110109 | btrfs, 2 sites, takeovers | 3 min | 10,798 | No | Broke `recovers`: [a mapped read](mapped-read-of-an-ended-pin-never-ends.md). Broke `pinned-stays`: a pin ended after a restore of both sites, whose logs fit [the overwritten copy](restored-source-overwrites-the-catalogs-copy.md) |
+| 110110 | btrfs, `-combined` | 4 min | 13,481 | No | Passed |
+| 110111 | btrfs, 2 sites | 3 min | 27,775 | No | Passed |
+| 110112 | `directory`, `-read-only`, 2 sites | 3 min | 27,384 | No | Broke `ended-stays-ended`, and three checks that follow from it: [`unpin` ended nothing](unpin-succeeds-and-ends-nothing.md) |
+| 110113 | btrfs, 2 stores | 3.5 min | 8,386 | No | Passed |
+
+**ZFS.** In seed 110107 `verify --contents` was slow, and not stuck: the store that was watched read a new page of 4,096 blocks about once a minute. The emulated source must read and hash
+each copy of the sparse files' nearly empty blocks in full. The deadline is unchanged. Evacuated data also [filled its share](busy-source-fills-the-evacuated-share.md), and a `retire` took 77 s.
+Neither ZFS run had the false report of a loss that seed 95111 had.

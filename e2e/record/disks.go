@@ -90,7 +90,7 @@ func (f *strike) unmount() {
 		f.startAll()
 	}
 	f.wait()
-	sh("mount", "--bind", f.tree.snapshots, f.path("disks", "shown"))
+	f.tree.show()
 }
 
 // flipBits spoils some of a running store's files, and has `verify` repair them before another store may lose any.

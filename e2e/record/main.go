@@ -28,6 +28,7 @@ type options struct {
 	length, longest              time.Duration
 	sites, storeCount, overlap   int
 	combined, tight, keep, leaks bool
+	readOnly                     bool
 }
 
 // run is one run's machines, record and shared state.
@@ -73,6 +74,7 @@ func main() {
 	flag.BoolVar(&o.tight, "tight", false, "make the stores so small that they evict, and that some evacuations don't fit")
 	flag.IntVar(&o.overlap, "overlap", 2, "faults at once")
 	flag.BoolVar(&o.combined, "combined", false, "give each voter a store, in place of separate stores")
+	flag.BoolVar(&o.readOnly, "read-only", false, "for directory, leave the source no place for a copy of its catalog")
 	flag.BoolVar(&o.keep, "keep", false, "keep the record, logs and disks of a run that passes")
 	flag.BoolVar(&o.leaks, "leaks", true, "wait at the end, for up to four minutes, until holds and evacuated data have gone")
 	flag.Parse()

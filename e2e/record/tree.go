@@ -42,11 +42,20 @@ func newTree(r *run) *tree {
 	t := &tree{run: r, rng: r.random("tree"), live: disk + "/data", snapshots: disk + "/snapshots"}
 	sh("btrfs", "subvolume", "create", t.live)
 	sh("mkdir", t.snapshots, r.path("holds"), r.path("disks", "shown"))
-	sh("mount", "--bind", t.snapshots, r.path("disks", "shown"))
+	t.show()
 	if t.fill(); r.driver == "btrfs" {
 		go t.watch()
 	}
 	return t
+}
+
+// show mounts the snapshots where the directory driver looks for them.
+func (t *tree) show() {
+	options := "bind"
+	if t.readOnly {
+		options += ",ro"
+	}
+	sh("mount", "-o", options, t.snapshots, t.path("disks", "shown"))
 }
 
 func (t *tree) fill() {
