@@ -141,6 +141,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		}
 		defer s.Close()
 		s.Register(server)
+		w.Catalogs = s.Catalogs
 		run = append(run, s.Run)
 		if cfg.Node.Catalog == nil {
 			run = append(run, replica.NewReserve(cfg, id, server, w.Custody, s.Charge).Run)

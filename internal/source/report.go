@@ -143,6 +143,10 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 			if c.conflict != nil {
 				problems = append(problems, c.conflict)
 			}
+			if c.terms.lasting(time.Now()) {
+				add("stop the catalog nodes that were replaced, and take their addresses out of destination.catalogs on every machine",
+					"two sets of catalog nodes speak for destination %q, so its holds stay and it gets no new snapshot", name)
+			}
 			if c.stuck != nil {
 				problems = append(problems, c.stuck)
 			}

@@ -47,6 +47,7 @@ type contact struct {
 	forked     bool      // by that word, it uses trees that the catalog lacks
 	incomplete bool      // its last word was not complete
 	term       uint64    // of its last word
+	terms      terms
 	conflict   *pb.Problem
 	stuck      *pb.Problem // see pb.SyncRequest
 	takeOver   bool        // the operator has said to continue its history
@@ -76,6 +77,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		if c != nil {
 			c.heard, c.stuck, c.calls, c.unvouched = began, req.Stuck, req.Destination, req.Unvouched
 			c.open++
+			c.terms.hear(req.Term, began)
 			if len(req.Site) > 0 {
 				c.site = req.Site
 			}
@@ -226,8 +228,8 @@ func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem)
 // next one. A failure to write stops only that, since evacuation may be what makes room.
 func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t theirs) {
 	// A Sync from below the last acknowledgement comes from a deposed leader or a
-	// restored destination, and releases nothing.
-	current := t.head.Number >= s.ledger.Destinations[name].GetAcknowledged().GetNumber()
+	// restored destination, and releases nothing. Nor does one of two leaders.
+	current := t.head.Number >= s.ledger.Destinations[name].GetAcknowledged().GetNumber() && !c.terms.contested(time.Now())
 	complete := current && req.Complete && !s.needsUnknownHoldLocked(req.Needs)
 	if !complete && (!c.incomplete || c.term != req.Term) {
 		// The pins that it has forgotten are on what is held now. Heads to come are

@@ -169,6 +169,9 @@ func (s *Store) Run(ctx context.Context) error {
 // Charge counts that many bytes of other files in node.dir against the capacity, in place of the last figure.
 func (s *Store) Charge(bytes int64) { s.disk.Charge(bytes) }
 
+// Catalogs returns the addresses of the catalog nodes that the store follows.
+func (s *Store) Catalogs() []string { return s.site.Catalogs() }
+
 // Close comes after Run has returned and the server has stopped.
 func (s *Store) Close() error {
 	s.flights.mu.Lock()

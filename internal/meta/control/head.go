@@ -30,6 +30,8 @@ type State struct {
 	Revision    int64
 	// Unvouched says that the state may be an old one, and Unanswered that stores are yet to say.
 	Unvouched, Unanswered bool
+	// Replaced says that the site has gone on with other catalog nodes, and these mustn't speak for it.
+	Replaced bool
 	// Complete says whether absence from Pins proves that a pin has ended. Nothing
 	// may be released or reclaimed without it.
 	Complete bool
@@ -46,6 +48,7 @@ func (n *Node) State(ctx context.Context) (State, error) {
 			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh() && !doubt,
 		}
 		state.Reserves, state.PlainStores = getCustody(tx).Reserves, plainStores(site)
+		state.Replaced = replaced(tx)
 		if restore.Seen > state.Head.Number {
 			state.Seen = restore.Seen
 		}

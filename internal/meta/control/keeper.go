@@ -204,6 +204,7 @@ func (k *keeper) decide(tx *quorum.Tx, members []*pb.Member, stores standings) {
 	if len(custody.Voters) == 0 {
 		custody.Voters, custody.NextVoters = all, nil
 	}
+	setInEpoch(tx, replacedKey, tally(all, stores.estranged) > 0)
 	problem := k.vouch(tx, custody, all, stores)
 	if unvouched(tx) {
 		// The source's word ends some doubts, and that takes its newest snapshot. No pin gets it before the stores have.
@@ -222,6 +223,8 @@ func (k *keeper) decide(tx *quorum.Tx, members []*pb.Member, stores standings) {
 	}
 	if k.waiting.IsZero() || time.Since(k.waiting) < reportAfter {
 		problem = nil
+	} else if old := without(all, func(name string) bool { return !stores[name].outdated }); problem != nil && len(old) > 0 {
+		problem.Remedy = fmt.Sprintf("upgrade and restart the stores that run another release: %s", some(old))
 	}
 	if was := (&pb.Problem{}); tx.Get(waitKey, was) && problem == nil {
 		tx.Delete(waitKey)

@@ -69,7 +69,7 @@ func renewed(tx *quorum.Tx, id string) time.Duration {
 // lostUntil returns the time up to which renewals may have been lost, since the stores' copies have
 // none. That is when a restore was last shown, or now if one may yet be. No pin was idle before it.
 func (n *Node) lostUntil(tx *quorum.Tx) time.Duration {
-	if unvouched(tx) {
+	if unvouched(tx) || replaced(tx) {
 		return uptime(tx)
 	}
 	lifetime := n.lifetime(tx)

@@ -29,6 +29,7 @@ const (
 	vouchedKey    = "vouched"
 	agreedKey     = "agreed"
 	passedKey     = "passed"
+	replacedKey   = "replaced"
 	nextKey       = "next"
 	pinPrefix     = "pin/"
 	answeredKey   = "answered"

@@ -28,7 +28,9 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 		if waiting = (&pb.Problem{}); !tx.Get(waitKey, waiting) {
 			waiting = nil
 		}
-		if waiting == nil && namesInDoubt(tx) {
+		if replaced(tx) {
+			waiting = replacedProblem
+		} else if waiting == nil && namesInDoubt(tx) {
 			waiting = &pb.Problem{
 				What:   "the catalog nodes have just started, and may lack pins until the stores or the source have answered",
 				Remedy: "wait a few seconds; if this lasts, start the stores and the source",

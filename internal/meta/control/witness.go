@@ -12,10 +12,13 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 )
@@ -38,11 +41,13 @@ type witness struct {
 
 // standing is what the leader knows of a store's copy.
 type standing struct {
-	heard    bool  // the state has taken it in
-	intact   bool  // it is this site's, and the last that the store synced
-	restored bool  // it came from a backup
-	failing  bool  // the last call failed, or is slow
-	has      int64 // the revision of the last record that this leader wrote to it
+	heard     bool  // the state has taken it in
+	intact    bool  // it is this site's, and the last that the store synced
+	restored  bool  // it came from a backup
+	outdated  bool  // it runs a release without this protocol
+	estranged bool  // it follows other catalog nodes
+	failing   bool  // the last call failed, or is slow
+	has       int64 // the revision of the last record that this leader wrote to it
 }
 
 type standings map[string]standing
@@ -119,11 +124,19 @@ func (k *keeper) call(ctx context.Context, s *witness, fn func(context.Context) 
 func (k *keeper) update(ctx context.Context, conn *grpc.ClientConn, name string, s *witness) error {
 	client := pb.NewWitnessClient(conn)
 	var summary *pb.WitnessSummary
-	if err := k.call(ctx, s, func(ctx context.Context) (err error) { summary, err = client.Describe(ctx, &pb.Empty{}); return err }); err != nil {
+	err := k.call(ctx, s, func(ctx context.Context) (err error) { summary, err = client.Describe(ctx, &pb.Empty{}); return err })
+	if k.note(s, func(s *standing) { s.outdated = status.Code(err) == codes.Unimplemented }); err != nil {
 		return err
 	}
 	if summary.Store != name {
 		return fmt.Errorf("store %q answers at its address", summary.Store)
+	}
+	var estranged bool
+	if err := k.n.member.Do(ctx, func(tx *quorum.Tx) error { estranged = noneAmong(catalogs(tx.Roster()), summary.Catalogs); return nil }); err != nil {
+		return err
+	}
+	if k.note(s, func(s *standing) { s.estranged = estranged }); estranged {
+		return fmt.Errorf("it follows the catalog nodes %v", summary.Catalogs)
 	}
 	// A store that has stopped is known for failing at once, so the voters can change before they must.
 	ctx, cancel := context.WithCancel(ctx)

@@ -32,12 +32,16 @@ type testStore struct {
 	dir           string
 	service       atomic.Pointer[storewitness.Service] // nil while it is down
 	stalled       atomic.Bool                          // its writes hang until the caller gives up
+	outdated      atomic.Bool                          // it lacks the protocol
 	client        pb.WitnessClient
 }
 
 var errDown = status.Error(codes.Unavailable, "the store is down")
 
 func (s *testStore) Describe(ctx context.Context, request *pb.Empty) (*pb.WitnessSummary, error) {
+	if s.outdated.Load() {
+		return s.UnimplementedWitnessServer.Describe(ctx, request)
+	}
 	if service := s.service.Load(); service != nil {
 		return service.Describe(ctx, request)
 	}
@@ -569,6 +573,18 @@ func TestRetiringDeadStoresEndsTheWaitForThem(t *testing.T) {
 	require.NoError(t, n.retire(stores[1].name, true))
 	<-done
 	n.awaitVoters(stores[2])
+}
+
+func TestAWaitForAStoreOfAnotherReleaseSaysToUpgradeIt(t *testing.T) {
+	t.Parallel()
+	n, stores := witnessed(t, 1)
+	stores[0].outdated.Store(true)
+	stores[0].stop()
+	done := n.c.begin(func() error { _, err := n.tryPin(&pb.PinRequest{Name: "job"}); return err })
+	n.awaitProblem("upgrade and restart the stores that run another release: " + stores[0].name)
+	stores[0].outdated.Store(false)
+	stores[0].start()
+	<-done
 }
 
 // The store enrols after the site has gone on without it.

@@ -64,7 +64,7 @@ func (r *Replica) sync(ctx context.Context) {
 		roll, err = r.control.Roll(ctx)
 	}
 	agreed := false
-	for r.mu.Await(ctx, func() bool { return r.state != nil }) {
+	for r.mu.Await(ctx, func() bool { return r.state != nil && !r.state.Replaced }) {
 		r.mu.Lock()
 		state, history, asked := r.state, r.history, time.Now()
 		if r.lastSync != nil && r.syncWanted.After(r.lastSync.asked) {

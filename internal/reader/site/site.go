@@ -210,17 +210,26 @@ func (s *Site) arrange(site *pb.Site) *layout {
 	return l
 }
 
-// watch keeps the layout current. It asks the configured addresses too, which
-// are all that is left if every node it has heard of is replaced.
+// Catalogs returns the addresses of the catalog nodes as last heard, and the configured
+// ones, which are all that is left if every node that it has heard of is replaced.
+func (s *Site) Catalogs() []string {
+	var addresses []string
+	for _, p := range s.layout.Load().catalogs {
+		addresses = append(addresses, p.address)
+	}
+	for _, address := range s.seeds {
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// watch keeps the layout current.
 func (s *Site) watch() {
 	for turn := s.spread; s.ctx.Err() == nil; turn++ {
-		candidates := slices.Clone(s.layout.Load().catalogs)
-		for _, address := range s.seeds {
-			if p := s.peer(address, pki.Catalog); !slices.Contains(candidates, p) {
-				candidates = append(candidates, p)
-			}
-		}
-		p := candidates[turn%len(candidates)]
+		candidates := s.Catalogs()
+		p := s.peer(candidates[turn%len(candidates)], pki.Catalog)
 		if err := s.follow(p); err != nil {
 			s.noteTrouble(p, err)
 		}

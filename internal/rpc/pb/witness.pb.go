@@ -87,8 +87,9 @@ type WitnessSummary struct {
 	Sums   map[uint32]uint64      `protobuf:"bytes,2,rep,name=sums,proto3" json:"sums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // XXH3 of each page that isn't empty
 	// The copy is the last that this store synced, as far as it can tell: it isn't
 	// missing or damaged, and no file was put back from a backup.
-	Intact        bool   `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"`
-	Store         string `protobuf:"bytes,4,opt,name=store,proto3" json:"store,omitempty"` // its name, since another may have had its address
+	Intact        bool     `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"`
+	Store         string   `protobuf:"bytes,4,opt,name=store,proto3" json:"store,omitempty"`       // its name, since another may have had its address
+	Catalogs      []string `protobuf:"bytes,5,rep,name=catalogs,proto3" json:"catalogs,omitempty"` // the addresses of the catalog nodes that it follows
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +150,13 @@ func (x *WitnessSummary) GetStore() string {
 		return x.Store
 	}
 	return ""
+}
+
+func (x *WitnessSummary) GetCatalogs() []string {
+	if x != nil {
+		return x.Catalogs
+	}
+	return nil
 }
 
 type WitnessRevision struct {
@@ -474,12 +482,13 @@ const file_farsnap_v2_witness_proto_rawDesc = "" +
 	"\rWitnessHeader\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12-\n" +
-	"\acustody\x18\x03 \x01(\v2\x13.farsnap.v2.CustodyR\acustody\"\xe4\x01\n" +
+	"\acustody\x18\x03 \x01(\v2\x13.farsnap.v2.CustodyR\acustody\"\x80\x02\n" +
 	"\x0eWitnessSummary\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.farsnap.v2.WitnessHeaderR\x06header\x128\n" +
 	"\x04sums\x18\x02 \x03(\v2$.farsnap.v2.WitnessSummary.SumsEntryR\x04sums\x12\x16\n" +
 	"\x06intact\x18\x03 \x01(\bR\x06intact\x12\x14\n" +
-	"\x05store\x18\x04 \x01(\tR\x05store\x1a7\n" +
+	"\x05store\x18\x04 \x01(\tR\x05store\x12\x1a\n" +
+	"\bcatalogs\x18\x05 \x03(\tR\bcatalogs\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"-\n" +

@@ -28,6 +28,9 @@ var Access = wire.Access{"Describe": {pki.Catalog}, "Read": {pki.Catalog}, "Writ
 // Service implements pb.WitnessServer.
 type Service struct {
 	pb.UnimplementedWitnessServer
+	// Catalogs returns the addresses of the catalog nodes that the store follows. It is set before the server is in use.
+	Catalogs func() []string
+
 	dir, name string
 
 	writing sync.Mutex // held over the disk's work, so that a stalled disk stops no reader
@@ -42,7 +45,7 @@ func Open(dir, name string) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Service{dir: dir, name: name, stored: stored}, nil
+	return &Service{Catalogs: func() []string { return nil }, dir: dir, name: name, stored: stored}, nil
 }
 
 // Register adds the service to a server.
@@ -69,7 +72,7 @@ func (s *Service) at(revision int64) (*stored, error) {
 // Describe implements pb.WitnessServer.
 func (s *Service) Describe(context.Context, *pb.Empty) (*pb.WitnessSummary, error) {
 	stored := s.current()
-	summary := &pb.WitnessSummary{Header: stored.Header, Sums: map[uint32]uint64{}, Intact: stored.intact, Store: s.name}
+	summary := &pb.WitnessSummary{Header: stored.Header, Sums: map[uint32]uint64{}, Intact: stored.intact, Store: s.name, Catalogs: s.Catalogs()}
 	for number, page := range stored.all {
 		summary.Sums[number] = xxh3.Hash(page)
 	}
