@@ -10,4 +10,7 @@ It doesn't mention the release. Meanwhile `snapshot --wait` succeeds, even with 
 **Cause.** An upgraded state has no lineage, so `keeper.vouch` in `internal/meta/control/keeper.go` takes it for a wiped one and needs every store's answer. A store of d25255d never counts as heard,
 and the problem's text doesn't tell it from one that is down.
 
-Open.
+**Fix.** A wait for stores now names those that lack the protocol, and says to upgrade them. The changelog says that new jobs wait for all of them.
+The wait itself stays: a state without a lineage may have been wiped, and any one store may be the only one that shows it.
+
+**Test.** `TestAWaitForAStoreOfAnotherReleaseSaysToUpgradeIt`.
