@@ -80,8 +80,8 @@ func (c *call) collect() error {
 		switch {
 		case errors.Is(a.err, link.ErrGone):
 			c.out.Fields().Gone = a.id.Append(c.out.Fields().Gone)
-			if c.class == pb.Class_CLASS_WAITED {
-				c.s.losses.note(c.job)
+			if c.withFrames && !a.id.IsMap() { // Most files need none kept.
+				c.s.losses.note(c.job, a.id)
 			}
 		case errors.Is(a.err, link.ErrSourceRead):
 			c.out.Fields().Failed = a.id.Append(c.out.Fields().Failed)

@@ -1,70 +1,142 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
+	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 )
 
-// maxLosses bounds the jobs that are remembered.
+// maxLosses bounds the files that wait to be judged.
 const maxLosses = 1024
 
-// losses lists the jobs whose reads were told that a block is gone. Where both copies went with
+// losses lists the reads that were told that a block is gone. Where both copies went with
 // their labels, as when all stores are restored, nothing else shows that an evacuated pin is hurt.
+//
+// The account alone proves nothing. A job also pays for the blocks of a reading list that a job on
+// another snapshot made, for others' blocks in a forwarded call, and for an ended pin that had its name.
 type losses struct {
-	mu   sync.Mutex
-	jobs map[string]bool // by pb.Pin.Account
+	mu    sync.Mutex
+	noted map[loss]block.ID
 }
 
-func (l *losses) note(job string) {
+type loss struct {
+	account string
+	file    tree.Stub
+}
+
+func (l *losses) note(account string, id block.ID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.jobs == nil {
-		l.jobs = map[string]bool{}
+	if l.noted == nil {
+		l.noted = map[loss]block.ID{}
 	}
-	if len(l.jobs) < maxLosses {
-		l.jobs[job] = true
+	if len(l.noted) < maxLosses {
+		l.noted[loss{account, id.Stub}] = id
 	}
 }
 
-func (l *losses) take() (jobs map[string]bool) {
+func (l *losses) take() (noted map[loss]block.ID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	jobs, l.jobs = l.jobs, nil
-	return jobs
+	noted, l.noted = l.noted, nil
+	return noted
 }
 
-// reportLosses names those pins until they end, or the stores change and may have the blocks again.
+// hurtPin has one of the pin's own blocks, which is gone.
+type hurtPin struct {
+	job string
+	id  block.ID
+}
+
+// reportLosses names those pins until they end, or the block is back.
 // The source names the pins whose holds are broken, and the catalog nodes those that moved after that.
 func (s *Store) reportLosses(ctx context.Context) {
-	hurt, state := map[string]string{}, "" // jobs, by pin
-	for monitor.Sleep(ctx, s.timing.release) {
-		if now := s.keptState(s.roster.Load()); now != state {
-			clear(hurt)
-			state = now
-		}
-		if jobs := s.losses.take(); len(jobs)+len(hurt) > 0 {
-			reply, err := s.site.Control().Pins(ctx, &pb.Empty{})
-			if err != nil {
-				continue
-			}
-			still, accounts := map[string]string{}, slices.Collect(maps.Keys(jobs))
-			for _, pin := range reply.Pins {
-				if pin.Hold > pin.Snapshot.GetNumber() && !pin.LostFiles && (hurt[pin.Id] != "" || slices.ContainsFunc(accounts, pin.MayCharge)) {
-					still[pin.Id] = pin.Job()
-				}
-			}
-			hurt = still
+	for hurt := map[string]hurtPin{}; monitor.Sleep(ctx, s.timing.release); {
+		if noted := s.losses.take(); len(noted)+len(hurt) > 0 {
+			s.judgeLosses(ctx, noted, hurt)
+			s.forgetFound(ctx, hurt)
 		}
 		var err error
 		if len(hurt) > 0 {
-			err = fmt.Errorf("reads of %d evacuated pins, such as %q, fail: no store has their blocks", len(hurt), slices.Min(slices.Collect(maps.Values(hurt))))
+			first := slices.MinFunc(slices.Collect(maps.Values(hurt)), func(a, b hurtPin) int { return cmp.Compare(a.job, b.job) })
+			err = fmt.Errorf("reads of %d evacuated pins, such as %q, fail: no store has their blocks", len(hurt), first.job)
 		}
 		s.setTrouble(ctx, "serve all evacuated data", "restart those jobs on new pins, and end the old ones", err)
+	}
+}
+
+// judgeLosses brings hurt, which is by pin, up to date. What it can't judge yet is noted again.
+func (s *Store) judgeLosses(ctx context.Context, noted map[loss]block.ID, hurt map[string]hurtPin) {
+	live := s.livePins(ctx)
+	ours := func(pin *pb.Pin) bool { return pin.GetHold() > pin.GetSnapshot().GetNumber() && !pin.LostFiles }
+	maps.DeleteFunc(hurt, func(id string, _ hurtPin) bool {
+		return (live.complete || live.byID[id] != nil) && !ours(live.byID[id])
+	})
+	ctx, cancel := context.WithTimeout(ctx, pinsTimeout)
+	defer cancel()
+	for l, id := range noted {
+		judged := live.complete
+		for _, pin := range live.byID {
+			if !ours(pin) || !pin.MayCharge(l.account) {
+				continue
+			}
+			if has, err := s.pinHas(ctx, pin, l.file); has {
+				if _, known := hurt[pin.Id]; !known {
+					slog.Warn("a read of an evacuated pin found its block neither at the source nor on a store", "pin", pin.Id, "block", id)
+				}
+				hurt[pin.Id] = hurtPin{pin.Job(), id}
+			} else if err != nil {
+				judged = false
+			}
+		}
+		if !judged {
+			s.losses.note(l.account, id)
+		}
+	}
+}
+
+// pinHas reports whether the pin's views show that version of a file.
+func (s *Store) pinHas(ctx context.Context, pin *pb.Pin, file tree.Stub) (bool, error) {
+	catalog, snapshot := s.site.Catalog(), pb.FromVersion(pin.Snapshot.Tree().Version())
+	var top tree.Entry
+	for name := range strings.SplitSeq(strings.TrimSuffix(path.Join("/", string(pin.Subtree)), "/"), "/") { // The root's name is empty.
+		reply, err := catalog.Lookup(ctx, &pb.LookupRequest{Snapshot: snapshot, Dir: uint64(top.Ino), Name: []byte(name)})
+		if !reply.GetFound() {
+			return false, err
+		} else if top, err = reply.Tree(); err != nil {
+			return false, err
+		}
+	}
+	reply, err := catalog.Stat(ctx, &pb.StatRequest{Snapshot: snapshot, Ino: uint64(file.Ino), Within: uint64(top.Ino)})
+	if !reply.GetFound() {
+		return false, err
+	}
+	entry, err := reply.Tree()
+	return err == nil && entry.Stub() == file, err
+}
+
+// forgetFound looks for the blocks again, since a store or a snapshot may have come back. In doubt they stay lost.
+func (s *Store) forgetFound(ctx context.Context, hurt map[string]hurtPin) {
+	ctx, cancel := context.WithTimeout(ctx, pinsTimeout)
+	defer cancel()
+	sought := map[block.ID]bool{}
+	for _, h := range hurt {
+		sought[h.id] = true
+	}
+	if short, err := (Keeper{s.site}).Find(ctx, slices.Collect(maps.Keys(sought))); err == nil {
+		maps.DeleteFunc(hurt, func(_ string, h hurtPin) bool {
+			return !slices.Contains(short.Lost, h.id) && !slices.Contains(short.Unreadable, h.id)
+		})
 	}
 }

@@ -354,26 +354,6 @@ func TestAKeptMapAnswersWithoutTheSource(t *testing.T) {
 	assert.EqualValues(t, 40, zeros.Load())
 }
 
-func TestAPinWhoseBlocksWentWithTheirLabelsIsReported(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 0, 1)
-	n, id, ids := r.plan(), r.pin(), files(1, 100)
-	r.eventually("a new head", func() bool {
-		return r.control.Publish(r.ctx, tree.Snapshot{Number: 1, UUID: uuid.UUID{1}}, tree.Snapshot{Number: 2, UUID: uuid.UUID{2}}) == nil
-	})
-	moving, err := r.control.BeginMove(r.ctx, []*pb.Pin{{Id: id}})
-	require.NoError(t, err)
-	require.NoError(t, r.control.EndMove(r.ctx, moving, true, false))
-	n.start()
-	r.settle()
-	r.doom(ids, driver.ErrGone)
-	outcome, _ := r.tryRead(r.ctx, site.Ask{Class: waited, Job: moving[0].AccountOf(moving[0].Owner.GetUid())}, ids)
-	require.Equal(t, ids, outcome.Gone)
-	n.awaitProblem(id)
-	r.unpin(id)
-	r.eventually("the problem to end", func() bool { return len(n.Report().Problems) == 0 })
-}
-
 func TestASecondStoreUnderOneNameWaitsAndIsReported(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1)

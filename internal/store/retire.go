@@ -29,7 +29,8 @@ func (s *Store) leaveSite(ctx context.Context, r *roster) error {
 	if !slices.ContainsFunc(r.members, member.active) {
 		return errors.New("no other store is up")
 	}
-	// Keep has been refused here since before now, so this sees every label.
+	// Keep has been refused here since before now, so this sees every label that can be read.
+	added := s.disk.Stats().LabelsAdded
 	for claim := range s.disk.Claims() {
 		if _, _, err := s.keepAgain(ctx, r, claim, 0); err != nil {
 			return err
@@ -41,6 +42,9 @@ func (s *Store) leaveSite(ctx context.Context, r *roster) error {
 	}
 	if err := s.disk.LabelsUnread(); err != nil {
 		return fmt.Errorf("it may have evacuated data that it can't read: %w", err)
+	}
+	if s.disk.Stats().LabelsAdded != added {
+		return errors.New("it has found more evacuated data, which it hands over next")
 	}
 	_, err := s.site.Control().Retire(ctx, &pb.RetireRequest{Name: s.name, Gone: true})
 	return err

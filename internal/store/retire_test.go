@@ -1,10 +1,18 @@
 package store
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/model/block"
@@ -37,6 +45,36 @@ func TestARetiringStoreTakesNoRest(t *testing.T) {
 	n.awaitProblem("no other store is up")
 	heir.start()
 	r.eventually("it to leave", n.hasLeft)
+}
+
+func TestALabelThatBecomesReadableDuringAHandOverIsHandedOverToo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	n, ids := r.nodes[0], files(1, 1000)
+	r.evacuate(ids, r.pin())
+	n.kill()
+	require.NoError(t, os.RemoveAll(filepath.Join(n.cfg.Node.Dir, "store", "index")))
+	var readable atomic.Bool
+	n.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".keep") && !readable.Load() {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	n.start()
+	require.Error(t, n.disk.LabelsUnread())
+
+	heir := r.plan() // It first reads the block when the hand-over has gone through the labels.
+	heir.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".seg") && !readable.Swap(true) {
+			assert.Eventually(t, func() bool { return n.disk.LabelsUnread() == nil }, hang, time.Millisecond)
+		}
+		return nil
+	}))
+	heir.start()
+	r.settle()
+	n.retire()
+	assert.Equal(t, ids, heir.labelled())
 }
 
 func TestAPauseDuringACopyEarnsNoLongRest(t *testing.T) {

@@ -190,7 +190,7 @@ func newRig(t testing.TB, stores, copies int, adjust ...func(*rig)) *rig {
 	require.NoError(t, err)
 	stop := r.serve(cfg, func(server *wire.Server) {
 		r.control.Register(server)
-		server.Register(&pb.Catalog_ServiceDesc, &r.catalog, wire.Access{"Dead": {pki.Store}})
+		server.Register(&pb.Catalog_ServiceDesc, &r.catalog, wire.Access{"Dead": {pki.Store}, "Lookup": {pki.Store}, "Stat": {pki.Store}})
 	})
 	r.stopControl = sync.OnceFunc(func() { stop(); r.control.Close() })
 	t.Cleanup(r.stopControl)
@@ -405,6 +405,8 @@ func drain(stream pb.Store_ReadClient) (got int, err error) {
 type deadList struct {
 	pb.UnimplementedCatalogServer
 	dead sync.Map // tree.Stub -> the stub that has its inode number now, or true
+
+	entries sync.Map // tree.Ino -> tree.Entry, of the pinned files
 }
 
 func (l *deadList) Dead(_ context.Context, request *pb.DeadRequest) (*pb.DeadReply, error) {

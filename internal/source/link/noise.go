@@ -1,12 +1,19 @@
 package link
 
-const sampleSize, samples = 512, 8
+import "encoding/binary"
+
+const sampleSize, samples, pageSize = 512, 8, 4096
 
 // looksRandom reports whether, in each of a few samples, two bytes are about as
-// seldom equal as in noise.
+// seldom equal as in noise. The samples may all miss a sparse file's holes, so no page may begin with zeros.
 func looksRandom(data []byte) bool {
 	if len(data) < sampleSize {
 		return false
+	}
+	for at := 0; at+8 <= len(data); at += pageSize {
+		if binary.NativeEndian.Uint64(data[at:]) == 0 {
+			return false
+		}
 	}
 	const pairsInNoise = sampleSize * (sampleSize - 1) / 2 / 256
 	for at := 0; at+sampleSize <= len(data); at += max(sampleSize, len(data)/samples) {

@@ -260,6 +260,7 @@ func TestNoiseIsRecognised(t *testing.T) {
 		assert.False(t, looksRandom(make([]byte, n)))
 	}
 	assert.False(t, looksRandom(slices.Concat(corpus()[noise][:200<<10], corpus()[text][:56<<10])))
+	assert.False(t, looksRandom(slices.Repeat(slices.Concat(corpus()[noise][:4<<10], make([]byte, 28<<10)), 8)), "each sample lies between two holes")
 }
 
 func TestACapAllowsItsRateAndTakesRefunds(t *testing.T) {

@@ -95,6 +95,7 @@ func Open(dir string, opts Options) (*Disk, error) {
 	}
 	d := &Disk{dir: dir, opts: opts}
 	d.reads.init()
+	d.claims.init()
 	if err := d.claimDir(); err != nil {
 		return nil, err
 	}
@@ -173,6 +174,7 @@ type Stats struct {
 	Evicted               int64 // since Open
 	Damaged               int64 // frames, labels and indexes found damaged since Open
 	Doubts                int64 // rises whenever a kept frame may have been lost
+	LabelsAdded           int64 // rises whenever Claims gains one
 	Failure               error // why the disk can't be written, if it can't
 	ReadFailure           error // why some of it can't be read
 }
@@ -181,7 +183,7 @@ type Stats struct {
 func (d *Disk) Stats() Stats {
 	s := Stats{Kept: d.claims.charged(), KeptLimit: d.keptLimit(), Damaged: d.damaged.Load(), Doubts: d.doubts.Load()}
 	s.Used, s.Evicted = d.space.figures()
-	s.Usable = d.space.usable()
+	s.Usable, s.LabelsAdded = d.space.usable(), d.claims.added.Load()
 	if err := cmp.Or(d.failure.Load(), d.homeless.Load()); err != nil {
 		s.Failure = *err
 	}

@@ -319,6 +319,7 @@ func TestDiskThatTakesNoWritesStillOpensAndReads(t *testing.T) {
 	_, err := d.index.db.AsyncFlush()
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return present(t, d, ids) == len(ids) && d.homeless.Load() != nil }, time.Minute, time.Millisecond)
+	assert.Zero(t, d.Stats().Damaged, "it is only full")
 	require.NoError(t, d.Close())
 
 	d = mustOpen(t, fs, "/s", MinCapacity)

@@ -32,15 +32,21 @@ var (
 	ErrUserShare = errors.New("one user's kept data would pass their share")
 )
 
-// claims lists the label files.
+// claims lists the label files. It outlasts the index, since repair and retirement read it while that is replaced.
 type claims struct {
 	bytes     atomic.Int64 // of labelled frames
 	fileBytes atomic.Int64
+	added     atomic.Int64          // see Stats.LabelsAdded
 	unread    atomic.Pointer[error] // why some labels may not be in the index
 
 	mu            sync.Mutex
 	files         map[Claim][]string
+	sizes         map[string]int   // by name
 	userFileBytes map[string]int64 // by userKey
+}
+
+func (c *claims) init() {
+	c.files, c.sizes, c.userFileBytes = map[Claim][]string{}, map[string]int{}, map[string]int64{}
 }
 
 // charged is what counts against the share.
@@ -64,16 +70,18 @@ func (c *claims) add(claim Claim, name string, size int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !slices.Contains(c.files[claim], name) {
-		c.files[claim] = append(c.files[claim], name)
+		c.files[claim], c.sizes[name] = append(c.files[claim], name), size
 		c.countLocked(claim, size)
+		c.added.Add(1)
 	}
 }
 
-func (c *claims) remove(claim Claim, name string, size int) {
+func (c *claims) remove(claim Claim, name string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if slices.Contains(c.files[claim], name) {
-		c.countLocked(claim, -size)
+		c.countLocked(claim, -c.sizes[name])
+		delete(c.sizes, name)
 	}
 	if c.files[claim] = slices.DeleteFunc(c.files[claim], func(o string) bool { return o == name }); len(c.files[claim]) == 0 {
 		delete(c.files, claim)
@@ -240,7 +248,7 @@ func (d *Disk) Release(claim Claim) error {
 func (d *Disk) unlabel(l *label, surplus []block.ID) error {
 	d.keepMu.Lock()
 	defer d.keepMu.Unlock()
-	name, data := l.encode()
+	name, _ := l.encode()
 	if !slices.Contains(d.claims.names(l.claim), name) {
 		return nil
 	}
@@ -257,7 +265,7 @@ func (d *Disk) unlabel(l *label, surplus []block.ID) error {
 	d.edit(func(x *index) {
 		d.relabel(x, going, false, func(b *pebble.Batch) { _ = b.Delete(labelKey(name), nil) })
 	})
-	d.claims.remove(l.claim, name, len(data))
+	d.claims.remove(l.claim, name)
 	return nil
 }
 
@@ -306,10 +314,6 @@ func (d *Disk) relabel(x *index, l *label, add bool, also func(*pebble.Batch)) {
 // loadLabels makes the label files and their copies in the index agree. Either
 // restores the other.
 func (d *Disk) loadLabels(x *index) {
-	d.claims.mu.Lock()
-	d.claims.files, d.claims.userFileBytes = map[Claim][]string{}, map[string]int64{}
-	d.claims.fileBytes.Store(0)
-	d.claims.mu.Unlock()
 	// An earlier release's totals had a label's row in each frame's cost, so they are made again.
 	recount := false
 	x.get([]byte{oldKeptBytesKey}, func([]byte) { recount = true })
@@ -344,17 +348,20 @@ func (d *Disk) loadLabels(x *index) {
 		x.delete([]byte{oldKeptBytesKey})
 	}
 	d.indexLabelFiles(x)
+	for claim := range d.Claims() {
+		for _, name := range d.claims.names(claim) {
+			if !x.hasLabel(name) && x.err() == nil { // Its file is damaged or unread.
+				d.claims.remove(claim, name)
+			}
+		}
+	}
 }
 
 // indexLabelFiles adds those that the index lacks.
 func (d *Disk) indexLabelFiles(x *index) {
 	names, unread := persist(func() ([]string, error) { return d.opts.FS.List(d.dir) })
 	for _, name := range names {
-		indexed := false
-		if strings.HasSuffix(name, labelSuffix) {
-			x.get(labelKey(name), func([]byte) { indexed = true })
-		}
-		if !strings.HasSuffix(name, labelSuffix) || indexed || x.err() != nil {
+		if !strings.HasSuffix(name, labelSuffix) || x.hasLabel(name) || x.err() != nil {
 			continue
 		}
 		if l, err := d.readLabel(name); err == nil {

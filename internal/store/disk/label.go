@@ -165,6 +165,11 @@ func (x *index) claimsOn(id block.ID, claimHash []byte) (l labelling) {
 	return l
 }
 
+func (x *index) hasLabel(name string) (has bool) {
+	x.get(labelKey(name), func([]byte) { has = true })
+	return has
+}
+
 func (x *index) label(name string) (l *label) {
 	x.get(labelKey(name), func(data []byte) {
 		var err error

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"farsnap/internal/base/durable"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/base/pebbledb"
 	"farsnap/internal/model/block"
@@ -63,14 +65,20 @@ func (d *Disk) replaceIndex(broken *index) {
 	}
 }
 
+// rebuildIndex counts no damage for an index that only couldn't be written, as on a full disk.
 func (d *Disk) rebuildIndex(cause error) *index {
-	d.noteDamage(indexDir, cause)
+	if pebbledb.IsDamage(cause) || errors.Is(cause, block.ErrDamaged) || durable.IsReadError(cause) {
+		d.noteDamage(indexDir, cause)
+	} else {
+		slog.Warn("making the store's index again; check its disk for space and errors", "error", cause)
+	}
 	return d.freshIndex()
 }
 
 // freshIndex starts from nothing. If the disk won't take an index, the new
 // one is in memory, so that what the disk holds can still be read.
 func (d *Disk) freshIndex() *index {
+	defer d.doubts.Add(1) // It lacks the frames and labels whose files have been damaged meanwhile.
 	err := d.opts.FS.RemoveAll(d.path(indexDir))
 	var x *index
 	if err = cmp.Or(err, pebbledb.CheckRoomForNew(d.opts.FS, d.dir)); err == nil {

@@ -8,9 +8,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/model/block"
@@ -40,6 +42,54 @@ func TestRebuildOutlastsALackOfDescriptors(t *testing.T) {
 		require.Empty(t, d.Remove(ids), starved)
 		require.NoError(t, d.Close())
 	}
+}
+
+// A retirement that saw no claims would hand nothing over, and a repair counts on the labels' order.
+func TestLabelsStayListedInOrderWhileTheIndexMovesToTheDisk(t *testing.T) {
+	t.Parallel()
+	mem, ids := vfs.NewMem(), fresh(20, 5000)
+	require.NoError(t, mustOpen(t, mem, "/s", MinCapacity).Close())
+	var roomy atomic.Bool
+	var watched atomic.Pointer[Disk]
+	d := mustOpen(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, "room") && !roomy.Load() {
+			return syscall.ENOSPC
+		} else if d := watched.Load(); d != nil && strings.HasSuffix(op.Path, labelSuffix) {
+			assert.Equal(t, map[Claim]int{"pin": len(ids)}, d.Claims())
+		}
+		return nil
+	})), "/s", MinCapacity)
+	defer d.Close()
+	require.NoError(t, put(d, Bulk, ids))
+	for _, id := range ids {
+		mustLabel(t, d, "pin", []block.ID{id})
+	}
+	before := d.Stats()
+	require.Error(t, before.Failure)
+
+	watched.Store(d)
+	roomy.Store(true)
+	require.Eventually(t, func() bool { return d.Stats().Failure == nil }, time.Minute, time.Millisecond)
+	var listed []block.ID
+	require.NoError(t, d.Labelled("pin", 0, func(some []block.ID) error { listed = append(listed, some...); return nil }))
+	assert.Equal(t, ids, listed)
+	assert.Equal(t, before.Kept, d.Stats().Kept)
+	assert.Greater(t, d.Stats().Doubts, before.Doubts)
+}
+
+func TestARebuildForgetsALabelWhoseFileIsDamaged(t *testing.T) {
+	t.Parallel()
+	dir, ids := t.TempDir(), fresh(4, 5000)
+	d := mustOpen(t, vfs.Default, dir, MinCapacity)
+	defer d.Close()
+	require.NoError(t, put(d, Bulk, ids))
+	mustLabel(t, d, "pin", ids)
+	require.NoError(t, os.WriteFile(glob(t, dir, "*"+labelSuffix)[0], noise()[:500], 0o600))
+	d.generation().fail(syscall.ENOSPC)
+	d.generation()
+	assert.Empty(t, d.Claims())
+	assert.Zero(t, d.Stats().Kept)
+	assert.Positive(t, d.Stats().Damaged)
 }
 
 // badSector reads like a file whose page at that offset gives EIO.

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"crypto/rand"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"farsnap/internal/lab/wan"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/fair"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire/wiretest"
@@ -49,6 +51,21 @@ func TestASilentConnectionIsGivenUp(t *testing.T) {
 	}
 	path.Heal()
 	assert.Equal(t, ErrGone, <-answers)
+}
+
+func TestANearlyEmptyBlockOfALargeFileIsStoredCompressed(t *testing.T) {
+	c := &Client{cores: block.NewCores(), asked: map[uint64]*Fetch{}, unasked: [pb.BlockClasses]*fair.Flow[*Fetch]{fair.New[*Fetch](1, 1)}}
+	id, data := block.ID{Stub: tree.Stub{Size: 2 * block.SharedFile}}, make([]byte, block.Size)
+	_, _ = rand.Read(data[:200])
+	var stored block.Frame
+	c.asked[1] = &Fetch{id: id, ticket: 1, done: func(frame block.Frame, _ error) { stored = frame }}
+	require.NoError(t, c.deliver(&pb.LinkReplies{Tickets: []uint64{1}, Frames: [][]byte{block.Seal(nil, id, data, block.Light)}}))
+	c.running.Wait()
+	assert.Less(t, len(stored), 1000)
+	assert.False(t, stored.Light())
+	contents, err := stored.Contents(make([]byte, block.Size))
+	require.NoError(t, err)
+	assert.Equal(t, data, contents)
 }
 
 func TestTheSourceIsToldWhenResealingFallsBehindAndCatchesUp(t *testing.T) {

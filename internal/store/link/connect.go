@@ -155,7 +155,7 @@ func (c *Client) deliver(batch *pb.LinkReplies) error {
 		case f == nil:
 		case i < len(batch.Frames):
 			f.wireBytes = len(batch.Frames[i])
-			if block.Frame(batch.Frames[i]).Light() && resealed(f.id) {
+			if sent := block.Frame(batch.Frames[i]); sent.Light() && resealed(sent) {
 				c.reseal(f, frames[i])
 			} else {
 				f.done(frames[i], nil)
