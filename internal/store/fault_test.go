@@ -261,6 +261,26 @@ func TestDamageThatNoReaderMetIsMendedToo(t *testing.T) {
 }
 
 // What verify drops leaves a segment mostly dead, and tidying that would drop the rest.
+func TestVerifyTakesNoBlockThatIsEvictedUnderItForDamage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, 1)
+	n, ids := r.plan(), files(1, 1000)
+	var evicting atomic.Bool
+	n.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".seg") && evicting.Swap(false) {
+			assert.Equal(t, ids, n.disk.Remove(ids))
+			return syscall.ENOENT
+		}
+		return nil
+	}))
+	n.start()
+	n.plant(ids)
+	evicting.Store(true)
+	damaged, _ := n.check(ids, &pb.StoreAudit{}, false)
+	assert.False(t, evicting.Load())
+	assert.Empty(t, damaged)
+}
+
 func TestASlowVerifyCountsAllDamage(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1)

@@ -38,6 +38,9 @@ func (s *Store) sendHeartbeats(ctx context.Context) {
 		var up []*peer
 		var down []string
 		r := s.roster.Load()
+		if s.leftOut(r) {
+			continue
+		}
 		for _, p := range r.others() {
 			if p.health.DownFor(0) {
 				down = append(down, p.name)

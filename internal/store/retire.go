@@ -18,7 +18,7 @@ var errHeirsFull = errors.New("the other stores are full, and what they would ev
 // finishRetiring tells the site that this store can go, once all has been handed over.
 func (s *Store) finishRetiring(ctx context.Context, r *roster) {
 	listed := slices.ContainsFunc(r.members, func(m member) bool { return m.peer == nil })
-	if !listed || s.uncopied.Load() > 0 || s.owesPass(r) {
+	if !listed || s.leftOut(r) || s.uncopied.Load() > 0 || s.owesPass(r) {
 		return
 	}
 	s.setTrouble(ctx, "retire", "start or add a store that can take this one's data", s.leaveSite(ctx, r))

@@ -77,6 +77,32 @@ func TestALabelThatBecomesReadableDuringAHandOverIsHandedOverToo(t *testing.T) {
 	assert.Equal(t, ids, heir.labelled())
 }
 
+func TestAStoreThatIsLeftOutDoesNotEndItsNamesakesRetirement(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	heir, n, twin := r.nodes[0], r.plan(), r.plan()
+	failing := n.failReads() // So it can't leave.
+	n.start()
+	r.settle()
+	r.evacuate(files(1, 1000), r.pin())
+	failing.Store(true)
+	heir.wipe()
+	heir.start()
+	twin.cfg.Node.Name, twin.cfg.TLS = n.name, n.cfg.TLS
+	twin.start()
+	n.awaitProblem(twin.address)
+	n.beginRetiring()
+	r.eventually("the twin to hear of it", func() bool { return twin.roster.Load().retiring })
+
+	// It has heard from the heir, as has one that was listed until it hung, and has nothing to offer.
+	roster := twin.roster.Load()
+	roster.others()[0].run.Store(heir.run())
+	r.eventually("the twin's pass", func() bool { return !twin.owesPass(roster) })
+	twin.finishRetiring(r.ctx, roster)
+	assert.Never(t, n.hasLeft, 20*r.timing.tick, r.timing.tick)
+	assert.Nil(t, roster.others()[0].told.Load(), "the heir would take its heartbeats for restarts")
+}
+
 func TestAPauseDuringACopyEarnsNoLongRest(t *testing.T) {
 	require.Equal(t, 30*time.Millisecond, repairRest.after(10*time.Millisecond))
 	require.Equal(t, 3*time.Second, repairRest.after(time.Hour))

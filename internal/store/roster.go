@@ -174,6 +174,11 @@ func (s *Store) listed() bool {
 	})
 }
 
+// leftOut reports whether the site lists another store under this one's name. This one mustn't speak for that.
+func (s *Store) leftOut(r *roster) bool {
+	return slices.ContainsFunc(r.site.GetStores(), func(m *pb.Member) bool { return m.Name == s.name && m.Address != s.address })
+}
+
 func (s *Store) enrol(ctx context.Context) {
 	for ctx.Err() == nil && !s.listed() {
 		err := s.findTwin(ctx)

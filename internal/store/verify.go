@@ -82,12 +82,12 @@ func (s *Store) check(ids []block.ID, audit *pb.StoreAudit, summing bool) (damag
 		readers.Go(func() error {
 			var scratch []byte
 			for _, id := range run {
-				if _, ok := s.disk.Has(id); !ok {
+				frame, bad := s.disk.Check(id)
+				if frame == nil && !bad {
 					continue // evicted since it was listed
 				}
-				frame, _, ok := s.disk.Get(id)
 				var sum block.Sum // A frame that won't unpack keeps the zero one, and so differs.
-				if ok && summing {
+				if !bad && summing {
 					scratch = slices.Grow(scratch, id.Len())
 					if data, err := frame.Contents(scratch); err == nil {
 						sum = block.SumOf(data)
@@ -96,7 +96,7 @@ func (s *Store) check(ids []block.ID, audit *pb.StoreAudit, summing bool) (damag
 				mu.Lock()
 				audit.Blocks++
 				audit.Bytes += int64(len(frame))
-				if !ok {
+				if bad {
 					damaged = append(damaged, id)
 				} else if summing && !id.IsMap() {
 					sums.Ids, sums.Sums = id.Append(sums.Ids), append(sums.Sums, sum[:]...)

@@ -27,22 +27,34 @@ func (d *Disk) Get(id block.ID) (block.Frame, Use, bool) { return d.GetInto(nil,
 
 // GetInto is Get, with the frame in buf if that has room.
 func (d *Disk) GetInto(buf []byte, id block.ID) (block.Frame, Use, bool) {
+	frame, use, _ := d.get(buf, id)
+	return frame, use, frame != nil
+}
+
+// Check is Get for an audit. Without a frame, bad tells one that is damaged or unreadable from one that was evicted.
+func (d *Disk) Check(id block.ID) (_ block.Frame, bad bool) {
+	frame, _, bad := d.get(nil, id)
+	return frame, bad
+}
+
+func (d *Disk) get(buf []byte, id block.ID) (_ block.Frame, _ Use, bad bool) {
 	for {
 		at, seg, ok := d.locate(id)
 		if !ok {
-			return nil, Use{}, false
+			return nil, Use{}, bad
 		}
 		frame, err := d.read(buf, seg, id, at)
 		if err == nil {
-			return frame, at.use, true
+			return frame, at.use, false
 		}
 		if !d.proves(err) {
 			d.noteUnreadable(seg, id, err)
-			return nil, Use{}, false
+			return nil, Use{}, true
 		}
 		// If the entry has changed, eviction got there first, and may have moved it.
 		if d.dropAt(id, at) {
 			d.noteDamage(seg.name(), err)
+			bad = true
 		}
 	}
 }

@@ -119,7 +119,7 @@ func CheckFormat(fs vfs.FS, dir string) error {
 		return fmt.Errorf("node.dir: %w", err)
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, formatPrefix) && name != formatFile && !slices.Contains(oldFormatFiles, name) {
+		if strings.HasPrefix(name, formatPrefix) && !strings.HasSuffix(name, tempSuffix) && name != formatFile && !slices.Contains(oldFormatFiles, name) {
 			return fmt.Errorf("%s is in %q, and this release reads up to %q; run the release that wrote it", dir, name, formatFile)
 		}
 	}

@@ -428,6 +428,14 @@ func TestWaitedWritesGoFirstAndBulkKeepsItsFloor(t *testing.T) {
 	}
 }
 
+func TestAFirstStartThatWasKilledIsRepeated(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, formatFile+tempSuffix), nil, 0o600))
+	require.NoError(t, mustOpen(t, vfs.Default, dir, MinCapacity).Close())
+	assert.Equal(t, []string{filepath.Join(dir, formatFile)}, glob(t, dir, formatPrefix+"*"))
+}
+
 func TestUnknownFormatAndSecondProcessAreRefused(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
