@@ -79,15 +79,9 @@ func TestALabelThatBecomesReadableDuringAHandOverIsHandedOverToo(t *testing.T) {
 
 func TestAStoreThatIsLeftOutDoesNotEndItsNamesakesRetirement(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, 1)
-	heir, n, twin := r.nodes[0], r.plan(), r.plan()
-	failing := n.failReads() // So it can't leave.
-	n.start()
-	r.settle()
-	r.evacuate(files(1, 1000), r.pin())
-	failing.Store(true)
-	heir.wipe()
-	heir.start()
+	r := newRig(t, 2, 1)
+	heir, n, twin := r.nodes[0], r.nodes[1], r.plan()
+	n.uncopied.Add(1) // So it has more to hand over.
 	twin.cfg.Node.Name, twin.cfg.TLS = n.name, n.cfg.TLS
 	twin.start()
 	n.awaitProblem(twin.address)
