@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc/codes"
@@ -65,6 +66,13 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 	}
 	if request.Class < pb.Class_CLASS_BACKGROUND || request.Class > pb.Class_CLASS_WAITED || len(request.Job) > maxJobLength {
 		return status.Errorf(codes.InvalidArgument, "a request for blocks needs a class of reads, and a job name of at most %d bytes", maxJobLength)
+	}
+	if len(request.Down) > 0 {
+		for _, p := range v.s.roster.Load().others() {
+			if slices.Contains(request.Down, p.address) {
+				p.health.Suspect()
+			}
+		}
 	}
 	c := v.s.newCall(request.Class, request.Job, func(r *pb.Reply) error { return stream.SendMsg(r) })
 	c.withFrames, c.hydratedOnly, c.checked = withFrames, request.HydratedOnly, request.Checked && !withFrames

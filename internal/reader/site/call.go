@@ -46,6 +46,8 @@ func (c *call) run() error {
 	request := &pb.BlockRequest{Ids: block.PackIDs(c.ids), Class: c.ask.Class, Job: c.ask.Job, HydratedOnly: c.ask.HydratedOnly}
 	if c.second {
 		request.Job, request.HydratedOnly = "", true
+	} else {
+		request.Down = c.site.storesDown()
 	}
 	lane, give := c.to.takeLane()
 	defer give()

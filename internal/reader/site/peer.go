@@ -29,6 +29,8 @@ const (
 	// pingAfter spares the pings of calls that have heartbeats.
 	pingAfter      = pb.Heartbeat + 2*tick
 	silenceTimeout = 3 * pb.Heartbeat
+	// suspectTimeout is for the ping of a node that another process has already waited for.
+	suspectTimeout = 2 * tick
 )
 
 type peerKey struct {
@@ -44,6 +46,7 @@ type Peer struct {
 	counter   atomic.Pointer[func() uint64] // of the latest socket under conn
 	downSince atomic.Pointer[time.Time]     // nil while it is up
 	pinging   atomic.Bool
+	suspected atomic.Bool // until it next answers a ping
 
 	latency average      // of its replies that didn't wait for the link
 	reading atomic.Int32 // calls for frames under way
@@ -54,6 +57,7 @@ type Peer struct {
 	// These belong to the detector's goroutine.
 	received uint64
 	silence  time.Duration
+	doubted  time.Duration // the part of that since it was suspected
 }
 
 // StorePeer returns the store at an address.
@@ -132,6 +136,15 @@ func (p *Peer) WhileUp(ctx context.Context) (_ context.Context, done func()) {
 	}
 }
 
+// Suspect takes another process's word that the node is down. If the node doesn't answer a ping
+// at once, this process agrees without waiting for its own timeout.
+func (p *Peer) Suspect() {
+	if p.up() {
+		p.suspected.Store(true)
+		p.ping()
+	}
+}
+
 func (p *Peer) markDown() {
 	p.downSince.CompareAndSwap(nil, new(time.Now()))
 	p.ping()
@@ -150,6 +163,7 @@ func (p *Peer) ping() {
 		}
 		// In this order, a markDown in between either starts another ping or is undone.
 		p.pinging.Store(false)
+		p.suspected.Store(false)
 		p.downSince.Store(nil)
 	}()
 }
@@ -160,7 +174,10 @@ func (p *Peer) listen() {
 	if received := p.bytesReceived(); received != p.received && received != 0 {
 		p.received, p.silence = received, 0
 	}
-	if p.silence >= silenceTimeout {
+	if p.doubted += tick; p.silence == 0 || !p.suspected.Load() {
+		p.doubted = 0
+	}
+	if p.silence >= silenceTimeout || p.doubted > suspectTimeout {
 		p.markDown()
 	} else if p.silence >= pingAfter {
 		p.ping()

@@ -45,6 +45,41 @@ func TestEarlierPausesDoNotLengthenTheTimeout(t *testing.T) {
 	})
 }
 
+func TestAStandInIsToldWhichStoreIsDown(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T, n *network) {
+		s := &script{dies: true, cold: true}
+		s.read(n, Ask{})
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		assert.Equal(t, []string{s.hosts[0].address}, s.down)
+	})
+}
+
+func TestASuspectIsDownSoonerButOnlyIfItIsSilent(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T, n *network) {
+		s := &script{}
+		s.start(n)
+		p := s.site.layout.Load().stores[0]
+		ctx, done := p.WhileUp(t.Context())
+		defer done()
+		for pause := range 12 { // The word comes at each point between two pings.
+			time.Sleep(time.Duration(pause)*tick + tick/2)
+			p.Suspect()
+		}
+		time.Sleep(silenceTimeout)
+		require.NoError(t, ctx.Err())
+
+		require.NoError(t, wire.Ping(ctx, p.conn))
+		defer s.hosts[0].pause()()
+		p.Suspect()
+		began := time.Now()
+		<-ctx.Done()
+		assert.LessOrEqual(t, time.Since(began), suspectTimeout+2*tick)
+	})
+}
+
 // With the calls given up, a site that is always this slow would never answer.
 func TestCallsOutliveAWrongVerdict(t *testing.T) {
 	t.Parallel()

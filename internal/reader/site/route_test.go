@@ -54,6 +54,7 @@ type script struct {
 	relieved map[block.ID]bool  // sent by another store than the owner
 	jobs     map[int][]block.ID // by store, the blocks asked for with a job's name
 	strays   int                // blocks that another store than the owner was asked to fetch
+	down     []string           // as the last request that may fetch had it
 }
 
 type scriptedStore struct {
@@ -72,6 +73,9 @@ func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer
 	reply := &pb.BlockReply{}
 	s.mu.Lock()
 	s.noteJobLocked(request.Job, ids)
+	if !request.HydratedOnly {
+		s.down = request.Down
+	}
 	for _, id := range ids {
 		s.asked[id]++
 		owner := s.site.layout.Load().ring.Order(id)[0] == s.number

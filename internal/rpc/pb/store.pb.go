@@ -29,6 +29,7 @@ type BlockRequest struct {
 	HydratedOnly  bool                   `protobuf:"varint,4,opt,name=hydrated_only,json=hydratedOnly,proto3" json:"hydrated_only,omitempty"` // fetch nothing; list what is lacking in `missing`
 	Store         string                 `protobuf:"bytes,5,opt,name=store,proto3" json:"store,omitempty"`                                    // the one that is meant, or empty for any
 	Checked       bool                   `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`                               // Hydrate: a block counts only if its frame reads from the disk
+	Down          []string               `protobuf:"bytes,7,rep,name=down,proto3" json:"down,omitempty"`                                      // the addresses of the stores that the caller finds down, which is only a hint
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +104,13 @@ func (x *BlockRequest) GetChecked() bool {
 		return x.Checked
 	}
 	return false
+}
+
+func (x *BlockRequest) GetDown() []string {
+	if x != nil {
+		return x.Down
+	}
+	return nil
 }
 
 // BlockReply reports on some of a request's blocks.
@@ -908,14 +916,15 @@ var File_farsnap_v2_store_proto protoreflect.FileDescriptor
 const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\n" +
 	"\x16farsnap/v2/store.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xb0\x01\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xc4\x01\n" +
 	"\fBlockRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v2.ClassR\x05class\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\x12#\n" +
 	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\tR\x05store\x12\x18\n" +
-	"\achecked\x18\x06 \x01(\bR\achecked\"\xa8\x02\n" +
+	"\achecked\x18\x06 \x01(\bR\achecked\x12\x12\n" +
+	"\x04down\x18\a \x03(\tR\x04down\"\xa8\x02\n" +
 	"\n" +
 	"BlockReply\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x18\n" +
