@@ -10,4 +10,10 @@ The likely cause takes both the emulation and the product. A source whose cores 
 small files (`resealed` in `internal/store/link`). Each of the tree's three sparse files has about 900 blocks with up to 200 bytes of data, which take about 230 MB uncompressed.
 The stored frames weren't examined. The runs of two minutes on btrfs and `follow`, which have such files too, kept 60 and 93 MB.
 
-Open.
+**Cause.** That was it. A second came from reading the code: the source sends a block uncompressed if eight samples look random, and the samples can all miss a sparse file's holes.
+
+**Fix.** A store also compresses a large file's light frame if it is under a third of its block. The source takes no block for noise if any of its pages begins with zeros.
+
+**Tests.** `link.TestANearlyEmptyBlockOfALargeFileIsStoredCompressed` in the store, and `link.TestNoiseIsRecognised` in the source. The script now keeps 2 MB, where it kept 221.
+
+**Cost.** While the source's cores are the limit, stores compress large files that shrink that much. That wasn't measured. Other light frames of large files are still stored uncompressed, at up to three times their size on the link.

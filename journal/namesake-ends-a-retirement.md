@@ -9,4 +9,8 @@
 what it has, and its `Retire` with `Gone` removes the other. It also sends heartbeats under the name, so the others take the real one for restarting, offer it everything again and again, and keep showing as `copying`.
 d25255d leaves neither out, so there the two take the name from each other.
 
-Open.
+**Fix.** While the site lists another address under its name, a store sends no heartbeats and doesn't report a hand-over. It still takes the retirement for its own too, so that it doesn't enrol once the name is free.
+
+**Test.** `store.TestAStoreThatIsLeftOutDoesNotEndItsNamesakesRetirement`, and `e2e/bugs/stores/namesake-ends-a-retirement.sh`.
+
+**Cost.** A store that has moved to a new address sends heartbeats only once it has enrolled there.

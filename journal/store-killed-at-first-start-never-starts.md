@@ -7,4 +7,6 @@ which names no remedy that exists. A catalog node in the same process stays down
 
 **The cause.** `claimDir` in `internal/store/disk/disk.go` writes the file through a temporary name, which `CheckFormat` takes for another release's.
 
-Open.
+**The fix.** `CheckFormat` passes over temporary files, which the start then deletes.
+
+**The test.** `disk.TestAFirstStartThatWasKilledIsRepeated`.

@@ -9,4 +9,6 @@ and exited with 3. No store logged any damage. With room for everything, all 191
 
 **Cause.** `Store.check` in `internal/store/verify.go` calls `Has` and then `Get`. `Get` answers alike for a block that is damaged and for one that was evicted or reclaimed between the two, or during the read.
 
-Open.
+**Fix.** `Disk.Check` reads once, and says whether that read found the frame damaged or unreadable. Nothing else counts.
+
+**Test.** `store.TestVerifyTakesNoBlockThatIsEvictedUnderItForDamage`. In the script, all of 342 runs said `sound`.
