@@ -204,6 +204,19 @@ func (r *request) regainTurn(now time.Time) {
 	}
 }
 
+// regainTurnsLocked does that for the last blocks that went to a store which has stalled, where another had
+// asked for them too, as after an earlier fault. No stand-in's request will come for those.
+func (s *Server) regainTurnsLocked(stalled *session, now time.Time) {
+	for o, job := range s.ledger.jobs {
+		if job.sortedTo != stalled.id {
+			continue
+		}
+		for _, r := range s.streamed[streamKey{o, job.sortedBlock}] {
+			r.regainTurn(now)
+		}
+	}
+}
+
 // alsoLocked gives a block that several users or streams wait for a place in one more queue, so that none
 // of them waits behind another's backlog.
 func (s *Server) alsoLocked(r *request, class pb.Class, o owner, now time.Time) {
@@ -255,7 +268,7 @@ func (s *Server) earliestLocked(r *request, now time.Time) *request {
 			}
 		}
 	}
-	r.job.sortedBlock = r.id
+	r.job.sortedBlock, r.job.sortedTo = r.id, r.session.id
 	return r
 }
 

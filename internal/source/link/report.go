@@ -55,6 +55,7 @@ type account struct {
 	queued, queuedBytes int64
 	sorted              time.Time // when a turn of the job last came to a stream's block that had queued long
 	sortedBlock         block.ID  // the block that last took such a turn, until the turn is given back
+	sortedTo            uint64    // the session that it went to
 
 	// As of the last measurement.
 	measuredRaw, measuredWire int64

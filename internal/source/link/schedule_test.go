@@ -413,6 +413,31 @@ func TestAStandInsNewRequestsGoInTheFilesOrderToo(t *testing.T) {
 	assert.Same(t, turn, d.earliestLocked(turn, turn.since), "the queue has become short")
 }
 
+func TestAStreamRegainsTheTurnThatWentToAStalledStoreIfAnotherHasAskedToo(t *testing.T) {
+	d := newDesk(t)
+	owner, blocks := d.session, fileBlocks(noise, 1, 100<<20)
+	standIn, _ := d.join(2)
+	owner.lanes, standIn.lanes = []*lane{{}}, []*lane{{}}
+	for _, job := range []string{"a", "b", "c"} {
+		d.ask(ahead, job, blocks[22:30])
+	}
+	d.session = standIn
+	d.ask(ahead, "a", blocks[22:23])
+	next := func() string {
+		r, _ := d.queue.Next()
+		if r.session == owner && r.id.Index == 22 && r.job.name == "a" && !standIn.stalled {
+			r = standIn.requests[d.tickets] // Either may come first.
+		}
+		r = d.earliestLocked(r, time.Now().Add(sortAfter))
+		r.item.Flow().Charge(r.cost)
+		d.dequeueLocked(r)
+		return fmt.Sprint(r.job.name, r.id.Index)
+	}
+	assert.Equal(t, []string{"a22", "b22"}, []string{next(), next()})
+	d.setStalledLocked(standIn, true)
+	assert.Equal(t, []string{"a22", "c22", "a23", "b23"}, []string{next(), next(), next(), next()})
+}
+
 func TestAStreamRegainsTheTurnThatPassedAFailedStoresBlock(t *testing.T) {
 	d := newDesk(t)
 	d.session.lanes = []*lane{{}}

@@ -228,6 +228,9 @@ func (s *Server) checkStallLocked(se *session, now time.Time) {
 }
 
 func (s *Server) setStalledLocked(se *session, stalled bool) {
+	if stalled && !se.stalled {
+		s.regainTurnsLocked(se, time.Now())
+	}
 	own := se.load
 	s.addLoadLocked(se, load{-own.inFlight, -own.reading})
 	se.stalled = stalled
