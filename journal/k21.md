@@ -40,6 +40,17 @@ With all six, and periods of 40 s, it was 4.2, 3.3 and 3.8 s. That run also had 
 
 **What failed.** A read that had waited 2 s soon after a fault asked again as `waited`. The kernel's read-ahead made most blocks such reads, and that class serves jobs one after another, so one read took 54 s.
 
-**Still open.** The script's longest read took 4.2, 4.7, 5.0 and 5.1 s in four runs on a busy machine, of which the last failed. Without the sixth fix it was 6.3 s in four runs of six.
+**What was left.** The script's longest read took 4.2, 4.7, 5.0 and 5.1 s in four runs on a busy machine, of which the last failed. Without the sixth fix it was 6.3 s in four runs of six.
 The reader gives up on a paused store after 1.5 s, and the stand-in up to 0.9 s later, by its own count. That comes on top of the wait for a turn, so a stream that has one only every two seconds can pass 5 s.
 The stand-in could take the reader's word that the owner is down. That wasn't tried, since a wrong word would have blocks cross the link twice.
+
+## A third trace
+
+| Cause | Fix | Test |
+|---|---|---|
+| The stand-in waited out its own timeout | A request names the stores that its reader finds down. The stand-in pings those, and agrees after 0.2 to 0.3 s without a byte | `site.TestAStandInIsToldWhichStoreIsDown`, `site.TestASuspectIsDownSoonerButOnlyIfItIsSilent` |
+| After an earlier pause, two stores had asked for a block. It went to the one that was paused now, and no new request came to give the turn back | A store's stall gives it back | `link.TestAStreamRegainsTheTurnThatWentToAStalledStoreIfAnotherHasAskedToo` |
+
+The first alone wasn't enough: the longest read took 3.9 to 5.2 s in nine runs. With both it took 3.9 to 4.2 s in four, at load averages of 150 to 300. The soak wasn't run again.
+
+**Cost.** The protocol has one more field. If a reader is cut off from a store that also leaves a ping unanswered for 0.2 s, a block may cross the link twice.

@@ -10,4 +10,23 @@ The report comes from `reportLosses` in `internal/store/losses.go`, after `colle
 Either the report is false, against `true-status`, or a block was missing that no recorded call needed, against `pinned-stays`.
 **A loss isn't ruled out:** the run stopped before the long pins read their whole trees, and the recorder deleted its disks.
 
-Open.
+## What reading the code showed
+
+No way was found for a store to call a block gone that another has. It takes the source's refusal and two searches in a row that every store answers, the retiring included. A move without room is abandoned
+only while the source has its hold whole, and frees only its own labels. A read of the pin that was told "gone" would have failed, and the record has none.
+
+The report could be false in four ways, since it went by the account that paid for the request, and not by the block.
+
+- A reading list's blocks are fetched on a follower's account, though a job on another snapshot may have made the list.
+- A call that one store forwards takes the account of its most urgent block. The others may be other pins', or maps, which are gone for most evacuated files.
+- An ended pin's read was put down to a newer pin of its name.
+- It was never checked again, and so stayed until the pin ended or a store restarted.
+
+It also missed real losses: those of a stream, whose reads are read-ahead, and any that were noted while the catalog nodes were down.
+
+**Fix.** A store asks a catalog node whether the pin's subtree has that version of the file, and logs the block if so. It looks for the block again every 5 s, and ends the report once it is back.
+
+**Tests.** `store.TestAPinIsNotReportedForBlocksThatItOnlyPaidFor`, `store.TestTheReportOfALossEndsWhenTheBlockIsBack` and `store.TestAPinWhoseBlocksWentWithTheirLabelsIsReported`.
+
+**What isn't known.** Which of these it was in seed 95111, if any: the logs are gone. That pin's name wasn't reused, which rules out the third. A build that logged every such answer ran the seed for six minutes
+on btrfs, with small stores, six losses or restores of `source.dir` and seven retirements, and logged none.
