@@ -51,6 +51,6 @@ The stand-in could take the reader's word that the owner is down. That wasn't tr
 | The stand-in waited out its own timeout | A request names the stores that its reader finds down. The stand-in pings those, and agrees after 0.2 to 0.3 s without a byte | `site.TestAStandInIsToldWhichStoreIsDown`, `site.TestASuspectIsDownSoonerButOnlyIfItIsSilent` |
 | After an earlier pause, two stores had asked for a block. It went to the one that was paused now, and no new request came to give the turn back | A store's stall gives it back | `link.TestAStreamRegainsTheTurnThatWentToAStalledStoreIfAnotherHasAskedToo` |
 
-The first alone wasn't enough: the longest read took 3.9 to 5.2 s in nine runs. With both it took 3.9 to 4.2 s in four, at load averages of 150 to 300. The soak wasn't run again.
+The first alone wasn't enough: the longest read took 3.9 to 5.2 s in nine runs. With both it took 3.9 to 4.2 s in ten, at load averages of 100 to 300. The soak wasn't run again.
 
 **Cost.** The protocol has one more field. If a reader is cut off from a store that also leaves a ping unanswered for 0.2 s, a block may cross the link twice.

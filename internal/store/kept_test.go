@@ -162,7 +162,8 @@ func TestKeptBlockIsNotGoneWhileItsStoresAreDown(t *testing.T) {
 
 func TestKeepRefusesPastItsShare(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2, 1, func(r *rig) { r.capacity = 8 << 20 })
+	// A slow fetch would otherwise be labelled in parts, of which one meets the user's share first.
+	r := newRig(t, 2, 1, func(r *rig) { r.capacity, r.timing.keptLost = 8<<20, time.Hour })
 	pin, first := r.pin(), files(1, 2<<20)
 	r.evacuate(first, pin)
 	require.ErrorIs(t, r.keepFor(0, files(1, 12<<20), pin), ErrNoRoom)
