@@ -30,3 +30,7 @@ It also missed real losses: those of a stream, whose reads are read-ahead, and a
 
 **What isn't known.** Which of these it was in seed 95111, if any: the logs are gone. That pin's name wasn't reused, which rules out the third. A build that logged every such answer ran the seed for six minutes
 on btrfs, with small stores, six losses or restores of `source.dir` and seven retirements, and logged none.
+A try on emulated OpenZFS ended in a panic of its kernel at boot.
+
+A tester of the core then saw the report once on btrfs, without the fix, five seconds after a store was wiped. That pin afterwards read whole and right, so that report was false.
+A pin on an older snapshot had ended ten seconds before, which fits a reading list. The block wasn't logged, and that load wasn't run with the fix.
