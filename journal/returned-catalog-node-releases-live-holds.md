@@ -12,10 +12,10 @@ The stores take writes from both, too. d25255d loses the file in the same way.
 
 **Fix.** A store tells a leader which catalog nodes it follows. A leader that isn't among them neither reads nor writes that store's copy. While most stores say so, it calls no source and lets no pin lapse,
 and its own `status` says why (`internal/meta/control/replaced.go`). The stores may list both, and a node that was only cut off can reach the source first. So the source also takes a term that calls again after a later one
-for a contest, and believes neither leader until that has ended (`internal/source/terms.go`).
+for a contest, and keeps every hold until that has ended (`internal/source/terms.go`).
 
 **Left.** A source that restarts while the old node is cut off hasn't heard its term. If that node then reaches the source before any store, with the same head, one word of it counts.
 
-**Cost.** A deposed leader's late call delays releases and the next snapshot by 7 to 12 s.
+**Cost.** A deposed leader's late call delays releases by 7 to 12 s.
 
 **Tests.** `TestACatalogNodeThatWasReplacedDoesNotSpeakForTheSite` and `TestALeaderThatReturnsReleasesNothing`. Both failed without the fix.

@@ -145,7 +145,7 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 			}
 			if c.terms.lasting(time.Now()) {
 				add("stop the catalog nodes that were replaced, and take their addresses out of destination.catalogs on every machine",
-					"two sets of catalog nodes speak for destination %q, so its holds stay and it gets no new snapshot", name)
+					"two sets of catalog nodes speak for destination %q, so its holds stay", name)
 			}
 			if c.stuck != nil {
 				problems = append(problems, c.stuck)

@@ -16,6 +16,7 @@ import (
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 const (
@@ -228,12 +229,14 @@ func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem)
 // next one. A failure to write stops only that, since evacuation may be what makes room.
 func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t theirs) {
 	// A Sync from below the last acknowledgement comes from a deposed leader or a
-	// restored destination, and releases nothing. Nor does one of two leaders.
-	current := t.head.Number >= s.ledger.Destinations[name].GetAcknowledged().GetNumber() && !c.terms.contested(time.Now())
-	complete := current && req.Complete && !s.needsUnknownHoldLocked(req.Needs)
-	if !complete && (!c.incomplete || c.term != req.Term) {
-		// The pins that it has forgotten are on what is held now. Heads to come are
-		// its own doing, so later calls do account for them.
+	// restored destination, and releases nothing.
+	current := t.head.Number >= s.ledger.Destinations[name].GetAcknowledged().GetNumber()
+	contested := c.terms.contested(time.Now())
+	complete := current && req.Complete && !contested && !s.needsUnknownHoldLocked(req.Needs)
+	undoubted := func(h driver.Snapshot) bool { return !s.doubted[h.UUID] }
+	if !complete && (!c.incomplete || c.term != req.Term) || contested && slices.ContainsFunc(s.held, undoubted) {
+		// The pins that it has forgotten are on what is held now. Heads to come are its own
+		// doing, so later calls do account for them, unless another leader makes pins too.
 		s.doubtLocked(s.held)
 	}
 	c.incomplete, c.term = !complete, req.Term

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -59,5 +60,23 @@ func TestALeaderThatReturnsReleasesNothing(t *testing.T) {
 	need := &pb.Need{Hold: pinned.Number, Pins: []*pb.Claim{{Job: "job", Snapshot: pinned.Number}}}
 	call(1, need)
 	require.Equal(t, []string{reasonPinned}, call(2, need))
-	assert.Contains(t, call(1), reasonPinned)
+	assert.NotEmpty(t, call(1))
+
+	// Meanwhile a snapshot is taken, pinned and passed.
+	advance := func() {
+		head = tree.Snapshot{Number: head.Number + 1, UUID: uuid.New()}
+		s.mu.Update(func() {
+			s.history, s.held = append(s.history, head), append(s.held, driver.Snapshot{UUID: head.UUID})
+			s.refreshLocked()
+		})
+	}
+	call(2, need)
+	advance()
+	call(2, need)
+	later := &pb.Need{Hold: head.Number, Pins: []*pb.Claim{{Job: "later", Snapshot: head.Number}}}
+	advance()
+	call(2, need, later)
+	assert.NotEmpty(t, s.holdsLocked()[2].Reasons, "the later pin's hold")
+	call(1)
+	assert.False(t, slices.ContainsFunc(s.holdsLocked(), unwanted))
 }
