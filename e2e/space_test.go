@@ -53,7 +53,7 @@ func TestALostHoldCostsOnlyWhatChangedAndWasNotHydrated(t *testing.T) {
 			s.Run("source", "holds", "break")
 		},
 		"deleted by hand": func(s *site) {
-			holds, _ := filepath.Glob(s.btrfs.Config().Snapshots + "/*")
+			holds, _ := filepath.Glob(s.btrfs.Config().Snapshots + "/farsnap-v1-*")
 			s.btrfs.Btrfs("subvolume", "delete", holds[0])
 			require.NotContains(s.t, s.held(), uint64(1))
 		},
