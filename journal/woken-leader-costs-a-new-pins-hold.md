@@ -7,8 +7,10 @@ The source releases the pinned one, and the job's changed files give `EIO`. A re
 
 **Promise.** A live pin stays readable (PIN1), and the source holds what a pin needs (HOLD1).
 
-**Cause.** The old leader's late call starts [a contest](returned-catalog-node-releases-live-holds.md). During it `hearLocked` in `internal/source/sync.go` records neither the head nor the needs,
-but still moves the offer on. It doubts what is held only when the caller's term changes. So a snapshot that is taken after the last such change has no reason to stay once the next is offered.
+**Cause.** The old leader's late call starts [a contest](returned-catalog-node-releases-live-holds.md). During it `hearLocked` in `internal/source/sync.go` recorded neither the head nor the needs,
+but still moved the offer on. It doubted what was held only when the term changed. So a snapshot that was taken after the last such change had no reason to stay once the next was offered.
 d25255d has no contests.
 
-Open.
+**Fix.** A contest no longer stops the record of heads, and each call in it doubts every hold.
+
+**Test.** `TestALeaderThatReturnsReleasesNothing`, and the script.
