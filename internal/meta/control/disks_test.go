@@ -26,6 +26,7 @@ func TestFirstSetUpWaitsForEveryListedNode(t *testing.T) {
 	c.start(last)
 	c.awaitServing(a, b)
 	a.hear(false, 0, 0)
+	a.enrolAll(c.newStores(1)...)
 	c.eventually(func(t *assert.CollectT) {
 		assert.True(t, a.pins().Complete)
 		report := b.Report(c.ctx)

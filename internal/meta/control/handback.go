@@ -169,6 +169,9 @@ func (t *testimony) putBack(tx *quorum.Tx, pin *pb.Pin) (lost bool) {
 		}
 		return false
 	}
+	if ended := getEnded(tx, pin.Id); ended != nil && ended.Name != pin.Name && pin.Name != "" && lastOfName(tx, pin) == "" {
+		putNamed(tx, nameKey(pin.Owner.GetUid(), pin.Name), &pb.NamedPin{Id: pin.Id, Revision: pin.Revision}) // It was ended by its id while it was lost.
+	}
 	if hasEnded(tx, pin.Id, pin.Revision) || !t.prevails(tx) && nameOutlived(tx, pin) {
 		return false
 	}

@@ -103,12 +103,12 @@ func putTie(tx *quorum.Tx, job, id string) {
 
 func (s service) Jobs(ctx context.Context, _ *pb.Empty) (*pb.JobsReply, error) {
 	reply := &pb.JobsReply{}
-	return reply, s.n.member.Do(ctx, func(tx *quorum.Tx) error {
+	return reply, s.n.await(ctx, func(tx *quorum.Tx) (bool, error) {
 		reply.PinIds = map[string]string{}
 		for job, id := range quorum.List[wrapperspb.StringValue](tx, jobPrefix) {
 			reply.PinIds[job] = id.Value
 		}
-		return nil
+		return !namesInDoubt(tx), nil
 	})
 }
 

@@ -77,10 +77,10 @@ func findNamed(tx *quorum.Tx, full string, caller uint32) (id string, live *pb.P
 	return id, nil
 }
 
-// namesInDoubt reports that a name may have a pin which the state lacks. Wiped nodes
-// can't tell that they were until somebody has answered.
+// namesInDoubt reports that a name may have a pin which the state lacks. Wiped nodes can't tell that they
+// were until both the source and the stores have answered, since either may have been wiped too.
 func namesInDoubt(tx *quorum.Tx) bool {
-	return unvouched(tx) || getHead(tx).Number == 0 && getInt(tx, heardKey) == 0
+	return unvouched(tx) || getHead(tx).Number == 0 && (getInt(tx, heardKey) == 0 || !inEpoch(tx, answeredKey))
 }
 
 func (s service) Find(ctx context.Context, request *pb.FindRequest) (*pb.NameState, error) {

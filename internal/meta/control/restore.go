@@ -112,7 +112,7 @@ func (s service) Dismiss(ctx context.Context, request *pb.DismissRequest) (*pb.E
 func (n *Node) dismissWitnesses(ctx context.Context) error {
 	slog.Warn("the operator dismissed the witnesses", "by", wire.Asker(ctx), "certificate", certificateName(ctx))
 	return n.await(ctx, func(tx *quorum.Tx) (bool, error) {
-		if !unvouched(tx) {
+		if !namesInDoubt(tx) {
 			return true, nil
 		} else if tx.Young() || getNext(tx).Number != 0 {
 			return false, nil

@@ -26,7 +26,7 @@ func (s service) Unpin(ctx context.Context, request *pb.UnpinRequest) (*pb.Unpin
 	if err := s.n.await(ctx, func(tx *quorum.Tx) (bool, error) {
 		if len(request.Ids) > 0 || request.Id != "" {
 			pin := getPin(tx, request.Id)
-			return !unvouched(tx) || pin != nil && pin.Name == "", nil
+			return !namesInDoubt(tx) || pin != nil && pin.Name == "", nil
 		}
 		id, live := findNamed(tx, request.Name, request.Caller.Uid)
 		if ids = []string{id}; live == nil && getPin(tx, id) != nil {
@@ -68,6 +68,9 @@ func (n *Node) unpin(ctx context.Context, request *pb.UnpinRequest, ids []string
 			}
 			if err := mayEnd(pin, request.Caller.Uid, storeOf(ctx)); err != nil {
 				return err
+			}
+			if seen := request.Seen; seen != nil && seen.Id != id && (!seen.Live || getPin(tx, seen.Id) != nil) {
+				return errLate // No attempt of this call has ended a pin, so a caller that still waits means this one.
 			}
 			if n.spares(tx, request, pin) {
 				spared = append(spared, id)
