@@ -4,3 +4,7 @@ Found by a tester of the operator's tools. A trial's pin on snapshot 3 outlived 
 [foreign-pins-drop-a-pinned-tree.md](foreign-pins-drop-a-pinned-tree.md) has the cause, the fix and the tests.
 
 Script: `e2e/bugs/operator/dismiss-leaves-pins-that-stop-replication.sh`.
+
+**The script was wrong later on.** Under load, half of its runs failed at `dismiss 3`, which said that no pins wait for 3. The source had meanwhile numbered a snapshot above 3,
+which ends the wait, as [failures.md](../docs/failures.md#a-worker-that-remembers-too-much) says. In other runs it got there before `status` did, and the script skipped `dismiss` unnoticed.
+It now stops the source until `dismiss` has run, and insists that `status` names it.

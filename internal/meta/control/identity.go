@@ -51,6 +51,9 @@ func (n *Node) Identify(ctx context.Context, claimed bool) error {
 			setKnownAs(tx, custody, origin(tx))
 			tx.Put(custodyKey, custody)
 			tx.Delete(expectedKey) // It was another site's.
+			if getHead(tx).Number == 0 {
+				putInt(tx, untoldKey, 1)
+			}
 		case getHead(tx).Number == 0 && getRestore(tx).UntilUptimeNanos == 0:
 			n.startGrace(tx, getRestore(tx))
 		}

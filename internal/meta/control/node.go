@@ -33,6 +33,7 @@ const (
 	nextKey       = "next"
 	pinPrefix     = "pin/"
 	answeredKey   = "answered"
+	untoldKey     = "untold"
 	custodyKey    = quorum.Quiet + "custody"
 	keeperKey     = quorum.Quiet + "keeper"
 	waitKey       = quorum.Quiet + "wait"

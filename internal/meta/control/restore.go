@@ -112,7 +112,10 @@ func (s service) Dismiss(ctx context.Context, request *pb.DismissRequest) (*pb.E
 func (n *Node) dismissWitnesses(ctx context.Context) error {
 	slog.Warn("the operator dismissed the witnesses", "by", wire.Asker(ctx), "certificate", certificateName(ctx))
 	return n.await(ctx, func(tx *quorum.Tx) (bool, error) {
-		if !namesInDoubt(tx) {
+		if getInt(tx, untoldKey) != 0 {
+			tx.Delete(untoldKey)
+		}
+		if !unvouched(tx) {
 			return true, nil
 		} else if tx.Young() || getNext(tx).Number != 0 {
 			return false, nil

@@ -34,7 +34,9 @@ func TestWipedNodesSayNothingOfPinsBeforeTheStores(t *testing.T) {
 			n.c.start(n)
 			if source != "silent" {
 				n.hear(false, 0, 0)
+				n.publish(0, 2)
 			}
+			n.requireWaits(&pb.PinRequest{Name: "job", Owner: alice})
 			byID := &pb.UnpinRequest{Id: pin.Id, Caller: alice}
 			requireNoAnswer(n.c, n.rpc.Unpin, byID)
 			requireNoAnswer(n.c, n.rpc.Unpin, &pb.UnpinRequest{Name: "job", Caller: alice})
@@ -93,10 +95,12 @@ func TestAPinThatWasEndedWhileLostKeepsItsNameEnded(t *testing.T) {
 	n.c.start(n)
 	n.hear(false, 0, 0)
 	n.publish(0, 2)
+	_, err := retry(n.c.ctx, n.as(pki.Catalog).Dismiss, &pb.DismissRequest{Witnesses: true})
+	require.NoError(t, err)
 	require.NoError(t, n.unpin(&pb.UnpinRequest{Id: pin.Id, Caller: alice}))
 	n.enrolAll(stores...)
 	n.sourceAgrees()
 	n.c.eventually(func(t *assert.CollectT) { assert.EqualValues(t, 2, stores[0].header().GetHead()) })
-	_, err := n.tryPin(&pb.PinRequest{Name: "job"})
+	_, err = n.tryPin(&pb.PinRequest{Name: "job"})
 	requireRefusal(t, err, codes.FailedPrecondition, "was ended")
 }
