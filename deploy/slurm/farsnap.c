@@ -49,6 +49,7 @@ extern slurm_conf_t slurm_conf;
 /* Slurm may start slurmstepd, or its tasks, in a PID namespace, so an id won't name it to the agent. */
 static int stepd_pidfd = -1;
 static pid_t stepd;
+static uint32_t steps_job;
 static int advice = -1; /* the pipe to which the watcher writes why the step waits, until the command has passed it on */
 static int watch = -1, watch_end = -1; /* a socket to the view's watcher, and its end until the command has passed that on */
 static int original_namespace, view_namespace;
@@ -185,6 +186,12 @@ static void attach(spank_t sp, int argc, char **argv)
 		run(sp, "step", argc, argv);
 }
 
+/* A cancelled job keeps the first exit code other than 0 that is reported for it, and `sbatch --wait` returns that. */
+static void fail_cancelled_job(void)
+{
+	slurm_complete_job(steps_job, W_EXITCODE(1, 0));
+}
+
 /* Once tasks run, slurmstepd's stderr is that of its first. The watcher mustn't hold that, or the step couldn't end. */
 static void *relay_advice(void *pipe)
 {
@@ -194,6 +201,9 @@ static void *relay_advice(void *pipe)
 	while ((size = TEMP_FAILURE_RETRY(read((long)pipe, text, sizeof(text)))) > 0)
 		(void)!write(STDERR_FILENO, text, size);
 	close((long)pipe);
+	/* The watcher has ended. If it has left a reason, the tasks may take long to. */
+	if (recv(watch, text, 1, MSG_PEEK | MSG_DONTWAIT) > 0 && *text)
+		fail_cancelled_job();
 	return NULL;
 }
 
@@ -351,6 +361,7 @@ int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
 	if (spank_remote(sp) != 1 || spank_get_item(sp, S_JOB_STEPID, &step) || step == SLURM_EXTERN_CONT)
 		return 0;
 	stepd = getpid();
+	spank_get_item(sp, S_JOB_ID, &steps_job);
 	stepd_pidfd = syscall(SYS_pidfd_open, stepd, 0);
 	original_namespace = open(NAMESPACE, O_RDONLY | O_CLOEXEC);
 	FILE *mounts = setmntent("/proc/thread-self/mounts", "re");
@@ -438,8 +449,10 @@ int slurm_spank_task_exit(spank_t, int, char **)
 	char reason[1024] = "";
 
 	send(watch, "", 1, MSG_NOSIGNAL);
-	if (TEMP_FAILURE_RETRY(recv(watch, reason, sizeof(reason) - 1, 0)) > 0 && *reason)
+	if (TEMP_FAILURE_RETRY(recv(watch, reason, sizeof(reason) - 1, 0)) > 0 && *reason) {
+		fail_cancelled_job();
 		slurm_error("farsnap: %s", reason);
+	}
 	return 0;
 }
 

@@ -16,7 +16,7 @@ for i in range(int(sys.argv[2])):
         open(f'{sys.argv[1]}/{kind}/f{i}', 'rb').read()
 END
 for worker in {0..11}; do must view "first-$worker" "$worker" --pin first; done
-must view second 12
+must view second 12 "$@"
 for worker in {0..11}; do background python3 "$W/both.py" "$W/first-$worker" "$(control && echo 50 || echo 1200)"; done
 sleep 30
 

@@ -173,7 +173,7 @@ func (l *readingList) lacks(cursor int64) bool {
 
 // mayExtend decides whether a view may add blocks, which makes it a front. Followers that find
 // the fronts slow all offer at once, and one is enough. Cold fronts are slow for a whole crowd that
-// would do no better, so there one user's offers are taken only up to maxFronts.
+// would do no better, so there a job that has one of maxFronts gets no more.
 func (l *readingList) mayExtend(r *pb.PathReport, blocks int, now time.Time) bool {
 	if r.Front || blocks >= list.Strays || l.liveFor(now) == 0 {
 		return true
@@ -181,7 +181,7 @@ func (l *readingList) mayExtend(r *pb.PathReport, blocks int, now time.Time) boo
 		return false
 	}
 	for _, f := range l.fronts {
-		if f.user == r.User && len(l.fronts) >= maxFronts && l.isCold(now) {
+		if f.job == r.Job && f.user == r.User && len(l.fronts) >= maxFronts && l.isCold(now) {
 			return false
 		}
 	}

@@ -345,7 +345,7 @@ func TestOneFollowerAtATimeChallengesSlowFronts(t *testing.T) {
 	})
 }
 
-func TestOneUsersOffersToOvertakeColdFrontsAreBounded(t *testing.T) {
+func TestOneJobsOffersToOvertakeColdFrontsAreBounded(t *testing.T) {
 	l, now := &readingList{fronts: map[uint64]front{}}, time.Now()
 	for view := range uint64(maxFronts) {
 		l.challenged = time.Time{}
@@ -355,6 +355,8 @@ func TestOneUsersOffersToOvertakeColdFrontsAreBounded(t *testing.T) {
 	l.challenged = time.Time{}
 	assert.False(t, l.mayExtend(&pb.PathReport{}, 1, now))
 	assert.True(t, l.mayExtend(&pb.PathReport{User: 5}, 1, now))
+	l.challenged = time.Time{}
+	assert.True(t, l.mayExtend(&pb.PathReport{Job: "another"}, 1, now))
 }
 
 func TestAFrontRepeatsWhatANewHomeNodeLacks(t *testing.T) {

@@ -219,6 +219,9 @@ func (v *View) Close() {
 // Pin returns the view's pin, which the caller must not change.
 func (v *View) Pin() *pb.Pin { return v.pin }
 
+// Stale reports whether the pin has ended, and may ask the destination.
+func (v *View) Stale(ctx context.Context) bool { return v.lease.Over(ctx) }
+
 // Account returns what the view's requests for blocks are charged to.
 func (v *View) Account() string { return v.job }
 

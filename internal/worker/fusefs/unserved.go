@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -21,8 +22,9 @@ func Resend(device int) error {
 }
 
 // Unlock does the unlocker's work for mounts that no agent serves, and leaves every other request
-// for the next agent. The devices go by the names of their files for KeepWalks.
-func Unlock(devices map[string]int) {
+// for the next agent. The devices go by the names of their files for KeepWalks. If it has sent
+// any lookup back, it returns how soon it must look again, and otherwise 0.
+func Unlock(devices map[string]int) (again time.Duration) {
 	var asked []string
 	for walks, device := range devices {
 		poll := []unix.PollFd{{Fd: int32(device), Events: unix.POLLIN}}
@@ -32,20 +34,23 @@ func Unlock(devices map[string]int) {
 	}
 	if len(asked) > 0 && slices.ContainsFunc(threadsThatMayBeDying(), thread.killedAtLock) {
 		for _, walks := range asked {
-			sendBackAll(devices[walks], walks)
+			if sendBackAll(devices[walks], walks) {
+				again = unlockInterval
+			}
 		}
 	}
+	return again
 }
 
-func sendBackAll(device int, walks string) {
+func sendBackAll(device int, walks string) (sent bool) {
 	// The top keeps its node's id, since only an agent knows its inode.
 	f := &FS{root: mountRoot}
 	if f.KeepWalks(walks); !f.unlocker.informed || Resend(device) != nil {
-		return
+		return false
 	}
 	fd, err := unix.FcntlInt(uintptr(device), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
-		return
+		return false
 	}
 	f.device = os.NewFile(uintptr(fd), "device")
 	defer f.device.Close()
@@ -60,7 +65,7 @@ func sendBackAll(device int, walks string) {
 		}
 	}
 	if len(lookups) == 0 || f.unlocker.save(f, lookups) != nil {
-		return
+		return false
 	}
 	for _, c := range lookups {
 		f.sendBack(c.call, tree.Link{})
@@ -68,4 +73,5 @@ func sendBackAll(device int, walks string) {
 			fuse.OutHeader{Length: uint32(binary.Size(fuse.OutHeader{})), Status: -int32(unix.ESTALE), Unique: c.in.Unique})
 		send(uintptr(device), stale)
 	}
+	return true
 }

@@ -5,6 +5,7 @@
 package keeper
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"net"
@@ -61,8 +62,8 @@ func (s *store) serve(listener *net.UnixListener) error {
 			s.prune()
 		}
 	}()
-	for {
-		_ = listener.SetDeadline(time.Now().Add(pruneInterval))
+	for pause := pruneInterval; ; {
+		_ = listener.SetDeadline(time.Now().Add(pause))
 		conn, err := listener.AcceptUnix()
 		if err == nil {
 			if s.talk(local.NewConn(conn)) == quit {
@@ -71,7 +72,7 @@ func (s *store) serve(listener *net.UnixListener) error {
 			conn.Close()
 			s.requeue()
 		} else if errors.Is(err, os.ErrDeadlineExceeded) {
-			s.unlock()
+			pause = cmp.Or(s.unlock(), pruneInterval)
 		} else {
 			time.Sleep(pruneInterval) // Giving up would kill the mounts.
 		}
@@ -125,14 +126,14 @@ func (s *store) requeue() {
 }
 
 // unlock frees killed processes that wait behind others' lookups. No agent may be connected.
-func (s *store) unlock() {
+func (s *store) unlock() (again time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	devices := map[string]int{}
 	for name, device := range s.devices {
 		devices[filepath.Join(s.views, name+fusefs.WalksSuffix)] = device
 	}
-	fusefs.Unlock(devices)
+	return fusefs.Unlock(devices)
 }
 
 // prune drops the devices whose mounts have ended, and returns how many are left.

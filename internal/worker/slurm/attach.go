@@ -115,15 +115,15 @@ func (s *step) awaitView(ctx context.Context, cfg *config.Config, options Option
 }
 
 func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) (*pb.ViewGrant, *os.File, error) {
+	r, err := s.record(ctx, cfg) // first, since a requeue may follow: see unseenSubmission
+	if err != nil {
+		return nil, nil, err
+	}
 	client, err := agent.Dial(cfg)
 	if err != nil {
 		return nil, nil, outageError{err}
 	}
 	defer client.Close()
-	r, err := s.record(ctx, cfg)
-	if err != nil {
-		return nil, nil, err
-	}
 	s.submitted = r
 	if asked := s.env[pinVariable]; asked != "" && !samePin(asked, r.pinName(), s.borrower.Uid) {
 		return nil, nil, fmt.Errorf("job %s runs on pin %q, and this step asks for %.140q; leave out --farsnap-pin, and unset %s",

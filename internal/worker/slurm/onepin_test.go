@@ -373,4 +373,10 @@ func TestAnUnseenJobHasSlurmsTime(t *testing.T) {
 	r.snapshot(t)
 	ok(t, r.as(t, root, "scontrol", "requeue", j.id)) // That changes Slurm's time.
 	j.awaitLines("v1", "v1")
+
+	// Without its note, the job looks like a later one with its id.
+	ok(t, r.as(t, root, "scontrol", "update", "JobId="+j.id, "AdminComment=replaced"))
+	ok(t, r.as(t, root, "scontrol", "requeue", j.id))
+	j.awaitState("FAILED")
+	assert.Contains(t, j.log(), "its own or an earlier job's")
 }

@@ -104,16 +104,22 @@ func parseQueue(output string) (map[string]queued, error) {
 	return queue, nil
 }
 
-// submitTime returns Slurm's time of a job's submission. Each restart changes that, so it
-// returns 0 unless the job has had just so many.
-func submitTime(ctx context.Context, id string, restarts uint64) (uint64, error) {
-	output, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--states=all", "--jobs="+id, "--Format=JobID: ,RestartCnt: ,SubmitTime: ")
-	for line := range strings.Lines(output) {
-		if seconds, found := strings.CutPrefix(line, fmt.Sprintf("%s %d ", id, restarts)); found {
-			return strconv.ParseUint(strings.TrimSpace(seconds), 10, 64)
+// addComment adds a mark to a job's AdminComment. With `+=`, Slurm 22.05 would replace the comment.
+func addComment(ctx context.Context, id, handle, mark string) error {
+	const end = "\x1e" // A comment may have several lines.
+	output, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=JobID: ,admin_comment:"+end)
+	if err != nil {
+		return err
+	}
+	for job := range strings.SplitSeq(output, end+"\n") {
+		if comment, found := strings.CutPrefix(job, id+" "); found && strings.Contains(comment, mark) {
+			return nil
+		} else if found && comment != "" && comment != "(null)" {
+			mark = comment + "," + mark
 		}
 	}
-	return 0, err
+	_, err = command(ctx, "scontrol", "update", "JobId="+handle, "AdminComment="+mark)
+	return err
 }
 
 // isCron asks scontrol, because squeue 22.05 has no field for it.

@@ -106,7 +106,9 @@ func (s *step) record(ctx context.Context, cfg *config.Config) (r record, err er
 	if r.Own != "" {
 		return r, nil
 	}
-	if err = r.identify(ctx, s.job); err != nil {
+	if err = s.identify(ctx, cfg, &r); errors.Is(err, errDoubtfulTie) {
+		return r, err
+	} else if err != nil {
 		return r, outageError{err}
 	}
 	return r, r.save(cfg, s.job)
@@ -114,24 +116,22 @@ func (s *step) record(ctx context.Context, cfg *config.Config) (r record, err er
 
 // identify asks the controller. SLURM_ARRAY_JOB_ID won't do: a job can inherit it from
 // its submitter.
-func (r *record) identify(ctx context.Context, id string) error {
-	job, err := findJob(ctx, id)
+func (s *step) identify(ctx context.Context, cfg *config.Config, r *record) error {
+	job, err := findJob(ctx, s.job)
 	if r.Own = job.pin; err != nil || r.Pin != nil {
 		return err
 	}
-	cron, err := isCron(ctx, id)
-	if err != nil {
-		return err
-	}
-	var restarts uint64 // when the job, or this run of an entry, was submitted
+	cron, err := isCron(ctx, s.job)
 	switch {
-	case cron && !job.running: // Its count of restarts may already be that of the next run.
-		return fmt.Errorf("job %s isn't running", id)
-	case cron:
-		r.Own, restarts = runPinName(job.pin, job.restarts), job.restarts
-	case job.handle == id: // It is in no array. A heterogeneous job's components each have their own time.
-		id = fmt.Sprint(job.leader)
+	case err != nil:
+	case !cron:
+		r.Submission, err = s.unseenSubmission(ctx, cfg, job)
+	case !job.running: // Its count of restarts may already be that of the next run.
+		err = fmt.Errorf("job %s isn't running", s.job)
+	default:
+		var run submitted
+		run, err = readSubmitted(ctx, s.job, job.restarts)
+		r.Own, r.Submission = runPinName(job.pin, job.restarts), run.unix
 	}
-	r.Submission, err = submitTime(ctx, id, restarts)
 	return err
 }

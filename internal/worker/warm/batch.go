@@ -1,6 +1,7 @@
 package warm
 
 import (
+	"fmt"
 	"slices"
 
 	"farsnap/internal/model/block"
@@ -17,9 +18,9 @@ const (
 	batchesOut  = 48
 )
 
-// batch is some blocks of one job, each with its part of its file's bytes.
+// batch is some blocks of one view, each with its part of its file's bytes.
 type batch struct {
-	job    string
+	view   *view.View
 	ids    []block.ID
 	bytes  []int64
 	total  int64
@@ -49,23 +50,22 @@ type batcher struct {
 }
 
 func (b *batcher) add(v *view.View, files []file) error {
-	job := v.Account()
-	if job != b.next.job {
+	if v != b.next.view {
 		b.flush()
 	}
 	for _, f := range files {
-		b.addFile(job, f)
+		b.addFile(v, f)
 	}
 	return b.ctx.Err()
 }
 
-func (b *batcher) addFile(job string, f file) {
+func (b *batcher) addFile(v *view.View, f file) {
 	for id := range block.Data(f.stub, f.holes) {
 		if b.ctx.Err() != nil {
 			return
 		}
 		share := f.share(id)
-		b.next = batch{job, append(b.next.ids, id), append(b.next.bytes, share), b.next.total + share, b.next.length + int64(id.Len())}
+		b.next = batch{v, append(b.next.ids, id), append(b.next.bytes, share), b.next.total + share, b.next.length + int64(id.Len())}
 		if len(b.next.ids) == batchBlocks || b.next.length >= batchBytes {
 			b.flush()
 		}
@@ -81,13 +81,16 @@ func (b *batcher) flush() {
 
 func (b *batcher) do(work *batch) error {
 	// Hydrated blocks are asked for too, so that the stores see who wants them.
-	fetched, err := b.site.Hydrate(b.ctx, site.Ask{Class: pb.Class_CLASS_BACKGROUND, Job: work.job}, work.ids)
+	fetched, err := b.site.Hydrate(b.ctx, site.Ask{Class: pb.Class_CLASS_BACKGROUND, Job: work.view.Account()}, work.ids)
 	if err != nil {
 		return err
 	}
 	// A block that was asked of a second store has been counted twice.
 	lacked := min(fetched.ColdBytes, work.length) * work.total / work.length
 	failed := work.sum(slices.Concat(fetched.Gone, fetched.Failed))
+	if failed > 0 && work.view.Stale(b.ctx) { // The source keeps nothing for an ended pin.
+		return fmt.Errorf("%w; warm a live pin, or the newest snapshot", view.ErrStale)
+	}
 	b.totals.update(func(r *Report) {
 		r.DoneBytes += work.total
 		r.MissingBytes += max(lacked, failed)

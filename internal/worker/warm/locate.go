@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -20,33 +21,38 @@ type mount struct{ view, root string }
 
 // locator tells paths in mounted views from paths within the tree.
 type locator struct {
-	mounts map[string]mount // by mount point
-	here   string           // empty if the working directory is gone
+	// mounts are by mount point. Each is looked at only once a path leads there, since the way
+	// to another may hang. It gives no view if another mount hides it.
+	mounts map[string]func() mount
+	here   string // empty if the working directory is gone
 	local  *lru.Cache[string, string]
 }
 
 func newLocator() (*locator, error) {
 	table, err := mounts.Read()
-	l := &locator{mounts: map[string]mount{}}
+	l := &locator{mounts: map[string]func() mount{}}
 	l.here, _ = unix.Getwd()
 	l.local = lru.New[string, string](maxLocalPaths)
 	for id, m := range table {
-		if view := table.View(id); view != "" && isVisible(m.Mountpoint, id) {
-			l.mounts[m.Mountpoint] = mount{view, strings.TrimPrefix(m.Root, "/"+fusefs.Top)}
+		if table.View(id) != "" {
+			l.mounts[m.Mountpoint] = sync.OnceValue(func() mount { return visibleAt(m.Mountpoint, table) })
 		}
 	}
 	return l, err
 }
 
-// isVisible reports whether no other mount hides this one.
-func isVisible(point string, id uint64) bool {
+// visibleAt returns the view that shows at a mount point, if one does.
+func visibleAt(point string, table mounts.Table) mount {
 	dir, err := mounts.OpenDir(point)
 	if err != nil {
-		return false
+		return mount{}
 	}
 	defer dir.Close()
 	spot, err := mounts.Inspect(dir)
-	return err == nil && spot.Mount == id
+	if m := table[spot.Mount]; err == nil && m != nil && m.Mountpoint == point {
+		return mount{table.View(spot.Mount), strings.TrimPrefix(m.Root, "/"+fusefs.Top)}
+	}
+	return mount{}
 }
 
 // locate returns the view that a path leads into, and the path from that view's
@@ -72,7 +78,10 @@ func (l *locator) locate(path string) (view, within string) {
 // mountOf returns the innermost view around a path that has no symbolic links.
 func (l *locator) mountOf(path string) (m mount, inside string, found bool) {
 	for point := path; ; point = filepath.Dir(point) {
-		if m, found = l.mounts[point]; found || point == "/" {
+		if look := l.mounts[point]; look != nil {
+			m = look()
+		}
+		if found = m.view != ""; found || point == "/" {
 			return m, path[len(point):], found
 		}
 	}
