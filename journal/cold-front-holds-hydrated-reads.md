@@ -15,6 +15,6 @@ the source, so the list is `cold`, and `Follower.Waited` charges no credit. That
 **Fix.** Every wait for a front costs credit, so after a second the follower offers to lead. A view can't tell beforehand whether it would be faster: a block that it finds hydrated may be one that the front has just brought.
 In a cold burst all followers would thus become fronts in turn. So while a list is cold and has eight fronts, the home node takes only the offers of a user who has none (`mayExtend`).
 
-**Cost.** A long cold start gains a front every 2 s, up to eight where it had three, and each follower reports about once a second. That wasn't measured on a large burst. Beyond eight cold fronts, a user's jobs still set the pace of that user's others.
+**Cost.** A long cold start gains a front every 2 s, up to eight where it had three, and each follower reports about once a second. That wasn't measured on a large burst. Beyond eight cold fronts, a user's jobs [still set the pace](eight-cold-fronts-hold-hydrated-reads.md) of that user's others.
 
-**Tests.** `TestAFollowerOffersToOvertakeAColdFront` and `TestOneUsersOffersToOvertakeColdFrontsAreBounded`. The first replaces an assertion of the opposite in `TestAFollowerWaitsForTheFrontOnlyWhileThatPays`.
+**Tests.** `TestAFollowerOffersToOvertakeAColdFront` and `TestOneJobsOffersToOvertakeColdFrontsAreBounded`. The first replaces an assertion of the opposite in `TestAFollowerWaitsForTheFrontOnlyWhileThatPays`.

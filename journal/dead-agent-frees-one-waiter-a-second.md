@@ -8,4 +8,4 @@
 
 **Test.** `e2e/bugs/users/dead-agent-frees-one-waiter-a-second.sh`.
 
-Open.
+**Fix.** After the keeper has sent a lookup back, it too looks again in `unlockInterval`. The tasks died within 1 s, against 52 s.

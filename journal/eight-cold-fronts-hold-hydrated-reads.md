@@ -8,4 +8,8 @@
 
 **Test.** `e2e/bugs/crowd/eight-cold-fronts-hold-hydrated-reads.sh`.
 
-Open.
+**Fix.** The bound holds only for a job that has a front already. The reads took 2.2 s. `TestOneJobsOffersToOvertakeColdFrontsAreBounded` shows it too.
+
+**Cost.** A long cold start of many jobs gains a front every 2 s, up to one for each job. That wasn't measured on a large burst.
+
+**What is left.** [Jobs on one pin](eight-cold-fronts-hold-their-pins-reads.md).

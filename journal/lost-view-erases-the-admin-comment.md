@@ -8,4 +8,4 @@
 
 **Test.** `e2e/bugs/slurm/lost-view-erases-the-admin-comment.sh`.
 
-Open.
+**Fix.** `addComment` reads the comment, and writes it back with the mark. An operator's change between the two is lost.

@@ -8,4 +8,8 @@
 
 **Test.** `e2e/bugs/slurm/sbatch-wait-succeeds-after-a-lost-view.sh`.
 
-Open.
+**Fix.** No hook of `sbatch` knows its job. But a cancelled job keeps the first exit code other than 0 that is reported for it, so the plug-in reports 1 with `slurm_complete_job`.
+
+**What failed.** Doing so only at a task's end: `sbatch` doesn't wait for a script that catches `SIGTERM` (`e2e/bugs/slurm/sbatch-wait-succeeds-while-a-job-is-ended.sh`). The plug-in now also reports as soon as the watcher has cancelled the job.
+
+**What is left.** `sbatch` looks every few seconds, and could do so in the milliseconds between the cancel and the report. That wasn't seen. Reporting first would close the gap, but would make the job `FAILED`, not `CANCELLED`.
