@@ -8,7 +8,24 @@ No answer was wrong, and no worker or command failed, in any run.
 
 ## The last sitting
 
-It had the method below, with one warm-up, and all fixes, among them the agent's memory limit. The loop checked only the commands' exit statuses. Bursts are in seconds, and commands in milliseconds.
+Each of these sittings had the method below, with one warm-up. The loop checked only the commands' exit statuses. Bursts are in seconds, and commands in milliseconds.
+
+## With the stores' reserves
+
+The diff's time wasn't captured. The host withheld 57 CPU-seconds in the first timed run of the new code.
+
+| Commit | Large burst: median; p99; first tree | Small burst: p99; first tree | `snapshot`; `pin`; `unpin` |
+|---|---|---|---|
+| d25255d, the machine's first | 35.2; 49.0; 17.2 | 6.84; 0.81 | 307; 56; 49 |
+| New, warm-up | 21.4; 26.0; 15.1 | 6.96; 1.19 | 327; 70; 66 |
+| d25255d | 20.7; 26.1; 15.0 | 6.84; 0.93 | 329; 58; 47 |
+| New | 23.1; 30.8; 18.2 | 6.96; 1.13 | 323; 69; 66 |
+| d25255d | 23.8; 28.3; 15.0 | 6.85; 0.90 | 319; 55; 49 |
+| New | 21.0; 27.2; 16.2 | 6.94; 0.91 | 304; 66; 62 |
+| d25255d | 20.3; 25.3; 13.7 | 6.78; 0.99 | 313; 53; 46 |
+| New | 21.2; 24.0; 15.6 | 7.03; 1.25 | 310; 72; 64 |
+
+## With the agent's memory limit
 
 | Commit | Large burst: median; p99; diff; first tree | Small burst: p99; first tree | `snapshot`; `pin`; `unpin` |
 |---|---|---|---|
@@ -21,9 +38,7 @@ It had the method below, with one warm-up, and all fixes, among them the agent's
 | d25255d | 19.2; 23.5; 7.7; 13.0 | 6.73; 0.94 | 298; 49; 46 |
 | New | 19.8; 24.4; 6.8; 13.7 | 6.94; 1.10 | 306; 62; 58 |
 
-## The sitting before it
-
-It had the method below, with one warm-up, and about 330 of the fixes. Bursts are in seconds, and commands in milliseconds.
+## After about 330 fixes
 
 | Commit | Large burst: median; p99; diff; first tree | Small burst: p99; first tree | `snapshot`; `pin`; `unpin` |
 |---|---|---|---|
