@@ -144,17 +144,25 @@ func (s *daemon) unheldLocked(d *pb.DestinationLedger) (broken, toRescue []*pb.N
 	known := s.readable.Load()
 	for _, need := range d.GetNeeds() {
 		switch {
-		case slices.ContainsFunc(s.held, is(s.holdOfLocked(need))) || known.unknownHolds || known.unsure:
+		case slices.ContainsFunc(s.held, is(s.holdOfLocked(need))) || known.unsure:
 		case s.foreignLocked(need) || !s.rescuableLocked(need):
-			broken = append(broken, need)
-		default:
+			if !known.unknownHolds {
+				broken = append(broken, need)
+			}
+		case !known.unknownHolds || s.knowsAllSinceLocked(need):
 			toRescue = append(toRescue, need)
 		}
 	}
 	return broken, toRescue
 }
 
-// mayNeedRescueLocked reports whether a hold in doubt may have to stand in, which none does while some are unknown.
+// knowsAllSinceLocked reports whether the catalog has a need's snapshot and every hold that may be later, and so its stand-in.
+func (s *daemon) knowsAllSinceLocked(need *pb.Need) bool {
+	needed, listed := s.history.Numbered(need.Hold)
+	return listed && !slices.ContainsFunc(s.held, func(h driver.Snapshot) bool { return !h.Taken.Before(needed.Taken) && !s.knowsLocked(h.UUID) })
+}
+
+// mayNeedRescueLocked reports whether a hold in doubt may have to stand in, which none does while a later one is unknown.
 func (s *daemon) mayNeedRescueLocked() bool {
 	return slices.ContainsFunc(s.destinationsLocked(), func(name string) bool {
 		return slices.ContainsFunc(s.ledger.Destinations[name].Needs, func(need *pb.Need) bool {

@@ -19,6 +19,8 @@ describe() {
 		${2:-}
 	END
 }
+# describe_copies DIR: that, for a `directory` source that follows the copies in DIR.
+describe_copies() { describe '' && must sed -i "s|source.btrfs|source.directory|; s|^subvolume = .*|follow = '$1/*'|" "$W/sites.toml"; }
 CATALOG='catalog = true' STORE='store = "1 GB"' BOTH=$CATALOG$'\n'$STORE
 # node NAME LAST-PART-OF-ADDRESS ROLES [DIRECTORY'S NAME]
 node() { printf '[[node]]\nname = "%s"\naddress = "%s"\ndir = "%s"\n%s\n' "$1" "$NET.$2" "$W/var/${4:-$1}" "$3" >>"$W/sites.toml"; }

@@ -32,6 +32,8 @@ type State struct {
 	Unvouched, Unanswered bool
 	// Replaced says that the site has gone on with other catalog nodes, and these mustn't speak for it.
 	Replaced bool
+	// Isolated says that no store answers, so none could tell of that.
+	Isolated bool
 	// Complete says whether absence from Pins proves that a pin has ended. Nothing
 	// may be released or reclaimed without it.
 	Complete bool
@@ -48,7 +50,7 @@ func (n *Node) State(ctx context.Context) (State, error) {
 			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh() && !doubt,
 		}
 		state.Reserves, state.PlainStores = getCustody(tx).Reserves, plainStores(site)
-		state.Replaced = replaced(tx)
+		state.Replaced, state.Isolated = replaced(tx), inEpoch(tx, isolatedKey)
 		if restore.Seen > state.Head.Number {
 			state.Seen = restore.Seen
 		}

@@ -204,7 +204,7 @@ func (k *keeper) decide(tx *quorum.Tx, members []*pb.Member, stores standings) {
 	if len(custody.Voters) == 0 {
 		custody.Voters, custody.NextVoters = all, nil
 	}
-	setInEpoch(tx, replacedKey, tally(all, stores.estranged) > 0)
+	judgeReplacement(tx, all, stores)
 	if getInt(tx, untoldKey) != 0 && tally(all, stores.heard) > 0 {
 		tx.Delete(untoldKey)
 	}

@@ -30,6 +30,7 @@ const (
 	agreedKey     = "agreed"
 	passedKey     = "passed"
 	replacedKey   = "replaced"
+	isolatedKey   = "isolated"
 	nextKey       = "next"
 	pinPrefix     = "pin/"
 	answeredKey   = "answered"

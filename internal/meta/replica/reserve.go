@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,7 +38,9 @@ const (
 	reserveRetry = 30 * time.Second
 	// The trees take at most this part of a store's capacity.
 	reserveShare = 4
-	// bytesPerEntry is generous for a catalog with one tree.
+	// A transfer that didn't fit is tried again after overflowRetry.
+	overflowRetry = 5 * time.Minute
+	// bytesPerEntry is generous for a catalog with one tree, unless that has large xattrs or links.
 	bytesPerEntry = 60
 )
 
@@ -52,6 +55,10 @@ type Reserve struct {
 
 	open atomic.Pointer[openReserve]
 	size atomic.Int64
+
+	mu         sync.Mutex
+	remeasure  time.Time // when fits may next walk the files
+	overflowed time.Time // when it last ended a transfer
 }
 
 type openReserve struct {
@@ -117,7 +124,7 @@ func (v *Reserve) keep(ctx context.Context) error {
 		return err
 	}
 	defer r.mirrored.Close()
-	r.reserve = v
+	r.reserve, r.receiver.Fits = v, v.fits
 	v.open.Store(&openReserve{r, transfer.NewSender(c, nil)})
 	defer v.open.Store(nil)
 
@@ -152,10 +159,33 @@ func (v *Reserve) measure() {
 	v.charge(size)
 }
 
-// checkRoom comes before each transfer.
+func (v *Reserve) room() int64 { return int64(v.cfg.Node.Store.Capacity) / reserveShare }
+
+func (v *Reserve) errTooLarge() error {
+	return fmt.Errorf("%w: they may take %d bytes, a quarter of node.store.capacity", transfer.ErrTooLarge, v.room())
+}
+
+// checkRoom comes before each transfer, and spares those that can be seen to fail.
 func (v *Reserve) checkRoom(next tree.Snapshot) error {
-	if need, room := max(v.size.Load(), next.Entries*bytesPerEntry), int64(v.cfg.Node.Store.Capacity)/reserveShare; need > room {
-		return fmt.Errorf("the trees need about %d bytes, and may take %d, a quarter of node.store.capacity", need, room)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if max(v.size.Load(), next.Entries*bytesPerEntry) > v.room() || time.Since(v.overflowed) < overflowRetry {
+		return v.errTooLarge()
+	}
+	return nil
+}
+
+// fits bounds a transfer by what it has written. It measures for at most a fifth of the time.
+func (v *Reserve) fits() error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if began := time.Now(); began.After(v.remeasure) {
+		v.measure()
+		v.remeasure = time.Now().Add(4 * time.Since(began))
+	}
+	if v.size.Load() > v.room() {
+		v.overflowed = time.Now()
+		return v.errTooLarge()
 	}
 	return nil
 }
