@@ -17,6 +17,6 @@ An agent hands back only the pins that it has a view of.
 **Cost.** One more synced write for each change of the named pins, in the background. On ZFS the dataset `.farsnap-OWNER` now exists while there are named pins, and the file is written again after each snapshot, since `zfs receive -F` may destroy it. A site that is set up afresh under the same
 name, for the same holds or copies, finds the earlier set-up's live names ended.
 
-**What is left.** A source with no place for that copy has the names only in its ledger. It logs that if the place failed.
+**What is left.** A source with no place for that copy has the names only in its ledger, so [agents remember them too](name-gets-another-tree-without-a-place-for-a-copy.md). It logs that if the place failed.
 
 **Tests.** `TestALiveNameGetsNoSecondTreeAfterARestoreOfEverything` and `TestKeptNamesStayUntilTheirDestinationHasListedItsOwn`.

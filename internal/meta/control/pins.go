@@ -33,6 +33,9 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 	if storeOf(ctx) != "" && request.Name != "" && !onlyJoins {
 		return nil, errStore
 	}
+	if err := s.n.hearShown(ctx, request.Shown); err != nil {
+		return nil, err
+	}
 	var pin *pb.Pin
 	var reshared bool
 	err := s.n.awaitWithin(ctx, s.n.granting, func(tx *quorum.Tx) (_ bool, err error) {
@@ -228,7 +231,7 @@ func (s service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Renew
 		}
 		reply.Ended = append(reply.Ended, ended...)
 	}
-	return reply, nil
+	return reply, s.n.hearShown(ctx, request.Shown)
 }
 
 // renewPins also takes back the pins that the destination has lost: those that

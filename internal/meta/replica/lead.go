@@ -151,7 +151,7 @@ func (r *Replica) syncRequest(state *control.State, history tree.History) *pb.Sy
 			newest.Id, newest.Revision = pin.Id, pin.Revision
 		}
 		if pin.Name != "" {
-			newest.Pins = append(newest.Pins, &pb.Claim{Job: pin.Name, Uid: pin.Owner.GetUid(), Snapshot: pin.Snapshot.GetNumber(), Id: pin.Id, Revision: pin.Revision})
+			newest.Pins = append(newest.Pins, pin.NameClaim())
 		}
 		claim := &pb.Claim{Job: pin.Job(), User: pin.Owner.GetUser(), Uid: pin.Owner.GetUid(), Snapshot: pin.Snapshot.GetNumber(), LostFiles: pin.LostFiles}
 		for _, hold := range []uint64{pin.Hold, pin.NextHold} {

@@ -4,24 +4,28 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 
 	"farsnap/internal/base/durable"
+	"farsnap/internal/rpc/pb"
 )
 
-// highWater is the newest snapshot that this worker has shown.
+// highWater is the newest snapshot that this worker has shown, and its last named pins.
 type highWater struct {
 	path string // empty if it isn't kept on disk
 
-	saving sync.Mutex // Renewals read the number without it, so that a stalled disk stops none.
+	saving sync.Mutex // Renewals read the rest without it, so that a stalled disk stops none.
 	number atomic.Uint64
+	pins   atomic.Pointer[shownPins]
 }
 
 type highWaterFile struct {
-	Snapshot uint64 `json:"snapshot"`
+	Snapshot uint64    `json:"snapshot"`
+	Pins     shownPins `json:"pins,omitempty"`
 }
 
 const highWaterFormat = 1
@@ -36,6 +40,7 @@ func openHighWater(dir string) (*highWater, error) {
 		return nil, err
 	}
 	h.number.Store(file.Snapshot)
+	h.pins.Store(&file.Pins)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -53,11 +58,48 @@ func (h *highWater) raise(number uint64) error {
 	if number <= h.get() {
 		return nil
 	}
-	if h.path != "" {
-		if err := durable.Save(h.path, highWaterFormat, highWaterFile{Snapshot: number}); err != nil {
-			return fmt.Errorf("record the newest snapshot shown: %w", err)
-		}
+	if err := h.save(number, h.shown()); err != nil {
+		return fmt.Errorf("record the newest snapshot shown: %w", err)
 	}
 	h.number.Store(number)
 	return nil
+}
+
+func (h *highWater) shown() shownPins {
+	if pins := h.pins.Load(); pins != nil {
+		return *pins
+	}
+	return nil
+}
+
+func (h *highWater) remember(pin *pb.Pin) {
+	if !h.shown().lacks(pin) {
+		return
+	}
+	h.saving.Lock()
+	defer h.saving.Unlock()
+	if pins := h.shown(); pins.lacks(pin) {
+		h.setShown(pins.with(pin))
+	}
+}
+
+func (h *highWater) forget(pin *pb.Pin) {
+	h.saving.Lock()
+	defer h.saving.Unlock()
+	h.setShown(h.shown().without(pin))
+}
+
+// setShown needs h.saving. A full disk stops no job, since the stores and the source know the names too.
+func (h *highWater) setShown(pins shownPins) {
+	if err := h.save(h.get(), pins); err != nil {
+		slog.Warn("can't record the names of this worker's pins; check agent.dir", "error", err)
+	}
+	h.pins.Store(&pins)
+}
+
+func (h *highWater) save(number uint64, pins shownPins) error {
+	if h.path == "" {
+		return nil
+	}
+	return durable.Save(h.path, highWaterFormat, highWaterFile{number, pins})
 }

@@ -135,7 +135,7 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	request := &pb.PinRequest{
 		Id: uuid.NewString(), Name: name, Subtree: []byte(strings.TrimPrefix(path.Clean("/"+r.Subtree), "/")),
 		Owner: r.Owner, AtLeast: floor, Afresh: r.Afresh, Job: r.Job, Sharing: r.Sharing, JoinOnly: r.JoinOnly,
-		MaxAgeNanos: int64(r.MaxAge), Shell: r.Shell,
+		MaxAgeNanos: int64(r.MaxAge), Shell: r.Shell, Shown: m.highWater.shown().named(name),
 	}
 	if r.Name == "" {
 		m.unnamed.add(request.Id)
@@ -170,6 +170,7 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	if err != nil {
 		return nil, l.Abandon(ctx, err)
 	}
+	m.highWater.remember(reply.Pin)
 	return l, nil
 }
 
@@ -238,6 +239,9 @@ func (m *Manager) Renew(ctx context.Context) error { return m.renew(ctx, false) 
 
 func (m *Manager) renew(ctx context.Context, tellMark bool) error {
 	request := &pb.RenewRequest{HighWater: m.highWater.get()}
+	if tellMark {
+		request.Shown = m.highWater.shown()
+	}
 	m.mu.Lock()
 	for l := range m.leases {
 		request.Pins = append(request.Pins, l.pin)
@@ -345,6 +349,7 @@ func (l *Lease) release(ctx context.Context, why error) error {
 			return nil
 		}
 		request.Withdraw, request.UnlessJoined = true, closed
+		m.highWater.forget(l.pin)
 	}
 	select {
 	case <-m.beginUnpin(request):

@@ -442,7 +442,8 @@ type PinRequest struct {
 	// Starting afresh and setting the sharing fail with ABORTED if the name is no longer so.
 	Seen *NameState `protobuf:"bytes,23,opt,name=seen,proto3" json:"seen,omitempty"`
 	// Unless zero, an older snapshot is refused with OUT_OF_RANGE. A tied job keeps its pin.
-	MaxAgeNanos   int64 `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
+	MaxAgeNanos   int64  `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
+	Shown         []*Pin `protobuf:"bytes,60,rep,name=shown,proto3" json:"shown,omitempty"` // as in RenewRequest, but only under this name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +560,13 @@ func (x *PinRequest) GetMaxAgeNanos() int64 {
 		return x.MaxAgeNanos
 	}
 	return 0
+}
+
+func (x *PinRequest) GetShown() []*Pin {
+	if x != nil {
+		return x.Shown
+	}
+	return nil
 }
 
 type FindRequest struct {
@@ -919,9 +927,11 @@ func (x *Worker) GetSinceUnix() int64 {
 // RenewRequest carries whole pins, so that a destination restored from old
 // disks can take back those that it has forgotten.
 type RenewRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pins          []*Pin                 `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
-	HighWater     uint64                 `protobuf:"varint,2,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Pins      []*Pin                 `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
+	HighWater uint64                 `protobuf:"varint,2,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
+	// Named pins that the caller has had, live or not. A restored state that lacks one closes its name.
+	Shown         []*Pin `protobuf:"bytes,60,rep,name=shown,proto3" json:"shown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +978,13 @@ func (x *RenewRequest) GetHighWater() uint64 {
 		return x.HighWater
 	}
 	return 0
+}
+
+func (x *RenewRequest) GetShown() []*Pin {
+	if x != nil {
+		return x.Shown
+	}
+	return nil
 }
 
 type RenewReply struct {
@@ -2177,7 +2194,7 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"\xe9\x02\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"\x90\x03\n" +
 	"\n" +
 	"PinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -2191,7 +2208,8 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\tjoin_only\x18\x15 \x01(\bR\bjoinOnly\x12\x14\n" +
 	"\x05shell\x18\x16 \x01(\bR\x05shell\x12)\n" +
 	"\x04seen\x18\x17 \x01(\v2\x15.farsnap.v2.NameStateR\x04seen\x12\"\n" +
-	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\"3\n" +
+	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\x12%\n" +
+	"\x05shown\x18< \x03(\v2\x0f.farsnap.v2.PinR\x05shown\"3\n" +
 	"\vFindRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\"I\n" +
@@ -2216,11 +2234,12 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12 \n" +
 	"\vcertificate\x18\x05 \x01(\tR\vcertificate\x12\x1d\n" +
 	"\n" +
-	"since_unix\x18\x06 \x01(\x03R\tsinceUnix\"R\n" +
+	"since_unix\x18\x06 \x01(\x03R\tsinceUnix\"y\n" +
 	"\fRenewRequest\x12#\n" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x12\x1d\n" +
 	"\n" +
-	"high_water\x18\x02 \x01(\x04R\thighWater\"R\n" +
+	"high_water\x18\x02 \x01(\x04R\thighWater\x12%\n" +
+	"\x05shown\x18< \x03(\v2\x0f.farsnap.v2.PinR\x05shown\"R\n" +
 	"\n" +
 	"RenewReply\x12\x14\n" +
 	"\x05ended\x18\x01 \x03(\tR\x05ended\x12.\n" +
@@ -2391,58 +2410,60 @@ var file_farsnap_v2_control_proto_depIdxs = []int32{
 	3,  // 4: farsnap.v2.PinRequest.owner:type_name -> farsnap.v2.Owner
 	0,  // 5: farsnap.v2.PinRequest.sharing:type_name -> farsnap.v2.Sharing
 	6,  // 6: farsnap.v2.PinRequest.seen:type_name -> farsnap.v2.NameState
-	1,  // 7: farsnap.v2.PinReply.pin:type_name -> farsnap.v2.Pin
-	8,  // 8: farsnap.v2.PinReply.source:type_name -> farsnap.v2.SourceNews
-	32, // 9: farsnap.v2.SourceNews.newest:type_name -> farsnap.v2.Snapshot
-	10, // 10: farsnap.v2.WorkersReply.workers:type_name -> farsnap.v2.Worker
-	1,  // 11: farsnap.v2.RenewRequest.pins:type_name -> farsnap.v2.Pin
-	8,  // 12: farsnap.v2.RenewReply.source:type_name -> farsnap.v2.SourceNews
-	3,  // 13: farsnap.v2.UnpinRequest.caller:type_name -> farsnap.v2.Owner
-	6,  // 14: farsnap.v2.UnpinRequest.seen:type_name -> farsnap.v2.NameState
-	30, // 15: farsnap.v2.UnpinRequest.uses:type_name -> farsnap.v2.UnpinRequest.UsesEntry
-	1,  // 16: farsnap.v2.PinsReply.pins:type_name -> farsnap.v2.Pin
-	32, // 17: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
-	31, // 18: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
-	32, // 19: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
-	21, // 20: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
-	21, // 21: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
-	21, // 22: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
-	25, // 23: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
-	32, // 24: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
-	33, // 25: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
-	4,  // 26: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
-	11, // 27: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
-	13, // 28: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
-	5,  // 29: farsnap.v2.Control.Find:input_type -> farsnap.v2.FindRequest
-	34, // 30: farsnap.v2.Control.Pins:input_type -> farsnap.v2.Empty
-	34, // 31: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
-	17, // 32: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
-	18, // 33: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
-	34, // 34: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
-	21, // 35: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
-	21, // 36: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
-	22, // 37: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
-	23, // 38: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
-	34, // 39: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
-	7,  // 40: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
-	12, // 41: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
-	14, // 42: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
-	6,  // 43: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
-	15, // 44: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
-	16, // 45: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
-	34, // 46: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
-	19, // 47: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
-	20, // 48: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
-	20, // 49: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
-	34, // 50: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
-	34, // 51: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
-	34, // 52: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
-	9,  // 53: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
-	40, // [40:54] is the sub-list for method output_type
-	26, // [26:40] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	1,  // 7: farsnap.v2.PinRequest.shown:type_name -> farsnap.v2.Pin
+	1,  // 8: farsnap.v2.PinReply.pin:type_name -> farsnap.v2.Pin
+	8,  // 9: farsnap.v2.PinReply.source:type_name -> farsnap.v2.SourceNews
+	32, // 10: farsnap.v2.SourceNews.newest:type_name -> farsnap.v2.Snapshot
+	10, // 11: farsnap.v2.WorkersReply.workers:type_name -> farsnap.v2.Worker
+	1,  // 12: farsnap.v2.RenewRequest.pins:type_name -> farsnap.v2.Pin
+	1,  // 13: farsnap.v2.RenewRequest.shown:type_name -> farsnap.v2.Pin
+	8,  // 14: farsnap.v2.RenewReply.source:type_name -> farsnap.v2.SourceNews
+	3,  // 15: farsnap.v2.UnpinRequest.caller:type_name -> farsnap.v2.Owner
+	6,  // 16: farsnap.v2.UnpinRequest.seen:type_name -> farsnap.v2.NameState
+	30, // 17: farsnap.v2.UnpinRequest.uses:type_name -> farsnap.v2.UnpinRequest.UsesEntry
+	1,  // 18: farsnap.v2.PinsReply.pins:type_name -> farsnap.v2.Pin
+	32, // 19: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
+	31, // 20: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
+	32, // 21: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
+	21, // 22: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
+	21, // 23: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
+	21, // 24: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
+	25, // 25: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
+	32, // 26: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
+	33, // 27: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
+	4,  // 28: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
+	11, // 29: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
+	13, // 30: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
+	5,  // 31: farsnap.v2.Control.Find:input_type -> farsnap.v2.FindRequest
+	34, // 32: farsnap.v2.Control.Pins:input_type -> farsnap.v2.Empty
+	34, // 33: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
+	17, // 34: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
+	18, // 35: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
+	34, // 36: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
+	21, // 37: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
+	21, // 38: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
+	22, // 39: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
+	23, // 40: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
+	34, // 41: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
+	7,  // 42: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
+	12, // 43: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
+	14, // 44: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
+	6,  // 45: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
+	15, // 46: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
+	16, // 47: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
+	34, // 48: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
+	19, // 49: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
+	20, // 50: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
+	20, // 51: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
+	34, // 52: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
+	34, // 53: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
+	34, // 54: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
+	9,  // 55: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
+	42, // [42:56] is the sub-list for method output_type
+	28, // [28:42] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_control_proto_init() }

@@ -73,6 +73,11 @@ func (p *Pin) NameFor(caller uint32) string {
 // Job returns the name by which reports know a pin's job. Two users' jobs may have the same.
 func (p *Pin) Job() string { return cmp.Or(p.Name, p.Id) }
 
+// NameClaim returns what a site that has lost the pin needs in order to close its name.
+func (p *Pin) NameClaim() *Claim {
+	return &Claim{Job: p.Name, Uid: p.Owner.GetUid(), Snapshot: p.Snapshot.GetNumber(), Id: p.Id, Revision: p.Revision}
+}
+
 // HasAbandoned reports whether the pin will never rely on what was kept for that move. One without a number is never abandoned.
 func (p *Pin) HasAbandoned(move int64) bool {
 	return p.Abandoned.GetAfter() < move && move <= p.Abandoned.GetLast()
