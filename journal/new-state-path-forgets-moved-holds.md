@@ -18,7 +18,7 @@ That directory's list of destinations is recorded first, so its holds stay until
 
 **Rejected.** Deciding at the start, by the missing record alone. If two sources for one subvolume lose their disk together, the first to start would take the other's holds.
 
-**What is left to `takeover`.** An old `source.dir` that is still there, or can't be read, can't be told from a second source's. Nor can a directory without a mark.
+**What is left to `takeover`.** An old `source.dir` that is still there, or can't be read, can't be told from a second source's, unless [the subvolume's old path has gone](old-state-hides-moved-holds.md). Nor can a directory without a mark.
 
 **Cost.** The source can't know of those holds until a destination calls, so it begins a scan, which the call interrupts. While a destination needs a snapshot that is gone, each of its calls reads the root tree.
 

@@ -14,6 +14,6 @@ so the hold keeps its number and stands in for the pin's.
 
 **Cost.** A recovery while pins are evacuated first reads that copy from the source's own disk.
 
-**What is left.** If the copy couldn't be written, nobody has the hold's number, and the pin still loses those files.
+A copy that couldn't be written took [a further fix](put-off-rescue-without-a-copy.md).
 
 **Test.** `e2e/bugs/pins/put-off-rescue-loses-its-hold.sh`.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/catalog/transfer"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/model/tree/treetest"
 	"farsnap/internal/rpc/pb"
@@ -70,4 +71,8 @@ func TestAReserveTakesAtMostAQuarterOfItsStoreAndIsChargedForIt(t *testing.T) {
 	assert.Error(t, v.checkRoom(tree.Snapshot{Entries: 5_000_000}))
 	v.size.Store(300 << 20)
 	assert.Error(t, v.checkRoom(tree.Snapshot{Entries: 1}))
+
+	assert.NoError(t, v.fits())
+	v.cfg.Node.Store.Capacity = config.Size(charged)
+	assert.ErrorIs(t, v.fits(), transfer.ErrTooLarge)
 }

@@ -1,6 +1,8 @@
 package btrfs
 
 import (
+	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"slices"
@@ -15,14 +17,14 @@ var _ driver.Finder = (*Driver)(nil)
 
 // Find implements driver.Finder. A mark that differs from this source's may be an earlier run's, whose
 // CA, source.dir or subvolume has been replaced. It may also be a second source's, even if that one's
-// destination calls here by mistake. So a directory is taken only if its source has neither a lock on it
-// nor a record of it, and it is for this tree.
+// destination calls here by mistake. So a directory is taken only if its source has no lock on it
+// and couldn't take it up again, and it is for this tree.
 func (d *Driver) Find(ids []uuid.UUID, enrol func([]string) error) (found bool, err error) {
 	all, err := d.dirsWithHolds(d.dir())
 	if err != nil {
 		return false, err
 	}
-	i := slices.IndexFunc(all, func(f foundDir) bool { return d.hasOneOf(f, ids) && f.isAbandoned() })
+	i := slices.IndexFunc(all, func(f foundDir) bool { return d.hasOneOf(f, ids) && d.isAbandoned(f) })
 	if i < 0 {
 		return false, nil
 	}
@@ -33,7 +35,7 @@ func (d *Driver) Find(ids []uuid.UUID, enrol func([]string) error) (found bool, 
 		}
 	}()
 	for _, f := range all {
-		if !f.owner.is(all[i].owner) || !f.isAbandoned() {
+		if !f.owner.is(all[i].owner) || !d.isAbandoned(f) {
 			continue
 		}
 		dir, err := f.open(d.dir())
@@ -64,8 +66,14 @@ func (d *Driver) Find(ids []uuid.UUID, enrol func([]string) error) (found bool, 
 	return true, nil
 }
 
-// isAbandoned reports whether the source.dir in the mark has lost its record of the directory. It is false in doubt.
-func (f foundDir) isAbandoned() bool {
+// isAbandoned reports whether the source.dir in the mark has lost its record of the directory, or the mark is
+// this deployment's from before the subvolume moved, so that no source can start with it. It is false in doubt.
+func (d *Driver) isAbandoned(f foundDir) bool {
+	if f.owner.deployment == d.deployment && f.owner.subvolume == d.subvolume.String() {
+		if _, err := os.Stat(f.owner.path); errors.Is(err, fs.ErrNotExist) {
+			return true
+		}
+	}
 	records, err := loadDirs(f.owner.stateDir)
 	return f.owner.stateDir != "" && err == nil && !slices.ContainsFunc(records, f.same)
 }

@@ -1,0 +1,9 @@
+# A `directory` source that reboots in the upgrade releases nothing for a day
+
+What remained of [source-restarts-twice-and-releases-nothing](source-restarts-twice-and-releases-nothing.md), **found by** its fixer. Script: `e2e/bugs/upgrade/source-reboots-in-the-upgrade-and-releases-nothing.sh`.
+
+The new source starts, takes a snapshot and reboots, all before the catalog nodes of d25255d are upgraded. The site then kept every held snapshot for a pin lifetime, against HOLD1.
+
+**Cause.** After a new mount, the ledger can't be told from an old image of it, so its word that the site is `unserved` is dropped (`source/upgrade.go`).
+
+Open.
