@@ -37,7 +37,7 @@ func TestAReadOfAHydratedBlockOutlastsAnothersStuckFetch(t *testing.T) {
 		require.Nil(t, v.host.blocks.flights.begin(id))
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
-		r := demand{view: v, file: prefetch.File{Stub: id.Stub}, into: make([]byte, 10)}
+		r := demand{view: v, file: prefetch.File{Stub: id.Stub}, part: tree.Range{End: 10}, into: make([]byte, 10)}
 		v.options.LookAhead = true
 		lacking, err := r.obtain(ctx, []block.ID{id})
 		require.NoError(t, err)

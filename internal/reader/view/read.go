@@ -29,26 +29,25 @@ func (v *View) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset in
 	if offset < 0 || !file.IsRegular() {
 		return 0, fs.ErrInvalid
 	}
-	for {
-		var n int
-		var err error
-		if file := v.relisted.current(file); file.Holes != "" {
+	var n int
+	err := v.relisted.try(file, func(file *tree.Entry) (err error) {
+		if file.Holes != "" {
 			n, err = v.readSparse(ctx, file, p, offset)
 		} else {
 			n, err = v.readData(ctx, file, p, offset)
 		}
-		if !errors.Is(err, errRelisted) {
-			return n, err
-		}
-	}
+		return err
+	})
+	return n, err
 }
 
 // readData is ReadAt for a range that has no holes.
 func (v *View) readData(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
 	length := int(max(min(int64(len(p)), file.Size-offset), 0))
 	for done := 0; done < length; done += maxDemand {
-		r := demand{view: v, file: v.describe(file), dir: file.Parent, offset: offset + int64(done), into: p[done:min(done+maxDemand, length):len(p)]}
-		r.identity = identityOf(&file.Attr)
+		end := min(done+maxDemand, length)
+		r := v.demandFor(file, tree.Range{Start: offset + int64(done), End: offset + int64(end)})
+		r.into = p[done:end:len(p)]
 		if err := r.run(ctx); err != nil {
 			return 0, err
 		}
@@ -62,29 +61,24 @@ type demand struct {
 	file     prefetch.File
 	identity identity
 	dir      tree.Ino
-	offset   int64
-	into     []byte // its spare capacity is the caller's too
+	part     tree.Range
+	into     []byte // nil for Prepare; its spare capacity is the caller's too
+	kept     bool   // its blocks are to stay in the cache, for a read that follows
 	class    pb.Class
 	first    bool // no read has touched its first block before
 }
 
+func (v *View) demandFor(file *tree.Entry, part tree.Range) demand {
+	return demand{view: v, file: v.describe(file), identity: identityOf(&file.Attr), dir: file.Parent, part: part}
+}
+
 // run allocates nothing, and doesn't look at ctx, if the cache has all the blocks.
 func (r *demand) run(ctx context.Context) error {
-	v, end := r.view, r.offset+int64(len(r.into))
+	v := r.view
 	v.stats.read.Add(int64(len(r.into)))
-	v.budget.Earn(int64(len(r.into)))
-	ids := block.Span(make([]block.ID, 0, maxDemand/block.Size+1), r.file.Stub, r.offset, end)
-	var listed bool
-	now := time.Now()
-	if r.first, listed = v.noteRead(ids, now); r.first {
-		v.fills.noteOpened(r.file.Ino)
-	}
-	if !listed && r.file.Size > block.Size {
-		last := ids[len(ids)-1]
-		v.awaitList(ctx, last, now)
-		listed = v.onList(last)
-	}
-	r.class = v.readAhead(r.file, r.offset, end, listed, now)
+	ids := block.Span(make([]block.ID, 0, maxDemand/block.Size+1), r.file.Stub, r.part.Start, r.part.End)
+	r.class = pb.Class_CLASS_WAITED
+	listed := !v.obtained.prepared(ids) && r.announce(ctx, ids)
 	var lacking []block.ID
 	for _, id := range ids {
 		if found, err := r.fromCache(id); err != nil {
@@ -93,10 +87,29 @@ func (r *demand) run(ctx context.Context) error {
 			lacking = append(lacking, id)
 		}
 	}
-	if len(lacking) == 0 {
-		return nil
+	if len(lacking) > 0 {
+		if err := r.wait(ctx, lacking, listed || r.file.Size <= block.Size); err != nil {
+			return err
+		}
 	}
-	return r.wait(ctx, lacking, listed || r.file.Size <= block.Size)
+	v.obtained.note(r, ids)
+	return nil
+}
+
+// announce tells the prefetch policies of the read, and reports whether its end is on the view's list.
+func (r *demand) announce(ctx context.Context, ids []block.ID) (listed bool) {
+	v, now := r.view, time.Now()
+	v.budget.Earn(r.part.Len())
+	if r.first, listed = v.noteRead(ids, now); r.first {
+		v.fills.noteOpened(r.file.Ino)
+	}
+	if !listed && r.file.Size > block.Size {
+		last := ids[len(ids)-1]
+		v.awaitList(ctx, last, now)
+		listed = v.onList(last)
+	}
+	r.class = v.readAhead(r.file, r.part.Start, r.part.End, listed, now)
+	return listed
 }
 
 // wait has its own copy of the demand, so that run's stays on the stack.
@@ -186,13 +199,13 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 		return fmt.Errorf("%v: %w", ids[0], block.ErrDamaged)
 	}
 	v.stats.storeWaits.Add(1)
-	v.budget.Charge(outcome.PulledWireBytes - int64(len(r.into)))
+	v.budget.Charge(outcome.PulledWireBytes - r.part.Len())
 	m := prefetch.Miss{Dir: r.dir, Waited: time.Since(started), Cold: outcome.ColdBytes > 0}
 	if m.Cold {
 		v.stats.waitedCold(m.Waited)
 		v.waitedOnFile(r.file, m.Waited)
 	}
-	v.noteMiss(ids[0], m, r.first && r.offset == 0)
+	v.noteMiss(ids[0], m, r.first && r.part.Start == 0)
 	return nil
 }
 
@@ -205,12 +218,15 @@ func (r *demand) fromCache(id block.ID) (found bool, err error) {
 }
 
 func (r *demand) finishes(id block.ID) bool {
-	return r.offset+int64(len(r.into)) >= id.Offset()+int64(id.Len())
+	return !r.kept && r.part.End >= id.Offset()+int64(id.Len())
 }
 
 // fill copies the block's part of the read.
 func (r *demand) fill(frame block.Frame) error {
-	at, streaming := frame.ID().Offset()-r.offset, r.class == pb.Class_CLASS_AHEAD
+	if r.into == nil {
+		return nil
+	}
+	at, streaming := frame.ID().Offset()-r.part.Start, r.class == pb.Class_CLASS_AHEAD
 	if streaming && at >= 0 {
 		r.view.host.unpackAhead(frame.ID())
 	}

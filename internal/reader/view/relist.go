@@ -41,6 +41,15 @@ type relisted struct {
 	entries *lru.Cache[identity, *tree.Entry]
 }
 
+// try runs a read with the file's newest entry, until it ends with another result than errRelisted.
+func (r *relisted) try(file *tree.Entry, read func(*tree.Entry) error) error {
+	for {
+		if err := read(r.current(file)); !errors.Is(err, errRelisted) {
+			return err
+		}
+	}
+}
+
 func (r *relisted) current(file *tree.Entry) *tree.Entry {
 	if !r.any.Load() {
 		return file

@@ -77,6 +77,8 @@ type View interface {
 	ReadDir(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error
 	ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error
 	ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error)
+	Prepare(ctx context.Context, file *tree.Entry, part tree.Range) error
+	Obtained(file *tree.Entry) bool
 	ReadTimeout() time.Duration
 	Turn() int
 }
@@ -166,7 +168,11 @@ func (f *FS) find(ctx context.Context, node uint64, e *tree.Entry) (err error) {
 // introduce returns what tells the kernel of an entry.
 func (f *FS) introduce(e *tree.Entry) fuse.EntryOut {
 	f.entries.put(e)
-	return fuse.EntryOut{NodeId: uint64(e.Ino), Generation: e.Gen, EntryValid: forever, AttrValid: forever, Attr: attrOf(&e.Attr)}
+	out := fuse.EntryOut{NodeId: uint64(e.Ino), Generation: e.Gen, EntryValid: forever, AttrValid: forever, Attr: attrOf(&e.Attr)}
+	if f.announcesReads(e) {
+		out.AttrValid = 0
+	}
+	return out
 }
 
 func attrOf(a *tree.Attr) fuse.Attr {
@@ -240,7 +246,7 @@ func (f *FS) Know(e tree.Entry) bool {
 	return !old
 }
 
-func (f *FS) getAttr(c *call, out []byte) (int, error) {
+func (f *FS) getAttr(c *call, in *fuse.GetAttrIn, out []byte) (int, error) {
 	getattrs.Inc()
 	if err := f.checkGuard(c); err != nil {
 		return 0, err
@@ -248,7 +254,14 @@ func (f *FS) getAttr(c *call, out []byte) (int, error) {
 		return 0, err
 	}
 	err := f.find(c, c.in.NodeId, &c.entry)
-	return put(out, fuse.AttrOut{AttrValid: f.attrValid(c.in.NodeId), Attr: attrOf(&c.entry.Attr)}), err
+	if err == nil && in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		err = f.prepareRead(c)
+	}
+	attr := fuse.AttrOut{AttrValid: f.attrValid(c.in.NodeId), Attr: attrOf(&c.entry.Attr)}
+	if f.announcesReads(&c.entry) {
+		attr.AttrValid = 0
+	}
+	return put(out, attr), err
 }
 
 func (f *FS) readlink(c *call, out []byte) (int, error) {

@@ -185,7 +185,7 @@ func (f *FS) dispatch(c *call, request, out []byte) (n int, err error) {
 	case opListXAttr:
 		return f.listXAttr(c, as[fuse.GetXAttrIn](request).Size, out)
 	case opGetAttr:
-		return f.getAttr(c, out)
+		return f.getAttr(c, as[fuse.GetAttrIn](request), out)
 	case opReadlink:
 		return f.readlink(c, out)
 	case opLseek:
@@ -195,15 +195,18 @@ func (f *FS) dispatch(c *call, request, out []byte) (n int, err error) {
 	case opIoctl:
 		return 0, refusal(unix.ENOTTY)
 	case opInit:
-		return put(out, negotiate(as[fuse.InitIn](request[:requestSize]))), nil
+		return put(out, f.negotiate(as[fuse.InitIn](request[:requestSize]))), nil
 	}
 	// The kernel then stops asking. Above all, it opens and closes files and directories by itself.
 	return 0, refusal(unix.ENOSYS)
 }
 
 // negotiate answers INIT. No other answer depends on it, so a new agent needn't see it.
-func negotiate(in *fuse.InitIn) fuse.InitOut {
+func (f *FS) negotiate(in *fuse.InitIn) fuse.InitOut {
 	agreed := in.Flags64() & capabilities
+	if f.view.ReadTimeout() > 0 {
+		agreed |= fuse.CAP_AUTO_INVAL_DATA // See announcesReads.
+	}
 	if agreed&fuse.CAP_INIT_EXT == 0 {
 		agreed = uint64(uint32(agreed)) // The request ends before its second word of flags.
 	}

@@ -13,6 +13,15 @@ import (
 
 func (f *FS) read(c *call, out []byte) (int, error) {
 	reads.Inc()
+	n, err := f.readInTime(c, out)
+	for (errors.Is(err, view.ErrTimeout) || errors.Is(err, context.DeadlineExceeded)) && f.wouldCutShort(c) {
+		n, err = f.readAll(c, c, out)
+	}
+	return n, err
+}
+
+// readInTime gives a request what is left of its reader's timeout.
+func (f *FS) readInTime(c *call, out []byte) (int, error) {
 	waited, failed := f.failures.waited(&c.in)
 	var ctx context.Context = c
 	excused := false

@@ -39,6 +39,8 @@ type fakeView struct {
 
 	timeout time.Duration // of a stall
 
+	obtained atomic.Bool // all files are
+
 	turn    atomic.Int32
 	waiting atomic.Int32
 	healed  chan struct{}
@@ -139,6 +141,12 @@ func (v *fakeView) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offse
 	}
 	return copy(p, bytes.Repeat([]byte{byte(file.Ino)}, len(p))), nil
 }
+
+func (v *fakeView) Prepare(ctx context.Context, file *tree.Entry, _ tree.Range) error {
+	return v.before(ctx, "read "+v.entries[file.Ino].Name)
+}
+
+func (v *fakeView) Obtained(*tree.Entry) bool { return v.obtained.Load() }
 
 func (v *fakeView) ReadTimeout() time.Duration { return v.timeout }
 

@@ -53,6 +53,18 @@ func (t thread) read(file string) (string, error) {
 	return string(text), err
 }
 
+// readStart returns at least a file's first line, or nothing. It makes a third of read's system calls.
+func (t thread) readStart(file string) string {
+	fd, err := unix.Open(fmt.Sprintf("/proc/%d/%s", t, file), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return ""
+	}
+	defer unix.Close(fd)
+	var text [256]byte
+	n, _ := unix.Read(fd, text[:])
+	return string(text[:max(n, 0)])
+}
+
 // field returns the value of a line in a thread's status.
 func field(status, name string) string {
 	_, rest, _ := strings.Cut(status, "\n"+name+":\t")
