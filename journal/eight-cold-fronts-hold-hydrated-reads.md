@@ -12,4 +12,4 @@
 
 **Cost.** A long cold start of many jobs gains a front every 2 s, up to one for each job. That wasn't measured on a large burst.
 
-**What is left.** [Jobs on one pin](eight-cold-fronts-hold-their-pins-reads.md).
+[Jobs on one pin](eight-cold-fronts-hold-their-pins-reads.md) needed another fix.

@@ -1,16 +1,31 @@
 # A read timeout cuts a read short
 
-Found by a tester of the clients, whose readers compared each `pread` with the source while the link was cut. Script: `e2e/bugs/users/timeout-cuts-a-read-short.sh`.
+**Found by** a tester of the clients, whose readers compared each `pread` with the source while the link was cut.
 
-One block of a file is hydrated. Under `--read-timeout`, which Slurm jobs have by default, a read of 4 MiB that starts there returns 256 KiB and no error. So `dd bs=4M skip=2 count=1` writes
-a sixteenth of its range, and exits with 0. With none of the file hydrated, it fails. The bytes that come are right, and a program that reads on gets `EIO`.
+One block of a file is hydrated. Under `--read-timeout`, which Slurm jobs have by default, a read of 4 MiB that starts there returned 256 KiB and no error. So `dd bs=4M skip=2 count=1` wrote
+a sixteenth of its range, and exited with 0. That breaks B4, by which a read never returns partial contents, and MOUNT7, by which the timeout fails it with `EIO`.
 
-That breaks B4, by which a read never returns partial contents, and MOUNT7, by which the timeout fails it with `EIO`. The manual doesn't mention it.
+**Cause.** `filemap_read` (`mm/filemap.c`) ends with `return already_read ? already_read : error`. It copies cached pages without a request, and no request has the read's length. d25255d has it too.
 
-**Cause.** The kernel asks for pages, and `FS.read` (`internal/worker/fusefs/read.go`) fails the first cold one. The kernel's `filemap_read` drops an error once it has copied
-anything, as it does for a local disk. d25255d has it too.
+**Fix** (`internal/worker/fusefs/whole.go`). With `FUSE_AUTO_INVAL_DATA`, `fuse_cache_read_iter` (`fs/fuse/file.c`) first asks for attributes that have expired, and returns that request's error.
+A mount with a timeout has that flag, and lets the attributes of a file of several blocks expire at once, until the view has obtained all of it. The agent finds the read's range in `/proc`, and answers
+once `View.Prepare` has fetched it. That takes for granted what the view has read before, so cached pages stay readable with the stores down. If a later page times out all the same, the read
+[waits on](begun-read-outlasts-its-timeout.md). So it does on a mount that an earlier release made, which lacks the flag.
 
-**Why the agent can't fix it.** `filemap_read` (`mm/filemap.c`) ends with `return already_read ? already_read : error`. It copies cached pages without any request, so the agent can't fail those first, and isn't told the length of the read.
-`fuse_direct_io` (`fs/fuse/file.c`) ends alike, so giving up the page cache wouldn't help a read of more than one request. Only waiting for ever avoids it, which is `--read-timeout 0`.
+**Rejected.** `fuse_direct_io` drops errors alike, so giving up the page cache wouldn't help. Pushing the range with `FUSE_NOTIFY_STORE` has the agent wait for page locks that only its own answers free.
 
-Open.
+**Cost**, only under a timeout. One `dd` of 192 MiB, one run each, on 32 cores with a load of 80:
+
+| Reads of | Hydrated, before | After | Cold, before | After |
+|---|---|---|---|---|
+| 4 KiB | 342 MB/s | 39 | | |
+| 128 KiB | 345 | 168 | 288 | 253 |
+| 4 MiB | 552 | 348 | 370 | 199 |
+| 192 MiB | 153 | 122 | 190 | 81 |
+
+A cached `read` of a partly read file takes 40 to 50 µs and a `stat` 13, where each took under 2. They wait while the agent is down, or has forgotten the file and reaches no catalog node.
+A file that has been read whole costs nothing more. Eighteen parts of 1.5 MB brought the same bytes across the link as before. A read that is longer than the agent's cache comes from the stores twice.
+
+**Not covered.** `/proc` doesn't show the range of an asynchronous read, and the calls of 32-bit programs aren't known. Nor are [views without a timeout](lost-block-cuts-a-read-short.md).
+
+**Tests.** `TestATimeoutFailsAReadWhole`, `TestAReadThatHasCopiedSomethingWaitsOn`, `TestAPreparedReadCountsOnce` and `e2e/bugs/users/timeout-cuts-a-read-short.sh`.

@@ -34,8 +34,14 @@ type front struct {
 	job       string
 	user      uint32
 	lookAhead bool
+	manner    manner
 	reported  time.Time
 }
+
+// manner is how a view reads. Those of one pin and manner would wait for the same cold files.
+type manner struct{ skips, parallel bool }
+
+func mannerOf(r *pb.PathReport) manner { return manner{r.Skips, r.Parallel} }
 
 // readingList is guarded by Service.mu.
 type readingList struct {
@@ -173,7 +179,7 @@ func (l *readingList) lacks(cursor int64) bool {
 
 // mayExtend decides whether a view may add blocks, which makes it a front. Followers that find
 // the fronts slow all offer at once, and one is enough. Cold fronts are slow for a whole crowd that
-// would do no better, so there a job that has one of maxFronts gets no more.
+// would do no better, so there a job that has one of maxFronts gets no more of its manner.
 func (l *readingList) mayExtend(r *pb.PathReport, blocks int, now time.Time) bool {
 	if r.Front || blocks >= list.Strays || l.liveFor(now) == 0 {
 		return true
@@ -181,7 +187,7 @@ func (l *readingList) mayExtend(r *pb.PathReport, blocks int, now time.Time) boo
 		return false
 	}
 	for _, f := range l.fronts {
-		if f.job == r.Job && f.user == r.User && len(l.fronts) >= maxFronts && l.isCold(now) {
+		if f.job == r.Job && f.user == r.User && f.manner == mannerOf(r) && len(l.fronts) >= maxFronts && l.isCold(now) {
 			return false
 		}
 	}
@@ -206,7 +212,7 @@ func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time
 	if stays := r.Front && r.List == l.id && lag < maxFrontLag; !extended && !stays && (!wanted || !near) {
 		return false
 	}
-	l.fronts[r.View] = front{job: r.Job, user: r.User, lookAhead: r.LookAhead, reported: now}
+	l.fronts[r.View] = front{job: r.Job, user: r.User, lookAhead: r.LookAhead, manner: mannerOf(r), reported: now}
 	if r.Cold && (r.LookAhead || l.aheadCrowd == 0) { // Followers with look-ahead would wait less than this front.
 		l.cold = now
 	}

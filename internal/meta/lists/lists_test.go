@@ -357,6 +357,13 @@ func TestOneJobsOffersToOvertakeColdFrontsAreBounded(t *testing.T) {
 	assert.True(t, l.mayExtend(&pb.PathReport{User: 5}, 1, now))
 	l.challenged = time.Time{}
 	assert.True(t, l.mayExtend(&pb.PathReport{Job: "another"}, 1, now))
+	for _, unlike := range []*pb.PathReport{{View: 20, Skips: true}, {View: 21, Parallel: true}} {
+		l.challenged = time.Time{}
+		require.True(t, l.mayExtend(unlike, 1, now))
+		l.lead(unlike, 0, true, now)
+		l.challenged = time.Time{}
+		assert.False(t, l.mayExtend(unlike, 1, now))
+	}
 }
 
 func TestAFrontRepeatsWhatANewHomeNodeLacks(t *testing.T) {

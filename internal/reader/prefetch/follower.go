@@ -174,7 +174,9 @@ func (f *Follower) WaitLimit(id block.ID, began time.Time) time.Duration {
 
 // Waits notes that a read begins to wait for the list. Until one does, the cache may have all of
 // it from an earlier job, and no pack is fetched. Waited must follow.
-func (f *Follower) Waits() { f.waiting, f.window.wanted = f.waiting+1, true }
+func (f *Follower) Waits() {
+	f.waiting, f.window.wanted, f.reports.parallel = f.waiting+1, true, f.waiting > 0
+}
 
 // Waited notes a wait for the list, and whether the read then gave up.
 func (f *Follower) Waited(id block.ID, waited time.Duration, gaveUp bool) {

@@ -254,6 +254,25 @@ func TestAFollowerOffersToOvertakeAColdFront(t *testing.T) {
 	assert.True(t, s.reportDue())
 }
 
+func TestAnOfferSaysWhyTheFollowerMayBeFaster(t *testing.T) {
+	offer := func(resumeAt, readers int) [2]bool {
+		s := join(t, 50, true)
+		s.readOn(1, 40)
+		s.readOn(resumeAt, 50)
+		for i := range readers {
+			s.Read(small(50+i), start)
+			s.Waits()
+		}
+		s.Waited(small(50), frontWait, false)
+		s.report(&pb.ListPlace{List: 7, Cursor: 51, Front: true})
+		asFront := s.Report(start)
+		return [2]bool{asFront.Skips, asFront.Parallel}
+	}
+	assert.Equal(t, [2]bool{false, false}, offer(40, 1))
+	assert.Equal(t, [2]bool{true, false}, offer(41, 1))
+	assert.Equal(t, [2]bool{false, true}, offer(40, 2))
+}
+
 func TestAFollowerWaitsForTheFrontsLargeFileButNotItsOwn(t *testing.T) {
 	s := join(t, 50, true)
 	s.readOn(1, 50)

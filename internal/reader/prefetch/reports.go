@@ -38,6 +38,8 @@ type reports struct {
 	cold    coldShare
 	failed  bool // the last report got no answer, so no read waits for the next
 	offered bool // it has offered to extend the list with its path
+
+	skips, parallel bool // as in pb.PathReport
 }
 
 // coldShare is how much of its time a view has lately spent waiting for the source. The home node
@@ -90,10 +92,12 @@ func (f *Follower) Report(now time.Time) *pb.PathReport {
 	r := &f.reports
 	if !r.front {
 		f.path = slices.Delete(f.path, 0, max(len(f.path)-list.MaxPath, 0))
+		r.skips = f.window.skips(f.seen)
 	}
 	n := min(len(f.path), list.MaxPath)
 	r.sent, f.path = append([]block.ID{}, f.path[:n]...), slices.Delete(f.path, 0, n)
 	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold.most(now), Avoid: slices.Clone(f.avoid), Reading: f.reading(now), Front: r.front}
+	report.Skips, report.Parallel = r.skips, r.parallel
 	r.sentAt, r.offered, r.reading = now, len(f.path) == 0, report.Reading
 	return report
 }

@@ -103,8 +103,11 @@ type PathReport struct {
 	Avoid     []uint64               `protobuf:"fixed64,9,rep,packed,name=avoid,proto3" json:"avoid,omitempty"` // lists that it has found stale
 	// The inode of a large file that it is reading after the path. That goes on the list only
 	// if a small file follows, but others who want it should wait.
-	Reading       uint64 `protobuf:"varint,10,opt,name=reading,proto3" json:"reading,omitempty"`
-	Front         bool   `protobuf:"varint,11,opt,name=front,proto3" json:"front,omitempty"` // as it was last told
+	Reading uint64 `protobuf:"varint,10,opt,name=reading,proto3" json:"reading,omitempty"`
+	Front   bool   `protobuf:"varint,11,opt,name=front,proto3" json:"front,omitempty"` // as it was last told
+	// Why it may be faster than a cold front on its own pin, as it last found when it followed.
+	Skips         bool `protobuf:"varint,12,opt,name=skips,proto3" json:"skips,omitempty"`       // it has left out some of the list
+	Parallel      bool `protobuf:"varint,13,opt,name=parallel,proto3" json:"parallel,omitempty"` // several of its reads wait for the list at once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +215,20 @@ func (x *PathReport) GetReading() uint64 {
 func (x *PathReport) GetFront() bool {
 	if x != nil {
 		return x.Front
+	}
+	return false
+}
+
+func (x *PathReport) GetSkips() bool {
+	if x != nil {
+		return x.Skips
+	}
+	return false
+}
+
+func (x *PathReport) GetParallel() bool {
+	if x != nil {
+		return x.Parallel
 	}
 	return false
 }
@@ -846,7 +863,7 @@ const file_farsnap_v2_lists_proto_rawDesc = "" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\x03R\x02to\"\xff\x01\n" +
+	"\x02to\x18\x04 \x01(\x03R\x02to\"\xb1\x02\n" +
 	"\n" +
 	"PathReport\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x06R\x04view\x12\x10\n" +
@@ -861,7 +878,9 @@ const file_farsnap_v2_lists_proto_rawDesc = "" +
 	"\x05avoid\x18\t \x03(\x06R\x05avoid\x12\x18\n" +
 	"\areading\x18\n" +
 	" \x01(\x04R\areading\x12\x14\n" +
-	"\x05front\x18\v \x01(\bR\x05front\"\x93\x01\n" +
+	"\x05front\x18\v \x01(\bR\x05front\x12\x14\n" +
+	"\x05skips\x18\f \x01(\bR\x05skips\x12\x1a\n" +
+	"\bparallel\x18\r \x01(\bR\bparallel\"\x93\x01\n" +
 	"\tListPlace\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x03R\x06cursor\x12\x14\n" +

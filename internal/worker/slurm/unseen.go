@@ -80,6 +80,13 @@ func lostSubmission(ctx context.Context, cfg *config.Config, job queued) (uint64
 func readSubmitted(ctx context.Context, id string, restarts uint64) (submitted, error) {
 	output, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--states=all", "--jobs="+id,
 		"--Format=JobID: ,ArrayJobID: ,RestartCnt: ,SubmitTime: ,admin_comment: ")
+	if err != nil {
+		return submitted{}, err
+	}
+	return parseSubmitted(output, id, restarts)
+}
+
+func parseSubmitted(output, id string, restarts uint64) (submitted, error) {
 	if note := notedTime.FindStringSubmatch(output); note != nil {
 		unix, err := strconv.ParseUint(note[1], 10, 64)
 		return submitted{unix: unix, known: true, noted: true}, err
@@ -91,5 +98,5 @@ func readSubmitted(ctx context.Context, id string, restarts uint64) (submitted, 
 			return submitted{unix: unix, known: true}, nil
 		}
 	}
-	return submitted{}, err
+	return submitted{}, nil
 }

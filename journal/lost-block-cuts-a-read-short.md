@@ -1,0 +1,14 @@
+# A lost block cuts a read short
+
+**Found by** a developer, looking for [the same mistake](timeout-cuts-a-read-short.md) elsewhere. One block of a file is hydrated, and its hold is broken. In a view with no read timeout, a read of 4 MiB returns
+that block and no error. The next read gets `EIO`. A bad sector at the source or an ended pin would do the same. It breaks B4, though a local disk with a bad sector answers alike.
+
+**Cause.** `filemap_read` drops an error once it has copied anything.
+
+**Why it stays.** The only request that can fail a read whole is one for the file's attributes, before each read. Views with a timeout make that, and pass the script. Dropping the test of the timeout in
+`announcesReads`, `negotiate` and `newView` would do so for all. But every job's first reading of a long file would then be 1.3 to 9 times slower, and its cached reads would wait for a dead agent.
+Nor would it help for a block that was read before and has been lost since. Waiting on, as after a timeout, would never end.
+
+**Script.** `e2e/bugs/users/lost-block-cuts-a-read-short.sh`.
+
+Open.
