@@ -130,7 +130,7 @@ func (f *strike) flip(bits int, chosen func(path string) bool) {
 // flipCatalog spoils a few bits of a stopped catalog node or source.
 func (f *strike) flipCatalog() {
 	m := f.anyDisk()
-	if m.store || m == f.source && !f.lock(&f.history) || m != f.source && !f.lock(&f.catalogLoss) {
+	if m.store || (m == f.source || f.voterCount == 1) && !f.lock(&f.history) || m != f.source && !f.lock(&f.catalogLoss) {
 		return
 	}
 	f.take(m)

@@ -66,6 +66,10 @@ var faultKinds = []faultKind{
 	{"lose-catalogs-and-store", 2, (*strike).loseCatalogsAndStore},
 	{"snapshot", 2, (*strike).snapshot},
 	{"verify", 1, (*strike).verify},
+	{"slow-link", 2, (*strike).slowLink},
+	{"lossy", 2, (*strike).lossy},
+	{"kill-agent", 2, func(f *strike) { f.kind = "kill"; f.restart(kill, pick(f.rng, f.workers)) }},
+	{"evict", 2, (*strike).evict},
 	{"source-power", 0, func(f *strike) { f.power(f.source) }},
 	// These two excuse the errors of older pins, and so would hide other faults' harm.
 	{"break", 0, (*strike).breakHolds},

@@ -69,6 +69,13 @@ var forgeries = []struct {
 			e.End += time.Hour.Milliseconds()
 		}
 	}},
+	{"right-bytes", func(e *event) { // Answers differ, and the truth is unknown.
+		if e.Kind == "truth" {
+			e.Kind = ""
+		} else if e.Kind == "read" && len(e.Sums) > 0 {
+			e.Sums = []uint32{uint32(e.View)}
+		}
+	}},
 	{"jobs-start", func(e *event) {
 		if e.Kind == "view" && e.Lease == "" {
 			e.Err = "refused"
@@ -100,6 +107,14 @@ var rareForgeries = []struct {
 		if e.Kind == "status" {
 			e.Number = 1
 		}
+	}},
+	{"checked walks", "one-snapshot", func(e *event) {
+		if e.Kind == "inodes" {
+			e.Inodes = map[string]string{generationLink: "1", "elsewhere": "1"}
+		}
+	}},
+	{"calls failed by a timeout", "pinned-stays", func(e *event) {
+		e.Timeout *= 1000
 	}},
 	{"checked warms", "pinned-stays", func(e *event) {
 		if e.Kind == "warm" {

@@ -31,7 +31,12 @@ type task struct {
 	Browse bool          // list everything
 	Pieces []event       // to read again
 	Way    string        // to read: see reader
+	Dawdle time.Duration // within each listing and read, while the file is open
+	Life   time.Duration // until it is killed, unless that is zero
 }
+
+// dawdle is the task's.
+var dawdle time.Duration
 
 // job prints an event for each call.
 func job(file string) {
@@ -42,11 +47,14 @@ func job(file string) {
 	say := func(e event) event { must(out.Encode(e)); return e }
 	number, _ := strconv.ParseInt(os.Getenv("FARSNAP_SNAPSHOT"), 10, 64)
 	say(event{Kind: "opened", End: now(), Number: number, UUID: os.Getenv("FARSNAP_SNAPSHOT_UUID")})
+	if dawdle = t.Dawdle; t.Life > 0 {
+		time.AfterFunc(t.Life, func() { must(syscall.Kill(os.Getpid(), kill)) })
+	}
 	for _, p := range t.Pieces {
 		say(read(t.Root, p.Path, p.First, p.Count, t.Way))
 	}
 	if t.Whole {
-		walk(t.Root, ".", t.Way, say)
+		say(event{Kind: "inodes", Inodes: walk(t.Root, ".", t.Way, say), End: now()})
 	}
 	if t.Browse {
 		walk(t.Root, ".", "none", say)
@@ -74,28 +82,63 @@ func job(file string) {
 	}
 }
 
-func walk(root, dir, way string, say func(event) event) {
+// walk returns the inodes that it met.
+func walk(root, dir, way string, say func(event) event) map[string]string {
+	inodes := map[string]string{}
 	for name, attributes := range say(list(root, dir)).Entries {
-		switch path := filepath.Join(dir, name); attributes[0] {
+		path, stat := filepath.Join(dir, name), unix.Stat_t{}
+		if dir != wideDir && unix.Lstat(filepath.Join(root, path), &stat) == nil {
+			inodes[path] = fmt.Sprint(stat.Dev, ":", stat.Ino)
+		}
+		switch attributes[0] {
 		case 'd':
-			walk(root, path, way, say)
+			maps.Copy(inodes, walk(root, path, way, say))
 		case '-':
 			if way != "none" {
 				say(read(root, path, 0, wholeFile, way))
 			}
 		}
 	}
+	return inodes
 }
 
+func readDir(path string) (all []fs.DirEntry, err error) {
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	for ; ; time.Sleep(dawdle) {
+		some, err := dir.ReadDir(100)
+		if all = append(all, some...); errors.Is(err, io.EOF) {
+			return all, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// list also looks up a name beforehand, which the listing must agree with.
 func list(root, dir string) event {
 	e := event{Kind: "list", Start: now(), Path: dir, Entries: map[string]string{}}
-	entries, err := os.ReadDir(filepath.Join(root, dir))
+	guess := fmt.Sprintf("f%02d", e.Start%60)
+	guessed, missing := describe(filepath.Join(root, dir, guess))
+	entries, err := readDir(filepath.Join(root, dir))
+	if err == nil && !errors.Is(missing, fs.ErrNotExist) {
+		err = missing
+	}
 	for _, entry := range entries {
 		if _, twice := e.Entries[entry.Name()]; twice {
 			e.Entries[entry.Name()] = "? listed twice"
 		} else if err == nil {
 			e.Entries[entry.Name()], err = describe(filepath.Join(root, dir, entry.Name()))
+			if kind := entry.Type().String()[:1]; !strings.HasPrefix(e.Entries[entry.Name()], kind) {
+				e.Entries[entry.Name()] = "? listed as " + kind
+			}
 		}
+	}
+	if e.Entries[guess] != guessed {
+		e.Entries[guess] = "? looked up as " + guessed
 	}
 	if err != nil {
 		e.Entries = nil
@@ -116,9 +159,18 @@ func describe(path string) (string, error) {
 	} else if !info.IsDir() {
 		text += fmt.Sprint(" size=", info.Size(), " links=", stat.Nlink)
 	}
-	value := make([]byte, 64)
-	n, err := unix.Getxattr(path, "user.tag", value)
-	if errors.Is(err, unix.ENODATA) {
+	value := make([]byte, 4096)
+	n, err := unix.Listxattr(path, value)
+	if err != nil {
+		return "", err
+	}
+	for _, name := range slices.Sorted(strings.FieldsFuncSeq(string(value[:n]), func(r rune) bool { return r == 0 })) {
+		if n, err = unix.Getxattr(path, name, value); err != nil {
+			return "", err
+		}
+		text += fmt.Sprintf(" %s=%x", name, sum(value[:n]))
+	}
+	if n, err = unix.Getxattr(path, "user.tag", value); errors.Is(err, unix.ENODATA) {
 		return text, nil
 	}
 	return text + " tag=" + string(value[:max(n, 0)]), err

@@ -89,6 +89,7 @@ func judgeRecord(record []event) *judge {
 	j.checkOffline()
 	j.checkNumbers()
 	j.checkVerbs()
+	j.checkInodes()
 	for _, e := range j.kinds["step"] {
 		if e.Err != "" {
 			j.fail(e.Check, e, "waited in vain until %s", e.Name)
@@ -202,6 +203,8 @@ func (j *judge) checkFailure(e, v event) {
 	switch {
 	case j.mayHaveEnded(v.Lease, e.End) && (eio || strings.HasSuffix(e.Err, "stale file handle")):
 		j.counts["calls failed by an unpin"]++
+	case eio && v.Timeout > 0 && e.End-e.Start >= v.Timeout:
+		j.counts["calls failed by a timeout"]++
 	case v.Check != "" && eio && j.lastFetches(e, v):
 		j.counts["fresh fetches lost with a disk"]++
 	case v.Check != "":
@@ -293,8 +296,9 @@ func (j *judge) checkReports() {
 			j.fail("true-status", e, "%s reports a loss: %s", e.Who, e.Name)
 		}
 		// The count starts again with each process. A report may be some seconds old.
-		if len(j.kinds["walks"]) == 0 && !j.during(0, e.End, "source", "takeover", "lose-both") && slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
-			return strings.HasPrefix(f.Who, "source") && f.End < e.Start-20_000 && slices.Contains(restarts, strings.Split(f.Name, "/")[0])
+		if len(j.kinds["walks"]) == 0 && slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
+			return strings.HasPrefix(f.Who, "source") && f.End < e.Start-20_000 && slices.Contains(restarts, strings.Split(f.Name, "/")[0]) &&
+				!j.mayScan(f.Start, e.End)
 		}) {
 			if j.counts["reports after the source's restart"]++; e.Number > 0 {
 				j.fail("no-starting-over", e, "the source has scanned %d files since its restart", e.Number)
@@ -316,6 +320,13 @@ func (j *judge) checkReports() {
 			}
 		}
 	}
+}
+
+// mayScan reports whether the source had nothing to compare with in that time, or the sites had yet to catch up after that.
+func (j *judge) mayScan(start, end int64) bool {
+	return j.during(0, end, "source", "takeover") || j.during(start, end, "source", "lose-both") || slices.ContainsFunc(j.kinds["step"], func(s event) bool {
+		return strings.Contains(s.Name, "lose-both") && s.Start <= end && start <= s.End
+	})
 }
 
 func (j *judge) checkWarming() {
@@ -434,6 +445,23 @@ func (j *judge) checkAgreement(e event, uuid, path string) {
 	}
 	for i, sum := range e.Sums {
 		agree("right-bytes", e.First+i, sum)
+	}
+}
+
+// checkInodes finds two paths that are one file in a view and two at the source, or the reverse.
+func (j *judge) checkInodes() {
+	for _, e := range j.kinds["inodes"] {
+		truth, shown, meant := j.truths[e.View], map[string]string{}, map[string]string{}
+		if truth == nil {
+			continue
+		}
+		j.counts["checked walks"]++
+		for path, got := range e.Inodes {
+			want := truth.Inodes[filepath.Join(j.views[e.View].Subtree, path)]
+			if shown[want], meant[got] = cmp.Or(shown[want], got), cmp.Or(meant[got], want); shown[want] != got || meant[got] != want {
+				j.fail("one-snapshot", e, "%s is inode %s, which doesn't fit the other names", path, got)
+			}
+		}
 	}
 }
 

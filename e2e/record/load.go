@@ -26,6 +26,7 @@ var views atomic.Int64
 // lease is one life of a pin's name.
 type lease struct {
 	id, name, subtree string
+	unused            bool   // no earlier lease had the name
 	anchor            func() // ends the idle mount that renews it
 	// A lease without a name is one mount, whose pin only its agent can hand back.
 	mount *view
@@ -46,12 +47,14 @@ type pinned struct {
 // view is a job to run.
 type view struct {
 	task
-	worker *machine
-	uid    int
-	lease  *lease
-	mount  bool
-	check  string // the promise that a failed call breaks, if not the usual one
-	flags  []string
+	worker  *machine
+	uid     int
+	lease   *lease
+	mount   bool
+	check   string // the promise that a failed call breaks, if not the usual one
+	flags   []string
+	timeout time.Duration
+	library bool // It uses the Go client, as root.
 }
 
 // use takes a piece that was read or warmed.
@@ -80,10 +83,27 @@ func (s *site) startLoad(ctx context.Context, load *sync.WaitGroup) {
 		load.Go(func() {
 			rng := s.random(s.name, "names", i)
 			for n := 0; sleep(ctx, upTo(rng, 5)); n++ {
-				s.live(ctx, rng, &lease{id: fmt.Sprint(s.name, i, ".", n), name: fmt.Sprint("name", i, "-", n/3)}, life)
+				s.live(ctx, rng, &lease{id: fmt.Sprint(s.name, i, ".", n), name: fmt.Sprint("name", i, "-", n/3), unused: n%3 == 0}, life)
 			}
 		})
 	}
+	load.Go(func() {
+		for rng := s.random(s.name, "dawdlers"); sleep(ctx, upTo(rng, 3)); {
+			v := s.someView(rng, nil)
+			v.Whole, v.Dawdle, v.timeout = false, upTo(rng, 1.5), 0
+			s.open(v)
+		}
+	})
+	load.Go(func() {
+		for rng := s.random(s.name, "library"); s.library && sleep(ctx, upTo(rng, 3)); {
+			v := s.someView(rng, nil)
+			if l := pick(rng, append([]*lease{{}, {}}, s.longLeases()...)); l.name != "" {
+				v.lease = l
+			}
+			v.library, v.mount, v.uid, v.timeout, v.Life, v.Pause = true, false, 0, 0, 0, upTo(rng, 5)
+			s.open(v)
+		}
+	})
 	load.Go(func() { s.keepNameless(ctx, s.random(s.name, "nameless")) })
 	load.Go(func() { s.keepCrowding(ctx, s.random(s.name, "crowds")) })
 	load.Go(func() { s.keepWaiting(ctx, s.random(s.name, "waits")) })
@@ -111,6 +131,15 @@ func (s *site) someView(rng *rand.Rand, l *lease) view {
 	if l == nil && rng.IntN(5) == 0 {
 		v.flags = []string{"--look-ahead"}
 	}
+	// Jobs that give up must not spoil the fetches that they share with others.
+	switch rng.IntN(10) {
+	case 0:
+		v.Life = time.Millisecond + upTo(rng, 2)
+	case 1:
+		if l == nil || l.mount == nil {
+			v.timeout = time.Duration(1+rng.IntN(3)) * time.Second
+		}
+	}
 	return v
 }
 
@@ -118,6 +147,16 @@ func (s *site) someView(rng *rand.Rand, l *lease) view {
 func (s *site) change(rng *rand.Rand, kind string, l *lease, args ...string) {
 	var pin pinned
 	e := event{Kind: kind, Site: s.name, Lease: l.id, Name: l.name, Start: now()}
+	var racers sync.WaitGroup
+	defer racers.Wait()
+	for i := 0; i < 3 && kind == "pin" && l.unused; i++ { // Any of a job's workers may be the one that makes its pin.
+		v := s.someView(rng, l)
+		if v.Calls = 1; l.subtree != "" {
+			v.flags = []string{"--subtree", l.subtree}
+		}
+		racers.Go(func() { s.open(v) })
+		time.Sleep(upTo(rng, 0.03))
+	}
 	err := within(forever, func() error {
 		w, try := pick(rng, s.workers), event{Kind: "try", Site: s.name, Lease: l.id, Name: kind, Start: now()}
 		var answer any
@@ -211,7 +250,10 @@ func (r *run) mountPoint(id int64) string {
 
 // open runs one job, and records its view and its calls.
 func (s *site) open(v view) {
-	e := event{Kind: "view", Site: s.name, Who: v.worker.name, View: views.Add(1), Guest: v.uid == bob, Check: v.check}
+	e := event{Kind: "view", Site: s.name, Who: v.worker.name, View: views.Add(1), Guest: v.uid == bob, Check: v.check, Timeout: v.timeout.Milliseconds()}
+	if v.timeout > 0 {
+		v.flags = append(v.flags, "--read-timeout", v.timeout.String())
+	}
 	v.Root = s.mountPoint(e.View)
 	must(os.Chown(v.Root, v.uid, v.uid))
 	taskFile, mounted := v.Root+".task", v.lease != nil && v.lease.mount != nil
@@ -222,7 +264,7 @@ func (s *site) open(v view) {
 	text, err := json.Marshal(v.task)
 	must(errors.Join(err, os.WriteFile(taskFile, text, 0o644)))
 	if l := v.lease; l != nil {
-		if e.Lease, e.Subtree, e.Name = l.id, l.subtree, l.name; e.Guest {
+		if e.Lease, e.Subtree, e.Name = l.id, l.subtree, l.name; v.uid != ada {
 			e.Name = fmt.Sprint("@", ada, "/", l.name)
 		}
 		v.flags = append(v.flags, "--pin", e.Name)
@@ -234,6 +276,9 @@ func (s *site) open(v view) {
 	var pin pinned
 	if mounted {
 		pin, cmd.Path, cmd.Args = v.lease.made, job[0], job
+	} else if v.library {
+		cmd.Path = s.path("library")
+		cmd.Args = append([]string{cmd.Path, "-seed", fmt.Sprint(v.Seed), "-calls", fmt.Sprint(v.Calls), "-pause", v.Pause.String()}, v.flags...)
 	} else if v.mount {
 		if err := v.worker.ask(forever, v.uid, &pin, append([]string{"mount", "--json", v.Root}, v.flags...)...); err != nil {
 			s.rec.add(e.ended(err))
@@ -262,7 +307,10 @@ func (s *site) open(v view) {
 		}
 		s.rec.add(call)
 	}
-	if err = cmd.Wait(); err != nil {
+	err = cmd.Wait()
+	if status := cmd.ProcessState.ExitCode(); v.Life > 0 && e.End != 0 && now()-e.End >= v.Life.Milliseconds() && (v.mount && status == -1 || status == 128+int(kill)) {
+		err = nil
+	} else if err != nil {
 		err = fmt.Errorf("%w: %s", err, lastLine(said.String()))
 	}
 	if e.End != 0 {
@@ -313,10 +361,10 @@ func (s *site) keepNameless(ctx context.Context, rng *rand.Rand) {
 func (s *site) keepCrowding(ctx context.Context, rng *rand.Rand) {
 	for sleep(ctx, 10*time.Second+upTo(rng, 120)) {
 		var jobs sync.WaitGroup
-		same := task{Seed: rng.Uint64(), Calls: 60}
+		seed := rng.Uint64()
 		for range 3 + rng.IntN(10) {
 			v := s.someView(rng, nil)
-			v.task = same
+			v.task = task{Seed: seed, Calls: 60, Life: v.Life}
 			jobs.Go(func() { s.open(v) })
 		}
 		jobs.Wait()

@@ -40,6 +40,9 @@ func (f *strike) lose(machines ...*machine) {
 
 func (f *strike) loseNode(retire bool) {
 	m := pick(f.rng, f.nodes)
+	if m.voter && f.voterCount == 1 { // That is lose-catalogs.
+		return
+	}
 	if m.store && (retire && f.tight || !f.lock(&f.storeLoss)) || (m.voter || m.mirror && retire) && !f.lock(&f.catalogLoss) {
 		return
 	}
@@ -72,7 +75,7 @@ func (f *strike) loseCatalogs() {
 }
 
 func (f *strike) loseMajority() {
-	if f.combined || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || f.storeCount%2 == 0 && !f.lock(&f.storeLoss) {
+	if f.combined || f.voterCount == 1 || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || f.storeCount%2 == 0 && !f.lock(&f.storeLoss) {
 		return
 	}
 	spared := pick(f.rng, f.voters())

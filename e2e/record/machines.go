@@ -88,9 +88,11 @@ func (r *run) setUp() {
 			*to = append(*to, &machine{run: r, name: fmt.Sprint(name, "-", role, i), verb: verb, port: port})
 			return (*to)[len(*to)-1]
 		}
-		for i := range 3 {
+		for i := range r.voterCount {
 			m := add(&s.nodes, "catalog", "node", i)
 			m.voter, m.store = true, r.combined
+		}
+		for i := range 3 {
 			add(&s.workers, "worker", "agent", i)
 		}
 		for i := 0; i < r.storeCount && !r.combined; i++ {
@@ -100,6 +102,7 @@ func (r *run) setUp() {
 		r.sites = append(r.sites, s)
 	}
 	r.writeConfigs()
+	go r.serveLink()
 	for _, m := range r.machines() {
 		if m.inGuest() {
 			sh("mkdir", "-p", m.dir())
@@ -135,6 +138,10 @@ func (r *run) writeConfigs() {
 	description := "[source]\naddress = '127.0.0.1:7000'\n[source.synthetic]\nfiles = 1\n[destination]\nlook_ahead = false\n"
 	configs := map[*machine]string{r.source: fmt.Sprintf("[source]\nlisten = '127.0.0.1:%d'\ndir = '%s'\ninterval = '%s'\nhold_budget = '1 MB'\nlink_rate = '20 MB/s'\n%s",
 		sourcePort, r.source.data(), interval, r.tree.config())}
+	called := sourcePort
+	if r.delay > 0 {
+		called = linkPort
+	}
 	capacity := "700 MB"
 	if r.tight {
 		capacity = "48 MB"
@@ -148,7 +155,7 @@ func (r *run) writeConfigs() {
 		for _, m := range s.nodes {
 			description += fmt.Sprintf("[[node]]\nname = '%s'\naddress = '127.0.0.1:%d'\ncatalog = %t\nmirror = %t\n", m.name, m.port, m.voter, m.mirror)
 			text := catalogs + fmt.Sprintf("source = '127.0.0.1:%d'\nname = '%s'\ncopies = %d\npin_lifetime = '%v'\n[node]\nname = '%s'\nlisten = '127.0.0.1:%d'\ndir = '%s'\n",
-				sourcePort, s.name, r.copies, pinLifetime, m.name, m.port, m.data())
+				called, s.name, r.copies, pinLifetime, m.name, m.port, m.data())
 			if m.voter {
 				text += fmt.Sprintf("[node.catalog]\ncache_size = '32 MiB'\npeer_listen = '127.0.0.1:%d'\n", m.port+1)
 			} else if m.mirror {

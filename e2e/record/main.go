@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -23,12 +24,12 @@ const inside = "FARSNAP_RECORD_INSIDE"
 type options struct {
 	program, dir, driver, faults string
 	zfsMachine                   string
-	cpus, copies                 int
+	cpus, copies, voterCount     int
 	seed                         uint64
-	length, longest              time.Duration
+	length, longest, delay       time.Duration
 	sites, storeCount, overlap   int
 	combined, tight, keep, leaks bool
-	readOnly                     bool
+	readOnly, library            bool
 }
 
 // run is one run's machines, record and shared state.
@@ -43,6 +44,8 @@ type run struct {
 	history sync.Mutex
 	// stragglers are the jobs that began while the source was down.
 	stragglers sync.WaitGroup
+	// queueing is the time that faults add to the link's delay.
+	queueing atomic.Int64
 }
 
 func main() {
@@ -68,6 +71,8 @@ func main() {
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1e6), "fixes the tree and the choices, but not the timing")
 	flag.DurationVar(&o.length, "for", 5*time.Minute, "how long the load and faults last")
 	flag.DurationVar(&o.longest, "longest", 25*time.Second, "the most that a fault lasts; the mean is a quarter of it")
+	flag.DurationVar(&o.delay, "delay", 0, "of the link, each way")
+	flag.IntVar(&o.voterCount, "voters", 3, "at each destination: 1, 3 or 5")
 	flag.IntVar(&o.sites, "sites", 1, "destinations: 1 or 2")
 	flag.IntVar(&o.storeCount, "stores", 3, "separate stores at each destination: at least 2")
 	flag.IntVar(&o.copies, "copies", 2, "of hydrated blocks; with 1, hydrated-stays isn't checked")
@@ -75,6 +80,7 @@ func main() {
 	flag.IntVar(&o.overlap, "overlap", 2, "faults at once")
 	flag.BoolVar(&o.combined, "combined", false, "give each voter a store, in place of separate stores")
 	flag.BoolVar(&o.readOnly, "read-only", false, "for directory, leave the source no place for a copy of its catalog")
+	flag.BoolVar(&o.library, "library", false, "add jobs that use the Go client, which is built from the checkout")
 	flag.BoolVar(&o.keep, "keep", false, "keep the record, logs and disks of a run that passes")
 	flag.BoolVar(&o.leaks, "leaks", true, "wait at the end, for up to four minutes, until holds and evacuated data have gone")
 	flag.Parse()
@@ -98,6 +104,9 @@ func outside(o options) int {
 		sh("go", "build", "-o", dir+"/farsnap", "./cmd/farsnap")
 	} else {
 		sh("install", "-m755", o.program, dir+"/farsnap")
+	}
+	if o.library {
+		sh("go", "build", "-o", dir+"/library", "./e2e/record/library")
 	}
 	fmt.Printf("seed %d, in %s\n", o.seed, dir)
 	// The shell reaps orphans.

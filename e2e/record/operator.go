@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"strings"
@@ -34,7 +35,7 @@ func (f *strike) retire(m *machine) {
 func (f *strike) retireDead() {
 	asker := pick(f.rng, f.voters())
 	dead := f.those(func(m *machine) bool { return m.voter && m != asker })
-	if f.combined || f.rng.IntN(3) > 0 {
+	if f.combined || f.voterCount == 1 || f.rng.IntN(3) > 0 {
 		dead = []*machine{pick(f.rng, f.those(func(m *machine) bool { return m != asker }))}
 	}
 	// Giving up a store just after a wipe could give up the only witness of a change.
@@ -90,6 +91,20 @@ func (f *strike) snapshot() {
 	for _, s := range f.sites {
 		e.Site = s.name
 		f.rec.add(e)
+	}
+}
+
+// evict drops all that it can, in runs that don't expect hydrated files to stay. It may fail, as when a store is down.
+func (f *strike) evict() {
+	if f.tight || f.copies == 1 {
+		args := []string{"evict", "."}
+		if leases := f.longLeases(); len(leases) > 0 {
+			if l := pick(f.rng, leases); l.name != "" {
+				args = append(args, "--pin", fmt.Sprint("@", ada, "/", l.name))
+			}
+		}
+		e := event{Kind: "try", Site: f.name, Name: "evict", Start: now()}
+		f.rec.add(e.ended(pick(f.rng, f.voters()).ask(20*time.Second, 0, nil, args...)))
 	}
 }
 

@@ -34,13 +34,18 @@ func (f *strike) crashLoop() {
 }
 
 // resets breaks a machine's connections at random, so that requests take effect and lose their replies.
-func (f *strike) resets() {
+func (f *strike) resets() { f.spoilPackets("reject with tcp reset", 5, 30, 200) }
+
+// lossy drops a machine's packets at random, so that requests on different connections overtake each other.
+func (f *strike) lossy() { f.spoilPackets("drop", 2, 3, 10) }
+
+func (f *strike) spoilPackets(verdict string, oneIn ...int) {
 	m := f.anyMachine()
 	f.take(m)
-	table, chance := fmt.Sprint("cut", serial.Add(1)), pick(f.rng, []int{5, 30, 200})
-	reset := fmt.Sprintf("numgen random mod %d == 0 reject with tcp reset;", chance)
+	table, chance := fmt.Sprint("cut", serial.Add(1)), pick(f.rng, oneIn)
+	rule := fmt.Sprintf("numgen random mod %d == 0 %s;", chance, verdict)
 	sh("nft", fmt.Sprintf("table inet %s { chain out { type filter hook output priority 0; tcp sport %d-%d %s meta skgid %[2]d tcp dport != %[5]d %[4]s }; }",
-		table, m.port, m.port+1, reset, commandPort))
+		table, m.port, m.port+1, rule, commandPort))
 	f.wait()
 	sh("nft", "delete table inet "+table)
 }

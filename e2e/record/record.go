@@ -31,6 +31,7 @@ type event struct {
 	Guest   bool   `json:",omitempty"` // the user isn't the pin's owner
 	View    int64  `json:",omitempty"`
 	Subtree string `json:",omitempty"`
+	Timeout int64  `json:",omitempty"` // of a view's reads, in milliseconds
 	// Number and UUID are what farsnap calls a snapshot. Generation is what the tree itself says.
 	Number, Generation int64    `json:",omitempty"`
 	UUID, PinID        string   `json:",omitempty"`
@@ -42,6 +43,8 @@ type event struct {
 	// A snapshot's truth is every directory's listing, and every file's sums.
 	Dirs  map[string]map[string]string `json:",omitempty"`
 	Files map[string][]uint32          `json:",omitempty"`
+	// Inodes has each path's device and inode number.
+	Inodes map[string]string `json:",omitempty"`
 }
 
 func now() int64 { return time.Now().UnixMilli() }

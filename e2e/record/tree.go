@@ -20,6 +20,9 @@ import (
 
 const generationLink = "zz-generation"
 
+// wideDir has more symbolic links than fit in one page of a listing.
+const wideDir = "wide"
+
 // tops are the directories that never move, so that pins can name them as subtrees.
 var tops = []string{"a", "b", "c"}
 
@@ -71,7 +74,17 @@ func (t *tree) fill() {
 			}
 		}
 	}
+	must(os.Mkdir(filepath.Join(t.live, wideDir), 0o755))
+	for i := 0; i < 2000 && t.driver != "zfs"; i++ { // Emulation is too slow for them.
+		t.toggleLink()
+	}
 	t.publish()
+}
+
+func (t *tree) toggleLink() {
+	if path := fmt.Sprintf("%s/%s/%04d", t.live, wideDir, t.rng.IntN(4000)); os.Remove(path) != nil {
+		must(os.Symlink(fmt.Sprint(t.rng.Uint32()), path))
+	}
 }
 
 func (t *tree) config() string {
@@ -116,7 +129,7 @@ func (t *tree) watch() {
 
 func truthOf(root string) (truth event, ok bool) {
 	truth, ok = event{Kind: "truth", End: now(), Dirs: map[string]map[string]string{}, Files: map[string][]uint32{}}, true
-	walk(root, ".", "", func(e event) event {
+	truth.Inodes = walk(root, ".", "", func(e event) event {
 		if ok = ok && e.Err == ""; e.Kind == "list" {
 			truth.Dirs[e.Path] = e.Entries
 		} else {
@@ -173,7 +186,14 @@ func (t *tree) publish() {
 	}
 }
 
-func (t *tree) newName(dir string) string { return fmt.Sprintf("%s/f%02d", dir, t.rng.IntN(60)) }
+// newName returns a regular file's name, or a free one.
+func (t *tree) newName(dir string) string {
+	path := fmt.Sprintf("%s/f%02d", dir, t.rng.IntN(60))
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() && os.Remove(path) != nil {
+		return t.newName(dir)
+	}
+	return path
+}
 
 func (t *tree) size() int {
 	return t.rng.IntN(pick(t.rng, []int{1, 100, 3000, 3000, 9000, 9000, 40000, 40000, 300000, 300000, 2500000}))
@@ -216,7 +236,7 @@ func (t *tree) change() {
 	info, err := os.Stat(file)
 	must(err)
 	within, movable := t.rng.Int64N(info.Size()+1), strings.Contains(moved[len(t.live)+1:], "/")
-	switch t.rng.IntN(19) {
+	switch t.rng.IntN(24) {
 	case 0, 1, 2:
 		t.write(t.newName(dir), os.O_CREATE|os.O_TRUNC, 0, t.size())
 	case 3:
@@ -264,5 +284,33 @@ func (t *tree) change() {
 		}
 	case 17:
 		_ = os.Rename(file, t.newName(dir))
+	case 19:
+		t.toggleLink()
+	case 20: // another type under the same name
+		if filepath.Base(file) != "huge" && len(files) > 200 {
+			must(os.Remove(file))
+			must(pick(t.rng, []func() error{
+				func() error { return os.Mkdir(file, 0o755) },
+				func() error { return os.Symlink("nowhere", file) },
+				func() error { return unix.Mkfifo(file, 0o644) },
+			})())
+		}
+	case 21:
+		if movable && filepath.Base(file) != "huge" {
+			_ = unix.Renameat2(unix.AT_FDCWD, moved, unix.AT_FDCWD, file, unix.RENAME_EXCHANGE)
+		}
+	case 22: // a directory is made anew
+		if movable && len(files) > 250 && t.rng.IntN(3) == 0 {
+			must(os.RemoveAll(moved))
+			must(os.Mkdir(moved, 0o755))
+		}
+	case 23: // an ACL that lets all read, and names one more user
+		acl := binary.LittleEndian.AppendUint32(nil, 2)
+		for _, tag := range []uint64{1, 2, 4, 16, 32} {
+			acl = binary.LittleEndian.AppendUint64(acl, tag|5<<16|(5000+t.rng.Uint64N(9))<<32)
+		}
+		if path, name := pick(t.rng, []string{file, dir}), pick(t.rng, []string{"system.posix_acl_access", "user.other"}); unix.Removexattr(path, "user.other") != nil {
+			_ = unix.Setxattr(path, name, acl, 0) // ZFS has no ACLs by default.
+		}
 	}
 }
