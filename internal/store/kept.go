@@ -83,26 +83,26 @@ type checkedClaim struct{ labels, lost int }
 // repairKept sees that this store's kept blocks have their two copies, after any
 // store has come, gone or restarted, and after damage here. What a claim has gained
 // is checked once it is quiet, since the other copy may have been lost just before
-// this one was made.
+// this one was made. A retiring store leaves that to its hand-over, and only ends the reports that no longer hold.
 func (s *Store) repairKept(ctx context.Context) {
 	var earlier map[disk.Claim]int
 	checked, quiet := map[disk.Claim]checkedClaim{}, time.Now()
 	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
 		r := s.roster.Load()
-		if !r.known() || r.retiring {
+		if !r.known() {
 			continue
 		}
 		state, now := *s.keptChecked.Load(), s.keptState(r)
 		if now == state && time.Since(quiet) < s.timing.keptLost {
 			continue
 		}
-		if now != state {
+		if now != state && !r.retiring {
 			clear(checked)
 		}
 		claims := s.disk.Claims()
 		var failure, loss error
 		for claim, labels := range claims {
-			if now != state || labels != checked[claim].labels && labels == earlier[claim] {
+			if !r.retiring && (now != state || labels != checked[claim].labels && labels == earlier[claim]) {
 				s.keptDue.Store(true)
 				lost, again, err := s.keepAgain(ctx, r, claim, checked[claim].labels)
 				if lost > 0 || err != nil {

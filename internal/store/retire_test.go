@@ -47,6 +47,21 @@ func TestARetiringStoreTakesNoRest(t *testing.T) {
 	r.eventually("it to leave", n.hasLeft)
 }
 
+func TestAFailedRepairIsNotReportedOnceTheHandOverHasReplacedIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1)
+	n, heir := r.nodes[0], r.nodes[1]
+	r.evacuate(files(1, 1000), r.pin())
+	heir.kill()
+	n.awaitProblem("restore the second copy")
+	n.beginRetiring()
+	n.awaitProblem("no other store is up")
+	heir.start()
+	r.eventually("it to leave", n.hasLeft)
+	r.settle()
+	n.awaitNoProblem()
+}
+
 func TestALabelThatBecomesReadableDuringAHandOverIsHandedOverToo(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1)

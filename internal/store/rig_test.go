@@ -312,19 +312,33 @@ func (r *rig) eventually(what string, condition func() bool) {
 // settle waits until everyone knows the live stores, and their repairs are done.
 func (r *rig) settle() {
 	r.Helper()
-	r.eventually("the stores to settle", func() bool {
-		want := r.control.Site()
+	require.EventuallyWithT(r, func(t *assert.CollectT) {
+		want := r.control.Site().GetRevision()
 		seen, err := r.worker.Current(r.ctx)
-		return err == nil && seen.Revision == want.GetRevision() && !slices.ContainsFunc(r.live(), func(n *node) bool {
-			roster := n.roster.Load()
-			return roster.site.GetRevision() != want.GetRevision() || !n.listed() || !n.knowsAll.Load() || n.uncopied.Load() > 0 || n.Report().Repairing ||
-				slices.ContainsFunc(r.nodes, func(o *node) bool {
-					return slices.ContainsFunc(roster.others(), func(p *peer) bool {
-						return p.name == o.name && (p.lost(0) != (o.stop == nil) || o.stop != nil && p.run.Load() != o.run())
-					})
-				})
-		})
-	})
+		require.NoError(t, err)
+		require.Equal(t, want, seen.Revision, "the worker's revision")
+		for _, n := range r.live() {
+			require.NoError(t, n.unsettled(want), n.name)
+		}
+	}, hang, 5*time.Millisecond, "waiting for the stores to settle")
+}
+
+func (n *node) unsettled(revision int64) error {
+	roster := n.roster.Load()
+	if roster.site.GetRevision() != revision || !n.listed() || !n.knowsAll.Load() {
+		return fmt.Errorf("it has yet to know the site: %v", roster.site)
+	}
+	if n.uncopied.Load() > 0 || n.Report().Repairing {
+		return fmt.Errorf("it owes %d fresh copies, a pass (%t), kept ones (%t): %v", n.uncopied.Load(), n.owesPass(roster), n.owesKept(roster), n.Report())
+	}
+	for _, o := range n.r.nodes {
+		for _, p := range roster.others() {
+			if p.name == o.name && (p.lost(0) != (o.stop == nil) || o.stop != nil && p.run.Load() != o.run()) {
+				return fmt.Errorf("its word of %s is out of date", p.name)
+			}
+		}
+	}
+	return nil
 }
 
 // copiesOf returns the fewest live stores that any of the blocks is on.
