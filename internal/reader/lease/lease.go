@@ -298,6 +298,9 @@ type Lease struct {
 // Pin returns the pin, which the caller must not change.
 func (l *Lease) Pin() *pb.Pin { return l.pin }
 
+// Another returns a further lease of the pin. Its release ends no pin.
+func (l *Lease) Another() *Lease { return l.manager.begin(l.pin, false) }
+
 // Ended is closed once the destination has said that the pin is over.
 func (l *Lease) Ended() <-chan struct{} { return l.live.Done() }
 

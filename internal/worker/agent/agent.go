@@ -82,6 +82,7 @@ type agent struct {
 	// destination, or for any disk.
 	mu       sync.Mutex
 	views    map[string]*mounted // by id
+	dead     map[string]deadView
 	stopping bool
 }
 
@@ -147,7 +148,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 	if err := os.MkdirAll(dir, 0o711); err != nil {
 		return nil, fmt.Errorf("agent.dir: %w; give a directory that root can write", err)
 	}
-	a = &agent{scratch: cfg.Agent.Scratch, views: map[string]*mounted{}}
+	a = &agent{scratch: cfg.Agent.Scratch, views: map[string]*mounted{}, dead: map[string]deadView{}}
 	if a.dirLock, err = dirlock.Take("agent.dir", dir); err != nil {
 		return nil, err
 	}

@@ -58,7 +58,9 @@ func (s service) Unmount(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
 	dir := caller.Conn.Take()
 	defer dir.Close()
 	m, u, err := s.mountAt(dir)
-	if err != nil {
+	if errors.Is(err, errNoMount) {
+		return &pb.Empty{}, s.unmountDead(caller, dir)
+	} else if err != nil {
 		return nil, err
 	}
 	if err := u.checkOwner(caller); err != nil {

@@ -269,6 +269,7 @@ func (a *agent) reapUnmounted() {
 		slog.Warn("can't read the table of mounts", "error", err)
 		return
 	}
+	a.reapDeadLocked(table)
 	for _, m := range a.views {
 		for _, u := range m.Uses {
 			if u.unwatch != nil && u.isMount() && table.View(u.Mount) != m.id {

@@ -115,7 +115,11 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 		a.keeper.Forget(m.id)
 		device.Close()
 		m.view.Close()
-		a.endView(m) // in case the connection was aborted from outside
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.views[m.id] != nil { // The connection was aborted from outside.
+			a.buryLocked(m)
+		}
 	}()
 }
 
@@ -134,7 +138,7 @@ func (m *mounted) serve(device *os.File) {
 }
 
 // resume takes up the views of the last agent, without waiting for the destination.
-// It clears away those whose mounts have died, as they do in a reboot.
+// It buries those whose mounts have died, as they do in a reboot.
 func (a *agent) resume(records map[string]*record, devices map[string]*os.File) {
 	for id := range devices {
 		if _, known := records[id]; !known {
@@ -158,8 +162,7 @@ func (a *agent) resume(records map[string]*record, devices map[string]*os.File) 
 		}
 		a.keeper.Forget(id)
 		device.Close()
-		m.unmount()
-		go m.release()
+		a.buryLocked(m)
 	}
 }
 
@@ -194,9 +197,17 @@ func (m *mounted) unmount() {
 
 // release waits a few seconds at most for the destination.
 func (m *mounted) release() {
+	m.releasePin()
+	m.removeRecord()
+}
+
+func (m *mounted) releasePin() {
 	if m.lease != nil {
 		_ = m.lease.Release(context.Background()) // It fails only when its context ends.
 	}
+}
+
+func (m *mounted) removeRecord() {
 	m.saving.Lock()
 	defer m.saving.Unlock()
 	_ = os.Remove(m.master + fusefs.WalksSuffix) // Few views have one.

@@ -78,30 +78,26 @@ func (p pinner) warm(ctx context.Context, caller *local.Caller, order *pb.WarmOr
 	next func() ([]*pb.WarmTarget, error), progress func(warm.Report),
 ) (warm.Report, error) {
 	p.host = view.NewHost(p.site, warmCacheBytes)
-	var views []*view.View
-	var taken *lease.Lease
+	var all []opened
 	defer func() {
-		for _, v := range views {
-			v.Close()
-		}
-		if taken != nil {
-			_ = taken.Release(context.WithoutCancel(ctx)) // It fails only when its context ends.
+		for _, o := range all {
+			o.view.Close()
+			_ = o.lease.Release(context.WithoutCancel(ctx)) // It fails only when its context ends.
 		}
 	}()
-	open := func(ctx context.Context, id string) (v *view.View, err error) {
+	open := func(ctx context.Context, id string) (_ *view.View, err error) {
+		var o opened
 		if id != "" {
-			v, err = p.openMounted(ctx, caller, leaseOf(id), order.Pin)
+			o, err = p.openMounted(ctx, caller, leaseOf(id), order.Pin)
 		} else {
 			// A mistyped name mustn't make a pin.
 			request := lease.Request{Name: order.Pin, Owner: lease.OwnerOf(caller.UID), JoinOnly: order.Pin != ""}
-			var o opened
 			o, err = p.open(ctx, caller, request, view.Options{})
-			taken, v = o.lease, o.view
 		}
 		if err == nil {
-			views = append(views, v)
+			all = append(all, o)
 		}
-		return v, err
+		return o.view, err
 	}
 	task := warm.Task{
 		Site: p.site, Verb: order.Verb, Open: open, Next: next, Progress: progress, May: userOf(caller).May, SourcePath: string(order.SourcePath),
@@ -109,17 +105,21 @@ func (p pinner) warm(ctx context.Context, caller *local.Caller, order *pb.WarmOr
 	return task.Run(ctx)
 }
 
-func (p *pinner) openMounted(ctx context.Context, caller *local.Caller, l *lease.Lease, pin string) (*view.View, error) {
+// openMounted takes a lease of its own, since the mount may end first.
+func (p *pinner) openMounted(ctx context.Context, caller *local.Caller, l *lease.Lease, pin string) (opened, error) {
 	switch name, err := lease.ResolveName(pin); {
 	case err != nil:
-		return nil, err
+		return opened{}, err
 	case l == nil:
-		return nil, errors.New("a path lies in a view that this config's agent doesn't serve; use the config of the worker that mounted it")
+		return opened{}, errors.New("a path lies in a view that this config's agent doesn't serve; use the config of the worker that mounted it")
 	case pin != "" && !l.Pin().IsNamed(name, caller.UID):
-		return nil, fmt.Errorf("a path lies in a view of another pin than %q; leave out --pin, or start the path with a slash and the top of the tree", pin)
+		return opened{}, fmt.Errorf("a path lies in a view of another pin than %q; leave out --pin, or start the path with a slash and the top of the tree", pin)
 	}
-	o, err := p.enter(ctx, caller, l, view.Options{})
-	return o.view, err
+	o, err := p.enter(ctx, caller, l.Another(), view.Options{})
+	if err != nil {
+		return opened{}, o.lease.Abandon(ctx, err)
+	}
+	return o, nil
 }
 
 // Warm runs `warm`, `estimate` or `evict` with any config of the destination. With

@@ -85,11 +85,7 @@ func Destroy(path, view string) error {
 	if err != nil {
 		return err
 	}
-	for id, mount := range table {
-		if table.View(id) == view {
-			err = errors.Join(err, detachAt(mount.Mountpoint, id))
-		}
-	}
+	err = table.unmountAll(view, unix.MNT_FORCE|unix.MNT_DETACH)
 	// This also takes the master out of the namespaces that were copied from ours.
 	if removeErr := os.Remove(path); !errors.Is(removeErr, fs.ErrNotExist) {
 		err = errors.Join(err, removeErr)
@@ -97,9 +93,31 @@ func Destroy(path, view string) error {
 	return err
 }
 
-// detachAt makes sure of the mount first, since its user can change where the
+// Abort has all calls on a view fail, as Destroy does, but leaves its mounts where they are.
+func Abort(view string) error {
+	table, err := Read()
+	if err != nil {
+		return err
+	}
+	// The kernel ends the connection before it finds the mount busy, as unmountAt's own handle makes it.
+	if err = table.unmountAll(view, unix.MNT_FORCE); errors.Is(err, unix.EBUSY) {
+		return nil
+	}
+	return err
+}
+
+func (t Table) unmountAll(view string, flags int) (err error) {
+	for id, mount := range t {
+		if t.View(id) == view {
+			err = errors.Join(err, unmountAt(mount.Mountpoint, id, flags))
+		}
+	}
+	return err
+}
+
+// unmountAt makes sure of the mount first, since its user can change where the
 // path leads. One that no path reaches stays, and fails all calls once its master has gone.
-func detachAt(path string, id uint64) error {
+func unmountAt(path string, id uint64, flags int) error {
 	dir, err := OpenDir(path)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENAMETOOLONG) {
 		return nil
@@ -110,7 +128,7 @@ func detachAt(path string, id uint64) error {
 	if spot, err := Inspect(dir); err != nil || spot.Mount != id {
 		return err
 	}
-	return os.NewSyscallError("umount", unix.Unmount(local.PathOf(dir), unix.MNT_FORCE|unix.MNT_DETACH))
+	return os.NewSyscallError("umount", unix.Unmount(local.PathOf(dir), flags))
 }
 
 // Detach removes the mount whose top is dir. Files that are open in it stay open.

@@ -43,6 +43,16 @@ func (t Table) Shows(view, path string) bool {
 	return false
 }
 
+// ShowsDir reports whether any mount is of a directory in a view's root, or of something below that.
+func (t Table) ShowsDir(view, name string) bool {
+	for id, mount := range t {
+		if t.View(id) == view && strings.HasPrefix(mount.Root+"/", "/"+name+"/") {
+			return true
+		}
+	}
+	return false
+}
+
 // HasViewNear reports whether a view is mounted on, above or below a path within a mount.
 // The path has no symbolic links.
 func (t Table) HasViewNear(mount uint64, path string) bool {

@@ -25,6 +25,7 @@ type locator struct {
 	// to another may hang. It gives no view if another mount hides it.
 	mounts map[string]func() mount
 	here   string // empty if the working directory is gone
+	astray bool   // it is in a view, or may be, but its path doesn't lead there
 	local  *lru.Cache[string, string]
 }
 
@@ -36,6 +37,16 @@ func newLocator() (*locator, error) {
 	for id, m := range table {
 		if table.View(id) != "" {
 			l.mounts[m.Mountpoint] = sync.OnceValue(func() mount { return visibleAt(m.Mountpoint, table) })
+		}
+	}
+	if dir, err := mounts.OpenDir("/proc/self/cwd"); err == nil {
+		defer dir.Close()
+		spot, _ := mounts.Inspect(dir) // Without its mount, only the path can tell.
+		if view := table.View(spot.Mount); view != "" && l.here != "" {
+			found, _, _ := l.mountOf(l.here)
+			l.astray = found.view != view
+		} else {
+			l.astray = l.here == "" && (view != "" || table[spot.Mount] == nil)
 		}
 	}
 	return l, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -61,6 +62,9 @@ func (t *Targets) Next() (part []*pb.WarmTarget, err error) {
 			return nil, err
 		case err != nil:
 			return nil, err
+		case t.mounts.astray && !filepath.IsAbs(path):
+			return nil, fmt.Errorf("%.300q: no path of yours leads to the working directory, so its view has ended or lies below a closed directory; "+
+				"start the path with a slash and the top of the tree", path)
 		}
 		target := &pb.WarmTarget{Path: []byte(path), Line: line}
 		if len(path) <= unix.PathMax { // A longer one may have been cut short, and is refused as it is.

@@ -1,0 +1,71 @@
+package agent
+
+import (
+	"log/slog"
+	"os"
+
+	"farsnap/internal/worker/fusefs"
+	"farsnap/internal/worker/local"
+	"farsnap/internal/worker/mounts"
+)
+
+// A deadView has lost its connection to the kernel, while a `mount` shows it. That mount stays
+// until it is unmounted, and fails all calls. Without it, a job would see an empty tree.
+type deadView struct {
+	*mounted
+	uses []*use
+}
+
+// buryLocked ends a view that can't be served, though nobody has ended it.
+func (a *agent) buryLocked(m *mounted) {
+	dead := deadView{m, m.Uses}
+	a.dropLocked(m)
+	if table, err := mounts.Read(); err == nil && !table.ShowsDir(m.id, fusefs.Top) {
+		go func() { m.unmount(); m.release() }()
+		return
+	}
+	a.dead[m.id] = dead
+	go func() {
+		slog.Warn("a mount has died, and fails all calls; unmount it, and mount it again", "view", m.id)
+		if err := mounts.Abort(m.id); err != nil {
+			slog.Warn("calls on a dead mount may wait", "view", m.id, "error", err)
+		}
+		m.releasePin()
+	}()
+}
+
+func (d deadView) clear() {
+	d.unmount()
+	d.removeRecord()
+}
+
+// reapDeadLocked clears away the dead views whose mounts have gone.
+func (a *agent) reapDeadLocked(table mounts.Table) {
+	for id, dead := range a.dead {
+		if !table.ShowsDir(id, fusefs.Top) {
+			delete(a.dead, id)
+			go dead.clear()
+		}
+	}
+}
+
+// unmountDead returns errNoMount unless dir is the top of a dead view's `mount`.
+func (a *agent) unmountDead(caller *local.Caller, dir *os.File) error {
+	spot, table, err := inspect(dir)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	dead := a.dead[table.View(spot.Mount)]
+	a.mu.Unlock()
+	for _, u := range dead.uses {
+		if !spot.IsMountTop || u.Mount != spot.Mount {
+			continue
+		}
+		if err = u.checkOwner(caller); err == nil {
+			err = mounts.Detach(dir)
+		}
+		return err
+	}
+	return errNoMount
+}
