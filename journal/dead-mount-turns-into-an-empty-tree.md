@@ -6,6 +6,8 @@
 
 **Cause.** `resume` (`internal/worker/agent/views.go`) destroys a view that has no device or no record. `mounts.Destroy` detaches the user's copy too, which bares the empty directory. Left in place, it would give `ENOTCONN`. d25255d has it too.
 
-**Test.** `e2e/bugs/users/dead-mount-turns-into-an-empty-tree.sh`.
+**Fix** (`internal/worker/agent/dead.go`). Such a view loses its pin, but its mounts and record stay until the last mount has gone. So does one whose connection was aborted from outside, which had the same fault.
 
-Open.
+**Cost.** The path must be unmounted before it can be mounted again. Without a record, that takes root's `umount`.
+
+**Test.** `TestADeadMountFailsUntilItIsUnmounted` and `e2e/bugs/users/dead-mount-turns-into-an-empty-tree.sh`.

@@ -6,6 +6,6 @@
 
 **Cause.** `openMounted` (`internal/worker/agent/warm.go`) borrows the mount's lease. `Lease.release` (`internal/reader/lease/lease.go`) stops renewing that, but never closes `Ended`, so nothing tells the warm. d25255d has it too.
 
-**Test.** `e2e/bugs/users/warm-outlives-its-view.sh`.
+**Fix.** The warm takes a lease of its own. So it hears of an unnamed pin's end, and keeps a named one alive.
 
-Open.
+**Test.** `e2e/bugs/users/warm-outlives-its-view.sh`.

@@ -6,6 +6,6 @@
 
 **Cause.** `locate` (`internal/worker/warm/locate.go`) finds the working directory's view by its path. If `Getwd` fails, or `visibleAt` can't open the mount point, it takes the path for one from the top of the tree. d25255d has it too.
 
-**Test.** `e2e/bugs/users/warm-takes-a-views-directory-for-the-top.sh`.
+**Fix.** The kernel says which mount the working directory is in. If that is a view, or has been unmounted, and the directory's path doesn't lead to it, relative paths are refused.
 
-Open.
+**Test.** `TestWarmRefusesARelativePathInAViewThatItCantPlace` and `e2e/bugs/users/warm-takes-a-views-directory-for-the-top.sh`.

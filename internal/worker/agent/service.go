@@ -179,6 +179,9 @@ func (s service) Stop(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
 	for _, m := range s.views {
 		ending.Go(func() { s.endView(m) })
 	}
+	for _, dead := range s.dead {
+		ending.Go(dead.clear)
+	}
 	s.mu.Unlock()
 	ending.Wait()
 	s.exit()
