@@ -70,7 +70,8 @@ type flight struct {
 	search  searchTimer
 	mapping bool // its file's map may yet show it to be zeros
 	mapped  bool // a search has set out to get that map
-	absent  bool // the last search showed that no store had it
+
+	absentFrom *roster // whose stores all lacked it in the last search, if they did
 }
 
 // join moves the call's cold blocks into flights, as far as the windows allow.

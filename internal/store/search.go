@@ -140,6 +140,7 @@ func (fs *flights) due(tick time.Duration, unreachable bool) *round {
 func (s *Store) runRound(ctx context.Context, r *round) int {
 	if !r.refused {
 		s.noteDoubt(ctx, nil)
+		s.noteUncheckedRoster(ctx, nil)
 	}
 	if len(r.everywhere)+len(r.likely) == 0 {
 		return 0
@@ -212,15 +213,23 @@ func (s *Store) runRound(ctx context.Context, r *round) int {
 		}
 	}
 	var waits error
+	var lost []*flight
 	for f, refusal := range refusals {
 		gone := errors.Is(refusal, link.ErrGone)
 		if gone && !found[f.id] && doubt != nil {
 			waits = doubt
 		}
 		absent := !found[f.id] && (doubt == nil || !gone)
-		if s.flights.confirm(f, absent) && f.decided.CompareAndSwap(false, true) {
+		switch {
+		case !s.flights.confirm(f, absent, roster):
+		case gone:
+			lost = append(lost, f)
+		case f.decided.CompareAndSwap(false, true):
 			s.end(f, nil, false, refusal)
 		}
+	}
+	if len(lost) > 0 { // Other searches mustn't wait for the catalog nodes.
+		s.spawn(func() { s.endAsGone(ctx, lost, roster) })
 	}
 	if len(refusals) > 0 {
 		s.noteDoubt(ctx, waits)
@@ -228,18 +237,37 @@ func (s *Store) runRound(ctx context.Context, r *round) int {
 	return len(asks)
 }
 
-// confirm reports whether two searches in a row have missed the block. One alone may ask its
+// confirm reports whether two searches in a row, of one roster, have missed the block. One alone may ask its
 // new holders just before they get it, and its old ones just after they have let it go.
-func (fs *flights) confirm(f *flight, absent bool) bool {
+func (fs *flights) confirm(f *flight, absent bool, searched *roster) bool {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	absent = absent && !f.mapping
-	confirmed := absent && f.absent
-	if f.absent = absent; absent && !confirmed {
-		f.search = searchTimer{}
+	switch {
+	case !absent || f.mapping:
+		f.absentFrom = nil
+	case f.absentFrom == searched:
+		return true
+	default:
+		f.absentFrom, f.search = searched, searchTimer{}
 		signal(fs.refused)
 	}
-	return confirmed
+	return false
+}
+
+// endAsGone leaves the flights to a later search, unless the stores that were searched are all that the site has.
+func (s *Store) endAsGone(ctx context.Context, flights []*flight, searched *roster) {
+	err := s.checkRoster(ctx, searched)
+	s.noteUncheckedRoster(ctx, err)
+	for _, f := range flights {
+		if err == nil && f.decided.CompareAndSwap(false, true) {
+			s.end(f, nil, false, link.ErrGone)
+		}
+	}
+}
+
+func (s *Store) noteUncheckedRoster(ctx context.Context, why error) {
+	s.setTrouble(ctx, "tell whether it knows all the stores, so reads of some blocks that the source no longer has wait",
+		"start the catalog nodes that are down, and check that this store reaches them", why)
 }
 
 func (s *Store) noteDoubt(ctx context.Context, why error) {

@@ -115,6 +115,20 @@ func (s *Store) rememberStores(ctx context.Context) {
 
 var errSiteUnknown = errors.New("this store is new or was wiped, and the catalog nodes may not list all the others yet")
 
+var errOldList = errors.New("it has yet to hear of the last change")
+
+// checkRoster fails unless the site is still as r has it. A store that was away, or follows a
+// catalog node that was, may not know of the stores that a block has since been evacuated to.
+func (s *Store) checkRoster(ctx context.Context, r *roster) error {
+	ctx, cancel := context.WithTimeout(ctx, pinsTimeout)
+	defer cancel()
+	current, err := s.site.Control().ReadSite(ctx, &pb.Empty{})
+	if err == nil && current.Revision != r.site.Revision {
+		return errOldList
+	}
+	return err
+}
+
 // otherCopies says why one copy here is too few, or returns nil if this is the site's only store.
 func (s *Store) otherCopies() error {
 	r := s.roster.Load()

@@ -1,14 +1,18 @@
 package store
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/testenv/frozen"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 func siteOf(epoch, revision int64, stores string) *pb.Site {
@@ -68,4 +72,26 @@ func TestFrozen(t *testing.T) {
 		},
 		Supersede: frozen.StateFile(knownFile, knownFormat),
 	}.Test(t)
+}
+
+// A store that was down may get its list from a catalog node that was down too, and has no majority.
+func TestAStoreWithAnOldListOfStoresTakesNothingForGone(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	n, added := r.nodes[0], r.plan()
+	old := n.roster.Load()
+	added.start()
+	r.settle()
+	ids := r.ordered(files(50, 100), n)[:1]
+	r.doom(ids, driver.ErrGone)
+
+	current := n.roster.Swap(old)
+	gone := r.readLater(ids)
+	r.eventually("an answer or a report", func() bool {
+		return len(gone) > 0 || strings.Contains(fmt.Sprint(n.Report().Problems), errOldList.Error())
+	})
+	require.Empty(t, gone)
+	added.plant(ids) // only now, so that no repair gives n a copy
+	n.roster.Store(current)
+	assert.Empty(t, <-gone)
 }

@@ -105,7 +105,7 @@ func (n *Node) Register(server *wire.Server) {
 	n.member.Register(server)
 	site := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
 	server.Register(&pb.Control_ServiceDesc, service{n: n}, wire.Access{
-		"Pin": site, "Renew": site, "Unpin": site, "Find": site, "Pins": site, "Head": site, "WatchSite": site,
+		"Pin": site, "Renew": site, "Unpin": site, "Find": site, "Pins": site, "Head": site, "WatchSite": site, "ReadSite": site,
 		"Jobs": {pki.Worker, pki.Catalog}, "Untie": {pki.Worker, pki.Catalog}, "Workers": {pki.Store, pki.Catalog},
 		"Enrol": {pki.Store}, "Retire": {pki.Store, pki.Catalog}, "Dismiss": {pki.Catalog}, "EnrolMirror": {pki.Catalog},
 	})

@@ -88,6 +88,11 @@ func (n *Node) Site() *pb.Site {
 	return site
 }
 
+func (n *Node) readSite(ctx context.Context) (site *pb.Site, err error) {
+	err = n.member.Do(ctx, func(tx *quorum.Tx) error { site = n.getSite(tx); return nil })
+	return site, err
+}
+
 // followInterval spares a burst of pins, each of which is a change, as many reads
 // of the site.
 const followInterval = 20 * time.Millisecond
@@ -95,13 +100,16 @@ const followInterval = 20 * time.Millisecond
 func (n *Node) followSite(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := n.Changed()
-		var site *pb.Site
-		if n.member.Do(ctx, func(tx *quorum.Tx) error { site = n.getSite(tx); return nil }) == nil {
+		if site, err := n.readSite(ctx); err == nil {
 			n.site.set(site)
 			pause(ctx, nil, followInterval)
 			pause(ctx, changed, time.Second) // These reads also show that the node is in touch.
 		}
 	}
+}
+
+func (s service) ReadSite(ctx context.Context, _ *pb.Empty) (*pb.Site, error) {
+	return s.n.readSite(ctx)
 }
 
 func (s service) WatchSite(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.Site]) error {

@@ -2334,7 +2334,7 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\aSharing\x12\x11\n" +
 	"\rSHARING_UNSET\x10\x00\x12\x13\n" +
 	"\x0fSHARING_PRIVATE\x10\x01\x12\x12\n" +
-	"\x0eSHARING_SHARED\x10\x022\x81\x06\n" +
+	"\x0eSHARING_SHARED\x10\x022\xb2\x06\n" +
 	"\aControl\x123\n" +
 	"\x03Pin\x12\x16.farsnap.v2.PinRequest\x1a\x14.farsnap.v2.PinReply\x129\n" +
 	"\x05Renew\x12\x18.farsnap.v2.RenewRequest\x1a\x16.farsnap.v2.RenewReply\x129\n" +
@@ -2344,7 +2344,8 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x04Jobs\x12\x11.farsnap.v2.Empty\x1a\x15.farsnap.v2.JobsReply\x124\n" +
 	"\x05Untie\x12\x18.farsnap.v2.UntieRequest\x1a\x11.farsnap.v2.Empty\x126\n" +
 	"\x04Head\x12\x17.farsnap.v2.HeadRequest\x1a\x15.farsnap.v2.HeadReply\x122\n" +
-	"\tWatchSite\x12\x11.farsnap.v2.Empty\x1a\x10.farsnap.v2.Site0\x01\x12-\n" +
+	"\tWatchSite\x12\x11.farsnap.v2.Empty\x1a\x10.farsnap.v2.Site0\x01\x12/\n" +
+	"\bReadSite\x12\x11.farsnap.v2.Empty\x1a\x10.farsnap.v2.Site\x12-\n" +
 	"\x05Enrol\x12\x12.farsnap.v2.Member\x1a\x10.farsnap.v2.Site\x124\n" +
 	"\vEnrolMirror\x12\x12.farsnap.v2.Member\x1a\x11.farsnap.v2.Empty\x126\n" +
 	"\x06Retire\x12\x19.farsnap.v2.RetireRequest\x1a\x11.farsnap.v2.Empty\x128\n" +
@@ -2440,27 +2441,29 @@ var file_farsnap_v2_control_proto_depIdxs = []int32{
 	17, // 34: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
 	18, // 35: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
 	34, // 36: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
-	21, // 37: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
-	21, // 38: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
-	22, // 39: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
-	23, // 40: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
-	34, // 41: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
-	7,  // 42: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
-	12, // 43: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
-	14, // 44: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
-	6,  // 45: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
-	15, // 46: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
-	16, // 47: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
-	34, // 48: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
-	19, // 49: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
-	20, // 50: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
-	20, // 51: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
-	34, // 52: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
-	34, // 53: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
-	34, // 54: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
-	9,  // 55: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
-	42, // [42:56] is the sub-list for method output_type
-	28, // [28:42] is the sub-list for method input_type
+	34, // 37: farsnap.v2.Control.ReadSite:input_type -> farsnap.v2.Empty
+	21, // 38: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
+	21, // 39: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
+	22, // 40: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
+	23, // 41: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
+	34, // 42: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
+	7,  // 43: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
+	12, // 44: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
+	14, // 45: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
+	6,  // 46: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
+	15, // 47: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
+	16, // 48: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
+	34, // 49: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
+	19, // 50: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
+	20, // 51: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
+	20, // 52: farsnap.v2.Control.ReadSite:output_type -> farsnap.v2.Site
+	20, // 53: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
+	34, // 54: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
+	34, // 55: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
+	34, // 56: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
+	9,  // 57: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
+	43, // [43:58] is the sub-list for method output_type
+	28, // [28:43] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name

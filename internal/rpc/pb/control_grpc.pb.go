@@ -28,6 +28,7 @@ const (
 	Control_Untie_FullMethodName       = "/farsnap.v2.Control/Untie"
 	Control_Head_FullMethodName        = "/farsnap.v2.Control/Head"
 	Control_WatchSite_FullMethodName   = "/farsnap.v2.Control/WatchSite"
+	Control_ReadSite_FullMethodName    = "/farsnap.v2.Control/ReadSite"
 	Control_Enrol_FullMethodName       = "/farsnap.v2.Control/Enrol"
 	Control_EnrolMirror_FullMethodName = "/farsnap.v2.Control/EnrolMirror"
 	Control_Retire_FullMethodName      = "/farsnap.v2.Control/Retire"
@@ -60,6 +61,8 @@ type ControlClient interface {
 	// WatchSite sends the site now and whenever it changes. It answers from the
 	// node's own copy, so that it works while the majority is lost.
 	WatchSite(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Site], error)
+	// ReadSite needs a majority, and so has every change that was made before the call.
+	ReadSite(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Site, error)
 	// Enrol adds a store to the site, or updates its address.
 	Enrol(ctx context.Context, in *Member, opts ...grpc.CallOption) (*Site, error)
 	// EnrolMirror adds a mirror to the site, or updates its address.
@@ -179,6 +182,16 @@ func (c *controlClient) WatchSite(ctx context.Context, in *Empty, opts ...grpc.C
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Control_WatchSiteClient = grpc.ServerStreamingClient[Site]
 
+func (c *controlClient) ReadSite(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Site, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Site)
+	err := c.cc.Invoke(ctx, Control_ReadSite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) Enrol(ctx context.Context, in *Member, opts ...grpc.CallOption) (*Site, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Site)
@@ -254,6 +267,8 @@ type ControlServer interface {
 	// WatchSite sends the site now and whenever it changes. It answers from the
 	// node's own copy, so that it works while the majority is lost.
 	WatchSite(*Empty, grpc.ServerStreamingServer[Site]) error
+	// ReadSite needs a majority, and so has every change that was made before the call.
+	ReadSite(context.Context, *Empty) (*Site, error)
 	// Enrol adds a store to the site, or updates its address.
 	Enrol(context.Context, *Member) (*Site, error)
 	// EnrolMirror adds a mirror to the site, or updates its address.
@@ -300,6 +315,9 @@ func (UnimplementedControlServer) Head(context.Context, *HeadRequest) (*HeadRepl
 }
 func (UnimplementedControlServer) WatchSite(*Empty, grpc.ServerStreamingServer[Site]) error {
 	return status.Error(codes.Unimplemented, "method WatchSite not implemented")
+}
+func (UnimplementedControlServer) ReadSite(context.Context, *Empty) (*Site, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadSite not implemented")
 }
 func (UnimplementedControlServer) Enrol(context.Context, *Member) (*Site, error) {
 	return nil, status.Error(codes.Unimplemented, "method Enrol not implemented")
@@ -492,6 +510,24 @@ func _Control_WatchSite_Handler(srv interface{}, stream grpc.ServerStream) error
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Control_WatchSiteServer = grpc.ServerStreamingServer[Site]
 
+func _Control_ReadSite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ReadSite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ReadSite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ReadSite(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_Enrol_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Member)
 	if err := dec(in); err != nil {
@@ -620,6 +656,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Head",
 			Handler:    _Control_Head_Handler,
+		},
+		{
+			MethodName: "ReadSite",
+			Handler:    _Control_ReadSite_Handler,
 		},
 		{
 			MethodName: "Enrol",
