@@ -9,6 +9,6 @@ A site was retired while it was away, and then `source.dir` was lost. The site r
 **The fix.** Once the list has a retirement, it is also kept beside the copy of the catalog (`source/keptroll.go`), and each start reads it. `holds retire` and `takeover` return once it is written there.
 That disk may hang, so neither they nor a start wait for more than 20 s, and `status` shows a write that fails.
 
-A source that has no such place still learns of a retirement only from a destination. No fix is possible there: all that it can read is the same as if it had retired nobody, and then it must recover unasked.
+A source that has no such place is [another case](retirement-is-lost-without-a-place-for-a-copy.md).
 
 Test: `TestADirectorySourceRemembersARetirementThatNobodyHeardOf`.

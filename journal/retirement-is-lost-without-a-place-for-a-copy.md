@@ -6,6 +6,12 @@ The source can't write beside its snapshots, and `catalog_copy` isn't set. A sit
 
 **Cause.** The only record was in `source.dir`. All that the source can read is the same as if it had retired nobody, and then it must recover unasked, so no fix is possible without a second place.
 
+**A fix for most of it.** Such a source does have one more place, the directory of its config, and now keeps the list there (`internal/source/keptroll.go`). `status` says if it can't.
+That covers a lost, old or damaged `source.dir`. `TestASourceWithoutAShelterRemembersItsDecisions` failed without it, and the script's old case is now its control.
+
+**What is left** is the loss of that directory too, as when the machine is set up anew. The script now does that. The source has then lost all that it could write, so no fix is possible.
+Refusing `holds retire` until `catalog_copy` is set would break HOLD14 and SRC3.
+
 **The stores are no such place.** A site that is away can't be told, and that includes its stores. In the script one happens to be up, and could be told over a new call. That was not built: it would mend only that case,
 and a store's word would then release its site's holds, which [its role](../docs/security.md) may not. Other destinations already keep the list. Asking for `takeover` after every such loss would break SRC2.
 

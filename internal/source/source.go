@@ -65,6 +65,7 @@ type daemon struct {
 	givenBefore          uint64    // the highest number on record beside the holds at the start
 	unserved             []string  // the destinations that were offered none of those
 	lastFound            uuid.UUID // the newest hold at the start
+	configPath           string
 	started              time.Time
 	scanned, changesRead atomic.Int64
 	failures             trouble.Log
@@ -118,7 +119,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	s := &daemon{
 		cfg: cfg.Source, id: id, started: time.Now(),
 		doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{},
-		loop: loopState{regained: map[uuid.UUID]bool{}},
+		loop: loopState{regained: map[uuid.UUID]bool{}}, configPath: cfg.Path,
 	}
 	if s.ledger, err = loadLedger(s.cfg.Dir); err != nil {
 		return err
