@@ -14,7 +14,7 @@ The stores take writes from both, too. d25255d loses the file in the same way.
 and its own `status` says why (`internal/meta/control/replaced.go`). The stores may list both, and a node that was only cut off can reach the source first. So the source also takes a term that calls again after a later one
 for a contest, and keeps every hold until that has ended (`internal/source/terms.go`).
 
-**Left.** A source that restarts while the old node is cut off hasn't heard its term. If that node then reaches the source before any store, with the same head, one word of it counts.
+That left two cases, in which the new node falls silent or the source restarts. [replaced-node-outlasts-a-contest](replaced-node-outlasts-a-contest.md) has their fix.
 
 **Cost.** A deposed leader's late call delays releases by 7 to 12 s.
 

@@ -32,8 +32,6 @@ type State struct {
 	Unvouched, Unanswered bool
 	// Replaced says that the site has gone on with other catalog nodes, and these mustn't speak for it.
 	Replaced bool
-	// Isolated says that no store answers, so none could tell of that.
-	Isolated bool
 	// Complete says whether absence from Pins proves that a pin has ended. Nothing
 	// may be released or reclaimed without it.
 	Complete bool
@@ -47,10 +45,10 @@ func (n *Node) State(ctx context.Context) (State, error) {
 		state = State{
 			Site: getCustody(tx).KnownAs, Origin: origin(tx), Head: getHead(tx), Catalogs: catalogs(roster), Mirrors: site.Mirrors, Revision: revision(tx),
 			Stores: len(site.Stores), Unvouched: namesInDoubt(tx), Unanswered: doubt && !inEpoch(tx, answeredKey) && !newToSource(tx),
-			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh() && !doubt,
+			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh() && !doubt && !replaced(tx),
 		}
 		state.Reserves, state.PlainStores = getCustody(tx).Reserves, plainStores(site)
-		state.Replaced, state.Isolated = replaced(tx), inEpoch(tx, isolatedKey)
+		state.Replaced = replaced(tx)
 		if restore.Seen > state.Head.Number {
 			state.Seen = restore.Seen
 		}

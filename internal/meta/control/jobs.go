@@ -108,7 +108,7 @@ func (s service) Jobs(ctx context.Context, _ *pb.Empty) (*pb.JobsReply, error) {
 		for job, id := range quorum.List[wrapperspb.StringValue](tx, jobPrefix) {
 			reply.PinIds[job] = id.Value
 		}
-		return !namesInDoubt(tx), nil
+		return !namesInDoubt(tx), checkReplaced(tx)
 	})
 }
 

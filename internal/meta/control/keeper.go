@@ -132,7 +132,7 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 		}
 		span = thisSpan(tx)
 		next, custody := getNext(tx).Number, getCustody(tx)
-		header = &pb.WitnessHeader{Revision: span.Last, Head: max(getHead(tx).Number, next, getRestore(tx).Seen), Custody: custody}
+		header = &pb.WitnessHeader{Revision: span.Last, Head: max(getHead(tx).Number, next, getRestore(tx).Seen), Custody: custody, Writers: getCatalogSet(tx)}
 		if seen = k.pager.read(tx); next != 0 {
 			seen.marks[nextKey] = next
 		}
@@ -152,7 +152,8 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 		return err
 	}
 	latest := k.record // Only the rounds change it.
-	if latest == nil || !sameHeader(latest.header, header) || !samePages(latest.pages, k.pager.pages) {
+	mark, asked := seen.marks[followedKey]
+	if latest == nil || asked && mark != k.pending[followedKey].mark || !sameHeader(latest.header, header) || !samePages(latest.pages, k.pager.pages) {
 		// The state must know of a copy before any store has it, or a restart would look like a restore.
 		if err := do(func(tx *quorum.Tx) {
 			custody := getCustody(tx)
@@ -204,7 +205,8 @@ func (k *keeper) decide(tx *quorum.Tx, members []*pb.Member, stores standings) {
 	if len(custody.Voters) == 0 {
 		custody.Voters, custody.NextVoters = all, nil
 	}
-	judgeReplacement(tx, all, stores)
+	noteCatalogSet(tx)
+	setInEpoch(tx, replacedKey, tally(all, stores.estranged) > 0)
 	if getInt(tx, untoldKey) != 0 && tally(all, stores.heard) > 0 {
 		tx.Delete(untoldKey)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"farsnap/internal/meta/quorum"
@@ -103,6 +104,10 @@ func (n *Node) renew(tx *quorum.Tx, pin *pb.Pin) {
 // keepTime is the leader's work: the settings, the uptime and all that it ends.
 func (n *Node) keepTime(ctx context.Context) {
 	lifetime := time.Duration(n.settings.PinLifetime)
+	var lapsing errgroup.Group // It may wait for the stores, and the rest mustn't.
+	lapsing.SetLimit(1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() { cancel(); _ = lapsing.Wait() }() // Each tick has tried again.
 	for next := time.Duration(0); ctx.Err() == nil; {
 		var now time.Duration
 		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
@@ -120,7 +125,8 @@ func (n *Node) keepTime(ctx context.Context) {
 			return // Lead calls again
 		}
 		next = now + tick(lifetime)
-		if err := cmp.Or(n.lapse(ctx, lifetime), n.forget(ctx, lifetime), n.trimNames(ctx, maxNames)); err != nil {
+		lapsing.TryGo(func() error { return n.lapse(ctx, lifetime) })
+		if err := cmp.Or(n.forget(ctx, lifetime), n.trimNames(ctx, maxNames)); err != nil {
 			slog.Debug("pins will be swept at the next tick", "error", err)
 		}
 		pause(ctx, nil, tick(lifetime))
@@ -129,23 +135,39 @@ func (n *Node) keepTime(ctx context.Context) {
 
 // lapse ends the pins that nobody has renewed for their lifetime.
 func (n *Node) lapse(ctx context.Context, lifetime time.Duration) error {
-	for {
+	var now time.Duration
+	var due []*pb.Pin
+	tooOld := func(pin *pb.Pin, stamp time.Duration) bool { return stamp <= now-n.allowance(pin)-tick(lifetime) }
+	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
+		now, due = uptime(tx), nil
+		stamps, lost := maps.Collect(quorum.List[wrapperspb.Int64Value](tx, renewPrefix)), n.lostUntil(tx)
+		for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
+			if tooOld(pin, max(time.Duration(stamps[id].GetValue()), lost)) {
+				due = append(due, pin)
+			}
+		}
+		return nil
+	})
+	if err != nil || len(due) == 0 {
+		return err
+	}
+	if err := n.awaitFollowed(ctx); err != nil {
+		return err
+	}
+	for some := range slices.Chunk(due, batch) {
 		var lapsed []*pb.Pin
-		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
+		if err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 			lapsed = nil
-			now, stamps := uptime(tx), maps.Collect(quorum.List[wrapperspb.Int64Value](tx, renewPrefix))
 			lost := n.lostUntil(tx)
-			for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
-				cutoff := now - n.allowance(pin) - tick(lifetime)
-				// Getting the stamp as well lets a renewal or an unpin that races with this win.
-				if len(lapsed) < batch && max(time.Duration(stamps[id].GetValue()), lost) <= cutoff && renewed(tx, id) <= cutoff {
+			for _, was := range some {
+				// A renewal or an unpin that has come meanwhile wins.
+				if pin := getPin(tx, was.Id); pin != nil && tooOld(pin, max(renewed(tx, pin.Id), lost)) {
 					end(tx, pin, true)
 					lapsed = append(lapsed, pin)
 				}
 			}
 			return nil
-		})
-		if err != nil || len(lapsed) == 0 {
+		}); err != nil {
 			return err
 		}
 		pinsLapsed.Add(float64(len(lapsed)))
@@ -153,6 +175,7 @@ func (n *Node) lapse(ctx context.Context, lifetime time.Duration) error {
 			slog.Info("a pin lapsed", "id", pin.Id, "name", pin.Name, "user", pin.Owner.GetUser(), "snapshot", pin.Snapshot.GetNumber())
 		}
 	}
+	return nil
 }
 
 // forget drops the oldest records of ended pins, and with them the names of site-wide pins.

@@ -92,7 +92,7 @@ func (s service) Find(ctx context.Context, request *pb.FindRequest) (*pb.NameSta
 	return state, s.n.await(ctx, func(tx *quorum.Tx) (bool, error) {
 		id, pin := findNamed(tx, request.Name, request.Uid)
 		state.Id, state.Live, state.Changed = id, pin != nil, pin.GetChanged()
-		return !namesInDoubt(tx), nil
+		return !namesInDoubt(tx), checkReplaced(tx)
 	})
 }
 

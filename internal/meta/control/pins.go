@@ -39,6 +39,9 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 	var pin *pb.Pin
 	var reshared bool
 	err := s.n.awaitWithin(ctx, s.n.granting, func(tx *quorum.Tx) (_ bool, err error) {
+		if replaced(tx) {
+			return false, errReplaced
+		}
 		if request.Name != "" && namesInDoubt(tx) {
 			return false, nil
 		}
@@ -241,7 +244,9 @@ func (s service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Renew
 func (n *Node) renewPins(ctx context.Context, pins []*pb.Pin, seen uint64) (ended []string, err error) {
 	for lost := true; lost && err == nil; {
 		err = n.member.Do(ctx, func(tx *quorum.Tx) error {
-			ended, lost = nil, false
+			if ended, lost = nil, false; replaced(tx) {
+				return errReplaced
+			}
 			changed := map[string]bool{} // names
 			for _, pin := range pins {
 				switch live := getPin(tx, pin.Id); {

@@ -48,10 +48,13 @@ func (c *siteCopy) get() (*pb.Site, <-chan struct{}) {
 	return c.site, c.changed
 }
 
-func (c *siteCopy) set(site *pb.Site) {
+// set takes what a majority has. Unless those nodes speak for the site, the copy is unconfirmed, so its readers look for others.
+func (c *siteCopy) set(site *pb.Site, speaks bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.read = time.Now()
+	if c.read = time.Now(); !speaks {
+		c.read = time.Time{}
+	}
 	if !proto.Equal(c.site, site) {
 		close(c.changed)
 		c.site, c.changed = site, make(chan struct{})
@@ -88,11 +91,6 @@ func (n *Node) Site() *pb.Site {
 	return site
 }
 
-func (n *Node) readSite(ctx context.Context) (site *pb.Site, err error) {
-	err = n.member.Do(ctx, func(tx *quorum.Tx) error { site = n.getSite(tx); return nil })
-	return site, err
-}
-
 // followInterval spares a burst of pins, each of which is a change, as many reads
 // of the site.
 const followInterval = 20 * time.Millisecond
@@ -100,16 +98,19 @@ const followInterval = 20 * time.Millisecond
 func (n *Node) followSite(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := n.Changed()
-		if site, err := n.readSite(ctx); err == nil {
-			n.site.set(site)
+		var site *pb.Site
+		var speaks bool
+		if n.member.Do(ctx, func(tx *quorum.Tx) error { site, speaks = n.getSite(tx), !replaced(tx); return nil }) == nil {
+			n.site.set(site, speaks)
 			pause(ctx, nil, followInterval)
 			pause(ctx, changed, time.Second) // These reads also show that the node is in touch.
 		}
 	}
 }
 
-func (s service) ReadSite(ctx context.Context, _ *pb.Empty) (*pb.Site, error) {
-	return s.n.readSite(ctx)
+func (s service) ReadSite(ctx context.Context, _ *pb.Empty) (site *pb.Site, err error) {
+	err = s.n.member.Do(ctx, func(tx *quorum.Tx) error { site = s.n.getSite(tx); return checkReplaced(tx) })
+	return site, err
 }
 
 func (s service) WatchSite(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.Site]) error {

@@ -24,6 +24,9 @@ func (s service) Unpin(ctx context.Context, request *pb.UnpinRequest) (*pb.Unpin
 	}
 	// The stores may know of a pin that the state lacks, and of a later one under a name.
 	if err := s.n.await(ctx, func(tx *quorum.Tx) (bool, error) {
+		if replaced(tx) {
+			return false, errReplaced
+		}
 		if len(request.Ids) > 0 || request.Id != "" {
 			pin := getPin(tx, request.Id)
 			return !namesInDoubt(tx) || pin != nil && pin.Name == "", nil
@@ -38,6 +41,11 @@ func (s service) Unpin(ctx context.Context, request *pb.UnpinRequest) (*pb.Unpin
 		return !namesInDoubt(tx), nil
 	}); err != nil {
 		return nil, err
+	}
+	if request.UnrenewedNanos > 0 {
+		if err := s.n.awaitFollowed(ctx); err != nil {
+			return nil, err
+		}
 	}
 	var names []string
 	for some := range slices.Chunk(ids, batch) {

@@ -132,7 +132,7 @@ func (k *keeper) update(ctx context.Context, conn *grpc.ClientConn, name string,
 		return fmt.Errorf("store %q answers at its address", summary.Store)
 	}
 	var estranged bool
-	if err := k.n.member.Do(ctx, func(tx *quorum.Tx) error { estranged = noneAmong(catalogs(tx.Roster()), summary.Catalogs); return nil }); err != nil {
+	if err := k.n.member.Do(ctx, func(tx *quorum.Tx) error { estranged = !claimStore(tx, summary); return nil }); err != nil {
 		return err
 	}
 	if k.note(s, func(s *standing) { s.estranged = estranged }); estranged {

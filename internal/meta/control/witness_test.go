@@ -33,6 +33,7 @@ type testStore struct {
 	service       atomic.Pointer[storewitness.Service] // nil while it is down
 	stalled       atomic.Bool                          // its writes hang until the caller gives up
 	outdated      atomic.Bool                          // it lacks the protocol
+	catalogs      []string                             // those that it follows from its next start
 	client        pb.WitnessClient
 }
 
@@ -71,6 +72,8 @@ func (s *testStore) stop() { s.service.Store(nil) }
 func (s *testStore) start() {
 	service, err := storewitness.Open(s.dir, s.name)
 	require.NoError(s.c.t, err)
+	catalogs := s.catalogs
+	service.Catalogs = func() []string { return catalogs }
 	s.service.Store(service)
 }
 

@@ -178,7 +178,7 @@ func (r *Replica) syncRequest(state *control.State, history tree.History) *pb.Sy
 		stuck = all[0]
 	}
 	request := &pb.SyncRequest{
-		Destination: r.cfg.Destination.Name, Head: pb.FromSnapshot(state.Head), Complete: state.Complete && !state.Isolated,
+		Destination: r.cfg.Destination.Name, Head: pb.FromSnapshot(state.Head), Complete: state.Complete,
 		Catalog: pb.FromHistory(history), Stuck: stuck,
 		Needs: slices.SortedFunc(maps.Values(needs), inOrder), NewestPin: newest, Site: state.Site, Seen: state.Seen,
 		Unvouched: state.Unanswered,

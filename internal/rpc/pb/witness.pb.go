@@ -26,6 +26,7 @@ type WitnessHeader struct {
 	Revision      int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // of the state that it was read from
 	Head          uint64                 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`         // no newer snapshot has been shown
 	Custody       *Custody               `protobuf:"bytes,3,opt,name=custody,proto3" json:"custody,omitempty"`    // absent in a copy of format 1
+	Writers       *CatalogSet            `protobuf:"bytes,4,opt,name=writers,proto3" json:"writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +82,66 @@ func (x *WitnessHeader) GetCustody() *Custody {
 	return nil
 }
 
+func (x *WitnessHeader) GetWriters() *CatalogSet {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
+// CatalogSet tells a site's catalog nodes from those that they have replaced.
+type CatalogSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Since         int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"` // the epoch in which they began empty, or all at new addresses
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogSet) Reset() {
+	*x = CatalogSet{}
+	mi := &file_farsnap_v2_witness_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogSet) ProtoMessage() {}
+
+func (x *CatalogSet) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_witness_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogSet.ProtoReflect.Descriptor instead.
+func (*CatalogSet) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CatalogSet) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *CatalogSet) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 type WitnessSummary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *WitnessHeader         `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -96,7 +157,7 @@ type WitnessSummary struct {
 
 func (x *WitnessSummary) Reset() {
 	*x = WitnessSummary{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[1]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -108,7 +169,7 @@ func (x *WitnessSummary) String() string {
 func (*WitnessSummary) ProtoMessage() {}
 
 func (x *WitnessSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[1]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -121,7 +182,7 @@ func (x *WitnessSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessSummary.ProtoReflect.Descriptor instead.
 func (*WitnessSummary) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WitnessSummary) GetHeader() *WitnessHeader {
@@ -168,7 +229,7 @@ type WitnessRevision struct {
 
 func (x *WitnessRevision) Reset() {
 	*x = WitnessRevision{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[2]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +241,7 @@ func (x *WitnessRevision) String() string {
 func (*WitnessRevision) ProtoMessage() {}
 
 func (x *WitnessRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[2]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +254,7 @@ func (x *WitnessRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRevision.ProtoReflect.Descriptor instead.
 func (*WitnessRevision) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WitnessRevision) GetRevision() int64 {
@@ -216,7 +277,7 @@ type WitnessPart struct {
 
 func (x *WitnessPart) Reset() {
 	*x = WitnessPart{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[3]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +289,7 @@ func (x *WitnessPart) String() string {
 func (*WitnessPart) ProtoMessage() {}
 
 func (x *WitnessPart) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[3]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +302,7 @@ func (x *WitnessPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessPart.ProtoReflect.Descriptor instead.
 func (*WitnessPart) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WitnessPart) GetNumber() uint32 {
@@ -284,7 +345,7 @@ type WitnessPage struct {
 
 func (x *WitnessPage) Reset() {
 	*x = WitnessPage{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[4]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +357,7 @@ func (x *WitnessPage) String() string {
 func (*WitnessPage) ProtoMessage() {}
 
 func (x *WitnessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[4]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +370,7 @@ func (x *WitnessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessPage.ProtoReflect.Descriptor instead.
 func (*WitnessPage) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WitnessPage) GetPins() []*Pin {
@@ -357,7 +418,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[5]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +430,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[5]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +443,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Custody) GetKnownAs() []byte {
@@ -431,7 +492,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[6]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +504,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[6]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +517,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Span) GetEpoch() int64 {
@@ -478,11 +539,16 @@ var File_farsnap_v2_witness_proto protoreflect.FileDescriptor
 const file_farsnap_v2_witness_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v2/witness.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\"n\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\"\xa0\x01\n" +
 	"\rWitnessHeader\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12-\n" +
-	"\acustody\x18\x03 \x01(\v2\x13.farsnap.v2.CustodyR\acustody\"\x80\x02\n" +
+	"\acustody\x18\x03 \x01(\v2\x13.farsnap.v2.CustodyR\acustody\x120\n" +
+	"\awriters\x18\x04 \x01(\v2\x16.farsnap.v2.CatalogSetR\awriters\"@\n" +
+	"\n" +
+	"CatalogSet\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\"\x80\x02\n" +
 	"\x0eWitnessSummary\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.farsnap.v2.WitnessHeaderR\x06header\x128\n" +
 	"\x04sums\x18\x02 \x03(\v2$.farsnap.v2.WitnessSummary.SumsEntryR\x04sums\x12\x16\n" +
@@ -542,47 +608,49 @@ func file_farsnap_v2_witness_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_witness_proto_rawDescData
 }
 
-var file_farsnap_v2_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_farsnap_v2_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_farsnap_v2_witness_proto_goTypes = []any{
 	(*WitnessHeader)(nil),   // 0: farsnap.v2.WitnessHeader
-	(*WitnessSummary)(nil),  // 1: farsnap.v2.WitnessSummary
-	(*WitnessRevision)(nil), // 2: farsnap.v2.WitnessRevision
-	(*WitnessPart)(nil),     // 3: farsnap.v2.WitnessPart
-	(*WitnessPage)(nil),     // 4: farsnap.v2.WitnessPage
-	(*Custody)(nil),         // 5: farsnap.v2.Custody
-	(*Span)(nil),            // 6: farsnap.v2.Span
-	nil,                     // 7: farsnap.v2.WitnessSummary.SumsEntry
-	nil,                     // 8: farsnap.v2.WitnessPage.JobsEntry
-	nil,                     // 9: farsnap.v2.WitnessPage.NamesEntry
-	nil,                     // 10: farsnap.v2.WitnessPage.SpentEntry
-	(*Pin)(nil),             // 11: farsnap.v2.Pin
-	(*NamedPin)(nil),        // 12: farsnap.v2.NamedPin
-	(*SpentNames)(nil),      // 13: farsnap.v2.SpentNames
-	(*Empty)(nil),           // 14: farsnap.v2.Empty
+	(*CatalogSet)(nil),      // 1: farsnap.v2.CatalogSet
+	(*WitnessSummary)(nil),  // 2: farsnap.v2.WitnessSummary
+	(*WitnessRevision)(nil), // 3: farsnap.v2.WitnessRevision
+	(*WitnessPart)(nil),     // 4: farsnap.v2.WitnessPart
+	(*WitnessPage)(nil),     // 5: farsnap.v2.WitnessPage
+	(*Custody)(nil),         // 6: farsnap.v2.Custody
+	(*Span)(nil),            // 7: farsnap.v2.Span
+	nil,                     // 8: farsnap.v2.WitnessSummary.SumsEntry
+	nil,                     // 9: farsnap.v2.WitnessPage.JobsEntry
+	nil,                     // 10: farsnap.v2.WitnessPage.NamesEntry
+	nil,                     // 11: farsnap.v2.WitnessPage.SpentEntry
+	(*Pin)(nil),             // 12: farsnap.v2.Pin
+	(*NamedPin)(nil),        // 13: farsnap.v2.NamedPin
+	(*SpentNames)(nil),      // 14: farsnap.v2.SpentNames
+	(*Empty)(nil),           // 15: farsnap.v2.Empty
 }
 var file_farsnap_v2_witness_proto_depIdxs = []int32{
-	5,  // 0: farsnap.v2.WitnessHeader.custody:type_name -> farsnap.v2.Custody
-	0,  // 1: farsnap.v2.WitnessSummary.header:type_name -> farsnap.v2.WitnessHeader
-	7,  // 2: farsnap.v2.WitnessSummary.sums:type_name -> farsnap.v2.WitnessSummary.SumsEntry
-	0,  // 3: farsnap.v2.WitnessPart.header:type_name -> farsnap.v2.WitnessHeader
-	11, // 4: farsnap.v2.WitnessPage.pins:type_name -> farsnap.v2.Pin
-	8,  // 5: farsnap.v2.WitnessPage.jobs:type_name -> farsnap.v2.WitnessPage.JobsEntry
-	9,  // 6: farsnap.v2.WitnessPage.names:type_name -> farsnap.v2.WitnessPage.NamesEntry
-	10, // 7: farsnap.v2.WitnessPage.spent:type_name -> farsnap.v2.WitnessPage.SpentEntry
-	6,  // 8: farsnap.v2.Custody.lineage:type_name -> farsnap.v2.Span
-	12, // 9: farsnap.v2.WitnessPage.NamesEntry.value:type_name -> farsnap.v2.NamedPin
-	13, // 10: farsnap.v2.WitnessPage.SpentEntry.value:type_name -> farsnap.v2.SpentNames
-	14, // 11: farsnap.v2.Witness.Describe:input_type -> farsnap.v2.Empty
-	2,  // 12: farsnap.v2.Witness.Read:input_type -> farsnap.v2.WitnessRevision
-	3,  // 13: farsnap.v2.Witness.Write:input_type -> farsnap.v2.WitnessPart
-	1,  // 14: farsnap.v2.Witness.Describe:output_type -> farsnap.v2.WitnessSummary
-	3,  // 15: farsnap.v2.Witness.Read:output_type -> farsnap.v2.WitnessPart
-	14, // 16: farsnap.v2.Witness.Write:output_type -> farsnap.v2.Empty
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 0: farsnap.v2.WitnessHeader.custody:type_name -> farsnap.v2.Custody
+	1,  // 1: farsnap.v2.WitnessHeader.writers:type_name -> farsnap.v2.CatalogSet
+	0,  // 2: farsnap.v2.WitnessSummary.header:type_name -> farsnap.v2.WitnessHeader
+	8,  // 3: farsnap.v2.WitnessSummary.sums:type_name -> farsnap.v2.WitnessSummary.SumsEntry
+	0,  // 4: farsnap.v2.WitnessPart.header:type_name -> farsnap.v2.WitnessHeader
+	12, // 5: farsnap.v2.WitnessPage.pins:type_name -> farsnap.v2.Pin
+	9,  // 6: farsnap.v2.WitnessPage.jobs:type_name -> farsnap.v2.WitnessPage.JobsEntry
+	10, // 7: farsnap.v2.WitnessPage.names:type_name -> farsnap.v2.WitnessPage.NamesEntry
+	11, // 8: farsnap.v2.WitnessPage.spent:type_name -> farsnap.v2.WitnessPage.SpentEntry
+	7,  // 9: farsnap.v2.Custody.lineage:type_name -> farsnap.v2.Span
+	13, // 10: farsnap.v2.WitnessPage.NamesEntry.value:type_name -> farsnap.v2.NamedPin
+	14, // 11: farsnap.v2.WitnessPage.SpentEntry.value:type_name -> farsnap.v2.SpentNames
+	15, // 12: farsnap.v2.Witness.Describe:input_type -> farsnap.v2.Empty
+	3,  // 13: farsnap.v2.Witness.Read:input_type -> farsnap.v2.WitnessRevision
+	4,  // 14: farsnap.v2.Witness.Write:input_type -> farsnap.v2.WitnessPart
+	2,  // 15: farsnap.v2.Witness.Describe:output_type -> farsnap.v2.WitnessSummary
+	4,  // 16: farsnap.v2.Witness.Read:output_type -> farsnap.v2.WitnessPart
+	15, // 17: farsnap.v2.Witness.Write:output_type -> farsnap.v2.Empty
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_witness_proto_init() }
@@ -598,7 +666,7 @@ func file_farsnap_v2_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_witness_proto_rawDesc), len(file_farsnap_v2_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
