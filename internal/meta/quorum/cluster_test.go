@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -214,4 +215,47 @@ func TestANodeThatIsRetiredWhileItJoinsStaysOut(t *testing.T) {
 	var roster *pb.Roster
 	a.do(func(tx *Tx) { roster = tx.Roster() })
 	require.Nil(t, seated(roster.Seats, "c"))
+}
+
+func TestARetiredNodeThatWasEmptiedRejoinsAfterAFailedTry(t *testing.T) {
+	t.Parallel()
+	nodes := planNodes(t, 2)
+	a, b := nodes[0], nodes[1]
+	startNodes(nodes...)
+	require.NoError(t, a.retire("b"))
+	a.stop()
+	b.stop()
+	require.NoError(t, os.RemoveAll(b.cfg.Node.Dir))
+
+	// b dies once it has the state, and before it has its seat.
+	caughtUp := make(chan struct{})
+	conn, err := b.id.Dial(a.seat.Address, pki.Catalog, redial, grpc.WithChainUnaryInterceptor(
+		func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			if method != pb.Quorum_Promote_FullMethodName {
+				return invoke(ctx, method, request, reply, conn, options...)
+			}
+			select {
+			case caughtUp <- struct{}{}:
+			case <-ctx.Done():
+			}
+			return ErrUnavailable
+		}))
+	require.NoError(t, err)
+	launch(b)
+	b.mu.Lock()
+	b.conns[route{a.seat.Address, pki.Catalog}] = conn
+	b.mu.Unlock()
+	launch(a)
+	select {
+	case <-caughtUp:
+	case <-time.After(hang):
+		require.FailNow(t, "b never asked for its seat")
+	}
+	b.stop()
+	startNodes(b)
+
+	require.NoError(t, a.retire("b"))
+	b.stop()
+	launch(b)
+	require.Eventually(t, b.Retired, hang, retryDelay, "a later retirement holds")
 }

@@ -34,6 +34,8 @@ type disk struct {
 type pointer struct {
 	Epoch int64  `json:"epoch"`
 	Dir   string `json:"dir"`
+	// Returning says that the node was retired and emptied, and is yet to get its seat back.
+	Returning bool `json:"returning,omitempty"`
 }
 
 func openDisk(dir string) (*disk, error) {
@@ -64,19 +66,32 @@ func (d *disk) newDir() (string, error) {
 }
 
 // adopt makes e's directory the one that counts, and deletes the others.
-func (d *disk) adopt(e *etcd) error {
+func (d *disk) adopt(e *etcd, returning bool) error {
 	for _, dir := range []string{e.Cfg.SnapDir(), e.Cfg.MemberDir(), e.Cfg.DataDir, d.dir} {
 		if err := durable.SyncDir(dir); err != nil {
 			return err
 		}
 	}
 	// Even if saving fails, the file may name the new directory.
-	d.pointer = pointer{Epoch: e.epoch, Dir: filepath.Base(e.Cfg.DataDir)}
-	if err := durable.Save(filepath.Join(d.dir, pointerName), diskFormat, d.pointer); err != nil {
+	d.pointer = pointer{Epoch: e.epoch, Dir: filepath.Base(e.Cfg.DataDir), Returning: returning}
+	if err := d.save(); err != nil {
 		return err
 	}
 	d.sweep()
 	return nil
+}
+
+// noteSeated ends a return, so that the next retirement keeps this disk out.
+func (d *disk) noteSeated() error {
+	if !d.pointer.Returning {
+		return nil
+	}
+	d.pointer.Returning = false
+	return d.save()
+}
+
+func (d *disk) save() error {
+	return durable.Save(filepath.Join(d.dir, pointerName), diskFormat, d.pointer)
 }
 
 func (d *disk) sweep() {

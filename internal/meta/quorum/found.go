@@ -136,7 +136,7 @@ func (m *Member) found(ctx context.Context, held *saved, roster *pb.Roster, peer
 	if err := write(func(tx *Tx) { putRoster(tx, roster) }); err != nil {
 		return e, fmt.Errorf("write the roster into %s: %w", e.Cfg.DataDir, err)
 	}
-	if err := m.disk.adopt(e); err != nil {
+	if err := m.disk.adopt(e, false); err != nil {
 		return e, err
 	}
 	if roster.Shorthanded != held.roster.GetShorthanded() {

@@ -32,7 +32,8 @@ func (m *Member) join(ctx context.Context, at *pb.Seat, held *saved) (e *etcd, e
 	if err != nil {
 		return nil, err
 	}
-	request := &pb.AdmitRequest{Seat: m.seat, MemberId: rand.Uint64() | 1, PeerUrl: m.reachedAt(ctx, at.GetAddress()), Empty: held.epoch == 0}
+	request := &pb.AdmitRequest{Seat: m.seat, MemberId: rand.Uint64() | 1, PeerUrl: m.reachedAt(ctx, at.GetAddress())}
+	request.Empty = held.epoch == 0 || m.disk.pointer.Returning
 	returning := false
 	for attempt := 0; e == nil; attempt++ {
 		if attempt == startAttempts {
@@ -58,13 +59,16 @@ func (m *Member) join(ctx context.Context, at *pb.Seat, held *saved) (e *etcd, e
 			return e, err
 		}
 	}
-	if err := m.disk.adopt(e); err != nil {
+	if err := m.disk.adopt(e, returning); err != nil {
 		return e, err
 	}
 	limited, cancel := context.WithTimeout(e.ctx, stepTimeout)
 	defer cancel()
 	request.Empty = returning // A retirement since Admit is meant for this very node.
 	if _, err := leader.Promote(limited, request); err != nil {
+		return e, err
+	}
+	if err := m.disk.noteSeated(); err != nil {
 		return e, err
 	}
 	return e, e.catchUp(leader) // so that it knows of its own vote
