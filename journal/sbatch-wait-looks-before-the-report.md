@@ -1,0 +1,11 @@
+# `sbatch --wait` can look between the cancel and the report
+
+**Found by** a tester of jobs, in what [the fix for `sbatch --wait`](sbatch-wait-succeeds-after-a-lost-view.md) left. Forty jobs on a node lost their view while their `sbatch --wait` polled. It returned 0 for 1, 6 and 2 of them, in 3 of 12 rounds on a busy machine.
+
+**Promise.** `sbatch --wait` exits with 1 for a job that has lost its view.
+
+**Cause.** The job is `CANCELLED` with exit code 0 from the `scancel` in `cancelJob` (`internal/worker/slurm/watch.go`) until `fail_cancelled_job` (`deploy/slurm/farsnap.c`). The script wasn't run on d25255d.
+
+**Test.** `e2e/bugs/slurm/sbatch-wait-looks-before-the-report.sh`. It is a race, and showed in three runs of three.
+
+Open.
