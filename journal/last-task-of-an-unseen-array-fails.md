@@ -6,6 +6,6 @@
 
 **Cause.** The last task has the array's id, so `readSubmitted` lists all tasks and finds another's note. `unseenSubmission` (`internal/worker/slurm/unseen.go`) then returns without writing one for this task. d25255d doesn't have it.
 
-**Test.** `e2e/bugs/slurm/last-task-of-an-unseen-array-fails.sh`.
+**Fix.** A script's step always adds the note, unless its own job has it.
 
-Open.
+**Test.** `e2e/bugs/slurm/last-task-of-an-unseen-array-fails.sh`.

@@ -6,6 +6,6 @@
 
 **Cause.** `addComment` (`internal/worker/slurm/queue.go`) gives `scontrol update` the first component's plain id, which stands for all of them; `ID+0` would name it alone. The mark of a lost view takes the same way. d25255d writes no note.
 
-**Test.** `e2e/bugs/slurm/note-erases-a-components-comment.sh`.
+**Fix.** It gives `ID+0`.
 
-Open.
+**Test.** `e2e/bugs/slurm/note-erases-a-components-comment.sh`.

@@ -47,5 +47,5 @@ func TestFrozen(t *testing.T) {
 func TestFrozenComment(t *testing.T) {
 	found, err := parseSubmitted("7 7 1 1800000900 grant 17,farsnap:submitted=1800000000,farsnap:lost-view \n", "7", 0)
 	require.NoError(t, err)
-	require.Equal(t, submitted{unix: 1_800_000_000, known: true, noted: true}, found)
+	require.Equal(t, submitted{unix: 1_800_000_000, known: true}, found)
 }

@@ -60,6 +60,8 @@ type queued struct {
 	handle   string
 	restarts uint64
 	running  bool
+	// leadsOthers says that it is a heterogeneous job's first component, whose handle stands for all.
+	leadsOthers bool
 }
 
 // readQueue lists the jobs that haven't finished, by id.
@@ -96,7 +98,7 @@ func parseQueue(output string) (map[string]queued, error) {
 			job.handle = fmt.Sprintf("%d_%s", leader, task)
 		}
 		if first, err := strconv.ParseUint(heterogeneous, 10, 32); err == nil && first != 0 { // else it is "N/A"
-			leader = first
+			leader, job.leadsOthers = first, heterogeneous == id
 		}
 		job.pin, job.uid, job.leader = pinName(uid, cluster, leader), uid, leader
 		queue[id] = job
@@ -105,20 +107,23 @@ func parseQueue(output string) (map[string]queued, error) {
 }
 
 // addComment adds a mark to a job's AdminComment. With `+=`, Slurm 22.05 would replace the comment.
-func addComment(ctx context.Context, id, handle, mark string) error {
+func addComment(ctx context.Context, id string, job queued, mark string) error {
 	const end = "\x1e" // A comment may have several lines.
 	output, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=JobID: ,admin_comment:"+end)
 	if err != nil {
 		return err
 	}
-	for job := range strings.SplitSeq(output, end+"\n") {
-		if comment, found := strings.CutPrefix(job, id+" "); found && strings.Contains(comment, mark) {
+	for listed := range strings.SplitSeq(output, end+"\n") {
+		if comment, found := strings.CutPrefix(listed, id+" "); found && strings.Contains(comment, mark) {
 			return nil
 		} else if found && comment != "" && comment != "(null)" {
 			mark = comment + "," + mark
 		}
 	}
-	_, err = command(ctx, "scontrol", "update", "JobId="+handle, "AdminComment="+mark)
+	if job.leadsOthers {
+		job.handle += "+0"
+	}
+	_, err = command(ctx, "scontrol", "update", "JobId="+job.handle, "AdminComment="+mark)
 	return err
 }
 

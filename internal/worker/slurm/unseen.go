@@ -23,8 +23,8 @@ var errDoubtfulTie = errors.New("can't tell whether the pin of this job's id is 
 
 // submitted is what the controller knows of a time of submission.
 type submitted struct {
-	unix         uint64
-	known, noted bool
+	unix  uint64
+	known bool
 }
 
 // unseenSubmission returns the time of a job that the plug-in didn't see submitted. A requeue
@@ -35,16 +35,11 @@ func (s *step) unseenSubmission(ctx context.Context, cfg *config.Config, job que
 		id = fmt.Sprint(job.leader)
 	}
 	found, err := readSubmitted(ctx, id, 0)
-	if err != nil || found.noted {
-		return found.unix, err
+	if err == nil && !found.known {
+		found.unix, err = lostSubmission(ctx, cfg, job)
 	}
-	if !found.known {
-		if found.unix, err = lostSubmission(ctx, cfg, job); err != nil {
-			return 0, err
-		}
-	}
-	if s.batch {
-		err = addComment(ctx, s.job, job.handle, fmt.Sprint(submittedNote, found.unix))
+	if err == nil && s.batch { // A note that was found may be another task's.
+		err = addComment(ctx, s.job, job, fmt.Sprint(submittedNote, found.unix))
 	}
 	return found.unix, err
 }
@@ -89,7 +84,7 @@ func readSubmitted(ctx context.Context, id string, restarts uint64) (submitted, 
 func parseSubmitted(output, id string, restarts uint64) (submitted, error) {
 	if note := notedTime.FindStringSubmatch(output); note != nil {
 		unix, err := strconv.ParseUint(note[1], 10, 64)
-		return submitted{unix: unix, known: true, noted: true}, err
+		return submitted{unix: unix, known: true}, err
 	}
 	for line := range strings.Lines(output) {
 		var job, array string

@@ -108,7 +108,7 @@ func cancelJob(ctx context.Context, id string) error {
 		queue, err := readQueue(ctx) // With --jobs, squeue would fail for ever if the controller has forgotten the job.
 		if found, listed := queue[id]; listed {
 			// If Slurm refuses the mark, the job must still be cancelled.
-			_ = addComment(ctx, id, found.handle, lostView)
+			_ = addComment(ctx, id, found, lostView)
 			_, err = command(ctx, "scancel", "--quiet", found.handle)
 		}
 		if _, ran := errors.AsType[*exec.ExitError](err); !ran {
