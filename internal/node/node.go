@@ -144,7 +144,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		w.Catalogs = s.Catalogs
 		run = append(run, s.Run)
 		if cfg.Node.Catalog == nil {
-			run = append(run, replica.NewReserve(cfg, id, server, w.Custody, s.Charge).Run)
+			run = append(run, replica.NewReserve(cfg, id, server, w.Custody, s.Charge, s.Catalogs).Run)
 		}
 	}
 	slog.Info("the node is serving", "name", cfg.Node.Name, "listen", cfg.Node.Listen)

@@ -15,7 +15,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/admin/verify"
+	"farsnap/internal/meta/control"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/source"
@@ -118,4 +121,54 @@ func TestReservesThatCantKeepTheTreesStopNothing(t *testing.T) {
 	c.snapshot()
 	c.pin("later").readAll()
 	c.awaitProblem("should keep the pinned trees")
+}
+
+// someReserveHas asks once.
+func (c *cluster) someReserveHas(s tree.Snapshot) bool {
+	return slices.ContainsFunc(c.stores, func(store *daemon) bool {
+		has, _ := c.askReserve(store, pki.Catalog)
+		return pb.History(has.GetSnapshots()).Has(s)
+	})
+}
+
+func TestAnEvacuatedSnapshotStaysUntilAReserveHasItsTree(t *testing.T) {
+	t.Parallel()
+	c, _, j, head := upCramped(t, options{files: 100_000, changes: 1})
+	assert.True(t, c.someReserveHas(j.snapshot))
+	assert.True(t, c.someReserveHas(head))
+}
+
+func TestRetiringReservesHandTheirTreesOver(t *testing.T) {
+	t.Parallel()
+	c, _, j, head := upCramped(t, options{stores: 4, files: 100_000})
+	reserves := c.awaitReserves(j.snapshot, head)
+	names := []string{reserves[0].cfg.Node.Name, reserves[1].cfg.Node.Name}
+	operator, err := site.Connect(c.ca.Identity(pki.Catalog), c.worker.Destination.Catalogs)
+	require.NoError(t, err)
+	defer operator.Close()
+	require.NoError(t, control.Retire(c.ctx, operator, names, false, hang, func(string) {}))
+	require.NoError(t, control.AwaitRetired(c.ctx, operator, names, func(string) {}))
+	stop(reserves...)
+	assert.True(t, c.someReserveHas(j.snapshot))
+}
+
+func TestVerifyMendsADamagedReserve(t *testing.T) {
+	t.Parallel()
+	c, _, j, head := upCramped(t, options{stores: 3})
+	spoilt := c.awaitReserves(j.snapshot, head)[0]
+	spoil(t, &daemon{dir: filepath.Join(spoilt.dir, "reserve")})
+	report, err := verify.Run(c.ctx, c.worker, &pb.AuditRequest{}, &verify.Progress{})
+	require.NoError(t, err)
+	states := map[string]string{}
+	for _, result := range report.Results {
+		if result.Role == "reserve" {
+			states[result.Name] = result.State
+		}
+	}
+	assert.Len(t, states, 2)
+	assert.Contains(t, []string{verify.Repaired, verify.Damaged}, states[spoilt.cfg.Node.Name])
+	c.eventually(func(t *assert.CollectT) {
+		report, _ := verify.Run(c.ctx, c.worker, &pb.AuditRequest{}, &verify.Progress{})
+		assert.True(t, report.OK, "%v", report)
+	})
 }

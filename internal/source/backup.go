@@ -26,7 +26,8 @@ import (
 // While there are such pins, the source keeps a backup of its catalog beside the holds. That serves
 // a pin if it has the pin's tree and one that is still held, no later than the pin's hold: the stores
 // have all that changed between the two. So that earlier hold stays until the backup has the next.
-// If the backup can't be written, the holds go without it, or the source might fill.
+// If the backup can't be written, a store at the pin's destination takes its place. If none can, the holds go
+// without either, or the source might fill.
 //
 // A driver.Reholder can list no snapshot again without the catalog, which has its file ids. Its
 // backup is therefore kept always, and brought up to date in each round.
@@ -65,7 +66,10 @@ type backupState struct {
 }
 
 // evacuation is the snapshot that some pins show, and the later one that they hold or are moving to.
-type evacuation struct{ shown, hold tree.Snapshot }
+type evacuation struct {
+	shown, hold tree.Snapshot
+	destination string
+}
 
 func (s *daemon) evacuationsLocked() (all []evacuation) {
 	for _, name := range s.destinationsLocked() {
@@ -74,7 +78,7 @@ func (s *daemon) evacuationsLocked() (all []evacuation) {
 			seen := map[uint64]bool{need.Hold: true}
 			for _, pin := range need.Pins {
 				if shown, listed := s.history.Numbered(pin.Snapshot); known && listed && !seen[pin.Snapshot] {
-					all, seen[pin.Snapshot] = append(all, evacuation{shown, hold}), true
+					all, seen[pin.Snapshot] = append(all, evacuation{shown, hold, name}), true
 				}
 			}
 		}
@@ -82,16 +86,24 @@ func (s *daemon) evacuationsLocked() (all []evacuation) {
 	return all
 }
 
-// keptForBackupLocked returns the snapshots that must stay until the backup has caught up.
+// keptForBackupLocked returns the snapshots that must stay until the backup, or the store in its place, has caught up.
 func (s *daemon) keptForBackupLocked() (kept []tree.Snapshot) {
-	if !s.backsUpEvacuations() || s.backup.failing {
+	if !s.backsUpEvacuations() {
 		return nil
 	}
-	saved := s.backup.snapshots
 	for _, e := range s.evacuationsLocked() {
+		copies := []tree.History{s.backup.snapshots}
+		if s.backup.failing {
+			c := s.contacts[e.destination]
+			if c == nil || !c.keeping {
+				continue
+			}
+			copies = append(copies, c.kept)
+		}
 		keep := e.shown
 		for _, held := range s.readable.Load().snapshots {
-			if saved.Has(e.shown) && saved.Has(held) && held.Number > keep.Number && held.Number <= e.hold.Number {
+			serves := func(trees tree.History) bool { return trees.Has(e.shown) && trees.Has(held) }
+			if slices.ContainsFunc(copies, serves) && held.Number > keep.Number && held.Number <= e.hold.Number {
 				keep = held
 			}
 		}

@@ -25,7 +25,7 @@ import (
 const (
 	keptNamesFile   = ".farsnap-names.json"
 	keptNamesFormat = 1
-	keptNamesRetry  = time.Minute
+	keptNamesRest   = 10 * time.Second
 )
 
 // pinNames has the named pins of each destination that has any.
@@ -142,13 +142,14 @@ func (s *daemon) keepNames(ctx context.Context, shelter driver.Sheltering) {
 			})
 			s.mu.Update(func() { s.keptNames.looked = true })
 		}
-		if unlessUnsheltered(err) != nil && !warned && ctx.Err() == nil {
+		failed := unlessUnsheltered(err) != nil
+		if failed && !warned && ctx.Err() == nil {
 			slog.Warn("can't keep the names of pins beside the holds; one may get a second tree if both sites are restored", "error", err)
 		}
-		warned = err != nil
-		monitor.Sleep(ctx, min(4*time.Since(began), keptNamesRetry)) // Pins may come and go all the time.
+		warned = failed
+		monitor.Sleep(ctx, min(4*time.Since(began), keptNamesRest)) // Pins may come and go all the time.
 		if err != nil {
-			s.mu.AwaitFor(ctx, keptNamesRetry, changed)
+			s.mu.AwaitFor(ctx, measureInterval, changed)
 		} else {
 			s.mu.Await(ctx, changed)
 		}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -44,4 +46,31 @@ func TestKeptNamesStayUntilTheirDestinationHasListedItsOwn(t *testing.T) {
 		}
 	})
 	awaitKept(nil)
+}
+
+// lockedShelterIn fails until it is opened, as on an encrypted dataset that may get no child.
+type lockedShelterIn struct {
+	shelterIn
+	open atomic.Bool
+}
+
+func (l *lockedShelterIn) Shelter(ctx context.Context, create bool, use func(string) error) error {
+	if !l.open.Load() {
+		return os.ErrPermission
+	}
+	return l.shelterIn.Shelter(ctx, create, use)
+}
+
+func TestNamesAreKeptSoonAfterThereIsAPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shelter := &lockedShelterIn{shelterIn: shelterIn{dir: t.TempDir()}}
+		s := &daemon{driver: shelter}
+		s.ledger = amend(&pb.SourceLedger{}, "east", func(d *pb.DestinationLedger) { d.NewestPin = &pb.PinMark{Pins: []*pb.Claim{{Job: "job"}}} })
+		s.recallNames(t.Context())()
+		synctest.Wait()
+		shelter.open.Store(true)
+		time.Sleep(measureInterval)
+		synctest.Wait()
+		require.FileExists(t, filepath.Join(shelter.dir, keptNamesFile))
+	})
 }

@@ -92,6 +92,8 @@ type daemon struct {
 	backup    backupState
 	keptRoll  keptRollState
 	keptNames keptNamesState
+
+	keptUnserved keptUnservedState
 }
 
 // Run serves as the source until ctx ends. It touches nothing on disk before it
@@ -171,7 +173,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	s.mu.Update(func() { _ = s.saveRollLocked(s.ledger) })
 	awaitNames := s.recallNames(ctx)
 	s.recallRoll(ctx)
-	s.mu.Update(s.findUnservedLocked)
+	s.findUnserved(ctx)
 	awaitNames()
 	if len(s.held) > 0 {
 		s.lastFound = s.held[len(s.held)-1].UUID

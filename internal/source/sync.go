@@ -34,6 +34,8 @@ type contact struct {
 	answered   bool
 	needs      []*pb.Need    // by its last word, if it was in step and not apart then
 	unvouched  bool          // see pb.SyncRequest
+	keeping    bool          // likewise
+	kept       tree.History  // likewise
 	tunnels    chan net.Conn // from Lend to the recovery that dials
 	lends      bool          // it is part of the recovery, or was and hasn't called since
 	met, heard time.Time     // its first call since the daemon started, and its last
@@ -77,6 +79,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		}
 		if c != nil {
 			c.heard, c.stuck, c.calls, c.unvouched = began, req.Stuck, req.Destination, req.Unvouched
+			c.keeping, c.kept = req.Keeping, pb.History(req.Kept)
 			c.open++
 			c.terms.hear(req.Term, began)
 			if len(req.Site) > 0 {
@@ -92,6 +95,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 	if err := s.findMissedHolds(ctx, t, req.Needs); err != nil {
 		return nil, status.Errorf(codes.Unavailable, "the source can't take back its earlier holds: %v", err)
 	}
+	s.noteServed(ctx, name)
 	t.recognized = s.recognize(t.catalog)
 	ownsReserved := s.ownsAny(pb.History(req.Reserved))
 	s.mu.AwaitFor(ctx, pollLimit, func() bool {

@@ -1,8 +1,16 @@
 package source
 
 import (
+	"cmp"
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync"
+	"time"
 
+	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
 )
@@ -11,14 +19,90 @@ import (
 // takes itself for restored. A site that comes from d25255d has no such copies yet. So the source
 // tells it of no earlier numbers while it can show that it has offered it none of them.
 
-// findUnservedLocked comes before the first snapshot and the first call.
-func (s *daemon) findUnservedLocked() {
+// After a reboot the ledger may be an old image. So a source that keeps no ids beside its holds lists those
+// sites in its shelter too, and takes each off that list before it answers it.
+const (
+	unservedFile   = ".farsnap-unserved.json"
+	unservedFormat = 1
+)
+
+// keptUnservedState is the list in the shelter.
+type keptUnservedState struct {
+	writing sync.Mutex // comes before the daemon's lock
+	names   []string   // as it should be
+	writes  int        // under way
+	until   time.Time  // when nothing waits for those any more
+}
+
+// findUnserved comes before the first snapshot and the first call.
+func (s *daemon) findUnserved(ctx context.Context) {
+	var listed []string
+	var inDoubt bool
+	s.mu.Update(func() {
+		inDoubt = s.keepsRoll() && !s.original && slices.ContainsFunc(s.destinationsLocked(), func(name string) bool { return s.ledger.Destinations[name].Unserved })
+	})
+	if inDoubt {
+		go func() {
+			var found []string // A list that can't be read proves nothing.
+			_ = s.inShelter(ctx, false, func(dir string) error { return durable.Load(filepath.Join(dir, unservedFile), unservedFormat, &found) })
+			s.mu.Update(func() { listed, inDoubt = found, false })
+		}()
+		s.mu.AwaitFor(ctx, backupPatience, func() bool { return !inDoubt })
+	}
+	s.mu.Update(func() { s.findUnservedLocked(listed) })
+	if s.keepsRoll() {
+		s.keepUnserved(ctx, func([]string) []string { return s.unserved })
+	}
+}
+
+// noteServed comes before a destination is answered.
+func (s *daemon) noteServed(ctx context.Context, name string) {
+	s.keepUnserved(ctx, func(names []string) []string {
+		return slices.DeleteFunc(names, func(n string) bool { return n == name })
+	})
+}
+
+// keepUnserved waits only for backupPatience, since the shelter's disk may hang.
+func (s *daemon) keepUnserved(ctx context.Context, change func([]string) []string) {
+	kept := &s.keptUnserved
+	var until time.Time
+	s.mu.Update(func() {
+		if names := change(slices.Clone(kept.names)); !slices.Equal(names, kept.names) {
+			kept.names, kept.until = names, time.Now().Add(backupPatience)
+			kept.writes++
+			go s.writeUnserved(context.WithoutCancel(ctx))
+		}
+		until = kept.until
+	})
+	s.mu.AwaitFor(ctx, time.Until(until), func() bool { return kept.writes == 0 })
+}
+
+func (s *daemon) writeUnserved(ctx context.Context) {
+	kept := &s.keptUnserved
+	kept.writing.Lock()
+	defer kept.writing.Unlock()
+	defer s.mu.Update(func() { kept.writes-- })
+	var names []string
+	s.mu.Update(func() { names = kept.names })
+	err := s.inShelter(ctx, len(names) > 0, func(dir string) error {
+		if len(names) > 0 {
+			return durable.Save(filepath.Join(dir, unservedFile), unservedFormat, names)
+		}
+		return cmp.Or(os.RemoveAll(filepath.Join(dir, unservedFile)), durable.SyncDir(dir))
+	})
+	if unlessUnsheltered(err) != nil {
+		slog.Warn("can't record beside the snapshots which destinations have called since the upgrade", "error", err)
+	}
+}
+
+// findUnservedLocked is given the shelter's list.
+func (s *daemon) findUnservedLocked(listed []string) {
 	_, witness := s.driver.(driver.Witness)
 	upgraded := s.ledger.Identity == "" && s.givenBefore == 0
-	// A Witness has the id of each site that was served, even if the ledger is an old copy.
-	current := (s.original || witness) && s.history.Newest().Number >= s.givenBefore
 	ledger := s.ledger
 	for name, d := range s.ledger.Destinations {
+		// A Witness has the id of each site that was served, even if the ledger is an old copy.
+		current := (s.original || witness || slices.Contains(listed, name)) && s.history.Newest().Number >= s.givenBefore
 		unserved := len(d.Site) == 0 && (upgraded || d.Unserved && current)
 		if unserved {
 			s.unserved = append(s.unserved, name)

@@ -34,7 +34,7 @@ func TestAnUpgradedSiteHearsOfNoNumberThatItWasNeverOffered(t *testing.T) {
 				if s.ledger = (rollEntry{name: "east", site: []byte(site)}).enrol(ledger); witness {
 					s.driver = witnessDriver{}
 				}
-				s.mu.Update(s.findUnservedLocked)
+				s.findUnserved(t.Context())
 				return s
 			}
 			fromRelease := func() {
@@ -61,4 +61,25 @@ func TestAnUpgradedSiteHearsOfNoNumberThatItWasNeverOffered(t *testing.T) {
 			require.EqualValues(t, 7, start(7, 7, "").givenToLocked("east"), "and its second start")
 		})
 	}
+}
+
+func TestAShelterTellsARebootInTheUpgradeFromAnOldImage(t *testing.T) {
+	dir, shelter := t.TempDir(), shelterIn{dir: t.TempDir()}
+	require.NoError(t, durable.Save(filepath.Join(dir, ledgerFile), ledgerFormat, &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{"east": {}, "west": {}}}))
+	boot := func(given uint64) *daemon {
+		ledger, err := loadLedger(dir)
+		require.NoError(t, err)
+		s := &daemon{cfg: &config.Source{Dir: dir}, driver: shelter, ledger: ledger, saved: ledger, givenBefore: given, history: tree.History{{Number: 3}}}
+		s.findUnserved(t.Context())
+		return s
+	}
+	boot(0)
+	s := boot(3)
+	require.Zero(t, s.givenToLocked("east"))
+	s.noteServed(t.Context(), "east") // The ledger stays as it was, like an image from before.
+	s = boot(3)
+	require.EqualValues(t, 3, s.givenToLocked("east"))
+	require.Zero(t, s.givenToLocked("west"))
+	s.noteServed(t.Context(), "west")
+	require.NoFileExists(t, filepath.Join(shelter.dir, unservedFile))
 }

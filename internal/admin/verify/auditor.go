@@ -51,8 +51,12 @@ type auditor struct {
 // Register adds the Auditor service. The source is nil on a catalog node. The
 // daemon itself must replace a catalog whose Damage is set.
 func Register(server *wire.Server, c *catalog.Catalog, source Source, callers ...pki.Role) {
-	a := &auditor{catalog: c, source: source, running: make(chan struct{}, 1)}
-	server.Register(&pb.Auditor_ServiceDesc, a, wire.Access{"Audit": callers})
+	server.Register(&pb.Auditor_ServiceDesc, NewAuditor(c, source), wire.Access{"Audit": callers})
+}
+
+// NewAuditor is Register for a catalog that comes and goes while the server runs.
+func NewAuditor(c *catalog.Catalog, source Source) pb.AuditorServer {
+	return &auditor{catalog: c, source: source, running: make(chan struct{}, 1)}
 }
 
 func (a *auditor) Audit(request *pb.AuditRequest, stream pb.Auditor_AuditServer) error {

@@ -33,6 +33,8 @@ const (
 
 const headTimeout = 5 * time.Second
 
+const noTreeYet = "it has no copy of the tree yet; see `farsnap status`"
+
 // Result is the audit of one catalog or store.
 type Result struct {
 	Name   string `json:"name"`
@@ -102,15 +104,22 @@ func auditDestination(ctx context.Context, cfg *config.Config, request *pb.Audit
 	unseeded := err == nil && head.Head.GetNumber() == 0
 	var catalogs []Result
 	stores := make([]Result, len(members.Stores))
+	reserves := make([][]Result, len(members.Stores))
 	var running sync.WaitGroup
 	for i, m := range members.Stores {
-		running.Go(func() { stores[i] = auditStore(ctx, m.Name, s.Store(m.Address), request.Contents, progress) })
+		running.Go(func() {
+			stores[i] = auditStore(ctx, m.Name, s.Store(m.Address), request.Contents, progress)
+			plain := !slices.ContainsFunc(slices.Concat(members.Catalogs, members.Mirrors), func(c *pb.Member) bool { return c.Address == m.Address })
+			if plain && stores[i].State != Unchecked {
+				reserves[i] = auditReserve(ctx, s, m, request, progress)
+			}
+		})
 	}
 	var sound []*pb.Member
 	for _, m := range slices.Concat(members.Catalogs, members.Mirrors) {
 		r := Result{Name: cmp.Or(m.Name, m.Address), Role: "catalog"}
 		if r = auditCatalog(ctx, r, s.CatalogNode(m.Address), request, progress); r.State == Sound && r.Snapshots == 0 && !unseeded {
-			r.State, r.Detail = Unchecked, "it has no copy of the tree yet; see `farsnap status`"
+			r.State, r.Detail = Unchecked, noTreeYet
 		}
 		if catalogs = append(catalogs, r); r.State == Sound || r.State == Repaired {
 			sound = append(sound, m)
@@ -120,7 +129,26 @@ func auditDestination(ctx context.Context, cfg *config.Config, request *pb.Audit
 	if len(stores) == 0 {
 		stores = []Result{{Name: "-", Role: "store", State: Unchecked, Detail: "no catalog node names any store; see `farsnap status`"}}
 	}
-	return slices.Concat(catalogs, stores, auditPins(ctx, s, sound)), nil
+	return slices.Concat(catalogs, stores, slices.Concat(reserves...), auditPins(ctx, s, sound)), nil
+}
+
+// auditReserve has a result only for a store that should keep the trees in place of the source's copy.
+func auditReserve(ctx context.Context, s *site.Site, store *pb.Member, request *pb.AuditRequest, progress *Progress) []Result {
+	r := Result{Name: store.Name, Role: "reserve"}
+	conn, err := s.Identity().Dial(store.Address, pki.Store)
+	if err != nil {
+		r.State, r.Detail = Unchecked, err.Error()
+		return []Result{r}
+	}
+	defer conn.Close()
+	audit, err := askAuditor(ctx, r.Name, conn, request, progress)
+	if code := status.Code(err); code == codes.NotFound || code == codes.Unimplemented {
+		return nil
+	}
+	if r = judgeCatalog(ctx, r, request, audit, err); r.State == Sound && r.Snapshots == 0 {
+		r.State, r.Detail = Unchecked, noTreeYet
+	}
+	return []Result{r}
 }
 
 // auditPins asks the first catalog node that answers, and has a result only if something is wrong.
@@ -160,9 +188,17 @@ func lastOf[M any](stream grpc.ServerStreamingClient[M], err error, see func(*M)
 }
 
 func auditCatalog(ctx context.Context, r Result, conn grpc.ClientConnInterface, request *pb.AuditRequest, progress *Progress) Result {
+	audit, err := askAuditor(ctx, r.Name, conn, request, progress)
+	return judgeCatalog(ctx, r, request, audit, err)
+}
+
+func askAuditor(ctx context.Context, name string, conn grpc.ClientConnInterface, request *pb.AuditRequest, progress *Progress) (*pb.CatalogAudit, error) {
 	defer progress.catalog("", nil)
 	stream, err := pb.NewAuditorClient(conn).Audit(ctx, request)
-	audit, err := lastOf(stream, err, func(a *pb.CatalogAudit) { progress.catalog(r.Name, a) })
+	return lastOf(stream, err, func(a *pb.CatalogAudit) { progress.catalog(name, a) })
+}
+
+func judgeCatalog(ctx context.Context, r Result, request *pb.AuditRequest, audit *pb.CatalogAudit, err error) Result {
 	r.Snapshots, r.Entries = audit.GetSnapshots(), audit.GetEntries()
 	switch {
 	case audit.GetDamage() != "" && !audit.Repaired && audit.Step == stepRepair && r.Role == "source" && audit.Snapshots > 0:

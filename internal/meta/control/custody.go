@@ -122,12 +122,12 @@ func dropVoter(tx *quorum.Tx, name string) {
 }
 
 // awaitHandedOver holds a retiring store's last word until the voters have gone on without it. Its
-// copy stays intact, and would otherwise help to vouch for a state that still counts it.
+// copy stays intact, and would otherwise help to vouch for a state that still counts it. A reserve also waits to be dismissed.
 func (n *Node) awaitHandedOver(ctx context.Context, name string) error {
 	return n.await(ctx, func(tx *quorum.Tx) (bool, error) {
 		site, custody := n.storedSite(tx), getCustody(tx)
 		i, listed := findStore(site, name)
-		return !listed || !site.Stores[i].Retiring || !slices.Contains(slices.Concat(custody.Voters, custody.NextVoters), name), nil
+		return !listed || !site.Stores[i].Retiring || !slices.Contains(slices.Concat(custody.Voters, custody.NextVoters, custody.Reserves), name), nil
 	})
 }
 

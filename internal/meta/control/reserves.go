@@ -16,9 +16,9 @@ import (
 // maxReserves bounds the names that stores' copies can add.
 const maxReserves = 16
 
-// plainStores returns those that stay, and are no catalog nodes.
+// plainStores returns those that are no catalog nodes.
 func plainStores(site *pb.Site) []*pb.Member {
-	stores := slices.DeleteFunc(slices.Clone(site.Stores), (*pb.Member).GetRetiring)
+	stores := slices.Clone(site.Stores)
 	for _, m := range slices.Concat(site.Catalogs, site.Mirrors) {
 		stores = withoutMember(stores, m)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -227,11 +228,36 @@ func (r *Replica) toEvacuateLocked(failed map[uint64]rest) (pins []*pb.Pin) {
 		named = nil
 	}
 	for _, pin := range r.state.Pins {
-		due := pin.Hold > pin.Snapshot.GetNumber() || pin.NextHold != 0 ||
-			slices.Contains(named, pin.Hold) || slices.Contains(r.lastSync.reply.Rescue, pin.Hold)
-		if due && !moving[pin.Id] && pin.Hold < r.state.Head.Number && failed[pin.Hold].over() {
+		if r.dueLocked(pin, named) && !moving[pin.Id] && pin.Hold < r.state.Head.Number && failed[pin.Hold].over() {
 			pins = append(pins, pin)
 		}
 	}
 	return pins
+}
+
+func (r *Replica) dueLocked(pin *pb.Pin, named []uint64) bool {
+	return pin.Hold > pin.Snapshot.GetNumber() || pin.NextHold != 0 ||
+		slices.Contains(named, pin.Hold) || slices.Contains(r.lastSync.reply.Rescue, pin.Hold)
+}
+
+// stuckLocked returns one of the failed evacuations that are still wanted. The source may have got room since.
+func (r *Replica) stuckLocked() *pb.Problem {
+	problems := r.stuck.List()
+	if len(problems) == 0 || r.lastSync == nil {
+		return nil
+	}
+	wanted := map[uint64]bool{}
+	for _, pin := range r.state.Pins {
+		if r.dueLocked(pin, r.lastSync.reply.Evacuate) {
+			wanted[pin.Hold] = true
+		}
+	}
+	for _, problem := range problems {
+		for hold := range wanted {
+			if strings.Contains(problem.What, evacuationTask(hold)+":") {
+				return problem
+			}
+		}
+	}
+	return nil
 }

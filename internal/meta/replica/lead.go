@@ -128,8 +128,10 @@ func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.S
 
 func (r *Replica) syncRequestLocked() *pb.SyncRequest {
 	request := r.syncRequest(r.state, r.history)
-	request.Reserved = pb.FromHistory(r.loanLocked().all)
+	request.Reserved, request.Stuck = pb.FromHistory(r.loanLocked().all), r.stuckLocked()
 	request.Unvouched = request.Unvouched || r.borrowingLocked()
+	kept, keeping := r.keptLocked(r.control.CanReserve)
+	request.Keeping, request.Kept = keeping, pb.FromHistory(kept)
 	return request
 }
 
@@ -173,14 +175,10 @@ func (r *Replica) syncRequest(state *control.State, history tree.History) *pb.Sy
 		}
 	}
 	inOrder := func(a, b *pb.Need) int { return cmp.Or(cmp.Compare(a.Hold, b.Hold), bytes.Compare(a.Uuid, b.Uuid)) }
-	var stuck *pb.Problem
-	if all := r.stuck.List(); len(all) > 0 {
-		stuck = all[0]
-	}
 	request := &pb.SyncRequest{
 		Destination: r.cfg.Destination.Name, Head: pb.FromSnapshot(state.Head), Complete: state.Complete,
-		Catalog: pb.FromHistory(history), Stuck: stuck,
-		Needs: slices.SortedFunc(maps.Values(needs), inOrder), NewestPin: newest, Site: state.Site, Seen: state.Seen,
+		Catalog: pb.FromHistory(history),
+		Needs:   slices.SortedFunc(maps.Values(needs), inOrder), NewestPin: newest, Site: state.Site, Seen: state.Seen,
 		Unvouched: state.Unanswered,
 	}
 	if len(state.Site) == 0 { // It may be a second site of its name, and mustn't speak for the first.

@@ -33,6 +33,8 @@ type neighbour struct {
 	heard     bool      // it has answered since this node started
 	lastUp    time.Time // or when the watch began
 	problems  []*pb.Problem
+	// Likewise, when it last had the head or wasn't failing, and when it last had the head or gained a tree.
+	lastWell, lastAbreast time.Time
 }
 
 // holdings is what a supplier of snapshots has.
@@ -58,6 +60,18 @@ func (h *holdings) hear(now *pb.NodeHoldings) {
 	}
 }
 
+// noteProgress comes before hear.
+func (n *neighbour) noteProgress(now *pb.NodeHoldings, head tree.Snapshot) {
+	trees := pb.History(now.Snapshots)
+	current := trees.Has(head) && !now.Damaged
+	if current || !now.Failing {
+		n.lastWell = time.Now()
+	}
+	if current || !now.Damaged && !trees.Newest().Same(n.snapshots.Newest()) {
+		n.lastAbreast = time.Now()
+	}
+}
+
 // Holdings implements pb.ReplicaServer.
 func (r *Replica) Holdings(ctx context.Context, last *pb.NodeHoldings) (*pb.NodeHoldings, error) {
 	now := last
@@ -68,6 +82,7 @@ func (r *Replica) Holdings(ctx context.Context, last *pb.NodeHoldings) (*pb.Node
 		now = &pb.NodeHoldings{
 			Snapshots: pb.FromHistory(r.history), Receiving: pb.FromSnapshot(r.transfers.fromSource), Fetching: pb.FromSnapshot(r.unfinishedLocked()),
 			Damaged: r.catalog.Damage() != nil, CanLead: r.canLeadLocked(), Problems: r.ownProblemsLocked(), Stalled: r.stalled,
+			Failing: len(r.failures.List()) > 0,
 		}
 		if r.leading {
 			now.Wanted, now.Restoring = pb.FromHistory(r.ownWantsLocked()), r.state == nil || !r.state.Complete
@@ -116,6 +131,7 @@ func (r *Replica) watchLocked(ctx context.Context, watchers *sync.WaitGroup, wat
 		}
 		ctx, stop := context.WithCancel(ctx)
 		n := &neighbour{remote: conns, address: m.Address, stop: stop, holdings: holdings{name: m.Name}, lastUp: time.Now()}
+		n.lastWell, n.lastAbreast = n.lastUp, n.lastUp
 		watched[m.Name] = n
 		watchers.Go(func() { r.watchNeighbour(ctx, n) })
 	}
@@ -132,6 +148,7 @@ func (r *Replica) watchNeighbour(ctx context.Context, n *neighbour) {
 		cancel()
 		r.mu.Update(func() {
 			if n.asked, n.up = true, err == nil && ctx.Err() == nil; n.up {
+				n.noteProgress(now, r.state.Head)
 				n.hear(now)
 				n.heard, n.lastUp, n.problems = true, time.Now(), now.Problems
 				if r.reserve != nil && !slices.Contains(now.Reserves, r.cfg.Node.Name) {

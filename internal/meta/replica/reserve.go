@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/admin/verify"
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/catalog"
@@ -30,7 +31,7 @@ import (
 // Some pinned trees can't be listed again if the source and all catalog nodes lose their catalogs together.
 // While the source has no copy of its own, a few stores that are no catalog nodes are therefore reserves.
 // A reserve is a mirror that serves no listings. It lends its trees to a leader that has lost them,
-// which lends them to the source. reserves.go has the leader's half.
+// which lends them to the source. reserves.go and appoint.go have the leader's half.
 
 const (
 	reserveDir   = "reserve"
@@ -48,10 +49,12 @@ const (
 type Reserve struct {
 	pb.UnimplementedReplicaServer
 	pb.UnimplementedTransferServer
-	cfg     *config.Config // whose node.dir is the reserve's own
-	id      *wire.Identity
-	custody func() *pb.Custody
-	charge  func(bytes int64)
+	pb.UnimplementedAuditorServer
+	cfg      *config.Config // whose node.dir is the reserve's own
+	id       *wire.Identity
+	custody  func() *pb.Custody
+	charge   func(bytes int64)
+	catalogs func() []string
 
 	open atomic.Pointer[openReserve]
 	size atomic.Int64
@@ -63,17 +66,20 @@ type Reserve struct {
 
 type openReserve struct {
 	*Replica
-	sender *transfer.Sender
+	sender  *transfer.Sender
+	auditor pb.AuditorServer
 }
 
 // NewReserve registers a reserve's services, and the caller must Run it. custody returns
-// that of the store's witness, if it has one, and charge is told the size of the files.
-func NewReserve(cfg *config.Config, id *wire.Identity, server *wire.Server, custody func() *pb.Custody, charge func(bytes int64)) *Reserve {
+// that of the store's witness, if it has one, and charge is told the size of the files. catalogs returns
+// the addresses that the store follows, which may have changed since it read its config.
+func NewReserve(cfg *config.Config, id *wire.Identity, server *wire.Server, custody func() *pb.Custody, charge func(bytes int64), catalogs func() []string) *Reserve {
 	own, node := *cfg, *cfg.Node
 	own.Node, node.Dir = &node, filepath.Join(node.Dir, reserveDir)
-	v := &Reserve{cfg: &own, id: id, custody: custody, charge: charge}
+	v := &Reserve{cfg: &own, id: id, custody: custody, charge: charge, catalogs: catalogs}
 	server.Register(&pb.Replica_ServiceDesc, v, wire.Access{"Holdings": {pki.Catalog}})
 	server.Register(&pb.Transfer_ServiceDesc, v, wire.Access{"Segment": {pki.Catalog}})
+	server.Register(&pb.Auditor_ServiceDesc, v, wire.Access{"Audit": {pki.Catalog, pki.Store, pki.Worker}})
 	return v
 }
 
@@ -120,12 +126,12 @@ func (v *Reserve) keep(ctx context.Context) error {
 	}
 	defer c.Close()
 	r := newReplica(v.cfg, v.id, c)
-	if r.mirrored, err = site.Connect(v.id, v.cfg.Destination.Catalogs); err != nil {
+	if r.mirrored, err = site.Connect(v.id, v.catalogs()); err != nil {
 		return err
 	}
 	defer r.mirrored.Close()
 	r.reserve, r.receiver.Fits = v, v.fits
-	v.open.Store(&openReserve{r, transfer.NewSender(c, nil)})
+	v.open.Store(&openReserve{r, transfer.NewSender(c, nil), verify.NewAuditor(c, nil)})
 	defer v.open.Store(nil)
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -206,4 +212,14 @@ func (v *Reserve) Segment(ctx context.Context, request *pb.SegmentRequest) (*pb.
 		return open.sender.Segment(ctx, request)
 	}
 	return nil, errNoReserve
+}
+
+// Audit implements pb.AuditorServer. It answers NOT_FOUND unless the store should have trees.
+func (v *Reserve) Audit(request *pb.AuditRequest, stream pb.Auditor_AuditServer) error {
+	if open := v.open.Load(); open != nil {
+		return open.auditor.Audit(request, stream)
+	} else if v.appointed() {
+		return status.Error(codes.FailedPrecondition, "it can't open the trees that it should keep; see its log")
+	}
+	return status.Error(codes.NotFound, "this store is no reserve")
 }

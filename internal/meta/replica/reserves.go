@@ -7,21 +7,15 @@ import (
 	"slices"
 	"time"
 
-	"farsnap/internal/base/monitor"
 	"farsnap/internal/meta/control"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 )
 
-// This is the leader's work with the reserves: see reserve.go.
+// This is the leader's work with the reserves: see reserve.go. appoint.go chooses them.
 
-const (
-	reserveCount = 2
-	// A reserve that is silent for reserveLost is replaced. That waits out a reboot.
-	reserveLost = 5 * time.Minute
-	// reservePatience is how long a snapshot waits for a reserve, and how long one may be silent unremarked.
-	reservePatience = 10 * time.Second
-)
+// reservePatience is how long a snapshot waits for a reserve, and how long one may be silent or failing unremarked.
+const reservePatience = 10 * time.Second
 
 func listedReserves(state *control.State) []*pb.Member {
 	return slices.DeleteFunc(slices.Clone(state.PlainStores), func(m *pb.Member) bool { return !slices.Contains(state.Reserves, m.Name) })
@@ -38,60 +32,18 @@ func (r *Replica) needsReservesLocked() bool {
 	return r.lastSync.catalogCopy() == pb.CatalogCopy_CATALOG_COPY_LACKING && len(r.state.PlainStores) > 0
 }
 
-func (r *Replica) appointReserves(ctx context.Context) {
-	for ctx.Err() == nil {
-		var old, next []string
-		if r.mu.AwaitFor(ctx, retryDelay, func() bool {
-			if r.state != nil {
-				old, next = r.state.Reserves, r.nextReservesLocked(r.control.CanReserve)
-			}
-			return !slices.Equal(old, next)
-		}) {
-			_ = r.control.SetReserves(ctx, old, next) // The next state shows whether that worked.
-			monitor.Sleep(ctx, retryDelay)
-		}
-	}
-}
-
-// nextReservesLocked dismisses none while one may have a pin's last tree.
-func (r *Replica) nextReservesLocked(fit func(store string) bool) []string {
-	next, settled := slices.Clone(r.state.Reserves), r.state.Complete && !r.lacksPinnedLocked()
-	if settled && r.lastSync.catalogCopy() == pb.CatalogCopy_CATALOG_COPY_SUFFICES {
-		return nil
-	}
-	var others []string
-	for _, m := range r.state.PlainStores {
-		if !slices.Contains(next, m.Name) && fit(m.Name) {
-			others = append(others, m.Name)
-		}
-	}
-	if settled {
-		next = slices.DeleteFunc(next, func(name string) bool {
-			n := r.reserves[name]
-			lost := n != nil && time.Since(n.lastUp) > reserveLost && len(others) > 0
-			return lost || !slices.ContainsFunc(r.state.PlainStores, func(m *pb.Member) bool { return m.Name == name })
-		})
-		next = next[:min(len(next), reserveCount)]
-	}
-	// The turn moves with the state, so that a store of an earlier release isn't chosen for ever.
-	for r.needsReservesLocked() && len(next) < reserveCount && len(others) > 0 {
-		i := int(r.state.Revision % int64(len(others)))
-		next, others = append(next, others[i]), slices.Delete(others, i, i+1)
-	}
-	return next
-}
-
 func (r *Replica) lacksPinnedLocked() bool {
 	return slices.ContainsFunc(r.state.Pins, func(pin *pb.Pin) bool { return !r.history.Has(pin.Snapshot.Tree()) })
 }
 
-func (r *Replica) reservedLocked(s tree.Snapshot) bool {
-	for _, n := range r.reserves {
-		if n.up && n.snapshots.Has(s) {
-			return true
-		}
-	}
-	return false
+func (r *Replica) pinnedLocked(s tree.Snapshot) bool {
+	return slices.ContainsFunc(r.state.Pins, func(pin *pb.Pin) bool { return pin.Snapshot.Tree().Same(s) })
+}
+
+func (r *Replica) reservedLocked(s tree.Snapshot) bool { return r.anyHasLocked(r.state.Reserves, s) }
+
+func (r *Replica) anyHasLocked(reserves []string, s tree.Snapshot) bool {
+	return slices.ContainsFunc(reserves, func(name string) bool { n := r.reserves[name]; return n != nil && n.up && n.snapshots.Has(s) })
 }
 
 // awaitReserves gives a reserve time to get the offer before any pin can. It reports whether none
@@ -124,7 +76,7 @@ func (r *Replica) loanLocked() (best loan) {
 		}
 		l, afterPin := loan{name: name, all: n.snapshots}, false
 		for _, s := range n.snapshots {
-			pinned := slices.ContainsFunc(r.state.Pins, func(pin *pb.Pin) bool { return pin.Snapshot.Tree().Same(s) })
+			pinned := r.pinnedLocked(s)
 			wanted := pinned || afterPin && !r.state.Complete && s.Number <= max(r.state.Head.Number, r.state.Seen)
 			if wanted && !r.history.Has(s) && !slices.ContainsFunc(live, func(n holdings) bool { return n.snapshots.Has(s) }) {
 				l.lost = append(l.lost, s)

@@ -18,7 +18,7 @@ func withReserve(trees string) *Replica {
 	r := leader("3", "3", "3", "3", pinOn("1", 1, 0))
 	r.leading, r.state.Site = true, []byte("site")
 	r.state.Reserves, r.state.PlainStores = []string{"x"}, []*pb.Member{{Name: "x"}, {Name: "y"}}
-	r.reserves = map[string]*neighbour{"x": {holdings: holdings{name: "x", snapshots: treetest.History(trees)}, up: true, lastUp: time.Now()}}
+	r.reserves = map[string]*neighbour{"x": {holdings: holdings{name: "x", snapshots: treetest.History(trees)}, up: true, lastUp: time.Now(), lastWell: time.Now(), lastAbreast: time.Now()}}
 	r.lastSync.state, r.lastSync.snapshots = r.state, treetest.History("3")
 	return r
 }
@@ -51,9 +51,9 @@ func TestAPinWaitsForASilentReserve(t *testing.T) {
 func TestNoReserveIsDismissedWhileAPinLacksItsTree(t *testing.T) {
 	all := func(string) bool { return true }
 	r := withReserve("1")
-	r.lastSync.reply.CatalogCopy, r.reserves["x"].lastUp = pb.CatalogCopy_CATALOG_COPY_LACKING, time.Time{}
+	r.lastSync.reply.CatalogCopy, r.reserves["x"] = pb.CatalogCopy_CATALOG_COPY_LACKING, &neighbour{holdings: r.reserves["x"].holdings}
 	assert.Equal(t, []string{"x"}, r.nextReservesLocked(func(string) bool { return false }))
-	assert.Equal(t, []string{"x", "y"}, r.nextReservesLocked(all))
+	assert.ElementsMatch(t, []string{"x", "y"}, r.nextReservesLocked(all))
 	r.history = treetest.History("1 3")
 	assert.Equal(t, []string{"y"}, r.nextReservesLocked(all), "x has long been silent")
 	r.lastSync.reply.CatalogCopy = pb.CatalogCopy_CATALOG_COPY_SUFFICES
@@ -75,4 +75,61 @@ func TestAReserveTakesAtMostAQuarterOfItsStoreAndIsChargedForIt(t *testing.T) {
 	assert.NoError(t, v.fits())
 	v.cfg.Node.Store.Capacity = config.Size(charged)
 	assert.ErrorIs(t, v.fits(), transfer.ErrTooLarge)
+}
+
+func anyStore(string) bool { return true }
+
+// withHeir is withReserve once the catalog node has all trees, and y is a second reserve that has none yet.
+func withHeir() *Replica {
+	r := withReserve("1")
+	r.history, r.lastSync.reply.CatalogCopy = treetest.History("1 3"), pb.CatalogCopy_CATALOG_COPY_LACKING
+	r.state.Reserves = []string{"x", "y"}
+	r.reserves["y"] = &neighbour{up: true, lastUp: time.Now(), lastWell: time.Now(), lastAbreast: time.Now()}
+	return r
+}
+
+func TestAReserveThatKeepsFailingIsReplacedOnceAnotherHasItsTrees(t *testing.T) {
+	r := withHeir()
+	r.state.PlainStores = append(r.state.PlainStores, &pb.Member{Name: "z"})
+	x := r.reserves["x"]
+	x.lastWell = time.Time{}
+	x.noteProgress(&pb.NodeHoldings{Snapshots: pb.FromHistory(x.snapshots), Failing: true}, r.state.Head)
+	assert.Equal(t, []string{"y", "z", "x"}, r.nextReservesLocked(anyStore))
+	r.reserves["y"].snapshots = x.snapshots
+	assert.Equal(t, []string{"y", "z"}, r.nextReservesLocked(anyStore))
+}
+
+func TestARetiringReserveStaysUntilItsHeirHasThePinnedTrees(t *testing.T) {
+	r := withHeir()
+	r.state.PlainStores[0].Retiring = true
+	assert.Contains(t, r.nextReservesLocked(anyStore), "x")
+	r.reserves["y"].lastWell = time.Now().Add(-reservePatience)
+	assert.NotContains(t, r.nextReservesLocked(anyStore), "x", "no store can take over, and the catalog node has them")
+	r.history = treetest.History("3")
+	assert.Contains(t, r.nextReservesLocked(anyStore), "x", "it has the last copy")
+	r.reserves["y"].snapshots = treetest.History("1")
+	assert.NotContains(t, r.nextReservesLocked(anyStore), "x")
+}
+
+func TestReleasesWaitOnlyForAReserveThatIsAtWork(t *testing.T) {
+	r := withHeir()
+	keeping := func() bool { _, so := r.keptLocked(anyStore); return so }
+	kept, _ := r.keptLocked(anyStore)
+	assert.Equal(t, treetest.History("1"), kept)
+	r.reserves["x"].lastWell = time.Time{}
+	assert.True(t, keeping())
+	r.reserves["y"].lastAbreast = time.Time{}
+	assert.False(t, keeping(), "one fails, and the other hangs")
+	r.state.Reserves = nil
+	assert.True(t, keeping(), "they are yet to be appointed")
+	r.state.PlainStores = nil
+	assert.False(t, keeping())
+}
+
+func TestAFailedEvacuationIsAProblemOnlyWhileItIsWanted(t *testing.T) {
+	r := withHeir()
+	r.stuck.Note(evacuationTask(1), "", assert.AnError)
+	assert.Nil(t, r.syncRequestLocked().Stuck)
+	r.lastSync.reply.Evacuate = []uint64{1}
+	assert.NotNil(t, r.syncRequestLocked().Stuck)
 }

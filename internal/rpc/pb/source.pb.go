@@ -86,12 +86,15 @@ type SyncRequest struct {
 	Stuck     *Problem `protobuf:"bytes,8,opt,name=stuck,proto3" json:"stuck,omitempty"`                          // one of the evacuations that have failed, if any has
 	NewestPin *PinMark `protobuf:"bytes,9,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"` // of those in needs
 	// The caller has looked for a reply's newest_pin in this term, so the source may forget that one.
-	Checked       bool        `protobuf:"varint,10,opt,name=checked,proto3" json:"checked,omitempty"`
-	Site          []byte      `protobuf:"bytes,11,opt,name=site,proto3" json:"site,omitempty"`            // tells two destinations with one name apart
-	Seen          uint64      `protobuf:"varint,12,opt,name=seen,proto3" json:"seen,omitempty"`           // the highest number that any witness has seen, which no new snapshot may get
-	Unvouched     bool        `protobuf:"varint,13,opt,name=unvouched,proto3" json:"unvouched,omitempty"` // the witnesses have yet to answer, so `seen` and `needs` may be too low
-	Roll          []string    `protobuf:"bytes,14,rep,name=roll,proto3" json:"roll,omitempty"`            // the last reply's, for a source that has lost it
-	Reserved      []*Snapshot `protobuf:"bytes,15,rep,name=reserved,proto3" json:"reserved,omitempty"`    // the trees on a store, some of which the calling node has lost
+	Checked   bool        `protobuf:"varint,10,opt,name=checked,proto3" json:"checked,omitempty"`
+	Site      []byte      `protobuf:"bytes,11,opt,name=site,proto3" json:"site,omitempty"`            // tells two destinations with one name apart
+	Seen      uint64      `protobuf:"varint,12,opt,name=seen,proto3" json:"seen,omitempty"`           // the highest number that any witness has seen, which no new snapshot may get
+	Unvouched bool        `protobuf:"varint,13,opt,name=unvouched,proto3" json:"unvouched,omitempty"` // the witnesses have yet to answer, so `seen` and `needs` may be too low
+	Roll      []string    `protobuf:"bytes,14,rep,name=roll,proto3" json:"roll,omitempty"`            // the last reply's, for a source that has lost it
+	Reserved  []*Snapshot `protobuf:"bytes,15,rep,name=reserved,proto3" json:"reserved,omitempty"`    // the trees on a store, some of which the calling node has lost
+	// A store keeps the trees in place of the source's copy, or can be expected to soon. It has those of `kept`.
+	Keeping       bool        `protobuf:"varint,60,opt,name=keeping,proto3" json:"keeping,omitempty"`
+	Kept          []*Snapshot `protobuf:"bytes,61,rep,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +230,20 @@ func (x *SyncRequest) GetRoll() []string {
 func (x *SyncRequest) GetReserved() []*Snapshot {
 	if x != nil {
 		return x.Reserved
+	}
+	return nil
+}
+
+func (x *SyncRequest) GetKeeping() bool {
+	if x != nil {
+		return x.Keeping
+	}
+	return false
+}
+
+func (x *SyncRequest) GetKept() []*Snapshot {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -1593,7 +1610,7 @@ var File_farsnap_v2_source_proto protoreflect.FileDescriptor
 const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\n" +
 	"\x17farsnap/v2/source.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\"\x91\x04\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\"\xd5\x04\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
 	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12&\n" +
@@ -1611,7 +1628,9 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x04seen\x18\f \x01(\x04R\x04seen\x12\x1c\n" +
 	"\tunvouched\x18\r \x01(\bR\tunvouched\x12\x12\n" +
 	"\x04roll\x18\x0e \x03(\tR\x04roll\x120\n" +
-	"\breserved\x18\x0f \x03(\v2\x14.farsnap.v2.SnapshotR\breserved\"t\n" +
+	"\breserved\x18\x0f \x03(\v2\x14.farsnap.v2.SnapshotR\breserved\x12\x18\n" +
+	"\akeeping\x18< \x01(\bR\akeeping\x12(\n" +
+	"\x04kept\x18= \x03(\v2\x14.farsnap.v2.SnapshotR\x04kept\"t\n" +
 	"\aPinMark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x16\n" +
@@ -1801,55 +1820,56 @@ var file_farsnap_v2_source_proto_depIdxs = []int32{
 	20, // 4: farsnap.v2.SyncRequest.stuck:type_name -> farsnap.v2.Problem
 	2,  // 5: farsnap.v2.SyncRequest.newest_pin:type_name -> farsnap.v2.PinMark
 	19, // 6: farsnap.v2.SyncRequest.reserved:type_name -> farsnap.v2.Snapshot
-	4,  // 7: farsnap.v2.PinMark.pins:type_name -> farsnap.v2.Claim
-	4,  // 8: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
-	19, // 9: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
-	19, // 10: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
-	20, // 11: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
-	2,  // 12: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
-	0,  // 13: farsnap.v2.SyncReply.catalog_copy:type_name -> farsnap.v2.CatalogCopy
-	19, // 14: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
-	12, // 15: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
-	4,  // 16: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
-	19, // 17: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
-	15, // 18: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
-	14, // 19: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
-	14, // 20: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
-	21, // 21: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
-	20, // 22: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
-	12, // 23: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
-	19, // 24: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
-	19, // 25: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
-	20, // 26: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
-	18, // 27: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
-	3,  // 28: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
-	19, // 29: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
-	19, // 30: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
-	3,  // 31: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
-	19, // 32: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
-	2,  // 33: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
-	17, // 34: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
-	1,  // 35: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
-	6,  // 36: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
-	22, // 37: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
-	7,  // 38: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
-	22, // 39: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
-	10, // 40: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
-	9,  // 41: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
-	9,  // 42: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
-	5,  // 43: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
-	6,  // 44: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
-	13, // 45: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
-	8,  // 46: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
-	11, // 47: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
-	11, // 48: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
-	11, // 49: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
-	22, // 50: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
-	43, // [43:51] is the sub-list for method output_type
-	35, // [35:43] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	19, // 7: farsnap.v2.SyncRequest.kept:type_name -> farsnap.v2.Snapshot
+	4,  // 8: farsnap.v2.PinMark.pins:type_name -> farsnap.v2.Claim
+	4,  // 9: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
+	19, // 10: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
+	19, // 11: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
+	20, // 12: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
+	2,  // 13: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
+	0,  // 14: farsnap.v2.SyncReply.catalog_copy:type_name -> farsnap.v2.CatalogCopy
+	19, // 15: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
+	12, // 16: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
+	4,  // 17: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
+	19, // 18: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
+	15, // 19: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
+	14, // 20: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
+	14, // 21: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
+	21, // 22: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
+	20, // 23: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
+	12, // 24: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
+	19, // 25: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
+	19, // 26: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
+	20, // 27: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
+	18, // 28: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
+	3,  // 29: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
+	19, // 30: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
+	19, // 31: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
+	3,  // 32: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
+	19, // 33: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
+	2,  // 34: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
+	17, // 35: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
+	1,  // 36: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
+	6,  // 37: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
+	22, // 38: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
+	7,  // 39: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
+	22, // 40: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
+	10, // 41: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
+	9,  // 42: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
+	9,  // 43: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
+	5,  // 44: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
+	6,  // 45: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
+	13, // 46: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
+	8,  // 47: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
+	11, // 48: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
+	11, // 49: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
+	11, // 50: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
+	22, // 51: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
+	44, // [44:52] is the sub-list for method output_type
+	36, // [36:44] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_source_proto_init() }
