@@ -14,6 +14,6 @@ The site takes those two signs for a restore.
 A run that starts with the mark tells that site of no earlier numbers, as the first run did (`internal/source/upgrade.go`). A start drops the mark if the ledger may be an old copy: its catalog lacks a number that was given, or
 the list beside the holds has the site's id, or the driver has no such list and the file isn't the original.
 
-**What is left.** A `directory` source that reboots between the two starts can't tell its ledger from an old image, so the site waits out the pin lifetime.
+A `directory` source that reboots between the two starts took [a further fix](source-reboots-in-the-upgrade-and-releases-nothing.md).
 
 **Test.** `TestAnUpgradedSiteHearsOfNoNumberThatItWasNeverOffered`, and the script.

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/admin/verify"
+	"farsnap/internal/base/config"
 	"farsnap/internal/meta/control"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/site"
@@ -41,6 +42,14 @@ func (f *cramped) Shelter(_ context.Context, create bool, use func(string) error
 
 // upCramped returns a running cluster with a pin that has been evacuated to the head.
 func upCramped(t *testing.T, o options) (*cluster, *cramped, *job, tree.Snapshot) {
+	c, fs := startCramped(t, o)
+	j := c.pin("evacuated")
+	head := c.snapshot()
+	c.awaitHeld(head.UUID)
+	return c, fs, j, head
+}
+
+func startCramped(t *testing.T, o options) (*cluster, *cramped) {
 	c := plan(t, o)
 	fs := &cramped{witnessing: &witnessing{fileSystem: c.fs}, dir: t.TempDir()}
 	c.source.cfg.Source.HoldBudget = 1
@@ -48,10 +57,7 @@ func upCramped(t *testing.T, o options) (*cluster, *cramped, *job, tree.Snapshot
 		return source.Run(ctx, c.source.cfg, func(string) (driver.Driver, error) { return fs, nil })
 	}
 	c.startAll()
-	j := c.pin("evacuated")
-	head := c.snapshot()
-	c.awaitHeld(head.UUID)
-	return c, fs, j, head
+	return c, fs
 }
 
 func (c *cluster) askReserve(store *daemon, as pki.Role) (*pb.NodeHoldings, error) {
@@ -142,12 +148,7 @@ func TestRetiringReservesHandTheirTreesOver(t *testing.T) {
 	t.Parallel()
 	c, _, j, head := upCramped(t, options{stores: 4, files: 100_000})
 	reserves := c.awaitReserves(j.snapshot, head)
-	names := []string{reserves[0].cfg.Node.Name, reserves[1].cfg.Node.Name}
-	operator, err := site.Connect(c.ca.Identity(pki.Catalog), c.worker.Destination.Catalogs)
-	require.NoError(t, err)
-	defer operator.Close()
-	require.NoError(t, control.Retire(c.ctx, operator, names, false, hang, func(string) {}))
-	require.NoError(t, control.AwaitRetired(c.ctx, operator, names, func(string) {}))
+	c.retireWholly(reserves[0].cfg.Node.Name, reserves[1].cfg.Node.Name)
 	stop(reserves...)
 	assert.True(t, c.someReserveHas(j.snapshot))
 }
@@ -171,4 +172,29 @@ func TestVerifyMendsADamagedReserve(t *testing.T) {
 		report, _ := verify.Run(c.ctx, c.worker, &pb.AuditRequest{}, &verify.Progress{})
 		assert.True(t, report.OK, "%v", report)
 	})
+}
+
+func (c *cluster) retireWholly(names ...string) {
+	operator, err := site.Connect(c.ca.Identity(pki.Catalog), c.site.Catalogs())
+	require.NoError(c.t, err)
+	defer operator.Close()
+	require.NoError(c.t, control.Retire(c.ctx, operator, names, false, hang, func(string) {}))
+	require.NoError(c.t, control.AwaitRetired(c.ctx, operator, names, func(string) {}))
+}
+
+func TestAReserveFindsCatalogNodesThatItsConfigLacks(t *testing.T) {
+	t.Parallel()
+	c, _ := startCramped(t, options{})
+	destination := new(*c.worker.Destination)
+	fresh := c.addNode(destination, "catalog-new", pki.Catalog)
+	fresh.cfg.Node.Catalog = &config.Catalog{PeerListen: c.address(), CacheSize: 16 << 20}
+	destination.Catalogs = append(slices.Clone(destination.Catalogs), fresh.cfg.Node.Listen)
+	fresh.cfg.SetDefaults()
+	start(fresh)
+	c.eventually(func(t *assert.CollectT) { assert.Len(t, c.site.Latest().GetCatalogs(), 2) })
+	c.awaitTrees(fresh, c.snapshot())
+	c.retireWholly("catalog-0")
+	stop(c.catalogs...)
+	j := c.pin("evacuated")
+	c.awaitReserves(j.snapshot, c.snapshot())
 }

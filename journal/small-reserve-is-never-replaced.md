@@ -1,0 +1,11 @@
+# A reserve that is too small is never replaced
+
+**Found by** a fixer, by reading. Two small stores stayed reserves beside one with room, so nobody kept the trees.
+
+**Cause.** Only silence cost a reserve its place.
+
+**Fix.** So do 5 minutes of failing without the head. It keeps its pinned trees until another has them (`nextReservesLocked`, in `meta/replica/appoint.go`).
+
+**Cost.** The leader doesn't know the stores' sizes, so finding the large one can take several turns. If all are too small, two try every 5 minutes.
+
+**Test.** `replica.TestAReserveThatKeepsFailingIsReplacedOnceAnotherHasItsTrees`.
