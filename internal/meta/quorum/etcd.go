@@ -57,6 +57,7 @@ type etcd struct {
 	confirmed atomic.Pointer[map[string]uint64] // the voters when confirm last asked
 	touched   atomic.Pointer[time.Time]         // when a majority last answered it, or it began
 	callers   sync.Map                          // by member's name; see noteCaller
+	counts    counts
 
 	reading sync.RWMutex // keeps the database open under its readers
 	closed  bool

@@ -167,9 +167,6 @@ func List[T any, M interface {
 	}
 }
 
-// Count counts the keys under a prefix. The commit is not conditional on it.
-func (tx *Tx) Count(prefix string) int { return tx.scan(prefix, prefix+"\xff", true).Count }
-
 // Put sets key, which must be UTF-8.
 func (tx *Tx) Put(key string, message proto.Message) {
 	value, err := proto.Marshal(message)
