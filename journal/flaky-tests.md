@@ -50,3 +50,18 @@ which it did on a fraction of one core.
   It now skips processes that can't be dying. Starved on one core at a load of 300, the slowest case took 27 s before and 9 s after, where each wait may take 20 s. The failure itself didn't come again in 360 runs, so this cause is inferred.
 - `TestAStopReachesTheGroupThatTheCommandLeads` failed once in five runs at a load of 300. By the code, a quick second stop had the kernel drop the witness's pending `SIGCONT`, so it took two stops for one. A `SIGTSTP` now starts its count again.
 - So did `TestSuspendInAShellReturnsToTheOneOutside`. After `fg`, `run` continued the shell, and then passed on its own `SIGCONT`, which could come after the next `suspend`. It now leaves that one out.
+
+## The stores' tests on crowded cores
+
+Four copies of the tests of reuse and repair ran under `-race` on four cores, in a build that logged each timeout and each wrong verdict of the failure detector.
+
+- `TestADeadVersionStaysUntilItsBlocksAreReused` or `TestOnlyChangedBlocksCrossAgain` failed in 3 of 8 runs that had both. Those three, and no other, had met the 2 s after which a store gives up on another version's block and fetches.
+  That limit is meant, so the tests were wrong to count bytes under it. They now give reuse an hour and keep their exact counts, and passed 8 of 8 such runs. `TestAReaderGoesOnWithoutAnOldBlockThatIsLate` checks the limit, and fails without it.
+  The guess had been the shorter wait for a suspected store. It caused no wrong verdict in those runs.
+- `TestRetiringHandsOverAndLeaves` had met [a bug](retiring-store-reports-an-old-repair.md).
+- `TestThirdCopiesLoseTheirLabels` and `TestFullHeirsDropSecondCopiesAndNoOnlyOne` each ran out of a 45 s wait once, with seven processes on the four cores and without `scripts/test`'s `GORACE`. Tests then took over ten times as long as alone.
+  Slowness is inferred, not shown. Their limits are unchanged.
+
+**`TestKeepRefusesPastItsShare` is as strict as it was.** Its rig was changed to label a call's blocks all at once, since a slow fetch was labelled in parts, and one part could meet the user's share first.
+A developer who didn't write that change checked it. Sizes and assertions are the same, and both rigs failed 3 of 3 runs with each of five planted faults: no check of the store's share, no check of either share,
+the user's error for the store's, a refused label that is kept, and eviction of kept blocks. The old rig reached labelling in parts, and a repair pass, only by chance, and asserted nothing of either.

@@ -27,8 +27,6 @@ const (
 	reusedFile = 1 << 20
 	// maxVersionsTried bounds the round trips within the site that come before a fetch.
 	maxVersionsTried = 8
-	// waitedReuseTimeout is how long silent stores can delay a fetch that a reader is blocked on.
-	waitedReuseTimeout = 2 * time.Second
 	// versionsCached is how many files' versions are remembered, for versionsTicks each.
 	versionsCached, versionsTicks = 4096, 4
 )
@@ -89,7 +87,7 @@ func (s *Store) fetchOrReuse(flights []*flight, class pb.Class) {
 	s.fetch(nil, plain...)
 	timeout := peerTimeout
 	if class == pb.Class_CLASS_WAITED {
-		timeout = waitedReuseTimeout
+		timeout = s.timing.reuseLate
 	}
 	for file, flights := range byFile {
 		s.spawn(func() { s.reuse(flights, s.otherVersions(file), timeout) })

@@ -3,8 +3,13 @@ package store
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -30,6 +35,9 @@ func nextVersion(old []block.ID, size int64, changed ...int64) []block.ID {
 	return ids
 }
 
+// patientReuse is for tests that count what crosses. A starved store would otherwise rightly give up on the old blocks.
+func patientReuse(r *rig) { r.timing.reuseLate = time.Hour }
+
 // crossing reads blocks, checks them, and returns how many bytes of them the source sent.
 func (r *rig) crossing(ids []block.ID) int64 {
 	before := r.total((*pb.StoreReport).GetFetchedBytes)
@@ -46,7 +54,7 @@ func (r *rig) missing(ids []block.ID) []block.ID {
 func TestOnlyChangedBlocksCrossAgain(t *testing.T) {
 	t.Parallel()
 	const size = 40*block.Size + 100
-	r := newRig(t, 3, 2)
+	r := newRig(t, 3, 2, patientReuse)
 	first := files(1, size)
 	assert.EqualValues(t, size, r.crossing(first))
 	appended := nextVersion(first, 42*block.Size)
@@ -66,7 +74,7 @@ func TestOnlyChangedBlocksCrossAgain(t *testing.T) {
 
 func TestReuseLooksPastAVersionThatWasHardlyRead(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, 1)
+	r := newRig(t, 1, 1, patientReuse)
 	first := files(1, 20*block.Size)
 	second := nextVersion(first, 20*block.Size, 3)
 	r.read("job", first)
@@ -74,9 +82,32 @@ func TestReuseLooksPastAVersionThatWasHardlyRead(t *testing.T) {
 	assert.EqualValues(t, 2*block.Size, r.crossing(nextVersion(second, 20*block.Size, 9)))
 }
 
+func TestAReaderGoesOnWithoutAnOldBlockThatIsLate(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, 1)
+	n, gate := r.plan(), make(chan struct{})
+	defer close(gate)
+	var hanging atomic.Bool
+	n.fs = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".seg") && hanging.Load() {
+			<-gate
+		}
+		return nil
+	}))
+	n.start()
+	r.settle()
+	first := files(1, 8*block.Size)
+	r.read("job", first)
+	for _, id := range first {
+		n.hot.forget(id)
+	}
+	hanging.Store(true)
+	assert.EqualValues(t, 8*block.Size, r.crossing(nextVersion(first, 8*block.Size)))
+}
+
 func TestABadOldBlockIsNotReused(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, 1)
+	r := newRig(t, 1, 1, patientReuse)
 	n, first := r.nodes[0], files(1, 8*block.Size)
 	r.read("job", first)
 	// This one has a good checksum.
@@ -94,7 +125,7 @@ func TestABadOldBlockIsNotReused(t *testing.T) {
 
 func TestADeadVersionStaysUntilItsBlocksAreReused(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, 2)
+	r := newRig(t, 3, 2, patientReuse)
 	old, deleted := files(1, 60*block.Size), files(1, 8*block.Size)
 	r.read("job", slices.Concat(old, deleted))
 	r.awaitTwoCopies(slices.Concat(old, deleted))

@@ -38,6 +38,7 @@ type timing struct {
 	// second copies are made again. Copies wait out a reboot.
 	keptLost, copiesLost time.Duration
 	copyLate             time.Duration // after which a fresh block's readers go on without its second copy
+	reuseLate            time.Duration // after which a fetch that a reader is blocked on goes on without another version's block
 	linkLost             time.Duration // after which others fetch for a store that doesn't reach the source
 	release              time.Duration // between looks at the pins
 	reclaim              time.Duration // between searches for dead contents
@@ -48,7 +49,8 @@ type timing struct {
 
 var usualTiming = timing{
 	tick: 500 * time.Millisecond, keptLost: 10 * time.Second, copiesLost: 5 * time.Minute,
-	copyLate: 500 * time.Millisecond, linkLost: 5 * time.Second, release: 5 * time.Second, reclaim: time.Minute, scrub: 24 * time.Hour,
+	copyLate: 500 * time.Millisecond, reuseLate: 2 * time.Second, linkLost: 5 * time.Second,
+	release: 5 * time.Second, reclaim: time.Minute, scrub: 24 * time.Hour,
 	restAfter: func(pass time.Duration) time.Duration { return min(pass, time.Minute) },
 }
 
