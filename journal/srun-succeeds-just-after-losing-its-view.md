@@ -11,4 +11,4 @@ In `srun`, the plug-in's exit hook asks for the job, and exits with 1 if it is c
 
 **Cost.** One more request to the controller at the end of each `srun`. While the controller is down, that delays the end by Slurm's timeout, and changes no status. An `srun` without the plug-in still returns 0. It was run with Slurm 22.05 only.
 
-**Tests.** `TestAJobThatLosesItsViewIsCancelled`, and `e2e/bugs/slurm/srun-succeeds-just-after-losing-its-view.sh`.
+**Tests.** `TestAJobThatLosesItsViewFails`, and `e2e/bugs/slurm/srun-succeeds-just-after-losing-its-view.sh`.

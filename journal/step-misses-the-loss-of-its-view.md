@@ -16,4 +16,4 @@ While the controller is down, the tasks run on, and the job is cancelled when it
 
 **Cost.** One more process for each step on each node, and `scancel` must be on `slurmd`'s `PATH`. It was run with Slurm 22.05 only.
 
-**Tests.** `TestAJobThatLosesItsViewIsCancelled`, `TestWithJobContainers`, and `e2e/bugs/slurm/step-misses-the-loss-of-its-view.sh`.
+**Tests.** `TestAJobThatLosesItsViewFails`, `TestWithJobContainers`, and `e2e/bugs/slurm/step-misses-the-loss-of-its-view.sh`.

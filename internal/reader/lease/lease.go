@@ -131,6 +131,9 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	if err != nil {
 		return nil, err
 	}
+	if slices.Contains(strings.Split(r.Subtree, "/"), "..") { // After a symbolic link, dropping it would name another directory.
+		return nil, fmt.Errorf("%.300q is not a subtree; give a path from the top of the tree, without \"..\"", r.Subtree)
+	}
 	floor := m.highWater.get()
 	request := &pb.PinRequest{
 		Id: uuid.NewString(), Name: name, Subtree: []byte(strings.TrimPrefix(path.Clean("/"+r.Subtree), "/")),
@@ -163,7 +166,7 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	if l.made && number < floor {
 		err = fmt.Errorf("the destination offered snapshot %d after this worker has shown %d; let it catch up, and try again", number, floor)
 	} else if r.Subtree != "" && len(request.Subtree) == 0 && len(reply.Pin.Subtree) > 0 { // The site takes the top for no subtree.
-		err = fmt.Errorf("pin %q shows %q, not the whole tree; leave out --subtree to join it, or use another name", reply.Pin.Name, reply.Pin.Subtree)
+		err = fmt.Errorf("pin %q shows a subtree, not the whole tree; leave out --subtree to join it, or use another name", reply.Pin.Name)
 	} else {
 		err = m.highWater.raise(number)
 	}

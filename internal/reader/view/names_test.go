@@ -167,7 +167,7 @@ func TestALongDirectoryFromAnyOffsetWithAnyCache(t *testing.T) {
 func TestViewsOfOneHostKeepTheirOwnTrees(t *testing.T) {
 	r := up(t)
 	host := view.NewHost(r.site, 64<<20)
-	older, part := r.open(host, lease.Request{}), r.open(host, lease.Request{Subtree: "/sub/../sub/"})
+	older, part := r.open(host, lease.Request{}), r.open(host, lease.Request{Subtree: "/./sub/"})
 	file := r.find(older, "sub", "dir", "file")
 	assert.Equal(t, file.Attr, r.find(older, "link").Attr)
 	assert.Equal(t, file, r.find(part, "dir", "file"))

@@ -152,6 +152,9 @@ func start(cfg *config.Config) (a *agent, err error) {
 	if a.dirLock, err = dirlock.Take("agent.dir", dir); err != nil {
 		return nil, err
 	}
+	if err := keeper.CheckStranded(keeperSocket(dir), cfg.Path); err != nil {
+		return nil, err
+	}
 	a.entrance.dir, a.disk.dir = dir, dir
 	if err := removeEntrance(dir); err != nil {
 		return nil, err
@@ -170,7 +173,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 		return nil, err
 	}
 	var devices map[string]*os.File
-	if a.keeper, devices, err = keeper.Connect(keeperSocket(dir)); err != nil {
+	if a.keeper, devices, err = keeper.Connect(keeperSocket(dir), cfg.Path); err != nil {
 		return nil, err
 	}
 	a.resume(records, devices)

@@ -25,7 +25,7 @@ var errNoKeeper = errors.New("no keeper is running")
 // is how the keeper learns that nothing reads the devices any more. It replaces
 // a keeper that dies.
 type Keeper struct {
-	socket string
+	socket, config string
 
 	mu      sync.Mutex
 	conn    *local.Conn
@@ -36,11 +36,11 @@ type Keeper struct {
 
 // Connect joins the keeper at socket or starts one, and returns the devices that
 // it holds, by name. The caller must Forget each before closing it.
-func Connect(socket string) (*Keeper, map[string]*os.File, error) {
-	k := &Keeper{socket: socket}
+func Connect(socket, config string) (*Keeper, map[string]*os.File, error) {
+	k := &Keeper{socket: socket, config: config}
 	conn, devices, err := dial(socket)
 	if errors.Is(err, errNoKeeper) {
-		conn, devices, err = start(socket)
+		conn, devices, err = start(socket, config)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -133,7 +133,7 @@ func (k *Keeper) supervise() {
 func (k *Keeper) replace() error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	conn, _, err := start(k.socket)
+	conn, _, err := start(k.socket, k.config)
 	if err != nil {
 		return err
 	}
@@ -144,7 +144,8 @@ func (k *Keeper) replace() error {
 	return err
 }
 
-func start(socket string) (*local.Conn, map[string]*os.File, error) {
+// start names the agent's config file in the arguments, for CheckStranded.
+func start(socket, config string) (*local.Conn, map[string]*os.File, error) {
 	listener, err := local.Listen("unixpacket", socket, 0o600)
 	if err != nil {
 		return nil, nil, err
@@ -154,7 +155,7 @@ func start(socket string) (*local.Conn, map[string]*os.File, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	cmd := process.Command(socket)
+	cmd := process.Command(socket, config)
 	cmd.Dir, cmd.ExtraFiles, cmd.SysProcAttr = "/", []*os.File{file}, &syscall.SysProcAttr{Setsid: true}
 	cmd.Env = []string{"GOMAXPROCS=1"}
 	err = cmd.Start()

@@ -222,7 +222,7 @@ func withJobContainers(t *testing.T, settings string) {
 	r.loseView(t)
 }
 
-func TestAJobThatLosesItsViewIsCancelled(t *testing.T) {
+func TestAJobThatLosesItsViewFails(t *testing.T) {
 	if !isolate(t) {
 		return
 	}
