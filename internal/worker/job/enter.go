@@ -118,7 +118,6 @@ func inherited(number string) (*os.File, error) {
 }
 
 var _ = helper.Define(helper.Entrance, func(args []string) error {
-	ignoreAsAtStart()
 	e, err := parseEntry(args)
 	if err != nil {
 		return fmt.Errorf("%s: %w; only `farsnap run` starts it, so restart the agent if they are of different releases", helper.Entrance, err)
