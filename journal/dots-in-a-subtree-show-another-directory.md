@@ -6,6 +6,6 @@
 
 **Cause.** `Acquire` (`internal/reader/lease/lease.go`) passes the path through `path.Clean`, so the site's check never sees the dots. d25255d has it too.
 
-**Test.** `e2e/bugs/users/dots-in-a-subtree-show-another-directory.sh`.
+**Fix.** `Acquire` refuses `..`. A test of views had used `/sub/../sub/` as an untidy path, and now uses `/./sub/`.
 
-Open.
+**Test.** `e2e/bugs/users/dots-in-a-subtree-show-another-directory.sh`.

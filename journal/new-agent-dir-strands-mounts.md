@@ -6,6 +6,7 @@
 
 **Cause.** The keeper's socket and the records lie in `agent.dir`, so `start` (`internal/worker/agent/agent.go`) begins a second keeper. The first holds the devices for an agent that never comes. d25255d has it too.
 
-**Test.** `e2e/bugs/users/new-agent-dir-strands-mounts.sh`.
+**Fix.** A keeper's arguments name its agent's config file. An agent refuses to start while a keeper of its config has mounts in another directory, and says how to serve or end them.
+It can't recognise an earlier release's keeper, or one whose config has moved too.
 
-Open.
+**Test.** `e2e/bugs/users/new-agent-dir-strands-mounts.sh`.

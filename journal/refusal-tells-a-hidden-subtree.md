@@ -6,6 +6,6 @@
 
 **Cause.** `Acquire` (`internal/reader/lease/lease.go`) quotes the subtree for any caller, before the agent has checked the directories above it. d25255d doesn't have it.
 
-**Test.** `e2e/bugs/users/refusal-tells-a-hidden-subtree.sh`.
+**Fix.** The refusal names no path.
 
-Open.
+**Test.** `e2e/bugs/users/refusal-tells-a-hidden-subtree.sh`.

@@ -6,6 +6,8 @@
 
 **Cause.** The job is `CANCELLED` with exit code 0 from the `scancel` in `cancelJob` (`internal/worker/slurm/watch.go`) until `fail_cancelled_job` (`deploy/slurm/farsnap.c`). The script wasn't run on d25255d.
 
-**Test.** `e2e/bugs/slurm/sbatch-wait-looks-before-the-report.sh`. It is a race, and showed in three runs of three.
+**Fix.** The watcher first has the plug-in report code 1, which ends the job and sets its code at once. It cancels the job afterwards, in case that failed.
 
-Open.
+**Cost.** Such a job is now `FAILED`, not `CANCELLED`. `TestAJobThatLosesItsViewFails` and `lost-view-erases-the-admin-comment.sh` expect that, which shows the order.
+
+**Test.** `e2e/bugs/slurm/sbatch-wait-looks-before-the-report.sh`. It is a race, and showed in three runs of three.

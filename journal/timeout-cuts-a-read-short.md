@@ -26,6 +26,6 @@ once `View.Prepare` has fetched it. That takes for granted what the view has rea
 A cached `read` of a partly read file takes 40 to 50 µs and a `stat` 13, where each took under 2. They wait while the agent is down, or has forgotten the file and reaches no catalog node.
 A file that has been read whole costs nothing more. Eighteen parts of 1.5 MB brought the same bytes across the link as before. A read that is longer than the agent's cache comes from the stores twice.
 
-**Not covered.** `/proc` doesn't show the range of an asynchronous read, and the calls of 32-bit programs aren't known. Nor are [views without a timeout](lost-block-cuts-a-read-short.md).
+**Not covered.** `sendfile` and `splice` ask for no attributes. `/proc` doesn't show the range of an asynchronous read, and the calls of 32-bit programs aren't known. Nor are [views without a timeout](lost-block-cuts-a-read-short.md).
 
 **Tests.** `TestATimeoutFailsAReadWhole`, `TestAReadThatHasCopiedSomethingWaitsOn`, `TestAPreparedReadCountsOnce` and `e2e/bugs/users/timeout-cuts-a-read-short.sh`.

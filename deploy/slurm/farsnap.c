@@ -34,7 +34,7 @@ SPANK_PLUGIN(farsnap, 1)
 #define NAMESPACE "/proc/thread-self/ns/mnt"
 
 #define SEEN "SLURM_FARSNAP_SEEN"
-#define LOST_VIEW "farsnap:lost-view" /* in the AdminComment of a job that the watcher has cancelled */
+#define LOST_VIEW "farsnap:lost-view" /* in the AdminComment of a job that the watcher has ended */
 
 #define MAX_COMPONENTS 128 /* Slurm's limit for a heterogeneous job */
 
@@ -186,8 +186,8 @@ static void attach(spank_t sp, int argc, char **argv)
 		run(sp, "step", argc, argv);
 }
 
-/* A cancelled job keeps the first exit code other than 0 that is reported for it, and `sbatch --wait` returns that. */
-static void fail_cancelled_job(void)
+/* This ends a running job. A cancelled one too keeps the first exit code other than 0, which `sbatch --wait` returns. */
+static void fail_job(void)
 {
 	slurm_complete_job(steps_job, W_EXITCODE(1, 0));
 }
@@ -198,12 +198,11 @@ static void *relay_advice(void *pipe)
 	char text[1024];
 	ssize_t size;
 
-	while ((size = TEMP_FAILURE_RETRY(read((long)pipe, text, sizeof(text)))) > 0)
+	while ((size = TEMP_FAILURE_RETRY(read((long)pipe, text, sizeof(text)))) > 0 && text[size - 1])
 		(void)!write(STDERR_FILENO, text, size);
+	if (size > 0) /* The watcher's NUL says that the view is lost. */
+		fail_job();
 	close((long)pipe);
-	/* The watcher has ended. If it has left a reason, the tasks may take long to. */
-	if (recv(watch, text, 1, MSG_PEEK | MSG_DONTWAIT) > 0 && *text)
-		fail_cancelled_job();
 	return NULL;
 }
 
@@ -442,7 +441,7 @@ int slurm_spank_task_init(spank_t sp, int, char **)
 
 /*
  * Slurm has yet to report the task's status. The watcher takes a look, and answers with
- * a NUL, or with the reason why it has cancelled the job.
+ * a NUL, or with the reason why it has ended the job.
  */
 int slurm_spank_task_exit(spank_t, int, char **)
 {
@@ -450,7 +449,7 @@ int slurm_spank_task_exit(spank_t, int, char **)
 
 	send(watch, "", 1, MSG_NOSIGNAL);
 	if (TEMP_FAILURE_RETRY(recv(watch, reason, sizeof(reason) - 1, 0)) > 0 && *reason) {
-		fail_cancelled_job();
+		fail_job();
 		slurm_error("farsnap: %s", reason);
 	}
 	return 0;
@@ -470,13 +469,13 @@ static int lost_view(uint32_t id)
 	if (slurm_load_job(&jobs, id, SHOW_ALL))
 		return 0; /* No task that has lost its view ends while the controller is down. */
 	for (slurm_job_info_t *job = jobs->job_array; job < jobs->job_array + jobs->record_count; job++)
-		lost |= (job->job_id == id || job->het_job_id == id) && (job->job_state & JOB_STATE_BASE) == JOB_CANCELLED &&
+		lost |= (job->job_id == id || job->het_job_id == id) && (job->job_state & JOB_STATE_BASE) > JOB_COMPLETE &&
 			job->admin_comment && strstr(job->admin_comment, LOST_VIEW);
 	slurm_free_job_info_msg(jobs);
 	return lost;
 }
 
-/* No hook can change a task's status, so srun asks whether its job was cancelled before that was reported. */
+/* No hook can change a task's status, so srun asks whether its job was ended before that was reported. */
 int slurm_spank_exit(spank_t, int, char **)
 {
 	for (int i = 0; i < MAX_COMPONENTS && launched[i]; i++)

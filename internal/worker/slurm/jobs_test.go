@@ -233,7 +233,7 @@ func TestAJobThatLosesItsViewFails(t *testing.T) {
 		// In a namespace without the view, root can remove the directory.
 		script := fmt.Sprintf("unshare -m sh -c 'umount -l %s && rmdir %[1]s && mkdir -m 755 %[1]s'", r.at)
 		j := &job{rig: r, t: t, id: ok(t, r.as(t, root, "sbatch", "--parsable", "--output=/dev/null", "--wrap", script))}
-		j.awaitState("CANCELLED")
+		j.awaitState("FAILED")
 	})
 	t.Run("and srun fails, though its task succeeds", func(t *testing.T) {
 		script := fmt.Sprintf("trap '' TERM; unshare -m sh -c 'umount -l %s && rmdir %[1]s && mkdir -m 755 %[1]s'", r.at)
@@ -249,7 +249,7 @@ func (r *rig) loseView(t *testing.T, flags ...string) {
 	j.awaitLines(r.newest())
 	require.NoError(t, os.Remove(r.at))
 	require.NoError(t, os.Mkdir(r.at, 0o755))
-	j.awaitState("CANCELLED")
+	j.awaitState("FAILED")
 	assert.Contains(t, j.log(), "took its view away")
 	r.awaitIdle(t)
 }

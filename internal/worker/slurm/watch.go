@@ -24,7 +24,9 @@ import (
 
 const (
 	cancelInterval = 5 * time.Second
-	// lostView marks a job that was cancelled for that. The plug-in then fails its `srun`.
+	// failTimeout is how long the plug-in has to fail a job. An earlier release's never does.
+	failTimeout = 15 * time.Second
+	// lostView marks a job that was ended for that. The plug-in then fails its `srun`.
 	lostView = "farsnap:lost-view"
 )
 
@@ -94,12 +96,23 @@ func watch(id, top string, tree, plugin *os.File) error {
 		}
 		_, _ = plugin.Write([]byte{0}) // If the step has ended, the next read says so.
 	}
-	outcome := "the job is cancelled, so submit it again"
+	outcome := "the job has failed, so submit it again"
 	if err := cancelJob(context.Background(), id); err != nil {
 		outcome = fmt.Sprintf("the job can't be cancelled (%v), so discard its results", err)
 	}
 	_, err = fmt.Fprintf(plugin, "%.300q was removed while the job ran, or the way to it changed, which took its view away; %s", top, outcome)
 	return err
+}
+
+// failJob has the plug-in end the job with an exit code, after which it closes this process's output.
+// A cancelled job has code 0, which `sbatch --wait` would return.
+func failJob() {
+	if _, err := os.Stdout.Write([]byte{0}); err != nil {
+		return
+	}
+	for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
+		_, err = unix.Poll([]unix.PollFd{{Fd: int32(unix.Stdout)}}, int(failTimeout.Milliseconds()))
+	}
 }
 
 // cancelJob waits for the controller, as the report of the step's end would.
@@ -109,6 +122,7 @@ func cancelJob(ctx context.Context, id string) error {
 		if found, listed := queue[id]; listed {
 			// If Slurm refuses the mark, the job must still be cancelled.
 			_ = addComment(ctx, id, found, lostView)
+			failJob()
 			_, err = command(ctx, "scancel", "--quiet", found.handle)
 		}
 		if _, ran := errors.AsType[*exec.ExitError](err); !ran {
