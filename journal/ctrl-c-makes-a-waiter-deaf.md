@@ -11,6 +11,6 @@ stays pending. Any caught signal does the same to a process of one thread, such 
 The thread then asks for itself, and dies of its own signal. Another reader's own request can't be failed, so a thread that still sleeps 2 s later gets `SIGKILL`.
 No other signal can wake it: see `wants_signal` in `kernel/signal.c`.
 
-**Cost.** Such a process takes 2 to 6 s to die, and behind another reader its status shows `SIGKILL`. While reads stall, each view reads every process's status once in 2 s. With the agent down, it still takes `SIGKILL`.
+**Cost.** Such a process takes 2 to 6 s to die, and behind another reader its status shows `SIGKILL`. While reads stall, each view reads every process's status once in 2 s. The keeper [does the like](dead-agent-leaves-a-waiter-deaf.md).
 
 **Tests.** `TestAFatalSignalAfterACaughtOneEndsAWaitForAPage`, and `e2e/bugs/users/ctrl-c-makes-a-waiter-deaf.sh`. d25255d has the bug too.

@@ -6,6 +6,6 @@
 
 **Cause.** Linux turns `SIGTERM` into a kill only for a thread with no signal pending. The agent makes up for that (`internal/worker/fusefs/deaf.go`, `endIfKilled`), and the keeper doesn't. d25255d has it too.
 
-**Test.** `e2e/bugs/users/dead-agent-leaves-a-waiter-deaf.sh`.
+**Fix.** The keeper fails the requests of a thread that has a fatal signal pending, and kills one that sleeps behind another's read (`freeDeaf`).
 
-Open.
+**Test.** `TestAFatalSignalAfterACaughtOneEndsAWaitWithoutAnAgent` and `e2e/bugs/users/dead-agent-leaves-a-waiter-deaf.sh`.

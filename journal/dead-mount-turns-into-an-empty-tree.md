@@ -8,6 +8,6 @@
 
 **Fix** (`internal/worker/agent/dead.go`). Such a view loses its pin, but its mounts and record stay until the last mount has gone. So does one whose connection was aborted from outside, which had the same fault.
 
-**Cost.** The path must be unmounted before it can be mounted again. Without a record, that takes root's `umount`.
+**Cost.** The path must be unmounted before it can be mounted again.
 
 **Test.** `TestADeadMountFailsUntilItIsUnmounted` and `e2e/bugs/users/dead-mount-turns-into-an-empty-tree.sh`.

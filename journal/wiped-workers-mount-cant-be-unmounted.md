@@ -6,6 +6,6 @@
 
 **Cause.** `unmountDead` (`internal/worker/agent/dead.go`) looks for the mount among the view's uses, and a view without a record has none. d25255d doesn't have it.
 
-**Test.** `e2e/bugs/users/wiped-workers-mount-cant-be-unmounted.sh`.
+**Fix.** Without a record, root or the owner of the covered directory may unmount it. `status` counts dead mounts.
 
-Open.
+**Test.** `TestADeadMountFailsUntilItIsUnmounted` and `e2e/bugs/users/wiped-workers-mount-cant-be-unmounted.sh`.

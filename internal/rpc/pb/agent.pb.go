@@ -333,6 +333,7 @@ type AgentStatus struct {
 	Views         []*AgentView           `protobuf:"bytes,1,rep,name=views,proto3" json:"views,omitempty"`
 	Disk          *Problem               `protobuf:"bytes,2,opt,name=disk,proto3" json:"disk,omitempty"`                              // agent.dir takes no writes, so no view can start
 	SlowDisk      bool                   `protobuf:"varint,3,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`     // a write there has waited for some seconds
+	DeadViews     int32                  `protobuf:"varint,4,opt,name=dead_views,json=deadViews,proto3" json:"dead_views,omitempty"`  // that are still mounted
 	NoCatalog     bool                   `protobuf:"varint,50,opt,name=no_catalog,json=noCatalog,proto3" json:"no_catalog,omitempty"` // no catalog node answers this agent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -387,6 +388,13 @@ func (x *AgentStatus) GetSlowDisk() bool {
 		return x.SlowDisk
 	}
 	return false
+}
+
+func (x *AgentStatus) GetDeadViews() int32 {
+	if x != nil {
+		return x.DeadViews
+	}
+	return 0
 }
 
 func (x *AgentStatus) GetNoCatalog() bool {
@@ -572,11 +580,13 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\bentrance\x18\x04 \x01(\tR\bentrance\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"!\n" +
 	"\rReturnRequest\x12\x10\n" +
-	"\x03use\x18\x01 \x01(\tR\x03use\"\x9f\x01\n" +
+	"\x03use\x18\x01 \x01(\tR\x03use\"\xbe\x01\n" +
 	"\vAgentStatus\x12+\n" +
 	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v2.AgentViewR\x05views\x12'\n" +
 	"\x04disk\x18\x02 \x01(\v2\x13.farsnap.v2.ProblemR\x04disk\x12\x1b\n" +
 	"\tslow_disk\x18\x03 \x01(\bR\bslowDisk\x12\x1d\n" +
+	"\n" +
+	"dead_views\x18\x04 \x01(\x05R\tdeadViews\x12\x1d\n" +
 	"\n" +
 	"no_catalog\x182 \x01(\bR\tnoCatalog\"\xc6\x01\n" +
 	"\tAgentView\x12!\n" +

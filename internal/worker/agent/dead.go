@@ -1,8 +1,10 @@
 package agent
 
 import (
+	"errors"
 	"log/slog"
 	"os"
+	"slices"
 
 	"farsnap/internal/worker/fusefs"
 	"farsnap/internal/worker/local"
@@ -49,23 +51,27 @@ func (a *agent) reapDeadLocked(table mounts.Table) {
 	}
 }
 
-// unmountDead returns errNoMount unless dir is the top of a dead view's `mount`.
+// unmountDead returns errNoMount unless dir is the top of a dead view's mount.
 func (a *agent) unmountDead(caller *local.Caller, dir *os.File) error {
 	spot, table, err := inspect(dir)
 	if err != nil {
 		return err
 	}
 	a.mu.Lock()
-	dead := a.dead[table.View(spot.Mount)]
+	dead, found := a.dead[table.View(spot.Mount)]
 	a.mu.Unlock()
-	for _, u := range dead.uses {
-		if !spot.IsMountTop || u.Mount != spot.Mount {
-			continue
+	switch at := slices.IndexFunc(dead.uses, func(u *use) bool { return u.Mount == spot.Mount }); {
+	case !found || !spot.IsMountTop:
+		return errNoMount
+	case at >= 0:
+		err = dead.uses[at].checkOwner(caller)
+	case caller.UID != 0: // Without a record, it is the mount of whoever may mount there.
+		if covered, err := mounts.Beneath(table[spot.Mount].Mountpoint); err != nil || covered.Owner != caller.UID {
+			return errors.New("permission denied: only root or the directory's owner may end that view")
 		}
-		if err = u.checkOwner(caller); err == nil {
-			err = mounts.Detach(dir)
-		}
+	}
+	if err != nil {
 		return err
 	}
-	return errNoMount
+	return mounts.Detach(dir)
 }

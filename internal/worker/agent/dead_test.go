@@ -43,14 +43,20 @@ func TestADeadMountFailsUntilItIsUnmounted(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return left("*") == nil }, soon, tick)
 
-	unrecorded := r.mount(t, alice)
+	unrecorded, stopped := r.mount(t, alice), r.mount(t, alice)
 	require.NoError(t, r.Kill(worker))
-	require.NoError(t, os.Remove(left("*.json")[0]))
+	for _, record := range left("*.json") {
+		require.NoError(t, os.Remove(record))
+	}
 	require.NoError(t, r.Start(t.Context(), worker))
 	require.Error(t, exec.Command("stat", "-f", unrecorded).Run())
 	fails(unrecorded)
+	status, _ := r.farsnap(alice, "status").CombinedOutput() // It fails for a problem.
+	require.Contains(t, string(status), "have died")
+	refused(t, r.farsnap(bob, "unmount", unrecorded), "permission denied")
+	ok(t, r.farsnap(alice, "unmount", unrecorded))
 	require.NoError(t, agent.Stop(t.Context(), r.config(t)))
-	require.Empty(t, mountsBelow(t, unrecorded))
+	require.Empty(t, mountsBelow(t, stopped))
 }
 
 func TestWarmRefusesARelativePathInAViewThatItCantPlace(t *testing.T) {

@@ -163,6 +163,7 @@ func (s service) Status(ctx context.Context, _ *pb.Empty) (*pb.AgentStatus, erro
 	reply.Disk, reply.SlowDisk = s.disk.check(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	reply.DeadViews = int32(len(s.dead))
 	for _, id := range slices.Sorted(maps.Keys(s.views)) {
 		reply.Views = append(reply.Views, s.views[id].reportLocked(local.CallerOf(ctx).UID))
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"github.com/stretchr/testify/assert"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/worker/mounts"
 )
 
@@ -86,6 +88,37 @@ func TestAProcessBehindALookupCanBeKilledWithoutAnAgent(t *testing.T) {
 		assert.Zero(t, b.wait(t))
 		assert.Equal(t, "hello", b.output.String())
 	}
+}
+
+func TestAFatalSignalAfterACaughtOneEndsAWaitWithoutAnAgent(t *testing.T) {
+	if mounts.Version(mounts.Release()) < mounts.ResendingKernel {
+		t.Skip("this kernel keeps no request for the next agent")
+	}
+	testenv.NeedPrograms(t, "python3")
+	r := newRig(t, func(top string) { write(t, top+"/file", 0o644, root, []byte("hello")) })
+	view := r.mount(t, root)
+	ok(t, exec.Command("head", "-c0", view+"/file"))
+	require.NoError(t, r.Kill(worker))
+	restart := sync.OnceFunc(func() { assert.NoError(t, r.Start(t.Context(), worker)) })
+	defer restart()
+	waiter := func(name string) *background {
+		b := start(t, exec.Command("python3", "-c", "import signal, sys; signal.signal(signal.SIGUSR1, print); print(open(sys.argv[1]).read())", view+name))
+		require.Eventually(t, func() bool {
+			stack, _ := os.ReadFile(fmt.Sprint("/proc/", b.Process.Pid, "/stack"))
+			return strings.Contains(string(stack), "fuse_")
+		}, soon, tick)
+		return b
+	}
+	survivor := waiter("/file")
+	for _, b := range []*background{waiter("/file"), waiter("/unknown")} {
+		require.NoError(t, b.Process.Signal(unix.SIGUSR1))
+		time.Sleep(100 * time.Millisecond) // The kernel acts on SIGTERM itself if that finds the thread running.
+		require.NoError(t, b.Process.Signal(unix.SIGTERM))
+		assert.Equal(t, -1, b.wait(t))
+	}
+	restart()
+	assert.Zero(t, survivor.wait(t))
+	assert.Equal(t, "hello\n", survivor.output.String())
 }
 
 func TestARestartRemovesHalfWrittenRecords(t *testing.T) {

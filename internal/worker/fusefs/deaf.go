@@ -22,6 +22,7 @@ import (
 // watchForDeaf returns when no read waits.
 func (f *FS) watchForDeaf() {
 	var before []thread
+	shed := func(c waiter) { c.cancel(errShed) }
 	for monitor.Sleep(f.live, lockedTime) {
 		reads := f.waiting.reads()
 		if reads == nil {
@@ -30,14 +31,14 @@ func (f *FS) watchForDeaf() {
 		reads = slices.DeleteFunc(reads, func(c waiter) bool { return time.Since(c.since) < lockedTime })
 		var deaf []thread
 		if len(reads) > 0 {
-			deaf = slices.DeleteFunc(threadsThatMayBeDying(), func(t thread) bool { return !f.wake(t, reads, slices.Contains(before, t)) })
+			deaf = slices.DeleteFunc(threadsThatMayBeDying(), func(t thread) bool { return !f.wake(t, reads, shed, slices.Contains(before, t)) })
 		}
 		before = deaf
 	}
 }
 
 // wake reports whether the thread is deaf, in the file of one of those reads.
-func (f *FS) wake(t thread, reads []waiter, kill bool) (deaf bool) {
+func (f *FS) wake(t thread, reads []waiter, shed func(waiter), kill bool) (deaf bool) {
 	if !t.waitsForPage() {
 		return false
 	}
@@ -53,9 +54,9 @@ func (f *FS) wake(t thread, reads []waiter, kill bool) (deaf bool) {
 	}
 	files := t.files()
 	for _, c := range reads {
-		if files[f.ino(c.in.NodeId).Shown()] {
+		if c.mayBeReadAhead() && files[f.ino(c.in.NodeId).Shown()] {
 			if deaf = true; c.in.Pid != 0 && thread(c.in.Pid).outsideFUSE() { // See shed.
-				c.cancel(errShed)
+				shed(c)
 			}
 		}
 	}

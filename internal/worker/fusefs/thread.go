@@ -122,6 +122,12 @@ func (t thread) outsideFUSE() bool {
 	return len(place) > 1 && !strings.HasPrefix(place, "request_wait_answer") && !strings.Contains(place, "fuse")
 }
 
+// waitsForAnswer reports whether the thread sleeps until a request of its own is answered.
+func (t thread) waitsForAnswer() bool {
+	place, _ := t.read("wchan")
+	return strings.HasPrefix(place, "request_wait_answer")
+}
+
 // isRoot reports whether the thread opens files as root.
 func (t thread) isRoot() bool {
 	user, known := t.user()

@@ -21,9 +21,9 @@ func Resend(device int) error {
 	return err
 }
 
-// Unlock does the unlocker's work for mounts that no agent serves, and leaves every other request
-// for the next agent. The devices go by the names of their files for KeepWalks. If it has sent
-// any lookup back, it returns how soon it must look again, and otherwise 0.
+// Unlock does the work of the unlocker, endIfKilled and watchForDeaf for mounts that no agent serves,
+// and leaves every other request for the next agent. The devices go by the names of their files for
+// KeepWalks. If it has sent any lookup back, it returns how soon it must look again, and otherwise 0.
 func Unlock(devices map[string]int) (again time.Duration) {
 	var asked []string
 	for walks, device := range devices {
@@ -32,25 +32,36 @@ func Unlock(devices map[string]int) (again time.Duration) {
 			asked = append(asked, walks)
 		}
 	}
-	if len(asked) > 0 && slices.ContainsFunc(threadsThatMayBeDying(), thread.killedAtLock) {
-		for _, walks := range asked {
-			if sendBackAll(devices[walks], walks) {
+	if len(asked) == 0 {
+		return 0
+	}
+	suspects := threadsThatMayBeDying()
+	locked := slices.ContainsFunc(suspects, thread.killedAtLock)
+	deaf := slices.DeleteFunc(suspects, func(t thread) bool { return !t.waitsForAnswer() && !t.waitsForPage() || !t.dying() })
+	if !locked && len(deaf) == 0 {
+		return 0
+	}
+	for _, walks := range asked {
+		borrowRequests(devices[walks], walks, func(f *FS, requests []waiter) {
+			requests = f.freeDeaf(deaf, requests)
+			if locked && f.sendBackAll(requests) {
 				again = unlockInterval
 			}
-		}
+		})
 	}
 	return again
 }
 
-func sendBackAll(device int, walks string) (sent bool) {
+// borrowRequests shows all of a device's requests to fn, and puts back those that it hasn't answered.
+func borrowRequests(device int, walks string, fn func(*FS, []waiter)) {
 	// The top keeps its node's id, since only an agent knows its inode.
 	f := &FS{root: mountRoot}
 	if f.KeepWalks(walks); !f.unlocker.informed || Resend(device) != nil {
-		return false
+		return
 	}
 	fd, err := unix.FcntlInt(uintptr(device), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
-		return false
+		return
 	}
 	f.device = os.NewFile(uintptr(fd), "device")
 	defer f.device.Close()
@@ -58,20 +69,46 @@ func sendBackAll(device int, walks string) (sent bool) {
 	_ = unix.SetNonblock(device, true) // Serve undoes this.
 	b := bufferPool.Get().(*buffers)
 	defer b.release()
-	var lookups []waiter
+	var requests []waiter
 	for _, err := unix.Read(device, b.request[:]); err == nil; _, err = unix.Read(device, b.request[:]) {
-		if in := as[fuse.ReadIn](b.request[:]); in.Opcode == opLookup && !isFrame(in.NodeId) && f.unlocker.maySendBack(thread(in.Pid)) {
-			lookups = append(lookups, waiter{call: &call{in: *in}})
+		requests = append(requests, waiter{call: &call{in: *as[fuse.ReadIn](b.request[:])}})
+	}
+	fn(f, requests)
+}
+
+// freeDeaf fails the requests of dying threads, and returns the others. It kills a thread that has
+// none, and sleeps on a page of a file that one of those is for.
+func (f *FS) freeDeaf(deaf []thread, requests []waiter) []waiter {
+	for _, t := range deaf {
+		if !slices.ContainsFunc(requests, func(c waiter) bool { return thread(c.in.Pid) == t }) {
+			f.wake(t, requests, func(waiter) {}, true)
 		}
 	}
+	return slices.DeleteFunc(requests, func(c waiter) bool {
+		dying := slices.Contains(deaf, thread(c.in.Pid))
+		if dying {
+			f.refuse(c, unix.EINTR)
+		}
+		return dying
+	})
+}
+
+func (f *FS) sendBackAll(requests []waiter) (sent bool) {
+	lookups := slices.DeleteFunc(requests, func(c waiter) bool {
+		return c.in.Opcode != opLookup || isFrame(c.in.NodeId) || !f.unlocker.maySendBack(thread(c.in.Pid))
+	})
 	if len(lookups) == 0 || f.unlocker.save(f, lookups) != nil {
 		return false
 	}
 	for _, c := range lookups {
 		f.sendBack(c.call, tree.Link{})
-		stale, _ := binary.Append(nil, binary.NativeEndian,
-			fuse.OutHeader{Length: uint32(binary.Size(fuse.OutHeader{})), Status: -int32(unix.ESTALE), Unique: c.in.Unique})
-		send(uintptr(device), stale)
+		f.refuse(c, unix.ESTALE)
 	}
 	return true
+}
+
+// refuse does nothing if the kernel no longer waits for the answer.
+func (f *FS) refuse(c waiter, errno unix.Errno) {
+	_ = binary.Write(f.device, binary.NativeEndian,
+		fuse.OutHeader{Length: uint32(binary.Size(fuse.OutHeader{})), Status: -int32(errno), Unique: c.in.Unique})
 }

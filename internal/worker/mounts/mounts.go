@@ -246,3 +246,19 @@ func Inspect(f *os.File) (Spot, error) {
 		IsDir: stat.Mode&unix.S_IFMT == unix.S_IFDIR, IsMountTop: stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
 	}, nil
 }
+
+// Beneath describes the directory that a mount at path covers.
+func Beneath(path string) (Spot, error) {
+	alone, err := unix.OpenTree(unix.AT_FDCWD, filepath.Dir(path), unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	if err != nil {
+		return Spot{}, os.NewSyscallError("open_tree", err)
+	}
+	defer unix.Close(alone)
+	fd, err := unix.Openat(alone, filepath.Base(path), unix.O_PATH|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return Spot{}, &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	covered := os.NewFile(uintptr(fd), path)
+	defer covered.Close()
+	return Inspect(covered)
+}
