@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -15,7 +16,6 @@ import (
 
 // power loses all that the machines hadn't synced.
 func (f *strike) power(machines ...*machine) {
-	const shutdown, noLogFlush = 0x8004587d, 2
 	if f.take(machines...); machines[0].inGuest() {
 		f.guest.cutPower()
 		f.guest.boot()
@@ -23,6 +23,12 @@ func (f *strike) power(machines ...*machine) {
 		_ = within(time.Minute, f.catchesUp()) // It would otherwise seldom be up. Other faults may be in the way.
 		return
 	}
+	f.dropUnsynced()
+	f.startAll()
+}
+
+func (f *strike) dropUnsynced() {
+	const shutdown, noLogFlush = 0x8004587d, 2
 	for _, m := range f.hit {
 		m.signal(syscall.SIGSTOP)
 	}
@@ -38,6 +44,42 @@ func (f *strike) power(machines ...*machine) {
 		sh("mv", m.dir()+".new", m.dir()+".img")
 		sh("mount", "-o", "loop,discard", m.dir()+".img", m.dir())
 	}
+}
+
+// treePower cuts the power of the source and of its btrfs, which loses some last changes and replays others from its log.
+func (f *strike) treePower() {
+	if f.guest != nil {
+		return
+	}
+	t, shelf := f.tree, f.path("disks", "shelf")
+	f.take(f.source)
+	t.mounted.Lock()
+	for range f.rng.IntN(40) {
+		t.syncing = f.rng.IntN(2) == 0
+		t.change()
+	}
+	t.syncing = false
+	f.source.signal(syscall.SIGSTOP)
+	sh("fsfreeze", "-f", shelf)
+	sh("cp", "--sparse=always", shelf+"/fs.img", shelf+".cut")
+	sh("fsfreeze", "-u", shelf)
+	f.dropUnsynced()
+	for _, at := range []string{f.path("disks", "shown"), f.path("disks", "fs")} {
+		sh("umount", "-l", at)
+		must(errors.Join(os.Remove(at), os.Mkdir(at, 0o755))) // That unmounts it in jobs' namespaces too.
+	}
+	// While the old one lives, the copy would get another file system id.
+	must(within(time.Minute, func() error {
+		if out, err := exec.Command("losetup", "-j", shelf+"/fs.img").Output(); err != nil || len(out) > 0 {
+			return errors.Join(err, errors.New("the tree's old disk is still in use"))
+		}
+		return nil
+	}))
+	sh("mv", shelf+".cut", shelf+"/fs.img")
+	sh("mount", "-o", "loop,discard", shelf+"/fs.img", f.path("disks", "fs"))
+	t.show()
+	t.publish()
+	t.mounted.Unlock()
 	f.startAll()
 }
 

@@ -70,6 +70,7 @@ var faultKinds = []faultKind{
 	{"lossy", 2, (*strike).lossy},
 	{"kill-agent", 2, func(f *strike) { f.kind = "kill"; f.restart(kill, pick(f.rng, f.workers)) }},
 	{"evict", 2, (*strike).evict},
+	{"tree-power", 2, (*strike).treePower},
 	{"source-power", 0, func(f *strike) { f.power(f.source) }},
 	// These two excuse the errors of older pins, and so would hide other faults' harm.
 	{"break", 0, (*strike).breakHolds},

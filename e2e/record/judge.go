@@ -286,7 +286,7 @@ func (j *judge) checkStall(e event) {
 
 // checkReports judges `status`.
 func (j *judge) checkReports() {
-	restarts := []string{"kill", "term", "power", "source-power", "backup", "lose-source", "offline", "crash-loop"}
+	restarts := []string{"kill", "term", "power", "source-power", "tree-power", "backup", "lose-source", "offline", "crash-loop"}
 	for _, e := range j.kinds["status"] {
 		if e.Err != "" {
 			continue

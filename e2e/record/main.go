@@ -29,7 +29,7 @@ type options struct {
 	length, longest, delay       time.Duration
 	sites, storeCount, overlap   int
 	combined, tight, keep, leaks bool
-	readOnly, library            bool
+	readOnly, library, sparse    bool
 }
 
 // run is one run's machines, record and shared state.
@@ -56,8 +56,8 @@ func main() {
 		remote(os.Args[2:])
 	} else if len(os.Args) == 2 && os.Args[1] == "guest" {
 		serveGuest()
-	} else if len(os.Args) == 4 && os.Args[1] == "zfs-tree" {
-		zfsTree(os.Args[2], os.Args[3])
+	} else if len(os.Args) == 5 && os.Args[1] == "zfs-tree" {
+		zfsTree(os.Args[2], os.Args[3], os.Args[4])
 	} else if len(os.Args) == 3 && os.Args[1] == "judge" {
 		os.Exit(judgeFile(os.Args[2]))
 	}
@@ -81,6 +81,7 @@ func main() {
 	flag.BoolVar(&o.combined, "combined", false, "give each voter a store, in place of separate stores")
 	flag.BoolVar(&o.readOnly, "read-only", false, "for directory, leave the source no place for a copy of its catalog")
 	flag.BoolVar(&o.library, "library", false, "add jobs that use the Go client, which is built from the checkout")
+	flag.BoolVar(&o.sparse, "sparse", true, "have huge sparse files, which keep an emulated source busy")
 	flag.BoolVar(&o.keep, "keep", false, "keep the record, logs and disks of a run that passes")
 	flag.BoolVar(&o.leaks, "leaks", true, "wait at the end, for up to four minutes, until holds and evacuated data have gone")
 	flag.Parse()

@@ -32,7 +32,8 @@ type tree struct {
 	rng             *rand.Rand
 	live, snapshots string
 	generation      atomic.Int64
-	mu              sync.Mutex // held while snapshots are made or deleted
+	syncing         bool         // each write goes into btrfs's log
+	mounted         sync.RWMutex // read-locked while the recorder uses the file system
 }
 
 func newTree(r *run) *tree {
@@ -41,7 +42,10 @@ func newTree(r *run) *tree {
 		return &tree{run: r}
 	}
 	disk := r.path("disks", "fs")
-	makeDisk(disk, "3G", "btrfs")
+	// Its image has a disk of its own, which can be frozen to copy it in one instant.
+	makeDisk(r.path("disks", "shelf"), "4G", "ext4")
+	makeDisk(r.path("disks", "shelf", "fs"), "3G", "btrfs")
+	sh("mount", "--mkdir", "--move", r.path("disks", "shelf", "fs"), disk)
 	t := &tree{run: r, rng: r.random("tree"), live: disk + "/data", snapshots: disk + "/snapshots"}
 	sh("btrfs", "subvolume", "create", t.live)
 	sh("mkdir", t.snapshots, r.path("holds"), r.path("disks", "shown"))
@@ -117,8 +121,10 @@ func (t *tree) watch() {
 			if seen[dir] {
 				continue
 			}
+			t.mounted.RLock()
 			truth, ok := truthOf(dir)
 			out, _ := exec.Command("btrfs", "subvolume", "show", dir).Output() // It fails if that was deleted meanwhile.
+			t.mounted.RUnlock()
 			if found := uuid.FindSubmatch(out); ok && found != nil {
 				truth.UUID, seen[dir] = string(found[1]), true
 				t.rec.add(truth)
@@ -151,15 +157,19 @@ func (t *tree) keepChanging(ctx context.Context) {
 			sleep(ctx, upTo(t.rng, 20))
 		}
 		for range 1 + int(t.rng.Float64()*t.rng.Float64()*most) {
-			t.change()
+			t.use(t.change)
 		}
-		t.publish()
+		t.use(t.publish)
 	}
 }
 
+func (t *tree) use(do func()) {
+	t.mounted.RLock()
+	defer t.mounted.RUnlock()
+	do()
+}
+
 func (t *tree) publish() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	generation := t.generation.Load() + 1
 	for _, top := range append([]string{"."}, tops...) {
 		fresh := filepath.Join(t.live, top, "new")
@@ -208,6 +218,9 @@ func (t *tree) write(path string, flag int, offset int64, size int) {
 	must(err)
 	_, err = f.WriteAt(data[:size], offset)
 	must(err)
+	if t.syncing {
+		must(f.Sync())
+	}
 	must(f.Close())
 }
 
@@ -215,7 +228,7 @@ func (t *tree) write(path string, flag int, offset int64, size int) {
 func (t *tree) writeSparse(path string) {
 	t.write(path, os.O_CREATE|os.O_TRUNC, 0, 0)
 	for i := range int64(1500) {
-		if t.rng.IntN(5) < 3 {
+		if t.sparse && t.rng.IntN(5) < 3 {
 			t.write(path, 0, i*sparseStep, 1+t.rng.IntN(200))
 		}
 	}
@@ -275,7 +288,7 @@ func (t *tree) change() {
 	case 16:
 		_ = exec.Command("fallocate", "-p", "-o", fmt.Sprint(within), "-l", "600000", file).Run()
 	case 18:
-		if huge := filepath.Join(t.live, pick(t.rng, tops), "huge"); t.rng.IntN(12) == 0 {
+		if huge := filepath.Join(t.live, pick(t.rng, tops), "huge"); !t.sparse || t.rng.IntN(12) == 0 {
 			t.writeSparse(huge)
 		} else if at := t.rng.Int64N(88) * stride(hugeFile+1); t.rng.IntN(2) == 0 {
 			t.write(huge, os.O_CREATE, at, 100)

@@ -126,7 +126,7 @@ func (g *guest) boot() {
 		return
 	}
 	g.tunnel.Store(t)
-	changer := exec.Command(g.path("record"), "remote", g.path("record"), "zfs-tree", fmt.Sprint(g.seed+uint64(serial.Load())), fmt.Sprint(g.still.Load()))
+	changer := exec.Command(g.path("record"), "remote", g.path("record"), "zfs-tree", fmt.Sprint(g.seed+uint64(serial.Load())), fmt.Sprint(g.still.Load()), fmt.Sprint(g.sparse))
 	out, err := changer.StdoutPipe()
 	changer.Stderr = os.Stderr
 	must(errors.Join(err, changer.Start()))
@@ -261,10 +261,10 @@ func serveCommand(conn io.ReadWriteCloser) {
 }
 
 // zfsTree runs in the emulated machine. It changes the tree until SIGTERM, and prints the truth of each snapshot.
-func zfsTree(seed, still string) {
+func zfsTree(seed, still, sparse string) {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
-	r := &run{options: options{driver: "zfs"}, rec: &recorder{out: json.NewEncoder(os.Stdout)}}
+	r := &run{options: options{driver: "zfs", sparse: sparse == "true"}, rec: &recorder{out: json.NewEncoder(os.Stdout)}}
 	r.seed, _ = strconv.ParseUint(seed, 10, 64)
 	t := &tree{run: r, rng: r.random("tree"), live: "/" + datasets[0]}
 	if target, err := os.Readlink(filepath.Join(t.live, generationLink)); err != nil {
