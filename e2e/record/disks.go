@@ -137,7 +137,7 @@ func (f *strike) unmount() {
 
 // flipBits spoils some of a running store's files, and has `verify` repair them before another store may lose any.
 func (f *strike) flipBits() {
-	if !f.lock(&f.storeLoss) {
+	if f.hasOneStore() || !f.lock(&f.storeLoss) {
 		return
 	}
 	f.take(pick(f.rng, f.stores()))

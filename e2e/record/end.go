@@ -49,11 +49,11 @@ func (r *run) lastReads() {
 			for i, m := range s.stores() {
 				r.step("recovers", "all copies are made", 2*time.Minute, func() error { return errors.Join(s.whole("catalog", 1), s.whole("store", 0)) })
 				w := s.workers[i%len(s.workers)]
-				m.stop(kill)
+				start := s.withoutStore(m)
 				w.stop(kill) // so that no cache answers
 				w.start()
 				s.readOffline(w, 30*time.Second)
-				m.start()
+				start()
 			}
 		}
 		r.source.start()
@@ -72,20 +72,18 @@ func (r *run) lastReads() {
 			}
 		}
 	}
-	var down []*machine
+	var starts []func()
 	for _, s := range r.sites {
-		m := pick(r.random(s.name, "down"), s.stores())
-		m.stop(kill)
+		starts = append(starts, s.withoutStore(pick(r.random(s.name, "down"), s.stores())))
 		s.workers[2].stop(kill)
 		s.workers[2].start()
 		_ = within(time.Minute, func() error { return s.workers[2].ask(time.Minute, 0, nil, "pins") })
-		down = append(down, m)
 	}
 	// While a store is down, a block that is gone makes its reader wait.
 	outage := event{Kind: "fault", Name: "last-store", Start: now()}
 	up := sync.OnceFunc(func() {
-		for _, m := range down {
-			m.start()
+		for _, start := range starts {
+			start()
 		}
 		r.rec.add(outage.ended(nil))
 	})

@@ -40,7 +40,7 @@ func (f *strike) lose(machines ...*machine) {
 
 func (f *strike) loseNode(retire bool) {
 	m := pick(f.rng, f.nodes)
-	if m.voter && f.voterCount == 1 { // That is lose-catalogs.
+	if m.voter && f.voterCount == 1 || m.store && f.hasOneStore() { // The first is lose-catalogs.
 		return
 	}
 	if m.store && (retire && f.tight || !f.lock(&f.storeLoss)) || (m.voter || m.mirror && retire) && !f.lock(&f.catalogLoss) {

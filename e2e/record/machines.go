@@ -57,6 +57,17 @@ func (s *site) those(which func(*machine) bool) []*machine {
 func (s *site) voters() []*machine { return s.those(func(m *machine) bool { return m.voter }) }
 func (s *site) stores() []*machine { return s.those(func(m *machine) bool { return m.store }) }
 
+func (s *site) hasOneStore() bool { return len(s.stores()) == 1 }
+
+// withoutStore kills a store, and returns what starts it again. An only store is just restarted.
+func (s *site) withoutStore(m *machine) func() {
+	if m.stop(kill); s.hasOneStore() {
+		m.start()
+		return func() {}
+	}
+	return m.start
+}
+
 func makeDisk(dir, size, kind string) {
 	must(os.MkdirAll(dir, 0o755))
 	sh("truncate", "-s", size, dir+".img")

@@ -39,7 +39,7 @@ func (f *strike) retireDead() {
 		dead = []*machine{pick(f.rng, f.those(func(m *machine) bool { return m != asker }))}
 	}
 	// Giving up a store just after a wipe could give up the only witness of a change.
-	if !f.lock(&f.catalogLoss) || dead[0].store && !f.lock(&f.storeLoss) || len(dead) > 1 && !f.lock(&f.history) {
+	if !f.lock(&f.catalogLoss) || dead[0].store && (f.hasOneStore() || !f.lock(&f.storeLoss)) || len(dead) > 1 && !f.lock(&f.history) {
 		return
 	}
 	args := []string{"retire", "--dead"}
