@@ -12,6 +12,8 @@ That covers a lost, old or damaged `source.dir`. `TestASourceWithoutAShelterReme
 **What is left** is the loss of that directory too, as when the machine is set up anew. The script now does that. The source has then lost all that it could write, so no fix is possible.
 Refusing `holds retire` until `catalog_copy` is set would break HOLD14 and SRC3.
 
+A second reader checked the change of the script. Its control has the old case's steps and verdict, and passes. So does the old script, with and without `catalog_copy`. CI runs no control, so there the Go test alone covers that case.
+
 **The stores are no such place.** A site that is away can't be told, and that includes its stores. In the script one happens to be up, and could be told over a new call. That was not built: it would mend only that case,
 and a store's word would then release its site's holds, which [its role](../docs/security.md) may not. Other destinations already keep the list. Asking for `takeover` after every such loss would break SRC2.
 
