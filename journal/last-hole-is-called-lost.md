@@ -8,4 +8,4 @@ until the pin ends, and tells the operator to restart the job. That breaks `true
 **Cause.** `stretch.blocks` in `internal/reader/prefetch/stretch.go` rounds its range up to a block. The hole ends with the file, so `Holes.Data` takes what lies past the end for data, and read-ahead asks
 for the last block. Evacuation has rightly left that out. `pinHas` in `internal/store/losses.go` then checks only that the pin has the file, and not that it needs the block.
 
-Open.
+**Fix.** Read-ahead stops at the end of the file. `TestReadAheadLeavesOutAHoleThatEndsItsFile` shows it.

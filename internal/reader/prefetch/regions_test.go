@@ -100,6 +100,12 @@ func TestAFillLeavesOutHoles(t *testing.T) {
 	assert.Equal(t, []block.ID{{Stub: file.Stub}, {Stub: file.Stub, Index: wholeBelow/block.Size - 1}}, slices.Collect(Order([]File{file})))
 }
 
+func TestReadAheadLeavesOutAHoleThatEndsItsFile(t *testing.T) {
+	const size = 3*block.Size + 1
+	file := File{Stub: tree.Stub{Ino: 9, Size: size}, Holes: tree.HolesAt(tree.Range{Start: block.Size, End: size})}
+	assert.Equal(t, []block.ID{{Stub: file.Stub}}, stretch{file: file, to: blockEnd(size)}.blocks())
+}
+
 func TestAFillListsOnlyTheBlocksThatAreTaken(t *testing.T) {
 	files := make([]File, 60_000)
 	for i := range files {

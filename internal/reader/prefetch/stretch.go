@@ -31,6 +31,7 @@ func (s stretch) blocks() (ids []block.ID) {
 	if s.backward {
 		within = tree.Range{Start: -s.to, End: -s.from}
 	}
+	within.End = min(within.End, s.file.Size) // What lies beyond is in no hole.
 	for data := range s.file.Holes.Data(within) {
 		ids = block.Span(ids, s.file.Stub, data.Start, data.End)
 	}
