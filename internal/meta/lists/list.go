@@ -2,6 +2,7 @@ package lists
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -39,9 +40,12 @@ type front struct {
 }
 
 // manner is how a view reads. Those of one pin and manner would wait for the same cold files.
-type manner struct{ skips, parallel bool }
+type manner struct {
+	skipping int // the order of magnitude, since parallel readers too seem to skip a little
+	parallel bool
+}
 
-func mannerOf(r *pb.PathReport) manner { return manner{r.Skips, r.Parallel} }
+func mannerOf(r *pb.PathReport) manner { return manner{bits.Len32(r.Skipped), r.Parallel} }
 
 // readingList is guarded by Service.mu.
 type readingList struct {

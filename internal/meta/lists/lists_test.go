@@ -357,7 +357,7 @@ func TestOneJobsOffersToOvertakeColdFrontsAreBounded(t *testing.T) {
 	assert.True(t, l.mayExtend(&pb.PathReport{User: 5}, 1, now))
 	l.challenged = time.Time{}
 	assert.True(t, l.mayExtend(&pb.PathReport{Job: "another"}, 1, now))
-	for _, unlike := range []*pb.PathReport{{View: 20, Skips: true}, {View: 21, Parallel: true}} {
+	for _, unlike := range []*pb.PathReport{{View: 19, Skipped: 2}, {View: 20, Skipped: 32}, {View: 21, Parallel: true}} {
 		l.challenged = time.Time{}
 		require.True(t, l.mayExtend(unlike, 1, now))
 		l.lead(unlike, 0, true, now)

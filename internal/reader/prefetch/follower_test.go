@@ -255,7 +255,7 @@ func TestAFollowerOffersToOvertakeAColdFront(t *testing.T) {
 }
 
 func TestAnOfferSaysWhyTheFollowerMayBeFaster(t *testing.T) {
-	offer := func(resumeAt, readers int) [2]bool {
+	offer := func(resumeAt, readers int) [2]any {
 		s := join(t, 50, true)
 		s.readOn(1, 40)
 		s.readOn(resumeAt, 50)
@@ -266,11 +266,11 @@ func TestAnOfferSaysWhyTheFollowerMayBeFaster(t *testing.T) {
 		s.Waited(small(50), frontWait, false)
 		s.report(&pb.ListPlace{List: 7, Cursor: 51, Front: true})
 		asFront := s.Report(start)
-		return [2]bool{asFront.Skips, asFront.Parallel}
+		return [2]any{int(asFront.Skipped), asFront.Parallel}
 	}
-	assert.Equal(t, [2]bool{false, false}, offer(40, 1))
-	assert.Equal(t, [2]bool{true, false}, offer(41, 1))
-	assert.Equal(t, [2]bool{false, true}, offer(40, 2))
+	assert.Equal(t, [2]any{0, false}, offer(40, 1))
+	assert.Equal(t, [2]any{3, false}, offer(43, 1))
+	assert.Equal(t, [2]any{0, true}, offer(40, 2))
 }
 
 func TestAFollowerWaitsForTheFrontsLargeFileButNotItsOwn(t *testing.T) {

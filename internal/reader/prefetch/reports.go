@@ -39,7 +39,9 @@ type reports struct {
 	failed  bool // the last report got no answer, so no read waits for the next
 	offered bool // it has offered to extend the list with its path
 
-	skips, parallel bool // as in pb.PathReport
+	// These are as in pb.PathReport.
+	skipped  uint32
+	parallel bool
 }
 
 // coldShare is how much of its time a view has lately spent waiting for the source. The home node
@@ -92,12 +94,12 @@ func (f *Follower) Report(now time.Time) *pb.PathReport {
 	r := &f.reports
 	if !r.front {
 		f.path = slices.Delete(f.path, 0, max(len(f.path)-list.MaxPath, 0))
-		r.skips = f.window.skips(f.seen)
+		r.skipped = f.window.skipped(f.seen)
 	}
 	n := min(len(f.path), list.MaxPath)
 	r.sent, f.path = append([]block.ID{}, f.path[:n]...), slices.Delete(f.path, 0, n)
 	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold.most(now), Avoid: slices.Clone(f.avoid), Reading: f.reading(now), Front: r.front}
-	report.Skips, report.Parallel = r.skips, r.parallel
+	report.Skipped, report.Parallel = r.skipped, r.parallel
 	r.sentAt, r.offered, r.reading = now, len(f.path) == 0, report.Reading
 	return report
 }

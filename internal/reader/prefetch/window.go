@@ -119,16 +119,16 @@ func (w *window) advance(id block.ID) bool {
 	return true
 }
 
-// skips reports whether the view has left out one of the blocks just behind its cursor.
-func (w *window) skips(seen map[list.Mark]struct{}) bool {
+// skipped counts the blocks just behind the cursor that the view has left out.
+func (w *window) skipped(seen map[list.Mark]struct{}) (blocks uint32) {
 	for at := w.cursor - list.Reach; at < min(w.cursor, w.end); at++ {
 		if s := w.segmentAt(at); s < len(w.segments) && at >= w.segments[s].from {
 			if _, read := seen[list.Mark(w.segments[s].marks[at-w.segments[s].from])]; !read {
-				return true
+				blocks++
 			}
 		}
 	}
-	return false
+	return blocks
 }
 
 // Question is a call to Follow, and the place to which its answer belongs.

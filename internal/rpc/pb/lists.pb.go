@@ -106,8 +106,8 @@ type PathReport struct {
 	Reading uint64 `protobuf:"varint,10,opt,name=reading,proto3" json:"reading,omitempty"`
 	Front   bool   `protobuf:"varint,11,opt,name=front,proto3" json:"front,omitempty"` // as it was last told
 	// Why it may be faster than a cold front on its own pin, as it last found when it followed.
-	Skips         bool `protobuf:"varint,12,opt,name=skips,proto3" json:"skips,omitempty"`       // it has left out some of the list
-	Parallel      bool `protobuf:"varint,13,opt,name=parallel,proto3" json:"parallel,omitempty"` // several of its reads wait for the list at once
+	Skipped       uint32 `protobuf:"varint,12,opt,name=skipped,proto3" json:"skipped,omitempty"`   // of the 64 blocks before its cursor
+	Parallel      bool   `protobuf:"varint,13,opt,name=parallel,proto3" json:"parallel,omitempty"` // several of its reads wait for the list at once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,11 +219,11 @@ func (x *PathReport) GetFront() bool {
 	return false
 }
 
-func (x *PathReport) GetSkips() bool {
+func (x *PathReport) GetSkipped() uint32 {
 	if x != nil {
-		return x.Skips
+		return x.Skipped
 	}
-	return false
+	return 0
 }
 
 func (x *PathReport) GetParallel() bool {
@@ -863,7 +863,7 @@ const file_farsnap_v2_lists_proto_rawDesc = "" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\x03R\x02to\"\xb1\x02\n" +
+	"\x02to\x18\x04 \x01(\x03R\x02to\"\xb5\x02\n" +
 	"\n" +
 	"PathReport\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x06R\x04view\x12\x10\n" +
@@ -878,8 +878,8 @@ const file_farsnap_v2_lists_proto_rawDesc = "" +
 	"\x05avoid\x18\t \x03(\x06R\x05avoid\x12\x18\n" +
 	"\areading\x18\n" +
 	" \x01(\x04R\areading\x12\x14\n" +
-	"\x05front\x18\v \x01(\bR\x05front\x12\x14\n" +
-	"\x05skips\x18\f \x01(\bR\x05skips\x12\x1a\n" +
+	"\x05front\x18\v \x01(\bR\x05front\x12\x18\n" +
+	"\askipped\x18\f \x01(\rR\askipped\x12\x1a\n" +
 	"\bparallel\x18\r \x01(\bR\bparallel\"\x93\x01\n" +
 	"\tListPlace\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x16\n" +

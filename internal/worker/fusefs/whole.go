@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -45,14 +46,17 @@ func (f *FS) prepareRead(c *call) error {
 		return nil
 	}
 	_, part := c.readCall()
-	if part.End = min(part.End, c.entry.Size); block.Count(part.End)-part.Start/block.Size < 2 {
-		return nil // One block comes whole.
+	if part.End = min(part.End, c.entry.Size); block.Count(part.End)-part.Start/block.Size < 2 && c.entry.Holes == "" {
+		return nil // One block comes whole, unless part of it is a hole.
 	}
 	return f.view.Prepare(c, &c.entry, part)
 }
 
 // wouldCutShort reports whether a request is for a later part of what its thread is reading.
 func (f *FS) wouldCutShort(c *call) bool {
+	if slices.ContainsFunc(f.waiting.of(opGetAttr), func(w waiter) bool { return w.in.Pid == c.in.Pid }) {
+		return false // That read has copied nothing, and this is an earlier one's read-ahead.
+	}
 	fd, part := c.readCall()
 	if offset := int64(c.in.Offset); offset <= part.Start || offset >= part.End {
 		return false

@@ -81,3 +81,18 @@ func TestCachedReadsOfAnObtainedFileCostNoRequest(t *testing.T) {
 	}
 	assert.Less(t, r.fs.Requests()-before, int64(50))
 }
+
+func TestAReadFromAHoleIntoItsBlocksDataFailsWhole(t *testing.T) {
+	v := newFakeView()
+	sparse := v.add(tree.Root, "sparse", unix.S_IFREG, 8*block.Size)
+	v.entries[sparse].Holes = tree.HolesAt(tree.Range{End: cachedPage})
+	var calls atomic.Int32
+	v.timeout, v.before = time.Hour, func(_ context.Context, name string) error {
+		if name == "read sparse" && calls.Add(1) == 1 { // The kernel would repeat any request for pages.
+			return view.ErrGone
+		}
+		return nil
+	}
+	_, err := unix.Pread(mount(t, v).open("sparse", 0), make([]byte, 2), cachedPage-1)
+	require.ErrorIs(t, err, unix.EIO)
+}
