@@ -10,6 +10,6 @@
 
 **Rejected.** A follower whose offer is refused could ask the stores until it meets a cold block. But when a stall of a large burst ends, many might find hydrated blocks at once, and become fronts.
 
-**Cost.** A job can gain three more fronts, one every 2 s. That wasn't measured on a large burst. Two programs on one pin that both leave files out still count as one.
+**Cost.** A job can gain [a few more fronts](threaded-cold-fronts-hold-their-pins-reads.md), one every 2 s. That wasn't measured on a large burst. Two programs on one pin that leave out about as many files still count as one.
 
 **Tests.** `TestAnOfferSaysWhyTheFollowerMayBeFaster`, `TestOneJobsOffersToOvertakeColdFrontsAreBounded` and `e2e/bugs/crowd/eight-cold-fronts-hold-their-pins-reads.sh`.

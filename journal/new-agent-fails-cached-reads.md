@@ -4,6 +4,9 @@
 
 **Cause.** `View.Prepare` (`internal/reader/view/prepare.go`) fetches each block that the view isn't known to have obtained, and only the agent's memory has that knowledge.
 
+**Not tried.** `mincore` tells which pages the kernel has, but needs the file open. Closing it takes the inode's lock (`fuse_flush`), which a job may hold while it waits for the agent, so a killed agent could hang there.
+A helper process could do it, at the cost of one for each file. `FUSE_NOTIFY_RETRIEVE` answers for only one page a call on these mounts.
+
 **Script.** `e2e/bugs/users/new-agent-fails-cached-reads.sh`.
 
 Open.

@@ -4,6 +4,8 @@
 
 **Cause.** The mount lacks `FUSE_AUTO_INVAL_DATA`, which is agreed only once. So the agent hears of a read after the kernel has copied its start, and `wouldCutShort` (`internal/worker/fusefs/whole.go`) has it wait on.
 
+Without that flag, `fuse_cache_read_iter` (`fs/fuse/file.c`) sends no request before a read within the file. The only other answer is a short read.
+
 **Script.** `e2e/bugs/upgrade/old-mounts-read-outlasts-its-timeout.sh`.
 
 Open.

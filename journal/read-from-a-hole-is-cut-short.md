@@ -4,6 +4,6 @@
 
 **Cause.** `prepareRead` (`internal/worker/fusefs/whole.go`) takes it that one block comes whole. But a hole can end inside a block, and its pages need no fetch.
 
-**Script.** `e2e/bugs/users/read-from-a-hole-is-cut-short.sh`.
+**Fix.** Every read of a file with holes is fetched beforehand.
 
-Open.
+**Test.** `TestAReadFromAHoleIntoItsBlocksDataFailsWhole` and `e2e/bugs/users/read-from-a-hole-is-cut-short.sh`.

@@ -4,6 +4,6 @@
 
 **Cause.** The agent [doesn't fetch such a read beforehand](read-from-a-hole-is-cut-short.md). The kernel copies the hole, and `wouldCutShort` then has the rest wait on.
 
-**Script.** `e2e/bugs/users/read-from-a-hole-outlasts-its-timeout.sh`.
+**Fix.** It now does.
 
-Open.
+**Test.** `TestAReadFromAHoleIntoItsBlocksDataFailsWhole` and `e2e/bugs/users/read-from-a-hole-outlasts-its-timeout.sh`.

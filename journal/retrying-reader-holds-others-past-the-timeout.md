@@ -4,6 +4,6 @@
 
 **Cause.** `wouldCutShort` (`internal/worker/fusefs/whole.go`) takes the loader's earlier read-ahead for part of its present read, though that waits for attributes and has copied nothing. So the read-ahead never fails, and its pages stay locked.
 
-**Script.** `e2e/bugs/users/retrying-reader-holds-others-past-the-timeout.sh`.
+**Fix.** A request doesn't wait on while its thread waits for attributes.
 
-Open.
+**Test.** `e2e/bugs/users/retrying-reader-holds-others-past-the-timeout.sh`.

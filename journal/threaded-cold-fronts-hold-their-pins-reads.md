@@ -4,6 +4,8 @@
 
 **Cause.** Probably the limit of [the last fix](eight-cold-fronts-hold-their-pins-reads.md), though that wasn't traced. `window.skips` (`internal/reader/prefetch/window.go`) is true if one of the last 64 blocks is unread, as it is when threads read out of order. The first job then has a front of the second one's manner, and `mayExtend` refuses the offer.
 
-**Script.** `e2e/bugs/crowd/threaded-cold-fronts-hold-their-pins-reads.sh`.
+**Fix.** An offer says how many of those blocks are unread, and each power of two is a manner of its own. The reads took 6 s.
 
-Open.
+**Cost.** A job can gain 15 more fronts, where it could gain three, if its workers differ that much.
+
+**Test.** `TestOneJobsOffersToOvertakeColdFrontsAreBounded` and `e2e/bugs/crowd/threaded-cold-fronts-hold-their-pins-reads.sh`.
