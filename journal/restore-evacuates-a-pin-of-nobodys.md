@@ -10,4 +10,9 @@ From then on each file that is overwritten crosses the link unopened, and the st
 **Cause.** `noteAlive` in `internal/meta/control/doubt.go` pins the backup's head as `restart-…`. The source no longer holds that, so `rescuableLocked` in `internal/source/rescue.go` takes the pin for an evacuated one.
 The rescue finds files missing, since nothing was ever evacuated. The pin is of the whole tree, and moves with each head until it lapses. `farsnap unpin --id` ends it sooner.
 
-Open.
+**Fix.** Such a pin is for a restore that nobody shows. Once one has been shown, the source keeps all that it holds for a pin lifetime anyway. So the pin then ends where its first move would begin
+(`superseded` in `doubt.go`). Ending it only when files are missing would not do: after a time in which files were only added, none is.
+
+**Not covered.** If all catalog nodes restart again before that first move, the pin is evacuated as before. It can't then be told from one that was evacuated before the restore.
+
+**Test.** `TestTheSitesOwnPinIsNotEvacuatedAfterAKnownRestore`, which failed without the fix.

@@ -62,7 +62,17 @@ func pinInDoubt(tx *quorum.Tx, s tree.Snapshot) {
 		return
 	}
 	addPin(tx, &pb.Pin{
-		Id: fmt.Sprintf("%s%d-%d", restartPrefix, tx.Founded().Unix(), s.Number), Snapshot: pb.FromSnapshot(s), Hold: s.Number,
+		Id: restartID(tx, s.Number), Snapshot: pb.FromSnapshot(s), Hold: s.Number,
 		Owner: &pb.Owner{User: "root"}, CreatedUnix: time.Now().Unix(), Revision: revision(tx), Site: origin(tx),
 	}, false)
+}
+
+func restartID(tx *quorum.Tx, number uint64) string {
+	return fmt.Sprintf("%s%d-%d", restartPrefix, tx.Founded().Unix(), number)
+}
+
+// superseded reports that a pin is one of those, and a restore has been shown since. The source then keeps
+// all that it holds for as long as the pin would last. Once a move has begun, the stores may keep files for it.
+func superseded(tx *quorum.Tx, pin *pb.Pin) bool {
+	return pin.Id == restartID(tx, pin.Hold) && pin.Move == 0 && getRestore(tx).UntilUptimeNanos != 0
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
 )
 
 // Nobody shows the destination to be restored: the source never heard of the pins, and
@@ -35,19 +37,7 @@ func testAnOldState(t *testing.T, alive time.Duration) {
 	n.publish(1, 2)
 	require.Empty(t, held(), "after a short stop")
 
-	c.eventually(func(t *assert.CollectT) {
-		assert.NoError(t, n.member.Do(c.ctx, func(tx *quorum.Tx) error {
-			assert.True(t, inEpoch(tx, stopJudgedKey))
-			return nil
-		}))
-	})
-	n.cancel() // or the leader could note the time again
-	n.done.Wait()
-	require.NoError(t, settle(func() error {
-		return n.member.Do(c.ctx, func(tx *quorum.Tx) error { putInt(tx, aliveKey, time.Now().Add(alive).UnixMicro()); return nil })
-	}))
-	n.stop()
-	c.start(n)
+	n.restartLastAlive(alive)
 	c.eventually(func(t *assert.CollectT) {
 		assert.NoError(t, n.Publish(c.ctx, n.pins().Head.Tree(), tree.Snapshot{Number: 3}))
 	})
@@ -60,4 +50,41 @@ func testAnOldState(t *testing.T, alive time.Duration) {
 	}
 	require.Len(t, sweepAt(time.Hour), 2)
 	require.Empty(t, sweepAt(2*time.Hour))
+}
+
+// restartLastAlive restarts a lone node on a state that was last in use that far from now.
+func (n *testNode) restartLastAlive(alive time.Duration) {
+	c := n.c
+	c.eventually(func(t *assert.CollectT) {
+		assert.NoError(t, n.member.Do(c.ctx, func(tx *quorum.Tx) error {
+			assert.True(t, inEpoch(tx, stopJudgedKey))
+			return nil
+		}))
+	})
+	n.cancel() // or the leader could note the time again
+	n.done.Wait()
+	n.do(func(tx *quorum.Tx) { putInt(tx, aliveKey, time.Now().Add(alive).UnixMicro()) })
+	n.stop()
+	c.start(n)
+}
+
+func TestTheSitesOwnPinIsNotEvacuatedAfterAKnownRestore(t *testing.T) {
+	t.Parallel()
+	n := newCluster(t, 1, time.Hour).nodes[0]
+	job := n.pin("job")
+	n.restartLastAlive(-time.Hour)
+	n.publish(1, 2)
+	n.publish(2, 3)
+	move := func(hold uint64) (moving []*pb.Pin) {
+		pins := slices.DeleteFunc(n.state().Pins, func(pin *pb.Pin) bool { return pin.Hold != hold })
+		require.NoError(t, settle(func() (err error) { moving, err = n.BeginMove(n.c.ctx, pins); return err }))
+		return moving
+	}
+	require.Len(t, move(2), 1, "with no sign of a restore")
+
+	n.hear(false, 4, 0)
+	require.Equal(t, ids(job), ids(move(1)...))
+	require.Len(t, move(2), 1, "a move that has begun")
+	require.Len(t, n.state().Pins, 2)
+	require.False(t, n.state().Complete)
 }

@@ -20,7 +20,9 @@ func (n *Node) BeginMove(ctx context.Context, pins []*pb.Pin) (moving []*pb.Pin,
 			head := getHead(tx).Number
 			moving = moving[:before]
 			for _, asked := range some {
-				if pin := getPin(tx, asked.Id); pin != nil && pin.Hold < head {
+				if pin := getPin(tx, asked.Id); pin != nil && superseded(tx, pin) {
+					end(tx, pin, false)
+				} else if pin != nil && pin.Hold < head {
 					pin.NextHold, pin.Move = head, cmp.Or(pin.Move, revision(tx))
 					tx.Put(pinPrefix+pin.Id, pin)
 					moving = append(moving, pin)
