@@ -19,6 +19,9 @@ A site's only catalog node is replaced by one at another address, and the stores
 An old node so keeps every pin that it had, and its word counts at the source only while it has the newest head, on which any later pin is. No timer or memory of the source's enters that.
 The source's contest stays, for `status` and for a site whose disks were all cloned.
 
+**Later,** CI showed an old node that got an offer before the stores had answered, and made it its head afterwards. That failed `TestACatalogNodeThatWasReplacedDoesNotSpeakForTheSite` now and then.
+The test was right, and a replaced node's head now stays.
+
 **Tried first.** A leader that heard no store called its list incomplete. It still let the pins lapse, and one store's answer made it complete again. This fix replaces that.
 Then the set that wrote the newest copy kept the store. The script failed: the old node boots before the new one has written anything, and won.
 

@@ -213,7 +213,7 @@ func (k *keeper) decide(tx *quorum.Tx, members []*pb.Member, stores standings) {
 	problem := k.vouch(tx, custody, all, stores)
 	if unvouched(tx) {
 		// The source's word ends some doubts, and that takes its newest snapshot. No pin gets it before the stores have.
-		if next := getNext(tx).Number; next != 0 && advanceHead(tx, next) {
+		if next := getNext(tx).Number; next != 0 && !replaced(tx) && advanceHead(tx, next) {
 			markUnwitnessed(tx, headKey)
 		}
 		custody.Voters, custody.NextVoters = before.Voters, before.NextVoters // A wiped state has yet to learn them.

@@ -67,6 +67,9 @@ func TestStoresThatListBothStayWithTheNewerNodes(t *testing.T) {
 		site, err = stream.Recv()
 	}
 	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second) // It may have had an offer before the stores answered.
+	defer cancel()
+	require.Error(t, old.Publish(ctx, snapshot(1), snapshot(2)))
 
 	// The operator goes back to the old node.
 	follow(stores, old)
