@@ -1,7 +1,7 @@
 # A record checked against the promises
 
 A tester of the promises, who wrote none of the code, recorded what clients sent and got back under faults, and judged each record. No run had a wrong byte, a mixed or older tree,
-an unexcused failure or a lost pin. Some missed deadlines, and two found bugs. [The last runs](#the-last-runs) left three things open, and no run on ZFS has passed every check.
+an unexcused failure or a lost pin. Some missed deadlines, and two found bugs. [The last runs](#the-last-runs) of that time left three things open. [The newest](#with-a-long-link-and-other-sites) are at the end.
 
 ## Method
 
@@ -153,3 +153,44 @@ The code took other people's fixes between runs, and load averages were 40 to 33
 **ZFS.** In seed 110107 `verify --contents` was slow, and not stuck: the store that was watched read a new page of 4,096 blocks about once a minute. The emulated source must read and hash
 each copy of the sparse files' nearly empty blocks in full. The deadline is unchanged. Evacuated data also [filled its share](busy-source-fills-the-evacuated-share.md), and a `retire` took 77 s.
 Neither ZFS run had the false report of a loss that seed 95111 had.
+
+## With a long link and other sites
+
+The next tester first read the judge's changes. They loosen nothing for the earlier faults. One `lose-both` had switched off `no-starting-over` for the rest of a run, and now does so only until the sites have caught up.
+The record of seed 120001 was then spoiled in one event at a time, 30 times in each of 11 ways. The judge caught every wrong bit, short read, lost name, empty `pins`, failed verb and crash.
+It caught 27 to 29 of the errors, refusals and lowered numbers, which it can excuse. **It caught no stall of 60 s:** faults come too often for `no-stall` to see one in mid-run.
+
+The recorder gained a delayed link, lost packets, a power cut of the source's btrfs, evictions, and sites of one or five voters or one store. Its jobs now race to make a name, time out, are killed,
+keep files open, and use the Go client. The tree has ACLs, changes of type and a wide directory, and hard links and lookups are judged. The first two runs had the earlier recorder, and the rest gained these by steps.
+From seed 120003, all but 120004 had `-delay 30ms`. The code took other people's fixes between runs, and load averages were 30 to 370. No run had a wrong byte, or a mixed or older tree.
+
+| Seed | Source and options | Load | Checked calls | `no-leak` | Result |
+|---|---|---|---|---|---|
+| 120001 | btrfs | 4 min | 15,051 | Yes | Passed |
+| 120002 | `directory`, 2 sites | 4 min | 33,595 | No | Passed |
+| 120003 | `follow` | 3 min | 10,534 | No | Passed |
+| 120004 | OpenZFS 2.3, with two power cuts | 5 min | 6,523 | Yes | Broke `recovers` and `verifies` by their deadlines |
+| 120005 | btrfs, 1 voter, 2 stores | 4 min | 16,214 | Yes | Passed |
+| 120006 | btrfs, 5 voters, `-combined -tight` | 4 min | 8,056 | No | Passed |
+| 120007 | btrfs, with six cuts of its power | 3 min | 5,191 | No | Passed |
+| 120008 | OpenZFS 2.1, `-sparse=false` | 5 min | 17,130 | Yes | Passed |
+| 120009 | `directory`, `-read-only`, 2 sites of 1 voter | 4 min | 28,941 | No | Passed |
+| 120010 | `follow`, 1 voter, `-combined` | 4 min | 14,146 | Yes | Broke `true-status`: [a file's last hole is called lost](last-hole-is-called-lost.md) |
+| 120011 | btrfs, 2 sites, mostly losses | 4 min | 23,844 | No | Broke `pinned-stays`, by the judge's mistake |
+| 120012 | OpenZFS 2.3, `-sparse=false`, with seven power cuts | 5 min | 13,043 | No | Passed. Its longest call took 152 s |
+| 120013 | `directory`, `-copies 1`, broken holds | 4 min | 9,086 | No | Passed |
+| 120014 | btrfs, after that hole's fix | 3 min | 5,528 | No | Passed |
+
+**Seed 120011.** A listing failed in a blackout, after its view's read timeout of 3 s. The manual allows that of any call, and the judge's new rule for timeouts had covered only reads. With that mended, the same record passed.
+
+**Seed 120004.** The source had four minutes to ship a snapshot after losing its directory. It was down for about 90 s of them, through two power cuts and a kill, and never up for over about a minute.
+The emulated machine was short of CPU: the recorder's own walk of a snapshot took about 40 s then, against 5 to 15 s at other times. The snapshot arrived within 30 s of the deadline. `verify --contents` had done 40% at its own.
+The runs without sparse files are the control, and passed. No goroutines were recorded during the wait, so another cause isn't ruled out.
+
+These runs couldn't check:
+
+- Bytes on the link, scale, storms, starvation, and bounds on stalls and memory.
+- That a read timeout fires in time. It is only checked not to fire early.
+- Lapses, pin limits, `--max-age`, shells, scratch, Slurm, and the enforcement of modes and ACLs.
+- Plain copies, `follow` on ZFS, lost workers, real reboots other than on ZFS, restores of most stores, outages of hours and `dismiss`.
+- Certificates, metrics, configs, packages, formats and upgrades.
