@@ -9,3 +9,4 @@ until the pin ends, and tells the operator to restart the job. That breaks `true
 for the last block. Evacuation has rightly left that out. `pinHas` in `internal/store/losses.go` then checks only that the pin has the file, and not that it needs the block.
 
 **Fix.** Read-ahead stops at the end of the file. `TestReadAheadLeavesOutAHoleThatEndsItsFile` shows it.
+A store also reports no block that lies in a listed hole, whoever asks for it (`store.TestAPinIsNotReportedForBlocksThatItOnlyPaidFor`).

@@ -6,9 +6,18 @@ The source had recovered its catalog and published the next snapshot. Reads of p
 
 **What the time shows.** The case took 366 s: four waves of 32 readers, at 90 s each. So 97 to 128 files hung for good, and only the first job has that many cold ones, 203.
 That is one store's half of them, at a store that went on sending heartbeats, since readers leave a silent one within seconds.
+A hang of all reads, from about half way through that job, would take as long.
 
-**The likely cause** is [a circle of forwarded requests](stores-forward-in-a-circle.md), which gives just that picture, and is fixed. It isn't proved:
-the circle needs a store whose list of stores is some seconds old, and nothing shows that one was. The link's sessions and the disk's writers were read for another way to hang one store, without result.
+**The cause is unknown.** [A circle of forwarded requests](stores-forward-in-a-circle.md), which is fixed, was thought likely. To try that, the case ran with that fix taken out, and with one store's list of stores held back:
+
+| The list lacks the store itself | Reads that hang | Waves |
+|---|---|---|
+| Until 3 s after the reads begin | 32 | 1 |
+| For good | 106 | 4 |
+| For good, with the fix | 0 | 0 |
+
+So a list that is some seconds old doesn't explain it. The list would have had to stay old for 270 s, beside the site's only catalog node, and reading the code showed no way to that.
+Nor is it a source in doubt about the older snapshots: only 62 of the job's files differ from the newest. The link's sessions and windows, and the disk's writers, were read twice for another way to hang one store, without result.
 
 **Tried.** The case passed 88 times under `-race`, at a load of about 160. A variant with random round trips and waits passed about 200 times,
 over half of them with the whole process paused for up to 17 s around the recovery.

@@ -13,3 +13,5 @@ A copier also rested three times as long as each put, even one that spanned a pa
 **Tests.** `store.TestARetiringStoreTakesNoRest` and `store.TestNewEvacuationsLeaveAHandOverTheRoomThatIsFreed`. Each fails without its fix.
 
 **Cost.** A retirement that can't end reads more, and new evacuations can't have the last label's worth of a store's share meanwhile, which is at most 256 MiB.
+
+The same failure came again with these fixes in. [Its main cause was another](busy-heirs-hold-a-retirement.md).

@@ -34,3 +34,10 @@ A try on emulated OpenZFS ended in a panic of its kernel at boot.
 
 A tester of the core then saw the report once on btrfs, without the fix, five seconds after a store was wiped. That pin afterwards read whole and right, so that report was false.
 A pin on an older snapshot had ended ten seconds before, which fits a reading list. The block wasn't logged, and that load wasn't run with the fix.
+
+## Two more ways, shown later on the real programs
+
+- [Read-ahead asked for a file's last hole](last-hole-is-called-lost.md). That gives this very report with no failed read, and seed 95111 had such files. But the report then came only from reads that a job waited for, and read-ahead isn't one.
+- [A store with an old list of stores](old-list-of-stores-gives-eio.md) did call blocks gone that others had, against the reading above. The read then fails, and that record has no failed call.
+
+Both are fixed. Neither is proved for that run.

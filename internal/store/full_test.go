@@ -1,18 +1,22 @@
 package store
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store/disk"
 )
 
 // fill is the stores' size, and how much is read to fill them.
@@ -204,6 +208,37 @@ func TestFullHeirsDropSecondCopiesAndNoOnlyOne(t *testing.T) {
 	r.nodes[0].retire()
 	r.nodes[0].wipe()
 	r.assertHydrated(ids)
+}
+
+func TestAnHeirThatIsFullAndNeverIdleTakesAHandOver(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, func(r *rig) { r.capacity = 8 << 20 })
+	n, heir := r.nodes[0], r.plan()
+	heir.fs = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			time.Sleep(50 * time.Millisecond) // This only spares the cores.
+		}
+		return nil
+	}))
+	heir.start()
+	r.settle()
+	defer r.background(func(ctx context.Context) {
+		var write func(error) // Each write queues the next, so some always wait.
+		write = func(err error) {
+			if id := files(1, block.Size)[0]; ctx.Err() == nil && err == nil {
+				heir.disk.Put(block.Seal(nil, id, contents(id), block.Plain), 0, disk.Bulk, write)
+			}
+		}
+		for range 16 {
+			write(nil)
+		}
+		for monitor.Sleep(ctx, r.timing.tick) {
+			_, _ = heir.readFrom(ctx, waited, "job", files(1, 100))
+		}
+	})()
+	r.eventually("the heir to be full", func() bool { return heir.Report().EvictedBytes > 0 })
+	n.plant(files(8, block.Size))
+	n.retire()
 }
 
 func TestRetiringWaitsForTheLinkIfItsBlocksDoNotFit(t *testing.T) {

@@ -91,7 +91,7 @@ func (s *Store) judgeLosses(ctx context.Context, noted map[loss]block.ID, hurt m
 			if !ours(pin) || !pin.MayCharge(l.account) {
 				continue
 			}
-			if has, err := s.pinHas(ctx, pin, l.file); has {
+			if has, err := s.pinHas(ctx, pin, id); has {
 				if _, known := hurt[pin.Id]; !known {
 					slog.Warn("a read of an evacuated pin found its block neither at the source nor on a store", "pin", pin.Id, "block", id)
 				}
@@ -106,8 +106,8 @@ func (s *Store) judgeLosses(ctx context.Context, noted map[loss]block.ID, hurt m
 	}
 }
 
-// pinHas reports whether the pin's views show that version of a file.
-func (s *Store) pinHas(ctx context.Context, pin *pb.Pin, file tree.Stub) (bool, error) {
+// pinHas reports whether the pin's views show that version of the file, with data in the block.
+func (s *Store) pinHas(ctx context.Context, pin *pb.Pin, id block.ID) (bool, error) {
 	catalog, snapshot := s.site.Catalog(), pb.FromVersion(pin.Snapshot.Tree().Version())
 	var top tree.Entry
 	for name := range strings.SplitSeq(strings.TrimSuffix(path.Join("/", string(pin.Subtree)), "/"), "/") { // The root's name is empty.
@@ -118,12 +118,13 @@ func (s *Store) pinHas(ctx context.Context, pin *pb.Pin, file tree.Stub) (bool, 
 			return false, err
 		}
 	}
-	reply, err := catalog.Stat(ctx, &pb.StatRequest{Snapshot: snapshot, Ino: uint64(file.Ino), Within: uint64(top.Ino)})
+	reply, err := catalog.Stat(ctx, &pb.StatRequest{Snapshot: snapshot, Ino: uint64(id.Stub.Ino), Within: uint64(top.Ino)})
 	if !reply.GetFound() {
 		return false, err
 	}
 	entry, err := reply.Tree()
-	return err == nil && entry.Stub() == file, err
+	data, some := entry.SeekData(id.Offset())
+	return err == nil && entry.Stub() == id.Stub && some && data < id.Offset()+int64(id.Len()), err
 }
 
 // forgetFound looks for the blocks again, since a store or a snapshot may have come back. In doubt they stay lost.

@@ -99,7 +99,11 @@ func TestAPinIsNotReportedForBlocksThatItOnlyPaidFor(t *testing.T) {
 	r.catalog.place(rootDir, outside)
 	r.catalog.place(subDir, append(own, rewritten...))
 	rewritten[0].Stub.Version.Tag++
-	for _, ids := range [][]block.ID{absent, rewritten, outside, unneededMap} {
+	inHole := files(1, block.Size+100)[1:] // Evacuation leaves it out.
+	sparse := tree.Entry{Link: tree.Link{Parent: subDir}, Attr: attrOf(inHole[0].Stub)}
+	sparse.Holes = tree.HolesAt(tree.Range{Start: block.Size, End: sparse.Size})
+	r.catalog.entries.Store(sparse.Ino, sparse)
+	for _, ids := range [][]block.ID{absent, rewritten, outside, unneededMap, inHole} {
 		r.readGone(pins[0], waited, ids)
 	}
 	r.readGone(pins[1], waited, own)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -21,20 +22,23 @@ func (s *Store) finishRetiring(ctx context.Context, r *roster) {
 	if !listed || s.leftOut(r) || s.uncopied.Load() > 0 || s.owesPass(r) {
 		return
 	}
-	s.setTrouble(ctx, "retire", "start or add a store that can take this one's data", s.leaveSite(ctx, r))
+	s.noteRetiring(ctx, s.leaveSite(ctx, r))
+}
+
+func (s *Store) noteRetiring(ctx context.Context, failure error) {
+	s.setTrouble(ctx, "retire", "start or add a store that can take this one's data", failure)
 }
 
 // leaveSite counts only the copies that their stores have just read from their disks.
 func (s *Store) leaveSite(ctx context.Context, r *roster) error {
-	if !slices.ContainsFunc(r.members, member.active) {
-		return errors.New("no other store is up")
-	}
 	// Keep has been refused here since before now, so this sees every label that can be read.
 	added := s.disk.Stats().LabelsAdded
-	for claim := range s.disk.Claims() {
-		if _, _, err := s.keepAgain(ctx, r, claim, 0); err != nil {
-			return err
-		}
+	if err := s.handOverKept(ctx, r); err != nil {
+		s.heldUp.Store(true)
+		return err
+	}
+	if s.heldUp.Swap(false) { // The rest may take hours.
+		s.noteRetiring(ctx, nil)
 	}
 	full := map[*peer]bool{}
 	if err := s.disk.Walk(func(ids []block.ID) error { return s.handOver(ctx, r, ids, full) }); err != nil {
@@ -48,6 +52,18 @@ func (s *Store) leaveSite(ctx context.Context, r *roster) error {
 	}
 	_, err := s.site.Control().Retire(ctx, &pb.RetireRequest{Name: s.name, Gone: true})
 	return err
+}
+
+func (s *Store) handOverKept(ctx context.Context, r *roster) error {
+	if !slices.ContainsFunc(r.members, member.active) {
+		return errors.New("no other store is up")
+	}
+	for claim := range s.disk.Claims() {
+		if _, _, err := s.keepAgain(ctx, r, claim, 0); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // handOver gives each block that no other store has to the first that has room, or can make it
@@ -111,11 +127,14 @@ func (r *roster) onNone(ctx context.Context, ids []block.ID) (lacking []block.ID
 	return lacking, nil
 }
 
+// fetching reports whether blocks are coming from the source. A full store is then evicting, and what it evicts can be fetched again.
+func (s *Store) fetching() bool { return s.link.DeliveredWithin(time.Second) }
+
 // thin makes room by dropping blocks that their owner has just read from its disk, and reports
 // whether that sufficed. An owner drops nothing, so two stores can't each rely on the other.
 func (s *Store) thin(ctx context.Context, bytes int64) (bool, error) {
 	r := s.roster.Load()
-	return s.disk.Thin(bytes, func(ids []block.ID) (spare []block.ID) {
+	return s.disk.Thin(bytes, s.fetching, func(ids []block.ID) (spare []block.ID) {
 		shares := r.byFirst(ids, func(m member) bool { return m.peer == nil || m.active() })
 		delete(shares, nil)
 		for p, share := range shares {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -60,6 +61,27 @@ func TestAFailedRepairIsNotReportedOnceTheHandOverHasReplacedIt(t *testing.T) {
 	r.eventually("it to leave", n.hasLeft)
 	r.settle()
 	n.awaitNoProblem()
+}
+
+func TestALongHandOverDoesNotReportWhatHeldItUpBefore(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1)
+	n, heir := r.nodes[0], r.nodes[1]
+	heir.kill()
+	n.plant(files(1, 1000))
+	r.eventually("it to miss its heir", func() bool { return !slices.ContainsFunc(n.roster.Load().members, member.active) })
+	n.beginRetiring()
+	n.awaitProblem("no other store is up")
+	var checked atomic.Bool // The heir reads the block only for the hand-over's check.
+	heir.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".seg") && !checked.Swap(true) {
+			assert.NotContains(t, fmt.Sprint(n.Report().Problems), "no other store is up")
+		}
+		return nil
+	}))
+	heir.start()
+	r.eventually("it to leave", n.hasLeft)
+	assert.True(t, checked.Load())
 }
 
 func TestALabelThatBecomesReadableDuringAHandOverIsHandedOverToo(t *testing.T) {

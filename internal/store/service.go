@@ -124,12 +124,18 @@ func (v service) Put(stream pb.Store_PutServer) error {
 		return err
 	}
 	request.Frames = lent.Bytes
-	err := v.put(request)
+	priority := disk.Spare
+	if request.Thin { // The operator waits for a hand-over, and a busy disk may never have time to spare.
+		priority = disk.Bulk
+	}
+	err := v.put(request, priority)
 	for request.Thin && status.Code(err) == codes.ResourceExhausted {
 		// Second copies may take the room first, so this goes on while there is more to drop.
 		request.Thin, err = v.s.thin(stream.Context(), 2*int64(len(request.Frames)))
+		// Fetches may take it every time, so beside those the frames evict as they do.
+		request.IfRoom = !request.Thin || !v.s.fetching()
 		if err = cmp.Or(err, stream.Context().Err()); err == nil {
-			err = v.put(request)
+			err = v.put(request, priority)
 		}
 	}
 	if err != nil {
@@ -139,7 +145,7 @@ func (v service) Put(stream pb.Store_PutServer) error {
 }
 
 // put keeps none of the request's memory.
-func (v service) put(request *pb.StoreFrames) error {
+func (v service) put(request *pb.StoreFrames, priority disk.Priority) error {
 	frames, err := parseFrames(request.Frames)
 	if err != nil || len(frames) > pb.MaxCallBlocks {
 		return status.Error(codes.InvalidArgument, "the copies are damaged or too many")
@@ -151,8 +157,8 @@ func (v service) put(request *pb.StoreFrames) error {
 		case v.s.reads(frame.ID()):
 			done(nil)
 		case !request.IfRoom:
-			v.s.disk.Put(frame, 0, disk.Spare, done)
-		case !v.s.disk.PutIfRoom(frame, 0, disk.Spare, done):
+			v.s.disk.Put(frame, 0, priority, done)
+		case !v.s.disk.PutIfRoom(frame, 0, priority, done):
 			err = status.Error(codes.ResourceExhausted, "the store is full")
 			done(nil)
 		}

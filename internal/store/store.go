@@ -88,6 +88,7 @@ type Store struct {
 	troubles trouble.Log
 	released chan struct{} // tells reclaim that some blocks are no longer kept
 	keptDue  atomic.Bool
+	heldUp   atomic.Bool  // the last try to retire failed in handOverKept
 	scrubbed atomic.Int64 // the disk's count of doubts when all kept frames were last read, or -1
 	// The placement that repairCopies has acted on, and the state that repairKept has checked.
 	placed, keptChecked atomic.Pointer[string]

@@ -9,20 +9,32 @@ import (
 // Thin makes room for that many bytes without evicting, and reports whether there is. It goes
 // through the segments from the oldest, and drops the blocks that spare returns of each, unless
 // they are kept. The next call goes on from there, or starts again if this one found too little.
-func (d *Disk) Thin(bytes int64, spare func([]block.ID) []block.ID) (bool, error) {
-	for !d.space.hasSpare(bytes) {
+//
+// While busy holds, it is enough that so many bytes have gone since the call, dropped or evicted.
+// Other writes may take the room faster than it is made, and add segments faster than they are gone through.
+func (d *Disk) Thin(bytes int64, busy func() bool, spare func([]block.ID) []block.ID) (bool, error) {
+	_, evictedBefore := d.space.figures()
+	for dropped := int64(0); !d.space.hasSpare(bytes); {
+		if _, evicted := d.space.figures(); dropped+evicted-evictedBefore >= bytes && busy() {
+			break
+		}
 		seg := d.space.nextToThin()
 		if seg == nil {
 			return false, nil
 		}
 		rows, _, _ := d.rows(seg) // What can't be read stays.
 		var ids []block.ID
+		lengths := map[block.ID]int64{}
 		for _, r := range rows {
 			if at, _, ok := d.locate(r.id); ok && at.samePlace(seg.locationOf(r, Use{})) {
-				ids = append(ids, r.id)
+				ids, lengths[r.id] = append(ids, r.id), int64(r.length)
 			}
 		}
-		if len(d.Remove(spare(ids))) == 0 && len(ids) == len(rows) {
+		removed := d.Remove(spare(ids))
+		for _, id := range removed {
+			dropped += lengths[id]
+		}
+		if len(removed) == 0 && len(ids) == len(rows) {
 			continue
 		}
 		if err := d.empty(seg, false); err != nil && !errors.Is(err, errUnreadable) {
