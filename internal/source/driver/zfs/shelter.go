@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -86,10 +87,16 @@ func (d *Driver) makeShelter(ctx context.Context) (string, error) {
 	if parent == d.config.Dataset && len(rows) == 1 {
 		return "", fmt.Errorf("it would be the first child of %s, which could break a `zfs send -R`; to allow that, run `zfs create -o canmount=off %[1]s/empty`", parent)
 	}
-	for _, option := range []string{"mountpoint=legacy", "canmount=noauto", "readonly=off", excludeProperty + "=on", madeByProperty + "=" + d.owner} {
-		options = append(options, "-o", option)
-	}
 	name := parent + "/" + d.shelterName()
+	properties := []string{"mountpoint=legacy", "canmount=noauto", "readonly=off", excludeProperty + "=on", madeByProperty + "=" + d.owner}
+	// A restore of the tree may have brought this source's own back to that very place.
+	if maker, err := run(ctx, "zfs", "get", "-H", "-s", "received", "-o", "value", madeByProperty, name); err == nil && strings.TrimSpace(maker) == d.owner {
+		_, err = run(ctx, "zfs", slices.Concat([]string{"set"}, properties, []string{name})...)
+		return name, err
+	}
+	for _, property := range properties {
+		options = append(options, "-o", property)
+	}
 	_, err = run(ctx, "zfs", slices.Concat([]string{"create"}, options, []string{name})...)
 	return name, err
 }
