@@ -130,7 +130,6 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		} else if r, err = replica.New(cfg, id, server, c, agreed, stores); err != nil {
 			return err
 		}
-		run = append(run, func(context.Context) error { replica.DropReserve(cfg.Node.Dir); return nil })
 		listing.New(c, cache/2, r.Settled).Register(server)
 		run = append(run, func(ctx context.Context) error { r.Run(ctx); return nil })
 	}
@@ -143,9 +142,9 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		s.Register(server)
 		w.Catalogs = s.Catalogs
 		run = append(run, s.Run)
-		if cfg.Node.Catalog == nil {
-			run = append(run, replica.NewReserve(cfg, id, server, w.Custody, s.Charge, s.Catalogs).Run)
-		}
+		run = append(run, replica.NewReserve(cfg, id, server, w.Custody, s.Charge, s.Catalogs).Run)
+	} else {
+		run = append(run, func(context.Context) error { replica.DropReserve(cfg.Node.Dir); return nil })
 	}
 	slog.Info("the node is serving", "name", cfg.Node.Name, "listen", cfg.Node.Listen)
 	tasks, ctx := errgroup.WithContext(ctx)

@@ -22,6 +22,7 @@ import (
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source"
 	"farsnap/internal/source/driver"
 )
@@ -61,7 +62,7 @@ func startCramped(t *testing.T, o options) (*cluster, *cramped) {
 }
 
 func (c *cluster) askReserve(store *daemon, as pki.Role) (*pb.NodeHoldings, error) {
-	conn, err := c.ca.Identity(as).Dial(store.cfg.Node.Listen, pki.Store)
+	conn, err := c.ca.Identity(as).Dial(store.cfg.Node.Listen, pki.Store, wire.ToReserve()...)
 	require.NoError(c.t, err)
 	defer conn.Close()
 	return pb.NewReplicaClient(conn).Holdings(c.ctx, &pb.NodeHoldings{Damaged: true})

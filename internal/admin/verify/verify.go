@@ -109,8 +109,7 @@ func auditDestination(ctx context.Context, cfg *config.Config, request *pb.Audit
 	for i, m := range members.Stores {
 		running.Go(func() {
 			stores[i] = auditStore(ctx, m.Name, s.Store(m.Address), request.Contents, progress)
-			plain := !slices.ContainsFunc(slices.Concat(members.Catalogs, members.Mirrors), func(c *pb.Member) bool { return c.Address == m.Address })
-			if plain && stores[i].State != Unchecked {
+			if stores[i].State != Unchecked {
 				reserves[i] = auditReserve(ctx, s, m, request, progress)
 			}
 		})
@@ -135,7 +134,7 @@ func auditDestination(ctx context.Context, cfg *config.Config, request *pb.Audit
 // auditReserve has a result only for a store that should keep the trees in place of the source's copy.
 func auditReserve(ctx context.Context, s *site.Site, store *pb.Member, request *pb.AuditRequest, progress *Progress) []Result {
 	r := Result{Name: store.Name, Role: "reserve"}
-	conn, err := s.Identity().Dial(store.Address, pki.Store)
+	conn, err := s.Identity().Dial(store.Address, pki.Store, wire.ToReserve()...)
 	if err != nil {
 		r.State, r.Detail = Unchecked, err.Error()
 		return []Result{r}

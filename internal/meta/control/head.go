@@ -24,10 +24,10 @@ type State struct {
 	Catalogs []*pb.Member // those that vote
 	Mirrors  []*pb.Member
 	Stores   int
-	// Reserves keep the trees too. One that isn't among PlainStores has yet to enrol again, or has changed.
-	Reserves    []string
-	PlainStores []*pb.Member
-	Revision    int64
+	// Reserves keep the trees too. One that isn't among Eligible has yet to enrol again, or has changed.
+	Reserves []string
+	Eligible []*pb.Member
+	Revision int64
 	// Unvouched says that the state may be an old one, and Unanswered that stores are yet to say.
 	Unvouched, Unanswered bool
 	// Replaced says that the site has gone on with other catalog nodes, and these mustn't speak for it.
@@ -47,7 +47,8 @@ func (n *Node) State(ctx context.Context) (State, error) {
 			Stores: len(site.Stores), Unvouched: namesInDoubt(tx), Unanswered: doubt && !inEpoch(tx, answeredKey) && !newToSource(tx),
 			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh() && !doubt && !replaced(tx),
 		}
-		state.Reserves, state.PlainStores = getCustody(tx).Reserves, plainStores(site)
+		state.Reserves = getCustody(tx).Reserves
+		state.Eligible = eligible(site, state.Reserves)
 		state.Replaced = replaced(tx)
 		if restore.Seen > state.Head.Number {
 			state.Seen = restore.Seen

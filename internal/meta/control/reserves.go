@@ -16,13 +16,22 @@ import (
 // maxReserves bounds the names that stores' copies can add.
 const maxReserves = 16
 
-// plainStores returns those that are no catalog nodes.
-func plainStores(site *pb.Site) []*pb.Member {
-	stores := slices.Clone(site.Stores)
+// eligible returns the stores that may be reserves. One that is also a catalog node shares that one's disk, so it
+// serves only at a site that has no others. Once there is another, it hands over as if it were retiring.
+func eligible(site *pb.Site, reserves []string) []*pb.Member {
+	plain := slices.Clone(site.Stores)
 	for _, m := range slices.Concat(site.Catalogs, site.Mirrors) {
-		stores = withoutMember(stores, m)
+		plain = withoutMember(plain, m)
 	}
-	return stores
+	if !slices.ContainsFunc(plain, func(m *pb.Member) bool { return !m.Retiring }) {
+		return site.Stores
+	}
+	for _, m := range site.Stores {
+		if slices.Contains(reserves, m.Name) && !slices.Contains(plain, m) {
+			plain = append(plain, &pb.Member{Name: m.Name, Address: m.Address, Retiring: true})
+		}
+	}
+	return plain
 }
 
 // CanReserve reports whether a store answers, and the state has taken in its copy. One that was appointed

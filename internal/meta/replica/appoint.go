@@ -44,7 +44,7 @@ func (r *Replica) nextReservesLocked(fit func(store string) bool) []string {
 	}
 	var next, leaving []string
 	for _, name := range old {
-		m, n := r.plainStoreLocked(name), r.reserves[name]
+		m, n := r.eligibleLocked(name), r.reserves[name]
 		switch {
 		case m.GetRetiring() || n != nil && time.Since(n.lastWell) > reserveLost:
 			leaving = append(leaving, name)
@@ -60,7 +60,7 @@ func (r *Replica) nextReservesLocked(fit func(store string) bool) []string {
 		next, others = append(next, others[i]), slices.Delete(others, i, i+1)
 	}
 	for _, name := range leaving {
-		if r.plainStoreLocked(name).GetRetiring() {
+		if r.eligibleLocked(name).GetRetiring() {
 			if r.handingOverLocked(name, next) {
 				next = append(next, name)
 			}
@@ -92,7 +92,7 @@ func (r *Replica) alonePinnedLocked(name string, others []string) bool {
 
 // atWorkLocked reports whether a reserve that stays has the head, or can be expected to get it.
 func (r *Replica) atWorkLocked(name string) bool {
-	m, n := r.plainStoreLocked(name), r.reserves[name]
+	m, n := r.eligibleLocked(name), r.reserves[name]
 	if m == nil || m.Retiring {
 		return false
 	}
@@ -117,7 +117,7 @@ func (r *Replica) keptLocked(fit func(store string) bool) (kept tree.History, ke
 }
 
 func (r *Replica) candidatesLocked(fit func(store string) bool) (names []string) {
-	for _, m := range r.state.PlainStores {
+	for _, m := range r.state.Eligible {
 		if !m.Retiring && !slices.Contains(r.state.Reserves, m.Name) && fit(m.Name) {
 			names = append(names, m.Name)
 		}
@@ -125,9 +125,9 @@ func (r *Replica) candidatesLocked(fit func(store string) bool) (names []string)
 	return names
 }
 
-func (r *Replica) plainStoreLocked(name string) *pb.Member {
-	if i := slices.IndexFunc(r.state.PlainStores, func(m *pb.Member) bool { return m.Name == name }); i >= 0 {
-		return r.state.PlainStores[i]
+func (r *Replica) eligibleLocked(name string) *pb.Member {
+	if i := slices.IndexFunc(r.state.Eligible, func(m *pb.Member) bool { return m.Name == name }); i >= 0 {
+		return r.state.Eligible[i]
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"farsnap/internal/base/monitor"
@@ -107,6 +108,9 @@ func (r *Replica) nextStepLocked() step {
 // follow is the only task that adds to the catalog.
 func (r *Replica) follow(ctx context.Context) {
 	task := "bring the catalog of node " + r.cfg.Node.Name + " up to date"
+	if r.reserve != nil {
+		task = "keep the pinned trees on store " + r.cfg.Node.Name
+	}
 	const remedy = "check the sender, and the room in node.dir; the node keeps trying"
 	for failures := 0; ctx.Err() == nil; {
 		var s step
@@ -178,7 +182,7 @@ func (r *Replica) dropDamaged(damage error) error {
 func (r *Replica) fetch(ctx context.Context, s step) error {
 	r.mu.Lock()
 	from, lost := r.source, func() bool { return !r.lastSync.path().Has(s.fetch) }
-	if n := cmp.Or(r.neighbours[s.sender], r.reserves[s.sender]); n != nil {
+	if n := cmp.Or(r.neighbours[s.sender], r.reserves[strings.TrimPrefix(s.sender, lenderPrefix)]); n != nil {
 		from, lost = n.remote, func() bool { return !n.up }
 	} else if s.sender != "" {
 		r.mu.Unlock()

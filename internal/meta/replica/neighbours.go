@@ -7,12 +7,14 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
 )
 
 const (
@@ -105,13 +107,16 @@ func (r *Replica) watchMembers(ctx context.Context) {
 			return false
 		}
 		r.watchLocked(ctx, &watchers, r.neighbours, slices.Concat(r.state.Catalogs, r.state.Mirrors), pki.Catalog)
-		r.watchLocked(ctx, &watchers, r.reserves, listedReserves(r.state), pki.Store)
+		r.watchLocked(ctx, &watchers, r.reserves, listedReserves(r.state), pki.Store, wire.ToReserve()...)
 		return false
 	})
 }
 
+// is is false of the catalog node with which a reserve shares its name.
+func (r *Replica) is(node *pb.Member) bool { return r.reserve == nil && node.Name == r.cfg.Node.Name }
+
 // watchLocked makes those members the ones that are watched.
-func (r *Replica) watchLocked(ctx context.Context, watchers *sync.WaitGroup, watched map[string]*neighbour, members []*pb.Member, role pki.Role) {
+func (r *Replica) watchLocked(ctx context.Context, watchers *sync.WaitGroup, watched map[string]*neighbour, members []*pb.Member, role pki.Role, options ...grpc.DialOption) {
 	for name, n := range watched {
 		if !slices.ContainsFunc(members, func(m *pb.Member) bool { return m.Name == name && m.Address == n.address }) {
 			n.stop()
@@ -121,10 +126,10 @@ func (r *Replica) watchLocked(ctx context.Context, watchers *sync.WaitGroup, wat
 		}
 	}
 	for _, m := range members {
-		if m.Name == r.cfg.Node.Name || watched[m.Name] != nil {
+		if role == pki.Catalog && r.is(m) || watched[m.Name] != nil {
 			continue
 		}
-		conns, err := dial(r.id, m.Address, role, neighbourConnections)
+		conns, err := dial(r.id, m.Address, role, neighbourConnections, options...)
 		r.failures.Note("dial node "+m.Name, "mend its node.advertise", err)
 		if err != nil {
 			continue
@@ -175,7 +180,7 @@ func (r *Replica) liveLocked() (live []holdings, known bool) {
 	}
 	for _, m := range r.state.Catalogs {
 		switch n := r.neighbours[m.Name]; {
-		case m.Name == r.cfg.Node.Name:
+		case r.is(m):
 		case n == nil || !n.asked:
 			return nil, false
 		case n.up:

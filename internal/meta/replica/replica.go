@@ -89,11 +89,11 @@ type remote struct {
 	arrivals []*arrivals
 }
 
-func dial(id *wire.Identity, address string, role pki.Role, bulk int) (*remote, error) {
+func dial(id *wire.Identity, address string, role pki.Role, bulk int, options ...grpc.DialOption) (*remote, error) {
 	r := &remote{}
 	for range 1 + bulk {
 		a := &arrivals{}
-		conn, err := id.Dial(address, role, a.dialer(address))
+		conn, err := id.Dial(address, role, append(options, a.dialer(address))...)
 		if err != nil {
 			r.close()
 			return nil, err

@@ -29,7 +29,7 @@ import (
 )
 
 // Some pinned trees can't be listed again if the source and all catalog nodes lose their catalogs together.
-// While the source has no copy of its own, a few stores that are no catalog nodes are therefore reserves.
+// While the source has no copy of its own, a few stores are therefore reserves.
 // A reserve is a mirror that serves no listings. It lends its trees to a leader that has lost them,
 // which lends them to the source. reserves.go and appoint.go have the leader's half.
 
@@ -77,9 +77,9 @@ func NewReserve(cfg *config.Config, id *wire.Identity, server *wire.Server, cust
 	own, node := *cfg, *cfg.Node
 	own.Node, node.Dir = &node, filepath.Join(node.Dir, reserveDir)
 	v := &Reserve{cfg: &own, id: id, custody: custody, charge: charge, catalogs: catalogs}
-	server.Register(&pb.Replica_ServiceDesc, v, wire.Access{"Holdings": {pki.Catalog}})
-	server.Register(&pb.Transfer_ServiceDesc, v, wire.Access{"Segment": {pki.Catalog}})
-	server.Register(&pb.Auditor_ServiceDesc, v, wire.Access{"Audit": {pki.Catalog, pki.Store, pki.Worker}})
+	server.Register(wire.OfReserve(pb.Replica_ServiceDesc), v, wire.Access{"Holdings": {pki.Catalog}})
+	server.Register(wire.OfReserve(pb.Transfer_ServiceDesc), v, wire.Access{"Segment": {pki.Catalog}})
+	server.Register(wire.OfReserve(pb.Auditor_ServiceDesc), v, wire.Access{"Audit": {pki.Catalog, pki.Store, pki.Worker}})
 	return v
 }
 

@@ -18,7 +18,7 @@ import (
 const reservePatience = 10 * time.Second
 
 func listedReserves(state *control.State) []*pb.Member {
-	return slices.DeleteFunc(slices.Clone(state.PlainStores), func(m *pb.Member) bool { return !slices.Contains(state.Reserves, m.Name) })
+	return slices.DeleteFunc(slices.Clone(state.Eligible), func(m *pb.Member) bool { return !slices.Contains(state.Reserves, m.Name) })
 }
 
 func (o *syncResult) catalogCopy() pb.CatalogCopy {
@@ -29,7 +29,7 @@ func (o *syncResult) catalogCopy() pb.CatalogCopy {
 }
 
 func (r *Replica) needsReservesLocked() bool {
-	return r.lastSync.catalogCopy() == pb.CatalogCopy_CATALOG_COPY_LACKING && len(r.state.PlainStores) > 0
+	return r.lastSync.catalogCopy() == pb.CatalogCopy_CATALOG_COPY_LACKING && len(r.state.Eligible) > 0
 }
 
 func (r *Replica) lacksPinnedLocked() bool {
@@ -62,6 +62,16 @@ type loan struct {
 	all, lost tree.History
 }
 
+const lenderPrefix = "the reserve on "
+
+// lenderLocked names a reserve as a sender, which mustn't be taken for the catalog node beside it.
+func (r *Replica) lenderLocked(store string) string {
+	if r.neighbours[store] != nil {
+		return lenderPrefix + store
+	}
+	return store
+}
+
 // loanLocked finds a reserve with a pinned tree that no voter has. After a restore the later trees count too,
 // up to the last that was shown: an evacuated pin needs the one that it had moved to, which it has forgotten.
 func (r *Replica) loanLocked() (best loan) {
@@ -74,7 +84,7 @@ func (r *Replica) loanLocked() (best loan) {
 		if n == nil || !n.up {
 			continue
 		}
-		l, afterPin := loan{name: name, all: n.snapshots}, false
+		l, afterPin := loan{name: r.lenderLocked(name), all: n.snapshots}, false
 		for _, s := range n.snapshots {
 			pinned := r.pinnedLocked(s)
 			wanted := pinned || afterPin && !r.state.Complete && s.Number <= max(r.state.Head.Number, r.state.Seen)
@@ -83,7 +93,7 @@ func (r *Replica) loanLocked() (best loan) {
 			}
 			afterPin = afterPin || pinned
 		}
-		if len(l.lost) > 0 && (best.name == "" || r.senderFailures[name]/triesInTurn < r.senderFailures[best.name]/triesInTurn) {
+		if len(l.lost) > 0 && (best.name == "" || r.senderFailures[l.name]/triesInTurn < r.senderFailures[best.name]/triesInTurn) {
 			best = l
 		}
 	}

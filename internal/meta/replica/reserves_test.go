@@ -17,7 +17,7 @@ import (
 func withReserve(trees string) *Replica {
 	r := leader("3", "3", "3", "3", pinOn("1", 1, 0))
 	r.leading, r.state.Site = true, []byte("site")
-	r.state.Reserves, r.state.PlainStores = []string{"x"}, []*pb.Member{{Name: "x"}, {Name: "y"}}
+	r.state.Reserves, r.state.Eligible = []string{"x"}, []*pb.Member{{Name: "x"}, {Name: "y"}}
 	r.reserves = map[string]*neighbour{"x": {holdings: holdings{name: "x", snapshots: treetest.History(trees)}, up: true, lastUp: time.Now(), lastWell: time.Now(), lastAbreast: time.Now()}}
 	r.lastSync.state, r.lastSync.snapshots = r.state, treetest.History("3")
 	return r
@@ -90,7 +90,7 @@ func withHeir() *Replica {
 
 func TestAReserveThatKeepsFailingIsReplacedOnceAnotherHasItsTrees(t *testing.T) {
 	r := withHeir()
-	r.state.PlainStores = append(r.state.PlainStores, &pb.Member{Name: "z"})
+	r.state.Eligible = append(r.state.Eligible, &pb.Member{Name: "z"})
 	x := r.reserves["x"]
 	x.lastWell = time.Time{}
 	x.noteProgress(&pb.NodeHoldings{Snapshots: pb.FromHistory(x.snapshots), Failing: true}, r.state.Head)
@@ -101,7 +101,7 @@ func TestAReserveThatKeepsFailingIsReplacedOnceAnotherHasItsTrees(t *testing.T) 
 
 func TestARetiringReserveStaysUntilItsHeirHasThePinnedTrees(t *testing.T) {
 	r := withHeir()
-	r.state.PlainStores[0].Retiring = true
+	r.state.Eligible[0].Retiring = true
 	assert.Contains(t, r.nextReservesLocked(anyStore), "x")
 	r.reserves["y"].lastWell = time.Now().Add(-reservePatience)
 	assert.NotContains(t, r.nextReservesLocked(anyStore), "x", "no store can take over, and the catalog node has them")
@@ -122,7 +122,7 @@ func TestReleasesWaitOnlyForAReserveThatIsAtWork(t *testing.T) {
 	assert.False(t, keeping(), "one fails, and the other hangs")
 	r.state.Reserves = nil
 	assert.True(t, keeping(), "they are yet to be appointed")
-	r.state.PlainStores = nil
+	r.state.Eligible = nil
 	assert.False(t, keeping())
 }
 
