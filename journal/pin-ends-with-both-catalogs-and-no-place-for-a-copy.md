@@ -19,7 +19,7 @@ Stores that return late showed two more faults (`e2e/bugs/pins/both-catalogs-los
 **Cost,** only while the source has no copy. Two stores give about 60 bytes an entry, charged to their capacity and limited to a quarter of it, and the memory of a transfer. A snapshot is published once a reserve
 has it, which adds one transfer within the site. That wait ends after 10 s, and isn't repeated until a reserve has caught up. A pin whose tree is really lost waits, where it got `ESTALE` at once.
 
-**Limits.** A tree is safe only once a reserve has it, which at first takes a whole copy. An evacuated snapshot [stays until then](evacuation-outruns-the-reserves.md). A store that is also a catalog node is lost with it, so it is no reserve.
+**Limits.** A tree is safe only once a reserve has it, which at first takes a whole copy. An evacuated snapshot [stays until then](evacuation-outruns-the-reserves.md). A store that is also a catalog node shares its disk, so it is [the last choice](pin-ends-with-both-catalogs-and-no-reserves.md).
 Losing the reserves too is [still open](restore-is-missed-without-a-place-for-a-copy.md).
 
 **Tried and undone, earlier:** numbers that depend on one snapshot alone. On a copy of 20,001 files, the first snapshot after the change gave all of them new stubs, so an upgrade would send every file again.

@@ -9,4 +9,6 @@ Once a pin is evacuated, `status` shows "dataset already exists", and says to ma
 
 **Cause.** `findShelter` in `internal/source/driver/zfs/shelter.go` takes only a dataset whose `farsnap:made-by` is local, and a restored one's is received. `makeShelter` then tries to make one of the same name.
 
-Open.
+**Fix.** If the dataset of that very name has this source's id as a received value, `makeShelter` sets its properties, which makes them local. A received copy anywhere else is still left alone.
+
+**Test.** `zfs.TestTheShelterOutlastsTheSourcesDirectory`.

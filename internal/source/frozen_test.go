@@ -53,6 +53,7 @@ func TestFrozen(t *testing.T) {
 			require.NoError(t, waysRecord{broken: []byte(ways.Encode()), newest.UUID: {}}.save(dir))
 			require.NoError(t, errors.Join(markWaysStale(dir), names.save(dir)))
 			s.driver = shelterIn{dir: dir}
+			s.keepUnserved(t.Context(), func([]string) []string { return []string{"west"} })
 			s.setYoungLocked(true)
 			go s.keepRoll(t.Context())
 			s.awaitKeptRoll(t.Context())
@@ -96,6 +97,9 @@ func TestFrozen(t *testing.T) {
 				var roll []string
 				wiped.mu.Await(t.Context(), func() bool { roll = wiped.roll; return wiped.keptRoll.looked })
 				require.Equal(t, rollOf(later), roll)
+			}
+			if unserved, err := loadUnserved(dir); !errors.Is(err, os.ErrNotExist) { // It came with a later sample.
+				require.Equal(t, []string{"west"}, unserved)
 			}
 			free, err := loadMostFree(dir)
 			if _, absent := os.Stat(filepath.Join(dir, freeFile)); absent == nil { // The first release had none.

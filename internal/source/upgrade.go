@@ -26,6 +26,11 @@ const (
 	unservedFormat = 1
 )
 
+func loadUnserved(dir string) (names []string, err error) {
+	err = durable.Load(filepath.Join(dir, unservedFile), unservedFormat, &names)
+	return names, err
+}
+
 // keptUnservedState is the list in the shelter.
 type keptUnservedState struct {
 	writing sync.Mutex // comes before the daemon's lock
@@ -44,7 +49,7 @@ func (s *daemon) findUnserved(ctx context.Context) {
 	if inDoubt {
 		go func() {
 			var found []string // A list that can't be read proves nothing.
-			_ = s.inShelter(ctx, false, func(dir string) error { return durable.Load(filepath.Join(dir, unservedFile), unservedFormat, &found) })
+			_ = s.inShelter(ctx, false, func(dir string) (err error) { found, err = loadUnserved(dir); return err })
 			s.mu.Update(func() { listed, inDoubt = found, false })
 		}()
 		s.mu.AwaitFor(ctx, backupPatience, func() bool { return !inDoubt })

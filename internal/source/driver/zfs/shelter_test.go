@@ -34,6 +34,11 @@ func TestTheShelterOutlastsTheSourcesDirectory(t *testing.T) {
 		state := strings.Fields(s.shell("zfs list -Ho name,encryption,mounted -r $P | grep /.farsnap-"))
 		require.Equal(t, options == "", state[1] == "off")
 		require.Equal(t, "no", state[2])
+		s.shell("S=" + state[0] + "; zfs snapshot $S@backup; zfs send -Rw $S@backup >/tmp/shelter; zfs destroy -r $S; zfs receive $S </tmp/shelter; zfs destroy $S@backup")
+		if _, key, encrypted := strings.Cut(options, "keylocation="); encrypted {
+			s.shell("zfs load-key -L " + key + " " + state[0])
+		}
+		require.NoError(t, with(true, func(string) error { return nil }), "it was restored")
 		require.NoError(t, with(false, func(file string) error {
 			got, err := os.ReadFile(file)
 			require.NoError(t, err)
