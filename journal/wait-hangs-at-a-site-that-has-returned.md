@@ -9,4 +9,6 @@ It first showed in a new set-up of a `directory` source, whose trial's retiremen
 
 **Cause.** `Wait` in `internal/meta/replica/wait.go` looks for `destination.name` in the source's report, and not for the name that the source has given the site. So it goes by another site's standing, or finds none.
 
-Open.
+**Fix.** The suffix follows from the site's id, which every catalog node has. `Wait` looks for that name first.
+
+**Tests.** `pb.TestASiteFindsItsOwnPartOfTheSourcesReport`, and the script.

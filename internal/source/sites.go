@@ -3,13 +3,10 @@ package source
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"maps"
 	"regexp"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"farsnap/internal/rpc/pb"
 )
@@ -54,7 +51,7 @@ func (s *daemon) nameLocked(req *pb.SyncRequest) string {
 	if len(req.Site) == 0 || len(s.siteLocked(req.Destination)) == 0 {
 		return req.Destination
 	}
-	return fmt.Sprintf("%s-%08x", req.Destination, uint32(xxh3.Hash(req.Site)))
+	return pb.SecondName(req.Destination, req.Site)
 }
 
 // callGap is longer than a destination takes from one call to the next.

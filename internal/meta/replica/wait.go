@@ -47,14 +47,17 @@ func (r *Replica) Wait(ctx context.Context, req *pb.HeadRequest) (*pb.HeadReply,
 	number := req.AtLeast
 	for number == 0 {
 		report, _ := r.askForReport(ctx)
-		for _, d := range report.GetDestinations() {
-			switch {
-			case d.Name != r.cfg.Destination.Name:
-			case d.Conflict != nil:
-				return nil, status.Errorf(codes.FailedPrecondition, "%s; %s", d.Conflict.What, d.Conflict.Remedy)
-			case d.InStep: // until then, the source's numbers may not be ours
-				number = max(report.Newest.GetNumber(), d.Acknowledged.GetNumber(), 1)
-			}
+		var d *pb.DestinationReport
+		r.mu.Lock()
+		if r.state != nil {
+			d = report.Destination(r.cfg.Destination.Name, r.state.Site)
+		}
+		r.mu.Unlock()
+		switch {
+		case d.GetConflict() != nil:
+			return nil, status.Errorf(codes.FailedPrecondition, "%s; %s", d.Conflict.What, d.Conflict.Remedy)
+		case d.GetInStep(): // until then, the source's numbers may not be ours
+			number = max(report.Newest.GetNumber(), d.Acknowledged.GetNumber(), 1)
 		}
 		if number == 0 && !monitor.Sleep(ctx, retryDelay) {
 			return nil, ctx.Err()
