@@ -1,0 +1,13 @@
+# An old copy of the catalog dismisses the reserves
+
+**Found by** a tester of the reserves. Script: `e2e/bugs/pins/old-copy-dismisses-the-reserves.sh`.
+
+A btrfs source writes the copy of its catalog, and later can't, as when its file system fills. Two stores then keep the trees.
+After a loss of `source.dir`, the source says that its old copy suffices for as long as it recovers. So the stores delete the trees just when the catalog nodes have the only others.
+If those are lost before the recovery ends, an evacuated pin gives `ESTALE`. It showed in two runs of two. With no old copy, the pin reads.
+
+**Promise.** A live pin outlasts the loss of all catalog nodes (PIN1).
+
+**Cause.** `catalogCopyLocked` in `internal/source/backup.go` takes any copy for enough unless this run has failed to save one. A source that is recovering doesn't try.
+
+Open.
