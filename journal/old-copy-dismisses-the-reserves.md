@@ -10,4 +10,8 @@ If those are lost before the recovery ends, an evacuated pin gives `ESTALE`. It 
 
 **Cause.** `catalogCopyLocked` in `internal/source/backup.go` takes any copy for enough unless this run has failed to save one. A source that is recovering doesn't try.
 
-Open.
+**Fix.** A copy suffices only once every destination has listed its pins, no recovery or rescue is due, and it has the trees of all evacuations. A `directory` source's must have the newest. Until then the reserves stay as they are.
+
+**Cost.** After the copy is mended, reserves stay for as long as any destination is silent, or in its grace after a restore.
+
+**Test.** `TestABackupSufficesOnlyIfItIsKnownToServeEveryPin`.

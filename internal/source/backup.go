@@ -123,14 +123,18 @@ func (s *daemon) backupDueLocked() bool {
 	})
 }
 
-// backupUselessLocked takes every destination's word. A pin that one has lost comes back on its own snapshot, to be rescued.
 func (s *daemon) backupUselessLocked() bool {
+	return s.knowsAllPinsLocked() && len(s.evacuationsLocked()) == 0
+}
+
+// knowsAllPinsLocked takes every destination's word. A pin that one has lost comes back on its own snapshot, to be rescued.
+func (s *daemon) knowsAllPinsLocked() bool {
 	rescuing := func(name string) bool {
 		_, toRescue := s.unheldLocked(s.ledger.Destinations[name])
 		return len(toRescue) > 0
 	}
 	return len(s.history) > 0 && len(s.doubted) == 0 && !s.loop.recovering && s.accountedForLocked() &&
-		len(s.evacuationsLocked()) == 0 && !slices.ContainsFunc(s.destinationsLocked(), rescuing)
+		!slices.ContainsFunc(s.destinationsLocked(), rescuing)
 }
 
 // catalogCopyLocked tells the destinations whether their stores must keep the trees in the backup's place.
@@ -138,10 +142,19 @@ func (s *daemon) catalogCopyLocked() pb.CatalogCopy {
 	switch {
 	case s.backup.failing || s.backup.homeless:
 		return pb.CatalogCopy_CATALOG_COPY_LACKING
-	case len(s.backup.snapshots) > 0 || s.backsUpEvacuations() && s.backupUselessLocked():
+	case s.backupCurrentLocked() && s.knowsAllPinsLocked():
 		return pb.CatalogCopy_CATALOG_COPY_SUFFICES
 	}
 	return pb.CatalogCopy_CATALOG_COPY_UNKNOWN
+}
+
+// backupCurrentLocked is false of a backup that an earlier run left behind, and that may never be written again.
+func (s *daemon) backupCurrentLocked() bool {
+	saved := s.backup.snapshots
+	if !s.backsUpEvacuations() {
+		return len(saved) > 0 && saved.Has(s.history.Newest())
+	}
+	return !slices.ContainsFunc(s.evacuationsLocked(), func(e evacuation) bool { return !saved.Has(e.shown) || !saved.Has(e.hold) })
 }
 
 // inShelter answers driver.ErrNoShelter for a driver that never has one, too.

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/model/tree"
+	"farsnap/internal/model/tree/treetest"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
 )
 
@@ -31,4 +33,17 @@ func TestABackupThatIsDestroyedIsNoLongerCountedOn(t *testing.T) {
 		d.lost.Store(true)
 		require.True(t, s.mu.AwaitFor(t.Context(), time.Minute, forgotten))
 	})
+}
+
+func TestABackupSufficesOnlyIfItIsKnownToServeEveryPin(t *testing.T) {
+	s := &daemon{driver: shelterIn{}, history: treetest.History("1 2 3"), contacts: map[string]*contact{"east": {confirmed: true}}}
+	s.held = []driver.Snapshot{{UUID: s.history.Newest().UUID}}
+	s.readable.Store(&readable{})
+	s.ledger = amend(&pb.SourceLedger{}, "east", func(d *pb.DestinationLedger) { d.Needs = []*pb.Need{{Hold: 3, Pins: []*pb.Claim{{Snapshot: 1}}}} })
+	s.backup.snapshots = treetest.History("1 2")
+	require.Equal(t, pb.CatalogCopy_CATALOG_COPY_UNKNOWN, s.catalogCopyLocked())
+	s.backup.snapshots = treetest.History("1 3")
+	require.Equal(t, pb.CatalogCopy_CATALOG_COPY_SUFFICES, s.catalogCopyLocked())
+	s.loop.recovering = true
+	require.Equal(t, pb.CatalogCopy_CATALOG_COPY_UNKNOWN, s.catalogCopyLocked())
 }
