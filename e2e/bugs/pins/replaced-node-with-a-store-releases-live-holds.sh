@@ -1,0 +1,28 @@
+#!/bin/bash
+# A site's only node, which has both roles, is moved to another machine with a copy of node.dir. The old machine boots, and lets
+# the pins lapse. The new one is then down for 15 s, and the source releases a running job's snapshot. Breaks PIN1 and HOLD1.
+# In the control the old machine stays off.
+. "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../operator/common.bash"
+btrfs_source 300M
+echo 1 >"$DATA/version"
+layout() { describe "$DATA" 'pin_lifetime = "10s"' && node n1 "$1" "$BOTH" "$2" && worker w1 && init --overwrite; }
+layout 11 old && deploy source n1 w1
+must at w1 wait >/dev/null
+must mount_at job w1 --pin job
+
+stop n1 w1
+must cp -a "$W/etc/n1" "$W/etc/old"
+must cp -a "$W/var/old" "$W/var/new"
+layout 12 new && deploy n1 w1
+echo 2 >"$DATA/version" && must snapshot
+control || start old
+sleep 35
+at source holds --json | jq -e 'any(.number == 1)' >/dev/null || bug "the hold went while both nodes ran"
+stop n1
+sleep 15
+start n1
+at w1 pins --json | jq -e 'any(.name == "job")' >/dev/null || broken "the pin has ended"
+read=$(timeout -s KILL 25 cat "$W/job/version" 2>&1)
+[ "$read" = 1 ] || bug "a live pin's file gave: ${read:-no answer in 25 s}"
+held "the job read its file"
