@@ -8,4 +8,8 @@ d25255d keeps the pin.
 **Cause.** The sweep's `lease.List` and `Jobs` wait while names are in doubt, so it renews nothing. That time still counts towards a lapse: `lostUntil` (`internal/meta/control/lapse.go`) covers it only while the doubt lasts,
 and falls back to 0 once the stores show that nothing was restored. The next tick then races with the next sweep.
 
-Open.
+**Fix.** The uptime by which pins age stands still while restarted nodes wait for their witnesses, or have been replaced (`timeStands`).
+
+**Cost.** Unrenewed pins, and the holds that the source keeps after a restore, last longer by that wait.
+
+**Test.** `TestWaitingForTheStoresDoesNotAgeAPin`, which failed without the fix.

@@ -7,10 +7,10 @@ A `directory` source can't write beside its snapshots. `source.dir`, the catalog
 **Cause.** The job's worker was the only machine left that had seen the pin, and it forgot a pin with its last view.
 
 **Fix.** An agent keeps its last 256 named pins beside its high-water mark (`reader/lease/shown.go`). It sends them at the start of each epoch, and those of a name with each request for that name.
-A state of the same origin whose lineage lacks such a pin closes its name, as it does on the source's word (`meta/control/shown.go`). The pin isn't taken back, since the agent can't know whether it has ended.
+A state whose lineage lacks such a pin closes its name, as it does on the source's word (`meta/control/shown.go`). The pin isn't taken back, since the agent can't know whether it has ended.
 
 **Cost.** One synced write when a worker first gets a named pin, and up to 100 KB from each worker after a restart of all catalog nodes.
 
-**Limits.** If all that ever saw the pin are restored, cut off or 256 names further, nothing that answers knows the name. A site whose catalog nodes, stores and `source.dir` are all empty is a new site, and takes no names from a worker.
+**Limits.** If all that ever saw the pin are restored, cut off or 256 names further, nothing that answers knows the name.
 
 **Tests.** `node.TestANameThatOnlyAWorkerRemembersGetsNoSecondTree` and `lease.TestOneUsersPinsPushOutNoneOfAnothers`.

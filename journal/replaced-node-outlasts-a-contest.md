@@ -27,7 +27,7 @@ Then the set that wrote the newest copy kept the store. The script failed: the o
 
 **Cost.** While most stores are down, no pin lapses and `unpin --unrenewed` waits.
 
-**Not covered.** A worker that lists an old node which reaches no store can stay with it. To the site it is then cut off, and its pins lapse after a lifetime.
-An old node that returns with an empty disk counts as the latest, if stores that list it turn to it. Workers that list only the other are then cut off likewise, and `status` there says why.
+**Not covered.** A worker that lists an old node which reaches no store could stay with it, until [a later fix](worker-stays-with-a-replaced-node.md).
+An old node that returns with an empty disk counts as the latest, if stores that list it turn to it. Workers that list only the other are then cut off, so their pins lapse after a lifetime, and `status` there says why.
 
 **Tests.** `TestStoresThatListBothStayWithTheNewerNodes` and `TestNoPinLapsesAtALeaderThatMostStoresDoNotFollow`. Each fails without its part of the fix.

@@ -7,4 +7,8 @@ a newer tree on the very worker that showed the older, against TREE3 and PIN3. T
 
 **Cause.** `hearShown` (`internal/meta/control/shown.go`) drops pins of another origin, and wiped catalog nodes always have a new one. So [the worker's word](name-gets-another-tree-without-a-place-for-a-copy.md) counts after a restore, but after no wipe.
 
-Open.
+**Fix.** A pin of another origin now closes its name too, if the site has never used that name. It ends no pin.
+
+**Cost.** A worker from an earlier set-up looks the same, so the names that it had there are refused until `farsnap pin NAME`.
+
+**Test.** `TestAWorkersNamesStayEndedAfterAWipeOfAllNodes`, which failed without the fix.

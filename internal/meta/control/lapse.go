@@ -101,6 +101,11 @@ func (n *Node) renew(tx *quorum.Tx, pin *pb.Pin) {
 	}
 }
 
+// timeStands reports that Slurm's sweep can renew nothing. A wiped state's doubt doesn't count, since only time may end it.
+func timeStands(tx *quorum.Tx) bool {
+	return replaced(tx) || unvouched(tx) && tx.Roster().Refounded && getInt(tx, heardKey) != 0
+}
+
 // keepTime is the leader's work: the settings, the uptime and all that it ends.
 func (n *Node) keepTime(ctx context.Context) {
 	lifetime := time.Duration(n.settings.PinLifetime)
@@ -112,7 +117,7 @@ func (n *Node) keepTime(ctx context.Context) {
 		var now time.Duration
 		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 			// The target is fixed before the sleep, so a repeat or a second leader adds nothing.
-			if now = uptime(tx); next > now {
+			if now = uptime(tx); next > now && !timeStands(tx) {
 				now = next
 				putInt(tx, uptimeKey, int64(now))
 			}

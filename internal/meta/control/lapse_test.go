@@ -264,3 +264,18 @@ func TestARestoreThatLosesOnlyARenewalIsShown(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitingForTheStoresDoesNotAgeAPin(t *testing.T) {
+	t.Parallel()
+	const lifetime = 3 * time.Second
+	n := newCluster(t, 1, lifetime).nodes[0]
+	n.hear(false, 1, 0)
+	n.addStores(1)[0].stop()
+	n.stop()
+	n.c.start(n)
+	var before, after time.Duration
+	n.do(func(tx *quorum.Tx) { before = uptime(tx) })
+	n.awaitProblem("too few stores answer")
+	n.do(func(tx *quorum.Tx) { after = uptime(tx) })
+	require.Equal(t, before, after)
+}

@@ -8,10 +8,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
 )
 
 // follow restarts the stores with those nodes in their configs.
@@ -62,11 +64,7 @@ func TestStoresThatListBothStayWithTheNewerNodes(t *testing.T) {
 	requireRefusal(t, err, codes.Unavailable, replacedProblem.What)
 	_, err = old.rpc.Pin(c.ctx, &pb.PinRequest{Id: "new", Owner: alice})
 	requireRefusal(t, err, codes.Unavailable, replacedProblem.What)
-	stream, err := old.rpc.WatchSite(c.ctx, &pb.Empty{})
-	for site := (&pb.Site{}); err == nil && !site.Unconfirmed; {
-		site, err = stream.Recv()
-	}
-	require.NoError(t, err)
+	old.awaitSite(pki.Store, true)
 	ctx, cancel := context.WithTimeout(c.ctx, time.Second) // It may have had an offer before the stores answered.
 	defer cancel()
 	require.Error(t, old.Publish(ctx, snapshot(1), snapshot(2)))
@@ -109,4 +107,26 @@ func TestNoPinLapsesAtALeaderThatMostStoresDoNotFollow(t *testing.T) {
 	stores[0].start()
 	require.NoError(t, settle(func() error { return n.lapse(n.c.ctx, time.Hour) }))
 	require.Empty(t, n.pins().Pins)
+}
+
+func (n *testNode) awaitSite(as pki.Role, unconfirmed bool) {
+	n.c.t.Helper()
+	ctx, cancel := context.WithTimeout(n.c.ctx, hang)
+	defer cancel()
+	stream, err := n.as(as).WatchSite(ctx, &pb.Empty{}, grpc.WaitForReady(true))
+	for site := (&pb.Site{Unconfirmed: !unconfirmed}); err == nil && site.Unconfirmed != unconfirmed; {
+		site, err = stream.Recv()
+	}
+	require.NoError(n.c.t, err)
+}
+
+func TestANodeThatWaitsForTheStoresSendsOnlyWorkersOn(t *testing.T) {
+	t.Parallel()
+	n, stores := witnessed(t, 1)
+	stores[0].stop()
+	n.stop()
+	n.c.start(n)
+	n.awaitProblem("too few stores answer")
+	n.awaitSite(pki.Worker, true)
+	n.awaitSite(pki.Store, false)
 }

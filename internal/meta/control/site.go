@@ -14,6 +14,8 @@ import (
 	"farsnap/internal/base/durable"
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
 )
 
 const (
@@ -30,6 +32,7 @@ type siteCopy struct {
 	mu      sync.Mutex
 	site    *pb.Site  // immutable; nil if there is none yet
 	read    time.Time // when a majority last confirmed it
+	waiting bool      // for the stores
 	changed chan struct{}
 }
 
@@ -49,10 +52,10 @@ func (c *siteCopy) get() (*pb.Site, <-chan struct{}) {
 }
 
 // set takes what a majority has. Unless those nodes speak for the site, the copy is unconfirmed, so its readers look for others.
-func (c *siteCopy) set(site *pb.Site, speaks bool) {
+func (c *siteCopy) set(site *pb.Site, speaks, waiting bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.read = time.Now(); !speaks {
+	if c.read, c.waiting = time.Now(), waiting; !speaks {
 		c.read = time.Time{}
 	}
 	if !proto.Equal(c.site, site) {
@@ -61,10 +64,12 @@ func (c *siteCopy) set(site *pb.Site, speaks bool) {
 	}
 }
 
-func (c *siteCopy) fresh() bool {
+// confirmed is false to a worker while the stores are awaited, since they may have gone on with other
+// nodes. A store must stay, and enrol, to settle that.
+func (c *siteCopy) confirmed(toStore bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Since(c.read) < siteTrust
+	return time.Since(c.read) < siteTrust && (toStore || !c.waiting)
 }
 
 // keep saves each change. It runs by itself, since the disk may hang.
@@ -99,9 +104,12 @@ func (n *Node) followSite(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := n.Changed()
 		var site *pb.Site
-		var speaks bool
-		if n.member.Do(ctx, func(tx *quorum.Tx) error { site, speaks = n.getSite(tx), !replaced(tx); return nil }) == nil {
-			n.site.set(site, speaks)
+		var speaks, waiting bool
+		if n.member.Do(ctx, func(tx *quorum.Tx) error {
+			site, speaks, waiting = n.getSite(tx), !replaced(tx), tx.Get(waitKey, &pb.Problem{})
+			return nil
+		}) == nil {
+			n.site.set(site, speaks, waiting)
 			pause(ctx, nil, followInterval)
 			pause(ctx, changed, time.Second) // These reads also show that the node is in touch.
 		}
@@ -117,7 +125,7 @@ func (s service) WatchSite(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.Sit
 	defer s.n.workers.add(stream.Context())()
 	var sent *pb.Site
 	for waited, doubted := false, false; ; waited = true {
-		doubt := !s.n.site.fresh()
+		doubt := !s.n.site.confirmed(pki.HasRole(wire.Caller(stream.Context()), pki.Store))
 		switch site, changed := s.n.site.get(); {
 		case s.n.member.Retired() || site == nil && waited:
 			return quorum.ErrUnavailable // another node knows better

@@ -104,3 +104,17 @@ func TestAPinThatWasEndedWhileLostKeepsItsNameEnded(t *testing.T) {
 	_, err = n.tryPin(&pb.PinRequest{Name: "job"})
 	requireRefusal(t, err, codes.FailedPrecondition, "was ended")
 }
+
+func TestAWorkersNamesStayEndedAfterAWipeOfAllNodes(t *testing.T) {
+	t.Parallel()
+	n := newCluster(t, 1, time.Hour).nodes[0]
+	ended, taken := n.pin("ended"), n.pin("taken")
+	n.wipe()
+	n.c.start(n)
+	n.publish(0, 2)
+	own := n.pin("taken")
+	taken.Revision, taken.Snapshot = own.Revision+1, pb.FromSnapshot(snapshot(3)) // as if from another site
+	_, err := n.tryPin(&pb.PinRequest{Name: "ended", Shown: []*pb.Pin{ended, taken}})
+	requireRefusal(t, err, codes.FailedPrecondition, "afresh")
+	require.Equal(t, ids(own), ids(n.pins().Pins...))
+}
