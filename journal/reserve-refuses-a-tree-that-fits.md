@@ -9,4 +9,8 @@ The pin then ends when `source.dir` and the catalog node are lost. It reads with
 
 **Cause.** `fits` in `internal/meta/replica/reserve.go` measures the whole directory. During a transfer that has the saved segments as well as the tables made from them.
 
-Open.
+**Fix.** The quarter bounds the catalog alone. With a transfer's segments, which go at its end, a reserve may take half.
+
+**Test.** `replica.TestATransfersSegmentsHaveRoomOfTheirOwn`.
+
+The script gave up on a tree of 12 MB or more, which its random names sometimes reach. It now takes up to 12.5 MB, with the same 14 MB of room.

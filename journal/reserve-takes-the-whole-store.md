@@ -11,6 +11,6 @@ The stores then have no room for any block, and no cold read ends. `status` says
 
 **Fix.** The receiver asks the reserve before each segment whether its files still fit (`fits`). If not, the transfer ends, its files are deleted, and `status` says that the trees are too large. It is tried again after 5 minutes.
 
-**Cost.** A transfer's own files count too, so a first copy needs more room than the tree that it leaves. Measuring takes up to a fifth of a reserve's transfer time.
+**Cost.** Measuring takes up to a fifth of a reserve's transfer time.
 
 **Tests.** `transfer.TestATransferThatDoesNotFitLeavesNothing` and `replica.TestAReserveTakesAtMostAQuarterOfItsStoreAndIsChargedForIt`.

@@ -19,7 +19,7 @@ control && capacity=180MB || capacity=56MB
 small_up --source "directory:$W/read-only/*" --store-capacity $capacity --pin-lifetime 30s
 must view job 0 --pin job
 size=$(du -sb "$LAB/data/catalog-0/catalog" | cut -f1)
-[ "$size" -lt 12000000 ] || broken "the tree takes $size bytes"
+[ "$size" -lt 12500000 ] || broken "the tree takes $size bytes"
 fill "$DATA/f" && sleep 10
 said=$(problems worker-0)
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,7 @@ const (
 	reserveDir   = "reserve"
 	reserveCache = 64 << 20
 	reserveRetry = 30 * time.Second
-	// The trees take at most this part of a store's capacity.
+	// The trees take at most this part of a store's capacity, and twice that with the segments of a transfer.
 	reserveShare = 4
 	// A transfer that didn't fit is tried again after overflowRetry.
 	overflowRetry = 5 * time.Minute
@@ -57,7 +58,8 @@ type Reserve struct {
 	catalogs func() []string
 
 	open atomic.Pointer[openReserve]
-	size atomic.Int64
+	// size is that of all files, and trees leaves out the segments of a transfer.
+	size, trees atomic.Int64
 
 	mu         sync.Mutex
 	remeasure  time.Time // when fits may next walk the files
@@ -152,16 +154,20 @@ func (r *Replica) watchVoters(ctx context.Context) {
 
 // measure passes over what it can't read, since files come and go.
 func (v *Reserve) measure() {
-	var size int64
-	_ = filepath.WalkDir(v.cfg.Node.Dir, func(_ string, entry fs.DirEntry, err error) error {
+	var size, trees int64
+	incoming := filepath.Join(v.cfg.Node.Dir, incomingDir)
+	_ = filepath.WalkDir(v.cfg.Node.Dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			if info, err := entry.Info(); err == nil {
-				size += info.Size()
+				if size += info.Size(); !strings.HasPrefix(path, incoming) {
+					trees += info.Size()
+				}
 			}
 		}
 		return nil
 	})
 	v.size.Store(size)
+	v.trees.Store(trees)
 	v.charge(size)
 }
 
@@ -175,7 +181,7 @@ func (v *Reserve) errTooLarge() error {
 func (v *Reserve) checkRoom(next tree.Snapshot) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if max(v.size.Load(), next.Entries*bytesPerEntry) > v.room() || time.Since(v.overflowed) < overflowRetry {
+	if max(v.trees.Load(), next.Entries*bytesPerEntry) > v.room() || time.Since(v.overflowed) < overflowRetry {
 		return v.errTooLarge()
 	}
 	return nil
@@ -189,7 +195,7 @@ func (v *Reserve) fits() error {
 		v.measure()
 		v.remeasure = time.Now().Add(4 * time.Since(began))
 	}
-	if v.size.Load() > v.room() {
+	if v.trees.Load() > v.room() || v.size.Load() > 2*v.room() {
 		v.overflowed = time.Now()
 		return v.errTooLarge()
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -69,7 +71,7 @@ func TestAReserveTakesAtMostAQuarterOfItsStoreAndIsChargedForIt(t *testing.T) {
 	assert.Positive(t, charged)
 	assert.NoError(t, v.checkRoom(tree.Snapshot{Entries: 4_000_000}))
 	assert.Error(t, v.checkRoom(tree.Snapshot{Entries: 5_000_000}))
-	v.size.Store(300 << 20)
+	v.trees.Store(300 << 20)
 	assert.Error(t, v.checkRoom(tree.Snapshot{Entries: 1}))
 
 	assert.NoError(t, v.fits())
@@ -132,4 +134,16 @@ func TestAFailedEvacuationIsAProblemOnlyWhileItIsWanted(t *testing.T) {
 	assert.Nil(t, r.syncRequestLocked().Stuck)
 	r.lastSync.reply.Evacuate = []uint64{1}
 	assert.NotNil(t, r.syncRequestLocked().Stuck)
+}
+
+func TestATransfersSegmentsHaveRoomOfTheirOwn(t *testing.T) {
+	v := &Reserve{cfg: &config.Config{Node: &config.Node{Dir: t.TempDir(), Store: &config.Store{Capacity: 400}}}, charge: func(int64) {}}
+	fitsWith := func(name string, size int) error {
+		assert.NoError(t, os.WriteFile(filepath.Join(v.cfg.Node.Dir, name), make([]byte, size), 0o600))
+		v.measure()
+		return v.fits()
+	}
+	assert.NoError(t, fitsWith("catalog", 90))
+	assert.NoError(t, fitsWith(incomingDir, 90))
+	assert.ErrorIs(t, fitsWith(incomingDir, 120), transfer.ErrTooLarge)
 }
