@@ -81,7 +81,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 			c.heard, c.stuck, c.calls, c.unvouched = began, req.Stuck, req.Destination, req.Unvouched
 			c.keeping, c.kept = req.Keeping, pb.History(req.Kept)
 			c.open++
-			c.terms.hear(req.Term, began)
+			c.terms.hear(req.Term, !req.Unvouched, began)
 			if len(req.Site) > 0 {
 				c.site = req.Site
 			}

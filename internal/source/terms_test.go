@@ -19,26 +19,44 @@ func TestOnlyATermThatReturnsIsAContest(t *testing.T) {
 	var terms terms
 	now := time.Now()
 	for term := range uint64(3 * maxTerms) {
-		terms.hear(term, now)
-		terms.hear(term, now)
+		terms.hear(term, true, now)
+		terms.hear(term, true, now)
 		assert.False(t, terms.contested(now))
 	}
 	assert.Len(t, terms.heard, maxTerms)
 
 	deposed, leader := uint64(3*maxTerms-2), uint64(3*maxTerms-1)
-	terms.hear(deposed, now)
-	terms.hear(leader, now)
+	terms.hear(deposed, true, now)
+	terms.hear(leader, true, now)
 	assert.True(t, terms.contested(now))
 	now = now.Add(contestEnds)
-	terms.hear(leader, now)
+	terms.hear(leader, true, now)
 	assert.False(t, terms.contested(now) || terms.lasting(now))
 
 	for range 3 {
 		now = now.Add(pollLimit)
-		terms.hear(deposed, now)
-		terms.hear(leader, now)
+		terms.hear(deposed, true, now)
+		terms.hear(leader, true, now)
 	}
 	assert.True(t, terms.lasting(now))
+}
+
+func TestSilenceEndsNoContestOfTwoWholeSites(t *testing.T) {
+	// outlasts has a rival call beside a leader for a minute, and reports whether an hour's silence leaves a contest.
+	outlasts := func(rival func(round uint64) (term uint64, vouched bool)) bool {
+		var terms terms
+		now := time.Now()
+		for round := range uint64(12) {
+			now = now.Add(pollLimit)
+			term, vouched := rival(round)
+			terms.hear(term, vouched, now)
+			terms.hear(100, true, now)
+		}
+		return terms.contested(now.Add(time.Hour)) && terms.lasting(now.Add(time.Hour))
+	}
+	assert.True(t, outlasts(func(uint64) (uint64, bool) { return 1, true }))
+	assert.False(t, outlasts(func(uint64) (uint64, bool) { return 1, false }), "a node that reaches no store")
+	assert.False(t, outlasts(func(round uint64) (uint64, bool) { return round / 2, true }), "leaders that are deposed in turn")
 }
 
 // The old leader has let a pin lapse, since the agents renew at the new one.

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A site's only node, which has both roles, is moved to another machine with a copy of node.dir. The old machine boots, and lets
-# the pins lapse. The new one is then down for 15 s, and the source releases a running job's snapshot. Breaks PIN1 and HOLD1.
-# In the control the old machine stays off.
+# the pins lapse. The new one is then down for 15 s while the source restarts, which releases a running job's snapshot.
+# Breaks PIN1 and HOLD1. In the control the source doesn't restart.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../operator/common.bash"
 btrfs_source 300M
@@ -16,10 +16,11 @@ must cp -a "$W/etc/n1" "$W/etc/old"
 must cp -a "$W/var/old" "$W/var/new"
 layout 12 new && deploy n1 w1
 echo 2 >"$DATA/version" && must snapshot
-control || start old
+start old
 sleep 35
 at source holds --json | jq -e 'any(.number == 1)' >/dev/null || bug "the hold went while both nodes ran"
 stop n1
+control || { stop source && start source; }
 sleep 15
 start n1
 at w1 pins --json | jq -e 'any(.name == "job")' >/dev/null || broken "the pin has ended"
