@@ -11,4 +11,6 @@ If the operator does so in that time, a live pin's cold reads give `EIO`. It sho
 **Cause.** `answerLocked` in `internal/source/sync.go` finds no snapshot in common, since it goes by the leader's catalog and not by the reserves' trees.
 By the code, `noteTakeOverLocked` then counts the pin's hold as another source's, and so as broken.
 
-Open.
+**Fix.** While a site is borrowing trees that the source owns, `status` says that, and `takeover` is refused. That ends when the loan does, or when the reserve keeps failing.
+
+**Test.** `TestNoTakeoverIsAdvisedOrMadeWhileReservesGiveTheTreesBack`.

@@ -206,6 +206,9 @@ func (s *daemon) TakeOver(ctx context.Context, req *pb.DestinationRequest) (_ *p
 		} else if s.ledger.Destinations[req.Name].GetRetired() {
 			err = s.decideLocked(req.Name, false)
 			c.inStep = false
+		} else if c.borrowing && !c.inStep { // A takeover would break the holds of the pins on those trees.
+			p := borrowingProblem(req.Name)
+			err = status.Errorf(codes.FailedPrecondition, "%s; %s", p.What, p.Remedy)
 		}
 		if err == nil {
 			c.takeOver = !c.inStep

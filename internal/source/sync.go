@@ -36,6 +36,7 @@ type contact struct {
 	unvouched  bool          // see pb.SyncRequest
 	keeping    bool          // likewise
 	kept       tree.History  // likewise
+	borrowing  bool          // its stores are giving it back trees of this source
 	tunnels    chan net.Conn // from Lend to the recovery that dials
 	lends      bool          // it is part of the recovery, or was and hasn't called since
 	met, heard time.Time     // its first call since the daemon started, and its last
@@ -106,6 +107,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 			reply, err = nil, errRestoring
 			return false
 		}
+		c.borrowing = ownsReserved && req.Unvouched
 		reply, err = s.answerLocked(name, c, req, t), nil
 		reply.Name, reply.Roll, c.answered = name, s.rollForLocked(name, c), true
 		reply.Claimed, reply.Given = s.claimedLocked(name), max(s.givenToLocked(name), s.ledger.MaybeGiven)
@@ -222,10 +224,20 @@ func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem)
 	if where != diverged {
 		return where, nil
 	}
+	if c.borrowing {
+		return diverged, borrowingProblem(name)
+	}
 	return diverged, &pb.Problem{
 		What: fmt.Sprintf("replication to %q has stopped: %s", name, why),
 		Remedy: fmt.Sprintf("check destination.source; if this is the right source, run `farsnap takeover %s` there, "+
 			"which continues from that head with a full scan", name),
+	}
+}
+
+func borrowingProblem(name string) *pb.Problem {
+	return &pb.Problem{
+		What:   fmt.Sprintf("replication to %q waits while its stores give back the trees that both sites have lost", name),
+		Remedy: "it resumes by itself; keep those stores running",
 	}
 }
 
