@@ -18,3 +18,5 @@ A hand-over's writes queue with the fetches'. The report ends once the evacuated
 
 **Tests.** `disk.TestThinningEndsThoughOtherWritesOutrunIt`, `store.TestAnHeirThatIsFullAndNeverIdleTakesAHandOver` and `store.TestALongHandOverDoesNotReportWhatHeldItUpBefore`. Each fails without its part.
 Only the script's time shows the step from 27 s to 6 s.
+
+**Since.** The whole check passed twice with seed 1, and the retirement took 14 s and 70 s of its 120. The longer wasn't traced, but its end fits the same wait for restored pins to lapse, which remains.
