@@ -58,6 +58,7 @@ Four copies of the tests of reuse and repair ran under `-race` on four cores, in
 - `TestADeadVersionStaysUntilItsBlocksAreReused` or `TestOnlyChangedBlocksCrossAgain` failed in 3 of 8 runs that had both. Those three, and no other, had met the 2 s after which a store gives up on another version's block and fetches.
   That limit is meant, so the tests were wrong to count bytes under it. They now give reuse an hour and keep their exact counts, and passed 8 of 8 such runs. `TestAReaderGoesOnWithoutAnOldBlockThatIsLate` checks the limit, and fails without it.
   The guess had been the shorter wait for a suspected store. It caused no wrong verdict in those runs.
+  A second reader found their sizes and counts unchanged, and the product's 2 s too. They are as strict about bytes, but no longer fail if reuse merely takes over 2 s.
 - `TestRetiringHandsOverAndLeaves` had met [a bug](retiring-store-reports-an-old-repair.md).
 - `TestThirdCopiesLoseTheirLabels` and `TestFullHeirsDropSecondCopiesAndNoOnlyOne` each ran out of a 45 s wait once, with seven processes on the four cores and without `scripts/test`'s `GORACE`. Tests then took over ten times as long as alone.
   Slowness is inferred, not shown. Their limits are unchanged.

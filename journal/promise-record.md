@@ -182,6 +182,8 @@ From seed 120003, all but 120004 had `-delay 30ms`. The code took other people's
 | 120014 | btrfs, after that hole's fix | 3 min | 5,528 | No | Passed |
 
 **Seed 120011.** A listing failed in a blackout, after its view's read timeout of 3 s. The manual allows that of any call, and the judge's new rule for timeouts had covered only reads. With that mended, the same record passed.
+A second reader checked the rule against promises.md. It excuses only `EIO`, in a view with a timeout, once that has passed. Only the new jobs that give up record one, so no earlier check is looser.
+It times a whole listing or series of reads, so it would miss one call that fails early in a slow series.
 
 **Seed 120004.** The source had four minutes to ship a snapshot after losing its directory. It was down for about 90 s of them, through two power cuts and a kill, and never up for over about a minute.
 The emulated machine was short of CPU: the recorder's own walk of a snapshot took about 40 s then, against 5 to 15 s at other times. The snapshot arrived within 30 s of the deadline. `verify --contents` had done 40% at its own.

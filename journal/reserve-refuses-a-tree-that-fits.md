@@ -14,3 +14,4 @@ The pin then ends when `source.dir` and the catalog node are lost. It reads with
 **Test.** `replica.TestATransfersSegmentsHaveRoomOfTheirOwn`.
 
 The script gave up on a tree of 12 MB or more, which its random names sometimes reach. It now takes up to 12.5 MB, with the same 14 MB of room.
+A second reader found that as strict: the limit guards only the set-up, and a larger tree is harder to fit.

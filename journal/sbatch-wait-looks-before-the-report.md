@@ -11,3 +11,5 @@
 **Cost.** Such a job is now `FAILED`, not `CANCELLED`. `TestAJobThatLosesItsViewFails` and `lost-view-erases-the-admin-comment.sh` expect that, which shows the order.
 
 **Test.** `e2e/bugs/slurm/sbatch-wait-looks-before-the-report.sh`. It is a race, and showed in three runs of three.
+
+A second reader found the changed tests as strict: each still demands one exact state within the same time, and the manual names that state.

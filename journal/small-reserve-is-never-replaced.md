@@ -9,3 +9,5 @@
 **Cost.** The leader doesn't know the stores' sizes, so finding the large one can take several turns. If all are too small, two try every 5 minutes.
 
 **Test.** `replica.TestAReserveThatKeepsFailingIsReplacedOnceAnotherHasItsTrees`.
+
+`TestNoReserveIsDismissedWhileAPinLacksItsTree` now takes its two reserves in either order, since one that is leaving comes last. A second reader found it as strict about which stay.
