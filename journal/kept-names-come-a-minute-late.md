@@ -7,4 +7,4 @@ Having no place also counted as having warned, so a real failure that followed w
 
 **Cost.** A source whose place keeps failing spends up to a fifth of one thread on trying.
 
-**Test.** `TestNamesAreKeptSoonAfterThereIsAPlace`.
+**Tests.** `TestNamesAreKeptSoonAfterThereIsAPlace` and `TestAFailureToKeepNamesIsLoggedOnceThoughThereWasNoPlaceBefore`.

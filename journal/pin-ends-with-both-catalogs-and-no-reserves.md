@@ -14,4 +14,4 @@ A `directory` source has no place for a copy of its catalog, and all nodes have 
 
 **Limits.** That copy outlasts a catalog that is deleted or damaged, but shares its disk. If all of the site's disks are lost along with `source.dir`, [nobody has the tree](restore-is-missed-without-a-place-for-a-copy.md).
 
-**Tests.** The script, and `control.TestACatalogNodeIsAReserveOnlyWhereThereIsNoOtherStore`.
+**Tests.** The script, `replica.TestAReserveIsNotTakenForTheCatalogNodeBesideIt` and `control.TestACatalogNodeIsAReserveOnlyWhereThereIsNoOtherStore`.

@@ -11,4 +11,4 @@ It first showed in a new set-up of a `directory` source, whose trial's retiremen
 
 **Fix.** The suffix follows from the site's id, which every catalog node has. `Wait` looks for that name first.
 
-**Tests.** `pb.TestASiteFindsItsOwnPartOfTheSourcesReport`, and the script.
+**Tests.** `replica.TestWaitGoesByTheNameThatTheSourceHasGivenTheSite`, `pb.TestASiteFindsItsOwnPartOfTheSourcesReport`, and the script.

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +19,9 @@ func TestNoTakeoverIsAdvisedOrMadeWhileReservesGiveTheTreesBack(t *testing.T) {
 	c.borrowing = true
 	_, problem = s.standingLocked("east", c)
 	require.NotContains(t, problem.Remedy, "takeover")
-	_, err := s.TakeOver(t.Context(), &pb.DestinationRequest{Name: "east"})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // A takeover that is allowed would wait for the destination.
+	_, err := s.TakeOver(ctx, &pb.DestinationRequest{Name: "east"})
 	require.ErrorContains(t, err, problem.What)
 	require.False(t, c.takeOver)
 }

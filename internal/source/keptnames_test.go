@@ -2,8 +2,10 @@ package source
 
 import (
 	"context"
+	"log"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -14,6 +16,7 @@ import (
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 type exposedShelterIn struct{ shelterIn }
@@ -72,5 +75,46 @@ func TestNamesAreKeptSoonAfterThereIsAPlace(t *testing.T) {
 		time.Sleep(measureInterval)
 		synctest.Wait()
 		require.FileExists(t, filepath.Join(shelter.dir, keptNamesFile))
+	})
+}
+
+// failingShelter answers each call with the next error that it is sent.
+type failingShelter chan error
+
+func (f failingShelter) Shelter(ctx context.Context, _ bool, _ func(string) error) error {
+	select {
+	case err := <-f:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// nameWarnings counts those of keepNames in a log.
+type nameWarnings struct{ atomic.Int32 }
+
+func (n *nameWarnings) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "can't keep the names of pins") {
+		n.Add(1)
+	}
+	return len(line), nil
+}
+
+func TestAFailureToKeepNamesIsLoggedOnceThoughThereWasNoPlaceBefore(t *testing.T) {
+	var warnings nameWarnings
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(&warnings)
+	synctest.Test(t, func(t *testing.T) {
+		shelter := make(failingShelter)
+		s := &daemon{ledger: &pb.SourceLedger{}}
+		go s.keepNames(t.Context(), shelter)
+		warningsAfter := func(err error) int {
+			shelter <- err
+			synctest.Wait()
+			return int(warnings.Load())
+		}
+		require.Zero(t, warningsAfter(driver.ErrNoShelter))
+		require.Equal(t, 1, warningsAfter(os.ErrPermission))
+		require.Equal(t, 1, warningsAfter(os.ErrPermission))
 	})
 }

@@ -147,3 +147,28 @@ func TestATransfersSegmentsHaveRoomOfTheirOwn(t *testing.T) {
 	assert.NoError(t, fitsWith(incomingDir, 90))
 	assert.ErrorIs(t, fitsWith(incomingDir, 120), transfer.ErrTooLarge)
 }
+
+func TestTheRemedyForAMissingTreeNamesTheStoresIfTheyAreReserves(t *testing.T) {
+	r := withReserve("1")
+	r.reserves["x"].up = false
+	advises := func(remedy string) {
+		if problems := r.missingLocked(); assert.Len(t, problems, 1) {
+			assert.Contains(t, problems[0].Remedy, remedy)
+		}
+	}
+	advises("start the catalog nodes and stores that are down")
+	r.state.Reserves = nil
+	advises("start the catalog nodes that are down")
+}
+
+func TestAReserveIsNotTakenForTheCatalogNodeBesideIt(t *testing.T) {
+	r := withReserve("1")
+	r.addNeighbour("x", "3")
+	assert.Equal(t, lenderPrefix+"x", r.loanLocked().name)
+
+	r = leader("3", "", "3", "3")
+	r.reserve = &Reserve{}
+	r.addNeighbour("a", "3")
+	live, _ := r.liveLocked()
+	assert.Len(t, live, 3, "it can fetch from the one beside it too")
+}
