@@ -42,7 +42,6 @@ start() {
 	done
 }
 agent_up() { ss -xlpH | grep -q "agent\.sock.*pid=$(cat "$W/pid/$1"),"; }
-gone() { ! grep -qsv ') Z ' "/proc/$1"/task/*/stat; } # Its last thread frees its ports.
 # signal NAME MACHINE: spares a process that has only taken over its id.
 signal() {
 	local id

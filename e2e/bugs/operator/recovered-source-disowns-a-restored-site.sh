@@ -4,7 +4,6 @@
 # `takeover`, where failures.md asks only that the stores be started. Breaks SRC2 and CAT18. The control leaves the source alone.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
-gone() { ! ps -L -o stat= -p "$1" | grep -qv ^Z; }
 btrfs_source
 answers() { at source holds >/dev/null 2>&1; }
 publish() { echo "$1" >"$DATA/version" && must within 30 answers && must snapshot; }

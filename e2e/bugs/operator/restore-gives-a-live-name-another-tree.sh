@@ -4,7 +4,6 @@
 # name and still holds its snapshot. After a wipe that step is refused. Breaks TREE3, PIN1 and CAT8. The control only restarts the nodes.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
-gone() { ! ps -L -o stat= -p "$1" | grep -qv ^Z; }
 btrfs_source
 publish() { echo "$1" >"$DATA/version" && must snapshot; }
 step() { at w1 run --at "$W/at" "$@" -- cat "$W/at/version"; }

@@ -9,7 +9,6 @@ if [ -z "${FARSNAP_OLD:-}" ]; then
 	FARSNAP_OLD=$W/old/farsnap
 	{ mkdir "$W/old" && git archive d25255d | tar -x -C "$W/old" && go build -C "$W/old" -o farsnap ./cmd/farsnap; } || broken "build d25255d"
 fi
-gone() { ! ps -L -o stat= -p "$1" | grep -qv ^Z; }
 NEW=$FARSNAP FARSNAP=$FARSNAP_OLD
 # The version is a file's name, so that a job can see it without the source.
 sees() { at "$1" run --at "$W/at" -- ls "$W/at" 2>/dev/null; }

@@ -22,8 +22,6 @@ if [ -z "${DRIVER:-}" ]; then
 	held "nothing was lost, on btrfs or on the directory driver"
 fi
 . "$(dirname "$0")/../operator/common.bash"
-# A daemon's locks last until its last thread has ended.
-gone() { ! ps -L -o stat= -p "$1" | grep -qv ^Z; }
 
 # The program has one path, at which a package replaces it.
 NEW=$FARSNAP FARSNAP=$W/bin/farsnap
