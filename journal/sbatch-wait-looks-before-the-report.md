@@ -9,6 +9,7 @@
 **Fix.** The watcher first has the plug-in report code 1, which ends the job and sets its code at once. It cancels the job afterwards, in case that failed.
 
 **Cost.** Such a job is now `FAILED`, not `CANCELLED`. `TestAJobThatLosesItsViewFails` and `lost-view-erases-the-admin-comment.sh` expect that, which shows the order.
+Where `slurm.conf` has `RequeueExit=1`, Slurm now requeues such a job, though its log says to submit it again. A tester saw that in 7 jobs of 7, and in none of 7 before the fix.
 
 **Test.** `e2e/bugs/slurm/sbatch-wait-looks-before-the-report.sh`. It is a race, and showed in three runs of three.
 
