@@ -36,6 +36,7 @@ type Driver struct {
 
 	deployment  string      // see UseDeployment
 	unsheltered atomic.Bool // the last look found no place for a shelter
+	placesKept  atomic.Bool // see keepPlaces
 
 	releasing sync.Mutex // so that a hold's release command runs once
 

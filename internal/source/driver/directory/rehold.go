@@ -56,7 +56,7 @@ func locate(id uuid.UUID, matches []match) (found []match) {
 // Recognizes implements driver.Reholder.
 func (d *Driver) Recognizes(id uuid.UUID) bool {
 	matches, _ := d.matches()
-	return len(locate(id, matches)) > 0
+	return len(locate(id, matches)) > 0 || !hasPlace(id) && len(locate(d.withPlace(id), matches)) > 0
 }
 
 // Rehold implements driver.Reholder. It walks the whole snapshot.

@@ -72,7 +72,11 @@ func (d *Driver) Shelter(_ context.Context, create bool, use func(dir string) er
 		return driver.ErrNoShelter
 	}
 	if err == nil {
-		err = use(fmt.Sprintf("/proc/self/fd/%d/", fd))
+		dir := fmt.Sprintf("/proc/self/fd/%d/", fd)
+		if create {
+			d.keepPlaces(dir)
+		}
+		err = use(dir)
 	}
 	if err != nil {
 		return fmt.Errorf("in %q: %w", path, err)
