@@ -6,6 +6,14 @@ A `directory` source is upgraded from 0.1.0, and loses `source.dir` before it ha
 
 **Cause.** A snapshot's UUID now tells its directory, but those of 0.1.0 were random. So `Recognizes`, in `source/driver/directory`, knows none of the destination's.
 
-**Not tried.** `Rehold` can find such a directory by its top's ctime, but only once it has the tree. The source would have to ask the destination for its head's top before it judges whose that is.
+**Fix.** When the upgraded driver first writes beside the snapshots, it lists each such UUID with the hash that a new one would start with (`places.go`). Only holds in its own state get there,
+and the list is one deployment's, so it can't take another source's snapshot for its own.
 
-Open.
+**What failed.** Adopting the newest snapshot again, under a new UUID. That must wait some seconds for the destinations to show that they have seen nothing newer.
+The guard against going back then refused the directory as older than its own record from 0.1.0, and `status` advised `--allow-older`.
+
+**Rejected.** Asking the destination for the ctime of its head's top. Snapshots and replicas of a file system share that, so an old replica would pass for the source.
+
+**Cost.** One small file, written once. A source with no place for it [still has the bug](first-releases-head-is-disowned-without-a-place.md).
+
+**Test.** `directory.TestOnlyItsOwnSourceRecognizesASnapshotOfTheFirstRelease`.
