@@ -32,6 +32,7 @@ func (c *Catalog) Fold(ctx context.Context, next tree.Snapshot, mode Mode, produ
 	}
 	defer b.Close()
 	if err := b.fold(ctx, next.Version(), produce); err != nil {
+		b.giveUpRoom()
 		return tree.Snapshot{}, fmt.Errorf("add snapshot %d to the catalog: %w", next.Number, err)
 	}
 	next.Digest, next.Entries = b.sum.digest, b.sum.entries

@@ -56,6 +56,13 @@ func (c *Catalog) makeRoom(ctx context.Context, db *database, base, next tree.Sn
 	return err
 }
 
+// giveUpRoom lets Reclaim delete what the first step wrote for a batch that won't be resumed.
+func (b *Batch) giveUpRoom() {
+	if b.next.Number > 0 {
+		b.db.roomy = span{}
+	}
+}
+
 // gather leaves each record in r one version at most in the span, which is under its last number and among its changes.
 func (c *cursor) gather(ctx context.Context, db *database, between span, r Range) error {
 	batch := db.NewBatch()

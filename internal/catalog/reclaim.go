@@ -97,9 +97,9 @@ func (c *Catalog) collect(ctx context.Context, db *database) error {
 		return true
 	})
 	oldest := c.listed()
-	// No diff starts before the oldest snapshot, so its changes are of no use.
+	// No diff starts before the oldest snapshot, so its changes are of no use, unless an older one is on its way.
 	var useless Range
-	if err == nil && len(notes) > 0 && len(oldest) > 0 {
+	if err == nil && len(oldest) > 0 && db.roomy != (span{1, oldest[0].Number}) {
 		end := numbered(nil, changesSpace, oldest[0].Number+1)
 		if cur.seekTo([]byte{changesSpace}, end) {
 			useless = Range{bytes.Clone(cur.it.Key()), end}
@@ -107,7 +107,7 @@ func (c *Catalog) collect(ctx context.Context, db *database) error {
 		err = cur.err()
 	}
 	cur.close()
-	if err != nil || len(notes) == 0 {
+	if err != nil || len(notes) == 0 && useless.Lo == nil {
 		return err
 	}
 	done := db.NewBatch()
