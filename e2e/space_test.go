@@ -169,6 +169,8 @@ func TestPinsDoNotFillTheSourceByDefault(t *testing.T) {
 	t.Parallel()
 	testenv.NeedFUSE(t)
 	s := &site{t: t, btrfs: btrfstest.New(t, 768<<20, "commit=3")}
+	// mkfs gives metadata 8 MiB, most of it the kernel's reserve. Once data has all other chunks, that fails writes at random.
+	s.btrfs.Btrfs("balance", "start", "-m", s.btrfs.Mount)
 	s.Lab = labtest.Up(t, lab.Options{Btrfs: new(s.btrfs.Config()), Catalogs: 1, Stores: 2, Workers: 1})
 	free := func() int64 {
 		s.btrfs.Used()

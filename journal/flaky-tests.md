@@ -66,3 +66,13 @@ Four copies of the tests of reuse and repair ran under `-race` on four cores, in
 **`TestKeepRefusesPastItsShare` is as strict as it was.** Its rig was changed to label a call's blocks all at once, since a slow fetch was labelled in parts, and one part could meet the user's share first.
 A developer who didn't write that change checked it. Sizes and assertions are the same, and both rigs failed 3 of 3 runs with each of five planted faults: no check of the store's share, no check of either share,
 the user's error for the store's, a refused label that is kept, and eviction of kept blocks. The old rig reached labelling in parts, and a repair pass, only by chance, and asserted nothing of either.
+
+## A small btrfs, and a process's last thread
+
+- `e2e.TestPinsDoNotFillTheSourceByDefault` got `ENOSPC` in 6 of 36 runs, twelve at a time. The guess was that the file of pins' names took a chunk, as [the catalog's copy had](catalogs-copy-takes-the-last-chunks.md).
+  It didn't: that file stayed inline, and no chunk for small extents existed. Five of the six ended with only the 8 MiB of metadata that mkfs gives so small a disk, of which the kernel reserves 5.5.
+  btrfs removes a second chunk of metadata whenever it is empty, and the test's own writes then take its place. So the set-up was wrong. It now balances the metadata into one chunk of 80 MiB first, and passed 36 of 36 runs beside those.
+  Sizes, writes, limits and assertions are unchanged, and data has 655 MiB where it had up to 755.
+- `users/dead-mount-turns-into-an-empty-tree.sh` failed its set-up once: it took the agent for ended when only its first thread had. Seven copies of that check are now one, in `lib.sh`, which waits for the last thread.
+- At a load of 300, `directory.TestADeepTreeIsWalkedInTime` ran out of its three minutes, for a walk of 58 CPU-seconds under `-race`. In that run ZFS's `TestAnEvacuatedPinOutlivesBothCatalogs` failed too,
+  in an emulator whose handshakes timed out before any fault. Starvation is inferred for both, and they are unchanged.
