@@ -96,7 +96,7 @@ func watch(id, top string, tree, plugin *os.File) error {
 		}
 		_, _ = plugin.Write([]byte{0}) // If the step has ended, the next read says so.
 	}
-	outcome := "the job has failed, so submit it again"
+	outcome := "the job has failed, so submit it again unless Slurm requeues it"
 	if err := cancelJob(context.Background(), id); err != nil {
 		outcome = fmt.Sprintf("the job can't be cancelled (%v), so discard its results", err)
 	}
