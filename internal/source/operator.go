@@ -209,6 +209,8 @@ func (s *daemon) TakeOver(ctx context.Context, req *pb.DestinationRequest) (_ *p
 		} else if c.borrowing && !c.inStep { // A takeover would break the holds of the pins on those trees.
 			p := borrowingProblem(req.Name)
 			err = status.Errorf(codes.FailedPrecondition, "%s; %s", p.What, p.Remedy)
+		} else if c.inStep {
+			err = s.chooseCallerLocked(req.Name, c, time.Now())
 		}
 		if err == nil {
 			c.takeOver = !c.inStep

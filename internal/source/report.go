@@ -143,10 +143,8 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 			if c.conflict != nil {
 				problems = append(problems, c.conflict)
 			}
-			if c.terms.lasting(time.Now()) {
-				add("stop the catalog nodes that were replaced, and take their addresses out of destination.catalogs on every machine; "+
-					"if this stays after that, restart the source",
-					"two sets of catalog nodes speak for destination %q, so its holds stay", name)
+			if p := s.contestProblemLocked(name, c); p != nil {
+				problems = append(problems, p)
 			}
 			if c.stuck != nil {
 				problems = append(problems, c.stuck)

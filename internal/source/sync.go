@@ -52,6 +52,7 @@ type contact struct {
 	incomplete bool      // its last word was not complete
 	term       uint64    // of its last word
 	terms      terms
+	catalogSet *pb.CatalogSet // of its last call
 	conflict   *pb.Problem
 	stuck      *pb.Problem // see pb.SyncRequest
 	takeOver   bool        // the operator has said to continue its history
@@ -82,7 +83,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 			c.heard, c.stuck, c.calls, c.unvouched = began, req.Stuck, req.Destination, req.Unvouched
 			c.keeping, c.kept = req.Keeping, pb.History(req.Kept)
 			c.open++
-			c.terms.hear(req.Term, !req.Unvouched, began)
+			s.hearTermLocked(name, c, req, began)
 			if len(req.Site) > 0 {
 				c.site = req.Site
 			}
@@ -247,7 +248,7 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 	// A Sync from below the last acknowledgement comes from a deposed leader or a
 	// restored destination, and releases nothing.
 	current := t.head.Number >= s.ledger.Destinations[name].GetAcknowledged().GetNumber()
-	contested := c.terms.contested(time.Now())
+	contested := c.terms.contested(time.Now()) || superseded(s.ledger.Destinations[name], req.CatalogSet)
 	complete := current && req.Complete && !contested && !s.needsUnknownHoldLocked(req.Needs)
 	undoubted := func(h driver.Snapshot) bool { return !s.doubted[h.UUID] }
 	if !complete && (!c.incomplete || c.term != req.Term) || contested && slices.ContainsFunc(s.held, undoubted) {
@@ -273,6 +274,9 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 	_ = s.recordLocked(name, func(d *pb.DestinationLedger) { // The status shows a failure.
 		if d.Unserved = false; len(c.site) > 0 {
 			d.Site = c.site
+		}
+		if !req.Unvouched && !superseded(d, req.CatalogSet) {
+			followSet(d, req.CatalogSet)
 		}
 		if s.mayOfferLocked(c) {
 			d.Offer = pb.FromSnapshot(chooseOffer(s.history, d.Offer.Tree(), d.Acknowledged.Tree(), t))

@@ -98,3 +98,84 @@ func TestALeaderThatReturnsReleasesNothing(t *testing.T) {
 	call(1)
 	assert.False(t, slices.ContainsFunc(s.holdsLocked(), unwanted))
 }
+
+// Each caller ends the other's long poll, so a deposed leader makes many calls before it notices.
+func TestElectionsInARowSplitNoSite(t *testing.T) {
+	var terms terms
+	now := time.Now()
+	for deposed := range uint64(20) {
+		for range 20 {
+			now = now.Add(100 * time.Millisecond)
+			terms.hear(deposed, true, now)
+			terms.hear(deposed+1, true, now)
+		}
+		now = now.Add(2 * time.Second)
+	}
+	assert.False(t, terms.contested(now.Add(contestEnds)))
+}
+
+var (
+	earlierSet = &pb.CatalogSet{Addresses: []string{"old:1"}, Since: 1}
+	laterSet   = &pb.CatalogSet{Addresses: []string{"new:1"}, Since: 2}
+)
+
+func TestReplacedNodesReleaseNothingUntilATakeover(t *testing.T) {
+	dir, history := t.TempDir(), tree.History{{Number: 1, UUID: uuid.New()}, {Number: 2, UUID: uuid.New()}}
+	var s *daemon
+	// releases starts the source again, and has only that set call, with no pins.
+	releases := func(set *pb.CatalogSet) bool {
+		ledger, err := loadLedger(dir)
+		require.NoError(t, err)
+		s = &daemon{
+			cfg: &config.Source{Dir: dir}, history: history, ledger: ledger,
+			held:    []driver.Snapshot{{UUID: history[0].UUID}, {UUID: history[1].UUID}},
+			doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{},
+		}
+		s.mu.Update(s.refreshLocked)
+		_, err = s.Sync(t.Context(), &pb.SyncRequest{
+			Destination: "site", Head: pb.FromSnapshot(history[1]), Catalog: pb.FromHistory(history), Complete: true, CatalogSet: set,
+		})
+		require.NoError(t, err)
+		released := unwanted(s.holdsLocked()[0])
+		assert.Equal(t, released, s.contestProblemLocked("site", s.contacts["site"]) == nil)
+		return released
+	}
+	assert.True(t, releases(earlierSet))
+	assert.True(t, releases(laterSet))
+	assert.True(t, releases(&pb.CatalogSet{Addresses: laterSet.Addresses}), "the same nodes, restored")
+	assert.True(t, releases(nil), "an earlier release")
+	assert.False(t, releases(earlierSet))
+
+	require.NoError(t, s.chooseCallerLocked("site", s.contacts["site"], s.contacts["site"].heard))
+	assert.True(t, releases(earlierSet))
+	assert.False(t, releases(laterSet))
+}
+
+func TestASplitEnds(t *testing.T) {
+	ledger := amend(&pb.SourceLedger{}, "site", func(d *pb.DestinationLedger) { d.CatalogSet = laterSet })
+	s, c, now := &daemon{cfg: &config.Source{Dir: t.TempDir()}, ledger: ledger}, &contact{}, time.Now()
+	earlier := &pb.SyncRequest{Term: 1, CatalogSet: earlierSet, Complete: true, Needs: []*pb.Need{{Hold: 1}}}
+	later := &pb.SyncRequest{Term: 2, CatalogSet: laterSet, Complete: true}
+	aMinuteOf := func(calls ...*pb.SyncRequest) {
+		for range 12 {
+			now = now.Add(pollLimit)
+			for _, req := range calls {
+				c.heard = now
+				s.hearTermLocked("site", c, req, now)
+			}
+		}
+	}
+	aMinuteOf(earlier, later)
+	require.Error(t, s.chooseCallerLocked("site", c, now), "both call")
+	aMinuteOf(later)
+	require.Error(t, s.chooseCallerLocked("site", c, now.Add(time.Minute)), "neither calls")
+	require.True(t, c.terms.contested(now))
+	require.NoError(t, s.chooseCallerLocked("site", c, now))
+	assert.False(t, c.terms.contested(now), "on the operator's word")
+
+	aMinuteOf(earlier, later)
+	earlier.Needs = nil
+	aMinuteOf(earlier, later)
+	aMinuteOf(later)
+	assert.False(t, c.terms.contested(now), "once the earlier copy has stopped with no pins")
+}

@@ -32,6 +32,8 @@ type State struct {
 	Unvouched, Unanswered bool
 	// Replaced says that the site has gone on with other catalog nodes, and these mustn't speak for it.
 	Replaced bool
+	// CatalogSet lets the source see that too, where these nodes have stores of their own.
+	CatalogSet *pb.CatalogSet
 	// Complete says whether absence from Pins proves that a pin has ended. Nothing
 	// may be released or reclaimed without it.
 	Complete bool
@@ -49,7 +51,7 @@ func (n *Node) State(ctx context.Context) (State, error) {
 		}
 		state.Reserves = getCustody(tx).Reserves
 		state.Eligible = eligible(site, state.Reserves)
-		state.Replaced = replaced(tx)
+		state.Replaced, state.CatalogSet = replaced(tx), getCatalogSet(tx)
 		if restore.Seen > state.Head.Number {
 			state.Seen = restore.Seen
 		}

@@ -95,6 +95,7 @@ type SyncRequest struct {
 	// A store keeps the trees in place of the source's copy, or can be expected to soon. It has those of `kept`.
 	Keeping       bool        `protobuf:"varint,60,opt,name=keeping,proto3" json:"keeping,omitempty"`
 	Kept          []*Snapshot `protobuf:"bytes,61,rep,name=kept,proto3" json:"kept,omitempty"`
+	CatalogSet    *CatalogSet `protobuf:"bytes,70,opt,name=catalog_set,json=catalogSet,proto3" json:"catalog_set,omitempty"` // the caller's; an earlier release sends none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +245,13 @@ func (x *SyncRequest) GetKeeping() bool {
 func (x *SyncRequest) GetKept() []*Snapshot {
 	if x != nil {
 		return x.Kept
+	}
+	return nil
+}
+
+func (x *SyncRequest) GetCatalogSet() *CatalogSet {
+	if x != nil {
+		return x.CatalogSet
 	}
 	return nil
 }
@@ -1499,8 +1507,9 @@ type DestinationLedger struct {
 	Site      []byte    `protobuf:"bytes,7,opt,name=site,proto3" json:"site,omitempty"`
 	Decided   uint64    `protobuf:"varint,8,opt,name=decided,proto3" json:"decided,omitempty"` // when `retired` last changed, in Unix seconds; it rises with each change
 	// The ledger's highest at the first start that may have been a restore, if the destination hasn't been in step since.
-	HighestAtRestore uint64 `protobuf:"varint,9,opt,name=highest_at_restore,json=highestAtRestore,proto3" json:"highest_at_restore,omitempty"`
-	Unserved         bool   `protobuf:"varint,20,opt,name=unserved,proto3" json:"unserved,omitempty"` // d25255d wrote the page, and no later release has offered it a snapshot
+	HighestAtRestore uint64      `protobuf:"varint,9,opt,name=highest_at_restore,json=highestAtRestore,proto3" json:"highest_at_restore,omitempty"`
+	Unserved         bool        `protobuf:"varint,20,opt,name=unserved,proto3" json:"unserved,omitempty"`                      // d25255d wrote the page, and no later release has offered it a snapshot
+	CatalogSet       *CatalogSet `protobuf:"bytes,21,opt,name=catalog_set,json=catalogSet,proto3" json:"catalog_set,omitempty"` // the latest to have called; no hold goes on the word of one that it replaced
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1605,12 +1614,19 @@ func (x *DestinationLedger) GetUnserved() bool {
 	return false
 }
 
+func (x *DestinationLedger) GetCatalogSet() *CatalogSet {
+	if x != nil {
+		return x.CatalogSet
+	}
+	return nil
+}
+
 var File_farsnap_v2_source_proto protoreflect.FileDescriptor
 
 const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\n" +
 	"\x17farsnap/v2/source.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\"\xd5\x04\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\x1a\x18farsnap/v2/witness.proto\"\x8e\x05\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
 	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12&\n" +
@@ -1630,7 +1646,9 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x04roll\x18\x0e \x03(\tR\x04roll\x120\n" +
 	"\breserved\x18\x0f \x03(\v2\x14.farsnap.v2.SnapshotR\breserved\x12\x18\n" +
 	"\akeeping\x18< \x01(\bR\akeeping\x12(\n" +
-	"\x04kept\x18= \x03(\v2\x14.farsnap.v2.SnapshotR\x04kept\"t\n" +
+	"\x04kept\x18= \x03(\v2\x14.farsnap.v2.SnapshotR\x04kept\x127\n" +
+	"\vcatalog_set\x18F \x01(\v2\x16.farsnap.v2.CatalogSetR\n" +
+	"catalogSet\"t\n" +
 	"\aPinMark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x16\n" +
@@ -1746,7 +1764,7 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"maybeGiven\x1a^\n" +
 	"\x11DestinationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v2.DestinationLedgerR\x05value:\x028\x01\"\x97\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v2.DestinationLedgerR\x05value:\x028\x01\"\xd0\x03\n" +
 	"\x11DestinationLedger\x128\n" +
 	"\facknowledged\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\facknowledged\x12*\n" +
 	"\x05offer\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12&\n" +
@@ -1758,7 +1776,9 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x04site\x18\a \x01(\fR\x04site\x12\x18\n" +
 	"\adecided\x18\b \x01(\x04R\adecided\x12,\n" +
 	"\x12highest_at_restore\x18\t \x01(\x04R\x10highestAtRestore\x12\x1a\n" +
-	"\bunserved\x18\x14 \x01(\bR\bunserved*\\\n" +
+	"\bunserved\x18\x14 \x01(\bR\bunserved\x127\n" +
+	"\vcatalog_set\x18\x15 \x01(\v2\x16.farsnap.v2.CatalogSetR\n" +
+	"catalogSet*\\\n" +
 	"\vCatalogCopy\x12\x18\n" +
 	"\x14CATALOG_COPY_UNKNOWN\x10\x00\x12\x18\n" +
 	"\x14CATALOG_COPY_LACKING\x10\x01\x12\x19\n" +
@@ -1809,8 +1829,9 @@ var file_farsnap_v2_source_proto_goTypes = []any{
 	nil,                        // 18: farsnap.v2.SourceLedger.DestinationsEntry
 	(*Snapshot)(nil),           // 19: farsnap.v2.Snapshot
 	(*Problem)(nil),            // 20: farsnap.v2.Problem
-	(*LinkReport)(nil),         // 21: farsnap.v2.LinkReport
-	(*Empty)(nil),              // 22: farsnap.v2.Empty
+	(*CatalogSet)(nil),         // 21: farsnap.v2.CatalogSet
+	(*LinkReport)(nil),         // 22: farsnap.v2.LinkReport
+	(*Empty)(nil),              // 23: farsnap.v2.Empty
 }
 var file_farsnap_v2_source_proto_depIdxs = []int32{
 	19, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
@@ -1821,55 +1842,57 @@ var file_farsnap_v2_source_proto_depIdxs = []int32{
 	2,  // 5: farsnap.v2.SyncRequest.newest_pin:type_name -> farsnap.v2.PinMark
 	19, // 6: farsnap.v2.SyncRequest.reserved:type_name -> farsnap.v2.Snapshot
 	19, // 7: farsnap.v2.SyncRequest.kept:type_name -> farsnap.v2.Snapshot
-	4,  // 8: farsnap.v2.PinMark.pins:type_name -> farsnap.v2.Claim
-	4,  // 9: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
-	19, // 10: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
-	19, // 11: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
-	20, // 12: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
-	2,  // 13: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
-	0,  // 14: farsnap.v2.SyncReply.catalog_copy:type_name -> farsnap.v2.CatalogCopy
-	19, // 15: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
-	12, // 16: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
-	4,  // 17: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
-	19, // 18: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
-	15, // 19: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
-	14, // 20: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
-	14, // 21: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
-	21, // 22: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
-	20, // 23: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
-	12, // 24: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
-	19, // 25: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
-	19, // 26: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
-	20, // 27: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
-	18, // 28: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
-	3,  // 29: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
-	19, // 30: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
-	19, // 31: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
-	3,  // 32: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
-	19, // 33: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
-	2,  // 34: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
-	17, // 35: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
-	1,  // 36: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
-	6,  // 37: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
-	22, // 38: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
-	7,  // 39: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
-	22, // 40: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
-	10, // 41: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
-	9,  // 42: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
-	9,  // 43: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
-	5,  // 44: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
-	6,  // 45: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
-	13, // 46: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
-	8,  // 47: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
-	11, // 48: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
-	11, // 49: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
-	11, // 50: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
-	22, // 51: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
-	44, // [44:52] is the sub-list for method output_type
-	36, // [36:44] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	21, // 8: farsnap.v2.SyncRequest.catalog_set:type_name -> farsnap.v2.CatalogSet
+	4,  // 9: farsnap.v2.PinMark.pins:type_name -> farsnap.v2.Claim
+	4,  // 10: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
+	19, // 11: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
+	19, // 12: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
+	20, // 13: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
+	2,  // 14: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
+	0,  // 15: farsnap.v2.SyncReply.catalog_copy:type_name -> farsnap.v2.CatalogCopy
+	19, // 16: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
+	12, // 17: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
+	4,  // 18: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
+	19, // 19: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
+	15, // 20: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
+	14, // 21: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
+	14, // 22: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
+	22, // 23: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
+	20, // 24: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
+	12, // 25: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
+	19, // 26: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
+	19, // 27: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
+	20, // 28: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
+	18, // 29: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
+	3,  // 30: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
+	19, // 31: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
+	19, // 32: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
+	3,  // 33: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
+	19, // 34: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
+	2,  // 35: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
+	21, // 36: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
+	17, // 37: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
+	1,  // 38: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
+	6,  // 39: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
+	23, // 40: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
+	7,  // 41: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
+	23, // 42: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
+	10, // 43: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
+	9,  // 44: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
+	9,  // 45: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
+	5,  // 46: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
+	6,  // 47: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
+	13, // 48: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
+	8,  // 49: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
+	11, // 50: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
+	11, // 51: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
+	11, // 52: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
+	23, // 53: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
+	46, // [46:54] is the sub-list for method output_type
+	38, // [38:46] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_source_proto_init() }
@@ -1879,6 +1902,7 @@ func file_farsnap_v2_source_proto_init() {
 	}
 	file_farsnap_v2_common_proto_init()
 	file_farsnap_v2_link_proto_init()
+	file_farsnap_v2_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
