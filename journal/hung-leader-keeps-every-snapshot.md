@@ -1,11 +1,16 @@
-# A leader whose disk hangs makes the source keep every snapshot
+# A leader's hung disk makes the source keep every snapshot
 
-**Found by** a tester, after the fix of [replaced-node-with-a-store-releases-live-holds](replaced-node-with-a-store-releases-live-holds.md), which brought it in. Script: `e2e/bugs/pins/hung-leader-keeps-every-snapshot.sh`.
+**Found by** a tester and a fixer, in the first fix of [replaced-node-with-a-store-releases-live-holds](replaced-node-with-a-store-releases-live-holds.md). No release had it. Script: `e2e/bugs/pins/hung-leader-keeps-every-snapshot.sh`.
 
-The disk of the leader of three catalog nodes hangs for a minute, and is mended. All nodes are well again and there is no pin, yet the source releases no snapshot until it is restarted, against HOLD1 and PIN17.
-`status` says that two sets of catalog nodes speak for the site.
+The leader's disk hangs for a minute. From then on the source releases nothing, and `status` says that two sets of catalog nodes speak for the site.
 
-**Cause.** `hear` (`internal/source/terms.go`) takes two vouched terms that go on calling for two copies of the site, since a deposed leader is thought to notice within three calls. One whose disk hangs doesn't.
-`leading` (`internal/meta/quorum/etcd.go`) stays true while raft waits for its write, and `sync` (`internal/meta/replica/lead.go`) goes on calling with the last state that it read.
+**Cause.** That leader doesn't learn that it was deposed, and goes on calling beside the next. The source took two terms that each returned three times for two copies of the site.
+The count said nothing either, since each caller ends the other's long poll.
 
-Open.
+**Fix.** Each call names its epoch, which a deposed leader shares with the next, while a copy that starts from disks gets its own. Only two epochs that call side by side for 14 s are two copies.
+
+**Tried first.** The 14 s alone. The script failed.
+
+**Tests.** `TestSilenceEndsNoContestOfTwoWholeSites` and `TestElectionsInARowSplitNoSite`.
+
+**Cost.** A field in each call. While the disk hangs, the source still releases nothing.

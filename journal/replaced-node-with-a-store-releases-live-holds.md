@@ -8,12 +8,14 @@ running job's snapshot, whose changed files give `EIO`, against PIN1 and HOLD1. 
 **Cause.** The stores decide which catalog nodes are the site's, and the old node's own store follows it. So `awaitFollowed` (`internal/meta/control/replaced.go`) returns, and its pins lapse.
 Only the source's contest keeps the holds, and `contested` (`internal/source/terms.go`) ends once one side has been silent for 7 s.
 
-**Fix.** Once two terms that stores have vouched for have gone on calling side by side, silence no longer ends their contest. Only a restart of the source does, and `status` says so.
-`TestSilenceEndsNoContestOfTwoWholeSites` shows it, and the script's first case is now its control.
+**Fix.** Each call names its `CatalogSet`, and the source records the latest in its ledger. The word of a set that it replaced puts every hold in doubt, until the latest gives its own.
+`TestReplacedNodesReleaseNothingUntilATakeover` shows it.
 
-**Cost.** The source keeps every snapshot from then until the operator restarts it.
+Two copies that have called side by side also stay in contest through any silence (`TestSilenceEndsNoContestOfTwoWholeSites`), since they may have the same addresses, or the workers may have gone back to the earlier one.
+That ends by itself if the earlier one stops with no pins left, and otherwise with `takeover` (`TestASplitEnds`).
 
-**What is left.** The source restarts while only the old copy runs, as the script now has it, or the two never call side by side for 15 s. A fix is left to try: each call could name its `CatalogSet`, and the source could record
-the latest beside its holds, and release nothing on an earlier one's word until a `takeover`. That changes the protocol and what a restore needs, and there was no time to test it.
+**Tried first.** That lasting contest alone. A restart of the source forgot it, and [a hung disk set it off](hung-leader-keeps-every-snapshot.md).
 
-Open.
+**Cost.** Two fields in each call, and one in the ledger. The source keeps every snapshot until `takeover` if a site goes back to its earlier nodes with their old disks, or an old copy is stopped while it still has pins. `status` says so.
+
+**Not covered.** [A source that doesn't know of the move](unheard-move-releases-live-holds.md).

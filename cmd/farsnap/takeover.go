@@ -19,7 +19,8 @@ in common. The source copies the destination's catalog, scans its own file syste
 in full, and sends the difference as the next snapshot. Running jobs keep their
 trees and what is hydrated, and get errors for files that they hadn't read.
 
-It also takes back a destination that was retired.`,
+It also takes back a destination that was retired. If two sets of catalog nodes have
+spoken for a destination, it chooses the one that is calling now.`,
 		Example: "  farsnap takeover kestrel",
 		Args:    cobra.ExactArgs(1),
 	}

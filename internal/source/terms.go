@@ -15,7 +15,7 @@ const (
 	maxTerms = 16
 	// contestEnds is longer than a leader that is running leaves between its calls.
 	contestEnds = pollLimit + 2*callGap
-	// deposedFor is longer than a deposed leader goes on calling. A count of calls would say
+	// deposedFor is longer than the leader of a past epoch goes on calling. A count of calls would say
 	// nothing, since each caller ends the other's long poll.
 	deposedFor = 2 * contestEnds
 )
@@ -23,32 +23,33 @@ const (
 // terms are those of a destination's leaders. One that calls again after a later one was deposed, or leads
 // catalog nodes that were replaced. Each may have let the other's pins lapse, and the source can't tell which is right.
 type terms struct {
-	heard         []uint64         // the last caller's last
-	began, latest time.Time        // of the contest
-	returns       map[uint64]stint // in this contest, of the terms that stores have vouched for
+	heard         []uint64        // the last caller's last
+	began, latest time.Time       // of the contest
+	returns       map[int64]stint // in this contest, by epoch
 	// split says that two copies of the site have run side by side, each with stores of its own.
 	// Silence doesn't show which is to stay, so it doesn't end that.
 	split bool
 }
 
-// stint is a time in which a term kept returning, with no gap of contestEnds.
+// stint is a time in which an epoch's leaders kept returning, with no gap of contestEnds.
 type stint struct{ first, last time.Time }
 
-func (t *terms) hear(term uint64, vouched bool, now time.Time) {
+// hear notes a call. Its epoch is 0 unless stores have vouched for the caller.
+func (t *terms) hear(term uint64, epoch int64, now time.Time) {
 	switch i := slices.Index(t.heard, term); {
 	case i < 0:
 		t.heard = append(t.heard[max(len(t.heard)+1-maxTerms, 0):], term)
 	case i < len(t.heard)-1:
 		t.heard = append(slices.Delete(t.heard, i, i+1), term)
 		if !t.contested(now) {
-			t.began, t.returns = now, map[uint64]stint{}
+			t.began, t.returns = now, map[int64]stint{}
 		}
-		if t.latest = now; vouched {
-			first := t.returns[term].first
-			if now.Sub(t.returns[term].last) >= contestEnds {
+		if t.latest = now; epoch != 0 {
+			first := t.returns[epoch].first
+			if now.Sub(t.returns[epoch].last) >= contestEnds {
 				first = now
 			}
-			t.returns[term] = stint{first, now}
+			t.returns[epoch] = stint{first, now}
 		}
 		t.split = t.split || t.rivals(now) > 1
 	}
@@ -96,7 +97,11 @@ func followSet(d *pb.DestinationLedger, set *pb.CatalogSet) {
 
 func (s *daemon) hearTermLocked(name string, c *contact, req *pb.SyncRequest, now time.Time) {
 	c.catalogSet = req.CatalogSet
-	c.terms.hear(req.Term, !req.Unvouched, now)
+	epoch := req.Epoch
+	if req.Unvouched {
+		epoch = 0
+	}
+	c.terms.hear(req.Term, epoch, now)
 	if superseded(s.ledger.Destinations[name], req.CatalogSet) && req.Complete && len(req.Needs) == 0 {
 		c.terms.endSplit() // The earlier copy has no pin to lose, and the ledger protects the later one's.
 	}

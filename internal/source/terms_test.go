@@ -19,44 +19,45 @@ func TestOnlyATermThatReturnsIsAContest(t *testing.T) {
 	var terms terms
 	now := time.Now()
 	for term := range uint64(3 * maxTerms) {
-		terms.hear(term, true, now)
-		terms.hear(term, true, now)
+		terms.hear(term, 1, now)
+		terms.hear(term, 1, now)
 		assert.False(t, terms.contested(now))
 	}
 	assert.Len(t, terms.heard, maxTerms)
 
 	deposed, leader := uint64(3*maxTerms-2), uint64(3*maxTerms-1)
-	terms.hear(deposed, true, now)
-	terms.hear(leader, true, now)
+	terms.hear(deposed, 1, now)
+	terms.hear(leader, 1, now)
 	assert.True(t, terms.contested(now))
 	now = now.Add(contestEnds)
-	terms.hear(leader, true, now)
+	terms.hear(leader, 1, now)
 	assert.False(t, terms.contested(now) || terms.lasting(now))
 
 	for range 3 {
 		now = now.Add(pollLimit)
-		terms.hear(deposed, true, now)
-		terms.hear(leader, true, now)
+		terms.hear(deposed, 1, now)
+		terms.hear(leader, 1, now)
 	}
 	assert.True(t, terms.lasting(now))
 }
 
 func TestSilenceEndsNoContestOfTwoWholeSites(t *testing.T) {
 	// outlasts has a rival call beside a leader for a minute, and reports whether an hour's silence leaves a contest.
-	outlasts := func(rival func(round uint64) (term uint64, vouched bool)) bool {
+	outlasts := func(rival func(round uint64) (term uint64, epoch int64)) bool {
 		var terms terms
 		now := time.Now()
 		for round := range uint64(12) {
 			now = now.Add(pollLimit)
-			term, vouched := rival(round)
-			terms.hear(term, vouched, now)
-			terms.hear(100, true, now)
+			term, epoch := rival(round)
+			terms.hear(term, epoch, now)
+			terms.hear(100, 100, now)
 		}
 		return terms.contested(now.Add(time.Hour)) && terms.lasting(now.Add(time.Hour))
 	}
-	assert.True(t, outlasts(func(uint64) (uint64, bool) { return 1, true }))
-	assert.False(t, outlasts(func(uint64) (uint64, bool) { return 1, false }), "a node that reaches no store")
-	assert.False(t, outlasts(func(round uint64) (uint64, bool) { return round / 2, true }), "leaders that are deposed in turn")
+	assert.True(t, outlasts(func(uint64) (uint64, int64) { return 1, 1 }))
+	assert.False(t, outlasts(func(uint64) (uint64, int64) { return 1, 0 }), "a node that reaches no store")
+	assert.False(t, outlasts(func(round uint64) (uint64, int64) { return round / 2, int64(round/2 + 1) }), "leaders that are deposed in turn")
+	assert.False(t, outlasts(func(uint64) (uint64, int64) { return 1, 100 }), "a deposed leader whose disk hangs")
 }
 
 // The old leader has let a pin lapse, since the agents renew at the new one.
@@ -106,8 +107,8 @@ func TestElectionsInARowSplitNoSite(t *testing.T) {
 	for deposed := range uint64(20) {
 		for range 20 {
 			now = now.Add(100 * time.Millisecond)
-			terms.hear(deposed, true, now)
-			terms.hear(deposed+1, true, now)
+			terms.hear(deposed, int64(deposed+1), now)
+			terms.hear(deposed+1, int64(deposed+2), now)
 		}
 		now = now.Add(2 * time.Second)
 	}
@@ -154,8 +155,8 @@ func TestReplacedNodesReleaseNothingUntilATakeover(t *testing.T) {
 func TestASplitEnds(t *testing.T) {
 	ledger := amend(&pb.SourceLedger{}, "site", func(d *pb.DestinationLedger) { d.CatalogSet = laterSet })
 	s, c, now := &daemon{cfg: &config.Source{Dir: t.TempDir()}, ledger: ledger}, &contact{}, time.Now()
-	earlier := &pb.SyncRequest{Term: 1, CatalogSet: earlierSet, Complete: true, Needs: []*pb.Need{{Hold: 1}}}
-	later := &pb.SyncRequest{Term: 2, CatalogSet: laterSet, Complete: true}
+	earlier := &pb.SyncRequest{Term: 1, Epoch: 1, CatalogSet: earlierSet, Complete: true, Needs: []*pb.Need{{Hold: 1}}}
+	later := &pb.SyncRequest{Term: 2, Epoch: 2, CatalogSet: laterSet, Complete: true}
 	aMinuteOf := func(calls ...*pb.SyncRequest) {
 		for range 12 {
 			now = now.Add(pollLimit)

@@ -28,6 +28,7 @@ type State struct {
 	Reserves []string
 	Eligible []*pb.Member
 	Revision int64
+	Epoch    int64 // changes whenever the cluster starts from its nodes' disks
 	// Unvouched says that the state may be an old one, and Unanswered that stores are yet to say.
 	Unvouched, Unanswered bool
 	// Replaced says that the site has gone on with other catalog nodes, and these mustn't speak for it.
@@ -51,7 +52,7 @@ func (n *Node) State(ctx context.Context) (State, error) {
 		}
 		state.Reserves = getCustody(tx).Reserves
 		state.Eligible = eligible(site, state.Reserves)
-		state.Replaced, state.CatalogSet = replaced(tx), getCatalogSet(tx)
+		state.Replaced, state.CatalogSet, state.Epoch = replaced(tx), getCatalogSet(tx), tx.Founded().UnixMicro()
 		if restore.Seen > state.Head.Number {
 			state.Seen = restore.Seen
 		}
