@@ -79,8 +79,7 @@ func (t *terms) endSplit() {
 // superseded reports whether a destination has gone on from that set of catalog nodes to a later one.
 func superseded(d *pb.DestinationLedger, set *pb.CatalogSet) bool {
 	latest := d.GetCatalogSet()
-	stays := func(address string) bool { return slices.Contains(latest.GetAddresses(), address) }
-	return len(set.GetAddresses()) > 0 && set.Since < latest.GetSince() && !slices.ContainsFunc(set.Addresses, stays)
+	return len(set.GetAddresses()) > 0 && !set.HasAny(latest.GetAddresses()) && (set.Since < latest.GetSince() || set.HasAny(d.GetLeftAddresses()))
 }
 
 // followSet makes a set the latest.
@@ -91,6 +90,9 @@ func followSet(d *pb.DestinationLedger, set *pb.CatalogSet) {
 	since := max(set.Since, d.CatalogSet.GetSince())
 	if superseded(d, set) {
 		since++
+	}
+	if was := d.CatalogSet.GetAddresses(); !set.HasAny(was) {
+		d.LeftAddresses = was
 	}
 	d.CatalogSet = &pb.CatalogSet{Addresses: set.Addresses, Since: since}
 }

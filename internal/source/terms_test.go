@@ -145,6 +145,7 @@ func TestReplacedNodesReleaseNothingUntilATakeover(t *testing.T) {
 	assert.True(t, releases(laterSet))
 	assert.True(t, releases(&pb.CatalogSet{Addresses: laterSet.Addresses}), "the same nodes, restored")
 	assert.True(t, releases(nil), "an earlier release")
+	assert.False(t, releases(&pb.CatalogSet{Addresses: earlierSet.Addresses, Since: 3}), "the earlier nodes, with empty disks")
 	assert.False(t, releases(earlierSet))
 
 	require.NoError(t, s.chooseCallerLocked("site", s.contacts["site"], s.contacts["site"].heard))

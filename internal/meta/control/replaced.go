@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -44,21 +43,17 @@ func (s standings) estranged(name string) bool { return s[name].estranged }
 // claimStore reports whether a store is these nodes'. One that lists two sets follows the one that was set up last.
 func claimStore(tx *quorum.Tx, store *pb.WitnessSummary) bool {
 	ours, writers := getCatalogSet(tx), store.Header.GetWriters()
-	if len(store.Catalogs) > 0 && !overlap(store.Catalogs, ours.Addresses) {
+	if len(store.Catalogs) > 0 && !ours.HasAny(store.Catalogs) {
 		return false
 	}
 	if writers.GetSince() > ours.Since {
-		if !overlap(writers.Addresses, ours.Addresses) && overlap(writers.Addresses, store.Catalogs) {
+		if !writers.HasAny(ours.Addresses) && writers.HasAny(store.Catalogs) {
 			return false
 		}
 		ours.Since = writers.Since + 1 // The operator has gone back to these.
 		tx.Put(catalogSetKey, ours)
 	}
 	return true
-}
-
-func overlap(a, b []string) bool {
-	return slices.ContainsFunc(a, func(address string) bool { return slices.Contains(b, address) })
 }
 
 func getCatalogSet(tx *quorum.Tx) *pb.CatalogSet {
@@ -75,7 +70,7 @@ func noteCatalogSet(tx *quorum.Tx) {
 	for _, seat := range tx.Roster().Seats {
 		set.Addresses = append(set.Addresses, seat.Address)
 	}
-	if !overlap(was.Addresses, set.Addresses) && (len(was.Addresses) > 0 || getHead(tx).Number == 0) {
+	if !was.HasAny(set.Addresses) && (len(was.Addresses) > 0 || getHead(tx).Number == 0) {
 		set.Since = tx.Founded().UnixMicro()
 	}
 	if !proto.Equal(set, was) {

@@ -1516,8 +1516,9 @@ type DestinationLedger struct {
 	Decided   uint64    `protobuf:"varint,8,opt,name=decided,proto3" json:"decided,omitempty"` // when `retired` last changed, in Unix seconds; it rises with each change
 	// The ledger's highest at the first start that may have been a restore, if the destination hasn't been in step since.
 	HighestAtRestore uint64      `protobuf:"varint,9,opt,name=highest_at_restore,json=highestAtRestore,proto3" json:"highest_at_restore,omitempty"`
-	Unserved         bool        `protobuf:"varint,20,opt,name=unserved,proto3" json:"unserved,omitempty"`                      // d25255d wrote the page, and no later release has offered it a snapshot
-	CatalogSet       *CatalogSet `protobuf:"bytes,21,opt,name=catalog_set,json=catalogSet,proto3" json:"catalog_set,omitempty"` // the latest to have called; no hold goes on the word of one that it replaced
+	Unserved         bool        `protobuf:"varint,20,opt,name=unserved,proto3" json:"unserved,omitempty"`                               // d25255d wrote the page, and no later release has offered it a snapshot
+	CatalogSet       *CatalogSet `protobuf:"bytes,21,opt,name=catalog_set,json=catalogSet,proto3" json:"catalog_set,omitempty"`          // the latest to have called; no hold goes on the word of one that it replaced
+	LeftAddresses    []string    `protobuf:"bytes,22,rep,name=left_addresses,json=leftAddresses,proto3" json:"left_addresses,omitempty"` // of the set that it last replaced, whose nodes look newer if they return empty
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1625,6 +1626,13 @@ func (x *DestinationLedger) GetUnserved() bool {
 func (x *DestinationLedger) GetCatalogSet() *CatalogSet {
 	if x != nil {
 		return x.CatalogSet
+	}
+	return nil
+}
+
+func (x *DestinationLedger) GetLeftAddresses() []string {
+	if x != nil {
+		return x.LeftAddresses
 	}
 	return nil
 }
@@ -1773,7 +1781,7 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"maybeGiven\x1a^\n" +
 	"\x11DestinationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v2.DestinationLedgerR\x05value:\x028\x01\"\xd0\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v2.DestinationLedgerR\x05value:\x028\x01\"\xf7\x03\n" +
 	"\x11DestinationLedger\x128\n" +
 	"\facknowledged\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\facknowledged\x12*\n" +
 	"\x05offer\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12&\n" +
@@ -1787,7 +1795,8 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x12highest_at_restore\x18\t \x01(\x04R\x10highestAtRestore\x12\x1a\n" +
 	"\bunserved\x18\x14 \x01(\bR\bunserved\x127\n" +
 	"\vcatalog_set\x18\x15 \x01(\v2\x16.farsnap.v2.CatalogSetR\n" +
-	"catalogSet*\\\n" +
+	"catalogSet\x12%\n" +
+	"\x0eleft_addresses\x18\x16 \x03(\tR\rleftAddresses*\\\n" +
 	"\vCatalogCopy\x12\x18\n" +
 	"\x14CATALOG_COPY_UNKNOWN\x10\x00\x12\x18\n" +
 	"\x14CATALOG_COPY_LACKING\x10\x01\x12\x19\n" +
