@@ -9,4 +9,11 @@ The stores turn to the old one, and stay. A pin lifetime later the source has re
 **Cause.** `noteCatalogSet` (`internal/meta/control/replaced.go`) dates an empty state by its founding, so the old address counts as the one that was set up last, and `claimStore` gives it the stores. It hears no renewals.
 To the stores this looks like a second replacement.
 
-Open.
+**Fix.** The source records the addresses that the site last left, and releases nothing on the word of nodes there until `takeover` (`superseded` in `internal/source/terms.go`).
+
+**Test.** `TestReplacedNodesReleaseNothingUntilATakeover`.
+
+**Cost.** A site that moves all its catalog nodes back to their last addresses needs a `takeover`, and the source keeps every snapshot till then. `status` says so.
+
+**Not covered.** The stores still turn to the old node, so the new one takes no pins until they are restarted with only it listed, as `status` says.
+The source doesn't know the addresses from before the last move.

@@ -16,6 +16,6 @@ That ends by itself if the earlier one stops with no pins left, and otherwise wi
 
 **Tried first.** That lasting contest alone. A restart of the source forgot it, and [a hung disk set it off](hung-leader-keeps-every-snapshot.md).
 
-**Cost.** Two fields in each call, and one in the ledger. The source keeps every snapshot until `takeover` if a site goes back to its earlier nodes with their old disks, or an old copy is stopped while it still has pins. `status` says so.
+**Cost.** Two fields in each call, and one in the ledger. The source keeps every snapshot until `takeover` if a site goes back to its earlier nodes, or an old copy is stopped while it still has pins. `status` says so.
 
 **Not covered.** [A source that doesn't know of the move](unheard-move-releases-live-holds.md).
