@@ -23,3 +23,5 @@ Nor is it a source in doubt about the older snapshots: only 62 of the job's file
 over half of them with the whole process paused for up to 17 s around the recovery.
 
 The test's limits are unchanged. A failed read now prints each node's report.
+
+Open. That test is its only one, and is not marked as expected to fail, since that would hide the next sighting.
