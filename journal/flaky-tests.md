@@ -76,3 +76,9 @@ the user's error for the store's, a refused label that is kept, and eviction of 
 - `users/dead-mount-turns-into-an-empty-tree.sh` failed its set-up once: it took the agent for ended when only its first thread had. Seven copies of that check are now one, in `lib.sh`, which waits for the last thread.
 - At a load of 300, `directory.TestADeepTreeIsWalkedInTime` ran out of its three minutes, for a walk of 58 CPU-seconds under `-race`. In that run ZFS's `TestAnEvacuatedPinOutlivesBothCatalogs` failed too,
   in an emulator whose handshakes timed out before any fault. Starvation is inferred for both, and they are unchanged.
+
+A tester who didn't write the first two changes read them.
+
+- `gone` is as strict or stricter wherever a script waits for an end. The scripts that had the first thread's check use its negation only to check their set-up. Two scripts define a `gone` of another meaning, as before.
+- The test of space is as strict about evacuation: its assertions are the same, and it writes 910 MiB into less room. It may no longer guard `Cramped` in the btrfs driver, whose only test it was.
+  With that check switched off it passed one run alone. The old set-up failed without it in 14 of 20 runs, ten at a time, which wasn't repeated. `Cramped` needs a test of its own.

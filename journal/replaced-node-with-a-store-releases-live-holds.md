@@ -19,3 +19,6 @@ That ends by itself if the earlier one stops with no pins left, and otherwise wi
 **Cost.** Two fields in each call, and one in the ledger. The source keeps every snapshot until `takeover` if a site goes back to its earlier nodes, or an old copy is stopped while it still has pins. `status` says so.
 
 **Not covered.** [A source that doesn't know of the move](unheard-move-releases-live-holds.md).
+
+**The script is as strict as it was.** A restart of the source was added after the first try, and its old case became the control. A tester who didn't write that change checked it. The control has the old steps, waits and checks,
+and gives `EIO` on the build before that try. After that try only the control passed, and with the fix the script does too. The old control, in which the old machine stays off, is gone.
