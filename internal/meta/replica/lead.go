@@ -25,6 +25,8 @@ const (
 	// leastCall is well over a round trip, so that a stream of new pins can't keep
 	// every answer from arriving.
 	leastCall = 500 * time.Millisecond
+	// majorityLasts is how long a leader calls the source before it checks again that it reaches a majority.
+	majorityLasts = 5 * time.Second
 )
 
 // syncResult is the source's answer, with what it was an answer to.
@@ -63,8 +65,18 @@ func (r *Replica) sync(ctx context.Context) {
 	for err != nil && monitor.Sleep(ctx, retryDelay) {
 		roll, err = r.control.Roll(ctx)
 	}
-	agreed := false
+	agreed, reached := false, time.Now()
 	for r.mu.Await(ctx, func() bool { return r.state != nil && !r.state.Replaced }) {
+		// A leader whose disk hangs never learns that it was deposed, and its calls would keep every hold.
+		if time.Since(reached) > majorityLasts {
+			if _, err := r.control.Roll(ctx); err != nil {
+				if !monitor.Sleep(ctx, retryDelay) {
+					return
+				}
+				continue
+			}
+			reached = time.Now()
+		}
 		r.mu.Lock()
 		state, history, asked := r.state, r.history, time.Now()
 		if r.lastSync != nil && r.syncWanted.After(r.lastSync.asked) {
