@@ -232,3 +232,22 @@ func TestRetiringSaysWhatHoldsItUp(t *testing.T) {
 	s.reconfigure("store-2", func(cfg *config.Config) { cfg.Node.Store.Capacity = 64 << 20 })
 	require.NoError(t, retire.Wait())
 }
+
+func TestTheCatalogsCopyLeavesTheLastChunksToTheSite(t *testing.T) {
+	t.Parallel()
+	testenv.NeedFUSE(t)
+	s := &site{t: t, btrfs: btrfstest.New(t, 768<<20)}
+	s.btrfs.Btrfs("balance", "start", "-m", s.btrfs.Mount)
+	shell(t, `fallocate -l 400M "$1/ballast"`, s.btrfs.Mount)
+	s.Lab = labtest.Up(t, lab.Options{Btrfs: new(s.btrfs.Config()), Catalogs: 1, Stores: 1, Workers: 1, HoldBudget: 1 << 20})
+	s.write("file", 4<<20)
+	s.snapshot()
+	s.Run("worker-0", "pin", "job")
+	s.write("file", 4<<20)
+	s.snapshot()
+
+	require.Eventually(t, func() bool { return len(s.held()) == 1 }, 2*time.Minute, 200*time.Millisecond, "the pin wasn't evacuated")
+	copies, err := filepath.Glob(s.btrfs.Config().Snapshots + "/.farsnap-catalog*")
+	require.NoError(t, err)
+	assert.Empty(t, copies)
+}
