@@ -82,3 +82,8 @@ A tester who didn't write the first two changes read them.
 - `gone` is as strict or stricter wherever a script waits for an end. The scripts that had the first thread's check use its negation only to check their set-up. Two scripts define a `gone` of another meaning, as before.
 - The test of space is as strict about evacuation: its assertions are the same, and it writes 910 MiB into less room. It may no longer guard `Cramped` in the btrfs driver, whose only test it was.
   With that check switched off it passed one run alone. The old set-up failed without it in 14 of 20 runs, ten at a time, which wasn't repeated. `Cramped` needs a test of its own.
+
+## A control that raced a snapshot
+
+With `CONTROL=1`, `core/late-site-never-lends-an-evacuated-tree.sh` failed its set-up in 9 of 24 runs. With both sites up, the recovered source may take snapshot 3 at once, and release 2 before the script has seen it.
+All was well in those runs. The control now takes either number, and held in 8 of 8 runs. The run with the trigger is unchanged.

@@ -21,7 +21,8 @@ sleep 12 # The first site reclaims snapshot 1.
 control || must stop catalog-b
 must lab wipe source
 must lab start source
-must within 40 is_held 2
+# With both sites up, the source may take its next snapshot at once, and release this one.
+must within 40 eval 'is_held 2 || { control && is_held 3; }'
 control || start_b catalog-b node
 must snap >/dev/null
 well() { [ -z "$(problems source)$(problems worker-b)" ]; }
@@ -30,7 +31,9 @@ must within 60 well
 must stop catalog-b
 rm -rf "$LAB/data/catalog-b"
 start_b catalog-b node
-must within 60 head_is 3 worker-b
+newest=3
+control && newest=$(on source holds --json | jq 'map(.number) | max')
+must within 60 head_is "$newest" worker-b
 said=$(LIMIT=45 on worker-b run --pin job --at "$W/at" -- cmp "$W/at/d/f" "$W/truth" 2>&1) ||
 	bug "the pin lives ($(on worker-b pins --json | jq -c 'map(.name)')), but its job didn't read its file in 45 s: ${said##*$'\n'}; status says: '$(problems worker-b)'"
 held "the job read its evacuated file"
