@@ -13,4 +13,4 @@ The count said nothing either, since each caller ends the other's long poll.
 
 **Tests.** `TestSilenceEndsNoContestOfTwoWholeSites` and `TestElectionsInARowSplitNoSite`.
 
-**Cost.** A field in each call. While the disk hangs, the source still releases nothing.
+**Cost.** A field in each call. The time while the disk hangs took [another fix](nothing-is-released-while-a-leader-hangs.md).

@@ -7,6 +7,8 @@ The disk of the leader of three catalog nodes hangs, and another leads. Until th
 
 **Cause.** The node doesn't learn that it was deposed, and `sync` (`internal/meta/replica/lead.go`) goes on calling with the last state that it read. Each call renews the contest in `internal/source/terms.go`.
 
-**Not tried.** A leader could stop calling once it has failed to read the state for some seconds.
+**Fix.** A leader calls the source only if it has reached a majority in the last 5 s.
 
-Open.
+**Cost.** One read of the shared state every 5 s. The source hears nothing from a leader that has lost its majority.
+
+**Test.** The script, which gave `BUG` in 3 of 3 runs before, and `HELD` in 3 of 3 after.
