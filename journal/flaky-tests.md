@@ -87,3 +87,6 @@ A tester who didn't write the first two changes read them.
 
 With `CONTROL=1`, `core/late-site-never-lends-an-evacuated-tree.sh` failed its set-up in 9 of 24 runs. With both sites up, the recovered source may take snapshot 3 at once, and release 2 before the script has seen it.
 All was well in those runs. The control now takes either number, and held in 8 of 8 runs. The run with the trigger is unchanged.
+
+A tester who didn't write that change read it, and found it as strict. With the trigger, it still waits for hold 2 and head 3. The control waits for the newest held snapshot, which is at least 3.
+The limits, the workload and the last read are the same in both.

@@ -196,3 +196,28 @@ These runs couldn't check:
 - Lapses, pin limits, `--max-age`, shells, scratch, Slurm, and the enforcement of modes and ACLs.
 - Plain copies, `follow` on ZFS, lost workers, real reboots other than on ZFS, restores of most stores, outages of hours and `dismiss`.
 - Certificates, metrics, configs, packages, formats and upgrades.
+
+## After the last fixes
+
+A tester who changed no code ran each seed once, beside a CI run. The code had the fix for [a leader whose disk hangs](nothing-is-released-while-a-leader-hangs.md).
+
+| Source | Sites | Seed | Load | Faults | Checked calls | Result |
+|---|---|---|---|---|---|---|
+| OpenZFS 2.1, emulated | 1 | 130001 | 5 min | 38 | 16,874 | Fails `pinned-stays`: one `warm` says that 4 KiB is cold again, with no store down |
+| btrfs | 1 | 130002 | 4 min | 44 | 11,902 | Passes |
+| directory | 2 | 130003 | 4 min | 51 | 25,241 | Passes |
+| btrfs, with six takeovers | 2 | 130004 | 3 min | 30 | 8,585 | Fails `verifies`: no store has some files of one pin. Fails `enough-load`: 2,197 more calls couldn't be checked |
+
+| Seed | Options |
+|---|---|
+| 130001 | `-driver zfs -cpus 3 -sparse=false -delay 30ms` |
+| 130002 | `-overlap 3 -delay 30ms -library` |
+| 130003 | `-driver directory -sites 2 -overlap 3 -leaks=false` |
+| 130004 | `-sites 2 -overlap 3 -leaks=false -faults takeover,takeover,takeover,takeover,takeover,pause,pause-many,cut,lose-catalogs,lose-majority,lose-node,lose-source` |
+
+**Seed 130001.** A `warm` of one file exited with 1: "4.0 KiB of these files is cold again". The only fault then was `resets` at `x-worker0`, and the stores logged nothing. It wasn't repeated, and has no script.
+
+**Seed 130004.** Each takeover deletes all the source's snapshots, which would explain both a pin's lost files and the calls with no truth. That is inferred, not shown.
+
+The recorder doesn't aim at leaders or note who leads. Nine pauses and cuts hit voters. A separate script, with one job and no load, froze a leader's disk, left it alone with a restarted source,
+paused a leader, and paused both followers. The job read the right bytes, and only unneeded holds went. The gaps of the section above remain.
