@@ -215,9 +215,12 @@ A tester who changed no code ran each seed once, beside a CI run. The code had t
 | 130003 | `-driver directory -sites 2 -overlap 3 -leaks=false` |
 | 130004 | `-sites 2 -overlap 3 -leaks=false -faults takeover,takeover,takeover,takeover,takeover,pause,pause-many,cut,lose-catalogs,lose-majority,lose-node,lose-source` |
 
-**Seed 130001.** A `warm` of one file exited with 1: "4.0 KiB of these files is cold again". The only fault then was `resets` at `x-worker0`, and the stores logged nothing. It wasn't repeated, and has no script.
+**Seed 130001.** A `warm` of one file exited with 1: "4.0 KiB of these files is cold again". The only fault then was `resets` at `x-worker0`, and the stores logged nothing.
+`warm` ends by asking each store what it holds. Its `auditor` leaves out a store whose call fails, with no second try, and `ColdBytes` takes all that the rest lack.
+So a reset connection would give this false alarm. That is inferred from the code: the record doesn't name silent stores, and there is no script. The judge found no unexcused failure of a read.
 
-**Seed 130004.** Each takeover deletes all the source's snapshots, which would explain both a pin's lost files and the calls with no truth. That is inferred, not shown.
+**Seed 130004.** Each takeover deletes all the source's snapshots. The pin that `verify` named was made before the last two, so the loss is one that the manual allows, and `verifies` has no excuse for it.
+The first takeover came as snapshot 7 was being pinned, and the record has no truth for it. Its 103 views are the only ones without one. The judge is unchanged, and the run counts as failed.
 
 The recorder doesn't aim at leaders or note who leads. Nine pauses and cuts hit voters. A separate script, with one job and no load, froze a leader's disk, left it alone with a restarted source,
 paused a leader, and paused both followers. The job read the right bytes, and only unneeded holds went. The gaps of the section above remain.
