@@ -14,6 +14,7 @@ type lane struct {
 	mu      sync.Mutex
 	filled  sync.Cond
 	queues  [Spare + 1][]write
+	passed  int // batches that found a spare write waiting, since one last had its turn
 	bytes   int // of the queued records
 	writing int // batches that have been taken and not finished
 	depth   depth
@@ -56,6 +57,12 @@ func (l *lane) take() (batch []write) {
 	defer l.mu.Unlock()
 	for !l.dueLocked() && !l.closed {
 		l.filled.Wait()
+	}
+	if spare := l.queues[Spare]; len(spare) > 0 {
+		if l.passed = (l.passed + 1) % spareTurn; l.passed == 0 {
+			l.queues[Bulk] = append(l.queues[Bulk], spare[0])
+			spare[0], l.queues[Spare] = write{}, spare[1:]
+		}
 	}
 	limit := l.limit
 	move := func(p Priority, until int) {

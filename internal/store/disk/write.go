@@ -22,7 +22,7 @@ const (
 	Urgent Priority = iota // small and waited for; has writers and segments of its own
 	Waited                 // shares the bulk writers, and goes first
 	Bulk
-	Spare // written when no bulk is queued
+	Spare // written when no bulk is queued, or in its spareTurn
 )
 
 const (
@@ -35,6 +35,8 @@ const (
 	maxBatchRows  = 1024
 	// Bulk writes get one part in bulkFloor of each batch, however many waited ones there are.
 	bulkFloor = 8
+	// A spare write joins the bulk ones after that many batches, since a busy disk may never be idle.
+	spareTurn = 8
 
 	// fullRetries is how often a batch waits for eviction on a full file system.
 	fullRetries = 3
