@@ -183,6 +183,10 @@ func TestASiteSurvivesAPowerCut(t *testing.T) {
 	l.reads(fresh+"/a/cold", "four")
 	l.requireNoScan()
 	farsnap(t, "verify", l.source)
+	// A boot that takes over a minute leaves these pins, which the manual lets the operator end.
+	for _, id := range regexp.MustCompile(`restart-\d+-\d+`).FindAllString(farsnap(t, "pins", "--json", l.worker), -1) {
+		farsnap(t, "unpin", "--id", id, l.worker)
+	}
 	l.await("[ $(ls .zfs/snapshot | wc -l) = 2 ]")
 	l.link("cut")
 	l.reads(fresh+"/a/warm", "warm")
