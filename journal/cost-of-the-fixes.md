@@ -1,14 +1,29 @@
 # What the fixes cost
 
 Over 300 bugs were fixed after d25255d, with no work on speed. **Serial cold reads take 3% longer, for [the second copy](lost-disk-costs-fresh-fetches.md). `pin NAME` and `unpin` take 1.3 times as long.**
-The large burst's p99 was slower in five of the last six pairs, by 3 to 9%, which is within the spread of its runs. A new head takes as long as before, and an empty site takes 0.3 s longer to apply a small first tree.
+The large burst's p99 was slower in seven of the last twelve pairs, and its runs spread by more than the difference. Views with a read timeout [pay more](timeout-cuts-a-read-short.md), which these runs don't show. A new head takes as long as before, and an empty site takes 0.3 s longer to apply a small first tree.
 A named pin's grant and end now wait for the stores to record them, which is the likely cause for pins.
 
 No answer was wrong, and no worker or command failed, in any run.
 
-## The last sitting
+## The later sittings
 
 Each of these sittings had the method below, with one warm-up. The loop checked only the commands' exit statuses. Bursts are in seconds, and commands in milliseconds.
+
+## With all but the turn for spare writes
+
+The host was busy, and the large burst's times follow what it withheld. The new code used 5% more CPU in a whole run: 1,633 to 1,722 s against 1,475 to 1,579.
+
+| Commit | Large burst: median; p99; diff; first tree | Small burst: p99; first tree | `snapshot`; `pin`; `unpin` | CPU-seconds withheld |
+|---|---|---|---|---|
+| d25255d, the machine's first | 33.5; 48.2; 10.8; 16.3 | 6.80; 0.94 | 302; 52; 49 | 30 |
+| New, warm-up | 19.1; 23.9; 9.0; 14.4 | 6.81; 1.22 | 317; 69; 63 | 6 |
+| d25255d | 32.1; 35.1; 15.3; 16.1 | 6.88; 1.00 | 327; 59; 53 | 514 |
+| New | 23.8; 31.8; 11.7; 17.9 | 6.98; 1.17 | 311; 70; 64 | 173 |
+| d25255d | 19.8; 24.5; 8.8; 16.1 | 6.72; 0.81 | 308; 54; 47 | 26 |
+| New | 33.1; 37.3; 15.7; 18.6 | 6.92; 1.27 | 354; 81; 75 | 490 |
+| d25255d | 28.5; 32.2; 11.9; 19.2 | 6.85; 0.85 | 342; 61; 51 | 314 |
+| New | 24.6; 30.2; 11.5; 16.5 | 7.00; 1.20 | 295; 66; 57 | 199 |
 
 ## With the stores' reserves
 

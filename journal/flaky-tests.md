@@ -76,6 +76,8 @@ the user's error for the store's, a refused label that is kept, and eviction of 
 - `users/dead-mount-turns-into-an-empty-tree.sh` failed its set-up once: it took the agent for ended when only its first thread had. Seven copies of that check are now one, in `lib.sh`, which waits for the last thread.
 - At a load of 300, `directory.TestADeepTreeIsWalkedInTime` ran out of its three minutes, for a walk of 58 CPU-seconds under `-race`. In that run ZFS's `TestAnEvacuatedPinOutlivesBothCatalogs` failed too,
   in an emulator whose handshakes timed out before any fault. Starvation is inferred for both, and they are unchanged.
+- ZFS's `TestASiteSurvivesAPowerCut` waited in vain for the holds to fall to two, after a boot that kept the site down for 68 s. After a minute the site pins its head and the next as `restart-…`, as the manual says.
+  So the test depended on the speed of a boot. It now ends those pins first, and keeps its count and its limit.
 
 A tester who didn't write the first two changes read them.
 
