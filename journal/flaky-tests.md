@@ -85,6 +85,11 @@ A tester who didn't write the first two changes read them.
 - The test of space is as strict about evacuation: its assertions are the same, and it writes 910 MiB into less room. It may no longer guard `Cramped` in the btrfs driver, whose only test it was.
   With that check switched off it passed one run alone. The old set-up failed without it in 14 of 20 runs, ten at a time, which wasn't repeated. `Cramped` needs a test of its own.
 
+Another tester, who didn't write the change to `TestASiteSurvivesAPowerCut`, read it without running it. It is as strict about the power cut: the fault, the reads, `verify`, the count of two snapshots
+and the five minutes are the same. It ends only `restart-…` pins, and only after `verify`, so a leaked hold or snapshot still fails it, as does any other pin that keeps a third snapshot.
+It is looser in one side effect: it ends those pins however fast the boot was, so it no longer fails if a short stop makes them, or if there are too many.
+`control.TestAnOldStateKeepsItsHeadAndTheNextForALifetime` checks both, though not across a real reboot.
+
 ## A control that raced a snapshot
 
 With `CONTROL=1`, `core/late-site-never-lends-an-evacuated-tree.sh` failed its set-up in 9 of 24 runs. With both sites up, the recovered source may take snapshot 3 at once, and release 2 before the script has seen it.

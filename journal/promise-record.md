@@ -224,3 +224,20 @@ The first takeover came as snapshot 7 was being pinned, and the record has no tr
 
 The recorder doesn't aim at leaders or note who leads. Nine pauses and cuts hit voters. A separate script, with one job and no load, froze a leader's disk, left it alone with a restarted source,
 paused a leader, and paused both followers. The job read the right bytes, and only unneeded holds went. The gaps of the section above remain.
+
+## After the turn for spare writes
+
+The runs above lack the fix for [second copies on a busy disk](busy-disk-starves-a-second-copy.md). Another tester who changed no code made one run with it, beside a CI run.
+
+| Source | Sites | Seed | Load | Faults | Checked calls | Result |
+|---|---|---|---|---|---|---|
+| btrfs | 1 | 140001 | 2 min | 24 | 7,390 | Passes, and all 21 forgeries are caught |
+
+Its options were `-overlap 3 -leaks=false -keep -faults usual,retire,retire,retire,retire,retire,retire,retire-two,retire-two,retire-dead`.
+Five of the faults were retirements of stores, and lasted 5 to 10 s each. The longest call took 2 s. For want of time, the run didn't wait for `no-leak`.
+The recorder doesn't try to saturate a disk, so the run doesn't show that a spare write ever needed its turn.
+
+The tester also read the fix, and found no way for it to lose a write, make one twice, or miscount queued bytes or reserved room.
+
+**A lead, from reading only.** A turn is for one frame, but a put has about 2 MiB of them, waits for all, and has no deadline of its own. If bulk writes leave no room in any batch,
+a put of 32 frames takes 256 batches. So a retirement with many second copies to make onto such a disk advances, but may still be slow.
