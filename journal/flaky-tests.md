@@ -73,7 +73,7 @@ the user's error for the store's, a refused label that is kept, and eviction of 
   It didn't: that file stayed inline, and no chunk for small extents existed. Five of the six ended with only the 8 MiB of metadata that mkfs gives so small a disk, of which the kernel reserves 5.5.
   btrfs removes a second chunk of metadata whenever it is empty, and the test's own writes then take its place. So the set-up was wrong. It now balances the metadata into one chunk of 80 MiB first, and passed 36 of 36 runs beside those.
   Sizes, writes, limits and assertions are unchanged, and data has 655 MiB where it had up to 755.
-- `daemon.TestEveryMetricInARuleComesFromItsOwnRole` once got a status page from just before the first snapshot. A page's report is reused for 2 s on purpose, so that check is now inside the test's existing wait.
+- `daemon.TestEveryMetricInARuleComesFromItsOwnRole` once got a status page from just before the first snapshot. A page's report is reused for 2 s on purpose, so the test now lets those pass, and checks once as before. A second reader found a first version, which retried, too loose.
 - `users/dead-mount-turns-into-an-empty-tree.sh` failed its set-up once: it took the agent for ended when only its first thread had. Seven copies of that check are now one, in `lib.sh`, which waits for the last thread.
 - At a load of 300, `directory.TestADeepTreeIsWalkedInTime` ran out of its three minutes, for a walk of 58 CPU-seconds under `-race`. In that run ZFS's `TestAnEvacuatedPinOutlivesBothCatalogs` failed too,
   in an emulator whose handshakes timed out before any fault. Starvation is inferred for both, and they are unchanged.

@@ -75,7 +75,6 @@ func TestEveryMetricInARuleComesFromItsOwnRole(t *testing.T) {
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
 		for _, name := range []string{lab.Source, "catalog-0", "store-0", "worker-0"} {
 			scraped[name] = get(c, l.StatusURL(name)+"metrics")
-			assert.Contains(c, get(c, l.StatusURL(name)), "snapshot 1, taken", name) // A page may be two seconds old.
 		}
 		for _, metric := range regexp.MustCompile(`farsnap_\w+`).FindAllString(readRules(t, "farsnap.rules.yml"), -1) {
 			var exporters []string
@@ -93,8 +92,13 @@ func TestEveryMetricInARuleComesFromItsOwnRole(t *testing.T) {
 		assert.Contains(c, scraped["catalog-0"], "\nfarsnap_site_has_leader 1\n")
 		assert.Contains(c, scraped["catalog-0"], "\nfarsnap_replica_source_up 1\n")
 	}, 40*time.Second, 200*time.Millisecond)
-	for _, text := range scraped {
+	for name := range scraped {
+		get(t, l.StatusURL(name)) // This joins any report that is being made.
+	}
+	time.Sleep(2 * time.Second) // A page reuses its report for so long.
+	for name, text := range scraped {
 		promtool(t, text, "check", "metrics")
+		assert.Contains(t, get(t, l.StatusURL(name)), "snapshot 1, taken", name)
 	}
 
 	require.NoError(t, l.Kill("store-0"))
