@@ -1,0 +1,9 @@
+# `..` after a link puts the view elsewhere
+
+**Found by** a tester of the clients. In a linked directory, `run --at "$PWD/../data"` covered the `data` beside the link. The command read the worker's own files at the path that it had given, and succeeded. That breaks MOUNT2.
+
+**Cause.** `job.Prepare` cleans the path as text, and the kernel follows the link first.
+
+**Script.** `e2e/bugs/jobs/dots-after-a-link-put-the-view-elsewhere.sh`.
+
+Open.
