@@ -217,7 +217,7 @@ A tester who changed no code ran each seed once, beside a CI run. The code had t
 
 **Seed 130001.** A `warm` of one file exited with 1: "4.0 KiB of these files is cold again". The only fault then was `resets` at `x-worker0`, and the stores logged nothing.
 `warm` ends by asking each store what it holds. Its `auditor` leaves out a store whose call fails, with no second try, and `ColdBytes` takes all that the rest lack.
-So a reset connection would give this false alarm. That is inferred from the code: the record doesn't name silent stores, and there is no script. The judge found no unexcused failure of a read.
+So a reset connection would give this false alarm. The record doesn't name silent stores, but a script has since shown that, and it is [fixed](reset-makes-warm-call-a-file-cold.md). The judge found no unexcused failure of a read.
 
 **Seed 130004.** Each takeover deletes all the source's snapshots. The pin that `verify` named was made before the last two, so the loss is one that the manual allows, and `verifies` has no excuse for it.
 The first takeover came as snapshot 7 was being pinned, and the record has no truth for it. Its 103 views are the only ones without one. The judge is unchanged, and the run counts as failed.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
@@ -93,11 +94,13 @@ func (v service) Evict(ctx context.Context, request *pb.BlockRequest) (*pb.Block
 		calls.Go(func() {
 			ctx, cancel := p.whileUp(ctx)
 			defer cancel()
-			if dropped, err := p.client.Drop(ctx, request); err == nil {
+			_ = site.Persist(ctx, site.ReportPatience, func() error { // The caller then asks what is left.
+				dropped, err := p.client.Drop(ctx, request)
 				mu.Lock()
 				defer mu.Unlock()
-				most.DoneBytes = max(most.DoneBytes, dropped.DoneBytes)
-			}
+				most.DoneBytes = max(most.DoneBytes, dropped.GetDoneBytes())
+				return err
+			})
 		})
 	}
 	calls.Wait()

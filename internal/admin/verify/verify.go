@@ -150,15 +150,19 @@ func auditReserve(ctx context.Context, s *site.Site, store *pb.Member, request *
 	return []Result{r}
 }
 
-// auditPins asks the first catalog node that answers, and has a result only if something is wrong.
-func auditPins(ctx context.Context, s *site.Site, catalogs []*pb.Member) []Result {
+// auditPins asks the first catalog node that answers, and has a result only if something is wrong or none does.
+func auditPins(ctx context.Context, s *site.Site, catalogs []*pb.Member) (unanswered []Result) {
 	r := Result{Name: "evacuated", Role: "pins"}
 	for _, m := range catalogs {
-		audit, err := pb.NewReplicaClient(s.CatalogNode(m.Address)).AuditPins(ctx, &pb.Empty{})
+		audit, err := site.Inquire(ctx, site.ReportPatience, pb.NewReplicaClient(s.CatalogNode(m.Address)).AuditPins)
 		switch {
 		case status.Code(err) == codes.Aborted:
 			r.State, r.Detail = Unchecked, status.Convert(err).Message()
+		case status.Code(err) == codes.Unimplemented: // a mirror
+			continue
 		case err != nil:
+			r.State, r.Detail = Unchecked, fmt.Sprintf("catalog node %s: %s", cmp.Or(m.Name, m.Address), site.WhyNot(ctx, err))
+			unanswered = []Result{r}
 			continue
 		case len(audit.Hurt) > 0:
 			r.State = Damaged
@@ -168,7 +172,7 @@ func auditPins(ctx context.Context, s *site.Site, catalogs []*pb.Member) []Resul
 		}
 		return []Result{r}
 	}
-	return nil
+	return unanswered
 }
 
 // lastOf returns a stream's last message, having shown each to see.
@@ -222,7 +226,7 @@ func judgeCatalog(ctx context.Context, r Result, request *pb.AuditRequest, audit
 func auditStore(ctx context.Context, name string, store pb.StoreClient, contents bool, progress *Progress) Result {
 	r := Result{Name: name, Role: "store"}
 	var audit *pb.StoreAudit
-	before, err := store.Status(ctx, &pb.Empty{})
+	before, err := site.Inquire(ctx, site.ReportPatience, store.Status)
 	if err == nil {
 		stream, opening := store.Verify(ctx, &pb.StoreAuditRequest{Contents: contents})
 		audit, err = lastOf(stream, opening, func(a *pb.StoreAudit) { progress.store(name, a.Bytes, before.UsedBytes) })

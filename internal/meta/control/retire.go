@@ -102,7 +102,7 @@ func isUnlisted(ctx context.Context, s *site.Site, current *pb.Site, name string
 	return slices.ContainsFunc(current.Stores, func(m *pb.Member) bool {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
-		report, _ := s.Store(m.Address).Status(ctx, &pb.Empty{})
+		report, _ := site.Inquire(ctx, site.ReportPatience, s.Store(m.Address).Status)
 		return slices.Contains(report.GetUnlisted(), name)
 	})
 }
@@ -129,15 +129,15 @@ func requireSilent(ctx context.Context, s *site.Site, current *pb.Site, names []
 		}
 	}
 	probe(current.Stores, pki.Store, func(address string) (string, error) {
-		report, err := s.Store(address).Status(ctx, &pb.Empty{})
+		report, err := site.Inquire(ctx, probeTimeout, s.Store(address).Status)
 		return report.GetName(), err
 	})
 	probe(current.Catalogs, pki.Catalog, func(address string) (string, error) {
-		standing, err := pb.NewQuorumClient(s.CatalogNode(address)).Survey(ctx, &pb.Empty{})
+		standing, err := site.Inquire(ctx, probeTimeout, pb.NewQuorumClient(s.CatalogNode(address)).Survey)
 		return standing.GetSeat().GetName(), err
 	})
 	probe(current.Mirrors, pki.Catalog, func(address string) (string, error) {
-		report, err := pb.NewReplicaClient(s.CatalogNode(address)).Status(ctx, &pb.Empty{})
+		report, err := site.Inquire(ctx, probeTimeout, pb.NewReplicaClient(s.CatalogNode(address)).Status)
 		return report.GetNode(), err
 	})
 	return probes.Wait()

@@ -69,7 +69,7 @@ func ListWorkers(ctx context.Context, s *site.Site) (all []*pb.Worker, failures 
 	all = []*pb.Worker{}
 	for _, m := range members {
 		calls.Go(func() {
-			reply, err := pb.NewControlClient(s.CatalogNode(m.Address)).Workers(ctx, &pb.Empty{})
+			reply, err := site.Inquire(ctx, site.ReportPatience, pb.NewControlClient(s.CatalogNode(m.Address)).Workers)
 			mu.Lock()
 			defer mu.Unlock()
 			all = append(all, reply.GetWorkers()...)

@@ -31,8 +31,8 @@ func askStatus[Report any](ctx context.Context, limit time.Duration, conn grpc.C
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	pinged, report := make(chan error, 1), new(Report)
-	go func() { pinged <- wire.Ping(ctx, conn) }()
-	err := conn.Invoke(ctx, method, &pb.Empty{}, report)
+	go func() { pinged <- Persist(ctx, ReportPatience, func() error { return wire.Ping(ctx, conn) }) }()
+	err := Persist(ctx, ReportPatience, func() error { return conn.Invoke(ctx, method, &pb.Empty{}, report) })
 	if err == nil {
 		return report, "", false
 	}
@@ -54,7 +54,7 @@ func markSlow(survey *pb.SiteSurvey) {
 	}
 }
 
-// Survey asks every node how it is, once. It takes a few seconds at most, whoever
+// Survey asks every node how it is. It takes a few seconds at most, whoever
 // is down.
 func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 	members := s.Members(ctx)
@@ -91,7 +91,7 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 			first.Do(func() {
 				ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 				defer cancel()
-				reply, _ := pb.NewControlClient(conn).Pins(ctx, &pb.Empty{}) // The report still has their count.
+				reply, _ := Inquire(ctx, ReportPatience, pb.NewControlClient(conn).Pins) // The report still has their count.
 				survey.Pins = reply.GetPins()
 			})
 		})
@@ -120,9 +120,13 @@ func (s *Site) Members(ctx context.Context) *pb.Site {
 		configured.Catalogs = append(configured.Catalogs, &pb.Member{Address: address})
 		go func() {
 			var site *pb.Site
-			if stream, err := pb.NewControlClient(s.CatalogNode(address)).WatchSite(ctx, &pb.Empty{}); err == nil {
-				site, _ = stream.Recv()
-			}
+			_ = Persist(ctx, ReportPatience, func() error {
+				stream, err := pb.NewControlClient(s.CatalogNode(address)).WatchSite(ctx, &pb.Empty{})
+				if err == nil {
+					site, err = stream.Recv()
+				}
+				return err
+			})
 			answers <- site
 		}()
 	}

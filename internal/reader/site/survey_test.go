@@ -2,10 +2,13 @@ package site
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
@@ -64,5 +67,40 @@ func TestANodeThatIsKnownToAnswerIsSlowAndASilentOneIsNot(t *testing.T) {
 			slow = append(slow, a.Slow)
 		}
 		require.Equal(t, []bool{true, true, false, false}, slow)
+	})
+}
+
+// shakyNode fails the first call of each kind.
+type shakyNode struct {
+	pb.UnimplementedReplicaServer
+	pb.UnimplementedControlServer
+	called sync.Map
+}
+
+func (n *shakyNode) fate(method string) error {
+	if _, again := n.called.LoadOrStore(method, true); !again {
+		return status.Error(codes.Unavailable, "connection reset by peer")
+	}
+	return nil
+}
+
+func (n *shakyNode) Status(context.Context, *pb.Empty) (*pb.ReplicaReport, error) {
+	return &pb.ReplicaReport{Control: &pb.ControlReport{Available: true}}, n.fate("Status")
+}
+
+func (n *shakyNode) Pins(context.Context, *pb.Empty) (*pb.PinsReply, error) {
+	return &pb.PinsReply{Pins: []*pb.Pin{{Name: "job"}}}, n.fate("Pins")
+}
+
+func TestASurveyTakesNoSingleFailureForAnAnswer(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T, n *network) {
+		server, node := n.ca.Identity(pki.Catalog).NewServer(), &shakyNode{}
+		server.Register(&pb.Replica_ServiceDesc, node, wire.Access{"Status": {pki.Worker}})
+		server.Register(&pb.Control_ServiceDesc, node, wire.Access{"Pins": {pki.Worker}})
+		survey := n.connect(n.serve(server).address, "dead").Survey(t.Context())
+		require.Empty(t, survey.Catalogs[0].Error)
+		require.Len(t, survey.Pins, 1)
+		require.Equal(t, "connection refused", survey.Catalogs[1].Error)
 	})
 }

@@ -223,9 +223,6 @@ func (v *View) Close() {
 // Pin returns the view's pin, which the caller must not change.
 func (v *View) Pin() *pb.Pin { return v.pin }
 
-// Stale reports whether the pin has ended, and may ask the destination.
-func (v *View) Stale(ctx context.Context) bool { return v.lease.Over(ctx) }
-
 // Account returns what the view's requests for blocks are charged to.
 func (v *View) Account() string { return v.job }
 
@@ -243,6 +240,13 @@ func (v *View) hintWait(usual time.Duration) time.Duration {
 // Root returns the top directory.
 func (v *View) Root() tree.Entry { return v.root }
 
+// cancelOnceOver ends a call staleGrace after the view or its pin has ended.
+func (v *View) cancelOnceOver(cancel context.CancelCauseFunc) (stop func() bool) {
+	return context.AfterFunc(v.ctx, func() {
+		time.AfterFunc(staleGrace, func() { cancel(context.Cause(v.ctx)) })
+	})
+}
+
 // wait runs a call to the destination within the view's limits, and says which
 // of them cut it short.
 func (v *View) wait(ctx context.Context, what lease.Wait, call func(context.Context) error) error {
@@ -251,9 +255,7 @@ func (v *View) wait(ctx context.Context, what lease.Wait, call func(context.Cont
 	if timeout := v.options.ReadTimeout; timeout > 0 && ctx.Value(untimed{}) == nil {
 		defer time.AfterFunc(timeout, func() { cancel(ErrTimeout) }).Stop()
 	}
-	defer context.AfterFunc(v.ctx, func() {
-		time.AfterFunc(staleGrace, func() { cancel(context.Cause(v.ctx)) })
-	})()
+	defer v.cancelOnceOver(cancel)()
 	defer v.lease.Waiting(what)()
 	err := call(ctx)
 	switch {

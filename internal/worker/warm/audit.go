@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
@@ -21,6 +22,8 @@ const (
 	evictBlocks = 8192
 	// evictWait is how long one store may take over those before the next is asked.
 	evictWait = 30 * time.Second
+	// doubtWait is how long a warm goes on asking for a silent store, while the others lack some of what was fetched.
+	doubtWait = 30 * time.Second
 )
 
 // auditor does an estimate or an evict. It names files to the stores, which name the
@@ -32,6 +35,8 @@ type auditor struct {
 	evicting bool
 	view     *view.View // of next
 	next     []file
+	// doubtEnds is set for a warm's last check. The time runs from its first call.
+	doubtEnds func() time.Time
 }
 
 func (a *auditor) add(v *view.View, files []file) error {
@@ -58,24 +63,11 @@ func (a *auditor) do(files []file) error {
 	slices.SortFunc(files, func(x, y file) int { return cmp.Compare(x.stub.Ino, y.stub.Ino) })
 
 	var held, kept int64
-	var evictable []block.ID
-	err := a.holdings(files, func(f *file, id block.ID) (err error) {
-		held += f.share(id)
-		if a.evicting {
-			if evictable = append(evictable, id); len(evictable) == evictBlocks {
-				evictable, err = evictable[:0], a.evict(evictable)
-			}
-		}
-		return err
-	})
-	if err == nil && len(evictable) > 0 {
-		err = a.evict(evictable)
-	}
-	if err == nil && a.evicting && held > 0 {
-		err = a.holdings(files, func(f *file, id block.ID) error {
-			kept += f.share(id)
-			return nil
-		})
+	var err error
+	if !a.evicting {
+		held, err = a.measure(files, total)
+	} else if held, err = a.evictAll(files); err == nil && held > 0 {
+		kept, err = a.measure(files, total)
 	}
 	if err != nil {
 		return err
@@ -89,12 +81,50 @@ func (a *auditor) do(files []file) error {
 	return nil
 }
 
+// measure returns how many of the files' total bytes the stores have.
+func (a *auditor) measure(files []file, total int64) (int64, error) {
+	for skip := a.totals.report().SilentStores; ; skip = nil {
+		var held int64
+		silent, err := a.holdings(files, skip, func(f *file, id block.ID) error {
+			held += f.share(id)
+			return nil
+		})
+		if held == total || len(silent) == 0 || a.doubtEnds == nil || time.Now().After(a.doubtEnds()) {
+			a.totals.silent(silent)
+			return held, err
+		}
+		if !monitor.Sleep(a.ctx, reportInterval) {
+			return 0, a.ctx.Err()
+		}
+	}
+}
+
+// evictAll returns how many of the files' bytes the stores had.
+func (a *auditor) evictAll(files []file) (held int64, err error) {
+	var evictable []block.ID
+	silent, err := a.holdings(files, a.totals.report().SilentStores, func(f *file, id block.ID) (err error) {
+		held += f.share(id)
+		if evictable = append(evictable, id); len(evictable) == evictBlocks {
+			evictable, err = evictable[:0], a.evict(evictable)
+		}
+		return err
+	})
+	a.totals.silent(silent)
+	if err == nil && len(evictable) > 0 {
+		err = a.evict(evictable)
+	}
+	return held, err
+}
+
 // evict asks the first store that answers, which passes the word to the others.
 func (a *auditor) evict(ids []block.ID) error {
-	stores, err := a.stores()
+	stores, err := a.stores(a.totals.report().SilentStores)
 	for _, store := range stores {
 		ctx, cancel := context.WithTimeout(a.ctx, evictWait)
-		_, err = a.site.Store(store.Address).Evict(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids)})
+		err = site.Persist(ctx, site.ReportPatience, func() error {
+			_, err := a.site.Store(store.Address).Evict(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids)})
+			return err
+		})
 		cancel()
 		if err == nil {
 			return nil

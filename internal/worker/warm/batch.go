@@ -1,13 +1,12 @@
 package warm
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"farsnap/internal/model/block"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
-	"farsnap/internal/rpc/pb"
 )
 
 // The batches under way cover 384 MiB, five times what 10 Gb/s carries in 60 ms,
@@ -44,7 +43,6 @@ func (b *batch) sum(some []block.ID) (total int64) {
 // batcher does a warm. It cuts files into batches, and has the stores fetch each.
 type batcher struct {
 	*callPool
-	site   *site.Site
 	totals *tally
 	next   batch
 }
@@ -81,16 +79,15 @@ func (b *batcher) flush() {
 
 func (b *batcher) do(work *batch) error {
 	// Hydrated blocks are asked for too, so that the stores see who wants them.
-	fetched, err := b.site.Hydrate(b.ctx, site.Ask{Class: pb.Class_CLASS_BACKGROUND, Job: work.view.Account()}, work.ids)
-	if err != nil {
+	fetched, err := work.view.Warm(b.ctx, work.ids)
+	if errors.Is(err, view.ErrStale) {
+		return fmt.Errorf("%w; warm a live pin, or the newest snapshot", err)
+	} else if err != nil {
 		return err
 	}
 	// A block that was asked of a second store has been counted twice.
 	lacked := min(fetched.ColdBytes, work.length) * work.total / work.length
 	failed := work.sum(slices.Concat(fetched.Gone, fetched.Failed))
-	if failed > 0 && work.view.Stale(b.ctx) { // The source keeps nothing for an ended pin.
-		return fmt.Errorf("%w; warm a live pin, or the newest snapshot", view.ErrStale)
-	}
 	b.totals.update(func(r *Report) {
 		r.DoneBytes += work.total
 		r.MissingBytes += max(lacked, failed)

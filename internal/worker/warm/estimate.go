@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -73,7 +74,7 @@ func (t *Task) measureRoom(ctx context.Context, totals *tally) error {
 	var calls errgroup.Group
 	for i, store := range current.Stores {
 		calls.Go(func() error {
-			report, err := t.Site.Store(store.Address).Status(ctx, &pb.Empty{})
+			report, err := site.Inquire(ctx, site.ReportPatience, t.Site.Store(store.Address).Status)
 			if !store.Retiring {
 				rooms[i] = report.GetUsableBytes() - report.GetKeptBytes()
 			}

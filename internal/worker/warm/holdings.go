@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -22,20 +23,20 @@ const storeTimeout = 5 * time.Second
 // holder is one store's list of blocks, as far as it has arrived.
 type holder struct {
 	name   string
-	stream pb.Store_HoldingsClient
+	store  pb.StoreClient
+	ctx    context.Context
 	cancel context.CancelFunc
-	ids    []byte // packed, so that they compare as the store sorts them
-	err    error  // io.EOF after the last
+	files  []file                  // those that the list has yet to pass
+	stream pb.Store_HoldingsClient // nil after a failure
+	ids    []byte                  // packed, so that they compare as the store sorts them
+	last   []byte                  // the one that pop last took
+	err    error                   // io.EOF after the last
 }
 
 // head returns the store's next block, or nil.
 func (h *holder) head() []byte {
-	for len(h.ids) < block.IDSize && h.err == nil {
-		var reply *pb.HoldingsReply
-		silence := time.AfterFunc(storeTimeout, h.cancel)
-		reply, h.err = h.stream.Recv()
-		silence.Stop()
-		h.ids = reply.GetIds()
+	if len(h.ids) < block.IDSize && h.err == nil {
+		h.err = site.Persist(h.ctx, site.ReportPatience, h.receive)
 	}
 	if h.err != nil {
 		return nil
@@ -43,12 +44,46 @@ func (h *holder) head() []byte {
 	return h.ids[:block.IDSize]
 }
 
-// holdings calls found once for each block of the files that any store has. The files
-// must be sorted by inode.
-func (a *auditor) holdings(files []file, found func(*file, block.ID) error) error {
+// pop passes the head. The files are those from its inode on.
+func (h *holder) pop(files []file) {
+	h.files, h.last, h.ids = files, h.ids[:block.IDSize], h.ids[block.IDSize:]
+}
+
+// receive waits for more blocks. After a failure it asks again from the last block's file, and skips what it has had.
+func (h *holder) receive() (err error) {
+	silence := time.AfterFunc(storeTimeout, h.cancel)
+	defer silence.Stop()
+	if h.stream == nil {
+		h.stream, err = h.store.Holdings(h.ctx, holdingsRequest(h.files))
+	}
+	for err == nil && len(h.ids) < block.IDSize {
+		var reply *pb.HoldingsReply
+		silence.Reset(storeTimeout)
+		reply, err = h.stream.Recv()
+		for h.ids = reply.GetIds(); len(h.ids) >= block.IDSize && bytes.Compare(h.ids[:block.IDSize], h.last) <= 0; {
+			h.ids = h.ids[block.IDSize:]
+		}
+	}
+	if err != nil {
+		h.stream = nil
+	}
+	return err
+}
+
+func holdingsRequest(files []file) *pb.HoldingsRequest {
+	request, last := &pb.HoldingsRequest{InodeSteps: make([]uint64, len(files))}, uint64(0)
+	for i, f := range files {
+		request.InodeSteps[i], last = uint64(f.stub.Ino)-last, uint64(f.stub.Ino)
+	}
+	return request
+}
+
+// holdings calls found once for each block of the files that any store has, and returns the stores
+// that it skipped or didn't hear to the end. The files must be sorted by inode.
+func (a *auditor) holdings(files []file, skip []string, found func(*file, block.ID) error) (silent []string, err error) {
 	ctx, cancel := context.WithCancel(a.ctx)
 	defer cancel()
-	holders, err := a.ask(ctx, files)
+	holders, err := a.ask(ctx, files, skip)
 	for err == nil {
 		var least []byte
 		for _, h := range holders {
@@ -57,76 +92,64 @@ func (a *auditor) holdings(files []file, found func(*file, block.ID) error) erro
 			}
 		}
 		if least == nil {
-			return a.conclude(holders)
-		}
-		for _, h := range holders {
-			if bytes.Equal(h.head(), least) {
-				h.ids = h.ids[block.IDSize:]
-			}
+			return a.conclude(holders, skip)
 		}
 		var id block.ID
 		id, err = block.ParseID(least)
 		for len(files) > 0 && files[0].stub.Ino < id.Stub.Ino {
 			files = files[1:]
 		}
+		for _, h := range holders {
+			if bytes.Equal(h.head(), least) {
+				h.pop(files)
+			}
+		}
 		if err == nil && len(files) > 0 && files[0].stub == id.Stub { // not another version
 			err = found(&files[0], id)
 		}
 	}
-	return err
+	return nil, err
 }
 
-// ask starts a call to each store that hasn't failed the task.
-func (a *auditor) ask(ctx context.Context, files []file) (holders []*holder, err error) {
-	stores, err := a.stores()
+// ask waits for each store's first blocks.
+func (a *auditor) ask(ctx context.Context, files []file, skip []string) (holders []*holder, err error) {
+	stores, err := a.stores(skip)
 	if err != nil {
 		return nil, err
-	}
-	request, last := &pb.HoldingsRequest{InodeSteps: make([]uint64, len(files))}, uint64(0)
-	for i, f := range files {
-		request.InodeSteps[i], last = uint64(f.stub.Ino)-last, uint64(f.stub.Ino)
 	}
 	var calls sync.WaitGroup
 	for _, store := range stores {
 		ctx, cancel := context.WithCancel(ctx)
-		h := &holder{name: store.Name, cancel: cancel}
+		h := &holder{name: store.Name, store: a.site.Store(store.Address), ctx: ctx, cancel: cancel, files: files}
 		holders = append(holders, h)
-		calls.Go(func() {
-			silence := time.AfterFunc(storeTimeout, cancel)
-			h.stream, h.err = a.site.Store(store.Address).Holdings(ctx, request)
-			silence.Stop()
-			h.head()
-		})
+		calls.Go(func() { h.head() })
 	}
 	calls.Wait()
 	return holders, nil
 }
 
-// stores returns those that haven't failed the task.
-func (a *auditor) stores() ([]*pb.Member, error) {
+func (a *auditor) stores(skip []string) ([]*pb.Member, error) {
 	current, err := a.site.Current(a.ctx)
-	silent := a.totals.report().SilentStores
-	return slices.DeleteFunc(slices.Clone(current.GetStores()), func(m *pb.Member) bool { return slices.Contains(silent, m.Name) }), err
+	return slices.DeleteFunc(slices.Clone(current.GetStores()), func(m *pb.Member) bool { return slices.Contains(skip, m.Name) }), err
 }
 
-// conclude notes the stores that failed, and fails if all have.
-func (a *auditor) conclude(holders []*holder) error {
+// conclude adds the stores that failed to the skipped, and fails if none is left.
+func (a *auditor) conclude(holders []*holder, skipped []string) (silent []string, err error) {
 	if err := a.ctx.Err(); err != nil {
-		return err
+		return nil, err
 	}
-	answered, why := false, "none is up"
+	silent, answered, why := slices.Clone(skipped), false, "none is up"
 	for _, h := range holders {
 		if errors.Is(h.err, io.EOF) {
 			answered = true
 		} else {
-			a.totals.silent(h.name)
-			why = status.Convert(h.err).Message()
+			silent, why = append(silent, h.name), status.Convert(h.err).Message()
 		}
 	}
 	if !answered {
-		return noStore(why)
+		return silent, noStore(why)
 	}
-	return nil
+	return silent, nil
 }
 
 func noStore(why string) error { return fmt.Errorf("no store answers (%s); see `farsnap status`", why) }

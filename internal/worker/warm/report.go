@@ -79,10 +79,12 @@ func (t *tally) badLine(why string) {
 	})
 }
 
-func (t *tally) silent(store string) {
+func (t *tally) silent(stores []string) {
 	t.update(func(r *Report) {
-		if !slices.Contains(r.SilentStores, store) {
-			r.SilentStores = append(slices.Clip(r.SilentStores), store)
+		for _, store := range stores {
+			if !slices.Contains(r.SilentStores, store) {
+				r.SilentStores = append(slices.Clip(r.SilentStores), store)
+			}
 		}
 	})
 }
@@ -163,6 +165,8 @@ func (r Report) Err() error {
 	switch {
 	case r.FailedBytes > 0:
 		return fmt.Errorf("the source no longer holds or can't read %s of these files; `farsnap status` may say why", size(r.FailedBytes))
+	case r.ColdBytes > 0 && len(r.SilentStores) > 0:
+		return fmt.Errorf("%s of these files is on none of the stores that answer; see `farsnap status`, and warm them again", size(r.ColdBytes))
 	case r.ColdBytes > 0:
 		return fmt.Errorf("%s of these files is cold again: the stores had no room to keep it, or one has failed; "+
 			"see `farsnap status`, or warm a part at a time", size(r.ColdBytes))

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,6 +49,7 @@ type Task struct {
 
 	sourcePath sourcePath
 	views      map[string]*view.View // by the id that Open got
+	confirming bool                  // the stores have said that they fetched everything
 }
 
 // Run does the task. Ending ctx also cancels the fetches that nobody else wants.
@@ -60,6 +62,7 @@ func (t *Task) Run(ctx context.Context) (Report, error) {
 			return err
 		}
 		audit := &tally{}
+		t.confirming = totals.report().FailedBytes == 0
 		err := t.pass(ctx, pb.WarmVerb_WARM_VERB_ESTIMATE, audit)
 		totals.update(func(r *Report) { r.ColdBytes, r.SilentStores = audit.sums.MissingBytes, audit.sums.SilentStores })
 		return err
@@ -163,11 +166,14 @@ func (t *Task) work(ctx context.Context, verb pb.WarmVerb, totals *tally, parts 
 	worker := walker{may: t.May, sourcePath: t.sourcePath, seen: map[*view.View]seen{}}
 	var flush func()
 	if verb == pb.WarmVerb_WARM_VERB_WARM {
-		b := &batcher{callPool: c, site: t.Site, totals: totals}
+		b := &batcher{callPool: c, totals: totals}
 		worker.visit, worker.denied, worker.unfollowed, flush = b.add, func() {}, func(int64) {}, b.flush
 		c.calls.SetLimit(batchesOut)
 	} else {
 		a := &auditor{callPool: c, site: t.Site, totals: totals, evicting: verb == pb.WarmVerb_WARM_VERB_EVICT}
+		if t.confirming {
+			a.doubtEnds = sync.OnceValue(func() time.Time { return time.Now().Add(doubtWait) })
+		}
 		worker.visit, worker.denied, flush = a.add, totals.deny, a.flush
 		if !a.evicting {
 			worker.unfollowed = totals.unfollowed
