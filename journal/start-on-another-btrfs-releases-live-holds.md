@@ -1,0 +1,11 @@
+# One start on another btrfs releases live holds
+
+**Found by** a tester of the operator's tools. Script: `e2e/bugs/operator/start-on-another-btrfs-releases-live-holds.sh`.
+
+`subvolume` is changed to a copy on another btrfs, as in a move to new disks, or another btrfs is mounted in its place. `doctor` passes. Running jobs get `EIO`, though the first btrfs still has their holds.
+When the change is undone, the source deletes those holds, so the files are lost for good. That breaks PIN1 and B12, and the manual's rule that a hold which the source can't see stays.
+
+**Cause.** `openDirs` (`internal/source/driver/btrfs/dirs.go`) skips the record of a directory on another file system, so its holds count as deleted, not as unseen. The destination moves the pins
+to the new head, with their files lost, and nothing needs the old holds when they return.
+
+Open.
