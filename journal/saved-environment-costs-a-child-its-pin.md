@@ -6,4 +6,6 @@
 
 **Script.** `e2e/bugs/slurm/saved-environment-costs-a-child-its-pin.sh`.
 
-Open.
+**Fix.** Only the controller's copy needs that variable. The plug-in sets it in `sbatch` alone, and takes it from each step's environment, so nobody can save it. Without it, the sweep believes no name in the file. The script is the test.
+
+**Cost.** None. A file that was saved under an older plug-in still has the variable.

@@ -309,6 +309,7 @@ int slurm_spank_init(spank_t sp, int, char **)
  * time of submission. Unlike Slurm's own, that outlasts a requeue, so it tells the job from an
  * earlier one with its id. SEEN tells the sweep that the job's environment has the pin's name, if
  * there is one. An empty name there would hide one from `--export`, which the job must refuse.
+ * No shell or task may get SEEN, since it could save it for a later job's `--export-file`.
  */
 static int submit_flags(spank_t sp)
 {
@@ -332,7 +333,9 @@ static int submit_flags(spank_t sp)
 	for (int i = 0; i < FLAGS; i++)
 		if (spank_job_control_setenv(sp, variables[i] + strlen("SLURM_"), getenv(variables[i]) ?: "", 1))
 			return -1;
-	return setenv(SEEN, "1", 1) || spank_job_control_setenv(sp, "FARSNAP_SUBMISSION", submission, 1) ? -1 : 0;
+	if (strstr(program_invocation_short_name, "sbatch") && setenv(SEEN, "1", 1))
+		return -1;
+	return spank_job_control_setenv(sp, "FARSNAP_SUBMISSION", submission, 1) ? -1 : 0;
 }
 
 int slurm_spank_job_prolog(spank_t sp, int argc, char **argv)
@@ -359,6 +362,7 @@ int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
 		return submit_flags(sp);
 	if (spank_remote(sp) != 1 || spank_get_item(sp, S_JOB_STEPID, &step) || step == SLURM_EXTERN_CONT)
 		return 0;
+	spank_unsetenv(sp, SEEN);
 	stepd = getpid();
 	spank_get_item(sp, S_JOB_ID, &steps_job);
 	stepd_pidfd = syscall(SYS_pidfd_open, stepd, 0);

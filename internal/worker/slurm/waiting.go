@@ -64,19 +64,20 @@ func (known submissions) wanted(ctx context.Context, stateDir string, jobs map[s
 // readSubmission reads a batch job's environment from the controller's state, since no
 // command shows it. The file is a count of four bytes, then settings that each end with a
 // NUL. The plug-in always sets a variable, but `sbatch --export-file` drops it, and
-// `salloc` and `srun` leave no file.
+// `salloc` and `srun` leave no file. Without that variable, a pin's name there may be an earlier job's.
 func readSubmission(ctx context.Context, stateDir string, job queued) submission {
 	text, _ := os.ReadFile(filepath.Join(stateDir, fmt.Sprintf("hash.%d/job.%d/environment", job.leader%10, job.leader)))
+	var asked submission
 	seen := false
 	for setting := range bytes.SplitSeq(text[min(4, len(text)):], []byte{0}) {
 		if name, found := bytes.CutPrefix(setting, []byte(pinVariable+"=")); found {
 			resolved, err := lease.ResolveName(string(name[:min(len(name), maxNameBytes)]))
-			return submission{name: resolved, unknown: err != nil} // The nodes may know a user whom the controller doesn't.
+			asked = submission{name: resolved, unknown: err != nil} // The nodes may know a user whom the controller doesn't.
 		}
 		seen = seen || bytes.HasPrefix(setting, []byte(seenVariable+"="))
 	}
 	if seen {
-		return submission{}
+		return asked
 	}
 	// A scrontab entry is always queued, and can name no pin.
 	cron, _ := isCron(ctx, fmt.Sprint(job.leader))
