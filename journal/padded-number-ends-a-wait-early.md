@@ -6,4 +6,6 @@
 
 **Script.** `e2e/bugs/clients/padded-number-ends-a-wait-early.sh`.
 
-Open.
+**Fix.** The flag is read as a decimal number. No other verb outside `lab` has a flag of that type. The script is the test. The same tester saw `pins >/dev/full` succeed, so a report that can't be written now fails, as JSON did.
+
+**Cost.** None.

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -90,8 +91,9 @@ func reports(cmd *cobra.Command) reporter {
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return func(result any, text func(io.Writer)) error {
 		if !*asJSON {
-			text(cmd.OutOrStdout())
-			return nil
+			out := bufio.NewWriter(cmd.OutOrStdout())
+			text(out)
+			return out.Flush()
 		}
 		return printJSON(cmd.OutOrStdout(), result)
 	}

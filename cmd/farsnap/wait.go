@@ -1,6 +1,9 @@
 package main
 
 import (
+	"errors"
+	"strconv"
+
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/meta/replica"
@@ -15,7 +18,14 @@ func init() {
 		Example: "  farsnap wait --snapshot 42 --timeout 10m",
 		Args:    cobra.NoArgs,
 	}
-	number := cmd.Flags().Uint64("snapshot", 0, "the snapshot's number (default: the source's newest)")
+	var number uint64
+	// The library's own numbers are octal after a zero.
+	cmd.Flags().Func("snapshot", "the snapshot's `number` (default: the source's newest)", func(text string) (err error) {
+		if number, err = strconv.ParseUint(text, 10, 64); err != nil {
+			return errors.New("give a number, such as 42")
+		}
+		return nil
+	})
 	timeout := cmd.Flags().Duration("timeout", 0, "fail after this long (default: never)")
 	report := reports(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -24,7 +34,7 @@ func init() {
 			return err
 		}
 		defer conn.Close()
-		head, err := replica.WaitFor(cmd.Context(), conn, *number, *timeout)
+		head, err := replica.WaitFor(cmd.Context(), conn, number, *timeout)
 		if err != nil {
 			return err
 		}
