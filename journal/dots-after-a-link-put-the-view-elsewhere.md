@@ -6,4 +6,6 @@
 
 **Script.** `e2e/bugs/jobs/dots-after-a-link-put-the-view-elsewhere.sh`.
 
-Open.
+**Fix.** `abspath.Of` follows links up to the last `..`. It also replaces `filepath.Abs` for `mount`, for Slurm's `--at` and for `--config`, where `../x.toml` in a linked directory put the config's relative paths elsewhere. The tests are the script and `abspath.TestDotsGoUpFromWhereALinkLeads`.
+
+**Cost.** None.

@@ -6,4 +6,6 @@
 
 **Script.** `e2e/bugs/slurm/whole-tree-joins-a-subtrees-pin.sh`.
 
-Open.
+**Fix.** The top becomes `/`. The test is `slurm.TestTheTopOfTheTreeIsASubtreeThatWasAskedFor`.
+
+**Cost.** None.

@@ -19,6 +19,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"farsnap/internal/base/abspath"
 )
 
 // maxFileSize is far more than any config needs.
@@ -33,7 +35,7 @@ func Load(path string) (*Config, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if c.Path, err = filepath.Abs(path); err != nil {
+	if c.Path, err = abspath.Of(path); err != nil {
 		return nil, err
 	}
 	for _, p := range c.Paths() {

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"net"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/base/abspath"
 	"farsnap/internal/base/config"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
@@ -112,7 +112,7 @@ func (c *Client) giveDir(path string) (absolute string, err error) {
 		return "", err
 	}
 	c.socket.Give(dir)
-	return filepath.Abs(path)
+	return abspath.Of(path)
 }
 
 // Borrow returns a view's mount, attached nowhere. It works until Return, or until

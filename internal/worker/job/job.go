@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/abspath"
 	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/advice"
@@ -52,20 +53,23 @@ func Prepare(ctx context.Context, cfg *config.Config, r *pb.ViewRequest) (*Job, 
 	signal.Notify(signals, unix.SIGTERM, unix.SIGINT)
 	ignoreAsAtStart()
 	defer context.AfterFunc(ctx, func() { signal.Stop(signals) })() // so that another Ctrl-C can kill a wait for the disk
-	at := filepath.Clean(string(r.Path))
+	at := string(r.Path)
 	if !filepath.IsAbs(at) {
 		// Not $PWD: a change to one of its links would count as the loss of the view.
 		dir, err := unix.Getwd()
 		if err != nil {
 			return nil, os.NewSyscallError("getwd", err)
 		}
-		at = filepath.Join(dir, at)
+		at = dir + "/" + at
 	}
 	dir, err := mounts.OpenDir(at)
 	if err != nil {
 		return nil, fmt.Errorf("--at: %w; give a directory that exists", err)
 	}
 	dir.Close()
+	if at, err = abspath.Of(at); err != nil {
+		return nil, fmt.Errorf("--at: %w", err)
+	}
 	if resolved, _ := filepath.EvalSymlinks(at); resolved == "/" {
 		return nil, fmt.Errorf("--at: a view can't replace the root directory; give one below it")
 	}

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/abspath"
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/reader/lease"
@@ -47,6 +48,10 @@ type outageError struct{ error }
 func Attach(ctx context.Context, cfg *config.Config, options Options, description io.Reader, variables io.Writer) error {
 	if !filepath.IsAbs(options.At) || filepath.Clean(options.At) == "/" {
 		return errors.New("--at must be an absolute path below /; correct it in plugstack.conf")
+	}
+	var err error
+	if options.At, err = abspath.Of(options.At); err != nil {
+		return fmt.Errorf("--at: %w; correct it in plugstack.conf", err)
 	}
 	s, err := readStep(description)
 	if err != nil {
@@ -186,7 +191,10 @@ func sameSubtree(a, b []byte, at string) bool {
 
 // withinTree takes a subtree from the top of the tree, or by the path that jobs see it at.
 func withinTree(subtree []byte, at string) []byte {
-	if rest, found := bytes.CutPrefix(subtree, []byte(filepath.Clean(at))); found && (len(rest) == 0 || rest[0] == '/') {
+	switch rest, found := bytes.CutPrefix(subtree, []byte(filepath.Clean(at))); {
+	case found && len(rest) == 0:
+		return []byte("/") // An empty subtree would join a pin of any.
+	case found && rest[0] == '/':
 		return rest
 	}
 	return subtree

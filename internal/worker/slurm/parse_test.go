@@ -68,3 +68,9 @@ func TestAPrologKnowsTheSubmissionWithAnyPlugIn(t *testing.T) {
 	require.NoError(t, err)
 	assert.EqualValues(t, 100, s.submitted.Submission)
 }
+
+func TestTheTopOfTheTreeIsASubtreeThatWasAskedFor(t *testing.T) {
+	for given, want := range map[string]string{"": "", "/data": "/", "/data/": "/", "/data/a": "/a", "/database": "/database"} {
+		assert.Equal(t, want, string(withinTree([]byte(given), "/data/")), given)
+	}
+}
