@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -44,6 +45,7 @@ func (r *run) lastReads() {
 		return r.step("recovers", what, 3*time.Minute, finished(&jobs))
 	}
 	if !r.tight && r.copies > 1 {
+		down := event{Kind: "down", Who: r.source.name, Start: now()}
 		r.source.stop(kill)
 		for _, s := range r.sites {
 			for i, m := range s.stores() {
@@ -57,13 +59,14 @@ func (r *run) lastReads() {
 			}
 		}
 		r.source.start()
+		r.rec.add(down.ended(nil))
 	}
 	if !r.step("recovers", "all is well again", 2*time.Minute, r.healthy) || !r.step("recovers", "all reads return", time.Minute, finished(&r.stragglers)) {
 		return
 	}
-	r.step("verifies", "the source is sound", 0, func() error { return r.source.verifies("--listing") })
+	r.step("verifies", "the source is sound", 0, func() error { return r.source.verifies(nil, "--listing") })
 	for _, s := range r.sites {
-		r.step("verifies", s.name+" is sound", 0, func() error { return s.nodes[0].verifies("--all-snapshots", "--contents") })
+		r.step("verifies", s.name+" is sound", 0, func() error { return s.nodes[0].verifies(s.readHurt, "--all-snapshots", "--contents") })
 		st, _ := s.status()
 		r.rec.add(event{Kind: "kept", Site: s.name, Number: st.Stores.Kept})
 		for _, l := range s.longLeases() {
@@ -73,14 +76,16 @@ func (r *run) lastReads() {
 		}
 	}
 	var starts []func()
+	var stopped []string
 	for _, s := range r.sites {
-		starts = append(starts, s.withoutStore(pick(r.random(s.name, "down"), s.stores())))
+		m := pick(r.random(s.name, "down"), s.stores())
+		starts, stopped = append(starts, s.withoutStore(m)), append(stopped, m.name)
 		s.workers[2].stop(kill)
 		s.workers[2].start()
 		_ = within(time.Minute, func() error { return s.workers[2].ask(time.Minute, 0, nil, "pins") })
 	}
 	// While a store is down, a block that is gone makes its reader wait.
-	outage := event{Kind: "fault", Name: "last-store", Start: now()}
+	outage := event{Kind: "fault", Name: "last-store", Who: strings.Join(stopped, " "), Start: now()}
 	up := sync.OnceFunc(func() {
 		for _, start := range starts {
 			start()
@@ -120,14 +125,31 @@ func (r *run) lastReads() {
 	})
 }
 
-// verifies fails if `verify` finds anything, even what it repairs.
-func (m *machine) verifies(flags ...string) error {
+// readHurt has the long pins read their whole trees, with all nodes up, so that the judge can tell whether
+// `verify` was right to say that some have lost files.
+func (s *site) readHurt(pins int, example string) error {
+	e := event{Kind: "hurt", Site: s.name, Count: pins, Name: example, Start: now()}
+	var jobs sync.WaitGroup
+	for _, l := range s.longLeases() {
+		jobs.Go(func() { s.open(view{task: task{Whole: true, Way: "direct"}, worker: s.workers[0], uid: ada, lease: l}) })
+	}
+	err := within(3*time.Minute, finished(&jobs))
+	s.rec.add(e.ended(nil))
+	return err
+}
+
+// verifies fails if `verify` finds anything, even what it repairs. It leaves pins that have lost files to hurt.
+func (m *machine) verifies(hurt func(pins int, example string) error, flags ...string) error {
 	var audit struct {
 		Results []struct{ Name, State, Detail string }
 	}
 	err := m.ask(2*time.Minute, 0, &audit, append([]string{"verify", "--json"}, flags...)...)
 	for _, result := range audit.Results {
-		if result.State != "sound" {
+		var pins int
+		var noun, example string
+		if n, _ := fmt.Sscanf(result.Detail, "no store has some files of %d %s such as %q", &pins, &noun, &example); n == 3 && hurt != nil {
+			err = errors.Join(err, hurt(pins, example))
+		} else if result.State != "sound" {
 			err = errors.Join(err, fmt.Errorf("%+v", result))
 		}
 	}

@@ -26,6 +26,7 @@ type strike struct {
 	locks []*sync.Mutex
 	hit   []*machine
 	began int64
+	last  event // the fault or step before, whose machines the next step mends
 }
 
 type faultKind struct {
@@ -135,15 +136,17 @@ func (f *strike) healed() {
 		m.busy.Unlock()
 	}
 	if f.hit = nil; names != nil {
-		f.rec.add(event{Kind: "fault", Site: f.name, Name: f.kind, Check: role, Who: strings.Join(names, " "), Start: f.began, End: now()})
+		f.last = event{Kind: "fault", Site: f.name, Name: f.kind, Check: role, Who: strings.Join(names, " "), Start: f.began, End: now()}
+		f.rec.add(f.last)
 	}
 }
 
 // step is the run's, but marks the time as one in which a loss is being mended.
 func (f *strike) step(check, what string, limit time.Duration, try func() error) bool {
-	e := event{Kind: "step", Site: f.name, Check: check, Name: what, Start: now()}
+	e := event{Kind: "step", Site: f.name, Check: check, Name: what, Who: f.last.Who, Start: f.last.End}
 	err := within(limit, try)
-	f.rec.add(e.ended(err))
+	f.last = e.ended(err)
+	f.rec.add(f.last)
 	return err == nil
 }
 

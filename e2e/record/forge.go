@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -116,6 +117,16 @@ var rareForgeries = []struct {
 	{"calls failed by a timeout", "pinned-stays", func(e *event) {
 		e.Timeout *= 1000
 	}},
+	{"pins that verify calls hurt", "verifies", func(e *event) { // It calls readable pins hurt.
+		if e.Kind == "read" && e.Err != "" {
+			e.Kind = ""
+		}
+	}},
+	{"pins that verify calls hurt", "verifies", func(e *event) { // Files are lost with no cause.
+		if e.Kind == "fault" && (e.Name == "break" || e.Name == "takeover") {
+			e.Name = "kill"
+		}
+	}},
 	{"checked warms", "pinned-stays", func(e *event) {
 		if e.Kind == "warm" {
 			e.Err = "some are cold"
@@ -151,4 +162,26 @@ func missedForgeries(record []event, counts map[string]int) (tried int, missed [
 		}
 	}
 	return tried, missed
+}
+
+const forgedStalls = 30
+
+// caughtStalls adds a minute to some calls, spread evenly over the time of the faults, and returns how many of them
+// `no-stall` notices. The rest fall where faults explain the wait.
+func caughtStalls(record []event) int {
+	var first, last int64
+	for _, e := range record {
+		if e.Kind == "fault" && e.Site != "" {
+			first, last = min(cmp.Or(first, e.Start), e.Start), max(last, e.End)
+		}
+	}
+	forged, stall := slices.Clone(record), time.Minute.Milliseconds()
+	kinds, n := []string{"list", "read", "view"}, int64(0)
+	for i, e := range forged {
+		if n < forgedStalls && e.Kind == kinds[n%3] && e.Start >= first+max(last-stall-first, 0)*n/forgedStalls {
+			forged[i].End += stall
+			n++
+		}
+	}
+	return len(judgeRecord(forged).broken["no-stall"])
 }

@@ -38,6 +38,9 @@ type task struct {
 // dawdle is the task's.
 var dawdle time.Duration
 
+// dawdled is the time that the present listing has slept.
+var dawdled time.Duration
+
 // job prints an event for each call.
 func job(file string) {
 	var t task
@@ -115,6 +118,7 @@ func readDir(path string) (all []fs.DirEntry, err error) {
 		} else if err != nil {
 			return nil, err
 		}
+		dawdled += dawdle
 	}
 }
 
@@ -124,6 +128,7 @@ func list(root, dir string) event {
 	guess := fmt.Sprintf("f%02d", e.Start%60)
 	guessed, missing := describe(filepath.Join(root, dir, guess))
 	entries, err := readDir(filepath.Join(root, dir))
+	e.Idle, dawdled = dawdled.Milliseconds(), 0
 	if err == nil && !errors.Is(missing, fs.ErrNotExist) {
 		err = missing
 	}

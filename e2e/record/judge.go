@@ -21,7 +21,12 @@ type judge struct {
 	broken map[string][]string         // by check
 	counts map[string]int
 	first  map[string]string // answers that have no truth, by snapshot and place
+
+	troubles map[moment]trouble
 }
+
+// startingUp is how many milliseconds a fault counts for after its end, when a daemon has only just been started.
+const startingUp = 3000
 
 // stops are the kinds of fault that can stop an agent.
 var stops = []string{"kill", "term", "offline", "crash-loop"}
@@ -51,6 +56,10 @@ func judgeFile(path string) int {
 		return 1
 	}
 	tried, missed := missedForgeries(record, j.counts)
+	caught := caughtStalls(record)
+	if fmt.Printf("%d of %d forged stalls were caught\n", caught, forgedStalls); caught == 0 {
+		missed = append(missed, "no-stall")
+	}
 	if len(missed) > 0 {
 		fmt.Println("The record is too thin, or the judge is wrong. These checks passed a forgery:", missed)
 		return 2
@@ -61,7 +70,7 @@ func judgeFile(path string) int {
 
 func judgeRecord(record []event) *judge {
 	j := &judge{kinds: map[string][]event{}, views: map[int64]event{}, truths: map[int64]*event{},
-		leases: map[string]map[string]event{}, broken: map[string][]string{}, counts: map[string]int{}, first: map[string]string{}}
+		leases: map[string]map[string]event{}, broken: map[string][]string{}, counts: map[string]int{}, first: map[string]string{}, troubles: map[moment]trouble{}}
 	for _, e := range record {
 		j.kinds[e.Kind] = append(j.kinds[e.Kind], e)
 		switch e.Kind {
@@ -90,6 +99,7 @@ func judgeRecord(record []event) *judge {
 	j.checkNumbers()
 	j.checkVerbs()
 	j.checkInodes()
+	j.checkLosses()
 	for _, e := range j.kinds["step"] {
 		if e.Err != "" {
 			j.fail(e.Check, e, "waited in vain until %s", e.Name)
@@ -121,7 +131,7 @@ func (j *judge) fail(check string, e event, format string, args ...any) {
 func (j *judge) during(start, end int64, who string, kinds ...string) bool {
 	return slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
 		kind, _, _ := strings.Cut(f.Name, "/")
-		return f.Start <= end && start <= f.End+3000 && strings.Contains(f.Who, who) && slices.Contains(kinds, kind)
+		return f.Start <= end && start <= f.End+startingUp && strings.Contains(f.Who, who) && slices.Contains(kinds, kind)
 	})
 }
 
@@ -191,7 +201,8 @@ func without(these, those map[string]string) map[string]string {
 	return these
 }
 
-func (j *judge) checkFailure(e, v event) {
+// heldSince returns the first time at which the view's snapshot is known to have existed.
+func (j *judge) heldSince(v event) int64 {
 	made := v.Start
 	if v.Lease != "" {
 		made = j.leases[v.Lease]["pin"].Start
@@ -199,6 +210,11 @@ func (j *judge) checkFailure(e, v event) {
 	if truth := j.truths[v.View]; truth != nil {
 		made = min(made, truth.End)
 	}
+	return made
+}
+
+func (j *judge) checkFailure(e, v event) {
+	made := j.heldSince(v)
 	eio := e.Kind == "read" && strings.HasSuffix(e.Err, "input/output error")
 	switch {
 	case j.mayHaveEnded(v.Lease, e.End) && (eio || strings.HasSuffix(e.Err, "stale file handle")):
@@ -266,21 +282,21 @@ func (j *judge) checkOffline() {
 	}
 }
 
-// longestStall is how long a call may take while nothing is broken or being mended.
-const longestStall = 45_000
-
-func (j *judge) checkStall(e event) {
-	if e.End-e.Start <= longestStall {
-		return
-	}
-	calm := e.Start
-	for _, f := range slices.Concat(j.kinds["fault"], j.kinds["offline"], j.kinds["step"]) {
-		if f.Start <= e.End && (f.Kind != "step" || f.Site != "") {
-			calm = max(calm, f.End)
+// checkLosses lets `verify` say that pins have lost files only if their holds were broken, and their reads then showed it.
+func (j *judge) checkLosses() {
+	for _, e := range j.kinds["hurt"] {
+		hurt, named := map[string]bool{}, false
+		for _, read := range j.kinds["read"] {
+			v := j.views[read.View]
+			if v.Site == e.Site && v.Lease != "" && e.Start <= read.Start && read.End <= e.End && strings.HasSuffix(read.Err, "input/output error") &&
+				j.during(j.heldSince(v), e.Start, "source", "break", "takeover") {
+				pin := j.leases[v.Lease]["pin"]
+				hurt[v.Lease], named = true, named || e.Name == cmp.Or(pin.Name, pin.PinID)
+			}
 		}
-	}
-	if e.End-calm > longestStall {
-		j.fail("no-stall", e, "%s %s waited for %d s after the last fault", e.Kind, e.Path, (e.End-calm)/1000)
+		if j.counts["pins that verify calls hurt"] += e.Count; !named || len(hurt) < e.Count {
+			j.fail("verifies", e, "it calls %d pins hurt, such as %s, and broken holds explain %v", e.Count, e.Name, slices.Sorted(maps.Keys(hurt)))
+		}
 	}
 }
 
@@ -334,7 +350,7 @@ func (j *judge) checkWarming() {
 		// A store that loses blocks meanwhile makes it say, rightly, that some are cold.
 		if j.mayHaveEnded(e.Lease, e.End) || j.during(0, e.End, "source", "break", "takeover") || len(j.kinds["tight"]) > 0 ||
 			j.during(e.Start, e.End, e.Who, stops...) || slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
-			return f.Check == "store" && f.Site == e.Site && f.Start <= e.End && e.Start <= f.End+3000
+			return f.Check == "store" && f.Site == e.Site && f.Start <= e.End && e.Start <= f.End+startingUp
 		}) {
 			continue
 		}
@@ -480,11 +496,16 @@ func (j *judge) checkNumbers() {
 // checkVerbs judges the commands that are repeated until they succeed, and those that need only end.
 func (j *judge) checkVerbs() {
 	for _, e := range j.kinds["try"] {
-		if e.Lease != "" && !j.during(e.Start, e.End, e.Who, stops...) {
+		if e.Lease == "" {
+			continue
+		}
+		if j.checkStall(e); e.Err != "" && !j.during(e.Start, e.End, e.Who, stops...) {
 			j.fail("verbs-wait", e, "%s of %s failed on %s:", e.Name, e.Lease, e.Who)
 		}
 	}
-	for _, e := range slices.Concat(j.kinds["pin"], j.kinds["close"], j.kinds["unpin"], j.kinds["warm"], j.kinds["verify"]) {
-		j.checkStall(e)
+	for _, e := range slices.Concat(j.kinds["pin"], j.kinds["unpin"], j.kinds["warm"], j.kinds["verify"]) {
+		if e.Who != "" { // The others are made of tries.
+			j.checkStall(e)
+		}
 	}
 }

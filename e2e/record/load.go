@@ -164,9 +164,8 @@ func (s *site) change(rng *rand.Rand, kind string, l *lease, args ...string) {
 			answer = &pin
 		}
 		err := w.ask(forever, ada, answer, args...)
-		if try.Who = w.name; err != nil {
-			s.rec.add(try.ended(err))
-		}
+		try.Who = w.name
+		s.rec.add(try.ended(err))
 		return err
 	})
 	e.PinID, e.Number, e.UUID = pin.ID, pin.Snapshot.Number, pin.Snapshot.UUID
@@ -222,7 +221,7 @@ func (s *site) live(ctx context.Context, rng *rand.Rand, l *lease, seconds float
 
 func (s *site) end(rng *rand.Rand, l *lease) {
 	if l.mount != nil {
-		e := event{Kind: "unpin", Site: s.name, Lease: l.id, Start: now()}
+		e := event{Kind: "unpin", Site: s.name, Who: l.mount.worker.name, Lease: l.id, Start: now()}
 		l.mount.worker.unmount(l.mount.Root)
 		s.rec.add(e.ended(errors.New("an agent ends such a pin in its own time")))
 		return
@@ -340,7 +339,7 @@ func (s *site) keepNameless(ctx context.Context, rng *rand.Rand) {
 	l := &lease{id: s.name + "-nameless", mount: &view{worker: pick(rng, s.workers)}}
 	l.mount.Root = s.mountPoint(views.Add(1))
 	must(os.Chown(l.mount.Root, ada, ada))
-	e := event{Kind: "pin", Site: s.name, Lease: l.id, Start: now()}
+	e := event{Kind: "pin", Site: s.name, Who: l.mount.worker.name, Lease: l.id, Start: now()}
 	if l.mount.worker.ask(forever, ada, &l.made, "mount", "--json", l.mount.Root, "--read-timeout", forever.String()) != nil {
 		_ = l.mount.worker.ask(forever, 0, nil, "unmount", l.mount.Root) // It may have been made all the same.
 		if ctx.Err() == nil {

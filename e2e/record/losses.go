@@ -114,6 +114,7 @@ func (f *strike) takeover() {
 	f.take(f.source)
 	f.stopAll(kill)
 	sh("rm", "-r", f.source.data())
+	f.tree.readTaken()                                                                             // The newest may stay a site's head for long.
 	_ = exec.Command("btrfs", append([]string{"subvolume", "delete"}, f.tree.taken()...)...).Run() // There may be none.
 	f.startAll()
 	f.healed()

@@ -111,6 +111,11 @@ func (r *run) setUp() {
 		}
 		add(&s.nodes, "mirror", "node", 0).mirror = true
 		r.sites = append(r.sites, s)
+		for role, nodes := range map[string][]*machine{"voter": s.voters(), "store": s.stores()} {
+			for _, m := range nodes {
+				r.rec.add(event{Kind: role, Site: name, Who: m.name})
+			}
+		}
 	}
 	r.writeConfigs()
 	go r.serveLink()

@@ -16,6 +16,7 @@ func (f *strike) retire(m *machine) {
 		asker = f.voters()[1]
 	}
 	var gone bool
+	f.last = event{Who: m.name, End: now()}
 	f.step("recovers", m.name+" retires", mending, func() error {
 		err := asker.ask(mending, 0, nil, "retire", m.name)
 		f.rec.add(event{Kind: "try", Site: f.name, Name: "retire", Who: m.name}.ended(err))
@@ -78,6 +79,7 @@ func (f *strike) retireTwo() {
 		both.Go(func() { g.retire(m) })
 	}
 	both.Wait()
+	f.last = event{Who: stores[0].name + " " + stores[1].name, End: now()}
 	time.Sleep(5 * time.Second)
 	f.step("recovers", "the stores are refilled", mending, func() error { return f.whole("store", 0) })
 }

@@ -32,6 +32,7 @@ type event struct {
 	View    int64  `json:",omitempty"`
 	Subtree string `json:",omitempty"`
 	Timeout int64  `json:",omitempty"` // of a view's reads, in milliseconds
+	Idle    int64  `json:",omitempty"` // milliseconds that the job itself slept within a call
 	// Number and UUID are what farsnap calls a snapshot. Generation is what the tree itself says.
 	Number, Generation int64    `json:",omitempty"`
 	UUID, PinID        string   `json:",omitempty"`

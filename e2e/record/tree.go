@@ -34,6 +34,7 @@ type tree struct {
 	generation      atomic.Int64
 	syncing         bool         // each write goes into btrfs's log
 	mounted         sync.RWMutex // read-locked while the recorder uses the file system
+	seen            sync.Map     // the driver's snapshots whose truth is in the record
 }
 
 func newTree(r *run) *tree {
@@ -115,20 +116,27 @@ func (t *tree) taken() []string {
 
 // watch reads each snapshot that the driver takes, since those can fall in the middle of a change.
 func (t *tree) watch() {
-	seen, uuid := map[string]bool{}, regexp.MustCompile(`\n\s+UUID:\s+(\S+)`)
 	for ; ; time.Sleep(50 * time.Millisecond) {
-		for _, dir := range t.taken() {
-			if seen[dir] {
-				continue
-			}
-			t.mounted.RLock()
-			truth, ok := truthOf(dir)
-			out, _ := exec.Command("btrfs", "subvolume", "show", dir).Output() // It fails if that was deleted meanwhile.
-			t.mounted.RUnlock()
-			if found := uuid.FindSubmatch(out); ok && found != nil {
-				truth.UUID, seen[dir] = string(found[1]), true
-				t.rec.add(truth)
-			}
+		t.readTaken()
+	}
+}
+
+var subvolumeUUID = regexp.MustCompile(`\n\s+UUID:\s+(\S+)`)
+
+// readTaken records the truth of the driver's snapshots that have none yet.
+func (t *tree) readTaken() {
+	for _, dir := range t.taken() {
+		if _, seen := t.seen.Load(dir); seen {
+			continue
+		}
+		t.mounted.RLock()
+		truth, ok := truthOf(dir)
+		out, _ := exec.Command("btrfs", "subvolume", "show", dir).Output() // It fails if that was deleted meanwhile.
+		t.mounted.RUnlock()
+		if found := subvolumeUUID.FindSubmatch(out); ok && found != nil {
+			truth.UUID = string(found[1])
+			t.rec.add(truth)
+			t.seen.Store(dir, true)
 		}
 	}
 }

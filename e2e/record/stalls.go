@@ -1,0 +1,105 @@
+package main
+
+import (
+	"slices"
+	"strings"
+)
+
+// longestStall is how many seconds a call may wait, in all, while it has what it needs. Of the times that
+// docs/failures.md gives for getting round one sick node, this is the longest.
+const longestStall = 20
+
+// moment is one second at one site.
+type moment struct {
+	site   string
+	second int64
+}
+
+// trouble is what has a fault at a moment, or is being mended.
+type trouble struct {
+	machines                 map[string]bool
+	voters, stores           int
+	mostVoters, halfOfStores bool
+}
+
+func (j *judge) troubleAt(at moment) trouble {
+	t, known := j.troubles[at]
+	if known {
+		return t
+	}
+	t.machines = map[string]bool{}
+	for _, f := range slices.Concat(j.kinds["fault"], j.kinds["step"], j.kinds["down"]) {
+		if f.Start/1000 <= at.second && at.second <= (f.End+startingUp)/1000 {
+			for name := range strings.FieldsSeq(f.Who) {
+				t.machines[name] = true
+			}
+		}
+	}
+	count := func(role string) (hit, all int) {
+		for _, e := range j.kinds[role] {
+			if e.Site != at.site {
+				continue
+			}
+			if all++; t.machines[e.Who] {
+				hit++
+			}
+		}
+		return hit, all
+	}
+	var voters, stores int
+	t.voters, voters = count("voter")
+	t.stores, stores = count("store")
+	t.mostVoters, t.halfOfStores = 2*t.voters > voters, t.stores > 0 && 2*t.stores >= stores
+	j.troubles[at] = t
+	return t
+}
+
+// regrouping reports whether most voters have had a fault at once, and not all have been well since.
+func (j *judge) regrouping(at moment) bool {
+	for ; j.troubleAt(at).voters > 0; at.second-- {
+		if j.troubleAt(at).mostVoters {
+			return true
+		}
+	}
+	return false
+}
+
+// mayWait reports whether docs/failures.md lets a kind of call wait on that machine.
+func (j *judge) mayWait(kind, who string, at moment) bool {
+	t := j.troubleAt(at)
+	if t.machines[who] || t.mostVoters { // A snapshot need only be on most voters.
+		return true
+	}
+	noSource := t.machines["source"] || t.machines["link"]
+	noBlock := noSource || t.stores > 1 || t.halfOfStores ||
+		(t.stores > 0 || j.regrouping(at)) && j.during(0, at.second*1000, "source", "break", "takeover") // All must say that it is gone.
+	switch kind {
+	case "list":
+		return false
+	case "read":
+		return noBlock
+	case "pins":
+		return j.regrouping(at)
+	case "warm":
+		return j.regrouping(at) || noBlock
+	case "verify":
+		return noSource || t.stores > 0 || t.voters > 0 || t.machines[at.site+"-mirror0"]
+	}
+	return j.regrouping(at) || t.halfOfStores
+}
+
+func (j *judge) checkStall(e event) {
+	caller := e
+	if v, ok := j.views[e.View]; ok {
+		caller = v
+	}
+	waited := -int(e.Idle / 1000)
+	for second := e.Start/1000 + 1; second < e.End/1000 && waited <= longestStall; second++ {
+		if !j.mayWait(e.Kind, caller.Who, moment{caller.Site, second}) {
+			waited++
+		}
+	}
+	if j.counts["longest stall, s"] = max(j.counts["longest stall, s"], waited); waited > longestStall {
+		j.fail("no-stall", e, "%s %s waited for over %d s that no fault explains", e.Kind, e.Path, longestStall)
+	}
+}
