@@ -4,9 +4,12 @@
 
 **Cause.** `View.Prepare` (`internal/reader/view/prepare.go`) fetches each block that the view isn't known to have obtained, and only the agent's memory has that knowledge.
 
-**Not tried.** `mincore` tells which pages the kernel has, but needs the file open. Closing it takes the inode's lock (`fuse_flush`), which a job may hold while it waits for the agent, so a killed agent could hang there.
-A helper process could do it, at the cost of one for each file. `FUSE_NOTIFY_RETRIEVE` answers for only one page a call on these mounts.
+**Fix** (`internal/worker/fusefs/cached.go`). The agent asks the kernel which of a read's blocks it has, and fetches only the others. `FUSE_NOTIFY_RETRIEVE` sends back 4 KiB at most on these mounts, but two bytes tell of two pages,
+and it takes no lock. A read that is all cached needs no catalog node either: it is answered [like a seek](seek-keeps-a-cancelled-job-alive.md).
 
-**Script.** `e2e/bugs/users/new-agent-fails-cached-reads.sh`.
+Kernels without the patch "fuse: limit FUSE_NOTIFY_RETRIEVE to uptodate folios" also send back pages that were never filled. So the agent doesn't count those whose requests wait, or have lately failed.
+It can't know of an earlier agent's failures. No such kernel was tried.
 
-Open.
+**Rejected.** `mincore` needs the file open. Closing it takes the inode's lock (`fuse_flush`), which a job may hold while it waits for the agent, so a killed agent could hang there.
+
+**Tests.** `TestAnAgentThatKnowsNothingAnswersCachedReadsAndSeeks`, `TestAPageIsUnfilledFromItsFailureUntilItIsRead`, `TestPrepareWaitsForAllThatItsCallerLacks` and `e2e/bugs/users/new-agent-fails-cached-reads.sh`.

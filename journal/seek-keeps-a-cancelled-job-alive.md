@@ -10,4 +10,9 @@ About a minute later Slurm drains the node, with "Kill task failed". With `--rea
 **Cause.** [The fix for short reads](timeout-cuts-a-read-short.md) lets a large file's attributes expire at once (`announcesReads`, in `internal/worker/fusefs/whole.go`). For `SEEK_END`, `fuse_file_llseek`
 then asks for them while it holds the inode's lock, and no signal ends another's wait for that lock. The code from just before that fix passes. d25255d fails too, but there both tasks sleep in their reads.
 
-Open.
+**Fix** (`internal/worker/fusefs/kept.go`). The seek uses only the kernel's copy of the size, which is still right. `fuse_change_attributes` drops an answer if the inode was invalidated after the request was made,
+so one can be given with no knowledge of the file. The keeper gives it once a killed thread sleeps behind a seek. An agent that has forgotten the file gives it at once, or the same would happen with the catalog nodes down.
+
+`SEEK_DATA` and `SEEK_HOLE` hold the same lock in any view, and need the file's entry. They aren't covered.
+
+**Tests.** `TestAProcessBehindASeekCanBeKilledWithNoAgent` and `TestAnAgentThatKnowsNothingAnswersCachedReadsAndSeeks`.

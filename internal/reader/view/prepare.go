@@ -19,22 +19,22 @@ const (
 	groupBlocks         = 64
 )
 
-// Prepare waits until a part of a regular file can be read, or fails as a read of it would. It takes
-// for granted what the view has obtained before, since the kernel may have that. It needs a read timeout.
+// Prepare waits until a part of a regular file can be read, or fails as a read of it would. It passes
+// over each block's piece that the caller has cached. It needs a read timeout.
 //
-// Prefetch takes it for the read, and passes over the calls of ReadAt that then collect the blocks.
-func (v *View) Prepare(ctx context.Context, file *tree.Entry, part tree.Range) error {
+// At a block's first reading, prefetch takes it for the read, and passes over the calls of ReadAt that then collect the block.
+func (v *View) Prepare(ctx context.Context, file *tree.Entry, part tree.Range, cached func(tree.Range) bool) error {
 	part.End = min(part.End, file.Size)
 	kept := part.Len() <= v.host.blocks.capacity/keptShare
 	return v.relisted.try(file, func(file *tree.Entry) error {
 		for data := range file.Holes.Data(part) {
 			for data.Len() > 0 {
-				piece := v.obtained.firstLacking(file.Ino, data)
+				piece, again := v.firstLacking(file, data, cached)
 				if data.Start = piece.End; piece.Len() == 0 {
 					continue
 				}
 				r := v.demandFor(file, piece)
-				r.kept = kept
+				r.kept, r.again = kept, again
 				if err := r.run(ctx); err != nil {
 					return err
 				}
@@ -42,6 +42,23 @@ func (v *View) Prepare(ctx context.Context, file *tree.Entry, part tree.Range) e
 		}
 		return nil
 	})
+}
+
+// firstLacking returns the first piece of a part, of up to maxDemand, that isn't cached, and whose blocks have
+// all been obtained before, or none. If there is none, it is empty and lies at the part's end.
+func (v *View) firstLacking(file *tree.Entry, part tree.Range, cached func(tree.Range) bool) (piece tree.Range, again bool) {
+	piece = tree.Range{Start: part.Start, End: part.Start}
+	for piece.End < part.End && piece.Len() <= maxDemand-block.Size {
+		next := tree.Range{Start: piece.End, End: piece.End + min(block.Size-piece.End%block.Size, part.End-piece.End)}
+		skip, obtained := cached(next), file.Size <= block.Size || v.obtained.has(file.Ino, next.Start/block.Size)
+		if piece.Len() > 0 && (skip || obtained != again) {
+			break
+		} else if skip {
+			piece.Start = next.End
+		}
+		piece.End, again = next.End, obtained
+	}
+	return piece, again
 }
 
 // Obtained reports whether the view is known to have obtained all of a file of several blocks.
@@ -77,7 +94,7 @@ func (f obtainedFile) groupOf(index int64) (g group, bit uint64) {
 
 // note takes the blocks of a demand that has succeeded.
 func (o *obtained) note(r *demand, ids []block.ID) {
-	if o == nil || r.file.Size <= block.Size {
+	if o == nil || r.again || r.file.Size <= block.Size {
 		return
 	}
 	o.mu.Lock()
@@ -119,23 +136,12 @@ func (o *obtained) prepared(ids []block.ID) bool {
 	return true
 }
 
-// firstLacking returns the first piece of a part, of up to maxDemand, that has no obtained block.
-// If there is none, it is empty and lies at the part's end.
-func (o *obtained) firstLacking(file tree.Ino, part tree.Range) tree.Range {
+func (o *obtained) has(file tree.Ino, index int64) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	f, _ := o.files.Get(file)
-	piece := tree.Range{Start: part.Start, End: part.Start}
-	for piece.End < part.End && piece.Len() <= maxDemand-block.Size {
-		next := piece.End + min(block.Size-piece.End%block.Size, part.End-piece.End)
-		if g, bit := f.groupOf(piece.End / block.Size); g.obtained&bit != 0 && piece.Len() > 0 {
-			break
-		} else if g.obtained&bit != 0 {
-			piece.Start = next
-		}
-		piece.End = next
-	}
-	return piece
+	g, bit := f.groupOf(index)
+	return g.obtained&bit != 0
 }
 
 func (o *obtained) count(file tree.Ino) int64 {

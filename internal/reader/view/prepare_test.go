@@ -43,16 +43,18 @@ func timedView(t *testing.T, size, firstCold int64) (*View, *cutLink) {
 	return v, s
 }
 
-func TestPrepareWaitsForAllThatTheViewHasNotObtained(t *testing.T) {
+func uncached(tree.Range) bool { return false }
+
+func TestPrepareWaitsForAllThatItsCallerLacks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, s := timedView(t, 50*block.Size+1, 50)
 		hydrated, all := tree.Range{Start: 1, End: 50 * block.Size}, tree.Range{End: math.MaxInt64}
-		require.NoError(t, v.Prepare(t.Context(), &s.file, hydrated))
-		require.ErrorIs(t, v.Prepare(t.Context(), &s.file, all), ErrTimeout)
+		require.NoError(t, v.Prepare(t.Context(), &s.file, hydrated, uncached))
+		require.ErrorIs(t, v.Prepare(t.Context(), &s.file, all, uncached), ErrTimeout)
 		assert.False(t, v.Obtained(&s.file))
 
 		s.firstCold.Store(51)
-		require.NoError(t, v.Prepare(t.Context(), &s.file, all))
+		require.NoError(t, v.Prepare(t.Context(), &s.file, all, uncached))
 		assert.True(t, v.Obtained(&s.file))
 
 		s.firstCold.Store(0)
@@ -60,7 +62,8 @@ func TestPrepareWaitsForAllThatTheViewHasNotObtained(t *testing.T) {
 			v.host.blocks.put(nil, v.host.blocks.capacity, nil, true)
 		}
 		require.False(t, v.host.blocks.has(block.ID{Stub: s.file.Stub()}))
-		require.NoError(t, v.Prepare(t.Context(), &s.file, all), "the kernel may have it")
+		require.NoError(t, v.Prepare(t.Context(), &s.file, all, func(tree.Range) bool { return true }))
+		require.ErrorIs(t, v.Prepare(t.Context(), &s.file, all, func(piece tree.Range) bool { return piece.Start != 3*block.Size }), ErrTimeout)
 	})
 }
 
@@ -68,7 +71,7 @@ func TestPrepareAsksForNoHole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, s := timedView(t, math.MaxInt64, 2)
 		s.file.Holes = tree.HolesAt(tree.Range{Start: 2 * block.Size, End: math.MaxInt64})
-		require.NoError(t, v.Prepare(t.Context(), &s.file, tree.Range{End: 1 << 30}))
+		require.NoError(t, v.Prepare(t.Context(), &s.file, tree.Range{End: 1 << 30}, uncached))
 		assert.True(t, v.Obtained(&s.file))
 	})
 }
@@ -77,7 +80,7 @@ func TestAPreparedReadCountsOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, s := timedView(t, 100*block.Size, 100)
 		part, page := tree.Range{Start: 40 * block.Size, End: 44 * block.Size}, make([]byte, 4096)
-		require.NoError(t, v.Prepare(t.Context(), &s.file, part))
+		require.NoError(t, v.Prepare(t.Context(), &s.file, part, uncached))
 		for at := part.Start; at < part.End; at += int64(len(page)) {
 			_, err := v.ReadAt(t.Context(), &s.file, page, at)
 			require.NoError(t, err)

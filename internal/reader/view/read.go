@@ -64,6 +64,7 @@ type demand struct {
 	part     tree.Range
 	into     []byte // nil for Prepare; its spare capacity is the caller's too
 	kept     bool   // its blocks are to stay in the cache, for a read that follows
+	again    bool   // it prepares a second reading, which only ReadAt tells prefetch of
 	class    pb.Class
 	first    bool // no read has touched its first block before
 }
@@ -78,7 +79,7 @@ func (r *demand) run(ctx context.Context) error {
 	v.stats.read.Add(int64(len(r.into)))
 	ids := block.Span(make([]block.ID, 0, maxDemand/block.Size+1), r.file.Stub, r.part.Start, r.part.End)
 	r.class = pb.Class_CLASS_WAITED
-	listed := !v.obtained.prepared(ids) && r.announce(ctx, ids)
+	listed := !r.again && !v.obtained.prepared(ids) && r.announce(ctx, ids)
 	var lacking []block.ID
 	for _, id := range ids {
 		if found, err := r.fromCache(id); err != nil {

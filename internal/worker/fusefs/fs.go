@@ -77,7 +77,7 @@ type View interface {
 	ReadDir(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error
 	ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error
 	ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error)
-	Prepare(ctx context.Context, file *tree.Entry, part tree.Range) error
+	Prepare(ctx context.Context, file *tree.Entry, part tree.Range, cached func(tree.Range) bool) error
 	Obtained(file *tree.Entry) bool
 	ReadTimeout() time.Duration
 	Turn() int
@@ -96,6 +96,9 @@ type FS struct {
 	known    sync.Map                                         // of tree.Link to tree.Entry
 	device   *os.File
 	waiting  waiting
+
+	retrievals  sync.Map // of each one's id to its channel
+	failedPages failedPages
 
 	requests, uses atomic.Int64
 
@@ -128,7 +131,7 @@ func (f *FS) Activity() int64 {
 func (f *FS) count(in *fuse.InHeader) {
 	f.requests.Add(1)
 	switch {
-	case in.Opcode == opStatFs, in.Opcode == opForget, in.Opcode == opBatchForget, isFrame(in.NodeId):
+	case in.Opcode == opStatFs, in.Opcode == opForget, in.Opcode == opBatchForget, in.Opcode == opNotifyReply, isFrame(in.NodeId):
 	default:
 		f.uses.Add(1)
 	}
@@ -246,15 +249,17 @@ func (f *FS) Know(e tree.Entry) bool {
 	return !old
 }
 
-func (f *FS) getAttr(c *call, in *fuse.GetAttrIn, out []byte) (int, error) {
+func (f *FS) getAttr(c *call, out []byte) (int, error) {
 	getattrs.Inc()
 	if err := f.checkGuard(c); err != nil {
 		return 0, err
 	} else if err := f.holdIfSentBack(c); err != nil {
 		return 0, err
+	} else if attr, ok := f.answerUnknown(c); ok {
+		return put(out, attr), nil
 	}
 	err := f.find(c, c.in.NodeId, &c.entry)
-	if err == nil && in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+	if err == nil && c.asksOfOpenFile() {
 		err = f.prepareRead(c)
 	}
 	attr := fuse.AttrOut{AttrValid: f.attrValid(c.in.NodeId), Attr: attrOf(&c.entry.Attr)}

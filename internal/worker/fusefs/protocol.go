@@ -27,6 +27,7 @@ const (
 	opInit        = 26
 	opInterrupt   = 36
 	opIoctl       = 39
+	opNotifyReply = 41
 	opBatchForget = 42
 	opReadDirPlus = 44
 	opLseek       = 46
@@ -135,6 +136,9 @@ func (s *server) answer(c *call, b *buffers, size int) []byte {
 	switch in.Opcode {
 	case opForget, opBatchForget:
 		return nil
+	case opNotifyReply:
+		s.fs.retrieved(as[fuse.NotifyRetrieveIn](b.request[:]))
+		return nil
 	case opInterrupt:
 		s.interrupt(as[fuse.InterruptIn](b.request[:]))
 		return nil
@@ -185,7 +189,7 @@ func (f *FS) dispatch(c *call, request, out []byte) (n int, err error) {
 	case opListXAttr:
 		return f.listXAttr(c, as[fuse.GetXAttrIn](request).Size, out)
 	case opGetAttr:
-		return f.getAttr(c, as[fuse.GetAttrIn](request), out)
+		return f.getAttr(c, out)
 	case opReadlink:
 		return f.readlink(c, out)
 	case opLseek:

@@ -17,6 +17,9 @@ func (f *FS) read(c *call, out []byte) (int, error) {
 	for (errors.Is(err, view.ErrTimeout) || errors.Is(err, context.DeadlineExceeded)) && f.wouldCutShort(c) {
 		n, err = f.readAll(c, c, out)
 	}
+	if f.view.ReadTimeout() > 0 {
+		f.failedPages.note(c, err != nil)
+	}
 	return n, err
 }
 

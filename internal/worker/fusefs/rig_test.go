@@ -39,7 +39,8 @@ type fakeView struct {
 
 	timeout time.Duration // of a stall
 
-	obtained atomic.Bool // all files are
+	obtained  atomic.Bool // all files are
+	noCatalog atomic.Bool // Stat fails
 
 	turn    atomic.Int32
 	waiting atomic.Int32
@@ -99,7 +100,9 @@ func (v *fakeView) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.
 }
 
 func (v *fakeView) Stat(_ context.Context, ino tree.Ino) (tree.Entry, error) {
-	if ino == 0 || ino >= tree.Ino(len(v.entries)) {
+	if v.noCatalog.Load() {
+		return tree.Entry{}, view.ErrTimeout
+	} else if ino == 0 || ino >= tree.Ino(len(v.entries)) {
 		return tree.Entry{}, fs.ErrNotExist
 	}
 	return v.entries[ino], nil
@@ -142,7 +145,10 @@ func (v *fakeView) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offse
 	return copy(p, bytes.Repeat([]byte{byte(file.Ino)}, len(p))), nil
 }
 
-func (v *fakeView) Prepare(ctx context.Context, file *tree.Entry, _ tree.Range) error {
+func (v *fakeView) Prepare(ctx context.Context, file *tree.Entry, part tree.Range, cached func(tree.Range) bool) error {
+	if cached(part) {
+		return nil
+	}
 	return v.before(ctx, "read "+v.entries[file.Ino].Name)
 }
 

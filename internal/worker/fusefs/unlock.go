@@ -247,7 +247,14 @@ func (f *FS) holdIfSentBack(c *call) error {
 }
 
 // killedAtLock reports whether the thread has been killed, but sleeps on at a lock of a path walk.
-func (t thread) killedAtLock() bool {
+func (t thread) killedAtLock() bool { return t.killedIn("d_alloc_parallel", "path_", "filename_") }
+
+// killedBehindSeek is the same for the locks that a seek holds: its inode's and its position's.
+func (t thread) killedBehindSeek() bool {
+	return t.killedIn("llseek", "fuse_flush", "fuse_fsync", "fdget_pos")
+}
+
+func (t thread) killedIn(functions ...string) bool {
 	place, _ := t.read("wchan")
 	if len(place) <= 1 || strings.HasPrefix(place, "request_wait_answer") {
 		return false
@@ -256,5 +263,5 @@ func (t thread) killedAtLock() bool {
 		return false
 	}
 	stack, _ := t.read("stack")
-	return slices.ContainsFunc([]string{"d_alloc_parallel", "path_", "filename_"}, func(function string) bool { return strings.Contains(stack, function) })
+	return slices.ContainsFunc(functions, func(function string) bool { return strings.Contains(stack, function) })
 }

@@ -23,7 +23,8 @@ func Resend(device int) error {
 
 // Unlock does the work of the unlocker, endIfKilled and watchForDeaf for mounts that no agent serves,
 // and leaves every other request for the next agent. The devices go by the names of their files for
-// KeepWalks. If it has sent any lookup back, it returns how soon it must look again, and otherwise 0.
+// KeepWalks. It also answers the seeks that a killed thread may wait behind.
+// If it has freed any lock, it returns how soon it must look again, and otherwise 0.
 func Unlock(devices map[string]int) (again time.Duration) {
 	var asked []string
 	for walks, device := range devices {
@@ -37,13 +38,17 @@ func Unlock(devices map[string]int) (again time.Duration) {
 	}
 	suspects := threadsThatMayBeDying()
 	locked := slices.ContainsFunc(suspects, thread.killedAtLock)
+	behindSeek := slices.ContainsFunc(suspects, thread.killedBehindSeek)
 	deaf := slices.DeleteFunc(suspects, func(t thread) bool { return !t.waitsForAnswer() && !t.waitsForPage() || !t.dying() })
-	if !locked && len(deaf) == 0 {
+	if !locked && !behindSeek && len(deaf) == 0 {
 		return 0
 	}
 	for _, walks := range asked {
 		borrowRequests(devices[walks], walks, func(f *FS, requests []waiter) {
 			requests = f.freeDeaf(deaf, requests)
+			if behindSeek && f.answerSeeks(requests) {
+				again = unlockInterval
+			}
 			if locked && f.sendBackAll(requests) {
 				again = unlockInterval
 			}
@@ -91,6 +96,25 @@ func (f *FS) freeDeaf(deaf []thread, requests []waiter) []waiter {
 		}
 		return dying
 	})
+}
+
+func (f *FS) answerSeeks(requests []waiter) (answered bool) {
+	for _, c := range requests {
+		if !c.asksOfOpenFile() {
+			continue
+		}
+		if by := c.fileCall(); !by.seeks {
+			continue
+		} else if attr, ok := f.keepAttrs(c.call, by); ok {
+			reply := struct {
+				fuse.OutHeader
+				fuse.AttrOut
+			}{AttrOut: attr}
+			reply.OutHeader = fuse.OutHeader{Length: uint32(binary.Size(reply)), Unique: c.in.Unique}
+			answered = binary.Write(f.device, binary.NativeEndian, &reply) == nil || answered
+		}
+	}
+	return answered
 }
 
 func (f *FS) sendBackAll(requests []waiter) (sent bool) {

@@ -45,11 +45,11 @@ func (f *FS) prepareRead(c *call) error {
 	if !f.announcesReads(&c.entry) {
 		return nil
 	}
-	_, part := c.readCall()
+	part := c.fileCall().part
 	if part.End = min(part.End, c.entry.Size); block.Count(part.End)-part.Start/block.Size < 2 && c.entry.Holes == "" {
 		return nil // One block comes whole, unless part of it is a hole.
 	}
-	return f.view.Prepare(c, &c.entry, part)
+	return f.view.Prepare(c, &c.entry, part, func(piece tree.Range) bool { return f.hasCached(c, piece) })
 }
 
 // wouldCutShort reports whether a request is for a later part of what its thread is reading.
@@ -57,45 +57,53 @@ func (f *FS) wouldCutShort(c *call) bool {
 	if slices.ContainsFunc(f.waiting.of(opGetAttr), func(w waiter) bool { return w.in.Pid == c.in.Pid }) {
 		return false // That read has copied nothing, and this is an earlier one's read-ahead.
 	}
-	fd, part := c.readCall()
-	if offset := int64(c.in.Offset); offset <= part.Start || offset >= part.End {
+	by := c.fileCall()
+	if offset := int64(c.in.Offset); offset <= by.part.Start || offset >= by.part.End {
 		return false
 	}
-	ino, err := cachedIno(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/fd/%d", c.in.Pid, fd))
+	ino, err := cachedIno(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/fd/%d", c.in.Pid, by.fd))
 	return err == nil && ino == f.ino(c.in.NodeId).Shown()
 }
 
-// readCall returns what the request's thread is reading. The part is empty if that is in another
-// system call, or the kernel won't say.
-func (c *call) readCall() (fd int32, part tree.Range) {
+// fileCall is a system call that reads a part of a file, or seeks in it.
+type fileCall struct {
+	fd    int32
+	part  tree.Range
+	seeks bool
+}
+
+// fileCall returns that of the request's thread. It is zero if the thread is in another, or the kernel won't say.
+func (c *call) fileCall() fileCall {
 	t := thread(c.in.Pid)
 	var words [5]int64
 	for i, word := range strings.Fields(c.systemCall()) {
 		if number, err := strconv.ParseUint(word, 0, 64); err != nil {
-			return 0, part
+			return fileCall{}
 		} else if i < len(words) {
 			words[i] = int64(number)
 		}
 	}
 	number, fd, length, offset := words[0], int32(words[1]), words[3], words[4]
 	switch number {
+	case unix.SYS_LSEEK:
+		return fileCall{fd: fd, seeks: true}
 	case unix.SYS_READ, unix.SYS_PREAD64:
 	case unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
 		c.Done() // The vectors may be in a mapping of this mount.
 		length = t.vectorsLength(words[2], length)
 	default:
-		return fd, part
+		return fileCall{}
 	}
 	if number == unix.SYS_READ || number == unix.SYS_READV || offset == -1 {
 		info := t.readStart("fdinfo/" + strconv.Itoa(int(fd)))
 		if _, err := fmt.Sscanf(info, "pos: %d", &offset); err != nil {
-			return fd, part
+			return fileCall{}
 		}
 	}
 	if offset < 0 || length < 0 {
-		return fd, part
+		return fileCall{}
 	}
-	return fd, tree.Range{Start: offset, End: offset + min(length, maxReadCall, math.MaxInt64-offset)}
+	return fileCall{fd: fd, part: tree.Range{Start: offset, End: offset + min(length, maxReadCall, math.MaxInt64-offset)}}
 }
 
 // systemCall returns the number and arguments of the call in which the request's thread sleeps. A
