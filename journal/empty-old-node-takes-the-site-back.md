@@ -15,5 +15,4 @@ To the stores this looks like a second replacement.
 
 **Cost.** A site that moves all its catalog nodes back to their last addresses needs a `takeover`, and the source keeps every snapshot till then. `status` says so.
 
-**Not covered.** The stores still turn to the old node, so the new one takes no pins until they are restarted with only it listed, as `status` says.
-The source doesn't know the addresses from before the last move.
+**Not covered.** The stores still turned to the old node, and the source knew only the last move, until [a later fix](node-from-two-moves-ago-releases-live-holds.md).

@@ -76,24 +76,31 @@ func (t *terms) endSplit() {
 	clear(t.returns)
 }
 
-// superseded reports whether a destination has gone on from that set of catalog nodes to a later one.
-func superseded(d *pb.DestinationLedger, set *pb.CatalogSet) bool {
-	latest := d.GetCatalogSet()
-	return len(set.GetAddresses()) > 0 && !set.HasAny(latest.GetAddresses()) && (set.Since < latest.GetSince() || set.HasAny(d.GetLeftAddresses()))
+// successor returns the catalog nodes to which a destination has gone on from that set, if any.
+// The set may itself have heard of a move that the ledger lacks.
+func successor(d *pb.DestinationLedger, set *pb.CatalogSet) *pb.CatalogSet {
+	switch latest := d.GetCatalogSet(); {
+	case len(set.GetAddresses()) == 0:
+	case !set.HasAny(latest.GetAddresses()) && (set.Since < latest.GetSince() || set.HasAny(d.GetLeftAddresses())):
+		return latest
+	case set.Successor.Outranks(latest.GetSince(), d.GetLeftAddresses()):
+		return set.Successor
+	}
+	return nil
 }
+
+func superseded(d *pb.DestinationLedger, set *pb.CatalogSet) bool { return successor(d, set) != nil }
 
 // followSet makes a set the latest.
 func followSet(d *pb.DestinationLedger, set *pb.CatalogSet) {
 	if len(set.GetAddresses()) == 0 {
 		return
 	}
-	since := max(set.Since, d.CatalogSet.GetSince())
+	since := max(set.Since, d.CatalogSet.GetSince(), set.Successor.GetSince())
 	if superseded(d, set) {
 		since++
 	}
-	if was := d.CatalogSet.GetAddresses(); !set.HasAny(was) {
-		d.LeftAddresses = was
-	}
+	d.LeftAddresses = set.Others(d.LeftAddresses, set.Former(), d.CatalogSet.GetAddresses(), set.Successor.GetAddresses())
 	d.CatalogSet = &pb.CatalogSet{Addresses: set.Addresses, Since: since}
 }
 
@@ -135,7 +142,7 @@ func (s *daemon) contestProblemLocked(name string, c *contact) *pb.Problem {
 		}
 	case superseded(d, c.catalogSet):
 		return &pb.Problem{
-			What: fmt.Sprintf("the catalog nodes that last spoke for destination %q were replaced by %q, so its holds stay", name, d.CatalogSet.Addresses),
+			What: fmt.Sprintf("the catalog nodes that last spoke for destination %q were replaced by %q, so its holds stay", name, successor(d, c.catalogSet).Addresses),
 			Remedy: fmt.Sprintf("stop %q and start the later ones; if the site has gone back to these for good, "+
 				"run `farsnap takeover %s` at the source", c.catalogSet.Addresses, name),
 		}

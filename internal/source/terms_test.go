@@ -151,6 +151,18 @@ func TestReplacedNodesReleaseNothingUntilATakeover(t *testing.T) {
 	require.NoError(t, s.chooseCallerLocked("site", s.contacts["site"], s.contacts["site"].heard))
 	assert.True(t, releases(earlierSet))
 	assert.False(t, releases(laterSet))
+
+	third := &pb.CatalogSet{Addresses: []string{"third:1"}, Since: 10, Left: []string{"unheard:1"}, Retired: []string{"retired:1"}}
+	assert.True(t, releases(third))
+	for _, address := range []string{"old:1", "new:1", "unheard:1", "retired:1"} {
+		assert.False(t, releases(&pb.CatalogSet{Addresses: []string{address}, Since: 11}), "%s, with an empty disk", address)
+	}
+
+	third.Successor = &pb.CatalogSet{Addresses: []string{"fourth:1"}, Since: 12}
+	assert.False(t, releases(third), "nodes that have heard of a move which the source hasn't")
+	require.NoError(t, s.chooseCallerLocked("site", s.contacts["site"], s.contacts["site"].heard))
+	assert.True(t, releases(third))
+	assert.False(t, releases(third.Successor))
 }
 
 func TestASplitEnds(t *testing.T) {

@@ -63,8 +63,15 @@ func (n *Node) Identify(ctx context.Context, claimed bool) error {
 
 // setKnownAs leaves it to the caller to put the custody, whose changes wake nobody.
 func setKnownAs(tx *quorum.Tx, custody *pb.Custody, id []byte) {
-	if custody.KnownAs = id; len(id) > 0 && len(origin(tx)) > 0 {
-		tx.Put(idKey, wrapperspb.Bytes(origin(tx))) // It wakes the call to the source.
+	if custody.KnownAs = id; len(id) > 0 {
+		wakeSync(tx)
+	}
+}
+
+// wakeSync has the leader tell the source of a change to a quiet key.
+func wakeSync(tx *quorum.Tx) {
+	if id := origin(tx); len(id) > 0 {
+		tx.Put(idKey, wrapperspb.Bytes(id))
 	}
 }
 

@@ -35,6 +35,7 @@ func (n *Node) getSite(tx *quorum.Tx) *pb.Site {
 	site.Catalogs, site.Revision = catalogs(roster), max(site.Revision, roster.Revision)
 	site.Epoch = tx.Founded().UnixMicro()
 	site.Mirrors = mirrorsOf(site)
+	site.Move = getMove(tx, slices.Concat(site.Stores, site.Mirrors))
 	return site
 }
 

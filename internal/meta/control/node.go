@@ -97,6 +97,7 @@ func Start(ctx context.Context, cfg *config.Config, id *wire.Identity) (*Node, e
 	n.done.Go(func() { n.Lead(ctx, n.keepTime) })
 	n.done.Go(func() { n.Lead(ctx, n.keepAlive) })
 	n.done.Go(func() { n.Lead(ctx, n.keepWitnesses) })
+	n.done.Go(func() { n.announceMove(ctx) })
 	return n, nil
 }
 
@@ -108,6 +109,7 @@ func (n *Node) Register(server *wire.Server) {
 		"Pin": site, "Renew": site, "Unpin": site, "Find": site, "Pins": site, "Head": site, "WatchSite": site, "ReadSite": site,
 		"Jobs": {pki.Worker, pki.Catalog}, "Untie": {pki.Worker, pki.Catalog}, "Workers": {pki.Store, pki.Catalog},
 		"Enrol": {pki.Store}, "Retire": {pki.Store, pki.Catalog}, "Dismiss": {pki.Catalog}, "EnrolMirror": {pki.Catalog},
+		"Moved": {pki.Worker, pki.Catalog},
 	})
 }
 

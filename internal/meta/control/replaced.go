@@ -40,19 +40,29 @@ func checkReplaced(tx *quorum.Tx) error {
 
 func (s standings) estranged(name string) bool { return s[name].estranged }
 
-// claimStore reports whether a store is these nodes'. One that lists two sets follows the one that was set up last.
+// claimStore reports whether a store is these nodes'. One that lists two sets follows the one that was set up last,
+// unless the other has replaced it: a node that returns with an empty disk looks newly set up.
 func claimStore(tx *quorum.Tx, store *pb.WitnessSummary) bool {
 	ours, writers := getCatalogSet(tx), store.Header.GetWriters()
 	if len(store.Catalogs) > 0 && !ours.HasAny(store.Catalogs) {
 		return false
 	}
-	if writers.GetSince() > ours.Since {
-		if !writers.HasAny(ours.Addresses) && writers.HasAny(store.Catalogs) {
-			return false
-		}
-		ours.Since = writers.Since + 1 // The operator has gone back to these.
-		tx.Put(catalogSetKey, ours)
+	if writers == nil {
+		return true
 	}
+	others := !writers.HasAny(ours.Addresses)
+	later := writers.Since > ours.Since || ours.HasAny(writers.Former()) && !writers.HasAny(ours.Former())
+	if others && later && writers.HasAny(store.Catalogs) {
+		return false
+	}
+	if writers.Since > ours.Since {
+		ours.Since = writers.Since + 1 // The operator has gone back to these.
+	}
+	ours.Left, ours.Retired = ours.Others(writers.Left, ours.Left), ours.Others(writers.Retired, ours.Retired)
+	if others && !writers.HasAny(ours.Former()) {
+		ours.Left = ours.Others(ours.Left, writers.Addresses)
+	}
+	putCatalogSet(tx, ours)
 	return true
 }
 
@@ -62,20 +72,31 @@ func getCatalogSet(tx *quorum.Tx) *pb.CatalogSet {
 	return set
 }
 
+// putCatalogSet writes only a change. It drops a successor from which the site has come back.
+func putCatalogSet(tx *quorum.Tx, set *pb.CatalogSet) {
+	if !set.Successor.Outranks(set.Since, set.Former()) || set.Successor.HasAny(set.Addresses) {
+		set.Successor = nil
+	}
+	if !proto.Equal(set, getCatalogSet(tx)) {
+		tx.Put(catalogSetKey, set)
+	}
+}
+
 // noteCatalogSet follows the roster. Nodes that are added and retired in turn stay one set. An earlier
 // release's state has a head but no record, and counts as the oldest.
 func noteCatalogSet(tx *quorum.Tx) {
 	was := getCatalogSet(tx)
-	set := &pb.CatalogSet{Since: was.Since}
+	set := &pb.CatalogSet{Since: was.Since, Successor: was.Successor}
 	for _, seat := range tx.Roster().Seats {
 		set.Addresses = append(set.Addresses, seat.Address)
 	}
-	if !was.HasAny(set.Addresses) && (len(was.Addresses) > 0 || getHead(tx).Number == 0) {
-		set.Since = tx.Founded().UnixMicro()
+	set.Left, set.Retired = set.Others(was.Left), set.Others(was.Retired)
+	if was.HasAny(set.Addresses) {
+		set.Retired = set.Others(was.Retired, was.Addresses)
+	} else if len(was.Addresses) > 0 || getHead(tx).Number == 0 {
+		set.Since, set.Left = max(tx.Founded().UnixMicro(), was.Since+1), set.Others(was.Left, was.Addresses)
 	}
-	if !proto.Equal(set, was) {
-		tx.Put(catalogSetKey, set)
-	}
+	putCatalogSet(tx, set)
 }
 
 // awaitFollowed returns once most stores have taken a record that is newer than the call. No other

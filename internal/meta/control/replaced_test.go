@@ -75,6 +75,26 @@ func TestStoresThatListBothStayWithTheNewerNodes(t *testing.T) {
 	require.Equal(t, later.Id, old.pin("later").Id)
 }
 
+func TestStoresDoNotTurnToAnEmptyNodeFromTwoMovesAgo(t *testing.T) {
+	t.Parallel()
+	first, stores := witnessed(t, 1)
+	job := first.pin("job")
+	second := first.replace(stores)
+	second.pin("second")
+	third := second.replace(stores)
+	third.pin("third")
+	third.stop()
+
+	follow(stores, first, second, third)
+	first.wipe()
+	first.c.start(first)
+	first.hear(true, 1, len(stores))
+	first.enrolAll(stores...)
+	first.awaitProblem(replacedProblem.What)
+	first.c.start(third)
+	require.Equal(t, job.Id, third.pin("job").Id)
+}
+
 func TestABackupAtANewAddressTakesOverThoughTheOldNodeStartsLater(t *testing.T) {
 	t.Parallel()
 	old, stores := witnessed(t, 1)

@@ -10,22 +10,26 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
 )
 
-// highWater is the newest snapshot that this worker has shown, and its last named pins.
+// highWater is the newest snapshot that this worker has shown, its last named pins, and the site's last move.
 type highWater struct {
 	path string // empty if it isn't kept on disk
 
 	saving sync.Mutex // Renewals read the rest without it, so that a stalled disk stops none.
 	number atomic.Uint64
 	pins   atomic.Pointer[shownPins]
+	move   atomic.Pointer[pb.Move]
 }
 
 type highWaterFile struct {
 	Snapshot uint64    `json:"snapshot"`
 	Pins     shownPins `json:"pins,omitempty"`
+	Move     *pb.Move  `json:"move,omitempty"`
 }
 
 const highWaterFormat = 1
@@ -41,6 +45,7 @@ func openHighWater(dir string) (*highWater, error) {
 	}
 	h.number.Store(file.Snapshot)
 	h.pins.Store(&file.Pins)
+	h.move.Store(file.Move)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -97,9 +102,23 @@ func (h *highWater) setShown(pins shownPins) {
 	h.pins.Store(&pins)
 }
 
+// hearMove takes the site's move, if it has one, and returns the last that was heard. It doesn't wait for the disk.
+func (h *highWater) hearMove(move *pb.Move) *pb.Move {
+	if move != nil && !proto.Equal(move, h.move.Swap(move)) {
+		go func() {
+			h.saving.Lock()
+			defer h.saving.Unlock()
+			if err := h.save(h.get(), h.shown()); err != nil {
+				slog.Warn("can't record that the catalog nodes have moved; check agent.dir", "error", err)
+			}
+		}()
+	}
+	return h.move.Load()
+}
+
 func (h *highWater) save(number uint64, pins shownPins) error {
 	if h.path == "" {
 		return nil
 	}
-	return durable.Save(h.path, highWaterFormat, highWaterFile{number, pins})
+	return durable.Save(h.path, highWaterFormat, highWaterFile{number, pins, h.move.Load()})
 }

@@ -72,6 +72,7 @@ func NewManager(s *site.Site, dir string) (*Manager, error) {
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	go m.renewAll()
 	go m.logStalls()
+	go site.AnnounceMove(m.ctx, s.Identity(), func() *pb.Move { return mark.hearMove(s.Latest().GetMove()) })
 	return m, nil
 }
 

@@ -1464,6 +1464,7 @@ type Site struct {
 	// Set only by WatchSite: no majority has answered that node lately, so another may know better.
 	Unconfirmed   bool     `protobuf:"varint,41,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	Retired       []string `protobuf:"bytes,42,rep,name=retired,proto3" json:"retired,omitempty"` // the last stores to be, oldest first, unless they have enrolled again
+	Move          *Move    `protobuf:"bytes,43,opt,name=move,proto3" json:"move,omitempty"`       // absent unless the catalog nodes have replaced others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1575,6 +1576,144 @@ func (x *Site) GetRetired() []string {
 	return nil
 }
 
+func (x *Site) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+// Move is a site's word to the catalog nodes that it has left.
+type Move struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          []byte                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"` // its id at the source
+	To            *CatalogSet            `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_farsnap_v2_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Move) GetSite() []byte {
+	if x != nil {
+		return x.Site
+	}
+	return nil
+}
+
+func (x *Move) GetTo() *CatalogSet {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+// CatalogSet tells a site's catalog nodes from those that they have replaced.
+type CatalogSet struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Addresses []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Since     int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"` // the epoch in which they began empty, or all at new addresses
+	// The addresses that the site had before, oldest first: those that it left all at once, and the others.
+	Left          []string    `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`
+	Retired       []string    `protobuf:"bytes,4,rep,name=retired,proto3" json:"retired,omitempty"`
+	Successor     *CatalogSet `protobuf:"bytes,5,opt,name=successor,proto3" json:"successor,omitempty"` // from a Move that has reached these nodes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogSet) Reset() {
+	*x = CatalogSet{}
+	mi := &file_farsnap_v2_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogSet) ProtoMessage() {}
+
+func (x *CatalogSet) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogSet.ProtoReflect.Descriptor instead.
+func (*CatalogSet) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *CatalogSet) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *CatalogSet) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *CatalogSet) GetLeft() []string {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
+func (x *CatalogSet) GetRetired() []string {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
+func (x *CatalogSet) GetSuccessor() *CatalogSet {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1588,7 +1727,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[20]
+	mi := &file_farsnap_v2_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1739,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[20]
+	mi := &file_farsnap_v2_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1752,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{20}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Member) GetName() string {
@@ -1656,7 +1795,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[21]
+	mi := &file_farsnap_v2_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1807,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[21]
+	mi := &file_farsnap_v2_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1820,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{21}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RetireRequest) GetName() string {
@@ -1708,7 +1847,7 @@ type DismissRequest struct {
 
 func (x *DismissRequest) Reset() {
 	*x = DismissRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[22]
+	mi := &file_farsnap_v2_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1859,7 @@ func (x *DismissRequest) String() string {
 func (*DismissRequest) ProtoMessage() {}
 
 func (x *DismissRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[22]
+	mi := &file_farsnap_v2_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1872,7 @@ func (x *DismissRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissRequest.ProtoReflect.Descriptor instead.
 func (*DismissRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{22}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DismissRequest) GetSnapshot() uint64 {
@@ -1765,7 +1904,7 @@ type ControlReport struct {
 
 func (x *ControlReport) Reset() {
 	*x = ControlReport{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[23]
+	mi := &file_farsnap_v2_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1916,7 @@ func (x *ControlReport) String() string {
 func (*ControlReport) ProtoMessage() {}
 
 func (x *ControlReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[23]
+	mi := &file_farsnap_v2_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1929,7 @@ func (x *ControlReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlReport.ProtoReflect.Descriptor instead.
 func (*ControlReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{23}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ControlReport) GetLeader() string {
@@ -1846,7 +1985,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[24]
+	mi := &file_farsnap_v2_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1997,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[24]
+	mi := &file_farsnap_v2_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +2010,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{24}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CatalogHealth) GetName() string {
@@ -1906,7 +2045,7 @@ type NamedPin struct {
 
 func (x *NamedPin) Reset() {
 	*x = NamedPin{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[25]
+	mi := &file_farsnap_v2_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2057,7 @@ func (x *NamedPin) String() string {
 func (*NamedPin) ProtoMessage() {}
 
 func (x *NamedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[25]
+	mi := &file_farsnap_v2_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2070,7 @@ func (x *NamedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedPin.ProtoReflect.Descriptor instead.
 func (*NamedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{25}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NamedPin) GetId() string {
@@ -1959,7 +2098,7 @@ type SpentNames struct {
 
 func (x *SpentNames) Reset() {
 	*x = SpentNames{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[26]
+	mi := &file_farsnap_v2_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2110,7 @@ func (x *SpentNames) String() string {
 func (*SpentNames) ProtoMessage() {}
 
 func (x *SpentNames) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[26]
+	mi := &file_farsnap_v2_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2123,7 @@ func (x *SpentNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpentNames.ProtoReflect.Descriptor instead.
 func (*SpentNames) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{26}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SpentNames) GetHashes() []uint64 {
@@ -2015,7 +2154,7 @@ type EndedPin struct {
 
 func (x *EndedPin) Reset() {
 	*x = EndedPin{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[27]
+	mi := &file_farsnap_v2_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2166,7 @@ func (x *EndedPin) String() string {
 func (*EndedPin) ProtoMessage() {}
 
 func (x *EndedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[27]
+	mi := &file_farsnap_v2_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2179,7 @@ func (x *EndedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPin.ProtoReflect.Descriptor instead.
 func (*EndedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{27}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EndedPin) GetName() string {
@@ -2092,7 +2231,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[28]
+	mi := &file_farsnap_v2_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2243,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[28]
+	mi := &file_farsnap_v2_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2256,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{28}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Restore) GetSeen() uint64 {
@@ -2276,7 +2415,7 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\vHeadRequest\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"5\n" +
 	"\tHeadReply\x12(\n" +
-	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\"\x91\x03\n" +
+	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\"\xb7\x03\n" +
 	"\x04Site\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12.\n" +
 	"\bcatalogs\x18\x02 \x03(\v2\x12.farsnap.v2.MemberR\bcatalogs\x12,\n" +
@@ -2289,7 +2428,18 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x11idle_limit_millis\x18\a \x01(\x03R\x0fidleLimitMillis\x12\x14\n" +
 	"\x05epoch\x18\x1e \x01(\x03R\x05epoch\x12 \n" +
 	"\vunconfirmed\x18) \x01(\bR\vunconfirmed\x12\x18\n" +
-	"\aretired\x18* \x03(\tR\aretired\"b\n" +
+	"\aretired\x18* \x03(\tR\aretired\x12$\n" +
+	"\x04move\x18+ \x01(\v2\x10.farsnap.v2.MoveR\x04move\"B\n" +
+	"\x04Move\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\fR\x04site\x12&\n" +
+	"\x02to\x18\x02 \x01(\v2\x16.farsnap.v2.CatalogSetR\x02to\"\xa4\x01\n" +
+	"\n" +
+	"CatalogSet\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x12\n" +
+	"\x04left\x18\x03 \x03(\tR\x04left\x12\x18\n" +
+	"\aretired\x18\x04 \x03(\tR\aretired\x124\n" +
+	"\tsuccessor\x18\x05 \x01(\v2\x16.farsnap.v2.CatalogSetR\tsuccessor\"b\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
@@ -2334,7 +2484,7 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\aSharing\x12\x11\n" +
 	"\rSHARING_UNSET\x10\x00\x12\x13\n" +
 	"\x0fSHARING_PRIVATE\x10\x01\x12\x12\n" +
-	"\x0eSHARING_SHARED\x10\x022\xb2\x06\n" +
+	"\x0eSHARING_SHARED\x10\x022\xe0\x06\n" +
 	"\aControl\x123\n" +
 	"\x03Pin\x12\x16.farsnap.v2.PinRequest\x1a\x14.farsnap.v2.PinReply\x129\n" +
 	"\x05Renew\x12\x18.farsnap.v2.RenewRequest\x1a\x16.farsnap.v2.RenewReply\x129\n" +
@@ -2349,7 +2499,8 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x05Enrol\x12\x12.farsnap.v2.Member\x1a\x10.farsnap.v2.Site\x124\n" +
 	"\vEnrolMirror\x12\x12.farsnap.v2.Member\x1a\x11.farsnap.v2.Empty\x126\n" +
 	"\x06Retire\x12\x19.farsnap.v2.RetireRequest\x1a\x11.farsnap.v2.Empty\x128\n" +
-	"\aDismiss\x12\x1a.farsnap.v2.DismissRequest\x1a\x11.farsnap.v2.Empty\x126\n" +
+	"\aDismiss\x12\x1a.farsnap.v2.DismissRequest\x1a\x11.farsnap.v2.Empty\x12,\n" +
+	"\x05Moved\x12\x10.farsnap.v2.Move\x1a\x11.farsnap.v2.Empty\x126\n" +
 	"\aWorkers\x12\x11.farsnap.v2.Empty\x1a\x18.farsnap.v2.WorkersReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
@@ -2365,7 +2516,7 @@ func file_farsnap_v2_control_proto_rawDescGZIP() []byte {
 }
 
 var file_farsnap_v2_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_farsnap_v2_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_farsnap_v2_control_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_farsnap_v2_control_proto_goTypes = []any{
 	(Sharing)(0),           // 0: farsnap.v2.Sharing
 	(*Pin)(nil),            // 1: farsnap.v2.Pin
@@ -2388,23 +2539,25 @@ var file_farsnap_v2_control_proto_goTypes = []any{
 	(*HeadRequest)(nil),    // 18: farsnap.v2.HeadRequest
 	(*HeadReply)(nil),      // 19: farsnap.v2.HeadReply
 	(*Site)(nil),           // 20: farsnap.v2.Site
-	(*Member)(nil),         // 21: farsnap.v2.Member
-	(*RetireRequest)(nil),  // 22: farsnap.v2.RetireRequest
-	(*DismissRequest)(nil), // 23: farsnap.v2.DismissRequest
-	(*ControlReport)(nil),  // 24: farsnap.v2.ControlReport
-	(*CatalogHealth)(nil),  // 25: farsnap.v2.CatalogHealth
-	(*NamedPin)(nil),       // 26: farsnap.v2.NamedPin
-	(*SpentNames)(nil),     // 27: farsnap.v2.SpentNames
-	(*EndedPin)(nil),       // 28: farsnap.v2.EndedPin
-	(*Restore)(nil),        // 29: farsnap.v2.Restore
-	nil,                    // 30: farsnap.v2.UnpinRequest.UsesEntry
-	nil,                    // 31: farsnap.v2.JobsReply.PinIdsEntry
-	(*Snapshot)(nil),       // 32: farsnap.v2.Snapshot
-	(*Problem)(nil),        // 33: farsnap.v2.Problem
-	(*Empty)(nil),          // 34: farsnap.v2.Empty
+	(*Move)(nil),           // 21: farsnap.v2.Move
+	(*CatalogSet)(nil),     // 22: farsnap.v2.CatalogSet
+	(*Member)(nil),         // 23: farsnap.v2.Member
+	(*RetireRequest)(nil),  // 24: farsnap.v2.RetireRequest
+	(*DismissRequest)(nil), // 25: farsnap.v2.DismissRequest
+	(*ControlReport)(nil),  // 26: farsnap.v2.ControlReport
+	(*CatalogHealth)(nil),  // 27: farsnap.v2.CatalogHealth
+	(*NamedPin)(nil),       // 28: farsnap.v2.NamedPin
+	(*SpentNames)(nil),     // 29: farsnap.v2.SpentNames
+	(*EndedPin)(nil),       // 30: farsnap.v2.EndedPin
+	(*Restore)(nil),        // 31: farsnap.v2.Restore
+	nil,                    // 32: farsnap.v2.UnpinRequest.UsesEntry
+	nil,                    // 33: farsnap.v2.JobsReply.PinIdsEntry
+	(*Snapshot)(nil),       // 34: farsnap.v2.Snapshot
+	(*Problem)(nil),        // 35: farsnap.v2.Problem
+	(*Empty)(nil),          // 36: farsnap.v2.Empty
 }
 var file_farsnap_v2_control_proto_depIdxs = []int32{
-	32, // 0: farsnap.v2.Pin.snapshot:type_name -> farsnap.v2.Snapshot
+	34, // 0: farsnap.v2.Pin.snapshot:type_name -> farsnap.v2.Snapshot
 	3,  // 1: farsnap.v2.Pin.owner:type_name -> farsnap.v2.Owner
 	2,  // 2: farsnap.v2.Pin.abandoned:type_name -> farsnap.v2.Moves
 	0,  // 3: farsnap.v2.Pin.sharing:type_name -> farsnap.v2.Sharing
@@ -2414,59 +2567,64 @@ var file_farsnap_v2_control_proto_depIdxs = []int32{
 	1,  // 7: farsnap.v2.PinRequest.shown:type_name -> farsnap.v2.Pin
 	1,  // 8: farsnap.v2.PinReply.pin:type_name -> farsnap.v2.Pin
 	8,  // 9: farsnap.v2.PinReply.source:type_name -> farsnap.v2.SourceNews
-	32, // 10: farsnap.v2.SourceNews.newest:type_name -> farsnap.v2.Snapshot
+	34, // 10: farsnap.v2.SourceNews.newest:type_name -> farsnap.v2.Snapshot
 	10, // 11: farsnap.v2.WorkersReply.workers:type_name -> farsnap.v2.Worker
 	1,  // 12: farsnap.v2.RenewRequest.pins:type_name -> farsnap.v2.Pin
 	1,  // 13: farsnap.v2.RenewRequest.shown:type_name -> farsnap.v2.Pin
 	8,  // 14: farsnap.v2.RenewReply.source:type_name -> farsnap.v2.SourceNews
 	3,  // 15: farsnap.v2.UnpinRequest.caller:type_name -> farsnap.v2.Owner
 	6,  // 16: farsnap.v2.UnpinRequest.seen:type_name -> farsnap.v2.NameState
-	30, // 17: farsnap.v2.UnpinRequest.uses:type_name -> farsnap.v2.UnpinRequest.UsesEntry
+	32, // 17: farsnap.v2.UnpinRequest.uses:type_name -> farsnap.v2.UnpinRequest.UsesEntry
 	1,  // 18: farsnap.v2.PinsReply.pins:type_name -> farsnap.v2.Pin
-	32, // 19: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
-	31, // 20: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
-	32, // 21: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
-	21, // 22: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
-	21, // 23: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
-	21, // 24: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
-	25, // 25: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
-	32, // 26: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
-	33, // 27: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
-	4,  // 28: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
-	11, // 29: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
-	13, // 30: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
-	5,  // 31: farsnap.v2.Control.Find:input_type -> farsnap.v2.FindRequest
-	34, // 32: farsnap.v2.Control.Pins:input_type -> farsnap.v2.Empty
-	34, // 33: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
-	17, // 34: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
-	18, // 35: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
-	34, // 36: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
-	34, // 37: farsnap.v2.Control.ReadSite:input_type -> farsnap.v2.Empty
-	21, // 38: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
-	21, // 39: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
-	22, // 40: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
-	23, // 41: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
-	34, // 42: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
-	7,  // 43: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
-	12, // 44: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
-	14, // 45: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
-	6,  // 46: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
-	15, // 47: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
-	16, // 48: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
-	34, // 49: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
-	19, // 50: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
-	20, // 51: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
-	20, // 52: farsnap.v2.Control.ReadSite:output_type -> farsnap.v2.Site
-	20, // 53: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
-	34, // 54: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
-	34, // 55: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
-	34, // 56: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
-	9,  // 57: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
-	43, // [43:58] is the sub-list for method output_type
-	28, // [28:43] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	34, // 19: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
+	33, // 20: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
+	34, // 21: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
+	23, // 22: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
+	23, // 23: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
+	23, // 24: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
+	21, // 25: farsnap.v2.Site.move:type_name -> farsnap.v2.Move
+	22, // 26: farsnap.v2.Move.to:type_name -> farsnap.v2.CatalogSet
+	22, // 27: farsnap.v2.CatalogSet.successor:type_name -> farsnap.v2.CatalogSet
+	27, // 28: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
+	34, // 29: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
+	35, // 30: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
+	4,  // 31: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
+	11, // 32: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
+	13, // 33: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
+	5,  // 34: farsnap.v2.Control.Find:input_type -> farsnap.v2.FindRequest
+	36, // 35: farsnap.v2.Control.Pins:input_type -> farsnap.v2.Empty
+	36, // 36: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
+	17, // 37: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
+	18, // 38: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
+	36, // 39: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
+	36, // 40: farsnap.v2.Control.ReadSite:input_type -> farsnap.v2.Empty
+	23, // 41: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
+	23, // 42: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
+	24, // 43: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
+	25, // 44: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
+	21, // 45: farsnap.v2.Control.Moved:input_type -> farsnap.v2.Move
+	36, // 46: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
+	7,  // 47: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
+	12, // 48: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
+	14, // 49: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
+	6,  // 50: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
+	15, // 51: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
+	16, // 52: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
+	36, // 53: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
+	19, // 54: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
+	20, // 55: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
+	20, // 56: farsnap.v2.Control.ReadSite:output_type -> farsnap.v2.Site
+	20, // 57: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
+	36, // 58: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
+	36, // 59: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
+	36, // 60: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
+	36, // 61: farsnap.v2.Control.Moved:output_type -> farsnap.v2.Empty
+	9,  // 62: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
+	47, // [47:63] is the sub-list for method output_type
+	31, // [31:47] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_control_proto_init() }
@@ -2481,7 +2639,7 @@ func file_farsnap_v2_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_control_proto_rawDesc), len(file_farsnap_v2_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

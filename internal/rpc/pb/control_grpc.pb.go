@@ -33,6 +33,7 @@ const (
 	Control_EnrolMirror_FullMethodName = "/farsnap.v2.Control/EnrolMirror"
 	Control_Retire_FullMethodName      = "/farsnap.v2.Control/Retire"
 	Control_Dismiss_FullMethodName     = "/farsnap.v2.Control/Dismiss"
+	Control_Moved_FullMethodName       = "/farsnap.v2.Control/Moved"
 	Control_Workers_FullMethodName     = "/farsnap.v2.Control/Workers"
 )
 
@@ -71,6 +72,8 @@ type ControlClient interface {
 	Retire(ctx context.Context, in *RetireRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Dismiss is the operator's word that a worker's high-water mark is false, or that no more witnesses will answer.
 	Dismiss(ctx context.Context, in *DismissRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Moved tells catalog nodes that others have replaced them. Any other nodes ignore it.
+	Moved(ctx context.Context, in *Move, opts ...grpc.CallOption) (*Empty, error)
 	// Workers lists those whose WatchSite this node serves.
 	Workers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*WorkersReply, error)
 }
@@ -232,6 +235,16 @@ func (c *controlClient) Dismiss(ctx context.Context, in *DismissRequest, opts ..
 	return out, nil
 }
 
+func (c *controlClient) Moved(ctx context.Context, in *Move, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Control_Moved_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) Workers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*WorkersReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WorkersReply)
@@ -277,6 +290,8 @@ type ControlServer interface {
 	Retire(context.Context, *RetireRequest) (*Empty, error)
 	// Dismiss is the operator's word that a worker's high-water mark is false, or that no more witnesses will answer.
 	Dismiss(context.Context, *DismissRequest) (*Empty, error)
+	// Moved tells catalog nodes that others have replaced them. Any other nodes ignore it.
+	Moved(context.Context, *Move) (*Empty, error)
 	// Workers lists those whose WatchSite this node serves.
 	Workers(context.Context, *Empty) (*WorkersReply, error)
 	mustEmbedUnimplementedControlServer()
@@ -330,6 +345,9 @@ func (UnimplementedControlServer) Retire(context.Context, *RetireRequest) (*Empt
 }
 func (UnimplementedControlServer) Dismiss(context.Context, *DismissRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Dismiss not implemented")
+}
+func (UnimplementedControlServer) Moved(context.Context, *Move) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Moved not implemented")
 }
 func (UnimplementedControlServer) Workers(context.Context, *Empty) (*WorkersReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Workers not implemented")
@@ -600,6 +618,24 @@ func _Control_Dismiss_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_Moved_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Move)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).Moved(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_Moved_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).Moved(ctx, req.(*Move))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_Workers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -676,6 +712,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Dismiss",
 			Handler:    _Control_Dismiss_Handler,
+		},
+		{
+			MethodName: "Moved",
+			Handler:    _Control_Moved_Handler,
 		},
 		{
 			MethodName: "Workers",

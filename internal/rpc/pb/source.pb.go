@@ -1642,7 +1642,7 @@ var File_farsnap_v2_source_proto protoreflect.FileDescriptor
 const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\n" +
 	"\x17farsnap/v2/source.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\x1a\x18farsnap/v2/witness.proto\"\xa4\x05\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\x1a\x18farsnap/v2/control.proto\"\xa4\x05\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
 	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12&\n" +
@@ -1920,7 +1920,7 @@ func file_farsnap_v2_source_proto_init() {
 	}
 	file_farsnap_v2_common_proto_init()
 	file_farsnap_v2_link_proto_init()
-	file_farsnap_v2_witness_proto_init()
+	file_farsnap_v2_control_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

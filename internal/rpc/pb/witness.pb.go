@@ -89,59 +89,6 @@ func (x *WitnessHeader) GetWriters() *CatalogSet {
 	return nil
 }
 
-// CatalogSet tells a site's catalog nodes from those that they have replaced.
-type CatalogSet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Since         int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"` // the epoch in which they began empty, or all at new addresses
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CatalogSet) Reset() {
-	*x = CatalogSet{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CatalogSet) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CatalogSet) ProtoMessage() {}
-
-func (x *CatalogSet) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CatalogSet.ProtoReflect.Descriptor instead.
-func (*CatalogSet) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *CatalogSet) GetAddresses() []string {
-	if x != nil {
-		return x.Addresses
-	}
-	return nil
-}
-
-func (x *CatalogSet) GetSince() int64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
 type WitnessSummary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *WitnessHeader         `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -157,7 +104,7 @@ type WitnessSummary struct {
 
 func (x *WitnessSummary) Reset() {
 	*x = WitnessSummary{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[2]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -169,7 +116,7 @@ func (x *WitnessSummary) String() string {
 func (*WitnessSummary) ProtoMessage() {}
 
 func (x *WitnessSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[2]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -182,7 +129,7 @@ func (x *WitnessSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessSummary.ProtoReflect.Descriptor instead.
 func (*WitnessSummary) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *WitnessSummary) GetHeader() *WitnessHeader {
@@ -229,7 +176,7 @@ type WitnessRevision struct {
 
 func (x *WitnessRevision) Reset() {
 	*x = WitnessRevision{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[3]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +188,7 @@ func (x *WitnessRevision) String() string {
 func (*WitnessRevision) ProtoMessage() {}
 
 func (x *WitnessRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[3]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +201,7 @@ func (x *WitnessRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRevision.ProtoReflect.Descriptor instead.
 func (*WitnessRevision) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WitnessRevision) GetRevision() int64 {
@@ -277,7 +224,7 @@ type WitnessPart struct {
 
 func (x *WitnessPart) Reset() {
 	*x = WitnessPart{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[4]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +236,7 @@ func (x *WitnessPart) String() string {
 func (*WitnessPart) ProtoMessage() {}
 
 func (x *WitnessPart) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[4]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +249,7 @@ func (x *WitnessPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessPart.ProtoReflect.Descriptor instead.
 func (*WitnessPart) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WitnessPart) GetNumber() uint32 {
@@ -345,7 +292,7 @@ type WitnessPage struct {
 
 func (x *WitnessPage) Reset() {
 	*x = WitnessPage{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[5]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +304,7 @@ func (x *WitnessPage) String() string {
 func (*WitnessPage) ProtoMessage() {}
 
 func (x *WitnessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[5]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +317,7 @@ func (x *WitnessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessPage.ProtoReflect.Descriptor instead.
 func (*WitnessPage) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WitnessPage) GetPins() []*Pin {
@@ -418,7 +365,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[6]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +377,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[6]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +390,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Custody) GetKnownAs() []byte {
@@ -492,7 +439,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[7]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +451,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[7]
+	mi := &file_farsnap_v2_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +464,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Span) GetEpoch() int64 {
@@ -544,11 +491,7 @@ const file_farsnap_v2_witness_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12-\n" +
 	"\acustody\x18\x03 \x01(\v2\x13.farsnap.v2.CustodyR\acustody\x120\n" +
-	"\awriters\x18\x04 \x01(\v2\x16.farsnap.v2.CatalogSetR\awriters\"@\n" +
-	"\n" +
-	"CatalogSet\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x03R\x05since\"\x80\x02\n" +
+	"\awriters\x18\x04 \x01(\v2\x16.farsnap.v2.CatalogSetR\awriters\"\x80\x02\n" +
 	"\x0eWitnessSummary\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.farsnap.v2.WitnessHeaderR\x06header\x128\n" +
 	"\x04sums\x18\x02 \x03(\v2$.farsnap.v2.WitnessSummary.SumsEntryR\x04sums\x12\x16\n" +
@@ -608,43 +551,43 @@ func file_farsnap_v2_witness_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_witness_proto_rawDescData
 }
 
-var file_farsnap_v2_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_farsnap_v2_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_farsnap_v2_witness_proto_goTypes = []any{
 	(*WitnessHeader)(nil),   // 0: farsnap.v2.WitnessHeader
-	(*CatalogSet)(nil),      // 1: farsnap.v2.CatalogSet
-	(*WitnessSummary)(nil),  // 2: farsnap.v2.WitnessSummary
-	(*WitnessRevision)(nil), // 3: farsnap.v2.WitnessRevision
-	(*WitnessPart)(nil),     // 4: farsnap.v2.WitnessPart
-	(*WitnessPage)(nil),     // 5: farsnap.v2.WitnessPage
-	(*Custody)(nil),         // 6: farsnap.v2.Custody
-	(*Span)(nil),            // 7: farsnap.v2.Span
-	nil,                     // 8: farsnap.v2.WitnessSummary.SumsEntry
-	nil,                     // 9: farsnap.v2.WitnessPage.JobsEntry
-	nil,                     // 10: farsnap.v2.WitnessPage.NamesEntry
-	nil,                     // 11: farsnap.v2.WitnessPage.SpentEntry
+	(*WitnessSummary)(nil),  // 1: farsnap.v2.WitnessSummary
+	(*WitnessRevision)(nil), // 2: farsnap.v2.WitnessRevision
+	(*WitnessPart)(nil),     // 3: farsnap.v2.WitnessPart
+	(*WitnessPage)(nil),     // 4: farsnap.v2.WitnessPage
+	(*Custody)(nil),         // 5: farsnap.v2.Custody
+	(*Span)(nil),            // 6: farsnap.v2.Span
+	nil,                     // 7: farsnap.v2.WitnessSummary.SumsEntry
+	nil,                     // 8: farsnap.v2.WitnessPage.JobsEntry
+	nil,                     // 9: farsnap.v2.WitnessPage.NamesEntry
+	nil,                     // 10: farsnap.v2.WitnessPage.SpentEntry
+	(*CatalogSet)(nil),      // 11: farsnap.v2.CatalogSet
 	(*Pin)(nil),             // 12: farsnap.v2.Pin
 	(*NamedPin)(nil),        // 13: farsnap.v2.NamedPin
 	(*SpentNames)(nil),      // 14: farsnap.v2.SpentNames
 	(*Empty)(nil),           // 15: farsnap.v2.Empty
 }
 var file_farsnap_v2_witness_proto_depIdxs = []int32{
-	6,  // 0: farsnap.v2.WitnessHeader.custody:type_name -> farsnap.v2.Custody
-	1,  // 1: farsnap.v2.WitnessHeader.writers:type_name -> farsnap.v2.CatalogSet
+	5,  // 0: farsnap.v2.WitnessHeader.custody:type_name -> farsnap.v2.Custody
+	11, // 1: farsnap.v2.WitnessHeader.writers:type_name -> farsnap.v2.CatalogSet
 	0,  // 2: farsnap.v2.WitnessSummary.header:type_name -> farsnap.v2.WitnessHeader
-	8,  // 3: farsnap.v2.WitnessSummary.sums:type_name -> farsnap.v2.WitnessSummary.SumsEntry
+	7,  // 3: farsnap.v2.WitnessSummary.sums:type_name -> farsnap.v2.WitnessSummary.SumsEntry
 	0,  // 4: farsnap.v2.WitnessPart.header:type_name -> farsnap.v2.WitnessHeader
 	12, // 5: farsnap.v2.WitnessPage.pins:type_name -> farsnap.v2.Pin
-	9,  // 6: farsnap.v2.WitnessPage.jobs:type_name -> farsnap.v2.WitnessPage.JobsEntry
-	10, // 7: farsnap.v2.WitnessPage.names:type_name -> farsnap.v2.WitnessPage.NamesEntry
-	11, // 8: farsnap.v2.WitnessPage.spent:type_name -> farsnap.v2.WitnessPage.SpentEntry
-	7,  // 9: farsnap.v2.Custody.lineage:type_name -> farsnap.v2.Span
+	8,  // 6: farsnap.v2.WitnessPage.jobs:type_name -> farsnap.v2.WitnessPage.JobsEntry
+	9,  // 7: farsnap.v2.WitnessPage.names:type_name -> farsnap.v2.WitnessPage.NamesEntry
+	10, // 8: farsnap.v2.WitnessPage.spent:type_name -> farsnap.v2.WitnessPage.SpentEntry
+	6,  // 9: farsnap.v2.Custody.lineage:type_name -> farsnap.v2.Span
 	13, // 10: farsnap.v2.WitnessPage.NamesEntry.value:type_name -> farsnap.v2.NamedPin
 	14, // 11: farsnap.v2.WitnessPage.SpentEntry.value:type_name -> farsnap.v2.SpentNames
 	15, // 12: farsnap.v2.Witness.Describe:input_type -> farsnap.v2.Empty
-	3,  // 13: farsnap.v2.Witness.Read:input_type -> farsnap.v2.WitnessRevision
-	4,  // 14: farsnap.v2.Witness.Write:input_type -> farsnap.v2.WitnessPart
-	2,  // 15: farsnap.v2.Witness.Describe:output_type -> farsnap.v2.WitnessSummary
-	4,  // 16: farsnap.v2.Witness.Read:output_type -> farsnap.v2.WitnessPart
+	2,  // 13: farsnap.v2.Witness.Read:input_type -> farsnap.v2.WitnessRevision
+	3,  // 14: farsnap.v2.Witness.Write:input_type -> farsnap.v2.WitnessPart
+	1,  // 15: farsnap.v2.Witness.Describe:output_type -> farsnap.v2.WitnessSummary
+	3,  // 16: farsnap.v2.Witness.Read:output_type -> farsnap.v2.WitnessPart
 	15, // 17: farsnap.v2.Witness.Write:output_type -> farsnap.v2.Empty
 	15, // [15:18] is the sub-list for method output_type
 	12, // [12:15] is the sub-list for method input_type
@@ -666,7 +609,7 @@ func file_farsnap_v2_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_witness_proto_rawDesc), len(file_farsnap_v2_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
