@@ -98,3 +98,8 @@ All was well in those runs. The control now takes either number, and held in 8 o
 
 A tester who didn't write that change read it, and found it as strict. With the trigger, it still waits for hold 2 and head 3. The control waits for the newest held snapshot, which is at least 3.
 The limits, the workload and the last read are the same in both.
+
+## The first status page
+
+A tester who didn't write it read the last change to `TestEveryMetricInARuleComesFromItsOwnRole`. It threw away the first page of the store and the worker, so a build whose first report is empty passed.
+The test now checks those pages too, as that tester proposed, and such a build fails it.

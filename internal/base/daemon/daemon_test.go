@@ -92,6 +92,9 @@ func TestEveryMetricInARuleComesFromItsOwnRole(t *testing.T) {
 		assert.Contains(c, scraped["catalog-0"], "\nfarsnap_site_has_leader 1\n")
 		assert.Contains(c, scraped["catalog-0"], "\nfarsnap_replica_source_up 1\n")
 	}, 40*time.Second, 200*time.Millisecond)
+	for _, name := range []string{"store-0", "worker-0"} { // These make no report until the first visit.
+		assert.Contains(t, get(t, l.StatusURL(name)), "snapshot 1, taken", name)
+	}
 	for name := range scraped {
 		get(t, l.StatusURL(name)) // This joins any report that is being made.
 	}
