@@ -1,0 +1,10 @@
+# Lost files wait for stores that don't exist
+
+**Found by** a tester of the operator's tools. Script: `e2e/bugs/operator/lone-nodes-lost-files-wait-for-no-store.sh`.
+
+A site's only node loses its disk, or all three do. Reads of an evacuated pin's lost files wait, where the manual promises `EIO`. `status` says to start or retire the stores that are down, but all are up,
+and `dismiss --witnesses` changes nothing. That breaks OPS1 and CAT18. By the code, the wait ends after one pin lifetime.
+
+**Cause.** A store without a list of the others calls no block gone until the state is `Complete` (`rememberStores`, in `internal/store/unlisted.go`), which it isn't while a restore is noted. The operator has no way to vouch for the list.
+
+Open.
