@@ -300,7 +300,9 @@ func (s *site) open(v view) {
 			if e.End, e.Number, e.UUID = call.End, call.Number, call.UUID; v.mount {
 				e.Number, e.UUID, e.PinID = pin.Snapshot.Number, pin.Snapshot.UUID, pin.ID
 			}
-			call = e
+			if call = e; v.lease == nil {
+				s.shown.Store(e.Number)
+			}
 		} else if l := v.lease; l != nil && call.Kind == "read" && call.Err == "" {
 			l.use(call)
 		}

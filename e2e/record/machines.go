@@ -42,6 +42,8 @@ type site struct {
 	nodes, workers []*machine
 	// Only one catalog and one store may have lost data at a time.
 	catalogLoss, storeLoss sync.Mutex
+	// shown is the snapshot that a new job got last.
+	shown atomic.Int64
 
 	mu     sync.Mutex
 	leases []*lease // the long ones
