@@ -10,4 +10,9 @@ Once the stream had ended, a running job got `EIO` for the changed file. So did 
 **Cause**, by reading. A receive begins with a writable snapshot of its parent, and `finishOf` in `internal/source/driver/directory/whole.go` takes such a one for whole.
 It isn't adopted again when it turns read-only, since `candidates` passes over a settled match that it knows.
 
-Open.
+**Fix.** The kernel marks nothing on the subvolume until the stream ends, but a receive's parent is read-only and a live tree isn't. So a writable snapshot is whole only if its parent is writable.
+Without root the parent can't be looked up, and the snapshot is refused if any match was received, or is its read-only parent. One that turns read-only after its adoption is adopted again.
+
+**Tests.** `directory.TestAReceiveIsAdoptedOnlyOnceItHasEnded`, `TestAWritableSnapshotIsAdoptedAgainOnceItIsReadOnly`. The way without root has no test.
+
+**Cost.** A writable snapshot of a read-only or deleted subvolume must be renamed, or made read-only. `status` says so.

@@ -29,6 +29,19 @@ func Describe(dir *os.File) (Subvolume, error) {
 	return Subvolume{info.uuid, info.parent, info.created, info.createdAt(), info.received != uuid.Nil, info.sent, isReadOnly(dir)}, err
 }
 
+// IsWritable reports whether dir's file system has that subvolume, and it isn't read-only. It needs root.
+func IsWritable(dir *os.File, subvolume uuid.UUID) (bool, error) {
+	const flagsAt, readOnly = inodeBytes + 6*8, 1 // in struct btrfs_root_item
+	id, err := subvolumeID(dir, subvolume)
+	if id == 0 {
+		return false, err
+	}
+	c := newCursor(dir, rootTree, endOf(id), 0)
+	defer c.close()
+	found := c.at(key{id, kindRoot, 0}) && len(c.data) >= flagsAt+8
+	return found && le.Uint64(c.data[flagsAt:])&readOnly == 0, c.err
+}
+
 // WrittenSince returns the inode numbers of the files, in the subvolume that dir is in, that have
 // data from that transaction or a later one. It needs root.
 func WrittenSince(ctx context.Context, dir *os.File, transaction uint64) (map[uint64]bool, error) {

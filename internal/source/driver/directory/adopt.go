@@ -106,12 +106,14 @@ func (r *round) adoptNewest(ctx context.Context) (*hold, error) {
 		case err == nil:
 			clear(r.turnedDown)
 			return h, nil
-		case errors.Is(err, errUnfinished) || errors.Is(err, errChanging) || errors.Is(err, errMoved):
+		case errors.Is(err, errUnfinished) || errors.Is(err, errBare) || errors.Is(err, errChanging) || errors.Is(err, errMoved):
 			r.waiting[m.path] = true
-			if m.mounted {
+			if errors.Is(err, errReceiving) {
+				r.stall(err, "let the receive end, or delete what it left; if it is whole, make it read-only")
+			} else if m.mounted || errors.Is(err, errBare) {
 				r.stall(err, "mount each snapshot read-only, once it is whole")
 			}
-			r.stall(err, fmt.Sprintf("make each copy under a name that starts with a dot, and two seconds after it is whole, rename it to what `date +%%s` gives; "+
+			r.stall(err, fmt.Sprintf("make each copy under a name that starts with a dot, sync it, and two seconds after it is whole, rename it to what `date +%%s` gives; "+
 				"if %q is whole, rename it, rename it back, and run `farsnap snapshot`", m.path))
 		case errors.Is(err, errUnchanged):
 			if m.mounted { // After a restart of the machine, all of them have a new look.
@@ -196,7 +198,7 @@ func (r *round) checkNew(ctx context.Context, s *subject, twin *checked) error {
 		if err := r.checkRecorded(ctx, s, &twin.hold); !errors.Is(err, errChanging) {
 			return cmp.Or(err, errUnchanged)
 		}
-		if twin.isDevice() { // Its mount changed while the source was down.
+		if twin.isDevice() { // Before Linux 6.8, a new mount may get the last one's id.
 			twin.err = r.recheck(ctx, &twin.hold, errRemounted)
 		}
 	}

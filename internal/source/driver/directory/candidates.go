@@ -23,10 +23,10 @@ func (r *round) hasLooked(key uint64) bool {
 // knows reports whether the directory was there, under any name, when the last was adopted.
 func (r *round) knows(m match) bool { return r.hasLooked(m.lasting) }
 
-// heldAt returns the newest hold with that path that isn't gone, or nil.
+// heldAt returns the newest hold that may be at that path, or nil.
 func (r *round) heldAt(path string) *checked {
 	for i, h := range slices.Backward(r.holds) {
-		if string(h.Path) == path && !h.isGone() {
+		if string(h.Path) == path && !hasLeft(h.err) {
 			return &r.holds[i]
 		}
 	}
@@ -39,7 +39,8 @@ func (r *round) isLast(m match) bool {
 		return false
 	}
 	h := r.heldAt(m.path)
-	return h == nil || r.again || r.manifests.check(&h.hold) != nil
+	// One that has been made read-only since its adoption may have been written to first.
+	return h == nil || r.again || m.settled && h.kind() == plainCopy || r.manifests.check(&h.hold) != nil
 }
 
 // passOver saves that those matches need no other look.

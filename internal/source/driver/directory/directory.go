@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -28,9 +29,10 @@ type Driver struct {
 	pattern   pattern
 	state     *stateFile
 	manifests *manifests
+	opened    time.Time
 	renames   *watch
 	probes    probes
-	mounts    sync.Map          // the mount and device in which each hold that isDevice was last seen, by manifest
+	mounts    sync.Map          // the sighting of each hold that isDevice, by manifest
 	published func() driver.Age // or nil, if the driver's own record must do
 	catalog   func(uuid.UUID) (driver.Listing, error)
 
@@ -66,7 +68,7 @@ func Open(cfg config.Directory, stateDir string) (*Driver, error) {
 	if err := os.MkdirAll(stateDir, 0o700); err != nil {
 		return nil, err
 	}
-	d := &Driver{config: cfg, pattern: parsePattern(cfg.Follow), turnedDown: map[uint64]error{}}
+	d := &Driver{config: cfg, pattern: parsePattern(cfg.Follow), opened: time.Now(), turnedDown: map[uint64]error{}}
 	var err error
 	if d.state, err = loadState(filepath.Join(stateDir, "directory.json"), cfg.Follow); err != nil {
 		return nil, err

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/driver/btrfs"
 )
 
 // pattern is follow, as the names between its slashes.
@@ -28,6 +29,11 @@ func names(path string) []string { return strings.Split(filepath.Clean(path), "/
 func isWild(name string) bool { return strings.ContainsAny(name, `*?[\`) }
 
 func (p pattern) String() string { return "/" + strings.Join(p, "/") }
+
+func (p pattern) has(path string) bool {
+	matches, _ := filepath.Match(p.String(), path) // Open has checked the pattern.
+	return matches
+}
 
 // fixed is how many names all the matches start with. The directories below those are a match's own.
 func (p pattern) fixed() int {
@@ -62,7 +68,7 @@ func (p pattern) skips(path string) (bool, error) {
 		if !isWild(p[i]) && i < len(p)-1 {
 			continue
 		}
-		if name := filepath.Base(dir); isWild(p[i]) && name[0] == '.' && (p[i][0] != '.' || strings.HasPrefix(name, shelterPrefix)) {
+		if name := filepath.Base(dir); isWild(p[i]) && name[0] == '.' && (p[i][0] != '.' || isShelter(name)) {
 			return true, nil
 		}
 		if st, err := lstat(dir); err != nil || st.Mode&unix.S_IFMT != unix.S_IFDIR {
@@ -90,6 +96,7 @@ type match struct {
 	lasting, look uint64
 	// settled says that it can't change while lasting stays, and mounted that it is a mount of its own.
 	settled, mounted bool
+	subvolume        btrfs.Subvolume
 	guess
 }
 
@@ -150,7 +157,7 @@ func (p pattern) match(path string) (*match, error) {
 		return nil, err
 	}
 	defer top.Close()
-	m.born, m.settled = top.Birth, top.subvolume.ReadOnly
+	m.born, m.settled, m.subvolume = top.Birth, top.subvolume.ReadOnly, top.subvolume
 	if top.isBtrfsTop() { // All snapshots of a subvolume have its birth time.
 		m.born = top.subvolume.Made.UnixNano()
 	}

@@ -33,7 +33,7 @@ type hold struct {
 	// directory for jobs. Commanded says that its own hold command succeeded.
 	Inherited bool `json:"inherited,omitempty"`
 	Commanded bool `json:"commanded,omitempty"`
-	// Replaced says that a walk found another snapshot with the same path and identity.
+	// Replaced says that it is gone, though another snapshot may have its identity.
 	Replaced bool `json:"replaced,omitempty"`
 
 	Files       int64     `json:"files"`
@@ -64,7 +64,7 @@ func (h *hold) kind() kind {
 
 // isMount reports whether the snapshot is a mount of its own.
 func (h *hold) isMount() bool {
-	return slices.ContainsFunc(h.Way, func(s step) bool { return s.Own && s.Mount })
+	return slices.ContainsFunc(h.Way, step.isOwnMount)
 }
 
 func (h *hold) snapshot() driver.Snapshot {
@@ -97,6 +97,11 @@ type checked struct {
 }
 
 func (c checked) isGone() bool { return errors.Is(c.err, driver.ErrGone) }
+
+// hasLeft reports whether a check has shown that a hold's path is no longer its snapshot's.
+func hasLeft(checked error) bool {
+	return errors.Is(checked, driver.ErrGone) || errors.Is(checked, errUnmounted)
+}
 
 // holds looks for the snapshots of all the ready holds at once.
 func (d *Driver) holds() (all []checked) {
@@ -155,9 +160,9 @@ func (d *Driver) Release(ctx context.Context, id uuid.UUID) error {
 	if errors.Is(err, driver.ErrGone) {
 		return nil
 	}
-	gone := errors.Is(d.check(h), driver.ErrGone) // This finds its present name.
+	left := hasLeft(d.check(h)) // This finds its present name.
 	d.state.amend(edit(h, func(h *hold) { h.Ready = false }))
-	if err := d.runRelease(ctx, h); err != nil && !gone {
+	if err := d.runRelease(ctx, h); err != nil && !left {
 		d.state.amend(edit(h, func(h *hold) { h.Ready = true }))
 		return err
 	}
@@ -177,7 +182,7 @@ func (d *Driver) sharers(h *hold) (others []hold) {
 		if h.is(other) || !bytes.Equal(other.Path, h.Path) {
 			continue
 		}
-		if !other.Ready && other.Inherited || other.Ready && !errors.Is(d.check(&other), driver.ErrGone) && bytes.Equal(other.Path, h.Path) {
+		if !other.Ready && other.Inherited || other.Ready && !hasLeft(d.check(&other)) && bytes.Equal(other.Path, h.Path) {
 			others = append(others, other)
 		}
 	}

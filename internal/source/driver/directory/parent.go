@@ -61,9 +61,6 @@ func (d *Driver) findInMovedParent(h *hold) (string, error) {
 	} else if err != nil {
 		return "", driver.ErrGone
 	}
-	defer t.Close()
-	if h.isDevice() && !d.sameMount(h, t) {
-		return "", errRemounted
-	}
+	t.Close()
 	return path, nil
 }

@@ -31,6 +31,8 @@ type step struct {
 	Handle string `json:"handle,omitempty"`
 }
 
+func (s step) isOwnMount() bool { return s.Own && s.Mount }
+
 func stepAt(path string) (step, error) {
 	st, err := lstat(path + "/.")
 	if err != nil {
@@ -184,29 +186,27 @@ func (d *Driver) reach(h *hold) (*top, error) {
 	// It takes two misses, since the file system may be mounted between the first and the look at the way.
 	for range 2 {
 		t, err := h.openAt(string(h.Path))
-		if err == nil && h.isDevice() && !d.sameMount(h, t) {
-			t.Close()
-			return nil, fmt.Errorf("%q: %w", h.Path, errRemounted)
-		} else if err == nil {
-			return t, nil
-		}
 		reused := errors.Is(err, errAnother)
 		if reused || isMissing(err) || isStale(string(h.Path), err) {
 			var path string
 			if path, err = d.findElsewhere(h, reused); err == nil {
-				if t, err = d.follow(h, path); err == nil {
-					return t, nil
-				}
-			} else if errors.Is(err, driver.ErrGone) {
-				err = d.checkSight(h)
+				t, err = d.follow(h, path)
 			}
 		}
-		if err != nil {
+		if err == nil {
+			if !h.isDevice() || d.sighting(h).in == t.mountID() {
+				return t, nil
+			}
+			t.Close()
+		}
+		if err == nil || errors.Is(err, driver.ErrGone) {
+			err = d.checkSight(h)
+		}
+		if errors.Is(err, errRemounted) || errors.Is(err, errUnmounted) || errors.Is(err, errUnwalked) {
+			return nil, fmt.Errorf("%q: %w", h.Path, err)
+		} else if err != nil {
 			return nil, fmt.Errorf("look for %q: %v", h.Path, err) //nolint:errorlint // A whole snapshot's EIO or ENOENT is no file's.
 		}
-	}
-	if h.isDevice() && len(d.lookalikes(h)) > 0 {
-		return nil, fmt.Errorf("%q: %w", h.Path, errRemounted)
 	}
 	return nil, gone
 }
@@ -215,6 +215,8 @@ func (d *Driver) reach(h *hold) (*top, error) {
 func (d *Driver) checkSight(h *hold) error {
 	if h.Way == nil {
 		return d.showsAll(d.matches())
+	} else if h.isMount() && !isAutomount(string(h.Path)) {
+		return d.checkMounts(h)
 	}
 	return h.checkWay()
 }

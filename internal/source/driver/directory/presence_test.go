@@ -74,6 +74,7 @@ func TestAnUnmountedSnapshotStaysHeld(t *testing.T) {
 	b := h.Take()
 	h.Restart(func() {})
 	requireDoubt(t, h, a)
+	rehold(t, h, b)
 	h.Changes(a, b)
 
 	s.shell("mount -o loop,ro img-1 snaps/1")
@@ -207,6 +208,8 @@ func TestAReusedMountPointIsAnotherSnapshot(t *testing.T) {
 
 	s.shell("mount -o loop img live; touch live/d/added; sync -f live; mount -o remount,ro live; cp img new; " + unmount + "snaps/1; mount -o loop,ro new snaps/1")
 	requireAdopts(t, h, "added")
+	require.ErrorIs(t, h.Read(a, "d/f"), errUnmounted)
+	s.shell(unmount + "snaps/1; rmdir snaps/1")
 	require.ErrorIs(t, h.Read(a, "d/f"), driver.ErrGone)
 }
 

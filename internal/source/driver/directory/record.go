@@ -119,7 +119,7 @@ func (d *Driver) record(ctx context.Context, s *subject, h, previous *hold, guar
 		return found, err
 	}
 	t.Close()
-	d.mounts.Store(h.Manifest, [2]uint64{s.top.mount, s.top.device})
+	d.mounts.Store(h.Manifest, sighting{in: s.top.mountID()})
 	return found, d.manifests.seal(ctx, h)
 }
 
@@ -132,7 +132,7 @@ func (d *Driver) list(ctx context.Context, s *subject, h, previous *hold, guard 
 		listing: s.listing, batch: batch, lastIno: d.state.get().LastIno,
 	}
 	dates := d.newDater(s, guard)
-	var hasData bool
+	var newestData time.Time
 	found.empty, h.Unlisted = childDatasets(s.path), nil
 	err = walk(ctx, s.top, func(e entry) error {
 		s.noteListed(e)
@@ -143,10 +143,17 @@ func (d *Driver) list(ctx context.Context, s *subject, h, previous *hold, guard 
 			found.empty = append(found.empty, e.path())
 		}
 		if s.finish != nil && !e.foreign && !s.finish.allows(e.Ctime.Time(), e.Parent == 0) {
-			return errUnfinished
+			return errNotRenamed
+		}
+		if s.finish != nil && s.finish.beforeStart {
+			if err := checkNotCut(e, w.previous); err != nil {
+				return err
+			}
 		}
 		dates.add(e.Link, e.record)
-		hasData = hasData || e.IsRegular() && e.Size > 0
+		if e.IsRegular() && e.Size > 0 {
+			newestData = later(newestData, e.Ctime.Time())
+		}
 		found.marks = found.marks.Add(changeMark(e))
 		recorded := *e.record
 		if s.listing != nil && (e.Parent == 0 || e.foreign) {
@@ -161,8 +168,10 @@ func (d *Driver) list(ctx context.Context, s *subject, h, previous *hold, guard 
 		found.digest = found.digest.Add(tree.DigestOf(be.AppendUint64(be.AppendUint64(nil, uint64(e.Parent)), uint64(e.Ino)), []byte(e.Name)))
 		return err
 	})
-	if err == nil && s.finish != nil && s.finish.needsData && !hasData {
-		err = errUnfinished
+	if err == nil && s.finish != nil && newestData.Before(s.finish.lastMount) {
+		err = errBare
+	} else if err == nil && s.finish != nil && s.finish.needsData && newestData.IsZero() {
+		err = errNotRenamed
 	}
 	if err != nil {
 		return found, err

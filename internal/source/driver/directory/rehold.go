@@ -65,15 +65,11 @@ func (d *Driver) Rehold(ctx context.Context, snapshot driver.Snapshot, listing d
 		return err
 	}
 	if h, err := d.find(snapshot.UUID); err == nil && !h.Replaced {
-		if err := d.recheck(ctx, h, d.check(h)); err != nil || d.manifests.check(h) == nil {
-			return err
-		}
-		m := match{path: string(h.Path)}
-		if m.marks, err = marksOf(m.path); err != nil {
-			return err
-		}
-		if err = d.relist(ctx, h, m, listing); errors.Is(err, driver.ErrGone) {
-			d.state.amend(edit(h, func(h *hold) { h.Replaced = true }))
+		if err = d.mend(ctx, h, listing); err != nil && h.isMount() {
+			// Held reports any other doubt, which mustn't stop the snapshots that follow.
+			if doubt := d.check(h); doubt != nil && !errors.Is(doubt, driver.ErrGone) && !errors.Is(doubt, driver.ErrForgotten) {
+				return nil
+			}
 		}
 		return err
 	}
@@ -90,6 +86,28 @@ func (d *Driver) Rehold(ctx context.Context, snapshot driver.Snapshot, listing d
 		}
 	}
 	return cmp.Or(d.showsAll(matches, unanswered), err)
+}
+
+// mend finds the mount of a hold that the state has, and makes its manifest again, if it lacks either.
+func (d *Driver) mend(ctx context.Context, h *hold, listing driver.Listing) error {
+	relist := func(path string) (err error) {
+		m := match{path: path}
+		if m.marks, err = marksOf(path); err != nil {
+			return err
+		}
+		return d.relist(ctx, h, m, listing)
+	}
+	err := d.recheck(ctx, h, d.check(h))
+	if d.manifests.check(h) != nil {
+		err = d.search(ctx, h, err, relist)
+	}
+	if err != nil || d.manifests.check(h) == nil {
+		return err
+	}
+	if err = relist(string(h.Path)); errors.Is(err, driver.ErrGone) {
+		d.state.amend(edit(h, func(h *hold) { h.Replaced = true }))
+	}
+	return err
 }
 
 // withTopOf returns the matches whose top has the ctime of the listing's.
@@ -123,7 +141,7 @@ func (d *Driver) relist(ctx context.Context, h *hold, m match, listing driver.Li
 	if err != nil {
 		d.manifests.delete(h)
 		if errors.Is(err, errChanging) {
-			return fmt.Errorf("%w: %q has changed", driver.ErrGone, m.path)
+			return fmt.Errorf("%w: %q: %w", driver.ErrGone, m.path, errChanging)
 		}
 		return err
 	}

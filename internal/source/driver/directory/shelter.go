@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,8 @@ import (
 )
 
 const shelterPrefix = ".farsnap-copy-"
+
+func isShelter(path string) bool { return strings.HasPrefix(filepath.Base(path), shelterPrefix) }
 
 // UseDeployment gives the driver a shelter, which it shares with no other deployment. It comes before any other call.
 func (d *Driver) UseDeployment(deployment string) { d.deployment = deployment }

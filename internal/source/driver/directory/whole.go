@@ -2,12 +2,15 @@ package directory
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
+
+	"farsnap/internal/source/driver/btrfs"
 )
 
 // A plain copy is whole if the last thing done to it was a rename, of its top or of a directory
@@ -19,11 +22,18 @@ const (
 	renameSkew = 10 * time.Millisecond
 	// renamePause is more than it takes a tool on a busy machine to go from a copy's last file to its top.
 	renamePause = 40 * time.Millisecond
+	// subvolumePause is more than it takes to make a subvolume, which stamps its parent as a rename does.
+	subvolumePause = 500 * time.Millisecond
 	// A rename may come namingLag after the time in the name that it gives, or, by another clock, namingSkew before.
 	namingLag, namingSkew = 10 * time.Second, 2 * time.Second
 )
 
-var errUnfinished = errors.New("it may be half made, since it wasn't renamed after its last change")
+var (
+	errUnfinished = errors.New("it may be half made")
+	errNotRenamed = fmt.Errorf("%w, since it wasn't renamed after its last change", errUnfinished)
+	errReceiving  = fmt.Errorf("%w, since it is writable and no snapshot of a live tree, like what `btrfs receive` has yet to finish", errUnfinished)
+	errBare       = errors.New("it may be a mount point with nothing mounted on it")
+)
 
 // finish is when a copy was renamed, if that is what its times mean.
 type finish struct {
@@ -33,6 +43,11 @@ type finish struct {
 	needsData bool
 	// byTop says that the top was renamed, and not a directory that leads to it.
 	byTop bool
+	// beforeStart says that it was before the source started, so the power may have failed since.
+	beforeStart bool
+	// lastMount is when the last snapshot was adopted, if that was a mount of its own. A site renames
+	// its mount points too, so a copy must have data from after that.
+	lastMount time.Time
 }
 
 // allows reports whether a file may have changed at that time.
@@ -56,14 +71,63 @@ func (r *round) finishOf(s *subject) (found *finish, key uint64, err error) {
 			found, heard, f.byTop = f, step == renamed, i == len(own)-1
 		}
 	}
-	// A writable snapshot was whole when it was taken.
-	if taken := s.top.subvolume; s.top.isBtrfsTop() && taken.Parent != none && (found == nil || found.needsData) {
-		return &finish{at: taken.Made}, key, nil
+	subvolume := s.top.subvolume
+	ownSubvolume := subvolume.UUID != none && slices.ContainsFunc(own, isSubvolumeTop)
+	if found != nil && !heard && ownSubvolume && found.at.Before(subvolume.Made.Add(subvolumePause)) {
+		found = nil // Those times come from its making, or from what it is a snapshot of.
+	}
+	if s.top.isBtrfsTop() && subvolume.Parent != none && (found == nil || found.needsData) {
+		if live, err := r.isOfLiveTree(s); live || err != nil { // It was whole when it was taken.
+			return &finish{at: subvolume.Made}, key, err
+		} else if found == nil {
+			return nil, key, errReceiving
+		}
 	}
 	if found == nil || !heard && slices.Contains(r.state.get().Unfinished, key) {
-		return nil, key, errUnfinished
+		return nil, key, errNotRenamed
+	}
+	found.beforeStart = found.at.Before(r.opened)
+	if last := r.state.get().newestHold(); !s.mounted && last.isMount() && r.pattern.has(string(last.Path)) {
+		found.lastMount = last.Taken
+	} else if !s.mounted && !last.Ready && wasNeverFilled(s.path, found.at) {
+		return nil, key, errBare
 	}
 	return found, key, nil
+}
+
+func isSubvolumeTop(dir string) bool {
+	st, err := lstat(dir)
+	return err == nil && st.Ino == btrfsTop
+}
+
+// isOfLiveTree reports whether a writable snapshot was taken of a writable subvolume. An incremental
+// receive begins with one of a read-only subvolume, and nothing else marks that until the stream ends.
+func (r *round) isOfLiveTree(s *subject) (bool, error) {
+	parent := s.top.subvolume.Parent
+	live, err := btrfs.IsWritable(s.top.dir, parent)
+	if errors.Is(err, fs.ErrPermission) { // Without root, the other matches must tell.
+		return !slices.ContainsFunc(r.matches, func(m match) bool { return m.subvolume.Received || m.settled && m.subvolume.UUID == parent }), nil
+	}
+	return live, err
+}
+
+// wasNeverFilled reports whether a directory was made well before its rename, and nothing was copied into it, not even a time.
+func wasNeverFilled(dir string, renamed time.Time) bool {
+	st, err := lstat(dir)
+	return err == nil && birthOf(&st) != 0 && st.Mtime == st.Btime && renamed.Sub(timeOf(st.Btime).Time()) > time.Second && isEmpty(dir)
+}
+
+// checkNotCut looks for what a power cut leaves of a copy that was renamed and not synced: a file that
+// has its name and times, and lacks the end of its contents.
+func checkNotCut(e entry, previous manifest) error {
+	if !e.IsRegular() {
+		return nil
+	}
+	was, err := previous.lookup(byName, uint64(e.Parent), e.Name)
+	if was != nil && was.IsRegular() && was.Mtime == e.Mtime && was.Size > e.Size {
+		return fmt.Errorf("%w, since %q has shrunk and kept its mtime, as by a power cut", errUnfinished, e.path())
+	}
+	return err
 }
 
 // renameOf returns nil if the last change to dir wasn't a rename.
@@ -152,6 +216,6 @@ func hasYoungerSibling(dir string, since time.Time) bool {
 	entries, _ := os.ReadDir(filepath.Dir(dir)) // It has just been listed.
 	return slices.ContainsFunc(entries, func(e os.DirEntry) bool {
 		st, err := lstat(filepath.Join(filepath.Dir(dir), e.Name()))
-		return err == nil && e.Name() != filepath.Base(dir) && !strings.HasPrefix(e.Name(), shelterPrefix) && birthOf(&st) >= since.UnixNano()
+		return err == nil && e.Name() != filepath.Base(dir) && !isShelter(e.Name()) && birthOf(&st) >= since.UnixNano()
 	})
 }
