@@ -24,4 +24,6 @@ and after 150 of 200 removals of a lock. So even a window of zero passes most fa
 A second fixer looked for a sign in the files themselves. A cut `tar` leaves its last file without its times, but a `cp` that can't read a file leaves no such sign, so that would pass the script and not end the fault.
 Refusing an unproven copy that lacks files of the last would refuse the recipe's deletions, and still pass a copy that lacks only new files. Neither was built.
 
+A third fixer weighed asking every unheard copy for the recipe's pause. That refuses the script's copy, and all of d25255d's recipe, and still passes a tool that stalls before it fails. It wasn't built either.
+
 Open.
