@@ -15,6 +15,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/abspath"
 	"farsnap/internal/base/mounttable"
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/tree"
@@ -70,7 +71,7 @@ type route struct {
 }
 
 func (r route) waysTo(dir string) (ways tree.Ways, err error) {
-	if dir, err = filepath.Abs(dir); err != nil {
+	if dir, err = abspath.Of(dir); err != nil {
 		return nil, err
 	}
 	path, err := filepath.EvalSymlinks(dir)

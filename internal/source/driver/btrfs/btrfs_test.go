@@ -71,6 +71,22 @@ func TestOpenNamesTheMissingPrivilege(t *testing.T) {
 	require.NoDirExists(t, fs.Config().Snapshots)
 }
 
+func TestDotsAfterALinkLeadWhereTheKernelGoes(t *testing.T) {
+	t.Parallel()
+	fs := btrfstest.New(t, 300<<20)
+	link := t.TempDir() + "/link"
+	require.NoError(t, os.Symlink(fs.Subvolume, link))
+	place, err := DefaultSnapshots(link + "/../data")
+	require.NoError(t, err)
+	require.Equal(t, fs.Mount+"/.farsnap-data", place)
+
+	want, err := driver.WaysTo(fs.Subvolume)
+	require.NoError(t, err)
+	got, err := driver.WaysTo(link + "/../data")
+	require.NoError(t, err)
+	require.Equal(t, want, got)
+}
+
 func TestDefaultSnapshots(t *testing.T) {
 	t.Parallel()
 	fs := btrfstest.New(t, imageSize)

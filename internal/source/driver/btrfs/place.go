@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/abspath"
 )
 
 // ownName names the snapshots directory that DefaultSnapshots picks.
@@ -24,7 +26,7 @@ func DefaultSnapshots(subvolume string) (string, error) {
 		return "", err
 	}
 	defer live.Close()
-	path, err := filepath.Abs(subvolume)
+	path, err := abspath.Of(subvolume)
 	if err == nil {
 		path, err = filepath.EvalSymlinks(path)
 	}
