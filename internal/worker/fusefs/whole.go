@@ -46,8 +46,12 @@ func (f *FS) prepareRead(c *call) error {
 		return nil
 	}
 	part := c.fileCall().part
-	if part.End = min(part.End, c.entry.Size); block.Count(part.End)-part.Start/block.Size < 2 && c.entry.Holes == "" {
-		return nil // One block comes whole, unless part of it is a hole.
+	if part.End = min(part.End, c.entry.Size); (part.End-1)/pageSize <= part.Start/pageSize {
+		return nil
+	}
+	oneBlock := block.Count(part.End)-part.Start/block.Size < 2
+	if oneBlock && c.entry.Holes == "" && !f.hasCached(c, tree.Range{Start: part.Start, End: part.Start + 1}) {
+		return nil // The first page brings all of it.
 	}
 	return f.view.Prepare(c, &c.entry, part, func(piece tree.Range) bool { return f.hasCached(c, piece) })
 }

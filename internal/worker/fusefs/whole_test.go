@@ -64,6 +64,24 @@ func TestATimeoutFailsAReadWhole(t *testing.T) {
 	assert.Equal(t, 4096, n)
 }
 
+func TestAReadOfOneBlockFailsWholeIfTheKernelHasItsStart(t *testing.T) {
+	v := newFakeView()
+	v.add(tree.Root, "long", unix.S_IFREG, 8*block.Size)
+	var lost atomic.Bool
+	v.timeout, v.before = time.Hour, func(context.Context, string) error {
+		if lost.Load() {
+			return view.ErrGone
+		}
+		return nil
+	}
+	file := mount(t, v).open("long", 0)
+	require.NoError(t, unix.Fadvise(file, 0, 0, unix.FADV_RANDOM))
+	keepCached(t, file, 0, 4096)
+	lost.Store(true)
+	n, err := unix.Pread(file, make([]byte, 4097), 0)
+	require.ErrorIs(t, err, unix.EIO, "got %d bytes", n)
+}
+
 func TestAReadThatHasCopiedSomethingWaitsOn(t *testing.T) {
 	_, v, file := openPartlyCached(t, 10)
 	v.obtained.Store(true)
