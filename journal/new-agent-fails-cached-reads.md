@@ -10,6 +10,15 @@ and it takes no lock. A read that is all cached needs no catalog node either: it
 Kernels without the patch "fuse: limit FUSE_NOTIFY_RETRIEVE to uptodate folios" also send back pages that were never filled. So the agent doesn't count those whose requests wait, or have lately failed.
 It can't know of an earlier agent's failures. No such kernel was tried.
 
+**Cost**, under a timeout, until a file has been read whole. In MB/s, two runs of `dd` each, on 32 cores with a load of 60:
+
+| Reading | Before | After |
+|---|---|---|
+| Hydrated, by 128 KiB | 235, 319 | 127, 122 |
+| Cold, by 4 MiB | 231, 269 | 243, 236 |
+| Cached, by 128 KiB | 495, 1,800 | 239, 258 |
+| Cached, by 4 MiB | 1,700, 2,400 | 533, 593 |
+
 **Rejected.** `mincore` needs the file open. Closing it takes the inode's lock (`fuse_flush`), which a job may hold while it waits for the agent, so a killed agent could hang there.
 
 **Tests.** `TestAnAgentThatKnowsNothingAnswersCachedReadsAndSeeks`, `TestAPageIsUnfilledFromItsFailureUntilItIsRead`, `TestPrepareWaitsForAllThatItsCallerLacks` and `e2e/bugs/users/new-agent-fails-cached-reads.sh`.

@@ -6,6 +6,8 @@
 
 Without that flag, `fuse_cache_read_iter` (`fs/fuse/file.c`) sends no request before a read within the file. The only other answer is a short read.
 
+**Tried, and rejected.** The script passed with the agent [changing the call's result](lost-block-cuts-a-read-short.md).
+
 **Script.** `e2e/bugs/upgrade/old-mounts-read-outlasts-its-timeout.sh`.
 
 Open.

@@ -13,6 +13,9 @@ since a shell changes that after its fork. So no Go code runs early enough.
 **Tried, and rejected.** An entry point of 15 instructions, given to the linker with `-E`, asked the kernel for each action before the runtime started. The script then passed. But it is assembly for one
 processor, and a plain `go build` lacks the flag, so the released program wouldn't be the one that the tests build.
 
+**Tried in a small program, and rejected.** After `signal.Ignore`, with the runtime's handler put back by hand, `sigfwdgo` obeys the inherited action. So a forked copy that signals itself survives only if the signal was ignored.
+That told the two apart, in Go alone. But every `run` would fork the runtime without an `exec` once for each signal, and ignore each for a moment, in which a `SIGTERM` would be lost.
+
 Having the command take the place of `run`'s process wouldn't help: the runtime has replaced the actions by then, and `exec` resets each handler to the default.
 
 **Script.** `e2e/bugs/jobs/run-drops-other-ignored-signals.sh`.

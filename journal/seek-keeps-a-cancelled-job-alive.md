@@ -13,6 +13,7 @@ then asks for them while it holds the inode's lock, and no signal ends another's
 **Fix** (`internal/worker/fusefs/kept.go`). The seek uses only the kernel's copy of the size, which is still right. `fuse_change_attributes` drops an answer if the inode was invalidated after the request was made,
 so one can be given with no knowledge of the file. The keeper gives it once a killed thread sleeps behind a seek. An agent that has forgotten the file gives it at once, or the same would happen with the catalog nodes down.
 
-`SEEK_DATA` and `SEEK_HOLE` hold the same lock in any view, and need the file's entry. They aren't covered.
+`SEEK_DATA` and `SEEK_HOLE` hold the same lock in any view, and need the file's entry. With a killed thread behind one, the keeper answers as if the file had no holes, which `lseek` allows.
+An agent that has forgotten the file still has those two wait for a catalog node.
 
 **Tests.** `TestAProcessBehindASeekCanBeKilledWithNoAgent` and `TestAnAgentThatKnowsNothingAnswersCachedReadsAndSeeks`.

@@ -42,7 +42,7 @@ func (r refusal) Error() string { return unix.Errno(r).Error() }
 // for its own. Such a call isn't used again.
 type call struct {
 	server      *server
-	in          fuse.ReadIn // only the header, but for reads, listings and attributes
+	in          fuse.ReadIn // only the header, but for reads, listings, attributes and seeks
 	entry       tree.Entry  // here to spare an allocation
 	interrupted atomic.Bool
 

@@ -23,13 +23,19 @@ func (c *call) asksOfOpenFile() bool {
 // keepAttrs returns an answer that leaves the kernel's copy as it is, if the call is a read or a seek.
 // The kernel drops attributes that were asked for before an invalidation.
 func (f *FS) keepAttrs(c *call, by fileCall) (out fuse.AttrOut, ok bool) {
-	var stat unix.Statx_t
-	file := fmt.Sprintf("/proc/%d/fd/%d", c.in.Pid, by.fd)
-	if !by.seeks && by.part.Len() == 0 || unix.Statx(unix.AT_FDCWD, file, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat) != nil {
+	if !by.seeks && by.part.Len() == 0 {
 		return out, false
 	}
+	size, ok := c.cachedSize(by.fd)
 	f.invalidate(fuse.NotifyInvalInodeOut{Ino: c.in.NodeId, Off: -1})
-	return fuse.AttrOut{Attr: fuse.Attr{Mode: unix.S_IFREG, Size: stat.Size}}, true
+	return fuse.AttrOut{Attr: fuse.Attr{Mode: unix.S_IFREG, Size: size}}, ok
+}
+
+// cachedSize returns the kernel's copy of the size of a file that the request's thread has open.
+func (c *call) cachedSize(fd int32) (size uint64, ok bool) {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/fd/%d", c.in.Pid, fd), unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
+	return stat.Size, err == nil
 }
 
 // answerUnknown answers a seek or a cached read of a file whose entry only a catalog node has.

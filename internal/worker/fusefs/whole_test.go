@@ -160,6 +160,12 @@ func TestAPageIsUnfilledFromItsFailureUntilItIsRead(t *testing.T) {
 }
 
 func TestAProcessBehindASeekCanBeKilledWithNoAgent(t *testing.T) {
+	for whence, want := range map[string]int{"SEEK_END": 8*block.Size + 5, "SEEK_DATA": 5, "SEEK_HOLE": 8 * block.Size} {
+		t.Run(whence, func(t *testing.T) { killBehindSeek(t, whence, want) })
+	}
+}
+
+func killBehindSeek(t *testing.T, whence string, want int) {
 	testenv.NeedPrograms(t, "python3")
 	v := newFakeView()
 	v.add(tree.Root, "long", unix.S_IFREG, 8*block.Size)
@@ -177,7 +183,7 @@ signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 os.close(os.open(sys.argv[1], os.O_RDONLY))
 file = os.open(sys.argv[1], os.O_RDONLY)
 signal.sigwait([signal.SIGUSR1])
-print(os.lseek(file, 0, os.SEEK_END))`, r.top+"/long")
+print(os.lseek(file, 5, getattr(os, sys.argv[2])))`, r.top+"/long", whence)
 		require.Eventually(t, func() bool {
 			if n, _ := unix.Poll([]unix.PollFd{{Fd: int32(r.device.Fd()), Events: unix.POLLIN}}, 0); n > 0 {
 				r.take(r.device, true)
@@ -193,7 +199,7 @@ print(os.lseek(file, 0, os.SEEK_END))`, r.top+"/long")
 	devices := map[string]int{filepath.Join(t.TempDir(), "walks"): int(r.device.Fd())}
 	require.Eventually(t, func() bool { return Unlock(devices) > 0 }, soon, tick)
 	r.await(seekers[1])
-	assert.Equal(t, fmt.Sprintln(8*block.Size), r.await(seekers[0]))
+	assert.Equal(t, fmt.Sprintln(want), r.await(seekers[0]))
 }
 
 func TestAReadFromAHoleIntoItsBlocksDataFailsWhole(t *testing.T) {
