@@ -144,7 +144,7 @@ func (x *WarmOrder) GetSourcePath() []byte {
 type WarmTarget struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	View          string                 `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`         // a mounted view's id; empty for a path within the tree
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`         // from the top of that view, or of the tree
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`         // from the top of that view; without one, or after a leading slash, of the tree
 	Line          int64                  `protobuf:"varint,3,opt,name=line,proto3" json:"line,omitempty"`        // in the user's list; 0 for an argument
 	Verbatim      []byte                 `protobuf:"bytes,4,opt,name=verbatim,proto3" json:"verbatim,omitempty"` // the line with the spaces or quotes that path lacks, if any; it is tried first
 	unknownFields protoimpl.UnknownFields

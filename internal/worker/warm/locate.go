@@ -24,6 +24,8 @@ type locator struct {
 	// mounts are by mount point. Each is looked at only once a path leads there, since the way
 	// to another may hang. It gives no view if another mount hides it.
 	mounts map[string]func() mount
+	// ways has, by a view's mount point, that of the tmpfs which leads a Slurm job down to its subtree.
+	ways   map[string]string
 	here   string // empty if the working directory is gone
 	astray bool   // it is in a view, or may be, but its path doesn't lead there
 	local  *lru.Cache[string, string]
@@ -31,12 +33,15 @@ type locator struct {
 
 func newLocator() (*locator, error) {
 	table, err := mounts.Read()
-	l := &locator{mounts: map[string]func() mount{}}
+	l := &locator{mounts: map[string]func() mount{}, ways: map[string]string{}}
 	l.here, _ = unix.Getwd()
 	l.local = lru.New[string, string](maxLocalPaths)
 	for id, m := range table {
 		if table.View(id) != "" {
 			l.mounts[m.Mountpoint] = sync.OnceValue(func() mount { return visibleAt(m.Mountpoint, table) })
+			if above := table[uint64(m.Parent)]; above != nil && above.FSType == "tmpfs" && above.Source == "farsnap" {
+				l.ways[m.Mountpoint] = above.Mountpoint
+			}
 		}
 	}
 	if dir, err := mounts.OpenDir("/proc/self/cwd"); err == nil {
@@ -67,7 +72,8 @@ func visibleAt(point string, table mounts.Table) mount {
 }
 
 // locate returns the view that a path leads into, and the path from that view's
-// top. Any other path is returned as it is, with no view.
+// top. One that stops short of a job's subtree is from the tree's top instead, and begins with a slash.
+// Any other path is returned as it is, with no view.
 func (l *locator) locate(path string) (view, within string) {
 	at := l.here
 	if filepath.IsAbs(path) {
@@ -78,12 +84,31 @@ func (l *locator) locate(path string) (view, within string) {
 		if m, inside, found := l.mountOf(at); found && (len(names) == 0 || names[0] != "..") {
 			return m.view, strings.Join(append(split(m.root+"/"+inside), names...), "/") + lastSlash(path)
 		}
-		if len(names) == 0 {
+		var next string
+		if len(names) > 0 {
+			next = l.resolve(filepath.Join(at, names[0]))
+		}
+		if next == "" {
+			if view, inTree := l.viewBelow(at); view != "" {
+				return view, "/" + strings.Join(append(split(inTree), names...), "/") + lastSlash(path)
+			}
 			break
 		}
-		at = l.resolve(filepath.Join(at, names[0]))
+		at = next
 	}
 	return "", path
+}
+
+// viewBelow returns the view of a subtree if dir lies on the way to it, and dir's path within the tree.
+func (l *locator) viewBelow(dir string) (view, inTree string) {
+	for point, top := range l.ways {
+		if inTree, found := strings.CutPrefix(dir+"/", top+"/"); found && strings.HasPrefix(point, dir+"/") {
+			if view := l.mounts[point]().view; view != "" {
+				return view, inTree
+			}
+		}
+	}
+	return "", ""
 }
 
 // mountOf returns the innermost view around a path that has no symbolic links.

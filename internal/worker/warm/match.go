@@ -72,12 +72,17 @@ type matcher struct {
 }
 
 func (m *matcher) run(ctx context.Context, path string) error {
+	return m.match(ctx, &chain{Entry: m.view.Root()}, namesOf(path))
+}
+
+// namesOf is split, with a last "." for a path that names only directories.
+func namesOf(path string) []string {
 	names := split(path)
 	// The directories that "**/" matches hold all that "**" does.
 	if lastSlash(path) != "" && len(names) > 0 && names[len(names)-1] != "**" {
 		names = append(names, ".")
 	}
-	return m.match(ctx, &chain{Entry: m.view.Root()}, names)
+	return names
 }
 
 func (m *matcher) match(ctx context.Context, at *chain, names []string) error {
@@ -92,7 +97,7 @@ func (m *matcher) match(ctx context.Context, at *chain, names []string) error {
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	case !isPattern(name):
-		return m.missing(name)
+		return m.matchChoices(ctx, at, names)
 	}
 	if name == "**" {
 		return m.matchBelow(ctx, at, rest)
@@ -109,17 +114,46 @@ func (m *matcher) match(ctx context.Context, at *chain, names []string) error {
 	})
 }
 
-// matchBelow matches names here and in every directory below, never entering one
-// through a symbolic link. It doesn't recurse, since a tree can be of any depth.
+// matchChoices is for a first name that neither exists nor is a pattern. It may open braces that have a slash in them.
+func (m *matcher) matchChoices(ctx context.Context, at *chain, names []string) error {
+	for n := 2; n <= len(names) && strings.Contains(names[0], "{"); n++ {
+		braces := strings.Join(names[:n], "/")
+		if !isPattern(braces) {
+			continue
+		}
+		_, tooMany := parsePattern(strings.Join(names, "/")) // Later braces multiply the work.
+		choices, err := parsePattern(braces)
+		if err = cmp.Or(err, tooMany); err != nil {
+			return &deadEnd{err}
+		}
+		if choices[0] == braces { // The slash is in a class.
+			break
+		}
+		m.globbed = true
+		for _, choice := range choices {
+			err := m.match(ctx, at, slices.Concat(namesOf(choice), names[n:]))
+			if err = cmp.Or(m.passOver(err), ctx.Err()); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return m.missing(names[0])
+}
+
+// matchBelow matches names here and in every directory below. It goes through one symbolic link
+// on the way, and counts those beyond. It doesn't recurse, since a tree can be of any depth.
 func (m *matcher) matchBelow(ctx context.Context, top *chain, names []string) error {
 	for len(names) > 0 && names[0] == "**" {
 		names = names[1:]
 	}
 	type level struct {
-		dir  *chain
-		done int64 // entries
+		dir    *chain
+		done   int64 // entries
+		linked bool  // a link has led here
 	}
 	m.globbed = true
+	entered := seen{} // through links
 	for stack := []level{{dir: top}}; len(stack) > 0; {
 		at := &stack[len(stack)-1]
 		if at.done == 0 && len(names) > 0 {
@@ -129,6 +163,7 @@ func (m *matcher) matchBelow(ctx context.Context, top *chain, names []string) er
 			}
 		}
 		var below *chain
+		linked := at.linked
 		err := m.list(ctx, at.dir, at.done, func(e *tree.Entry) error {
 			switch at.done++; {
 			case e.IsDir():
@@ -136,6 +171,17 @@ func (m *matcher) matchBelow(ctx context.Context, top *chain, names []string) er
 				return fs.SkipAll
 			case len(names) == 0:
 				return m.matchEntry(ctx, at.dir, e, nil)
+			case e.IsSymlink():
+				switch end, err := m.follow(ctx, at.dir, *e, new(int)); {
+				case errors.As(err, new(*deadEnd)): // It counts only if its name matches.
+				case err != nil || !end.IsDir():
+					return err
+				case at.linked:
+					m.unfollowed(1)
+				case entered.add(end.Ino):
+					below, linked = end, true
+					return fs.SkipAll
+				}
 			}
 			return nil
 		})
@@ -143,7 +189,7 @@ func (m *matcher) matchBelow(ctx context.Context, top *chain, names []string) er
 			return ctx.Err()
 		}
 		if below != nil {
-			stack = append(stack, level{dir: below})
+			stack = append(stack, level{dir: below, linked: linked})
 			continue
 		}
 		stack = stack[:len(stack)-1]
@@ -234,7 +280,8 @@ func (m *matcher) resolve(ctx context.Context, at *chain, e tree.Entry, links *i
 		if err != nil {
 			return nil, err
 		}
-		if target, err = withinPin(within, m.view.Pin()); !inTree || err != nil {
+		above := len(split(within)) < len(split(string(m.view.Pin().Subtree)))
+		if target, err = withinPin(within, m.view.Pin()); !inTree || above || err != nil {
 			return nil, &deadEnd{fmt.Errorf("%q is a link to the absolute path %q, which isn't in this view; give that file's path within the tree", e.Name, e.Target)}
 		}
 		at = &chain{Entry: m.view.Root()}

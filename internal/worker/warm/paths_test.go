@@ -2,6 +2,8 @@ package warm
 
 import (
 	"math"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/lru"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -97,4 +100,22 @@ func TestNoGlobTakesExponentialTime(t *testing.T) {
 	p, err := parsePattern(strings.Repeat("*{a}", 40) + "b")
 	require.NoError(t, err)
 	assert.False(t, p.matches(t.Context(), strings.Repeat("a", 255)))
+}
+
+func TestAPathAboveAJobsSubtreeMeansTheJobsView(t *testing.T) {
+	top, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	point := top + "/projects/vision"
+	require.NoError(t, os.MkdirAll(point, 0o755))
+	l := &locator{
+		mounts: map[string]func() mount{point: func() mount { return mount{view: "job"} }},
+		ways:   map[string]string{point: top}, here: top, local: lru.New[string, string](maxLocalPaths),
+	}
+	for path, want := range map[string]string{
+		".": "job /", top + "/projects": "job /projects", "**/*.tar": "job /**/*.tar", "projects/vision/../speech": "job /projects/speech",
+		"projects/vision/a": "job a", "..": " ..", "/elsewhere": " /elsewhere",
+	} {
+		view, within := l.locate(path)
+		assert.Equal(t, want, view+" "+within, path)
+	}
 }

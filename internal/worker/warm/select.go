@@ -78,10 +78,10 @@ func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarge
 	if len(path) > unix.PathMax {
 		return selection{}, &deadEnd{fmt.Errorf("it is longer than %d bytes; give one path to a line", unix.PathMax)}
 	}
-	if target.View != "" {
+	if target.View != "" && !strings.HasPrefix(path, "/") {
 		return t.selectInView(ctx, v, path)
 	}
-	if len(split(path)) == 0 {
+	if target.View != "" || len(split(path)) == 0 {
 		return t.selectInTree(ctx, v, path)
 	}
 	within, atSource, err := t.sourcePath.cut(path)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -24,17 +25,20 @@ import (
 
 // runner starts a site, and returns a function that runs a verb there for a user who owns nothing.
 // The files' sizes are powers of ten, so a sum says which were counted.
-func runner(t *testing.T) func(pb.WarmVerb, ...*pb.WarmTarget) (warm.Report, error) {
+func runner(t *testing.T, subtree string) func(pb.WarmVerb, ...*pb.WarmTarget) (warm.Report, error) {
 	source := t.TempDir()
 	top := filepath.Join(source, "snapshot-1")
-	for _, dir := range []string{"", "data", "data/deep", "links"} {
+	for _, dir := range []string{"", "data", "data/deep", "links", "sets", "sets/own", "far"} {
 		require.NoError(t, os.Mkdir(filepath.Join(top, dir), 0o755))
 	}
-	for name, size := range map[string]int{"data/a.tar": 1, "data/deep/b.tar": 10, "data/c.txt": 100, "other": 1000, "data/secret": 10_000} {
+	for name, size := range map[string]int{"data/a.tar": 1, "data/deep/b.tar": 10, "data/c.txt": 100, "other": 1000, "data/secret": 10_000, "sets/own/empty": 0} {
 		require.NoError(t, os.WriteFile(filepath.Join(top, name), make([]byte, size), 0o644))
 	}
 	require.NoError(t, os.Chmod(filepath.Join(top, "data/secret"), 0o600))
-	for name, target := range map[string]string{"links/relative": "../data/a.tar", "links/absolute": "/tank/other", "data/out": "../other"} {
+	for name, target := range map[string]string{
+		"links/relative": "../data/a.tar", "links/absolute": "/tank/other", "data/out": "../other",
+		"sets/linked": "../data", "sets/own/up": "/tank/sets", "far/sets": "../sets",
+	} {
 		require.NoError(t, os.Symlink(target, filepath.Join(top, name)))
 	}
 	require.NoError(t, lab.FinishCopy(top))
@@ -43,7 +47,7 @@ func runner(t *testing.T) func(pb.WarmVerb, ...*pb.WarmTarget) (warm.Report, err
 	leases, err := lease.NewManager(site, "")
 	require.NoError(t, err)
 	t.Cleanup(leases.Close)
-	pin, err := leases.Acquire(t.Context(), lease.Request{Owner: lease.OwnerOf(uint32(os.Getuid()))})
+	pin, err := leases.Acquire(t.Context(), lease.Request{Subtree: subtree, Owner: lease.OwnerOf(uint32(os.Getuid()))})
 	require.NoError(t, err)
 	v, err := view.NewHost(site, 16<<20).Open(t.Context(), pin, view.Options{})
 	require.NoError(t, err)
@@ -71,7 +75,7 @@ func argument(path string) *pb.WarmTarget { return &pb.WarmTarget{Path: []byte(p
 
 func TestTheVerbs(t *testing.T) {
 	t.Parallel()
-	run := runner(t)
+	run := runner(t, "")
 	must := func(verb pb.WarmVerb, targets ...*pb.WarmTarget) warm.Report {
 		report, err := run(verb, targets...)
 		require.NoError(t, err)
@@ -97,4 +101,34 @@ func TestTheVerbs(t *testing.T) {
 
 	assert.EqualValues(t, 10, must(evict, argument("data/deep")).EvictedBytes)
 	assert.EqualValues(t, 1010, must(estimate, argument("/")).MissingBytes)
+}
+
+func TestGlobsGoThroughALinkAndBracesMayHaveSlashes(t *testing.T) {
+	t.Parallel()
+	run := runner(t, "")
+	for path, want := range map[string]struct{ bytes, unfollowed int64 }{
+		"sets/**/*.tar": {11, 2}, "far/**/{empty,*.tar}": {0, 2},
+		"{data/deep,other}": {1010, 0}, "da{ta/{a,deep/*},y/x}.tar": {11, 0}, "{data/deep,data}/*.tar": {11, 0}, "{other/,data/c.txt}": {100, 0},
+	} {
+		report, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, argument(path))
+		assert.NoError(t, err, path)
+		assert.Equal(t, []int64{want.bytes, want.unfollowed}, []int64{report.Bytes, report.UnfollowedLinks}, path)
+	}
+	for path, message := range map[string]string{"{data/deep": "has no", "[{/]": "has no", strings.Repeat("{data/..,links/..}/", 40): "choices"} {
+		_, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, argument(path))
+		assert.ErrorContains(t, err, message, path)
+	}
+}
+
+func TestWhatLiesAboveASubtreeIsNotTakenForItsTop(t *testing.T) {
+	t.Parallel()
+	run := runner(t, "sets/own")
+	_, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, argument("sets/own/up/empty"))
+	assert.ErrorContains(t, err, "isn't in this view")
+
+	report, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "job", Path: []byte("/sets")})
+	assert.NoError(t, err)
+	assert.EqualValues(t, 1, report.Files)
+	_, err = run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "job", Path: []byte("/empty")})
+	assert.ErrorContains(t, err, "shows only")
 }
