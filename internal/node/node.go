@@ -142,7 +142,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		s.Register(server)
 		w.Catalogs = s.Catalogs
 		run = append(run, s.Run)
-		run = append(run, replica.NewReserve(cfg, id, server, w.Custody, s.Charge, s.Catalogs).Run)
+		run = append(run, replica.NewReserve(cfg, id, server, w.Custody, s.Charge, s.Catalogs, s.Stuck).Run)
 	} else {
 		run = append(run, func(context.Context) error { replica.DropReserve(cfg.Node.Dir); return nil })
 	}

@@ -67,19 +67,33 @@ func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, r rest, t
 	ctx, cancel := p.whileUp(ctx)
 	defer cancel()
 	for len(lacking) > 0 && err == nil {
-		request := terms()
 		started := time.Now()
-		var frames mem.BufferSlice
-		for size := 0; len(lacking) > 0 && size < putBytes; lacking = lacking[1:] {
-			frame := s.peek(lacking[0])
-			frames, size = append(frames, frame), size+frame.Len()
-		}
-		err = p.put(ctx, frames, request)
+		lacking, err = s.giveSome(ctx, p, lacking, terms())
 		if s.reading.Load() > 0 {
 			monitor.Sleep(ctx, r.after(time.Since(started)))
 		}
 	}
 	return err
+}
+
+// giveSome makes one put, and returns the blocks that are left. If this store begins to retire meanwhile,
+// that is all of them: the put may be waiting for a busy disk's spare time, and the next one won't.
+func (s *Store) giveSome(ctx context.Context, p *peer, ids []block.ID, request *pb.StoreFrames) (left []block.ID, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if request.Retiring = s.staying.Err() != nil; !request.Retiring {
+		defer context.AfterFunc(s.staying, cancel)()
+	}
+	var frames mem.BufferSlice
+	left = ids
+	for size := 0; len(left) > 0 && size < putBytes; left = left[1:] {
+		frame := s.peek(left[0])
+		frames, size = append(frames, frame), size+frame.Len()
+	}
+	if err = p.put(ctx, frames, request); err != nil && !request.Retiring && s.staying.Err() != nil {
+		return ids, nil
+	}
+	return left, err
 }
 
 // put frees the frames.

@@ -33,7 +33,7 @@ const (
 
 var (
 	// ErrNoRoom reports that the stores can't keep more evacuated data.
-	ErrNoRoom = errors.New("the stores lack room: evacuated data has filled its share of them; add a store, raise node.store.capacity or end old pins")
+	ErrNoRoom = errors.New("the stores lack room: evacuated data has filled its share of them; add a store, raise node.store.capacity, free space on their file systems or end old pins")
 	// ErrUserShare reports that they can, but not for this user.
 	ErrUserShare = errors.New("that user's evacuated data has filled its share of the stores; end their old pins, or add a store")
 )

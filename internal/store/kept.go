@@ -59,6 +59,8 @@ func (s *Store) keep(ctx context.Context, claim disk.Claim, terms disk.Terms, id
 			return send(&pb.Reply{Rest: &pb.BlockReply{Failed: block.PackIDs(ids)}})
 		} else if err == nil {
 			ids, err = s.label(claim, slices.DeleteFunc(ids, func(id block.ID) bool { return slices.Contains(lacking, id) }), terms)
+		} else if !repair && s.disk.WriteFailure() != nil && s.disk.ShareSpent() {
+			return disk.ErrKeptShare // Or the move would wait for this store, and keep the room that it lacks.
 		}
 	}
 	return err

@@ -155,6 +155,9 @@ func (s *Store) followSite(ctx context.Context) {
 		}
 		revision = site.Revision
 		s.roster.Store(s.arrange(site))
+		if s.roster.Load().retiring {
+			s.stopStaying()
+		}
 		s.link.SetStores(len(site.Stores))
 		if !s.listed() && enrolling.CompareAndSwap(false, true) {
 			tasks.Go(func() {

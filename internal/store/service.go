@@ -128,8 +128,8 @@ func (v service) Put(stream pb.Store_PutServer) error {
 	}
 	request.Frames = lent.Bytes
 	priority := disk.Spare
-	if request.Thin { // The operator waits for a hand-over, and a busy disk may never have time to spare.
-		priority = disk.Bulk
+	if request.Retiring { // It sends few puts at a time, and each would otherwise wait behind all queued fetches.
+		priority = disk.Waited
 	}
 	err := v.put(request, priority)
 	for request.Thin && status.Code(err) == codes.ResourceExhausted {

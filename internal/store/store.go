@@ -98,6 +98,9 @@ type Store struct {
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+
+	staying     context.Context // ends when this store begins to retire
+	stopStaying context.CancelFunc
 }
 
 // Open opens the store in node.dir/store. It can serve at once, whether or not
@@ -130,6 +133,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	s.versions.byStub = lru.New[tree.Stub, cachedVersions](versionsCached)
 	s.sourceAddress = cfg.Destination.Source
 	s.roster.Store(&roster{})
+	s.staying, s.stopStaying = context.WithCancel(context.Background())
 	s.placed.Store(new(""))
 	s.keptChecked.Store(new(""))
 	if s.known, err = loadKnownStores(node); err != nil {
@@ -171,6 +175,9 @@ func (s *Store) Run(ctx context.Context) error {
 
 // Charge counts that many bytes of other files in node.dir against the capacity, in place of the last figure.
 func (s *Store) Charge(bytes int64) { s.disk.Charge(bytes) }
+
+// Stuck reports whether the disk under node.dir hangs.
+func (s *Store) Stuck() bool { return s.disk.Stuck() }
 
 // Catalogs returns the addresses of the catalog nodes that the store follows.
 func (s *Store) Catalogs() []string { return s.site.Catalogs() }

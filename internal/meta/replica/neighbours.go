@@ -84,7 +84,7 @@ func (r *Replica) Holdings(ctx context.Context, last *pb.NodeHoldings) (*pb.Node
 		now = &pb.NodeHoldings{
 			Snapshots: pb.FromHistory(r.history), Receiving: pb.FromSnapshot(r.transfers.fromSource), Fetching: pb.FromSnapshot(r.unfinishedLocked()),
 			Damaged: r.catalog.Damage() != nil, CanLead: r.canLeadLocked(), Problems: r.ownProblemsLocked(), Stalled: r.stalled,
-			Failing: len(r.failures.List()) > 0,
+			Failing: len(r.failures.List()) > 0 || r.reserve != nil && r.reserve.stuck(),
 		}
 		if r.leading {
 			now.Wanted, now.Restoring = pb.FromHistory(r.ownWantsLocked()), r.state == nil || !r.state.Complete

@@ -56,6 +56,7 @@ type Reserve struct {
 	custody  func() *pb.Custody
 	charge   func(bytes int64)
 	catalogs func() []string
+	stuck    func() bool
 
 	open atomic.Pointer[openReserve]
 	// size is that of all files, and trees leaves out the segments of a transfer.
@@ -74,11 +75,14 @@ type openReserve struct {
 
 // NewReserve registers a reserve's services, and the caller must Run it. custody returns
 // that of the store's witness, if it has one, and charge is told the size of the files. catalogs returns
-// the addresses that the store follows, which may have changed since it read its config.
-func NewReserve(cfg *config.Config, id *wire.Identity, server *wire.Server, custody func() *pb.Custody, charge func(bytes int64), catalogs func() []string) *Reserve {
+// the addresses that the store follows, which may have changed since it read its config. stuck reports
+// whether the disk hangs, which no failure of a transfer would show.
+func NewReserve(cfg *config.Config, id *wire.Identity, server *wire.Server, custody func() *pb.Custody, charge func(bytes int64), catalogs func() []string,
+	stuck func() bool,
+) *Reserve {
 	own, node := *cfg, *cfg.Node
 	own.Node, node.Dir = &node, filepath.Join(node.Dir, reserveDir)
-	v := &Reserve{cfg: &own, id: id, custody: custody, charge: charge, catalogs: catalogs}
+	v := &Reserve{cfg: &own, id: id, custody: custody, charge: charge, catalogs: catalogs, stuck: stuck}
 	server.Register(wire.OfReserve(pb.Replica_ServiceDesc), v, wire.Access{"Holdings": {pki.Catalog}})
 	server.Register(wire.OfReserve(pb.Transfer_ServiceDesc), v, wire.Access{"Segment": {pki.Catalog}})
 	server.Register(wire.OfReserve(pb.Auditor_ServiceDesc), v, wire.Access{"Audit": {pki.Catalog, pki.Store, pki.Worker}})

@@ -412,6 +412,7 @@ type StoreFrames struct {
 	Frames        []byte                 `protobuf:"bytes,1,opt,name=frames,proto3" json:"frames,omitempty"`                // end to end
 	IfRoom        bool                   `protobuf:"varint,2,opt,name=if_room,json=ifRoom,proto3" json:"if_room,omitempty"` // evict nothing for them; RESOURCE_EXHAUSTED if some don't fit
 	Thin          bool                   `protobuf:"varint,3,opt,name=thin,proto3" json:"thin,omitempty"`                   // with if_room: drop what an earlier store in its order has, to make room
+	Retiring      bool                   `protobuf:"varint,4,opt,name=retiring,proto3" json:"retiring,omitempty"`           // the caller is, so the operator waits for these
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +464,13 @@ func (x *StoreFrames) GetIfRoom() bool {
 func (x *StoreFrames) GetThin() bool {
 	if x != nil {
 		return x.Thin
+	}
+	return false
+}
+
+func (x *StoreFrames) GetRetiring() bool {
+	if x != nil {
+		return x.Retiring
 	}
 	return false
 }
@@ -951,11 +959,12 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x06repair\x18\x03 \x01(\bR\x06repair\x12\x14\n" +
 	"\x05store\x18\x04 \x01(\tR\x05store\x12\x1a\n" +
 	"\btrusting\x18\x05 \x01(\bR\btrusting\x12\x14\n" +
-	"\x05alone\x18\x06 \x01(\bR\x05alone\"R\n" +
+	"\x05alone\x18\x06 \x01(\bR\x05alone\"n\n" +
 	"\vStoreFrames\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x17\n" +
 	"\aif_room\x18\x02 \x01(\bR\x06ifRoom\x12\x12\n" +
-	"\x04thin\x18\x03 \x01(\bR\x04thin\"\xd2\x01\n" +
+	"\x04thin\x18\x03 \x01(\bR\x04thin\x12\x1a\n" +
+	"\bretiring\x18\x04 \x01(\bR\bretiring\"\xd2\x01\n" +
 	"\x0eStoreHeartbeat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1f\n" +

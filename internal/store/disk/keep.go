@@ -96,6 +96,12 @@ func (c *claims) names(claim Claim) []string {
 
 func (d *Disk) keptLimit() int64 { return d.opts.Capacity / 100 * keptPercent }
 
+// evacuationLimit is the share of the room that the file system leaves. Only further copies of what is kept may pass it.
+func (d *Disk) evacuationLimit() int64 { return d.space.usable() / 100 * keptPercent }
+
+// ShareSpent reports whether a new evacuation can keep nothing here.
+func (d *Disk) ShareSpent() bool { return d.claims.charged() >= d.evacuationLimit() }
+
 // kept reports whether the block has a label. In doubt it has.
 func (d *Disk) kept(id block.ID) (kept bool) {
 	err := d.view(func(x *index) error {
@@ -175,7 +181,11 @@ func (d *Disk) label(claim Claim, ids []block.ID, terms Terms) (missing []block.
 	}
 	name, data := l.encode()
 	own, added = own+labelFactor*d.claims.fileBytesOf(claim), added+labelFactor*int64(len(data))
-	free := d.keptLimit() - d.claims.charged()
+	limit := d.evacuationLimit()
+	if terms.PastUserShare {
+		limit = d.keptLimit()
+	}
+	free := limit - d.claims.charged()
 	if !terms.HandOver || terms.PastUserShare {
 		d.saved = 0
 	}

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,12 +12,17 @@ import (
 // readers then go to another store, which they never would from one that still answers.
 const stallLimit = 6 * time.Second
 
+var errStuck = errors.New("stuck")
+
+// Stuck reports whether the disk has left a write, or all reads, unanswered for some seconds.
+func (d *Disk) Stuck() bool { return errors.Is(d.WriteFailure(), errStuck) || d.Hung() }
+
 // watched runs a batch, and tells its writes the outcome. While it has stalled, the
 // writes that queue behind it fail too.
 func (d *Disk) watched(l *lane, batch []write, run func() error) {
 	over := make(chan struct{})
 	watch := time.AfterFunc(stallLimit, func() {
-		err := fmt.Errorf("a write to %s has been stuck for over %s", d.dir, stallLimit)
+		err := fmt.Errorf("a write to %s has been %w for over %s", d.dir, errStuck, stallLimit)
 		d.failure.Store(&err) // First, so that those who ask again are refused.
 		for answer(batch, err); monitor.Sleep(d.ctx, pollInterval); {
 			select {
