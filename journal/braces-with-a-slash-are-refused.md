@@ -6,4 +6,6 @@
 
 **Script.** `e2e/bugs/clients/braces-with-a-slash-are-refused.sh`.
 
-Open.
+**Fix.** If a name that doesn't exist leaves braces open, `matchChoices` reads on to their end, and matches each choice.
+
+**Test.** `warm.TestGlobsGoThroughALinkAndBracesMayHaveSlashes`.

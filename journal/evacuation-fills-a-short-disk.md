@@ -11,4 +11,9 @@ With `capacity` set to the room that there was, all went well.
 **Cause.** `keptLimit` in `internal/store/disk/keep.go` is 40% of `capacity`, and not of what the file system leaves. So the write fails first, with `errNoRoom`.
 `placer.call` takes that for a silent store, so `Keeper.Keep` tries for ever, and the move is never abandoned.
 
-Open.
+**Fix.** A new evacuation's share is 40% of the room that the store has. A store that can't write, and has spent that share, says that it lacks room, so the move is abandoned.
+Copies of what is kept already may still fill 40% of `capacity`, since they can't be fetched again.
+
+**Cost.** On a short disk, an evacuation that would only just have fitted is refused, and its hold stays.
+
+**Tests.** `store.TestAnEvacuationsShareIsOfTheRoomThatThereIs` and `store.TestASecondCopyMayPassAShortDisksShare`.

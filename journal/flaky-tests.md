@@ -62,6 +62,7 @@ Four copies of the tests of reuse and repair ran under `-race` on four cores, in
 - `TestRetiringHandsOverAndLeaves` had met [a bug](retiring-store-reports-an-old-repair.md).
 - `TestThirdCopiesLoseTheirLabels` and `TestFullHeirsDropSecondCopiesAndNoOnlyOne` each ran out of a 45 s wait once, with seven processes on the four cores and without `scripts/test`'s `GORACE`. Tests then took over ten times as long as alone.
   Slowness is inferred, not shown. Their limits are unchanged.
+  With that `GORACE`, and four processes on two cores, each later passed over 70 runs and failed none. They took up to 43 s there, and 5 s alone; each needs about 7 CPU-seconds under `-race`.
 
 **`TestKeepRefusesPastItsShare` is as strict as it was.** Its rig was changed to label a call's blocks all at once, since a slow fetch was labelled in parts, and one part could meet the user's share first.
 A developer who didn't write that change checked it. Sizes and assertions are the same, and both rigs failed 3 of 3 runs with each of five planted faults: no check of the store's share, no check of either share,

@@ -6,4 +6,8 @@
 
 **Script.** `e2e/bugs/clients/glob-skips-linked-directories.sh`.
 
-Open.
+**Fix.** It goes through one link on each way down, as `'dir/**'` does, and counts the links to directories beyond that.
+
+**Cost.** Such a glob looks up where each link leads. One that leads nowhere counts only if its name matches.
+
+**Test.** `warm.TestGlobsGoThroughALinkAndBracesMayHaveSlashes`.

@@ -6,4 +6,6 @@
 
 **Script.** `e2e/bugs/clients/link-above-a-subtree-leads-to-its-top.sh`.
 
-Open.
+**Fix.** Such a link leads out of the view, like any other to a place outside the subtree.
+
+**Test.** `warm.TestWhatLiesAboveASubtreeIsNotTakenForItsTop`.

@@ -6,4 +6,6 @@
 
 **Script.** `e2e/bugs/clients/second-list-replaces-the-first.sh`.
 
-Open.
+**Fix.** Both are refused, with status 2.
+
+**Test.** `TestNoListIsDroppedInSilence`, in `cmd/farsnap`.

@@ -6,4 +6,6 @@
 
 **Script.** `e2e/bugs/slurm/subtree-job-warms-another-snapshot.sh`.
 
-Open.
+**Fix.** The locator knows that tmpfs, and gives such a path to the job's view, from the top of the tree. As with `--pin`, a directory above the subtree then means all of it, and any other path or glob there is refused.
+
+**Tests.** `warm.TestAPathAboveAJobsSubtreeMeansTheJobsView` and `warm.TestWhatLiesAboveASubtreeIsNotTakenForItsTop`.
