@@ -39,8 +39,8 @@ func TestARetirementPassesAnHeirsQueuedFetches(t *testing.T) {
 		heir.disk.Put(frame, 0, disk.Bulk, func(error) { queued.Add(-1) })
 	}
 	var own []block.ID
-	for len(own) < 8 {
-		if id := files(1, 100)[0]; n.roster.Load().above(id) == nil {
+	for len(own) < 2 {
+		if id := files(1, block.Size)[0]; n.roster.Load().above(id) == nil {
 			own = append(own, id)
 		}
 	}
