@@ -7,4 +7,8 @@ and `dismiss --witnesses` changes nothing. That breaks OPS1 and CAT18. By the co
 
 **Cause.** A store without a list of the others calls no block gone until the state is `Complete` (`rememberStores`, in `internal/store/unlisted.go`), which it isn't while a restore is noted. The operator has no way to vouch for the list.
 
-Open.
+**Fixed in part.** `status` now advises starting any store that has its disk, or else ending the pin (`store.TestAStoreThatKnowsOfNoOthersAdvisesNoRetirement`).
+In a lab with a lifetime of 70 s, a read gave `ESTALE` within 5 s of `unpin`, and another pin's gave `EIO` after 80 s.
+
+**Open: the wait.** With every list lost, the site can't tell this from a wipe that spared a store which is still down. There a read must wait.
+Having `dismiss --witnesses` end it was rejected, untried: operators use that to start jobs while stores are down, and files that exist would give `EIO`.

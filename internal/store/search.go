@@ -271,8 +271,11 @@ func (s *Store) noteUncheckedRoster(ctx context.Context, why error) {
 }
 
 func (s *Store) noteDoubt(ctx context.Context, why error) {
-	s.setTrouble(ctx, "tell whether any store has some blocks that the source no longer has, so their reads wait",
-		"start the stores that are down, or run `farsnap retire --dead` on those that can't be", why)
+	remedy := "start the stores that are down, or run `farsnap retire --dead` on those that can't be"
+	if errors.Is(why, errSiteUnknown) { // Nobody knows the names to retire.
+		remedy = "start any store that still has its disk; if none has, unpin the jobs that wait and restart them on new pins, or their reads fail after one pin lifetime"
+	}
+	s.setTrouble(ctx, "tell whether any store has some blocks that the source no longer has, so their reads wait", remedy, why)
 }
 
 // has returns those of the blocks that are on the store's disk, as far as it has answered.

@@ -95,3 +95,14 @@ func TestAStoreWithAnOldListOfStoresTakesNothingForGone(t *testing.T) {
 	n.roster.Store(current)
 	assert.Empty(t, <-gone)
 }
+
+func TestAStoreThatKnowsOfNoOthersAdvisesNoRetirement(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, 1)
+	n := r.plan()
+	s, err := open(n.cfg, r.identity(n.cfg), n.fs, r.timing) // One that ran would end the report, since no read waits.
+	require.NoError(t, err)
+	defer s.Close()
+	s.noteDoubt(r.ctx, errSiteUnknown)
+	assert.Contains(t, fmt.Sprint(s.Report().Problems), "unpin")
+}
