@@ -1,15 +1,25 @@
 # Late stores cost a pin its number
 
-**Found by** a developer, when the control of `pins/reserve-refuses-a-tree-that-fits.sh` gave `BUG` in 2 of 10 runs. That script is unchanged, and can still meet this by chance.
-Script: `e2e/bugs/pins/late-stores-cost-a-pin-its-number.sh`. With the stores 1 to 5 s late, it showed in 6 of 14 runs. d25255d keeps no such pin at all.
+**Found by** a developer, when the control of `pins/reserve-refuses-a-tree-that-fits.sh` gave `BUG` in 2 of 10 runs. Script: `e2e/bugs/pins/late-stores-cost-a-pin-its-number.sh`. d25255d keeps no such pin at all.
 
 A `directory` source has no place for a copy of its catalog, and `source.dir` and the catalog node are lost. The new tree is published as snapshot 1, which is a live pin's number.
-A pin lifetime later that pin ends, and the two stores that had its tree drop it. In one run the site took the old tree back instead, and then replication stopped and no job started.
+A pin lifetime later that pin ends. In one run the site took the old tree back instead, and then replication stopped and no job started.
 
-**Cause**, by reading. Such a source has no record of the site, so the site counts as new (`newToSource`), and `State.Unanswered` in `internal/meta/control/head.go` doesn't ask it to wait for the stores.
-Once it has offered number 1, `reusedLocked` in `internal/source/relist.go` no longer takes that back. Why only half of the runs show it isn't known.
+The script shows it only if the pin's agent calls after the offer: in 6 of 14 runs, and on another day in none of 12. `pins/early-job-costs-a-lost-pin-its-number.sh` pauses that agent too, and starts a job meanwhile.
 
-**Tried.** `farsnap snapshot` before the catalog node's start doesn't show it, in 8 runs. No fix was tried. The source could hold its first offer until a store has answered,
-but a new site would then get no tree without a store. Or it could take back a number that no pin has been given.
+**Causes, and their fixes.** A catalog has one tree of each number, so the old tree can return only once the head has left its number.
 
-Open.
+| Cause | Fix | Test |
+|---|---|---|
+| The source went on only for a witness that had seen a higher number than the head's | It also adopts its newest snapshot again for a pin that has the head's (`rivalledLocked`) | `TestPinsKeepTheirTreesThoughTheirNumbersWereGivenAgain` |
+| A recovery made it forget that its catalog began empty, so it didn't go on even for a higher one | It remembers, unless the recovery empties the catalog | The same |
+| A new job could pin that head | No pin is made until the stores have been heard, and the head is past their pins (`control/untold.go`) | `TestNoPinGetsANumberThatALostPinMayHave` |
+| The source's offers waited for a loan, which waited for an offer | A tree whose number is in use holds up no offer | `TestNoLoanHoldsUpAHeadThatMustMoveOnFirst` |
+| An old tree with a higher number came back first, and followed a newer one as the head | The loan waits until the head is past it | `TestAnOlderTreeIsNotBorrowedAboveTheHead` |
+| By reading: the loan replaced an offer that was being published, so nobody had the head | An offer keeps its number | `TestABorrowedTreeReplacesNoneThatMayBecomeTheHead` |
+
+**What failed.** Holding back the loan for any tree with the head's number. The source doesn't go on for one that no pin has, so `pins/both-catalogs-lost-and-the-reserves-are-late.sh` hung.
+
+**Cost.** With such a source, a new site's first job waits until a store has started. No file could be read before that anyway. A reused number costs one more walk.
+
+**What is left** is [a site whose first store is empty](empty-store-hides-a-lost-pins-number.md).

@@ -1,8 +1,12 @@
 package source_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +20,8 @@ import (
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
 )
 
 // copies is a site that follows plain copies of a directory.
@@ -399,4 +405,68 @@ func TestAHungCopyOfTheCatalogStopsNoSnapshotAfterAReboot(t *testing.T) {
 		assert.EqualValues(t, 2, report.Newest.GetNumber())
 		assert.Contains(t, fmt.Sprint(report.Problems), "copy of the catalog")
 	}, hang, 100*time.Millisecond)
+}
+
+// The source starts again from 1, and has reached 2 when the store shows what was pinned.
+func TestPinsKeepTheirTreesThoughTheirNumbersWereGivenAgain(t *testing.T) {
+	t.Parallel()
+	for name, pinned := range map[string][]bool{"the head's": {true, true}, "an earlier one": {true, false, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := newCopies(t)
+			open := func(pin string) *client.FS {
+				ctx, cancel := context.WithTimeout(t.Context(), hang)
+				defer cancel()
+				view, err := client.Open(ctx, a.WorkerConfig(0), client.Options{Pin: pin, ReadTimeout: hang})
+				require.NoError(t, err)
+				return view
+			}
+			a.shell("chmod 755 copies/.farsnap-copy-*") // It then has no place for a copy.
+			want := map[string]string{"": "9\n"}
+			for i, pin := range pinned {
+				if i > 0 {
+					a.publish(fmt.Sprint(i + 1))
+					a.Run(lab.Source, "snapshot", "--wait")
+				}
+				if name := fmt.Sprint("job", i+1); pin {
+					want[name] = fmt.Sprintln(i + 1)
+					require.NoError(t, open(name).Close())
+				}
+			}
+			a.awaitReserved(uint64(len(pinned)))
+
+			require.NoError(t, a.Kill("store-0"))
+			require.NoError(t, a.Wipe(lab.Source))
+			a.shell("rmdir holds/*")
+			a.restart(a.Wipe, "catalog-0")
+			require.NoError(t, a.Start(t.Context(), lab.Source))
+			a.Run(lab.Source, "snapshot", "--wait")
+			a.publish("9")
+			a.Run(lab.Source, "snapshot", "--wait")
+			require.NoError(t, a.Start(t.Context(), "store-0"))
+			for _, pin := range slices.Sorted(maps.Keys(want)) {
+				view := open(pin)
+				got, err := view.ReadFile("changing")
+				require.NoError(t, errors.Join(err, view.Close()))
+				require.Equal(t, want[pin], string(got))
+			}
+		})
+	}
+}
+
+// awaitReserved returns once the store keeps the tree of that snapshot.
+func (c *copies) awaitReserved(number uint64) {
+	catalog, err := config.Load(c.Config("catalog-0"))
+	require.NoError(c.t, err)
+	store, err := config.Load(c.Config("store-0"))
+	require.NoError(c.t, err)
+	id, err := wire.LoadIdentity(catalog.TLS)
+	require.NoError(c.t, err)
+	conn, err := id.Dial(store.Node.Listen, pki.Store, wire.ToReserve()...)
+	require.NoError(c.t, err)
+	defer conn.Close()
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		has, _ := pb.NewReplicaClient(conn).Holdings(c.t.Context(), &pb.NodeHoldings{Damaged: true})
+		assert.Equal(t, number, pb.History(has.GetSnapshots()).Newest().Number)
+	}, hang, 20*time.Millisecond)
 }

@@ -168,8 +168,14 @@ func (s *daemon) borrowCatalog(ctx context.Context, lenders []lender) error {
 	}
 	all := lent(lenders)
 	s.keepSpare()
+	s.mu.Lock()
+	young := s.loop.young
+	s.mu.Unlock()
 	if err := s.dropCatalog(func() error { return s.rewind(ctx, all) }); err != nil {
 		return err
+	}
+	if young && s.catalog.Newest().Number > 0 { // It is still the catalog that began empty.
+		s.mu.Update(func() { s.setYoungLocked(true) })
 	}
 	receiver := transfer.NewReceiver(s.catalog, filepath.Join(s.cfg.Dir, "incoming"))
 	conns := map[string][]*grpc.ClientConn{}

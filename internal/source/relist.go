@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"log/slog"
@@ -43,10 +44,34 @@ func (s *daemon) reusedLocked() bool {
 func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if repeater, ok := s.driver.(driver.Repeater); ok && s.loop.young && s.history.Newest().Number < s.loop.seen {
+	short := s.history.Newest().Number < s.loop.seen
+	if repeater, ok := s.driver.(driver.Repeater); ok && (short && s.loop.young || !short && s.rivalledLocked()) {
 		return repeater.TakeAgain
 	}
 	return s.driver.Take
+}
+
+// rivalledLocked reports whether the newest snapshot is a site's head, and a pin there has its number for another tree.
+// The site's stores can give that tree back only once the head has moved on.
+func (s *daemon) rivalledLocked() bool {
+	newest := s.history.Newest()
+	rival := func(need *pb.Need) bool {
+		return need.Hold == newest.Number && len(need.Uuid) > 0 && !bytes.Equal(need.Uuid, newest.UUID[:])
+	}
+	for _, c := range s.contacts {
+		if c.head.Same(newest) && slices.ContainsFunc(c.needs, rival) {
+			return s.catalogCopyLocked() == pb.CatalogCopy_CATALOG_COPY_LACKING
+		}
+	}
+	return false
+}
+
+// hearRivalsLocked starts one round for each such head.
+func (s *daemon) hearRivalsLocked() {
+	if newest := s.history.Newest().UUID; newest != s.loop.rivalled && s.rivalledLocked() {
+		s.loop.rivalled, s.loop.requested = newest, true
+		s.mu.NotifyLocked()
+	}
 }
 
 // mayOfferLocked holds back the snapshots whose numbers may yet turn out to be taken.

@@ -36,6 +36,7 @@ type loopState struct {
 	requested bool               // by the operator, since the last round began
 	folding   uuid.UUID          // taken, and not yet in the catalog
 	replaced  uuid.UUID          // the last newest snapshot that a round began without
+	rivalled  uuid.UUID          // the last for which hearRivalsLocked asked for a round
 	mustScan  bool               // the catalog differs from the file system, so no diff may build on it
 	placed    bool               // a destination has called, and had nothing to recover from
 	interrupt context.CancelFunc // ends the round under way

@@ -159,6 +159,7 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t th
 		return &pb.SyncReply{Lend: true}
 	}
 	s.hearSeenLocked(req.Seen)
+	s.hearRivalsLocked()
 	s.hearStoresLocked(req)
 	s.hearLocked(name, c, req, t)
 	d := cmp.Or(s.ledger.Destinations[name], &pb.DestinationLedger{})

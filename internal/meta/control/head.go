@@ -19,9 +19,10 @@ type State struct {
 	Site     []byte // the destination's id at the source; empty until that is settled
 	Origin   []byte // the state's own id, which a wipe changes
 	Head     tree.Snapshot
-	Seen     uint64       // the newest snapshot that any witness has shown, if that is above the head
-	Pins     []*pb.Pin    // by id
-	Catalogs []*pb.Member // those that vote
+	Next     tree.Snapshot // about to be the head, if any is
+	Seen     uint64        // the newest snapshot that any witness has shown, if that is above the head
+	Pins     []*pb.Pin     // by id
+	Catalogs []*pb.Member  // those that vote
 	Mirrors  []*pb.Member
 	Stores   int
 	// Reserves keep the trees too. One that isn't among Eligible has yet to enrol again, or has changed.
@@ -50,7 +51,7 @@ func (n *Node) State(ctx context.Context) (State, error) {
 			Stores: len(site.Stores), Unvouched: namesInDoubt(tx), Unanswered: doubt && !inEpoch(tx, answeredKey) && !newToSource(tx),
 			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh() && !doubt && !replaced(tx),
 		}
-		state.Reserves = getCustody(tx).Reserves
+		state.Next, state.Reserves = getNext(tx), getCustody(tx).Reserves
 		state.Eligible = eligible(site, state.Reserves)
 		state.Replaced, state.CatalogSet, state.Epoch = replaced(tx), getCatalogSet(tx), tx.Founded().UnixMicro()
 		if restore.Seen > state.Head.Number {

@@ -207,8 +207,8 @@ func (k *keeper) decide(tx *quorum.Tx, members []*pb.Member, stores standings) {
 	}
 	noteCatalogSet(tx)
 	setInEpoch(tx, replacedKey, tally(all, stores.estranged) > 0)
-	if getInt(tx, untoldKey) != 0 && tally(all, stores.heard) > 0 {
-		tx.Delete(untoldKey)
+	if tally(all, stores.heard) > 0 {
+		settleUntold(tx)
 	}
 	problem := k.vouch(tx, custody, all, stores)
 	if unvouched(tx) {

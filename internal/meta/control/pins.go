@@ -196,7 +196,8 @@ func (n *Node) newPin(ctx context.Context, tx *quorum.Tx, request *pb.PinRequest
 		return nil, status.Errorf(codes.FailedPrecondition, "this worker remembers snapshot %d, which the operator has dismissed; "+
 			"stop the agent, delete pins/high-water.json from agent.dir, and start it again", request.AtLeast)
 	}
-	if !n.witness(tx, request.AtLeast, callerName(ctx), false) || head.Number == 0 || len(site) == 0 || unvouched(tx) || unwitnessed(tx, headKey) {
+	if !n.witness(tx, request.AtLeast, callerName(ctx), false) || head.Number == 0 || len(site) == 0 ||
+		unvouched(tx) || unwitnessed(tx, headKey) || getInt(tx, untoldKey) == untoldNumbers {
 		return nil, nil
 	}
 	if err := checkAge(request, pb.FromSnapshot(head), "the destination has none newer, and `farsnap status` shows why"); err != nil {

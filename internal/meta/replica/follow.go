@@ -28,7 +28,8 @@ func (r *Replica) ownWantsLocked() tree.History {
 		return nil
 	}
 	// A pin that was handed back may be another set-up's. It mustn't hide what is known under its number.
-	wanted := tree.History{r.state.Head}
+	// Nor may any tree replace one that is on its way to be the head, which nobody might then have.
+	wanted := tree.History{r.state.Head, r.state.Next, r.publishing}
 	var unknown []tree.Snapshot
 	var reserved []tree.Snapshot // A source that began alone may have given their numbers again.
 	loan := r.grantedLocked()
@@ -47,7 +48,7 @@ func (r *Replica) ownWantsLocked() tree.History {
 			wanted = append(wanted, r.numberedLocked(pin.NextHold))
 		}
 	}
-	return wanted.With(reserved...).With(r.lastSync.path()...).With(loan.lost...).With(unknown...)
+	return wanted.With(r.lastSync.offer()).With(reserved...).With(r.lastSync.path()...).With(loan.lost...).With(unknown...)
 }
 
 // numberedLocked finds the snapshot behind a hold, which a pin gives only by number.

@@ -46,6 +46,14 @@ func (o *syncResult) path() tree.History {
 	return o.snapshots
 }
 
+// offer returns none that the source can't send yet.
+func (o *syncResult) offer() tree.Snapshot {
+	if o == nil || !o.snapshots.Has(o.reply.Offer.Tree()) {
+		return tree.Snapshot{}
+	}
+	return o.reply.Offer.Tree()
+}
+
 func (o *syncResult) lend() bool { return o != nil && o.reply.Lend }
 
 func (r *Replica) lead(ctx context.Context) {
@@ -203,14 +211,22 @@ func (r *Replica) syncRequest(state *control.State, history tree.History) *pb.Sy
 // node lists a snapshot only when it is durable and its digest has been checked.
 func (r *Replica) publish(ctx context.Context) {
 	var head, offer tree.Snapshot
-	var reservesLag bool
+	var reservesLag, unrecorded bool
+	defer r.mu.Update(func() { r.publishing = tree.Snapshot{} })
 	for r.mu.Await(ctx, func() bool {
-		if r.lastSync == nil {
+		if r.publishing = (tree.Snapshot{}); r.lastSync == nil {
 			return false
 		}
 		head, offer = r.state.Head, r.lastSync.reply.Offer.Tree()
-		return head.Same(r.lastSync.state.Head) && offer.Number > head.Number && r.majorityHasLocked(offer)
+		if head.Same(r.lastSync.state.Head) && offer.Number > head.Number && r.majorityHasLocked(offer) {
+			r.publishing, unrecorded = offer, r.lastSync.catalogCopy() == pb.CatalogCopy_CATALOG_COPY_LACKING
+		}
+		return r.publishing.Number > 0
 	}) {
+		if head.Number == 0 && unrecorded && r.control.DoubtNumbers(ctx) != nil {
+			monitor.Sleep(ctx, retryDelay)
+			continue
+		}
 		reservesLag = r.awaitReserves(ctx, head, offer, reservesLag)
 		if err := r.control.Publish(ctx, head, offer); err != nil && !errors.Is(err, control.ErrConflict) {
 			monitor.Sleep(ctx, retryDelay)

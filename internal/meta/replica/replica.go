@@ -62,9 +62,10 @@ type Replica struct {
 	neighbours map[string]*neighbour
 	reserves   map[string]*neighbour
 	leading    bool
-	lastSync   *syncResult // nil unless leading
-	syncWanted time.Time   // when an evacuation last needed the source's word afresh
-	moving     []*pb.Pin   // of the evacuations under way, though some may have ended
+	lastSync   *syncResult   // nil unless leading
+	publishing tree.Snapshot // the offer that the leader is making the head, if any
+	syncWanted time.Time     // when an evacuation last needed the source's word afresh
+	moving     []*pb.Pin     // of the evacuations under way, though some may have ended
 	transfers  transfers
 	report     sourceReport
 

@@ -106,10 +106,25 @@ func (o *syncResult) verdict(trees tree.History) (owns, disowns bool) {
 	return asked && o.reply.OwnsReserved, asked && !o.reply.OwnsReserved
 }
 
+// rivalsHeadLocked reports whether the head has a lost pinned tree's number, or a lower one than an older tree,
+// which would follow it as the head. The source must then move the head on first, which a recovery would interrupt.
+func (r *Replica) rivalsHeadLocked(l loan) bool {
+	head := r.state.Head
+	return head.Number > 0 && !l.all.Has(head) && slices.ContainsFunc(l.lost, func(s tree.Snapshot) bool {
+		return s.Number == head.Number && s.UUID != head.UUID && r.pinnedLocked(s) || s.Number > head.Number && s.Taken.Before(head.Taken)
+	})
+}
+
+// hasPlaceLocked is false while the head or a pin has a tree's number for another snapshot.
+func (r *Replica) hasPlaceLocked(s tree.Snapshot) bool {
+	other, taken := r.history.Numbered(s.Number)
+	return !taken || other.UUID == s.UUID || !other.Same(r.state.Head) && !r.pinnedLocked(other)
+}
+
 // grantedLocked is the loan once the source has shown that it isn't from another set-up.
 func (r *Replica) grantedLocked() loan {
 	l := r.loanLocked()
-	if owns, _ := r.lastSync.verdict(l.all); !owns {
+	if owns, _ := r.lastSync.verdict(l.all); !owns || r.rivalsHeadLocked(l) {
 		return loan{}
 	}
 	return l
@@ -119,7 +134,7 @@ func (r *Replica) grantedLocked() loan {
 func (r *Replica) borrowingLocked() bool {
 	l := r.loanLocked()
 	_, disowns := r.lastSync.verdict(l.all)
-	return len(l.lost) > 0 && !disowns && r.senderFailures[l.name] < triesInTurn
+	return slices.ContainsFunc(l.lost, r.hasPlaceLocked) && !disowns && !r.rivalsHeadLocked(l) && r.senderFailures[l.name] < triesInTurn
 }
 
 // mayBeReservedLocked keeps a pin from ending for want of its tree. One that the source has listed again needn't wait for silent reserves.

@@ -172,3 +172,45 @@ func TestAReserveIsNotTakenForTheCatalogNodeBesideIt(t *testing.T) {
 	live, _ := r.liveLocked()
 	assert.Len(t, live, 3, "it can fetch from the one beside it too")
 }
+
+func TestABorrowedTreeReplacesNoneThatMayBecomeTheHead(t *testing.T) {
+	rival := treetest.Snapshot("1'")
+	for name, stage := range map[string]func(*Replica){
+		"offered":   func(r *Replica) { r.lastSync.reply.Offer = pb.FromSnapshot(rival) },
+		"chosen":    func(r *Replica) { r.publishing = rival },
+		"proposed":  func(r *Replica) { r.state.Next = rival },
+		"withdrawn": func(*Replica) {},
+	} {
+		r := withReserve("1")
+		r.state.Head, r.history, r.lastSync.snapshots = tree.Snapshot{}, tree.History{rival}, tree.History{rival}
+		r.lastSync.reserved, r.lastSync.reply.OwnsReserved = treetest.History("1"), true
+		stage(r)
+		assert.Equal(t, name == "withdrawn", r.nextStepLocked().rewind, name)
+	}
+}
+
+func TestNoLoanHoldsUpAHeadThatMustMoveOnFirst(t *testing.T) {
+	r := withReserve("1 3'")
+	r.state.Pins = append(r.state.Pins, pinOn("3'", 3, 0))
+	r.lastSync.reserved, r.lastSync.reply.OwnsReserved = treetest.History("1 3'"), true
+	assert.Zero(t, r.nextStepLocked())
+	assert.False(t, r.syncRequestLocked().Unvouched)
+}
+
+func TestAnUnpinnedTreeWithTheHeadsNumberHoldsUpNothing(t *testing.T) {
+	r := withReserve("1 3'")
+	r.state.Complete, r.lastSync.reserved, r.lastSync.reply.OwnsReserved = false, treetest.History("1 3'"), true
+	assert.Equal(t, step{fetch: r.state.Pins[0].Snapshot.Tree(), sender: "x"}, r.nextStepLocked())
+	r.history = treetest.History("1 3")
+	assert.False(t, r.syncRequestLocked().Unvouched)
+}
+
+func TestAnOlderTreeIsNotBorrowedAboveTheHead(t *testing.T) {
+	for _, age := range []time.Duration{time.Hour, -time.Hour} {
+		r := withReserve("1 4")
+		r.reserves["x"].snapshots[1].Taken = r.state.Head.Taken.Add(-age)
+		r.state.Complete, r.state.Seen = false, 4
+		r.lastSync.reserved, r.lastSync.reply.OwnsReserved = treetest.History("1"), true
+		assert.Equal(t, age > 0, r.nextStepLocked() == step{})
+	}
+}

@@ -100,7 +100,7 @@ func (d *Driver) Notes() []string {
 		notes = append(notes, fmt.Sprintf("Mount points, child datasets and nested subvolumes show as empty directories: %s. Replicate each as a source of its own.", quoteSome(empty)))
 	}
 	if d.unsheltered.Load() {
-		notes = append(notes, "The source can't write beside the snapshots, so only stores that are no catalog nodes keep pins through the loss of source.dir and all catalog nodes. Set source.directory.catalog_copy to a directory on another disk than source.dir.")
+		notes = append(notes, "The source can't write beside the snapshots, so pins outlast the loss of source.dir and all catalog nodes only if a store that keeps their trees keeps its disk. Set source.directory.catalog_copy to a directory on another disk than source.dir.")
 	}
 	if strays := d.strays.Load(); strays != nil {
 		notes = append(notes, fmt.Sprintf("The source has lost its record of what it held. If no destination uses %s, run the release command on them.", quoteSome(*strays)))
