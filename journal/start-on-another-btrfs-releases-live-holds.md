@@ -8,4 +8,10 @@ When the change is undone, the source deletes those holds, so the files are lost
 **Cause.** `openDirs` (`internal/source/driver/btrfs/dirs.go`) skips the record of a directory on another file system, so its holds count as deleted, not as unseen. The destination moves the pins
 to the new head, with their files lost, and nothing needs the old holds when they return.
 
-Open.
+The tester showed the same with one start under another driver.
+
+**Fix.** `homes.json` records the driver and file system of each start (`internal/source/elsewhere.go`). A needed hold from another one is in doubt, like one that is unmounted, until it is back, unneeded or broken.
+
+**Cost.** After a move for good, the cold reads of earlier pins wait where they failed, until `holds break`. `status` says so. A move at this release's very first start isn't noticed, since there is no record yet.
+
+**Test.** `node.TestAHoldOnAnEarlierFileSystemIsOutOfSightAndNotGone`.

@@ -43,6 +43,7 @@ func TestFrozen(t *testing.T) {
 	// These came with the fifth.
 	later.Destinations["west"].Unserved = true
 	names := pinNames{"east": {{Job: "job", Uid: 1000, Snapshot: 2, Id: "the pin's id", Revision: 1<<53 + 1}}}
+	moved := homes{"btrfs", map[uuid.UUID]string{broken: "the directory driver"}} // the seventh
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			s := &daemon{cfg: &config.Source{Dir: dir}, ledger: later, history: tree.History{snapshot(7)}, held: []driver.Snapshot{newest}}
@@ -50,6 +51,7 @@ func TestFrozen(t *testing.T) {
 			require.NoError(t, s.recordLocked("east", func(*pb.DestinationLedger) {}))
 			require.NoError(t, s.noteAncestors(tree.History{snapshot(1), snapshot(3)}))
 			saveMostFree(dir, mostFree)
+			require.NoError(t, moved.save(dir))
 			require.NoError(t, waysRecord{broken: []byte(ways.Encode()), newest.UUID: {}}.save(dir))
 			require.NoError(t, errors.Join(markWaysStale(dir), names.save(dir)))
 			s.driver = shelterIn{dir: dir}
@@ -100,6 +102,9 @@ func TestFrozen(t *testing.T) {
 			}
 			if unserved, err := loadUnserved(dir); !errors.Is(err, os.ErrNotExist) { // It came with a later sample.
 				require.Equal(t, []string{"west"}, unserved)
+			}
+			if last, err := loadHomes(dir); !errors.Is(err, os.ErrNotExist) {
+				require.Equal(t, moved, last)
 			}
 			free, err := loadMostFree(dir)
 			if _, absent := os.Stat(filepath.Join(dir, freeFile)); absent == nil { // The first release had none.

@@ -74,7 +74,7 @@ func (s *daemon) look(ctx context.Context, discover bool) error {
 		for _, h := range s.held {
 			switch {
 			case slices.ContainsFunc(held, is(h.UUID)):
-			case !before[h.UUID] || forgotten(h):
+			case !before[h.UUID] || forgotten(h) || errors.Is(h.Doubt, errElsewhere):
 				held = withHold(held, h)
 			default:
 				lost = append(lost, h.UUID)

@@ -164,6 +164,9 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	if err := s.loadPublished(); err != nil {
 		return err
 	}
+	if err := s.findElsewhere(); err != nil {
+		return err
+	}
 	if err := s.listHeld(ctx); err != nil {
 		return err
 	}

@@ -124,3 +124,9 @@ type Troubled interface {
 	// Problems doesn't wait for the file system.
 	Problems() []Problem
 }
+
+// Homed is a Driver whose holds outlast a start of the source with another driver, or on another file system.
+type Homed interface {
+	// Home names the driver and the file system whose holds it lists. It never changes for those.
+	Home() string
+}

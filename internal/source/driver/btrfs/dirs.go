@@ -224,3 +224,6 @@ func closeDirs(dirs []*os.File) (err error) {
 	}
 	return err
 }
+
+// Home implements driver.Homed.
+func (d *Driver) Home() string { return "btrfs " + d.filesystem.uuid.String() }

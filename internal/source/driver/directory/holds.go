@@ -204,3 +204,6 @@ func (d *Driver) runRelease(ctx context.Context, h *hold) error {
 	}
 	return run(ctx, d.config.Release, string(h.Path))
 }
+
+// Home implements driver.Homed. This driver tells file systems apart by itself.
+func (d *Driver) Home() string { return "the directory driver" }

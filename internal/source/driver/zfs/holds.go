@@ -181,3 +181,6 @@ func (d *Driver) place(h *hold) error {
 	}
 	return nil
 }
+
+// Home implements driver.Homed.
+func (d *Driver) Home() string { return fmt.Sprintf("ZFS pool %d", d.pool.guid) }

@@ -1,0 +1,54 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/source"
+	"farsnap/internal/source/driver"
+)
+
+// moved is a driver on a file system that lacks one hold.
+type moved struct {
+	*fileSystem
+	lacks uuid.UUID
+}
+
+func (m moved) Home() string { return m.lacks.String() }
+
+func (m moved) Held(ctx context.Context) ([]driver.Snapshot, error) {
+	held, err := m.fileSystem.Held(ctx)
+	return slices.DeleteFunc(held, func(h driver.Snapshot) bool { return h.UUID == m.lacks }), err
+}
+
+func TestAHoldOnAnEarlierFileSystemIsOutOfSightAndNotGone(t *testing.T) {
+	t.Parallel()
+	c := plan(t, options{})
+	restart := func(lacks uuid.UUID) {
+		stop(c.source)
+		c.source.run = func(ctx context.Context) error {
+			return source.Run(ctx, c.source.cfg, func(string) (driver.Driver, error) { return moved{c.fs, lacks}, nil })
+		}
+		start(c.source)
+	}
+	restart(uuid.Nil)
+	c.startDestination()
+	j := c.pin("job")
+	for range 2 {
+		restart(j.uuid)
+		c.snapshot()
+		require.Contains(t, fmt.Sprint(c.report().Problems), "moved to another file system")
+	}
+	restart(uuid.Nil)
+	j.readAll()
+
+	restart(j.uuid)
+	j.end()
+	c.eventually(func(t *assert.CollectT) { assert.NotContains(t, fmt.Sprint(c.report().Problems), "moved to another file system") })
+}

@@ -1,0 +1,73 @@
+package source
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/base/durable"
+	"farsnap/internal/source/driver"
+)
+
+// A driver lists only the holds of its own home. After a start with another driver, or on another
+// file system, the earlier holds are therefore out of sight, and not gone.
+
+const (
+	homesFile   = "homes.json"
+	homesFormat = 1
+)
+
+var errElsewhere = errors.New("the source has since moved to another file system or driver")
+
+type homes struct {
+	Current string               `json:"current"`
+	Others  map[uuid.UUID]string `json:"others,omitempty"` // of the needed holds that aren't in that one
+}
+
+func loadHomes(dir string) (h homes, err error) {
+	err = durable.Load(filepath.Join(dir, homesFile), homesFormat, &h)
+	return h, err
+}
+
+func (h homes) save(dir string) error {
+	return durable.Save(filepath.Join(dir, homesFile), homesFormat, h)
+}
+
+// findElsewhere comes before the first look at the holds, which ends the doubt about those that it finds.
+func (s *daemon) findElsewhere() error {
+	homed, ok := s.driver.(driver.Homed)
+	if !ok {
+		return nil
+	}
+	now := homes{homed.Home(), map[uuid.UUID]string{}}
+	last, err := loadHomes(s.cfg.Dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
+		return err
+	}
+	s.mu.Update(func() {
+		for _, needed := range s.neededLocked() {
+			home, listed := last.Others[needed.UUID]
+			if !listed {
+				home = last.Current
+			}
+			if home != "" && home != now.Current && !s.brokenLocked(needed.UUID) {
+				now.Others[needed.UUID] = home
+				doubt := fmt.Errorf("it was held by %s, and %w", home, errElsewhere)
+				s.held = withHold(slices.DeleteFunc(s.held, is(needed.UUID)), driver.Snapshot{UUID: needed.UUID, Taken: needed.Taken, Doubt: doubt})
+			}
+		}
+	})
+	if now.Current == last.Current && maps.Equal(now.Others, last.Others) {
+		return nil
+	}
+	if err := now.save(s.cfg.Dir); err != nil { // A source must start on a full disk.
+		slog.Warn("can't record which file system has the holds, so a start on another would take them for deleted; check source.dir", "error", err)
+	}
+	return nil
+}
