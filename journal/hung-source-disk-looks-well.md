@@ -7,4 +7,7 @@ Writes hang on the disk of `source.dir`, or on the replicated btrfs. No snapshot
 
 **Cause.** `problemsLocked` (`internal/source/report.go`) knows of a round that has failed, or that waits for a known reason. Nothing watches one that makes no progress.
 
-Open.
+**Fix.** `internal/source/stall.go` reports a round that has read no file for three intervals, a minute, and twice the time that it had worked. While a round lasts, it also tries a write in `source.dir`, and reports one that takes 20 s.
+The `directory` driver's walk shows no progress, so only the second applies to it.
+
+**Tests.** `TestOnlyARoundThatGetsNowhereIsAProblem` has the rule, and the script the rest.

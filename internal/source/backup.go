@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -164,26 +163,11 @@ func (s *daemon) inShelter(ctx context.Context, create bool, use func(dir string
 		return driver.ErrNoShelter
 	}
 	if !s.backsUpEvacuations() { // It may be on a disk that nothing else uses.
-		defer s.noteIfSlow()()
+		const task = "finish with the copy of the catalog"
+		const remedy = "if this lasts, check the disk of source.directory.catalog_copy, or of the snapshots; till then new pins may end if both sites lose their catalogs"
+		defer s.noteIfSlow(task, remedy)()
 	}
 	return shelter.Shelter(ctx, create, use)
-}
-
-// noteIfSlow shows a problem from backupPatience on, until done is called.
-func (s *daemon) noteIfSlow() (done func()) {
-	const task = "finish with the copy of the catalog"
-	const remedy = "if this lasts, check the disk of source.directory.catalog_copy, or of the snapshots; till then new pins may end if both sites lose their catalogs"
-	noted := make(chan struct{})
-	timer := time.AfterFunc(backupPatience, func() {
-		s.failures.Note(task, remedy, fmt.Errorf("its disk has taken over %s", backupPatience))
-		close(noted)
-	})
-	return func() {
-		if !timer.Stop() {
-			<-noted
-			s.failures.Note(task, remedy, nil)
-		}
-	}
 }
 
 func unlessUnsheltered(err error) error {

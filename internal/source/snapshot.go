@@ -115,6 +115,8 @@ func (s *daemon) round(ctx context.Context) error {
 			cancel()
 		}
 	})
+	go s.watchRound(ctx)
+	go s.watchDir(ctx)
 	err := s.takeAndFold(ctx)
 	s.noteGiven(s.catalog.Newest().Number)
 	s.backUpRound(ctx)
