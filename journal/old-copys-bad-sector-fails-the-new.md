@@ -8,4 +8,6 @@ A sector of a pinned plain copy went bad. A job on a newer copy got `EIO` for th
 
 **Cause.** `openAmong` in `internal/source/resolve.go` takes the oldest hold in which the version opens. After a read error it takes the same one again. Snapshots share their sectors, but copies don't.
 
-Open.
+**Fix.** After a disk's error, the next opening of that file begins with the next hold (`inTurn` in `internal/source/damage.go`). The error is final only if it lasts through those turns.
+
+**Test.** `node.TestAReadThatFailsInOneHoldTriesTheNext`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/google/uuid"
@@ -51,4 +52,35 @@ func TestAHoldOnAnEarlierFileSystemIsOutOfSightAndNotGone(t *testing.T) {
 	restart(j.uuid)
 	j.end()
 	c.eventually(func(t *assert.CollectT) { assert.NotContains(t, fmt.Sprint(c.report().Problems), "moved to another file system") })
+}
+
+// scratched is a driver whose files can't be read in one snapshot.
+type scratched struct {
+	*fileSystem
+	in uuid.UUID
+}
+
+type unreadable struct{ driver.Reader }
+
+func (unreadable) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
+func (s scratched) Open(ctx context.Context, id uuid.UUID, file driver.Ref) (driver.Reader, error) {
+	r, err := s.fileSystem.Open(ctx, id, file)
+	if err == nil && id == s.in {
+		r = unreadable{r}
+	}
+	return r, err
+}
+
+func TestAReadThatFailsInOneHoldTriesTheNext(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	old := c.pin("old")
+	stop(c.source)
+	c.source.run = func(ctx context.Context) error {
+		return source.Run(ctx, c.source.cfg, func(string) (driver.Driver, error) { return scratched{c.fs, old.uuid}, nil })
+	}
+	start(c.source)
+	c.snapshot()
+	c.pin("new").readAll()
 }

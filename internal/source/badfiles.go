@@ -91,6 +91,7 @@ func (s *daemon) judge(stub tree.Stub, err error) error {
 	now, known, b := time.Now(), s.readable.Load(), &s.bad
 	b.mu.Lock()
 	if driver.IsDamage(err) || errors.Is(err, io.ErrUnexpectedEOF) {
+		b.damage.passOver(stub, failure.snapshot.Number)
 		// A file that is known to be damaged needn't wait again for each block.
 		lasted := known.seen.Sub(b.damage.note(spot{stub, failure.offset}, now)) > patience || b.unreadable[stub] != nil
 		if lasted && known.doubts[failure.snapshot.UUID] == nil {

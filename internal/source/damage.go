@@ -2,10 +2,12 @@ package source
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"farsnap/internal/base/lru"
 	"farsnap/internal/model/tree"
 )
 
@@ -24,6 +26,7 @@ type damage struct {
 	mu      sync.Mutex
 	streaks map[spot]streak
 	pruned  time.Time
+	failed  *lru.Cache[tree.Stub, uint64] // the snapshot in which each file last gave an error
 }
 
 type spot struct {
@@ -55,6 +58,31 @@ func (d *damage) note(at spot, now time.Time) time.Time {
 	d.streaks[at] = streak{s.first, now}
 	d.any.Store(true)
 	return s.first
+}
+
+// passOver has the next opening of a file try the other holds first. Plain copies share no sectors.
+func (d *damage) passOver(stub tree.Stub, snapshot uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.failed == nil {
+		d.failed = lru.New[tree.Stub, uint64](maxStreaks)
+	}
+	d.failed.Add(stub, snapshot)
+}
+
+// inTurn returns the holds in the order in which to try them for a file.
+func (d *damage) inTurn(stub tree.Stub, held tree.History) []tree.Snapshot {
+	if !d.any.Load() {
+		return held
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.failed == nil {
+		return held
+	}
+	failed, _ := d.failed.Get(stub)
+	next := 1 + slices.IndexFunc(held, func(s tree.Snapshot) bool { return s.Number == failed })
+	return slices.Concat(held[next:], held[:next])
 }
 
 // mend is told of each success.

@@ -116,7 +116,7 @@ func (s *daemon) mayHoldLocked(t theirs) func(tree.Snapshot) bool {
 func (s *daemon) openAmong(ctx context.Context, c *catalog.Catalog, held tree.History, stub tree.Stub) (driver.Reader, error) {
 	first := sort.Search(len(held), func(i int) bool { return held[i].Number >= stub.Version.Number })
 	failure := driver.ErrGone
-	for _, snapshot := range held[first:] {
+	for _, snapshot := range s.bad.damage.inTurn(stub, held[first:]) {
 		file, err := s.openIn(ctx, c, snapshot, stub)
 		if err == nil {
 			return file, nil
