@@ -72,7 +72,7 @@ groups:
           summary: "The source has {{ $value | humanizePercentage }} free. See `farsnap holds`."
 
       - alert: FarsnapHoldsOverBudget
-        expr: farsnap_source_held_bytes > (farsnap_source_hold_budget_bytes > 0)
+        expr: farsnap_source_holds_over_budget == 1
         for: 1h
         labels: {severity: warning}
         annotations:

@@ -115,11 +115,10 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "The source has 2% free. See `farsnap holds`."}
 
-  - name: a budget of zero is none
+  - name: holds stay over their budget
     interval: 1m
     input_series:
-      - {series: 'farsnap_source_held_bytes', values: '500x200'}
-      - {series: 'farsnap_source_hold_budget_bytes', values: '0x89 100x110'}
+      - {series: 'farsnap_source_holds_over_budget', values: '0x89 1x110'}
     alert_rule_test:
       - {eval_time: 89m, alertname: FarsnapHoldsOverBudget}
       - eval_time: 160m

@@ -32,7 +32,8 @@ var (
 	newestTaken   = gauge("newest_snapshot_timestamp_seconds", "When the newest snapshot was taken.")
 	heldSnapshots = gauge("held_snapshots", "Snapshots held.")
 	heldBytes     = gauge("held_bytes", "What releasing every hold would free, or -1 if unknown.")
-	budgetBytes   = gauge("hold_budget_bytes", "The hold budget, or 0 for none.")
+	budgetBytes   = gauge("hold_budget_bytes", "The configured hold budget, or 0 for the default.")
+	overBudget    = gauge("holds_over_budget", "1 while holds take more than their budget, be it the default, or are filling a quota.")
 	freeBytes     = gauge("free_bytes", "Free space of the source's file system.")
 	totalBytes    = gauge("total_bytes", "Size of the source's file system.")
 	interval      = gauge("interval_seconds", "The configured time between snapshots.")
@@ -52,6 +53,7 @@ func (s *daemon) exportLocked() {
 	heldSnapshots.Set(float64(len(s.held)))
 	heldBytes.Set(float64(s.space.last.Held))
 	budgetBytes.Set(float64(s.cfg.HoldBudget))
+	overBudget.Set(float64(min(len(s.budgetProblemsLocked()), 1)))
 	freeBytes.Set(float64(s.space.last.Free))
 	totalBytes.Set(float64(s.space.last.Total))
 	interval.Set(time.Duration(s.cfg.Interval).Seconds())
@@ -180,7 +182,6 @@ func (s *daemon) spaceProblemsLocked() (problems []*pb.Problem) {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
 	space := s.space.last
-	held, budget := s.budgetLocked()
 	freeSome := "farsnap's holds aren't the cause; delete files or the site's own snapshots, or add space"
 	if s.holdsMatterLocked() {
 		freeSome = "see `farsnap holds`; end old pins, lower source.hold_budget, or run `farsnap holds break`"
@@ -191,15 +192,22 @@ func (s *daemon) spaceProblemsLocked() (problems []*pb.Problem) {
 	} else if space.Free < space.Total/warnFraction {
 		add(freeSome, "the source's file system is nearly full: %s of %s is free", config.Size(space.Free), config.Size(space.Total))
 	}
+	return append(problems, s.budgetProblemsLocked()...)
+}
 
+func (s *daemon) budgetProblemsLocked() (problems []*pb.Problem) {
 	const evacuating = "the destination evacuates its oldest pins while the link is up, and until then the holds stay; " +
 		"to have the space sooner, end pins or run `farsnap holds break`"
-	switch {
+	add := func(format string, args ...any) {
+		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: evacuating})
+	}
+	space := s.space.last
+	switch held, budget := s.budgetLocked(); {
 	case held <= budget:
 	case s.cfg.HoldBudget > 0 && space.Held >= 0:
-		add(evacuating, "holds take %s, over the budget of %s", config.Size(held), s.cfg.HoldBudget)
+		add("holds take %s, over the budget of %s", config.Size(held), s.cfg.HoldBudget)
 	case s.holdsMatterLocked():
-		add(evacuating, "holds are filling the source's file system: they take up to %s, and %s is free", config.Size(held), config.Size(space.Free))
+		add("holds are filling the source's file system: they take up to %s, and %s is free", config.Size(held), config.Size(space.Free))
 	}
 	return append(problems, s.quotaProblemsLocked()...)
 }
