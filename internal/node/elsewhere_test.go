@@ -51,7 +51,9 @@ func TestAHoldOnAnEarlierFileSystemIsOutOfSightAndNotGone(t *testing.T) {
 
 	restart(j.uuid)
 	j.end()
-	c.eventually(func(t *assert.CollectT) { assert.NotContains(t, fmt.Sprint(c.report().Problems), "moved to another file system") })
+	c.eventually(func(t *assert.CollectT) {
+		assert.NotContains(t, fmt.Sprint(c.report().Problems), "moved to another file system")
+	})
 }
 
 // scratched is a driver whose files can't be read in one snapshot.
