@@ -14,6 +14,6 @@ The guard against going back then refused the directory as older than its own re
 
 **Rejected.** Asking the destination for the ctime of its head's top. Snapshots and replicas of a file system share that, so an old replica would pass for the source.
 
-**Cost.** One small file, written once. A source with no place for it [still has the bug](first-releases-head-is-disowned-without-a-place.md).
+**Cost.** One small file, written once. A source with no place for it [keeps it beside its config](first-releases-head-is-disowned-without-a-place.md).
 
 **Test.** `directory.TestOnlyItsOwnSourceRecognizesASnapshotOfTheFirstRelease`.

@@ -42,13 +42,15 @@ interval, sends the tree to the destination, and serves the files that jobs read
 			debug.SetGCPercent(sourceGCPercent)
 			defer runtime.KeepAlive(make([]byte, sourceBallast))
 			return daemon.Run(cmd.Context(), daemon.Source, cfg, func(ctx context.Context, cfg *config.Config) error {
-				return source.Run(ctx, cfg, func(stateDir string) (driver.Driver, error) { return openDriver(cfg.Source, cfg.TLS, stateDir) })
+				return source.Run(ctx, cfg, func(stateDir string) (driver.Driver, error) {
+					return openDriver(cfg.Source, cfg.TLS, cfg.Path, stateDir)
+				})
 			})
 		},
 	})
 }
 
-func openDriver(cfg *config.Source, files config.TLS, stateDir string) (driver.Driver, error) {
+func openDriver(cfg *config.Source, files config.TLS, configPath, stateDir string) (driver.Driver, error) {
 	switch {
 	case cfg.Btrfs != nil:
 		deployment, err := driver.DeploymentOf(files)
@@ -72,6 +74,7 @@ func openDriver(cfg *config.Source, files config.TLS, stateDir string) (driver.D
 			return nil, err
 		}
 		d.UseDeployment(deployment)
+		d.UseConfigPath(configPath)
 		return d, nil
 	case cfg.Synthetic != nil:
 		return synthetic.Open(*cfg.Synthetic, stateDir)

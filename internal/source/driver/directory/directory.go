@@ -36,9 +36,11 @@ type Driver struct {
 	published func() driver.Age // or nil, if the driver's own record must do
 	catalog   func(uuid.UUID) (driver.Listing, error)
 
-	deployment  string      // see UseDeployment
-	unsheltered atomic.Bool // the last look found no place for a shelter
-	placesKept  atomic.Bool // see keepPlaces
+	deployment      string      // see UseDeployment
+	unsheltered     atomic.Bool // the last look found no place for a shelter
+	placesKept      atomic.Bool // see keepPlaces
+	sparePlacesKept atomic.Bool
+	sparePlaces     string // see UseConfigPath
 
 	releasing sync.Mutex // so that a hold's release command runs once
 

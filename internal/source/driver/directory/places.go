@@ -2,9 +2,11 @@ package directory
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/google/uuid"
 
@@ -18,12 +20,17 @@ const (
 	placesFormat = 1
 )
 
-// keepPlaces writes that list to the shelter, once in a run. A failure can only cost a takeover.
-func (d *Driver) keepPlaces(dir string) {
-	if !d.placesKept.CompareAndSwap(false, true) {
+// UseConfigPath gives that list a place beside the config, for want of a shelter. It follows UseDeployment.
+func (d *Driver) UseConfigPath(path string) {
+	d.sparePlaces = fmt.Sprintf("%s.places-%016x.json", path, hash(d.deployment))
+}
+
+// keepPlaces writes that list, once in a run. A failure can only cost a takeover.
+func (d *Driver) keepPlaces(path string, done *atomic.Bool) {
+	if !done.CompareAndSwap(false, true) {
 		return
 	}
-	path, keys, whole := filepath.Join(dir, placesFile), map[uuid.UUID]uint64{}, true
+	keys, whole := map[uuid.UUID]uint64{}, true
 	var kept map[uuid.UUID]uint64
 	_ = durable.Load(path, placesFormat, &kept) // One that can't be read is replaced.
 	for _, h := range d.state.get().Holds {
@@ -43,7 +50,7 @@ func (d *Driver) keepPlaces(dir string) {
 			whole = false
 		}
 	}
-	d.placesKept.Store(whole)
+	done.Store(whole)
 }
 
 func (d *Driver) keyOfHold(h *hold) (uint64, error) {
@@ -54,13 +61,15 @@ func (d *Driver) keyOfHold(h *hold) (uint64, error) {
 	return keyOf(string(h.Path), marks), err
 }
 
-// withPlace returns the UUID, started with its place if the shelter lists one. The shelter's disk may hang.
+// withPlace returns the UUID, started with its place if either list has one. The shelter's disk may hang.
 func (d *Driver) withPlace(id uuid.UUID) uuid.UUID {
 	kept, err := probe(&d.probes, placesFile, func() (*map[uuid.UUID]uint64, error) {
 		var keys map[uuid.UUID]uint64
-		return &keys, d.Shelter(context.Background(), false, func(dir string) error {
+		_ = durable.Load(d.sparePlaces, placesFormat, &keys) // Most sources have neither.
+		_ = d.Shelter(context.Background(), false, func(dir string) error {
 			return durable.Load(filepath.Join(dir, placesFile), placesFormat, &keys)
 		})
+		return &keys, nil
 	})
 	if err == nil {
 		if key, listed := (*kept)[id]; listed {

@@ -43,3 +43,26 @@ func TestOnlyItsOwnSourceRecognizesASnapshotOfTheFirstRelease(t *testing.T) {
 	s.shell("mv snaps/1 away; cp -a away snaps/1")
 	require.False(t, d.Recognizes(id), "another directory has its name")
 }
+
+func TestASourceWithoutAShelterListsThosePlacesBesideItsConfig(t *testing.T) {
+	t.Parallel()
+	s, config := newSite(t, t.TempDir()), t.TempDir()+"/source.toml"
+	s.shell("echo one >data/f; " + fmt.Sprintf(publish, "snaps/1"))
+	s.config.CatalogCopy = t.TempDir() + "/absent"
+	withoutState := func(deployment string) *Driver {
+		d, err := Open(s.config, t.TempDir())
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, d.Close()) })
+		d.UseDeployment(deployment)
+		d.UseConfigPath(config)
+		return d
+	}
+	d := withoutState("one")
+	_, err := d.Take(t.Context())
+	require.NoError(t, err)
+	id := d.state.get().Holds[0].Manifest
+	d.state.amend(func(s *state) { s.Holds[0].UUID = id }) // as in format 1
+	require.Error(t, d.Shelter(t.Context(), true, func(string) error { return nil }))
+	require.True(t, withoutState("one").Recognizes(id))
+	require.False(t, withoutState("two").Recognizes(id))
+}

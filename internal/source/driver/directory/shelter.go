@@ -58,6 +58,9 @@ func (d *Driver) Shelter(_ context.Context, create bool, use func(dir string) er
 	path := shelterOf(d.config, d.deployment)
 	if create {
 		err := d.makeShelter(path)
+		if err != nil && d.sparePlaces != "" {
+			d.keepPlaces(d.sparePlaces, &d.sparePlacesKept)
+		}
 		if d.unsheltered.Store(errors.Is(err, driver.ErrNoShelter)); err != nil {
 			return err
 		}
@@ -77,7 +80,7 @@ func (d *Driver) Shelter(_ context.Context, create bool, use func(dir string) er
 	if err == nil {
 		dir := fmt.Sprintf("/proc/self/fd/%d/", fd)
 		if create {
-			d.keepPlaces(dir)
+			d.keepPlaces(filepath.Join(dir, placesFile), &d.placesKept)
 		}
 		err = use(dir)
 	}

@@ -1,0 +1,9 @@
+# State that is lost before the upgrade from 0.1.0 needs a takeover
+
+What remains of [first-releases-head-is-disowned-without-a-place](first-releases-head-is-disowned-without-a-place.md), **found by** its fixer. Script: `e2e/bugs/upgrade/state-lost-before-the-upgrade-needs-a-takeover.sh`.
+
+A `directory` source loses `source.dir` before this release has listed 0.1.0's snapshots anywhere else. Replication stops until `takeover`, against SRC2, and `status` says so.
+
+**Cause.** The head's UUID is random, and no record of it is left. Comparing its tree with a directory can't prove whose it is: an old replica of the file system has the same files and times.
+
+Open.
