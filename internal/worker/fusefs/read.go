@@ -31,11 +31,7 @@ func (f *FS) readInTime(c *call, out []byte) (int, error) {
 	if failed {
 		c.Done() // Finding the reader can take a while.
 		if who := readerOn(thread(c.in.Pid)); slices.Contains(waited, who) {
-			defer f.failures.back(c, who)
-			sleepers.forget(thread(c.in.Pid))
-			ctx, stop := context.WithTimeout(c, retryTimeout)
-			defer stop()
-			return f.readAll(ctx, c, out)
+			return f.readAgain(c, who, out)
 		} else if excused = sleepers.excuse(thread(c.in.Pid), f.view.ReadTimeout()); excused {
 			var stop context.CancelFunc
 			ctx, stop = context.WithTimeout(c, retryTimeout)
@@ -51,6 +47,25 @@ func (f *FS) readInTime(c *call, out []byte) (int, error) {
 			sleepers.count()
 		}
 		f.failures.add(c, waited)
+	}
+	return n, err
+}
+
+// readAgain is for a reader that has come back for a page that it was refused.
+func (f *FS) readAgain(c *call, who reader, out []byte) (int, error) {
+	t := thread(c.in.Pid)
+	sleepers.forget(t)
+	if f.failures.hurried(c, who) {
+		f.failures.back(c, who, t.hasSignal()) // The kernel's report would come too late.
+		return 0, errJustFailed
+	}
+	ctx, stop := context.WithTimeout(c, retryTimeout)
+	defer stop()
+	n, err := f.readAll(ctx, c, out)
+	signalled := c.interrupted.Load()
+	f.failures.back(c, who, signalled)
+	if err != nil && signalled && who.faulting() {
+		f.failures.hurry(c, who)
 	}
 	return n, err
 }

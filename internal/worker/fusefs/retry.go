@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -17,7 +18,8 @@ import (
 // A page fault, though, starts afresh if a signal came while it waited. A thread that
 // gets signals all the time, as Go's and profiled ones do, would never get its SIGBUS.
 // So a reader that has itself waited out the timeout for a page, with a signal
-// pending, isn't kept waiting when it comes straight back for it.
+// pending, isn't kept waiting when it comes straight back for it. The fault ends
+// only after two tries with no signal, so if one meets even that short try, the next are refused at once.
 const (
 	// retryWindow is how soon after a failure the next request for the page comes.
 	retryWindow = 100 * time.Millisecond
@@ -26,7 +28,11 @@ const (
 	faultWindow = 10 * time.Second
 	// retryTimeout is enough for data that has arrived since.
 	retryTimeout = 2 * time.Millisecond
+	// hurryTime is how long a fault's tries are refused at once, before one looks for the data again.
+	hurryTime = retryWindow
 )
+
+var errJustFailed = errors.New("a read of this page has just failed")
 
 // A reader is a process and the place in it that waits: the stack pointer, the
 // instruction and any system call. A thread's id won't do, since goroutines take turns
@@ -60,8 +66,9 @@ func (r reader) unseen() bool { return r.process == "" }
 
 // failures lists the readers that have waited out the timeout for a page, and may be back.
 type failures struct {
-	mu    sync.Mutex
-	until map[failure]time.Time
+	mu           sync.Mutex
+	until        map[failure]time.Time
+	hurriedUntil map[failure]time.Time // has only keys of until
 }
 
 type failure struct {
@@ -80,6 +87,7 @@ func (f *failures) waited(in *fuse.ReadIn) (readers []reader, again bool) {
 	for failed, until := range f.until {
 		if time.Now().After(until) {
 			delete(f.until, failed)
+			delete(f.hurriedUntil, failed)
 		} else if failed.node == in.NodeId && failed.offset == in.Offset {
 			readers, again = append(readers, failed.reader), true
 		}
@@ -110,19 +118,33 @@ func (f *failures) expect(in *fuse.ReadIn, r reader, within time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.until == nil {
-		f.until = map[failure]time.Time{}
+		f.until, f.hurriedUntil = map[failure]time.Time{}, map[failure]time.Time{}
 	}
 	if key, until := (failure{in.NodeId, in.Offset, r}), time.Now().Add(within); until.After(f.until[key]) {
 		f.until[key] = until
 	}
 }
 
+func (f *failures) hurry(c *call, r reader) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if key := (failure{c.in.NodeId, c.in.Offset, r}); !f.until[key].IsZero() {
+		f.hurriedUntil[key] = time.Now().Add(hurryTime)
+	}
+}
+
+func (f *failures) hurried(c *call, r reader) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Now().Before(f.hurriedUntil[failure{c.in.NodeId, c.in.Offset, r}])
+}
+
 // back notes that a reader has come back. Without another signal, its last try follows at once.
-func (f *failures) back(c *call, r reader) {
+func (f *failures) back(c *call, r reader, signalled bool) {
 	in := &c.in
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if key, until := (failure{in.NodeId, in.Offset, r}), time.Now().Add(retryWindow); until.Before(f.until[key]) && !c.interrupted.Load() {
+	if key, until := (failure{in.NodeId, in.Offset, r}), time.Now().Add(retryWindow); until.Before(f.until[key]) && !signalled {
 		f.until[key] = until
 	}
 }

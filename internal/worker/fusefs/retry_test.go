@@ -105,6 +105,12 @@ func TestAReadThatIsTriedAgainAfterSignalsHasItsOwnTimeout(t *testing.T) {
 }
 
 func TestAFaultAmidSignalsEndsOnceThePinHas(t *testing.T) {
+	for _, period := range []time.Duration{50 * time.Millisecond, retryTimeout} {
+		t.Run(period.String(), func(t *testing.T) { faultAmidSignals(t, period) })
+	}
+}
+
+func faultAmidSignals(t *testing.T, period time.Duration) {
 	testenv.NeedPrograms(t, "python3")
 	r, v := newColdRig(t)
 	v.before = func(ctx context.Context, name string) error {
@@ -122,8 +128,8 @@ func TestAFaultAmidSignalsEndsOnceThePinHas(t *testing.T) {
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 page = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 1, prot=mmap.PROT_READ)
 signal.signal(signal.SIGALRM, lambda *_: None)
-signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
-page[0]`, r.top+"/cold0")
+signal.setitimer(signal.ITIMER_REAL, float(sys.argv[2]), float(sys.argv[2]))
+page[0]`, r.top+"/cold0", fmt.Sprint(period.Seconds()))
 	r.await(p)
 	assert.Equal(t, "signal: bus error", p.ProcessState.String())
 }

@@ -90,16 +90,24 @@ func (t thread) ticks() int64 {
 	return user + system
 }
 
+func signalSet(status, name string) uint64 {
+	set, _ := strconv.ParseUint(field(status, name), 16, 64)
+	return set
+}
+
+// hasSignal reports whether the thread has a signal to take.
+func (t thread) hasSignal() bool {
+	status, _ := t.read("status")
+	return (signalSet(status, "SigPnd")|signalSet(status, "ShdPnd"))&^signalSet(status, "SigBlk") != 0
+}
+
 // dying reports whether the thread has a fatal signal to take, or can't be seen.
 func (t thread) dying() bool {
 	status, err := t.read("status")
 	if err != nil {
 		return true
 	}
-	signals := func(name string) uint64 {
-		set, _ := strconv.ParseUint(field(status, name), 16, 64)
-		return set
-	}
+	signals := func(name string) uint64 { return signalSet(status, name) }
 	pending := signals("SigPnd") | signals("ShdPnd")
 	if field(status, "TracerPid") != "0" { // A debugger sees every other signal first, and may drop it.
 		return pending&(1<<(unix.SIGKILL-1)) != 0
