@@ -8,4 +8,6 @@ A `directory` source loses `source.dir`. Later, an older backup is unpacked over
 **Cause**, as far as those runs show it. The pins come from the backup, and the trees from the newer manifest. So the pin's hold is a tree that both sites have dropped. The move could start from the pin's own snapshot,
 as it does for a pin that is handed back (`atOwnHold`), but `internal/meta/evacuate` keeps asking for the hold.
 
-Open.
+**Fix.** It now starts there if the catalog lacks the hold. The stores then check once more what they had already kept.
+
+**Test.** `TestAPinWhoseHoldsTreeIsLostMovesFromItsOwnSnapshot`.

@@ -466,3 +466,20 @@ func TestAnAuditFindsThePinThatHasLostABlock(t *testing.T) {
 	delete(w.kept["job"], slices.Collect(maps.Keys(blocks))[0])
 	assert.Equal(t, map[string]Outcome{"job": {Lost: true}}, Audit(t.Context(), e.Catalog, w, []*pb.Pin{pin, unmoved}))
 }
+
+func TestAPinWhoseHoldsTreeIsLostMovesFromItsOwnSnapshot(t *testing.T) {
+	e, stores := newEvacuator(t)
+	model := catalogtest.New(1)
+	dir := model.Fill("data", 10)
+	states := []*catalogtest.State{model.Fold(t, e.Catalog, catalog.Full)}
+	for i := range tree.Ino(2) {
+		model.Overwrite(dir + 1 + i)
+		states = append(states, model.Fold(t, e.Catalog, catalog.Changes))
+	}
+	pin := movingPin("restored", 1, states[0], states[1], states[2])
+	require.NoError(t, e.Catalog.Reclaim(t.Context(), func(s tree.Snapshot) bool { return s.Number != pin.Hold }))
+
+	e.Move(t.Context(), []*pb.Pin{pin})
+	require.Equal(t, outcome{arrived: true}, stores.outcome(pin))
+	require.Equal(t, lostByMove(tree.Root, states[0], states[0], states[2]), stores.kept[pin.Id])
+}

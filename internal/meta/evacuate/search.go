@@ -122,8 +122,13 @@ func (e *Evacuator) topOf(r route) (tree.Ino, error) {
 func (e *Evacuator) search(ctx context.Context, all []*slice, fn func(losers []int, f file) error) error {
 	history, subtrees := tree.History(e.Catalog.Snapshots()), make([]catalog.Subtree, len(all))
 	var stops tree.History
+	starts := make([]uint64, len(all))
 	for i, s := range all {
 		from, hasFrom := history.Numbered(s.from)
+		if !hasFrom { // A restored pin may be on a hold whose tree nobody has. Its own lacks none of its files.
+			from, hasFrom = history.Numbered(s.snapshot.Number)
+		}
+		starts[i] = from.Number
 		to, hasTo := history.Numbered(s.to)
 		top, err := e.topOf(s.route)
 		if err != nil || !hasFrom || !hasTo {
@@ -141,7 +146,7 @@ func (e *Evacuator) search(ctx context.Context, all []*slice, fn func(losers []i
 		older, newer := stops[i-1], stops[i]
 		err = e.Catalog.ChangedFiles(ctx, older, newer, func(changed tree.Entry) error {
 			found, err := finder.Find(changed.Ino, changed.Version.Number)
-			found = slices.DeleteFunc(found, func(i int) bool { return all[i].from > older.Number || newer.Number > all[i].to })
+			found = slices.DeleteFunc(found, func(i int) bool { return starts[i] > older.Number || newer.Number > all[i].to })
 			if err != nil || len(found) == 0 {
 				return err
 			}
