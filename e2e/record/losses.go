@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
-	"slices"
 	"strings"
 	"time"
 )
@@ -39,23 +38,25 @@ func (f *strike) lose(machines ...*machine) {
 	f.startAll()
 	f.healed()
 	// The callers' own steps can take a restored head for the present one, and so let the next loss come early.
-	if slices.ContainsFunc(machines, func(m *machine) bool { return m.voter }) {
-		beside := &strike{site: f.site, last: f.last}
-		go beside.step("recovers", "the catalog nodes have what was shown", mending, func() error { return beside.hasShown(machines, shown) })
+	for _, m := range machines {
+		if m.voter {
+			beside := &strike{site: f.site, last: event{Who: m.name, End: f.last.End}}
+			f.stragglers.Go(func() {
+				beside.step("recovers", m.name+" has what was shown", mending, func() error { return beside.hasShown(m, shown) })
+			})
+		}
 	}
 }
 
-// hasShown succeeds once the voters among those machines have that snapshot, or a newer one.
-func (s *site) hasShown(machines []*machine, number int64) error {
+// hasShown succeeds once a voter has that snapshot, or a newer one.
+func (s *site) hasShown(m *machine, number int64) error {
 	st, err := s.status()
-	newest := map[string]int64{}
 	for _, n := range st.Nodes {
-		newest[n.Name] = max(newest[n.Name], n.Newest)
+		if n.Name == m.name && n.Newest >= number {
+			return nil
+		}
 	}
-	if slices.ContainsFunc(machines, func(m *machine) bool { return m.voter && newest[m.name] < number }) {
-		return errors.Join(err, fmt.Errorf("site %s has shown snapshot %d, and has %v", s.name, number, newest))
-	}
-	return nil
+	return errors.Join(err, fmt.Errorf("site %s has shown snapshot %d, and has %v", s.name, number, st.Nodes))
 }
 
 func (f *strike) loseNode(retire bool) {

@@ -42,7 +42,7 @@ type run struct {
 	guest  *guest // if the driver is zfs
 	// history is taken by faults that lose the source's catalog, or all of a site's.
 	history sync.Mutex
-	// stragglers are the jobs that began while the source was down.
+	// stragglers are the jobs that began while the source was down, and the steps that no fault waits for.
 	stragglers sync.WaitGroup
 	// queueing is the time that faults add to the link's delay.
 	queueing atomic.Int64

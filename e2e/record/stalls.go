@@ -19,7 +19,8 @@ type moment struct {
 type trouble struct {
 	machines                 map[string]bool
 	voters, stores           int
-	mostVoters, halfOfStores bool
+	mostVoters               bool
+	halfOfStores, mostStores bool
 }
 
 func (j *judge) troubleAt(at moment) trouble {
@@ -49,7 +50,7 @@ func (j *judge) troubleAt(at moment) trouble {
 	var voters, stores int
 	t.voters, voters = count("voter")
 	t.stores, stores = count("store")
-	t.mostVoters, t.halfOfStores = 2*t.voters > voters, t.stores > 0 && 2*t.stores >= stores
+	t.mostVoters, t.halfOfStores, t.mostStores = 2*t.voters > voters, t.stores > 0 && 2*t.stores >= stores, 2*t.stores > stores
 	j.troubles[at] = t
 	return t
 }
@@ -64,15 +65,25 @@ func (j *judge) regrouping(at moment) bool {
 	return false
 }
 
-// mayWait reports whether docs/failures.md lets a kind of call wait on that machine.
-func (j *judge) mayWait(kind, who string, at moment) bool {
+// lacksStores reports whether most stores have a fault, or half have had one since most voters or stores did.
+func (j *judge) lacksStores(at moment) bool {
+	for ; j.troubleAt(at).halfOfStores; at.second-- {
+		if t := j.troubleAt(at); t.mostStores || t.mostVoters {
+			return true
+		}
+	}
+	return false
+}
+
+// mayWait reports whether docs/failures.md lets a kind of call wait, in that view or command.
+func (j *judge) mayWait(kind string, caller event, at moment) bool {
 	t := j.troubleAt(at)
-	if t.machines[who] || t.mostVoters { // A snapshot need only be on most voters.
+	if t.machines[caller.Who] || t.mostVoters { // A snapshot need only be on most voters.
 		return true
 	}
 	noSource := t.machines["source"] || t.machines["link"]
-	noBlock := noSource || t.stores > 1 || t.halfOfStores ||
-		(t.stores > 0 || j.regrouping(at)) && j.during(0, at.second*1000, "source", "break", "takeover") // All must say that it is gone.
+	noBlock := noSource || t.stores > 1 || t.mostStores ||
+		(t.stores > 0 || j.regrouping(at)) && j.during(j.heldSince(caller), at.second*1000, "source", "break", "takeover") // All must say that it is gone.
 	switch kind {
 	case "list":
 		return false
@@ -85,7 +96,7 @@ func (j *judge) mayWait(kind, who string, at moment) bool {
 	case "verify":
 		return noSource || t.stores > 0 || t.voters > 0 || t.machines[at.site+"-mirror0"]
 	}
-	return j.regrouping(at) || t.halfOfStores
+	return j.regrouping(at) || j.lacksStores(at)
 }
 
 func (j *judge) checkStall(e event) {
@@ -95,7 +106,7 @@ func (j *judge) checkStall(e event) {
 	}
 	waited := -int(e.Idle / 1000)
 	for second := e.Start/1000 + 1; second < e.End/1000 && waited <= longestStall; second++ {
-		if !j.mayWait(e.Kind, caller.Who, moment{caller.Site, second}) {
+		if !j.mayWait(e.Kind, caller, moment{caller.Site, second}) {
 			waited++
 		}
 	}
