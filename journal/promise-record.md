@@ -241,3 +241,46 @@ The tester also read the fix, and found no way for it to lose a write, make one 
 
 **A lead, from reading only.** A turn is for one frame, but a put has about 2 MiB of them, waits for all, and has no deadline of its own. If bulk writes leave no room in any batch,
 a put of 32 frames takes 256 batches. So a retirement with many second copies to make onto such a disk advances, but may still be slow.
+
+## With a judge that sees stalls
+
+Another tester mended the recorder and ran each seed once, at load averages of 25 to 140. The code took other people's fixes between runs. No run had a wrong byte or a mixed tree.
+Of 21 runs, 12 passed, seven failed, and two were controls. Only 150008 and 150017 waited for `no-leak`, which held. Runs with takeovers had the faults of seed 130004.
+
+| Seed | Source and options | Load | Faults | Checked calls | Forged stalls caught, of 30 | Result |
+|---|---|---|---|---|---|---|
+| 150001 | btrfs, 2 sites, takeovers; the earlier recorder | 3 min | 31 | 16,404 | | Broke `verifies`, by the judge's mistake |
+| 150002 | btrfs; the earlier recorder | 4 min | 45 | 15,934 | | Passed |
+| 150003 | btrfs, 2 sites, takeovers | 3 min | 31 | 19,949 | 22 | Passed |
+| 150004 | btrfs, `-longest 70s` | 5 min | 22 | 22,364 | 18 | Passed |
+| 150005 | `directory`, 2 sites | 4 min | 52 | 23,515 | 17 | Passed |
+| 150006 | btrfs; a control | 3 min | 39 | 8,416 | | Broke two other checks, but not `no-stall` |
+| 150007 | OpenZFS 2.1, `-sparse=false` | 5 min | 34 | 17,168 | 28 | Passed |
+| 150008 | `follow`, broken holds | 4 min | 48 | 9,925 | | Broke `no-stall`, by the recorder's mistake |
+| 150009 | btrfs; a control | 2.5 min | 27 | 6,854 | | Broke `no-stall`, as it should, and two others |
+| 150010 | btrfs, `-overlap 1 -longest 120s` | 5 min | 15 | 20,449 | 29 | Passed |
+| 150011 | btrfs, `-combined` | 4 min | 36 | 12,727 | 21 | Passed |
+| 150012 | btrfs, 2 sites, takeovers | 3 min | 31 | 12,390 | | Broke `no-stall` and `recovers`: [a mapping of lost bytes](frequent-signals-keep-a-lost-mapping-waiting.md) |
+| 150013 | `follow`, broken holds, more losses | 4 min | 54 | 13,971 | | Broke `applied-stays`: [`wait` returns early](wait-returns-before-the-stores-know.md). Broke `verifies` |
+| 150014 | `directory`, `-read-only`, 2 sites | 4 min | 43 | 28,470 | 25 | Passed |
+| 150015 | btrfs, 5 voters, `-tight` | 5 min | 25 | 16,008 | 30 | Passed |
+| 150016 | btrfs, 2 sites | 4 min | 51 | 39,204 | 20 | Passed |
+| 150017 | btrfs, 1 voter, 2 stores | 4 min | 32 | 14,850 | 16 | Passed |
+| 150018 | btrfs, 2 sites, takeovers | 3 min | 31 | 15,791 | | As 150012, before that fix |
+| 150019 | `directory` | 3 min | 37 | 8,381 | 2 | Passed. Most voters were sick for most of it |
+| 150020 | btrfs, takeovers | 2 min | 21 | 4,672 | | Broke `verifies` |
+| 150021 | btrfs | 3 min | 38 | 9,444 | | Broke `pinned-stays`: a read timeout came early |
+
+**Stalls.** Any fault on any machine used to excuse a wait. Now [only those that the call depends on](../e2e/record/README.md#stalls) do. In the controls an agent was paused for 60 s without the recorder's knowledge.
+In 150006, losses of most voters explained all but 17 s of that. In 150008 the recorder took a restored head for the present one, and wiped the source while new jobs still waited for the tree. It now records when each voter has caught up.
+A second reader found four excuses too wide. Three were narrowed before the last two runs, and the recorder's README has what remains.
+
+**Seed 130004 was the judge's mistake**, as far as a repeat can show. In 150001 `verify` called three pins hurt at one site and four at the other, and exactly so many gave `EIO`, never for a chunk that they had read before.
+The judge now asks for such proof. For `enough-load`, a takeover reads the snapshots' truth before it deletes them. No run had an unchecked call, but nor did 150001 without that change.
+
+**Left open**, with no script:
+
+- In 150013 and 150020 `verify` named an unnamed pin that the recorder doesn't read, so the judge can't confirm it. In 150013 the source had logged that pin's broken hold, and a restore had brought it back after its end. The other wasn't traced.
+- In 150021, with the source down, a mapped read timed out. The job touched the page again 59 ms later, and got `SIGBUS` in 10 ms, though its timeout was 1 s. By reading, `retryWindow` takes that for the same fault.
+- In 150012 and 150018 each read of a lost file took about 0.5 s to fail. The cause is unknown.
+- With an agent paused for over 20 s, `pins`, `unpin` and `warm` fail and say "try again". Views wait.
