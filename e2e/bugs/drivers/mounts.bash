@@ -1,0 +1,15 @@
+# shellcheck shell=bash
+# A site whose snapshots are block devices, each with a mount of its own. Source it after ../source-answers/common.bash.
+copies_source
+disk "$W/live" 50M
+
+# image NAME: takes a snapshot of the live tree, whose file `version` has that name.
+image() {
+	echo "$1" >"$W/live/version"
+	must fsfreeze -f "$W/live"
+	cp --sparse=always "$W/live.img" "$W/$1.img"
+	must fsfreeze -u "$W/live"
+}
+# show IMAGE PLACE mounts it among the matches, and hide PLACE unmounts it.
+show() { mkdir -p "$COPIES/$2" && must mount -o loop,ro "$W/$1.img" "$COPIES/$2"; }
+hide() { must within 10 umount "$COPIES/$1"; }
