@@ -6,4 +6,6 @@
 
 **Script.** `e2e/bugs/clients/glob-climbs-out-through-a-link.sh`.
 
-Open.
+**Fix.** `matchLinked` matches only there too, and counts the link if that directory has others in it.
+
+**Test.** `warm.TestGlobsGoThroughALinkAndBracesMayHaveSlashes`.

@@ -6,8 +6,8 @@
 
 **Script.** `e2e/bugs/clients/glob-skips-linked-directories.sh`.
 
-**Fix.** It goes through one link on each way down, as `'dir/**'` does, and counts the links to directories beyond that.
+**Fix.** It matches in a linked directory too. A first fix [went too deep](glob-climbs-out-through-a-link.md), and [left some links uncounted](glob-skips-links-that-it-cant-follow.md).
 
-**Cost.** Such a glob looks up where each link leads. One that leads nowhere counts only if its name matches.
+**Cost.** Such a glob looks up where each link leads.
 
 **Test.** `warm.TestGlobsGoThroughALinkAndBracesMayHaveSlashes`.

@@ -6,4 +6,6 @@
 
 **Script.** `e2e/bugs/clients/glob-skips-links-that-it-cant-follow.sh`.
 
-Open.
+**Fix.** Every such link is counted, since it may have led to a directory.
+
+**Test.** `warm.TestGlobsGoThroughALinkAndBracesMayHaveSlashes`.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -106,6 +107,9 @@ func (m *matcher) match(ctx context.Context, at *chain, names []string) error {
 	if err != nil {
 		return &deadEnd{err}
 	}
+	if len(pattern) > 1 && slices.ContainsFunc(pattern, isNoName) {
+		return m.matchChoices(ctx, at, names)
+	}
 	return m.list(ctx, at, 0, func(e *tree.Entry) error {
 		if !pattern.matches(ctx, e.Name) {
 			return ctx.Err()
@@ -114,9 +118,10 @@ func (m *matcher) match(ctx context.Context, at *chain, names []string) error {
 	})
 }
 
-// matchChoices is for a first name that neither exists nor is a pattern. It may open braces that have a slash in them.
+// matchChoices matches each choice of the first name's braces as a path of its own, since it may be more
+// or less than one name. Without such braces, that name is missing.
 func (m *matcher) matchChoices(ctx context.Context, at *chain, names []string) error {
-	for n := 2; n <= len(names) && strings.Contains(names[0], "{"); n++ {
+	for n := 1; n <= len(names) && strings.Contains(names[0], "{"); n++ {
 		braces := strings.Join(names[:n], "/")
 		if !isPattern(braces) {
 			continue
@@ -129,9 +134,15 @@ func (m *matcher) matchChoices(ctx context.Context, at *chain, names []string) e
 		if choices[0] == braces { // The slash is in a class.
 			break
 		}
+		if slices.ContainsFunc(choices, filepath.IsAbs) {
+			return &deadEnd{errors.New("a choice in braces begins with a slash; put that before them, or give several paths")}
+		}
 		m.globbed = true
 		for _, choice := range choices {
-			err := m.match(ctx, at, slices.Concat(namesOf(choice), names[n:]))
+			if choice == "" && n == len(names) { // An unset variable mustn't mean the whole directory.
+				continue
+			}
+			err := m.match(ctx, at, slices.Concat(unescape(namesOf(choice)), names[n:]))
 			if err = cmp.Or(m.passOver(err), ctx.Err()); err != nil {
 				return err
 			}
@@ -141,19 +152,17 @@ func (m *matcher) matchChoices(ctx context.Context, at *chain, names []string) e
 	return m.missing(names[0])
 }
 
-// matchBelow matches names here and in every directory below. It goes through one symbolic link
-// on the way, and counts those beyond. It doesn't recurse, since a tree can be of any depth.
+// matchBelow matches names here, in every directory below, and in those that links there lead to.
+// It doesn't recurse, since a tree can be of any depth.
 func (m *matcher) matchBelow(ctx context.Context, top *chain, names []string) error {
 	for len(names) > 0 && names[0] == "**" {
 		names = names[1:]
 	}
 	type level struct {
-		dir    *chain
-		done   int64 // entries
-		linked bool  // a link has led here
+		dir  *chain
+		done int64 // entries
 	}
 	m.globbed = true
-	entered := seen{} // through links
 	for stack := []level{{dir: top}}; len(stack) > 0; {
 		at := &stack[len(stack)-1]
 		if at.done == 0 && len(names) > 0 {
@@ -163,7 +172,6 @@ func (m *matcher) matchBelow(ctx context.Context, top *chain, names []string) er
 			}
 		}
 		var below *chain
-		linked := at.linked
 		err := m.list(ctx, at.dir, at.done, func(e *tree.Entry) error {
 			switch at.done++; {
 			case e.IsDir():
@@ -172,16 +180,7 @@ func (m *matcher) matchBelow(ctx context.Context, top *chain, names []string) er
 			case len(names) == 0:
 				return m.matchEntry(ctx, at.dir, e, nil)
 			case e.IsSymlink():
-				switch end, err := m.follow(ctx, at.dir, *e, new(int)); {
-				case errors.As(err, new(*deadEnd)): // It counts only if its name matches.
-				case err != nil || !end.IsDir():
-					return err
-				case at.linked:
-					m.unfollowed(1)
-				case entered.add(end.Ino):
-					below, linked = end, true
-					return fs.SkipAll
-				}
+				return m.matchLinked(ctx, at.dir, e, names)
 			}
 			return nil
 		})
@@ -189,7 +188,7 @@ func (m *matcher) matchBelow(ctx context.Context, top *chain, names []string) er
 			return ctx.Err()
 		}
 		if below != nil {
-			stack = append(stack, level{dir: below, linked: linked})
+			stack = append(stack, level{dir: below})
 			continue
 		}
 		stack = stack[:len(stack)-1]
@@ -201,6 +200,34 @@ func (m *matcher) matchBelow(ctx context.Context, top *chain, names []string) er
 		}
 	}
 	return nil
+}
+
+// matchLinked matches names in the directory that a link leads to. Like a shell it looks no deeper, since
+// the link may lead to the tree's top. It counts the link if that may have left something out.
+func (m *matcher) matchLinked(ctx context.Context, at *chain, link *tree.Entry, names []string) error {
+	end, err := m.follow(ctx, at, *link, new(int))
+	if errors.As(err, new(*deadEnd)) {
+		if next, _ := parsePattern(names[0]); next.matches(ctx, link.Name) {
+			return nil // It has been counted as a match.
+		}
+	}
+	if err != nil || !end.IsDir() {
+		return m.passOver(err)
+	}
+	if err := m.match(ctx, end, names); !errors.Is(err, errDenied) && m.passOver(err) != nil {
+		return err
+	}
+	err = m.list(ctx, end, 0, func(e *tree.Entry) error {
+		if below, err := m.follow(ctx, end, *e, new(int)); err != nil || below.IsDir() {
+			return fs.SkipAll
+		}
+		return nil
+	})
+	if errors.Is(err, fs.SkipAll) {
+		m.unfollowed(1)
+		return nil
+	}
+	return m.passOver(err)
 }
 
 func (m *matcher) matchEntry(ctx context.Context, at *chain, e *tree.Entry, rest []string) error {

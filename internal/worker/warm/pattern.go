@@ -3,6 +3,7 @@ package warm
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,6 +19,21 @@ type pattern []string
 
 func isPattern(name string) bool {
 	return strings.ContainsAny(name, "*?[{") && doublestar.ValidatePattern(name)
+}
+
+// isNoName reports whether a choice means something other than a name in a directory.
+func isNoName(choice string) bool { return slices.Contains([]string{"", ".", "..", "**"}, choice) }
+
+var escaped = regexp.MustCompile(`(?s)\\(.)`)
+
+// unescape drops the backslashes from those of a choice's names that no pattern will read.
+func unescape(names []string) []string {
+	for i, name := range names {
+		if !isPattern(name) {
+			names[i] = escaped.ReplaceAllString(name, "$1")
+		}
+	}
+	return names
 }
 
 // parsePattern takes a name for which isPattern is true.

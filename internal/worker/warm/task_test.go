@@ -37,7 +37,7 @@ func runner(t *testing.T, subtree string) func(pb.WarmVerb, ...*pb.WarmTarget) (
 	require.NoError(t, os.Chmod(filepath.Join(top, "data/secret"), 0o600))
 	for name, target := range map[string]string{
 		"links/relative": "../data/a.tar", "links/absolute": "/tank/other", "data/out": "../other",
-		"sets/linked": "../data", "sets/own/up": "/tank/sets", "far/sets": "../sets",
+		"sets/linked": "../data", "sets/own/up": "/tank/sets", "far/top": "..", "far/deep": "../data/deep", "far/out": "/elsewhere", "far/gone.tar": "gone",
 	} {
 		require.NoError(t, os.Symlink(target, filepath.Join(top, name)))
 	}
@@ -107,14 +107,14 @@ func TestGlobsGoThroughALinkAndBracesMayHaveSlashes(t *testing.T) {
 	t.Parallel()
 	run := runner(t, "")
 	for path, want := range map[string]struct{ bytes, unfollowed int64 }{
-		"sets/**/*.tar": {11, 2}, "far/**/{empty,*.tar}": {0, 2},
+		"sets/**/*.tar": {1, 2}, "far/**/*.tar": {10, 3}, "data/{.,nope}/*.tar": {1, 0}, "data/{nope,**}/*.tar": {11, 0}, `{d\ata/a.tar,other}`: {1001, 0},
 		"{data/deep,other}": {1010, 0}, "da{ta/{a,deep/*},y/x}.tar": {11, 0}, "{data/deep,data}/*.tar": {11, 0}, "{other/,data/c.txt}": {100, 0},
 	} {
 		report, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, argument(path))
 		assert.NoError(t, err, path)
 		assert.Equal(t, []int64{want.bytes, want.unfollowed}, []int64{report.Bytes, report.UnfollowedLinks}, path)
 	}
-	for path, message := range map[string]string{"{data/deep": "has no", "[{/]": "has no", strings.Repeat("{data/..,links/..}/", 40): "choices"} {
+	for path, message := range map[string]string{"{data/deep": "has no", "[{/]": "has no", "{/tank/other,data/deep}": "slash", strings.Repeat("{data/..,links/..}/", 40): "choices"} {
 		_, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, argument(path))
 		assert.ErrorContains(t, err, message, path)
 	}
