@@ -6,4 +6,6 @@
 
 **Script.** `e2e/bugs/operator/dots-in-a-config-ignore-a-link.sh`.
 
-Open.
+**Fix.** `Load` uses `abspath.Of`. A site that has always named its config through the link has its data at the other place, so if something else exists there, the config is refused, with both paths. The test is `config.TestDotsStartWhereTheFileReallyIs`.
+
+**Cost.** Such a site must write the absolute path when it upgrades.

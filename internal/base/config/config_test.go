@@ -166,3 +166,18 @@ func TestDaemonsThatShareAConfigHaveTheirOwnStatusPorts(t *testing.T) {
 	source, node, agent := c.StatusAddresses()
 	assert.Equal(t, []string{"", ":7480", ":7481"}, []string{source, node, agent})
 }
+
+func TestDotsStartWhereTheFileReallyIs(t *testing.T) {
+	site, etc := t.TempDir(), t.TempDir()
+	require.NoError(t, os.Mkdir(site+"/conf", 0o755))
+	require.NoError(t, os.Symlink(site+"/conf", etc+"/farsnap"))
+	path := etc + "/farsnap/farsnap.toml"
+	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(sample, `"state"`, `"../state"`, 1)), 0o600))
+	c, err := Load(path)
+	require.NoError(t, err)
+	assert.Equal(t, site+"/state", c.Source.Dir)
+
+	require.NoError(t, os.Mkdir(etc+"/state", 0o755))
+	_, err = Load(path)
+	assert.ErrorContains(t, err, "give the absolute path")
+}

@@ -40,7 +40,9 @@ func Load(path string) (*Config, error) {
 	}
 	for _, p := range c.Paths() {
 		if *p != "" && !filepath.IsAbs(*p) {
-			*p = filepath.Join(filepath.Dir(c.Path), *p)
+			if *p, err = resolve(filepath.Dir(c.Path), *p); err != nil {
+				return nil, fmt.Errorf("%s: %w", path, err)
+			}
 		}
 	}
 	c.SetDefaults()
@@ -49,6 +51,19 @@ func Load(path string) (*Config, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
+}
+
+// resolve returns where a relative path leads from dir. If ".." could also be meant to cancel
+// a link's name, as in a shell, a wrong guess would start a daemon without its data.
+func resolve(dir, relative string) (string, error) {
+	path, err := abspath.Of(dir + "/" + relative)
+	if asText := filepath.Join(dir, relative); err == nil && asText != path {
+		other, missing := os.Stat(asText)
+		if found, _ := os.Stat(path); missing == nil && !os.SameFile(found, other) {
+			return "", fmt.Errorf("%q passes a symbolic link, and could mean %q or %q; give the absolute path", relative, asText, path)
+		}
+	}
+	return path, err
 }
 
 func (c *Config) keptRevocations() string {
