@@ -6,4 +6,6 @@
 
 **Script.** `e2e/bugs/users/warm-after-evict-calls-files-cold.sh`.
 
-Open.
+**Fix.** `holdings` looks again too.
+
+**Test.** `disk.TestHoldingsMissNoBlockThatIsBeingMoved`, which failed 9 of 10 runs without that.

@@ -121,12 +121,16 @@ func (d *Disk) walk(prefix byte, fn func([]block.ID) error) error {
 }
 
 func (d *Disk) locate(id block.ID) (at location, seg *segment, ok bool) {
+	_ = d.view(func(x *index) error {
+		at, seg, ok = d.locateIn(x, id)
+		return x.err()
+	})
+	return at, seg, ok
+}
+
+func (d *Disk) locateIn(x *index, id block.ID) (at location, seg *segment, ok bool) {
 	for last := (location{}); ; last = at {
-		_ = d.view(func(x *index) error {
-			at, ok = x.location(id)
-			return x.err()
-		})
-		if !ok || at == last {
+		if at, ok = x.location(id); !ok || at == last {
 			return location{}, nil, false
 		}
 		// If the segment has just gone, the block may have been moved out of it.

@@ -33,6 +33,15 @@ func (d *Disk) Holdings(inodes []tree.Ino, fn func([]block.ID) error) error {
 	}
 }
 
+// stillHas takes an iterator's row. If that points into a segment that has gone, the block was lost in a crash, or has just been moved.
+func (d *Disk) stillHas(x *index, id block.ID, row []byte) bool {
+	if len(row) == locationSize && d.space.segment(binary.BigEndian.Uint64(row)) != nil {
+		return true
+	}
+	_, _, ok := d.locateIn(x, id)
+	return ok
+}
+
 // holdings returns one page from a key on, and the inodes that it hasn't passed.
 func (d *Disk) holdings(x *index, inodes []tree.Ino, from []byte) (page []block.ID, left []tree.Ino) {
 	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: from})
@@ -52,9 +61,8 @@ func (d *Disk) holdings(x *index, inodes []tree.Ino, from []byte) (page []block.
 			if len(page) == holdingsPage {
 				return page, inodes[i:]
 			}
-			// After a crash the index may still point into segments that have gone.
 			id, err := block.ParseID(it.Key()[1:])
-			if at := it.Value(); err == nil && !id.IsMap() && len(at) == locationSize && d.space.segment(binary.BigEndian.Uint64(at)) != nil {
+			if err == nil && !id.IsMap() && d.stillHas(x, id, it.Value()) {
 				page = append(page, id)
 			}
 		}
