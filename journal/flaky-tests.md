@@ -104,3 +104,16 @@ The limits, the workload and the last read are the same in both.
 
 A tester who didn't write it read the last change to `TestEveryMetricInARuleComesFromItsOwnRole`. It threw away the first page of the store and the worker, so a build whose first report is empty passed.
 The test now checks those pages too, as that tester proposed, and such a build fails it.
+
+## The recorder's stalls and excuses
+
+A tester who didn't write them read the new `no-stall`, `checkLosses` and `hasShown`, without running the recorder.
+
+| Change | Reading |
+|---|---|
+| `no-stall` | Stricter than before: 20 s in all, where it allowed 45 s after the last fault. At first one sick store of two excused every read and view, and a broken hold excused views made after it. Both were narrowed. It is still looser than READ5, since a sick source excuses hydrated reads, and a sick majority excuses listings that the last voter could answer |
+| `hasShown` | It adds a check, and a longer excuse. At first one slow voter kept all the restored ones sick, and the run didn't wait for its verdict. It is now one awaited step for each voter. `status` decides when that ends, so a slow recovery passes for up to four minutes |
+| `checkLosses`, `readHurt` | The old check was wrong to fail a true report of lost files. The new one is as strict about false reports, since the pins' reads must bear them out. It is looser than PIN1: any later break or takeover excuses a pin, even for a file that was evacuated before. Only runs that ask for those faults are affected |
+
+The recorder's README states the gaps in `no-stall` and `checkLosses`. The same tester read the changes to existing tests of `internal/meta`, `internal/node` and `internal/source` that came with the fixes for reused numbers and moved holds. They only add cases and assertions.
+The test of `FarsnapHoldsOverBudget` keeps its times and expectations, and feeds the new gauge.
