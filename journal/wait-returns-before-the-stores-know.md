@@ -9,4 +9,8 @@ That breaks `applied-stays`, and the promise that a head is confirmed only once 
 **The cause.** While the state is unvouched, `keeper.decide` in `internal/meta/control/keeper.go` moves the head with no store's word. Pins wait for the stores,
 but `Replica.Wait` and the acknowledgement to the source don't.
 
-Open.
+**Fix.** Both commands now wait as pins do. The head is still acknowledged at once, since the source's word ends some doubts, but `SyncRequest.unwitnessed` says that the stores lack it.
+
+**Cost.** After all catalog nodes have restarted, both wait until new jobs can start.
+
+**Test.** `node.TestNoSnapshotIsCalledAppliedBeforeTheStoresKnowOfIt`. `TestStoresHandBackALostPin` relied on the early return in its set-up, and now waits for the acknowledgement itself.

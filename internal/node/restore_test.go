@@ -16,6 +16,7 @@ import (
 
 	"farsnap/client"
 	"farsnap/internal/base/durable"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 )
@@ -252,9 +253,16 @@ func TestStoresHandBackALostPin(t *testing.T) {
 			stop(c.stores...)
 			start(c.catalogs...)
 			c.link.Heal()
-			c.take(disk == "old") // Wiped nodes acknowledge nothing until a store has told them who they are.
+			take := func() tree.Snapshot {
+				s := c.take(false)
+				if disk == "old" { // Wiped nodes acknowledge nothing until a store has told them who they are.
+					c.awaitAcknowledged(s)
+				}
+				return s
+			}
+			take()
 			time.Sleep(pastSettling)
-			newest := c.take(disk == "old")
+			newest := take()
 
 			ctx, cancel := context.WithTimeout(c.ctx, time.Second)
 			defer cancel()

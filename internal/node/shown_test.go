@@ -1,11 +1,14 @@
 package node_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/meta/replica"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 )
@@ -41,4 +44,29 @@ func TestANameThatOnlyAWorkerRemembersGetsNoSecondTree(t *testing.T) {
 	_, err = c.agent().Acquire(c.ctx, lease.Request{Name: "asked-here", Owner: &pb.Owner{}, Afresh: true})
 	require.NoError(t, err)
 	require.NoError(t, step("asked-here"))
+}
+
+func TestNoSnapshotIsCalledAppliedBeforeTheStoresKnowOfIt(t *testing.T) {
+	t.Parallel()
+	c := up(t, options{})
+	c.pin("witnessed")
+	stop(c.destination()...)
+	start(c.catalogs...)
+	next := c.take(false)
+	c.awaitAcknowledged(next)
+	_, err := replica.WaitFor(c.ctx, c.site, next.Number, time.Second)
+	assert.ErrorContains(t, err, "isn't applied")
+	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
+	defer cancel()
+	_, err = c.operator.Snapshot(ctx, true)
+	require.Error(t, err)
+
+	start(c.stores...)
+	c.awaitHead(c.snapshot().Number)
+}
+
+func (c *cluster) awaitAcknowledged(next tree.Snapshot) {
+	c.eventually(func(t *assert.CollectT) {
+		assert.Equal(t, next.Number, c.report().Destinations[0].Acknowledged.GetNumber())
+	})
 }

@@ -91,7 +91,8 @@ func (s *daemon) awaitApplied(ctx context.Context, snapshot tree.Snapshot) (err 
 		}
 		names := s.destinationsLocked()
 		lags := func(name string) bool {
-			return s.ledger.Destinations[name].Acknowledged.GetNumber() < snapshot.Number && !s.replacedLocked(name)
+			c := s.contacts[name]
+			return (s.ledger.Destinations[name].Acknowledged.GetNumber() < snapshot.Number || c != nil && c.unwitnessed) && !s.replacedLocked(name)
 		}
 		return !s.history.Has(snapshot) || len(names) > 0 && !slices.ContainsFunc(names, lags)
 	}) {

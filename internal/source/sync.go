@@ -28,34 +28,35 @@ var errRestoring = status.Error(codes.Unavailable, "the source is getting back t
 
 // contact is what the source has learnt of a destination since it started.
 type contact struct {
-	theirs            // as last reported
-	calls      string // itself
-	site       []byte
-	answered   bool
-	needs      []*pb.Need    // by its last word, if it was in step and not apart then
-	unvouched  bool          // see pb.SyncRequest
-	keeping    bool          // likewise
-	kept       tree.History  // likewise
-	borrowing  bool          // its stores are giving it back trees of this source
-	tunnels    chan net.Conn // from Lend to the recovery that dials
-	lends      bool          // it is part of the recovery, or was and hasn't called since
-	met, heard time.Time     // its first call since the daemon started, and its last
-	open       int           // its calls that are under way
-	left       time.Time     // when the last one ended
-	rival      uint64        // the term of the last caller without an id that has its name
-	rivalSince time.Time
-	inStep     bool
-	apart      bool      // in step, but for trees that the catalog can't take
-	since      time.Time // when its standing last changed
-	confirmed  bool      // it has given a complete word since the last doubt
-	forked     bool      // by that word, it uses trees that the catalog lacks
-	incomplete bool      // its last word was not complete
-	term       uint64    // of its last word
-	terms      terms
-	catalogSet *pb.CatalogSet // of its last call
-	conflict   *pb.Problem
-	stuck      *pb.Problem // see pb.SyncRequest
-	takeOver   bool        // the operator has said to continue its history
+	theirs             // as last reported
+	calls       string // itself
+	site        []byte
+	answered    bool
+	needs       []*pb.Need    // by its last word, if it was in step and not apart then
+	unvouched   bool          // see pb.SyncRequest
+	unwitnessed bool          // likewise
+	keeping     bool          // likewise
+	kept        tree.History  // likewise
+	borrowing   bool          // its stores are giving it back trees of this source
+	tunnels     chan net.Conn // from Lend to the recovery that dials
+	lends       bool          // it is part of the recovery, or was and hasn't called since
+	met, heard  time.Time     // its first call since the daemon started, and its last
+	open        int           // its calls that are under way
+	left        time.Time     // when the last one ended
+	rival       uint64        // the term of the last caller without an id that has its name
+	rivalSince  time.Time
+	inStep      bool
+	apart       bool      // in step, but for trees that the catalog can't take
+	since       time.Time // when its standing last changed
+	confirmed   bool      // it has given a complete word since the last doubt
+	forked      bool      // by that word, it uses trees that the catalog lacks
+	incomplete  bool      // its last word was not complete
+	term        uint64    // of its last word
+	terms       terms
+	catalogSet  *pb.CatalogSet // of its last call
+	conflict    *pb.Problem
+	stuck       *pb.Problem // see pb.SyncRequest
+	takeOver    bool        // the operator has said to continue its history
 }
 
 func (c *contact) calling() bool { return time.Since(c.heard) < stragglerTimeout }
@@ -81,7 +82,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		}
 		if c != nil {
 			c.heard, c.stuck, c.calls, c.unvouched = began, req.Stuck, req.Destination, req.Unvouched
-			c.keeping, c.kept = req.Keeping, pb.History(req.Kept)
+			c.unwitnessed, c.keeping, c.kept = req.Unwitnessed, req.Keeping, pb.History(req.Kept)
 			c.open++
 			s.hearTermLocked(name, c, req, began)
 			if len(req.Site) > 0 {

@@ -32,6 +32,8 @@ type State struct {
 	Epoch    int64 // changes whenever the cluster starts from its nodes' disks
 	// Unvouched says that the state may be an old one, and Unanswered that stores are yet to say.
 	Unvouched, Unanswered bool
+	// Unwitnessed says that too few stores know of the head yet, so a restore could still undo it.
+	Unwitnessed bool
 	// Replaced says that the site has gone on with other catalog nodes, and these mustn't speak for it.
 	Replaced bool
 	// CatalogSet lets the source see that too, where these nodes have stores of their own.
@@ -52,6 +54,7 @@ func (n *Node) State(ctx context.Context) (State, error) {
 			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh() && !doubt && !replaced(tx),
 		}
 		state.Next, state.Reserves = getNext(tx), getCustody(tx).Reserves
+		state.Unwitnessed = unwitnessed(tx, headKey)
 		state.Eligible = eligible(site, state.Reserves)
 		state.Replaced, state.CatalogSet, state.Epoch = replaced(tx), getCatalogSet(tx), tx.Founded().UnixMicro()
 		if restore.Seen > state.Head.Number {

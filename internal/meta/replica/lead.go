@@ -199,7 +199,7 @@ func (r *Replica) syncRequest(state *control.State, history tree.History) *pb.Sy
 		Destination: r.cfg.Destination.Name, Head: pb.FromSnapshot(state.Head), Complete: state.Complete,
 		Catalog: pb.FromHistory(history),
 		Needs:   slices.SortedFunc(maps.Values(needs), inOrder), NewestPin: newest, Site: state.Site, Seen: state.Seen,
-		Unvouched: state.Unanswered, CatalogSet: state.CatalogSet, Epoch: state.Epoch,
+		Unvouched: state.Unanswered, Unwitnessed: state.Unwitnessed, CatalogSet: state.CatalogSet, Epoch: state.Epoch,
 	}
 	if len(state.Site) == 0 { // It may be a second site of its name, and mustn't speak for the first.
 		request.Head, request.Complete, request.Unvouched = nil, false, true

@@ -64,7 +64,7 @@ func (r *Replica) Wait(ctx context.Context, req *pb.HeadRequest) (*pb.HeadReply,
 		}
 	}
 	var head tree.Snapshot
-	if !r.mu.Await(ctx, func() bool { head = r.headLocked(); return head.Number >= number }) {
+	if !r.mu.Await(ctx, func() bool { head = r.headLocked(); return head.Number >= number && !r.state.Unwitnessed }) {
 		return nil, ctx.Err()
 	}
 	return &pb.HeadReply{Head: pb.FromSnapshot(head)}, nil

@@ -96,6 +96,7 @@ type SyncRequest struct {
 	Keeping       bool        `protobuf:"varint,60,opt,name=keeping,proto3" json:"keeping,omitempty"`
 	Kept          []*Snapshot `protobuf:"bytes,61,rep,name=kept,proto3" json:"kept,omitempty"`
 	CatalogSet    *CatalogSet `protobuf:"bytes,70,opt,name=catalog_set,json=catalogSet,proto3" json:"catalog_set,omitempty"` // the caller's; an earlier release sends none
+	Unwitnessed   bool        `protobuf:"varint,80,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                // too few stores know of the head yet, so a restore could still undo it
 	Epoch         int64       `protobuf:"varint,71,opt,name=epoch,proto3" json:"epoch,omitempty"`                            // the same for a deposed leader and the next, but not for two copies of a site
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -255,6 +256,13 @@ func (x *SyncRequest) GetCatalogSet() *CatalogSet {
 		return x.CatalogSet
 	}
 	return nil
+}
+
+func (x *SyncRequest) GetUnwitnessed() bool {
+	if x != nil {
+		return x.Unwitnessed
+	}
+	return false
 }
 
 func (x *SyncRequest) GetEpoch() int64 {
@@ -1642,7 +1650,7 @@ var File_farsnap_v2_source_proto protoreflect.FileDescriptor
 const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\n" +
 	"\x17farsnap/v2/source.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\x1a\x18farsnap/v2/control.proto\"\xa4\x05\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\x1a\x18farsnap/v2/control.proto\"\xc6\x05\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
 	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12&\n" +
@@ -1664,7 +1672,8 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\akeeping\x18< \x01(\bR\akeeping\x12(\n" +
 	"\x04kept\x18= \x03(\v2\x14.farsnap.v2.SnapshotR\x04kept\x127\n" +
 	"\vcatalog_set\x18F \x01(\v2\x16.farsnap.v2.CatalogSetR\n" +
-	"catalogSet\x12\x14\n" +
+	"catalogSet\x12 \n" +
+	"\vunwitnessed\x18P \x01(\bR\vunwitnessed\x12\x14\n" +
 	"\x05epoch\x18G \x01(\x03R\x05epoch\"t\n" +
 	"\aPinMark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
