@@ -7,4 +7,7 @@ The pin ends with `ESTALE` as soon as its agent hands it back, against PIN1. No 
 
 **Cause**, by reading. `mayBeReservedLocked` and `publish` in `internal/meta/replica`, and the source's `rivalledLocked`, ask whether the source lacks a copy now. What matters is whether it began without one.
 
-Open.
+**Fix.** The source says that its copy is lacking for as long as a site pins a tree of its file system that the catalog doesn't have (`lacksOwn`).
+It can't say so before any store or agent has named that pin, so until then such a site [passes for a new one](empty-store-hides-a-lost-pins-number.md).
+
+**Test.** The script.

@@ -7,4 +7,7 @@ Once they start, a waiting job pins the new 2. A pin lifetime later the old pin 
 
 **Cause**, by reading. `DoubtNumbers` in `internal/meta/control/untold.go` acts only on a state with no head, so a restored one makes pins on a head whose number a returned pin has.
 
-Open.
+**Fix.** `DoubtNumbers` also covers a head that comes before restarted nodes are vouched for. If the stores have seen a higher number still, the source adopts its newest
+copy again, provided that the directory of their last tree is still there (`headPassed`).
+
+**Tests.** `TestNoPinGetsANumberThatARestoreHasLost`, and `e2e/bugs/pins/restored-node-waits-for-a-new-copy.sh`.

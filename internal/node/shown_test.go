@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/meta/replica"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 )

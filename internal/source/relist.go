@@ -44,14 +44,13 @@ func (s *daemon) reusedLocked() bool {
 func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	short := s.history.Newest().Number < s.loop.seen
-	if repeater, ok := s.driver.(driver.Repeater); ok && (short && s.loop.young || !short && s.rivalledLocked()) {
+	if repeater, ok := s.driver.(driver.Repeater); ok && (s.loop.young && s.history.Newest().Number < s.loop.seen || s.rivalledLocked()) {
 		return repeater.TakeAgain
 	}
 	return s.driver.Take
 }
 
-// rivalledLocked reports whether the newest snapshot is a site's head, and a pin there has its number for another tree.
+// rivalledLocked reports whether the newest snapshot is a site's head, and a pin there has its number for another tree, or an older tree has a higher one.
 // The site's stores can give that tree back only once the head has moved on.
 func (s *daemon) rivalledLocked() bool {
 	newest := s.history.Newest()
@@ -59,11 +58,33 @@ func (s *daemon) rivalledLocked() bool {
 		return need.Hold == newest.Number && len(need.Uuid) > 0 && !bytes.Equal(need.Uuid, newest.UUID[:])
 	}
 	for _, c := range s.contacts {
-		if c.head.Same(newest) && slices.ContainsFunc(c.needs, rival) {
-			return s.catalogCopyLocked() == pb.CatalogCopy_CATALOG_COPY_LACKING
+		if c.head.Same(newest) && (c.passed || newest.Number >= s.loop.seen && slices.ContainsFunc(c.needs, rival)) {
+			return s.catalogCopyForLocked(c) == pb.CatalogCopy_CATALOG_COPY_LACKING
 		}
 	}
 	return false
+}
+
+// headPassed wants the last tree to be there still. Otherwise the head may be of an older snapshot that was adopted later.
+func (s *daemon) headPassed(t theirs, last tree.Snapshot) bool {
+	return t.head.Number > 0 && t.seen > 0 && last.Number >= t.seen && last.Taken.Before(t.head.Taken) && s.ownsAny(tree.History{last})
+}
+
+// lacksOwn reports whether the driver has forgotten a needed snapshot of this file system, which the catalog lacks too.
+func (s *daemon) lacksOwn(needs []*pb.Need) bool {
+	reholder, forgetful := s.driver.(driver.Reholder)
+	return forgetful && slices.ContainsFunc(needs, func(need *pb.Need) bool {
+		id, err := uuid.FromBytes(need.Uuid)
+		return err == nil && !slices.ContainsFunc(s.catalog.Snapshots(), func(x tree.Snapshot) bool { return x.UUID == id }) && reholder.Recognizes(id)
+	})
+}
+
+// catalogCopyForLocked allows for a copy that began after a site's pins, which only its stores can then serve.
+func (s *daemon) catalogCopyForLocked(c *contact) pb.CatalogCopy {
+	if c.owed && !c.apart {
+		return pb.CatalogCopy_CATALOG_COPY_LACKING
+	}
+	return s.catalogCopyLocked()
 }
 
 // hearRivalsLocked starts one round for each such head.

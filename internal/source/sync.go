@@ -38,6 +38,8 @@ type contact struct {
 	keeping     bool          // likewise
 	kept        tree.History  // likewise
 	borrowing   bool          // its stores are giving it back trees of this source
+	owed        bool          // its pins are on trees of this file system that the catalog lacks
+	passed      bool          // its head is newer than the last tree that it had shown, but has a lower number
 	tunnels     chan net.Conn // from Lend to the recovery that dials
 	lends       bool          // it is part of the recovery, or was and hasn't called since
 	met, heard  time.Time     // its first call since the daemon started, and its last
@@ -101,6 +103,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 	s.noteServed(ctx, name)
 	t.recognized = s.recognize(t.catalog)
 	ownsReserved := s.ownsAny(pb.History(req.Reserved))
+	owed, passed := s.lacksOwn(req.Needs), s.headPassed(t, pb.History(req.Reserved).Newest())
 	s.mu.AwaitFor(ctx, pollLimit, func() bool {
 		if reply != nil && c.heard.After(began) {
 			return true // a later word has replaced this one
@@ -109,11 +112,11 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 			reply, err = nil, errRestoring
 			return false
 		}
-		c.borrowing = ownsReserved && req.Unvouched
+		c.borrowing, c.owed, c.passed = ownsReserved && req.Unvouched, owed, passed
 		reply, err = s.answerLocked(name, c, req, t), nil
 		reply.Name, reply.Roll, c.answered = name, s.rollForLocked(name, c), true
 		reply.Claimed, reply.Given = s.claimedLocked(name), max(s.givenToLocked(name), s.ledger.MaybeGiven)
-		reply.CatalogCopy, reply.OwnsReserved = s.catalogCopyLocked(), ownsReserved
+		reply.CatalogCopy, reply.OwnsReserved = s.catalogCopyForLocked(c), ownsReserved
 		if !req.Checked {
 			reply.NewestPin = s.pinMarkLocked(s.predecessorLocked(name, c))
 		}

@@ -197,7 +197,7 @@ func (n *Node) newPin(ctx context.Context, tx *quorum.Tx, request *pb.PinRequest
 			"stop the agent, delete pins/high-water.json from agent.dir, and start it again", request.AtLeast)
 	}
 	if !n.witness(tx, request.AtLeast, callerName(ctx), false) || head.Number == 0 || len(site) == 0 ||
-		unvouched(tx) || unwitnessed(tx, headKey) || getInt(tx, untoldKey) == untoldNumbers {
+		unvouched(tx) || unwitnessed(tx, headKey) || numbersInDoubt(tx) {
 		return nil, nil
 	}
 	if err := checkAge(request, pb.FromSnapshot(head), "the destination has none newer, and `farsnap status` shows why"); err != nil {

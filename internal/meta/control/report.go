@@ -30,7 +30,7 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 		}
 		if replaced(tx) {
 			waiting = replacedProblem
-		} else if waiting == nil && getInt(tx, untoldKey) != 0 {
+		} else if untold := getInt(tx, untoldKey); waiting == nil && untold != 0 && (untold != untoldRestored || pinRivalsHead(tx)) {
 			waiting = untoldProblem(tx)
 		} else if waiting == nil && namesInDoubt(tx) {
 			waiting = &pb.Problem{

@@ -14,21 +14,31 @@ const (
 	// The head's number too: a lost pin may have it for another tree. A catalog has one tree
 	// of each number, so a new pin on that head would cost the lost one its tree.
 	untoldNumbers
+	// The same after a restart, which may have been a restore. That lasts until the state is vouched for.
+	untoldRestored
 )
 
-// DoubtNumbers comes before the first head from a source that has no record of the numbers that it gave.
+// DoubtNumbers comes before a head from a source that has no record of the numbers that it gave. It changes nothing once the site knows its pins.
 func (n *Node) DoubtNumbers(ctx context.Context) error {
 	return n.member.Do(ctx, func(tx *quorum.Tx) error {
 		if getHead(tx).Number == 0 {
 			putInt(tx, untoldKey, untoldNumbers)
+		} else if unvouched(tx) && getInt(tx, untoldKey) == 0 {
+			putInt(tx, untoldKey, untoldRestored)
 		}
 		return nil
 	})
 }
 
-// settleUntold is for when most of the listed stores have been heard.
-func settleUntold(tx *quorum.Tx) {
-	if untold := getInt(tx, untoldKey); untold == untoldNames || untold == untoldNumbers && !pinRivalsHead(tx) {
+func numbersInDoubt(tx *quorum.Tx) bool { return getInt(tx, untoldKey) > untoldNames }
+
+// settleUntold is told whether most of the listed stores have been heard.
+func settleUntold(tx *quorum.Tx, told bool) {
+	untold := getInt(tx, untoldKey)
+	if untold == untoldRestored {
+		told = !unvouched(tx)
+	}
+	if untold != 0 && told && (untold == untoldNames || !pinRivalsHead(tx)) {
 		tx.Delete(untoldKey)
 	}
 }
@@ -46,10 +56,10 @@ func pinRivalsHead(tx *quorum.Tx) bool {
 
 func untoldProblem(tx *quorum.Tx) *pb.Problem {
 	waiting := "named pins"
-	if getInt(tx, untoldKey) == untoldNumbers {
+	if numbersInDoubt(tx) {
 		if waiting = "new jobs"; pinRivalsHead(tx) {
 			return &pb.Problem{
-				What:   "the catalog nodes began empty, and have no snapshot yet that follows those of the pins that came back; new jobs wait",
+				What:   "the catalog nodes have no snapshot yet that follows those of the pins that came back; new jobs wait",
 				Remedy: "let them reach the source; they catch up by themselves",
 			}
 		}

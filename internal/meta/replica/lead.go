@@ -219,11 +219,11 @@ func (r *Replica) publish(ctx context.Context) {
 		}
 		head, offer = r.state.Head, r.lastSync.reply.Offer.Tree()
 		if head.Same(r.lastSync.state.Head) && offer.Number > head.Number && r.majorityHasLocked(offer) {
-			r.publishing, unrecorded = offer, r.lastSync.catalogCopy() == pb.CatalogCopy_CATALOG_COPY_LACKING
+			r.publishing, unrecorded = offer, r.lastSync.catalogCopy() == pb.CatalogCopy_CATALOG_COPY_LACKING && (head.Number == 0 || r.state.Unvouched)
 		}
 		return r.publishing.Number > 0
 	}) {
-		if head.Number == 0 && unrecorded && r.control.DoubtNumbers(ctx) != nil {
+		if unrecorded && r.control.DoubtNumbers(ctx) != nil {
 			monitor.Sleep(ctx, retryDelay)
 			continue
 		}
