@@ -14,3 +14,5 @@ and with a timeout and a cut link in place of the broken hold.
 **Cost.** Bytes that arrive within those 100 ms no longer save that fault.
 
 **Test.** `TestAFaultAmidSignalsEndsOnceThePinHas`.
+
+**What remains.** Two tries must still fit between signals. On an overloaded machine, with the link cut and a timeout of 1 s, most of twelve jobs with a signal every 0.1 or 0.2 ms had no `SIGBUS` after 14 s. One job with a broken hold got it.

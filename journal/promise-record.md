@@ -281,6 +281,6 @@ The judge now asks for such proof. For `enough-load`, a takeover reads the snaps
 **Left open**, with no script:
 
 - In 150013 and 150020 `verify` named an unnamed pin that the recorder doesn't read, so the judge can't confirm it. In 150013 the source had logged that pin's broken hold, and a restore had brought it back after its end. The other wasn't traced.
-- In 150021, with the source down, a mapped read timed out. The job touched the page again 59 ms later, and got `SIGBUS` in 10 ms, though its timeout was 1 s. By reading, `retryWindow` takes that for the same fault.
+- In 150021, with the source down, a mapped read timed out. The job touched the page again 59 ms later, and got `SIGBUS` in 10 ms, though its timeout was 1 s. The agent [took that for the same fault](second-fault-skips-its-timeout.md).
 - In 150012 and 150018 each read of a lost file took about 0.5 s to fail. The cause is unknown.
 - With an agent paused for over 20 s, `pins`, `unpin` and `warm` fail and say "try again". Views wait.

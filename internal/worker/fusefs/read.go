@@ -55,15 +55,19 @@ func (f *FS) readInTime(c *call, out []byte) (int, error) {
 func (f *FS) readAgain(c *call, who reader, out []byte) (int, error) {
 	t := thread(c.in.Pid)
 	sleepers.forget(t)
+	stage := ""
+	if who.faulting() && f.failures.followed(c, who) {
+		stage = t.faultStage()
+	}
 	if f.failures.hurried(c, who) {
-		f.failures.back(c, who, t.hasSignal()) // The kernel's report would come too late.
+		f.failures.back(c, who, stage, t.hasSignal()) // The kernel's report would come too late.
 		return 0, errJustFailed
 	}
 	ctx, stop := context.WithTimeout(c, retryTimeout)
 	defer stop()
 	n, err := f.readAll(ctx, c, out)
 	signalled := c.interrupted.Load()
-	f.failures.back(c, who, signalled)
+	f.failures.back(c, who, stage, signalled)
 	if err != nil && signalled && who.faulting() {
 		f.failures.hurry(c, who)
 	}

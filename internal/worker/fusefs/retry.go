@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -30,6 +31,9 @@ const (
 	retryTimeout = 2 * time.Millisecond
 	// hurryTime is how long a fault's tries are refused at once, before one looks for the data again.
 	hurryTime = retryWindow
+	// followedTries is for how many of a fault's tries its stage is read. That slows a try, and amid
+	// very frequent signals only quick ones end the fault.
+	followedTries = 100
 )
 
 var errJustFailed = errors.New("a read of this page has just failed")
@@ -66,9 +70,16 @@ func (r reader) unseen() bool { return r.process == "" }
 
 // failures lists the readers that have waited out the timeout for a page, and may be back.
 type failures struct {
-	mu           sync.Mutex
-	until        map[failure]time.Time
-	hurriedUntil map[failure]time.Time // has only keys of until
+	mu       sync.Mutex
+	expected map[failure]*tries
+}
+
+// tries is what is known of a reader's returns for a page.
+type tries struct {
+	until, hurriedUntil time.Time
+	count               int
+	// These are the fault stages of its first try, and of its latest if no signal met that.
+	first, latest string
 }
 
 type failure struct {
@@ -84,10 +95,9 @@ func (f *failures) waited(in *fuse.ReadIn) (readers []reader, again bool) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for failed, until := range f.until {
-		if time.Now().After(until) {
-			delete(f.until, failed)
-			delete(f.hurriedUntil, failed)
+	for failed, t := range f.expected {
+		if time.Now().After(t.until) {
+			delete(f.expected, failed)
 		} else if failed.node == in.NodeId && failed.offset == in.Offset {
 			readers, again = append(readers, failed.reader), true
 		}
@@ -117,34 +127,70 @@ func (f *failures) add(c *call, queued []reader) {
 func (f *failures) expect(in *fuse.ReadIn, r reader, within time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.until == nil {
-		f.until, f.hurriedUntil = map[failure]time.Time{}, map[failure]time.Time{}
+	if f.expected == nil {
+		f.expected = map[failure]*tries{}
 	}
-	if key, until := (failure{in.NodeId, in.Offset, r}), time.Now().Add(within); until.After(f.until[key]) {
-		f.until[key] = until
+	key, until := failure{in.NodeId, in.Offset, r}, time.Now().Add(within)
+	if t := f.expected[key]; t == nil {
+		f.expected[key] = &tries{until: until}
+	} else if until.After(t.until) {
+		t.until = until
 	}
 }
 
 func (f *failures) hurry(c *call, r reader) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if key := (failure{c.in.NodeId, c.in.Offset, r}); !f.until[key].IsZero() {
-		f.hurriedUntil[key] = time.Now().Add(hurryTime)
+	if t := f.expected[failure{c.in.NodeId, c.in.Offset, r}]; t != nil {
+		t.hurriedUntil = time.Now().Add(hurryTime)
 	}
 }
 
 func (f *failures) hurried(c *call, r reader) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return time.Now().Before(f.hurriedUntil[failure{c.in.NodeId, c.in.Offset, r}])
+	t := f.expected[failure{c.in.NodeId, c.in.Offset, r}]
+	return t != nil && time.Now().Before(t.hurriedUntil)
+}
+
+// followed reports whether to read the stage of a reader's fault. Among other readers it would
+// mislead, since a try that waits behind one makes no request.
+func (f *failures) followed(c *call, r reader) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for other := range f.expected {
+		if other.node == c.in.NodeId && other.offset == c.in.Offset && other.reader != r && other.reader != (reader{}) {
+			return false
+		}
+	}
+	t := f.expected[failure{c.in.NodeId, c.in.Offset, r}]
+	return t != nil && t.count < followedTries
 }
 
 // back notes that a reader has come back. Without another signal, its last try follows at once.
-func (f *failures) back(c *call, r reader, signalled bool) {
-	in := &c.in
+// After that one it is forgotten, so that its next fault has a timeout of its own.
+//
+// A fault's last two tries share a stage, and its first has another. Counting tries won't do: a signal
+// just after a reply restarts the fault unseen, and the reader would wait for another timeout.
+func (f *failures) back(c *call, r reader, stage string, signalled bool) {
+	key := failure{c.in.NodeId, c.in.Offset, r}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if key, until := (failure{in.NodeId, in.Offset, r}), time.Now().Add(retryWindow); until.Before(f.until[key]) && !signalled {
-		f.until[key] = until
+	t := f.expected[key]
+	if t == nil {
+		return
+	}
+	t.count++
+	t.first = cmp.Or(t.first, stage)
+	switch {
+	case stage != "" && stage != t.first && stage == t.latest:
+		delete(f.expected, key)
+	case signalled:
+		t.latest = ""
+	default:
+		t.latest = stage
+		if until := time.Now().Add(retryWindow); until.Before(t.until) {
+			t.until = until
+		}
 	}
 }

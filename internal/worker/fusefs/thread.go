@@ -136,6 +136,14 @@ func (t thread) waitsForAnswer() bool {
 	return strings.HasPrefix(place, "request_wait_answer")
 }
 
+// faultStage tells from where the kernel called the handler of the thread's page fault: one place has
+// the mapping's lock, and another the process's. It is empty if the kernel won't say.
+func (t thread) faultStage() string {
+	stack, _ := t.read("stack")
+	_, callers, _ := strings.Cut(stack, " handle_mm_fault+")
+	return callers
+}
+
 // isRoot reports whether the thread opens files as root.
 func (t thread) isRoot() bool {
 	user, known := t.user()
