@@ -24,4 +24,10 @@ over half of them with the whole process paused for up to 17 s around the recove
 
 The test's limits are unchanged. A failed read now prints each node's report.
 
-Open. That test is its only one, and is not marked as expected to fail, since that would hide the next sighting.
+**A second attempt** used the code as it was when it failed, under `-race`. The case passed 240 times, and a loop of 312 recoveries did too.
+Reading the link's queue, the direct connections, the stores' flights and the site's revisions showed no way to it.
+
+The count of waves is less sure than it seemed: a case's time includes its wait for one of eight clusters. With the source made to doubt its older snapshots, 56 reads hung, in two waves.
+So that cause fits too, if the case waited three minutes for its turn. A failed read now prints the source's report as well.
+
+Open. `e2e/bugs/source-holds/read-hangs-after-a-lost-catalog.sh` runs the steps on real processes, and held for 25 rounds. The Go test is not marked as expected to fail, since that would hide the next sighting.

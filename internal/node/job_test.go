@@ -94,7 +94,8 @@ func (j *job) readThrough(view *client.FS) (right, gone int64) {
 		})
 	}
 	if err := readers.Wait(); err != nil {
-		require.NoError(t, err, "job %s\nthe site: %v\nits nodes: %v", j.name, j.c.site.Latest(), j.c.site.Survey(j.c.ctx))
+		source, _ := j.c.operator.Report(j.c.ctx)
+		require.NoError(t, err, "job %s\nthe site: %v\nits nodes: %v\nthe source: %v", j.name, j.c.site.Latest(), j.c.site.Survey(j.c.ctx), source)
 	}
 	require.NoError(t, fs.WalkDir(view, ".", func(name string, _ fs.DirEntry, err error) error {
 		got = append(got, name)
