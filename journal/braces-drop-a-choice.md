@@ -6,6 +6,6 @@
 
 **Script.** `e2e/bugs/clients/braces-drop-a-choice.sh`.
 
-**Fix.** An absolute choice is refused, and backslashes are dropped. Braces with `**`, `.`, `..` or nothing as a choice are matched as paths too.
+**Fix.** An absolute choice is refused, and backslashes are dropped. Braces with `**`, `.` or `..` as a choice are matched as paths too.
 
 **Test.** `warm.TestGlobsGoThroughALinkAndBracesMayHaveSlashes`.

@@ -6,4 +6,6 @@
 
 **Script.** `e2e/bugs/clients/empty-choice-evicts-the-whole-tree.sh`.
 
-Open.
+**Fix.** A choice that leaves no name is refused, wherever it stands.
+
+**Test.** `warm.TestGlobsGoThroughALinkAndBracesMayHaveSlashes`.

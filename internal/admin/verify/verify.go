@@ -195,10 +195,16 @@ func auditCatalog(ctx context.Context, r Result, conn grpc.ClientConnInterface, 
 	return judgeCatalog(ctx, r, request, audit, err)
 }
 
-func askAuditor(ctx context.Context, name string, conn grpc.ClientConnInterface, request *pb.AuditRequest, progress *Progress) (*pb.CatalogAudit, error) {
+func askAuditor(ctx context.Context, name string, conn grpc.ClientConnInterface, request *pb.AuditRequest, progress *Progress) (audit *pb.CatalogAudit, err error) {
 	defer progress.catalog("", nil)
-	stream, err := pb.NewAuditorClient(conn).Audit(ctx, request)
-	return lastOf(stream, err, func(a *pb.CatalogAudit) { progress.catalog(name, a) })
+	_ = site.Persist(ctx, site.ReportPatience, func() error {
+		stream, opening := pb.NewAuditorClient(conn).Audit(ctx, request)
+		if audit, err = lastOf(stream, opening, func(a *pb.CatalogAudit) { progress.catalog(name, a) }); audit != nil {
+			return nil // One that has begun isn't repeated, since it may have repaired something.
+		}
+		return err
+	})
+	return audit, err
 }
 
 func judgeCatalog(ctx context.Context, r Result, request *pb.AuditRequest, audit *pb.CatalogAudit, err error) Result {

@@ -31,7 +31,7 @@ func (ws *workers) add(ctx context.Context) (remove func()) {
 		return func() {}
 	}
 	self := wire.Introduction(ctx)
-	w := &pb.Worker{Host: self.Host, Program: self.Program, Release: self.Release, Certificate: certificateName(ctx), SinceUnix: time.Now().Unix()}
+	w := &pb.Worker{Host: self.Host, Program: self.Program, Release: self.Release, Follower: self.Follower, Certificate: certificateName(ctx), SinceUnix: time.Now().Unix()}
 	if p, ok := peer.FromContext(ctx); ok {
 		w.Address, _, _ = net.SplitHostPort(p.Addr.String())
 	}
@@ -53,6 +53,17 @@ func (s service) Workers(context.Context, *pb.Empty) (*pb.WorkersReply, error) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	return &pb.WorkersReply{Workers: slices.Collect(maps.Keys(ws.all))}, nil
+}
+
+// newestOfEach drops connections that a worker has replaced, and that a node has yet to find broken.
+func newestOfEach(all []*pb.Worker) []*pb.Worker {
+	newest := map[string]*pb.Worker{}
+	for _, w := range all {
+		if w.SinceUnix >= newest[w.Follower].GetSinceUnix() {
+			newest[w.Follower] = w
+		}
+	}
+	return slices.DeleteFunc(all, func(w *pb.Worker) bool { return w.Follower != "" && newest[w.Follower] != w })
 }
 
 // workersTimeout is for a node that answers from memory.
@@ -82,6 +93,7 @@ func ListWorkers(ctx context.Context, s *site.Site) (all []*pb.Worker, failures 
 	if len(failures) == len(members) {
 		return nil, failures
 	}
+	all = newestOfEach(all)
 	slices.SortFunc(all, func(a, b *pb.Worker) int {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.SinceUnix, b.SinceUnix))
 	})

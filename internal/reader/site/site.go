@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -227,10 +228,11 @@ func (s *Site) Catalogs() []string {
 
 // watch keeps the layout current.
 func (s *Site) watch() {
+	follower := strconv.FormatUint(rand.Uint64(), 16)
 	for turn := s.spread; s.ctx.Err() == nil; turn++ {
 		candidates := s.Catalogs()
 		p := s.peer(candidates[turn%len(candidates)], pki.Catalog)
-		if err := s.follow(p); err != nil {
+		if err := s.follow(p, follower); err != nil {
 			s.noteTrouble(p, err)
 		}
 		monitor.Sleep(s.ctx, retryPause/time.Duration(len(candidates)))
@@ -238,12 +240,12 @@ func (s *Site) watch() {
 }
 
 // follow takes the site from one node, until that fails, or has had no majority for a while.
-func (s *Site) follow(p *Peer) error {
+func (s *Site) follow(p *Peer, follower string) error {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	silence := time.AfterFunc(catalogTimeout, cancel)
 	defer silence.Stop()
-	stream, err := pb.NewControlClient(p.conn).WatchSite(wire.Introduce(ctx), &pb.Empty{})
+	stream, err := pb.NewControlClient(p.conn).WatchSite(wire.Introduce(ctx, follower), &pb.Empty{})
 	unconfirmed := false
 	for err == nil {
 		var site *pb.Site

@@ -848,6 +848,7 @@ type Worker struct {
 	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"` // from which it connects
 	Certificate   string                 `protobuf:"bytes,5,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	SinceUnix     int64                  `protobuf:"varint,6,opt,name=since_unix,json=sinceUnix,proto3" json:"since_unix,omitempty"`
+	Follower      string                 `protobuf:"bytes,7,opt,name=follower,proto3" json:"follower,omitempty"` // random, and the same when it connects again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,6 +923,13 @@ func (x *Worker) GetSinceUnix() int64 {
 		return x.SinceUnix
 	}
 	return 0
+}
+
+func (x *Worker) GetFollower() string {
+	if x != nil {
+		return x.Follower
+	}
+	return ""
 }
 
 // RenewRequest carries whole pins, so that a destination restored from old
@@ -2365,7 +2373,7 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x06newest\x12 \n" +
 	"\vunreachable\x18\x02 \x01(\bR\vunreachable\"<\n" +
 	"\fWorkersReply\x12,\n" +
-	"\aworkers\x18\x01 \x03(\v2\x12.farsnap.v2.WorkerR\aworkers\"\xab\x01\n" +
+	"\aworkers\x18\x01 \x03(\v2\x12.farsnap.v2.WorkerR\aworkers\"\xc7\x01\n" +
 	"\x06Worker\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x18\n" +
@@ -2373,7 +2381,8 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12 \n" +
 	"\vcertificate\x18\x05 \x01(\tR\vcertificate\x12\x1d\n" +
 	"\n" +
-	"since_unix\x18\x06 \x01(\x03R\tsinceUnix\"y\n" +
+	"since_unix\x18\x06 \x01(\x03R\tsinceUnix\x12\x1a\n" +
+	"\bfollower\x18\a \x01(\tR\bfollower\"y\n" +
 	"\fRenewRequest\x12#\n" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x12\x1d\n" +
 	"\n" +

@@ -137,11 +137,11 @@ func (m *matcher) matchChoices(ctx context.Context, at *chain, names []string) e
 		if slices.ContainsFunc(choices, filepath.IsAbs) {
 			return &deadEnd{errors.New("a choice in braces begins with a slash; put that before them, or give several paths")}
 		}
+		if slices.Contains(choices, "") { // It would mean the whole directory.
+			return &deadEnd{errors.New("a choice in braces leaves no name; check the variable that it comes from")}
+		}
 		m.globbed = true
 		for _, choice := range choices {
-			if choice == "" && n == len(names) { // An unset variable mustn't mean the whole directory.
-				continue
-			}
 			err := m.match(ctx, at, slices.Concat(unescape(namesOf(choice)), names[n:]))
 			if err = cmp.Or(m.passOver(err), ctx.Err()); err != nil {
 				return err
