@@ -84,9 +84,22 @@ func (s *daemon) pathsOf(snapshot tree.Snapshot, links []tree.Link) (paths []str
 // Rescan implements verify.Source. A driver that missed a change of attributes may
 // have missed one of contents, so nothing of the old catalog is trusted.
 func (s *daemon) Rescan(ctx context.Context) bool {
-	s.mu.Update(func() { s.loop.mustScan = true })
+	s.mu.Update(func() { s.setMustScanLocked(true) })
 	_, _ = s.requestRound(ctx, false) // The status shows a failure.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return !s.loop.mustScan
+}
+
+// rescanFile carries that order across a restart.
+const rescanFile = "rescan"
+
+func (s *daemon) setMustScanLocked(must bool) {
+	if must == s.loop.mustScan {
+		return
+	}
+	s.loop.mustScan = must
+	if err := s.setFlag(rescanFile, must); err != nil {
+		slog.Warn("can't record whether a full scan is due; check source.dir", "error", err)
+	}
 }

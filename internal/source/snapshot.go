@@ -274,7 +274,10 @@ func (s *daemon) fold(ctx context.Context, next tree.Snapshot, mode catalog.Mode
 	if err == nil {
 		report.Files, report.FoldSeconds = files.Load(), time.Since(began).Seconds()
 		rescanned := mode == catalog.Full && next.Number == s.catalog.Newest().Number
-		s.mu.Update(func() { *last, s.loop.mustScan = report, s.loop.mustScan && !rescanned })
+		s.mu.Update(func() {
+			*last = report
+			s.setMustScanLocked(s.loop.mustScan && !rescanned)
+		})
 	}
 	return err
 }

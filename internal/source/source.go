@@ -171,6 +171,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	s.loadYoung()
+	s.loop.mustScan = s.hasFlag(rescanFile)
 	s.findOrphanedBackup(ctx)
 	// The roll may lack a retirement. The status shows a failure.
 	s.mu.Update(func() { _ = s.saveRollLocked(s.ledger) })

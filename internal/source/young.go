@@ -1,13 +1,8 @@
 package source
 
 import (
-	"errors"
-	"io/fs"
 	"log/slog"
-	"os"
-	"path/filepath"
 
-	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
 )
@@ -18,8 +13,8 @@ const youngFile = "young"
 
 // loadYoung has this run go on as the one that began the catalog would.
 func (s *daemon) loadYoung() {
-	_, err := os.Lstat(filepath.Join(s.cfg.Dir, youngFile))
-	s.loop.young, s.loop.youngNoted = err == nil, err == nil
+	s.loop.young = s.hasFlag(youngFile)
+	s.loop.youngNoted = s.loop.young
 }
 
 func (s *daemon) setYoungLocked(young bool) {
@@ -41,13 +36,7 @@ func (s *daemon) noteYoungLocked(young bool) {
 		return
 	}
 	s.loop.youngNoted = young
-	var err error
-	if path := filepath.Join(s.cfg.Dir, youngFile); young {
-		err = durable.WriteFile(path, nil, 0o600)
-	} else if err = os.Remove(path); err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = durable.SyncDir(s.cfg.Dir)
-	}
-	if err != nil {
+	if err := s.setFlag(youngFile, young); err != nil {
 		slog.Warn("can't record whether the catalog is new; check source.dir", "error", err)
 	}
 }
