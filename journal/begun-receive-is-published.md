@@ -15,4 +15,4 @@ Without root the parent can't be looked up, and the snapshot is refused if any m
 
 **Tests.** `directory.TestAReceiveIsAdoptedOnlyOnceItHasEnded`, `TestAWritableSnapshotIsAdoptedAgainOnceItIsReadOnly`. The way without root has no test.
 
-**Cost.** A writable snapshot of a read-only or deleted subvolume must be renamed, or made read-only. `status` says so.
+**Cost.** A writable snapshot of a read-only or deleted subvolume must be renamed, or made read-only. `status` says so. One whose parent was deleted used to be adopted, but it looks like a receive whose parent was pruned.

@@ -24,6 +24,8 @@ const (
 	zoneSkew = 24 * time.Hour
 	// The forms of a time in a name. A date may end early.
 	dateForm, unixForm = "20060102150405", "unix"
+	// sentSeries orders received subvolumes whose names have no time.
+	sentSeries = "btrfs send"
 )
 
 var (
@@ -156,7 +158,7 @@ func (d *Driver) newDater(s *subject, last age) *dater {
 	case w.Copied:
 	case subvolume.Received: // Its ctimes say when it arrived.
 		if w.Series == "" {
-			w.Series, w.Rank = "btrfs send", fmt.Sprintf("%020d", subvolume.Sent)
+			w.Series, w.Rank = sentSeries, fmt.Sprintf("%020d", subvolume.Sent)
 		}
 	case subvolume.Parent != none: // Snapshots of one subvolume are in an order that no clock can upset.
 		w.FileSystem, w.Transaction = "btrfs subvolume "+subvolume.Parent.String(), subvolume.Transaction

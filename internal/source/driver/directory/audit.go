@@ -36,6 +36,12 @@ func (m manifest) identify(e entry) (bool, error) {
 	return e.foreign || was.inode == e.inode && was.Ctime == e.Ctime && was.Mode == e.Mode && (e.IsSymlink() || was.Size == e.Size), nil
 }
 
+// wasMountPoint reports whether another directory was recorded under e's name. If its parent is unchanged, only a mount explains that.
+func (m manifest) wasMountPoint(e entry) bool {
+	was, _ := m.lookup(byName, uint64(e.Parent), e.Name) // identify has just read it.
+	return was != nil && was.IsDir() && e.IsDir() && (was.inode != e.inode || was.birth != e.birth)
+}
+
 // checkRecorded returns errChanging unless a subject is just as h's manifest says, but for its top.
 func (d *Driver) checkRecorded(ctx context.Context, s *subject, h *hold) error {
 	m := d.manifests.of(h)
@@ -46,13 +52,19 @@ func (d *Driver) checkRecorded(ctx context.Context, s *subject, h *hold) error {
 		}
 		count += int64(len(f.links))
 	}
+	var covered bool // A mount may hide names. The directories' ctimes show that no others are missing.
 	sums := newSummer(ctx, m, false)
 	err := walk(ctx, s.top, func(e entry) error {
 		if count--; e.Parent == 0 {
 			e.Ino = tree.Root
 			return nil
 		}
+		covered = covered || s.remounted && e.foreign && s.kind != image
 		if same, err := m.identify(e); !same {
+			if err == nil && s.remounted && m.wasMountPoint(e) {
+				e.SetUnlisted()
+				return nil
+			}
 			return cmp.Or(err, fmt.Errorf("%q: %w", e.Name, errChanging))
 		}
 		if s.kind == image && h.Summed {
@@ -60,7 +72,7 @@ func (d *Driver) checkRecorded(ctx context.Context, s *subject, h *hold) error {
 		}
 		return nil
 	})
-	if err = cmp.Or(sums.wait(), err); err == nil && count != 0 {
+	if err = cmp.Or(sums.wait(), err); err == nil && count != 0 && !covered {
 		return fmt.Errorf("it lacks %d names: %w", count, errChanging)
 	}
 	return err

@@ -46,6 +46,8 @@ type hold struct {
 	Age      age      `json:"age,omitzero"`
 	Identity identity `json:"identity,omitzero"`
 	Way      []step   `json:"way,omitempty"`
+	// LastMount is the mount that it was last seen in, as mountID.lasting gives it.
+	LastMount uint64 `json:"last_mount,omitempty"`
 	// Unlisted has the paths of some of the directories that couldn't be read.
 	Unlisted [][]byte `json:"unlisted,omitempty"`
 }

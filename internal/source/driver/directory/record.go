@@ -33,6 +33,8 @@ type subject struct {
 	kind kind
 	// reused says that the directory was there already when the last was adopted.
 	reused bool
+	// remounted says that other file systems may have been mounted or unmounted in it since its adoption.
+	remounted bool
 	// finish is what a copy's files must agree with, when it is adopted.
 	finish *finish
 	// listing has the inode numbers, when it is held again.
@@ -67,6 +69,7 @@ type findings struct {
 func (d *Driver) record(ctx context.Context, s *subject, h, previous *hold, guard age) (found findings, err error) {
 	h.Trust, h.Summed, h.Sealed = s.kind, s.kind != snapshot, true
 	h.Identity, h.TopInode, h.TopCtime = s.top.identity, s.top.Inode, s.top.ctime
+	h.LastMount = s.top.mountID().lasting()
 	if h.Way, err = d.pattern.wayTo(s.path); err != nil {
 		return found, err
 	}

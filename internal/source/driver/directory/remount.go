@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -31,6 +32,14 @@ var (
 type mountID struct{ mount, device uint64 }
 
 func (t *top) mountID() mountID { return mountID{t.mount, t.device} }
+
+// lasting is what no other mount will ever have, or zero before Linux 6.8, whose ids are smaller and used again.
+func (id mountID) lasting() uint64 {
+	if id.mount <= math.MaxInt32 || len(bootID()) == 0 {
+		return 0
+	}
+	return hash(bootID(), id.mount, id.device)
+}
 
 // lookalike is a mount that has a hold's identity.
 type lookalike struct {
@@ -145,6 +154,8 @@ func (d *Driver) findRemounted(ctx context.Context, h *hold, walk func(path stri
 		// A restart mustn't let one changed or damaged file stop the rest, each of which has checks of its own.
 		if !searched && l.path == string(h.Path) && (differs && h.mayChangeIn(l.mountID) || driver.IsDamage(err)) {
 			found = &l
+		} else if differs && !h.mayChangeIn(l.mountID) && h.LastMount != 0 && h.LastMount == l.lasting() { // It was edited.
+			found = &l
 		}
 	}
 	if found == nil {
@@ -152,6 +163,10 @@ func (d *Driver) findRemounted(ctx context.Context, h *hold, walk func(path stri
 		return nil
 	}
 	d.mounts.Store(h.Manifest, sighting{in: found.mountID})
+	if mount := found.lasting(); mount != h.LastMount {
+		h.LastMount = mount
+		d.state.amend(edit(h, func(h *hold) { h.LastMount = mount }))
+	}
 	t, err := d.follow(h, found.path)
 	if err == nil {
 		t.Close()
@@ -186,6 +201,6 @@ func (d *Driver) recheck(ctx context.Context, h *hold, checked error) error {
 			return err
 		}
 		defer t.Close()
-		return d.checkRecorded(ctx, &subject{top: t, kind: h.kind()}, h)
+		return d.checkRecorded(ctx, &subject{top: t, kind: h.kind(), remounted: true}, h)
 	})
 }

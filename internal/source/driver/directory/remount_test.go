@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/source/driver"
@@ -86,4 +87,62 @@ func TestARestartCostsAChangedFUSEMountOnlyThatFile(t *testing.T) {
 	rehold(t, h, a)
 	require.NoError(t, h.Read(a, "g"))
 	require.ErrorIs(t, h.Read(a, "f"), driver.ErrGone)
+}
+
+func TestASnapshotIsKnownWhateverIsMountedInIt(t *testing.T) {
+	t.Parallel()
+	const child = "mount -t tmpfs -o ro child snaps/1/child"
+	for name, c := range map[string]struct{ before, after string }{"unmounted": {child, ":"}, "mounted": {":", child}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := mounting(t)
+			s.shell("mkdir data/child snaps/1; echo one >data/f; touch data/child/note; mkfs.ext4 -q -d data img 8M >/dev/null; cp img same; mount -o loop,ro img snaps/1; " + c.before)
+			h := drivertest.New(t, s.subject(""))
+			snapshot, err := h.Driver.Take(t.Context())
+			require.NoError(t, err)
+			a := h.Listed(snapshot)
+			h.Restart(func() { s.shell(unmount + "snaps/1; mount -o loop,ro same snaps/1; " + c.after) })
+			rehold(t, h, a)
+			held, err := h.Driver.Held(t.Context())
+			require.NoError(t, err)
+			require.Len(t, held, 1)
+			require.NoError(t, held[0].Doubt)
+		})
+	}
+}
+
+func TestARestartCostsAnEditedMountOnlyThatFile(t *testing.T) {
+	t.Parallel()
+	s := mounting(t)
+	s.shell("mkdir snaps/1; echo one >data/f; echo same >data/g; mkfs.ext4 -q -d data img 8M >/dev/null; mount -o loop img snaps/1; mount -o remount,ro snaps/1")
+	h := drivertest.New(t, s.subject(": %s"))
+	a := h.Take()
+	h.Restart(func() { s.shell("mount -o remount,rw snaps/1; echo second >snaps/1/f; mount -o remount,ro snaps/1") })
+	rehold(t, h, a)
+	if st, _ := lstat(s.dir); st.Mask&unix.STATX_MNT_ID_UNIQUE == 0 { // Nothing tells it from a later snapshot.
+		requireDoubt(t, h, a)
+		return
+	}
+	require.NoError(t, h.Read(a, "g"))
+	require.ErrorIs(t, h.Read(a, "f"), driver.ErrGone)
+}
+
+func TestARecoveryAdoptsAMountThatRotatedIn(t *testing.T) {
+	t.Parallel()
+	s := mounting(t)
+	h, a := twoImages(t, s)
+	h.Restart(func() {
+		s.shell(unmount + "snaps/1; mkdir snaps/2; mount -o loop,ro old snaps/2; mount -o loop,ro new snaps/1; rm -r " + s.stateDir)
+	})
+	rehold(t, h, a)
+	s.count = 0
+	b := h.Take()
+	h.ReadAll(b)
+
+	// An older one with a lower number is no news.
+	h.Restart(func() {
+		s.shell(unmount + "snaps/2; mv snaps/2 snaps/0; cp old same; mount -o loop,ro same snaps/0; rm -r " + s.stateDir)
+	})
+	rehold(t, h, b)
+	requireNothingNew(t, h)
 }

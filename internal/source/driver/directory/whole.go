@@ -76,6 +76,11 @@ func (r *round) finishOf(s *subject) (found *finish, key uint64, err error) {
 	if found != nil && !heard && ownSubvolume && found.at.Before(subvolume.Made.Add(subvolumePause)) {
 		found = nil // Those times come from its making, or from what it is a snapshot of.
 	}
+	if ownSubvolume {
+		if err := r.checkNotReceiving(s, found != nil); err != nil {
+			return nil, key, err
+		}
+	}
 	if s.top.isBtrfsTop() && subvolume.Parent != none && (found == nil || found.needsData) {
 		if live, err := r.isOfLiveTree(s); live || err != nil { // It was whole when it was taken.
 			return &finish{at: subvolume.Made}, key, err
@@ -100,13 +105,38 @@ func isSubvolumeTop(dir string) bool {
 	return err == nil && st.Ino == btrfsTop
 }
 
+// checkNotReceiving keeps a rotation, which renames what a failed receive left too, from making a
+// writable subvolume pass for a whole copy.
+func (r *round) checkNotReceiving(s *subject, isRenamed bool) error {
+	if s.top.subvolume.Parent != none {
+		if live, err := r.isOfLiveTree(s); live || err != nil {
+			return err
+		}
+	}
+	// A site's first receive shows only by having been refused under another name.
+	refused := r.state.get().Unfinished
+	if r.siteReceives() || slices.Contains(refused, s.lasting) && !slices.Contains(refused, s.key()) {
+		r.unfinished = append(r.unfinished, s.lasting)
+		return errReceiving
+	}
+	if !isRenamed && !r.state.get().Last.Copied {
+		r.unfinished = append(r.unfinished, s.lasting, s.key())
+	}
+	return nil
+}
+
+// siteReceives reports whether `btrfs receive` made a match, or the one last adopted.
+func (r *round) siteReceives() bool {
+	return r.state.get().Last.Series == sentSeries || slices.ContainsFunc(r.matches, func(m match) bool { return m.subvolume.Received })
+}
+
 // isOfLiveTree reports whether a writable snapshot was taken of a writable subvolume. An incremental
 // receive begins with one of a read-only subvolume, and nothing else marks that until the stream ends.
 func (r *round) isOfLiveTree(s *subject) (bool, error) {
 	parent := s.top.subvolume.Parent
 	live, err := btrfs.IsWritable(s.top.dir, parent)
 	if errors.Is(err, fs.ErrPermission) { // Without root, the other matches must tell.
-		return !slices.ContainsFunc(r.matches, func(m match) bool { return m.subvolume.Received || m.settled && m.subvolume.UUID == parent }), nil
+		return !r.siteReceives() && !slices.ContainsFunc(r.matches, func(m match) bool { return m.settled && m.subvolume.UUID == parent }), nil
 	}
 	return live, err
 }

@@ -102,3 +102,39 @@ func TestACopyThatAPowerCutShortenedIsNotAdopted(t *testing.T) {
 	_, err := h.Driver.Take(t.Context())
 	require.NoError(t, err)
 }
+
+func TestARotationDoesNotFinishAReceive(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ send, prune string }{
+		"incremental":          {send: "-p a b"},
+		"full":                 {send: "b"},
+		"its parent is pruned": {send: "-p a b", prune: "btrfs subvolume delete snaps/a;"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, btrfstest.New(t, 300<<20).Mount)
+			h := drivertest.New(t, s.subject(""))
+			s.shell(`echo 1 >data/one; btrfs subvolume snapshot -r data a; echo 2 >data/two; btrfs subvolume snapshot -r data b
+				btrfs send a | btrfs receive snaps; btrfs send -f stream ` + c.send)
+			requireAdopts(t, h, "one")
+			s.shell("head -c -20 stream | btrfs receive snaps || true; " + c.prune + " mv snaps/b snaps/c")
+			requireNothingNew(t, h)
+			requireProblem(t, h, "btrfs receive")
+		})
+	}
+}
+
+func TestARotationDoesNotFinishTheFirstReceive(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, btrfstest.New(t, 300<<20).Mount)
+	h := drivertest.New(t, s.subject(""))
+	s.shell("echo 1 >data/one; btrfs subvolume snapshot -r data a; btrfs send -f stream a; head -c -20 stream | btrfs receive snaps || true")
+	requireNothingNew(t, h)
+	for _, rotate := range []string{"mv snaps/a snaps/b", ":", "mv snaps/b snaps/c"} {
+		s.shell(rotate)
+		requireNothingNew(t, h)
+		requireProblem(t, h, "btrfs receive")
+	}
+	s.shell("btrfs subvolume snapshot a snaps/.new; echo 2 >snaps/.new/copied; sleep 0.05; mv snaps/.new snaps/d")
+	requireAdopts(t, h, "copied")
+}
