@@ -1,0 +1,12 @@
+# A restarted source ends a wait early
+
+**Found by** a tester of the last changes. Script: `e2e/bugs/history/restarted-source-ends-a-wait-early.sh`.
+
+A catalog node restarted without its stores, and took snapshot 2 of a `directory` source. `snapshot --wait` waited, as it should. With the link cut and the source restarted, it said that snapshot 2 was applied.
+The catalog node was then restored, and a new job got snapshot 1.
+
+**The promise.** `snapshot --wait` returns when new jobs will see the snapshot.
+
+**Cause.** The source saves what a site has acknowledged, but keeps `contact.unwitnessed` only in memory. `awaitApplied` in `internal/source/operator.go` takes a site that hasn't called yet for witnessed.
+
+Open.
