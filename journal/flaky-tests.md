@@ -117,3 +117,7 @@ A tester who didn't write them read the new `no-stall`, `checkLosses` and `hasSh
 
 The recorder's README states the gaps in `no-stall` and `checkLosses`. The same tester read the changes to existing tests of `internal/meta`, `internal/node` and `internal/source` that came with the fixes for reused numbers and moved holds. They only add cases and assertions.
 The test of `FarsnapHoldsOverBudget` keeps its times and expectations, and feeds the new gauge.
+
+## A witness under `nohup`
+
+`TestAWitnessAnswersAmidSignals` failed whenever the tests ran under `nohup`, since a shell can't trap a signal that was ignored at its start. Its last probe is now `SIGUSR1`, where it was `SIGHUP`.

@@ -61,6 +61,6 @@ func TestAWitnessAnswersAmidSignals(t *testing.T) {
 		sender.Wait()
 	}
 	began := time.Now()
-	require.NoError(t, w.cmd.Process.Signal(unix.SIGHUP))
-	assert.True(t, w.had(unix.SIGHUP, began))
+	require.NoError(t, w.cmd.Process.Signal(unix.SIGUSR1))
+	assert.True(t, w.had(unix.SIGUSR1, began))
 }
