@@ -121,3 +121,8 @@ The test of `FarsnapHoldsOverBudget` keeps its times and expectations, and feeds
 ## A witness under `nohup`
 
 `TestAWitnessAnswersAmidSignals` failed whenever the tests ran under `nohup`, since a shell can't trap a signal that was ignored at its start. Its last probe is now `SIGUSR1`, where it was `SIGHUP`.
+
+## A set-up that waited without a store
+
+`set_up_again`, in the operator's scripts, ran `wait` before it started the store. That relied on [a bug](wait-returns-before-the-stores-know.md), and hung in 7 of 8 runs after its fix.
+It now waits as long for `status` to show a head, so the store still starts after the first snapshot has arrived.

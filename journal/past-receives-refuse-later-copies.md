@@ -9,4 +9,4 @@ The source refused each as an unfinished receive, and `status` said so. It came 
 
 **Cause**, by reading. `siteReceives` in `internal/source/driver/directory/whole.go` goes by the last adopted, whatever its pattern was, and only an adoption replaces that.
 
-Open.
+**Fix.** The last snapshot counts as a sign of receives only if it matches the present pattern. That costs nothing. The script is the test.

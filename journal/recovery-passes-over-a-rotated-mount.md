@@ -10,9 +10,7 @@ While `source.dir` was lost, the site moved its mounted snapshot to `hourly.1` a
 **Cause**, by reading. Snapshots of one device have one birth time, so the higher number sorts as newer. After a recovery, `guessLooked` in `internal/source/driver/directory/candidates.go`
 takes all that sort as older than the last for seen, with no walk.
 
-**Fix.** The guess walks the matches that only a lower number puts before the last one adopted, from the lowest up, until three weren't newer. The newer ones stay candidates.
-Leaving all of them candidates would have `status` report a refused snapshot after each recovery.
+**Tried, and undone.** The guess walked the matches that only a lower number put before the last one adopted, and kept the newer ones as candidates. The script passed. But an image has no sure age, so
+[an upgrade](upgrade-publishes-an-older-image.md) or [a recovery](recovery-publishes-a-withdrawn-image.md) then published an older one, which is worse than passing over one snapshot.
 
-**Test.** `directory.TestARecoveryAdoptsAMountThatRotatedIn`.
-
-**Cost.** A recovery, upgrade or change of pattern walks each such newer match, and up to three older ones.
+Open.

@@ -10,4 +10,4 @@ It came with the fix of [recovery-passes-over-a-rotated-mount](recovery-passes-o
 **Cause**, by reading. `withoutRotatedIn` in `internal/source/driver/directory/candidates.go` takes an image with a lower number and a later mtime for one that a rotation brought in.
 It does so even though the last adopted still has the name that it was adopted under.
 
-Open.
+**Fix.** That walk was taken out again, so [its bug](recovery-passes-over-a-rotated-mount.md) is open. The script is the test.

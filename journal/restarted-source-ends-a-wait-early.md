@@ -9,4 +9,6 @@ The catalog node was then restored, and a new job got snapshot 1.
 
 **Cause.** The source saves what a site has acknowledged, but keeps `contact.unwitnessed` only in memory. `awaitApplied` in `internal/source/operator.go` takes a site that hasn't called yet for witnessed.
 
-Open.
+**Fix.** A destination that hasn't called since the source started counts as lagging. The script is the test.
+
+**Cost.** After a restart of the source, `snapshot --wait` needs a call from each site, even if there is no new snapshot.

@@ -10,4 +10,4 @@ It came with the fix of [recovery-passes-over-a-rotated-mount](recovery-passes-o
 **Cause**, by reading. `withoutRotatedIn` in `internal/source/driver/directory/candidates.go` compares each lower number with the state's `Last`. After an upgrade that has no `Modified`,
 and an image's `Time` is that of its walk. So every older image seems newer, even one that the old state lists as seen.
 
-Open.
+**Fix.** That walk was taken out again, so [its bug](recovery-passes-over-a-rotated-mount.md) is open. The script is the test.

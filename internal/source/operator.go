@@ -91,8 +91,8 @@ func (s *daemon) awaitApplied(ctx context.Context, snapshot tree.Snapshot) (err 
 		}
 		names := s.destinationsLocked()
 		lags := func(name string) bool {
-			c := s.contacts[name]
-			return (s.ledger.Destinations[name].Acknowledged.GetNumber() < snapshot.Number || c != nil && c.unwitnessed) && !s.replacedLocked(name)
+			c := s.contacts[name] // Only a call tells whether its stores know of what it has acknowledged.
+			return (s.ledger.Destinations[name].Acknowledged.GetNumber() < snapshot.Number || c == nil || c.unwitnessed) && !s.replacedLocked(name)
 		}
 		return !s.history.Has(snapshot) || len(names) > 0 && !slices.ContainsFunc(names, lags)
 	}) {

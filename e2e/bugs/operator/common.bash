@@ -86,7 +86,8 @@ describe_again() {
 # set_up_again MACHINE...: that, and the real set-up. The store starts once the first snapshot is there.
 set_up_again() {
 	describe_again "$@" && deploy source c1 w1
-	must at w1 wait >/dev/null
+	has_head() { at w1 status --json 2>/dev/null | jq -e '.head.number >= 1' | grep -qx true; } # `wait` would need a store.
+	must within 60 has_head
 	deploy s1
 }
 

@@ -70,7 +70,7 @@ func (d *Driver) take(ctx context.Context, again bool) (driver.Snapshot, error) 
 		}
 	}
 	r.notePruning()
-	r.guessLooked(ctx)
+	r.guessLooked()
 	r.again = again || r.hasMended(ctx)
 	h, err := r.adoptNewest(ctx)
 	r.noteUnfinished()

@@ -53,7 +53,7 @@ func (r *round) passOver(done []match) {
 // guessLooked starts the record of matches after a recovery, an upgrade or a change of the
 // pattern: those that seem older than the last adopted are taken to be. It guesses only once,
 // so a wrong guess passes over one snapshot, and not all that follow.
-func (r *round) guessLooked(ctx context.Context) {
+func (r *round) guessLooked() {
 	s := r.state.get()
 	samePattern := string(s.Follow) == r.config.Follow
 	if samePattern && s.Looked != nil || len(r.matches) == 0 {
@@ -67,31 +67,7 @@ func (r *round) guessLooked(ctx context.Context) {
 	} else if samePattern {
 		return
 	}
-	looked = r.withoutRotatedIn(ctx, looked)
-	if ctx.Err() == nil {
-		r.state.amend(func(s *state) { s.Follow, s.Looked, s.Seen = []byte(r.config.Follow), keys(looked), nil })
-	}
-}
-
-// withoutRotatedIn leaves out those that are newer than the last adopted, though their numbers are
-// lower. It walks only what no time puts in order, from the lowest up, until maxOlder weren't newer.
-func (r *round) withoutRotatedIn(ctx context.Context, looked []match) []match {
-	s := r.state.get()
-	last := slices.IndexFunc(looked, func(m match) bool { return m.path == string(s.Newest) })
-	looked = slices.Clone(looked)
-	for i, older := len(looked)-1, 0; last >= 0 && i > last && older < maxOlder; i-- {
-		if looked[i].compareTimes(looked[last].guess) != 0 {
-			continue
-		}
-		found := r.peek(ctx, looked[i])
-		// One that can't be walked gets another look, which tells why.
-		if found == nil || s.Last.before(*found) && (!found.Copied || found.Modified.After(s.Last.Modified)) {
-			looked = slices.Delete(looked, i, i+1)
-		} else {
-			older++
-		}
-	}
-	return looked
+	r.state.amend(func(s *state) { s.Follow, s.Looked, s.Seen = []byte(r.config.Follow), keys(looked), nil })
 }
 
 // candidates returns the matches that have appeared or changed since the last look, whatever

@@ -126,23 +126,3 @@ func TestARestartCostsAnEditedMountOnlyThatFile(t *testing.T) {
 	require.NoError(t, h.Read(a, "g"))
 	require.ErrorIs(t, h.Read(a, "f"), driver.ErrGone)
 }
-
-func TestARecoveryAdoptsAMountThatRotatedIn(t *testing.T) {
-	t.Parallel()
-	s := mounting(t)
-	h, a := twoImages(t, s)
-	h.Restart(func() {
-		s.shell(unmount + "snaps/1; mkdir snaps/2; mount -o loop,ro old snaps/2; mount -o loop,ro new snaps/1; rm -r " + s.stateDir)
-	})
-	rehold(t, h, a)
-	s.count = 0
-	b := h.Take()
-	h.ReadAll(b)
-
-	// An older one with a lower number is no news.
-	h.Restart(func() {
-		s.shell(unmount + "snaps/2; mv snaps/2 snaps/0; cp old same; mount -o loop,ro same snaps/0; rm -r " + s.stateDir)
-	})
-	rehold(t, h, b)
-	requireNothingNew(t, h)
-}

@@ -125,9 +125,10 @@ func (r *round) checkNotReceiving(s *subject, isRenamed bool) error {
 	return nil
 }
 
-// siteReceives reports whether `btrfs receive` made a match, or the one last adopted.
+// siteReceives reports whether `btrfs receive` made a match, or the one last adopted under this pattern.
 func (r *round) siteReceives() bool {
-	return r.state.get().Last.Series == sentSeries || slices.ContainsFunc(r.matches, func(m match) bool { return m.subvolume.Received })
+	s := r.state.get()
+	return s.Last.Series == sentSeries && r.pattern.has(string(s.Newest)) || slices.ContainsFunc(r.matches, func(m match) bool { return m.subvolume.Received })
 }
 
 // isOfLiveTree reports whether a writable snapshot was taken of a writable subvolume. An incremental
