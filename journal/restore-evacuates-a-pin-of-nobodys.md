@@ -13,6 +13,6 @@ The rescue finds files missing, since nothing was ever evacuated. The pin is of 
 **Fix.** Such a pin is for a restore that nobody shows. Once one has been shown, the source keeps all that it holds for a pin lifetime anyway. So the pin then ends where its first move would begin
 (`superseded` in `doubt.go`). Ending it only when files are missing would not do: after a time in which files were only added, none is.
 
-**Not covered.** If all catalog nodes restart again before that first move, the pin is evacuated as before. It can't then be told from one that was evacuated before the restore.
+Another restart before that first move was [fixed later](second-restart-evacuates-a-pin-of-nobodys.md).
 
 **Test.** `TestTheSitesOwnPinIsNotEvacuatedAfterAKnownRestore`, which failed without the fix.

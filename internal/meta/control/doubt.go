@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"farsnap/internal/meta/quorum"
@@ -71,8 +72,9 @@ func restartID(tx *quorum.Tx, number uint64) string {
 	return fmt.Sprintf("%s%d-%d", restartPrefix, tx.Founded().Unix(), number)
 }
 
-// superseded reports that a pin is one of those, and a restore has been shown since. The source then keeps
-// all that it holds for as long as the pin would last. Once a move has begun, the stores may keep files for it.
+// superseded reports that a pin is one of those, and a restore has been shown since. The source and the stores
+// then keep all that they have for as long as the pin would last. Once a move has begun, the stores may keep files for it.
 func superseded(tx *quorum.Tx, pin *pb.Pin) bool {
-	return pin.Id == restartID(tx, pin.Hold) && pin.Move == 0 && getRestore(tx).UntilUptimeNanos != 0
+	unmoved := pin.Hold == pin.Snapshot.GetNumber() && pin.Move == 0
+	return strings.HasPrefix(pin.Id, restartPrefix) && unmoved && getRestore(tx).UntilUptimeNanos != 0
 }

@@ -88,3 +88,18 @@ func TestTheSitesOwnPinIsNotEvacuatedAfterAKnownRestore(t *testing.T) {
 	require.Len(t, n.state().Pins, 2)
 	require.False(t, n.state().Complete)
 }
+
+func TestTheSitesOwnPinIsNotEvacuatedAfterASecondRestart(t *testing.T) {
+	t.Parallel()
+	n := newCluster(t, 1, time.Hour).nodes[0]
+	n.restartLastAlive(-time.Hour)
+	n.publish(1, 2)
+	n.stop()
+	n.c.start(n)
+	n.hear(false, 3, 0)
+	n.publish(2, 3)
+	pins := n.state().Pins
+	require.NotEmpty(t, pins)
+	require.NoError(t, settle(func() error { _, err := n.BeginMove(n.c.ctx, pins); return err }))
+	require.Empty(t, n.state().Pins)
+}
