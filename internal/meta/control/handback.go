@@ -253,6 +253,9 @@ func atOwnHold(pin *pb.Pin) *pb.Pin {
 	return pin
 }
 
+// handedBack is the Changed of a pin that is known only on an agent's word.
+const handedBack = -1
+
 // takeBack adds a pin that an agent has and the destination has lost. The agent can't know
 // whether it is still shared, so it is private until a store says otherwise.
 //
@@ -264,7 +267,7 @@ func takeBack(tx *quorum.Tx, pin *pb.Pin) {
 	if pin = atOwnHold(pin); pin.Shared() {
 		pin.Sharing = pb.Sharing_SHARING_PRIVATE
 	}
-	pin.Changed = -1
+	pin.Changed = handedBack
 	rival := getPin(tx, lastOfName(tx, pin))
 	if rival == nil {
 		addPin(tx, pin, true)

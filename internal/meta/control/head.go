@@ -29,7 +29,8 @@ type State struct {
 	Reserves []string
 	Eligible []*pb.Member
 	Revision int64
-	Epoch    int64 // changes whenever the cluster starts from its nodes' disks
+	Lineage  []*pb.Span // see pb.Custody
+	Epoch    int64      // changes whenever the cluster starts from its nodes' disks
 	// Unvouched says that the state may be an old one, and Unanswered that stores are yet to say.
 	Unvouched, Unanswered bool
 	// Unwitnessed says that too few stores know of the head yet, so a restore could still undo it.
@@ -54,7 +55,7 @@ func (n *Node) State(ctx context.Context) (State, error) {
 			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh() && !doubt && !replaced(tx),
 		}
 		state.Next, state.Reserves = getNext(tx), getCustody(tx).Reserves
-		state.Unwitnessed = unwitnessed(tx, headKey)
+		state.Unwitnessed, state.Lineage = unwitnessed(tx, headKey), getCustody(tx).Lineage
 		state.Eligible = eligible(site, state.Reserves)
 		state.Replaced, state.CatalogSet, state.Epoch = replaced(tx), getCatalogSet(tx), tx.Founded().UnixMicro()
 		if restore.Seen > state.Head.Number {

@@ -70,7 +70,8 @@ type Node struct {
 	site      *siteCopy
 	granting  *semaphore.Weighted
 	source    atomic.Pointer[pb.SourceNews]
-	standings atomic.Pointer[standings] // of the stores, when this node last led
+	pinMark   atomic.Pointer[pb.PinMark] // the source's, when this node last led
+	standings atomic.Pointer[standings]  // of the stores, when this node last led
 	trees     atomic.Pointer[Trees]
 	workers   workers
 	cancel    context.CancelFunc

@@ -26,6 +26,12 @@ func (n *Node) Hear(ctx context.Context, number uint64, pin *pb.PinMark) error {
 	if err := inBatches(ctx, n, pin.GetPins(), closeLostName); err != nil {
 		return err
 	}
+	if pin != nil {
+		n.pinMark.Store(pin)
+	}
+	if err := n.dropUnlisted(ctx, pin); err != nil {
+		return err
+	}
 	return n.member.Do(ctx, func(tx *quorum.Tx) error {
 		n.witness(tx, number, theSource, pin.GetId() != "" && getPin(tx, pin.Id) == nil && !hasEnded(tx, pin.Id, pin.Revision))
 		if len(getCustody(tx).Lineage) == 0 && getInt(tx, heardKey) == 0 && pin.GetStores() > 0 {

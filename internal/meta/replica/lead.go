@@ -167,7 +167,7 @@ func (r *Replica) syncRequest(state *control.State, history tree.History) *pb.Sy
 		pinned = append(pinned, pin.Snapshot.Tree())
 	}
 	numbered := history.With(pinned...)
-	newest := &pb.PinMark{Stores: uint32(state.Stores)}
+	newest := &pb.PinMark{Stores: uint32(state.Stores), Lineage: state.Lineage}
 	for _, pin := range state.Pins {
 		if pin.Revision > newest.Revision {
 			newest.Id, newest.Revision = pin.Id, pin.Revision

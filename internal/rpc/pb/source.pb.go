@@ -277,8 +277,9 @@ type PinMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Stores        uint32                 `protobuf:"varint,3,opt,name=stores,proto3" json:"stores,omitempty"` // how many the destination has, for which it waits after a wipe; id may then be empty
-	Pins          []*Claim               `protobuf:"bytes,4,rep,name=pins,proto3" json:"pins,omitempty"`      // those that have names, in case a site loses its stores' copies too
+	Stores        uint32                 `protobuf:"varint,3,opt,name=stores,proto3" json:"stores,omitempty"`  // how many the destination has, for which it waits after a wipe; id may then be empty
+	Pins          []*Claim               `protobuf:"bytes,4,rep,name=pins,proto3" json:"pins,omitempty"`       // those that have names, in case a site loses its stores' copies too
+	Lineage       []*Span                `protobuf:"bytes,5,rep,name=lineage,proto3" json:"lineage,omitempty"` // of the state that had those pins; see Custody
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +338,13 @@ func (x *PinMark) GetStores() uint32 {
 func (x *PinMark) GetPins() []*Claim {
 	if x != nil {
 		return x.Pins
+	}
+	return nil
+}
+
+func (x *PinMark) GetLineage() []*Span {
+	if x != nil {
+		return x.Lineage
 	}
 	return nil
 }
@@ -1650,7 +1658,7 @@ var File_farsnap_v2_source_proto protoreflect.FileDescriptor
 const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\n" +
 	"\x17farsnap/v2/source.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\x1a\x18farsnap/v2/control.proto\"\xc6\x05\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\x1a\x18farsnap/v2/control.proto\x1a\x18farsnap/v2/witness.proto\"\xc6\x05\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
 	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12&\n" +
@@ -1674,12 +1682,13 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\vcatalog_set\x18F \x01(\v2\x16.farsnap.v2.CatalogSetR\n" +
 	"catalogSet\x12 \n" +
 	"\vunwitnessed\x18P \x01(\bR\vunwitnessed\x12\x14\n" +
-	"\x05epoch\x18G \x01(\x03R\x05epoch\"t\n" +
+	"\x05epoch\x18G \x01(\x03R\x05epoch\"\xa0\x01\n" +
 	"\aPinMark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x16\n" +
 	"\x06stores\x18\x03 \x01(\rR\x06stores\x12%\n" +
-	"\x04pins\x18\x04 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\"U\n" +
+	"\x04pins\x18\x04 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\x12*\n" +
+	"\alineage\x18\x05 \x03(\v2\x10.farsnap.v2.SpanR\alineage\"U\n" +
 	"\x04Need\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\x04R\x04hold\x12%\n" +
 	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\x12\x12\n" +
@@ -1857,8 +1866,9 @@ var file_farsnap_v2_source_proto_goTypes = []any{
 	(*Snapshot)(nil),           // 19: farsnap.v2.Snapshot
 	(*Problem)(nil),            // 20: farsnap.v2.Problem
 	(*CatalogSet)(nil),         // 21: farsnap.v2.CatalogSet
-	(*LinkReport)(nil),         // 22: farsnap.v2.LinkReport
-	(*Empty)(nil),              // 23: farsnap.v2.Empty
+	(*Span)(nil),               // 22: farsnap.v2.Span
+	(*LinkReport)(nil),         // 23: farsnap.v2.LinkReport
+	(*Empty)(nil),              // 24: farsnap.v2.Empty
 }
 var file_farsnap_v2_source_proto_depIdxs = []int32{
 	19, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
@@ -1871,55 +1881,56 @@ var file_farsnap_v2_source_proto_depIdxs = []int32{
 	19, // 7: farsnap.v2.SyncRequest.kept:type_name -> farsnap.v2.Snapshot
 	21, // 8: farsnap.v2.SyncRequest.catalog_set:type_name -> farsnap.v2.CatalogSet
 	4,  // 9: farsnap.v2.PinMark.pins:type_name -> farsnap.v2.Claim
-	4,  // 10: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
-	19, // 11: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
-	19, // 12: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
-	20, // 13: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
-	2,  // 14: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
-	0,  // 15: farsnap.v2.SyncReply.catalog_copy:type_name -> farsnap.v2.CatalogCopy
-	19, // 16: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
-	12, // 17: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
-	4,  // 18: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
-	19, // 19: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
-	15, // 20: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
-	14, // 21: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
-	14, // 22: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
-	22, // 23: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
-	20, // 24: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
-	12, // 25: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
-	19, // 26: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
-	19, // 27: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
-	20, // 28: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
-	18, // 29: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
-	3,  // 30: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
-	19, // 31: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
-	19, // 32: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
-	3,  // 33: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
-	19, // 34: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
-	2,  // 35: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
-	21, // 36: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
-	17, // 37: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
-	1,  // 38: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
-	6,  // 39: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
-	23, // 40: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
-	7,  // 41: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
-	23, // 42: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
-	10, // 43: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
-	9,  // 44: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
-	9,  // 45: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
-	5,  // 46: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
-	6,  // 47: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
-	13, // 48: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
-	8,  // 49: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
-	11, // 50: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
-	11, // 51: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
-	11, // 52: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
-	23, // 53: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
-	46, // [46:54] is the sub-list for method output_type
-	38, // [38:46] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	22, // 10: farsnap.v2.PinMark.lineage:type_name -> farsnap.v2.Span
+	4,  // 11: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
+	19, // 12: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
+	19, // 13: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
+	20, // 14: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
+	2,  // 15: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
+	0,  // 16: farsnap.v2.SyncReply.catalog_copy:type_name -> farsnap.v2.CatalogCopy
+	19, // 17: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
+	12, // 18: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
+	4,  // 19: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
+	19, // 20: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
+	15, // 21: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
+	14, // 22: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
+	14, // 23: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
+	23, // 24: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
+	20, // 25: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
+	12, // 26: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
+	19, // 27: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
+	19, // 28: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
+	20, // 29: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
+	18, // 30: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
+	3,  // 31: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
+	19, // 32: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
+	19, // 33: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
+	3,  // 34: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
+	19, // 35: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
+	2,  // 36: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
+	21, // 37: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
+	17, // 38: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
+	1,  // 39: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
+	6,  // 40: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
+	24, // 41: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
+	7,  // 42: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
+	24, // 43: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
+	10, // 44: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
+	9,  // 45: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
+	9,  // 46: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
+	5,  // 47: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
+	6,  // 48: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
+	13, // 49: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
+	8,  // 50: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
+	11, // 51: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
+	11, // 52: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
+	11, // 53: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
+	24, // 54: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
+	47, // [47:55] is the sub-list for method output_type
+	39, // [39:47] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_source_proto_init() }
@@ -1930,6 +1941,7 @@ func file_farsnap_v2_source_proto_init() {
 	file_farsnap_v2_common_proto_init()
 	file_farsnap_v2_link_proto_init()
 	file_farsnap_v2_control_proto_init()
+	file_farsnap_v2_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
