@@ -23,3 +23,5 @@ Reading the stack for every try slowed them: with a signal every 0.3 ms, the slo
 **Tests.** `TestAReaderIsForgottenOnlyAfterItsFaultsLastTry` and `TestOnlyALoneReadersFirstTriesAreFollowed`. Only the script checks the kernel's stacks.
 
 **Cost.** One more read in `/proc` for each of those tries. [Some cases remain](late-signal-skips-the-next-faults-timeout.md).
+
+A second reader found the script with one signal less strict than its first version, which sent one every 37 ms. That is kept as `second-fault-amid-steady-signals.sh`, and held in 108 runs. [The open case](late-signal-skips-the-next-faults-timeout.md) could meet it by chance.
