@@ -105,7 +105,7 @@ func (m *matcher) match(ctx context.Context, at *chain, names []string) error {
 	}
 	pattern, err := parsePattern(name)
 	if err != nil {
-		return &deadEnd{err}
+		return m.badPattern(err)
 	}
 	if len(pattern) > 1 && slices.ContainsFunc(pattern, isNoName) {
 		return m.matchChoices(ctx, at, names)
@@ -129,16 +129,16 @@ func (m *matcher) matchChoices(ctx context.Context, at *chain, names []string) e
 		_, tooMany := parsePattern(strings.Join(names, "/")) // Later braces multiply the work.
 		choices, err := parsePattern(braces)
 		if err = cmp.Or(err, tooMany); err != nil {
-			return &deadEnd{err}
+			return m.badPattern(err)
 		}
 		if choices[0] == braces { // The slash is in a class.
 			break
 		}
 		if slices.ContainsFunc(choices, filepath.IsAbs) {
-			return &deadEnd{errors.New("a choice in braces begins with a slash; put that before them, or give several paths")}
+			return m.badPattern(errors.New("a choice in braces begins with a slash; put that before them, or give several paths"))
 		}
 		if slices.Contains(choices, "") { // It would mean the whole directory.
-			return &deadEnd{errors.New("a choice in braces leaves no name; check the variable that it comes from")}
+			return m.badPattern(errors.New("a choice in braces leaves no name; check the variable that it comes from"))
 		}
 		m.globbed = true
 		for _, choice := range choices {
@@ -150,6 +150,14 @@ func (m *matcher) matchChoices(ctx context.Context, at *chain, names []string) e
 		return nil
 	}
 	return m.missing(names[0])
+}
+
+// badPattern keeps an earlier name's glob from passing over the mistake, as over a missing name.
+func (m *matcher) badPattern(err error) error {
+	if m.globbed {
+		return err
+	}
+	return &deadEnd{err}
 }
 
 // matchBelow matches names here, in every directory below, and in those that links there lead to.

@@ -114,7 +114,7 @@ func TestGlobsGoThroughALinkAndBracesMayHaveSlashes(t *testing.T) {
 		assert.NoError(t, err, path)
 		assert.Equal(t, []int64{want.bytes, want.unfollowed}, []int64{report.Bytes, report.UnfollowedLinks}, path)
 	}
-	for path, message := range map[string]string{"{data/deep": "has no", "[{/]": "has no", "{data,}/": "no name", "{/tank/other,data/deep}": "slash", strings.Repeat("{data/..,links/..}/", 40): "choices"} {
+	for path, message := range map[string]string{"{data/deep": "has no", "[{/]": "has no", "{data,}/": "no name", "*/{,deep}/x": "no name", "{/tank/other,data/deep}": "slash", strings.Repeat("{data/..,links/..}/", 40): "choices"} {
 		_, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, argument(path))
 		assert.ErrorContains(t, err, message, path)
 	}
