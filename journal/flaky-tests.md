@@ -126,3 +126,8 @@ The test of `FarsnapHoldsOverBudget` keeps its times and expectations, and feeds
 
 `set_up_again`, in the operator's scripts, ran `wait` before it started the store. That relied on [a bug](wait-returns-before-the-stores-know.md), and hung in 7 of 8 runs after its fix.
 It now waits as long for `status` to show a head, so the store still starts after the first snapshot has arrived.
+
+A tester who didn't write them found that change and these two as strict as before. With the new `set_up_again`, `earlier-set-up-ends-a-live-pin` and `earlier-store-hangs-a-pin-name` still show their bugs on d25255d.
+
+- `node.TestStoresHandBackALostPin` waits for the site's acknowledgement of each snapshot, which is what its `--wait` used to wait for. Its faults and assertions are unchanged.
+- `store.TestReadsGoRoundADiskThatStalls` only gained two assertions.
