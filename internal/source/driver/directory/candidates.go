@@ -63,6 +63,11 @@ func (r *round) guessLooked() {
 	if samePattern && s.Seen != nil {
 		looked = slices.DeleteFunc(slices.Clone(r.matches), func(m match) bool { return !slices.Contains(s.Seen, m.key()) })
 	} else if last := slices.IndexFunc(r.matches, func(m match) bool { return m.path == string(s.Newest) }); last >= 0 {
+		for _, renamed := range r.locateRenamed(s.newestHold().UUID, r.matches) { // Its first name counts too.
+			if i := slices.IndexFunc(r.matches[:last], func(m match) bool { return m.compare(renamed.guess) < 0 }); i >= 0 {
+				last = i
+			}
+		}
 		looked = r.matches[last:]
 	} else if samePattern {
 		return

@@ -40,6 +40,8 @@ type Driver struct {
 	unsheltered     atomic.Bool // the last look found no place for a shelter
 	placesKept      atomic.Bool // see keepPlaces
 	sparePlacesKept atomic.Bool
+	spareOrigins    string
+	keepingOrigins  atomic.Bool
 	sparePlaces     string // see UseConfigPath
 
 	releasing sync.Mutex // so that a hold's release command runs once

@@ -20,9 +20,10 @@ const (
 	placesFormat = 1
 )
 
-// UseConfigPath gives that list a place beside the config, for want of a shelter. It follows UseDeployment.
+// UseConfigPath gives that list, and that of origins, a place beside the config, for want of a shelter. It follows UseDeployment.
 func (d *Driver) UseConfigPath(path string) {
 	d.sparePlaces = fmt.Sprintf("%s.places-%016x.json", path, hash(d.deployment))
+	d.spareOrigins = fmt.Sprintf("%s.origins-%016x.json", path, hash(d.deployment))
 }
 
 // keepPlaces writes that list, once in a run. A failure can only cost a takeover.

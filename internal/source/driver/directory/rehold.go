@@ -56,7 +56,8 @@ func locate(id uuid.UUID, matches []match) (found []match) {
 // Recognizes implements driver.Reholder.
 func (d *Driver) Recognizes(id uuid.UUID) bool {
 	matches, _ := d.matches()
-	return len(locate(id, matches)) > 0 || !hasPlace(id) && len(locate(d.withPlace(id), matches)) > 0
+	return len(locate(id, matches)) > 0 || !hasPlace(id) && len(locate(d.withPlace(id), matches)) > 0 ||
+		len(d.locateRenamed(id, matches)) > 0
 }
 
 // Rehold implements driver.Reholder. It walks the whole snapshot.
@@ -75,6 +76,9 @@ func (d *Driver) Rehold(ctx context.Context, snapshot driver.Snapshot, listing d
 	}
 	matches, unanswered := d.matches()
 	candidates := locate(snapshot.UUID, matches)
+	if len(candidates) == 0 {
+		candidates = d.locateRenamed(snapshot.UUID, matches)
+	}
 	if len(candidates) == 0 && !hasPlace(snapshot.UUID) {
 		candidates = withTopOf(listing, matches)
 	}

@@ -60,6 +60,7 @@ func (d *Driver) Shelter(_ context.Context, create bool, use func(dir string) er
 		err := d.makeShelter(path)
 		if err != nil && d.sparePlaces != "" {
 			d.keepPlaces(d.sparePlaces, &d.sparePlacesKept)
+			d.keepOrigins(d.spareOrigins)
 		}
 		if d.unsheltered.Store(errors.Is(err, driver.ErrNoShelter)); err != nil {
 			return err
@@ -81,6 +82,7 @@ func (d *Driver) Shelter(_ context.Context, create bool, use func(dir string) er
 		dir := fmt.Sprintf("/proc/self/fd/%d/", fd)
 		if create {
 			d.keepPlaces(filepath.Join(dir, placesFile), &d.placesKept)
+			d.keepOrigins(filepath.Join(dir, originsFile))
 		}
 		err = use(dir)
 	}
