@@ -14,6 +14,8 @@ gives the UUID's hash with that path, and has its digest. Its age goes by the fi
 
 **Rejected.** A search by the top's ctime. A rename changes that, and two snapshots can agree in all their metadata but differ by a write through a mapping.
 
+The test of such a twin failed once in 50 runs, and showed an older bug. One UUID in 64 seems random, like those of 0.1.0, and got that search. It now refuses a match whose digest is in the UUID.
+
 **Cost.** One small synced file for each new snapshot.
 
 **What remains.** These are still found only if some match has their first name:

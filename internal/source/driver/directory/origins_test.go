@@ -58,7 +58,14 @@ func TestATwinIsNotTakenForARenamedSnapshot(t *testing.T) {
 	h := drivertest.New(t, s.subject("btrfs subvolume snapshot -r data %s"))
 	s.shell("echo one >data/f")
 	a := h.Take()
-	d := loseState(t, s, h, "btrfs subvolume snapshot -r snaps/1 snaps/twin; mv snaps/1 snaps/.hidden")
+	for hasPlace(a.UUID) { // One in 64 seems random, and is also sought by its top's ctime.
+		s.shell("echo more >>data/f")
+		last := a
+		a = h.Take()
+		require.NoError(t, h.Driver.Release(t.Context(), last.UUID))
+	}
+	path := string(h.Driver.(*Driver).state.get().Newest)
+	d := loseState(t, s, h, "btrfs subvolume snapshot -r "+path+" snaps/twin; mv "+path+" snaps/.hidden")
 	require.False(t, d.Recognizes(a.UUID))
 	require.ErrorIs(t, d.Rehold(t.Context(), a.Snapshot, h.Listing(a)), driver.ErrGone)
 	s.shell("mv snaps/.hidden snaps/daily")

@@ -79,13 +79,16 @@ func (d *Driver) Rehold(ctx context.Context, snapshot driver.Snapshot, listing d
 	if len(candidates) == 0 {
 		candidates = d.locateRenamed(snapshot.UUID, matches)
 	}
+	proves := func(f *findings) bool { return f.isOf(snapshot.UUID) }
 	if len(candidates) == 0 && !hasPlace(snapshot.UUID) {
 		candidates = withTopOf(listing, matches)
+		// A UUID with the walk's digest has a place too, so this match is only a twin.
+		proves = func(f *findings) bool { return f.asListed && !f.isOf(snapshot.UUID) }
 	}
 	err := fmt.Errorf("%w: follow doesn't match its directory", driver.ErrGone)
 	for _, m := range candidates {
 		h := &hold{UUID: snapshot.UUID, Manifest: uuid.New(), Taken: snapshot.Taken, Path: []byte(m.path), Ready: true}
-		if err = d.relist(ctx, h, m, listing); !errors.Is(err, driver.ErrGone) {
+		if err = d.relist(ctx, h, m, listing, proves); !errors.Is(err, driver.ErrGone) {
 			return err
 		}
 	}
@@ -99,7 +102,9 @@ func (d *Driver) mend(ctx context.Context, h *hold, listing driver.Listing) erro
 		if m.marks, err = marksOf(path); err != nil {
 			return err
 		}
-		return d.relist(ctx, h, m, listing)
+		return d.relist(ctx, h, m, listing, func(f *findings) bool {
+			return f.isOf(h.UUID) || !hasPlace(h.UUID) && !bytes.HasPrefix(h.UUID[:], place(m.key())) && f.asListed
+		})
 	}
 	err := d.recheck(ctx, h, d.check(h))
 	if d.manifests.check(h) != nil {
@@ -125,7 +130,7 @@ func withTopOf(listing driver.Listing, matches []match) []match {
 
 // relist makes h's manifest, if m is its snapshot. Unlike adopt, it records the hold last, since
 // a sweep mustn't release what jobs may be using. The site's hold has outlived the state.
-func (d *Driver) relist(ctx context.Context, h *hold, m match, listing driver.Listing) error {
+func (d *Driver) relist(ctx context.Context, h *hold, m match, listing driver.Listing, proves func(*findings) bool) error {
 	t, err := openTop(m.path)
 	if err != nil {
 		return err
@@ -139,7 +144,7 @@ func (d *Driver) relist(ctx context.Context, h *hold, m match, listing driver.Li
 	next := *h
 	d.manifests.delete(h) // An interrupted call leaves a part.
 	found, err := d.record(ctx, s, &next, &hold{}, age{})
-	if err == nil && !found.isOf(h.UUID, m) {
+	if err == nil && !proves(&found) {
 		err = cmp.Or(found.unread, errChanging)
 	}
 	if err != nil {
@@ -173,8 +178,8 @@ func (d *Driver) relist(ctx context.Context, h *hold, m match, listing driver.Li
 
 // isOf reports whether a walk found what the one that made a UUID did. For format 1, whose UUIDs
 // have no digest, the listing's ctimes must do.
-func (f *findings) isOf(id uuid.UUID, m match) bool {
-	return bytes.HasPrefix(id[placeBytes:], f.uuidPart()) || !hasPlace(id) && !bytes.HasPrefix(id[:], place(m.key())) && f.asListed
+func (f *findings) isOf(id uuid.UUID) bool {
+	return bytes.HasPrefix(id[placeBytes:], f.uuidPart())
 }
 
 // reholdNewest keeps a damaged manifest from costing the next snapshot its inode numbers.
