@@ -1,0 +1,11 @@
+# A restore of all nodes shares a closed pin again
+
+**Found by** a tester of restores. Script: `e2e/bugs/operator/restore-of-all-nodes-shares-a-closed-pin.sh`.
+
+A shared pin is closed with `pin --share=false`. Three nodes with both roles are then restored from an earlier backup, with the source intact and the link up.
+Another user joins the pin, and reads a file that a later `chmod` had closed, against PIN7 and SEC9.
+
+**Cause.** The fix of [unshared-pin-opens-again](unshared-pin-opens-again.md) needs a store that has kept its disk. The source's list is later than the backup,
+but its claims (`Pin.NameClaim`) don't say whether a pin is shared, so `Hear` (`internal/meta/control/restore.go`) leaves the backup's sharing.
+
+Open.
