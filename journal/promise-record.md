@@ -271,7 +271,7 @@ Of 21 runs, 12 passed, seven failed, and two were controls. Only 150008 and 1500
 | 150020 | btrfs, takeovers | 2 min | 21 | 4,672 | | Broke `verifies` |
 | 150021 | btrfs | 3 min | 38 | 9,444 | | Broke `pinned-stays`: a read timeout came early |
 
-**Stalls.** Any fault on any machine used to excuse a wait. Now [only those that the call depends on](../e2e/record/README.md#stalls) do. In the controls an agent was paused for 60 s without the recorder's knowledge.
+**Stalls.** Any fault on any machine used to excuse a wait. Now only those that the call depends on do, as `e2e/record/README.md` says. In the controls an agent was paused for 60 s without the recorder's knowledge.
 In 150006, losses of most voters explained all but 17 s of that. In 150008 the recorder took a restored head for the present one, and wiped the source while new jobs still waited for the tree. It now records when each voter has caught up.
 A second reader found four excuses too wide. Three were narrowed before the last two runs, and the recorder's README has what remains.
 
