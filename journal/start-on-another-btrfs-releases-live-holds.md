@@ -15,3 +15,6 @@ The tester showed the same with one start under another driver.
 **Cost.** After a move for good, the cold reads of earlier pins wait where they failed, until `holds break`. `status` says so. A move at this release's very first start isn't noticed, since there is no record yet.
 
 **Test.** `node.TestAHoldOnAnEarlierFileSystemIsOutOfSightAndNotGone`.
+
+**What failed.** The first version brought back [old-images-release-pinned-snapshot](old-images-release-pinned-snapshot.md), as a run of all scripts showed. An image with a new id has the same holds, and their stand-ins made them pass for ones that this run had taken and never offered.
+A stand-in now counts as not yet seen. That script is the test.

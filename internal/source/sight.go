@@ -52,6 +52,11 @@ func (s *daemon) watchLoop(ctx context.Context) {
 func (s *daemon) look(ctx context.Context, discover bool) error {
 	s.mu.Lock()
 	began, before := time.Now(), s.heldSetLocked()
+	for _, h := range s.held {
+		if errors.Is(h.Doubt, errElsewhere) { // This run has yet to see it.
+			delete(before, h.UUID)
+		}
+	}
 	s.mu.Unlock()
 	listed, err := s.driver.Held(ctx)
 	if err != nil {
@@ -74,7 +79,7 @@ func (s *daemon) look(ctx context.Context, discover bool) error {
 		for _, h := range s.held {
 			switch {
 			case slices.ContainsFunc(held, is(h.UUID)):
-			case !before[h.UUID] || forgotten(h) || errors.Is(h.Doubt, errElsewhere):
+			case !before[h.UUID] || forgotten(h):
 				held = withHold(held, h)
 			default:
 				lost = append(lost, h.UUID)
