@@ -8,4 +8,9 @@ Another user joins the pin, and reads a file that a later `chmod` had closed, ag
 **Cause.** The fix of [unshared-pin-opens-again](unshared-pin-opens-again.md) needs a store that has kept its disk. The source's list is later than the backup,
 but its claims (`Pin.NameClaim`) don't say whether a pin is shared, so `Hear` (`internal/meta/control/restore.go`) leaves the backup's sharing.
 
-Open.
+**Fix.** The list now has the revision at which each pin was closed (`PinMark.closed`). A shared pin whose last change is older becomes private, as on a store's word. The list never opens a pin.
+A change that [the source never heard of](restore-revives-a-pin-ended-in-an-outage.md) is still undone.
+
+**Test.** `control.TestTheSourcesListClosesAPinThatARestoreShared`.
+
+**Cost.** About 50 bytes in each `Sync` for each pin that was closed.

@@ -29,7 +29,7 @@ func (n *Node) Hear(ctx context.Context, number uint64, pin *pb.PinMark) error {
 	if pin != nil {
 		n.pinMark.Store(pin)
 	}
-	if err := n.dropUnlisted(ctx, pin); err != nil {
+	if err := n.followList(ctx, pin); err != nil {
 		return err
 	}
 	return n.member.Do(ctx, func(tx *quorum.Tx) error {

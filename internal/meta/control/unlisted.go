@@ -2,11 +2,26 @@ package control
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
 )
+
+// followList repeats the changes to pins that the source has heard of, and a restore has undone.
+func (n *Node) followList(ctx context.Context, mark *pb.PinMark) error {
+	err := inBatches(ctx, n, slices.Collect(maps.Keys(mark.GetClosed())), func(tx *quorum.Tx, id string) {
+		if pin := getPin(tx, id); pin != nil && pin.Shared() && mark.Closed[id] > pin.Changed {
+			pin.Sharing, pin.Changed = pb.Sharing_SHARING_PRIVATE, mark.Closed[id]
+			addPin(tx, pin, lastOfName(tx, pin) == id)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return n.dropUnlisted(ctx, mark)
+}
 
 // dropUnlisted removes the named pins that have ended since a backup, by the source's list. That
 // is the only witness if the stores were restored too. As with a store's word, it counts only until

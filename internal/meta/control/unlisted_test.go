@@ -15,9 +15,7 @@ func (n *testNode) mark() *pb.PinMark {
 	state := n.state()
 	mark := &pb.PinMark{Lineage: state.Lineage}
 	for _, pin := range state.Pins {
-		if pin.Name != "" {
-			mark.Pins = append(mark.Pins, pin.NameClaim())
-		}
+		mark.List(pin)
 	}
 	return mark
 }
@@ -88,4 +86,26 @@ func TestOnlyALaterListOfTheSameHistoryEndsPins(t *testing.T) {
 		n.hearMark(mark)
 		require.Contains(t, ids(n.state().Pins...), unheard.Id)
 	}
+}
+
+func TestTheSourcesListClosesAPinThatARestoreShared(t *testing.T) {
+	t.Parallel()
+	n, stores := witnessed(t, 1)
+	share := func(sharing pb.Sharing) {
+		_, err := n.tryPin(&pb.PinRequest{Name: "job", Sharing: sharing})
+		require.NoError(t, err)
+	}
+	share(pb.Sharing_SHARING_SHARED)
+	restore := n.backUpRunning()
+	share(pb.Sharing_SHARING_PRIVATE)
+	mark := n.mark()
+
+	share(pb.Sharing_SHARING_SHARED)
+	n.hearMark(mark)
+	require.True(t, n.state().Pins[0].Shared(), "the list is older than the last change")
+
+	stores[0].stop()
+	restore()
+	n.hearMark(mark)
+	require.False(t, n.state().Pins[0].Shared())
 }

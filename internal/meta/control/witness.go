@@ -193,7 +193,7 @@ func (k *keeper) recall(ctx context.Context, client pb.WitnessClient, who string
 	if err := k.n.takeIn(ctx, from); err != nil {
 		return false, err
 	}
-	if err := k.n.dropUnlisted(ctx, k.n.pinMark.Load()); err != nil { // The copy may be from a backup too.
+	if err := k.n.followList(ctx, k.n.pinMark.Load()); err != nil { // The copy may be from a backup too.
 		return false, err
 	}
 	if header.Custody == nil {

@@ -172,9 +172,7 @@ func (r *Replica) syncRequest(state *control.State, history tree.History) *pb.Sy
 		if pin.Revision > newest.Revision {
 			newest.Id, newest.Revision = pin.Id, pin.Revision
 		}
-		if pin.Name != "" {
-			newest.Pins = append(newest.Pins, pin.NameClaim())
-		}
+		newest.List(pin)
 		claim := &pb.Claim{Job: pin.Job(), User: pin.Owner.GetUser(), Uid: pin.Owner.GetUid(), Snapshot: pin.Snapshot.GetNumber(), LostFiles: pin.LostFiles}
 		for _, hold := range []uint64{pin.Hold, pin.NextHold} {
 			if hold == 0 {

@@ -82,3 +82,17 @@ func (p *Pin) NameClaim() *Claim {
 func (p *Pin) HasAbandoned(move int64) bool {
 	return p.Abandoned.GetAfter() < move && move <= p.Abandoned.GetLast()
 }
+
+// List adds what the source remembers of a pin, if that has a name.
+func (m *PinMark) List(pin *Pin) {
+	if pin.Name == "" {
+		return
+	}
+	m.Pins = append(m.Pins, pin.NameClaim())
+	if !pin.Shared() && pin.Changed > pin.Revision {
+		if m.Closed == nil {
+			m.Closed = map[string]int64{}
+		}
+		m.Closed[pin.Id] = pin.Changed
+	}
+}
