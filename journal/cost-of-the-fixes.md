@@ -1,7 +1,7 @@
 # What the fixes cost
 
 Over 300 bugs were fixed after d25255d, with no work on speed. **Serial cold reads take 3% longer, for [the second copy](lost-disk-costs-fresh-fetches.md). `pin NAME` and `unpin` take 1.3 times as long.**
-The large burst's p99 was slower in seven of the last twelve pairs, and its runs spread by more than the difference. Views with a read timeout [pay more](timeout-cuts-a-read-short.md), which these runs don't show. A new head takes as long as before, and an empty site takes 0.3 s longer to apply a small first tree.
+The large burst's p99 was slower in eight of the last fifteen pairs, and its runs spread by more than the difference. Views with a read timeout [pay more](timeout-cuts-a-read-short.md), which these runs don't show. A new head takes as long as before, and an empty site takes 0.3 s longer to apply a small first tree.
 A named pin's grant and end now wait for the stores to record them, which is the likely cause for pins.
 
 No answer was wrong, and no worker or command failed, in any run.
@@ -9,6 +9,21 @@ No answer was wrong, and no worker or command failed, in any run.
 ## The later sittings
 
 Each of these sittings had the method below, with one warm-up. The loop checked only the commands' exit statuses. Bursts are in seconds, and commands in milliseconds.
+
+## The last sitting
+
+It lacked only a few fixes to recoveries. The diff was slower in all three pairs, by 2 to 29%.
+
+| Commit | Large burst: median; p99; diff; first tree | Small burst: p99; first tree | `snapshot`; `pin`; `unpin` | CPU-seconds withheld |
+|---|---|---|---|---|
+| d25255d, the machine's first | 30.1; 45.1; 9.2; 15.2 | 6.68; 0.79 | 296; 48; 44 | 3 |
+| New, warm-up | 19.1; 23.9; 9.2; 13.9 | 6.96; 1.29 | 301; 68; 62 | 5 |
+| d25255d | 22.0; 27.7; 8.2; 14.2 | 6.81; 0.86 | 305; 57; 51 | 27 |
+| New | 20.9; 25.7; 9.7; 16.6 | 6.86; 1.25 | 314; 68; 63 | 15 |
+| d25255d | 20.9; 23.5; 8.9; 13.9 | 6.75; 0.80 | 305; 51; 45 | 10 |
+| New | 20.7; 24.1; 9.1; 14.5 | 6.91; 1.23 | 294; 68; 63 | 7 |
+| d25255d | 22.9; 27.6; 7.5; 13.4 | 6.74; 0.97 | 285; 50; 46 | 6 |
+| New | 20.8; 24.7; 9.6; 14.8 | 7.01; 1.23 | 320; 68; 59 | 8 |
 
 ## With all but the turn for spare writes
 
