@@ -10,4 +10,6 @@ Under its first name it is refused.
 **Cause**, by reading. With the head and `source.dir` gone, `publishedLocked` in `internal/source/guard.go` knows only when the head was adopted, and not its transaction.
 A rename sets the ctime of a read-only subvolume's top, which `dater.add` in `internal/source/driver/directory/age.go` counts, so the snapshot seems to be from after that.
 
-Open.
+**Fix.** The ctime of a btrfs snapshot's top counts only up to its making, or its mtime if that is later. The script is the test.
+
+**Cost.** None is known.

@@ -137,6 +137,8 @@ type dater struct {
 	horizon  time.Time // later times are in the future
 	// A copy's top has been renamed, so its mtime was carried over only if it is from before the copying.
 	topMtime, earliest time.Time
+	// made is when btrfs took the snapshot whose top this is. A rename sets that top's ctime, even if it is read-only.
+	made time.Time
 }
 
 func (d *Driver) newDater(s *subject, last age) *dater {
@@ -162,6 +164,9 @@ func (d *Driver) newDater(s *subject, last age) *dater {
 		}
 	case subvolume.Parent != none: // Snapshots of one subvolume are in an order that no clock can upset.
 		w.FileSystem, w.Transaction = "btrfs subvolume "+subvolume.Parent.String(), subvolume.Transaction
+		if s.top.isBtrfsTop() {
+			w.made = subvolume.Made.UTC()
+		}
 		if w.FileSystem == last.FileSystem && w.Transaction < last.Transaction {
 			w.Forked, _ = btrfs.IsBehind(s.top.dir, last.Transaction) // In doubt, the snapshot is older.
 		} else if w.FileSystem == last.FileSystem {
@@ -212,6 +217,9 @@ func (w *dater) add(l tree.Link, r *record) {
 		}
 		w.Begun = time.Unix(0, r.birth).UTC()
 		ctime = w.Begun
+	}
+	if settled := later(w.made, mtime); l.Parent == 0 && !w.made.IsZero() && ctime.After(settled) {
+		ctime = settled
 	}
 	if w.earliest.IsZero() || ctime.Before(w.earliest) {
 		w.earliest = ctime
