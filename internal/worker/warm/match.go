@@ -22,6 +22,9 @@ const maxLinks = 40
 // among the matches of a glob.
 type deadEnd struct{ error }
 
+// badPattern is a mistake in a glob, which an earlier name's glob mustn't pass over as a dead end.
+type badPattern struct{ error }
+
 // brokenLink is the dead end of a symbolic link.
 type brokenLink struct{ error }
 
@@ -105,7 +108,7 @@ func (m *matcher) match(ctx context.Context, at *chain, names []string) error {
 	}
 	pattern, err := parsePattern(name)
 	if err != nil {
-		return m.badPattern(err)
+		return badPattern{err}
 	}
 	if len(pattern) > 1 && slices.ContainsFunc(pattern, isNoName) {
 		return m.matchChoices(ctx, at, names)
@@ -129,16 +132,16 @@ func (m *matcher) matchChoices(ctx context.Context, at *chain, names []string) e
 		_, tooMany := parsePattern(strings.Join(names, "/")) // Later braces multiply the work.
 		choices, err := parsePattern(braces)
 		if err = cmp.Or(err, tooMany); err != nil {
-			return m.badPattern(err)
+			return badPattern{err}
 		}
 		if choices[0] == braces { // The slash is in a class.
 			break
 		}
 		if slices.ContainsFunc(choices, filepath.IsAbs) {
-			return m.badPattern(errors.New("a choice in braces begins with a slash; put that before them, or give several paths"))
+			return badPattern{errors.New("a choice in braces begins with a slash; put that before them, or give several paths")}
 		}
 		if slices.Contains(choices, "") { // It would mean the whole directory.
-			return m.badPattern(errors.New("a choice in braces leaves no name; check the variable that it comes from"))
+			return badPattern{errors.New("a choice in braces leaves no name; check the variable that it comes from")}
 		}
 		m.globbed = true
 		for _, choice := range choices {
@@ -150,14 +153,6 @@ func (m *matcher) matchChoices(ctx context.Context, at *chain, names []string) e
 		return nil
 	}
 	return m.missing(names[0])
-}
-
-// badPattern keeps an earlier name's glob from passing over the mistake, as over a missing name.
-func (m *matcher) badPattern(err error) error {
-	if m.globbed {
-		return err
-	}
-	return &deadEnd{err}
 }
 
 // matchBelow matches names here, in every directory below, and in those that links there lead to.

@@ -133,6 +133,8 @@ func (t *Task) selectInView(ctx context.Context, v *view.View, path string) (sel
 		return s, nil
 	case err == nil:
 		return s, &deadEnd{fmt.Errorf("nothing that you may see in snapshot %d matches it; check the pattern", v.Pin().Snapshot.GetNumber())}
+	case errors.As(err, new(badPattern)):
+		return s, &deadEnd{err}
 	default:
 		return s, err
 	}
