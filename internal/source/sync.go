@@ -269,6 +269,10 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 			if req.Checked {
 				d.NewestPin = req.NewestPin
 			}
+			if contested && len(d.NewestPin.GetLineage()) > 0 { // Without it, the list ends none of the other leader's pins.
+				d.NewestPin = proto.CloneOf(d.NewestPin)
+				d.NewestPin.Lineage = nil
+			}
 		}))
 		if req.Checked {
 			s.hearNamesLocked(name)
