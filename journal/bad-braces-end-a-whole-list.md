@@ -6,4 +6,4 @@ One line of `warm --from` is `*/{,sub}/shard`. The command ends with that line's
 
 **Cause.** Since the fix of [glob-hides-bad-braces](glob-hides-bad-braces.md), `badPattern` (`internal/worker/warm/match.go`) gives a plain error after a glob. A list passes over a line only if its error is a `deadEnd`.
 
-Open.
+**Fix.** The refusal has a type of its own, which a glob doesn't pass over, and which becomes that one path's dead end. That costs nothing. The script is the test.

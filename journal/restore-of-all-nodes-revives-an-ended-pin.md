@@ -20,3 +20,7 @@ Nor does any list end a pin that an agent has handed back, which the source may 
 A pin without a name returns too, and lapses: the list lacks those, and no new job can ask for one.
 
 **Tests.** `control.TestTheSourcesListEndsPinsThatARestoreRevived`, which failed without the fix, and `TestOnlyALaterListOfTheSameHistoryEndsPins`.
+
+**What failed.** The first version ended a live pin in [unheard-move-releases-live-holds](unheard-move-releases-live-holds.md), as a run of the scripts showed. The old node's list, in which the pin had lapsed, continued the new node's unchanged history.
+The source now keeps no lineage with a contested or replaced leader's list. That script is the test, and now calls an ended pin a bug, where it called it a failed set-up.
+Where [nobody can tell the old node](untold-old-node-releases-live-holds.md), the pin still ends, and used only to lose its hold. The fix stays, since a restore of all nodes is far likelier.

@@ -24,7 +24,7 @@ start old source
 sleep 50
 stop old
 start n1
-at w1 pins --json | jq -e 'any(.name == "job")' >/dev/null || broken "the pin has ended"
+at w1 pins --json | jq -e 'any(.name == "job")' >/dev/null || bug "the pin has ended"
 read=$(timeout -s KILL 25 cat "$W/job/version" 2>&1)
 [ "$read" = 1 ] || bug "a live pin's file gave: ${read:-no answer in 25 s}"
 held "the job read its file"
