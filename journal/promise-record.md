@@ -1,7 +1,7 @@
 # A record checked against the promises
 
 A tester of the promises, who wrote none of the code, recorded what clients sent and got back under faults, and judged each record. No run had a wrong byte, a mixed or older tree,
-an unexcused failure or a lost pin. Some missed deadlines, and two found bugs. [The last runs](#the-last-runs) of that time left three things open. [The newest](#with-a-long-link-and-other-sites) are at the end.
+an unexcused failure or a lost pin. Some missed deadlines, and two found bugs. [The last runs](#the-last-runs) of that time left three things open. [The newest](#before-the-release) are at the end.
 
 ## Method
 
@@ -284,3 +284,47 @@ The judge now asks for such proof. For `enough-load`, a takeover reads the snaps
 - In 150021, with the source down, a mapped read timed out. The job touched the page again 59 ms later, and got `SIGBUS` in 10 ms, though its timeout was 1 s. The agent [took that for the same fault](second-fault-skips-its-timeout.md).
 - In 150012 and 150018 each read of a lost file took about 0.5 s to fail. The cause is unknown.
 - With an agent paused for over 20 s, `pins`, `unpin` and `warm` fail and say "try again". Views wait.
+
+## Before the release
+
+A tester who wrote none of the code, and changed neither it nor the recorder, ran each seed once, two at a time beside the test suite. No check broke, but seed 160004 is no pass.
+Three fixes came during the runs: for [holds on another file system](start-on-another-btrfs-releases-live-holds.md), for [closed pins after a restore](restore-of-all-nodes-shares-a-closed-pin.md), and last for the age of a renamed btrfs snapshot.
+
+| Seed | Fixes lacking | Source | Load average | Faults | Checked calls | Longest call | Forged stalls caught, of 30 | Result |
+|---|---|---|---|---|---|---|---|---|
+| 160001 | 3 | btrfs | 7 to 192 | 42 | 10,463 | 43 s | 9 | Passed |
+| 160002 | 3 | `directory`, 2 sites | 7 to 192 | 32 | 24,071 | 26 s | 21 | Passed |
+| 160003 | 3 | `directory`, 2 sites, losses | 154 to 268 | 28 | 17,390 | 43 s | 17 | Passed |
+| 160004 | 3 | btrfs, 2 sites, takeovers | 89 to 287 | 33 | 14,150 | 66 s | 20 | No pass: a forgery was missed |
+| 160005 | 1 | OpenZFS 2.3 | 89 to 287 | 32 | 9,767 | 26 s | 15 | Passed |
+| 160006 | 1 | Plain copies, 2 sites | 41 to 176 | 46 | 25,130 | 27 s | 20 | Passed |
+
+| Seed | Options |
+|---|---|
+| 160001 | `-for 3m -overlap 3 -delay 30ms -library` |
+| 160002 | `-for 3m -overlap 3 -driver directory -sites 2` |
+| 160003 | As 160002, with `-read-only -faults lose-both,lose-both,lose-catalogs,lose-catalogs-and-store,lose-majority,lose-source,lose-node,unmount,link-cut,offline,kill-agent,kill,pause,cut,tree-power,snapshot` |
+| 160004 | `-for 150s`, and those of seed 130004 |
+| 160005 | `-for 4m -driver zfs -cpus 3 -sparse=false -delay 30ms -faults usual,source-power,source-power` |
+| 160006 | As 160002, with `-sparse=false` |
+
+Only 160001 waited for `no-leak`, which held. The rest had `-leaks=false`.
+
+**Plain copies.** The recorder's `directory` source follows read-only btrfs snapshots. For 160006, a wrapper of `btrfs` on its `PATH` made each with the manual's `cp -a`, `sync`, pause and rename instead, and pruned with `rm`.
+The copies' names had serial numbers, not times. Of 44 copies, jobs saw 21.
+
+**Seed 160004** exited with 2, since `pinned-stays` passed the forgery that makes read timeouts fire early. A takeover excuses any `EIO` of an older pin's read, and all 15 reads that counted as timed out had such pins.
+Judging that forgery alone showed it: the calls excused by a broken hold rose from 3,094 to 3,109. So this record says nothing about early timeouts.
+Its longest calls failed after the last minute with a store down, in which reads of lost blocks wait. The median `EIO` took 0.4 s, as in seed 150012, which is still untraced.
+
+**The judge can fail.** It caught all of `forge.go`'s forgeries of each passing record. The record of 160001 was also spoiled in one random event at a time, three times in each of six ways:
+a wrong bit, a short read, a lost name, an `EIO`, a lowered snapshot number and a refused view. It caught all 18.
+
+These runs checked the brief's four promises, and the rest of `e2e/record/README.md`'s table. They couldn't check:
+
+- What sets off most of the README's known issues: restores of all catalog nodes and stores, disk images, moved nodes, failed or renamed copies and receives, mounts as snapshots, and unmounts under a read. So they show no more of the three fixes than that they broke nothing here.
+- A power cut on ZFS, since seed 160005 drew none. Nor did any run have `follow`, `holds break`, full stores or nodes with both roles.
+- That `status` names a dead node, but for a few reports: most faults were too short.
+- `hints-only`, suppliers that lie, bytes on the link, prefetch budgets, storms, starvation and scale.
+- Bounds on memory and on the source's space, the bound of 5 s on stalls, that a timeout fires in time, and that a waiting reader can be killed.
+- Outages of hours, lapses, pin limits, Slurm, the enforcement of modes and ACLs, certificates, formats and upgrades.
