@@ -288,16 +288,21 @@ The judge now asks for such proof. For `enough-load`, a takeover reads the snaps
 ## Before the release
 
 A tester who wrote none of the code, and changed neither it nor the recorder, ran each seed once, two at a time beside the test suite. No check broke, but seed 160004 is no pass.
-Three fixes came during the runs: for [holds on another file system](start-on-another-btrfs-releases-live-holds.md), for [closed pins after a restore](restore-of-all-nodes-shares-a-closed-pin.md), and last for the age of a renamed btrfs snapshot.
+Five fixes came during the runs, in this order: for [holds on another file system](start-on-another-btrfs-releases-live-holds.md), for [closed pins after a restore](restore-of-all-nodes-shares-a-closed-pin.md), for the age of a renamed btrfs snapshot,
+for bad braces in a list for `warm`, and for a contested leader's list of pins.
 
 | Seed | Fixes lacking | Source | Load average | Faults | Checked calls | Longest call | Forged stalls caught, of 30 | Result |
 |---|---|---|---|---|---|---|---|---|
-| 160001 | 3 | btrfs | 7 to 192 | 42 | 10,463 | 43 s | 9 | Passed |
-| 160002 | 3 | `directory`, 2 sites | 7 to 192 | 32 | 24,071 | 26 s | 21 | Passed |
-| 160003 | 3 | `directory`, 2 sites, losses | 154 to 268 | 28 | 17,390 | 43 s | 17 | Passed |
-| 160004 | 3 | btrfs, 2 sites, takeovers | 89 to 287 | 33 | 14,150 | 66 s | 20 | No pass: a forgery was missed |
-| 160005 | 1 | OpenZFS 2.3 | 89 to 287 | 32 | 9,767 | 26 s | 15 | Passed |
-| 160006 | 1 | Plain copies, 2 sites | 41 to 176 | 46 | 25,130 | 27 s | 20 | Passed |
+| 160001 | 5 | btrfs | 7 to 192 | 42 | 10,463 | 43 s | 9 | Passed |
+| 160002 | 5 | `directory`, 2 sites | 7 to 192 | 32 | 24,071 | 26 s | 21 | Passed |
+| 160003 | 5 | `directory`, 2 sites, losses | 154 to 268 | 28 | 17,390 | 43 s | 17 | Passed |
+| 160004 | 5 | btrfs, 2 sites, takeovers | 89 to 287 | 33 | 14,150 | 66 s | 20 | No pass: a forgery was missed |
+| 160005 | 3 | OpenZFS 2.3 | 89 to 287 | 32 | 9,767 | 26 s | 15 | Passed |
+| 160006 | 3 | Plain copies, 2 sites | 41 to 176 | 46 | 25,130 | 27 s | 20 | Passed |
+| 160007 | 2 | btrfs, losses | 32 to 114 | 21 | 6,736 | 11 s | 30 | Passed |
+| 160008 | 2 | `directory` | 19 to 41 | 26 | 4,306 | 15 s | 4 | Passed |
+| 160009 | 0 | btrfs, losses | 18 to 30 | 21 | 6,357 | 36 s | 19 | Passed |
+| 160010 | 0 | Plain copies, losses | 13 to 21 | 22 | 7,109 | 32 s | 20 | Passed |
 
 | Seed | Options |
 |---|---|
@@ -307,11 +312,15 @@ Three fixes came during the runs: for [holds on another file system](start-on-an
 | 160004 | `-for 150s`, and those of seed 130004 |
 | 160005 | `-for 4m -driver zfs -cpus 3 -sparse=false -delay 30ms -faults usual,source-power,source-power` |
 | 160006 | As 160002, with `-sparse=false` |
+| 160007 | `-for 2m -overlap 3 -faults lose-both,lose-catalogs,lose-catalogs-and-store,lose-majority,lose-source,lose-node,tree-power,snapshot,link-cut,offline,kill-agent,pause,cut` |
+| 160008 | `-for 75s -overlap 3 -driver directory -longest 15s -faults usual,lose-source,lose-source,lose-both,unmount,unmount` |
+| 160009 | As 160007, with a second `lose-both` at the front |
+| 160010 | As 160009, with `-driver directory -sparse=false`, and `unmount` at the end |
 
 Only 160001 waited for `no-leak`, which held. The rest had `-leaks=false`.
 
-**Plain copies.** The recorder's `directory` source follows read-only btrfs snapshots. For 160006, a wrapper of `btrfs` on its `PATH` made each with the manual's `cp -a`, `sync`, pause and rename instead, and pruned with `rm`.
-The copies' names had serial numbers, not times. Of 44 copies, jobs saw 21.
+**Plain copies.** The recorder's `directory` source follows read-only btrfs snapshots. For 160006 and 160010, a wrapper of `btrfs` on its `PATH` made each with the manual's `cp -a`, `sync`, pause and rename instead, and pruned with `rm`.
+The copies' names had serial numbers, not times. In 160006, jobs saw 21 of 44 copies.
 
 **Seed 160004** exited with 2, since `pinned-stays` passed the forgery that makes read timeouts fire early. A takeover excuses any `EIO` of an older pin's read, and all 15 reads that counted as timed out had such pins.
 Judging that forgery alone showed it: the calls excused by a broken hold rose from 3,094 to 3,109. So this record says nothing about early timeouts.
@@ -322,7 +331,7 @@ a wrong bit, a short read, a lost name, an `EIO`, a lowered snapshot number and 
 
 These runs checked the brief's four promises, and the rest of `e2e/record/README.md`'s table. They couldn't check:
 
-- What sets off most of the README's known issues: restores of all catalog nodes and stores, disk images, moved nodes, failed or renamed copies and receives, mounts as snapshots, and unmounts under a read. So they show no more of the three fixes than that they broke nothing here.
+- What sets off most of the README's known issues: restores of all catalog nodes and stores, disk images, moved nodes, failed or renamed copies and receives, mounts as snapshots, and unmounts under a read. So they show no more of the five fixes than that they broke nothing here.
 - A power cut on ZFS, since seed 160005 drew none. Nor did any run have `follow`, `holds break`, full stores or nodes with both roles.
 - That `status` names a dead node, but for a few reports: most faults were too short.
 - `hints-only`, suppliers that lie, bytes on the link, prefetch budgets, storms, starvation and scale.
