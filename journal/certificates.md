@@ -19,7 +19,7 @@ that the receiver dials, and etcd's `TLSInfo.ClientConfig` has no revocation che
    the revoked member leads, a follower first asks for the lead. The test revokes each of three nodes in turn while
    it ignores the list, and takes 6 to 10 s a case on a shared machine.
 
-A leader that ignores the request, or takes no new connection, [is deposed](revoked-leader-keeps-the-lead.md).
+A leader that ignores the request, or takes no new connection, [is deposed](bugs/revoked-leader-keeps-the-lead.md).
 
 **Tried by hand**, with a btrfs source, three nodes and an agent as plain processes on one machine: all five keys
 were replaced (certificates 3 s before keys), the old ones revoked, and every daemon restarted in turn. A job

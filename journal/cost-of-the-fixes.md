@@ -1,7 +1,7 @@
 # What the fixes cost
 
-Over 300 bugs were fixed after d25255d, with no work on speed. **Serial cold reads take 3% longer, for [the second copy](lost-disk-costs-fresh-fetches.md). `pin NAME` and `unpin` take 1.3 times as long.**
-The large burst's p99 was slower in eight of the last fifteen pairs, and its runs spread by more than the difference. Views with a read timeout [pay more](timeout-cuts-a-read-short.md), which these runs don't show. A new head takes as long as before, and an empty site takes 0.3 s longer to apply a small first tree.
+Over 300 bugs were fixed after d25255d, with no work on speed. **Serial cold reads take 3% longer, for [the second copy](bugs/lost-disk-costs-fresh-fetches.md). `pin NAME` and `unpin` take 1.3 times as long.**
+The large burst's p99 was slower in eight of the last fifteen pairs, and its runs spread by more than the difference. Views with a read timeout [pay more](bugs/timeout-cuts-a-read-short.md), which these runs don't show. A new head takes as long as before, and an empty site takes 0.3 s longer to apply a small first tree.
 A named pin's grant and end now wait for the stores to record them, which is the likely cause for pins.
 
 No answer was wrong, and no worker or command failed, in any run.

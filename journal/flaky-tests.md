@@ -59,7 +59,7 @@ Four copies of the tests of reuse and repair ran under `-race` on four cores, in
   That limit is meant, so the tests were wrong to count bytes under it. They now give reuse an hour and keep their exact counts, and passed 8 of 8 such runs. `TestAReaderGoesOnWithoutAnOldBlockThatIsLate` checks the limit, and fails without it.
   The guess had been the shorter wait for a suspected store. It caused no wrong verdict in those runs.
   A second reader found their sizes and counts unchanged, and the product's 2 s too. They are as strict about bytes, but no longer fail if reuse merely takes over 2 s.
-- `TestRetiringHandsOverAndLeaves` had met [a bug](retiring-store-reports-an-old-repair.md).
+- `TestRetiringHandsOverAndLeaves` had met [a bug](bugs/retiring-store-reports-an-old-repair.md).
 - `TestThirdCopiesLoseTheirLabels` and `TestFullHeirsDropSecondCopiesAndNoOnlyOne` each ran out of a 45 s wait once, with seven processes on the four cores and without `scripts/test`'s `GORACE`. Tests then took over ten times as long as alone.
   Slowness is inferred, not shown. Their limits are unchanged.
   With that `GORACE`, and four processes on two cores, each later passed over 70 runs and failed none. They took up to 43 s there, and 5 s alone; each needs about 7 CPU-seconds under `-race`.
@@ -70,7 +70,7 @@ the user's error for the store's, a refused label that is kept, and eviction of 
 
 ## A small btrfs, and a process's last thread
 
-- `e2e.TestPinsDoNotFillTheSourceByDefault` got `ENOSPC` in 6 of 36 runs, twelve at a time. The guess was that the file of pins' names took a chunk, as [the catalog's copy had](catalogs-copy-takes-the-last-chunks.md).
+- `e2e.TestPinsDoNotFillTheSourceByDefault` got `ENOSPC` in 6 of 36 runs, twelve at a time. The guess was that the file of pins' names took a chunk, as [the catalog's copy had](bugs/catalogs-copy-takes-the-last-chunks.md).
   It didn't: that file stayed inline, and no chunk for small extents existed. Five of the six ended with only the 8 MiB of metadata that mkfs gives so small a disk, of which the kernel reserves 5.5.
   btrfs removes a second chunk of metadata whenever it is empty, and the test's own writes then take its place. So the set-up was wrong. It now balances the metadata into one chunk of 80 MiB first, and passed 36 of 36 runs beside those.
   Sizes, writes, limits and assertions are unchanged, and data has 655 MiB where it had up to 755.
@@ -124,7 +124,7 @@ The test of `FarsnapHoldsOverBudget` keeps its times and expectations, and feeds
 
 ## A set-up that waited without a store
 
-`set_up_again`, in the operator's scripts, ran `wait` before it started the store. That relied on [a bug](wait-returns-before-the-stores-know.md), and hung in 7 of 8 runs after its fix.
+`set_up_again`, in the operator's scripts, ran `wait` before it started the store. That relied on [a bug](bugs/wait-returns-before-the-stores-know.md), and hung in 7 of 8 runs after its fix.
 It now waits as long for `status` to show a head, so the store still starts after the first snapshot has arrived.
 
 A tester who didn't write them found that change and these two as strict as before. With the new `set_up_again`, `earlier-set-up-ends-a-live-pin` and `earlier-store-hangs-a-pin-name` still show their bugs on d25255d.

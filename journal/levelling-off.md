@@ -25,7 +25,7 @@ Pebble's manifest, at 290 bytes a snapshot on a node and 410 at the source. Pebb
 but would have grown for years on a small tree. The limit is now 64 KiB. Pebble also waits until the edits outnumber the tables, so a large catalog doesn't write its list at
 every edit. Leaving Pebble to that rule alone would cost a small catalog more syncs at nearly every snapshot; only tests do so.
 
-Lowering the limit brought up [a fault](damaged-manifest.md#a-manifest-that-replaces-another) that had been waiting at 128 MiB.
+Lowering the limit brought up [a fault](bugs/damaged-manifest.md#a-manifest-that-replaces-another) that had been waiting at 128 MiB.
 
 No keyspace leaks. The source's history ends by its size here, long before its 30 days.
 

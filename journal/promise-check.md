@@ -635,7 +635,7 @@ No burst failed. In seed 10832, 1,031 of 5,726 referred blocks entered a window 
 
 ## What each fault does
 
-The manual only names the kinds. `read-errors`, `unmount`, `slow-way` and `restore-site` came later, and [have their own entry](checker-hid-faults.md).
+The manual only names the kinds. `read-errors`, `unmount`, `slow-way` and `restore-site` came later, and [have their own entry](bugs/checker-hid-faults.md).
 
 A round has up to six faults at once, and lasts up to 4 s. One in 25 lasts 23 s, which outlasts the keepalives. Only one
 node loses confirmed data at a time, and its copies are restored before the next.

@@ -30,7 +30,7 @@ Seven calls failed, three after an unpin and four after a broken hold, and three
 
 **Seed 93102** was the harness's fault. It pruned all that lay beside the snapshots, and so tried to delete the source's new `.farsnap-copy-*`, which the manual says to spare. That is mended, and the seed wasn't run again.
 
-Two fixes came after that "final" code: [a retiring store's rest](retirement-rests-too-long.md) and [the catalog's copy on a cramped btrfs](catalogs-copy-takes-the-last-chunks.md). Their author then ran seed 93201
+Two fixes came after that "final" code: [a retiring store's rest](bugs/retirement-rests-too-long.md) and [the catalog's copy on a cramped btrfs](bugs/catalogs-copy-takes-the-last-chunks.md). Their author then ran seed 93201
 on btrfs for 90 s. It passed, with 2,494 checked calls.
 
 **Upgrades.** On the final code, `e2e/bugs/upgrade/site-upgrades-whole.sh` held from both d25255d and 0640bcf, on btrfs and the `directory` driver. Each ran once.
@@ -73,10 +73,10 @@ These ran on the code after the two fixes, at load averages of 90 to 350. The re
 |---|---|---|---|---|
 | 95101 | btrfs | 5 min | 10,265 | Passed |
 | 95102 | `directory`, `-tight -combined` | 5 min | 6,531 | Passed |
-| 95104 | btrfs | 4 min | 16,415 | Broke `true-status`: [a damaged label](damaged-label-is-never-mended.md) |
+| 95104 | btrfs | 4 min | 16,415 | Broke `true-status`: [a damaged label](bugs/damaged-label-is-never-mended.md) |
 | 95105 | OpenZFS 2.3 | 4 min | 16,751 | Likewise; all else held |
 | 95106 | btrfs, 4 stores | 4 min | 9,836 | Passed |
-| 95108 | `directory`, 2 stores | 4 min | 6,938 | Broke `hydrated-stays`: [evacuated holes](evacuated-holes-need-the-source.md) |
+| 95108 | `directory`, 2 stores | 4 min | 6,938 | Broke `hydrated-stays`: [evacuated holes](bugs/evacuated-holes-need-the-source.md) |
 | 95110 | `follow`, `-tight -copies 1` | 4 min | 8,428 | Passed |
 | 95111 | OpenZFS 2.3 | 7 min | 12,916 | No wrong answer. Failed `verifies`, `pinned-stays` and `recovers` by their deadlines, and `no-stall` if judged in mid-run. The emulated machine was saturated, but no rerun has shown that to be the cause |
 | 95112 | btrfs, 2 sites | 5 min | 37,913 | Passed |
@@ -109,9 +109,9 @@ It does show that the emulated machine has no idle time for long stretches, with
 
 Three things are open. Each showed once and has no script, so none is in `e2e/bugs/open.txt`.
 
-- [A busy source's sparse files fill the share for evacuated data](busy-source-fills-the-evacuated-share.md), in seed 95111.
-- [`status` calls a pin's blocks lost, though no read fails](status-calls-a-read-pin-lost.md), in seed 95111.
-- [`verify --contents` doesn't end within two minutes](verify-contents-does-not-end.md), in seed 97101. That seed ran again to catch the wait in progress, and its first result stands.
+- [A busy source's sparse files fill the share for evacuated data](bugs/busy-source-fills-the-evacuated-share.md), in seed 95111.
+- [`status` calls a pin's blocks lost, though no read fails](bugs/status-calls-a-read-pin-lost.md), in seed 95111.
+- [`verify --contents` doesn't end within two minutes](bugs/verify-contents-does-not-end.md), in seed 97101. That seed ran again to catch the wait in progress, and its first result stands.
 
 ## Earlier runs
 
@@ -125,8 +125,8 @@ For the release before, another tester used a load and checker that aren't in th
 | 71006 | 39 | 326 | Passed, with no wipe of all catalog nodes |
 | 71007 | 52 | 316 | Failed: `pins` was empty |
 
-`farsnap lab check --source btrfs --seed 71004 --for 4m --rate 200` passed, with 33 faults and 1,637,353 calls. The three finds are fixed: [a wiped site denied a live pin](wiped-site-denies-a-live-pin.md),
-[`unpin --all` missed pins](unpin-all-misses-pins-after-a-wipe.md), and [`pins` listed nothing](pins-lists-nothing-after-a-wipe.md).
+`farsnap lab check --source btrfs --seed 71004 --for 4m --rate 200` passed, with 33 faults and 1,637,353 calls. The three finds are fixed: [a wiped site denied a live pin](bugs/wiped-site-denies-a-live-pin.md),
+[`unpin --all` missed pins](bugs/unpin-all-misses-pins-after-a-wipe.md), and [`pins` listed nothing](bugs/pins-lists-nothing-after-a-wipe.md).
 
 ## With more faults
 
@@ -139,19 +139,19 @@ The code took other people's fixes between runs, and load averages were 40 to 33
 | 110101 | btrfs | 4 min | 10,810 | Yes | Passed. `verify --contents` took 98 s, at a load average of 300 |
 | 110102 | `directory`, 2 sites | 3 min | 19,819 | No | Passed |
 | 110103 | OpenZFS 2.3, with three power cuts | 5 min | 13,000 | Yes | Passed |
-| 110104 | btrfs | 4 min | 19,330 | No | Broke `no-crash`: [a store never starts again](store-killed-at-first-start-never-starts.md). It was mended by hand, and the rest held |
+| 110104 | btrfs | 4 min | 19,330 | No | Broke `no-crash`: [a store never starts again](bugs/store-killed-at-first-start-never-starts.md). It was mended by hand, and the rest held |
 | 110105 | OpenZFS 2.3 | 1 min | | No | Stopped: the emulated kernel crashed as it booted. The recorder now boots it again |
 | 110106 | `directory`, 2 sites | 4 min | 29,536 | No | Passed |
 | 110107 | OpenZFS 2.3, with losses | 7 min | 20,663 | Yes | Broke `verifies` by its deadline |
 | 110108 | `follow`, 2 sites, broken holds | 3 min | 21,897 | No | As 110104 |
-| 110109 | btrfs, 2 sites, takeovers | 3 min | 10,798 | No | Broke `recovers`: [a mapped read](mapped-read-of-an-ended-pin-never-ends.md). Broke `pinned-stays`: a pin ended after a restore of both sites, whose logs fit [the overwritten copy](restored-source-overwrites-the-catalogs-copy.md) |
+| 110109 | btrfs, 2 sites, takeovers | 3 min | 10,798 | No | Broke `recovers`: [a mapped read](bugs/mapped-read-of-an-ended-pin-never-ends.md). Broke `pinned-stays`: a pin ended after a restore of both sites, whose logs fit [the overwritten copy](bugs/restored-source-overwrites-the-catalogs-copy.md) |
 | 110110 | btrfs, `-combined` | 4 min | 13,481 | No | Passed |
 | 110111 | btrfs, 2 sites | 3 min | 27,775 | No | Passed |
-| 110112 | `directory`, `-read-only`, 2 sites | 3 min | 27,384 | No | Broke `ended-stays-ended`, and three checks that follow from it: [`unpin` ended nothing](unpin-succeeds-and-ends-nothing.md) |
+| 110112 | `directory`, `-read-only`, 2 sites | 3 min | 27,384 | No | Broke `ended-stays-ended`, and three checks that follow from it: [`unpin` ended nothing](bugs/unpin-succeeds-and-ends-nothing.md) |
 | 110113 | btrfs, 2 stores | 3.5 min | 8,386 | No | Passed |
 
 **ZFS.** In seed 110107 `verify --contents` was slow, and not stuck: the store that was watched read a new page of 4,096 blocks about once a minute. The emulated source must read and hash
-each copy of the sparse files' nearly empty blocks in full. The deadline is unchanged. Evacuated data also [filled its share](busy-source-fills-the-evacuated-share.md), and a `retire` took 77 s.
+each copy of the sparse files' nearly empty blocks in full. The deadline is unchanged. Evacuated data also [filled its share](bugs/busy-source-fills-the-evacuated-share.md), and a `retire` took 77 s.
 Neither ZFS run had the false report of a loss that seed 95111 had.
 
 ## With a long link and other sites
@@ -175,7 +175,7 @@ From seed 120003, all but 120004 had `-delay 30ms`. The code took other people's
 | 120007 | btrfs, with six cuts of its power | 3 min | 5,191 | No | Passed |
 | 120008 | OpenZFS 2.1, `-sparse=false` | 5 min | 17,130 | Yes | Passed |
 | 120009 | `directory`, `-read-only`, 2 sites of 1 voter | 4 min | 28,941 | No | Passed |
-| 120010 | `follow`, 1 voter, `-combined` | 4 min | 14,146 | Yes | Broke `true-status`: [a file's last hole is called lost](last-hole-is-called-lost.md) |
+| 120010 | `follow`, 1 voter, `-combined` | 4 min | 14,146 | Yes | Broke `true-status`: [a file's last hole is called lost](bugs/last-hole-is-called-lost.md) |
 | 120011 | btrfs, 2 sites, mostly losses | 4 min | 23,844 | No | Broke `pinned-stays`, by the judge's mistake |
 | 120012 | OpenZFS 2.3, `-sparse=false`, with seven power cuts | 5 min | 13,043 | No | Passed. Its longest call took 152 s |
 | 120013 | `directory`, `-copies 1`, broken holds | 4 min | 9,086 | No | Passed |
@@ -199,7 +199,7 @@ These runs couldn't check:
 
 ## After the last fixes
 
-A tester who changed no code ran each seed once, beside a CI run. The code had the fix for [a leader whose disk hangs](nothing-is-released-while-a-leader-hangs.md).
+A tester who changed no code ran each seed once, beside a CI run. The code had the fix for [a leader whose disk hangs](bugs/nothing-is-released-while-a-leader-hangs.md).
 
 | Source | Sites | Seed | Load | Faults | Checked calls | Result |
 |---|---|---|---|---|---|---|
@@ -217,7 +217,7 @@ A tester who changed no code ran each seed once, beside a CI run. The code had t
 
 **Seed 130001.** A `warm` of one file exited with 1: "4.0 KiB of these files is cold again". The only fault then was `resets` at `x-worker0`, and the stores logged nothing.
 `warm` ends by asking each store what it holds. Its `auditor` leaves out a store whose call fails, with no second try, and `ColdBytes` takes all that the rest lack.
-So a reset connection would give this false alarm. The record doesn't name silent stores, but a script has since shown that, and it is [fixed](reset-makes-warm-call-a-file-cold.md). The judge found no unexcused failure of a read.
+So a reset connection would give this false alarm. The record doesn't name silent stores, but a script has since shown that, and it is [fixed](bugs/reset-makes-warm-call-a-file-cold.md). The judge found no unexcused failure of a read.
 
 **Seed 130004.** Each takeover deletes all the source's snapshots. The pin that `verify` named was made before the last two, so the loss is one that the manual allows, and `verifies` has no excuse for it.
 The first takeover came as snapshot 7 was being pinned, and the record has no truth for it. Its 103 views are the only ones without one. The judge is unchanged, and the run counts as failed.
@@ -227,7 +227,7 @@ paused a leader, and paused both followers. The job read the right bytes, and on
 
 ## After the turn for spare writes
 
-The runs above lack the fix for [second copies on a busy disk](busy-disk-starves-a-second-copy.md). Another tester who changed no code made one run with it, beside a CI run.
+The runs above lack the fix for [second copies on a busy disk](bugs/busy-disk-starves-a-second-copy.md). Another tester who changed no code made one run with it, beside a CI run.
 
 | Source | Sites | Seed | Load | Faults | Checked calls | Result |
 |---|---|---|---|---|---|---|
@@ -260,8 +260,8 @@ Of 21 runs, 12 passed, seven failed, and two were controls. Only 150008 and 1500
 | 150009 | btrfs; a control | 2.5 min | 27 | 6,854 | | Broke `no-stall`, as it should, and two others |
 | 150010 | btrfs, `-overlap 1 -longest 120s` | 5 min | 15 | 20,449 | 29 | Passed |
 | 150011 | btrfs, `-combined` | 4 min | 36 | 12,727 | 21 | Passed |
-| 150012 | btrfs, 2 sites, takeovers | 3 min | 31 | 12,390 | | Broke `no-stall` and `recovers`: [a mapping of lost bytes](frequent-signals-keep-a-lost-mapping-waiting.md) |
-| 150013 | `follow`, broken holds, more losses | 4 min | 54 | 13,971 | | Broke `applied-stays`: [`wait` returns early](wait-returns-before-the-stores-know.md). Broke `verifies` |
+| 150012 | btrfs, 2 sites, takeovers | 3 min | 31 | 12,390 | | Broke `no-stall` and `recovers`: [a mapping of lost bytes](bugs/frequent-signals-keep-a-lost-mapping-waiting.md) |
+| 150013 | `follow`, broken holds, more losses | 4 min | 54 | 13,971 | | Broke `applied-stays`: [`wait` returns early](bugs/wait-returns-before-the-stores-know.md). Broke `verifies` |
 | 150014 | `directory`, `-read-only`, 2 sites | 4 min | 43 | 28,470 | 25 | Passed |
 | 150015 | btrfs, 5 voters, `-tight` | 5 min | 25 | 16,008 | 30 | Passed |
 | 150016 | btrfs, 2 sites | 4 min | 51 | 39,204 | 20 | Passed |
@@ -281,14 +281,14 @@ The judge now asks for such proof. For `enough-load`, a takeover reads the snaps
 **Left open**, with no script:
 
 - In 150013 and 150020 `verify` named an unnamed pin that the recorder doesn't read, so the judge can't confirm it. In 150013 the source had logged that pin's broken hold, and a restore had brought it back after its end. The other wasn't traced.
-- In 150021, with the source down, a mapped read timed out. The job touched the page again 59 ms later, and got `SIGBUS` in 10 ms, though its timeout was 1 s. The agent [took that for the same fault](second-fault-skips-its-timeout.md).
+- In 150021, with the source down, a mapped read timed out. The job touched the page again 59 ms later, and got `SIGBUS` in 10 ms, though its timeout was 1 s. The agent [took that for the same fault](bugs/second-fault-skips-its-timeout.md).
 - In 150012 and 150018 each read of a lost file took about 0.5 s to fail. The cause is unknown.
 - With an agent paused for over 20 s, `pins`, `unpin` and `warm` fail and say "try again". Views wait.
 
 ## Before the release
 
 A tester who wrote none of the code, and changed neither it nor the recorder, ran each seed once, two at a time beside the test suite. No check broke, but seed 160004 is no pass.
-Five fixes came during the runs, in this order: for [holds on another file system](start-on-another-btrfs-releases-live-holds.md), for [closed pins after a restore](restore-of-all-nodes-shares-a-closed-pin.md), for the age of a renamed btrfs snapshot,
+Five fixes came during the runs, in this order: for [holds on another file system](bugs/start-on-another-btrfs-releases-live-holds.md), for [closed pins after a restore](bugs/restore-of-all-nodes-shares-a-closed-pin.md), for the age of a renamed btrfs snapshot,
 for bad braces in a list for `warm`, and for a contested leader's list of pins.
 
 | Seed | Fixes lacking | Source | Load average | Faults | Checked calls | Longest call | Forged stalls caught, of 30 | Result |

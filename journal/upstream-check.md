@@ -46,7 +46,7 @@ for the life of the process. The slot now belongs to the etcd member.
 
 ## Pebble
 
-See [the manifest](damaged-manifest.md#a-manifest-that-replaces-another).
+See [the manifest](bugs/damaged-manifest.md#a-manifest-that-replaces-another).
 
 ## The code since 0.1.0
 
