@@ -1,0 +1,115 @@
+# The journal
+
+Each file here records one design decision: the problem, the options with their numbers, and the wrong guesses. Figures are those of their time;
+[the manual](../docs/performance.md) has today's. [bugs/](bugs) has a file for each single bug, named after its script in `e2e/bugs`.
+
+## The tree
+
+| File | Decided |
+|---|---|
+| [catalog-diffs](catalog-diffs.md) | A diff looks up its changed keys as few times as it can, so that its cost follows the change |
+| [catalog-cpu](catalog-cpu.md) | Inverse records are checked by a sum, not looked up |
+| [bulk-reads](bulk-reads.md) | Diffs and seeds read Pebble's tables past its cache |
+| [arriving-snapshots](arriving-snapshots.md) | Only an ingest that has returned is trusted |
+| [fold-history](fold-history.md) | How to keep folds from slowing as the history grows |
+| [diff-under-load](diff-under-load.md) | What to do about a large diff beside a burst |
+| [transfer](transfer.md) | One stateless call makes every transfer |
+| [catch-up](catch-up.md) | The leader passes segments on as they arrive |
+| [listings](listings.md) | Listings are compressed pages, cached by the directory's version, and mirrors serve them too |
+| [holes](holes.md) | An entry lists its file's holes |
+| [large-xattrs](large-xattrs.md) | Oversized xattrs are left out and give `EIO` |
+
+## The source and its drivers
+
+| File | Decided |
+|---|---|
+| [btrfs-diff](btrfs-diff.md) | The diff searches from the older snapshot's own transaction |
+| [btrfs-snapshots-change](btrfs-snapshots-change.md) | A snapshot is offered only after a sync has let late writes land |
+| [held-space](held-space.md) | What holds cost is counted from back references, not quota groups |
+| [zfs-driver](zfs-driver.md) | Changed objects are read again by handle, with a send stream only for those in doubt |
+| [directory-driver](directory-driver.md) | The driver keeps a manifest of each snapshot, and checksums of plain copies |
+| [going-backwards](going-backwards.md) | One guard, in the source, refuses an older snapshot |
+| [source-recovery](source-recovery.md) | What is held at a start stays until the destination has listed its pins |
+| [evacuation](evacuation.md) | Which holds are evacuated, and when the source measures again |
+| [default-budget](default-budget.md) | By default, holds may take half of the room that the live tree leaves |
+
+## Pins and catalog nodes
+
+| File | Decided |
+|---|---|
+| [pins](pins.md) | Each change to a pin is one etcd transaction that compares values |
+| [old-disks](old-disks.md) | A member of etcd never restarts in place |
+| [head-without-witnesses](head-without-witnesses.md) | A head or a name is confirmed once most stores have it |
+| [witnesses](witnesses.md) | Stores keep a copy of the head. *Replaced by head-without-witnesses* |
+| [users](users.md) | Each user has their own names and share |
+| [certificates](certificates.md) | Workers share a key, and daemons reload theirs without a restart |
+
+## The link
+
+| File | Decided |
+|---|---|
+| [link-scheduler](link-scheduler.md) | Windows that are sized from receipts keep the link full and its queue short |
+| [link-loss](link-loss.md) | Loss puts a ceiling on the window |
+| [link-limits](link-limits.md) | What limits the link on separate machines; a fold gives way to reads |
+| [link-order](link-order.md) | Classes have steep weights, and each job and user an allowance |
+| [compression](compression.md) | Blocks are sealed with zstd |
+| [first-seconds](first-seconds.md) | A source that is short of cores uses a cheaper codec |
+| [wire-cpu](wire-cpu.md) | How to cut gRPC's copies and system calls |
+| [cold-streams](cold-streams.md) | Contents travel in direct calls, beside gRPC |
+| [reuse](reuse.md) | A store sends the old block's hash with its request |
+
+## Stores
+
+| File | Decided |
+|---|---|
+| [placement](placement.md) | Which stores have a block |
+| [store-disk](store-disk.md) | How a store writes and syncs its segments |
+| [store-serving](store-serving.md) | How a store serves hot blocks and merges fetches |
+| [library-caches](library-caches.md) | Plain caches come from a library; the store's hot cache doesn't |
+| [fair-eviction](fair-eviction.md) | A scan displaces its own data |
+| [full-stores](full-stores.md) | A full store evicts nothing for a repair |
+| [large-files](large-files.md) | Reads of a popular large file are spread over both copies |
+| [route](route.md) | Readers have one route and one failure detector |
+
+## The burst
+
+| File | Decided |
+|---|---|
+| [look-ahead](look-ahead.md) | A view fetches a subtree once it has waited about as long as that would take |
+| [reading-lists](reading-lists.md) | Fronts report their order, and the crowd follows it |
+| [feeds](feeds.md) | Workers pass on packs that a store has signed |
+| [turns](turns.md) | On full cores, some jobs are served at a lower priority |
+| [trails](trails.md) | A map from each file to the next. *Replaced by reading-lists* |
+| [relays](relays.md), [fan-out](fan-out.md) | Relays among stores, and neighbours among workers. *Replaced by feeds and route* |
+
+## Workers and jobs
+
+| File | Decided |
+|---|---|
+| [lean-mount](lean-mount.md) | The mount has its own FUSE loop |
+| [fuse-requests](fuse-requests.md) | Which requests a file costs. *Its loop and lingering were replaced by lean-mount* |
+| [follower-cpu](follower-cpu.md) | Fewer wake-ups in Go's runtime, and BLAKE3 for packs |
+| [agent-restarts](agent-restarts.md) | A keeper holds the mounts while no agent runs |
+| [older-kernels](older-kernels.md) | What differs before Linux 6.9 |
+| [views-for-users](views-for-users.md) | A helper with a file capability makes a user's mount namespace |
+| [read-ahead](read-ahead.md), [columns-and-rows](columns-and-rows.md) | One policy of read-ahead, which learns the lengths of runs |
+| [stalled-read-ahead](stalled-read-ahead.md) | The oldest read-ahead fails once too many wait |
+| [read-timeout](read-timeout.md) | What a timeout means on a mount |
+| [telling-jobs](telling-jobs.md) | News of the source rides on a pin's renewals |
+| [slurm](slurm.md) | A job's first step makes its pin, and a sweep ends it |
+| [estimate](estimate.md) | `estimate` and `evict` name files to the stores, not blocks |
+| [status-and-verify](status-and-verify.md) | `status` asks every node at once |
+
+## Measuring and checking
+
+| File | Has |
+|---|---|
+| [synthetic-model](synthetic-model.md) | A namespace with a history and no state |
+| [burst-rules](burst-rules.md), [burst-trials](burst-trials.md) | How the benchmark is read, and how each run starts alike |
+| [simulator](simulator.md) | What the simulator models, and how near it comes |
+| [storm](storm.md), [one-machine-starts](one-machine-starts.md), [streams](streams.md) | Timelines, rooflines and attempts |
+| [slowest-requests](slowest-requests.md), [soak](soak.md), [levelling-off](levelling-off.md) | One fault at a time; a full link for half an hour; thousands of snapshots |
+| [baseline](baseline.md), [first-release-figures](first-release-figures.md), [cost-of-the-fixes](cost-of-the-fixes.md), [peers](peers.md) | Earlier releases' figures, and the peers' |
+| [promise-check](promise-check.md), [promise-record](promise-record.md) | Clients record, and a judge checks afterwards |
+| [manual-against-promises](manual-against-promises.md), [remedies-followed](remedies-followed.md), [upstream-check](upstream-check.md) | The manual against the program, and the code against what it relies on |
+| [flaky-tests](flaky-tests.md) | Why tests failed by chance |
